@@ -21,6 +21,6 @@ func TestHugePageHeapStaysUntouchedAfterUsedPages(t *testing.T) {
 	usedBuffer = nil
 	runtime.GC()
 	initialBytes := getPeakBytes()
-	useHugePages()
+	UseHugePages()
 	require.Less(t, getPeakBytes()-initialBytes, int64(hugePageHeapBytes/2))
 }

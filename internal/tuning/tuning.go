@@ -13,7 +13,7 @@ var heapBallast []byte //nolint:unused // Only its size matters.
 func PrepareHeap() {
 	const ballastBytes = 64 << 20
 	heapBallast = make([]byte, ballastBytes)
-	useHugePages()
+	UseHugePages()
 	if os.Getenv("GOGC") == "" {
 		go limitHeadroom()
 	}

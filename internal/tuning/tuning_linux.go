@@ -17,10 +17,10 @@ const (
 	timerSlack = 300 * time.Microsecond
 )
 
-// useHugePages asks for transparent huge pages under the first gibibyte of the
+// UseHugePages asks for transparent huge pages under the first gibibyte of the
 // heap, which the row cache reads at random. Go does not ask for them itself, so
 // this marks large, untouched allocations and frees them for reuse.
-func useHugePages() {
+func UseHugePages() {
 	chunks := make([][]byte, hugePageHeapBytes/hugePageChunkBytes)
 	for index := range chunks {
 		chunks[index] = make([]byte, hugePageChunkBytes)

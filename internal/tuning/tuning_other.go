@@ -4,8 +4,8 @@ package tuning
 
 import "os/exec"
 
-// useHugePages has an effect on Linux only.
-func useHugePages() {}
+// UseHugePages has an effect on Linux only.
+func UseHugePages() {}
 
 // StartWithTimerSlack starts command. Timer slack exists on Linux only.
 func StartWithTimerSlack(command *exec.Cmd) error { return command.Start() }
