@@ -91,9 +91,7 @@ func (b *block) computeHash(node subtree, hasher *leafHasher) (Hash, error) {
 		return b.spanning[position], nil
 	}
 	var tree frontier
-	for index := node.start; index < node.getEnd(); index++ {
-		tree.appendSubtree(0, hasher.hashLeaf(index, b.getEntry(index)))
-	}
+	tree.appendLeaves(hasher.hashLeaves(node.start, node.getEnd(), b.getEntry), hasher, 0, nil)
 	return tree.hashes[node.level], nil
 }
 
@@ -102,10 +100,7 @@ func (b *block) replay(tree *frontier, hasher *leafHasher) error {
 	if b.start != tree.size {
 		return fmt.Errorf("%w: block starts at index %d, expected %d", ErrDamaged, b.start, tree.size)
 	}
-	spanning := make([]Hash, 0, 8)
-	for index := b.start; index < b.getEnd(); index++ {
-		spanning = tree.appendLeaf(hasher.hashLeaf(index, b.getEntry(index)), b.start, spanning)
-	}
+	spanning := tree.appendLeaves(hasher.hashLeaves(b.start, b.getEnd(), b.getEntry), hasher, b.start, nil)
 	if !slices.Equal(spanning, b.spanning) {
 		return fmt.Errorf("%w: the stored hashes of the block at index %d do not match its entries", ErrDamaged, b.start)
 	}

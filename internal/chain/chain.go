@@ -107,8 +107,7 @@ type Chain struct {
 	catalog         vfs.File
 	isCatalogClosed bool
 
-	// Only the goroutine that appends uses these.
-	hasher       leafHasher
+	// Only the goroutine that appends uses this.
 	activeWeight int64
 
 	// writeMutex is held while blocks are written, and guards this group. It is
@@ -122,10 +121,12 @@ type Chain struct {
 	flushedSize    uint64           // tail.start at the last BeginFlush
 	hasNewFiles    bool             // a file was created since the last BeginFlush
 
-	// mutex guards the rest. Append reads tree without it, and the holder of
-	// writeMutex reads active without it.
+	// mutex guards the rest. The holder of writeMutex reads active without it.
 	mutex sync.Mutex
-	tree  frontier
+	// tree lacks the entries of tail that no caller has needed a hash of yet,
+	// since hashing many together is cheaper.
+	tree   frontier
+	hasher leafHasher
 	// tail holds the entries after the last full block. Its buffers are
 	// append-only, and are reused only if no reader has seen them.
 	tail         block
@@ -147,14 +148,12 @@ func (c *Chain) Append(entry []byte) uint64 {
 	if len(entry) > MaxEntryBytes {
 		panic(fmt.Sprintf("chain: entry of %d bytes exceeds MaxEntryBytes (%d)", len(entry), MaxEntryBytes))
 	}
-	index := c.tree.size
-	leaf := c.hasher.hashLeaf(index, entry)
-
 	c.mutex.Lock()
-	c.tail.spanning = c.tree.appendLeaf(leaf, c.tail.start, c.tail.spanning)
+	index := c.tail.getEnd()
 	c.tail.data = append(c.tail.data, entry...)
 	c.tail.ends = append(c.tail.ends, len(c.tail.data))
 	if c.tail.getWeight() >= c.options.BlockBytes {
+		c.updateTreeLocked()
 		c.queueTailLocked()
 	}
 	mustWrite := c.scheduleWriteLocked()
@@ -170,14 +169,21 @@ func (c *Chain) Append(entry []byte) uint64 {
 func (c *Chain) GetSize() uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.tree.size
+	return c.tail.getEnd()
 }
 
 // GetRoot returns the root hash of all entries, without I/O.
 func (c *Chain) GetRoot() Hash {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.updateTreeLocked()
 	return c.tree.computeRoot()
+}
+
+// updateTreeLocked adds the tail's unhashed entries to the tree and to the tail's spanning nodes.
+func (c *Chain) updateTreeLocked() {
+	leaves := c.hasher.hashLeaves(c.tree.size, c.tail.getEnd(), c.tail.getEntry)
+	c.tail.spanning = c.tree.appendLeaves(leaves, &c.hasher, c.tail.start, c.tail.spanning)
 }
 
 // Err returns the first write or sync error, after which the chain cannot be

@@ -13,6 +13,9 @@ var ErrInvalidProof = errors.New("proof does not match the root")
 
 // readHashes returns the hash of each subtree, at one block read each.
 func (c *Chain) readHashes(ctx context.Context, subtrees []subtree) ([]Hash, error) {
+	c.mutex.Lock()
+	c.updateTreeLocked()
+	c.mutex.Unlock()
 	hasher := leafHasher{salt: c.options.Salt}
 	hashes := make([]Hash, len(subtrees))
 	for position, node := range subtrees {
@@ -114,17 +117,17 @@ func VerifyRange(start uint64, entries [][]byte, proof []Hash, size uint64, root
 	if len(proof) != len(before)+len(after) {
 		return fmt.Errorf("%w: proof has %d hashes, expected %d", ErrInvalidProof, len(proof), len(before)+len(after))
 	}
-	tree := NewTree(nil)
+	var tree frontier
 	for position, node := range before {
-		tree.frontier.appendSubtree(node.level, proof[position])
+		tree.appendSubtree(node.level, proof[position])
 	}
-	for _, entry := range entries {
-		tree.Append(entry)
-	}
+	var hasher leafHasher
+	leaves := hasher.hashLeaves(0, uint64(len(entries)), func(offset uint64) []byte { return entries[offset] })
+	tree.appendLeaves(leaves, &hasher, 0, nil)
 	for position, node := range after {
-		tree.frontier.appendSubtree(node.level, proof[len(before)+position])
+		tree.appendSubtree(node.level, proof[len(before)+position])
 	}
-	if tree.GetRoot() != root {
+	if tree.computeRoot() != root {
 		return ErrInvalidProof
 	}
 	return nil

@@ -87,8 +87,8 @@ func (c *Chain) findUnwritten(index uint64) (*block, error) {
 	switch {
 	case c.active.handle == nil:
 		return nil, ErrClosed
-	case index >= c.tree.size:
-		return nil, fmt.Errorf("%w: entry %d of %d", ErrOutOfRange, index, c.tree.size)
+	case index >= c.tail.getEnd():
+		return nil, fmt.Errorf("%w: entry %d of %d", ErrOutOfRange, index, c.tail.getEnd())
 	case index >= c.tail.start:
 		c.isTailShared = true
 		return new(c.tail), nil

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 
 	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/nerova-freight/ledger/internal/multisha"
 )
 
 // Hash is the SHA-256 hash of a leaf or an interior node of an RFC 6962 tree.
@@ -20,35 +22,80 @@ const (
 // the salt followed by the entry. It must be safe for concurrent use.
 type SaltFunc func(destination []byte, index uint64) []byte
 
-// leafHasher computes leaf hashes without allocating. It is not safe for
-// concurrent use.
+// The first byte of a hashed message.
+const (
+	leafPrefix = 0
+	nodePrefix = 1
+)
+
+// leafHasher computes leaf and node hashes without allocating. It is not safe
+// for concurrent use.
 type leafHasher struct {
 	salt    SaltFunc
 	digest  hash.Hash
 	scratch []byte
+	batch   multisha.Batch
+	hashes  []Hash
 }
 
-// maxCopiedLeafBytes is the entry length up to which one copy and a one-shot
-// hash cost less than a streaming hash.
-const maxCopiedLeafBytes = 1024
+const (
+	// maxCopiedLeafBytes is the entry length up to which one copy and a one-shot
+	// hash cost less than a streaming hash.
+	maxCopiedLeafBytes = 1024
+	// maxBatchLeafCount keeps a batch's copies in the CPU cache.
+	maxBatchLeafCount = 128
+)
 
-func (h *leafHasher) hashLeaf(index uint64, entry []byte) Hash {
-	h.scratch = append(h.scratch[:0], 0)
+// encodePrefix returns the bytes that precede the entry at index in its leaf's hash.
+func (h *leafHasher) encodePrefix(index uint64) []byte {
+	h.scratch = append(h.scratch[:0], leafPrefix)
 	if h.salt != nil {
 		h.scratch = h.salt(h.scratch, index)
 	}
+	return h.scratch
+}
+
+func (h *leafHasher) hashLeaf(index uint64, entry []byte) Hash {
+	prefix := h.encodePrefix(index)
 	if len(entry) <= maxCopiedLeafBytes {
-		h.scratch = append(h.scratch, entry...)
+		h.scratch = append(prefix, entry...)
 		return sha256.Sum256(h.scratch)
 	}
 	if h.digest == nil {
 		h.digest = sha256.New()
 	}
 	h.digest.Reset()
-	h.digest.Write(h.scratch)
+	h.digest.Write(prefix)
 	h.digest.Write(entry)
-	h.scratch = h.digest.Sum(h.scratch[:0])
+	h.scratch = h.digest.Sum(prefix[:0])
 	return Hash(h.scratch)
+}
+
+// hashLeaves returns the hashes of the leaves [start, end). They are valid until the next call.
+func (h *leafHasher) hashLeaves(start, end uint64, getEntry func(index uint64) []byte) []Hash {
+	h.hashes = h.hashes[:0]
+	batchCount := 0
+	for index := start; index < end; index++ {
+		entry := getEntry(index)
+		if len(entry) > maxCopiedLeafBytes {
+			h.hashes, batchCount = append(multisha.AppendDigests(h.hashes, &h.batch), h.hashLeaf(index, entry)), 0
+			continue
+		}
+		prefix := h.encodePrefix(index)
+		message := h.batch.Add(len(prefix) + len(entry))
+		copy(message[copy(message, prefix):], entry)
+		if batchCount++; batchCount == maxBatchLeafCount {
+			h.hashes, batchCount = multisha.AppendDigests(h.hashes, &h.batch), 0
+		}
+	}
+	h.hashes = multisha.AppendDigests(h.hashes, &h.batch)
+	return h.hashes
+}
+
+func (h *leafHasher) addNode(left, right *Hash) {
+	message := h.batch.Add(1 + 2*hashBytes)
+	message[0] = nodePrefix
+	*(*Hash)(message[1:]), *(*Hash)(message[1+hashBytes:]) = *left, *right
 }
 
 // frontier is the right edge of a tree: the root of one perfect subtree for
@@ -70,19 +117,30 @@ func (f *frontier) appendSubtree(level int, hash Hash) {
 	f.size += leafCount
 }
 
-// appendLeaf appends one leaf. It returns spanning extended by the nodes that
-// the leaf completes and that start before blockStart.
-func (f *frontier) appendLeaf(hash Hash, blockStart uint64, spanning []Hash) []Hash {
-	level := 0
-	for f.size>>level&1 == 1 {
-		hash = tlog.NodeHash(f.hashes[level], hash)
-		level++
-		if f.size+1-1<<level < blockStart {
-			spanning = append(spanning, hash)
+// appendLeaves appends the leaves with the given hashes, one level of the tree
+// at a time, and overwrites hashes. It returns spanning extended by the nodes
+// that the leaves complete and that start before blockStart.
+func (f *frontier) appendLeaves(hashes []Hash, hasher *leafHasher, blockStart uint64, spanning []Hash) []Hash {
+	start := f.size
+	f.size += uint64(len(hashes))
+	for level := 0; len(hashes) > 0; level++ {
+		// hashes[0] is the node of this level that covers the leaf at start.
+		if start>>level<<level < blockStart {
+			spanning = append(spanning, hashes[0])
 		}
+		unpaired := hashes
+		if start>>level&1 == 1 {
+			hasher.addNode(&f.hashes[level], &unpaired[0])
+			unpaired = unpaired[1:]
+		}
+		for ; len(unpaired) >= 2; unpaired = unpaired[2:] {
+			hasher.addNode(&unpaired[0], &unpaired[1])
+		}
+		if len(unpaired) == 1 {
+			f.hashes[level] = unpaired[0]
+		}
+		hashes = multisha.AppendDigests(hashes[:0], &hasher.batch)
 	}
-	f.hashes[level] = hash
-	f.size++
 	return spanning
 }
 

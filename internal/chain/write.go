@@ -98,6 +98,7 @@ func (c *Chain) BeginFlush() *Flush {
 	defer c.writeMutex.Unlock()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.updateTreeLocked()
 	flush := &Flush{chain: c, handles: c.unsynced, hasNewFiles: c.hasNewFiles, Mark: &Mark{
 		blockBytes:      c.options.BlockBytes,
 		segmentBytes:    c.options.SegmentBytes,

@@ -63,7 +63,9 @@ func newApplyBenchmark(b *testing.B) *applyBenchmark {
 	config, secret, directory := consortiumtest.New("pbft", benchmarkMemberCount+1, 2).Config, ledger.NewSecret([32]byte{1}), b.TempDir()
 	opened, err := replica.Open(replica.Options{
 		Company: config.Members[0].Name, Genesis: config, Secret: secret, Contracts: contracts,
-		OpenStorage: func() (*storage.Storage, error) { return storage.Open(vfs.Default, directory, storage.Options{Secret: secret}) },
+		OpenStorage: func() (*storage.Storage, error) {
+			return storage.Open(vfs.Default, directory, storage.Options{Secret: secret})
+		},
 	})
 	require.NoError(b, err)
 	a := &applyBenchmark{
