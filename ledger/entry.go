@@ -103,6 +103,22 @@ func appendExecution(buffer []byte, entry *Entry) []byte {
 	return codec.AppendBytes(buffer, entry.Outcome.Output)
 }
 
+// LocatePrivateTransaction returns the range of an encoded entry that
+// AppendTransaction wrote. The range is empty unless the entry is a KindPrivate.
+func LocatePrivateTransaction(data []byte) (start, end int) {
+	reader := codec.NewReader(data)
+	if EntryKind(reader.ReadUint8()) != KindPrivate {
+		return 0, 0
+	}
+	reader.ReadUint()
+	reader.ReadInt()
+	start = len(data) - reader.Len()
+	if ReadTransaction(reader); reader.Err() != nil {
+		return 0, 0
+	}
+	return start, len(data) - reader.Len()
+}
+
 // DecodeEntry reads what AppendEntry wrote.
 func DecodeEntry(data []byte) (Entry, error) {
 	reader := codec.NewReader(data)

@@ -11,7 +11,6 @@ import (
 	"github.com/nerova-freight/ledger/consensus/local"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/archive"
-	"github.com/nerova-freight/ledger/internal/chain"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/execution"
 	"github.com/nerova-freight/ledger/internal/replica"
@@ -77,9 +76,6 @@ func (s *settings) getStorageOptions() storage.Options {
 	options := storage.Options{
 		Secret: s.secret, State: state.Options{CacheBytes: int64(s.config.CacheSize)},
 		SegmentBytes: int64(s.config.Storage.SegmentSize),
-	}
-	if s.config.Storage.DenseCompression {
-		options.PrivateCodec = chain.CodecZstd
 	}
 	for id, chainArchive := range s.archives {
 		if chainArchive != nil {

@@ -2,14 +2,11 @@ package chain
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/bits"
 	"slices"
-	"sync"
-
-	"github.com/klauspost/compress/s2"
-	"github.com/klauspost/compress/zstd"
 )
 
 // A block is the unit of compression, checksumming and caching. Integers are
@@ -20,33 +17,29 @@ import (
 //	8   index of the first entry
 //	4   entry count
 //	4   length of the uncompressed body
-//	1   codec: 0 none, 1 Zstandard, 2 S2
+//	1   codec: 0 none, 1 Zstandard, 2 S2; plus 128 if the block has a source
 //	1   spanning node count
 //	32  each spanning node, lowest level first
-//	    body: the uvarint length of each entry, then the entries
+//	    only with a source: 4 length of all entries, 4 length of the source's
+//	    data, 4 length of its Zstandard frame, the frame
+//	    body: the uvarint length of each entry, then the entries; with a source,
+//	    see references.go
 //
 // A spanning node is a tree node that ends in this block and starts before it.
 // Every other node that ends here can be recomputed from the block's entries,
 // so any node's hash costs one block read and no leaf hash is stored.
 const (
-	blockHeaderBytes = 26
+	blockHeaderBytes  = 26
+	sourceHeaderBytes = 12
+	sourceFlag        = 0x80
+
+	// minCompressedReferenceBytes is the length from which the body of a block with a source is compressed.
+	minCompressedReferenceBytes = 1 << 10
 
 	// maxBodyBytes bounds a body: one entry of MaxEntryBytes after an almost
 	// full block.
 	maxBodyBytes  = MaxEntryBytes + 2*maxBlockBytes
 	maxFrameBytes = blockHeaderBytes + maxTreeHeight*hashBytes + maxBodyBytes
-)
-
-// Codec is a compression algorithm. Each block names its own, so a chain may mix them.
-type Codec byte
-
-// The codecs. journal/chain-format.md compares them.
-const (
-	codecNone Codec = 0
-	// CodecZstd is Zstandard at its fastest level.
-	CodecZstd Codec = 1
-	// CodecS2 takes a quarter to a half of the CPU of CodecZstd, and stores text less densely.
-	CodecS2 Codec = 2
 )
 
 var (
@@ -69,8 +62,8 @@ func (b *block) getEnd() uint64 { return b.start + uint64(len(b.ends)) }
 
 func (b *block) contains(index uint64) bool { return b.start <= index && index < b.getEnd() }
 
-// getWeight is the size that decides where blocks and segments end. It depends
-// on the entries only, so every node cuts a chain at the same indexes.
+// getWeight is the size that decides where blocks and segments end. It does not
+// depend on compression, so every node cuts a chain at the same indexes.
 func (b *block) getWeight() int { return len(b.data) + len(b.ends) }
 
 func (b *block) getEntry(index uint64) []byte {
@@ -109,45 +102,37 @@ func (b *block) replay(tree *frontier, hasher *leafHasher) error {
 
 // blockEncoder holds the buffers that encoding reuses. It is not safe for
 // concurrent use.
-type blockEncoder struct {
-	compressor *zstd.Encoder
-	body       []byte
-}
+type blockEncoder struct{ body []byte }
 
-// appendBlock appends the encoding of source. A body that does
-// not shrink is stored uncompressed.
-func (e *blockEncoder) appendBlock(destination []byte, source *block, codec Codec) []byte {
-	e.body = e.body[:0]
-	offset := 0
-	for _, end := range source.ends {
-		e.body, offset = binary.AppendUvarint(e.body, uint64(end-offset)), end
+// appendBlock appends the encoding of entries, whose source may be the zero
+// value. A body that does not shrink is stored uncompressed.
+func (e *blockEncoder) appendBlock(destination []byte, entries *block, source storedSource, codec Codec) []byte {
+	body, flags := source.references, byte(sourceFlag)
+	if body == nil {
+		body, flags = e.joinBody(entries), 0
+	} else if len(body) < minCompressedReferenceBytes {
+		codec = codecNone
 	}
-	e.body = append(e.body, source.data...)
 
 	frameOffset := len(destination)
 	destination = byteOrder.AppendUint64(destination, 0) // checksum and length
-	destination = byteOrder.AppendUint64(destination, source.start)
-	destination = byteOrder.AppendUint32(destination, uint32(len(source.ends)))
-	destination = byteOrder.AppendUint32(destination, uint32(len(e.body)))
-	destination = append(destination, byte(codec), byte(len(source.spanning)))
-	for index := range source.spanning {
-		destination = append(destination, source.spanning[index][:]...)
+	destination = byteOrder.AppendUint64(destination, entries.start)
+	destination = byteOrder.AppendUint32(destination, uint32(len(entries.ends)))
+	destination = byteOrder.AppendUint32(destination, uint32(len(body)))
+	destination = append(destination, flags|byte(codec), byte(len(entries.spanning)))
+	for index := range entries.spanning {
+		destination = append(destination, entries.spanning[index][:]...)
+	}
+	if flags == sourceFlag {
+		for _, length := range []int{len(entries.data), source.dataBytes, len(source.compressed)} {
+			destination = byteOrder.AppendUint32(destination, uint32(length))
+		}
+		destination = append(destination, source.compressed...)
 	}
 	bodyOffset := len(destination)
-	switch codec {
-	case CodecZstd:
-		if e.compressor == nil {
-			e.compressor = newCompressor()
-		}
-		destination = e.compressor.EncodeAll(e.body, destination)
-	case CodecS2:
-		destination = slices.Grow(destination, s2.MaxEncodedLen(len(e.body)))
-		destination = append(destination, s2.Encode(destination[bodyOffset:], e.body)...)
-	case codecNone:
-	}
-	if codec == codecNone || len(destination)-bodyOffset >= len(e.body) {
-		destination = append(destination[:bodyOffset], e.body...)
-		destination[frameOffset+blockHeaderBytes-2] = byte(codecNone)
+	if destination = codec.AppendCompressed(destination, body); codec != codecNone && len(destination)-bodyOffset >= len(body) {
+		destination = append(destination[:bodyOffset], body...)
+		destination[frameOffset+blockHeaderBytes-2] = flags | byte(codecNone)
 	}
 
 	frame := destination[frameOffset:]
@@ -156,25 +141,16 @@ func (e *blockEncoder) appendBlock(destination []byte, source *block, codec Code
 	return destination
 }
 
-func newCompressor() *zstd.Encoder {
-	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-		zstd.WithEncoderCRC(false), zstd.WithWindowSize(128<<10), zstd.WithLowerEncoderMem(true),
-		zstd.WithAllLitEntropyCompression(true))
-	if err != nil {
-		panic(fmt.Sprintf("chain: invalid Zstandard encoder options: %v", err))
+// joinBody returns the body of a block with no source, valid until the next call.
+func (e *blockEncoder) joinBody(entries *block) []byte {
+	e.body = e.body[:0]
+	offset := 0
+	for _, end := range entries.ends {
+		e.body, offset = binary.AppendUvarint(e.body, uint64(end-offset)), end
 	}
-	return compressor
+	e.body = append(e.body, entries.data...)
+	return e.body
 }
-
-// getDecompressor returns the process's stateless, concurrency-safe decoder.
-var getDecompressor = sync.OnceValue(func() *zstd.Decoder {
-	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(4),
-		zstd.WithDecoderMaxMemory(maxBodyBytes), zstd.WithDecodeAllCapLimit(true))
-	if err != nil {
-		panic(fmt.Sprintf("chain: invalid Zstandard decoder options: %v", err))
-	}
-	return decompressor
-})
 
 // blockHeader is the fixed part of an encoded block.
 type blockHeader struct {
@@ -182,6 +158,7 @@ type blockHeader struct {
 	entryCount int
 	bodyBytes  int
 	codec      Codec
+	hasSource  bool
 	nodeCount  int
 }
 
@@ -195,7 +172,8 @@ func checkFrame(frame []byte) (blockHeader, error) {
 		start:      byteOrder.Uint64(frame[8:]),
 		entryCount: int(byteOrder.Uint32(frame[16:])),
 		bodyBytes:  int(byteOrder.Uint32(frame[20:])),
-		codec:      Codec(frame[24]),
+		codec:      Codec(frame[24] &^ sourceFlag),
+		hasSource:  frame[24]&sourceFlag != 0,
 		nodeCount:  int(frame[25]),
 	}
 	if header.start > MaxSize || header.bodyBytes > maxBodyBytes || header.entryCount > min(header.bodyBytes, maxBlockBytes) ||
@@ -215,45 +193,37 @@ func (b *block) decode(frame []byte) error {
 	for range header.nodeCount {
 		b.spanning, frame = append(b.spanning, Hash(frame)), frame[hashBytes:]
 	}
-	// The decoder copies in 16-byte steps when the output has this much slack.
-	const decoderSlackBytes = 16
-	body := slices.Grow(b.body[:0], header.bodyBytes+decoderSlackBytes)
-	switch header.codec {
-	case codecNone:
-		body = append(body, frame...)
-	case CodecZstd:
-		body, err = getDecompressor().DecodeAll(frame, body)
-	case CodecS2:
-		// Decode would allocate any length that the frame claims.
-		if length, _ := s2.DecodedLen(frame); length == header.bodyBytes {
-			body, err = s2.Decode(body, frame)
-		}
-	default:
-		return fmt.Errorf("%w: block at index %d has unknown codec %d", ErrDamaged, b.start, header.codec)
+	if header.hasSource {
+		err = b.decodeWithSource(header, frame)
+	} else {
+		err = b.decodeBody(header, frame)
 	}
 	if err != nil {
-		return fmt.Errorf("%w: decompress the block at index %d: %w", ErrDamaged, b.start, err)
-	}
-	if len(body) != header.bodyBytes || !b.splitBody(body, header.entryCount) {
-		return fmt.Errorf("%w: block at index %d has a malformed body", ErrDamaged, b.start)
+		return fmt.Errorf("%w: decode the block at index %d: %w", ErrDamaged, b.start, err)
 	}
 	return nil
 }
 
-// splitBody sets data and ends from an uncompressed body.
-func (b *block) splitBody(body []byte, entryCount int) bool {
-	b.ends = slices.Grow(b.ends[:0], entryCount)
+// decodeBody sets data and ends from the compressed body of a block with no source.
+func (b *block) decodeBody(header blockHeader, compressed []byte) error {
+	body, err := header.codec.AppendDecompressed(b.body[:0], compressed, header.bodyBytes)
+	if err != nil {
+		return err
+	}
+	b.ends = slices.Grow(b.ends[:0], header.entryCount)
 	rest, total := body, 0
-	for range entryCount {
+	for range header.entryCount {
 		length, width := binary.Uvarint(rest)
 		if width <= 0 || length > MaxEntryBytes {
-			return false
+			return errors.New("an entry length is malformed")
 		}
 		rest, total = rest[width:], total+int(length)
 		b.ends = append(b.ends, total)
 	}
-	b.body, b.data = body, rest
-	return total == len(rest)
+	if b.body, b.data = body, rest; total != len(rest) {
+		return fmt.Errorf("entries have %d bytes, expected %d", len(rest), total)
+	}
+	return nil
 }
 
 func (b *block) clone() block {

@@ -2,8 +2,9 @@
 // immutable segment files.
 //
 // Entries fill blocks and blocks fill segments, at boundaries that depend only
-// on the entries, so the nodes of a company can exchange segments. Memory, open
-// files and the time to open do not depend on the chain's length.
+// on the entries and their sources, so the nodes of a company can exchange
+// segments. Memory, open files and the time to open do not depend on the
+// chain's length.
 //
 // A chain is not durable by itself. BeginFlush takes a Mark, Flush.Commit syncs
 // the files up to it, and the owner then stores the mark and passes it to Open
@@ -67,9 +68,10 @@ type Damage struct {
 type Options struct {
 	// Salt salts the leaves. Nil leaves them unsalted.
 	Salt SaltFunc
-	// Codec compresses new blocks. The default is CodecZstd, except that the
-	// background writer uses CodecS2 above fastCodecRate.
+	// Codec compresses new blocks. The default is CodecZstd.
 	Codec Codec
+	// Locate is required by SetSources.
+	Locate LocateFunc
 	// BlockBytes and SegmentBytes are uncompressed sizes. They apply to a new
 	// chain; an existing one keeps those in its mark.
 	BlockBytes   int
@@ -94,7 +96,8 @@ func checkSizes(blockBytes int, segmentBytes int64) error {
 }
 
 // Chain is an append-only Merkle log. One goroutine at a time may call Append,
-// BeginFlush and Close; all other methods are safe for concurrent use.
+// SetSources, SkipSourceBytes, BeginFlush and Close; all other methods are safe
+// for concurrent use.
 type Chain struct {
 	fs        vfs.FS
 	directory string
@@ -107,15 +110,15 @@ type Chain struct {
 	catalog         vfs.File
 	isCatalogClosed bool
 
-	// Only the goroutine that appends uses this.
+	// Only the goroutine that appends uses these.
 	activeWeight int64
+	cursor       sourceCursor
 
 	// writeMutex is held while blocks are written, and guards this group. It is
 	// taken before mutex.
 	writeMutex     sync.Mutex
 	encoder        blockEncoder
-	rate           rateMeter
-	frame          []byte
+	frames         []byte
 	writebackStart int64
 	unsynced       []*segmentHandle // sealed since the last BeginFlush
 	flushedSize    uint64           // tail.start at the last BeginFlush
@@ -152,16 +155,11 @@ func (c *Chain) Append(entry []byte) uint64 {
 	index := c.tail.getEnd()
 	c.tail.data = append(c.tail.data, entry...)
 	c.tail.ends = append(c.tail.ends, len(c.tail.data))
-	if c.tail.getWeight() >= c.options.BlockBytes {
-		c.updateTreeLocked()
-		c.queueTailLocked()
+	if len(c.cursor.sources) > 0 {
+		c.matchSourceLocked(entry)
 	}
-	mustWrite := c.scheduleWriteLocked()
-	c.mutex.Unlock()
-
-	if mustWrite {
-		c.writeQueue()
-	}
+	c.endFullTailLocked()
+	c.finishAppend()
 	return index
 }
 

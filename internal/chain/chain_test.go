@@ -370,9 +370,15 @@ func FuzzDecodeMark(f *testing.F) {
 
 func FuzzDecodeBlock(f *testing.F) {
 	source := block{start: 5, data: bytes.Repeat([]byte("ab"), 100), ends: []int{0, 150, 200}, spanning: []Hash{{1}}}
-	f.Add(new(blockEncoder).appendBlock(nil, &source, CodecZstd))
-	f.Add(new(blockEncoder).appendBlock(nil, &source, CodecS2))
-	f.Add(new(blockEncoder).appendBlock(nil, &source, codecNone))
+	f.Add(new(blockEncoder).appendBlock(nil, &source, storedSource{}, CodecZstd))
+	f.Add(new(blockEncoder).appendBlock(nil, &source, storedSource{}, CodecS2))
+	f.Add(new(blockEncoder).appendBlock(nil, &source, storedSource{}, codecNone))
+	var references referenceEncoder
+	references.addLiterals(&source, 1)
+	references.addEntry([]byte("ab"), 2, 146, []byte("ab"))
+	references.addLiterals(&source, 3)
+	stored := storedSource{compressed: CodecZstd.AppendCompressed(nil, source.data), dataBytes: len(source.data), references: references.encoded}
+	f.Add(new(blockEncoder).appendBlock(nil, &source, stored, CodecZstd))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		if frame = bytes.Clone(frame); len(frame) >= 8 { // reach the code behind the checksum
 			byteOrder.PutUint32(frame[4:], uint32(len(frame)))

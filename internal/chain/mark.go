@@ -68,7 +68,7 @@ func (m *Mark) Encode() []byte {
 	for _, value := range []uint64{m.sealedCount, m.activeStart, uint64(m.activeBytes), uint64(m.activeWeight)} {
 		data = byteOrder.AppendUint64(data, value)
 	}
-	return new(blockEncoder).appendBlock(m.tree.appendTo(data), &m.tail, codecNone)
+	return new(blockEncoder).appendBlock(m.tree.appendTo(data), &m.tail, storedSource{}, codecNone)
 }
 
 // DecodeMark reverses Mark.Encode.

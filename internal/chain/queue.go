@@ -3,31 +3,39 @@ package chain
 import "slices"
 
 const (
-	// backgroundWriteBytes of full blocks start the background writer. Several
-	// blocks in a row find the compressor's tables in the CPU cache.
-	backgroundWriteBytes = 256 << 10
+	// backgroundWriteBytes of full blocks start the background writer, which
+	// writes them in one system call.
+	backgroundWriteBytes = 1 << 20
 	// maxQueueBytes of full blocks make Append wait until they are written.
 	maxQueueBytes = 16 << 20
 	// maxSpareBlockCount limits the buffers that are kept for reuse.
-	maxSpareBlockCount = 32
+	maxSpareBlockCount = 128
 )
 
 // queuedBlock is a full block that waits to be written.
 type queuedBlock struct {
 	block
+	source storedSource
 	// isShared reports that a reader has seen the block's buffers.
 	isShared bool
 	// sealingTree is the tree at the block's end if the block ends its segment.
 	sealingTree *frontier
 }
 
+// getQueueWeight counts the capacity of the buffer, so that the limits on the
+// queue bound its memory even if the blocks are small.
+func (q *queuedBlock) getQueueWeight() int { return cap(q.data) + len(q.ends) }
+
 // queueTailLocked moves the tail to the queue and starts a new one.
-func (c *Chain) queueTailLocked() {
-	queued := &queuedBlock{block: c.tail, isShared: c.isTailShared}
-	if c.activeWeight += int64(queued.getWeight()); c.activeWeight >= c.options.SegmentBytes {
+func (c *Chain) queueTailLocked(source storedSource) {
+	c.updateTreeLocked()
+	queued := &queuedBlock{block: c.tail, source: source, isShared: c.isTailShared}
+	// A source can end a block of any size, and a segment has at most maxSegmentBlocks.
+	minWeight := (c.options.SegmentBytes + maxSegmentBlocks - 1) / maxSegmentBlocks
+	if c.activeWeight += max(int64(queued.getWeight()), minWeight); c.activeWeight >= c.options.SegmentBytes {
 		queued.sealingTree, c.activeWeight = new(c.tree), 0
 	}
-	c.queue, c.queueWeight = append(c.queue, queued), c.queueWeight+queued.getWeight()
+	c.queue, c.queueWeight = append(c.queue, queued), c.queueWeight+queued.getQueueWeight()
 	if last := len(c.spareBlocks) - 1; last >= 0 {
 		c.tail = c.spareBlocks[last] // Delete zeroes the element, so this is a statement of its own.
 		c.spareBlocks = slices.Delete(c.spareBlocks, last, last+1)
@@ -35,6 +43,15 @@ func (c *Chain) queueTailLocked() {
 		c.tail = block{data: make([]byte, 0, c.options.BlockBytes*9/8), ends: make([]int, 0, len(queued.ends)*9/8)}
 	}
 	c.tail.start, c.isTailShared = c.tree.size, false
+}
+
+// finishAppend releases mutex, and writes the queue if that is due.
+func (c *Chain) finishAppend() {
+	mustWrite := c.scheduleWriteLocked()
+	c.mutex.Unlock()
+	if mustWrite {
+		c.writeQueue()
+	}
 }
 
 // scheduleWriteLocked starts the background writer if it is due, and reports
@@ -57,32 +74,39 @@ func (c *Chain) scheduleWriteLocked() bool {
 func (c *Chain) writeQueue() {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	for queued := c.peekQueue(); queued != nil; queued = c.peekQueue() {
-		c.recordError(c.writeBlock(queued))
+	for blocks := c.peekQueue(); len(blocks) > 0; blocks = c.peekQueue() {
+		c.recordError(c.writeBlocks(blocks))
 	}
 }
 
-// peekQueue returns the next block to write, or nil, which ends the writer.
-func (c *Chain) peekQueue() *queuedBlock {
+// peekQueue returns the blocks of the next write, which lie in one segment. An
+// empty result ends the writer.
+func (c *Chain) peekQueue() []*queuedBlock {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.queue) == 0 || c.err != nil {
 		c.hasWriter = false
 		return nil
 	}
-	return c.queue[0]
+	count, weight := 1, c.queue[0].getWeight()
+	for count < len(c.queue) && weight < 2*backgroundWriteBytes && c.queue[count-1].sealingTree == nil {
+		count, weight = count+1, weight+c.queue[count].getWeight()
+	}
+	return slices.Clone(c.queue[:count])
 }
 
-// dequeueLocked removes the first block, which has been written.
-func (c *Chain) dequeueLocked() {
-	written := c.queue[0]
-	c.queue, c.queueWeight = slices.Delete(c.queue, 0, 1), c.queueWeight-written.getWeight()
-	if written.isShared {
-		// A reader that follows the end of the chain needs this block next.
-		c.cache.addBlock(&written.block)
-	} else if len(c.spareBlocks) < maxSpareBlockCount && cap(written.data) <= 2*c.options.BlockBytes {
-		c.spareBlocks = append(c.spareBlocks, block{data: written.data[:0], ends: written.ends[:0], spanning: written.spanning[:0]})
+// dequeueLocked removes the first count blocks, which have been written.
+func (c *Chain) dequeueLocked(count int) {
+	for _, written := range c.queue[:count] {
+		c.queueWeight -= written.getQueueWeight()
+		if written.isShared {
+			// A reader that follows the end of the chain needs this block next.
+			c.cache.addBlock(new(written.block))
+		} else if len(c.spareBlocks) < maxSpareBlockCount && cap(written.data) <= 2*c.options.BlockBytes {
+			c.spareBlocks = append(c.spareBlocks, block{data: written.data[:0], ends: written.ends[:0], spanning: written.spanning[:0]})
+		}
 	}
+	c.queue = slices.Delete(c.queue, 0, count)
 }
 
 func (c *Chain) findInQueueLocked(index uint64) *block {

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,23 +34,29 @@ func (c *Chain) createSegment(number uint64, tree *frontier) (segmentView, error
 	}, nil
 }
 
-// writeBlock writes the first block of the queue, and seals the segment if that
-// block ends it.
-func (c *Chain) writeBlock(queued *queuedBlock) error {
-	c.frame = c.encoder.appendBlock(c.frame[:0], &queued.block, c.selectCodec(queued.getWeight()))
-	file, offset := c.active.handle.getWritableFile(), c.active.getLast().offset
-	next := boundary{index: queued.getEnd(), offset: offset + int64(len(c.frame))}
-	if _, err := file.WriteAt(c.frame, offset); err != nil {
+// writeBlocks writes the first blocks of the queue, and seals the segment if the
+// last of them ends it.
+func (c *Chain) writeBlocks(blocks []*queuedBlock) error {
+	// Readers see only the boundaries up to the length that they copied.
+	boundaries, next := c.active.boundaries, c.active.getLast()
+	file, offset := c.active.handle.getWritableFile(), next.offset
+	c.frames = c.frames[:0]
+	for _, queued := range blocks {
+		c.frames = c.encoder.appendBlock(c.frames, &queued.block, queued.source, cmp.Or(c.options.Codec, CodecZstd))
+		next = boundary{index: queued.getEnd(), offset: offset + int64(len(c.frames))}
+		boundaries = append(boundaries, next)
+	}
+	if _, err := file.WriteAt(c.frames, offset); err != nil {
 		return err
 	}
 
 	c.mutex.Lock()
-	c.active.boundaries = append(c.active.boundaries, next)
-	c.dequeueLocked()
+	c.active.boundaries = boundaries
+	c.dequeueLocked(len(blocks))
 	c.mutex.Unlock()
 
-	if queued.sealingTree != nil {
-		return c.sealSegment(queued.sealingTree)
+	if tree := blocks[len(blocks)-1].sealingTree; tree != nil {
+		return c.sealSegment(tree)
 	}
 	if next.offset-c.writebackStart >= writebackBytes {
 		// The last, partial page is left out: a write to a page under writeback may block.

@@ -151,6 +151,17 @@ func (r *Reader) ReadCount(limit int) int {
 	return int(count)
 }
 
+// ReadSize reads an unsigned integer of at most limit. Unlike a count, it may
+// exceed the remaining bytes, so the caller must be able to afford limit.
+func (r *Reader) ReadSize(limit int) int {
+	size := r.ReadUint()
+	if size > uint64(limit) {
+		r.Fail("size %d exceeds the limit %d", size, limit)
+		return 0
+	}
+	return int(size)
+}
+
 // ReadFixed reads exactly length bytes. It returns nil on error.
 func (r *Reader) ReadFixed(length int) []byte {
 	if length > len(r.data) {

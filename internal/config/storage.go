@@ -27,11 +27,6 @@ type Storage struct {
 	// TransferRate limits the bytes a second that the node downloads, and those that it serves, for catch-up,
 	// repair and backup.
 	TransferRate ByteSize `toml:"transfer_rate,omitempty"`
-	// DenseCompression keeps Zstandard for private entries above 4 MiB a second, where the default changes to S2.
-	// JSON values then take a third less space. It is off because it costs about 0.5 microseconds an entry when CPU
-	// is scarcest; turn it on where disk limits and CPU does not (journal/chain-format.md). It can differ between
-	// nodes and restarts.
-	DenseCompression bool `toml:"dense_compression,omitempty"`
 	// DiskReserve is the free space below which the node refuses new writes.
 	DiskReserve ByteSize `toml:"disk_reserve,omitempty"`
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/nerova-freight/ledger/contract"
@@ -48,22 +49,26 @@ func (r *Replica) applyEntry(index uint64, data []byte) error {
 	if len(data) == 0 {
 		return nil
 	}
-	stamp, data, err := decodeLogEntry(data)
-	if err != nil {
+	if err := r.logEntry.decode(data); err != nil {
 		return err
 	}
-	reader := codec.NewReader(data)
+	stamp, reader := r.logEntry.stamp, newSliceReader(r.logEntry.records)
+	privateBodies := reader
+	if len(r.logEntry.frames) > 0 {
+		privateBodies = newSliceReader(r.logEntry.transactions)
+		r.storage.Private.SetSources(r.logEntry.frames)
+		defer r.storage.Private.SetSources(nil)
+	}
 	r.unflushed.milliseconds += stamp.elapsed
 	r.expireRequests(stamp)
 	for reader.Len() > 0 {
 		switch kind := reader.ReadUint8(); kind {
 		case recordPrivate:
-			if request := readRequest(reader, data, contract.Private); reader.Err() == nil && r.admitRequest(request, stamp) {
-				entry := &ledger.Entry{Kind: ledger.KindPrivate, Origin: r.options.Company, Time: stamp.time, SharedSize: r.wovenSize}
-				r.executeRequest(request, entry, codec.NewReader(request.Body))
+			if request := readRequest(reader, privateBodies, contract.Private); reader.Err() == nil {
+				r.applyPrivateRequest(request, stamp)
 			}
 		case recordShared:
-			if request := readRequest(reader, data, contract.Shared); reader.Err() == nil && r.admitRequest(request, stamp) {
+			if request := readRequest(reader, reader, contract.Shared); reader.Err() == nil && r.admitRequest(request, stamp) {
 				r.queueSharedRequest(request)
 			}
 		case recordAgent:
@@ -75,10 +80,22 @@ func (r *Replica) applyEntry(index uint64, data []byte) error {
 		}
 	}
 	r.finishFormingBatch()
-	if err := reader.Finish(); err != nil {
+	if err := cmp.Or(reader.Finish(), privateBodies.Finish()); err != nil {
 		return err
 	}
 	return r.storage.Err()
+}
+
+func (r *Replica) applyPrivateRequest(request Request, stamp stampMilliseconds) {
+	if r.admitRequest(request, stamp) {
+		entry := &ledger.Entry{Kind: ledger.KindPrivate, Origin: r.options.Company, Time: stamp.time, SharedSize: r.wovenSize}
+		r.executeRequest(request, entry, codec.NewReader(request.Body))
+		return
+	}
+	// The transactions of a retry are in the chain already. Those of a refused request must stay out of its files.
+	known, isKnown := r.findRequest(request.Key)
+	isRetry := isKnown && known.Phase == PhaseApplied && known.Scope == contract.Private && known.Digest == request.Digest
+	r.storage.Private.SkipSourceBytes(len(request.Body), isRetry)
 }
 
 // executeRequest executes the request's transactions from body, and remembers

@@ -3,24 +3,39 @@ package replica
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/s2"
-
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/chain"
 	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
-// A company log entry is the version byte, a Stamp (three varints of
-// milliseconds), a boolean that says whether the rest is an S2 block, and
-// records up to its end.
+// A company log entry is:
+//
+//	the version byte, and a Stamp as three varints of milliseconds
+//	a list of frames, each the length of its data and then its Zstandard bytes
+//	the uncompressed length of the rest if that is an S2 block, and otherwise 0
+//	records, up to the entry's end
+//
+// If there are frames, their data is the transaction lists of the private
+// requests, in order, and the records omit those lists. A frame ends between
+// two transactions and holds no request id, so the private chain stores it
+// unchanged. See journal/precompressed-blocks.md.
 const logEntryVersion = 1
 
 const (
-	// minCompressedBytes is the size of the records from which compressing them
-	// once saves more than it costs. See journal/performance.md.
-	minCompressedBytes = 12 << 10
+	// minFramedBytes of private transactions go into frames. Smaller frames
+	// compress too badly to be kept for good.
+	minFramedBytes = 12 << 10
+	// minCompressedBytes of the remaining records are compressed: from this
+	// size on, that can save a block of the write-ahead log.
+	minCompressedBytes = 6 << 10
+	// bytesPerCompressor of private transactions are worth another goroutine, up
+	// to maxCompressorCount.
+	bytesPerCompressor = 128 << 10
+	maxCompressorCount = 4
 	// maxRecordsBytes is above the size of any entry that the log accepts.
 	maxRecordsBytes = 128 << 20
 )
@@ -39,53 +54,163 @@ type Stamp struct {
 // stampMilliseconds is a decoded Stamp.
 type stampMilliseconds struct{ time, elapsed, window int64 }
 
-// encodingBuffers is the scratch space of EncodeLogEntry.
-type encodingBuffers struct{ joined, compressed []byte }
+// logEntryEncoder is the scratch space of EncodeLogEntry.
+type logEntryEncoder struct {
+	// records and transactions are the two parts of the entry, uncompressed.
+	records, transactions []byte
+	// frameLists holds the encoded frames of each compressor.
+	frameLists [maxCompressorCount]struct{ encoded, scratch []byte }
+	compressed []byte
+}
 
-var encodingBufferPool = sync.Pool{New: func() any { return new(encodingBuffers) }}
+var logEntryEncoderPool = sync.Pool{New: func() any { return new(logEntryEncoder) }}
 
 // EncodeLogEntry returns the log entry that holds records.
 func EncodeLogEntry(stamp Stamp, records [][]byte) []byte {
-	buffers, _ := encodingBufferPool.Get().(*encodingBuffers)
-	defer encodingBufferPool.Put(buffers)
-	body := buffers.joined[:0]
-	for _, record := range records {
-		body = append(body, record...)
+	encoder, _ := logEntryEncoderPool.Get().(*logEntryEncoder)
+	defer logEntryEncoderPool.Put(encoder)
+	var frames [][]byte
+	if encoder.splitRecords(records) && len(encoder.transactions) >= minFramedBytes {
+		frames = splitFrames(encoder.transactions)
+	} else {
+		encoder.records = encoder.records[:0]
+		for _, record := range records {
+			encoder.records = append(encoder.records, record...)
+		}
 	}
-	buffers.joined = body
-	isCompressed := len(body) >= minCompressedBytes
-	if isCompressed {
-		buffers.compressed = slices.Grow(buffers.compressed[:0], s2.MaxEncodedLen(len(body)))
-		body = s2.Encode(buffers.compressed, body)
-	}
-	const maxHeaderBytes = 32
+
+	const maxHeaderBytes = 40
 	header := append(make([]byte, 0, maxHeaderBytes), logEntryVersion)
 	for _, number := range []int64{stamp.Time.UnixMilli(), stamp.Elapsed.Milliseconds(), stamp.RequestWindow.Milliseconds()} {
 		header = codec.AppendInt(header, number)
 	}
-	return bytes.Join([][]byte{codec.AppendBool(header, isCompressed), body}, nil)
+	parts := append(make([][]byte, 0, maxCompressorCount+3), codec.AppendCount(header, len(frames)))
+	for index := range encoder.compressFrames(frames) {
+		parts = append(parts, encoder.frameLists[index].encoded)
+	}
+	if len(encoder.records) < minCompressedBytes {
+		return bytes.Join(append(parts, []byte{0}, encoder.records), nil)
+	}
+	encoder.compressed = chain.CodecS2.AppendCompressed(codec.AppendCount(encoder.compressed[:0], len(encoder.records)), encoder.records)
+	return bytes.Join(append(parts, encoder.compressed), nil)
 }
 
-// ExtractRecords returns the concatenated, uncompressed records of a log entry.
+// splitRecords separates the private transaction lists from the rest of
+// records. It returns false if records are too short for frames, or malformed.
+func (e *logEntryEncoder) splitRecords(records [][]byte) bool {
+	byteCount := 0
+	for _, data := range records {
+		byteCount += len(data)
+	}
+	if byteCount < minFramedBytes {
+		return false
+	}
+	e.records, e.transactions = e.records[:0], e.transactions[:0]
+	for _, data := range records {
+		for reader := newSliceReader(data); reader.Len() > 0; {
+			record := reader.getUnread()
+			var privateBody []byte
+			switch reader.ReadUint8() {
+			case recordPrivate:
+				privateBody = readRequest(reader, reader, contract.Private).Body
+			case recordShared:
+				readRequest(reader, reader, contract.Shared)
+			case recordAgent:
+				reader.ReadBytes()
+			default:
+				return false
+			}
+			if reader.Err() != nil {
+				return false
+			}
+			e.records = append(e.records, record[:len(record)-reader.Len()-len(privateBody)]...)
+			e.transactions = append(e.transactions, privateBody...)
+		}
+	}
+	return true
+}
+
+// splitFrames cuts a well-formed transaction list into parts of about equal
+// length. Each is at most a chain block and one transaction long.
+func splitFrames(transactions []byte) (frames [][]byte) {
+	for len(transactions) > chain.DefaultBlockBytes {
+		frameCount := (len(transactions) + chain.DefaultBlockBytes - 1) / chain.DefaultBlockBytes
+		reader := codec.NewReader(transactions)
+		for maxRestBytes := len(transactions) - len(transactions)/frameCount; reader.Len() > maxRestBytes; {
+			ledger.ReadTransaction(reader)
+		}
+		end := len(transactions) - reader.Len()
+		frames, transactions = append(frames, transactions[:end]), transactions[end:]
+	}
+	if len(transactions) > 0 {
+		frames = append(frames, transactions)
+	}
+	return frames
+}
+
+// compressFrames encodes frames into the first of frameLists, and returns how
+// many of those it used.
+func (e *logEntryEncoder) compressFrames(frames [][]byte) int {
+	if len(frames) == 0 {
+		return 0
+	}
+	compressorCount := min(max(len(e.transactions)/bytesPerCompressor, 1), maxCompressorCount, len(frames))
+	compressPart := func(index int) {
+		list := &e.frameLists[index]
+		list.encoded = list.encoded[:0]
+		for _, data := range frames[index*len(frames)/compressorCount : (index+1)*len(frames)/compressorCount] {
+			list.scratch = chain.CodecZstd.AppendCompressed(list.scratch[:0], data)
+			list.encoded = codec.AppendBytes(codec.AppendCount(list.encoded, len(data)), list.scratch)
+		}
+	}
+	var compressors sync.WaitGroup
+	for index := 1; index < compressorCount; index++ {
+		compressors.Go(func() { compressPart(index) })
+	}
+	compressPart(0)
+	compressors.Wait()
+	return compressorCount
+}
+
+// logEntry is a decoded log entry.
+type logEntry struct {
+	stamp   stampMilliseconds
+	records []byte
+	// frames is empty if records include the private transaction lists.
+	// Otherwise transactions is the data of all frames.
+	frames       []chain.Source
+	transactions []byte
+}
+
+// ExtractRecords returns the concatenated, uncompressed records of a log entry,
+// without the private transactions that are in its frames.
 func ExtractRecords(data []byte) ([]byte, error) {
-	_, records, err := decodeLogEntry(data)
-	return records, err
+	var entry logEntry
+	err := entry.decode(data)
+	return entry.records, err
 }
 
-// decodeLogEntry returns the stamp and the concatenated records of an entry.
-func decodeLogEntry(data []byte) (stamp stampMilliseconds, records []byte, err error) {
+// decode replaces the contents of e. It reuses the buffer of transactions, and
+// never that of records, which the caller may keep.
+func (e *logEntry) decode(data []byte) (err error) {
 	reader := codec.NewReader(data)
 	reader.ReadVersion("log entry", logEntryVersion)
-	stamp = stampMilliseconds{time: reader.ReadInt(), elapsed: reader.ReadInt(), window: reader.ReadInt()}
-	isCompressed := reader.ReadBool()
-	if records = reader.ReadRest(); !isCompressed {
-		return stamp, records, reader.Finish()
+	e.stamp = stampMilliseconds{time: reader.ReadInt(), elapsed: reader.ReadInt(), window: reader.ReadInt()}
+	clear(e.frames)
+	e.frames, e.transactions = e.frames[:0], e.transactions[:0]
+	for count := reader.ReadCount(reader.Len()); count > 0 && reader.Err() == nil; count-- {
+		start := len(e.transactions)
+		length, compressed := reader.ReadSize(maxRecordsBytes-start), reader.ReadBytes()
+		if e.transactions, err = chain.CodecZstd.AppendDecompressed(e.transactions, compressed, length); err != nil {
+			return fmt.Errorf("%w: frame %d: %w", codec.ErrMalformed, len(e.frames), err)
+		}
+		e.frames = append(e.frames, chain.Source{Data: e.transactions[start:], Compressed: compressed})
 	}
-	if length, _ := s2.DecodedLen(records); length > maxRecordsBytes {
-		return stamp, nil, fmt.Errorf("%w: records have %d bytes, limit %d", codec.ErrMalformed, length, maxRecordsBytes)
+	length := reader.ReadSize(maxRecordsBytes)
+	if e.records = reader.ReadRest(); length > 0 {
+		if e.records, err = chain.CodecS2.AppendDecompressed(nil, e.records, length); err != nil {
+			return fmt.Errorf("%w: records: %w", codec.ErrMalformed, err)
+		}
 	}
-	if records, err = s2.Decode(nil, records); err != nil {
-		return stamp, nil, fmt.Errorf("%w: %w", codec.ErrMalformed, err)
-	}
-	return stamp, records, nil
+	return reader.Finish()
 }

@@ -94,17 +94,31 @@ func EncodeRequest(scope contract.Scope, key RequestKey, transactions []ledger.T
 // IsSharedRecord reports whether record, from EncodeRequest, is a shared request.
 func IsSharedRecord(record []byte) bool { return len(record) > 0 && record[0] == recordShared }
 
-// readRequest reads what follows the kind byte of a request record. data is
-// the input of reader.
-func readRequest(reader *codec.Reader, data []byte, scope contract.Scope) Request {
+// sliceReader is a reader that can return its input.
+type sliceReader struct {
+	codec.Reader
+	data []byte
+}
+
+func newSliceReader(data []byte) *sliceReader {
+	return &sliceReader{Reader: *codec.NewReader(data), data: data}
+}
+
+func (r *sliceReader) getUnread() []byte { return r.data[len(r.data)-r.Len():] }
+
+// readRequest reads what follows the kind byte of a request record. It reads
+// the transaction list from bodies, which may be reader.
+func readRequest(reader, bodies *sliceReader, scope contract.Scope) Request {
 	request := Request{Scope: scope, Key: RequestKey(reader.ReadString())}
 	reader.ReadInto(request.Digest[:])
-	request.Count = reader.ReadCount(ledger.MaxBatchTransactionCount)
-	bodyStart := len(data) - reader.Len()
-	for range request.Count {
-		ledger.ReadTransaction(reader)
+	request.Count = reader.ReadSize(ledger.MaxBatchTransactionCount)
+	body := bodies.getUnread()
+	for count := request.Count; count > 0 && bodies.Err() == nil; count-- {
+		ledger.ReadTransaction(&bodies.Reader)
 	}
-	request.Body = data[bodyStart : len(data)-reader.Len()]
+	if request.Body = body[:len(body)-bodies.Len()]; bodies.Err() != nil {
+		reader.Fail("request has a malformed transaction list: %v", bodies.Err())
+	}
 	if request.Key == "" || (request.Key[0] == tableUUIDRequests && len(request.Key) != 1+len(uuid.Nil)) {
 		reader.Fail("request has an invalid key of %d bytes", len(request.Key))
 	}

@@ -69,6 +69,7 @@ type Replica struct {
 	executor  *execution.Executor
 	forming   outboxBatch
 	output    Output
+	logEntry  logEntry
 	scratch   []byte
 	unflushed struct {
 		logBytes, entryCount int

@@ -66,8 +66,14 @@ func (w *world) newTransaction(contractName string, operation interface{ Encode(
 // newPut returns a private transaction that differs from all others.
 func (w *world) newPut() ledger.Transaction {
 	w.idCount++
+	// A padded value makes the leader compress its log entry into frames.
+	const paddedPutInterval, paddingBytes = 32, 13 << 10
+	var padding []byte
+	if w.idCount%paddedPutInterval == 0 {
+		padding = make([]byte, paddingBytes)
+	}
 	return w.newTransaction(records.Name, records.Operation{Writes: []records.Write{{
-		Key: fmt.Sprintf("%s-key-%d", privateMarker, w.random.IntN(4)), Value: fmt.Append(nil, privateMarker, uniqueMarker, w.idCount),
+		Key: fmt.Sprintf("%s-key-%d", privateMarker, w.random.IntN(4)), Value: fmt.Append(padding, privateMarker, uniqueMarker, w.idCount),
 	}}})
 }
 

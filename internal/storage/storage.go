@@ -49,7 +49,7 @@ type Options struct {
 	// BlockBytes and SegmentBytes apply to new chains. Zero selects the default.
 	BlockBytes   int
 	SegmentBytes int64
-	// PrivateCodec compresses the private chain. The default follows the write rate.
+	// PrivateCodec compresses the private chain. The default is Zstandard.
 	PrivateCodec chain.Codec
 	// Archives holds the archive of each chain, by ChainID, or nil.
 	Archives [chainCount]chain.Archive
@@ -144,6 +144,7 @@ func (s *Storage) openChains(name string, options Options) (err error) {
 		*target, err = chain.Open(s.layout.fs, s.layout.getChainPath(name, id), manifest.Marks[id], chain.Options{
 			Salt:               options.GetSalt(id),
 			Codec:              options.getCodec(id),
+			Locate:             ledger.LocatePrivateTransaction,
 			WritesInBackground: !options.State.DisableBackgroundWork,
 			BlockBytes:         options.BlockBytes,
 			SegmentBytes:       options.SegmentBytes,
