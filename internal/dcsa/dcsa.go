@@ -22,10 +22,11 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// Path is the feed's URL path.
-const Path = "/v2/events"
+// PathPrefix starts the URL path of every operation of the standard.
+const PathPrefix = "/v2/"
 
 const (
+	eventsPath = PathPrefix + "events"
 	apiVersion = "2.2.0"
 	// maxExaminedEntryCount ends a page, even an empty one, and bounds one container's history.
 	maxExaminedEntryCount = 100_000
@@ -48,17 +49,19 @@ type scan struct {
 
 	events       []*event
 	omittedCount int
-	// lastIndex is the last shared entry examined.
-	lastIndex uint64
-	hasMore   bool
+	// linkedEntryCount counts the offers, proposals and handoffs that were read for the page's events.
+	linkedEntryCount int
+	cursor
+	hasMore bool
 }
 
-// NewHandler returns the handler of GET Path.
+// NewHandler returns the handler of PathPrefix.
 func NewHandler(source Ledger) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		header := writer.Header()
-		header.Set("Content-Type", "application/json")
-		header.Set("API-Version", apiVersion)
+		if request.URL.Path != eventsPath || request.Method != http.MethodGet && request.Method != http.MethodHead {
+			WriteError(writer, request, status.Newf(codes.NotFound, "no route for %s %.200s; only GET %s is served", request.Method, request.URL.Path, eventsPath))
+			return
+		}
 		page := &scan{ledger: source, events: []*event{}}
 		query, err := url.ParseQuery(request.URL.RawQuery)
 		if err == nil {
@@ -70,14 +73,18 @@ func NewHandler(source Ledger) http.Handler {
 			err = page.run(request.Context())
 		}
 		if err != nil {
-			writeError(writer, request, status.Convert(err))
+			WriteError(writer, request, status.Convert(err))
 			return
 		}
+		header := writer.Header()
+		setCommonHeaders(header)
 		header.Set("Current-Page", formatLink(request, query))
-		query.Set("cursor", formatCursor(page.lastIndex))
+		query.Set("cursor", page.cursor.encode())
 		// Clients stop at a page without Next-Page, so the link for the next poll has its own header.
 		if header.Set("Nerova-Resume-Page", formatLink(request, query)); page.hasMore {
 			header.Set("Next-Page", formatLink(request, query))
+			// DCSA's conformance client for 2.2 reads this header, which the specification lacks.
+			header.Set("Next-Page-Cursor", page.cursor.encode())
 		}
 		header.Set("Nerova-Omitted-Count", strconv.Itoa(page.omittedCount))
 		_ = json.NewEncoder(writer).Encode(page.events) // A failed write means that the client is gone.
@@ -85,10 +92,17 @@ func NewHandler(source Ledger) http.Handler {
 }
 
 func formatLink(request *http.Request, query url.Values) string {
-	return (&url.URL{Scheme: "https", Host: request.Host, Path: Path, RawQuery: query.Encode()}).String()
+	return (&url.URL{Scheme: "https", Host: request.Host, Path: eventsPath, RawQuery: query.Encode()}).String()
 }
 
-func writeError(writer http.ResponseWriter, request *http.Request, failure *status.Status) {
+func setCommonHeaders(header http.Header) {
+	header.Set("Content-Type", "application/json")
+	header.Set("API-Version", apiVersion)
+}
+
+// WriteError writes failure in the standard's error schema.
+func WriteError(writer http.ResponseWriter, request *http.Request, failure *status.Status) {
+	setCommonHeaders(writer.Header())
 	statusCode := runtime.HTTPStatusFromCode(failure.Code())
 	writer.WriteHeader(statusCode)
 	_ = json.NewEncoder(writer).Encode(map[string]any{ // A failed write means that the client is gone.
@@ -107,7 +121,7 @@ func getIndex(text string) uint64 {
 }
 
 func (s *scan) run(ctx context.Context) error {
-	if s.lastIndex = s.filter.afterIndex; s.filter.matchesNothing {
+	if s.cursor = s.filter.start; s.filter.matchesNothing {
 		return nil
 	}
 	configuration, err := s.ledger.GetConfiguration(ctx, &nerovav1.GetConfigurationRequest{MinimumPosition: formatPosition(s.lastIndex)})
@@ -132,20 +146,28 @@ func (s *scan) addEntries(ctx context.Context, entries []*nerovav1.Entry) (isDon
 		if commitTime > s.filter.latest {
 			return true, nil
 		}
-		built, err := s.buildEvent(ctx, entry)
-		switch {
-		case err != nil:
-			return true, err
-		case built == nil || commitTime < s.filter.earliest || !s.filter.matches(built):
-		case !built.isConformant():
-			s.omittedCount++
-		case len(s.events) == s.filter.limit:
-			s.hasMore = true
+		if s.hasMore = s.linkedEntryCount >= maxExaminedEntryCount; s.hasMore {
 			return true, nil
-		default:
-			s.events = append(s.events, built)
 		}
-		s.lastIndex = getIndex(entry.Position)
+		events, err := s.buildEvents(ctx, entry)
+		if err != nil {
+			return true, err
+		}
+		index := getIndex(entry.Position)
+		for eventIndex, built := range events {
+			switch {
+			case index == s.lastIndex+1 && eventIndex < s.eventCount:
+			case commitTime < s.filter.earliest || !s.filter.matches(built):
+			case !built.isConformant():
+				s.omittedCount++
+			case len(s.events) == s.filter.limit:
+				s.cursor, s.hasMore = cursor{index - 1, eventIndex}, true
+				return true, nil
+			default:
+				s.events = append(s.events, built)
+			}
+		}
+		s.cursor = cursor{lastIndex: index}
 	}
 	return false, nil
 }

@@ -75,11 +75,13 @@ func TestFeed(t *testing.T) {
 
 	t.Run("filters", func(t *testing.T) {
 		for query, expected := range map[string]string{
-			"equipmentReference=" + first + "&limit=1":          "STUF GTIN ",
-			"equipmentReference=CSQU3054383":                    "",
-			"equipmentEventTypeCode=DISC,STUF":                  "STUF DISC ",
-			"UNLocationCode=BEANR":                              "DISC ",
-			"eventType=SHIPMENT":                                "",
+			"equipmentReference=" + first + "&limit=1": "STUF GTIN ",
+			"equipmentReference=CSQU3054383":           "",
+			"equipmentEventTypeCode=DISC,STUF":         "STUF DISC ",
+			"UNLocationCode=BEANR":                     "DISC ",
+			"eventType=SHIPMENT":                       "",
+			"transportEventTypeCode=ARRI,ARRI":         "",
+			"transportEventTypeCode=DEPA,ARRI&documentTypeCode=CBR,BKG,SHI,SRM,TRD,ARN,VGM,CAS,CUS,DGD,OOG": "STUF GTIN DISC ",
 			"carrierBookingReference=X":                         "",
 			"eventCreatedDateTime:gt=2999-01-01T00:00:00+01:00": "",
 		} {
@@ -100,7 +102,7 @@ func TestFeed(t *testing.T) {
 			listed, _, _ := listEvents(t, "/v2/events?eventCreatedDateTime"+operator+"="+url.QueryEscape(bound))
 			require.Equal(t, expected, listed, operator)
 		}
-		for _, query := range []string{"limit=0", "cursor=x", "container=A", "eventCreatedDateTime:near=2026-01-01T00:00:00Z"} {
+		for _, query := range []string{"limit=0", "cursor=x", "container=A", "UNLocationCode=", "documentTypeCode=X", "eventCreatedDateTime:near=2026-01-01T00:00:00Z"} {
 			require.Equal(t, 400, get(t, "/v2/events?"+query).StatusCode, query)
 		}
 	})
@@ -128,6 +130,68 @@ func TestFeed(t *testing.T) {
 		correct(carrier, port, "port1", "GTOT")
 		_, codes, _ := listEvents(t, "/v2/events?equipmentReference="+third)
 		require.Equal(t, "INSP GTOT ", codes)
+	})
+
+	const gateOutTime, gateInTime = "2026-07-01T10:00:00+02:00", "2026-07-02T09:00:00+02:00"
+	// commitGateOutAndIn offers a new container with a gate-out, and accepts it with a gate-in at acceptedTime.
+	commitGateOutAndIn := func(t *testing.T, serialNumber int, acceptedTime string) (container string) {
+		container = clustertest.FormatContainerNumber(serialNumber)
+		clustertest.Commit(t, carrier, client.Register(&client.Custody{Container: container}),
+			client.Handoff(&client.Custody{Container: container, To: "port1", EventType: "GTOT", EventTime: gateOutTime, Load: "laden", Location: "NLRTM"}))
+		clustertest.Commit(t, port, client.Accept(&client.Custody{Container: container, EventType: "GTIN", EventTime: acceptedTime, Load: "laden", Location: "BEANR"}))
+		return container
+	}
+	describeEvents := func(t *testing.T, target string) (descriptions []string) {
+		events, _, _ := listEvents(t, target)
+		ids := map[string]bool{}
+		for _, listed := range events {
+			descriptions = append(descriptions, listed.EquipmentEventTypeCode+" "+listed.EventDateTime+" "+listed.EventLocation.UNLocationCode)
+			ids[listed.EventID] = true
+		}
+		require.Len(t, ids, len(events))
+		return descriptions
+	}
+	gateOut, gateIn := "GTOT "+gateOutTime+" NLRTM", "GTIN "+gateInTime+" BEANR"
+
+	t.Run("an offer and an acceptance with different codes are two events", func(t *testing.T) {
+		_, _, resumeLink := listEvents(t, "/v2/events?limit=1")
+		container := commitGateOutAndIn(t, 4, gateInTime)
+		require.Equal(t, []string{gateOut, gateIn}, describeEvents(t, resumeLink))
+		require.Equal(t, []string{gateOut, gateIn}, describeEvents(t, "/v2/events?limit=1&equipmentReference="+container))
+
+		target := "/v2/events?equipmentReference=" + commitGateOutAndIn(t, 5, "")
+		require.Equal(t, []string{gateOut}, describeEvents(t, target), "the gate-in must not get the time of the gate-out")
+		require.Equal(t, "1", get(t, target).Header.Get("Nerova-Omitted-Count"))
+	})
+
+	t.Run("a correction keeps the latest value of each field that it omits", func(t *testing.T) {
+		const correctedTime = "2026-07-02T11:00:00+02:00"
+		container := commitGateOutAndIn(t, 6, gateInTime)
+		for _, arguments := range []*client.Custody{
+			{EventTime: correctedTime}, {Remark: "seal intact"}, {EventType: "GTOT", Location: "NLAMS"}, {Location: "BEZEE"},
+		} {
+			arguments.Container = container
+			proposal := clustertest.Commit(t, carrier, client.Correct(arguments))
+			clustertest.Commit(t, port, client.ConfirmCorrection(&client.Custody{Container: container, Reference: proposal.Position}))
+		}
+		require.Equal(t,
+			[]string{gateOut, gateIn, "GTIN " + correctedTime + " BEANR", "GTOT " + gateOutTime + " NLAMS", "GTIN " + correctedTime + " BEZEE"},
+			describeEvents(t, "/v2/events?equipmentReference="+container))
+	})
+
+	t.Run("Next-Page-Cursor continues the same query", func(t *testing.T) {
+		header := get(t, "/v2/events?limit=1").Header
+		require.Equal(t, get(t, header.Get("Next-Page")).Body, get(t, "/v2/events?limit=1&cursor="+header.Get("Next-Page-Cursor")).Body)
+	})
+
+	t.Run("every error has the standard's form", func(t *testing.T) {
+		for expectedStatusCode, response := range map[int]clustertest.HTTPResponse{
+			401: clustertest.RequestHTTP(t, node, "", "/v2/events", ""), 404: get(t, "/v2/event-subscriptions"),
+		} {
+			require.Equal(t, expectedStatusCode, response.StatusCode)
+			require.Equal(t, "2.2.0", response.Header.Get("API-Version"))
+			require.Contains(t, response.Body, fmt.Sprintf(`"statusCode":%d`, expectedStatusCode))
+		}
 	})
 
 	t.Run("responses match the published schema", func(t *testing.T) {

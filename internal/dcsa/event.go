@@ -3,7 +3,6 @@ package dcsa
 import (
 	"cmp"
 	"context"
-	"slices"
 	"strings"
 
 	"github.com/google/uuid"
@@ -50,71 +49,89 @@ func (e *event) getLocationCode() string {
 	return e.EventLocation.UNLocationCode
 }
 
-// buildEvent returns the equipment event that entry records, or nil if there is none. An offer and a
-// proposed correction become events only when they are agreed to.
-func (s *scan) buildEvent(ctx context.Context, entry *nerovav1.Entry) (*event, error) {
+// occurrence is what the ledger records about one physical event. Any field but position can be empty.
+type occurrence struct {
+	// position is that of the entry from which the event's id is derived.
+	position                            string
+	eventCode, time, load, locationCode string
+}
+
+func readOccurrence(entry *nerovav1.Entry) occurrence {
 	_, arguments := entry.Transaction.GetCustody()
-	var earlierPosition string
+	return occurrence{entry.Position, arguments.GetEventType(), arguments.GetEventTime(), arguments.GetLoad(), arguments.GetLocation()}
+}
+
+// fillFrom returns o with its empty fields taken from earlier.
+func (o occurrence) fillFrom(earlier occurrence) occurrence {
+	return occurrence{
+		o.position, cmp.Or(o.eventCode, earlier.eventCode), cmp.Or(o.time, earlier.time),
+		cmp.Or(o.load, earlier.load), cmp.Or(o.locationCode, earlier.locationCode),
+	}
+}
+
+// buildEvents returns the equipment events that entry records. An offer and a proposed correction become
+// events only when they are agreed to.
+func (s *scan) buildEvents(ctx context.Context, entry *nerovav1.Entry) (events []*event, err error) {
+	occurrences, err := s.listOccurrences(ctx, entry)
+	for _, source := range occurrences {
+		if source.eventCode == "" {
+			continue
+		}
+		_, arguments := entry.Transaction.GetCustody()
+		built := &event{
+			// Every member derives the same id for an entry.
+			EventID:                uuid.NewSHA1(uuid.NameSpaceURL, []byte("nerova:"+s.consortiumID+"/"+source.position)).String(),
+			EventCreatedDateTime:   apijson.FormatTime(entry.Time),
+			EventType:              eventTypeEquipment,
+			EventClassifierCode:    "ACT",
+			EventDateTime:          source.time,
+			EquipmentEventTypeCode: source.eventCode,
+			EquipmentReference:     arguments.Container,
+			EmptyIndicatorCode:     strings.ToUpper(source.load),
+		}
+		if source.locationCode != "" {
+			built.EventLocation = &location{UNLocationCode: source.locationCode}
+		}
+		events = append(events, built)
+	}
+	return events, err
+}
+
+func (s *scan) listOccurrences(ctx context.Context, entry *nerovav1.Entry) ([]occurrence, error) {
+	own := readOccurrence(entry)
 	switch entry.Result.GetAction() {
 	case custody.ActionRegistered.String(), custody.ActionTransferred.String(), custody.ActionMoved.String():
+		return []occurrence{own}, nil
 	case custody.ActionRemarked.String():
 		// Any member can remark, and an event does not show who sent it.
-		if entry.Origin != entry.Result.Holder && arguments.EventType != eventCodeInspected {
-			return nil, nil
+		if entry.Origin == entry.Result.Holder || own.eventCode == eventCodeInspected {
+			return []occurrence{own}, nil
 		}
 	case custody.ActionAccepted.String():
-		earlierPosition = entry.FindLink(nerovav1.RelationReference)
-	case custody.ActionCorrected.String(), custody.ActionReversed.String():
-		earlierPosition = arguments.Reference
-	default:
-		return nil, nil
-	}
-	var earlier *nerovav1.CustodyOperation
-	if earlierPosition != "" {
-		earlierEntry, err := s.ledger.GetEntry(ctx, &nerovav1.GetEntryRequest{Position: earlierPosition})
+		offer, err := s.readEntry(ctx, entry.FindLink(nerovav1.RelationReference))
 		if err != nil {
 			return nil, err
 		}
-		if entry.Result.Action == custody.ActionCorrected.String() {
-			if isByParties, err := s.isCorrectionByParties(ctx, entry, earlierEntry.Origin); !isByParties {
-				return nil, err
-			}
+		// A gate-out and a gate-in are two events, and neither has the time or location of the other.
+		offered := readOccurrence(offer)
+		if own.eventCode != "" && offered.eventCode != "" && own.eventCode != offered.eventCode {
+			return []occurrence{offered, own}, nil
 		}
-		_, earlier = earlierEntry.Transaction.GetCustody()
+		return []occurrence{own.fillFrom(offered)}, nil
+	case custody.ActionReversed.String():
+		proposal, err := s.readProposal(ctx, entry)
+		if err != nil {
+			return nil, err
+		}
+		return []occurrence{own.fillFrom(readOccurrence(proposal))}, nil
+	case custody.ActionCorrected.String():
+		return s.listCorrectedOccurrences(ctx, entry)
 	}
-	built := &event{
-		EventCreatedDateTime:   apijson.FormatTime(entry.Time),
-		EventType:              eventTypeEquipment,
-		EventClassifierCode:    "ACT",
-		EventDateTime:          cmp.Or(arguments.EventTime, earlier.GetEventTime()),
-		EquipmentEventTypeCode: cmp.Or(arguments.EventType, earlier.GetEventType()),
-		EquipmentReference:     arguments.Container,
-		EmptyIndicatorCode:     strings.ToUpper(cmp.Or(arguments.Load, earlier.GetLoad())),
-	}
-	if built.EquipmentEventTypeCode == "" {
-		return nil, nil
-	}
-	// Every member derives the same id for an entry.
-	built.EventID = uuid.NewSHA1(uuid.NameSpaceURL, []byte("nerova:"+s.consortiumID+"/"+entry.Position)).String()
-	if code := cmp.Or(arguments.Location, earlier.GetLocation()); code != "" {
-		built.EventLocation = &location{UNLocationCode: code}
-	}
-	return built, nil
+	return nil, nil
 }
 
-// isCorrectionByParties reports whether proposer and the origin of confirmation are the parties of the
-// corrected handoff. The contract checks that only for a container's latest handoff.
-func (s *scan) isCorrectionByParties(ctx context.Context, confirmation *nerovav1.Entry, proposer string) (bool, error) {
-	handoff, err := s.ledger.GetEntry(ctx, &nerovav1.GetEntryRequest{Position: confirmation.FindLink(nerovav1.RelationReference)})
-	if err != nil {
-		return false, err
-	}
-	_, original := handoff.Transaction.GetCustody()
-	_, corrected := confirmation.Transaction.GetCustody()
-	parties := []string{handoff.Giver, handoff.Receiver}
-	isTransfer := slices.Contains([]string{
-		custody.ActionTransferred.String(), custody.ActionAccepted.String(), custody.ActionReversed.String(),
-	}, handoff.Result.GetAction())
-	return isTransfer && original.GetContainer() == corrected.Container &&
-		slices.Contains(parties, proposer) && slices.Contains(parties, confirmation.Origin), nil
+// readEntry reads an entry outside the scanned range, and counts it toward the page's limit.
+func (s *scan) readEntry(ctx context.Context, position string) (*nerovav1.Entry, error) {
+	s.linkedEntryCount++
+	return s.ledger.GetEntry(ctx, &nerovav1.GetEntryRequest{Position: position})
 }

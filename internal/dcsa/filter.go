@@ -2,6 +2,7 @@ package dcsa
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"math"
 	"net/url"
@@ -21,16 +22,22 @@ const (
 
 // unmatchedParameters are the standard's filters on values that the shared chain does not hold.
 var unmatchedParameters = []string{
-	"shipmentEventTypeCode", "documentTypeCode", "transportEventTypeCode", "carrierBookingReference", "bookingReference",
-	"transportDocumentID", "transportDocumentReference", "scheduleID", "transportCallID", "vesselIMONumber",
-	"carrierVoyageNumber", "exportVoyageNumber", "carrierServiceCode",
+	"carrierBookingReference", "bookingReference", "transportDocumentID", "transportDocumentReference", "scheduleID",
+	"transportCallID", "vesselIMONumber", "carrierVoyageNumber", "exportVoyageNumber", "carrierServiceCode",
+}
+
+// otherEventCodes holds the values of each filter on shipment and transport events. The whole list is the
+// filter's default, which generated clients send, so only a part of it excludes equipment events.
+var otherEventCodes = map[string][]string{
+	"shipmentEventTypeCode":  strings.Fields("RECE DRFT PENA PENU REJE APPR ISSU SURR SUBM VOID CONF REQS CMPL HOLD RELS"),
+	"documentTypeCode":       strings.Fields("CBR BKG SHI SRM TRD ARN VGM CAS CUS DGD OOG"),
+	"transportEventTypeCode": strings.Fields("ARRI DEPA"),
 }
 
 // filter is a parsed query.
 type filter struct {
-	limit int
-	// afterIndex is the last shared entry that an earlier page examined.
-	afterIndex   uint64
+	limit        int
+	start        cursor
 	container    string
 	locationCode string
 	eventCodes   []string
@@ -39,8 +46,27 @@ type filter struct {
 	matchesNothing   bool
 }
 
-func formatCursor(index uint64) string {
-	return base64.RawURLEncoding.EncodeToString(strconv.AppendUint(nil, index, 10))
+// cursor is where a page ends.
+type cursor struct {
+	// lastIndex is the last shared entry whose events were all examined.
+	lastIndex uint64
+	// eventCount is the number of the next entry's events that were examined.
+	eventCount int
+}
+
+const cursorFormat = "%d.%d"
+
+func (c cursor) encode() string {
+	return base64.RawURLEncoding.EncodeToString(fmt.Appendf(nil, cursorFormat, c.lastIndex, c.eventCount))
+}
+
+func decodeCursor(text string) (decoded cursor, err error) {
+	data, _ := base64.RawURLEncoding.DecodeString(text) // The comparison below reports a failure.
+	_, err = fmt.Sscanf(string(data), cursorFormat, &decoded.lastIndex, &decoded.eventCount)
+	if err != nil || decoded.encode() != text || decoded.lastIndex > math.MaxInt64 {
+		return cursor{}, fmt.Errorf("%.40q is not the cursor of an earlier page", text)
+	}
+	return decoded, nil
 }
 
 func parseFilter(query url.Values) (*filter, error) {
@@ -55,16 +81,15 @@ func parseFilter(query url.Values) (*filter, error) {
 
 func (f *filter) parseParameter(name, value string) (err error) {
 	switch baseName, operator, _ := strings.Cut(name, ":"); {
+	case strings.TrimSpace(value) == "":
+		return errors.New("the value is empty; omit the parameter")
 	case name == "limit":
 		if f.limit, err = strconv.Atoi(value); err != nil || f.limit < 1 {
 			return fmt.Errorf("%.40q is not a positive integer", value)
 		}
 		f.limit = min(f.limit, maxLimit)
 	case name == "cursor":
-		decoded, decodeErr := base64.RawURLEncoding.DecodeString(value)
-		if f.afterIndex, err = strconv.ParseUint(string(decoded), 10, 63); err != nil || decodeErr != nil {
-			return fmt.Errorf("%.40q is not the cursor of an earlier page", value)
-		}
+		f.start, err = decodeCursor(value)
 	case name == "sort":
 		if value != "eventCreatedDateTime" && value != "eventCreatedDateTime:ASC" {
 			return fmt.Errorf("%.40q is not supported; the only order is eventCreatedDateTime:ASC", value)
@@ -81,6 +106,10 @@ func (f *filter) parseParameter(name, value string) (err error) {
 		f.locationCode, err = custody.ParseLocation(value)
 	case baseName == "eventCreatedDateTime":
 		return f.parseTimeBound(operator, value)
+	case otherEventCodes[name] != nil:
+		codes, err := parseCodes(value, otherEventCodes[name])
+		f.matchesNothing = f.matchesNothing || len(slices.Compact(slices.Sorted(slices.Values(codes)))) < len(otherEventCodes[name])
+		return err
 	case slices.Contains(unmatchedParameters, name):
 		f.matchesNothing = true
 	default:

@@ -109,11 +109,11 @@ func (s *Server) requireLevel(level token.Level, handler http.Handler) http.Hand
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		presented := s.newCredential(request.Header.Get("Authorization"), request.TLS)
 		if err := presented.checkLevel(level); err != nil {
-			writeHTTPError(writer, err)
+			writeHTTPError(writer, request, err)
 			return
 		}
 		if presented.bearerToken == "" && new(http.CrossOriginProtection).Check(request) != nil {
-			writeHTTPError(writer, status.Error(codes.PermissionDenied, "a cross-origin request from a browser needs a bearer token"))
+			writeHTTPError(writer, request, status.Error(codes.PermissionDenied, "a cross-origin request from a browser needs a bearer token"))
 			return
 		}
 		writer.Header().Set("Cache-Control", "no-store")

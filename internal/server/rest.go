@@ -16,6 +16,7 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -26,6 +27,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/dcsa"
 	"github.com/nerova-freight/ledger/internal/timetext"
 	"github.com/nerova-freight/ledger/internal/token"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 const jsonContentType = "application/json"
@@ -44,25 +46,25 @@ func (s *Server) addHTTPRoutes() error {
 		}),
 		runtime.WithOutgoingHeaderMatcher(func(name string) (string, bool) { return name, name == nerovav1.PositionHeader }),
 		runtime.WithForwardResponseOption(setPendingStatusCode),
-		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, writer http.ResponseWriter, _ *http.Request, err error) {
-			writeHTTPError(writer, err)
+		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, writer http.ResponseWriter, request *http.Request, err error) {
+			writeHTTPError(writer, request, err)
 		}),
 		runtime.WithRoutingErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, writer http.ResponseWriter, request *http.Request, statusCode int) {
 			if statusCode == http.StatusMethodNotAllowed {
-				writeHTTPError(writer, status.Errorf(codes.NotFound, "no route for %s %.200s; every write is POST /v1/submit, and every read is a GET", request.Method, request.URL.Path))
+				writeHTTPError(writer, request, status.Errorf(codes.NotFound, "no route for %s %.200s; every write is POST /v1/submit, and every read is a GET", request.Method, request.URL.Path))
 				return
 			}
-			writeHTTPError(writer, status.Errorf(codes.NotFound, "no route for %s %.200s; /openapi.json lists the routes", request.Method, request.URL.Path))
+			writeHTTPError(writer, request, status.Errorf(codes.NotFound, "no route for %s %.200s; /openapi.json lists the routes", request.Method, request.URL.Path))
 		}),
 	)
 	if err := nerovav1.RegisterLedgerHandlerServer(context.Background(), gateway, s.api); err != nil {
 		return err
 	}
-	s.gateway = s.requireLevel(token.LevelRead, s.limitBody(gateway))
+	s.gateway = s.requireLevel(token.LevelRead, s.limitBody(checkParameters(gateway)))
 	s.httpRoutes.Handle("/v1/", s.gateway)
 	// The gateway cannot call a streaming method in the same process.
 	s.Handle("GET /v1/watch", token.LevelRead, http.HandlerFunc(s.serveWatch))
-	s.Handle("GET "+dcsa.Path, token.LevelRead, s.limitBody(dcsa.NewHandler(s.api)))
+	s.Handle(dcsa.PathPrefix, token.LevelRead, s.limitBody(checkParameters(dcsa.NewHandler(s.api))))
 	// The console's files hold no data; its requests carry the token that the user enters.
 	s.Handle("GET "+console.Path, 0, console.NewHandler())
 	s.Handle("GET /{$}", 0, http.RedirectHandler(console.Path, http.StatusFound))
@@ -91,18 +93,38 @@ func (s *Server) limitBody(handler http.Handler) http.Handler {
 		_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline.Add(httpTransferTimeout))
 		byteCount := request.ContentLength
 		if byteCount > nerovav1.MaxRequestBytes {
-			writeHTTPError(writer, status.Errorf(codes.InvalidArgument, "the body has %d bytes, limit %d", byteCount, nerovav1.MaxRequestBytes))
+			writeHTTPError(writer, request, status.Errorf(codes.InvalidArgument, "the body has %d bytes, limit %d", byteCount, nerovav1.MaxRequestBytes))
 			return
 		}
 		if byteCount < 0 {
 			byteCount = nerovav1.MaxRequestBytes
 		}
 		if !s.bodyBytes.TryAcquire(byteCount) {
-			writeHTTPError(writer, newOverloadError("bytes of request bodies", maxBodyBytes))
+			writeHTTPError(writer, request, newOverloadError("bytes of request bodies", maxBodyBytes))
 			return
 		}
 		defer s.bodyBytes.Release(byteCount)
 		request.Body = http.MaxBytesReader(writer, request.Body, nerovav1.MaxRequestBytes)
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+// checkParameters refuses what grpc-gateway would drop silently: the query of a POST, such as a
+// request_id, and a minimum position header that is repeated or not ASCII. It puts that header in the
+// context, for a handler that is not the gateway.
+func checkParameters(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/submit" && request.URL.RawQuery != "" {
+			writeHTTPError(writer, request, status.Error(codes.InvalidArgument, "POST /v1/submit takes no query parameters; put request_id and timeout_ms in the JSON body"))
+			return
+		}
+		if text := strings.Join(request.Header.Values(nerovav1.MinimumPositionHeader), ","); text != "" {
+			if _, err := ledger.ParsePosition(text); err != nil {
+				writeHTTPError(writer, request, newInvalidArgument(nerovav1.MinimumPositionHeader, err))
+				return
+			}
+			request = request.WithContext(metadata.NewIncomingContext(request.Context(), metadata.Pairs(nerovav1.MinimumPositionHeader, text)))
+		}
 		handler.ServeHTTP(writer, request)
 	})
 }
@@ -114,7 +136,7 @@ func setPendingStatusCode(_ context.Context, writer http.ResponseWriter, message
 	return nil
 }
 
-func writeHTTPError(writer http.ResponseWriter, err error) {
+func writeHTTPError(writer http.ResponseWriter, request *http.Request, err error) {
 	described := describeError(err)
 	switch codes.Code(described.Code) {
 	case codes.Unauthenticated:
@@ -122,6 +144,10 @@ func writeHTTPError(writer http.ResponseWriter, err error) {
 	case codes.Unavailable, codes.ResourceExhausted:
 		writer.Header().Set("Retry-After", "1")
 	default:
+	}
+	if strings.HasPrefix(request.URL.Path, dcsa.PathPrefix) {
+		dcsa.WriteError(writer, request, status.New(codes.Code(described.Code), described.Message))
+		return
 	}
 	writer.Header().Set("Content-Type", jsonContentType)
 	writer.WriteHeader(runtime.HTTPStatusFromCode(codes.Code(described.Code)))
@@ -137,7 +163,7 @@ func (s *Server) serveWatch(writer http.ResponseWriter, request *http.Request) {
 		err = strictQueryParser{}.Parse(watchRequest, values, utilities.NewDoubleArray(nil))
 	}
 	if err != nil {
-		writeHTTPError(writer, status.Error(codes.InvalidArgument, err.Error()))
+		writeHTTPError(writer, request, status.Error(codes.InvalidArgument, err.Error()))
 		return
 	}
 	controller, isStarted := http.NewResponseController(writer), false
@@ -154,7 +180,7 @@ func (s *Server) serveWatch(writer http.ResponseWriter, request *http.Request) {
 		return errors.Join(err, controller.Flush())
 	})
 	if !isStarted {
-		writeHTTPError(writer, err)
+		writeHTTPError(writer, request, err)
 		return
 	}
 	_, _ = fmt.Fprintf(writer, "{\"error\":%s}\n", apijson.Marshal(describeError(err)))

@@ -110,6 +110,28 @@ func TestREST(t *testing.T) {
 		require.Contains(t, requireHTTP(t, node, 404, "/v1/records/k", "1"), "every write is POST /v1/submit")
 	})
 
+	t.Run("a request id in the query is not ignored", func(t *testing.T) {
+		body := requireHTTP(t, node, 400, "/v1/submit?request_id=order-8", formatRequest("", `{"put":{"key":"never","value":1}}`))
+		require.Contains(t, body, "takes no query parameters")
+		requireHTTP(t, node, 404, "/v1/records/never", "")
+	})
+
+	t.Run("a minimum position header is not ignored", func(t *testing.T) {
+		httpClient, err := node.Company.NewHTTPClient()
+		require.NoError(t, err)
+		for _, path := range []string{"/v1/records/k", "/v2/events"} {
+			for _, values := range [][]string{{"carrier1:999999\u00a0"}, {"shared:0", "carrier1:999999"}, {"port1:0"}} {
+				request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.HTTPURL+path, nil)
+				require.NoError(t, err)
+				request.Header = http.Header{"Authorization": {"Bearer " + node.Company.Profile.Token}, nerovav1.MinimumPositionHeader: values}
+				response, err := httpClient.Do(request)
+				require.NoError(t, err)
+				require.NoError(t, response.Body.Close())
+				require.Equal(t, 400, response.StatusCode, "%s %q", path, values)
+			}
+		}
+	})
+
 	t.Run("a time may omit its seconds and have an unescaped plus sign", func(t *testing.T) {
 		for _, text := range []string{"2001-07-07T14:00:00+02:00", "2001-07-07T14:00%2B02:00", "2001-07-07+14:00+0200", "2001-07-07T12:00Z"} {
 			require.Contains(t, requireHTTP(t, node, 404, "/v1/containers/CSQU3054383/holder?time="+text, ""), "registered after 2001-07-07T12:00:00.000Z")
