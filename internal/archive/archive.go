@@ -17,17 +17,14 @@ import (
 type Archive struct {
 	store  Store
 	prefix string
-	// aead is nil for the shared chain, which is stored as it is.
-	aead cipher.AEAD
+	aead   cipher.AEAD
 }
 
 // New returns the archive of one of company's chains in store.
 func New(store Store, id consortium.ID, company string, chainID storage.ChainID, secret *ledger.Secret) *Archive {
-	archive := &Archive{store: store, prefix: path.Join(id.String(), company, chainID.String())}
-	if chainID == storage.PrivateChain {
-		archive.aead = newArchiveCipher(secret.DeriveKey("archive v1"))
+	return &Archive{
+		store: store, prefix: path.Join(id.String(), company, chainID.String()), aead: newArchiveCipher(secret.DeriveKey("archive v1")),
 	}
-	return archive
 }
 
 // getKey includes the root, so a company that is restored from a backup and
@@ -40,8 +37,8 @@ func (a *Archive) getKey(segment chain.Segment) string {
 func (a *Archive) OpenSegment(ctx context.Context, segment chain.Segment) (chain.SegmentFile, error) {
 	key := a.getKey(segment)
 	object, err := a.store.Open(ctx, key)
-	if err != nil || a.aead == nil {
-		return object, err
+	if err != nil {
+		return nil, err
 	}
 	return keyWrapper{aead: a.aead, objectKey: key}.decrypt(ctx, object)
 }
@@ -84,11 +81,10 @@ func (a *Archive) upload(ctx context.Context, source *chain.Chain, segment chain
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	key, contents, size := a.getKey(segment), chain.NewSegmentReader(ctx, file), file.GetSize()
-	if a.aead != nil {
-		if contents, size, err = (keyWrapper{aead: a.aead, objectKey: key}).encrypt(contents, size); err != nil {
-			return err
-		}
+	key := a.getKey(segment)
+	contents, size, err := keyWrapper{aead: a.aead, objectKey: key}.encrypt(chain.NewSegmentReader(ctx, file), file.GetSize())
+	if err != nil {
+		return err
 	}
 	return a.store.Put(ctx, key, contents, size)
 }

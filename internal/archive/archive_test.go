@@ -172,6 +172,26 @@ func TestPrivateSegmentsNeedTheCompanyKey(t *testing.T) {
 	}
 }
 
+// The substitute has valid checksums and the expected index, so only authentication can expose it.
+func TestArchivedSegmentsThatTheCompanyDidNotUploadAreNotRead(t *testing.T) {
+	for _, id := range storage.ChainIDs {
+		store := newDirectoryStore(t)
+		fixture, archiver := newNode(t, store)
+		fixture.WriteAndFlush(900)
+		require.NoError(t, archiver.MoveSegments(t.Context()))
+		segment, err := fixture.Storage.GetChain(id).GetSegment(0)
+		require.NoError(t, err)
+		original, err := archiver.Archives[id].OpenSegment(t.Context(), segment)
+		require.NoError(t, err)
+		substitute := readAll(t, original)
+		require.NoError(t, store.Put(t.Context(), archiver.Archives[id].getKey(segment), bytes.NewReader(substitute), int64(len(substitute))))
+
+		fixture.Reopen()
+		_, err = fixture.Storage.GetChain(id).Get(t.Context(), 0)
+		require.ErrorIs(t, err, chain.ErrDamaged, "%s chain", id)
+	}
+}
+
 func TestNothingIsDeletedWithoutAVerifiedCopy(t *testing.T) {
 	store := &faultyStore{Store: newDirectoryStore(t), isDown: true}
 	fixture, archiver := newNode(t, store)

@@ -3,7 +3,9 @@
 //
 // An object's key names its contents, so the nodes of a company can share one
 // store: the first to need the room uploads a segment, and the others only
-// verify that copy. Private segments are encrypted under the company's key.
+// verify that copy. The segments of both chains are encrypted and authenticated
+// under the company's key: a read checks only block checksums, which whoever can
+// write to the store could recompute.
 package archive
 
 import (
