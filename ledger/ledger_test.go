@@ -121,3 +121,12 @@ func FuzzDecodeEntry(f *testing.F) {
 		}
 	})
 }
+
+func TestAnotherEntryAtALostIndexHasAnotherSalt(t *testing.T) {
+	secret := ledger.NewSecret([32]byte{1})
+	disclosedSalt := secret.AppendLeafSalt(nil, 7, []byte("lost entry"))
+	require.Len(t, disclosedSalt, ledger.LeafSaltBytes)
+	require.Equal(t, disclosedSalt, ledger.NewSecret([32]byte{1}).AppendLeafSalt(nil, 7, []byte("lost entry")))
+	require.NotEqual(t, disclosedSalt, secret.AppendLeafSalt(nil, 7, []byte("next entry")))
+	require.NotEqual(t, disclosedSalt, secret.AppendLeafSalt(nil, 8, []byte("lost entry")))
+}

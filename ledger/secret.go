@@ -6,6 +6,8 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // LeafSaltBytes is the length of a private leaf's salt. The leaf's data is the
@@ -42,10 +44,12 @@ func (s *Secret) DeriveKey(purpose string, numbers ...uint64) Hash {
 	return Hash(mac.Sum(nil))
 }
 
-// AppendLeafSalt appends the salt of the private entry at index. One salt
-// reveals nothing about another.
-func (s *Secret) AppendLeafSalt(buffer []byte, index uint64) []byte {
-	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, 0), index)
+// AppendLeafSalt appends the salt of the private entry at index: the encryption
+// of the entry's XXH64 and the index. One salt reveals nothing about another.
+// A restored company fills lost indexes again, so the index alone would give a
+// new entry the salt of one that may have been disclosed.
+func (s *Secret) AppendLeafSalt(buffer []byte, index uint64, entry []byte) []byte {
+	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, xxhash.Sum64(entry)), index)
 	salt := buffer[len(buffer)-LeafSaltBytes:]
 	s.leafCipher.Encrypt(salt, salt)
 	return buffer

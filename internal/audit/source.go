@@ -118,7 +118,7 @@ func (run QueryFunc) ReadPage(ctx context.Context, id storage.ChainID, start uin
 			if page = codec.AppendBytes(page, data); id == storage.SharedChain {
 				return nil
 			}
-			if page = secret.AppendLeafSalt(page, index); ledger.EntryKind(data[0]) != ledger.KindAnchor {
+			if page = secret.AppendLeafSalt(page, index, data); ledger.EntryKind(data[0]) != ledger.KindAnchor {
 				return nil
 			}
 			entry, err := ledger.DecodeEntry(data)

@@ -20,8 +20,8 @@ const testDirectory = "chain"
 
 var smallOptions = Options{BlockBytes: 200, SegmentBytes: 1500}
 
-func appendTestSalt(destination []byte, index uint64) []byte {
-	return byteOrder.AppendUint64(destination, index*31)
+func appendTestSalt(destination []byte, index uint64, entry []byte) []byte {
+	return byteOrder.AppendUint64(destination, index*31+uint64(len(entry)))
 }
 
 // makeEntry returns entries of varied length, including empty ones and ones
@@ -112,7 +112,7 @@ func TestRootsAndProofsMatchTlog(t *testing.T) {
 				leaf := makeEntry(index)
 				require.Equal(t, index, target.Append(leaf))
 				if salt != nil {
-					leaf = append(salt(nil, index), leaf...)
+					leaf = append(salt(nil, index, leaf), leaf...)
 				}
 				added, err := tlog.StoredHashes(int64(index), leaf, reference)
 				require.NoError(t, err)

@@ -20,7 +20,7 @@ const (
 
 // SaltFunc appends the salt of the leaf at index to destination. The leaf is
 // the salt followed by the entry. It must be safe for concurrent use.
-type SaltFunc func(destination []byte, index uint64) []byte
+type SaltFunc func(destination []byte, index uint64, entry []byte) []byte
 
 // The first byte of a hashed message.
 const (
@@ -46,17 +46,17 @@ const (
 	maxBatchLeafCount = 128
 )
 
-// encodePrefix returns the bytes that precede the entry at index in its leaf's hash.
-func (h *leafHasher) encodePrefix(index uint64) []byte {
+// encodePrefix returns the bytes that precede entry at index in its leaf's hash.
+func (h *leafHasher) encodePrefix(index uint64, entry []byte) []byte {
 	h.scratch = append(h.scratch[:0], leafPrefix)
 	if h.salt != nil {
-		h.scratch = h.salt(h.scratch, index)
+		h.scratch = h.salt(h.scratch, index, entry)
 	}
 	return h.scratch
 }
 
 func (h *leafHasher) hashLeaf(index uint64, entry []byte) Hash {
-	prefix := h.encodePrefix(index)
+	prefix := h.encodePrefix(index, entry)
 	if len(entry) <= maxCopiedLeafBytes {
 		h.scratch = append(prefix, entry...)
 		return sha256.Sum256(h.scratch)
@@ -81,7 +81,7 @@ func (h *leafHasher) hashLeaves(start, end uint64, getEntry func(index uint64) [
 			h.hashes, batchCount = append(multisha.AppendDigests(h.hashes, &h.batch), h.hashLeaf(index, entry)), 0
 			continue
 		}
-		prefix := h.encodePrefix(index)
+		prefix := h.encodePrefix(index, entry)
 		message := h.batch.Add(len(prefix) + len(entry))
 		copy(message[copy(message, prefix):], entry)
 		if batchCount++; batchCount == maxBatchLeafCount {

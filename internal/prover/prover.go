@@ -169,7 +169,7 @@ func (b *builder) openAnchor(ctx context.Context, index, anchorIndex uint64, ope
 	secret := b.query.GetSecret()
 	disclosure := &receipt.Disclosure{
 		Company: b.progress.Company, BatchNumber: opening.BatchNumber, Size: anchorIndex,
-		AnchorSalt: secret.DeriveAnchorSalt(opening.Generation, opening.BatchNumber), LeafSalt: secret.AppendLeafSalt(nil, index),
+		AnchorSalt: secret.DeriveAnchorSalt(opening.Generation, opening.BatchNumber),
 	}
 	headerIndex, anchor, err := b.findBatch(ctx, opening)
 	if err != nil {
@@ -184,6 +184,7 @@ func (b *builder) openAnchor(ctx context.Context, index, anchorIndex uint64, ope
 	if disclosure.Entry, err = proveInclusion(ctx, b.private, index, anchorIndex); err != nil {
 		return nil, err
 	}
+	disclosure.LeafSalt = secret.AppendLeafSalt(nil, index, disclosure.Entry.Data)
 	built, err := b.build(ctx, headerIndex)
 	if err != nil {
 		return nil, err
