@@ -408,7 +408,7 @@ func (c *company) submitPayloads(payloads ...[]byte) {
 	key := replica.NewRequestKey(fmt.Sprint(len(c.requests)))
 	c.requests[key] = &request{submittedAt: c.now}
 	c.pending = append(c.pending, c.requests[key])
-	record, _ := replica.EncodeRequest(contract.Shared, key, transactions)
+	record, _ := replica.EncodeRequest(contract.Shared, key, 0, transactions)
 	c.appendToLog(record)
 }
 

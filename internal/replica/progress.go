@@ -29,6 +29,9 @@ type Progress struct {
 	EpochCertificates []ledger.Certificate
 	OutboxBatchCount  int
 	OutboxBytes       int
+	// OpenExpiryBucket is the lowest bucket in which the id of a request that
+	// takes effect from now on can be remembered.
+	OpenExpiryBucket uint64
 }
 
 // GetProgress returns the replica's progress. It is safe for concurrent use.
@@ -47,7 +50,7 @@ func (r *Replica) getProgress() Progress {
 		PrivateSize: r.storage.Private.GetSize(), GenerationStarts: r.generationStarts,
 		Keyring: r.keyring, Applied: r.applied, SharedTime: r.sharedTime,
 		Certificate: r.certificate, EpochCertificates: r.epochCertificates,
-		OutboxBatchCount: len(r.outbox), OutboxBytes: r.outboxBytes,
+		OutboxBatchCount: len(r.outbox), OutboxBytes: r.outboxBytes, OpenExpiryBucket: r.expiry.tail,
 	}
 }
 

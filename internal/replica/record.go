@@ -13,7 +13,7 @@ import (
 
 // A record is a kind byte and:
 //
-//	recordPrivate, recordShared: key, digest, transaction count, transaction list
+//	recordPrivate, recordShared: key, digest, expiry bucket, transaction count, transaction list
 //	recordAgent:                 an encoded agentlog.Record
 //
 // The shared requests of one log entry form one batch, or several if they
@@ -62,14 +62,16 @@ type Request struct {
 	Scope  contract.Scope
 	Key    RequestKey
 	Digest RequestDigest
-	Count  int
+	// ExpiryBucket is Progress.OpenExpiryBucket of the node that the client called.
+	ExpiryBucket uint64
+	Count        int
 	// Body is a transaction list.
 	Body []byte
 }
 
 // EncodeRequest returns the record of a request, and its digest.
-func EncodeRequest(scope contract.Scope, key RequestKey, transactions []ledger.Transaction) ([]byte, RequestDigest) {
-	const maxLengthBytes, maxHeaderBytes = 5, 32
+func EncodeRequest(scope contract.Scope, key RequestKey, expiryBucket uint64, transactions []ledger.Transaction) ([]byte, RequestDigest) {
+	const maxLengthBytes, maxHeaderBytes = 5, 40
 	capacity := maxHeaderBytes + len(key)
 	for _, transaction := range transactions {
 		capacity += len(transaction.Contract) + len(transaction.Payload) + maxLengthBytes
@@ -80,7 +82,8 @@ func EncodeRequest(scope contract.Scope, key RequestKey, transactions []ledger.T
 	}
 	record := codec.AppendString(append(make([]byte, 0, capacity), kind), string(key))
 	digestStart := len(record)
-	record = codec.AppendCount(append(record, make([]byte, len(RequestDigest{}))...), len(transactions))
+	record = codec.AppendUint(append(record, make([]byte, len(RequestDigest{}))...), expiryBucket)
+	record = codec.AppendCount(record, len(transactions))
 	bodyStart := len(record)
 	for _, transaction := range transactions {
 		record = ledger.AppendTransaction(record, transaction)
@@ -111,7 +114,7 @@ func (r *sliceReader) getUnread() []byte { return r.data[len(r.data)-r.Len():] }
 func readRequest(reader, bodies *sliceReader, scope contract.Scope) Request {
 	request := Request{Scope: scope, Key: RequestKey(reader.ReadString())}
 	reader.ReadInto(request.Digest[:])
-	request.Count = reader.ReadSize(ledger.MaxBatchTransactionCount)
+	request.ExpiryBucket, request.Count = reader.ReadUint(), reader.ReadSize(ledger.MaxBatchTransactionCount)
 	body := bodies.getUnread()
 	for count := request.Count; count > 0 && bodies.Err() == nil; count-- {
 		ledger.ReadTransaction(&bodies.Reader)

@@ -90,7 +90,12 @@ func (r *Replica) admitRequest(request Request, stamp stampMilliseconds) bool {
 	state, found := r.findRequest(request.Key)
 	if !found {
 		idTime := request.Key.GetTime()
-		if idTime == 0 || (idTime >= stamp.time-stamp.window && idTime > r.expiry.forgottenTime) {
+		if idTime == 0 {
+			// Once that bucket is forgotten, an earlier copy of the same call may have run. This
+			// copy is then dropped, and the call ends as pending.
+			return request.ExpiryBucket >= r.expiry.head
+		}
+		if idTime >= stamp.time-stamp.window && idTime > r.expiry.forgottenTime {
 			return true
 		}
 		state = RequestState{Phase: PhaseExpired, Scope: request.Scope, Digest: request.Digest}

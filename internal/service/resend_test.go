@@ -40,3 +40,20 @@ func TestOnlyALostRequestIsSentAgain(t *testing.T) {
 		advanceTime(time.Second)
 	})
 }
+
+func TestResentCopyDoesNotRunAfterItsIDIsForgotten(t *testing.T) {
+	h := newHarness(t)
+	h.elapsed = 2 * time.Hour // twice the window
+	answers := h.submit("named", h.makePut(nil), time.Minute)
+	h.service.HandleLeaderChange()
+	copies := h.takeSent()
+	require.Len(t, copies, 2)
+	size := h.commit(copies[0]).Progress.PrivateSize
+	require.Len(t, (<-answers).Outcomes, 1, "an idle time above the window drops no new request")
+	h.commit()
+	require.Equal(t, size, h.commit(copies[1]).Progress.PrivateSize)
+
+	answers = h.submit("named", h.makePut(nil), time.Minute)
+	h.commit(h.takeSent()...)
+	require.Equal(t, size, (<-answers).First.Index, "a new call may use a forgotten id")
+}

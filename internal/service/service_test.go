@@ -28,6 +28,8 @@ type harness struct {
 	service *service.Service
 	replica *replica.Replica
 	index   uint64
+	// elapsed is the Stamp.Elapsed of each log entry.
+	elapsed time.Duration
 	mutex   sync.Mutex
 	sent    [][]byte
 }
@@ -70,7 +72,7 @@ func (h *harness) takeSent() (records [][]byte) {
 
 func (h *harness) commit(records ...[]byte) replica.Output {
 	h.index++
-	output, err := h.replica.Apply(h.index, replica.EncodeLogEntry(replica.Stamp{Time: time.Now(), RequestWindow: time.Hour}, records))
+	output, err := h.replica.Apply(h.index, replica.EncodeLogEntry(replica.Stamp{Time: time.Now(), Elapsed: h.elapsed, RequestWindow: time.Hour}, records))
 	require.NoError(h, err)
 	h.service.HandleApplied(output)
 	return output

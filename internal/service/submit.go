@@ -59,7 +59,7 @@ func (s *Service) Submit(request Request, timeout time.Duration, done func(Respo
 	if err := s.checkWritable(scope); err != nil {
 		return err
 	}
-	record, digest := replica.EncodeRequest(scope, key, request.Transactions)
+	record, digest := replica.EncodeRequest(scope, key, s.GetProgress().OpenExpiryBucket, request.Transactions)
 	pending := &pendingRequest{
 		key: key, digest: digest, scope: scope, record: record,
 		firstSendTime: now, sendTime: now, deadline: now.Add(timeout), done: done,

@@ -88,7 +88,7 @@ func (a *agentRunner) runStep() {
 	}
 	for _, proof := range output.Evidence {
 		w.checkEvidence(a.company, proof)
-		record, _ := replica.EncodeRequest(contract.Shared, w.newRequestKey(), []ledger.Transaction{{Contract: evidence.Name, Payload: proof.Encode()}})
+		record, _ := replica.EncodeRequest(contract.Shared, w.newRequestKey(), 0, []ledger.Transaction{{Contract: evidence.Name, Payload: proof.Encode()}})
 		a.queueRequest(record)
 	}
 	a.stepTimer.arm(a.process, a.startedAt+output.Deadline, a.runStep)

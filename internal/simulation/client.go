@@ -98,7 +98,7 @@ func (w *world) newRegistration() ledger.Transaction {
 // newRequest returns a request that is not yet sent.
 func (w *world) newRequest(company *company, transactions ...ledger.Transaction) *request {
 	created := &request{company: company, scope: w.contracts[transactions[0].Contract].Scope(), key: w.newRequestKey(), transactions: transactions}
-	created.record, _ = replica.EncodeRequest(created.scope, created.key, transactions)
+	created.record, _ = replica.EncodeRequest(created.scope, created.key, 0, transactions)
 	if w.isResultPromised(created) {
 		w.unansweredCount++
 	}
