@@ -16,7 +16,7 @@ import (
 // Nodes that are built with different Go releases must write the same reason.
 func TestQuotedTextInReasonsDoesNotDependOnUnicodeTables(t *testing.T) {
 	const text, container = "\u00e9", "CSQU3054383"
-	chain := contracttest.New(t, custody.Contract{}, records.Contract{}, evidence.Contract{})
+	chain := contracttest.New(t, custody.Contract{}, records.Contract{GetHolder: custody.GetHolder}, evidence.Contract{})
 	execute := func(name string, operation interface{ Encode() ([]byte, error) }) string {
 		payload, err := operation.Encode()
 		require.NoError(t, err)

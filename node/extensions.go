@@ -38,7 +38,8 @@ func (e Extensions) listGlobalEngines() []global.Factory {
 
 // ListContracts returns the built-in contracts, then the added ones.
 func (e Extensions) ListContracts() []contract.Contract {
-	return slices.Concat([]contract.Contract{records.Contract{}, custody.Contract{}, governance.Contract{}, evidence.Contract{}}, e.Contracts)
+	builtIn := []contract.Contract{records.Contract{GetHolder: custody.GetHolder}, custody.Contract{}, governance.Contract{}, evidence.Contract{}}
+	return slices.Concat(builtIn, e.Contracts)
 }
 
 func (e Extensions) newRegistry() (execution.Registry, error) {

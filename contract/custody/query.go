@@ -30,6 +30,14 @@ func GetContainer(state contract.Reader, number string) (container Container, fo
 	return container, err == nil, err
 }
 
+// GetHolder returns the holder of the container with the normalised identifier
+// number, or "" if it has none. Another contract's transaction can call it.
+func GetHolder(host contract.Host, number string) string {
+	container, _, err := GetContainer(host.GetSharedState(Name), number)
+	assertDecoded(err)
+	return container.Holder
+}
+
 func copyContainer(number string, row []byte) (Container, error) {
 	container := Container{Number: number}
 	err := decodeContainer(bytes.Clone(row), &container)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"unicode/utf8"
 
-	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/codec"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -44,6 +43,7 @@ type VersionCondition struct {
 // HolderCondition requires that the company Holder holds Container at the
 // transaction's position in the company ledger.
 type HolderCondition struct {
+	// Container is passed to Contract.GetHolder as it is, so the caller normalises it.
 	Container string
 	Holder    string
 }
@@ -106,14 +106,13 @@ func (o Operation) Append(buffer []byte) ([]byte, error) {
 		buffer = codec.AppendUint(appendClause(buffer, clauseVersion, condition.Key), condition.Version)
 	}
 	for _, condition := range o.HolderConditions {
-		number, err := custody.NormalizeMarking(condition.Container)
-		if err != nil {
-			return nil, err
+		if err := CheckKey(condition.Container); err != nil {
+			return nil, fmt.Errorf("container of a holder condition: %w", err)
 		}
 		if condition.Holder == "" {
-			return nil, fmt.Errorf("holder condition on %s names no company", number)
+			return nil, fmt.Errorf("holder condition on %s names no company", condition.Container)
 		}
-		buffer = codec.AppendString(appendClause(buffer, clauseHolder, number), condition.Holder)
+		buffer = codec.AppendString(appendClause(buffer, clauseHolder, condition.Container), condition.Holder)
 	}
 	for index := range o.Writes {
 		var err error

@@ -10,7 +10,6 @@ import (
 	"fmt"
 
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/codec"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -28,7 +27,11 @@ const (
 const rowVersion = 1
 
 // Contract implements contract.Contract.
-type Contract struct{}
+type Contract struct {
+	// GetHolder returns the company that holds container at the transaction's
+	// position, or "" if none does. Nil means that no container is registered.
+	GetHolder func(host contract.Host, container string) string
+}
 
 // Name returns Name.
 func (Contract) Name() string { return Name }
@@ -37,7 +40,7 @@ func (Contract) Name() string { return Name }
 func (Contract) Scope() contract.Scope { return contract.Private }
 
 // Apply executes an encoded Operation. A commit has no output.
-func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
+func (c Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	row := codec.AppendUint(append(ctx.Scratch, rowVersion), ctx.Index)
 	var outcome contract.Outcome
 	err := walkClauses(payload, func(next clause) bool {
@@ -49,7 +52,7 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 		case clauseVersion:
 			outcome = checkVersion(ctx.State, next.key, next.version)
 		case clauseHolder:
-			outcome = checkHolder(ctx.Host.GetSharedState(custody.Name), string(next.key), string(next.value))
+			outcome = c.checkHolder(ctx.Host, string(next.key), string(next.value))
 		}
 		return outcome.IsCommitted()
 	})
@@ -73,15 +76,16 @@ func checkVersion(state contract.Reader, key []byte, expected uint64) contract.O
 	return contract.Reject(CodeVersionMismatch, "record %+q has version %d, expected %d", key, version, expected)
 }
 
-func checkHolder(state contract.Reader, number, expected string) contract.Outcome {
-	container, _, err := custody.GetContainer(state, number)
+func (c Contract) checkHolder(host contract.Host, number, expected string) contract.Outcome {
+	var holder string
+	if c.GetHolder != nil {
+		holder = c.GetHolder(host, number)
+	}
 	switch {
-	case err != nil:
-		panic("records: custody row is corrupt: " + err.Error())
-	case container.Holder == "":
+	case holder == "":
 		return contract.Reject(CodeHolderMismatch, "container %+.32q is not registered", number)
-	case container.Holder != expected:
-		return contract.Reject(CodeHolderMismatch, "%s is held by %s, expected %+.32q", number, container.Holder, expected)
+	case holder != expected:
+		return contract.Reject(CodeHolderMismatch, "%s is held by %s, expected %+.32q", number, holder, expected)
 	}
 	return contract.Outcome{}
 }

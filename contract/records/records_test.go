@@ -58,8 +58,8 @@ func TestVersionConditionsMakeWritesAtomic(t *testing.T) {
 }
 
 func TestHolderConditionReadsSharedState(t *testing.T) {
-	chain := contracttest.New(t, Contract{}, custody.Contract{})
-	operation := Operation{Writes: []Write{newPut("a", "1")}, HolderConditions: []HolderCondition{{Container: "csqu 305438 3", Holder: "company1"}}}
+	chain := contracttest.New(t, Contract{GetHolder: custody.GetHolder}, custody.Contract{})
+	operation := Operation{Writes: []Write{newPut("a", "1")}, HolderConditions: []HolderCondition{{Container: "CSQU3054383", Holder: "company1"}}}
 	execute(t, chain, CodeHolderMismatch, operation)
 	payload, err := custody.Operation{Kind: custody.KindRegister, Container: "CSQU3054383"}.Encode()
 	require.NoError(t, err)
@@ -123,7 +123,7 @@ func FuzzApply(f *testing.F) {
 	f.Add(seed)
 	f.Add(seed[:len(seed)-1])
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		chain := contracttest.New(t, Contract{}, custody.Contract{})
+		chain := contracttest.New(t, Contract{GetHolder: custody.GetHolder}, custody.Contract{})
 		if _, outcome := chain.Execute("company0", Name, payload); !outcome.IsCommitted() {
 			require.Empty(t, listValues(t, chain, ""))
 			return

@@ -116,7 +116,11 @@ func appendUpdate(buffer []byte, update *nerovav1.Update) ([]byte, error) {
 		operation.VersionConditions = append(operation.VersionConditions, records.VersionCondition{Key: condition.Key, Version: condition.Version})
 	}
 	for _, condition := range update.HolderConditions {
-		operation.HolderConditions = append(operation.HolderConditions, records.HolderCondition{Container: condition.Container, Holder: normalizeCompanyName(condition.Holder)})
+		number, err := custody.NormalizeMarking(condition.Container)
+		if err != nil {
+			return nil, err
+		}
+		operation.HolderConditions = append(operation.HolderConditions, records.HolderCondition{Container: number, Holder: normalizeCompanyName(condition.Holder)})
 	}
 	return operation.Append(buffer)
 }

@@ -60,3 +60,11 @@ func TestImportsPointDownThePackageTable(t *testing.T) {
 		}
 	})
 }
+
+func TestContractsDoNotImportEachOther(t *testing.T) {
+	forEachFile(t, ".go", func(_ fs.FS, name, text string) {
+		if strings.HasPrefix(name, "contract/") && !strings.HasSuffix(name, "_test.go") {
+			assert.NotContains(t, text, `"`+modulePrefix+"contract/", name)
+		}
+	})
+}
