@@ -2,6 +2,8 @@ package e2e_test
 
 import (
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/cluster"
 	"github.com/nerova-freight/ledger/internal/cluster/clustertest"
 	"github.com/nerova-freight/ledger/internal/founding"
+	"github.com/nerova-freight/ledger/receipt"
 )
 
 const provedContainer = "CSQU3054383"
@@ -64,4 +67,23 @@ func TestReceiptsVerifyOfflineAcrossAKeyRotation(t *testing.T) {
 		require.Contains(t, output, expected)
 		require.NotContains(t, output, "undisclosed")
 	}
+}
+
+func TestRemarksOfAnotherMemberCannotBlockAContainersReceipt(t *testing.T) {
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}, useDefaultConfig)
+	first, second, third := c.Companies[0], c.Companies[1], c.Companies[2]
+	c.commit(c.clients[first], client.Register(&client.Custody{Container: provedContainer}))
+	c.handOff(first, second)
+	remarks := slices.Repeat([]*nerovav1.Transaction{client.Remark(&client.Custody{Container: provedContainer, Remark: "dent"})}, receipt.MaxEntryCount/4)
+	for range 4 {
+		c.commit(c.clients[third], remarks...)
+	}
+	c.handOff(second, first)
+
+	receiptFile := filepath.Join(t.TempDir(), "receipt.json")
+	c.runAs(second, "receipt", "get", "--container", provedContainer, "--output", receiptFile)
+	output := clustertest.RunCommand(t, c.Cluster, "receipt", "verify", "--genesis", c.GetGenesisFile(), receiptFile)
+	require.Contains(t, output, "every change of the holder of "+provedContainer)
+	require.NotContains(t, output, "whole history")
+	require.Equal(t, 3, strings.Count(output, "COMMITTED"))
 }

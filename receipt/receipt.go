@@ -26,7 +26,7 @@ const (
 	MaxEntryCount = 20_000
 )
 
-// Receipt proves one shared entry, a container's history or one private entry.
+// Receipt proves one shared entry, a container's history or holders, or one private entry.
 type Receipt struct {
 	Format string `json:"format"`
 	// Epochs leads from the genesis file to the configuration that signed
@@ -38,6 +38,9 @@ type Receipt struct {
 	Entries []ProvedEntry `json:"entries"`
 	// Container is set if Entries is that container's history from its first entry.
 	Container string `json:"container,omitempty"`
+	// HoldersOf is set if Entries is that container's registrations, transfers and
+	// annulments from its first entry.
+	HoldersOf string `json:"holders_of,omitempty"`
 	// Private is set if Entries is the slot header that holds its anchor.
 	Private *Disclosure `json:"private,omitempty"`
 }

@@ -31,6 +31,9 @@ type Verified struct {
 	// Container is set if Entries is its whole history up to the last of them. A
 	// receipt cannot show that there is no later entry.
 	Container string
+	// HoldersOf is set instead if Entries is all of that container's holder changes
+	// up to the last of them, without its remarks, holds, offers and corrections.
+	HoldersOf string
 	// Private is set for a disclosure. Its Origin is the company, which had
 	// committed to it by the Time of the slot header in Entries.
 	Private *Entry
@@ -60,7 +63,7 @@ func Verify(genesisFile, document []byte) (*Verified, error) {
 }
 
 func (r *Receipt) verify(config *consortium.Config) (*Verified, error) {
-	verified := &Verified{Consortium: config.ComputeID(), Container: r.Container}
+	verified := &Verified{Consortium: config.ComputeID(), Container: r.Container, HoldersOf: r.HoldersOf}
 	var err error
 	for epoch, change := range r.Epochs {
 		if config, err = change.verify(verified.Consortium, config); err != nil {
@@ -81,9 +84,11 @@ func (r *Receipt) verify(config *consortium.Config) (*Verified, error) {
 		verified.Entries = append(verified.Entries, entry)
 	}
 	switch {
-	case r.Container != "" && r.Private == nil:
-		err = checkHistory(r.Container, verified.Entries)
-	case len(r.Entries) > 1 || r.Container != "":
+	case r.Container != "" && r.HoldersOf == "" && r.Private == nil:
+		err = checkHistory(custody.ChainAll, r.Container, verified.Entries)
+	case r.HoldersOf != "" && r.Container == "" && r.Private == nil:
+		err = checkHistory(custody.ChainHolderChanges, r.HoldersOf, verified.Entries)
+	case len(r.Entries) > 1 || r.Container != "" || r.HoldersOf != "":
 		err = errors.New("a receipt proves one entry or one container's history")
 	case r.Private != nil:
 		verified.Private, err = r.Private.verify(&verified.Entries[0])
@@ -157,9 +162,9 @@ func (c *EpochChange) verify(id consortium.ID, config *consortium.Config) (*cons
 	return next, err
 }
 
-// checkHistory follows each entry's link to the container's previous one, so
+// checkHistory follows each entry's link to the previous one in chain, so
 // none can be left out, added or reordered.
-func checkHistory(container string, entries []Entry) error {
+func checkHistory(chain custody.Chain, container string, entries []Entry) error {
 	previousIndex := uint64(0)
 	for _, entry := range entries {
 		decoded, err := custody.DecodeHistoryEntry(entry.Index, &entry.Entry)
@@ -169,8 +174,11 @@ func checkHistory(container string, entries []Entry) error {
 		if decoded.Operation.Container != container {
 			return fmt.Errorf("shared:%d is not about container %.40q", entry.Index, container)
 		}
-		if decoded.Output.PreviousIndex != previousIndex {
-			return fmt.Errorf("the history is incomplete: shared:%d follows shared:%d", entry.Index, decoded.Output.PreviousIndex)
+		if chain == custody.ChainHolderChanges && !decoded.Output.Action.IsHolderChange() {
+			return fmt.Errorf("shared:%d is no holder change", entry.Index)
+		}
+		if linkedIndex := chain.GetPreviousIndex(&decoded); linkedIndex != previousIndex {
+			return fmt.Errorf("the history is incomplete: shared:%d follows shared:%d", entry.Index, linkedIndex)
 		}
 		previousIndex = entry.Index
 	}

@@ -86,6 +86,10 @@ func TestEditedReceiptsAreRejected(t *testing.T) {
 		{"history", "history is incomplete", func(r *receipt.Receipt) { r.Entries = append(r.Entries, r.Entries[3]) }},
 		{"history", "not about container", func(r *receipt.Receipt) { r.Container = "MSKU0000000" }},
 		{"history", "one entry or one container", func(r *receipt.Receipt) { r.Container = "" }},
+		{"history", "one entry or one container", func(r *receipt.Receipt) { r.HoldersOf = r.Container }},
+		{"history", "history is incomplete", func(r *receipt.Receipt) {
+			r.Container, r.HoldersOf, r.Entries = "", r.Container, slices.Delete(r.Entries, 1, 2)
+		}},
 		{"entry", "has 0 entries", func(r *receipt.Receipt) { r.Entries = nil }},
 		{"entry", "not in a tree", func(r *receipt.Receipt) { r.Entries[0].Index = 1 << 63 }},
 		{"entry", "checkpoint", func(r *receipt.Receipt) { r.Epochs = nil }},

@@ -4,7 +4,9 @@
 // accepts the offer.
 //
 // Each committed entry points at its container's previous entry, so history
-// needs no index. An offer expires by the shared chain's time, with no entry.
+// needs no index. One that changes the holder also points at the previous such
+// entry, so no number of remarks can slow a search for the holders.
+// An offer expires by the shared chain's time, with no entry.
 package custody
 
 import (
@@ -163,7 +165,7 @@ func (e *execution) register() contract.Outcome {
 	if owner == "" && container.PreviousHolder == e.Origin {
 		return contract.Reject(CodeNotAuthorized, "the claim of %s to %s was annulled", e.Origin, container.Number)
 	}
-	container.Holder, container.PreviousHolder = e.Origin, ""
+	e.setHolder(e.Origin, "")
 	container.AsMarked, container.OutsideParty = e.operation.AsMarked, e.operation.Event.OutsideParty
 	container.Version++
 	return e.commit(ActionRegistered)
@@ -237,9 +239,15 @@ func (e *execution) handOff() contract.Outcome {
 func (e *execution) transfer(receiver, outsideParty string) {
 	container := &e.container
 	e.clearOffer()
-	container.PreviousHolder, container.Holder = container.Holder, receiver
+	e.setHolder(receiver, container.Holder)
 	container.TransferIndex, container.OutsideParty = e.Index, outsideParty
 	container.Version++
+}
+
+func (e *execution) setHolder(holder, previousHolder string) {
+	container := &e.container
+	container.Holder, container.PreviousHolder = holder, previousHolder
+	e.output.PreviousHolderIndex, container.HolderIndex = container.HolderIndex, e.Index
 }
 
 func (e *execution) clearOffer() {

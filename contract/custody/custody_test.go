@@ -10,6 +10,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/contracttest"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
@@ -108,7 +109,7 @@ func TestHandoffUnderAgreement(t *testing.T) {
 	s.requireRejection(CodeDeadlinePassed, carrier, Operation{Kind: KindHandoff, Company: port, Deadline: s.Time - 1})
 	require.Contains(t, s.requireRejection(CodeUnknownContainer, carrier, Operation{Kind: KindHandoff, Container: "CSQU3054380", Company: port}), "expected 3")
 	_, output := s.commit(carrier, Operation{Kind: KindHandoff, Company: port, ExpectedVersion: 1, Deadline: s.Time})
-	require.Equal(t, Output{Action: ActionTransferred, Version: 2, Holder: port, PreviousIndex: 1}, output)
+	require.Equal(t, Output{Action: ActionTransferred, Version: 2, Holder: port, PreviousIndex: 1, PreviousHolderIndex: 1}, output)
 	s.requireRejection(CodeNotHolder, carrier, Operation{Kind: KindHandoff, Company: customs})
 }
 
@@ -158,7 +159,7 @@ func TestOfferLifecycle(t *testing.T) {
 	offerIndex, offered := s.commit(carrier, offer)
 	s.requireRejection(CodeVersionMismatch, insurer, Operation{Kind: KindAccept, ExpectedVersion: offered.Version - 1})
 	_, accepted := s.commit(insurer, Operation{Kind: KindAccept, ExpectedVersion: offered.Version})
-	require.Equal(t, Output{Action: ActionAccepted, Version: 8, Holder: insurer, PreviousIndex: offerIndex, Counterparty: carrier, Reference: offerIndex}, accepted)
+	require.Equal(t, Output{Action: ActionAccepted, Version: 8, Holder: insurer, PreviousIndex: offerIndex, PreviousHolderIndex: 1, Counterparty: carrier, Reference: offerIndex}, accepted)
 	require.Zero(t, s.countOffers(insurer))
 }
 
@@ -292,14 +293,52 @@ func TestHistoryAndHolderAtTime(t *testing.T) {
 	require.ErrorContains(t, err, "not in the history")
 
 	for index, expected := range holders {
-		entry, found, err := FindEntryAt(readEntry, &container, startTime+int64(index)*1000+999)
+		entry, found, err := FindHolderChange(readEntry, &container, startTime+int64(index)*1000+999)
 		require.NoError(t, err)
 		require.True(t, found)
 		require.Equal(t, expected, entry.Output.Holder)
 	}
-	_, found, err := FindEntryAt(readEntry, &container, startTime-1)
+	_, found, err := FindHolderChange(readEntry, &container, startTime-1)
 	require.NoError(t, err)
 	require.False(t, found)
+}
+
+func TestHolderSearchReadsOnlyHolderChanges(t *testing.T) {
+	s := newScenario(t)
+	startTime, expectedHolders := s.Time, []string{carrier, "", port, insurer, port}
+	annul := Operation{Kind: KindAnnul}
+	for _, changeHolder := range []func(){
+		func() { s.commit(port, annul); s.commit(customs, annul); s.commit(insurer, annul) },
+		func() { s.commit(port, Operation{Kind: KindRegister}) },
+		func() {
+			s.commit(port, Operation{Kind: KindHandoff, Company: insurer})
+			s.commit(insurer, Operation{Kind: KindAccept})
+		},
+		func() { s.commit(insurer, Operation{Kind: KindHandoff, Company: port}) },
+	} {
+		s.Time += 1000
+		changeHolder()
+		for range 50 {
+			s.execute(customs, Operation{Kind: KindRemark, Event: Event{Remark: "remark"}})
+		}
+	}
+	container := s.getContainer()
+	for index, expected := range expectedHolders {
+		readCount := 0
+		entry, found, err := FindHolderChange(func(index uint64) (ledger.Entry, error) {
+			readCount++
+			return s.GetEntryFunc(contract.Shared)(index)
+		}, &container, startTime+int64(index)*1000)
+		require.NoError(t, err)
+		require.True(t, found)
+		require.Equal(t, expected, entry.Output.Holder)
+		require.Equal(t, len(expectedHolders)-index, readCount)
+	}
+}
+
+func TestConsecutiveHolderChangesStoreOneLink(t *testing.T) {
+	_, outcome := newScenario(t).execute(carrier, Operation{Kind: KindHandoff, Company: port})
+	require.Equal(t, append([]byte{byte(ActionTransferred), 2, 1, byte(len(port))}, port...), outcome.Output)
 }
 
 func TestListContainersPagesByHolder(t *testing.T) {

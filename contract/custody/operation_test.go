@@ -62,7 +62,7 @@ func (s *fixedState) Delete([]byte)   {}
 func newHandoffContext(t testing.TB) (*contract.Context, []byte) {
 	payload, err := Operation{Kind: KindHandoff, Container: number, Company: port, ExpectedVersion: 1, Event: fullEvent}.Encode()
 	require.NoError(t, err)
-	state := &fixedState{row: appendContainer(nil, &Container{Holder: carrier, Version: 1, LastIndex: 1})}
+	state := &fixedState{row: appendContainer(nil, &Container{Holder: carrier, Version: 1, LastIndex: 1, HolderIndex: 1})}
 	return &contract.Context{Origin: carrier, Index: 2, Config: consortiumtest.New("test", 9, 2).Config, State: state, Scratch: make([]byte, 0, 1024)}, payload
 }
 

@@ -56,6 +56,11 @@ func (a Action) IsTransfer() bool {
 	return a == ActionTransferred || a == ActionAccepted || a == ActionReversed
 }
 
+// IsHolderChange reports whether the action is a registration, a transfer or an annulment.
+func (a Action) IsHolderChange() bool {
+	return a.IsTransfer() || a == ActionRegistered || a == ActionAnnulled
+}
+
 // Output is the Outcome.Output of a committed custody transaction.
 type Output struct {
 	Action Action
@@ -65,6 +70,9 @@ type Output struct {
 	Holder  string
 	// PreviousIndex is the container's previous entry; 0 for its first.
 	PreviousIndex uint64
+	// PreviousHolderIndex is the container's previous holder change, if Action
+	// is a holder change too; otherwise it is 0.
+	PreviousHolderIndex uint64
 	// Counterparty is the other party, where the payload does not name it.
 	Counterparty string
 	// Reference is the entry that the operation resolved: the offer that was
@@ -73,14 +81,19 @@ type Output struct {
 }
 
 // appendOutput appends the action byte, Version, PreviousIndex and Holder,
-// then Counterparty and Reference unless both are zero.
+// then Counterparty and Reference, then PreviousIndex - PreviousHolderIndex of a
+// holder change. Each of the last two parts is left out if all from it on is zero.
 func appendOutput(buffer []byte, output *Output) []byte {
 	buffer = codec.AppendUint(append(buffer, byte(output.Action)), output.Version)
 	buffer = codec.AppendString(codec.AppendUint(buffer, output.PreviousIndex), output.Holder)
-	if output.Counterparty == "" && output.Reference == 0 {
-		return buffer
+	hasHolderLink := output.PreviousHolderIndex != output.PreviousIndex && output.Action.IsHolderChange()
+	if hasHolderLink || output.Counterparty != "" || output.Reference != 0 {
+		buffer = codec.AppendUint(codec.AppendString(buffer, output.Counterparty), output.Reference)
 	}
-	return codec.AppendUint(codec.AppendString(buffer, output.Counterparty), output.Reference)
+	if hasHolderLink {
+		buffer = codec.AppendUint(buffer, output.PreviousIndex-output.PreviousHolderIndex)
+	}
+	return buffer
 }
 
 // DecodeOutput reads the Outcome.Output of a committed custody transaction.
@@ -89,6 +102,11 @@ func DecodeOutput(data []byte) (Output, error) {
 	output := Output{Action: Action(reader.ReadUint8()), Version: reader.ReadUint(), PreviousIndex: reader.ReadUint(), Holder: readText(reader)}
 	if reader.Len() > 0 {
 		output.Counterparty, output.Reference = readText(reader), reader.ReadUint()
+	}
+	if output.Action.IsHolderChange() {
+		if output.PreviousHolderIndex = output.PreviousIndex; reader.Len() > 0 {
+			output.PreviousHolderIndex -= reader.ReadUint()
+		}
 	}
 	if !output.Action.isValid() {
 		reader.Fail("custody output has unknown action %d", uint8(output.Action))

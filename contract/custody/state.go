@@ -34,6 +34,9 @@ type Container struct {
 	Version uint64
 	// LastIndex is the container's latest entry on the shared chain.
 	LastIndex uint64
+	// HolderIndex is the entry that last changed Holder: a registration, a
+	// transfer or an annulment.
+	HolderIndex uint64
 	// TransferIndex is the entry that moved custody from PreviousHolder to
 	// Holder; 0 if the claim was never handed off. After an annulment,
 	// PreviousHolder is the company whose claim was annulled.
@@ -94,15 +97,20 @@ const (
 	rowHasOutsideParty
 	rowHasOffer
 	rowHasHolds
+	// rowHasNoTransfer means that TransferIndex is 0; otherwise it is HolderIndex.
+	rowHasNoTransfer
 )
 
 // appendContainer appends rowVersion, presence bits, Holder, Version,
-// LastIndex, LastIndex - TransferIndex, PreviousHolder, and the present fields.
+// LastIndex, LastIndex - HolderIndex, PreviousHolder, and the present fields.
 func appendContainer(buffer []byte, container *Container) []byte {
 	bitsIndex := len(buffer) + 1
 	buffer = codec.AppendString(append(buffer, rowVersion, 0), container.Holder)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, container.Version), container.LastIndex)
-	buffer = codec.AppendString(codec.AppendUint(buffer, container.LastIndex-container.TransferIndex), container.PreviousHolder)
+	buffer = codec.AppendString(codec.AppendUint(buffer, container.LastIndex-container.HolderIndex), container.PreviousHolder)
+	if container.TransferIndex == 0 {
+		buffer[bitsIndex] |= rowHasNoTransfer
+	}
 	if container.AsMarked {
 		buffer[bitsIndex] |= rowAsMarked
 	}
@@ -129,7 +137,10 @@ func decodeContainer(row []byte, container *Container) error {
 	reader.ReadVersion("container row", rowVersion)
 	bits := reader.ReadUint8()
 	container.Holder, container.Version, container.LastIndex = readText(reader), reader.ReadUint(), reader.ReadUint()
-	container.TransferIndex, container.PreviousHolder = container.LastIndex-reader.ReadUint(), readText(reader)
+	container.HolderIndex, container.PreviousHolder = container.LastIndex-reader.ReadUint(), readText(reader)
+	if bits&rowHasNoTransfer == 0 {
+		container.TransferIndex = container.HolderIndex
+	}
 	container.AsMarked = bits&rowAsMarked != 0
 	if bits&rowHasOutsideParty != 0 {
 		container.OutsideParty = readText(reader)

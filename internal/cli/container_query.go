@@ -31,7 +31,7 @@ func newContainerShowCommand(flags *globalFlags) *cobra.Command {
 				return err
 			}
 			return call.printMessage(container, func(output io.Writer) {
-				fmt.Fprintf(output, "container\t%s\nholder\t%s\nversion\t%d\nlast entry\t%s\n",
+				fmt.Fprintf(output, "container\t%s\nholder\t%s\nversion\t%d\nsince\t%s\n",
 					container.Container, cmp.Or(container.Holder, "none: the claim was annulled"), container.Version, container.Position)
 				for _, note := range listContainerNotes(container) {
 					fmt.Fprintln(output, strings.Replace(note, ": ", "\t", 1))

@@ -90,8 +90,9 @@ func printVerifiedReceipt(flags *globalFlags, command *cobra.Command, verified *
 		CertifiedSize uint64            `json:"certified_size"`
 		Signers       []string          `json:"signers"`
 		Container     string            `json:"container,omitempty"`
+		HoldersOf     string            `json:"holders_of,omitempty"`
 		Entries       []json.RawMessage `json:"entries"`
-	}{true, verified.Consortium.String(), verified.Checkpoint.Epoch, verified.Checkpoint.Size, verified.Signers, verified.Container, nil}
+	}{true, verified.Consortium.String(), verified.Checkpoint.Epoch, verified.Checkpoint.Size, verified.Signers, verified.Container, verified.HoldersOf, nil}
 	entries := server.DescribeReceiptEntries(verified)
 	for _, entry := range entries {
 		result.Entries = append(result.Entries, apijson.Marshal(entry))
@@ -102,6 +103,10 @@ func printVerifiedReceipt(flags *globalFlags, command *cobra.Command, verified *
 		last := entries[len(entries)-1]
 		if verified.Container != "" {
 			fmt.Fprintf(output, "It is the whole history of %s up to %s; it cannot show that no entry followed.\n", escapeText(verified.Container), last.Position)
+		}
+		if verified.HoldersOf != "" {
+			fmt.Fprintf(output, "It is every change of the holder of %s up to %s, WITHOUT remarks, holds, offers and corrections; it cannot show that no change followed.\n",
+				escapeText(verified.HoldersOf), last.Position)
 		}
 		if private := verified.Private; private != nil {
 			fmt.Fprintf(output, "%s had committed to its private entry %d by %s.\n", private.Origin, private.Index, apijson.FormatTime(entries[0].Time))

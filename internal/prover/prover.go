@@ -16,8 +16,12 @@ import (
 	"github.com/nerova-freight/ledger/receipt"
 )
 
-// maxAnchorScanCount bounds each search of the private chain for an anchor.
-const maxAnchorScanCount = 500_000
+const (
+	// maxAnchorScanCount bounds each search of the private chain for an anchor.
+	maxAnchorScanCount = 500_000
+	// envelopeBytes of receipt.MaxBytes are left to the response that carries a receipt.
+	envelopeBytes = 1 << 10
+)
 
 var (
 	// ErrNotCertified means that the receipt needs a certificate that has not
@@ -26,7 +30,7 @@ var (
 	// ErrNoAnchor means that the company must send a batch before it can disclose
 	// the private entry.
 	ErrNoAnchor = errors.New("no anchor covers the private entry yet")
-	// ErrTooLong means that a history exceeds receipt.MaxEntryCount.
+	// ErrTooLong means that a history exceeds receipt.MaxEntryCount or receipt.MaxBytes.
 	ErrTooLong = errors.New("history is too long for one receipt")
 
 	errStopScan = errors.New("stop the scan")
@@ -57,31 +61,48 @@ func ProveEntry(ctx context.Context, query *replica.Query, scope contract.Scope,
 	return b.build(ctx, index)
 }
 
-// ProveHistory returns the receipt of the certified entries of container.
+// ProveHistory returns the receipt of the certified entries of container. Any
+// member can add remarks until those exceed a receipt, so it then proves the
+// holder changes alone.
 func ProveHistory(ctx context.Context, query *replica.Query, container *custody.Container) (*receipt.Receipt, error) {
 	b := newBuilder(query)
-	readEntry := func(index uint64) (ledger.Entry, error) { return query.GetEntry(contract.Shared, index) }
+	built, err := b.proveChain(ctx, custody.ChainAll, container)
+	if errors.Is(err, ErrTooLong) {
+		return b.proveChain(ctx, custody.ChainHolderChanges, container)
+	}
+	return built, err
+}
+
+func (b *builder) proveChain(ctx context.Context, links custody.Chain, container *custody.Container) (*receipt.Receipt, error) {
+	tooLong := fmt.Errorf("%w: %s has over %d entries or %d MiB; get their receipts by position",
+		ErrTooLong, container.Number, receipt.MaxEntryCount, receipt.MaxBytes>>20)
+	readEntry := func(index uint64) (ledger.Entry, error) { return b.query.GetEntry(contract.Shared, index) }
 	var indexes []uint64
-	for next := container.LastIndex; next != 0; {
-		page, nextIndex, err := custody.ReadHistory(readEntry, container.Number, next, contract.DefaultPageSize)
-		if err != nil {
-			return nil, err
+	err := links.Walk(readEntry, container.Number, links.GetLastIndex(container), func(entry custody.HistoryEntry) bool {
+		if entry.Index < b.progress.Certificate.Size {
+			indexes = append(indexes, entry.Index)
 		}
-		for _, entry := range page {
-			if entry.Index < b.progress.Certificate.Size {
-				indexes = append(indexes, entry.Index)
-			}
-		}
-		if next = nextIndex; len(indexes) > receipt.MaxEntryCount {
-			return nil, fmt.Errorf("%w: %s has over %d entries; get their receipts by position", ErrTooLong, container.Number, receipt.MaxEntryCount)
-		}
+		return len(indexes) <= receipt.MaxEntryCount
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(indexes) > receipt.MaxEntryCount {
+		return nil, tooLong
 	}
 	slices.Reverse(indexes)
 	built, err := b.build(ctx, indexes...)
 	if err != nil {
 		return nil, err
 	}
-	built.Container = container.Number
+	if links == custody.ChainAll {
+		built.Container = container.Number
+	} else {
+		built.HoldersOf = container.Number
+	}
+	if len(built.Encode()) > receipt.MaxBytes-envelopeBytes {
+		return nil, tooLong
+	}
 	return built, nil
 }
 

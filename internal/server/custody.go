@@ -150,7 +150,7 @@ func (a *ledgerAPI) GetHolder(ctx context.Context, request *nerovav1.GetHolderRe
 		if err != nil {
 			return nil, err
 		}
-		found, isFound, err := custody.FindEntryAt(newEntryFunc(query, contract.Shared), &container, request.Time.AsTime().UnixMilli())
+		found, isFound, err := custody.FindHolderChange(newEntryFunc(query, contract.Shared), &container, request.Time.AsTime().UnixMilli())
 		if err != nil {
 			return nil, err
 		}

@@ -51,6 +51,13 @@ func TestEveryFieldSurvivesEncoding(t *testing.T) {
 	}
 }
 
+func TestContainerOfAHolderConditionIsNormalized(t *testing.T) {
+	transaction := parseTransaction(t, `{"update":{"deletes":[{"key":"a"}],"holder_conditions":[{"container":"csqu 305438-3","holder":"port1"}]}}`)
+	encoded, _, err := encodeTransactions(nil, nil, []*nerovav1.Transaction{transaction})
+	require.NoError(t, err)
+	require.Equal(t, "CSQU3054383", describeEncoded(transaction, encoded[0]).GetUpdate().HolderConditions[0].Container)
+}
+
 func TestEveryCustodyKindHasItsField(t *testing.T) {
 	for kind := custody.KindRegister; !strings.HasPrefix(kind.String(), "kind "); kind++ {
 		name, _ := nerovav1.NewCustodyTransaction(kind.String(), &nerovav1.CustodyOperation{}).GetCustody()

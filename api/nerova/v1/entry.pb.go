@@ -1065,9 +1065,10 @@ type Holder struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Container string                 `protobuf:"bytes,1,opt,name=container,proto3" json:"container,omitempty"`
 	// Empty if the claim was annulled at that time.
-	Holder  string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Holder string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	// The container's version after entry.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	// The container's last entry at that time.
+	// The last registration, transfer or annulment at that time.
 	Entry         *Entry `protobuf:"bytes,4,opt,name=entry,proto3" json:"entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1135,7 +1136,7 @@ type GetReceiptRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The position of the entry to prove. Set either this or container.
 	Position string `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	// The container whose whole history to prove.
+	// The container whose whole history to prove. If that exceeds a receipt, only its holder changes are proved.
 	Container       string `protobuf:"bytes,2,opt,name=container,proto3" json:"container,omitempty"`
 	MinimumPosition string `protobuf:"bytes,14,opt,name=minimum_position,json=minimumPosition,proto3" json:"minimum_position,omitempty"`
 	Linearizable    bool   `protobuf:"varint,15,opt,name=linearizable,proto3" json:"linearizable,omitempty"`

@@ -91,9 +91,11 @@ type NodeStatus struct {
 	// The company's nodes, as its leader sees them.
 	Members []*MemberStatus `protobuf:"bytes,18,rep,name=members,proto3" json:"members,omitempty"`
 	// The view of the global engine.
-	View          uint64 `protobuf:"varint,19,opt,name=view,proto3" json:"view,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	View uint64 `protobuf:"varint,19,opt,name=view,proto3" json:"view,omitempty"`
+	// Why the node's tokens file is invalid; empty if it is valid.
+	TokensFileError string `protobuf:"bytes,20,opt,name=tokens_file_error,json=tokensFileError,proto3" json:"tokens_file_error,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -257,6 +259,13 @@ func (x *NodeStatus) GetView() uint64 {
 		return x.View
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetTokensFileError() string {
+	if x != nil {
+		return x.TokensFileError
+	}
+	return ""
 }
 
 // MemberStatus describes one node of the company.
@@ -476,7 +485,7 @@ var File_nerova_v1_status_proto protoreflect.FileDescriptor
 const file_nerova_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x16nerova/v1/status.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xa8\x05\n" +
+	"\x10GetStatusRequest\"\xd4\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12\x12\n" +
@@ -499,7 +508,8 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\x0fprivate_latency\x18\x10 \x01(\v2\x12.nerova.v1.LatencyR\x0eprivateLatency\x129\n" +
 	"\x0eshared_latency\x18\x11 \x01(\v2\x12.nerova.v1.LatencyR\rsharedLatency\x121\n" +
 	"\amembers\x18\x12 \x03(\v2\x17.nerova.v1.MemberStatusR\amembers\x12\x12\n" +
-	"\x04view\x18\x13 \x01(\x04R\x04view\"x\n" +
+	"\x04view\x18\x13 \x01(\x04R\x04view\x12*\n" +
+	"\x11tokens_file_error\x18\x14 \x01(\tR\x0ftokensFileError\"x\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
