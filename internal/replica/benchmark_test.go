@@ -177,7 +177,7 @@ func BenchmarkPut(b *testing.B) {
 				write := records.Write{Key: "bench0/booking/" + strconv.Itoa(a.drawRow(0.99)), Value: value}
 				transactions[index] = a.encodeTransaction(records.Name, records.Operation{Writes: []records.Write{write}})
 			}
-			requests[requestIndex] = encodeRequest(contract.Private, 0, uuid.Must(uuid.NewV7()).String(), transactions...)
+			requests[requestIndex] = encodeRequest(contract.Private, uuid.Must(uuid.NewV7()).String(), transactions...)
 		}
 		a.applyRecords(requests...)
 	})

@@ -126,8 +126,8 @@ func encodeAgentRecord(record agentlog.Record) []byte {
 	return replica.AppendAgentRecord(nil, record.Encode())
 }
 
-func encodeRequest(scope contract.Scope, expiryBucket uint64, id string, transactions ...ledger.Transaction) []byte {
-	record, _ := replica.EncodeRequest(scope, replica.NewRequestKey(id), expiryBucket, transactions)
+func encodeRequest(scope contract.Scope, id string, transactions ...ledger.Transaction) []byte {
+	record, _ := replica.EncodeRequest(scope, replica.NewRequestKey(id), 0, transactions)
 	return record
 }
 
@@ -139,7 +139,9 @@ func (h *harness) makeTransaction(name string, operation interface{ Encode() ([]
 
 func (h *harness) makePut(id, value string) []byte {
 	operation := records.Operation{Writes: []records.Write{{Key: "booking", Value: []byte(value)}}}
-	return encodeRequest(contract.Private, h.getProgress().OpenExpiryBucket, id, h.makeTransaction(records.Name, operation))
+	transactions := []ledger.Transaction{h.makeTransaction(records.Name, operation)}
+	record, _ := replica.EncodeRequest(contract.Private, replica.NewRequestKey(id), h.getProgress().OpenExpiryBucket, transactions)
+	return record
 }
 
 func (h *harness) makeRegistration() ledger.Transaction {

@@ -43,7 +43,7 @@ func (h *harness) readPrivateSegment() (data []byte) {
 func TestFramedRequestsReachTheChainWithoutTheirIDs(t *testing.T) {
 	h := newHarness(t)
 	small, large := h.makeRandomPuts(1, 900, 200), h.makeRandomPuts(2, 2, records.MaxValueBytes)
-	first, digest := replica.EncodeRequest(contract.Private, replica.NewRequestKey("first-request"), small[:10])
+	first, digest := replica.EncodeRequest(contract.Private, replica.NewRequestKey("first-request"), 0, small[:10])
 	shared := encodeRequest(contract.Shared, "shared-request", h.makeRegistration())
 	output := h.apply(first, shared, encodeRequest(contract.Private, "second-request", small[10:]...), first,
 		encodeRequest(contract.Private, "third-request", large...))

@@ -32,7 +32,7 @@ func TestRepeatedRequestTakesEffectOnce(t *testing.T) {
 	require.Equal(t, first.RequestState, output.Requests[1].RequestState)
 	require.Equal(t, size, output.Progress.PrivateSize)
 
-	shared := encodeRequest(contract.Shared, 0, "b", h.makeRegistration())
+	shared := encodeRequest(contract.Shared, "b", h.makeRegistration())
 	require.Equal(t, 1, findEvent[agentlog.BatchCreated](t, h.apply(shared, shared)).Batch.TransactionCount)
 	require.Empty(t, h.apply(shared).Agent)
 }
@@ -105,7 +105,7 @@ func TestApplyTakesOnlyAnOriginsNextBatch(t *testing.T) {
 func TestDisplacedBatchTakesANewNumber(t *testing.T) {
 	h := newHarness(t)
 	h.applyBarrier()
-	own := findEvent[agentlog.BatchCreated](t, h.apply(encodeRequest(contract.Shared, 0, "a", h.makeRegistration()))).Batch
+	own := findEvent[agentlog.BatchCreated](t, h.apply(encodeRequest(contract.Shared, "a", h.makeRegistration()))).Batch
 	output := h.weave(1, makeBatch("company0", 1))
 	require.Empty(t, output.Requests)
 	renumbered := findEvent[agentlog.BatchCreated](t, output).Batch
@@ -151,11 +151,11 @@ func TestCrashAtAnyFlushRebuildsTheSameLedger(t *testing.T) {
 			func() { h.applyBarrier() },
 			func() { h.apply(h.makePut("a", "1")) },
 			func() {
-				batch = findEvent[agentlog.BatchCreated](t, h.apply(encodeRequest(contract.Shared, 0, "b", h.makeRegistration()))).Batch
+				batch = findEvent[agentlog.BatchCreated](t, h.apply(encodeRequest(contract.Shared, "b", h.makeRegistration()))).Batch
 			},
 			func() { h.apply(h.makeNextRecord(agentlog.Record{Blocks: []global.Block{global.NewBlock(2, nil)}})) },
 			func() { h.weave(1, batch) },
-			func() { h.apply(encodeRequest(contract.Shared, 0, "c", h.makeRegistration())) },
+			func() { h.apply(encodeRequest(contract.Shared, "c", h.makeRegistration())) },
 			func() { h.apply(h.makePut("a", "1"), h.makePut("d", "2")) },
 		} {
 			if step(); index == flushStep {
@@ -173,8 +173,8 @@ func TestCrashAtAnyFlushRebuildsTheSameLedger(t *testing.T) {
 
 func FuzzApply(f *testing.F) {
 	f.Add(encodeAgentRecord(agentlog.Record{Nonce: 1}))
-	f.Add(encodeRequest(contract.Shared, 0, "a", ledger.Transaction{Contract: "custody", Payload: []byte{1, 1}}))
-	f.Add(encodeRequest(contract.Private, 0, uuid.Nil.String(), ledger.Transaction{Contract: "records", Payload: []byte{1}}))
+	f.Add(encodeRequest(contract.Shared, "a", ledger.Transaction{Contract: "custody", Payload: []byte{1, 1}}))
+	f.Add(encodeRequest(contract.Private, uuid.Nil.String(), ledger.Transaction{Contract: "records", Payload: []byte{1}}))
 	f.Fuzz(func(t *testing.T, record []byte) {
 		h := newHarness(t)
 		if output, err := h.tryApply(record); err == nil {
