@@ -48,7 +48,7 @@ func AppendTransaction(buffer []byte, transaction Transaction) []byte {
 
 // ReadTransaction reads what AppendTransaction wrote, without allocating.
 func ReadTransaction(reader *codec.Reader) (contractName, payload []byte) {
-	return reader.ReadFixed(reader.ReadCount(MaxContractNameBytes)), reader.ReadBytes()
+	return reader.ReadLimitedBytes(MaxContractNameBytes), reader.ReadBytes()
 }
 
 // BatchHeader is a batch without its transactions. A slot's header entry
@@ -122,7 +122,7 @@ func AppendBatch(buffer []byte, batch Batch) []byte {
 // exactly TransactionCount transactions within the limits. It checks no signature.
 func ReadBatch(reader *codec.Reader) Batch {
 	batch := Batch{BatchHeader: readBatchHeader(reader)}
-	batch.Body = reader.ReadFixed(reader.ReadCount(MaxBatchBytes))
+	batch.Body = reader.ReadLimitedBytes(MaxBatchBytes)
 	body := codec.NewReader(batch.Body)
 	for index := 0; index < batch.TransactionCount && body.Err() == nil; index++ {
 		if _, payload := ReadTransaction(body); len(payload) > MaxSharedPayloadBytes {

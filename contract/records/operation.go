@@ -151,10 +151,10 @@ func walkClauses(payload []byte, visit func(clause) bool) error {
 	reader.ReadVersion("records operation", payloadVersion)
 	hasWrite := false
 	for count := 1; reader.Len() > 0; count++ {
-		next := clause{kind: clauseKind(reader.ReadUint8()), key: reader.ReadFixed(reader.ReadCount(MaxKeyBytes))}
+		next := clause{kind: clauseKind(reader.ReadUint8()), key: reader.ReadLimitedBytes(MaxKeyBytes)}
 		switch next.kind {
 		case clausePut, clauseHolder:
-			next.value = reader.ReadFixed(reader.ReadCount(MaxValueBytes))
+			next.value = reader.ReadLimitedBytes(MaxValueBytes)
 		case clauseVersion:
 			next.version = reader.ReadUint()
 		case clauseDelete:

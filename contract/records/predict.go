@@ -1,13 +1,15 @@
 package records
 
+import "github.com/nerova-freight/ledger/internal/codec"
+
 // AppendPredictedKey implements contract.KeyPredictor with the key of the first clause on a record.
 func (Contract) AppendPredictedKey(buffer, payload []byte) []byte {
 	// Apply reports a malformed payload.
-	_ = walkClauses(payload, func(next clause) bool {
-		if next.kind != clauseHolder {
-			buffer = append(buffer, next.key...)
-		}
-		return next.kind == clauseHolder
-	})
-	return buffer
+	reader := codec.NewReader(payload)
+	reader.ReadUint8()
+	for clauseKind(reader.ReadUint8()) == clauseHolder {
+		reader.ReadBytes()
+		reader.ReadBytes()
+	}
+	return append(buffer, reader.ReadLimitedBytes(MaxKeyBytes)...)
 }

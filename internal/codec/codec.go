@@ -64,8 +64,12 @@ func ReadList[T any](reader *Reader, limit int, readItem func(*Reader) T) []T {
 // value, so a caller checks only Finish. Returned slices alias the input.
 type Reader struct {
 	data []byte
-	err  error
+	// offset is the number of bytes read. Advancing it is cheaper than reslicing data.
+	offset int
+	err    error
 }
+
+var errEndOfInput = fmt.Errorf("%w: unexpected end of input", ErrMalformed)
 
 // NewReader returns a Reader positioned at the start of data.
 func NewReader(data []byte) *Reader { return &Reader{data: data} }
@@ -75,19 +79,19 @@ func (r *Reader) Fail(format string, arguments ...any) {
 	if r.err == nil {
 		r.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
 	}
-	r.data = nil
+	r.data, r.offset = nil, 0
 }
 
 // Err returns the first decoding error.
 func (r *Reader) Err() error { return r.err }
 
 // Len returns the number of unread bytes.
-func (r *Reader) Len() int { return len(r.data) }
+func (r *Reader) Len() int { return len(r.data) - r.offset }
 
 // Finish returns the first decoding error, or an error if bytes remain unread.
 func (r *Reader) Finish() error {
-	if len(r.data) != 0 {
-		r.Fail("%d trailing bytes", len(r.data))
+	if r.Len() != 0 {
+		r.Fail("%d trailing bytes", r.Len())
 	}
 	return r.err
 }
@@ -101,13 +105,15 @@ func (r *Reader) ReadVersion(format string, expected byte) {
 
 // ReadUint8 reads one byte.
 func (r *Reader) ReadUint8() byte {
-	if len(r.data) == 0 {
-		r.Fail("unexpected end of input")
-		return 0
+	if offset := r.offset; uint(offset) < uint(len(r.data)) {
+		r.offset++
+		return r.data[offset]
 	}
-	value := r.data[0]
-	r.data = r.data[1:]
-	return value
+	// Calling Fail would keep this method from being inlined.
+	if r.err == nil {
+		r.err = errEndOfInput
+	}
+	return 0
 }
 
 // ReadBool reads the byte 0 or 1.
@@ -121,17 +127,19 @@ func (r *Reader) ReadBool() bool {
 
 // ReadUint reads an unsigned varint of minimal length.
 func (r *Reader) ReadUint() uint64 {
-	if data := r.data; len(data) > 0 && data[0] < 0x80 {
-		r.data = data[1:]
-		return uint64(data[0])
+	var value uint64
+	for index, next := range r.data[r.offset:] {
+		value |= uint64(next&0x7f) << (7 * uint(index) & 63)
+		if index == binary.MaxVarintLen64-1 && next > 1 || index > 0 && next == 0 {
+			break
+		}
+		if next < 0x80 {
+			r.offset += index + 1
+			return value
+		}
 	}
-	value, length := binary.Uvarint(r.data)
-	if length <= 0 || (length > 1 && r.data[length-1] == 0) {
-		r.Fail("invalid varint")
-		return 0
-	}
-	r.data = r.data[length:]
-	return value
+	r.Fail("invalid varint")
+	return 0
 }
 
 // ReadInt reads a zigzag varint.
@@ -144,8 +152,8 @@ func (r *Reader) ReadInt() int64 {
 // each. It fails above limit or the number of unread bytes.
 func (r *Reader) ReadCount(limit int) int {
 	count := r.ReadUint()
-	if count > uint64(min(limit, len(r.data))) {
-		r.Fail("count %d exceeds the limit %d or the %d remaining bytes", count, limit, len(r.data))
+	if count > uint64(min(limit, r.Len())) {
+		r.Fail("count %d exceeds the limit %d or the %d remaining bytes", count, limit, r.Len())
 		return 0
 	}
 	return int(count)
@@ -164,23 +172,39 @@ func (r *Reader) ReadSize(limit int) int {
 
 // ReadFixed reads exactly length bytes. It returns nil on error.
 func (r *Reader) ReadFixed(length int) []byte {
-	if length > len(r.data) {
-		r.Fail("field of %d bytes exceeds the %d remaining bytes", length, len(r.data))
+	if length > r.Len() {
+		r.Fail("field of %d bytes exceeds the %d remaining bytes", length, r.Len())
 		return nil
 	}
-	value := r.data[:length:length]
-	r.data = r.data[length:]
-	return value
+	start, end := r.offset, r.offset+length
+	r.offset = end
+	return r.data[start:end:end]
 }
 
 // ReadInto fills destination, typically a hash or a signature.
 func (r *Reader) ReadInto(destination []byte) { copy(destination, r.ReadFixed(len(destination))) }
 
 // ReadBytes reads a length-prefixed byte string without copying it.
-func (r *Reader) ReadBytes() []byte { return r.ReadFixed(r.ReadCount(len(r.data))) }
+func (r *Reader) ReadBytes() []byte { return r.ReadLimitedBytes(r.Len()) }
+
+// ReadLimitedBytes is ReadBytes for a string of at most limit bytes.
+func (r *Reader) ReadLimitedBytes(limit int) []byte {
+	// Nearly all lengths take one or two bytes.
+	if unread := r.data[r.offset:]; len(unread) >= 2 {
+		start, length := 1, int(unread[0])
+		if length >= 0x80 {
+			start, length = 2, length&0x7f|int(unread[1])<<7
+		}
+		if end := start + length; end <= len(unread) && length <= limit && (start == 1 || unread[1]-1 < 0x7f) {
+			r.offset += end
+			return unread[start:end:end]
+		}
+	}
+	return r.ReadFixed(r.ReadCount(limit))
+}
 
 // ReadString reads a length-prefixed string into new memory.
 func (r *Reader) ReadString() string { return string(r.ReadBytes()) }
 
 // ReadRest returns all unread bytes.
-func (r *Reader) ReadRest() []byte { return r.ReadFixed(len(r.data)) }
+func (r *Reader) ReadRest() []byte { return r.ReadFixed(r.Len()) }

@@ -1,6 +1,8 @@
 package codec_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"math"
 	"testing"
 
@@ -39,4 +41,33 @@ func TestReaderRefusesAmbiguousOrTruncatedInput(t *testing.T) {
 		test.read(reader)
 		require.ErrorIs(t, reader.Finish(), codec.ErrMalformed, name)
 	}
+}
+
+// FuzzReader compares the reader's own varint decoding with encoding/binary.
+func FuzzReader(f *testing.F) {
+	f.Add([]byte{0x81, 0, 0}, 5)
+	f.Add([]byte{2, 0, 0}, 1)
+	f.Add(append(codec.AppendBytes(nil, make([]byte, 128)), 1), 128)
+	f.Add(codec.AppendBytes(nil, make([]byte, 1<<14)), 1<<14)
+	f.Add(codec.AppendUint(nil, math.MaxUint64), 0)
+	f.Add(append(bytes.Repeat([]byte{0xff}, 9), 2), 0)
+	f.Add(append(bytes.Repeat([]byte{0x80}, 10), 1), 0)
+	f.Fuzz(func(t *testing.T, data []byte, limit int) {
+		limit = max(limit, 0)
+		number, width := binary.Uvarint(data)
+		isValid := width > 0 && width == len(codec.AppendUint(nil, number))
+		reader := codec.NewReader(data)
+		value := reader.ReadUint()
+		if require.Equal(t, isValid, reader.Err() == nil); isValid {
+			require.Equal(t, number, value)
+			require.Equal(t, len(data)-width, reader.Len())
+		}
+		isValid = isValid && number <= uint64(min(limit, len(data)-width))
+		reader = codec.NewReader(data)
+		text := reader.ReadLimitedBytes(limit)
+		if require.Equal(t, isValid, reader.Err() == nil); isValid {
+			require.Equal(t, data[width:][:number], text)
+			require.Equal(t, len(data)-width-len(text), reader.Len())
+		}
+	})
 }

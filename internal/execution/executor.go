@@ -73,6 +73,8 @@ type binding struct {
 	scope    contract.Scope
 	prefix   []byte
 	reader   contract.Reader
+	// predictor is nil unless the contract implements it.
+	predictor contract.KeyPredictor
 	// rateLimit is zero unless a shared contract has one.
 	rateLimit contract.RateLimit
 }
@@ -85,7 +87,6 @@ type Executor struct {
 	buffer        writeBuffer
 	context       contract.Context
 	scratch       []byte
-	predictions   keyPredictions
 	scope         contract.Scope
 	pendingConfig *consortium.Config
 	nextConfig    *consortium.Config
@@ -100,6 +101,7 @@ func NewExecutor(registry Registry, store contract.State, checkEngine func(*cons
 			name: name, contract: implementation, scope: implementation.Scope(),
 			prefix: registry.GetKeyPrefix(name), reader: registry.NewReader(store, name),
 		}
+		added.predictor, _ = implementation.(contract.KeyPredictor)
 		if limiter, isLimited := implementation.(contract.RateLimiter); isLimited && added.scope == contract.Shared {
 			added.rateLimit = limiter.GetRateLimit()
 		}
@@ -126,18 +128,18 @@ func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, pay
 		entry.Outcome = contract.Reject(contract.CodeUnknownContract, "this chain has no contract of that name")
 		return
 	}
-	entry.Transaction = ledger.Transaction{Contract: binding.name, Payload: payload}
+	entry.Transaction.Contract, entry.Transaction.Payload = binding.name, payload
 	if binding.rateLimit.Interval > 0 && !e.admitTransaction(binding.name, binding.rateLimit, entry.Origin, entry.Time) {
 		entry.Outcome = contract.Outcome{Code: contract.CodeRateLimited, Reason: "the company exceeds this contract's rate limit; send a new request later"}
 		return
 	}
 	e.scope, e.pendingConfig = scope, nil
 	e.buffer.reset(binding.prefix)
-	e.context = contract.Context{
-		Origin: entry.Origin, Index: index, Time: entry.Time, Config: e.keyring.Config,
-		State: &e.buffer, Host: (*host)(e), Scratch: e.scratch,
-	}
-	entry.Outcome = binding.contract.Apply(&e.context, payload)
+	// Assigning a whole struct would build it on the stack and stall on the copy.
+	context := &e.context
+	context.Origin, context.Index, context.Time, context.Config = entry.Origin, index, entry.Time, e.keyring.Config
+	context.State, context.Host, context.Scratch = &e.buffer, (*host)(e), e.scratch
+	entry.Outcome = binding.contract.Apply(context, payload)
 	if e.buffer.hasOversizedKey {
 		entry.Outcome = contract.Reject(contract.CodeMalformed, "a key exceeds %d bytes", contract.MaxKeyBytes)
 	}

@@ -6,29 +6,29 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// keyPredictions is reusable memory for the result of PredictKeys.
-type keyPredictions struct {
-	keys [][]byte
-	data []byte
+// KeyCursor walks a transaction list, and predicts the store key that each transaction accesses.
+// The zero value is an empty list.
+type KeyCursor struct {
+	executor *Executor
+	scope    contract.Scope
+	list     codec.Reader
 }
 
-// PredictKeys returns the store keys that the next count transactions of body will probably access.
-// body is a copy, so the caller's reader does not advance. The keys are valid until the next call.
-func (e *Executor) PredictKeys(scope contract.Scope, body codec.Reader, count int) [][]byte {
-	predictions := &e.predictions
-	keys, data := predictions.keys[:0], predictions.data[:0]
-	for range count {
-		contractName, payload := ledger.ReadTransaction(&body)
-		binding := e.findBinding(scope, contractName)
-		if binding == nil {
-			continue
-		}
-		if predictor, canPredict := binding.contract.(contract.KeyPredictor); canPredict {
-			start := len(data)
-			data = predictor.AppendPredictedKey(append(data, binding.prefix...), payload)
-			keys = append(keys, data[start:])
-		}
+// NewKeyCursor returns a cursor at the start of a transaction list of scope.
+func (e *Executor) NewKeyCursor(scope contract.Scope, list []byte) KeyCursor {
+	return KeyCursor{executor: e, scope: scope, list: *codec.NewReader(list)}
+}
+
+// PredictNextKey returns the key of the next transaction, or nil if there is no prediction or no
+// transaction left. The key is valid until the next use of the Executor or of any of its cursors.
+func (c *KeyCursor) PredictNextKey() []byte {
+	if c.list.Len() == 0 {
+		return nil
 	}
-	predictions.keys, predictions.data = keys, data
-	return keys
+	contractName, payload := ledger.ReadTransaction(&c.list)
+	binding := c.executor.findBinding(c.scope, contractName)
+	if binding == nil || binding.predictor == nil {
+		return nil
+	}
+	return binding.predictor.AppendPredictedKey(append(c.executor.scratch, binding.prefix...), payload)
 }

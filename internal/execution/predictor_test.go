@@ -8,7 +8,6 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/records"
-	"github.com/nerova-freight/ledger/internal/codec"
 	"github.com/nerova-freight/ledger/internal/execution"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -20,8 +19,11 @@ func predictKeys(t testing.TB, scope contract.Scope, transactions ...ledger.Tran
 	for _, transaction := range transactions {
 		body = ledger.AppendTransaction(body, transaction)
 	}
-	for _, key := range execution.NewExecutor(registry, nil, nil).PredictKeys(scope, *codec.NewReader(body), len(transactions)) {
-		keys = append(keys, string(key))
+	cursor := execution.NewExecutor(registry, nil, nil).NewKeyCursor(scope, body)
+	for range len(transactions) + 1 {
+		if key := cursor.PredictNextKey(); key != nil {
+			keys = append(keys, string(key))
+		}
 	}
 	return keys
 }

@@ -58,6 +58,7 @@ func (r *Replica) applyEntry(index uint64, data []byte) error {
 		privateBodies = newSliceReader(r.logEntry.transactions)
 		r.storage.Private.SetSources(r.logEntry.frames)
 		defer r.storage.Private.SetSources(nil)
+		r.startPrefetch(contract.Private, r.logEntry.transactions)
 	}
 	r.unflushed.milliseconds += stamp.elapsed
 	r.expireRequests(stamp)
@@ -89,6 +90,9 @@ func (r *Replica) applyEntry(index uint64, data []byte) error {
 func (r *Replica) applyPrivateRequest(request Request, stamp stampMilliseconds) {
 	if r.admitRequest(request, stamp) {
 		entry := &ledger.Entry{Kind: ledger.KindPrivate, Origin: r.options.Company, Time: stamp.time, SharedSize: r.wovenSize}
+		if len(r.logEntry.frames) == 0 && request.Count > 1 {
+			r.startPrefetch(contract.Private, request.Body)
+		}
 		r.executeRequest(request, entry, codec.NewReader(request.Body))
 		return
 	}
@@ -110,6 +114,15 @@ func (r *Replica) executeRequest(request Request, entry *ledger.Entry, body *cod
 	r.storeRequest(event, isAwaited)
 }
 
+// startPrefetch makes executeTransactions prefetch the state rows of a transaction list of scope,
+// state.PrefetchDistance transactions ahead of their execution.
+func (r *Replica) startPrefetch(scope contract.Scope, list []byte) {
+	r.keyCursors[scope] = r.executor.NewKeyCursor(scope, list)
+	for range state.PrefetchDistance {
+		r.storage.State.Prefetch(r.keyCursors[scope].PredictNextKey())
+	}
+}
+
 // executeTransactions executes the next count transactions of body, and
 // appends an entry for each. entry holds the fields that they have in common.
 func (r *Replica) executeTransactions(scope contract.Scope, entry *ledger.Entry, body *codec.Reader, count int, returnsOutcomes bool) []ledger.Outcome {
@@ -121,9 +134,7 @@ func (r *Replica) executeTransactions(scope contract.Scope, entry *ledger.Entry,
 	target := r.getChain(scope)
 	firstIndex := target.GetSize()
 	for offset := range uint64(count) {
-		if windowCount := min(count-int(offset), state.MaxPrefetchKeyCount); offset%state.MaxPrefetchKeyCount == 0 && windowCount > 1 {
-			r.storage.State.Prefetch(r.executor.PredictKeys(scope, *body, windowCount))
-		}
+		r.storage.State.Prefetch(r.keyCursors[scope].PredictNextKey())
 		contractName, payload := ledger.ReadTransaction(body)
 		r.executor.Execute(scope, firstIndex+offset, contractName, payload, entry)
 		r.appendEntry(target, entry)

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agentlog"
 	"github.com/nerova-freight/ledger/internal/execution"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -65,13 +66,14 @@ type Replica struct {
 	// stateMutex guards the state store and the fields below.
 	stateMutex sync.RWMutex
 	metadata
-	err       error
-	executor  *execution.Executor
-	forming   outboxBatch
-	output    Output
-	logEntry  logEntry
-	scratch   []byte
-	unflushed struct {
+	err        error
+	executor   *execution.Executor
+	keyCursors [contract.Shared + 1]execution.KeyCursor
+	forming    outboxBatch
+	output     Output
+	logEntry   logEntry
+	scratch    []byte
+	unflushed  struct {
 		logBytes, entryCount int
 		milliseconds         int64
 	}

@@ -94,6 +94,7 @@ func (r *Replica) applyBlock(slot uint64, block ledger.Block) {
 func (r *Replica) applyBatch(batch *ledger.Batch) {
 	entry := &ledger.Entry{Kind: ledger.KindShared, Origin: batch.Origin, Time: r.sharedTime}
 	body := codec.NewReader(batch.Body)
+	r.startPrefetch(contract.Shared, batch.Body)
 	var requests []queuedRequest
 	if batch.Origin == r.options.Company {
 		requests = r.takeFromOutbox(batch)

@@ -21,7 +21,7 @@ import (
 
 var (
 	benchmarkRowCount = flag.Int("rows", 1_000_000, "number of containers, and of records, in the benchmarks")
-	prefetchKeyCount  = flag.Int("prefetch", MaxPrefetchKeyCount, "number of keys in each Prefetch of the benchmarks, or 0")
+	usesPrefetch      = flag.Bool("prefetch", true, "call Prefetch in the benchmarks")
 )
 
 // operationsPerFlush is about what a node applies between two flushes under heavy load.
@@ -139,8 +139,8 @@ func (s *benchmarkStore) generateKeys(count int) [][]byte {
 // applyMix puts each record, and gets and puts each container.
 func (s *benchmarkStore) applyMix(keys [][]byte) {
 	for i, key := range keys {
-		if *prefetchKeyCount > 0 && i%*prefetchKeyCount == 0 {
-			s.Prefetch(keys[i:min(i+*prefetchKeyCount, len(keys))])
+		if *usesPrefetch {
+			s.Prefetch(keys[min(i+PrefetchDistance, len(keys)-1)])
 		}
 		if i%2 == 0 {
 			s.Put(key, s.generateValue(4))

@@ -18,8 +18,8 @@ const (
 
 // rowCache is a log-structured write-back cache: a hash index over rows in append-only chunks.
 //
-// Writes go to dirty chunks. A row is overwritten in place unless its size changes or a flush or an
-// iterator can see it; then a new row is appended and the old one becomes obsolete. Once flushed, a
+// Writes go to dirty chunks. A row is overwritten in place unless it outgrows its space or a flush or
+// an iterator can see it; then a new row is appended and the old one becomes obsolete. Once flushed, a
 // dirty chunk joins the queue of clean chunks. Each append also reclaims a few rows from the oldest
 // clean chunk: a live row is copied to the end of the queue if there is room or it was read since
 // it was appended, and is evicted otherwise.
@@ -30,8 +30,8 @@ type rowCache struct {
 	shards     [shardCount]indexShard
 	indexBytes int64
 
-	// chunks maps a chunk id to its chunk.
-	chunks       []*chunk
+	// chunks is indexed by chunk id.
+	chunks       []chunkReference
 	freeChunkIDs []uint32
 
 	dirty, clean chunkQueue
@@ -42,13 +42,22 @@ type rowCache struct {
 	// reclaimOffset is the next row to reclaim in clean.chunks[0], and prefetchedOffset the first
 	// whose slot has not been prefetched.
 	reclaimOffset, prefetchedOffset uint32
-	// prefetchSum keeps the compiler from removing the loads of prefetchRows.
-	prefetchSum byte
+	// hasRoom reports that no live row is evicted soon, so reads need not set referenced bits.
+	hasRoom    bool
+	prefetches prefetchQueue
 
 	// frozenPosition is the position (see getPosition) below which rows are immutable.
 	frozenPosition atomic.Uint64
 	// flushedSequence is the highest sequence of a chunk whose rows are in Pebble.
 	flushedSequence atomic.Uint64
+}
+
+// chunkReference repeats the fields of a chunk that a search needs, which saves it a cache miss.
+type chunkReference struct {
+	// data extends to the chunk's capacity.
+	data     rowData
+	sequence uint64
+	chunk    *chunk
 }
 
 // chunkQueue is a list of chunks, oldest first.
@@ -79,7 +88,7 @@ func newRowCache(limitBytes int64) *rowCache {
 		limitBytes: limitBytes,
 		chunkBytes: int(min(max(limitBytes/minChunkCount, minChunkBytes), maxChunkBytes)),
 		seed:       maphash.MakeSeed(),
-		chunks:     []*chunk{nil},
+		chunks:     make([]chunkReference, 1),
 	}
 	cache.freezeRows()
 	return cache
@@ -90,93 +99,108 @@ func getPosition(sequence uint64, offset uint32) uint64 {
 	return sequence<<32 | uint64(offset)
 }
 
-// cacheEntry is the result of a search. owner is nil if the key is not cached.
+// cacheEntry is the result of a search. slot is nil if the key is not cached. It is small enough
+// to stay in registers.
 type cacheEntry struct {
 	hash      uint64
-	shard     *indexShard
+	slot      *uint64
 	slotIndex int
-	owner     *chunk
-	offset    uint32
 }
 
-// findEntry is safe for concurrent readers, which may be setting referenced bits.
-func (c *rowCache) findEntry(key []byte) cacheEntry {
+func (c *rowCache) getShard(hash uint64) *indexShard { return &c.shards[hash%shardCount] }
+
+// getSlotRows returns the data of a chunk from the row that slot points at.
+func (c *rowCache) getSlotRows(slot uint64) rowData {
+	chunkID, offset := decodeSlot(slot)
+	return c.chunks[chunkID].data[offset:]
+}
+
+// findEntry also returns the data that starts with the row of key, if any. It is safe for concurrent
+// readers, which may be setting referenced bits.
+func (c *rowCache) findEntry(key []byte) (cacheEntry, rowData) {
 	hash := maphash.Bytes(c.seed, key)
-	shard := &c.shards[hash%shardCount]
-	if len(shard.slots) > 0 {
+	if shard := c.getShard(hash); len(shard.slots) > 0 {
 		for index := shard.getHomeIndex(hash); ; index = shard.getNextIndex(index) {
 			slot := atomic.LoadUint64(&shard.slots[index])
 			if slot == 0 {
 				break
 			}
 			if slot>>tagShift == hash>>tagShift {
-				chunkID, offset := decodeSlot(slot)
-				if owner := c.chunks[chunkID]; bytes.Equal(owner.data.getKey(offset), key) {
-					return cacheEntry{hash, shard, index, owner, offset}
+				if data := c.getSlotRows(slot); bytes.Equal(data.getKey(0), key) {
+					return cacheEntry{hash, &shard.slots[index], index}, data
 				}
 			}
 		}
 	}
-	return cacheEntry{hash: hash, shard: shard}
+	return cacheEntry{hash: hash}, nil
 }
 
-func (c *rowCache) lookUp(key []byte) (cached row, isCached bool) {
-	entry := c.findEntry(key)
-	if entry.owner == nil {
-		return row{}, false
+func (c *rowCache) lookUp(key []byte) (value []byte, isDeleted, isCached bool) {
+	entry, data := c.findEntry(key)
+	if entry.slot == nil {
+		return nil, false, false
 	}
-	if slot := &entry.shard.slots[entry.slotIndex]; atomic.LoadUint64(slot)&referencedBit == 0 {
-		atomic.OrUint64(slot, referencedBit)
+	if !c.hasRoom && atomic.LoadUint64(entry.slot)&referencedBit == 0 {
+		atomic.OrUint64(entry.slot, referencedBit)
 	}
-	return entry.owner.data.getRow(entry.offset), true
+	if data.isDeleted(0) {
+		return nil, true, true
+	}
+	return data.getValue(0), false, true
 }
 
 // write caches a row that Pebble does not have yet.
-func (c *rowCache) write(written row) {
-	entry := c.findEntry(written.key)
-	if entry.owner != nil && getPosition(entry.owner.sequence, entry.offset) >= c.frozenPosition.Load() {
-		if old := entry.owner.data.getRow(entry.offset); len(old.value) == len(written.value) && old.isDeleted == written.isDeleted {
-			copy(old.value, written.value)
+func (c *rowCache) write(key, value []byte, isDeleted bool) {
+	entry, data := c.findEntry(key)
+	spareBytes := 0
+	if entry.slot != nil {
+		// A row keeps the space of its largest recent value, so one whose size varies stops moving.
+		spareBytes = data.getValueCapacity(0) - len(value)
+		if spareBytes < 0 || spareBytes > maxSpareBytes {
+			spareBytes = 0
+		} else if chunkID, offset := decodeSlot(*entry.slot); getPosition(c.chunks[chunkID].sequence, offset) >= c.frozenPosition.Load() {
+			data.setValue(0, value, isDeleted, spareBytes)
 			return
 		}
 	}
-	c.appendRow(&c.dirty, entry, written)
-	c.bytesSinceSeal += int64(written.getEncodedBytes())
-	c.reclaimRows(reclaimRatio * written.getEncodedBytes())
+	rowBytes := c.appendRow(&c.dirty, entry, &row{key, value, isDeleted}, spareBytes)
+	c.bytesSinceSeal += int64(rowBytes)
+	c.reclaimRows(reclaimRatio * rowBytes)
 }
 
 // fill caches a row that was read from Pebble, with no write since.
-func (c *rowCache) fill(stored row) {
-	if entry := c.findEntry(stored.key); entry.owner == nil {
-		c.appendRow(&c.clean, entry, stored)
-		c.reclaimRows(reclaimRatio * stored.getEncodedBytes())
+func (c *rowCache) fill(stored *row) {
+	if entry, _ := c.findEntry(stored.key); entry.slot == nil {
+		c.reclaimRows(reclaimRatio * c.appendRow(&c.clean, entry, stored, 0))
 	}
 }
 
 // appendRow appends a row to queue and points entry, the result of searching its key, at it.
-func (c *rowCache) appendRow(queue *chunkQueue, entry cacheEntry, appended row) {
-	rowBytes := appended.getEncodedBytes()
+func (c *rowCache) appendRow(queue *chunkQueue, entry cacheEntry, appended *row, spareBytes int) (rowBytes int) {
+	rowBytes = appended.getEncodedBytes() + spareBytes
 	if queue.open == nil || cap(queue.open.data)-len(queue.open.data) < rowBytes {
 		c.openChunk(queue, rowBytes)
 	}
 	open := queue.open
 	slot := encodeSlot(entry.hash, open.id, uint32(len(open.data)))
-	open.data = open.data.appendRow(appended)
+	open.data = open.data.appendRow(appended, spareBytes)
 	open.liveBytes += int64(rowBytes)
 	queue.liveBytes += int64(rowBytes)
-	if entry.owner == nil {
-		c.indexBytes += entry.shard.insert(slot)
-		return
+	if entry.slot == nil {
+		c.indexBytes += c.getShard(entry.hash).insert(slot)
+	} else {
+		c.markObsolete(*entry.slot)
+		*entry.slot = slot
 	}
-	c.markObsolete(entry)
-	entry.shard.slots[entry.slotIndex] = slot
+	return rowBytes
 }
 
-func (c *rowCache) markObsolete(entry cacheEntry) {
-	owner := entry.owner
-	owner.data.markObsolete(entry.offset)
-	rowBytes := int64(owner.data.getNextOffset(entry.offset) - entry.offset)
-	owner.liveBytes -= rowBytes
+func (c *rowCache) markObsolete(slot uint64) {
+	chunkID, offset := decodeSlot(slot)
+	owner := &c.chunks[chunkID]
+	owner.data.markObsolete(offset)
+	rowBytes := int64(owner.data.getNextOffset(offset) - offset)
+	owner.chunk.liveBytes -= rowBytes
 	if owner.sequence > c.retiredSequence {
 		c.dirty.liveBytes -= rowBytes
 	} else {
@@ -190,18 +214,18 @@ func (c *rowCache) openChunk(queue *chunkQueue, rowBytes int) {
 	opened := &chunk{data: make(rowData, 0, max(c.chunkBytes, rowBytes))}
 	if last := len(c.freeChunkIDs) - 1; last >= 0 {
 		opened.id, c.freeChunkIDs = c.freeChunkIDs[last], c.freeChunkIDs[:last]
-		c.chunks[opened.id] = opened
 	} else {
 		opened.id = uint32(len(c.chunks))
 		if opened.id >= 1<<chunkIDBits {
 			panic("state store: the unflushed rows exceed the address space of the cache")
 		}
-		c.chunks = append(c.chunks, opened)
+		c.chunks = append(c.chunks, chunkReference{})
 	}
 	if queue == &c.dirty {
 		c.lastSequence++
 		opened.sequence = c.lastSequence
 	}
+	c.chunks[opened.id] = chunkReference{opened.data[:cap(opened.data)], opened.sequence, opened}
 	queue.push(opened)
 	queue.open = opened
 }
@@ -218,7 +242,7 @@ func (c *rowCache) retireFlushedChunks() {
 // or most of its clean rows are obsolete.
 func (c *rowCache) reclaimRows(budgetBytes int) {
 	fixedBytes := c.indexBytes + c.dirty.allocatedBytes
-	hasRoom := 4*(fixedBytes+c.clean.liveBytes) <= 3*c.limitBytes
+	c.hasRoom = 4*(fixedBytes+c.clean.liveBytes) <= 3*c.limitBytes
 	for budgetBytes > 0 && len(c.clean.chunks) > 0 {
 		if fixedBytes+c.clean.allocatedBytes <= c.limitBytes && c.clean.allocatedBytes <= 2*c.clean.liveBytes+int64(4*c.chunkBytes) {
 			return
@@ -229,7 +253,7 @@ func (c *rowCache) reclaimRows(budgetBytes int) {
 		}
 		if oldest.liveBytes == 0 {
 			c.clean.pop()
-			c.chunks[oldest.id], c.freeChunkIDs = nil, append(c.freeChunkIDs, oldest.id)
+			c.chunks[oldest.id], c.freeChunkIDs = chunkReference{}, append(c.freeChunkIDs, oldest.id)
 			c.reclaimOffset, c.prefetchedOffset = 0, 0
 			continue
 		}
@@ -239,19 +263,19 @@ func (c *rowCache) reclaimRows(budgetBytes int) {
 		c.reclaimOffset = oldest.data.getNextOffset(offset)
 		budgetBytes -= int(c.reclaimOffset - offset)
 		if !oldest.data.isObsolete(offset) {
-			c.reclaimRow(oldest.data.getRow(offset), hasRoom)
+			c.reclaimRow(oldest.data.getRow(offset))
 		}
 	}
 }
 
-func (c *rowCache) reclaimRow(reclaimed row, hasRoom bool) {
-	entry := c.findEntry(reclaimed.key)
-	if entry.shard.slots[entry.slotIndex]&referencedBit != 0 || hasRoom && !reclaimed.isDeleted {
-		c.appendRow(&c.clean, entry, reclaimed)
+func (c *rowCache) reclaimRow(reclaimed row) {
+	entry, _ := c.findEntry(reclaimed.key)
+	if *entry.slot&referencedBit != 0 || c.hasRoom && !reclaimed.isDeleted {
+		c.appendRow(&c.clean, entry, &reclaimed, 0)
 		return
 	}
-	c.markObsolete(entry)
-	entry.shard.remove(entry.slotIndex)
+	c.markObsolete(*entry.slot)
+	c.getShard(entry.hash).remove(entry.slotIndex)
 }
 
 // freezeRows makes all existing rows immutable. It is safe for concurrent readers.

@@ -14,45 +14,70 @@ type row struct {
 
 // In-memory layout of a row in a chunk:
 //
-//	isObsolete u8 | isDeleted u8 | keyBytes u16 | valueBytes u32 | key | value
+//	isObsolete u8 | isDeleted 1 bit, spareBytes 7 bits | keyBytes u16 | valueCapacity u32 | key | value | spare
 //
 // Only the writer accesses isObsolete, so it can be set while flushes and iterators read the row.
-const rowHeaderBytes = 8
+const (
+	rowHeaderBytes = 8
+	deletedBit     = 1 << 7
+	maxSpareBytes  = deletedBit - 1
+)
 
-func (r row) getEncodedBytes() int {
+func (r *row) getEncodedBytes() int {
 	return rowHeaderBytes + len(r.key) + len(r.value)
 }
 
 // rowData is a sequence of encoded rows, addressed by byte offset.
 type rowData []byte
 
-func (d rowData) appendRow(appended row) rowData {
-	header := uint64(len(appended.key))<<16 | uint64(len(appended.value))<<32
-	if appended.isDeleted {
-		header |= 1 << 8
+// appendRow requires that d has the capacity for the row.
+func (d rowData) appendRow(appended *row, spareBytes int) rowData {
+	offset := len(d)
+	d = d[:offset+appended.getEncodedBytes()+spareBytes]
+	binary.LittleEndian.PutUint64(d[offset:], uint64(len(appended.key))<<16|uint64(len(appended.value)+spareBytes)<<32)
+	copy(d[offset+rowHeaderBytes:], appended.key)
+	d.setValue(uint32(offset), appended.value, appended.isDeleted, spareBytes)
+	return d
+}
+
+// setValue requires that value and spareBytes fill the row's value capacity.
+func (d rowData) setValue(offset uint32, value []byte, isDeleted bool, spareBytes int) {
+	if d[offset+1] = byte(spareBytes); isDeleted {
+		d[offset+1] |= deletedBit
 	}
-	return append(append(binary.LittleEndian.AppendUint64(d, header), appended.key...), appended.value...)
+	copy(d[d.getValueOffset(offset):], value)
+}
+
+func (d rowData) getValueOffset(offset uint32) uint32 {
+	return offset + rowHeaderBytes + uint32(binary.LittleEndian.Uint16(d[offset+2:]))
+}
+
+func (d rowData) getValueCapacity(offset uint32) int {
+	return int(binary.LittleEndian.Uint32(d[offset+4:]))
 }
 
 func (d rowData) getKey(offset uint32) []byte {
-	keyStart := offset + rowHeaderBytes
-	keyEnd := keyStart + uint32(binary.LittleEndian.Uint16(d[offset+2:]))
-	return d[keyStart:keyEnd:keyEnd]
+	keyEnd := d.getValueOffset(offset)
+	return d[offset+rowHeaderBytes : keyEnd : keyEnd]
+}
+
+func (d rowData) getValue(offset uint32) []byte {
+	valueEnd := d.getNextOffset(offset) - uint32(d[offset+1]&maxSpareBytes)
+	return d[d.getValueOffset(offset):valueEnd:valueEnd]
 }
 
 func (d rowData) getRow(offset uint32) row {
-	decoded := row{key: d.getKey(offset), isDeleted: d[offset+1] != 0}
-	if !decoded.isDeleted {
-		valueStart := offset + rowHeaderBytes + uint32(len(decoded.key))
-		valueEnd := valueStart + binary.LittleEndian.Uint32(d[offset+4:])
-		decoded.value = d[valueStart:valueEnd:valueEnd]
+	if d.isDeleted(offset) {
+		return row{key: d.getKey(offset), isDeleted: true}
 	}
-	return decoded
+	return row{key: d.getKey(offset), value: d.getValue(offset)}
 }
 
 func (d rowData) getNextOffset(offset uint32) uint32 {
-	return offset + rowHeaderBytes + uint32(binary.LittleEndian.Uint16(d[offset+2:])) + binary.LittleEndian.Uint32(d[offset+4:])
+	return d.getValueOffset(offset) + uint32(d.getValueCapacity(offset))
 }
+
+func (d rowData) isDeleted(offset uint32) bool { return d[offset+1]&deletedBit != 0 }
 
 func (d rowData) isObsolete(offset uint32) bool { return d[offset] != 0 }
 

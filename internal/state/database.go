@@ -62,7 +62,7 @@ func (s *Store) openDatabase(blockCacheBytes int64, disableBackgroundWork bool) 
 		}
 		return errors.Join(err, lock.Close())
 	}
-	if err := errors.Join(s.loadMetadata(), s.fs.RemoveAll(s.getStagingDirectory())); err != nil {
+	if err := errors.Join(s.loadMetadata(), s.loadStoredBounds(), s.fs.RemoveAll(s.getStagingDirectory())); err != nil {
 		return errors.Join(err, s.Close())
 	}
 	return nil

@@ -63,10 +63,11 @@ func (f *Flush) ingestTables() error {
 	if err := durable.CreateDirectory(f.store.fs, f.store.getStagingDirectory()); err != nil {
 		return err
 	}
-	tables := tableWriter{store: f.store}
+	tables := tableWriter{store: f.store, bounds: *f.store.storedBounds.Load()}
 	if err := errors.Join(f.writeRows(&tables), tables.finishTable()); err != nil {
 		return err
 	}
+	f.store.storedBounds.Store(&tables.bounds)
 	return f.store.database.Ingest(context.Background(), tables.paths)
 }
 
@@ -92,6 +93,7 @@ type tableWriter struct {
 	rowBytes    int
 	keyspaceEnd []byte
 	key         []byte
+	bounds      keyspaceBounds
 }
 
 func (w *tableWriter) addRow(prefix byte, added row) error {
@@ -133,5 +135,12 @@ func (w *tableWriter) finishTable() error {
 		return nil
 	}
 	w.writer = nil
-	return writer.Close()
+	if err := writer.Close(); err != nil {
+		return err
+	}
+	table, err := writer.Metadata()
+	if err == nil {
+		w.bounds.addTable(table.SmallestPoint.UserKey, table.LargestPoint.UserKey)
+	}
+	return err
 }

@@ -13,8 +13,9 @@ const (
 	referencedBit = 1 << (offsetBits + chunkIDBits)
 	tagShift      = offsetBits + chunkIDBits + 1
 
-	// shardCount keeps each shard small, so that growing one does not stall the writer.
-	shardCount        = 1024
+	// shardCount keeps each shard small, so that growing one does not stall the writer. More would
+	// push the shards' headers out of the CPU cache.
+	shardCount        = 256
 	minShardSlotCount = 8
 	slotBytes         = 8
 )

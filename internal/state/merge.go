@@ -5,10 +5,6 @@ import (
 	"sort"
 )
 
-// prefetchRowCount is the number of rows that a cursor loads at once. Sorted rows are scattered in
-// their chunk, and independent loads overlap their cache misses.
-const prefetchRowCount = 16
-
 // unflushedRows is an immutable view of the dirty chunks, oldest first.
 type unflushedRows struct {
 	sealedChunks []*chunk
@@ -33,8 +29,6 @@ func (c *runCursor) precedes(other *runCursor) bool {
 type rowMerger struct {
 	// heap is a binary min-heap of the cursors that have rows left.
 	heap []*runCursor
-	// prefetchSum keeps the compiler from removing the loads that prefetch rows.
-	prefetchSum byte
 }
 
 func newRowMerger(rows unflushedRows, bounds keyRange) *rowMerger {
@@ -78,10 +72,13 @@ func (m *rowMerger) popRow() (row, bool) {
 func (m *rowMerger) advanceFirstCursor() {
 	if first := m.heap[0]; len(first.offsets) > 1 {
 		first.offsets = first.offsets[1:]
-		if len(first.offsets)%prefetchRowCount == 0 {
-			for _, offset := range first.offsets[:prefetchRowCount] {
-				m.prefetchSum += first.data[offset+rowHeaderBytes-1]
+		// Sorted rows are scattered in their chunk.
+		if len(first.offsets)%prefetchGroupCount == 0 {
+			var group prefetchGroup
+			for _, offset := range first.offsets[:prefetchGroupCount] {
+				group.addRow(first.data[offset:])
 			}
+			group.prefetch()
 		}
 		first.key = first.data.getKey(first.offsets[0])
 	} else {

@@ -1,58 +1,102 @@
 package state
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+	"unsafe"
+)
 
-// MaxPrefetchKeyCount is the number of keys that one call of Prefetch handles. It ignores the rest.
-const MaxPrefetchKeyCount = 32
+const (
+	// prefetchGroupCount keys are prefetched together. A prefetch instruction waits for its address
+	// translation, and only adjacent ones overlap their page walks (journal/apply-cost.md).
+	prefetchGroupCount = 16
+	// PrefetchDistance is the number of calls of Prefetch that should separate a key's call from its
+	// use. A lookup takes two dependent misses to main memory, and each gets one group's time.
+	PrefetchDistance = 2 * prefetchGroupCount
+	cacheLineBytes   = 64
+)
 
-// Prefetch loads the cached rows of keys into the processor's cache, and has no other effect. A
-// lookup takes two dependent misses to main memory; here the misses of all keys overlap, because
-// each pass has only independent loads. It needs the write lock.
-func (s *Store) Prefetch(keys [][]byte) {
-	s.cache.prefetchRows(keys)
+// prefetchGroup collects the first and last address of up to prefetchGroupCount short memory ranges.
+type prefetchGroup struct {
+	addresses [2 * prefetchGroupCount]unsafe.Pointer
+	count     int
+}
+
+func (g *prefetchGroup) addRange(first, last unsafe.Pointer) {
+	g.addresses[g.count], g.addresses[g.count+1] = first, last
+	g.count += 2
+}
+
+// addRow adds the start of the first row of data.
+func (g *prefetchGroup) addRow(data rowData) {
+	g.addRange(unsafe.Pointer(&data[0]), unsafe.Pointer(&data[min(cacheLineBytes, len(data))-1]))
+}
+
+// addSlots adds the slots that a search for hash usually probes.
+func (g *prefetchGroup) addSlots(shard *indexShard, hash uint64) {
+	const typicalProbeCount = 4
+	if len(shard.slots) > 0 {
+		home := shard.getHomeIndex(hash)
+		g.addRange(unsafe.Pointer(&shard.slots[home]), unsafe.Pointer(&shard.slots[min(home+typicalProbeCount, len(shard.slots))-1]))
+	}
+}
+
+func (g *prefetchGroup) prefetch() {
+	prefetchAddresses(g.addresses[:g.count])
+	g.count = 0
+}
+
+// prefetchQueue holds the hashes of the group that is filling, and of the previous one, whose slots
+// are prefetched. 0 stands for no key.
+type prefetchQueue struct {
+	filling, previous [prefetchGroupCount]uint64
+	count             int
+}
+
+// Prefetch schedules loading the cached row of key into the CPU cache, and has no other effect. An
+// empty key only advances the loads of earlier keys. It needs the write lock.
+func (s *Store) Prefetch(key []byte) {
+	queue := &s.cache.prefetches
+	if len(key) > 0 {
+		queue.filling[queue.count] = maphash.Bytes(s.cache.seed, key)
+	}
+	if queue.count++; queue.count == prefetchGroupCount {
+		s.cache.advancePrefetches()
+	}
+}
+
+func (c *rowCache) advancePrefetches() {
+	queue := &c.prefetches
+	var group prefetchGroup
+	for _, hash := range &queue.previous {
+		if hash == 0 {
+			continue
+		}
+		if slot := c.getShard(hash).findFirstTagMatch(hash); slot != 0 {
+			group.addRow(c.getSlotRows(slot))
+		}
+	}
+	group.prefetch()
+	for _, hash := range &queue.filling {
+		if hash != 0 {
+			group.addSlots(c.getShard(hash), hash)
+		}
+	}
+	group.prefetch()
+	*queue = prefetchQueue{previous: queue.filling}
 }
 
 // prefetchReclaimedRows prefetches the slots of the next live rows of oldest, from reclaimOffset on.
 func (c *rowCache) prefetchReclaimedRows(oldest *chunk) {
-	var keys [MaxPrefetchKeyCount][]byte
-	keyCount, offset := 0, c.reclaimOffset
-	for ; keyCount < len(keys) && int(offset) < len(oldest.data); offset = oldest.data.getNextOffset(offset) {
+	var group prefetchGroup
+	offset := c.reclaimOffset
+	for ; group.count < len(group.addresses) && int(offset) < len(oldest.data); offset = oldest.data.getNextOffset(offset) {
 		if !oldest.data.isObsolete(offset) {
-			keys[keyCount] = oldest.data.getKey(offset)
-			keyCount++
+			hash := maphash.Bytes(c.seed, oldest.data.getKey(offset))
+			group.addSlots(c.getShard(hash), hash)
 		}
 	}
+	group.prefetch()
 	c.prefetchedOffset = offset
-	c.prefetchRows(keys[:keyCount])
-}
-
-func (c *rowCache) prefetchRows(keys [][]byte) {
-	keys = keys[:min(len(keys), MaxPrefetchKeyCount)]
-	var hashes [MaxPrefetchKeyCount]uint64
-	for i, key := range keys {
-		hashes[i] = maphash.Bytes(c.seed, key)
-	}
-	var sum byte
-	for _, hash := range hashes[:len(keys)] {
-		if shard := &c.shards[hash%shardCount]; len(shard.slots) > 0 {
-			sum += byte(shard.slots[shard.getHomeIndex(hash)])
-		}
-	}
-	var slots [MaxPrefetchKeyCount]uint64
-	slotCount := 0
-	for _, hash := range hashes[:len(keys)] {
-		if slot := c.shards[hash%shardCount].findFirstTagMatch(hash); slot != 0 {
-			slots[slotCount] = slot
-			slotCount++
-		}
-	}
-	for _, slot := range slots[:slotCount] {
-		const cacheLineBytes = 64
-		chunkID, offset := decodeSlot(slot)
-		data := c.chunks[chunkID].data
-		sum += data[offset] + data[min(int(offset)+cacheLineBytes, len(data))-1]
-	}
-	c.prefetchSum = sum
 }
 
 // findFirstTagMatch returns the first slot with the tag of hash, or 0.

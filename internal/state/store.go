@@ -56,6 +56,8 @@ type Store struct {
 	database      *pebble.DB
 	pebbleOptions *pebble.Options
 	cache         *rowCache
+	// storedBounds covers the rows of a Flush before Pebble has them.
+	storedBounds atomic.Pointer[keyspaceBounds]
 
 	// pendingFills are the results of cache misses. Readers share the caller's lock and cannot change
 	// the cache, so the next write inserts them. fillMutex orders the readers among themselves.
@@ -102,8 +104,11 @@ func (s *Store) GetMetadata() []byte {
 // A failed read reports found as false and sets the sticky error, so the caller must check Err
 // before it exposes anything derived from the result.
 func (s *Store) Get(key []byte) (value []byte, found bool) {
-	if cached, isCached := s.cache.lookUp(key); isCached {
-		return cached.value, !cached.isDeleted
+	if value, isDeleted, isCached := s.cache.lookUp(key); isCached {
+		return value, !isDeleted
+	}
+	if !s.storedBounds.Load().mayContain(key) {
+		return nil, false
 	}
 	stored, err := s.readRow(key)
 	if err != nil {
@@ -120,30 +125,30 @@ func (s *Store) Get(key []byte) (value []byte, found bool) {
 
 // Put sets key to value. It copies both and never reads the disk.
 func (s *Store) Put(key, value []byte) {
-	s.writeRow(row{key: key, value: value})
+	s.writeRow(key, value, false)
 }
 
 // Delete removes key, if it exists.
 func (s *Store) Delete(key []byte) {
-	s.writeRow(row{key: key, isDeleted: true})
+	s.writeRow(key, nil, true)
 }
 
-func (s *Store) writeRow(written row) {
-	if len(written.key) > MaxKeyBytes || len(written.value) > MaxValueBytes {
+func (s *Store) writeRow(key, value []byte, isDeleted bool) {
+	if len(key) > MaxKeyBytes || len(value) > MaxValueBytes {
 		_ = s.setError(fmt.Errorf("row with a key of %d bytes and a value of %d bytes exceeds the limits %d and %d",
-			len(written.key), len(written.value), MaxKeyBytes, MaxValueBytes))
+			len(key), len(value), MaxKeyBytes, MaxValueBytes))
 		return
 	}
 	if len(s.pendingFills) > 0 {
 		for _, fill := range s.pendingFills {
-			if !bytes.Equal(fill.key, written.key) {
-				s.cache.fill(fill)
+			if !bytes.Equal(fill.key, key) {
+				s.cache.fill(&fill)
 			}
 		}
 		clear(s.pendingFills)
 		s.pendingFills = s.pendingFills[:0]
 	}
-	s.cache.write(written)
+	s.cache.write(key, value, isDeleted)
 }
 
 // GetDirtyBytes returns the memory taken by the rows written since the last BeginFlush.

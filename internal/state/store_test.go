@@ -125,7 +125,8 @@ func runRandomOperations(t *testing.T, random *rand.Rand, options Options, opera
 			applyRandomWrite(random, store, model)
 		default:
 			key := generateKey(random)
-			store.Prefetch([][]byte{key, generateKey(random)})
+			store.Prefetch(key)
+			store.Prefetch(generateKey(random))
 			value, found := store.Get(key)
 			if expected, isExpected := model[string(key)]; found != isExpected || string(value) != expected {
 				t.Errorf("step %d: Get(%q) = %q, %v, expected %q, %v", step, key, value, found, expected, isExpected)
@@ -206,13 +207,38 @@ func TestCacheStaysWithinLimitAndKeepsHotRows(t *testing.T) {
 	for number := range 200_000 {
 		store.Put(fmt.Append(nil, "cold/", number), make([]byte, 30))
 		if number%1000 == 0 {
-			_, isCached := cache.lookUp(hotKey)
+			_, _, isCached := cache.lookUp(hotKey)
 			require.True(t, isCached)
 			require.LessOrEqual(t, cache.indexBytes+cache.dirty.allocatedBytes+cache.clean.allocatedBytes, cache.limitBytes*11/10)
 		}
 		if store.GetDirtyBytes() > 200<<10 {
 			require.NoError(t, store.BeginFlush(nil).Commit())
 		}
+	}
+}
+
+func TestRowWhoseSizeVariesIsOverwrittenInPlace(t *testing.T) {
+	store := openStore(t, vfs.NewMem(), testDirectory, Options{})
+	key := []byte("key")
+	store.Put(key, []byte("carrier1"))
+	dirtyBytes := store.GetDirtyBytes()
+	for _, expected := range []string{"port1", "", "insurer1"} {
+		store.Delete(key)
+		store.Put(key, []byte(expected))
+		value, found := store.Get(key)
+		require.True(t, found)
+		require.Equal(t, expected, string(value))
+	}
+	require.Equal(t, dirtyBytes, store.GetDirtyBytes())
+}
+
+func TestBoundsCoverEveryKeyspaceOfATable(t *testing.T) {
+	var bounds keyspaceBounds
+	bounds.addTable([]byte("m"), []byte("m"))
+	bounds.addTable([]byte("rb5"), []byte("rd5"))
+	bounds.addTable([]byte("rd1"), []byte("rd2"))
+	for key, expected := range map[string]bool{"": true, "a": false, "b9": true, "c9": true, "d5": true, "d50": false, "e": false} {
+		require.Equal(t, expected, bounds.mayContain([]byte(key)), key)
 	}
 }
 

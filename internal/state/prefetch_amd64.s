@@ -1,0 +1,17 @@
+#include "textflag.h"
+
+// func prefetchAddresses(addresses []unsafe.Pointer)
+TEXT ·prefetchAddresses(SB), NOSPLIT, $0-24
+	MOVQ addresses_base+0(FP), SI
+	MOVQ addresses_len+8(FP), CX
+	JMP  check
+
+next:
+	MOVQ       (SI), AX
+	PREFETCHT0 (AX)
+	ADDQ       $8, SI
+
+check:
+	DECQ CX
+	JGE  next
+	RET
