@@ -67,9 +67,8 @@ func (o Options) withDefaults() Options {
 // Client is a connection to one company's nodes. It is safe for concurrent use.
 type Client struct {
 	options Options
-	company string
-	nodes   []Node
-	profile Profile
+	// initialProfile is the argument of New. failover.profile follows its file.
+	initialProfile Profile
 
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -91,8 +90,8 @@ type Client struct {
 	failover
 }
 
-// New returns a Client for the profile's nodes. It connects when the first operation starts, and
-// reads the CA file and the token file for each connection, so that it outlasts their rotation.
+// New returns a Client for the profile's nodes. It connects when the first operation starts. It
+// follows changes to the profile's file, CA file, certificate file and token file without a restart.
 func New(profile *Profile, options Options) (*Client, error) {
 	if err := profile.Validate(); err != nil {
 		return nil, err
@@ -103,16 +102,15 @@ func New(profile *Profile, options Options) (*Client, error) {
 	if _, err := profile.LoadToken(); err != nil {
 		return nil, err
 	}
+	initialProfile := *profile
 	lifetime, cancel := context.WithCancel(context.Background())
 	return &Client{
-		options:  options.withDefaults(),
-		company:  profile.Company,
-		nodes:    profile.Nodes,
-		profile:  *profile,
-		lifetime: lifetime,
-		cancel:   cancel,
-		calls:    make(map[uint64]*call),
-		failover: failover{connectionChanged: make(chan struct{})},
+		options:        options.withDefaults(),
+		initialProfile: initialProfile,
+		lifetime:       lifetime,
+		cancel:         cancel,
+		calls:          make(map[uint64]*call),
+		failover:       failover{profile: &initialProfile, connectionChanged: make(chan struct{})},
 	}, nil
 }
 
@@ -126,7 +124,7 @@ func Open(profilePath string) (*Client, error) {
 }
 
 // GetCompany returns the company name in the Client's profile.
-func (c *Client) GetCompany() string { return c.company }
+func (c *Client) GetCompany() string { return c.initialProfile.Company }
 
 // GetObservedPosition returns the end of the longest company ledger that the Client has seen, or ""
 // before the first response. Passed as another Client's minimum position, it makes that Client see

@@ -6,61 +6,16 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 )
 
-const (
-	handshakeTimeout = 10 * time.Second
-	// flowControlWindowBytes is static because gRPC's adaptive window sends a ping after most
-	// messages, which doubles the system calls on a stream of small frames.
-	flowControlWindowBytes = 8 << 20
-)
-
-// Dial returns an authenticated gRPC connection to one node, without retries or failover. It is for
-// calls that address a particular node, such as operator calls.
-func Dial(profile *Profile, node Node) (*grpc.ClientConn, error) {
-	tlsConfig, err := profile.LoadTLSConfig()
-	if err != nil {
-		return nil, err
-	}
-	token, err := profile.LoadToken()
-	if err != nil {
-		return nil, err
-	}
-	return grpc.NewClient("passthrough:///"+node.GRPCAddress,
-		grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
-		grpc.WithPerRPCCredentials(callCredentials{token: token, company: profile.Company}),
-		grpc.WithReadBufferSize(0), // TLS buffers already.
-		grpc.WithStaticStreamWindowSize(flowControlWindowBytes),
-		grpc.WithStaticConnWindowSize(2*flowControlWindowBytes),
-		grpc.WithDefaultCallOptions(
-			grpc.ForceCodecV2(nerovav1.Codec{}),
-			grpc.MaxCallRecvMsgSize(nerovav1.MaxResponseBytes),
-		),
-	)
-}
-
-// callCredentials implements credentials.PerRPCCredentials. An empty field is not sent.
-type callCredentials struct{ token, company string }
-
-func (c callCredentials) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	headers := make(map[string]string, 2)
-	if c.token != "" {
-		headers["authorization"] = "Bearer " + c.token
-	}
-	if c.company != "" {
-		headers[nerovav1.CompanyHeader] = c.company
-	}
-	return headers, nil
-}
-
-func (callCredentials) RequireTransportSecurity() bool { return true }
+const handshakeTimeout = 10 * time.Second
 
 // connection is a Multiplex stream to one node, and the gRPC connection that carries it.
 type connection struct {
 	nodeIndex  int
+	address    string
 	transport  *grpc.ClientConn
 	stream     nerovav1.Ledger_MultiplexClient
 	firstReply *nerovav1.MultiplexResponse // The node's reply to the first ping.
@@ -78,13 +33,13 @@ type connection struct {
 
 // openConnection connects to a node and waits for its reply to a ping. Cancelling ctx aborts only
 // the handshake.
-func (c *Client) openConnection(ctx context.Context, nodeIndex int) (*connection, error) {
-	node := c.nodes[nodeIndex]
-	transport, err := Dial(&c.profile, node)
+func (c *Client) openConnection(ctx context.Context, profile *Profile, nodeIndex int) (*connection, error) {
+	node := profile.Nodes[nodeIndex]
+	transport, err := Dial(profile, node)
 	if err != nil {
 		return nil, fmt.Errorf("node %s: %w", node.GRPCAddress, err)
 	}
-	opened := &connection{nodeIndex: nodeIndex, transport: transport, wakeup: make(chan struct{}, 1)}
+	opened := &connection{nodeIndex: nodeIndex, address: node.GRPCAddress, transport: transport, wakeup: make(chan struct{}, 1)}
 	opened.lifetime, opened.cancel = context.WithCancel(c.lifetime)
 
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
@@ -153,7 +108,7 @@ func (c *Client) runReceiver(current *connection) {
 	for {
 		frame, err := current.stream.Recv()
 		if err != nil {
-			c.handleConnectionError(current, fmt.Errorf("node %s: %w", c.nodes[current.nodeIndex].GRPCAddress, convertError(err)))
+			c.handleConnectionError(current, fmt.Errorf("node %s: %w", current.address, convertError(err)))
 			return
 		}
 		completions = c.receiveFrame(current, frame, completions[:0])

@@ -30,6 +30,8 @@ const (
 
 // failover is the part of a Client's state that selects the node. The Client's mutex guards it.
 type failover struct {
+	profile *Profile // The latest contents of the profile. Node indexes refer to it.
+
 	connection        *connection   // Nil while disconnected.
 	connectionChanged chan struct{} // Closed and replaced with connection, and after a fatal error.
 	connectError      error         // Why there is no connection.
@@ -48,6 +50,7 @@ type failover struct {
 
 // search is an attempt to replace the connection.
 type search struct {
+	profile *Profile
 	// isAcceptable is set if the present connection works and the search only seeks a better one.
 	// Such a search dials each node once. Any other accepts any node and dials until cancelled.
 	isAcceptable func(firstReply *nerovav1.MultiplexResponse) bool
@@ -77,15 +80,28 @@ func (c *Client) ensureProgressLocked() {
 
 // listNodeIndexes returns every node's index, rotated to begin at firstIndex.
 func (c *Client) listNodeIndexes(firstIndex int) []int {
-	indexes := make([]int, len(c.nodes))
+	indexes := make([]int, len(c.profile.Nodes))
 	for offset := range indexes {
-		indexes[offset] = (firstIndex + offset) % len(c.nodes)
+		indexes[offset] = (firstIndex + offset) % len(c.profile.Nodes)
 	}
 	return indexes
 }
 
+// refreshProfile reconnects if the profile's file has changed. The calls in flight are sent again.
+func (c *Client) refreshProfile() {
+	latest := c.initialProfile.GetLatest()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !latest.Equal(c.profile) {
+		c.profile, c.nextLeaderSearch = latest, time.Time{}
+		c.replaceConnectionLocked(nil)
+		c.ensureProgressLocked()
+	}
+}
+
 // runMonitorTick expires calls and detects a silent node. It runs only while the Client is busy.
 func (c *Client) runMonitorTick() {
+	c.refreshProfile()
 	now := time.Now()
 	c.mutex.Lock()
 	c.isMonitoring = false
@@ -129,13 +145,13 @@ func (c *Client) observeNodeLocked(current *connection, frame *nerovav1.Multiple
 		c.leaderBackoff, c.nextLeaderSearch = 0, time.Time{}
 		return
 	}
-	if len(c.nodes) == 1 || c.search != nil || time.Now().Before(c.nextLeaderSearch) {
+	if len(c.profile.Nodes) == 1 || c.search != nil || time.Now().Before(c.nextLeaderSearch) {
 		return
 	}
-	leaderIndex := slices.IndexFunc(c.nodes, func(node Node) bool { return node.Name == frame.Leader })
+	leaderIndex := slices.IndexFunc(c.profile.Nodes, func(node Node) bool { return node.Name == frame.Leader })
 	switch {
 	case frame.Leader == "":
-		c.startSearchLocked(c.listNodeIndexes(current.nodeIndex + 1)[:len(c.nodes)-1],
+		c.startSearchLocked(c.listNodeIndexes(current.nodeIndex + 1)[:len(c.profile.Nodes)-1],
 			func(firstReply *nerovav1.MultiplexResponse) bool { return firstReply.Leader != "" })
 	case leaderIndex >= 0 && leaderIndex != current.nodeIndex && !c.options.DisableLeaderPreference:
 		c.startSearchLocked([]int{leaderIndex},
@@ -159,9 +175,11 @@ func (c *Client) stopSearchLocked() {
 func (c *Client) startSearchLocked(nodeIndexes []int, isAcceptable func(*nerovav1.MultiplexResponse) bool) {
 	c.stopSearchLocked()
 	ctx, cancel := context.WithCancel(c.lifetime)
-	started := &search{isAcceptable: isAcceptable, cancel: cancel, untriedCount: len(nodeIndexes)}
+	started := &search{profile: c.profile, isAcceptable: isAcceptable, cancel: cancel, untriedCount: len(nodeIndexes)}
 	c.search = started
 	go func() {
+		// An idle Client has no monitor, so its profile can be old. A change cancels ctx.
+		c.refreshProfile()
 		for _, nodeIndex := range nodeIndexes {
 			failed := make(chan struct{})
 			go c.dialUntilAccepted(ctx, started, nodeIndex, sync.OnceFunc(func() { close(failed) }))
@@ -177,7 +195,7 @@ func (c *Client) startSearchLocked(nodeIndexes []int, isAcceptable func(*nerovav
 
 func (c *Client) dialUntilAccepted(ctx context.Context, running *search, nodeIndex int, reportFailure func()) {
 	for attemptCount := 1; ; attemptCount++ {
-		candidate, err := c.openConnection(ctx, nodeIndex)
+		candidate, err := c.openConnection(ctx, running.profile, nodeIndex)
 		if candidate != nil && c.offerConnection(running, candidate) {
 			return
 		}

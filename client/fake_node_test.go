@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/pem"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
@@ -57,6 +59,11 @@ func (n *fakeNode) Multiplex(stream nerovav1.Ledger_MultiplexServer) error {
 			return nil
 		}
 	}
+}
+
+// GetStatus returns the call's authorization header in the response's header.
+func (n *fakeNode) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (*nerovav1.NodeStatus, error) {
+	return &nerovav1.NodeStatus{}, grpc.SetHeader(ctx, metadata.MD{"authorization": metadata.ValueFromIncomingContext(ctx, "authorization")})
 }
 
 // startFakeNodes starts node0, node1, ..., each of which names the given leader.

@@ -5,13 +5,18 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/nerova-freight/ledger/internal/atomicfile"
+	"github.com/nerova-freight/ledger/internal/reload"
 	"github.com/nerova-freight/ledger/internal/tomlfile"
 )
 
@@ -42,6 +47,14 @@ type Profile struct {
 	CertificateFile string `toml:"certificate_file,omitempty"`
 	// Nodes lists the company's nodes. The client fails over among them.
 	Nodes []Node `toml:"nodes"`
+
+	file *profileFile // Nil unless LoadProfile returned the profile.
+}
+
+// profileFile is the file that a Profile was loaded from. Copies of the Profile share it.
+type profileFile struct {
+	initial *Profile
+	latest  *reload.Value[Profile]
 }
 
 // Node is one node's client endpoints.
@@ -55,8 +68,48 @@ type Node struct {
 }
 
 // LoadProfile reads and validates the profile at path. Relative file names in it are resolved
-// against the profile's directory.
+// against the profile's directory. A Client follows later changes to the file; see GetLatest.
 func LoadProfile(path string) (*Profile, error) {
+	initial, err := readProfile(path)
+	if err != nil {
+		return nil, err
+	}
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return initial, nil //nolint:nilerr // A pipe, or a file that was deleted meanwhile, cannot be read again.
+	}
+	latest, err := reload.New(func() (*Profile, error) {
+		changed, err := readProfile(path)
+		if err == nil && changed.Company != initial.Company {
+			return nil, fmt.Errorf("profile %s: company is %q, expected it to stay %q", path, changed.Company, initial.Company)
+		}
+		return changed, err
+	}, slog.Default())
+	if err != nil {
+		return nil, err
+	}
+	profile := *initial
+	profile.Nodes, profile.file = slices.Clone(initial.Nodes), &profileFile{initial, latest}
+	return &profile, nil
+}
+
+// GetLatest returns what the profile's file held at most a second ago. If the file has become
+// invalid, it logs that and returns the last valid contents. It returns p itself if p has no file,
+// or if the caller has changed one of its fields. The result must not be modified.
+func (p *Profile) GetLatest() *Profile {
+	if p.file == nil || !p.Equal(p.file.initial) {
+		return p
+	}
+	return p.file.latest.Get()
+}
+
+// Equal reports whether the exported fields of the two profiles are equal.
+func (p *Profile) Equal(other *Profile) bool {
+	left, right := *p, *other
+	left.file, right.file = nil, nil
+	return reflect.DeepEqual(left, right)
+}
+
+func readProfile(path string) (*Profile, error) {
 	var profile Profile
 	if err := tomlfile.Decode(path, &profile); err != nil {
 		return nil, fmt.Errorf("read profile: %w", err)
@@ -78,7 +131,7 @@ func (p *Profile) Save(path string) error {
 	if err != nil {
 		return fmt.Errorf("encode profile: %w", err)
 	}
-	return os.WriteFile(path, data, 0o600)
+	return atomicfile.Write(path, data, 0o600)
 }
 
 // Validate reports the first missing or malformed field.
@@ -100,7 +153,7 @@ func (p *Profile) SelectNode(name string) (*Profile, error) {
 	for _, node := range p.Nodes {
 		if node.Name == name {
 			selected := *p
-			selected.Nodes = []Node{node}
+			selected.Nodes, selected.file = []Node{node}, nil
 			return &selected, nil
 		}
 	}

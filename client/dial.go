@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"log/slog"
+	"net"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/reload"
+)
+
+// flowControlWindowBytes is static because gRPC's adaptive window sends a ping after most
+// messages, which doubles the system calls on a stream of small frames.
+const flowControlWindowBytes = 8 << 20
+
+// Dial returns an authenticated gRPC connection to one node, without retries or failover. It is for
+// calls that address a particular node, such as operator calls. The connection reads the CA file and
+// the certificate file for each handshake, and the token file at most once a second.
+func Dial(profile *Profile, node Node) (*grpc.ClientConn, error) {
+	tlsConfig, err := profile.LoadTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	profile = new(*profile)
+	token, err := reload.New(func() (*string, error) {
+		token, err := profile.LoadToken()
+		return &token, err
+	}, slog.Default())
+	if err != nil {
+		return nil, err
+	}
+	return grpc.NewClient("passthrough:///"+node.GRPCAddress,
+		grpc.WithTransportCredentials(transportCredentials{credentials.NewTLS(tlsConfig), profile}),
+		grpc.WithPerRPCCredentials(callCredentials{token: token, company: profile.Company}),
+		grpc.WithReadBufferSize(0), // TLS buffers already.
+		grpc.WithStaticStreamWindowSize(flowControlWindowBytes),
+		grpc.WithStaticConnWindowSize(2*flowControlWindowBytes),
+		grpc.WithDefaultCallOptions(
+			grpc.ForceCodecV2(nerovav1.Codec{}),
+			grpc.MaxCallRecvMsgSize(nerovav1.MaxResponseBytes),
+		),
+	)
+}
+
+// transportCredentials loads the TLS configuration for each handshake, because a gRPC connection
+// reconnects by itself and can outlast a CA.
+type transportCredentials struct {
+	credentials.TransportCredentials
+	profile *Profile
+}
+
+func (t transportCredentials) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	tlsConfig, err := t.profile.LoadTLSConfig()
+	if err != nil {
+		return nil, nil, err
+	}
+	return credentials.NewTLS(tlsConfig).ClientHandshake(ctx, authority, socket)
+}
+
+func (t transportCredentials) Clone() credentials.TransportCredentials {
+	return transportCredentials{t.TransportCredentials.Clone(), t.profile}
+}
+
+// callCredentials implements credentials.PerRPCCredentials. An empty token or company is not sent.
+type callCredentials struct {
+	token   *reload.Value[string]
+	company string
+}
+
+func (c callCredentials) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	headers := make(map[string]string, 2)
+	if token := *c.token.Get(); token != "" {
+		headers["authorization"] = "Bearer " + token
+	}
+	if c.company != "" {
+		headers[nerovav1.CompanyHeader] = c.company
+	}
+	return headers, nil
+}
+
+func (callCredentials) RequireTransportSecurity() bool { return true }
