@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -39,7 +40,8 @@ func newHistoryRecordCommand(global *globalFlags) *cobra.Command {
 		Short: "Record a history to a new file, then check it",
 		Long: "Runs recorded clients against every node, beside a background load, and then reads every node's ledger.\n" +
 			"On a local cluster it injects --faults. With --profiles, cause the faults yourself, and end them before\n" +
-			"--duration has passed. It writes real entries. The exit code is non-zero if a promise is violated.",
+			"--duration has passed or you press Ctrl-C; the recording follows changes to the profiles and their CA files.\n" +
+			"It writes real entries. The exit code is non-zero if a promise is violated.",
 		Example: "  nerova history record run.jsonl --dir D --rate 44000 --faults all --duration 2m\n" +
 			"  nerova history record run.jsonl --profiles a.toml,b.toml,c.toml,d.toml",
 		Args: cobra.ExactArgs(1),
@@ -59,7 +61,12 @@ func newHistoryRecordCommand(global *globalFlags) *cobra.Command {
 			fmt.Fprintf(options.Load.Log, "Recording with --seed %d.\n", options.Seed)
 			err = target.withConsortium(command.Context(), options.Load.Log, func(localCluster *cluster.Cluster, profiles []*client.Profile) error {
 				options.Load.Cluster, options.Load.Profiles = localCluster, profiles
-				return history.Record(command.Context(), options, file)
+				ctx := command.Context()
+				if localCluster == nil {
+					// The first signal ends the recording, which is then checked.
+					options.Stop, ctx = ctx.Done(), context.WithoutCancel(ctx)
+				}
+				return history.Record(ctx, options, file)
 			})
 			if err := errors.Join(err, file.Close()); err != nil {
 				return err

@@ -252,7 +252,11 @@ func (r *recorder) runFaults(ctx context.Context) error {
 			}
 		}
 	}
-	wait.Sleep(ctx, r.options.Duration-time.Since(r.startTime))
+	select {
+	case <-time.After(r.options.Duration - time.Since(r.startTime)):
+	case <-r.options.Stop:
+	case <-ctx.Done():
+	}
 	healthy := &Fault{Name: "none", PrivateCompanies: r.companies, SharedCompanies: r.companies}
 	r.holdFault(ctx, healthy, 0)
 	r.output.writeLine(line{Fault: healthy})

@@ -50,10 +50,15 @@ func (r *recorder) writeLedgers(ctx context.Context, startPositions map[string]l
 	if err != nil {
 		return err
 	}
+	for _, nodes := range r.nodeSets {
+		if _, err := nodes.refreshEndpoints(); err != nil {
+			return err
+		}
+	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, company := range r.companies {
-		for index, node := range r.endpoints[company] {
+		for index, node := range r.nodeSets[company].listEndpoints() {
 			group.Go(func() error {
 				reader, err := client.New(node.profile, client.Options{RequestTimeout: r.options.RecoveryTimeout})
 				if err != nil {

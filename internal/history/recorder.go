@@ -2,7 +2,6 @@ package history
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -38,6 +37,8 @@ type Options struct {
 	Rate float64
 	// Duration is the time after which no new fault starts. If it is 0, each of Faults is injected once.
 	Duration time.Duration
+	// Stop, unless nil, ends the wait for Duration when it is closed. The recording is still complete.
+	Stop <-chan struct{}
 	// Faults are names from ListFaultNames. They need Load.Cluster.
 	Faults []string
 	// Seed determines the faults, their targets and their lengths.
@@ -71,7 +72,7 @@ type recorder struct {
 	startTime time.Time
 	// companies are the honest ones, whose clients are recorded.
 	companies  []string
-	endpoints  map[string][]*endpoint
+	nodeSets   map[string]*nodeSet
 	clients    map[string]*client.Client
 	faultCount int
 	// permanentlyByzantine misbehave throughout, and end.DishonestCompanies at any time.
@@ -113,7 +114,7 @@ func Record(ctx context.Context, options Options, output io.Writer) (err error) 
 	runID := rand.Text()[:12]
 	r := &recorder{
 		options: options, output: writer{buffer: bufio.NewWriter(output)}, permanentlyByzantine: session.ListByzantineCompanies(),
-		endpoints: map[string][]*endpoint{}, clients: map[string]*client.Client{}, progressTimes: map[progressKey]time.Duration{},
+		nodeSets: map[string]*nodeSet{}, clients: map[string]*client.Client{}, progressTimes: map[progressKey]time.Duration{},
 		runID: runID, privateMarker: "history-" + runID + "/", sharedMarker: "check " + runID + " ",
 	}
 	defer func() { err = errors.Join(err, r.output.flush(), r.close(), session.Close()) }()
@@ -131,17 +132,9 @@ func (r *recorder) connect(profiles []*client.Profile) error {
 			return err
 		}
 		r.clients[profile.Company] = opened
-		for _, node := range profile.Nodes {
-			nodeProfile := *profile
-			nodeProfile.Nodes = []client.Node{node}
-			connection, err := client.Dial(profile, node)
-			if err != nil {
-				return err
-			}
-			r.endpoints[profile.Company] = append(r.endpoints[profile.Company], &endpoint{
-				company: profile.Company, name: profile.Company + "/" + cmp.Or(node.Name, node.GRPCAddress),
-				profile: &nodeProfile, connection: connection, stub: nerovav1.NewLedgerClient(connection),
-			})
+		r.nodeSets[profile.Company] = &nodeSet{profile: profile}
+		if _, err := r.nodeSets[profile.Company].refreshEndpoints(); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -149,10 +142,7 @@ func (r *recorder) connect(profiles []*client.Profile) error {
 
 func (r *recorder) close() (err error) {
 	for company, opened := range r.clients {
-		err = errors.Join(err, opened.Close())
-		for _, node := range r.endpoints[company] {
-			err = errors.Join(err, node.connection.Close())
-		}
+		err = errors.Join(err, opened.Close(), r.nodeSets[company].close())
 	}
 	return err
 }
@@ -233,13 +223,12 @@ func (r *recorder) runClients(ctx context.Context, load *bench.Runner) error {
 	var running sync.WaitGroup
 	var loadErr error
 	r.startTime = time.Now()
+	r.logf("The clients are running.")
 	if r.options.Rate > 0 {
 		running.Go(func() { r.end.Load, loadErr = load.Run(runCtx, r.options.Rate, 2*MaxDuration) })
 	}
 	for companyIndex, company := range r.companies {
-		for _, node := range r.endpoints[company] {
-			running.Go(func() { r.pollNode(runCtx, node) })
-		}
+		running.Go(func() { r.pollNodes(runCtx, r.nodeSets[company]) })
 		for index := range privateWorkerCount + sharedWorkerCount {
 			step := (*worker).stepPrivate
 			if index >= privateWorkerCount {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/connectivity"
+
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/wait"
 )
@@ -58,7 +60,9 @@ func (w *worker) runUntil(ctx context.Context, stop <-chan struct{}, step func(*
 
 func drawItem[Item any](random *rand.Rand, items []Item) Item { return items[random.IntN(len(items))] }
 
-func (w *worker) drawEndpoint() *endpoint { return drawItem(w.random, w.endpoints[w.company]) }
+func (w *worker) drawEndpoint() *endpoint {
+	return drawItem(w.random, w.nodeSets[w.company].listEndpoints())
+}
 
 func (w *worker) stepPrivate(ctx context.Context) {
 	key := w.formatKey(w.company, w.random.IntN(keyCount))
@@ -109,7 +113,7 @@ func (w *worker) stepShared(ctx context.Context) {
 func (w *worker) readFromAllCompanies(ctx context.Context, position string) {
 	var reads sync.WaitGroup
 	for _, company := range w.companies {
-		node := drawItem(w.random, w.endpoints[company])
+		node := drawItem(w.random, w.nodeSets[company].listEndpoints())
 		reads.Go(func() { w.perform(ctx, node, Operation{Kind: KindGetEntry, Key: position, IsLinearizable: true}) })
 	}
 	reads.Wait()
@@ -145,11 +149,27 @@ func (w *worker) write(ctx context.Context, write Operation) Operation {
 	}
 }
 
-// pollNode reads from node until ctx ends. While the node fails it retries
-// quickly, without recording the failures, so that the history holds the very
-// first answer after a restart: a random client would miss a short stale period.
+// pollNodes runs pollNode for each node that is in the profile or joins it, until ctx ends.
+func (r *recorder) pollNodes(ctx context.Context, nodes *nodeSet) {
+	var pollers sync.WaitGroup
+	defer pollers.Wait()
+	for added := nodes.listEndpoints(); ; {
+		for _, node := range added {
+			pollers.Go(func() { r.pollNode(ctx, node) })
+		}
+		if !wait.Sleep(ctx, healthyPollInterval) {
+			return
+		}
+		// A failure leaves the endpoints unchanged. If it lasts, writeLedgers reports it.
+		added, _ = nodes.refreshEndpoints()
+	}
+}
+
+// pollNode reads from node until ctx ends or its connection is closed. While the
+// node fails it retries quickly, without recording the failures, so that the history
+// holds the very first answer after a restart: a random client would miss a short stale period.
 func (r *recorder) pollNode(ctx context.Context, node *endpoint) {
-	for interval := time.Duration(0); wait.Sleep(ctx, interval); {
+	for interval := time.Duration(0); wait.Sleep(ctx, interval) && node.connection.GetState() != connectivity.Shutdown; {
 		read := r.callNode(ctx, node, Operation{Kind: KindGetRecord, Key: r.formatKey(node.company, 0)})
 		if interval = failedPollInterval; read.NodePosition != "" {
 			interval = healthyPollInterval
