@@ -23,13 +23,8 @@ import (
 	"github.com/nerova-freight/ledger/internal/transport"
 )
 
-const (
-	// drainTimeout bounds the leadership transfer and the wait for unanswered
-	// requests at a stop.
-	drainTimeout = 3 * time.Second
-	// minimumRepairInterval stops a node whose disk keeps damaging its storage.
-	minimumRepairInterval = time.Minute
-)
+// minimumRepairInterval stops a node whose disk keeps damaging its storage.
+const minimumRepairInterval = time.Minute
 
 // Options configure Run.
 type Options struct {
@@ -164,11 +159,20 @@ func (n *node) listen() error {
 		{"consortium", addresses.Consortium, &n.listeners.consortium},
 	} {
 		var err error
-		if *listener.target, err = new(net.ListenConfig).Listen(n.ctx, "tcp", listener.address); err != nil {
-			return fmt.Errorf("%s: listen.%s: %w", n.config.File, listener.field, err)
+		if *listener.target, err = n.openListener(n.ctx, listener.field, listener.address); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// openListener listens on address, which is the value of field in the configuration's listen table.
+func (s *settings) openListener(ctx context.Context, field, address string) (net.Listener, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%s: listen.%s: %w", s.config.File, field, err)
+	}
+	return listener, nil
 }
 
 // openLedger creates the replica and what feeds and serves it.
@@ -186,30 +190,6 @@ func (n *node) openLedger() (err error) {
 		return err
 	}
 	return n.service.Attach(n.replica)
-}
-
-// drain stops taking requests, hands leadership over, and lets the requests in
-// flight finish.
-func (n *node) drain() {
-	n.isDraining.Store(true)
-	n.service.SetUnavailable("it is stopping")
-	ctx, cancel := context.WithTimeout(n.ctx, drainTimeout)
-	defer cancel()
-	if status := n.log.Status(); status.Role == companylog.RoleLeader && hasOtherFollower(status) {
-		if err := n.log.TransferLeadership(ctx, ""); err != nil {
-			n.logger.Warn("stopping without a leadership transfer", "error", err)
-		}
-	}
-	n.service.WaitUntilIdle(ctx)
-}
-
-func hasOtherFollower(status companylog.Status) bool {
-	for _, member := range status.Members {
-		if member.Role == companylog.RoleFollower {
-			return true
-		}
-	}
-	return false
 }
 
 // close releases whatever open created.

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nerova-freight/ledger/internal/companylog"
+	"github.com/nerova-freight/ledger/internal/wait"
+)
+
+const (
+	// drainTimeout bounds the leadership transfer and the wait for unanswered
+	// requests at a stop.
+	drainTimeout      = 3 * time.Second
+	drainPollInterval = 20 * time.Millisecond
+)
+
+var errMajorityDisconnected = errors.New("no majority of the voters is connected")
+
+// drain stops taking requests, hands leadership over, and lets the requests in
+// flight finish. Both need a majority, so it ends when the whole company stops.
+func (n *node) drain() {
+	n.isDraining.Store(true)
+	n.service.SetUnavailable("it is stopping")
+	ctx, cancelTimeout := context.WithTimeout(n.ctx, drainTimeout)
+	defer cancelTimeout()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for wait.Sleep(ctx, drainPollInterval) {
+			if !n.isMajorityConnected() {
+				cancel(errMajorityDisconnected)
+			}
+		}
+	}()
+	if status := n.log.Status(); status.Role == companylog.RoleLeader && hasOtherFollower(status) {
+		if err := n.log.TransferLeadership(ctx, ""); err != nil {
+			if ctx.Err() != nil {
+				err = context.Cause(ctx)
+			}
+			n.logger.Warn("stopping without a leadership transfer", "error", err)
+		}
+	}
+	n.service.WaitUntilIdle(ctx)
+}
+
+// isMajorityConnected counts this node as connected.
+func (n *node) isMajorityConnected() bool {
+	voterCount, connectedCount := 0, 0
+	for _, member := range n.log.Status().Members {
+		if member.IsVoter {
+			if voterCount++; member.Name == n.config.Name || n.mesh.IsConnected(member.Name) {
+				connectedCount++
+			}
+		}
+	}
+	return 2*connectedCount > voterCount
+}
+
+func hasOtherFollower(status companylog.Status) bool {
+	return slices.ContainsFunc(status.Members, func(member companylog.MemberStatus) bool { return member.Role == companylog.RoleFollower })
+}
