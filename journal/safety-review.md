@@ -77,7 +77,7 @@ the arguments that can hold private keys, and a test shows that the previous flu
 - Other companies see a company's leadership terms, commit latency and the timing of its batches, which hint at its load.
 - Reads from the archive check block checksums, not the Merkle root. Private segments are authenticated by their
   encryption; whoever can write to the store can alter a shared entry that a node shows, but not its receipt.
-- A bootstrap cannot tell that the company exists while all its other nodes are down.
+- A bootstrap could not tell that the company exists while all its other nodes were down. It now [waits for them](operations.md).
 - An import row whose event time was corrected is a new move.
 - A tokens file that no longer parses is logged, and its previous contents stay valid.
 - The estimate of gRPC buffers can be lowered by a client that has a valid credential and intends to, and a REST body has

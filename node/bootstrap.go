@@ -3,39 +3,61 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"maps"
 	"net"
+	"slices"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/companylog"
 	"github.com/nerova-freight/ledger/internal/transport"
+	"github.com/nerova-freight/ledger/internal/wait"
 )
 
 const (
-	// foundedService is the mesh service on which a node sends one byte if its
-	// company log has had an election, and nothing otherwise.
-	foundedService = "founded"
-	foundedTimeout = 3 * time.Second
+	// foundedService is the mesh service on which a node answers with one byte, answerNew or
+	// answerFounded. Only a node that is being bootstrapped calls it.
+	foundedService       = "founded"
+	foundedTimeout       = 3 * time.Second
+	foundedRetryInterval = 200 * time.Millisecond
+
+	answerNew     byte = 0 // The node's company log has had no election.
+	answerFounded byte = 1
 )
 
 // ErrCompanyRunning means that Bootstrap created no log, because a peer has one
 // that is in use. The node can be started, and then copies its peers.
 var ErrCompanyRunning = errors.New("the company is running already")
 
-// Bootstrap makes the node of configFile a founding member of a new company
-// log, whose members are the configured peers. It is called once for each
-// founding node, and fails if the node has a log already.
+// BootstrapOptions configure Bootstrap.
+type BootstrapOptions struct {
+	ConfigFile string
+	// AssumeNew takes a peer that does not answer for a new one, so that the founders can be
+	// bootstrapped one at a time. It is off because it can lose acknowledged writes if the company
+	// has ever run. Set it only where the company's keys were just generated (journal/operations.md).
+	AssumeNew bool
+	// OnWait, unless nil, is called with the reason for each peer that does not answer the first query.
+	OnWait     func(peer string, reason error)
+	Extensions Extensions
+}
+
+// Bootstrap makes a node a founding member of a new company log, whose members
+// are the configured peers. It is called once for each founding node, and fails
+// if the node has a log already.
 //
 // A founder's replica id is fixed, so a node that is bootstrapped again after it
-// lost its disk would vote with an empty log. The peers are therefore asked first.
-func Bootstrap(ctx context.Context, configFile string, extensions Extensions) error {
-	s, err := loadSettings(configFile, extensions)
+// lost its disk would vote with an empty log. Bootstrap therefore waits, until
+// ctx ends, for every peer to confirm that it has had no election. A peer does so
+// while it runs, and while it is in Bootstrap itself.
+func Bootstrap(ctx context.Context, options BootstrapOptions) error {
+	s, err := loadSettings(options.ConfigFile, options.Extensions)
 	if err != nil {
 		return err
 	}
-	if err := s.checkPeersAreNew(ctx); err != nil {
+	if err := s.checkPeersAreNew(ctx, options); err != nil {
 		return err
 	}
 	return companylog.Bootstrap(s.fs, s.getLogDirectory(), s.config.Name, s.listFounders())
@@ -49,44 +71,127 @@ func (s *settings) listFounders() []companylog.Member {
 	return members
 }
 
-// checkPeersAreNew returns ErrCompanyRunning if a reachable peer's log is in use.
-func (s *settings) checkPeersAreNew(ctx context.Context) error {
+// checkPeersAreNew returns nil once every peer is known to be new, or ErrCompanyRunning.
+func (s *settings) checkPeersAreNew(ctx context.Context, options BootstrapOptions) error {
 	credentials, err := s.config.LoadCredentials(s.logger)
 	if err != nil {
 		return err
 	}
-	mesh := transport.NewMesh(transport.Options{Credentials: credentials, Logger: s.logger})
-	mesh.SetPeers(s.config.GetPeerAddresses())
-	var isRunning atomic.Bool
-	var queries sync.WaitGroup
-	for _, peer := range s.config.Peers {
-		if peer.Name != s.config.Name {
-			queries.Go(func() { isRunning.CompareAndSwap(false, isPeerFounded(ctx, mesh, peer.Name)) })
+	meshOptions := transport.Options{Credentials: credentials, Logger: s.logger}
+	if !options.AssumeNew {
+		if meshOptions.Listener, err = s.openListener(ctx, "company", s.config.Listen.Company); err != nil {
+			return err
 		}
 	}
-	if queries.Wait(); isRunning.Load() {
-		return ErrCompanyRunning
+	survey := newFounderSurvey(s.config.Name, s.config.GetPeerAddresses(), meshOptions)
+	ctx, cancel := context.WithCancelCause(ctx)
+	var server, queries sync.WaitGroup
+	defer server.Wait()
+	defer cancel(nil)
+	if !options.AssumeNew {
+		server.Go(func() { cancel(survey.serveQueries(ctx, meshOptions)) })
 	}
-	return ctx.Err()
+	for _, peer := range survey.listUnconfirmedPeers() {
+		queries.Go(func() {
+			for isFirstQuery := true; slices.Contains(survey.listUnconfirmedPeers(), peer); isFirstQuery = false {
+				err := survey.queryPeer(ctx, peer)
+				if errors.Is(err, ErrCompanyRunning) {
+					cancel(err)
+				}
+				if err == nil || ctx.Err() != nil || options.AssumeNew {
+					return
+				}
+				if isFirstQuery && options.OnWait != nil {
+					options.OnWait(peer, err)
+				}
+				wait.Sleep(ctx, foundedRetryInterval)
+			}
+		})
+	}
+	queries.Wait()
+	if err := context.Cause(ctx); err == nil || errors.Is(err, ErrCompanyRunning) {
+		return err
+	}
+	return fmt.Errorf("nothing was created, because the company may exist on nodes that did not answer (%s): %w",
+		strings.Join(survey.listUnconfirmedPeers(), ", "), context.Cause(ctx))
 }
 
-func isPeerFounded(ctx context.Context, mesh *transport.Mesh, peer string) bool {
+// founderSurvey tracks which peers have yet to confirm that they are new.
+type founderSurvey struct {
+	dialer *transport.Mesh
+
+	mutex            sync.Mutex
+	unconfirmedPeers map[string]string
+}
+
+func newFounderSurvey(nodeName string, addresses map[string]string, meshOptions transport.Options) *founderSurvey {
+	survey := &founderSurvey{dialer: transport.NewMesh(meshOptions), unconfirmedPeers: maps.Clone(addresses)}
+	survey.dialer.SetPeers(addresses)
+	survey.confirmPeer(nodeName)
+	return survey
+}
+
+func (s *founderSurvey) listUnconfirmedPeers() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Sorted(maps.Keys(s.unconfirmedPeers))
+}
+
+func (s *founderSurvey) confirmPeer(peer string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.unconfirmedPeers, peer)
+}
+
+// serveQueries answers the other founders until ctx ends. A query confirms its sender as well, and
+// does so before the sender sees the end of the answer. Either of two founders can therefore exit
+// after one exchange without leaving the other waiting.
+func (s *founderSurvey) serveQueries(ctx context.Context, meshOptions transport.Options) error {
+	mesh := transport.NewMesh(meshOptions)
+	mesh.HandleStream(foundedService, func(peer string, stream net.Conn) {
+		if writeFoundedAnswer(stream, answerNew) == nil {
+			s.confirmPeer(peer)
+		}
+	})
+	return mesh.Run(ctx)
+}
+
+// queryPeer confirms peer, or returns ErrCompanyRunning or the reason why peer did not answer.
+func (s *founderSurvey) queryPeer(ctx context.Context, peer string) error {
 	deadline := time.Now().Add(foundedTimeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	stream, err := mesh.DialStream(ctx, peer, foundedService)
+	stream, err := s.dialer.DialStream(ctx, peer, foundedService)
 	if err != nil {
-		return false
+		return err
 	}
 	defer stream.Close()
-	if err = stream.SetDeadline(deadline); err == nil {
-		_, err = io.ReadFull(stream, make([]byte, 1))
+	if err := stream.SetDeadline(deadline); err != nil {
+		return err
 	}
-	return err == nil
+	answer, err := io.ReadAll(io.LimitReader(stream, 2))
+	switch {
+	case len(answer) != 1:
+		return errors.Join(fmt.Errorf("the answer of node %q has %d bytes, expected 1", peer, len(answer)), err)
+	case answer[0] != answerNew:
+		return ErrCompanyRunning
+	}
+	s.confirmPeer(peer)
+	return nil
+}
+
+func writeFoundedAnswer(stream net.Conn, answer byte) error {
+	if err := stream.SetDeadline(time.Now().Add(foundedTimeout)); err != nil {
+		return err
+	}
+	_, err := stream.Write([]byte{answer})
+	return err
 }
 
 func (n *node) serveFounded(_ string, stream net.Conn) {
-	if n.log.Status().Term > 0 && stream.SetDeadline(time.Now().Add(foundedTimeout)) == nil {
-		_, _ = stream.Write([]byte{1}) // The peer takes a failure for no answer.
+	answer := answerNew
+	if n.log.Status().Term > 0 {
+		answer = answerFounded
 	}
+	_ = writeFoundedAnswer(stream, answer) // The peer repeats its query after a failure.
 }

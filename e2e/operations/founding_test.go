@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/cluster"
@@ -60,17 +61,45 @@ func TestClusterUpRefusesInvalidInput(t *testing.T) {
 	requireError("unknown command", "falt")
 }
 
-func TestBootstrapOfACopiedNodeDirectoryJoinsTheRunningCompany(t *testing.T) {
+// resetNode gives a stopped node the directory that it had before its bootstrap.
+func resetNode(t *testing.T, node *cluster.Node) {
+	require.NoError(t, os.RemoveAll(node.DataDirectory))
+	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(node.ConfigFile), "node.bootstrapped")))
+}
+
+func TestConcurrentBootstrapsFoundACompany(t *testing.T) {
+	t.Parallel()
+	testCluster, ctx := clustertest.New(t), newTestContext(t)
+	require.NoError(t, testCluster.Create(ctx, cluster.Spec{CompanyCount: 1, NodeCount: 5}))
+	var bootstraps errgroup.Group
+	for _, node := range testCluster.ListNodes() {
+		resetNode(t, node)
+		bootstraps.Go(func() error {
+			_, err := testCluster.RunCommand(ctx, "node", "bootstrap", "--config", node.ConfigFile)
+			return err
+		})
+	}
+	require.NoError(t, bootstraps.Wait())
+	require.NoError(t, testCluster.Up(ctx))
+	clustertest.Commit(t, clustertest.NewClient(t, testCluster.Companies[0]), client.Put("a", nil))
+}
+
+func TestBootstrapOfACopiedNodeDirectoryNeverCreatesALog(t *testing.T) {
 	t.Parallel()
 	testCluster, ctx := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}), newTestContext(t)
 	company := testCluster.Companies[0]
 	clustertest.Commit(t, clustertest.NewClient(t, company), client.Put("a", nil))
 
-	// The operator replaces the machine, and copies the node's directory from before its first start.
+	// The operator replaces the machine while the other nodes are down.
 	node := company.Nodes[2]
+	require.NoError(t, testCluster.Down(ctx))
 	require.NoError(t, testCluster.CutPower(ctx, node))
-	require.NoError(t, os.RemoveAll(node.DataDirectory))
-	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(node.ConfigFile), "node.bootstrapped")))
+	resetNode(t, node)
+	_, err := testCluster.RunCommand(ctx, "node", "bootstrap", "--config", node.ConfigFile, "--timeout", "500ms")
+	require.ErrorContains(t, err, "did not answer (carrier1-node1, carrier1-node2)")
+	require.NoDirExists(t, node.DataDirectory)
+
+	require.NoError(t, testCluster.StartAndWait(ctx, company.Nodes[:2]...))
 	require.Contains(t, clustertest.RunCommand(t, testCluster, "node", "bootstrap", "--config", node.ConfigFile), "running already")
 	require.NoDirExists(t, node.DataDirectory)
 	require.NoError(t, testCluster.StartAndWait(ctx, node))

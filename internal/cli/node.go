@@ -3,7 +3,9 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -52,17 +54,27 @@ func newNodeRunCommand(extensions node.Extensions) *cobra.Command {
 }
 
 func newNodeBootstrapCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
-	var configFile string
+	options := node.BootstrapOptions{Extensions: extensions}
+	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "bootstrap",
 		Short: "Create the first data directory of one of a new company's founding nodes",
-		Long: "Run it once on each founding node, before the first start. Never run it for a node that joins later\n" +
-			"or has lost its disk: such a node starts empty and copies its peers.",
+		Long: "Run it on every founding node before the first start. It waits until it runs on all of them, which proves\n" +
+			"that the company is new. A node that joins later or has lost its disk needs no bootstrap: it starts empty\n" +
+			"and copies its peers.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if timeout <= 0 {
+				return fmt.Errorf("--timeout is %s, expected a positive duration", timeout)
+			}
+			ctx, cancel := context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("--timeout %s has passed", timeout))
+			defer cancel()
+			options.OnWait = func(peer string, reason error) {
+				fmt.Fprintf(command.ErrOrStderr(), "Waiting for the bootstrap of %s (%v).\n", peer, reason)
+			}
 			outcome := "Bootstrapped."
-			err := founding.BootstrapOnce(configFile, func() error {
-				err := node.Bootstrap(command.Context(), configFile, extensions)
+			err := founding.BootstrapOnce(options.ConfigFile, func() error {
+				err := node.Bootstrap(ctx, options)
 				if errors.Is(err, node.ErrCompanyRunning) {
 					outcome, err = "The company is running already, so this node will copy its peers.", nil
 				}
@@ -71,10 +83,12 @@ func newNodeBootstrapCommand(flags *globalFlags, extensions node.Extensions) *co
 			if err != nil {
 				return err
 			}
-			return flags.printMessage(command, outcome+" Start the node with: nerova node run --config "+configFile)
+			return flags.printMessage(command, outcome+" Start the node with: nerova node run --config "+options.ConfigFile)
 		},
 	}
-	command.Flags().StringVar(&configFile, "config", "", "node configuration `FILE`")
+	command.Flags().StringVar(&options.ConfigFile, "config", "", "node configuration `FILE`")
+	command.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "how long to wait for the other founding nodes")
+	command.Flags().BoolVar(&options.AssumeNew, "assume-new", false, "do not wait for nodes that do not answer; if the company has ever run, this can lose acknowledged writes")
 	requireFlags(command, "config")
 	return command
 }

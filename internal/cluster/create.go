@@ -146,7 +146,7 @@ func (c *Cluster) bootstrapCompany(ctx context.Context, company *Company) error 
 		return err
 	}
 	for _, node := range company.Nodes {
-		if _, err := c.RunCommand(ctx, "node", "bootstrap", "--config", node.ConfigFile); err != nil {
+		if _, err := c.RunCommand(ctx, "node", "bootstrap", "--assume-new", "--config", node.ConfigFile); err != nil {
 			return err
 		}
 	}

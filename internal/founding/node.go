@@ -218,13 +218,11 @@ func BootstrapOnce(configFile string, bootstrap func() error) error {
 	if _, err := os.Stat(marker); err == nil {
 		return fmt.Errorf("%s shows that the company is already founded; start the node with \"nerova node run\", and it will copy its peers", marker)
 	}
-	if err := forbidBootstrap(configFile); err != nil {
+	// The marker comes last, because bootstrap can be killed while it waits for the peers.
+	if err := bootstrap(); err != nil {
 		return err
 	}
-	if err := bootstrap(); err != nil {
-		return errors.Join(err, os.Remove(marker))
-	}
-	return nil
+	return forbidBootstrap(configFile)
 }
 
 // RemoveNode removes a node from the settings, the admin profile and the member file. Its directory stays.
