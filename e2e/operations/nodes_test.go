@@ -1,13 +1,17 @@
 package operations
 
 import (
+	"context"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nerova-freight/ledger/internal/cluster"
 	"github.com/nerova-freight/ledger/internal/cluster/clustertest"
+	"github.com/nerova-freight/ledger/internal/history"
 )
 
 var localEngines = []string{"raft", "paxos"}
@@ -98,6 +102,54 @@ func TestGrowShrinkAndReplaceUnderLoad(t *testing.T) {
 		_, err := testCluster.RunCommand(ctx, "node", "remove", "absent", "--profile", profileFile)
 		require.ErrorContains(t, err, "expected one of the members")
 		writer.verify(listVoters()...)
+	})
+}
+
+func TestNodeCommandsWaitForAnElection(t *testing.T) {
+	t.Parallel()
+	testCluster, ctx := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}), newTestContext(t)
+	company := testCluster.Companies[0]
+	for _, node := range company.Nodes {
+		require.NoError(t, history.WaitUntilVoting(ctx, node))
+	}
+	require.NoError(t, testCluster.Kill(ctx, company.Nodes[1:]...))
+	waitUntil(t, "the company has no leader", func() bool { return getStatus(t, testCluster, company).Leader == "" })
+
+	var transfer errgroup.Group
+	transfer.Go(func() error {
+		_, err := testCluster.RunCommand(ctx, "node", "transfer-leadership", "--profile", company.ProfileFile)
+		return err
+	})
+	require.Contains(t, getStatus(t, testCluster, company).StallReason, "no leader")
+	require.NoError(t, testCluster.StartAndWait(ctx, company.Nodes[1:]...))
+	require.NoError(t, transfer.Wait())
+}
+
+func TestTransferLeadershipFromALeaderThatIsNotInTheProfile(t *testing.T) {
+	t.Parallel()
+	testCluster, ctx := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}), newTestContext(t)
+	company := testCluster.Companies[0]
+	for _, node := range company.Nodes {
+		require.NoError(t, history.WaitUntilVoting(ctx, node))
+	}
+	clustertest.RunCommand(t, testCluster, "node", "transfer-leadership", "carrier1-node1", "--profile", company.ProfileFile)
+	profile, err := company.Profile.SelectNode("carrier1-node3")
+	require.NoError(t, err)
+	profileFile := filepath.Join(t.TempDir(), "profile.toml")
+	require.NoError(t, profile.Save(profileFile))
+	clustertest.RunCommand(t, testCluster, "node", "transfer-leadership", "--profile", profileFile)
+	require.NotEqual(t, "carrier1-node1", getStatus(t, testCluster, company).Leader)
+}
+
+func TestStopOfAllNodesDoesNotReachTheDrainTimeout(t *testing.T) {
+	runOnEachEngine(t, 3, func(t *testing.T, testCluster *cluster.Cluster) {
+		for range 3 { // The order in which the nodes stop is random.
+			require.NoError(t, testCluster.Up(newTestContext(t)))
+			require.NoError(t, testCluster.Down(newTestContext(t)))
+			for _, node := range testCluster.ListNodes() {
+				require.NotContains(t, node.ReadLogTail(), context.DeadlineExceeded.Error())
+			}
+		}
 	})
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/audit"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/execution"
@@ -68,11 +67,7 @@ func newAuditCommand(flags *globalFlags, extensions node.Extensions) *cobra.Comm
 
 // findAuditSource returns the named node, or the first that answers, with its name.
 func (f *globalFlags) findAuditSource(ctx context.Context, nodeName string) (audit.Source, string, error) {
-	profileFile, err := f.getProfileFile()
-	if err != nil {
-		return nil, "", err
-	}
-	profile, err := client.LoadProfile(profileFile)
+	profile, err := f.loadProfile()
 	if err == nil && nodeName != "" {
 		profile, err = profile.SelectNode(nodeName)
 	}

@@ -79,11 +79,7 @@ func (c *clientCall) connect() error {
 	if c.timeout <= 0 {
 		return fmt.Errorf("--timeout is %s, expected a positive duration", c.timeout)
 	}
-	profileFile, err := c.flags.getProfileFile()
-	if err != nil {
-		return err
-	}
-	profile, err := client.LoadProfile(profileFile)
+	profile, err := c.flags.loadProfile()
 	if err == nil && c.nodeName != "" {
 		profile, err = profile.SelectNode(c.nodeName)
 	}

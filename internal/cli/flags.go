@@ -10,6 +10,8 @@ import (
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
+
+	"github.com/nerova-freight/ledger/client"
 )
 
 const profileVariable = "NEROVA_PROFILE"
@@ -25,15 +27,15 @@ func (f *globalFlags) register(root *cobra.Command) {
 	root.PersistentFlags().BoolVar(&f.isJSON, "json", false, "print the result as JSON")
 }
 
-// getProfileFile returns the path from --profile or NEROVA_PROFILE.
-func (f *globalFlags) getProfileFile() (string, error) {
+// loadProfile reads the profile that --profile or NEROVA_PROFILE names.
+func (f *globalFlags) loadProfile() (*client.Profile, error) {
 	if f.profileFile != "" {
-		return f.profileFile, nil
+		return client.LoadProfile(f.profileFile)
 	}
 	if path := os.Getenv(profileVariable); path != "" {
-		return path, nil
+		return client.LoadProfile(path)
 	}
-	return "", errors.New("no client profile: pass --profile FILE or set " + profileVariable)
+	return nil, errors.New("no client profile: pass --profile FILE or set " + profileVariable)
 }
 
 // printResult writes value as JSON under --json, and otherwise calls printText. Tabs in the text separate columns,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,20 +12,25 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/wait"
 )
 
 const (
 	// adminCallTimeout exceeds the node's own timeout, whose error says more.
-	adminCallTimeout  = 35 * time.Second
-	voterPollInterval = 200 * time.Millisecond
+	adminCallTimeout = 35 * time.Second
+	// leaderTimeout bounds the wait for an election.
+	leaderTimeout      = 30 * time.Second
+	statusPollInterval = 200 * time.Millisecond
 )
 
 // callAdmin calls the Admin service of node.
-func (s *companyStatus) callAdmin(ctx context.Context, node client.Node, call func(context.Context, nerovav1.AdminClient) (*nerovav1.AdminResponse, error)) error {
+func callAdmin[Request any](ctx context.Context, profile *client.Profile, node client.Node,
+	method func(nerovav1.AdminClient, context.Context, *Request, ...grpc.CallOption) (*nerovav1.AdminResponse, error), request *Request,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, adminCallTimeout)
 	defer cancel()
-	return callNode(s.profile, node, func(connection *grpc.ClientConn) error {
-		_, err := call(ctx, nerovav1.NewAdminClient(connection))
+	return callNode(profile, node, func(connection *grpc.ClientConn) error {
+		_, err := method(nerovav1.NewAdminClient(connection), ctx, request)
 		return err
 	})
 }
@@ -40,7 +46,26 @@ func (s *companyStatus) checkMember(name string) error {
 	return fmt.Errorf("node is %q, expected one of the members %q", name, names)
 }
 
-// newAdminCommand returns a command that surveys the company, runs change and prints the message that it returns.
+// hasLeader reports whether the best answer comes from a member, and holds the report of a leader that is a member.
+// During an election, a node can still name the leader that has failed or was removed.
+func (s *companyStatus) hasLeader() bool {
+	return s.findMember(s.best.status.GetNode()) != nil && s.findMember(s.best.status.GetLeader()).GetRole() == "leader"
+}
+
+// waitForLeader returns the first status in which the company has a leader. It fails at once if no node answers.
+func (f *globalFlags) waitForLeader(ctx context.Context) (*companyStatus, error) {
+	for deadline := time.Now().Add(leaderTimeout); ; {
+		company, err := f.fetchCompanyStatus(ctx)
+		if err != nil || company.hasLeader() {
+			return company, err
+		}
+		if time.Now().After(deadline) || !wait.Sleep(ctx, statusPollInterval) {
+			return nil, fmt.Errorf("%s has no leader, so nothing was changed: %s", company.best.status.GetCompany(), company.best.status.GetStallReason())
+		}
+	}
+}
+
+// newAdminCommand returns a command that waits for a leader, runs change and prints the message that it returns.
 func (f *globalFlags) newAdminCommand(usage, summary string, checkArguments cobra.PositionalArgs,
 	change func(context.Context, *companyStatus, []string) (string, error),
 ) *cobra.Command {
@@ -49,7 +74,7 @@ func (f *globalFlags) newAdminCommand(usage, summary string, checkArguments cobr
 		Short: summary,
 		Args:  checkArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			company, err := f.fetchCompanyStatus(command.Context())
+			company, err := f.waitForLeader(command.Context())
 			if err != nil {
 				return err
 			}
@@ -63,22 +88,31 @@ func (f *globalFlags) newAdminCommand(usage, summary string, checkArguments cobr
 }
 
 func (s *companyStatus) addNode(ctx context.Context, name, address string) error {
-	return s.callAdmin(ctx, s.best.node, func(ctx context.Context, admin nerovav1.AdminClient) (*nerovav1.AdminResponse, error) {
-		return admin.AddNode(ctx, &nerovav1.AddNodeRequest{Name: name, Address: address})
-	})
+	return callAdmin(ctx, s.profile, s.best.node, nerovav1.AdminClient.AddNode, &nerovav1.AddNodeRequest{Name: name, Address: address})
 }
 
 // removeNode sends the request to another node if it can, because a removed node may never learn of the commit.
 func (s *companyStatus) removeNode(ctx context.Context, name string) error {
-	target := s.best.node
+	target := s.best
 	for _, answer := range s.answers {
-		if target.Name == name && answer.status.GetServing() && s.findMember(answer.node.Name) != nil {
-			target = answer.node
+		if target.status.GetNode() == name && answer.status.GetServing() && s.findMember(answer.status.GetNode()) != nil {
+			target = answer
 		}
 	}
-	return s.callAdmin(ctx, target, func(ctx context.Context, admin nerovav1.AdminClient) (*nerovav1.AdminResponse, error) {
-		return admin.RemoveNode(ctx, &nerovav1.RemoveNodeRequest{Name: name})
-	})
+	return callAdmin(ctx, s.profile, target.node, nerovav1.AdminClient.RemoveNode, &nerovav1.RemoveNodeRequest{Name: name})
+}
+
+// transferLeadership makes the named node the leader, or any other node if name is empty.
+func (s *companyStatus) transferLeadership(ctx context.Context, name string) error {
+	if best := s.best.status; name == "" && best.GetLeader() != best.GetNode() {
+		// Only the leader chooses a successor, and the profile does not reach it.
+		index := slices.IndexFunc(best.GetMembers(), func(member *nerovav1.MemberStatus) bool { return member.GetRole() == "follower" })
+		if index < 0 {
+			return fmt.Errorf("leader %s has no healthy follower", best.GetLeader())
+		}
+		name = best.GetMembers()[index].GetName()
+	}
+	return callAdmin(ctx, s.profile, s.best.node, nerovav1.AdminClient.TransferLeadership, &nerovav1.TransferLeadershipRequest{Name: name})
 }
 
 // waitUntilVoter returns the first status in which the named node votes and serves.
@@ -93,7 +127,7 @@ func (f *globalFlags) waitUntilVoter(ctx context.Context, name string) (*company
 		select {
 		case <-ctx.Done():
 			return nil, errors.Join(fmt.Errorf("node %s was added but does not vote yet: %w", name, ctx.Err()), err)
-		case <-time.After(voterPollInterval):
+		case <-time.After(statusPollInterval):
 		}
 	}
 }
@@ -146,38 +180,40 @@ func newNodeReplaceCommand(flags *globalFlags) *cobra.Command {
 func newTransferLeadershipCommand(flags *globalFlags) *cobra.Command {
 	return flags.newAdminCommand("transfer-leadership [NAME]", "Make the named node, or any other node, the leader", cobra.MaximumNArgs(1),
 		func(ctx context.Context, company *companyStatus, arguments []string) (string, error) {
-			request := &nerovav1.TransferLeadershipRequest{}
+			var name string
 			if len(arguments) == 1 {
-				request.Name = arguments[0]
-				if err := company.checkMember(request.Name); err != nil {
+				name = arguments[0]
+				if err := company.checkMember(name); err != nil {
 					return "", err
 				}
-			} else if company.best.status.GetLeader() != company.best.status.GetNode() {
-				return "", errors.New("no node in the profile is the leader; name the node that should lead")
 			}
-			return "Transferred the leadership.", company.callAdmin(ctx, company.best.node,
-				func(ctx context.Context, admin nerovav1.AdminClient) (*nerovav1.AdminResponse, error) {
-					return admin.TransferLeadership(ctx, request)
-				})
+			return "Transferred the leadership.", company.transferLeadership(ctx, name)
 		})
 }
 
 func newVouchCommand(flags *globalFlags) *cobra.Command {
 	var isConfirmed bool
-	command := flags.newAdminCommand("vouch NAME", "Let a rebooted node vote with its disk, when too few nodes are up to verify it", cobra.ExactArgs(1),
-		func(ctx context.Context, company *companyStatus, arguments []string) (string, error) {
+	command := &cobra.Command{
+		Use:   "vouch NAME",
+		Short: "Let a rebooted node vote with its disk, when too few nodes are up to verify it",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
 			if !isConfirmed {
-				return "", errors.New("vouching for a disk that was restored from an older copy can lose acknowledged writes; pass --disk-is-current if it was not")
+				return errors.New("vouching for a disk that was restored from an older copy can lose acknowledged writes; pass --disk-is-current if it was not")
 			}
-			selected, err := company.profile.SelectNode(arguments[0])
+			profile, err := flags.loadProfile()
+			if err == nil {
+				profile, err = profile.SelectNode(arguments[0])
+			}
+			if err == nil {
+				err = callAdmin(command.Context(), profile, profile.Nodes[0], nerovav1.AdminClient.Vouch, &nerovav1.VouchRequest{})
+			}
 			if err != nil {
-				return "", err
+				return err
 			}
-			return fmt.Sprintf("Node %s may vote.", arguments[0]), company.callAdmin(ctx, selected.Nodes[0],
-				func(ctx context.Context, admin nerovav1.AdminClient) (*nerovav1.AdminResponse, error) {
-					return admin.Vouch(ctx, &nerovav1.VouchRequest{})
-				})
-		})
+			return flags.printMessage(command, fmt.Sprintf("Node %s may vote.", arguments[0]))
+		},
+	}
 	command.Flags().BoolVar(&isConfirmed, "disk-is-current", false, "confirm that the disk holds everything that the node ever wrote")
 	return command
 }

@@ -50,11 +50,7 @@ func callNode(profile *client.Profile, node client.Node, call func(*grpc.ClientC
 
 // fetchCompanyStatus asks every node in the profile for its status. It fails only if none answers.
 func (f *globalFlags) fetchCompanyStatus(ctx context.Context) (*companyStatus, error) {
-	path, err := f.getProfileFile()
-	if err != nil {
-		return nil, err
-	}
-	profile, err := client.LoadProfile(path)
+	profile, err := f.loadProfile()
 	if err != nil {
 		return nil, err
 	}
