@@ -21,8 +21,8 @@ const (
 	CodecS2 Codec = 2
 )
 
-// decoderSlackBytes of spare output capacity let the Zstandard decoder copy in 16-byte steps.
-const decoderSlackBytes = 16
+// decoderSlackBytes of spare output capacity let the Zstandard decoder copy whole vectors.
+const decoderSlackBytes = 64
 
 var compressorPool = sync.Pool{New: func() any {
 	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
