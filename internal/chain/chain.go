@@ -18,6 +18,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/internal/durable"
 )
 
 // Limits and defaults.
@@ -116,13 +118,13 @@ type Chain struct {
 
 	// writeMutex is held while blocks are written, and guards this group. It is
 	// taken before mutex.
-	writeMutex     sync.Mutex
-	encoder        blockEncoder
-	frames         []byte
-	writebackStart int64
-	unsynced       []*segmentHandle // sealed since the last BeginFlush
-	flushedSize    uint64           // tail.start at the last BeginFlush
-	hasNewFiles    bool             // a file was created since the last BeginFlush
+	writeMutex  sync.Mutex
+	encoder     blockEncoder
+	frames      []byte
+	writeBehind durable.WriteBehind
+	unsynced    []*segmentHandle // sealed since the last BeginFlush
+	flushedSize uint64           // tail.start at the last BeginFlush
+	hasNewFiles bool             // a file was created since the last BeginFlush
 
 	// mutex guards the rest. The holder of writeMutex reads active without it.
 	mutex sync.Mutex

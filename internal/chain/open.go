@@ -72,7 +72,7 @@ func (c *Chain) recover(mark *Mark) (err error) {
 	c.options.BlockBytes, c.options.SegmentBytes = mark.blockBytes, mark.segmentBytes
 	c.tree, c.activeWeight, c.durableCount = mark.tree, mark.activeWeight, mark.sealedCount
 	c.tail = mark.tail.clone()
-	c.flushedSize, c.writebackStart = mark.tail.start, mark.activeBytes
+	c.flushedSize = mark.tail.start
 
 	if c.catalog, err = c.openExisting(c.fs.PathJoin(c.directory, catalogFileName)); err != nil {
 		return err
@@ -120,7 +120,7 @@ func (c *Chain) recoverActiveSegment(mark *Mark) error {
 	if file, err = c.truncateFile(file, path, c.active.getLast().offset); err != nil {
 		return err
 	}
-	c.active.handle = newSegmentHandle(localFile{File: file})
+	c.active.handle, c.writeBehind = newSegmentHandle(localFile{File: file}), durable.NewWriteBehind(file, c.active.getLast().offset)
 	return nil
 }
 

@@ -3,16 +3,12 @@ package chain
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerova-freight/ledger/internal/durable"
 )
-
-// writebackBytes is how much is written between requests to start writeback.
-// Without them, one flush would queue all its bytes ahead of the company log's
-// syncs.
-const writebackBytes = 512 << 10
 
 func (h *segmentHandle) getWritableFile() vfs.File { return h.file.(localFile).File }
 
@@ -26,7 +22,7 @@ func (c *Chain) createSegment(number uint64, tree *frontier) (segmentView, error
 	if _, err := file.WriteAt(header, 0); err != nil {
 		return segmentView{}, errors.Join(err, file.Close())
 	}
-	c.writebackStart = 0
+	c.writeBehind = durable.NewWriteBehind(file, 0)
 	return segmentView{
 		number:     number,
 		handle:     newSegmentHandle(localFile{File: file}),
@@ -58,12 +54,7 @@ func (c *Chain) writeBlocks(blocks []*queuedBlock) error {
 	if tree := blocks[len(blocks)-1].sealingTree; tree != nil {
 		return c.sealSegment(tree)
 	}
-	if next.offset-c.writebackStart >= writebackBytes {
-		// The last, partial page is left out: a write to a page under writeback may block.
-		end := next.offset &^ (4096 - 1)
-		durable.StartWriteback(file, c.writebackStart, end-c.writebackStart)
-		c.writebackStart = end
-	}
+	c.writeBehind.HandleWrite(next.offset, time.Now())
 	return nil
 }
 

@@ -52,7 +52,7 @@ type writebackWriter struct {
 func (w *writebackWriter) Write(data []byte) (int, error) {
 	// Unlike Write, WriteAt may not modify data.
 	count, err := w.file.WriteAt(data, w.offset)
-	StartWriteback(w.file, w.offset, int64(count))
+	startWriteback(w.file, w.offset, int64(count))
 	w.offset += int64(count)
 	return count, err
 }
