@@ -63,6 +63,11 @@ groups:
         expr: nerova_disk_full == 1
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} refuses writes for lack of disk space." }
+      - alert: NerovaTokensFileInvalid
+        expr: nerova_tokens_file_invalid == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} has an invalid tokens file, and refuses credentials without an intact entry." }
       - alert: NerovaArchiveFailing
         expr: nerova_archive_failing == 1
         for: 30m

@@ -7,10 +7,11 @@ import (
 	"github.com/nerova-freight/ledger/internal/companylog"
 	"github.com/nerova-freight/ledger/internal/monitor"
 	"github.com/nerova-freight/ledger/internal/pki"
+	"github.com/nerova-freight/ledger/internal/token"
 )
 
 // collectMetrics adds the samples of one scrape. deploy/alerts.yml and docs/monitoring.md use these names.
-func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials) {
+func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials, tokens *token.Store) {
 	logStatus, progress := n.log.Status(), n.service.GetProgress()
 	sink.AddFlag("ready", "Whether the node has caught up and has a leader.", n.describeLocalStall(logStatus) == "")
 	sink.AddFlag("leader", "Whether the node leads its company.", logStatus.Role == companylog.RoleLeader)
@@ -21,6 +22,7 @@ func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials) {
 	sink.AddCounter("certified_entries", "Size of the shared chain that a certificate covers.", progress.Certificate.Size)
 	sink.AddGauge("outbox_bytes", "Bytes of the company's batches that await global ordering.", float64(progress.OutboxBytes))
 	sink.AddGauge("certificate_expiry_timestamp_seconds", "Expiry of the node's TLS certificate.", float64(credentials.GetExpiry().Unix()))
+	sink.AddFlag("tokens_file_invalid", "Whether the tokens file cannot be read or parsed.", tokens.Err() != nil)
 	for name, scope := range map[string]contract.Scope{"private": contract.Private, "shared": contract.Shared} {
 		scopeSink := sink.WithLabel("scope", name)
 		scopeSink.AddCounter("chain_entries", "Size of the chain on this node.", progress.GetSize(scope))

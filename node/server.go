@@ -17,10 +17,10 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 	if err != nil {
 		return err
 	}
-	reporter := &statusReporter{node: n}
+	reporter := &statusReporter{node: n, tokens: tokens}
 	n.mesh.HandleStream(statusService, reporter.serveReport)
 	n.mesh.HandleStream(foundedService, n.serveFounded)
-	metrics := monitor.NewMetrics(func(sink monitor.Sink) { n.collectMetrics(sink, credentials) })
+	metrics := monitor.NewMetrics(func(sink monitor.Sink) { n.collectMetrics(sink, credentials, tokens) })
 	n.server, err = server.New(server.Options{
 		Service: n.service, Company: n.config.Company, NodeName: n.config.Name, Tokens: tokens, TLSConfig: credentials.NewClientListenerConfig(),
 		GetLeader: n.getLeader, CompleteStatus: reporter.completeStatus, ObserveRequest: metrics.ObserveRequest, Logger: n.logger,

@@ -17,6 +17,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/catchup"
 	"github.com/nerova-freight/ledger/internal/companylog"
 	"github.com/nerova-freight/ledger/internal/monitor"
+	"github.com/nerova-freight/ledger/internal/token"
 )
 
 const (
@@ -32,7 +33,8 @@ const (
 // statusReporter describes the company and the consortium. Only the leader knows the state of the other nodes and
 // companies, so a follower fetches the leader's report on demand.
 type statusReporter struct {
-	node *node
+	node   *node
+	tokens *token.Store
 
 	mutex     sync.Mutex
 	leader    string
@@ -97,6 +99,9 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 		} else {
 			report.StallReason = fmt.Sprintf("leader %s does not answer: %v", logStatus.Leader, err)
 		}
+	}
+	if err := r.tokens.Err(); err != nil {
+		status.TokensFileError = err.Error()
 	}
 	status.Role, status.Leader = string(logStatus.Role), logStatus.Leader
 	status.StallReason = cmp.Or(r.node.describeLocalStall(logStatus), status.GetStallReason(), r.node.describeDiskStall(), report.GetStallReason())

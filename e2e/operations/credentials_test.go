@@ -13,10 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/atomicfile"
 	"github.com/nerova-freight/ledger/internal/cluster"
 	"github.com/nerova-freight/ledger/internal/cluster/clustertest"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/pki"
+	"github.com/nerova-freight/ledger/internal/token"
 )
 
 // waitForCertificates waits until each node presents the certificate in its directory.
@@ -91,6 +93,30 @@ func TestCertificatesAndTokensChangeWithoutRestart(t *testing.T) {
 	require.Equal(t, http.StatusOK, getStatusCode("/v1/status", tokens["read"]))
 	writer.verify(node)
 	require.Equal(t, pid, node.GetPID())
+}
+
+func TestRevocationWithATypoTakesEffectAndIsReported(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1})
+	company := testCluster.Companies[0]
+	request := func(path, bearerToken string) clustertest.HTTPResponse {
+		return clustertest.RequestHTTP(t, company.Nodes[0], bearerToken, path, "")
+	}
+	tokensFile := company.Files.GetPath(founding.TokensFileName)
+	original, err := os.ReadFile(tokensFile)
+	require.NoError(t, err)
+	revoked, err := token.Issue(tokensFile, token.Grant{Name: "gate", Level: token.LevelRead})
+	require.NoError(t, err)
+	waitUntil(t, "the token works", func() bool { return request("/v1/status", revoked).StatusCode == http.StatusOK })
+
+	require.NoError(t, atomicfile.Write(tokensFile, append(original, "[[tokens]]\nname = 'gate'\n"...), 0o600))
+	waitUntil(t, "the token is refused", func() bool { return request("/v1/status", revoked).StatusCode == http.StatusServiceUnavailable })
+	require.Regexp(t, `nerova_tokens_file_invalid\S* 1`, request("/metrics", company.Profile.Token).Body)
+	require.Contains(t, clustertest.RunCommand(t, testCluster, "status", "--profile", company.ProfileFile), "invalid tokens file")
+
+	require.NoError(t, atomicfile.Write(tokensFile, original, 0o600))
+	waitUntil(t, "the file is valid", func() bool { return request("/v1/status", revoked).StatusCode == http.StatusUnauthorized })
+	require.Regexp(t, `nerova_tokens_file_invalid\S* 0`, request("/metrics", company.Profile.Token).Body)
 }
 
 // expireAuthority gives a company a CA certificate that expired an hour ago, and returns a member file that has it.

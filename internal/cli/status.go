@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -119,6 +120,9 @@ func (s *companyStatus) summarizeNodes() []nodeSummary {
 			row.Role, row.Position = answer.status.GetRole(), answer.status.GetPosition()
 			if answer.status.GetStallReason() != s.best.status.GetStallReason() {
 				row.Problem = answer.status.GetStallReason()
+			}
+			if cause := answer.status.GetTokensFileError(); cause != "" {
+				row.Problem = strings.TrimPrefix(row.Problem+"; invalid tokens file: "+cause, "; ")
 			}
 		}
 		rows = append(rows, row)

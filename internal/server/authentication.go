@@ -57,6 +57,10 @@ func (c *credential) checkLevel(level token.Level) error {
 	default:
 		grant, isKnown = c.tokens.CheckCertificate(c.certificate)
 	}
+	if !isKnown && c.tokens.Err() != nil {
+		// The file may be half written, so the client tries another node. The cause is for known clients only.
+		return status.Error(codes.Unavailable, "this node's tokens file is invalid, and has no intact entry for the credential")
+	}
 	if !isKnown {
 		return status.Error(codes.Unauthenticated, "the credential is unknown to this company, or revoked")
 	}

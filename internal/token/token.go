@@ -19,14 +19,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
+	"os"
 	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/nerova-freight/ledger/internal/atomicfile"
-	"github.com/nerova-freight/ledger/internal/reload"
 	"github.com/nerova-freight/ledger/internal/tomlfile"
 )
 
@@ -74,62 +73,18 @@ type fileContents struct {
 	Tokens  []Entry `toml:"tokens,omitempty"`
 }
 
-type grantTable map[[sha256.Size]byte]Grant
-
-// Store checks credentials against a tokens file. A change of the file takes effect within reload.Interval.
-type Store struct {
-	grants *reload.Value[grantTable]
-}
-
-// Open loads the tokens file at path.
-func Open(path string, logger *slog.Logger) (*Store, error) {
-	grants, err := reload.New(func() (*grantTable, error) { return loadGrants(path) }, logger)
-	if err != nil {
-		return nil, err
-	}
-	return &Store{grants}, nil
-}
-
-// CheckToken returns the grant of a bearer token. It costs one hash, so a stream can call it for each message and
-// thereby notice a revocation.
-func (s *Store) CheckToken(token string) (Grant, bool) {
-	if !strings.HasPrefix(token, tokenPrefix) { // a client certificate is public, and must not work as a token
-		return Grant{}, false
-	}
-	grant, isFound := (*s.grants.Get())[sha256.Sum256([]byte(token))]
-	return grant, isFound
-}
-
-// CheckCertificate returns the grant of a client certificate whose private key the TLS handshake has proved.
-func (s *Store) CheckCertificate(certificate *x509.Certificate) (Grant, bool) {
-	grant, isFound := (*s.grants.Get())[sha256.Sum256(certificate.Raw)]
-	return grant, isFound
-}
-
-func loadGrants(path string) (*grantTable, error) {
-	entries, err := ReadEntries(path)
-	if err != nil {
-		return nil, err
-	}
-	grants := grantTable{}
-	for index, entry := range entries {
-		level, err := ParseLevel(entry.Level)
-		if err != nil {
-			return nil, fmt.Errorf("%s: tokens[%d]: %w", path, index, err)
-		}
-		digest, err := hex.DecodeString(entry.SHA256)
-		if err != nil || len(digest) != sha256.Size {
-			return nil, fmt.Errorf("%s: tokens[%d]: sha256 must be 64 hexadecimal digits", path, index)
-		}
-		grants[[sha256.Size]byte(digest)] = Grant{entry.Name, level}
-	}
-	return &grants, nil
-}
-
 // ReadEntries returns the credentials in the tokens file at path.
 func ReadEntries(path string) ([]Entry, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return parseEntries(path, data)
+}
+
+func parseEntries(path string, data []byte) ([]Entry, error) {
 	var contents fileContents
-	if err := tomlfile.Decode(path, &contents); err != nil {
+	if err := tomlfile.Parse(path, data, &contents); err != nil {
 		return nil, err
 	}
 	if contents.Version != formatVersion {

@@ -17,8 +17,13 @@ func Decode(path string, target any) error {
 	if err != nil {
 		return err
 	}
+	return Parse(path, data, target)
+}
+
+// Parse is Decode for data that was read from path.
+func Parse(path string, data []byte, target any) error {
 	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
-	err = toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(target)
+	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(target)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("%s:%d: unknown field %s", path, line, strings.Join(unknown.Errors[0].Key(), "."))
