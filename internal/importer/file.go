@@ -91,8 +91,10 @@ type Row struct {
 	identity string
 	// fingerprint names the row's text, whatever options it is read with.
 	fingerprint string
-	// route names the container and the receiver of a handoff without an event time, and is empty otherwise.
+	// route names the container and the receiver of a handoff, and is empty for a registration.
 	route string
+	// eventTime is zero if the row has none.
+	eventTime time.Time
 }
 
 // layout says what each column of a file is.
@@ -210,10 +212,10 @@ func (l *layout) parseRow(source record) Row {
 	}
 	arguments, eventTime, err := l.parseArguments(source.cells)
 	if row.Err = err; err == nil {
-		row.Arguments = arguments
+		row.Arguments, row.eventTime = arguments, eventTime
 		row.identity = l.computeIdentity(&row, eventTime)
 		row.fingerprint = computeDigest(l.mode, l.options.Batch, arguments.Container, arguments.To, source.cells)
-		if l.mode == ModeHandoff && eventTime.IsZero() {
+		if l.mode == ModeHandoff {
 			row.route = computeDigest(l.options.Batch, arguments.Container, arguments.To)
 		}
 	}

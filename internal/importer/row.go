@@ -20,8 +20,8 @@ const (
 	// aliasPrefix and a row's fingerprint are the key of a record whose value is the row's key. It finds
 	// a row again that is read with another time zone or column mapping, and so has another identity.
 	aliasPrefix = "import-alias/"
-	// routePrefix and a row's route are the key of a record whose value is the key of the last submitted row
-	// with that route.
+	// routePrefix and a row's route are the key of a record whose value is the key of the first committed row
+	// with that route, or else of the last submitted one.
 	routePrefix = "import-alias/route/"
 
 	rowRecordFormat = 1
@@ -43,6 +43,8 @@ type rowRecord struct {
 	// key and version are the private record's. The version is 0 if it does not exist.
 	key     string
 	version uint64
+	// isFirstOnRoute reports that no other row with the route has committed.
+	isFirstOnRoute bool
 }
 
 var errConcurrentImport = errors.New("another import is running this row; import the file again afterwards")
@@ -93,7 +95,7 @@ func (r *runner) writeRowRecord(ctx context.Context, row *Row, record *rowRecord
 	if record.version == 0 {
 		puts = append(puts, &nerovav1.Put{Key: aliasPrefix + row.fingerprint, Value: []byte(record.key)})
 	}
-	if result.Status == StatusPending && row.route != "" {
+	if result.Status == StatusPending && record.isFirstOnRoute {
 		puts = append(puts, &nerovav1.Put{Key: routePrefix + row.route, Value: []byte(record.key)})
 	}
 	written, err := r.client.Start(ctx, client.Update(&nerovav1.Update{Puts: puts})).Wait()
@@ -128,9 +130,15 @@ func (r *runner) importRow(ctx context.Context, row *Row, predicted **containerS
 			return result, err
 		}
 	}
+	var earlier *rowRecord
 	// A container at version 1 has never moved.
 	if result = r.predictResult(row.Arguments, container); result.Status == StatusValid && row.route != "" && container.GetVersion() > 1 {
-		if rejection, isRepeat, err := r.findPossibleRepeat(ctx, row); isRepeat || err != nil {
+		if earlier, err = r.findCommittedRowOnRoute(ctx, row); err != nil {
+			return RowResult{}, err
+		}
+	}
+	if earlier != nil {
+		if rejection, isAmbiguous, err := r.checkPossibleRepeat(ctx, row, earlier); isAmbiguous || err != nil {
 			return rejection, err
 		}
 	}
@@ -143,6 +151,7 @@ func (r *runner) importRow(ctx context.Context, row *Row, predicted **containerS
 	record = &rowRecord{
 		Format: rowRecordFormat, File: r.options.FileName, ContainerVersion: container.GetVersion(),
 		Shared: apijson.Marshal(row.Arguments), Columns: row.PrivateCells, key: record.key, version: record.version,
+		isFirstOnRoute: row.route != "" && earlier == nil,
 	}
 	if result.Status == StatusValid {
 		err = r.writeRowRecord(ctx, row, record, RowResult{Status: StatusPending})
@@ -158,26 +167,6 @@ func (r *runner) importRow(ctx context.Context, row *Row, predicted **containerS
 	}
 	r.storeResult(ctx, row, record, result)
 	return result, nil
-}
-
-// findPossibleRepeat reports whether a different row with the same route has committed. Without an event time,
-// row can be that move, exported again with a changed cell, as well as a new move.
-func (r *runner) findPossibleRepeat(ctx context.Context, row *Row) (rejection RowResult, isRepeat bool, err error) {
-	pointer, err := r.client.GetRecord(ctx, &nerovav1.GetRecordRequest{Key: routePrefix + row.route})
-	if errors.Is(err, client.ErrNotFound) {
-		return rejection, false, nil
-	}
-	if err != nil {
-		return rejection, false, err
-	}
-	earlier, err := r.readRowRecord(ctx, string(pointer.Value))
-	if err != nil {
-		return rejection, false, err
-	}
-	if isRepeat = earlier.Status == StatusCommitted; !isRepeat {
-		_, isRepeat, err = r.findCommit(ctx, row, earlier.ContainerVersion)
-	}
-	return describeAmbiguousRow(fmt.Sprintf("line %d of %s", earlier.Line, earlier.File)), isRepeat, err
 }
 
 // storeResult records a final result. A failure stops the import but leaves the result valid, since
@@ -201,13 +190,6 @@ func describeSkippedRow(row *Row, record *rowRecord) RowResult {
 		result.Reason += "; the row has changed since, and the changes are not imported"
 	}
 	return result
-}
-
-func describeAmbiguousRow(earlierRow string) RowResult {
-	return RowResult{
-		Status: StatusRejected, Code: "ambiguous_row",
-		Reason: "the row has no event_time, and may be a changed copy of " + earlierRow + "; if it is a new move, give it an event_time or import it with --batch NAME",
-	}
 }
 
 // isSameEvent compares the shared fields of two rows, whose times may have different offsets.

@@ -94,7 +94,7 @@ func TestRun(t *testing.T) {
 		interruptImport(t, number, "COMMITTED")
 		require.Equal(t, []string{"SKIPPED"}, importText(t, carrier, text, importer.RunOptions{}))
 		require.EqualValues(t, 3, getVersion(t, number))
-		require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, strings.Replace(text, "-07-", "-08-", 1), importer.RunOptions{}))
+		require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, strings.Replace(text, "2026-", "2099-", 1), importer.RunOptions{}))
 
 		page, err := carrier.ListEntries(t.Context(), &nerovav1.ListEntriesRequest{View: nerovav1.View_SHARED, PageSize: 1000, IncludeRaw: true})
 		require.NoError(t, err)
@@ -128,6 +128,24 @@ func TestRun(t *testing.T) {
 		results, err := importer.Run(t.Context(), carrier, file, importer.RunOptions{})
 		require.NoError(t, err)
 		require.Equal(t, importer.StatusCommitted, results[0].Status)
+	})
+
+	t.Run("a corrected event time is no new move", func(t *testing.T) {
+		number := registerContainer(t)
+		importMove := func(eventTime string) string {
+			return importText(t, carrier, "container,to,event_time\n"+number+",port1,"+eventTime+"\n", importer.RunOptions{})[0]
+		}
+		require.Equal(t, "COMMITTED", importMove("2026-07-01T14:00Z"))
+		waitForResult(t, clustertest.Commit(t, port, client.Handoff(&client.Custody{Container: number, To: "carrier1", EventTime: "2026-07-10T08:00:00+02:00"})))
+		for _, corrected := range []string{"2026-06-30T14:00Z", "2026-07-01T14:30Z", "2026-07-10T06:00Z", ""} {
+			require.Equal(t, "REJECTED ambiguous_row", importMove(corrected), corrected)
+		}
+		require.EqualValues(t, 3, getVersion(t, number))
+		require.Equal(t, "COMMITTED", importMove("2026-07-10T06:01Z"))
+
+		returnContainer(t, number)
+		require.Equal(t, "REJECTED ambiguous_row", importMove("2026-07-10T09:00Z"), "the return has only its commit time")
+		require.EqualValues(t, 5, getVersion(t, number))
 	})
 
 	t.Run("the same file under another time zone is the same move", func(t *testing.T) {
