@@ -3,6 +3,7 @@ package apijson
 import (
 	"bytes"
 	"encoding/json"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,6 +43,14 @@ func TestUnmarshalNamesTheField(t *testing.T) {
 	} {
 		require.ErrorContains(t, Unmarshal([]byte(text), &nerovav1.Put{}), expected)
 	}
+}
+
+func TestElementsOfAllListsAreLimited(t *testing.T) {
+	// With its own element, each transaction counts MaxListLength.
+	transaction := `{"update":{"deletes":[{}` + strings.Repeat(",{}", MaxListLength-2) + "]}}"
+	opening := `{"transactions":[` + transaction + strings.Repeat(","+transaction, nerovav1.MaxElementCount/MaxListLength-1)
+	require.NoError(t, Unmarshal([]byte(opening+"]}"), &nerovav1.SubmitRequest{}))
+	require.ErrorContains(t, Unmarshal([]byte(opening+",{}]}"), &nerovav1.SubmitRequest{}), "more than 1000000 elements in all")
 }
 
 // FuzzDocument checks that any value gives valid JSON that decodes to the same bytes, apart from white

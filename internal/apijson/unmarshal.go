@@ -15,11 +15,19 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/timetext"
 )
 
-// MaxListLength limits each list in the input, which bounds the memory that a small input can claim.
+// MaxListLength limits each list in the input, and nerovav1.MaxElementCount all of them together. That
+// bounds the memory that a small input can claim.
 const MaxListLength = 10_000
+
+// countingDecoder counts the list elements of one input.
+type countingDecoder struct {
+	*json.Decoder
+	elementCount int
+}
 
 // Unmarshal reads the JSON form of message. An unknown or repeated field is an error. An error names
 // the field's path, such as transactions[2].put.key.
@@ -28,7 +36,7 @@ func Unmarshal(data []byte, message proto.Message) error {
 	if !utf8.Valid(data) {
 		return errors.New("the JSON text is not valid UTF-8")
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder := &countingDecoder{Decoder: json.NewDecoder(bytes.NewReader(data))}
 	if err := readMessage(decoder, message.ProtoReflect()); err != nil {
 		return err
 	}
@@ -56,7 +64,7 @@ func addPathPrefix(prefix string, err error) error {
 // errNull reports a JSON null, which leaves a field unset.
 var errNull = errors.New("unexpected null")
 
-func readToken(decoder *json.Decoder) (json.Token, error) {
+func readToken(decoder *countingDecoder) (json.Token, error) {
 	token, err := decoder.Token()
 	if errors.Is(err, io.EOF) {
 		return nil, errors.New("unexpected end of the JSON text")
@@ -64,7 +72,7 @@ func readToken(decoder *json.Decoder) (json.Token, error) {
 	return token, err
 }
 
-func readOpening(decoder *json.Decoder, opening json.Delim, expected string) error {
+func readOpening(decoder *countingDecoder, opening json.Delim, expected string) error {
 	switch token, err := readToken(decoder); {
 	case err != nil:
 		return err
@@ -76,7 +84,7 @@ func readOpening(decoder *json.Decoder, opening json.Delim, expected string) err
 	return nil
 }
 
-func readMessage(decoder *json.Decoder, message protoreflect.Message) error {
+func readMessage(decoder *countingDecoder, message protoreflect.Message) error {
 	if err := readOpening(decoder, '{', "a JSON object"); err != nil {
 		return err
 	}
@@ -142,7 +150,7 @@ func ListFieldNames(fields protoreflect.FieldDescriptors) string {
 	return strings.Join(names, ", ")
 }
 
-func readField(decoder *json.Decoder, message protoreflect.Message, field protoreflect.FieldDescriptor) error {
+func readField(decoder *countingDecoder, message protoreflect.Message, field protoreflect.FieldDescriptor) error {
 	var value protoreflect.Value
 	var err error
 	switch {
@@ -164,13 +172,16 @@ func readField(decoder *json.Decoder, message protoreflect.Message, field protor
 	return nil
 }
 
-func readList(decoder *json.Decoder, field protoreflect.FieldDescriptor, list protoreflect.List) error {
+func readList(decoder *countingDecoder, field protoreflect.FieldDescriptor, list protoreflect.List) error {
 	if err := readOpening(decoder, '[', "a JSON array"); err != nil {
 		return err
 	}
 	for decoder.More() {
 		if list.Len() == MaxListLength {
 			return fmt.Errorf("the list has more than %d elements", MaxListLength)
+		}
+		if decoder.elementCount++; decoder.elementCount > nerovav1.MaxElementCount {
+			return fmt.Errorf("the lists have more than %d elements in all", nerovav1.MaxElementCount)
 		}
 		element, err := readValue(decoder, field, list.NewElement())
 		if err != nil {
@@ -183,7 +194,7 @@ func readList(decoder *json.Decoder, field protoreflect.FieldDescriptor, list pr
 }
 
 // readValue reads one value of field's type. If that is a message, it fills and returns empty.
-func readValue(decoder *json.Decoder, field protoreflect.FieldDescriptor, empty protoreflect.Value) (protoreflect.Value, error) {
+func readValue(decoder *countingDecoder, field protoreflect.FieldDescriptor, empty protoreflect.Value) (protoreflect.Value, error) {
 	var timestamp *timestamppb.Timestamp
 	if field.Message() != nil {
 		if timestamp, _ = empty.Message().Interface().(*timestamppb.Timestamp); timestamp == nil {

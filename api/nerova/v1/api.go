@@ -25,7 +25,7 @@ const (
 	MaxResponseBytes = 64 << 20
 	// MaxFrameCallCount limits the calls in one MultiplexRequest.
 	MaxFrameCallCount = 4096
-	// MaxElementCount limits the elements of all lists in a gRPC message that a node receives.
+	// MaxElementCount limits the elements of all lists in a gRPC message or HTTP body that a node receives.
 	MaxElementCount = 1_000_000
 	// MaxPageSize limits the items in one page.
 	MaxPageSize = 10_000
