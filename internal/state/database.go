@@ -57,12 +57,14 @@ func (s *Store) openDatabase(blockCacheBytes int64, disableBackgroundWork bool) 
 	s.pebbleOptions.Lock = lock
 	if s.database, err = pebble.Open(s.directory, s.pebbleOptions); err != nil {
 		// Pebble does not mark every parse error or missing file as corruption.
-		if errors.Is(err, fs.ErrNotExist) || !isSystemError(err) {
+		if s.Err() != nil {
+			err = s.Err()
+		} else if errors.Is(err, fs.ErrNotExist) || !isSystemError(err) {
 			err = fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
 		return errors.Join(err, lock.Close())
 	}
-	if err := errors.Join(s.loadMetadata(), s.loadStoredBounds(), s.fs.RemoveAll(s.getStagingDirectory())); err != nil {
+	if err := errors.Join(s.Err(), s.loadMetadata(), s.loadStoredBounds(), s.fs.RemoveAll(s.getStagingDirectory())); err != nil {
 		return errors.Join(err, s.Close())
 	}
 	return nil
@@ -70,7 +72,7 @@ func (s *Store) openDatabase(blockCacheBytes int64, disableBackgroundWork bool) 
 
 func (s *Store) createPebbleOptions(blockCacheBytes int64, disableBackgroundWork bool) *pebble.Options {
 	options := &pebble.Options{
-		FS:                          guardedFS{s.fs},
+		FS:                          &manifestFS{FS: guardedFS{s.fs}, directory: s.directory, onFailure: func(err error) { _ = s.setError(err) }},
 		FormatMajorVersion:          pebbleFormat,
 		L0CompactionThreshold:       level0CompactionThreshold,
 		DisableWAL:                  true,
@@ -182,14 +184,8 @@ type pebbleLogger struct{}
 func (pebbleLogger) Infof(string, ...any)  {}
 func (pebbleLogger) Errorf(string, ...any) {}
 
-// Fatalf must not return. Pebble calls it, with its locks held, when it cannot write its manifest,
-// so the process must end; the previous flush is intact. Only a system error is printed, because
-// the other arguments can hold private keys.
-func (pebbleLogger) Fatalf(format string, arguments ...any) {
-	for _, argument := range arguments {
-		if err, isError := argument.(error); isError && isSystemError(err) {
-			panic("state store: cannot continue after a failed write; restart the node once the disk works and has room: " + err.Error())
-		}
-	}
+// Fatalf must not return. Pebble calls it for a broken invariant; manifestFS keeps failed writes
+// from it. The arguments are not printed, because they can hold private keys.
+func (pebbleLogger) Fatalf(format string, _ ...any) {
 	panic("state store: Pebble reports a fatal error: " + format)
 }

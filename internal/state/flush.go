@@ -68,7 +68,10 @@ func (f *Flush) ingestTables() error {
 		return err
 	}
 	f.store.storedBounds.Store(&tables.bounds)
-	return f.store.database.Ingest(context.Background(), tables.paths)
+	if err := f.store.database.Ingest(context.Background(), tables.paths); err != nil {
+		return err
+	}
+	return f.store.Err() // Ingest does not see a failed manifest update; see manifestFS.
 }
 
 func (f *Flush) writeRows(tables *tableWriter) error {

@@ -1,7 +1,8 @@
 package state
 
 import (
-	"strings"
+	"errors"
+	"math/rand/v2"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -11,29 +12,53 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestFailedManifestWriteStopsAndKeepsPreviousFlush(t *testing.T) {
-	memory := vfs.NewCrashableMem()
-	var isFull atomic.Bool
-	store, err := Open(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFull.Load() && operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, "MANIFEST") {
-			return syscall.ENOSPC
+// TestFullDiskIsAnErrorAndKeepsWholeFlushes fills the disk at each operation of Open, the flushes
+// and the compactions in turn. Removals still work then, as they do on a real disk.
+func TestFullDiskIsAnErrorAndKeepsWholeFlushes(t *testing.T) {
+	for operationLimit, wasFull := int64(0), true; wasFull; operationLimit++ {
+		var operationCount atomic.Int64
+		memory := vfs.NewCrashableMem()
+		fs := errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			switch operation.Kind {
+			case errorfs.OpCreate, errorfs.OpLink, errorfs.OpFileWrite, errorfs.OpFileSync, errorfs.OpFileSyncData:
+				if operationCount.Add(1) > operationLimit {
+					return syscall.ENOSPC
+				}
+			default:
+			}
+			return nil
+		}))
+		random, model := rand.New(rand.NewPCG(1, 2)), rowModel{}
+		expectedRows, committedCount := [][]string{{}}, 0
+		// The second Open replaces the manifest.
+		for _, flushCount := range []int{level0CompactionThreshold + 1, 1} {
+			store, err := Open(fs, testDirectory, smallCache)
+			if err == nil {
+				for range flushCount {
+					for range 20 {
+						applyRandomWrite(random, store, model)
+					}
+					expectedRows = append(expectedRows, model.listRows(nil, nil))
+					if err = store.BeginFlush(make([]byte, committedCount+1)).Commit(); err != nil {
+						break
+					}
+					committedCount++
+				}
+				err = errors.Join(err, store.Close())
+			}
+			if err != nil {
+				require.ErrorIs(t, err, syscall.ENOSPC, "limit %d", operationLimit)
+				require.NotErrorIs(t, err, ErrDamaged, "limit %d", operationLimit)
+				break
+			}
 		}
-		return nil
-	})), "state", Options{DisableBackgroundWork: true})
-	require.NoError(t, err)
-	store.Put([]byte("a"), []byte("1"))
-	require.NoError(t, store.BeginFlush([]byte("first")).Commit())
-	_, expectedRows := recoverRows(t, memory.CrashClone(vfs.CrashCloneCfg{}), "state")
-
-	isFull.Store(true)
-	store.Put([]byte("b"), []byte("2"))
-	func() {
-		defer func() { require.Contains(t, recover(), syscall.ENOSPC.Error()) }()
-		_ = store.BeginFlush([]byte("second")).Commit()
-	}()
-	metadata, rows := recoverRows(t, memory.CrashClone(vfs.CrashCloneCfg{}), "state")
-	require.Equal(t, "first", metadata)
-	require.Equal(t, expectedRows, rows)
+		wasFull = operationCount.Load() > operationLimit
+		for _, survivor := range []vfs.FS{memory.CrashClone(vfs.CrashCloneCfg{}), memory} {
+			metadata, rows := recoverRows(t, survivor, testDirectory)
+			require.GreaterOrEqual(t, len(metadata), committedCount, "limit %d", operationLimit)
+			require.Equal(t, expectedRows[len(metadata)], rows, "limit %d", operationLimit)
+		}
+	}
 }
 
 func TestFatalErrorPrintsNoKey(t *testing.T) {

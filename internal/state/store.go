@@ -182,7 +182,7 @@ func (s *Store) CreateCheckpoint(directory string) error {
 	if err := s.database.Checkpoint(directory); err != nil {
 		return fmt.Errorf("create state checkpoint %s: %w", directory, err)
 	}
-	return nil
+	return s.Err()
 }
 
 // Close waits for running commits and for all iterators to be closed, and releases the files.
