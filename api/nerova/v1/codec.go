@@ -30,14 +30,13 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 			data, err := marshalToBuffer(message, make([]byte, size))
 			return mem.BufferSlice{mem.SliceBuffer(data)}, err
 		}
-		pool := mem.DefaultBufferPool()
-		data := pool.Get(size)
+		data := encodeBuffers.Get(size)
 		var err error
 		if *data, err = marshalToBuffer(message, *data); err != nil {
-			pool.Put(data)
+			encodeBuffers.Put(data)
 			return nil, err
 		}
-		return mem.BufferSlice{mem.NewBuffer(data, pool)}, nil
+		return mem.BufferSlice{mem.NewBuffer(data, &encodeBuffers)}, nil
 	case proto.Message:
 		data, err := proto.Marshal(message)
 		return mem.BufferSlice{mem.SliceBuffer(data)}, err
