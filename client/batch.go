@@ -3,7 +3,10 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 )
@@ -13,6 +16,9 @@ const (
 	maxBatchLength = 4096
 	maxBatchBytes  = 1 << 20
 )
+
+// maxSpareBatchCount bounds the answered batches that a lane keeps for their buffers.
+const maxSpareBatchCount = 8
 
 // Result is the final outcome of one transaction that was batched automatically.
 type Result struct {
@@ -30,16 +36,16 @@ type Callback func(result Result, err error)
 
 // batch collects transactions of one scope until the next frame is sent.
 type batch struct {
-	lane         laneKind
-	transactions []*nerovav1.Transaction
-	callbacks    []Callback
-	encodedBytes int
-	deadline     time.Time
+	lane laneKind
+	// encoded has the output of appendTransaction for each callback.
+	encoded   []byte
+	callbacks []Callback
+	deadline  time.Time
 }
 
 // Enqueue adds transaction to the next automatic batch. If it returns nil, callback is called exactly
 // once, at the latest shortly after Options.RequestTimeout. ctx bounds only the wait for room under
-// Options.MaxPendingBytes. The transaction must not be modified afterwards.
+// Options.MaxPendingBytes.
 func (c *Client) Enqueue(ctx context.Context, transaction *nerovav1.Transaction, callback Callback) error {
 	return c.enqueue(ctx, transaction, callback, true)
 }
@@ -84,34 +90,50 @@ func (c *Client) enqueue(ctx context.Context, transaction *nerovav1.Transaction,
 	if err := checkTransaction(transaction, encodedBytes); err != nil {
 		return err
 	}
-	kind := getLane(transaction)
+	kind, fieldBytes := getLane(transaction), getFieldBytes(encodedBytes)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err := c.reserveLocked(ctx, kind, encodedBytes+itemOverheadBytes, canWait); err != nil {
+	if err := c.reserveLocked(ctx, kind, fieldBytes+itemOverheadBytes, canWait); err != nil {
 		return err
 	}
 	queue := &c.lanes[kind]
-	if open := queue.openBatch; open != nil && (len(open.transactions) == maxBatchLength || open.encodedBytes+encodedBytes > maxBatchBytes) {
+	if open := queue.openBatch; open != nil && (len(open.callbacks) == maxBatchLength || len(open.encoded)+fieldBytes > maxBatchBytes) {
 		c.sealBatchLocked(queue)
 	}
 	if queue.openBatch == nil {
-		capacity := queue.lastBatchLength + queue.lastBatchLength/4 + 1
-		queue.openBatch = &batch{
-			lane:         kind,
-			transactions: make([]*nerovav1.Transaction, 0, capacity),
-			callbacks:    make([]Callback, 0, capacity),
-			deadline:     time.Now().Add(c.options.RequestTimeout),
-		}
+		queue.openBatch = queue.takeEmptyBatch()
+		queue.openBatch.lane, queue.openBatch.deadline = kind, time.Now().Add(c.options.RequestTimeout)
 	}
-	queue.openBatch.add(transaction, callback, encodedBytes)
+	open := queue.openBatch
+	reservedLength := len(open.encoded) + fieldBytes
+	open.encoded, open.callbacks = appendTransaction(open.encoded, transaction, encodedBytes), append(open.callbacks, callback)
+	queue.pendingBytes -= reservedLength - len(open.encoded)
 	c.markUnsentLocked()
 	return nil
 }
 
-func (b *batch) add(transaction *nerovav1.Transaction, callback Callback, encodedBytes int) {
-	b.transactions = append(b.transactions, transaction)
-	b.callbacks = append(b.callbacks, callback)
-	b.encodedBytes += encodedBytes
+// takeEmptyBatch returns a spare batch, or a new one with room for a little more than the last.
+func (l *lane) takeEmptyBatch() *batch {
+	if count := len(l.spareBatches); count > 0 {
+		spare := l.spareBatches[count-1]
+		l.spareBatches = slices.Delete(l.spareBatches, count-1, count)
+		return spare
+	}
+	return &batch{encoded: make([]byte, 0, l.lastBatchBytes*5/4), callbacks: make([]Callback, 0, l.lastBatchLength*5/4)}
+}
+
+// recycleBatch keeps the buffers of the batch of an answered call.
+func (c *Client) recycleBatch(answered *batch, batchCall *call) {
+	// A larger buffer than this would hold memory that MaxPendingBytes does not count.
+	isOversized := cap(answered.encoded) > 4*(len(answered.encoded)+itemOverheadBytes)
+	clear(answered.callbacks)
+	answered.encoded, answered.callbacks = answered.encoded[:0], answered.callbacks[:0]
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// After a failover, the sender of the previous connection may still be reading the buffer.
+	if queue := &c.lanes[answered.lane]; !batchCall.mayBeWritten && !isOversized && len(queue.spareBatches) < maxSpareBatchCount {
+		queue.spareBatches = append(queue.spareBatches, answered)
+	}
 }
 
 func (c *Client) sealBatchesLocked() {
@@ -122,27 +144,28 @@ func (c *Client) sealBatchesLocked() {
 // sealBatchLocked turns the lane's open batch, if any, into a call.
 func (c *Client) sealBatchLocked(queue *lane) {
 	if sealed := queue.openBatch; sealed != nil {
-		queue.openBatch, queue.lastBatchLength = nil, len(sealed.transactions)
+		queue.openBatch, queue.lastBatchLength, queue.lastBatchBytes = nil, len(sealed.callbacks), len(sealed.encoded)
 		c.addCallLocked(c.newBatchCall(sealed))
 	}
 }
 
 func (c *Client) newBatchCall(sealed *batch) *call {
-	request := &nerovav1.SubmitRequest{RequestId: NewRequestID(), Transactions: sealed.transactions}
-	batchCall := newSubmitCall(request, sealed.lane, sealed.encodedBytes)
+	requestID := NewRequestID()
+	batchCall := newSubmitCall(requestID, sealed.lane, sealed.encoded, len(sealed.callbacks))
 	batchCall.deadline = sealed.deadline
 	batchCall.complete = func(reply *nerovav1.Reply, err error) {
 		var response *nerovav1.SubmitResponse
 		if err == nil {
-			response, err = getSubmitResponse(request, reply)
+			response, err = getSubmitResponse(requestID, len(sealed.callbacks), reply)
 		}
 		if err != nil {
 			c.failBatch(sealed, err)
 			return
 		}
 		for index, callback := range sealed.callbacks {
-			callback(Result{Result: response.Results[index], RequestID: request.RequestId, Index: index}, nil)
+			callback(Result{Result: response.Results[index], RequestID: requestID, Index: index}, nil)
 		}
+		c.recycleBatch(sealed, batchCall)
 	}
 	return batchCall
 }
@@ -164,12 +187,15 @@ func (c *Client) failBatch(failed *batch, err error) {
 		}
 	}
 	remainder := &batch{lane: failed.lane, deadline: failed.deadline}
+	fields := failed.encoded
 	for index, callback := range failed.callbacks {
+		_, _, fieldBytes := protowire.ConsumeField(fields)
 		if message, isInvalid := messages[index]; isInvalid {
 			callback(Result{}, &StatusError{Code: refusal.Code, Message: message})
 		} else {
-			remainder.add(failed.transactions[index], callback, failed.transactions[index].SizeVT())
+			remainder.encoded, remainder.callbacks = append(remainder.encoded, fields[:fieldBytes]...), append(remainder.callbacks, callback)
 		}
+		fields = fields[fieldBytes:]
 	}
 	if length := len(remainder.callbacks); length > 0 && length < len(failed.callbacks) {
 		if err = c.resendBatch(remainder); err == nil {

@@ -19,9 +19,8 @@ const (
 	// itemOverheadBytes is the memory charged for a transaction or a read besides its encoding.
 	itemOverheadBytes = 256
 	// The batch interval grows to 1/framesPerCommit of the private commit latency, up to
-	// maxIntervalFactor times Options.BatchInterval. A loaded node thus gets fewer and larger frames,
-	// for about an eighth more latency (journal/client-api.md).
-	framesPerCommit   = 4
+	// maxIntervalFactor times Options.BatchInterval, so that a loaded node gets fewer and larger frames.
+	framesPerCommit   = 2
 	maxIntervalFactor = 4
 	// latencySmoothing is the weight of the past against one sample of the commit latency.
 	latencySmoothing = 8
@@ -44,8 +43,9 @@ type lane struct {
 	pendingBytes int
 	released     chan struct{} // Non-nil if a caller waits for pendingBytes to fall.
 	openBatch    *batch
-	// lastBatchLength is the initial capacity of the next batch.
-	lastBatchLength int
+	spareBatches []*batch
+	// lastBatchLength and lastBatchBytes size the buffers of a new batch.
+	lastBatchLength, lastBatchBytes int
 }
 
 // call is one submit or read on the stream, with all of its attempts.
@@ -223,6 +223,20 @@ func (c *Client) requeueCallsLocked() {
 	slices.SortFunc(c.readyCalls, func(left, right *call) int { return cmp.Compare(left.request.Id, right.request.Id) })
 }
 
+// getSendDelayLocked returns how long queued calls must wait for the next frame. The result of a private
+// write shortens the wait: the leader has just finished a log entry, and a frame that leaves now is
+// in time for the next (journal/client-api.md).
+func (c *Client) getSendDelayLocked(current *connection, now time.Time) time.Duration {
+	if current.inFlightCount == 0 {
+		return 0
+	}
+	interval := max(current.commitLatency/framesPerCommit, c.options.BatchInterval)
+	if current.hasNewCommit {
+		interval = c.options.BatchInterval / 2
+	}
+	return current.lastSendTime.Add(interval).Sub(now)
+}
+
 // takeFrame returns the next frame to send on current. If there is none, it returns how long the
 // queued calls must wait for the batch interval, or 0 if nothing is queued.
 func (c *Client) takeFrame(current *connection) (*nerovav1.MultiplexRequest, time.Duration) {
@@ -232,9 +246,7 @@ func (c *Client) takeFrame(current *connection) (*nerovav1.MultiplexRequest, tim
 		return nil, 0
 	}
 	now := time.Now()
-	interval := max(current.commitLatency/framesPerCommit, c.options.BatchInterval)
-	delay := current.lastSendTime.Add(interval).Sub(now)
-	if delay > 0 && current.inFlightCount > 0 && !current.needsPing {
+	if delay := c.getSendDelayLocked(current, now); delay > 0 && !current.needsPing {
 		return nil, delay
 	}
 	if current.needsPing {
@@ -260,7 +272,7 @@ func (c *Client) takeFrame(current *connection) (*nerovav1.MultiplexRequest, tim
 	c.readyCalls = slices.Delete(c.readyCalls, 0, takenCount)
 	if c.hasUnsent = len(c.readyCalls) > 0; !c.hasUnsent {
 		// A backlog is sent without pauses; the interval starts after its last frame.
-		current.lastSendTime = now
+		current.lastSendTime, current.hasNewCommit = now, false
 	}
 	return frame, 0
 }
@@ -283,6 +295,7 @@ func (c *Client) receiveFrame(current *connection, frame *nerovav1.MultiplexResp
 		current.inFlightCount--
 		c.silenceDoublingCount = 0
 		if answered.lane == lanePrivate && reply.GetSubmit() != nil {
+			current.hasNewCommit = true
 			sample := min(time.Since(answered.sendTime), framesPerCommit*maxIntervalFactor*c.options.BatchInterval)
 			current.commitLatency += (sample - current.commitLatency) / latencySmoothing
 		}
@@ -290,9 +303,10 @@ func (c *Client) receiveFrame(current *connection, frame *nerovav1.MultiplexResp
 			completions = append(completions, completed)
 		}
 	}
-	if current.inFlightCount == 0 && c.hasUnsent {
+	if c.hasUnsent && (current.inFlightCount == 0 || current.hasNewCommit) {
 		current.wakeSender()
 	}
+	c.stopIdleMonitorLocked()
 	return completions
 }
 

@@ -7,7 +7,9 @@
 //
 // Writes take one of two forms. Submit sends the caller's transactions as one request. Enqueue and
 // Start merge many callers' transactions into requests. An idle Client sends at once; a busy one
-// sends at most once for each Options.BatchInterval.
+// sends when a commit is acknowledged, or after Options.BatchInterval.
+//
+// Each of these methods copies its transactions, so the caller may reuse them when it returns.
 //
 // Transactions that are in flight at the same time may commit in any order. To order two
 // transactions, put them in one Submit or wait for the first result.
@@ -33,9 +35,9 @@ const (
 type Options struct {
 	// RequestTimeout bounds an operation, with all of its retries, if its context has no deadline.
 	RequestTimeout time.Duration
-	// BatchInterval is the minimum time between two messages while earlier calls are unanswered.
-	// A longer interval saves CPU and adds half of its length to the average latency. While commits
-	// are slow, the Client lengthens it up to four times.
+	// BatchInterval is the time between two messages while earlier calls are unanswered. The result of a
+	// private write halves it. Until one arrives, slow commits lengthen it up to four times. A longer
+	// interval saves CPU and adds half of its length to the average latency.
 	BatchInterval time.Duration
 	// SilenceTimeout is how long a node may leave calls and pings unanswered before the Client
 	// tries another node.

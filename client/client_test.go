@@ -213,3 +213,36 @@ func TestLoadProfileNamesTheWrongField(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, filepath.Join(filepath.Dir(path), "ca.pem"), profile.CAFile)
 }
+
+func TestCallerMayReuseATransactionAndItsValue(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "node0")
+	ledgerClient := newClient(t, profile, client.Options{BatchInterval: time.Hour})
+	startPuts(t, ledgerClient, "first")
+	inFlight := receive(t, nodes[0].frames)
+	value := make([]byte, 1)
+	transaction := client.Put("key", value)
+	// Later rounds encode into the buffers of answered batches.
+	for round := range byte(5) {
+		value[0] = round
+		ledgerClient.Start(t.Context(), transaction)
+		value[0] = 0xff
+		inFlight.commit("")
+		inFlight = receive(t, nodes[0].frames)
+		require.Len(t, inFlight.getSubmit().Transactions, 1)
+		require.Equal(t, []byte{round}, inFlight.getSubmit().Transactions[0].GetPut().Value)
+	}
+	value[0] = 7
+	require.NoError(t, ledgerClient.SubmitAsync("id", []*nerovav1.Transaction{transaction}, func(*nerovav1.SubmitResponse, error) {}))
+	value[0] = 0xff
+	inFlight.commit("")
+	require.Equal(t, []byte{7}, receive(t, nodes[0].frames).getSubmit().Transactions[0].GetPut().Value)
+}
+
+func TestOperationWithNilArgumentsKeepsItsRequestDecodable(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "node0")
+	transactions := []*nerovav1.Transaction{client.Update(nil), client.Put("a", nil)}
+	require.NoError(t, newClient(t, profile, client.Options{}).SubmitAsync("id", transactions, func(*nerovav1.SubmitResponse, error) {}))
+	received := receive(t, nodes[0].frames).getSubmit().Transactions
+	require.Len(t, received, 2)
+	require.Equal(t, "a", received[1].GetPut().Key)
+}

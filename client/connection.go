@@ -27,6 +27,7 @@ type connection struct {
 	inFlightCount   int
 	lastSendTime    time.Time
 	commitLatency   time.Duration // Moving average over private requests.
+	hasNewCommit    bool          // A private request has been answered since lastSendTime.
 	silentTickCount int           // Monitor ticks since the last received frame.
 	needsPing       bool
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/reload"
 	"github.com/nerova-freight/ledger/internal/wait"
 )
 
@@ -42,7 +43,9 @@ type failover struct {
 	leaderBackoff    time.Duration
 	nextLeaderSearch time.Time
 
+	monitorTimer *time.Timer
 	isMonitoring bool
+	lastTickTime time.Time
 	// silenceDoublingCount counts the failovers from silent nodes since the last completed call.
 	// Without it, a frame that takes longer than SilenceTimeout to upload would never arrive.
 	silenceDoublingCount int
@@ -71,7 +74,11 @@ func (c *Client) ensureProgressLocked() {
 	}
 	if !c.isMonitoring {
 		c.isMonitoring = true
-		time.AfterFunc(c.options.SilenceTimeout/ticksPerSilenceTimeout, c.runMonitorTick)
+		if period := c.options.SilenceTimeout / ticksPerSilenceTimeout; c.monitorTimer == nil {
+			c.monitorTimer = time.AfterFunc(period, c.runMonitorTick)
+		} else {
+			c.monitorTimer.Reset(period)
+		}
 	}
 	if c.connection == nil && c.search == nil {
 		c.startSearchLocked(c.listNodeIndexes(c.nextNodeIndex), nil)
@@ -99,12 +106,20 @@ func (c *Client) refreshProfile() {
 	}
 }
 
+// stopIdleMonitorLocked saves the wake-up for a tick that would find no call, unless that tick is due to
+// refresh the profile.
+func (c *Client) stopIdleMonitorLocked() {
+	if !c.isBusyLocked() && c.search == nil && time.Since(c.lastTickTime) < reload.Interval && c.monitorTimer.Stop() {
+		c.isMonitoring = false
+	}
+}
+
 // runMonitorTick expires calls and detects a silent node. It runs only while the Client is busy.
 func (c *Client) runMonitorTick() {
 	c.refreshProfile()
 	now := time.Now()
 	c.mutex.Lock()
-	c.isMonitoring = false
+	c.isMonitoring, c.lastTickTime = false, now
 	failures := c.removeCallsLocked(func(unfinished *call) error {
 		if now.Before(unfinished.deadline) {
 			return nil

@@ -3,12 +3,17 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/google/uuid"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 )
+
+// transactionsField is the number of the field SubmitRequest.transactions.
+const transactionsField protowire.Number = 2
 
 // NewRequestID returns a new UUIDv7. A node refuses such an id once it is older than the node's
 // request id window, so a very late retry cannot run the request again.
@@ -27,8 +32,7 @@ func (c *Client) Submit(ctx context.Context, transactions ...*nerovav1.Transacti
 // not mean that they committed: check the response's Status. If the outcome is unknown when ctx or
 // Options.RequestTimeout ends, the error is a *PendingError.
 func (c *Client) SubmitWithID(ctx context.Context, requestID string, transactions ...*nerovav1.Transaction) (*nerovav1.SubmitResponse, error) {
-	request := &nerovav1.SubmitRequest{RequestId: requestID, Transactions: transactions}
-	submitCall, err := newExplicitCall(request)
+	submitCall, err := newExplicitCall(requestID, transactions)
 	if err != nil {
 		return nil, err
 	}
@@ -36,28 +40,29 @@ func (c *Client) SubmitWithID(ctx context.Context, requestID string, transaction
 	if err != nil {
 		return nil, err
 	}
-	return getSubmitResponse(request, reply)
+	return getSubmitResponse(requestID, len(transactions), reply)
 }
 
 // SubmitAsync is like SubmitWithID, but never blocks. If it returns nil, callback is called exactly
 // once, under the rules of Callback. It returns ErrQueueFull if there is no room.
 func (c *Client) SubmitAsync(requestID string, transactions []*nerovav1.Transaction, callback func(*nerovav1.SubmitResponse, error)) error {
-	request := &nerovav1.SubmitRequest{RequestId: requestID, Transactions: transactions}
-	submitCall, err := newExplicitCall(request)
+	submitCall, err := newExplicitCall(requestID, transactions)
 	if err != nil {
 		return err
 	}
+	transactionCount := len(transactions)
 	return c.startAsyncCall(submitCall, func(reply *nerovav1.Reply, err error) {
 		if err != nil {
 			callback(nil, err)
 			return
 		}
-		callback(getSubmitResponse(request, reply))
+		callback(getSubmitResponse(requestID, transactionCount, reply))
 	})
 }
 
 // newExplicitCall checks what would make a node close the stream instead of refusing one request.
-func newExplicitCall(request *nerovav1.SubmitRequest) (*call, error) {
+func newExplicitCall(requestID string, transactions []*nerovav1.Transaction) (*call, error) {
+	request := &nerovav1.SubmitRequest{RequestId: requestID, Transactions: transactions}
 	if request.RequestId == "" {
 		return nil, newInvalidArgument("request id is empty")
 	}
@@ -71,15 +76,43 @@ func newExplicitCall(request *nerovav1.SubmitRequest) (*call, error) {
 	if err := checkElementCount(encodedBytes, request.Transactions...); err != nil {
 		return nil, err
 	}
-	return newSubmitCall(request, getLane(request.Transactions[0]), encodedBytes), nil
+	encoded := make([]byte, 0, encodedBytes)
+	for _, transaction := range transactions {
+		encoded = appendTransaction(encoded, transaction, transaction.SizeVT())
+	}
+	return newSubmitCall(requestID, getLane(transactions[0]), encoded, len(transactions)), nil
 }
 
-func newSubmitCall(request *nerovav1.SubmitRequest, kind laneKind, encodedBytes int) *call {
+// getFieldBytes returns the most that appendTransaction appends for a transaction of encodedBytes.
+func getFieldBytes(encodedBytes int) int {
+	return protowire.SizeTag(transactionsField) + protowire.SizeBytes(encodedBytes)
+}
+
+// appendTransaction appends transaction, whose SizeVT is encodedBytes, as a field of a SubmitRequest.
+// Encoding it on the caller's goroutine finds it in the processor's cache, and leaves the garbage
+// collector nothing to scan while it is in flight.
+func appendTransaction(buffer []byte, transaction *nerovav1.Transaction, encodedBytes int) []byte {
+	tagged := protowire.AppendTag(slices.Grow(buffer, getFieldBytes(encodedBytes)), transactionsField, protowire.BytesType)
+	header := protowire.AppendVarint(tagged, uint64(encodedBytes))
+	extended := header[:len(header)+encodedBytes]
+	// The API's messages have no field whose encoding can fail.
+	writtenBytes, _ := transaction.MarshalToSizedBufferVT(extended[len(header):])
+	if writtenBytes < encodedBytes {
+		// The encoder writes from the end, and SizeVT counts one byte too many for a nil message in a oneof.
+		return protowire.AppendBytes(tagged, extended[len(extended)-writtenBytes:])
+	}
+	return extended
+}
+
+// newSubmitCall returns the call of a request whose transactions appendTransaction has encoded.
+func newSubmitCall(requestID string, kind laneKind, encoded []byte, transactionCount int) *call {
+	request := &nerovav1.SubmitRequest{RequestId: requestID}
+	request.ProtoReflect().SetUnknown(encoded) // The encoder copies unknown fields as they are.
 	return &call{
 		request:      nerovav1.Call{Request: &nerovav1.Call_Submit{Submit: request}},
 		lane:         kind,
-		encodedBytes: encodedBytes,
-		chargedBytes: encodedBytes + len(request.Transactions)*itemOverheadBytes,
+		encodedBytes: len(requestID) + len(encoded),
+		chargedBytes: len(encoded) + transactionCount*itemOverheadBytes,
 	}
 }
 
@@ -119,11 +152,11 @@ func getLane(transaction *nerovav1.Transaction) laneKind {
 }
 
 // getSubmitResponse returns the final response in reply, which has a result for each transaction.
-func getSubmitResponse(request *nerovav1.SubmitRequest, reply *nerovav1.Reply) (*nerovav1.SubmitResponse, error) {
+func getSubmitResponse(requestID string, transactionCount int, reply *nerovav1.Reply) (*nerovav1.SubmitResponse, error) {
 	response := reply.GetSubmit()
-	if resultCount := len(response.GetResults()); resultCount != len(request.Transactions) {
-		cause := fmt.Errorf("node returned %d results for %d transactions", resultCount, len(request.Transactions))
-		return nil, &PendingError{RequestID: request.RequestId, Cause: cause}
+	if resultCount := len(response.GetResults()); resultCount != transactionCount {
+		cause := fmt.Errorf("node returned %d results for %d transactions", resultCount, transactionCount)
+		return nil, &PendingError{RequestID: requestID, Cause: cause}
 	}
 	return response, nil
 }

@@ -1,0 +1,38 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+)
+
+func TestResultOfAPrivateWriteShortensTheSendDelay(t *testing.T) {
+	current := &connection{wakeup: make(chan struct{}, 1), commitLatency: 6 * time.Hour}
+	c := &Client{options: Options{BatchInterval: time.Hour}, calls: map[uint64]*call{}}
+	c.connection = current
+	sendCall := func(kind laneKind) uint64 {
+		c.addCallLocked(newSubmitCall("id", kind, nil, 1))
+		c.hasUnsent, current.lastSendTime = true, time.Time{}
+		frame, _ := c.takeFrame(current)
+		return frame.Calls[0].Id
+	}
+	answerCall := func(id uint64) {
+		reply := &nerovav1.Reply{Id: id, Response: &nerovav1.Reply_Submit{Submit: &nerovav1.SubmitResponse{Status: nerovav1.Status_COMMITTED}}}
+		require.Len(t, c.receiveFrame(current, &nerovav1.MultiplexResponse{Replies: []*nerovav1.Reply{reply}}, nil), 1)
+	}
+	getDelay := func() time.Duration { return c.getSendDelayLocked(current, current.lastSendTime) }
+
+	privateID, firstSharedID, secondSharedID := sendCall(lanePrivate), sendCall(laneShared), sendCall(laneShared)
+	answerCall(firstSharedID)
+	require.Equal(t, 3*time.Hour, getDelay())
+	answerCall(privateID)
+	require.Equal(t, time.Hour/2, getDelay())
+	lastID := sendCall(laneShared)
+	require.Greater(t, getDelay(), time.Hour)
+	answerCall(secondSharedID)
+	answerCall(lastID)
+	require.Zero(t, getDelay())
+}
