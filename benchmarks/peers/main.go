@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -22,8 +21,6 @@ import (
 const (
 	systemPeers  = "peers"
 	systemNerova = "nerova"
-	// generatorGCPercent equals that of nerova bench.
-	generatorGCPercent = 400
 	// minCompanyCount is the smallest network that tolerates one Byzantine node.
 	minCompanyCount = 4
 )
@@ -46,7 +43,7 @@ type options struct {
 
 func main() {
 	runNodeIfRequested()
-	debug.SetGCPercent(generatorGCPercent)
+	bench.PrepareProcess()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	if newCommand().ExecuteContext(ctx) != nil {

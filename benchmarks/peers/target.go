@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,6 +42,7 @@ func (o *options) runPeers(ctx context.Context, l load) (report *bench.Report, e
 	if err := t.start(ctx, o, o.tuning.deriveIntervals(l.rate), nodes); err != nil {
 		return nil, err
 	}
+	runner.OwnsProcess = true
 	runner.GetNodeUsage = func() (bench.Usage, error) { return ledgerbench.ReadUsage(nodes.listPIDs()) }
 	if _, err := runner.Load(ctx); err != nil {
 		return nil, err
@@ -102,6 +104,7 @@ func (t *target) start(ctx context.Context, o *options, tuning tuning, nodes *pr
 
 // Send implements bench.Target. Without bench.Scanner, the Runner sends no KindReadRecord.
 func (t *target) Send(operation *bench.Operation) {
+	operation.Value = slices.Clone(operation.Value) // The batcher keeps it.
 	switch {
 	case operation.ID != "" && t.handleRetry(operation):
 	case operation.Kind == bench.KindPut:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -97,19 +98,20 @@ func appendDigits(buffer []byte, value uint64, count int) []byte {
 }
 
 // generateValue returns a JSON booking whose size has the mean Config.ValueBytes.
-// Below bookingBytes it returns a JSON string of exactly that size.
-func (d *dataset) generateValue(random *rand.Rand) []byte {
+// Below bookingBytes it returns a JSON string of exactly that size. It uses
+// the capacity of buffer, which is empty.
+func (d *dataset) generateValue(buffer []byte, random *rand.Rand) []byte {
 	size := d.config.ValueBytes
 	if size <= 2 {
-		return appendDigits([]byte{'1'}, random.Uint64(), size-1)
+		return appendDigits(append(buffer, '1'), random.Uint64(), size-1)
 	}
 	if size < bookingBytes {
-		return append(d.appendText(append(make([]byte, 0, size), '"'), random, size-2), '"')
+		return append(d.appendText(append(slices.Grow(buffer, size), '"'), random, size-2), '"')
 	}
 	notesLength := float64(size-bookingBytes) * math.Exp(notesSigma*random.NormFloat64()-notesSigma*notesSigma/2)
 	size = bookingBytes + int(min(notesLength+0.5, MaxValueBytes-bookingBytes))
 	numbers, choices := random.Uint64(), random.Uint64()
-	value := appendDigits(append(make([]byte, 0, size), `{"booking":"NRV-`...), numbers, 8)
+	value := appendDigits(append(slices.Grow(buffer, size), `{"booking":"NRV-`...), numbers, 8)
 	value = appendDigits(append(value, `","shipper":"S`...), numbers>>27, 5)
 	value = append(append(value, `","from":"`...), Locations[choices&15]...)
 	value = append(append(value, `","to":"`...), Locations[choices>>4&15]...)

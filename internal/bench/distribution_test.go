@@ -58,7 +58,7 @@ func TestValuesAreJSONWithTheMeanSizeAndALongTail(t *testing.T) {
 	for _, config.ValueBytes = range []int{1, 2, 3, 100, bookingBytes, 200} {
 		totalBytes, maxBytes := 0, 0
 		for range 20_000 {
-			value := data.generateValue(random)
+			value := data.generateValue(nil, random)
 			require.True(t, json.Valid(value), "%s", value)
 			totalBytes, maxBytes = totalBytes+len(value), max(maxBytes, len(value))
 		}

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,18 @@ type generator struct {
 	// onFinish is finishOperation, bound once.
 	onFinish           func(*Operation)
 	owedConditionCount int
+	// source is the state of random. As an allocation of its own, it would share a cache line with
+	// those of other generators.
+	source rand.PCG
+	// putValue and staleValue are reused for each put, so that they stay in the processor's cache.
+	putValue, staleValue []byte
+}
+
+func (r *Runner) newGenerator(company int, duration time.Duration) *generator {
+	g := &generator{Runner: r, company: company, statistics: newCompanyStatistics(r.config.Companies[company], &r.config, duration)}
+	g.source.Seed(r.config.Seed, r.runCount*maxCompanyCount+uint64(company))
+	g.random, g.onFinish = rand.New(&g.source), g.finishOperation
+	return g
 }
 
 // generate sends Poisson arrivals of writeRate writes a second, and their
@@ -91,7 +104,8 @@ func (g *generator) drawBool(probability float64) bool { return g.random.Float64
 func (g *generator) sendPut(intendedTime time.Duration) {
 	put := g.newOperation(KindPut, seriesPrivate, intendedTime)
 	put.rank = g.keyRanks.drawRank(g.random)
-	put.Key, put.Value = g.data.formatKey(put.rank), g.data.generateValue(g.random)
+	g.putValue = g.data.generateValue(g.putValue[:0], g.random)
+	put.Key, put.Value = g.data.formatKey(put.rank), g.putValue
 	if g.drawBool(g.config.ConditionalFraction) {
 		g.owedConditionCount = min(g.owedConditionCount+1, maxOwedConditionCount)
 	}
@@ -101,7 +115,8 @@ func (g *generator) sendPut(intendedTime time.Duration) {
 	}
 	if put.minimumVersion > 1 && g.drawBool(g.config.StaleFraction) {
 		stale := g.newOperation(KindPut, seriesNone, intendedTime)
-		stale.Key, stale.Value, stale.ExpectedVersion, stale.isStale = put.Key, g.data.generateValue(g.random), put.minimumVersion-1, true
+		g.staleValue = g.data.generateValue(g.staleValue[:0], g.random)
+		stale.Key, stale.Value, stale.ExpectedVersion, stale.isStale = put.Key, g.staleValue, put.minimumVersion-1, true
 		g.send(stale)
 	}
 	g.sendWithRetry(put)
@@ -157,7 +172,7 @@ func (g *generator) sendWithRetry(write *Operation) {
 		g.send(write)
 		return
 	}
-	write.ID = newRequestID()
+	write.ID, write.Value = newRequestID(), slices.Clone(write.Value)
 	retry := *write
 	g.sendPair(&pair{first: write, second: &retry, isSequential: g.drawBool(0.5)})
 }
@@ -171,6 +186,9 @@ func (g *generator) sendPair(writes *pair) {
 }
 
 func (g *generator) send(operation *Operation) {
+	if operation.Kind != KindReadContainer {
+		operation.requestHash = hashRequest(&operation.Request)
+	}
 	g.inFlight.Add(1)
 	g.target.Send(operation)
 }

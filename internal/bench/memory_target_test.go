@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"sync"
 )
 
@@ -53,16 +54,18 @@ func newMemoryTarget() *memoryTarget {
 func (m *memoryTarget) Send(operation *Operation) {
 	m.mutex.Lock()
 	m.operationCount++
+	request := operation.Request
+	request.Value = slices.Clone(request.Value) // The original is reused after Send.
 	var result Result
 	switch {
 	case m.failureInterval == 0 || m.operationCount%m.failureInterval != 0:
-		result = m.execute(&operation.Request)
+		result = m.execute(&request)
 	case m.operationCount/m.failureInterval%2 == 0:
-		m.execute(&operation.Request)
+		m.execute(&request)
 		result = Result{Status: StatusUnknown, Reason: "timeout"}
 	default:
 		if result = (Result{Status: StatusRefused, Reason: "overloaded"}); m.defect == defectWriteRefused && operation.Kind == KindPut {
-			m.execute(&operation.Request)
+			m.execute(&request)
 		}
 	}
 	m.mutex.Unlock()

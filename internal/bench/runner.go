@@ -2,9 +2,7 @@ package bench
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -15,6 +13,10 @@ type Runner struct {
 	OnProgress func(Progress)
 	// GetNodeUsage, unless nil, measures the target's processes.
 	GetNodeUsage func() (Usage, error)
+	// OwnsProcess lets Run adjust the Go runtime to the rate, until it returns.
+	OwnsProcess bool
+	// ConnectionCount is the number of the target's connections, if it has many. Each needs processor time.
+	ConnectionCount int
 
 	config   Config
 	target   Target
@@ -87,12 +89,11 @@ func (r *Runner) Run(ctx context.Context, rate float64, duration time.Duration) 
 	var statistics []*companyStatistics
 	for _, company := range r.senders {
 		r.privateLogs[company].reset()
-		g := &generator{
-			Runner: r, company: company, random: rand.New(rand.NewPCG(r.config.Seed, r.runCount*maxCompanyCount+uint64(company))),
-			statistics: newCompanyStatistics(r.config.Companies[company], &r.config, duration),
-		}
-		g.onFinish = g.finishOperation
+		g := r.newGenerator(company, duration)
 		generators, statistics = append(generators, g), append(statistics, g.statistics)
+	}
+	if r.OwnsProcess {
+		defer adjustRuntime(rate, r.config.Warmup+duration, r.ConnectionCount)()
 	}
 	startTime := time.Now()
 	var running sync.WaitGroup
@@ -138,11 +139,7 @@ type usageSample struct {
 }
 
 func (r *Runner) sampleUsage() usageSample {
-	sample := usageSample{time: time.Now()}
-	var own syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &own) == nil {
-		sample.generatorCPUTime = time.Duration(own.Utime.Nano() + own.Stime.Nano())
-	}
+	sample := usageSample{time: time.Now(), generatorCPUTime: getOwnCPUTime()}
 	if r.GetNodeUsage != nil {
 		if usage, err := r.GetNodeUsage(); err == nil {
 			sample.nodes = &usage

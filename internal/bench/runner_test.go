@@ -2,7 +2,7 @@ package bench
 
 import (
 	"context"
-	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -115,6 +115,7 @@ type stallingTarget struct {
 }
 
 func (s *stallingTarget) Send(operation *Operation) {
+	operation.Value = slices.Clone(operation.Value)
 	if now := time.Now(); operation.Company == 3 && operation.Kind == KindPut && now.After(s.start) && now.Before(s.end) {
 		time.AfterFunc(s.end.Sub(now), func() { s.Target.Send(operation) })
 		return
@@ -184,8 +185,8 @@ func BenchmarkPut(b *testing.B) {
 	runner, err := NewRunner(config, &countingTarget{})
 	require.NoError(b, err)
 	runner.privateLogs[0].reset()
-	g := &generator{Runner: runner, random: rand.New(rand.NewPCG(1, 1)), startTime: time.Now(), statistics: newCompanyStatistics("a", &config, time.Hour)}
-	g.onFinish = g.finishOperation
+	g := runner.newGenerator(0, time.Hour)
+	g.startTime = time.Now()
 	b.ReportAllocs()
 	for b.Loop() {
 		g.sendPut(config.Warmup)

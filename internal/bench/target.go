@@ -11,7 +11,8 @@ import (
 // Target is the system under test.
 type Target interface {
 	// Send starts operation without blocking, and calls its Finish method
-	// exactly once, from any goroutine. It is called concurrently.
+	// exactly once, from any goroutine. It is called concurrently. The
+	// contents of operation.Value are valid only until Send returns.
 	Send(operation *Operation)
 }
 
@@ -112,6 +113,8 @@ type Operation struct {
 	// isStale marks a put whose condition is false on purpose.
 	isStale bool
 	pair    *pair
+	// requestHash is hashRequest of a write.
+	requestHash uint64
 }
 
 // Finish delivers the operation's result. It does not block.

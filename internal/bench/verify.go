@@ -28,8 +28,8 @@ func hashRequest(request *Request) uint64 {
 }
 
 // computeFingerprint returns a non-zero hash of a write and its outcome.
-func computeFingerprint(request *Request, result *Result) uint32 {
-	hash := hashRequest(request)
+func computeFingerprint(requestHash uint64, result *Result) uint32 {
+	hash := requestHash
 	if result.Status == StatusOK {
 		hash += (result.Version + 1) * 0x9e3779b97f4a7c15
 	}
@@ -68,11 +68,11 @@ func (l *writeLog) addWrite(write *Operation) {
 	if l == nil || write.result.Status == StatusRefused {
 		return
 	}
-	index, fingerprint := write.result.Index, computeFingerprint(&write.Request, &write.result)
+	index, fingerprint := write.result.Index, computeFingerprint(write.requestHash, &write.result)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if write.result.Status == StatusUnknown {
-		l.unknownCounts[hashRequest(&write.Request)]++
+		l.unknownCounts[write.requestHash]++
 		return
 	}
 	chunk := l.chunks[index/fingerprintChunkLength]
@@ -132,7 +132,7 @@ func (r *Runner) verifyChain(ctx context.Context, scanner Scanner, company int, 
 			return
 		}
 		if expected := log.getFingerprint(result.Index); expected != 0 {
-			if foundCount++; expected != computeFingerprint(write, &result) {
+			if foundCount++; expected != computeFingerprint(hashRequest(write), &result) {
 				r.violations.addViolation("%s: %s:%d, a write of %s, differs from the write and outcome acknowledged there", name, log.chain, result.Index, write.Key)
 			}
 		} else if unknownCounts[hashRequest(write)]--; unknownCounts[hashRequest(write)] < 0 {
@@ -192,7 +192,7 @@ func (r *Runner) verifyState(ctx context.Context) error {
 // checkRecord compares a record with the last acknowledged put of its key.
 func (r *Runner) checkRecord(read *Operation) {
 	put := Request{Company: read.Company, Key: read.Key, Value: read.result.Value}
-	if read.result.Version != read.minimumVersion || computeFingerprint(&put, &read.result) != r.privateLogs[read.Company].getFingerprint(read.minimumVersion) {
+	if read.result.Version != read.minimumVersion || computeFingerprint(hashRequest(&put), &read.result) != r.privateLogs[read.Company].getFingerprint(read.minimumVersion) {
 		r.violations.addViolation("%s: record %s has version %d, expected the value acknowledged with version %d %s",
 			r.config.Companies[read.Company], read.Key, read.result.Version, read.minimumVersion, read.result.Reason)
 	}

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"runtime/debug"
 	"strings"
 	"time"
 
@@ -23,8 +21,6 @@ import (
 const (
 	// faultyWarmup is the default time between the onset of Byzantine faults and the first window.
 	faultyWarmup = 10 * time.Second
-	// generatorGCPercent trades the generator's memory for CPU, which it shares with local nodes.
-	generatorGCPercent = 400
 )
 
 // consortiumFlags selects the consortium that a workload runs on.
@@ -115,7 +111,7 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 	flags.DurationVar(&f.search.ProbeDuration, "probe-duration", 10*time.Second, "measured time of each step of a search but the last")
 	flags.Float64Var(&f.search.Precision, "precision", 0.05, "relative precision of a search")
 	flags.IntVar(&f.options.ConnectionCount, "connections", 0, "open this many connections and send one transaction in each request; 0 uses the SDK's batching")
-	flags.DurationVar(&f.options.Client.BatchInterval, "batch-interval", client.DefaultBatchInterval, "the SDK's minimum time between two messages")
+	flags.DurationVar(&f.options.Client.BatchInterval, "batch-interval", client.DefaultBatchInterval, "the SDK's time between two messages while calls are unanswered")
 	flags.DurationVar(&f.options.Client.RequestTimeout, "request-timeout", client.DefaultRequestTimeout, "how long the SDK retries an operation")
 	flags.BoolVar(&f.shouldVerify, "verify", true, "read the run back from the ledgers afterwards")
 	flags.BoolVar(&f.isQuiet, "quiet", false, "print no progress on standard error")
@@ -127,9 +123,8 @@ func (f *benchFlags) run(command *cobra.Command) error {
 	if err := f.completeOptions(command); err != nil {
 		return err
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(generatorGCPercent)
-	}
+	bench.PrepareProcess()
+	f.options.OwnsProcess = true
 	ctx := command.Context()
 	if f.shouldSearch {
 		return f.runSearch(command)

@@ -47,6 +47,8 @@ type Options struct {
 	// ConnectionCount, unless 0, opens that many connections and sends one transaction in each request.
 	ConnectionCount int
 	Client          client.Options
+	// OwnsProcess sets bench.Runner.OwnsProcess.
+	OwnsProcess bool
 	// Log, unless nil, receives progress lines.
 	Log io.Writer
 }
@@ -123,6 +125,7 @@ func (s *Session) prepare(ctx context.Context) error {
 	if s.runner, err = bench.NewRunner(config, s.target); err != nil {
 		return err
 	}
+	s.runner.OwnsProcess, s.runner.ConnectionCount = s.options.OwnsProcess, s.options.ConnectionCount
 	s.runner.OnProgress = func(progress bench.Progress) { fmt.Fprintln(s.options.Log, progress) }
 	if s.options.Cluster != nil {
 		s.runner.GetNodeUsage = s.getNodeUsage

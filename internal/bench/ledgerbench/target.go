@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,9 @@ const (
 )
 
 var eventTypes = [4]string{"GTIN", "GTOT", "LOAD", "DISC"}
+
+// putTransactions holds unconditional puts for reuse, as the SDK copies what it is given.
+var putTransactions = sync.Pool{New: func() any { return client.Put("", nil) }}
 
 // target sends the workload through the public SDK.
 type target struct {
@@ -127,7 +131,15 @@ func (t *target) readContainer(sender *client.Client, read *bench.Operation) err
 }
 
 func (t *target) write(sender *client.Client, write *bench.Operation) error {
-	transaction, requestID := t.buildTransaction(&write.Request), write.ID
+	var transaction *nerovav1.Transaction
+	if write.Kind == bench.KindPut && write.ExpectedVersion == 0 {
+		transaction, _ = putTransactions.Get().(*nerovav1.Transaction)
+		defer putTransactions.Put(transaction)
+		transaction.GetPut().Key, transaction.GetPut().Value = write.Key, write.Value
+	} else {
+		transaction = t.buildTransaction(&write.Request)
+	}
+	requestID := write.ID
 	if requestID == "" && (!t.isUnbatched || write.Kind == bench.KindRegister) {
 		return sender.TryEnqueue(transaction, func(result client.Result, err error) {
 			write.Finish(overrideWithError(t.convertResult(result.Result), err))
@@ -145,20 +157,19 @@ func (t *target) write(sender *client.Client, write *bench.Operation) error {
 	})
 }
 
+// buildTransaction converts any write but an unconditional put.
 func (t *target) buildTransaction(request *bench.Request) *nerovav1.Transaction {
-	switch {
-	case request.Kind == bench.KindRegister:
+	if request.Kind == bench.KindRegister {
 		return client.Register(&client.Custody{Container: request.Key})
-	case request.Kind == bench.KindHandoff:
+	}
+	if request.Kind == bench.KindHandoff {
 		return client.Handoff(&client.Custody{
 			Container: request.Key, To: t.names[request.Receiver], ExpectedVersion: request.ExpectedVersion,
 			EventType: eventTypes[request.Seal%4], EventTime: t.formatEventTime(request.Time), Location: bench.Locations[request.Seal/4%16],
 			Load: "laden", Seals: []string{strconv.FormatUint(uint64(request.Seal), 10)},
 		})
-	case request.ExpectedVersion != 0:
-		return client.PutIfVersion(request.Key, request.Value, request.ExpectedVersion)
 	}
-	return client.Put(request.Key, request.Value)
+	return client.PutIfVersion(request.Key, request.Value, request.ExpectedVersion)
 }
 
 // formatEventTime returns unixSeconds in RFC 3339. It caches the last result.
