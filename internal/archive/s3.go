@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/url"
 	"path"
+	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -47,9 +49,10 @@ func NewS3Store(options S3Options) (*S3Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	// No provider chain is used: the library's IAM provider would contact a cloud metadata address.
 	provider := credentials.NewEnvAWS()
 	if options.CredentialsFile != "" {
-		provider = credentials.NewFileAWSCredentials(options.CredentialsFile, "default")
+		provider = credentials.New(credentialsFile{&credentials.FileAWSCredentials{Filename: options.CredentialsFile, Profile: "default"}})
 	}
 	loaded, err := provider.GetWithContext(nil)
 	if err != nil {
@@ -65,6 +68,20 @@ func NewS3Store(options S3Options) (*S3Store, error) {
 		return nil, err
 	}
 	return &S3Store{client: client, options: options}, nil
+}
+
+// credentialsFile hides the library's parse errors, which quote a line of the file. The file is read for each
+// request, so such an error would reach logs and clients.
+type credentialsFile struct {
+	*credentials.FileAWSCredentials
+}
+
+func (f credentialsFile) RetrieveWithCredContext(credentialContext *credentials.CredContext) (credentials.Value, error) {
+	value, err := f.FileAWSCredentials.RetrieveWithCredContext(credentialContext)
+	if _, isReadFailure := errors.AsType[*fs.PathError](err); err != nil && !isReadFailure {
+		err = fmt.Errorf("%s gives no credentials: expected the lines [default], aws_access_key_id = ID and aws_secret_access_key = KEY", f.Filename)
+	}
+	return value, err
 }
 
 // Put implements Store. One request suffices, as a segment is far below S3's
@@ -83,7 +100,10 @@ func (s *S3Store) Open(ctx context.Context, key string) (chain.SegmentFile, erro
 	defer cancel()
 	info, err := s.client.StatObject(ctx, s.options.Bucket, path.Join(s.options.Prefix, key), minio.StatObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		return nil, fmt.Errorf("%w: %s", chain.ErrNotArchived, key)
+		// A response to HEAD has no body, so the library gives this code for a missing bucket too.
+		if err = s.readRange(ctx, key, make([]byte, 1), 0); err == nil || minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+			return nil, fmt.Errorf("%w: %s", chain.ErrNotArchived, key)
+		}
 	}
 	if err != nil {
 		return nil, s.wrapError("find", key, err)
@@ -116,14 +136,25 @@ func (o *s3Object) ReadAt(ctx context.Context, buffer []byte, offset int64) erro
 	}
 	ctx, cancel := context.WithTimeout(ctx, s3ReadTimeout)
 	defer cancel()
+	return o.store.wrapError("read", o.key, o.store.readRange(ctx, o.key, buffer, offset))
+}
+
+// readRange fills buffer, which must not be empty, from offset of an object.
+func (s *S3Store) readRange(ctx context.Context, key string, buffer []byte, offset int64) error {
 	var options minio.GetObjectOptions
-	if err := options.SetRange(offset, offset+int64(len(buffer))-1); err != nil {
+	lastOffset := offset + int64(len(buffer)) - 1
+	if err := options.SetRange(offset, lastOffset); err != nil {
 		return err
 	}
-	body, _, _, err := o.store.client.GetObject(ctx, o.store.options.Bucket, path.Join(o.store.options.Prefix, o.key), options)
-	if err == nil {
-		_, err = io.ReadFull(body, buffer)
-		err = errors.Join(err, body.Close())
+	body, _, header, err := s.client.GetObject(ctx, s.options.Bucket, path.Join(s.options.Prefix, key), options)
+	if err != nil {
+		return err
 	}
-	return o.store.wrapError("read", o.key, err)
+	// HTTP lets a server or proxy answer with the whole object, and the library does not check.
+	if served := header.Get("Content-Range"); offset > 0 && !strings.HasPrefix(served, fmt.Sprintf("bytes %d-", offset)) {
+		err = fmt.Errorf("the response has Content-Range %.80q, expected bytes %d-%d", served, offset, lastOffset)
+	} else {
+		_, err = io.ReadFull(body, buffer)
+	}
+	return errors.Join(err, body.Close())
 }

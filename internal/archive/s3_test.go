@@ -3,8 +3,11 @@ package archive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -106,4 +109,44 @@ func TestS3StoreRequiresCredentials(t *testing.T) {
 	}
 	_, err := NewS3Store(S3Options{Endpoint: "http://127.0.0.1:1", Bucket: "ledger"})
 	require.ErrorContains(t, err, "no S3 credentials")
+}
+
+// newMockStore returns a store whose requests go to handler.
+func newMockStore(t *testing.T, handler http.HandlerFunc) *S3Store {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	store, err := NewS3Store(S3Options{Endpoint: server.URL, Region: "us-east-1", Bucket: "ledger", CredentialsFile: writeCredentials(t, "test-secret")})
+	require.NoError(t, err)
+	return store
+}
+
+func TestS3ResponseThatIgnoresTheRangeIsAnError(t *testing.T) {
+	store := newMockStore(t, func(writer http.ResponseWriter, request *http.Request) {
+		request.Header.Del("Range")
+		http.ServeContent(writer, request, "", time.Now(), strings.NewReader("0123456789"))
+	})
+	object, err := store.Open(t.Context(), "key")
+	require.NoError(t, err)
+	require.ErrorContains(t, object.ReadAt(t.Context(), make([]byte, 2), 4), "expected bytes 4-5")
+}
+
+func TestS3MissingBucketIsNotAMissingSegment(t *testing.T) {
+	for code, isNotArchived := range map[string]bool{minio.NoSuchKey: true, minio.NoSuchBucket: false} {
+		_, err := newMockStore(t, func(writer http.ResponseWriter, _ *http.Request) {
+			http.Error(writer, "<Error><Code>"+code+"</Code></Error>", http.StatusNotFound)
+		}).Open(t.Context(), "key")
+		require.Error(t, err)
+		require.Equal(t, isNotArchived, errors.Is(err, chain.ErrNotArchived), "%s: %v", code, err)
+	}
+}
+
+func TestS3CredentialsErrorQuotesNoSecret(t *testing.T) {
+	store := newMockStore(t, func(http.ResponseWriter, *http.Request) { t.Error("a request was sent without credentials") })
+	require.NoError(t, os.WriteFile(store.options.CredentialsFile, []byte("[default]\naws_secret_access_key test-secret\n"), 0o600))
+	_, requestErr := store.Open(t.Context(), "key")
+	_, startErr := NewS3Store(store.options)
+	for _, err := range []error{requestErr, startErr} {
+		require.ErrorContains(t, err, store.options.CredentialsFile)
+		require.NotContains(t, err.Error(), "test-secret")
+	}
 }
