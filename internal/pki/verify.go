@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -36,12 +37,13 @@ func ParseTrustAnchors(bundle []byte) (*TrustAnchors, error) {
 	return &TrustAnchors{pool}, nil
 }
 
-// ParseCertificates returns the certificates in a PEM bundle, which must have at least one.
+// ParseCertificates returns the certificates in a PEM bundle, which must have at least one and no other block.
+// A bundle is given to others, and a CA's own file holds its private key next to its certificate.
 func ParseCertificates(bundle []byte) ([]*x509.Certificate, error) {
 	var certificates []*x509.Certificate
 	for block, rest := pem.Decode(bundle); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type != "CERTIFICATE" {
-			continue
+			return nil, fmt.Errorf("found a PEM block of type %.40q, expected only certificates; a private key must stay out of it", block.Type)
 		}
 		certificate, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {
@@ -52,8 +54,15 @@ func ParseCertificates(bundle []byte) ([]*x509.Certificate, error) {
 	if len(certificates) == 0 {
 		return nil, errors.New("no PEM certificate found")
 	}
+	// pem.Decode skips a malformed block without an error.
+	if blockCount := bytes.Count(bundle, []byte("-----BEGIN")); blockCount != len(certificates) {
+		return nil, fmt.Errorf("%d of the %d PEM blocks are malformed", blockCount-len(certificates), blockCount)
+	}
 	return certificates, nil
 }
+
+// IsEqual reports whether both sets hold the same CAs.
+func (a *TrustAnchors) IsEqual(other *TrustAnchors) bool { return a.pool.Equal(other.pool) }
 
 // VerifyCertificate checks that one of the CAs issued certificate directly and that it is valid now.
 func (a *TrustAnchors) VerifyCertificate(certificate *x509.Certificate) error {

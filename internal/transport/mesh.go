@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"github.com/nerova-freight/ledger/internal/pki"
+	"github.com/nerova-freight/ledger/internal/reload"
+	"github.com/nerova-freight/ledger/internal/wait"
 )
 
 // maxStreamCount bounds the incoming streams that are served at once.
@@ -86,6 +88,7 @@ func (m *Mesh) Run(ctx context.Context) error {
 	})
 	m.updatePoolLocked()
 	m.mutex.Unlock()
+	go m.watchAuthorities(ctx)
 	return m.endpoint.runListener(ctx, m.pool.Load, func(peers *pool, c *connection) {
 		if c.peerHello.service == "" {
 			peers.addConnection(c)
@@ -93,6 +96,18 @@ func (m *Mesh) Run(ctx context.Context) error {
 			m.serveStream(ctx, c)
 		}
 	})
+}
+
+// watchAuthorities closes the connections of a CA that has left the node's CA file, until ctx ends. TLS checks a
+// certificate only in the handshake.
+func (m *Mesh) watchAuthorities(ctx context.Context) {
+	var checked *pki.TrustAnchors
+	for wait.Sleep(ctx, reload.Interval) {
+		if current := m.endpoint.Credentials.GetTrustAnchors(); checked == nil || !current.IsEqual(checked) {
+			checked = current
+			m.pool.Load().closeUntrustedConnections()
+		}
+	}
 }
 
 // SetPeers replaces the nodes to dial: their addresses by name. An entry for this node is ignored.

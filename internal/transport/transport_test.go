@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/atomicfile"
 	"github.com/nerova-freight/ledger/internal/pki"
 	"github.com/nerova-freight/ledger/internal/pki/pkitest"
 )
@@ -201,6 +202,23 @@ func TestMeshRefusesOtherAuthorities(t *testing.T) {
 		require.ErrorContains(t, err, "bad certificate")
 	}
 	require.Zero(t, member.connectCount.Load())
+}
+
+func TestMeshDisconnectsANodeWhoseAuthorityIsRetired(t *testing.T) {
+	retired, current := pkitest.NewAuthority(t, "carrier1"), pkitest.NewAuthority(t, "carrier1")
+	currentBundle := pki.EncodeCertificate(current.Certificate)
+	for _, path := range []string{retired.CAFile, current.CAFile} {
+		require.NoError(t, atomicfile.Write(path, append(pki.EncodeCertificate(retired.Certificate), currentBundle...), 0o600))
+	}
+	member, renewed, removed := startMeshNode(t, current, "node1"), startMeshNode(t, current, "node2"), startMeshNode(t, retired, "node3")
+	member.mesh.SetPeers(map[string]string{"node2": renewed.address, "node3": removed.address})
+	member.waitForConnection(t, "node2", true)
+	member.waitForConnection(t, "node3", true)
+
+	require.NoError(t, atomicfile.Write(current.CAFile, currentBundle, 0o600))
+	member.waitForConnection(t, "node3", false)
+	require.True(t, member.mesh.IsConnected("node2"))
+	require.EqualValues(t, 2, member.connectCount.Load())
 }
 
 func TestOneWayFaultDropsOneDirectionAndReconnectsAfterwards(t *testing.T) {
