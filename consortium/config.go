@@ -3,7 +3,6 @@
 package consortium
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -14,6 +13,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/nerova-freight/ledger/internal/strictjson"
 )
 
 // Limits and defaults of a configuration.
@@ -89,14 +90,9 @@ func ParseConfig(data []byte) (*Config, error) {
 	if len(data) > MaxConfigBytes {
 		return nil, fmt.Errorf("configuration of %d bytes exceeds the limit %d", len(data), MaxConfigBytes)
 	}
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\uFEFF"))))
-	decoder.DisallowUnknownFields()
 	config := &Config{}
-	if err := decoder.Decode(config); err != nil {
+	if err := strictjson.Decode(data, config); err != nil {
 		return nil, fmt.Errorf("configuration is not valid JSON: %w", err)
-	}
-	if decoder.More() {
-		return nil, errors.New("configuration has data after its JSON object")
 	}
 	if err := config.Validate(); err != nil {
 		return nil, err

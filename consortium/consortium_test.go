@@ -21,6 +21,12 @@ func TestIDIgnoresWhiteSpaceAndAByteOrderMark(t *testing.T) {
 	require.Equal(t, test.ID, config.ComputeID())
 }
 
+func TestRepeatedFieldIsRefused(t *testing.T) {
+	data := consortiumtest.New("pbft", 4, 1).Config.Encode()
+	_, err := consortium.ParseConfig(append(data[:len(data)-1], `,"fault_count":0}`...))
+	require.ErrorContains(t, err, `"fault_count" appears twice`)
+}
+
 func TestValidateNamesTheField(t *testing.T) {
 	for field, change := range map[string]func(*consortium.Config){
 		"fault_count":   func(c *consortium.Config) { c.FaultCount = 2 },

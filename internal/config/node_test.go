@@ -56,6 +56,7 @@ func TestErrorsNameTheField(t *testing.T) {
 		{`company = "carrier1"`, `company = 1`, `node.toml:1: company:`},
 		{`data_directory = "data"`, ``, `data_directory: is required`},
 		{`cache_size = "64 MiB"`, `cache_size = "large"`, `node.toml:5: cache_size:`},
+		{`cache_size = "64 MiB"`, `cache_size = "1,5 GiB"`, `without a comma`},
 		{`cache_size = "64 MiB"`, `cache_size = -1`, `cache_size`},
 		{`cache_size = "64 MiB"`, `request_id_window = "1 day"`, `request_id_window:`},
 		{`cache_size = "64 MiB"`, `request_id_window = 24`, `request_id_window`},

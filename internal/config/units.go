@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"time"
@@ -29,6 +30,10 @@ type ByteSize int64
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *ByteSize) UnmarshalText(text []byte) error {
+	// ParseBytes drops every comma, so it would read 1,5GB as 15GB.
+	if bytes.ContainsRune(text, ',') {
+		return fmt.Errorf("is %q, expected a size without a comma, such as \"1.5GB\" or \"1500MB\"", text)
+	}
 	value, err := humanize.ParseBytes(string(text))
 	if err != nil || value > math.MaxInt64 {
 		return fmt.Errorf("is %q, expected a size such as \"256MiB\" or \"2GB\"", text)

@@ -79,12 +79,13 @@ func NewHandler(source Ledger) http.Handler {
 		header := writer.Header()
 		setCommonHeaders(header)
 		header.Set("Current-Page", formatLink(request, query))
-		query.Set("cursor", page.cursor.encode())
+		nextCursor := encodeCursor(page.cursor)
+		query.Set("cursor", nextCursor)
 		// Clients stop at a page without Next-Page, so the link for the next poll has its own header.
 		if header.Set("Nerova-Resume-Page", formatLink(request, query)); page.hasMore {
 			header.Set("Next-Page", formatLink(request, query))
 			// DCSA's conformance client for 2.2 reads this header, which the specification lacks.
-			header.Set("Next-Page-Cursor", page.cursor.encode())
+			header.Set("Next-Page-Cursor", nextCursor)
 		}
 		header.Set("Nerova-Omitted-Count", strconv.Itoa(page.omittedCount))
 		_ = json.NewEncoder(writer).Encode(page.events) // A failed write means that the client is gone.

@@ -56,14 +56,14 @@ type cursor struct {
 
 const cursorFormat = "%d.%d"
 
-func (c cursor) encode() string {
+func encodeCursor(c cursor) string {
 	return base64.RawURLEncoding.EncodeToString(fmt.Appendf(nil, cursorFormat, c.lastIndex, c.eventCount))
 }
 
 func decodeCursor(text string) (decoded cursor, err error) {
 	data, _ := base64.RawURLEncoding.DecodeString(text) // The comparison below reports a failure.
 	_, err = fmt.Sscanf(string(data), cursorFormat, &decoded.lastIndex, &decoded.eventCount)
-	if err != nil || decoded.encode() != text || decoded.lastIndex > math.MaxInt64 {
+	if err != nil || encodeCursor(decoded) != text || decoded.lastIndex > math.MaxInt64 {
 		return cursor{}, fmt.Errorf("%.40q is not the cursor of an earlier page", text)
 	}
 	return decoded, nil

@@ -1,8 +1,6 @@
 package founding
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/pki"
+	"github.com/nerova-freight/ledger/internal/strictjson"
 )
 
 // ReadMember reads and validates a member file, which is one element of the genesis file's members.
@@ -23,13 +22,8 @@ func ReadMember(path string) (consortium.Member, error) {
 	if err != nil {
 		return member, err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\uFEFF"))))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&member); err != nil {
-		return member, fmt.Errorf("%s is not a member file: %w", path, err)
-	}
-	if decoder.More() {
-		return member, fmt.Errorf("%s has data after its JSON object; a member file holds one company", path)
+	if err := strictjson.Decode(data, &member); err != nil {
+		return member, fmt.Errorf("%s is not a member file, which holds one company: %w", path, err)
 	}
 	if err := member.Validate(); err != nil {
 		return member, fmt.Errorf("%s: %w", path, err)

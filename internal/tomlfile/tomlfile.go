@@ -30,8 +30,13 @@ func Parse(path string, data []byte, target any) error {
 	}
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := invalid.Position()
+		text := strings.Split(string(data), "\n")[line-1]
+		// The library would name only the first byte of this character, which comes from copying a web page.
+		if strings.ContainsRune(text, '\u00a0') {
+			err = fmt.Errorf("%w (the line has a no-break space, U+00A0)", err)
+		}
 		// Only the key is quoted, because the rest of the line can hold a token.
-		if key, _, hasKey := strings.Cut(strings.Split(string(data), "\n")[line-1], "="); hasKey {
+		if key, _, hasKey := strings.Cut(text, "="); hasKey {
 			err = fmt.Errorf("%s: %w", strings.TrimSpace(key), err)
 		}
 		return fmt.Errorf("%s:%d: %w", path, line, err)

@@ -1,0 +1,43 @@
+package strictjson
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+type document struct {
+	Roles    []string   `json:"roles"`
+	Children []document `json:"children"`
+}
+
+func TestDecodeAcceptsTheSameFieldInDifferentObjects(t *testing.T) {
+	var decoded document
+	require.NoError(t, Decode([]byte("\uFEFF"+`{"roles": ["roles", "roles"], "children": [{"roles": ["a"]}, {"roles": null}]}`+"\r\n"), &decoded))
+	require.Equal(t, document{Roles: []string{"roles", "roles"}, Children: []document{{Roles: []string{"a"}}, {}}}, decoded)
+}
+
+func TestErrorsNameTheCause(t *testing.T) {
+	for text, expected := range map[string]string{
+		"{\"roles\": [],\n\"roles\": [\"customs\"]}":          `line 2: field "roles" appears twice`,
+		"{\"children\": [{\"roles\": [],\n\n\"Roleſ\": []}]}": `line 3: field "Roleſ" appears twice`,
+		"{\n\"roles\": [],\n}":                                "line 3: invalid character '}'",
+		"{\n\"roles\": 1\n}":                                  "line 2: json: cannot unmarshal number",
+		`{"role": []}`:                                        `unknown field "role"`,
+		"{}}":                                                 "line 1: there is data after",
+		" ":                                                   "empty",
+	} {
+		require.ErrorContains(t, Decode([]byte(text), &document{}), expected)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add([]byte(`{"roles": ["a"], "children": [{"roles": [], "roles": []}]}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var strict, lenient document
+		if json.Unmarshal(data, &lenient) == nil && Decode(data, &strict) == nil {
+			require.Equal(t, lenient, strict)
+		}
+	})
+}
