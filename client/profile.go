@@ -143,6 +143,9 @@ func (p *Profile) Validate() error {
 		if _, _, err := net.SplitHostPort(node.GRPCAddress); err != nil {
 			return fmt.Errorf("nodes[%d].grpc_address: %q is not host:port", index, node.GRPCAddress)
 		}
+		if node.HTTPURL != "" && !strings.HasPrefix(strings.ToLower(node.HTTPURL), "https://") {
+			return fmt.Errorf("nodes[%d].http_url: %q does not start with https://, so it would send the token unencrypted", index, node.HTTPURL)
+		}
 	}
 	return nil
 }
@@ -169,7 +172,7 @@ func (p *Profile) LoadToken() (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("token_file: %w", err)
 	}
-	return strings.TrimSpace(string(data)), nil
+	return strings.TrimSpace(strings.TrimPrefix(string(data), "\uFEFF")), nil
 }
 
 // LoadTLSConfig returns the TLS configuration for connections to the profile's nodes.

@@ -90,3 +90,16 @@ func TestDialedConnectionRereadsTheCAFileAndTheTokenFile(t *testing.T) {
 		return err == nil && slices.Contains(header.Get("authorization"), "Bearer second")
 	}, testTimeout, 20*time.Millisecond)
 }
+
+func TestProfileWithAnUnencryptedURLIsRefused(t *testing.T) {
+	profile := client.Profile{Nodes: []client.Node{{GRPCAddress: "localhost:1", HTTPURL: "http://localhost:2"}}}
+	require.ErrorContains(t, profile.Validate(), "nodes[0].http_url")
+}
+
+func TestTokenFileMayHaveAByteOrderMark(t *testing.T) {
+	profile := client.Profile{TokenFile: filepath.Join(t.TempDir(), "token")}
+	require.NoError(t, os.WriteFile(profile.TokenFile, []byte("\uFEFFnrv_TOKEN\r\n"), 0o600))
+	token, err := profile.LoadToken()
+	require.NoError(t, err)
+	require.Equal(t, "nrv_TOKEN", token)
+}

@@ -15,6 +15,8 @@ import (
 	"reflect"
 
 	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/nerova-freight/ledger/internal/strictjson"
 )
 
 // Format is the value of Receipt.Format.
@@ -100,8 +102,10 @@ func Parse(document []byte) (*Receipt, error) {
 		return nil, fmt.Errorf("receipt has format %.40q, expected %q", parsed.Format, Format)
 	}
 	var given, canonical any
-	err := errors.Join(json.Unmarshal(document, &given), json.Unmarshal(parsed.Encode(), &canonical))
-	if err != nil || !reflect.DeepEqual(given, canonical) {
+	if err := strictjson.Decode(document, &given); err != nil {
+		return nil, fmt.Errorf("receipt is ambiguous: %w", err)
+	}
+	if json.Unmarshal(parsed.Encode(), &canonical) != nil || !reflect.DeepEqual(given, canonical) {
 		return nil, errors.New("receipt has an unknown, missing or misspelled field, or a value that is not in its canonical encoding")
 	}
 	return parsed, nil

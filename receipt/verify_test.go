@@ -117,6 +117,13 @@ func TestEditedReceiptsAreRejected(t *testing.T) {
 	}
 }
 
+// A reader, or a parser that keeps a field's first value, would see another container.
+func TestRepeatedFieldIsRejected(t *testing.T) {
+	document := append([]byte(`{"container":"MSKU0000000",`), parseTestReceipt(t, "history").Encode()[1:]...)
+	_, err := receipt.Verify(readTestFile(t, "genesis"), document)
+	require.ErrorContains(t, err, `"container" appears twice`)
+}
+
 func TestAnotherGenesisFileIsRejected(t *testing.T) {
 	_, err := receipt.Verify(consortiumtest.New("pbft", 4, 1).Config.Encode(), readTestFile(t, "old"))
 	require.ErrorContains(t, err, "not signed by the members")

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"net/http"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -54,6 +55,8 @@ func (c *credential) checkLevel(level token.Level) error {
 		return status.Error(codes.Unauthenticated, `no credential: send the header "Authorization: Bearer TOKEN"`)
 	case c.bearerToken != "":
 		grant, isKnown = c.tokens.CheckToken(c.bearerToken)
+	case time.Now().After(c.certificate.NotAfter): // TLS checks this only in the handshake.
+		return status.Errorf(codes.Unauthenticated, "the client certificate expired at %s", c.certificate.NotAfter.Format(time.RFC3339))
 	default:
 		grant, isKnown = c.tokens.CheckCertificate(c.certificate)
 	}

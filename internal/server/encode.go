@@ -1,9 +1,7 @@
 package server
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,6 +16,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/execution"
 	"github.com/nerova-freight/ledger/internal/pki"
+	"github.com/nerova-freight/ledger/internal/strictjson"
 	"github.com/nerova-freight/ledger/internal/timetext"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -199,9 +198,7 @@ func appendGovernance(buffer []byte, kind governance.Kind, arguments *nerovav1.G
 	operation := governance.Operation{Kind: kind, Epoch: arguments.Epoch}
 	var err error
 	if kind == governance.KindPropose {
-		decoder := json.NewDecoder(bytes.NewReader(arguments.Change))
-		decoder.DisallowUnknownFields()
-		if err = decoder.Decode(&operation.Change); err != nil {
+		if err = strictjson.Decode(arguments.Change, &operation.Change); err != nil {
 			return nil, fmt.Errorf("change is not a valid JSON change: %w", err)
 		}
 		if err := checkAuthorities(&operation.Change); err != nil {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/apijson"
+	"github.com/nerova-freight/ledger/internal/pki/pkitest"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -70,6 +72,18 @@ func TestProposalWithAnUnusableAuthorityIsRefused(t *testing.T) {
 		text := `{"propose":{"change":{"` + field + `":[{"name":"port1","ca_certificates":"-----BEGIN CERTIFICATE-----"}]}}}`
 		_, _, err := encodeTransactions(nil, nil, []*nerovav1.Transaction{parseTransaction(t, text)})
 		require.ErrorContains(t, err, `ca_certificates of "port1"`)
+	}
+}
+
+func TestProposalThatWouldPublishAPrivateKeyOrDropAFieldIsRefused(t *testing.T) {
+	withKey, err := pkitest.NewAuthority(t, "port1").EncodePEM()
+	require.NoError(t, err)
+	for expected, change := range map[string]string{
+		"PRIVATE KEY":   fmt.Sprintf(`{"update":[{"name":"port1","ca_certificates":%q}]}`, withKey),
+		"appears twice": `{"remove":["port1"],"remove":["port2"]}`,
+	} {
+		_, _, err := encodeTransactions(nil, nil, []*nerovav1.Transaction{parseTransaction(t, `{"propose":{"change":`+change+`}}`)})
+		require.ErrorContains(t, err, expected)
 	}
 }
 
