@@ -38,11 +38,12 @@ func (n *node) startAgent(term uint64) {
 			ID: n.genesis.ComputeID(), Company: n.config.Company, GetKeys: n.loadSigningKeys, Engines: n.extensions.listGlobalEngines(),
 			Nonce: binary.BigEndian.Uint64(nonce[:]), Interceptor: interceptor, Logger: n.logger,
 		},
-		Propose:        n.intake.AddAgentRecord,
-		Send:           func(company string, frame []byte) { n.link.Send(company, frame) },
-		SetMembers:     n.setLinkMembers,
-		SubmitEvidence: func(proof consortium.Evidence) { go n.submitEvidence(ctx, proof) },
-		Chain:          replica.SharedChain{Replica: n.replica},
+		Propose:         n.intake.AddAgentRecord,
+		HandleCertified: n.service.HandleCertified,
+		Send:            func(company string, frame []byte) { n.link.Send(company, frame) },
+		SetMembers:      n.setLinkMembers,
+		SubmitEvidence:  func(proof consortium.Evidence) { go n.submitEvidence(ctx, proof) },
+		Chain:           replica.SharedChain{Replica: n.replica},
 	})
 	n.agent.Store(runner)
 	n.link.Activate(term, runner)

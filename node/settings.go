@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -93,7 +94,7 @@ func (s *settings) openReplica(storageOptions storage.Options, isAwaited func(re
 func (s *settings) openReplicaIn(directory string, storageOptions storage.Options, isAwaited func(replica.RequestKey) bool) (*replica.Replica, error) {
 	return replica.Open(replica.Options{
 		Company: s.config.Company, Genesis: s.genesis, Secret: s.secret, Contracts: s.contracts,
-		CheckEngine: s.extensions.CheckGlobalEngine, IsAwaited: isAwaited,
+		CheckEngine: s.extensions.CheckGlobalEngine, IsAwaited: isAwaited, GetTime: time.Now,
 		OpenStorage: func() (*storage.Storage, error) { return storage.Open(s.fs, directory, storageOptions) },
 	})
 }

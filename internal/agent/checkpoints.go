@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"time"
 
 	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
@@ -14,6 +16,10 @@ import (
 // before its engine's window follows them. Moving it sooner would discard slots
 // that the engine is about to decide.
 const windowStep = Window / 4
+
+// certificateDelay is how long a certificate waits to share a record with a
+// vote. Only the followers' clients wait for it: see reportCertifiedSize.
+const certificateDelay = 10 * time.Millisecond
 
 // signCheckpoint signs an applied slot, unless the company is catching up. It
 // signs even if it has a certificate already: faulty signers may have withheld
@@ -84,7 +90,7 @@ func (e *epoch) commitCertificate() {
 	}
 	if best.Slot > e.shares.committed.Slot {
 		e.shares.commit(best)
-		e.log.storeCertificate(best)
+		e.log.storeCertificate(e.now, best)
 		e.engine.Certify(convertCertificate(best))
 	}
 	limit := max(e.view.CertifiedSlot, e.weaver.wovenSlot) + windowStep
@@ -96,4 +102,23 @@ func (e *epoch) commitCertificate() {
 		e.log.storeWindow(window)
 		e.engine.Certify(window)
 	}
+}
+
+// reportCertifiedSize lets the leader acknowledge shared writes before their
+// certificate is committed: n - f companies have committed the entries, and this
+// node has applied them. The last slot of an epoch waits, so that its
+// acknowledgements follow the new configuration.
+func (e *epoch) reportCertifiedSize() {
+	certified := e.shares.committed.Checkpoint
+	if !e.isEnding && slices.Contains(e.unreported, certified) {
+		e.output.CertifiedSize = certified.Size
+	}
+	e.unreported = slices.DeleteFunc(e.unreported, func(applied ledger.Checkpoint) bool { return applied.Slot <= certified.Slot })
+}
+
+// shouldDeferRecord reports whether the next record holds only certificates, and
+// a vote or weave that can carry them is expected within certificateDelay.
+func (e *epoch) shouldDeferRecord() bool {
+	return e.log.hasOnlyCertificates() && !e.log.isNextAwaited() && !e.isEnding &&
+		(e.view.HighestSlot > e.weaver.decidedSlot || e.hasUndecidedBatch()) && !e.isDue(e.log.certificateAt+certificateDelay)
 }

@@ -82,6 +82,12 @@ type Frame struct {
 type Output struct {
 	// Record, unless nil, is proposed to the company log after all earlier ones.
 	Record []byte
+	// HasVote reports that messages wait for Record. A batch that its log entry
+	// forms shares their frame to the proposer.
+	HasVote bool
+	// CertifiedSize, unless 0, is the size of an applied checkpoint that has a
+	// verified certificate. That certificate may not be committed yet.
+	CertifiedSize uint64
 	// Frames may be sent at once, and may be lost.
 	Frames []Frame
 	// Reads are passed to ServeRead, and its results to Core.CompleteRead.
@@ -229,7 +235,10 @@ func (c *Core) Step(now time.Duration) (Output, error) {
 		c.output.Record = c.log.takeBarrier(now)
 	} else {
 		c.epoch.step()
-		c.output.Record = c.log.takeRecord(now, c.epoch.config.Epoch)
+		if !c.epoch.shouldDeferRecord() {
+			c.output.HasVote = c.log.isNextAwaited()
+			c.output.Record = c.log.takeRecord(now, c.epoch.config.Epoch)
+		}
 		c.epoch.flushFrames()
 	}
 	c.isDue(c.log.retryAt)

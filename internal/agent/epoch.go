@@ -33,6 +33,8 @@ type epoch struct {
 	view global.Status
 	// applied is the checkpoint of the last woven slot that apply has reported.
 	applied ledger.Checkpoint
+	// unreported holds the last Window applied checkpoints that have no certificate.
+	unreported []ledger.Checkpoint
 	// isEnding is set once the epoch's last slot is applied.
 	isEnding bool
 
@@ -143,6 +145,7 @@ func (e *epoch) step() {
 	e.fetchMissingSlots()
 	e.weaveDecisions()
 	e.commitCertificate()
+	e.reportCertifiedSize()
 	e.drainEngine()
 	e.checkProposer()
 	e.proposeBlock()
@@ -182,7 +185,9 @@ func (e *epoch) drainEngine() bool {
 
 func (e *epoch) handleSlotApplied(event agentlog.SlotApplied) {
 	e.applied, e.isEnding = event.Checkpoint, event.NextConfig != nil
+	e.unreported = append(e.unreported[max(0, len(e.unreported)+1-Window):], e.applied)
 	e.weaver.markApplied(e.applied.Slot)
+	e.log.weaveTime += event.Duration
 	for _, header := range event.Batches {
 		e.origins[e.config.FindMember(header.Origin)].markApplied(header.Number)
 	}

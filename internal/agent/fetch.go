@@ -21,7 +21,7 @@ const (
 	maxChunkCount      = 12
 	maxChunksPerSource = 2
 	// maxFetchedCost stops the rebuilding of blocks while so much waits to be woven.
-	maxFetchedCost = 4 * maxWeavingCost
+	maxFetchedCost = maxWeavingLimit
 	// A chunk goes to other sources after baseFetchTimeout, a round trip and four
 	// times the best source's response time. That doubles with each timeout of
 	// the same chunk after the first.

@@ -22,13 +22,6 @@ const (
 	resendBurst = 3 * resendCost
 )
 
-// peakEstimate follows a rise at once and a fall slowly.
-type peakEstimate struct{ value time.Duration }
-
-func (p *peakEstimate) observe(sample time.Duration) { p.value = max(p.value, min(sample, maxLatency)) }
-
-func (p *peakEstimate) decay() { p.value -= p.value / 4 }
-
 // peerReport is a peer's last heartbeat on the current connection.
 type peerReport struct {
 	wire.Heartbeat

@@ -23,6 +23,7 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/internal/agentlog"
 	"github.com/nerova-freight/ledger/internal/execution"
 	"github.com/nerova-freight/ledger/internal/fault"
 	"github.com/nerova-freight/ledger/internal/fault/byzantine"
@@ -104,6 +105,10 @@ type company struct {
 	replica  *replica.Replica
 	storage  *storage.Storage
 	progress replica.Progress
+	// certifiedSize is the last Output.CertifiedSize.
+	certifiedSize uint64
+	// slotDuration is reported as the time that applying each slot took.
+	slotDuration time.Duration
 	// core is nil while the company has no leader.
 	core        *agent.Core
 	stepAt      time.Duration
@@ -339,6 +344,11 @@ func (c *company) step() {
 		c.callCore(func(core *agent.Core) { core.CompleteRead(c.now, result) })
 	}
 	c.evidence = append(c.evidence, output.Evidence...)
+	if output.CertifiedSize > 0 {
+		require.LessOrEqual(c.t, output.CertifiedSize, c.progress.Applied.Size)
+		c.certifiedSize = output.CertifiedSize
+		c.completeRequests()
+	}
 }
 
 func (c *company) sendFrame(recipient *company, frame []byte) {
@@ -383,11 +393,19 @@ func (c *company) applyEntry(entry []byte) {
 			c.requests[event.Key].endIndex = event.FirstIndex + uint64(event.Count)
 		}
 	}
-	for len(c.pending) > 0 && c.pending[0].endIndex > 0 && c.pending[0].endIndex <= c.progress.Certificate.Size {
-		c.latencies, c.pending = append(c.latencies, c.now-c.pending[0].submittedAt), c.pending[1:]
-	}
+	c.completeRequests()
 	for _, event := range output.Agent {
+		if slot, isSlot := event.(agentlog.SlotApplied); isSlot {
+			slot.Duration = c.slotDuration
+			event = slot
+		}
 		c.callCore(func(core *agent.Core) { core.HandleEvent(c.now, event) })
+	}
+}
+
+func (c *company) completeRequests() {
+	for len(c.pending) > 0 && c.pending[0].endIndex > 0 && c.pending[0].endIndex <= max(c.progress.Certificate.Size, c.certifiedSize) {
+		c.latencies, c.pending = append(c.latencies, c.now-c.pending[0].submittedAt), c.pending[1:]
 	}
 }
 

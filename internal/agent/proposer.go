@@ -11,16 +11,25 @@ const (
 	// targetBlockBytes is divided among the origins as their fair shares. A block
 	// is applied in one piece, so this also bounds what a private write waits for.
 	targetBlockBytes = 512 << 10
-	// A block follows the previous one after the recent peak of the local commit
-	// latency, within these bounds, so a busy machine runs fewer, larger slots. An
-	// idle proposer does not wait. See journal/performance.md.
+	// These bound the time from one block to the next while batches wait. See
+	// getBlockInterval and journal/block-pacing.md.
 	minBlockInterval = 5 * time.Millisecond
 	maxBlockInterval = 25 * time.Millisecond
+	// Slots overlap if a decision takes longer than overlapCommitCount local
+	// commits. They then start every commitsPerBlock commits.
+	overlapCommitCount = 8
+	commitsPerBlock    = 2
 )
 
 // blockBuilder is the state of the company as proposer.
 type blockBuilder struct {
-	nextAt time.Duration
+	// proposedAt is the time of the last proposal.
+	proposedAt time.Duration
+	// decisionLatency is the time from a proposal to its decision. It is being
+	// measured for timedSlot, unless that is 0, since timedAt.
+	decisionLatency movingAverage
+	timedSlot       uint64
+	timedAt         time.Duration
 	// firstOrigin rotates, so that no origin's large batch is always skipped.
 	firstOrigin int
 	// decoded caches the pending blocks by digest.
@@ -38,8 +47,13 @@ func (e *epoch) getFairShare() int { return targetBlockBytes / len(e.origins) }
 // proposeBlock proposes the next batches of every origin, if it is this
 // company's turn and it knows the batch numbers of all earlier slots.
 func (e *epoch) proposeBlock() {
+	builder := &e.builder
+	if builder.timedSlot != 0 && builder.timedSlot <= e.weaver.decidedSlot {
+		builder.timedSlot = 0
+		builder.decisionLatency.observe(e.now - builder.timedAt)
+	}
 	if e.view.Proposer != e.self || e.isEnding || e.weaver.decidedSlot < e.view.CertifiedSlot ||
-		!e.hasUndecidedBatch() || !e.engine.CanPropose() || !e.isDue(e.builder.nextAt) {
+		!e.hasUndecidedBatch() || !e.engine.CanPropose() || !e.isDue(builder.proposedAt+e.getBlockInterval()) {
 		return
 	}
 	batches := e.selectBatches(e.computeCursors())
@@ -49,9 +63,32 @@ func (e *epoch) proposeBlock() {
 	if err := e.engine.Propose(ledger.Block{Time: e.options.GetWallTime().UnixMilli(), Batches: batches}.Encode()); err != nil {
 		e.options.Logger.Error("global engine refused a proposal", "error", err)
 	}
-	e.builder.nextAt = e.now + min(max(e.log.latency.value, minBlockInterval), maxBlockInterval)
-	e.builder.firstOrigin++
-	e.isDue(e.builder.nextAt)
+	if builder.timedSlot == 0 {
+		builder.timedSlot, builder.timedAt = e.view.HighestSlot+1, e.now
+	}
+	builder.proposedAt = e.now
+	builder.firstOrigin++
+}
+
+// getBlockInterval returns how long the next block waits after the last one.
+//
+// Between nearby companies it waits for the last one's decision. Each company
+// then has one record in flight, so no vote waits for another, and the batches
+// that arrive with the deciding votes are proposed at once. Between distant
+// companies that would add the network's delays to each batch, so slots overlap.
+func (e *epoch) getBlockInterval() time.Duration {
+	builder, commitLatency := &e.builder, e.log.averageLatency.value
+	decisionLatency := builder.decisionLatency.value
+	if builder.timedSlot != 0 {
+		decisionLatency = max(decisionLatency, e.now-builder.timedAt)
+	}
+	switch {
+	case e.weaver.decidedSlot >= e.view.HighestSlot:
+		return minBlockInterval
+	case builder.decisionLatency.value == 0 || decisionLatency > overlapCommitCount*commitLatency:
+		return min(max(commitsPerBlock*commitLatency, minBlockInterval), maxBlockInterval)
+	}
+	return maxBlockInterval
 }
 
 func (e *epoch) hasUndecidedBatch() bool {

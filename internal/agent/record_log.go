@@ -29,6 +29,8 @@ type heldMessage struct {
 type proposedRecord struct {
 	proposedAt time.Duration
 	blockBytes int
+	// weaveTime is recordLog.weaveTime at proposedAt.
+	weaveTime time.Duration
 }
 
 // recordLog numbers the agent's records and holds back the engine's messages
@@ -50,7 +52,14 @@ type recordLog struct {
 	held       []heldMessage
 	retryAt    time.Duration
 	retryDelay time.Duration
-	latency    peakEstimate
+	// latency and averageLatency describe the time from a record's proposal to its acceptance.
+	latency        peakEstimate
+	averageLatency movingAverage
+	// weaveTime is the total time that apply has spent on slots. baseLatency is the
+	// last record's latency without that time.
+	weaveTime, baseLatency time.Duration
+	// certificateAt is when the first certificate was added to next.
+	certificateAt time.Duration
 }
 
 // takeBarrier returns a barrier if the last one is overdue, and nil otherwise.
@@ -84,7 +93,10 @@ func (l *recordLog) storeWindow(certificate global.Certificate) {
 
 // storeCertificate records the certificate of a woven slot. The engine's next
 // messages may depend on it: they may be for a slot that only the moved window holds.
-func (l *recordLog) storeCertificate(certificate ledger.Certificate) {
+func (l *recordLog) storeCertificate(now time.Duration, certificate ledger.Certificate) {
+	if len(l.next.Certificates) == 0 {
+		l.certificateAt = now
+	}
 	l.next.Certificates = append(l.next.Certificates, certificate)
 	l.engineSequence = l.proposedSequence + 1
 }
@@ -96,6 +108,16 @@ func (l *recordLog) hold(epoch uint64, message global.Message) bool {
 	}
 	l.held = append(l.held, heldMessage{message, epoch, l.engineSequence})
 	return true
+}
+
+// isNextAwaited reports whether a held message waits for the next record.
+func (l *recordLog) isNextAwaited() bool {
+	return len(l.held) > 0 && l.held[len(l.held)-1].sequence > l.proposedSequence
+}
+
+// hasOnlyCertificates reports whether the next record holds certificates and nothing else.
+func (l *recordLog) hasOnlyCertificates() bool {
+	return len(l.next.Certificates) > 0 && len(l.next.Writes)+len(l.next.Blocks)+len(l.next.Weaves) == 0
 }
 
 // takeRecord returns the next record, or nil if there is nothing to write. An
@@ -124,7 +146,7 @@ func (l *recordLog) takeRecord(now time.Duration, epoch uint64) []byte {
 		weave := &record.Weaves[index]
 		weave.IsStored = weave.IsStored && weave.Slot > l.windowSlot
 	}
-	l.unaccepted, l.retryAt = append(l.unaccepted, proposedRecord{now, blockBytes}), now+recordRetryDelay
+	l.unaccepted, l.retryAt = append(l.unaccepted, proposedRecord{now, blockBytes, l.weaveTime}), now+recordRetryDelay
 	record.Nonce, record.Barrier, record.Sequence, record.Epoch = l.nonce, l.barrier, l.proposedSequence, epoch
 	return record.Encode()
 }
@@ -145,7 +167,10 @@ func (l *recordLog) countFittingBlocks() (count, byteCount int) {
 // accept notes that apply accepted the next record, and returns the messages
 // that may now leave.
 func (l *recordLog) accept(now time.Duration, sequence uint64) []heldMessage {
-	l.latency.observe(now - l.unaccepted[0].proposedAt)
+	latency := now - l.unaccepted[0].proposedAt
+	l.latency.observe(latency)
+	l.averageLatency.observe(latency)
+	l.baseLatency = latency - (l.weaveTime - l.unaccepted[0].weaveTime)
 	l.acceptedSequence, l.unaccepted = sequence, l.unaccepted[1:]
 	if len(l.unaccepted) == 0 {
 		l.retryAt = never

@@ -31,7 +31,10 @@ const (
 type RunnerOptions struct {
 	Options
 	// Propose appends record to the company log after all earlier ones. It may lose it.
-	Propose func(record []byte)
+	// hasVote is Output.HasVote.
+	Propose func(record []byte, hasVote bool)
+	// HandleCertified takes each Output.CertifiedSize.
+	HandleCertified func(sharedSize uint64)
 	// Send sends frame to the agent of company. It may lose it.
 	Send func(company string, frame []byte)
 	// SetMembers names the companies to connect to, at the start of each epoch.
@@ -248,10 +251,13 @@ func (r *Runner) deliverInputs(inputs []input) {
 
 func (r *Runner) performOutput(output Output, reads chan<- Read) {
 	if output.Record != nil {
-		r.options.Propose(output.Record)
+		r.options.Propose(output.Record, output.HasVote)
 	}
 	for _, frame := range output.Frames {
 		r.options.Send(frame.To, frame.Data)
+	}
+	if output.CertifiedSize > 0 {
+		r.options.HandleCertified(output.CertifiedSize)
 	}
 	if output.Config != nil {
 		r.options.SetMembers(output.Config.Members)

@@ -25,7 +25,7 @@ func startRunner(t *testing.T, send func(company string, frame []byte)) (*agent.
 		Options:    agent.Options{ID: genesis.ID, Company: "company0", GetKeys: func() []ed25519.PrivateKey { return genesis.Keys[:1] }, Engines: engines},
 		Send:       send,
 		SetMembers: func([]consortium.Member) {},
-		Propose: func(data []byte) {
+		Propose: func(data []byte, _ bool) {
 			if record, _ := agentlog.DecodeRecord(data); record.Barrier == 0 {
 				runner.HandleEvents(agentlog.BarrierApplied{Nonce: record.Nonce, Barrier: 1, Snapshot: agentlog.Snapshot{Config: genesis.Config}})
 			} else {

@@ -3,16 +3,18 @@ package agent
 import (
 	"fmt"
 	"maps"
+	"time"
 
 	"github.com/nerova-freight/ledger/internal/agentlog"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
-	// maxWeavingCost limits the weaves that are proposed and not yet applied, so
-	// that a backlog delays a private transaction by one such amount at most. One
-	// block may exceed it. The unit is one small transaction.
-	maxWeavingCost = 8192
+	// The weaving limit is one unit for each latencyPerCost of the company log's
+	// latency, within these bounds. The unit is one small transaction.
+	minWeavingLimit = 8192
+	maxWeavingLimit = 8 * minWeavingLimit
+	latencyPerCost  = 3 * time.Microsecond
 	// slotCost and bytesPerCost convert slots and bytes to that unit.
 	slotCost     = 16
 	bytesPerCost = 256
@@ -107,6 +109,15 @@ func (e *epoch) countBatches(next *decision) {
 	next.fetched = nil
 }
 
+// getWeavingLimit bounds the weaves that are proposed and not yet applied, so that
+// a backlog delays a private transaction by one such amount at most. One block may
+// exceed it. A fixed limit would be a fixed amount for each commit, so a company
+// whose log is slow or full of private writes would fall behind without end. The
+// time of the weaves themselves does not count, or the limit would raise itself.
+func (e *epoch) getWeavingLimit() int {
+	return int(min(max(e.log.baseLatency/latencyPerCost, minWeavingLimit), maxWeavingLimit))
+}
+
 // weaveDecisions adds the next decisions to the record.
 func (e *epoch) weaveDecisions() {
 	w := &e.weaver
@@ -116,7 +127,7 @@ func (e *epoch) weaveDecisions() {
 	maps.DeleteFunc(w.early, func(slot uint64, _ decision) bool {
 		return slot <= e.view.CertifiedSlot && slot > e.applied.Slot+maxBufferedSlotCount
 	})
-	for len(w.queue) > 0 && !e.isEnding && (w.weavingCost == 0 || w.weavingCost+w.queue[0].cost <= maxWeavingCost) {
+	for len(w.queue) > 0 && !e.isEnding && (w.weavingCost == 0 || w.weavingCost+w.queue[0].cost <= e.getWeavingLimit()) {
 		next := w.queue[0]
 		w.queue[0], w.queue, w.queueCost = decision{}, w.queue[1:], w.queueCost-next.cost
 		w.wovenSlot, w.weavingCosts, w.weavingCost = next.Slot, append(w.weavingCosts, next.cost), w.weavingCost+next.cost

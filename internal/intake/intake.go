@@ -82,6 +82,8 @@ type Intake struct {
 	timerTime  time.Time
 	entryPacer pacer
 	batchPacer pacer
+	// hasVote reports that a queued agent record holds a vote.
+	hasVote bool
 }
 
 // New returns the Intake of a node that does not lead.
@@ -99,6 +101,7 @@ func (i *Intake) SetLeader(isLeader bool) {
 	defer i.mutex.Unlock()
 	i.isLeader, i.proposalTimes, i.stampTime = isLeader, nil, time.Now()
 	i.agent, i.private, i.shared = queue{}, queue{}, queue{}
+	i.hasVote = false
 }
 
 // AddRequest queues a record from replica.EncodeRequest, and keeps it. It
@@ -118,13 +121,16 @@ func (i *Intake) AddRequest(record []byte) bool {
 	return true
 }
 
-// AddAgentRecord queues an encoded agentlog.Record. The agent bounds how many
-// it has outstanding.
-func (i *Intake) AddAgentRecord(record []byte) {
+// AddAgentRecord queues an encoded agentlog.Record, which is not paced: other
+// companies wait for it, and the agent bounds how many it has outstanding. If it
+// has a vote, the waiting shared requests join its entry, so that their batch
+// reaches the proposer together with that vote.
+func (i *Intake) AddAgentRecord(record []byte, hasVote bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if i.isLeader {
 		i.agent.add(replica.AppendAgentRecord(nil, record))
+		i.hasVote = i.hasVote || hasVote
 		i.scheduleEntries()
 	}
 }
@@ -196,8 +202,7 @@ func (i *Intake) getDueTime() time.Time {
 	case len(i.proposalTimes) >= maxInFlightCount:
 		return i.proposalTimes[len(i.proposalTimes)-1].Add(lossTimeout)
 	case len(i.agent.records) > 0:
-		// Other companies wait for a vote, so it may come early.
-		return i.entryPacer.dueTime.Add(-getEntryInterval(i.commitLatency))
+		return time.Time{}
 	case len(i.private.records) > 0 || i.entryPacer.dueTime.After(i.batchPacer.dueTime):
 		return i.entryPacer.dueTime
 	}
@@ -206,9 +211,16 @@ func (i *Intake) getDueTime() time.Time {
 
 func (i *Intake) proposeEntry(now time.Time) {
 	interval := getEntryInterval(i.commitLatency)
-	i.entryPacer.recordEvent(now, interval)
 	records := i.agent.take(nil)
-	if len(i.shared.records) > 0 && !i.batchPacer.dueTime.After(now) {
+	if len(records) > 0 {
+		i.entryPacer.restartInterval(now, interval)
+	} else {
+		i.entryPacer.recordEvent(now, interval)
+	}
+	if i.hasVote {
+		records, i.hasVote = i.shared.take(records), false
+		i.batchPacer.restartInterval(now, entriesPerBatch*interval)
+	} else if len(i.shared.records) > 0 && !i.batchPacer.dueTime.After(now) {
 		records = i.shared.take(records)
 		i.batchPacer.recordEvent(now, entriesPerBatch*interval)
 	}

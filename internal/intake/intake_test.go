@@ -46,13 +46,36 @@ func TestIdleLeaderProposesAtOnceAndABusyOneGathers(t *testing.T) {
 		private, shared := makeRequest(contract.Private, "private", 0), makeRequest(contract.Shared, "shared", 0)
 		intake.AddRequest(private)
 		intake.AddRequest(shared)
-		intake.AddAgentRecord([]byte("vote"))
+		intake.AddAgentRecord([]byte("vote"), true)
 		advanceTime(lossTimeout / 2)
 		require.Empty(t, entries)
 
 		intake.HandleApplied()
 		advanceTime(0)
 		require.True(t, bytes.HasSuffix(<-entries, bytes.Join([][]byte{[]byte("vote"), shared, private}, nil)))
+	})
+}
+
+func TestAgentRecordIsNotPacedAndOnlyAVoteFormsABatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		intake, entries := newLeader()
+		addAgentRecord := func(hasVote bool) []byte {
+			intake.AddAgentRecord([]byte("record"), hasVote)
+			require.Len(t, entries, 1)
+			intake.HandleApplied()
+			return <-entries
+		}
+		for range 2 * burstCount {
+			addAgentRecord(true)
+		}
+		intake.AddRequest(makeRequest(contract.Shared, "handoff", 0))
+		require.Empty(t, entries)
+		require.NotContains(t, string(addAgentRecord(false)), "handoff")
+		require.Contains(t, string(addAgentRecord(true)), "handoff")
+
+		intake.AddRequest(makeRequest(contract.Shared, "handoff", 0))
+		advanceTime(entriesPerBatch * maxEntryInterval)
+		require.Len(t, entries, 1, "with no further vote, the batch has an entry of its own")
 	})
 }
 

@@ -35,3 +35,6 @@ func (p *pacer) recordEvent(now time.Time, interval time.Duration) {
 	}
 	p.dueTime = p.dueTime.Add(interval)
 }
+
+// restartInterval notes an event that did not wait for the pacer.
+func (p *pacer) restartInterval(now time.Time, interval time.Duration) { p.dueTime = now.Add(interval) }

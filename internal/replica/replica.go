@@ -9,6 +9,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
@@ -50,6 +51,8 @@ type Options struct {
 	// IsAwaited selects the requests that Output reports. It is called during
 	// Apply and must not call the replica. Nil selects none.
 	IsAwaited func(RequestKey) bool
+	// GetTime measures agentlog.SlotApplied.Duration. With nil, that is 0.
+	GetTime func() time.Time
 }
 
 // Replica is one node's copy of its company's ledger. Apply, BeginFlush,
@@ -85,6 +88,9 @@ type Replica struct {
 func Open(options Options) (*Replica, error) {
 	if options.IsAwaited == nil {
 		options.IsAwaited = func(RequestKey) bool { return false }
+	}
+	if options.GetTime == nil {
+		options.GetTime = func() time.Time { return time.Time{} }
 	}
 	replica := &Replica{options: options, id: options.Genesis.ComputeID()}
 	if err := replica.load(); err != nil {

@@ -69,7 +69,7 @@ func (r *Replica) markWeave() {
 // applyBlock appends one slot to the shared chain. It takes a batch only if it
 // is its origin's next, so replays and conflicting variants have no effect.
 func (r *Replica) applyBlock(slot uint64, block ledger.Block) {
-	config := r.keyring.Config
+	config, startTime := r.keyring.Config, r.options.GetTime()
 	r.sharedTime = max(r.sharedTime, block.Time)
 	header := ledger.Entry{Kind: ledger.KindSlotHeader, Epoch: config.Epoch, Slot: slot, Time: r.sharedTime}
 	taken := block.Batches[:0]
@@ -88,7 +88,7 @@ func (r *Replica) applyBlock(slot uint64, block ledger.Block) {
 	}
 	r.applied = ledger.Checkpoint{Epoch: config.Epoch, Slot: slot, Size: r.storage.Shared.GetSize(), Root: r.storage.Shared.GetRoot()}
 	r.uncertified = append(r.uncertified[max(0, len(r.uncertified)+1-agentlog.MaxUncertifiedCount):], r.applied)
-	r.emit(agentlog.SlotApplied{Checkpoint: r.applied, Batches: header.Batches, NextConfig: r.nextConfig})
+	r.emit(agentlog.SlotApplied{Checkpoint: r.applied, Batches: header.Batches, NextConfig: r.nextConfig, Duration: r.options.GetTime().Sub(startTime)})
 }
 
 func (r *Replica) applyBatch(batch *ledger.Batch) {

@@ -20,8 +20,8 @@ import (
 	"github.com/nerova-freight/ledger/receipt"
 )
 
-// anchorTimeout bounds the wait for the certificate of an anchor-only batch.
-const anchorTimeout = 5 * time.Second
+// certificateTimeout bounds each wait for a certificate that a receipt needs.
+const certificateTimeout = 5 * time.Second
 
 // GetReceipt implements nerovav1.LedgerServer. For a private entry that no
 // anchor covers yet, it first sends a batch that holds only an anchor.
@@ -29,9 +29,30 @@ func (a *ledgerAPI) GetReceipt(ctx context.Context, request *nerovav1.GetReceipt
 	if (request.Position == "") == (request.Container == "") {
 		return nil, status.Error(codes.InvalidArgument, "set exactly one of position and container")
 	}
-	lacksAnchor := false
+	response, lacksAnchor, err := a.readReceipt(ctx, request)
+	if !lacksAnchor {
+		return response, err
+	}
+	if getCredential(ctx).checkLevel(token.LevelWrite) != nil {
+		return nil, status.Errorf(codes.PermissionDenied, "%v; sending one needs a credential of level write", prover.ErrNoAnchor)
+	}
+	if _, err := a.service.SubmitAndWait(ctx, service.Request{ID: uuid.NewString(), IsAnchorOnly: true}, certificateTimeout); err != nil {
+		return nil, convertError(err)
+	}
+	response, _, err = a.readReceipt(ctx, request)
+	return response, err
+}
+
+// readReceipt builds the receipt. A write can be acknowledged before its
+// certificate is committed, so if the receipt needs an applied entry that has
+// none, it waits for that certificate and builds the receipt again.
+func (a *ledgerAPI) readReceipt(ctx context.Context, request *nerovav1.GetReceiptRequest) (response *nerovav1.Receipt, lacksAnchor bool, err error) {
+	var awaitedSize uint64
 	read := func(query *replica.Query) (*nerovav1.Receipt, error) {
-		built, err := a.buildReceipt(ctx, query, request)
+		built, isComplete, err := a.buildReceipt(ctx, query, request)
+		if errors.Is(err, prover.ErrNotCertified) || err == nil && !isComplete {
+			awaitedSize = query.GetProgress().Applied.Size
+		}
 		switch lacksAnchor = errors.Is(err, prover.ErrNoAnchor); {
 		case lacksAnchor || errors.Is(err, prover.ErrNotCertified):
 			return nil, fmt.Errorf("%w: %w", service.ErrUnavailable, err)
@@ -42,32 +63,36 @@ func (a *ledgerAPI) GetReceipt(ctx context.Context, request *nerovav1.GetReceipt
 		}
 		return &nerovav1.Receipt{Document: built.Encode()}, nil
 	}
-	response, err := runScan(ctx, a, request, read)
-	if !lacksAnchor {
-		return response, err
+	if response, err = runScan(ctx, a, request, read); awaitedSize == 0 {
+		return response, lacksAnchor, err
 	}
-	if getCredential(ctx).checkLevel(token.LevelWrite) != nil {
-		return nil, status.Errorf(codes.PermissionDenied, "%v; sending one needs a credential of level write", prover.ErrNoAnchor)
+	waitContext, cancel := context.WithTimeout(ctx, certificateTimeout)
+	defer cancel()
+	if _, err := a.service.WaitForProgress(waitContext, func(progress *replica.Progress) bool { return progress.Certificate.Size >= awaitedSize }); err != nil {
+		return nil, false, convertError(fmt.Errorf("%w: %w", service.ErrUnavailable, prover.ErrNotCertified))
 	}
-	if _, err := a.service.SubmitAndWait(ctx, service.Request{ID: uuid.NewString(), IsAnchorOnly: true}, anchorTimeout); err != nil {
-		return nil, convertError(err)
-	}
-	return runScan(ctx, a, request, read)
+	response, err = runScan(ctx, a, request, read)
+	return response, lacksAnchor, err
 }
 
-func (a *ledgerAPI) buildReceipt(ctx context.Context, query *replica.Query, request *nerovav1.GetReceiptRequest) (*receipt.Receipt, error) {
+// buildReceipt sets isComplete unless it left out a container's latest entries,
+// which have no certificate yet.
+func (a *ledgerAPI) buildReceipt(ctx context.Context, query *replica.Query, request *nerovav1.GetReceiptRequest) (built *receipt.Receipt, isComplete bool, err error) {
 	if request.Container != "" {
 		container, err := findContainer(query, request.Container)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
-		return prover.ProveHistory(ctx, query, &container)
+		isComplete = container.LastIndex < query.GetProgress().Certificate.Size
+		built, err = prover.ProveHistory(ctx, query, &container)
+		return built, isComplete, err
 	}
 	position, err := a.parsePosition("position", request.Position)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return prover.ProveEntry(ctx, query, getScope(position), position.Index)
+	built, err = prover.ProveEntry(ctx, query, getScope(position), position.Index)
+	return built, true, err
 }
 
 // DescribeReceiptEntries returns the entries of a verified receipt as the API

@@ -104,12 +104,13 @@ func (s *Service) addRequest(request *pendingRequest) error {
 	return nil
 }
 
-// settleRequests answers the calls that events and progress make final.
-func (s *Service) settleRequests(events []replica.RequestEvent, progress *replica.Progress) {
+// settleRequests answers the calls that events or a certificate make final.
+func (s *Service) settleRequests(events []replica.RequestEvent) {
 	p := &s.pending
 	var settled []*pendingRequest
 	now := time.Now()
 	p.mutex.Lock()
+	progress := s.GetProgress() // Under the mutex, it covers every request in p.uncertified.
 	for _, event := range events {
 		for index, request := range p.byKey[event.Key] {
 			if request.event.Phase == replica.PhaseApplied {
@@ -120,7 +121,7 @@ func (s *Service) settleRequests(events []replica.RequestEvent, progress *replic
 				last.firstSendTime, last.showTime = request.firstSendTime, now
 			}
 			request.event = event
-			if event.Phase == replica.PhaseExpired || event.Digest != request.digest || isFinal(event.RequestState, progress) {
+			if event.Phase == replica.PhaseExpired || event.Digest != request.digest || s.isFinal(event.RequestState, progress) {
 				p.remove(request)
 				settled = append(settled, request)
 			} else if event.Phase == replica.PhaseApplied {
@@ -129,7 +130,7 @@ func (s *Service) settleRequests(events []replica.RequestEvent, progress *replic
 		}
 	}
 	p.uncertified = slices.DeleteFunc(p.uncertified, func(request *pendingRequest) bool {
-		if !request.isAnswered && isFinal(request.event.RequestState, progress) {
+		if !request.isAnswered && s.isFinal(request.event.RequestState, progress) {
 			p.remove(request)
 			settled = append(settled, request)
 		}

@@ -51,6 +51,8 @@ type Service struct {
 	options  Options
 	replica  *replica.Replica
 	progress atomic.Pointer[replica.Progress]
+	// certifiedSize is the highest argument of HandleCertified.
+	certifiedSize atomic.Uint64
 	// unavailable holds the reason why the node does not serve, or nil.
 	unavailable atomic.Pointer[error]
 
@@ -106,7 +108,15 @@ func (s *Service) HandleApplied(output replica.Output) {
 	progress := output.Progress
 	s.progress.Store(&progress)
 	s.notifyChange()
-	s.settleRequests(output.Requests, &progress)
+	s.settleRequests(output.Requests)
+}
+
+// HandleCertified answers the shared requests below sharedSize, whose verified
+// certificate the leader's agent holds, without waiting for its commit. One
+// goroutine at a time calls it.
+func (s *Service) HandleCertified(sharedSize uint64) {
+	s.certifiedSize.Store(max(sharedSize, s.certifiedSize.Load()))
+	s.settleRequests(nil)
 }
 
 // HandleReload reports that the replica has skipped log entries.

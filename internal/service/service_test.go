@@ -102,23 +102,31 @@ func (h *harness) makeRegistration() ledger.Transaction {
 }
 
 func TestSharedRequestIsAnsweredOnlyAfterItsCertificate(t *testing.T) {
-	h := newHarness(t)
-	barrier := h.commitAgentRecord(agentlog.Record{}).Agent[0].(agentlog.BarrierApplied).Barrier
-	answers := h.submit("a", h.makeRegistration(), time.Hour)
-	batch := h.commit(h.takeSent()...).Agent[0].(agentlog.BatchCreated).Batch
-	block := global.NewBlock(1, ledger.Block{Batches: []ledger.Batch{batch}}.Encode())
-	checkpoint := h.commitAgentRecord(agentlog.Record{Barrier: barrier, Sequence: 1, Weaves: []agentlog.Weave{{Block: block}}}).Progress.Applied
-	require.Empty(t, answers)
-	response, err := h.service.GetRequest(t.Context(), "a", service.Consistency{})
-	require.NoError(t, err)
-	require.True(t, response.IsPending)
+	for _, isCommitted := range []bool{true, false} {
+		h := newHarness(t)
+		barrier := h.commitAgentRecord(agentlog.Record{}).Agent[0].(agentlog.BarrierApplied).Barrier
+		answers := h.submit("a", h.makeRegistration(), time.Hour)
+		batch := h.commit(h.takeSent()...).Agent[0].(agentlog.BatchCreated).Batch
+		block := global.NewBlock(1, ledger.Block{Batches: []ledger.Batch{batch}}.Encode())
+		checkpoint := h.commitAgentRecord(agentlog.Record{Barrier: barrier, Sequence: 1, Weaves: []agentlog.Weave{{Block: block}}}).Progress.Applied
+		h.service.HandleCertified(checkpoint.Size - 1)
+		require.Empty(t, answers)
+		response, err := h.service.GetRequest(t.Context(), "a", service.Consistency{})
+		require.NoError(t, err)
+		require.True(t, response.IsPending)
 
-	h.commitAgentRecord(agentlog.Record{Barrier: barrier, Sequence: 2, Certificates: []ledger.Certificate{{Checkpoint: checkpoint}}})
-	final := <-answers
-	require.Equal(t, "shared:2", final.First.String())
-	response, err = h.service.GetRequest(t.Context(), "a", service.Consistency{})
-	require.NoError(t, err)
-	require.Equal(t, final.Response, response)
+		if isCommitted {
+			h.commitAgentRecord(agentlog.Record{Barrier: barrier, Sequence: 2, Certificates: []ledger.Certificate{{Checkpoint: checkpoint}}})
+		} else {
+			h.service.HandleCertified(checkpoint.Size)
+		}
+		require.Len(t, answers, 1)
+		final := <-answers
+		require.Equal(t, "shared:2", final.First.String())
+		response, err = h.service.GetRequest(t.Context(), "a", service.Consistency{})
+		require.NoError(t, err)
+		require.Equal(t, final.Response, response)
+	}
 }
 
 func TestDroppedRequestIsSentToTheNextLeader(t *testing.T) {

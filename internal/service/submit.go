@@ -163,7 +163,7 @@ func (s *Service) GetRequest(ctx context.Context, id string, consistency Consist
 	err := s.Query(ctx, consistency, func(query *replica.Query) (err error) {
 		state, found := query.FindRequest(key)
 		switch progress, idTime := query.GetProgress(), key.GetTime(); {
-		case found && isFinal(state, &progress):
+		case found && s.isFinal(state, &progress):
 			response, err = readResponse(query, state)
 		case found && state.Phase == replica.PhaseExpired:
 			err = ErrRequestExpired
@@ -179,9 +179,9 @@ func (s *Service) GetRequest(ctx context.Context, id string, consistency Consist
 }
 
 // isFinal reports whether a request can be acknowledged.
-func isFinal(state replica.RequestState, progress *replica.Progress) bool {
+func (s *Service) isFinal(state replica.RequestState, progress *replica.Progress) bool {
 	return state.Phase == replica.PhaseApplied &&
-		(state.Scope == contract.Private || state.FirstIndex+uint64(state.Count) <= progress.Certificate.Size)
+		(state.Scope == contract.Private || state.FirstIndex+uint64(state.Count) <= max(progress.Certificate.Size, s.certifiedSize.Load()))
 }
 
 // readResponse reads the outcomes of a final request from its chain.

@@ -78,6 +78,10 @@ func (a *agentRunner) runStep() {
 	for _, frame := range output.Frames {
 		a.sendFrame(frame)
 	}
+	if output.CertifiedSize > 0 {
+		a.certifiedSize = max(a.certifiedSize, output.CertifiedSize)
+		a.answerCalls(nil)
+	}
 	for _, read := range output.Reads {
 		a.scheduleSoon(func() {
 			// A failed read still has a result, which the core expects.

@@ -169,7 +169,7 @@ func (p *process) answerCalls(events []replica.RequestEvent) {
 			}
 		}
 		end := call.state.FirstIndex + uint64(call.state.Count)
-		if call.state.Phase != replica.PhaseApplied || (call.scope == contract.Shared && end > p.progress.Certificate.Size) {
+		if call.state.Phase != replica.PhaseApplied || (call.scope == contract.Shared && end > max(p.progress.Certificate.Size, p.certifiedSize)) {
 			return false
 		}
 		if !p.company.isFaulty {

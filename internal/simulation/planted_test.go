@@ -42,6 +42,10 @@ var plantedBugs = []plantedBug{
 		replacement: "func (c *Core) sendAfterSync(node string, m message) { if node != c.options.NodeName { c.sendMessage(node, m) }",
 	},
 	{
+		name: "acknowledgement before the certificate", file: "internal/agent/checkpoints.go", promise: "P2",
+		original: "certified := e.shares.committed.Checkpoint", replacement: "certified := e.applied",
+	},
+	{
 		name: "no fencing", file: "internal/agentlog/state.go", promise: "P8",
 		original: "case record.Barrier == s.barrier && record.Sequence == s.sequence+1:", replacement: "case true:",
 	},

@@ -31,6 +31,8 @@ type process struct {
 	replica  *replica.Replica
 	status   companylog.Status
 	progress replica.Progress
+	// certifiedSize is the highest agent.Output.CertifiedSize.
+	certifiedSize uint64
 	// commitFlush is nil unless a flush has begun.
 	commitFlush func() error
 	tickTimer   timer

@@ -128,6 +128,7 @@ func runLeaderDeath(t *testing.T, options Options, victimIndex, outputIndex int,
 		}
 		w.waitForResults()
 		require.Equal(t, len(handoffs), w.custody.transferCount)
+		w.runFor(100 * time.Millisecond) // The certificate's record follows the acknowledgement.
 	})
 	return isKilled
 }
