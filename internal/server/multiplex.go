@@ -29,6 +29,8 @@ const (
 	maxStreamQueryCount = 8
 	// maxGroupedReadCount bounds the container reads that apply waits for at a time.
 	maxGroupedReadCount = 256
+	// maxGroupedRecordCount record reads, each of which may decode a block of the chain, fit in a pointLease.
+	maxGroupedRecordCount = 32
 )
 
 // queuedReply is a reply that waits for the sender.
@@ -222,23 +224,7 @@ func (m *multiplexer) deferReads(calls []*nerovav1.Call, consistency service.Con
 // runReads answers calls from the node's own prefix. It waits for the client only between queries.
 func (m *multiplexer) runReads(calls []*nerovav1.Call) {
 	for len(calls) > 0 && m.waitForCapacity() == nil {
-		replies := make([]queuedReply, 0, min(len(calls), maxGroupedReadCount))
-		var progress replica.Progress
-		err := m.api.service.Query(m.ctx, service.Consistency{}, func(query *replica.Query) error {
-			answerCalls := func(count int) {
-				for byteCount := 0; len(replies) < count && byteCount < targetReplyFrameBytes; {
-					reply := answerRead(query, calls[len(replies)])
-					replies, byteCount = append(replies, reply), byteCount+reply.byteCount
-				}
-				progress = query.GetProgress()
-			}
-			if group := calls[:min(len(calls), maxGroupedReadCount)]; slices.ContainsFunc(group, isRecordRead) {
-				answerCalls(len(calls))
-			} else {
-				query.GroupReads(func() { answerCalls(len(group)) })
-			}
-			return nil
-		})
+		replies, progress, err := m.runReadGroup(calls[:min(len(calls), maxGroupedReadCount)])
 		if err != nil {
 			m.failCalls(calls, err)
 			return
@@ -246,6 +232,36 @@ func (m *multiplexer) runReads(calls []*nerovav1.Call) {
 		m.queueReplies(&progress, replies...)
 		calls = calls[len(replies):]
 	}
+}
+
+// runReadGroup answers a non-empty prefix of calls in one query.
+func (m *multiplexer) runReadGroup(calls []*nerovav1.Call) (replies []queuedReply, progress replica.Progress, err error) {
+	hasRecordRead := slices.ContainsFunc(calls, isRecordRead)
+	if hasRecordRead {
+		release, err := m.api.pointWorkers.acquireSlot(m.ctx)
+		if err != nil {
+			return nil, progress, err
+		}
+		defer release()
+		calls = calls[:min(len(calls), maxGroupedRecordCount)]
+	}
+	replies = make([]queuedReply, 0, len(calls))
+	err = m.api.service.Query(m.ctx, service.Consistency{}, func(query *replica.Query) error {
+		answerCalls := func() {
+			for byteCount := 0; len(replies) < len(calls) && byteCount < targetReplyFrameBytes; {
+				reply := answerRead(query, calls[len(replies)])
+				replies, byteCount = append(replies, reply), byteCount+reply.byteCount
+			}
+			progress = query.GetProgress()
+		}
+		if hasRecordRead {
+			answerCalls()
+		} else {
+			query.GroupReads(answerCalls)
+		}
+		return nil
+	})
+	return replies, progress, err
 }
 
 func isRecordRead(call *nerovav1.Call) bool { return call.GetGetRecord() != nil }

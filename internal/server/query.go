@@ -134,17 +134,19 @@ func runRead[Response any](ctx context.Context, a *ledgerAPI, request readReques
 	if err := a.waitForConsistency(ctx, consistency); err != nil {
 		return response, convertError(err)
 	}
+	workers := a.pointWorkers
 	if isScan {
 		if !a.scanSlots.TryAcquire(1) {
 			return response, convertError(newOverloadError("concurrent scans", maxScanCount))
 		}
 		defer a.scanSlots.Release(1)
-		release, err := a.scanWorkers.acquireSlot(ctx)
-		if err != nil {
-			return response, convertError(err)
-		}
-		defer release()
+		workers = a.scanWorkers
 	}
+	release, err := workers.acquireSlot(ctx)
+	if err != nil {
+		return response, convertError(err)
+	}
+	defer release()
 	err = a.service.Query(ctx, service.Consistency{}, func(query *replica.Query) (err error) {
 		response, err = read(query)
 		progress := query.GetProgress()

@@ -92,11 +92,11 @@ type ledgerAPI struct {
 	options Options
 	service *service.Service
 	// lifetime ends when the server starts to shut down.
-	lifetime                         context.Context
-	readSlots, scanSlots, watchSlots *semaphore.Weighted
-	scanWorkers, watchWorkers        workerLimit
-	watchPages                       pageCache
-	latencies                        [contract.Shared + 1]latencyRecorder
+	lifetime                                context.Context
+	readSlots, scanSlots, watchSlots        *semaphore.Weighted
+	scanWorkers, watchWorkers, pointWorkers workerLimit
+	watchPages                              pageCache
+	latencies                               [contract.Shared + 1]latencyRecorder
 }
 
 // New returns a Server. More services and handlers can be added until Serve is called.
@@ -113,7 +113,7 @@ func New(options Options) (*Server, error) {
 			readSlots:   semaphore.NewWeighted(maxReadCount),
 			scanSlots:   semaphore.NewWeighted(maxScanCount),
 			watchSlots:  semaphore.NewWeighted(maxWatchCount),
-			scanWorkers: newWorkerLimit(), watchWorkers: newWorkerLimit(),
+			scanWorkers: newWorkerLimit(pageLease), watchWorkers: newWorkerLimit(pageLease), pointWorkers: newWorkerLimit(pointLease),
 		},
 	}
 	server.grpcServer = grpc.NewServer(

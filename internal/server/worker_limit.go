@@ -9,26 +9,32 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// workerLease is how long a read counts against a workerLimit. One that takes longer probably waits
-// for the archive, and must not block the others.
-const workerLease = 100 * time.Millisecond
+// A read counts against a workerLimit for at most a lease. One that takes longer probably waits for the
+// archive, and must not block the others.
+const (
+	pageLease  = 100 * time.Millisecond
+	pointLease = 2 * time.Millisecond
+)
 
 // workerLimit queues CPU-bound reads. The Go scheduler has no priorities, so each step of a write
 // would otherwise wait behind all of them (journal/width.md).
-type workerLimit struct{ slots *semaphore.Weighted }
-
-// newWorkerLimit returns a limit of half the processors.
-func newWorkerLimit() workerLimit {
-	return workerLimit{semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))}
+type workerLimit struct {
+	slots *semaphore.Weighted
+	lease time.Duration
 }
 
-// acquireSlot waits for a slot, which is held until release is called or workerLease has passed.
+// newWorkerLimit returns a limit of half the processors.
+func newWorkerLimit(lease time.Duration) workerLimit {
+	return workerLimit{semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))), lease}
+}
+
+// acquireSlot waits for a slot, which is held until release is called or the lease has passed.
 func (l workerLimit) acquireSlot(ctx context.Context) (release func(), err error) {
 	if err := l.slots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	releaseSlot := sync.OnceFunc(func() { l.slots.Release(1) })
-	lease := time.AfterFunc(workerLease, releaseSlot)
+	lease := time.AfterFunc(l.lease, releaseSlot)
 	return func() {
 		lease.Stop()
 		releaseSlot()
