@@ -39,6 +39,5 @@ Asking the operator to delete the old signing key would leave P8 to a note in th
 restored state instead, and reach every node with it. One gap remains: a key that was approved after the backup, and is on
 another node but not on the first, is not retired.
 
-A leaf's salt depends on its index alone, so a lost entry and its successor at that index share a salt. That matters only
-if the lost entry was disclosed: its receiver could then test guesses against the new leaf's hash, in a later proof that
-happens to include it.
+A leaf's salt first depended on its index alone, so a lost entry and its successor shared a salt. Shared segments were first
+stored unauthenticated. The [safety review](safety-review.md#findings-that-were-first-left-open) has both fixes.

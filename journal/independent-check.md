@@ -91,7 +91,7 @@ At 200,000 writes a second, a company that restarted twice while two others lied
 | Wiping two followers paused their company for 0.54-0.97 s. | Pauses of the sequential schedule. | Pacing the backlog (`scale.md`) had just landed and left 0.24-0.46 s. It stopped pacing every follower once a commit was late, also learners, for which no commit waits. Learners are now always paced, and the last four runs paused for at most 0.17 s. |
 | A leader whose clock is 49 h ahead refuses every SDK write of its company as expired. | 8,700 refusals in 2 s. | Nothing is lost or repeated. It is a stated limit. |
 | A read on a node whose disk had just filled failed with an internal error, which the SDK does not retry. | The load generator's first failure in one run. | A failed replica answers as unavailable. |
-| A node on a full disk can exit with a Go panic that names the cause. | The scan of the logs, in most sequential runs. | Left: Pebble requires that its fatal-error hook does not return, and the node recovers once there is room. |
+| A node on a full disk can exit with a Go panic that names the cause. | The scan of the logs, in most sequential runs. | Fixed later; see the [safety review](safety-review.md#pebbles-fatal-errors). |
 | The privacy test searched other companies' log files, but would not have noticed that it could not read them. | Reading the test after log compression was added. | It now requires a shared remark in those files. |
 
 Three alarms were the checker's own errors. It counted `NOT_FOUND` from `GetRequest` as a final refusal. It did not expect an id that was refused during

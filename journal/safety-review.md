@@ -61,25 +61,61 @@ know the connection. Parsing HTTP/2 beside the library would be exact, but has t
 
 ## Pebble's fatal errors
 
-Pebble calls `Fatalf` with its mutex held when a manifest write fails. Recovering would leave readers and `Close`
-blocked, and a hang is worse than a stop, so the process still ends. The message now names the cause and prints none of
-the arguments that can hold private keys, and a test shows that the previous flush survives.
+Pebble calls `Fatalf` with its mutex held when a manifest write fails, so a full disk could end a node with a panic.
+
+| Option | Verdict |
+|---|---|
+| Recover the panic | Readers and `Close` stay blocked, and a hang is worse than a stop. |
+| Return from `Fatalf` | Pebble forbids it, and would go on from a half-updated version. |
+| **Hide the failure from Pebble** | Its file system sets the store's sticky error, and from then on drops writes to the manifest and all removals. The disk stays as after a crash, and the node stops with an error. |
+
+The first version covered manifests and markers only. A test that fills the disk at each operation in turn then found a
+second panic: an `Open` that fails late, as on its options file, closes the file cache, and a compaction still starts.
+Every file but a table is now covered.
+
+## Findings that were first left open
+
+Each test of these fixes fails without its fix.
+
+**Shared segments in the archive** were read under block checksums only, which a writer to the store can recompute.
+Checking the root would cost a proof for each block read. They are now encrypted and authenticated as private ones are,
+which also removed a branch.
+
+**Leaf salts** depended on the index alone, so after a restore the receiver of a lost entry's disclosure could test
+guesses of its successor. Adding the generation would have needed the generations' first indexes wherever a segment is
+verified, before any state exists. The salt now also covers the entry's XXH64, which needs no state: 56 to 59 ns for 240
+bytes, against 30 to 45 ns for an empty entry. The hash need not resist chosen collisions, because it is encrypted, and
+whoever could aim at one already knows the entry.
+
+**A node's own resend** could run an id that is no UUIDv7 twice. A minimum window would not do, since a copy can be
+delayed without bound. An age in the record would drop the first request after an idle time above the window. The
+record names the expiry bucket that was open when the call began, and apply drops a copy once that bucket is forgotten.
+The price is 1 to 4 bytes a request.
+
+**An invalid tokens file** kept its previous contents, so a revocation with a typo did nothing. Refusing everyone turns a
+typo, or a half-copied file, into an outage, and a grace period only delays one of the two harms. Each `[[tokens]]` table
+is now parsed by itself, and an earlier credential stays valid while its own table does. The others get a retryable error.
+
+**An import row with a corrected event time** moved a returned container again. A tolerance around the old time would
+miss a wrong month, and comparing the other cells would refuse every shuttle run. Every earlier move took place before
+the container came back, so a second move to one receiver must be dated after that. The price: if the return has no
+event time, its commit time counts, and a late import of a real move before it needs `--batch`.
+
+**Remarks** of any member could push a history beyond a receipt, and beyond the search for an earlier holder. A cap would
+also refuse honest remarks, needs a counter in each row, and leaves movements, offers and proposed corrections. Instead
+a holder change links to the previous one, and stores that link only if other entries lie between. The search follows
+these links, and a history that is too long is proved as its holder changes, under another field name. A handoff after
+a handoff has the same bytes; its time was within the noise of a busy machine (380 to 1,350 ns on either side). `GetHolder`
+now returns the holder change, and no longer the container's last entry.
+
+**A REST body** has the same limit on list elements as a gRPC message.
 
 ## Not fixed
 
-- Any member can add 20,000 remarks to a container, after which its history no longer fits in one receipt; after 200,000,
-  the holder at an earlier time must be found by paging. Receipts by position still work. A cap for third parties would
-  not stop the holder.
 - The default quota lets one company add 25 MB a second to every node, until governance lowers it.
 - A customs company can grow a container's row to 16 KB with holds, which each later operation rewrites.
-- A leaf's salt depends on its index only. After a restore, someone who holds the disclosure of a lost entry can test
-  guesses of the new entry at that index, if a later proof shows its leaf hash.
 - Other companies see a company's leadership terms, commit latency and the timing of its batches, which hint at its load.
-- Reads from the archive check block checksums, not the Merkle root. Private segments are authenticated by their
-  encryption; whoever can write to the store can alter a shared entry that a node shows, but not its receipt.
-- A bootstrap could not tell that the company exists while all its other nodes were down. It now [waits for them](operations.md).
-- An import row whose event time was corrected is a new move.
-- A tokens file that no longer parses is logged, and its previous contents stay valid.
-- The estimate of gRPC buffers can be lowered by a client that has a valid credential and intends to, and a REST body has
-  no limit on its total number of list elements.
-- With a `request_id_window` below a request's timeout, a node's own resend can run an id that is no UUIDv7 twice.
+- The estimate of gRPC buffers can be lowered by a client that has a valid credential and intends to.
+- Once a member has added 20,000 remarks to a container, its other remarks and corrections are proved one by one, by
+  position. Two companies together can still exceed a receipt, by handing a container back and forth.
+- An import row that is "corrected" to a time after the container's return cannot be told from a new move.
