@@ -25,13 +25,18 @@ var loadNames = []string{custody.LoadUnknown: "", custody.LoadLaden: "laden", cu
 
 // encodeTransactions converts a request's transactions to contract payloads, which it appends to
 // buffer. Its error lists every invalid transaction.
-func encodeTransactions(contracts execution.Registry, buffer []byte, transactions []*nerovav1.Transaction) ([]ledger.Transaction, []byte, error) {
-	encoded := make([]ledger.Transaction, len(transactions))
+func encodeTransactions(contracts execution.Registry, buffer []byte, transactions transactionList) ([]ledger.Transaction, []byte, error) {
+	encoded := make([]ledger.Transaction, transactions.getCount())
 	var invalid invalidTransactionsError
-	for index, transaction := range transactions {
-		contractName, extended, err := appendPayload(contracts, buffer, transaction)
+	for index := range encoded {
+		var contractName string
+		var extended []byte
+		transaction, err := transactions.getTransaction(index)
+		if err == nil {
+			contractName, extended, err = appendPayload(contracts, buffer, transaction)
+		}
 		if err != nil {
-			invalid = append(invalid, &nerovav1.InvalidTransaction{Index: uint32(index), Message: err.Error()})
+			invalid = append(invalid, &nerovav1.InvalidTransaction{Index: uint32(index), Message: strings.Clone(err.Error())})
 			continue
 		}
 		encoded[index], buffer = ledger.Transaction{Contract: contractName, Payload: extended[len(buffer):]}, extended

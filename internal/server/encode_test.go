@@ -46,7 +46,7 @@ func describeEncoded(transaction *nerovav1.Transaction, encoded ledger.Transacti
 func TestEveryFieldSurvivesEncoding(t *testing.T) {
 	for _, text := range canonicalTransactions {
 		transaction := parseTransaction(t, text)
-		encoded, _, err := encodeTransactions(nil, nil, []*nerovav1.Transaction{transaction})
+		encoded, _, err := encodeTransactions(nil, nil, decodedTransactions{transaction})
 		require.NoError(t, err)
 		described := describeEncoded(transaction, encoded[0])
 		require.True(t, proto.Equal(transaction, described), "%s became %s", text, apijson.Marshal(described))
@@ -55,7 +55,7 @@ func TestEveryFieldSurvivesEncoding(t *testing.T) {
 
 func TestContainerOfAHolderConditionIsNormalized(t *testing.T) {
 	transaction := parseTransaction(t, `{"update":{"deletes":[{"key":"a"}],"holder_conditions":[{"container":"csqu 305438-3","holder":"port1"}]}}`)
-	encoded, _, err := encodeTransactions(nil, nil, []*nerovav1.Transaction{transaction})
+	encoded, _, err := encodeTransactions(nil, nil, decodedTransactions{transaction})
 	require.NoError(t, err)
 	require.Equal(t, "CSQU3054383", describeEncoded(transaction, encoded[0]).GetUpdate().HolderConditions[0].Container)
 }
@@ -70,7 +70,7 @@ func TestEveryCustodyKindHasItsField(t *testing.T) {
 func TestProposalWithAnUnusableAuthorityIsRefused(t *testing.T) {
 	for _, field := range []string{"add", "update"} {
 		text := `{"propose":{"change":{"` + field + `":[{"name":"port1","ca_certificates":"-----BEGIN CERTIFICATE-----"}]}}}`
-		_, _, err := encodeTransactions(nil, nil, []*nerovav1.Transaction{parseTransaction(t, text)})
+		_, _, err := encodeTransactions(nil, nil, decodedTransactions{parseTransaction(t, text)})
 		require.ErrorContains(t, err, `ca_certificates of "port1"`)
 	}
 }
@@ -82,7 +82,7 @@ func TestProposalThatWouldPublishAPrivateKeyOrDropAFieldIsRefused(t *testing.T) 
 		"PRIVATE KEY":   fmt.Sprintf(`{"update":[{"name":"port1","ca_certificates":%q}]}`, withKey),
 		"appears twice": `{"remove":["port1"],"remove":["port2"]}`,
 	} {
-		_, _, err := encodeTransactions(nil, nil, []*nerovav1.Transaction{parseTransaction(t, `{"propose":{"change":`+change+`}}`)})
+		_, _, err := encodeTransactions(nil, nil, decodedTransactions{parseTransaction(t, `{"propose":{"change":`+change+`}}`)})
 		require.ErrorContains(t, err, expected)
 	}
 }
@@ -91,7 +91,7 @@ func TestProposalThatWouldPublishAPrivateKeyOrDropAFieldIsRefused(t *testing.T) 
 func TestProposalThatEmptiesAListShowsIt(t *testing.T) {
 	const text = `{"propose":{"change":{"update":[{"name":"port1","roles":[],"prefixes":[]}]}}}`
 	transaction := parseTransaction(t, text)
-	encoded, _, err := encodeTransactions(nil, nil, []*nerovav1.Transaction{transaction})
+	encoded, _, err := encodeTransactions(nil, nil, decodedTransactions{transaction})
 	require.NoError(t, err)
 	require.Equal(t, string(transaction.GetPropose().Change), string(describeEncoded(transaction, encoded[0]).GetPropose().Change))
 }
@@ -108,7 +108,7 @@ func FuzzEncodeTransaction(f *testing.F) {
 		if transaction.UnmarshalVTUnsafe(data) != nil {
 			return
 		}
-		if encoded, _, err := encodeTransactions(nil, nil, []*nerovav1.Transaction{transaction}); err == nil {
+		if encoded, _, err := encodeTransactions(nil, nil, decodedTransactions{transaction}); err == nil {
 			require.Nil(t, describeEncoded(transaction, encoded[0]).GetCall())
 		}
 	})
@@ -117,7 +117,7 @@ func FuzzEncodeTransaction(f *testing.F) {
 // FuzzDescribeTransaction checks that any entry from another company gives a message that stock Protobuf accepts.
 func FuzzDescribeTransaction(f *testing.F) {
 	for _, text := range canonicalTransactions {
-		encoded, _, err := encodeTransactions(nil, nil, []*nerovav1.Transaction{parseTransaction(f, text)})
+		encoded, _, err := encodeTransactions(nil, nil, decodedTransactions{parseTransaction(f, text)})
 		require.NoError(f, err)
 		f.Add(encoded[0].Contract, encoded[0].Payload)
 	}

@@ -84,7 +84,8 @@ func (m *multiplexer) receiveFrames() error {
 		if err := m.waitForCapacity(); err != nil {
 			return err
 		}
-		frame, err := m.stream.Recv()
+		frame := new(requestFrame)
+		err := m.stream.RecvMsg(frame)
 		if errors.Is(err, io.EOF) {
 			m.update(func() { m.isInputClosed = true })
 			return nil
@@ -99,40 +100,41 @@ func (m *multiplexer) receiveFrames() error {
 }
 
 // handleFrame starts the frame's calls. An error ends the stream, which makes the client fail over.
-func (m *multiplexer) handleFrame(frame *nerovav1.MultiplexRequest) error {
+func (m *multiplexer) handleFrame(frame *requestFrame) error {
 	if err := m.credential.checkLevel(token.LevelRead); err != nil {
 		return err
 	}
 	if err := m.api.service.CheckAvailable(); err != nil {
 		return err
 	}
-	if len(frame.Calls) > nerovav1.MaxFrameCallCount {
-		return status.Errorf(codes.InvalidArgument, "frame has %d calls, limit %d", len(frame.Calls), nerovav1.MaxFrameCallCount)
+	if len(frame.calls) > nerovav1.MaxFrameCallCount {
+		return status.Errorf(codes.InvalidArgument, "frame has %d calls, limit %d", len(frame.calls), nerovav1.MaxFrameCallCount)
 	}
-	if len(frame.Calls) == 0 {
+	if len(frame.calls) == 0 {
 		m.update(func() { m.isPinged = true })
 		return nil
 	}
 	m.mutex.Lock()
-	m.unansweredCount += len(frame.Calls)
+	m.unansweredCount += len(frame.calls)
 	m.mutex.Unlock()
-	reads := frame.Calls[:0]
-	for _, call := range frame.Calls {
-		if submit, isSubmit := call.Request.(*nerovav1.Call_Submit); isSubmit {
-			m.startSubmit(call.Id, submit.Submit)
+	var reads []*nerovav1.Call
+	for _, call := range frame.calls {
+		if call.GetSubmit() != nil {
+			m.startSubmit(call)
 		} else {
-			reads = append(reads, call)
+			reads = append(reads, call.Call)
 		}
 	}
+	frame.releaseBuffer()
 	if len(reads) > 0 {
-		return m.startReads(reads, frame.MinimumPosition)
+		return m.startReads(reads, frame.header.MinimumPosition)
 	}
 	return nil
 }
 
-func (m *multiplexer) startSubmit(callID uint64, request *nerovav1.SubmitRequest) {
-	byteCount := (1 + len(request.GetTransactions())) * estimatedResultBytes
-	err := m.api.startSubmission(m.ctx, m.credential, request, func(finished *submission) {
+func (m *multiplexer) startSubmit(call frameCall) {
+	callID, byteCount := call.Id, (1+len(call.transactions))*estimatedResultBytes
+	err := m.api.startSubmission(m.ctx, m.credential, call.GetSubmit(), &encodedTransactions{encoded: call.transactions}, func(finished *submission) {
 		m.queueReplies(nil, queuedReply{reply: &nerovav1.Reply{Id: callID}, submission: finished, byteCount: byteCount})
 	})
 	if err != nil {
@@ -374,22 +376,29 @@ func (m *multiplexer) sendFrames() error {
 				return context.Cause(m.ctx)
 			}
 		}
-		frame := &nerovav1.MultiplexResponse{
-			Replies:  make([]*nerovav1.Reply, len(replies)),
-			Position: position, Node: m.api.options.NodeName, Leader: m.api.options.GetLeader(),
-		}
-		for index, queued := range replies {
-			frame.Replies[index] = m.completeReply(queued)
-		}
-		if err := m.stream.Send(frame); err != nil {
+		if err := m.sendFrame(replies, position); err != nil {
 			return err
 		}
 	}
 }
 
-func (m *multiplexer) completeReply(queued queuedReply) *nerovav1.Reply {
+func (m *multiplexer) sendFrame(replies []queuedReply, position string) error {
+	storage, _ := resultStorages.Get().(*resultStorage)
+	defer resultStorages.Put(storage)
+	defer storage.reset() // Send has encoded the frame when it returns.
+	frame := &nerovav1.MultiplexResponse{
+		Replies:  make([]*nerovav1.Reply, len(replies)),
+		Position: position, Node: m.api.options.NodeName, Leader: m.api.options.GetLeader(),
+	}
+	for index, queued := range replies {
+		frame.Replies[index] = m.completeReply(queued, storage)
+	}
+	return m.stream.Send(frame)
+}
+
+func (m *multiplexer) completeReply(queued queuedReply, storage *resultStorage) *nerovav1.Reply {
 	if queued.submission != nil {
-		response, err := m.api.finishSubmission(queued.submission)
+		response, err := m.api.finishSubmission(queued.submission, storage)
 		if err != nil {
 			return newErrorReply(queued.reply.Id, err).reply
 		}

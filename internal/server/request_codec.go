@@ -19,10 +19,18 @@ const minElementBytes = 2
 type requestCodec struct{ nerovav1.Codec }
 
 func (c requestCodec) Unmarshal(buffers mem.BufferSlice, value any) error {
-	if message, isMessage := value.(proto.Message); isMessage && buffers.Len() > minElementBytes*nerovav1.MaxElementCount {
+	message, isMessage := value.(proto.Message)
+	frame, isFrame := value.(*requestFrame)
+	if isFrame {
+		message, isMessage = &frame.header, true
+	}
+	if isMessage && buffers.Len() > minElementBytes*nerovav1.MaxElementCount {
 		if count := countElements(buffers.Materialize(), message.ProtoReflect().Descriptor()); count > nerovav1.MaxElementCount {
 			return fmt.Errorf("message has %d list elements, limit %d", count, nerovav1.MaxElementCount)
 		}
+	}
+	if isFrame {
+		return frame.decode(buffers)
 	}
 	return c.Codec.Unmarshal(buffers, value)
 }

@@ -68,7 +68,8 @@ type Options struct {
 	// CompleteStatus adds what the service does not know: the role, the proposer, the stall reason and
 	// the companies' health. It may be nil.
 	CompleteStatus func(context.Context, *nerovav1.NodeStatus)
-	// ObserveRequest, if not nil, is called for each write request that the node answers.
+	// ObserveRequest, if not nil, is called for each write request that the node answers. It must not
+	// retain response.
 	ObserveRequest func(scope contract.Scope, response *nerovav1.SubmitResponse, latency time.Duration)
 	Logger         *slog.Logger
 }

@@ -34,8 +34,21 @@ const (
 	pendingSharedReason  = "the consortium has not certified the request yet"
 )
 
-// payloadBuffers holds *[]byte. The service copies the payloads before Submit returns.
-var payloadBuffers = sync.Pool{New: func() any { return new([]byte) }}
+// scratchBuffers holds *[]byte, for frames and payloads. The service copies the payloads before Submit returns.
+var scratchBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// takeBuffer returns an empty buffer for returnBuffer.
+func takeBuffer() *[]byte {
+	buffer, _ := scratchBuffers.Get().(*[]byte)
+	*buffer = (*buffer)[:0]
+	return buffer
+}
+
+func returnBuffer(buffer *[]byte) {
+	if cap(*buffer) <= maxPooledBufferBytes {
+		scratchBuffers.Put(buffer)
+	}
+}
 
 // submission is a write request between its admission and its answer. It keeps no payload.
 type submission struct {
@@ -47,24 +60,23 @@ type submission struct {
 	err           error
 }
 
-// startSubmission returns a refusal, or calls done exactly once, possibly on the apply goroutine.
-func (a *ledgerAPI) startSubmission(ctx context.Context, presented *credential, request *nerovav1.SubmitRequest, done func(*submission)) error {
+// startSubmission returns a refusal, or calls done exactly once, possibly on the apply goroutine. It
+// takes the transactions from list instead of request.
+func (a *ledgerAPI) startSubmission(ctx context.Context, presented *credential, request *nerovav1.SubmitRequest, list transactionList, done func(*submission)) error {
 	if err := presented.checkLevel(token.LevelWrite); err != nil {
 		return err
 	}
-	if count := len(request.Transactions); count < 1 || count > nerovav1.MaxTransactionCount {
+	if count := list.getCount(); count < 1 || count > nerovav1.MaxTransactionCount {
 		return status.Errorf(codes.InvalidArgument, "request has %d transactions, expected 1 to %d", count, nerovav1.MaxTransactionCount)
 	}
 	timeout, err := getSubmitTimeout(ctx, request)
 	if err != nil {
 		return err
 	}
-	buffer, _ := payloadBuffers.Get().(*[]byte)
-	transactions, payloads, err := encodeTransactions(a.service.GetContracts(), (*buffer)[:0], request.Transactions)
-	if *buffer = payloads; cap(payloads) <= maxPooledBufferBytes {
-		defer payloadBuffers.Put(buffer)
-	}
-	if err != nil {
+	buffer := takeBuffer()
+	defer returnBuffer(buffer)
+	transactions, payloads, err := encodeTransactions(a.service.GetContracts(), *buffer, list)
+	if *buffer = payloads; err != nil {
 		return err
 	}
 	started := &submission{
@@ -74,7 +86,7 @@ func (a *ledgerAPI) startSubmission(ctx context.Context, presented *credential, 
 	if started.requestID == "" {
 		started.requestID = uuid.Must(uuid.NewV7()).String()
 	}
-	if request.Transactions[0].IsShared() {
+	if first, _ := list.getTransaction(0); first.IsShared() { // It has been decoded before.
 		started.scope = contract.Shared
 	}
 	for index := range transactions {
@@ -105,11 +117,11 @@ func getSubmitTimeout(ctx context.Context, request *nerovav1.SubmitRequest) (tim
 }
 
 // finishSubmission converts a finished submission to its answer.
-func (a *ledgerAPI) finishSubmission(finished *submission) (*nerovav1.SubmitResponse, error) {
+func (a *ledgerAPI) finishSubmission(finished *submission, storage *resultStorage) (*nerovav1.SubmitResponse, error) {
 	if finished.err != nil {
 		return nil, convertError(finished.err)
 	}
-	response := describeResponse(finished.requestID, finished.response, finished.contractNames)
+	response := describeResponse(finished.requestID, finished.response, finished.contractNames, storage)
 	if response.Status == nerovav1.Status_PENDING {
 		response.Reason = getPendingReason(finished.scope)
 	}
@@ -128,14 +140,34 @@ func getPendingReason(scope contract.Scope) string {
 	return pendingPrivateReason
 }
 
+// resultStorage holds the results of the responses in one message.
+type resultStorage struct{ results []nerovav1.Result }
+
+// resultStorages holds empty *resultStorage.
+var resultStorages = sync.Pool{New: func() any { return new(resultStorage) }}
+
+// allocateResults returns count zero results, which are valid until reset is called.
+func (s *resultStorage) allocateResults(count int) []nerovav1.Result {
+	if len(s.results)+count > cap(s.results) {
+		s.results = make([]nerovav1.Result, 0, max(count, 2*len(s.results)))
+	}
+	s.results = s.results[:len(s.results)+count]
+	return s.results[len(s.results)-count:]
+}
+
+func (s *resultStorage) reset() {
+	clear(s.results)
+	s.results = s.results[:0]
+}
+
 // describeResponse converts a response, given the contract of each of its transactions.
-func describeResponse(requestID string, response service.Response, contractNames []string) *nerovav1.SubmitResponse {
+func describeResponse(requestID string, response service.Response, contractNames []string, storage *resultStorage) *nerovav1.SubmitResponse {
 	described := &nerovav1.SubmitResponse{RequestId: requestID, Status: nerovav1.Status_PENDING}
 	if response.IsPending {
 		return described
 	}
 	// The results share one array, and their positions one string.
-	results := make([]nerovav1.Result, len(response.Outcomes))
+	results := storage.allocateResults(len(response.Outcomes))
 	described.Results = make([]*nerovav1.Result, len(results))
 	firstPosition := response.First.String()
 	prefix := firstPosition[:strings.IndexByte(firstPosition, ':')+1]
@@ -163,13 +195,13 @@ func describeResponse(requestID string, response service.Response, contractNames
 // Submit implements nerovav1.LedgerServer.
 func (a *ledgerAPI) Submit(ctx context.Context, request *nerovav1.SubmitRequest) (*nerovav1.SubmitResponse, error) {
 	done := make(chan *submission, 1)
-	if err := a.startSubmission(ctx, getCredential(ctx), request, func(finished *submission) { done <- finished }); err != nil {
+	if err := a.startSubmission(ctx, getCredential(ctx), request, decodedTransactions(request.Transactions), func(finished *submission) { done <- finished }); err != nil {
 		return nil, convertError(err)
 	}
 	// The service answers by the timeout. An error instead would claim that nothing was written.
 	finished := <-done
 	setPositionHeader(ctx, a.service.GetProgress())
-	return a.finishSubmission(finished)
+	return a.finishSubmission(finished, new(resultStorage))
 }
 
 // GetRequest implements nerovav1.LedgerServer.
@@ -187,7 +219,7 @@ func (a *ledgerAPI) GetRequest(ctx context.Context, request *nerovav1.GetRequest
 		if err != nil {
 			return nil, err
 		}
-		return describeResponse(request.RequestId, response, contractNames), nil
+		return describeResponse(request.RequestId, response, contractNames, new(resultStorage)), nil
 	})
 }
 
