@@ -3,9 +3,14 @@ package consortium_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha512"
 	"encoding/json"
+	"slices"
 	"testing"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
@@ -105,4 +110,31 @@ func FuzzParseConfig(f *testing.F) {
 			require.Equal(t, config.ComputeID(), config.Clone().ComputeID())
 		}
 	})
+}
+
+// The library's default rules accept a signature whose R has a component of small order. A company could put one in a
+// certificate, which receipts would then carry to verifiers that refuse it.
+func TestSignatureThatTheStandardLibraryRefusesIsRefused(t *testing.T) {
+	secret, nonce, text := scalar.NewFromUint64(7), scalar.NewFromUint64(11), []byte("checkpoint")
+	encodePoint := func(multiplier *scalar.Scalar, torsion *curve.EdwardsPoint) []byte {
+		point := curve.NewEdwardsPoint().MulBasepoint(curve.ED25519_BASEPOINT_TABLE, multiplier)
+		encoded, err := point.Add(point, torsion).MarshalBinary()
+		require.NoError(t, err)
+		return encoded
+	}
+	publicKey := encodePoint(secret, curve.EIGHT_TORSION[0])
+	keyring, err := consortium.NewKeyring(consortium.ID{}, &consortium.Config{Members: []consortium.Member{{SigningKey: publicKey}}})
+	require.NoError(t, err)
+	for index, torsion := range curve.EIGHT_TORSION {
+		var signature consortium.Signature
+		copy(signature[:], encodePoint(nonce, torsion))
+		digest := sha512.Sum512(slices.Concat(signature[:32], publicKey, text))
+		response, err := scalar.NewFromBytesModOrderWide(digest[:])
+		require.NoError(t, err)
+		require.NoError(t, response.Add(response.Mul(response, secret), nonce).ToBytes(signature[32:]))
+
+		require.True(t, voi.Verify(publicKey, text, signature[:]))
+		require.Equal(t, index == 0, ed25519.Verify(publicKey, text, signature[:]))
+		require.Equal(t, index == 0, keyring.VerifyText(0, text, signature))
+	}
 }

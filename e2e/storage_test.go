@@ -133,6 +133,18 @@ func TestCompanyThatLostEveryNodeIsRestoredFromABackup(t *testing.T) {
 	}
 }
 
+func TestBackupWithoutItsStateIsNotRestoredAsAnEmptyLedger(t *testing.T) {
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
+	company, backupDirectory := c.Companies[0], filepath.Join(t.TempDir(), "backup")
+	c.putBookings(company, 0, 100)
+	c.createBackup(company, backupDirectory)
+	require.NoError(t, c.Down(c.newContext()))
+	require.NoError(t, os.RemoveAll(company.Nodes[0].DataDirectory))
+	require.NoError(t, os.RemoveAll(filepath.Join(backupDirectory, "current", "state")))
+	_, err := c.RunCommand(c.newContext(), "backup", "restore", "--config", company.Nodes[0].ConfigFile, "--generation", "2", "--from", backupDirectory)
+	require.ErrorContains(t, err, "damaged")
+}
+
 func TestCompanyIsRestoredFromASurvivingNode(t *testing.T) {
 	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
 	company, survivor := c.Companies[0], filepath.Join(t.TempDir(), "survivor")

@@ -65,7 +65,8 @@ func RestoreBackup(ctx context.Context, configFile string, extensions Extensions
 
 func (s *settings) restoreStorage(ctx context.Context, backupDirectory string, generation uint64) (err error) {
 	// A surviving node's storage directory has no description. Opening the replica checks its company.
-	if _, err := s.readBackupFile(backupDirectory); err != nil && !errors.Is(err, os.ErrNotExist) {
+	backup, err := s.readBackupFile(backupDirectory)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	stagingDirectory := s.getStorageDirectory() + durable.TemporarySuffix
@@ -80,16 +81,21 @@ func (s *settings) restoreStorage(ctx context.Context, backupDirectory string, g
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.startGeneration(restored, generation), restored.Close()); err != nil {
+	if err := errors.Join(s.startGeneration(restored, backup, generation), restored.Close()); err != nil {
 		return err
 	}
 	return durable.Rename(s.fs, stagingDirectory, s.getStorageDirectory())
 }
 
-func (s *settings) startGeneration(restored *replica.Replica, generation uint64) error {
+func (s *settings) startGeneration(restored *replica.Replica, backup Backup, generation uint64) error {
 	progress, err := restored.GetProgress()
 	if err != nil {
 		return err
+	}
+	// A missing state directory opens as an empty ledger.
+	if progress.PrivateSize < backup.PrivateSize || progress.Applied.Size < backup.SharedSize {
+		return fmt.Errorf("the backup is damaged: it has %d private and %d shared entries, but %s lists %d and %d",
+			progress.PrivateSize, progress.Applied.Size, backupFileName, backup.PrivateSize, backup.SharedSize)
 	}
 	current := uint64(len(progress.GenerationStarts))
 	if generation <= current {

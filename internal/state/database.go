@@ -55,11 +55,14 @@ func (s *Store) openDatabase(blockCacheBytes int64, disableBackgroundWork bool) 
 	}
 	s.pebbleOptions = s.createPebbleOptions(blockCacheBytes, disableBackgroundWork)
 	s.pebbleOptions.Lock = lock
-	if s.database, err = pebble.Open(s.directory, s.pebbleOptions); err != nil {
+	if err = checkManifest(s.fs, s.directory); err == nil {
+		s.database, err = pebble.Open(s.directory, s.pebbleOptions)
+	}
+	if err != nil {
 		// Pebble does not mark every parse error or missing file as corruption.
 		if s.Err() != nil {
 			err = s.Err()
-		} else if errors.Is(err, fs.ErrNotExist) || !isSystemError(err) {
+		} else if !errors.Is(err, ErrDamaged) && (errors.Is(err, fs.ErrNotExist) || !isSystemError(err)) {
 			err = fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
 		return errors.Join(err, lock.Close())

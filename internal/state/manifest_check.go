@@ -1,0 +1,83 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math/bits"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Pebble's manifest has LevelDB's log format: blocks of chunks, each a masked CRC-32C of its type and
+// payload, a 16-bit payload length, the type and the payload. Package record reads the format, but cannot
+// continue after an invalid chunk.
+const (
+	manifestBlockBytes = 32 << 10
+	chunkHeaderBytes   = 7
+	checksumMask       = 0xa282ead8
+
+	// A record is one chunk of fullChunkType, or starts with one of firstChunkType.
+	fullChunkType  = 1
+	firstChunkType = 2
+)
+
+// checkManifest returns ErrDamaged where Pebble would open an earlier flush or an empty database without an
+// error, and delete the later tables. Pebble takes any invalid record for an incomplete write, but it syncs
+// each record, so only the last can be one.
+func checkManifest(fs vfs.FS, directory string) error {
+	description, err := pebble.Peek(directory, fs)
+	if err != nil {
+		return err
+	}
+	if !description.Exists {
+		names, err := fs.List(directory)
+		if slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") }) {
+			return fmt.Errorf("%w: there are tables, but no marker names a manifest", ErrDamaged)
+		}
+		return err
+	}
+	file, err := fs.Open(description.ManifestFilename)
+	if err != nil {
+		return err
+	}
+	manifest, err := io.ReadAll(file)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	validBytes := 0
+	for chunkBytes := measureChunk(manifest); chunkBytes > 0; chunkBytes = measureChunk(manifest[validBytes:]) {
+		validBytes += chunkBytes
+		if paddingBytes := manifestBlockBytes - validBytes%manifestBlockBytes; paddingBytes < chunkHeaderBytes {
+			validBytes = min(validBytes+paddingBytes, len(manifest))
+		}
+	}
+	for offset := validBytes; offset+chunkHeaderBytes <= len(manifest); offset++ {
+		chunkType := manifest[offset+chunkHeaderBytes-1]
+		if (chunkType == fullChunkType || chunkType == firstChunkType) && measureChunk(manifest[offset:]) > 0 {
+			return fmt.Errorf("%w: %s has an invalid record at offset %d, before a valid one", ErrDamaged, description.ManifestFilename, validBytes)
+		}
+	}
+	return nil
+}
+
+// measureChunk returns the length of the valid chunk that data starts with, or 0.
+func measureChunk(data []byte) int {
+	if len(data) < chunkHeaderBytes {
+		return 0
+	}
+	end := chunkHeaderBytes + int(binary.LittleEndian.Uint16(data[4:]))
+	if end > min(len(data), manifestBlockBytes) {
+		return 0
+	}
+	checksum := crc32.Checksum(data[chunkHeaderBytes-1:end], crc32.MakeTable(crc32.Castagnoli))
+	if binary.LittleEndian.Uint32(data) != bits.RotateLeft32(checksum, -15)+checksumMask {
+		return 0
+	}
+	return end
+}
