@@ -77,6 +77,33 @@ func TestFailedProposerPausesRequestsBriefly(t *testing.T) {
 	}
 }
 
+func TestTwoFaultyProposersInARowDelayRequestsBriefly(t *testing.T) {
+	for name, fail := range map[string]func(*network){
+		"censor": func(n *network) {
+			n.setByzantine(fault.Byzantine{Modes: []string{"censor"}, Victims: []string{"company7"}}, 0, 1)
+		},
+		"censor and slow": func(n *network) {
+			n.setByzantine(fault.Byzantine{Modes: []string{"censor", "slow"}, Victims: []string{"company7"}}, 0, 1)
+		},
+		"slow":         func(n *network) { n.setByzantine(fault.Byzantine{Modes: []string{"slow"}}, 0, 1) },
+		"wrong clocks": func(n *network) { n.companies[0].clockOffset, n.companies[1].clockOffset = time.Hour, time.Hour },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnEngines(t, 9, func(t *testing.T, n *network) {
+				for _, c := range n.companies {
+					c.logDelay = 10 * time.Millisecond
+				}
+				n.runLoad(time.Second, 100*time.Millisecond, 4, 7)
+				fail(n)
+				n.runLoad(4*time.Second, 50*time.Millisecond, 4, 7)
+				n.requireSettled(time.Second)
+				n.requireView(2)
+				require.Less(t, n.takeMaxLatency(), maxPause)
+			})
+		})
+	}
+}
+
 func TestScenario10OriginCannotFrameProposer(t *testing.T) {
 	t.Run("withholds its batches from the proposer", func(t *testing.T) {
 		runOnEngines(t, 4, func(t *testing.T, n *network) {

@@ -12,6 +12,9 @@ const (
 	// baseTimeout is how long a batch may wait for its decision, a view change
 	// for its end, and a connected proposer for its next heartbeat.
 	baseTimeout = 650 * time.Millisecond
+	// baseSuccessorTimeout replaces baseTimeout for the work that a new proposer
+	// inherits: see isSuccessorOverdue.
+	baseSuccessorTimeout = 300 * time.Millisecond
 	// baseForwardDelay is when a waiting batch is forwarded to the proposer.
 	baseForwardDelay = 40 * time.Millisecond
 	// baseTurnaround is when a forwarded batch starts to count as late.
@@ -50,6 +53,12 @@ type viewTimers struct {
 	uselessScore int
 	// failedViewCount counts the views since the last certificate.
 	failedViewCount int
+	// viewStartedAt is when the company entered the view. successorIndex is 1 if the
+	// previous view lasted over two timeouts, and otherwise 1 more than in that view.
+	viewStartedAt  time.Duration
+	successorIndex int
+	// inheritedWaitAt is oldestWaitAt for the batches that arrived before viewStartedAt.
+	inheritedWaitAt time.Duration
 }
 
 func (t *viewTimers) countBlock(isUseful bool) {
@@ -69,7 +78,7 @@ func (e *epoch) getTimeout() time.Duration {
 func (e *epoch) getForwardDelay() time.Duration { return baseForwardDelay + e.latency }
 
 func (e *epoch) restartTimers() {
-	e.timers.startedAt, e.timers.progressAt, e.timers.oldestWaitAt = e.now, e.now, never
+	e.timers.startedAt, e.timers.progressAt, e.timers.oldestWaitAt, e.timers.inheritedWaitAt = e.now, e.now, never, never
 	e.restartForwarding()
 }
 
@@ -83,6 +92,11 @@ func (e *epoch) restartForwarding() {
 func (e *epoch) observeView(previous global.Status) {
 	if e.view.View != previous.View {
 		e.viewChangeCount++
+		if e.now > e.timers.viewStartedAt+2*e.getTimeout() {
+			e.timers.successorIndex = 0
+		}
+		e.timers.viewStartedAt = e.now
+		e.timers.successorIndex++
 		e.timers.failedViewCount++
 		e.timers.lateness, e.timers.quotaExcess, e.timers.uselessScore = 0, 0, 0
 		e.options.Logger.Info("view changes", "view", e.view.View, "proposer", e.config.Members[e.view.Proposer].Name)
@@ -121,12 +135,16 @@ func (e *epoch) checkProposer() {
 	if e.signer == nil {
 		return
 	}
-	e.timers.oldestWaitAt = never
+	e.timers.oldestWaitAt, e.timers.inheritedWaitAt = never, never
 	if e.isLagging() && e.view.IsActive {
 		e.restartTimers()
 	} else if e.view.IsActive && !e.isEnding {
 		for index := range e.origins {
-			e.timers.oldestWaitAt = min(e.timers.oldestWaitAt, e.forwardBatches(index))
+			waitAt, pool := e.forwardBatches(index), &e.origins[index]
+			e.timers.oldestWaitAt = min(e.timers.oldestWaitAt, waitAt)
+			if waitAt != never && pool.batches[pool.decided.number+1].arrivedAt < e.timers.viewStartedAt {
+				e.timers.inheritedWaitAt = min(e.timers.inheritedWaitAt, waitAt)
+			}
 		}
 	}
 	if e.view.HasComplained {
@@ -180,6 +198,8 @@ func (e *epoch) findComplaint() string {
 		return "proven to equivocate"
 	case (hasUncertifiedSlot || !e.view.IsActive || e.hasUndecidedBatch()) && e.isDown(e.members[e.view.Proposer]):
 		return "down"
+	case e.isSuccessorOverdue():
+		return "inherited work timed out"
 	case !e.view.IsActive:
 		if e.isDue(timers.startedAt + timeout) {
 			return "view change timed out"
@@ -196,6 +216,22 @@ func (e *epoch) findComplaint() string {
 		return "blocks are empty or hold replays"
 	}
 	return ""
+}
+
+// isSuccessorOverdue reports whether the proposer has failed to start its view and
+// to order the batches that waited for it, both within one short timeout. Two faulty
+// proposers in a row would otherwise cost up to three whole timeouts. It applies to
+// f - 1 views in a row at most, so a slow consortium still gets its whole timeout.
+func (e *epoch) isSuccessorOverdue() bool {
+	timers := &e.timers
+	if timers.successorIndex == 0 || timers.successorIndex >= e.config.FaultCount {
+		return false
+	}
+	deadline := max(timers.viewStartedAt, timers.resumedAt) + baseSuccessorTimeout + 2*e.latency
+	if e.view.IsActive {
+		deadline = max(deadline, timers.inheritedWaitAt+baseTurnaround+e.latency)
+	}
+	return e.isDue(deadline)
 }
 
 // isDown reports whether other, which is nil for the company itself, cannot propose.
