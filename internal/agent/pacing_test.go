@@ -75,3 +75,21 @@ func TestSlowWeavesDoNotRaiseTheWeavingLimit(t *testing.T) {
 		require.Greater(t, runLoadOnSlowCompany(n, 400*time.Millisecond), uint64(40_000))
 	})
 }
+
+func TestCompanyWithSlowCommitsCatchesUpUnderLoad(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		lagging := n.companies[3]
+		lagging.logDelay = 300 * time.Millisecond
+		lagging.stopAgent()
+		for round := range 80 {
+			if round == 50 {
+				lagging.startAgent()
+				lagging.submit(1)
+			}
+			n.companies[1].submit(2000)
+			n.runFor(100 * time.Millisecond)
+		}
+		require.Empty(t, lagging.pending)
+		n.requireSettled(time.Second)
+	})
+}
