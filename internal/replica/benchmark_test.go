@@ -44,6 +44,7 @@ const (
 // applyBenchmark drives one replica on a real file system, with flushes in the background.
 type applyBenchmark struct {
 	*testing.B
+	options      replica.Options
 	replica      *replica.Replica
 	random       *rand.Rand
 	members      []consortium.Member
@@ -61,21 +62,22 @@ func newApplyBenchmark(b *testing.B) *applyBenchmark {
 	contracts, err := execution.NewRegistry(records.Contract{}, custody.Contract{})
 	require.NoError(b, err)
 	config, secret, directory := consortiumtest.New("pbft", benchmarkMemberCount+1, 2).Config, ledger.NewSecret([32]byte{1}), b.TempDir()
-	opened, err := replica.Open(replica.Options{
+	options := replica.Options{
 		Company: config.Members[0].Name, Genesis: config, Secret: secret, Contracts: contracts,
 		OpenStorage: func() (*storage.Storage, error) {
 			return storage.Open(vfs.Default, directory, storage.Options{Secret: secret})
 		},
-	})
+	}
+	opened, err := replica.Open(options)
 	require.NoError(b, err)
 	a := &applyBenchmark{
-		B: b, replica: opened, random: rand.New(rand.NewPCG(1, 2)), members: config.Members[1:],
+		B: b, options: options, replica: opened, random: rand.New(rand.NewPCG(1, 2)), members: config.Members[1:],
 		flushResult: make(chan error, 1), evictionData: make([]byte, evictionBytes),
 	}
 	a.flushResult <- nil
 	b.Cleanup(func() {
 		require.NoError(b, <-a.flushResult)
-		require.NoError(b, opened.Close())
+		require.NoError(b, a.replica.Close())
 		runtime.UnlockOSThread()
 	})
 	a.applyRecords(encodeAgentRecord(a.record))
@@ -184,7 +186,24 @@ func BenchmarkPut(b *testing.B) {
 }
 
 // BenchmarkHandoff is meant for -benchtime 5000x. Its containers are uniform, the worst case for a flush.
-func BenchmarkHandoff(b *testing.B) {
+func BenchmarkHandoff(b *testing.B) { runHandoffs(b, false) }
+
+// BenchmarkHandoffAfterRestart is meant for -benchtime 1000x. It reports the time to open, too.
+func BenchmarkHandoffAfterRestart(b *testing.B) { runHandoffs(b, true) }
+
+// restart reopens the replica after a flush, and returns the CPU time of opening it.
+func (a *applyBenchmark) restart() time.Duration {
+	a.startFlush()
+	a.waitForFlush()
+	require.NoError(a, a.replica.Close())
+	start := a.getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
+	opened, err := replica.Open(a.options)
+	require.NoError(a, err)
+	a.replica = opened
+	return a.getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID) - start
+}
+
+func runHandoffs(b *testing.B, restartsFirst bool) {
 	a := newApplyBenchmark(b)
 	// containers lists the numbers that each member holds.
 	var containers [benchmarkMemberCount][][custody.NumberLength]byte
@@ -195,6 +214,9 @@ func BenchmarkHandoff(b *testing.B) {
 			containers[origin], serial = append(containers[origin], [custody.NumberLength]byte([]byte(number))), serial+1
 			return custody.Operation{Kind: custody.KindRegister, Container: number}
 		})
+	}
+	if restartsFirst {
+		defer b.ReportMetric(a.restart().Seconds(), "open-s")
 	}
 	a.measureSteps(benchmarkMemberCount*handoffsPerBatch, func() {
 		a.applySlot(handoffsPerBatch, func(origin int) custody.Operation {

@@ -108,6 +108,8 @@ func (r *Replica) load() error {
 	r.executor = execution.NewExecutor(r.options.Contracts, opened.State, r.options.CheckEngine)
 	r.metadata = metadata{lastBatchNumbers: map[string]uint64{}, agent: agentlog.NewState()}
 	if stored := opened.GetMetadata(); len(stored) > 0 {
+		// Replay and catch-up would otherwise read most containers from the disk, one at a time.
+		opened.State.Preload([]byte{execution.SharedKeyPrefix}, []byte{execution.SharedKeyPrefix + 1})
 		err = r.decodeMetadata(stored)
 	} else {
 		err = r.startChains()

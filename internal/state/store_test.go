@@ -242,6 +242,28 @@ func TestBoundsCoverEveryKeyspaceOfATable(t *testing.T) {
 	}
 }
 
+func TestPreloadCachesOnlyItsRangeAndAtMostHalfTheCache(t *testing.T) {
+	fs, options := vfs.NewMem(), Options{CacheBytes: 1 << 20}
+	store := openStore(t, fs, testDirectory, options)
+	const rowCount = 20_000
+	store.Put([]byte("a"), nil)
+	for number := range rowCount {
+		store.Put(fmt.Appendf(nil, "b%05d", number), []byte("a value of 20 bytes."))
+	}
+	store.Delete([]byte("b00001"))
+	require.NoError(t, store.BeginFlush(nil).Commit())
+	require.NoError(t, store.Close())
+
+	store = openStore(t, fs, testDirectory, options)
+	store.Preload([]byte("b"), []byte("c"))
+	for key, expected := range map[string]string{"a": "", "b00000": "a value of 20 bytes.", "b00001": "", "b01000": "a value of 20 bytes.", "b19999": ""} {
+		value, _, isCached := store.cache.lookUp([]byte(key))
+		require.Equal(t, expected != "", isCached, key)
+		require.Equal(t, expected, string(value), key)
+	}
+	require.NoError(t, store.Err())
+}
+
 func TestCachedGetAndPutDoNotAllocate(t *testing.T) {
 	store := openStore(t, vfs.NewMem(), testDirectory, Options{})
 	key, value := []byte("key"), []byte("value")
