@@ -80,17 +80,21 @@ type Event struct {
 	OutsideParty string
 }
 
-// normalize rewrites the fields that have several accepted spellings.
+// normalize rewrites the fields that have several accepted spellings, and checks them.
 func (e *Event) normalize() (err error) {
 	e.Type = strings.ToUpper(strings.TrimSpace(e.Type))
-	e.Location, err = ParseLocation(e.Location)
-	return err
+	if e.Location, err = ParseLocation(e.Location); err != nil {
+		return err
+	}
+	if e.Type != "" && !slices.Contains(eventTypes, e.Type) {
+		return fmt.Errorf("event type %+.32q is not one of %s", e.Type, strings.Join(eventTypes, ", "))
+	}
+	return nil
 }
 
+// validate leaves Type to normalize and readEvent.
 func (e *Event) validate() error {
 	switch {
-	case e.Type != "" && !slices.Contains(eventTypes, e.Type):
-		return fmt.Errorf("event type %+.32q is not one of %s", e.Type, strings.Join(eventTypes, ", "))
 	case e.Time.UnixMilli < 0 || e.Time.UnixMilli > maxTime:
 		return fmt.Errorf("event time of %d Unix milliseconds is outside the years 1970 to 9999", e.Time.UnixMilli)
 	case e.Time.OffsetMinutes < -maxOffsetMinutes || e.Time.OffsetMinutes > maxOffsetMinutes:

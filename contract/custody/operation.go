@@ -223,19 +223,20 @@ func (o *Operation) normalize() (err error) {
 	return o.Event.normalize()
 }
 
-func (o *Operation) getPresenceBits() (bits uint64) {
+func (o *Operation) getPresenceBits() uint64 {
 	event := &o.Event
 	isEventEmpty := event.Type == "" && event.Time.IsZero() && event.Location == "" && event.Load == LoadUnknown &&
 		len(event.Seals) == 0 && event.Remark == "" && event.OutsideParty == ""
-	for index, isPresent := range [...]bool{
-		o.Container != "", o.Company != "", o.ExpectedVersion != 0, !isEventEmpty,
-		o.Deadline != 0, o.OfferExpiry != 0, o.Reference != 0, o.AsMarked, o.Reverse,
-	} {
+	selectBit := func(isPresent bool, bit uint64) uint64 {
 		if isPresent {
-			bits |= 1 << index
+			return bit
 		}
+		return 0
 	}
-	return bits
+	return selectBit(o.Container != "", hasContainer) | selectBit(o.Company != "", hasCompany) |
+		selectBit(o.ExpectedVersion != 0, hasExpectedVersion) | selectBit(!isEventEmpty, hasEvent) |
+		selectBit(o.Deadline != 0, hasDeadline) | selectBit(o.OfferExpiry != 0, hasOfferExpiry) |
+		selectBit(o.Reference != 0, hasReference) | selectBit(o.AsMarked, hasAsMarked) | selectBit(o.Reverse, hasReverse)
 }
 
 // validate checks everything that does not depend on the state.

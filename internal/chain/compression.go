@@ -36,7 +36,7 @@ var compressorPool = sync.Pool{New: func() any {
 
 var decompressorPool = sync.Pool{New: func() any {
 	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1),
-		zstd.WithDecoderMaxMemory(maxBodyBytes), zstd.WithDecodeAllCapLimit(true))
+		zstd.WithDecoderLowmem(false), zstd.WithDecoderMaxMemory(maxBodyBytes), zstd.WithDecodeAllCapLimit(true))
 	if err != nil {
 		panic(fmt.Sprintf("chain: invalid Zstandard decoder options: %v", err))
 	}
