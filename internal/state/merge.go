@@ -2,6 +2,9 @@ package state
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math"
+	"math/bits"
 	"sort"
 )
 
@@ -16,24 +19,58 @@ type runCursor struct {
 	key     []byte
 	data    rowData
 	offsets []uint32
-	// recency is higher for a chunk that was written later.
-	recency int
 }
 
-func (c *runCursor) precedes(other *runCursor) bool {
-	order := bytes.Compare(c.key, other.key)
-	return order < 0 || order == 0 && c.recency > other.recency
+// keyCode is an offset-value code: it describes a key by the position and value of the first byte
+// that differs from a lower key, its base. Two different codes with one base order their keys, so
+// most comparisons read no key, however long a prefix the keys share.
+type keyCode uint32
+
+const (
+	codeOfEqualKey     keyCode = 0
+	codeOfExhaustedRun keyCode = math.MaxUint32
+)
+
+// encodeKey returns the code of key for a base that shares prefixBytes with it.
+func encodeKey(key []byte, prefixBytes int) keyCode {
+	if prefixBytes == len(key) {
+		return codeOfEqualKey
+	}
+	return keyCode(MaxKeyBytes-prefixBytes)<<8 | keyCode(key[prefixBytes])
+}
+
+// measureCommonPrefix returns the length of the prefix of two keys, which is at least knownBytes.
+func measureCommonPrefix(a, b []byte, knownBytes int) int {
+	length, limit := knownBytes, min(len(a), len(b))
+	for ; length+8 <= limit; length += 8 {
+		if difference := binary.LittleEndian.Uint64(a[length:]) ^ binary.LittleEndian.Uint64(b[length:]); difference != 0 {
+			return length + bits.TrailingZeros64(difference)/8
+		}
+	}
+	for length < limit && a[length] == b[length] {
+		length++
+	}
+	return length
+}
+
+// mergeNode is the current key of the run at runIndex.
+type mergeNode struct {
+	code     keyCode
+	runIndex uint32
 }
 
 // rowMerger yields the latest unflushed row of each key, in key order, deleted rows included.
 type rowMerger struct {
-	// heap is a binary min-heap of the cursors that have rows left.
-	heap []*runCursor
+	// runs are ordered oldest first.
+	runs []runCursor
+	// nodes is a tournament tree whose leaf len(runs) + i is run i. nodes[0] is the winner. Every
+	// other node holds the loser of its comparison, with that comparison's winner as its base.
+	nodes []mergeNode
 }
 
 func newRowMerger(rows unflushedRows, bounds keyRange) *rowMerger {
 	merger := &rowMerger{}
-	for recency, sealed := range rows.sealedChunks {
+	for _, sealed := range rows.sealedChunks {
 		offsets := sealed.getSortedOffsets()
 		findLowerBound := func(key []byte) int {
 			return sort.Search(len(offsets), func(i int) bool { return bytes.Compare(sealed.data.getKey(offsets[i]), key) >= 0 })
@@ -41,61 +78,90 @@ func newRowMerger(rows unflushedRows, bounds keyRange) *rowMerger {
 		if bounds.end != nil {
 			offsets = offsets[:findLowerBound(bounds.end)]
 		}
-		merger.addRun(sealed.data, offsets[findLowerBound(bounds.start):], recency)
+		merger.addRun(sealed.data, offsets[findLowerBound(bounds.start):])
 	}
-	merger.addRun(rows.openRows, rows.openRows.sortRows(bounds), len(rows.sealedChunks))
-	for index := len(merger.heap)/2 - 1; index >= 0; index-- {
-		merger.siftDown(index)
+	merger.addRun(rows.openRows, rows.openRows.sortRows(bounds))
+	merger.nodes = []mergeNode{{code: codeOfExhaustedRun}}
+	if len(merger.runs) > 0 {
+		merger.nodes = make([]mergeNode, len(merger.runs))
+		merger.nodes[0] = merger.buildSubtree(1)
 	}
 	return merger
 }
 
-func (m *rowMerger) addRun(data rowData, offsets []uint32, recency int) {
+func (m *rowMerger) addRun(data rowData, offsets []uint32) {
 	if len(offsets) > 0 {
-		m.heap = append(m.heap, &runCursor{data.getKey(offsets[0]), data, offsets, recency})
+		m.runs = append(m.runs, runCursor{data.getKey(offsets[0]), data, offsets})
 	}
+}
+
+// buildSubtree returns the winner below the node at index, with the empty key as its base.
+func (m *rowMerger) buildSubtree(index int) (winner mergeNode) {
+	if runIndex := index - len(m.runs); runIndex >= 0 {
+		return mergeNode{encodeKey(m.runs[runIndex].key, 0), uint32(runIndex)}
+	}
+	winner, m.nodes[index] = m.compareKeys(m.buildSubtree(2*index), m.buildSubtree(2*index+1), 0)
+	return winner
+}
+
+// compareKeys orders two nodes whose keys share knownBytes. Of equal keys the newer one wins.
+func (m *rowMerger) compareKeys(a, b mergeNode, knownBytes int) (winner, loser mergeNode) {
+	keyOfA, keyOfB := m.runs[a.runIndex].key, m.runs[b.runIndex].key
+	prefixBytes := measureCommonPrefix(keyOfA, keyOfB, knownBytes)
+	codeOfA, codeOfB := encodeKey(keyOfA, prefixBytes), encodeKey(keyOfB, prefixBytes)
+	if codeOfA < codeOfB || codeOfA == codeOfB && a.runIndex > b.runIndex {
+		return a, mergeNode{codeOfB, b.runIndex}
+	}
+	return b, mergeNode{codeOfA, a.runIndex}
 }
 
 // popRow returns the next row, or false at the end. The row stays valid.
 func (m *rowMerger) popRow() (row, bool) {
-	if len(m.heap) == 0 {
+	if m.nodes[0].code == codeOfExhaustedRun {
 		return row{}, false
 	}
-	popped := m.heap[0].data.getRow(m.heap[0].offsets[0])
-	m.advanceFirstCursor()
-	for len(m.heap) > 0 && bytes.Equal(m.heap[0].key, popped.key) {
-		m.advanceFirstCursor()
+	run := &m.runs[m.nodes[0].runIndex]
+	data, offset := run.data, run.offsets[0]
+	for m.advanceWinner(); m.nodes[0].code == codeOfEqualKey; {
+		m.advanceWinner()
 	}
-	return popped, true
+	return data.getRow(offset), true
 }
 
-func (m *rowMerger) advanceFirstCursor() {
-	if first := m.heap[0]; len(first.offsets) > 1 {
-		first.offsets = first.offsets[1:]
-		// Sorted rows are scattered in their chunk.
-		if len(first.offsets)%prefetchGroupCount == 0 {
-			var group prefetchGroup
-			for _, offset := range first.offsets[:prefetchGroupCount] {
-				group.addRow(first.data[offset:])
+// advanceWinner replaces the winner with the next key, whose base it becomes.
+func (m *rowMerger) advanceWinner() {
+	winner := m.nodes[0]
+	winner.code = m.runs[winner.runIndex].advance()
+	for index := (len(m.runs) + int(winner.runIndex)) / 2; index > 0; index /= 2 {
+		other := m.nodes[index]
+		if other.code == winner.code && other.code != codeOfExhaustedRun {
+			knownBytes := 0
+			if other.code != codeOfEqualKey {
+				knownBytes = MaxKeyBytes - int(other.code>>8) + 1
 			}
-			group.prefetch()
+			winner, other = m.compareKeys(winner, other, knownBytes)
+		} else if other.code < winner.code {
+			winner, other = other, winner
 		}
-		first.key = first.data.getKey(first.offsets[0])
-	} else {
-		last := len(m.heap) - 1
-		m.heap[0], m.heap = m.heap[last], m.heap[:last]
+		m.nodes[index] = other
 	}
-	m.siftDown(0)
+	m.nodes[0] = winner
 }
 
-func (m *rowMerger) siftDown(index int) {
-	for child := 2*index + 1; child < len(m.heap); index, child = child, 2*child+1 {
-		if child+1 < len(m.heap) && m.heap[child+1].precedes(m.heap[child]) {
-			child++
-		}
-		if !m.heap[child].precedes(m.heap[index]) {
-			return
-		}
-		m.heap[index], m.heap[child] = m.heap[child], m.heap[index]
+// advance moves to the next row, and returns the code of its key with the previous one as the base.
+func (c *runCursor) advance() keyCode {
+	if c.offsets = c.offsets[1:]; len(c.offsets) == 0 {
+		return codeOfExhaustedRun
 	}
+	// Sorted rows are scattered in their chunk.
+	if len(c.offsets)%prefetchGroupCount == 1 && len(c.offsets) > 1 {
+		var group prefetchGroup
+		for _, offset := range c.offsets[1:][:prefetchGroupCount] {
+			group.addRow(c.data[offset:])
+		}
+		group.prefetch()
+	}
+	previous := c.key
+	c.key = c.data.getKey(c.offsets[0])
+	return encodeKey(c.key, measureCommonPrefix(previous, c.key, 0))
 }

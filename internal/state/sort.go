@@ -74,13 +74,7 @@ func (d rowData) sortOffsets(offsets, scratch []uint32, depth int) {
 func (d rowData) findFirstDifference(offsets []uint32, depth int) int {
 	shared := d.getKey(offsets[0])[depth:]
 	for _, offset := range offsets[1:] {
-		if suffix := d.getKey(offset)[depth:]; !bytes.HasPrefix(suffix, shared) {
-			length := 0
-			for length < len(suffix) && suffix[length] == shared[length] {
-				length++
-			}
-			shared = shared[:length]
-		}
+		shared = shared[:measureCommonPrefix(shared, d.getKey(offset)[depth:], 0)]
 		if len(shared) == 0 {
 			break
 		}
