@@ -7,47 +7,60 @@ import (
 	"runtime/metrics"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/prometheus/procfs"
 )
 
 const (
-	// unbatchedWriteBytes is what the generator and the SDK allocate for a write that is a request of its own.
+	// The generator and the SDK allocate about this much for a write in an automatic batch, and for one
+	// that is a request of its own.
+	batchedWriteBytes   = 1000
 	unbatchedWriteBytes = 2600
+	// collectionInterval is the intended time between collections. On a saturated machine each stops the
+	// generator for up to 12 ms.
+	collectionInterval = 10 * time.Second
 	// From minDeferringConnectionCount connections on, a collection is a pause of tens of milliseconds:
 	// every goroutine that allocates during it must first scan 64 KiB.
 	minDeferringConnectionCount = 1000
 	// memoryShareDivisor leaves the rest of the available memory to local nodes.
 	memoryShareDivisor = 4
+	minGrowthBytes     = 768 << 20
 	touchedChunkBytes  = 8 << 20
 )
 
-// prepareHeap collects, and touches the memory that the heap will grow into. Real clients with many
-// connections do not share one heap, so it then also defers the next collection until writeCount writes
-// have been sent, as far as the memory allows.
-func prepareHeap(writeCount float64, connectionCount int) (restore func()) {
-	runtime.GC()
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/total:bytes"}}
-	metrics.Read(samples)
-	liveBytes, goalBytes, totalBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+// fixHeapSize collects, gives the heap a fixed size, and touches as much of it as a run can use.
+// A size in proportion to the live heap would follow the writes in flight, and take its page faults just
+// when the target is slow. The heap grows again if the live data come to fill half of it.
+func fixHeapSize(rate float64, duration time.Duration, connectionCount int) (restore func()) {
 	maxBytes := getAvailableBytes() / memoryShareDivisor
-	growthBytes := min(max(goalBytes, liveBytes)-liveBytes, maxBytes)
-	runBytes := uint64(min(writeCount*unbatchedWriteBytes, float64(maxBytes)))
-	restore = func() {}
-	if os.Getenv("GOGC") != "" {
-		return restore
+	if maxBytes == 0 || os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return func() {}
 	}
-	if connectionCount >= minDeferringConnectionCount && runBytes > growthBytes/2 {
-		growthBytes = max(growthBytes, runBytes)
-		// A collection starts at 70% of the way to the limit, at the earliest.
-		previousLimit, previousPercent := debug.SetMemoryLimit(int64(totalBytes+growthBytes*3/2)), debug.SetGCPercent(-1)
-		restore = func() {
-			debug.SetGCPercent(previousPercent)
-			debug.SetMemoryLimit(previousLimit)
-		}
+	runtime.GC()
+	usedBytes := readMetric("/memory/classes/total:bytes") - readMetric("/memory/classes/heap/free:bytes") - readMetric("/memory/classes/heap/released:bytes")
+	runBytes := uint64(min(rate*duration.Seconds()*unbatchedWriteBytes, float64(maxBytes)))
+	growthBytes := max(minGrowthBytes, 2*usedBytes, uint64(rate*min(duration, collectionInterval).Seconds()*batchedWriteBytes))
+	if connectionCount >= minDeferringConnectionCount {
+		// Real clients do not share one heap, so no collection is to fall in the run. One starts at 70% of
+		// the way to the limit, at the earliest.
+		growthBytes = max(growthBytes, runBytes*3/2)
 	}
-	touchHeap(growthBytes)
-	return restore
+	growthBytes = min(growthBytes, maxBytes)
+	previousPercent := debug.SetGCPercent(-1)
+	touchHeap(min(growthBytes, runBytes))
+	limitBytes := usedBytes + growthBytes
+	previousLimit := debug.SetMemoryLimit(int64(limitBytes))
+	return startChecks(func() bool { return readMetric("/gc/heap/live:bytes") < limitBytes/2 }, func() {
+		debug.SetGCPercent(previousPercent)
+		debug.SetMemoryLimit(previousLimit)
+	})
+}
+
+func readMetric(name string) uint64 {
+	samples := []metrics.Sample{{Name: name}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
 }
 
 // touchHeap takes the page faults for byteCount bytes of growth. On a virtual machine the first use of a

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -9,12 +10,13 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/tuning"
+	"github.com/nerova-freight/ledger/internal/wait"
 )
 
 // The generator's own stalls count as the target's latency, and local nodes lack the CPU that it takes.
 // journal/workload-generator.md has the measurements behind these values.
 const (
-	// gcPercent trades the generator's memory for CPU.
+	// gcPercent trades the generator's memory for CPU while its heap has no fixed size.
 	gcPercent = 400
 	// A run starts on minProcessorCount processors and one more for each ratePerProcessor and each
 	// connectionsPerProcessor. More only waste CPU: the Go scheduler wakes a thread for an idle processor
@@ -22,9 +24,9 @@ const (
 	minProcessorCount       = 2
 	ratePerProcessor        = 50_000
 	connectionsPerProcessor = 1000
-	// The processors double whenever more than maxUtilization of them was used in a utilizationInterval.
-	maxUtilization      = 0.6
-	utilizationInterval = 250 * time.Millisecond
+	// The processors double whenever more than maxUtilization of them was used in a checkInterval.
+	maxUtilization = 0.6
+	checkInterval  = 250 * time.Millisecond
 )
 
 // PrepareProcess is called once, at the start of a process whose Runners have OwnsProcess set.
@@ -37,7 +39,7 @@ func PrepareProcess() {
 
 // adjustRuntime prepares the process for a run, until restore is called.
 func adjustRuntime(rate float64, duration time.Duration, connectionCount int) (restore func()) {
-	restoreCollector := prepareHeap(rate*duration.Seconds(), connectionCount)
+	restoreCollector := fixHeapSize(rate, duration, connectionCount)
 	restoreProcessors := limitProcessors(minProcessorCount + int(rate/ratePerProcessor) + connectionCount/connectionsPerProcessor)
 	return func() {
 		restoreProcessors()
@@ -53,26 +55,31 @@ func limitProcessors(initialCount int) (restore func()) {
 	maxCount := runtime.GOMAXPROCS(0)
 	count := min(initialCount, maxCount)
 	runtime.GOMAXPROCS(count)
-	stopped := make(chan struct{})
+	lastTime, lastCPUTime := time.Now(), getOwnCPUTime()
+	return startChecks(func() bool {
+		now, cpuTime := time.Now(), getOwnCPUTime()
+		if coreCount := float64(cpuTime-lastCPUTime) / float64(now.Sub(lastTime)); coreCount > maxUtilization*float64(count) {
+			count *= 2
+			runtime.GOMAXPROCS(min(count, maxCount))
+		}
+		lastTime, lastCPUTime = now, cpuTime
+		return count < maxCount
+	}, func() { runtime.GOMAXPROCS(maxCount) })
+}
+
+// startChecks calls check after each checkInterval until it returns false or stop is called, and then
+// calls finish. stop waits for that.
+func startChecks(check func() (shouldContinue bool), finish func()) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
-		for count < maxCount {
-			startTime, startCPUTime := time.Now(), getOwnCPUTime()
-			select {
-			case <-stopped:
-				return
-			case <-time.After(utilizationInterval):
-			}
-			if coreCount := float64(getOwnCPUTime()-startCPUTime) / float64(time.Since(startTime)); coreCount > maxUtilization*float64(count) {
-				count = min(2*count, maxCount)
-				runtime.GOMAXPROCS(count)
-			}
+		for wait.Sleep(ctx, checkInterval) && check() {
 		}
+		finish()
 	})
 	return func() {
-		close(stopped)
+		cancel()
 		running.Wait()
-		runtime.GOMAXPROCS(maxCount)
 	}
 }
 

@@ -13,7 +13,7 @@ func TestRuntimeSettingsAreRestoredAfterARun(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "")
 	t.Setenv("GOGC", "")
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(16))
-	defer debug.SetGCPercent(debug.SetGCPercent(1))
+	defer debug.SetGCPercent(debug.SetGCPercent(123))
 	expectedLimit := debug.SetMemoryLimit(-1)
 
 	restore := adjustRuntime(1000, 10*time.Second, minDeferringConnectionCount)
@@ -24,5 +24,5 @@ func TestRuntimeSettingsAreRestoredAfterARun(t *testing.T) {
 	restore()
 	require.Equal(t, 16, runtime.GOMAXPROCS(0))
 	require.Equal(t, expectedLimit, debug.SetMemoryLimit(-1))
-	require.Equal(t, 1, debug.SetGCPercent(1))
+	require.Equal(t, 123, debug.SetGCPercent(123))
 }
