@@ -131,19 +131,19 @@ func (e *logEntryEncoder) splitRecords(records [][]byte) bool {
 }
 
 // splitFrames cuts a well-formed transaction list into parts of about equal
-// length. Each is at most a chain block and one transaction long.
+// length, as near to that of a chain block as their count allows.
 func splitFrames(transactions []byte) (frames [][]byte) {
-	for len(transactions) > chain.DefaultBlockBytes {
-		frameCount := (len(transactions) + chain.DefaultBlockBytes - 1) / chain.DefaultBlockBytes
+	for len(transactions) > 0 {
+		frameCount := (len(transactions) + chain.DefaultBlockBytes/2) / chain.DefaultBlockBytes
+		if frameCount <= 1 {
+			return append(frames, transactions)
+		}
 		reader := codec.NewReader(transactions)
 		for maxRestBytes := len(transactions) - len(transactions)/frameCount; reader.Len() > maxRestBytes; {
 			ledger.ReadTransaction(reader)
 		}
 		end := len(transactions) - reader.Len()
 		frames, transactions = append(frames, transactions[:end]), transactions[end:]
-	}
-	if len(transactions) > 0 {
-		frames = append(frames, transactions)
 	}
 	return frames
 }
