@@ -3,7 +3,9 @@ package replica
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
@@ -32,9 +34,10 @@ const (
 	// minCompressedBytes of the remaining records are compressed: from this
 	// size on, that can save a block of the write-ahead log.
 	minCompressedBytes = 6 << 10
-	// bytesPerCompressor of private transactions are worth another goroutine, up
-	// to maxCompressorCount.
-	bytesPerCompressor = 128 << 10
+	// maxChunkBytes of a frame are compressed at once, so that several goroutines
+	// can share a large value. An entry gets a goroutine for each maxChunkBytes,
+	// up to maxCompressorCount.
+	maxChunkBytes      = 128 << 10
 	maxCompressorCount = 4
 	// maxRecordsBytes is above the size of any entry that the log accepts.
 	maxRecordsBytes = 128 << 20
@@ -58,9 +61,9 @@ type stampMilliseconds struct{ time, elapsed, window int64 }
 type logEntryEncoder struct {
 	// records and transactions are the two parts of the entry, uncompressed.
 	records, transactions []byte
-	// frameLists holds the encoded frames of each compressor.
-	frameLists [maxCompressorCount]struct{ encoded, scratch []byte }
-	compressed []byte
+	// compressedChunks holds reusable output buffers, by chunk index.
+	compressedChunks [][]byte
+	encoded          []byte
 }
 
 var logEntryEncoderPool = sync.Pool{New: func() any { return new(logEntryEncoder) }}
@@ -79,20 +82,17 @@ func EncodeLogEntry(stamp Stamp, records [][]byte) []byte {
 		}
 	}
 
-	const maxHeaderBytes = 40
-	header := append(make([]byte, 0, maxHeaderBytes), logEntryVersion)
+	encoded := append(encoder.encoded[:0], logEntryVersion)
 	for _, number := range []int64{stamp.Time.UnixMilli(), stamp.Elapsed.Milliseconds(), stamp.RequestWindow.Milliseconds()} {
-		header = codec.AppendInt(header, number)
+		encoded = codec.AppendInt(encoded, number)
 	}
-	parts := append(make([][]byte, 0, maxCompressorCount+3), codec.AppendCount(header, len(frames)))
-	for index := range encoder.compressFrames(frames) {
-		parts = append(parts, encoder.frameLists[index].encoded)
-	}
+	encoded = encoder.appendFrames(encoded, frames)
 	if len(encoder.records) < minCompressedBytes {
-		return bytes.Join(append(parts, []byte{0}, encoder.records), nil)
+		encoder.encoded = append(codec.AppendCount(encoded, 0), encoder.records...)
+	} else {
+		encoder.encoded = chain.CodecS2.AppendCompressed(codec.AppendCount(encoded, len(encoder.records)), encoder.records)
 	}
-	encoder.compressed = chain.CodecS2.AppendCompressed(codec.AppendCount(encoder.compressed[:0], len(encoder.records)), encoder.records)
-	return bytes.Join(append(parts, encoder.compressed), nil)
+	return bytes.Clone(encoder.encoded)
 }
 
 // splitRecords separates the private transaction lists from the rest of
@@ -148,28 +148,50 @@ func splitFrames(transactions []byte) (frames [][]byte) {
 	return frames
 }
 
-// compressFrames encodes frames into the first of frameLists, and returns how
-// many of those it used.
-func (e *logEntryEncoder) compressFrames(frames [][]byte) int {
-	if len(frames) == 0 {
-		return 0
+// appendFrames appends the list of frames. The chunks of one frame decompress
+// as their concatenation.
+func (e *logEntryEncoder) appendFrames(destination []byte, frames [][]byte) []byte {
+	var chunks [][]byte
+	for _, frame := range frames {
+		chunks = slices.AppendSeq(chunks, slices.Chunk(frame, maxChunkBytes))
 	}
-	compressorCount := min(max(len(e.transactions)/bytesPerCompressor, 1), maxCompressorCount, len(frames))
-	compressPart := func(index int) {
-		list := &e.frameLists[index]
-		list.encoded = list.encoded[:0]
-		for _, data := range frames[index*len(frames)/compressorCount : (index+1)*len(frames)/compressorCount] {
-			list.scratch = chain.CodecZstd.AppendCompressed(list.scratch[:0], data)
-			list.encoded = codec.AppendBytes(codec.AppendCount(list.encoded, len(data)), list.scratch)
+	compressed := e.compressChunks(chunks)
+	destination = codec.AppendCount(destination, len(frames))
+	for _, frame := range frames {
+		chunkCount, compressedBytes := (len(frame)+maxChunkBytes-1)/maxChunkBytes, 0
+		for _, chunk := range compressed[:chunkCount] {
+			compressedBytes += len(chunk)
+		}
+		destination = codec.AppendCount(codec.AppendCount(destination, len(frame)), compressedBytes)
+		for _, chunk := range compressed[:chunkCount] {
+			destination = append(destination, chunk...)
+		}
+		compressed = compressed[chunkCount:]
+	}
+	return destination
+}
+
+// compressChunks returns the compressed form of each chunk, valid until the next call.
+func (e *logEntryEncoder) compressChunks(chunks [][]byte) [][]byte {
+	if len(chunks) == 0 {
+		return nil
+	}
+	for len(e.compressedChunks) < len(chunks) {
+		e.compressedChunks = append(e.compressedChunks, nil)
+	}
+	var takenCount atomic.Int32
+	compressRemaining := func() {
+		for index := int(takenCount.Add(1)) - 1; index < len(chunks); index = int(takenCount.Add(1)) - 1 {
+			e.compressedChunks[index] = chain.CodecZstd.AppendCompressed(e.compressedChunks[index][:0], chunks[index])
 		}
 	}
 	var compressors sync.WaitGroup
-	for index := 1; index < compressorCount; index++ {
-		compressors.Go(func() { compressPart(index) })
+	for range min(len(e.transactions)/maxChunkBytes, maxCompressorCount) - 1 {
+		compressors.Go(compressRemaining)
 	}
-	compressPart(0)
+	compressRemaining()
 	compressors.Wait()
-	return compressorCount
+	return e.compressedChunks[:len(chunks)]
 }
 
 // logEntry is a decoded log entry.
