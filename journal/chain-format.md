@@ -51,7 +51,7 @@ Private entries keep Zstandard at ordinary rates, since S2 stores 52% more for e
 Zstandard was 15% of all CPU samples, and S2 saved about 2 of 22 cores on a machine that had none to spare. A fixed
 choice is therefore wrong at one end or the other, and the writer now changes to S2 while its chain grows by more than
 4 MiB a second. The largest company of the standard mix writes 2.4 MB a second at 44,000/s.
-`storage.dense_compression` keeps Zstandard. MinLZ is
+`storage.dense_compression` keeps Zstandard. (Both were [later replaced](precompressed-blocks.md).) MinLZ is
 a little better than S2, but S2 comes in the same module as Zstandard.
 
 Blocks of 32 KiB are where the encoder's fixed cost for each block (its entropy tables) stops mattering. Larger ones gain
