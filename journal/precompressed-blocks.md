@@ -79,6 +79,12 @@ measurable CPU. After a run, 0.6 of 3.7 GB were cached. **The gain is not proved
 hours, 16 GiB of new pages cost the same as recycled ones, 0.5-0.66 ns a byte. The cost is known: a random read of an
 evicted chain took 250-395 µs the first time, and 68-96 µs the second.
 
+## Mistake
+
+The writer waited for 1 MiB of blocks even if one of them ended a segment, so an idle node could not serve that segment for
+another's repair. The earlier 256 KiB had the same fault, but was small enough to pass the end-to-end test. A block that ends a
+segment now starts the writer.
+
 ## Not built
 
 The leader decompresses the frames that it has just compressed, which is about 1.4% of the nodes' CPU. Avoiding that needs a

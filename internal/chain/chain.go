@@ -137,13 +137,14 @@ type Chain struct {
 	tail         block
 	isTailShared bool
 	// queue holds the full blocks that are not written yet, oldest first.
-	queue        []*queuedBlock
-	queueWeight  int
-	hasWriter    bool    // a goroutine is writing the queue
-	spareBlocks  []block // written, and never seen by a reader
-	active       segmentView
-	durableCount uint64 // sealed segments that a committed flush covers
-	err          error
+	queue           []*queuedBlock
+	queueWeight     int
+	hasWriter       bool    // a goroutine is writing the queue
+	hasSealingBlock bool    // a block that ends a segment was queued since the queue was last empty
+	spareBlocks     []block // written, and never seen by a reader
+	active          segmentView
+	durableCount    uint64 // sealed segments that a committed flush covers
+	err             error
 }
 
 // Append copies entry to the end of the chain and returns its index. After a

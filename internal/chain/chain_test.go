@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -440,4 +441,16 @@ func TestNewTailReusesTheBuffersOfAWrittenBlock(t *testing.T) {
 		require.Empty(t, target.tail.data)
 		require.GreaterOrEqual(t, cap(target.tail.data), blockBytes)
 	}
+}
+
+// Another node may need the segment for a repair while this one is idle.
+func TestBackgroundWriterSealsASegmentWithoutFurtherAppends(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		target := openChain(t, vfs.NewMem(), nil, Options{BlockBytes: 200, SegmentBytes: 1500, WritesInBackground: true})
+		target.Append(make([]byte, 1500))
+		synctest.Wait()
+		segment, err := target.GetSegment(0)
+		require.NoError(t, err)
+		require.Equal(t, target.GetRoot(), segment.Root)
+	})
 }

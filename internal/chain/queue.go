@@ -33,7 +33,7 @@ func (c *Chain) queueTailLocked(source storedSource) {
 	// A source can end a block of any size, and a segment has at most maxSegmentBlocks.
 	minWeight := (c.options.SegmentBytes + maxSegmentBlocks - 1) / maxSegmentBlocks
 	if c.activeWeight += max(int64(queued.getWeight()), minWeight); c.activeWeight >= c.options.SegmentBytes {
-		queued.sealingTree, c.activeWeight = new(c.tree), 0
+		queued.sealingTree, c.activeWeight, c.hasSealingBlock = new(c.tree), 0, true
 	}
 	c.queue, c.queueWeight = append(c.queue, queued), c.queueWeight+queued.getQueueWeight()
 	if last := len(c.spareBlocks) - 1; last >= 0 {
@@ -63,7 +63,8 @@ func (c *Chain) scheduleWriteLocked() bool {
 	if !c.options.WritesInBackground || c.queueWeight >= maxQueueBytes {
 		return true
 	}
-	if c.queueWeight >= backgroundWriteBytes && !c.hasWriter {
+	// A segment is sealed at once, because another node may ask for it while this one is idle.
+	if !c.hasWriter && (c.queueWeight >= backgroundWriteBytes || c.hasSealingBlock) {
 		c.hasWriter = true
 		go c.writeQueue()
 	}
@@ -85,7 +86,7 @@ func (c *Chain) peekQueue() []*queuedBlock {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.queue) == 0 || c.err != nil {
-		c.hasWriter = false
+		c.hasWriter, c.hasSealingBlock = false, false
 		return nil
 	}
 	count, weight := 1, c.queue[0].getWeight()
