@@ -446,7 +446,8 @@ func TestNewTailReusesTheBuffersOfAWrittenBlock(t *testing.T) {
 // Another node may need the segment for a repair while this one is idle.
 func TestBackgroundWriterSealsASegmentWithoutFurtherAppends(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		target := openChain(t, vfs.NewMem(), nil, Options{BlockBytes: 200, SegmentBytes: 1500, WritesInBackground: true})
+		// A pooled Zstandard encoder has a channel, which must not be created inside the bubble.
+		target := openChain(t, vfs.NewMem(), nil, Options{BlockBytes: 200, SegmentBytes: 1500, Codec: CodecS2, WritesInBackground: true})
 		target.Append(make([]byte, 1500))
 		synctest.Wait()
 		segment, err := target.GetSegment(0)
