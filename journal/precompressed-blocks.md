@@ -61,8 +61,9 @@ other records of a log entry, where Zstandard would save about 15 MB/s.
 | A large value in chunks of 128 KiB, on four goroutines | 5.5-8.3 to 2.4-2.5 ms to encode an entry with 1 MiB; S2 took 3.2 ms |
 | The nearest count of frames instead of the next higher | Not measured alone. Building entropy tables was a quarter of the decoding. |
 
-The gain in CPU is smaller than the gain in bytes, and smaller than expected. Compression, decompression and chain writes
-were 22% of the nodes' samples before and 21% after, of a total that other changes had cut by a quarter. In a busy cluster
+The gain in CPU is smaller than the gain in bytes, and smaller than expected. Compression, decompression, matching
+and chain writes took 4.0 cores before and 3.0 after. Other changes and the machine's load differed between those profiles,
+and the share of all samples stayed at 22 to 23%. In a busy cluster
 the encoder takes 2.1 µs a transaction, over twice its time alone, probably because its 256 KiB table has left the cache.
 
 Under an overload of 1 MB values on 4 x 3 nodes, the old code committed 300 to 419 writes a second and the new 315 to 348.
