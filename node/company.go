@@ -108,12 +108,15 @@ func (n *node) handleStatusChange(status companylog.Status) {
 		n.service.HandleLeaderChange()
 	}
 
+	isServing := status.IsReady && status.Role != companylog.RoleRecovering
 	switch {
 	case n.isDraining.Load():
-	case status.IsReady && status.Role != companylog.RoleRecovering:
+	case isServing:
 		n.service.SetAvailable()
 	default:
 		n.service.SetUnavailable("it is recovering")
+	}
+	if !isServing {
 		n.service.AbandonRequests()
 	}
 }

@@ -44,6 +44,9 @@ func (n *node) drain() {
 		}
 	}
 	n.service.WaitUntilIdle(ctx)
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		n.logger.Warn("the drain timed out; open requests are answered as pending", "timeout", drainTimeout.String())
+	}
 }
 
 // isMajorityConnected counts this node as connected.

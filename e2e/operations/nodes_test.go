@@ -1,7 +1,6 @@
 package operations
 
 import (
-	"context"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -9,10 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/cluster"
 	"github.com/nerova-freight/ledger/internal/cluster/clustertest"
 	"github.com/nerova-freight/ledger/internal/history"
 )
+
+const drainTimeoutMessage = "the drain timed out"
 
 var localEngines = []string{"raft", "paxos"}
 
@@ -147,10 +150,38 @@ func TestStopOfAllNodesDoesNotReachTheDrainTimeout(t *testing.T) {
 			require.NoError(t, testCluster.Up(newTestContext(t)))
 			require.NoError(t, testCluster.Down(newTestContext(t)))
 			for _, node := range testCluster.ListNodes() {
-				require.NotContains(t, node.ReadLogTail(), context.DeadlineExceeded.Error())
+				require.NotContains(t, node.ReadLogTail(), drainTimeoutMessage)
 			}
 		}
 	})
+}
+
+func TestStopOfARemovedNodeDoesNotReachTheDrainTimeout(t *testing.T) {
+	t.Parallel()
+	testCluster, ctx := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 3}), newTestContext(t)
+	company := testCluster.Companies[0]
+	for _, node := range company.Nodes {
+		require.NoError(t, history.WaitUntilVoting(ctx, node))
+	}
+	follower, err := company.WaitForRole(ctx, "follower")
+	require.NoError(t, err)
+	profile, err := company.Profile.SelectNode(follower.Name)
+	require.NoError(t, err)
+	sender, err := client.New(profile, client.Options{})
+	require.NoError(t, err)
+	defer sender.Close()
+
+	// Without the other company, the registration stays open on the follower.
+	require.NoError(t, testCluster.Kill(ctx, testCluster.Companies[1].Nodes...))
+	requestID, registration := client.NewRequestID(), client.Register(&client.Custody{Container: generateContainerNumber("TSTU")})
+	require.NoError(t, sender.SubmitAsync(requestID, []*nerovav1.Transaction{registration}, func(*nerovav1.SubmitResponse, error) {}))
+	waitUntil(t, "the request is in the company log", func() bool {
+		_, err := sender.GetRequest(ctx, &nerovav1.GetRequestRequest{RequestId: requestID})
+		return err == nil
+	})
+	clustertest.RunCommand(t, testCluster, "node", "remove", follower.Name, "--profile", company.ProfileFile)
+	require.NoError(t, testCluster.Stop(ctx, follower))
+	require.NotContains(t, follower.ReadLogTail(), drainTimeoutMessage)
 }
 
 func TestBareMajorityAfterRebootWaitsForVouch(t *testing.T) {
