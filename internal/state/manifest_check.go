@@ -22,9 +22,13 @@ const (
 	chunkHeaderBytes   = 7
 	checksumMask       = 0xa282ead8
 
-	// A record is one chunk of fullChunkType, or starts with one of firstChunkType.
+	// A record is one chunk of fullChunkType, or reaches from one of firstChunkType to one of lastChunkType.
 	fullChunkType  = 1
 	firstChunkType = 2
+	lastChunkType  = 4
+
+	// initialManifestName is the manifest of a new database. It starts with no table.
+	initialManifestName = "MANIFEST-000001"
 )
 
 // checkManifest returns ErrDamaged where Pebble would open an earlier flush or an empty database without an
@@ -50,12 +54,20 @@ func checkManifest(fs vfs.FS, directory string) error {
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	validBytes := 0
+	validBytes, recordCount := 0, 0
 	for chunkBytes := measureChunk(manifest); chunkBytes > 0; chunkBytes = measureChunk(manifest[validBytes:]) {
+		if chunkType := manifest[validBytes+chunkHeaderBytes-1]; chunkType == fullChunkType || chunkType == lastChunkType {
+			recordCount++
+		}
 		validBytes += chunkBytes
 		if paddingBytes := manifestBlockBytes - validBytes%manifestBlockBytes; paddingBytes < chunkHeaderBytes {
 			validBytes = min(validBytes+paddingBytes, len(manifest))
 		}
+	}
+	// A later manifest lists the tables in its first record and the sequence number in its second, and is used only
+	// once both are synced. Without that number, Pebble hides rows, which reappear among later ones.
+	if recordCount < 2 && fs.PathBase(description.ManifestFilename) != initialManifestName {
+		return fmt.Errorf("%w: %s has %d valid records, expected at least 2", ErrDamaged, description.ManifestFilename, recordCount)
 	}
 	for offset := validBytes; offset+chunkHeaderBytes <= len(manifest); offset++ {
 		chunkType := manifest[offset+chunkHeaderBytes-1]

@@ -18,6 +18,13 @@ func getManifestName(t testing.TB, fs vfs.FS) string {
 
 func TestDamagedManifestCostsAtMostTheLastFlush(t *testing.T) {
 	memory, _, models := createFlushedStore(t)
+	checkManifestBitFlips(t, memory, len(models)-2)
+	// Each Open starts a manifest, in which only the last record holds the sequence number that makes rows visible.
+	require.NoError(t, openStore(t, memory, testDirectory, Options{DisableBackgroundWork: true}).Close())
+	checkManifestBitFlips(t, memory, len(models)-1)
+}
+
+func checkManifestBitFlips(t *testing.T, memory *vfs.MemFS, minimumFlushCount int) {
 	name := getManifestName(t, memory)
 	info, err := memory.Stat(memory.PathJoin(testDirectory, name))
 	require.NoError(t, err)
@@ -31,7 +38,7 @@ func TestDamagedManifestCostsAtMostTheLastFlush(t *testing.T) {
 		}
 		flushCount := len(store.GetMetadata())
 		require.NoError(t, store.Close())
-		require.GreaterOrEqual(t, flushCount, len(models)-2, "offset %d", offset)
+		require.GreaterOrEqual(t, flushCount, minimumFlushCount, "offset %d", offset)
 	}
 }
 
