@@ -80,7 +80,7 @@ credentials file can name AWS SSO or a `credential_process`, which is the operat
 ## Files as people save them
 
 Variants of two CSV files, a profile, a node configuration, a tokens file, a genesis file, a member file, a request and a
-receipt were generated, 375 in all, each with one change such as another delimiter, line end or date spelling. None was
+receipt were generated, 345 in all, each with one change such as another delimiter, line end or date spelling. None was
 misread and none crashed. Two kinds of refusal did not name their cause: syntax errors in genesis and member files had no
 line, and a no-break space in TOML was reported as `Â`. Both now do. A token file may start with a byte order mark.
 
