@@ -10,11 +10,13 @@ import (
 )
 
 const (
-	// A write that extends a file also commits the file system's journal. A frame of at most
-	// maxZeroFillFrameBytes therefore extends the file by about zeroFillBytes, so that the next
-	// frames overwrite allocated blocks. For larger frames, writing each byte twice would cost more.
-	maxZeroFillFrameBytes = 16 << 10
+	// A write that extends a file also commits the file system's journal. While frames average at
+	// most maxZeroFillFrameBytes, such a write therefore extends the file by about zeroFillBytes, so that the
+	// next frames overwrite allocated blocks. For larger frames, writing each byte twice would cost more.
+	maxZeroFillFrameBytes = 10 << 10
 	zeroFillBytes         = 256 << 10
+	// frameAverageWeight is the number of frames that the average mostly reflects.
+	frameAverageWeight = 16
 
 	// maxRetainedBufferBytes limits the frame buffer that is kept between syncs.
 	maxRetainedBufferBytes = 4 << 20
@@ -31,6 +33,8 @@ type writer struct {
 	lastFileNumber uint64
 	buffer         []byte
 	frame          frame
+	// meanFrameBytes is a moving average.
+	meanFrameBytes int64
 	// plan locates frame while isPrepared.
 	plan       writePlan
 	isPrepared bool
@@ -119,7 +123,8 @@ func (l *Log) planFrameLocked() writePlan {
 
 	plan.fileNumber, plan.offset, plan.byteCount = active.fileNumber, active.usedBytes, frame.getFrameBytes()
 	active.usedBytes += plan.byteCount
-	if active.usedBytes > active.fileBytes && plan.byteCount <= maxZeroFillFrameBytes && l.writer.isSynchronous {
+	l.writer.meanFrameBytes += (plan.byteCount - l.writer.meanFrameBytes) / frameAverageWeight
+	if active.usedBytes > active.fileBytes && l.writer.meanFrameBytes <= maxZeroFillFrameBytes && l.writer.isSynchronous {
 		plan.byteCount = max(plan.byteCount, min(l.writer.getZeroFillBytes(), l.options.SegmentBytes-plan.offset))
 	}
 	active.fileBytes = max(active.fileBytes, plan.offset+plan.byteCount)
