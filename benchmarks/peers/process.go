@@ -12,6 +12,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"syscall"
+
+	processtuning "github.com/nerova-freight/ledger/internal/tuning"
 )
 
 const (
@@ -121,7 +123,7 @@ func (g *processGroup) startProcess(config nodeConfig) error {
 	if err != nil {
 		return err
 	}
-	if err := command.Start(); err != nil {
+	if err := processtuning.StartColocated(command, len(g.processes), config.Tuning.CPUCount); err != nil {
 		return err
 	}
 	p := &process{name: config.Name, logFile: logFile.Name(), command: command, ready: make(chan struct{}), exited: make(chan struct{})}

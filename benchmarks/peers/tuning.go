@@ -17,6 +17,8 @@ type tuning struct {
 	// BlockInterval is how long SmartBFT's leader collects requests for a block.
 	BlockInterval time.Duration
 	GCPercent     int
+	// CPUCount is the size of a node's CPU affinity.
+	CPUCount int
 }
 
 // layerTuning configures the clients and node processes of etcd or of SmartBFT.
@@ -39,6 +41,7 @@ func (t *tuning) registerFlags(flags *pflag.FlagSet) {
 	t.SmartBFT.registerFlags(flags, "smartbft", layerTuning{BatchSize: 5000, MaxInFlightCount: 4, ThreadCount: 4})
 	flags.DurationVar(&t.BlockInterval, "smartbft-block-interval", 0, "time for which SmartBFT's leader collects requests for a block; 0 derives it from the rate")
 	flags.IntVar(&t.GCPercent, "peer-gc-percent", 300, "GOGC of the etcd and SmartBFT nodes")
+	flags.IntVar(&t.CPUCount, "peer-cpus", 8, "number of CPUs that an etcd or SmartBFT node may run on")
 }
 
 func (l *layerTuning) registerFlags(flags *pflag.FlagSet, layer string, defaults layerTuning) {
@@ -75,7 +78,8 @@ func (t *tuning) validate() error {
 		checkRange("--etcd-backend-interval", t.BackendInterval, time.Millisecond, time.Minute),
 		checkRange("--etcd-backend-limit", t.BackendLimit, 1, 10_000_000),
 		checkRange("--smartbft-block-interval", t.BlockInterval, 0, time.Second),
-		checkRange("--peer-gc-percent", t.GCPercent, 10, 10_000))
+		checkRange("--peer-gc-percent", t.GCPercent, 10, 10_000),
+		checkRange("--peer-cpus", t.CPUCount, 1, 1024))
 }
 
 func (l *layerTuning) validate(layer string) error {

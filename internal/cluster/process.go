@@ -98,6 +98,9 @@ var getLifetimePipe = sync.OnceValues(func() ([2]*os.File, error) {
 	return [2]*os.File{reader, writer}, err
 })
 
+// cpusPerThread sizes the set of CPUs that a node runs on. journal/performance.md compares the choices.
+const cpusPerThread = 2
+
 // getThreadCount returns GOMAXPROCS for a node. Each Go scheduler spins on its idle processors, so many processes that
 // all assume the whole machine waste CPU. The factor leaves room for the leaders, which are busier than the average.
 func (c *Cluster) getThreadCount() int {
@@ -134,7 +137,7 @@ func (c *Cluster) startProcess(ctx context.Context, node *Node) error {
 		}
 		command.Stdin, command.Args = pipe[0], append(command.Args, "--exit-on-stdin-close")
 	}
-	if err := tuning.StartWithTimerSlack(command); err != nil {
+	if err := tuning.StartColocated(command, slices.Index(c.ListNodes(), node), cpusPerThread*c.getThreadCount()); err != nil {
 		return fmt.Errorf("start node %s: %w", node.Name, err)
 	}
 	exitResult := make(chan error, 1)

@@ -7,5 +7,5 @@ import "os/exec"
 // UseHugePages has an effect on Linux only.
 func UseHugePages() {}
 
-// StartWithTimerSlack starts command. Timer slack exists on Linux only.
-func StartWithTimerSlack(command *exec.Cmd) error { return command.Start() }
+// StartColocated starts command. Its adjustments exist on Linux only.
+func StartColocated(command *exec.Cmd, _, _ int) error { return command.Start() }
