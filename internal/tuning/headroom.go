@@ -1,6 +1,7 @@
 package tuning
 
 import (
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -17,12 +18,23 @@ const (
 	defaultGCPercent = 100
 )
 
-// computeGCPercent returns the GOGC value for a heap of liveBytes in a process that
-// allocated allocatedBytes in the last headroomInterval.
-func computeGCPercent(liveBytes, allocatedBytes uint64) int {
+// With thousands of client connections a collection is a pause of about 30 ms, because each
+// goroutine that allocates during it must first scan 64 KiB. More headroom makes the pauses
+// too rare to set the p99 (journal/width.md).
+const (
+	goroutinesPerStep         = 1024
+	stepHeadroomBytes         = 160 << 20
+	maxGoroutineHeadroomBytes = 1 << 30
+)
+
+// computeGCPercent returns the GOGC value for a heap of liveBytes in a process that has
+// goroutineCount goroutines and allocated allocatedBytes in the last headroomInterval.
+func computeGCPercent(liveBytes, allocatedBytes uint64, goroutineCount int) int {
 	const minGCPercent = 10
 	headroomBytes := max(minHeadroomBytes, allocatedBytes)
-	return int(min(defaultGCPercent, max(minGCPercent, 100*headroomBytes/max(1, liveBytes))))
+	goroutineHeadroomBytes := min(uint64(goroutineCount/goroutinesPerStep)*stepHeadroomBytes, maxGoroutineHeadroomBytes)
+	percent := min(defaultGCPercent, max(minGCPercent, 100*headroomBytes/max(1, liveBytes)))
+	return int(max(percent, 100*goroutineHeadroomBytes/max(1, liveBytes)))
 }
 
 // limitHeadroom never returns.
@@ -33,7 +45,7 @@ func limitHeadroom() {
 		metrics.Read(samples)
 		totalBytes := samples[1].Value.Uint64()
 		// SetGCPercent stops every thread, so an unchanged value is not set again.
-		if percent := computeGCPercent(samples[0].Value.Uint64(), totalBytes-previousTotalBytes); percent != currentPercent {
+		if percent := computeGCPercent(samples[0].Value.Uint64(), totalBytes-previousTotalBytes, runtime.NumGoroutine()); percent != currentPercent {
 			debug.SetGCPercent(percent)
 			currentPercent = percent
 		}

@@ -7,10 +7,15 @@ import (
 )
 
 func TestHeadroomShrinksOnlyForALargeHeapThatAllocatesSlowly(t *testing.T) {
-	require.Equal(t, defaultGCPercent, computeGCPercent(0, 0))
-	require.Equal(t, defaultGCPercent, computeGCPercent(minHeadroomBytes, 0))
-	require.Equal(t, 25, computeGCPercent(4*minHeadroomBytes, minHeadroomBytes/2))
-	require.Equal(t, 50, computeGCPercent(4*minHeadroomBytes, 2*minHeadroomBytes))
-	require.Equal(t, defaultGCPercent, computeGCPercent(4*minHeadroomBytes, 8*minHeadroomBytes))
-	require.Equal(t, 10, computeGCPercent(1000*minHeadroomBytes, 0))
+	require.Equal(t, defaultGCPercent, computeGCPercent(0, 0, 100))
+	require.Equal(t, defaultGCPercent, computeGCPercent(minHeadroomBytes, 0, 100))
+	require.Equal(t, 25, computeGCPercent(4*minHeadroomBytes, minHeadroomBytes/2, 100))
+	require.Equal(t, 50, computeGCPercent(4*minHeadroomBytes, 2*minHeadroomBytes, 100))
+	require.Equal(t, defaultGCPercent, computeGCPercent(4*minHeadroomBytes, 8*minHeadroomBytes, 100))
+	require.Equal(t, 10, computeGCPercent(1000*minHeadroomBytes, 0, 100))
+}
+
+func TestHeadroomGrowsWithTheGoroutinesUpToALimit(t *testing.T) {
+	require.Equal(t, 500, computeGCPercent(stepHeadroomBytes, 0, 5*goroutinesPerStep+1))
+	require.Equal(t, 400, computeGCPercent(maxGoroutineHeadroomBytes/4, 0, 1_000_000))
 }
