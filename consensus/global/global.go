@@ -66,9 +66,6 @@ type Config struct {
 	Writes []Write
 	Blocks []Block
 	Host   Host
-	// ShouldRelay, unless nil, reports whether this member, as the proposer, is to
-	// relay the others' votes. An engine may ignore it. See Timing.
-	ShouldRelay func() bool
 }
 
 // Host answers an engine's questions about data that is opaque to the engine.
@@ -184,25 +181,9 @@ func ReadBlock(reader *codec.Reader) Block {
 
 // Message is data for the member at index To, or for all others if To is Broadcast.
 type Message struct {
-	To     int
-	Data   []byte
-	Timing Timing
+	To   int
+	Data []byte
 }
-
-// Timing permits the host to send a Message later or earlier. Between nearby
-// members, a proposer that relays each quorum of votes saves most of the n * n
-// transmissions of a step. A host may ignore it.
-type Timing int
-
-const (
-	// Durable is sent as soon as the Output's Writes and Blocks are durable.
-	Durable Timing = iota
-	// Deferrable is a vote that a relaying proposer passes on. The proposer gets it
-	// like a Durable one. The others may get it after a short, bounded delay.
-	Deferrable
-	// Immediate holds only other members' signatures, and may be sent at once.
-	Immediate
-)
 
 // Output holds an engine's effects.
 type Output struct {

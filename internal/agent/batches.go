@@ -3,11 +3,16 @@ package agent
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/ledger"
 )
+
+// piggybackDelay is how long a batch for a company other than the proposer
+// waits to share a frame with a vote. That company needs it only for its timer.
+const piggybackDelay = 25 * time.Millisecond
 
 // signBatches moves batches from the outbox to the company's own pool while
 // the send window has room.

@@ -91,8 +91,7 @@ func TestScenario14SlotDecidedByFewIsDecidedAgain(t *testing.T) {
 		n.filter = func(from, to int, message wire.Message) bool {
 			vote, isVote := decodeEngineMessage(message).(bft.Vote)
 			isLastPhase := vote.Kind == bft.KindCommit || n.Config.GlobalEngine == "fastbft"
-			_, isRelay := decodeEngineMessage(message).(bft.Relay)
-			return from > 1 || to < 5 || !isRelay && (!isVote || !isLastPhase)
+			return from > 1 || to < 5 || !isVote || !isLastPhase
 		}
 		n.companies[4].submit(5)
 		n.runFor(500 * time.Millisecond)

@@ -35,7 +35,7 @@ func (e *epoch) signCheckpoint(checkpoint ledger.Checkpoint) {
 		e.shares.own = append(e.shares.own, share)
 		e.shares.addShare(e.self, share, true)
 	}
-	e.broadcastThroughProposer(wire.KindShare, share.Encode())
+	e.broadcast(wire.KindShare, share.Encode())
 }
 
 func (e *epoch) receiveShare(sender *peer, body []byte) error {
@@ -50,13 +50,10 @@ func (e *epoch) receiveShare(sender *peer, body []byte) error {
 	return nil
 }
 
-func (e *epoch) receiveCertificate(sender *peer, body []byte) error {
+func (e *epoch) receiveCertificate(body []byte) error {
 	certificate, err := ledger.DecodeCertificate(body)
-	if err != nil {
+	if err != nil || certificate.Slot <= e.shares.getHighest().Slot {
 		return err
-	}
-	if sender.relayedSlot = certificate.Slot; certificate.Slot <= e.shares.getHighest().Slot {
-		return nil
 	}
 	if err := certificate.Verify(e.keyring); err != nil {
 		return err

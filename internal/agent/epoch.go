@@ -52,8 +52,6 @@ type epoch struct {
 	heartbeatAt time.Duration
 	// latency is the expected time from a batch's arrival to its decision.
 	latency time.Duration
-	// isNearby reports that the company relays votes when it is the proposer.
-	isNearby bool
 }
 
 func newEpoch(core *Core, snapshot agentlog.Snapshot) (*epoch, error) {
@@ -118,7 +116,6 @@ func (e *epoch) startEngine(snapshot agentlog.Snapshot) (err error) {
 	config := global.Config{
 		Keyring: e.keyring, Signer: e.signer, Self: e.self, Window: Window,
 		Certified: convertCertificate(snapshot.Certificate), Host: &engineHost{epoch: e},
-		ShouldRelay: func() bool { return e.isNearby },
 	}
 	for _, write := range snapshot.Writes {
 		if window, isWindow := agentlog.ParseWindowWrite(write); isWindow && window.Slot > config.Certified.Slot {
@@ -147,7 +144,6 @@ func (e *epoch) step() {
 	e.signBatches()
 	e.fetchMissingSlots()
 	e.weaveDecisions()
-	e.relayCertificate()
 	e.commitCertificate()
 	e.reportCertifiedSize()
 	e.drainEngine()
@@ -173,7 +169,7 @@ func (e *epoch) drainEngine() bool {
 		e.addEngineCertificate(*output.Certificate)
 	}
 	for _, message := range output.Messages {
-		if message.Timing == global.Immediate || !e.log.hold(e.config.Epoch, message) {
+		if !e.log.hold(e.config.Epoch, message) {
 			e.sendEngineMessage(message)
 		}
 	}
@@ -232,7 +228,7 @@ func (e *epoch) dispatch(sender *peer, message wire.Message) error {
 	case wire.KindShare:
 		return e.receiveShare(sender, message.Body)
 	case wire.KindCertificate:
-		return e.receiveCertificate(sender, message.Body)
+		return e.receiveCertificate(message.Body)
 	case wire.KindEvidence:
 		return e.receiveEvidence(message.Body)
 	case wire.KindFetchRequest:

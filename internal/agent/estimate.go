@@ -12,16 +12,6 @@ func (p *peakEstimate) observe(sample time.Duration) { p.value = max(p.value, mi
 
 func (p *peakEstimate) decay() { p.value -= p.value / 4 }
 
-// floorEstimate follows a fall at once and a rise slowly. It is 0 before its first sample.
-type floorEstimate struct{ value time.Duration }
-
-func (f *floorEstimate) observe(sample time.Duration) {
-	if f.value == 0 {
-		f.value = sample
-	}
-	f.value = max(1, min(sample, f.value+f.value/8+1))
-}
-
 // movingAverage is an exponentially weighted average that starts at its first sample.
 type movingAverage struct{ value time.Duration }
 

@@ -29,8 +29,6 @@ type peerReport struct {
 	epoch      uint64
 	receivedAt time.Duration
 	roundTrip  peakEstimate
-	// networkRoundTrip leaves out the time that the two agents were busy.
-	networkRoundTrip floorEstimate
 }
 
 // resendState decides when a peer gets all unsettled messages again.
@@ -62,7 +60,6 @@ func (e *epoch) receiveHeartbeat(sender *peer, message wire.Message) error {
 	if heartbeat.Echo > 0 && heartbeat.Echo <= e.now {
 		report.roundTrip.decay()
 		report.roundTrip.observe(e.now - heartbeat.Echo)
-		report.networkRoundTrip.observe(e.now - heartbeat.Echo)
 	}
 	heartbeat.CommitLatency = min(max(heartbeat.CommitLatency, 0), maxLatency)
 	report.Heartbeat, report.isKnown, report.epoch, report.receivedAt = heartbeat, true, message.Epoch, e.now
@@ -78,7 +75,6 @@ func (e *epoch) exchangeHeartbeats() {
 	e.log.latency.decay()
 	e.log.latency.observe(e.log.getWaitTime(e.now))
 	e.latency = e.estimateLatency()
-	e.updateIsNearby()
 	for _, recipient := range e.others {
 		e.sendHeartbeat(recipient)
 		e.detectStall(recipient)

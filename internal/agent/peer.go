@@ -14,9 +14,6 @@ const (
 	// with a burst that covers a full retransmission.
 	messageCost  = 20 * time.Microsecond
 	messageBurst = time.Second
-	// piggybackDelay is how long a message waits to share a frame if its recipient
-	// needs it only against a faulty proposer: a batch, or a vote that is relayed.
-	piggybackDelay = 25 * time.Millisecond
 	// maxFrameBytes ends a frame; a single larger message has a frame of its own.
 	maxFrameBytes = 1 << 20
 )
@@ -39,8 +36,6 @@ type peer struct {
 	flushAt time.Duration
 	// sentBatchNumber is the last own batch that was queued for this company.
 	sentBatchNumber uint64
-	// relayedSlot is that of the last certificate that this company sent, or 0.
-	relayedSlot uint64
 
 	report  peerReport
 	resend  resendState
@@ -56,7 +51,7 @@ func (p *peer) attach(now time.Duration, index int) {
 
 func (p *peer) setConnected(now time.Duration, isConnected bool) {
 	p.isConnected, p.changedAt, p.lastFrameAt = isConnected, now, now
-	p.queue, p.flushAt, p.report, p.relayedSlot = nil, never, peerReport{}, 0
+	p.queue, p.flushAt, p.report = nil, never, peerReport{}
 	p.resend.isRequested = isConnected
 }
 
@@ -78,9 +73,7 @@ func (e *epoch) broadcast(kind wire.Kind, body []byte) {
 }
 
 func (e *epoch) sendEngineMessage(message global.Message) {
-	if message.To == global.Broadcast && message.Timing == global.Deferrable {
-		e.broadcastThroughProposer(wire.KindEngine, message.Data)
-	} else if message.To == global.Broadcast {
+	if message.To == global.Broadcast {
 		e.broadcast(wire.KindEngine, message.Data)
 	} else if recipient := e.members[message.To]; recipient != nil {
 		e.send(recipient, wire.KindEngine, message.Data)

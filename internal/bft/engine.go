@@ -57,8 +57,6 @@ type Engine struct {
 	self     int
 	window   uint64
 	quorum   int
-	// shouldRelay is global.Config.ShouldRelay.
-	shouldRelay func() bool
 
 	certified global.Certificate
 	// durableSlot is a lower bound of the certified slot after a restart.
@@ -131,16 +129,15 @@ func New(config global.Config, checkBound func(memberCount, faultCount int) erro
 		return nil, fmt.Errorf("signer does not hold the signing key of member %d", config.Self)
 	}
 	e := &Engine{
-		keyring:     config.Keyring,
-		signer:      config.Signer,
-		host:        config.Host,
-		self:        config.Self,
-		window:      config.Window,
-		quorum:      config.Keyring.Config.GetQuorum(),
-		shouldRelay: config.ShouldRelay,
-		certified:   config.Certified,
-		slots:       map[uint64]*Slot{},
-		members:     make([]memberState, len(members)),
+		keyring:   config.Keyring,
+		signer:    config.Signer,
+		host:      config.Host,
+		self:      config.Self,
+		window:    config.Window,
+		quorum:    config.Keyring.Config.GetQuorum(),
+		certified: config.Certified,
+		slots:     map[uint64]*Slot{},
+		members:   make([]memberState, len(members)),
 	}
 	e.protocol = newProtocol(e)
 	if err := e.restoreState(config.Writes, config.Blocks); err != nil {
@@ -175,8 +172,6 @@ func (e *Engine) Receive(from int, data []byte) error {
 		return e.receiveProposal(from, message)
 	case Vote:
 		return e.receiveVote(from, message)
-	case Relay:
-		return e.receiveRelay(from, message)
 	case Complaint:
 		e.receiveComplaint(from, message)
 	case ViewChange:

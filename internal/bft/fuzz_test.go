@@ -32,7 +32,6 @@ func addMessageSeeds(f *testing.F, addSeed func(engineIndex, sender uint8, data 
 		})
 	}
 	addSeed(0, 0, bft.Complaint{NextView: 1<<64 - 1}.Encode())
-	addSeed(0, 1, bft.Relay{Kind: bft.KindVote, Claim: bft.Claim{Slot: 1, View: 1}, Signatures: make([]byte, 130)}.Encode())
 	addSeed(0, 0, bft.ResendRequest{View: 1}.Encode())
 	addSeed(0, 0, bft.CertificateResponse{Certificate: global.Certificate{Slot: 1<<64 - 1}}.Encode())
 }

@@ -36,7 +36,6 @@ const (
 	typeBlockResponse
 	typeCertificateResponse
 	typeResendRequest
-	typeRelay
 )
 
 // Message is one of the message types of this file. Its encoding is the
@@ -108,28 +107,6 @@ func readVote(reader *codec.Reader) Vote {
 		reader.ReadInto(vote.ProposerSignature[:])
 	}
 	return vote
-}
-
-// Relay passes on the KindVote or KindCommit votes that other members sent to the
-// proposer. With the proposer's own vote they are a quorum.
-type Relay struct {
-	Kind consortium.StatementKind
-	Claim
-	// Signatures is a result of Engine.CollectSignatures.
-	Signatures []byte
-}
-
-// Encode implements Message.
-func (r Relay) Encode() []byte {
-	return codec.AppendBytes(appendClaim(append(startMessage(typeRelay, len(r.Signatures)), byte(r.Kind)), r.Claim), r.Signatures)
-}
-
-func readRelay(reader *codec.Reader) Relay {
-	relay := Relay{Kind: consortium.StatementKind(reader.ReadUint8()), Claim: readClaim(reader), Signatures: readProof(reader)}
-	if relay.Kind != KindVote && relay.Kind != KindCommit {
-		reader.Fail("relay has kind %d", relay.Kind)
-	}
-	return relay
 }
 
 // Complaint asks to leave every view below NextView. It is never forwarded, so
@@ -288,8 +265,6 @@ func DecodeMessage(data []byte) (Message, error) {
 		message = proposal
 	case typeVote:
 		message = readVote(reader)
-	case typeRelay:
-		message = readRelay(reader)
 	case typeComplaint:
 		message = Complaint{NextView: reader.ReadUint()}
 	case typeViewChange:

@@ -49,14 +49,6 @@ func (s *Slot) GetProposerSignature() consortium.Signature { return s.proposerSi
 // HasVoted reports whether this member has voted for the current view's proposal.
 func (s *Slot) HasVoted() bool { return s.hasVoted }
 
-// getTally returns the tally of kind, which is KindVote or KindCommit.
-func (s *Slot) getTally(kind consortium.StatementKind) *Tally {
-	if kind == KindVote {
-		return &s.Votes
-	}
-	return &s.Commits
-}
-
 // findBlock returns nil unless the slot holds a block with digest. The gap
 // block is always held.
 func (s *Slot) findBlock(digest consortium.Hash) *heldBlock {
@@ -212,7 +204,10 @@ func (e *Engine) receiveVote(from int, vote Vote) error {
 	if slot == nil {
 		return nil
 	}
-	tally := slot.getTally(vote.Kind)
+	tally := &slot.Commits
+	if vote.Kind == KindVote {
+		tally = &slot.Votes
+	}
 	isFirst := tally.getEntry(from) == nil
 	if err := e.addVote(tally, from, vote, signatureUnchecked); err != nil || !isFirst {
 		return err
@@ -220,7 +215,6 @@ func (e *Engine) receiveVote(from int, vote Vote) error {
 	if vote.Kind == KindVote {
 		e.compareWithProposal(slot, from)
 	}
-	e.relayVotes(slot, vote.Kind)
 	e.advanceSlot(slot)
 	return nil
 }
@@ -282,7 +276,7 @@ func (e *Engine) sendVote(to int, slot *Slot) {
 	if e.isProposer() {
 		e.sendMessage(to, Proposal{View: e.view, Block: slot.proposal.Block, Signature: slot.proposerSignature})
 	} else {
-		e.sendOwnVote(to, slot.Votes.getEntry(e.self).Vote)
+		e.sendMessage(to, slot.Votes.getEntry(e.self).Vote)
 	}
 }
 
@@ -292,7 +286,7 @@ func (e *Engine) Commit(slot *Slot, lock []byte) {
 	vote := e.castVote(&slot.Commits, Vote{Kind: KindCommit, Slot: slot.number, Digest: slot.proposal.Digest})
 	slot.Lock = lock
 	e.writeVote(keyCommit, vote, lock)
-	e.sendOwnVote(global.Broadcast, vote)
+	e.sendMessage(global.Broadcast, vote)
 }
 
 // Decide outputs the slot's proposal, unless the slot is decided already.

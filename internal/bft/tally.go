@@ -12,8 +12,6 @@ import (
 // evidence needs it, and then once.
 type Tally struct {
 	entries []tallyEntry
-	// isRelayed is set once the proposer has sent the tally's Relay.
-	isRelayed bool
 }
 
 type tallyEntry struct {
@@ -114,15 +112,11 @@ func (e *Engine) verifyEntry(member int, entry *tallyEntry) bool {
 // The encoding is threshold pairs of a member index byte and a signature, in
 // ascending member order.
 func (e *Engine) CollectSignatures(tally *Tally, digest consortium.Hash, threshold int) []byte {
-	return e.collectSignaturesExcept(tally, digest, threshold, -1)
-}
-
-func (e *Engine) collectSignaturesExcept(tally *Tally, digest consortium.Hash, threshold, excludedMember int) []byte {
 	validCount := 0
 	for _, state := range []signatureState{signatureValid, signatureUnchecked} {
 		for member := range tally.entries {
 			entry := &tally.entries[member]
-			if validCount < threshold && member != excludedMember && entry.state == state && entry.Digest == digest && e.verifyEntry(member, entry) {
+			if validCount < threshold && entry.state == state && entry.Digest == digest && e.verifyEntry(member, entry) {
 				validCount++
 			}
 		}
@@ -132,7 +126,7 @@ func (e *Engine) collectSignaturesExcept(tally *Tally, digest consortium.Hash, t
 	}
 	signatures := make([]byte, 0, threshold*(1+len(consortium.Signature{})))
 	for member := range tally.entries {
-		if entry := &tally.entries[member]; validCount > 0 && member != excludedMember && entry.state == signatureValid && entry.Digest == digest {
+		if entry := &tally.entries[member]; validCount > 0 && entry.state == signatureValid && entry.Digest == digest {
 			signatures = append(append(signatures, byte(member)), entry.Signature[:]...)
 			validCount--
 		}
@@ -144,14 +138,6 @@ func (e *Engine) collectSignaturesExcept(tally *Tally, digest consortium.Hash, t
 // that kind and claim describe.
 func (e *Engine) CheckSignatures(signatures []byte, kind consortium.StatementKind, claim Claim, threshold int) error {
 	statement := consortium.Statement{Kind: kind, Epoch: e.getEpoch(), View: claim.View, Slot: claim.Slot, Digest: claim.Digest}
-	return readSignatures(signatures, threshold, func(member int, signature consortium.Signature) bool {
-		return e.keyring.Verify(member, statement, signature)
-	})
-}
-
-// readSignatures passes the threshold pairs of a result of CollectSignatures to
-// isValid, and returns an error at the first one that is not.
-func readSignatures(signatures []byte, threshold int, isValid func(member int, signature consortium.Signature) bool) error {
 	reader := codec.NewReader(signatures)
 	previousMember := -1
 	for range threshold {
@@ -161,7 +147,7 @@ func readSignatures(signatures []byte, threshold int, isValid func(member int, s
 		if err := reader.Err(); err != nil {
 			return fmt.Errorf("proof has fewer than %d signatures: %w", threshold, err)
 		}
-		if member <= previousMember || !isValid(member, signature) {
+		if member <= previousMember || !e.keyring.Verify(member, statement, signature) {
 			return fmt.Errorf("proof has an invalid or repeated signature of member %d", member)
 		}
 		previousMember = member

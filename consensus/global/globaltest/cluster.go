@@ -36,8 +36,6 @@ type Options struct {
 	HasTwins bool
 	// FirstSlot is the certified slot at which the epoch starts.
 	FirstSlot uint64
-	// ShouldRelay is the result of each global.Config.ShouldRelay.
-	ShouldRelay bool
 }
 
 // Packet is a message in flight.
@@ -218,7 +216,6 @@ func (n *Node) Restart() {
 func (n *Node) startEngine() {
 	c := n.cluster
 	config := global.Config{Keyring: c.Keyring, Self: n.Member, Window: c.options.Window, Certified: n.certified, Host: n}
-	config.ShouldRelay = func() bool { return c.options.ShouldRelay }
 	if !n.IsFollower {
 		config.Signer = c.Signers[n.Member]
 	}

@@ -25,7 +25,6 @@ type schedule struct {
 func RunSeed(t testing.TB, factory global.Factory, seed uint64, prepare func(*Cluster)) *Cluster {
 	random := rand.New(rand.NewPCG(seed, 0))
 	options := chooseOptions(factory, random)
-	options.ShouldRelay = seed%2 == 1
 	s := &schedule{Cluster: NewCluster(t, factory, options), random: random, sides: map[*Node]int{}}
 	if prepare != nil {
 		prepare(s.Cluster)
