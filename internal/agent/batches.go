@@ -14,6 +14,10 @@ import (
 // waits to share a frame with a vote. That company needs it only for its timer.
 const piggybackDelay = 25 * time.Millisecond
 
+// verifyAheadCount is the number of each origin's next batches that are verified
+// before a block needs them: one for each vote of a slot, for two slots.
+const verifyAheadCount = 4
+
 // signBatches moves batches from the outbox to the company's own pool while
 // the send window has room.
 func (e *epoch) signBatches() {
@@ -107,6 +111,16 @@ func (e *epoch) addSignedBatch(batch ledger.Batch) error {
 		}
 	}
 	return nil
+}
+
+func (e *epoch) verifyPooledBatches() {
+	for index := range e.origins {
+		for offset := range uint64(verifyAheadCount) {
+			if e.getVerifiedBatch(index, e.origins[index].decided.number+1+offset) == nil {
+				break
+			}
+		}
+	}
 }
 
 // getVerifiedBatch returns a pooled batch of the member at index, or nil if

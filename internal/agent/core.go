@@ -247,6 +247,15 @@ func (c *Core) Step(now time.Duration) (Output, error) {
 	return output, c.err
 }
 
+// VerifyAhead checks signatures that the next block will need. The driver may call
+// it after it has performed an Output with a Record, since the Core then waits for
+// the company log. It has no output.
+func (c *Core) VerifyAhead() {
+	if c.epoch != nil {
+		c.epoch.verifyPooledBatches()
+	}
+}
+
 // isDue reports whether deadline has passed. If not, a Step is scheduled for it.
 func (c *Core) isDue(deadline time.Duration) bool {
 	if deadline > c.now {

@@ -338,6 +338,9 @@ func (c *company) step() {
 	for _, frame := range output.Frames {
 		c.sendFrame(c.findCompany(frame.To), frame.Data)
 	}
+	if output.Record != nil {
+		core.VerifyAhead()
+	}
 	for _, read := range output.Reads {
 		result, err := agent.ServeRead(c.t.Context(), (*companyChain)(c), read)
 		require.NoError(c.t, err)

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/agentlog"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // filterRecords passes each record of the company's agent to shouldDrop.
@@ -47,6 +49,17 @@ func TestNearbyCompaniesWriteOneRecordForEachVoteAndWeave(t *testing.T) {
 		require.InDelta(t, stepCount*(voter.progress.Applied.Slot-firstSlot), recordCount, 3)
 		require.InDelta(t, voter.progress.Applied.Slot, voter.progress.Certificate.Slot, 2)
 		n.requireSettled(time.Second)
+	})
+}
+
+func TestPooledBatchIsVerifiedWhileARecordCommits(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		n.runFor(time.Second)
+		n.companies[2].isFaulty = true
+		n.companies[2].injectMessage(3, wire.KindBatch, ledger.AppendBatch(nil, ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: "company2", Number: 1}}))
+		n.companies[1].submit(1)
+		n.runFor(20 * time.Millisecond) // The batch is not yet due to be forwarded.
+		require.EqualValues(t, 1, n.companies[3].core.GetStatus().Companies[2].ViolationCount)
 	})
 }
 

@@ -215,6 +215,9 @@ func (r *Runner) Run(ctx context.Context) error {
 			return err
 		}
 		r.performOutput(output, reads)
+		if output.Record != nil {
+			r.core.VerifyAhead()
+		}
 		if now >= statusAt {
 			statusAt = now + statusInterval
 			r.publishStatus()

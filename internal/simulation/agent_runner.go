@@ -75,6 +75,9 @@ func (a *agentRunner) runStep() {
 	if output.Record != nil && (w.shouldDeliverRecord == nil || w.shouldDeliverRecord(a.node, output.Record)) {
 		a.proposeEntry(output.Record)
 	}
+	if output.Record != nil {
+		a.core.VerifyAhead()
+	}
 	for _, frame := range output.Frames {
 		a.sendFrame(frame)
 	}
