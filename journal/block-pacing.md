@@ -26,8 +26,8 @@ the bound became 15 ms.
 
 ## Choice
 
-An idle proposer does not wait. The first version then waited a quarter of the expected latency, between 5 and 15 ms. It now waits for its own commit latency, between
-5 and 25 ms (see `performance.md`): long when the machine is busy, but not merely because the network is wide.
+An idle proposer does not wait. The first version then waited a quarter of the expected latency, between 5 and 15 ms. The second waited for its own peak commit latency, between
+5 and 25 ms (see `performance.md`). `handoff-path.md` replaced that with one slot at a time.
 
 Two savings need no trade-off. They were built in from the start, so their gain was not measured separately:
 

@@ -33,7 +33,7 @@ Longest pause of an honest company's handoffs, one run each. Other jobs shared t
 | They censor | 9 x 5, 44,000 | 1,829 ms, for the victims |
 | They are slow | 9 x 5, 44,000 | 2,141 ms |
 
-Two faulty proposers in a row that send heartbeats cost two timeouts, which is over 1.5 s. No healthy run had a complaint, including 30 s at 80 ms round trips.
+Two faulty proposers in a row that send heartbeats cost two timeouts, which is over 1.5 s; see the last section. No healthy run had a complaint, including 30 s at 80 ms round trips.
 
 ## What went wrong
 
@@ -43,3 +43,19 @@ Two faulty proposers in a row that send heartbeats cost two timeouts, which is o
 - A company skipped signing a slot whose certificate it already had. With two equivocators, 2 runs of 3 stalled for 700 ms or more: a slow honest company got the
   liars' signatures and never signed, while the liars' victims needed exactly that signature, and waited for a retransmission. Every company now signs every slot unless it is
   a window behind. The next 3 runs paused at most 107 ms.
+
+## Two faulty proposers in a row
+
+They cost up to three timeouts, not two: the second had one for its view change and another for the batches that it inherited. The 650 ms
+allow for a local failover, which a proposer that has just been handed overdue work need not get, since skipping it costs one more view change.
+It now has 300 ms + 2L for both together. That applies to f - 1 views in a row, counted from the last view that lasted two timeouts. Counting views
+since the last certificate would not do: a censor produces certificates, and so does an honest proposer of an overloaded consortium, which would be replaced again and again.
+
+Highest latency of an honest company's handoff in virtual time, 9 companies, 10 ms commits, `pbft` (`fastbft` is within 25 ms):
+
+| Both proposers | Before | After |
+|---|---|---|
+| censor | 1,568 ms | 1,196 ms |
+| have wrong clocks | 1,526 ms | 1,171 ms |
+| censor and are slow | 2,133 ms | 1,186 ms |
+| are slow | the second was not replaced within 4 s | 1,041 ms |

@@ -33,3 +33,29 @@ from a `shared:` position needs one binary search over the markers.
 The leader could build a batch and log its bytes. But whether a request is a duplicate is known only at apply, and
 the anchor needs the private root at an agreed index. Forming the batch at apply, from the shared requests of one log
 entry, gives both for free, needs no fencing, and logs the payload once. A successor derives the same bytes.
+
+## The cap on weaves stalled the busiest companies
+
+With 1.2 million writes a second offered, the four largest companies completed no handoff for up to 18 s. We suspected quotas, fair shares, pool limits,
+resends and the SDK's stream. A trace of each agent's applied slot and record latency showed none of those. A loaded company's record took 300 to 550 ms,
+behind three log entries of private writes, and at most 8,192 transactions could be in unapplied weaves. That is one or two blocks for each round trip
+through its own log. It applied 3 to 6 slots a second while the others decided 15, and a company answers its own handoffs only once it has applied them.
+A company that catches up under load with slow commits has the same limit, which fits the 16 to 19 s in `independent-check.md`; that run was not repeated.
+
+| Option | Why not |
+|---|---|
+| A larger fixed cap | It delays private writes in every catch-up (`scale.md`). |
+| Fewer private bytes in an entry while weaves wait | On a slow disk it throttles private writes and still leaves the weaves behind. |
+| A cap that follows the private entries applied | It does nothing for a slow disk, and shows the agent a private count. |
+| A cap that follows the record latency | The weaves are part of that latency, so on a slow CPU it raises itself to its bound. |
+
+The cap is now one transaction for each 3 µs of the last record's latency *without* the time that apply spent on slots, between 8,192 and 65,536.
+
+| Three generators of 400,000 a second for 11 s, shared machine, one run each | Before | After |
+|---|---|---|
+| Longest pause of a company's handoffs | 17.8 s | 1.1 s |
+| Slots between the first and the last company, at most | 82 | 20 |
+| Complaints about the proposer | 6 | 0 |
+
+The second run also had the changes of `handoff-path.md` and others to apply and the generator. In virtual time, with the cap as the only difference, a company
+with 400 ms commits is 124,000 entries behind after 4 s at 40,000 a second with the fixed cap, and under 20,000 with the new one.

@@ -68,7 +68,7 @@ after. It rose through the series, so these runs cannot rule out a small cost.
 ## Still open
 
 - With three generators that offer 1.2 million a second in all, 643,000 commit and a node peaks at 1.3 GiB, but the four
-  largest companies complete no handoff within 5 s for 11 to 19 s. The cause was not isolated. The candidates are the cap on
-  weaves in flight while log entries are slow, and handoffs that queue behind private frames on the SDK's stream.
+  largest companies complete no handoff within 5 s for 11 to 19 s. It was the cap on weaves in flight,
+  and is fixed (`weaving.md`).
 - 512 connections of back-to-back REST reads on a leader raise its writes to 166 and 344 ms. Point reads do not queue like
   page reads, because two slots would limit reads from a slow archive to a few dozen a second.
