@@ -33,7 +33,7 @@ var (
 // replay after a restart, and the size of the company log.
 const (
 	flushLogBytes     = 192 << 20
-	flushEntryCount   = 3_000_000
+	flushEntryCount   = 2_000_000
 	flushDirtyBytes   = 128 << 20
 	flushMilliseconds = 60_000
 )
