@@ -75,8 +75,6 @@ Every file but a table is now covered.
 
 ## Findings that were first left open
 
-Each test of these fixes fails without its fix.
-
 **Shared segments in the archive** were read under block checksums only, which a writer to the store can recompute.
 Checking the root would cost a proof for each block read. They are now encrypted and authenticated as private ones are,
 which also removed a branch.

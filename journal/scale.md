@@ -65,7 +65,7 @@ One follower. A read is `GET /v1/entries/POSITION` at 1,000 random positions, fr
 
 A restart replays the log since the last flush, so it depends on when the node was killed. The open files looked like a leak in
 the catch-up, and were not: 473 were state tables, which Pebble opens at its start. Each flush adds small tables of request ids that no
-compaction merges. They follow the 24-hour window, not the history, and at most 1,000 are open. No run lasted until ids expired.
+compaction merges. They follow the 24-hour window, not the history, and at most 1,000 are open. [Request id expiry](request-id-expiry.md) follows them further.
 
 With **50 million containers** on 45 machines of 4 cores, the state was 862 MiB, a restart took 1.3 and 1.4 s, and no node exceeded 1,129 MiB before the headroom cap. The standard mix over 10 million
 of them had a private p99 of 24 ms and a handoff p99 of 100 ms (69 and 187 ms in the worst window).
