@@ -1,6 +1,7 @@
 # Operations
 
 An earlier attempt to follow `docs/operations.md` on three machines, and the [safety review](safety-review.md), left four defects.
+They come first here, and then the runs that followed the whole manual.
 
 ## A long-lived client
 
@@ -51,3 +52,46 @@ The cost is that all founders must be up at once. A query also confirms its send
 finish would exit before the others had asked it. `--assume-new` keeps the old behaviour, and the sandbox uses it on keys
 that it has just generated. The marker beside the configuration is now written last, since a bootstrap that is killed
 while it waits must be repeatable.
+
+## The manual on three machines
+
+A script ran the manual's commands on three virtual machines of 4 cores, from the release archive, as the user `nerova`.
+Four companies shared the machines: one of five nodes and three of three, one of them on `paxos`. One `history record`
+covered all of this, with no wait between the steps except a second for a copied credential:
+
+1. 5 to 7 nodes and back, the leader first, with a transfer straight after its removal.
+2. Every node of one company replaced, the first while dead. A disk replaced. All nodes restarted in turn.
+3. Certificates renewed. Write, read-only and certificate credentials issued and revoked.
+4. A signing key and a CA rotated online, and another company's while it was stopped.
+5. Two companies down, which `status` named. One returned as a bare majority with no sync counters, and was vouched for.
+6. Roles, prefixes, a quota and f changed; an approval withdrawn. A new disk and a new node after the rotations.
+7. A fifth company added and removed, and its container annulled. Receipts of epochs 0 and 14 verified, and an audit.
+
+| Run | Engine | Writes a second | Recorded operations | Entries of the load verified | Violations | Other result |
+|---|---|---|---|---|---|---|
+| 1 | `pbft` | 10,000 | 77,438 | 1,078,960 | 0 | The script did not find the sync counters. No step 6 disk or node yet. |
+| 2 | `fastbft` | 10,000 | 62,935 | 1,021,778 | 0 | An error in a log, and a slow stop; see below. |
+| 3 | `pbft` | 20,000 | 82,740 | 3,386,452 | 0 | The script's own timeout stopped the nodes during the audit. |
+| 4 | `pbft` | 20,000 | 75,303 | 3,219,810 | 0 | Clean |
+| 5 | `fastbft` | 10,000 | 74,460 | 1,545,907 | 0 | Clean |
+
+In runs 4 and 5, no request of the load was refused or left unknown, no command failed, no node logged an error, and no
+log or metric held a record key or a token. The longest pauses were 4.5 s and 3.5 s; step 5 stops two companies on
+purpose. Fourteen nodes and the recorder shared 12 cores and a tunnelled network, so the latencies say nothing of a real
+deployment. Reading every node's ledger afterwards took about as long as the run at 20,000 writes a second.
+
+| Finding | Fix |
+|---|---|
+| The release printed `(devel)` as its version, because `GOFLAGS` had `-buildvcs=false`. | The release script sets the flag, and the installation test requires a version. |
+| A copy as root, followed by `chown`, left `tokens.toml` unreadable for a moment, and that node accepted nobody. The manual gave the owner only for the founding. | It gives one `rsync` command, which sets the owner and then renames. |
+| A removed follower took 3.2 s to stop. It learns of its removal about 0.75 s late, and a draining node no longer gave up its open requests then. | It does. The slowest stop in runs 4 and 5 took 1.2 s. |
+| A recording had a fixed length, and Ctrl-C discarded it. | With `--profiles`, the first signal ends and checks it. |
+| After node changes, the `peers` in the nodes' files differ, and a restore takes its members from them. Found by reading. | The manual says to make them equal. Nothing checks it. |
+
+## The systemd unit
+
+Those machines have no systemd as process 1, so the unit ran in a Debian 12 guest (systemd 252) under QEMU's software
+emulation, with three nodes of one company and no load. It needed no change. It survived a rolling restart with no failed
+write, a certificate renewal, an emptied data directory and a reboot, and a backup worked beside it. With one node
+stopped and two killed, systemd restarted the two and they elected a leader, so the sync counters in `/dev/shm` outlast
+the process under the unit's sandboxing. CI does not repeat either run.
