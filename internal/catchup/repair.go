@@ -67,7 +67,8 @@ func (r *Repairer) GetDamagedCount() int {
 // until ctx ends. It returns an error that wraps storage.ErrDamaged when the
 // storage has damage that only a new copy can repair.
 func (r *Repairer) Run(ctx context.Context, node Source, client *Client, listSources func() []string) error {
-	repairTicker, scrubTicker := time.NewTicker(repairInterval), time.NewTicker(scrubInterval)
+	// The random phase keeps nodes that started together from reading their segments at once.
+	repairTicker, scrubTicker := time.NewTicker(repairInterval), time.NewTicker(1+rand.N(scrubInterval))
 	defer repairTicker.Stop()
 	defer scrubTicker.Stop()
 	for {
@@ -79,6 +80,7 @@ func (r *Repairer) Run(ctx context.Context, node Source, client *Client, listSou
 		case <-repairTicker.C:
 		case <-scrubTicker.C:
 			mustScrub = true
+			scrubTicker.Reset(scrubInterval)
 		}
 		var storageErr error
 		// UseStorage fails only while the storage is being replaced or has failed.

@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/nerova-freight/ledger/internal/durable"
 )
@@ -59,16 +60,33 @@ func (c *Chain) OpenLocalSegment(number uint64) (SegmentFile, error) {
 }
 
 // CheckSegment reads a whole sealed segment, checks its checksums and reports
-// damage to OnDamage. It costs far less than VerifySegment.
+// damage to OnDamage. It costs far less than VerifySegment, and reads at most
+// checkBytesPerSecond, so that the log's syncs do not queue behind it.
 func (c *Chain) CheckSegment(ctx context.Context, segment Segment) error {
 	file, err := c.OpenSegment(ctx, segment)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(checkSealedSegment(NewSegmentReader(ctx, file), segment, nil), file.Close()); err != nil {
+	paced := pacedFile{file, rate.NewLimiter(checkBytesPerSecond, maxReadAheadBytes)}
+	if err := errors.Join(checkSealedSegment(NewSegmentReader(ctx, paced), segment, nil), file.Close()); err != nil {
 		return c.reportDamage(&segment, err)
 	}
 	return nil
+}
+
+const checkBytesPerSecond = 64 << 20
+
+// pacedFile limits the rate of reads.
+type pacedFile struct {
+	SegmentFile
+	limiter *rate.Limiter
+}
+
+func (f pacedFile) ReadAt(ctx context.Context, buffer []byte, offset int64) error {
+	if err := f.limiter.WaitN(ctx, min(len(buffer), f.limiter.Burst())); err != nil {
+		return err
+	}
+	return f.SegmentFile.ReadAt(ctx, buffer, offset)
 }
 
 // VerifySegment is the function VerifySegment with the chain's salt.
