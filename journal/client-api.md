@@ -54,6 +54,40 @@ In a profile at 50,000/s, the node's API code and gRPC took about 5 µs a write,
 goal of 2 to 3 µs together. About two fifths of that is gRPC's transport, which is paid for each frame. No other function
 stood out.
 
+## Sending when a commit is acknowledged
+
+The interval cost every write half its length, at a random phase to the leader's log entries. Six rules ran in turn on
+one 9 x 5 cluster at 44,000/s, twice for 2 s each, at a load average of 100. Reads need no commit, so their median shows the
+wait in the client.
+
+| Rule | Private p50, ms | Read p50, ms | Generator cores |
+|---|---|---|---|
+| every 1 to 4 ms, a quarter of the commit latency | 6.3, 6.3 | 1.7, 1.6 | 0.81, 0.73 |
+| the same as a token bucket of two frames | 6.0, 5.8 | 1.5, 1.4 | 0.84, 0.79 |
+| the same, or on a private result after half the interval | 5.7, 5.7 | 1.5, 1.4 | 0.80, 0.79 |
+| only on a private result, or after 4 ms | 6.8, 6.3 | 2.5, 2.4 | 0.70, 0.64 |
+| **on a private result, or after half the commit latency** | 6.0, 5.2 | 1.9, 1.7 | 0.78, 0.72 |
+| every 0.1 to 0.4 ms | 5.7, 5.5 | 1.0, 1.0 | 0.88, 0.93 |
+
+The chosen rule matches sending almost at once, for the generator CPU of the first row. The committed form also keeps half
+a `BatchInterval` between frames. The gain is small: on 4 x 3 nodes the private median was 3.1, 3.2, 3.2 and 4.0 ms
+against 3.1 to 3.5 ms, and in eight alternating pairs beside other disk load no difference showed. Clocking by results alone was the
+first guess and the worst rule: a write waits one commit for its frame, and the frame just misses the next entry.
+
+No rule moves a node's CPU much. On 9 x 1 nodes, intervals of 0.1, 1, 2 and 4 ms gave 9.5, 9.2, 8.9 and 8.2 cores, and private
+medians of 2.0, 2.4, 2.9 and 4.0 ms.
+
+## Allocations for each put
+
+- The SDK encodes a transaction when it is queued, into the batch's buffer, which travels as unknown fields of the
+  `SubmitRequest` and is reused. Before, the sender walked every message three times on another core.
+- gRPC's buffer pool has no size between 32 KiB and 1 MiB, and clears the whole buffer, so each frame at a high rate cleared
+  a mebibyte. The codec has its own pool. Neither change was measured alone; `workload-generator.md` has their sum.
+- The node decodes a frame's transactions one at a time into one message. `BenchmarkPutFrame`, 400 puts on busy cores:
+  549, 695 and 419 µs with 1,222 allocations before; 179, 194 and 146 µs with 24 after.
+- Not built: one system call for several TLS records (at most 0.2 cores at 440,000/s by the profile), and a protocol
+  without gRPC's two extra goroutines in each direction.
+
 ## Failover
 
 - gRPC's keepalive cannot fire faster than every 10 s, so the stream has its own ping. The monitor counts ticks instead of

@@ -47,7 +47,34 @@ stall hit all companies at once. In a second run `GODEBUG=gctrace=1` put the sta
 
 Removing the collection did not meet the limit. `GOGC=off` in the generator gave 92 ms, while a build ran beside it. Ten
 generators of 1,000 connections gave 68 to 188 ms, and were themselves 11 ms late. The nodes take 16 cores and the
-generators 6, so this target needs the generator on another machine, or cheaper messages.
+generators 6, so this target seemed to need the generator on another machine.
+
+The cause of the long collections was found later. A goroutine that allocates during the mark phase must first scan 64 KiB,
+and 50,000 of them owe more than there is to scan, so the collection behaves like one pause: 1,587 of its 2,307 CPU-ms
+were such assists. The generator now sizes its heap so that no collection falls in the run. A leader with 1,100
+connections had the same pause, 18 to 37 ms every 2.3 s, and its heap now grows by 160 MiB for each 1,024 goroutines, up to
+1 GiB. On 4 x 1 nodes with 4,400 connections, that alone took the nodes from 4.84, 4.93 and 5.12 cores to 4.28, 4.62 and 4.78,
+and the worst p99 from 9, 18 and 18 ms to 8, 11 and 17. An idle client's monitor now wakes once a second instead of after each call.
+
+Runs at 44,000/s, all beside builds and tests on 12 of the 32 cores:
+
+| Version | Duration | p99, ms | Generator cores |
+|---|---|---|---|
+| one collection in the generator | 20 s | 430 / 434 | 3.3 |
+| none in the generator | 30 s | 43 / 135 | 3.6 |
+| the same | 60 s | 55 / 123 | 3.8 |
+| and fewer on the leaders, at a load average that reached 107 | 60 s | 2,179 / 3,621 | 4.0 |
+
+## Point reads starved writes
+
+512 connections of back-to-back REST reads on a leader kept all four processors busy, and Go polls the network only when one
+has nothing to run, or every 10 ms. Point reads now queue for half the processors, as page reads do, but hold a slot for at most
+2 ms, so that two slots still start 1,000 reads a second from a slow archive. On 4 x 3 nodes at 20,000 writes a second, one run
+each, the writes' p99 fell from 62 and 160 ms to 17 and 58 ms, and the reads from 40,000 to 23,000 a second. Record reads on a stream
+take a slot for each 32: with 512 callers, 9 and 28 ms at 75,000 reads a second, against 18 and 68 ms at 58,000.
+
+REST itself was left alone. 512 writers reach 35,600 a second on a leader, and the profile is flat: `net/http` and TLS 32%, the
+gateway 12%, JSON 11%. Several transactions in a request avoid the first two.
 
 ## Overload
 
@@ -70,5 +97,3 @@ after. It rose through the series, so these runs cannot rule out a small cost.
 - With three generators that offer 1.2 million a second in all, 643,000 commit and a node peaks at 1.3 GiB, but the four
   largest companies complete no handoff within 5 s for 11 to 19 s. It was the cap on weaves in flight,
   and is fixed (`weaving.md`).
-- 512 connections of back-to-back REST reads on a leader raise its writes to 166 and 344 ms. Point reads do not queue like
-  page reads, because two slots would limit reads from a slow archive to a few dozen a second.

@@ -44,6 +44,28 @@ Go rounds a sleep up to a millisecond when the process is idle, and that lag cou
 
 The gain is 0 to 1 ms at the median for 0.3 to 0.8 cores that the nodes then lack. `time.Sleep` stays, and the report prints the lag. So every reported latency includes up to about a millisecond of the generator's own, and the nodes see slightly larger batches than exact arrivals would give.
 
+A second attempt drove all timers from one periodic timerfd. On 9 x 1 nodes at 44,000/s, a period of 250 µs halved the lag to
+0.5 ms, cost 0.2 cores, and left the private median at 2.4 ms: an arrival that is generated late usually still waits for
+the same frame of the SDK.
+
+## The generator's runtime
+
+| Change | Measured | Kept |
+|---|---|---|
+| Few processors | 44,000/s: 1.37 cores with 20, 1.31 with 4, 1.02 with 2 and 0.64 with 1, at the same lag | 2, and one more for each 50,000/s and each 1,000 connections; doubled at 60% use |
+| A pool of operations and their values | 13% of the profile moved to cache misses on lines that another core had written | no; one value buffer for each company, which a target copies |
+| Huge pages alone | private p99 98 and 114 ms against 20 and 49, on busy cores; probably the first touch of each page | only with the next row |
+| Touch the heap before the run, `GOGC=400` | page clearing was still 9% of the profile under overload, as the heap's goal follows the writes in flight | replaced |
+| A fixed heap of 0.9 GB, as a memory limit | no page clearing; a collection every 1.6 s, which stopped the process for 1 to 12 ms | replaced |
+| A fixed heap for 10 s of allocation | a collection every 9 s | yes |
+
+With the SDK's changes (`client-api.md`) but before the last two rows, in alternating runs at 440,000/s on one overloaded
+9 x 5 cluster, the generator took 1.85, 1.82 and 1.86 cores against 2.75, 2.38 and 2.47, and its lag p99 was 10 to 53 ms against
+245 to 721 ms. At 44,000/s it takes 0.7 to 0.8 cores against 1.3.
+
+The first limit on processors ignored connections. On two processors, 10,000 clients fell behind, took their nodes for
+silent, and dialed other nodes for the rest of the run, although the processors had doubled to 16.
+
 ## Mistakes
 
 - The longest pause was first the smaller of an answer's latency and the time since the previous answer. A test with a 500 ms stall got 66 ms: after a stall the newest operation can be answered first. It is now the overlap of any operation's wait with a gap between answers.
