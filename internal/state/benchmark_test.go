@@ -209,7 +209,6 @@ func BenchmarkUncachedGet(b *testing.B) {
 		{"absent", func() []byte {
 			return appendKey(key[:0], containerPrefix, *benchmarkRowCount+store.random.IntN(*benchmarkRowCount))
 		}},
-		{"next-request-id", func() []byte { return store.appendRequestKey(key[:0]) }},
 	} {
 		b.Run(variant.name, func(b *testing.B) {
 			b.ReportAllocs()

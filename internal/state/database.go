@@ -157,7 +157,7 @@ func encodeRowKey(key []byte) []byte {
 
 // getKeyspaceEnd returns the upper bound of the keyspace of databaseKey: the rows whose keys have
 // the same first byte. No table spans two keyspaces. If a keyspace has ascending keys, as request
-// ids do, its tables then need no compaction and a lookup of a new key opens none.
+// ids do, its tables then need no compaction, and keyspaceBounds answers a lookup of a new key.
 func getKeyspaceEnd(databaseKey []byte) []byte {
 	switch {
 	case len(databaseKey) < 2:
