@@ -56,7 +56,7 @@ connections had the same pause, 18 to 37 ms every 2.3 s, and its heap now grows 
 1 GiB. On 4 x 1 nodes with 4,400 connections, that alone took the nodes from 4.84, 4.93 and 5.12 cores to 4.28, 4.62 and 4.78,
 and the worst p99 from 9, 18 and 18 ms to 8, 11 and 17. An idle client's monitor now wakes once a second instead of after each call.
 
-Runs at 44,000/s, all beside builds and tests on 12 of the 32 cores:
+Runs at 44,000/s with no read-back, all but the last beside builds and tests on 12 of the 32 cores:
 
 | Version | Duration | p99, ms | Generator cores |
 |---|---|---|---|
@@ -64,6 +64,7 @@ Runs at 44,000/s, all beside builds and tests on 12 of the 32 cores:
 | none in the generator | 30 s | 43 / 135 | 3.6 |
 | the same | 60 s | 55 / 123 | 3.8 |
 | and fewer on the leaders, at a load average that reached 107 | 60 s | 2,179 / 3,621 | 4.0 |
+| the same on a quieter machine, with later changes to the nodes; the largest had 1.1 GiB | 60 s | 16 / 53 | 4.5 |
 
 ## Point reads starved writes
 
