@@ -56,6 +56,23 @@ still paid for each slot: signatures 2.9%, sends and records 1.8%, and decoding 
 Two ideas were rejected on paper. Sending a proposal or a prepare before its commit, under a lease that a successor respects, drops that vote at a leader change, which P8 forbids.
 Deciding at once on nine matching prepares gives up the safety with four liars that is the reason for `pbft`.
 
+## Separate machines
+
+9 x 5 nodes in three sites, leaders on 4 cores and followers on 2, at 44,000 writes a second from one generator in each site. Runs of 20 s with each answer checked and no read-back,
+alternating with commit fe06b2c, on two sets of machines. The newer code also holds other work on apply and the SDK. Handoff p50 / p99 in ms over the run, for the worse distant site:
+
+| | Before | After |
+|---|---|---|
+| `pbft`, 80 ms round trips (floor 200) | 279 / 311, 279 / 391, 277 / 346 | 254 / 281, 260 / 367, 251 / 283 |
+| `fastbft`, 80 ms round trips (floor 160) | 236 / 375, 224 / 251 | 210 / 243, 202 / 228 |
+| `pbft`, no added delay, the same one site | 82 / 107 | 50 / 71 |
+
+Each p99 above 340 came from one site whose private p99 was 57 to 87 ms in that run, against 20 to 40 elsewhere. The goal of 30 ms above the floor is missed: on this network a commit takes 4 to 8 ms,
+so five of them use it up. Overlapping slots every commit instead of every two, or four entries in flight for the agent's records, moved the medians by under 5 ms and were dropped.
+
+In three more runs of the newer code, the last row among them, one site's generator gave no report, and its logs were not kept. The other distant site had 252 / 283 with `pbft` and 209 / 242 with `fastbft`.
+The script then bootstrapped with `--assume-new`, which refuses a founder that starts late. With the waiting bootstrap and new machines it did not recur in two runs; the cause is not proved.
+
 ## What is left
 
 A handoff is now five commits and five hops, plus up to one slot of waiting, or two if its batch just misses a block. With 2 ms commits and 1 ms hops that is 15 to 27 ms, so a p99 of 20 ms needs a faster commit.

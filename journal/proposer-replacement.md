@@ -59,3 +59,5 @@ Highest latency of an honest company's handoff in virtual time, 9 companies, 10 
 | have wrong clocks | 1,526 ms | 1,171 ms |
 | censor and are slow | 2,133 ms | 1,186 ms |
 | are slow | the second was not replaced within 4 s | 1,041 ms |
+
+On 9 x 5 nodes at 44,000 writes a second, on a shared machine, two censors then paused their victims for 1,253 ms and two slow proposers for 714 ms, in one run each.
