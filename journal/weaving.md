@@ -54,7 +54,7 @@ The cap is now one transaction for each 3 µs of the last record's latency *with
 | Three generators of 400,000 a second for 11 s, shared machine, one run each | Before | After |
 |---|---|---|
 | Longest pause of a company's handoffs | 17.8 s | 1.1 s |
-| Slots between the first and the last company, at most | 82 | 25 |
+| Most slots between the first and the last company, after the containers were loaded | 85 | 35 |
 | Complaints about the proposer | 6 | 0 |
 
 The second run also had the changes of `handoff-path.md` and others to apply and the generator. In virtual time, with the cap as the only difference, a company
