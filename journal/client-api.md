@@ -82,7 +82,7 @@ medians of 2.0, 2.4, 2.9 and 4.0 ms.
 - The SDK encodes a transaction when it is queued, into the batch's buffer, which travels as unknown fields of the
   `SubmitRequest` and is reused. Before, the sender walked every message three times on another core.
 - gRPC's buffer pool has no size between 32 KiB and 1 MiB, and clears the whole buffer, so each frame at a high rate cleared
-  a mebibyte. The codec has its own pool. Neither change was measured alone; `workload-generator.md` has their sum.
+  a mebibyte. The codec has a pool with a size for each power of two. Neither change was measured alone; `workload-generator.md` has their sum.
 - The node decodes a frame's transactions one at a time into one message. `BenchmarkPutFrame`, 400 puts on busy cores:
   549, 695 and 419 µs with 1,222 allocations before; 179, 194 and 146 µs with 24 after.
 - Not built: one system call for several TLS records (at most 0.2 cores at 440,000/s by the profile), and a protocol

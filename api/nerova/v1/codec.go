@@ -12,6 +12,10 @@ import (
 // one copy of the input. Retaining any of them therefore retains that whole copy.
 type Codec struct{}
 
+// encodeBuffers has a tier for each power of two from 2 KiB to 1 MiB. A pool clears the whole buffer, and
+// gRPC's default one has no tier between 32 KiB and 1 MiB. The call fails only for an exponent that overflows int.
+var encodeBuffers, _ = mem.NewBinaryTieredBufferPool(11, 12, 13, 14, 15, 16, 17, 18, 19, 20)
+
 type generatedMessage interface {
 	SizeVT() int
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
@@ -36,7 +40,7 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 			encodeBuffers.Put(data)
 			return nil, err
 		}
-		return mem.BufferSlice{mem.NewBuffer(data, &encodeBuffers)}, nil
+		return mem.BufferSlice{mem.NewBuffer(data, encodeBuffers)}, nil
 	case proto.Message:
 		data, err := proto.Marshal(message)
 		return mem.BufferSlice{mem.SliceBuffer(data)}, err
