@@ -29,7 +29,7 @@ func TestIDIgnoresWhiteSpaceAndAByteOrderMark(t *testing.T) {
 func TestRepeatedFieldIsRefused(t *testing.T) {
 	data := consortiumtest.New("pbft", 4, 1).Config.Encode()
 	_, err := consortium.ParseConfig(append(data[:len(data)-1], `,"fault_count":0}`...))
-	require.ErrorContains(t, err, `"fault_count" appears twice`)
+	require.ErrorContains(t, err, `duplicate field "fault_count"`)
 }
 
 func TestValidateNamesTheField(t *testing.T) {

@@ -105,7 +105,7 @@ func Parse(document []byte) (*Receipt, error) {
 	if err := strictjson.Decode(document, &given); err != nil {
 		return nil, fmt.Errorf("receipt is ambiguous: %w", err)
 	}
-	if json.Unmarshal(parsed.Encode(), &canonical) != nil || !reflect.DeepEqual(given, canonical) {
+	if strictjson.Decode(parsed.Encode(), &canonical) != nil || !reflect.DeepEqual(given, canonical) {
 		return nil, errors.New("receipt has an unknown, missing or misspelled field, or a value that is not in its canonical encoding")
 	}
 	return parsed, nil

@@ -121,7 +121,7 @@ func TestEditedReceiptsAreRejected(t *testing.T) {
 func TestRepeatedFieldIsRejected(t *testing.T) {
 	document := append([]byte(`{"container":"MSKU0000000",`), parseTestReceipt(t, "history").Encode()[1:]...)
 	_, err := receipt.Verify(readTestFile(t, "genesis"), document)
-	require.ErrorContains(t, err, `"container" appears twice`)
+	require.ErrorContains(t, err, `duplicate field "container"`)
 }
 
 func TestAnotherGenesisFileIsRejected(t *testing.T) {

@@ -5,11 +5,9 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"strconv"
-	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 const (
@@ -23,18 +21,18 @@ const (
 	// From minDeferringConnectionCount connections on, a collection is a pause of tens of milliseconds:
 	// every goroutine that allocates during it must first scan 64 KiB.
 	minDeferringConnectionCount = 1000
-	// memoryShareDivisor leaves the rest of the available memory to local nodes.
-	memoryShareDivisor = 4
-	minGrowthBytes     = 768 << 20
-	touchedChunkBytes  = 8 << 20
+	// maxMemoryFraction leaves the rest of the container's or machine's memory to local nodes.
+	maxMemoryFraction = 0.25
+	minGrowthBytes    = 768 << 20
+	touchedChunkBytes = 8 << 20
 )
 
 // fixHeapSize collects, gives the heap a fixed size, and touches as much of it as a run can use.
 // A size in proportion to the live heap would follow the writes in flight, and take its page faults just
 // when the target is slow. The heap grows again if the live data come to fill half of it.
 func fixHeapSize(rate float64, duration time.Duration, connectionCount int) (restore func()) {
-	maxBytes := getAvailableBytes() / memoryShareDivisor
-	if maxBytes == 0 || os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+	maxBytes, err := memlimit.ApplyRatio(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem), maxMemoryFraction)()
+	if err != nil || os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return func() {}
 	}
 	runtime.GC()
@@ -75,25 +73,4 @@ func touchHeap(byteCount uint64) {
 	}
 	runtime.KeepAlive(chunks)
 	runtime.GC()
-}
-
-// getAvailableBytes returns the machine's available memory, or the container's limit if that is lower. It
-// returns 0 outside Linux.
-func getAvailableBytes() uint64 {
-	procFS, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0
-	}
-	memory, err := procFS.Meminfo()
-	if err != nil || memory.MemAvailableBytes == nil {
-		return 0
-	}
-	availableBytes := *memory.MemAvailableBytes
-	for _, path := range []string{"/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"} {
-		text, _ := os.ReadFile(path) // A missing file, like the text "max", means no limit.
-		if limitBytes, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64); err == nil {
-			availableBytes = min(availableBytes, limitBytes)
-		}
-	}
-	return availableBytes
 }

@@ -79,8 +79,8 @@ func TestProposalThatWouldPublishAPrivateKeyOrDropAFieldIsRefused(t *testing.T) 
 	withKey, err := pkitest.NewAuthority(t, "port1").EncodePEM()
 	require.NoError(t, err)
 	for expected, change := range map[string]string{
-		"PRIVATE KEY":   fmt.Sprintf(`{"update":[{"name":"port1","ca_certificates":%q}]}`, withKey),
-		"appears twice": `{"remove":["port1"],"remove":["port2"]}`,
+		"PRIVATE KEY":     fmt.Sprintf(`{"update":[{"name":"port1","ca_certificates":%q}]}`, withKey),
+		"duplicate field": `{"remove":["port1"],"remove":["port2"]}`,
 	} {
 		_, _, err := encodeTransactions(nil, nil, decodedTransactions{parseTransaction(t, `{"propose":{"change":`+change+`}}`)})
 		require.ErrorContains(t, err, expected)

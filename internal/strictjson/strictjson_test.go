@@ -20,13 +20,13 @@ func TestDecodeAcceptsTheSameFieldInDifferentObjects(t *testing.T) {
 
 func TestErrorsNameTheCause(t *testing.T) {
 	for text, expected := range map[string]string{
-		"{\"roles\": [],\n\"roles\": [\"customs\"]}":          `line 2: field "roles" appears twice`,
-		"{\"children\": [{\"roles\": [],\n\n\"Roleſ\": []}]}": `line 3: field "Roleſ" appears twice`,
+		"{\"roles\": [],\n\"roles\": [\"customs\"]}":          `duplicate field "roles"`,
+		"{\"children\": [{\"roles\": [],\n\n\"Roleſ\": []}]}": `unknown field "children[0].Roleſ"`,
 		"{\n\"roles\": [],\n}":                                "line 3: invalid character '}'",
 		"{\n\"roles\": 1\n}":                                  "line 2: json: cannot unmarshal number",
 		`{"role": []}`:                                        `unknown field "role"`,
-		"{}}":                                                 "line 1: there is data after",
-		" ":                                                   "empty",
+		"{}}":                                                 "line 1: invalid character '}' after top-level value",
+		" ":                                                   "unexpected end of JSON input",
 	} {
 		require.ErrorContains(t, Decode([]byte(text), &document{}), expected)
 	}
