@@ -88,6 +88,9 @@ func (r *Reader) Err() error { return r.err }
 // Len returns the number of unread bytes.
 func (r *Reader) Len() int { return len(r.data) - r.offset }
 
+// GetUnread returns the unread bytes without consuming them.
+func (r *Reader) GetUnread() []byte { return r.data[r.offset:] }
+
 // Finish returns the first decoding error, or an error if bytes remain unread.
 func (r *Reader) Finish() error {
 	if r.Len() != 0 {

@@ -52,10 +52,10 @@ func (r *Replica) applyEntry(index uint64, data []byte) error {
 	if err := r.logEntry.decode(data); err != nil {
 		return err
 	}
-	stamp, reader := r.logEntry.stamp, newSliceReader(r.logEntry.records)
+	stamp, reader := r.logEntry.stamp, codec.NewReader(r.logEntry.records)
 	privateBodies := reader
 	if len(r.logEntry.frames) > 0 {
-		privateBodies = newSliceReader(r.logEntry.transactions)
+		privateBodies = codec.NewReader(r.logEntry.transactions)
 		r.storage.Private.SetSources(r.logEntry.frames)
 		defer r.storage.Private.SetSources(nil)
 		r.startPrefetch(contract.Private, r.logEntry.transactions)

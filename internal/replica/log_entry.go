@@ -107,8 +107,8 @@ func (e *logEntryEncoder) splitRecords(records [][]byte) bool {
 	}
 	e.records, e.transactions = e.records[:0], e.transactions[:0]
 	for _, data := range records {
-		for reader := newSliceReader(data); reader.Len() > 0; {
-			record := reader.getUnread()
+		for reader := codec.NewReader(data); reader.Len() > 0; {
+			record := reader.GetUnread()
 			var privateBody []byte
 			switch reader.ReadUint8() {
 			case recordPrivate:

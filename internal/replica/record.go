@@ -97,27 +97,15 @@ func EncodeRequest(scope contract.Scope, key RequestKey, expiryBucket uint64, tr
 // IsSharedRecord reports whether record, from EncodeRequest, is a shared request.
 func IsSharedRecord(record []byte) bool { return len(record) > 0 && record[0] == recordShared }
 
-// sliceReader is a reader that can return its input.
-type sliceReader struct {
-	codec.Reader
-	data []byte
-}
-
-func newSliceReader(data []byte) *sliceReader {
-	return &sliceReader{Reader: *codec.NewReader(data), data: data}
-}
-
-func (r *sliceReader) getUnread() []byte { return r.data[len(r.data)-r.Len():] }
-
 // readRequest reads what follows the kind byte of a request record. It reads
 // the transaction list from bodies, which may be reader.
-func readRequest(reader, bodies *sliceReader, scope contract.Scope) Request {
+func readRequest(reader, bodies *codec.Reader, scope contract.Scope) Request {
 	request := Request{Scope: scope, Key: RequestKey(reader.ReadString())}
 	reader.ReadInto(request.Digest[:])
 	request.ExpiryBucket, request.Count = reader.ReadUint(), reader.ReadSize(ledger.MaxBatchTransactionCount)
-	body := bodies.getUnread()
+	body := bodies.GetUnread()
 	for count := request.Count; count > 0 && bodies.Err() == nil; count-- {
-		ledger.ReadTransaction(&bodies.Reader)
+		ledger.ReadTransaction(bodies)
 	}
 	if request.Body = body[:len(body)-bodies.Len()]; bodies.Err() != nil {
 		reader.Fail("request has a malformed transaction list: %v", bodies.Err())
