@@ -85,9 +85,9 @@ func (r *Receipt) verify(config *consortium.Config) (*Verified, error) {
 	}
 	switch {
 	case r.Container != "" && r.HoldersOf == "" && r.Private == nil:
-		err = checkHistory(custody.ChainAll, r.Container, verified.Entries)
+		err = checkHistory(custody.HistoryAll, r.Container, verified.Entries)
 	case r.HoldersOf != "" && r.Container == "" && r.Private == nil:
-		err = checkHistory(custody.ChainHolderChanges, r.HoldersOf, verified.Entries)
+		err = checkHistory(custody.HistoryHolderChanges, r.HoldersOf, verified.Entries)
 	case len(r.Entries) > 1 || r.Container != "" || r.HoldersOf != "":
 		err = errors.New("a receipt proves one entry or one container's history")
 	case r.Private != nil:
@@ -162,9 +162,9 @@ func (c *EpochChange) verify(id consortium.ID, config *consortium.Config) (*cons
 	return next, err
 }
 
-// checkHistory follows each entry's link to the previous one in chain, so
+// checkHistory follows each entry's link to the previous one of kind, so
 // none can be left out, added or reordered.
-func checkHistory(chain custody.Chain, container string, entries []Entry) error {
+func checkHistory(kind custody.HistoryKind, container string, entries []Entry) error {
 	previousIndex := uint64(0)
 	for _, entry := range entries {
 		decoded, err := custody.DecodeHistoryEntry(entry.Index, &entry.Entry)
@@ -174,10 +174,10 @@ func checkHistory(chain custody.Chain, container string, entries []Entry) error 
 		if decoded.Operation.Container != container {
 			return fmt.Errorf("shared:%d is not about container %.40q", entry.Index, container)
 		}
-		if chain == custody.ChainHolderChanges && !decoded.Output.Action.IsHolderChange() {
+		if kind == custody.HistoryHolderChanges && !decoded.Output.Action.IsHolderChange() {
 			return fmt.Errorf("shared:%d is no holder change", entry.Index)
 		}
-		if linkedIndex := chain.GetPreviousIndex(&decoded); linkedIndex != previousIndex {
+		if linkedIndex := kind.GetPreviousIndex(&decoded); linkedIndex != previousIndex {
 			return fmt.Errorf("the history is incomplete: shared:%d follows shared:%d", entry.Index, linkedIndex)
 		}
 		previousIndex = entry.Index

@@ -54,35 +54,35 @@ func DecodeHistoryEntry(index uint64, entry *ledger.Entry) (HistoryEntry, error)
 	return HistoryEntry{Index: index, Origin: entry.Origin, Time: entry.Time, Operation: operation, Output: output}, nil
 }
 
-// Chain selects the entries of a container that a walk follows.
-type Chain uint8
+// HistoryKind selects the entries of a container that a walk follows.
+type HistoryKind uint8
 
 const (
-	// ChainAll is every committed entry.
-	ChainAll Chain = iota
-	// ChainHolderChanges is the registrations, transfers and annulments. Unlike
-	// ChainAll, no single company can lengthen it at will.
-	ChainHolderChanges
+	// HistoryAll is every committed entry.
+	HistoryAll HistoryKind = iota
+	// HistoryHolderChanges is the registrations, transfers and annulments. Unlike
+	// HistoryAll, no single company can lengthen it at will.
+	HistoryHolderChanges
 )
 
-// GetLastIndex returns the newest entry of container in the chain.
-func (c Chain) GetLastIndex(container *Container) uint64 {
-	if c == ChainHolderChanges {
+// GetLastIndex returns the newest entry of container in this history.
+func (k HistoryKind) GetLastIndex(container *Container) uint64 {
+	if k == HistoryHolderChanges {
 		return container.HolderIndex
 	}
 	return container.LastIndex
 }
 
-// GetPreviousIndex returns the entry before entry in the chain, or 0 for its first.
-func (c Chain) GetPreviousIndex(entry *HistoryEntry) uint64 {
-	if c == ChainHolderChanges {
+// GetPreviousIndex returns the entry before entry in this history, or 0 for its first.
+func (k HistoryKind) GetPreviousIndex(entry *HistoryEntry) uint64 {
+	if k == HistoryHolderChanges {
 		return entry.Output.PreviousHolderIndex
 	}
 	return entry.Output.PreviousIndex
 }
 
 // Walk visits the entries of container number from startIndex backwards, until visit returns false.
-func (c Chain) Walk(readEntry contract.EntryFunc, number string, startIndex uint64, visit func(HistoryEntry) bool) error {
+func (k HistoryKind) Walk(readEntry contract.EntryFunc, number string, startIndex uint64, visit func(HistoryEntry) bool) error {
 	for index := startIndex; index != 0; {
 		entry, err := readEntry(index)
 		if err != nil {
@@ -92,13 +92,13 @@ func (c Chain) Walk(readEntry contract.EntryFunc, number string, startIndex uint
 		if err != nil {
 			return err
 		}
-		if decoded.Operation.Container != number || c.GetPreviousIndex(&decoded) >= index {
+		if decoded.Operation.Container != number || k.GetPreviousIndex(&decoded) >= index {
 			return fmt.Errorf("shared:%d is not in the history of %s", index, number)
 		}
 		if !visit(decoded) {
 			break
 		}
-		index = c.GetPreviousIndex(&decoded)
+		index = k.GetPreviousIndex(&decoded)
 	}
 	return nil
 }
@@ -108,7 +108,7 @@ func (c Chain) Walk(readEntry contract.EntryFunc, number string, startIndex uint
 // nextIndex is 0 on the last page.
 func ReadHistory(readEntry contract.EntryFunc, number string, startIndex uint64, limit int) (entries []HistoryEntry, nextIndex uint64, err error) {
 	limit = contract.ClampPageSize(limit)
-	err = ChainAll.Walk(readEntry, number, startIndex, func(entry HistoryEntry) bool {
+	err = HistoryAll.Walk(readEntry, number, startIndex, func(entry HistoryEntry) bool {
 		entries, nextIndex = append(entries, entry), entry.Output.PreviousIndex
 		return len(entries) < limit
 	})
@@ -120,7 +120,7 @@ func ReadHistory(readEntry contract.EntryFunc, number string, startIndex uint64,
 // false if the container was registered later.
 func FindHolderChange(readEntry contract.EntryFunc, container *Container, unixMilli int64) (entry HistoryEntry, found bool, err error) {
 	entryCount := 0
-	err = ChainHolderChanges.Walk(readEntry, container.Number, container.HolderIndex, func(candidate HistoryEntry) bool {
+	err = HistoryHolderChanges.Walk(readEntry, container.Number, container.HolderIndex, func(candidate HistoryEntry) bool {
 		if found = candidate.Time <= unixMilli; found {
 			entry = candidate
 		}

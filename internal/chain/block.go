@@ -75,7 +75,7 @@ func (b *block) getEntry(index uint64) []byte {
 }
 
 // computeHash returns the hash of a node whose last leaf is in the block.
-func (b *block) computeHash(node subtree, hasher *leafHasher) (Hash, error) {
+func (b *block) computeHash(node subtree, hasher *treeHasher) (Hash, error) {
 	if node.start < b.start {
 		position := node.level - bits.TrailingZeros64(b.start) - 1
 		if position >= len(b.spanning) {
@@ -89,7 +89,7 @@ func (b *block) computeHash(node subtree, hasher *leafHasher) (Hash, error) {
 }
 
 // replay appends the block's leaves to tree and checks its spanning nodes.
-func (b *block) replay(tree *frontier, hasher *leafHasher) error {
+func (b *block) replay(tree *frontier, hasher *treeHasher) error {
 	if b.start != tree.size {
 		return fmt.Errorf("%w: block starts at index %d, expected %d", ErrDamaged, b.start, tree.size)
 	}

@@ -131,7 +131,7 @@ type Chain struct {
 	// tree lacks the entries of tail that no caller has needed a hash of yet,
 	// since hashing many together is cheaper.
 	tree   frontier
-	hasher leafHasher
+	hasher treeHasher
 	// tail holds the entries after the last full block. Its buffers are
 	// append-only, and are reused only if no reader has seen them.
 	tail         block

@@ -97,7 +97,7 @@ func (c *Copy) WriteSegment(segment Segment, source io.Reader) error {
 // WriteActiveSegment verifies and stores the active segment up to the mark.
 func (c *Copy) WriteActiveSegment(source io.Reader) error {
 	return durable.WriteFile(c.fs, getSegmentPath(c.fs, c.directory, c.mark.sealedCount), func(writer io.Writer) error {
-		hasher := &leafHasher{salt: c.salt}
+		hasher := &treeHasher{salt: c.salt}
 		scanner, err := scanSegment(io.TeeReader(source, writer), c.mark.activeStart, c.mark.tail.start, hasher)
 		if err != nil {
 			return err

@@ -36,7 +36,7 @@ const (
 // computeSaltFingerprint identifies a salt function without revealing the salt
 // of any leaf, so that a wrong company secret is not mistaken for damage.
 func computeSaltFingerprint(salt SaltFunc) Hash {
-	return (&leafHasher{salt: salt}).hashLeaf(math.MaxUint64, nil)
+	return (&treeHasher{salt: salt}).hashLeaf(math.MaxUint64, nil)
 }
 
 // GetSize returns the number of entries.

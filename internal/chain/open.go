@@ -29,7 +29,7 @@ func parseSegmentName(name string) (number uint64, isSegment bool) {
 // Open opens the chain in directory and discards whatever was written after
 // mark. A nil mark starts an empty chain.
 func Open(fs vfs.FS, directory string, mark *Mark, options Options) (*Chain, error) {
-	c := &Chain{fs: fs, directory: directory, options: options, hasher: leafHasher{salt: options.Salt}}
+	c := &Chain{fs: fs, directory: directory, options: options, hasher: treeHasher{salt: options.Salt}}
 	var err error
 	if mark == nil {
 		err = c.create()

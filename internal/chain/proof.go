@@ -16,7 +16,7 @@ func (c *Chain) readHashes(ctx context.Context, subtrees []subtree) ([]Hash, err
 	c.mutex.Lock()
 	c.updateTreeLocked()
 	c.mutex.Unlock()
-	hasher := leafHasher{salt: c.options.Salt}
+	hasher := treeHasher{salt: c.options.Salt}
 	hashes := make([]Hash, len(subtrees))
 	for position, node := range subtrees {
 		holder, err := c.getBlock(ctx, node.getEnd()-1)
@@ -121,7 +121,7 @@ func VerifyRange(start uint64, entries [][]byte, proof []Hash, size uint64, root
 	for position, node := range before {
 		tree.appendSubtree(node.level, proof[position])
 	}
-	var hasher leafHasher
+	var hasher treeHasher
 	leaves := hasher.hashLeaves(0, uint64(len(entries)), func(offset uint64) []byte { return entries[offset] })
 	tree.appendLeaves(leaves, &hasher, 0, nil)
 	for position, node := range after {

@@ -243,7 +243,7 @@ type segmentScanner struct {
 // scanSegment checks the header and the blocks of the entries [start, end).
 // With a hasher it also decodes the blocks and advances tree over their leaves;
 // without one it checks only checksums and indexes.
-func scanSegment(source io.Reader, start, end uint64, hasher *leafHasher) (*segmentScanner, error) {
+func scanSegment(source io.Reader, start, end uint64, hasher *treeHasher) (*segmentScanner, error) {
 	scanner := &segmentScanner{reader: bufio.NewReaderSize(source, scanBufferBytes)}
 	buffer := make([]byte, getSegmentHeaderBytes(start))
 	err := scanner.readFull(buffer)
@@ -307,11 +307,11 @@ func (s *segmentScanner) readFrame(buffer []byte) ([]byte, error) {
 // part of the tree. It returns ErrDamaged unless source holds exactly the
 // entries that segment.Root commits to, with a matching index.
 func VerifySegment(source io.Reader, segment Segment, salt SaltFunc) error {
-	return checkSealedSegment(source, segment, &leafHasher{salt: salt})
+	return checkSealedSegment(source, segment, &treeHasher{salt: salt})
 }
 
 // checkSealedSegment checks only checksums and indexes if hasher is nil.
-func checkSealedSegment(source io.Reader, segment Segment, hasher *leafHasher) error {
+func checkSealedSegment(source io.Reader, segment Segment, hasher *treeHasher) error {
 	scanner, err := scanSegment(source, segment.Start, segment.End, hasher)
 	if err != nil {
 		return err

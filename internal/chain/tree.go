@@ -28,9 +28,9 @@ const (
 	nodePrefix = 1
 )
 
-// leafHasher computes leaf and node hashes without allocating. It is not safe
+// treeHasher computes leaf and node hashes without allocating. It is not safe
 // for concurrent use.
-type leafHasher struct {
+type treeHasher struct {
 	salt    SaltFunc
 	digest  hash.Hash
 	scratch []byte
@@ -47,7 +47,7 @@ const (
 )
 
 // encodePrefix returns the bytes that precede entry at index in its leaf's hash.
-func (h *leafHasher) encodePrefix(index uint64, entry []byte) []byte {
+func (h *treeHasher) encodePrefix(index uint64, entry []byte) []byte {
 	h.scratch = append(h.scratch[:0], leafPrefix)
 	if h.salt != nil {
 		h.scratch = h.salt(h.scratch, index, entry)
@@ -55,7 +55,7 @@ func (h *leafHasher) encodePrefix(index uint64, entry []byte) []byte {
 	return h.scratch
 }
 
-func (h *leafHasher) hashLeaf(index uint64, entry []byte) Hash {
+func (h *treeHasher) hashLeaf(index uint64, entry []byte) Hash {
 	prefix := h.encodePrefix(index, entry)
 	if len(entry) <= maxCopiedLeafBytes {
 		h.scratch = append(prefix, entry...)
@@ -72,7 +72,7 @@ func (h *leafHasher) hashLeaf(index uint64, entry []byte) Hash {
 }
 
 // hashLeaves returns the hashes of the leaves [start, end). They are valid until the next call.
-func (h *leafHasher) hashLeaves(start, end uint64, getEntry func(index uint64) []byte) []Hash {
+func (h *treeHasher) hashLeaves(start, end uint64, getEntry func(index uint64) []byte) []Hash {
 	h.hashes = h.hashes[:0]
 	batchCount := 0
 	for index := start; index < end; index++ {
@@ -92,7 +92,7 @@ func (h *leafHasher) hashLeaves(start, end uint64, getEntry func(index uint64) [
 	return h.hashes
 }
 
-func (h *leafHasher) addNode(left, right *Hash) {
+func (h *treeHasher) addNode(left, right *Hash) {
 	message := h.batch.Add(1 + 2*hashBytes)
 	message[0] = nodePrefix
 	*(*Hash)(message[1:]), *(*Hash)(message[1+hashBytes:]) = *left, *right
@@ -120,7 +120,7 @@ func (f *frontier) appendSubtree(level int, hash Hash) {
 // appendLeaves appends the leaves with the given hashes, one level of the tree
 // at a time, and overwrites hashes. It returns spanning extended by the nodes
 // that the leaves complete and that start before blockStart.
-func (f *frontier) appendLeaves(hashes []Hash, hasher *leafHasher, blockStart uint64, spanning []Hash) []Hash {
+func (f *frontier) appendLeaves(hashes []Hash, hasher *treeHasher, blockStart uint64, spanning []Hash) []Hash {
 	start := f.size
 	f.size += uint64(len(hashes))
 	for level := 0; len(hashes) > 0; level++ {
@@ -202,11 +202,11 @@ func splitRange(start, end uint64) []subtree {
 // storing them.
 type Tree struct {
 	frontier frontier
-	hasher   leafHasher
+	hasher   treeHasher
 }
 
 // NewTree returns an empty tree. A nil salt leaves the leaves unsalted.
-func NewTree(salt SaltFunc) *Tree { return &Tree{hasher: leafHasher{salt: salt}} }
+func NewTree(salt SaltFunc) *Tree { return &Tree{hasher: treeHasher{salt: salt}} }
 
 // Append adds entry as the next leaf.
 func (t *Tree) Append(entry []byte) {

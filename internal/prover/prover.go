@@ -66,19 +66,19 @@ func ProveEntry(ctx context.Context, query *replica.Query, scope contract.Scope,
 // holder changes alone.
 func ProveHistory(ctx context.Context, query *replica.Query, container *custody.Container) (*receipt.Receipt, error) {
 	b := newBuilder(query)
-	built, err := b.proveChain(ctx, custody.ChainAll, container)
+	built, err := b.proveHistory(ctx, custody.HistoryAll, container)
 	if errors.Is(err, ErrTooLong) {
-		return b.proveChain(ctx, custody.ChainHolderChanges, container)
+		return b.proveHistory(ctx, custody.HistoryHolderChanges, container)
 	}
 	return built, err
 }
 
-func (b *builder) proveChain(ctx context.Context, links custody.Chain, container *custody.Container) (*receipt.Receipt, error) {
+func (b *builder) proveHistory(ctx context.Context, kind custody.HistoryKind, container *custody.Container) (*receipt.Receipt, error) {
 	tooLong := fmt.Errorf("%w: %s has over %d entries or %d MiB; get their receipts by position",
 		ErrTooLong, container.Number, receipt.MaxEntryCount, receipt.MaxBytes>>20)
 	readEntry := func(index uint64) (ledger.Entry, error) { return b.query.GetEntry(contract.Shared, index) }
 	var indexes []uint64
-	err := links.Walk(readEntry, container.Number, links.GetLastIndex(container), func(entry custody.HistoryEntry) bool {
+	err := kind.Walk(readEntry, container.Number, kind.GetLastIndex(container), func(entry custody.HistoryEntry) bool {
 		if entry.Index < b.progress.Certificate.Size {
 			indexes = append(indexes, entry.Index)
 		}
@@ -95,7 +95,7 @@ func (b *builder) proveChain(ctx context.Context, links custody.Chain, container
 	if err != nil {
 		return nil, err
 	}
-	if links == custody.ChainAll {
+	if kind == custody.HistoryAll {
 		built.Container = container.Number
 	} else {
 		built.HoldersOf = container.Number
