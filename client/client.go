@@ -46,7 +46,8 @@ type Options struct {
 	// private writes, shared writes and reads, so that a stall of one does not block the others.
 	MaxPendingBytes int
 	// DisableLeaderPreference keeps the Client on the first node that responds. It spreads reads
-	// over the followers, at the cost of one more network hop for each write.
+	// over the followers. It is off because each write then takes one more network hop. Set it for a
+	// client that mostly reads: heavy reads on a leader delay the company's writes (journal/width.md).
 	DisableLeaderPreference bool
 }
 

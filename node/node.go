@@ -29,8 +29,9 @@ const minimumRepairInterval = time.Minute
 // Options configure Run.
 type Options struct {
 	ConfigFile string
-	// EnableFaultInjection lets `nerova cluster fault` act on this node. It is
-	// for tests only.
+	// EnableFaultInjection lets `nerova cluster fault` act on this node. It is off because
+	// whoever can write faults.json can then make the node lie or stall. Set it only in a sandbox or
+	// a test (journal/local-cluster.md).
 	EnableFaultInjection bool
 	Extensions           Extensions
 }

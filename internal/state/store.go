@@ -44,8 +44,8 @@ type Options struct {
 	// demand. Unflushed rows are never evicted, so the caller bounds them with GetDirtyBytes.
 	CacheBytes int64
 	// DisableBackgroundWork turns off compactions and table statistics, so that only calls of the
-	// Store change the file system's contents. Reads then slow down with every flush, so it suits
-	// only simulations and crash tests.
+	// Store change the file system's contents. It is off because reads then slow down with every
+	// flush. Set it for a simulation, a crash test, or a copy that is only verified (journal/design-review.md).
 	DisableBackgroundWork bool
 }
 
