@@ -98,7 +98,7 @@ const (
 	RoleLeader Role = "leader"
 	// RoleFollower votes and serves.
 	RoleFollower Role = "follower"
-	// RoleLearner receives entries under a new replica id and does not vote yet.
+	// RoleLearner receives entries under a new replica id and does not count in every quorum yet.
 	RoleLearner Role = "learner"
 	// RoleRecovering has not verified its disk or has not caught up.
 	RoleRecovering Role = "recovering"

@@ -1,6 +1,7 @@
 package companylog
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -248,6 +249,31 @@ func TestScenario19WipedNodesRecoverUnaided(t *testing.T) {
 				require.NotContains(t, membership.Voters, oldID)
 			})
 		}
+	})
+}
+
+// An operator stops the next node as soon as the last one reports that it is a follower.
+func TestRejoinedNodeIsAFollowerOnlyOnceItReplacesItsOldReplica(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		leader, wiped, other := c.findLeader(), c.listFollowers()[0], c.listFollowers()[1]
+		wiped.wipe()
+		wiped.start()
+		// The entry that ends the joint change reaches no follower.
+		c.isBlocked = func(sent packet) bool {
+			return leader.core.membership.IsJoint() && c.isEngineMessage(sent, local.MessageAppend)
+		}
+		c.waitUntil("the wiped node is in the joint configuration", func() bool { return wiped.core.membership.IsJoint() && wiped.core.isServing() })
+		status := wiped.core.GetStatus()
+		require.Equal(t, RoleLearner, status.Role)
+		require.NotEmpty(t, status.Reason)
+		require.Equal(t, RoleLearner, leader.core.GetStatus().Members[slices.Index(c.nodes, wiped)].Role)
+		require.Equal(t, RoleFollower, other.getRole())
+
+		c.heal()
+		c.waitUntil("the wiped node is a follower", func() bool { return wiped.getRole() == RoleFollower })
+		leader.kill()
+		c.commitRecords(1)
 	})
 }
 

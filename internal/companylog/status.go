@@ -1,5 +1,11 @@
 package companylog
 
+import (
+	"slices"
+
+	"github.com/nerova-freight/ledger/consensus/local"
+)
+
 // statusKey holds the fields whose change triggers Options.OnStatusChange.
 type statusKey struct {
 	role                       Role
@@ -31,7 +37,13 @@ func (c *Core) getRole() Role {
 	case c.leadership != nil && c.leadership.isEstablished:
 		return RoleLeader
 	}
-	return deriveRole(c.diskState, c.membership.IsVoter(c.saved.replicaID), c.isServing())
+	return deriveRole(c.diskState, c.isFullVoter(c.saved.replicaID), c.isServing())
+}
+
+// isFullVoter reports whether id counts in every quorum. Until the joint change that
+// promotes a learner has ended, the company tolerates no more failures than without it.
+func (c *Core) isFullVoter(id local.ReplicaID) bool {
+	return c.membership.IsVoter(id) && (!c.membership.IsJoint() || slices.Contains(c.membership.OutgoingVoters, id))
 }
 
 func deriveRole(state diskState, isVoter, isServing bool) Role {
@@ -62,7 +74,7 @@ func (c *Core) getReason() string {
 		return "applying entries later than the other nodes; if this lasts, check its disk and CPU"
 	case c.getLeaderName() == "":
 		return "no leader; an election needs a majority of the nodes with verified disks, or a majority plus one"
-	case c.diskState == diskAdmitted || !c.isReady() || !c.membership.IsVoter(c.saved.replicaID):
+	case c.diskState == diskAdmitted || !c.isReady() || !c.isFullVoter(c.saved.replicaID):
 		return "catching up with the leader"
 	}
 	return ""
@@ -87,7 +99,7 @@ func (c *Core) GetStatus() Status {
 			follower := c.leadership.findPeer(member.Name)
 			memberStatus.Role = RoleDown
 			if c.isActive(follower) {
-				memberStatus.Role = deriveRole(follower.diskState, c.membership.IsVoter(follower.replicaID), follower.isServing)
+				memberStatus.Role = deriveRole(follower.diskState, c.isFullVoter(follower.replicaID), follower.isServing)
 			}
 			memberStatus.MatchIndex, memberStatus.AppliedIndex = c.engine.GetMatchIndex(follower.replicaID), follower.appliedIndex
 		}
