@@ -75,6 +75,22 @@ func (c configuration) buildMembership() local.Membership {
 	return membership
 }
 
+// conflictsWith reports whether two configurations of one version name different
+// nodes. Only founders that were given different members can have those, and a
+// replica id then means another node to each.
+func (c configuration) conflictsWith(other configuration) bool {
+	return c.version == other.version &&
+		!slices.EqualFunc(c.members, other.members, func(a, b memberRecord) bool { return a.Name == b.Name })
+}
+
+func (c configuration) joinNames() string {
+	var names []string
+	for _, member := range c.members {
+		names = append(names, member.Name)
+	}
+	return strings.Join(names, ", ")
+}
+
 // buildSuccessor returns a modifiable copy with the next version.
 func (c configuration) buildSuccessor() configuration {
 	return configuration{version: c.version + 1, members: slices.Clone(c.members)}

@@ -224,7 +224,7 @@ func (c *Core) handleMessage(from string, received message) {
 	case *preVoteRequest:
 		c.handlePreVoteRequest(from, m)
 	case *preVoteReply:
-		c.handlePreVoteReply(m)
+		c.handlePreVoteReply(from, m)
 	case *snapshot:
 		c.handleSnapshot(from, m)
 	case *resignation:

@@ -1,6 +1,8 @@
 package companylog
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -31,6 +33,9 @@ type electionState struct {
 	// postponed holds the last pre-vote request of each candidate that arrived
 	// while the leader looked alive. A failure reaches each node at its own time.
 	postponed []postponedPreVote
+	// conflictingNode last sent conflicting, which conflictsWith this node's configuration.
+	conflictingNode string
+	conflicting     configuration
 }
 
 type postponedPreVote struct {
@@ -161,6 +166,10 @@ func (c *Core) handlePreVoteRequest(from string, request *preVoteRequest) {
 		term: c.saved.Term, campaignID: request.campaignID, replicaID: c.saved.replicaID,
 		isVerified: c.diskState == diskVerified, configuration: c.saved.configuration,
 	}
+	if c.recordConflict(from, request.configuration) {
+		c.sendMessage(from, reply)
+		return
+	}
 	if c.leadership != nil || e.leader != "" && c.now.Sub(e.lastContactTime) < c.options.ElectionTimeout*2/3 {
 		e.postponed = slices.DeleteFunc(e.postponed, func(preVote postponedPreVote) bool { return preVote.from == from })
 		if len(e.postponed) < MaxMembers {
@@ -187,8 +196,23 @@ func (c *Core) handlePreVoteRequest(from string, request *preVoteRequest) {
 	c.sendAfterSync(from, reply)
 }
 
-func (c *Core) handlePreVoteReply(reply *preVoteReply) {
-	if !c.isPreVoting() || reply.campaignID != c.election.campaign.id {
+// recordConflict reports whether the configuration of node from conflicts with this node's.
+func (c *Core) recordConflict(from string, received configuration) bool {
+	if !c.saved.configuration.conflictsWith(received) {
+		return false
+	}
+	c.election.conflictingNode, c.election.conflicting = from, received
+	c.warnAboutMessage(from, errors.New(c.describeConflict()))
+	return true
+}
+
+func (c *Core) describeConflict() string {
+	return fmt.Sprintf("this node was bootstrapped or restored with the peers %s, and node %s with %s; they must be equal",
+		c.saved.configuration.joinNames(), c.election.conflictingNode, c.election.conflicting.joinNames())
+}
+
+func (c *Core) handlePreVoteReply(from string, reply *preVoteReply) {
+	if !c.isPreVoting() || reply.campaignID != c.election.campaign.id || c.recordConflict(from, reply.configuration) {
 		return
 	}
 	if reply.term > c.saved.Term || reply.configuration.version > c.saved.configuration.version {

@@ -420,6 +420,22 @@ func TestEmptyDisksNeverStartAGroup(t *testing.T) {
 	require.ErrorContains(t, c.nodes[0].core.Vouch(), "no log")
 }
 
+func TestFoundersWithDifferentMembersDoNotVoteForEachOther(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		// Replica id 2 is node b to a, and node c to c. Node b never starts.
+		c := newCluster(t, engine, 0, 1)
+		first, _, third := c.createNode(), c.createNode(), c.createNode()
+		require.NoError(t, Bootstrap(first.disk.fs, logDirectory, "a", []Member{{Name: "a"}, {Name: "b"}}))
+		require.NoError(t, Bootstrap(third.disk.fs, logDirectory, "c", []Member{{Name: "a"}, {Name: "c"}}))
+		first.start()
+		third.start()
+		c.requireNoLeader(first, third)
+		require.Equal(t, []uint64{0, 0}, []uint64{first.core.saved.Term, third.core.saved.Term})
+		require.Contains(t, first.core.GetStatus().Reason, "the peers a, b, and node c with a, c")
+		require.Contains(t, third.core.GetStatus().Reason, "the peers a, c, and node a with a, b")
+	})
+}
+
 func TestBootstrapChecksItsArguments(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	members := []Member{{Name: "a"}, {Name: "b"}}
