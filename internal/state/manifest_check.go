@@ -27,6 +27,9 @@ const (
 	firstChunkType = 2
 	lastChunkType  = 4
 
+	// sectorBytes is the smallest unit that a disk writes or loses as a whole.
+	sectorBytes = 512
+
 	// initialManifestName is the manifest of a new database. It starts with no table.
 	initialManifestName = "MANIFEST-000001"
 )
@@ -75,7 +78,34 @@ func checkManifest(fs vfs.FS, directory string) error {
 			return fmt.Errorf("%w: %s has an invalid record at offset %d, before a valid one", ErrDamaged, description.ManifestFilename, validBytes)
 		}
 	}
+	if isCompleteChunk(manifest, validBytes) {
+		return fmt.Errorf("%w: %s has a complete, invalid record at offset %d", ErrDamaged, description.ManifestFilename, validBytes)
+	}
 	return nil
+}
+
+// isCompleteChunk reports whether the invalid chunk at start was written in full. An incomplete write
+// ends early, or leaves zeros in place of a sector.
+func isCompleteChunk(manifest []byte, start int) bool {
+	// The last chunk, and each of a record's other chunks, reaches to the end of its block's data.
+	chunk := manifest[start:min(len(manifest), start-start%manifestBlockBytes+manifestBlockBytes)]
+	if len(chunk) < chunkHeaderBytes {
+		return false
+	}
+	if hasValidChecksum(chunk) {
+		return true // Only its length is wrong.
+	}
+	end := start + chunkHeaderBytes + int(binary.LittleEndian.Uint16(chunk[4:]))
+	if end > start+len(chunk) {
+		return false
+	}
+	for offset := start; offset < end; offset += sectorBytes - offset%sectorBytes {
+		sector := manifest[offset:min(len(manifest), offset-offset%sectorBytes+sectorBytes)]
+		if !slices.ContainsFunc(sector, func(value byte) bool { return value != 0 }) {
+			return false
+		}
+	}
+	return true
 }
 
 // measureChunk returns the length of the valid chunk that data starts with, or 0.
@@ -84,12 +114,13 @@ func measureChunk(data []byte) int {
 		return 0
 	}
 	end := chunkHeaderBytes + int(binary.LittleEndian.Uint16(data[4:]))
-	if end > min(len(data), manifestBlockBytes) {
-		return 0
-	}
-	checksum := crc32.Checksum(data[chunkHeaderBytes-1:end], crc32.MakeTable(crc32.Castagnoli))
-	if binary.LittleEndian.Uint32(data) != bits.RotateLeft32(checksum, -15)+checksumMask {
+	if end > min(len(data), manifestBlockBytes) || !hasValidChecksum(data[:end]) {
 		return 0
 	}
 	return end
+}
+
+func hasValidChecksum(chunk []byte) bool {
+	checksum := crc32.Checksum(chunk[chunkHeaderBytes-1:], crc32.MakeTable(crc32.Castagnoli))
+	return binary.LittleEndian.Uint32(chunk) == bits.RotateLeft32(checksum, -15)+checksumMask
 }

@@ -16,9 +16,9 @@ func getManifestName(t testing.TB, fs vfs.FS) string {
 	return fs.PathBase(description.ManifestFilename)
 }
 
-func TestDamagedManifestCostsAtMostTheLastFlush(t *testing.T) {
+func TestFlippedManifestBitCostsNoFlush(t *testing.T) {
 	memory, _, models := createFlushedStore(t)
-	checkManifestBitFlips(t, memory, len(models)-2)
+	checkManifestBitFlips(t, memory, len(models)-1)
 	// Each Open starts a manifest, in which only the last record holds the sequence number that makes rows visible.
 	require.NoError(t, openStore(t, memory, testDirectory, Options{DisableBackgroundWork: true}).Close())
 	checkManifestBitFlips(t, memory, len(models)-1)
@@ -69,6 +69,30 @@ func TestManifestWithPaddingAndAnIncompleteLastRecordIsValid(t *testing.T) {
 		clear(incomplete[3*manifestBlockBytes+4096:][:4096])
 		replaceFile(t, memory, path, incomplete)
 		require.NoError(t, checkManifest(memory, testDirectory))
+	}
+}
+
+func TestLastManifestRecordThatLacksItsEndOrASectorIsNoDamage(t *testing.T) {
+	memory, _, _ := createFlushedStore(t)
+	path := memory.PathJoin(testDirectory, getManifestName(t, memory))
+	for _, firstBytes := range []int{100, sectorBytes - chunkHeaderBytes - 3, sectorBytes - chunkHeaderBytes} {
+		var buffer bytes.Buffer
+		writer := record.NewWriter(&buffer)
+		for _, length := range []int{firstBytes, 3 * sectorBytes} {
+			_, err := writer.WriteRecord(bytes.Repeat([]byte{0xff}, length))
+			require.NoError(t, err)
+		}
+		require.NoError(t, writer.Close())
+		manifest, start := buffer.Bytes(), chunkHeaderBytes+firstBytes
+		for offset := start; offset < len(manifest); offset++ {
+			zeroed := bytes.Clone(manifest)
+			sectorStart := offset - offset%sectorBytes
+			clear(zeroed[max(start, sectorStart):min(len(zeroed), sectorStart+sectorBytes)])
+			for _, incomplete := range [][]byte{manifest[:offset], zeroed} {
+				replaceFile(t, memory, path, incomplete)
+				require.NoError(t, checkManifest(memory, testDirectory), "start %d, offset %d", start, offset)
+			}
+		}
 	}
 }
 
