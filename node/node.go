@@ -6,11 +6,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log/slog"
 	"net"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/grpclog"
 
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/companylog"
@@ -70,6 +73,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	redirectGRPCLog(loaded.logger)
 	var faults *fault.Injector
 	if options.EnableFaultInjection {
 		if faults, err = fault.Start(ctx, loaded.config.File, loaded.logger); err != nil {
@@ -87,6 +91,12 @@ func Run(ctx context.Context, options Options) error {
 			return err
 		}
 	}
+}
+
+// redirectGRPCLog sends the process's gRPC and grpc-gateway errors to logger instead of writing plain text
+// to standard error. Clients cause them, so they have the level of the HTTP server's errors.
+func redirectGRPCLog(logger *slog.Logger) {
+	grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, slog.NewLogLogger(logger.Handler(), slog.LevelDebug).Writer()))
 }
 
 func (n *node) run(ctx context.Context) (err error) {

@@ -1,6 +1,8 @@
 package operations
 
 import (
+	"bytes"
+	"encoding/json"
 	"net/http"
 	"os"
 	"regexp"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/cluster"
 	"github.com/nerova-freight/ledger/internal/cluster/clustertest"
 )
@@ -65,5 +68,29 @@ func TestMetricsCoverTheAlertsAndShowNoPrivateContents(t *testing.T) {
 	for _, text := range []string{metrics, string(log), clustertest.RunCommand(t, testCluster, "status", "--json", "--profile", company.ProfileFile)} {
 		require.NotContains(t, text, "secret-key")
 		require.NotContains(t, text, company.Profile.Token)
+	}
+}
+
+func TestGatewayErrorKeepsTheLogValidJSON(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1})
+	company := testCluster.Companies[0]
+	profile, err := client.LoadProfile(company.ProfileFile)
+	require.NoError(t, err)
+	bearerToken, err := profile.LoadToken()
+	require.NoError(t, err)
+	tlsConfig, err := profile.LoadTLSConfig()
+	require.NoError(t, err)
+	request, err := http.NewRequestWithContext(newTestContext(t), http.MethodGet, company.Nodes[0].HTTPURL+"/v1/status", nil)
+	require.NoError(t, err)
+	request.Header = http.Header{"Authorization": {"Bearer " + bearerToken}, "Content-Type": {"malformed/"}}
+	response, err := (&http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}).RoundTrip(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+
+	log, err := os.ReadFile(company.Nodes[0].LogFile)
+	require.NoError(t, err)
+	for line := range bytes.Lines(log[:bytes.LastIndexByte(log, '\n')]) {
+		require.True(t, json.Valid(line), "%s", line)
 	}
 }
