@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +19,8 @@ import (
 const (
 	// dialStagger is how long one node has to respond before the next is dialed as well.
 	dialStagger = 200 * time.Millisecond
+	// handshakeRoundTripCount counts those of TCP, TLS, HTTP/2 and the first ping.
+	handshakeRoundTripCount = 4
 	// minLeaderBackoff and maxLeaderBackoff bound the delay between attempts to move to the leader.
 	minLeaderBackoff = 50 * time.Millisecond
 	maxLeaderBackoff = 5 * time.Second
@@ -27,6 +30,8 @@ const (
 	silentTicksBeforePing  = 2
 	// maxSilenceDoublings bounds the growth of the silence timeout.
 	maxSilenceDoublings = 6
+	// yieldsPerTick is about the number of goroutines that a ping and its reply pass.
+	yieldsPerTick = 4
 )
 
 // failover is the part of a Client's state that selects the node. The Client's mutex guards it.
@@ -114,9 +119,26 @@ func (c *Client) stopIdleMonitorLocked() {
 	}
 }
 
+// waitForRunQueue returns at once unless the process is short of CPU. A timer's goroutine skips the run queue
+// and one that the network wakes does not, so without this wait an unread reply would look like silence.
+func waitForRunQueue() {
+	for range yieldsPerTick {
+		runtime.Gosched()
+	}
+}
+
+func (c *Client) isAwaitingPing() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.connection != nil && c.connection.silentTickCount >= silentTicksBeforePing
+}
+
 // runMonitorTick expires calls and detects a silent node. It runs only while the Client is busy.
 func (c *Client) runMonitorTick() {
 	c.refreshProfile()
+	if c.isAwaitingPing() {
+		waitForRunQueue()
+	}
 	now := time.Now()
 	c.mutex.Lock()
 	c.isMonitoring, c.lastTickTime = false, now
@@ -201,7 +223,12 @@ func (c *Client) startSearchLocked(nodeIndexes []int, isAcceptable func(*nerovav
 			select {
 			case <-failed:
 			case <-time.After(dialStagger):
+				for range handshakeRoundTripCount {
+					waitForRunQueue()
+				}
 			case <-ctx.Done():
+			}
+			if ctx.Err() != nil {
 				return
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +31,9 @@ type fakeNode struct {
 	name, leader string
 	server       *grpc.Server
 	frames       chan *receivedFrame
+
+	connectionCount, pingCount atomic.Int32
+	isSilent                   atomic.Bool
 }
 
 type receivedFrame struct {
@@ -42,7 +46,11 @@ func (n *fakeNode) Multiplex(stream nerovav1.Ledger_MultiplexServer) error {
 	responses := make(chan *nerovav1.MultiplexResponse, 100)
 	go func() {
 		for request, err := stream.Recv(); err == nil; request, err = stream.Recv() {
+			if n.isSilent.Load() {
+				continue
+			}
 			if len(request.Calls) == 0 {
+				n.pingCount.Add(1)
 				responses <- &nerovav1.MultiplexResponse{Node: n.name, Leader: n.leader}
 			} else {
 				n.frames <- &receivedFrame{request, n, responses}
@@ -66,6 +74,16 @@ func (n *fakeNode) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) 
 	return &nerovav1.NodeStatus{}, grpc.SetHeader(ctx, metadata.MD{"authorization": metadata.ValueFromIncomingContext(ctx, "authorization")})
 }
 
+type countingListener struct {
+	net.Listener
+	acceptedCount *atomic.Int32
+}
+
+func (l countingListener) Accept() (net.Conn, error) {
+	defer l.acceptedCount.Add(1)
+	return l.Listener.Accept()
+}
+
 // startFakeNodes starts node0, node1, ..., each of which names the given leader.
 func startFakeNodes(t *testing.T, leaders ...string) ([]*fakeNode, *client.Profile) {
 	certificateSource := httptest.NewTLSServer(nil)
@@ -79,7 +97,7 @@ func startFakeNodes(t *testing.T, leaders ...string) ([]*fakeNode, *client.Profi
 		node := &fakeNode{name: fmt.Sprint("node", index), leader: leader, frames: make(chan *receivedFrame, 100)}
 		node.server = grpc.NewServer(grpc.Creds(credentials.NewTLS(&tls.Config{Certificates: certificateSource.TLS.Certificates})))
 		nerovav1.RegisterLedgerServer(node.server, node)
-		go func() { _ = node.server.Serve(listener) }()
+		go func() { _ = node.server.Serve(countingListener{listener, &node.connectionCount}) }()
 		t.Cleanup(node.server.Stop)
 		nodes, profile.Nodes = append(nodes, node), append(profile.Nodes, client.Node{Name: node.name, GRPCAddress: listener.Addr().String()})
 	}
