@@ -102,6 +102,13 @@ func (p *Profile) GetLatest() *Profile {
 	return p.file.latest.Get()
 }
 
+// Refresh reads the profile's file, if it has one, so that GetLatest returns nothing older than this call.
+func (p *Profile) Refresh() {
+	if p.file != nil {
+		p.file.latest.Refresh()
+	}
+}
+
 // Equal reports whether the exported fields of the two profiles are equal.
 func (p *Profile) Equal(other *Profile) bool {
 	left, right := *p, *other

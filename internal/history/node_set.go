@@ -27,6 +27,7 @@ func (s *nodeSet) listEndpoints() []*endpoint {
 // refreshEndpoints opens an endpoint for each node that is new or changed in the profile, and returns
 // those. It closes the endpoints that they replace, and those of removed nodes. Calls must not overlap.
 func (s *nodeSet) refreshEndpoints() ([]*endpoint, error) {
+	s.profile.Refresh()
 	latest, previous := s.profile.GetLatest(), s.listEndpoints()
 	var next, added []*endpoint
 	for _, node := range latest.Nodes {

@@ -44,10 +44,20 @@ func (v *Value[T]) Get() *T {
 	}
 	v.loadMutex.Lock()
 	defer v.loadMutex.Unlock()
-	current := v.current.Load()
-	if time.Since(current.loadTime) < Interval {
+	if current := v.current.Load(); time.Since(current.loadTime) < Interval {
 		return current.value
 	}
+	return v.loadLocked()
+}
+
+// Refresh is Get with a new load.
+func (v *Value[T]) Refresh() *T {
+	v.loadMutex.Lock()
+	defer v.loadMutex.Unlock()
+	return v.loadLocked()
+}
+
+func (v *Value[T]) loadLocked() *T {
 	value, err := v.load()
 	if err == nil {
 		v.lastError = ""
@@ -55,7 +65,7 @@ func (v *Value[T]) Get() *T {
 		if err.Error() != v.lastError {
 			v.logger.Error("reload failed; the previous contents stay in use", "error", err)
 		}
-		value, v.lastError = current.value, err.Error()
+		value, v.lastError = v.current.Load().value, err.Error()
 	}
 	v.current.Store(&snapshot[T]{value, time.Now()})
 	return value
