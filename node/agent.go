@@ -37,6 +37,7 @@ func (n *node) startAgent(term uint64) {
 		Options: agent.Options{
 			ID: n.genesis.ComputeID(), Company: n.config.Company, GetKeys: n.loadSigningKeys, Engines: n.extensions.listGlobalEngines(),
 			Nonce: binary.BigEndian.Uint64(nonce[:]), Interceptor: interceptor, Logger: n.logger,
+			MinCommitInterval: time.Duration(n.config.MinCommitInterval),
 		},
 		Propose:         n.intake.AddAgentRecord,
 		HandleCertified: n.service.HandleCertified,

@@ -191,7 +191,7 @@ func (n *node) openLedger() (err error) {
 	requestWindow := time.Duration(n.config.RequestIDWindow)
 	n.intake = intake.New(intake.Options{
 		Propose:       func(entry []byte) error { return n.log.Propose(entry) },
-		RequestWindow: requestWindow, Logger: n.logger,
+		RequestWindow: requestWindow, MinInterval: time.Duration(n.config.MinCommitInterval), Logger: n.logger,
 	})
 	n.service = service.New(service.Options{
 		Contracts: n.contracts, RequestWindow: requestWindow, SendToLeader: n.sendToLeader, CheckWritable: n.checkWritable,

@@ -54,6 +54,9 @@ type Options struct {
 	Nonce uint64
 	// GetWallTime returns the clock that dates and checks blocks. Timers never use it.
 	GetWallTime func() time.Time
+	// MinCommitInterval lengthens the least interval between this company's blocks to
+	// commitIntervalsPerBlock times its value.
+	MinCommitInterval time.Duration
 	// Interceptor is nil except on a node with fault injection.
 	Interceptor Interceptor
 	// Logger may be nil.

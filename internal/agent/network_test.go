@@ -109,6 +109,8 @@ type company struct {
 	certifiedSize uint64
 	// slotDuration is reported as the time that applying each slot took.
 	slotDuration time.Duration
+	// minCommitInterval applies from the next startAgent.
+	minCommitInterval time.Duration
 	// core is nil while the company has no leader.
 	core        *agent.Core
 	stepAt      time.Duration
@@ -265,7 +267,7 @@ func (c *company) startAgent() {
 	options := agent.Options{
 		ID: c.ID, Company: c.name, GetKeys: func() []ed25519.PrivateKey { return c.keys }, Engines: engines, Nonce: uint64(c.serial) << 20,
 		GetWallTime: func() time.Time { return wallEpoch.Add(c.now + c.clockOffset) },
-		Interceptor: byzantine.New(func() fault.Byzantine { return c.behavior }),
+		Interceptor: byzantine.New(func() fault.Byzantine { return c.behavior }), MinCommitInterval: c.minCommitInterval,
 	}
 	if os.Getenv("NEROVA_TEST_LOG") != "" {
 		options.Logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {

@@ -15,6 +15,8 @@ const (
 	// getBlockInterval and journal/block-pacing.md.
 	minBlockInterval = 5 * time.Millisecond
 	maxBlockInterval = 25 * time.Millisecond
+	// commitIntervalsPerBlock scales Options.MinCommitInterval.
+	commitIntervalsPerBlock = 5
 	// Slots overlap if a decision takes longer than overlapCommitCount local
 	// commits. They then start every commitsPerBlock commits.
 	overlapCommitCount = 8
@@ -82,11 +84,12 @@ func (e *epoch) getBlockInterval() time.Duration {
 	if builder.timedSlot != 0 {
 		decisionLatency = max(decisionLatency, e.now-builder.timedAt)
 	}
+	minInterval := max(minBlockInterval, commitIntervalsPerBlock*e.options.MinCommitInterval)
 	switch {
 	case e.weaver.decidedSlot >= e.view.HighestSlot:
-		return minBlockInterval
+		return minInterval
 	case builder.decisionLatency.value == 0 || decisionLatency > overlapCommitCount*commitLatency:
-		return min(max(commitsPerBlock*commitLatency, minBlockInterval), maxBlockInterval)
+		return min(max(commitsPerBlock*commitLatency, minInterval), maxBlockInterval)
 	}
 	return maxBlockInterval
 }

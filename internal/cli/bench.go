@@ -35,7 +35,7 @@ func (f *consortiumFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.directory, "dir", "", "`DIRECTORY` of a running local cluster; without it and --profiles, a temporary cluster is started")
 	flags.StringSliceVar(&f.profileFiles, "profiles", nil, "client profile `FILES`, one for each company, of nodes on any machine")
 	registerSpecFlags(flags, &f.spec)
-	for _, name := range []string{"profiles", "companies", "nodes", "local-engine", "global-engine"} {
+	for _, name := range []string{"profiles", "companies", "nodes", "local-engine", "global-engine", "min-commit-interval"} {
 		command.MarkFlagsMutuallyExclusive("dir", name)
 		if name != "profiles" {
 			command.MarkFlagsMutuallyExclusive("profiles", name)
@@ -204,6 +204,7 @@ func registerSpecFlags(flags *pflag.FlagSet, spec *cluster.Spec) {
 	flags.IntVar(&spec.NodeCount, "nodes", cluster.DefaultNodeCount, "number of nodes in each company")
 	flags.StringSliceVar(&spec.LocalEngines, "local-engine", []string{"raft"}, "local engines, assigned to the companies in rotation: raft, paxos")
 	flags.StringVar(&spec.GlobalEngine, "global-engine", "pbft", "global engine: pbft, fastbft")
+	flags.DurationVar(&spec.MinCommitInterval, "min-commit-interval", 0, "least time between a company's log entries, up to 5ms; saves CPU and adds latency")
 }
 
 func registerByzantineFlag(flags *pflag.FlagSet, arguments *[]string) {

@@ -86,6 +86,7 @@ func checkSpecFlags(command *cobra.Command, requested, existing cluster.Spec) er
 		{"nodes", requested.NodeCount == existing.NodeCount, existing.NodeCount},
 		{"local-engine", slices.Equal(requested.LocalEngines, existing.LocalEngines), strings.Join(existing.LocalEngines, ",")},
 		{"global-engine", requested.GlobalEngine == existing.GlobalEngine, existing.GlobalEngine},
+		{"min-commit-interval", requested.MinCommitInterval == existing.MinCommitInterval, existing.MinCommitInterval},
 	} {
 		if command.Flags().Changed(flag.name) && !flag.isEqual {
 			return fmt.Errorf("the cluster was created with --%s %v; omit the flag or use another directory", flag.name, flag.existing)

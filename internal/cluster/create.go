@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config"
@@ -32,6 +33,8 @@ type Spec struct {
 	LocalEngines []string `json:"local_engines"`
 	// GlobalEngine defaults to pbft.
 	GlobalEngine string `json:"global_engine"`
+	// MinCommitInterval is each node's config.Node.MinCommitInterval.
+	MinCommitInterval time.Duration `json:"min_commit_interval_ns,omitempty"`
 }
 
 func (s *Spec) normalize() error {
@@ -121,7 +124,7 @@ func (c *Cluster) foundConsortium(ctx context.Context, names []string) error {
 
 // createCompany generates a company directory with standing agreements to accept containers from partners.
 func (c *Cluster) createCompany(name, localEngine string, firstPort int, partners []string) error {
-	settings := founding.Settings{Name: name, LocalEngine: localEngine}
+	settings := founding.Settings{Name: name, LocalEngine: localEngine, MinCommitInterval: config.Duration(c.Spec.MinCommitInterval)}
 	for index := range c.Spec.NodeCount {
 		settings.Nodes = append(settings.Nodes, founding.Node{Name: formatNodeName(name, index+1), Host: loopbackHost, Port: firstPort + index*founding.PortCount})
 	}

@@ -104,7 +104,7 @@ const cpusPerThread = 2
 // getThreadCount returns GOMAXPROCS for a node. Each Go scheduler spins on its idle processors, so many processes that
 // all assume the whole machine waste CPU. The factor leaves room for the leaders, which are busier than the average.
 func (c *Cluster) getThreadCount() int {
-	const oversubscription = 5
+	const oversubscription = 4
 	processorCount, nodeCount := runtime.GOMAXPROCS(0), len(c.ListNodes())
 	return max(2, min(processorCount, (oversubscription*processorCount+nodeCount-1)/nodeCount))
 }

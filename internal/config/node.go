@@ -18,6 +18,9 @@ import (
 // FormatVersion is the version of the node configuration format.
 const FormatVersion = 1
 
+// maxCommitInterval limits Node.MinCommitInterval. A slower proposer would be replaced.
+const maxCommitInterval = 5 * time.Millisecond
+
 // Node is the contents of a node's TOML configuration file. Relative paths in the file are relative to its directory;
 // Load makes them absolute.
 type Node struct {
@@ -29,6 +32,11 @@ type Node struct {
 	LocalEngine   string `toml:"local_engine" comment:"The same on all nodes of the company."`
 	// RequestIDWindow is how long the outcome of a request is remembered.
 	RequestIDWindow Duration `toml:"request_id_window"`
+	// MinCommitInterval is the least mean time between log entries while this node leads, and
+	// a fifth of that between its blocks. At 5 ms it saves about 40% of the CPU at moderate load
+	// and nearly doubles a handoff's latency, so it is off by default. Set it where nodes
+	// share machines (journal/performance.md).
+	MinCommitInterval Duration `toml:"min_commit_interval,omitempty"`
 	// CacheSize bounds the state cache. Zero selects the state store's default.
 	CacheSize ByteSize   `toml:"cache_size,omitempty"`
 	LogLevel  slog.Level `toml:"log_level"`
@@ -132,6 +140,9 @@ func (n *Node) Validate() error {
 	}
 	if window := time.Duration(n.RequestIDWindow); window < time.Second {
 		checkField("request_id_window", fmt.Errorf("is %s, expected at least 1s", window))
+	}
+	if interval := time.Duration(n.MinCommitInterval); interval < 0 || interval > maxCommitInterval {
+		checkField("min_commit_interval", fmt.Errorf("is %s, expected 0 to %s", interval, maxCommitInterval))
 	}
 	if n.CacheSize < 0 {
 		checkField("cache_size", fmt.Errorf("is %d, expected a positive size", n.CacheSize))

@@ -60,6 +60,7 @@ func TestErrorsNameTheField(t *testing.T) {
 		{`cache_size = "64 MiB"`, `cache_size = -1`, `cache_size`},
 		{`cache_size = "64 MiB"`, `request_id_window = "1 day"`, `request_id_window:`},
 		{`cache_size = "64 MiB"`, `request_id_window = 24`, `request_id_window`},
+		{`cache_size = "64 MiB"`, `min_commit_interval = "6ms"`, `min_commit_interval: is 6ms, expected 0 to 5ms`},
 		{`cache_size = "64 MiB"`, `log_level = "loud"`, `log_level:`},
 		{`cache_size = "64 MiB"`, `version = 2`, `version: is 2`},
 		{`client_http = ":7401"`, `client_htp = ":7401"`, `node.toml:9: unknown field listen.client_htp`},

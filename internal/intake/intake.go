@@ -59,7 +59,9 @@ type Options struct {
 	// Propose hands an entry to the company log without blocking.
 	Propose       func(entry []byte) error
 	RequestWindow time.Duration
-	Logger        *slog.Logger
+	// MinInterval raises the least interval between paced entries.
+	MinInterval time.Duration
+	Logger      *slog.Logger
 }
 
 // Intake batches and paces the proposals of one node. It is safe for
@@ -210,7 +212,7 @@ func (i *Intake) getDueTime() time.Time {
 }
 
 func (i *Intake) proposeEntry(now time.Time) {
-	interval := getEntryInterval(i.commitLatency)
+	interval := max(getEntryInterval(i.commitLatency), i.options.MinInterval)
 	records := i.agent.take(nil)
 	if len(records) > 0 {
 		i.entryPacer.restartInterval(now, interval)

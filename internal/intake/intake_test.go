@@ -104,3 +104,18 @@ func TestQueueIsBoundedAndEndsWithTheTerm(t *testing.T) {
 		require.Len(t, entries, maxInFlightCount)
 	})
 }
+
+func TestMinIntervalDelaysAnEntryAfterABurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		intake, entries := newLeader()
+		intake.options.MinInterval = 5 * minEntryInterval
+		for range burstCount + 1 {
+			intake.AddRequest(makeRequest(contract.Private, "id", 0))
+			intake.HandleApplied()
+		}
+		advanceTime(4 * minEntryInterval)
+		require.Len(t, entries, burstCount)
+		advanceTime(minEntryInterval)
+		require.Len(t, entries, burstCount+1)
+	})
+}
