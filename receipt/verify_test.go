@@ -18,6 +18,7 @@ import (
 // The files in testdata were written by a cluster of four companies, with
 // `nerova receipt get`. Every later version must verify them. old.json is from
 // epoch 0; the others are from epoch 1, after carrier1 rotated its key.
+// The history is a registration, a remark and two handoffs.
 var receiptNames = []string{"old", "entry", "history", "private"}
 
 func readTestFile(t testing.TB, name string) []byte {
@@ -50,6 +51,15 @@ func TestVerifyReturnsWhatIsProved(t *testing.T) {
 	require.Equal(t, "carrier1", private.Origin)
 	require.Equal(t, ledger.KindPrivate, private.Kind)
 	require.Contains(t, string(private.Transaction.Payload), "for the auditor")
+}
+
+func TestHolderChangesVerifyWithoutTheRemark(t *testing.T) {
+	holders := parseTestReceipt(t, "history")
+	holders.Container, holders.HoldersOf, holders.Entries = "", holders.Container, slices.Delete(holders.Entries, 1, 2)
+	verified, err := receipt.Verify(readTestFile(t, "genesis"), holders.Encode())
+	require.NoError(t, err)
+	require.Equal(t, "CSQU3054383", verified.HoldersOf)
+	require.Len(t, verified.Entries, 3)
 }
 
 func TestAnyChangedByteIsRejected(t *testing.T) {
@@ -88,8 +98,9 @@ func TestEditedReceiptsAreRejected(t *testing.T) {
 		{"history", "one entry or one container", func(r *receipt.Receipt) { r.Container = "" }},
 		{"history", "one entry or one container", func(r *receipt.Receipt) { r.HoldersOf = r.Container }},
 		{"history", "history is incomplete", func(r *receipt.Receipt) {
-			r.Container, r.HoldersOf, r.Entries = "", r.Container, slices.Delete(r.Entries, 1, 2)
+			r.Container, r.HoldersOf, r.Entries = "", r.Container, slices.Delete(r.Entries, 1, 3)
 		}},
+		{"history", "is no holder change", func(r *receipt.Receipt) { r.Container, r.HoldersOf = "", r.Container }},
 		{"entry", "has 0 entries", func(r *receipt.Receipt) { r.Entries = nil }},
 		{"entry", "not in a tree", func(r *receipt.Receipt) { r.Entries[0].Index = 1 << 63 }},
 		{"entry", "checkpoint", func(r *receipt.Receipt) { r.Epochs = nil }},
