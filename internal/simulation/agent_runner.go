@@ -72,10 +72,10 @@ func (a *agentRunner) runStep() {
 		w.fail("the agent of %s stopped: %v", a.name, err)
 	}
 	w.checkSuspensions(a)
-	if output.Record != nil && (w.shouldDeliverRecord == nil || w.shouldDeliverRecord(a.node, output.Record)) {
-		a.proposeEntry(output.Record)
-	}
 	if output.Record != nil {
+		if w.shouldDeliverRecord == nil || w.shouldDeliverRecord(a.node, output.Record) {
+			a.proposeEntry(output.Record)
+		}
 		a.core.VerifyAhead()
 	}
 	for _, frame := range output.Frames {
