@@ -42,6 +42,9 @@ of their own. A planted host that forgets votes also went unnoticed in 300 seeds
 
 4 companies x 5 nodes at 15,000 writes a second, alternating runs of 8 s on a shared 32-core machine:
 
+    nerova bench --companies 4 --nodes 5 --local-engine paxos --rate 15000 --duration 8s --containers 20000
+    nerova history record history.json --companies 4 --nodes 5 --local-engine paxos --faults kill-leader --rate 5000 --duration 12s
+
 | | Private p50 | Private p99 | Node CPU |
 |---|---|---|---|
 | `raft` | 3.4, 3.9, 3.7 ms | 8.3, 10.0, 11.3 ms | 9.5, 9.1, 9.6 cores |

@@ -1,6 +1,6 @@
 # Safety review
 
-The safety-critical packages were read line by line by someone who had not written them, asking what a dishonest
+The safety-critical packages were read line by line by a model that had not written them, asking what a dishonest
 company, a crash or bad input could do. Each fix below has a regression test. Timings are from a shared machine.
 
 ## One company could stall or fill all the others

@@ -73,4 +73,5 @@ beyond the cache would by that figure fill a core at 45,000 handoffs a second.
   opened. The store's file system wrapper now syncs the directory before it creates a marker.
 - **A flipped bit that panics.** The row-oriented footer has no checksum, and version 4 with one bit flipped is a columnar format, on which
   Pebble panics at every start. The wrapper checks the version when a table is opened, and a test flips each bit of the footer.
-- **A damaged manifest can look torn**, so the store may open at an earlier flush. That is safe: the metadata goes back with it.
+- **A damaged manifest can look torn**, so the store may open at an earlier flush. That is safe for a node with its log: the metadata goes back with it. A restore has no
+  log, so `checkManifest` now tells the two apart where it can.
