@@ -31,6 +31,8 @@ const (
 
 	// Each count fills more than one small segment of its chain.
 	flushedBookingCount, flushedContainerCount = 500, 2000
+	// The bookings after the flush are enough for a log entry with compressed frames.
+	bookingCount = flushedBookingCount + 200
 
 	deletedKey = "deleted"
 	// The fixture's container gets its version 1 before the flush and its version 2 after it.
@@ -102,6 +104,7 @@ func (c *testCluster) writeFixtureLedger() {
 	c.commit(sender, client.Delete(deletedKey))
 	c.commit(sender, client.Movement(&client.Custody{Container: provedContainer, EventType: "GTOT", OutsideParty: fixtureOutsideParty}))
 	responses.Tail = c.commitAndRecord(client.Put(tailKey, []byte(tailValue)))
+	c.putBookings(company, flushedBookingCount, bookingCount)
 	c.runAs(company, "receipt", "get", "--output", filepath.Join(c.Directory, historyReceiptName), "--container", provedContainer)
 	c.runAs(company, "receipt", "get", "--output", filepath.Join(c.Directory, privateReceiptName), responses.Tail.Position)
 	require.NoError(c.t, c.Kill(c.newContext(), node))
@@ -132,7 +135,7 @@ func TestFixturesOfEveryVersionOpen(t *testing.T) {
 
 			company := c.Companies[0]
 			require.Contains(t, c.runAs(company, "import", filepath.Join(fixture.Directory, importFileName)), "1 skipped")
-			c.putBookings(company, flushedBookingCount, 2*flushedBookingCount)
+			c.putBookings(company, bookingCount, 2*bookingCount)
 			c.commit(c.clients[company], client.Remark(&client.Custody{Container: provedContainer, Remark: "after the upgrade"}))
 			require.EqualValues(t, 1, c.auditNode(company.Nodes[0]).Epoch)
 		})
@@ -197,7 +200,7 @@ func startOnFixture(t *testing.T, fixture *cluster.Cluster) *testCluster {
 
 func (c *testCluster) requireFixtureContents(responses fixtureResponses) {
 	reader := c.clients[c.Companies[0]]
-	c.requireBookings(reader, flushedBookingCount)
+	c.requireBookings(reader, bookingCount)
 	record, err := reader.GetRecord(c.newContext(), &nerovav1.GetRecordRequest{Key: tailKey})
 	require.NoError(c.t, err)
 	require.Equal(c.t, tailValue, string(record.Value))
