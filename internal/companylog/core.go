@@ -54,6 +54,9 @@ type Core struct {
 	reads      readState
 	writes     writeState
 	applies    applyState
+	// conflicting is the last received configuration that conflictsWith this node's, from conflictingNode.
+	conflicting     configuration
+	conflictingNode string
 	// lastRefusal is the leader's last answer to a forwarded Change.
 	lastRefusal changeRefusal
 	// nextWarningTime rate-limits the warnings about undecodable messages.

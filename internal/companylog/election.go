@@ -33,9 +33,6 @@ type electionState struct {
 	// postponed holds the last pre-vote request of each candidate that arrived
 	// while the leader looked alive. A failure reaches each node at its own time.
 	postponed []postponedPreVote
-	// conflictingNode last sent conflicting, which conflictsWith this node's configuration.
-	conflictingNode string
-	conflicting     configuration
 }
 
 type postponedPreVote struct {
@@ -201,18 +198,18 @@ func (c *Core) recordConflict(from string, received configuration) bool {
 	if !c.saved.configuration.conflictsWith(received) {
 		return false
 	}
-	c.election.conflictingNode, c.election.conflicting = from, received
+	c.conflictingNode, c.conflicting = from, received
 	c.warnAboutMessage(from, errors.New(c.describeConflict()))
 	return true
 }
 
 func (c *Core) describeConflict() string {
 	return fmt.Sprintf("this node was bootstrapped or restored with the peers %s, and node %s with %s; they must be equal",
-		c.saved.configuration.joinNames(), c.election.conflictingNode, c.election.conflicting.joinNames())
+		c.saved.configuration.joinNames(), c.conflictingNode, c.conflicting.joinNames())
 }
 
 func (c *Core) handlePreVoteReply(from string, reply *preVoteReply) {
-	if !c.isPreVoting() || reply.campaignID != c.election.campaign.id || c.recordConflict(from, reply.configuration) {
+	if c.recordConflict(from, reply.configuration) || !c.isPreVoting() || reply.campaignID != c.election.campaign.id {
 		return
 	}
 	if reply.term > c.saved.Term || reply.configuration.version > c.saved.configuration.version {

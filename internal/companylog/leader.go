@@ -158,6 +158,9 @@ func (c *Core) advanceLeadership() {
 		c.resignLeadership()
 	case c.membership.IsJoint() && c.canChangeConfiguration():
 		c.proposeConfiguration(c.saved.configuration.leaveJoint())
+	case c.saved.configuration.conflictsWith(c.conflicting) && c.canChangeConfiguration():
+		// The other node adopts a higher version.
+		c.proposeConfiguration(c.saved.configuration.buildSuccessor())
 	}
 }
 

@@ -436,6 +436,20 @@ func TestFoundersWithDifferentMembersDoNotVoteForEachOther(t *testing.T) {
 	})
 }
 
+func TestFounderWithDifferentMembersAdoptsThoseOfTheLeader(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := newCluster(t, engine, 5, 1)
+		outlier := c.nodes[0]
+		outlier.wipe()
+		outlier.cutPower()
+		require.NoError(t, Bootstrap(outlier.disk.fs, logDirectory, "a", []Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}))
+		outlier.start()
+		c.commitRecords(3)
+		c.waitUntilHealthy()
+		require.Len(t, outlier.core.GetStatus().Members, 5)
+	})
+}
+
 func TestBootstrapChecksItsArguments(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	members := []Member{{Name: "a"}, {Name: "b"}}

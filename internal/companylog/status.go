@@ -66,7 +66,7 @@ func (c *Core) getReason() string {
 		return "the log is empty; waiting for a leader to add this node as a learner"
 	case c.saved.configuration.findMember(c.options.NodeName) < 0:
 		return "this node was removed from the company"
-	case c.getLeaderName() == "" && c.saved.configuration.conflictsWith(c.election.conflicting):
+	case c.getLeaderName() == "" && c.saved.configuration.conflictsWith(c.conflicting):
 		return c.describeConflict()
 	case c.diskState == diskUnverified:
 		return "the disk is unverified; waiting for a leader, for a majority plus one of the nodes, or for an operator to vouch for it"
