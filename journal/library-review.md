@@ -40,7 +40,7 @@ reappear among later ones: a wrong state, not merely an old one.
 | Refuse any invalid record | A power loss can leave an incomplete last one. |
 | Refuse tables without metadata | Passed the test, but compaction sets sequence numbers to zero, so old metadata could stay visible beside hidden rows. |
 | Pebble's `record.Reader` | It cannot continue after an invalid chunk. |
-| **Check the chunks before `Open`** | Damage is a valid record after an invalid one, a later manifest with under two records, or tables without a marker. |
+| **Check the chunks before `Open`** | Damage is a valid record after an invalid one, a later manifest with under two records, or tables without a marker. The last record came later (`safety-review.md`). |
 
 ## DCSA
 
@@ -98,8 +98,6 @@ line, and a no-break space in TOML was reported as `Â`. Both now do. A token fi
 
 ## Not fixed
 
-- Damage in the last record of a manifest looks like an incomplete write. A restore from a surviving node then silently
-  starts one flush earlier; a backup does not.
 - The certificate of a removed node stays valid until it expires or the CA is rotated. That node also holds the company's
   secret and signing key.
 - The feed cannot retract a corrected or reversed event, sorts only by ascending creation time, and has no subscriptions.
@@ -107,5 +105,4 @@ line, and a no-break space in TOML was reported as `Â`. Both now do. A token fi
   byte of a receipt can change.
 - An upload has no checksum header, which a bucket with Object Lock may require, and no `If-None-Match`. It is read back
   and verified before the local file is deleted.
-- grpc-gateway splits a path at `%2F`, so a container number with slashes gives 404 in a URL. It also logs a failed
-  response as plain text among a node's JSON lines.
+- grpc-gateway splits a path at `%2F`, so a container number with slashes gives 404 in a URL.

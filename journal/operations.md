@@ -86,7 +86,7 @@ deployment. Reading every node's ledger afterwards took about as long as the run
 | A copy as root, followed by `chown`, left `tokens.toml` unreadable for a moment, and that node accepted nobody. The manual gave the owner only for the founding. | It gives one `rsync` command, which sets the owner and then renames. |
 | A removed follower took 3.2 s to stop. It learns of its removal about 0.75 s late, and a draining node no longer gave up its open requests then. | It does. The slowest stop in runs 4 and 5 took 1.2 s. |
 | A recording had a fixed length, and Ctrl-C discarded it. | With `--profiles`, the first signal ends and checks it. |
-| After node changes, the `peers` in the nodes' files differ, and a restore takes its members from them. Found by reading. | The manual says to make them equal. Nothing checks it. |
+| After node changes, the `peers` in the nodes' files differ, and a restore takes its members from them. Found by reading. | The manual says to make them equal, and an election checks it (`safety-review.md`). |
 
 ## The systemd unit
 

@@ -108,6 +108,30 @@ now returns the holder change, and no longer the container's last entry.
 
 **A REST body** has the same limit on list elements as a gRPC message.
 
+## Review of the work on speed
+
+Someone who wrote none of it read the changes for speed. No broken promise was found in them:
+
+| Change | Why it holds |
+|---|---|
+| An answer from a certificate that is not committed | The leader has applied that very checkpoint, and n - f companies signed it after their own commit. Only receipts read the certificate, and they wait. Another node can say `PENDING` meanwhile. |
+| One slot at a time, and the successor's short timeout | Both affect only when a company proposes or complains. The short timeout applies to f - 1 views in a row. |
+| Reused buffers | Outcomes, state rows, chain entries and request records are copies. A stream's buffer is released after `Submit` has copied it, and the SDK reuses a batch only if one attempt was answered. |
+| The leader's frames in private blocks | A frame with any byte of a refused request is not stored, and a retry's bytes are in the chain already. Block and segment ends follow from the log alone. Receipts and disclosures hold entries, never blocks. |
+| SHA-256 in assembly | Every length up to 18 blocks is compared with `crypto/sha256` on both paths, and it is fuzzed. A machine without AVX-512 tests only the fallback. |
+| Fault tests | No limit, seed or workload was loosened. Scenario 2 runs 100 ms longer, and so kills the leader at more outputs. The agent's tests stop their clock at the earlier answer, as clients do. |
+
+Running the tests on four to six loaded cores, and the open findings, gave these fixes:
+
+| Finding | Fix |
+|---|---|
+| A rejoined node reported `follower` once the joint change began, while its old replica id still counted among the outgoing voters. Stopping the next node on that report cost the majority, which failed an `e2e` test once. `node add --wait` had the same gap. | It is a learner, and not ready, until the change ends. |
+| A recording that ended within a second of a node's removal used the cached profile, and reported that node's ledger as lost. | It reads the profile again. |
+| A flipped bit in the last manifest record looked like an incomplete write. | An incomplete write ends early or has a sector of zeros; any other invalid record is damage. No flipped bit of the test's manifests costs a flush now. |
+| Founders with unequal `peers` gave one replica id to different nodes. | They refuse each other's votes and say why, and a leader's list replaces the other. Asking every peer, as a bootstrap does, would make a restore wait for all nodes at once. |
+| A client process with a long run queue dialed its other nodes again and again: 12 times in 8 s for one client. Counting ticks was meant to prevent that, but a timer's goroutine skips the run queue, so the ticks stayed punctual while the reply waited. | A tick that follows a ping, and the delay between dials, first pass through the run queue. The test's client no longer dials. It was not measured with 10,000 clients. |
+| grpc-gateway wrote plain text into the JSON log, for a malformed `Content-Type`. | It goes to the node's logger. |
+
 ## Not fixed
 
 - The default quota lets one company add 25 MB a second to every node, until governance lowers it.
@@ -117,3 +141,8 @@ now returns the holder change, and no longer the container's last entry.
 - Once a member has added 20,000 remarks to a container, its other remarks and corrections are proved one by one, by
   position. Two companies together can still exceed a receipt, by handing a container back and forth.
 - An import row that is "corrected" to a time after the container's return cannot be told from a new move.
+- A removed node's certificate works until the CA is rotated. Refusing non-members would not hold: a lagging node must
+  accept a leader that it does not know yet, so the holder could pose as one. A revocation list would miss the
+  certificates of earlier renewals. The holder also has the signing key, so the manual's rotation is needed anyway.
+- Two groups of founders that share no node, each a majority of its own `peers`, can both elect a leader.
+- Zeros over the whole of a last manifest record, or its truncation, still look like an incomplete write.
