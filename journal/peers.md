@@ -74,3 +74,14 @@ index are still small. Confirm a capacity with 30 s or more.
 **What limits the peers.** etcd applies on one goroutine, and the largest company sends a quarter of the traffic. In
 a profile of one of its nodes at 150,000 puts a second in all, applying was 80% of the CPU, and lookups in the
 in-memory key index 35%. The machine still had idle cores when the private limit was missed.
+
+## CPU affinity
+
+Confining each node to a few CPUs helps Nerova (`performance.md`), so the peers were given the same, and its timer slack. It
+hurt them, probably because the largest company's etcd nodes need several CPUs each. Single 40 s runs on a quiet machine, private p99 in ms:
+
+| Writes a second | 8 CPUs for each node | All 32 (the default) |
+|---|---|---|
+| 110,000 | 42 | 33 |
+| 140,000 | 127 | 34 |
+| 170,000 | 157 | 40 |

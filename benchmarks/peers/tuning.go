@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"errors"
+	"runtime"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -41,7 +42,7 @@ func (t *tuning) registerFlags(flags *pflag.FlagSet) {
 	t.SmartBFT.registerFlags(flags, "smartbft", layerTuning{BatchSize: 5000, MaxInFlightCount: 4, ThreadCount: 4})
 	flags.DurationVar(&t.BlockInterval, "smartbft-block-interval", 0, "time for which SmartBFT's leader collects requests for a block; 0 derives it from the rate")
 	flags.IntVar(&t.GCPercent, "peer-gc-percent", 300, "GOGC of the etcd and SmartBFT nodes")
-	flags.IntVar(&t.CPUCount, "peer-cpus", 8, "number of CPUs that an etcd or SmartBFT node may run on")
+	flags.IntVar(&t.CPUCount, "peer-cpus", runtime.NumCPU(), "number of CPUs that an etcd or SmartBFT node may run on")
 }
 
 func (l *layerTuning) registerFlags(flags *pflag.FlagSet, layer string, defaults layerTuning) {
