@@ -3,6 +3,7 @@ package intake
 import (
 	"bytes"
 	"log/slog"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -91,6 +92,9 @@ func TestLostEntriesDoNotBlockLaterOnes(t *testing.T) {
 }
 
 func TestQueueIsBoundedAndEndsWithTheTerm(t *testing.T) {
+	// A pooled Zstandard encoder has a channel of this test's bubble. Two collections empty every sync.Pool.
+	defer runtime.GC()
+	defer runtime.GC()
 	synctest.Test(t, func(t *testing.T) {
 		intake, entries := newLeader()
 		record := makeRequest(contract.Private, "id", maxClassBytes)
