@@ -67,8 +67,8 @@ The live heap is 311 MiB, peak resident memory 1,053 MiB, and opening takes 21 m
 10 million and about 22 µs of CPU at 50 million. Its profile is flat: the read call, decompression, the block cache and the seek. A working set
 beyond the cache would by that figure fill a core at 45,000 handoffs a second.
 
-That run wrote 51 bytes and spent 1.3 µs on flushes and compactions for each transaction. A single repeat after the work in `apply-cost.md`,
-at a load average of 40 to 100, wrote 86 and spent 2.6. The cause was not looked for.
+That run wrote 51 bytes and spent 1.3 µs on flushes and compactions for each transaction. Later runs on a busy machine wrote 86 and spent
+2.3 to 2.6. The work in `apply-cost.md` is not the cause: commit fe06b2c, run beside it, wrote the same bytes in the same time.
 
 ## What the crash and corruption tests found
 
