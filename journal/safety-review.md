@@ -129,8 +129,9 @@ Running the tests on four to six loaded cores, and the open findings, gave these
 | A recording that ended within a second of a node's removal used the cached profile, and reported that node's ledger as lost. | It reads the profile again. |
 | A flipped bit in the last manifest record looked like an incomplete write. | An incomplete write ends early or has a sector of zeros; any other invalid record is damage. No flipped bit of the test's manifests costs a flush now. |
 | Founders with unequal `peers` gave one replica id to different nodes. | They refuse each other's votes and say why, and a leader's list replaces the other. Asking every peer, as a bootstrap does, would make a restore wait for all nodes at once. |
-| A client process with a long run queue dialed its other nodes again and again: 12 times in 8 s for one client. Counting ticks was meant to prevent that, but a timer's goroutine skips the run queue, so the ticks stayed punctual while the reply waited. | A tick that follows a ping, and the delay between dials, first pass through the run queue. The test's client no longer dials. It was not measured with 10,000 clients. |
+| A client process with a long run queue dialed its other nodes again and again: 12 times in 8 s for one client. Counting ticks was meant to prevent that, but a timer's goroutine skips the run queue, so the ticks stayed punctual while the reply waited. | A tick that follows a ping, and the delay between dials, first pass through the run queue. A generator with 6,000 clients on one core, offering 30,000 a second for 10 s, alternately: before, 4,466 and 623 a second committed and it had not finished after 70 s; after, 11,004 and 20,425. The shared machine opened 231,000 and 166,000 connections in the first two, and 16,000 and 13,000 in the others. |
 | A test of the intake crashed when it ran twice in one process: a pooled Zstandard encoder outlived its `synctest` bubble. | The test empties the pools. |
+| `GetRequest` and `GetReceipt` sent a position header for each of their queries, the oldest first. | Only the last is sent. |
 | grpc-gateway wrote plain text into the JSON log, for a malformed `Content-Type`. | It goes to the node's logger. |
 
 ## Not fixed

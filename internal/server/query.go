@@ -105,8 +105,25 @@ func formatEndPosition(progress *replica.Progress) string {
 	return progress.GetPosition(contract.Private, progress.PrivateSize-1).String()
 }
 
+type deferredPositionKey struct{}
+
+// deferPositionHeader is for a call that runs several queries with the returned context. setHeader
+// sets the position of the last one.
+func deferPositionHeader(ctx context.Context) (queryContext context.Context, setHeader func()) {
+	var last *replica.Progress
+	return context.WithValue(ctx, deferredPositionKey{}, &last), func() {
+		if last != nil {
+			setPositionHeader(ctx, last)
+		}
+	}
+}
+
 // setPositionHeader tells the client of a unary call how much of the ledger it has seen.
 func setPositionHeader(ctx context.Context, progress *replica.Progress) {
+	if last, isDeferred := ctx.Value(deferredPositionKey{}).(**replica.Progress); isDeferred {
+		*last = progress
+		return
+	}
 	// This fails only outside a gRPC or gateway call, where there is no header to set.
 	_ = grpc.SetHeader(ctx, metadata.MD{nerovav1.PositionHeader: {formatEndPosition(progress)}})
 }

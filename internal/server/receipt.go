@@ -29,6 +29,8 @@ func (a *ledgerAPI) GetReceipt(ctx context.Context, request *nerovav1.GetReceipt
 	if (request.Position == "") == (request.Container == "") {
 		return nil, status.Error(codes.InvalidArgument, "set exactly one of position and container")
 	}
+	ctx, setHeader := deferPositionHeader(ctx)
+	defer setHeader()
 	response, lacksAnchor, err := a.readReceipt(ctx, request)
 	if !lacksAnchor {
 		return response, err

@@ -71,6 +71,8 @@ func TestREST(t *testing.T) {
 		require.Contains(t, first, `"version":2,"holder":"port1","action":"transferred"}],"committed_count":2,"rejected_count":1`)
 		require.Equal(t, first, requireHTTP(t, node, 200, "/v1/submit", request))
 		require.Equal(t, first, requireHTTP(t, node, 200, "/v1/requests/order-7?linearizable=true", ""))
+		header := clustertest.RequestHTTP(t, node, node.Company.Profile.Token, "/v1/requests/order-7", "").Header
+		require.Len(t, header.Values(nerovav1.PositionHeader), 1)
 		requireHTTP(t, node, 409, "/v1/submit", formatRequest("order-7", register))
 		requireHTTP(t, node, 400, "/v1/submit", formatRequest("017f22e2-79b0-7cc3-98c4-dc0c0c07398f", register))
 	})

@@ -206,6 +206,8 @@ func (a *ledgerAPI) Submit(ctx context.Context, request *nerovav1.SubmitRequest)
 
 // GetRequest implements nerovav1.LedgerServer.
 func (a *ledgerAPI) GetRequest(ctx context.Context, request *nerovav1.GetRequestRequest) (*nerovav1.SubmitResponse, error) {
+	ctx, setHeader := deferPositionHeader(ctx)
+	defer setHeader()
 	// The first query applies the limits and waits for the consistency.
 	if _, err := runQuery(ctx, a, request, func(*replica.Query) (bool, error) { return true, nil }); err != nil {
 		return nil, err
