@@ -122,3 +122,83 @@ What was tried, in order:
 request in it was queued twice, and then more often. At 650,000 offered, the largest company fell from 1,600 answered requests a
 second to about 200 and stayed there, while its leader sent 146 MB/s of copies. A request is now sent again only if a later one has
 overtaken it, or if the log has shown none of its scope for 2 s. Afterwards, with two companies faulty, three generators committed 820,000 a second for 25 s with latencies of seconds. When a fourth raised the offer to 1,100,000 for about 10 s, the total stayed between about 800,000 and 1,000,000, and the SDK refused part of the excess. That was one short run.
+
+## Again, after the second round of tuning
+
+Commit cd33181, which includes [apply cost](apply-cost.md), [precompressed blocks](precompressed-blocks.md) and the [handoff path](handoff-path.md).
+45 machines of 4 cores, with round trips of 3 ms, and three generators of 8 cores, each with a third of the rate, keys and containers.
+A pair is the private and the handoff p99 in ms of the worst generator, company and 10 s window. Every answer was checked, and none was wrong or missing.
+Only the runs at 44,000 a second were read back from the ledgers, those of the catch-up and between sites excepted. Nothing alternated with the older code, so a comparison with the sections above also compares two sets of hosts.
+
+### Capacity
+
+Runs of 10 s did not find the limit, because their p99 hardly followed the rate. In the first series one generator lost 2 of its 8 cores to its host and started up to 9 s late, so its machine was replaced.
+The second series kept the nodes' data on the root file system instead of a loop device. It was no better, so all later runs used the loop device.
+
+| Writes a second, 10 s | 400,000 | 550,000 | 700,000 | 850,000 | 1,000,000 |
+|---|---|---|---|---|---|
+| First series, the two punctual generators | 74 / 193 | 61 / 159 | 64 / 182 | 76 / 274 | 259 / 481 |
+| First series, the late generator | 179 / 279 | 169 / 244 | 172 / 236 | 149 / 283 | 185 / 336 |
+| Second series | 86 / 207 | 90 / 213 | 160 / 309 | | |
+
+The runs of 60 s follow in order, all on one consortium. *Steal* is the time, in cores, for which the machine of the worst company's leader waited for its host. *Busiest* is the five busiest machines as measured from outside; each was a leader,
+and the median machine was at 25 to 31%. Leaders were moved off the machines with the most steal before runs 3, 4 and 7, so **the one run within the limits had leaders that were chosen for it.** In the faulty runs the first proposer, `carrier1`, equivocated, and `port3` was silent.
+
+| Run | Writes a second | Faults | p99 | Worst company, and its rank by load | Steal | Largest company's private p99 | Busiest |
+|---|---|---|---|---|---|---|---|
+| 1 | 500,000 | | 101 / 243 | 7th; the 2nd had 100 ms | 1.42; 0.14 | 36 | 75 to 80% |
+| 2 | 1,000,000 | | 766 / 983 | 2nd | 0.14 | 279 | 81 to 92% |
+| 3 | 600,000 | | 111 / 261 | 3rd | 0.81 | 34 | 68 to 83% |
+| 4 | 500,000 | | **42.5 / 143** | 1st | 0.10 | 42 | |
+| 5 | 600,000 | | 140 / 223 | 2nd | 0.18 | 39 | |
+| 6 | 500,000 | two | 235 / 426 | 4th | 1.20 | 65 | 58 to 78% |
+| 7 | 400,000 | two | 84 / 256 | 1st and 2nd | 0.33, 0.62 | 83 | |
+
+**A million writes a second were committed for the whole minute**, with no backlog, where the older code levelled off at about 820,000. The largest company's leader was then 92% busy from outside: 2.1 of its 4 cores in the node, a quarter of that
+compression and a quarter apply, and the rest in the kernel and the tunnel, which carried 130 MB/s. It sends about 30% fewer bytes for each write than before. Followers used 0.4 to 0.9 cores.
+
+The latency limit is set by the leaders' machines, and not by the company with the most load. The largest company stayed under 43 ms in all four healthy runs up to 600,000. A leader takes 0.7 to 0.9 cores at 44,000 a second and 0.9 to 1.6 at 500,000,
+and with the tunnel the larger ones fill three quarters of their machines, so they have little to lose to a busy host. Steal explains runs 3 and 6 and half of run 1. It does not explain the second company in runs 1, 2 and 5, whose leader, on two different machines,
+took as much CPU as the first company's for less load. That was not profiled. A machine's steal as a follower did not predict its steal as a leader.
+
+In the warmup of run 6, two honest proposers were replaced within half a second, for "persistently slow" and "inherited work timed out". With two companies faulty, every quorum needs all seven others, and so the leader that was losing 1.2 cores.
+
+### Restart, memory and stored bytes
+
+At 700,000 writes a second, each of the 36 followers was killed once and restarted at once, one of each company at a time. The load saw 142 / 307 in the first window, and at most 75 ms of private p99 afterwards.
+
+| From the new process's start until | Least | Median | Most | Over 5 s |
+|---|---|---|---|---|
+| `/healthz` answers | 0.4 s | 0.9 s | 2.0 s | 0 |
+| `/readyz` says ready | 0.9 s | 3.4 s | 7.4 s | 9 of 36 |
+
+Ready means that the node has replayed up to 2 million entries and caught up with the load that went on meanwhile. The three restarts over 7 s were on machines with 0.5 to 0.9 cores of steal; the slowest on a quiet one took 5.8 s. **At this load the goal of 5 s is missed a quarter of the time.**
+The earlier 0.7 to 3.7 s were not measured at such a load. A shorter flush interval would shorten the replay, at the CPU cost that `apply-cost.md` records.
+
+After 200 million writes, a minute at 44,000 a second gave 34 / 84, and the nodes held 458 to 780 MiB. The most at any time was 956 MiB, on a leader during that run's read-back. At 1,000,000 a second it was 851 MiB.
+
+| Growth of one follower's segment files in each company | 44,000 a second | 500,000 to 1,000,000 |
+|---|---|---|
+| Bytes for each handoff, with blocks and certificates | 63 to 64 | 39 to 41 |
+| Bytes for each private entry, with its value | 67 to 71 | 66 to 69 |
+
+The sealed segments of the fast runs agree, at 39 to 41 and 66. The slow run was too short to fill one. The values alone, 198 bytes on average, compress to 50 in Zstandard blocks of 32 KiB, so an entry adds 16 to 21 bytes.
+
+### A company that is behind
+
+The method is as above, in one run. The company was 7.2 million entries behind, and caught up in 28 s from its election: **255,000 entries a second**, against a goal of 500,000. Its private p99 was 41 ms over that time and 47 in the worst window, and the others had 37 / 114.
+It rejected both liars' first answers. Its leader used 1.3 cores and each follower 0.9. The same code reached 518,000 on one machine (`apply-cost.md`), so the likely limit is one weaving window of 8,192 entries in about 32 ms of commits and apply.
+The leader served 2.4 s after the restart. The followers, which first replayed a million registrations, served after 6 to 10 s.
+
+### A leader that fails
+
+Two runs of 24 s at 44,000 a second, both read back. The first failure of each hit the proposer's leader.
+
+| | Its company's longest private pause | Longest handoff pause of the companies with no failure |
+|---|---|---|
+| Five leaders killed in turn | at most 130 ms | 130 ms |
+| Three leaders cut off in turn, for 3 s | 0.80 to 0.92 s | 0.74 s |
+
+In the first run, companies with no failure also paused for up to 101 ms, so those figures are upper bounds.
+
+A node that has never led knows no other company's CA. It logs "peer certificate rejected" if another company dials it before its first agent has started. That happened 12 times, and is harmless since the caller dials again, but the warning misleads.
