@@ -154,18 +154,18 @@ and the median machine was at 25 to 31%. Leaders were moved off the machines wit
 | 6 | 500,000 | two | 235 / 426 | 4th | 1.20 | 65 | 58 to 78% |
 | 7 | 400,000 | two | 84 / 256 | 1st and 2nd | 0.33, 0.62 | 83 | |
 
-**A million writes a second were committed for the whole minute**, with no backlog, where the older code levelled off at about 820,000. The largest company's leader was then 92% busy from outside: 2.1 of its 4 cores in the node, a quarter of that
+**A million writes a second were committed for the whole minute**, with no growing backlog, where the older code levelled off at about 820,000. The largest company's leader was then 92% busy from outside: 2.1 of its 4 cores in the node, a quarter of that
 compression and a quarter apply, and the rest in the kernel and the tunnel, which carried 130 MB/s. It sends about 30% fewer bytes for each write than before. Followers used 0.4 to 0.9 cores.
 
 The latency limit is set by the leaders' machines, and not by the company with the most load. The largest company stayed under 43 ms in all four healthy runs up to 600,000. A leader takes 0.7 to 0.9 cores at 44,000 a second and 0.9 to 1.6 at 500,000,
 and with the tunnel the larger ones fill three quarters of their machines, so they have little to lose to a busy host. Steal explains runs 3 and 6 and half of run 1. It does not explain the second company in runs 1, 2 and 5, whose leader, on two different machines,
-took as much CPU as the first company's for less load. That was not profiled. A machine's steal as a follower did not predict its steal as a leader.
+took nearly as much CPU as the first company's for less load. That was not profiled. A machine's steal as a follower did not predict its steal as a leader.
 
 In the warmup of run 6, two honest proposers were replaced within half a second, for "persistently slow" and "inherited work timed out". With two companies faulty, every quorum needs all seven others, and so the leader that was losing 1.2 cores.
 
 ### Restart, memory and stored bytes
 
-At 700,000 writes a second, each of the 36 followers was killed once and restarted at once, one of each company at a time. The load saw 142 / 307 in the first window, and at most 75 ms of private p99 afterwards.
+At 700,000 writes a second, each of the 36 followers was killed once and restarted at once, one of each company at a time. The load saw 142 / 307, with a private p99 of at most 75 ms after the first window.
 
 | From the new process's start until | Least | Median | Most | Over 5 s |
 |---|---|---|---|---|
@@ -182,7 +182,7 @@ After 200 million writes, a minute at 44,000 a second gave 34 / 84, and the node
 | Bytes for each handoff, with blocks and certificates | 63 to 64 | 39 to 41 |
 | Bytes for each private entry, with its value | 67 to 71 | 66 to 69 |
 
-The sealed segments of the fast runs agree, at 39 to 41 and 66. The slow run was too short to fill one. The values alone, 198 bytes on average, compress to 50 in Zstandard blocks of 32 KiB, so an entry adds 16 to 21 bytes.
+The sealed segments of the fast runs agree, at 38 to 41 and 66. The slow run was too short to fill one. The values alone, 198 bytes on average, compress to 50 in Zstandard blocks of 32 KiB, so an entry adds 16 to 21 bytes.
 
 ### A company that is behind
 
