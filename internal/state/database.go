@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,8 +15,9 @@ import (
 
 // Layout of the Pebble database, version 1:
 //
-//	metadataPrefix     -> formatVersion, then the caller's metadata
-//	rowPrefix and key  -> value
+//	metadataPrefix                    -> formatVersion, then the number of parts as a uvarint
+//	metadataPrefix and 32-bit index   -> that part of the caller's metadata
+//	rowPrefix and key                 -> value
 const (
 	formatVersion  = 1
 	metadataPrefix = 'm'
@@ -117,23 +117,6 @@ func (s *Store) getStagingDirectory() string {
 	return s.fs.PathJoin(s.directory, stagingDirectoryName)
 }
 
-func (s *Store) loadMetadata() error {
-	var metadata []byte
-	s.metadata.Store(&metadata)
-	value, closer, err := s.database.Get([]byte{metadataPrefix})
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	}
-	if err != nil {
-		return s.setError(err)
-	}
-	if !bytes.HasPrefix(value, []byte{formatVersion}) {
-		return errors.Join(fmt.Errorf("format version is %x, expected %02x", value[:min(len(value), 1)], formatVersion), closer.Close())
-	}
-	metadata = bytes.Clone(value[1:])
-	return closer.Close()
-}
-
 // readRow reads key from Pebble. The result owns its memory.
 func (s *Store) readRow(key []byte) (row, error) {
 	if err := s.acquireDatabase(); err != nil {
@@ -141,14 +124,14 @@ func (s *Store) readRow(key []byte) (row, error) {
 	}
 	defer s.users.Done()
 	databaseKey := encodeRowKey(key)
-	value, closer, err := s.database.Get(databaseKey)
+	value, err := s.getValue(databaseKey)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return row{key: databaseKey[1:], isDeleted: true}, nil
 	}
 	if err != nil {
 		return row{}, err
 	}
-	return row{key: databaseKey[1:], value: bytes.Clone(value)}, closer.Close()
+	return row{key: databaseKey[1:], value: value}, nil
 }
 
 func encodeRowKey(key []byte) []byte {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -75,7 +74,7 @@ func (f *Flush) ingestTables() error {
 }
 
 func (f *Flush) writeRows(tables *tableWriter) error {
-	if err := tables.addRow(metadataPrefix, row{value: slices.Concat([]byte{formatVersion}, f.metadata)}); err != nil {
+	if err := tables.addMetadata(f.metadata); err != nil {
 		return err
 	}
 	merger := newRowMerger(f.rows, keyRange{})
