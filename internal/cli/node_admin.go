@@ -103,16 +103,20 @@ func (s *companyStatus) removeNode(ctx context.Context, name string) error {
 }
 
 // transferLeadership makes the named node the leader, or any other node if name is empty.
-func (s *companyStatus) transferLeadership(ctx context.Context, name string) error {
-	if best := s.best.status; name == "" && best.GetLeader() != best.GetNode() {
-		// Only the leader chooses a successor, and the profile does not reach it.
-		index := slices.IndexFunc(best.GetMembers(), func(member *nerovav1.MemberStatus) bool { return member.GetRole() == "follower" })
-		if index < 0 {
-			return fmt.Errorf("leader %s has no healthy follower", best.GetLeader())
+func (f *globalFlags) transferLeadership(ctx context.Context, company *companyStatus, name string) (err error) {
+	// Only the leader chooses a successor. If it has not answered, a follower is named. Just after
+	// an election, none is reported as healthy yet.
+	for deadline := time.Now().Add(leaderTimeout); name == "" && company.best.status.GetLeader() != company.best.status.GetNode(); {
+		members := company.best.status.GetMembers()
+		if index := slices.IndexFunc(members, func(member *nerovav1.MemberStatus) bool { return member.GetRole() == "follower" }); index >= 0 {
+			name = members[index].GetName()
+		} else if time.Now().After(deadline) || !wait.Sleep(ctx, statusPollInterval) {
+			return fmt.Errorf("leader %s has no healthy follower", company.best.status.GetLeader())
+		} else if company, err = f.waitForLeader(ctx); err != nil {
+			return err
 		}
-		name = best.GetMembers()[index].GetName()
 	}
-	return callAdmin(ctx, s.profile, s.best.node, nerovav1.AdminClient.TransferLeadership, &nerovav1.TransferLeadershipRequest{Name: name})
+	return callAdmin(ctx, company.profile, company.best.node, nerovav1.AdminClient.TransferLeadership, &nerovav1.TransferLeadershipRequest{Name: name})
 }
 
 // waitUntilVoter returns the first status in which the named node votes and serves.
@@ -187,7 +191,7 @@ func newTransferLeadershipCommand(flags *globalFlags) *cobra.Command {
 					return "", err
 				}
 			}
-			return "Transferred the leadership.", company.transferLeadership(ctx, name)
+			return "Transferred the leadership.", flags.transferLeadership(ctx, company, name)
 		})
 }
 
