@@ -75,7 +75,7 @@ stayed high for 6 to 40 s. Node CPU *fell* during the worst ones, which points a
 written at 600 MB/s, and the machine is rated for 580 MB/s to new files. A second machine with the disk's counters
 sampled showed no such stall, and there the CPUs were the limit, so the cause is not proved.
 
-What is left to try, in the order of its share of the profile at 350,000/s: apply (34%, of which hashing 6%), chain
+What was left to try, in the order of its share of the profile at 350,000/s: apply (34%, of which hashing 6%), chain
 compression (8% with S2), allocation and collection (9%), and the five copies of each private value that go to the log
 and then again to the chain. Storing a compressed log entry as the chain's block would remove the second copy.
 
@@ -85,3 +85,49 @@ On commit `4d6f262`, with under 16 s of waiting for the host in each run, 300,00
 two liars. A repeat on `3abc1a1` met them at 300,000/s in its one quiet run, with a slow and a censoring company, and missed
 them in the three runs that waited 110 to 254 s, two of them healthy. Waiting explains that order, but those runs cannot rule
 out a cost from the read and watch changes between the two commits (`width.md`). Alternating runs on a quiet host would.
+
+## From 300,000 to 440,000 a second
+
+`precompressed-blocks.md`, `apply-cost.md`, `handoff-path.md` and `client-api.md` give the changes to compression, apply,
+global ordering and the SDK, each with its own gain. The rest is here. Runs are 9 s unless stated; a triple is private p50 /
+p99 / worst-window p99 in ms.
+
+**Threads waited while CPUs idled.** At 400,000/s ten cores were idle, yet 25 to 32 node threads were runnable and waiting on
+average (`/proc/PID/task/*/schedstat`). This kernel packs woken threads onto few virtual CPUs, and a commit has a dozen wake-ups.
+
+| Change alone | Before | After | Kept |
+|---|---|---|---|
+| Each node confined to 8 CPUs, at 460,000/s | 21 / 99 / 129 (busy host), 17 / 45 / 56 | 14 / 35 / 40 | yes, at twice the threads |
+| To 4 CPUs; to 2 CPUs with 2 threads, at 480,000/s | 14 / 28 / 33 with 8 | 14 / 35 / 43; 15 / 44 / 63 | no |
+| No zero fill of the log for large frames, at 460,000/s | 528 MB/s, 17 / 45 / 56 | 451 MB/s, 16 / 37 / 41 | yes, by the mean frame size |
+| Timer slack of 1 ms instead of 300 µs, at 44,000/s | 12.6 cores | 11.4 cores, the same p99 | yes, for local clusters |
+| 3 threads instead of 4 | 18.6 cores at 440,000/s; 12.3 at 44,000/s | 17.8; 11.6 to 11.9 | yes |
+| Scheduler slices of 0.3 or 1 ms | | no consistent difference | no |
+| A log segment zeroed whole in advance, at 44,000/s | 5.4 / 9.9 / 10.0 | 5.5 / 11.3 / 11.7 | no |
+| A follower syncs before it applies, or applies only afterwards | p99 8.4 ms | 8.0 to 8.7 ms | no |
+| Bundles every 33 ms and a later overdue timer | 12.6 cores | 12.1 cores, but a backlog drains more slowly | no |
+
+**The stall in each minute was our own.** With a p99 of 25 ms otherwise, 60 s runs still had 280 to 670 ms for a few seconds,
+about 45 s in. The guesses were page-cache growth and the host's disk. The disk's counters then showed 1.1 GB *read* in that
+second: all 45 nodes checked a sealed segment, unpaced, one minute after their start. The check now has a random phase and reads
+64 MiB/s. The next run on a quiet host had 31 ms in its worst window. The eviction of chain pages, built for the wrong guess, was
+not compared alone.
+
+**The limits now.** From 500,000/s on, a disk write takes 2 to 10 ms instead of 0.3 ms for several seconds, once 22 to 31 GB have been
+written; `dd` alone also slowed after 24 GB. The nodes commit 620,000/s for 60 s, and 687,000/s when overloaded, with 23 cores.
+The first run on a new virtual machine had 162 ms in its first windows and 26 to 39 ms afterwards, probably because its host
+supplies memory on first use. On a busy host 440,000/s missed the limits in all three runs, and the peers missed at 170,000/s.
+
+**T2 against T3**, at 44,000/s with 2 threads a node:
+
+| Least entry interval; least block interval | Private p99, ms | Handoff p99, ms | Cores |
+|---|---|---|---|
+| 1 ms; 5 ms (the default) | 8.8, 9.3 | 30, 32 | 10.7, 10.8 |
+| a third of the usual wait; 25 ms | 8.8, 9.3 | 50, 53 | 11.0, 11.1 |
+| 4 ms; 25 ms | 10.1, 10.3 | 48, 51 | 7.6, 7.7 |
+| 6 ms; 25 ms | 12.3 | 60 | 6.8 |
+
+Committing more often does not reach 6 ms, because the commits then wait for each other and for the disk's one queue. Committing less
+often reaches T3 in these short runs, at twice the handoff latency. On separate machines 12 cores among 45 nodes cost nothing, so the
+default favours latency, and `min_commit_interval` selects the other end. Its two 60 s runs, both on a busy host, took 8.8 cores with 3
+threads and 9.8 with 2, so T3 is not shown for a full run even then.

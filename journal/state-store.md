@@ -78,3 +78,10 @@ That run wrote 51 bytes and spent 1.3 µs on flushes and compactions for each tr
   Pebble panics at every start. The wrapper checks the version when a table is opened, and a test flips each bit of the footer.
 - **A damaged manifest can look torn**, so the store may open at an earlier flush. That is safe for a node with its log: the metadata goes back with it. A restore has no
   log, so `checkManifest` now tells the two apart where it can.
+
+## A large row delayed the report of damage
+
+The independent check flipped a bit in the table that held the metadata, then one row of 0.9 MB. Pebble searches a damaged
+block for a flipped bit, with a checksum of the whole block for each candidate, so `Open` took 18 s and the node's intact log could
+not vote meanwhile. The metadata is now stored in rows of 16 KiB. Other large rows, such as the results of a large request, can still
+delay the read that meets their damage.
