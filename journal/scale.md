@@ -125,8 +125,8 @@ overtaken it, or if the log has shown none of its scope for 2 s. Afterwards, wit
 
 ## Again, after the second round of tuning
 
-Commit cd33181, which includes [apply cost](apply-cost.md), [precompressed blocks](precompressed-blocks.md) and the [handoff path](handoff-path.md).
-45 machines of 4 cores, with round trips of 3 ms, and three generators of 8 cores, each with a third of the rate, keys and containers.
+Commit cd33181 unless noted, which includes [apply cost](apply-cost.md), [precompressed blocks](precompressed-blocks.md) and the [handoff path](handoff-path.md).
+45 machines of 4 cores, with round trips of 2 to 3 ms, and three generators of 8 cores, each with a third of the rate, keys and containers.
 A pair is the private and the handoff p99 in ms of the worst generator, company and 10 s window. Every answer was checked, and none was wrong or missing.
 Only the runs at 44,000 a second were read back from the ledgers, those of the catch-up and between sites excepted. Nothing alternated with the older code, so a comparison with the sections above also compares two sets of hosts.
 
@@ -163,6 +163,9 @@ took nearly as much CPU as the first company's for less load. That was not profi
 
 In the warmup of run 6, two honest proposers were replaced within half a second, for "persistently slow" and "inherited work timed out". With two companies faulty, every quorum needs all seven others, and so the leader that was losing 1.2 cores.
 
+One more faulty run was made on new machines and a new consortium, at commit cc0bf25, with each company's first node leading. At 400,000 a second it gave **48 / 144**, with at most 0.27 cores of steal on an honest leader and one view change.
+So capacity is **400,000 a second**, against a goal of 1,000,000, and only on quiet hosts: one of two faulty runs met the limits at that rate, and one of two healthy runs at 500,000.
+
 ### Restart, memory and stored bytes
 
 At 700,000 writes a second, each of the 36 followers was killed once and restarted at once, one of each company at a time. The load saw 142 / 307, with a private p99 of at most 75 ms after the first window.
@@ -189,6 +192,19 @@ The sealed segments of the fast runs agree, at 38 to 41 and 66. The slow run was
 The method is as above, in one run. The company was 7.2 million entries behind, and caught up in 28 s from its election: **255,000 entries a second**, against a goal of 500,000. Its private p99 was 41 ms over that time and 47 in the worst window, and the others had 37 / 114.
 It rejected both liars' first answers. Its leader used 1.3 cores and each follower 0.9. The same code reached 518,000 on one machine (`apply-cost.md`), so the likely limit is one weaving window of 8,192 entries in about 32 ms of commits and apply.
 The leader served 2.4 s after the restart. The followers, which first replayed a million registrations, served after 6 to 10 s.
+
+### Three sites
+
+Commit cc0bf25, on those new machines, with 80 ms round trips between three sites of three companies. Each site's generator drove its own companies, at 44,000 a second in all. One run of 60 s for each engine; the proposer's site comes first.
+
+| | Goal | Handoff p50 | Handoff p99 over the run | In the worst company and window | Private p99 over the run | In the worst company and window |
+|---|---|---|---|---|---|---|
+| `pbft` | 230 | 202, 241, 241 | 220, 264, 266 | 225, 293, 305 | 20, 22, 23 | 22, 32, 56 |
+| `fastbft` | 190 | 156, 197, 202 | 175, 220, 254 | 181, 236, 293 | 19, 21, 50 | 22, 25, 86 |
+
+The goal is met only in the proposer's site. The two worst private figures came from leaders with 0.59 and 0.54 cores of steal; elsewhere private latency was as with no delay.
+
+The missing report of `handoff-path.md` did not recur in any run here. The script waited 2 s between one consortium's end and the next one's bootstrap, and did not use `--assume-new`. Its cause is still not proved.
 
 ### A leader that fails
 
