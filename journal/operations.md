@@ -74,9 +74,10 @@ covered all of this, with no wait between the steps except a second for a copied
 | 3 | `pbft` | 20,000 | 82,740 | 3,386,452 | 0 | The script's own timeout stopped the nodes during the audit. |
 | 4 | `pbft` | 20,000 | 75,303 | 3,219,810 | 0 | Clean |
 | 5 | `fastbft` | 10,000 | 74,460 | 1,545,907 | 0 | Clean |
+| 6 | `pbft` | 10,000 | 65,725 | 895,488 | 0 | Clean, on commit cc0bf25, after the later tuning and fixes. |
 
-In runs 4 and 5, no request of the load was refused or left unknown, no command failed, no node logged an error, and no
-log or metric held a record key or a token. The longest pauses were 4.5 s and 3.5 s; step 5 stops two companies on
+In runs 4 to 6, no request of the load was refused or left unknown, no command failed, no node logged an error, and no
+log or metric held a record key or a token. The longest pauses were 4.5, 3.5 and 2.2 s; step 5 stops two companies on
 purpose. Fourteen nodes and the recorder shared 12 cores and a tunnelled network, so the latencies say nothing of a real
 deployment. Reading every node's ledger afterwards took about as long as the run at 20,000 writes a second.
 
