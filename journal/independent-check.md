@@ -3,54 +3,135 @@
 ## Problem
 
 The simulator and the history checker were written with the system, and share its assumptions. They also run at low rates on one machine,
-where no unsynced write is really lost. Someone who wrote none of the code therefore checked P1-P11 with a separate client and checker.
-That program uses only the generated gRPC stubs and the stock `note` and `tlog` packages. It is not in this repository.
+where no unsynced write is really lost. A model that wrote none of the code therefore checked P1-P11 with a separate client and checker, which are
+not in this repository. The check ran once before the work on capacity, and in three rounds after it, because that work changed the formats, the
+slots, the flushes and the moment at which a handoff is acknowledged.
+
+## Result
+
+No valid run with a verdict lost, repeated or reordered an acknowledged write, showed a stale read, leaked a marker, or showed a conflicting signature of
+an honest company. The later rounds found one defect, a slow start on a damaged state table, which is fixed. The whole check ran on cd33181, with
+the exceptions under [Runs](#runs). Only a part was repeated on the fix, cc0bf25.
 
 ## Method
 
-Two consortia of 9 x 5 nodes, `pbft` and `fastbft`, were founded as in `docs/operations.md`, with one node on each of 90 virtual machines of 2 cores.
-Their traffic goes through tunnels on those cores, so they are slower than real machines: at 130,000 writes a second the p99 of a quiet second was
-43-90 ms private and 140-280 ms shared, which is about their capacity. A third consortium of 4 x 5 ran on one machine of 8 cores.
+Consortia of 9 x 5 nodes were founded as in `docs/operations.md`. On separate machines, each node had a virtual machine of 2 cores, which also carry
+its traffic through tunnels. 170,000 writes a second is about their capacity: before the first fault, p99 was 53-563 ms private and 143-767 ms shared.
+The one machine has 32 cores and was shared with other work; at 330,000 writes a second its p99 was mostly 26-184 and 83-460 ms.
 
-`nerova bench --profiles` supplied the load. Beside it the recorder sent, open loop, about 110 requests and 350 reads a second to each company:
-plain and conditional puts on 12 keys, and registrations, handoffs, offers, acceptances and agreement changes on 60 containers, many of them by the
-wrong party. It abandoned half of the failed requests, and repeated one finished request in eight on another node, up to 12 s later.
-Afterwards each node's whole ledger was read through its own API. The node binary had one added call, which logged each signature and searched each
-frame before it was sent to another company.
+Two clients ran together, open loop, and each answer was recorded:
+
+- **The load**, through the SDK: ten puts for each handoff, from eight companies with uneven shares. Each value is a function of its sequence number, and one in 20,011 has up to 900 KB.
+- **A recorder** on the generated gRPC stubs, with a third of its requests and a quarter of its reads over REST in hand-written JSON. It sent each company
+  about 110 requests and 370 reads a second: conditional puts on 12 keys, and custody operations on 60 containers, many by the wrong party. It abandoned
+  half of the failed requests, and repeated finished ones on other nodes. One company had a `request_id_window` of 15 s, and its requests were repeated up to 30 s later.
+
+Afterwards each node's whole ledger was read through its own API. Above 100,000 writes a second on the one machine, one node of each company was
+read whole, and the others at every 256th entry. The node binary had one added call, which logged each signature and searched each frame for another company.
 
 | Promise | Check |
 |---|---|
-| P1, P3 | Each final answer is in the ledger at its position, with its result. |
-| P2 | After an acknowledgement, at most f companies lack the entry in a linearizable read, and its receipt has n - f signatures. |
+| P1, P3 | Each final answer is in the ledger at its position, with its result and each byte of its value. A sample of each node's state equals the replay of its chains. |
+| P2 | After an acknowledgement, at most f companies lack the entry in a linearizable read, also while all are isolated after a power loss. Receipts have n - f signatures, verified across epochs with the stock `note` and `tlog` packages. At the end each node gives a receipt for the last acknowledged entry. |
 | P4 | All nodes end with the same chains. Each entry that a node showed during the run is the final one. Weave markers match recomputed Merkle roots. Order respects real time. |
-| P5 | No frame, shared entry, other company's chain or log holds a private marker. The same scans do find a public marker and the company's own. |
-| P6, P11 | A read shows the state of a prefix that covers all that the node, or for a linearizable read the company, had shown before. Each node ends as a voter. |
-| P7 | A request has all of its entries or none. With three companies cut off, no shared write is acknowledged and no company's private writes pause. |
+| P5 | No frame, shared entry, text log, metric or status holds a private marker, and no file holds another company's. Log entries, segment blocks and state tables are decompressed first. The same scans do find a public marker and the company's own. |
+| P6, P11 | A read shows the state of a prefix that covers all that the node, or for a linearizable read the company, had shown before. The SDK reads its own writes. Each node ends as a voter. |
+| P7 | A request has all of its entries or none. With three companies cut off, no shared write is acknowledged and no company's private writes pause for a second. Separate machines only. |
 | P8 | An honest company's nodes send one signature for each statement, its batch numbers are consecutive, and no evidence names it. |
-| P9 | No transaction runs twice, repeats get the first results, a refused request never runs, and `GetRequest` agrees with the ledger. |
+| P9 | No transaction runs twice, also after its id has expired. Repeats get the first results, a refused request never runs, and `GetRequest` agrees with the ledger. |
 | P10 | A separate model of custody gives each outcome, and each entry has the sender as its origin. |
+| Governance | Three changes, one a key rotation, overlap the faults. Each new epoch follows approvals of n - f companies. |
 
 | Schedule | Faults |
 |---|---|
-| Sequential, 215 s | Kill, stop and pause of a leader and of the proposer's company; two wiped disks; restored copies with and without a reboot; flipped bits; a really full disk; slow disks; clock jumps of -30 min, 1 h and 49 h; one-way and two-way partitions; two liars in each of the eight modes, while an honest leader dies; power loss of a leader, a company and everything. |
-| Random, 145 s | In each company, one episode of two to four overlapping faults every 10-20 s, such as a wipe and then a kill of all nodes during the catch-up. Two liars every 12 s. Slow disks everywhere, and then power loss of everything. |
-
-Power loss dropped the unsynced writes, and the sync counter was deleted before the restart.
+| Sequential, 205 s | Kill, stop and pause of a leader and of the proposer's company; two wiped disks; restored copies with and without a reboot; flipped bits; a really full disk; slow disks; clock jumps of -30 min, 1 h and 49 h; partitions; two liars in each of the eight modes; a leader and a follower removed and added again; a backup. |
+| Random, 153 s | In each company, one episode of overlapping faults every 10-20 s, such as a wipe and then a kill of all nodes during the catch-up. Two liars every 12 s. From round 2, 60 ms round trips between companies for 70 s. |
+| The end of both | Power loss of six leaders, of a company and of everything, the last two with syncs slowed to 300 ms. Unsynced writes and sync counters are dropped. The companies restart isolated from each other for 9 s. Then three are cut off. |
+| One machine, 50 or 70 s | The random episodes and liars, then a kill of everything with slow disks and no sync counters, and 6 s of isolation. Two companies archive to a directory. From round 2, the runs at 44,000 have the 60 ms round trips for 30 s. |
+| Idle, 4 x 3, REST | Twelve kills of a leader, a company or everything at the instant of a shared acknowledgement, half with a fourth company down. With no further write, the leader must show the entry, its company the outcome, and every node a receipt. Then a company loses every disk and restores a backup. |
 
 ## The checker can fail
 
-After each run, 22 corruptions of the recorded history each had to trigger their rule, and all did. Eight bugs were also planted in the node: no
-deduplication, no read index, answers while recovering, an acknowledgement before the certificate, a vote before it is durable, a private
-request in a shared batch, a handoff by a non-holder, and an acknowledgement before the sync.
+After each run with a verdict, 27 corruptions of the recorded history each had to trigger their rule. All did in each run that reported no violation.
+Seven bugs planted together in the node broke 22 rules, among them each bug's own: no deduplication, no read index, answers while recovering, an
+acknowledgement before the certificate, a vote before it is durable, a private request in a shared batch, and a handoff by a non-holder.
 
-The first run found seven. **It missed the acknowledgement before the sync, despite a real power loss**: a sync takes under a millisecond, so
-almost no write is in that state. With each disk slowed to 300-400 ms just before a whole company dies, the same bug gave 310 final
-answers whose entries were lost. The schedules have had that step since.
+An eighth bug acknowledges before the sync. **The first check missed it despite a real power loss**: a sync takes under a millisecond, so
+almost no write is in that state. With each disk slowed just before a company dies, it gave 310 lost answers, and the schedules have had that step since.
+Its repeat in round 1 was stopped before its verdict, so that evidence is from the first check only.
 
 ## Runs
 
-Each row is one run of all three consortia. A run of 9 x 5 recorded 145,000-216,000 requests and 413,000-693,000 reads, and ended with 10-28 million entries.
-No run lost, repeated or reordered an entry, leaked a marker or showed a conflicting signature of an honest company.
+On separate machines, a run at 44,000 recorded 8.9 million writes of the load, 206,000 requests, 700,000 reads and 6,200 receipts. One at 170,000
+recorded 25.6 million, 154,000, 490,000 and 4,200. On one machine the load's writes were 3 million, and 13-15 million near capacity.
+"Four" is `raft` and `paxos`, each with `pbft` and `fastbft`.
+
+| Round, commit | Machines | Writes a second | Engines | Verdict |
+|---|---|---|---|---|
+| 1: 0f4c44e, a341105 | separate | 44,000; 170,000 | four; four | No violation. |
+| | one | 44,000 | four | No violation. |
+| | one | 280,000-330,000 | four | `paxos` with `pbft` showed the slow start, twice. Two earlier runs timed out in the scan, which led to the sampling. |
+| 2: cd33181 | separate | 44,000; 170,000 | four; four | No violation. |
+| | one | 44,000 | four | No violation. |
+| | one | 330,000 | four, `paxos` with `pbft` twice | Two passed. Three had the exceptions below. |
+| 1 and 2 | idle | | four | No violation in 96 kills and 8 restores. Three times the restarted leader first answered `PENDING`; every receipt came within 0.7 s. |
+| 3: cc0bf25 | separate | 170,000 | both local engines, by company | No violation with `pbft`. The `fastbft` run kept its rate to the end, but the machines were returned before its verdict. |
+| | one | 330,000 | four | No violation, on the schedules that had failed. |
+| | one | 44,000 | `raft` with `pbft`, `paxos` with `fastbft` | No violation. The second needed a vouch; see below. |
+| | idle | | four | No violation in 48 kills and 4 restores. Every receipt came within 1.3 s. |
+
+The exceptions of round 2:
+
+- In two runs a company had lost two of five disks 7-8 s before everything rebooted, and both replacements were still learners. It then waited for an
+  operator, as `docs/recovery.md` states for a bare majority after a reboot, so those runs have no verdict on their history. The schedule now vouches in that case.
+  That happened once in round 3, where the reboot met the joint change that replaces such a disk. After the vouch, nothing was missing.
+- One run ended with three epochs instead of four, and no other violation. The second change took effect only while the approvals of the third were being
+  sent, so those probably named the old epoch. Round 3 ran that schedule with the changes further apart.
+
+The checker's author made both schedule changes, and nobody reviewed them. Two further alarms of round 1 were errors in the new checks: one compared entries
+whose hashes it had not kept, and one counted epochs on sampled nodes. One repeat in round 2 is void: the next run deleted its directory during the scan,
+and the truncated chains broke ten rules. Its schedule and engines passed in round 3.
+
+### Not covered
+
+- Adding or removing a company, a CA rotation, a change in the number of a company's nodes other than 5 to 4 and back, an S3 store, and a restore under load.
+- Holds, corrections, expiry of offers, private disclosures, the DCSA feed and the console.
+- In P5, guessable hashes and errors sent to other companies outside agent frames. The file scan could not decode some records of the log on up to half of
+  the nodes, probably stale frames in recycled files, and some files on up to six, probably those with flipped bits.
+- In P8, resending is checked only by the progress that it allows.
+- Real power loss on the one machine, packet loss, and runs longer than 205 s.
+
+### Pauses
+
+The longest time without an acknowledgement, at 44,000 writes a second on separate machines, over eight sequential runs each. Pauses under 0.15 s
+(private) and 0.5 s (shared) were not reported.
+
+| Fault | Whose writes | First check | Rounds 1 and 2 |
+|---|---|---|---|
+| A leader is killed or stopped | its company's private | under 0.15 s, once 0.18 s | under 0.15 s |
+| A leader is paused, cut off or loses power | its company's private | 0.64-0.78 s | 0.69-0.79 s |
+| The proposer's leader is killed | all shared | under 0.5 s | under 0.5 s |
+| The proposer's leader is paused | all shared | 0.86-1.18 s | 0.86-1.03 s |
+| The proposer's whole company is killed or paused | the others' shared | 0.56-1.16 s | up to 1.03 s |
+| Two proposers in a row are slow or censor | honest companies' shared | up to 2.04 s | up to 1.94 s |
+| Everything loses power for 1-2 s | private | 2.2-5.1 s | 1.8-4.0 s |
+
+In the first check, at 200,000 writes a second, a company that restarted twice while two others lied acknowledged no shared write for 16-19 s, until it had caught up.
+
+## Findings of rounds 1 to 3
+
+**A flipped bit in a state table delayed a node's start by 18 s.** Its intact log could not vote meanwhile. Two other disks had been wiped, so the company had no
+leader, and a reboot in that time left it waiting for an operator. The first guess, a failing compaction in a loop, was wrong. Under load the state's metadata
+was one row of 0.9 MB, and so one block. Before Pebble reports a bad checksum, it recomputes that checksum for each of 327,680 possible bit flips.
+cc0bf25 stores the metadata in rows of 16 KiB. The same schedule then paused the company for 2.5 s, and 25 starts on randomly damaged tables took at most 1.4 s.
+Other rows are not split, so a very large one would cause the same delay. No node ended a run of round 3 with a row above 128 KiB.
+
+`GET /v1/requests/ID` sent its `nerova-position` header twice. cd33181 fixed it.
+
+## The first check
+
+It used `nerova bench` as its load and checked only the recorder's requests, without REST, governance or node changes. Each row is one run of two
+consortia of 9 x 5 on separate machines, `pbft` and `fastbft`, and one of 4 x 5 on one machine of 8 cores.
 
 | Commit | Local engine | Schedule | Writes a second: 9 x 5; one machine | Remarks |
 |---|---|---|---|---|
@@ -62,27 +143,6 @@ No run lost, repeated or reordered an entry, leaked a marker or showed a conflic
 | 4d6f262 | `raft` | sequential | 44,000; 20,000 | The one machine was stopped before its verdict. |
 | 4d6f262 | `paxos` | random | 130,000; 20,000 | |
 | 3abc1a1 | `paxos` | sequential | 44,000; 20,000 | |
-
-The last four are after the tuning. The check did not cover governance, node changes, the archive, backups, REST or a wide-area network.
-
-### Pauses
-
-The longest time without an acknowledgement, at 44,000 writes a second on separate machines, over the eight sequential runs. Pauses under 0.15 s
-(private) and 0.5 s (shared) were not reported.
-
-| Fault | Whose writes | All runs | The last four |
-|---|---|---|---|
-| A leader is killed or stopped | its company's private | under 0.15 s, once 0.18 s | under 0.15 s |
-| A leader is paused, cut off or loses power | its company's private | 0.64-0.78 s | 0.67-0.75 s |
-| The proposer's leader is killed | all shared | under 0.5 s | under 0.5 s |
-| The proposer's leader is paused | all shared | 0.86-1.18 s | 0.86-0.94 s |
-| The proposer's whole company is killed or paused | the others' shared | 0.56-1.16 s | 0.56-0.86 s |
-| Two proposers in a row are slow, censor or have wrong clocks | honest companies' shared | up to 2.04 s | up to 1.86 s |
-| Everything loses power for about 2 s; in the last four, after 1 s of slow disks | private | 2.2-5.1 s | 2.8-5.0 s |
-
-At 200,000 writes a second, a company that restarted twice while two others lied acknowledged no shared write for 16-19 s, until it had caught up.
-
-## Findings
 
 | Finding | Found by | Resolution |
 |---|---|---|
