@@ -116,7 +116,7 @@ not compared alone.
 **The limits now.** From 500,000/s on, a disk write takes 2 to 10 ms instead of 0.3 ms for several seconds, once 22 to 31 GB have been
 written; `dd` alone also slowed after 24 GB. The nodes commit 620,000/s for 60 s, and 687,000/s when overloaded, with 23 cores.
 The first run on a new virtual machine had 162 ms in its first windows and 26 to 39 ms afterwards, probably because its host
-supplies memory on first use. On a busy host 440,000/s missed the limits in all three runs, and the peers missed at 170,000/s.
+supplies memory on first use. On a busy host 440,000/s missed the limits in all five runs, and the peers missed at 170,000/s.
 
 **T2 against T3**, at 44,000/s with 2 threads a node:
 
