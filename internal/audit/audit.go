@@ -114,8 +114,7 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	a.private = newCursor(options.Source, storage.PrivateChain, a.summary.PrivateSize)
 	a.shared = newCursor(options.Source, storage.SharedChain, a.summary.SharedSize)
 	a.report = Report{Company: a.summary.Company, PrivateSize: a.summary.PrivateSize, SharedSize: a.summary.SharedSize}
-	// Slot 0 is the genesis entry, which needs no signatures.
-	a.certificates = slices.DeleteFunc(a.summary.Certificates, func(certificate ledger.Certificate) bool { return certificate.Slot == 0 })
+	a.certificates = a.summary.Certificates
 
 	err = a.checkGenesis(ctx)
 	for err == nil && !a.private.isAtEnd() {

@@ -39,26 +39,32 @@ func (s *recordedSource) ReadPage(_ context.Context, id storage.ChainID, start u
 	return s.pages[id], nil
 }
 
-func recordLedger(t *testing.T) *recordedSource {
+// recordLedgers returns one node's ledger before and after its first shared writes.
+func recordLedgers(t *testing.T) (privateOnly, complete *recordedSource) {
 	company := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}).Companies[0]
 	writer, err := client.New(company.Profile, client.Options{RequestTimeout: clustertest.Timeout})
 	require.NoError(t, err)
 	defer writer.Close()
-	_, err = writer.Submit(t.Context(), client.Put("booking", []byte("1")), client.PutIfVersion("booking", []byte("2"), 999))
-	require.NoError(t, err)
-	registration := client.Register(&client.Custody{Container: "CSQU3054383"})
-	_, err = writer.Submit(t.Context(), registration, registration)
-	require.NoError(t, err)
-
 	httpClient, err := company.NewHTTPClient()
 	require.NoError(t, err)
 	live := &audit.HTTPSource{Client: httpClient, URL: company.Nodes[0].HTTPURL}
 	require.ErrorContains(t, live.CheckAvailable(t.Context()), http.StatusText(http.StatusUnauthorized))
 	live.Token, err = company.Profile.LoadToken()
 	require.NoError(t, err)
-	recorded := &recordedSource{}
-	recorded.summary, err = live.ReadSummary(t.Context())
+
+	_, err = writer.Submit(t.Context(), client.Put("booking", []byte("1")), client.PutIfVersion("booking", []byte("2"), 999))
 	require.NoError(t, err)
+	privateOnly = recordSource(t, live)
+	registration := client.Register(&client.Custody{Container: "CSQU3054383"})
+	_, err = writer.Submit(t.Context(), registration, registration)
+	require.NoError(t, err)
+	return privateOnly, recordSource(t, live)
+}
+
+func recordSource(t *testing.T, live audit.Source) *recordedSource {
+	summary, err := live.ReadSummary(t.Context())
+	require.NoError(t, err)
+	recorded := &recordedSource{summary: summary}
 	for _, id := range storage.ChainIDs {
 		recorded.pages[id], err = live.ReadPage(t.Context(), id, 0)
 		require.NoError(t, err)
@@ -89,11 +95,13 @@ func requireViolation(t *testing.T, options audit.Options, expected string) {
 }
 
 func TestAudit(t *testing.T) {
-	source := recordLedger(t)
-	getOptions := func() audit.Options { return newOptions(t, source, records.Contract{}, custody.Contract{}) }
+	privateOnly, source := recordLedgers(t)
+	getOptions := func(source *recordedSource) audit.Options {
+		return newOptions(t, source, records.Contract{}, custody.Contract{})
+	}
 
 	t.Run("an honest ledger passes", func(t *testing.T) {
-		report, err := audit.Run(t.Context(), getOptions())
+		report, err := audit.Run(t.Context(), getOptions(source))
 		require.NoError(t, err)
 		require.EqualValues(t, 4, report.TransactionCount)
 		require.EqualValues(t, 1, report.BatchSignatureCount)
@@ -101,17 +109,21 @@ func TestAudit(t *testing.T) {
 		require.Equal(t, report.SharedSize, report.CertifiedSize)
 	})
 	t.Run("any changed byte fails", func(t *testing.T) {
-		for part, data := range [][]byte{source.summary, source.pages[storage.PrivateChain], source.pages[storage.SharedChain]} {
-			for offset := range data {
-				data[offset] ^= 2
-				_, err := audit.Run(t.Context(), getOptions())
-				require.Error(t, err, "part %d, offset %d", part, offset)
-				data[offset] ^= 2
+		for _, source := range []*recordedSource{privateOnly, source} {
+			_, err := audit.Run(t.Context(), getOptions(source))
+			require.NoError(t, err)
+			for part, data := range [][]byte{source.summary, source.pages[storage.PrivateChain], source.pages[storage.SharedChain]} {
+				for offset := range data {
+					data[offset] ^= 2
+					_, err := audit.Run(t.Context(), getOptions(source))
+					require.Error(t, err, "part %d, offset %d", part, offset)
+					data[offset] ^= 2
+				}
 			}
 		}
 	})
 	t.Run("each check names its cause", func(t *testing.T) {
-		options := getOptions()
+		options := getOptions(source)
 		options.Genesis = consortiumtest.New("pbft", 4, 1).Config
 		requireViolation(t, options, "it founds consortium")
 		requireViolation(t, newOptions(t, source, records.Contract{}), "executing its transaction again")

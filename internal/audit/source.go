@@ -10,6 +10,7 @@ import (
 	"errors"
 	"hash"
 	"math"
+	"slices"
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/codec"
@@ -39,7 +40,7 @@ type Summary struct {
 	PrivateSize, SharedSize uint64
 	PrivateRoot             ledger.Hash
 	// Certificates holds the last certificate of each ended epoch, then the
-	// highest one.
+	// highest one. The genesis entry has none.
 	Certificates []ledger.Certificate
 	// StateDigest is that of stateHasher.
 	StateDigest ledger.Hash
@@ -94,7 +95,9 @@ func (run QueryFunc) ReadSummary(ctx context.Context) (encoded []byte, err error
 			Company: progress.Company, PrivateSize: progress.PrivateSize, SharedSize: progress.GetSize(contract.Shared),
 			StateDigest: hasher.computeDigest(),
 		}
-		summary.Certificates = append(append(summary.Certificates, progress.EpochCertificates...), progress.Certificate)
+		if progress.Certificate.Slot > 0 {
+			summary.Certificates = append(slices.Clone(progress.EpochCertificates), progress.Certificate)
+		}
 		summary.PrivateRoot, err = query.GetStorage().Private.GetRootAt(ctx, progress.PrivateSize)
 		encoded = summary.encode()
 		return err

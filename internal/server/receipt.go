@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/google/uuid"
 	"google.golang.org/grpc/codes"
@@ -19,9 +18,6 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/receipt"
 )
-
-// certificateTimeout bounds each wait for a certificate that a receipt needs.
-const certificateTimeout = 5 * time.Second
 
 // GetReceipt implements nerovav1.LedgerServer. For a private entry that no
 // anchor covers yet, it first sends a batch that holds only an anchor.
@@ -38,7 +34,7 @@ func (a *ledgerAPI) GetReceipt(ctx context.Context, request *nerovav1.GetReceipt
 	if getCredential(ctx).checkLevel(token.LevelWrite) != nil {
 		return nil, status.Errorf(codes.PermissionDenied, "%v; sending one needs a credential of level write", prover.ErrNoAnchor)
 	}
-	if _, err := a.service.SubmitAndWait(ctx, service.Request{ID: uuid.NewString(), IsAnchorOnly: true}, certificateTimeout); err != nil {
+	if _, err := a.service.SubmitAndWait(ctx, service.Request{ID: uuid.NewString(), IsAnchorOnly: true}, service.CertificateTimeout); err != nil {
 		return nil, convertError(err)
 	}
 	response, _, err = a.readReceipt(ctx, request)
@@ -68,7 +64,7 @@ func (a *ledgerAPI) readReceipt(ctx context.Context, request *nerovav1.GetReceip
 	if response, err = runScan(ctx, a, request, read); awaitedSize == 0 {
 		return response, lacksAnchor, err
 	}
-	waitContext, cancel := context.WithTimeout(ctx, certificateTimeout)
+	waitContext, cancel := context.WithTimeout(ctx, service.CertificateTimeout)
 	defer cancel()
 	if _, err := a.service.WaitForProgress(waitContext, func(progress *replica.Progress) bool { return progress.Certificate.Size >= awaitedSize }); err != nil {
 		return nil, false, convertError(fmt.Errorf("%w: %w", service.ErrUnavailable, prover.ErrNotCertified))

@@ -15,6 +15,9 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
+// CertificateTimeout bounds each wait of a read for a certificate.
+const CertificateTimeout = 5 * time.Second
+
 // Every refusal wraps one of these errors. A refused call wrote nothing.
 var (
 	// ErrInvalid: the request is wrong, and repeating it cannot help.
@@ -117,6 +120,14 @@ func (s *Service) HandleApplied(output replica.Output) {
 func (s *Service) HandleCertified(sharedSize uint64) {
 	s.certifiedSize.Store(max(sharedSize, s.certifiedSize.Load()))
 	s.settleRequests(nil)
+}
+
+// WaitForCertificate waits until the committed certificate covers every shared
+// write that the node has acknowledged. It fails as WaitForProgress does.
+func (s *Service) WaitForCertificate(ctx context.Context) error {
+	acknowledgedSize := s.certifiedSize.Load()
+	_, err := s.WaitForProgress(ctx, func(progress *replica.Progress) bool { return progress.Certificate.Size >= acknowledgedSize })
+	return err
 }
 
 // HandleReload reports that the replica has skipped log entries.

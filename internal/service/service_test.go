@@ -115,8 +115,9 @@ func TestSharedRequestIsAnsweredOnlyAfterItsCertificate(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, response.IsPending)
 
+		certificateRecord := agentlog.Record{Barrier: barrier, Sequence: 2, Certificates: []ledger.Certificate{{Checkpoint: checkpoint}}}
 		if isCommitted {
-			h.commitAgentRecord(agentlog.Record{Barrier: barrier, Sequence: 2, Certificates: []ledger.Certificate{{Checkpoint: checkpoint}}})
+			h.commitAgentRecord(certificateRecord)
 		} else {
 			h.service.HandleCertified(checkpoint.Size)
 		}
@@ -126,6 +127,14 @@ func TestSharedRequestIsAnsweredOnlyAfterItsCertificate(t *testing.T) {
 		response, err = h.service.GetRequest(t.Context(), "a", service.Consistency{})
 		require.NoError(t, err)
 		require.Equal(t, final.Response, response)
+
+		cancelled, cancel := context.WithCancel(t.Context())
+		cancel()
+		if !isCommitted {
+			require.ErrorIs(t, h.service.WaitForCertificate(cancelled), context.Canceled)
+			h.commitAgentRecord(certificateRecord)
+		}
+		require.NoError(t, h.service.WaitForCertificate(cancelled))
 	}
 }
 
