@@ -85,6 +85,9 @@ type Host interface {
 	// It fails as CheckConfig does, in a private transaction, or if the slot
 	// has changed the configuration already.
 	Reconfigure(next *consortium.Config) error
+	// IsEpochEnding reports whether an earlier transaction of this slot has
+	// changed the configuration. It is false in a private transaction.
+	IsEpochEnding() bool
 }
 
 // Context is the environment of one transaction.

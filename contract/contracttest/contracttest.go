@@ -31,6 +31,8 @@ type Ledger struct {
 	executor *execution.Executor
 	rows     memoryState
 	chains   map[contract.Scope][][]byte
+	// isSlotOpen is set during RunInOneSlot.
+	isSlotOpen bool
 }
 
 // New returns an empty Ledger that runs contracts.
@@ -50,7 +52,7 @@ func New(t testing.TB, contracts ...contract.Contract) *Ledger {
 }
 
 // Execute appends a transaction of origin to its contract's chain, in a slot
-// of its own, and returns the entry's index and outcome.
+// of its own except under RunInOneSlot, and returns the entry's index and outcome.
 func (l *Ledger) Execute(origin, contractName string, payload []byte) (uint64, contract.Outcome) {
 	scope := l.registry[contractName].Scope()
 	entry, index := ledger.Entry{Kind: ledger.KindShared, Origin: origin, Time: l.Time}, uint64(len(l.chains[scope]))
@@ -59,6 +61,22 @@ func (l *Ledger) Execute(origin, contractName string, payload []byte) (uint64, c
 	}
 	l.executor.Execute(scope, index, []byte(contractName), payload, &entry)
 	l.chains[scope] = append(l.chains[scope], ledger.AppendEntry(nil, &entry))
+	if !l.isSlotOpen {
+		l.endSlot()
+	}
+	entry.Outcome.Output = bytes.Clone(entry.Outcome.Output)
+	return index, entry.Outcome
+}
+
+// RunInOneSlot puts all transactions that run executes in one slot.
+func (l *Ledger) RunInOneSlot(run func()) {
+	l.isSlotOpen = true
+	run()
+	l.isSlotOpen = false
+	l.endSlot()
+}
+
+func (l *Ledger) endSlot() {
 	if next := l.executor.GetNextConfig(); next != nil {
 		keyring, err := consortium.NewKeyring(l.Consortium.ID, next)
 		if err != nil {
@@ -67,8 +85,6 @@ func (l *Ledger) Execute(origin, contractName string, payload []byte) (uint64, c
 		l.Config = next
 		l.executor.StartEpoch(keyring)
 	}
-	entry.Outcome.Output = bytes.Clone(entry.Outcome.Output)
-	return index, entry.Outcome
 }
 
 // GetReader returns the state of the contract called name.

@@ -71,8 +71,12 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	if err != nil {
 		return contract.Reject(contract.CodeMalformed, "%v", err)
 	}
-	if operation.Epoch != ctx.Config.Epoch {
+	switch {
+	case operation.Epoch > ctx.Config.Epoch:
 		return contract.Reject(CodeWrongEpoch, "the operation names epoch %d, but the current epoch is %d", operation.Epoch, ctx.Config.Epoch)
+	case operation.Epoch < ctx.Config.Epoch || ctx.Host.IsEpochEnding():
+		return contract.Reject(CodeWrongEpoch, "the operation names epoch %d, which an enacted change has ended; "+
+			"any other change must be proposed again, and needs all its approvals again", operation.Epoch)
 	}
 	proposal, outcome := loadProposal(ctx, &operation)
 	if !outcome.IsCommitted() {
@@ -114,7 +118,7 @@ func loadProposal(ctx *contract.Context, operation *Operation) (Proposal, contra
 		return proposal, contract.Outcome{}
 	}
 	if operation.Kind != KindPropose {
-		return Proposal{}, contract.Reject(CodeUnknownProposal, "epoch %d has no open proposal %s", operation.Epoch, operation.ID)
+		return Proposal{}, contract.Reject(CodeUnknownProposal, "epoch %d has no open proposal %s; a proposal closes with the epoch in which it was made", operation.Epoch, operation.ID)
 	}
 	if addProposalCount(ctx, ctx.Origin, 1) > MaxProposalCount {
 		return Proposal{}, contract.Reject(CodeTooManyProposals, "%s has %d open proposals, which is the limit", ctx.Origin, MaxProposalCount)

@@ -61,6 +61,48 @@ func TestQuorumOfApprovalsEndsTheEpoch(t *testing.T) {
 	execute(t, chain, "company3", CodeUnknownProposal, Operation{Kind: KindApprove, Epoch: 1, ID: id})
 }
 
+func newQuotaProposal(epoch uint64, quota int) Operation {
+	return Operation{Kind: KindPropose, Epoch: epoch, Change: Change{Update: []Update{{Name: "company0", Quota: &quota}}}}
+}
+
+// Every company approves two changes, and the first is enacted between the approvals of the second.
+func TestApprovalsFromDifferentEpochsDoNotAddUp(t *testing.T) {
+	chain := contracttest.New(t, Contract{})
+	execute(t, chain, "company0", "", newQuotaProposal(0, 100))
+	execute(t, chain, "company1", "", newQuotaProposal(0, 100))
+	require.EqualValues(t, 1, execute(t, chain, "company0", "", newQuotaProposal(0, 200)).ApprovalCount)
+	require.True(t, execute(t, chain, "company2", "", newQuotaProposal(0, 100)).IsEnacted())
+	execute(t, chain, "company3", CodeWrongEpoch, newQuotaProposal(0, 100))
+	execute(t, chain, "company1", CodeWrongEpoch, newQuotaProposal(0, 200))
+	execute(t, chain, "company2", "", newQuotaProposal(1, 200))
+	require.EqualValues(t, 2, execute(t, chain, "company3", "", newQuotaProposal(1, 200)).ApprovalCount)
+	require.EqualValues(t, 1, chain.Config.Epoch)
+	require.Equal(t, 100, chain.Config.Members[0].Quota)
+
+	require.True(t, execute(t, chain, "company0", "", newQuotaProposal(1, 200)).IsEnacted())
+	require.Equal(t, 200, chain.Config.Members[0].Quota)
+}
+
+func TestOperationsAfterTheEnactingApprovalOfTheirSlotAreRejected(t *testing.T) {
+	chain, enacted, other := contracttest.New(t, Contract{}), newQuotaProposal(0, 100), newQuotaProposal(0, 200)
+	var enactedID, otherID ProposalID
+	for _, origin := range []string{"company0", "company1"} {
+		enactedID, otherID = execute(t, chain, origin, "", enacted).ID, execute(t, chain, origin, "", other).ID
+	}
+	chain.RunInOneSlot(func() {
+		require.True(t, execute(t, chain, "company2", "", enacted).IsEnacted())
+		for _, operation := range []Operation{
+			enacted, other, newQuotaProposal(0, 300), newQuotaProposal(1, 300),
+			{Kind: KindApprove, ID: enactedID}, {Kind: KindApprove, ID: otherID},
+		} {
+			execute(t, chain, "company3", CodeWrongEpoch, operation)
+		}
+		execute(t, chain, "company0", CodeWrongEpoch, Operation{Kind: KindWithdraw, ID: otherID})
+	})
+	require.Equal(t, 100, chain.Config.Members[0].Quota)
+	execute(t, chain, "company3", "", newQuotaProposal(1, 200))
+}
+
 func TestInvalidChangeIsRejectedWhenProposed(t *testing.T) {
 	chain := contracttest.New(t, Contract{})
 	for _, change := range []Change{
@@ -78,17 +120,14 @@ func TestInvalidChangeIsRejectedWhenProposed(t *testing.T) {
 
 func TestOpenProposalsAreLimitedForEachCompany(t *testing.T) {
 	chain := contracttest.New(t, Contract{})
-	newProposal := func(quota int) Operation {
-		return Operation{Kind: KindPropose, Change: Change{Update: []Update{{Name: "company0", Quota: &quota}}}}
-	}
 	var last Output
 	for quota := range MaxProposalCount {
-		last = execute(t, chain, "company0", "", newProposal(quota))
+		last = execute(t, chain, "company0", "", newQuotaProposal(0, quota))
 	}
-	execute(t, chain, "company0", CodeTooManyProposals, newProposal(100))
-	execute(t, chain, "company1", "", newProposal(101))
+	execute(t, chain, "company0", CodeTooManyProposals, newQuotaProposal(0, 100))
+	execute(t, chain, "company1", "", newQuotaProposal(0, 101))
 	execute(t, chain, "company0", "", Operation{Kind: KindWithdraw, ID: last.ID})
-	execute(t, chain, "company0", "", newProposal(100))
+	execute(t, chain, "company0", "", newQuotaProposal(0, 100))
 }
 
 func FuzzApply(f *testing.F) {

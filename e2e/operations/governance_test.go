@@ -1,10 +1,13 @@
 package operations
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -144,6 +147,43 @@ func TestNewCompanyJoinsAfterEveryAuthorityChanged(t *testing.T) {
 	clustertest.RunCommand(t, testCluster, "governance", "show", "--profile", founder.ProfileFile, "--output", added.Files.GetPath("common", "contacts.json"))
 	require.NoError(t, testCluster.StartAndWait(ctx, added.Nodes...))
 	startLoad(t, founder.ProfileFile, "").verify(testCluster.ListNodes()...)
+}
+
+// While shared writes stall, the approvals of two changes all name the same epoch.
+func TestChangeApprovedDuringAnotherIsRejectedAndCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 1})
+	ctx, companies := newTestContext(t), testCluster.Companies
+	runCommand := func(company *cluster.Company, arguments ...string) string {
+		output, err := testCluster.RunCommand(ctx, append(arguments, "--profile", company.ProfileFile)...)
+		return fmt.Sprint(string(output), err)
+	}
+	require.NoError(t, testCluster.Partition(ctx, companies[0].Nodes, companies[1].Nodes))
+	for _, quota := range []string{"100", "200"} {
+		for _, company := range companies {
+			waitUntil(t, "the approval is pending", func() bool {
+				runCommand(company, "governance", "set", "carrier1", "--quota", quota, "--request-id", quota, "--timeout", "500ms")
+				return strings.Contains(runCommand(company, "request", "get", quota), "PENDING")
+			})
+		}
+	}
+	require.NoError(t, testCluster.ClearFaults(ctx, testCluster.ListNodes()...))
+
+	var outcomes string
+	for _, company := range companies {
+		waitUntil(t, "the second approval has an outcome", func() bool {
+			return !strings.Contains(runCommand(company, "request", "get", "200"), "PENDING")
+		})
+		outcomes += runCommand(company, "request", "get", "200")
+	}
+	require.Regexp(t, "wrong_epoch.*must be proposed again", outcomes)
+	for _, company := range companies {
+		waitUntil(t, "the first change is in effect", func() bool {
+			return regexp.MustCompile(`(?m)^carrier1 .* 100\b`).MatchString(runCommand(company, "governance", "show"))
+		})
+		require.NotContains(t, runCommand(company, "governance", "show"), "Proposal")
+	}
+	enactChange(t, testCluster, companies, "set", "carrier1", "--quota", "200")
 }
 
 func TestChangeTerms(t *testing.T) {

@@ -31,7 +31,8 @@ func newGovernanceCommand(flags *globalFlags) *cobra.Command {
 			return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Withdraw{Withdraw: operation}}
 		}))
 	command.Long = "A change takes effect when n - f companies approve it. A company approves by proposing the same change,\n" +
-		"or with \"approve PROPOSAL_ID\". An enacted change starts a new epoch and closes all other proposals."
+		"or with \"approve PROPOSAL_ID\". An enacted change starts a new epoch and closes all other proposals,\n" +
+		"so approve one change at a time. \"nerova governance show\" tells whether a change is in effect, open or closed."
 	return command
 }
 

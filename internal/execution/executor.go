@@ -186,11 +186,13 @@ func (h *host) CheckConfig(next *consortium.Config) error {
 	return h.checkEngine(next)
 }
 
+func (h *host) IsEpochEnding() bool { return h.scope == contract.Shared && h.nextConfig != nil }
+
 func (h *host) Reconfigure(next *consortium.Config) error {
 	if h.scope != contract.Shared {
 		return errors.New("a private transaction cannot change the configuration")
 	}
-	if h.nextConfig != nil {
+	if h.IsEpochEnding() {
 		return errors.New("this slot has changed the configuration already")
 	}
 	if err := h.CheckConfig(next); err != nil {
