@@ -365,6 +365,44 @@ func TestRebootWithBareMajorityWaitsForANodeOrAnOperator(t *testing.T) {
 	})
 }
 
+// With two logs replaced, the other three cannot tell whether one of them was restored and lacks a record.
+func TestRebootWhileTwoLogsAreReplacedWaitsForAnOperator(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		for _, isRestored := range []bool{false, true} {
+			c := startCluster(t, engine, 5)
+			leader, followers := c.findLeader(), c.listFollowers()
+			replaced, remaining := followers[:2], []*testNode{leader, followers[2], followers[3]}
+			oldDisk := leader.copyDisk()
+			c.partition(leader, replaced[0], replaced[1])
+			record := c.proposeRecord(leader)
+			c.waitUntil("three nodes commit the record", func() bool { return c.isCommitted(record) })
+			for _, node := range c.nodes {
+				node.cutPower()
+			}
+			replaced[0].wipe()
+			replaced[1].wipe()
+			if isRestored {
+				leader.disk = oldDisk
+			}
+			c.heal()
+			for _, node := range c.nodes {
+				node.start()
+			}
+			c.requireNoLeader(c.nodes...)
+			require.Contains(t, leader.core.GetStatus().Reason, "replacing its log does not count")
+			if isRestored {
+				continue // a leader would give the record's index to another record
+			}
+			for _, node := range remaining {
+				require.NoError(t, node.core.Vouch())
+			}
+			c.commitRecords(1)
+			c.waitUntilHealthy()
+			require.Contains(t, replaced[0].records, record)
+		}
+	})
+}
+
 func TestRetiredLogIsKeptUntilItsReplicaIsReplaced(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)

@@ -69,7 +69,8 @@ func (c *Core) getReason() string {
 	case c.getLeaderName() == "" && c.saved.configuration.conflictsWith(c.conflicting):
 		return c.describeConflict()
 	case c.diskState == diskUnverified:
-		return "the disk is unverified; waiting for a leader, for a majority plus one of the nodes, or for an operator to vouch for it"
+		return "the disk is unverified; waiting for a leader, for a majority plus one of the voters, or for an operator to vouch for it; " +
+			"a node that is replacing its log does not count"
 	case c.isRestoring():
 		return "restoring the state from other nodes"
 	case c.applies.isLagging:
