@@ -93,8 +93,13 @@ At 300,000 a second, in alternating runs of 6 s beside another job, the nodes to
 to watches and to the heap, and 17.9, 17.8 and 17.8 after. Private p99 was 62, 91 and 94 ms before, and 68, 106 and 107 ms
 after. It rose through the series, so these runs cannot rule out a small cost.
 
-## Still open
+## Measured again after the tuning
 
-- With three generators that offer 1.2 million a second in all, 643,000 commit and a node peaks at 1.3 GiB, but the four
-  largest companies complete no handoff within 5 s for 11 to 19 s. It was the cap on weaves in flight,
-  and is fixed (`weaving.md`).
+On 77e0c44, with three threads a node and under 17 s of waiting for the host; `docs/performance.md` has the figures. Every write workload
+improved or held. Record reads seemed to have fallen from 50,800 to 15,300 a second, and scans from 59,700 to 19,000. The first guess
+was the eviction of chain pages. The profile put 8% in file reads and 71% in decoding one block for each record, as before. The difference
+is the read limit, which leaves one slot of three threads, and the page size. On a loaded machine with 111,000 records, eight threads gave 42,000
+reads a second, and pages of 10,000 gave 46,000 records a second. Smaller blocks would trade stored bytes (T12) for this, and were not built.
+
+With three generators that offered 1.2 million a second in all, the four largest companies once completed no handoff within 5 s for 11 to 19 s.
+It was the cap on weaves in flight, and is fixed (`weaving.md`).
