@@ -69,8 +69,9 @@ func (a *ledgerAPI) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest)
 	}
 	// A node that does not serve may be behind what it once acknowledged, so it shows no position.
 	err := a.service.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
-		nodeStatus.Serving, nodeStatus.Position = true, formatEndPosition(progress)
-		nodeStatus.PrivateSize, nodeStatus.SharedSize, nodeStatus.CertifiedSize = progress.PrivateSize, progress.Applied.Size, progress.Certificate.Size
+		served := a.service.GetProgress() // progress may be from before the node served.
+		nodeStatus.Serving, nodeStatus.Position = true, formatEndPosition(served)
+		nodeStatus.PrivateSize, nodeStatus.SharedSize, nodeStatus.CertifiedSize = served.PrivateSize, served.Applied.Size, a.service.GetCertifiedSize(served)
 		for _, company := range nodeStatus.Companies {
 			company.ProvenDishonest = evidence.IsRecorded(query.GetState(evidence.Name), config, company.Name)
 		}

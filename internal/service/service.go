@@ -122,6 +122,12 @@ func (s *Service) HandleCertified(sharedSize uint64) {
 	s.settleRequests(nil)
 }
 
+// GetCertifiedSize returns how many shared entries of progress are known to have
+// a certificate, committed or not.
+func (s *Service) GetCertifiedSize(progress *replica.Progress) uint64 {
+	return max(progress.Certificate.Size, min(s.certifiedSize.Load(), progress.Applied.Size))
+}
+
 // WaitForCertificate waits until the committed certificate covers every shared
 // write that the node has acknowledged. It fails as WaitForProgress does.
 func (s *Service) WaitForCertificate(ctx context.Context) error {

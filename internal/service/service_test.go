@@ -111,7 +111,9 @@ func TestSharedRequestIsAnsweredOnlyAfterItsCertificate(t *testing.T) {
 		checkpoint := h.commitAgentRecord(agentlog.Record{Barrier: barrier, Sequence: 1, Weaves: []agentlog.Weave{{Block: block}}}).Progress.Applied
 		h.service.HandleCertified(checkpoint.Size - 1)
 		require.Empty(t, answers)
-		response, err := h.service.GetRequest(t.Context(), "a", service.Consistency{})
+		ctx, cancelRead := context.WithTimeout(t.Context(), 2*time.Second)
+		response, err := h.service.GetRequest(ctx, "a", service.Consistency{})
+		cancelRead()
 		require.NoError(t, err)
 		require.True(t, response.IsPending)
 

@@ -152,16 +152,36 @@ func (s *Service) validateRequest(request Request) (contract.Scope, error) {
 }
 
 // GetRequest returns the state of a request that any node of the company
-// received, or ErrRequestNotFound.
+// received, or ErrRequestNotFound. The leader may have acknowledged an applied
+// request whose certificate is not committed yet, so it waits for that
+// certificate, for at most CertificateTimeout and half of the time left in ctx.
 func (s *Service) GetRequest(ctx context.Context, id string, consistency Consistency) (Response, error) {
 	if err := validateRequestID(id); err != nil {
 		return Response{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	key := replica.NewRequestKey(id)
-	response := Response{IsPending: true}
+	response, state, err := s.readRequest(ctx, key, consistency)
+	if err != nil || !response.IsPending || state.Phase != replica.PhaseApplied {
+		return response, err
+	}
+	timeout := CertificateTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	// After a timeout the request is still pending, and the second read reports any other failure.
+	_, _ = s.WaitForProgress(waitContext, func(progress *replica.Progress) bool { return s.isFinal(state, progress) })
+	response, _, err = s.readRequest(ctx, key, Consistency{})
+	return response, err
+}
+
+func (s *Service) readRequest(ctx context.Context, key replica.RequestKey, consistency Consistency) (response Response, state replica.RequestState, err error) {
+	response = Response{IsPending: true}
 	wasAwaited := s.IsAwaited(key)
-	err := s.Query(ctx, consistency, func(query *replica.Query) (err error) {
-		state, found := query.FindRequest(key)
+	err = s.Query(ctx, consistency, func(query *replica.Query) (err error) {
+		var found bool
+		state, found = query.FindRequest(key)
 		switch progress, idTime := query.GetProgress(), key.GetTime(); {
 		case found && s.isFinal(state, &progress):
 			response, err = readResponse(query, state)
@@ -175,13 +195,13 @@ func (s *Service) GetRequest(ctx context.Context, id string, consistency Consist
 		}
 		return err
 	})
-	return response, err
+	return response, state, err
 }
 
 // isFinal reports whether a request can be acknowledged.
 func (s *Service) isFinal(state replica.RequestState, progress *replica.Progress) bool {
 	return state.Phase == replica.PhaseApplied &&
-		(state.Scope == contract.Private || state.FirstIndex+uint64(state.Count) <= max(progress.Certificate.Size, s.certifiedSize.Load()))
+		(state.Scope == contract.Private || state.FirstIndex+uint64(state.Count) <= s.GetCertifiedSize(progress))
 }
 
 // readResponse reads the outcomes of a final request from its chain.
