@@ -85,12 +85,15 @@ func (f credentialsFile) RetrieveWithCredContext(credentialContext *credentials.
 }
 
 // Put implements Store. One request suffices, as a segment is far below S3's
-// limit of 5 GiB, and it leaves no parts behind when it fails.
+// limit of 5 GiB, and it leaves no parts behind when it fails. Nodes can upload
+// one segment at the same time, so the checksum keeps a damaged upload from
+// replacing a copy that another node has verified. The library buffers the
+// object to compute it.
 func (s *S3Store) Put(ctx context.Context, key string, source io.Reader, size int64) error {
 	ctx, cancel := context.WithTimeout(ctx, s3PutTimeout)
 	defer cancel()
 	_, err := s.client.Client.PutObject(ctx, s.options.Bucket, path.Join(s.options.Prefix, key), source, size,
-		minio.PutObjectOptions{DisableMultipart: true, ContentType: "application/octet-stream"})
+		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, ContentType: "application/octet-stream"})
 	return s.wrapError("upload", key, err)
 }
 

@@ -3,8 +3,11 @@ package archive
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -128,6 +131,15 @@ func TestS3ResponseThatIgnoresTheRangeIsAnError(t *testing.T) {
 	object, err := store.Open(t.Context(), "key")
 	require.NoError(t, err)
 	require.ErrorContains(t, object.ReadAt(t.Context(), make([]byte, 2), 4), "expected bytes 4-5")
+}
+
+func TestS3UploadCarriesAChecksum(t *testing.T) {
+	const contents = "0123456789"
+	checksums := make(chan string, 1)
+	store := newMockStore(t, func(_ http.ResponseWriter, request *http.Request) { checksums <- request.Header.Get("Content-MD5") })
+	require.NoError(t, store.Put(t.Context(), "key", io.MultiReader(strings.NewReader(contents)), int64(len(contents))))
+	expected := md5.Sum([]byte(contents))
+	require.Equal(t, base64.StdEncoding.EncodeToString(expected[:]), <-checksums)
 }
 
 func TestS3MissingBucketIsNotAMissingSegment(t *testing.T) {
