@@ -50,7 +50,15 @@ func NewLink(options Options) *Link {
 // Run accepts connections until ctx ends, and then deactivates the link.
 func (l *Link) Run(ctx context.Context) error {
 	defer l.Deactivate()
-	return l.endpoint.runListener(ctx, l.pool.Load, (*pool).addConnection)
+	return l.endpoint.runListener(ctx, l.getAcceptingPool, (*pool).addConnection)
+}
+
+// getAcceptingPool returns nil while the link is inactive, or has no members and so can verify no certificate.
+func (l *Link) getAcceptingPool() *pool {
+	if len(*l.anchors.Load()) == 0 {
+		return nil
+	}
+	return l.pool.Load()
 }
 
 // SetMembers replaces the companies to connect to, and closes connections that their CAs no longer cover. A member

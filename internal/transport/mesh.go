@@ -88,7 +88,7 @@ func (m *Mesh) Run(ctx context.Context) error {
 	})
 	m.updatePoolLocked()
 	m.mutex.Unlock()
-	go m.watchAuthorities(ctx)
+	go m.watchAuthorities(ctx, m.pool.Load().closeUntrustedConnections)
 	return m.endpoint.runListener(ctx, m.pool.Load, func(peers *pool, c *connection) {
 		if c.peerHello.service == "" {
 			peers.addConnection(c)
@@ -98,14 +98,14 @@ func (m *Mesh) Run(ctx context.Context) error {
 	})
 }
 
-// watchAuthorities closes the connections of a CA that has left the node's CA file, until ctx ends. TLS checks a
+// watchAuthorities calls closeUntrusted whenever a CA may have left the node's CA file, until ctx ends. TLS checks a
 // certificate only in the handshake.
-func (m *Mesh) watchAuthorities(ctx context.Context) {
+func (m *Mesh) watchAuthorities(ctx context.Context, closeUntrusted func()) {
 	var checked *pki.TrustAnchors
 	for wait.Sleep(ctx, reload.Interval) {
 		if current := m.endpoint.Credentials.GetTrustAnchors(); checked == nil || !current.IsEqual(checked) {
 			checked = current
-			m.pool.Load().closeUntrustedConnections()
+			closeUntrusted()
 		}
 	}
 }
@@ -158,6 +158,8 @@ func (m *Mesh) DialStream(ctx context.Context, node, service string) (net.Conn, 
 }
 
 func (m *Mesh) serveStream(ctx context.Context, c *connection) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	defer c.tls.Close()
 	defer context.AfterFunc(ctx, func() { _ = c.socket.Close() })()
 	select {
@@ -166,6 +168,11 @@ func (m *Mesh) serveStream(ctx context.Context, c *connection) {
 	default:
 		return
 	}
+	go m.watchAuthorities(ctx, func() {
+		if _, err := m.endpoint.verifyPeer(c.certificate); err != nil {
+			cancel()
+		}
+	})
 	if handler := m.streamHandlers[c.peerHello.service]; handler != nil {
 		handler(c.peer.Node, &stream{c.tls, c})
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"io"
+	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -214,9 +215,28 @@ func TestMeshDisconnectsANodeWhoseAuthorityIsRetired(t *testing.T) {
 	member.mesh.SetPeers(map[string]string{"node2": renewed.address, "node3": removed.address})
 	member.waitForConnection(t, "node2", true)
 	member.waitForConnection(t, "node3", true)
+	openStream := func(dialer *testNode) net.Conn {
+		dialer.mesh.SetPeers(map[string]string{"node1": member.address})
+		stream, err := dialer.mesh.DialStream(t.Context(), "node1", "echo")
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = stream.Close() })
+		dialer.mesh.SetPeers(nil)
+		return stream
+	}
+	isOpen := func(stream net.Conn) bool {
+		_, writeErr := stream.Write([]byte{1})
+		_, readErr := stream.Read(make([]byte, 1))
+		return writeErr == nil && readErr == nil
+	}
+	renewed.waitForConnection(t, "node1", true)
+	removed.waitForConnection(t, "node1", true)
+	renewedStream, removedStream := openStream(renewed), openStream(removed)
+	require.True(t, isOpen(removedStream))
 
 	require.NoError(t, atomicfile.Write(current.CAFile, currentBundle, 0o600))
 	member.waitForConnection(t, "node3", false)
+	waitUntil(t, func() bool { return !isOpen(removedStream) })
+	require.True(t, isOpen(renewedStream))
 	require.True(t, member.mesh.IsConnected("node2"))
 	require.EqualValues(t, 2, member.connectCount.Load())
 }
@@ -302,6 +322,29 @@ func TestLinkDisconnectsWhenTheAuthorityChanges(t *testing.T) {
 	remote.waitForConnection(t, "carrier1", false)
 	_, err := local.link.endpoint.dial(t.Context(), remote.address, hello{term: 1})
 	require.ErrorContains(t, err, "bad certificate")
+}
+
+// A new leader activates its link before its agent has read the configuration.
+func TestLinkWithoutMembersRejectsNoCertificate(t *testing.T) {
+	nodes, members := startLinkNodes(t)
+	caller := nodes[0]
+	leader := newTestNode(t, pkitest.NewAuthority(t, "customs1"), "node1")
+	var log bytes.Buffer
+	leader.options.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	leader.link = NewLink(leader.options)
+	leader.startRunner(t, leader.link.Run)
+	leader.link.Activate(1, leader)
+	dialer := newEndpoint(caller.options, "nerova-consortium", func(string) *pki.TrustAnchors { return leader.options.Credentials.GetTrustAnchors() })
+
+	_, err := dialer.dial(t.Context(), leader.address, hello{term: 1})
+	require.Error(t, err)
+	require.NotContains(t, err.Error(), "bad certificate")
+	require.Empty(t, log.String())
+
+	leader.link.SetMembers(members)
+	accepted, err := dialer.dial(t.Context(), leader.address, hello{term: 1})
+	require.NoError(t, err)
+	require.NoError(t, accepted.socket.Close())
 }
 
 func FuzzReadFrames(f *testing.F) {
