@@ -161,3 +161,53 @@ func TestEverythingRestartsAfterAnAuthorityExpires(t *testing.T) {
 	require.NoError(t, testCluster.RestartInTurn(ctx, company.Nodes...))
 	writer.verify(testCluster.ListNodes()...)
 }
+
+// The steps of docs/operations.md for a node that is no longer trusted.
+func TestRemovedNodeLosesAccessWithTheRotations(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 3})
+	ctx, company := newTestContext(t), testCluster.Companies[0]
+	removed, oldToken := company.Nodes[2], company.Profile.Token
+	editCompany := func(arguments ...string) {
+		clustertest.RunCommand(t, testCluster, append(arguments, "--dir", company.Files.Directory)...)
+	}
+	publishMember := func() {
+		enactChange(t, testCluster, testCluster.Companies, "update-company", company.Files.GetPath(founding.MemberFileName))
+	}
+	clustertest.RunCommand(t, testCluster, "node", "remove", removed.Name, "--profile", company.ProfileFile)
+	require.NoError(t, testCluster.Stop(ctx, removed))
+	editCompany("company", "remove-node", removed.Name)
+	remaining := *company
+	remaining.Nodes = company.Nodes[:2]
+	editCompany("company", "rotate-key")
+	editCompany("company", "rotate-ca", "prepare")
+	publishMember()
+
+	// The copy trusts both CAs, so only the other nodes can refuse it.
+	copyDirectory := t.TempDir()
+	for _, name := range []string{"common", removed.Name} {
+		require.NoError(t, os.CopyFS(filepath.Join(copyDirectory, name), os.DirFS(company.Files.GetPath(name))))
+	}
+	editCompany("company", "rotate-ca", "activate")
+	waitForCertificates(t, &remaining)
+	createBackup := func() error {
+		_, err := testCluster.RunCommand(ctx, "backup", "create", "--config", filepath.Join(copyDirectory, removed.Name, "node.toml"), filepath.Join(t.TempDir(), "backup"))
+		return err
+	}
+	require.NoError(t, createBackup())
+
+	editCompany("company", "rotate-ca", "retire")
+	publishMember()
+	waitUntil(t, "the certificate is refused", func() bool {
+		err := createBackup()
+		return err != nil && strings.Count(err.Error(), "bad certificate") == len(remaining.Nodes)
+	})
+
+	editCompany("token", "issue", "admin2", "--level", "admin", "--output", company.Files.GetPath("new.toml"))
+	require.NoError(t, os.Rename(company.Files.GetPath("new.toml"), company.ProfileFile))
+	editCompany("token", "revoke", "admin")
+	waitUntil(t, "the old token is revoked", func() bool {
+		return clustertest.RequestHTTP(t, company.Nodes[0], oldToken, "/v1/status", "").StatusCode == http.StatusUnauthorized
+	})
+	clustertest.RunCommand(t, testCluster, "record", "put", "key", "value", "--profile", company.ProfileFile)
+}
