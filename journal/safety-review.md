@@ -134,6 +134,38 @@ Running the tests on four to six loaded cores, and the open findings, gave these
 | `GetRequest` and `GetReceipt` sent a position header for each of their queries, the oldest first. | Only the last is sent. |
 | grpc-gateway wrote plain text into the JSON log, for a malformed `Content-Type`. | It goes to the node's logger. |
 
+## Review before the release
+
+Someone who wrote none of it reviewed the two schedule changes of the [independent check](independent-check.md), the assembly and the open findings.
+
+**Three epochs instead of four.** In that run all shared writes stalled from about 32 to 35.3 s, and the third change was sent from 35 s. The run kept no
+outcomes of approvals, so that the second change was still open then is an inference. The mechanism is reproduced on the contract and on real processes: an
+approval names an epoch, so a change whose approvals straddle the end of one never has n - f. No change with n - f approvals in one epoch is lost. Carrying
+approvals over was rejected, since a company approves a change to one configuration. Spacing the changes apart weakened the check, and hid the first finding below.
+
+**The vouch after two lost disks.** Three logs of five after a reboot are a bare majority. If a write was on the two lost disks and on one that was then
+restored, the three would elect a leader without it, and they cannot tell that from three current disks. Once both learners are committed, every later write
+is on all three, so a learner that answers could probably stand in for the extra voter of rule 3. That was not built: it changes the recovery quorum for a
+triple fault, and a reboot before that commit would still wait. The schedule's vouch was too wide, because it covered any company without a leader.
+
+| Finding | Fix |
+|---|---|
+| An approval that followed the enacting one in the same slot was committed, as "1 of 7" of a proposal that could never take effect. One that completed a second proposal was an `invalid_change`. | Both are `wrong_epoch`, whose reason says what to do. |
+| The manual and the status said that a majority plus one of the *nodes* restarts a company, although all five were up in those runs. | They say that a node which replaces its log does not count. |
+| After the leader's acknowledgement, a linearizable `GetRequest` on another node said `PENDING`, so `nerova request get` failed for a committed write. | An applied request waits for its certificate, up to 5 s and half of the caller's deadline. |
+| The leader's `certified_size` was below a write that it had acknowledged. The status also took its position before it checked that the node serves; that race has no test. | It counts the uncommitted certificate, and reads the position afterwards. |
+| An S3 upload had no checksum: over TLS, minio-go 7.4.1 sends none unless asked. The uploader reads its copy back before it deletes its file, but a damaged upload could replace the copy that another node had just verified, and leave the uploader's file as the only one until its retry. | `Content-MD5`. The library then holds the object in memory, up to about 128 MiB. A trailing CRC would stream, but needs a store that supports trailers. |
+| A new leader accepted connections before it knew any CA, and logged "peer certificate rejected". | Until then it refuses them before TLS, as a follower does. |
+| Retiring a CA closed a removed node's message connection, but not an open catch-up stream, on which it could go on asking for private segments. | Streams are closed too. |
+| For a removed machine that is not trusted, the manual named only the signing key and the CA. That machine has also seen tokens, and can overwrite the archive. | The manual lists the steps, and an `e2e` test follows those for keys and tokens. |
+
+The watch, the DCSA feed, the console and backups read applied entries and no certificate, and receipts already waited for theirs.
+
+**The assembly** had no defect. The CPU test covers the OS's support for the registers, and only AVX-512 F and BW instructions are used. 41,000 fuzzed
+batches and 48,000 under stack growth, garbage collection and profiling signals matched `crypto/sha256`. The arm64 prefetch passed the state's model test
+under QEMU, and `go vet` passes for arm64, riscv64 and macOS. One gap was in the tests: removing the spare capacity that short lanes read failed none.
+A test now puts the batch in front of a guard page.
+
 ## Not fixed
 
 - The default quota lets one company add 25 MB a second to every node, until governance lowers it.

@@ -217,4 +217,4 @@ Two runs of 24 s at 44,000 a second, both read back. The first failure of each h
 
 In the first run, companies with no failure also paused for up to 101 ms, so those figures are upper bounds.
 
-A node that has never led knows no other company's CA. It logs "peer certificate rejected" if another company dials it before its first agent has started. That happened 12 times, and is harmless since the caller dials again, but the warning misleads.
+A node that has never led knows no other company's CA. It logs "peer certificate rejected" if another company dials it before its first agent has started. That happened 12 times, and is harmless since the caller dials again, but the warning misled. The [safety review](safety-review.md#review-before-the-release) fixed it.
