@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -126,6 +127,25 @@ func TestNodeCommandsWaitForAnElection(t *testing.T) {
 	require.Contains(t, getStatus(t, testCluster, company).StallReason, "no leader")
 	require.NoError(t, testCluster.StartAndWait(ctx, company.Nodes[1:]...))
 	require.NoError(t, transfer.Wait())
+}
+
+func TestTransferLeadershipWaitsForAHealthyFollower(t *testing.T) {
+	t.Parallel()
+	testCluster, ctx := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}), newTestContext(t)
+	profileFile := testCluster.Companies[0].ProfileFile
+	_, err := testCluster.RunCommand(ctx, "node", "transfer-leadership", "--profile", profileFile)
+	require.ErrorContains(t, err, "no healthy follower")
+
+	// With this disk, the new node catches up later than the leader itself waits for a successor.
+	added, err := testCluster.CreateNode("carrier1")
+	require.NoError(t, err)
+	require.NoError(t, testCluster.SetDiskDelay(ctx, 50*time.Millisecond, added))
+	settings, err := added.Company.Files.FindNode(added.Name)
+	require.NoError(t, err)
+	clustertest.RunCommand(t, testCluster, "node", "add", added.Name, settings.GetCompanyAddress(), "--profile", profileFile)
+	require.NoError(t, testCluster.Start(ctx, added))
+	clustertest.RunCommand(t, testCluster, "node", "transfer-leadership", "--profile", profileFile)
+	require.Equal(t, added.Name, getStatus(t, testCluster, added.Company).Leader)
 }
 
 func TestTransferLeadershipFromALeaderThatIsNotInTheProfile(t *testing.T) {

@@ -102,18 +102,29 @@ func (s *companyStatus) removeNode(ctx context.Context, name string) error {
 	return callAdmin(ctx, s.profile, target.node, nerovav1.AdminClient.RemoveNode, &nerovav1.RemoveNodeRequest{Name: name})
 }
 
-// transferLeadership makes the named node the leader, or any other node if name is empty.
-func (f *globalFlags) transferLeadership(ctx context.Context, company *companyStatus, name string) (err error) {
-	// Only the leader chooses a successor. If it has not answered, a follower is named. Just after
-	// an election, none is reported as healthy yet.
-	for deadline := time.Now().Add(leaderTimeout); name == "" && company.best.status.GetLeader() != company.best.status.GetNode(); {
+// waitForFollower returns the first status, starting with company, that reports a healthy follower, and that
+// follower's name. Just after an election, none is healthy yet.
+func (f *globalFlags) waitForFollower(ctx context.Context, company *companyStatus) (_ *companyStatus, name string, err error) {
+	for deadline := time.Now().Add(leaderTimeout); err == nil; company, err = f.waitForLeader(ctx) {
 		members := company.best.status.GetMembers()
 		if index := slices.IndexFunc(members, func(member *nerovav1.MemberStatus) bool { return member.GetRole() == "follower" }); index >= 0 {
-			name = members[index].GetName()
-		} else if time.Now().After(deadline) || !wait.Sleep(ctx, statusPollInterval) {
-			return fmt.Errorf("leader %s has no healthy follower", company.best.status.GetLeader())
-		} else if company, err = f.waitForLeader(ctx); err != nil {
+			return company, members[index].GetName(), nil
+		}
+		if len(members) == 1 || time.Now().After(deadline) || !wait.Sleep(ctx, statusPollInterval) {
+			return nil, "", fmt.Errorf("leader %s has no healthy follower", company.best.status.GetLeader())
+		}
+	}
+	return nil, "", err
+}
+
+// transferLeadership makes the named node the leader, or any other node if name is empty.
+func (f *globalFlags) transferLeadership(ctx context.Context, company *companyStatus, name string) (err error) {
+	if name == "" {
+		if company, name, err = f.waitForFollower(ctx, company); err != nil {
 			return err
+		}
+		if company.best.status.GetLeader() == company.best.status.GetNode() {
+			name = "" // The leader chooses the follower with the longest log.
 		}
 	}
 	return callAdmin(ctx, company.profile, company.best.node, nerovav1.AdminClient.TransferLeadership, &nerovav1.TransferLeadershipRequest{Name: name})
