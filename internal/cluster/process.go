@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerova-freight/ledger/internal/pidfile"
@@ -223,8 +224,26 @@ func (c *Cluster) Kill(ctx context.Context, nodes ...*Node) error {
 	return waitForExit(ctx, nodes)
 }
 
-// Pause sends SIGSTOP to the nodes.
-func (c *Cluster) Pause(nodes ...*Node) error { return signalNodes(nodes, syscall.SIGSTOP) }
+// Pause sends SIGSTOP to the nodes, and waits up to faultApplyTimeout until they have stopped. One thread receives the
+// signal, and the others run until the kernel has scheduled that one.
+func (c *Cluster) Pause(nodes ...*Node) error {
+	if err := signalNodes(nodes, syscall.SIGSTOP); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), faultApplyTimeout)
+	defer cancel()
+	_ = waitUntil(ctx, func() bool { return !slices.ContainsFunc(nodes, (*Node).hasUnstoppedThread) })
+	return nil
+}
+
+// hasUnstoppedThread returns false if the node has no process or the system has no /proc.
+func (n *Node) hasUnstoppedThread() bool {
+	threads, _ := procfs.AllThreads(n.GetPID())
+	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && stat.State != "T"
+	})
+}
 
 // Resume sends SIGCONT to the nodes.
 func (c *Cluster) Resume(nodes ...*Node) error { return signalNodes(nodes, syscall.SIGCONT) }
