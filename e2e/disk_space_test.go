@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,10 +36,8 @@ func TestLeaderWithANearlyFullDiskHandsOver(t *testing.T) {
 
 func TestNodeWithRoomRefusesWritesWhileAMajorityIsNearlyFull(t *testing.T) {
 	company := startWithFullDisks(t, 2).Companies[0]
-	var response clustertest.HTTPResponse
 	require.Eventually(t, func() bool {
-		response = clustertest.RequestHTTP(t, company.Nodes[2], company.Profile.Token, "/v1/submit", `{"transactions":[{"put":{"key":"a","value":1}}]}`)
-		return response.StatusCode == 503
+		response := clustertest.RequestHTTP(t, company.Nodes[2], company.Profile.Token, "/v1/submit", `{"transactions":[{"put":{"key":"a","value":1}}]}`)
+		return response.StatusCode == 503 && strings.Contains(response.Body, "no majority of the company's nodes has disk space")
 	}, 30*time.Second, 50*time.Millisecond)
-	require.Contains(t, response.Body, "no majority of the company's nodes has disk space")
 }

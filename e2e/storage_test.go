@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -120,9 +121,15 @@ func TestNearlyFullDiskRefusesWrites(t *testing.T) {
 	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, func(_ *cluster.Node, text string) string {
 		return text + "\n[storage]\ndisk_reserve = '1000000GiB'\n"
 	})
-	_, err := c.RunCommand(c.newContext(), "record", "put", "key", "1", "--timeout", "1s", "--profile", c.Companies[0].ProfileFile)
-	require.ErrorContains(t, err, "refused, nothing was written")
-	require.ErrorContains(t, err, "disk is nearly full")
+	company := c.Companies[0]
+	// The command retries until its timeout, and reports a pending request if an attempt is in flight then.
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+		_, err := c.RunCommand(t.Context(), "record", "put", "key", "1", "--timeout", "1s", "--profile", company.ProfileFile)
+		require.ErrorContains(attempt, err, "refused, nothing was written")
+		require.ErrorContains(attempt, err, "disk is nearly full")
+	}, recoveryTimeout, pollInterval)
+	_, err := c.clients[company].GetRecord(c.newContext(), &nerovav1.GetRecordRequest{Key: "key", Linearizable: true})
+	require.ErrorIs(t, err, client.ErrNotFound)
 }
 
 func TestCompanyThatLostEveryNodeIsRestoredFromABackup(t *testing.T) {

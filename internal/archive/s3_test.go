@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -37,14 +38,19 @@ func writeCredentials(t *testing.T, secret string) string {
 	return path
 }
 
-func findFreePorts(t *testing.T, count int) []int {
-	ports := make([]int, count)
-	for index := range ports {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		defer listener.Close()
-		ports[index] = listener.Addr().(*net.TCPAddr).Port
+// findFreePorts returns ports that stay free until the server binds them: they lie below the kernel's ephemeral
+// range and below the ports of the test clusters.
+func findFreePorts(t *testing.T, count int) (ports []int) {
+	const lowestPort, portCount = 8000, 2000
+	for _, offset := range rand.Perm(portCount) {
+		if listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", lowestPort+offset)); err == nil {
+			require.NoError(t, listener.Close())
+			if ports = append(ports, lowestPort+offset); len(ports) == count {
+				break
+			}
+		}
 	}
+	require.Len(t, ports, count)
 	return ports
 }
 

@@ -166,6 +166,10 @@ func TestREST(t *testing.T) {
 		request := `{"request_id":"stalled","timeout_ms":200,"transactions":[{"register":{"container":"TSTU0000010","as_marked":true}}]}`
 		require.Contains(t, requireHTTP(t, node, 202, "/v1/submit", request), `"status":"PENDING"`)
 		requireHTTP(t, node, 200, "/v1/submit", formatRequest("", `{"put":{"key":"gate","value":"open"}}`))
+		// NOT_FOUND is not final: the leader can propose the private write first.
+		require.Eventually(t, func() bool {
+			return clustertest.RequestHTTP(t, node, node.Company.Profile.Token, "/v1/requests/stalled", "").StatusCode != 404
+		}, clustertest.Timeout, 20*time.Millisecond)
 		requireHTTP(t, node, 202, "/v1/requests/stalled", "")
 		require.NoError(t, testCluster.Resume(others...))
 		require.Contains(t, requireHTTP(t, node, 200, "/v1/submit", strings.Replace(request, "200", "60000", 1)), `"action":"registered"`)

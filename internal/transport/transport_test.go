@@ -290,8 +290,11 @@ func startLinkNodes(t *testing.T) (nodes []*testNode, members []consortium.Membe
 }
 
 func TestLinkFollowsTheHighestTerm(t *testing.T) {
-	nodes, _ := startLinkNodes(t)
+	nodes, members := startLinkNodes(t)
 	deposed, successor, remote := nodes[0], nodes[1], nodes[2]
+	// If remote dialed too, the successor's second connection could replace its first.
+	members[0].Addresses = nil
+	remote.link.SetMembers(members)
 	deposed.link.Activate(1, deposed)
 	remote.link.Activate(1, remote)
 	remote.waitForConnection(t, "carrier1", true)
