@@ -77,6 +77,8 @@ type binding struct {
 	predictor contract.KeyPredictor
 	// rateLimit is zero unless a shared contract has one.
 	rateLimit contract.RateLimit
+	// activationEpoch is the first epoch in which the contract runs.
+	activationEpoch uint64
 }
 
 // Executor runs the transactions of both chains, one at a time.
@@ -105,6 +107,9 @@ func NewExecutor(registry Registry, store contract.State, checkEngine func(*cons
 		if limiter, isLimited := implementation.(contract.RateLimiter); isLimited && added.scope == contract.Shared {
 			added.rateLimit = limiter.GetRateLimit()
 		}
+		if activatable, hasEpoch := implementation.(contract.Activatable); hasEpoch {
+			added.activationEpoch = activatable.GetActivationEpoch()
+		}
 		executor.bindings = append(executor.bindings, added)
 	}
 	return executor
@@ -123,7 +128,7 @@ func (e *Executor) GetNextConfig() *consortium.Config { return e.nextConfig }
 // which are valid until the next call.
 func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, payload []byte, entry *ledger.Entry) {
 	binding := e.findBinding(scope, contractName)
-	if binding == nil {
+	if binding == nil || e.keyring.Config.Epoch < binding.activationEpoch {
 		entry.Transaction = ledger.Transaction{Contract: string(contractName), Payload: payload}
 		entry.Outcome = contract.Reject(contract.CodeUnknownContract, "this chain has no contract of that name")
 		return
