@@ -12,6 +12,8 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/evidence"
+	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -204,6 +206,9 @@ func (d *Disclosure) verify(header *Entry) (*Entry, error) {
 	// A company writes its private chain alone, and could imitate a shared entry there.
 	if entry.Kind < ledger.KindOpening {
 		return nil, fmt.Errorf("private entry %d has kind %d, which only the shared chain holds", entry.Index, entry.Kind)
+	}
+	if name := entry.Transaction.Contract; name == custody.Name || name == governance.Name || name == evidence.Name {
+		return nil, fmt.Errorf("private entry %d is a transaction of the contract %s, which only the shared chain holds", entry.Index, name)
 	}
 	entry.Origin = d.Company
 	return &entry, nil
