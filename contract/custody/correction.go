@@ -75,6 +75,8 @@ func (e *execution) resolveCorrection() contract.Outcome {
 		return e.commit(ActionCorrected)
 	case correction.HandoffIndex != e.container.TransferIndex:
 		return e.rejectSupersededReversal()
+	case e.Config.FindMember(e.container.PreviousHolder) < 0:
+		return rejectNonMember(e.container.PreviousHolder)
 	}
 	if outcome := e.checkTransferable(); !outcome.IsCommitted() {
 		return outcome

@@ -188,9 +188,13 @@ func (e *execution) checkCounterparty(company string) contract.Outcome {
 		return contract.Reject(CodeSameCompany, "%s cannot be its own counterparty", company)
 	}
 	if e.Config.FindMember(company) < 0 {
-		return contract.Reject(CodeUnknownCompany, "%+q is not a member of the consortium", company)
+		return rejectNonMember(company)
 	}
 	return contract.Outcome{}
+}
+
+func rejectNonMember(company string) contract.Outcome {
+	return contract.Reject(CodeUnknownCompany, "%+q is not a member of the consortium", company)
 }
 
 func (e *execution) checkNoHold() contract.Outcome {
@@ -289,25 +293,36 @@ func (e *execution) resolveOffer() contract.Outcome {
 // first use, so that later handoffs look up a present key, which the state caches.
 func (e *execution) loadAgreement(receiver string) bool {
 	key := appendPairKey(e.scratch, agreementPrefix, receiver, e.Origin)
-	if row, found := e.State.Get(key); found {
-		return bytes.Equal(row, agreedRow)
+	row, found := e.State.Get(key)
+	isAgreed := resolveAgreement(row, e.Config.GetMember(receiver), e.Origin)
+	if isAgreed && !found {
+		e.State.Put(key, configuredRow)
 	}
-	if !slices.Contains(e.Config.GetMember(receiver).AcceptsFrom, e.Origin) {
-		return false
+	return isAgreed
+}
+
+// resolveAgreement reports whether receiver has a standing agreement to receive
+// from giver, given their agreement row, which may be nil.
+func resolveAgreement(row []byte, receiver *consortium.Member, giver string) bool {
+	if len(row) == 0 || bytes.Equal(row, configuredRow) {
+		return slices.Contains(receiver.AcceptsFrom, giver)
 	}
-	e.State.Put(key, agreedRow)
-	return true
+	return bytes.Equal(row, agreedRow)
 }
 
 func (e *execution) setAgreement() contract.Outcome {
-	if outcome := e.checkCounterparty(e.operation.Company); !outcome.IsCommitted() {
+	giver := e.operation.Company
+	outcome := e.checkCounterparty(giver)
+	// An agreement with a non-member applies once that company is added, so it must be revocable before.
+	isNonMemberAgreed := outcome.Code == CodeUnknownCompany && isAgreementRecorded(e.State, e.Config, e.Origin, giver)
+	if !outcome.IsCommitted() && (!isNonMemberAgreed || e.operation.Kind != KindRevoke) {
 		return outcome
 	}
 	row, action := agreedRow, ActionAgreed
 	if e.operation.Kind == KindRevoke {
 		row, action = revokedRow, ActionRevoked
 	}
-	e.State.Put(appendPairKey(e.scratch, agreementPrefix, e.Origin, e.operation.Company), row)
+	e.State.Put(appendPairKey(e.scratch, agreementPrefix, e.Origin, giver), row)
 	return contract.Outcome{Output: appendOutput(e.scratch, &Output{Action: action})}
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
@@ -50,14 +49,14 @@ func DescribeUnknown(number string) string {
 
 // HasAgreement reports whether receiver has a standing agreement to receive from giver.
 func HasAgreement(state contract.Reader, config *consortium.Config, receiver, giver string) bool {
+	return receiver != giver && config.FindMember(giver) >= 0 && isAgreementRecorded(state, config, receiver, giver)
+}
+
+// isAgreementRecorded is HasAgreement for a giver that need not be a member.
+func isAgreementRecorded(state contract.Reader, config *consortium.Config, receiver, giver string) bool {
 	member := config.GetMember(receiver)
-	if member == nil || receiver == giver || config.FindMember(giver) < 0 {
-		return false
-	}
-	if row, found := state.Get(appendPairKey(nil, agreementPrefix, receiver, giver)); found {
-		return bytes.Equal(row, agreedRow)
-	}
-	return slices.Contains(member.AcceptsFrom, giver)
+	row, _ := state.Get(appendPairKey(nil, agreementPrefix, receiver, giver))
+	return member != nil && resolveAgreement(row, member, giver)
 }
 
 // Page is one page of a list. Next is the after argument that continues it,

@@ -191,6 +191,9 @@ func decodeAnnulment(row []byte) (annulment, error) {
 var (
 	agreedRow  = []byte{rowVersion, 1}
 	revokedRow = []byte{rowVersion, 0}
+	// configuredRow means the same as no row: the receiver's AcceptsFrom decides.
+	// That list changes if the receiver is removed and added again.
+	configuredRow = []byte{rowVersion, 2}
 )
 
 func appendContainerKey(buffer []byte, number string) []byte {

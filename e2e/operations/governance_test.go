@@ -91,6 +91,22 @@ func TestAddAndRemoveCompanyUnderLoad(t *testing.T) {
 	})
 }
 
+func TestRemovedCompanyResumesWhenAddedAgain(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 5, NodeCount: 1})
+	remaining, removed := testCluster.Companies[:4], testCluster.Companies[4]
+	writer := startLoad(t, removed.ProfileFile, remaining[0].Name)
+	writer.waitForProgress()
+	writer.verify(removed.Nodes...)
+
+	enactChange(t, testCluster, remaining, "remove-company", removed.Name)
+	enactChange(t, testCluster, remaining[:3], "set", remaining[0].Name, "--quota", "100000")
+	position := enactChange(t, testCluster, remaining[:3], "add-company", removed.Files.GetPath(founding.MemberFileName))
+	waitForPosition(t, removed, position)
+	startLoad(t, removed.ProfileFile, remaining[0].Name).verify(testCluster.ListOtherNodes(nil)...)
+	clustertest.RunCommand(t, testCluster, "audit", "--genesis", testCluster.GetGenesisFile(), "--profile", removed.ProfileFile)
+}
+
 func TestRotateSigningKeyAndAuthorityUnderLoad(t *testing.T) {
 	runOnEachGlobalEngine(t, func(t *testing.T, testCluster *cluster.Cluster, writer *load) {
 		ctx, companies := newTestContext(t), testCluster.Companies
