@@ -330,8 +330,9 @@ func (c *Client) handleReplyLocked(answered *call, reply *nerovav1.Reply) (compl
 		c.scheduleRetryLocked(answered)
 		return completion{}, false
 	}
-	if codes.Code(refusal.Code) == codes.AlreadyExists {
-		// The id belongs to other contents, so no earlier attempt was written either.
+	if codes.Code(refusal.Code) == codes.AlreadyExists || len(refusal.InvalidTransactions) > 0 {
+		// The id belongs to other contents, or the contents fail a check that every node makes without
+		// reading any state, so no earlier attempt was written either.
 		answered.mayBeWritten = false
 	}
 	return c.abandonCallLocked(answered, answered.lastError), true

@@ -71,6 +71,23 @@ func TestInvalidTransactionDoesNotFailItsBatch(t *testing.T) {
 	require.EqualError(t, err, "record key is empty")
 }
 
+func TestInvalidTransactionFailsAloneAfterAChangeOfNode(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "other", "other")
+	nodes[1].frames = nodes[0].frames
+	ledgerClient := newClient(t, profile, client.Options{BatchInterval: time.Hour})
+	startPuts(t, ledgerClient, "first")
+	firstFrame := receive(t, nodes[0].frames)
+	futures := startPuts(t, ledgerClient, "", "b")
+	firstFrame.commit("")
+
+	receive(t, nodes[0].frames).node.server.Stop()
+	receive(t, nodes[0].frames).refuse(codes.InvalidArgument, &nerovav1.InvalidTransaction{Index: 0, Message: "record key is empty"})
+	_, err := futures[0].Wait()
+	require.EqualError(t, err, "record key is empty")
+	receive(t, nodes[0].frames).commit("")
+	requireCommitted(t, futures[1], "b")
+}
+
 func TestRetriesKeepTheRequestIDAndReadsStayMonotonic(t *testing.T) {
 	nodes, profile := startFakeNodes(t, "other", "other")
 	nodes[1].frames = nodes[0].frames
@@ -104,10 +121,11 @@ func TestErrorIsPendingOnlyIfAnAttemptMayHaveBeenWritten(t *testing.T) {
 		codes           []codes.Code // OK stands for a PENDING reply.
 		expectedPending bool
 	}{
-		"refusals only":           {[]codes.Code{codes.Unavailable, codes.PermissionDenied}, false},
-		"refusal after pending":   {[]codes.Code{codes.OK, codes.PermissionDenied}, true},
-		"expired after pending":   {[]codes.Code{codes.OK, codes.FailedPrecondition}, true},
-		"conflict, after pending": {[]codes.Code{codes.OK, codes.AlreadyExists}, false},
+		"refusals only":             {[]codes.Code{codes.Unavailable, codes.PermissionDenied}, false},
+		"refusal after pending":     {[]codes.Code{codes.OK, codes.PermissionDenied}, true},
+		"expired after pending":     {[]codes.Code{codes.OK, codes.FailedPrecondition}, true},
+		"clock skew, after pending": {[]codes.Code{codes.OK, codes.InvalidArgument}, true},
+		"conflict, after pending":   {[]codes.Code{codes.OK, codes.AlreadyExists}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			nodes, profile := startFakeNodes(t, "node0")
