@@ -72,6 +72,26 @@ func TestEachBadRowFailsAlone(t *testing.T) {
 	require.ErrorContains(t, parseText(t, "container\nCSQU3054384", ParseOptions{}).Rows[0].Err, "expected 3")
 }
 
+func TestRowsBetweenStrayQuotesAreReported(t *testing.T) {
+	for _, rows := range []string{"NRVU0000002,\"\nNRVU0000018,\"\n", "NRVU0000002,\"high cube\nNRVU0000018,40\"\n"} {
+		file := parseText(t, "container,note\n"+rows+"NRVU0000023,\"loaded with\nNRVU0000039\nand others, below deck\"\n", ParseOptions{})
+		require.Len(t, file.Rows, 2)
+		require.ErrorContains(t, file.Rows[0].Err, "line 3 looks like another row")
+		require.NoError(t, file.Rows[1].Err)
+	}
+}
+
+func TestJoinedTablesNeedTheSameColumns(t *testing.T) {
+	const firstTable = "container,seal,note\nNRVU0000002,1,Container\n\n"
+	for _, secondTable := range []string{"container,note,seal\nNRVU0000018,rate 900,2\n", "container,seal,note,location\nNRVU0000018,2,,NLRTM\n"} {
+		_, err := Parse(strings.NewReader(firstTable+secondTable), ParseOptions{})
+		require.ErrorContains(t, err, "lines 1 and 4 are headers of tables with different columns")
+	}
+	file := parseText(t, firstTable+"Container,Seal,Note\nNRVU0000018,2,\n", ParseOptions{})
+	require.Len(t, file.Rows, 2)
+	require.NoError(t, file.Rows[1].Err)
+}
+
 func TestOnlyNamedOrMappedColumnsAreShared(t *testing.T) {
 	const text = "Box No,Receiver,remark,load\nCSQU3054383,port1,rate 900,full\n"
 	file := parseText(t, text, ParseOptions{ColumnNames: map[Field]string{FieldContainer: "box no"}})

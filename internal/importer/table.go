@@ -16,6 +16,8 @@ import (
 	"golang.org/x/text/encoding/htmlindex"
 	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/nerova-freight/ledger/contract/custody"
 )
 
 const (
@@ -38,6 +40,8 @@ type record struct {
 	line  int
 	cells []string
 	err   error
+	// continuationLines holds the text after the first line, if a quoted cell has line breaks.
+	continuationLines []string
 }
 
 // decodeText returns the input as UTF-8 with "\n" line ends. A byte order mark overrides encodingName.
@@ -80,7 +84,11 @@ func readRecords(text []byte, delimiter rune, maxCount int) []record {
 			cells[index] = strings.TrimFunc(cell, isPadding)
 		}
 		if err != nil || slices.ContainsFunc(cells, func(cell string) bool { return cell != "" }) {
-			records = append(records, record{line: line, cells: cells, err: err})
+			parsed := record{line: line, cells: cells, err: err}
+			if _, continuation, isMultiline := bytes.Cut(bytes.TrimSuffix(text[:length], []byte("\n")), []byte("\n")); isMultiline {
+				parsed.continuationLines = strings.Split(string(continuation), "\n")
+			}
+			records = append(records, parsed)
 		}
 		line, text = line+bytes.Count(text[:length], []byte("\n")), text[length:]
 	}
@@ -168,11 +176,66 @@ func readTable(text []byte, columnNames map[Field]string) (header record, rows [
 		return header, nil, fmt.Errorf("no header has a column named %q, and the first line is %.200q; name the column with --column container=NAME",
 			columnNames[FieldContainer], firstLine)
 	}
-	rows = slices.DeleteFunc(readRecords(text, bestDelimiter, len(text)), func(row record) bool {
+	rows = readRecords(text, bestDelimiter, len(text))
+	if err := checkSingleTable(header, rows, columnNames[FieldContainer]); err != nil {
+		return header, nil, err
+	}
+	containerIndex := findColumns(header.cells, columnNames[FieldContainer])[0]
+	rows = slices.DeleteFunc(rows, func(row record) bool {
 		// A header can repeat, as in joined files and printed reports.
-		return row.line <= header.line || slices.Equal(row.cells, header.cells)
+		return row.line <= header.line || isSameHeader(row.cells, header.cells)
 	})
+	for index := range rows {
+		if rows[index].err == nil {
+			rows[index].err = checkEnclosedRows(rows[index], bestDelimiter, len(header.cells), containerIndex)
+		}
+	}
 	return header, rows, nil
+}
+
+func isSameHeader(left, right []string) bool {
+	return slices.EqualFunc(left, right, func(left, right string) bool {
+		return left == right || normalizeName(left) == normalizeName(right)
+	})
+}
+
+// hasContainerNumber reports whether the cell at index is a valid container number.
+func hasContainerNumber(cells []string, index int) bool {
+	if index >= len(cells) {
+		return false
+	}
+	_, err := custody.ParseNumber(cells[index])
+	return err == nil
+}
+
+// checkSingleTable fails if records has another table with other columns than header. Above header, its
+// rows would be skipped as a title; below, its private cells could be read as shared fields.
+func checkSingleTable(header record, records []record, containerName string) error {
+	for index := 1; index < len(records); index++ {
+		candidate := records[index-1]
+		if candidate.line >= header.line && isSameHeader(candidate.cells, header.cells) {
+			continue
+		}
+		for _, columnIndex := range findColumns(candidate.cells, containerName) {
+			if hasContainerNumber(records[index].cells, columnIndex) {
+				return fmt.Errorf("lines %d and %d are headers of tables with different columns; put each table in its own file",
+					min(candidate.line, header.line), max(candidate.line, header.line))
+			}
+		}
+	}
+	return nil
+}
+
+// checkEnclosedRows fails if a quoted cell of row contains a line that is a row itself. Two stray quotes,
+// such as ditto marks, are valid CSV, and would make the rows between them part of one cell.
+func checkEnclosedRows(row record, delimiter rune, columnCount, containerIndex int) error {
+	for offset, line := range row.continuationLines {
+		if cells := strings.Split(line, string(delimiter)); len(cells) == columnCount && hasContainerNumber(cells, containerIndex) {
+			return fmt.Errorf(`a cell starts with " and ends on line %d, but line %d looks like another row, so none of these lines is imported; remove the quotes`,
+				row.line+len(row.continuationLines), row.line+1+offset)
+		}
+	}
+	return nil
 }
 
 // scoreHeader is 0 if cells lack the container column. Expected columns count above all others.
