@@ -45,6 +45,25 @@ func TestUnmarshalNamesTheField(t *testing.T) {
 	}
 }
 
+func TestUnpairedSurrogateIsRefused(t *testing.T) {
+	for _, text := range []string{`"a\ud83d"`, `"\uDE00"`, `"\ud83d\ud83d\ude00"`, `"\\\ud83dx"`} {
+		require.ErrorContains(t, Unmarshal([]byte(`{"value":1,"key":`+text+`}`), &nerovav1.Put{}), "half of a surrogate pair", text)
+		require.ErrorContains(t, Unmarshal([]byte(`{"value_encoding":"text","value":`+text+`}`), &nerovav1.Put{}), "half of a surrogate pair", text)
+	}
+	put := &nerovav1.Put{}
+	require.NoError(t, Unmarshal([]byte(`{"value":1,"key":"\ufffd\uD83D\ude00\\ud83d"}`), put))
+	require.Equal(t, "\ufffd\U0001f600\\ud83d", put.Key)
+}
+
+func TestBase64MayUseEitherAlphabetAndOmitPadding(t *testing.T) {
+	for _, text := range []string{"/+8=", "/+8", "_-8=", "_-8"} {
+		put, call := &nerovav1.Put{}, &nerovav1.ContractCall{}
+		require.NoError(t, Unmarshal([]byte(`{"value_encoding":"base64","value":"`+text+`"}`), put))
+		require.NoError(t, Unmarshal([]byte(`{"payload":"`+text+`"}`), call))
+		require.Equal(t, [][]byte{{0xff, 0xef}, {0xff, 0xef}}, [][]byte{put.Value, call.Payload})
+	}
+}
+
 func TestElementsOfAllListsAreLimited(t *testing.T) {
 	// With its own element, each transaction counts MaxListLength.
 	transaction := `{"update":{"deletes":[{}` + strings.Repeat(",{}", MaxListLength-2) + "]}}"

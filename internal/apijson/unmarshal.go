@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -210,7 +211,8 @@ func readValue(decoder *countingDecoder, field protoreflect.FieldDescriptor, emp
 		return empty, errNull
 	}
 	if isString {
-		if err := json.Unmarshal(raw, &text); err != nil {
+		var err error
+		if text, err = decodeString(raw); err != nil {
 			return empty, err
 		}
 	}
@@ -224,13 +226,40 @@ func readValue(decoder *countingDecoder, field protoreflect.FieldDescriptor, emp
 	return parseScalar(field, text, isString)
 }
 
+// escapePattern matches each escape of a JSON string. Its group is a surrogate that is not part of a pair.
+var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\.`)
+
+// decodeString decodes a JSON string. It refuses an unpaired surrogate, as results from truncating UTF-16
+// text: encoding/json replaces each with U+FFFD, so that different keys would name one record.
+func decodeString(raw []byte) (text string, err error) {
+	if err := json.Unmarshal(raw, &text); err != nil || !strings.ContainsRune(text, utf8.RuneError) {
+		return text, err
+	}
+	for match := escapePattern.FindSubmatchIndex(raw); match != nil; match = escapePattern.FindSubmatchIndex(raw) {
+		if match[2] >= 0 {
+			return "", fmt.Errorf("%s is half of a surrogate pair, not a character", raw[match[2]:match[3]])
+		}
+		raw = raw[match[1]:]
+	}
+	return text, nil
+}
+
+// decodeBase64 accepts the standard and the URL alphabet, with or without padding, as the Protobuf mapping does.
+func decodeBase64(text string) ([]byte, error) {
+	encoding := base64.RawStdEncoding
+	if strings.ContainsAny(text, "-_") {
+		encoding = base64.RawURLEncoding
+	}
+	return encoding.DecodeString(strings.TrimRight(text, "=\r\n"))
+}
+
 func parseScalar(field protoreflect.FieldDescriptor, text string, isString bool) (protoreflect.Value, error) {
 	kind := field.Kind()
 	switch {
 	case kind == protoreflect.StringKind && isString:
 		return protoreflect.ValueOfString(text), nil
 	case kind == protoreflect.BytesKind && isString:
-		decoded, err := base64.StdEncoding.DecodeString(text)
+		decoded, err := decodeBase64(text)
 		return protoreflect.ValueOfBytes(decoded), err
 	case kind == protoreflect.BoolKind && (text == "true" || text == "false"):
 		return protoreflect.ValueOfBool(text == "true"), nil
@@ -263,14 +292,17 @@ func decodeDocument(message protoreflect.Message, field protoreflect.FieldDescri
 	if encoding != encodingText && encoding != encodingBase64 {
 		return fmt.Errorf("encoding is %.80q, expected json, text or base64", encoding)
 	}
-	var text *string
-	if err := json.Unmarshal(message.Get(field).Bytes(), &text); err != nil || text == nil {
+	raw := message.Get(field).Bytes()
+	if !bytes.HasPrefix(raw, []byte(`"`)) {
 		return fmt.Errorf("expected a JSON string, because the encoding is %s", encoding)
 	}
-	document := []byte(*text)
+	text, err := decodeString(raw)
+	if err != nil {
+		return err
+	}
+	document := []byte(text)
 	if encoding == encodingBase64 {
-		var err error
-		if document, err = base64.StdEncoding.DecodeString(*text); err != nil {
+		if document, err = decodeBase64(text); err != nil {
 			return err
 		}
 	}

@@ -84,7 +84,7 @@ func (a *ledgerAPI) ListContainers(ctx context.Context, request *nerovav1.ListCo
 		if err == nil && isListEmpty && company != "" && query.GetProgress().Keyring.Config.FindMember(company) < 0 {
 			return nil, status.Errorf(codes.InvalidArgument, "%.40q is not a member of the consortium", company)
 		}
-		response := &nerovav1.ListContainersResponse{NextPageToken: formatPageToken(page.Next)}
+		response := &nerovav1.ListContainersResponse{NextPageToken: formatPageToken(request, page.Next)}
 		for index := range page.Items {
 			response.Containers = append(response.Containers, describeContainer(query, &page.Items[index]))
 		}
@@ -134,7 +134,7 @@ func (a *ledgerAPI) GetHistory(ctx context.Context, request *nerovav1.GetHistory
 			return entry, err
 		}, container.Number, startIndex, pageSize)
 		if nextIndex != 0 {
-			response.NextPageToken = formatPageToken(container.Number + ":" + strconv.FormatUint(nextIndex, 10))
+			response.NextPageToken = formatPageToken(request, container.Number+":"+strconv.FormatUint(nextIndex, 10))
 		}
 		return response, err
 	})
@@ -175,7 +175,7 @@ func (a *ledgerAPI) ListCorrections(ctx context.Context, request *nerovav1.ListC
 	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.ListCorrectionsResponse, error) {
 		company := cmp.Or(normalizeCompanyName(request.Company), query.GetProgress().Company)
 		page, err := custody.ListCorrections(query.GetScan(custody.Name), company, getExpiryTime(query), after, pageSize)
-		response := &nerovav1.ListCorrectionsResponse{NextPageToken: formatPageToken(page.Next)}
+		response := &nerovav1.ListCorrectionsResponse{NextPageToken: formatPageToken(request, page.Next)}
 		for _, correction := range page.Items {
 			response.Corrections = append(response.Corrections, &nerovav1.Correction{
 				Position: formatSharedPosition(correction.Index), Container: correction.Container,

@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract"
@@ -180,24 +183,35 @@ func parsePageSize(pageSize uint32) (int, error) {
 	return cmp.Or(int(pageSize), defaultPageSize), nil
 }
 
-// parsePage returns a request's page size and the cursor in its page token.
-func parsePage(request interface {
+// pageRequest is the request of a list.
+type pageRequest interface {
+	proto.Message
 	GetPageSize() uint32
 	GetPageToken() string
-},
-) (pageSize int, cursor string, err error) {
-	decoded, err := base64.RawURLEncoding.DecodeString(request.GetPageToken())
-	if err != nil {
+}
+
+// parsePage returns a request's page size and the cursor in its page token.
+func parsePage(request pageRequest) (pageSize int, cursor string, err error) {
+	// A token that does not decode fails the comparison.
+	decoded, _ := base64.RawURLEncoding.DecodeString(request.GetPageToken())
+	cursor = string(decoded[:max(len(decoded)-crc32.Size, 0)])
+	if formatPageToken(request, cursor) != request.GetPageToken() {
 		return 0, "", errInvalidPageToken
 	}
 	pageSize, err = parsePageSize(request.GetPageSize())
-	return pageSize, string(decoded), err
+	return pageSize, cursor, err
 }
 
 var errInvalidPageToken = status.Error(codes.InvalidArgument, "page_token: not the next_page_token of an earlier page")
 
-func formatPageToken(cursor string) string {
-	return base64.RawURLEncoding.EncodeToString([]byte(cursor))
+// formatPageToken returns the token that continues request at cursor, or "" for an empty cursor. Any bytes
+// are a valid cursor, so without the checksum a truncated token, or one of another list, would skip items.
+func formatPageToken(request pageRequest, cursor string) string {
+	if cursor == "" {
+		return ""
+	}
+	checksum := crc32.ChecksumIEEE([]byte(string(proto.MessageName(request)) + ":" + cursor))
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32([]byte(cursor), checksum))
 }
 
 // GetState implements nerovav1.LedgerServer.

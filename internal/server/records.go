@@ -49,7 +49,7 @@ func (a *ledgerAPI) ListRecords(ctx context.Context, request *nerovav1.ListRecor
 	}
 	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.ListRecordsResponse, error) {
 		page, next, err := records.ListRecords(query.GetScan(records.Name), newEntryFunc(query, contract.Private), request.Prefix, after, pageSize)
-		response := &nerovav1.ListRecordsResponse{NextPageToken: formatPageToken(next)}
+		response := &nerovav1.ListRecordsResponse{NextPageToken: formatPageToken(request, next)}
 		for _, record := range page {
 			response.Records = append(response.Records, describeRecord(record))
 		}

@@ -82,8 +82,17 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 		s.gateway.ServeHTTP(writer, request)
 		return
 	}
+	if strings.HasPrefix(request.URL.Path, "/v1/containers/") && request.URL.RawPath != "" {
+		// The gateway would split the path at an escaped slash, which a container number ignores.
+		if path, err := url.PathUnescape(escapedSlashRemover.Replace(request.URL.RawPath)); err == nil {
+			request = request.Clone(request.Context())
+			request.URL.Path, request.URL.RawPath = path, ""
+		}
+	}
 	s.httpRoutes.ServeHTTP(writer, request)
 }
+
+var escapedSlashRemover = strings.NewReplacer("%2F", "", "%2f", "")
 
 // limitBody bounds the size of a request body, its upload time and the sum of all bodies in memory.
 func (s *Server) limitBody(handler http.Handler) http.Handler {
@@ -110,12 +119,16 @@ func (s *Server) limitBody(handler http.Handler) http.Handler {
 }
 
 // checkParameters refuses what grpc-gateway would drop silently: the query of a POST, such as a
-// request_id, and a minimum position header that is repeated or not ASCII. It puts that header in the
-// context, for a handler that is not the gateway.
+// request_id, or of a request without fields, and a minimum position header that is repeated or not ASCII.
+// It puts that header in the context, for a handler that is not the gateway.
 func checkParameters(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/v1/submit" && request.URL.RawQuery != "" {
 			writeHTTPError(writer, request, status.Error(codes.InvalidArgument, "POST /v1/submit takes no query parameters; put request_id and timeout_ms in the JSON body"))
+			return
+		}
+		if request.URL.Path == "/v1/status" && request.URL.RawQuery != "" {
+			writeHTTPError(writer, request, status.Error(codes.InvalidArgument, "GET /v1/status takes no query parameters"))
 			return
 		}
 		if text := strings.Join(request.Header.Values(nerovav1.MinimumPositionHeader), ","); text != "" {

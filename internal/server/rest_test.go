@@ -99,6 +99,8 @@ func TestREST(t *testing.T) {
 			"/v1/records/k?linearisable=true":                         "unknown query parameter",
 			"/v1/containers?limit=5":                                  "expected one of holder,",
 			"/v1/containers/CSQU3054383/holder?time=2099-07-07T12:00": "has no UTC offset",
+			"/v1/status?linearizable=true":                            "takes no query parameters",
+			"/v1/containers?page_token=zw":                            "page_token",
 			"/v1/records?page_size=10001":                             "limit 10000",
 			"/v1/entries/port1:0":                                     "not in the ledger of carrier1",
 			"/v1/entries?view=shared&after=carrier1:0":                "not in the view",
@@ -110,6 +112,21 @@ func TestREST(t *testing.T) {
 		}
 		require.Contains(t, requireHTTP(t, node, 404, "/v1/nothing", ""), "no route")
 		require.Contains(t, requireHTTP(t, node, 404, "/v1/records/k", "1"), "every write is POST /v1/submit")
+	})
+
+	t.Run("a container number in a path may have an escaped slash", func(t *testing.T) {
+		require.Contains(t, requireHTTP(t, node, 200, "/v1/containers/CSQU%20305438%2F3", ""), `"holder":"port1"`)
+		require.Contains(t, requireHTTP(t, node, 200, "/v1/containers/CSQU305438%2f3/history", ""), `"action":"registered"`)
+	})
+
+	t.Run("a page token is refused if it is truncated or from another list", func(t *testing.T) {
+		page := &nerovav1.ListRecordsResponse{}
+		require.NoError(t, apijson.Unmarshal([]byte(requireHTTP(t, node, 200, "/v1/records?page_size=1", "")), page))
+		requireHTTP(t, node, 200, "/v1/records?page_token="+page.NextPageToken, "")
+		for length := 1; length < len(page.NextPageToken); length++ {
+			require.Contains(t, requireHTTP(t, node, 400, "/v1/records?page_token="+page.NextPageToken[:length], ""), "page_token")
+		}
+		require.Contains(t, requireHTTP(t, node, 400, "/v1/containers?page_token="+page.NextPageToken, ""), "page_token")
 	})
 
 	t.Run("a request id in the query is not ignored", func(t *testing.T) {

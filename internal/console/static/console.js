@@ -155,7 +155,7 @@ function describeCustody(container) {
 // Shows a container's newest entries, or appends the page at pageToken.
 async function showTimeline(number, pageToken = "") {
   const ownNumber = ++lookupNumber;
-  const path = `containers/${encodeURIComponent(number.replaceAll("/", ""))}`;
+  const path = `containers/${encodeURIComponent(number)}`;
   let [summary, history] = ["", { entries: [] }];
   try {
     summary = describeCustody(await fetchJson(path));
