@@ -79,6 +79,10 @@ func (c *clientCall) connect() error {
 	if c.timeout <= 0 {
 		return fmt.Errorf("--timeout is %s, expected a positive duration", c.timeout)
 	}
+	// An unset shell variable must not make a command that is meant to be repeatable run twice.
+	if c.command.Flags().Changed("request-id") && c.requestID == "" {
+		return errors.New("--request-id is empty; omit the flag for a new id")
+	}
 	profile, err := c.flags.loadProfile()
 	if err == nil && c.nodeName != "" {
 		profile, err = profile.SelectNode(c.nodeName)

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -53,6 +54,9 @@ func newContainerCommand(flags *globalFlags) *cobra.Command {
 		var values custodyFlags
 		command := newWriteCommand(flags, &cobra.Command{Use: spec.name + " ID...", Short: spec.summary, Args: cobra.MinimumNArgs(1)},
 			func(ctx context.Context, call *clientCall, containers []string) error {
+				if call.command.Flags().Changed("expected-version") && values.arguments.ExpectedVersion == 0 {
+					return errors.New("--expected-version is 0, but a container's first version is 1; omit the flag for no condition")
+				}
 				if err := values.parseTimes(); err != nil {
 					return err
 				}

@@ -6,15 +6,18 @@ import (
 	"cmp"
 	"context"
 	"encoding/csv"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/apijson"
@@ -41,7 +44,7 @@ func newExportCommand(flags *globalFlags) *cobra.Command {
 		Long: `Write the company's ledger, as it is when the command starts, as JSON Lines or CSV.
 
 The export includes private records. A CSV row has the common fields in columns, and the whole
-transaction in the column json. A cell that a spreadsheet would run as a formula starts with '.`,
+transaction in the column json. In the other columns, ' precedes what a spreadsheet would run as a formula.`,
 		Args: cobra.NoArgs,
 	}
 	command.Flags().StringVar(&values.format, "format", "", "jsonl or csv (default: csv if --output ends in .csv, otherwise jsonl)")
@@ -173,27 +176,41 @@ func formatExportRow(entry *nerovav1.Entry) []string {
 	if result.GetVersion() != 0 {
 		version = strconv.FormatUint(result.Version, 10)
 	}
-	var document []byte
+	var document proto.Message = entry
 	if transaction != nil {
-		operation, status, document = transaction.GetOperationName(), result.Status.String(), apijson.Marshal(transaction)
-	} else {
-		document = apijson.Marshal(entry)
+		operation, status, document = transaction.GetOperationName(), result.Status.String(), transaction
 	}
 	_, custody := transaction.GetCustody()
 	return []string{
 		entry.Position, commitTime, entry.Origin, operation, status, result.GetAction(), result.GetCode(), result.GetReason(), version,
 		custody.GetContainer(), result.GetHolder(), entry.Giver, entry.Receiver, custody.GetEventType(), custody.GetEventTime(),
 		custody.GetLocation(), custody.GetLoad(), strings.Join(custody.GetSeals(), ";"), custody.GetRemark(), custody.GetOutsideParty(),
-		transaction.GetPut().GetKey() + transaction.GetDelete().GetKey(), string(document),
+		transaction.GetPut().GetKey() + transaction.GetDelete().GetKey(), formatJSONCell(document),
 	}
 }
 
-// escapeFormulas prefixes each cell that a spreadsheet would evaluate. Other companies write some of them.
+// formulaPattern matches the start of a formula in a cell. A spreadsheet whose delimiter is a semicolon or a
+// tab, as in most of Europe, ignores the file's quotes, and also starts a cell after those and after a line break.
+var formulaPattern = regexp.MustCompile(`(^|[;\t\r\n])((?:"|[^\S\t\r\n]|\pZ)*[-=+@])`)
+
+// escapeFormulas puts ' before all that a spreadsheet would evaluate. Other companies write some of the cells.
 func escapeFormulas(cells []string) []string {
 	for index, cell := range cells {
-		if trimmed := strings.TrimSpace(cell); trimmed != "" && strings.ContainsRune("=+-@", rune(trimmed[0])) {
-			cells[index] = "'" + cell
+		if strings.ContainsAny(cell, "-=+@") && formulaPattern.MatchString(cell) {
+			cells[index] = formulaPattern.ReplaceAllString(cell, "$1'$2")
 		}
 	}
 	return cells
+}
+
+// formatJSONCell returns the JSON form of message without the characters after which a spreadsheet starts a
+// cell, so that escapeFormulas leaves it unchanged.
+func formatJSONCell(message proto.Message) string {
+	document := apijson.Marshal(message)
+	if bytes.ContainsAny(document, "\t\r\n") {
+		var compact bytes.Buffer
+		_ = json.Compact(&compact, document) // Marshal returns valid JSON.
+		document = compact.Bytes()
+	}
+	return strings.ReplaceAll(string(document), ";", `\u003b`)
 }

@@ -126,6 +126,8 @@ func TestFreightTasks(t *testing.T) {
 			"receipt get CSQU3054383":                                "--container ID",
 			"receipt get shared:99999":                               "no such entry: index 99999, and this node's chain has",
 			"export --output ledger.xlsx":                            "a spreadsheet opens a .csv file",
+			"record put a b --request-id=":                           "--request-id is empty",
+			"container move CSQU3054383 --expected-version 0":        "first version is 1",
 			"container holder X --at tuesday":                        "or a duration",
 			"receipt verify --genesis " + carrier.profileFile + " -": "the receipt was not checked",
 		} {
@@ -196,6 +198,23 @@ func TestFreightTasks(t *testing.T) {
 		require.Equal(t, len(rows)-1, strings.Count(lines, "\n"))
 		require.Equal(t, lines, carrier.requireSuccess(t, fmt.Sprint("watch --json --limit ", len(rows)-1)))
 		require.NotContains(t, carrier.requireSuccess(t, "export --view shared"), "booking/")
+	})
+
+	t.Run("an export has no formula under any delimiter", func(t *testing.T) {
+		const remark = "a;=1+1\t@b\n-2;\"+3; =4, -5"
+		number := registerContainer(t)
+		previous := carrier.requireJSON(t, "container show", number).Position
+		carrier.requireSuccess(t, "container remark --seal 1 --seal =6", number, "--remark", remark)
+		carrier.requireSuccess(t, "record put indented", "[\n\t-1\n]")
+		exported := carrier.requireSuccess(t, "export --format csv --after", previous)
+		require.NotRegexp(t, `[;\t\n][ "]*[-=+@]`, exported)
+		rows, err := csv.NewReader(strings.NewReader(exported)).ReadAll()
+		require.NoError(t, err)
+		require.Len(t, rows, 3)
+		require.Contains(t, rows[1], "a;'=1+1\t'@b\n'-2;'\"+3;' =4, -5")
+		jsonIndex := len(rows[0]) - 1
+		require.JSONEq(t, fmt.Sprintf(`{"remark":{"container":%q,"seals":["1","=6"],"remark":%q}}`, number, remark), rows[1][jsonIndex])
+		require.JSONEq(t, `{"put":{"key":"indented","value":[-1]}}`, rows[2][jsonIndex])
 	})
 
 	t.Run("an export continues across pages", func(t *testing.T) {
