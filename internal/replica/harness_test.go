@@ -24,6 +24,16 @@ import (
 
 const requestWindow = time.Hour
 
+// epochContract is a private contract whose output is the epoch in which it runs.
+type epochContract struct{}
+
+func (epochContract) Name() string          { return "epoch" }
+func (epochContract) Scope() contract.Scope { return contract.Private }
+
+func (epochContract) Apply(ctx *contract.Context, _ []byte) contract.Outcome {
+	return contract.Outcome{Output: []byte{byte(ctx.Config.Epoch)}}
+}
+
 // harness drives the replica of company0, and plays its leader and agent.
 type harness struct {
 	*testing.T
@@ -47,7 +57,7 @@ func newHarness(t *testing.T) *harness {
 }
 
 func (h *harness) open() {
-	contracts, err := execution.NewRegistry(records.Contract{}, custody.Contract{}, governance.Contract{})
+	contracts, err := execution.NewRegistry(records.Contract{}, custody.Contract{}, governance.Contract{}, epochContract{})
 	require.NoError(h, err)
 	secret := ledger.NewSecret([32]byte{1})
 	h.replica, err = replica.Open(replica.Options{

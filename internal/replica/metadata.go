@@ -91,7 +91,10 @@ func (r *Replica) decodeMetadata(data []byte) error {
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("replica metadata: %w", err)
 	}
-	return r.startEpoch(config)
+	if err := r.startEpoch(config); err != nil {
+		return err
+	}
+	return r.passNextConfigToExecutor()
 }
 
 func appendConfig(buffer []byte, config *consortium.Config) []byte {

@@ -133,6 +133,22 @@ func TestEpochEndsWithTheApprovingSlot(t *testing.T) {
 	require.Equal(t, last.NextConfig.Encode(), entries[len(entries)-1].Config)
 }
 
+// The ledger does not record when a certificate arrived, so an audit could not reproduce an outcome that depends on it.
+func TestPrivateTransactionSeesTheConfigurationAtItsPosition(t *testing.T) {
+	h := newHarness(t)
+	h.applyBarrier()
+	readEpoch := func(requestID string) []byte {
+		return h.apply(encodeRequest(contract.Private, requestID, ledger.Transaction{Contract: "epoch"})).Requests[0].Outcomes[0].Output
+	}
+	require.Equal(t, []byte{0}, readEpoch("before the slot"))
+	proposal := h.makeTransaction(governance.Name, governance.Operation{Kind: governance.KindPropose, Change: governance.Change{FaultCount: new(0)}})
+	h.weave(1, makeBatch("company1", 1, proposal), makeBatch("company2", 1, proposal), makeBatch("company3", 1, proposal))
+	require.Equal(t, []byte{1}, readEpoch("before the certificate"))
+	require.NoError(t, h.replica.BeginFlush()())
+	h.crashAndReplay()
+	require.Equal(t, []byte{1}, readEpoch("after a restart"))
+}
+
 func TestCertificateOfAnotherChainStopsTheReplica(t *testing.T) {
 	h := newHarness(t)
 	h.applyBarrier()

@@ -53,6 +53,9 @@ func (r *Replica) weaveSlots(weaves []agentlog.Weave) error {
 			return fmt.Errorf("weave of slot %d: %w", weave.Slot, err)
 		}
 		r.applyBlock(weave.Slot, block)
+		if err := r.passNextConfigToExecutor(); err != nil {
+			return err
+		}
 	}
 	r.markWeave()
 	return nil
@@ -143,6 +146,20 @@ func (r *Replica) startEpoch(config *consortium.Config) error {
 	r.keyring = keyring
 	r.executor.StartEpoch(keyring)
 	return nil
+}
+
+// passNextConfigToExecutor makes private transactions see an enacted configuration
+// from its entry on. The epoch starts only with that slot's certificate, whose
+// arrival has no position in the ledger.
+func (r *Replica) passNextConfigToExecutor() error {
+	if r.nextConfig == nil {
+		return nil
+	}
+	keyring, err := consortium.NewKeyring(r.id, r.nextConfig)
+	if err == nil {
+		r.executor.StartEpoch(keyring)
+	}
+	return err
 }
 
 func (r *Replica) takeSnapshot() agentlog.Snapshot {
