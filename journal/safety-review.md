@@ -166,6 +166,24 @@ batches and 48,000 under stack growth, garbage collection and profiling signals 
 under QEMU, and `go vet` passes for arm64, riscv64 and macOS. One gap was in the tests: removing the spare capacity that short lanes read failed none.
 A test now puts the batch in front of a guard page.
 
+## Review of the contracts
+
+Outcomes freeze with the release, so a model that wrote none of it read the contracts, the executor, the configuration and the receipt verifier.
+Each change to the code has a test that failed before it.
+
+| Finding | Fix |
+|---|---|
+| The row that caches an agreement from `accepts_from` equaled that of an explicit `agree`. A company that was removed and added again without that agreement still received containers with no offer, but only from givers that had used it. | The row now says "the configuration decides". `BenchmarkHandoff` took 362 to 517 ns, against 335 to 470 before, on a shared machine. |
+| An agreement with a removed company could not be revoked, and applied again on its return. | `revoke` takes a non-member if the agreement stands. Taking any name would let a typo commit. |
+| Confirming a reversal moved custody to a giver that had left. | `unknown_company`, as for a handoff. |
+| A company could put a committed "handoff" into its private chain, and its disclosure verified. | A disclosure that names a built-in shared contract is invalid. |
+| Any member could name a shared contract before it was installed. Nodes with and without its code, or a later replay, then gave different entries. | `contract.Activatable` names its first epoch. A list of contracts in the configuration would also do, but changes three formats. |
+| A private contract saw a new configuration only from its certificate, which has no position, while the audit used it from its entry. No built-in one reads it. | Both use it from its entry. |
+| No fixture held a handoff between companies or pinned the rejections' reasons: the first fix changed a state row, and they still passed. | `contract/testdata` holds outcomes of every action and code, and a configuration with characters whose JSON escapes could change with the Go release. |
+
+Refusing a removed company's name for good would have avoided the first two. It would also strand the ledger of a company that was removed for an outage,
+and n - f companies can take over any name by replacing its key. So a name stays one identity, and the manual says what it resumes.
+
 ## Not fixed
 
 - The default quota lets one company add 25 MB a second to every node, until governance lowers it.
@@ -180,3 +198,7 @@ A test now puts the batch in front of a guard page.
   certificates of earlier renewals. The holder also has the signing key, so the manual's rotation is needed anyway.
 - Two groups of founders that share no node, each a majority of its own `peers`, can both elect a leader.
 - Zeros over the whole of a last manifest record, or its truncation, still look like an incomplete write.
+- Two dishonest companies can keep a false claim from being annulled, by handing it between them, until they are removed.
+- A company that loses the customs role keeps its holds, and nobody else can lift them until it is removed.
+- A member that approves another's proposals keeps them open, and counted toward that proposer's 16, until the epoch ends. Any other company can still propose.
+- Expired corrections keep their rows until a party declines them, and any member can propose one to any other.

@@ -1,0 +1,111 @@
+package contract_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/evidence"
+	"github.com/nerova-freight/ledger/contract/governance"
+	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/internal/execution"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+type rowMap map[string][]byte
+
+func (m rowMap) Put(key, value []byte) { m[string(key)] = bytes.Clone(value) }
+func (m rowMap) Delete(key []byte)     { delete(m, string(key)) }
+
+func (m rowMap) Get(key []byte) ([]byte, bool) {
+	value, found := m[string(key)]
+	return value, found
+}
+
+// replayer executes one sequence of shared, private and configuration entries with the built-in contracts.
+type replayer struct {
+	t            *testing.T
+	id           consortium.ID
+	config       *consortium.Config
+	executor     *execution.Executor
+	entries      [][]byte
+	custodyState contract.Reader
+}
+
+func newReplayer(t *testing.T, genesis *consortium.Config) *replayer {
+	registry, err := execution.NewRegistry(records.Contract{GetHolder: custody.GetHolder}, custody.Contract{}, governance.Contract{}, evidence.Contract{})
+	require.NoError(t, err)
+	rows := rowMap{}
+	r := &replayer{t: t, id: genesis.ComputeID(), custodyState: registry.NewReader(rows, custody.Name)}
+	r.executor = execution.NewExecutor(registry, rows, func(*consortium.Config) error { return nil })
+	r.startEpoch(genesis)
+	return r
+}
+
+func (r *replayer) startEpoch(config *consortium.Config) {
+	keyring, err := consortium.NewKeyring(r.id, config)
+	require.NoError(r.t, err)
+	r.executor.StartEpoch(keyring)
+	r.config, r.entries = config, append(r.entries, ledger.AppendEntry(nil, &ledger.Entry{Kind: ledger.KindConfiguration, Config: config.Encode()}))
+}
+
+// execute appends entry with the outcome of its transaction.
+func (r *replayer) execute(entry ledger.Entry) ledger.Outcome {
+	scope := contract.Shared
+	if entry.Kind == ledger.KindPrivate {
+		scope = contract.Private
+	}
+	r.executor.Execute(scope, uint64(len(r.entries)), []byte(entry.Transaction.Contract), entry.Transaction.Payload, &entry)
+	r.entries = append(r.entries, ledger.AppendEntry(nil, &entry))
+	return entry.Outcome
+}
+
+// readFixture returns the entries of a gzip file that holds a list of them.
+func readFixture(t *testing.T, path string) [][]byte {
+	compressed, err := os.ReadFile(path)
+	require.NoError(t, err)
+	decompressor, err := gzip.NewReader(bytes.NewReader(compressed))
+	require.NoError(t, err)
+	data, err := io.ReadAll(decompressor)
+	require.NoError(t, err)
+	reader := codec.NewReader(data)
+	entries := codec.ReadList(reader, len(data), (*codec.Reader).ReadBytes)
+	require.NoError(t, reader.Finish())
+	return entries
+}
+
+// Outcomes, with their reasons, and configurations are hashed into the chains. A
+// release that writes other bytes for them cannot replay an existing ledger.
+func TestOutcomesOfEveryVersionAreReproduced(t *testing.T) {
+	paths, err := filepath.Glob("testdata/outcomes-*.gz")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		var r *replayer
+		for index, data := range readFixture(t, path) {
+			stored, err := ledger.DecodeEntry(data)
+			require.NoError(t, err)
+			switch {
+			case index == 0:
+				genesis, err := consortium.ParseConfig(stored.Config)
+				require.NoError(t, err)
+				r = newReplayer(t, genesis)
+			case stored.Kind == ledger.KindConfiguration:
+				require.NotNil(t, r.executor.GetNextConfig(), "%s, entry %d", path, index)
+				r.startEpoch(r.executor.GetNextConfig())
+			default:
+				r.execute(stored)
+			}
+			require.Equal(t, string(data), string(r.entries[index]), "%s, entry %d", path, index)
+		}
+	}
+}
