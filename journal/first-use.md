@@ -73,5 +73,25 @@ was not profiled.
 
 - TOML with bare carriage returns and JSON with comments or trailing commas are refused, as their specifications require.
 - A totals or units row in a CSV file fails as one invalid row, so the exit code is 1.
-- An import with a read-only token reports its rows as `PENDING`, with the cause, although nothing was written.
-- `company` in a profile is not checked against the node; the CA and the token decide the company.
+- `import --as-marked` registers a label that has a digit, such as `Total 2`; the dry run shows it.
+- Over the API, a container's `expected_version` of 0 means no condition, while a record's means that it is absent.
+- `token list` prints an invalid level as it is typed.
+
+## Second pass
+
+Another model ran the guide on a 4 x 3 sandbox, then odd keys, values and times, the size limits of requests, and
+generated variants of the CSV, JSON and TOML files. It read the source of the input paths meanwhile, and checked the
+console from its source only. The guide worked as written. Each fix has a regression test.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| Of two joined tables, the first vanished with exit code 0. With another column order, a private cell became a shared seal. | The widest header won, and what was above it counted as a title. | A second header with other columns refuses the file. |
+| The rows between two stray quotes, such as ditto marks, vanished. | That is valid CSV for one cell. | The row is invalid if a line inside it looks like a row. |
+| An invalid request ended as pending, seen once. In an automatic batch, the valid transactions would too. | A change of node, such as the SDK's move to the leader, resends the calls in flight, which then count as possibly written. | A refusal with `invalid_transactions` is final. Draining the old connection would not cover a failover. |
+| Another company's remark `a;=1+1` in a CSV export starts a formula for a reader that splits at semicolons. | Only the start of a cell was escaped. | Also after a semicolon, tab or line break. Not tried in a spreadsheet. |
+| A truncated page token, or one of another list, skipped items. | Any bytes were a cursor. | A checksum. |
+| An unpaired surrogate in a key became U+FFFD. | `encoding/json` replaces it. | Refused. |
+| `import --as-marked` took a `Total` row for a container. | | A marking in a file needs a digit. |
+| `--request-id ""` and a container's `--expected-version 0` were ignored. | | Refused. |
+| `%2F` in a container number gave 404, URL-safe base64 was refused, and `/v1/status` ignored its query. | | As the API page says. |
+| `container show` labelled the latest entry, such as a hold, "since". | | "last entry". |

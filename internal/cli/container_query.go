@@ -31,14 +31,16 @@ func newContainerShowCommand(flags *globalFlags) *cobra.Command {
 				return err
 			}
 			return call.printMessage(container, func(output io.Writer) {
-				fmt.Fprintf(output, "container\t%s\nholder\t%s\nversion\t%d\nsince\t%s\n",
-					container.Container, cmp.Or(container.Holder, "none: the claim was annulled"), container.Version, container.Position)
+				fmt.Fprintf(output, "container\t%s\nholder\t%s\nversion\t%d\nlast entry\t%s\n",
+					container.Container, formatHolder(container.Holder), container.Version, container.Position)
 				for _, note := range listContainerNotes(container) {
 					fmt.Fprintln(output, strings.Replace(note, ": ", "\t", 1))
 				}
 			})
 		})
 }
+
+func formatHolder(holder string) string { return cmp.Or(holder, "none: the claim was annulled") }
 
 // listContainerNotes returns a "label: text" for the container's outside party, offer and holds.
 func listContainerNotes(container *nerovav1.Container) []string {
@@ -110,7 +112,7 @@ func newContainerHolderCommand(flags *globalFlags) *cobra.Command {
 		}
 		return call.printMessage(holder, func(output io.Writer) {
 			fmt.Fprintf(output, "container\t%s\nholder\t%s\nversion\t%d\nlast entry\t%s, committed %s\n",
-				holder.Container, holder.Holder, holder.Version, holder.Entry.Position, apijson.FormatTime(holder.Entry.Time))
+				holder.Container, formatHolder(holder.Holder), holder.Version, holder.Entry.Position, apijson.FormatTime(holder.Entry.Time))
 		})
 	})
 	command.Flags().StringVar(&timeText, "at", "", "a `TIME` with its offset, such as 2026-07-01T14:00+02:00, or a duration from now, such as -48h")

@@ -174,6 +174,16 @@ func TestFreightTasks(t *testing.T) {
 		require.Regexp(t, `(?s)transferred.*correction_proposed.*reversed`, port.requireSuccess(t, "container history", number))
 	})
 
+	t.Run("an annulled claim has no holder", func(t *testing.T) {
+		number := registerContainer(t)
+		port.requireSuccess(t, "container annul", number)
+		customs.requireSuccess(t, "container annul", number)
+		annulment := carrier.requireJSON(t, "container annul", number)
+		for _, commandLine := range []string{"container show", "container holder --at 1h"} {
+			require.Regexp(t, `(?s)holder +none: the claim was annulled.*last entry +`+annulment.Position, carrier.requireSuccess(t, commandLine, number))
+		}
+	})
+
 	t.Run("import and export", func(t *testing.T) {
 		directory, number := t.TempDir(), clustertest.FormatContainerNumber(900)
 		inputFile, reportFile, exportFile := filepath.Join(directory, "in.csv"), filepath.Join(directory, "report.csv"), filepath.Join(directory, "out.csv")

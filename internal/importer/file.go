@@ -249,6 +249,8 @@ func (l *layout) parseArguments(cells []string) (*client.Custody, time.Time, err
 	switch {
 	case operation.Container == "":
 		return nil, eventTime, errors.New("container is empty")
+	case operation.AsMarked && !strings.ContainsAny(operation.Container, "0123456789"):
+		return nil, eventTime, fmt.Errorf("container %.40q has no digit, and may be a label such as Total; register such a marking with \"nerova container register --as-marked\"", operation.Container)
 	case l.mode == ModeHandoff && operation.Company == "":
 		return nil, eventTime, errors.New("to is empty: every row of a file with a to column needs a receiver")
 	}

@@ -92,6 +92,12 @@ func TestJoinedTablesNeedTheSameColumns(t *testing.T) {
 	require.NoError(t, file.Rows[1].Err)
 }
 
+func TestTotalRowIsNotRegisteredAsMarked(t *testing.T) {
+	file := parseText(t, "container,weight\nDEPOT-17,900\nTotal,900\n", ParseOptions{AsMarked: true})
+	require.NoError(t, file.Rows[0].Err)
+	require.ErrorContains(t, file.Rows[1].Err, `"Total" has no digit`)
+}
+
 func TestOnlyNamedOrMappedColumnsAreShared(t *testing.T) {
 	const text = "Box No,Receiver,remark,load\nCSQU3054383,port1,rate 900,full\n"
 	file := parseText(t, text, ParseOptions{ColumnNames: map[Field]string{FieldContainer: "box no"}})
