@@ -39,7 +39,9 @@ type answer struct {
 	err error
 }
 
-func newHarness(t *testing.T) *harness {
+func newHarness(t *testing.T) *harness { return newCompanyHarness(t, "company0") }
+
+func newCompanyHarness(t *testing.T, company string) *harness {
 	h := &harness{T: t}
 	contracts, err := execution.NewRegistry(records.Contract{}, custody.Contract{})
 	require.NoError(t, err)
@@ -50,7 +52,7 @@ func newHarness(t *testing.T) *harness {
 	}})
 	secret := ledger.NewSecret([32]byte{})
 	h.replica, err = replica.Open(replica.Options{
-		Company: "company0", Genesis: consortiumtest.New("pbft", 4, 1).Config, Secret: secret, Contracts: contracts,
+		Company: company, Genesis: consortiumtest.New("pbft", 4, 1).Config, Secret: secret, Contracts: contracts,
 		IsAwaited: h.service.IsAwaited,
 		OpenStorage: func() (*storage.Storage, error) {
 			return storage.Open(vfs.NewMem(), "ledger", storage.Options{Secret: secret})
@@ -173,6 +175,18 @@ func TestOverloadIsRefusedForOneScopeOnly(t *testing.T) {
 	}
 	require.ErrorIs(t, err, service.ErrOverloaded)
 	h.submit("shared", h.makeRegistration(), time.Hour)
+}
+
+func TestCompanyThatIsNotAMemberIsRefusedOnlySharedWrites(t *testing.T) {
+	h := newCompanyHarness(t, "outsider")
+	err := h.service.Submit(service.Request{ID: "a", Transactions: []ledger.Transaction{h.makeRegistration()}}, time.Hour, nil)
+	require.ErrorIs(t, err, service.ErrUnavailable)
+	require.ErrorContains(t, err, "outsider is not a member in epoch 0")
+	require.Empty(t, h.takeSent())
+
+	answers := h.submit("b", h.makePut([]byte("1")), time.Hour)
+	h.commit(h.takeSent()...)
+	require.True(t, (<-answers).Outcomes[0].IsCommitted())
 }
 
 func TestInvalidRequestIsRefusedBeforeItIsSent(t *testing.T) {

@@ -95,6 +95,10 @@ func (s *Service) checkWritable(scope contract.Scope) error {
 		return err
 	}
 	if progress := s.GetProgress(); scope == contract.Shared {
+		// An added company is not a member on its own nodes until it has caught up, so a retry can succeed.
+		if config := progress.Keyring.Config; config.FindMember(progress.Company) < 0 {
+			return fmt.Errorf("%w for shared writes: %s is not a member in epoch %d", ErrUnavailable, progress.Company, config.Epoch)
+		}
 		if progress.OutboxBytes >= maxOutboxBytes || progress.OutboxBatchCount >= maxOutboxBatchCount {
 			return fmt.Errorf("%w: %d batches of %d bytes already wait for the other companies",
 				ErrOverloaded, progress.OutboxBatchCount, progress.OutboxBytes)
