@@ -26,7 +26,7 @@ func startWithFullDisks(t *testing.T, fullCount int) *testCluster {
 func TestLeaderWithANearlyFullDiskHandsOver(t *testing.T) {
 	c := startWithFullDisks(t, 1)
 	company := c.Companies[0]
-	c.runAs(company, "node", "transfer-leadership", company.Nodes[0].Name)
+	clustertest.TransferLeadership(t, c.Cluster, company.ProfileFile, company.Nodes[0].Name)
 	require.Eventually(t, func() bool {
 		leader, err := company.WaitForRole(c.newContext(), "leader")
 		return err == nil && leader != company.Nodes[0]

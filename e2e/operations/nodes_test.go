@@ -91,7 +91,8 @@ func TestGrowShrinkAndReplaceUnderLoad(t *testing.T) {
 		}
 		require.Len(t, listVoters(), 7)
 
-		runNodeCommand("transfer-leadership", "carrier1-node1")
+		clustertest.TransferLeadership(t, testCluster, profileFile, "carrier1-node1")
+		writer.waitForProgress()
 		require.Equal(t, "carrier1-node1", getStatus(t, testCluster, testCluster.Companies[0]).Leader)
 		runNodeCommand("remove", "carrier1-node1") // the leader
 		runNodeCommand("remove", "carrier1-node2")
@@ -100,7 +101,8 @@ func TestGrowShrinkAndReplaceUnderLoad(t *testing.T) {
 		clustertest.RunCommand(t, testCluster, "cluster", "fault", "kill", "carrier1-node3", "--dir", testCluster.Directory)
 		name, address := startNewNode()
 		runNodeCommand("replace", "carrier1-node3", name, address)
-		runNodeCommand("transfer-leadership", name)
+		clustertest.TransferLeadership(t, testCluster, profileFile, name)
+		writer.waitForProgress()
 		require.Len(t, listVoters(), 5)
 
 		_, err := testCluster.RunCommand(ctx, "node", "remove", "absent", "--profile", profileFile)
@@ -155,7 +157,7 @@ func TestTransferLeadershipFromALeaderThatIsNotInTheProfile(t *testing.T) {
 	for _, node := range company.Nodes {
 		require.NoError(t, history.WaitUntilVoting(ctx, node))
 	}
-	clustertest.RunCommand(t, testCluster, "node", "transfer-leadership", "carrier1-node1", "--profile", company.ProfileFile)
+	clustertest.TransferLeadership(t, testCluster, company.ProfileFile, "carrier1-node1")
 	profile, err := company.Profile.SelectNode("carrier1-node3")
 	require.NoError(t, err)
 	profileFile := filepath.Join(t.TempDir(), "profile.toml")

@@ -47,7 +47,10 @@ func TestLimits(t *testing.T) {
 		})
 		require.Equal(t, 403, clustertest.RequestHTTP(t, node, profile.Token, target, "").StatusCode)
 		requireHTTP(t, node, 404, "/v1/entries/shared:1", "")
-		requireHTTP(t, node, 200, target, "")
+		// The node answers 503 if the anchor's certificate takes more than 5 s.
+		waitUntil(t, func() bool {
+			return clustertest.RequestHTTP(t, node, company.Profile.Token, target, "").StatusCode == 200
+		})
 		require.Equal(t, 200, clustertest.RequestHTTP(t, node, profile.Token, target, "").StatusCode)
 	})
 

@@ -1,17 +1,14 @@
 package server_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/internal/apijson"
 	"github.com/nerova-freight/ledger/internal/cluster"
 	"github.com/nerova-freight/ledger/internal/cluster/clustertest"
 	"github.com/nerova-freight/ledger/receipt"
@@ -42,17 +39,21 @@ func TestStatusAndGetRequestAgreeWithTheAcknowledgement(t *testing.T) {
 	leader, err := company.WaitForRole(t.Context(), cluster.RoleLeader)
 	require.NoError(t, err)
 	require.NoError(t, testCluster.SetDiskDelay(t.Context(), 50*time.Millisecond, company.Nodes...))
-	readJSON := func(node *cluster.Node, target, body string, result proto.Message) {
-		response := clustertest.RequestHTTP(t, node, company.Profile.Token, target, body)
-		require.NoError(t, apijson.Unmarshal([]byte(response.Body), result), response.Body)
+	// Each client retries on its one node, because a slow machine can move the leadership.
+	connectToNode := func(node *cluster.Node) *client.Client {
+		profile, err := company.Profile.SelectNode(node.Name)
+		require.NoError(t, err)
+		return clustertest.NewClient(t, &cluster.Company{Profile: profile})
 	}
+	sender := connectToNode(leader)
 	for index, node := range company.Nodes {
-		var submitted, found nerovav1.SubmitResponse
-		var status nerovav1.NodeStatus
-		readJSON(leader, "/v1/submit", fmt.Sprintf(`{"transactions": [{"register": {"container": %q}}]}`, clustertest.FormatContainerNumber(index)), &submitted)
+		submitted, err := sender.Submit(t.Context(), client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(index)}))
+		require.NoError(t, err)
 		require.Equal(t, nerovav1.Status_COMMITTED, submitted.Status)
-		readJSON(leader, "/v1/status", "", &status)
-		readJSON(node, "/v1/requests/"+submitted.RequestId+"?linearizable=true", "", &found)
+		status, err := sender.GetStatus(t.Context())
+		require.NoError(t, err)
+		found, err := connectToNode(node).GetRequest(t.Context(), &nerovav1.GetRequestRequest{RequestId: submitted.RequestId, Linearizable: true})
+		require.NoError(t, err)
 		assert.Equal(t, status.SharedSize, status.CertifiedSize)
 		assert.Equal(t, nerovav1.Status_COMMITTED, found.Status, node.Name)
 	}

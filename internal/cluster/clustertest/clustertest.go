@@ -82,3 +82,19 @@ func RunCommand(t testing.TB, testCluster *cluster.Cluster, arguments ...string)
 	require.NoError(t, err, "nerova %s\n%s", strings.Join(arguments, " "), output)
 	return string(output)
 }
+
+// TransferLeadership runs "nerova node transfer-leadership" for the named node. It repeats the command only while the
+// leader refuses that node as unhealthy, which a stall of the node's disk or CPU can cause at any time.
+func TransferLeadership(t testing.TB, testCluster *cluster.Cluster, profileFile, name string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	defer cancel()
+	for {
+		_, err := testCluster.RunCommand(ctx, "node", "transfer-leadership", name, "--profile", profileFile)
+		if err == nil || !strings.Contains(err.Error(), "is not a healthy voter") {
+			require.NoError(t, err)
+			return
+		}
+		t.Log(err)
+	}
+}
