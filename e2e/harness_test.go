@@ -156,6 +156,7 @@ func (c *testCluster) runAs(company *cluster.Company, arguments ...string) strin
 
 func (c *testCluster) auditNode(node *cluster.Node) (report audit.Report) {
 	c.t.Helper()
+	require.NoError(c.t, history.WaitUntilVoting(c.newContext(), node)) // A node that lags stops serving.
 	require.NoError(c.t, json.Unmarshal([]byte(c.runAs(node.Company, "audit", "--json", "--node", node.Name, "--genesis", c.GetGenesisFile())), &report))
 	return report
 }

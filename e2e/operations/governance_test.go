@@ -42,10 +42,12 @@ func enactChange(t *testing.T, testCluster *cluster.Cluster, approvers []*cluste
 	return result.Position
 }
 
+// waitForPosition waits until company has committed the certificate of position. An epoch starts with the certificate
+// of the enacting entry, not with that entry.
 func waitForPosition(t *testing.T, company *cluster.Company, position string) {
 	t.Helper()
-	waitUntil(t, company.Name+" applies "+position, func() bool {
-		return clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, "/v1/entries/"+position, "").StatusCode == http.StatusOK
+	waitUntil(t, company.Name+" certifies "+position, func() bool {
+		return clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, "/v1/receipt?position="+position, "").StatusCode == http.StatusOK
 	})
 }
 

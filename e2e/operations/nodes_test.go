@@ -101,6 +101,8 @@ func TestGrowShrinkAndReplaceUnderLoad(t *testing.T) {
 		clustertest.RunCommand(t, testCluster, "cluster", "fault", "kill", "carrier1-node3", "--dir", testCluster.Directory)
 		name, address := startNewNode()
 		runNodeCommand("replace", "carrier1-node3", name, address)
+		require.Len(t, listVoters(), 5)
+		require.True(t, slices.ContainsFunc(listVoters(), func(node *cluster.Node) bool { return node.Name == name }))
 		clustertest.TransferLeadership(t, testCluster, profileFile, name)
 		writer.waitForProgress()
 		require.Len(t, listVoters(), 5)

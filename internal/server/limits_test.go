@@ -21,6 +21,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/cluster"
 	"github.com/nerova-freight/ledger/internal/cluster/clustertest"
 	"github.com/nerova-freight/ledger/internal/founding"
+	"github.com/nerova-freight/ledger/internal/service"
 	"github.com/nerova-freight/ledger/internal/token"
 )
 
@@ -47,10 +48,14 @@ func TestLimits(t *testing.T) {
 		})
 		require.Equal(t, 403, clustertest.RequestHTTP(t, node, profile.Token, target, "").StatusCode)
 		requireHTTP(t, node, 404, "/v1/entries/shared:1", "")
-		// The node answers 503 if the anchor's certificate takes more than 5 s.
+		// One call sends the anchor and waits for its certificate, unless that wait times out.
+		var statusCode int
 		waitUntil(t, func() bool {
-			return clustertest.RequestHTTP(t, node, company.Profile.Token, target, "").StatusCode == 200
+			startTime := time.Now()
+			statusCode = clustertest.RequestHTTP(t, node, company.Profile.Token, target, "").StatusCode
+			return statusCode != 503 || time.Since(startTime) < service.CertificateTimeout
 		})
+		require.Equal(t, 200, statusCode)
 		require.Equal(t, 200, clustertest.RequestHTTP(t, node, profile.Token, target, "").StatusCode)
 	})
 

@@ -138,10 +138,14 @@ func TestMeshConvergesWhenBothEndsDial(t *testing.T) {
 	for range 10 {
 		first, second := startMeshNode(t, authority, "node1"), startMeshNode(t, authority, "node2")
 		addresses := map[string]string{"node1": first.address, "node2": second.address}
+		startTime := time.Now()
 		first.mesh.SetPeers(addresses)
 		second.mesh.SetPeers(addresses)
 		waitUntil(t, func() bool { first.mesh.Send("node2", 2, nil); return len(first.messages) > 0 })
-		require.Zero(t, first.disconnectCount.Load()+second.disconnectCount.Load())
+		// An end that stalls for longer than the other keeps the duplicate open does see a disconnect.
+		if disconnectCount := first.disconnectCount.Load() + second.disconnectCount.Load(); time.Since(startTime) < replacedLingerTime {
+			require.Zero(t, disconnectCount)
+		}
 	}
 }
 
