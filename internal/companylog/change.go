@@ -53,7 +53,8 @@ func (c *Core) RequestChange(change Change) (isDone bool, err error) {
 	if c.leadership != nil {
 		return false, c.startChange(change)
 	}
-	if c.election.leader != "" {
+	// A transfer without a name only moves the leadership away from this node. A successor would pass it on again.
+	if c.election.leader != "" && change != (Change{Kind: ChangeTransferLeadership}) {
 		c.sendMessage(c.election.leader, &changeRequest{change, c.saved.configuration.version})
 	}
 	return false, nil

@@ -77,6 +77,26 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	})
 }
 
+func TestTransferAwayFromANodeIsNotPassedToItsSuccessor(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		former, change := c.findLeader(), Change{Kind: ChangeTransferLeadership}
+		require.NoError(t, c.applyChange(former, change))
+		c.waitUntilHealthy()
+		successor := c.findLeader()
+		term := successor.core.saved.Term
+
+		// The former leader has heard of its successor, but not yet that it is established.
+		former.core.election.isLeaderEstablished = false
+		isDone, err := former.core.RequestChange(change)
+		require.NoError(t, err)
+		require.False(t, isDone)
+		c.runFor(time.Second)
+		require.Same(t, successor, c.findLeader())
+		require.Equal(t, term, successor.core.saved.Term)
+	})
+}
+
 func TestRollingRestartLosesNoProposal(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
