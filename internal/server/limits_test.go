@@ -48,13 +48,12 @@ func TestLimits(t *testing.T) {
 		})
 		require.Equal(t, 403, clustertest.RequestHTTP(t, node, profile.Token, target, "").StatusCode)
 		requireHTTP(t, node, 404, "/v1/entries/shared:1", "")
-		// One call sends the anchor and waits for its certificate, unless that wait times out.
-		var statusCode int
-		waitUntil(t, func() bool {
-			startTime := time.Now()
-			statusCode = clustertest.RequestHTTP(t, node, company.Profile.Token, target, "").StatusCode
-			return statusCode != 503 || time.Since(startTime) < service.CertificateTimeout
-		})
+		// One call sends the anchor and waits for its certificate. Only if that wait times out do later calls follow.
+		getStatusCode := func() int { return clustertest.RequestHTTP(t, node, company.Profile.Token, target, "").StatusCode }
+		startTime, statusCode := time.Now(), getStatusCode()
+		if statusCode == 503 && time.Since(startTime) >= service.CertificateTimeout {
+			waitUntil(t, func() bool { statusCode = getStatusCode(); return statusCode != 503 })
+		}
 		require.Equal(t, 200, statusCode)
 		require.Equal(t, 200, clustertest.RequestHTTP(t, node, profile.Token, target, "").StatusCode)
 	})
