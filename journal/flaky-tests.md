@@ -1,0 +1,47 @@
+# Rare test failures
+
+CI failed twice on races that passed locally: `node transfer-leadership` just after an election, and an audit just after an acknowledged handoff. We searched for the rest.
+
+## Method
+
+| Method | Runs | Failures |
+|---|---|---|
+| Single tests of the packages with real clusters or sockets, with injected delays | 19,179, of which 5,171 in `e2e`; median 83 for each `e2e` test | 30 |
+| Single tests of other concurrent packages, with injected delays | 8,382 | 0 |
+| Single tests of the packages without clusters, no delays | 195,230 | 0 |
+| Single tests of CI's four `-race` packages, with `-race` | 1,815 | 0 |
+| `TestClientsFollowARotatedAuthorityAndTheReplacementOfEveryNode`, no delays | 628 | 0 |
+| On the final code and 1 to 4 cores: `go test ./...`; the demo; `examples/extension`; `scripts/test-install` | 4; 19; 20; 1 | 0 |
+| `TestBothSystemsAnswerCorrectly` of `benchmarks/peers`, on 1 to 4 cores | 90 | 0 |
+
+Most single tests shared 12 cores of a busy machine, at a load average of 40 to 290, with `GOMAXPROCS` unset, 2, 12 or 32. Each ran in its own network namespace.
+
+The delays were inserted into a copy of the code at about 800 sites: before locks, selects, channel sends and goroutine bodies, and at 14 chosen ones such as the sync, the apply and the agent's step. Each process enabled a random 6% of the former and 30% of the latter, with a maximum delay of 10 to 900 ms. **Contention alone found nothing.** The delays reproduced the audit failure within three minutes. Reading the tests found the pause, which no run did.
+
+## Defects of the product
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `TestAudit`: 5 of 34 runs, from 40 ms | The acknowledgement precedes the certificate's commit. | The audit waits for it. 0 of 67 since. |
+| The leadership came back after a transfer: 1 of 81, at 40 ms | The former leader repeated its request "move the leadership away from me" to its successor, until it heard that the successor was established. The successor then resigned too. A graceful stop uses the same request. | That request is never forwarded. |
+| `TestNodeCommandsWaitForAnElection`: 2 of 62, at 900 ms | The command waited for a healthy follower only if the leader had not answered. The leader itself waits 350 ms. | It always waits. |
+| A paused node still had running threads: 5 of 5 runs of the new test | One thread receives SIGSTOP, and the others run until it is scheduled. A disk copy could overlap writes. | `Pause` waits until every thread has stopped, for at most 3 s. |
+
+## Wrong assumptions of tests
+
+| Test | Assumption | Least delay that broke it |
+|---|---|---|
+| Governance tests | An applied enacting entry starts the epoch. Its certificate does. | 300 ms |
+| `TestLinkFollowsTheHighestTerm` | The first connection stays, although both ends dial. | 300 ms |
+| `TestMeshConvergesWhenBothEndsDial` | No end stalls for longer than a duplicate connection lingers, 200 ms. Only a faster round is now checked. | 300 ms |
+| `TestNearlyFullDiskRefusesWrites` | No attempt is in flight at the command's deadline. | 900 ms |
+| `TestStatusAndGetRequestAgreeWithTheAcknowledgement`, named transfers, audits of one node | The leader stays, and no node stops serving because it lags. | 900 ms |
+| `TestLimits` | A certificate arrives within 5 s. A first fix also assumed that each later call waits that long. | 900 ms |
+| `TestREST`, `TestNodeWithRoomRefusesWritesWhileAMajorityIsNearlyFull`, `TestS3Store`, `TestConsoleInABrowser` | A shared request is proposed before a later private one; a 503 has one cause; an ephemeral port stays free; a browser starts within 20 s. | Found by reading |
+
+A wrong guess: the governance failure looked like the audit's defect, and we wrote a wait into `GetConfiguration`. Its test passed without it, because the last slot of an epoch is acknowledged only after its certificate is committed. We dropped it.
+
+## What remains
+
+- With repeated stalls above the election timeout of 700 ms, two tests can still fail, and each did once after the fixes, at 900 ms. In `TestGrowShrinkAndReplaceUnderLoad` the new leader lagged and handed over before the test read the status. In `TestNodeCommandsWaitForAnElection` the successor stalled and the old leader was elected again. The nodes acted as designed, and a retry would hide what those tests check.
+- `TestClientsFollowARotatedAuthorityAndTheReplacementOfEveryNode` once took 150 s instead of 3, and that run's output is lost. It did not recur: the slowest of the 628 runs took 36 s, at a load average above 200. The run preceded the change that rereads the profiles before a recording reads the ledgers. Without it, a read of the removed node waits 120 s, which would fit but is not confirmed.
