@@ -131,3 +131,17 @@ Committing more often does not reach 6 ms, because the commits then wait for eac
 often reaches T3 in these short runs, at twice the handoff latency. On separate machines 12 cores among 45 nodes cost nothing, so the
 default favours latency, and `min_commit_interval` selects the other end. Its two 60 s runs, both on a busy host, took 8.8 cores with 3
 threads and 9.8 with 2, so T3 is not shown for a full run even then.
+
+## Repeats before the release
+
+The first three quiet runs at 440,000/s had all met the limits, and the manual said that a quiet host suffices. **More runs showed that it does not.**
+Three machines ran 17 more, on a8bdaf5 and 58b4a9f, which differ in one line of the leadership transfer. Of 11 with under 30 s of waiting for the host, 8 met
+the limits. Of 6 with 40 to 354 s, one did. `docs/performance.md` lists them.
+
+A slow proposer with a flooding company missed in its first two runs, which suggested a cost of the flood. Three more runs, alternating with healthy ones and with
+the disk's counters sampled each second, did not bear that out: 81, 41 and 25 ms with the faults, and 81, 43 and 118 ms without. On the busy host the slow seconds were
+mostly those with 1 to 4 stolen cores. On the quiet one they had slower disk writes, 0.4 to 1.4 ms instead of 0.3 ms. The worst of them came 60 to 63 s into two runs,
+when the file system discarded 12 to 74 MB a second, and 33 s into one, with 782 MB written. The deletions after the first compactions may be the trigger, but other runs
+discarded as much with no stall. Flushes already have a random phase on each node. The cause is not proved, and the run with 590 ms was not sampled.
+
+The peers kept up with 190,000 and 195,000/s in these runs, unlike in the earlier ones, and met the limits only once, at 150,000/s.
