@@ -125,7 +125,7 @@ These runs of round 4 came before its whole check, on a machine with a load aver
 | 179532c | `paxos` with `fastbft`, 330,000 | Chain sizes differed, an error of the checker: idle nodes were scanned before a vouched company's last writes were ordered. The scan now waits until every request is settled. |
 | 555ba50 | the same | Three epochs, an error of the checker: it stopped resending a change when the load ended. Shared writes had stalled for 16-18 s around the reboot, on the overloaded machine; that cause is not proved. On 1720223 the same schedule paused them for 8-10 s there, of which 6 s are the isolation. |
 
-Each of these changes to the checker was reviewed by reading. The fix of the scanner, below, was not.
+Each of these changes to the checker, and the fix of the scanner below, was read by a model that did not write it.
 
 ### The P5 alarm
 
