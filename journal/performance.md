@@ -145,3 +145,6 @@ when the file system discarded 12 to 74 MB a second, and 33 s into one, with 782
 discarded as much with no stall. Flushes already have a random phase on each node. The cause is not proved, and the run with 590 ms was not sampled.
 
 The peers kept up with 190,000 and 195,000/s in these runs, unlike in the earlier ones, and met the limits only once, at 150,000/s.
+
+Ten minutes at 44,000/s had no election, no change of proposer and no failed request. One node logged once that it lagged in applying and stopped serving. Only the
+counts of the log messages were kept, so whether that was during the load or the read-back is not known.
