@@ -15,8 +15,8 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/internal/cluster"
-	"github.com/nerova-freight/ledger/internal/cluster/clustertest"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
 // incrementCounter writes 1, 2, 3... to key, each on the condition of the previous version, until stop is

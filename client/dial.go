@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/internal/reload"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
 )
 
 // flowControlWindowBytes is static because gRPC's adaptive window sends a ping after most
@@ -25,7 +25,7 @@ func Dial(profile *Profile, node Node) (*grpc.ClientConn, error) {
 		return nil, err
 	}
 	profile = new(*profile)
-	token, err := reload.New(func() (*string, error) {
+	token, err := configfile.NewReloader(func() (*string, error) {
 		token, err := profile.LoadToken()
 		return &token, err
 	}, slog.Default())
@@ -66,7 +66,7 @@ func (t transportCredentials) Clone() credentials.TransportCredentials {
 
 // callCredentials implements credentials.PerRPCCredentials. An empty token or company is not sent.
 type callCredentials struct {
-	token   *reload.Value[string]
+	token   *configfile.Reloader[string]
 	company string
 }
 

@@ -12,8 +12,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/internal/reload"
-	"github.com/nerova-freight/ledger/internal/wait"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 const (
@@ -114,7 +114,7 @@ func (c *Client) refreshProfile() {
 // stopIdleMonitorLocked saves the wake-up for a tick that would find no call, unless that tick is due to
 // refresh the profile.
 func (c *Client) stopIdleMonitorLocked() {
-	if !c.isBusyLocked() && c.search == nil && time.Since(c.lastTickTime) < reload.Interval && c.monitorTimer.Stop() {
+	if !c.isBusyLocked() && c.search == nil && time.Since(c.lastTickTime) < configfile.ReloadInterval && c.monitorTimer.Stop() {
 		c.isMonitoring = false
 	}
 }
@@ -243,7 +243,7 @@ func (c *Client) dialUntilAccepted(ctx context.Context, running *search, nodeInd
 		}
 		c.recordDialFailure(running, err, attemptCount == 1)
 		reportFailure()
-		if running.isAcceptable != nil || !wait.Sleep(ctx, computeBackoff(attemptCount+2)) {
+		if running.isAcceptable != nil || !timing.Sleep(ctx, computeBackoff(attemptCount+2)) {
 			return
 		}
 	}

@@ -15,9 +15,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/nerova-freight/ledger/internal/atomicfile"
-	"github.com/nerova-freight/ledger/internal/reload"
-	"github.com/nerova-freight/ledger/internal/tomlfile"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
+	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
 
 // Profile describes how to reach and authenticate to one company's nodes. Its file format is TOML:
@@ -54,7 +53,7 @@ type Profile struct {
 // profileFile is the file that a Profile was loaded from. Copies of the Profile share it.
 type profileFile struct {
 	initial *Profile
-	latest  *reload.Value[Profile]
+	latest  *configfile.Reloader[Profile]
 }
 
 // Node is one node's client endpoints.
@@ -77,7 +76,7 @@ func LoadProfile(path string) (*Profile, error) {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
 		return initial, nil //nolint:nilerr // A pipe, or a file that was deleted meanwhile, cannot be read again.
 	}
-	latest, err := reload.New(func() (*Profile, error) {
+	latest, err := configfile.NewReloader(func() (*Profile, error) {
 		changed, err := readProfile(path)
 		if err == nil && changed.Company != initial.Company {
 			return nil, fmt.Errorf("profile %s: company is %q, expected it to stay %q", path, changed.Company, initial.Company)
@@ -118,7 +117,7 @@ func (p *Profile) Equal(other *Profile) bool {
 
 func readProfile(path string) (*Profile, error) {
 	var profile Profile
-	if err := tomlfile.Decode(path, &profile); err != nil {
+	if err := strict.DecodeTOMLFile(path, &profile); err != nil {
 		return nil, fmt.Errorf("read profile: %w", err)
 	}
 	for _, fileName := range []*string{&profile.CAFile, &profile.TokenFile, &profile.CertificateFile} {
@@ -138,7 +137,7 @@ func (p *Profile) Save(path string) error {
 	if err != nil {
 		return fmt.Errorf("encode profile: %w", err)
 	}
-	return atomicfile.Write(path, data, 0o600)
+	return configfile.Write(path, data, 0o600)
 }
 
 // Validate reports the first missing or malformed field.

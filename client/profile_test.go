@@ -13,7 +13,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/internal/pki"
+	"github.com/nerova-freight/ledger/internal/network/pki"
 )
 
 func saveAndLoadProfile(t *testing.T, profile *client.Profile) (path string, loaded *client.Profile) {

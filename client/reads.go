@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/internal/wait"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 // GetRecord returns a private record, or an error that matches ErrNotFound. Concurrent calls share
@@ -200,7 +200,7 @@ func (c *Client) retryOnNodes(ctx context.Context, attempt func(context.Context,
 		if lastError = failure; hasProgress {
 			retryCount = 1
 		}
-		if !wait.Sleep(ctx, computeBackoff(retryCount)) {
+		if !timing.Sleep(ctx, computeBackoff(retryCount)) {
 			return joinLastError(ctx.Err(), failure)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/nerova-freight/ledger/internal/strictjson"
+	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
 
 // Limits and defaults of a configuration.
@@ -91,7 +91,7 @@ func ParseConfig(data []byte) (*Config, error) {
 		return nil, fmt.Errorf("configuration of %d bytes exceeds the limit %d", len(data), MaxConfigBytes)
 	}
 	config := &Config{}
-	if err := strictjson.Decode(data, config); err != nil {
+	if err := strict.DecodeJSON(data, config); err != nil {
 		return nil, fmt.Errorf("configuration is not valid JSON: %w", err)
 	}
 	if err := config.Validate(); err != nil {

@@ -17,7 +17,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/codec"
-	"github.com/nerova-freight/ledger/internal/execution"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/ledger"
 )
 

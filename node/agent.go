@@ -13,9 +13,9 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/evidence"
 	"github.com/nerova-freight/ledger/internal/agent"
-	"github.com/nerova-freight/ledger/internal/fault/byzantine"
-	"github.com/nerova-freight/ledger/internal/replica"
-	"github.com/nerova-freight/ledger/internal/service"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/testing/fault/byzantine"
 	"github.com/nerova-freight/ledger/ledger"
 )
 

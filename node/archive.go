@@ -3,8 +3,8 @@ package node
 import (
 	"fmt"
 
-	"github.com/nerova-freight/ledger/internal/archive"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/archive"
 )
 
 // loadArchives sets archives if the configuration names a store. It sends no

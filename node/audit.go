@@ -4,9 +4,9 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/nerova-freight/ledger/internal/audit"
-	"github.com/nerova-freight/ledger/internal/replica"
-	"github.com/nerova-freight/ledger/internal/service"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/proof/audit"
 )
 
 // auditSource is this node's own prefix of the ledger.

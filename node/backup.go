@@ -10,10 +10,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/nerova-freight/ledger/internal/catchup"
-	"github.com/nerova-freight/ledger/internal/durable"
+	"github.com/nerova-freight/ledger/internal/company/catchup"
+	"github.com/nerova-freight/ledger/internal/network/transport"
+	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage"
-	"github.com/nerova-freight/ledger/internal/transport"
 )
 
 // A backup directory is a storage directory with a description and a lock file.

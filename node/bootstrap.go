@@ -12,9 +12,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nerova-freight/ledger/internal/companylog"
-	"github.com/nerova-freight/ledger/internal/transport"
-	"github.com/nerova-freight/ledger/internal/wait"
+	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/network/transport"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 const (
@@ -104,7 +104,7 @@ func (s *settings) checkPeersAreNew(ctx context.Context, options BootstrapOption
 				if isFirstQuery && options.OnWait != nil {
 					options.OnWait(peer, err)
 				}
-				wait.Sleep(ctx, foundedRetryInterval)
+				timing.Sleep(ctx, foundedRetryInterval)
 			}
 		})
 	}

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nerova-freight/ledger/internal/companylog"
-	"github.com/nerova-freight/ledger/internal/service"
-	"github.com/nerova-freight/ledger/internal/transport"
+	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/network/transport"
 )
 
 // The channels between a company's nodes.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerova-freight/ledger/internal/companylog"
-	"github.com/nerova-freight/ledger/internal/wait"
+	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 const (
@@ -29,7 +29,7 @@ func (n *node) drain() {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
-		for wait.Sleep(ctx, drainPollInterval) {
+		for timing.Sleep(ctx, drainPollInterval) {
 			if !n.isMajorityConnected() {
 				cancel(errMajorityDisconnected)
 			}

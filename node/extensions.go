@@ -16,7 +16,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/evidence"
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/contract/records"
-	"github.com/nerova-freight/ledger/internal/execution"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
 )
 
 // Extensions are engines and contracts beyond the built-in ones. Every node of

@@ -6,10 +6,10 @@ import (
 	"net"
 	"slices"
 
-	"github.com/nerova-freight/ledger/internal/archive"
-	"github.com/nerova-freight/ledger/internal/catchup"
+	"github.com/nerova-freight/ledger/internal/company/catchup"
+	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/storage"
-	"github.com/nerova-freight/ledger/internal/transport"
+	"github.com/nerova-freight/ledger/internal/storage/archive"
 )
 
 // maintenance holds the parts that keep a node's storage complete and bounded.

@@ -3,11 +3,11 @@ package node
 import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent"
-	"github.com/nerova-freight/ledger/internal/catchup"
-	"github.com/nerova-freight/ledger/internal/companylog"
-	"github.com/nerova-freight/ledger/internal/monitor"
-	"github.com/nerova-freight/ledger/internal/pki"
-	"github.com/nerova-freight/ledger/internal/token"
+	"github.com/nerova-freight/ledger/internal/company/catchup"
+	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/frontend/monitor"
+	"github.com/nerova-freight/ledger/internal/network/pki"
 )
 
 // collectMetrics adds the samples of one scrape. deploy/alerts.yml and docs/monitoring.md use these names.

@@ -16,14 +16,14 @@ import (
 	"google.golang.org/grpc/grpclog"
 
 	"github.com/nerova-freight/ledger/internal/agent"
-	"github.com/nerova-freight/ledger/internal/companylog"
-	"github.com/nerova-freight/ledger/internal/fault"
-	"github.com/nerova-freight/ledger/internal/intake"
-	"github.com/nerova-freight/ledger/internal/replica"
-	"github.com/nerova-freight/ledger/internal/server"
-	"github.com/nerova-freight/ledger/internal/service"
+	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/intake"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/frontend/server"
+	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/storage"
-	"github.com/nerova-freight/ledger/internal/transport"
+	"github.com/nerova-freight/ledger/internal/testing/fault"
 )
 
 // minimumRepairInterval stops a node whose disk keeps damaging its storage.

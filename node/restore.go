@@ -9,11 +9,11 @@ import (
 	"os"
 	"slices"
 
-	"github.com/nerova-freight/ledger/internal/companylog"
-	"github.com/nerova-freight/ledger/internal/durable"
-	"github.com/nerova-freight/ledger/internal/replica"
+	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage"
-	"github.com/nerova-freight/ledger/internal/wal"
+	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
 // maxGeneration keeps the indexes and terms of getGenerationStart in range.

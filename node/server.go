@@ -4,11 +4,11 @@ import (
 	"net/http"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/internal/audit"
-	"github.com/nerova-freight/ledger/internal/monitor"
-	"github.com/nerova-freight/ledger/internal/pki"
-	"github.com/nerova-freight/ledger/internal/server"
-	"github.com/nerova-freight/ledger/internal/token"
+	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/frontend/monitor"
+	"github.com/nerova-freight/ledger/internal/frontend/server"
+	"github.com/nerova-freight/ledger/internal/network/pki"
+	"github.com/nerova-freight/ledger/internal/proof/audit"
 )
 
 // openServer creates the client server, with the endpoints that operators use.

@@ -11,12 +11,12 @@ import (
 
 	"github.com/nerova-freight/ledger/consensus/local"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/archive"
+	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/config"
-	"github.com/nerova-freight/ledger/internal/execution"
-	"github.com/nerova-freight/ledger/internal/replica"
-	"github.com/nerova-freight/ledger/internal/state"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/archive"
+	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
 )
 

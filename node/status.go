@@ -14,10 +14,10 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/agent"
-	"github.com/nerova-freight/ledger/internal/catchup"
-	"github.com/nerova-freight/ledger/internal/companylog"
-	"github.com/nerova-freight/ledger/internal/monitor"
-	"github.com/nerova-freight/ledger/internal/token"
+	"github.com/nerova-freight/ledger/internal/company/catchup"
+	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/frontend/monitor"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nerova-freight/ledger/internal/catchup"
+	"github.com/nerova-freight/ledger/internal/company/catchup"
 )
 
 func TestTransferDescriptionRevealsNoSize(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/nerova-freight/ledger/internal/strictjson"
+	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
 
 // Format is the value of Receipt.Format.
@@ -102,10 +102,10 @@ func Parse(document []byte) (*Receipt, error) {
 		return nil, fmt.Errorf("receipt has format %.40q, expected %q", parsed.Format, Format)
 	}
 	var given, canonical any
-	if err := strictjson.Decode(document, &given); err != nil {
+	if err := strict.DecodeJSON(document, &given); err != nil {
 		return nil, fmt.Errorf("receipt is ambiguous: %w", err)
 	}
-	if strictjson.Decode(parsed.Encode(), &canonical) != nil || !reflect.DeepEqual(given, canonical) {
+	if strict.DecodeJSON(parsed.Encode(), &canonical) != nil || !reflect.DeepEqual(given, canonical) {
 		return nil, errors.New("receipt has an unknown, missing or misspelled field, or a value that is not in its canonical encoding")
 	}
 	return parsed, nil

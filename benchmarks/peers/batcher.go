@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nerova-freight/ledger/internal/bench"
+	"github.com/nerova-freight/ledger/internal/testing/bench"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/nerova-freight/ledger/internal/bench"
+	"github.com/nerova-freight/ledger/internal/testing/bench"
 )
 
 var errTimeLimit = errors.New("--time-limit is reached")

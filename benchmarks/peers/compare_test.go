@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nerova-freight/ledger/internal/bench"
+	"github.com/nerova-freight/ledger/internal/testing/bench"
 )
 
 // fakeComparison searches two systems with the capacities 100 and 400, and records the order of their runs.

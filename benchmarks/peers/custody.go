@@ -6,8 +6,8 @@ import (
 	"net/rpc"
 
 	"github.com/nerova-freight/ledger/contract/custody"
-	"github.com/nerova-freight/ledger/internal/bench"
 	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/internal/testing/bench"
 )
 
 type containerNumber [custody.NumberLength]byte

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/nerova-freight/ledger/internal/bench"
-	"github.com/nerova-freight/ledger/internal/cluster"
+	"github.com/nerova-freight/ledger/internal/testing/bench"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/nerova-freight/ledger/internal/bench"
+	"github.com/nerova-freight/ledger/internal/testing/bench"
 )
 
 const productModule = "github.com/nerova-freight/ledger"

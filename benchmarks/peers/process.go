@@ -13,7 +13,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	processtuning "github.com/nerova-freight/ledger/internal/tuning"
+	processtuning "github.com/nerova-freight/ledger/internal/platform/tuning"
 )
 
 const (

@@ -16,8 +16,8 @@ import (
 	"github.com/hyperledger/SmartBFT/smartbftprotos"
 	"go.uber.org/zap"
 
-	"github.com/nerova-freight/ledger/internal/bench"
 	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/internal/testing/bench"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/nerova-freight/ledger/internal/bench"
+	"github.com/nerova-freight/ledger/internal/testing/bench"
 )
 
 func getCPUCores(report *bench.Report) float64 {

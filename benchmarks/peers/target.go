@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nerova-freight/ledger/internal/bench"
-	"github.com/nerova-freight/ledger/internal/bench/ledgerbench"
+	"github.com/nerova-freight/ledger/internal/testing/bench"
+	"github.com/nerova-freight/ledger/internal/testing/bench/ledgerbench"
 )
 
 const startTimeout = 2 * time.Minute

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/agent/wire"
-	"github.com/nerova-freight/ledger/internal/bft"
-	"github.com/nerova-freight/ledger/internal/fault"
+	"github.com/nerova-freight/ledger/internal/consensus/bft"
+	"github.com/nerova-freight/ledger/internal/testing/fault"
 )
 
 func TestScenario3EquivocatorsAreNamedAndSkipped(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
-	"github.com/nerova-freight/ledger/internal/bft"
+	"github.com/nerova-freight/ledger/internal/consensus/bft"
 	"github.com/nerova-freight/ledger/ledger"
 )
 

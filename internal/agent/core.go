@@ -29,8 +29,8 @@ import (
 
 	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
-	"github.com/nerova-freight/ledger/internal/agentlog"
 	"github.com/nerova-freight/ledger/ledger"
 )
 

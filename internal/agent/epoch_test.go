@@ -10,7 +10,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
-	"github.com/nerova-freight/ledger/internal/bft"
+	"github.com/nerova-freight/ledger/internal/consensus/bft"
 	"github.com/nerova-freight/ledger/ledger"
 )
 

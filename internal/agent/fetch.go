@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/consensus/global"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
-	"github.com/nerova-freight/ledger/internal/agentlog"
-	"github.com/nerova-freight/ledger/internal/chain"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
 )
 

@@ -17,7 +17,7 @@ func TestAgentDependsOnNoPrivateData(t *testing.T) {
 	dependencies := strings.Fields(string(output))
 	require.Contains(t, dependencies, module+"ledger")
 	for _, private := range []string{
-		"contract/records", "internal/replica", "internal/service", "internal/state", "internal/storage", "internal/wal", "internal/companylog",
+		"contract/records", "internal/company/replica", "internal/company/service", "internal/storage/state", "internal/storage", "internal/storage/wal", "internal/company/companylog",
 	} {
 		require.NotContains(t, dependencies, module+private)
 	}

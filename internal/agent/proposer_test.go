@@ -11,8 +11,8 @@ import (
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
-	"github.com/nerova-freight/ledger/internal/bft"
-	"github.com/nerova-freight/ledger/internal/fault"
+	"github.com/nerova-freight/ledger/internal/consensus/bft"
+	"github.com/nerova-freight/ledger/internal/testing/fault"
 	"github.com/nerova-freight/ledger/ledger"
 )
 

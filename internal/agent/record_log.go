@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/consensus/global"
-	"github.com/nerova-freight/ledger/internal/agentlog"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/ledger"
 )
 

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/global"
-	"github.com/nerova-freight/ledger/internal/agentlog"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 )
 
 func TestManyLargeBlocksAreSplitAheadOfTheirWrites(t *testing.T) {

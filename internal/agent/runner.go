@@ -9,7 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/agentlog"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 )
 
 const (

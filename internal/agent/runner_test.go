@@ -13,7 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/internal/agent"
-	"github.com/nerova-freight/ledger/internal/agentlog"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 )
 
 // startRunner runs the agent of company 0 on a log that accepts every record

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"time"
 
-	"github.com/nerova-freight/ledger/internal/agentlog"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/ledger"
 )
 

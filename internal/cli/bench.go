@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/internal/bench"
-	"github.com/nerova-freight/ledger/internal/bench/ledgerbench"
-	"github.com/nerova-freight/ledger/internal/cluster"
-	"github.com/nerova-freight/ledger/internal/fault"
+	"github.com/nerova-freight/ledger/internal/testing/bench"
+	"github.com/nerova-freight/ledger/internal/testing/bench/ledgerbench"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/internal/testing/fault"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nerova-freight/ledger/internal/cluster"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
 )
 
 // clusterFlags holds the flags of all cluster subcommands.

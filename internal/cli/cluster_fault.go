@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nerova-freight/ledger/internal/cluster"
-	"github.com/nerova-freight/ledger/internal/fault"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/internal/testing/fault"
 )
 
 // faultAction applies one kind of fault to the selected nodes.

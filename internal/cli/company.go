@@ -12,7 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/founding"
-	"github.com/nerova-freight/ledger/internal/pki"
+	"github.com/nerova-freight/ledger/internal/network/pki"
 )
 
 // companyFlags holds the flags of the commands that edit a company directory. They contact no node.

@@ -18,7 +18,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/internal/timetext"
+	"github.com/nerova-freight/ledger/internal/platform/timetext"
 )
 
 // eventFlagNames are the flags that describe a physical event.

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/internal/apijson"
+	"github.com/nerova-freight/ledger/internal/api/apijson"
 )
 
 func newContainerQueryCommands(flags *globalFlags) []*cobra.Command {

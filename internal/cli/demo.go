@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nerova-freight/ledger/internal/demo"
+	"github.com/nerova-freight/ledger/internal/testing/demo"
 )
 
 func newDemoCommand(global *globalFlags) *cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/internal/apijson"
+	"github.com/nerova-freight/ledger/internal/api/apijson"
 )
 
 // viewFlags selects a run of entries.

@@ -20,7 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/internal/apijson"
+	"github.com/nerova-freight/ledger/internal/api/apijson"
 )
 
 var exportColumns = []string{

@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/cli"
-	"github.com/nerova-freight/ledger/internal/cluster"
-	"github.com/nerova-freight/ledger/internal/cluster/clustertest"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/node"
+	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
 // companyCLI runs commands with one company's profile. A command line is split at spaces.

@@ -14,8 +14,8 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/governance"
-	"github.com/nerova-freight/ledger/internal/atomicfile"
 	"github.com/nerova-freight/ledger/internal/founding"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
 )
 
 func newGovernanceCommand(flags *globalFlags) *cobra.Command {
@@ -168,7 +168,7 @@ func newGovernanceShowCommand(flags *globalFlags) *cobra.Command {
 	return newReadCommand(flags, command, func(ctx context.Context, call *clientCall, _ []string) error {
 		message, config, err := call.fetchConfiguration(ctx)
 		if err == nil && *outputFile != "" {
-			err = atomicfile.Write(*outputFile, message.GetConfig(), 0o644)
+			err = configfile.Write(*outputFile, message.GetConfig(), 0o644)
 		}
 		if err != nil {
 			return err

@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/internal/bench"
-	"github.com/nerova-freight/ledger/internal/cluster"
-	"github.com/nerova-freight/ledger/internal/history"
+	"github.com/nerova-freight/ledger/internal/testing/bench"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/internal/testing/history"
 )
 
 func newHistoryCommand(global *globalFlags) *cobra.Command {

@@ -17,8 +17,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/nerova-freight/ledger/internal/importer"
-	"github.com/nerova-freight/ledger/internal/timetext"
+	"github.com/nerova-freight/ledger/internal/cli/importer"
+	"github.com/nerova-freight/ledger/internal/platform/timetext"
 )
 
 // maxListedRowCount is the size up to which the text output lists the successful rows too.

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nerova-freight/ledger/internal/founding"
-	"github.com/nerova-freight/ledger/internal/pidfile"
-	"github.com/nerova-freight/ledger/internal/tuning"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
+	"github.com/nerova-freight/ledger/internal/platform/tuning"
 	"github.com/nerova-freight/ledger/node"
 )
 
@@ -29,7 +29,7 @@ func newNodeRunCommand(extensions node.Extensions) *cobra.Command {
 		Short: "Run one node until SIGTERM or SIGINT",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			release, err := pidfile.Acquire(options.ConfigFile)
+			release, err := configfile.AcquireProcessLock(options.ConfigFile)
 			if err != nil {
 				return err
 			}

@@ -12,7 +12,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/internal/wait"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 const (
@@ -59,7 +59,7 @@ func (f *globalFlags) waitForLeader(ctx context.Context) (*companyStatus, error)
 		if err != nil || company.hasLeader() {
 			return company, err
 		}
-		if time.Now().After(deadline) || !wait.Sleep(ctx, statusPollInterval) {
+		if time.Now().After(deadline) || !timing.Sleep(ctx, statusPollInterval) {
 			return nil, fmt.Errorf("%s has no leader, so nothing was changed: %s", company.best.status.GetCompany(), company.best.status.GetStallReason())
 		}
 	}
@@ -110,7 +110,7 @@ func (f *globalFlags) waitForFollower(ctx context.Context, company *companyStatu
 		if index := slices.IndexFunc(members, func(member *nerovav1.MemberStatus) bool { return member.GetRole() == "follower" }); index >= 0 {
 			return company, members[index].GetName(), nil
 		}
-		if len(members) == 1 || time.Now().After(deadline) || !wait.Sleep(ctx, statusPollInterval) {
+		if len(members) == 1 || time.Now().After(deadline) || !timing.Sleep(ctx, statusPollInterval) {
 			return nil, "", fmt.Errorf("leader %s has no healthy follower", company.best.status.GetLeader())
 		}
 	}

@@ -13,9 +13,9 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/apijson"
-	"github.com/nerova-freight/ledger/internal/atomicfile"
-	"github.com/nerova-freight/ledger/internal/server"
+	"github.com/nerova-freight/ledger/internal/api/apijson"
+	"github.com/nerova-freight/ledger/internal/frontend/server"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
 	"github.com/nerova-freight/ledger/receipt"
 )
 
@@ -42,7 +42,7 @@ func newReceiptGetCommand(flags *globalFlags) *cobra.Command {
 			return err
 		}
 		if document = append(document, '\n'); outputFile != "" {
-			return atomicfile.Write(outputFile, document, 0o600)
+			return configfile.Write(outputFile, document, 0o600)
 		}
 		_, err = call.command.OutOrStdout().Write(document)
 		return err

@@ -10,7 +10,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/internal/apijson"
+	"github.com/nerova-freight/ledger/internal/api/apijson"
 )
 
 func newRequestCommand(flags *globalFlags) *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/founding"
-	"github.com/nerova-freight/ledger/internal/token"
 )
 
 const distributeTokensMessage = "Copy " + founding.TokensFileName + " to every node; it takes effect within a second."

@@ -12,8 +12,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/nerova-freight/ledger/internal/pki"
-	"github.com/nerova-freight/ledger/internal/token"
+	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/network/pki"
 )
 
 // SecretSize is the length of a company secret in bytes. The file holds it in hexadecimal.

@@ -12,7 +12,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/nerova-freight/ledger/internal/tomlfile"
+	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
 
 // FormatVersion is the version of the node configuration format.
@@ -86,7 +86,7 @@ func Load(path string) (*Node, error) {
 		return nil, err
 	}
 	node := NewNode()
-	if err := tomlfile.Decode(path, node); err != nil {
+	if err := strict.DecodeTOMLFile(path, node); err != nil {
 		return nil, err
 	}
 	if err := node.Validate(); err != nil {

@@ -26,11 +26,11 @@ import (
 
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/atomicfile"
 	"github.com/nerova-freight/ledger/internal/config"
-	"github.com/nerova-freight/ledger/internal/pki"
-	"github.com/nerova-freight/ledger/internal/token"
-	"github.com/nerova-freight/ledger/internal/tomlfile"
+	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/network/pki"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
+	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
 
 // Paths relative to the company directory.
@@ -104,8 +104,8 @@ func CreateCompany(directory string, settings Settings, terms consortium.Member)
 	_, _ = rand.Read(secret) // never fails
 	if err := errors.Join(
 		writeKeyPair(company.GetPath(authorityFileName), authority),
-		atomicfile.Write(company.GetPath(caFileName), []byte(member.CACertificates), publicFileMode),
-		atomicfile.Write(company.GetPath(secretFileName), []byte(hex.EncodeToString(secret)+"\n"), privateFileMode),
+		configfile.Write(company.GetPath(caFileName), []byte(member.CACertificates), publicFileMode),
+		configfile.Write(company.GetPath(secretFileName), []byte(hex.EncodeToString(secret)+"\n"), privateFileMode),
 		company.writeSigningKey(signingKey),
 		company.writeMember(member),
 	); err != nil {
@@ -126,7 +126,7 @@ func CreateCompany(directory string, settings Settings, terms consortium.Member)
 func OpenCompany(directory string) (*Company, error) {
 	company := &Company{Directory: directory}
 	path := company.GetPath(settingsFileName)
-	if err := tomlfile.Decode(path, &company.Settings); errors.Is(err, fs.ErrNotExist) {
+	if err := strict.DecodeTOMLFile(path, &company.Settings); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is not a company directory: it has no %s", directory, settingsFileName)
 	} else if err != nil {
 		return nil, err
@@ -163,7 +163,7 @@ func (c *Company) writeSettings() error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(c.GetPath(settingsFileName), data, publicFileMode)
+	return configfile.Write(c.GetPath(settingsFileName), data, publicFileMode)
 }
 
 func (c *Company) writeMember(member consortium.Member) error {
@@ -185,7 +185,7 @@ func writePublicJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(path, append(data, '\n'), publicFileMode)
+	return configfile.Write(path, append(data, '\n'), publicFileMode)
 }
 
 // IssueToken adds a bearer token to the company's tokens file, and writes a client profile that uses it to

@@ -14,8 +14,8 @@ import (
 	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config"
-	"github.com/nerova-freight/ledger/internal/pki"
-	"github.com/nerova-freight/ledger/internal/token"
+	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/network/pki"
 )
 
 var testEngine = global.Factory{Name: "test", CheckBound: func(memberCount, faultCount int) error {

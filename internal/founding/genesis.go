@@ -11,8 +11,8 @@ import (
 	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config"
-	"github.com/nerova-freight/ledger/internal/pki"
-	"github.com/nerova-freight/ledger/internal/strictjson"
+	"github.com/nerova-freight/ledger/internal/network/pki"
+	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
 
 // ReadMember reads and validates a member file, which is one element of the genesis file's members.
@@ -22,7 +22,7 @@ func ReadMember(path string) (consortium.Member, error) {
 	if err != nil {
 		return member, err
 	}
-	if err := strictjson.Decode(data, &member); err != nil {
+	if err := strict.DecodeJSON(data, &member); err != nil {
 		return member, fmt.Errorf("%s is not a member file, which holds one company: %w", path, err)
 	}
 	if err := member.Validate(); err != nil {

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/atomicfile"
-	"github.com/nerova-freight/ledger/internal/pki"
-	"github.com/nerova-freight/ledger/internal/token"
+	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/network/pki"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
 )
 
 // nextAuthorityFileName holds the new CA between PrepareAuthority and ActivateAuthority.
@@ -36,7 +36,7 @@ func (c *Company) writeSigningKey(key ed25519.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(c.getSigningKeyFile(getPublicKey(key)), data, privateFileMode)
+	return configfile.Write(c.getSigningKeyFile(getPublicKey(key)), data, privateFileMode)
 }
 
 // AddSigningKey generates a signing key, names it in the member file and returns the path of its file. Nodes sign
@@ -54,7 +54,7 @@ func writeKeyPair(path string, pair *pki.KeyPair) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(path, data, privateFileMode)
+	return configfile.Write(path, data, privateFileMode)
 }
 
 func (c *Company) loadAuthority() (*pki.KeyPair, error) {
@@ -117,7 +117,7 @@ func (c *Company) writeTrustAnchors(certificate *x509.Certificate, keepsOthers b
 			}
 		}
 	}
-	if err := atomicfile.Write(c.GetPath(caFileName), bundle, publicFileMode); err != nil {
+	if err := configfile.Write(c.GetPath(caFileName), bundle, publicFileMode); err != nil {
 		return err
 	}
 	return c.updateMember(func(member *consortium.Member) { member.CACertificates = string(bundle) })

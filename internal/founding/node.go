@@ -17,10 +17,10 @@ import (
 
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/atomicfile"
 	"github.com/nerova-freight/ledger/internal/config"
-	"github.com/nerova-freight/ledger/internal/pki"
-	"github.com/nerova-freight/ledger/internal/tomlfile"
+	"github.com/nerova-freight/ledger/internal/network/pki"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
+	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
 
 // A node's listeners use consecutive ports, at these offsets from its first port.
@@ -171,7 +171,7 @@ func (c *Company) writeNode(authority *pki.KeyPair, node Node) error {
 	if err != nil {
 		return err
 	}
-	if err := atomicfile.Write(c.GetConfigFile(node.Name), data, publicFileMode); err != nil {
+	if err := configfile.Write(c.GetConfigFile(node.Name), data, publicFileMode); err != nil {
 		return err
 	}
 	return c.writeNodeCertificate(authority, node, time.Now().Add(pki.DefaultValidity))
@@ -208,7 +208,7 @@ func getBootstrapMarker(configFile string) string {
 
 func forbidBootstrap(configFile string) error {
 	text := "The company of this node has been founded. With an empty data directory, the node copies its peers.\n"
-	return atomicfile.Write(getBootstrapMarker(configFile), []byte(text), publicFileMode)
+	return configfile.Write(getBootstrapMarker(configFile), []byte(text), publicFileMode)
 }
 
 // BootstrapOnce calls bootstrap unless the node was bootstrapped before or was added to a running company. A second
@@ -240,7 +240,7 @@ func (c *Company) RemoveNode(name string) error {
 
 func (c *Company) writeNodeList() error {
 	var profile client.Profile // decoded directly, because client.LoadProfile rewrites relative paths
-	if err := tomlfile.Decode(c.GetPath(ProfileFileName), &profile); err != nil {
+	if err := strict.DecodeTOMLFile(c.GetPath(ProfileFileName), &profile); err != nil {
 		return err
 	}
 	profile.Nodes = c.listProfileNodes()

@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nerova-freight/ledger/internal/chain"
-	"github.com/nerova-freight/ledger/internal/durable"
+	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
 // Clone copies the closed storage in source to directory, and verifies the copy.

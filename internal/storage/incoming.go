@@ -9,9 +9,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nerova-freight/ledger/internal/chain"
-	"github.com/nerova-freight/ledger/internal/durable"
-	"github.com/nerova-freight/ledger/internal/state"
+	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/state"
 )
 
 // verificationCacheBytes is the state cache while Finish scans the copy.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nerova-freight/ledger/internal/durable"
+	"github.com/nerova-freight/ledger/internal/platform/durable"
 )
 
 // Subdirectories of a storage directory. Each but the last holds state/,

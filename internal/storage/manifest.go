@@ -3,8 +3,8 @@ package storage
 import (
 	"fmt"
 
-	"github.com/nerova-freight/ledger/internal/chain"
 	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
 // Manifest describes one flush. The state store keeps it as its metadata.

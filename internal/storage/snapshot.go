@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"sync/atomic"
 
-	"github.com/nerova-freight/ledger/internal/chain"
-	"github.com/nerova-freight/ledger/internal/durable"
+	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
 // Inventory lists what a copy of one flush consists of.

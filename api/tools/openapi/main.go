@@ -8,7 +8,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/nerova-freight/ledger/internal/apijson"
+	"github.com/nerova-freight/ledger/internal/api/apijson"
 )
 
 type object = map[string]any

@@ -25,8 +25,8 @@ import (
 
 	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/bft"
 	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/internal/consensus/bft"
 )
 
 // Factory creates fastbft engines.

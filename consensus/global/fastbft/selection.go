@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/bft"
+	"github.com/nerova-freight/ledger/internal/consensus/bft"
 )
 
 // selectionRule chooses a slot's value in a view change.

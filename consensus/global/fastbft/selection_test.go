@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/bft"
+	"github.com/nerova-freight/ledger/internal/consensus/bft"
 )
 
 const (

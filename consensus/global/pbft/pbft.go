@@ -15,7 +15,7 @@ import (
 	"fmt"
 
 	"github.com/nerova-freight/ledger/consensus/global"
-	"github.com/nerova-freight/ledger/internal/bft"
+	"github.com/nerova-freight/ledger/internal/consensus/bft"
 )
 
 // Factory creates pbft engines.

@@ -1,0 +1,222 @@
+package importer_test
+
+import (
+	"bytes"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/cli/importer"
+	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/platform/timetext"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+// importText returns each row's status, followed by its code if it has one.
+func importText(t *testing.T, sender *client.Client, text string, options importer.RunOptions) (outcomes []string) {
+	return importTextInZone(t, sender, text, options, nil)
+}
+
+func importTextInZone(t *testing.T, sender *client.Client, text string, options importer.RunOptions, zone *time.Location) (outcomes []string) {
+	file, err := importer.Parse(strings.NewReader(text), importer.ParseOptions{Times: timetext.Parser{Location: zone}})
+	require.NoError(t, err)
+	results, err := importer.Run(t.Context(), sender, file, options)
+	require.NoError(t, err)
+	for _, result := range results {
+		outcomes = append(outcomes, strings.TrimSpace(string(result.Status)+" "+result.Code))
+	}
+	return outcomes
+}
+
+func TestRun(t *testing.T) {
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	carrier, port := clustertest.NewClient(t, testCluster.Companies[0]), clustertest.NewClient(t, testCluster.Companies[2])
+	containerCount := 0
+	registerContainer := func(t *testing.T) string {
+		containerCount++
+		number := clustertest.FormatContainerNumber(containerCount)
+		clustertest.Commit(t, carrier, client.Register(&client.Custody{Container: number}))
+		return number
+	}
+	// waitForResult makes the carrier's client see another company's write.
+	waitForResult := func(t *testing.T, result *nerovav1.Result) {
+		_, err := carrier.GetEntry(t.Context(), &nerovav1.GetEntryRequest{Position: result.Position, MinimumPosition: result.Position})
+		require.NoError(t, err)
+	}
+	returnContainer := func(t *testing.T, number string) {
+		waitForResult(t, clustertest.Commit(t, port, client.Handoff(&client.Custody{Container: number, To: "carrier1"})))
+	}
+	getVersion := func(t *testing.T, number string) uint64 {
+		container, err := carrier.GetContainer(t.Context(), &nerovav1.GetContainerRequest{Container: number, Linearizable: true})
+		require.NoError(t, err)
+		return container.Version
+	}
+	getRowRecord := func(t *testing.T, number string) *nerovav1.Record {
+		page, err := carrier.ListRecords(t.Context(), &nerovav1.ListRecordsRequest{Prefix: importer.KeyPrefix + number})
+		require.NoError(t, err)
+		return page.Records[0]
+	}
+	// interruptImport puts a row's record back to what an import leaves if it dies before the outcome is stored.
+	interruptImport := func(t *testing.T, number, status string) {
+		record := getRowRecord(t, number)
+		require.Contains(t, string(record.Value), status)
+		clustertest.Commit(t, carrier, client.Put(record.Key, bytes.Replace(record.Value, []byte(status), []byte("PENDING"), 1)))
+	}
+
+	t.Run("a dry run predicts the results and writes nothing", func(t *testing.T) {
+		number := registerContainer(t)
+		text := fmt.Sprintf("container,to\n%s,nobody\n%[1]s,port1\n%[1]s,port1\n%[1]s,carrier2\nCSQU3054383,port1\n%[1]s,\n", number)
+		expected := []string{"REJECTED unknown_company", "VALID", "SKIPPED", "REJECTED not_holder", "REJECTED unknown_container", "INVALID"}
+		position := carrier.GetObservedPosition()
+		require.Equal(t, expected, importText(t, carrier, text, importer.RunOptions{IsDryRun: true}))
+		require.Equal(t, position, carrier.GetObservedPosition())
+		expected[1] = "COMMITTED"
+		require.Equal(t, expected, importText(t, carrier, text, importer.RunOptions{}))
+	})
+
+	t.Run("last month's file does not move a container that came back", func(t *testing.T) {
+		number := registerContainer(t)
+		text := "container,to,event_time,booking\n" + number + ",port1,2026-07-01T14:00Z,SECRET-1\n"
+		require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, text, importer.RunOptions{}))
+		require.Contains(t, string(getRowRecord(t, number).Value), `"columns":{"booking":"SECRET-1"}`)
+		returnContainer(t, number)
+		require.Equal(t, []string{"SKIPPED"}, importText(t, carrier, text, importer.RunOptions{}))
+		require.Equal(t, []string{"SKIPPED"}, importText(t, carrier, strings.Replace(text, "booking", "Booking", 1), importer.RunOptions{}))
+		require.Equal(t, []string{"SKIPPED changed"}, importText(t, carrier, strings.Replace(text, "-1", "-2", 1), importer.RunOptions{}))
+		interruptImport(t, number, "COMMITTED")
+		require.Equal(t, []string{"SKIPPED"}, importText(t, carrier, text, importer.RunOptions{}))
+		require.EqualValues(t, 3, getVersion(t, number))
+		require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, strings.Replace(text, "2026-", "2099-", 1), importer.RunOptions{}))
+
+		page, err := carrier.ListEntries(t.Context(), &nerovav1.ListEntriesRequest{View: nerovav1.View_SHARED, PageSize: 1000, IncludeRaw: true})
+		require.NoError(t, err)
+		for _, entry := range page.Entries {
+			require.NotContains(t, string(entry.Raw), "SECRET")
+		}
+	})
+
+	t.Run("a file without event times that a spreadsheet saved again moves nothing twice", func(t *testing.T) {
+		number := registerContainer(t)
+		formatFile := func(cells string) string { return "container,to,seal,date\n" + number + ",port1," + cells + "\n" }
+		twoRows := formatFile("0047,2026-07-21") + number + ",port1,0047,2026-07-22\n"
+		require.Equal(t, []string{"COMMITTED", "REJECTED ambiguous_row"}, importText(t, carrier, twoRows, importer.RunOptions{}))
+		returnContainer(t, number)
+		require.Equal(t, []string{"SKIPPED changed"}, importText(t, carrier, formatFile("47,2026-07-21"), importer.RunOptions{}))
+		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, formatFile("47,21/07/2026"), importer.RunOptions{}))
+		interruptImport(t, number, "COMMITTED")
+		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, formatFile("47,21/07/2026"), importer.RunOptions{}))
+		require.Equal(t, []string{"SKIPPED"}, importText(t, carrier, formatFile("0047,2026-07-21"), importer.RunOptions{}))
+
+		// Another seal can be a correction as well as a new move.
+		resealed := formatFile("0048,2026-07-21")
+		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, resealed, importer.RunOptions{IsDryRun: true}))
+		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, resealed, importer.RunOptions{}))
+		interruptImport(t, number, "COMMITTED")
+		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, resealed, importer.RunOptions{RetryRejected: true}))
+		require.EqualValues(t, 3, getVersion(t, number))
+
+		file, err := importer.Parse(strings.NewReader(resealed), importer.ParseOptions{Batch: "august"})
+		require.NoError(t, err)
+		results, err := importer.Run(t.Context(), carrier, file, importer.RunOptions{})
+		require.NoError(t, err)
+		require.Equal(t, importer.StatusCommitted, results[0].Status)
+	})
+
+	t.Run("a corrected event time is no new move", func(t *testing.T) {
+		number := registerContainer(t)
+		importMove := func(eventTime string) string {
+			return importText(t, carrier, "container,to,event_time\n"+number+",port1,"+eventTime+"\n", importer.RunOptions{})[0]
+		}
+		require.Equal(t, "COMMITTED", importMove("2026-07-01T14:00Z"))
+		waitForResult(t, clustertest.Commit(t, port, client.Handoff(&client.Custody{Container: number, To: "carrier1", EventTime: "2026-07-10T08:00:00+02:00"})))
+		for _, corrected := range []string{"2026-06-30T14:00Z", "2026-07-01T14:30Z", "2026-07-10T06:00Z", ""} {
+			require.Equal(t, "REJECTED ambiguous_row", importMove(corrected), corrected)
+		}
+		require.EqualValues(t, 3, getVersion(t, number))
+		require.Equal(t, "COMMITTED", importMove("2026-07-10T06:01Z"))
+
+		returnContainer(t, number)
+		require.Equal(t, "REJECTED ambiguous_row", importMove("2026-07-10T09:00Z"), "the return has only its commit time")
+		require.EqualValues(t, 5, getVersion(t, number))
+	})
+
+	t.Run("the same file under another time zone is the same move", func(t *testing.T) {
+		number := registerContainer(t)
+		text := "container,to,event_time\n" + number + ",port1,2026-07-01 14:00\n"
+		require.Equal(t, []string{"COMMITTED"}, importTextInZone(t, carrier, text, importer.RunOptions{}, time.UTC))
+		returnContainer(t, number)
+		require.Equal(t, []string{"SKIPPED changed"}, importTextInZone(t, carrier, text, importer.RunOptions{}, time.FixedZone("", 7200)))
+	})
+
+	t.Run("a row that did not commit runs again while its container is unchanged", func(t *testing.T) {
+		customs := clustertest.NewClient(t, testCluster.Companies[3])
+		for _, isInterrupted := range []bool{false, true} {
+			arguments := &client.Custody{Container: registerContainer(t), Remark: "inspection"}
+			text := "container,to\n" + arguments.Container + ",port1\n"
+			waitForResult(t, clustertest.Commit(t, customs, client.Hold(arguments)))
+			require.Equal(t, []string{"REJECTED on_hold"}, importText(t, carrier, text, importer.RunOptions{}))
+			waitForResult(t, clustertest.Commit(t, customs, client.Release(arguments)))
+			if isInterrupted {
+				interruptImport(t, arguments.Container, "REJECTED")
+			}
+			require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, text, importer.RunOptions{}))
+		}
+	})
+
+	t.Run("an old rejected row needs the user's decision", func(t *testing.T) {
+		number := registerContainer(t)
+		text := "container,to\n" + number + ",port1\n" + number + ",carrier2\n"
+		require.Equal(t, []string{"COMMITTED", "REJECTED not_holder"}, importText(t, carrier, text, importer.RunOptions{}))
+		returnContainer(t, number)
+		require.Equal(t, []string{"SKIPPED", "REJECTED stale_row"}, importText(t, carrier, text, importer.RunOptions{}))
+		require.Equal(t, []string{"SKIPPED", "COMMITTED"}, importText(t, carrier, text, importer.RunOptions{RetryRejected: true}))
+	})
+
+	t.Run("a read-only token fails every row and leaves none pending", func(t *testing.T) {
+		company, profileFile := testCluster.Companies[0], filepath.Join(t.TempDir(), "reader.toml")
+		require.NoError(t, company.Files.IssueToken(token.Grant{Name: "reader", Level: token.LevelRead}, profileFile))
+		reader, err := client.Open(profileFile)
+		require.NoError(t, err)
+		defer reader.Close()
+		require.Eventually(t, func() bool { _, err := reader.GetStatus(t.Context()); return err == nil }, clustertest.Timeout, 50*time.Millisecond)
+		number := registerContainer(t)
+		text := "container,to\n" + number + ",port1\n" + number + ",carrier2\n"
+		require.Equal(t, []string{"FAILED", "FAILED"}, importText(t, reader, text, importer.RunOptions{}))
+		require.EqualValues(t, 1, getVersion(t, number))
+		require.Equal(t, []string{"COMMITTED", "REJECTED not_holder"}, importText(t, carrier, text, importer.RunOptions{}))
+	})
+
+	t.Run("concurrent imports of one file move each container once", func(t *testing.T) {
+		const rowCount = 2000
+		registrations, handoffs := "container\n", "container,to\n"
+		for index := range rowCount {
+			registrations += clustertest.FormatContainerNumber(1000+index) + "\n"
+			handoffs += clustertest.FormatContainerNumber(1000+index) + ",port1\n"
+		}
+		for _, text := range []string{registrations, handoffs} {
+			file, err := importer.Parse(strings.NewReader(text), importer.ParseOptions{})
+			require.NoError(t, err)
+			var imports errgroup.Group
+			for range 3 {
+				sender := clustertest.NewClient(t, testCluster.Companies[0])
+				imports.Go(func() error {
+					_, err := importer.Run(t.Context(), sender, file, importer.RunOptions{})
+					return err
+				})
+			}
+			require.NoError(t, imports.Wait())
+			require.Equal(t, strings.Repeat("SKIPPED", rowCount), strings.Join(importText(t, carrier, text, importer.RunOptions{}), ""))
+		}
+		for index := range rowCount {
+			require.EqualValues(t, 2, getVersion(t, clustertest.FormatContainerNumber(1000+index)))
+		}
+	})
+}

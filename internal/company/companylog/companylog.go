@@ -1,0 +1,198 @@
+// Package companylog replicates one company's log among its nodes, on any
+// local engine, and applies it to a state machine.
+//
+// Core holds all the logic and is passive: it owns no goroutine, clock or
+// socket. Log drives a Core with goroutines. Core provides what engines share:
+// failure detection and pre-votes (election.go), heartbeats (leader.go,
+// follower.go), the timing of appends (dispatch.go), read indexes (read_index.go), membership changes (change.go),
+// trimming and restores (apply.go), and the rules under which a node with an
+// old, empty or damaged disk may vote (recovery.go).
+package companylog
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/internal/storage/wal"
+)
+
+// Limits.
+const (
+	// MaxRecordBytes limits the data of one proposal.
+	MaxRecordBytes = 64 << 20
+	// MaxMessageBytes limits a message passed to Network.Send.
+	MaxMessageBytes = MaxRecordBytes + 1<<20
+	// MaxMembers limits the nodes of a company.
+	MaxMembers = 31
+
+	// maxBatchBytes limits an append message or Apply call with several entries.
+	maxBatchBytes = 1 << 20
+	// maxInflightBytes limits the unacknowledged entries sent to one follower.
+	maxInflightBytes = 8 << 20
+	// maxPendingBytes limits a leader's uncommitted or unsynced proposals.
+	maxPendingBytes = 128 << 20
+	// maxHeldMessages limits the replies that wait for a sync; more are dropped.
+	maxHeldMessages = 4096
+)
+
+var (
+	// ErrNotLeader refuses a proposal on a node that does not lead. Nothing was written.
+	ErrNotLeader = local.ErrNotLeader
+	// ErrBusy refuses a proposal while too much data is uncommitted or unsynced.
+	// Nothing was written, and the caller can retry.
+	ErrBusy = errors.New("the company log is temporarily refusing proposals")
+	// ErrStopped reports a call on a log that has stopped.
+	ErrStopped = errors.New("the company log has stopped")
+)
+
+// Entry is a committed log entry.
+type Entry struct {
+	Index uint64
+	// Data is what was proposed, or nil for an engine or membership entry. It is
+	// immutable, and the receiver can keep it.
+	Data []byte
+}
+
+// StateMachine consumes the log. Its methods are never called concurrently, and
+// can call Log.Propose and Log.Status.
+type StateMachine interface {
+	// Apply applies consecutive entries that start at GetAppliedIndex()+1. An
+	// error stops the log.
+	Apply(entries []Entry) error
+	// GetAppliedIndex returns the last applied index. It can be ahead of the log.
+	GetAppliedIndex() uint64
+	// GetDurableIndex returns the applied index that survives a crash. The log is
+	// trimmed no further.
+	GetDurableIndex() uint64
+	// Restore replaces the state with one at minimumIndex or above, copied from
+	// sourceNodes, which lists followers first. It is called again after an error.
+	Restore(ctx context.Context, minimumIndex uint64, sourceNodes []string) error
+}
+
+// Network reaches the company's other nodes.
+type Network interface {
+	// Send queues message for node and can drop it. It must not block, modify
+	// message or call back into the log. It can retain message.
+	Send(node string, message []byte)
+}
+
+// Member is one node of the company.
+type Member struct {
+	Name string
+	// Address is stored for the network; the log does not interpret it.
+	Address string
+}
+
+// Role is what a node currently does.
+type Role string
+
+// The roles.
+const (
+	// RoleLeader accepts proposals. It has committed an entry of its own term.
+	RoleLeader Role = "leader"
+	// RoleFollower votes and serves.
+	RoleFollower Role = "follower"
+	// RoleLearner receives entries under a new replica id and does not count in every quorum yet.
+	RoleLearner Role = "learner"
+	// RoleRecovering has not verified its disk or has not caught up.
+	RoleRecovering Role = "recovering"
+	// RoleDown appears only in MemberStatus, for a node that does not answer.
+	RoleDown Role = "down"
+)
+
+// Status describes a node's view of the log.
+type Status struct {
+	Role Role
+	// IsReady reports that the node has applied up to a read index obtained since
+	// its start. Before that it must not answer clients.
+	IsReady bool
+	// IsRestoring reports that the state machine is behind the log's first index.
+	IsRestoring bool
+	// Leader is the name of the node that accepts proposals, or empty if unknown.
+	Leader string
+	// Reason says what the node is waiting for. It is empty on a healthy node.
+	Reason    string
+	Term      uint64
+	ReplicaID local.ReplicaID
+
+	FirstIndex, LastIndex, CommitIndex, AppliedIndex uint64
+	// Members is sorted by name. It is empty on a node that has no log yet.
+	Members []MemberStatus
+}
+
+// MemberStatus describes one member.
+type MemberStatus struct {
+	Member
+	// IsVoter is false for a node that was added and has not caught up.
+	IsVoter bool
+	// Role, MatchIndex and AppliedIndex are known only on the leader.
+	Role                     Role
+	MatchIndex, AppliedIndex uint64
+}
+
+// Options configures a Core or a Log. Zero values select the defaults, except
+// in the first group.
+type Options struct {
+	FS vfs.FS
+	// Directory holds the log and nothing else.
+	Directory    string
+	NodeName     string
+	Engine       local.Factory
+	Network      Network
+	StateMachine StateMachine
+
+	// OnStatusChange is called by Log on one goroutine, first at the start and
+	// then after a change of the role, readiness, leader, term or membership.
+	// Changes that occur during a call are merged. Core does not call it.
+	OnStatusChange func(Status)
+	Logger         *slog.Logger
+	// SyncCounter defaults to a file in /dev/shm, see GetSyncCounterPath, if FS
+	// is backed by the operating system, and otherwise to a new MemorySyncCounter.
+	SyncCounter SyncCounter
+	// Now and Random default to the system's. A seeded Random must give other
+	// values at each restart, because replica ids and nonces come from it.
+	Now    func() time.Time
+	Random *rand.Rand
+
+	// HeartbeatInterval defaults to 100 ms.
+	HeartbeatInterval time.Duration
+	// ElectionTimeout is the silence after which a leader is replaced. It
+	// defaults to 7 heartbeat intervals.
+	ElectionTimeout time.Duration
+	// MaxRetainedBytes limits the applied log that is kept for a lagging member.
+	// It defaults to 256 MiB.
+	MaxRetainedBytes int64
+	// WAL configures the write-ahead log. CacheBytes defaults to 8 MiB.
+	WAL wal.Options
+}
+
+func (o Options) applyDefaults() Options {
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+	if o.Random == nil {
+		o.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	}
+	if o.HeartbeatInterval == 0 {
+		o.HeartbeatInterval = 100 * time.Millisecond
+	}
+	if o.ElectionTimeout == 0 {
+		o.ElectionTimeout = 7 * o.HeartbeatInterval
+	}
+	if o.MaxRetainedBytes == 0 {
+		o.MaxRetainedBytes = 256 << 20
+	}
+	if o.WAL.CacheBytes == 0 {
+		o.WAL.CacheBytes = maxInflightBytes
+	}
+	return o
+}

@@ -1,0 +1,107 @@
+package companylog
+
+import (
+	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/internal/storage/wal"
+)
+
+func (c *Core) handleHeartbeat(from string, m *heartbeat) {
+	if m.term < c.saved.Term {
+		c.sendMessage(from, &heartbeatReply{term: c.saved.Term}) // deposes the sender
+		return
+	}
+	if c.diskState != diskEmpty {
+		c.followHeartbeat(m)
+	}
+	if c.err != nil {
+		return
+	}
+	c.recordLeaderContact(from)
+	c.election.isLeaderEstablished = m.isEstablished
+	c.applies.replicatedIndex = m.trimIndex
+	if m.round != 0 {
+		c.compareAppliedIndex(m.appliedIndex)
+		c.sendMessage(from, &heartbeatReply{
+			term: m.term, round: m.round, replicaID: c.saved.replicaID, incarnation: c.incarnation,
+			diskState: c.diskState, appliedIndex: c.applies.appliedIndex, isServing: c.isServing(),
+		})
+	}
+}
+
+func (c *Core) followHeartbeat(m *heartbeat) {
+	isAddressee := m.replicaID == c.saved.replicaID
+	var commitIndex uint64
+	if isAddressee {
+		c.checkLogAgainstLeader(m)
+		if m.match.term != 0 {
+			commitIndex = min(m.match.index, m.commit.index)
+		}
+	}
+	// An entry of the leader's own term proves that the whole prefix matches.
+	if m.commit.term == m.term && c.hasEntry(m.commit) {
+		commitIndex = m.commit.index
+	}
+	c.followLeader(m.leaderID, m.term, commitIndex)
+	if isAddressee && c.err == nil {
+		c.acceptAdmission(m)
+	}
+}
+
+func (c *Core) followLeader(leader local.ReplicaID, term, commitIndex uint64) {
+	c.callEngine(func() { c.engine.Follow(leader, term, commitIndex) })
+}
+
+func (c *Core) handleSnapshot(from string, m *snapshot) {
+	if m.replicaID != c.saved.replicaID || m.term < c.saved.Term {
+		return
+	}
+	if m.leaderID == 0 {
+		c.handleVoterSnapshot(m)
+		return
+	}
+	switch {
+	case c.diskState == diskEmpty:
+		c.createLog()
+		c.saved.Term = m.term
+		c.resetLog(m)
+	case c.diskState == diskUnverified, c.diskState == diskAdmitted && m.term != c.saved.Term:
+		return
+	case m.trimPoint.index <= c.commitIndex || c.hasEntry(m.trimPoint):
+		c.followLeader(m.leaderID, m.term, m.trimPoint.index)
+		c.adoptConfiguration(m.configuration)
+	default:
+		c.followLeader(m.leaderID, m.term, 0)
+		c.resetLog(m)
+	}
+	c.recordLeaderContact(from)
+}
+
+// handleVoterSnapshot lets a candidate skip the committed entries that a voter
+// has trimmed, and campaign again.
+func (c *Core) handleVoterSnapshot(m *snapshot) {
+	if c.election.campaign != nil && m.term == c.saved.Term && m.trimPoint.index > c.commitIndex {
+		c.resetLog(m)
+		c.shortenElectionTimeout()
+	}
+}
+
+// resetLog restarts the log after the leader's trim point. The node accepts
+// entries from there while its state machine is restored, so the leader's
+// further trimming cannot make it start again.
+func (c *Core) resetLog(m *snapshot) {
+	c.logger.Info("restarting the company log at the leader's trim point", "index", m.trimPoint.index)
+	trimPoint := wal.Snapshot{Index: m.trimPoint.index, Term: m.trimPoint.term}
+	if c.options.Engine.HasIndependentSlots && trimPoint.Index < c.log.GetLastIndex() {
+		c.fail(c.log.Trim(trimPoint))
+	} else {
+		c.fail(c.log.Reset(trimPoint))
+	}
+	c.commitIndex, c.uncommittedConfigurations = trimPoint.Index, nil
+	c.loadUncommittedConfigurations()
+	if m.configuration.version > c.saved.configuration.version {
+		c.setConfiguration(m.configuration)
+	}
+	c.saveState()
+	c.restartEngine()
+	c.checkRejoinProgress()
+}

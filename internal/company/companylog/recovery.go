@@ -1,0 +1,273 @@
+package companylog
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/internal/storage/wal"
+)
+
+// An engine assumes that a disk never forgets a vote or an acknowledgement. This
+// file decides when a restarted node's disk can be trusted. It is verified if:
+//
+//  1. its log has reached the sync counter (loadLog);
+//  2. a leader that has heard of this incarnation confirms its leadership with a
+//     majority of trusted voters, and the node then catches up with that leader's
+//     log (admitUnverifiedNodes, checkRejoinProgress);
+//  3. the same happens with a majority plus one of any voters, which is also the
+//     quorum that elects a leader among unverified nodes (hasRecoveryQuorum); or
+//  4. an operator vouches for it (Vouch).
+//
+// The confirmation of rules 2 and 3 voids the votes that the node may have
+// forgotten. A campaign of a higher term that counts such a vote began before the
+// confirmation and needs a vote from one of the confirming nodes too. That node
+// had not voted in a higher term when it confirmed, and will not vote in that
+// campaign afterwards, because confirming changed its challenge (election.go).
+//
+// A log that is known to be stale or damaged is retired, and the node joins as a
+// learner under a new replica id.
+
+// diskState says how far a node's log can be trusted.
+type diskState uint8
+
+const (
+	// diskEmpty has no log. The node only answers heartbeats.
+	diskEmpty diskState = iota
+	// diskUnverified neither accepts entries nor counts in an ordinary election.
+	diskUnverified
+	// diskAdmitted accepts entries from the leader that voided its older votes.
+	diskAdmitted
+	// diskVerified takes part in everything.
+	diskVerified
+)
+
+var errStaleLog = errors.New("the log is older than what this node has acknowledged")
+
+// loadLog opens the current log and determines diskState.
+func (c *Core) loadLog(isVouched bool) {
+	c.incarnation = c.generateNonce()
+	c.saved = savedState{replicaID: local.ReplicaID(c.generateNonce())}
+	c.membership, c.diskState = local.Membership{}, diskEmpty
+	c.engine, c.leadership, c.commitIndex = nil, nil, 0
+	c.uncommittedConfigurations, c.loopback, c.sender = nil, nil, messageSender{}
+	c.writes = writeState{running: c.writes.running}
+	c.election = electionState{challenge: c.generateNonce()}
+	c.scheduleElection(c.getStaggerDelay(""))
+	c.requireStartupRead()
+	c.hasRetiredLog = c.store.hasRetiredLog()
+
+	log, err := c.store.openLog(c.options.WAL)
+	c.log = log
+	c.fail(err)
+	if err != nil || log.GetHardState() == nil {
+		return
+	}
+	if c.saved, err = decodeSavedState(log.GetHardState()); err != nil {
+		c.fail(err)
+		return
+	}
+	if c.saved.engineName != "" && c.saved.engineName != c.options.Engine.Name {
+		c.fail(fmt.Errorf("the log was written by local engine %q, but the node is configured with %q",
+			c.saved.engineName, c.options.Engine.Name))
+		return
+	}
+	c.saved.engineName = c.options.Engine.Name
+	c.commitIndex = max(c.saved.commitIndex, log.GetFirstIndex()-1)
+	c.loadUncommittedConfigurations()
+	c.checkSyncCounter(isVouched)
+	if c.err == nil {
+		c.saveState()
+		c.restartEngine()
+		c.deleteReplacedLog()
+	}
+}
+
+func (c *Core) loadUncommittedConfigurations() {
+	for next, end := c.commitIndex+1, c.log.GetLastIndex()+1; next < end && c.err == nil; {
+		entries, _ := engineHost{c}.ReadEntries(next, end, maxBatchBytes) // an error sets c.err
+		for _, entry := range entries {
+			if entry.Kind == local.EntryMembership {
+				c.recordConfigurationEntry(entry.Index, entry.Data)
+			}
+			next++
+		}
+	}
+}
+
+// checkSyncCounter applies rule 1.
+func (c *Core) checkSyncCounter(isVouched bool) {
+	historyID, syncCount := c.options.SyncCounter.Load()
+	switch {
+	case c.err != nil:
+	case isVouched:
+		c.diskState = diskVerified
+		c.beginHistory()
+	case historyID == 0 || c.saved.historyID == 0:
+		// A log fresh from Bootstrap is unrelated to a counter left at its path.
+		c.diskState = diskUnverified
+		c.beginHistory()
+	case historyID == c.saved.historyID && c.log.GetSyncCount() >= syncCount:
+		c.diskState = diskVerified
+	default:
+		c.fail(fmt.Errorf("%w: it has %d syncs of history %x, and the sync counter has %d of history %x",
+			errStaleLog, c.log.GetSyncCount(), c.saved.historyID, syncCount, historyID))
+	}
+}
+
+// beginHistory detaches the log from every earlier copy of it. The sync counter
+// stays empty until a sync completes in state diskVerified.
+func (c *Core) beginHistory() {
+	c.saved.historyID = c.generateNonce()
+	c.fail(c.options.SyncCounter.Store(0, 0))
+}
+
+func (c *Core) closeLog() error {
+	if c.log == nil {
+		return nil
+	}
+	return c.log.Close()
+}
+
+// retireLog replaces the log that c.err reports as stale or damaged with an empty one.
+func (c *Core) retireLog() {
+	c.logger.Warn("retiring the company log; this node will rejoin as a learner", "cause", c.err)
+	c.err = nil
+	if c.leadership != nil {
+		c.endLeadership()
+	}
+	c.fail(c.closeLog())
+	if c.err == nil {
+		c.fail(c.store.retireLog())
+	}
+	if c.err == nil {
+		c.loadLog(false)
+	}
+}
+
+// createLog starts the empty log of a node that a leader has added as a learner.
+// Its replica id is new, so it has nothing to forget.
+func (c *Core) createLog() {
+	c.saved.engineName = c.options.Engine.Name
+	c.diskState = diskVerified
+	c.beginHistory()
+	c.logger.Info("joining the company as a learner", "replica_id", c.saved.replicaID)
+}
+
+// deleteReplacedLog deletes the retired log once its replica id has been swapped out.
+func (c *Core) deleteReplacedLog() {
+	if c.hasRetiredLog && !c.membership.IsJoint() && c.membership.IsVoter(c.saved.replicaID) {
+		c.hasRetiredLog = false
+		if err := c.store.deleteLog(retiredDirectory); err != nil {
+			c.logger.Warn("could not delete the retired company log", "error", err)
+		}
+	}
+}
+
+// hasRecoveryQuorum reports whether some nodes can speak for the company: a
+// majority with trusted disks or, which tolerates one stale disk, a majority plus one.
+func (c *Core) hasRecoveryQuorum(getResponse func(local.ReplicaID) (hasResponded, isTrusted bool)) bool {
+	return c.membership.HasQuorum(func(id local.ReplicaID) bool {
+		hasResponded, isTrusted := getResponse(id)
+		return hasResponded && isTrusted
+	}) || c.membership.HasQuorumWithMargin(1, func(id local.ReplicaID) bool {
+		hasResponded, _ := getResponse(id)
+		return hasResponded
+	})
+}
+
+// isRoundConfirmed reports whether hasRecoveryQuorum holds for the nodes that
+// answered round or a later one.
+func (c *Core) isRoundConfirmed(round uint64) bool {
+	return c.hasRecoveryQuorum(func(id local.ReplicaID) (bool, bool) {
+		answeredRound, state := c.getAnswer(id)
+		return answeredRound >= round && state != diskEmpty, state >= diskAdmitted
+	})
+}
+
+// admitUnverifiedNodes is the leader's part of rules 2 and 3.
+func (c *Core) admitUnverifiedNodes() {
+	if c.diskState != diskVerified {
+		if !c.isRoundConfirmed(1) {
+			return
+		}
+		c.markVerified("an election")
+		// The acknowledgements so far were dropped, including this node's own, so
+		// another entry has to be replicated.
+		c.callEngine(func() { c.fail(c.engine.Propose(local.EntryNoop, nil)) })
+	}
+	if c.leadership == nil {
+		return
+	}
+	for _, follower := range c.leadership.peers {
+		if follower.diskState == diskUnverified && follower.rejoinIndex == 0 && c.isRoundConfirmed(follower.rejoinRound) {
+			follower.rejoinIndex = c.log.GetLastIndex()
+			c.leadership.isRoundNeeded = true
+		}
+	}
+}
+
+// checkLogAgainstLeader retires a log that lacks an entry which the leader of
+// the current term saw it acknowledge, or whose replica id has been replaced.
+func (c *Core) checkLogAgainstLeader(m *heartbeat) {
+	switch {
+	case m.isExcluded:
+		c.fail(fmt.Errorf("%w: replica id %d is no longer a member", errStaleLog, m.replicaID))
+	case m.match.index > c.log.GetLastIndex(),
+		m.match.index > c.commitIndex && m.match.term != 0 && !c.hasEntry(m.match):
+		c.fail(fmt.Errorf("%w: it lacks index %d of term %d", errStaleLog, m.match.index, m.match.term))
+	}
+}
+
+// acceptAdmission is the follower's part of rules 2 and 3.
+func (c *Core) acceptAdmission(m *heartbeat) {
+	if c.diskState == diskUnverified && m.incarnation == c.incarnation && m.rejoinIndex != 0 {
+		c.diskState, c.rejoinIndex = diskAdmitted, m.rejoinIndex
+		c.checkRejoinProgress()
+	}
+}
+
+func (c *Core) checkRejoinProgress() {
+	if c.diskState == diskAdmitted && c.commitIndex >= c.rejoinIndex {
+		c.markVerified("the leader")
+	}
+}
+
+func (c *Core) markVerified(verifier string) {
+	c.diskState = diskVerified
+	c.writes.isNeeded = true // FinishWrite stores the sync counter
+	c.logger.Info("disk verified", "by", verifier)
+}
+
+// Vouch applies rule 4: the operator asserts that this node's log holds all that
+// it ever acknowledged, or accepts the loss of what it lacks. On a node that has
+// retired its log and has not rejoined, it reinstates that log.
+func (c *Core) Vouch() error {
+	if !c.beginStep() {
+		return ErrStopped
+	}
+	defer c.finishStep()
+	switch {
+	case c.diskState == diskVerified:
+	case c.diskState != diskEmpty && c.leadership == nil:
+		c.markVerified("an operator")
+		c.shortenElectionTimeout()
+	case c.diskState != diskEmpty:
+		c.markVerified("an operator")
+		c.restartEngine()
+	case !c.hasRetiredLog:
+		return fmt.Errorf("node %s has no log to vouch for", c.options.NodeName)
+	default:
+		c.logger.Warn("reinstating the retired company log at an operator's request")
+		if c.fail(c.closeLog()); c.err == nil {
+			c.fail(c.store.reinstateLog())
+		}
+		if c.err == nil {
+			c.loadLog(true)
+		}
+		if errors.Is(c.err, wal.ErrDamaged) {
+			return fmt.Errorf("the retired log of node %s is unusable: %w", c.options.NodeName, c.err)
+		}
+	}
+	return c.err
+}

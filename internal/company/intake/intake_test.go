@@ -1,0 +1,125 @@
+package intake
+
+import (
+	"bytes"
+	"log/slog"
+	"runtime"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+func newLeader() (*Intake, chan []byte) {
+	entries := make(chan []byte, 100)
+	intake := New(Options{Logger: slog.Default(), Propose: func(entry []byte) error {
+		entries <- entry
+		return nil
+	}})
+	intake.SetLeader(true)
+	return intake, entries
+}
+
+func makeRequest(scope contract.Scope, id string, payloadBytes int) []byte {
+	record, _ := replica.EncodeRequest(scope, replica.NewRequestKey(id), 0, []ledger.Transaction{{Payload: make([]byte, payloadBytes)}})
+	return record
+}
+
+// advanceTime moves the test's fake clock, and lets the timer's work finish.
+func advanceTime(duration time.Duration) {
+	time.Sleep(duration)
+	synctest.Wait()
+}
+
+func TestIdleLeaderProposesAtOnceAndABusyOneGathers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		intake, entries := newLeader()
+		for range maxInFlightCount {
+			intake.AddRequest(makeRequest(contract.Private, "early", 0))
+			require.Len(t, entries, 1)
+			<-entries
+		}
+		private, shared := makeRequest(contract.Private, "private", 0), makeRequest(contract.Shared, "shared", 0)
+		intake.AddRequest(private)
+		intake.AddRequest(shared)
+		intake.AddAgentRecord([]byte("vote"), true)
+		advanceTime(lossTimeout / 2)
+		require.Empty(t, entries)
+
+		intake.HandleApplied()
+		advanceTime(0)
+		require.True(t, bytes.HasSuffix(<-entries, bytes.Join([][]byte{[]byte("vote"), shared, private}, nil)))
+	})
+}
+
+func TestAgentRecordIsNotPacedAndOnlyAVoteFormsABatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		intake, entries := newLeader()
+		addAgentRecord := func(hasVote bool) []byte {
+			intake.AddAgentRecord([]byte("record"), hasVote)
+			require.Len(t, entries, 1)
+			intake.HandleApplied()
+			return <-entries
+		}
+		for range 2 * burstCount {
+			addAgentRecord(true)
+		}
+		intake.AddRequest(makeRequest(contract.Shared, "handoff", 0))
+		require.Empty(t, entries)
+		require.NotContains(t, string(addAgentRecord(false)), "handoff")
+		require.Contains(t, string(addAgentRecord(true)), "handoff")
+
+		intake.AddRequest(makeRequest(contract.Shared, "handoff", 0))
+		advanceTime(entriesPerBatch * maxEntryInterval)
+		require.Len(t, entries, 1, "with no further vote, the batch has an entry of its own")
+	})
+}
+
+func TestLostEntriesDoNotBlockLaterOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		intake, entries := newLeader()
+		for range maxInFlightCount + 1 {
+			intake.AddRequest(makeRequest(contract.Private, "id", 0))
+		}
+		advanceTime(lossTimeout)
+		require.Len(t, entries, maxInFlightCount+1)
+	})
+}
+
+func TestQueueIsBoundedAndEndsWithTheTerm(t *testing.T) {
+	// A pooled Zstandard encoder has a channel of this test's bubble. Two collections empty every sync.Pool.
+	defer runtime.GC()
+	defer runtime.GC()
+	synctest.Test(t, func(t *testing.T) {
+		intake, entries := newLeader()
+		record := makeRequest(contract.Private, "id", maxClassBytes)
+		for count := 0; intake.AddRequest(record); count++ {
+			require.LessOrEqual(t, count, maxQueuedBytes/maxClassBytes+maxInFlightCount)
+			advanceTime(0)
+		}
+		intake.SetLeader(false)
+		require.False(t, intake.AddRequest(record))
+		advanceTime(2 * lossTimeout)
+		require.Len(t, entries, maxInFlightCount)
+	})
+}
+
+func TestMinIntervalDelaysAnEntryAfterABurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		intake, entries := newLeader()
+		intake.options.MinInterval = 5 * minEntryInterval
+		for range burstCount + 1 {
+			intake.AddRequest(makeRequest(contract.Private, "id", 0))
+			intake.HandleApplied()
+		}
+		advanceTime(4 * minEntryInterval)
+		require.Len(t, entries, burstCount)
+		advanceTime(minEntryInterval)
+		require.Len(t, entries, burstCount+1)
+	})
+}

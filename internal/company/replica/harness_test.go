@@ -1,0 +1,177 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consensus/global"
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/governance"
+	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/state"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+const requestWindow = time.Hour
+
+// epochContract is a private contract whose output is the epoch in which it runs.
+type epochContract struct{}
+
+func (epochContract) Name() string          { return "epoch" }
+func (epochContract) Scope() contract.Scope { return contract.Private }
+
+func (epochContract) Apply(ctx *contract.Context, _ []byte) contract.Outcome {
+	return contract.Outcome{Output: []byte{byte(ctx.Config.Epoch)}}
+}
+
+// harness drives the replica of company0, and plays its leader and agent.
+type harness struct {
+	*testing.T
+	consortium *consortiumtest.Consortium
+	fs         *vfs.MemFS
+	replica    *replica.Replica
+	log        [][]byte
+	stamp      replica.Stamp
+	barrier    uint64
+	sequence   uint64
+}
+
+func newHarness(t *testing.T) *harness {
+	h := &harness{
+		T: t, consortium: consortiumtest.New("pbft", 4, 1), fs: vfs.NewCrashableMem(),
+		stamp: replica.Stamp{Time: time.Now(), RequestWindow: requestWindow},
+	}
+	h.open()
+	t.Cleanup(func() { require.NoError(t, h.replica.Close()) })
+	return h
+}
+
+func (h *harness) open() {
+	contracts, err := execution.NewRegistry(records.Contract{}, custody.Contract{}, governance.Contract{}, epochContract{})
+	require.NoError(h, err)
+	secret := ledger.NewSecret([32]byte{1})
+	h.replica, err = replica.Open(replica.Options{
+		Company: "company0", Genesis: h.consortium.Config, Secret: secret, Contracts: contracts,
+		CheckEngine: func(*consortium.Config) error { return nil },
+		IsAwaited:   func(replica.RequestKey) bool { return true },
+		OpenStorage: func() (*storage.Storage, error) {
+			return storage.Open(h.fs, "ledger", storage.Options{Secret: secret, State: state.Options{DisableBackgroundWork: true}})
+		},
+	})
+	require.NoError(h, err)
+}
+
+// crashAndReplay drops what is not synced, and applies the whole log again.
+func (h *harness) crashAndReplay() {
+	survivor := h.fs.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(h, h.replica.Close())
+	h.fs = survivor
+	h.open()
+	for index, data := range h.log {
+		_, err := h.replica.Apply(uint64(index+1), data)
+		require.NoError(h, err)
+	}
+}
+
+func (h *harness) tryApply(records ...[]byte) (replica.Output, error) {
+	data := replica.EncodeLogEntry(h.stamp, records)
+	h.log, h.stamp.Elapsed = append(h.log, data), 0
+	return h.replica.Apply(uint64(len(h.log)), data)
+}
+
+func (h *harness) apply(records ...[]byte) replica.Output {
+	output, err := h.tryApply(records...)
+	require.NoError(h, err)
+	return output
+}
+
+// advanceTime moves both clocks of the leader, and applies an empty entry.
+func (h *harness) advanceTime(duration time.Duration) {
+	h.stamp.Time, h.stamp.Elapsed = h.stamp.Time.Add(duration), duration
+	h.apply()
+}
+
+func (h *harness) applyBarrier() agentlog.BarrierApplied {
+	event := h.apply(encodeAgentRecord(agentlog.Record{Nonce: 1})).Agent[0].(agentlog.BarrierApplied)
+	h.barrier, h.sequence = event.Barrier, 0
+	return event
+}
+
+func (h *harness) makeNextRecord(record agentlog.Record) []byte {
+	h.sequence++
+	record.Barrier, record.Sequence = h.barrier, h.sequence
+	return encodeAgentRecord(record)
+}
+
+func (h *harness) weave(slot uint64, batches ...ledger.Batch) replica.Output {
+	block := global.NewBlock(slot, ledger.Block{Time: h.stamp.Time.UnixMilli(), Batches: batches}.Encode())
+	return h.apply(h.makeNextRecord(agentlog.Record{Weaves: []agentlog.Weave{{Block: block}}}))
+}
+
+func (h *harness) getProgress() replica.Progress {
+	progress, err := h.replica.GetProgress()
+	require.NoError(h, err)
+	return progress
+}
+
+func (h *harness) readEntries(scope contract.Scope) (entries []ledger.Entry) {
+	require.NoError(h, h.replica.Query(h.Context(), func(query *replica.Query) (err error) {
+		entries, err = query.ReadEntries(scope, 0, 1000)
+		return err
+	}))
+	return entries
+}
+
+func encodeAgentRecord(record agentlog.Record) []byte {
+	return replica.AppendAgentRecord(nil, record.Encode())
+}
+
+func encodeRequest(scope contract.Scope, id string, transactions ...ledger.Transaction) []byte {
+	record, _ := replica.EncodeRequest(scope, replica.NewRequestKey(id), 0, transactions)
+	return record
+}
+
+func (h *harness) makeTransaction(name string, operation interface{ Encode() ([]byte, error) }) ledger.Transaction {
+	payload, err := operation.Encode()
+	require.NoError(h, err)
+	return ledger.Transaction{Contract: name, Payload: payload}
+}
+
+func (h *harness) makePut(id, value string) []byte {
+	operation := records.Operation{Writes: []records.Write{{Key: "booking", Value: []byte(value)}}}
+	transactions := []ledger.Transaction{h.makeTransaction(records.Name, operation)}
+	record, _ := replica.EncodeRequest(contract.Private, replica.NewRequestKey(id), h.getProgress().OpenExpiryBucket, transactions)
+	return record
+}
+
+func (h *harness) makeRegistration() ledger.Transaction {
+	return h.makeTransaction(custody.Name, custody.Operation{Kind: custody.KindRegister, Container: "CSQU3054383"})
+}
+
+func makeBatch(origin string, number uint64, transactions ...ledger.Transaction) ledger.Batch {
+	batch := ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: origin, Number: number, TransactionCount: len(transactions)}}
+	for _, transaction := range transactions {
+		batch.Body = ledger.AppendTransaction(batch.Body, transaction)
+	}
+	return batch
+}
+
+func findEvent[Event agentlog.Event](t *testing.T, output replica.Output) (found Event) {
+	for _, event := range output.Agent {
+		if found, isFound := event.(Event); isFound {
+			return found
+		}
+	}
+	t.Fatalf("no %T among %v", found, output.Agent)
+	return found
+}

@@ -1,0 +1,238 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// A company log entry is:
+//
+//	the version byte, and a Stamp as three varints of milliseconds
+//	a list of frames, each the length of its data and then its Zstandard bytes
+//	the uncompressed length of the rest if that is an S2 block, and otherwise 0
+//	records, up to the entry's end
+//
+// If there are frames, their data is the transaction lists of the private
+// requests, in order, and the records omit those lists. A frame ends between
+// two transactions and holds no request id, so the private chain stores it
+// unchanged. See journal/precompressed-blocks.md.
+const logEntryVersion = 1
+
+const (
+	// minFramedBytes of private transactions go into frames. Smaller frames
+	// compress too badly to be kept for good.
+	minFramedBytes = 12 << 10
+	// minCompressedBytes of the remaining records are compressed: from this
+	// size on, that can save a block of the write-ahead log.
+	minCompressedBytes = 6 << 10
+	// maxChunkBytes of a frame are compressed at once, so that several goroutines
+	// can share a large value. An entry gets a goroutine for each maxChunkBytes,
+	// up to maxCompressorCount.
+	maxChunkBytes      = 128 << 10
+	maxCompressorCount = 4
+	// maxRecordsBytes is above the size of any entry that the log accepts.
+	maxRecordsBytes = 128 << 20
+)
+
+// Stamp is the leader's view of time when it proposed a log entry.
+type Stamp struct {
+	// Time is the wall clock. It dates entries and UUIDv7 request ids.
+	Time time.Time
+	// Elapsed is the monotonic time since this leader's previous entry. Only
+	// its sum expires request ids, so a clock that jumps forgets nothing.
+	Elapsed time.Duration
+	// RequestWindow is how long a request id is remembered.
+	RequestWindow time.Duration
+}
+
+// stampMilliseconds is a decoded Stamp.
+type stampMilliseconds struct{ time, elapsed, window int64 }
+
+// logEntryEncoder is the scratch space of EncodeLogEntry.
+type logEntryEncoder struct {
+	// records and transactions are the two parts of the entry, uncompressed.
+	records, transactions []byte
+	// compressedChunks holds reusable output buffers, by chunk index.
+	compressedChunks [][]byte
+	encoded          []byte
+}
+
+var logEntryEncoderPool = sync.Pool{New: func() any { return new(logEntryEncoder) }}
+
+// EncodeLogEntry returns the log entry that holds records.
+func EncodeLogEntry(stamp Stamp, records [][]byte) []byte {
+	encoder, _ := logEntryEncoderPool.Get().(*logEntryEncoder)
+	defer logEntryEncoderPool.Put(encoder)
+	var frames [][]byte
+	if encoder.splitRecords(records) && len(encoder.transactions) >= minFramedBytes {
+		frames = splitFrames(encoder.transactions)
+	} else {
+		encoder.records = encoder.records[:0]
+		for _, record := range records {
+			encoder.records = append(encoder.records, record...)
+		}
+	}
+
+	encoded := append(encoder.encoded[:0], logEntryVersion)
+	for _, number := range []int64{stamp.Time.UnixMilli(), stamp.Elapsed.Milliseconds(), stamp.RequestWindow.Milliseconds()} {
+		encoded = codec.AppendInt(encoded, number)
+	}
+	encoded = encoder.appendFrames(encoded, frames)
+	if len(encoder.records) < minCompressedBytes {
+		encoder.encoded = append(codec.AppendCount(encoded, 0), encoder.records...)
+	} else {
+		encoder.encoded = chain.CodecS2.AppendCompressed(codec.AppendCount(encoded, len(encoder.records)), encoder.records)
+	}
+	return bytes.Clone(encoder.encoded)
+}
+
+// splitRecords separates the private transaction lists from the rest of
+// records. It returns false if records are too short for frames, or malformed.
+func (e *logEntryEncoder) splitRecords(records [][]byte) bool {
+	byteCount := 0
+	for _, data := range records {
+		byteCount += len(data)
+	}
+	if byteCount < minFramedBytes {
+		return false
+	}
+	e.records, e.transactions = e.records[:0], e.transactions[:0]
+	for _, data := range records {
+		for reader := codec.NewReader(data); reader.Len() > 0; {
+			record := reader.GetUnread()
+			var privateBody []byte
+			switch reader.ReadUint8() {
+			case recordPrivate:
+				privateBody = readRequest(reader, reader, contract.Private).Body
+			case recordShared:
+				readRequest(reader, reader, contract.Shared)
+			case recordAgent:
+				reader.ReadBytes()
+			default:
+				return false
+			}
+			if reader.Err() != nil {
+				return false
+			}
+			e.records = append(e.records, record[:len(record)-reader.Len()-len(privateBody)]...)
+			e.transactions = append(e.transactions, privateBody...)
+		}
+	}
+	return true
+}
+
+// splitFrames cuts a well-formed transaction list into parts of about equal
+// length, as near to that of a chain block as their count allows.
+func splitFrames(transactions []byte) (frames [][]byte) {
+	for len(transactions) > 0 {
+		frameCount := (len(transactions) + chain.DefaultBlockBytes/2) / chain.DefaultBlockBytes
+		if frameCount <= 1 {
+			return append(frames, transactions)
+		}
+		reader := codec.NewReader(transactions)
+		for maxRestBytes := len(transactions) - len(transactions)/frameCount; reader.Len() > maxRestBytes; {
+			ledger.ReadTransaction(reader)
+		}
+		end := len(transactions) - reader.Len()
+		frames, transactions = append(frames, transactions[:end]), transactions[end:]
+	}
+	return frames
+}
+
+// appendFrames appends the list of frames. The chunks of one frame decompress
+// as their concatenation.
+func (e *logEntryEncoder) appendFrames(destination []byte, frames [][]byte) []byte {
+	var chunks [][]byte
+	for _, frame := range frames {
+		chunks = slices.AppendSeq(chunks, slices.Chunk(frame, maxChunkBytes))
+	}
+	compressed := e.compressChunks(chunks)
+	destination = codec.AppendCount(destination, len(frames))
+	for _, frame := range frames {
+		chunkCount, compressedBytes := (len(frame)+maxChunkBytes-1)/maxChunkBytes, 0
+		for _, chunk := range compressed[:chunkCount] {
+			compressedBytes += len(chunk)
+		}
+		destination = codec.AppendCount(codec.AppendCount(destination, len(frame)), compressedBytes)
+		for _, chunk := range compressed[:chunkCount] {
+			destination = append(destination, chunk...)
+		}
+		compressed = compressed[chunkCount:]
+	}
+	return destination
+}
+
+// compressChunks returns the compressed form of each chunk, valid until the next call.
+func (e *logEntryEncoder) compressChunks(chunks [][]byte) [][]byte {
+	if len(chunks) == 0 {
+		return nil
+	}
+	for len(e.compressedChunks) < len(chunks) {
+		e.compressedChunks = append(e.compressedChunks, nil)
+	}
+	var takenCount atomic.Int32
+	compressRemaining := func() {
+		for index := int(takenCount.Add(1)) - 1; index < len(chunks); index = int(takenCount.Add(1)) - 1 {
+			e.compressedChunks[index] = chain.CodecZstd.AppendCompressed(e.compressedChunks[index][:0], chunks[index])
+		}
+	}
+	var compressors sync.WaitGroup
+	for range min(len(e.transactions)/maxChunkBytes, maxCompressorCount) - 1 {
+		compressors.Go(compressRemaining)
+	}
+	compressRemaining()
+	compressors.Wait()
+	return e.compressedChunks[:len(chunks)]
+}
+
+// logEntry is a decoded log entry.
+type logEntry struct {
+	stamp   stampMilliseconds
+	records []byte
+	// frames is empty if records include the private transaction lists.
+	// Otherwise transactions is the data of all frames.
+	frames       []chain.Source
+	transactions []byte
+}
+
+// ExtractRecords returns the concatenated, uncompressed records of a log entry,
+// without the private transactions that are in its frames.
+func ExtractRecords(data []byte) ([]byte, error) {
+	var entry logEntry
+	err := entry.decode(data)
+	return entry.records, err
+}
+
+// decode replaces the contents of e. It reuses the buffer of transactions, and
+// never that of records, which the caller may keep.
+func (e *logEntry) decode(data []byte) (err error) {
+	reader := codec.NewReader(data)
+	reader.ReadVersion("log entry", logEntryVersion)
+	e.stamp = stampMilliseconds{time: reader.ReadInt(), elapsed: reader.ReadInt(), window: reader.ReadInt()}
+	clear(e.frames)
+	e.frames, e.transactions = e.frames[:0], e.transactions[:0]
+	for count := reader.ReadCount(reader.Len()); count > 0 && reader.Err() == nil; count-- {
+		start := len(e.transactions)
+		length, compressed := reader.ReadSize(maxRecordsBytes-start), reader.ReadBytes()
+		if e.transactions, err = chain.CodecZstd.AppendDecompressed(e.transactions, compressed, length); err != nil {
+			return fmt.Errorf("%w: frame %d: %w", codec.ErrMalformed, len(e.frames), err)
+		}
+		e.frames = append(e.frames, chain.Source{Data: e.transactions[start:], Compressed: compressed})
+	}
+	length := reader.ReadSize(maxRecordsBytes)
+	if e.records = reader.ReadRest(); length > 0 {
+		if e.records, err = chain.CodecS2.AppendDecompressed(nil, e.records, length); err != nil {
+			return fmt.Errorf("%w: records: %w", codec.ErrMalformed, err)
+		}
+	}
+	return reader.Finish()
+}

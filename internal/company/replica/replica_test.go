@@ -1,0 +1,200 @@
+package replica_test
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consensus/global"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/governance"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+func makeUUIDv7(at time.Time) string {
+	id := uuid.Must(uuid.NewV7())
+	copy(id[:6], binary.BigEndian.AppendUint64(nil, uint64(at.UnixMilli()))[2:])
+	return id.String()
+}
+
+func TestRepeatedRequestTakesEffectOnce(t *testing.T) {
+	h := newHarness(t)
+	first := h.apply(h.makePut("a", "1")).Requests[0]
+	require.Len(t, first.Outcomes, 1)
+	size := h.getProgress().PrivateSize
+	output := h.apply(h.makePut("a", "1"), h.makePut("a", "2"))
+	require.Equal(t, first.RequestState, output.Requests[0].RequestState)
+	require.Equal(t, first.RequestState, output.Requests[1].RequestState)
+	require.Equal(t, size, output.Progress.PrivateSize)
+
+	shared := encodeRequest(contract.Shared, "b", h.makeRegistration())
+	require.Equal(t, 1, findEvent[agentlog.BatchCreated](t, h.apply(shared, shared)).Batch.TransactionCount)
+	require.Empty(t, h.apply(shared).Agent)
+}
+
+func TestRequestIDsExpireByElapsedTime(t *testing.T) {
+	h := newHarness(t)
+	dated := makeUUIDv7(h.stamp.Time)
+	firstIndex := h.apply(h.makePut("named", "1"), h.makePut(dated, "1")).Requests[0].FirstIndex
+	h.advanceTime(time.Second)
+	h.advanceTime(requestWindow - time.Second)
+	require.Equal(t, firstIndex, h.apply(h.makePut("named", "1")).Requests[0].FirstIndex)
+	h.advanceTime(2 * time.Second)
+	require.Greater(t, h.apply(h.makePut("named", "1")).Requests[0].FirstIndex, firstIndex)
+	require.Equal(t, replica.PhaseExpired, h.apply(h.makePut(dated, "1")).Requests[0].Phase)
+
+	h.stamp.Time = h.stamp.Time.Add(-requestWindow)
+	require.Equal(t, replica.PhaseExpired, h.apply(h.makePut(dated, "1")).Requests[0].Phase, "after the clock jumped back")
+}
+
+func TestClockJumpForgetsNoRequest(t *testing.T) {
+	h := newHarness(t)
+	first := h.apply(h.makePut("a", "1")).Requests[0]
+	h.advanceTime(time.Second)
+	now := h.stamp.Time
+	h.stamp.Time = now.AddDate(70, 0, 0)
+	require.Equal(t, first.RequestState, h.apply(h.makePut("a", "1")).Requests[0].RequestState)
+	h.stamp.Time = now
+	require.Equal(t, replica.PhaseApplied, h.apply(h.makePut(makeUUIDv7(now), "1")).Requests[0].Phase)
+}
+
+// A node sends a request again when the leader changes, so one call can put two copies in the log.
+func TestRequestRefusedAsExpiredNeverRuns(t *testing.T) {
+	h := newHarness(t)
+	now := h.stamp.Time
+	put := h.makePut(makeUUIDv7(now), "1")
+	h.stamp.Time = now.Add(2 * requestWindow)
+	require.Equal(t, replica.PhaseExpired, h.apply(put).Requests[0].Phase)
+	h.stamp.Time = now
+	require.Equal(t, replica.PhaseExpired, h.apply(put).Requests[0].Phase, "under a leader with a correct clock")
+	h.advanceTime(time.Second)
+	h.advanceTime(2 * requestWindow)
+	h.stamp.Time = now
+	require.Equal(t, replica.PhaseExpired, h.apply(put).Requests[0].Phase, "after the id is forgotten")
+}
+
+func TestFenceDropsRecordsOfAnOldBarrierOrAfterAGap(t *testing.T) {
+	h := newHarness(t)
+	h.applyBarrier()
+	write := agentlog.Record{Writes: []global.Write{{Key: 1, Value: []byte("vote")}}}
+	deposed := h.makeNextRecord(write)
+	h.applyBarrier()
+	require.False(t, findEvent[agentlog.RecordApplied](t, h.apply(deposed)).IsAccepted)
+	h.sequence++
+	require.False(t, findEvent[agentlog.RecordApplied](t, h.apply(h.makeNextRecord(write))).IsAccepted)
+	require.Empty(t, h.applyBarrier().Writes)
+	require.True(t, findEvent[agentlog.RecordApplied](t, h.apply(h.makeNextRecord(write))).IsAccepted)
+	require.Equal(t, write.Writes, h.applyBarrier().Writes)
+}
+
+func TestApplyTakesOnlyAnOriginsNextBatch(t *testing.T) {
+	h := newHarness(t)
+	h.applyBarrier()
+	first, conflicting, second := makeBatch("company1", 1, h.makeRegistration()), makeBatch("company1", 1), makeBatch("company1", 2)
+	output := h.weave(1, second, first, conflicting, makeBatch("stranger", 1), second, first)
+	require.Equal(t, []ledger.BatchHeader{first.BatchHeader, second.BatchHeader}, findEvent[agentlog.SlotApplied](t, output).Batches)
+	require.Equal(t, uint64(3), output.Progress.Applied.Size)
+	require.Equal(t, uint64(1), h.weave(3, makeBatch("company1", 3)).Progress.Applied.Slot, "slot 2 is missing")
+}
+
+func TestDisplacedBatchTakesANewNumber(t *testing.T) {
+	h := newHarness(t)
+	h.applyBarrier()
+	own := findEvent[agentlog.BatchCreated](t, h.apply(encodeRequest(contract.Shared, "a", h.makeRegistration()))).Batch
+	output := h.weave(1, makeBatch("company0", 1))
+	require.Empty(t, output.Requests)
+	renumbered := findEvent[agentlog.BatchCreated](t, output).Batch
+	require.Equal(t, uint64(2), renumbered.Number)
+	require.Equal(t, own.Body, renumbered.Body)
+	require.True(t, h.weave(2, renumbered).Requests[0].Outcomes[0].IsCommitted())
+}
+
+func TestEpochEndsWithTheApprovingSlot(t *testing.T) {
+	h := newHarness(t)
+	h.applyBarrier()
+	faultCount := 0
+	proposal := h.makeTransaction(governance.Name, governance.Operation{Kind: governance.KindPropose, Change: governance.Change{FaultCount: &faultCount}})
+	output := h.weave(1, makeBatch("company1", 1, proposal), makeBatch("company2", 1, proposal), makeBatch("company3", 1, proposal))
+	last := findEvent[agentlog.SlotApplied](t, output)
+	require.Equal(t, uint64(1), last.NextConfig.Epoch)
+	require.Equal(t, last.Checkpoint, h.weave(2, makeBatch("company1", 2)).Progress.Applied)
+
+	require.NoError(t, h.replica.BeginFlush()())
+	h.crashAndReplay()
+	output = h.apply(h.makeNextRecord(agentlog.Record{Certificates: []ledger.Certificate{{Checkpoint: last.Checkpoint}}}))
+	require.Equal(t, 0, findEvent[agentlog.EpochStarted](t, output).Config.FaultCount)
+	require.Equal(t, last.Checkpoint, h.weave(2, makeBatch("company1", 2)).Progress.Applied, "a weave of epoch 0")
+	entries := h.readEntries(contract.Shared)
+	require.Equal(t, last.NextConfig.Encode(), entries[len(entries)-1].Config)
+}
+
+// The ledger does not record when a certificate arrived, so an audit could not reproduce an outcome that depends on it.
+func TestPrivateTransactionSeesTheConfigurationAtItsPosition(t *testing.T) {
+	h := newHarness(t)
+	h.applyBarrier()
+	readEpoch := func(requestID string) []byte {
+		return h.apply(encodeRequest(contract.Private, requestID, ledger.Transaction{Contract: "epoch"})).Requests[0].Outcomes[0].Output
+	}
+	require.Equal(t, []byte{0}, readEpoch("before the slot"))
+	proposal := h.makeTransaction(governance.Name, governance.Operation{Kind: governance.KindPropose, Change: governance.Change{FaultCount: new(0)}})
+	h.weave(1, makeBatch("company1", 1, proposal), makeBatch("company2", 1, proposal), makeBatch("company3", 1, proposal))
+	require.Equal(t, []byte{1}, readEpoch("before the certificate"))
+	require.NoError(t, h.replica.BeginFlush()())
+	h.crashAndReplay()
+	require.Equal(t, []byte{1}, readEpoch("after a restart"))
+}
+
+func TestCertificateOfAnotherChainStopsTheReplica(t *testing.T) {
+	h := newHarness(t)
+	h.applyBarrier()
+	checkpoint := h.weave(1).Progress.Applied
+	checkpoint.Root[0]++
+	_, err := h.tryApply(h.makeNextRecord(agentlog.Record{Certificates: []ledger.Certificate{{Checkpoint: checkpoint}}}))
+	require.ErrorIs(t, err, replica.ErrDiverged)
+}
+
+func TestCrashAtAnyFlushRebuildsTheSameLedger(t *testing.T) {
+	const stepCount = 7
+	for flushStep := range stepCount {
+		h := newHarness(t)
+		var batch ledger.Batch
+		for index, step := range [stepCount]func(){
+			func() { h.applyBarrier() },
+			func() { h.apply(h.makePut("a", "1")) },
+			func() {
+				batch = findEvent[agentlog.BatchCreated](t, h.apply(encodeRequest(contract.Shared, "b", h.makeRegistration()))).Batch
+			},
+			func() { h.apply(h.makeNextRecord(agentlog.Record{Blocks: []global.Block{global.NewBlock(2, nil)}})) },
+			func() { h.weave(1, batch) },
+			func() { h.apply(encodeRequest(contract.Shared, "c", h.makeRegistration())) },
+			func() { h.apply(h.makePut("a", "1"), h.makePut("d", "2")) },
+		} {
+			if step(); index == flushStep {
+				require.NoError(t, h.replica.BeginFlush()())
+			}
+		}
+		snapshot := h.applyBarrier().Snapshot
+		private, shared := h.readEntries(contract.Private), h.readEntries(contract.Shared)
+		h.crashAndReplay()
+		require.Equal(t, private, h.readEntries(contract.Private))
+		require.Equal(t, shared, h.readEntries(contract.Shared))
+		require.Equal(t, snapshot, h.applyBarrier().Snapshot)
+	}
+}
+
+func FuzzApply(f *testing.F) {
+	f.Add(encodeAgentRecord(agentlog.Record{Nonce: 1}))
+	f.Add(encodeRequest(contract.Shared, "a", ledger.Transaction{Contract: "custody", Payload: []byte{1, 1}}))
+	f.Add(encodeRequest(contract.Private, uuid.Nil.String(), ledger.Transaction{Contract: "records", Payload: []byte{1}}))
+	f.Fuzz(func(t *testing.T, record []byte) {
+		h := newHarness(t)
+		if output, err := h.tryApply(record); err == nil {
+			require.Equal(t, uint64(1), output.Progress.AppliedIndex)
+		}
+	})
+}

@@ -1,0 +1,250 @@
+// Package service is what one node offers its company's clients, apart from any
+// wire protocol: writes with their outcomes, and reads of the node's own prefix.
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// CertificateTimeout bounds each wait of a read for a certificate.
+const CertificateTimeout = 5 * time.Second
+
+// Every refusal wraps one of these errors. A refused call wrote nothing.
+var (
+	// ErrInvalid: the request is wrong, and repeating it cannot help.
+	ErrInvalid = errors.New("invalid request")
+	// ErrUnavailable: this node does not serve now; another one may.
+	ErrUnavailable = errors.New("node is unavailable")
+	// ErrOverloaded: a limit is reached; the same request may pass later.
+	ErrOverloaded = errors.New("node is overloaded")
+	// ErrRequestConflict: the request id was used for other contents.
+	ErrRequestConflict = errors.New("request id was used for other contents")
+	// ErrRequestExpired: the UUIDv7 id is older than the window, and any earlier
+	// outcome is forgotten.
+	ErrRequestExpired = errors.New("request id has expired")
+	// ErrRequestNotFound is not final: the request may be on its way.
+	ErrRequestNotFound = errors.New("request id is not known")
+)
+
+// Options configure a Service.
+type Options struct {
+	Contracts     execution.Registry
+	RequestWindow time.Duration
+	// SendToLeader passes a request record to the company's leader without
+	// blocking. The record may be lost.
+	SendToLeader func(record []byte)
+	// ReadIndex returns a log index that covers everything committed before the call.
+	ReadIndex func(context.Context) (uint64, error)
+	// CheckWritable returns an error that wraps ErrOverloaded or ErrUnavailable
+	// while writes must be refused, as on a nearly full disk. It may be nil.
+	CheckWritable func() error
+}
+
+// Service serves clients from one replica. It is safe for concurrent use.
+type Service struct {
+	options  Options
+	replica  *replica.Replica
+	progress atomic.Pointer[replica.Progress]
+	// certifiedSize is the highest argument of HandleCertified.
+	certifiedSize atomic.Uint64
+	// unavailable holds the reason why the node does not serve, or nil.
+	unavailable atomic.Pointer[error]
+
+	changeMutex sync.Mutex
+	changed     chan struct{}
+
+	pending pendingRequests
+}
+
+// New returns a Service that is unavailable until Attach and SetAvailable.
+func New(options Options) *Service {
+	service := &Service{options: options}
+	service.pending.init()
+	service.SetUnavailable("it is starting")
+	return service
+}
+
+// Attach gives the service its replica, whose Options.IsAwaited is the
+// service's IsAwaited. It is called once, before any other use.
+func (s *Service) Attach(attached *replica.Replica) error {
+	s.replica = attached
+	return s.HandleReload()
+}
+
+// SetUnavailable refuses new calls with reason. Writes in flight go on.
+func (s *Service) SetUnavailable(reason string) {
+	err := fmt.Errorf("%w: %s", ErrUnavailable, reason)
+	s.unavailable.Store(&err)
+	s.notifyChange()
+}
+
+// SetAvailable starts serving. The replica must have applied a read index that
+// was obtained since the node started or the replica was reloaded.
+func (s *Service) SetAvailable() { s.unavailable.Store(nil) }
+
+// CheckAvailable returns an error that wraps ErrUnavailable unless the node serves.
+func (s *Service) CheckAvailable() error {
+	if err := s.unavailable.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// GetContracts returns the contracts of the node.
+func (s *Service) GetContracts() execution.Registry { return s.options.Contracts }
+
+// GetProgress returns the replica's progress, without taking a lock. It covers
+// every result that the service has returned for a write.
+func (s *Service) GetProgress() *replica.Progress { return s.progress.Load() }
+
+// HandleApplied takes the output of each log entry, in order.
+func (s *Service) HandleApplied(output replica.Output) {
+	progress := output.Progress
+	s.progress.Store(&progress)
+	s.notifyChange()
+	s.settleRequests(output.Requests)
+}
+
+// HandleCertified answers the shared requests below sharedSize, whose verified
+// certificate the leader's agent holds, without waiting for its commit. One
+// goroutine at a time calls it.
+func (s *Service) HandleCertified(sharedSize uint64) {
+	s.certifiedSize.Store(max(sharedSize, s.certifiedSize.Load()))
+	s.settleRequests(nil)
+}
+
+// GetCertifiedSize returns how many shared entries of progress are known to have
+// a certificate, committed or not.
+func (s *Service) GetCertifiedSize(progress *replica.Progress) uint64 {
+	return max(progress.Certificate.Size, min(s.certifiedSize.Load(), progress.Applied.Size))
+}
+
+// WaitForCertificate waits until the committed certificate covers every shared
+// write that the node has acknowledged. It fails as WaitForProgress does.
+func (s *Service) WaitForCertificate(ctx context.Context) error {
+	acknowledgedSize := s.certifiedSize.Load()
+	_, err := s.WaitForProgress(ctx, func(progress *replica.Progress) bool { return progress.Certificate.Size >= acknowledgedSize })
+	return err
+}
+
+// HandleReload reports that the replica has skipped log entries.
+func (s *Service) HandleReload() error {
+	progress, err := s.replica.GetProgress()
+	if err != nil {
+		return err
+	}
+	s.HandleApplied(replica.Output{Progress: progress})
+	s.resendRequests(func(*pendingRequest) bool { return true })
+	return nil
+}
+
+func (s *Service) notifyChange() {
+	s.changeMutex.Lock()
+	defer s.changeMutex.Unlock()
+	if s.changed != nil {
+		close(s.changed)
+		s.changed = nil
+	}
+}
+
+func (s *Service) getChangeChannel() <-chan struct{} {
+	s.changeMutex.Lock()
+	defer s.changeMutex.Unlock()
+	if s.changed == nil {
+		s.changed = make(chan struct{})
+	}
+	return s.changed
+}
+
+// WaitForProgress returns the first progress that satisfies isReached. It fails
+// when ctx ends, or the node is or becomes unavailable.
+func (s *Service) WaitForProgress(ctx context.Context, isReached func(*replica.Progress) bool) (*replica.Progress, error) {
+	return s.waitForProgress(ctx, isReached, s.CheckAvailable)
+}
+
+func (s *Service) waitForProgress(ctx context.Context, isReached func(*replica.Progress) bool, check func() error) (*replica.Progress, error) {
+	for changed := (<-chan struct{})(nil); ; changed = s.getChangeChannel() {
+		if err := check(); err != nil {
+			return nil, err
+		}
+		if progress := s.GetProgress(); isReached(progress) {
+			return progress, nil
+		}
+		if changed != nil {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}
+	}
+}
+
+// WaitForReadIndex waits until the replica has applied everything that its
+// company committed before the call, whether or not the node is available.
+func (s *Service) WaitForReadIndex(ctx context.Context) error {
+	index, err := s.options.ReadIndex(ctx)
+	if err != nil {
+		return fmt.Errorf("%w: no read index: %w", ErrUnavailable, err)
+	}
+	_, err = s.waitForProgress(ctx, func(progress *replica.Progress) bool { return progress.AppliedIndex >= index }, ctx.Err)
+	return err
+}
+
+// Consistency says how recent a read must be. The zero value reads the node's
+// own prefix.
+type Consistency struct {
+	// MinimumPositions must all be applied.
+	MinimumPositions []ledger.Position
+	// IsLinearizable covers everything that the company committed before the call.
+	IsLinearizable bool
+}
+
+// Query waits until the node satisfies consistency, then calls read as
+// replica.Query does.
+func (s *Service) Query(ctx context.Context, consistency Consistency, read func(*replica.Query) error) error {
+	if err := s.CheckAvailable(); err != nil {
+		return err
+	}
+	if consistency.IsLinearizable {
+		if err := s.WaitForReadIndex(ctx); err != nil {
+			return err
+		}
+	}
+	for _, position := range consistency.MinimumPositions {
+		scope, err := s.GetProgress().ResolvePosition(position)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+		if _, err := s.WaitForProgress(ctx, func(progress *replica.Progress) bool { return progress.GetSize(scope) > position.Index }); err != nil {
+			return err
+		}
+	}
+	return s.queryReplica(ctx, func(query *replica.Query) error {
+		// A reload can follow the first check, but none starts during a query.
+		if err := s.CheckAvailable(); err != nil {
+			return err
+		}
+		return read(query)
+	})
+}
+
+func (s *Service) queryReplica(ctx context.Context, read func(*replica.Query) error) error {
+	err := s.replica.Query(ctx, read)
+	if errors.Is(err, replica.ErrClosed) || errors.Is(err, replica.ErrFailed) {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return err
+}
+
+// IsApplying reports whether a query would wait for a log entry now. It is only a hint.
+func (s *Service) IsApplying() bool { return s.replica.IsApplying() }

@@ -1,0 +1,152 @@
+// Package token issues, revokes and checks the credentials of a company's clients.
+//
+// The tokens file is TOML, format version 1. It holds only SHA-256 digests, of either a bearer token or the DER bytes
+// of a client certificate, so reading it grants no access:
+//
+//	version = 1
+//
+//	[[tokens]]
+//	name = "gate"
+//	level = "write"
+//	sha256 = "9f86d0..."
+package token
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
+	"github.com/nerova-freight/ledger/internal/platform/strict"
+)
+
+const formatVersion = 1
+
+// Level is an access level. Each level includes the lower ones.
+type Level uint8
+
+// The access levels. The zero Level grants nothing.
+const (
+	LevelRead Level = iota + 1
+	LevelWrite
+	LevelAdmin
+)
+
+var levelNames = []string{"none", "read", "write", "admin"}
+
+// String returns the name of the level in the tokens file.
+func (l Level) String() string { return levelNames[l] }
+
+// ParseLevel is the inverse of Level.String.
+func ParseLevel(name string) (Level, error) {
+	index := slices.Index(levelNames, strings.ToLower(name))
+	if index < 1 {
+		return 0, fmt.Errorf("level is %q, expected read, write or admin", name)
+	}
+	return Level(index), nil
+}
+
+// Grant is what a credential allows.
+type Grant struct {
+	Name  string
+	Level Level
+}
+
+// Entry is one credential in the tokens file.
+type Entry struct {
+	Name   string `toml:"name" json:"name"`
+	Level  string `toml:"level" json:"level"`
+	SHA256 string `toml:"sha256" json:"sha256"`
+}
+
+type fileContents struct {
+	Version int     `toml:"version"`
+	Tokens  []Entry `toml:"tokens,omitempty"`
+}
+
+// ReadEntries returns the credentials in the tokens file at path.
+func ReadEntries(path string) ([]Entry, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return parseEntries(path, data)
+}
+
+func parseEntries(path string, data []byte) ([]Entry, error) {
+	var contents fileContents
+	if err := strict.ParseTOML(path, data, &contents); err != nil {
+		return nil, err
+	}
+	if contents.Version != formatVersion {
+		return nil, fmt.Errorf("%s: version is %d, expected %d", path, contents.Version, formatVersion)
+	}
+	return contents.Tokens, nil
+}
+
+const tokenPrefix = "nrv_"
+
+// Issue adds a random bearer token to the tokens file at path, which it creates if needed, and returns the token.
+func Issue(path string, grant Grant) (string, error) {
+	token := tokenPrefix + rand.Text()
+	return token, addEntry(path, grant, []byte(token))
+}
+
+// AddCertificate adds a client certificate to the tokens file at path.
+func AddCertificate(path string, grant Grant, certificate *x509.Certificate) error {
+	return addEntry(path, grant, certificate.Raw)
+}
+
+func addEntry(path string, grant Grant, credential []byte) error {
+	if grant.Name == "" {
+		return errors.New("token name is empty")
+	}
+	return updateEntries(path, func(entries []Entry) ([]Entry, error) {
+		if slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Name == grant.Name }) {
+			return nil, fmt.Errorf("%s already has a token named %q", path, grant.Name)
+		}
+		digest := sha256.Sum256(credential)
+		return append(entries, Entry{grant.Name, grant.Level.String(), hex.EncodeToString(digest[:])}), nil
+	})
+}
+
+// Revoke removes the named credential from the tokens file at path.
+func Revoke(path, name string) error {
+	return updateEntries(path, func(entries []Entry) ([]Entry, error) {
+		remaining := slices.DeleteFunc(entries, func(entry Entry) bool { return entry.Name == name })
+		if len(remaining) == len(entries) {
+			return nil, fmt.Errorf("%s has no token named %q", path, name)
+		}
+		return remaining, nil
+	})
+}
+
+// updateEntries rewrites the file under a lock, so that a concurrent Issue cannot undo a Revoke.
+func updateEntries(path string, update func([]Entry) ([]Entry, error)) error {
+	unlock, err := configfile.LockDirectoryOf(path)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	entries, err := ReadEntries(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if entries, err = update(entries); err != nil {
+		return err
+	}
+	data, err := toml.Marshal(fileContents{formatVersion, entries})
+	if err != nil {
+		return err
+	}
+	return configfile.Write(path, data, 0o600)
+}

@@ -1,0 +1,64 @@
+package execution_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// addedContract is installed on a running consortium, and commits every transaction from epoch 1.
+type addedContract struct{}
+
+func (addedContract) Name() string               { return "added" }
+func (addedContract) Scope() contract.Scope      { return contract.Shared }
+func (addedContract) GetActivationEpoch() uint64 { return 1 }
+
+func (addedContract) GetRateLimit() contract.RateLimit {
+	return contract.RateLimit{Interval: time.Second, BurstCount: 1}
+}
+
+func (addedContract) Apply(*contract.Context, []byte) contract.Outcome { return contract.Outcome{} }
+
+type rowMap map[string][]byte
+
+func (m rowMap) Put(key, value []byte) { m[string(key)] = value }
+func (m rowMap) Delete(key []byte)     { delete(m, string(key)) }
+
+func (m rowMap) Get(key []byte) ([]byte, bool) {
+	value, found := m[string(key)]
+	return value, found
+}
+
+// Any member can name a contract before it is installed. A node that replays that entry later has the contract.
+func TestContractIsUnknownBeforeItsActivationEpoch(t *testing.T) {
+	members := consortiumtest.New("test", 4, 1)
+	executeInEpoch := func(epoch uint64, contracts ...contract.Contract) (ledger.Entry, rowMap) {
+		registry, err := execution.NewRegistry(contracts...)
+		require.NoError(t, err)
+		config := members.Config.Clone()
+		config.Epoch = epoch
+		keyring, err := consortium.NewKeyring(members.ID, config)
+		require.NoError(t, err)
+		entry, rows := ledger.Entry{Kind: ledger.KindShared, Origin: "company0"}, rowMap{}
+		executor := execution.NewExecutor(registry, rows, nil)
+		executor.StartEpoch(keyring)
+		executor.Execute(contract.Shared, 1, []byte("added"), nil, &entry)
+		return entry, rows
+	}
+	stored, _ := executeInEpoch(0)
+	replayed, rows := executeInEpoch(0, addedContract{})
+	require.Equal(t, contract.CodeUnknownContract, stored.Outcome.Code)
+	require.Equal(t, stored, replayed)
+	require.Empty(t, rows)
+	for _, epoch := range []uint64{1, 2} {
+		entry, _ := executeInEpoch(epoch, addedContract{})
+		require.True(t, entry.Outcome.IsCommitted())
+	}
+}

@@ -1,0 +1,226 @@
+package server
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/governance"
+	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// newTimestamp converts Unix milliseconds, where 0 means no time.
+func newTimestamp(unixMilli int64) *timestamppb.Timestamp {
+	if unixMilli == 0 {
+		return nil
+	}
+	return timestamppb.New(time.UnixMilli(unixMilli))
+}
+
+func formatSharedPosition(index uint64) string { return ledger.Position{Index: index}.String() }
+
+// sanitizeText replaces invalid UTF-8, with which another company could make a whole response
+// undecodable for a standard Protobuf client.
+func sanitizeText(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
+
+// fillResult sets all of result but its position, from the outcome of the entry at index.
+func fillResult(result *nerovav1.Result, contractName string, index uint64, outcome ledger.Outcome) {
+	if !outcome.IsCommitted() {
+		result.Status, result.Code, result.Reason = nerovav1.Status_REJECTED, outcome.Code, sanitizeText(outcome.Reason)
+		return
+	}
+	result.Status = nerovav1.Status_COMMITTED
+	switch contractName {
+	case records.Name:
+		result.Version = index
+		return
+	case custody.Name:
+		if output, err := custody.DecodeOutput(outcome.Output); err == nil {
+			result.Version, result.Holder, result.Action = output.Version, output.Holder, output.Action.String()
+			return
+		}
+	case governance.Name:
+		if output, err := governance.DecodeOutput(outcome.Output); err == nil {
+			result.Approvals = &nerovav1.Approvals{ProposalId: output.ID.String(), Count: output.ApprovalCount, RequiredCount: output.RequiredCount}
+			if output.IsEnacted() {
+				result.Action = "enacted"
+			}
+			return
+		}
+	}
+	result.Output = outcome.Output
+}
+
+// describeEntry converts the entry at index of the chain of scope.
+func describeEntry(progress *replica.Progress, scope contract.Scope, index uint64, entry *ledger.Entry, includeRaw bool) *nerovav1.Entry {
+	described := &nerovav1.Entry{Position: progress.GetPosition(scope, index).String(), Origin: entry.Origin, Time: newTimestamp(entry.Time)}
+	if index > 0 {
+		addLink(described, nerovav1.RelationPrevious, progress.GetPosition(scope, index-1).String())
+	}
+	if scope == contract.Private {
+		if described.Origin = progress.Company; entry.SharedSize > 0 {
+			addLink(described, nerovav1.RelationShared, formatSharedPosition(entry.SharedSize-1))
+		}
+	}
+	if includeRaw {
+		described.Raw = ledger.AppendEntry(nil, entry)
+	}
+	switch entry.Kind {
+	case ledger.KindShared, ledger.KindPrivate:
+		described.Kind = nerovav1.EntryKind_TRANSACTION
+		described.Transaction = describeTransaction(entry.Transaction, scope)
+		described.Result = &nerovav1.Result{Position: described.Position}
+		fillResult(described.Result, entry.Transaction.Contract, index, entry.Outcome)
+		addCustodyLinks(described, index, entry)
+	case ledger.KindConfiguration:
+		described.Kind, described.Config = nerovav1.EntryKind_CONFIGURATION, entry.Config
+	case ledger.KindSlotHeader:
+		described.Kind, described.Slot = nerovav1.EntryKind_SLOT_HEADER, describeSlot(entry)
+	case ledger.KindOpening:
+		described.Kind = nerovav1.EntryKind_OPENING
+	case ledger.KindWeave:
+		described.Kind = nerovav1.EntryKind_WEAVE
+		described.Weave = &nerovav1.Weave{SharedStart: entry.SharedStart, SharedSize: entry.SharedSize, SharedRoot: hex.EncodeToString(entry.SharedRoot[:])}
+	case ledger.KindAnchor:
+		described.Kind, described.AnchorBatchNumber = nerovav1.EntryKind_ANCHOR, new(entry.BatchNumber)
+	}
+	return described
+}
+
+func addLink(entry *nerovav1.Entry, relation, position string) {
+	entry.Links = append(entry.Links, &nerovav1.Link{Relation: relation, Position: position})
+}
+
+func addCustodyLinks(described *nerovav1.Entry, index uint64, entry *ledger.Entry) {
+	if entry.Transaction.Contract != custody.Name || !entry.Outcome.IsCommitted() {
+		return
+	}
+	decoded, err := custody.DecodeHistoryEntry(index, entry)
+	if err != nil {
+		return
+	}
+	described.Giver, described.Receiver = decoded.GetParties()
+	if previous := decoded.Output.PreviousIndex; previous != 0 {
+		addLink(described, nerovav1.RelationContainer, formatSharedPosition(previous))
+	}
+	if reference := decoded.Output.Reference; reference != 0 {
+		addLink(described, nerovav1.RelationReference, formatSharedPosition(reference))
+	}
+}
+
+func describeSlot(entry *ledger.Entry) *nerovav1.Slot {
+	slot := &nerovav1.Slot{Epoch: entry.Epoch, Number: entry.Slot}
+	for _, batch := range entry.Batches {
+		slot.Batches = append(slot.Batches, &nerovav1.Batch{
+			Origin: batch.Origin, Number: batch.Number, TransactionCount: uint32(batch.TransactionCount), Anchor: hex.EncodeToString(batch.Anchor[:]),
+		})
+	}
+	return slot
+}
+
+// describeTransaction returns the typed form of a payload, or a ContractCall if it has none. A
+// malformed payload from another company thus stays readable.
+func describeTransaction(transaction ledger.Transaction, scope contract.Scope) *nerovav1.Transaction {
+	switch transaction.Contract {
+	case records.Name:
+		if operation, err := records.DecodeOperation(transaction.Payload); err == nil && scope == contract.Private {
+			return describeRecordsOperation(operation)
+		}
+	case custody.Name:
+		if operation, err := custody.DecodeOperation(transaction.Payload); err == nil {
+			return describeCustodyOperation(&operation)
+		}
+	case governance.Name:
+		if operation, err := governance.DecodeOperation(transaction.Payload); err == nil {
+			return describeGovernanceOperation(&operation)
+		}
+	}
+	call := &nerovav1.ContractCall{Contract: sanitizeText(transaction.Contract), Payload: transaction.Payload, Shared: scope == contract.Shared}
+	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Call{Call: call}}
+}
+
+func describeRecordsOperation(operation records.Operation) *nerovav1.Transaction {
+	// A key's last write is the one that takes effect.
+	lastWrites := make(map[string]int, len(operation.Writes))
+	for index, write := range operation.Writes {
+		lastWrites[write.Key] = index
+	}
+	update := &nerovav1.Update{}
+	for index, write := range operation.Writes {
+		switch {
+		case lastWrites[write.Key] != index:
+		case write.Delete:
+			update.Deletes = append(update.Deletes, &nerovav1.Delete{Key: write.Key})
+		default:
+			update.Puts = append(update.Puts, &nerovav1.Put{Key: write.Key, Value: write.Value})
+		}
+	}
+	conditions := operation.VersionConditions
+	if len(operation.Writes) == 1 && len(operation.HolderConditions) == 0 &&
+		(len(conditions) == 0 || len(conditions) == 1 && conditions[0].Key == operation.Writes[0].Key) {
+		var expectedVersion *uint64
+		if len(conditions) == 1 {
+			expectedVersion = &conditions[0].Version
+		}
+		if len(update.Puts) == 1 {
+			update.Puts[0].ExpectedVersion = expectedVersion
+			return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Put{Put: update.Puts[0]}}
+		}
+		update.Deletes[0].ExpectedVersion = expectedVersion
+		return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Delete{Delete: update.Deletes[0]}}
+	}
+	for _, condition := range conditions {
+		update.VersionConditions = append(update.VersionConditions, &nerovav1.VersionCondition{Key: condition.Key, Version: condition.Version})
+	}
+	for _, condition := range operation.HolderConditions {
+		update.HolderConditions = append(update.HolderConditions, &nerovav1.HolderCondition{Container: condition.Container, Holder: condition.Holder})
+	}
+	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Update{Update: update}}
+}
+
+func describeCustodyOperation(operation *custody.Operation) *nerovav1.Transaction {
+	event := &operation.Event
+	arguments := &nerovav1.CustodyOperation{
+		Container: operation.Container, Company: operation.Company, ExpectedVersion: operation.ExpectedVersion,
+		EventType: event.Type, Location: event.Location, Load: loadNames[event.Load], Seals: event.Seals,
+		Remark: event.Remark, OutsideParty: event.OutsideParty,
+		Deadline: newTimestamp(operation.Deadline), OfferExpiry: newTimestamp(operation.OfferExpiry),
+		AsMarked: operation.AsMarked, Reverse: operation.Reverse,
+	}
+	if operation.Kind == custody.KindHandoff {
+		arguments.To, arguments.Company = operation.Company, ""
+	}
+	if !event.Time.IsZero() {
+		arguments.EventTime = event.Time.ToTime().Format(time.RFC3339Nano)
+	}
+	if operation.Reference != 0 {
+		arguments.Reference = formatSharedPosition(operation.Reference)
+	}
+	return nerovav1.NewCustodyTransaction(operation.Kind.String(), arguments)
+}
+
+func describeGovernanceOperation(operation *governance.Operation) *nerovav1.Transaction {
+	arguments := &nerovav1.GovernanceOperation{Epoch: operation.Epoch, ProposalId: operation.ID.String()}
+	switch operation.Kind {
+	case governance.KindPropose:
+		arguments.Change = describeChange(&operation.Change)
+		return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Propose{Propose: arguments}}
+	case governance.KindApprove:
+		return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Approve{Approve: arguments}}
+	default:
+		return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Withdraw{Withdraw: arguments}}
+	}
+}
+
+func describeChange(change *governance.Change) []byte {
+	document, _ := json.Marshal(change) // A Change holds only strings, numbers and lists.
+	return document
+}

@@ -1,0 +1,204 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sort"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// maxExaminedEntryCount ends a filtered page, even an empty one.
+const maxExaminedEntryCount = 2 * nerovav1.MaxPageSize
+
+// chainReader reads one chain forwards, in chunks.
+type chainReader struct {
+	query     *replica.Query
+	scope     contract.Scope
+	nextIndex uint64
+	chunkSize int
+	buffered  []ledger.Entry
+}
+
+// peek returns the entry at nextIndex, or nil at the end of the chain.
+func (r *chainReader) peek() (*ledger.Entry, error) {
+	if len(r.buffered) == 0 {
+		var err error
+		if r.buffered, err = r.query.ReadEntries(r.scope, r.nextIndex, r.chunkSize); len(r.buffered) == 0 {
+			return nil, err
+		}
+	}
+	return &r.buffered[0], nil
+}
+
+// peekExisting is peek for an entry that the chain must have.
+func (r *chainReader) peekExisting() (*ledger.Entry, error) {
+	entry, err := r.peek()
+	if entry == nil && err == nil {
+		err = fmt.Errorf("%w: index %d", replica.ErrNoEntry, r.nextIndex)
+	}
+	return entry, err
+}
+
+func (r *chainReader) advance() { r.buffered, r.nextIndex = r.buffered[1:], r.nextIndex+1 }
+
+// viewCursor is a point in a view: the next index of each chain. Every private entry records the
+// shared chain's size at its time, so the company ledger is the private chain with each entry preceded
+// by the shared entries below that size.
+type viewCursor struct {
+	view                      nerovav1.View
+	privateIndex, sharedIndex uint64
+	// position is the last entry before the cursor; empty at the start.
+	position string
+}
+
+// parseAfter checks that view is known and contains the chain of the position after. It returns nil
+// for the start of the view.
+func (a *ledgerAPI) parseAfter(view nerovav1.View, after string) (*ledger.Position, error) {
+	if nerovav1.View_name[int32(view)] == "" {
+		return nil, newInvalidArgument("view", fmt.Errorf("%d is not LEDGER, SHARED or PRIVATE", view))
+	}
+	if after == "" {
+		return nil, nil
+	}
+	position, err := a.parsePosition("after", after)
+	if err == nil && (view == nerovav1.View_SHARED && !position.IsShared() || view == nerovav1.View_PRIVATE && position.IsShared()) {
+		err = newInvalidArgument("after", fmt.Errorf("%s is not in the view %s", position, view))
+	}
+	return &position, err
+}
+
+// findCursor returns the cursor after a position that the node has applied.
+func findCursor(query *replica.Query, view nerovav1.View, after *ledger.Position) (viewCursor, error) {
+	cursor := viewCursor{view: view}
+	if after == nil {
+		return cursor, nil
+	}
+	cursor.position = after.String()
+	if !after.IsShared() {
+		entry, err := query.GetEntry(contract.Private, after.Index)
+		cursor.privateIndex, cursor.sharedIndex = after.Index+1, entry.SharedSize
+		return cursor, err
+	}
+	if cursor.sharedIndex = after.Index + 1; view == nerovav1.View_SHARED {
+		return cursor, nil
+	}
+	var searchErr error
+	cursor.privateIndex = uint64(sort.Search(int(query.GetProgress().PrivateSize), func(index int) bool {
+		entry, err := query.GetEntry(contract.Private, uint64(index))
+		searchErr = errors.Join(searchErr, err)
+		return entry.SharedSize > after.Index
+	}))
+	return cursor, searchErr
+}
+
+// entryFilter is a request that selects and formats the entries of a view.
+type entryFilter interface {
+	GetTransactionsOnly() bool
+	GetIncludeRaw() bool
+}
+
+// readPage returns the entries after the cursor, and moves it past them. With isAligned, the page also
+// ends when the index in the view's own chain reaches a multiple of pageSize.
+func (c *viewCursor) readPage(query *replica.Query, filter entryFilter, pageSize int, isAligned bool) (*nerovav1.EntryPage, error) {
+	private := chainReader{query: query, scope: contract.Private, nextIndex: c.privateIndex, chunkSize: pageSize}
+	shared := chainReader{query: query, scope: contract.Shared, nextIndex: c.sharedIndex, chunkSize: pageSize}
+	page, progress := &nerovav1.EntryPage{}, query.GetProgress()
+	var last ledger.Position
+	examinedCount, isAtBoundary := 0, false
+	for byteCount := 0; !isAtBoundary && len(page.Entries) < pageSize && byteCount < maxPageBytes && examinedCount < maxExaminedEntryCount; examinedCount++ {
+		reader, entry, err := c.selectNext(&private, &shared)
+		if err != nil {
+			return nil, err
+		}
+		if page.AtEnd = entry == nil; page.AtEnd {
+			break
+		}
+		if isTransaction := entry.Kind == ledger.KindShared || entry.Kind == ledger.KindPrivate; isTransaction || !filter.GetTransactionsOnly() {
+			described := describeEntry(&progress, reader.scope, reader.nextIndex, entry, filter.GetIncludeRaw())
+			page.Entries, byteCount = append(page.Entries, described), byteCount+described.SizeVT()
+		}
+		last = progress.GetPosition(reader.scope, reader.nextIndex)
+		reader.advance()
+		isAtBoundary = isAligned && reader.nextIndex%uint64(pageSize) == 0 && (reader == &private || c.view == nerovav1.View_SHARED)
+	}
+	if examinedCount > 0 {
+		c.privateIndex, c.sharedIndex, c.position = private.nextIndex, shared.nextIndex, last.String()
+	}
+	progress = query.GetProgress()
+	page.Cursor, page.NodePosition = c.position, formatEndPosition(&progress)
+	return page, nil
+}
+
+// selectNext returns the view's next entry with its chain's reader. The entry is nil at the end.
+func (c *viewCursor) selectNext(private, shared *chainReader) (*chainReader, *ledger.Entry, error) {
+	if c.view == nerovav1.View_SHARED {
+		entry, err := shared.peek()
+		return shared, entry, err
+	}
+	entry, err := private.peek()
+	if entry == nil || c.view == nerovav1.View_PRIVATE || shared.nextIndex >= entry.SharedSize {
+		return private, entry, err
+	}
+	entry, err = shared.peekExisting()
+	return shared, entry, err
+}
+
+// hasNext reports whether progress has an entry after the cursor.
+func (c *viewCursor) hasNext(progress *replica.Progress) bool {
+	if c.view == nerovav1.View_SHARED {
+		return progress.Applied.Size > c.sharedIndex
+	}
+	return progress.PrivateSize > c.privateIndex
+}
+
+// GetEntry implements nerovav1.LedgerServer.
+func (a *ledgerAPI) GetEntry(ctx context.Context, request *nerovav1.GetEntryRequest) (*nerovav1.Entry, error) {
+	position, err := a.parsePosition("position", request.Position)
+	if err != nil {
+		return nil, err
+	}
+	return runQuery(ctx, a, request, func(query *replica.Query) (*nerovav1.Entry, error) {
+		progress, scope := query.GetProgress(), getScope(position)
+		if size := progress.GetSize(scope); position.Index >= size {
+			return nil, status.Errorf(codes.NotFound, "no entry at %s: this node's chain ends at %s", position, progress.GetPosition(scope, size-1))
+		}
+		entry, err := query.GetEntry(scope, position.Index)
+		if err != nil {
+			return nil, err
+		}
+		return describeEntry(&progress, scope, position.Index, &entry, request.IncludeRaw), nil
+	})
+}
+
+// ListEntries implements nerovav1.LedgerServer.
+func (a *ledgerAPI) ListEntries(ctx context.Context, request *nerovav1.ListEntriesRequest) (*nerovav1.EntryPage, error) {
+	pageSize, err := parsePageSize(request.PageSize)
+	if err != nil {
+		return nil, err
+	}
+	after, err := a.parseAfter(request.View, request.After)
+	if err != nil {
+		return nil, err
+	}
+	if after != nil {
+		if err := a.waitForConsistency(ctx, service.Consistency{MinimumPositions: []ledger.Position{*after}}); err != nil {
+			return nil, convertError(err)
+		}
+	}
+	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.EntryPage, error) {
+		cursor, err := findCursor(query, request.View, after)
+		if err != nil {
+			return nil, err
+		}
+		return cursor.readPage(query, request, pageSize, false)
+	})
+}

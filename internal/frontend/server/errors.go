@@ -1,0 +1,84 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/state"
+)
+
+var errShuttingDown = status.Error(codes.Unavailable, "node is unavailable: it is shutting down")
+
+var errorCodes = []struct {
+	target error
+	code   codes.Code
+}{
+	{service.ErrInvalid, codes.InvalidArgument},
+	{service.ErrUnavailable, codes.Unavailable},
+	{service.ErrOverloaded, codes.ResourceExhausted},
+	{service.ErrRequestConflict, codes.AlreadyExists},
+	{service.ErrRequestExpired, codes.FailedPrecondition},
+	{service.ErrRequestNotFound, codes.NotFound},
+	// The node repairs itself, and meanwhile another can answer.
+	{storage.ErrDamaged, codes.Unavailable},
+	{state.ErrDamaged, codes.Unavailable},
+	{replica.ErrClosed, codes.Unavailable},
+	{replica.ErrNoEntry, codes.NotFound},
+	{context.DeadlineExceeded, codes.DeadlineExceeded},
+	{context.Canceled, codes.Canceled},
+}
+
+// convertError returns err as a gRPC status error, or nil.
+func convertError(err error) error {
+	if _, isStatus := status.FromError(err); isStatus {
+		return err
+	}
+	for _, known := range errorCodes {
+		if errors.Is(err, known.target) {
+			return status.Error(known.code, err.Error())
+		}
+	}
+	return status.Error(codes.Internal, err.Error())
+}
+
+// describeError returns err as it appears in a Reply or an HTTP body.
+func describeError(err error) *nerovav1.Error {
+	converted := status.Convert(convertError(err))
+	described := &nerovav1.Error{Code: uint32(converted.Code()), Message: converted.Message()}
+	if invalid, isInvalid := errors.AsType[invalidTransactionsError](err); isInvalid {
+		described.InvalidTransactions = invalid
+	}
+	return described
+}
+
+func newInvalidArgument(field string, cause error) error {
+	return status.Errorf(codes.InvalidArgument, "%s: %v", field, cause)
+}
+
+func newOverloadError(resource string, limit int) error {
+	return fmt.Errorf("%w: the limit of %d %s is reached", service.ErrOverloaded, limit, resource)
+}
+
+// invalidTransactionsError refuses a request because of one or more of its transactions.
+type invalidTransactionsError []*nerovav1.InvalidTransaction
+
+func (e invalidTransactionsError) Error() string {
+	message := fmt.Sprintf("transactions[%d]: %s", e[0].Index, e[0].Message)
+	if len(e) > 1 {
+		message += fmt.Sprintf(" (and %d more invalid transactions)", len(e)-1)
+	}
+	return message
+}
+
+// GRPCStatus makes the error a gRPC status error.
+func (e invalidTransactionsError) GRPCStatus() *status.Status {
+	return status.New(codes.InvalidArgument, e.Error())
+}

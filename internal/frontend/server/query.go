@@ -1,0 +1,229 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+const (
+	defaultPageSize = 100
+	// maxPageBytes ends a page once its items have this size.
+	maxPageBytes = 2 << 20
+)
+
+// readRequest is a request with the consistency fields that all reads share.
+type readRequest interface {
+	GetMinimumPosition() string
+	GetLinearizable() bool
+}
+
+// parseConsistency combines a request's own fields with sessionPosition, the newest position that its
+// client has seen on any node.
+func (a *ledgerAPI) parseConsistency(request readRequest, sessionPosition string) (service.Consistency, error) {
+	consistency := service.Consistency{IsLinearizable: request.GetLinearizable()}
+	if text := request.GetMinimumPosition(); text != "" {
+		position, err := a.parsePosition("minimum_position", text)
+		if err != nil {
+			return consistency, err
+		}
+		consistency.MinimumPositions = append(consistency.MinimumPositions, position)
+	}
+	if sessionPosition == "" {
+		return consistency, nil
+	}
+	position, err := ledger.ParsePosition(sessionPosition)
+	if err != nil {
+		return consistency, newInvalidArgument(nerovav1.MinimumPositionHeader, err)
+	}
+	// After a restore from a backup, the end of an earlier generation may be lost for good.
+	if position.IsShared() || position.Generation >= uint64(len(a.service.GetProgress().GenerationStarts)) {
+		consistency.MinimumPositions = append(consistency.MinimumPositions, position)
+	}
+	return consistency, nil
+}
+
+// parsePosition reads a position that is, or can come to be, in this company's ledger.
+func (a *ledgerAPI) parsePosition(field, text string) (ledger.Position, error) {
+	position, err := ledger.ParsePosition(text)
+	if err == nil {
+		_, err = a.service.GetProgress().ResolvePosition(position)
+	}
+	if err != nil {
+		return position, newInvalidArgument(field, err)
+	}
+	return position, nil
+}
+
+func getScope(position ledger.Position) contract.Scope {
+	if position.IsShared() {
+		return contract.Shared
+	}
+	return contract.Private
+}
+
+// isSatisfied reports whether a read under consistency needs no wait.
+func (a *ledgerAPI) isSatisfied(consistency service.Consistency) bool {
+	progress := a.service.GetProgress()
+	for _, position := range consistency.MinimumPositions {
+		if scope, err := progress.ResolvePosition(position); err != nil || progress.GetSize(scope) <= position.Index {
+			return false
+		}
+	}
+	return !consistency.IsLinearizable
+}
+
+// waitForConsistency returns once any read satisfies consistency.
+func (a *ledgerAPI) waitForConsistency(ctx context.Context, consistency service.Consistency) error {
+	if a.isSatisfied(consistency) {
+		return nil
+	}
+	waitContext, cancel := context.WithTimeout(ctx, consistencyTimeout)
+	defer cancel()
+	err := a.service.Query(waitContext, consistency, func(*replica.Query) error { return nil })
+	if errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, service.ErrUnavailable) && ctx.Err() == nil {
+		return status.Errorf(codes.DeadlineExceeded, "the node did not reach the read's minimum position or read index within %s", consistencyTimeout)
+	}
+	return err
+}
+
+// formatEndPosition returns the position of the last entry of the company ledger.
+func formatEndPosition(progress *replica.Progress) string {
+	return progress.GetPosition(contract.Private, progress.PrivateSize-1).String()
+}
+
+type deferredPositionKey struct{}
+
+// deferPositionHeader is for a call that runs several queries with the returned context. setHeader
+// sets the position of the last one.
+func deferPositionHeader(ctx context.Context) (queryContext context.Context, setHeader func()) {
+	var last *replica.Progress
+	return context.WithValue(ctx, deferredPositionKey{}, &last), func() {
+		if last != nil {
+			setPositionHeader(ctx, last)
+		}
+	}
+}
+
+// setPositionHeader tells the client of a unary call how much of the ledger it has seen.
+func setPositionHeader(ctx context.Context, progress *replica.Progress) {
+	if last, isDeferred := ctx.Value(deferredPositionKey{}).(**replica.Progress); isDeferred {
+		*last = progress
+		return
+	}
+	// This fails only outside a gRPC or gateway call, where there is no header to set.
+	_ = grpc.SetHeader(ctx, metadata.MD{nerovav1.PositionHeader: {formatEndPosition(progress)}})
+}
+
+// runQuery serves a unary read under the request's consistency.
+func runQuery[Response any](ctx context.Context, a *ledgerAPI, request readRequest, read func(*replica.Query) (Response, error)) (Response, error) {
+	return runRead(ctx, a, request, false, read)
+}
+
+// runScan is runQuery for a read whose time and memory are those of a whole page.
+func runScan[Response any](ctx context.Context, a *ledgerAPI, request readRequest, read func(*replica.Query) (Response, error)) (Response, error) {
+	return runRead(ctx, a, request, true, read)
+}
+
+func runRead[Response any](ctx context.Context, a *ledgerAPI, request readRequest, isScan bool, read func(*replica.Query) (Response, error)) (Response, error) {
+	var response Response
+	consistency, err := a.parseConsistency(request, getMetadata(ctx, nerovav1.MinimumPositionHeader))
+	if err != nil {
+		return response, err
+	}
+	if !a.readSlots.TryAcquire(1) {
+		return response, convertError(newOverloadError("concurrent reads", maxReadCount))
+	}
+	defer a.readSlots.Release(1)
+	if err := a.waitForConsistency(ctx, consistency); err != nil {
+		return response, convertError(err)
+	}
+	workers := a.pointWorkers
+	if isScan {
+		if !a.scanSlots.TryAcquire(1) {
+			return response, convertError(newOverloadError("concurrent scans", maxScanCount))
+		}
+		defer a.scanSlots.Release(1)
+		workers = a.scanWorkers
+	}
+	release, err := workers.acquireSlot(ctx)
+	if err != nil {
+		return response, convertError(err)
+	}
+	defer release()
+	err = a.service.Query(ctx, service.Consistency{}, func(query *replica.Query) (err error) {
+		response, err = read(query)
+		progress := query.GetProgress()
+		setPositionHeader(ctx, &progress)
+		return err
+	})
+	return response, convertError(err)
+}
+
+func parsePageSize(pageSize uint32) (int, error) {
+	if pageSize > nerovav1.MaxPageSize {
+		return 0, newInvalidArgument("page_size", fmt.Errorf("%d exceeds the limit %d", pageSize, nerovav1.MaxPageSize))
+	}
+	return cmp.Or(int(pageSize), defaultPageSize), nil
+}
+
+// pageRequest is the request of a list.
+type pageRequest interface {
+	proto.Message
+	GetPageSize() uint32
+	GetPageToken() string
+}
+
+// parsePage returns a request's page size and the cursor in its page token.
+func parsePage(request pageRequest) (pageSize int, cursor string, err error) {
+	// A token that does not decode fails the comparison.
+	decoded, _ := base64.RawURLEncoding.DecodeString(request.GetPageToken())
+	cursor = string(decoded[:max(len(decoded)-crc32.Size, 0)])
+	if formatPageToken(request, cursor) != request.GetPageToken() {
+		return 0, "", errInvalidPageToken
+	}
+	pageSize, err = parsePageSize(request.GetPageSize())
+	return pageSize, cursor, err
+}
+
+var errInvalidPageToken = status.Error(codes.InvalidArgument, "page_token: not the next_page_token of an earlier page")
+
+// formatPageToken returns the token that continues request at cursor, or "" for an empty cursor. Any bytes
+// are a valid cursor, so without the checksum a truncated token, or one of another list, would skip items.
+func formatPageToken(request pageRequest, cursor string) string {
+	if cursor == "" {
+		return ""
+	}
+	checksum := crc32.ChecksumIEEE([]byte(string(proto.MessageName(request)) + ":" + cursor))
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32([]byte(cursor), checksum))
+}
+
+// GetState implements nerovav1.LedgerServer.
+func (a *ledgerAPI) GetState(ctx context.Context, request *nerovav1.GetStateRequest) (*nerovav1.StateRow, error) {
+	if a.service.GetContracts()[request.Contract] == nil {
+		return nil, newInvalidArgument("contract", fmt.Errorf("no contract is named %.40q", request.Contract))
+	}
+	return runQuery(ctx, a, request, func(query *replica.Query) (*nerovav1.StateRow, error) {
+		value, isFound := query.GetState(request.Contract).Get(request.Key)
+		if !isFound {
+			return nil, status.Errorf(codes.NotFound, "contract %s has no key %.80q", request.Contract, request.Key)
+		}
+		return &nerovav1.StateRow{Value: value}, nil
+	})
+}

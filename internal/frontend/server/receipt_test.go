@@ -1,0 +1,60 @@
+package server_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/receipt"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+// The leader acknowledges a write before it commits the certificate, most of all
+// while another company's batches are pending.
+func TestContainerReceiptHoldsTheWriteThatWasJustAcknowledged(t *testing.T) {
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	holder, other := clustertest.NewClient(t, testCluster.Companies[0]), clustertest.NewClient(t, testCluster.Companies[1])
+	arguments := &client.Custody{Container: clustertest.FormatContainerNumber(0)}
+	clustertest.Commit(t, holder, client.Register(arguments))
+	for index := 1; index <= 100; index++ {
+		other.Start(t.Context(), client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(index)}))
+		clustertest.Commit(t, holder, client.Movement(arguments))
+		document, err := holder.GetReceipt(t.Context(), &nerovav1.GetReceiptRequest{Container: arguments.Container})
+		require.NoError(t, err)
+		decoded, err := receipt.Parse(document)
+		require.NoError(t, err)
+		require.Len(t, decoded.Entries, 1+index)
+	}
+}
+
+// Slow disks keep the certificate uncommitted for some time after each acknowledgement.
+func TestStatusAndGetRequestAgreeWithTheAcknowledgement(t *testing.T) {
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 3})
+	company := testCluster.Companies[0]
+	leader, err := company.WaitForRole(t.Context(), cluster.RoleLeader)
+	require.NoError(t, err)
+	require.NoError(t, testCluster.SetDiskDelay(t.Context(), 50*time.Millisecond, company.Nodes...))
+	// Each client retries on its one node, because a slow machine can move the leadership.
+	connectToNode := func(node *cluster.Node) *client.Client {
+		profile, err := company.Profile.SelectNode(node.Name)
+		require.NoError(t, err)
+		return clustertest.NewClient(t, &cluster.Company{Profile: profile})
+	}
+	sender := connectToNode(leader)
+	for index, node := range company.Nodes {
+		submitted, err := sender.Submit(t.Context(), client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(index)}))
+		require.NoError(t, err)
+		require.Equal(t, nerovav1.Status_COMMITTED, submitted.Status)
+		status, err := sender.GetStatus(t.Context())
+		require.NoError(t, err)
+		found, err := connectToNode(node).GetRequest(t.Context(), &nerovav1.GetRequestRequest{RequestId: submitted.RequestId, Linearizable: true})
+		require.NoError(t, err)
+		assert.Equal(t, status.SharedSize, status.CertifiedSize)
+		assert.Equal(t, nerovav1.Status_COMMITTED, found.Status, node.Name)
+	}
+}

@@ -1,0 +1,58 @@
+package server
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+func newEntryFunc(query *replica.Query, scope contract.Scope) contract.EntryFunc {
+	return func(index uint64) (ledger.Entry, error) { return query.GetEntry(scope, index) }
+}
+
+func describeRecord(record records.Record) *nerovav1.Record {
+	return &nerovav1.Record{Key: record.Key, Value: record.Value, Version: record.Version, Time: newTimestamp(record.Time)}
+}
+
+func readRecord(query *replica.Query, key string) (*nerovav1.Record, error) {
+	if err := records.CheckKey(key); err != nil {
+		return nil, newInvalidArgument("key", err)
+	}
+	version, err := records.GetVersion(query.GetState(records.Name), key)
+	if err != nil {
+		return nil, err
+	}
+	if version == 0 {
+		return nil, status.Errorf(codes.NotFound, "record %q not found", key)
+	}
+	record, err := records.ReadRecord(newEntryFunc(query, contract.Private), key, version)
+	return describeRecord(record), err
+}
+
+// GetRecord implements nerovav1.LedgerServer.
+func (a *ledgerAPI) GetRecord(ctx context.Context, request *nerovav1.GetRecordRequest) (*nerovav1.Record, error) {
+	return runQuery(ctx, a, request, func(query *replica.Query) (*nerovav1.Record, error) { return readRecord(query, request.Key) })
+}
+
+// ListRecords implements nerovav1.LedgerServer.
+func (a *ledgerAPI) ListRecords(ctx context.Context, request *nerovav1.ListRecordsRequest) (*nerovav1.ListRecordsResponse, error) {
+	pageSize, after, err := parsePage(request)
+	if err != nil {
+		return nil, err
+	}
+	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.ListRecordsResponse, error) {
+		page, next, err := records.ListRecords(query.GetScan(records.Name), newEntryFunc(query, contract.Private), request.Prefix, after, pageSize)
+		response := &nerovav1.ListRecordsResponse{NextPageToken: formatPageToken(request, next)}
+		for _, record := range page {
+			response.Records = append(response.Records, describeRecord(record))
+		}
+		return response, err
+	})
+}

@@ -1,0 +1,274 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/api/apijson"
+	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/frontend/console"
+	"github.com/nerova-freight/ledger/internal/frontend/dcsa"
+	"github.com/nerova-freight/ledger/internal/platform/timetext"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+const jsonContentType = "application/json"
+
+// installQueryParser sets grpc-gateway's parser, which is one global variable.
+var installQueryParser = sync.OnceFunc(func() { runtime.SetQueryParameterParser(strictQueryParser{})(nil) })
+
+func (s *Server) addHTTPRoutes() error {
+	installQueryParser()
+	gateway := runtime.NewServeMux(
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonMarshaler{}),
+		runtime.WithUnescapingMode(runtime.UnescapingModeAllCharacters),
+		runtime.WithDisablePathLengthFallback(),
+		runtime.WithIncomingHeaderMatcher(func(name string) (string, bool) {
+			return name, strings.EqualFold(name, nerovav1.MinimumPositionHeader)
+		}),
+		runtime.WithOutgoingHeaderMatcher(func(name string) (string, bool) { return name, name == nerovav1.PositionHeader }),
+		runtime.WithForwardResponseOption(setPendingStatusCode),
+		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, writer http.ResponseWriter, request *http.Request, err error) {
+			writeHTTPError(writer, request, err)
+		}),
+		runtime.WithRoutingErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, writer http.ResponseWriter, request *http.Request, statusCode int) {
+			if statusCode == http.StatusMethodNotAllowed {
+				writeHTTPError(writer, request, status.Errorf(codes.NotFound, "no route for %s %.200s; every write is POST /v1/submit, and every read is a GET", request.Method, request.URL.Path))
+				return
+			}
+			writeHTTPError(writer, request, status.Errorf(codes.NotFound, "no route for %s %.200s; /openapi.json lists the routes", request.Method, request.URL.Path))
+		}),
+	)
+	if err := nerovav1.RegisterLedgerHandlerServer(context.Background(), gateway, s.api); err != nil {
+		return err
+	}
+	s.gateway = s.requireLevel(token.LevelRead, s.limitBody(checkParameters(gateway)))
+	s.httpRoutes.Handle("/v1/", s.gateway)
+	// The gateway cannot call a streaming method in the same process.
+	s.Handle("GET /v1/watch", token.LevelRead, http.HandlerFunc(s.serveWatch))
+	s.Handle(dcsa.PathPrefix, token.LevelRead, s.limitBody(checkParameters(dcsa.NewHandler(s.api))))
+	// The console's files hold no data; its requests carry the token that the user enters.
+	s.Handle("GET "+console.Path, 0, console.NewHandler())
+	s.Handle("GET /{$}", 0, http.RedirectHandler(console.Path, http.StatusFound))
+	s.Handle("GET /openapi.json", 0, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", jsonContentType)
+		_, _ = writer.Write(nerovav1.OpenAPI) // A failed write means that the client is gone.
+	}))
+	return nil
+}
+
+func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	if strings.HasPrefix(request.URL.Path, "/v1/records/") || strings.HasPrefix(request.URL.Path, "/v1/requests/") {
+		// http.ServeMux would redirect a key that contains "//" or "..".
+		s.gateway.ServeHTTP(writer, request)
+		return
+	}
+	if strings.HasPrefix(request.URL.Path, "/v1/containers/") && request.URL.RawPath != "" {
+		// The gateway would split the path at an escaped slash, which a container number ignores.
+		if path, err := url.PathUnescape(escapedSlashRemover.Replace(request.URL.RawPath)); err == nil {
+			request = request.Clone(request.Context())
+			request.URL.Path, request.URL.RawPath = path, ""
+		}
+	}
+	s.httpRoutes.ServeHTTP(writer, request)
+}
+
+var escapedSlashRemover = strings.NewReplacer("%2F", "", "%2f", "")
+
+// limitBody bounds the size of a request body, its upload time and the sum of all bodies in memory.
+func (s *Server) limitBody(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		controller, deadline := http.NewResponseController(writer), time.Now().Add(httpTransferTimeout)
+		// Setting a deadline fails only on a closed connection.
+		_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline.Add(httpTransferTimeout))
+		byteCount := request.ContentLength
+		if byteCount > nerovav1.MaxRequestBytes {
+			writeHTTPError(writer, request, status.Errorf(codes.InvalidArgument, "the body has %d bytes, limit %d", byteCount, nerovav1.MaxRequestBytes))
+			return
+		}
+		if byteCount < 0 {
+			byteCount = nerovav1.MaxRequestBytes
+		}
+		if !s.bodyBytes.TryAcquire(byteCount) {
+			writeHTTPError(writer, request, newOverloadError("bytes of request bodies", maxBodyBytes))
+			return
+		}
+		defer s.bodyBytes.Release(byteCount)
+		request.Body = http.MaxBytesReader(writer, request.Body, nerovav1.MaxRequestBytes)
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+// checkParameters refuses what grpc-gateway would drop silently: the query of a POST, such as a
+// request_id, or of a request without fields, and a minimum position header that is repeated or not ASCII.
+// It puts that header in the context, for a handler that is not the gateway.
+func checkParameters(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/submit" && request.URL.RawQuery != "" {
+			writeHTTPError(writer, request, status.Error(codes.InvalidArgument, "POST /v1/submit takes no query parameters; put request_id and timeout_ms in the JSON body"))
+			return
+		}
+		if request.URL.Path == "/v1/status" && request.URL.RawQuery != "" {
+			writeHTTPError(writer, request, status.Error(codes.InvalidArgument, "GET /v1/status takes no query parameters"))
+			return
+		}
+		if text := strings.Join(request.Header.Values(nerovav1.MinimumPositionHeader), ","); text != "" {
+			if _, err := ledger.ParsePosition(text); err != nil {
+				writeHTTPError(writer, request, newInvalidArgument(nerovav1.MinimumPositionHeader, err))
+				return
+			}
+			request = request.WithContext(metadata.NewIncomingContext(request.Context(), metadata.Pairs(nerovav1.MinimumPositionHeader, text)))
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+func setPendingStatusCode(_ context.Context, writer http.ResponseWriter, message proto.Message) error {
+	if response, isSubmit := message.(*nerovav1.SubmitResponse); isSubmit && response.Status == nerovav1.Status_PENDING {
+		writer.WriteHeader(http.StatusAccepted)
+	}
+	return nil
+}
+
+func writeHTTPError(writer http.ResponseWriter, request *http.Request, err error) {
+	described := describeError(err)
+	switch codes.Code(described.Code) {
+	case codes.Unauthenticated:
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+	case codes.Unavailable, codes.ResourceExhausted:
+		writer.Header().Set("Retry-After", "1")
+	default:
+	}
+	if strings.HasPrefix(request.URL.Path, dcsa.PathPrefix) {
+		dcsa.WriteError(writer, request, status.New(codes.Code(described.Code), described.Message))
+		return
+	}
+	writer.Header().Set("Content-Type", jsonContentType)
+	writer.WriteHeader(runtime.HTTPStatusFromCode(codes.Code(described.Code)))
+	_, _ = writer.Write(append(apijson.Marshal(described), '\n')) // A failed write means that the client is gone.
+}
+
+// serveWatch streams entries as JSON Lines. An empty line is a heartbeat, and an error after the
+// first line is a last line of the form {"error": ...}.
+func (s *Server) serveWatch(writer http.ResponseWriter, request *http.Request) {
+	watchRequest := &nerovav1.WatchRequest{}
+	values, err := url.ParseQuery(request.URL.RawQuery)
+	if err == nil {
+		err = strictQueryParser{}.Parse(watchRequest, values, utilities.NewDoubleArray(nil))
+	}
+	if err != nil {
+		writeHTTPError(writer, request, status.Error(codes.InvalidArgument, err.Error()))
+		return
+	}
+	controller, isStarted := http.NewResponseController(writer), false
+	err = s.api.watchEntries(request.Context(), watchRequest, true, func(lines []byte) error {
+		if len(lines) == 0 && isStarted {
+			lines = []byte{'\n'}
+		}
+		if !isStarted {
+			writer.Header().Set("Content-Type", "application/x-ndjson")
+			isStarted = true
+		}
+		_ = controller.SetWriteDeadline(time.Now().Add(httpTransferTimeout)) // The write reports a closed connection.
+		_, err := writer.Write(lines)
+		return errors.Join(err, controller.Flush())
+	})
+	if !isStarted {
+		writeHTTPError(writer, request, err)
+		return
+	}
+	_, _ = fmt.Fprintf(writer, "{\"error\":%s}\n", apijson.Marshal(describeError(err)))
+}
+
+// unescapedPlusPattern matches a time whose offset had a literal +, which a query decodes as a space.
+var unescapedPlusPattern = regexp.MustCompile(`(\d:\d\d(?:\.\d+)?) (\d\d:?\d\d)$`)
+
+// strictQueryParser refuses an unknown query parameter, which the default parser ignores: a misspelled
+// linearizable=true must not weaken a read silently.
+type strictQueryParser struct{}
+
+func (strictQueryParser) Parse(message proto.Message, values url.Values, filter *utilities.DoubleArray) error {
+	fields := message.ProtoReflect().Descriptor().Fields()
+	for name, texts := range values {
+		field := fields.ByName(protoreflect.Name(name))
+		if field == nil {
+			field = fields.ByJSONName(name)
+		}
+		if field == nil {
+			return fmt.Errorf("unknown query parameter %.80q, expected one of %s", name, apijson.ListFieldNames(fields))
+		}
+		if field.Enum() != nil {
+			texts[0] = strings.ToUpper(texts[0])
+		}
+		if field.Message() != nil && field.Message().FullName() == "google.protobuf.Timestamp" {
+			parsed, err := timetext.ParseWithOffset(unescapedPlusPattern.ReplaceAllString(texts[0], "$1+$2"))
+			if err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			texts[0] = parsed.Format(time.RFC3339Nano)
+		}
+	}
+	return (&runtime.DefaultQueryParser{}).Parse(message, values, filter)
+}
+
+// jsonMarshaler adapts package apijson to grpc-gateway.
+type jsonMarshaler struct{}
+
+func (jsonMarshaler) ContentType(any) string { return jsonContentType }
+
+func (jsonMarshaler) Marshal(value any) ([]byte, error) {
+	switch message := value.(type) {
+	case *nerovav1.Receipt:
+		return message.Document, nil
+	case proto.Message:
+		return append(apijson.Marshal(message), '\n'), nil
+	}
+	return json.Marshal(value)
+}
+
+func (jsonMarshaler) Unmarshal(data []byte, value any) error {
+	message, isMessage := value.(proto.Message)
+	if !isMessage {
+		return fmt.Errorf("cannot decode into %T: not a Protobuf message", value)
+	}
+	return apijson.Unmarshal(data, message)
+}
+
+func (m jsonMarshaler) NewDecoder(reader io.Reader) runtime.Decoder {
+	return runtime.DecoderFunc(func(value any) error {
+		data, err := io.ReadAll(reader)
+		if err != nil {
+			return err
+		}
+		return m.Unmarshal(data, value)
+	})
+}
+
+func (m jsonMarshaler) NewEncoder(writer io.Writer) runtime.Encoder {
+	return runtime.EncoderFunc(func(value any) error {
+		data, err := m.Marshal(value)
+		if err == nil {
+			_, err = writer.Write(data)
+		}
+		return err
+	})
+}

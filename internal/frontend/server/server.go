@@ -1,0 +1,200 @@
+// Package server serves a node's client API over gRPC and REST, with authentication and limits, on
+// top of package service.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/config/token"
+)
+
+// Limits of a node's client listeners. Past a count, a call is refused with RESOURCE_EXHAUSTED.
+const (
+	// maxConnectionCount applies to each listener. Further connections wait in the accept queue.
+	maxConnectionCount      = 32_768
+	maxStreamsPerConnection = 4096
+	// maxReadCount bounds the reads that are running or waiting for a position.
+	maxReadCount = 32_768
+	// maxScanCount bounds the running reads that return pages or receipts.
+	maxScanCount  = 64
+	maxWatchCount = 1024
+	// maxBodyBytes bounds the HTTP request bodies in memory.
+	maxBodyBytes = 256 << 20
+	// maxReceiveBytes bounds the gRPC messages that are incomplete or unread; see receive_budget.go.
+	maxReceiveBytes = 512 << 20
+	// maxHeaderBytes bounds what is read before authentication. The default of gRPC is 16 MiB.
+	maxHeaderBytes = 64 << 10
+
+	handshakeTimeout = 10 * time.Second
+	// idleTimeout closes a connection with no call, so that clients with no credential cannot keep
+	// maxConnectionCount connections open.
+	idleTimeout = 2 * time.Minute
+	// consistencyTimeout bounds a read's wait for its minimum position or read index.
+	consistencyTimeout = 5 * time.Second
+	// httpTransferTimeout bounds the upload of a request, and each write of a response.
+	httpTransferTimeout = 2 * time.Minute
+	shutdownTimeout     = 2 * time.Second
+	// flowControlWindowBytes is static because gRPC's adaptive window sends a ping after most messages.
+	flowControlWindowBytes = 4 << 20
+)
+
+// Options configure a Server.
+type Options struct {
+	Service  *service.Service
+	Company  string
+	NodeName string
+	Tokens   *token.Store
+	// TLSConfig supplies the node's certificate. The server sets the version and client authentication.
+	TLSConfig *tls.Config
+	// GetLeader returns the name of the company's leader, or "". It is called for each response frame,
+	// so it must be cheap.
+	GetLeader func() string
+	// CompleteStatus adds what the service does not know: the role, the proposer, the stall reason and
+	// the companies' health. It may be nil.
+	CompleteStatus func(context.Context, *nerovav1.NodeStatus)
+	// ObserveRequest, if not nil, is called for each write request that the node answers. It must not
+	// retain response.
+	ObserveRequest func(scope contract.Scope, response *nerovav1.SubmitResponse, latency time.Duration)
+	Logger         *slog.Logger
+}
+
+// Server is the gRPC and HTTP front end of one node.
+type Server struct {
+	options    Options
+	grpcServer *grpc.Server
+	// serviceLevels holds the access level that each gRPC service requires.
+	serviceLevels map[string]token.Level
+	httpRoutes    *http.ServeMux
+	gateway       http.Handler
+	api           *ledgerAPI
+	bodyBytes     *semaphore.Weighted
+	stop          context.CancelFunc
+}
+
+// ledgerAPI implements the Ledger service.
+type ledgerAPI struct {
+	nerovav1.UnsafeLedgerServer
+	options Options
+	service *service.Service
+	// lifetime ends when the server starts to shut down.
+	lifetime                                context.Context
+	readSlots, scanSlots, watchSlots        *semaphore.Weighted
+	scanWorkers, watchWorkers, pointWorkers workerLimit
+	watchPages                              pageCache
+	latencies                               [contract.Shared + 1]latencyRecorder
+}
+
+// New returns a Server. More services and handlers can be added until Serve is called.
+func New(options Options) (*Server, error) {
+	lifetime, stop := context.WithCancel(context.Background())
+	server := &Server{
+		options:       options,
+		serviceLevels: map[string]token.Level{},
+		httpRoutes:    http.NewServeMux(),
+		bodyBytes:     semaphore.NewWeighted(maxBodyBytes),
+		stop:          stop,
+		api: &ledgerAPI{
+			options: options, service: options.Service, lifetime: lifetime,
+			readSlots:   semaphore.NewWeighted(maxReadCount),
+			scanSlots:   semaphore.NewWeighted(maxScanCount),
+			watchSlots:  semaphore.NewWeighted(maxWatchCount),
+			scanWorkers: newWorkerLimit(pageLease), watchWorkers: newWorkerLimit(pageLease), pointWorkers: newWorkerLimit(pointLease),
+		},
+	}
+	server.grpcServer = grpc.NewServer(
+		grpc.Creds(credentials.NewTLS(server.newTLSConfig())),
+		grpc.ForceServerCodecV2(requestCodec{}),
+		grpc.InTapHandle(server.authenticateCall),
+		grpc.StreamInterceptor(meterStream),
+		grpc.MaxRecvMsgSize(nerovav1.MaxRequestBytes),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.StaticStreamWindowSize(flowControlWindowBytes),
+		grpc.StaticConnWindowSize(2*flowControlWindowBytes),
+		grpc.ReadBufferSize(0), // TLS buffers already.
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: idleTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	)
+	server.RegisterService(&nerovav1.Ledger_ServiceDesc, server.api, token.LevelRead)
+	if err := server.addHTTPRoutes(); err != nil {
+		stop()
+		return nil, err
+	}
+	return server, nil
+}
+
+// RegisterService adds a gRPC service whose methods all require level.
+func (s *Server) RegisterService(description *grpc.ServiceDesc, implementation any, level token.Level) {
+	s.serviceLevels[description.ServiceName] = level
+	s.grpcServer.RegisterService(meterUnaryMethods(*description), implementation)
+}
+
+// Handle adds an HTTP handler for an http.ServeMux pattern. It requires level; the zero level needs no
+// credential.
+func (s *Server) Handle(pattern string, level token.Level, handler http.Handler) {
+	s.httpRoutes.Handle(pattern, s.requireLevel(level, handler))
+}
+
+func (s *Server) newTLSConfig() *tls.Config {
+	config := s.options.TLSConfig.Clone()
+	config.MinVersion = tls.VersionTLS13
+	// A client certificate is checked against the tokens file, not against a CA.
+	config.ClientAuth = tls.RequestClientCert
+	return config
+}
+
+// Serve serves both listeners until ctx ends or one fails, then closes them and all connections.
+func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
+	httpServer := &http.Server{
+		Handler:           http.HandlerFunc(s.serveHTTP),
+		TLSConfig:         s.newTLSConfig(),
+		ReadHeaderTimeout: handshakeTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		listener := meteredListener{netutil.LimitListener(grpcListener, maxConnectionCount), newReceiveBudget(maxReceiveBytes)}
+		if err := s.grpcServer.Serve(listener); !errors.Is(err, grpc.ErrServerStopped) {
+			return err
+		}
+		return nil
+	})
+	group.Go(func() error {
+		if err := httpServer.ServeTLS(netutil.LimitListener(httpListener, maxConnectionCount), "", ""); !errors.Is(err, http.ErrServerClosed) {
+			return err
+		}
+		return nil
+	})
+	<-ctx.Done()
+	s.stop()
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	context.AfterFunc(shutdownContext, s.grpcServer.Stop)
+	group.Go(func() error {
+		s.grpcServer.GracefulStop()
+		return nil
+	})
+	if httpServer.Shutdown(shutdownContext) != nil {
+		_ = httpServer.Close() // The listener is closed already.
+	}
+	return group.Wait()
+}

@@ -1,0 +1,240 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/google/uuid"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/governance"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+const (
+	defaultSubmitTimeout = 10 * time.Second
+	maxSubmitTimeout     = time.Minute
+	// replyMargin is kept from a gRPC deadline, so that the client gets PENDING rather than a timeout.
+	replyMargin = 100 * time.Millisecond
+	// maxPooledBufferBytes keeps an unusually large request from pinning its buffer.
+	maxPooledBufferBytes = 2 << 20
+
+	pendingPrivateReason = "the company's nodes have not committed the request yet"
+	pendingSharedReason  = "the consortium has not certified the request yet"
+)
+
+// scratchBuffers holds *[]byte, for frames and payloads. The service copies the payloads before Submit returns.
+var scratchBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// takeBuffer returns an empty buffer for returnBuffer.
+func takeBuffer() *[]byte {
+	buffer, _ := scratchBuffers.Get().(*[]byte)
+	*buffer = (*buffer)[:0]
+	return buffer
+}
+
+func returnBuffer(buffer *[]byte) {
+	if cap(*buffer) <= maxPooledBufferBytes {
+		scratchBuffers.Put(buffer)
+	}
+}
+
+// submission is a write request between its admission and its answer. It keeps no payload.
+type submission struct {
+	requestID     string
+	scope         contract.Scope
+	contractNames []string
+	startTime     time.Time
+	response      service.Response
+	err           error
+}
+
+// startSubmission returns a refusal, or calls done exactly once, possibly on the apply goroutine. It
+// takes the transactions from list instead of request.
+func (a *ledgerAPI) startSubmission(ctx context.Context, presented *credential, request *nerovav1.SubmitRequest, list transactionList, done func(*submission)) error {
+	if err := presented.checkLevel(token.LevelWrite); err != nil {
+		return err
+	}
+	if count := list.getCount(); count < 1 || count > nerovav1.MaxTransactionCount {
+		return status.Errorf(codes.InvalidArgument, "request has %d transactions, expected 1 to %d", count, nerovav1.MaxTransactionCount)
+	}
+	timeout, err := getSubmitTimeout(ctx, request)
+	if err != nil {
+		return err
+	}
+	buffer := takeBuffer()
+	defer returnBuffer(buffer)
+	transactions, payloads, err := encodeTransactions(a.service.GetContracts(), *buffer, list)
+	if *buffer = payloads; err != nil {
+		return err
+	}
+	started := &submission{
+		requestID: strings.Clone(request.RequestId), scope: contract.Private,
+		contractNames: make([]string, len(transactions)), startTime: time.Now(),
+	}
+	if started.requestID == "" {
+		started.requestID = uuid.Must(uuid.NewV7()).String()
+	}
+	if first, _ := list.getTransaction(0); first.IsShared() { // It has been decoded before.
+		started.scope = contract.Shared
+	}
+	for index := range transactions {
+		started.contractNames[index] = transactions[index].Contract
+		// A governance approval is the company's vote on keys and members, not an application's write.
+		if transactions[index].Contract == governance.Name {
+			if err := presented.checkLevel(token.LevelAdmin); err != nil {
+				return err
+			}
+		}
+	}
+	return a.service.Submit(service.Request{ID: started.requestID, Transactions: transactions}, timeout, func(response service.Response, err error) {
+		started.response, started.err = response, err
+		done(started)
+	})
+}
+
+func getSubmitTimeout(ctx context.Context, request *nerovav1.SubmitRequest) (time.Duration, error) {
+	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, defaultSubmitTimeout)
+	if timeout > maxSubmitTimeout {
+		return 0, newInvalidArgument("timeout_ms", fmt.Errorf("%d exceeds the limit %d", request.TimeoutMs, maxSubmitTimeout.Milliseconds()))
+	}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		remaining := time.Until(deadline)
+		timeout = min(timeout, max(remaining-replyMargin, remaining/2))
+	}
+	return timeout, nil
+}
+
+// finishSubmission converts a finished submission to its answer.
+func (a *ledgerAPI) finishSubmission(finished *submission, storage *resultStorage) (*nerovav1.SubmitResponse, error) {
+	if finished.err != nil {
+		return nil, convertError(finished.err)
+	}
+	response := describeResponse(finished.requestID, finished.response, finished.contractNames, storage)
+	if response.Status == nerovav1.Status_PENDING {
+		response.Reason = getPendingReason(finished.scope)
+	}
+	now := time.Now()
+	a.latencies[finished.scope].record(now, now.Sub(finished.startTime))
+	if observe := a.options.ObserveRequest; observe != nil {
+		observe(finished.scope, response, now.Sub(finished.startTime))
+	}
+	return response, nil
+}
+
+func getPendingReason(scope contract.Scope) string {
+	if scope == contract.Shared {
+		return pendingSharedReason
+	}
+	return pendingPrivateReason
+}
+
+// resultStorage holds the results of the responses in one message.
+type resultStorage struct{ results []nerovav1.Result }
+
+// resultStorages holds empty *resultStorage.
+var resultStorages = sync.Pool{New: func() any { return new(resultStorage) }}
+
+// allocateResults returns count zero results, which are valid until reset is called.
+func (s *resultStorage) allocateResults(count int) []nerovav1.Result {
+	if len(s.results)+count > cap(s.results) {
+		s.results = make([]nerovav1.Result, 0, max(count, 2*len(s.results)))
+	}
+	s.results = s.results[:len(s.results)+count]
+	return s.results[len(s.results)-count:]
+}
+
+func (s *resultStorage) reset() {
+	clear(s.results)
+	s.results = s.results[:0]
+}
+
+// describeResponse converts a response, given the contract of each of its transactions.
+func describeResponse(requestID string, response service.Response, contractNames []string, storage *resultStorage) *nerovav1.SubmitResponse {
+	described := &nerovav1.SubmitResponse{RequestId: requestID, Status: nerovav1.Status_PENDING}
+	if response.IsPending {
+		return described
+	}
+	// The results share one array, and their positions one string.
+	results := storage.allocateResults(len(response.Outcomes))
+	described.Results = make([]*nerovav1.Result, len(results))
+	firstPosition := response.First.String()
+	prefix := firstPosition[:strings.IndexByte(firstPosition, ':')+1]
+	var positions strings.Builder
+	positions.Grow((len(firstPosition) + 1) * len(results))
+	var digits [20]byte
+	for offset := range results {
+		result, index, start := &results[offset], response.First.Index+uint64(offset), positions.Len()
+		positions.WriteString(prefix)
+		positions.Write(strconv.AppendUint(digits[:0], index, 10))
+		result.Position = positions.String()[start:]
+		fillResult(result, contractNames[offset], index, response.Outcomes[offset])
+		if described.Results[offset] = result; result.Status == nerovav1.Status_COMMITTED {
+			described.CommittedCount++
+		} else {
+			described.RejectedCount++
+		}
+	}
+	if described.Status = nerovav1.Status_COMMITTED; described.RejectedCount > 0 {
+		described.Status = nerovav1.Status_REJECTED
+	}
+	return described
+}
+
+// Submit implements nerovav1.LedgerServer.
+func (a *ledgerAPI) Submit(ctx context.Context, request *nerovav1.SubmitRequest) (*nerovav1.SubmitResponse, error) {
+	done := make(chan *submission, 1)
+	if err := a.startSubmission(ctx, getCredential(ctx), request, decodedTransactions(request.Transactions), func(finished *submission) { done <- finished }); err != nil {
+		return nil, convertError(err)
+	}
+	// The service answers by the timeout. An error instead would claim that nothing was written.
+	finished := <-done
+	setPositionHeader(ctx, a.service.GetProgress())
+	return a.finishSubmission(finished, new(resultStorage))
+}
+
+// GetRequest implements nerovav1.LedgerServer.
+func (a *ledgerAPI) GetRequest(ctx context.Context, request *nerovav1.GetRequestRequest) (*nerovav1.SubmitResponse, error) {
+	ctx, setHeader := deferPositionHeader(ctx)
+	defer setHeader()
+	// The first query applies the limits and waits for the consistency.
+	if _, err := runQuery(ctx, a, request, func(*replica.Query) (bool, error) { return true, nil }); err != nil {
+		return nil, err
+	}
+	response, err := a.service.GetRequest(ctx, request.RequestId, service.Consistency{})
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return runScan(ctx, a, (*nerovav1.GetRequestRequest)(nil), func(query *replica.Query) (*nerovav1.SubmitResponse, error) {
+		contractNames, err := readContractNames(query, response.First, len(response.Outcomes))
+		if err != nil {
+			return nil, err
+		}
+		return describeResponse(request.RequestId, response, contractNames, new(resultStorage)), nil
+	})
+}
+
+func readContractNames(query *replica.Query, first ledger.Position, count int) ([]string, error) {
+	reader := chainReader{query: query, scope: getScope(first), nextIndex: first.Index, chunkSize: count}
+	names := make([]string, count)
+	for offset := range names {
+		entry, err := reader.peekExisting()
+		if err != nil {
+			return nil, err
+		}
+		names[offset] = entry.Transaction.Contract
+		reader.advance()
+	}
+	return names, nil
+}

@@ -1,0 +1,52 @@
+package configfile
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+)
+
+func getProcessLockPath(configFile string) string {
+	return strings.TrimSuffix(configFile, filepath.Ext(configFile)) + ".pid"
+}
+
+// AcquireProcessLock marks this process as running configFile until release is called or the process exits. It holds a
+// POSIX lock on a file beside the configuration, and the kernel reports the holder, so a stale file or a reused process
+// ID is never mistaken for it. It does nothing if that directory is read-only, as it is under a service manager.
+func AcquireProcessLock(configFile string) (release func(), err error) {
+	if _, err := os.Stat(configFile); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(getProcessLockPath(configFile), os.O_RDWR|os.O_CREATE, 0o644)
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		return func() {}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}); err != nil {
+		return nil, errors.Join(fmt.Errorf("another process already runs %s: %w", configFile, err), file.Close())
+	}
+	if err := file.Truncate(0); err == nil {
+		fmt.Fprintln(file, os.Getpid())
+	}
+	return func() { _ = file.Close() }, nil
+}
+
+// FindProcess returns the ID of the other process that runs configFile, or 0.
+func FindProcess(configFile string) int {
+	file, err := os.Open(getProcessLockPath(configFile))
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	lock := syscall.Flock_t{Type: syscall.F_WRLCK}
+	if syscall.FcntlFlock(file.Fd(), syscall.F_GETLK, &lock) != nil || lock.Type == syscall.F_UNLCK {
+		return 0
+	}
+	return max(int(lock.Pid), 0)
+}

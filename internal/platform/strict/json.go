@@ -1,0 +1,35 @@
+// Package strict decodes JSON and TOML documents that people edit or review, so that a reader and the program cannot
+// see different values in them. Errors name the line and the field.
+package strict
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	kjson "sigs.k8s.io/json"
+)
+
+// DecodeJSON decodes the one JSON value in data, which may start with a byte order mark, into target. Field names
+// are case-sensitive. An unknown field is an error, and so is a repeated one, which encoding/json would
+// overwrite or merge.
+func DecodeJSON(data []byte, target any) error {
+	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
+	fieldErrors, err := kjson.UnmarshalStrict(data, target)
+	if isSyntax, offset := kjson.SyntaxErrorOffset(err); isSyntax {
+		return fmt.Errorf("line %d: %w", findLine(data, offset), err)
+	}
+	if mismatch, isMismatch := errors.AsType[*json.UnmarshalTypeError](err); isMismatch {
+		return fmt.Errorf("line %d: %w", findLine(data, mismatch.Offset), err)
+	}
+	if len(fieldErrors) > 0 {
+		return fmt.Errorf("%.200s", fieldErrors[0].Error())
+	}
+	return err
+}
+
+// findLine returns the number of the line in which the first byteCount bytes of data end.
+func findLine(data []byte, byteCount int64) int {
+	return 1 + bytes.Count(data[:min(max(byteCount-1, 0), int64(len(data)))], []byte("\n"))
+}

@@ -1,0 +1,327 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/state"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+const (
+	// flushDirtyBytes bounds the memory of the rebuilt state.
+	flushDirtyBytes = 128 << 20
+	// progressEntryCount is the number of entries between calls of OnProgress.
+	progressEntryCount = 100_000
+)
+
+// Options configures Run.
+type Options struct {
+	Source Source
+	// Genesis is the trusted genesis configuration. If it is nil, the ledger's own
+	// is used, and the caller should compare Report.Consortium with the known ID.
+	Genesis     *consortium.Config
+	Contracts   execution.Registry
+	CheckEngine func(*consortium.Config) error
+	// FS and Directory name an empty directory for the rebuilt state.
+	FS        vfs.FS
+	Directory string
+	// OnProgress, if set, is called now and then with the entries checked so far.
+	OnProgress func(checkedCount, totalCount uint64)
+}
+
+// Report counts what an audit has checked.
+type Report struct {
+	Consortium          string `json:"consortium"`
+	Company             string `json:"company"`
+	PrivateSize         uint64 `json:"private_size"`
+	SharedSize          uint64 `json:"shared_size"`
+	CertifiedSize       uint64 `json:"certified_size"`
+	Epoch               uint64 `json:"epoch"`
+	Generation          uint64 `json:"generation"`
+	TransactionCount    uint64 `json:"transaction_count"`
+	BatchSignatureCount uint64 `json:"batch_signature_count"`
+	WeaveCount          uint64 `json:"weave_count"`
+	AnchorCount         uint64 `json:"anchor_count"`
+	// UnopenedAnchorCount counts the company's batches from a generation that was
+	// lost, whose private entries are not in this ledger.
+	UnopenedAnchorCount uint64 `json:"unopened_anchor_count"`
+	StateRowCount       uint64 `json:"state_row_count"`
+}
+
+// Violation is a fault of the ledger, as opposed to a failure to read it. It
+// quotes no private contents.
+type Violation struct{ message string }
+
+func (v *Violation) Error() string { return v.message }
+
+type openedAnchor struct {
+	anchor     ledger.Hash
+	generation uint64
+}
+
+// auditor replays a company ledger in the order in which its nodes applied it.
+type auditor struct {
+	Options
+	summary         *Summary
+	report          Report
+	private, shared *cursor
+	state           *state.Store
+	executor        *execution.Executor
+	keyring         *consortium.Keyring
+
+	slot             uint64
+	sharedTime       int64
+	lastBatchNumbers map[string]uint64
+	// openedAnchors holds the anchors of the company's batches still to come, by number.
+	openedAnchors map[uint64][]openedAnchor
+	// anchoredGeneration is the generation of the last anchor found in the shared
+	// chain. Once it is the current one, no lost generation's batch can follow.
+	anchoredGeneration uint64
+	// certificates holds those still to come.
+	certificates []ledger.Certificate
+	// hasUncertifiedEpochEnd is set once an epoch has ended with no certificate,
+	// after which no slot may follow.
+	hasUncertifiedEpochEnd bool
+	encoded                []byte
+}
+
+// Run audits the ledger of a source up to its size at the start. The error is a
+// *Violation if the ledger fails a check.
+func Run(ctx context.Context, options Options) (report Report, err error) {
+	encoded, err := options.Source.ReadSummary(ctx)
+	if err != nil {
+		return report, err
+	}
+	a := &auditor{Options: options, lastBatchNumbers: map[string]uint64{}, openedAnchors: map[uint64][]openedAnchor{}, anchoredGeneration: 1}
+	if a.summary, err = decodeSummary(encoded); err != nil {
+		return report, err
+	}
+	if a.state, err = state.Open(options.FS, options.Directory, state.Options{}); err != nil {
+		return report, err
+	}
+	defer func() { err = errors.Join(err, a.state.Close()) }()
+	a.executor = execution.NewExecutor(options.Contracts, a.state, options.CheckEngine)
+	a.private = newCursor(options.Source, storage.PrivateChain, a.summary.PrivateSize)
+	a.shared = newCursor(options.Source, storage.SharedChain, a.summary.SharedSize)
+	a.report = Report{Company: a.summary.Company, PrivateSize: a.summary.PrivateSize, SharedSize: a.summary.SharedSize}
+	a.certificates = a.summary.Certificates
+
+	err = a.checkGenesis(ctx)
+	for err == nil && !a.private.isAtEnd() {
+		err = a.checkPrivateEntry(ctx)
+	}
+	if err == nil {
+		err = a.checkEnd()
+	}
+	if stateErr := a.state.Err(); stateErr != nil {
+		err = stateErr // A failed local read would explain any violation.
+	}
+	return a.report, err
+}
+
+func (a *auditor) checkGenesis(ctx context.Context) error {
+	if err := a.shared.readKind(ctx, ledger.KindConfiguration); err != nil {
+		return err
+	}
+	genesis, err := consortium.ParseConfig(a.shared.entry.Config)
+	if err != nil {
+		return a.shared.fail("%v", err)
+	}
+	id := genesis.ComputeID()
+	if a.Genesis != nil && id != a.Genesis.ComputeID() {
+		return a.shared.fail("it founds consortium %s, expected %s", id, a.Genesis.ComputeID())
+	}
+	a.report.Consortium, a.report.CertifiedSize = id.String(), 1
+	return a.startEpoch(id, genesis)
+}
+
+func (a *auditor) startEpoch(id consortium.ID, config *consortium.Config) (err error) {
+	if a.keyring, err = consortium.NewKeyring(id, config); err != nil {
+		return a.shared.fail("%v", err)
+	}
+	a.executor.StartEpoch(a.keyring)
+	a.report.Epoch = config.Epoch
+	return nil
+}
+
+func (a *auditor) checkPrivateEntry(ctx context.Context) error {
+	if err := a.private.readEntry(ctx); err != nil {
+		return err
+	}
+	entry, wovenSize := &a.private.entry, a.shared.tree.GetSize()
+	if a.report.WeaveCount == 0 {
+		wovenSize = 0 // The first marker places the genesis entry.
+	}
+	switch {
+	case entry.Kind == ledger.KindOpening:
+		if a.report.Generation++; entry.Origin != a.summary.Company || entry.Generation != a.report.Generation {
+			return a.private.fail("it opens generation %d of %q, expected %d of %q", entry.Generation, entry.Origin, a.report.Generation, a.summary.Company)
+		}
+	case a.report.Generation == 0:
+		return a.private.fail("it is not an opening entry")
+	case entry.Kind == ledger.KindWeave:
+		return a.checkWeave(ctx, wovenSize)
+	case entry.Kind == ledger.KindAnchor:
+		a.openedAnchors[entry.BatchNumber] = append(a.openedAnchors[entry.BatchNumber], openedAnchor{a.private.anchor, a.report.Generation})
+	case entry.Kind == ledger.KindPrivate:
+		expected := &ledger.Entry{Kind: ledger.KindPrivate, Origin: a.summary.Company, Time: entry.Time, SharedSize: entry.SharedSize}
+		if err := a.checkTransaction(contract.Private, a.private, expected); err != nil {
+			return err
+		}
+	default:
+		return a.private.fail("it has kind %d, which only the shared chain holds", entry.Kind)
+	}
+	if entry.SharedSize != wovenSize {
+		return a.private.fail("it records shared size %d, expected %d", entry.SharedSize, wovenSize)
+	}
+	return nil
+}
+
+func (a *auditor) checkWeave(ctx context.Context, wovenSize uint64) error {
+	marker := &a.private.entry
+	if marker.SharedStart != wovenSize {
+		return a.private.fail("it weaves from shared:%d, expected shared:%d", marker.SharedStart, wovenSize)
+	}
+	for a.shared.tree.GetSize() < marker.SharedSize {
+		if err := a.checkSlot(ctx); err != nil {
+			return err
+		}
+	}
+	if a.shared.tree.GetSize() != marker.SharedSize || a.shared.getRoot() != marker.SharedRoot {
+		return a.private.fail("its size %d and root do not match the end of a slot of the shared chain", marker.SharedSize)
+	}
+	a.report.WeaveCount++
+	return nil
+}
+
+func (a *auditor) checkSlot(ctx context.Context) error {
+	if err := a.shared.readKind(ctx, ledger.KindSlotHeader); err != nil {
+		return err
+	}
+	header, epoch := a.shared.entry, a.keyring.Config.Epoch
+	if a.hasUncertifiedEpochEnd {
+		return a.shared.fail("epoch %d starts without a certificate for the end of the previous one", epoch)
+	}
+	if header.Epoch != epoch || header.Slot != a.slot+1 || header.Time < a.sharedTime {
+		return a.shared.fail("it heads slot %d of epoch %d at time %d, expected slot %d of epoch %d at time %d or later",
+			header.Slot, header.Epoch, header.Time, a.slot+1, epoch, a.sharedTime)
+	}
+	a.slot, a.sharedTime = header.Slot, header.Time
+	for _, batchHeader := range header.Batches {
+		if err := a.checkBatch(ctx, ledger.Batch{BatchHeader: batchHeader}); err != nil {
+			return err
+		}
+	}
+	next := a.executor.GetNextConfig()
+	if next != nil {
+		if err := a.shared.readKind(ctx, ledger.KindConfiguration); err != nil {
+			return err
+		}
+		if !bytes.Equal(a.shared.entry.Config, next.Encode()) {
+			return a.shared.fail("it is not the configuration that governance approved")
+		}
+	}
+	isCertified, err := a.checkCertificates()
+	if err != nil || next == nil {
+		return err
+	}
+	a.hasUncertifiedEpochEnd = !isCertified
+	return a.startEpoch(a.keyring.ID, next)
+}
+
+// checkCertificates verifies those of the slot that has just ended.
+func (a *auditor) checkCertificates() (isCertified bool, err error) {
+	for ; len(a.certificates) > 0 && a.certificates[0].Slot == a.slot; a.certificates = a.certificates[1:] {
+		certificate := a.certificates[0]
+		if err := certificate.Verify(a.keyring); err != nil {
+			return false, a.shared.fail("slot %d: %v", a.slot, err)
+		}
+		if certificate.Size != a.shared.tree.GetSize() || certificate.Root != a.shared.getRoot() {
+			return false, a.shared.fail("the chain up to here differs from the certificate of slot %d", a.slot)
+		}
+		a.report.CertifiedSize, isCertified = certificate.Size, true
+	}
+	return isCertified, nil
+}
+
+func (a *auditor) checkBatch(ctx context.Context, batch ledger.Batch) error {
+	if a.lastBatchNumbers[batch.Origin]++; batch.Number != a.lastBatchNumbers[batch.Origin] {
+		return a.shared.fail("slot %d takes batch %d of %q, expected batch %d", a.slot, batch.Number, batch.Origin, a.lastBatchNumbers[batch.Origin])
+	}
+	for range batch.TransactionCount {
+		if err := a.shared.readKind(ctx, ledger.KindShared); err != nil {
+			return err
+		}
+		batch.Body = ledger.AppendTransaction(batch.Body, a.shared.entry.Transaction)
+		if err := a.checkTransaction(contract.Shared, a.shared, &ledger.Entry{Kind: ledger.KindShared, Origin: batch.Origin, Time: a.sharedTime}); err != nil {
+			return err
+		}
+	}
+	if !batch.Verify(a.keyring) {
+		return a.shared.fail("batch %d of %q in slot %d does not match its signature", batch.Number, batch.Origin, a.slot)
+	}
+	a.report.BatchSignatureCount++
+	if batch.Origin != a.summary.Company {
+		return nil
+	}
+	candidates := a.openedAnchors[batch.Number]
+	switch position := slices.IndexFunc(candidates, func(opened openedAnchor) bool { return opened.anchor == batch.Anchor }); {
+	case position >= 0:
+		a.report.AnchorCount++
+		a.anchoredGeneration = candidates[position].generation
+	case a.anchoredGeneration < a.report.Generation:
+		a.report.UnopenedAnchorCount++
+	default:
+		return a.shared.fail("the anchor of the company's batch %d does not match its private chain", batch.Number)
+	}
+	delete(a.openedAnchors, batch.Number)
+	return nil
+}
+
+// checkTransaction executes the cursor's transaction in the context that
+// expected holds, and requires the same entry to result.
+func (a *auditor) checkTransaction(scope contract.Scope, at *cursor, expected *ledger.Entry) error {
+	a.executor.Execute(scope, at.index, []byte(at.entry.Transaction.Contract), at.entry.Transaction.Payload, expected)
+	if a.encoded = ledger.AppendEntry(a.encoded[:0], expected); !bytes.Equal(a.encoded, at.data) {
+		return at.fail("executing its transaction again gives another entry")
+	}
+	if a.report.TransactionCount++; a.OnProgress != nil && a.report.TransactionCount%progressEntryCount == 0 {
+		a.OnProgress(a.private.tree.GetSize()+a.shared.tree.GetSize(), a.private.size+a.shared.size)
+	}
+	if a.state.GetDirtyBytes() >= flushDirtyBytes {
+		return a.state.BeginFlush(nil).Commit()
+	}
+	return nil
+}
+
+func (a *auditor) checkEnd() error {
+	hasher, rows := newStateHasher(), a.state.NewIterator(nil, nil)
+	for rows.Next() {
+		hasher.addRow(rows.Key(), rows.Value())
+	}
+	if err := rows.Close(); err != nil {
+		return err
+	}
+	a.report.StateRowCount = hasher.rowCount
+	switch {
+	case !a.shared.isAtEnd():
+		return &Violation{fmt.Sprintf("no weave marker places the entries from shared:%d", a.shared.tree.GetSize())}
+	case len(a.certificates) > 0:
+		return &Violation{fmt.Sprintf("the certificate of slot %d matches no slot of the shared chain", a.certificates[0].Slot)}
+	case a.private.getRoot() != a.summary.PrivateRoot:
+		return &Violation{"the private chain's entries do not match its stored root"}
+	case hasher.computeDigest() != a.summary.StateDigest:
+		return &Violation{"the node's state differs from the state that its ledger produces"}
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package audit_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/proof/audit"
+	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/node"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+// recordedSource holds a ledger whose chains fit in one page each.
+type recordedSource struct {
+	summary []byte
+	pages   [2][]byte
+}
+
+func (s *recordedSource) ReadSummary(context.Context) ([]byte, error) { return s.summary, nil }
+
+func (s *recordedSource) ReadPage(_ context.Context, id storage.ChainID, start uint64) ([]byte, error) {
+	if start > 0 {
+		return nil, nil
+	}
+	return s.pages[id], nil
+}
+
+// recordLedgers returns one node's ledger before and after its first shared writes.
+func recordLedgers(t *testing.T) (privateOnly, complete *recordedSource) {
+	company := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}).Companies[0]
+	writer, err := client.New(company.Profile, client.Options{RequestTimeout: clustertest.Timeout})
+	require.NoError(t, err)
+	defer writer.Close()
+	httpClient, err := company.NewHTTPClient()
+	require.NoError(t, err)
+	live := &audit.HTTPSource{Client: httpClient, URL: company.Nodes[0].HTTPURL}
+	require.ErrorContains(t, live.CheckAvailable(t.Context()), http.StatusText(http.StatusUnauthorized))
+	live.Token, err = company.Profile.LoadToken()
+	require.NoError(t, err)
+
+	_, err = writer.Submit(t.Context(), client.Put("booking", []byte("1")), client.PutIfVersion("booking", []byte("2"), 999))
+	require.NoError(t, err)
+	privateOnly = recordSource(t, live)
+	registration := client.Register(&client.Custody{Container: "CSQU3054383"})
+	_, err = writer.Submit(t.Context(), registration, registration)
+	require.NoError(t, err)
+	return privateOnly, recordSource(t, live)
+}
+
+func recordSource(t *testing.T, live audit.Source) *recordedSource {
+	summary, err := live.ReadSummary(t.Context())
+	require.NoError(t, err)
+	recorded := &recordedSource{summary: summary}
+	for _, id := range storage.ChainIDs {
+		recorded.pages[id], err = live.ReadPage(t.Context(), id, 0)
+		require.NoError(t, err)
+	}
+	return recorded
+}
+
+func newOptions(t testing.TB, source audit.Source, contracts ...contract.Contract) audit.Options {
+	registry, err := execution.NewRegistry(contracts...)
+	require.NoError(t, err)
+	return audit.Options{Source: source, Contracts: registry, CheckEngine: node.Extensions{}.CheckGlobalEngine, FS: vfs.NewMem(), Directory: "state"}
+}
+
+// alteredRecords gives the outcomes of records, but leaves another state.
+type alteredRecords struct{ records.Contract }
+
+func (a alteredRecords) Apply(context *contract.Context, payload []byte) ledger.Outcome {
+	context.State.Put([]byte("extra"), nil)
+	return a.Contract.Apply(context, payload)
+}
+
+func requireViolation(t *testing.T, options audit.Options, expected string) {
+	t.Helper()
+	_, err := audit.Run(t.Context(), options)
+	_, isViolation := errors.AsType[*audit.Violation](err)
+	require.True(t, isViolation, "error: %v", err)
+	require.ErrorContains(t, err, expected)
+}
+
+func TestAudit(t *testing.T) {
+	privateOnly, source := recordLedgers(t)
+	getOptions := func(source *recordedSource) audit.Options {
+		return newOptions(t, source, records.Contract{}, custody.Contract{})
+	}
+
+	t.Run("an honest ledger passes", func(t *testing.T) {
+		report, err := audit.Run(t.Context(), getOptions(source))
+		require.NoError(t, err)
+		require.EqualValues(t, 4, report.TransactionCount)
+		require.EqualValues(t, 1, report.BatchSignatureCount)
+		require.EqualValues(t, 1, report.AnchorCount)
+		require.Equal(t, report.SharedSize, report.CertifiedSize)
+	})
+	t.Run("any changed byte fails", func(t *testing.T) {
+		for _, source := range []*recordedSource{privateOnly, source} {
+			_, err := audit.Run(t.Context(), getOptions(source))
+			require.NoError(t, err)
+			for part, data := range [][]byte{source.summary, source.pages[storage.PrivateChain], source.pages[storage.SharedChain]} {
+				for offset := range data {
+					data[offset] ^= 2
+					_, err := audit.Run(t.Context(), getOptions(source))
+					require.Error(t, err, "part %d, offset %d", part, offset)
+					data[offset] ^= 2
+				}
+			}
+		}
+	})
+	t.Run("each check names its cause", func(t *testing.T) {
+		options := getOptions(source)
+		options.Genesis = consortiumtest.New("pbft", 4, 1).Config
+		requireViolation(t, options, "it founds consortium")
+		requireViolation(t, newOptions(t, source, records.Contract{}), "executing its transaction again")
+		requireViolation(t, newOptions(t, source, alteredRecords{}, custody.Contract{}), "state differs")
+
+		rewritten := *source
+		rewritten.pages[storage.PrivateChain] = bytes.ReplaceAll(source.pages[storage.PrivateChain], []byte("booking"), []byte("cooking"))
+		requireViolation(t, newOptions(t, &rewritten, records.Contract{}, custody.Contract{}), "does not match its private chain")
+	})
+}
+
+func FuzzAudit(f *testing.F) {
+	f.Add([]byte{1}, []byte{1, 0}, []byte{1, 0})
+	f.Fuzz(func(t *testing.T, summary, private, shared []byte) {
+		options := newOptions(t, &recordedSource{summary, [2][]byte{private, shared}}, records.Contract{}, custody.Contract{})
+		options.Genesis = consortiumtest.New("pbft", 4, 1).Config
+		_, err := audit.Run(t.Context(), options)
+		require.Error(t, err)
+	})
+}

@@ -1,0 +1,137 @@
+// Package audit re-checks a node's whole ledger on the auditor's machine. It
+// recomputes both Merkle trees, verifies every batch signature and the
+// certificates, follows the DAG's links, executes every transaction again and
+// compares the resulting state with the node's.
+package audit
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"hash"
+	"math"
+	"slices"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+const (
+	formatVersion = 1
+	// pageBytes ends a page once its entries have this size.
+	pageBytes = 4 << 20
+)
+
+// Source provides a node's ledger. Nothing that it returns is trusted.
+type Source interface {
+	// ReadSummary returns an encoded Summary.
+	ReadSummary(ctx context.Context) ([]byte, error)
+	// ReadPage returns an encoded page of at least one entry from index start.
+	ReadPage(ctx context.Context, id storage.ChainID, start uint64) ([]byte, error)
+}
+
+// Summary is what a node claims about its ledger between two log entries. Its
+// encoding is the version byte and the fields in order.
+type Summary struct {
+	Company                 string
+	PrivateSize, SharedSize uint64
+	PrivateRoot             ledger.Hash
+	// Certificates holds the last certificate of each ended epoch, then the
+	// highest one. The genesis entry has none.
+	Certificates []ledger.Certificate
+	// StateDigest is that of stateHasher.
+	StateDigest ledger.Hash
+}
+
+func (s *Summary) encode() []byte {
+	buffer := codec.AppendUint(codec.AppendUint(codec.AppendString([]byte{formatVersion}, s.Company), s.PrivateSize), s.SharedSize)
+	buffer = codec.AppendList(append(buffer, s.PrivateRoot[:]...), s.Certificates, ledger.AppendCertificate)
+	return append(buffer, s.StateDigest[:]...)
+}
+
+func decodeSummary(data []byte) (*Summary, error) {
+	reader := codec.NewReader(data)
+	reader.ReadVersion("audit summary", formatVersion)
+	summary := &Summary{Company: reader.ReadString(), PrivateSize: reader.ReadUint(), SharedSize: reader.ReadUint()}
+	reader.ReadInto(summary.PrivateRoot[:])
+	summary.Certificates = codec.ReadList(reader, math.MaxInt, ledger.ReadCertificate)
+	reader.ReadInto(summary.StateDigest[:])
+	return summary, reader.Finish()
+}
+
+// stateHasher hashes the contracts' rows in key order, each as its
+// length-prefixed key and value.
+type stateHasher struct {
+	digest   hash.Hash
+	buffer   []byte
+	rowCount uint64
+}
+
+func newStateHasher() *stateHasher { return &stateHasher{digest: sha256.New()} }
+
+func (h *stateHasher) addRow(key, value []byte) {
+	h.buffer = codec.AppendBytes(codec.AppendBytes(h.buffer[:0], key), value)
+	h.digest.Write(h.buffer)
+	h.rowCount++
+}
+
+func (h *stateHasher) computeDigest() ledger.Hash { return ledger.Hash(h.digest.Sum(nil)) }
+
+// QueryFunc runs a query on a node's replica.
+type QueryFunc func(ctx context.Context, read func(*replica.Query) error) error
+
+// ReadSummary implements Source. It scans the whole state.
+func (run QueryFunc) ReadSummary(ctx context.Context) (encoded []byte, err error) {
+	err = run(ctx, func(query *replica.Query) error {
+		hasher := newStateHasher()
+		progress, err := query.ScanContractState(hasher.addRow)
+		if err != nil {
+			return err
+		}
+		summary := &Summary{
+			Company: progress.Company, PrivateSize: progress.PrivateSize, SharedSize: progress.GetSize(contract.Shared),
+			StateDigest: hasher.computeDigest(),
+		}
+		if progress.Certificate.Slot > 0 {
+			summary.Certificates = append(slices.Clone(progress.EpochCertificates), progress.Certificate)
+		}
+		summary.PrivateRoot, err = query.GetStorage().Private.GetRootAt(ctx, progress.PrivateSize)
+		encoded = summary.encode()
+		return err
+	})
+	return encoded, err
+}
+
+var errPageFull = errors.New("page is full")
+
+// ReadPage implements Source. A page is the version byte, then for each entry
+// its length-prefixed bytes. A private entry is followed by its leaf salt, and
+// an anchor entry also by the anchor's salt.
+func (run QueryFunc) ReadPage(ctx context.Context, id storage.ChainID, start uint64) ([]byte, error) {
+	page := []byte{formatVersion}
+	err := run(ctx, func(query *replica.Query) error {
+		source, secret := query.GetStorage().GetChain(id), query.GetSecret()
+		return source.Read(ctx, start, source.GetSize(), func(index uint64, data []byte) error {
+			if len(page) >= pageBytes {
+				return errPageFull
+			}
+			if page = codec.AppendBytes(page, data); id == storage.SharedChain {
+				return nil
+			}
+			if page = secret.AppendLeafSalt(page, index, data); ledger.EntryKind(data[0]) != ledger.KindAnchor {
+				return nil
+			}
+			entry, err := ledger.DecodeEntry(data)
+			salt := secret.DeriveAnchorSalt(entry.Generation, entry.BatchNumber)
+			page = append(page, salt[:]...)
+			return err
+		})
+	})
+	if err != nil && !errors.Is(err, errPageFull) {
+		return nil, err
+	}
+	return page, nil
+}

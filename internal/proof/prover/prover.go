@@ -1,0 +1,254 @@
+// Package prover builds the receipts that package receipt verifies.
+package prover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/receipt"
+)
+
+const (
+	// maxAnchorScanCount bounds each search of the private chain for an anchor.
+	maxAnchorScanCount = 500_000
+	// envelopeBytes of receipt.MaxBytes are left to the response that carries a receipt.
+	envelopeBytes = 1 << 10
+)
+
+var (
+	// ErrNotCertified means that the receipt needs a certificate that has not
+	// arrived yet.
+	ErrNotCertified = errors.New("no certificate covers the entry yet")
+	// ErrNoAnchor means that the company must send a batch before it can disclose
+	// the private entry.
+	ErrNoAnchor = errors.New("no anchor covers the private entry yet")
+	// ErrTooLong means that a history exceeds receipt.MaxEntryCount or receipt.MaxBytes.
+	ErrTooLong = errors.New("history is too long for one receipt")
+
+	errStopScan = errors.New("stop the scan")
+)
+
+// builder proves entries under the certificate of one progress.
+type builder struct {
+	query           *replica.Query
+	progress        replica.Progress
+	private, shared *chain.Chain
+}
+
+func newBuilder(query *replica.Query) *builder {
+	opened := query.GetStorage()
+	return &builder{query: query, progress: query.GetProgress(), private: opened.Private, shared: opened.Shared}
+}
+
+// ProveEntry returns the receipt of a shared entry, or the disclosure of a
+// private one.
+func ProveEntry(ctx context.Context, query *replica.Query, scope contract.Scope, index uint64) (*receipt.Receipt, error) {
+	b := newBuilder(query)
+	if size := b.progress.GetSize(scope); index >= size {
+		return nil, fmt.Errorf("%w: index %d, and this node's chain has %d entries", replica.ErrNoEntry, index, size)
+	}
+	if scope == contract.Private {
+		return b.disclose(ctx, index)
+	}
+	return b.build(ctx, index)
+}
+
+// ProveHistory returns the receipt of the certified entries of container. Any
+// member can add remarks until those exceed a receipt, so it then proves the
+// holder changes alone.
+func ProveHistory(ctx context.Context, query *replica.Query, container *custody.Container) (*receipt.Receipt, error) {
+	b := newBuilder(query)
+	built, err := b.proveHistory(ctx, custody.HistoryAll, container)
+	if errors.Is(err, ErrTooLong) {
+		return b.proveHistory(ctx, custody.HistoryHolderChanges, container)
+	}
+	return built, err
+}
+
+func (b *builder) proveHistory(ctx context.Context, kind custody.HistoryKind, container *custody.Container) (*receipt.Receipt, error) {
+	tooLong := fmt.Errorf("%w: %s has over %d entries or %d MiB; get their receipts by position",
+		ErrTooLong, container.Number, receipt.MaxEntryCount, receipt.MaxBytes>>20)
+	readEntry := func(index uint64) (ledger.Entry, error) { return b.query.GetEntry(contract.Shared, index) }
+	var indexes []uint64
+	err := kind.Walk(readEntry, container.Number, kind.GetLastIndex(container), func(entry custody.HistoryEntry) bool {
+		if entry.Index < b.progress.Certificate.Size {
+			indexes = append(indexes, entry.Index)
+		}
+		return len(indexes) <= receipt.MaxEntryCount
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(indexes) > receipt.MaxEntryCount {
+		return nil, tooLong
+	}
+	slices.Reverse(indexes)
+	built, err := b.build(ctx, indexes...)
+	if err != nil {
+		return nil, err
+	}
+	if kind == custody.HistoryAll {
+		built.Container = container.Number
+	} else {
+		built.HoldersOf = container.Number
+	}
+	if len(built.Encode()) > receipt.MaxBytes-envelopeBytes {
+		return nil, tooLong
+	}
+	return built, nil
+}
+
+// build returns a receipt of the shared entries at the ascending indexes.
+func (b *builder) build(ctx context.Context, indexes ...uint64) (*receipt.Receipt, error) {
+	certificate := b.progress.Certificate
+	if len(certificate.Shares) == 0 || len(indexes) == 0 || indexes[len(indexes)-1] >= certificate.Size {
+		return nil, ErrNotCertified
+	}
+	built := &receipt.Receipt{Format: receipt.Format}
+	configIndex := uint64(0)
+	for _, last := range b.progress.EpochCertificates[:certificate.Epoch] {
+		var change receipt.EpochChange
+		var err error
+		if change.Checkpoint, err = b.formatNote(last, configIndex); err != nil {
+			return nil, err
+		}
+		configIndex = last.Size - 1
+		if change.Entry, err = proveInclusion(ctx, b.shared, configIndex, last.Size); err != nil {
+			return nil, err
+		}
+		built.Epochs = append(built.Epochs, change)
+	}
+	proofs, err := b.shared.ProveInclusions(ctx, indexes, certificate.Size)
+	if err != nil {
+		return nil, err
+	}
+	for position, index := range indexes {
+		data, err := b.shared.Get(ctx, index)
+		if err != nil {
+			return nil, err
+		}
+		built.Entries = append(built.Entries, receipt.ProvedEntry{Index: index, Data: data, Proof: proofs[position]})
+	}
+	built.Checkpoint, err = b.formatNote(certificate, configIndex)
+	return built, err
+}
+
+// formatNote formats a certificate of the epoch whose configuration is at configIndex.
+func (b *builder) formatNote(certificate ledger.Certificate, configIndex uint64) (string, error) {
+	config := b.progress.Keyring.Config
+	if config.Epoch != certificate.Epoch {
+		entry, err := b.query.GetEntry(contract.Shared, configIndex)
+		if err != nil {
+			return "", err
+		}
+		if config, err = consortium.ParseConfig(entry.Config); err != nil {
+			return "", err
+		}
+	}
+	text, err := certificate.FormatNote(b.progress.Keyring.ID, config)
+	return string(text), err
+}
+
+func proveInclusion(ctx context.Context, source *chain.Chain, index, size uint64) (proved receipt.ProvedEntry, err error) {
+	proved.Index = index
+	if proved.Data, err = source.Get(ctx, index); err != nil {
+		return proved, err
+	}
+	proved.Proof, err = source.ProveInclusion(ctx, index, size)
+	return proved, err
+}
+
+// disclose proves a private entry against the first anchor after it, which
+// dates it best. If that is too far away, it uses a recent one.
+func (b *builder) disclose(ctx context.Context, index uint64) (*receipt.Receipt, error) {
+	size := b.progress.PrivateSize
+	nearEnd := min(size, index+1+maxAnchorScanCount)
+	for _, bounds := range [][2]uint64{{index + 1, nearEnd}, {max(nearEnd, size-min(size, maxAnchorScanCount)), size}} {
+		var built *receipt.Receipt
+		err := scanEntries(ctx, b.private, bounds[0], bounds[1], ledger.KindAnchor, func(anchorIndex uint64, opening *ledger.Entry) (isDone bool, err error) {
+			built, err = b.openAnchor(ctx, index, anchorIndex, opening)
+			return built != nil, err
+		})
+		if built != nil || err != nil {
+			return built, err
+		}
+	}
+	return nil, ErrNoAnchor
+}
+
+// openAnchor returns nil if a lost generation's batch took the number of the
+// anchor's batch.
+func (b *builder) openAnchor(ctx context.Context, index, anchorIndex uint64, opening *ledger.Entry) (*receipt.Receipt, error) {
+	secret := b.query.GetSecret()
+	disclosure := &receipt.Disclosure{
+		Company: b.progress.Company, BatchNumber: opening.BatchNumber, Size: anchorIndex,
+		AnchorSalt: secret.DeriveAnchorSalt(opening.Generation, opening.BatchNumber),
+	}
+	headerIndex, anchor, err := b.findBatch(ctx, opening)
+	if err != nil {
+		return nil, err
+	}
+	if disclosure.Root, err = b.private.GetRootAt(ctx, anchorIndex); err != nil {
+		return nil, err
+	}
+	if anchor != ledger.ComputeAnchor(disclosure.AnchorSalt, disclosure.Size, disclosure.Root) {
+		return nil, nil
+	}
+	if disclosure.Entry, err = proveInclusion(ctx, b.private, index, anchorIndex); err != nil {
+		return nil, err
+	}
+	disclosure.LeafSalt = secret.AppendLeafSalt(nil, index, disclosure.Entry.Data)
+	built, err := b.build(ctx, headerIndex)
+	if err != nil {
+		return nil, err
+	}
+	built.Private = disclosure
+	return built, nil
+}
+
+// findBatch returns the slot header and the anchor of the company's batch that
+// has the number in opening.
+func (b *builder) findBatch(ctx context.Context, opening *ledger.Entry) (headerIndex uint64, anchor ledger.Hash, err error) {
+	end := b.progress.Certificate.Size
+	err = scanEntries(ctx, b.shared, min(opening.SharedSize, end), end, ledger.KindSlotHeader, func(index uint64, header *ledger.Entry) (bool, error) {
+		for _, batch := range header.Batches {
+			if batch.Origin == b.progress.Company && batch.Number == opening.BatchNumber {
+				headerIndex, anchor = index, batch.Anchor
+			}
+		}
+		return headerIndex != 0, nil
+	})
+	if err == nil && headerIndex == 0 {
+		err = ErrNotCertified
+	}
+	return headerIndex, anchor, err
+}
+
+// scanEntries visits the entries of one kind in [start, end) until visit is done.
+func scanEntries(ctx context.Context, source *chain.Chain, start, end uint64, kind ledger.EntryKind, visit func(uint64, *ledger.Entry) (isDone bool, err error)) error {
+	err := source.Read(ctx, start, end, func(index uint64, data []byte) error {
+		if ledger.EntryKind(data[0]) != kind {
+			return nil
+		}
+		entry, err := ledger.DecodeEntry(data)
+		if err != nil {
+			return err
+		}
+		if isDone, err := visit(index, &entry); err != nil || !isDone {
+			return err
+		}
+		return errStopScan
+	})
+	if errors.Is(err, errStopScan) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,163 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+)
+
+const (
+	s3ReadTimeout = 30 * time.Second
+	s3PutTimeout  = 15 * time.Minute
+	// s3AttemptCount is low, so that a read fails quickly when the store is down.
+	s3AttemptCount = 3
+)
+
+// S3Options locates a bucket of an S3-compatible service.
+type S3Options struct {
+	// Endpoint is an http or https URL with no path.
+	Endpoint string
+	// Region is looked up from the service if it is empty.
+	Region string
+	Bucket string
+	Prefix string
+	// CredentialsFile is an AWS shared credentials file, whose default profile is
+	// used. If it is empty, the AWS environment variables are.
+	CredentialsFile string
+}
+
+// S3Store keeps objects in an existing bucket.
+type S3Store struct {
+	client  *minio.Core
+	options S3Options
+}
+
+// NewS3Store loads the credentials. It sends no request.
+func NewS3Store(options S3Options) (*S3Store, error) {
+	endpoint, err := url.Parse(options.Endpoint)
+	if err != nil {
+		return nil, err
+	}
+	// No provider chain is used: the library's IAM provider would contact a cloud metadata address.
+	provider := credentials.NewEnvAWS()
+	if options.CredentialsFile != "" {
+		provider = credentials.New(credentialsFile{&credentials.FileAWSCredentials{Filename: options.CredentialsFile, Profile: "default"}})
+	}
+	loaded, err := provider.GetWithContext(nil)
+	if err != nil {
+		return nil, fmt.Errorf("load the S3 credentials: %w", err)
+	}
+	if loaded.AccessKeyID == "" || loaded.SecretAccessKey == "" {
+		return nil, errors.New("no S3 credentials: set archive.credentials_file, or AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds: provider, Secure: endpoint.Scheme == "https", Region: options.Region, MaxRetries: s3AttemptCount,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &S3Store{client: client, options: options}, nil
+}
+
+// credentialsFile hides the library's parse errors, which quote a line of the file. The file is read for each
+// request, so such an error would reach logs and clients.
+type credentialsFile struct {
+	*credentials.FileAWSCredentials
+}
+
+func (f credentialsFile) RetrieveWithCredContext(credentialContext *credentials.CredContext) (credentials.Value, error) {
+	value, err := f.FileAWSCredentials.RetrieveWithCredContext(credentialContext)
+	if _, isReadFailure := errors.AsType[*fs.PathError](err); err != nil && !isReadFailure {
+		err = fmt.Errorf("%s gives no credentials: expected the lines [default], aws_access_key_id = ID and aws_secret_access_key = KEY", f.Filename)
+	}
+	return value, err
+}
+
+// Put implements Store. One request suffices, as a segment is far below S3's
+// limit of 5 GiB, and it leaves no parts behind when it fails. Nodes can upload
+// one segment at the same time, so the checksum keeps a damaged upload from
+// replacing a copy that another node has verified. The library buffers the
+// object to compute it.
+func (s *S3Store) Put(ctx context.Context, key string, source io.Reader, size int64) error {
+	ctx, cancel := context.WithTimeout(ctx, s3PutTimeout)
+	defer cancel()
+	_, err := s.client.Client.PutObject(ctx, s.options.Bucket, path.Join(s.options.Prefix, key), source, size,
+		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, ContentType: "application/octet-stream"})
+	return s.wrapError("upload", key, err)
+}
+
+// Open implements Store.
+func (s *S3Store) Open(ctx context.Context, key string) (chain.SegmentFile, error) {
+	ctx, cancel := context.WithTimeout(ctx, s3ReadTimeout)
+	defer cancel()
+	info, err := s.client.StatObject(ctx, s.options.Bucket, path.Join(s.options.Prefix, key), minio.StatObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		// A response to HEAD has no body, so the library gives this code for a missing bucket too.
+		if err = s.readRange(ctx, key, make([]byte, 1), 0); err == nil || minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+			return nil, fmt.Errorf("%w: %s", chain.ErrNotArchived, key)
+		}
+	}
+	if err != nil {
+		return nil, s.wrapError("find", key, err)
+	}
+	return &s3Object{store: s, key: key, size: info.Size}, nil
+}
+
+// wrapError hides the cause from errors.Is, because a verifier takes
+// io.ErrUnexpectedEOF for a damaged segment.
+func (s *S3Store) wrapError(action, key string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s %s in archive bucket %s: %s", action, key, s.options.Bucket, err.Error())
+}
+
+type s3Object struct {
+	store *S3Store
+	key   string
+	size  int64
+}
+
+func (o *s3Object) GetSize() int64 { return o.size }
+
+func (o *s3Object) Close() error { return nil }
+
+func (o *s3Object) ReadAt(ctx context.Context, buffer []byte, offset int64) error {
+	if len(buffer) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, s3ReadTimeout)
+	defer cancel()
+	return o.store.wrapError("read", o.key, o.store.readRange(ctx, o.key, buffer, offset))
+}
+
+// readRange fills buffer, which must not be empty, from offset of an object.
+func (s *S3Store) readRange(ctx context.Context, key string, buffer []byte, offset int64) error {
+	var options minio.GetObjectOptions
+	lastOffset := offset + int64(len(buffer)) - 1
+	if err := options.SetRange(offset, lastOffset); err != nil {
+		return err
+	}
+	body, _, header, err := s.client.GetObject(ctx, s.options.Bucket, path.Join(s.options.Prefix, key), options)
+	if err != nil {
+		return err
+	}
+	// HTTP lets a server or proxy answer with the whole object, and the library does not check.
+	if served := header.Get("Content-Range"); offset > 0 && !strings.HasPrefix(served, fmt.Sprintf("bytes %d-", offset)) {
+		err = fmt.Errorf("the response has Content-Range %.80q, expected bytes %d-%d", served, offset, lastOffset)
+	} else {
+		_, err = io.ReadFull(body, buffer)
+	}
+	return errors.Join(err, body.Close())
+}

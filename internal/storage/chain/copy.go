@@ -1,0 +1,152 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/internal/platform/durable"
+)
+
+// Copy assembles another node's chain in a directory that Open can then open at
+// the mark. A segment file appears there only after it has been verified, so a
+// later Copy into the same directory resumes. Calls for different segments may
+// run concurrently.
+type Copy struct {
+	fs        vfs.FS
+	directory string
+	mark      *Mark
+	segments  []Segment
+	salt      SaltFunc
+}
+
+// BeginCopy writes the catalog of segments, the sealed segments up to mark.
+func BeginCopy(fs vfs.FS, directory string, mark *Mark, segments []Segment, salt SaltFunc) (*Copy, error) {
+	if err := mark.CheckSalt(salt); err != nil {
+		return nil, err
+	}
+	end := uint64(0)
+	for number, segment := range segments {
+		if segment.Number != uint64(number) || segment.Start != end || segment.End <= end {
+			return nil, fmt.Errorf("%w: segment %d does not follow index %d", ErrDamaged, number, end)
+		}
+		end = segment.End
+	}
+	if uint64(len(segments)) != mark.sealedCount || end != mark.activeStart {
+		return nil, fmt.Errorf("%w: %d segments end at index %d, expected %d that end at %d",
+			ErrDamaged, len(segments), end, mark.sealedCount, mark.activeStart)
+	}
+	if err := durable.CreateDirectory(fs, directory); err != nil {
+		return nil, err
+	}
+	err := durable.WriteFile(fs, fs.PathJoin(directory, catalogFileName), func(writer io.Writer) error {
+		for _, segment := range segments {
+			if _, err := writer.Write(encodeCatalogRecord(segment)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return &Copy{fs: fs, directory: directory, mark: mark, segments: segments, salt: salt}, err
+}
+
+// HasSegment reports whether the copy holds the sealed segment already.
+func (c *Copy) HasSegment(ctx context.Context, segment Segment) bool {
+	return c.checkFile(ctx, c.directory, segment, false) == nil
+}
+
+// LinkSegment hard-links a sealed segment from the chain in directory, and
+// reports whether that chain held it. With mustVerify the contents are verified
+// first; otherwise only the header and the index are.
+func (c *Copy) LinkSegment(ctx context.Context, segment Segment, directory string, mustVerify bool) bool {
+	if c.checkFile(ctx, directory, segment, mustVerify) != nil {
+		return false
+	}
+	source, target := getSegmentPath(c.fs, directory, segment.Number), getSegmentPath(c.fs, c.directory, segment.Number)
+	if err := c.fs.Remove(target); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return false
+	}
+	// The other chain may have sealed the segment after its last flush.
+	file, err := c.fs.Open(source)
+	return err == nil && errors.Join(file.Sync(), file.Close()) == nil && c.fs.Link(source, target) == nil
+}
+
+func (c *Copy) checkFile(ctx context.Context, directory string, segment Segment, mustVerify bool) error {
+	file, err := OpenFile(c.fs, getSegmentPath(c.fs, directory, segment.Number))
+	if err != nil {
+		return err
+	}
+	if _, err = readFooter(ctx, file, segment); err == nil {
+		_, err = readHeader(ctx, file, segment.Start)
+	}
+	if err == nil && mustVerify {
+		err = VerifySegment(NewSegmentReader(ctx, file), segment, c.salt)
+	}
+	return errors.Join(err, file.Close())
+}
+
+// WriteSegment verifies and stores a sealed segment.
+func (c *Copy) WriteSegment(segment Segment, source io.Reader) error {
+	return writeSealedSegment(c.fs, c.directory, segment, source, c.salt)
+}
+
+// WriteActiveSegment verifies and stores the active segment up to the mark.
+func (c *Copy) WriteActiveSegment(source io.Reader) error {
+	return durable.WriteFile(c.fs, getSegmentPath(c.fs, c.directory, c.mark.sealedCount), func(writer io.Writer) error {
+		hasher := &treeHasher{salt: c.salt}
+		scanner, err := scanSegment(io.TeeReader(source, writer), c.mark.activeStart, c.mark.tail.start, hasher)
+		if err != nil {
+			return err
+		}
+		if err := c.mark.tail.replay(&scanner.tree, hasher); err != nil {
+			return err
+		}
+		if scanner.tree.computeRoot() != c.mark.GetRoot() {
+			return fmt.Errorf("%w: the active segment does not match the mark's root", ErrDamaged)
+		}
+		return nil
+	})
+}
+
+// Finish checks that each segment from number firstLocal on is present and
+// starts from its predecessor's root, so that the mark's root commits to all of
+// them. Earlier segments are in the archive.
+func (c *Copy) Finish(ctx context.Context, firstLocal uint64) error {
+	for number := firstLocal; number <= c.mark.sealedCount; number++ {
+		previous := Segment{Root: new(frontier).computeRoot()}
+		if number > 0 {
+			previous = c.segments[number-1]
+		}
+		if err := c.checkStart(ctx, number, previous); err != nil {
+			return fmt.Errorf("segment %d: %w", number, err)
+		}
+	}
+	names, err := c.fs.List(c.directory)
+	for _, name := range names {
+		// An earlier Copy may have left a partial file, which would hide the archive's.
+		if number, isSegment := parseSegmentName(name); name != catalogFileName && (!isSegment || number < firstLocal) {
+			err = errors.Join(err, c.fs.Remove(c.fs.PathJoin(c.directory, name)))
+		}
+	}
+	return errors.Join(err, durable.SyncDirectory(c.fs, c.directory))
+}
+
+func (c *Copy) checkStart(ctx context.Context, number uint64, previous Segment) error {
+	path := getSegmentPath(c.fs, c.directory, number)
+	file, err := OpenFile(c.fs, path)
+	if err != nil {
+		return err
+	}
+	tree, err := readHeader(ctx, file, previous.End)
+	if err = errors.Join(err, file.Close()); err == nil && tree.computeRoot() != previous.Root {
+		err = fmt.Errorf("%w: the header does not match the previous segment's root", ErrDamaged)
+	}
+	if err != nil {
+		return errors.Join(err, c.fs.Remove(path)) // The next Copy fetches it again.
+	}
+	return nil
+}

@@ -1,0 +1,171 @@
+package chain
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/internal/platform/durable"
+)
+
+const segmentSuffix = ".segment"
+
+func getSegmentPath(fs vfs.FS, directory string, number uint64) string {
+	return fs.PathJoin(directory, fmt.Sprintf("%010d%s", number, segmentSuffix))
+}
+
+func parseSegmentName(name string) (number uint64, isSegment bool) {
+	digits, hasSuffix := strings.CutSuffix(name, segmentSuffix)
+	number, err := strconv.ParseUint(digits, 10, 64)
+	return number, hasSuffix && err == nil
+}
+
+// Open opens the chain in directory and discards whatever was written after
+// mark. A nil mark starts an empty chain.
+func Open(fs vfs.FS, directory string, mark *Mark, options Options) (*Chain, error) {
+	c := &Chain{fs: fs, directory: directory, options: options, hasher: treeHasher{salt: options.Salt}}
+	var err error
+	if mark == nil {
+		err = c.create()
+	} else {
+		err = c.recover(mark)
+	}
+	if err != nil {
+		if c.catalog != nil {
+			err = errors.Join(err, c.catalog.Close())
+		}
+		return nil, fmt.Errorf("open chain %s: %w", directory, err)
+	}
+	return c, nil
+}
+
+func (c *Chain) create() (err error) {
+	c.options.BlockBytes = cmp.Or(c.options.BlockBytes, DefaultBlockBytes)
+	c.options.SegmentBytes = cmp.Or(c.options.SegmentBytes, min(DefaultSegmentBytes, int64(c.options.BlockBytes)*maxSegmentBlocks))
+	if err := checkSizes(c.options.BlockBytes, c.options.SegmentBytes); err != nil {
+		return err
+	}
+	if err := durable.CreateDirectory(c.fs, c.directory); err != nil {
+		return err
+	}
+	if err := c.removeSegmentsFrom(0); err != nil {
+		return err
+	}
+	if c.catalog, err = c.fs.Create(c.fs.PathJoin(c.directory, catalogFileName), vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	c.hasNewFiles = true
+	c.active, err = c.createSegment(0, &c.tree)
+	return err
+}
+
+func (c *Chain) recover(mark *Mark) (err error) {
+	if err := mark.CheckSalt(c.options.Salt); err != nil {
+		return err
+	}
+	c.options.BlockBytes, c.options.SegmentBytes = mark.blockBytes, mark.segmentBytes
+	c.tree, c.activeWeight, c.durableCount = mark.tree, mark.activeWeight, mark.sealedCount
+	c.tail = mark.tail.clone()
+	c.flushedSize = mark.tail.start
+
+	if c.catalog, err = c.openExisting(c.fs.PathJoin(c.directory, catalogFileName)); err != nil {
+		return err
+	}
+	if mark.sealedCount > 0 {
+		last, err := readCatalogRecord(c.catalog, mark.sealedCount-1)
+		if err != nil {
+			return err
+		}
+		if last.End != mark.activeStart {
+			return fmt.Errorf("%w: catalog ends at index %d, expected %d", ErrDamaged, last.End, mark.activeStart)
+		}
+	}
+	if err := c.recoverActiveSegment(mark); err != nil {
+		return err
+	}
+	if err := c.removeSegmentsFrom(mark.sealedCount + 1); err != nil {
+		c.active.handle.release()
+		return err
+	}
+	return nil
+}
+
+// openExisting opens a file for writing. A missing file is damage.
+func (c *Chain) openExisting(path string) (vfs.File, error) {
+	if _, err := c.fs.Stat(path); errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return c.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+}
+
+// recoverActiveSegment checks the active segment up to mark, rebuilds its block
+// index and removes the bytes after it.
+func (c *Chain) recoverActiveSegment(mark *Mark) error {
+	path := getSegmentPath(c.fs, c.directory, mark.sealedCount)
+	file, err := c.openExisting(path)
+	if err != nil {
+		return err
+	}
+	scanner, err := scanSegment(io.NewSectionReader(file, 0, mark.activeBytes), mark.activeStart, mark.tail.start, nil)
+	if err != nil {
+		return errors.Join(fmt.Errorf("segment %d: %w", mark.sealedCount, err), file.Close())
+	}
+	c.active = segmentView{number: mark.sealedCount, boundaries: scanner.boundaries}
+	if file, err = c.truncateFile(file, path, c.active.getLast().offset); err != nil {
+		return err
+	}
+	c.active.handle, c.writeBehind = newSegmentHandle(localFile{File: file}), durable.NewWriteBehind(file, c.active.getLast().offset)
+	return nil
+}
+
+// truncateFile returns a handle of the file cut to length, or closes file and
+// returns an error. vfs.File has no Truncate, so where the implementation lacks
+// it too, a copy replaces the file.
+func (c *Chain) truncateFile(file vfs.File, path string, length int64) (vfs.File, error) {
+	info, err := file.Stat()
+	if err == nil && info.Size() > length {
+		truncater, canTruncate := file.(interface{ Truncate(size int64) error })
+		if !canTruncate {
+			err := durable.WriteFile(c.fs, path, func(writer io.Writer) error {
+				_, err := io.Copy(writer, io.NewSectionReader(file, 0, length))
+				return err
+			})
+			if err := errors.Join(err, file.Close()); err != nil {
+				return nil, err
+			}
+			return c.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		}
+		err = truncater.Truncate(length)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// removeSegmentsFrom removes consecutive segment files. One that a crash leaves
+// behind a gap is never read, and is replaced when the chain reaches it.
+func (c *Chain) removeSegmentsFrom(number uint64) error {
+	for ; ; number++ {
+		path := getSegmentPath(c.fs, c.directory, number)
+		if _, err := c.fs.Stat(path); errors.Is(err, os.ErrNotExist) {
+			return nil
+		}
+		if err := c.fs.Remove(path); err != nil {
+			return err
+		}
+	}
+}
+
+// HasSealedSegments reports whether the chain in directory has ever sealed a
+// segment, without opening it.
+func HasSealedSegments(fs vfs.FS, directory string) bool {
+	info, err := fs.Stat(fs.PathJoin(directory, catalogFileName))
+	return err == nil && info.Size() > 0
+}

@@ -1,0 +1,156 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"github.com/nerova-freight/ledger/internal/platform/durable"
+)
+
+// GetSegment describes the sealed segment with the given number.
+func (c *Chain) GetSegment(number uint64) (segment Segment, err error) {
+	c.mutex.Lock()
+	sealedCount := c.active.number
+	c.mutex.Unlock()
+	if number >= sealedCount {
+		return segment, fmt.Errorf("%w: segment %d of %d sealed", ErrOutOfRange, number, sealedCount)
+	}
+	err = c.useCatalog(func(catalog vfs.File) error {
+		segment, err = readCatalogRecord(catalog, number)
+		return err
+	})
+	if err != nil {
+		return segment, c.reportDamage(nil, err)
+	}
+	return segment, nil
+}
+
+// GetDurableSegmentCount returns the number of sealed segments that a stored
+// mark covers.
+func (c *Chain) GetDurableSegmentCount() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.durableCount
+}
+
+// OpenSegment opens a sealed segment on the local disk, or else in the archive.
+func (c *Chain) OpenSegment(ctx context.Context, segment Segment) (SegmentFile, error) {
+	file, err := c.OpenLocalSegment(segment.Number)
+	if errors.Is(err, os.ErrNotExist) && c.options.Archive != nil {
+		file, err = c.options.Archive.OpenSegment(ctx, segment)
+	}
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrNotArchived) {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	if err != nil {
+		return nil, c.reportDamage(&segment, err)
+	}
+	return file, nil
+}
+
+// OpenLocalSegment opens the file of a sealed or active segment.
+func (c *Chain) OpenLocalSegment(number uint64) (SegmentFile, error) {
+	return OpenFile(c.fs, getSegmentPath(c.fs, c.directory, number))
+}
+
+// CheckSegment reads a whole sealed segment, checks its checksums and reports
+// damage to OnDamage. It costs far less than VerifySegment, and reads at most
+// checkBytesPerSecond, so that the log's syncs do not queue behind it.
+func (c *Chain) CheckSegment(ctx context.Context, segment Segment) error {
+	file, err := c.OpenSegment(ctx, segment)
+	if err != nil {
+		return err
+	}
+	paced := pacedFile{file, rate.NewLimiter(checkBytesPerSecond, maxReadAheadBytes)}
+	if err := errors.Join(checkSealedSegment(NewSegmentReader(ctx, paced), segment, nil), file.Close()); err != nil {
+		return c.reportDamage(&segment, err)
+	}
+	return nil
+}
+
+const checkBytesPerSecond = 64 << 20
+
+// pacedFile limits the rate of reads.
+type pacedFile struct {
+	SegmentFile
+	limiter *rate.Limiter
+}
+
+func (f pacedFile) ReadAt(ctx context.Context, buffer []byte, offset int64) error {
+	if err := f.limiter.WaitN(ctx, min(len(buffer), f.limiter.Burst())); err != nil {
+		return err
+	}
+	return f.SegmentFile.ReadAt(ctx, buffer, offset)
+}
+
+// VerifySegment is the function VerifySegment with the chain's salt.
+func (c *Chain) VerifySegment(source io.Reader, segment Segment) error {
+	return VerifySegment(source, segment, c.options.Salt)
+}
+
+// ReplaceSegment verifies the bytes of source and atomically makes them the
+// local file of a sealed segment.
+func (c *Chain) ReplaceSegment(segment Segment, source io.Reader) error {
+	if err := c.checkDurable(segment.Number); err != nil {
+		return err
+	}
+	err := writeSealedSegment(c.fs, c.directory, segment, source, c.options.Salt)
+	c.cache.invalidateSegment(segment.Number)
+	return err
+}
+
+func writeSealedSegment(fs vfs.FS, directory string, segment Segment, source io.Reader, salt SaltFunc) error {
+	return durable.WriteFile(fs, getSegmentPath(fs, directory, segment.Number), func(writer io.Writer) error {
+		return VerifySegment(io.TeeReader(source, writer), segment, salt)
+	})
+}
+
+// RemoveLocalSegment deletes the local file of a segment that the caller has
+// verified in the archive.
+func (c *Chain) RemoveLocalSegment(number uint64) error {
+	if c.options.Archive == nil {
+		return fmt.Errorf("remove segment %d: no archive is configured", number)
+	}
+	if err := c.checkDurable(number); err != nil {
+		return err
+	}
+	err := c.fs.Remove(getSegmentPath(c.fs, c.directory, number))
+	c.cache.invalidateSegment(number)
+	return err
+}
+
+func (c *Chain) checkDurable(number uint64) error {
+	if count := c.GetDurableSegmentCount(); number >= count {
+		return fmt.Errorf("%w: segment %d, but only %d are sealed and flushed", ErrOutOfRange, number, count)
+	}
+	return nil
+}
+
+// ListLocalSegments returns the length in bytes of each sealed, flushed segment
+// on the local disk, by number.
+func (c *Chain) ListLocalSegments() (map[uint64]int64, error) {
+	durableCount := c.GetDurableSegmentCount()
+	names, err := c.fs.List(c.directory)
+	if err != nil {
+		return nil, err
+	}
+	sizes := map[uint64]int64{}
+	for _, name := range names {
+		number, isSegment := parseSegmentName(name)
+		if !isSegment || number >= durableCount {
+			continue
+		}
+		if info, err := c.fs.Stat(c.fs.PathJoin(c.directory, name)); err == nil {
+			sizes[number] = info.Size()
+		} else if !errors.Is(err, os.ErrNotExist) { // It may just have been archived.
+			return nil, err
+		}
+	}
+	return sizes, nil
+}

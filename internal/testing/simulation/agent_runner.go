@@ -1,0 +1,102 @@
+package simulation
+
+import (
+	"context"
+	"crypto/ed25519"
+	"time"
+
+	"github.com/nerova-freight/ledger/consensus/global"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/evidence"
+	"github.com/nerova-freight/ledger/internal/agent"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/testing/fault"
+	"github.com/nerova-freight/ledger/internal/testing/fault/byzantine"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// agentRunner stands in for agent.Runner during one leadership term.
+type agentRunner struct {
+	*process
+	core      *agent.Core
+	startedAt time.Duration
+	stepTimer timer
+	// inputs wait for the next step.
+	inputs []func(now time.Duration)
+	// peers holds the agents that this one is connected to.
+	peers []*agentRunner
+}
+
+func (p *process) startAgent() {
+	w := p.world
+	options := agent.Options{
+		ID: w.genesis.ID, Company: p.company.name, GetKeys: func() []ed25519.PrivateKey { return p.company.keys },
+		Engines: []global.Factory{w.GlobalEngine},
+		Nonce:   w.random.Uint64(), GetWallTime: p.getWallTime, Logger: w.logger.With("node", p.name),
+	}
+	if p.company.isFaulty {
+		options.Interceptor = byzantine.New(func() fault.Byzantine { return p.company.behavior })
+	}
+	p.agent = &agentRunner{process: p, core: agent.NewCore(options), startedAt: w.now}
+	p.agent.addInput(func(time.Duration) {})
+	w.statistics.AgentStartCount++
+}
+
+func (a *agentRunner) isRunning() bool { return a.agent == a }
+
+func (a *agentRunner) addInput(input func(now time.Duration)) {
+	if a.inputs = append(a.inputs, input); len(a.inputs) == 1 {
+		a.scheduleSoon(a.runStep)
+	}
+}
+
+func (a *agentRunner) handleEvents(events []agentlog.Event) {
+	for _, event := range events {
+		a.addInput(func(now time.Duration) { a.core.HandleEvent(now, event) })
+	}
+}
+
+func (a *agentRunner) runStep() {
+	if !a.isRunning() {
+		return
+	}
+	w, inputs := a.world, a.inputs
+	now := w.now - a.startedAt
+	a.inputs = nil
+	for _, input := range inputs {
+		input(now)
+	}
+	output, err := a.core.Step(now)
+	if err != nil {
+		w.fail("the agent of %s stopped: %v", a.name, err)
+	}
+	w.checkSuspensions(a)
+	if output.Record != nil {
+		if w.shouldDeliverRecord == nil || w.shouldDeliverRecord(a.node, output.Record) {
+			a.proposeEntry(output.Record)
+		}
+		a.core.VerifyAhead()
+	}
+	for _, frame := range output.Frames {
+		a.sendFrame(frame)
+	}
+	if output.CertifiedSize > 0 {
+		a.certifiedSize = max(a.certifiedSize, output.CertifiedSize)
+		a.answerCalls(nil)
+	}
+	for _, read := range output.Reads {
+		a.scheduleSoon(func() {
+			// A failed read still has a result, which the core expects.
+			result, _ := agent.ServeRead(context.Background(), replica.SharedChain{Replica: a.replica}, read)
+			a.addInput(func(now time.Duration) { a.core.CompleteRead(now, result) })
+			w.statistics.FetchCount++
+		})
+	}
+	for _, proof := range output.Evidence {
+		w.checkEvidence(a.company, proof)
+		record, _ := replica.EncodeRequest(contract.Shared, w.newRequestKey(), 0, []ledger.Transaction{{Contract: evidence.Name, Payload: proof.Encode()}})
+		a.queueRequest(record)
+	}
+	a.stepTimer.arm(a.process, a.startedAt+output.Deadline, a.runStep)
+}

@@ -1,0 +1,299 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
+	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/consensus/bft"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// checker holds what the honest nodes have shown so far. A failure message
+// starts with the number of the broken promise.
+type checker struct {
+	// checkpoints holds each slot's checkpoint, as first applied.
+	checkpoints map[uint64]ledger.Checkpoint
+	shared      chainHistory
+	// configs holds each epoch's configuration, and entryEpochs each shared entry's epoch.
+	configs     []*consortium.Config
+	entryEpochs []int
+	custody     custodyModel
+	statistics  Statistics
+}
+
+func newChecker() checker {
+	return checker{checkpoints: map[uint64]ledger.Checkpoint{}, custody: newCustodyModel()}
+}
+
+// chainHistory holds a chain's entries, as first applied.
+type chainHistory struct {
+	entries []ledger.Entry
+	// indexes maps the payload of a transaction to its entry.
+	indexes map[string]int
+}
+
+type chainSizes struct{ private, shared uint64 }
+
+// logState is a replica's state after one log entry.
+type logState struct {
+	sizes       chainSizes
+	privateRoot ledger.Hash
+}
+
+// companyHistory holds what one company's nodes have applied and sent.
+type companyHistory struct {
+	appliedIndex uint64
+	states       map[uint64]logState
+	private      chainHistory
+	// privateLogEntries holds the log entry that added each private entry.
+	privateLogEntries []companylog.Entry
+	// acceptedRecords concatenates the log entries with an accepted agent record.
+	acceptedRecords []byte
+	// digests maps each signed statement, without its digest, to that digest.
+	digests map[consortium.Statement]consortium.Hash
+}
+
+func newCompanyHistory() companyHistory {
+	return companyHistory{states: map[uint64]logState{}, digests: map[consortium.Statement]consortium.Hash{}}
+}
+
+func (h *companyHistory) getSharedSize() uint64 { return h.states[h.appliedIndex].sizes.shared }
+
+func (p *process) getSizes() chainSizes {
+	return chainSizes{private: p.progress.PrivateSize, shared: p.progress.Applied.Size}
+}
+
+// checkApply compares a replica with all that applied the same log index or slot.
+func (w *world) checkApply(p *process, entry companylog.Entry, output replica.Output) {
+	if p.company.isFaulty {
+		return
+	}
+	history := &p.company.history
+	_, isKnown := history.states[entry.Index]
+	for _, event := range output.Agent {
+		switch event := event.(type) {
+		case agentlog.SlotApplied:
+			if expected, isApplied := w.checkpoints[event.Checkpoint.Slot]; isApplied && expected != event.Checkpoint {
+				w.fail("P4: %s applies %+v, expected %+v", p.name, event.Checkpoint, expected)
+			}
+			w.checkpoints[event.Checkpoint.Slot] = event.Checkpoint
+		case agentlog.RecordApplied:
+			if event.IsAccepted && !isKnown {
+				records, err := replica.ExtractRecords(entry.Data)
+				w.requireSuccess(err, "decode a log entry")
+				history.acceptedRecords = append(history.acceptedRecords, records...)
+			}
+		}
+	}
+	var private, shared []ledger.Entry
+	state := logState{sizes: p.getSizes()}
+	w.requireSuccess(p.replica.Query(context.Background(), func(query *replica.Query) error {
+		state.privateRoot = query.GetStorage().Private.GetRoot()
+		var privateErr, sharedErr error
+		private, privateErr = query.ReadEntries(contract.Private, uint64(len(history.private.entries)), int(state.sizes.private))
+		shared, sharedErr = query.ReadEntries(contract.Shared, uint64(len(w.shared.entries)), int(state.sizes.shared))
+		return errors.Join(privateErr, sharedErr)
+	}), "read the chains of "+p.name)
+	if expected := history.states[entry.Index]; isKnown && expected != state {
+		w.fail("P4: %s has chain sizes %v and private root %x at log index %d, expected %v and %x",
+			p.name, state.sizes, state.privateRoot, entry.Index, expected.sizes, expected.privateRoot)
+	}
+	history.states[entry.Index], history.appliedIndex = state, max(history.appliedIndex, entry.Index)
+	for _, added := range private {
+		history.privateLogEntries = append(history.privateLogEntries, entry)
+		w.addEntry(&history.private, added)
+	}
+	for _, added := range shared {
+		w.addSharedEntry(added)
+	}
+}
+
+func (w *world) addEntry(chain *chainHistory, entry ledger.Entry) {
+	if bytes.Contains(entry.Transaction.Payload, []byte(uniqueMarker)) && w.isHonest(entry.Origin) {
+		if chain.indexes == nil {
+			chain.indexes = map[string]int{}
+		}
+		key := string(entry.Transaction.Payload)
+		if index, isRepeated := chain.indexes[key]; isRepeated {
+			w.fail("P9: the %s transaction at index %d runs again at index %d", entry.Transaction.Contract, index, len(chain.entries))
+		}
+		chain.indexes[key] = len(chain.entries)
+	}
+	chain.entries = append(chain.entries, entry)
+}
+
+func (w *world) addSharedEntry(entry ledger.Entry) {
+	w.addEntry(&w.shared, entry)
+	w.entryEpochs = append(w.entryEpochs, len(w.configs)-1)
+	if entry.Kind == ledger.KindConfiguration {
+		config, err := consortium.ParseConfig(entry.Config)
+		w.requireSuccess(err, "parse a configuration entry")
+		w.configs = append(w.configs, config)
+	}
+	if entry.Transaction.Contract == custody.Name {
+		w.requireSuccess(w.custody.applyEntry(entry), "P10")
+	}
+}
+
+func (w *world) isHonest(name string) bool {
+	return !slices.ContainsFunc(w.companies, func(company *company) bool { return company.name == name && company.isFaulty })
+}
+
+// checkShownSizes checks a node that answers clients.
+func (w *world) checkShownSizes(p *process) {
+	sizes := p.getSizes()
+	if sizes.private < p.shownSizes.private || sizes.shared < p.shownSizes.shared {
+		w.fail("P6: %s shows chain sizes %v after %v", p.name, sizes, p.shownSizes)
+	}
+	p.shownSizes = sizes
+}
+
+func (w *world) checkAcknowledgement(p *process, call *call) {
+	chain := &w.shared
+	if call.scope == contract.Private {
+		chain = &p.company.history.private
+	}
+	for offset, transaction := range call.transactions {
+		index := call.state.FirstIndex + uint64(offset)
+		if index >= uint64(len(chain.entries)) || !bytes.Equal(chain.entries[index].Transaction.Payload, transaction.Payload) {
+			w.fail("P9: %s answers with index %d, which does not hold the transaction", p.name, index)
+		}
+	}
+	if call.scope == contract.Private {
+		w.checkDurability(p, call)
+		return
+	}
+	// A faulty company counts, since it may have signed.
+	holders := map[string]bool{}
+	for _, company := range w.companies {
+		if company.isFaulty || company.history.getSharedSize() >= call.state.FirstIndex+uint64(call.state.Count) {
+			holders[company.name] = true
+		}
+	}
+	config := w.configs[w.entryEpochs[call.state.FirstIndex]]
+	if quorum := len(config.Members) - config.FaultCount; len(holders) < quorum {
+		w.fail("P2: %s acknowledges shared index %d, which %d companies hold, expected %d", p.name, call.state.FirstIndex, len(holders), quorum)
+	}
+}
+
+// checkDurability searches the synced bytes of each disk for the log entry of a private request.
+// The damaged node counts, since it may have held the request.
+func (w *world) checkDurability(p *process, call *call) {
+	entry, diskCount := p.company.history.privateLogEntries[call.state.FirstIndex], 0
+	for _, node := range p.company.nodes {
+		if node == p.company.damagedNode || node.flushedIndex >= entry.Index || w.searchLog(node.copyDisk(), entry.Data) {
+			diskCount++
+		}
+	}
+	if diskCount <= len(p.company.nodes)/2 {
+		w.fail("P1: %s acknowledges log index %d, which is on %d of %d disks", p.name, entry.Index, diskCount, len(p.company.nodes))
+	}
+}
+
+func (w *world) searchLog(disk vfs.FS, pattern []byte) bool {
+	paths := []string{logDirectory}
+	for ; len(paths) > 0; paths = paths[1:] {
+		if names, err := disk.List(paths[0]); err == nil {
+			for _, name := range names {
+				paths = append(paths, disk.PathJoin(paths[0], name))
+			}
+			continue
+		}
+		file, err := disk.Open(paths[0])
+		w.requireSuccess(err, "open a log file")
+		data, err := io.ReadAll(file)
+		w.requireSuccess(errors.Join(err, file.Close()), "read a log file")
+		if bytes.Contains(data, pattern) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkFrame checks all that an honest company sends to another.
+func (w *world) checkFrame(sender *company, frame []byte, messages []wire.Message) {
+	if bytes.Contains(frame, []byte(privateMarker)) {
+		w.fail("P5: %s sends private contents to another company", sender.name)
+	}
+	for _, message := range messages {
+		switch message.Kind {
+		case wire.KindBatch:
+			batch, err := wire.DecodeBatch(message.Body)
+			w.requireSuccess(err, "decode a batch")
+			if batch.Origin == sender.name {
+				w.checkStatement(sender, batch.ComputeStatement(), nil)
+			}
+		case wire.KindShare:
+			share, err := wire.DecodeShare(message.Body)
+			w.requireSuccess(err, "decode a share")
+			if signed := share.Checkpoint; signed != w.checkpoints[signed.Slot] || signed.Size > sender.history.getSharedSize() {
+				w.fail("P2: %s signs %+v, which it has not applied", sender.name, signed)
+			}
+		case wire.KindEngine:
+			w.checkEngineMessage(sender, message)
+		default:
+		}
+	}
+}
+
+func (w *world) checkEngineMessage(sender *company, message wire.Message) {
+	decoded, err := bft.DecodeMessage(message.Body)
+	w.requireSuccess(err, "decode an engine message")
+	switch decoded := decoded.(type) {
+	case bft.Proposal:
+		w.checkStatement(sender, decoded.GetStatement(message.Epoch), decoded.Signature[:])
+	case bft.ViewChange:
+		w.checkStatement(sender, decoded.Report.GetStatement(message.Epoch), decoded.Report.Signature[:])
+		w.statistics.ReportCount++
+		w.statistics.HighestView = max(w.statistics.HighestView, decoded.Report.View)
+	case bft.Vote:
+		signature := decoded.Signature[:]
+		if decoded.Kind == bft.KindEndorsement {
+			signature = nil // The selection is stored instead.
+		}
+		w.checkStatement(sender, decoded.GetStatement(message.Epoch), signature)
+	}
+}
+
+// checkStatement checks a signed statement against the sender's earlier ones.
+// An accepted record must hold storedSignature, which may be nil.
+func (w *world) checkStatement(sender *company, statement consortium.Statement, storedSignature []byte) {
+	key := statement
+	key.Digest = consortium.Hash{}
+	digest, isRepeated := sender.history.digests[key]
+	switch {
+	case isRepeated && digest != statement.Digest:
+		w.fail("P8: %s signs two digests of kind %d in epoch %d, view %d, slot %d", sender.name, key.Kind, key.Epoch, key.View, key.Slot)
+	case !isRepeated && !bytes.Contains(sender.history.acceptedRecords, storedSignature):
+		w.fail("P8: %s sends a vote of kind %d in view %d, slot %d before its log has accepted it", sender.name, key.Kind, key.View, key.Slot)
+	}
+	sender.history.digests[key] = statement.Digest
+}
+
+// checkSuspensions requires that no honest company's message counts as invalid.
+func (w *world) checkSuspensions(runner *agentRunner) {
+	for _, peer := range runner.peers {
+		if name := peer.company.name; !runner.company.isFaulty && runner.core.GetSuspension(name) > 0 && w.isHonest(name) {
+			w.fail("%s suspends honest %s", runner.name, name)
+		}
+	}
+}
+
+func (w *world) checkEvidence(reporter *company, proof consortium.Evidence) {
+	if w.isHonest(proof.Company) {
+		w.fail("P8: %s has evidence against honest %s: %+v", reporter.name, proof.Company, proof.Statement)
+	}
+	w.statistics.EvidenceCount++
+}

@@ -1,0 +1,205 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+const (
+	// privateMarker is in every private key, private value and request id.
+	privateMarker = "confidential"
+	// uniqueMarker precedes a number that only one transaction has.
+	uniqueMarker  = "transaction-"
+	retryInterval = 300 * time.Millisecond
+)
+
+// clients holds the requests of all companies.
+type clients struct {
+	// idCount numbers request ids and transactions.
+	idCount int
+	// unansweredCount is the number of promised results that are missing.
+	unansweredCount int
+}
+
+// request is one request id, which its client retries until a node answers.
+type request struct {
+	company      *company
+	scope        contract.Scope
+	key          replica.RequestKey
+	transactions []ledger.Transaction
+	record       []byte
+	isAnswered   bool
+}
+
+// call is a request that one process has not yet answered.
+type call struct {
+	*request
+	// state is the last state that the log showed.
+	state replica.RequestState
+}
+
+// pendingRead is a linearizable read.
+type pendingRead struct {
+	sequence uint64
+	// minimumIndex is the highest log index that any node had applied at its start.
+	minimumIndex uint64
+}
+
+func (w *world) newRequestKey() replica.RequestKey {
+	w.idCount++
+	return replica.NewRequestKey(fmt.Sprintf("%s-request-%d;", privateMarker, w.idCount))
+}
+
+func (w *world) newTransaction(contractName string, operation interface{ Encode() ([]byte, error) }) ledger.Transaction {
+	payload, err := operation.Encode()
+	w.requireSuccess(err, "encode an operation")
+	return ledger.Transaction{Contract: contractName, Payload: payload}
+}
+
+// newPut returns a private transaction that differs from all others.
+func (w *world) newPut() ledger.Transaction {
+	w.idCount++
+	// A padded value makes the leader compress its log entry into frames.
+	const paddedPutInterval, paddingBytes = 32, 13 << 10
+	var padding []byte
+	if w.idCount%paddedPutInterval == 0 {
+		padding = make([]byte, paddingBytes)
+	}
+	return w.newTransaction(records.Name, records.Operation{Writes: []records.Write{{
+		Key: fmt.Sprintf("%s-key-%d", privateMarker, w.random.IntN(4)), Value: fmt.Append(padding, privateMarker, uniqueMarker, w.idCount),
+	}}})
+}
+
+// newCustodyTransaction numbers operation in its remark. A revocation has none.
+func (w *world) newCustodyTransaction(operation custody.Operation) ledger.Transaction {
+	if w.idCount++; operation.Kind != custody.KindRevoke {
+		operation.Event.Remark = fmt.Sprint(uniqueMarker, w.idCount)
+	}
+	return w.newTransaction(custody.Name, operation)
+}
+
+func formatContainer(index int) string {
+	number := fmt.Sprintf("SIMU%06d", index)
+	return number + string(custody.ComputeCheckDigit(number))
+}
+
+// newRegistration returns a shared transaction that commits.
+func (w *world) newRegistration() ledger.Transaction {
+	return w.newCustodyTransaction(custody.Operation{Kind: custody.KindRegister, Container: formatContainer(containerCount + w.idCount)})
+}
+
+// newRequest returns a request that is not yet sent.
+func (w *world) newRequest(company *company, transactions ...ledger.Transaction) *request {
+	created := &request{company: company, scope: w.contracts[transactions[0].Contract].Scope(), key: w.newRequestKey(), transactions: transactions}
+	created.record, _ = replica.EncodeRequest(created.scope, created.key, 0, transactions)
+	if w.isResultPromised(created) {
+		w.unansweredCount++
+	}
+	return created
+}
+
+func (w *world) isResultPromised(sent *request) bool {
+	return !sent.company.isFaulty && (sent.scope == contract.Private || sent.company.name != w.leavingName)
+}
+
+// submitRequest sends a new request to random nodes until one answers.
+func (w *world) submitRequest(company *company, transactions ...ledger.Transaction) *request {
+	submitted := w.newRequest(company, transactions...)
+	w.retryRequest(submitted)
+	return submitted
+}
+
+func (w *world) retryRequest(retried *request) {
+	if !retried.isAnswered {
+		drawItem(w, retried.company.nodes).submitRequest(retried)
+		w.schedule(retryInterval, func() { w.retryRequest(retried) })
+	}
+}
+
+// submitRequest passes a request to the node, which refuses it unless it is available.
+func (n *node) submitRequest(submitted *request) {
+	p := n.process
+	if p == nil {
+		return
+	}
+	p.schedule(meshLatency, func() {
+		if !p.isAvailable() {
+			return
+		}
+		if !p.isAwaited(submitted.key) {
+			p.calls = append(p.calls, &call{request: submitted})
+		}
+		p.sendToLeader(submitted.record)
+	})
+}
+
+func (p *process) sendToLeader(record []byte) {
+	if p.leader == p.name {
+		p.queueRequest(record)
+	} else if p.leader != "" {
+		p.sendOnMesh(p.company.findNode(p.leader), record, func(leader *process) { leader.queueRequest(record) })
+	}
+}
+
+func (p *process) resendCalls() {
+	for _, call := range p.calls {
+		p.sendToLeader(call.record)
+	}
+}
+
+func (p *process) isAwaited(key replica.RequestKey) bool {
+	return slices.ContainsFunc(p.calls, func(call *call) bool { return call.key == key })
+}
+
+// answerCalls acknowledges a private request once it is applied, and a shared
+// one once a certificate covers it.
+func (p *process) answerCalls(events []replica.RequestEvent) {
+	w := p.world
+	p.calls = slices.DeleteFunc(p.calls, func(call *call) bool {
+		for _, event := range events {
+			if event.Key == call.key {
+				call.state = event.RequestState
+			}
+		}
+		end := call.state.FirstIndex + uint64(call.state.Count)
+		if call.state.Phase != replica.PhaseApplied || (call.scope == contract.Shared && end > max(p.progress.Certificate.Size, p.certifiedSize)) {
+			return false
+		}
+		if !p.company.isFaulty {
+			w.checkAcknowledgement(p, call)
+			if !call.isAnswered && w.isResultPromised(call.request) {
+				w.unansweredCount--
+				w.statistics.RequestCount++
+			}
+		}
+		call.isAnswered = true
+		return true
+	})
+}
+
+// startRead starts a linearizable read, unless the node is down.
+func (n *node) startRead() {
+	if p := n.process; p != nil {
+		minimumIndex := n.company.history.appliedIndex
+		p.schedule(meshLatency, func() {
+			p.reads = append(p.reads, pendingRead{sequence: p.log.RequestReadIndex(), minimumIndex: minimumIndex})
+		})
+	}
+}
+
+func (p *process) answerReads() {
+	sequence, index := p.log.GetReadIndex()
+	for len(p.reads) > 0 && p.reads[0].sequence <= sequence && p.progress.AppliedIndex >= index {
+		if minimumIndex := p.reads[0].minimumIndex; p.progress.AppliedIndex < minimumIndex {
+			p.world.fail("%s serves a linearizable read at log index %d, expected at least %d", p.name, p.progress.AppliedIndex, minimumIndex)
+		}
+		p.reads = p.reads[1:]
+	}
+}

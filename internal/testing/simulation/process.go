@@ -1,0 +1,314 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/state"
+	"github.com/nerova-freight/ledger/internal/storage/wal"
+)
+
+const (
+	// handoffDelay is the usual upper limit of a goroutine's wake-up time.
+	handoffDelay = 200 * time.Microsecond
+	// requestWindow is longer than any simulation.
+	requestWindow = 24 * time.Hour
+)
+
+// process is one run of a node. It stands in for package node, and implements
+// companylog.Network and companylog.StateMachine.
+type process struct {
+	*node
+	log      *companylog.Core
+	replica  *replica.Replica
+	status   companylog.Status
+	progress replica.Progress
+	// certifiedSize is the highest agent.Output.CertifiedSize.
+	certifiedSize uint64
+	// commitFlush is nil unless a flush has begun.
+	commitFlush func() error
+	tickTimer   timer
+
+	isPaused bool
+	// deferred holds the events that came due during a pause.
+	deferred []func()
+
+	// leader and term follow status after a delay, as OnStatusChange does.
+	leader string
+	term   uint64
+	agent  *agentRunner
+	// queuedRequests holds the request records of the leader's next log entry.
+	queuedRequests []byte
+
+	calls []*call
+	reads []pendingRead
+}
+
+func (w *world) forkRandom() *rand.Rand { return rand.New(rand.NewPCG(w.random.Uint64(), 2)) }
+
+// startProcess starts the node, unless it is running. The sizes are tiny, so
+// that a short run rolls segments, trims the log and restores state.
+func (n *node) startProcess() {
+	if n.process != nil {
+		return
+	}
+	w, p := n.world, &process{node: n}
+	w.logger.Info("start", "node", n.name)
+	var err error
+	p.replica, err = replica.Open(replica.Options{
+		Company: n.company.name, Genesis: w.genesis.Config, Secret: n.company.secret, Contracts: w.contracts, IsAwaited: p.isAwaited,
+		CheckEngine: func(config *consortium.Config) error {
+			return w.GlobalEngine.CheckBound(len(config.Members), config.FaultCount)
+		},
+		OpenStorage: func() (*storage.Storage, error) {
+			return storage.Open(n.disk, storageDirectory, storage.Options{
+				Secret: n.company.secret, BlockBytes: 4 << 10, SegmentBytes: 8 << 10,
+				State: state.Options{CacheBytes: 1 << 20, DisableBackgroundWork: true},
+			})
+		},
+	})
+	w.requireSuccess(err, "open the replica of "+n.name)
+	n.process = p
+	p.loadProgress()
+	p.log, err = companylog.OpenCore(companylog.Options{
+		FS: n.disk, Directory: logDirectory, NodeName: n.name, Engine: w.LocalEngine, Network: p, StateMachine: p,
+		SyncCounter: n.counter, Now: func() time.Time { return startTime.Add(w.now) }, Random: w.forkRandom(),
+		Logger: w.logger.With("node", n.name), MaxRetainedBytes: 4 << 10,
+		WAL: wal.Options{SegmentBytes: 16 << 10, CacheBytes: 4 << 10, MaxFreeBytes: 32 << 10},
+	})
+	w.requireSuccess(err, "open the log of "+n.name)
+	p.schedule(0, func() {})
+	for _, peer := range n.company.nodes {
+		n.sendOnMesh(peer, nil, func(receiver *process) { receiver.log.NotifyConnected(n.name) })
+	}
+}
+
+func (n *node) closeProcess() {
+	if p := n.process; p != nil {
+		n.process, p.agent = nil, nil
+		// The files are discarded, so an error of Close means nothing.
+		_ = p.replica.Close()
+		if p.log != nil {
+			_ = p.log.Close()
+		}
+	}
+}
+
+func (p *process) loadProgress() {
+	var err error
+	p.progress, err = p.replica.GetProgress()
+	p.world.requireSuccess(err, "read the progress of "+p.name)
+	p.flushedIndex = p.GetDurableIndex()
+}
+
+// schedule runs an event of this process, unless the process has ended by then.
+func (p *process) schedule(delay time.Duration, run func()) {
+	p.world.schedule(delay, func() {
+		switch {
+		case p.process != p:
+		case p.isPaused:
+			p.deferred = append(p.deferred, run)
+		default:
+			run()
+			p.driveLog()
+		}
+	})
+}
+
+// scheduleSoon runs an event on another goroutine, which is rarely late.
+func (p *process) scheduleSoon(run func()) {
+	limit := handoffDelay
+	if p.world.isDegraded && p.world.drawChance(2) {
+		limit = 100 * time.Millisecond
+	}
+	p.schedule(p.world.drawDuration(handoffDelay/10, limit), run)
+}
+
+// resume ends a pause. The overdue events come in any order.
+func (p *process) resume() {
+	deferred := p.deferred
+	p.isPaused, p.deferred = false, nil
+	for _, run := range deferred {
+		p.scheduleSoon(run)
+	}
+}
+
+// timer runs a function at the earliest of the deadlines that it was given.
+type timer struct {
+	isArmed  bool
+	deadline time.Duration
+}
+
+func (t *timer) arm(p *process, deadline time.Duration, run func()) {
+	if t.isArmed && t.deadline <= deadline {
+		return
+	}
+	t.isArmed, t.deadline = true, deadline
+	p.schedule(max(deadline-p.world.now, time.Microsecond), func() {
+		if t.isArmed && t.deadline == deadline {
+			t.isArmed = false
+			run()
+		}
+	})
+}
+
+// driveLog performs the duties of a companylog.Core's driver.
+func (p *process) driveLog() {
+	w := p.world
+	if err := p.log.Err(); err != nil {
+		w.fail("the log of %s stopped: %v", p.name, err)
+	}
+	if write := p.log.TakeWrite(); write != nil {
+		p.schedule(p.diskDelay+w.drawDuration(100*time.Microsecond, 2*time.Millisecond), func() {
+			write.Execute()
+			p.scheduleSoon(func() { p.log.FinishWrite(write) })
+		})
+	}
+	if apply := p.log.TakeApply(); apply != nil {
+		p.scheduleSoon(func() {
+			apply.Execute(context.Background())
+			p.log.FinishApply(apply)
+		})
+	}
+	p.tickTimer.arm(p, p.log.GetDeadline().Sub(startTime), p.log.Tick)
+
+	previous := p.status
+	if p.status = p.log.GetStatus(); p.status.Leader != previous.Leader || p.status.Term != previous.Term {
+		p.scheduleSoon(p.followLeader)
+	}
+	p.answerReads()
+	if p.isAvailable() {
+		w.checkShownSizes(p)
+	}
+}
+
+func (p *process) isAvailable() bool {
+	return p.status.IsReady && p.status.Role != companylog.RoleRecovering
+}
+
+// followLeader starts and stops the agent, and resends unanswered requests.
+func (p *process) followLeader() {
+	if p.status.Leader == p.leader && (p.leader == "" || p.status.Term == p.term) {
+		return
+	}
+	p.leader, p.term, p.agent, p.queuedRequests = p.status.Leader, p.status.Term, nil, nil
+	if p.leader == p.name {
+		p.startAgent()
+	}
+	p.world.refreshConnections()
+	p.resendCalls()
+}
+
+// queueRequest adds a request record to the leader's next log entry.
+func (p *process) queueRequest(record []byte) {
+	if p.leader == p.name {
+		p.queuedRequests = append(p.queuedRequests, record...)
+		p.scheduleSoon(func() { p.proposeEntry(nil) })
+	}
+}
+
+// proposeEntry proposes the queued requests and agentRecord, which may be nil.
+// A refused entry is lost.
+func (p *process) proposeEntry(agentRecord []byte) {
+	if len(p.queuedRequests)+len(agentRecord) == 0 {
+		return
+	}
+	if agentRecord != nil {
+		agentRecord = replica.AppendAgentRecord(nil, agentRecord)
+	}
+	entry := replica.EncodeLogEntry(replica.Stamp{Time: p.getWallTime(), RequestWindow: requestWindow}, [][]byte{agentRecord, p.queuedRequests})
+	p.queuedRequests = nil
+	if err := p.log.Propose(entry); err != nil {
+		p.world.logger.Info("proposal refused", "node", p.name, "error", err)
+	}
+}
+
+// Send implements companylog.Network.
+func (p *process) Send(to string, message []byte) {
+	p.sendOnMesh(p.company.findNode(to), message, func(receiver *process) {
+		receiver.log.Receive(p.name, append([]byte(nil), message...))
+	})
+}
+
+// Apply implements companylog.StateMachine.
+func (p *process) Apply(entries []companylog.Entry) error {
+	for _, entry := range entries {
+		output, err := p.replica.Apply(entry.Index, entry.Data)
+		if err != nil {
+			return err
+		}
+		p.progress = output.Progress
+		p.world.checkApply(p, entry, output)
+		if p.agent != nil {
+			p.agent.handleEvents(output.Agent)
+		}
+		p.answerCalls(output.Requests)
+	}
+	if p.commitFlush == nil && p.world.drawChance(p.world.flushPercent) {
+		p.commitFlush = p.replica.BeginFlush()
+		p.schedule(p.diskDelay+p.world.drawDuration(time.Millisecond, 20*time.Millisecond), p.finishFlush)
+	}
+	return nil
+}
+
+func (p *process) finishFlush() {
+	if commit := p.commitFlush; commit != nil {
+		p.commitFlush = nil
+		p.world.requireSuccess(commit(), "flush "+p.name)
+		p.flushedIndex = p.GetDurableIndex()
+	}
+}
+
+// flushState makes everything that is applied durable.
+func (p *process) flushState() {
+	p.finishFlush()
+	p.commitFlush = p.replica.BeginFlush()
+	p.finishFlush()
+}
+
+// GetAppliedIndex implements companylog.StateMachine.
+func (p *process) GetAppliedIndex() uint64 { return p.progress.AppliedIndex }
+
+// GetDurableIndex implements companylog.StateMachine.
+func (p *process) GetDurableIndex() uint64 { return p.replica.GetDurableIndex() }
+
+// Restore implements companylog.StateMachine. It copies a peer's files at once.
+func (p *process) Restore(_ context.Context, minimumIndex uint64, sourceNodes []string) error {
+	for _, name := range sourceNodes {
+		source := p.company.findNode(name).process
+		if source == nil || source.isPaused || source.isIsolated || p.isIsolated || source.GetAppliedIndex() < minimumIndex {
+			continue
+		}
+		source.flushState()
+		p.finishFlush()
+		p.world.requireSuccess(p.replica.Reload(func() error { return copyStorage(source.copyDisk(), p.disk) }), "restore "+p.name)
+		p.loadProgress()
+		p.resendCalls()
+		p.world.statistics.RestoreCount++
+		return nil
+	}
+	return errors.New("no source has the state")
+}
+
+// copyStorage durably replaces the storage directory of target with that of source.
+func copyStorage(source, target vfs.FS) error {
+	if err := target.RemoveAll(storageDirectory); err != nil {
+		return err
+	}
+	if _, err := vfs.Clone(source, target, storageDirectory, storageDirectory, vfs.CloneSync); err != nil {
+		return err
+	}
+	root, err := target.OpenDir("/")
+	if err != nil {
+		return err
+	}
+	return errors.Join(root.Sync(), root.Close())
+}

@@ -1,0 +1,120 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consensus/global"
+	"github.com/nerova-freight/ledger/consensus/global/fastbft"
+	"github.com/nerova-freight/ledger/consensus/global/pbft"
+	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/consensus/local/paxos"
+	"github.com/nerova-freight/ledger/consensus/local/raft"
+)
+
+// maxFailureCount ends a run of many seeds early.
+const maxFailureCount = 10
+
+var (
+	seedCount = flag.Uint64("seeds", 200, "number of seeds that TestSeeds runs")
+	firstSeed = flag.Uint64("first-seed", 1, "first seed that TestSeeds runs")
+	isLogged  = flag.Bool("log", false, "print the faults and the nodes' logs")
+)
+
+func TestMain(m *testing.M) {
+	// The live heap is tiny, so the default setting collects almost constantly.
+	debug.SetGCPercent(400)
+	m.Run()
+}
+
+// getOptions selects one of the four engine combinations by the seed.
+func getOptions(t *testing.T, seed uint64) Options {
+	options := Options{
+		Seed:         seed,
+		LocalEngine:  []local.Factory{raft.Factory, paxos.Factory}[seed%2],
+		GlobalEngine: []global.Factory{pbft.Factory, fastbft.Factory}[seed/2%2],
+	}
+	if *isLogged {
+		options.Log = t.Output()
+	}
+	return options
+}
+
+func describeEngines(options Options) string {
+	return options.LocalEngine.Name + "+" + options.GlobalEngine.Name
+}
+
+// summary accumulates the results of many seeds.
+type summary struct {
+	mutex sync.Mutex
+	Statistics
+	longestRecovery time.Duration
+	slowestSeed     uint64
+}
+
+func (s *summary) addResult(seed uint64, result Result) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.EventCount += result.EventCount
+	s.RequestCount += result.RequestCount
+	s.SlotCount += result.SlotCount
+	s.TransferCount += result.TransferCount
+	s.EpochChangeCount += result.EpochChangeCount
+	s.FaultCount += result.FaultCount
+	s.AgentStartCount += result.AgentStartCount
+	s.RestoreCount += result.RestoreCount
+	s.FetchCount += result.FetchCount
+	s.EvidenceCount += result.EvidenceCount
+	s.ReportCount += result.ReportCount
+	s.HighestView = max(s.HighestView, result.HighestView)
+	if result.RecoveryTime > s.longestRecovery {
+		s.longestRecovery, s.slowestSeed = result.RecoveryTime, seed
+	}
+}
+
+func TestSeeds(t *testing.T) {
+	var startedCount, failureCount atomic.Uint64
+	var total summary
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for number := startedCount.Add(1); number <= *seedCount && failureCount.Load() < maxFailureCount; number = startedCount.Add(1) {
+				options := getOptions(t, *firstSeed+number-1)
+				result, err := Run(options)
+				total.addResult(options.Seed, result)
+				if err != nil {
+					failureCount.Add(1)
+					t.Errorf("seed %d (%s) %v\nreplay: go test ./internal/testing/simulation -run TestSeeds -first-seed %[1]d -seeds 1 -log",
+						options.Seed, describeEngines(options), err)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%+v; longest recovery %s (seed %d)", total.Statistics, total.longestRecovery, total.slowestSeed)
+	if *seedCount >= 200 && !t.Failed() {
+		require.Positive(t, min(total.TransferCount, total.EpochChangeCount, total.RestoreCount, total.FetchCount, total.EvidenceCount, int(total.HighestView)),
+			"the seeds must reach every counted path")
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for offset := range max(*seedCount/10, 1) {
+		options := getOptions(t, *firstSeed+offset)
+		t.Run(fmt.Sprint(options.Seed), func(t *testing.T) {
+			t.Parallel()
+			expected, expectedErr := Run(options)
+			actual, actualErr := Run(options)
+			require.Equal(t, expected, actual)
+			require.Equal(t, expectedErr, actualErr)
+		})
+	}
+}

@@ -1,0 +1,228 @@
+package operations
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/founding"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+type governanceOutput struct {
+	Position  string `json:"position"`
+	Action    string `json:"action"`
+	Approvals struct {
+		ProposalID string `json:"proposal_id"`
+	} `json:"approvals"`
+}
+
+// enactChange has the first approver propose a change and the others approve it by ID. Exactly the last approval must
+// enact it. It returns the position of that approval.
+func enactChange(t *testing.T, testCluster *cluster.Cluster, approvers []*cluster.Company, arguments ...string) string {
+	t.Helper()
+	var result governanceOutput
+	for index, company := range approvers {
+		result = runJSON[governanceOutput](t, testCluster, slices.Concat([]string{"governance", "--profile", company.ProfileFile}, arguments)...)
+		require.Equal(t, index == len(approvers)-1, result.Action == "enacted")
+		arguments = []string{"approve", result.Approvals.ProposalID}
+	}
+	// The next change must name the new epoch, which each company has to apply first.
+	for _, company := range approvers {
+		waitForPosition(t, company, result.Position)
+	}
+	return result.Position
+}
+
+// waitForPosition waits until company has committed the certificate of position. An epoch starts with the certificate
+// of the enacting entry, not with that entry.
+func waitForPosition(t *testing.T, company *cluster.Company, position string) {
+	t.Helper()
+	waitUntil(t, company.Name+" certifies "+position, func() bool {
+		return clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, "/v1/receipt?position="+position, "").StatusCode == http.StatusOK
+	})
+}
+
+// runOnEachGlobalEngine runs test on four companies of one node, under load from the first to the second.
+func runOnEachGlobalEngine(t *testing.T, test func(*testing.T, *cluster.Cluster, *load)) {
+	t.Parallel()
+	for _, engine := range []string{"pbft", "fastbft"} {
+		t.Run(engine, func(t *testing.T) {
+			t.Parallel()
+			testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, GlobalEngine: engine})
+			test(t, testCluster, startLoad(t, testCluster.Companies[0].ProfileFile, "carrier2"))
+		})
+	}
+}
+
+func verifyReceipt(t *testing.T, testCluster *cluster.Cluster, company *cluster.Company, position string) {
+	t.Helper()
+	receiptFile := filepath.Join(t.TempDir(), "receipt")
+	receipt := clustertest.RunCommand(t, testCluster, "receipt", "get", position, "--profile", company.ProfileFile)
+	require.NoError(t, os.WriteFile(receiptFile, []byte(receipt), 0o600))
+	clustertest.RunCommand(t, testCluster, "receipt", "verify", "--genesis", testCluster.GetGenesisFile(), receiptFile)
+}
+
+func TestAddAndRemoveCompanyUnderLoad(t *testing.T) {
+	runOnEachGlobalEngine(t, func(t *testing.T, testCluster *cluster.Cluster, writer *load) {
+		ctx := newTestContext(t)
+		added, err := testCluster.CreateCompany(ctx, "port2")
+		require.NoError(t, err)
+		companies := testCluster.Companies
+		oldPosition := enactChange(t, testCluster, companies[:3], "add-company", added.Files.GetPath(founding.MemberFileName))
+		require.NoError(t, testCluster.StartAndWait(ctx, added.Nodes...))
+		waitForPosition(t, added, oldPosition)
+		addedWriter := startLoad(t, added.ProfileFile, "")
+
+		// With customs1 down, the quorum of 4 needs the new company's votes.
+		require.NoError(t, testCluster.Kill(ctx, companies[3].Nodes...))
+		remaining := []*cluster.Company{companies[0], companies[1], companies[2], added}
+		newPosition := enactChange(t, testCluster, remaining, "remove-company", "customs1")
+		addedWriter.verify(added.Nodes...)
+		writer.verify(testCluster.ListOtherNodes(companies[3].Nodes)...)
+		verifyReceipt(t, testCluster, added, oldPosition)
+		verifyReceipt(t, testCluster, added, newPosition)
+	})
+}
+
+func TestRemovedCompanyResumesWhenAddedAgain(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 5, NodeCount: 1})
+	remaining, removed := testCluster.Companies[:4], testCluster.Companies[4]
+	writer := startLoad(t, removed.ProfileFile, remaining[0].Name)
+	writer.waitForProgress()
+	writer.verify(removed.Nodes...)
+
+	enactChange(t, testCluster, remaining, "remove-company", removed.Name)
+	enactChange(t, testCluster, remaining[:3], "set", remaining[0].Name, "--quota", "100000")
+	position := enactChange(t, testCluster, remaining[:3], "add-company", removed.Files.GetPath(founding.MemberFileName))
+	waitForPosition(t, removed, position)
+	startLoad(t, removed.ProfileFile, remaining[0].Name).verify(testCluster.ListOtherNodes(nil)...)
+	clustertest.RunCommand(t, testCluster, "audit", "--genesis", testCluster.GetGenesisFile(), "--profile", removed.ProfileFile)
+}
+
+func TestRotateSigningKeyAndAuthorityUnderLoad(t *testing.T) {
+	runOnEachGlobalEngine(t, func(t *testing.T, testCluster *cluster.Cluster, writer *load) {
+		ctx, companies := newTestContext(t), testCluster.Companies
+		rotate := func(company *cluster.Company, arguments ...string) {
+			clustertest.RunCommand(t, testCluster, slices.Concat([]string{"company", "--dir", company.Files.Directory}, arguments)...)
+		}
+		publish := func(company *cluster.Company) string {
+			return enactChange(t, testCluster, companies[:3], "update-company", company.Files.GetPath(founding.MemberFileName))
+		}
+
+		// customs1 replaces its key and CA while it is offline.
+		offline := companies[3]
+		require.NoError(t, testCluster.Kill(ctx, offline.Nodes...))
+		rotate(offline, "rotate-key")
+		for _, step := range []string{"prepare", "activate", "retire"} {
+			rotate(offline, "rotate-ca", step)
+		}
+		firstPosition := publish(offline)
+
+		// The origin of the load does so while it runs, and every quorum needs it.
+		online, pid := companies[0], companies[0].Nodes[0].GetPID()
+		rotate(online, "rotate-key")
+		rotate(online, "rotate-ca", "prepare")
+		publish(online)
+		writer.waitForProgress()
+		rotate(online, "rotate-ca", "activate")
+		waitForCertificates(t, online)
+		rotate(online, "rotate-ca", "retire")
+		require.NoError(t, testCluster.StartAndWait(ctx, offline.Nodes...))
+		waitForPosition(t, offline, publish(online))
+		require.Equal(t, pid, online.Nodes[0].GetPID())
+		require.NoError(t, testCluster.RestartInTurn(ctx, online.Nodes...)) // the load's client must trust the new CA
+
+		// Now every quorum needs both new keys.
+		require.NoError(t, testCluster.Kill(ctx, companies[2].Nodes...))
+		writer.verify(testCluster.ListOtherNodes(companies[2].Nodes)...)
+		verifyReceipt(t, testCluster, offline, firstPosition)
+	})
+}
+
+func TestNewCompanyJoinsAfterEveryAuthorityChanged(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1})
+	ctx, founder := newTestContext(t), testCluster.Companies[0]
+	for _, step := range []string{"prepare", "activate", "retire"} {
+		clustertest.RunCommand(t, testCluster, "company", "rotate-ca", step, "--dir", founder.Files.Directory)
+		waitForCertificates(t, founder)
+	}
+	enactChange(t, testCluster, testCluster.Companies, "update-company", founder.Files.GetPath(founding.MemberFileName))
+
+	added, err := testCluster.CreateCompany(ctx, "port1")
+	require.NoError(t, err)
+	enactChange(t, testCluster, testCluster.Companies[:1], "add-company", added.Files.GetPath(founding.MemberFileName))
+	clustertest.RunCommand(t, testCluster, "governance", "show", "--profile", founder.ProfileFile, "--output", added.Files.GetPath("common", "contacts.json"))
+	require.NoError(t, testCluster.StartAndWait(ctx, added.Nodes...))
+	startLoad(t, founder.ProfileFile, "").verify(testCluster.ListNodes()...)
+}
+
+// While shared writes stall, the approvals of two changes all name the same epoch.
+func TestChangeApprovedDuringAnotherIsRejectedAndCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 1})
+	ctx, companies := newTestContext(t), testCluster.Companies
+	runCommand := func(company *cluster.Company, arguments ...string) string {
+		output, err := testCluster.RunCommand(ctx, append(arguments, "--profile", company.ProfileFile)...)
+		return fmt.Sprint(string(output), err)
+	}
+	require.NoError(t, testCluster.Partition(ctx, companies[0].Nodes, companies[1].Nodes))
+	for _, quota := range []string{"100", "200"} {
+		for _, company := range companies {
+			waitUntil(t, "the approval is pending", func() bool {
+				runCommand(company, "governance", "set", "carrier1", "--quota", quota, "--request-id", quota, "--timeout", "500ms")
+				return strings.Contains(runCommand(company, "request", "get", quota), "PENDING")
+			})
+		}
+	}
+	require.NoError(t, testCluster.ClearFaults(ctx, testCluster.ListNodes()...))
+
+	var outcomes string
+	for _, company := range companies {
+		waitUntil(t, "the second approval has an outcome", func() bool {
+			return !strings.Contains(runCommand(company, "request", "get", "200"), "PENDING")
+		})
+		outcomes += runCommand(company, "request", "get", "200")
+	}
+	require.Regexp(t, "wrong_epoch.*must be proposed again", outcomes)
+	for _, company := range companies {
+		waitUntil(t, "the first change is in effect", func() bool {
+			return regexp.MustCompile(`(?m)^carrier1 .* 100\b`).MatchString(runCommand(company, "governance", "show"))
+		})
+		require.NotContains(t, runCommand(company, "governance", "show"), "Proposal")
+	}
+	enactChange(t, testCluster, companies, "set", "carrier1", "--quota", "200")
+}
+
+func TestChangeTerms(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	ctx, companies := newTestContext(t), testCluster.Companies
+	arguments := []string{"set", "port1", "--roles", "customs", "--prefixes", "prtu", "--quota", "500"}
+	enactChange(t, testCluster, companies[:3], arguments...)
+	require.Regexp(t, `port1 .* customs +PRTU +500`, clustertest.RunCommand(t, testCluster, "governance", "show", "--profile", companies[0].ProfileFile))
+
+	container := generateContainerNumber("PRTU")
+	_, err := testCluster.RunCommand(ctx, "container", "register", container, "--profile", companies[0].ProfileFile)
+	require.Error(t, err)
+	clustertest.RunCommand(t, testCluster, "container", "register", container, "--profile", companies[2].ProfileFile)
+
+	for expected, arguments := range map[string][]string{
+		"already has this change": arguments,
+		"n >= 3f + 1":             {"remove-company", "port1"},
+		"is not a member":         {"remove-company", "absent"},
+	} {
+		_, err := testCluster.RunCommand(ctx, slices.Concat([]string{"governance", "--profile", companies[0].ProfileFile}, arguments)...)
+		require.ErrorContains(t, err, expected)
+	}
+}
