@@ -15,7 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
-	"github.com/nerova-freight/ledger/internal/testing/fault/byzantine"
+	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -31,7 +31,7 @@ func (n *node) startAgent(term uint64) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	var interceptor agent.Interceptor
 	if n.faults != nil {
-		interceptor = byzantine.New(n.faults.GetByzantine)
+		interceptor = n.faults.NewInterceptor()
 	}
 	runner := agent.NewRunner(agent.RunnerOptions{
 		Options: agent.Options{
@@ -41,7 +41,7 @@ func (n *node) startAgent(term uint64) {
 		},
 		Propose:         n.intake.AddAgentRecord,
 		HandleCertified: n.service.HandleCertified,
-		Send:            func(company string, frame []byte) { n.link.Send(company, frame) },
+		Send:            func(company string, frame []byte) { n.link.Send(company, link.Control, frame) },
 		SetMembers:      n.setLinkMembers,
 		SubmitEvidence:  func(proof consortium.Evidence) { go n.submitEvidence(ctx, proof) },
 		Chain:           replica.SharedChain{Replica: n.replica},

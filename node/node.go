@@ -17,13 +17,13 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/injection"
 	"github.com/nerova-freight/ledger/internal/company/intake"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/frontend/server"
 	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/storage"
-	"github.com/nerova-freight/ledger/internal/testing/fault"
 )
 
 // minimumRepairInterval stops a node whose disk keeps damaging its storage.
@@ -34,7 +34,7 @@ type Options struct {
 	ConfigFile string
 	// EnableFaultInjection lets `nerova cluster fault` act on this node. It is off because
 	// whoever can write faults.json can then make the node lie or stall. Set it only in a sandbox or
-	// a test (journal/local-cluster.md).
+	// a test (journal/local-cluster.md). Only a node that command.Main starts supports it.
 	EnableFaultInjection bool
 	Extensions           Extensions
 }
@@ -43,7 +43,7 @@ type Options struct {
 type node struct {
 	*settings
 	// faults is nil unless fault injection is enabled.
-	faults *fault.Injector
+	faults injection.Faults
 	// group runs the node's goroutines; the first error stops them all.
 	group *errgroup.Group
 	ctx   context.Context
@@ -74,9 +74,9 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	redirectGRPCLog(loaded.logger)
-	var faults *fault.Injector
+	var faults injection.Faults
 	if options.EnableFaultInjection {
-		if faults, err = fault.Start(ctx, loaded.config.File, loaded.logger); err != nil {
+		if faults, err = injection.Start(ctx, loaded.config.File, loaded.logger); err != nil {
 			return err
 		}
 		loaded.fs = faults.WrapFS(loaded.fs)
@@ -142,9 +142,7 @@ func (n *node) open() error {
 		return err
 	}
 	transportOptions := transport.Options{Listener: n.listeners.company, Credentials: credentials, Logger: n.logger}
-	if n.faults != nil {
-		transportOptions.Faults = n.faults
-	}
+	transportOptions.Faults = n.faults
 	n.mesh = transport.NewMesh(transportOptions)
 	transportOptions.Listener = n.listeners.consortium
 	n.link = transport.NewLink(transportOptions)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
+	"github.com/nerova-freight/ledger/internal/network/link"
 )
 
 const (
@@ -122,7 +123,7 @@ func (r *Runner) HandleDisconnect(company string) {
 
 // HandleMessage takes a frame of company. It blocks while that company is
 // suspended or over its limits, until Run ends at the latest.
-func (r *Runner) HandleMessage(company string, frame []byte) {
+func (r *Runner) HandleMessage(company string, _ link.Class, frame []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	queue := r.inboxes[company]

@@ -64,7 +64,7 @@ func TestRunnerBlocksOnlyTheSuspendedCompany(t *testing.T) {
 		runner, stop := startRunner(t, func(string, []byte) {})
 		measureDelay := func(company string) time.Duration {
 			start := time.Now()
-			runner.HandleMessage(company, []byte("malformed"))
+			runner.HandleMessage(company, 0, []byte("malformed"))
 			synctest.Wait()
 			return time.Since(start)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nerova-freight/ledger/internal/company/injection"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
 	"github.com/nerova-freight/ledger/internal/platform/tuning"
@@ -43,7 +44,7 @@ func newNodeRunCommand(extensions node.Extensions) *cobra.Command {
 				}()
 			}
 			tuning.PrepareHeap()
-			return node.Run(ctx, options)
+			return node.Run(injection.WithStarter(ctx, startNodeFaults), options)
 		},
 	}
 	command.Flags().StringVar(&options.ConfigFile, "config", "", "node configuration `FILE`")

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/internal/network/pki"
 )
 
@@ -19,7 +20,7 @@ type LinkHandler interface {
 	HandleDisconnect(company string)
 	// HandleMessage may keep message. The CA of company has authenticated the sender. Blocking applies back-pressure
 	// to that company only; a handler that blocks must return when its activation ends.
-	HandleMessage(company string, message []byte)
+	HandleMessage(company string, class link.Class, message []byte)
 }
 
 // Link connects a company's leader to the leaders of the other companies. Every node listens, but only an active one
@@ -91,12 +92,14 @@ func (l *Link) Activate(term uint64, handler LinkHandler) {
 	var ctx context.Context
 	ctx, l.deactivate = context.WithCancel(context.Background())
 	peers := &pool{
-		ctx:           ctx,
-		endpoint:      l.endpoint,
-		hello:         hello{term: term, session: rand.Uint64()},
-		peers:         map[string]*peer{},
-		getPeerName:   func(identity pki.Identity) string { return identity.Company },
-		handleMessage: func(company string, _ Channel, message []byte) { handler.HandleMessage(company, message) },
+		ctx:         ctx,
+		endpoint:    l.endpoint,
+		hello:       hello{term: term, session: rand.Uint64()},
+		peers:       map[string]*peer{},
+		getPeerName: func(identity pki.Identity) string { return identity.Company },
+		handleMessage: func(company string, class Channel, message []byte) {
+			handler.HandleMessage(company, link.Class(class%link.ClassCount), message)
+		},
 		handleChange: func(company string, isConnected bool) {
 			if isConnected {
 				handler.HandleConnect(company)
@@ -120,14 +123,25 @@ func (l *Link) Deactivate() {
 // Send sends message without blocking. The caller must not modify message afterwards, but may send it to several
 // companies. Send returns false if company is not connected or its queue is full. A full queue closes the connection,
 // so HandleConnect always follows a lost message.
-func (l *Link) Send(company string, message []byte) bool {
+func (l *Link) Send(company string, class link.Class, message []byte) bool {
 	c := l.pool.Load().getConnection(company)
 	if c == nil {
 		return false
 	}
-	if !c.send(0, message) {
+	if !c.send(Channel(class), message) {
 		c.close(errQueueFull)
 		return false
 	}
 	return true
+}
+
+// GetStatus describes the link to company.
+func (l *Link) GetStatus(company string) (status link.Status) {
+	if c := l.pool.Load().getConnection(company); c != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		status.ConnectionCount = 1
+		status.Classes[link.Payload].QueuedBytes = c.queueBytes
+	}
+	return status
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/network/pki/pkitest"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
@@ -62,8 +63,8 @@ func newTestNode(t testing.TB, authority *pkitest.Authority, name string) *testN
 	return node
 }
 
-func (n *testNode) GetCondition(pki.Identity) Condition    { return *n.condition.Load() }
-func (n *testNode) HandleMessage(_ string, message []byte) { n.messages <- message }
+func (n *testNode) GetCondition(pki.Identity) Condition                  { return *n.condition.Load() }
+func (n *testNode) HandleMessage(_ string, _ link.Class, message []byte) { n.messages <- message }
 func (n *testNode) HandleDisconnect(peer string) {
 	n.disconnectCount.Add(1)
 	n.connections.Store(peer, false)
@@ -90,7 +91,7 @@ func (n *testNode) startRunner(t testing.TB, run func(context.Context) error) {
 func startMeshNode(t testing.TB, authority *pkitest.Authority, name string) *testNode {
 	node := newTestNode(t, authority, name)
 	node.mesh = NewMesh(node.options)
-	node.mesh.Handle(1, node.HandleMessage)
+	node.mesh.Handle(1, func(_ string, message []byte) { node.messages <- message })
 	node.mesh.Handle(2, func(from string, message []byte) { node.mesh.Send(from, 1, message) })
 	node.mesh.HandleStream("echo", func(_ string, stream net.Conn) { _, _ = io.Copy(stream, stream) })
 	node.mesh.HandleConnectionChange(func(peer string, isConnected bool) {
@@ -312,7 +313,7 @@ func TestLinkFollowsTheHighestTerm(t *testing.T) {
 	attemptCount := deposed.connectCount.Load()
 	waitUntil(t, func() bool { return deposed.connectCount.Load() >= attemptCount+3 })
 	require.Same(t, current, remote.link.pool.Load().getConnection("carrier1"))
-	require.True(t, remote.link.Send("carrier1", []byte("vote")))
+	require.True(t, remote.link.Send("carrier1", link.Control, []byte("vote")))
 	require.Equal(t, "vote", string(receiveValue(t, successor.messages)))
 }
 

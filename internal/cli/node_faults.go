@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/nerova-freight/ledger/internal/agent"
+	"github.com/nerova-freight/ledger/internal/company/injection"
+	"github.com/nerova-freight/ledger/internal/testing/fault"
+	"github.com/nerova-freight/ledger/internal/testing/fault/byzantine"
+)
+
+// nodeFaults implements injection.Faults.
+type nodeFaults struct{ *fault.Injector }
+
+func (f nodeFaults) NewInterceptor() agent.Interceptor { return byzantine.New(f.GetByzantine) }
+
+func startNodeFaults(ctx context.Context, configFile string, logger *slog.Logger) (injection.Faults, error) {
+	injector, err := fault.Start(ctx, configFile, logger)
+	if err != nil {
+		return nil, err
+	}
+	return nodeFaults{injector}, nil
+}
