@@ -30,7 +30,8 @@ const MaxKeyBytes = 2048
 
 // Contract executes transactions. Apply must depend only on its arguments: no
 // clock, randomness, I/O or map iteration order. A shared payload may come
-// from a dishonest company, so Apply must reject, never panic on, any bytes.
+// from a dishonest company, so Apply must return quickly for any bytes. A panic
+// becomes a rejection with CodePanic.
 // One value may serve several replicas at once, so it holds no mutable fields.
 type Contract interface {
 	// Name is at most ledger.MaxContractNameBytes of lower-case letters.
@@ -74,7 +75,7 @@ type ScanFunc func(start, end []byte, visit func(key, value []byte) bool) error
 // Host gives a transaction what lies outside its contract's state.
 type Host interface {
 	// GetSharedState returns the state of the shared contract called name, at
-	// this transaction's position.
+	// this transaction's position. A private contract must implement SharedReader.
 	GetSharedState(name string) Reader
 	// GetKeyring returns the keys of the current epoch.
 	GetKeyring() *consortium.Keyring
@@ -98,10 +99,12 @@ type Context struct {
 	Index uint64
 	// Time is the commit time in Unix milliseconds. On the shared chain it
 	// never decreases.
-	Time   int64
-	Config *consortium.Config
-	State  State
-	Host   Host
+	Time int64
+	// Version is the active version of the contract, which Apply must follow.
+	Version int
+	Config  *consortium.Config
+	State   State
+	Host    Host
 	// Scratch is an empty buffer with spare capacity, for building keys, rows
 	// and Outcome.Output without allocating.
 	Scratch []byte

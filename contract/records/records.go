@@ -64,9 +64,7 @@ func (c Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome 
 
 func checkVersion(state contract.Reader, key []byte, expected uint64) contract.Outcome {
 	version, err := getVersion(state, key)
-	if err != nil {
-		panic("records: state row is corrupt: " + err.Error())
-	}
+	contract.FailOnCorruptState(err)
 	switch version {
 	case expected:
 		return contract.Outcome{}

@@ -5,7 +5,6 @@ package execution
 import (
 	"errors"
 	"fmt"
-	"regexp"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
@@ -14,67 +13,19 @@ import (
 
 const scratchBytes = 4096
 
-// The first byte of the store keys of private and of shared contracts.
-const (
-	PrivateKeyPrefix byte = 'p'
-	SharedKeyPrefix  byte = 's'
-)
-
-var contractNamePattern = regexp.MustCompile(fmt.Sprintf(`^[a-z]{1,%d}$`, ledger.MaxContractNameBytes))
-
-// Registry holds the contracts of a node by name. It is immutable.
-type Registry map[string]contract.Contract
-
-// NewRegistry returns the Registry of contracts, whose names must be distinct.
-func NewRegistry(contracts ...contract.Contract) (Registry, error) {
-	registry := Registry{}
-	for _, implementation := range contracts {
-		name := implementation.Name()
-		if !contractNamePattern.MatchString(name) || registry[name] != nil {
-			return nil, fmt.Errorf("contract name %q must be unique and match %s", name, contractNamePattern)
-		}
-		registry[name] = implementation
-	}
-	return registry, nil
-}
-
-// GetKeyPrefix returns the prefix of the store keys of the contract called
-// name: a byte for its scope, the name and a zero byte. An unknown contract
-// gets a prefix that no key has.
-func (r Registry) GetKeyPrefix(name string) []byte {
-	scope := SharedKeyPrefix
-	if implementation := r[name]; implementation != nil && implementation.Scope() == contract.Private {
-		scope = PrivateKeyPrefix
-	}
-	return append(append([]byte{scope}, name...), 0)
-}
-
-// NewReader returns a Reader of the state of the contract called name. The
-// Reader is not safe for concurrent use.
-func (r Registry) NewReader(store contract.Reader, name string) contract.Reader {
-	prefix := r.GetKeyPrefix(name)
-	return &prefixReader{store: store, key: prefix, prefixLength: len(prefix)}
-}
-
-type prefixReader struct {
-	store        contract.Reader
-	key          []byte
-	prefixLength int
-}
-
-func (r *prefixReader) Get(key []byte) ([]byte, bool) {
-	r.key = append(r.key[:r.prefixLength], key...)
-	return r.store.Get(r.key)
-}
-
 type binding struct {
 	name     string
 	contract contract.Contract
 	scope    contract.Scope
 	prefix   []byte
 	reader   contract.Reader
-	// predictor is nil unless the contract implements it.
-	predictor contract.KeyPredictor
+	isCustom bool
+	// version is the active one.
+	version int
+	// Each of these is nil unless the contract implements it.
+	predictor    contract.KeyPredictor
+	declarer     contract.KeyDeclarer
+	sharedReader contract.SharedReader
 	// rateLimit is zero unless a shared contract has one.
 	rateLimit contract.RateLimit
 	// activationEpoch is the first epoch in which the contract runs.
@@ -92,6 +43,9 @@ type Executor struct {
 	scope         contract.Scope
 	pendingConfig *consortium.Config
 	nextConfig    *consortium.Config
+	shared        sharedAccess
+	observer      Observer
+	err           error
 }
 
 // NewExecutor returns an Executor on store. checkEngine returns an error for a
@@ -101,8 +55,11 @@ func NewExecutor(registry Registry, store contract.State, checkEngine func(*cons
 	for name, implementation := range registry {
 		added := binding{
 			name: name, contract: implementation, scope: implementation.Scope(),
-			prefix: registry.GetKeyPrefix(name), reader: registry.NewReader(store, name),
+			prefix: registry.GetKeyPrefix(name), reader: registry.NewReader((*sharedStore)(executor), name),
+			isCustom: !IsBuiltIn(name), version: 1,
 		}
+		added.declarer, _ = implementation.(contract.KeyDeclarer)
+		added.sharedReader, _ = implementation.(contract.SharedReader)
 		added.predictor, _ = implementation.(contract.KeyPredictor)
 		if limiter, isLimited := implementation.(contract.RateLimiter); isLimited && added.scope == contract.Shared {
 			added.rateLimit = limiter.GetRateLimit()
@@ -144,8 +101,14 @@ func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, pay
 	context := &e.context
 	context.Origin, context.Index, context.Time, context.Config = entry.Origin, index, entry.Time, e.keyring.Config
 	context.State, context.Host, context.Scratch = &e.buffer, (*host)(e), e.scratch
-	entry.Outcome = binding.contract.Apply(context, payload)
-	if e.buffer.hasOversizedKey {
+	context.Version = binding.version
+	e.shared.hasMissingRow = false
+	entry.Outcome = e.invokeApply(binding, payload)
+	if e.shared.hasMissingRow {
+		entry.Outcome = contract.Reject(contract.CodeUndeclaredRead,
+			"the contract read a shared row that ReadShared did not read, or the request reads over %d MiB of shared rows",
+			MaxSharedReadBytes>>20)
+	} else if e.buffer.hasOversizedKey {
 		entry.Outcome = contract.Reject(contract.CodeMalformed, "a key exceeds %d bytes", contract.MaxKeyBytes)
 	}
 	if entry.Outcome.IsCommitted() {
@@ -154,6 +117,14 @@ func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, pay
 			e.nextConfig = e.pendingConfig
 		}
 	}
+}
+
+// TakeWriteDigest returns a digest of the writes that were committed since its last call. It detects
+// accidental differences only.
+func (e *Executor) TakeWriteDigest() uint64 {
+	digest := e.buffer.digest
+	e.buffer.digest = 0
+	return digest
 }
 
 func (e *Executor) findBinding(scope contract.Scope, name []byte) *binding {

@@ -21,7 +21,7 @@ func (e *Executor) NewKeyCursor(scope contract.Scope, list []byte) KeyCursor {
 
 // PredictNextKey returns the key of the next transaction, or nil if there is no prediction or no
 // transaction left. The key is valid until the next use of the Executor or of any of its cursors.
-func (c *KeyCursor) PredictNextKey() []byte {
+func (c *KeyCursor) PredictNextKey() (key []byte) {
 	if c.list.Len() == 0 {
 		return nil
 	}
@@ -30,5 +30,21 @@ func (c *KeyCursor) PredictNextKey() []byte {
 	if binding == nil || binding.predictor == nil {
 		return nil
 	}
-	return binding.predictor.AppendPredictedKey(append(c.executor.scratch, binding.prefix...), payload)
+	prefix := append(c.executor.scratch, binding.prefix...)
+	c.executor.invokeHint(binding, func() { key = binding.predictor.AppendPredictedKey(prefix, payload) })
+	return key
+}
+
+// DeclareKeys calls declare with each store key that a transaction list of scope declares. The key is
+// valid only during the call.
+func (e *Executor) DeclareKeys(scope contract.Scope, list []byte, declare func(key []byte)) {
+	var called *binding
+	declareStoreKey := func(key []byte) { declare(append(append(e.scratch, called.prefix...), key...)) }
+	for reader := codec.NewReader(list); reader.Len() > 0; {
+		name, payload := ledger.ReadTransaction(reader)
+		called = e.findBinding(scope, name)
+		if called != nil && called.declarer != nil {
+			e.invokeHint(called, func() { called.declarer.DeclareKeys(payload, declareStoreKey) })
+		}
+	}
 }

@@ -2,6 +2,9 @@ package execution
 
 import (
 	"bytes"
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/nerova-freight/ledger/contract"
 )
@@ -27,6 +30,9 @@ type writeBuffer struct {
 	indexByKey      map[string]int
 	indexedCount    int
 	hasOversizedKey bool
+	isReadingStore  bool
+	// digest covers the committed writes of all transactions since it was cleared.
+	digest uint64
 }
 
 func (b *writeBuffer) reset(prefix []byte) {
@@ -64,7 +70,14 @@ func (b *writeBuffer) Get(key []byte) ([]byte, bool) {
 		write := b.writes[index]
 		return b.data[write.valueStart:write.end:write.end], !write.isDelete
 	}
-	return b.store.Get(b.key)
+	return b.readStore(b.key)
+}
+
+func (b *writeBuffer) readStore(key []byte) ([]byte, bool) {
+	b.isReadingStore = true
+	value, found := b.store.Get(key)
+	b.isReadingStore = false
+	return value, found
 }
 
 func (b *writeBuffer) Put(key, value []byte) { b.add(key, value, false) }
@@ -79,11 +92,21 @@ func (b *writeBuffer) add(key, value []byte, isDelete bool) {
 }
 
 func (b *writeBuffer) commit() {
+	b.digest = MixDigest(b.digest, xxhash.Sum64(b.data))
 	for index, write := range b.writes {
+		b.digest = MixDigest(b.digest, uint64(write.valueStart)<<32|uint64(write.end))
 		if write.isDelete {
+			b.digest = MixDigest(b.digest, 1)
 			b.store.Delete(b.getKey(index))
 		} else {
 			b.store.Put(b.getKey(index), b.data[write.valueStart:write.end])
 		}
 	}
+}
+
+// MixDigest returns a running digest that covers value too. For a fixed value it is a bijection, so
+// two digests that differ once stay different.
+func MixDigest(digest, value uint64) uint64 {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	return (bits.RotateLeft64(digest, 29) ^ value) * oddMultiplier
 }

@@ -1,0 +1,68 @@
+package execution
+
+import (
+	"fmt"
+	"regexp"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// The first byte of the store keys of private and of shared contracts.
+const (
+	PrivateKeyPrefix byte = 'p'
+	SharedKeyPrefix  byte = 's'
+)
+
+var contractNamePattern = regexp.MustCompile(fmt.Sprintf(`^[a-z]{1,%d}$`, ledger.MaxContractNameBytes))
+
+// Registry holds the contracts of a node by name. It is immutable.
+type Registry map[string]contract.Contract
+
+// NewRegistry returns the Registry of contracts, whose names must be distinct.
+func NewRegistry(contracts ...contract.Contract) (Registry, error) {
+	registry := Registry{}
+	for _, implementation := range contracts {
+		name := implementation.Name()
+		if !contractNamePattern.MatchString(name) || registry[name] != nil {
+			return nil, fmt.Errorf("contract name %q must be unique and match %s", name, contractNamePattern)
+		}
+		registry[name] = implementation
+	}
+	return registry, nil
+}
+
+// GetKeyPrefix returns the prefix of the store keys of the contract called
+// name: a byte for its scope, the name and a zero byte. An unknown contract
+// gets a prefix that no key has.
+func (r Registry) GetKeyPrefix(name string) []byte {
+	scope := SharedKeyPrefix
+	if implementation := r[name]; implementation != nil && implementation.Scope() == contract.Private {
+		scope = PrivateKeyPrefix
+	}
+	return append(append([]byte{scope}, name...), 0)
+}
+
+// NewReader returns a Reader of the state of the contract called name. The
+// Reader is not safe for concurrent use.
+func (r Registry) NewReader(store contract.Reader, name string) contract.Reader {
+	prefix := r.GetKeyPrefix(name)
+	return &prefixReader{store: store, key: prefix, prefixLength: len(prefix)}
+}
+
+type prefixReader struct {
+	store        contract.Reader
+	key          []byte
+	prefixLength int
+}
+
+func (r *prefixReader) Get(key []byte) ([]byte, bool) {
+	r.key = append(r.key[:r.prefixLength], key...)
+	return r.store.Get(r.key)
+}
+
+// IsBuiltIn reports whether the contract called name is part of every build. The rule versions
+// define its behavior, whereas the code of a custom contract can differ between nodes.
+func IsBuiltIn(name string) bool {
+	return name == "records" || name == "custody" || name == "governance" || name == "evidence"
+}

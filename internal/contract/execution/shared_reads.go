@@ -1,0 +1,110 @@
+package execution
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// MaxSharedReadBytes limits the keys and values of one request's SharedReads. A transaction that needs a
+// row beyond it is rejected with contract.CodeUndeclaredRead.
+const MaxSharedReadBytes = 16 << 20
+
+// SharedReads holds the shared rows that private transactions may read, by store key. The value of an
+// absent row is nil.
+type SharedReads map[string][]byte
+
+// AppendSharedReads appends a list of rows in key order: the key, whether the row exists, and the value.
+func AppendSharedReads(buffer []byte, reads SharedReads) []byte {
+	return codec.AppendList(buffer, slices.Sorted(maps.Keys(reads)), func(buffer []byte, key string) []byte {
+		return codec.AppendBytes(codec.AppendBool(codec.AppendString(buffer, key), reads[key] != nil), reads[key])
+	})
+}
+
+// ReadSharedReads reads what AppendSharedReads wrote. The values alias the input.
+func ReadSharedReads(reader *codec.Reader) SharedReads {
+	reads := SharedReads{}
+	for range reader.ReadCount(math.MaxInt) {
+		key, exists := reader.ReadString(), reader.ReadBool()
+		reads[key] = reader.ReadBytes()
+		if !exists {
+			reads[key] = nil
+		}
+	}
+	return reads
+}
+
+// NeedsSharedReads reports whether any of the private transactions declares a read of shared state.
+// It is safe for concurrent use.
+func (r Registry) NeedsSharedReads(transactions []ledger.Transaction) (isNeeded bool) {
+	// ReadShared gets a nil Host, so its first use of the host panics.
+	defer func() { isNeeded = recover() != nil }()
+	var reader contract.SharedReader
+	for index, transaction := range transactions {
+		if index == 0 || transaction.Contract != transactions[index-1].Contract {
+			reader, _ = r[transaction.Contract].(contract.SharedReader)
+		}
+		if reader != nil {
+			reader.ReadShared(nil, transaction.Payload)
+		}
+	}
+	return false
+}
+
+// sharedAccess selects how private transactions reach shared rows. The zero value reads the store.
+type sharedAccess struct {
+	// reads, unless nil, replaces the store. With isRecording it receives the store's rows instead.
+	reads         SharedReads
+	isRecording   bool
+	recordedBytes int
+	hasMissingRow bool
+}
+
+// SetSharedReads makes later private transactions read shared rows from reads only. With nil they read
+// the store, which must then hold the shared state at their position.
+func (e *Executor) SetSharedReads(reads SharedReads) { e.shared = sharedAccess{reads: reads} }
+
+// CollectSharedReads returns the rows of the store that a list of private transactions declares.
+func (e *Executor) CollectSharedReads(list []byte) SharedReads {
+	previous, reads := e.shared, SharedReads{}
+	e.shared = sharedAccess{reads: reads, isRecording: true}
+	e.scope = contract.Private
+	for reader := codec.NewReader(list); reader.Len() > 0; {
+		name, payload := ledger.ReadTransaction(reader)
+		if called := e.findBinding(contract.Private, name); called != nil && called.sharedReader != nil {
+			e.invokeHint(called, func() { called.sharedReader.ReadShared((*host)(e), payload) })
+		}
+	}
+	e.shared = previous
+	return reads
+}
+
+// sharedStore is the view of an Executor through which contract.Host reads shared rows.
+type sharedStore Executor
+
+func (s *sharedStore) Get(key []byte) ([]byte, bool) {
+	access := &s.shared
+	if s.scope == contract.Shared || access.reads == nil {
+		return s.buffer.readStore(key)
+	}
+	if value, isDeclared := access.reads[string(key)]; isDeclared {
+		return value, value != nil
+	}
+	if !access.isRecording {
+		access.hasMissingRow = true
+		return nil, false
+	}
+	value, found := s.buffer.readStore(key)
+	access.recordedBytes += len(key) + len(value)
+	if access.recordedBytes <= MaxSharedReadBytes {
+		access.reads[string(key)] = nil
+		if found {
+			access.reads[string(key)] = append([]byte{}, value...)
+		}
+	}
+	return value, found
+}
