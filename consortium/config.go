@@ -55,17 +55,27 @@ type Member struct {
 	Roles     []string `json:"roles,omitempty"`
 	// Prefixes are the container owner codes that only this company registers.
 	Prefixes []string `json:"prefixes,omitempty"`
-	// Quota limits its shared transactions per second; 0 means DefaultQuota.
+	// Quota limits its shared transactions per second; 0 means the default. See Config.GetQuota.
 	Quota int `json:"quota,omitempty"`
 	// AcceptsFrom names the companies with which it starts with a standing
 	// agreement to receive containers, until it revokes that agreement.
 	AcceptsFrom []string `json:"accepts_from,omitempty"`
+
+	// The remaining fields belong to RuleVersion2. A member file has no ID: the genesis or governance assigns it.
+	ID MemberID `json:"id,omitempty"`
+	// EncryptionKey is the X25519 public key to which HPKE wraps the keys of confidential details.
+	EncryptionKey []byte `json:"encryption_key,omitempty"`
+	// RecoveryKey verifies the operators' signature of an offline recovery.
+	RecoveryKey ed25519.PublicKey `json:"recovery_key,omitempty"`
+	// ByteQuota and RegistrationLimit, unless 0, override the defaults. See Config.GetByteQuota.
+	ByteQuota         int `json:"byte_quota,omitempty"`
+	RegistrationLimit int `json:"registration_limit,omitempty"`
 }
 
 // HasRole reports whether the member has role.
 func (m *Member) HasRole(role string) bool { return slices.Contains(m.Roles, role) }
 
-// GetQuota returns the member's limit in shared transactions per second.
+// GetQuota returns the member's limit in shared transactions per second under RuleVersion1.
 func (m *Member) GetQuota() int {
 	if m.Quota == 0 {
 		return DefaultQuota
@@ -76,13 +86,25 @@ func (m *Member) GetQuota() int {
 // Config is the configuration of one epoch. Epoch 0 is the genesis file. A
 // Config is immutable once shared; change a Clone.
 type Config struct {
+	// Version is the rule version.
 	Version      int    `json:"version"`
 	Name         string `json:"name"`
 	Epoch        uint64 `json:"epoch"`
 	GlobalEngine string `json:"global_engine"`
 	// FaultCount is f, the number of companies that may misbehave.
-	FaultCount int      `json:"fault_count"`
-	Members    []Member `json:"members"`
+	FaultCount int `json:"fault_count"`
+	// Members are the n companies that vote.
+	Members []Member `json:"members"`
+
+	// The remaining fields belong to RuleVersion2. Draft is 0 unless Version is unfinished; see CurrentDraft.
+	Draft  int    `json:"draft,omitempty"`
+	Limits Limits `json:"limits,omitzero"`
+	// Contracts holds the active version of each shared contract that is not built in.
+	Contracts map[string]int `json:"contracts,omitempty"`
+	// NonVotingMembers follow the shared chain, but neither vote nor send transactions.
+	NonVotingMembers []Member         `json:"non_voting_members,omitempty"`
+	FormerMembers    []FormerMember   `json:"former_members,omitempty"`
+	TimeCorrections  []TimeCorrection `json:"time_corrections,omitempty"`
 }
 
 // ParseConfig decodes and validates a JSON configuration.
@@ -146,32 +168,39 @@ func (c *Config) GetMember(name string) *Member {
 // Validate returns an error that names the first invalid field. It checks
 // n >= 3f + 1; a global engine may have a stricter bound of its own.
 func (c *Config) Validate() error {
+	if err := c.checkRuleVersion(); err != nil {
+		return err
+	}
+	members := c.ListAllMembers()
 	switch count := len(c.Members); {
-	case c.Version != ConfigVersion:
-		return fmt.Errorf("version is %d, expected %d", c.Version, ConfigVersion)
 	case !namePattern.MatchString(c.Name):
 		return fmt.Errorf("name %+q does not match %s", c.Name, namePattern)
 	case c.GlobalEngine == "":
 		return errors.New("global_engine is empty")
 	case count == 0 || count > MaxMemberCount:
 		return fmt.Errorf("members has %d entries, expected 1 to %d", count, MaxMemberCount)
+	case len(members) > MaxMemberCount:
+		return fmt.Errorf("members and non_voting_members have %d entries, limit is %d", len(members), MaxMemberCount)
 	case c.FaultCount < 0 || c.FaultCount > (count-1)/3:
 		return fmt.Errorf("fault_count is %d, but %d members tolerate 0 to %d (n >= 3f + 1)", c.FaultCount, count, (count-1)/3)
 	case len(c.Encode()) > MaxConfigBytes:
 		return fmt.Errorf("members exceed the configuration limit of %d bytes", MaxConfigBytes)
 	}
-	for index := range c.Members {
-		member := &c.Members[index]
+	for index := range members {
+		member := &members[index]
 		if err := member.Validate(); err != nil {
 			return fmt.Errorf("members[%d]: %w", index, err)
 		}
-		for _, earlier := range c.Members[:index] {
+		for _, earlier := range members[:index] {
 			if err := checkDistinct(member, &earlier); err != nil {
 				return fmt.Errorf("members[%d]: %w", index, err)
 			}
 		}
 	}
-	return c.checkPrefixes()
+	if err := checkPrefixes(members); err != nil {
+		return err
+	}
+	return c.checkVersionedFields()
 }
 
 func checkDistinct(member, other *Member) error {
@@ -186,14 +215,14 @@ func checkDistinct(member, other *Member) error {
 
 // checkPrefixes returns an error if a prefix of one member starts with a prefix
 // of another. Its time is linear, because any member can propose thousands.
-func (c *Config) checkPrefixes() error {
+func checkPrefixes(members []Member) error {
 	owners := map[string]string{}
-	for _, member := range c.Members {
+	for _, member := range members {
 		for _, prefix := range member.Prefixes {
 			owners[prefix] = cmp.Or(owners[prefix], member.Name)
 		}
 	}
-	for index, member := range c.Members {
+	for index, member := range members {
 		for _, prefix := range member.Prefixes {
 			for length := 1; length <= len(prefix); length++ {
 				if owner := owners[prefix[:length]]; owner != "" && owner != member.Name {

@@ -151,7 +151,7 @@ func TestWriteFixture(t *testing.T) {
 	if *fixtureVersion == "" {
 		t.Skip("pass -write-fixture VERSION")
 	}
-	members := consortiumtest.New("pbft", 5, 1)
+	members := consortiumtest.NewWithVersion(consortium.RuleVersion1, "pbft", 5, 1)
 	members.Config.Members[4].Roles = []string{consortium.RoleCustoms}
 	g := &generator{newReplayer(t, members.Config), rand.New(rand.NewPCG(1, 1)), members, 1_800_000_000_000, map[string][]uint64{}}
 	for index, key := range members.Keys {

@@ -3,6 +3,7 @@
 package consortiumtest
 
 import (
+	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
@@ -25,9 +26,15 @@ type Consortium struct {
 
 // New returns a consortium of the companies company0, company1 and so on, with
 // standing agreements between all of them. Equal arguments give equal results.
+// It runs consortium.LatestRuleVersion.
 func New(globalEngine string, memberCount, faultCount int) *Consortium {
+	return NewWithVersion(consortium.LatestRuleVersion, globalEngine, memberCount, faultCount)
+}
+
+// NewWithVersion is New for a consortium that runs ruleVersion.
+func NewWithVersion(ruleVersion int, globalEngine string, memberCount, faultCount int) *Consortium {
 	result := &Consortium{Config: &consortium.Config{
-		Version: consortium.ConfigVersion, Name: "test", GlobalEngine: globalEngine, FaultCount: faultCount,
+		Name: "test", GlobalEngine: globalEngine, FaultCount: faultCount,
 	}}
 	var names []string
 	for index := range memberCount {
@@ -39,6 +46,7 @@ func New(globalEngine string, memberCount, faultCount int) *Consortium {
 		result.Config.Members = append(result.Config.Members, member)
 		result.Keys = append(result.Keys, key)
 	}
+	result.Config.SetRuleVersion(ruleVersion)
 	result.ID = result.Config.ComputeID()
 	for _, key := range result.Keys {
 		result.Signers = append(result.Signers, consortium.NewSigner(result.ID, key))
@@ -68,5 +76,23 @@ func NewMember(name string) (consortium.Member, ed25519.PrivateKey) {
 		SigningKey:     ed25519.PublicKey(key[ed25519.SeedSize:]),
 		CACertificates: string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})),
 		Addresses:      []string{name + ".invalid:1"},
+		EncryptionKey:  NewEncryptionKey(name).PublicKey().Bytes(),
+		RecoveryKey:    NewRecoveryKey(name).Public().(ed25519.PublicKey),
 	}, key
+}
+
+// NewEncryptionKey returns the private encryption key of NewMember(name).
+func NewEncryptionKey(name string) *ecdh.PrivateKey {
+	seed := sha256.Sum256([]byte("encryption " + name))
+	key, err := ecdh.X25519().NewPrivateKey(seed[:])
+	if err != nil {
+		panic(err)
+	}
+	return key
+}
+
+// NewRecoveryKey returns the private recovery key of NewMember(name).
+func NewRecoveryKey(name string) ed25519.PrivateKey {
+	seed := sha256.Sum256([]byte("recovery " + name))
+	return ed25519.NewKeyFromSeed(seed[:])
 }

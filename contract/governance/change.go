@@ -5,25 +5,36 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"math"
+	"maps"
 	"slices"
-	"unicode/utf8"
 
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
-
-// maxListLength limits the addresses, roles, prefixes and agreements of a member.
-const maxListLength = 4096
 
 // Change is the difference between one epoch's configuration and the next.
 type Change struct {
-	// Add appends members, each as its public member file describes it.
+	// Add appends voting members, each as its public member file describes it. A member that has the name of a former
+	// one must also have its ID, which states that it is the same company. Any other has no ID.
 	Add    []consortium.Member `json:"add,omitempty"`
 	Remove []string            `json:"remove,omitempty"`
 	Update []Update            `json:"update,omitempty"`
 	// FaultCount, unless nil, replaces f.
 	FaultCount *int `json:"fault_count,omitempty"`
+
+	// The remaining fields need rule version 2, or RuleVersion to start it.
+	RuleVersion int `json:"rule_version,omitempty"`
+	// FormerMembers names the companies that were removed under rule version 1, which kept no list of them.
+	FormerMembers []string `json:"former_members,omitempty"`
+	// AddNonVoting is like Add, for members that catch up before they count toward n.
+	AddNonVoting []consortium.Member `json:"add_non_voting,omitempty"`
+	// Promote makes non-voting members vote.
+	Promote []string `json:"promote,omitempty"`
+	// Limits, unless nil, replaces the consortium-wide limits.
+	Limits *consortium.Limits `json:"limits,omitempty"`
+	// Contracts sets the versions of custom shared contracts; 0 deactivates one.
+	Contracts map[string]int `json:"contracts,omitempty"`
+	// SharedTime, unless 0, sets the shared time back to these Unix milliseconds.
+	SharedTime int64 `json:"shared_time,omitempty"`
 }
 
 // Update replaces the fields of the member called Name that are not nil or
@@ -36,142 +47,155 @@ type Update struct {
 	Roles          *[]string         `json:"roles,omitempty"`
 	Prefixes       *[]string         `json:"prefixes,omitempty"`
 	Quota          *int              `json:"quota,omitempty"`
+
+	// The remaining fields need rule version 2.
+	EncryptionKey     []byte            `json:"encryption_key,omitempty"`
+	RecoveryKey       ed25519.PublicKey `json:"recovery_key,omitempty"`
+	ByteQuota         *int              `json:"byte_quota,omitempty"`
+	RegistrationLimit *int              `json:"registration_limit,omitempty"`
+}
+
+// hasVersion2Fields reports whether the change has a field that rule version 1 lacks.
+func (c *Change) hasVersion2Fields() bool {
+	return c.RuleVersion != 0 || c.Limits != nil || c.SharedTime != 0 ||
+		len(c.FormerMembers)+len(c.AddNonVoting)+len(c.Promote)+len(c.Contracts) > 0 ||
+		slices.ContainsFunc(c.Add, consortium.Member.HasVersion2Fields) ||
+		slices.ContainsFunc(c.Update, func(u Update) bool {
+			return len(u.EncryptionKey)+len(u.RecoveryKey) > 0 || u.ByteQuota != nil || u.RegistrationLimit != nil
+		})
 }
 
 // BuildConfig returns the configuration that follows current under the change.
-// It does not validate the result.
+// It does not validate the result, and leaves SharedTime to the enactment.
 func (c *Change) BuildConfig(current *consortium.Config) (*consortium.Config, error) {
-	if len(c.Add)+len(c.Remove)+len(c.Update) == 0 && c.FaultCount == nil {
+	if len(c.Add)+len(c.Remove)+len(c.Update) == 0 && c.FaultCount == nil && !c.hasVersion2Fields() {
 		return nil, errors.New("change is empty")
 	}
 	next := current.Clone()
 	next.Epoch++
-	for _, name := range c.Remove {
-		index := next.FindMember(name)
-		if index < 0 {
-			return nil, fmt.Errorf("remove: %+.40q is not a member", name)
+	if c.RuleVersion != 0 {
+		if c.RuleVersion <= current.Version {
+			return nil, fmt.Errorf("rule_version is %d, but version %d is active already", c.RuleVersion, current.Version)
 		}
-		next.Members = slices.Delete(next.Members, index, index+1)
+		next.SetRuleVersion(c.RuleVersion)
 	}
-	for index := range c.Update {
-		member := next.GetMember(c.Update[index].Name)
-		if member == nil {
-			return nil, fmt.Errorf("update: %+.40q is not a member", c.Update[index].Name)
-		}
-		c.Update[index].applyTo(member)
+	for _, name := range c.FormerMembers {
+		next.FormerMembers = append(next.FormerMembers, consortium.FormerMember{ID: next.GetNextMemberID(), Name: name})
 	}
-	for _, member := range c.Add {
-		if current.FindMember(member.Name) >= 0 {
-			return nil, fmt.Errorf("add: %s is a member already", member.Name)
-		}
-		next.Members = append(next.Members, member)
+	if err := c.changeMembers(current, next); err != nil {
+		return nil, err
 	}
-	if c.FaultCount != nil {
-		next.FaultCount = *c.FaultCount
+	replaceOptional(&next.FaultCount, c.FaultCount)
+	replaceOptional(&next.Limits, c.Limits)
+	if len(c.Contracts) > 0 {
+		next.Contracts = map[string]int{}
+		maps.Copy(next.Contracts, current.Contracts)
+		maps.Copy(next.Contracts, c.Contracts)
+		maps.DeleteFunc(next.Contracts, func(_ string, version int) bool { return version == 0 })
 	}
 	return next, nil
 }
 
+func (c *Change) changeMembers(current, next *consortium.Config) error {
+	for _, name := range c.Remove {
+		member, found := takeMember(&next.Members, name)
+		if !found {
+			member, found = takeMember(&next.NonVotingMembers, name)
+		}
+		if !found {
+			return fmt.Errorf("remove: %+.40q is not a member", name)
+		}
+		if next.HasRuleVersion(consortium.RuleVersion2) {
+			next.FormerMembers = append(next.FormerMembers, consortium.FormerMember{ID: member.ID, Name: name})
+		}
+	}
+	for index := range c.Update {
+		member := next.GetAnyMember(c.Update[index].Name)
+		if member == nil {
+			return fmt.Errorf("update: %+.40q is not a member", c.Update[index].Name)
+		}
+		c.Update[index].applyTo(member)
+	}
+	for _, name := range c.Promote {
+		member, found := takeMember(&next.NonVotingMembers, name)
+		if !found {
+			return fmt.Errorf("promote: %+.40q is not a non-voting member", name)
+		}
+		next.Members = append(next.Members, member)
+	}
+	if err := addMembers(current, next, &next.Members, c.Add); err != nil {
+		return err
+	}
+	return addMembers(current, next, &next.NonVotingMembers, c.AddNonVoting)
+}
+
+// takeMember removes the member called name from members, and returns it.
+func takeMember(members *[]consortium.Member, name string) (consortium.Member, bool) {
+	index := slices.IndexFunc(*members, func(member consortium.Member) bool { return member.Name == name })
+	if index < 0 {
+		return consortium.Member{}, false
+	}
+	member := (*members)[index]
+	*members = slices.Delete(*members, index, index+1)
+	return member, true
+}
+
+// addMembers appends added to members, which is one of the lists of next.
+func addMembers(current, next *consortium.Config, members *[]consortium.Member, added []consortium.Member) error {
+	for _, member := range added {
+		if current.GetAnyMember(member.Name) != nil {
+			return fmt.Errorf("add: %s is a member already", member.Name)
+		}
+		if next.HasRuleVersion(consortium.RuleVersion2) {
+			if err := assignMemberID(next, &member); err != nil {
+				return err
+			}
+		}
+		*members = append(*members, member)
+	}
+	return nil
+}
+
+// assignMemberID gives a new company the next ID, and takes a returning one from the former members of next.
+func assignMemberID(next *consortium.Config, member *consortium.Member) error {
+	index := slices.IndexFunc(next.FormerMembers, func(former consortium.FormerMember) bool {
+		return former.Name == member.Name
+	})
+	switch {
+	case index < 0 && member.ID != 0:
+		return fmt.Errorf("add: %+.40q has id %d, but is not a former member", member.Name, member.ID)
+	case index < 0:
+		member.ID = next.GetNextMemberID()
+	case member.ID != next.FormerMembers[index].ID:
+		return fmt.Errorf("add: %s is the name of a removed company, whose containers it would receive; choose another "+
+			"name, or state with id %d that it is the same company", member.Name, next.FormerMembers[index].ID)
+	default:
+		next.FormerMembers = slices.Delete(next.FormerMembers, index, index+1)
+	}
+	return nil
+}
+
 func (u *Update) applyTo(member *consortium.Member) {
-	if len(u.SigningKey) > 0 {
-		member.SigningKey = u.SigningKey
-	}
 	member.CACertificates = cmp.Or(u.CACertificates, member.CACertificates)
-	if len(u.Addresses) > 0 {
-		member.Addresses = u.Addresses
-	}
-	if u.Roles != nil {
-		member.Roles = *u.Roles
-	}
-	if u.Prefixes != nil {
-		member.Prefixes = *u.Prefixes
-	}
-	if u.Quota != nil {
-		member.Quota = *u.Quota
-	}
+	replaceList(&member.SigningKey, u.SigningKey)
+	replaceList(&member.EncryptionKey, u.EncryptionKey)
+	replaceList(&member.RecoveryKey, u.RecoveryKey)
+	replaceList(&member.Addresses, u.Addresses)
+	replaceOptional(&member.Roles, u.Roles)
+	replaceOptional(&member.Prefixes, u.Prefixes)
+	replaceOptional(&member.Quota, u.Quota)
+	replaceOptional(&member.ByteQuota, u.ByteQuota)
+	replaceOptional(&member.RegistrationLimit, u.RegistrationLimit)
 }
 
-// appendChange appends the fields of Change, Member and Update in their order.
-// A pointer is a boolean, followed by its value if it is not nil.
-func appendChange(buffer []byte, change *Change) []byte {
-	buffer = codec.AppendList(buffer, change.Add, func(buffer []byte, member consortium.Member) []byte {
-		buffer = codec.AppendString(codec.AppendBytes(codec.AppendString(buffer, member.Name), member.SigningKey), member.CACertificates)
-		buffer = appendStrings(appendStrings(appendStrings(buffer, member.Addresses), member.Roles), member.Prefixes)
-		return appendStrings(appendInt(buffer, member.Quota), member.AcceptsFrom)
-	})
-	buffer = codec.AppendList(appendStrings(buffer, change.Remove), change.Update, func(buffer []byte, update Update) []byte {
-		buffer = codec.AppendString(codec.AppendBytes(codec.AppendString(buffer, update.Name), update.SigningKey), update.CACertificates)
-		buffer = appendOptional(appendStrings(buffer, update.Addresses), update.Roles, appendStrings)
-		return appendOptional(appendOptional(buffer, update.Prefixes, appendStrings), update.Quota, appendInt)
-	})
-	return appendOptional(buffer, change.FaultCount, appendInt)
-}
-
-func readChange(reader *codec.Reader) Change {
-	return Change{
-		Add: codec.ReadList(reader, consortium.MaxMemberCount, func(reader *codec.Reader) consortium.Member {
-			return consortium.Member{
-				Name: readString(reader), SigningKey: readKey(reader), CACertificates: readString(reader), Addresses: readStrings(reader),
-				Roles: readStrings(reader), Prefixes: readStrings(reader), Quota: readInt(reader), AcceptsFrom: readStrings(reader),
-			}
-		}),
-		Remove: readStrings(reader),
-		Update: codec.ReadList(reader, consortium.MaxMemberCount, func(reader *codec.Reader) Update {
-			return Update{
-				Name: readString(reader), SigningKey: readKey(reader), CACertificates: readString(reader), Addresses: readStrings(reader),
-				Roles: readOptional(reader, readReplacement), Prefixes: readOptional(reader, readReplacement), Quota: readOptional(reader, readInt),
-			}
-		}),
-		FaultCount: readOptional(reader, readInt),
+func replaceList[List ~[]T, T any](target *List, replacement List) {
+	if len(replacement) > 0 {
+		*target = replacement
 	}
 }
 
-func appendStrings(buffer []byte, values []string) []byte {
-	return codec.AppendList(buffer, values, codec.AppendString)
-}
-
-func readStrings(reader *codec.Reader) []string {
-	return codec.ReadList(reader, maxListLength, readString)
-}
-
-// readReplacement never returns nil, whose JSON form means that a list is unchanged.
-func readReplacement(reader *codec.Reader) []string {
-	return append([]string{}, readStrings(reader)...)
-}
-
-// readString requires UTF-8, which the configuration's JSON form preserves.
-func readString(reader *codec.Reader) string {
-	value := reader.ReadString()
-	if !utf8.ValidString(value) {
-		reader.Fail("string is not valid UTF-8")
+func replaceOptional[T any](target, replacement *T) {
+	if replacement != nil {
+		*target = *replacement
 	}
-	return value
-}
-
-func readKey(reader *codec.Reader) ed25519.PublicKey {
-	return append(ed25519.PublicKey(nil), reader.ReadBytes()...)
-}
-
-func appendInt(buffer []byte, value int) []byte { return codec.AppendInt(buffer, int64(value)) }
-
-func readInt(reader *codec.Reader) int {
-	value := reader.ReadInt()
-	if value < 0 || value > math.MaxInt32 {
-		reader.Fail("quota or fault_count %d is outside 0 to %d", value, math.MaxInt32)
-	}
-	return int(value)
-}
-
-func appendOptional[T any](buffer []byte, value *T, appendValue func([]byte, T) []byte) []byte {
-	if buffer = codec.AppendBool(buffer, value != nil); value == nil {
-		return buffer
-	}
-	return appendValue(buffer, *value)
-}
-
-func readOptional[T any](reader *codec.Reader, readValue func(*codec.Reader) T) *T {
-	if !reader.ReadBool() {
-		return nil
-	}
-	return new(readValue(reader))
 }

@@ -35,7 +35,7 @@ const (
 const (
 	// proposalPrefix, with the ID as suffix: an encoded Proposal.
 	proposalPrefix = 'p'
-	// countPrefix, with a company as suffix: formatVersion and its number of open proposals.
+	// countPrefix, with a company as suffix: baseFormat and its number of open proposals.
 	countPrefix = 'n'
 )
 
@@ -67,7 +67,7 @@ func (Contract) GetRateLimit() contract.RateLimit {
 
 // Apply executes an encoded Operation.
 func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
-	operation, err := DecodeOperation(payload)
+	operation, err := decodeOperation(payload, byte(min(ctx.Config.Version, extendedFormat)))
 	if err != nil {
 		return contract.Reject(contract.CodeMalformed, "%v", err)
 	}
@@ -124,7 +124,11 @@ func loadProposal(ctx *contract.Context, operation *Operation) (Proposal, contra
 		return Proposal{}, contract.Reject(CodeTooManyProposals, "%s has %d open proposals, which is the limit", ctx.Origin, MaxProposalCount)
 	}
 	proposal := Proposal{ID: operation.ID, Epoch: operation.Epoch, Index: ctx.Index, Proposer: ctx.Origin, Change: operation.Change}
-	return proposal, submitConfig(ctx, &operation.Change, ctx.Host.CheckConfig)
+	checked := operation.Change
+	if !ctx.Config.HasRuleVersion(consortium.RuleVersion2) {
+		checked = checked.convertToVersion1()
+	}
+	return proposal, submitConfig(ctx, &checked, ctx.Host.CheckConfig)
 }
 
 // submitConfig passes the configuration that change leads to on to submit.
@@ -145,7 +149,7 @@ func addProposalCount(ctx *contract.Context, company string, delta int) int {
 	if row, found := ctx.State.Get(key); found {
 		count += int(row[1])
 	}
-	ctx.State.Put(key, []byte{formatVersion, byte(count)})
+	ctx.State.Put(key, []byte{baseFormat, byte(count)})
 	return count
 }
 
@@ -167,17 +171,18 @@ func encodeKey(prefix byte, epoch uint64, suffix []byte) []byte {
 	return append(binary.BigEndian.AppendUint64([]byte{prefix}, epoch), suffix...)
 }
 
-// encodeProposal returns formatVersion and the fields in order, without ID.
+// encodeProposal returns the format and the fields in order, without ID.
 func encodeProposal(proposal *Proposal) []byte {
-	buffer := codec.AppendUint(codec.AppendUint([]byte{formatVersion}, proposal.Epoch), proposal.Index)
+	buffer := codec.AppendUint(codec.AppendUint([]byte{proposal.Change.getFormat()}, proposal.Epoch), proposal.Index)
 	return appendChange(appendStrings(codec.AppendString(buffer, proposal.Proposer), proposal.Approvers), &proposal.Change)
 }
 
 func decodeProposal(row []byte) (Proposal, error) {
 	reader := codec.NewReader(row)
-	reader.ReadVersion("proposal row", formatVersion)
+	format := readFormat(reader, "proposal row", extendedFormat)
 	proposal := Proposal{
-		Epoch: reader.ReadUint(), Index: reader.ReadUint(), Proposer: reader.ReadString(), Approvers: readStrings(reader), Change: readChange(reader),
+		Epoch: reader.ReadUint(), Index: reader.ReadUint(), Proposer: reader.ReadString(), Approvers: readStrings(reader),
+		Change: readChange(reader, format),
 	}
 	proposal.ID = ComputeProposalID(proposal.Epoch, &proposal.Change)
 	return proposal, reader.Finish()

@@ -9,7 +9,20 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-const formatVersion = 1
+// The first byte of a payload, output or state row. Rule version 1 knows only baseFormat.
+const (
+	baseFormat     = 1
+	extendedFormat = 2
+)
+
+// readFormat reads a format byte of at most maxFormat.
+func readFormat(reader *codec.Reader, name string, maxFormat byte) byte {
+	format := reader.ReadUint8()
+	if format < baseFormat || format > maxFormat {
+		reader.Fail("%s has version %d, expected %d", name, format, maxFormat)
+	}
+	return format
+}
 
 // ProposalID is the SHA-256 of an epoch and a Change, so an approval by ID
 // covers exactly that change in exactly that epoch.
@@ -17,7 +30,7 @@ type ProposalID [sha256.Size]byte
 
 // ComputeProposalID returns the ID of change, proposed in epoch.
 func ComputeProposalID(epoch uint64, change *Change) ProposalID {
-	return sha256.Sum256(appendChange(codec.AppendUint([]byte{formatVersion}, epoch), change))
+	return sha256.Sum256(appendChange(codec.AppendUint([]byte{change.getFormat()}, epoch), change))
 }
 
 // String returns the ID in hexadecimal.
@@ -57,7 +70,7 @@ type Operation struct {
 // Encode validates the operation and returns its payload: the version byte, the
 // kind byte, the epoch, then Change for KindPropose and ID otherwise.
 func (o Operation) Encode() ([]byte, error) {
-	payload := codec.AppendUint([]byte{formatVersion, byte(o.Kind)}, o.Epoch)
+	payload := codec.AppendUint([]byte{o.Change.getFormat(), byte(o.Kind)}, o.Epoch)
 	if o.Kind == KindPropose {
 		payload = appendChange(payload, &o.Change)
 	} else {
@@ -74,12 +87,16 @@ func (o Operation) Encode() ([]byte, error) {
 
 // DecodeOperation reads what Operation.Encode wrote. It sets ID for every kind.
 func DecodeOperation(payload []byte) (Operation, error) {
+	return decodeOperation(payload, extendedFormat)
+}
+
+func decodeOperation(payload []byte, maxFormat byte) (Operation, error) {
 	reader := codec.NewReader(payload)
-	reader.ReadVersion("governance operation", formatVersion)
+	format := readFormat(reader, "governance operation", maxFormat)
 	operation := Operation{Kind: Kind(reader.ReadUint8()), Epoch: reader.ReadUint()}
 	switch operation.Kind {
 	case KindPropose:
-		operation.Change = readChange(reader)
+		operation.Change = readChange(reader, format)
 		operation.ID = ComputeProposalID(operation.Epoch, &operation.Change)
 	case KindApprove, KindWithdraw:
 		reader.ReadInto(operation.ID[:])
@@ -102,13 +119,13 @@ func (o Output) IsEnacted() bool { return o.ApprovalCount >= o.RequiredCount }
 
 // encode returns the version byte and the fields in order.
 func (o Output) encode() []byte {
-	return codec.AppendUint(codec.AppendUint(append([]byte{formatVersion}, o.ID[:]...), o.ApprovalCount), o.RequiredCount)
+	return codec.AppendUint(codec.AppendUint(append([]byte{baseFormat}, o.ID[:]...), o.ApprovalCount), o.RequiredCount)
 }
 
 // DecodeOutput reads the Outcome.Output of a committed governance transaction.
 func DecodeOutput(data []byte) (Output, error) {
 	reader := codec.NewReader(data)
-	reader.ReadVersion("governance output", formatVersion)
+	reader.ReadVersion("governance output", baseFormat)
 	var output Output
 	reader.ReadInto(output.ID[:])
 	output.ApprovalCount, output.RequiredCount = reader.ReadUint(), reader.ReadUint()

@@ -94,7 +94,10 @@ func TestAddedCompanyCatchesUpAndReplacesRemovedProposer(t *testing.T) {
 		joiner := n.addCompany(member.Name, key)
 		n.runLoad(200*time.Millisecond, 20*time.Millisecond, 2, 3)
 		require.Zero(t, joiner.progress.Applied.Slot, "a company that is not a member is served nothing")
-		submitReconfiguration(n, func(next *consortium.Config) { next.Members[0] = member })
+		submitReconfiguration(n, func(next *consortium.Config) {
+			member.ID = next.GetNextMemberID()
+			next.Members[0] = member
+		})
 		n.runLoad(3*time.Second, 50*time.Millisecond, 2, 3)
 		require.Contains(t, n.companies[0].core.GetStatus().StallCause, "not a member")
 		n.companies[0].stopAgent()

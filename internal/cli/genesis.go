@@ -30,8 +30,8 @@ func newGenesisCommand(flags *globalFlags, extensions node.Extensions) *cobra.Co
 }
 
 func newGenesisCreateCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
-	var name, engineName, outputFile string
-	var faultCount int
+	var engineName, outputFile string
+	var terms consortium.Config
 	command := &cobra.Command{
 		Use:   "create MEMBER_FILE...",
 		Short: "Assemble a genesis file from the companies' public member files",
@@ -42,9 +42,15 @@ func newGenesisCreateCommand(flags *globalFlags, extensions node.Extensions) *co
 				return err
 			}
 			if !command.Flags().Changed("fault-count") {
-				faultCount = founding.GetMaxFaultCount(engine, len(memberFiles))
+				terms.FaultCount = founding.GetMaxFaultCount(engine, len(memberFiles))
 			}
-			genesis, err := founding.AssembleGenesis(name, engine, faultCount, memberFiles)
+			if err := checkDraftEnabled(terms.Version); err != nil {
+				return err
+			}
+			if terms.HasRuleVersion(consortium.RuleVersion2) && !command.Flags().Changed("contracts") {
+				terms.Contracts = listInitialContracts(extensions)
+			}
+			genesis, err := founding.AssembleGenesis(terms, engine, memberFiles)
 			if err != nil {
 				return err
 			}
@@ -54,10 +60,14 @@ func newGenesisCreateCommand(flags *globalFlags, extensions node.Extensions) *co
 			return printGenesis(command, flags, genesis)
 		},
 	}
-	command.Flags().StringVar(&name, "name", "", "name of the consortium")
+	command.Flags().StringVar(&terms.Name, "name", "", "name of the consortium")
 	command.Flags().StringVar(&engineName, "global-engine", "pbft", "global engine: pbft, fastbft")
-	command.Flags().IntVar(&faultCount, "fault-count", 0, "number of companies that may misbehave (default: the most that the engine tolerates)")
+	command.Flags().IntVar(&terms.FaultCount, "fault-count", 0, "number of companies that may misbehave (default: the most that the engine tolerates)")
 	command.Flags().StringVar(&outputFile, "output", "genesis.json", "`FILE` to write")
+	command.Flags().IntVar(&terms.Version, "rule-version", getDefaultRuleVersion(), "version of the shared rules")
+	command.Flags().StringToIntVar(&terms.Contracts, "contracts", nil,
+		"custom shared contracts as `NAME=VERSION` (default: version 1 of each one in this executable)")
+	addLimitFlags(command, &terms.Limits)
 	requireFlags(command, "name")
 	return command
 }
@@ -76,6 +86,6 @@ func printConfiguration(output io.Writer, configuration *consortium.Config) {
 	fmt.Fprintln(output, "COMPANY\tSIGNING KEY\tCA SHA-256\tROLES\tPREFIXES\tQUOTA\tADDRESSES")
 	for _, member := range configuration.Members {
 		fmt.Fprintf(output, "%s\t%.8x\t%.8x\t%s\t%s\t%d\t%q\n", member.Name, []byte(member.SigningKey), sha256.Sum256([]byte(member.CACertificates)),
-			strings.Join(member.Roles, ","), strings.Join(member.Prefixes, ","), member.GetQuota(), member.Addresses)
+			strings.Join(member.Roles, ","), strings.Join(member.Prefixes, ","), configuration.GetQuota(&member), member.Addresses)
 	}
 }

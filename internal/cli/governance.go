@@ -72,6 +72,11 @@ func (f *globalFlags) newProposeCommand(usage, summary string, argumentCount int
 		if err != nil {
 			return err
 		}
+		if !config.HasRuleVersion(consortium.RuleVersion2) {
+			for index, member := range change.Add {
+				change.Add[index] = member.ConvertToVersion1()
+			}
+		}
 		if err := checkChange(&change, config); err != nil {
 			return err
 		}

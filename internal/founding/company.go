@@ -7,7 +7,9 @@
 //	company.toml    the settings from which node configurations are generated
 //	authority.pem   the CA's private key; no node needs it
 //	profile.toml    a client profile with an admin token
-//	common/         what every node needs: ca.pem, genesis.json, tokens.toml, company-secret, signing-keys/
+//	common/         what every node needs: ca.pem, genesis.json, tokens.toml, company-secret, signing-keys/,
+//	                encryption-keys/
+//	recovery-keys/  the keys that sign an offline recovery; no node needs them
 //	NODE/           what one node needs: node.toml, node.pem
 package founding
 
@@ -109,6 +111,9 @@ func CreateCompany(directory string, settings Settings, terms consortium.Member)
 		company.writeSigningKey(signingKey),
 		company.writeMember(member),
 	); err != nil {
+		return nil, err
+	}
+	if _, err := company.AddMissingKeys(); err != nil {
 		return nil, err
 	}
 	for _, node := range settings.Nodes {

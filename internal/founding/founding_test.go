@@ -100,11 +100,12 @@ func TestGenesisIsCheckedByEachCompany(t *testing.T) {
 		companies = append(companies, createTestCompany(t, fmt.Sprint("carrier", index)))
 		memberFiles = append(memberFiles, companies[index].GetPath(MemberFileName))
 	}
-	genesis, err := AssembleGenesis("freight", testEngine, 1, memberFiles)
+	terms := consortium.Config{Version: consortium.LatestRuleVersion, Name: "freight", FaultCount: 1}
+	genesis, err := AssembleGenesis(terms, testEngine, memberFiles)
 	require.NoError(t, err)
 	id := genesis.ComputeID().String()
 	slices.Reverse(memberFiles)
-	reordered, err := AssembleGenesis("freight", testEngine, 1, memberFiles)
+	reordered, err := AssembleGenesis(terms, testEngine, memberFiles)
 	require.NoError(t, err)
 	require.Equal(t, id, reordered.ComputeID().String())
 

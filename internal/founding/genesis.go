@@ -44,9 +44,10 @@ func GetMaxFaultCount(engine global.Factory, memberCount int) int {
 }
 
 // AssembleGenesis returns the configuration of epoch 0. Members are sorted by name, so everyone who starts from the
-// same member files gets the same consortium ID.
-func AssembleGenesis(name string, engine global.Factory, faultCount int, memberFiles []string) (*consortium.Config, error) {
-	genesis := &consortium.Config{Version: consortium.ConfigVersion, Name: name, GlobalEngine: engine.Name, FaultCount: faultCount}
+// same member files gets the same consortium ID. terms holds the name, rule version, fault count, limits and contracts.
+func AssembleGenesis(terms consortium.Config, engine global.Factory, memberFiles []string) (*consortium.Config, error) {
+	genesis := &terms
+	genesis.GlobalEngine = engine.Name
 	for _, path := range memberFiles {
 		member, err := ReadMember(path)
 		if err != nil {
@@ -55,10 +56,14 @@ func AssembleGenesis(name string, engine global.Factory, faultCount int, memberF
 		genesis.Members = append(genesis.Members, member)
 	}
 	slices.SortFunc(genesis.Members, func(a, b consortium.Member) int { return strings.Compare(a.Name, b.Name) })
+	genesis.SetRuleVersion(terms.Version)
+	if !genesis.HasRuleVersion(consortium.RuleVersion2) {
+		genesis.Limits = consortium.Limits{}
+	}
 	if err := genesis.Validate(); err != nil {
 		return nil, err
 	}
-	if err := engine.CheckBound(len(genesis.Members), faultCount); err != nil {
+	if err := engine.CheckBound(len(genesis.Members), genesis.FaultCount); err != nil {
 		return nil, fmt.Errorf("fault_count: %w", err)
 	}
 	return genesis, nil
@@ -87,6 +92,9 @@ func (c *Company) InstallGenesis(genesis *consortium.Config, expectedID string) 
 	if err != nil {
 		return false, err
 	}
+	if !genesis.HasRuleVersion(consortium.RuleVersion2) {
+		own = own.ConvertToVersion1()
+	}
 	listed := genesis.GetMember(c.Name)
 	if listed != nil {
 		if fields := listChangedFields(own, *listed); len(fields) > 0 {
@@ -110,6 +118,10 @@ func listChangedFields(before, after consortium.Member) []string {
 		{"prefixes", slices.Equal(before.Prefixes, after.Prefixes)},
 		{"quota", before.Quota == after.Quota},
 		{"accepts_from", slices.Equal(before.AcceptsFrom, after.AcceptsFrom)},
+		{"encryption_key", slices.Equal(before.EncryptionKey, after.EncryptionKey)},
+		{"recovery_key", before.RecoveryKey.Equal(after.RecoveryKey)},
+		{"byte_quota", before.ByteQuota == after.ByteQuota},
+		{"registration_limit", before.RegistrationLimit == after.RegistrationLimit},
 	} {
 		if !field.isEqual {
 			fields = append(fields, field.name)

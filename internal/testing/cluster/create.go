@@ -24,6 +24,12 @@ const (
 	MaxNodeCount        = 9
 )
 
+// The limits in a sandbox's genesis suit a capacity benchmark on the loopback interface.
+const (
+	sandboxLinkMbitPerSecond = "100000"
+	sandboxQuota             = "100000"
+)
+
 // Spec describes a new cluster. A zero field takes its default.
 type Spec struct {
 	CompanyCount int `json:"company_count"`
@@ -35,6 +41,8 @@ type Spec struct {
 	GlobalEngine string `json:"global_engine"`
 	// MinCommitInterval is each node's config.Node.MinCommitInterval.
 	MinCommitInterval time.Duration `json:"min_commit_interval_ns,omitempty"`
+	// RuleVersion defaults to that of `nerova genesis create`.
+	RuleVersion int `json:"rule_version,omitempty"`
 }
 
 func (s *Spec) normalize() error {
@@ -110,6 +118,10 @@ func (c *Cluster) foundConsortium(ctx context.Context, names []string) error {
 	}
 	// The executable assembles the genesis file and bootstraps the nodes, because only it knows its engines.
 	arguments := []string{"genesis", "create", "--name", "sandbox", "--global-engine", c.Spec.GlobalEngine, "--output", c.GetGenesisFile()}
+	arguments = append(arguments, "--link-mbit-per-second", sandboxLinkMbitPerSecond, "--quota", sandboxQuota)
+	if c.Spec.RuleVersion != 0 {
+		arguments = append(arguments, "--rule-version", fmt.Sprint(c.Spec.RuleVersion))
+	}
 	for _, company := range c.Companies {
 		arguments = append(arguments, company.Files.GetPath(founding.MemberFileName))
 	}

@@ -1,0 +1,49 @@
+package consortium
+
+import "fmt"
+
+// TimeCorrection records that governance set the shared time back. Times are Unix milliseconds.
+type TimeCorrection struct {
+	// Epoch is the first epoch with the corrected time.
+	Epoch uint64 `json:"epoch"`
+	// Index is the shared entry that holds that epoch's configuration. Later entries have the corrected time.
+	Index uint64 `json:"index"`
+	// From is the shared time at the end of the previous epoch, and To the earlier time at which Epoch starts.
+	From int64 `json:"from"`
+	To   int64 `json:"to"`
+}
+
+// GetEpochStartTime returns the shared time at the start of the epoch, given the time at the end of the previous one.
+func (c *Config) GetEpochStartTime(previousTime int64) int64 {
+	if count := len(c.TimeCorrections); count > 0 && c.TimeCorrections[count-1].Epoch == c.Epoch {
+		return c.TimeCorrections[count-1].To
+	}
+	return previousTime
+}
+
+// HasExpired reports whether the shared time, now at sharedTime, has reached expiryTime at any entry since
+// createdIndex. What expired before a TimeCorrection therefore stays expired.
+func (c *Config) HasExpired(createdIndex uint64, expiryTime, sharedTime int64) bool {
+	for _, correction := range c.TimeCorrections {
+		if createdIndex <= correction.Index {
+			sharedTime = max(sharedTime, correction.From)
+		}
+	}
+	return sharedTime >= expiryTime
+}
+
+func (c *Config) checkTimeCorrections() error {
+	var previousEpoch uint64
+	for index, correction := range c.TimeCorrections {
+		if correction.Epoch <= previousEpoch || correction.Epoch > c.Epoch {
+			return fmt.Errorf("time_corrections[%d] has epoch %d, expected %d to %d",
+				index, correction.Epoch, previousEpoch+1, c.Epoch)
+		}
+		if correction.To < 0 || correction.To >= correction.From {
+			return fmt.Errorf("time_corrections[%d] sets the shared time to %d, expected 0 to %d",
+				index, correction.To, correction.From-1)
+		}
+		previousEpoch = correction.Epoch
+	}
+	return nil
+}

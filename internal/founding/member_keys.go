@@ -1,0 +1,83 @@
+package founding
+
+import (
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/hex"
+	"encoding/pem"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/config"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
+)
+
+const (
+	encryptionKeyDirectoryName = commonDirectoryName + "/" + config.EncryptionKeyDirectoryName
+	recoveryKeyDirectoryName   = "recovery-keys"
+)
+
+func (c *Company) getKeyFile(directory string, publicKey []byte) string {
+	return c.GetPath(directory, hex.EncodeToString(publicKey[:8])+".pem")
+}
+
+func writePrivateKey(path string, key any) error {
+	data, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	return configfile.Write(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: data}), privateFileMode)
+}
+
+// AddEncryptionKey generates an encryption key, names it in the member file and returns the path of its file.
+// Earlier keys stay, since they decrypt earlier entries.
+func (c *Company) AddEncryptionKey() (string, error) {
+	key, err := ecdh.X25519().GenerateKey(nil)
+	if err != nil {
+		return "", err
+	}
+	path := c.getKeyFile(encryptionKeyDirectoryName, key.PublicKey().Bytes())
+	if err := writePrivateKey(path, key); err != nil {
+		return "", err
+	}
+	return path, c.updateMember(func(member *consortium.Member) { member.EncryptionKey = key.PublicKey().Bytes() })
+}
+
+// AddRecoveryKey generates a recovery key, names it in the member file and returns the path of its file. No node
+// needs that file.
+func (c *Company) AddRecoveryKey() (string, error) {
+	key := generateSigningKey()
+	path := c.getKeyFile(recoveryKeyDirectoryName, getPublicKey(key))
+	if err := writePrivateKey(path, key); err != nil {
+		return "", err
+	}
+	return path, c.updateMember(func(member *consortium.Member) { member.RecoveryKey = getPublicKey(key) })
+}
+
+// LoadRecoveryKey returns the private key of publicKey, which is valid.
+func (c *Company) LoadRecoveryKey(publicKey ed25519.PublicKey) (ed25519.PrivateKey, error) {
+	return config.ReadSigningKey(c.getKeyFile(recoveryKeyDirectoryName, publicKey))
+}
+
+// AddMissingKeys generates the keys of rule version 2 that the member file lacks, and returns the paths of their files.
+func (c *Company) AddMissingKeys() ([]string, error) {
+	member, err := ReadMember(c.GetPath(MemberFileName))
+	if err != nil {
+		return nil, err
+	}
+	var paths []string
+	for _, kind := range []struct {
+		publicKey []byte
+		addKey    func() (string, error)
+	}{{member.EncryptionKey, c.AddEncryptionKey}, {member.RecoveryKey, c.AddRecoveryKey}} {
+		if len(kind.publicKey) > 0 {
+			continue
+		}
+		path, err := kind.addKey()
+		if err != nil {
+			return paths, err
+		}
+		paths = append(paths, path)
+	}
+	return paths, nil
+}

@@ -1,0 +1,30 @@
+# Rule versions
+
+## Problem
+
+Every node replays the shared chain, and an entry holds its outcome down to the text of a rejection. Any fix to a
+shared rule would therefore make a new node disagree with the certificates of release 0.1.0.
+
+## Decision
+
+The configuration's `version` field is the rule version, so it changes only at an epoch and contracts already see it.
+All new fields are omitted when empty, which keeps version 1's JSON, and so every consortium ID, unchanged. An
+unfinished version carries a `draft` number that `ParseConfig` compares with the executable's, and a consortium starts
+it only when `NEROVA_DRAFT_RULES=1` is set.
+
+## How version 1 can approve version 2
+
+The upgrade is proposed under the old rules, whose outcomes are fixed for every possible payload.
+
+| Option | Result |
+|---|---|
+| Accept a new payload format in version 1 epochs | Unsafe. A member that sends such a payload while the others still run 0.1.0 gets `malformed` on the chain, and a new node would commit it on replay. One company could stop every later join and audit. |
+| A first change that sets a marker, then a second with the new fields | Safe, but needs two rounds of approvals, and has an epoch that is neither version. |
+| Version 2 without keys, which members publish afterwards | Safe, but custody would need rules for members that cannot read details. |
+| The new fields inside a version 1 change that has no effect | Chosen. They are the signing key of an update that the next update overwrites. Outcomes differ from 0.1.0 only at the n - f-th approval. |
+
+## Names and ids
+
+Giving a new id to a different company under an old name would have left batch numbers, agreements, holds and evidence,
+which are keyed by name, to be inherited. A name is instead bound to its id for good, and governance refuses a former
+name unless the change carries the former id.
