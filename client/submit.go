@@ -135,7 +135,7 @@ func checkElementCount(encodedBytes int, transactions ...*nerovav1.Transaction) 
 	for _, transaction := range transactions {
 		update := transaction.GetUpdate()
 		_, custody := transaction.GetCustody()
-		count += 1 + len(custody.GetSeals()) +
+		count += 1 + len(custody.GetSeals()) + len(custody.GetReaders()) + len(custody.GetClearFields()) +
 			len(update.GetPuts()) + len(update.GetDeletes()) + len(update.GetVersionConditions()) + len(update.GetHolderConditions())
 	}
 	if count > nerovav1.MaxElementCount {

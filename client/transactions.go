@@ -40,7 +40,7 @@ func Call(contractName string, payload []byte, isShared bool) *nerovav1.Transact
 	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Call{Call: contractCall}}
 }
 
-// Custody holds the arguments of a custody operation. Every member of the consortium sees them.
+// Custody holds the arguments of a custody operation. The node encrypts their details for the entry's readers.
 type Custody = nerovav1.CustodyOperation
 
 // Register returns a transaction that claims a container for the sender.
@@ -116,4 +116,15 @@ func DeclineCorrection(arguments *Custody) *nerovav1.Transaction {
 // Annul returns a transaction that approves the annulment of a false claim.
 func Annul(arguments *Custody) *nerovav1.Transaction {
 	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Annul{Annul: arguments}}
+}
+
+// Receive returns a transaction that reports that the sender received a container. Without the holder's standing
+// agreement it becomes a request, which the holder answers with Accept or Decline.
+func Receive(arguments *Custody) *nerovav1.Transaction {
+	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Receive{Receive: arguments}}
+}
+
+// Retract returns a transaction that withdraws the sender's movement or remark at arguments.Reference.
+func Retract(arguments *Custody) *nerovav1.Transaction {
+	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Retract{Retract: arguments}}
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -54,8 +53,8 @@ func newContainerCommand(flags *globalFlags) *cobra.Command {
 		var values custodyFlags
 		command := newWriteCommand(flags, &cobra.Command{Use: spec.name + " ID...", Short: spec.summary, Args: cobra.MinimumNArgs(1)},
 			func(ctx context.Context, call *clientCall, containers []string) error {
-				if call.command.Flags().Changed("expected-version") && values.arguments.ExpectedVersion == 0 {
-					return errors.New("--expected-version is 0, but a container's first version is 1; omit the flag for no condition")
+				if call.command.Flags().Changed("expected-version") {
+					values.arguments.ExpectedVersion = &values.expectedVersion
 				}
 				if err := values.parseTimes(); err != nil {
 					return err
@@ -90,6 +89,7 @@ func newContainerCommand(flags *globalFlags) *cobra.Command {
 // custodyFlags holds the flags of a custody operation.
 type custodyFlags struct {
 	arguments                        client.Custody
+	expectedVersion                  uint64
 	eventTime, deadline, offerExpiry string
 }
 
@@ -97,7 +97,7 @@ func (f *custodyFlags) newFlagSet() *pflag.FlagSet {
 	set, arguments := pflag.NewFlagSet("", pflag.ContinueOnError), &f.arguments
 	set.StringVar(&arguments.To, "to", "", "the receiving `COMPANY`")
 	set.StringVar(&arguments.Company, "company", "", "the handoff's other `COMPANY`, if it is not the latest handoff")
-	set.Uint64Var(&arguments.ExpectedVersion, "expected-version", 0, "reject unless the container has this `VERSION`")
+	set.Uint64Var(&f.expectedVersion, "expected-version", 0, "reject unless the container has this `VERSION`")
 	set.StringVar(&arguments.EventType, "event-type", "", "DCSA event `CODE`: LOAD, DISC, GTIN, GTOT, STUF, STRP, PICK, DROP, INSP, RSEA or RMVD")
 	set.StringVar(&f.eventTime, "event-time", "", "when the event happened, as a `TIME` with its offset, such as 2026-07-01T14:00+02:00")
 	set.StringVar(&arguments.Location, "location", "", "UN/LOCODE, such as NLRTM")

@@ -47,6 +47,10 @@ func (x *Transaction) GetCustody() (operationName string, arguments *CustodyOper
 		return "decline_correction", operation.DeclineCorrection
 	case *Transaction_Annul:
 		return "annul", operation.Annul
+	case *Transaction_Receive:
+		return "receive", operation.Receive
+	case *Transaction_Retract:
+		return "retract", operation.Retract
 	}
 	return "", nil
 }

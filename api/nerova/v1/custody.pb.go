@@ -22,19 +22,78 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// DetailsAccess says whether the node's company can read the details of a custody entry.
+type DetailsAccess int32
+
+const (
+	// The entry has no encrypted details.
+	DetailsAccess_DETAILS_ACCESS_UNSPECIFIED DetailsAccess = 0
+	// The details are encrypted, and are shown.
+	DetailsAccess_DECRYPTED DetailsAccess = 1
+	// The company is not among the entry's readers.
+	DetailsAccess_CONFIDENTIAL DetailsAccess = 2
+	// The company is a party or a reader, but its keys do not open the details, or these are invalid.
+	DetailsAccess_UNDECRYPTABLE DetailsAccess = 3
+)
+
+// Enum value maps for DetailsAccess.
+var (
+	DetailsAccess_name = map[int32]string{
+		0: "DETAILS_ACCESS_UNSPECIFIED",
+		1: "DECRYPTED",
+		2: "CONFIDENTIAL",
+		3: "UNDECRYPTABLE",
+	}
+	DetailsAccess_value = map[string]int32{
+		"DETAILS_ACCESS_UNSPECIFIED": 0,
+		"DECRYPTED":                  1,
+		"CONFIDENTIAL":               2,
+		"UNDECRYPTABLE":              3,
+	}
+)
+
+func (x DetailsAccess) Enum() *DetailsAccess {
+	p := new(DetailsAccess)
+	*p = x
+	return p
+}
+
+func (x DetailsAccess) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DetailsAccess) Descriptor() protoreflect.EnumDescriptor {
+	return file_nerova_v1_custody_proto_enumTypes[0].Descriptor()
+}
+
+func (DetailsAccess) Type() protoreflect.EnumType {
+	return &file_nerova_v1_custody_proto_enumTypes[0]
+}
+
+func (x DetailsAccess) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DetailsAccess.Descriptor instead.
+func (DetailsAccess) EnumDescriptor() ([]byte, []int) {
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{0}
+}
+
 // CustodyOperation holds the arguments of any custody operation; Transaction says which each takes. All
 // but agree and revoke need container, and all but those and confirm_correction take the event fields.
-// Every member of the consortium sees every field.
+//
+// The details are location, load, seals, remark, outside_party, vessel, voyage, facility and clear_fields.
+// The node encrypts them for the entry's readers. Every member of the consortium sees the other fields.
 type CustodyOperation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An ISO 6346 or ILU number. Case, spaces, hyphens and slashes are ignored.
 	Container string `protobuf:"bytes,1,opt,name=container,proto3" json:"container,omitempty"`
 	// The receiver of a handoff.
 	To string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	// The other party of an agreement or a correction.
+	// The other party of an agreement, a correction or a receive, or the sender of the request to answer.
 	Company string `protobuf:"bytes,3,opt,name=company,proto3" json:"company,omitempty"`
-	// Unless 0, the container must have this version.
-	ExpectedVersion uint64 `protobuf:"varint,4,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	// If set, the container must have this version. 0 is refused, because the first version is 1.
+	ExpectedVersion *uint64 `protobuf:"varint,4,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
 	// A DCSA equipment event code: LOAD, DISC, GTIN, GTOT, STUF, STRP, PICK, DROP, INSP, RSEA or RMVD.
 	EventType string `protobuf:"bytes,5,opt,name=event_type,json=eventType,proto3" json:"event_type,omitempty"`
 	// When the event happened, in RFC 3339 with its offset, such as 2026-07-01T14:00:00+02:00.
@@ -49,6 +108,12 @@ type CustodyOperation struct {
 	Remark string `protobuf:"bytes,10,opt,name=remark,proto3" json:"remark,omitempty"`
 	// A trucker or depot that the holder answers for. At most 100 bytes.
 	OutsideParty string `protobuf:"bytes,11,opt,name=outside_party,json=outsideParty,proto3" json:"outside_party,omitempty"`
+	// The vessel's IMO number or name. At most 64 bytes.
+	Vessel string `protobuf:"bytes,17,opt,name=vessel,proto3" json:"vessel,omitempty"`
+	// The carrier's voyage number. At most 64 bytes.
+	Voyage string `protobuf:"bytes,18,opt,name=voyage,proto3" json:"voyage,omitempty"`
+	// The code of the terminal or depot at location. At most 64 bytes.
+	Facility string `protobuf:"bytes,19,opt,name=facility,proto3" json:"facility,omitempty"`
 	// The operation is rejected if it would commit later than this.
 	Deadline *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// When an offer expires. The default is 7 days after its commit time.
@@ -58,7 +123,20 @@ type CustodyOperation struct {
 	// Registers a marking that is not a valid ISO 6346 or ILU number.
 	AsMarked bool `protobuf:"varint,15,opt,name=as_marked,json=asMarked,proto3" json:"as_marked,omitempty"`
 	// Makes a correction return custody to the giver.
-	Reverse       bool `protobuf:"varint,16,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	Reverse bool `protobuf:"varint,16,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// The details that a correction removes, such as "outside_party". Those that it omits keep their values.
+	ClearFields []string `protobuf:"bytes,20,rep,name=clear_fields,json=clearFields,proto3" json:"clear_fields,omitempty"`
+	// Makes a handoff or a receive move custody at once or be rejected. It never becomes an offer or a request.
+	Immediate bool `protobuf:"varint,21,opt,name=immediate,proto3" json:"immediate,omitempty"`
+	// What a hold blocks: "departure", the default, lets the container arrive; "all" blocks every move.
+	HoldScope string `protobuf:"bytes,22,opt,name=hold_scope,json=holdScope,proto3" json:"hold_scope,omitempty"`
+	// Makes agree or revoke concern company's right to report that it received containers from the sender.
+	ReceiverReports bool `protobuf:"varint,23,opt,name=receiver_reports,json=receiverReports,proto3" json:"receiver_reports,omitempty"`
+	// Members that can read the details, beside the default readers. An entry lists all of its readers.
+	Readers []string `protobuf:"bytes,24,rep,name=readers,proto3" json:"readers,omitempty"`
+	// Who reads the details beside readers. The default, "involved", is the parties, the owner of the container's
+	// prefix and, for the holder's movements and remarks, the previous holder. The others are "parties" and "public".
+	Visibility    string `protobuf:"bytes,25,opt,name=visibility,proto3" json:"visibility,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -115,8 +193,8 @@ func (x *CustodyOperation) GetCompany() string {
 }
 
 func (x *CustodyOperation) GetExpectedVersion() uint64 {
-	if x != nil {
-		return x.ExpectedVersion
+	if x != nil && x.ExpectedVersion != nil {
+		return *x.ExpectedVersion
 	}
 	return 0
 }
@@ -170,6 +248,27 @@ func (x *CustodyOperation) GetOutsideParty() string {
 	return ""
 }
 
+func (x *CustodyOperation) GetVessel() string {
+	if x != nil {
+		return x.Vessel
+	}
+	return ""
+}
+
+func (x *CustodyOperation) GetVoyage() string {
+	if x != nil {
+		return x.Voyage
+	}
+	return ""
+}
+
+func (x *CustodyOperation) GetFacility() string {
+	if x != nil {
+		return x.Facility
+	}
+	return ""
+}
+
 func (x *CustodyOperation) GetDeadline() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Deadline
@@ -205,6 +304,150 @@ func (x *CustodyOperation) GetReverse() bool {
 	return false
 }
 
+func (x *CustodyOperation) GetClearFields() []string {
+	if x != nil {
+		return x.ClearFields
+	}
+	return nil
+}
+
+func (x *CustodyOperation) GetImmediate() bool {
+	if x != nil {
+		return x.Immediate
+	}
+	return false
+}
+
+func (x *CustodyOperation) GetHoldScope() string {
+	if x != nil {
+		return x.HoldScope
+	}
+	return ""
+}
+
+func (x *CustodyOperation) GetReceiverReports() bool {
+	if x != nil {
+		return x.ReceiverReports
+	}
+	return false
+}
+
+func (x *CustodyOperation) GetReaders() []string {
+	if x != nil {
+		return x.Readers
+	}
+	return nil
+}
+
+func (x *CustodyOperation) GetVisibility() string {
+	if x != nil {
+		return x.Visibility
+	}
+	return ""
+}
+
+// CustodyStatus is what later entries have made of a committed custody entry.
+type CustodyStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An offer, a request, a hold or a proposed correction is "open", and then "accepted", "declined", "cancelled",
+	// "expired", "released" or "confirmed". A move or a remark is "" until it is "corrected", "retracted" or "reversed".
+	State string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// The entry that set state.
+	ChangedBy string `protobuf:"bytes,2,opt,name=changed_by,json=changedBy,proto3" json:"changed_by,omitempty"`
+	// The entries that confirmed or made corrections of this one, oldest first.
+	CorrectedBy []string `protobuf:"bytes,3,rep,name=corrected_by,json=correctedBy,proto3" json:"corrected_by,omitempty"`
+	// The event fields after all corrections. An acceptance includes those of its offer or request.
+	Event *CustodyOperation `protobuf:"bytes,4,opt,name=event,proto3" json:"event,omitempty"`
+	// Whether event stands as something that happened. It is false for an unanswered offer, a retracted movement,
+	// a reversed handoff, a correction, and an offer whose event its acceptance includes.
+	Effective bool `protobuf:"varint,5,opt,name=effective,proto3" json:"effective,omitempty"`
+	// The least access to the entries from which event is formed. Unless all are readable, event has no details.
+	DetailsAccess DetailsAccess `protobuf:"varint,6,opt,name=details_access,json=detailsAccess,proto3,enum=nerova.v1.DetailsAccess" json:"details_access,omitempty"`
+	// Whether event names an outside party, also if the name is not readable.
+	WithOutsideParty bool `protobuf:"varint,7,opt,name=with_outside_party,json=withOutsideParty,proto3" json:"with_outside_party,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *CustodyStatus) Reset() {
+	*x = CustodyStatus{}
+	mi := &file_nerova_v1_custody_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CustodyStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CustodyStatus) ProtoMessage() {}
+
+func (x *CustodyStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_custody_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CustodyStatus.ProtoReflect.Descriptor instead.
+func (*CustodyStatus) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CustodyStatus) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *CustodyStatus) GetChangedBy() string {
+	if x != nil {
+		return x.ChangedBy
+	}
+	return ""
+}
+
+func (x *CustodyStatus) GetCorrectedBy() []string {
+	if x != nil {
+		return x.CorrectedBy
+	}
+	return nil
+}
+
+func (x *CustodyStatus) GetEvent() *CustodyOperation {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
+func (x *CustodyStatus) GetEffective() bool {
+	if x != nil {
+		return x.Effective
+	}
+	return false
+}
+
+func (x *CustodyStatus) GetDetailsAccess() DetailsAccess {
+	if x != nil {
+		return x.DetailsAccess
+	}
+	return DetailsAccess_DETAILS_ACCESS_UNSPECIFIED
+}
+
+func (x *CustodyStatus) GetWithOutsideParty() bool {
+	if x != nil {
+		return x.WithOutsideParty
+	}
+	return false
+}
+
 // Container is a container's present custody.
 type Container struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -219,15 +462,21 @@ type Container struct {
 	OutsideParty   string `protobuf:"bytes,6,opt,name=outside_party,json=outsideParty,proto3" json:"outside_party,omitempty"`
 	AsMarked       bool   `protobuf:"varint,7,opt,name=as_marked,json=asMarked,proto3" json:"as_marked,omitempty"`
 	// The offer that awaits an answer, unless it has expired.
-	Offer         *Offer  `protobuf:"bytes,8,opt,name=offer,proto3" json:"offer,omitempty"`
-	Holds         []*Hold `protobuf:"bytes,9,rep,name=holds,proto3" json:"holds,omitempty"`
+	Offer *Offer  `protobuf:"bytes,8,opt,name=offer,proto3" json:"offer,omitempty"`
+	Holds []*Hold `protobuf:"bytes,9,rep,name=holds,proto3" json:"holds,omitempty"`
+	// Whether the container is with an outside party, also if the node's company cannot read its name.
+	WithOutsideParty bool `protobuf:"varint,10,opt,name=with_outside_party,json=withOutsideParty,proto3" json:"with_outside_party,omitempty"`
+	// The access to outside_party.
+	DetailsAccess DetailsAccess `protobuf:"varint,11,opt,name=details_access,json=detailsAccess,proto3,enum=nerova.v1.DetailsAccess" json:"details_access,omitempty"`
+	// The reports of receivers that await the holder's answer.
+	Requests      []*TransferRequest `protobuf:"bytes,12,rep,name=requests,proto3" json:"requests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Container) Reset() {
 	*x = Container{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[1]
+	mi := &file_nerova_v1_custody_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +488,7 @@ func (x *Container) String() string {
 func (*Container) ProtoMessage() {}
 
 func (x *Container) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[1]
+	mi := &file_nerova_v1_custody_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +501,7 @@ func (x *Container) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Container.ProtoReflect.Descriptor instead.
 func (*Container) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{1}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Container) GetContainer() string {
@@ -318,6 +567,88 @@ func (x *Container) GetHolds() []*Hold {
 	return nil
 }
 
+func (x *Container) GetWithOutsideParty() bool {
+	if x != nil {
+		return x.WithOutsideParty
+	}
+	return false
+}
+
+func (x *Container) GetDetailsAccess() DetailsAccess {
+	if x != nil {
+		return x.DetailsAccess
+	}
+	return DetailsAccess_DETAILS_ACCESS_UNSPECIFIED
+}
+
+func (x *Container) GetRequests() []*TransferRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+// TransferRequest is a company's report that it received a container, made without the holder's standing agreement.
+type TransferRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      string                 `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Receiver      string                 `protobuf:"bytes,2,opt,name=receiver,proto3" json:"receiver,omitempty"`
+	Expiry        *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransferRequest) Reset() {
+	*x = TransferRequest{}
+	mi := &file_nerova_v1_custody_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferRequest) ProtoMessage() {}
+
+func (x *TransferRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_custody_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
+func (*TransferRequest) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TransferRequest) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
+func (x *TransferRequest) GetReceiver() string {
+	if x != nil {
+		return x.Receiver
+	}
+	return ""
+}
+
+func (x *TransferRequest) GetExpiry() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
 type Offer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      string                 `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -329,7 +660,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[2]
+	mi := &file_nerova_v1_custody_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +672,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[2]
+	mi := &file_nerova_v1_custody_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +685,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{2}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Offer) GetPosition() string {
@@ -380,17 +711,21 @@ func (x *Offer) GetExpiry() *timestamppb.Timestamp {
 
 // Hold is an open customs hold.
 type Hold struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      string                 `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	Issuer        string                 `protobuf:"bytes,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position string                 `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Issuer   string                 `protobuf:"bytes,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	Reason   string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// "departure" or "all".
+	Scope string `protobuf:"bytes,4,opt,name=scope,proto3" json:"scope,omitempty"`
+	// The access to reason.
+	DetailsAccess DetailsAccess `protobuf:"varint,5,opt,name=details_access,json=detailsAccess,proto3,enum=nerova.v1.DetailsAccess" json:"details_access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[3]
+	mi := &file_nerova_v1_custody_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +737,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[3]
+	mi := &file_nerova_v1_custody_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +750,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{3}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Hold) GetPosition() string {
@@ -439,6 +774,20 @@ func (x *Hold) GetReason() string {
 	return ""
 }
 
+func (x *Hold) GetScope() string {
+	if x != nil {
+		return x.Scope
+	}
+	return ""
+}
+
+func (x *Hold) GetDetailsAccess() DetailsAccess {
+	if x != nil {
+		return x.DetailsAccess
+	}
+	return DetailsAccess_DETAILS_ACCESS_UNSPECIFIED
+}
+
 // Correction is a proposed correction that awaits its counterparty.
 type Correction struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -455,7 +804,7 @@ type Correction struct {
 
 func (x *Correction) Reset() {
 	*x = Correction{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[4]
+	mi := &file_nerova_v1_custody_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +816,7 @@ func (x *Correction) String() string {
 func (*Correction) ProtoMessage() {}
 
 func (x *Correction) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[4]
+	mi := &file_nerova_v1_custody_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +829,7 @@ func (x *Correction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Correction.ProtoReflect.Descriptor instead.
 func (*Correction) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{4}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Correction) GetPosition() string {
@@ -543,7 +892,7 @@ type Agreement struct {
 
 func (x *Agreement) Reset() {
 	*x = Agreement{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[5]
+	mi := &file_nerova_v1_custody_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +904,7 @@ func (x *Agreement) String() string {
 func (*Agreement) ProtoMessage() {}
 
 func (x *Agreement) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[5]
+	mi := &file_nerova_v1_custody_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +917,7 @@ func (x *Agreement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agreement.ProtoReflect.Descriptor instead.
 func (*Agreement) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{5}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Agreement) GetGiver() string {
@@ -596,7 +945,7 @@ type GetContainerRequest struct {
 
 func (x *GetContainerRequest) Reset() {
 	*x = GetContainerRequest{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[6]
+	mi := &file_nerova_v1_custody_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +957,7 @@ func (x *GetContainerRequest) String() string {
 func (*GetContainerRequest) ProtoMessage() {}
 
 func (x *GetContainerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[6]
+	mi := &file_nerova_v1_custody_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +970,7 @@ func (x *GetContainerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetContainerRequest.ProtoReflect.Descriptor instead.
 func (*GetContainerRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{6}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetContainerRequest) GetContainer() string {
@@ -649,8 +998,12 @@ type ListContainersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only the containers that this company holds.
 	Holder string `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
-	// Only the containers with an open offer to this company. Cannot be combined with holder.
+	// Only the containers with an open offer to this company. Cannot be combined with another filter.
 	OfferedTo string `protobuf:"bytes,2,opt,name=offered_to,json=offeredTo,proto3" json:"offered_to,omitempty"`
+	// Only the containers of holder that have an open request.
+	Requested bool `protobuf:"varint,3,opt,name=requested,proto3" json:"requested,omitempty"`
+	// Only the containers under a customs hold.
+	OnHold bool `protobuf:"varint,4,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
 	// Default 100, at most 10,000.
 	PageSize        uint32 `protobuf:"varint,12,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken       string `protobuf:"bytes,13,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
@@ -662,7 +1015,7 @@ type ListContainersRequest struct {
 
 func (x *ListContainersRequest) Reset() {
 	*x = ListContainersRequest{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[7]
+	mi := &file_nerova_v1_custody_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +1027,7 @@ func (x *ListContainersRequest) String() string {
 func (*ListContainersRequest) ProtoMessage() {}
 
 func (x *ListContainersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[7]
+	mi := &file_nerova_v1_custody_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +1040,7 @@ func (x *ListContainersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListContainersRequest.ProtoReflect.Descriptor instead.
 func (*ListContainersRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{7}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListContainersRequest) GetHolder() string {
@@ -702,6 +1055,20 @@ func (x *ListContainersRequest) GetOfferedTo() string {
 		return x.OfferedTo
 	}
 	return ""
+}
+
+func (x *ListContainersRequest) GetRequested() bool {
+	if x != nil {
+		return x.Requested
+	}
+	return false
+}
+
+func (x *ListContainersRequest) GetOnHold() bool {
+	if x != nil {
+		return x.OnHold
+	}
+	return false
 }
 
 func (x *ListContainersRequest) GetPageSize() uint32 {
@@ -744,7 +1111,7 @@ type ListContainersResponse struct {
 
 func (x *ListContainersResponse) Reset() {
 	*x = ListContainersResponse{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[8]
+	mi := &file_nerova_v1_custody_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +1123,7 @@ func (x *ListContainersResponse) String() string {
 func (*ListContainersResponse) ProtoMessage() {}
 
 func (x *ListContainersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[8]
+	mi := &file_nerova_v1_custody_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +1136,7 @@ func (x *ListContainersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListContainersResponse.ProtoReflect.Descriptor instead.
 func (*ListContainersResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{8}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListContainersResponse) GetContainers() []*Container {
@@ -801,7 +1168,7 @@ type ListCorrectionsRequest struct {
 
 func (x *ListCorrectionsRequest) Reset() {
 	*x = ListCorrectionsRequest{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[9]
+	mi := &file_nerova_v1_custody_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +1180,7 @@ func (x *ListCorrectionsRequest) String() string {
 func (*ListCorrectionsRequest) ProtoMessage() {}
 
 func (x *ListCorrectionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[9]
+	mi := &file_nerova_v1_custody_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +1193,7 @@ func (x *ListCorrectionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCorrectionsRequest.ProtoReflect.Descriptor instead.
 func (*ListCorrectionsRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{9}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListCorrectionsRequest) GetCompany() string {
@@ -875,7 +1242,7 @@ type ListCorrectionsResponse struct {
 
 func (x *ListCorrectionsResponse) Reset() {
 	*x = ListCorrectionsResponse{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[10]
+	mi := &file_nerova_v1_custody_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1254,7 @@ func (x *ListCorrectionsResponse) String() string {
 func (*ListCorrectionsResponse) ProtoMessage() {}
 
 func (x *ListCorrectionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[10]
+	mi := &file_nerova_v1_custody_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1267,7 @@ func (x *ListCorrectionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCorrectionsResponse.ProtoReflect.Descriptor instead.
 func (*ListCorrectionsResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{10}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListCorrectionsResponse) GetCorrections() []*Correction {
@@ -929,7 +1296,7 @@ type ListAgreementsRequest struct {
 
 func (x *ListAgreementsRequest) Reset() {
 	*x = ListAgreementsRequest{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[11]
+	mi := &file_nerova_v1_custody_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1308,7 @@ func (x *ListAgreementsRequest) String() string {
 func (*ListAgreementsRequest) ProtoMessage() {}
 
 func (x *ListAgreementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[11]
+	mi := &file_nerova_v1_custody_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1321,7 @@ func (x *ListAgreementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAgreementsRequest.ProtoReflect.Descriptor instead.
 func (*ListAgreementsRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{11}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListAgreementsRequest) GetCompany() string {
@@ -987,7 +1354,7 @@ type ListAgreementsResponse struct {
 
 func (x *ListAgreementsResponse) Reset() {
 	*x = ListAgreementsResponse{}
-	mi := &file_nerova_v1_custody_proto_msgTypes[12]
+	mi := &file_nerova_v1_custody_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1366,7 @@ func (x *ListAgreementsResponse) String() string {
 func (*ListAgreementsResponse) ProtoMessage() {}
 
 func (x *ListAgreementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_custody_proto_msgTypes[12]
+	mi := &file_nerova_v1_custody_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1379,7 @@ func (x *ListAgreementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAgreementsResponse.ProtoReflect.Descriptor instead.
 func (*ListAgreementsResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{12}
+	return file_nerova_v1_custody_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListAgreementsResponse) GetAgreements() []*Agreement {
@@ -1026,12 +1393,12 @@ var File_nerova_v1_custody_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\n" +
-	"\x17nerova/v1/custody.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x92\x04\n" +
+	"\x17nerova/v1/custody.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbd\x06\n" +
 	"\x10CustodyOperation\x12\x1c\n" +
 	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x18\n" +
-	"\acompany\x18\x03 \x01(\tR\acompany\x12)\n" +
-	"\x10expected_version\x18\x04 \x01(\x04R\x0fexpectedVersion\x12\x1d\n" +
+	"\acompany\x18\x03 \x01(\tR\acompany\x12.\n" +
+	"\x10expected_version\x18\x04 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"event_type\x18\x05 \x01(\tR\teventType\x12\x1d\n" +
 	"\n" +
@@ -1041,12 +1408,34 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\x05seals\x18\t \x03(\tR\x05seals\x12\x16\n" +
 	"\x06remark\x18\n" +
 	" \x01(\tR\x06remark\x12#\n" +
-	"\routside_party\x18\v \x01(\tR\foutsideParty\x126\n" +
+	"\routside_party\x18\v \x01(\tR\foutsideParty\x12\x16\n" +
+	"\x06vessel\x18\x11 \x01(\tR\x06vessel\x12\x16\n" +
+	"\x06voyage\x18\x12 \x01(\tR\x06voyage\x12\x1a\n" +
+	"\bfacility\x18\x13 \x01(\tR\bfacility\x126\n" +
 	"\bdeadline\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12=\n" +
 	"\foffer_expiry\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\vofferExpiry\x12\x1c\n" +
 	"\treference\x18\x0e \x01(\tR\treference\x12\x1b\n" +
 	"\tas_marked\x18\x0f \x01(\bR\basMarked\x12\x18\n" +
-	"\areverse\x18\x10 \x01(\bR\areverse\"\xb1\x02\n" +
+	"\areverse\x18\x10 \x01(\bR\areverse\x12!\n" +
+	"\fclear_fields\x18\x14 \x03(\tR\vclearFields\x12\x1c\n" +
+	"\timmediate\x18\x15 \x01(\bR\timmediate\x12\x1d\n" +
+	"\n" +
+	"hold_scope\x18\x16 \x01(\tR\tholdScope\x12)\n" +
+	"\x10receiver_reports\x18\x17 \x01(\bR\x0freceiverReports\x12\x18\n" +
+	"\areaders\x18\x18 \x03(\tR\areaders\x12\x1e\n" +
+	"\n" +
+	"visibility\x18\x19 \x01(\tR\n" +
+	"visibilityB\x13\n" +
+	"\x11_expected_version\"\xa7\x02\n" +
+	"\rCustodyStatus\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\tR\x05state\x12\x1d\n" +
+	"\n" +
+	"changed_by\x18\x02 \x01(\tR\tchangedBy\x12!\n" +
+	"\fcorrected_by\x18\x03 \x03(\tR\vcorrectedBy\x121\n" +
+	"\x05event\x18\x04 \x01(\v2\x1b.nerova.v1.CustodyOperationR\x05event\x12\x1c\n" +
+	"\teffective\x18\x05 \x01(\bR\teffective\x12?\n" +
+	"\x0edetails_access\x18\x06 \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\x12,\n" +
+	"\x12with_outside_party\x18\a \x01(\bR\x10withOutsideParty\"\xd8\x03\n" +
 	"\tContainer\x12\x1c\n" +
 	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x18\n" +
@@ -1056,15 +1445,25 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\routside_party\x18\x06 \x01(\tR\foutsideParty\x12\x1b\n" +
 	"\tas_marked\x18\a \x01(\bR\basMarked\x12&\n" +
 	"\x05offer\x18\b \x01(\v2\x10.nerova.v1.OfferR\x05offer\x12%\n" +
-	"\x05holds\x18\t \x03(\v2\x0f.nerova.v1.HoldR\x05holds\"g\n" +
+	"\x05holds\x18\t \x03(\v2\x0f.nerova.v1.HoldR\x05holds\x12,\n" +
+	"\x12with_outside_party\x18\n" +
+	" \x01(\bR\x10withOutsideParty\x12?\n" +
+	"\x0edetails_access\x18\v \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\x126\n" +
+	"\brequests\x18\f \x03(\v2\x1a.nerova.v1.TransferRequestR\brequests\"}\n" +
+	"\x0fTransferRequest\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\tR\bposition\x12\x1a\n" +
+	"\breceiver\x18\x02 \x01(\tR\breceiver\x122\n" +
+	"\x06expiry\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06expiry\"g\n" +
 	"\x05Offer\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x122\n" +
-	"\x06expiry\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06expiry\"R\n" +
+	"\x06expiry\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06expiry\"\xa9\x01\n" +
 	"\x04Hold\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xff\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05scope\x18\x04 \x01(\tR\x05scope\x12?\n" +
+	"\x0edetails_access\x18\x05 \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\"\xff\x01\n" +
 	"\n" +
 	"Correction\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12\x1c\n" +
@@ -1080,11 +1479,13 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\x13GetContainerRequest\x12\x1c\n" +
 	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12)\n" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
-	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\xd9\x01\n" +
+	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\x90\x02\n" +
 	"\x15ListContainersRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1d\n" +
 	"\n" +
-	"offered_to\x18\x02 \x01(\tR\tofferedTo\x12\x1b\n" +
+	"offered_to\x18\x02 \x01(\tR\tofferedTo\x12\x1c\n" +
+	"\trequested\x18\x03 \x01(\bR\trequested\x12\x17\n" +
+	"\aon_hold\x18\x04 \x01(\bR\x06onHold\x12\x1b\n" +
 	"\tpage_size\x18\f \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\r \x01(\tR\tpageToken\x12)\n" +
@@ -1112,7 +1513,12 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\x16ListAgreementsResponse\x124\n" +
 	"\n" +
 	"agreements\x18\x01 \x03(\v2\x14.nerova.v1.AgreementR\n" +
-	"agreementsB9Z7github.com/nerova-freight/ledger/api/nerova/v1;nerovav1b\x06proto3"
+	"agreements*c\n" +
+	"\rDetailsAccess\x12\x1e\n" +
+	"\x1aDETAILS_ACCESS_UNSPECIFIED\x10\x00\x12\r\n" +
+	"\tDECRYPTED\x10\x01\x12\x10\n" +
+	"\fCONFIDENTIAL\x10\x02\x12\x11\n" +
+	"\rUNDECRYPTABLE\x10\x03B9Z7github.com/nerova-freight/ledger/api/nerova/v1;nerovav1b\x06proto3"
 
 var (
 	file_nerova_v1_custody_proto_rawDescOnce sync.Once
@@ -1126,38 +1532,48 @@ func file_nerova_v1_custody_proto_rawDescGZIP() []byte {
 	return file_nerova_v1_custody_proto_rawDescData
 }
 
-var file_nerova_v1_custody_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_nerova_v1_custody_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_nerova_v1_custody_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_nerova_v1_custody_proto_goTypes = []any{
-	(*CustodyOperation)(nil),        // 0: nerova.v1.CustodyOperation
-	(*Container)(nil),               // 1: nerova.v1.Container
-	(*Offer)(nil),                   // 2: nerova.v1.Offer
-	(*Hold)(nil),                    // 3: nerova.v1.Hold
-	(*Correction)(nil),              // 4: nerova.v1.Correction
-	(*Agreement)(nil),               // 5: nerova.v1.Agreement
-	(*GetContainerRequest)(nil),     // 6: nerova.v1.GetContainerRequest
-	(*ListContainersRequest)(nil),   // 7: nerova.v1.ListContainersRequest
-	(*ListContainersResponse)(nil),  // 8: nerova.v1.ListContainersResponse
-	(*ListCorrectionsRequest)(nil),  // 9: nerova.v1.ListCorrectionsRequest
-	(*ListCorrectionsResponse)(nil), // 10: nerova.v1.ListCorrectionsResponse
-	(*ListAgreementsRequest)(nil),   // 11: nerova.v1.ListAgreementsRequest
-	(*ListAgreementsResponse)(nil),  // 12: nerova.v1.ListAgreementsResponse
-	(*timestamppb.Timestamp)(nil),   // 13: google.protobuf.Timestamp
+	(DetailsAccess)(0),              // 0: nerova.v1.DetailsAccess
+	(*CustodyOperation)(nil),        // 1: nerova.v1.CustodyOperation
+	(*CustodyStatus)(nil),           // 2: nerova.v1.CustodyStatus
+	(*Container)(nil),               // 3: nerova.v1.Container
+	(*TransferRequest)(nil),         // 4: nerova.v1.TransferRequest
+	(*Offer)(nil),                   // 5: nerova.v1.Offer
+	(*Hold)(nil),                    // 6: nerova.v1.Hold
+	(*Correction)(nil),              // 7: nerova.v1.Correction
+	(*Agreement)(nil),               // 8: nerova.v1.Agreement
+	(*GetContainerRequest)(nil),     // 9: nerova.v1.GetContainerRequest
+	(*ListContainersRequest)(nil),   // 10: nerova.v1.ListContainersRequest
+	(*ListContainersResponse)(nil),  // 11: nerova.v1.ListContainersResponse
+	(*ListCorrectionsRequest)(nil),  // 12: nerova.v1.ListCorrectionsRequest
+	(*ListCorrectionsResponse)(nil), // 13: nerova.v1.ListCorrectionsResponse
+	(*ListAgreementsRequest)(nil),   // 14: nerova.v1.ListAgreementsRequest
+	(*ListAgreementsResponse)(nil),  // 15: nerova.v1.ListAgreementsResponse
+	(*timestamppb.Timestamp)(nil),   // 16: google.protobuf.Timestamp
 }
 var file_nerova_v1_custody_proto_depIdxs = []int32{
-	13, // 0: nerova.v1.CustodyOperation.deadline:type_name -> google.protobuf.Timestamp
-	13, // 1: nerova.v1.CustodyOperation.offer_expiry:type_name -> google.protobuf.Timestamp
-	2,  // 2: nerova.v1.Container.offer:type_name -> nerova.v1.Offer
-	3,  // 3: nerova.v1.Container.holds:type_name -> nerova.v1.Hold
-	13, // 4: nerova.v1.Offer.expiry:type_name -> google.protobuf.Timestamp
-	13, // 5: nerova.v1.Correction.expiry:type_name -> google.protobuf.Timestamp
-	1,  // 6: nerova.v1.ListContainersResponse.containers:type_name -> nerova.v1.Container
-	4,  // 7: nerova.v1.ListCorrectionsResponse.corrections:type_name -> nerova.v1.Correction
-	5,  // 8: nerova.v1.ListAgreementsResponse.agreements:type_name -> nerova.v1.Agreement
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	16, // 0: nerova.v1.CustodyOperation.deadline:type_name -> google.protobuf.Timestamp
+	16, // 1: nerova.v1.CustodyOperation.offer_expiry:type_name -> google.protobuf.Timestamp
+	1,  // 2: nerova.v1.CustodyStatus.event:type_name -> nerova.v1.CustodyOperation
+	0,  // 3: nerova.v1.CustodyStatus.details_access:type_name -> nerova.v1.DetailsAccess
+	5,  // 4: nerova.v1.Container.offer:type_name -> nerova.v1.Offer
+	6,  // 5: nerova.v1.Container.holds:type_name -> nerova.v1.Hold
+	0,  // 6: nerova.v1.Container.details_access:type_name -> nerova.v1.DetailsAccess
+	4,  // 7: nerova.v1.Container.requests:type_name -> nerova.v1.TransferRequest
+	16, // 8: nerova.v1.TransferRequest.expiry:type_name -> google.protobuf.Timestamp
+	16, // 9: nerova.v1.Offer.expiry:type_name -> google.protobuf.Timestamp
+	0,  // 10: nerova.v1.Hold.details_access:type_name -> nerova.v1.DetailsAccess
+	16, // 11: nerova.v1.Correction.expiry:type_name -> google.protobuf.Timestamp
+	3,  // 12: nerova.v1.ListContainersResponse.containers:type_name -> nerova.v1.Container
+	7,  // 13: nerova.v1.ListCorrectionsResponse.corrections:type_name -> nerova.v1.Correction
+	8,  // 14: nerova.v1.ListAgreementsResponse.agreements:type_name -> nerova.v1.Agreement
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_custody_proto_init() }
@@ -1165,18 +1581,20 @@ func file_nerova_v1_custody_proto_init() {
 	if File_nerova_v1_custody_proto != nil {
 		return
 	}
+	file_nerova_v1_custody_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_custody_proto_rawDesc), len(file_nerova_v1_custody_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   13,
+			NumEnums:      1,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_nerova_v1_custody_proto_goTypes,
 		DependencyIndexes: file_nerova_v1_custody_proto_depIdxs,
+		EnumInfos:         file_nerova_v1_custody_proto_enumTypes,
 		MessageInfos:      file_nerova_v1_custody_proto_msgTypes,
 	}.Build()
 	File_nerova_v1_custody_proto = out.File

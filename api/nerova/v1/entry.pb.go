@@ -171,6 +171,12 @@ type Entry struct {
 	// The companies between which custody moved or was offered. Set for such a custody entry.
 	Giver    string `protobuf:"bytes,13,opt,name=giver,proto3" json:"giver,omitempty"`
 	Receiver string `protobuf:"bytes,14,opt,name=receiver,proto3" json:"receiver,omitempty"`
+	// The access to the details of a custody entry.
+	DetailsAccess DetailsAccess `protobuf:"varint,20,opt,name=details_access,json=detailsAccess,proto3,enum=nerova.v1.DetailsAccess" json:"details_access,omitempty"`
+	// Whether a custody entry names an outside party, also if the name is not readable.
+	WithOutsideParty bool `protobuf:"varint,21,opt,name=with_outside_party,json=withOutsideParty,proto3" json:"with_outside_party,omitempty"`
+	// Set in a container's history.
+	CustodyStatus *CustodyStatus `protobuf:"bytes,22,opt,name=custody_status,json=custodyStatus,proto3" json:"custody_status,omitempty"`
 	// The entry's edges in the DAG. They point to earlier entries.
 	Links []*Link `protobuf:"bytes,11,rep,name=links,proto3" json:"links,omitempty"`
 	// The entry as the chain stores and hashes it. Set if the request has include_raw.
@@ -293,6 +299,27 @@ func (x *Entry) GetReceiver() string {
 	return ""
 }
 
+func (x *Entry) GetDetailsAccess() DetailsAccess {
+	if x != nil {
+		return x.DetailsAccess
+	}
+	return DetailsAccess_DETAILS_ACCESS_UNSPECIFIED
+}
+
+func (x *Entry) GetWithOutsideParty() bool {
+	if x != nil {
+		return x.WithOutsideParty
+	}
+	return false
+}
+
+func (x *Entry) GetCustodyStatus() *CustodyStatus {
+	if x != nil {
+		return x.CustodyStatus
+	}
+	return nil
+}
+
 func (x *Entry) GetLinks() []*Link {
 	if x != nil {
 		return x.Links
@@ -311,8 +338,8 @@ func (x *Entry) GetRaw() []byte {
 type Link struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "previous": the preceding entry of the same chain. "shared": the last shared entry that a private
-	// entry follows. "container": the container's preceding entry. "reference": the offer, hold or handoff
-	// that a custody entry resolves or corrects.
+	// entry follows. "container": the container's preceding entry. "reference": the offer, request, hold or move
+	// that a custody entry resolves, corrects or retracts.
 	Relation      string `protobuf:"bytes,1,opt,name=relation,proto3" json:"relation,omitempty"`
 	Position      string `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -864,6 +891,8 @@ func (x *EntryPage) GetNodePosition() string {
 type GetHistoryRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Container string                 `protobuf:"bytes,1,opt,name=container,proto3" json:"container,omitempty"`
+	// List the remarks beyond their senders' allowances instead of the history.
+	ExcessRemarks bool `protobuf:"varint,2,opt,name=excess_remarks,json=excessRemarks,proto3" json:"excess_remarks,omitempty"`
 	// Default 100, at most 10,000.
 	PageSize        uint32 `protobuf:"varint,12,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken       string `protobuf:"bytes,13,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
@@ -910,6 +939,13 @@ func (x *GetHistoryRequest) GetContainer() string {
 	return ""
 }
 
+func (x *GetHistoryRequest) GetExcessRemarks() bool {
+	if x != nil {
+		return x.ExcessRemarks
+	}
+	return false
+}
+
 func (x *GetHistoryRequest) GetPageSize() uint32 {
 	if x != nil {
 		return x.PageSize
@@ -944,8 +980,10 @@ type GetHistoryResponse struct {
 	Entries []*Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Whether the container has remarks beyond their senders' allowances, which excess_remarks lists.
+	HasExcessRemarks bool `protobuf:"varint,3,opt,name=has_excess_remarks,json=hasExcessRemarks,proto3" json:"has_excess_remarks,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetHistoryResponse) Reset() {
@@ -992,13 +1030,22 @@ func (x *GetHistoryResponse) GetNextPageToken() string {
 	return ""
 }
 
+func (x *GetHistoryResponse) GetHasExcessRemarks() bool {
+	if x != nil {
+		return x.HasExcessRemarks
+	}
+	return false
+}
+
 type GetHolderRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Container string                 `protobuf:"bytes,1,opt,name=container,proto3" json:"container,omitempty"`
-	// Compared with commit times, not with the event times that senders claim.
-	Time            *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
-	MinimumPosition string                 `protobuf:"bytes,14,opt,name=minimum_position,json=minimumPosition,proto3" json:"minimum_position,omitempty"`
-	Linearizable    bool                   `protobuf:"varint,15,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	// Compared with the event times as they stand after all corrections. An entry without one has its commit time.
+	Time *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	// Answer what the ledger said at time, from the entries that had committed by then.
+	ByCommitTime    bool   `protobuf:"varint,3,opt,name=by_commit_time,json=byCommitTime,proto3" json:"by_commit_time,omitempty"`
+	MinimumPosition string `protobuf:"bytes,14,opt,name=minimum_position,json=minimumPosition,proto3" json:"minimum_position,omitempty"`
+	Linearizable    bool   `protobuf:"varint,15,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1047,6 +1094,13 @@ func (x *GetHolderRequest) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *GetHolderRequest) GetByCommitTime() bool {
+	if x != nil {
+		return x.ByCommitTime
+	}
+	return false
+}
+
 func (x *GetHolderRequest) GetMinimumPosition() string {
 	if x != nil {
 		return x.MinimumPosition
@@ -1069,7 +1123,12 @@ type Holder struct {
 	// The container's version after entry.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// The last registration, transfer or annulment at that time.
-	Entry         *Entry `protobuf:"bytes,4,opt,name=entry,proto3" json:"entry,omitempty"`
+	Entry        *Entry `protobuf:"bytes,4,opt,name=entry,proto3" json:"entry,omitempty"`
+	OutsideParty string `protobuf:"bytes,5,opt,name=outside_party,json=outsideParty,proto3" json:"outside_party,omitempty"`
+	// Whether the container was with an outside party, also if the node's company cannot read its name.
+	WithOutsideParty bool `protobuf:"varint,6,opt,name=with_outside_party,json=withOutsideParty,proto3" json:"with_outside_party,omitempty"`
+	// The access to outside_party.
+	DetailsAccess DetailsAccess `protobuf:"varint,7,opt,name=details_access,json=detailsAccess,proto3,enum=nerova.v1.DetailsAccess" json:"details_access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1132,14 +1191,37 @@ func (x *Holder) GetEntry() *Entry {
 	return nil
 }
 
+func (x *Holder) GetOutsideParty() string {
+	if x != nil {
+		return x.OutsideParty
+	}
+	return ""
+}
+
+func (x *Holder) GetWithOutsideParty() bool {
+	if x != nil {
+		return x.WithOutsideParty
+	}
+	return false
+}
+
+func (x *Holder) GetDetailsAccess() DetailsAccess {
+	if x != nil {
+		return x.DetailsAccess
+	}
+	return DetailsAccess_DETAILS_ACCESS_UNSPECIFIED
+}
+
 type GetReceiptRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The position of the entry to prove. Set either this or container.
 	Position string `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	// The container whose whole history to prove. If that exceeds a receipt, only its holder changes are proved.
-	Container       string `protobuf:"bytes,2,opt,name=container,proto3" json:"container,omitempty"`
-	MinimumPosition string `protobuf:"bytes,14,opt,name=minimum_position,json=minimumPosition,proto3" json:"minimum_position,omitempty"`
-	Linearizable    bool   `protobuf:"varint,15,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	Container string `protobuf:"bytes,2,opt,name=container,proto3" json:"container,omitempty"`
+	// The positions of the entries whose encrypted details the receipt discloses, or "all" for every readable one.
+	Disclose        []string `protobuf:"bytes,3,rep,name=disclose,proto3" json:"disclose,omitempty"`
+	MinimumPosition string   `protobuf:"bytes,14,opt,name=minimum_position,json=minimumPosition,proto3" json:"minimum_position,omitempty"`
+	Linearizable    bool     `protobuf:"varint,15,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1186,6 +1268,13 @@ func (x *GetReceiptRequest) GetContainer() string {
 		return x.Container
 	}
 	return ""
+}
+
+func (x *GetReceiptRequest) GetDisclose() []string {
+	if x != nil {
+		return x.Disclose
+	}
+	return nil
 }
 
 func (x *GetReceiptRequest) GetMinimumPosition() string {
@@ -1251,7 +1340,7 @@ var File_nerova_v1_entry_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x15nerova/v1/entry.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1bnerova/v1/transaction.proto\"\xa7\x04\n" +
+	"\x15nerova/v1/entry.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\xd7\x05\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.nerova.v1.EntryKindR\x04kind\x12\x16\n" +
@@ -1265,7 +1354,10 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\x13anchor_batch_number\x18\n" +
 	" \x01(\x04H\x01R\x11anchorBatchNumber\x88\x01\x01\x12\x14\n" +
 	"\x05giver\x18\r \x01(\tR\x05giver\x12\x1a\n" +
-	"\breceiver\x18\x0e \x01(\tR\breceiver\x12%\n" +
+	"\breceiver\x18\x0e \x01(\tR\breceiver\x12?\n" +
+	"\x0edetails_access\x18\x14 \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\x12,\n" +
+	"\x12with_outside_party\x18\x15 \x01(\bR\x10withOutsideParty\x12?\n" +
+	"\x0ecustody_status\x18\x16 \x01(\v2\x18.nerova.v1.CustodyStatusR\rcustodyStatus\x12%\n" +
 	"\x05links\x18\v \x03(\v2\x0f.nerova.v1.LinkR\x05links\x12\x10\n" +
 	"\x03raw\x18\f \x01(\fR\x03rawB\t\n" +
 	"\a_configB\x16\n" +
@@ -1313,30 +1405,37 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x10.nerova.v1.EntryR\aentries\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x15\n" +
 	"\x06at_end\x18\x03 \x01(\bR\x05atEnd\x12#\n" +
-	"\rnode_position\x18\x04 \x01(\tR\fnodePosition\"\xbc\x01\n" +
+	"\rnode_position\x18\x04 \x01(\tR\fnodePosition\"\xe3\x01\n" +
 	"\x11GetHistoryRequest\x12\x1c\n" +
-	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12\x1b\n" +
+	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12%\n" +
+	"\x0eexcess_remarks\x18\x02 \x01(\bR\rexcessRemarks\x12\x1b\n" +
 	"\tpage_size\x18\f \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\r \x01(\tR\tpageToken\x12)\n" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
-	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"h\n" +
+	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\x96\x01\n" +
 	"\x12GetHistoryResponse\x12*\n" +
 	"\aentries\x18\x01 \x03(\v2\x10.nerova.v1.EntryR\aentries\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xaf\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12,\n" +
+	"\x12has_excess_remarks\x18\x03 \x01(\bR\x10hasExcessRemarks\"\xd5\x01\n" +
 	"\x10GetHolderRequest\x12\x1c\n" +
 	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12.\n" +
-	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12)\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12$\n" +
+	"\x0eby_commit_time\x18\x03 \x01(\bR\fbyCommitTime\x12)\n" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
-	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\x80\x01\n" +
+	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\x94\x02\n" +
 	"\x06Holder\x12\x1c\n" +
 	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12&\n" +
-	"\x05entry\x18\x04 \x01(\v2\x10.nerova.v1.EntryR\x05entry\"\x9c\x01\n" +
+	"\x05entry\x18\x04 \x01(\v2\x10.nerova.v1.EntryR\x05entry\x12#\n" +
+	"\routside_party\x18\x05 \x01(\tR\foutsideParty\x12,\n" +
+	"\x12with_outside_party\x18\x06 \x01(\bR\x10withOutsideParty\x12?\n" +
+	"\x0edetails_access\x18\a \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\"\xb8\x01\n" +
 	"\x11GetReceiptRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12\x1c\n" +
-	"\tcontainer\x18\x02 \x01(\tR\tcontainer\x12)\n" +
+	"\tcontainer\x18\x02 \x01(\tR\tcontainer\x12\x1a\n" +
+	"\bdisclose\x18\x03 \x03(\tR\bdisclose\x12)\n" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
 	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"%\n" +
 	"\aReceipt\x12\x1a\n" +
@@ -1393,6 +1492,8 @@ var file_nerova_v1_entry_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
 	(*Transaction)(nil),           // 18: nerova.v1.Transaction
 	(*Result)(nil),                // 19: nerova.v1.Result
+	(DetailsAccess)(0),            // 20: nerova.v1.DetailsAccess
+	(*CustodyStatus)(nil),         // 21: nerova.v1.CustodyStatus
 }
 var file_nerova_v1_entry_proto_depIdxs = []int32{
 	0,  // 0: nerova.v1.Entry.kind:type_name -> nerova.v1.EntryKind
@@ -1401,19 +1502,22 @@ var file_nerova_v1_entry_proto_depIdxs = []int32{
 	19, // 3: nerova.v1.Entry.result:type_name -> nerova.v1.Result
 	4,  // 4: nerova.v1.Entry.slot:type_name -> nerova.v1.Slot
 	6,  // 5: nerova.v1.Entry.weave:type_name -> nerova.v1.Weave
-	3,  // 6: nerova.v1.Entry.links:type_name -> nerova.v1.Link
-	5,  // 7: nerova.v1.Slot.batches:type_name -> nerova.v1.Batch
-	1,  // 8: nerova.v1.ListEntriesRequest.view:type_name -> nerova.v1.View
-	1,  // 9: nerova.v1.WatchRequest.view:type_name -> nerova.v1.View
-	2,  // 10: nerova.v1.EntryPage.entries:type_name -> nerova.v1.Entry
-	2,  // 11: nerova.v1.GetHistoryResponse.entries:type_name -> nerova.v1.Entry
-	17, // 12: nerova.v1.GetHolderRequest.time:type_name -> google.protobuf.Timestamp
-	2,  // 13: nerova.v1.Holder.entry:type_name -> nerova.v1.Entry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	20, // 6: nerova.v1.Entry.details_access:type_name -> nerova.v1.DetailsAccess
+	21, // 7: nerova.v1.Entry.custody_status:type_name -> nerova.v1.CustodyStatus
+	3,  // 8: nerova.v1.Entry.links:type_name -> nerova.v1.Link
+	5,  // 9: nerova.v1.Slot.batches:type_name -> nerova.v1.Batch
+	1,  // 10: nerova.v1.ListEntriesRequest.view:type_name -> nerova.v1.View
+	1,  // 11: nerova.v1.WatchRequest.view:type_name -> nerova.v1.View
+	2,  // 12: nerova.v1.EntryPage.entries:type_name -> nerova.v1.Entry
+	2,  // 13: nerova.v1.GetHistoryResponse.entries:type_name -> nerova.v1.Entry
+	17, // 14: nerova.v1.GetHolderRequest.time:type_name -> google.protobuf.Timestamp
+	2,  // 15: nerova.v1.Holder.entry:type_name -> nerova.v1.Entry
+	20, // 16: nerova.v1.Holder.details_access:type_name -> nerova.v1.DetailsAccess
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_entry_proto_init() }
@@ -1421,6 +1525,7 @@ func file_nerova_v1_entry_proto_init() {
 	if File_nerova_v1_entry_proto != nil {
 		return
 	}
+	file_nerova_v1_custody_proto_init()
 	file_nerova_v1_transaction_proto_init()
 	file_nerova_v1_entry_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}

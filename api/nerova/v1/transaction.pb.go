@@ -77,7 +77,7 @@ func (Status) EnumDescriptor() ([]byte, []int) {
 }
 
 // Transaction is one operation. put, delete and update are private: they never leave the company. The
-// others are shared: every member sees all of their fields, also if they are rejected.
+// others are shared: every member sees them, also if they are rejected, except for custody's encrypted details.
 type Transaction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -100,6 +100,8 @@ type Transaction struct {
 	//	*Transaction_ConfirmCorrection
 	//	*Transaction_DeclineCorrection
 	//	*Transaction_Annul
+	//	*Transaction_Receive
+	//	*Transaction_Retract
 	//	*Transaction_Propose
 	//	*Transaction_Approve
 	//	*Transaction_Withdraw
@@ -308,6 +310,24 @@ func (x *Transaction) GetAnnul() *CustodyOperation {
 	return nil
 }
 
+func (x *Transaction) GetReceive() *CustodyOperation {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_Receive); ok {
+			return x.Receive
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetRetract() *CustodyOperation {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_Retract); ok {
+			return x.Retract
+		}
+	}
+	return nil
+}
+
 func (x *Transaction) GetPropose() *GovernanceOperation {
 	if x != nil {
 		if x, ok := x.Operation.(*Transaction_Propose); ok {
@@ -367,37 +387,38 @@ type Transaction_Register struct {
 
 type Transaction_Handoff struct {
 	// By the holder. Completes at once under the receiver's standing agreement, and is an offer otherwise.
-	// Needs to; takes expected_version, deadline and offer_expiry.
+	// Needs to; takes expected_version, deadline, offer_expiry and immediate.
 	Handoff *CustodyOperation `protobuf:"bytes,5,opt,name=handoff,proto3,oneof"`
 }
 
 type Transaction_Accept struct {
-	// By the receiver of the open offer. Takes expected_version and deadline.
+	// By the receiver of the open offer, or by the holder for the request of company, which is optional if there is
+	// only one. Takes expected_version and deadline.
 	Accept *CustodyOperation `protobuf:"bytes,6,opt,name=accept,proto3,oneof"`
 }
 
 type Transaction_Decline struct {
-	// By the receiver of the open offer. Takes expected_version.
+	// By the company that could accept. Takes company and expected_version.
 	Decline *CustodyOperation `protobuf:"bytes,7,opt,name=decline,proto3,oneof"`
 }
 
 type Transaction_Cancel struct {
-	// By the holder, to withdraw its offer. Takes expected_version.
+	// By the holder, to withdraw its offer, or by the sender of a request. Takes expected_version.
 	Cancel *CustodyOperation `protobuf:"bytes,8,opt,name=cancel,proto3,oneof"`
 }
 
 type Transaction_Agree struct {
-	// Lets company hand containers to the sender with no offer. Takes company only.
+	// Lets company hand containers to the sender with no offer. Takes company and receiver_reports only.
 	Agree *CustodyOperation `protobuf:"bytes,9,opt,name=agree,proto3,oneof"`
 }
 
 type Transaction_Revoke struct {
-	// Ends the sender's standing agreement to receive from company. Takes company only.
+	// Ends the sender's standing agreement with company. Takes company and receiver_reports only.
 	Revoke *CustodyOperation `protobuf:"bytes,10,opt,name=revoke,proto3,oneof"`
 }
 
 type Transaction_Hold struct {
-	// By a customs company. Blocks handoffs; remark is the reason.
+	// By a customs company. Stops the container from leaving; remark is the reason. Takes hold_scope.
 	Hold *CustodyOperation `protobuf:"bytes,11,opt,name=hold,proto3,oneof"`
 }
 
@@ -417,8 +438,9 @@ type Transaction_Movement struct {
 }
 
 type Transaction_Correct struct {
-	// Proposes that the event fields replace those of the handoff at reference, whose other party is
-	// company. Both are optional for the latest handoff, which reverse also undoes.
+	// Proposes to the other party of the handoff at reference that the given event fields replace its own. The
+	// default is the latest handoff, which reverse also undoes. The sender's own registration, movement or remark
+	// is corrected at once.
 	Correct *CustodyOperation `protobuf:"bytes,15,opt,name=correct,proto3,oneof"`
 }
 
@@ -433,8 +455,20 @@ type Transaction_DeclineCorrection struct {
 }
 
 type Transaction_Annul struct {
-	// Approves annulling a claim that was never handed off, or whose holder has left. It takes n - f approvals.
+	// Approves annulling a false registration, which leaves no holder. It takes n - f approvals.
 	Annul *CustodyOperation `protobuf:"bytes,18,opt,name=annul,proto3,oneof"`
+}
+
+type Transaction_Receive struct {
+	// Reports that the sender received the container. Completes at once under the holder's standing agreement or
+	// open offer, and is a request otherwise. Takes company, which must then be the holder, expected_version,
+	// deadline, offer_expiry and immediate.
+	Receive *CustodyOperation `protobuf:"bytes,19,opt,name=receive,proto3,oneof"`
+}
+
+type Transaction_Retract struct {
+	// Withdraws the sender's own movement or remark at reference.
+	Retract *CustodyOperation `protobuf:"bytes,20,opt,name=retract,proto3,oneof"`
 }
 
 type Transaction_Propose struct {
@@ -491,6 +525,10 @@ func (*Transaction_ConfirmCorrection) isTransaction_Operation() {}
 func (*Transaction_DeclineCorrection) isTransaction_Operation() {}
 
 func (*Transaction_Annul) isTransaction_Operation() {}
+
+func (*Transaction_Receive) isTransaction_Operation() {}
+
+func (*Transaction_Retract) isTransaction_Operation() {}
 
 func (*Transaction_Propose) isTransaction_Operation() {}
 
@@ -685,7 +723,8 @@ var File_nerova_v1_transaction_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x1bnerova/v1/transaction.proto\x12\tnerova.v1\x1a\x17nerova/v1/custody.proto\x1a\x1anerova/v1/governance.proto\x1a\x17nerova/v1/records.proto\"\xec\t\n" +
+	"\x1bnerova/v1/transaction.proto\x12\tnerova.v1\x1a\x17nerova/v1/custody.proto\x1a\x1anerova/v1/governance.proto\x1a\x17nerova/v1/records.proto\"\xde\n" +
+	"\n" +
 	"\vTransaction\x12\"\n" +
 	"\x03put\x18\x01 \x01(\v2\x0e.nerova.v1.PutH\x00R\x03put\x12+\n" +
 	"\x06delete\x18\x02 \x01(\v2\x11.nerova.v1.DeleteH\x00R\x06delete\x12+\n" +
@@ -705,7 +744,9 @@ const file_nerova_v1_transaction_proto_rawDesc = "" +
 	"\acorrect\x18\x0f \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\acorrect\x12L\n" +
 	"\x12confirm_correction\x18\x10 \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\x11confirmCorrection\x12L\n" +
 	"\x12decline_correction\x18\x11 \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\x11declineCorrection\x123\n" +
-	"\x05annul\x18\x12 \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\x05annul\x12:\n" +
+	"\x05annul\x18\x12 \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\x05annul\x127\n" +
+	"\areceive\x18\x13 \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\areceive\x127\n" +
+	"\aretract\x18\x14 \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\aretract\x12:\n" +
 	"\apropose\x18\x1e \x01(\v2\x1e.nerova.v1.GovernanceOperationH\x00R\apropose\x12:\n" +
 	"\aapprove\x18\x1f \x01(\v2\x1e.nerova.v1.GovernanceOperationH\x00R\aapprove\x12<\n" +
 	"\bwithdraw\x18  \x01(\v2\x1e.nerova.v1.GovernanceOperationH\x00R\bwithdraw\x12-\n" +
@@ -776,17 +817,19 @@ var file_nerova_v1_transaction_proto_depIdxs = []int32{
 	7,  // 15: nerova.v1.Transaction.confirm_correction:type_name -> nerova.v1.CustodyOperation
 	7,  // 16: nerova.v1.Transaction.decline_correction:type_name -> nerova.v1.CustodyOperation
 	7,  // 17: nerova.v1.Transaction.annul:type_name -> nerova.v1.CustodyOperation
-	8,  // 18: nerova.v1.Transaction.propose:type_name -> nerova.v1.GovernanceOperation
-	8,  // 19: nerova.v1.Transaction.approve:type_name -> nerova.v1.GovernanceOperation
-	8,  // 20: nerova.v1.Transaction.withdraw:type_name -> nerova.v1.GovernanceOperation
-	2,  // 21: nerova.v1.Transaction.call:type_name -> nerova.v1.ContractCall
-	0,  // 22: nerova.v1.Result.status:type_name -> nerova.v1.Status
-	9,  // 23: nerova.v1.Result.approvals:type_name -> nerova.v1.Approvals
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	7,  // 18: nerova.v1.Transaction.receive:type_name -> nerova.v1.CustodyOperation
+	7,  // 19: nerova.v1.Transaction.retract:type_name -> nerova.v1.CustodyOperation
+	8,  // 20: nerova.v1.Transaction.propose:type_name -> nerova.v1.GovernanceOperation
+	8,  // 21: nerova.v1.Transaction.approve:type_name -> nerova.v1.GovernanceOperation
+	8,  // 22: nerova.v1.Transaction.withdraw:type_name -> nerova.v1.GovernanceOperation
+	2,  // 23: nerova.v1.Transaction.call:type_name -> nerova.v1.ContractCall
+	0,  // 24: nerova.v1.Result.status:type_name -> nerova.v1.Status
+	9,  // 25: nerova.v1.Result.approvals:type_name -> nerova.v1.Approvals
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_transaction_proto_init() }
@@ -816,6 +859,8 @@ func file_nerova_v1_transaction_proto_init() {
 		(*Transaction_ConfirmCorrection)(nil),
 		(*Transaction_DeclineCorrection)(nil),
 		(*Transaction_Annul)(nil),
+		(*Transaction_Receive)(nil),
+		(*Transaction_Retract)(nil),
 		(*Transaction_Propose)(nil),
 		(*Transaction_Approve)(nil),
 		(*Transaction_Withdraw)(nil),

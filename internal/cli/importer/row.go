@@ -233,7 +233,9 @@ func (r *runner) submitRow(ctx context.Context, row *Row, version uint64) (RowRe
 	transaction := client.Register(row.Arguments)
 	if r.mode == ModeHandoff {
 		arguments := proto.CloneOf(row.Arguments)
-		arguments.ExpectedVersion = version
+		if version != 0 {
+			arguments.ExpectedVersion = &version
+		}
 		transaction = client.Handoff(arguments)
 	}
 	outcome, err := r.client.Start(ctx, transaction).Wait()

@@ -189,11 +189,14 @@ func describeRecordsOperation(operation records.Operation) *nerovav1.Transaction
 func describeCustodyOperation(operation *custody.Operation) *nerovav1.Transaction {
 	event := &operation.Event
 	arguments := &nerovav1.CustodyOperation{
-		Container: operation.Container, Company: operation.Company, ExpectedVersion: operation.ExpectedVersion,
+		Container: operation.Container, Company: operation.Company,
 		EventType: event.Type, Location: event.Location, Load: loadNames[event.Load], Seals: event.Seals,
 		Remark: event.Remark, OutsideParty: event.OutsideParty,
 		Deadline: newTimestamp(operation.Deadline), OfferExpiry: newTimestamp(operation.OfferExpiry),
 		AsMarked: operation.AsMarked, Reverse: operation.Reverse,
+	}
+	if operation.ExpectedVersion != 0 {
+		arguments.ExpectedVersion = new(operation.ExpectedVersion)
 	}
 	if operation.Kind == custody.KindHandoff {
 		arguments.To, arguments.Company = operation.Company, ""

@@ -135,6 +135,8 @@ func appendCustody(buffer []byte, kind custody.Kind, arguments *nerovav1.Custody
 		return nil, errors.New(`handoff names its receiver in the field "to"`)
 	case !isHandoff && arguments.To != "":
 		return nil, fmt.Errorf(`%s does not take the field "to"`, kind)
+	case arguments.ExpectedVersion != nil && *arguments.ExpectedVersion == 0:
+		return nil, errors.New("expected_version is 0, but a container's first version is 1; omit it for no condition")
 	}
 	event, eventErr := parseEvent(arguments)
 	deadline, deadlineErr := parseTimestamp("deadline", arguments.Deadline)
@@ -145,7 +147,7 @@ func appendCustody(buffer []byte, kind custody.Kind, arguments *nerovav1.Custody
 	}
 	return custody.Operation{
 		Kind: kind, Container: arguments.Container, Company: normalizeCompanyName(cmp.Or(arguments.To, arguments.Company)),
-		ExpectedVersion: arguments.ExpectedVersion, Deadline: deadline, OfferExpiry: offerExpiry, Reference: reference,
+		ExpectedVersion: arguments.GetExpectedVersion(), Deadline: deadline, OfferExpiry: offerExpiry, Reference: reference,
 		AsMarked: arguments.AsMarked, Reverse: arguments.Reverse, Event: event,
 	}.Append(buffer)
 }

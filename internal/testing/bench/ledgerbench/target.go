@@ -163,8 +163,12 @@ func (t *target) buildTransaction(request *bench.Request) *nerovav1.Transaction 
 		return client.Register(&client.Custody{Container: request.Key})
 	}
 	if request.Kind == bench.KindHandoff {
+		var expectedVersion *uint64
+		if request.ExpectedVersion != 0 {
+			expectedVersion = new(request.ExpectedVersion)
+		}
 		return client.Handoff(&client.Custody{
-			Container: request.Key, To: t.names[request.Receiver], ExpectedVersion: request.ExpectedVersion,
+			Container: request.Key, To: t.names[request.Receiver], ExpectedVersion: expectedVersion,
 			EventType: eventTypes[request.Seal%4], EventTime: t.formatEventTime(request.Time), Location: bench.Locations[request.Seal/4%16],
 			Load: "laden", Seals: []string{strconv.FormatUint(uint64(request.Seal), 10)},
 		})
@@ -238,7 +242,7 @@ func (t *target) ScanChain(ctx context.Context, company int, isShared bool, afte
 				seal, _ := strconv.ParseUint(strings.Join(handoff.Seals, ""), 10, 32) // Another client's seal need not be a number.
 				write = bench.Request{
 					Kind: bench.KindHandoff, Company: t.findCompany(entry.Origin), Key: handoff.Container,
-					ExpectedVersion: handoff.ExpectedVersion, Receiver: t.findCompany(handoff.To), Seal: uint32(seal),
+					ExpectedVersion: handoff.GetExpectedVersion(), Receiver: t.findCompany(handoff.To), Seal: uint32(seal),
 				}
 			} else {
 				continue
