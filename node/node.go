@@ -62,8 +62,7 @@ type node struct {
 
 	leadership leadership
 	// agent is nil unless this node leads.
-	agent      atomic.Pointer[agent.Runner]
-	isDraining atomic.Bool
+	agent atomic.Pointer[agent.Runner]
 }
 
 // Run runs a node until ctx ends, and then stops it gracefully. It returns an
@@ -120,7 +119,7 @@ func (n *node) run(ctx context.Context) (err error) {
 		n.drain()
 	case <-n.ctx.Done():
 	}
-	n.service.SetUnavailable("it is stopping")
+	n.service.Stop("it is stopping")
 	n.service.AbandonRequests()
 	stopParts()
 	if err := n.group.Wait(); err != nil {
@@ -192,7 +191,8 @@ func (n *node) openLedger() (err error) {
 		RequestWindow: requestWindow, MinInterval: time.Duration(n.config.MinCommitInterval), Logger: n.logger,
 	})
 	n.service = service.New(service.Options{
-		Contracts: n.contracts, RequestWindow: requestWindow, SendToLeader: n.sendToLeader, CheckWritable: n.checkWritable,
+		NodeName: n.config.Name, Contracts: n.contracts, RequestWindow: requestWindow,
+		Send: n.sendRequests, CheckWritable: n.checkDiskSpace,
 		ReadIndex: func(ctx context.Context) (uint64, error) { return n.log.ReadIndex(ctx) },
 	})
 	if n.replica, err = n.openReplica(n.openMaintenance(), n.service.IsAwaited); err != nil {

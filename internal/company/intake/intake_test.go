@@ -112,7 +112,7 @@ func TestQueueIsBoundedAndEndsWithTheTerm(t *testing.T) {
 func TestMinIntervalDelaysAnEntryAfterABurst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		intake, entries := newLeader()
-		intake.options.MinInterval = 5 * minEntryInterval
+		intake.core.MinInterval = 5 * minEntryInterval
 		for range burstCount + 1 {
 			intake.AddRequest(makeRequest(contract.Private, "id", 0))
 			intake.HandleApplied()

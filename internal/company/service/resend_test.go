@@ -45,7 +45,7 @@ func TestResentCopyDoesNotRunAfterItsIDIsForgotten(t *testing.T) {
 	h := newHarness(t)
 	h.elapsed = 2 * time.Hour // twice the window
 	answers := h.submit("named", h.makePut(nil), time.Minute)
-	h.service.HandleLeaderChange()
+	h.changeLeader("node1")
 	copies := h.takeSent()
 	require.Len(t, copies, 2)
 	size := h.commit(copies[0]).Progress.PrivateSize
@@ -56,4 +56,44 @@ func TestResentCopyDoesNotRunAfterItsIDIsForgotten(t *testing.T) {
 	answers = h.submit("named", h.makePut(nil), time.Minute)
 	h.commit(h.takeSent()...)
 	require.Equal(t, size, (<-answers).First.Index, "a new call may use a forgotten id")
+}
+
+func TestResendKeepsTheOrderOfSubmission(t *testing.T) {
+	h := newHarness(t)
+	var answers []chan answer
+	for index, timeout := range []time.Duration{time.Hour, time.Minute, 2 * time.Hour, time.Minute / 2} {
+		if index == 2 {
+			h.changeLeader("")
+		}
+		answers = append(answers, h.submit(strconv.Itoa(index), h.makePut(nil), timeout))
+	}
+	h.takeSent()
+	firstIndex := h.service.GetProgress().PrivateSize
+	h.changeLeader("node1")
+	h.commit(h.takeSent()...)
+	for offset, received := range answers {
+		require.Equal(t, firstIndex+uint64(offset), (<-received).First.Index)
+	}
+}
+
+func TestBusyFollowerSendsOneMessageForEachInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t)
+		h.changeLeader("node2")
+		var answers []chan answer
+		for index := range 20 {
+			answers = append(answers, h.submit(strconv.Itoa(index), h.makePut(nil), time.Minute))
+		}
+		first := h.takeSent()
+		require.Len(t, first, 1, "an idle follower sends at once")
+		time.Sleep(time.Millisecond)
+		synctest.Wait()
+		rest := h.takeSent()
+		require.Len(t, rest, 1)
+		h.commit(first[0], rest[0])
+		for _, received := range answers {
+			require.Len(t, (<-received).Outcomes, 1)
+		}
+		time.Sleep(time.Second)
+	})
 }

@@ -1,5 +1,7 @@
 // Package service is what one node offers its company's clients, apart from any
 // wire protocol: writes with their outcomes, and reads of the node's own prefix.
+//
+// Core is the passive state of the writes. Service drives it, and serves the reads.
 package service
 
 import (
@@ -10,8 +12,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -37,11 +41,12 @@ var (
 
 // Options configure a Service.
 type Options struct {
+	NodeName      string
 	Contracts     execution.Registry
 	RequestWindow time.Duration
-	// SendToLeader passes a request record to the company's leader without
-	// blocking. The record may be lost.
-	SendToLeader func(record []byte)
+	// Send passes a message to the intake of leader, which may be this node, without
+	// blocking. The message may be lost.
+	Send func(leader string, message []byte)
 	// ReadIndex returns a log index that covers everything committed before the call.
 	ReadIndex func(context.Context) (uint64, error)
 	// CheckWritable returns an error that wraps ErrOverloaded or ErrUnavailable
@@ -55,21 +60,26 @@ type Service struct {
 	replica  *replica.Replica
 	progress atomic.Pointer[replica.Progress]
 	// certifiedSize is the highest argument of HandleCertified.
-	certifiedSize atomic.Uint64
-	// unavailable holds the reason why the node does not serve, or nil.
-	unavailable atomic.Pointer[error]
+	certifiedSize  atomic.Uint64
+	submittedCount atomic.Uint64
+	// view is a copy of the core's, for readers that take no lock.
+	view atomic.Pointer[View]
 
 	changeMutex sync.Mutex
 	changed     chan struct{}
 
-	pending pendingRequests
+	mutex sync.Mutex
+	core  *Core
+	timer *timing.DeadlineTimer
+	// isSending reports that a dispatch is being sent without the mutex.
+	isSending bool
 }
 
-// New returns a Service that is unavailable until Attach and SetAvailable.
+// New returns a Service that is unavailable until Attach and HandleStatus.
 func New(options Options) *Service {
-	service := &Service{options: options}
-	service.pending.init()
-	service.SetUnavailable("it is starting")
+	service := &Service{options: options, core: NewCore(options.NodeName, time.Now())}
+	service.timer = timing.NewDeadlineTimer(service.handleDeadline)
+	service.view.Store(new(service.core.View))
 	return service
 }
 
@@ -80,24 +90,35 @@ func (s *Service) Attach(attached *replica.Replica) error {
 	return s.HandleReload()
 }
 
-// SetUnavailable refuses new calls with reason. Writes in flight go on.
-func (s *Service) SetUnavailable(reason string) {
-	err := fmt.Errorf("%w: %s", ErrUnavailable, reason)
-	s.unavailable.Store(&err)
-	s.notifyChange()
+// HandleStatus takes each status of the company log; see Core.HandleStatus.
+func (s *Service) HandleStatus(status companylog.Status) {
+	s.updateView(func() { s.core.HandleStatus(time.Now(), status) })
 }
 
-// SetAvailable starts serving. The replica must have applied a read index that
-// was obtained since the node started or the replica was reloaded.
-func (s *Service) SetAvailable() { s.unavailable.Store(nil) }
+// Stop refuses new calls for good, with reason. Writes in flight go on.
+func (s *Service) Stop(reason string) { s.updateView(func() { s.core.Stop(reason) }) }
+
+func (s *Service) updateView(update func()) {
+	s.mutex.Lock()
+	defer s.unlockAndAnswer()
+	update()
+	s.view.Store(new(s.core.View))
+	s.notifyChange()
+	s.sendDispatch(time.Now())
+}
+
+// HandleConnected reports a new connection to the node called peer.
+func (s *Service) HandleConnected(peer string) {
+	s.mutex.Lock()
+	defer s.unlockAndAnswer()
+	s.core.HandleConnected(peer)
+}
+
+// GetView returns the node's view of its company, without taking a lock.
+func (s *Service) GetView() *View { return s.view.Load() }
 
 // CheckAvailable returns an error that wraps ErrUnavailable unless the node serves.
-func (s *Service) CheckAvailable() error {
-	if err := s.unavailable.Load(); err != nil {
-		return *err
-	}
-	return nil
-}
+func (s *Service) CheckAvailable() error { return s.GetView().CheckAvailable() }
 
 // GetContracts returns the contracts of the node.
 func (s *Service) GetContracts() execution.Registry { return s.options.Contracts }
@@ -111,7 +132,9 @@ func (s *Service) HandleApplied(output replica.Output) {
 	progress := output.Progress
 	s.progress.Store(&progress)
 	s.notifyChange()
-	s.settleRequests(output.Requests)
+	s.mutex.Lock()
+	defer s.unlockAndAnswer()
+	s.core.HandleApplied(time.Now(), &progress, output.Requests)
 }
 
 // HandleCertified answers the shared requests below sharedSize, whose verified
@@ -119,13 +142,15 @@ func (s *Service) HandleApplied(output replica.Output) {
 // goroutine at a time calls it.
 func (s *Service) HandleCertified(sharedSize uint64) {
 	s.certifiedSize.Store(max(sharedSize, s.certifiedSize.Load()))
-	s.settleRequests(nil)
+	s.mutex.Lock()
+	defer s.unlockAndAnswer()
+	s.core.HandleCertified(sharedSize)
 }
 
 // GetCertifiedSize returns how many shared entries of progress are known to have
 // a certificate, committed or not.
 func (s *Service) GetCertifiedSize(progress *replica.Progress) uint64 {
-	return max(progress.Certificate.Size, min(s.certifiedSize.Load(), progress.Applied.Size))
+	return getCertifiedSize(progress, s.certifiedSize.Load())
 }
 
 // WaitForCertificate waits until the committed certificate covers every shared
@@ -142,8 +167,11 @@ func (s *Service) HandleReload() error {
 	if err != nil {
 		return err
 	}
-	s.HandleApplied(replica.Output{Progress: progress})
-	s.resendRequests(func(*pendingRequest) bool { return true })
+	s.progress.Store(&progress)
+	s.notifyChange()
+	s.mutex.Lock()
+	defer s.unlockAndAnswer()
+	s.core.HandleReload(&progress)
 	return nil
 }
 

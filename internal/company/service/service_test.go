@@ -15,6 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
+	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
@@ -45,7 +46,7 @@ func newCompanyHarness(t *testing.T, company string) *harness {
 	h := &harness{T: t}
 	contracts, err := execution.NewRegistry(records.Contract{}, custody.Contract{})
 	require.NoError(t, err)
-	h.service = service.New(service.Options{Contracts: contracts, RequestWindow: time.Hour, SendToLeader: func(record []byte) {
+	h.service = service.New(service.Options{NodeName: "node1", Contracts: contracts, RequestWindow: time.Hour, Send: func(_ string, record []byte) {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		h.sent = append(h.sent, record)
@@ -61,8 +62,12 @@ func newCompanyHarness(t *testing.T, company string) *harness {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, h.replica.Close()) })
 	require.NoError(t, h.service.Attach(h.replica))
-	h.service.SetAvailable()
+	h.changeLeader("node1")
 	return h
+}
+
+func (h *harness) changeLeader(name string) {
+	h.service.HandleStatus(companylog.Status{Leader: name, Term: h.service.GetView().Term + 1, Role: companylog.RoleFollower, IsReady: true})
 }
 
 func (h *harness) takeSent() (records [][]byte) {
@@ -146,7 +151,7 @@ func TestDroppedRequestIsSentToTheNextLeader(t *testing.T) {
 	h := newHarness(t)
 	answers := h.submit("a", h.makePut([]byte("1")), time.Hour)
 	h.takeSent()
-	h.service.HandleLeaderChange()
+	h.changeLeader("node1")
 	h.commit(h.takeSent()...)
 	require.True(t, (<-answers).Outcomes[0].IsCommitted())
 }

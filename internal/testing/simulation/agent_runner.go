@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/consensus/global"
-	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/evidence"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/testing/fault"
 	"github.com/nerova-freight/ledger/internal/testing/fault/byzantine"
 	"github.com/nerova-freight/ledger/ledger"
@@ -74,7 +74,7 @@ func (a *agentRunner) runStep() {
 	w.checkSuspensions(a)
 	if output.Record != nil {
 		if w.shouldDeliverRecord == nil || w.shouldDeliverRecord(a.node, output.Record) {
-			a.proposeEntry(output.Record)
+			a.intake.AddAgentRecord(output.Record, output.HasVote)
 		}
 		a.core.VerifyAhead()
 	}
@@ -82,8 +82,7 @@ func (a *agentRunner) runStep() {
 		a.sendFrame(frame)
 	}
 	if output.CertifiedSize > 0 {
-		a.certifiedSize = max(a.certifiedSize, output.CertifiedSize)
-		a.answerCalls(nil)
+		a.service.HandleCertified(output.CertifiedSize)
 	}
 	for _, read := range output.Reads {
 		a.scheduleSoon(func() {
@@ -95,8 +94,8 @@ func (a *agentRunner) runStep() {
 	}
 	for _, proof := range output.Evidence {
 		w.checkEvidence(a.company, proof)
-		record, _ := replica.EncodeRequest(contract.Shared, w.newRequestKey(), 0, []ledger.Transaction{{Contract: evidence.Name, Payload: proof.Encode()}})
-		a.queueRequest(record)
+		transactions := []ledger.Transaction{{Contract: evidence.Name, Payload: proof.Encode()}}
+		_ = a.submitCall(service.Request{ID: w.newRequestID(), Transactions: transactions}, func(service.Response, error) {})
 	}
 	a.stepTimer.arm(a.process, a.startedAt+output.Deadline, a.runStep)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/consensus/bft"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -160,38 +161,42 @@ func (w *world) checkShownSizes(p *process) {
 	p.shownSizes = sizes
 }
 
-func (w *world) checkAcknowledgement(p *process, call *call) {
+func (w *world) checkAcknowledgement(p *process, sent *request, response service.Response) {
+	firstIndex, count := response.First.Index, len(sent.Transactions)
+	if len(response.Outcomes) != count {
+		w.fail("P9: %s answers with %d outcomes, expected %d", p.name, len(response.Outcomes), count)
+	}
 	chain := &w.shared
-	if call.scope == contract.Private {
+	if sent.scope == contract.Private {
 		chain = &p.company.history.private
 	}
-	for offset, transaction := range call.transactions {
-		index := call.state.FirstIndex + uint64(offset)
+	for offset, transaction := range sent.Transactions {
+		index := firstIndex + uint64(offset)
 		if index >= uint64(len(chain.entries)) || !bytes.Equal(chain.entries[index].Transaction.Payload, transaction.Payload) {
 			w.fail("P9: %s answers with index %d, which does not hold the transaction", p.name, index)
 		}
 	}
-	if call.scope == contract.Private {
-		w.checkDurability(p, call)
+	if sent.scope == contract.Private {
+		w.checkDurability(p, firstIndex)
 		return
 	}
 	// A faulty company counts, since it may have signed.
 	holders := map[string]bool{}
 	for _, company := range w.companies {
-		if company.isFaulty || company.history.getSharedSize() >= call.state.FirstIndex+uint64(call.state.Count) {
+		if company.isFaulty || company.history.getSharedSize() >= firstIndex+uint64(count) {
 			holders[company.name] = true
 		}
 	}
-	config := w.configs[w.entryEpochs[call.state.FirstIndex]]
+	config := w.configs[w.entryEpochs[firstIndex]]
 	if quorum := len(config.Members) - config.FaultCount; len(holders) < quorum {
-		w.fail("P2: %s acknowledges shared index %d, which %d companies hold, expected %d", p.name, call.state.FirstIndex, len(holders), quorum)
+		w.fail("P2: %s acknowledges shared index %d, which %d companies hold, expected %d", p.name, firstIndex, len(holders), quorum)
 	}
 }
 
 // checkDurability searches the synced bytes of each disk for the log entry of a private request.
 // The damaged node counts, since it may have held the request.
-func (w *world) checkDurability(p *process, call *call) {
-	entry, diskCount := p.company.history.privateLogEntries[call.state.FirstIndex], 0
+func (w *world) checkDurability(p *process, firstIndex uint64) {
+	entry, diskCount := p.company.history.privateLogEntries[firstIndex], 0
 	for _, node := range p.company.nodes {
 		if node == p.company.damagedNode || node.flushedIndex >= entry.Index || w.searchLog(node.copyDisk(), entry.Data) {
 			diskCount++

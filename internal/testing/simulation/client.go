@@ -2,13 +2,12 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/records"
-	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -18,6 +17,7 @@ const (
 	// uniqueMarker precedes a number that only one transaction has.
 	uniqueMarker  = "transaction-"
 	retryInterval = 300 * time.Millisecond
+	callTimeout   = 10 * time.Second
 )
 
 // clients holds the requests of all companies.
@@ -30,19 +30,10 @@ type clients struct {
 
 // request is one request id, which its client retries until a node answers.
 type request struct {
-	company      *company
-	scope        contract.Scope
-	key          replica.RequestKey
-	transactions []ledger.Transaction
-	record       []byte
-	isAnswered   bool
-}
-
-// call is a request that one process has not yet answered.
-type call struct {
-	*request
-	// state is the last state that the log showed.
-	state replica.RequestState
+	service.Request
+	company    *company
+	scope      contract.Scope
+	isAnswered bool
 }
 
 // pendingRead is a linearizable read.
@@ -52,9 +43,9 @@ type pendingRead struct {
 	minimumIndex uint64
 }
 
-func (w *world) newRequestKey() replica.RequestKey {
+func (w *world) newRequestID() string {
 	w.idCount++
-	return replica.NewRequestKey(fmt.Sprintf("%s-request-%d;", privateMarker, w.idCount))
+	return fmt.Sprintf("%s-request-%d;", privateMarker, w.idCount)
 }
 
 func (w *world) newTransaction(contractName string, operation interface{ Encode() ([]byte, error) }) ledger.Transaction {
@@ -97,8 +88,10 @@ func (w *world) newRegistration() ledger.Transaction {
 
 // newRequest returns a request that is not yet sent.
 func (w *world) newRequest(company *company, transactions ...ledger.Transaction) *request {
-	created := &request{company: company, scope: w.contracts[transactions[0].Contract].Scope(), key: w.newRequestKey(), transactions: transactions}
-	created.record, _ = replica.EncodeRequest(created.scope, created.key, 0, transactions)
+	created := &request{
+		Request: service.Request{ID: w.newRequestID(), Transactions: transactions},
+		company: company, scope: w.contracts[transactions[0].Contract].Scope(),
+	}
 	if w.isResultPromised(created) {
 		w.unansweredCount++
 	}
@@ -130,58 +123,25 @@ func (n *node) submitRequest(submitted *request) {
 		return
 	}
 	p.schedule(meshLatency, func() {
-		if !p.isAvailable() {
-			return
-		}
-		if !p.isAwaited(submitted.key) {
-			p.calls = append(p.calls, &call{request: submitted})
-		}
-		p.sendToLeader(submitted.record)
+		// The client retries after a refusal.
+		_ = p.submitCall(submitted.Request, func(response service.Response, err error) {
+			p.world.requireSuccess(err, "P9: answer of "+p.name)
+			if !response.IsPending {
+				p.handleAcknowledgement(submitted, response)
+			}
+		})
 	})
 }
 
-func (p *process) sendToLeader(record []byte) {
-	if p.leader == p.name {
-		p.queueRequest(record)
-	} else if p.leader != "" {
-		p.sendOnMesh(p.company.findNode(p.leader), record, func(leader *process) { leader.queueRequest(record) })
+func (p *process) handleAcknowledgement(acknowledged *request, response service.Response) {
+	if w := p.world; !p.company.isFaulty {
+		w.checkAcknowledgement(p, acknowledged, response)
+		if !acknowledged.isAnswered && w.isResultPromised(acknowledged) {
+			w.unansweredCount--
+			w.statistics.RequestCount++
+		}
 	}
-}
-
-func (p *process) resendCalls() {
-	for _, call := range p.calls {
-		p.sendToLeader(call.record)
-	}
-}
-
-func (p *process) isAwaited(key replica.RequestKey) bool {
-	return slices.ContainsFunc(p.calls, func(call *call) bool { return call.key == key })
-}
-
-// answerCalls acknowledges a private request once it is applied, and a shared
-// one once a certificate covers it.
-func (p *process) answerCalls(events []replica.RequestEvent) {
-	w := p.world
-	p.calls = slices.DeleteFunc(p.calls, func(call *call) bool {
-		for _, event := range events {
-			if event.Key == call.key {
-				call.state = event.RequestState
-			}
-		}
-		end := call.state.FirstIndex + uint64(call.state.Count)
-		if call.state.Phase != replica.PhaseApplied || (call.scope == contract.Shared && end > max(p.progress.Certificate.Size, p.certifiedSize)) {
-			return false
-		}
-		if !p.company.isFaulty {
-			w.checkAcknowledgement(p, call)
-			if !call.isAnswered && w.isResultPromised(call.request) {
-				w.unansweredCount--
-				w.statistics.RequestCount++
-			}
-		}
-		call.isAnswered = true
-		return true
-	})
+	acknowledged.isAnswered = true
 }
 
 // startRead starts a linearizable read, unless the node is down.

@@ -131,7 +131,7 @@ func (c *company) findNode(name string) *node {
 func (c *company) findLeader() *node {
 	var leader *node
 	for _, node := range c.nodes {
-		if p := node.process; p != nil && !p.isPaused && p.agent != nil && (leader == nil || p.term > leader.process.term) {
+		if p := node.process; p != nil && !p.isPaused && p.agent != nil && (leader == nil || p.service.Term > leader.process.service.Term) {
 			leader = node
 		}
 	}

@@ -10,7 +10,9 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/intake"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/internal/storage/wal"
@@ -31,8 +33,6 @@ type process struct {
 	replica  *replica.Replica
 	status   companylog.Status
 	progress replica.Progress
-	// certifiedSize is the highest agent.Output.CertifiedSize.
-	certifiedSize uint64
 	// commitFlush is nil unless a flush has begun.
 	commitFlush func() error
 	tickTimer   timer
@@ -41,16 +41,17 @@ type process struct {
 	// deferred holds the events that came due during a pause.
 	deferred []func()
 
-	// leader and term follow status after a delay, as OnStatusChange does.
-	leader string
-	term   uint64
-	agent  *agentRunner
-	// queuedRequests holds the request records of the leader's next log entry.
-	queuedRequests []byte
+	// service and intake follow status after a delay, as OnStatusChange does.
+	service                   *service.Core
+	intake                    intake.Core
+	serviceTimer, intakeTimer timer
+	agent                     *agentRunner
 
-	calls []*call
 	reads []pendingRead
 }
+
+// getTime returns the monotonic clock.
+func (w *world) getTime() time.Time { return startTime.Add(w.now) }
 
 func (w *world) forkRandom() *rand.Rand { return rand.New(rand.NewPCG(w.random.Uint64(), 2)) }
 
@@ -61,10 +62,13 @@ func (n *node) startProcess() {
 		return
 	}
 	w, p := n.world, &process{node: n}
+	p.service = service.NewCore(n.name, w.getTime())
+	p.intake.RequestWindow = requestWindow
 	w.logger.Info("start", "node", n.name)
 	var err error
 	p.replica, err = replica.Open(replica.Options{
-		Company: n.company.name, Genesis: w.genesis.Config, Secret: n.company.secret, Contracts: w.contracts, IsAwaited: p.isAwaited,
+		Company: n.company.name, Genesis: w.genesis.Config, Secret: n.company.secret, Contracts: w.contracts,
+		IsAwaited: p.service.IsAwaited,
 		CheckEngine: func(config *consortium.Config) error {
 			return w.GlobalEngine.CheckBound(len(config.Members), config.FaultCount)
 		},
@@ -80,7 +84,7 @@ func (n *node) startProcess() {
 	p.loadProgress()
 	p.log, err = companylog.OpenCore(companylog.Options{
 		FS: n.disk, Directory: logDirectory, NodeName: n.name, Engine: w.LocalEngine, Network: p, StateMachine: p,
-		SyncCounter: n.counter, Now: func() time.Time { return startTime.Add(w.now) }, Random: w.forkRandom(),
+		SyncCounter: n.counter, Now: w.getTime, Random: w.forkRandom(),
 		Logger: w.logger.With("node", n.name), MaxRetainedBytes: 4 << 10,
 		WAL: wal.Options{SegmentBytes: 16 << 10, CacheBytes: 4 << 10, MaxFreeBytes: 32 << 10},
 	})
@@ -106,6 +110,7 @@ func (p *process) loadProgress() {
 	var err error
 	p.progress, err = p.replica.GetProgress()
 	p.world.requireSuccess(err, "read the progress of "+p.name)
+	p.service.HandleReload(new(p.progress))
 	p.flushedIndex = p.GetDurableIndex()
 }
 
@@ -118,6 +123,7 @@ func (p *process) schedule(delay time.Duration, run func()) {
 			p.deferred = append(p.deferred, run)
 		default:
 			run()
+			p.driveRequests()
 			p.driveLog()
 		}
 	})
@@ -181,53 +187,14 @@ func (p *process) driveLog() {
 	p.tickTimer.arm(p, p.log.GetDeadline().Sub(startTime), p.log.Tick)
 
 	previous := p.status
-	if p.status = p.log.GetStatus(); p.status.Leader != previous.Leader || p.status.Term != previous.Term {
-		p.scheduleSoon(p.followLeader)
+	p.status = p.log.GetStatus()
+	if p.status.Leader != previous.Leader || p.status.Term != previous.Term ||
+		p.status.IsReady != previous.IsReady || p.status.Role != previous.Role {
+		p.scheduleSoon(p.handleStatusChange)
 	}
 	p.answerReads()
 	if p.isAvailable() {
 		w.checkShownSizes(p)
-	}
-}
-
-func (p *process) isAvailable() bool {
-	return p.status.IsReady && p.status.Role != companylog.RoleRecovering
-}
-
-// followLeader starts and stops the agent, and resends unanswered requests.
-func (p *process) followLeader() {
-	if p.status.Leader == p.leader && (p.leader == "" || p.status.Term == p.term) {
-		return
-	}
-	p.leader, p.term, p.agent, p.queuedRequests = p.status.Leader, p.status.Term, nil, nil
-	if p.leader == p.name {
-		p.startAgent()
-	}
-	p.world.refreshConnections()
-	p.resendCalls()
-}
-
-// queueRequest adds a request record to the leader's next log entry.
-func (p *process) queueRequest(record []byte) {
-	if p.leader == p.name {
-		p.queuedRequests = append(p.queuedRequests, record...)
-		p.scheduleSoon(func() { p.proposeEntry(nil) })
-	}
-}
-
-// proposeEntry proposes the queued requests and agentRecord, which may be nil.
-// A refused entry is lost.
-func (p *process) proposeEntry(agentRecord []byte) {
-	if len(p.queuedRequests)+len(agentRecord) == 0 {
-		return
-	}
-	if agentRecord != nil {
-		agentRecord = replica.AppendAgentRecord(nil, agentRecord)
-	}
-	entry := replica.EncodeLogEntry(replica.Stamp{Time: p.getWallTime(), RequestWindow: requestWindow}, [][]byte{agentRecord, p.queuedRequests})
-	p.queuedRequests = nil
-	if err := p.log.Propose(entry); err != nil {
-		p.world.logger.Info("proposal refused", "node", p.name, "error", err)
 	}
 }
 
@@ -241,6 +208,9 @@ func (p *process) Send(to string, message []byte) {
 // Apply implements companylog.StateMachine.
 func (p *process) Apply(entries []companylog.Entry) error {
 	for _, entry := range entries {
+		if len(entry.Data) > 0 {
+			p.intake.HandleApplied(p.world.getTime())
+		}
 		output, err := p.replica.Apply(entry.Index, entry.Data)
 		if err != nil {
 			return err
@@ -250,7 +220,7 @@ func (p *process) Apply(entries []companylog.Entry) error {
 		if p.agent != nil {
 			p.agent.handleEvents(output.Agent)
 		}
-		p.answerCalls(output.Requests)
+		p.service.HandleApplied(p.world.getTime(), &output.Progress, output.Requests)
 	}
 	if p.commitFlush == nil && p.world.drawChance(p.world.flushPercent) {
 		p.commitFlush = p.replica.BeginFlush()
@@ -291,7 +261,6 @@ func (p *process) Restore(_ context.Context, minimumIndex uint64, sourceNodes []
 		p.finishFlush()
 		p.world.requireSuccess(p.replica.Reload(func() error { return copyStorage(source.copyDisk(), p.disk) }), "restore "+p.name)
 		p.loadProgress()
-		p.resendCalls()
 		p.world.statistics.RestoreCount++
 		return nil
 	}

@@ -2,9 +2,9 @@
 // clock, network and disks, so that a seed replays exactly.
 //
 // The company log with its engines, the agent with the global engines, the
-// replica with its contracts and storage, and the Byzantine interceptor are the
-// product's. This package replaces only what owns a goroutine or a socket: the
-// runners, the transports, request intake and the transfer of state files.
+// request path, the replica with its contracts and storage, and the Byzantine
+// interceptor are the product's. This package replaces only what owns a goroutine
+// or a socket: the runners, the transports and the transfer of state files.
 //
 // A checker verifies the safety promises after every event. Progress is
 // required once the faults have ended.

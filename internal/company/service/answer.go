@@ -1,0 +1,136 @@
+package service
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// Answer is the result of a Call.
+type Answer struct {
+	call     *Call
+	response Response
+	err      error
+	// needsOutcomes reports a repeated request, whose first outcomes are in the chain.
+	needsOutcomes bool
+}
+
+// Deliver calls the Done function of the call. For a repeated request, it first reads a chain of source.
+func (a Answer) Deliver(source *replica.Replica) {
+	if a.needsOutcomes {
+		a.call.Done(readFirstResponse(source, a.call), nil)
+	} else {
+		a.call.Done(a.response, a.err)
+	}
+}
+
+func readFirstResponse(source *replica.Replica, call *Call) (response Response) {
+	ctx, cancel := context.WithTimeout(context.Background(), call.remainingTime)
+	defer cancel()
+	err := source.Query(ctx, func(query *replica.Query) (err error) {
+		response, err = readResponse(query, call.event.RequestState)
+		return err
+	})
+	if err != nil {
+		return Response{IsPending: true} // The request was written, so this is no refusal.
+	}
+	return response
+}
+
+// TakeAnswers returns the answers since the previous call.
+func (c *Core) TakeAnswers() []Answer {
+	answers := c.answers
+	c.answers = nil
+	return answers
+}
+
+// HandleApplied takes the output of each log entry, in order.
+func (c *Core) HandleApplied(now time.Time, progress *replica.Progress, events []replica.RequestEvent) {
+	c.progress = progress
+	for _, event := range events {
+		for index, call := range c.callsByKey[event.Key] {
+			// The event is attributed to the oldest call: a later one's copy may still be queued.
+			if scope := &c.scopes[call.scope]; index == 0 && !call.isLogged() {
+				scope.lastLogTime, scope.lastLoggedSendTime = now, call.firstSendTime
+			}
+			if call.event.Phase != replica.PhaseApplied {
+				c.handleEvent(now, call, event)
+			}
+		}
+	}
+	c.answerCertifiedCalls()
+}
+
+func (c *Core) handleEvent(now time.Time, call *Call, event replica.RequestEvent) {
+	c.dispatcher.finishCall(call)
+	call.event = event
+	call.remainingTime = max(call.deadline.Sub(now), checkInterval)
+	switch {
+	case event.Phase == replica.PhaseExpired:
+		c.addAnswer(Answer{call: call, err: ErrRequestExpired})
+	case event.Digest != call.digest:
+		c.addAnswer(Answer{call: call, err: ErrRequestConflict})
+	case event.Phase != replica.PhaseApplied:
+	case event.Scope == contract.Private:
+		c.acknowledgeCall(call)
+	default:
+		c.uncertified = append(c.uncertified, call)
+	}
+}
+
+// HandleCertified answers the shared requests below sharedSize, whose verified
+// certificate the leader's agent holds, without waiting for its commit.
+func (c *Core) HandleCertified(sharedSize uint64) {
+	c.certifiedSize = max(c.certifiedSize, sharedSize)
+	c.answerCertifiedCalls()
+}
+
+func (c *Core) answerCertifiedCalls() {
+	certifiedSize := getCertifiedSize(c.progress, c.certifiedSize)
+	for _, call := range c.uncertified {
+		if !call.isAnswered && isFinal(call.event.RequestState, certifiedSize) {
+			c.acknowledgeCall(call)
+		}
+	}
+	c.uncertified = slices.DeleteFunc(c.uncertified, isAnswered)
+}
+
+func (c *Core) acknowledgeCall(call *Call) {
+	response := makeResponse(call.event.RequestState, call.event.Outcomes, c.progress)
+	c.addAnswer(Answer{call: call, response: response, needsOutcomes: response.Outcomes == nil})
+}
+
+// addAnswer queues answer, and releases what its call held.
+func (c *Core) addAnswer(answer Answer) {
+	call := answer.call
+	c.answers = append(c.answers, answer)
+	c.dispatcher.finishCall(call)
+	c.scopes[call.scope].pendingBytes -= len(call.record) + pendingOverheadBytes
+	call.isAnswered, call.record = true, nil
+	if siblings := c.callsByKey[call.key]; len(siblings) == 1 {
+		delete(c.callsByKey, call.key)
+	} else {
+		// HandleApplied may be iterating over siblings.
+		c.callsByKey[call.key] = slices.DeleteFunc(slices.Clone(siblings), isAnswered)
+	}
+}
+
+// getCertifiedSize returns how many shared entries of progress have a certificate, given that the agent
+// holds one for agentSize entries.
+func getCertifiedSize(progress *replica.Progress, agentSize uint64) uint64 {
+	return max(progress.Certificate.Size, min(agentSize, progress.Applied.Size))
+}
+
+// isFinal reports whether a request can be acknowledged.
+func isFinal(state replica.RequestState, certifiedSize uint64) bool {
+	return state.Phase == replica.PhaseApplied &&
+		(state.Scope == contract.Private || state.FirstIndex+uint64(state.Count) <= certifiedSize)
+}
+
+func makeResponse(state replica.RequestState, outcomes []ledger.Outcome, progress *replica.Progress) Response {
+	return Response{First: progress.GetPosition(state.Scope, state.FirstIndex), Outcomes: outcomes}
+}

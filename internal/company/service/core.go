@@ -1,0 +1,140 @@
+package service
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+)
+
+const (
+	// maxPendingBytes bounds the unanswered requests of each scope, so that
+	// stalled shared writes leave room for private ones.
+	maxPendingBytes = 32 << 20
+	// pendingOverheadBytes is charged for each request's bookkeeping.
+	pendingOverheadBytes = 512
+	// maxOutboxBytes and maxOutboxBatchCount bound the shared writes that wait
+	// for the other companies.
+	maxOutboxBytes      = 32 << 20
+	maxOutboxBatchCount = 20_000
+	// checkInterval is the resolution of timeouts.
+	checkInterval = 50 * time.Millisecond
+)
+
+// Core holds the unanswered writes of one node. It is passive: after each event, its driver sends
+// TakeDispatch, delivers TakeAnswers, and arranges a Tick at GetDeadline.
+type Core struct {
+	View
+	nodeName string
+	progress *replica.Progress
+	// certifiedSize is the highest argument of HandleCertified.
+	certifiedSize uint64
+
+	// calls is in the order of submission. Tick removes the answered ones.
+	calls      []*Call
+	callsByKey map[replica.RequestKey][]*Call
+	// uncertified holds the applied shared calls that await a certificate.
+	uncertified []*Call
+	scopes      [contract.Shared + 1]scopeState
+	dispatcher  dispatcher
+	checkTime   time.Time
+	answers     []Answer
+}
+
+type scopeState struct {
+	pendingBytes int
+	// lastLogTime is when the log last reported a call for the first time, and lastLoggedSendTime is that
+	// call's firstSendTime.
+	lastLogTime, lastLoggedSendTime time.Time
+}
+
+// NewCore returns a Core that is unavailable until HandleReload and HandleStatus.
+func NewCore(nodeName string, now time.Time) *Core {
+	return &Core{
+		View:     View{changeTime: now, statusErr: errStarting},
+		nodeName: nodeName, callsByKey: map[replica.RequestKey][]*Call{},
+	}
+}
+
+// Submit returns a refusal, or takes call and answers it exactly once, after timeout at the latest.
+func (c *Core) Submit(now time.Time, call *Call, timeout time.Duration) error {
+	err := cmp.Or(c.CheckAvailable(), c.CheckLeader(now, leaderlessTimeout), c.checkCapacity(call.scope))
+	if err != nil {
+		return err
+	}
+	if len(c.calls) == 0 {
+		c.checkTime = now.Add(checkInterval)
+	}
+	call.deadline = now.Add(timeout)
+	c.calls = append(c.calls, call)
+	c.callsByKey[call.key] = append(c.callsByKey[call.key], call)
+	c.scopes[call.scope].pendingBytes += len(call.record) + pendingOverheadBytes
+	c.dispatcher.queueCall(call)
+	return nil
+}
+
+func (c *Core) checkCapacity(scope contract.Scope) error {
+	if progress := c.progress; scope == contract.Shared {
+		// An added company is not a member on its own nodes until it has caught up, so a retry can succeed.
+		if config := progress.Keyring.Config; config.FindMember(progress.Company) < 0 {
+			return fmt.Errorf("%w for shared writes: %s is not a member in epoch %d",
+				ErrUnavailable, progress.Company, config.Epoch)
+		}
+		if progress.OutboxBytes >= maxOutboxBytes || progress.OutboxBatchCount >= maxOutboxBatchCount {
+			return fmt.Errorf("%w: %d batches of %d bytes already wait for the other companies",
+				ErrOverloaded, progress.OutboxBatchCount, progress.OutboxBytes)
+		}
+	}
+	if byteCount := c.scopes[scope].pendingBytes; byteCount >= maxPendingBytes {
+		return fmt.Errorf("%w: %d bytes of requests are in flight, limit %d", ErrOverloaded, byteCount, maxPendingBytes)
+	}
+	return nil
+}
+
+// IsAwaited reports whether a client of this node waits for the request id.
+func (c *Core) IsAwaited(key replica.RequestKey) bool { return len(c.callsByKey[key]) > 0 }
+
+// HandleReload reports that the replica was opened at progress, and may have skipped log entries.
+func (c *Core) HandleReload(progress *replica.Progress) {
+	c.progress = progress
+	c.answerCertifiedCalls()
+	c.resendCalls(func(*Call) bool { return true })
+}
+
+// GetDeadline returns when Tick and TakeDispatch are due, which may be in the past.
+func (c *Core) GetDeadline() (deadline time.Time, hasDeadline bool) {
+	if dueTime, hasDispatch := c.getDispatchTime(); hasDispatch && dueTime.Before(c.checkTime) {
+		return dueTime, true
+	}
+	return c.checkTime, len(c.calls) > 0
+}
+
+// Tick answers the calls whose timeout has passed, and sends the lost ones again.
+func (c *Core) Tick(now time.Time) {
+	if now.Before(c.checkTime) {
+		return
+	}
+	c.checkTime = now.Add(checkInterval)
+	c.abandonCalls(func(call *Call) bool { return !call.deadline.After(now) })
+	c.resendCalls(func(call *Call) bool { return c.isLost(call, now) })
+}
+
+// AbandonCalls answers every unanswered call as pending.
+func (c *Core) AbandonCalls() {
+	c.abandonCalls(func(*Call) bool { return true })
+	c.dispatcher.queue = nil
+}
+
+func (c *Core) abandonCalls(isSelected func(*Call) bool) {
+	for _, call := range c.calls {
+		if !call.isAnswered && isSelected(call) {
+			c.addAnswer(Answer{call: call, response: Response{IsPending: true}})
+		}
+	}
+	c.calls = slices.DeleteFunc(c.calls, isAnswered)
+}
+
+func isAnswered(call *Call) bool { return call.isAnswered }

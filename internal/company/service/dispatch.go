@@ -1,0 +1,125 @@
+package service
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/nerova-freight/ledger/contract"
+)
+
+const (
+	// dispatchInterval is the least time between the dispatches of a follower that has calls in flight. A
+	// message costs the leader far more than a request in it does.
+	dispatchInterval = time.Millisecond
+	// maxMessageBytes ends a message. A single record may be larger.
+	maxMessageBytes = 1 << 20
+	// A request that seems lost is sent again after resendInterval.
+	resendInterval = 2 * time.Second
+)
+
+// Dispatch holds request records for the intake of Leader, which may be this node.
+type Dispatch struct {
+	Leader         string
+	recordsByScope [contract.Shared + 1][][]byte
+}
+
+// EncodeMessages returns the arguments of intake.Core.AddRequest, in order. It does not access the Core.
+func (d Dispatch) EncodeMessages() (messages [][]byte) {
+	for _, records := range d.recordsByScope {
+		for len(records) > 0 {
+			count, byteCount := 1, len(records[0])
+			for ; count < len(records) && byteCount+len(records[count]) <= maxMessageBytes; count++ {
+				byteCount += len(records[count])
+			}
+			messages = append(messages, joinRecords(records[:count]))
+			records = records[count:]
+		}
+	}
+	return messages
+}
+
+func joinRecords(records [][]byte) []byte {
+	if len(records) == 1 {
+		return records[0]
+	}
+	return bytes.Join(records, nil)
+}
+
+// dispatcher queues the calls that are to be sent to the leader.
+type dispatcher struct {
+	// queue is in the order of submission.
+	queue []*Call
+	// inFlightCount is the number of calls with isInFlight.
+	inFlightCount int
+	lastSendTime  time.Time
+}
+
+func (d *dispatcher) queueCall(call *Call) {
+	call.isQueued = true
+	d.queue = append(d.queue, call)
+}
+
+// finishCall reports that call is logged or answered.
+func (d *dispatcher) finishCall(call *Call) {
+	if call.isInFlight {
+		call.isInFlight = false
+		d.inFlightCount--
+	}
+}
+
+func (c *Core) getDispatchTime() (dueTime time.Time, hasDispatch bool) {
+	dueTime = c.dispatcher.lastSendTime
+	if c.Leader != c.nodeName && c.dispatcher.inFlightCount > 0 {
+		dueTime = dueTime.Add(dispatchInterval)
+	}
+	return dueTime, c.Leader != "" && len(c.dispatcher.queue) > 0
+}
+
+// TakeDispatch returns the queued records if they are due. The driver sends dispatches in the order that it
+// takes them.
+func (c *Core) TakeDispatch(now time.Time) (dispatch Dispatch, isDue bool) {
+	if dueTime, hasDispatch := c.getDispatchTime(); !hasDispatch || dueTime.After(now) {
+		return Dispatch{}, false
+	}
+	dispatch.Leader = c.Leader
+	for _, call := range c.dispatcher.queue {
+		if call.isAnswered {
+			continue
+		}
+		if call.firstSendTime.IsZero() {
+			call.firstSendTime = now
+		}
+		if !call.isInFlight {
+			call.isInFlight = true
+			c.dispatcher.inFlightCount++
+		}
+		call.isQueued, call.sendTime = false, now
+		dispatch.recordsByScope[call.scope] = append(dispatch.recordsByScope[call.scope], call.record)
+	}
+	clear(c.dispatcher.queue)
+	c.dispatcher.queue, c.dispatcher.lastSendTime = c.dispatcher.queue[:0], now
+	return dispatch, true
+}
+
+// isLost reports whether call is due to be sent again. The leader proposes
+// each scope in order, so a request is only queued while earlier ones still
+// appear and no later one has. A second copy would lengthen that queue, until
+// an overloaded leader committed little but copies.
+func (c *Core) isLost(call *Call, now time.Time) bool {
+	scope := &c.scopes[call.scope]
+	return call.isInFlight && now.Sub(call.sendTime) >= resendInterval &&
+		(scope.lastLoggedSendTime.After(call.sendTime) || now.Sub(scope.lastLogTime) >= resendInterval)
+}
+
+func (c *Core) resendUnloggedCalls() { c.resendCalls(func(call *Call) bool { return call.isInFlight }) }
+
+// resendCalls adds the selected calls to the queue, which keeps the order of submission.
+func (c *Core) resendCalls(isSelected func(*Call) bool) {
+	clear(c.dispatcher.queue)
+	c.dispatcher.queue = c.dispatcher.queue[:0]
+	for _, call := range c.calls {
+		if !call.isAnswered && (call.isQueued || isSelected(call)) {
+			c.dispatcher.queueCall(call)
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nerova-freight/ledger/internal/company/replica"
+)
+
+// GetRequest returns the state of a request that any node of the company
+// received, or ErrRequestNotFound. The leader may have acknowledged an applied
+// request whose certificate is not committed yet, so it waits for that
+// certificate, for at most CertificateTimeout and half of the time left in ctx.
+func (s *Service) GetRequest(ctx context.Context, id string, consistency Consistency) (Response, error) {
+	if err := validateRequestID(id); err != nil {
+		return Response{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	key := replica.NewRequestKey(id)
+	response, state, err := s.readRequest(ctx, key, consistency)
+	if err != nil || !response.IsPending || state.Phase != replica.PhaseApplied {
+		return response, err
+	}
+	timeout := CertificateTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	// After a timeout the request is still pending, and the second read reports any other failure.
+	_, _ = s.WaitForProgress(waitContext, func(progress *replica.Progress) bool { return isFinal(state, s.GetCertifiedSize(progress)) })
+	response, _, err = s.readRequest(ctx, key, Consistency{})
+	return response, err
+}
+
+func (s *Service) readRequest(ctx context.Context, key replica.RequestKey, consistency Consistency) (response Response, state replica.RequestState, err error) {
+	response = Response{IsPending: true}
+	wasAwaited := s.IsAwaited(key)
+	err = s.Query(ctx, consistency, func(query *replica.Query) (err error) {
+		var found bool
+		state, found = query.FindRequest(key)
+		switch progress, idTime := query.GetProgress(), key.GetTime(); {
+		case found && isFinal(state, s.GetCertifiedSize(&progress)):
+			response, err = readResponse(query, state)
+		case found && state.Phase == replica.PhaseExpired:
+			err = ErrRequestExpired
+		case found || wasAwaited:
+		case idTime != 0 && idTime < time.Now().Add(-s.options.RequestWindow).UnixMilli():
+			err = ErrRequestExpired
+		default:
+			err = ErrRequestNotFound
+		}
+		return err
+	})
+	return response, state, err
+}
+
+// readResponse reads the outcomes of a final request from its chain.
+func readResponse(query *replica.Query, state replica.RequestState) (Response, error) {
+	progress := query.GetProgress()
+	response := makeResponse(state, nil, &progress)
+	for len(response.Outcomes) < state.Count {
+		index := state.FirstIndex + uint64(len(response.Outcomes))
+		entries, err := query.ReadEntries(state.Scope, index, state.Count-len(response.Outcomes))
+		if err != nil {
+			return Response{}, err
+		}
+		if len(entries) == 0 {
+			return Response{}, fmt.Errorf("%w: index %d", replica.ErrNoEntry, index)
+		}
+		for _, entry := range entries {
+			response.Outcomes = append(response.Outcomes, entry.Outcome)
+		}
+	}
+	return response, nil
+}

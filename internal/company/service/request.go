@@ -1,0 +1,119 @@
+package service
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// Limits of requests.
+const (
+	MaxRequestIDBytes      = 128
+	MaxTransactionCount    = ledger.MaxBatchTransactionCount
+	MaxPrivateRequestBytes = 16 << 20
+	MaxSharedRequestBytes  = ledger.MaxBatchBytes
+)
+
+// Request is a list of transactions, all private or all shared, under one id.
+type Request struct {
+	ID           string
+	Transactions []ledger.Transaction
+	// IsAnchorOnly publishes an anchor in a batch; Transactions must be empty.
+	IsAnchorOnly bool
+}
+
+// Response is the state of a request.
+type Response struct {
+	// IsPending means that the outcome is not known yet. The request may still
+	// take effect, and the other fields are unset.
+	IsPending bool
+	// First is the position of the first transaction; the others follow it.
+	First ledger.Position
+	// Outcomes has one element for each transaction. It must not be modified.
+	Outcomes []ledger.Outcome
+}
+
+// Call is one submission of a request to one node. Several calls can have the same request id.
+type Call struct {
+	// Done is for the driver of the Core, which never calls it.
+	Done func(Response, error)
+
+	key    replica.RequestKey
+	digest replica.RequestDigest
+	scope  contract.Scope
+	record []byte
+	// firstSendTime is that of the oldest copy, and sendTime that of the newest.
+	firstSendTime, sendTime time.Time
+	deadline                time.Time
+	// remainingTime is the time from event to deadline.
+	remainingTime time.Duration
+	// event is the latest state that the log reported; its Phase is 0 before.
+	event replica.RequestEvent
+	// isQueued reports that the call waits for the next Dispatch.
+	isQueued bool
+	// isInFlight reports that the call was sent, and is neither logged nor answered.
+	isInFlight bool
+	isAnswered bool
+}
+
+// NewCall validates and encodes request for a node at progress. It copies what it keeps.
+func NewCall(contracts execution.Registry, progress *replica.Progress, request Request) (*Call, error) {
+	scope, err := validateRequest(contracts, request)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	call := &Call{key: replica.NewRequestKey(request.ID), scope: scope}
+	call.record, call.digest = replica.EncodeRequest(scope, call.key, progress.OpenExpiryBucket, request.Transactions)
+	return call, nil
+}
+
+func (c *Call) isLogged() bool { return c.event.Phase != 0 }
+
+func validateRequestID(id string) error {
+	if id == "" || len(id) > MaxRequestIDBytes {
+		return fmt.Errorf("request id has %d bytes, expected 1 to %d", len(id), MaxRequestIDBytes)
+	}
+	return nil
+}
+
+func validateRequest(contracts execution.Registry, request Request) (contract.Scope, error) {
+	if err := validateRequestID(request.ID); err != nil {
+		return 0, err
+	}
+	count := len(request.Transactions)
+	if request.IsAnchorOnly && count == 0 {
+		return contract.Shared, nil
+	}
+	if count == 0 || count > MaxTransactionCount {
+		return 0, fmt.Errorf("request has %d transactions, expected 1 to %d", count, MaxTransactionCount)
+	}
+	var scope contract.Scope
+	payloadLimit, requestLimit, byteCount := ledger.MaxPrivatePayloadBytes, MaxPrivateRequestBytes, 0
+	for index, transaction := range request.Transactions {
+		if index == 0 || transaction.Contract != request.Transactions[index-1].Contract {
+			implementation := contracts[transaction.Contract]
+			if implementation == nil {
+				return 0, fmt.Errorf("transaction %d calls the unknown contract %.40q", index, transaction.Contract)
+			}
+			if index > 0 && implementation.Scope() != scope {
+				return 0, fmt.Errorf("transaction %d mixes private and shared transactions in one request", index)
+			}
+			if scope = implementation.Scope(); scope == contract.Shared {
+				payloadLimit, requestLimit = ledger.MaxSharedPayloadBytes, MaxSharedRequestBytes
+			}
+		}
+		if len(transaction.Payload) > payloadLimit {
+			return 0, fmt.Errorf("transaction %d has %d bytes, limit %d", index, len(transaction.Payload), payloadLimit)
+		}
+		const maxLengthBytes = 5
+		byteCount += len(transaction.Contract) + len(transaction.Payload) + maxLengthBytes
+	}
+	if byteCount > requestLimit {
+		return 0, fmt.Errorf("request has %d bytes, limit %d", byteCount, requestLimit)
+	}
+	return scope, nil
+}

@@ -1,0 +1,64 @@
+package simulation
+
+import "github.com/nerova-freight/ledger/internal/company/service"
+
+// driveRequests performs the duties of the drivers of a service.Core and an intake.Core.
+func (p *process) driveRequests() {
+	now := p.world.getTime()
+	if dispatch, isDue := p.service.TakeDispatch(now); isDue {
+		for _, message := range dispatch.EncodeMessages() {
+			p.sendRequests(dispatch.Leader, message)
+		}
+	}
+	for _, answer := range p.service.TakeAnswers() {
+		answer.Deliver(p.replica)
+	}
+	if deadline, hasDeadline := p.service.GetDeadline(); hasDeadline {
+		p.serviceTimer.arm(p, max(deadline.Sub(startTime), 0), func() { p.service.Tick(p.world.getTime()) })
+	}
+	if proposal, isDue := p.intake.TakeProposal(now); isDue {
+		p.proposeEntry(proposal.Encode(p.getWallTime()))
+	}
+	if deadline, hasDeadline := p.intake.GetDeadline(); hasDeadline {
+		p.intakeTimer.arm(p, max(deadline.Sub(startTime), 0), func() {})
+	}
+}
+
+func (p *process) sendRequests(leader string, message []byte) {
+	if leader == p.name {
+		p.intake.AddRequest(message)
+	} else {
+		p.sendOnMesh(p.company.findNode(leader), message, func(receiver *process) { receiver.intake.AddRequest(message) })
+	}
+}
+
+func (p *process) proposeEntry(entry []byte) {
+	if err := p.log.Propose(entry); err != nil {
+		p.world.logger.Info("proposal refused", "node", p.name, "error", err)
+		p.intake.HandleRefusal()
+	}
+}
+
+func (p *process) handleStatusChange() {
+	now := p.world.getTime()
+	if p.service.IsLeaderChange(p.status) {
+		isLeader := p.status.Leader == p.name
+		p.agent = nil
+		p.intake.SetLeader(now, isLeader)
+		if isLeader {
+			p.startAgent()
+		}
+		p.world.refreshConnections()
+	}
+	p.service.HandleStatus(now, p.status)
+}
+
+func (p *process) isAvailable() bool { return p.service.CheckAvailable() == nil }
+
+// submitCall starts a call on the service, or returns its refusal.
+func (p *process) submitCall(request service.Request, done func(service.Response, error)) error {
+	call, err := service.NewCall(p.world.contracts, &p.progress, request)
+	p.world.requireSuccess(err, "validate a request")
+	call.Done = done
+	return p.service.Submit(p.world.getTime(), call, callTimeout)
+}
