@@ -65,7 +65,7 @@ func (c *etcdClient) putRecords(ctx context.Context, batch []*bench.Operation) (
 	results := make([]bench.Result, len(batch))
 	committed := bench.Result{Status: bench.StatusOK, Version: uint64(response.Header.Revision)}
 	for index, put := range batch {
-		if results[index] = committed; put.ExpectedVersion != 0 {
+		if results[index] = committed; put.IsConditional() {
 			results[index] = bench.Result{Status: bench.StatusRejected, Reason: "the record has another version"}
 		}
 	}
@@ -92,7 +92,7 @@ func groupByKey(batch []*bench.Operation) []keyPuts {
 			groupIndex, groupIndexByKey[put.Key] = len(groups), len(groups)
 			groups = append(groups, keyPuts{lastUnconditionalIndex: -1})
 		}
-		if group := &groups[groupIndex]; put.ExpectedVersion == 0 {
+		if group := &groups[groupIndex]; !put.IsConditional() {
 			group.lastUnconditionalIndex = index
 		} else {
 			group.conditionalIndexes = append(group.conditionalIndexes, index)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,7 +36,7 @@ func (f *consortiumFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.directory, "dir", "", "`DIRECTORY` of a running local cluster; without it and --profiles, a temporary cluster is started")
 	flags.StringSliceVar(&f.profileFiles, "profiles", nil, "client profile `FILES`, one for each company, of nodes on any machine")
 	registerSpecFlags(flags, &f.spec)
-	for _, name := range []string{"profiles", "companies", "nodes", "local-engine", "global-engine", "min-commit-interval"} {
+	for _, name := range []string{"profiles", "companies", "nodes", "local-engine", "global-engine", "min-commit-interval", "cache-size"} {
 		command.MarkFlagsMutuallyExclusive("dir", name)
 		if name != "profiles" {
 			command.MarkFlagsMutuallyExclusive("profiles", name)
@@ -90,7 +91,7 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 	f := &benchFlags{globalFlags: global, options: ledgerbench.Options{Config: bench.NewConfig()}}
 	command := &cobra.Command{
 		Use:   "bench",
-		Short: "Offer the standard mix at a fixed rate, check every answer, and report latency and CPU",
+		Short: "Offer a mixed load at a fixed rate, check every answer, and report latency and CPU",
 		Long: "Sends private puts, handoffs and custody reads with Poisson arrivals through the Go SDK. It writes real\n" +
 			"entries: records under bench<NAMESPACE>/ and containers whose owner code starts with X, Y or Z.\n" +
 			"The exit code is non-zero if an answer is wrong, but not if a latency limit is missed.",
@@ -204,12 +205,16 @@ func registerSpecFlags(flags *pflag.FlagSet, spec *cluster.Spec) {
 	flags.IntVar(&spec.NodeCount, "nodes", cluster.DefaultNodeCount, "number of nodes in each company")
 	flags.StringSliceVar(&spec.LocalEngines, "local-engine", []string{"raft"}, "local engines, assigned to the companies in rotation: raft, paxos")
 	flags.StringVar(&spec.GlobalEngine, "global-engine", "pbft", "global engine: pbft, fastbft")
+	flags.Func("cache-size", "`SIZE` of each node's state cache, such as 38MiB", func(size string) error {
+		return spec.CacheSize.UnmarshalText([]byte(size))
+	})
 	flags.DurationVar(&spec.MinCommitInterval, "min-commit-interval", 0, "least time between a company's log entries, up to 5ms; saves CPU and adds latency")
 }
 
 func registerByzantineFlag(flags *pflag.FlagSet, arguments *[]string) {
 	flags.StringArrayVar(arguments, "byzantine", nil,
-		"`COMPANY=MODE[,MODE]`: the company (or \"proposer\") misbehaves and sends no load; modes: "+strings.Join(fault.ByzantineModes, ", "))
+		"`COMPANY=MODE[,MODE]`: the company (or \"proposer\") misbehaves and sends no load; modes: "+
+			strings.Join(slices.Concat(fault.ByzantineModes, ledgerbench.LoadModes), ", "))
 }
 
 // parseByzantineFlag returns the modes of each company in the values of --byzantine.
@@ -221,7 +226,8 @@ func parseByzantineFlag(arguments []string) (map[string][]string, error) {
 			return nil, fmt.Errorf("--byzantine is %q, expected COMPANY=MODE", argument)
 		}
 		modesByCompany[company] = append(modesByCompany[company], strings.Split(modes, ",")...)
-		if err := (fault.Byzantine{Modes: modesByCompany[company]}).Validate(); err != nil {
+		nodeModes := slices.DeleteFunc(strings.Split(modes, ","), ledgerbench.IsLoadMode)
+		if err := (fault.Byzantine{Modes: nodeModes}).Validate(); err != nil {
 			return nil, err
 		}
 	}

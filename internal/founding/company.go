@@ -59,8 +59,9 @@ type Settings struct {
 	Version     int    `toml:"version"`
 	Name        string `toml:"name"`
 	LocalEngine string `toml:"local_engine"`
-	// MinCommitInterval is copied to each new node's configuration.
+	// MinCommitInterval and CacheSize are copied to each new node's configuration.
 	MinCommitInterval config.Duration `toml:"min_commit_interval,omitempty"`
+	CacheSize         config.ByteSize `toml:"cache_size,omitempty"`
 	// DataRoot is the parent of each node's data directory. If it is empty, the data is in the node's directory.
 	DataRoot string `toml:"data_root,omitempty"`
 	Nodes    []Node `toml:"nodes"`

@@ -142,7 +142,7 @@ func (c *Company) listProfileNodes() []client.Node {
 func (c *Company) buildNodeConfig(node Node) *config.Node {
 	nodeConfig := config.NewNode()
 	nodeConfig.Company, nodeConfig.Name, nodeConfig.LocalEngine = c.Name, node.Name, c.LocalEngine
-	nodeConfig.MinCommitInterval = c.MinCommitInterval
+	nodeConfig.MinCommitInterval, nodeConfig.CacheSize = c.MinCommitInterval, c.CacheSize
 	nodeConfig.DataDirectory, nodeConfig.GenesisFile = "data", "../"+GenesisFileName
 	if c.DataRoot != "" {
 		nodeConfig.DataDirectory = filepath.Join(c.DataRoot, c.Name, node.Name)

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/google/uuid"
 )
 
 // Limits of a Config.
@@ -20,6 +22,14 @@ const (
 	maxWindowCount    = 10_000
 )
 
+// Values of Config.Workload.
+const (
+	// WorkloadStandard overwrites a fixed set of keys, and picks containers by popularity.
+	WorkloadStandard = "standard"
+	// WorkloadAged creates scattered keys in a preloaded ledger, and picks half of its containers uniformly.
+	WorkloadAged = "aged"
+)
+
 // Config describes a workload, apart from its rate and duration.
 type Config struct {
 	// Companies names every company that the Target can send for.
@@ -31,6 +41,14 @@ type Config struct {
 	// the same time need different ones.
 	Namespace int `json:"namespace"`
 
+	Workload string `json:"workload"`
+	// RecordCount is the number of records that the aged mix preloads, over all companies.
+	// RequestIDCount of them are each a request of their own.
+	RecordCount    int `json:"record_count"`
+	RequestIDCount int `json:"request_id_count"`
+	// HasRandomRequestIDs selects UUIDv4 instead of UUIDv7 for requests of one transaction.
+	HasRandomRequestIDs bool `json:"random_request_ids"`
+
 	// HandoffFraction is the fraction of the writes that are handoffs.
 	HandoffFraction float64 `json:"handoff_fraction"`
 	ReadsPerHandoff float64 `json:"reads_per_handoff"`
@@ -38,7 +56,7 @@ type Config struct {
 	// the last sender. Where the number of senders rules them out, only their ratio is kept.
 	LargestShare  float64 `json:"largest_share"`
 	SmallestShare float64 `json:"smallest_share"`
-	// KeyCount is the number of record keys of each company.
+	// KeyCount is the number of record keys of each company; in the aged mix, of its recent keys.
 	KeyCount       int     `json:"key_count"`
 	KeySkew        float64 `json:"key_skew"`
 	ContainerCount int     `json:"container_count"`
@@ -69,6 +87,7 @@ type Config struct {
 // NewConfig returns the standard mix with a random seed.
 func NewConfig() Config {
 	return Config{
+		Workload:        WorkloadStandard,
 		Seed:            rand.Uint64N(1 << 53), // JSON numbers hold 53 bits exactly.
 		HandoffFraction: 1.0 / 11, ReadsPerHandoff: 1, LargestShare: 0.25, SmallestShare: 0.03,
 		KeyCount: 1_000_000, KeySkew: 0.99, ContainerCount: 1_000_000, ContainerSkew: 0.99, ValueBytes: 200,
@@ -76,6 +95,16 @@ func NewConfig() Config {
 		Warmup: 2 * time.Second, Window: 10 * time.Second, PrivateLimit: 50 * time.Millisecond, SharedLimit: 250 * time.Millisecond,
 	}
 }
+
+// NewRequestID returns a new id of the kind that the workload uses.
+func (c *Config) NewRequestID() string {
+	if c.HasRandomRequestIDs {
+		return uuid.NewString()
+	}
+	return uuid.Must(uuid.NewV7()).String()
+}
+
+func (c *Config) isAged() bool { return c.Workload == WorkloadAged }
 
 // listSenders returns the indexes of the companies that are not faulty.
 func (c *Config) listSenders() (senders []int) {
@@ -116,6 +145,8 @@ func (c *Config) Validate() error {
 		checkRange("reads per handoff", c.ReadsPerHandoff, 0, 1000),
 		checkRange("largest share", c.LargestShare, 0.0001, 1),
 		checkRange("smallest share", c.SmallestShare, 0.0001, c.LargestShare),
+		checkRange("record count", c.RecordCount, 0, math.MaxInt32),
+		checkRange("request id count", c.RequestIDCount, 0, math.MaxInt32),
 		checkRange("key count", c.KeyCount, 1, MaxKeyCount),
 		checkRange("key skew", c.KeySkew, 0, 10),
 		checkRange("container count", c.ContainerCount, len(c.Companies), MaxContainerCount),

@@ -16,6 +16,8 @@ const (
 	serialCount            = 1_000_000
 	// scatterPrime exceeds every key and container count, so multiplying by it permutes the ranks.
 	scatterPrime = 2_654_435_761
+	// scatterMultiplier is odd, so multiplying by it permutes the 64-bit integers.
+	scatterMultiplier = 0x9e3779b97f4a7c15
 	// bookingBytes is the size of a booking with empty notes.
 	bookingBytes = 147
 	// notesSigma is the log-normal spread of the notes' length: one in a
@@ -63,9 +65,16 @@ func (d *dataset) scatterRank(rank int32, count int) uint64 {
 	return (uint64(rank)*scatterPrime + d.config.Seed%uint64(count)) % uint64(count)
 }
 
-func (d *dataset) formatKey(rank int32) string {
+// formatKey returns the key with serial, which is its rank in the standard mix.
+func (d *dataset) formatKey(serial uint64) string {
 	var buffer [40]byte
-	return string(strconv.AppendUint(append(buffer[:0], d.keyPrefix...), d.scatterRank(rank, d.config.KeyCount), 10))
+	key := append(buffer[:0], d.keyPrefix...)
+	if d.config.isAged() {
+		// Each step is a bijection, so distinct serials give distinct keys.
+		mixed := serial * scatterMultiplier
+		return string(strconv.AppendUint(key, (mixed^mixed>>32)*scatterMultiplier, 36))
+	}
+	return string(strconv.AppendUint(key, d.scatterRank(int32(serial), d.config.KeyCount), 10))
 }
 
 // formatContainer returns a valid ISO 6346 number whose owner code starts with X, Y or Z.

@@ -1,9 +1,46 @@
 package bench
 
-import "github.com/spf13/pflag"
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/pflag"
+)
+
+// agedDefaults are a tenth of a year-old consortium's sizes, which suits one machine.
+var agedDefaults = map[string]string{"containers": "5000000", "records": "25000000", "request-ids": "2000000"}
+
+// workloadFlag also changes the defaults of other flags.
+type workloadFlag struct {
+	workload *string
+	flags    *pflag.FlagSet
+}
+
+func (f workloadFlag) String() string { return *f.workload }
+
+func (f workloadFlag) Type() string { return "string" }
+
+func (f workloadFlag) Set(workload string) (err error) {
+	if workload != WorkloadStandard && workload != WorkloadAged {
+		return fmt.Errorf("expected %s or %s", WorkloadStandard, WorkloadAged)
+	}
+	*f.workload = workload
+	for name, value := range agedDefaults {
+		if workload == WorkloadAged && !f.flags.Changed(name) {
+			err = errors.Join(err, f.flags.Lookup(name).Value.Set(value))
+		}
+	}
+	return err
+}
 
 // RegisterFlags adds a flag for each parameter of the workload, with its present value as the default.
 func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
+	flags.Var(workloadFlag{&c.Workload, flags}, "workload",
+		"standard, or aged: new keys in a ledger of 5 million containers, 25 million records and 2 million request ids")
+	flags.IntVar(&c.RecordCount, "records", c.RecordCount, "records that the aged workload preloads, over all companies")
+	flags.IntVar(&c.RequestIDCount, "request-ids", c.RequestIDCount, "preloaded records that are a request of their own")
+	flags.BoolVar(&c.HasRandomRequestIDs, "random-request-ids", c.HasRandomRequestIDs,
+		"give requests of one transaction a UUIDv4 instead of a UUIDv7")
 	flags.DurationVar(&c.Warmup, "warmup", c.Warmup, "time under load before the first window; 10s if a company is faulty")
 	flags.DurationVar(&c.Window, "window", c.Window, "length of the windows in which each company's p99 is taken")
 	flags.DurationVar(&c.PrivateLimit, "private-limit", c.PrivateLimit, "p99 limit of private writes")

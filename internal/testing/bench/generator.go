@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/google/uuid"
 )
 
 const (
@@ -103,13 +101,17 @@ func (g *generator) drawBool(probability float64) bool { return g.random.Float64
 
 func (g *generator) sendPut(intendedTime time.Duration) {
 	put := g.newOperation(KindPut, seriesPrivate, intendedTime)
-	put.rank = g.keyRanks.drawRank(g.random)
 	g.putValue = g.data.generateValue(g.putValue[:0], g.random)
-	put.Key, put.Value = g.data.formatKey(put.rank), g.putValue
 	if g.drawBool(g.config.ConditionalFraction) {
 		g.owedConditionCount = min(g.owedConditionCount+1, maxOwedConditionCount)
 	}
-	g.records[g.company].startPut(put, g.owedConditionCount > 0)
+	if g.config.isAged() {
+		g.startAgedPut(put)
+	} else {
+		put.rank = g.keyRanks.drawRank(g.random)
+		g.records[g.company].startPut(put, g.owedConditionCount > 0)
+	}
+	put.Key, put.Value = g.data.formatKey(put.serial), g.putValue
 	if put.ExpectedVersion != 0 {
 		g.owedConditionCount--
 	}
@@ -122,9 +124,16 @@ func (g *generator) sendPut(intendedTime time.Duration) {
 	g.sendWithRetry(put)
 }
 
+func (g *generator) drawContainerRank() int32 {
+	if g.config.isAged() && g.drawBool(uniformContainerFraction) {
+		return g.random.Int32N(int32(g.config.ContainerCount))
+	}
+	return g.containerRanks.drawRank(g.random)
+}
+
 func (g *generator) sendHandoff(series series, intendedTime time.Duration) {
 	handoff := g.newOperation(KindHandoff, series, intendedTime)
-	handoff.rank, handoff.Seal = g.containerRanks.drawRank(g.random), g.random.Uint32N(sealCount)
+	handoff.rank, handoff.Seal = g.drawContainerRank(), g.random.Uint32N(sealCount)
 	handoff.Receiver = drawWeighted(g.random, g.receiverWeights, g.company)
 	rivalReceiver := NoCompany
 	if g.drawBool(g.config.RaceFraction) {
@@ -144,7 +153,7 @@ func (g *generator) sendHandoff(series series, intendedTime time.Duration) {
 		return
 	}
 	rival := *handoff
-	rival.Receiver, rival.Seal, rival.ID = rivalReceiver, g.random.Uint32N(sealCount), newRequestID()
+	rival.Receiver, rival.Seal, rival.ID = rivalReceiver, g.random.Uint32N(sealCount), g.config.NewRequestID()
 	g.sendPair(&pair{first: handoff, second: &rival, isRace: true})
 }
 
@@ -159,20 +168,18 @@ func (g *generator) sendBurst(intendedTime time.Duration) {
 
 func (g *generator) sendRead(intendedTime time.Duration) {
 	read := g.newOperation(KindReadContainer, seriesRead, intendedTime)
-	read.rank = g.containerRanks.drawRank(g.random)
+	read.rank = g.drawContainerRank()
 	read.Key = g.data.formatContainer(read.rank)
 	g.containers.startRead(read)
 	g.send(read)
 }
-
-func newRequestID() string { return uuid.Must(uuid.NewV7()).String() }
 
 func (g *generator) sendWithRetry(write *Operation) {
 	if !g.drawBool(g.config.RetryFraction) {
 		g.send(write)
 		return
 	}
-	write.ID, write.Value = newRequestID(), slices.Clone(write.Value)
+	write.ID, write.Value = g.config.NewRequestID(), slices.Clone(write.Value)
 	retry := *write
 	g.sendPair(&pair{first: write, second: &retry, isSequential: g.drawBool(0.5)})
 }
@@ -238,6 +245,10 @@ func (g *generator) checkAnswer(operation *Operation) {
 	case KindHandoff:
 		g.sharedLog.addWrite(operation)
 		g.containers.finishHandoffs(operation)
+	case KindReadRecord:
+		if operation.result.Status == StatusRejected {
+			g.violations.addViolation("%s: the preloaded record %s was not found", g.config.Companies[g.company], operation.Key)
+		}
 	default:
 		g.containers.finishRead(operation)
 	}

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -49,10 +51,30 @@ func (r *Runner) sendBulk(ctx context.Context, operations iter.Seq[*Operation], 
 	return context.Cause(ctx)
 }
 
-// Load reads the workload's containers, registers the missing ones, and hands
-// off those that a faulty company holds or that exceed their holder's share. It
-// returns the number of writes that this took. Faults must not be on yet.
+// Load writes what the workload expects to exist, and returns the number of writes that this took.
+// Faults must not be on yet.
 func (r *Runner) Load(ctx context.Context) (writeCount int, err error) {
+	var recordCount, containerCount int
+	group, ctx := errgroup.WithContext(ctx)
+	if r.config.isAged() {
+		group.Go(func() (err error) {
+			if recordCount, err = r.preloadRecords(ctx); err != nil {
+				return fmt.Errorf("preload the records: %w", err)
+			}
+			return nil
+		})
+	}
+	group.Go(func() (err error) {
+		containerCount, err = r.loadContainers(ctx)
+		return err
+	})
+	err = group.Wait()
+	return recordCount + containerCount, err
+}
+
+// loadContainers registers the workload's missing containers, and hands off those that a faulty company holds or
+// that exceed their holder's share.
+func (r *Runner) loadContainers(ctx context.Context) (writeCount int, err error) {
 	if !r.config.hasSharedTraffic() {
 		return 0, nil
 	}
@@ -60,6 +82,20 @@ func (r *Runner) Load(ctx context.Context) (writeCount int, err error) {
 	model.containers = make([]containerState, r.config.ContainerCount)
 	if err := r.flushOutboxes(ctx); err != nil {
 		return 0, fmt.Errorf("register the first container: %w", err)
+	}
+	if model.isNewFleet {
+		// Most are probably missing, so only those whose registration is rejected need a read.
+		err := r.sendBulk(ctx, r.planPlacement(), func(write *Operation) error {
+			writeCount++
+			model.loadIndex = max(model.loadIndex, write.result.Index)
+			if write.result.Status == StatusOK {
+				model.containers[write.rank] = newContainerState(&write.result)
+			}
+			return nil
+		})
+		if err != nil {
+			return writeCount, fmt.Errorf("register the containers: %w", err)
+		}
 	}
 	if err := r.readContainers(ctx); err != nil {
 		return 0, fmt.Errorf("read the containers: %w", err)
@@ -118,6 +154,9 @@ func (r *Runner) sendToEachSender(ctx context.Context, request Request) error {
 	}
 	return r.sendBulk(ctx, slices.Values(operations), func(operation *Operation) error {
 		r.containers.loadIndex = max(r.containers.loadIndex, operation.result.Index)
+		if operation.Kind == KindRegister && operation.result.Status == StatusOK {
+			r.containers.isNewFleet = true
+		}
 		return nil
 	})
 }
@@ -131,14 +170,17 @@ func (r *Runner) newContainerRead(rank int32, minimumIndex uint64) *Operation {
 
 func (r *Runner) readContainers(ctx context.Context) error {
 	reads := func(yield func(*Operation) bool) {
-		for rank := int32(0); int(rank) < r.config.ContainerCount && yield(r.newContainerRead(rank, r.containers.loadIndex)); rank++ {
+		for rank := range int32(r.config.ContainerCount) {
+			if r.containers.containers[rank].version == 0 && !yield(r.newContainerRead(rank, r.containers.loadIndex)) {
+				return
+			}
 		}
 	}
-	usableCount := 0
+	usableCount := r.config.ContainerCount
 	err := r.sendBulk(ctx, reads, func(read *Operation) error {
 		r.containers.containers[read.rank] = newContainerState(&read.result)
-		if read.result.Status != StatusOK || read.result.Holder != NoCompany {
-			usableCount++
+		if read.result.Status == StatusOK && read.result.Holder == NoCompany {
+			usableCount--
 		}
 		return nil
 	})

@@ -86,7 +86,7 @@ func (m *memoryTarget) execute(request *Request) Result {
 	}
 	result := Result{Status: StatusOK, Index: uint64(len(m.chains[key.chain]) + 1), Version: state.Version + 1, Holder: request.Receiver}
 	switch {
-	case request.ExpectedVersion != 0 && request.ExpectedVersion != state.Version && m.defect != defectIgnoreCondition,
+	case request.IsConditional() && request.ExpectedVersion != state.Version && m.defect != defectIgnoreCondition,
 		request.Kind == KindRegister && found,
 		request.Kind == KindHandoff && state.Holder != request.Company && m.defect != defectIgnoreHolder:
 		result = Result{Status: StatusRejected, Index: result.Index}

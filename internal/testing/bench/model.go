@@ -35,8 +35,16 @@ func (l *violationLog) moveTo(report *Report) {
 	l.count, l.messages = 0, nil
 }
 
+const (
+	// maxTrackedRecordCount bounds the model of one company's records. A put of a less popular key names no
+	// expected version.
+	maxTrackedRecordCount = 1 << 20
+	untrackedRank         = maxTrackedRecordCount
+)
+
 // recordState is what the answers so far say about one record.
 type recordState struct {
+	serial uint64
 	// version is the highest acknowledged version; 0 until this process has written the record.
 	version uint64
 	// pendingCount counts writes in flight, and those whose outcome stayed unknown.
@@ -53,15 +61,49 @@ type recordModel struct {
 	records []recordState
 }
 
+func newRecordModel(company string, violations *violationLog, keyCount int) *recordModel {
+	records := make([]recordState, min(keyCount, maxTrackedRecordCount))
+	for rank := range records {
+		records[rank].serial = uint64(rank)
+	}
+	return &recordModel{company: company, violations: violations, records: records}
+}
+
+// trackLatest makes the model track the last of recordCount serials, and at most half of them.
+func (m *recordModel) trackLatest(recordCount uint64) {
+	m.records = m.records[:min(uint64(len(m.records)), recordCount/2)]
+	for rank := range m.records {
+		m.records[rank] = recordState{serial: recordCount - 1 - uint64(rank)}
+	}
+}
+
+// startCreation counts put, whose key is new, as in flight. The key replaces the one at put's rank, unless that has
+// a write in flight.
+func (m *recordModel) startCreation(put *Operation) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	put.ExpectsAbsent, put.writeCount = true, 1
+	if m.records[put.rank].pendingCount > 0 {
+		put.rank = untrackedRank
+		return
+	}
+	m.records[put.rank] = recordState{serial: put.serial, pendingCount: 1, writeCount: 1}
+}
+
 // startPut counts put as in flight. If preferCondition is set and the record's
 // version is known for sure, it makes the put conditional.
 func (m *recordModel) startPut(put *Operation, preferCondition bool) {
+	if int(put.rank) >= len(m.records) {
+		put.serial = uint64(put.rank)
+		return
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	record := &m.records[put.rank]
 	if preferCondition && record.pendingCount == 0 {
 		put.ExpectedVersion = record.version
 	}
+	put.serial = record.serial
 	record.pendingCount++
 	record.writeCount++
 	put.minimumVersion, put.writeCount = record.version, record.writeCount
@@ -77,7 +119,10 @@ func (m *recordModel) finishPut(put *Operation) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	record := &m.records[put.rank]
+	record := &recordState{pendingCount: 1, writeCount: put.writeCount}
+	if int(put.rank) < len(m.records) {
+		record = &m.records[put.rank]
+	}
 	if result.Status != StatusUnknown {
 		record.pendingCount--
 	}
@@ -113,6 +158,8 @@ type containerModel struct {
 	violations *violationLog
 	// loadIndex is a shared-chain index that every sender has observed.
 	loadIndex uint64
+	// isNewFleet is set if the most popular container was missing before the load.
+	isNewFleet bool
 
 	mutex      sync.Mutex
 	containers []containerState

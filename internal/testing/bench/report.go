@@ -22,6 +22,8 @@ type Report struct {
 	SharedP99Ms  float64 `json:"shared_p99_ms"`
 	// IsWithinLimits means that both are within the Config's limits, with no violation.
 	IsWithinLimits bool `json:"within_limits"`
+	// WindowsWithinLimits is the fraction of the windows in which every company was within both limits.
+	WindowsWithinLimits float64 `json:"windows_within_limits"`
 	// NodeCPUCores and NodeMemoryMaxBytes are nil unless Runner.GetNodeUsage is set.
 	NodeCPUCores       *float64 `json:"node_cpu_cores"`
 	NodeMemoryMaxBytes *int64   `json:"node_memory_max_bytes"`
@@ -121,7 +123,15 @@ func buildReport(config *Config, rate float64, duration time.Duration, companies
 	report.Read, report.Burst = summarizeLatency(totals[seriesRead]), summarizeLatency(totals[seriesBurst])
 	report.OfferedPerSecond = roundFigure(float64(report.Private.Count+report.Shared.Count) / duration.Seconds())
 	report.GeneratorLagP99Ms = sendLag.getPercentileMs(99)
-	report.IsWithinLimits = report.PrivateP99Ms <= toMilliseconds(config.PrivateLimit) && report.SharedP99Ms <= toMilliseconds(config.SharedLimit)
+	privateLimitMs, sharedLimitMs := toMilliseconds(config.PrivateLimit), toMilliseconds(config.SharedLimit)
+	passedCount := 0
+	for _, window := range report.Windows {
+		if window.PrivateP99Ms <= privateLimitMs && window.SharedP99Ms <= sharedLimitMs {
+			passedCount++
+		}
+	}
+	report.IsWithinLimits = passedCount == len(report.Windows)
+	report.WindowsWithinLimits = roundFigure(float64(passedCount) / float64(len(report.Windows)))
 	return report
 }
 

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 )
@@ -27,6 +28,7 @@ type Runner struct {
 	shares, receiverWeights  []float64
 	keyRanks, containerRanks *zipf
 
+	agedKeys    []agedKeys
 	violations  violationLog
 	records     []*recordModel
 	containers  containerModel
@@ -63,17 +65,24 @@ func NewRunner(config Config, target Target) (*Runner, error) {
 		keyRanks: newZipf(config.KeyCount, config.KeySkew), containerRanks: newZipf(config.ContainerCount, config.ContainerSkew),
 		records: make([]*recordModel, companyCount), privateLogs: make([]*writeLog, companyCount),
 	}
+	r.agedKeys = make([]agedKeys, companyCount)
 	r.data = newDataset(&r.config)
 	r.containers.companies, r.containers.violations = config.Companies, &r.violations
 	shares := computeShares(len(r.senders), config.LargestShare, config.SmallestShare)
 	for index, weight := range computeReceiverWeights(shares) {
 		company := r.senders[index]
 		r.shares[company], r.receiverWeights[company] = shares[index], weight
-		r.records[company] = &recordModel{company: config.Companies[company], violations: &r.violations, records: make([]recordState, config.KeyCount)}
+		r.records[company] = newRecordModel(config.Companies[company], &r.violations, config.KeyCount)
+		r.agedKeys[company].nextSerial = rand.Uint64()>>2 | 1<<63
 		r.privateLogs[company] = r.newWriteLog(config.Companies[company])
 	}
 	r.sharedLog = r.newWriteLog("shared")
 	return r, nil
+}
+
+// DrawContainer returns the number of a uniformly chosen container of the workload. It is safe for concurrent use.
+func (r *Runner) DrawContainer() string {
+	return r.data.formatContainer(rand.Int32N(int32(r.config.ContainerCount)))
 }
 
 // Run offers rate writes a second for Config.Warmup and then for duration, and

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -51,6 +52,30 @@ func TestStandardMixHoldsTheRateOnACorrectTarget(t *testing.T) {
 		require.InEpsilon(t, 2000, report.Read.Count, 0.1)
 		require.EqualValues(t, 50, report.Burst.Count)
 		require.Greater(t, report.VerifiedEntryCount, 22_000)
+	})
+}
+
+func TestAgedMixCreatesKeysAndReusesItsPreloadedLedger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		target, config := newMemoryTarget(), newTestConfig()
+		config.Workload, config.RecordCount = WorkloadAged, 10_000
+		config.RequestIDCount = 1000
+		_, writeCount := loadRunner(t, config, target)
+		require.InDelta(t, config.RecordCount+config.ContainerCount, writeCount, 10)
+		require.InDelta(t, config.RequestIDCount, len(target.resultByID), 10)
+		for range 2 {
+			runner, writeCount := loadRunner(t, config, target)
+			require.Less(t, writeCount, config.ContainerCount/2)
+			keyCount := len(target.current)
+			report := runAndVerify(t, runner)
+			require.Empty(t, report.Violations)
+			require.InEpsilon(t, 2200, report.CommittedPerSecond, 0.03)
+			require.InEpsilon(t, 12_000, len(target.current)-keyCount, 0.05)
+		}
+		config.Seed++ // The same seed would choose the keys that it has overwritten.
+		runner, _ := loadRunner(t, config, target)
+		maps.DeleteFunc(target.current, func(_ stateKey, state Result) bool { return string(state.Value) == preloadedValue })
+		require.Contains(t, strings.Join(runAndVerify(t, runner).Violations, "\n"), "was not found")
 	})
 }
 

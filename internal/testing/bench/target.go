@@ -1,4 +1,4 @@
-// Package bench generates the standard mix as an open-loop workload, checks
+// Package bench generates a mixed open-loop workload, checks
 // every answer against a model, and measures latency from the intended send
 // time. It drives any system through the Target interface.
 package bench
@@ -37,7 +37,7 @@ const (
 	KindReadContainer
 	// KindRegister gives the new container Key to Company, at version 1. Only Runner.Load sends it.
 	KindRegister
-	// KindReadRecord returns the value and version of the record Key. Only Runner.Verify sends it.
+	// KindReadRecord returns the value and version of the record Key.
 	KindReadRecord
 )
 
@@ -52,7 +52,9 @@ type Request struct {
 	Value   []byte
 	// ExpectedVersion, unless 0, is the version that the record or container must have.
 	ExpectedVersion uint64
-	Receiver        int
+	// ExpectsAbsent makes a put conditional on the record not existing.
+	ExpectsAbsent bool
+	Receiver      int
 	// Seal is the random number of a handoff's seal, and Time its event time in Unix seconds.
 	Seal uint32
 	Time int64
@@ -64,6 +66,9 @@ type Request struct {
 	MinimumIndex uint64
 	IsUnobserved bool
 }
+
+// IsConditional reports whether the request has a condition.
+func (r *Request) IsConditional() bool { return r.ExpectedVersion != 0 || r.ExpectsAbsent }
 
 // Status classifies a Result.
 type Status uint8
@@ -106,6 +111,8 @@ type Operation struct {
 	intendedTime time.Duration
 	// rank is the popularity rank of the record or container.
 	rank int32
+	// serial identifies the key of a put.
+	serial uint64
 	// writeCount is the record's number of started writes, this one included.
 	writeCount uint32
 	// minimumVersion is the version that the model held when the operation started.

@@ -15,6 +15,8 @@ const (
 	fingerprintChunkLength = 1 << 14
 	// maxSampledRecordCount bounds the records of each company that Verify reads back.
 	maxSampledRecordCount = 20_000
+	// maxScannedVersionCount bounds the versions that Verify remembers while it reads one chain.
+	maxScannedVersionCount = 1 << 21
 )
 
 var hashSeed = maphash.MakeSeed()
@@ -126,7 +128,8 @@ func (r *Runner) verifyChain(ctx context.Context, scanner Scanner, company int, 
 		return nil
 	}
 	name, foundCount, unknownCounts := r.config.Companies[company], 0, maps.Clone(log.unknownCounts)
-	versionByKeyHash := map[uint64]uint64{}
+	type scannedVersion struct{ keyHash, version uint64 }
+	versions := make([]scannedVersion, min(4*log.count, maxScannedVersionCount))
 	err := scanner.ScanChain(ctx, company, log == r.sharedLog, log.minIndex-1, log.maxIndex, func(write *Request, result Result) {
 		if !r.data.isInNamespace(write) {
 			return
@@ -139,13 +142,14 @@ func (r *Runner) verifyChain(ctx context.Context, scanner Scanner, company int, 
 			r.violations.addViolation("%s: %s:%d is a write of %s that was refused, repeated or never sent", name, log.chain, result.Index, write.Key)
 		}
 		keyHash := maphash.String(hashSeed, write.Key)
-		if write.ExpectedVersion != 0 {
-			if version, isKnown := versionByKeyHash[keyHash]; isKnown && (version == write.ExpectedVersion) != (result.Status == StatusOK) {
-				r.violations.addViolation("%s: %s:%d has the wrong outcome: %s had version %d, expected %d", name, log.chain, result.Index, write.Key, version, write.ExpectedVersion)
-			}
+		last := &versions[keyHash%uint64(len(versions))]
+		isCheckable := write.IsConditional() && last.keyHash == keyHash
+		if isCheckable && (last.version == write.ExpectedVersion) != (result.Status == StatusOK) {
+			r.violations.addViolation("%s: %s:%d has the wrong outcome: %s had version %d, expected %d",
+				name, log.chain, result.Index, write.Key, last.version, write.ExpectedVersion)
 		}
 		if result.Status == StatusOK {
-			versionByKeyHash[keyHash] = result.Version
+			*last = scannedVersion{keyHash, result.Version}
 		}
 	})
 	if err != nil {
@@ -171,7 +175,7 @@ func (r *Runner) verifyState(ctx context.Context) error {
 			records, log := r.records[company].records, r.privateLogs[company]
 			for rank := 0; rank < len(records); rank += 1 + rank*16/maxSampledRecordCount {
 				if record := records[rank]; record.pendingCount == 0 && log.getFingerprint(record.version) != 0 {
-					read := &Operation{minimumVersion: record.version, Request: Request{Kind: KindReadRecord, Company: company, Key: r.data.formatKey(int32(rank))}}
+					read := &Operation{minimumVersion: record.version, Request: Request{Kind: KindReadRecord, Company: company, Key: r.data.formatKey(record.serial)}}
 					if !yield(read) {
 						return
 					}

@@ -41,6 +41,8 @@ type Spec struct {
 	GlobalEngine string `json:"global_engine"`
 	// MinCommitInterval is each node's config.Node.MinCommitInterval.
 	MinCommitInterval time.Duration `json:"min_commit_interval_ns,omitempty"`
+	// CacheSize is each node's config.Node.CacheSize.
+	CacheSize config.ByteSize `json:"cache_size,omitempty"`
 	// RuleVersion defaults to that of `nerova genesis create`.
 	RuleVersion int `json:"rule_version,omitempty"`
 }
@@ -137,6 +139,7 @@ func (c *Cluster) foundConsortium(ctx context.Context, names []string) error {
 // createCompany generates a company directory with standing agreements to accept containers from partners.
 func (c *Cluster) createCompany(name, localEngine string, firstPort int, partners []string) error {
 	settings := founding.Settings{Name: name, LocalEngine: localEngine, MinCommitInterval: config.Duration(c.Spec.MinCommitInterval)}
+	settings.CacheSize = c.Spec.CacheSize
 	for index := range c.Spec.NodeCount {
 		settings.Nodes = append(settings.Nodes, founding.Node{Name: formatNodeName(name, index+1), Host: loopbackHost, Port: firstPort + index*founding.PortCount})
 	}

@@ -61,6 +61,7 @@ type Session struct {
 	runner   *bench.Runner
 	// byzantineCompanies lists the companies whose misbehaviour Close must end.
 	byzantineCompanies []string
+	modesByCompany     map[string][]string
 }
 
 // Open connects, loads the containers, and then starts the Byzantine faults.
@@ -79,6 +80,7 @@ func Open(ctx context.Context, options Options) (*Session, error) {
 	if s.target, err = connect(ctx, profiles, options.ConnectionCount, options.Client); err != nil {
 		return nil, err
 	}
+	s.target.newRequestID = options.Config.NewRequestID
 	if err := s.prepare(ctx); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -120,6 +122,7 @@ func (s *Session) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.modesByCompany = modesByCompany
 	config, byzantineCompanies := s.options.Config, slices.Sorted(maps.Keys(modesByCompany))
 	config.Companies, config.FaultyCompanies = s.target.names, slices.Concat(config.FaultyCompanies, byzantineCompanies)
 	if s.runner, err = bench.NewRunner(config, s.target); err != nil {
@@ -130,7 +133,7 @@ func (s *Session) prepare(ctx context.Context) error {
 	if s.options.Cluster != nil {
 		s.runner.GetNodeUsage = s.getNodeUsage
 	}
-	fmt.Fprintf(s.options.Log, "Loading %d containers...\n", config.ContainerCount)
+	fmt.Fprintf(s.options.Log, "Loading %d containers and %d records...\n", config.ContainerCount, config.RecordCount)
 	startTime := time.Now()
 	writeCount, err := s.runner.Load(ctx)
 	if err != nil {
@@ -139,11 +142,14 @@ func (s *Session) prepare(ctx context.Context) error {
 	fmt.Fprintf(s.options.Log, "Loaded with %d writes in %.1f s.\n", writeCount, time.Since(startTime).Seconds())
 	for index, name := range byzantineCompanies {
 		s.byzantineCompanies = append(s.byzantineCompanies, name)
-		behavior := fault.Byzantine{Modes: modesByCompany[name], Accomplices: slices.Delete(slices.Clone(byzantineCompanies), index, index+1)}
+		behavior := fault.Byzantine{
+			Modes:       slices.DeleteFunc(slices.Clone(modesByCompany[name]), IsLoadMode),
+			Accomplices: slices.Delete(slices.Clone(byzantineCompanies), index, index+1),
+		}
 		if err := s.options.Cluster.SetByzantine(ctx, name, behavior); err != nil {
 			return err
 		}
-		fmt.Fprintf(s.options.Log, "%s misbehaves: %v.\n", name, behavior.Modes)
+		fmt.Fprintf(s.options.Log, "%s misbehaves: %v.\n", name, modesByCompany[name])
 	}
 	return nil
 }
@@ -192,12 +198,24 @@ func FindProposer(ctx context.Context, reader *client.Client) (string, error) {
 // shouldVerify it then reads the run back from the ledgers.
 func (s *Session) Run(ctx context.Context, rate float64, duration time.Duration, shouldVerify bool) (*bench.Report, error) {
 	fmt.Fprintf(s.options.Log, "Offering %.0f writes/s for %s, after a warmup of %s...\n", rate, duration, s.options.Config.Warmup)
-	report, err := s.runner.Run(ctx, rate, duration)
+	report, err := s.runWithHostileLoads(ctx, rate, duration)
 	if err != nil || !shouldVerify || ctx.Err() != nil {
 		return report, errors.Join(err, ctx.Err())
 	}
 	fmt.Fprintln(s.options.Log, "Checking the answers against the ledgers...")
 	return report, s.runner.Verify(ctx, report)
+}
+
+func (s *Session) runWithHostileLoads(ctx context.Context, rate float64, duration time.Duration) (*bench.Report, error) {
+	for _, company := range s.byzantineCompanies {
+		for _, mode := range s.modesByCompany[company] {
+			if IsLoadMode(mode) {
+				stop := s.startHostileLoad(ctx, company, mode)
+				defer stop()
+			}
+		}
+	}
+	return s.runner.Run(ctx, rate, duration)
 }
 
 // GetRunner returns the Session's Runner, for a caller that acts between a run and its verification.

@@ -36,8 +36,9 @@ type target struct {
 	indexByName map[string]int
 	// clients is indexed by company. With isUnbatched, each write is a request of
 	// its own on a random client.
-	clients     [][]*client.Client
-	isUnbatched bool
+	clients      [][]*client.Client
+	isUnbatched  bool
+	newRequestID func() string
 	// privateChains holds each company's private position with any index.
 	privateChains []ledger.Position
 	eventTime     atomic.Pointer[formattedTime]
@@ -132,7 +133,7 @@ func (t *target) readContainer(sender *client.Client, read *bench.Operation) err
 
 func (t *target) write(sender *client.Client, write *bench.Operation) error {
 	var transaction *nerovav1.Transaction
-	if write.Kind == bench.KindPut && write.ExpectedVersion == 0 {
+	if write.Kind == bench.KindPut && !write.IsConditional() {
 		transaction, _ = putTransactions.Get().(*nerovav1.Transaction)
 		defer putTransactions.Put(transaction)
 		transaction.GetPut().Key, transaction.GetPut().Value = write.Key, write.Value
@@ -146,7 +147,7 @@ func (t *target) write(sender *client.Client, write *bench.Operation) error {
 		})
 	}
 	if requestID == "" {
-		requestID = client.NewRequestID()
+		requestID = t.newRequestID()
 	}
 	return sender.SubmitAsync(requestID, []*nerovav1.Transaction{transaction}, func(response *nerovav1.SubmitResponse, err error) {
 		var result *nerovav1.Result
@@ -238,6 +239,7 @@ func (t *target) ScanChain(ctx context.Context, company int, isShared bool, afte
 		for _, entry := range page.Entries {
 			if put := entry.GetTransaction().GetPut(); put != nil {
 				write = bench.Request{Kind: bench.KindPut, Company: company, Key: put.Key, Value: put.Value, ExpectedVersion: put.GetExpectedVersion()}
+				write.ExpectsAbsent = put.ExpectedVersion != nil && write.ExpectedVersion == 0
 			} else if handoff := entry.GetTransaction().GetHandoff(); handoff != nil {
 				seal, _ := strconv.ParseUint(strings.Join(handoff.Seals, ""), 10, 32) // Another client's seal need not be a number.
 				write = bench.Request{
