@@ -80,6 +80,9 @@ func (r *Runner) loadContainers(ctx context.Context) (writeCount int, err error)
 	}
 	model := &r.containers
 	model.containers = make([]containerState, r.config.ContainerCount)
+	for rank := range model.containers {
+		model.containers[rank] = newContainerState(&Result{})
+	}
 	if err := r.flushOutboxes(ctx); err != nil {
 		return 0, fmt.Errorf("register the first container: %w", err)
 	}

@@ -59,9 +59,11 @@ func TestAgedMixCreatesKeysAndReusesItsPreloadedLedger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		target, config := newMemoryTarget(), newTestConfig()
 		config.Workload, config.RecordCount = WorkloadAged, 10_000
-		config.RequestIDCount = 1000
+		config.RequestIDCount, config.FaultyCompanies = 1000, []string{"a"}
 		_, writeCount := loadRunner(t, config, target)
 		require.InDelta(t, config.RecordCount+config.ContainerCount, writeCount, 10)
+		isHandoff := func(entry memoryEntry) bool { return entry.request.Kind == KindHandoff }
+		require.False(t, slices.ContainsFunc(target.chains[NoCompany], isHandoff), "a new fleet needs only registrations")
 		require.InDelta(t, config.RequestIDCount, len(target.resultByID), 10)
 		for range 2 {
 			runner, writeCount := loadRunner(t, config, target)
