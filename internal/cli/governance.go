@@ -23,7 +23,7 @@ func newGovernanceCommand(flags *globalFlags) *cobra.Command {
 		newGovernanceShowCommand(flags), newAddCompanyCommand(flags), newRemoveCompanyCommand(flags), newUpdateCompanyCommand(flags),
 		newSetTermsCommand(flags),
 		flags.newProposeCommand("set-fault-count", "Propose a new --fault-count alone", 0,
-			func([]string) (governance.Change, error) { return governance.Change{}, nil }),
+			func([]string, *consortium.Config) (governance.Change, error) { return governance.Change{}, nil }),
 		flags.newProposalCommand("approve", "Approve an open proposal", func(operation *nerovav1.GovernanceOperation) *nerovav1.Transaction {
 			return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Approve{Approve: operation}}
 		}),
@@ -57,25 +57,23 @@ func (f *globalFlags) newProposalCommand(name, summary string, buildTransaction 
 	})
 }
 
-func (f *globalFlags) newProposeCommand(usage, summary string, argumentCount int, buildChange func([]string) (governance.Change, error)) *cobra.Command {
+// changeBuilder returns the change that a command's arguments describe, given the current configuration.
+type changeBuilder func(arguments []string, current *consortium.Config) (governance.Change, error)
+
+func (f *globalFlags) newProposeCommand(usage, summary string, argumentCount int, build changeBuilder) *cobra.Command {
 	command := &cobra.Command{Use: usage, Short: summary, Args: cobra.ExactArgs(argumentCount)}
 	faultCount := command.Flags().Int("fault-count", 0, "set the number of companies that may misbehave (default: unchanged)")
 	return newWriteCommand(f, command, func(ctx context.Context, call *clientCall, arguments []string) error {
-		change, err := buildChange(arguments)
+		_, config, err := call.fetchConfiguration(ctx)
+		if err != nil {
+			return err
+		}
+		change, err := build(arguments, config)
 		if err != nil {
 			return err
 		}
 		if command.Flags().Changed("fault-count") {
 			change.FaultCount = faultCount
-		}
-		_, config, err := call.fetchConfiguration(ctx)
-		if err != nil {
-			return err
-		}
-		if !config.HasRuleVersion(consortium.RuleVersion2) {
-			for index, member := range change.Add {
-				change.Add[index] = member.ConvertToVersion1()
-			}
 		}
 		if err := checkChange(&change, config); err != nil {
 			return err
@@ -105,23 +103,37 @@ func checkChange(change *governance.Change, current *consortium.Config) error {
 }
 
 func newAddCompanyCommand(flags *globalFlags) *cobra.Command {
-	return flags.newProposeCommand("add-company MEMBER_FILE", "Propose to add a company", 1,
-		func(arguments []string) (governance.Change, error) {
+	var isSameCompany bool
+	command := flags.newProposeCommand("add-company MEMBER_FILE", "Propose to add a company", 1,
+		func(arguments []string, current *consortium.Config) (governance.Change, error) {
 			member, err := founding.ReadMember(arguments[0])
-			return governance.Change{Add: []consortium.Member{member}}, err
+			if err != nil {
+				return governance.Change{}, err
+			}
+			member.ID = current.GetMemberID(member.Name)
+			if member.ID != 0 && current.GetAnyMember(member.Name) == nil && !isSameCompany {
+				return governance.Change{}, fmt.Errorf("%s is the name of a removed company, whose containers it would "+
+					"receive; pass --same-company if that company returns, or else choose another name", member.Name)
+			}
+			if !current.HasRuleVersion(consortium.RuleVersion2) {
+				member = member.ConvertToVersion1()
+			}
+			return governance.Change{Add: []consortium.Member{member}}, nil
 		})
+	command.Flags().BoolVar(&isSameCompany, "same-company", false, "state that it is the removed company of that name")
+	return command
 }
 
 func newRemoveCompanyCommand(flags *globalFlags) *cobra.Command {
 	return flags.newProposeCommand("remove-company NAME", "Propose to remove a company", 1,
-		func(arguments []string) (governance.Change, error) {
+		func(arguments []string, _ *consortium.Config) (governance.Change, error) {
 			return governance.Change{Remove: arguments}, nil
 		})
 }
 
 func newUpdateCompanyCommand(flags *globalFlags) *cobra.Command {
 	return flags.newProposeCommand("update-company MEMBER_FILE", "Propose a company's new signing key, CAs or addresses", 1,
-		func(arguments []string) (governance.Change, error) {
+		func(arguments []string, _ *consortium.Config) (governance.Change, error) {
 			member, err := founding.ReadMember(arguments[0])
 			return governance.Change{Update: []governance.Update{{
 				Name: member.Name, SigningKey: member.SigningKey, CACertificates: member.CACertificates, Addresses: member.Addresses,
@@ -134,7 +146,7 @@ func newSetTermsCommand(flags *globalFlags) *cobra.Command {
 	var quota int
 	var command *cobra.Command
 	command = flags.newProposeCommand("set NAME", "Propose a company's new roles, prefixes or quota", 1,
-		func(arguments []string) (governance.Change, error) {
+		func(arguments []string, _ *consortium.Config) (governance.Change, error) {
 			update := governance.Update{Name: arguments[0]}
 			// The lists are sorted, so that companies that type them in another order approve the same proposal.
 			if command.Flags().Changed("roles") {

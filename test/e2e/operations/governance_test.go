@@ -103,7 +103,8 @@ func TestRemovedCompanyResumesWhenAddedAgain(t *testing.T) {
 
 	enactChange(t, testCluster, remaining, "remove-company", removed.Name)
 	enactChange(t, testCluster, remaining[:3], "set", remaining[0].Name, "--quota", "100000")
-	position := enactChange(t, testCluster, remaining[:3], "add-company", removed.Files.GetPath(founding.MemberFileName))
+	position := enactChange(t, testCluster, remaining[:3],
+		"add-company", "--same-company", removed.Files.GetPath(founding.MemberFileName))
 	waitForPosition(t, removed, position)
 	startLoad(t, removed.ProfileFile, remaining[0].Name).verify(testCluster.ListOtherNodes(nil)...)
 	clustertest.RunCommand(t, testCluster, "audit", "--genesis", testCluster.GetGenesisFile(), "--profile", removed.ProfileFile)
