@@ -1,9 +1,11 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 
@@ -17,6 +19,10 @@ import (
 // It does not write to source.
 func Clone(ctx context.Context, fs vfs.FS, source, directory string, options Options) error {
 	from, to := layout{fs: fs, directory: source}, layout{fs: fs, directory: directory}
+	stored, err := from.checkFormat(options.Identity)
+	if err != nil {
+		return err
+	}
 	name := currentName
 	if isReady, _ := from.exists(readyName); isReady { // An Install was interrupted.
 		name = readyName
@@ -31,6 +37,9 @@ func Clone(ctx context.Context, fs vfs.FS, source, directory string, options Opt
 	if err != nil {
 		return err
 	}
+	if err := to.runMigrations(stored, options); err != nil {
+		return err
+	}
 	opened, err := openDirectory(to, currentName, options)
 	if err != nil {
 		return err
@@ -39,12 +48,16 @@ func Clone(ctx context.Context, fs vfs.FS, source, directory string, options Opt
 		opened.Close(), durable.SyncDirectory(fs, directory))
 }
 
-// verifyState reads every row, so that every table's checksums are checked.
+// verifyState checks the digest of every state file, and repairs those that parity can.
 func (s *Storage) verifyState(ctx context.Context) error {
-	rows := s.State.NewIterator(nil, nil)
-	for rows.Next() && ctx.Err() == nil {
+	version := s.tree.AcquireVersion()
+	defer version.Release()
+	for _, descriptor := range version.ListFiles() {
+		if err := cmp.Or(ctx.Err(), version.CheckFile(descriptor, func(file io.Reader) io.Reader { return file })); err != nil {
+			return err
+		}
 	}
-	return errors.Join(wrapStateError(rows.Close()), ctx.Err())
+	return nil
 }
 
 // verifyChain verifies the local sealed segments and the last archived one.

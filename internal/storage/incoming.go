@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,12 +9,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/storage/blob"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
-	"github.com/nerova-freight/ledger/internal/storage/state"
+	"github.com/nerova-freight/ledger/internal/storage/lsm"
 )
-
-// verificationCacheBytes is the state cache while Finish scans the copy.
-const verificationCacheBytes = 16 << 20
 
 // Incoming assembles a copy of another node's snapshot beside the storage in a
 // directory, which may stay open meanwhile. What an interrupted copy has stored
@@ -39,7 +36,10 @@ func BeginIncoming(ctx context.Context, fs vfs.FS, directory string, inventory *
 		for number, listed := range inventory.Segments[id] {
 			segments[number] = listed.Segment
 		}
-		var err error
+		err := options.checkMark(id, inventory.Manifest.Marks[id])
+		if err != nil {
+			return nil, err
+		}
 		incoming.Chains[id], err = chain.BeginCopy(fs, incoming.layout.getChainPath(incomingName, id),
 			inventory.Manifest.Marks[id], segments, options.GetSalt(id))
 		if err == nil {
@@ -49,7 +49,11 @@ func BeginIncoming(ctx context.Context, fs vfs.FS, directory string, inventory *
 			return nil, fmt.Errorf("%s chain: %w", id, err)
 		}
 	}
-	return incoming, incoming.removeUnlistedStateFiles()
+	stateDirectory := incoming.layout.getStateDirectory(incomingName)
+	if err := durable.CreateDirectory(fs, stateDirectory.Path); err != nil {
+		return nil, err
+	}
+	return incoming, stateDirectory.RemoveUnlistedFiles(inventory.Manifest.State.ListFiles())
 }
 
 // countArchivedSegments returns how many leading segments the source has moved
@@ -73,31 +77,6 @@ func countArchivedSegments(ctx context.Context, archive chain.Archive, segments 
 	return uint64(count), file.Close()
 }
 
-func (i *Incoming) getStateFilePath(name string) string {
-	return i.layout.fs.PathJoin(i.layout.getStatePath(incomingName), name)
-}
-
-func (i *Incoming) removeUnlistedStateFiles() error {
-	fs, directory := i.layout.fs, i.layout.getStatePath(incomingName)
-	isListed := map[string]bool{}
-	for _, file := range i.inventory.StateFiles {
-		if file.Name != fs.PathBase(file.Name) || file.Name == "." || file.Name == ".." {
-			return fmt.Errorf("state file name %q is not a plain file name", file.Name)
-		}
-		isListed[file.Name] = true
-	}
-	if err := durable.CreateDirectory(fs, directory); err != nil {
-		return err
-	}
-	names, err := fs.List(directory)
-	for _, name := range names {
-		if !isListed[name] {
-			err = errors.Join(err, fs.RemoveAll(i.getStateFilePath(name)))
-		}
-	}
-	return err
-}
-
 // ListRequiredSegments returns the sealed segments that the copy must hold locally.
 func (i *Incoming) ListRequiredSegments(id ChainID) []SegmentSize {
 	return i.inventory.Segments[id][i.firstLocal[id]:]
@@ -113,35 +92,44 @@ func (i *Incoming) ReuseSegment(ctx context.Context, id ChainID, segment chain.S
 		target.LinkSegment(ctx, segment, i.layout.getChainPath(discardedName, id), true)
 }
 
-// OpenStateFile opens what an earlier copy stored under name.
-func (i *Incoming) OpenStateFile(name string) (chain.SegmentFile, error) {
-	return chain.OpenFile(i.layout.fs, i.getStateFilePath(name))
+// ReuseStateFile takes a state file from the local disk if it is there and intact, and reports whether it was.
+func (i *Incoming) ReuseStateFile(descriptor blob.Descriptor) bool {
+	fs, path := i.layout.fs, i.layout.getStateDirectory(incomingName).GetPath(descriptor)
+	if _, err := fs.Stat(path); err == nil {
+		return true
+	}
+	current := i.layout.getStateDirectory(currentName)
+	return current.VerifyFile(descriptor) == nil && fs.Link(current.GetPath(descriptor), path) == nil
 }
 
-// WriteStateFile stores one of the inventory's state files.
-func (i *Incoming) WriteStateFile(file StateFile, source io.Reader) error {
-	return durable.WriteFile(i.layout.fs, i.getStateFilePath(file.Name), func(writer io.Writer) error {
-		_, err := io.CopyN(writer, source, file.Size)
+// WriteStateFile verifies and stores one of the files that the state's manifest lists.
+func (i *Incoming) WriteStateFile(descriptor blob.Descriptor, source io.Reader) error {
+	directory := i.layout.getStateDirectory(incomingName)
+	if err := directory.Receive(descriptor, source); err != nil {
 		return err
-	})
+	}
+	return durable.SyncDirectory(directory.FS, directory.Path)
 }
 
-// Finish verifies that the copy is complete, and reads every state row. After
-// it succeeds, Install makes the copy current.
+// Finish verifies that the copy is complete. After it succeeds, Install makes the copy current.
 func (i *Incoming) Finish(ctx context.Context) error {
 	for _, id := range ChainIDs {
 		if err := i.Chains[id].Finish(ctx, i.firstLocal[id]); err != nil {
 			return fmt.Errorf("%s chain: %w", id, err)
 		}
 	}
+	// Release 0.1.0 may have begun the copy.
+	if err := i.layout.fs.RemoveAll(i.layout.getPebblePath(incomingName)); err != nil {
+		return err
+	}
+	if err := lsm.WriteManifest(i.layout.fs, i.layout.getStatePath(incomingName), i.inventory.Manifest.State); err != nil {
+		return err
+	}
 	options := i.options
-	options.State = state.Options{CacheBytes: verificationCacheBytes, DisableBackgroundWork: true}
+	options.State.DisableBackgroundWork = true
 	opened, err := openDirectory(i.layout, incomingName, options)
 	if err != nil {
 		return err
 	}
-	if !bytes.Equal(opened.State.GetMetadata(), i.inventory.Manifest.Encode()) {
-		err = fmt.Errorf("%w: the state files belong to another flush", ErrDamaged)
-	}
-	return errors.Join(err, opened.verifyState(ctx), opened.Close())
+	return opened.Close()
 }

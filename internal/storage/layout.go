@@ -8,10 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/storage/blob"
 )
 
-// Subdirectories of a storage directory. Each but the last holds state/,
-// private/ and shared/.
+// The entries of a storage directory. Each but the last holds tables/, private/ and shared/.
 const (
 	// currentName is what Open opens.
 	currentName = "current"
@@ -21,8 +21,8 @@ const (
 	readyName = "ready"
 	// discardedName is a former current, whose intact segments a copy reuses.
 	discardedName = "discarded"
-	// snapshotsName holds the state checkpoints being served.
-	snapshotsName = "snapshots"
+	// formatName is the file that holds the format version and the owner.
+	formatName = "format"
 )
 
 type layout struct {
@@ -32,7 +32,11 @@ type layout struct {
 
 func (l layout) getPath(name string) string { return l.fs.PathJoin(l.directory, name) }
 
-func (l layout) getStatePath(name string) string { return l.fs.PathJoin(l.directory, name, "state") }
+func (l layout) getStatePath(name string) string { return l.fs.PathJoin(l.directory, name, "tables") }
+
+func (l layout) getStateDirectory(name string) blob.Directory {
+	return blob.Directory{FS: l.fs, Path: l.getStatePath(name)}
+}
 
 func (l layout) getChainPath(name string, id ChainID) string {
 	return l.fs.PathJoin(l.directory, name, id.String())
@@ -46,12 +50,19 @@ func (l layout) exists(name string) (bool, error) {
 	return err == nil, err
 }
 
-// prepare completes an interrupted Install and removes stale snapshots.
-func (l layout) prepare() error {
+// prepare checks the format, completes an interrupted Install and runs the migrations.
+func (l layout) prepare(options Options) error {
 	if err := durable.CreateDirectory(l.fs, l.directory); err != nil {
 		return err
 	}
-	return errors.Join(l.finishInstall(), l.fs.RemoveAll(l.getPath(snapshotsName)))
+	stored, err := l.checkFormat(options.Identity)
+	if err != nil {
+		return err
+	}
+	if err := l.finishInstall(); err != nil {
+		return err
+	}
+	return l.runMigrations(stored, options)
 }
 
 func (l layout) finishInstall() error {

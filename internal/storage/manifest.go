@@ -5,41 +5,52 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/codec"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/lsm"
 )
 
-// Manifest describes one flush. The state store keeps it as its metadata.
-//
-// Encoding, version 1: the version byte, the private and the shared chain's
-// mark as length-prefixed strings, then the caller's metadata.
+// Manifest describes the last flush of each lane.
 type Manifest struct {
-	// Marks holds the end of each chain, by ChainID.
-	Marks    [chainCount]*chain.Mark
-	Metadata []byte
+	State *lsm.Manifest
+	// Marks holds the end of each chain, by ChainID. It is nil for a lane that has never been flushed.
+	Marks [chainCount]*chain.Mark
+	// Metadata holds the argument of each lane's BeginFlush.
+	Metadata [chainCount][]byte
 }
 
-const manifestVersion = 1
-
-// Encode returns the bytes that DecodeManifest accepts.
-func (m *Manifest) Encode() []byte {
-	data := []byte{manifestVersion}
-	for _, mark := range m.Marks {
-		data = codec.AppendBytes(data, mark.Encode())
-	}
-	return append(data, m.Metadata...)
+// encodeLaneMetadata returns what the state stores for a lane: the length-prefixed mark, then the caller's metadata.
+func encodeLaneMetadata(mark *chain.Mark, metadata []byte) []byte {
+	return append(codec.AppendBytes(nil, mark.Encode()), metadata...)
 }
 
-// DecodeManifest reverses Manifest.Encode. The result aliases data.
-func DecodeManifest(data []byte) (*Manifest, error) {
-	reader := codec.NewReader(data)
-	reader.ReadVersion("storage manifest", manifestVersion)
-	marks := [chainCount][]byte{reader.ReadBytes(), reader.ReadBytes()}
-	manifest := &Manifest{Metadata: reader.ReadRest()}
-	err := reader.Finish()
-	for id := 0; id < chainCount && err == nil; id++ {
-		manifest.Marks[id], err = chain.DecodeMark(marks[id])
-	}
-	if err != nil {
-		return nil, fmt.Errorf("decode storage manifest: %w", err)
+func splitLaneMetadata(stored []byte) (encodedMark, metadata []byte) {
+	reader := codec.NewReader(stored)
+	return reader.ReadBytes(), reader.ReadRest()
+}
+
+// NewManifest decodes the lanes of a state's manifest.
+func NewManifest(stateManifest *lsm.Manifest) (*Manifest, error) {
+	manifest := &Manifest{State: stateManifest}
+	for _, id := range ChainIDs {
+		stored := stateManifest.GetMetadata(int(id))
+		if len(stored) == 0 {
+			continue
+		}
+		encodedMark, metadata := splitLaneMetadata(stored)
+		mark, err := chain.DecodeMark(encodedMark)
+		if err != nil {
+			return nil, fmt.Errorf("decode the mark of the %s chain: %w", id, err)
+		}
+		manifest.Marks[id], manifest.Metadata[id] = mark, metadata
 	}
 	return manifest, nil
+}
+
+// CheckIsComplete returns an error if a lane has never been flushed.
+func (m *Manifest) CheckIsComplete() error {
+	for _, id := range ChainIDs {
+		if m.Marks[id] == nil {
+			return fmt.Errorf("the %s chain has never been flushed", id)
+		}
+	}
+	return nil
 }

@@ -3,26 +3,17 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"slices"
-	"strconv"
-	"sync/atomic"
 
-	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/storage/blob"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/lsm"
 )
 
 // Inventory lists what a copy of one flush consists of.
 type Inventory struct {
-	Manifest   *Manifest
-	StateFiles []StateFile
+	Manifest *Manifest
 	// Segments lists the sealed segments of each chain, by ChainID.
 	Segments [chainCount][]SegmentSize
-}
-
-// StateFile is one file of a state checkpoint.
-type StateFile struct {
-	Name string
-	Size int64
 }
 
 // SegmentSize is a sealed segment with the length of its file, which is zero if
@@ -39,61 +30,36 @@ type Snapshot struct {
 	Inventory
 
 	layout         layout
-	directory      string
+	version        *lsm.Version
 	activeSegments [chainCount]chain.SegmentFile
 }
 
-// snapshotCount names snapshot directories uniquely across reopened storages.
-var snapshotCount atomic.Uint64
-
-// CreateSnapshot returns a snapshot of the last committed flush.
+// CreateSnapshot returns a snapshot of each lane's last committed flush.
 func (s *Storage) CreateSnapshot() (*Snapshot, error) {
 	if err := s.Err(); err != nil {
 		return nil, err
 	}
-	parent := s.layout.getPath(snapshotsName)
-	if err := durable.CreateDirectory(s.layout.fs, parent); err != nil {
-		return nil, err
-	}
-	snapshot := &Snapshot{layout: s.layout, directory: s.layout.fs.PathJoin(parent, strconv.FormatUint(snapshotCount.Add(1), 10))}
-	err := s.pinFlush(snapshot)
-	if err == nil {
-		err = errors.Join(snapshot.listStateFiles(), snapshot.listSegments(s, PrivateChain), snapshot.listSegments(s, SharedChain))
-	}
-	if err != nil {
+	snapshot := &Snapshot{layout: s.layout, version: s.tree.AcquireVersion()}
+	if err := snapshot.listContents(s); err != nil {
 		return nil, errors.Join(fmt.Errorf("create a snapshot: %w", err), snapshot.Close())
 	}
 	return snapshot, nil
 }
 
-func (s *Storage) pinFlush(snapshot *Snapshot) (err error) {
-	s.commitMutex.Lock()
-	defer s.commitMutex.Unlock()
-	if snapshot.Manifest = s.manifest.Load(); snapshot.Manifest.Marks[PrivateChain] == nil {
-		return errors.New("the storage has never been flushed")
+func (s *Snapshot) listContents(source *Storage) (err error) {
+	s.Manifest, err = NewManifest(s.version.Manifest)
+	if err == nil {
+		err = s.Manifest.CheckIsComplete()
 	}
-	for id, mark := range snapshot.Manifest.Marks {
-		if snapshot.activeSegments[id], err = s.GetChain(ChainID(id)).OpenLocalSegment(mark.GetSealedCount()); err != nil {
-			return err
+	for _, id := range ChainIDs {
+		if err == nil {
+			s.activeSegments[id], err = source.GetChain(id).OpenLocalSegment(s.Manifest.Marks[id].GetSealedCount())
+		}
+		if err == nil {
+			err = s.listSegments(source, id)
 		}
 	}
-	return s.State.CreateCheckpoint(snapshot.directory)
-}
-
-func (s *Snapshot) listStateFiles() error {
-	names, err := s.layout.fs.List(s.directory)
-	if err != nil {
-		return err
-	}
-	slices.Sort(names)
-	for _, name := range names {
-		info, err := s.layout.fs.Stat(s.layout.fs.PathJoin(s.directory, name))
-		if err != nil {
-			return err
-		}
-		s.StateFiles = append(s.StateFiles, StateFile{Name: name, Size: info.Size()})
-	}
-	return nil
+	return err
 }
 
 func (s *Snapshot) listSegments(source *Storage, id ChainID) error {
@@ -111,9 +77,9 @@ func (s *Snapshot) listSegments(source *Storage, id ChainID) error {
 	return nil
 }
 
-// OpenStateFile opens StateFiles[position].
-func (s *Snapshot) OpenStateFile(position int) (chain.SegmentFile, error) {
-	return chain.OpenFile(s.layout.fs, s.layout.fs.PathJoin(s.directory, s.StateFiles[position].Name))
+// OpenStateFile opens one of the files that Manifest.State lists.
+func (s *Snapshot) OpenStateFile(descriptor blob.Descriptor) (chain.SegmentFile, error) {
+	return chain.OpenFile(s.layout.fs, s.layout.getStateDirectory(currentName).GetPath(descriptor))
 }
 
 // GetActiveSegment returns the active segment of a chain, up to its mark. The
@@ -130,8 +96,8 @@ type filePrefix struct {
 func (p filePrefix) GetSize() int64 { return p.size }
 
 // Close releases the pinned files.
-func (s *Snapshot) Close() error {
-	err := s.layout.fs.RemoveAll(s.directory)
+func (s *Snapshot) Close() (err error) {
+	s.version.Release()
 	for _, file := range s.activeSegments {
 		if file != nil {
 			err = errors.Join(err, file.Close())

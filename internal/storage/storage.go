@@ -1,21 +1,22 @@
 // Package storage keeps a node's state store and its two chains consistent with
 // each other across crashes.
 //
-// A flush syncs the chains, then commits the state together with the chains'
-// marks. Open cuts the chains back to those marks, so all three always resume
-// from the same flush.
+// Each chain forms a lane with a part of the state. A lane's flush syncs its chain, and then commits
+// its state together with the chain's mark. Open cuts the chain back to that mark.
 package storage
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nerova-freight/ledger/internal/network/identity"
+	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/lsm"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -45,8 +46,11 @@ func (id ChainID) String() string { return [chainCount]string{"private", "shared
 type Options struct {
 	// Secret salts the private chain's leaves. It is required.
 	Secret *ledger.Secret
-	State  state.Options
-	// BlockBytes and SegmentBytes apply to new chains. Zero selects the default.
+	// Identity, unless zero, must match the one that BindIdentity has recorded.
+	Identity identity.Identity
+	State    state.Options
+	// BlockBytes applies to new chains. SegmentBytes must match existing ones. Zero selects the stored
+	// value or the default.
 	BlockBytes   int
 	SegmentBytes int64
 	// PrivateCodec compresses the private chain. The default is Zstandard.
@@ -66,6 +70,15 @@ func (o *Options) GetSalt(id ChainID) chain.SaltFunc {
 	return nil
 }
 
+// checkMark returns an error if a chain was written under other options.
+func (o *Options) checkMark(id ChainID, mark *chain.Mark) error {
+	if stored := mark.GetSegmentBytes(); o.SegmentBytes != 0 && o.SegmentBytes != stored {
+		return fmt.Errorf("storage.segment_size is %d, but the ledger was created with %d and cannot change: "+
+			"remove the setting", o.SegmentBytes, stored)
+	}
+	return mark.CheckSalt(o.GetSalt(id))
+}
+
 // getCodec spends little CPU on the shared chain: every node of the consortium
 // compresses it, and its signatures and short binary fields gain little from
 // entropy coding.
@@ -76,19 +89,17 @@ func (o *Options) getCodec(id ChainID) chain.Codec {
 	return chain.CodecS2
 }
 
-// Storage is an open state store with its chains. One goroutine writes to all
-// three and calls BeginFlush.
+// Storage is an open state store with its chains.
 type Storage struct {
+	// State is the private lane's.
 	State   *state.Store
 	Private *chain.Chain
 	Shared  *chain.Chain
 
+	lanes  [chainCount]Lane
+	tree   *lsm.Tree
 	layout layout
 	damage atomic.Pointer[error]
-
-	// commitMutex makes a snapshot's state files match its manifest.
-	commitMutex sync.Mutex
-	manifest    atomic.Pointer[Manifest]
 }
 
 // Open opens the storage in directory, or creates an empty one.
@@ -97,7 +108,7 @@ func Open(fs vfs.FS, directory string, options Options) (*Storage, error) {
 		return nil, errors.New("storage option Secret is nil")
 	}
 	paths := layout{fs: fs, directory: directory}
-	if err := paths.prepare(); err != nil {
+	if err := paths.prepare(options); err != nil {
 		return nil, err
 	}
 	opened, err := openDirectory(paths, currentName, options)
@@ -115,28 +126,36 @@ func Open(fs vfs.FS, directory string, options Options) (*Storage, error) {
 var errStateMissing = fmt.Errorf("%w: chains exist without a state", ErrDamaged)
 
 func openDirectory(paths layout, name string, options Options) (*Storage, error) {
-	store, err := state.Open(paths.fs, paths.getStatePath(name), options.State)
+	stores, err := state.OpenLanes(paths.fs, paths.getStatePath(name), options.State, chainCount)
 	if err != nil {
-		return nil, wrapStateError(err)
+		return nil, err
 	}
-	s := &Storage{State: store, layout: paths}
+	s := &Storage{State: stores[PrivateChain], tree: stores[PrivateChain].GetTree(), layout: paths}
 	if err := s.openChains(name, options); err != nil {
 		return nil, errors.Join(err, s.Close())
+	}
+	for _, id := range ChainIDs {
+		s.lanes[id] = Lane{State: stores[id], Chain: s.GetChain(id)}
 	}
 	return s, nil
 }
 
-func (s *Storage) openChains(name string, options Options) (err error) {
-	manifest := &Manifest{}
-	if stored := s.State.GetMetadata(); len(stored) > 0 {
-		if manifest, err = DecodeManifest(stored); err != nil {
-			return err
-		}
+func (s *Storage) openChains(name string, options Options) error {
+	manifest, err := NewManifest(s.tree.GetManifest())
+	if err != nil {
+		return err
 	}
-	s.manifest.Store(manifest)
+	if err := durable.CreateDirectory(s.layout.fs, s.layout.getRollbackGuardPath(name)); err != nil {
+		return err
+	}
 	for _, id := range ChainIDs {
-		if manifest.Marks[id] == nil && chain.HasSealedSegments(s.layout.fs, s.layout.getChainPath(name, id)) {
-			return errStateMissing
+		if mark := manifest.Marks[id]; mark != nil {
+			err = options.checkMark(id, mark)
+		} else if chain.HasSealedSegments(s.layout.fs, s.layout.getChainPath(name, id)) {
+			err = errStateMissing
+		}
+		if err != nil {
+			return err
 		}
 	}
 	for id, target := range [chainCount]**chain.Chain{&s.Private, &s.Shared} {
@@ -164,12 +183,8 @@ func (s *Storage) openChains(name string, options Options) (err error) {
 	return nil
 }
 
-func wrapStateError(err error) error {
-	if errors.Is(err, state.ErrDamaged) {
-		return fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	return err
-}
+// GetLane returns the lane of a chain.
+func (s *Storage) GetLane(id ChainID) *Lane { return &s.lanes[id] }
 
 // GetChain returns Private or Shared.
 func (s *Storage) GetChain(id ChainID) *chain.Chain {
@@ -179,8 +194,8 @@ func (s *Storage) GetChain(id ChainID) *chain.Chain {
 	return s.Shared
 }
 
-// GetMetadata returns the metadata of the last committed flush, or nil.
-func (s *Storage) GetMetadata() []byte { return s.manifest.Load().Metadata }
+// GetMetadata returns the private lane's metadata.
+func (s *Storage) GetMetadata() []byte { return s.lanes[PrivateChain].GetMetadata() }
 
 // Err returns the first failure after which the storage must not be written: a
 // failed write, or damage anywhere but in a sealed segment.
@@ -188,51 +203,17 @@ func (s *Storage) Err() error {
 	if damage := s.damage.Load(); damage != nil {
 		return *damage
 	}
-	return cmp.Or(wrapStateError(s.State.Err()), s.Private.Err(), s.Shared.Err())
+	return cmp.Or(s.tree.Err(), s.Private.Err(), s.Shared.Err())
 }
 
-// Flush makes everything written before BeginFlush durable.
-type Flush struct {
-	storage  *Storage
-	manifest *Manifest
-	chains   [chainCount]*chain.Flush
-	state    *state.Flush
-}
-
-// BeginFlush captures the state and both chains without a sync, and retains
-// metadata. It needs the state's write lock. Each flush must be committed
-// before the next begins.
+// BeginFlush begins one flush of both lanes, with the same metadata.
 func (s *Storage) BeginFlush(metadata []byte) *Flush {
-	flush := &Flush{storage: s, manifest: &Manifest{Metadata: metadata}}
-	for _, id := range ChainIDs {
-		flush.chains[id] = s.GetChain(id).BeginFlush()
-		flush.manifest.Marks[id] = flush.chains[id].Mark
-	}
-	flush.state = s.State.BeginFlush(flush.manifest.Encode())
-	return flush
-}
-
-// Commit makes the flush durable, atomically. It may run on another goroutine
-// while writes go on.
-func (f *Flush) Commit() error {
-	if err := errors.Join(f.chains[PrivateChain].Commit(), f.chains[SharedChain].Commit()); err != nil {
-		return err
-	}
-	f.storage.commitMutex.Lock()
-	defer f.storage.commitMutex.Unlock()
-	if err := f.state.Commit(); err != nil {
-		return wrapStateError(err)
-	}
-	for _, flush := range f.chains {
-		flush.Confirm()
-	}
-	f.storage.manifest.Store(f.manifest)
-	return nil
+	return joinFlushes(s.lanes[PrivateChain].BeginFlush(metadata), s.lanes[SharedChain].BeginFlush(metadata))
 }
 
 // Close releases all files and discards what no committed flush includes.
 func (s *Storage) Close() error {
-	err := s.State.Close()
+	err := s.tree.Close()
 	for _, id := range ChainIDs {
 		if opened := s.GetChain(id); opened != nil {
 			err = errors.Join(err, opened.Close())

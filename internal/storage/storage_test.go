@@ -48,7 +48,7 @@ func TestCrashAtEveryFileOperationRecoversOneWholeFlush(t *testing.T) {
 
 	for _, crash := range crashes {
 		recovered := storagetest.New(t, crash.fs, fixture.Options)
-		writeCount, _ := strconv.Atoi(string(recovered.Storage.GetMetadata()))
+		writeCount, _ := strconv.Atoi(string(recovered.Storage.GetLane(storage.PrivateChain).GetMetadata()))
 		require.Contains(t, []int{crash.flushedCount, crash.flushedCount + step}, writeCount)
 		recovered.RequireWrites(writeCount)
 		recovered.WriteAndFlush(4 * step)
@@ -75,7 +75,7 @@ func TestSegmentsAreKeptWhenTheStateIsMissing(t *testing.T) {
 	fixture := storagetest.New(t, vfs.NewMem(), storagetest.GetOptions())
 	fixture.WriteAndFlush(500)
 	require.NoError(t, fixture.Storage.Close())
-	require.NoError(t, fixture.FS.RemoveAll(storagetest.Directory+"/current/state"))
+	require.NoError(t, fixture.FS.RemoveAll(storagetest.Directory+"/current/tables"))
 	for range 2 {
 		fixture.Reopen()
 		fixture.RequireWrites(0)

@@ -87,15 +87,20 @@ func TestDamagedSegmentsAndStateAreRepaired(t *testing.T) {
 	c.requireBookings(c.connectToNode(victim), 3000)
 	c.auditNode(victim)
 
-	require.NoError(t, c.Stop(c.newContext(), victim))
-	tables, err := filepath.Glob(filepath.Join(victim.DataDirectory, "ledger", "current", "state", "*.sst"))
-	require.NoError(t, err)
-	for _, table := range tables {
-		flipBit(t, table)
+	// Parity repairs a flipped bit. A truncated table needs another node's state.
+	truncateFile := func(t *testing.T, path string) { require.NoError(t, os.Truncate(path, 0)) }
+	for _, damageFile := range []func(*testing.T, string){flipBit, truncateFile} {
+		require.NoError(t, c.Stop(c.newContext(), victim))
+		tables, err := filepath.Glob(filepath.Join(victim.DataDirectory, "ledger", "current", "tables", "*.blob"))
+		require.NoError(t, err)
+		require.NotEmpty(t, tables)
+		for _, table := range tables {
+			damageFile(t, table)
+		}
+		c.startAndWaitUntilVoting(victim)
+		c.requireBookings(c.connectToNode(victim), 3000)
+		c.auditNode(victim)
 	}
-	c.startAndWaitUntilVoting(victim)
-	c.requireBookings(c.connectToNode(victim), 3000)
-	c.auditNode(victim)
 }
 
 func TestArchivedEntriesAreReadProvedAndBackedUp(t *testing.T) {
@@ -147,7 +152,7 @@ func TestBackupWithoutItsStateIsNotRestoredAsAnEmptyLedger(t *testing.T) {
 	c.createBackup(company, backupDirectory)
 	require.NoError(t, c.Down(c.newContext()))
 	require.NoError(t, os.RemoveAll(company.Nodes[0].DataDirectory))
-	require.NoError(t, os.RemoveAll(filepath.Join(backupDirectory, "current", "state")))
+	require.NoError(t, os.RemoveAll(filepath.Join(backupDirectory, "current", "tables")))
 	_, err := c.RunCommand(c.newContext(), "backup", "restore", "--config", company.Nodes[0].ConfigFile, "--generation", "2", "--from", backupDirectory)
 	require.ErrorContains(t, err, "damaged")
 }

@@ -194,7 +194,7 @@ func TestFetchResumesAfterEitherSideStops(t *testing.T) {
 }
 
 func TestDamageOnASourceIsNeverCopied(t *testing.T) {
-	for _, pattern := range []string{"current/private/0000000001.segment", "current/state/*.sst"} {
+	for _, pattern := range []string{"current/private/0000000001.segment"} {
 		company := newCompany(t, map[string]int{"damaged": 3000, "intact": 3000})
 		company["damaged"].FlipBit(pattern)
 		target := storagetest.New(t, vfs.NewMem(), storagetest.GetOptions())

@@ -18,7 +18,6 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/codec"
 	"github.com/nerova-freight/ledger/internal/storage"
-	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
 const (
@@ -265,19 +264,14 @@ func (j *fetchJob) fetchSealedSegments(ctx context.Context, sources []string) er
 
 // fetchPinnedFiles downloads what only the snapshot's source can provide.
 func (j *fetchJob) fetchPinnedFiles(primary *stream) error {
-	for position, file := range j.inventory.StateFiles {
-		sent := request{kind: requestStateFile, filePosition: uint64(position)}
-		if stored, err := j.incoming.OpenStateFile(file.Name); err == nil {
-			sent.digest = findReusableDigest(primary.ctx, stored, file.Size)
+	for _, file := range j.inventory.Manifest.State.ListFiles() {
+		if j.incoming.ReuseStateFile(file) {
+			j.counter.doneBytes.Add(file.GetFileBytes())
+			continue
 		}
-		err := download(primary, sent, file.Size, j.counter, func(body io.Reader, length int64) error {
-			if length == 0 && file.Size > 0 {
-				return nil
-			}
-			return j.incoming.WriteStateFile(file, body)
-		})
-		if err != nil {
-			return fmt.Errorf("state file %s: %w", file.Name, err)
+		store := func(body io.Reader, _ int64) error { return j.incoming.WriteStateFile(file, body) }
+		if err := download(primary, request{kind: requestStateFile, stateFile: file}, file.GetFileBytes(), j.counter, store); err != nil {
+			return fmt.Errorf("state file %s: %w", file.GetName(), err)
 		}
 	}
 	for _, id := range storage.ChainIDs {
@@ -288,17 +282,4 @@ func (j *fetchJob) fetchPinnedFiles(primary *stream) error {
 		}
 	}
 	return nil
-}
-
-// findReusableDigest closes stored and returns its digest, or zeros if it
-// cannot be a file of the given size.
-func findReusableDigest(ctx context.Context, stored chain.SegmentFile, size int64) (digest [32]byte) {
-	var err error
-	if stored.GetSize() == size {
-		digest, err = computeDigest(ctx, stored)
-	}
-	if errors.Join(err, stored.Close()) != nil {
-		clear(digest[:])
-	}
-	return digest
 }

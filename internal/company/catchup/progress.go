@@ -26,8 +26,8 @@ type progressCounter struct {
 // newProgressCounter counts the state files and the active segments as to do.
 func newProgressCounter(inventory *storage.Inventory) *progressCounter {
 	counter := &progressCounter{startTime: time.Now()}
-	for _, file := range inventory.StateFiles {
-		counter.totalBytes.Add(file.Size)
+	for _, file := range inventory.Manifest.State.ListFiles() {
+		counter.totalBytes.Add(file.GetFileBytes())
 	}
 	for _, mark := range inventory.Manifest.Marks {
 		counter.totalBytes.Add(mark.GetActiveBytes())

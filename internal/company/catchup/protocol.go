@@ -8,8 +8,8 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -22,13 +22,15 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/codec"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/blob"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/lsm"
 )
 
 // ServiceName is the stream service of the company mesh that Server handles.
 const ServiceName = "catchup"
 
-// Protocol, version 1. A message is a 4-byte little-endian length and a body.
+// Protocol, version 2. A message is a 4-byte little-endian length and a body.
 // The client sends a request, and the server answers with a message that holds
 // an error string, empty on success, and then:
 //
@@ -36,7 +38,7 @@ const ServiceName = "catchup"
 //	other kinds      a file length, whose bytes follow the message
 //
 // requestStateFile and requestActiveSegment refer to the stream's snapshot.
-const protocolVersion = 1
+const protocolVersion = 2
 
 type requestKind byte
 
@@ -68,17 +70,14 @@ type request struct {
 	// minimumIndex and mustBeCurrent are the arguments of Source.CreateSnapshot.
 	minimumIndex  uint64
 	mustBeCurrent bool
-	// filePosition indexes the inventory's state files. If digest is that file's
-	// SHA-256 the client has it, and the server answers with length zero.
-	filePosition uint64
-	digest       [sha256.Size]byte
-	chainID      storage.ChainID
-	segment      chain.Segment
+	stateFile     blob.Descriptor
+	chainID       storage.ChainID
+	segment       chain.Segment
 }
 
 func (r *request) encode() []byte {
 	buffer := codec.AppendBool(codec.AppendUint([]byte{protocolVersion, byte(r.kind)}, r.minimumIndex), r.mustBeCurrent)
-	buffer = append(codec.AppendUint(buffer, r.filePosition), r.digest[:]...)
+	buffer = blob.AppendDescriptor(buffer, r.stateFile)
 	return appendSegment(append(buffer, byte(r.chainID)), r.segment)
 }
 
@@ -87,9 +86,8 @@ func decodeRequest(data []byte) (request, error) {
 	reader.ReadVersion("catch-up request", protocolVersion)
 	decoded := request{
 		kind: requestKind(reader.ReadUint8()), minimumIndex: reader.ReadUint(), mustBeCurrent: reader.ReadBool(),
-		filePosition: reader.ReadUint(),
+		stateFile: blob.ReadDescriptor(reader),
 	}
-	reader.ReadInto(decoded.digest[:])
 	if decoded.chainID = storage.ChainID(reader.ReadUint8()); int(decoded.chainID) >= len(storage.ChainIDs) {
 		reader.Fail("unknown chain %d", decoded.chainID)
 	}
@@ -116,13 +114,9 @@ func readSize(reader *codec.Reader) int64 {
 	return size
 }
 
-// appendInventory appends the manifest, the list of (name, length) of the state
-// files, and for each chain the list of (segment, length).
+// appendInventory appends the state's manifest, and for each chain the list of (segment, length).
 func appendInventory(buffer []byte, inventory *storage.Inventory) []byte {
-	buffer = codec.AppendList(codec.AppendBytes(buffer, inventory.Manifest.Encode()), inventory.StateFiles,
-		func(buffer []byte, file storage.StateFile) []byte {
-			return codec.AppendInt(codec.AppendString(buffer, file.Name), file.Size)
-		})
+	buffer = codec.AppendBytes(buffer, inventory.Manifest.State.Encode())
 	for _, segments := range inventory.Segments {
 		buffer = codec.AppendList(buffer, segments, func(buffer []byte, listed storage.SegmentSize) []byte {
 			return codec.AppendInt(appendSegment(buffer, listed.Segment), listed.Size)
@@ -133,25 +127,20 @@ func appendInventory(buffer []byte, inventory *storage.Inventory) []byte {
 
 func readInventory(reader *codec.Reader) (*storage.Inventory, error) {
 	manifest, inventory := reader.ReadBytes(), &storage.Inventory{}
-	inventory.StateFiles = codec.ReadList(reader, math.MaxInt, func(reader *codec.Reader) storage.StateFile {
-		return storage.StateFile{Name: reader.ReadString(), Size: readSize(reader)}
-	})
 	for _, id := range storage.ChainIDs {
 		inventory.Segments[id] = codec.ReadList(reader, math.MaxInt, func(reader *codec.Reader) storage.SegmentSize {
 			return storage.SegmentSize{Segment: readSegment(reader), Size: readSize(reader)}
 		})
 	}
-	err := reader.Finish()
-	if err == nil {
-		inventory.Manifest, err = storage.DecodeManifest(manifest)
+	stateManifest, err := lsm.DecodeManifest(manifest)
+	if err := cmp.Or(reader.Finish(), err); err != nil {
+		return nil, err
 	}
-	return inventory, err
-}
-
-func computeDigest(ctx context.Context, file chain.SegmentFile) (digest [sha256.Size]byte, err error) {
-	hasher := sha256.New()
-	_, err = io.Copy(hasher, chain.NewSegmentReader(ctx, file))
-	return [sha256.Size]byte(hasher.Sum(nil)), err
+	inventory.Manifest, err = storage.NewManifest(stateManifest)
+	if err != nil {
+		return nil, err
+	}
+	return inventory, inventory.Manifest.CheckIsComplete()
 }
 
 func newLimiter(bytesPerSecond int64) *rate.Limiter {

@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -99,7 +98,7 @@ func (s *session) answer(ctx context.Context, received request) (err error) {
 			return s.sendError(err)
 		}
 		return s.stream.writeMessage(appendInventory(codec.AppendString(nil, ""), &s.snapshot.Inventory))
-	case received.kind == requestStateFile && s.snapshot != nil && received.filePosition < uint64(len(s.snapshot.StateFiles)):
+	case received.kind == requestStateFile && s.snapshot != nil:
 		return s.sendStateFile(ctx, received)
 	case received.kind == requestActiveSegment && s.snapshot != nil:
 		return s.sendFile(ctx, s.snapshot.GetActiveSegment(received.chainID))
@@ -122,16 +121,11 @@ func (s *session) sendFile(ctx context.Context, file chain.SegmentFile) error {
 }
 
 func (s *session) sendStateFile(ctx context.Context, received request) (err error) {
-	file, err := s.snapshot.OpenStateFile(int(received.filePosition))
+	file, err := s.snapshot.OpenStateFile(received.stateFile)
 	if err != nil {
 		return s.sendError(err)
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	if received.digest != [sha256.Size]byte{} {
-		if digest, err := computeDigest(ctx, file); err == nil && digest == received.digest {
-			return s.sendLength(0)
-		}
-	}
 	return s.sendFile(ctx, file)
 }
 

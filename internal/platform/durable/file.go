@@ -11,7 +11,7 @@ import (
 // TemporarySuffix ends the name of a file that WriteFile has not finished.
 const TemporarySuffix = ".tmp"
 
-const writeBufferBytes = 1 << 20
+const writeBufferBytes = 256 << 10
 
 // Rename renames within one directory and syncs that directory.
 func Rename(fs vfs.FS, oldPath, newPath string) error {
@@ -24,22 +24,61 @@ func Rename(fs vfs.FS, oldPath, newPath string) error {
 // WriteFile atomically replaces the file at path with what write produces. If
 // write fails, the file is unchanged. Calls for one path must not overlap.
 func WriteFile(fs vfs.FS, path string, write func(io.Writer) error) error {
-	temporaryPath := path + TemporarySuffix
-	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	file, err := CreatePendingFile(fs, path+TemporarySuffix)
 	if err != nil {
 		return err
 	}
+	if err := write(file); err != nil {
+		return errors.Join(err, file.Abort())
+	}
+	if err := file.Commit(path); err != nil {
+		return err
+	}
+	return SyncDirectory(fs, fs.PathDir(path))
+}
+
+// WriteBytes is WriteFile for data that is in memory.
+func WriteBytes(fs vfs.FS, path string, data []byte) error {
+	return WriteFile(fs, path, func(writer io.Writer) error {
+		_, err := writer.Write(data)
+		return err
+	})
+}
+
+// PendingFile is a buffered file that gets its final name only once it is complete.
+type PendingFile struct {
+	*bufio.Writer
+	fs            vfs.FS
+	file          vfs.File
+	temporaryPath string
+}
+
+// CreatePendingFile creates a file at temporaryPath. The caller calls Commit or Abort.
+func CreatePendingFile(fs vfs.FS, temporaryPath string) (*PendingFile, error) {
+	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
 	writer := bufio.NewWriterSize(&writebackWriter{file: file}, writeBufferBytes)
-	if err = write(writer); err == nil {
-		err = writer.Flush()
-	}
+	return &PendingFile{Writer: writer, fs: fs, file: file, temporaryPath: temporaryPath}, nil
+}
+
+// Commit syncs the file and renames it to path, or removes it if the sync fails. The new name is
+// durable once the caller has synced the directory.
+func (f *PendingFile) Commit(path string) error {
+	err := f.Flush()
 	if err == nil {
-		err = file.Sync()
+		err = f.file.Sync()
 	}
-	if err := errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, fs.Remove(temporaryPath))
+	if err := errors.Join(err, f.file.Close()); err != nil {
+		return errors.Join(err, f.fs.Remove(f.temporaryPath))
 	}
-	return Rename(fs, temporaryPath, path)
+	return f.fs.Rename(f.temporaryPath, path)
+}
+
+// Abort removes the file.
+func (f *PendingFile) Abort() error {
+	return errors.Join(f.file.Close(), f.fs.Remove(f.temporaryPath))
 }
 
 // writebackWriter starts writeback as it goes, so that the final sync does not

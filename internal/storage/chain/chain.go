@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
 // Limits and defaults.
@@ -41,7 +42,7 @@ const (
 // Errors that callers distinguish with errors.Is.
 var (
 	// ErrDamaged means that stored bytes are missing or fail their checks.
-	ErrDamaged = errors.New("stored data is damaged")
+	ErrDamaged = damage.ErrDamaged
 	// ErrOutOfRange means that an index or size exceeds the chain's size.
 	ErrOutOfRange = errors.New("index is out of range")
 	// ErrWrongSalt means that the chain was written with another salt function.

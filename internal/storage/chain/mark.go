@@ -52,6 +52,9 @@ func (m *Mark) GetSealedCount() uint64 { return m.sealedCount }
 // GetActiveBytes returns the length of the active segment's file.
 func (m *Mark) GetActiveBytes() int64 { return m.activeBytes }
 
+// GetSegmentBytes returns the uncompressed size at which the chain seals a segment.
+func (m *Mark) GetSegmentBytes() int64 { return m.segmentBytes }
+
 // CheckSalt returns an error unless the chain was written with salt.
 func (m *Mark) CheckSalt(salt SaltFunc) error {
 	if m.saltFingerprint != computeSaltFingerprint(salt) {

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
 // A segment file, version 1. Integers are little-endian.
@@ -59,7 +61,7 @@ type SegmentFile interface {
 	Close() error
 }
 
-// localFile is a SegmentFile on the node's disk. Its read errors are damage.
+// localFile is a SegmentFile on the node's disk.
 type localFile struct {
 	vfs.File
 	size int64
@@ -68,10 +70,7 @@ type localFile struct {
 func (f localFile) GetSize() int64 { return f.size }
 
 func (f localFile) ReadAt(_ context.Context, buffer []byte, offset int64) error {
-	if count, err := f.File.ReadAt(buffer, offset); count < len(buffer) {
-		return fmt.Errorf("%w: read %d bytes at offset %d: %w", ErrDamaged, len(buffer), offset, err)
-	}
-	return nil
+	return damage.ReadAt(f.File, buffer, offset)
 }
 
 // OpenFile opens any local file as a SegmentFile.

@@ -64,15 +64,16 @@ func (f countingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	return countingFile{file, f.writtenBytes}, err
 }
 
-func (f countingFile) Write(data []byte) (int, error) {
+func (f countingFile) WriteAt(data []byte, offset int64) (int, error) {
 	f.writtenBytes.Add(int64(len(data)))
-	return f.File.Write(data)
+	return f.File.WriteAt(data, offset)
 }
 
 type benchmarkStore struct {
 	*Store
 	b            *testing.B
 	random       *rand.Rand
+	directory    string
 	writtenBytes atomic.Int64
 	value        [24]byte
 	requestCount uint64
@@ -80,8 +81,8 @@ type benchmarkStore struct {
 
 // openLoadedStore returns a store in which every container and record is flushed.
 func openLoadedStore(b *testing.B, options Options) *benchmarkStore {
-	store := &benchmarkStore{b: b, random: rand.New(rand.NewPCG(1, 1))}
-	store.Store = openStore(b, countingFS{vfs.Default, &store.writtenBytes}, b.TempDir(), options)
+	store := &benchmarkStore{b: b, directory: b.TempDir(), random: rand.New(rand.NewPCG(1, 1))}
+	store.Store = openStore(b, countingFS{vfs.Default, &store.writtenBytes}, store.directory, options)
 	var key []byte
 	for number := range *benchmarkRowCount {
 		key = appendKey(key[:0], containerPrefix, number)
@@ -111,14 +112,10 @@ func (s *benchmarkStore) appendRequestKey(buffer []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(buffer, 'r'), s.requestCount), s.random.Uint64())
 }
 
-// commitFlush also waits for the compactions that follow, so that their cost is measured.
+// commitFlush also waits for the merges that follow, so that their cost is measured.
 func (s *benchmarkStore) commitFlush() {
 	require.NoError(s.b, s.BeginFlush(nil).Commit())
-	for idleCount := 0; idleCount < 3; time.Sleep(time.Millisecond) {
-		if idleCount++; s.database.Metrics().Compact.NumInProgress > 0 {
-			idleCount = 0
-		}
-	}
+	s.tree.FinishMaintenance()
 }
 
 // generateKeys returns Zipf-distributed record keys alternating with uniform container keys.
@@ -153,7 +150,7 @@ func (s *benchmarkStore) applyMix(keys [][]byte) {
 }
 
 // BenchmarkMix reports the CPU time and the disk writes for each transaction. One iteration is one
-// flush interval, so run it with -benchtime 12x or more to include compactions.
+// flush interval, so run it with -benchtime 12x or more to include merges.
 func BenchmarkMix(b *testing.B) {
 	const batchSize = 500
 	store := openLoadedStore(b, Options{})
@@ -176,13 +173,14 @@ func BenchmarkMix(b *testing.B) {
 	var memory runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
+	manifest := store.tree.GetManifest()
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(applyTime)/operationCount, "apply-ns/tx")
 	b.ReportMetric(float64(flushTime)/operationCount, "flush-ns/tx")
 	b.ReportMetric(float64(store.writtenBytes.Load())/operationCount, "written-B/tx")
 	b.ReportMetric(float64(slices.Max(batchTimes).Microseconds()), "max-batch-us")
 	b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")
-	b.ReportMetric(float64(store.database.Metrics().DiskSpaceUsage()>>20), "disk-MiB")
+	b.ReportMetric(float64((manifest.GetKeyspaceBytes('p')+manifest.GetKeyspaceBytes('s'))>>20), "disk-MiB")
 
 	require.NoError(b, store.Close())
 	start := time.Now()
@@ -190,7 +188,7 @@ func BenchmarkMix(b *testing.B) {
 	b.ReportMetric(float64(time.Since(start).Milliseconds()), "open-ms")
 }
 
-// BenchmarkUncachedGet reads from Pebble, after enough flushes to fill its upper levels.
+// BenchmarkUncachedGet reads from the tables, after enough flushes to leave several runs.
 func BenchmarkUncachedGet(b *testing.B) {
 	store := openLoadedStore(b, Options{})
 	for range 3 {

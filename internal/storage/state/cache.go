@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"hash/maphash"
 	"sync/atomic"
+
+	"github.com/nerova-freight/ledger/internal/storage/table"
 )
 
 const (
@@ -38,7 +40,9 @@ type rowCache struct {
 	lastSequence uint64
 	// retiredSequence is the highest sequence of a chunk that moved from dirty to clean.
 	retiredSequence uint64
-	bytesSinceSeal  int64
+	// reclaimedSequence is the highest sequence of a chunk from which a row may have been evicted.
+	reclaimedSequence uint64
+	bytesSinceSeal    int64
 	// reclaimOffset is the next row to reclaim in clean.chunks[0], and prefetchedOffset the first
 	// whose slot has not been prefetched.
 	reclaimOffset, prefetchedOffset uint32
@@ -48,7 +52,7 @@ type rowCache struct {
 
 	// frozenPosition is the position (see getPosition) below which rows are immutable.
 	frozenPosition atomic.Uint64
-	// flushedSequence is the highest sequence of a chunk whose rows are in Pebble.
+	// flushedSequence is the highest sequence of a chunk whose rows are stored.
 	flushedSequence atomic.Uint64
 }
 
@@ -149,7 +153,7 @@ func (c *rowCache) lookUp(key []byte) (value []byte, isDeleted, isCached bool) {
 	return data.getValue(0), false, true
 }
 
-// write caches a row that Pebble does not have yet.
+// write caches a row that is not stored yet.
 func (c *rowCache) write(key, value []byte, isDeleted bool) {
 	entry, data := c.findEntry(key)
 	spareBytes := 0
@@ -158,26 +162,31 @@ func (c *rowCache) write(key, value []byte, isDeleted bool) {
 		spareBytes = data.getValueCapacity(0) - len(value)
 		if spareBytes < 0 || spareBytes > maxSpareBytes {
 			spareBytes = 0
-		} else if chunkID, offset := decodeSlot(*entry.slot); getPosition(c.chunks[chunkID].sequence, offset) >= c.frozenPosition.Load() {
+		} else if !c.isFrozen(*entry.slot) {
 			data.setValue(0, value, isDeleted, spareBytes)
 			return
 		}
 	}
-	rowBytes := c.appendRow(&c.dirty, entry, &row{key, value, isDeleted}, spareBytes)
+	rowBytes := c.appendRow(&c.dirty, entry, &table.Row{Key: key, Value: value, IsDeleted: isDeleted}, spareBytes)
 	c.bytesSinceSeal += int64(rowBytes)
 	c.reclaimRows(reclaimRatio * rowBytes)
 }
 
-// fill caches a row that was read from Pebble, with no write since.
-func (c *rowCache) fill(stored *row) {
-	if entry, _ := c.findEntry(stored.key); entry.slot == nil {
+func (c *rowCache) isFrozen(slot uint64) bool {
+	chunkID, offset := decodeSlot(slot)
+	return getPosition(c.chunks[chunkID].sequence, offset) < c.frozenPosition.Load()
+}
+
+// fill caches a row that was read from the disk, with no write since.
+func (c *rowCache) fill(stored *table.Row) {
+	if entry, _ := c.findEntry(stored.Key); entry.slot == nil {
 		c.reclaimRows(reclaimRatio * c.appendRow(&c.clean, entry, stored, 0))
 	}
 }
 
 // appendRow appends a row to queue and points entry, the result of searching its key, at it.
-func (c *rowCache) appendRow(queue *chunkQueue, entry cacheEntry, appended *row, spareBytes int) (rowBytes int) {
-	rowBytes = appended.getEncodedBytes() + spareBytes
+func (c *rowCache) appendRow(queue *chunkQueue, entry cacheEntry, appended *table.Row, spareBytes int) (rowBytes int) {
+	rowBytes = getEncodedBytes(appended) + spareBytes
 	if queue.open == nil || cap(queue.open.data)-len(queue.open.data) < rowBytes {
 		c.openChunk(queue, rowBytes)
 	}
@@ -244,10 +253,12 @@ func (c *rowCache) reclaimRows(budgetBytes int) {
 	fixedBytes := c.indexBytes + c.dirty.allocatedBytes
 	c.hasRoom = 4*(fixedBytes+c.clean.liveBytes) <= 3*c.limitBytes
 	for budgetBytes > 0 && len(c.clean.chunks) > 0 {
-		if fixedBytes+c.clean.allocatedBytes <= c.limitBytes && c.clean.allocatedBytes <= 2*c.clean.liveBytes+int64(4*c.chunkBytes) {
+		isMostlyLive := c.clean.allocatedBytes <= 2*c.clean.liveBytes+int64(4*c.chunkBytes)
+		if fixedBytes+c.clean.allocatedBytes <= c.limitBytes && isMostlyLive {
 			return
 		}
 		oldest, offset := c.clean.chunks[0], c.reclaimOffset
+		c.reclaimedSequence = max(c.reclaimedSequence, oldest.sequence)
 		if oldest == c.clean.open {
 			c.clean.open = nil
 		}
@@ -268,9 +279,9 @@ func (c *rowCache) reclaimRows(budgetBytes int) {
 	}
 }
 
-func (c *rowCache) reclaimRow(reclaimed row) {
-	entry, _ := c.findEntry(reclaimed.key)
-	if *entry.slot&referencedBit != 0 || c.hasRoom && !reclaimed.isDeleted {
+func (c *rowCache) reclaimRow(reclaimed table.Row) {
+	entry, _ := c.findEntry(reclaimed.Key)
+	if *entry.slot&referencedBit != 0 || c.hasRoom && !reclaimed.IsDeleted {
 		c.appendRow(&c.clean, entry, &reclaimed, 0)
 		return
 	}
@@ -293,7 +304,7 @@ func (c *rowCache) sealDirtyChunks() {
 	c.dirty.open, c.bytesSinceSeal = nil, 0
 }
 
-// snapshotUnflushedRows returns an immutable view of the rows that Pebble may lack. It is safe for
+// snapshotUnflushedRows returns an immutable view of the rows that may not be stored. It is safe for
 // concurrent readers.
 func (c *rowCache) snapshotUnflushedRows() unflushedRows {
 	c.freezeRows()

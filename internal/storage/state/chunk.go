@@ -4,13 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"sync"
-)
 
-// row is a key with its value, or with the fact that it has none.
-type row struct {
-	key, value []byte
-	isDeleted  bool
-}
+	"github.com/nerova-freight/ledger/internal/storage/table"
+)
 
 // In-memory layout of a row in a chunk:
 //
@@ -23,26 +19,27 @@ const (
 	maxSpareBytes  = deletedBit - 1
 )
 
-func (r *row) getEncodedBytes() int {
-	return rowHeaderBytes + len(r.key) + len(r.value)
+func getEncodedBytes(row *table.Row) int {
+	return rowHeaderBytes + len(row.Key) + len(row.Value)
 }
 
 // rowData is a sequence of encoded rows, addressed by byte offset.
 type rowData []byte
 
 // appendRow requires that d has the capacity for the row.
-func (d rowData) appendRow(appended *row, spareBytes int) rowData {
+func (d rowData) appendRow(appended *table.Row, spareBytes int) rowData {
 	offset := len(d)
-	d = d[:offset+appended.getEncodedBytes()+spareBytes]
-	binary.LittleEndian.PutUint64(d[offset:], uint64(len(appended.key))<<16|uint64(len(appended.value)+spareBytes)<<32)
-	copy(d[offset+rowHeaderBytes:], appended.key)
-	d.setValue(uint32(offset), appended.value, appended.isDeleted, spareBytes)
+	d = d[:offset+getEncodedBytes(appended)+spareBytes]
+	binary.LittleEndian.PutUint64(d[offset:], uint64(len(appended.Key))<<16|uint64(len(appended.Value)+spareBytes)<<32)
+	copy(d[offset+rowHeaderBytes:], appended.Key)
+	d.setValue(uint32(offset), appended.Value, appended.IsDeleted, spareBytes)
 	return d
 }
 
 // setValue requires that value and spareBytes fill the row's value capacity.
 func (d rowData) setValue(offset uint32, value []byte, isDeleted bool, spareBytes int) {
-	if d[offset+1] = byte(spareBytes); isDeleted {
+	d[offset+1] = byte(spareBytes)
+	if isDeleted {
 		d[offset+1] |= deletedBit
 	}
 	copy(d[d.getValueOffset(offset):], value)
@@ -66,11 +63,11 @@ func (d rowData) getValue(offset uint32) []byte {
 	return d[d.getValueOffset(offset):valueEnd:valueEnd]
 }
 
-func (d rowData) getRow(offset uint32) row {
+func (d rowData) getRow(offset uint32) table.Row {
 	if d.isDeleted(offset) {
-		return row{key: d.getKey(offset), isDeleted: true}
+		return table.Row{Key: d.getKey(offset), IsDeleted: true}
 	}
-	return row{key: d.getKey(offset), value: d.getValue(offset)}
+	return table.Row{Key: d.getKey(offset), Value: d.getValue(offset)}
 }
 
 func (d rowData) getNextOffset(offset uint32) uint32 {

@@ -1,7 +1,7 @@
 package state
 
 import (
-	"fmt"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -27,7 +27,7 @@ func recoverRows(t *testing.T, fs vfs.FS, directory string) (string, []string) {
 }
 
 // TestPowerLossKeepsWholeFlushes takes a crash image before every write operation of Open,
-// the flushes and the compactions.
+// the flushes and the merges.
 func TestPowerLossKeepsWholeFlushes(t *testing.T) {
 	type crashImage struct {
 		fs             *vfs.MemFS
@@ -49,7 +49,7 @@ func TestPowerLossKeepsWholeFlushes(t *testing.T) {
 		}
 		return nil
 	}
-	fs := errorfs.Wrap(serializedLinkFS{memory, &mutex}, errorfs.InjectorFunc(captureImage))
+	fs := errorfs.Wrap(memory, errorfs.InjectorFunc(captureImage))
 	store := openStore(t, fs, testDirectory, smallCache)
 	random, model := rand.New(rand.NewPCG(1, 2)), rowModel{}
 	expectedRows := [][]string{{}}
@@ -74,39 +74,11 @@ func TestPowerLossKeepsWholeFlushes(t *testing.T) {
 	}
 }
 
-// serializedLinkFS excludes Link during CrashClone. MemFS.Link read-locks twice and would deadlock.
-type serializedLinkFS struct {
-	vfs.FS
-	mutex *sync.Mutex
-}
-
-func (fs serializedLinkFS) Link(oldName, newName string) error {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	return fs.FS.Link(oldName, newName)
-}
-
-func TestCheckpointHoldsLastCommittedFlush(t *testing.T) {
-	memory := vfs.NewCrashableMem()
-	store := openStore(t, memory, testDirectory, Options{DisableBackgroundWork: true})
-	store.Put([]byte("a"), []byte("1"))
-	require.NoError(t, store.BeginFlush([]byte("first")).Commit())
-	store.Put([]byte("a"), []byte("2"))
-	flush := store.BeginFlush([]byte("second"))
-	require.NoError(t, store.CreateCheckpoint("node/checkpoint"))
-	require.Error(t, store.CreateCheckpoint("node/checkpoint"))
-	require.NoError(t, flush.Commit())
-
-	metadata, rows := recoverRows(t, memory.CrashClone(vfs.CrashCloneCfg{}), "node/checkpoint")
-	require.Equal(t, "first", metadata)
-	require.Equal(t, []string{"a=1"}, rows)
-}
-
 func TestFullDiskKeepsPreviousFlush(t *testing.T) {
 	memory := vfs.NewMem()
 	var isFull atomic.Bool
 	store := openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFull.Load() && operation.Kind == errorfs.OpFileWrite {
+		if isFull.Load() && operation.Kind == errorfs.OpFileWriteAt {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -143,39 +115,21 @@ func createFlushedStore(t testing.TB) (*vfs.MemFS, []string, []rowModel) {
 	require.NoError(t, err)
 	slices.Sort(names)
 	return memory, slices.DeleteFunc(names, func(name string) bool {
-		return !strings.HasSuffix(name, ".sst") && !strings.HasPrefix(name, "MANIFEST") && !strings.HasPrefix(name, "OPTIONS")
+		return name == "lock"
 	}), models
 }
 
-// checkDamagedStore requires that a store either reports ErrDamaged or equals the model of the flush
-// that its metadata names. That can be an earlier one, since a damaged manifest looks torn.
-func checkDamagedStore(t *testing.T, fs vfs.FS, models []rowModel) {
+// requireLastFlush requires that a store has all rows of the last of models.
+func requireLastFlush(t *testing.T, fs vfs.FS, models []rowModel) {
 	t.Helper()
-	store, err := Open(fs, testDirectory, Options{DisableBackgroundWork: true})
-	if err != nil {
-		require.ErrorIs(t, err, ErrDamaged)
-		return
-	}
-	defer func() { require.NoError(t, store.Close()) }()
-	model := models[len(store.GetMetadata())]
-	actual := rowModel{}
-	for key := range models[len(models)-1] {
+	store, model := openStore(t, fs, testDirectory, Options{DisableBackgroundWork: true}), models[len(models)-1]
+	require.Len(t, store.GetMetadata(), len(models)-1)
+	for key, expected := range model {
 		value, found := store.Get([]byte(key))
-		if store.Err() != nil {
-			break
-		}
-		expected, isExpected := model[key]
-		require.True(t, found == isExpected && string(value) == expected, "Get(%q)", key)
+		require.True(t, found && string(value) == expected, "Get(%q)", key)
 	}
-	iterator := store.NewIterator(nil, nil)
-	for iterator.Next() {
-		actual[string(iterator.Key())] = string(iterator.Value())
-	}
-	if iterator.Close() != nil || store.Err() != nil {
-		require.ErrorIs(t, store.Err(), ErrDamaged)
-		return
-	}
-	require.Equal(t, model, actual)
+	require.Equal(t, model.listRows(nil, nil), collectRows(t, store.NewIterator(nil, nil)))
+	require.NoError(t, store.Err())
 }
 
 func flipBits(t *testing.T, memory *vfs.MemFS, name string, offset int, mask byte) {
@@ -184,35 +138,45 @@ func flipBits(t *testing.T, memory *vfs.MemFS, name string, offset int, mask byt
 	data[offset%len(data)] ^= mask
 }
 
-func TestDamagedFileNeverYieldsWrongRows(t *testing.T) {
+func TestFlippedBitInAnyFileIsRepaired(t *testing.T) {
 	memory, names, models := createFlushedStore(t)
-	for fileIndex, name := range names {
-		t.Run(fmt.Sprint("file=", name), func(t *testing.T) {
-			t.Parallel()
-			random := rand.New(rand.NewPCG(3, uint64(fileIndex)))
+	random := rand.New(rand.NewPCG(3, 3))
+	for _, name := range names {
+		for _, maxOffset := range []int{10, 100, 1000, 1 << 20} {
 			image := memory.CrashClone(vfs.CrashCloneCfg{})
-			require.NoError(t, image.Remove(image.PathJoin(testDirectory, name)))
-			checkDamagedStore(t, image, models)
-			for range 15 {
-				image := memory.CrashClone(vfs.CrashCloneCfg{})
-				flipBits(t, image, name, random.IntN(1<<20), 1<<random.IntN(8))
-				checkDamagedStore(t, image, models)
-			}
-		})
+			flipBits(t, image, name, random.IntN(maxOffset), 1<<random.IntN(8))
+			requireLastFlush(t, image, models)
+		}
 	}
 }
 
-// TestDamagedTableFooterNeverYieldsWrongRows covers the only bytes of a table without a checksum.
-func TestDamagedTableFooterNeverYieldsWrongRows(t *testing.T) {
-	const footerBytes = 53
-	memory, names, models := createFlushedStore(t)
-	name := names[3]
-	info, err := memory.Stat(memory.PathJoin(testDirectory, name))
-	require.NoError(t, err)
-	for bit := range 8 * footerBytes {
+func TestMissingFileIsDamage(t *testing.T) {
+	memory, names, _ := createFlushedStore(t)
+	for _, name := range names {
 		image := memory.CrashClone(vfs.CrashCloneCfg{})
-		flipBits(t, image, name, int(info.Size())-1-bit/8, 1<<(bit%8))
-		checkDamagedStore(t, image, models)
+		require.NoError(t, image.Remove(image.PathJoin(testDirectory, name)))
+		_, err := Open(image, testDirectory, Options{})
+		require.ErrorIs(t, err, ErrDamaged, name)
+	}
+}
+
+func TestReadErrorIsDamageOnlyIfTheFileIsUnreadable(t *testing.T) {
+	memory, _, _ := createFlushedStore(t)
+	for readErr, isDamage := range map[error]bool{
+		syscall.EIO: true, syscall.EBADMSG: true, syscall.ENOMEM: false, syscall.EACCES: false, syscall.EMFILE: false,
+	} {
+		fs := errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			isRead := operation.Kind == errorfs.OpFileReadAt || operation.Kind == errorfs.OpFileRead
+			if isRead && strings.HasSuffix(operation.Path, ".blob") {
+				return readErr
+			}
+			return nil
+		}))
+		store := openStore(t, fs, testDirectory, Options{DisableBackgroundWork: true})
+		store.Preload([]byte("r"), []byte("s"))
+		require.Error(t, store.Err())
+		require.Equal(t, isDamage, errors.Is(store.Err(), ErrDamaged), store.Err())
+		require.NoError(t, store.Close())
 	}
 }
 
@@ -222,6 +186,6 @@ func FuzzDamagedFile(f *testing.F) {
 	f.Fuzz(func(t *testing.T, fileIndex uint8, offset uint16, mask byte) {
 		image := memory.CrashClone(vfs.CrashCloneCfg{})
 		flipBits(t, image, names[int(fileIndex)%len(names)], int(offset), mask)
-		checkDamagedStore(t, image, models)
+		requireLastFlush(t, image, models)
 	})
 }

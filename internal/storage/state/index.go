@@ -45,7 +45,8 @@ func (s *indexShard) getNextIndex(index int) int {
 
 // insert adds a slot for a key that is absent, and returns the number of bytes that the shard grew.
 func (s *indexShard) insert(slot uint64) (grownBytes int64) {
-	if s.usedCount++; 4*s.usedCount > 3*len(s.slots) {
+	s.usedCount++
+	if 4*s.usedCount > 3*len(s.slots) {
 		oldSlots := s.slots
 		s.slots = make([]uint64, max(2*len(oldSlots), minShardSlotCount))
 		for _, oldSlot := range oldSlots {

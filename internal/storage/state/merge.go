@@ -2,10 +2,10 @@ package state
 
 import (
 	"bytes"
-	"encoding/binary"
 	"math"
-	"math/bits"
 	"sort"
+
+	"github.com/nerova-freight/ledger/internal/storage/table"
 )
 
 // unflushedRows is an immutable view of the dirty chunks, oldest first.
@@ -37,20 +37,6 @@ func encodeKey(key []byte, prefixBytes int) keyCode {
 		return codeOfEqualKey
 	}
 	return keyCode(MaxKeyBytes-prefixBytes)<<8 | keyCode(key[prefixBytes])
-}
-
-// measureCommonPrefix returns the length of the prefix of two keys, which is at least knownBytes.
-func measureCommonPrefix(a, b []byte, knownBytes int) int {
-	length, limit := knownBytes, min(len(a), len(b))
-	for ; length+8 <= limit; length += 8 {
-		if difference := binary.LittleEndian.Uint64(a[length:]) ^ binary.LittleEndian.Uint64(b[length:]); difference != 0 {
-			return length + bits.TrailingZeros64(difference)/8
-		}
-	}
-	for length < limit && a[length] == b[length] {
-		length++
-	}
-	return length
 }
 
 // mergeNode is the current key of the run at runIndex.
@@ -107,7 +93,7 @@ func (m *rowMerger) buildSubtree(index int) (winner mergeNode) {
 // compareKeys orders two nodes whose keys share knownBytes. Of equal keys the newer one wins.
 func (m *rowMerger) compareKeys(a, b mergeNode, knownBytes int) (winner, loser mergeNode) {
 	keyOfA, keyOfB := m.runs[a.runIndex].key, m.runs[b.runIndex].key
-	prefixBytes := measureCommonPrefix(keyOfA, keyOfB, knownBytes)
+	prefixBytes := table.MeasureCommonPrefix(keyOfA, keyOfB, knownBytes)
 	codeOfA, codeOfB := encodeKey(keyOfA, prefixBytes), encodeKey(keyOfB, prefixBytes)
 	if codeOfA < codeOfB || codeOfA == codeOfB && a.runIndex > b.runIndex {
 		return a, mergeNode{codeOfB, b.runIndex}
@@ -116,9 +102,9 @@ func (m *rowMerger) compareKeys(a, b mergeNode, knownBytes int) (winner, loser m
 }
 
 // popRow returns the next row, or false at the end. The row stays valid.
-func (m *rowMerger) popRow() (row, bool) {
+func (m *rowMerger) popRow() (table.Row, bool) {
 	if m.nodes[0].code == codeOfExhaustedRun {
-		return row{}, false
+		return table.Row{}, false
 	}
 	run := &m.runs[m.nodes[0].runIndex]
 	data, offset := run.data, run.offsets[0]
@@ -163,5 +149,5 @@ func (c *runCursor) advance() keyCode {
 	}
 	previous := c.key
 	c.key = c.data.getKey(c.offsets[0])
-	return encodeKey(c.key, measureCommonPrefix(previous, c.key, 0))
+	return encodeKey(c.key, table.MeasureCommonPrefix(previous, c.key, 0))
 }

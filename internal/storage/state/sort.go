@@ -3,6 +3,8 @@ package state
 import (
 	"bytes"
 	"slices"
+
+	"github.com/nerova-freight/ledger/internal/storage/table"
 )
 
 // maxInsertionSortCount is the number of rows up to which insertion sort beats another radix pass.
@@ -74,7 +76,7 @@ func (d rowData) sortOffsets(offsets, scratch []uint32, depth int) {
 func (d rowData) findFirstDifference(offsets []uint32, depth int) int {
 	shared := d.getKey(offsets[0])[depth:]
 	for _, offset := range offsets[1:] {
-		shared = shared[:measureCommonPrefix(shared, d.getKey(offset)[depth:], 0)]
+		shared = shared[:table.MeasureCommonPrefix(shared, d.getKey(offset)[depth:], 0)]
 		if len(shared) == 0 {
 			break
 		}

@@ -1,22 +1,25 @@
-// Package state implements the ordered key-value store that holds contract state: Pebble without
-// its write-ahead log, behind a pointer-free write-back cache. Writes become durable only through a
-// Flush, atomically with caller-defined metadata. After a crash the caller replays the rest.
+// Package state implements the ordered key-value store that holds contract state: a pointer-free
+// write-back cache in front of package lsm. Writes become durable only through a Flush, atomically
+// with caller-defined metadata. After a crash the caller replays the rest.
 //
-// The caller synchronizes a Store with its own sync.RWMutex. Put, Delete, Prefetch and BeginFlush
-// need the write lock. Get, NewIterator and GetDirtyBytes need either lock. Flush.Commit, the methods
-// of an Iterator and all other methods need none.
+// The caller synchronizes a Store with its own sync.RWMutex. Put, Delete, ExpireRows, InstallRows,
+// Prefetch, Preload and BeginFlush need the write lock. Get, GetCached, NewIterator, NewView and
+// GetDirtyBytes need either lock. All other methods need none.
 package state
 
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/internal/storage/damage"
+	"github.com/nerova-freight/ledger/internal/storage/lsm"
+	"github.com/nerova-freight/ledger/internal/storage/table"
 )
 
 // Size limits of a row. A larger write sets the sticky error.
@@ -26,101 +29,104 @@ const (
 )
 
 // DefaultCacheBytes is the default of Options.CacheBytes.
-const DefaultCacheBytes = 384 << 20
+const DefaultCacheBytes = 288 << 20
 
-// maxPendingFillCount limits the rows that Get queues for the cache between two writes.
-const maxPendingFillCount = 256
+// NeverExpires is the bucket of a row that ExpireRows does not remove.
+const NeverExpires = lsm.NeverExpires
 
 var (
-	// ErrDamaged reports a file that is missing or fails its checksum.
-	ErrDamaged = errors.New("state store is damaged")
+	// ErrDamaged reports a file that is missing, or has more damage than its parity can repair.
+	ErrDamaged = damage.ErrDamaged
 	// ErrClosed reports a call after Close.
-	ErrClosed = errors.New("state store is closed")
+	ErrClosed = lsm.ErrClosed
 )
 
 // Options configures Open. The zero value is valid.
 type Options struct {
-	// CacheBytes limits the row cache and Pebble's block cache together. Memory is allocated on
-	// demand. Unflushed rows are never evicted, so the caller bounds them with GetDirtyBytes.
+	// CacheBytes limits the row caches of all lanes together. Memory is allocated on demand.
+	// Unflushed rows are never evicted, so the caller bounds them with GetDirtyBytes.
 	CacheBytes int64
-	// DisableBackgroundWork turns off compactions and table statistics, so that only calls of the
-	// Store change the file system's contents. It is off because reads then slow down with every
-	// flush. Set it for a simulation, a crash test, or a copy that is only verified (journal/design-review.md).
-	DisableBackgroundWork bool
+	// The other fields are those of lsm.Options.
+	IndexBytes, TableBytes int64
+	DisableBackgroundWork  bool
+	OnRepair               func(cause error)
 }
 
-// Store is an open state store.
+// Store is one lane of an open state store. The lanes share their files and their sticky error. All
+// rows whose keys have the same first byte must be read and written through one lane.
 type Store struct {
-	fs            vfs.FS
-	directory     string
-	database      *pebble.DB
-	pebbleOptions *pebble.Options
-	cache         *rowCache
-	// storedBounds covers the rows of a Flush before Pebble has them.
-	storedBounds atomic.Pointer[keyspaceBounds]
+	tree      *lsm.Tree
+	laneIndex int
+	cache     *rowCache
+	// expiries holds an lsm.Expiry for each keyspace.
+	expiries [256]atomic.Uint64
 
 	// pendingFills are the results of cache misses. Readers share the caller's lock and cannot change
 	// the cache, so the next write inserts them. fillMutex orders the readers among themselves.
 	fillMutex    sync.Mutex
-	pendingFills []row
+	pendingFills []table.Row
 
 	// flushCount numbers the calls of BeginFlush.
 	flushCount uint64
-	// commitMutex serializes Flush.Commit and guards committedFlushNumber.
+	// commitMutex serializes the commits and guards committedFlushNumber.
 	commitMutex          sync.Mutex
 	committedFlushNumber uint64
-	metadata             atomic.Pointer[[]byte]
-
-	err atomic.Pointer[error]
-
-	// users counts the operations and iterators that use database. closeMutex guards isClosed.
-	closeMutex sync.Mutex
-	isClosed   bool
-	users      sync.WaitGroup
 }
 
-// Open opens the store in directory, or creates an empty one. It may be given a directory that
-// CreateCheckpoint wrote. The error wraps ErrDamaged if the files are corrupt or incomplete.
+// Open is OpenLanes for one lane.
 func Open(fs vfs.FS, directory string, options Options) (*Store, error) {
+	stores, err := OpenLanes(fs, directory, options, 1)
+	if err != nil {
+		return nil, err
+	}
+	return stores[0], nil
+}
+
+// OpenLanes opens the store in directory, or creates an empty one, and returns its first laneCount
+// lanes. The error wraps ErrDamaged if the files are corrupt or incomplete.
+func OpenLanes(fs vfs.FS, directory string, options Options, laneCount int) ([]*Store, error) {
 	if options.CacheBytes < 0 {
 		return nil, fmt.Errorf("state option CacheBytes is negative: %d", options.CacheBytes)
 	}
-	cacheBytes := cmp.Or(options.CacheBytes, DefaultCacheBytes)
-	blockCacheBytes := cacheBytes / 4
-	store := &Store{fs: fs, directory: directory, cache: newRowCache(cacheBytes - blockCacheBytes)}
-	if err := store.openDatabase(blockCacheBytes, options.DisableBackgroundWork); err != nil {
+	tree, err := lsm.Open(fs, directory, lsm.Options{
+		IndexBytes: options.IndexBytes, TableBytes: options.TableBytes,
+		DisableBackgroundWork: options.DisableBackgroundWork, OnRepair: options.OnRepair,
+	})
+	if err != nil {
 		return nil, fmt.Errorf("open state store %s: %w", directory, err)
 	}
-	return store, nil
+	stores := make([]*Store, laneCount)
+	for laneIndex := range stores {
+		cache := newRowCache(cmp.Or(options.CacheBytes, DefaultCacheBytes) / int64(laneCount))
+		store := &Store{tree: tree, laneIndex: laneIndex, cache: cache}
+		for keyspace := range store.expiries {
+			store.expiries[keyspace].Store(uint64(tree.GetManifest().GetExpiry(byte(keyspace))))
+		}
+		stores[laneIndex] = store
+	}
+	return stores, nil
 }
+
+// GetTree returns the files of all lanes.
+func (s *Store) GetTree() *lsm.Tree { return s.tree }
 
 // GetMetadata returns the metadata of the last committed Flush, or nil if there is none.
 // The caller must not modify it.
 func (s *Store) GetMetadata() []byte {
-	return *s.metadata.Load()
+	return s.tree.GetManifest().GetMetadata(s.laneIndex)
 }
 
-// Get returns the value of key. The value must not be modified and is valid until the next write.
-// A failed read reports found as false and sets the sticky error, so the caller must check Err
-// before it exposes anything derived from the result.
-func (s *Store) Get(key []byte) (value []byte, found bool) {
-	if value, isDeleted, isCached := s.cache.lookUp(key); isCached {
-		return value, !isDeleted
-	}
-	if !s.storedBounds.Load().mayContain(key) {
-		return nil, false
-	}
-	stored, err := s.readRow(key)
-	if err != nil {
-		_ = s.setError(err)
-		return nil, false
-	}
-	s.fillMutex.Lock()
-	if len(s.pendingFills) < maxPendingFillCount && len(key) <= MaxKeyBytes {
-		s.pendingFills = append(s.pendingFills, stored)
-	}
-	s.fillMutex.Unlock()
-	return stored.value, !stored.isDeleted
+// ListAttachments returns the names of the attachments of the last committed Flush, in order.
+func (s *Store) ListAttachments() []string {
+	return s.tree.GetManifest().ListAttachments(s.laneIndex)
+}
+
+// ReadAttachment passes a committed attachment to read, without buffering, and then verifies it. If
+// it was damaged and can be repaired, read is called a second time.
+func (s *Store) ReadAttachment(name string, read func(content io.Reader, size int64) error) error {
+	version := s.tree.AcquireVersion()
+	defer version.Release()
+	return version.ReadAttachment(s.laneIndex, name, read)
 }
 
 // Put sets key to value. It copies both and never reads the disk.
@@ -135,13 +141,13 @@ func (s *Store) Delete(key []byte) {
 
 func (s *Store) writeRow(key, value []byte, isDeleted bool) {
 	if len(key) > MaxKeyBytes || len(value) > MaxValueBytes {
-		_ = s.setError(fmt.Errorf("row with a key of %d bytes and a value of %d bytes exceeds the limits %d and %d",
+		_ = s.tree.SetError(fmt.Errorf("row with a key of %d bytes and a value of %d bytes exceeds the limits %d and %d",
 			len(key), len(value), MaxKeyBytes, MaxValueBytes))
 		return
 	}
 	if len(s.pendingFills) > 0 {
 		for _, fill := range s.pendingFills {
-			if !bytes.Equal(fill.key, key) {
+			if !bytes.Equal(fill.Key, key) {
 				s.cache.fill(&fill)
 			}
 		}
@@ -151,23 +157,24 @@ func (s *Store) writeRow(key, value []byte, isDeleted bool) {
 	s.cache.write(key, value, isDeleted)
 }
 
-// Preload caches the rows of [start, end) until half the cache is full, at a tenth of the cost of
-// reading each by itself. It skips a range that is far larger than the cache. It must be called before
-// the first write, and needs the write lock. A failure sets the sticky error.
-func (s *Store) Preload(start, end []byte) {
-	cache := s.cache
-	diskBytes, err := s.database.EstimateDiskUsage(encodeRowKey(start), encodeRowKey(end))
-	if err != nil {
-		_ = s.setError(err)
+// ExpireRows removes the rows whose keys start with keyspace and whose buckets are below
+// firstLiveBucket, in constant time. Each value of that keyspace must start with its bucket as a
+// uvarint, and the first call must precede the first Put. A lower firstLiveBucket than before has no
+// effect.
+func (s *Store) ExpireRows(keyspace byte, firstLiveBucket uint64) {
+	expiry := &s.expiries[keyspace]
+	expiry.Store(max(expiry.Load(), uint64(lsm.NewExpiry(firstLiveBucket))))
+}
+
+func (s *Store) getExpiry(key []byte) lsm.Expiry {
+	return lsm.Expiry(s.expiries[lsm.GetKeyspace(key)].Load())
+}
+
+func (s *Store) copyExpiries() (expiries [256]lsm.Expiry) {
+	for keyspace := range expiries {
+		expiries[keyspace] = lsm.Expiry(s.expiries[keyspace].Load())
 	}
-	if err != nil || int64(diskBytes) > cache.limitBytes {
-		return
-	}
-	iterator := s.NewIterator(start, end)
-	for cache.indexBytes+cache.clean.allocatedBytes < cache.limitBytes/2 && iterator.Next() {
-		cache.fill(&iterator.current)
-	}
-	_ = iterator.Close() // It has set the sticky error.
+	return expiries
 }
 
 // GetDirtyBytes returns the memory taken by the rows written since the last BeginFlush.
@@ -175,56 +182,10 @@ func (s *Store) GetDirtyBytes() int64 {
 	return s.cache.bytesSinceSeal
 }
 
-// Err returns the first error of any read, write, flush or compaction. Once it is set, results may
-// be incomplete and no Flush commits.
-func (s *Store) Err() error {
-	if err := s.err.Load(); err != nil {
-		return *err
-	}
-	return nil
-}
+// Err returns the first error of Get, a write, a flush or a merge, or the first damage that could not
+// be repaired. Once it is set, results may be incomplete and no Flush commits.
+func (s *Store) Err() error { return s.tree.Err() }
 
-// setError records err as the sticky error, unless there is one, and returns the sticky error.
-func (s *Store) setError(err error) error {
-	err = fmt.Errorf("state store %s: %w", s.directory, markCorruption(err))
-	s.err.CompareAndSwap(nil, &err)
-	return s.Err()
-}
-
-// CreateCheckpoint creates directory, which must not exist, as a durable copy of the last committed
-// Flush. It hard-links the tables, so it is fast and initially takes almost no space.
-func (s *Store) CreateCheckpoint(directory string) error {
-	if err := s.acquireDatabase(); err != nil {
-		return err
-	}
-	defer s.users.Done()
-	if err := s.database.Checkpoint(directory); err != nil {
-		return fmt.Errorf("create state checkpoint %s: %w", directory, err)
-	}
-	return s.Err()
-}
-
-// Close waits for running commits and for all iterators to be closed, and releases the files.
-// It discards the writes that no committed Flush includes.
-func (s *Store) Close() error {
-	s.closeMutex.Lock()
-	wasClosed := s.isClosed
-	s.isClosed = true
-	s.closeMutex.Unlock()
-	if wasClosed {
-		return nil
-	}
-	s.users.Wait()
-	return errors.Join(s.database.Close(), s.pebbleOptions.Lock.Close())
-}
-
-// acquireDatabase keeps the database open until the caller calls s.users.Done.
-func (s *Store) acquireDatabase() error {
-	s.closeMutex.Lock()
-	defer s.closeMutex.Unlock()
-	if s.isClosed {
-		return ErrClosed
-	}
-	s.users.Add(1)
-	return nil
-}
+// Close closes all lanes. It waits for running commits, and discards the writes that no committed
+// Flush includes.
+func (s *Store) Close() error { return s.tree.Close() }

@@ -16,8 +16,8 @@ import (
 
 const testDirectory = "node/state"
 
-// smallCache holds about a quarter of the keys of the randomized tests.
-var smallCache = Options{CacheBytes: 160 << 10}
+// smallCache holds about a quarter of the keys of the randomized tests, and some of their filters.
+var smallCache = Options{CacheBytes: 120 << 10, TableBytes: 8 << 10, IndexBytes: 4 << 10}
 
 // rowModel is the reference model of a store.
 type rowModel map[string]string
@@ -83,7 +83,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 	}
 }
 
-// runRandomOperations delays the use of iterators and the commit of flushes past later writes.
+// runRandomOperations delays iterators, views, loaded rows and commits past later writes.
 func runRandomOperations(t *testing.T, random *rand.Rand, options Options, operationCount int) {
 	fs := vfs.NewMem()
 	store := openStore(t, fs, testDirectory, options)
@@ -119,7 +119,17 @@ func runRandomOperations(t *testing.T, random *rand.Rand, options Options, opera
 			start, end := generateKey(random), [][]byte{nil, generateKey(random)}[random.IntN(2)]
 			iterator, expected := store.NewIterator(start, end), model.listRows(start, end)
 			delayed = append(delayed, func() { require.Equal(t, expected, collectRows(t, iterator)) })
-		case choice < 110:
+		case choice < 55:
+			view, captured := store.NewView(), maps.Clone(model)
+			delayed = append(delayed, func() { checkView(t, random, view, captured) })
+		case choice < 75:
+			keys := make([][]byte, 50)
+			for index := range keys {
+				keys[index] = generateKey(random)
+			}
+			loaded := store.LoadRows(keys)
+			delayed = append(delayed, func() { store.InstallRows(loaded) })
+		case choice < 160:
 			runDelayed(1)
 		case choice < 5000:
 			applyRandomWrite(random, store, model)
@@ -135,6 +145,19 @@ func runRandomOperations(t *testing.T, random *rand.Rand, options Options, opera
 	}
 	runDelayed(len(delayed))
 	require.NoError(t, store.Err())
+}
+
+func checkView(t *testing.T, random *rand.Rand, view *View, model rowModel) {
+	defer view.Close()
+	for range 50 {
+		key := generateKey(random)
+		value, found, err := view.Get(key)
+		require.NoError(t, err)
+		expected, isExpected := model[string(key)]
+		require.True(t, found == isExpected && string(value) == expected, "Get(%q)", key)
+	}
+	start := generateKey(random)
+	require.Equal(t, model.listRows(start, nil), collectRows(t, view.NewIterator(start, nil)))
 }
 
 func FuzzOperations(f *testing.F) {
@@ -230,16 +253,6 @@ func TestRowWhoseSizeVariesIsOverwrittenInPlace(t *testing.T) {
 		require.Equal(t, expected, string(value))
 	}
 	require.Equal(t, dirtyBytes, store.GetDirtyBytes())
-}
-
-func TestBoundsCoverEveryKeyspaceOfATable(t *testing.T) {
-	var bounds keyspaceBounds
-	bounds.addTable([]byte("m"), []byte("m"))
-	bounds.addTable([]byte("rb5"), []byte("rd5"))
-	bounds.addTable([]byte("rd1"), []byte("rd2"))
-	for key, expected := range map[string]bool{"": true, "a": false, "b9": true, "c9": true, "d5": true, "d50": false, "e": false} {
-		require.Equal(t, expected, bounds.mayContain([]byte(key)), key)
-	}
 }
 
 func TestPreloadCachesOnlyItsRangeAndAtMostHalfTheCache(t *testing.T) {

@@ -79,7 +79,7 @@ func (f *Fixture) Write(writeCount int) {
 		for _, id := range storage.ChainIDs {
 			f.Storage.GetChain(id).Append([]byte(MakeEntry(id, index)))
 		}
-		f.Storage.State.Put(makeKey(index), []byte(strconv.Itoa(index)))
+		f.Storage.GetLane(storage.PrivateChain).State.Put(makeKey(index), []byte(strconv.Itoa(index)))
 	}
 }
 
@@ -87,16 +87,20 @@ func (f *Fixture) Write(writeCount int) {
 func (f *Fixture) WriteAndFlush(writeCount int) {
 	f.t.Helper()
 	f.Write(writeCount)
-	require.NoError(f.t, f.Storage.BeginFlush([]byte(strconv.Itoa(writeCount))).Commit())
+	var flushes []*storage.Flush
+	for _, id := range storage.ChainIDs {
+		flushes = append(flushes, f.Storage.GetLane(id).BeginFlush([]byte(strconv.Itoa(writeCount))))
+	}
+	require.NoError(f.t, storage.CommitFlushes(flushes...))
 }
 
 // RequireWrites checks that the storage holds exactly writeCount flushed writes.
 func (f *Fixture) RequireWrites(writeCount int) {
 	f.t.Helper()
-	if writeCount > 0 {
-		require.Equal(f.t, strconv.Itoa(writeCount), string(f.Storage.GetMetadata()))
-	}
 	for _, id := range storage.ChainIDs {
+		if writeCount > 0 {
+			require.Equal(f.t, strconv.Itoa(writeCount), string(f.Storage.GetLane(id).GetMetadata()))
+		}
 		source := f.Storage.GetChain(id)
 		require.EqualValues(f.t, writeCount, source.GetSize())
 		require.NoError(f.t, source.Read(f.t.Context(), 0, uint64(writeCount), func(index uint64, entry []byte) error {
@@ -110,7 +114,7 @@ func (f *Fixture) RequireWrites(writeCount int) {
 		require.Equal(f.t, source.GetRoot(), root)
 	}
 	for index := writeCount - keyCount; index < writeCount; index++ {
-		value, found := f.Storage.State.Get(makeKey(index + keyCount))
+		value, found := f.Storage.GetLane(storage.PrivateChain).State.Get(makeKey(index + keyCount))
 		require.Equal(f.t, index >= 0, found)
 		require.True(f.t, !found || string(value) == strconv.Itoa(index), "row of write %d has value %q", index, value)
 	}

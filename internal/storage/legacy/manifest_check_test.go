@@ -1,4 +1,4 @@
-package state
+package legacy
 
 import (
 	"bytes"
@@ -8,51 +8,39 @@ import (
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
-func getManifestName(t testing.TB, fs vfs.FS) string {
-	description, err := pebble.Peek(testDirectory, fs)
-	require.NoError(t, err)
-	return fs.PathBase(description.ManifestFilename)
-}
+const testDirectory = "state"
 
-func TestFlippedManifestBitCostsNoFlush(t *testing.T) {
-	memory, _, models := createFlushedStore(t)
-	checkManifestBitFlips(t, memory, len(models)-1)
-	// Each Open starts a manifest, in which only the last record holds the sequence number that makes rows visible.
-	require.NoError(t, openStore(t, memory, testDirectory, Options{DisableBackgroundWork: true}).Close())
-	checkManifestBitFlips(t, memory, len(models)-1)
-}
-
-func checkManifestBitFlips(t *testing.T, memory *vfs.MemFS, minimumFlushCount int) {
-	name := getManifestName(t, memory)
-	info, err := memory.Stat(memory.PathJoin(testDirectory, name))
+// createDatabase returns an empty database and the path of its manifest.
+func createDatabase(t testing.TB) (*vfs.MemFS, string) {
+	memory := vfs.NewMem()
+	database, err := pebble.Open(testDirectory, &pebble.Options{FS: memory, Logger: silentLogger{}})
 	require.NoError(t, err)
-	for offset := range int(info.Size()) {
-		image := memory.CrashClone(vfs.CrashCloneCfg{})
-		flipBits(t, image, name, offset, 1<<(offset%8))
-		store, err := Open(image, testDirectory, Options{DisableBackgroundWork: true})
-		if err != nil {
-			require.ErrorIs(t, err, ErrDamaged)
-			continue
-		}
-		flushCount := len(store.GetMetadata())
-		require.NoError(t, store.Close())
-		require.GreaterOrEqual(t, flushCount, minimumFlushCount, "offset %d", offset)
-	}
+	require.NoError(t, database.Close())
+	description, err := pebble.Peek(testDirectory, memory)
+	require.NoError(t, err)
+	return memory, description.ManifestFilename
 }
 
 func TestTablesWithoutAManifestMarkerAreDamage(t *testing.T) {
-	memory, _, _ := createFlushedStore(t)
-	markerName := "marker.manifest.000001." + getManifestName(t, memory)
-	require.NoError(t, memory.Remove(memory.PathJoin(testDirectory, markerName)))
-	_, err := Open(memory, testDirectory, Options{})
-	require.ErrorIs(t, err, ErrDamaged)
+	memory := vfs.NewMem()
+	require.NoError(t, memory.MkdirAll(testDirectory, 0o700))
+	replaceFile(t, memory, testDirectory+"/000004.sst", nil)
+	_, err := Open(memory, testDirectory)
+	require.ErrorIs(t, err, damage.ErrDamaged)
+}
+
+func TestFatalErrorPrintsNoKey(t *testing.T) {
+	require.PanicsWithValue(t, "state store: Pebble reports a fatal error: bound violation: %s", func() {
+		silentLogger{}.Fatalf("bound violation: %s", []byte("booking/NRV-1042"))
+	})
 }
 
 func TestManifestWithPaddingAndAnIncompleteLastRecordIsValid(t *testing.T) {
-	memory, _, _ := createFlushedStore(t)
-	path := memory.PathJoin(testDirectory, getManifestName(t, memory))
+	memory, path := createDatabase(t)
 	for paddingBytes := range 2 * chunkHeaderBytes {
 		var manifest bytes.Buffer
 		writer := record.NewWriter(&manifest)
@@ -73,8 +61,7 @@ func TestManifestWithPaddingAndAnIncompleteLastRecordIsValid(t *testing.T) {
 }
 
 func TestLastManifestRecordThatLacksItsEndOrASectorIsNoDamage(t *testing.T) {
-	memory, _, _ := createFlushedStore(t)
-	path := memory.PathJoin(testDirectory, getManifestName(t, memory))
+	memory, path := createDatabase(t)
 	for _, firstBytes := range []int{100, sectorBytes - chunkHeaderBytes - 3, sectorBytes - chunkHeaderBytes} {
 		var buffer bytes.Buffer
 		writer := record.NewWriter(&buffer)
@@ -105,15 +92,14 @@ func replaceFile(t testing.TB, fs vfs.FS, path string, data []byte) {
 }
 
 func FuzzCheckManifest(f *testing.F) {
-	memory, _, _ := createFlushedStore(f)
-	path := memory.PathJoin(testDirectory, getManifestName(f, memory))
+	memory, path := createDatabase(f)
 	manifest, err := memory.UnsafeGetFileDataBuffer(path)
 	require.NoError(f, err)
 	f.Add(manifest)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		replaceFile(t, memory, path, data)
 		if err := checkManifest(memory, testDirectory); err != nil {
-			require.ErrorIs(t, err, ErrDamaged)
+			require.ErrorIs(t, err, damage.ErrDamaged)
 		}
 	})
 }

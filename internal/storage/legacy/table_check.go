@@ -1,4 +1,4 @@
-package state
+package legacy
 
 import (
 	"encoding/binary"
@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
 // A table of pebbleFormat ends with its format version, a little-endian u32, and 8 magic bytes.
@@ -17,25 +17,14 @@ const (
 	tableTrailerBytes  = 12
 )
 
-// guardedFS closes two gaps in Pebble's handling of power loss and corruption.
-type guardedFS struct {
+// tableCheckFS closes a gap in Pebble's detection of corruption.
+type tableCheckFS struct {
 	vfs.FS
-}
-
-// Create syncs the directory before it creates a marker file. Pebble creates a manifest and the
-// marker that names it under one directory sync, so a power loss could keep only the marker.
-func (f guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if strings.HasPrefix(f.PathBase(path), "marker.") {
-		if err := durable.SyncDirectory(f.FS, f.PathDir(path)); err != nil {
-			return nil, err
-		}
-	}
-	return f.FS.Create(path, category)
 }
 
 // Open checks the format version of a table. No checksum covers it, and Pebble panics if a flipped
 // bit turns it into a columnar format.
-func (f guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+func (f tableCheckFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := f.FS.Open(path, options...)
 	if err != nil || !strings.HasSuffix(path, ".sst") {
 		return file, err
@@ -46,7 +35,7 @@ func (f guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 	return file, nil
 }
 
-func (f guardedFS) Unwrap() vfs.FS { return f.FS }
+func (f tableCheckFS) Unwrap() vfs.FS { return f.FS }
 
 func checkTableVersion(table vfs.File) error {
 	info, err := table.Stat()
@@ -60,7 +49,7 @@ func checkTableVersion(table vfs.File) error {
 		}
 	}
 	if version := binary.LittleEndian.Uint32(trailer[:]); version != tableFormatVersion {
-		return fmt.Errorf("%w: format version is %d, expected %d", ErrDamaged, version, tableFormatVersion)
+		return damage.Errorf("format version is %d, expected %d", version, tableFormatVersion)
 	}
 	return nil
 }

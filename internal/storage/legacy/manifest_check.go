@@ -1,9 +1,8 @@
-package state
+package legacy
 
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"io"
 	"math/bits"
@@ -12,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
 // Pebble's manifest has LevelDB's log format: blocks of chunks, each a masked CRC-32C of its type and
@@ -34,7 +35,7 @@ const (
 	initialManifestName = "MANIFEST-000001"
 )
 
-// checkManifest returns ErrDamaged where Pebble would open an earlier flush or an empty database without an
+// checkManifest reports damage where Pebble would open an earlier flush or an empty database without an
 // error, and delete the later tables. Pebble takes any invalid record for an incomplete write, but it syncs
 // each record, so only the last can be one.
 func checkManifest(fs vfs.FS, directory string) error {
@@ -45,11 +46,12 @@ func checkManifest(fs vfs.FS, directory string) error {
 	if !description.Exists {
 		names, err := fs.List(directory)
 		if slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") }) {
-			return fmt.Errorf("%w: there are tables, but no marker names a manifest", ErrDamaged)
+			return damage.Errorf("there are tables, but no marker names a manifest")
 		}
 		return err
 	}
-	file, err := fs.Open(description.ManifestFilename)
+	path := description.ManifestFilename
+	file, err := fs.Open(path)
 	if err != nil {
 		return err
 	}
@@ -69,17 +71,17 @@ func checkManifest(fs vfs.FS, directory string) error {
 	}
 	// A later manifest lists the tables in its first record and the sequence number in its second, and is used only
 	// once both are synced. Without that number, Pebble hides rows, which reappear among later ones.
-	if recordCount < 2 && fs.PathBase(description.ManifestFilename) != initialManifestName {
-		return fmt.Errorf("%w: %s has %d valid records, expected at least 2", ErrDamaged, description.ManifestFilename, recordCount)
+	if recordCount < 2 && fs.PathBase(path) != initialManifestName {
+		return damage.Errorf("%s has %d valid records, expected at least 2", path, recordCount)
 	}
 	for offset := validBytes; offset+chunkHeaderBytes <= len(manifest); offset++ {
 		chunkType := manifest[offset+chunkHeaderBytes-1]
 		if (chunkType == fullChunkType || chunkType == firstChunkType) && measureChunk(manifest[offset:]) > 0 {
-			return fmt.Errorf("%w: %s has an invalid record at offset %d, before a valid one", ErrDamaged, description.ManifestFilename, validBytes)
+			return damage.Errorf("%s has an invalid record at offset %d, before a valid one", path, validBytes)
 		}
 	}
 	if isCompleteChunk(manifest, validBytes) {
-		return fmt.Errorf("%w: %s has a complete, invalid record at offset %d", ErrDamaged, description.ManifestFilename, validBytes)
+		return damage.Errorf("%s has a complete, invalid record at offset %d", path, validBytes)
 	}
 	return nil
 }

@@ -13,14 +13,14 @@ import (
 )
 
 // TestFullDiskIsAnErrorAndKeepsWholeFlushes fills the disk at each operation of Open, the flushes
-// and the compactions in turn. Removals still work then, as they do on a real disk.
+// and the merges in turn. Removals still work then, as they do on a real disk.
 func TestFullDiskIsAnErrorAndKeepsWholeFlushes(t *testing.T) {
 	for operationLimit, wasFull := int64(0), true; wasFull; operationLimit++ {
 		var operationCount atomic.Int64
 		memory := vfs.NewCrashableMem()
 		fs := errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			switch operation.Kind {
-			case errorfs.OpCreate, errorfs.OpLink, errorfs.OpFileWrite, errorfs.OpFileSync, errorfs.OpFileSyncData:
+			case errorfs.OpCreate, errorfs.OpLink, errorfs.OpFileWriteAt, errorfs.OpFileSync, errorfs.OpFileSyncData:
 				if operationCount.Add(1) > operationLimit {
 					return syscall.ENOSPC
 				}
@@ -30,12 +30,11 @@ func TestFullDiskIsAnErrorAndKeepsWholeFlushes(t *testing.T) {
 		}))
 		random, model := rand.New(rand.NewPCG(1, 2)), rowModel{}
 		expectedRows, committedCount := [][]string{{}}, 0
-		// The second Open replaces the manifest.
-		for _, flushCount := range []int{level0CompactionThreshold + 1, 1} {
+		for _, flushCount := range []int{5, 1} {
 			store, err := Open(fs, testDirectory, smallCache)
 			if err == nil {
 				for range flushCount {
-					for range 20 {
+					for range 8 {
 						applyRandomWrite(random, store, model)
 					}
 					expectedRows = append(expectedRows, model.listRows(nil, nil))
@@ -59,10 +58,4 @@ func TestFullDiskIsAnErrorAndKeepsWholeFlushes(t *testing.T) {
 			require.Equal(t, expectedRows[len(metadata)], rows, "limit %d", operationLimit)
 		}
 	}
-}
-
-func TestFatalErrorPrintsNoKey(t *testing.T) {
-	require.PanicsWithValue(t, "state store: Pebble reports a fatal error: bound violation: %s", func() {
-		pebbleLogger{}.Fatalf("bound violation: %s", []byte("booking/NRV-1042"))
-	})
 }

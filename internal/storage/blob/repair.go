@@ -1,0 +1,129 @@
+package blob
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/storage/damage"
+)
+
+const copyBufferBytes = 256 << 10
+
+// Verify reads a whole blob file from source, and reports damage unless it has the descriptor's digest.
+func Verify(source io.Reader, descriptor Descriptor) error {
+	return ReadContent(source, descriptor, func(io.Reader) error { return nil })
+}
+
+// VerifyFile is Verify for a blob in the directory.
+func (d Directory) VerifyFile(descriptor Descriptor) error {
+	file, err := d.FS.Open(d.GetPath(descriptor), vfs.SequentialReadsOption)
+	if err != nil {
+		return damage.ClassifyReadError(err)
+	}
+	return errors.Join(Verify(file, descriptor), file.Close())
+}
+
+// ReadContent passes the content of the blob file in source to read, and then verifies the whole file. Damage
+// takes precedence over the error of read, which it may have caused.
+func ReadContent(source io.Reader, descriptor Descriptor, read func(content io.Reader) error) error {
+	hasher := sha256.New()
+	source = io.LimitReader(source, descriptor.GetFileBytes())
+	readErr := read(io.TeeReader(io.LimitReader(source, descriptor.ContentBytes), hasher))
+	buffer := make([]byte, min(copyBufferBytes, descriptor.GetFileBytes()+1))
+	if _, err := io.CopyBuffer(hasher, source, buffer); err != nil {
+		return damage.ClassifyReadError(fmt.Errorf("%s: %w", descriptor.GetName(), err))
+	}
+	if [sha256.Size]byte(hasher.Sum(nil)) != descriptor.Digest {
+		return damage.Errorf("%s does not match its digest", descriptor.GetName())
+	}
+	return readErr
+}
+
+// Receive stores the blob file that source supplies, repaired if it needs to be. The file gets its name only if it
+// is intact, and is durable once the caller has synced the directory.
+func (d Directory) Receive(descriptor Descriptor, source io.Reader) error {
+	path := d.GetPath(descriptor)
+	receivedPath := d.FS.PathJoin(d.Path, "received-"+descriptor.GetName())
+	file, err := durable.CreatePendingFile(d.FS, receivedPath+durable.TemporarySuffix)
+	if err != nil {
+		return err
+	}
+	err = Verify(io.TeeReader(source, file), descriptor)
+	if err == nil {
+		return file.Commit(path)
+	}
+	if !errors.Is(err, damage.ErrDamaged) {
+		return errors.Join(err, file.Abort())
+	}
+	if err := file.Commit(receivedPath); err != nil {
+		return err
+	}
+	return errors.Join(d.restoreFrom(receivedPath, descriptor), d.FS.Remove(receivedPath))
+}
+
+// Repair atomically replaces a damaged blob with the one that its parity restores. If that is impossible, it
+// reports damage and changes nothing. Calls for one blob must not overlap.
+func (d Directory) Repair(descriptor Descriptor) error {
+	return d.restoreFrom(d.GetPath(descriptor), descriptor)
+}
+
+func (d Directory) restoreFrom(damagedPath string, descriptor Descriptor) error {
+	file, err := d.FS.Open(damagedPath)
+	if err != nil {
+		return damage.ClassifyReadError(err)
+	}
+	err = durable.WriteFile(d.FS, d.GetPath(descriptor), func(output io.Writer) error {
+		encoder := newEncoder(output)
+		for firstPage := int64(0); firstPage < descriptor.getPageCount(); firstPage += stripePageCount {
+			stripe, err := restoreStripe(file, descriptor, firstPage)
+			if err != nil {
+				return err
+			}
+			contentBytes := min(int64(len(stripe)), descriptor.ContentBytes-firstPage*pageBytes)
+			if _, err := encoder.Write(stripe[:contentBytes]); err != nil {
+				return err
+			}
+		}
+		restored, err := encoder.writeTrailer(descriptor.Number)
+		if err == nil && restored != descriptor {
+			return damage.Errorf("%s has more damage than its parity can repair", descriptor.GetName())
+		}
+		return err
+	})
+	return errors.Join(err, file.Close())
+}
+
+// restoreStripe returns the stripe that starts at firstPage. Each page that fails its checksum is replaced by the
+// one that the parity gives, if that one passes.
+func restoreStripe(file io.ReaderAt, descriptor Descriptor, firstPage int64) ([]byte, error) {
+	pageCount := int(min(stripePageCount, descriptor.getPageCount()-firstPage))
+	pages, trailer := make([]byte, pageCount*pageBytes), make([]byte, getTrailerBytes(int64(pageCount)))
+	trailerOffset := descriptor.getPageCount()*pageBytes + getTrailerBytes(firstPage)
+	_, pagesErr := damage.SalvagingReader{File: file}.ReadAt(pages, firstPage*pageBytes)
+	_, trailerErr := damage.SalvagingReader{File: file}.ReadAt(trailer, trailerOffset)
+	for index := range pageCount {
+		checksum := binary.LittleEndian.Uint32(trailer[index*checksumBytes:])
+		if crc32.Checksum(getPage(pages, index), checksumTable) == checksum {
+			continue
+		}
+		restored := slices.Clone(getPage(trailer[pageCount*checksumBytes:], index%parityPageCount))
+		for other := index % parityPageCount; other < pageCount; other += parityPageCount {
+			if other != index {
+				subtle.XORBytes(restored, restored, getPage(pages, other))
+			}
+		}
+		if crc32.Checksum(restored, checksumTable) == checksum {
+			copy(getPage(pages, index), restored)
+		}
+	}
+	return pages, errors.Join(pagesErr, trailerErr)
+}

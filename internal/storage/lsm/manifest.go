@@ -1,0 +1,183 @@
+package lsm
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/storage/blob"
+	"github.com/nerova-freight/ledger/internal/storage/damage"
+	"github.com/nerova-freight/ledger/internal/storage/table"
+)
+
+// The manifest file holds two equal copies, so that a damaged sector loses nothing. A copy is the length-prefixed
+// encoding, padded so that its XXH64 ends a page.
+const (
+	manifestFileName      = "manifest"
+	manifestPageBytes     = 4 << 10
+	manifestChecksumBytes = 8
+	manifestVersion       = 1
+
+	// LaneCount is the number of independent writers of a tree.
+	LaneCount     = 2
+	keyspaceCount = 256
+)
+
+var errNoManifest = damage.Errorf("the state has no %s file", manifestFileName)
+
+// Manifest lists the committed contents of a tree. It is immutable.
+type Manifest struct {
+	lanes          [LaneCount]lane
+	keyspaces      [keyspaceCount]keyspace
+	nextFileNumber uint64
+}
+
+// lane is what one writer has committed beside its rows.
+type lane struct {
+	metadata    []byte
+	attachments []attachmentFile
+}
+
+type attachmentFile struct {
+	name string
+	*file
+}
+
+// GetMetadata returns the metadata of a lane's last commit. The caller must not modify it.
+func (m *Manifest) GetMetadata(laneIndex int) []byte { return m.lanes[laneIndex].metadata }
+
+// GetExpiry returns the committed expiry of a keyspace.
+func (m *Manifest) GetExpiry(keyspace byte) Expiry { return m.keyspaces[keyspace].expiry }
+
+// ListFiles returns the tables and the attachments.
+func (m *Manifest) ListFiles() []blob.Descriptor {
+	var descriptors []blob.Descriptor
+	for listed := range m.iterateFiles {
+		descriptors = append(descriptors, listed.Descriptor)
+	}
+	return descriptors
+}
+
+func (m *Manifest) listRuns() []*run {
+	var runs []*run
+	for index := range m.keyspaces {
+		runs = append(runs, m.keyspaces[index].runs...)
+	}
+	return runs
+}
+
+func (m *Manifest) iterateFiles(yield func(*file) bool) {
+	for _, listed := range listTables(m.listRuns()) {
+		if !yield(listed.file) {
+			return
+		}
+	}
+	for _, lane := range m.lanes {
+		for _, attachment := range lane.attachments {
+			if !yield(attachment.file) {
+				return
+			}
+		}
+	}
+}
+
+// Encode returns the version byte, the next file number, the lanes and the keyspaces.
+func (m *Manifest) Encode() []byte {
+	buffer := codec.AppendUint([]byte{manifestVersion}, m.nextFileNumber)
+	for _, lane := range m.lanes {
+		buffer = codec.AppendList(codec.AppendBytes(buffer, lane.metadata), lane.attachments, appendAttachment)
+	}
+	for _, keyspace := range m.keyspaces {
+		buffer = codec.AppendList(codec.AppendUint(buffer, uint64(keyspace.expiry)), keyspace.runs, appendRun)
+	}
+	return buffer
+}
+
+// DecodeManifest reverses Manifest.Encode.
+func DecodeManifest(data []byte) (*Manifest, error) {
+	reader := codec.NewReader(data)
+	reader.ReadVersion("state manifest", manifestVersion)
+	manifest := &Manifest{nextFileNumber: reader.ReadUint()}
+	for index := range manifest.lanes {
+		manifest.lanes[index].metadata = append([]byte(nil), reader.ReadBytes()...)
+		manifest.lanes[index].attachments = codec.ReadList(reader, math.MaxInt, readAttachment)
+	}
+	for index := range manifest.keyspaces {
+		manifest.keyspaces[index].expiry = Expiry(reader.ReadUint())
+		manifest.keyspaces[index].runs = codec.ReadList(reader, math.MaxInt, readRun)
+	}
+	return manifest, reader.Finish()
+}
+
+func appendAttachment(buffer []byte, attachment attachmentFile) []byte {
+	return blob.AppendDescriptor(codec.AppendString(buffer, attachment.name), attachment.Descriptor)
+}
+
+func readAttachment(reader *codec.Reader) attachmentFile {
+	return attachmentFile{name: reader.ReadString(), file: &file{Descriptor: blob.ReadDescriptor(reader)}}
+}
+
+func appendRun(buffer []byte, appended *run) []byte {
+	return codec.AppendList(buffer, appended.tables, func(buffer []byte, listed *tableFile) []byte {
+		buffer = table.AppendLayout(blob.AppendDescriptor(buffer, listed.file.Descriptor), &listed.Layout)
+		return codec.AppendUint(codec.AppendUint(buffer, listed.purgeBucket), listed.lastBucket)
+	})
+}
+
+func readRun(reader *codec.Reader) *run {
+	return newRun(codec.ReadList(reader, math.MaxInt, func(reader *codec.Reader) *tableFile {
+		listed := newTableFile(&file{Descriptor: blob.ReadDescriptor(reader)}, table.ReadLayout(reader))
+		listed.purgeBucket, listed.lastBucket = reader.ReadUint(), reader.ReadUint()
+		return listed
+	}))
+}
+
+// WriteManifest makes manifest the durable contents of the tree in directory, which must hold its files.
+func WriteManifest(fs vfs.FS, directory string, manifest *Manifest) error {
+	// The names of the files must be durable before the manifest is.
+	if err := durable.SyncDirectory(fs, directory); err != nil {
+		return err
+	}
+	data := codec.AppendBytes(nil, manifest.Encode())
+	data = append(data, make([]byte, -(len(data)+manifestChecksumBytes)&(manifestPageBytes-1))...)
+	data = binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data))
+	return durable.WriteBytes(fs, fs.PathJoin(directory, manifestFileName), bytes.Repeat(data, 2))
+}
+
+// ReadManifest returns the manifest of the tree in directory, without opening the tree.
+func ReadManifest(fileSystem vfs.FS, directory string) (*Manifest, error) {
+	path := fileSystem.PathJoin(directory, manifestFileName)
+	handle, err := fileSystem.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, errNoManifest
+	}
+	if err != nil {
+		return nil, damage.ClassifyReadError(err)
+	}
+	defer handle.Close()
+	info, err := handle.Stat()
+	if err != nil {
+		return nil, damage.ClassifyReadError(err)
+	}
+	data, err := io.ReadAll(io.NewSectionReader(damage.SalvagingReader{File: handle}, 0, info.Size()))
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	for stored := range slices.Chunk(data, max(len(data)/2, manifestPageBytes)) {
+		end := len(stored) - manifestChecksumBytes
+		if end > 0 && xxhash.Sum64(stored[:end]) == binary.LittleEndian.Uint64(stored[end:]) {
+			return DecodeManifest(codec.NewReader(stored).ReadBytes())
+		}
+	}
+	return nil, damage.Errorf("both copies in %s have a checksum mismatch", path)
+}

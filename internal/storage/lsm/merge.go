@@ -1,0 +1,135 @@
+package lsm
+
+import (
+	"bytes"
+	"cmp"
+	"runtime"
+	"slices"
+
+	"github.com/nerova-freight/ledger/internal/storage/table"
+)
+
+// yieldRowCount is the number of merged rows, about 0.1 ms of work, after which other goroutines may run.
+const yieldRowCount = 1024
+
+// merge replaces adjacent runs of a keyspace with one, and drops the rows that no longer hide anything.
+type merge struct {
+	keyspaceIndex byte
+	expiry        Expiry
+	inputs        []*run
+	// olderRuns follow inputs in the keyspace.
+	olderRuns []*run
+}
+
+// runMerge requires that the version from which planned was made is retained.
+func (t *Tree) runMerge(planned *merge) error {
+	output := &runWriter{fileWriter: &fileWriter{tree: t}, isExpiring: planned.expiry != 0}
+	if err := planned.writeOutput(output); err != nil {
+		output.removeFiles()
+		return err
+	}
+	return t.editManifest(func(manifest *Manifest) error {
+		keyspace := &manifest.keyspaces[planned.keyspaceIndex]
+		var replacement []*run
+		if len(output.tables) > 0 {
+			replacement = []*run{newRun(output.tables)}
+		}
+		start := slices.Index(keyspace.runs, planned.inputs[0])
+		keyspace.runs = slices.Concat(keyspace.runs[:start], replacement, keyspace.runs[start+len(planned.inputs):])
+		return nil
+	})
+}
+
+func (m *merge) writeOutput(output *runWriter) error {
+	minKeptBytes := output.tree.options.TableBytes / 8
+	if m.expiry != 0 {
+		minKeptBytes = getMinTierBytes(output.tree.options)
+	}
+	for _, group := range groupOverlappingTables(m.inputs) {
+		var err error
+		first, isAlone := group.tables[0], len(group.tables) == 1
+		switch {
+		case isAlone && m.canDropUnread(first):
+		case isAlone && first.file.ContentBytes >= minKeptBytes && !m.expiry.coversBucket(first.purgeBucket):
+			// Ascending keys, such as dated request ids, are thus written only once.
+			err = output.finishTable()
+			output.tables = append(output.tables, first)
+		default:
+			err = m.mergeRange(output, first.FirstKey, append(slices.Clip(group.lastKey), 0))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return output.finishTable()
+}
+
+// tableGroup is a set of tables whose key ranges overlap no other table's.
+type tableGroup struct {
+	// tables are ordered by their first keys.
+	tables  []*tableFile
+	lastKey []byte
+}
+
+func groupOverlappingTables(runs []*run) []*tableGroup {
+	tables := listTables(runs)
+	slices.SortFunc(tables, func(a, b *tableFile) int { return bytes.Compare(a.FirstKey, b.FirstKey) })
+	var groups []*tableGroup
+	for _, added := range tables {
+		if len(groups) == 0 || bytes.Compare(groups[len(groups)-1].lastKey, added.FirstKey) < 0 {
+			groups = append(groups, &tableGroup{})
+		}
+		group := groups[len(groups)-1]
+		group.tables = append(group.tables, added)
+		if bytes.Compare(added.LastKey, group.lastKey) > 0 {
+			group.lastKey = added.LastKey
+		}
+	}
+	return groups
+}
+
+// canDropUnread reports whether all rows of candidate have expired, and none can hide an older, live row.
+func (m *merge) canDropUnread(candidate *tableFile) bool {
+	isLiveOverlap := func(older *tableFile) bool {
+		return !m.expiry.coversBucket(older.lastBucket) &&
+			bytes.Compare(older.FirstKey, candidate.LastKey) <= 0 && bytes.Compare(candidate.FirstKey, older.LastKey) <= 0
+	}
+	return m.expiry.coversBucket(candidate.lastBucket) && !slices.ContainsFunc(listTables(m.olderRuns), isLiveOverlap)
+}
+
+func (m *merge) mergeRange(output *runWriter, start, end []byte) (err error) {
+	rows := &Iterator{start: start, end: end, keyspaces: []keyspace{{runs: m.inputs}}}
+	for rowCount := 1; err == nil && rows.Next(); rowCount++ {
+		if row := rows.GetRow(); row.IsDeleted || m.expiry.CoversValue(row.Value) {
+			err = m.addDeletionIfNeeded(output, row.Key)
+		} else {
+			err = output.addRow(*row)
+		}
+		if rowCount%yieldRowCount == 0 {
+			runtime.Gosched()
+			if output.tree.IsClosed() {
+				err = ErrClosed
+			}
+		}
+	}
+	return cmp.Or(rows.Close(), err)
+}
+
+// addDeletionIfNeeded adds a deletion of key if an older run may have a live row of it.
+func (m *merge) addDeletionIfNeeded(output *runWriter, key []byte) error {
+	hash := table.HashKey(key)
+	for _, older := range m.olderRuns {
+		candidate := older.findTable(key)
+		if candidate == nil || m.expiry.coversBucket(candidate.lastBucket) {
+			continue
+		}
+		mayContain, err := candidate.CheckFilter(hash)
+		if err != nil {
+			return err
+		}
+		if mayContain {
+			return output.addRow(table.Row{Key: key, IsDeleted: true})
+		}
+	}
+	return nil
+}

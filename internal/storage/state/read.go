@@ -1,0 +1,144 @@
+package state
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+
+	"github.com/nerova-freight/ledger/internal/storage/lsm"
+	"github.com/nerova-freight/ledger/internal/storage/table"
+)
+
+const (
+	// maxPendingFillCount limits the rows that Get queues for the cache between two writes.
+	maxPendingFillCount = 256
+	// LoadRows uses a goroutine for each keysPerLoader keys, and at most maxLoaderCount.
+	keysPerLoader  = 4
+	maxLoaderCount = 16
+)
+
+// Get returns the value of key. The value must not be modified and is valid until the next write.
+// A failed read reports found as false and sets the sticky error, so the caller must check Err
+// before it exposes anything derived from the result.
+func (s *Store) Get(key []byte) (value []byte, found bool) {
+	value, found, isKnown := s.GetCached(key)
+	if isKnown {
+		return value, found
+	}
+	stored, err := s.readRow(bytes.Clone(key))
+	if err != nil {
+		_ = s.tree.SetError(err)
+		return nil, false
+	}
+	s.fillMutex.Lock()
+	if len(s.pendingFills) < maxPendingFillCount && len(key) <= MaxKeyBytes {
+		s.pendingFills = append(s.pendingFills, stored)
+	}
+	s.fillMutex.Unlock()
+	return getLiveValue(stored, s.getExpiry(key))
+}
+
+// GetCached is Get without I/O. isKnown is false if the answer needs a read from the disk.
+func (s *Store) GetCached(key []byte) (value []byte, found, isKnown bool) {
+	value, isDeleted, isCached := s.cache.lookUp(key)
+	if !isCached {
+		return nil, false, !s.tree.GetManifest().MayContain(key)
+	}
+	value, found = getLiveValue(table.Row{Value: value, IsDeleted: isDeleted}, s.getExpiry(key))
+	return value, found, true
+}
+
+// ReadStored returns a copy of the value of key in the last committed Flush. After GetCached has
+// not known key, that is the value at the time of that call or a later one.
+func (s *Store) ReadStored(key []byte) (value []byte, found bool, err error) {
+	stored, err := s.readRow(key)
+	value, found = getLiveValue(stored, s.getExpiry(key))
+	return value, found, err
+}
+
+func (s *Store) readRow(key []byte) (table.Row, error) {
+	version := s.tree.AcquireVersion()
+	defer version.Release()
+	return version.ReadRow(key)
+}
+
+func getLiveValue(row table.Row, expiry lsm.Expiry) (value []byte, found bool) {
+	if row.IsDeleted || expiry.CoversValue(row.Value) {
+		return nil, false
+	}
+	return row.Value, true
+}
+
+// LoadedRows is the result of LoadRows.
+type LoadedRows struct {
+	rows []table.Row
+	// flushedSequence is the cache's at the start of the load. rows reflect all chunks up to it.
+	flushedSequence uint64
+}
+
+// LoadRows reads the stored rows of keys in parallel, for InstallRows. It retains the keys. After a
+// failed read it returns no rows, and leaves the error to a later Get.
+func (s *Store) LoadRows(keys [][]byte) LoadedRows {
+	flushedSequence := s.cache.flushedSequence.Load()
+	version := s.tree.AcquireVersion()
+	defer version.Release()
+	var rows []table.Row
+	for _, key := range keys {
+		if len(key) <= MaxKeyBytes && version.MayContain(key) {
+			rows = append(rows, table.Row{Key: key})
+		}
+	}
+	if len(rows) == 0 || !readRows(version, rows) {
+		return LoadedRows{}
+	}
+	return LoadedRows{rows: rows, flushedSequence: flushedSequence}
+}
+
+// readRows replaces each of rows with the stored row of its key, and reports whether all reads succeeded.
+func readRows(version *lsm.Version, rows []table.Row) bool {
+	var startedCount atomic.Int64
+	var hasFailed atomic.Bool
+	readRemainingRows := func() {
+		for index := startedCount.Add(1) - 1; index < int64(len(rows)); index = startedCount.Add(1) - 1 {
+			stored, err := version.ReadRow(rows[index].Key)
+			rows[index] = stored
+			if err != nil {
+				hasFailed.Store(true)
+			}
+		}
+	}
+	var loaders sync.WaitGroup
+	for range min(len(rows)/keysPerLoader, maxLoaderCount) - 1 {
+		loaders.Go(readRemainingRows)
+	}
+	readRemainingRows()
+	loaders.Wait()
+	return !hasFailed.Load()
+}
+
+// InstallRows caches the loaded rows whose keys have not been written since.
+func (s *Store) InstallRows(loaded LoadedRows) {
+	if s.cache.reclaimedSequence > loaded.flushedSequence {
+		return // A newer row may have been flushed and evicted.
+	}
+	for index := range loaded.rows {
+		s.cache.fill(&loaded.rows[index])
+	}
+}
+
+// Preload caches the rows of [start, end), within one keyspace, until half the cache is full. That
+// costs a tenth of reading each by itself. It skips a keyspace that is larger than the cache. It must
+// be called before the first write. A failure sets the sticky error.
+func (s *Store) Preload(start, end []byte) {
+	cache := s.cache
+	if s.tree.GetManifest().GetKeyspaceBytes(lsm.GetKeyspace(start)) > cache.limitBytes {
+		return
+	}
+	iterator := s.NewIterator(start, end)
+	for cache.indexBytes+cache.clean.allocatedBytes < cache.limitBytes/2 && iterator.Next() {
+		cache.fill(&iterator.current)
+	}
+	if err := iterator.Close(); err != nil {
+		_ = s.tree.SetError(err)
+	}
+}
