@@ -29,6 +29,12 @@ func (m *Member) GetEncryptionKey() (hpke.PublicKey, error) {
 	return hpke.DHKEM(ecdh.X25519()).NewPublicKey(m.EncryptionKey)
 }
 
+// ListKeys returns the member's signing, encryption and recovery keys, as far as it has them.
+func (m *Member) ListKeys() [][]byte {
+	keys := [][]byte{m.SigningKey, m.EncryptionKey, m.RecoveryKey}
+	return slices.DeleteFunc(keys, func(key []byte) bool { return len(key) == 0 })
+}
+
 // HasVersion2Fields reports whether ConvertToVersion1 would drop a value.
 func (m Member) HasVersion2Fields() bool {
 	return m.ID != 0 || len(m.EncryptionKey)+len(m.RecoveryKey) > 0 || m.ByteQuota != 0 || m.RegistrationLimit != 0

@@ -13,6 +13,9 @@ type StatementKind uint8
 const (
 	// KindBatch signs a batch: Slot is its number, and Epoch and View are 0.
 	KindBatch StatementKind = 1
+	// KindReadiness signs that the company can vote under an approved proposal: Slot is the index of the entry that
+	// completed the approvals, and Digest the proposal's ID.
+	KindReadiness StatementKind = 2
 	// KindFirstEngine is the lowest kind that a global engine may define.
 	KindFirstEngine StatementKind = 16
 )

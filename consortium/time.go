@@ -6,7 +6,7 @@ import "fmt"
 type TimeCorrection struct {
 	// Epoch is the first epoch with the corrected time.
 	Epoch uint64 `json:"epoch"`
-	// Index is the shared entry that holds that epoch's configuration. Later entries have the corrected time.
+	// Index is the shared entry that enacted the correction.
 	Index uint64 `json:"index"`
 	// From is the shared time at the end of the previous epoch, and To the earlier time at which Epoch starts.
 	From int64 `json:"from"`

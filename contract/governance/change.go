@@ -65,6 +65,14 @@ func (c *Change) hasVersion2Fields() bool {
 		})
 }
 
+// CheckRuleVersion returns an error if the change needs a later rule version than that of current.
+func (c *Change) CheckRuleVersion(current *consortium.Config) error {
+	if c.getFormat() == extendedFormat && !current.HasRuleVersion(consortium.RuleVersion2) {
+		return fmt.Errorf("the change needs rule version 2, but epoch %d runs version 1", current.Epoch)
+	}
+	return nil
+}
+
 // BuildConfig returns the configuration that follows current under the change.
 // It does not validate the result, and leaves SharedTime to the enactment.
 func (c *Change) BuildConfig(current *consortium.Config) (*consortium.Config, error) {

@@ -1,17 +1,16 @@
 // Package governance is the shared contract that changes the consortium's
 // configuration. A change takes effect when n - f members approve it in one
-// epoch; that ends the epoch, and with it all other proposals.
+// epoch; that ends the epoch, and with it all other proposals. From rule version 2
+// on, a change that could end the quorum also waits until a quorum of the next
+// epoch has signed readiness statements.
 package governance
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"time"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // Name is the contract's name in a transaction.
@@ -29,26 +28,8 @@ const (
 	CodeAlreadyApproved  = "already_approved"
 	CodeNotApproved      = "not_approved"
 	CodeTooManyProposals = "too_many_proposals"
+	CodeInvalidReadiness = "invalid_readiness"
 )
-
-// A state key is one of these bytes, the epoch in 8 big-endian bytes, and a suffix.
-const (
-	// proposalPrefix, with the ID as suffix: an encoded Proposal.
-	proposalPrefix = 'p'
-	// countPrefix, with a company as suffix: baseFormat and its number of open proposals.
-	countPrefix = 'n'
-)
-
-// Proposal is a change with its approvals.
-type Proposal struct {
-	ID    ProposalID
-	Epoch uint64
-	// Index is the shared-chain entry that first proposed it.
-	Index     uint64
-	Proposer  string
-	Approvers []string
-	Change    Change
-}
 
 // Contract implements contract.Contract.
 type Contract struct{}
@@ -82,7 +63,48 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	if !outcome.IsCommitted() {
 		return outcome
 	}
+	if outcome := recordOperation(ctx, &proposal, &operation); !outcome.IsCommitted() {
+		return outcome
+	}
+	return advanceProposal(ctx, &proposal)
+}
+
+// loadProposal returns the stored proposal, or a new one for KindPropose.
+func loadProposal(ctx *contract.Context, operation *Operation) (Proposal, contract.Outcome) {
+	proposal := Proposal{
+		ID: operation.ID, Epoch: operation.Epoch, Index: ctx.Index, Proposer: ctx.Origin, Change: operation.Change,
+	}
+	if row, found := ctx.State.Get(proposal.getKey()); found {
+		stored, err := decodeProposal(row)
+		contract.FailOnCorruptState(err)
+		return stored, contract.Outcome{}
+	}
+	if operation.Kind != KindPropose {
+		return Proposal{}, contract.Reject(CodeUnknownProposal, "epoch %d has no open proposal %s; "+
+			"a proposal closes with the epoch in which it was made", operation.Epoch, operation.ID)
+	}
+	if addProposalCount(ctx.State, &proposal, 1) > MaxProposalCount {
+		return Proposal{}, contract.Reject(CodeTooManyProposals, "%s has %d open proposals, which is the limit",
+			ctx.Origin, MaxProposalCount)
+	}
+	if err := checkChange(ctx, operation.Change); err != nil {
+		return Proposal{}, rejectChange(err)
+	}
+	return proposal, contract.Outcome{}
+}
+
+func rejectChange(err error) contract.Outcome {
+	return contract.Reject(CodeInvalidChange, "%.500s", err.Error())
+}
+
+// recordOperation adds an approval or a readiness statement to proposal, or removes an approval.
+func recordOperation(ctx *contract.Context, proposal *Proposal, operation *Operation) contract.Outcome {
 	switch index := slices.Index(proposal.Approvers, ctx.Origin); {
+	case operation.Kind == KindReady:
+		if err := proposal.CheckReadiness(ctx.Host.GetKeyring(), operation); err != nil {
+			return contract.Reject(CodeInvalidReadiness, "%v", err)
+		}
+		proposal.ReadyMembers = append(proposal.ReadyMembers, operation.Company)
 	case operation.Kind == KindWithdraw && index < 0:
 		return contract.Reject(CodeNotApproved, "%s has not approved the proposal %s", ctx.Origin, proposal.ID)
 	case operation.Kind == KindWithdraw:
@@ -92,98 +114,29 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	default:
 		proposal.Approvers = append(proposal.Approvers, ctx.Origin)
 	}
-	output := Output{ID: proposal.ID, ApprovalCount: uint64(len(proposal.Approvers)), RequiredCount: uint64(ctx.Config.GetQuorum())}
-	if output.IsEnacted() {
-		if outcome := submitConfig(ctx, &proposal.Change, ctx.Host.Reconfigure); !outcome.IsCommitted() {
-			return outcome
-		}
-	}
-	key := encodeKey(proposalPrefix, proposal.Epoch, proposal.ID[:])
-	if output.IsEnacted() || len(proposal.Approvers) == 0 {
-		ctx.State.Delete(key)
-		addProposalCount(ctx, proposal.Proposer, -1)
-	} else {
-		ctx.State.Put(key, encodeProposal(&proposal))
-	}
-	return contract.Outcome{Output: output.encode()}
-}
-
-// loadProposal returns the stored proposal, or a new one for KindPropose.
-func loadProposal(ctx *contract.Context, operation *Operation) (Proposal, contract.Outcome) {
-	if row, found := ctx.State.Get(encodeKey(proposalPrefix, operation.Epoch, operation.ID[:])); found {
-		proposal, err := decodeProposal(row)
-		if err != nil {
-			panic("governance: state row is corrupt: " + err.Error())
-		}
-		return proposal, contract.Outcome{}
-	}
-	if operation.Kind != KindPropose {
-		return Proposal{}, contract.Reject(CodeUnknownProposal, "epoch %d has no open proposal %s; a proposal closes with the epoch in which it was made", operation.Epoch, operation.ID)
-	}
-	if addProposalCount(ctx, ctx.Origin, 1) > MaxProposalCount {
-		return Proposal{}, contract.Reject(CodeTooManyProposals, "%s has %d open proposals, which is the limit", ctx.Origin, MaxProposalCount)
-	}
-	proposal := Proposal{ID: operation.ID, Epoch: operation.Epoch, Index: ctx.Index, Proposer: ctx.Origin, Change: operation.Change}
-	checked := operation.Change
-	if !ctx.Config.HasRuleVersion(consortium.RuleVersion2) {
-		checked = checked.convertToVersion1()
-	}
-	return proposal, submitConfig(ctx, &checked, ctx.Host.CheckConfig)
-}
-
-// submitConfig passes the configuration that change leads to on to submit.
-func submitConfig(ctx *contract.Context, change *Change, submit func(*consortium.Config) error) contract.Outcome {
-	next, err := change.BuildConfig(ctx.Config)
-	if err == nil {
-		err = submit(next)
-	}
-	if err != nil {
-		return contract.Reject(CodeInvalidChange, "%.500s", err.Error())
-	}
 	return contract.Outcome{}
 }
 
-// addProposalCount adds delta to company's count of open proposals, and returns the sum.
-func addProposalCount(ctx *contract.Context, company string, delta int) int {
-	key, count := encodeKey(countPrefix, ctx.Config.Epoch, []byte(company)), delta
-	if row, found := ctx.State.Get(key); found {
-		count += int(row[1])
+// advanceProposal enacts, closes or stores proposal.
+func advanceProposal(ctx *contract.Context, proposal *Proposal) contract.Outcome {
+	output := Output{
+		ID: proposal.ID, ApprovalCount: uint64(len(proposal.Approvers)), RequiredCount: uint64(ctx.Config.GetQuorum()),
 	}
-	ctx.State.Put(key, []byte{baseFormat, byte(count)})
-	return count
-}
-
-// ListProposals returns the open proposals of epoch, oldest first.
-func ListProposals(scan contract.ScanFunc, epoch uint64) ([]Proposal, error) {
-	var proposals []Proposal
-	var decodeErr error
-	err := scan.ScanPrefix(string(encodeKey(proposalPrefix, epoch, nil)), "", func(_, row []byte) bool {
-		var proposal Proposal
-		proposal, decodeErr = decodeProposal(row)
-		proposals = append(proposals, proposal)
-		return decodeErr == nil
-	})
-	slices.SortFunc(proposals, func(left, right Proposal) int { return cmp.Compare(left.Index, right.Index) })
-	return proposals, cmp.Or(err, decodeErr)
-}
-
-func encodeKey(prefix byte, epoch uint64, suffix []byte) []byte {
-	return append(binary.BigEndian.AppendUint64([]byte{prefix}, epoch), suffix...)
-}
-
-// encodeProposal returns the format and the fields in order, without ID.
-func encodeProposal(proposal *Proposal) []byte {
-	buffer := codec.AppendUint(codec.AppendUint([]byte{proposal.Change.getFormat()}, proposal.Epoch), proposal.Index)
-	return appendChange(appendStrings(codec.AppendString(buffer, proposal.Proposer), proposal.Approvers), &proposal.Change)
-}
-
-func decodeProposal(row []byte) (Proposal, error) {
-	reader := codec.NewReader(row)
-	format := readFormat(reader, "proposal row", extendedFormat)
-	proposal := Proposal{
-		Epoch: reader.ReadUint(), Index: reader.ReadUint(), Proposer: reader.ReadString(), Approvers: readStrings(reader),
-		Change: readChange(reader, format),
+	if output.ApprovalCount < output.RequiredCount {
+		proposal.ApprovalIndex, proposal.ReadyMembers = 0, nil
+	} else {
+		isEnacted, err := enactProposal(ctx, proposal)
+		if err != nil {
+			return rejectChange(err)
+		}
+		proposal.ApprovalIndex = cmp.Or(proposal.ApprovalIndex, ctx.Index)
+		output.IsAwaitingReadiness = !isEnacted
 	}
-	proposal.ID = ComputeProposalID(proposal.Epoch, &proposal.Change)
-	return proposal, reader.Finish()
+	if output.IsEnacted() || len(proposal.Approvers) == 0 {
+		ctx.State.Delete(proposal.getKey())
+		addProposalCount(ctx.State, proposal, -1)
+	} else {
+		ctx.State.Put(proposal.getKey(), encodeProposal(proposal))
+	}
+	return contract.Outcome{Output: output.encode()}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/codec"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -56,6 +57,8 @@ const (
 	KindApprove
 	// KindWithdraw removes the sender's approval of the proposal ID.
 	KindWithdraw
+	// KindReady records that Company is ready for the approved proposal ID. It needs rule version 2.
+	KindReady
 )
 
 // Operation is the payload of a governance transaction.
@@ -65,16 +68,24 @@ type Operation struct {
 	Epoch  uint64
 	Change Change
 	ID     ProposalID
+	// Company and Signature belong to KindReady; see Proposal.SignReadiness.
+	Company   string
+	Signature consortium.Signature
 }
 
 // Encode validates the operation and returns its payload: the version byte, the
-// kind byte, the epoch, then Change for KindPropose and ID otherwise.
+// kind byte, the epoch, then Change for KindPropose and ID otherwise. KindReady adds
+// Company and Signature.
 func (o Operation) Encode() ([]byte, error) {
 	payload := codec.AppendUint([]byte{o.Change.getFormat(), byte(o.Kind)}, o.Epoch)
 	if o.Kind == KindPropose {
 		payload = appendChange(payload, &o.Change)
 	} else {
 		payload = append(payload, o.ID[:]...)
+	}
+	if o.Kind == KindReady {
+		payload[0] = extendedFormat
+		payload = append(codec.AppendString(payload, o.Company), o.Signature[:]...)
 	}
 	if len(payload) > ledger.MaxSharedPayloadBytes {
 		return nil, fmt.Errorf("governance change has %d bytes, limit is %d", len(payload), ledger.MaxSharedPayloadBytes)
@@ -94,12 +105,16 @@ func decodeOperation(payload []byte, maxFormat byte) (Operation, error) {
 	reader := codec.NewReader(payload)
 	format := readFormat(reader, "governance operation", maxFormat)
 	operation := Operation{Kind: Kind(reader.ReadUint8()), Epoch: reader.ReadUint()}
-	switch operation.Kind {
-	case KindPropose:
+	switch kind := operation.Kind; {
+	case kind == KindPropose:
 		operation.Change = readChange(reader, format)
 		operation.ID = ComputeProposalID(operation.Epoch, &operation.Change)
-	case KindApprove, KindWithdraw:
+	case format == baseFormat && (kind == KindApprove || kind == KindWithdraw):
 		reader.ReadInto(operation.ID[:])
+	case format == extendedFormat && kind == KindReady:
+		reader.ReadInto(operation.ID[:])
+		operation.Company = readString(reader)
+		reader.ReadInto(operation.Signature[:])
 	default:
 		reader.Fail("governance operation has unknown kind %d", operation.Kind)
 	}
@@ -112,21 +127,26 @@ type Output struct {
 	ApprovalCount uint64
 	// RequiredCount is n - f.
 	RequiredCount uint64
+	// IsAwaitingReadiness is set if the proposal has its approvals, but too few readiness statements.
+	IsAwaitingReadiness bool
 }
 
 // IsEnacted reports whether the transaction ended the epoch.
-func (o Output) IsEnacted() bool { return o.ApprovalCount >= o.RequiredCount }
+func (o Output) IsEnacted() bool { return o.ApprovalCount >= o.RequiredCount && !o.IsAwaitingReadiness }
 
-// encode returns the version byte and the fields in order.
+// encode returns the format, ID and the two counts. extendedFormat stands for IsAwaitingReadiness.
 func (o Output) encode() []byte {
-	return codec.AppendUint(codec.AppendUint(append([]byte{baseFormat}, o.ID[:]...), o.ApprovalCount), o.RequiredCount)
+	format := byte(baseFormat)
+	if o.IsAwaitingReadiness {
+		format = extendedFormat
+	}
+	return codec.AppendUint(codec.AppendUint(append([]byte{format}, o.ID[:]...), o.ApprovalCount), o.RequiredCount)
 }
 
 // DecodeOutput reads the Outcome.Output of a committed governance transaction.
 func DecodeOutput(data []byte) (Output, error) {
 	reader := codec.NewReader(data)
-	reader.ReadVersion("governance output", baseFormat)
-	var output Output
+	output := Output{IsAwaitingReadiness: readFormat(reader, "governance output", extendedFormat) == extendedFormat}
 	reader.ReadInto(output.ID[:])
 	output.ApprovalCount, output.RequiredCount = reader.ReadUint(), reader.ReadUint()
 	return output, reader.Finish()

@@ -104,6 +104,17 @@ func (c *clientCall) printMessage(message proto.Message, printText func(output i
 
 // submit sends one request and prints its outcome. It fails unless every transaction committed.
 func (c *clientCall) submit(ctx context.Context, transactions ...*nerovav1.Transaction) error {
+	response, err := c.sendRequest(ctx, transactions...)
+	if err != nil {
+		return err
+	}
+	return c.printResponse(response, transactions)
+}
+
+// sendRequest returns the response to one request, which may be PENDING.
+func (c *clientCall) sendRequest(
+	ctx context.Context, transactions ...*nerovav1.Transaction,
+) (*nerovav1.SubmitResponse, error) {
 	if c.requestID == "" {
 		c.requestID = client.NewRequestID()
 	}
@@ -111,9 +122,9 @@ func (c *clientCall) submit(ctx context.Context, transactions ...*nerovav1.Trans
 	if pending, isPending := errors.AsType[*client.PendingError](err); isPending {
 		response = &nerovav1.SubmitResponse{RequestId: c.requestID, Status: nerovav1.Status_PENDING, Reason: pending.Cause.Error()}
 	} else if err != nil {
-		return fmt.Errorf("refused, nothing was written: %w", err)
+		return nil, fmt.Errorf("refused, nothing was written: %w", err)
 	}
-	return c.printResponse(response, transactions)
+	return response, nil
 }
 
 // waitForOutcome returns the response of the request c.requestID, which is PENDING if c.timeout ends first.

@@ -54,7 +54,7 @@ func newCompanyCommand(global *globalFlags) *cobra.Command {
 	flags := &companyFlags{globalFlags: global}
 	command := newGroupCommand("company", "Create and maintain a company's keys and node configurations",
 		newCompanyInitCommand(flags), newCompanyJoinCommand(flags), newCompanyAddNodeCommand(flags), newCompanyRemoveNodeCommand(flags),
-		newCompanyRenewCommand(flags), newRotateKeyCommand(flags), newRotateAuthorityCommand(flags))
+		newCompanyRenewCommand(flags), newRotateKeyCommand(flags), newAddKeysCommand(flags), newRotateAuthorityCommand(flags))
 	flags.register(command)
 	return command
 }
@@ -93,7 +93,8 @@ func newCompanyInitCommand(flags *companyFlags) *cobra.Command {
 	command.Flags().StringVar(&settings.DataRoot, "data-root", "", "keep each node's data in `DIRECTORY`/COMPANY/NODE instead of the node's directory")
 	command.Flags().StringSliceVar(&terms.Roles, "role", nil, "roles, such as customs")
 	command.Flags().StringSliceVar(&terms.Prefixes, "prefix", nil, "container prefixes that only this company registers")
-	command.Flags().IntVar(&terms.Quota, "quota", 0, fmt.Sprintf("shared transactions per second (0 means %d)", consortium.DefaultQuota))
+	command.Flags().IntVar(&terms.Quota, "quota", 0,
+		"handoffs per second, or other work of equal cost (0 means the consortium's default)")
 	command.Flags().StringSliceVar(&terms.AcceptsFrom, "accept-from", nil, "`COMPANIES` whose handoffs are accepted under a standing agreement")
 	requireFlags(command, "node")
 	return command
@@ -157,11 +158,34 @@ func newCompanyRenewCommand(flags *companyFlags) *cobra.Command {
 }
 
 func newRotateKeyCommand(flags *companyFlags) *cobra.Command {
-	return flags.newEditCommand("rotate-key", "Generate a new signing key for governance to approve", 0,
+	var kind string
+	command := flags.newEditCommand("rotate-key", "Generate a new key for governance to approve", 0,
 		func(company *founding.Company, _ []string) (string, error) {
-			path, err := company.AddSigningKey()
-			return fmt.Sprintf("Copy %s to every node. Then publish %s for \"nerova governance update-company\".",
+			addKey, instruction := company.AddSigningKey, "Copy %s to every node."
+			switch kind {
+			case "signing":
+			case "encryption":
+				addKey, instruction = company.AddEncryptionKey, "Copy %s to every node, and keep the earlier keys for good."
+			case "recovery":
+				addKey, instruction = company.AddRecoveryKey, "Keep %s offline, and back it up."
+			default:
+				return "", fmt.Errorf("--kind is %q, expected signing, encryption or recovery", kind)
+			}
+			path, err := addKey()
+			return fmt.Sprintf(instruction+` Then publish %s for "nerova governance update-company".`,
 				path, company.GetPath(founding.MemberFileName)), err
+		})
+	command.Flags().StringVar(&kind, "kind", "signing", "the key to replace: signing, encryption, recovery")
+	return command
+}
+
+func newAddKeysCommand(flags *companyFlags) *cobra.Command {
+	return flags.newEditCommand("add-keys", "Generate the keys of rule version 2 that the member file lacks", 0,
+		func(company *founding.Company, _ []string) (string, error) {
+			paths, err := company.AddMissingKeys()
+			return fmt.Sprintf("Generated %d keys. Copy common/%s/ to every node, and back up the company directory. "+
+				`Then publish %s for "nerova governance upgrade-rules".`,
+				len(paths), config.EncryptionKeyDirectoryName, company.GetPath(founding.MemberFileName)), err
 		})
 }
 

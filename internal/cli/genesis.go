@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -47,9 +49,6 @@ func newGenesisCreateCommand(flags *globalFlags, extensions node.Extensions) *co
 			if err := checkDraftEnabled(terms.Version); err != nil {
 				return err
 			}
-			if terms.HasRuleVersion(consortium.RuleVersion2) && !command.Flags().Changed("contracts") {
-				terms.Contracts = listInitialContracts(extensions)
-			}
 			genesis, err := founding.AssembleGenesis(terms, engine, memberFiles)
 			if err != nil {
 				return err
@@ -65,8 +64,7 @@ func newGenesisCreateCommand(flags *globalFlags, extensions node.Extensions) *co
 	command.Flags().IntVar(&terms.FaultCount, "fault-count", 0, "number of companies that may misbehave (default: the most that the engine tolerates)")
 	command.Flags().StringVar(&outputFile, "output", "genesis.json", "`FILE` to write")
 	command.Flags().IntVar(&terms.Version, "rule-version", getDefaultRuleVersion(), "version of the shared rules")
-	command.Flags().StringToIntVar(&terms.Contracts, "contracts", nil,
-		"custom shared contracts as `NAME=VERSION` (default: version 1 of each one in this executable)")
+	addContractsFlag(command, &terms.Contracts, extensions)
 	addLimitFlags(command, &terms.Limits)
 	requireFlags(command, "name")
 	return command
@@ -81,11 +79,20 @@ func printGenesis(command *cobra.Command, flags *globalFlags, genesis *consortiu
 }
 
 func printConfiguration(output io.Writer, configuration *consortium.Config) {
-	fmt.Fprintf(output, "%s, epoch %d: %s with %d companies, of which %d may misbehave.\n\n",
-		configuration.Name, configuration.Epoch, configuration.GlobalEngine, len(configuration.Members), configuration.FaultCount)
+	fmt.Fprintf(output, "%s, epoch %d: %s with %d companies, of which %d may misbehave. Rule version %d.\n\n",
+		configuration.Name, configuration.Epoch, configuration.GlobalEngine, len(configuration.Members),
+		configuration.FaultCount, configuration.Version)
 	fmt.Fprintln(output, "COMPANY\tSIGNING KEY\tCA SHA-256\tROLES\tPREFIXES\tQUOTA\tADDRESSES")
-	for _, member := range configuration.Members {
-		fmt.Fprintf(output, "%s\t%.8x\t%.8x\t%s\t%s\t%d\t%q\n", member.Name, []byte(member.SigningKey), sha256.Sum256([]byte(member.CACertificates)),
-			strings.Join(member.Roles, ","), strings.Join(member.Prefixes, ","), configuration.GetQuota(&member), member.Addresses)
+	for index, member := range configuration.ListAllMembers() {
+		name := member.Name
+		if index >= len(configuration.Members) {
+			name += " (non-voting)"
+		}
+		fmt.Fprintf(output, "%s\t%.8x\t%.8x\t%s\t%s\t%d\t%q\n", name, []byte(member.SigningKey),
+			sha256.Sum256([]byte(member.CACertificates)), strings.Join(member.Roles, ","),
+			strings.Join(member.Prefixes, ","), configuration.GetQuota(&member), member.Addresses)
+	}
+	for _, name := range slices.Sorted(maps.Keys(configuration.Contracts)) {
+		fmt.Fprintf(output, "\nThe shared contract %s has version %d.\n", name, configuration.Contracts[name])
 	}
 }

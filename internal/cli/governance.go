@@ -8,37 +8,50 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/governance"
-	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/node"
 )
 
-func newGovernanceCommand(flags *globalFlags) *cobra.Command {
+// enactmentTimeout is how long the last approval waits for the readiness statements.
+const enactmentTimeout = 5 * time.Second
+
+func newGovernanceCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
 	command := newGroupCommand("governance", "Propose and approve changes of the consortium's configuration",
-		newGovernanceShowCommand(flags), newAddCompanyCommand(flags), newRemoveCompanyCommand(flags), newUpdateCompanyCommand(flags),
-		newSetTermsCommand(flags),
+		newGovernanceShowCommand(flags), newAddCompanyCommand(flags), newPromoteCommand(flags),
+		newRemoveCompanyCommand(flags), newUpdateCompanyCommand(flags), newSetTermsCommand(flags),
+		newSetLimitsCommand(flags), newSetContractCommand(flags), newCorrectTimeCommand(flags),
+		newUpgradeRulesCommand(flags, extensions),
 		flags.newProposeCommand("set-fault-count", "Propose a new --fault-count alone", 0,
-			func([]string, *consortium.Config) (governance.Change, error) { return governance.Change{}, nil }),
-		flags.newProposalCommand("approve", "Approve an open proposal", func(operation *nerovav1.GovernanceOperation) *nerovav1.Transaction {
-			return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Approve{Approve: operation}}
-		}),
-		flags.newProposalCommand("withdraw", "Withdraw this company's approval", func(operation *nerovav1.GovernanceOperation) *nerovav1.Transaction {
-			return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Withdraw{Withdraw: operation}}
-		}))
-	command.Long = "A change takes effect when n - f companies approve it. A company approves by proposing the same change,\n" +
-		"or with \"approve PROPOSAL_ID\". An enacted change starts a new epoch and closes all other proposals,\n" +
-		"so approve one change at a time. \"nerova governance show\" tells whether a change is in effect, open or closed."
+			func(context.Context, changeRequest) (governance.Change, error) { return governance.Change{}, nil }),
+		flags.newProposalCommand("approve", "Approve an open proposal",
+			func(operation *nerovav1.GovernanceOperation) *nerovav1.Transaction {
+				return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Approve{Approve: operation}}
+			}),
+		flags.newProposalCommand("withdraw", "Withdraw this company's approval",
+			func(operation *nerovav1.GovernanceOperation) *nerovav1.Transaction {
+				return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Withdraw{Withdraw: operation}}
+			}))
+	command.Long = `A change takes effect when n - f companies approve it. A company approves by proposing the same
+change, or with "approve PROPOSAL_ID". A change of members, keys, addresses or contracts also waits until a
+quorum of the companies is ready for it, and "withdraw" cancels it meanwhile. An enacted change starts a new epoch
+and closes all other proposals, so approve one change at a time. "nerova governance show" tells whether a change is
+in effect, open or closed.`
 	return command
 }
 
 // fetchConfiguration returns the consortium's current configuration, as a message and parsed.
 func (c *clientCall) fetchConfiguration(ctx context.Context) (*nerovav1.Configuration, *consortium.Config, error) {
-	message, err := c.GetConfiguration(ctx, &nerovav1.GetConfigurationRequest{Linearizable: !c.isLocal, MinimumPosition: c.minimumPosition})
+	request := &nerovav1.GetConfigurationRequest{Linearizable: !c.isLocal, MinimumPosition: c.minimumPosition}
+	message, err := c.GetConfiguration(ctx, request)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -46,35 +59,65 @@ func (c *clientCall) fetchConfiguration(ctx context.Context) (*nerovav1.Configur
 	return message, config, err
 }
 
-func (f *globalFlags) newProposalCommand(name, summary string, buildTransaction func(*nerovav1.GovernanceOperation) *nerovav1.Transaction) *cobra.Command {
+func (c *clientCall) fetchEpochConfig(ctx context.Context, epoch uint64) (*consortium.Config, error) {
+	message, err := c.GetConfiguration(ctx, &nerovav1.GetConfigurationRequest{Epoch: &epoch, Linearizable: true})
+	if err != nil {
+		return nil, err
+	}
+	return consortium.ParseConfig(message.GetConfig())
+}
+
+// parseChange returns the change of proposal, or an empty one for nil.
+func parseChange(proposal *nerovav1.Proposal) (change governance.Change) {
+	_ = json.Unmarshal(proposal.GetChange(), &change) // The node encoded it from a Change.
+	return change
+}
+
+func (f *globalFlags) newProposalCommand(
+	name, summary string, buildTransaction func(*nerovav1.GovernanceOperation) *nerovav1.Transaction,
+) *cobra.Command {
 	command := &cobra.Command{Use: name + " PROPOSAL_ID", Short: summary, Args: cobra.ExactArgs(1)}
 	return newWriteCommand(f, command, func(ctx context.Context, call *clientCall, arguments []string) error {
-		_, config, err := call.fetchConfiguration(ctx)
+		message, config, err := call.fetchConfiguration(ctx)
 		if err != nil {
 			return err
 		}
-		return call.submit(ctx, buildTransaction(&nerovav1.GovernanceOperation{Epoch: config.Epoch, ProposalId: arguments[0]}))
+		var change governance.Change
+		for _, proposal := range message.GetProposals() {
+			if strings.EqualFold(proposal.GetProposalId(), arguments[0]) {
+				change = parseChange(proposal)
+			}
+		}
+		operation := &nerovav1.GovernanceOperation{Epoch: config.Epoch, ProposalId: arguments[0]}
+		return call.submitGovernance(ctx, config, &change, buildTransaction(operation))
 	})
 }
 
-// changeBuilder returns the change that a command's arguments describe, given the current configuration.
-type changeBuilder func(arguments []string, current *consortium.Config) (governance.Change, error)
+// changeRequest is one run of a command that proposes a change.
+type changeRequest struct {
+	call      *clientCall
+	arguments []string
+	current   *consortium.Config
+	proposals []*nerovav1.Proposal
+}
 
-func (f *globalFlags) newProposeCommand(usage, summary string, argumentCount int, build changeBuilder) *cobra.Command {
+func (f *globalFlags) newProposeCommand(
+	usage, summary string, argumentCount int, buildChange func(context.Context, changeRequest) (governance.Change, error),
+) *cobra.Command {
 	command := &cobra.Command{Use: usage, Short: summary, Args: cobra.ExactArgs(argumentCount)}
-	faultCount := command.Flags().Int("fault-count", 0, "set the number of companies that may misbehave (default: unchanged)")
+	faultCount := command.Flags().Int("fault-count", 0,
+		"set the number of companies that may misbehave (default: unchanged)")
 	return newWriteCommand(f, command, func(ctx context.Context, call *clientCall, arguments []string) error {
-		_, config, err := call.fetchConfiguration(ctx)
+		message, config, err := call.fetchConfiguration(ctx)
 		if err != nil {
 			return err
 		}
-		change, err := build(arguments, config)
+		request := changeRequest{call: call, arguments: arguments, current: config, proposals: message.GetProposals()}
+		change, err := buildChange(ctx, request)
 		if err != nil {
 			return err
 		}
-		if command.Flags().Changed("fault-count") {
-			change.FaultCount = faultCount
-		}
+		change.FaultCount = getFlagValue(request, "fault-count", *faultCount)
 		if err := checkChange(&change, config); err != nil {
 			return err
 		}
@@ -82,13 +125,17 @@ func (f *globalFlags) newProposeCommand(usage, summary string, argumentCount int
 		if operation.Change, err = json.Marshal(change); err != nil {
 			return err
 		}
-		return call.submit(ctx, &nerovav1.Transaction{Operation: &nerovav1.Transaction_Propose{Propose: operation}})
+		transaction := &nerovav1.Transaction{Operation: &nerovav1.Transaction_Propose{Propose: operation}}
+		return call.submitGovernance(ctx, config, &change, transaction)
 	})
 }
 
 // checkChange refuses an invalid change, and one without effect, which is what a company proposes when it approves
 // after the others have enacted the change.
 func checkChange(change *governance.Change, current *consortium.Config) error {
+	if err := change.CheckRuleVersion(current); err != nil {
+		return fmt.Errorf(`%w; see "nerova governance upgrade-rules"`, err)
+	}
 	next, err := change.BuildConfig(current)
 	if err != nil {
 		return err
@@ -96,92 +143,67 @@ func checkChange(change *governance.Change, current *consortium.Config) error {
 	if err := next.Validate(); err != nil {
 		return err
 	}
-	if next.Epoch = current.Epoch; slices.Equal(next.Encode(), current.Encode()) {
+	if change.SharedTime == 0 && haveSameTerms(next, current) {
 		return fmt.Errorf("the configuration of epoch %d already has this change", current.Epoch)
 	}
 	return nil
 }
 
-func newAddCompanyCommand(flags *globalFlags) *cobra.Command {
-	var isSameCompany bool
-	command := flags.newProposeCommand("add-company MEMBER_FILE", "Propose to add a company", 1,
-		func(arguments []string, current *consortium.Config) (governance.Change, error) {
-			member, err := founding.ReadMember(arguments[0])
-			if err != nil {
-				return governance.Change{}, err
-			}
-			member.ID = current.GetMemberID(member.Name)
-			if member.ID != 0 && current.GetAnyMember(member.Name) == nil && !isSameCompany {
-				return governance.Change{}, fmt.Errorf("%s is the name of a removed company, whose containers it would "+
-					"receive; pass --same-company if that company returns, or else choose another name", member.Name)
-			}
-			if !current.HasRuleVersion(consortium.RuleVersion2) {
-				member = member.ConvertToVersion1()
-			}
-			return governance.Change{Add: []consortium.Member{member}}, nil
-		})
-	command.Flags().BoolVar(&isSameCompany, "same-company", false, "state that it is the removed company of that name")
-	return command
+// haveSameTerms reports whether two configurations differ at most in their epochs and time corrections.
+func haveSameTerms(first, second *consortium.Config) bool {
+	adjusted := *first
+	adjusted.Epoch, adjusted.TimeCorrections = second.Epoch, second.TimeCorrections
+	return slices.Equal(adjusted.Encode(), second.Encode())
 }
 
-func newRemoveCompanyCommand(flags *globalFlags) *cobra.Command {
-	return flags.newProposeCommand("remove-company NAME", "Propose to remove a company", 1,
-		func(arguments []string, _ *consortium.Config) (governance.Change, error) {
-			return governance.Change{Remove: arguments}, nil
-		})
-}
-
-func newUpdateCompanyCommand(flags *globalFlags) *cobra.Command {
-	return flags.newProposeCommand("update-company MEMBER_FILE", "Propose a company's new signing key, CAs or addresses", 1,
-		func(arguments []string, _ *consortium.Config) (governance.Change, error) {
-			member, err := founding.ReadMember(arguments[0])
-			return governance.Change{Update: []governance.Update{{
-				Name: member.Name, SigningKey: member.SigningKey, CACertificates: member.CACertificates, Addresses: member.Addresses,
-			}}}, err
-		})
-}
-
-func newSetTermsCommand(flags *globalFlags) *cobra.Command {
-	var roles, prefixes []string
-	var quota int
-	var command *cobra.Command
-	command = flags.newProposeCommand("set NAME", "Propose a company's new roles, prefixes or quota", 1,
-		func(arguments []string, _ *consortium.Config) (governance.Change, error) {
-			update := governance.Update{Name: arguments[0]}
-			// The lists are sorted, so that companies that type them in another order approve the same proposal.
-			if command.Flags().Changed("roles") {
-				update.Roles = new(normalizeList(roles, strings.ToLower))
-			}
-			if command.Flags().Changed("prefixes") {
-				update.Prefixes = new(normalizeList(prefixes, strings.ToUpper))
-			}
-			if command.Flags().Changed("quota") {
-				update.Quota = &quota
-			}
-			if update.Roles == nil && update.Prefixes == nil && update.Quota == nil {
-				return governance.Change{}, errors.New("pass at least one of --roles, --prefixes and --quota")
-			}
-			return governance.Change{Update: []governance.Update{update}}, nil
-		})
-	command.Flags().StringSliceVar(&roles, "roles", nil, `all its roles; "" for none`)
-	command.Flags().StringSliceVar(&prefixes, "prefixes", nil, `all its reserved container prefixes; "" for none`)
-	command.Flags().IntVar(&quota, "quota", 0, fmt.Sprintf("its shared transactions per second (0 means %d)", consortium.DefaultQuota))
-	return command
-}
-
-// normalizeList never returns nil, which JSON would encode as an absent field.
-func normalizeList(values []string, changeCase func(string) string) []string {
-	normalized := []string{}
-	for _, value := range values {
-		normalized = append(normalized, changeCase(strings.TrimSpace(value)))
+// submitGovernance submits a transaction about change. If that completes its approvals, it briefly waits for the
+// readiness statements, so that the output says whether the change is in effect.
+func (c *clientCall) submitGovernance(
+	ctx context.Context, current *consortium.Config, change *governance.Change, transaction *nerovav1.Transaction,
+) error {
+	response, err := c.sendRequest(ctx, transaction)
+	if err != nil {
+		return err
 	}
-	slices.Sort(normalized)
-	return slices.Compact(normalized)
+	for _, result := range response.Results {
+		if result.Action != nerovav1.ActionApproved {
+			continue
+		}
+		if c.waitForEnactment(ctx, current, change) {
+			result.Action = nerovav1.ActionEnacted
+		} else {
+			c.command.PrintErrln(`The change takes effect once a quorum is ready. "nerova governance show" lists who ` +
+				`is, and "nerova status" at another company says why it is not.`)
+		}
+	}
+	return c.printResponse(response, []*nerovav1.Transaction{transaction})
+}
+
+func (c *clientCall) waitForEnactment(ctx context.Context, current *consortium.Config, change *governance.Change) bool {
+	expected, err := change.BuildConfig(current)
+	if err != nil {
+		return false
+	}
+	timeout := enactmentTimeout
+	if c.command.Flags().Changed("timeout") {
+		timeout = c.timeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for timing.Sleep(ctx, outcomePollInterval) {
+		if next, err := c.fetchEpochConfig(ctx, expected.Epoch); !errors.Is(err, client.ErrNotFound) {
+			return err == nil && haveSameTerms(expected, next)
+		}
+	}
+	return false
 }
 
 func newGovernanceShowCommand(flags *globalFlags) *cobra.Command {
-	command := &cobra.Command{Use: "show", Short: "Show the current configuration and the open proposals", Args: cobra.NoArgs}
-	outputFile := command.Flags().String("output", "", "also write the configuration to `FILE`, for use as another company's contacts.json")
+	command := &cobra.Command{
+		Use: "show", Short: "Show the current configuration and the open proposals", Args: cobra.NoArgs,
+	}
+	outputFile := command.Flags().String("output", "",
+		"also write the configuration to `FILE`, for use as another company's contacts.json")
 	return newReadCommand(flags, command, func(ctx context.Context, call *clientCall, _ []string) error {
 		message, config, err := call.fetchConfiguration(ctx)
 		if err == nil && *outputFile != "" {
@@ -193,9 +215,18 @@ func newGovernanceShowCommand(flags *globalFlags) *cobra.Command {
 		return call.printMessage(message, func(output io.Writer) {
 			printConfiguration(output, config)
 			for _, proposal := range message.GetProposals() {
-				fmt.Fprintf(output, "\nProposal %s by %s has %d of %d approvals (%s):\n%s\n", proposal.GetProposalId(), proposal.GetProposer(),
-					len(proposal.GetApprovers()), message.GetRequiredApprovalCount(), strings.Join(proposal.GetApprovers(), ", "), escapeText(string(proposal.GetChange())))
+				printProposal(output, proposal, config)
 			}
 		})
 	})
+}
+
+func printProposal(output io.Writer, proposal *nerovav1.Proposal, current *consortium.Config) {
+	fmt.Fprintf(output, "\nProposal %s by %s has %d of %d approvals (%s):\n%s\n",
+		proposal.GetProposalId(), proposal.GetProposer(), len(proposal.GetApprovers()), current.GetQuorum(),
+		strings.Join(proposal.GetApprovers(), ", "), escapeText(string(proposal.GetChange())))
+	if proposal.GetAwaitsReadiness() {
+		fmt.Fprintf(output, "It awaits readiness statements. Not ready yet: %s.\n",
+			strings.Join(proposal.GetUnreadyCompanies(), ", "))
+	}
 }

@@ -30,15 +30,15 @@ func getDefaultRuleVersion() int {
 	return consortium.LatestRuleVersion
 }
 
-// listInitialContracts returns version 1 for each custom shared contract.
-func listInitialContracts(extensions node.Extensions) map[string]int {
+// addContractsFlag adds a flag whose default is version 1 of each custom shared contract in the executable.
+func addContractsFlag(command *cobra.Command, target *map[string]int, extensions node.Extensions) {
 	versions := map[string]int{}
 	for _, implementation := range extensions.Contracts {
 		if implementation.Scope() == contract.Shared {
 			versions[implementation.Name()] = 1
 		}
 	}
-	return versions
+	command.Flags().StringToIntVar(target, "contracts", versions, "custom shared contracts as `NAME=VERSION`")
 }
 
 func addLimitFlags(command *cobra.Command, limits *consortium.Limits) {

@@ -58,7 +58,7 @@ func AssembleGenesis(terms consortium.Config, engine global.Factory, memberFiles
 	slices.SortFunc(genesis.Members, func(a, b consortium.Member) int { return strings.Compare(a.Name, b.Name) })
 	genesis.SetRuleVersion(terms.Version)
 	if !genesis.HasRuleVersion(consortium.RuleVersion2) {
-		genesis.Limits = consortium.Limits{}
+		genesis.Limits, genesis.Contracts = consortium.Limits{}, nil
 	}
 	if err := genesis.Validate(); err != nil {
 		return nil, err

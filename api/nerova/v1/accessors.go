@@ -82,3 +82,10 @@ func (x *Entry) FindLink(relation string) string {
 	}
 	return ""
 }
+
+// The values of Result.Action for a governance operation that completes a proposal's approvals or readiness.
+const (
+	// ActionApproved says that the change takes effect once a quorum of the next epoch is ready.
+	ActionApproved = "approved"
+	ActionEnacted  = "enacted"
+)

@@ -27,7 +27,7 @@ type GovernanceOperation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Must be the current epoch when the operation commits.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// A JSON object with any of add, remove, update and fault_count.
+	// A JSON object with the fields of Change in the Go package contract/governance, such as add, remove and update.
 	Change        []byte `protobuf:"bytes,2,opt,name=change,proto3,oneof" json:"change,omitempty"`
 	ProposalId    string `protobuf:"bytes,3,opt,name=proposal_id,json=proposalId,proto3" json:"proposal_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -151,12 +151,16 @@ type Proposal struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ProposalId string                 `protobuf:"bytes,1,opt,name=proposal_id,json=proposalId,proto3" json:"proposal_id,omitempty"`
 	// The entry that first proposed it.
-	Position      string   `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
-	Proposer      string   `protobuf:"bytes,3,opt,name=proposer,proto3" json:"proposer,omitempty"`
-	Approvers     []string `protobuf:"bytes,4,rep,name=approvers,proto3" json:"approvers,omitempty"`
-	Change        []byte   `protobuf:"bytes,5,opt,name=change,proto3" json:"change,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Position  string   `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	Proposer  string   `protobuf:"bytes,3,opt,name=proposer,proto3" json:"proposer,omitempty"`
+	Approvers []string `protobuf:"bytes,4,rep,name=approvers,proto3" json:"approvers,omitempty"`
+	Change    []byte   `protobuf:"bytes,5,opt,name=change,proto3" json:"change,omitempty"`
+	// Set if it has its approvals, and takes effect once a quorum of the next epoch is ready.
+	AwaitsReadiness bool `protobuf:"varint,6,opt,name=awaits_readiness,json=awaitsReadiness,proto3" json:"awaits_readiness,omitempty"`
+	// The voting members of the next epoch whose readiness statement it then lacks.
+	UnreadyCompanies []string `protobuf:"bytes,7,rep,name=unready_companies,json=unreadyCompanies,proto3" json:"unready_companies,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Proposal) Reset() {
@@ -224,10 +228,26 @@ func (x *Proposal) GetChange() []byte {
 	return nil
 }
 
+func (x *Proposal) GetAwaitsReadiness() bool {
+	if x != nil {
+		return x.AwaitsReadiness
+	}
+	return false
+}
+
+func (x *Proposal) GetUnreadyCompanies() []string {
+	if x != nil {
+		return x.UnreadyCompanies
+	}
+	return nil
+}
+
 type GetConfigurationRequest struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	MinimumPosition string                 `protobuf:"bytes,14,opt,name=minimum_position,json=minimumPosition,proto3" json:"minimum_position,omitempty"`
-	Linearizable    bool                   `protobuf:"varint,15,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An epoch that has started. The default is the current one; earlier ones have no proposals.
+	Epoch           *uint64 `protobuf:"varint,1,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
+	MinimumPosition string  `protobuf:"bytes,14,opt,name=minimum_position,json=minimumPosition,proto3" json:"minimum_position,omitempty"`
+	Linearizable    bool    `protobuf:"varint,15,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -260,6 +280,13 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
 	return file_nerova_v1_governance_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetConfigurationRequest) GetEpoch() uint64 {
+	if x != nil && x.Epoch != nil {
+		return *x.Epoch
+	}
+	return 0
 }
 
 func (x *GetConfigurationRequest) GetMinimumPosition() string {
@@ -545,17 +572,21 @@ const file_nerova_v1_governance_proto_rawDesc = "" +
 	"\vproposal_id\x18\x01 \x01(\tR\n" +
 	"proposalId\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12%\n" +
-	"\x0erequired_count\x18\x03 \x01(\x04R\rrequiredCount\"\x99\x01\n" +
+	"\x0erequired_count\x18\x03 \x01(\x04R\rrequiredCount\"\xf1\x01\n" +
 	"\bProposal\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\tR\n" +
 	"proposalId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\tR\bposition\x12\x1a\n" +
 	"\bproposer\x18\x03 \x01(\tR\bproposer\x12\x1c\n" +
 	"\tapprovers\x18\x04 \x03(\tR\tapprovers\x12\x16\n" +
-	"\x06change\x18\x05 \x01(\fR\x06change\"h\n" +
-	"\x17GetConfigurationRequest\x12)\n" +
+	"\x06change\x18\x05 \x01(\fR\x06change\x12)\n" +
+	"\x10awaits_readiness\x18\x06 \x01(\bR\x0fawaitsReadiness\x12+\n" +
+	"\x11unready_companies\x18\a \x03(\tR\x10unreadyCompanies\"\x8d\x01\n" +
+	"\x17GetConfigurationRequest\x12\x19\n" +
+	"\x05epoch\x18\x01 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12)\n" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
-	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\xcd\x01\n" +
+	"\flinearizable\x18\x0f \x01(\bR\flinearizableB\b\n" +
+	"\x06_epoch\"\xcd\x01\n" +
 	"\rConfiguration\x12#\n" +
 	"\rconsortium_id\x18\x01 \x01(\tR\fconsortiumId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -615,6 +646,7 @@ func file_nerova_v1_governance_proto_init() {
 		return
 	}
 	file_nerova_v1_governance_proto_msgTypes[0].OneofWrappers = []any{}
+	file_nerova_v1_governance_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/evidence"
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -13,19 +14,37 @@ import (
 func (a *ledgerAPI) GetConfiguration(ctx context.Context, request *nerovav1.GetConfigurationRequest) (*nerovav1.Configuration, error) {
 	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.Configuration, error) {
 		keyring := query.GetProgress().Keyring
-		response := &nerovav1.Configuration{
-			ConsortiumId: keyring.ID.String(), Epoch: keyring.Config.Epoch, Config: keyring.Config.Encode(),
-			RequiredApprovalCount: uint64(keyring.Config.GetQuorum()),
+		config, err := keyring.Config, error(nil)
+		if request.Epoch != nil {
+			if config, err = query.GetEpochConfig(*request.Epoch); err != nil {
+				return nil, err
+			}
 		}
-		proposals, err := governance.ListProposals(query.GetScan(governance.Name), keyring.Config.Epoch)
-		for _, proposal := range proposals {
-			response.Proposals = append(response.Proposals, &nerovav1.Proposal{
-				ProposalId: proposal.ID.String(), Position: formatSharedPosition(proposal.Index),
-				Proposer: proposal.Proposer, Approvers: proposal.Approvers, Change: describeChange(&proposal.Change),
-			})
+		response := &nerovav1.Configuration{
+			ConsortiumId: keyring.ID.String(), Epoch: config.Epoch, Config: config.Encode(),
+			RequiredApprovalCount: uint64(config.GetQuorum()),
+		}
+		if config.Epoch < keyring.Config.Epoch {
+			return response, nil
+		}
+		proposals, err := governance.ListProposals(query.GetScan(governance.Name), config.Epoch)
+		for index := range proposals {
+			response.Proposals = append(response.Proposals, describeProposal(&proposals[index], config))
 		}
 		return response, err
 	})
+}
+
+func describeProposal(proposal *governance.Proposal, current *consortium.Config) *nerovav1.Proposal {
+	described := &nerovav1.Proposal{
+		ProposalId: proposal.ID.String(), Position: formatSharedPosition(proposal.Index), Proposer: proposal.Proposer,
+		Approvers: proposal.Approvers, Change: describeChange(&proposal.Change),
+		AwaitsReadiness: proposal.ApprovalIndex != 0,
+	}
+	if described.AwaitsReadiness {
+		described.UnreadyCompanies = proposal.ListUnreadyMembers(current)
+	}
+	return described
 }
 
 // ListEvidence implements nerovav1.LedgerServer.

@@ -51,7 +51,9 @@ func fillResult(result *nerovav1.Result, contractName string, index uint64, outc
 		if output, err := governance.DecodeOutput(outcome.Output); err == nil {
 			result.Approvals = &nerovav1.Approvals{ProposalId: output.ID.String(), Count: output.ApprovalCount, RequiredCount: output.RequiredCount}
 			if output.IsEnacted() {
-				result.Action = "enacted"
+				result.Action = nerovav1.ActionEnacted
+			} else if output.IsAwaitingReadiness {
+				result.Action = nerovav1.ActionApproved
 			}
 			return
 		}
@@ -139,7 +141,8 @@ func describeTransaction(transaction ledger.Transaction, scope contract.Scope) *
 			return describeCustodyOperation(&operation)
 		}
 	case governance.Name:
-		if operation, err := governance.DecodeOperation(transaction.Payload); err == nil {
+		operation, err := governance.DecodeOperation(transaction.Payload)
+		if err == nil && operation.Kind != governance.KindReady {
 			return describeGovernanceOperation(&operation)
 		}
 	}

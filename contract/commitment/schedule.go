@@ -1,0 +1,103 @@
+package commitment
+
+import (
+	"time"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/codec"
+)
+
+// The schedule of points. Intervals are measured in Slot.SteadyTime.
+const (
+	// TableInterval separates the points of KindTable under load.
+	TableInterval = 10 * time.Second
+	// RequestInterval replaces TableInterval for a slot with an empty batch, by which a company asks for a point.
+	RequestInterval = time.Second
+	// SnapshotEntryCount separates the points of KindSnapshot.
+	SnapshotEntryCount = 1 << 24
+	// JoinSnapshotInterval separates them while there is a non-voting member.
+	JoinSnapshotInterval = 10 * time.Minute
+	// MaxOpenPointCount is the number of recent points of each Kind that accept claims.
+	MaxOpenPointCount = 16
+)
+
+// Slot describes the end of a slot.
+type Slot struct {
+	// Size is the size of the shared chain, and Time the shared time.
+	Size uint64
+	Time int64
+	// SteadyTime counts milliseconds like Time, but also advances while that stands still or is corrected.
+	SteadyTime int64
+	// HasEmptyBatch is set if a batch had no transactions, and HasOtherTransactions if one was of another contract.
+	HasEmptyBatch, HasOtherTransactions bool
+	// EndsEpoch is set for the last slot of an epoch. HasNonVotingMembers describes the next slot's configuration.
+	EndsEpoch, HasNonVotingMembers bool
+}
+
+// series is the schedule's state for one Kind.
+type series struct {
+	// steadyTime is that of the last point, or of the first slot.
+	steadyTime int64
+	// sizes are those of the recent points, oldest first.
+	sizes []uint64
+}
+
+func (s *series) getElapsed(slot *Slot) time.Duration {
+	return time.Duration(min(slot.SteadyTime-s.steadyTime, time.Hour.Milliseconds())) * time.Millisecond
+}
+
+func (s *series) getLastSize() uint64 {
+	if len(s.sizes) == 0 {
+		return 0
+	}
+	return s.sizes[len(s.sizes)-1]
+}
+
+// openPoint makes the end of slot a point of kind, and closes the oldest one beyond MaxOpenPointCount.
+func (s *series) openPoint(state contract.State, kind Kind, slot *Slot) Point {
+	if len(s.sizes) == MaxOpenPointCount {
+		state.Delete(encodeTallyKey(kind, s.sizes[0]))
+		s.sizes = s.sizes[1:]
+	}
+	s.steadyTime, s.sizes = slot.SteadyTime, append(s.sizes, slot.Size)
+	state.Put(encodeTallyKey(kind, slot.Size), encodeVotes(nil))
+	return Point{Kind: kind, Size: slot.Size, Time: slot.Time}
+}
+
+// EndSlot opens and returns the points that are due at the end of slot. The host calls it with the contract's state
+// after every slot. A slot of claims alone opens none, so an idle chain stays idle.
+func EndSlot(state contract.State, slot Slot) ([]Point, error) {
+	if !slot.HasEmptyBatch && !slot.HasOtherTransactions {
+		return nil, nil
+	}
+	tables, snapshots := series{steadyTime: slot.SteadyTime}, series{steadyTime: slot.SteadyTime}
+	row, found := state.Get([]byte{schedulePrefix})
+	if found {
+		reader := codec.NewReader(row)
+		tables, snapshots = readSeries(reader), readSeries(reader)
+		if err := reader.Finish(); err != nil {
+			return nil, contract.CorruptStateError{Cause: err}
+		}
+	}
+	var points []Point
+	isRequested := slot.HasEmptyBatch && (len(tables.sizes) == 0 || tables.getElapsed(&slot) >= RequestInterval)
+	if isRequested || tables.getElapsed(&slot) >= TableInterval {
+		points = append(points, tables.openPoint(state, KindTable, &slot))
+	}
+	isJoining := slot.HasNonVotingMembers && (slot.EndsEpoch || snapshots.getElapsed(&slot) >= JoinSnapshotInterval)
+	if isJoining || slot.Size-snapshots.getLastSize() >= SnapshotEntryCount {
+		points = append(points, snapshots.openPoint(state, KindSnapshot, &slot))
+	}
+	if len(points) > 0 || !found {
+		state.Put([]byte{schedulePrefix}, appendSeries(appendSeries(nil, tables), snapshots))
+	}
+	return points, nil
+}
+
+func appendSeries(buffer []byte, encoded series) []byte {
+	return codec.AppendList(codec.AppendInt(buffer, encoded.steadyTime), encoded.sizes, codec.AppendUint)
+}
+
+func readSeries(reader *codec.Reader) series {
+	return series{steadyTime: reader.ReadInt(), sizes: codec.ReadList(reader, MaxOpenPointCount, (*codec.Reader).ReadUint)}
+}

@@ -1,0 +1,101 @@
+package governance
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
+)
+
+// checkChange returns an error unless change can be enacted in the current epoch.
+func checkChange(ctx *contract.Context, change Change) error {
+	if !ctx.Config.HasRuleVersion(consortium.RuleVersion2) {
+		change = change.convertToVersion1()
+	}
+	_, err := buildNextConfig(ctx, &change)
+	if admission, _, isSplit := splitAdmission(ctx.Config, change); err == nil && isSplit {
+		_, err = buildNextConfig(ctx, &admission)
+	}
+	return err
+}
+
+// buildNextConfig returns the valid configuration that change leads to.
+func buildNextConfig(ctx *contract.Context, change *Change) (*consortium.Config, error) {
+	next, err := change.BuildConfig(ctx.Config)
+	if err != nil {
+		return nil, err
+	}
+	if change.SharedTime != 0 {
+		correction := consortium.TimeCorrection{Epoch: next.Epoch, Index: ctx.Index, From: ctx.Time, To: change.SharedTime}
+		next.TimeCorrections = append(next.TimeCorrections, correction)
+	}
+	if err := ctx.Host.CheckConfig(next); err != nil {
+		return nil, err
+	}
+	for _, member := range next.ListAllMembers() {
+		for _, key := range listOtherKeys(&member, ctx.Config.GetAnyMember(member.Name)) {
+			if _, isRetired := ctx.State.Get(append([]byte{retiredKeyPrefix}, key...)); isRetired {
+				return nil, fmt.Errorf("the key %.8x of %s was replaced in an earlier epoch; use its current member file",
+					key, member.Name)
+			}
+		}
+	}
+	return next, nil
+}
+
+// listOtherKeys returns the public keys of member that other, which may be nil, does not have.
+func listOtherKeys(member, other *consortium.Member) [][]byte {
+	return slices.DeleteFunc(member.ListKeys(), func(key []byte) bool {
+		return other != nil && slices.ContainsFunc(other.ListKeys(), func(kept []byte) bool { return bytes.Equal(kept, key) })
+	})
+}
+
+// splitAdmission divides a change that adds voting members into two epochs, from rule version 2 on. The admission
+// adds them as non-voting members. The promotion does all else, once they have caught up.
+func splitAdmission(current *consortium.Config, change Change) (admission, promotion Change, isSplit bool) {
+	if len(change.Add) == 0 || !current.HasRuleVersion(readinessRuleVersion) {
+		return change, Change{}, false
+	}
+	promotion = change
+	promotion.Add, promotion.Promote = nil, slices.Clone(change.Promote)
+	for _, member := range change.Add {
+		promotion.Promote = append(promotion.Promote, member.Name)
+	}
+	return Change{AddNonVoting: change.Add}, promotion, true
+}
+
+// enactProposal ends the epoch with an approved proposal, unless that must await readiness.
+func enactProposal(ctx *contract.Context, proposal *Proposal) (isEnacted bool, err error) {
+	change, promotion, isSplit := splitAdmission(ctx.Config, proposal.Change)
+	next, err := buildNextConfig(ctx, &change)
+	if err != nil || needsReadiness(ctx.Config, next) && !proposal.isReady(next) {
+		return false, err
+	}
+	if isSplit {
+		// The admission leaves the voters unchanged, so their approvals hold in the next epoch.
+		carried := Proposal{
+			ID: ComputeProposalID(next.Epoch, &promotion), Epoch: next.Epoch, Index: proposal.Index,
+			Proposer: proposal.Proposer, Approvers: proposal.Approvers, Change: promotion, ApprovalIndex: ctx.Index,
+		}
+		ctx.State.Put(carried.getKey(), encodeProposal(&carried))
+		addProposalCount(ctx.State, &carried, 1)
+	}
+	RetireKeys(ctx.State, ctx.Config, next)
+	return true, ctx.Host.Reconfigure(next)
+}
+
+// RetireKeys records in the contract's state the keys that next replaces, so that no later change reinstates them.
+// It records nothing under rule version 1.
+func RetireKeys(state contract.State, current, next *consortium.Config) {
+	for _, member := range current.ListAllMembers() {
+		successor := next.GetAnyMember(member.Name)
+		if successor == nil || !current.HasRuleVersion(consortium.RuleVersion2) {
+			continue
+		}
+		for _, key := range listOtherKeys(&member, successor) {
+			state.Put(append([]byte{retiredKeyPrefix}, key...), []byte{baseFormat})
+		}
+	}
+}

@@ -1,0 +1,268 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/governance"
+	"github.com/nerova-freight/ledger/internal/founding"
+	"github.com/nerova-freight/ledger/node"
+)
+
+func newAddCompanyCommand(flags *globalFlags) *cobra.Command {
+	var isSameCompany, isNonVoting bool
+	command := flags.newProposeCommand("add-company MEMBER_FILE", "Propose to add a company", 1,
+		func(_ context.Context, request changeRequest) (governance.Change, error) {
+			current := request.current
+			member, err := founding.ReadMember(request.arguments[0])
+			if err != nil {
+				return governance.Change{}, err
+			}
+			member.ID = current.GetMemberID(member.Name)
+			if member.ID != 0 && current.GetAnyMember(member.Name) == nil && !isSameCompany {
+				return governance.Change{}, fmt.Errorf("%s is the name of a removed company, whose containers it would "+
+					"receive; pass --same-company if that company returns, or else choose another name", member.Name)
+			}
+			if isNonVoting {
+				return governance.Change{AddNonVoting: []consortium.Member{member}}, nil
+			}
+			if !current.HasRuleVersion(consortium.RuleVersion2) {
+				member = member.ConvertToVersion1()
+			}
+			return governance.Change{Add: []consortium.Member{member}}, nil
+		})
+	command.Flags().BoolVar(&isSameCompany, "same-company", false, "state that it is the removed company of that name")
+	command.Flags().BoolVar(&isNonVoting, "non-voting", false, `keep it non-voting until "promote"`)
+	return command
+}
+
+func newPromoteCommand(flags *globalFlags) *cobra.Command {
+	return flags.newProposeCommand("promote NAME", "Propose that a non-voting company votes once it has caught up", 1,
+		func(_ context.Context, request changeRequest) (governance.Change, error) {
+			return governance.Change{Promote: request.arguments}, nil
+		})
+}
+
+func newRemoveCompanyCommand(flags *globalFlags) *cobra.Command {
+	return flags.newProposeCommand("remove-company NAME", "Propose to remove a company", 1,
+		func(_ context.Context, request changeRequest) (governance.Change, error) {
+			return governance.Change{Remove: request.arguments}, nil
+		})
+}
+
+func newUpdateCompanyCommand(flags *globalFlags) *cobra.Command {
+	return flags.newProposeCommand("update-company MEMBER_FILE", "Propose a company's new keys, CAs or addresses", 1,
+		func(ctx context.Context, request changeRequest) (governance.Change, error) {
+			member, err := founding.ReadMember(request.arguments[0])
+			if err != nil {
+				return governance.Change{}, err
+			}
+			if !request.current.HasRuleVersion(consortium.RuleVersion2) {
+				member = member.ConvertToVersion1()
+			}
+			change := governance.Change{Update: []governance.Update{newCredentialUpdate(member)}}
+			return change, request.checkKeyNotReplaced(ctx, member)
+		})
+}
+
+// newCredentialUpdate returns the update to the keys, CAs and addresses of a member file.
+func newCredentialUpdate(member consortium.Member) governance.Update {
+	return governance.Update{
+		Name: member.Name, SigningKey: member.SigningKey, CACertificates: member.CACertificates,
+		Addresses: member.Addresses, EncryptionKey: member.EncryptionKey, RecoveryKey: member.RecoveryKey,
+	}
+}
+
+// listVersion1Configs returns the configurations of the epochs under rule version 1, of which the contract
+// remembers neither replaced keys nor removed companies.
+func (r changeRequest) listVersion1Configs(ctx context.Context) ([]*consortium.Config, error) {
+	var configs []*consortium.Config
+	for epoch := range r.current.Epoch + 1 {
+		config, err := r.call.fetchEpochConfig(ctx, epoch)
+		if err != nil || config.HasRuleVersion(consortium.RuleVersion2) {
+			return configs, err
+		}
+		configs = append(configs, config)
+	}
+	return configs, nil
+}
+
+func (r changeRequest) checkKeyNotReplaced(ctx context.Context, member consortium.Member) error {
+	hasKey := func(config *consortium.Config) bool {
+		listed := config.GetAnyMember(member.Name)
+		return listed != nil && bytes.Equal(listed.SigningKey, member.SigningKey)
+	}
+	if hasKey(r.current) {
+		return nil
+	}
+	configs, err := r.listVersion1Configs(ctx)
+	if slices.ContainsFunc(configs, hasKey) {
+		return fmt.Errorf("the key %.8x of %s was replaced in an earlier epoch; use its current member file",
+			[]byte(member.SigningKey), member.Name)
+	}
+	return err
+}
+
+func newSetTermsCommand(flags *globalFlags) *cobra.Command {
+	var roles, prefixes []string
+	var quota, byteQuota, registrationLimit int
+	command := flags.newProposeCommand("set NAME", "Propose a company's new roles, prefixes or limits", 1,
+		func(_ context.Context, request changeRequest) (governance.Change, error) {
+			if !slices.ContainsFunc([]string{"roles", "prefixes", "quota", "byte-quota", "registration-limit"}, request.hasFlag) {
+				return governance.Change{},
+					errors.New("pass at least one of --roles, --prefixes, --quota, --byte-quota and --registration-limit")
+			}
+			// The lists are sorted, so that companies that type them in another order approve the same proposal.
+			return governance.Change{Update: []governance.Update{{
+				Name:              request.arguments[0],
+				Roles:             getFlagValue(request, "roles", normalizeList(roles, strings.ToLower)),
+				Prefixes:          getFlagValue(request, "prefixes", normalizeList(prefixes, strings.ToUpper)),
+				Quota:             getFlagValue(request, "quota", quota),
+				ByteQuota:         getFlagValue(request, "byte-quota", byteQuota),
+				RegistrationLimit: getFlagValue(request, "registration-limit", registrationLimit),
+			}}}, nil
+		})
+	const defaultText = " (0 means the consortium's default)"
+	command.Flags().StringSliceVar(&roles, "roles", nil, `all its roles; "" for none`)
+	command.Flags().StringSliceVar(&prefixes, "prefixes", nil, `all its reserved container prefixes; "" for none`)
+	command.Flags().IntVar(&quota, "quota", 0, "its handoffs per second, or other work of equal cost"+defaultText)
+	command.Flags().IntVar(&byteQuota, "byte-quota", 0, "its bytes per second between companies"+defaultText)
+	command.Flags().IntVar(&registrationLimit, "registration-limit", 0, "containers that it may register"+defaultText)
+	return command
+}
+
+func (r changeRequest) hasFlag(name string) bool { return r.call.command.Flags().Changed(name) }
+
+// getFlagValue returns a pointer to value if the flag called name was passed, and nil otherwise.
+func getFlagValue[T any](request changeRequest, name string, value T) *T {
+	if !request.hasFlag(name) {
+		return nil
+	}
+	return &value
+}
+
+// normalizeList never returns nil, which JSON would encode as an absent field.
+func normalizeList(values []string, changeCase func(string) string) []string {
+	normalized := []string{}
+	for _, value := range values {
+		normalized = append(normalized, changeCase(strings.TrimSpace(value)))
+	}
+	slices.Sort(normalized)
+	return slices.Compact(normalized)
+}
+
+func newSetLimitsCommand(flags *globalFlags) *cobra.Command {
+	var passed consortium.Limits
+	command := flags.newProposeCommand("set-limits", "Propose the consortium's link rate or default limits", 0,
+		func(_ context.Context, request changeRequest) (governance.Change, error) {
+			limits := request.current.Limits
+			if request.hasFlag("link-mbit-per-second") {
+				limits.LinkMbitPerSecond = passed.LinkMbitPerSecond
+			}
+			if request.hasFlag("quota") {
+				limits.Quota = passed.Quota
+			}
+			if request.hasFlag("registration-limit") {
+				limits.RegistrationLimit = passed.RegistrationLimit
+			}
+			return governance.Change{Limits: &limits}, nil
+		})
+	addLimitFlags(command, &passed)
+	return command
+}
+
+func newSetContractCommand(flags *globalFlags) *cobra.Command {
+	const summary = "Propose the version of a custom shared contract; 0 deactivates it"
+	return flags.newProposeCommand("set-contract NAME VERSION", summary, 2,
+		func(_ context.Context, request changeRequest) (governance.Change, error) {
+			version, err := strconv.ParseUint(request.arguments[1], 10, 31)
+			if err != nil {
+				return governance.Change{}, fmt.Errorf("VERSION is %q, expected a number from 0", request.arguments[1])
+			}
+			return governance.Change{Contracts: map[string]int{request.arguments[0]: int(version)}}, nil
+		})
+}
+
+func newCorrectTimeCommand(flags *globalFlags) *cobra.Command {
+	return flags.newProposeCommand("correct-time", "Propose to set a shared time that is ahead back to this clock", 0,
+		func(_ context.Context, request changeRequest) (governance.Change, error) {
+			// Each company's clock reads differently, so an open correction is approved instead of competing with it.
+			now := time.Now().UnixMilli()
+			for _, proposal := range request.proposals {
+				change := parseChange(proposal)
+				if change.SharedTime <= now && change.SharedTime > now-(24*time.Hour).Milliseconds() {
+					return governance.Change{SharedTime: change.SharedTime}, nil
+				}
+			}
+			return governance.Change{SharedTime: now}, nil
+		})
+}
+
+func newUpgradeRulesCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
+	var limits consortium.Limits
+	var contracts map[string]int
+	const summary = "Propose rule version 2, with the new keys in every company's member file"
+	command := flags.newProposeCommand("upgrade-rules MEMBER_FILE...", summary, 0,
+		func(ctx context.Context, request changeRequest) (governance.Change, error) {
+			change := governance.Change{RuleVersion: consortium.RuleVersion2, Limits: &limits, Contracts: contracts}
+			if err := checkDraftEnabled(change.RuleVersion); err != nil {
+				return change, err
+			}
+			for _, path := range request.arguments {
+				update, err := readUpgradeKeys(path, request.current)
+				if err != nil {
+					return change, err
+				}
+				change.Update = append(change.Update, update)
+			}
+			slices.SortFunc(change.Update, func(a, b governance.Update) int { return strings.Compare(a.Name, b.Name) })
+			configs, err := request.listVersion1Configs(ctx)
+			change.FormerMembers = listFormerMembers(configs, request.current)
+			return change, err
+		})
+	command.Args = cobra.MinimumNArgs(1)
+	addLimitFlags(command, &limits)
+	addContractsFlag(command, &contracts, extensions)
+	return command
+}
+
+// readUpgradeKeys returns the update that gives a member the keys of rule version 2 in its member file at path.
+func readUpgradeKeys(path string, current *consortium.Config) (governance.Update, error) {
+	member, err := founding.ReadMember(path)
+	switch listed := current.GetMember(member.Name); {
+	case err != nil:
+		return governance.Update{}, err
+	case listed == nil || !listed.SigningKey.Equal(member.SigningKey):
+		return governance.Update{}, fmt.Errorf("%s: epoch %d has no member %s with that signing_key",
+			path, current.Epoch, member.Name)
+	case len(member.EncryptionKey) == 0 || len(member.RecoveryKey) == 0:
+		return governance.Update{}, fmt.Errorf(`%s lacks the keys that "nerova company add-keys" generates`, path)
+	}
+	return governance.Update{
+		Name: member.Name, SigningKey: member.SigningKey,
+		EncryptionKey: member.EncryptionKey, RecoveryKey: member.RecoveryKey,
+	}, nil
+}
+
+// listFormerMembers returns the sorted names of the members of configs that current lacks.
+func listFormerMembers(configs []*consortium.Config, current *consortium.Config) []string {
+	var names []string
+	for _, config := range configs {
+		for _, member := range config.Members {
+			if current.GetMember(member.Name) == nil {
+				names = append(names, member.Name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
