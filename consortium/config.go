@@ -105,6 +105,7 @@ type Config struct {
 	NonVotingMembers []Member         `json:"non_voting_members,omitempty"`
 	FormerMembers    []FormerMember   `json:"former_members,omitempty"`
 	TimeCorrections  []TimeCorrection `json:"time_corrections,omitempty"`
+	Recoveries       []Recovery       `json:"recoveries,omitempty"`
 }
 
 // ParseConfig decodes and validates a JSON configuration.

@@ -126,9 +126,16 @@ func (c *Config) GetNextMemberID() MemberID {
 }
 
 func (c *Config) checkIdentities() error {
+	keyOwners := map[string]string{}
 	for _, member := range c.ListAllMembers() {
 		if err := member.checkVersion2Fields(); err != nil {
 			return err
+		}
+		for _, key := range member.ListKeys() {
+			if owner := keyOwners[string(key)]; owner != "" {
+				return fmt.Errorf("the key %.8x of %s is also a key of %s", key, member.Name, owner)
+			}
+			keyOwners[string(key)] = member.Name
 		}
 	}
 	ids, names := map[MemberID]bool{}, map[string]bool{}

@@ -1,6 +1,7 @@
 package consortium
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -80,18 +81,15 @@ func (c *Config) checkRuleVersion() error {
 // checkVersionedFields validates the fields that RuleVersion2 added.
 func (c *Config) checkVersionedFields() error {
 	if !c.HasRuleVersion(RuleVersion2) {
-		listLength := len(c.NonVotingMembers) + len(c.FormerMembers) + len(c.Contracts) + len(c.TimeCorrections)
+		listLength := len(c.NonVotingMembers) + len(c.FormerMembers) + len(c.Contracts) + len(c.TimeCorrections) +
+			len(c.Recoveries)
 		if c.Limits != (Limits{}) || listLength > 0 || slices.ContainsFunc(c.Members, Member.HasVersion2Fields) {
 			return errors.New("version is 1, but the configuration has fields of rule version 2")
 		}
 		return nil
 	}
-	for _, check := range []func() error{c.Limits.validate, c.checkContracts, c.checkIdentities, c.checkTimeCorrections} {
-		if err := check(); err != nil {
-			return err
-		}
-	}
-	return nil
+	return cmp.Or(c.Limits.validate(), c.checkContracts(), c.checkIdentities(), c.checkTimeCorrections(),
+		c.checkRecoveries())
 }
 
 func (c *Config) checkContracts() error {

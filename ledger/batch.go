@@ -7,6 +7,7 @@
 package ledger
 
 import (
+	"bytes"
 	"crypto/sha256"
 
 	"github.com/nerova-freight/ledger/consortium"
@@ -32,6 +33,8 @@ const (
 const (
 	batchVersion = 1
 	blockVersion = 1
+	// recoveryBlockVersion starts a block that has only RecoveryConfig.
+	recoveryBlockVersion = 2
 )
 
 // Transaction is a call of a contract. Only the contract interprets Payload.
@@ -140,10 +143,16 @@ type Block struct {
 	// Time is the proposer's clock in Unix milliseconds; 0 in a gap block.
 	Time    int64
 	Batches []Batch
+	// RecoveryConfig is set, instead of the other fields, in the slot of an offline recovery: it is the encoded
+	// configuration of the next epoch. No engine may decide such a block; a recovery certificate authorizes it.
+	RecoveryConfig []byte
 }
 
 // Encode returns the version byte, the time and the list of batches.
 func (b Block) Encode() []byte {
+	if b.RecoveryConfig != nil {
+		return append([]byte{recoveryBlockVersion}, b.RecoveryConfig...)
+	}
 	size := 32
 	for index := range b.Batches {
 		size += 160 + len(b.Batches[index].Body)
@@ -152,7 +161,12 @@ func (b Block) Encode() []byte {
 	return codec.AppendList(buffer, b.Batches, AppendBatch)
 }
 
-// DecodeBlock reads what Block.Encode wrote. Empty data is the gap block.
+// DecodeRecoveryBlock returns the RecoveryConfig of an encoded block, if it has one.
+func DecodeRecoveryBlock(data []byte) (config []byte, isRecovery bool) {
+	return bytes.CutPrefix(data, []byte{recoveryBlockVersion})
+}
+
+// DecodeBlock reads what Block.Encode wrote, and refuses a recovery block. Empty data is the gap block.
 func DecodeBlock(data []byte) (Block, error) {
 	if len(data) == 0 {
 		return Block{}, nil

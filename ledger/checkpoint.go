@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	certificateVersion   = 1
-	checkpointTextFormat = "nerova/v1/%s\n%d\n%s\nepoch %d\nslot %d\n"
+	certificateVersion = 1
+	// recoveryCertificateVersion stands for Certificate.IsRecovery.
+	recoveryCertificateVersion = 2
+	checkpointTextFormat       = "nerova/v1/%s\n%d\n%s\nepoch %d\nslot %d\n"
 )
 
 // Checkpoint describes the shared chain at the end of a slot. Slots count from
@@ -70,6 +72,8 @@ type Share struct {
 type Certificate struct {
 	Checkpoint
 	Shares []Share
+	// IsRecovery is set if the members' recovery keys signed, instead of their signing keys. The slot ends its epoch.
+	IsRecovery bool
 }
 
 // Verify returns nil if n - f members of keyring's epoch signed the checkpoint.
@@ -86,6 +90,12 @@ func (c Certificate) VerifyThreshold(keyring *consortium.Keyring, threshold int)
 	if len(c.Shares) < threshold {
 		return fmt.Errorf("certificate has %d signatures, expected at least %d", len(c.Shares), threshold)
 	}
+	if c.IsRecovery {
+		var err error
+		if keyring, err = consortium.NewKeyring(keyring.ID, keyring.Config.GetRecoverySigners()); err != nil {
+			return fmt.Errorf("epoch %d has no recovery keys", c.Epoch)
+		}
+	}
 	text, previousIndex := c.FormatText(keyring.ID), -1
 	for _, share := range c.Shares {
 		if share.MemberIndex <= previousIndex || !keyring.VerifyText(share.MemberIndex, text, share.Signature) {
@@ -99,6 +109,9 @@ func (c Certificate) VerifyThreshold(keyring *consortium.Keyring, threshold int)
 // FormatNote returns the certificate as a C2SP signed note. Each key is named
 // after its company. config is the configuration of the certificate's epoch.
 func (c Certificate) FormatNote(id consortium.ID, config *consortium.Config) ([]byte, error) {
+	if c.IsRecovery {
+		config = config.GetRecoverySigners()
+	}
 	signedNote := &note.Note{Text: string(c.FormatText(id))}
 	for _, share := range c.Shares {
 		if share.MemberIndex >= len(config.Members) {
@@ -128,7 +141,11 @@ func NewNoteVerifier(member *consortium.Member) (note.Verifier, error) {
 // AppendCertificate appends the version byte, the checkpoint and the list of
 // (member index byte, signature).
 func AppendCertificate(buffer []byte, certificate Certificate) []byte {
-	buffer = AppendCheckpoint(append(buffer, certificateVersion), certificate.Checkpoint)
+	version := byte(certificateVersion)
+	if certificate.IsRecovery {
+		version = recoveryCertificateVersion
+	}
+	buffer = AppendCheckpoint(append(buffer, version), certificate.Checkpoint)
 	return codec.AppendList(buffer, certificate.Shares, func(buffer []byte, share Share) []byte {
 		return append(append(buffer, byte(share.MemberIndex)), share.Signature[:]...)
 	})
@@ -136,8 +153,12 @@ func AppendCertificate(buffer []byte, certificate Certificate) []byte {
 
 // ReadCertificate reads what AppendCertificate wrote. It checks no signature.
 func ReadCertificate(reader *codec.Reader) Certificate {
-	reader.ReadVersion("certificate", certificateVersion)
+	version := reader.ReadUint8()
+	if version != certificateVersion && version != recoveryCertificateVersion {
+		reader.Fail("certificate has unknown version %d", version)
+	}
 	return Certificate{
+		IsRecovery: version == recoveryCertificateVersion,
 		Checkpoint: ReadCheckpoint(reader),
 		Shares: codec.ReadList(reader, consortium.MaxMemberCount, func(reader *codec.Reader) Share {
 			share := Share{MemberIndex: int(reader.ReadUint8())}

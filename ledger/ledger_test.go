@@ -79,7 +79,7 @@ func TestParsePosition(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, text, position.String())
 	}
-	for _, text := range []string{"", "shared", ":1", "shared:-1", "shared.2:1", "carrier1.0:1", "Carrier:1", "a:1:2"} {
+	for _, text := range []string{"", "shared", ":1", "shared:-1", "shared.1:1", "shared.0:1", "carrier1.0:1", "Carrier:1", "a:1:2"} {
 		_, err := ledger.ParsePosition(text)
 		require.Error(t, err, text)
 	}

@@ -10,14 +10,26 @@ import (
 
 const sharedChainName = "shared"
 
-// Position names an entry: "shared:N", "<company>:N", or "<company>.G:N" in a
-// ledger generation G above 1.
+// Position names an entry: "shared:N" or "<company>:N", and "shared.G:N" or
+// "<company>.G:N" in a generation G above 1. A restore starts a generation of a
+// private chain, and an offline recovery one of the shared chain.
 type Position struct {
 	// Company is empty for the shared chain.
 	Company string
-	// Generation is 0 for the shared chain, and counts from 1 otherwise.
+	// Generation counts from 1, except that the first of the shared chain is 0.
 	Generation uint64
 	Index      uint64
+}
+
+// GetSharedPosition returns the position of the shared entry at index. config is that of its epoch or a later one.
+func GetSharedPosition(config *consortium.Config, index uint64) Position {
+	position := Position{Index: index}
+	for recoveryIndex, recovery := range config.Recoveries {
+		if index >= recovery.Index {
+			position.Generation = uint64(recoveryIndex) + 2
+		}
+	}
+	return position
 }
 
 // IsShared reports whether the position is on the shared chain.
@@ -28,7 +40,8 @@ func (p Position) String() string {
 	chain := p.Company
 	if p.IsShared() {
 		chain = sharedChainName
-	} else if p.Generation > 1 {
+	}
+	if p.Generation > 1 {
 		chain += "." + strconv.FormatUint(p.Generation, 10)
 	}
 	return chain + ":" + strconv.FormatUint(p.Index, 10)
@@ -39,14 +52,15 @@ func ParsePosition(text string) (Position, error) {
 	chain, indexText, _ := strings.Cut(text, ":")
 	index, err := strconv.ParseUint(indexText, 10, 63)
 	position := Position{Index: index}
-	if err == nil && chain != sharedChainName {
-		company, generationText, hasGeneration := strings.Cut(chain, ".")
-		position.Company, position.Generation = company, 1
-		if err = consortium.ValidateCompanyName(company); err == nil && hasGeneration {
-			position.Generation, err = strconv.ParseUint(generationText, 10, 63)
-		}
+	name, generationText, hasGeneration := strings.Cut(chain, ".")
+	if err == nil && name != sharedChainName {
+		position.Company, position.Generation = name, 1
+		err = consortium.ValidateCompanyName(name)
 	}
-	if err != nil || (!position.IsShared() && position.Generation == 0) {
+	if err == nil && hasGeneration {
+		position.Generation, err = strconv.ParseUint(generationText, 10, 63)
+	}
+	if err != nil || hasGeneration && position.Generation == 0 || position.IsShared() && position.Generation == 1 {
 		return Position{}, fmt.Errorf("position %.80q is not of the form shared:N or <company>:N", text)
 	}
 	return position, nil

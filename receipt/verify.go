@@ -101,8 +101,21 @@ func (r *Receipt) verify(config *consortium.Config) (*Verified, error) {
 	return verified, nil
 }
 
-// openCertificate checks that n - f members of config signed text, and nobody else.
-func openCertificate(text string, id consortium.ID, config *consortium.Config) (checkpoint ledger.Checkpoint, signers []string, err error) {
+// openCertificate checks that n - f members of config signed text, and nobody else. They used either their signing
+// keys or, in an offline recovery, their recovery keys.
+func openCertificate(text string, id consortium.ID, config *consortium.Config) (ledger.Checkpoint, []string, error) {
+	checkpoint, signers, err := openSignedCheckpoint(text, id, config)
+	if err != nil && config.HasRuleVersion(consortium.RuleVersion2) {
+		if checkpoint, signers, err := openSignedCheckpoint(text, id, config.GetRecoverySigners()); err == nil {
+			return checkpoint, signers, nil
+		}
+	}
+	return checkpoint, signers, err
+}
+
+func openSignedCheckpoint(
+	text string, id consortium.ID, config *consortium.Config,
+) (checkpoint ledger.Checkpoint, signers []string, err error) {
 	verifiers := make([]note.Verifier, len(config.Members))
 	for index := range config.Members {
 		if verifiers[index], err = ledger.NewNoteVerifier(&config.Members[index]); err != nil {
