@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 )
@@ -41,18 +42,25 @@ const (
 // lane holds the memory budget and the open batch of one laneKind.
 type lane struct {
 	pendingBytes int
-	released     chan struct{} // Non-nil if a caller waits for pendingBytes to fall.
-	openBatch    *batch
-	spareBatches []*batch
+	// throttledCount is the number of calls with isThrottled. The lane takes no operation while it has one, so an
+	// overload reaches the callers instead of becoming a backlog.
+	throttledCount int
+	released       chan struct{} // Non-nil if a caller waits for either number to fall.
+	openBatch      *batch
+	spareBatches   []*batch
 	// lastBatchLength and lastBatchBytes size the buffers of a new batch.
 	lastBatchLength, lastBatchBytes int
 }
 
 // call is one submit or read on the stream, with all of its attempts.
 type call struct {
-	request      nerovav1.Call
+	id uint64
+	// field is the number of the request's field in a Call. encoded is the request without its requestID, which
+	// only a submit has.
+	field        protowire.Number
+	requestID    string
+	encoded      []byte
 	lane         laneKind
-	encodedBytes int
 	chargedBytes int
 	deadline     time.Time
 	// complete is called exactly once, without the mutex. Either reply or err is nil.
@@ -64,7 +72,11 @@ type call struct {
 	// mayBeWritten is set once an attempt of a submit has ended without a refusal.
 	mayBeWritten bool
 	retryCount   int
-	lastError    error
+	// unsupportedCount counts the nodes that did not know one of the request's fields or contracts.
+	unsupportedCount int
+	// isThrottled is set from a refusal for overload until the next attempt.
+	isThrottled bool
+	lastError   error
 }
 
 // completion is the argument list of a call's complete function, collected under the mutex.
@@ -83,7 +95,11 @@ func reportFailures(failures []completion) {
 // computeBackoff returns a jittered exponential delay before retry number retryCount, from 1.
 func computeBackoff(retryCount int) time.Duration {
 	// The delay doubles every second retry, so that it stays short through a leader election.
-	limit := min(minRetryBackoff<<min(retryCount/2, 16), maxRetryBackoff)
+	return addJitter(min(minRetryBackoff<<min(retryCount/2, 16), maxRetryBackoff))
+}
+
+// addJitter returns a random duration from half of limit to limit.
+func addJitter(limit time.Duration) time.Duration {
 	return limit/2 + rand.N(limit/2) //nolint:gosec // Jitter needs no cryptographic randomness.
 }
 
@@ -94,7 +110,8 @@ func (c *Client) reserveLocked(ctx context.Context, kind laneKind, byteCount int
 		switch {
 		case c.isClosed:
 			return ErrClosed
-		case budget.pendingBytes == 0 || budget.pendingBytes+byteCount <= c.options.MaxPendingBytes:
+		case budget.pendingBytes == 0,
+			budget.throttledCount == 0 && budget.pendingBytes+byteCount <= c.options.MaxPendingBytes:
 			budget.pendingBytes += byteCount
 			return nil
 		case !canWait:
@@ -144,7 +161,7 @@ func (c *Client) runCall(ctx context.Context, started *call) (*nerovav1.Reply, e
 	case <-ctx.Done():
 	}
 	c.mutex.Lock()
-	if c.calls[started.request.Id] == started {
+	if c.calls[started.id] == started {
 		done <- c.abandonCallLocked(started, ctx.Err())
 	}
 	c.mutex.Unlock()
@@ -154,7 +171,7 @@ func (c *Client) runCall(ctx context.Context, started *call) (*nerovav1.Reply, e
 
 func (c *Client) addCallLocked(added *call) {
 	c.lastCallID++
-	added.request.Id = c.lastCallID
+	added.id = c.lastCallID
 	c.calls[c.lastCallID] = added
 	c.readyCalls = append(c.readyCalls, added)
 }
@@ -173,12 +190,25 @@ func (c *Client) markUnsentLocked() {
 
 // removeCallLocked forgets a finished call and releases its memory budget.
 func (c *Client) removeCallLocked(finished *call) {
-	delete(c.calls, finished.request.Id)
+	delete(c.calls, finished.id)
 	budget := &c.lanes[finished.lane]
 	budget.pendingBytes -= finished.chargedBytes
-	if budget.released != nil {
-		close(budget.released)
-		budget.released = nil
+	budget.endThrottling(finished)
+	budget.wakeCallers()
+}
+
+func (l *lane) endThrottling(resumed *call) {
+	if resumed.isThrottled {
+		resumed.isThrottled = false
+		l.throttledCount--
+		l.wakeCallers()
+	}
+}
+
+func (l *lane) wakeCallers() {
+	if l.released != nil && l.throttledCount == 0 {
+		close(l.released)
+		l.released = nil
 	}
 }
 
@@ -191,8 +221,8 @@ func (c *Client) abandonCallLocked(abandoned *call, reason error) completion {
 	if lastError := cmp.Or(c.connectError, abandoned.lastError); !errors.Is(reason, lastError) {
 		reason = joinLastError(reason, lastError)
 	}
-	if submit := abandoned.request.GetSubmit(); submit != nil && (abandoned.mayBeWritten || abandoned.isInFlight) {
-		reason = &PendingError{RequestID: submit.RequestId, Cause: reason}
+	if abandoned.requestID != "" && (abandoned.mayBeWritten || abandoned.isInFlight) {
+		reason = &PendingError{RequestID: abandoned.requestID, Cause: reason}
 	}
 	return completion{call: abandoned, err: reason}
 }
@@ -206,7 +236,7 @@ func (c *Client) removeCallsLocked(getReason func(*call) error) []completion {
 			failures = append(failures, c.abandonCallLocked(unfinished, reason))
 		}
 	}
-	c.readyCalls = slices.DeleteFunc(c.readyCalls, func(ready *call) bool { return c.calls[ready.request.Id] == nil })
+	c.readyCalls = slices.DeleteFunc(c.readyCalls, func(ready *call) bool { return c.calls[ready.id] == nil })
 	c.hasUnsent = len(c.readyCalls) > 0
 	return failures
 }
@@ -220,7 +250,7 @@ func (c *Client) requeueCallsLocked() {
 			c.hasUnsent = true
 		}
 	}
-	slices.SortFunc(c.readyCalls, func(left, right *call) int { return cmp.Compare(left.request.Id, right.request.Id) })
+	slices.SortFunc(c.readyCalls, func(left, right *call) int { return cmp.Compare(left.id, right.id) })
 }
 
 // getSendDelayLocked returns how long queued calls must wait for the next frame. The result of a private
@@ -239,7 +269,7 @@ func (c *Client) getSendDelayLocked(current *connection, now time.Time) time.Dur
 
 // takeFrame returns the next frame to send on current. If there is none, it returns how long the
 // queued calls must wait for the batch interval, or 0 if nothing is queued.
-func (c *Client) takeFrame(current *connection) (*nerovav1.MultiplexRequest, time.Duration) {
+func (c *Client) takeFrame(current *connection) (*requestFrame, time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.connection != current || !c.hasUnsent && !current.needsPing {
@@ -251,26 +281,29 @@ func (c *Client) takeFrame(current *connection) (*nerovav1.MultiplexRequest, tim
 	}
 	if current.needsPing {
 		current.needsPing = false
-		return &nerovav1.MultiplexRequest{}, 0
+		return &requestFrame{}, 0
 	}
 	c.sealBatchesLocked()
-	frame := &nerovav1.MultiplexRequest{MinimumPosition: c.observedPositionText}
-	frame.Calls = make([]*nerovav1.Call, 0, min(len(c.readyCalls), nerovav1.MaxFrameCallCount))
-	takenCount, frameBytes := 0, 0
+	frame := &requestFrame{minimumPosition: c.observedPositionText}
+	frame.calls = make([]*call, 0, min(len(c.readyCalls), nerovav1.MaxFrameCallCount))
+	takenCount := 0
 	for _, ready := range c.readyCalls {
-		if len(frame.Calls) == nerovav1.MaxFrameCallCount || frameBytes > 0 && frameBytes+ready.encodedBytes > targetFrameBytes {
+		isTooLarge := frame.byteCount > 0 && frame.byteCount+ready.getEncodedBytes() > targetFrameBytes
+		if len(frame.calls) == nerovav1.MaxFrameCallCount || isTooLarge {
 			break
 		}
 		takenCount++
-		if c.calls[ready.request.Id] == ready {
+		if c.calls[ready.id] == ready {
 			ready.isInFlight, ready.sendTime = true, now
-			frameBytes += ready.encodedBytes
-			frame.Calls = append(frame.Calls, &ready.request)
+			c.lanes[ready.lane].endThrottling(ready)
+			frame.byteCount += ready.getEncodedBytes()
+			frame.calls = append(frame.calls, ready)
 		}
 	}
-	current.inFlightCount += len(frame.Calls)
+	current.inFlightCount += len(frame.calls)
 	c.readyCalls = slices.Delete(c.readyCalls, 0, takenCount)
-	if c.hasUnsent = len(c.readyCalls) > 0; !c.hasUnsent {
+	c.hasUnsent = len(c.readyCalls) > 0
+	if !c.hasUnsent {
 		// A backlog is sent without pauses; the interval starts after its last frame.
 		current.lastSendTime, current.hasNewCommit = now, false
 	}
@@ -286,6 +319,7 @@ func (c *Client) receiveFrame(current *connection, frame *nerovav1.MultiplexResp
 	}
 	c.observePositionLocked(frame.Position)
 	c.observeNodeLocked(current, frame)
+	isNodeOutdated := false
 	for _, reply := range frame.Replies {
 		answered := c.calls[reply.Id]
 		if answered == nil || !answered.isInFlight {
@@ -294,6 +328,7 @@ func (c *Client) receiveFrame(current *connection, frame *nerovav1.MultiplexResp
 		answered.isInFlight = false
 		current.inFlightCount--
 		c.silenceDoublingCount = 0
+		current.placement.transactionCount += max(1, len(reply.GetSubmit().GetResults()))
 		if answered.lane == lanePrivate && reply.GetSubmit() != nil {
 			current.hasNewCommit = true
 			sample := min(time.Since(answered.sendTime), framesPerCommit*maxIntervalFactor*c.options.BatchInterval)
@@ -301,7 +336,12 @@ func (c *Client) receiveFrame(current *connection, frame *nerovav1.MultiplexResp
 		}
 		if completed, isFinal := c.handleReplyLocked(answered, reply); isFinal {
 			completions = append(completions, completed)
+		} else if codes.Code(reply.GetError().GetCode()) == codes.Unimplemented {
+			isNodeOutdated = true
 		}
+	}
+	if isNodeOutdated {
+		c.moveToNextNodeLocked()
 	}
 	if c.hasUnsent && (current.inFlightCount == 0 || current.hasNewCommit) {
 		current.wakeSender()
@@ -321,16 +361,20 @@ func (c *Client) handleReplyLocked(answered *call, reply *nerovav1.Reply) (compl
 		c.removeCallLocked(answered)
 		return completion{call: answered, reply: reply}, true
 	}
-	answered.lastError = &StatusError{
-		Code:                codes.Code(refusal.Code),
-		Message:             refusal.Message,
-		InvalidTransactions: refusal.InvalidTransactions,
+	code := codes.Code(refusal.Code)
+	answered.lastError = &StatusError{Code: code, Message: refusal.Message, InvalidTransactions: refusal.InvalidTransactions}
+	if code == codes.Unimplemented {
+		answered.unsupportedCount++
 	}
-	if isRetryable(codes.Code(refusal.Code)) {
+	if code == codes.ResourceExhausted {
+		answered.isThrottled = true
+		c.lanes[answered.lane].throttledCount++
+	}
+	if isRetryable(code) || code == codes.Unimplemented && answered.unsupportedCount < len(c.profile.Nodes) {
 		c.scheduleRetryLocked(answered)
 		return completion{}, false
 	}
-	if codes.Code(refusal.Code) == codes.AlreadyExists || len(refusal.InvalidTransactions) > 0 {
+	if code == codes.AlreadyExists || code == codes.InvalidArgument && len(refusal.InvalidTransactions) > 0 {
 		// The id belongs to other contents, or the contents fail a check that every node makes without
 		// reading any state, so no earlier attempt was written either.
 		answered.mayBeWritten = false
@@ -343,7 +387,7 @@ func (c *Client) scheduleRetryLocked(retried *call) {
 	time.AfterFunc(computeBackoff(retried.retryCount), func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if c.calls[retried.request.Id] == retried {
+		if c.calls[retried.id] == retried {
 			c.readyCalls = append(c.readyCalls, retried)
 			c.markUnsentLocked()
 		}

@@ -1,15 +1,16 @@
 // Package client is the Go SDK for a nerova company's nodes.
 //
-// A Client multiplexes writes and point reads on one gRPC stream, preferably to the company's
-// leader. It retries a request under the same request id until the outcome is final, so a retry
-// never applies it twice. It fails over when its node disconnects, stops responding or has no
-// leader, and a read never shows an older ledger than one that the same Client has already seen.
+// A Client multiplexes writes and point reads on one gRPC stream, to a near follower that it
+// picks at random, and stays there through a change of leader. It retries a request under the same
+// request id until the outcome is final, so a retry never applies it twice. It moves when its node
+// disconnects, stops responding, is slow or has no leader, and a read never shows an older ledger
+// than one that the same Client has already seen.
 //
 // Writes take one of two forms. Submit sends the caller's transactions as one request. Enqueue and
 // Start merge many callers' transactions into requests. An idle Client sends at once; a busy one
 // sends when a commit is acknowledged, or after Options.BatchInterval.
 //
-// Each of these methods copies its transactions, so the caller may reuse them when it returns.
+// Every method copies its transactions or request, so the caller may reuse them when it returns.
 //
 // Transactions that are in flight at the same time may commit in any order. To order two
 // transactions, put them in one Submit or wait for the first result.
@@ -45,9 +46,13 @@ type Options struct {
 	// MaxPendingBytes bounds the memory held by unfinished operations. It applies separately to
 	// private writes, shared writes and reads, so that a stall of one does not block the others.
 	MaxPendingBytes int
-	// DisableLeaderPreference keeps the Client on the first node that responds. It spreads reads
-	// over the followers. It is off because each write then takes one more network hop. Set it for a
-	// client that mostly reads: heavy reads on a leader delay the company's writes (journal/width.md).
+	// PreferLeader moves the Client to the company's leader, which saves each write one round trip
+	// between nodes. It is off because the leader then does all clients' work, and all of them reconnect
+	// when it fails. Set it for a few light clients that need the lowest latency (journal/client-placement.md).
+	PreferLeader bool
+	// DisableLeaderPreference keeps the Client on the first node in its profile that responds and has a
+	// leader, whatever its role or speed. It is off because clients then do not spread over the nodes. Set
+	// it to place a client by hand (journal/client-placement.md).
 	DisableLeaderPreference bool
 }
 

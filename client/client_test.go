@@ -7,8 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -185,7 +187,7 @@ func TestClientMovesToTheLeaderAndAwayFromALeaderlessNode(t *testing.T) {
 	for name, leaders := range map[string][]string{"follower": {"node2", "node2", "node2"}, "leaderless": {"", "node2", "node2"}} {
 		t.Run(name, func(t *testing.T) {
 			nodes, profile := startFakeNodes(t, leaders...)
-			ledgerClient, err := client.New(profile, client.Options{}) // Its pings bring the leader's name.
+			ledgerClient, err := client.New(profile, client.Options{PreferLeader: true}) // Its pings bring the leader's name.
 			require.NoError(t, err)
 			defer ledgerClient.Close()
 			future := startPuts(t, ledgerClient, "a")[0]
@@ -263,4 +265,71 @@ func TestOperationWithNilArgumentsKeepsItsRequestDecodable(t *testing.T) {
 	received := receive(t, nodes[0].frames).getSubmit().Transactions
 	require.Len(t, received, 2)
 	require.Equal(t, "a", received[1].GetPut().Key)
+}
+
+func TestCallerMayReuseAReadRequest(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "node0")
+	ledgerClient := newClient(t, profile, client.Options{BatchInterval: time.Hour})
+	startPuts(t, ledgerClient, "first")
+	firstFrame := receive(t, nodes[0].frames)
+	record, container := &nerovav1.GetRecordRequest{Key: "a"}, &nerovav1.GetContainerRequest{Container: "b"}
+	require.NoError(t, ledgerClient.GetRecordAsync(record, func(*nerovav1.Record, error) {}))
+	require.NoError(t, ledgerClient.GetContainerAsync(container, func(*nerovav1.Container, error) {}))
+	record.Key, container.Container = "changed", "changed"
+	firstFrame.commit("")
+	calls := receive(t, nodes[0].frames).Calls
+	require.Equal(t, "a", calls[0].GetGetRecord().Key)
+	require.Equal(t, "b", calls[1].GetGetContainer().Container)
+}
+
+// The clock of a synctest bubble starts in 2000, so entering one sets the clock back.
+func TestRequestIDFollowsACorrectedClock(t *testing.T) {
+	client.NewRequestID()
+	synctest.Test(t, func(t *testing.T) {
+		id := uuid.MustParse(client.NewRequestID())
+		require.Equal(t, []any{uuid.Version(7), uuid.RFC4122}, []any{id.Version(), id.Variant()})
+		require.WithinDuration(t, time.Now(), time.Unix(id.Time().UnixTime()), 0)
+	})
+}
+
+func TestRequestThatANodeDoesNotKnowGoesToTheOthers(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "other", "other")
+	ledgerClient := newClient(t, profile, client.Options{DisableLeaderPreference: true})
+	unknown := &nerovav1.InvalidTransaction{Message: "field 99 of Put is unknown"}
+	future := startPuts(t, ledgerClient, "a")[0]
+	receive(t, nodes[0].frames).refuse(codes.Unimplemented, unknown)
+	receive(t, nodes[1].frames).commit("")
+	requireCommitted(t, future, "a")
+
+	future = startPuts(t, ledgerClient, "b")[0]
+	receive(t, nodes[1].frames).refuse(codes.Unimplemented, unknown)
+	receive(t, nodes[0].frames).refuse(codes.Unimplemented, unknown)
+	_, err := future.Wait()
+	require.EqualError(t, err, unknown.Message)
+
+	future = startPuts(t, ledgerClient, "c")[0]
+	receive(t, nodes[0].frames).reportPending()
+	receive(t, nodes[0].frames).refuse(codes.Unimplemented, unknown)
+	receive(t, nodes[1].frames).refuse(codes.Unimplemented, unknown)
+	_, err = future.Wait()
+	require.ErrorIs(t, err, client.ErrPending)
+}
+
+func TestOverloadOfOneScopeReachesItsCallers(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "node0")
+	ledgerClient := newClient(t, profile, client.Options{BatchInterval: time.Hour})
+	startPuts(t, ledgerClient, "first")
+	firstFrame := receive(t, nodes[0].frames)
+	future, ignoreResult := startPuts(t, ledgerClient, "a")[0], func(client.Result, error) {}
+	require.NoError(t, ledgerClient.TryEnqueue(client.Handoff(nil), ignoreResult))
+	firstFrame.commit("")
+	// The unanswered handoff keeps the retry from being sent.
+	receive(t, nodes[0].frames).refuse(codes.ResourceExhausted)
+	require.Eventually(t, func() bool {
+		return errors.Is(ledgerClient.TryEnqueue(client.Put("b", nil), ignoreResult), client.ErrQueueFull)
+	}, testTimeout, time.Millisecond)
+	require.NoError(t, ledgerClient.TryEnqueue(client.Handoff(nil), ignoreResult))
+	require.NoError(t, ledgerClient.Close())
+	_, err := future.Wait()
+	require.NotErrorIs(t, err, client.ErrPending)
 }

@@ -37,9 +37,17 @@ func incrementCounter(ctx context.Context, ledgerClient *client.Client, key stri
 }
 
 func TestWritesReadsAndWatchSurviveLeaderFailures(t *testing.T) {
+	t.Run("on a follower", func(t *testing.T) { runLeaderFailures(t, false) })
+	t.Run("on the leader", func(t *testing.T) { runLeaderFailures(t, true) })
+}
+
+func runLeaderFailures(t *testing.T, prefersLeader bool) {
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 3})
 	company := testCluster.Companies[0]
-	ledgerClient := clustertest.NewClient(t, company)
+	options := client.Options{RequestTimeout: clustertest.Timeout, PreferLeader: prefersLeader}
+	ledgerClient, err := client.New(company.Profile, options)
+	require.NoError(t, err)
+	defer ledgerClient.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Timeout)
 	defer cancel()
 

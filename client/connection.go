@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -30,13 +32,15 @@ type connection struct {
 	hasNewCommit    bool          // A private request has been answered since lastSendTime.
 	silentTickCount int           // Monitor ticks since the last received frame.
 	needsPing       bool
+	placement       placement
 }
 
 // openConnection connects to a node and waits for its reply to a ping. Cancelling ctx aborts only
 // the handshake.
 func (c *Client) openConnection(ctx context.Context, profile *Profile, nodeIndex int) (*connection, error) {
 	node := profile.Nodes[nodeIndex]
-	transport, err := Dial(profile, node)
+	var handshakeError atomic.Pointer[error]
+	transport, err := dialNode(profile, node, &handshakeError)
 	if err != nil {
 		return nil, fmt.Errorf("node %s: %w", node.GRPCAddress, err)
 	}
@@ -58,10 +62,22 @@ func (c *Client) openConnection(ctx context.Context, profile *Profile, nodeIndex
 	}
 	if err != nil {
 		opened.close()
-		return nil, fmt.Errorf("node %s: %w", node.GRPCAddress, convertError(err))
+		failure := connectError{StatusError: convertError(err)}
+		if cause := handshakeError.Load(); cause != nil {
+			failure.handshakeError = *cause
+		}
+		return nil, fmt.Errorf("node %s: %w", node.GRPCAddress, failure)
 	}
 	return opened, nil
 }
+
+// connectError is a gRPC error with the error of the TLS handshake, if that caused it.
+type connectError struct {
+	*StatusError
+	handshakeError error
+}
+
+func (e connectError) Unwrap() error { return errors.Join(e.StatusError, e.handshakeError) }
 
 // close aborts the connection's calls. It does not block.
 func (n *connection) close() {
@@ -83,7 +99,7 @@ func (c *Client) runSender(current *connection) {
 	for {
 		frame, delay := c.takeFrame(current)
 		if frame != nil {
-			if err := current.stream.Send(frame); err != nil {
+			if err := current.stream.SendMsg(frame.encode()); err != nil {
 				// The receiver gets the cause and replaces the connection.
 				return
 			}

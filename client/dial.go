@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -20,6 +21,11 @@ const flowControlWindowBytes = 8 << 20
 // calls that address a particular node, such as operator calls. The connection reads the CA file and
 // the certificate file for each handshake, and the token file at most once a second.
 func Dial(profile *Profile, node Node) (*grpc.ClientConn, error) {
+	return dialNode(profile, node, new(atomic.Pointer[error]))
+}
+
+// dialNode stores the error of each TLS handshake in handshakeError, because gRPC reports it only as text.
+func dialNode(profile *Profile, node Node, handshakeError *atomic.Pointer[error]) (*grpc.ClientConn, error) {
 	tlsConfig, err := profile.LoadTLSConfig()
 	if err != nil {
 		return nil, err
@@ -33,7 +39,7 @@ func Dial(profile *Profile, node Node) (*grpc.ClientConn, error) {
 		return nil, err
 	}
 	return grpc.NewClient("passthrough:///"+node.GRPCAddress,
-		grpc.WithTransportCredentials(transportCredentials{credentials.NewTLS(tlsConfig), profile}),
+		grpc.WithTransportCredentials(transportCredentials{credentials.NewTLS(tlsConfig), profile, handshakeError}),
 		grpc.WithPerRPCCredentials(callCredentials{token: token, company: profile.Company}),
 		grpc.WithReadBufferSize(0), // TLS buffers already.
 		grpc.WithStaticStreamWindowSize(flowControlWindowBytes),
@@ -49,7 +55,8 @@ func Dial(profile *Profile, node Node) (*grpc.ClientConn, error) {
 // reconnects by itself and can outlast a CA.
 type transportCredentials struct {
 	credentials.TransportCredentials
-	profile *Profile
+	profile        *Profile
+	handshakeError *atomic.Pointer[error]
 }
 
 func (t transportCredentials) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -57,11 +64,13 @@ func (t transportCredentials) ClientHandshake(ctx context.Context, authority str
 	if err != nil {
 		return nil, nil, err
 	}
-	return credentials.NewTLS(tlsConfig).ClientHandshake(ctx, authority, socket)
+	secured, info, err := credentials.NewTLS(tlsConfig).ClientHandshake(ctx, authority, socket)
+	t.handshakeError.Store(&err)
+	return secured, info, err
 }
 
 func (t transportCredentials) Clone() credentials.TransportCredentials {
-	return transportCredentials{t.TransportCredentials.Clone(), t.profile}
+	return transportCredentials{t.TransportCredentials.Clone(), t.profile, t.handshakeError}
 }
 
 // callCredentials implements credentials.PerRPCCredentials. An empty token or company is not sent.

@@ -13,8 +13,9 @@ import (
 var (
 	// ErrClosed is returned by the operations of a closed Client.
 	ErrClosed = errors.New("client is closed")
-	// ErrQueueFull is returned when unfinished operations hold Options.MaxPendingBytes.
-	ErrQueueFull = errors.New("client queue is full: unfinished operations exceed MaxPendingBytes")
+	// ErrQueueFull is returned when unfinished operations hold Options.MaxPendingBytes, or wait for an
+	// overloaded node.
+	ErrQueueFull = errors.New("client queue is full: the node is overloaded, or operations exceed MaxPendingBytes")
 	// ErrNotFound matches the error for a record, container, entry or request that does not exist.
 	ErrNotFound = errors.New("not found")
 	// ErrPending matches every *PendingError.

@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -21,9 +23,8 @@ const (
 	dialStagger = 200 * time.Millisecond
 	// handshakeRoundTripCount counts those of TCP, TLS, HTTP/2 and the first ping.
 	handshakeRoundTripCount = 4
-	// minLeaderBackoff and maxLeaderBackoff bound the delay between attempts to move to the leader.
-	minLeaderBackoff = 50 * time.Millisecond
-	maxLeaderBackoff = 5 * time.Second
+	// staleAddressTimeout is how long a wrong certificate may be due to an outdated DNS record.
+	staleAddressTimeout = 10 * time.Second
 	// ticksPerSilenceTimeout sets the monitor's period. Counting ticks instead of comparing times
 	// keeps a pause of the client process from being taken for a silent node.
 	ticksPerSilenceTimeout = 6
@@ -42,11 +43,10 @@ type failover struct {
 	connectionChanged chan struct{} // Closed and replaced with connection, and after a fatal error.
 	connectError      error         // Why there is no connection.
 	fatalErrorCount   int           // Searches that failed for a reason that retrying cannot fix.
-	nextNodeIndex     int           // Where the search starts after a disconnection.
+	failedAddress     string        // The node that was left last because it failed. A search dials it last.
+	hasConnected      bool          // A node has accepted the present profile.
 
-	search           *search // Nil unless a search is running.
-	leaderBackoff    time.Duration
-	nextLeaderSearch time.Time
+	search *search // Nil unless a search is running.
 
 	monitorTimer *time.Timer
 	isMonitoring bool
@@ -58,7 +58,12 @@ type failover struct {
 
 // search is an attempt to replace the connection.
 type search struct {
-	profile *Profile
+	startTime time.Time
+	profile   *Profile
+	// nodeIndexes are dialed in their order if isOrdered, and otherwise as rankNodes decides.
+	nodeIndexes   []int
+	isOrdered     bool
+	needsNearNode bool
 	// isAcceptable is set if the present connection works and the search only seeks a better one.
 	// Such a search dials each node once. Any other accepts any node and dials until cancelled.
 	isAcceptable func(firstReply *nerovav1.MultiplexResponse) bool
@@ -86,8 +91,32 @@ func (c *Client) ensureProgressLocked() {
 		}
 	}
 	if c.connection == nil && c.search == nil {
-		c.startSearchLocked(c.listNodeIndexes(c.nextNodeIndex), nil)
+		c.startFailoverLocked()
 	}
+}
+
+func (c *Client) startFailoverLocked() {
+	c.startSearchLocked(&search{nodeIndexes: c.listNodeIndexes(0), isOrdered: c.isProfileOrdered()})
+}
+
+// moveToNextNodeLocked leaves the present node at once, for the next one in the profile that responds.
+func (c *Client) moveToNextNodeLocked() {
+	nodeIndexes := c.listNodeIndexes(c.connection.nodeIndex + 1)
+	c.failedAddress = c.connection.address
+	c.replaceConnectionLocked(nil)
+	c.startSearchLocked(&search{nodeIndexes: nodeIndexes, isOrdered: true})
+}
+
+// leaveOutdatedNode moves on from a node that does not know a request. It returns false if there is no node
+// left to try, after unsupportedCount such refusals.
+func (c *Client) leaveOutdatedNode(outdated *connection, unsupportedCount int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	hasOtherNode := unsupportedCount < len(c.profile.Nodes)
+	if hasOtherNode && c.connection == outdated {
+		c.moveToNextNodeLocked()
+	}
+	return hasOtherNode
 }
 
 // listNodeIndexes returns every node's index, rotated to begin at firstIndex.
@@ -105,7 +134,7 @@ func (c *Client) refreshProfile() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !latest.Equal(c.profile) {
-		c.profile, c.nextLeaderSearch = latest, time.Time{}
+		c.profile, c.hasConnected = latest, false
 		c.replaceConnectionLocked(nil)
 		c.ensureProgressLocked()
 	}
@@ -167,37 +196,18 @@ func (c *Client) checkSilenceLocked(current *connection) {
 	}
 	isSilent := current.silentTickCount > ticksPerSilenceTimeout<<c.silenceDoublingCount
 	if isSilent && (c.search == nil || c.search.isAcceptable != nil) {
-		c.startSearchLocked(c.listNodeIndexes(current.nodeIndex+1), nil)
+		c.failedAddress = current.address
+		c.startFailoverLocked()
 	}
 }
 
-// observeNodeLocked reacts to a frame from the present node. It moves to the leader that the frame
-// names, or away from a node that has none.
+// observeNodeLocked reacts to a frame from the present node.
 func (c *Client) observeNodeLocked(current *connection, frame *nerovav1.MultiplexResponse) {
 	current.silentTickCount = 0
 	if c.search != nil && c.search.isAcceptable == nil {
 		c.stopSearchLocked()
 	}
-	if frame.Leader == frame.Node {
-		c.leaderBackoff, c.nextLeaderSearch = 0, time.Time{}
-		return
-	}
-	if len(c.profile.Nodes) == 1 || c.search != nil || time.Now().Before(c.nextLeaderSearch) {
-		return
-	}
-	leaderIndex := slices.IndexFunc(c.profile.Nodes, func(node Node) bool { return node.Name == frame.Leader })
-	switch {
-	case frame.Leader == "":
-		c.startSearchLocked(c.listNodeIndexes(current.nodeIndex + 1)[:len(c.profile.Nodes)-1],
-			func(firstReply *nerovav1.MultiplexResponse) bool { return firstReply.Leader != "" })
-	case leaderIndex >= 0 && leaderIndex != current.nodeIndex && !c.options.DisableLeaderPreference:
-		c.startSearchLocked([]int{leaderIndex},
-			func(firstReply *nerovav1.MultiplexResponse) bool { return firstReply.Leader == firstReply.Node })
-	default:
-		return
-	}
-	c.leaderBackoff = min(max(2*c.leaderBackoff, minLeaderBackoff), maxLeaderBackoff)
-	c.nextLeaderSearch = time.Now().Add(c.leaderBackoff)
+	c.considerMoveLocked(current, frame)
 }
 
 func (c *Client) stopSearchLocked() {
@@ -207,38 +217,58 @@ func (c *Client) stopSearchLocked() {
 	}
 }
 
-// startSearchLocked dials the nodes in order. Each is dialed when its predecessor has failed or has
-// not responded for dialStagger.
-func (c *Client) startSearchLocked(nodeIndexes []int, isAcceptable func(*nerovav1.MultiplexResponse) bool) {
+func (c *Client) startSearchLocked(started *search) {
 	c.stopSearchLocked()
 	ctx, cancel := context.WithCancel(c.lifetime)
-	started := &search{profile: c.profile, isAcceptable: isAcceptable, cancel: cancel, untriedCount: len(nodeIndexes)}
+	started.profile, started.cancel = c.profile, cancel
+	started.startTime = time.Now()
 	c.search = started
-	go func() {
-		// An idle Client has no monitor, so its profile can be old. A change cancels ctx.
-		c.refreshProfile()
-		for _, nodeIndex := range nodeIndexes {
-			failed := make(chan struct{})
-			go c.dialUntilAccepted(ctx, started, nodeIndex, sync.OnceFunc(func() { close(failed) }))
-			select {
-			case <-failed:
-			case <-time.After(dialStagger):
-				for range handshakeRoundTripCount {
-					waitForRunQueue()
-				}
-			case <-ctx.Done():
-			}
-			if ctx.Err() != nil {
-				return
-			}
-		}
-	}()
+	go c.runSearch(ctx, started, c.failedAddress)
 }
 
-func (c *Client) dialUntilAccepted(ctx context.Context, running *search, nodeIndex int, reportFailure func()) {
+// runSearch dials the nodes in order. Each is dialed when its predecessor has failed or has
+// not responded for dialStagger.
+func (c *Client) runSearch(ctx context.Context, running *search, failedAddress string) {
+	// An idle Client has no monitor, so its profile can be old. A change cancels ctx.
+	c.refreshProfile()
+	ranked, nearCount := running.rankNodes(ctx)
+	var nodeIndexes, failedIndexes []int
+	for _, index := range ranked {
+		if running.profile.Nodes[index].GRPCAddress == failedAddress {
+			failedIndexes = append(failedIndexes, index)
+		} else {
+			nodeIndexes = append(nodeIndexes, index)
+		}
+	}
+	c.mutex.Lock()
+	running.untriedCount = len(ranked)
+	if len(ranked) == 0 && c.search == running {
+		c.stopSearchLocked()
+	}
+	c.mutex.Unlock()
+	for _, nodeIndex := range append(nodeIndexes, failedIndexes...) {
+		if ctx.Err() != nil {
+			return
+		}
+		failed, isDistant := make(chan struct{}), slices.Index(ranked, nodeIndex) >= nearCount
+		go c.dialUntilAccepted(ctx, running, nodeIndex, isDistant, sync.OnceFunc(func() { close(failed) }))
+		select {
+		case <-failed:
+		case <-time.After(dialStagger):
+			for range handshakeRoundTripCount {
+				waitForRunQueue()
+			}
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (c *Client) dialUntilAccepted(
+	ctx context.Context, running *search, nodeIndex int, isDistant bool, reportFailure func(),
+) {
 	for attemptCount := 1; ; attemptCount++ {
 		candidate, err := c.openConnection(ctx, running.profile, nodeIndex)
-		if candidate != nil && c.offerConnection(running, candidate) {
+		if candidate != nil && c.offerConnection(running, candidate, isDistant) {
 			return
 		}
 		c.recordDialFailure(running, err, attemptCount == 1)
@@ -251,7 +281,7 @@ func (c *Client) dialUntilAccepted(ctx context.Context, running *search, nodeInd
 
 // offerConnection installs candidate if the search is still running and accepts it. Otherwise it
 // closes candidate.
-func (c *Client) offerConnection(running *search, candidate *connection) bool {
+func (c *Client) offerConnection(running *search, candidate *connection, isDistant bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.search != running || running.isAcceptable != nil && !running.isAcceptable(candidate.firstReply) {
@@ -261,6 +291,8 @@ func (c *Client) offerConnection(running *search, candidate *connection) bool {
 	if running.isAcceptable == nil && c.connection != nil {
 		c.silenceDoublingCount = min(c.silenceDoublingCount+1, maxSilenceDoublings)
 	}
+	candidate.placement.isDistant = isDistant
+	c.hasConnected = true
 	c.replaceConnectionLocked(candidate)
 	c.observeNodeLocked(candidate, candidate.firstReply)
 	go c.runSender(candidate)
@@ -279,7 +311,7 @@ func (c *Client) recordDialFailure(running *search, err error, isFirstAttempt bo
 	if isFirstAttempt {
 		running.untriedCount--
 	}
-	if err != nil && isFatalConnectError(err) {
+	if err != nil && running.isFatalError(err, c.hasConnected) {
 		running.fatalError = err
 	}
 	var failures []completion
@@ -300,12 +332,15 @@ func (c *Client) recordDialFailure(running *search, err error, isFirstAttempt bo
 	reportFailures(failures)
 }
 
-// isFatalConnectError reports whether err shows a wrong profile rather than an outage.
-func isFatalConnectError(err error) bool {
-	code := status.Code(err)
-	// gRPC reports a failed certificate check only as text, with code Unavailable.
-	return code == codes.Unauthenticated || code == codes.PermissionDenied ||
-		strings.Contains(err.Error(), "tls: failed to verify certificate")
+// isFatalError reports whether err shows a wrong profile rather than an outage. While DNS is out of
+// date, an address can present the certificate of another node, or of another company.
+func (s *search) isFatalError(err error, hasConnected bool) bool {
+	if code := status.Code(err); code == codes.Unauthenticated || code == codes.PermissionDenied {
+		return true
+	}
+	_, isUnverified := errors.AsType[*tls.CertificateVerificationError](err)
+	_, isOtherName := errors.AsType[x509.HostnameError](err)
+	return isUnverified && (!isOtherName && !hasConnected || time.Since(s.startTime) > staleAddressTimeout)
 }
 
 // handleConnectionError starts a failover if broken is still the present connection.
@@ -315,7 +350,7 @@ func (c *Client) handleConnectionError(broken *connection, err error) {
 	if c.connection != broken {
 		return
 	}
-	c.connectError, c.nextNodeIndex = err, broken.nodeIndex+1
+	c.connectError, c.failedAddress = err, broken.address
 	c.replaceConnectionLocked(nil)
 	c.ensureProgressLocked()
 }

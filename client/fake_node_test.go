@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/pem"
@@ -30,10 +31,13 @@ type fakeNode struct {
 	nerovav1.UnimplementedLedgerServer
 	name, leader string
 	server       *grpc.Server
+	certificates []tls.Certificate
 	frames       chan *receivedFrame
 
 	connectionCount, pingCount atomic.Int32
 	isSilent                   atomic.Bool
+	// report, if set, replaces the reply to a ping.
+	report atomic.Pointer[nerovav1.MultiplexResponse]
 }
 
 type receivedFrame struct {
@@ -51,7 +55,7 @@ func (n *fakeNode) Multiplex(stream nerovav1.Ledger_MultiplexServer) error {
 			}
 			if len(request.Calls) == 0 {
 				n.pingCount.Add(1)
-				responses <- &nerovav1.MultiplexResponse{Node: n.name, Leader: n.leader}
+				responses <- cmp.Or(n.report.Load(), &nerovav1.MultiplexResponse{Node: n.name, Leader: n.leader})
 			} else {
 				n.frames <- &receivedFrame{request, n, responses}
 			}
@@ -95,13 +99,19 @@ func startFakeNodes(t *testing.T, leaders ...string) ([]*fakeNode, *client.Profi
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		node := &fakeNode{name: fmt.Sprint("node", index), leader: leader, frames: make(chan *receivedFrame, 100)}
-		node.server = grpc.NewServer(grpc.Creds(credentials.NewTLS(&tls.Config{Certificates: certificateSource.TLS.Certificates})))
-		nerovav1.RegisterLedgerServer(node.server, node)
-		go func() { _ = node.server.Serve(countingListener{listener, &node.connectionCount}) }()
-		t.Cleanup(node.server.Stop)
+		node.certificates = certificateSource.TLS.Certificates
+		node.startServer(t, listener)
 		nodes, profile.Nodes = append(nodes, node), append(profile.Nodes, client.Node{Name: node.name, GRPCAddress: listener.Addr().String()})
 	}
 	return nodes, profile
+}
+
+func (n *fakeNode) startServer(t *testing.T, listener net.Listener) {
+	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(&tls.Config{Certificates: n.certificates})))
+	nerovav1.RegisterLedgerServer(server, n)
+	n.server = server
+	t.Cleanup(server.Stop)
+	go func() { _ = server.Serve(countingListener{listener, &n.connectionCount}) }()
 }
 
 // newClient returns a client that never takes a slow test machine for a silent node.

@@ -5,16 +5,19 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/api/apiwire"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 // GetRecord returns a private record, or an error that matches ErrNotFound. Concurrent calls share
 // messages with each other and with writes.
 func (c *Client) GetRecord(ctx context.Context, request *nerovav1.GetRecordRequest) (*nerovav1.Record, error) {
-	readCall, err := newRecordCall(request)
+	readCall, err := newReadCall(apiwire.GetRecordField, request)
 	if err != nil {
 		return nil, err
 	}
@@ -25,7 +28,7 @@ func (c *Client) GetRecord(ctx context.Context, request *nerovav1.GetRecordReque
 // GetRecordAsync is like GetRecord, but never blocks. If it returns nil, callback is called exactly
 // once, under the rules of Callback. It returns ErrQueueFull if there is no room.
 func (c *Client) GetRecordAsync(request *nerovav1.GetRecordRequest, callback func(*nerovav1.Record, error)) error {
-	readCall, err := newRecordCall(request)
+	readCall, err := newReadCall(apiwire.GetRecordField, request)
 	if err != nil {
 		return err
 	}
@@ -35,7 +38,7 @@ func (c *Client) GetRecordAsync(request *nerovav1.GetRecordRequest, callback fun
 // GetContainer returns a container's custody, or an error that matches ErrNotFound. Concurrent calls
 // share messages with each other and with writes.
 func (c *Client) GetContainer(ctx context.Context, request *nerovav1.GetContainerRequest) (*nerovav1.Container, error) {
-	readCall, err := newContainerCall(request)
+	readCall, err := newReadCall(apiwire.GetContainerField, request)
 	if err != nil {
 		return nil, err
 	}
@@ -45,30 +48,19 @@ func (c *Client) GetContainer(ctx context.Context, request *nerovav1.GetContaine
 
 // GetContainerAsync is to GetContainer what GetRecordAsync is to GetRecord.
 func (c *Client) GetContainerAsync(request *nerovav1.GetContainerRequest, callback func(*nerovav1.Container, error)) error {
-	readCall, err := newContainerCall(request)
+	readCall, err := newReadCall(apiwire.GetContainerField, request)
 	if err != nil {
 		return err
 	}
 	return c.startAsyncCall(readCall, func(reply *nerovav1.Reply, err error) { callback(reply.GetContainer(), err) })
 }
 
-func newRecordCall(request *nerovav1.GetRecordRequest) (*call, error) {
-	readCall := &call{request: nerovav1.Call{Request: &nerovav1.Call_GetRecord{GetRecord: request}}}
-	return readCall, prepareReadCall(readCall)
-}
-
-func newContainerCall(request *nerovav1.GetContainerRequest) (*call, error) {
-	readCall := &call{request: nerovav1.Call{Request: &nerovav1.Call_GetContainer{GetContainer: request}}}
-	return readCall, prepareReadCall(readCall)
-}
-
-func prepareReadCall(readCall *call) error {
-	readCall.lane, readCall.encodedBytes = laneRead, readCall.request.SizeVT()
-	readCall.chargedBytes = readCall.encodedBytes + itemOverheadBytes
-	if readCall.encodedBytes > targetFrameBytes {
-		return newInvalidArgument("read request has %d bytes, limit %d", readCall.encodedBytes, targetFrameBytes)
+func newReadCall(field protowire.Number, request interface{ MarshalVT() ([]byte, error) }) (*call, error) {
+	encoded, err := request.MarshalVT()
+	if len(encoded) > targetFrameBytes {
+		return nil, newInvalidArgument("read request has %d bytes, limit %d", len(encoded), targetFrameBytes)
 	}
-	return nil
+	return &call{field: field, encoded: encoded, lane: laneRead, chargedBytes: len(encoded) + itemOverheadBytes}, err
 }
 
 func (c *Client) startAsyncCall(started *call, complete func(*nerovav1.Reply, error)) error {
@@ -180,6 +172,7 @@ func (c *Client) retryOnNodes(ctx context.Context, attempt func(context.Context,
 	c.addUnaryCount(1)
 	defer c.addUnaryCount(-1)
 	var lastError error
+	unsupportedCount := 0
 	for retryCount := 1; ; retryCount++ {
 		current, minimumPosition, err := c.waitForConnection(ctx)
 		if err != nil {
@@ -194,7 +187,12 @@ func (c *Client) retryOnNodes(ctx context.Context, attempt func(context.Context,
 			return joinLastError(ctx.Err(), lastError)
 		}
 		failure := convertError(err)
-		if !isRetryable(failure.Code) && current.lifetime.Err() == nil {
+		if failure.Code == codes.Unimplemented {
+			unsupportedCount++
+			if !c.leaveOutdatedNode(current, unsupportedCount) {
+				return failure
+			}
+		} else if !isRetryable(failure.Code) && current.lifetime.Err() == nil {
 			return failure
 		}
 		if lastError = failure; hasProgress {

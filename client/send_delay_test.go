@@ -17,7 +17,7 @@ func TestResultOfAPrivateWriteShortensTheSendDelay(t *testing.T) {
 		c.addCallLocked(newSubmitCall("id", kind, nil, 1))
 		c.hasUnsent, current.lastSendTime = true, time.Time{}
 		frame, _ := c.takeFrame(current)
-		return frame.Calls[0].Id
+		return frame.calls[0].id
 	}
 	answerCall := func(id uint64) {
 		reply := &nerovav1.Reply{Id: id, Response: &nerovav1.Reply_Submit{Submit: &nerovav1.SubmitResponse{Status: nerovav1.Status_COMMITTED}}}

@@ -32,7 +32,7 @@ func startSpinning(t *testing.T, goroutineCount int) {
 }
 
 func TestStarvedProcessDialsAgainOnlyIfItsNodeIsSilent(t *testing.T) {
-	nodes, profile := startFakeNodes(t, "node0", "node1")
+	nodes, profile := startFakeNodes(t, "other", "other")
 	ledgerClient, err := client.New(profile, client.Options{SilenceTimeout: 6 * time.Millisecond, RequestTimeout: 2 * testTimeout})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, ledgerClient.Close()) })

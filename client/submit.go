@@ -4,22 +4,19 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
-	"github.com/google/uuid"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/api/apiwire"
+	"github.com/nerova-freight/ledger/internal/api/requestid"
 )
 
-// transactionsField is the number of the field SubmitRequest.transactions.
-const transactionsField protowire.Number = 2
-
-// NewRequestID returns a new UUIDv7. A node refuses such an id once it is older than the node's
-// request id window, so a very late retry cannot run the request again.
-func NewRequestID() string {
-	return uuid.Must(uuid.NewV7()).String()
-}
+// NewRequestID returns a new UUIDv7, dated by the local clock. A node refuses such an id once it may have
+// forgotten its outcome, so even a very late retry cannot run the request again.
+func NewRequestID() string { return requestid.New(time.Now()) }
 
 // Submit sends transactions, all private or all shared, as one request under a new id. See
 // SubmitWithID.
@@ -85,14 +82,15 @@ func newExplicitCall(requestID string, transactions []*nerovav1.Transaction) (*c
 
 // getFieldBytes returns the most that appendTransaction appends for a transaction of encodedBytes.
 func getFieldBytes(encodedBytes int) int {
-	return protowire.SizeTag(transactionsField) + protowire.SizeBytes(encodedBytes)
+	return apiwire.GetFieldBytes(apiwire.TransactionsField, encodedBytes)
 }
 
 // appendTransaction appends transaction, whose SizeVT is encodedBytes, as a field of a SubmitRequest.
 // Encoding it on the caller's goroutine finds it in the processor's cache, and leaves the garbage
 // collector nothing to scan while it is in flight.
 func appendTransaction(buffer []byte, transaction *nerovav1.Transaction, encodedBytes int) []byte {
-	tagged := protowire.AppendTag(slices.Grow(buffer, getFieldBytes(encodedBytes)), transactionsField, protowire.BytesType)
+	buffer = slices.Grow(buffer, getFieldBytes(encodedBytes))
+	tagged := protowire.AppendTag(buffer, apiwire.TransactionsField, protowire.BytesType)
 	header := protowire.AppendVarint(tagged, uint64(encodedBytes))
 	extended := header[:len(header)+encodedBytes]
 	// The API's messages have no field whose encoding can fail.
@@ -106,12 +104,8 @@ func appendTransaction(buffer []byte, transaction *nerovav1.Transaction, encoded
 
 // newSubmitCall returns the call of a request whose transactions appendTransaction has encoded.
 func newSubmitCall(requestID string, kind laneKind, encoded []byte, transactionCount int) *call {
-	request := &nerovav1.SubmitRequest{RequestId: requestID}
-	request.ProtoReflect().SetUnknown(encoded) // The encoder copies unknown fields as they are.
 	return &call{
-		request:      nerovav1.Call{Request: &nerovav1.Call_Submit{Submit: request}},
-		lane:         kind,
-		encodedBytes: len(requestID) + len(encoded),
+		field: apiwire.SubmitField, requestID: requestID, encoded: encoded, lane: kind,
 		chargedBytes: len(encoded) + transactionCount*itemOverheadBytes,
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -17,6 +18,7 @@ import (
 // resumes where it was. It ends by yielding an error: ctx's, or one that retrying cannot fix. To resume
 // in another process, store the last entry's Position and pass it as After.
 func (c *Client) Watch(ctx context.Context, request *nerovav1.WatchRequest) iter.Seq2[*nerovav1.Entry, error] {
+	request = proto.CloneOf(cmp.Or(request, &nerovav1.WatchRequest{}))
 	return func(yield func(*nerovav1.Entry, error) bool) {
 		resumed := proto.CloneOf(request)
 		err := c.retryOnNodes(ctx, func(ctx context.Context, stub nerovav1.LedgerClient) (bool, error) {

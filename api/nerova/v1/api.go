@@ -9,6 +9,7 @@ import (
 )
 
 //go:generate go -C ../.. tool -modfile=tools/buf.mod buf generate
+//go:generate go run ../../tools/clipslices
 //go:generate go run ../../tools/openapi ledger.swagger.json
 
 // Limits of the API.

@@ -9,7 +9,8 @@ import (
 
 // Codec is a gRPC codec with the standard Protobuf wire format. For this package's messages it uses
 // generated code instead of reflection, and the strings and byte slices of a decoded message alias
-// one copy of the input. Retaining any of them therefore retains that whole copy.
+// one copy of the input. Retaining any of them therefore retains that whole copy. A
+// mem.BufferSlice stands for a message that is encoded already, or is to be decoded later.
 type Codec struct{}
 
 // encodeBuffers has a tier for each power of two from 2 KiB to 1 MiB. A pool clears the whole buffer, and
@@ -28,6 +29,8 @@ func (Codec) Name() string { return "proto" }
 // Marshal encodes a Protobuf message.
 func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 	switch message := value.(type) {
+	case mem.BufferSlice:
+		return message, nil
 	case generatedMessage:
 		size := message.SizeVT()
 		if mem.IsBelowBufferPoolingThreshold(size) {
@@ -60,6 +63,11 @@ func marshalToBuffer(message generatedMessage, buffer []byte) ([]byte, error) {
 
 // Unmarshal decodes a Protobuf message.
 func (Codec) Unmarshal(buffers mem.BufferSlice, value any) error {
+	if encoded, isEncoded := value.(*mem.BufferSlice); isEncoded {
+		buffers.Ref()
+		*encoded = buffers
+		return nil
+	}
 	data := buffers.Materialize()
 	switch message := value.(type) {
 	case generatedMessage:

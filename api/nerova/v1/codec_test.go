@@ -8,7 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/encoding"
 	_ "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 )
 
 var testCodecs = map[string]encoding.CodecV2{"generated": Codec{}, "stock": encoding.GetCodecV2("proto")}
@@ -73,4 +77,30 @@ func BenchmarkCodec(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*transactionCount), "ns/transaction")
 		})
 	}
+}
+
+func TestAppendToADecodedFieldKeepsTheRestOfTheMessage(t *testing.T) {
+	checkedCount := 0
+	protoregistry.GlobalTypes.RangeMessages(func(messageType protoreflect.MessageType) bool {
+		descriptor := messageType.Descriptor()
+		for index := range descriptor.Fields().Len() {
+			field := descriptor.Fields().Get(index)
+			if descriptor.ParentFile().Package() != "nerova.v1" || field.Kind() != protoreflect.BytesKind {
+				continue
+			}
+			// The field is followed by one that the message does not know.
+			data := protowire.AppendString(protowire.AppendTag(nil, field.Number(), protowire.BytesType), "abc")
+			data = protowire.AppendString(protowire.AppendTag(data, 1000, protowire.BytesType), "following bytes")
+			decoded := messageType.New()
+			require.NoError(t, Codec{}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, decoded.Interface()))
+			value := decoded.Get(field)
+			if field.IsList() {
+				value = value.List().Get(0)
+			}
+			require.Equal(t, len("abc"), cap(value.Bytes()), field.FullName())
+			checkedCount++
+		}
+		return true
+	})
+	require.Greater(t, checkedCount, 10)
 }

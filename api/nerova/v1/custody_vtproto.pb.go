@@ -2176,7 +2176,7 @@ func (m *CustodyOperation) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Deadline == nil {
 				m.Deadline = &timestamppb1.Timestamp{}
 			}
-			if err := (*timestamppb.Timestamp)(m.Deadline).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := (*timestamppb.Timestamp)(m.Deadline).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2212,7 +2212,7 @@ func (m *CustodyOperation) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.OfferExpiry == nil {
 				m.OfferExpiry = &timestamppb1.Timestamp{}
 			}
-			if err := (*timestamppb.Timestamp)(m.OfferExpiry).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := (*timestamppb.Timestamp)(m.OfferExpiry).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2775,7 +2775,7 @@ func (m *CustodyStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Event == nil {
 				m.Event = &CustodyOperation{}
 			}
-			if err := m.Event.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Event.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3140,7 +3140,7 @@ func (m *Container) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Offer == nil {
 				m.Offer = &Offer{}
 			}
-			if err := m.Offer.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Offer.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3174,7 +3174,7 @@ func (m *Container) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Holds = append(m.Holds, &Hold{})
-			if err := m.Holds[len(m.Holds)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Holds[len(m.Holds)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3247,7 +3247,7 @@ func (m *Container) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Requests = append(m.Requests, &TransferRequest{})
-			if err := m.Requests[len(m.Requests)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Requests[len(m.Requests)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3406,7 +3406,7 @@ func (m *TransferRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Expiry == nil {
 				m.Expiry = &timestamppb1.Timestamp{}
 			}
-			if err := (*timestamppb.Timestamp)(m.Expiry).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := (*timestamppb.Timestamp)(m.Expiry).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3565,7 +3565,7 @@ func (m *Offer) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Expiry == nil {
 				m.Expiry = &timestamppb1.Timestamp{}
 			}
-			if err := (*timestamppb.Timestamp)(m.Expiry).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := (*timestamppb.Timestamp)(m.Expiry).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4066,7 +4066,7 @@ func (m *Correction) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Expiry == nil {
 				m.Expiry = &timestamppb1.Timestamp{}
 			}
-			if err := (*timestamppb.Timestamp)(m.Expiry).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := (*timestamppb.Timestamp)(m.Expiry).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4691,7 +4691,7 @@ func (m *ListContainersResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Containers = append(m.Containers, &Container{})
-			if err := m.Containers[len(m.Containers)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Containers[len(m.Containers)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5010,7 +5010,7 @@ func (m *ListCorrectionsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Corrections = append(m.Corrections, &Correction{})
-			if err := m.Corrections[len(m.Corrections)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Corrections[len(m.Corrections)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5274,7 +5274,7 @@ func (m *ListAgreementsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Agreements = append(m.Agreements, &Agreement{})
-			if err := m.Agreements[len(m.Agreements)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Agreements[len(m.Agreements)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -1692,7 +1692,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Time == nil {
 				m.Time = &timestamppb1.Timestamp{}
 			}
-			if err := (*timestamppb.Timestamp)(m.Time).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := (*timestamppb.Timestamp)(m.Time).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1728,7 +1728,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Transaction == nil {
 				m.Transaction = &Transaction{}
 			}
-			if err := m.Transaction.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Transaction.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1764,7 +1764,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Result == nil {
 				m.Result = &Result{}
 			}
-			if err := m.Result.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Result.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1800,7 +1800,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Slot == nil {
 				m.Slot = &Slot{}
 			}
-			if err := m.Slot.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Slot.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1836,7 +1836,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Weave == nil {
 				m.Weave = &Weave{}
 			}
-			if err := m.Weave.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Weave.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1869,7 +1869,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Config = dAtA[iNdEx:postIndex]
+			m.Config = dAtA[iNdEx:postIndex:postIndex]
 			iNdEx = postIndex
 		case 10:
 			if wireType != 0 {
@@ -1921,7 +1921,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Links = append(m.Links, &Link{})
-			if err := m.Links[len(m.Links)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Links[len(m.Links)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1954,7 +1954,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Raw = dAtA[iNdEx:postIndex]
+			m.Raw = dAtA[iNdEx:postIndex:postIndex]
 			iNdEx = postIndex
 		case 13:
 			if wireType != 2 {
@@ -2099,7 +2099,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.CustodyStatus == nil {
 				m.CustodyStatus = &CustodyStatus{}
 			}
-			if err := m.CustodyStatus.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.CustodyStatus.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2345,7 +2345,7 @@ func (m *Slot) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Batches = append(m.Batches, &Batch{})
-			if err := m.Batches[len(m.Batches)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Batches[len(m.Batches)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3246,7 +3246,7 @@ func (m *EntryPage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Entries = append(m.Entries, &Entry{})
-			if err := m.Entries[len(m.Entries)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Entries[len(m.Entries)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3641,7 +3641,7 @@ func (m *GetHistoryResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Entries = append(m.Entries, &Entry{})
-			if err := m.Entries[len(m.Entries)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Entries[len(m.Entries)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3820,7 +3820,7 @@ func (m *GetHolderRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Time == nil {
 				m.Time = &timestamppb1.Timestamp{}
 			}
-			if err := (*timestamppb.Timestamp)(m.Time).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := (*timestamppb.Timestamp)(m.Time).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4074,7 +4074,7 @@ func (m *Holder) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Entry == nil {
 				m.Entry = &Entry{}
 			}
-			if err := m.Entry.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Entry.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4448,7 +4448,7 @@ func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Document = dAtA[iNdEx:postIndex]
+			m.Document = dAtA[iNdEx:postIndex:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -514,7 +514,9 @@ type MultiplexResponse struct {
 	// The name of the node that answers.
 	Node string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
 	// The name of the company's leader; empty if none is known.
-	Leader        string `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader string `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	// The nodes that are much slower than the company's others now. Clients should use another.
+	SlowNodes     []string `protobuf:"bytes,5,rep,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,6 +577,13 @@ func (x *MultiplexResponse) GetLeader() string {
 		return x.Leader
 	}
 	return ""
+}
+
+func (x *MultiplexResponse) GetSlowNodes() []string {
+	if x != nil {
+		return x.SlowNodes
+	}
+	return nil
 }
 
 type Reply struct {
@@ -703,6 +712,7 @@ func (*Reply_Error) isReply_Response() {}
 type Error struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A gRPC status code. 14 (unavailable), 8 (resource exhausted) and 4 (deadline exceeded) can be retried.
+	// After 12 (unimplemented), a node of a later version may know the request's fields and contracts.
 	Code                uint32                `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
 	Message             string                `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	InvalidTransactions []*InvalidTransaction `protobuf:"bytes,3,rep,name=invalid_transactions,json=invalidTransactions,proto3" json:"invalid_transactions,omitempty"`
@@ -854,12 +864,14 @@ const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"get_record\x18\x03 \x01(\v2\x1b.nerova.v1.GetRecordRequestH\x00R\tgetRecord\x12E\n" +
 	"\rget_container\x18\x04 \x01(\v2\x1e.nerova.v1.GetContainerRequestH\x00R\fgetContainerB\t\n" +
-	"\arequest\"\x87\x01\n" +
+	"\arequest\"\xa6\x01\n" +
 	"\x11MultiplexResponse\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.nerova.v1.ReplyR\areplies\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\tR\bposition\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\tR\x06leader\"\xe5\x01\n" +
+	"\x06leader\x18\x04 \x01(\tR\x06leader\x12\x1d\n" +
+	"\n" +
+	"slow_nodes\x18\x05 \x03(\tR\tslowNodes\"\xe5\x01\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x06submit\x18\x02 \x01(\v2\x19.nerova.v1.SubmitResponseH\x00R\x06submit\x12+\n" +

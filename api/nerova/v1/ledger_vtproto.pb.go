@@ -509,6 +509,15 @@ func (m *MultiplexResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SlowNodes) > 0 {
+		for iNdEx := len(m.SlowNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SlowNodes[iNdEx])
+			copy(dAtA[i:], m.SlowNodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SlowNodes[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if len(m.Leader) > 0 {
 		i -= len(m.Leader)
 		copy(dAtA[i:], m.Leader)
@@ -1004,6 +1013,12 @@ func (m *MultiplexResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.SlowNodes) > 0 {
+		for _, s := range m.SlowNodes {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1215,7 +1230,7 @@ func (m *SubmitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Transactions = append(m.Transactions, &Transaction{})
-			if err := m.Transactions[len(m.Transactions)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Transactions[len(m.Transactions)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1374,7 +1389,7 @@ func (m *SubmitResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Results = append(m.Results, &Result{})
-			if err := m.Results[len(m.Results)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Results[len(m.Results)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1711,7 +1726,7 @@ func (m *GetStateRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Key = dAtA[iNdEx:postIndex]
+			m.Key = dAtA[iNdEx:postIndex:postIndex]
 			iNdEx = postIndex
 		case 14:
 			if wireType != 2 {
@@ -1849,7 +1864,7 @@ func (m *StateRow) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Value = dAtA[iNdEx:postIndex]
+			m.Value = dAtA[iNdEx:postIndex:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -1932,7 +1947,7 @@ func (m *MultiplexRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Calls = append(m.Calls, &Call{})
-			if err := m.Calls[len(m.Calls)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Calls[len(m.Calls)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2072,12 +2087,12 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Request.(*Call_Submit); ok {
-				if err := oneof.Submit.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Submit.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &SubmitRequest{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Request = &Call_Submit{Submit: v}
@@ -2113,12 +2128,12 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Request.(*Call_GetRecord); ok {
-				if err := oneof.GetRecord.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.GetRecord.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &GetRecordRequest{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Request = &Call_GetRecord{GetRecord: v}
@@ -2154,12 +2169,12 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Request.(*Call_GetContainer); ok {
-				if err := oneof.GetContainer.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.GetContainer.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &GetContainerRequest{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Request = &Call_GetContainer{GetContainer: v}
@@ -2246,7 +2261,7 @@ func (m *MultiplexResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Replies = append(m.Replies, &Reply{})
-			if err := m.Replies[len(m.Replies)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Replies[len(m.Replies)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2358,6 +2373,42 @@ func (m *MultiplexResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Leader = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowNodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.SlowNodes = append(m.SlowNodes, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2458,12 +2509,12 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Response.(*Reply_Submit); ok {
-				if err := oneof.Submit.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Submit.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &SubmitResponse{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Response = &Reply_Submit{Submit: v}
@@ -2499,12 +2550,12 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Response.(*Reply_Record); ok {
-				if err := oneof.Record.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Record.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &Record{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Response = &Reply_Record{Record: v}
@@ -2540,12 +2591,12 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Response.(*Reply_Container); ok {
-				if err := oneof.Container.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Container.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &Container{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Response = &Reply_Container{Container: v}
@@ -2581,12 +2632,12 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Response.(*Reply_Error); ok {
-				if err := oneof.Error.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Error.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &Error{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Response = &Reply_Error{Error: v}
@@ -2728,7 +2779,7 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.InvalidTransactions = append(m.InvalidTransactions, &InvalidTransaction{})
-			if err := m.InvalidTransactions[len(m.InvalidTransactions)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.InvalidTransactions[len(m.InvalidTransactions)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -1100,7 +1100,7 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Companies = append(m.Companies, &CompanyStatus{})
-			if err := m.Companies[len(m.Companies)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Companies[len(m.Companies)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1136,7 +1136,7 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Time == nil {
 				m.Time = &timestamppb1.Timestamp{}
 			}
-			if err := (*timestamppb.Timestamp)(m.Time).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := (*timestamppb.Timestamp)(m.Time).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1172,7 +1172,7 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.PrivateLatency == nil {
 				m.PrivateLatency = &Latency{}
 			}
-			if err := m.PrivateLatency.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.PrivateLatency.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1208,7 +1208,7 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.SharedLatency == nil {
 				m.SharedLatency = &Latency{}
 			}
-			if err := m.SharedLatency.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.SharedLatency.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1242,7 +1242,7 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Members = append(m.Members, &MemberStatus{})
-			if err := m.Members[len(m.Members)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Members[len(m.Members)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

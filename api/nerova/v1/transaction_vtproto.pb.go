@@ -1274,12 +1274,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Put); ok {
-				if err := oneof.Put.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Put.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &Put{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Put{Put: v}
@@ -1315,12 +1315,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Delete); ok {
-				if err := oneof.Delete.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Delete.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &Delete{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Delete{Delete: v}
@@ -1356,12 +1356,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Update); ok {
-				if err := oneof.Update.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Update.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &Update{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Update{Update: v}
@@ -1397,12 +1397,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Register); ok {
-				if err := oneof.Register.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Register.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &CustodyOperation{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Register{Register: v}
@@ -1438,12 +1438,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Handoff); ok {
-				if err := oneof.Handoff.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Handoff.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &CustodyOperation{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Handoff{Handoff: v}
@@ -1479,12 +1479,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Accept); ok {
-				if err := oneof.Accept.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Accept.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &CustodyOperation{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Accept{Accept: v}
@@ -1520,12 +1520,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Decline); ok {
-				if err := oneof.Decline.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Decline.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &CustodyOperation{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Decline{Decline: v}
@@ -1561,12 +1561,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Cancel); ok {
-				if err := oneof.Cancel.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Cancel.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &CustodyOperation{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Cancel{Cancel: v}
@@ -1602,12 +1602,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Agree); ok {
-				if err := oneof.Agree.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Agree.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &CustodyOperation{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Agree{Agree: v}
@@ -1643,12 +1643,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Revoke); ok {
-				if err := oneof.Revoke.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Revoke.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &CustodyOperation{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Revoke{Revoke: v}
@@ -1684,12 +1684,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Hold); ok {
-				if err := oneof.Hold.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Hold.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &CustodyOperation{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Hold{Hold: v}
@@ -1725,12 +1725,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Release); ok {
-				if err := oneof.Release.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Release.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &CustodyOperation{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Release{Release: v}
@@ -1766,12 +1766,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Remark); ok {
-				if err := oneof.Remark.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Remark.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &CustodyOperation{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Remark{Remark: v}
@@ -1807,12 +1807,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Movement); ok {
-				if err := oneof.Movement.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Movement.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &CustodyOperation{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Movement{Movement: v}
@@ -1848,12 +1848,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Correct); ok {
-				if err := oneof.Correct.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Correct.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &CustodyOperation{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Correct{Correct: v}
@@ -1889,12 +1889,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_ConfirmCorrection); ok {
-				if err := oneof.ConfirmCorrection.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.ConfirmCorrection.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &CustodyOperation{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_ConfirmCorrection{ConfirmCorrection: v}
@@ -1930,12 +1930,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_DeclineCorrection); ok {
-				if err := oneof.DeclineCorrection.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.DeclineCorrection.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &CustodyOperation{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_DeclineCorrection{DeclineCorrection: v}
@@ -1971,12 +1971,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Annul); ok {
-				if err := oneof.Annul.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Annul.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &CustodyOperation{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Annul{Annul: v}
@@ -2012,12 +2012,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Receive); ok {
-				if err := oneof.Receive.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Receive.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &CustodyOperation{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Receive{Receive: v}
@@ -2053,12 +2053,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Retract); ok {
-				if err := oneof.Retract.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Retract.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &CustodyOperation{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Retract{Retract: v}
@@ -2094,12 +2094,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Propose); ok {
-				if err := oneof.Propose.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Propose.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &GovernanceOperation{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Propose{Propose: v}
@@ -2135,12 +2135,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Approve); ok {
-				if err := oneof.Approve.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Approve.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &GovernanceOperation{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Approve{Approve: v}
@@ -2176,12 +2176,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Withdraw); ok {
-				if err := oneof.Withdraw.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Withdraw.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &GovernanceOperation{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Withdraw{Withdraw: v}
@@ -2217,12 +2217,12 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Transaction_Call); ok {
-				if err := oneof.Call.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := oneof.Call.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 			} else {
 				v := &ContractCall{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 					return err
 				}
 				m.Operation = &Transaction_Call{Call: v}
@@ -2344,7 +2344,7 @@ func (m *ContractCall) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Payload = dAtA[iNdEx:postIndex]
+			m.Payload = dAtA[iNdEx:postIndex:postIndex]
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
@@ -2667,7 +2667,7 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 			if m.Approvals == nil {
 				m.Approvals = &Approvals{}
 			}
-			if err := m.Approvals.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Approvals.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2700,7 +2700,7 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Output = dAtA[iNdEx:postIndex]
+			m.Output = dAtA[iNdEx:postIndex:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

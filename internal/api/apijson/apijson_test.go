@@ -100,3 +100,13 @@ func FuzzUnmarshal(f *testing.F) {
 		}
 	})
 }
+
+func TestNullLeavesAnOperationUnset(t *testing.T) {
+	for _, text := range []string{`{"handoff":{"to":"a"},"accept":null}`, `{"accept":null,"handoff":{"to":"a"}}`} {
+		transaction := &nerovav1.Transaction{}
+		require.NoError(t, Unmarshal([]byte(text), transaction))
+		require.Equal(t, "a", transaction.GetHandoff().GetTo())
+	}
+	err := Unmarshal([]byte(`{"handoff":{},"accept":{}}`), &nerovav1.Transaction{})
+	require.EqualError(t, err, "accept: cannot be combined with handoff")
+}

@@ -108,8 +108,6 @@ func readMessage(decoder *countingDecoder, message protoreflect.Message) error {
 			encodings[field.Number()] = encoding
 		case seen[field.Number()]:
 			err = errors.New("the field appears twice")
-		case field.ContainingOneof() != nil && message.WhichOneof(field.ContainingOneof()) != nil:
-			err = fmt.Errorf("cannot be combined with %s", message.WhichOneof(field.ContainingOneof()).Name())
 		default:
 			seen[field.Number()] = true
 			err = readField(decoder, message, field)
@@ -165,11 +163,15 @@ func readField(decoder *countingDecoder, message protoreflect.Message, field pro
 	default:
 		value, err = readValue(decoder, field, message.NewField(field))
 	}
-	if err == nil {
-		message.Set(field, value)
-	} else if !errors.Is(err, errNull) {
+	switch oneof := field.ContainingOneof(); {
+	case errors.Is(err, errNull):
+		return nil
+	case err != nil:
 		return err
+	case oneof != nil && message.WhichOneof(oneof) != nil:
+		return fmt.Errorf("cannot be combined with %s", message.WhichOneof(oneof).Name())
 	}
+	message.Set(field, value)
 	return nil
 }
 

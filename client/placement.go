@@ -1,0 +1,179 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+)
+
+// journal/client-placement.md has the measurements behind these values.
+const (
+	// A node is near if it accepts a connection within nearMargin of the first one, plus a quarter of that one's time.
+	nearMargin = 2 * time.Millisecond
+	// A Client leaves a leader after a random delay, so that an election causes no burst of handshakes. The
+	// delay is up to firstMoveDelay if the node led when the Client connected, and otherwise up to maxMoveDelay.
+	firstMoveDelay = 2 * time.Second
+	maxMoveDelay   = time.Minute
+	// slowMoveDelay is the longest delay before a Client leaves a slow node.
+	slowMoveDelay = time.Second
+	// leaderlessMoveDelay is the longest delay before a Client leaves a node that has no leader. Half of it
+	// covers an election.
+	leaderlessMoveDelay = 600 * time.Millisecond
+	// heavyTransactionCount answered transactions end the delay: few clients are so busy, and each loads its node.
+	heavyTransactionCount = 10_000
+)
+
+// nodeCondition is the reason, if any, to leave the present node.
+type nodeCondition int
+
+const (
+	conditionSuitable nodeCondition = iota
+	conditionLeader
+	// conditionFollower applies under Options.PreferLeader.
+	conditionFollower
+	conditionDistant
+	conditionSlow
+	conditionLeaderless
+)
+
+// placement is the state of a connection's plan to move to a better node.
+type placement struct {
+	condition nodeCondition
+	// isDistant reports that a nearer node accepted connections, but did not serve.
+	isDistant bool
+	// moveDelay doubles after each attempt, and moveTime is that of the next.
+	moveDelay        time.Duration
+	moveTime         time.Time
+	attemptCount     int
+	transactionCount int
+}
+
+func (c *Client) assessNode(frame *nerovav1.MultiplexResponse, isDistant bool) nodeCondition {
+	switch isLeader := frame.Leader == frame.Node; {
+	case frame.Leader == "":
+		return conditionLeaderless
+	case c.options.DisableLeaderPreference, c.options.PreferLeader && isLeader:
+		return conditionSuitable
+	case c.options.PreferLeader:
+		return conditionFollower
+	case slices.Contains(frame.SlowNodes, frame.Node):
+		return conditionSlow
+	case isDistant:
+		return conditionDistant
+	case isLeader:
+		return conditionLeader
+	}
+	return conditionSuitable
+}
+
+func (p *placement) setCondition(condition nodeCondition, isFirstReply bool) {
+	*p = placement{condition: condition, isDistant: p.isDistant}
+	switch {
+	case condition == conditionLeaderless && isFirstReply, condition == conditionFollower:
+		p.scheduleMove(minRetryBackoff)
+	case condition == conditionLeaderless:
+		p.scheduleMove(leaderlessMoveDelay)
+	case condition == conditionSlow:
+		p.scheduleMove(slowMoveDelay)
+	case isFirstReply:
+		p.scheduleMove(firstMoveDelay)
+	default:
+		p.scheduleMove(maxMoveDelay)
+	}
+}
+
+func (p *placement) scheduleMove(delay time.Duration) {
+	p.moveDelay = min(delay, maxMoveDelay)
+	if p.condition == conditionLeaderless {
+		p.moveDelay = min(delay, firstMoveDelay)
+	}
+	p.moveTime = time.Now().Add(addJitter(p.moveDelay))
+}
+
+func (p *placement) isMoveDue() bool {
+	return p.condition != conditionSuitable &&
+		(p.attemptCount == 0 && p.transactionCount >= heavyTransactionCount || time.Now().After(p.moveTime))
+}
+
+// considerMoveLocked starts the search for a better node than that of frame, once it is due.
+func (c *Client) considerMoveLocked(current *connection, frame *nerovav1.MultiplexResponse) {
+	plan := &current.placement
+	condition := c.assessNode(frame, plan.isDistant)
+	if condition != plan.condition {
+		plan.setCondition(condition, frame == current.firstReply)
+	}
+	if c.search != nil || !plan.isMoveDue() {
+		return
+	}
+	plan.attemptCount++
+	plan.scheduleMove(2 * plan.moveDelay)
+	candidates := slices.DeleteFunc(c.listNodeIndexes(current.nodeIndex+1), func(index int) bool {
+		name := c.profile.Nodes[index].Name
+		expected := &nerovav1.MultiplexResponse{Node: name, Leader: frame.Leader, SlowNodes: frame.SlowNodes}
+		return index == current.nodeIndex || frame.Leader != "" && c.assessNode(expected, false) >= condition
+	})
+	c.startSearchLocked(&search{
+		nodeIndexes: candidates, isOrdered: c.isProfileOrdered(), needsNearNode: condition <= conditionDistant,
+		isAcceptable: func(firstReply *nerovav1.MultiplexResponse) bool { return c.assessNode(firstReply, false) < condition },
+	})
+}
+
+// isProfileOrdered reports whether the Client tries nodes in the order of its profile.
+func (c *Client) isProfileOrdered() bool {
+	return c.options.DisableLeaderPreference || c.options.PreferLeader || len(c.profile.Nodes) == 1
+}
+
+// rankNodes returns the nodes that the search dials, in random order but with the nearCount near ones first.
+func (s *search) rankNodes(ctx context.Context) (indexes []int, nearCount int) {
+	if s.isOrdered || len(s.nodeIndexes) == 0 {
+		return s.nodeIndexes, len(s.nodeIndexes)
+	}
+	isNear := findNearNodes(ctx, s.profile.Nodes, new(net.Dialer).DialContext)
+	var distant []int
+	for _, offset := range rand.Perm(len(s.nodeIndexes)) {
+		if index := s.nodeIndexes[offset]; isNear[index] {
+			indexes = append(indexes, index)
+		} else if !s.needsNearNode {
+			distant = append(distant, index)
+		}
+	}
+	return append(indexes, distant...), len(indexes)
+}
+
+// findNearNodes opens a TCP connection to each node, which costs far less than a TLS handshake. All are near if
+// none accepts within dialStagger.
+func findNearNodes(
+	ctx context.Context, nodes []Node, dial func(ctx context.Context, network, address string) (net.Conn, error),
+) (isNear []bool) {
+	ctx, cancel := context.WithTimeout(ctx, dialStagger)
+	defer cancel()
+	accepted, startTime := make(chan int, len(nodes)), time.Now()
+	for index, node := range nodes {
+		go func() {
+			if socket, err := dial(ctx, "tcp", node.GRPCAddress); err == nil {
+				accepted <- index
+				_ = socket.Close() // Nothing was written.
+			}
+		}()
+	}
+	isNear = make([]bool, len(nodes))
+	for count := range nodes {
+		select {
+		case index := <-accepted:
+			isNear[index] = true
+		case <-ctx.Done():
+			if count == 0 {
+				return slices.Repeat([]bool{true}, len(nodes))
+			}
+			return isNear
+		}
+		if count == 0 {
+			time.AfterFunc(nearMargin+time.Since(startTime)/4, cancel)
+		}
+	}
+	return isNear
+}
