@@ -7,13 +7,17 @@ import (
 
 const formatVersion = 1
 
+// SnapshotChunkBytes is the length of each chunk of a snapshot but the last.
+const SnapshotChunkBytes = 1 << 20
+
 // Kind says which part of the shared state a Claim covers.
 type Kind uint8
 
 const (
 	// KindTable covers the container table: Digest is the root of its page tree, and Count its number of rows.
 	KindTable Kind = 1
-	// KindSnapshot covers all shared state: Digest is the SHA-256 of its snapshot, and Count that snapshot's bytes.
+	// KindSnapshot covers all shared state: Count is the length of its snapshot in bytes, and Digest the SHA-256
+	// of the concatenated SHA-256 digests of that snapshot's chunks of SnapshotChunkBytes.
 	KindSnapshot Kind = 2
 )
 

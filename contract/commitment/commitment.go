@@ -57,12 +57,9 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	}
 	certified, err := GetCertified(ctx.State, claim.Kind)
 	contract.FailOnCorruptState(err)
-	if certified.Claim == claim {
-		return contract.Outcome{}
-	}
 	key := encodeTallyKey(claim.Kind, claim.Size)
 	row, found := ctx.State.Get(key)
-	if !found || claim.Size <= certified.Size {
+	if !found {
 		return contract.Reject(CodeUnknownPoint, "no state commitment is open at size %d", claim.Size)
 	}
 	votes, err := decodeVotes(row)
@@ -72,8 +69,8 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 		return contract.Reject(CodeAlreadyClaimed, "%s has a claim for size %d already", ctx.Origin, claim.Size)
 	}
 	votes = append(votes, own)
-	if countVotes(votes, own.claimHash, ctx.Config) < ctx.Config.GetQuorum() {
-		ctx.State.Put(key, encodeVotes(votes))
+	ctx.State.Put(key, encodeVotes(votes))
+	if claim.Size <= certified.Size || countVotes(votes, own.claimHash, ctx.Config) < ctx.Config.GetQuorum() {
 		return contract.Outcome{}
 	}
 	ctx.State.Put([]byte{certifiedPrefix, byte(claim.Kind)}, append(codec.AppendUint(nil, ctx.Index), payload...))
@@ -99,15 +96,34 @@ func GetCertified(state contract.Reader, kind Kind) (Certified, error) {
 	return Certified{claim, index}, err
 }
 
-// IsClaimNeeded reports whether point is open, and has no claim of member yet.
-func IsClaimNeeded(state contract.Reader, point Point, member consortium.MemberID) (bool, error) {
-	certified, err := GetCertified(state, point.Kind)
-	row, found := state.Get(encodeTallyKey(point.Kind, point.Size))
-	if err != nil || !found || point.Size <= certified.Size {
-		return false, err
+// Standing is the relation between a claim and the one that a member has submitted for the same point.
+type Standing uint8
+
+const (
+	// StandingClosed means that the point accepts no claims, and that its claims are forgotten.
+	StandingClosed Standing = iota
+	// StandingMissing means that the member has submitted none.
+	StandingMissing
+	// StandingEqual means that the member has submitted the same claim.
+	StandingEqual
+	// StandingDifferent means that the member has submitted another claim.
+	StandingDifferent
+)
+
+// GetStanding compares claim with the claim of member.
+func GetStanding(state contract.Reader, claim Claim, member consortium.MemberID) (Standing, error) {
+	row, found := state.Get(encodeTallyKey(claim.Kind, claim.Size))
+	if !found {
+		return StandingClosed, nil
 	}
-	votes, err := decodeVotes(row)
-	return !hasVoted(votes, member), err
+	switch votes, err := decodeVotes(row); {
+	case !hasVoted(votes, member):
+		return StandingMissing, err
+	case slices.Contains(votes, vote{member, sha256.Sum256(claim.Encode())}):
+		return StandingEqual, err
+	default:
+		return StandingDifferent, err
+	}
 }
 
 type vote struct {
