@@ -81,7 +81,7 @@ func (s *settings) fetchBackup(ctx context.Context, directory string, previous B
 	if err != nil {
 		return catchup.Progress{}, err
 	}
-	mesh := transport.NewMesh(transport.Options{Credentials: credentials, Logger: s.logger})
+	mesh := transport.NewMesh(s.getTransportOptions(credentials))
 	mesh.SetPeers(s.config.GetPeerAddresses())
 	target := catchup.Target{MustBeCurrent: true, MustVerifyLocal: true, CheckManifest: func(manifest *storage.Manifest) error {
 		if size := manifest.Marks[storage.PrivateChain].GetSize(); size < previous.PrivateSize {

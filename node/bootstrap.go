@@ -32,6 +32,8 @@ const (
 // that is in use. The node can be started, and then copies its peers.
 var ErrCompanyRunning = errors.New("the company is running already")
 
+var errFounderRefused = errors.New("nothing was created, because the founding nodes differ")
+
 // BootstrapOptions configure Bootstrap.
 type BootstrapOptions struct {
 	ConfigFile string
@@ -77,7 +79,7 @@ func (s *settings) checkPeersAreNew(ctx context.Context, options BootstrapOption
 	if err != nil {
 		return err
 	}
-	meshOptions := transport.Options{Credentials: credentials, Logger: s.logger}
+	meshOptions := s.getTransportOptions(credentials)
 	if !options.AssumeNew {
 		if meshOptions.Listener, err = s.openListener(ctx, "company", s.config.Listen.Company); err != nil {
 			return err
@@ -98,6 +100,9 @@ func (s *settings) checkPeersAreNew(ctx context.Context, options BootstrapOption
 				if errors.Is(err, ErrCompanyRunning) {
 					cancel(err)
 				}
+				if refusal := survey.dialer.GetRefusal(peer); refusal != nil {
+					cancel(fmt.Errorf("%w: %w", errFounderRefused, refusal))
+				}
 				if err == nil || ctx.Err() != nil || options.AssumeNew {
 					return
 				}
@@ -109,7 +114,7 @@ func (s *settings) checkPeersAreNew(ctx context.Context, options BootstrapOption
 		})
 	}
 	queries.Wait()
-	if err := context.Cause(ctx); err == nil || errors.Is(err, ErrCompanyRunning) {
+	if err := context.Cause(ctx); err == nil || errors.Is(err, ErrCompanyRunning) || errors.Is(err, errFounderRefused) {
 		return err
 	}
 	return fmt.Errorf("nothing was created, because the company may exist on nodes that did not answer (%s): %w",

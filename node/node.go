@@ -107,8 +107,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	if err := n.open(); err != nil {
 		return err
 	}
-	n.group.Go(func() error { return n.mesh.Run(n.ctx) })
-	n.group.Go(func() error { return n.link.Run(n.ctx) })
+	n.startNetwork()
 	n.group.Go(func() error { return n.log.Run(n.ctx) })
 	n.startMaintenance()
 	n.group.Go(func() error { return n.server.Serve(n.ctx, n.listeners.clientGRPC, n.listeners.clientHTTP) })
@@ -140,12 +139,7 @@ func (n *node) open() error {
 	if _, err := n.config.LoadSigningKeys(); err != nil {
 		return err
 	}
-	transportOptions := transport.Options{Listener: n.listeners.company, Credentials: credentials, Logger: n.logger}
-	transportOptions.Faults = n.faults
-	n.mesh = transport.NewMesh(transportOptions)
-	transportOptions.Listener = n.listeners.consortium
-	n.link = transport.NewLink(transportOptions)
-
+	n.openNetwork(credentials)
 	if err := n.openLedger(); err != nil {
 		return err
 	}

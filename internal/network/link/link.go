@@ -43,12 +43,14 @@ func (s ClassStatus) GetUnacknowledgedBytes() int { return s.QueuedBytes + s.InF
 // Status describes the link to one company. It is the zero value while there is no session.
 type Status struct {
 	ConnectionCount int
+	// CongestionControl is the TCP algorithm of the connections, where the system reports it.
+	CongestionControl string
 	// RoundTrip is the recent time of a nonce echo on the control connections, and MinRoundTrip the time without
-	// queues. Both are 0 until the first echo. A peer can raise them, but not lower them.
+	// queues. A peer can raise them, but not lower them.
 	RoundTrip, MinRoundTrip time.Duration
 	// DeliveryRate is the recent rate of acknowledged bytes per second.
 	DeliveryRate float64
-	// IsSaturated reports that the link's bandwidth limits the sender.
+	// IsSaturated reports that the link delivers, but a control or payload message has waited for over a second.
 	IsSaturated bool
 	Classes     [ClassCount]ClassStatus
 }

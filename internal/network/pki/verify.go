@@ -70,6 +70,11 @@ func (a *TrustAnchors) VerifyCertificate(certificate *x509.Certificate) error {
 	return err
 }
 
+// GetIssueTime returns when certificate was issued, in whole seconds on its issuer's clock.
+func GetIssueTime(certificate *x509.Certificate) time.Time {
+	return certificate.NotBefore.Add(clockSkewAllowance)
+}
+
 // GetIdentity returns the node that certificate claims to name. The claim holds only after VerifyCertificate has
 // succeeded with the trust anchors of the claimed company.
 func GetIdentity(certificate *x509.Certificate) (Identity, error) {

@@ -6,9 +6,12 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
@@ -20,10 +23,13 @@ const (
 	// waking the writer goroutine (journal/transport.md). Larger messages are encrypted in parallel for each peer.
 	maxInlineBytes = 32 << 10
 	// queuedFrameOverheadBytes is charged for each queued message, so that empty messages are bounded too.
-	queuedFrameOverheadBytes = 64
-	// replacedLingerTime keeps a duplicate connection open until the peer has registered the surviving one. Otherwise
-	// the peer could report a disconnect, which starts an election or a view change.
-	replacedLingerTime = 200 * time.Millisecond
+	queuedFrameOverheadBytes = 96
+
+	pingFrame   = "\x01"
+	pongFrame   = "\x02"
+	pingTimeout = time.Second
+	// maxControlFrameRate limits the keepalives, pings and pongs that one connection reads in a second.
+	maxControlFrameRate = 100
 )
 
 var (
@@ -34,18 +40,26 @@ var (
 
 // connection is an authenticated connection whose hellos have been exchanged.
 type connection struct {
+	endpoint    *endpoint
 	socket      *socket
 	tls         *tls.Conn
 	peer        pki.Identity
 	certificate *x509.Certificate
 	peerHello   hello
 	isDialer    bool
-	faults      Faults
+	// dialNumber is from the dialer's hello, so both ends have the same.
+	dialNumber uint64
+	// peerStartTime is when the peer's Mesh or Link was created, on this node's monotonic clock.
+	peerStartTime time.Time
+	// session is set on the first connection of a link, and sessionIndex on each of its connections.
+	session      *linkSession
+	sessionIndex int
 
 	// The remaining fields are set by start, for message connections only.
 	ctx        context.Context
 	close      context.CancelCauseFunc
 	wakeWriter chan struct{}
+	pongs      chan struct{}
 	hasDropped atomic.Bool
 
 	mutex      sync.Mutex
@@ -60,32 +74,45 @@ type connection struct {
 }
 
 type queuedFrame struct {
-	channel Channel
-	payload []byte
-	dueTime time.Time // zero unless a delay is injected
+	channel         Channel
+	prefix, payload []byte
+	dueTime         time.Time // zero unless a fault is injected
 }
 
-// start prepares the connection for messages. It is closed when ctx ends or close is called.
-func (c *connection) start(ctx context.Context) error {
+func (f *queuedFrame) getCost() int { return len(f.prefix) + len(f.payload) + queuedFrameOverheadBytes }
+
+func (c *connection) getProtocol() string { return c.tls.ConnectionState().NegotiatedProtocol }
+
+// start prepares the connection for messages. It is closed when ctx ends, when close is called, or when nothing
+// arrives for timeout.
+func (c *connection) start(ctx context.Context, timeout time.Duration) {
 	c.ctx, c.close = context.WithCancelCause(ctx)
+	closeSocket := func() { _ = c.socket.Close() }
 	context.AfterFunc(c.ctx, func() {
-		if errors.Is(context.Cause(c.ctx), errReplaced) {
-			_ = c.socket.CloseRead() // ends runReader
-			time.Sleep(replacedLingerTime)
+		if !errors.Is(context.Cause(c.ctx), errRedundant) {
+			closeSocket()
+			return
 		}
-		_ = c.socket.Close()
+		// The peer must not see this connection end before it has the surviving one, or it would report a disconnect,
+		// which starts an election or a view change. Its handshake takes handshakeTimeout at most.
+		c.socket.closeRead()
+		time.AfterFunc(handshakeTimeout, closeSocket)
 	})
 	c.wakeWriter = make(chan struct{}, 1)
+	c.pongs = make(chan struct{}, 1)
 	c.plaintext = bufio.NewWriterSize(c.tls, tlsRecordBytes)
-	return c.socket.enableBuffering()
+	c.socket.enableBuffering(timeout)
 }
 
-// send writes or queues a message without blocking. It returns false if the message does not fit in the queue.
-func (c *connection) send(channel Channel, payload []byte) bool {
+// send writes or queues a message, which is prefix followed by payload, without blocking. It keeps payload but not
+// prefix. It returns false if the message does not fit in the queue.
+func (c *connection) send(channel Channel, prefix, payload []byte) bool {
 	frame := queuedFrame{channel: channel, payload: payload}
-	if condition := getCondition(c.faults, c.peer); channel != controlChannel && c.shouldDrop(condition.DropsSend) {
+	condition := c.getCondition()
+	if channel != controlChannel && c.shouldDrop(condition.DropsSend) {
 		return true
-	} else if condition.Delay > 0 {
+	}
+	if condition.Delay > 0 || condition.BytesPerSecond > 0 {
 		frame.dueTime = time.Now().Add(condition.Delay)
 	}
 	c.mutex.Lock()
@@ -96,36 +123,22 @@ func (c *connection) send(channel Channel, payload []byte) bool {
 	c.hasSent = true
 	if !c.isWriterBusy && len(payload) <= maxInlineBytes && frame.dueTime.IsZero() {
 		// bufio.Writer keeps an error, so the writer goroutine reports it.
-		_, _ = c.plaintext.Write(appendFrameHeader(c.header[:0], channel, len(payload)))
+		_, _ = c.plaintext.Write(appendFrameHeader(c.header[:0], channel, len(prefix)+len(payload)))
+		_, _ = c.plaintext.Write(prefix)
 		_, _ = c.plaintext.Write(payload)
 		if c.plaintext.Flush() == nil && c.socket.tryFlush() {
 			return true
 		}
 	} else {
+		frame.prefix = slices.Clone(prefix)
 		c.queue = append(c.queue, frame)
-		c.queueBytes += len(payload) + queuedFrameOverheadBytes
+		c.queueBytes += frame.getCost()
 	}
 	if !c.isWriterBusy {
 		c.isWriterBusy = true
 		c.wakeWriter <- struct{}{}
 	}
 	return true
-}
-
-// shouldDrop records an injected drop. It closes the connection if an earlier message was dropped and the fault has
-// ended, because the layers above assume that a connection has no gaps.
-func (c *connection) shouldDrop(isDropped bool) bool {
-	if isDropped {
-		c.hasDropped.Store(true)
-		return true
-	}
-	if c.hasDropped.Load() {
-		if condition := getCondition(c.faults, c.peer); !condition.DropsSend && !condition.DropsReceive {
-			c.close(errFaultEnded)
-			return true
-		}
-	}
-	return false
 }
 
 // runWriter writes queued frames and keepalives until the connection closes.
@@ -152,8 +165,8 @@ func (c *connection) sendKeepalive() {
 	isIdle := !c.hasSent
 	c.hasSent = false
 	c.mutex.Unlock()
-	if !c.shouldDrop(false) && isIdle && !getCondition(c.faults, c.peer).isPartitioned() {
-		c.send(controlChannel, nil)
+	if !c.shouldDrop(false) && isIdle && !c.getCondition().isPartitioned() {
+		c.send(controlChannel, nil, nil)
 	}
 }
 
@@ -165,7 +178,7 @@ func (c *connection) drainQueue() error {
 			if err := c.writeFrame(frame); err != nil {
 				return err
 			}
-			writtenBytes += len(frame.payload) + queuedFrameOverheadBytes
+			writtenBytes += frame.getCost()
 		}
 		if err := c.flush(); err != nil {
 			return err
@@ -191,19 +204,37 @@ func (c *connection) writeFrame(frame queuedFrame) error {
 			return context.Cause(c.ctx)
 		}
 	}
-	if _, err := c.plaintext.Write(appendFrameHeader(c.header[:0], frame.channel, len(frame.payload))); err != nil {
-		return err
-	}
-	c.unflushedBytes += frameHeaderBytes
-	for payload := frame.payload; ; {
-		count, err := c.plaintext.Write(payload[:min(len(payload), socketFlushBytes)])
-		if c.unflushedBytes += count; err == nil && c.unflushedBytes >= socketFlushBytes {
-			err = c.flush()
-		}
-		if payload = payload[count:]; err != nil || len(payload) == 0 {
+	header := appendFrameHeader(c.header[:0], frame.channel, len(frame.prefix)+len(frame.payload))
+	for _, data := range [...][]byte{header, frame.prefix, frame.payload} {
+		if err := c.writeData(data); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+func (c *connection) writeData(data []byte) error {
+	flushBytes := socketFlushBytes
+	if c.getCondition().BytesPerSecond > 0 {
+		flushBytes = shapedWriteBytes / 4
+	}
+	for len(data) > 0 {
+		count, err := c.waitForBandwidth(c.ctx, min(len(data), socketFlushBytes))
+		if err != nil {
+			return err
+		}
+		if _, err := c.plaintext.Write(data[:count]); err != nil {
+			return err
+		}
+		c.unflushedBytes += count
+		data = data[count:]
+		if c.unflushedBytes >= flushBytes || len(data) > 0 {
+			if err := c.flush(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (c *connection) flush() error {
@@ -214,15 +245,48 @@ func (c *connection) flush() error {
 	return c.socket.flush()
 }
 
-// runReader passes messages to handle until the connection closes.
-func (c *connection) runReader(handle func(Channel, []byte)) {
-	reader := &frameReader{source: c.tls, maxBytes: MaxMessageBytes}
+// runReader passes messages of up to maxBytes to handle until the connection closes.
+func (c *connection) runReader(maxBytes int, handle func(Channel, []byte)) {
+	reader := &frameReader{source: c.tls, maxBytes: maxBytes}
+	controlLimit := rate.NewLimiter(maxControlFrameRate, maxControlFrameRate)
 	for c.ctx.Err() == nil {
 		channel, payload, err := reader.readFrame()
-		if err != nil {
+		switch {
+		case err != nil:
 			c.close(err)
-		} else if channel != controlChannel && !c.shouldDrop(getCondition(c.faults, c.peer).DropsReceive) {
+		case channel == controlChannel:
+			_ = controlLimit.Wait(c.ctx) // It fails only when the connection is closed.
+			c.handleControlFrame(payload)
+		case !c.shouldDrop(c.getCondition().DropsReceive):
 			handle(channel, payload)
 		}
 	}
+}
+
+func (c *connection) handleControlFrame(payload []byte) {
+	switch string(payload) {
+	case pingFrame:
+		c.send(controlChannel, nil, []byte(pongFrame))
+	case pongFrame:
+		select {
+		case c.pongs <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// isPeerResponsive reports whether the peer answers a ping within pingTimeout.
+func (c *connection) isPeerResponsive() bool {
+	select {
+	case <-c.pongs: // the late answer to an earlier ping
+	default:
+	}
+	c.send(controlChannel, nil, []byte(pingFrame))
+	select {
+	case <-c.pongs:
+		return true
+	case <-c.ctx.Done():
+	case <-time.After(pingTimeout):
+	}
+	return false
 }

@@ -2,143 +2,102 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
+	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
-// Options configures a Mesh or a Link.
+// Options configures a Mesh or a Link. Its functions may be nil, and are called concurrently.
 type Options struct {
 	// Listener is a bound TCP listener. Run closes it.
 	Listener    net.Listener
 	Credentials *pki.Credentials
+	Consortium  consortium.ID
+	// Secret is required for a Mesh. A Link does not keep it.
+	Secret *ledger.Secret
+	// GetGeneration returns the company's generation, or 0 while it is unknown.
+	GetGeneration func() uint64
+	// Versions are announced to each peer, beside the version of the protocol.
+	Versions identity.Versions
+	// CheckRevocation returns an error if a Mesh must refuse the certificate that node got at issueTime. isStream is
+	// set if that node asks for a stream.
+	CheckRevocation func(node string, issueTime time.Time, isStream bool) error
+	// ListSigningKeys returns the keys with which the agent behind a Link may sign.
+	ListSigningKeys func() []ed25519.PublicKey
+	// CongestionControl names the TCP algorithm of a Link. If it is empty, long links use BBR where the kernel allows it.
+	CongestionControl string
+	// Dial replaces net.Dialer.DialContext.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Faults is nil unless fault injection is enabled.
 	Faults Faults
 	Logger *slog.Logger
 }
 
-var errPartitioned = errors.New("an injected partition blocks the peer")
-
 // endpoint performs the handshakes of a Mesh or a Link.
 type endpoint struct {
 	Options
-	// protocol is the ALPN name, which makes a connection to the wrong listener fail.
-	protocol string
-	// getTrustAnchors returns nil for a company that is not accepted.
-	getTrustAnchors func(company string) *pki.TrustAnchors
-	rejectionLog    rate.Sometimes
+	endpointRole
+	identity       identity.Identity
+	startTime      time.Time
+	rejectionLog   rate.Sometimes
+	streamHandlers map[string]func(peer string, stream net.Conn)
+	// bandwidthLimiters maps a pki.Identity to the *rate.Limiter of an injected fault.
+	bandwidthLimiters sync.Map
 
 	mutex                 sync.Mutex
 	handshakeCount        int
 	handshakeCountsByHost map[string]int
+	refusals              map[string]refusal
+	streamCounts          map[streamKey]int
 }
 
-func newEndpoint(options Options, protocol string, getTrustAnchors func(string) *pki.TrustAnchors) *endpoint {
+// endpointRole holds what differs between a Mesh and a Link.
+type endpointRole struct {
+	protocol, legacyProtocol string
+	// getTrustAnchors returns nil for a company that is not accepted.
+	getTrustAnchors func(company string) *pki.TrustAnchors
+	// getPeerName maps a node to the peer that it is or speaks for.
+	getPeerName func(pki.Identity) string
+}
+
+func newEndpoint(options Options, own identity.Identity, role endpointRole) *endpoint {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	options.Logger = options.Logger.With("transport", protocol)
+	options.Logger = options.Logger.With("transport", role.protocol)
+	if options.Dial == nil {
+		options.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
+	}
+	versions := identity.Versions{protocolName: protocolVersions}
+	maps.Copy(versions, options.Versions)
+	options.Versions = versions
 	return &endpoint{
-		Options:               options,
-		protocol:              protocol,
-		getTrustAnchors:       getTrustAnchors,
+		Options: options, endpointRole: role, identity: own, startTime: time.Now(),
 		rejectionLog:          rate.Sometimes{Interval: 10 * time.Second},
 		handshakeCountsByHost: map[string]int{},
+		refusals:              map[string]refusal{},
+		streamHandlers:        map[string]func(string, net.Conn){},
+		streamCounts:          map[streamKey]int{},
 	}
 }
 
-// verifyPeer authenticates certificate against the CAs of the company that it names.
-func (e *endpoint) verifyPeer(certificate *x509.Certificate) (pki.Identity, error) {
-	peer, err := pki.GetIdentity(certificate)
-	if err != nil {
-		return peer, err
-	}
-	anchors := e.getTrustAnchors(peer.Company)
-	if anchors == nil {
-		return peer, fmt.Errorf("company %q is not accepted on this listener", peer.Company)
-	}
-	if err := anchors.VerifyCertificate(certificate); err != nil {
-		return peer, fmt.Errorf("node %q of company %q: %w", peer.Node, peer.Company, err)
-	}
-	return peer, nil
-}
+func (e *endpoint) getOwnName() string { return e.getPeerName(e.Credentials.GetIdentity()) }
 
-// newTLSConfig returns a configuration that stores the verified peer in c.
-func (e *endpoint) newTLSConfig(c *connection) *tls.Config {
-	return &tls.Config{
-		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{e.protocol},
-		Certificates:                []tls.Certificate{*e.Credentials.GetCertificate()},
-		ClientAuth:                  tls.RequireAnyClientCert,
-		SessionTicketsDisabled:      true,
-		DynamicRecordSizingDisabled: true,
-		InsecureSkipVerify:          true, // VerifyConnection checks the node identity instead of a host name.
-		VerifyConnection: func(state tls.ConnectionState) (err error) {
-			c.certificate = state.PeerCertificates[0]
-			if c.peer, err = e.verifyPeer(c.certificate); err != nil {
-				e.rejectionLog.Do(func() {
-					e.Logger.Warn("peer certificate rejected", "address", c.socket.RemoteAddr().String(), "error", err)
-				})
-				return err
-			}
-			if getCondition(e.Faults, c.peer).isPartitioned() {
-				return errPartitioned
-			}
-			return nil
-		},
-	}
-}
-
-// runHandshake runs TLS and exchanges hellos. It closes the socket if it fails or ctx ends first.
-func (e *endpoint) runHandshake(ctx context.Context, tcp net.Conn, isDialer bool, own hello) (*connection, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	keepOpen := context.AfterFunc(ctx, func() { _ = tcp.Close() })
-
-	c := &connection{socket: &socket{TCPConn: tcp.(*net.TCPConn)}, isDialer: isDialer, faults: e.Faults}
-	var err error
-	if isDialer {
-		c.tls = tls.Client(c.socket, e.newTLSConfig(c))
-		if err = writeHello(c.tls, own); err == nil {
-			c.peerHello, err = readHello(c.tls)
-		}
-	} else {
-		c.tls = tls.Server(c.socket, e.newTLSConfig(c))
-		if c.peerHello, err = readHello(c.tls); err == nil {
-			err = writeHello(c.tls, own)
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	if !keepOpen() {
-		return nil, ctx.Err()
-	}
-	return c, nil
-}
-
-func (e *endpoint) dial(ctx context.Context, address string, own hello) (*connection, error) {
-	dialer := net.Dialer{Timeout: handshakeTimeout, KeepAlive: -1}
-	tcp, err := dialer.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return e.runHandshake(ctx, tcp, true, own)
-}
-
-// runListener accepts connections until ctx ends. It completes each handshake for the pool that getPool returns, and
-// passes the result to serve on a goroutine of its own. While getPool returns nil, it refuses connections before TLS.
-func (e *endpoint) runListener(ctx context.Context, getPool func() *pool, serve func(*pool, *connection)) error {
+// runListener accepts connections until ctx ends. getAcceptor returns nil for an ALPN name that is not served now.
+func (e *endpoint) runListener(ctx context.Context, getAcceptor func(protocol string) *acceptor) error {
 	defer context.AfterFunc(ctx, func() { _ = e.Listener.Close() })()
 	for {
 		tcp, err := e.Listener.Accept()
@@ -157,25 +116,34 @@ func (e *endpoint) runListener(ctx context.Context, getPool func() *pool, serve 
 			continue
 		}
 		host, _, _ := net.SplitHostPort(tcp.RemoteAddr().String())
-		peers := getPool()
-		if peers == nil || !e.beginHandshake(host) {
+		if !e.beginHandshake(host) {
 			_ = tcp.Close()
 			continue
 		}
 		go func() {
-			c, err := e.runHandshake(peers.ctx, tcp, false, peers.hello)
+			c := &connection{endpoint: e, socket: newSocket(tcp)}
+			chosen := e.accept(ctx, c, getAcceptor)
 			e.endHandshake(host)
-			if err == nil {
-				serve(peers, c)
+			if chosen != nil {
+				chosen.serve(c)
 			}
 		}()
 	}
 }
 
+// getHandshakeLimit keeps the unauthenticated connections of one listener to an eighth of the file descriptors.
+var getHandshakeLimit = sync.OnceValue(func() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return maxHandshakeCount
+	}
+	return int(min(limit.Cur/8, maxHandshakeCount))
+})
+
 func (e *endpoint) beginHandshake(host string) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.handshakeCount >= maxHandshakeCount || e.handshakeCountsByHost[host] >= maxHandshakeCountPerHost {
+	if e.handshakeCount >= getHandshakeLimit() || e.handshakeCountsByHost[host] >= maxHandshakeCountPerHost {
 		return false
 	}
 	e.handshakeCount++

@@ -5,15 +5,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
-
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 const (
-	wireVersion      = 1
 	frameHeaderBytes = 5
 	controlChannel   = 255
-	maxHelloBytes    = 256
 	// maxPreallocationBytes is the most that is allocated for a payload before its bytes arrive.
 	maxPreallocationBytes = 4 << 20
 )
@@ -51,33 +47,4 @@ func (r *frameReader) readFrame() (Channel, []byte, error) {
 		nextLength := min(length, 4*offset)
 		payload = slices.Grow(payload, nextLength-offset)[:nextLength]
 	}
-}
-
-// hello opens a connection.
-type hello struct {
-	// term is the sender's leadership term on a Link, and 0 on a Mesh.
-	term uint64
-	// session is random for each Mesh and each Link activation.
-	session uint64
-	// service names a Mesh stream, and is empty on a message connection.
-	service string
-}
-
-func writeHello(destination io.Writer, message hello) error {
-	payload := binary.AppendUvarint([]byte{wireVersion}, message.term)
-	payload = binary.AppendUvarint(payload, message.session)
-	payload = codec.AppendString(payload, message.service)
-	_, err := destination.Write(append(appendFrameHeader(nil, controlChannel, len(payload)), payload...))
-	return err
-}
-
-func readHello(source io.Reader) (hello, error) {
-	_, payload, err := (&frameReader{source: source, maxBytes: maxHelloBytes}).readFrame()
-	if err != nil {
-		return hello{}, err
-	}
-	reader := codec.NewReader(payload)
-	reader.ReadVersion("transport hello", wireVersion)
-	message := hello{term: reader.ReadUint(), session: reader.ReadUint(), service: reader.ReadString()}
-	return message, reader.Finish()
 }

@@ -2,16 +2,22 @@ package transport
 
 import (
 	"context"
+	"crypto/ed25519"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/internal/network/pki"
 )
 
-// LinkHandler receives the events of one Link activation. Calls for different companies are concurrent.
+// LinkHandler receives the events of one Link activation. Calls for different companies or classes are concurrent.
 type LinkHandler interface {
 	// HandleConnect reports a new connection, also when it replaces one. Earlier messages may have been lost, so the
 	// handler resends what is unsettled.
@@ -19,7 +25,7 @@ type LinkHandler interface {
 	// HandleDisconnect reports that company has no connection.
 	HandleDisconnect(company string)
 	// HandleMessage may keep message. The CA of company has authenticated the sender. Blocking applies back-pressure
-	// to that company only; a handler that blocks must return when its activation ends.
+	// to that class of that company only; a handler that blocks must return when its activation ends.
 	HandleMessage(company string, class link.Class, message []byte)
 }
 
@@ -27,57 +33,121 @@ type LinkHandler interface {
 // accepts or dials. A new leader dials all nodes of all companies at once, so discovery takes one handshake. A
 // connection from a lower term never displaces one from a higher term.
 //
-// Within one connection, messages arrive in order and with no gaps. All methods are safe for concurrent use.
+// Within one session, the messages of each class arrive in order and with no gaps. All methods are safe for concurrent
+// use.
 type Link struct {
 	endpoint *endpoint
+	prober   *prober
 	pool     atomic.Pointer[pool] // nil while inactive
-	anchors  atomic.Pointer[map[string]*pki.TrustAnchors]
+	members  atomic.Pointer[map[string]linkMember]
 
 	mutex      sync.Mutex
 	addresses  map[string][]string
 	deactivate context.CancelFunc
 }
 
+type linkMember struct {
+	anchors    *pki.TrustAnchors
+	signingKey ed25519.PublicKey
+}
+
 // NewLink returns an inactive link with no members.
 func NewLink(options Options) *Link {
-	link := &Link{deactivate: func() {}}
-	link.anchors.Store(&map[string]*pki.TrustAnchors{})
-	link.endpoint = newEndpoint(options, "nerova-consortium", func(company string) *pki.TrustAnchors {
-		return (*link.anchors.Load())[company]
+	options.Secret = nil
+	l := &Link{deactivate: func() {}}
+	l.members.Store(&map[string]linkMember{})
+	own := identity.Identity{Consortium: options.Consortium, Company: options.Credentials.GetIdentity().Company}
+	l.endpoint = newEndpoint(options, own, endpointRole{
+		protocol: linkProtocol, legacyProtocol: legacyLinkProtocol,
+		getPeerName:     func(peer pki.Identity) string { return peer.Company },
+		getTrustAnchors: func(company string) *pki.TrustAnchors { return (*l.members.Load())[company].anchors },
 	})
-	return link
+	l.prober = &prober{link: l, stopFunctions: map[string]context.CancelFunc{}, answerTimes: map[string]time.Time{}}
+	l.HandleStream(probeService, serveProbe)
+	return l
 }
 
-// Run accepts connections until ctx ends, and then deactivates the link.
+// Run accepts connections and probes the members until ctx ends, and then deactivates the link.
 func (l *Link) Run(ctx context.Context) error {
 	defer l.Deactivate()
-	return l.endpoint.runListener(ctx, l.getAcceptingPool, (*pool).addConnection)
+	if err := l.checkCongestionControl(); err != nil {
+		return err
+	}
+	l.prober.start(ctx)
+	return l.endpoint.runListener(ctx, func(protocol string) *acceptor { return l.getAcceptor(ctx, protocol) })
 }
 
-// getAcceptingPool returns nil while the link is inactive, or has no members and so can verify no certificate.
-func (l *Link) getAcceptingPool() *pool {
-	if len(*l.anchors.Load()) == 0 {
+// checkCongestionControl tries the configured algorithm on the listener.
+func (l *Link) checkCongestionControl() error {
+	name := l.endpoint.CongestionControl
+	listener, isSystemSocket := l.endpoint.Listener.(syscall.Conn)
+	if name == "" || !isSystemSocket {
 		return nil
 	}
-	return l.pool.Load()
+	rawConn, err := listener.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := rawConn.Control(func(descriptor uintptr) { err = setCongestionControl(descriptor, name) })
+	if err != nil {
+		return fmt.Errorf("link_congestion_control is %q, which the kernel does not allow: %w", name, err)
+	}
+	return controlErr
+}
+
+func (l *Link) getAcceptor(ctx context.Context, protocol string) *acceptor {
+	peers := l.pool.Load()
+	switch {
+	case len(*l.members.Load()) == 0: // No certificate can be verified yet.
+	case protocol == linkStreamProtocol:
+		return &acceptor{serve: func(c *connection) { l.endpoint.serveStream(ctx, c, maxLinkStreamCount) }}
+	case protocol == linkProtocol && peers != nil:
+		return newLinkAcceptor(peers)
+	}
+	return nil
+}
+
+// newLinkAcceptor returns the acceptor of one connection, which starts a session or joins one.
+func newLinkAcceptor(peers *pool) *acceptor {
+	accepting := &acceptor{hello: peers.hello, serve: peers.addConnection}
+	accepting.admit = func(c *connection) error {
+		if c.peerHello.service == "" {
+			return peers.admitConnection(c)
+		}
+		first := peers.getConnection(c.peer.Company)
+		if first == nil || first.isDialer || first.peer != c.peer ||
+			first.peerHello.session != c.peerHello.session || first.dialNumber != c.dialNumber {
+			return errRedundant
+		}
+		for class := range link.Class(link.ClassCount) {
+			if class.String() == c.peerHello.service {
+				accepting.serve = func(c *connection) { first.session.addConnection(class, c) }
+				return nil
+			}
+		}
+		return fmt.Errorf("its connection has the unknown class %.40q", c.peerHello.service)
+	}
+	return accepting
 }
 
 // SetMembers replaces the companies to connect to, and closes connections that their CAs no longer cover. A member
 // whose CAs do not parse is logged and left out, so that it cannot stop the others.
 func (l *Link) SetMembers(members []consortium.Member) {
-	anchors, addresses := map[string]*pki.TrustAnchors{}, map[string][]string{}
+	trusted, addresses := map[string]linkMember{}, map[string][]string{}
 	for _, member := range members {
-		memberAnchors, err := pki.ParseTrustAnchors([]byte(member.CACertificates))
+		anchors, err := pki.ParseTrustAnchors([]byte(member.CACertificates))
 		if err != nil {
 			l.endpoint.Logger.Error("member has invalid ca_certificates", "company", member.Name, "error", err)
 			continue
 		}
-		anchors[member.Name], addresses[member.Name] = memberAnchors, member.Addresses
+		trusted[member.Name] = linkMember{anchors: anchors, signingKey: member.SigningKey}
+		addresses[member.Name] = member.Addresses
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.anchors.Store(&anchors)
+	l.members.Store(&trusted)
 	l.addresses = addresses
+	l.prober.followMembers()
 	if peers := l.pool.Load(); peers != nil {
 		peers.setAddresses(addresses)
 		peers.closeUntrustedConnections()
@@ -91,14 +161,12 @@ func (l *Link) Activate(term uint64, handler LinkHandler) {
 	l.deactivate()
 	var ctx context.Context
 	ctx, l.deactivate = context.WithCancel(context.Background())
+	own := hello{term: term, session: rand.Uint64()}
 	peers := &pool{
-		ctx:         ctx,
-		endpoint:    l.endpoint,
-		hello:       hello{term: term, session: rand.Uint64()},
-		peers:       map[string]*peer{},
-		getPeerName: func(identity pki.Identity) string { return identity.Company },
-		handleMessage: func(company string, class Channel, message []byte) {
-			handler.HandleMessage(company, link.Class(class%link.ClassCount), message)
+		ctx: ctx, endpoint: l.endpoint, hello: own, peers: map[string]*peer{}, admit: l.admitLeader,
+		prepare: func(c *connection) func() {
+			c.session = newLinkSession(c, own, handler)
+			return c.session.run
 		},
 		handleChange: func(company string, isConnected bool) {
 			if isConnected {
@@ -110,6 +178,33 @@ func (l *Link) Activate(term uint64, handler LinkHandler) {
 	}
 	l.pool.Store(peers)
 	peers.setAddresses(l.addresses)
+}
+
+// admitLeader chooses between two nodes that both claim to lead a company. Within a generation the higher term wins.
+// A restored company has a higher generation and higher terms, but may be a test of a backup. It wins only once it
+// alone can sign with the approved key, which takes a governance change.
+func (l *Link) admitLeader(current, candidate *connection) error {
+	currentGeneration, generation := current.peerHello.identity.Generation, candidate.peerHello.identity.Generation
+	if generation == currentGeneration {
+		if candidate.peerHello.term < current.peerHello.term {
+			return errRedundant
+		}
+		return nil
+	}
+	isBetter := generation < currentGeneration
+	if l.canSign(candidate) != l.canSign(current) {
+		isBetter = l.canSign(candidate)
+	}
+	if !isBetter {
+		return fmt.Errorf("generation %d of %s is connected, and generation %d does not alone hold the approved signing key",
+			currentGeneration, current.peer.Company, generation)
+	}
+	return nil
+}
+
+func (l *Link) canSign(c *connection) bool {
+	approved := (*l.members.Load())[c.peer.Company].signingKey
+	return slices.ContainsFunc(c.peerHello.signingKeys, func(key ed25519.PublicKey) bool { return key.Equal(approved) })
 }
 
 // Deactivate closes all connections. It does not wait for the handler, which may still get final calls.
@@ -125,23 +220,26 @@ func (l *Link) Deactivate() {
 // so HandleConnect always follows a lost message.
 func (l *Link) Send(company string, class link.Class, message []byte) bool {
 	c := l.pool.Load().getConnection(company)
-	if c == nil {
-		return false
-	}
-	if !c.send(Channel(class), message) {
-		c.close(errQueueFull)
-		return false
-	}
-	return true
+	return c != nil && c.session.send(class, message)
 }
 
 // GetStatus describes the link to company.
-func (l *Link) GetStatus(company string) (status link.Status) {
+func (l *Link) GetStatus(company string) link.Status {
 	if c := l.pool.Load().getConnection(company); c != nil {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		status.ConnectionCount = 1
-		status.Classes[link.Payload].QueuedBytes = c.queueBytes
+		return c.session.getStatus()
 	}
-	return status
+	return link.Status{}
 }
+
+// GetPeerVersions returns what the leader of company announced, or nil if it is not connected. The caller must not
+// modify the result.
+func (l *Link) GetPeerVersions(company string) identity.Versions {
+	return l.pool.Load().getPeerVersions(company)
+}
+
+// GetRefusal returns why a recent handshake with a node of company was refused by either end, or nil.
+func (l *Link) GetRefusal(company string) error { return l.endpoint.getRefusal(company) }
+
+// ListReachableCompanies returns, in order, the other companies of which some node has just answered this one.
+// It works on an inactive link too.
+func (l *Link) ListReachableCompanies() []string { return l.prober.listReachableCompanies() }

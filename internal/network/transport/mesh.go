@@ -2,23 +2,22 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/network/pki"
-	"github.com/nerova-freight/ledger/internal/platform/configfile"
-	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
-// maxStreamCount bounds the incoming streams that are served at once.
-const maxStreamCount = 128
-
-// Mesh connects a node to the other nodes of its company. It accepts any node that the company's CA certified, so a
-// new node can reach members that do not know its address yet.
+// Mesh connects a node to the other nodes of its company. It accepts any node that has the company's identity and a
+// certificate that is not revoked, so a new node can reach members that do not know its address yet.
 //
 // Register handlers before Run. The other methods are safe for concurrent use at any time.
 type Mesh struct {
@@ -26,26 +25,27 @@ type Mesh struct {
 	pool           atomic.Pointer[pool] // nil until Run
 	handlers       [controlChannel]func(from string, message []byte)
 	changeHandlers []func(node string, isConnected bool)
-	streamHandlers map[string]func(from string, stream net.Conn)
-	streamSlots    chan struct{}
 
-	mutex     sync.Mutex
-	addresses map[string]string
+	mutex sync.Mutex
+	// Both maps hold addresses by node name.
+	addresses, configuredAddresses map[string]string
 }
 
 // NewMesh returns a mesh with no peers.
 func NewMesh(options Options) *Mesh {
 	credentials := options.Credentials
-	return &Mesh{
-		endpoint: newEndpoint(options, "nerova-company", func(company string) *pki.TrustAnchors {
-			if company != credentials.GetIdentity().Company {
+	own := identity.New(options.Consortium, credentials.GetIdentity().Company, options.Secret)
+	role := endpointRole{
+		protocol: meshProtocol, legacyProtocol: legacyMeshProtocol,
+		getPeerName: func(peer pki.Identity) string { return peer.Node },
+		getTrustAnchors: func(company string) *pki.TrustAnchors {
+			if company != own.Company {
 				return nil
 			}
 			return credentials.GetTrustAnchors()
-		}),
-		streamHandlers: map[string]func(string, net.Conn){},
-		streamSlots:    make(chan struct{}, maxStreamCount),
+		},
 	}
+	return &Mesh{endpoint: newEndpoint(options, own, role)}
 }
 
 // Handle registers the handler of a channel. It runs on the sender's reader goroutine and may keep message.
@@ -59,55 +59,80 @@ func (m *Mesh) HandleConnectionChange(handler func(node string, isConnected bool
 	m.changeHandlers = append(m.changeHandlers, handler)
 }
 
-// HandleStream registers the handler of a service. The stream is closed when the handler returns or Run ends.
-func (m *Mesh) HandleStream(service string, handler func(from string, stream net.Conn)) {
-	m.streamHandlers[service] = handler
-}
-
 // Run accepts and dials connections until ctx ends, and then closes them. It does not wait for running handlers.
+// It returns ErrDuplicateNode if this process must stop.
 func (m *Mesh) Run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	m.mutex.Lock()
-	m.pool.Store(&pool{
-		ctx:         ctx,
-		endpoint:    m.endpoint,
-		hello:       hello{session: rand.Uint64()},
-		peers:       map[string]*peer{},
-		getPeerName: func(identity pki.Identity) string { return identity.Node },
-		handleMessage: func(from string, channel Channel, message []byte) {
-			if handler := m.handlers[channel]; handler != nil {
-				handler(from, message)
-			}
-		},
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	peers := &pool{
+		ctx: ctx, endpoint: m.endpoint, hello: hello{session: rand.Uint64()}, peers: map[string]*peer{},
+		admit:   func(_, _ *connection) error { return nil },
+		prepare: func(c *connection) func() { return func() { m.runReader(c) } },
 		handleChange: func(node string, isConnected bool) {
 			for _, handler := range m.changeHandlers {
 				handler(node, isConnected)
 			}
 		},
-	})
+		handleDialError: func(err error) {
+			if errors.Is(err, ErrDuplicateNode) {
+				cancel(err)
+			}
+		},
+	}
+	m.mutex.Lock()
+	m.pool.Store(peers)
 	m.updatePoolLocked()
 	m.mutex.Unlock()
-	go m.watchAuthorities(ctx, m.pool.Load().closeUntrustedConnections)
-	return m.endpoint.runListener(ctx, m.pool.Load, func(peers *pool, c *connection) {
+	accepting := &acceptor{hello: peers.hello, admit: m.admitConnection, serve: func(c *connection) {
 		if c.peerHello.service == "" {
 			peers.addConnection(c)
 		} else {
-			m.serveStream(ctx, c)
+			m.endpoint.serveStream(ctx, c, maxMeshStreamCount)
+		}
+	}}
+	err := m.endpoint.runListener(ctx, func(protocol string) *acceptor {
+		if protocol != meshProtocol {
+			return nil
+		}
+		return accepting
+	})
+	if cause := context.Cause(ctx); errors.Is(cause, ErrDuplicateNode) {
+		return cause
+	}
+	return err
+}
+
+func (m *Mesh) runReader(c *connection) {
+	go m.endpoint.watchTrust(c.ctx, c, c.close)
+	c.runReader(MaxMessageBytes, func(channel Channel, message []byte) {
+		if handler := m.handlers[channel]; handler != nil {
+			handler(c.peer.Node, message)
 		}
 	})
 }
 
-// watchAuthorities calls closeUntrusted whenever a CA may have left the node's CA file, until ctx ends. TLS checks a
-// certificate only in the handshake.
-func (m *Mesh) watchAuthorities(ctx context.Context, closeUntrusted func()) {
-	var checked *pki.TrustAnchors
-	for timing.Sleep(ctx, configfile.ReloadInterval) {
-		if current := m.endpoint.Credentials.GetTrustAnchors(); checked == nil || !current.IsEqual(checked) {
-			checked = current
-			closeUntrusted()
-		}
+// duplicateNodeError refuses a process because an older one with its name is connected.
+type duplicateNodeError struct{ older *connection }
+
+func (e duplicateNodeError) Error() string {
+	host, _, _ := net.SplitHostPort(e.older.socket.RemoteAddr().String())
+	return fmt.Sprintf("node %q has been running on %s for %s",
+		e.older.peer.Node, host, time.Since(e.older.peerStartTime).Round(time.Second))
+}
+
+// admitConnection distinguishes a restarted node from a second process with its name: only in the second case does
+// the earlier process still answer. All peers keep the older process, whichever of the two they met first.
+func (m *Mesh) admitConnection(c *connection) error {
+	if c.peerHello.service != "" {
+		return nil
 	}
+	peers := m.pool.Load()
+	current := peers.getConnection(c.peer.Node)
+	if current != nil && current.peerHello.session != c.peerHello.session &&
+		current.peerStartTime.Before(c.peerStartTime) && current.isPeerResponsive() {
+		return duplicateNodeError{older: current}
+	}
+	return peers.admitConnection(c)
 }
 
 // SetPeers replaces the nodes to dial: their addresses by name. An entry for this node is ignored.
@@ -118,13 +143,28 @@ func (m *Mesh) SetPeers(addresses map[string]string) {
 	m.updatePoolLocked()
 }
 
+// SetConfiguredPeers sets addresses that are dialed beside those of SetPeers. A company whose stored addresses are
+// all out of date can thus elect the leader that it needs to change them.
+func (m *Mesh) SetConfiguredPeers(addresses map[string]string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.configuredAddresses = maps.Clone(addresses)
+	m.updatePoolLocked()
+}
+
+func (m *Mesh) listAddressesLocked() map[string][]string {
+	merged := map[string][]string{}
+	for _, addresses := range []map[string]string{m.addresses, m.configuredAddresses} {
+		for name, address := range addresses {
+			merged[name] = slices.Compact(append(merged[name], address))
+		}
+	}
+	return merged
+}
+
 func (m *Mesh) updatePoolLocked() {
 	if peers := m.pool.Load(); peers != nil {
-		addresses := make(map[string][]string, len(m.addresses))
-		for name, address := range m.addresses {
-			addresses[name] = []string{address}
-		}
-		peers.setAddresses(addresses)
+		peers.setAddresses(m.listAddressesLocked())
 	}
 }
 
@@ -132,68 +172,16 @@ func (m *Mesh) updatePoolLocked() {
 // nodes. Send returns false, and drops the message, if node is not connected or its queue is full.
 func (m *Mesh) Send(node string, channel Channel, message []byte) bool {
 	c := m.pool.Load().getConnection(node)
-	return c != nil && c.send(channel, message)
+	return c != nil && c.send(channel, nil, message)
 }
 
 // IsConnected reports whether node has a connection.
 func (m *Mesh) IsConnected(node string) bool { return m.pool.Load().getConnection(node) != nil }
 
-// DialStream opens a separate connection to a service of node, for bulk transfers. ctx covers the handshake only.
-func (m *Mesh) DialStream(ctx context.Context, node, service string) (net.Conn, error) {
-	m.mutex.Lock()
-	address, isKnown := m.addresses[node]
-	m.mutex.Unlock()
-	if !isKnown {
-		return nil, fmt.Errorf("node %q has no known address", node)
-	}
-	c, err := m.endpoint.dial(ctx, address, hello{service: service})
-	if err != nil {
-		return nil, fmt.Errorf("dial service %q of node %q: %w", service, node, err)
-	}
-	if c.peer.Node != node {
-		_ = c.socket.Close()
-		return nil, fmt.Errorf("address %s belongs to node %q, expected %q", address, c.peer.Node, node)
-	}
-	return &stream{c.tls, c}, nil
+// GetPeerVersions returns what node announced, or nil if it is not connected. The caller must not modify the result.
+func (m *Mesh) GetPeerVersions(node string) identity.Versions {
+	return m.pool.Load().getPeerVersions(node)
 }
 
-func (m *Mesh) serveStream(ctx context.Context, c *connection) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer c.tls.Close()
-	defer context.AfterFunc(ctx, func() { _ = c.socket.Close() })()
-	select {
-	case m.streamSlots <- struct{}{}:
-		defer func() { <-m.streamSlots }()
-	default:
-		return
-	}
-	go m.watchAuthorities(ctx, func() {
-		if _, err := m.endpoint.verifyPeer(c.certificate); err != nil {
-			cancel()
-		}
-	})
-	if handler := m.streamHandlers[c.peerHello.service]; handler != nil {
-		handler(c.peer.Node, &stream{c.tls, c})
-	}
-}
-
-// stream fails while an injected fault blocks its direction.
-type stream struct {
-	net.Conn
-	connection *connection
-}
-
-func (s *stream) Read(buffer []byte) (int, error) {
-	if getCondition(s.connection.faults, s.connection.peer).DropsReceive {
-		return 0, errPartitioned
-	}
-	return s.Conn.Read(buffer)
-}
-
-func (s *stream) Write(data []byte) (int, error) {
-	if getCondition(s.connection.faults, s.connection.peer).DropsSend {
-		return 0, errPartitioned
-	}
-	return s.Conn.Write(data)
-}
+// GetRefusal returns why a recent handshake with node was refused by either end, or nil.
+func (m *Mesh) GetRefusal(node string) error { return m.endpoint.getRefusal(node) }

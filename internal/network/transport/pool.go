@@ -3,7 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,8 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/nerova-freight/ledger/internal/network/pki"
-	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/network/identity"
 )
 
 // pool keeps one message connection for each peer, which is a node on a Mesh and a company on a Link.
@@ -20,10 +19,15 @@ type pool struct {
 	ctx      context.Context
 	endpoint *endpoint
 	hello    hello
-	// getPeerName maps a node to the peer that it is or speaks for.
-	getPeerName   func(pki.Identity) string
-	handleMessage func(peer string, channel Channel, message []byte)
-	handleChange  func(peer string, isConnected bool)
+	// admit returns an error if candidate must not replace current, which comes from another session of the peer.
+	// It must not block.
+	admit func(current, candidate *connection) error
+	// prepare is called before a connection becomes its peer's. It returns the function that reads the connection.
+	prepare      func(c *connection) (runReader func())
+	handleChange func(peer string, isConnected bool)
+	// handleDialError may be nil.
+	handleDialError func(error)
+	dialCount       atomic.Uint64
 
 	mutex sync.RWMutex
 	peers map[string]*peer
@@ -42,12 +46,11 @@ type peer struct {
 	stopDialing context.CancelFunc
 }
 
-func (p *pool) getOwnName() string { return p.getPeerName(p.endpoint.Credentials.GetIdentity()) }
-
 // getOrAddPeerLocked returns nil for the pool's own name, or if the pool is full.
 func (p *pool) getOrAddPeerLocked(name string) *peer {
-	if p.peers[name] == nil && name != p.getOwnName() && len(p.peers) < maxPeerCount {
-		p.peers[name] = &peer{name: name, connectLimit: rate.NewLimiter(connectsPerSecond, connectBurst), stopDialing: func() {}}
+	if p.peers[name] == nil && name != p.endpoint.getOwnName() && len(p.peers) < maxPeerCount {
+		connectLimit := rate.NewLimiter(connectsPerSecond, connectBurst)
+		p.peers[name] = &peer{name: name, connectLimit: connectLimit, stopDialing: func() {}}
 	}
 	return p.peers[name]
 }
@@ -76,7 +79,7 @@ func (p *pool) setAddresses(addressesByPeer map[string][]string) {
 
 // runDialer dials one address whenever the peer has no connection.
 func (p *pool) runDialer(ctx context.Context, target *peer, address string) {
-	for delay := time.Duration(0); timing.Sleep(ctx, delay/2+rand.N(delay/2+1)); delay = min(max(2*delay, minRedialDelay), maxRedialDelay) {
+	for delay := time.Duration(0); waitToRedial(ctx, delay); delay = increaseRedialDelay(delay) {
 		if current := target.current.Load(); current != nil && current.ctx.Err() == nil {
 			startTime := time.Now()
 			select {
@@ -88,77 +91,106 @@ func (p *pool) runDialer(ctx context.Context, target *peer, address string) {
 			}
 			continue
 		}
-		c, err := p.endpoint.dial(ctx, address, p.hello)
-		if err != nil {
-			p.endpoint.Logger.Debug("dial failed", "peer", target.name, "address", address, "error", err)
-		} else if name := p.getPeerName(c.peer); name != target.name {
-			p.endpoint.Logger.Warn("address belongs to another peer", "address", address, "expected", target.name, "actual", name)
-			_ = c.socket.Close()
-		} else {
+		own := p.hello
+		own.target, own.dialNumber = target.name, p.dialCount.Add(1)
+		// The handshake outlives a change of addresses, because the peer may be using the connection already.
+		c, err := p.endpoint.dial(p.ctx, address, p.endpoint.protocol, own)
+		if err == nil {
 			p.addConnection(c)
+			continue
+		}
+		p.endpoint.Logger.Debug("dial failed", "peer", target.name, "address", address, "error", err)
+		if p.handleDialError != nil {
+			p.handleDialError(err)
 		}
 	}
 }
 
-// shouldReplace decides between two connections to one peer. Both ends reach the same decision.
-func (p *pool) shouldReplace(current, candidate *connection) bool {
+// checkCandidate returns an error unless candidate is better than current, which may be nil. Both ends of two
+// connections reach the same decision.
+func (p *pool) checkCandidate(current, candidate *connection) error {
+	var isBetter bool
 	switch {
 	case current == nil || current.ctx.Err() != nil:
-		return true
-	case candidate.peerHello.term != current.peerHello.term:
-		return candidate.peerHello.term > current.peerHello.term
-	case candidate.peerHello.session != current.peerHello.session || candidate.isDialer == current.isDialer:
-		return true
+		return nil
+	case candidate.peerHello.session != current.peerHello.session:
+		return p.admit(current, candidate)
+	case candidate.isDialer == current.isDialer:
+		isBetter = candidate.dialNumber > current.dialNumber
 	default:
 		// Both ends dialed at once. Keep the connection that the end with the lower name dialed.
-		return candidate.isDialer == (p.getOwnName() < p.getPeerName(candidate.peer))
+		isBetter = candidate.isDialer == (p.endpoint.getOwnName() < p.endpoint.getPeerName(candidate.peer))
 	}
+	if !isBetter {
+		return errRedundant
+	}
+	return nil
+}
+
+// admitConnection decides before the acceptor's hello, so that a refused dialer reports no connect.
+func (p *pool) admitConnection(c *connection) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	target := p.getOrAddPeerLocked(p.endpoint.getPeerName(c.peer))
+	if target == nil {
+		return errRedundant
+	}
+	if err := p.checkCandidate(target.current.Load(), c); err != nil {
+		return err
+	}
+	if !target.connectLimit.Allow() {
+		return fmt.Errorf("it connects more than %d times a second", connectsPerSecond)
+	}
+	return nil
 }
 
 // addConnection makes c its peer's connection, or closes it.
 func (p *pool) addConnection(c *connection) {
-	if err := c.start(p.ctx); err != nil {
-		c.close(err)
-		return
-	}
+	c.start(p.ctx, idleTimeout)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// The CAs may have changed since the handshake. closeUntrustedConnections holds the same mutex.
-	if _, err := p.endpoint.verifyPeer(c.certificate); err != nil {
+	if _, err := p.endpoint.verifyCertificate(c.certificate); err != nil {
 		c.close(err)
 		return
 	}
-	target := p.getOrAddPeerLocked(p.getPeerName(c.peer))
-	if target != nil && !p.shouldReplace(target.current.Load(), c) {
-		c.close(errReplaced)
-		return
-	}
-	if target == nil || !target.connectLimit.Allow() {
+	target := p.getOrAddPeerLocked(p.endpoint.getPeerName(c.peer))
+	if target == nil || c.isDialer && !target.connectLimit.Allow() {
 		c.close(nil)
 		return
 	}
-	if previous := target.current.Swap(c); previous != nil {
+	if err := p.checkCandidate(target.current.Load(), c); err != nil {
+		c.close(err)
+		return
+	}
+	runReader := p.prepare(c)
+	switch previous := target.current.Swap(c); {
+	case previous == nil:
+	case previous.peerHello.session == c.peerHello.session:
+		previous.close(errRedundant)
+	default:
 		previous.close(errReplaced)
 	}
 	go c.runWriter()
-	go p.serveConnection(target, c)
+	go p.serveConnection(target, c, runReader)
 }
 
 // serveConnection runs all callbacks of one connection. A replaced connection reports no disconnect, so a peer that is
 // reachable throughout is never reported as down.
-func (p *pool) serveConnection(target *peer, c *connection) {
+func (p *pool) serveConnection(target *peer, c *connection, runReader func()) {
 	target.callbackMutex.Lock()
 	defer target.callbackMutex.Unlock()
+	logger := p.endpoint.Logger.With("peer_company", c.peer.Company, "peer_node", c.peer.Node)
 	if c.ctx.Err() == nil {
-		p.endpoint.Logger.Debug("connected", "peer_company", c.peer.Company, "peer_node", c.peer.Node)
+		logger.Debug("connected")
 		target.isConnected = true
 		p.handleChange(target.name, true)
-		c.runReader(func(channel Channel, message []byte) { p.handleMessage(target.name, channel, message) })
+		runReader()
 	}
 	if target.current.CompareAndSwap(c, nil) && target.isConnected {
 		target.isConnected = false
 		if cause := context.Cause(c.ctx); !errors.Is(cause, context.Canceled) {
-			p.endpoint.Logger.Info("disconnected", "peer_company", c.peer.Company, "peer_node", c.peer.Node, "cause", cause)
+			logger.Info("disconnected", "cause", cause)
 		}
 		p.handleChange(target.name, false)
 	}
@@ -170,11 +202,19 @@ func (p *pool) closeUntrustedConnections() {
 	defer p.mutex.Unlock()
 	for _, target := range p.peers {
 		if c := target.current.Load(); c != nil {
-			if _, err := p.endpoint.verifyPeer(c.certificate); err != nil {
+			if _, err := p.endpoint.verifyCertificate(c.certificate); err != nil {
 				c.close(err)
 			}
 		}
 	}
+}
+
+// getPeerVersions returns nil if the peer is not connected. p may be nil.
+func (p *pool) getPeerVersions(name string) identity.Versions {
+	if c := p.getConnection(name); c != nil {
+		return c.peerHello.versions
+	}
+	return nil
 }
 
 // getConnection returns nil if the peer is not connected. p may be nil.

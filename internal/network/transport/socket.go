@@ -20,9 +20,9 @@ const (
 // socket lies between TLS and TCP. crypto/tls makes one system call for each 16 KiB record, so after
 // enableBuffering, socket reads ahead and collects the written records until a flush. Write then never blocks.
 type socket struct {
-	*net.TCPConn
-	rawConn syscall.RawConn
-	input   *bufio.Reader // nil until enableBuffering
+	net.Conn
+	rawConn syscall.RawConn // nil unless Conn is a socket of the operating system
+	input   *bufio.Reader   // nil until enableBuffering
 
 	outputMutex sync.Mutex
 	output      []byte
@@ -31,8 +31,43 @@ type socket struct {
 	writeOutput func(descriptor uintptr) bool
 }
 
-func (s *socket) enableBuffering() (err error) {
-	s.input = bufio.NewReaderSize(idleTimeoutReader{s.TCPConn}, socketReadBufferBytes)
+func newSocket(tcp net.Conn) *socket {
+	s := &socket{Conn: tcp}
+	if system, isSystemSocket := tcp.(syscall.Conn); isSystemSocket {
+		s.rawConn, _ = system.SyscallConn() // It fails only for a nil connection.
+	}
+	return s
+}
+
+// control calls use with the socket's descriptor, if it has one and is open.
+func (s *socket) control(use func(descriptor uintptr)) {
+	if s.rawConn != nil {
+		_ = s.rawConn.Control(use)
+	}
+}
+
+// tcpState is the kernel's view of a connection.
+type tcpState struct {
+	minRoundTrip time.Duration
+	// freeBytes would leave at once if they were written now.
+	freeBytes int
+}
+
+func (s *socket) getTCPState() (state tcpState, isKnown bool) {
+	s.control(func(descriptor uintptr) { state, isKnown = readTCPState(descriptor) })
+	return state, isKnown
+}
+
+// closeRead ends a running Read, and tells the peer nothing.
+func (s *socket) closeRead() {
+	if tcp, canCloseRead := s.Conn.(interface{ CloseRead() error }); canCloseRead {
+		_ = tcp.CloseRead()
+	}
+}
+
+// enableBuffering also makes Read fail once nothing has arrived for timeout.
+func (s *socket) enableBuffering(timeout time.Duration) {
+	s.input = bufio.NewReaderSize(idleTimeoutReader{s.Conn, timeout}, socketReadBufferBytes)
 	s.writeOutput = func(descriptor uintptr) bool {
 		// An error is left for the blocking flush to report.
 		if count, err := syscall.Write(int(descriptor), s.output); err == nil {
@@ -40,14 +75,15 @@ func (s *socket) enableBuffering() (err error) {
 		}
 		return true
 	}
-	s.rawConn, err = s.SyscallConn()
-	return err
 }
 
-type idleTimeoutReader struct{ connection net.Conn }
+type idleTimeoutReader struct {
+	connection net.Conn
+	timeout    time.Duration
+}
 
 func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
-	if err := r.connection.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
+	if err := r.connection.SetReadDeadline(time.Now().Add(r.timeout)); err != nil {
 		return 0, err
 	}
 	return r.connection.Read(buffer)
@@ -55,14 +91,14 @@ func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
 
 func (s *socket) Read(buffer []byte) (int, error) {
 	if s.input == nil {
-		return s.TCPConn.Read(buffer)
+		return s.Conn.Read(buffer)
 	}
 	return s.input.Read(buffer)
 }
 
 func (s *socket) Write(data []byte) (int, error) {
 	if s.input == nil {
-		return s.TCPConn.Write(data)
+		return s.Conn.Write(data)
 	}
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
@@ -78,7 +114,7 @@ func (s *socket) Write(data []byte) (int, error) {
 func (s *socket) tryFlush() bool {
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
-	return s.rawConn.Write(s.writeOutput) == nil && len(s.output) == 0
+	return s.rawConn != nil && s.rawConn.Write(s.writeOutput) == nil && len(s.output) == 0
 }
 
 // flush blocks until all output is written.
@@ -89,6 +125,6 @@ func (s *socket) flush() error {
 	if len(s.spareOutput) == 0 {
 		return nil
 	}
-	_, err := s.TCPConn.Write(s.spareOutput)
+	_, err := s.Conn.Write(s.spareOutput)
 	return err
 }

@@ -1,23 +1,20 @@
 // Package transport carries messages between the nodes of one company (Mesh) and between the leaders of different
 // companies (Link), over mutually authenticated TLS 1.3.
 //
-// Both keep at most one bidirectional connection for each peer, and either side dials while there is none. No send
-// blocks: a message to a peer with no connection is dropped. For one peer, the callbacks are serialized and come in
-// the order connect, messages, disconnect. A handler that blocks applies back-pressure to that peer only.
+// A Mesh keeps one bidirectional connection for each peer. A Link keeps one session for each company: a first
+// connection, and further ones that the same end dials. Either side dials while there is none. No send blocks: a
+// message to a peer with no connection is dropped. For one peer, the callbacks come in the order connect, messages,
+// disconnect. A handler that blocks applies back-pressure to that peer only.
 //
-// Wire format, version 1, inside TLS. The dialer and then the acceptor send one hello frame; message frames follow.
+// Inside TLS, the dialer and then the acceptor send one hello frame. It carries the node's identity and versions, and
+// nothing else is read until they match. Message frames follow; on a Link, each holds a packet of package link.
 //
 //	frame: uint32 payload length, big-endian | uint8 channel | payload
-//	hello: uint8 version | uvarint term | uvarint session | length-prefixed service name (empty for messages)
 //
-// Channel 255 is reserved for hello and keepalive frames.
+// Channel 255 is reserved for the hello, the empty keepalive, and the one-byte ping and pong.
 package transport
 
-import (
-	"time"
-
-	"github.com/nerova-freight/ledger/internal/network/pki"
-)
+import "time"
 
 const (
 	// MaxMessageBytes is the largest message: a 64 MiB company log entry and its framing.
@@ -31,9 +28,6 @@ const (
 	idleTimeout      = 6 * time.Second
 	handshakeTimeout = 5 * time.Second
 
-	minRedialDelay = 20 * time.Millisecond
-	maxRedialDelay = time.Second
-
 	maxHandshakeCount        = 1024
 	maxHandshakeCountPerHost = 128
 	// A peer may replace its connection connectBurst times at once, and then connectsPerSecond times a second. Each
@@ -41,27 +35,6 @@ const (
 	connectsPerSecond = 5
 	connectBurst      = 30
 	maxPeerCount      = 256
+	// maxConnectionCountPerLink leaves a later release room for more connections than this one dials.
+	maxConnectionCountPerLink = 64
 )
-
-// Condition is an injected network fault between this node and one peer.
-type Condition struct {
-	// DropsSend and DropsReceive discard messages in one direction. With both set, keepalives and handshakes fail too.
-	DropsSend, DropsReceive bool
-	// Delay is added to each message that this node sends.
-	Delay time.Duration
-}
-
-func (c Condition) isPartitioned() bool { return c.DropsSend && c.DropsReceive }
-
-// Faults supplies injected conditions. It is nil unless fault injection is enabled, and is called for each message.
-// A connection that has dropped a message is closed when the fault ends, so that the layers above resend.
-type Faults interface {
-	GetCondition(peer pki.Identity) Condition
-}
-
-func getCondition(faults Faults, peer pki.Identity) Condition {
-	if faults == nil {
-		return Condition{}
-	}
-	return faults.GetCondition(peer)
-}

@@ -1,0 +1,110 @@
+package link
+
+import "time"
+
+const (
+	minWindowBytes     = 16 << 10
+	initialWindowBytes = 64 << 10
+	// targetQueueDelay is the time that control packets may spend in the network's queues. A longer delay that lasts
+	// for congestionInterval is congestion; a shorter excess is a lost packet or a pause of the peer.
+	targetQueueDelay   = 40 * time.Millisecond
+	congestionInterval = 100 * time.Millisecond
+	// congestionHoldTime is how long after congestion the window grows slowly and payload is not copied.
+	congestionHoldTime = 10 * time.Second
+	// A link with at most unloadedBytes in the network for rebaseInterval has no queue of the sender's making. The
+	// least delay of that time becomes the base, which thus follows a new route, other traffic and clock drift.
+	unloadedBytes  = 3 * minWindowBytes / 2
+	rebaseInterval = 500 * time.Millisecond
+	// maxDecreaseCount gradual decreases may fail to end an excess. The link is then unloaded to measure the base.
+	maxDecreaseCount = 2
+)
+
+// window limits the Payload and Bulk bytes in the network, over all connections. TCP alone fills the buffer of the
+// slowest router or proxy, in which control packets would then wait. The window shrinks when their one-way delay
+// rises above its base, as in LEDBAT (RFC 6817).
+type window struct {
+	limitBytes int
+	baseDelay  time.Duration
+	// excessStart is when the delay rose above its target, or never while it is below.
+	excessStart time.Duration
+	// decreaseCount counts the decreases since excessStart.
+	decreaseCount int
+	// nextDecreaseTime is when the last decrease can have shown in the delay.
+	nextDecreaseTime time.Duration
+	congestionTime   time.Duration
+
+	unloadedStart    time.Duration
+	unloadedMinDelay time.Duration
+}
+
+func newWindow() window {
+	return window{
+		limitBytes: initialWindowBytes, baseDelay: never, excessStart: never,
+		congestionTime: -congestionHoldTime, unloadedMinDelay: never,
+	}
+}
+
+func (w *window) wasCongestedWithin(now, interval time.Duration) bool {
+	return now-w.congestionTime < interval
+}
+
+// isLimiting reports whether networkBytes is near enough to the limit for the limit to matter.
+func (w *window) isLimiting(networkBytes int) bool { return 2*networkBytes >= w.limitBytes }
+
+// windowSample is what one report of the peer shows.
+type windowSample struct {
+	delay, minRoundTrip time.Duration
+	// networkBytes were in the network before the report, and arrivedBytes of them have arrived.
+	networkBytes, arrivedBytes int
+}
+
+func (w *window) addSample(now time.Duration, sample windowSample) {
+	w.updateBaseDelay(now, sample)
+	queueDelay := sample.delay - w.baseDelay
+	if queueDelay > targetQueueDelay {
+		w.handleExcessDelay(now, sample, queueDelay)
+		return
+	}
+	w.excessStart, w.decreaseCount = never, 0
+	if queueDelay <= targetQueueDelay/2 && w.isLimiting(sample.networkBytes) {
+		increase := sample.arrivedBytes
+		if w.wasCongestedWithin(now, congestionHoldTime) {
+			increase /= 4
+		}
+		w.limitBytes = min(w.limitBytes+increase, receiveBufferBytes)
+	}
+}
+
+func (w *window) updateBaseDelay(now time.Duration, sample windowSample) {
+	w.baseDelay = min(w.baseDelay, sample.delay)
+	w.unloadedMinDelay = min(w.unloadedMinDelay, sample.delay)
+	if sample.networkBytes <= unloadedBytes {
+		if now-w.unloadedStart < rebaseInterval {
+			return
+		}
+		if w.unloadedMinDelay-w.baseDelay > targetQueueDelay {
+			w.congestionTime = -congestionHoldTime // The delay was not congestion.
+		}
+		w.baseDelay = w.unloadedMinDelay
+	}
+	w.unloadedStart, w.unloadedMinDelay = now, never
+}
+
+func (w *window) handleExcessDelay(now time.Duration, sample windowSample, queueDelay time.Duration) {
+	w.excessStart = min(w.excessStart, now)
+	if now-w.excessStart < congestionInterval || now < w.nextDecreaseTime {
+		return
+	}
+	w.congestionTime = now
+	w.nextDecreaseTime = now + sample.minRoundTrip + queueDelay + congestionInterval
+	w.decreaseCount++
+	switch {
+	case sample.networkBytes <= minWindowBytes:
+	case w.decreaseCount > maxDecreaseCount:
+		w.limitBytes = minWindowBytes
+	default:
+		factor := float64(sample.minRoundTrip+targetQueueDelay/2) / float64(sample.minRoundTrip+queueDelay)
+		usedBytes := min(w.limitBytes, sample.networkBytes)
+		w.limitBytes = max(int(float64(usedBytes)*max(factor, 0.5)), minWindowBytes)
+	}
+}

@@ -1,0 +1,82 @@
+package node
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/network/identity"
+	"github.com/nerova-freight/ledger/internal/network/pki"
+	"github.com/nerova-freight/ledger/internal/network/transport"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+)
+
+// epochCheckInterval is how soon a follower's link follows a new configuration of the consortium.
+const epochCheckInterval = 250 * time.Millisecond
+
+// getTransportOptions returns options that are enough to dial streams, on a mesh or on a link.
+func (s *settings) getTransportOptions(credentials *pki.Credentials) transport.Options {
+	return transport.Options{Credentials: credentials, Consortium: s.genesis.ComputeID(), Secret: s.secret, Logger: s.logger}
+}
+
+// openNetwork creates the mesh and the link. They use the log and the replica only once they run.
+func (n *node) openNetwork(credentials *pki.Credentials) {
+	options := n.getTransportOptions(credentials)
+	options.Faults = n.faults
+	options.GetGeneration = n.getGeneration
+
+	meshOptions := options
+	meshOptions.Listener = n.listeners.company
+	meshOptions.Versions = n.listCompanyVersions()
+	n.mesh = transport.NewMesh(meshOptions)
+	n.mesh.SetConfiguredPeers(n.config.GetPeerAddresses())
+
+	linkOptions := options
+	linkOptions.Listener = n.listeners.consortium
+	linkOptions.Versions = n.listConsortiumVersions()
+	linkOptions.ListSigningKeys = n.listPublicSigningKeys
+	n.link = transport.NewLink(linkOptions)
+}
+
+func (n *node) startNetwork() {
+	n.group.Go(func() error { return n.mesh.Run(n.ctx) })
+	n.group.Go(func() error { return n.link.Run(n.ctx) })
+	n.group.Go(n.followEpochs)
+}
+
+// listConsortiumVersions returns what the other companies are told. It must name nothing private.
+func (n *node) listConsortiumVersions() identity.Versions {
+	return identity.Versions{"rules": {Min: consortium.RuleVersion1, Max: consortium.RuleVersion2}}
+}
+
+// listCompanyVersions returns what the company's other nodes are told.
+func (n *node) listCompanyVersions() identity.Versions { return n.listConsortiumVersions() }
+
+func (n *node) getGeneration() uint64 {
+	term := n.log.Status().Term
+	return max(term/getGenerationStart(1).Term, min(term, 1))
+}
+
+func (n *node) listPublicSigningKeys() []ed25519.PublicKey {
+	keys, _ := n.config.LoadSigningKeys() // The agent logs the error.
+	var publicKeys []ed25519.PublicKey
+	for _, key := range n.removeRetiredKeys(keys) {
+		publicKeys = append(publicKeys, getPublicKey(key))
+	}
+	return publicKeys
+}
+
+// followEpochs tells a follower's link the current members, which it probes and serves. On a leader, the agent does.
+func (n *node) followEpochs() error {
+	var followed *consortium.Config
+	for {
+		config := n.service.GetProgress().Keyring.Config
+		if n.agent.Load() == nil && (followed == nil || followed.Epoch != config.Epoch) {
+			n.setLinkMembers(config.ListAllMembers())
+			followed = config
+		}
+		if !timing.Sleep(n.ctx, epochCheckInterval) {
+			return nil
+		}
+	}
+}
