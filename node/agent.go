@@ -11,6 +11,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/evidence"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -38,13 +39,15 @@ func (n *node) startAgent(term uint64) {
 			ID: n.genesis.ComputeID(), Company: n.config.Company, GetKeys: n.loadSigningKeys, Engines: n.extensions.listGlobalEngines(),
 			Nonce: binary.BigEndian.Uint64(nonce[:]), Interceptor: interceptor, Logger: n.logger,
 			MinCommitInterval: time.Duration(n.config.MinCommitInterval),
+			CostModel:         contract.NewCostModel(n.extensions.ListContracts()...), GetLinkStatus: n.link.GetStatus,
 		},
-		Propose:         n.intake.AddAgentRecord,
-		HandleCertified: n.service.HandleCertified,
-		Send:            func(company string, frame []byte) { n.link.Send(company, link.Control, frame) },
-		SetMembers:      n.setLinkMembers,
-		SubmitEvidence:  func(proof consortium.Evidence) { go n.submitEvidence(ctx, proof) },
-		Chain:           replica.SharedChain{Replica: n.replica},
+		Propose:          n.intake.AddAgentRecord,
+		HandleCertified:  n.service.HandleCertified,
+		Send:             func(company string, class link.Class, frame []byte) { n.link.Send(company, class, frame) },
+		SetBatchInterval: n.intake.SetMinBatchInterval,
+		SetMembers:       n.setLinkMembers,
+		SubmitEvidence:   func(proof consortium.Evidence) { go n.submitEvidence(ctx, proof) },
+		Chain:            replica.SharedChain{Replica: n.replica},
 	})
 	n.agent.Store(runner)
 	n.link.Activate(term, runner)

@@ -72,5 +72,8 @@ func collectAgentMetrics(sink monitor.Sink, status agent.Status) {
 		peerSink.AddFlag("peer_proposer", "Whether a company is the proposer.", company.Name == status.Proposer)
 		peerSink.AddGauge("peer_round_trip_seconds", "Round-trip time to a company.", company.RoundTrip.Seconds())
 		peerSink.AddCounter("peer_violations_total", "Suspensions of a company for invalid messages.", company.ViolationCount)
+		peerSink.AddCounter("peer_processing_microseconds_total", "Time that the agent spent on a company's messages.",
+			uint64(company.ProcessingTime.Microseconds()))
+		peerSink.AddFlag("peer_throttled", "Whether a company's messages exceed its share of that time.", company.IsThrottled)
 	}
 }

@@ -149,6 +149,10 @@ func describeProblem(company agent.CompanyStatus, certifiedSlot uint64) string {
 		return "signed conflicting messages"
 	case !company.IsReachable:
 		return "unreachable"
+	case company.IsThrottled:
+		return "its messages take more than its share of processor time, and are delayed"
+	case company.IsLinkSaturated:
+		return fmt.Sprintf("the link to it is saturated at %.0f kB/s", company.LinkRate/1000)
 	case company.ViolationCount > 0:
 		return fmt.Sprintf("suspended %d times for invalid messages", company.ViolationCount)
 	case lag > laggingSlotCount:

@@ -3,14 +3,18 @@
 //
 // An Engine is a passive state machine for one company and one epoch. It has no
 // goroutine, clock, file or socket, is not safe for concurrent use, and gives
-// equal outputs for equal inputs. Its host does the rest:
+// equal outputs for equal inputs. It orders the digests of blocks. It may keep
+// one proposer until that one fails, or change the proposer with each slot. Its
+// host does the rest:
 //
+//   - It builds, transfers, validates and stores the blocks.
 //   - It makes the Writes and Blocks of an Output durable, atomically and after
 //     those of all earlier Outputs, before it sends that Output's Messages.
 //   - It authenticates the sender of each message. Messages may be lost,
 //     reordered or duplicated; the host calls Resend for each new connection
 //     and after it has dropped a message.
-//   - It owns all timers, and calls Complain when the proposer is too slow.
+//   - It owns all timers, and calls Complain when a batch is not proposed in
+//     time or an accepted block is not decided in time.
 //   - It applies decided blocks in slot order, collects checkpoint certificates
 //     and passes them to Certify. A company can miss a decision; its host then
 //     fetches that slot's result from the other companies.
@@ -61,21 +65,29 @@ type Config struct {
 	// Certified is the highest durable certificate. It is at least the last
 	// slot of the previous epoch, whose Proof is never checked and may be empty.
 	Certified Certificate
-	// Writes and Blocks are this epoch's durable outputs that the host has not
-	// pruned, in any order, with only the last Value of each (Slot, Key).
+	// Writes are this epoch's durable writes that the host has not pruned, in
+	// any order, with only the last Value of each (Slot, Key).
 	Writes []Write
-	Blocks []Block
 	Host   Host
 }
 
 // Host answers an engine's questions about data that is opaque to the engine.
 // Its methods must not call the engine, and are never called for a gap block.
 type Host interface {
-	// CheckBlock returns an error if data is not a valid block. All honest
-	// members must give the same answer throughout an epoch.
-	CheckBlock(data []byte) error
-	// CompareTime compares the time of a valid block with the local clock.
-	CompareTime(data []byte) Timeliness
+	// RequestBlock reports whether the host holds block and has found it valid.
+	// The answer true stays valid until Status.ReplacementCount changes, and for
+	// a block in Output.Blocks until its slot is certified, across restarts too.
+	// After the answer false the host fetches the block, first from the member
+	// at index holder, and calls Engine.RecheckSlot once it holds it. An engine
+	// requests only a few blocks for each slot and ReplacementCount.
+	RequestBlock(block BlockID, holder int) (isHeld bool)
+	// CompareTime compares the time of a held block with the local clock.
+	CompareTime(block BlockID) Timeliness
+	// AdmitBlock reports whether enough members hold the contents of a held
+	// block for a vote. After the answer false the host calls Engine.RecheckSlot
+	// once that may have changed. Like CompareTime, it is not needed for a block
+	// that an honest member has provably voted for.
+	AdmitBlock(block BlockID) bool
 	// CheckCertificate verifies proof and returns the slot that it certifies.
 	CheckCertificate(proof []byte) (slot uint64, err error)
 }
@@ -95,15 +107,17 @@ type Engine interface {
 	// Receive handles a message of the member at index from. An error means
 	// that the sender is faulty; the engine remains usable.
 	Receive(from int, message []byte) error
-	// CanPropose reports whether this company is the proposer of an active
-	// view and has a free slot in its window.
+	// CanPropose reports whether this company may now propose for the slot
+	// after Status.HighestSlot.
 	CanPropose() bool
-	// Propose proposes a valid, non-empty block for the next free slot. It
-	// returns an error if CanPropose is false.
-	Propose(data []byte) error
-	// Complain asks for the proposer of the current view to be replaced. The
-	// engine goes on voting until n - f members have complained. Repeated calls
-	// in one view have no effect.
+	// Propose proposes for that slot the block with digest, which the host
+	// holds. It returns an error if CanPropose is false or digest is GapDigest.
+	Propose(digest consortium.Hash) error
+	// RecheckSlot repeats the questions to the Host that slot is waiting on.
+	RecheckSlot(slot uint64)
+	// Complain asks for the current proposer to be replaced. That must happen
+	// once f + 1 honest members have complained, and never if none has. The
+	// engine goes on voting meanwhile. Repeated calls have no effect.
 	Complain()
 	// Certify reports a verified certificate, which moves the window. One that
 	// is not above the certified slot is ignored.
@@ -112,27 +126,34 @@ type Engine interface {
 	Resend(to int)
 	// GetStatus returns the engine's view and window.
 	GetStatus() Status
-	// GetPendingBlocks returns, in slot order, the current view's proposals
-	// above the certified slot, decided or not.
-	GetPendingBlocks() []Block
+	// GetAcceptedDigest returns the proposal that this member has voted for in a
+	// slot above the certified one, since Status.ReplacementCount last changed.
+	GetAcceptedDigest(slot uint64) (digest consortium.Hash, isAccepted bool)
 	// TakeOutput returns and clears the accumulated effects.
 	TakeOutput() Output
 }
 
 // Status describes an engine's view and window.
 type Status struct {
+	// View is shown to operators. It never decreases, and may grow with each slot.
 	View uint64
-	// Proposer is the member index of View's proposer: View mod n.
+	// ReplacementCount grows only when complaints replace a proposer, and is
+	// equal at all honest members that have received the same complaints. Only
+	// its change restarts the host's timers, so censorship is detected however
+	// the proposers rotate.
+	ReplacementCount uint64
+	// Proposer is the index of the member whose proposal is awaited or being voted on.
 	Proposer int
-	// IsActive is false while the change to View is incomplete.
+	// IsActive is false while a replacement is incomplete.
 	IsActive bool
-	// HasComplained reports whether this company has complained about View.
+	// HasComplained reports whether this company has complained since the last replacement.
 	HasComplained bool
+	// IsWindowFull reports that no member may propose before the next certificate.
+	IsWindowFull bool
 	// CertifiedSlot is the slot of the highest known certificate.
 	CertifiedSlot uint64
 	// HighestSlot is the highest slot that this company has voted on or must
-	// vote on in View, and at least CertifiedSlot. While it is above
-	// CertifiedSlot, the host keeps its timer running.
+	// vote on since the last replacement, and at least CertifiedSlot.
 	HighestSlot uint64
 }
 
@@ -152,6 +173,15 @@ type Write struct {
 	Value []byte
 }
 
+// BlockID names the block with Digest as a candidate for Slot.
+type BlockID struct {
+	Slot   uint64
+	Digest consortium.Hash
+}
+
+// GapDigest is the digest of the gap block, which an engine may decide for a slot that has no proposal.
+var GapDigest consortium.Hash = sha256.Sum256(nil)
+
 // Block is the opaque data of one slot. A gap block has no Data.
 type Block struct {
 	Slot uint64
@@ -164,6 +194,9 @@ type Block struct {
 func NewBlock(slot uint64, data []byte) Block {
 	return Block{Slot: slot, Digest: sha256.Sum256(data), Data: data}
 }
+
+// GetID returns the block's slot and digest.
+func (b Block) GetID() BlockID { return BlockID{Slot: b.Slot, Digest: b.Digest} }
 
 // AppendBlock appends the slot, the digest and the length-prefixed data. The
 // enclosing format carries the version.
@@ -189,16 +222,17 @@ type Message struct {
 type Output struct {
 	// Writes are applied in order.
 	Writes []Write
-	// Blocks are stored under (Slot, Digest) and deleted like Writes. A slot can
-	// have several blocks, and a block can be output more than once.
-	Blocks []Block
+	// Blocks are held blocks or gap blocks that the host stores, and serves to
+	// other members, until their slots are certified. A vote for a new block
+	// needs it here, so that an honest member holds every block that can be
+	// decided. A block can be output more than once.
+	Blocks []BlockID
 	// Messages are sent after Writes and Blocks are durable.
 	Messages []Message
 	// Decisions are final once Writes are durable, since they count this member's
 	// own vote. They come in any slot order, and may be for a slot that is already
-	// certified. A decision above the certified slot is also in Blocks, of this
-	// Output or an earlier one.
-	Decisions []Block
+	// certified. Each is a held block or a gap block.
+	Decisions []BlockID
 	// Evidence is verified proof that another member signed conflicting
 	// statements. The host may publish it at once, so it holds no own signature.
 	Evidence []consortium.Evidence

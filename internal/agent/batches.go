@@ -1,139 +1,174 @@
 package agent
 
 import (
-	"bytes"
 	"fmt"
-	"time"
 
+	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// piggybackDelay is how long a batch for a company other than the proposer
-// waits to share a frame with a vote. That company needs it only for its timer.
-const piggybackDelay = 25 * time.Millisecond
+// batchExchange is the entry of every batch: it signs the company's own, and verifies those of the others.
+type batchExchange struct {
+	peers     *peerGroup
+	keyring   *consortium.Keyring
+	signer    *consortium.Signer
+	costModel contract.CostModel
+	evidence  *evidenceTable
 
-// verifyAheadCount is the number of each origin's next batches that are verified
-// before a block needs them: one for each vote of a slot, for two slots.
-const verifyAheadCount = 4
+	// outbox holds the company's batches that are not yet signed.
+	outbox  []ledger.Batch
+	pool    *batchPool
+	blocks  *blockStore
+	fetcher *batchFetcher
+	sender  *batchSender
+}
 
-// signBatches moves batches from the outbox to the company's own pool while
-// the send window has room.
-func (e *epoch) signBatches() {
-	if e.self < 0 {
-		return
-	}
-	own := &e.origins[e.self]
-	for len(e.outbox) > 0 {
-		if batch := e.outbox[0]; batch.Number > own.appliedNumber {
-			if e.signer == nil || batch.Number > own.appliedNumber+sendWindowBatchCount || own.byteCount >= sendWindowBytes && own.batches[batch.Number-1] != nil {
+// signBatches moves batches from the outbox to the pool while the send window has room.
+func (x *batchExchange) signBatches() {
+	self := x.peers.self
+	for self >= 0 && len(x.outbox) > 0 {
+		if batch := x.outbox[0]; batch.Number > x.pool.origins[self].appliedNumber {
+			if x.signer == nil || x.sender.isWindowFull() {
 				return
 			}
-			batch.Signature = e.signer.Sign(batch.ComputeStatement())
-			own.remove(batch.Number)
-			own.add(e.now, batch, true)
+			statement := batch.ComputeStatement()
+			batch.Signature = x.signer.Sign(statement)
+			x.sender.addOwnBatch(x.holdBatch(self, batch, statement.Digest, nil))
 		}
-		e.outbox[0], e.outbox = ledger.Batch{}, e.outbox[1:]
+		x.outbox[0] = ledger.Batch{}
+		x.outbox = x.outbox[1:]
 	}
 }
 
-// sendBatches sends each peer the company's batches that it was not sent yet.
-func (e *epoch) sendBatches() {
-	if e.signer == nil {
-		return
+// holdBatch keeps a batch with a valid signature. encoded is its encoding, or nil.
+func (x *batchExchange) holdBatch(
+	origin int,
+	batch ledger.Batch,
+	signedDigest ledger.Hash,
+	encoded []byte,
+) *pooledBatch {
+	reference := wire.NewBatchReference(origin, &batch, signedDigest)
+	if pooled := x.pool.findBatch(reference); pooled.isHeld() {
+		return pooled
 	}
-	own := &e.origins[e.self]
-	var encodedNumber uint64
-	var encoded []byte
-	for _, recipient := range e.others {
-		flushAt := e.now + piggybackDelay
-		if recipient.index == e.view.Proposer {
-			flushAt = e.now
-		}
-		for number := max(recipient.sentBatchNumber, own.decided.number) + 1; recipient.isConnected && own.batches[number] != nil; number++ {
-			if number != encodedNumber {
-				encodedNumber, encoded = number, encodeBatch(&own.batches[number].Batch)
-			}
-			recipient.enqueue(wire.Message{Kind: wire.KindBatch, Epoch: e.config.Epoch, Body: encoded}, flushAt)
-			recipient.sentBatchNumber = number
-		}
+	if encoded == nil {
+		encoded = ledger.AppendBatch(make([]byte, 0, batchHeaderBytes+len(batch.Body)), batch)
 	}
+	batch.Body = encoded[len(encoded)-len(batch.Body):]
+	held := x.pool.addBatch(reference, &batchContents{
+		Batch: batch, signedDigest: signedDigest, encoded: encoded, arrivedAt: x.peers.now,
+		cost: computeBatchCost(x.peers.config, x.costModel, origin, &batch),
+	})
+	x.blocks.supplyBatch(held)
+	return held
 }
 
-func encodeBatch(batch *ledger.Batch) []byte {
-	return ledger.AppendBatch(make([]byte, 0, 160+len(batch.Body)), *batch)
+// restoreBlock holds a block that the company has validated and stored in this epoch.
+func (x *batchExchange) restoreBlock(stored global.Block) error {
+	decoded, err := ledger.DecodeBlock(stored.Data)
+	if err != nil {
+		return fmt.Errorf("stored block of slot %d: %w", stored.Slot, err)
+	}
+	block := &heldBlock{Block: stored, time: decoded.Time, requestedAt: x.peers.now, isStored: true}
+	for _, batch := range decoded.Batches {
+		origin := x.peers.config.FindMember(batch.Origin)
+		block.batches = append(block.batches, x.holdBatch(origin, batch, batch.ComputeStatement().Digest, nil))
+	}
+	x.blocks.addBlock(block)
+	return nil
 }
 
-func (e *epoch) receiveBatch(sender *peer, body []byte) error {
+// receiveBatch verifies a batch only if it is needed, is the first of its number, or proves an equivocation.
+func (x *batchExchange) receiveBatch(sender *peer, body []byte) error {
 	batch, err := wire.DecodeBatch(body)
 	if err != nil {
 		return err
 	}
-	index := e.config.FindMember(batch.Origin)
-	if index < 0 {
+	origin := x.peers.config.FindMember(batch.Origin)
+	if origin < 0 {
 		return fmt.Errorf("batch has origin %.40q, which is not a member", batch.Origin)
 	}
-	pool := &e.origins[index]
-	switch pooled := pool.batches[batch.Number]; {
-	case !pool.isInWindow(batch.Number):
-	case pooled == nil && index == sender.index:
-		pool.add(e.now, batch, false)
-	case pooled == nil || !pooled.isEqual(&batch) && (!pooled.isVerified || e.evidence[index].proof == nil):
-		return e.addSignedBatch(batch)
+	statement := batch.ComputeStatement()
+	reference := wire.NewBatchReference(origin, &batch, statement.Digest)
+	first := x.pool.findFirstHeld(origin, batch.Number)
+	isEvidence := first != nil && first.signedDigest != statement.Digest &&
+		origin != x.peers.self && !x.evidence.submitted.contains(origin)
+	isFirst := first == nil && origin == sender.index && x.pool.isInWindow(origin, batch.Number) &&
+		x.pool.origins[origin].makeRoom(reference)
+	if !isFirst && !isEvidence && !x.fetcher.isNeeded(reference) {
+		return nil
 	}
+	if !x.keyring.Verify(origin, statement, batch.Signature) {
+		return fmt.Errorf("batch %d of %s has an invalid signature", batch.Number, batch.Origin)
+	}
+	if isEvidence {
+		x.evidence.reportEvidence(consortium.Evidence{
+			Company: batch.Origin, Statement: statement, Signature: batch.Signature,
+			OtherDigest: first.signedDigest, OtherSignature: first.Signature,
+		})
+	}
+	if origin == sender.index {
+		x.pool.addAcknowledgement(origin, reference)
+	} else {
+		x.fetcher.failureCounts[sender.index] /= 2
+	}
+	x.holdBatch(origin, batch, statement.Digest, body)
 	return nil
 }
 
-// addSignedBatch verifies and pools a batch. A valid batch that conflicts with a pooled one is
-// evidence against its origin.
-func (e *epoch) addSignedBatch(batch ledger.Batch) error {
-	index := e.config.FindMember(batch.Origin)
-	var pooled *pooledBatch
-	if index >= 0 {
-		pooled = e.origins[index].batches[batch.Number]
+func (x *batchExchange) receiveAcknowledgements(sender *peer, body []byte) error {
+	references, err := wire.DecodeReferences(body, len(x.peers.members))
+	if err != nil {
+		return err
 	}
-	isPooled := pooled != nil && pooled.isEqual(&batch)
-	if (!isPooled || !pooled.isVerified) && !batch.Verify(e.keyring) {
-		return fmt.Errorf("batch %d of %.40q has an invalid signature", batch.Number, batch.Origin)
-	}
-	switch {
-	case isPooled:
-		pooled.isVerified = true
-	case e.getVerifiedBatch(index, batch.Number) == nil:
-		batch.Body = bytes.Clone(batch.Body) // Do not retain the whole block.
-		e.origins[index].add(e.now, batch, true)
-	default:
-		if statement, digest := pooled.ComputeStatement(), batch.ComputeStatement().Digest; digest != statement.Digest {
-			e.reportEvidence(consortium.Evidence{
-				Company: batch.Origin, Statement: statement, Signature: pooled.Signature, OtherDigest: digest, OtherSignature: batch.Signature,
-			})
+	for _, reference := range references {
+		if x.pool.addAcknowledgement(sender.index, reference) {
+			x.fetcher.addMissing(reference)
+		}
+		if reference.Origin == x.peers.self {
+			sender.report.HeldBatchNumber = max(sender.report.HeldBatchNumber, reference.Number)
 		}
 	}
 	return nil
 }
 
-func (e *epoch) verifyPooledBatches() {
-	for index := range e.origins {
-		for offset := range uint64(verifyAheadCount) {
-			if e.getVerifiedBatch(index, e.origins[index].decided.number+1+offset) == nil {
-				break
-			}
+func (x *batchExchange) markApplied(headers []ledger.BatchHeader) {
+	for _, header := range headers {
+		origin := x.peers.config.FindMember(header.Origin)
+		x.pool.markApplied(origin, header.Number)
+		if origin == x.peers.self {
+			x.sender.markApplied(header.Number)
 		}
 	}
 }
 
-// getVerifiedBatch returns a pooled batch of the member at index, or nil if
-// there is none with a valid signature.
-func (e *epoch) getVerifiedBatch(index int, number uint64) *pooledBatch {
-	pooled := e.origins[index].batches[number]
-	if pooled == nil || pooled.isVerified {
-		return pooled
+// transferBatches sends the acknowledgements, requests and batches that are due. The company's own batches up to
+// settledNumber are certified.
+func (x *batchExchange) transferBatches(isProposer bool, settledNumber uint64) {
+	for _, recipient := range x.peers.others {
+		x.peers.sendAcknowledgements(recipient, x.pool.unannounced)
 	}
-	if pooled.isVerified = pooled.Verify(e.keyring); pooled.isVerified {
-		return pooled
+	x.pool.unannounced = x.pool.unannounced[:0]
+	x.blocks.requestOutlines()
+	x.fetcher.requestBatches(isProposer)
+	x.sender.sendBatches(settledNumber)
+}
+
+// resendControl repeats the acknowledgements and requests that member may have lost.
+func (x *batchExchange) resendControl(member *peer) {
+	if x.peers.self >= 0 {
+		member.acknowledgements = nil
+		x.peers.sendAcknowledgements(member, x.pool.listAcknowledged())
 	}
-	e.origins[index].remove(number)
-	e.suspend(e.members[index], fmt.Errorf("batch %d has an invalid signature", number))
-	return nil
+	x.fetcher.restartRequests(member)
+}
+
+// resendBatches sends member again what it has not acknowledged.
+func (x *batchExchange) resendBatches(member *peer) {
+	x.sender.sentNumbers[member.index], x.sender.restartedAt[member.index] = 0, x.peers.now
+	x.pool.markUnsent(member.index)
+	x.blocks.restartTransfers(member.index)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/consensus/bft"
+	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/internal/testing/fault"
 )
 
@@ -82,8 +83,8 @@ func TestCompanySignsSlotThatItKnowsToBeCertified(t *testing.T) {
 	})
 }
 
-// Only three honest companies get the Byzantine companies' votes, so too few can sign for the
-// others to fetch. A new view must decide the slot again.
+// Two honest companies get no votes, and only three get the Byzantine companies' votes, so too few
+// can sign for the others to fetch. A new view must decide the slot again.
 func TestScenario14SlotDecidedByFewIsDecidedAgain(t *testing.T) {
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		n.runFor(time.Second)
@@ -91,10 +92,13 @@ func TestScenario14SlotDecidedByFewIsDecidedAgain(t *testing.T) {
 		n.filter = func(from, to int, message wire.Message) bool {
 			vote, isVote := decodeEngineMessage(message).(bft.Vote)
 			isLastPhase := vote.Kind == bft.KindCommit || n.Config.GlobalEngine == "fastbft"
+			if isVote && vote.View == 0 && to >= 7 {
+				return false
+			}
 			return from > 1 || to < 5 || !isVote || !isLastPhase
 		}
 		n.companies[4].submit(5)
-		n.runFor(500 * time.Millisecond)
+		n.runFor(250 * time.Millisecond)
 		require.EqualValues(t, 1, n.companies[4].progress.Applied.Slot)
 		require.Zero(t, n.companies[5].progress.Applied.Slot)
 		n.requireSettled(3 * time.Second)
@@ -176,8 +180,8 @@ func TestScenario25CompanyOverRateLimitIsSuspended(t *testing.T) {
 		n.runFor(time.Second)
 		n.companies[3].isFaulty = true
 		frame := wire.EncodeFrame(slices.Repeat([]wire.Message{{Kind: wire.KindEngine, Body: bft.Complaint{NextView: 9}.Encode()}}, wire.MaxFrameMessageCount))
-		for range 20 {
-			n.companies[3].sendFrame(n.companies[1], frame)
+		for range 80_000 / wire.MaxFrameMessageCount {
+			n.companies[3].sendFrame(n.companies[1], link.Control, frame)
 		}
 		n.companies[1].submit(1)
 		n.requireSettled(50 * time.Millisecond)

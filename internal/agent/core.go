@@ -6,6 +6,14 @@
 // the company log and frames of other companies go in, and records and frames
 // come out. Runner drives one Core for one leadership term.
 //
+// A batch goes from its origin to every member (batchSender), which pools it and
+// acknowledges it to all (batchPool). The proposer selects batches (blockBuilder,
+// blockPacer) and sends only their references. A voter rebuilds the block
+// (blockStore), fetches what it lacks (batchFetcher), checks the quotas
+// (blockAdmission) and times the proposer (proposerMonitor). Decided blocks enter
+// the company log (weaver) and are certified (certifier). A company that has
+// missed a slot copies its entries (chainFetcher).
+//
 // Invariants:
 //
 //   - An engine message leaves only after apply has accepted every record that
@@ -13,33 +21,36 @@
 //     state, and the Core starts again from a new barrier.
 //   - A batch is signed only after apply has created it, and a checkpoint only
 //     after apply has computed it, so a successor signs the same bytes.
+//   - No control message contains a batch or waits for one, except on an idle
+//     local link. So slow links delay acknowledgements, and never a view change.
 //   - Every buffer that another company can fill is bounded, and each signature
 //     check that it causes either makes progress or suspends that company.
 package agent
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
+	"encoding/binary"
 	"fmt"
 	"log/slog"
-	"math"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
 // Window is the number of slots that may be in flight above the last
 // certificate. It is part of the protocol: all companies use the same value.
 const Window = 64
-
-// never is a deadline that does not expire.
-const never = time.Duration(math.MaxInt64 / 2)
 
 // Options configures a Core.
 type Options struct {
@@ -50,7 +61,11 @@ type Options struct {
 	GetKeys func() []ed25519.PrivateKey
 	// Engines holds at least the engine that each epoch's configuration names.
 	Engines []global.Factory
-	// Nonce is random for each Core.
+	// CostModel prices batches for the quotas and the shares of a block.
+	CostModel contract.CostModel
+	// GetLinkStatus describes the link to a company. If it is nil, every link counts as idle.
+	GetLinkStatus func(company string) link.Status
+	// Nonce is random for each Core, and never leaves the company.
 	Nonce uint64
 	// GetWallTime returns the clock that dates and checks blocks. Timers never use it.
 	GetWallTime func() time.Time
@@ -77,8 +92,9 @@ type Chain interface {
 
 // Frame is data for the agent of the company called To.
 type Frame struct {
-	To   string
-	Data []byte
+	To    string
+	Class link.Class
+	Data  []byte
 }
 
 // Output holds the effects of one step. The driver performs them in any order.
@@ -88,6 +104,8 @@ type Output struct {
 	// HasVote reports that messages wait for Record. A batch that its log entry
 	// forms shares their frame to the proposer.
 	HasVote bool
+	// BatchInterval is the least time between two batches of the company.
+	BatchInterval time.Duration
 	// CertifiedSize, unless 0, is the size of an applied checkpoint that has a
 	// verified certificate. That certificate may not be committed yet.
 	CertifiedSize uint64
@@ -108,9 +126,13 @@ type Output struct {
 // concurrent use, and gives equal outputs for equal inputs.
 type Core struct {
 	options Options
-	now     time.Duration
-	log     recordLog
-	peers   map[string]*peer
+	clock
+	random *rand.ChaCha8
+	// incarnation changes with each barrier.
+	incarnation   uint64
+	batchInterval time.Duration
+	log           recordLog
+	peers         map[string]*peer
 	// epoch is nil until the barrier is applied.
 	epoch           *epoch
 	output          Output
@@ -123,7 +145,17 @@ func NewCore(options Options) *Core {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	return &Core{options: options, log: recordLog{nonce: options.Nonce}, peers: map[string]*peer{}}
+	if options.GetLinkStatus == nil {
+		options.GetLinkStatus = func(string) link.Status { return link.Status{} }
+	}
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], options.Nonce)
+	return &Core{
+		options: options,
+		random:  rand.NewChaCha8(seed),
+		log:     recordLog{nonce: options.Nonce},
+		peers:   map[string]*peer{},
+	}
 }
 
 // HandleEvent takes the next event of the company log.
@@ -135,6 +167,7 @@ func (c *Core) HandleEvent(now time.Duration, event agentlog.Event) {
 			c.restart("another barrier was applied")
 		case barrier.Nonce == c.log.nonce:
 			c.log.open(barrier.Barrier)
+			c.incarnation = c.random.Uint64()
 			c.startEpoch(barrier.Snapshot)
 		}
 		return
@@ -146,7 +179,7 @@ func (c *Core) HandleEvent(now time.Duration, event agentlog.Event) {
 	case agentlog.RecordApplied:
 		c.handleRecordApplied(event)
 	case agentlog.BatchCreated:
-		c.epoch.outbox = append(c.epoch.outbox, event.Batch)
+		c.epoch.batches.outbox = append(c.epoch.batches.outbox, event.Batch)
 	case agentlog.SlotApplied:
 		c.epoch.handleSlotApplied(event)
 	case agentlog.EpochStarted:
@@ -164,7 +197,7 @@ func (c *Core) handleRecordApplied(event agentlog.RecordApplied) {
 	}
 	for _, held := range c.log.accept(c.now, event.Sequence) {
 		if held.epoch == c.epoch.config.Epoch {
-			c.epoch.sendEngineMessage(held.Message)
+			c.epoch.group.sendEngineMessage(held.Message)
 		}
 	}
 }
@@ -176,12 +209,16 @@ func (c *Core) restart(reason string) {
 }
 
 func (c *Core) startEpoch(snapshot agentlog.Snapshot) {
-	var err error
-	if c.epoch, err = newEpoch(c, snapshot); err != nil {
-		c.err = fmt.Errorf("start epoch %d: %w", snapshot.Config.Epoch, err)
+	started, err := newEpoch(c, snapshot)
+	if err != nil {
+		c.reportFailure(fmt.Errorf("start epoch %d: %w", snapshot.Config.Epoch, err))
 	}
+	c.epoch = started
 	c.output.Config = snapshot.Config
 }
+
+// reportFailure makes the next Step return err, unless that is nil.
+func (c *Core) reportFailure(err error) { c.err = cmp.Or(c.err, err) }
 
 // SetConnected reports a new connection to company, also one that replaces
 // another, or the loss of the last one.
@@ -192,7 +229,7 @@ func (c *Core) SetConnected(now time.Duration, company string, isConnected bool)
 
 func (c *Core) getPeer(company string) *peer {
 	if c.peers[company] == nil {
-		c.peers[company] = &peer{name: company, index: -1, changedAt: c.now, flushAt: never}
+		c.peers[company] = &peer{name: company, index: -1, lastFrameAt: c.now, flushAt: never}
 	}
 	return c.peers[company]
 }
@@ -201,7 +238,7 @@ func (c *Core) getPeer(company string) *peer {
 func (c *Core) Receive(now time.Duration, from string, frame []byte) {
 	c.now = now
 	sender := c.peers[from]
-	if c.epoch == nil || sender == nil || sender.index < 0 || now < sender.suspendedUntil {
+	if c.epoch == nil || sender == nil || !sender.isMember() || now < sender.suspendedUntil {
 		return
 	}
 	messages, err := wire.DecodeFrame(frame)
@@ -209,16 +246,7 @@ func (c *Core) Receive(now time.Duration, from string, frame []byte) {
 		err = c.epoch.receive(sender, messages, len(frame))
 	}
 	if err != nil {
-		c.suspend(sender, err)
-	}
-}
-
-// suspend ignores a company for suspensionDuration after it broke the protocol.
-func (c *Core) suspend(offender *peer, cause error) {
-	offender.suspendedUntil = c.now + suspensionDuration
-	// The count bounds the log volume: only powers of two are logged.
-	if offender.violationCount++; offender.violationCount&(offender.violationCount-1) == 0 {
-		c.options.Logger.Warn("company broke the protocol", "peer", offender.name, "count", offender.violationCount, "error", cause)
+		c.epoch.group.suspend(sender, err)
 	}
 }
 
@@ -233,7 +261,7 @@ func (c *Core) GetSuspension(company string) time.Duration {
 // Step runs the timers and returns the effects of all inputs since the last
 // call. After an error the Core is unusable.
 func (c *Core) Step(now time.Duration) (Output, error) {
-	c.now, c.output.Deadline = now, never
+	c.clock = clock{now: now, deadline: never}
 	if c.epoch == nil {
 		c.output.Record = c.log.takeBarrier(now)
 	} else {
@@ -243,26 +271,11 @@ func (c *Core) Step(now time.Duration) (Output, error) {
 			c.output.Record = c.log.takeRecord(now, c.epoch.config.Epoch)
 		}
 		c.epoch.flushFrames()
+		c.output.Evidence, c.epoch.evidence.unsubmitted = c.epoch.evidence.unsubmitted, nil
 	}
-	c.isDue(c.log.retryAt)
+	c.scheduleStep(c.log.retryAt)
 	output := c.output
+	output.Deadline, output.BatchInterval = c.deadline, c.batchInterval
 	c.output = Output{}
 	return output, c.err
-}
-
-// VerifyAhead checks signatures that the next block will need. The driver may call
-// it after it has performed an Output with a Record, since the Core then waits for
-// the company log. It has no output.
-func (c *Core) VerifyAhead() {
-	if c.epoch != nil {
-		c.epoch.verifyPooledBatches()
-	}
-}
-
-// isDue reports whether deadline has passed. If not, a Step is scheduled for it.
-func (c *Core) isDue(deadline time.Duration) bool {
-	if deadline > c.now {
-		c.output.Deadline = min(c.output.Deadline, deadline)
-	}
-	return deadline <= c.now
 }

@@ -2,16 +2,15 @@ package agent
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/consensus/global"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
-	// MaxBlockBytes limits a valid block's size, and the sum of its batches' costs.
-	// It leaves room for the largest batch.
-	MaxBlockBytes = ledger.MaxBatchBytes + targetBlockBytes
 	// ClockTolerance is how far a block's time may be from a voter's clock.
 	ClockTolerance = 10 * time.Second
 	// maxCachedProofCount limits the cache of verified certificates, which
@@ -21,41 +20,34 @@ const (
 
 // engineHost implements global.Host.
 type engineHost struct {
-	epoch          *epoch
+	keyring        *consortium.Keyring
+	blocks         *blockStore
+	admission      blockAdmission
+	getWallTime    func() time.Time
 	verifiedProofs map[string]uint64
+	// recentRequests holds the blocks that the engine has requested since its last output.
+	recentRequests []global.BlockID
 }
 
-// CheckBlock checks the size, the format and each batch's signature, but no
-// batch number: apply skips a batch that is not its origin's next.
-func (h *engineHost) CheckBlock(data []byte) error {
-	if len(data) > MaxBlockBytes {
-		return fmt.Errorf("block has %d bytes, limit %d", len(data), MaxBlockBytes)
+func (h *engineHost) RequestBlock(id global.BlockID, holder int) bool {
+	if !slices.Contains(h.recentRequests, id) {
+		h.recentRequests = append(h.recentRequests, id)
 	}
-	block, err := ledger.DecodeBlock(data)
-	if err != nil {
-		return err
-	}
-	cost := 0
-	for _, batch := range block.Batches {
-		if cost += getBatchCost(&batch); cost > MaxBlockBytes {
-			return fmt.Errorf("block's batches have a cost above the limit %d", MaxBlockBytes)
-		}
-		if err := h.epoch.addSignedBatch(batch); err != nil {
-			return err
-		}
-	}
-	return nil
+	return h.blocks.requestBlock(id, holder)
 }
 
-func (h *engineHost) CompareTime(data []byte) global.Timeliness {
-	block, _ := ledger.DecodeBlock(data) // The engine passes valid blocks only.
-	switch now := h.epoch.options.GetWallTime(); {
-	case block.Time < now.Add(-ClockTolerance).UnixMilli():
+func (h *engineHost) CompareTime(id global.BlockID) global.Timeliness {
+	switch blockTime, now := h.blocks.findBlock(id).time, h.getWallTime(); {
+	case blockTime < now.Add(-ClockTolerance).UnixMilli():
 		return global.TooOld
-	case block.Time > now.Add(ClockTolerance).UnixMilli():
+	case blockTime > now.Add(ClockTolerance).UnixMilli():
 		return global.TooNew
 	}
 	return global.Timely
+}
+
+func (h *engineHost) AdmitBlock(id global.BlockID) bool {
+	return h.admission.admitBlock(h.blocks.findBlock(id))
 }
 
 func (h *engineHost) CheckCertificate(proof []byte) (uint64, error) {
@@ -64,7 +56,7 @@ func (h *engineHost) CheckCertificate(proof []byte) (uint64, error) {
 	}
 	certificate, err := ledger.DecodeCertificate(proof)
 	if err == nil {
-		err = certificate.Verify(h.epoch.keyring)
+		err = certificate.Verify(h.keyring)
 	}
 	if err != nil {
 		return 0, err
@@ -78,4 +70,47 @@ func (h *engineHost) CheckCertificate(proof []byte) (uint64, error) {
 
 func convertCertificate(certificate ledger.Certificate) global.Certificate {
 	return global.Certificate{Slot: certificate.Slot, Proof: ledger.AppendCertificate(nil, certificate)}
+}
+
+// takeChangedSlots returns the slots for which an answer to the engine has changed. It needs none up to acceptedSlot.
+func (h *engineHost) takeChangedSlots(acceptedSlot uint64) []uint64 {
+	slots := slices.Concat(h.blocks.completedSlots, h.admission.takeAdmittedSlots(acceptedSlot))
+	h.blocks.completedSlots = h.blocks.completedSlots[:0]
+	return slots
+}
+
+func (h *engineHost) getHeldBlock(id global.BlockID) (*heldBlock, error) {
+	if block := h.blocks.findBlock(id); block != nil {
+		return block, nil
+	}
+	return nil, fmt.Errorf(
+		"global engine outputs block %x for slot %d, which its host does not hold",
+		id.Digest,
+		id.Slot,
+	)
+}
+
+// takeUnstored returns the blocks among ids that the company log lacks, and marks them as stored.
+func (h *engineHost) takeUnstored(ids []global.BlockID) ([]global.Block, error) {
+	var blocks []global.Block
+	for _, id := range ids {
+		block, err := h.getHeldBlock(id)
+		if err != nil {
+			return nil, err
+		}
+		if !block.isStored && id.Digest != global.GapDigest {
+			block.isStored = true
+			blocks = append(blocks, block.Block)
+		}
+	}
+	return blocks, nil
+}
+
+// handleReplacement releases the replaced proposer's blocks. Recent requests may be for its successor's.
+func (h *engineHost) handleReplacement(replacementCount uint64) {
+	h.blocks.releaseUnstored(func(id global.BlockID) bool { return slices.Contains(h.recentRequests, id) })
+	h.admission.handleReplacement(replacementCount)
+	for _, id := range h.recentRequests {
+		h.blocks.completedSlots = append(h.blocks.completedSlots, id.Slot)
+	}
 }

@@ -10,48 +10,38 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
-	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/internal/network/link"
 )
 
 // epoch is the volatile state of a Core under one configuration. It is built
-// from a snapshot of the company log, and replaced as a whole.
+// from a snapshot of the company log, and replaced as a whole. It routes inputs
+// to its parts, which own the state, and runs them in order.
 type epoch struct {
 	*Core
 	config  *consortium.Config
 	keyring *consortium.Keyring
 	// signer is nil if the company does not vote.
 	signer *consortium.Signer
-	// self is the company's member index, or -1.
-	self int
-	// members holds the peers by member index, with nil for the company itself.
-	members []*peer
-	// others holds the same peers without the nil.
-	others []*peer
 
 	engine global.Engine
+	host   *engineHost
 	// view is the engine's status after its last output.
 	view global.Status
-	// applied is the checkpoint of the last woven slot that apply has reported.
-	applied ledger.Checkpoint
-	// unreported holds the last Window applied checkpoints that have no certificate.
-	unreported []ledger.Checkpoint
-	// isEnding is set once the epoch's last slot is applied.
-	isEnding bool
 
-	// outbox holds the company's batches that are not yet signed.
-	outbox  []ledger.Batch
-	origins []origin
-	weaver  weaver
-	shares  shareTable
-	fetcher fetcher
-	timers  viewTimers
-	builder blockBuilder
-	// evidence holds, by member index, the proof that a member equivocated.
-	evidence []evidenceState
+	group     *peerGroup
+	evidence  *evidenceTable
+	batches   *batchExchange
+	sequence  *blockSequence
+	builder   blockBuilder
+	pacer     blockPacer
+	monitor   *proposerMonitor
+	weaver    *weaver
+	certifier *certifier
+	fetcher   chainFetcher
 
 	heartbeatAt time.Duration
-	// latency is the expected time from a batch's arrival to its decision.
-	latency time.Duration
+	// suspicion is why the company suspects the proposer, or "".
+	suspicion string
 }
 
 func newEpoch(core *Core, snapshot agentlog.Snapshot) (*epoch, error) {
@@ -60,77 +50,87 @@ func newEpoch(core *Core, snapshot agentlog.Snapshot) (*epoch, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &epoch{
-		Core: core, config: config, keyring: keyring, self: config.FindMember(core.options.Company),
-		applied: snapshot.Applied, isEnding: snapshot.NextConfig != nil, outbox: slices.Clone(snapshot.Outbox),
-		weaver: newWeaver(snapshot.Applied.Slot), shares: newShareTable(keyring, snapshot.Certificate),
-		evidence: make([]evidenceState, len(config.Members)),
-	}
-	core.log.next = agentlog.Record{}
-	core.log.engineSequence = min(core.log.engineSequence, core.log.proposedSequence)
+	e := &epoch{Core: core, config: config, keyring: keyring, group: newPeerGroup(core, config)}
+	core.log.discardNext()
 	e.selectSigner()
-	e.attachPeers()
-	for _, member := range config.Members {
-		e.origins = append(e.origins, newOrigin(snapshot.LastBatchNumbers[member.Name], member.GetQuota()))
-	}
+	e.createParts(snapshot)
 	if err := e.startEngine(snapshot); err != nil {
 		return nil, err
 	}
 	e.view = e.engine.GetStatus()
-	e.timers.steppedAt = e.now
-	e.restartTimers()
+	e.host.admission.handleReplacement(e.view.ReplacementCount)
 	for _, checkpoint := range snapshot.Uncertified {
-		e.signCheckpoint(checkpoint)
+		e.certifier.signCheckpoint(checkpoint)
 	}
-	core.options.Logger.Info("agent started", "epoch", config.Epoch, "view", e.view.View, "slot", e.applied.Slot, "voting", e.signer != nil)
+	core.options.Logger.Info("agent started",
+		"epoch", config.Epoch, "view", e.view.View, "slot", snapshot.Applied.Slot, "voting", e.signer != nil)
 	return e, nil
 }
 
 func (e *epoch) selectSigner() {
 	for _, key := range e.options.GetKeys() {
-		if e.self >= 0 && e.config.Members[e.self].SigningKey.Equal(key.Public()) {
+		if self := e.group.self; self >= 0 && e.config.Members[self].SigningKey.Equal(key.Public()) {
 			e.signer = consortium.NewSigner(e.options.ID, key)
 		}
 	}
 }
 
-func (e *epoch) attachPeers() {
-	for _, former := range e.peers {
-		former.index = -1
+func (e *epoch) createParts(snapshot agentlog.Snapshot) {
+	memberCount := len(e.config.Members)
+	pool := newBatchPool(&e.clock, e.config, e.group.self, snapshot.LastBatchNumbers)
+	blocks := newBlockStore(e.group, pool)
+	e.evidence = &evidenceTable{peers: e.group, keyring: e.keyring, proofs: make([][]byte, memberCount)}
+	e.batches = &batchExchange{
+		peers: e.group, keyring: e.keyring, signer: e.signer, costModel: e.options.CostModel, evidence: e.evidence,
+		outbox: slices.Clone(snapshot.Outbox), pool: pool, blocks: blocks,
+		fetcher: newBatchFetcher(e.group, pool, blocks), sender: newBatchSender(e.group, blocks),
 	}
-	e.members = make([]*peer, len(e.config.Members))
-	for index, member := range e.config.Members {
-		if index != e.self {
-			e.members[index] = e.getPeer(member.Name)
-			e.members[index].attach(e.now, index)
-			e.others = append(e.others, e.members[index])
-		}
+	e.host = &engineHost{
+		keyring: e.keyring, blocks: blocks, getWallTime: e.options.GetWallTime,
+		admission: blockAdmission{clock: &e.clock, meters: make([]quotaMeter, memberCount)},
 	}
+	e.sequence = newBlockSequence(snapshot.Applied.Slot, pool)
+	e.builder = blockBuilder{
+		clock: &e.clock, peers: e.group, pool: pool, sequence: e.sequence,
+		allowances: make([]originAllowance, memberCount),
+	}
+	e.pacer = blockPacer{
+		clock: &e.clock, minInterval: max(minBlockInterval, commitIntervalsPerBlock*e.options.MinCommitInterval),
+	}
+	e.monitor = newProposerMonitor(e.group, pool, e.sequence)
+	e.weaver = newWeaver(snapshot)
+	e.certifier = &certifier{
+		shareTable: newShareTable(e.keyring, snapshot.Certificate), peers: e.group, signer: e.signer,
+	}
+	e.fetcher = chainFetcher{clock: &e.clock, peers: e.group, weaver: e.weaver, certifier: e.certifier}
 }
 
 func (e *epoch) startEngine(snapshot agentlog.Snapshot) (err error) {
-	factoryIndex := slices.IndexFunc(e.options.Engines, func(factory global.Factory) bool { return factory.Name == e.config.GlobalEngine })
+	factoryIndex := slices.IndexFunc(e.options.Engines, func(factory global.Factory) bool {
+		return factory.Name == e.config.GlobalEngine
+	})
 	if factoryIndex < 0 {
 		return fmt.Errorf("global_engine %q is not built into this node", e.config.GlobalEngine)
 	}
 	config := global.Config{
-		Keyring: e.keyring, Signer: e.signer, Self: e.self, Window: Window,
-		Certified: convertCertificate(snapshot.Certificate), Host: &engineHost{epoch: e},
+		Keyring: e.keyring, Signer: e.signer, Self: e.group.self, Window: Window,
+		Certified: convertCertificate(snapshot.Certificate), Host: e.host,
 	}
 	for _, write := range snapshot.Writes {
 		if window, isWindow := agentlog.ParseWindowWrite(write); isWindow && window.Slot > config.Certified.Slot {
 			config.Certified, e.log.windowSlot = window, window.Slot
-			e.addEngineCertificate(window)
+			e.reportFailure(e.certifier.addEngineCertificate(window))
 		}
 	}
 	for _, write := range snapshot.Writes {
-		if _, isWindow := agentlog.ParseWindowWrite(write); !isWindow && (write.Slot == 0 || write.Slot > config.Certified.Slot) {
+		_, isWindow := agentlog.ParseWindowWrite(write)
+		if !isWindow && (write.Slot == 0 || write.Slot > config.Certified.Slot) {
 			config.Writes = append(config.Writes, write)
 		}
 	}
 	for _, block := range snapshot.Blocks {
 		if block.Slot > config.Certified.Slot {
-			config.Blocks = append(config.Blocks, block)
+			e.reportFailure(e.batches.restoreBlock(block))
 		}
 	}
 	e.engine, err = e.options.Engines[factoryIndex].New(config)
@@ -139,22 +139,30 @@ func (e *epoch) startEngine(snapshot agentlog.Snapshot) (err error) {
 
 // step does all work that inputs and timers have made possible.
 func (e *epoch) step() {
-	e.measureLateness() // Before new decisions end the waits that it measures.
+	for _, slot := range e.host.takeChangedSlots(e.sequence.getLastSlot()) {
+		e.engine.RecheckSlot(slot)
+	}
 	e.drainEngine()
-	e.signBatches()
-	e.fetchMissingSlots()
-	e.weaveDecisions()
-	e.commitCertificate()
-	e.reportCertifiedSize()
+	e.batches.signBatches()
+	e.reportFailure(e.fetcher.fetchMissingSlots(e.view.CertifiedSlot))
+	e.weaver.weaveDecisions(&e.log, e.view.CertifiedSlot)
+	e.certifier.commitCertificate(&e.log, e.engine, e.weaver.wovenSlot)
+	e.output.CertifiedSize = e.certifier.takeCertifiedSize(e.weaver.isEnding)
 	e.drainEngine()
+	e.advanceSequence()
 	e.checkProposer()
 	e.proposeBlock()
 	e.exchangeHeartbeats()
 	e.resendUnsettled()
-	e.sendBatches()
 	if e.drainEngine() {
-		e.isDue(e.now + 1) // A decision or a new view has follow-up work.
+		e.scheduleStep(e.now + 1) // A decision or a new view has follow-up work.
 	}
+	e.advanceSequence()
+	var settledNumber uint64
+	if self := e.group.self; self >= 0 {
+		settledNumber = e.sequence.slots[0].cursors[self].number
+	}
+	e.batches.transferBatches(e.view.Proposer == e.group.self, settledNumber)
 }
 
 // drainEngine performs the engine's effects. It reports whether the engine has
@@ -163,35 +171,98 @@ func (e *epoch) drainEngine() bool {
 	output := e.engine.TakeOutput()
 	previous := e.view
 	e.view = e.engine.GetStatus()
-	e.log.store(output.Writes, output.Blocks)
+	blocks, err := e.host.takeUnstored(output.Blocks)
+	e.reportFailure(err)
+	e.log.store(output.Writes, blocks)
 	if output.Certificate != nil {
 		e.log.storeWindow(*output.Certificate)
-		e.addEngineCertificate(*output.Certificate)
+		e.reportFailure(e.certifier.addEngineCertificate(*output.Certificate))
 	}
 	for _, message := range output.Messages {
 		if !e.log.hold(e.config.Epoch, message) {
-			e.sendEngineMessage(message)
+			e.group.sendEngineMessage(message)
 		}
 	}
 	for _, evidence := range output.Evidence {
-		e.reportEvidence(evidence)
+		e.evidence.reportEvidence(evidence)
 	}
-	for _, block := range output.Decisions {
-		e.addDecision(decision{Weave: agentlog.Weave{Block: block, IsStored: block.Slot > e.view.CertifiedSlot}})
+	for _, id := range output.Decisions {
+		if id.Slot > e.weaver.decidedSlot {
+			e.addDecision(id)
+		}
 	}
-	e.observeView(previous)
+	e.observeStatus(previous)
 	return len(output.Decisions) > 0 || e.view.View != previous.View || e.view.IsActive != previous.IsActive
 }
 
-func (e *epoch) handleSlotApplied(event agentlog.SlotApplied) {
-	e.applied, e.isEnding = event.Checkpoint, event.NextConfig != nil
-	e.unreported = append(e.unreported[max(0, len(e.unreported)+1-Window):], e.applied)
-	e.weaver.markApplied(e.applied.Slot)
-	e.log.weaveTime += event.Duration
-	for _, header := range event.Batches {
-		e.origins[e.config.FindMember(header.Origin)].markApplied(header.Number)
+func (e *epoch) addDecision(id global.BlockID) {
+	block, err := e.host.getHeldBlock(id)
+	if err != nil {
+		e.reportFailure(err)
+		return
 	}
-	e.signCheckpoint(event.Checkpoint)
+	weave := agentlog.Weave{Block: block.Block, IsStored: block.isStored && id.Slot > e.view.CertifiedSlot}
+	e.weaver.addDecision(decision{Weave: weave, held: block})
+}
+
+func (e *epoch) observeStatus(previous global.Status) {
+	e.monitor.observeStatus(previous, e.view)
+	if e.view.ReplacementCount != previous.ReplacementCount {
+		e.viewChangeCount++
+		e.options.Logger.Info("view changes", "view", e.view.View, "proposer", e.config.Members[e.view.Proposer].Name)
+		e.host.handleReplacement(e.view.ReplacementCount)
+		e.sequence.discardUndecided()
+		e.pacer.discardProposals()
+		e.suspicion = ""
+	}
+	e.host.recentRequests = e.host.recentRequests[:0]
+}
+
+// advanceSequence adds the new decisions and the accepted blocks after them to the sequence.
+func (e *epoch) advanceSequence() {
+	for _, decided := range e.weaver.takeDecisions() {
+		e.monitor.observeDecision(e.sequence.appendDecision(decided, e.config, e.monitor.observeBatch))
+	}
+	for {
+		block, _ := e.findNextAccepted()
+		if block == nil {
+			break
+		}
+		e.sequence.appendBlock(block, e.monitor.observeBatch)
+	}
+	settledSlot := min(e.weaver.decidedSlot, e.certifier.getHighest().Slot)
+	e.sequence.markSettled(settledSlot)
+	e.batches.blocks.markSettled(min(settledSlot, e.view.CertifiedSlot))
+	e.pacer.recordProgress(e.weaver.decidedSlot, settledSlot)
+}
+
+// findNextAccepted returns the engine's block for the slot after the sequence. It is nil unless it is held.
+func (e *epoch) findNextAccepted() (block *heldBlock, isAccepted bool) {
+	id := global.BlockID{Slot: e.sequence.getLastSlot() + 1}
+	id.Digest, isAccepted = e.engine.GetAcceptedDigest(id.Slot)
+	if !isAccepted {
+		return nil, false
+	}
+	return e.batches.blocks.findBlock(id), true
+}
+
+// isLagging reports whether the company is too far behind to be the proposer.
+func (e *epoch) isLagging() bool {
+	return e.certifier.getHighest().Slot > e.weaver.decidedSlot+Window/2
+}
+
+// shouldDeferRecord reports whether the next record holds only certificates, and
+// a vote or weave that can carry them is expected within certificateDelay.
+func (e *epoch) shouldDeferRecord() bool {
+	return e.log.hasOnlyCertificates() && !e.log.isNextAwaited() && !e.weaver.isEnding &&
+		(e.view.HighestSlot > e.weaver.decidedSlot || e.builder.hasWaitingBatch()) &&
+		!e.pollDeadline(e.log.certificateAt+certificateDelay)
+}
+
+func (e *epoch) handleSlotApplied(event agentlog.SlotApplied) {
+	e.weaver.markApplied(event)
+	e.batches.markApplied(event.Batches)
+	e.certifier.addApplied(event.Checkpoint)
 }
 
 // receive handles the messages of one frame. An error means that sender is faulty.
@@ -200,12 +271,12 @@ func (e *epoch) receive(sender *peer, messages []wire.Message, frameBytes int) e
 		return fmt.Errorf("more than %d messages a second", time.Second/messageCost)
 	}
 	sender.lastFrameAt = e.now
+	if !sender.isObserver {
+		e.monitor.levels.markHeard(sender.index)
+	}
 	for _, message := range messages {
-		if interceptor := e.options.Interceptor; interceptor != nil && !interceptor.Admit(e.getEnvironment(), sender.index, message) {
+		if e.now < sender.suspendedUntil || !e.shouldHandle(sender, message) {
 			continue
-		}
-		if message.Epoch != e.config.Epoch && message.Kind != wire.KindHeartbeat && message.Kind != wire.KindFetchRequest {
-			continue // The sender repeats it once a heartbeat shows the same epoch.
 		}
 		if frameBytes > 4096+2*len(message.Body) {
 			message.Body = bytes.Clone(message.Body) // A small message must not retain a large frame.
@@ -217,24 +288,69 @@ func (e *epoch) receive(sender *peer, messages []wire.Message, frameBytes int) e
 	return nil
 }
 
+func (e *epoch) shouldHandle(sender *peer, message wire.Message) bool {
+	interceptor := e.options.Interceptor
+	if interceptor != nil && !sender.isObserver && !interceptor.Admit(e.getEnvironment(), sender.index, message) {
+		return false
+	}
+	switch message.Kind {
+	case wire.KindHeartbeat, wire.KindEcho, wire.KindFetchRequest:
+		return true
+	default:
+		// The sender repeats a message of another epoch once a heartbeat shows the same epoch.
+		return message.Epoch == e.config.Epoch && !sender.isObserver
+	}
+}
+
 func (e *epoch) dispatch(sender *peer, message wire.Message) error {
 	switch message.Kind {
 	case wire.KindHeartbeat:
 		return e.receiveHeartbeat(sender, message)
+	case wire.KindEcho:
+		sender.roundTrip.receiveEcho(e.now, message.Body)
 	case wire.KindBatch:
-		return e.receiveBatch(sender, message.Body)
+		return e.batches.receiveBatch(sender, message.Body)
+	case wire.KindAcknowledgement:
+		return e.batches.receiveAcknowledgements(sender, message.Body)
+	case wire.KindBatchRequest:
+		return e.batches.sender.receiveRequest(sender, message.Body)
+	case wire.KindOutline:
+		return e.batches.blocks.receiveOutline(sender, message.Body)
+	case wire.KindOutlineRequest:
+		return e.batches.blocks.receiveOutlineRequest(sender, message.Body)
 	case wire.KindEngine:
 		return e.engine.Receive(sender.index, message.Body)
 	case wire.KindShare:
-		return e.receiveShare(sender, message.Body)
+		return e.certifier.receiveShare(sender, message.Body)
 	case wire.KindCertificate:
-		return e.receiveCertificate(message.Body)
+		return e.certifier.receiveCertificate(message.Body)
 	case wire.KindEvidence:
-		return e.receiveEvidence(message.Body)
+		return e.evidence.receiveEvidence(message.Body)
 	case wire.KindFetchRequest:
-		return e.receiveFetchRequest(sender, message)
+		return e.receiveFetchRequest(sender, message, e.weaver.applied.Size)
 	case wire.KindFetchResponse:
-		return e.receiveFetchResponse(sender, message.Body)
+		return e.fetcher.receiveResponse(sender, message.Body)
 	}
 	return nil // A later version may add kinds.
+}
+
+// sendingOrder puts batches first, since a proposal is of no use before them.
+var sendingOrder = [...]link.Class{link.Payload, link.Control, link.Bulk}
+
+// flushFrames outputs each peer's due messages.
+func (e *epoch) flushFrames() {
+	for _, class := range sendingOrder {
+		for _, recipient := range e.group.all {
+			messages := e.group.takeMessages(recipient, class)
+			outgoing := messages
+			if interceptor := e.options.Interceptor; interceptor != nil && !recipient.isObserver &&
+				(class == link.Control || len(messages) > 0) {
+				var deadline time.Duration
+				outgoing, deadline = interceptor.Rewrite(e.getEnvironment(), recipient.index, messages)
+				e.scheduleStep(deadline)
+			}
+			e.output.Frames = appendFrames(e.output.Frames, recipient.name, class, outgoing)
+			clear(messages)
+		}
+	}
 }

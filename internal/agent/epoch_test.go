@@ -38,9 +38,13 @@ func TestScenario16LaterSlotsOfEndedEpochAreNotApplied(t *testing.T) {
 		n.runFor(time.Second)
 		// Slot 1 is delayed until 30 later slots are decided.
 		var highestSlot uint64
-		n.filter = func(_, _ int, message wire.Message) bool {
+		delayed := map[int][]byte{}
+		n.filter = func(_, to int, message wire.Message) bool {
 			proposal, isProposal := decodeEngineMessage(message).(bft.Proposal)
 			highestSlot = max(highestSlot, proposal.Block.Slot)
+			if proposal.Block.Slot == 1 {
+				delayed[to] = message.Body
+			}
 			return !isProposal || proposal.Block.Slot != 1
 		}
 		member, key := consortiumtest.NewMember("rotated")
@@ -48,9 +52,12 @@ func TestScenario16LaterSlotsOfEndedEpochAreNotApplied(t *testing.T) {
 		n.companies[2].startAgent()
 		submitReconfiguration(n, func(next *consortium.Config) { next.Members[2].SigningKey = member.SigningKey })
 		n.runFor(10 * time.Millisecond)
-		n.runLoad(300*time.Millisecond, 10*time.Millisecond, 2)
+		n.runLoad(240*time.Millisecond, 8*time.Millisecond, 2)
 		require.EqualValues(t, 31, highestSlot)
 		n.filter = nil
+		for to := 1; to < len(n.companies); to++ {
+			n.companies[0].injectMessage(to, wire.KindEngine, delayed[to])
+		}
 		n.requireSettled(time.Second)
 		requireEpoch(n, 1)
 		for _, entry := range n.companies[3].readSharedEntries() {
@@ -105,5 +112,33 @@ func TestAddedCompanyCatchesUpAndReplacesRemovedProposer(t *testing.T) {
 		joiner.submit(1)
 		n.requireSettled(2 * time.Second)
 		requireEpoch(n, 1)
+	})
+}
+
+func TestNonVotingMemberFollowsAndThenVotes(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		member, key := consortiumtest.NewMember("joiner")
+		member.ID = 5
+		joiner := n.addCompany(member.Name, key)
+		n.runLoad(200*time.Millisecond, 20*time.Millisecond, 2, 3)
+		n.filter = func(_, to int, message wire.Message) bool {
+			if to == joiner.index && message.Epoch < 2 {
+				require.NotContains(t, []wire.Kind{wire.KindBatch, wire.KindEngine, wire.KindShare}, message.Kind)
+			}
+			return true
+		}
+		submitReconfiguration(n, func(next *consortium.Config) { next.NonVotingMembers = []consortium.Member{member} })
+		n.runLoad(3*time.Second, 20*time.Millisecond, 2, 3)
+		require.InDelta(t, n.companies[2].progress.Applied.Slot, joiner.progress.Applied.Slot, 15)
+		require.Contains(t, joiner.core.GetStatus().StallCause, "non-voting")
+
+		submitReconfiguration(n, func(next *consortium.Config) {
+			next.Members, next.NonVotingMembers = append(next.Members, member), nil
+		})
+		n.requireSettled(time.Second)
+		n.companies[3].stopAgent()
+		joiner.submit(1)
+		n.requireSettled(time.Second)
+		requireEpoch(n, 2)
 	})
 }

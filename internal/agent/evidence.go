@@ -5,63 +5,72 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 )
 
-// evidenceState is what the company knows about one member's equivocation.
-type evidenceState struct {
-	// proof is an encoded consortium.Evidence, or nil.
-	proof       []byte
-	isSubmitted bool
+// evidenceTable holds the proofs that members have equivocated.
+type evidenceTable struct {
+	peers   *peerGroup
+	keyring *consortium.Keyring
+	// proofs holds, by member index, an encoded consortium.Evidence or nil.
+	proofs     [][]byte
+	proofCount int
+	submitted  memberSet
+	// unsubmitted is the next Output.Evidence.
+	unsubmitted []consortium.Evidence
+}
+
+func (t *evidenceTable) isProvenFaulty(member int) bool { return t.proofs[member] != nil }
+
+// shouldSkipProposer is false once more than f members are proven faulty, so that some proposer remains.
+func (t *evidenceTable) shouldSkipProposer(member int) bool {
+	return t.isProvenFaulty(member) && t.proofCount <= t.keyring.Config.FaultCount
 }
 
 // reportEvidence handles verified evidence that this company has found. It
 // submits it even if a peer has shown some before, as that peer may be an accomplice.
-func (e *epoch) reportEvidence(evidence consortium.Evidence) {
-	if state := &e.evidence[e.config.FindMember(evidence.Company)]; !state.isSubmitted {
-		state.isSubmitted = true
-		e.output.Evidence = append(e.output.Evidence, evidence)
-		e.relayEvidence(state, evidence)
+func (t *evidenceTable) reportEvidence(evidence consortium.Evidence) {
+	if member := t.keyring.Config.FindMember(evidence.Company); !t.submitted.contains(member) {
+		t.submitted.add(member)
+		t.unsubmitted = append(t.unsubmitted, evidence)
+		t.relayEvidence(member, evidence)
 	}
 }
 
-func (e *epoch) receiveEvidence(body []byte) error {
+func (t *evidenceTable) receiveEvidence(body []byte) error {
 	evidence, err := consortium.DecodeEvidence(body)
 	if err != nil {
 		return err
 	}
-	index := e.config.FindMember(evidence.Company)
-	if index >= 0 && e.evidence[index].proof != nil {
+	member := t.keyring.Config.FindMember(evidence.Company)
+	if member >= 0 && t.isProvenFaulty(member) {
 		return nil
 	}
-	if err := evidence.Verify(e.keyring); err != nil {
+	if err := evidence.Verify(t.keyring); err != nil {
 		return err
 	}
-	e.relayEvidence(&e.evidence[index], evidence)
+	t.relayEvidence(member, evidence)
 	return nil
 }
 
 // relayEvidence relays the first proof against a member, so that every company
 // skips it as proposer.
-func (e *epoch) relayEvidence(state *evidenceState, evidence consortium.Evidence) {
-	if state.proof == nil {
-		state.proof = evidence.Encode()
-		e.broadcast(wire.KindEvidence, state.proof)
-		e.options.Logger.Warn("company signed conflicting messages", "peer", evidence.Company, "kind", evidence.Statement.Kind)
+func (t *evidenceTable) relayEvidence(member int, evidence consortium.Evidence) {
+	if !t.isProvenFaulty(member) {
+		t.proofs[member] = evidence.Encode()
+		t.proofCount++
+		t.peers.broadcast(wire.KindEvidence, t.proofs[member])
+		t.peers.logger.Warn(
+			"company signed conflicting messages",
+			"peer",
+			evidence.Company,
+			"kind",
+			evidence.Statement.Kind,
+		)
 	}
 }
 
-func (e *epoch) resendEvidence(recipient *peer) {
-	for _, state := range e.evidence {
-		if state.proof != nil {
-			e.send(recipient, wire.KindEvidence, state.proof)
+func (t *evidenceTable) resendEvidence(recipient *peer) {
+	for _, proof := range t.proofs {
+		if proof != nil {
+			t.peers.send(recipient, wire.KindEvidence, proof)
 		}
 	}
-}
-
-func (e *epoch) countProvenFaulty() int {
-	count := 0
-	for _, state := range e.evidence {
-		if state.proof != nil {
-			count++
-		}
-	}
-	return count
 }

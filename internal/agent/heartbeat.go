@@ -1,25 +1,31 @@
 package agent
 
 import (
-	"slices"
+	"encoding/binary"
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/agent/wire"
-	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/internal/network/link"
 )
 
 const (
 	heartbeatInterval = 200 * time.Millisecond
-	// maxLatency caps each measured delay, and so every timeout.
-	maxLatency = 10 * time.Second
 	// A peer that makes no progress gets all unsettled messages again after
 	// minResendDelay, and then at doubling intervals up to maxResendDelay.
-	minResendDelay = 2 * heartbeatInterval
-	maxResendDelay = 8 * minResendDelay
+	minResendDelay = heartbeatInterval * 3 / 4
+	maxResendDelay = 16 * minResendDelay
 	// resendCost and resendBurst limit the retransmissions that a peer can cause
 	// by reconnecting.
 	resendCost  = 250 * time.Millisecond
-	resendBurst = 3 * resendCost
+	resendBurst = 7 * resendCost
+	// incarnationCost is what forgetting a peer's acknowledgements takes from its message budget.
+	incarnationCost = 20 * time.Millisecond
+
+	// A batch has a header and a signature, and each member acknowledges it to all others. So batches are formed
+	// at most batchesPerRoundTrip times in a round trip, and batchesPerBacklog times in the time that they wait.
+	batchesPerRoundTrip = 16
+	batchesPerBacklog   = 4
+	maxBatchInterval    = 100 * time.Millisecond
 )
 
 // peerReport is a peer's last heartbeat on the current connection.
@@ -28,138 +34,170 @@ type peerReport struct {
 	isKnown    bool
 	epoch      uint64
 	receivedAt time.Duration
-	roundTrip  peakEstimate
 }
 
 // resendState decides when a peer gets all unsettled messages again.
 type resendState struct {
 	isRequested bool
-	budget      rateBudget
+	// incarnation is that of the peer's last heartbeat on any connection.
+	incarnation uint64
+	// hasLostBatches reports that batches which the link has delivered, or still holds, need not have arrived.
+	hasLostBatches bool
+	// certificateSlot is the slot of the last certificate that the peer was sent.
+	certificateSlot uint64
+	budget          rateBudget
 	// stalledAt is when the peer last advanced, or lacked nothing.
 	stalledAt time.Duration
 	delay     time.Duration
-	// batchStalledAt is the same for the company's own batches.
-	batchStalledAt time.Duration
 }
+
+// requestResend has all unsettled messages and batches sent again.
+func (r *resendState) requestResend() { r.isRequested, r.hasLostBatches = true, true }
 
 func (e *epoch) receiveHeartbeat(sender *peer, message wire.Message) error {
 	heartbeat, err := wire.DecodeHeartbeat(message.Body)
 	if err != nil {
 		return err
 	}
-	report := &sender.report
-	if message.Epoch != report.epoch || heartbeat.Incarnation != report.Incarnation {
-		sender.resend.isRequested = true
+	report, resend := &sender.report, &sender.resend
+	if heartbeat.Incarnation != resend.incarnation {
+		resend.incarnation = heartbeat.Incarnation
+		resend.requestResend()
+		sender.messageBudget.charge(e.now, incarnationCost)
+		if !sender.isObserver {
+			e.batches.pool.removeAcknowledgements(sender.index)
+		}
 	}
-	if heartbeat.View != report.View || heartbeat.CertifiedSlot != report.CertifiedSlot {
-		sender.resend.stalledAt, sender.resend.delay = e.now, 0
+	if message.Epoch != report.epoch {
+		resend.requestResend()
 	}
-	if heartbeat.HeldBatchNumber != report.HeldBatchNumber {
-		sender.resend.batchStalledAt = e.now
-	}
-	if heartbeat.Echo > 0 && heartbeat.Echo <= e.now {
-		report.roundTrip.decay()
-		report.roundTrip.observe(e.now - heartbeat.Echo)
+	if heartbeat.ReplacementCount != report.ReplacementCount || heartbeat.CertifiedSlot != report.CertifiedSlot {
+		resend.stalledAt, resend.delay = e.now, 0
 	}
 	heartbeat.CommitLatency = min(max(heartbeat.CommitLatency, 0), maxLatency)
-	report.Heartbeat, report.isKnown, report.epoch, report.receivedAt = heartbeat, true, message.Epoch, e.now
+	*report = peerReport{Heartbeat: heartbeat, isKnown: true, epoch: message.Epoch, receivedAt: e.now}
+	e.group.send(sender, wire.KindEcho, heartbeat.Nonce[:])
 	return nil
 }
 
 func (e *epoch) exchangeHeartbeats() {
-	if !e.isDue(e.heartbeatAt) {
+	if !e.pollDeadline(e.heartbeatAt) {
 		return
 	}
 	e.heartbeatAt = e.now + heartbeatInterval
-	e.isDue(e.heartbeatAt)
+	e.scheduleStep(e.heartbeatAt)
 	e.log.latency.decay()
 	e.log.latency.observe(e.log.getWaitTime(e.now))
-	e.latency = e.estimateLatency()
-	for _, recipient := range e.others {
-		e.sendHeartbeat(recipient)
+	e.group.estimateLatency(e.log.latency.value)
+	e.batchInterval = e.computeBatchInterval()
+	for _, recipient := range e.group.all {
+		status := e.options.GetLinkStatus(recipient.name)
+		recipient.saturation <<= 1
+		if status.IsSaturated {
+			recipient.saturation |= 1
+		}
+		// A later heartbeat supersedes one that would only wait in the queue.
+		if status.Classes[link.Control].QueuedBytes < maxQueuedBytes {
+			e.sendHeartbeat(recipient)
+		}
+		if recipient.isObserver {
+			e.certifier.sendCertificate(recipient)
+		}
 		e.detectStall(recipient)
 	}
 }
 
+// computeBatchInterval returns Output.BatchInterval.
+func (e *epoch) computeBatchInterval() time.Duration {
+	latency := e.group.latency
+	interval := latency.roundTrip / batchesPerRoundTrip
+	if own := e.batches.sender.own; len(own) > 0 {
+		backlog := e.now - own[0].arrivedAt - 2*latency.getDecisionTime() - baseMedianLimit
+		interval = max(interval, backlog/batchesPerBacklog)
+	}
+	return min(interval, maxBatchInterval).Truncate(time.Millisecond)
+}
+
 func (e *epoch) sendHeartbeat(recipient *peer) {
-	heartbeat := wire.Heartbeat{
-		Incarnation: e.log.nonce, View: e.view.View, IsViewActive: e.view.IsActive, IsAbleToPropose: e.signer != nil && !e.isLagging(),
-		AppliedSlot: e.applied.Slot, CertifiedSlot: e.shares.getHighest().Slot, HeldBatchNumber: e.origins[recipient.index].getHeldNumber(),
-		CommitLatency: e.log.latency.value, SentAt: e.now,
-	}
-	if report := &recipient.report; report.isKnown {
-		heartbeat.Echo = report.SentAt + e.now - report.receivedAt
-	}
-	e.send(recipient, wire.KindHeartbeat, heartbeat.Encode())
-}
-
-// estimateLatency returns the time that a correct proposer needs to get a batch
-// decided: four one-way delays and four local commits. It is computed for each
-// company, and the f highest results are dropped, so neither the proposer nor
-// any f companies can inflate it.
-func (e *epoch) estimateLatency() time.Duration {
-	latencies := []time.Duration{4 * e.log.latency.value}
-	for _, other := range e.others {
-		if report := &other.report; report.isKnown {
-			latencies = append(latencies, 2*report.roundTrip.value+4*report.CommitLatency)
-		}
-	}
-	slices.Sort(latencies)
-	return min(latencies[max(0, len(latencies)-1-e.config.FaultCount)], maxLatency)
-}
-
-// detectStall requests a retransmission to a peer that lacks something and has
-// not advanced for a while. It repairs losses that no reconnection reports.
-func (e *epoch) detectStall(other *peer) {
-	report, resend := &other.report, &other.resend
-	if !report.isKnown || report.receivedAt < e.now-maxResendDelay || report.epoch > e.config.Epoch {
+	if !recipient.isConnected {
 		return
 	}
-	if report.HeldBatchNumber >= other.sentBatchNumber {
-		resend.batchStalledAt = e.now
-	} else if e.now >= resend.batchStalledAt+2*minResendDelay+e.latency {
-		resend.batchStalledAt, other.sentBatchNumber = e.now, report.HeldBatchNumber
+	heartbeat := wire.Heartbeat{
+		Incarnation: e.incarnation, ReplacementCount: e.view.ReplacementCount, IsViewActive: e.view.IsActive,
+		IsAbleToPropose: e.signer != nil && !e.isLagging(), SuspectsProposer: e.suspicion != "",
+		AppliedSlot: e.weaver.applied.Slot, CertifiedSlot: e.certifier.getHighest().Slot,
+		CommitLatency: e.log.latency.value,
 	}
-	isBehind := report.epoch < e.config.Epoch || report.View < e.view.View || !report.IsViewActive ||
-		report.CertifiedSlot < max(e.view.HighestSlot, e.applied.Slot)
-	if !isBehind && e.view.IsActive && !e.view.HasComplained {
+	if !recipient.isObserver {
+		heartbeat.HeldBatchNumber = e.batches.pool.origins[recipient.index].heldNumber
+	}
+	binary.LittleEndian.PutUint64(heartbeat.Nonce[:], e.random.Uint64())
+	recipient.roundTrip.addProbe(e.now, heartbeat.Nonce)
+	e.group.send(recipient, wire.KindHeartbeat, heartbeat.Encode())
+}
+
+// detectStall requests a retransmission to a peer that lacks something and has not advanced for a while. It repairs
+// losses that no reconnection reports. The time counts only up to the last heartbeat that the peer has echoed, so
+// nothing is sent again while it is still on its way.
+func (e *epoch) detectStall(other *peer) {
+	report, resend := &other.report, &other.resend
+	if !report.isKnown || report.epoch > e.config.Epoch {
+		return
+	}
+	deliveredUntil := other.roundTrip.answeredAt - e.group.latency.getDecisionTime()
+	if !other.isObserver && e.batches.sender.isBatchLost(other, deliveredUntil-2*minResendDelay) {
+		resend.isRequested = true
+	}
+	isBehind := report.epoch < e.config.Epoch ||
+		!other.isObserver && (report.ReplacementCount < e.view.ReplacementCount ||
+			!report.IsViewActive || report.CertifiedSlot < max(e.view.HighestSlot, e.weaver.applied.Slot))
+	if !isBehind && e.view.IsActive && !e.view.HasComplained && !e.builder.hasWaitingBatch() {
 		resend.stalledAt, resend.delay = e.now, 0
-	} else if delay := max(resend.delay, minResendDelay); e.now >= resend.stalledAt+delay+e.latency {
-		resend.isRequested, resend.stalledAt, resend.delay = true, e.now, min(2*delay, maxResendDelay)
+	} else if delay := max(resend.delay, minResendDelay); deliveredUntil >= resend.stalledAt+delay {
+		resend.isRequested = true
+		resend.stalledAt, resend.delay = e.now, min(2*delay, maxResendDelay)
 	}
 }
 
 // resendUnsettled serves the requested retransmissions. It waits while the
 // company log is stalled, since the messages would only accumulate.
 func (e *epoch) resendUnsettled() {
-	for _, other := range e.others {
+	for _, other := range e.group.all {
 		resend := &other.resend
-		if !resend.isRequested || !other.isConnected || e.log.getWaitTime(e.now) > maxResendDelay ||
-			!e.isDue(time.Duration(resend.budget)-resendBurst) {
+		if !other.report.isKnown && len(other.roundTrip.unanswered) == 0 {
+			e.sendHeartbeat(other) // A connection starts with heartbeats, which say what is needed.
+		}
+		if !resend.isRequested || !other.report.isKnown || e.log.getWaitTime(e.now) > maxResendDelay ||
+			!e.pollDeadline(time.Duration(resend.budget)-resendBurst) {
 			continue
 		}
-		resend.isRequested = !resend.budget.take(e.now, resendCost, resendBurst)
+		resend.budget.charge(e.now, resendCost)
+		resend.isRequested, resend.certificateSlot = false, 0
 		e.sendHeartbeat(other)
 		switch report := &other.report; {
-		case report.isKnown && report.epoch < e.config.Epoch:
+		case report.epoch < e.config.Epoch:
 			e.requestRead(other, Read{epoch: report.epoch})
-		case !report.isKnown || report.epoch == e.config.Epoch:
+		case report.epoch == e.config.Epoch:
 			e.resendTo(other)
 		}
 	}
 }
 
 func (e *epoch) resendTo(other *peer) {
-	if highest := e.shares.getHighest(); highest.Epoch == e.config.Epoch && highest.Slot > other.report.CertifiedSlot {
-		e.send(other, wire.KindCertificate, ledger.AppendCertificate(nil, highest))
+	e.certifier.sendCertificate(other)
+	if other.isObserver {
+		return
 	}
-	e.resendEvidence(other)
+	e.evidence.resendEvidence(other)
 	e.engine.Resend(other.index)
-	for _, share := range e.shares.own {
-		e.send(other, wire.KindShare, share.Encode())
+	for _, share := range e.certifier.own {
+		e.group.send(other, wire.KindShare, share.Encode())
 	}
-	other.sentBatchNumber = min(other.sentBatchNumber, other.report.HeldBatchNumber)
-	if other.index == e.view.Proposer {
-		e.restartForwarding()
+	e.batches.resendControl(other)
+	classes := e.options.GetLinkStatus(other.name).Classes
+	isTransferring := classes[link.Payload].GetUnacknowledgedBytes()+classes[link.Bulk].GetUnacknowledgedBytes() > 0
+	if other.resend.hasLostBatches || !isTransferring {
+		other.resend.hasLostBatches = false
+		e.batches.resendBatches(other)
 	}
 }

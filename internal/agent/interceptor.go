@@ -6,6 +6,7 @@ import (
 	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/internal/network/link"
 )
 
 // Interceptor sits between a Core and the other companies, for fault
@@ -14,8 +15,8 @@ type Interceptor interface {
 	// Admit reports whether the Core handles message, which from has sent.
 	Admit(environment Environment, from int, message wire.Message) bool
 	// Rewrite returns what is sent to the member at index to in place of
-	// messages, which it must not keep or modify. Each Step calls it for each
-	// other member. A deadline later than environment.Now schedules a Step.
+	// messages, which it must not keep or modify. Each Step calls it at least once
+	// for each other member. A deadline later than environment.Now schedules a Step.
 	Rewrite(environment Environment, to int, messages []wire.Message) (rewritten []wire.Message, deadline time.Duration)
 }
 
@@ -29,10 +30,27 @@ type Environment struct {
 	View   global.Status
 	// AppliedSize is the size of the shared chain.
 	AppliedSize uint64
-	// Timeout is how long this company lets a batch wait before it complains.
+	// Timeout is how long this company lets a batch wait before it suspects the proposer.
 	Timeout time.Duration
+	epoch   *epoch
 }
 
 func (e *epoch) getEnvironment() Environment {
-	return Environment{Now: e.now, Keyring: e.keyring, Signer: e.signer, Self: e.self, View: e.view, AppliedSize: e.applied.Size, Timeout: e.getTimeout()}
+	return Environment{
+		Now: e.now, Keyring: e.keyring, Signer: e.signer, Self: e.group.self, View: e.view,
+		AppliedSize: e.weaver.applied.Size, Timeout: e.monitor.getTimeout(), epoch: e,
+	}
+}
+
+// GetBlockData returns the contents of a block, or nil if the Core does not hold it.
+func (e *Environment) GetBlockData(id global.BlockID) []byte {
+	if block := e.epoch.batches.blocks.findBlock(id); block != nil {
+		return block.Data
+	}
+	return nil
+}
+
+// GetLinkStatus describes the link to the member at index to.
+func (e *Environment) GetLinkStatus(to int) link.Status {
+	return e.epoch.options.GetLinkStatus(e.Keyring.Config.Members[to].Name)
 }

@@ -25,7 +25,9 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/consensus/bft"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/internal/testing/fault"
@@ -128,6 +130,10 @@ type company struct {
 	// latencies holds the completed requests' latencies in order of completion.
 	latencies []time.Duration
 	evidence  []consortium.Evidence
+	links     map[*company]*testLink
+	// intake holds the requests that wait for the next batch, at batchAt plus the agent's batchInterval.
+	intake                 [][]byte
+	batchAt, batchInterval time.Duration
 }
 
 type request struct {
@@ -139,11 +145,28 @@ type request struct {
 // runOnEngines runs test in parallel on a network of each engine. With 9
 // companies and f = 2, or 4 and 1, both are within their bounds.
 func runOnEngines(t *testing.T, companyCount int, test func(t *testing.T, n *network)) {
+	runWithConfig(t, companyCount, setLocalLimits, test)
+}
+
+// setLocalLimits sets the quotas of a consortium on one local network.
+func setLocalLimits(config *consortium.Config) {
+	config.Limits = consortium.Limits{LinkMbitPerSecond: 10_000, Quota: consortium.DefaultQuota}
+}
+
+// runWithConfig is runOnEngines for the genesis configuration that configure leaves.
+func runWithConfig(t *testing.T, companyCount int, configure func(*consortium.Config), test func(*testing.T, *network)) {
 	t.Parallel()
 	for _, engine := range engines {
 		t.Run(engine.Name, func(t *testing.T) {
 			t.Parallel()
-			n := newNetwork(t, consortiumtest.New(engine.Name, companyCount, (companyCount+1)/5))
+			genesis := consortiumtest.New(engine.Name, companyCount, (companyCount+1)/5)
+			configure(genesis.Config)
+			genesis.ID = genesis.Config.ComputeID()
+			genesis.Keyring.ID = genesis.ID
+			for index, key := range genesis.Keys {
+				genesis.Signers[index] = consortium.NewSigner(genesis.ID, key)
+			}
+			n := newNetwork(t, genesis)
 			test(t, n)
 			n.checkChains()
 		})
@@ -161,7 +184,7 @@ func newNetwork(t testing.TB, genesis *consortiumtest.Consortium) *network {
 func (n *network) addCompany(name string, key ed25519.PrivateKey) *company {
 	c := &company{
 		network: n, index: len(n.companies), name: name, keys: []ed25519.PrivateKey{key},
-		logDelay: 2 * time.Millisecond, requests: map[replica.RequestKey]*request{},
+		logDelay: 2 * time.Millisecond, requests: map[replica.RequestKey]*request{}, links: map[*company]*testLink{},
 	}
 	contracts, err := execution.NewRegistry(testContract{})
 	require.NoError(n.t, err)
@@ -268,6 +291,7 @@ func (c *company) startAgent() {
 		ID: c.ID, Company: c.name, GetKeys: func() []ed25519.PrivateKey { return c.keys }, Engines: engines, Nonce: uint64(c.serial) << 20,
 		GetWallTime: func() time.Time { return wallEpoch.Add(c.now + c.clockOffset) },
 		Interceptor: byzantine.New(func() fault.Byzantine { return c.behavior }), MinCommitInterval: c.minCommitInterval,
+		GetLinkStatus: func(to string) link.Status { return c.getLink(c.findCompany(to)).getStatus() },
 	}
 	if os.Getenv("NEROVA_TEST_LOG") != "" {
 		options.Logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
@@ -300,6 +324,8 @@ func (c *company) isLinkedTo(other *company) bool {
 func (c *company) updateConnections() {
 	for _, other := range c.companies {
 		if other != c {
+			c.getLink(other).discardQueues()
+			other.getLink(c).discardQueues()
 			c.callCore(func(core *agent.Core) { core.SetConnected(c.now, other.name, c.isLinkedTo(other)) })
 			other.callCore(func(core *agent.Core) { core.SetConnected(c.now, c.name, c.isLinkedTo(other)) })
 		}
@@ -338,11 +364,9 @@ func (c *company) step() {
 		c.appendToLog(replica.AppendAgentRecord(nil, output.Record))
 	}
 	for _, frame := range output.Frames {
-		c.sendFrame(c.findCompany(frame.To), frame.Data)
+		c.sendFrame(c.findCompany(frame.To), frame.Class, frame.Data)
 	}
-	if output.Record != nil {
-		core.VerifyAhead()
-	}
+	c.batchInterval = output.BatchInterval
 	for _, read := range output.Reads {
 		result, err := agent.ServeRead(c.t.Context(), (*companyChain)(c), read)
 		require.NoError(c.t, err)
@@ -356,7 +380,7 @@ func (c *company) step() {
 	}
 }
 
-func (c *company) sendFrame(recipient *company, frame []byte) {
+func (c *company) sendFrame(recipient *company, class link.Class, frame []byte) {
 	if !c.isFaulty || c.filter != nil {
 		messages, err := wire.DecodeFrame(frame)
 		require.NoError(c.t, err)
@@ -371,7 +395,7 @@ func (c *company) sendFrame(recipient *company, frame []byte) {
 		}
 	}
 	if core := recipient.core; c.isLinkedTo(recipient) {
-		c.schedule(c.delay+c.linkDelay+recipient.linkDelay, func() {
+		c.getLink(recipient).sendFrame(class, len(frame), func() {
 			if recipient.core == core && !recipient.isCutOff {
 				recipient.callCore(func(core *agent.Core) { core.Receive(c.now, c.name, frame) })
 			}
@@ -381,11 +405,40 @@ func (c *company) sendFrame(recipient *company, frame []byte) {
 
 // injectMessage delivers a message of this company without its agent.
 func (c *company) injectMessage(to int, kind wire.Kind, body []byte) {
-	c.sendFrame(c.companies[to], wire.EncodeFrame([]wire.Message{{Kind: kind, Body: body}}))
+	c.sendFrame(c.companies[to], link.Control, wire.EncodeFrame([]wire.Message{{Kind: kind, Body: body}}))
 }
 
-func (c *company) appendToLog(record []byte) {
-	entry := replica.EncodeLogEntry(replica.Stamp{Time: wallEpoch.Add(c.now), RequestWindow: time.Hour}, [][]byte{record})
+// injectProposal sends the others a block of this company in view 0, with its batches, without its agent.
+func (c *company) injectProposal(slot uint64, block ledger.Block) {
+	outline := wire.NewOutline(c.Config, slot, block)
+	proposal := bft.Proposal{Block: outline.Block}
+	proposal.Signature = c.Signers[c.index].Sign(proposal.GetStatement(0))
+	c.isFaulty = true
+	for to := range c.companies {
+		if to == c.index {
+			continue
+		}
+		for _, batch := range block.Batches {
+			c.injectMessage(to, wire.KindBatch, ledger.AppendBatch(nil, batch))
+		}
+		c.injectMessage(to, wire.KindOutline, outline.Encode())
+		c.injectMessage(to, wire.KindEngine, proposal.Encode())
+	}
+}
+
+// signBatch returns a batch of this company with transactionCount distinct payloads of at least payloadBytes.
+func (c *company) signBatch(number uint64, transactionCount, payloadBytes int) ledger.Batch {
+	batch := ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: c.name, Number: number, TransactionCount: transactionCount}}
+	for index := range transactionCount {
+		payload := fmt.Appendf(nil, "%d/%0*d", number, payloadBytes, index)
+		batch.Body = ledger.AppendTransaction(batch.Body, ledger.Transaction{Payload: payload})
+	}
+	batch.Signature = c.Signers[c.index].Sign(batch.ComputeStatement())
+	return batch
+}
+
+func (c *company) appendToLog(records ...[]byte) {
+	entry := replica.EncodeLogEntry(replica.Stamp{Time: wallEpoch.Add(c.now), RequestWindow: time.Hour}, records)
 	c.schedule(c.logDelay, func() { c.applyEntry(entry) })
 }
 
@@ -423,7 +476,9 @@ func (c *company) submit(transactionCount int) {
 	c.submitPayloads(payloads...)
 }
 
-func (c *company) submitPayloads(payloads ...[]byte) {
+func (c *company) submitPayloads(payloads ...[]byte) { c.appendToLog(c.createRequest(payloads)) }
+
+func (c *company) createRequest(payloads [][]byte) []byte {
 	transactions := make([]ledger.Transaction, len(payloads))
 	for index, payload := range payloads {
 		transactions[index] = ledger.Transaction{Contract: "test", Payload: payload}
@@ -432,7 +487,7 @@ func (c *company) submitPayloads(payloads ...[]byte) {
 	c.requests[key] = &request{submittedAt: c.now}
 	c.pending = append(c.pending, c.requests[key])
 	record, _ := replica.EncodeRequest(contract.Shared, key, 0, transactions)
-	c.appendToLog(record)
+	return record
 }
 
 // takeMaxLatency returns the highest latency of an honest company's requests

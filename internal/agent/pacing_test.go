@@ -7,8 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
-	"github.com/nerova-freight/ledger/internal/agent/wire"
-	"github.com/nerova-freight/ledger/ledger"
 )
 
 // filterRecords passes each record of the company's agent to shouldDrop.
@@ -52,22 +50,11 @@ func TestNearbyCompaniesWriteOneRecordForEachVoteAndWeave(t *testing.T) {
 	})
 }
 
-func TestPooledBatchIsVerifiedWhileARecordCommits(t *testing.T) {
-	runOnEngines(t, 4, func(t *testing.T, n *network) {
-		n.runFor(time.Second)
-		n.companies[2].isFaulty = true
-		n.companies[2].injectMessage(3, wire.KindBatch, ledger.AppendBatch(nil, ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: "company2", Number: 1}}))
-		n.companies[1].submit(1)
-		n.runFor(20 * time.Millisecond) // The batch is not yet due to be forwarded.
-		require.EqualValues(t, 1, n.companies[3].core.GetStatus().Companies[2].ViolationCount)
-	})
-}
-
 // runLoadOnSlowCompany offers 40,000 transactions a second for 4 s, twice the minimum weaving limit for each
 // commit of company 3. It returns the number of shared entries that this company then lacks.
-func runLoadOnSlowCompany(n *network, slotDuration time.Duration) uint64 {
+func runLoadOnSlowCompany(n *network) uint64 {
 	slow := n.companies[3]
-	slow.logDelay, slow.slotDuration = 400*time.Millisecond, slotDuration
+	slow.logDelay = 400 * time.Millisecond
 	n.runFor(time.Second)
 	for range 40 {
 		n.companies[1].submit(4000)
@@ -78,14 +65,8 @@ func runLoadOnSlowCompany(n *network, slotDuration time.Duration) uint64 {
 
 func TestCompanyWithSlowCommitsKeepsUpWithTheOthers(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
-		require.Less(t, runLoadOnSlowCompany(n, 0), uint64(20_000))
+		require.Less(t, runLoadOnSlowCompany(n), uint64(20_000))
 		n.requireSettled(time.Second)
-	})
-}
-
-func TestSlowWeavesDoNotRaiseTheWeavingLimit(t *testing.T) {
-	runOnEngines(t, 4, func(t *testing.T, n *network) {
-		require.Greater(t, runLoadOnSlowCompany(n, 400*time.Millisecond), uint64(40_000))
 	})
 }
 

@@ -1,10 +1,16 @@
 package agent
 
 import (
+	"log/slog"
+	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/consensus/global"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/internal/network/link"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
@@ -15,104 +21,192 @@ const (
 	messageCost  = 20 * time.Microsecond
 	messageBurst = time.Second
 	// maxFrameBytes ends a frame; a single larger message has a frame of its own.
-	maxFrameBytes = 1 << 20
+	maxFrameBytes = 64 << 10
+	// An acknowledgement waits to share a frame for an eighth of the round trip, within these bounds.
+	minAcknowledgementDelay = 10 * time.Millisecond
+	maxAcknowledgementDelay = 100 * time.Millisecond
 )
 
 // peer is what a Core knows about another company.
 type peer struct {
 	name string
-	// index is the member index in the current epoch, or -1.
+	// index is the member index in the current epoch, or -1. isObserver is set for a non-voting member.
 	index       int
+	isObserver  bool
 	isConnected bool
-	// changedAt is when isConnected was last set, and lastFrameAt when a frame last came.
-	changedAt, lastFrameAt time.Duration
+	// lastFrameAt is when a frame last came or isConnected was last set.
+	lastFrameAt time.Duration
 
 	suspendedUntil time.Duration
 	violationCount uint64
 	messageBudget  rateBudget
 
-	// queue holds the messages of the next frame, which leaves by flushAt.
-	queue   []wire.Message
-	flushAt time.Duration
-	// sentBatchNumber is the last own batch that was queued for this company.
-	sentBatchNumber uint64
+	// queues holds the messages of the next frames. Control messages and
+	// acknowledgements leave by flushAt, and the others in the current Step.
+	queues           [link.ClassCount][]wire.Message
+	acknowledgements []wire.BatchReference
+	flushAt          time.Duration
 
-	report  peerReport
-	resend  resendState
-	source  sourceState
-	serving servingState
+	report    peerReport
+	roundTrip roundTripMeter
+	// saturation holds the link's state at the recent heartbeats, with the last in the lowest bit.
+	saturation uint8
+	resend     resendState
+	source     sourceState
+	serving    servingState
 }
 
-// attach makes the peer the member at index of a new epoch.
-func (p *peer) attach(now time.Duration, index int) {
-	p.index, p.lastFrameAt, p.sentBatchNumber = index, now, 0
-	p.resend.isRequested = true
-}
+func (p *peer) isMember() bool { return p.index >= 0 || p.isObserver }
+
+// isLinkSaturated reports whether the link's bandwidth was the limit at most of the recent heartbeats.
+func (p *peer) isLinkSaturated() bool { return bits.OnesCount8(p.saturation) > 4 }
 
 func (p *peer) setConnected(now time.Duration, isConnected bool) {
-	p.isConnected, p.changedAt, p.lastFrameAt = isConnected, now, now
-	p.queue, p.flushAt, p.report = nil, never, peerReport{}
-	p.resend.isRequested = isConnected
+	p.isConnected, p.lastFrameAt = isConnected, now
+	clear(p.queues[:])
+	p.acknowledgements, p.flushAt = nil, never
+	p.report, p.roundTrip = peerReport{}, roundTripMeter{}
+	p.resend.requestResend()
 }
 
-// enqueue adds message to a frame that leaves by flushAt.
-func (p *peer) enqueue(message wire.Message, flushAt time.Duration) {
-	if p.isConnected {
-		p.queue, p.flushAt = append(p.queue, message), min(p.flushAt, flushAt)
+func (p *peer) enqueue(class link.Class, message wire.Message) {
+	if !p.isConnected {
+		return
+	}
+	p.queues[class] = append(p.queues[class], message)
+	if class == link.Control {
+		p.flushAt = 0
 	}
 }
 
-func (e *epoch) send(recipient *peer, kind wire.Kind, body []byte) {
-	recipient.enqueue(wire.Message{Kind: kind, Epoch: e.config.Epoch, Body: body}, e.now)
+// peerGroup holds the other companies of one epoch.
+type peerGroup struct {
+	*clock
+	config *consortium.Config
+	// self is the company's member index, or -1.
+	self int
+	// members holds the voting peers by member index, with nil for the company itself.
+	members []*peer
+	// others holds the same peers without the nil, and all the non-voting ones too.
+	others, all   []*peer
+	latency       latencyEstimate
+	getLinkStatus func(company string) link.Status
+	logger        *slog.Logger
 }
 
-func (e *epoch) broadcast(kind wire.Kind, body []byte) {
-	for _, recipient := range e.others {
-		e.send(recipient, kind, body)
+func newPeerGroup(core *Core, config *consortium.Config) *peerGroup {
+	g := &peerGroup{
+		clock: &core.clock, config: config, self: config.FindMember(core.options.Company),
+		members:       make([]*peer, len(config.Members)),
+		getLinkStatus: core.options.GetLinkStatus, logger: core.options.Logger,
+	}
+	for _, former := range core.peers {
+		former.index, former.isObserver = -1, false
+	}
+	for _, member := range config.ListAllMembers() {
+		if member.Name == core.options.Company {
+			continue
+		}
+		other := core.getPeer(member.Name)
+		other.index = config.FindMember(member.Name)
+		other.isObserver = other.index < 0
+		other.lastFrameAt, other.acknowledgements = core.now, nil
+		other.resend.requestResend()
+		g.all = append(g.all, other)
+		if !other.isObserver {
+			g.members[other.index] = other
+			g.others = append(g.others, other)
+		}
+	}
+	return g
+}
+
+// isCongested reports whether every quorum includes a saturated link of this company.
+func (g *peerGroup) isCongested() bool {
+	count := 0
+	for _, other := range g.others {
+		if other.isLinkSaturated() {
+			count++
+		}
+	}
+	return count > g.config.FaultCount
+}
+
+func (g *peerGroup) newMessage(kind wire.Kind, body []byte) wire.Message {
+	return wire.Message{Kind: kind, Epoch: g.config.Epoch, Body: body}
+}
+
+func (g *peerGroup) send(recipient *peer, kind wire.Kind, body []byte) {
+	recipient.enqueue(link.Control, g.newMessage(kind, body))
+}
+
+func (g *peerGroup) broadcast(kind wire.Kind, body []byte) {
+	for _, recipient := range g.others {
+		g.send(recipient, kind, body)
 	}
 }
 
-func (e *epoch) sendEngineMessage(message global.Message) {
+// broadcastWithNextFrame adds a message to each member's next control frame, without causing one.
+func (g *peerGroup) broadcastWithNextFrame(kind wire.Kind, body []byte) {
+	for _, recipient := range g.others {
+		flushAt := recipient.flushAt
+		g.send(recipient, kind, body)
+		recipient.flushAt = flushAt
+	}
+}
+
+func (g *peerGroup) sendEngineMessage(message global.Message) {
 	if message.To == global.Broadcast {
-		e.broadcast(wire.KindEngine, message.Data)
-	} else if recipient := e.members[message.To]; recipient != nil {
-		e.send(recipient, wire.KindEngine, message.Data)
+		g.broadcast(wire.KindEngine, message.Data)
+	} else if recipient := g.members[message.To]; recipient != nil {
+		g.send(recipient, wire.KindEngine, message.Data)
 	}
 }
 
-// flushFrames coalesces each peer's due messages into as few frames as possible.
-func (e *epoch) flushFrames() {
-	for _, recipient := range e.others {
-		var messages []wire.Message
-		if e.isDue(recipient.flushAt) {
-			messages, recipient.queue, recipient.flushAt = recipient.queue, recipient.queue[:0], never
-		}
-		outgoing := messages
-		if interceptor := e.options.Interceptor; interceptor != nil {
-			var deadline time.Duration
-			outgoing, deadline = interceptor.Rewrite(e.getEnvironment(), recipient.index, messages)
-			e.isDue(deadline)
-		}
-		for len(outgoing) > 0 {
-			count, size := 1, len(outgoing[0].Body)
-			for ; count < min(len(outgoing), wire.MaxFrameMessageCount) && size+len(outgoing[count].Body) <= maxFrameBytes; count++ {
-				size += len(outgoing[count].Body)
-			}
-			e.output.Frames = append(e.output.Frames, Frame{To: recipient.name, Data: wire.EncodeFrame(outgoing[:count])})
-			outgoing = outgoing[count:]
-		}
-		clear(messages)
+func (g *peerGroup) sendAcknowledgements(recipient *peer, references []wire.BatchReference) {
+	if recipient.isConnected && len(references) > 0 {
+		delay := min(max(recipient.roundTrip.peak.value/8, minAcknowledgementDelay), maxAcknowledgementDelay)
+		recipient.acknowledgements = append(recipient.acknowledgements, references...)
+		recipient.flushAt = min(recipient.flushAt, g.now+delay)
 	}
 }
 
-// rateBudget is a rate limiter in virtual time: each use moves it forward by
-// its cost, and it may run ahead of the clock by a burst.
-type rateBudget time.Duration
-
-func (b *rateBudget) take(now, cost, burst time.Duration) bool {
-	if time.Duration(*b) > now+burst {
-		return false
+// takeMessages returns the messages of class that must now leave for recipient. They are valid until the next enqueue.
+func (g *peerGroup) takeMessages(recipient *peer, class link.Class) []wire.Message {
+	if class == link.Control {
+		if !g.pollDeadline(recipient.flushAt) {
+			return nil
+		}
+		for references := range slices.Chunk(recipient.acknowledgements, ledger.MaxBlockBatchCount) {
+			g.send(recipient, wire.KindAcknowledgement, wire.EncodeReferences(references))
+		}
+		recipient.acknowledgements, recipient.flushAt = recipient.acknowledgements[:0], never
 	}
-	*b = rateBudget(max(time.Duration(*b), now) + cost)
-	return true
+	messages := recipient.queues[class]
+	recipient.queues[class] = messages[:0]
+	return messages
+}
+
+// suspend ignores a company for suspensionDuration after it broke the protocol.
+func (g *peerGroup) suspend(offender *peer, cause error) {
+	offender.suspendedUntil = g.now + suspensionDuration
+	offender.violationCount++
+	// The count bounds the log volume: only powers of two are logged.
+	if count := offender.violationCount; count&(count-1) == 0 {
+		g.logger.Warn("company broke the protocol", "peer", offender.name, "count", count, "error", cause)
+	}
+}
+
+// appendFrames coalesces messages into as few frames as the limits allow.
+func appendFrames(frames []Frame, to string, class link.Class, messages []wire.Message) []Frame {
+	for len(messages) > 0 {
+		count, size := 1, len(messages[0].Body)
+		for count < min(len(messages), wire.MaxFrameMessageCount) && size+len(messages[count].Body) <= maxFrameBytes {
+			size += len(messages[count].Body)
+			count++
+		}
+		frames = append(frames, Frame{To: to, Class: class, Data: wire.EncodeFrame(messages[:count])})
+		messages = messages[count:]
+	}
+	return frames
 }

@@ -7,8 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nerova-freight/ledger/consensus/global"
-	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/consensus/bft"
@@ -163,13 +162,11 @@ func TestScenario10OriginCannotFrameProposer(t *testing.T) {
 }
 
 func TestScenario10OriginOverQuotaIsThrottledAlone(t *testing.T) {
-	t.Parallel()
-	for _, engine := range engines {
-		genesis := consortiumtest.New(engine.Name, 4, 1)
-		genesis.Config.Members[2].Quota = 100
-		genesis.ID = genesis.Config.ComputeID()
-		genesis.Keyring.ID = genesis.ID
-		n := newNetwork(t, genesis)
+	configure := func(config *consortium.Config) {
+		config.SetRuleVersion(consortium.RuleVersion1)
+		config.Members[2].Quota = 100
+	}
+	runWithConfig(t, 4, configure, func(t *testing.T, n *network) {
 		greedy := n.companies[2]
 		for range 100 {
 			greedy.submit(10)
@@ -182,8 +179,7 @@ func TestScenario10OriginOverQuotaIsThrottledAlone(t *testing.T) {
 		require.Less(t, slices.Max(n.companies[1].latencies), 40*time.Millisecond)
 		n.requireSettled(4 * time.Second)
 		n.requireView(0)
-		n.checkChains()
-	}
+	})
 }
 
 func TestBacklogOfOneOriginDoesNotDelayAnother(t *testing.T) {
@@ -241,11 +237,7 @@ func proposeEmptyBlocks(n *network, duration time.Duration) {
 	n.filter = func(_, to int, message wire.Message) bool { return to != 0 || message.Kind != wire.KindBatch }
 	for end := n.now + duration; n.now < end && n.companies[1].core.GetStatus().View == 0; n.runFor(50 * time.Millisecond) {
 		for ; slot < n.companies[1].progress.Certificate.Slot+agent.Window; slot++ {
-			proposal := bft.Proposal{Block: global.NewBlock(slot+1, ledger.Block{Time: wallEpoch.Add(n.now).UnixMilli()}.Encode())}
-			proposal.Signature = n.Signers[0].Sign(proposal.GetStatement(0))
-			for to := 1; to < len(n.companies); to++ {
-				byzantineCompany.injectMessage(to, wire.KindEngine, proposal.Encode())
-			}
+			byzantineCompany.injectProposal(slot+1, ledger.Block{Time: wallEpoch.Add(n.now).UnixMilli()})
 		}
 	}
 }
@@ -289,7 +281,7 @@ func TestScenario13ProposersJustUnderTimeoutAreReplaced(t *testing.T) {
 }
 
 // No proposal arrives for two minutes, so every view fails.
-func TestScenario21FailedViewsKeepTimeoutAndTrafficBounded(t *testing.T) {
+func TestScenario21FailedViewsKeepTrafficAndRecoveryTimeBounded(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		messageCount := 0
 		n.filter = func(_, _ int, message wire.Message) bool {
@@ -304,11 +296,11 @@ func TestScenario21FailedViewsKeepTimeoutAndTrafficBounded(t *testing.T) {
 		messageCount = 0
 		n.runFor(20 * time.Second)
 		require.LessOrEqual(t, messageCount, earlyCount)
-		status := n.companies[2].core.GetStatus()
-		require.Greater(t, status.View, uint64(24))
-		require.Less(t, status.Timeout, 4*time.Second)
+		timeout := n.companies[2].core.GetStatus().Timeout
+		require.Greater(t, timeout, 20*time.Second, "timeouts grow until a view succeeds")
 		n.filter = nil
 		n.requireSettled(4 * time.Second)
+		n.runLoad(9*timeout, time.Second, 2)
 		require.Less(t, n.companies[2].core.GetStatus().Timeout, time.Second, "progress resets the back-off")
 	})
 }

@@ -7,53 +7,34 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
-	"github.com/nerova-freight/ledger/internal/consensus/bft"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// runWithQuota runs test on each engine, with four companies that have quota.
+// runWithQuota runs test on each engine, with four companies that have quota under rule version 1.
 func runWithQuota(t *testing.T, quota int, test func(t *testing.T, n *network)) {
-	t.Parallel()
-	for _, engine := range engines {
-		t.Run(engine.Name, func(t *testing.T) {
-			genesis := consortiumtest.New(engine.Name, 4, 1)
-			for index := range genesis.Config.Members {
-				genesis.Config.Members[index].Quota = quota
-			}
-			genesis.ID = genesis.Config.ComputeID()
-			genesis.Keyring.ID = genesis.ID
-			n := newNetwork(t, genesis)
-			n.runFor(time.Second)
-			test(t, n)
-			n.checkChains()
-		})
+	configure := func(config *consortium.Config) {
+		config.SetRuleVersion(consortium.RuleVersion1)
+		for index := range config.Members {
+			config.Members[index].Quota = quota
+		}
 	}
+	runWithConfig(t, 4, configure, func(t *testing.T, n *network) {
+		n.runFor(time.Second)
+		test(t, n)
+	})
 }
 
 // proposeOwnBatches makes company 0 propose, in view 0, a block of batchCount of
 // its own batches, each of transactionCount small transactions.
 func proposeOwnBatches(n *network, slot uint64, batchCount, transactionCount int) {
-	signer, block := consortium.NewSigner(n.ID, n.Keys[0]), ledger.Block{Time: wallEpoch.Add(n.now).UnixMilli()}
+	block := ledger.Block{Time: wallEpoch.Add(n.now).UnixMilli()}
 	for offset := range uint64(batchCount) {
-		batch := ledger.Batch{
-			BatchHeader: ledger.BatchHeader{Origin: "company0", Number: (slot-1)*uint64(batchCount) + offset + 1, TransactionCount: transactionCount},
-		}
-		for index := range transactionCount {
-			batch.Body = ledger.AppendTransaction(batch.Body, ledger.Transaction{Payload: fmt.Append(nil, batch.Number, index)})
-		}
-		batch.Signature = signer.Sign(batch.ComputeStatement())
-		block.Batches = append(block.Batches, batch)
+		number := (slot-1)*uint64(batchCount) + offset + 1
+		block.Batches = append(block.Batches, n.companies[0].signBatch(number, transactionCount, 0))
 	}
-	proposal := bft.Proposal{Block: global.NewBlock(slot, block.Encode())}
-	proposal.Signature = signer.Sign(proposal.GetStatement(0))
-	n.companies[0].isFaulty = true
-	for to := 1; to < len(n.companies); to++ {
-		n.companies[0].injectMessage(to, wire.KindEngine, proposal.Encode())
-	}
+	n.companies[0].injectProposal(slot, block)
 }
 
 func TestLargePayloadsCountTowardTheQuota(t *testing.T) {
@@ -84,9 +65,10 @@ func TestSmallBatchesCountTowardTheQuota(t *testing.T) {
 
 func TestProposerThatExceedsItsOwnQuotaIsReplaced(t *testing.T) {
 	runWithQuota(t, 1000, func(t *testing.T, n *network) {
+		n.filter = func(_, to int, message wire.Message) bool { return to != 0 || message.Kind != wire.KindBatch }
 		for slot := uint64(1); slot <= 20; slot++ {
 			proposeOwnBatches(n, slot, 1, 500)
-			n.runFor(50 * time.Millisecond)
+			n.runLoad(50*time.Millisecond, 50*time.Millisecond, 2)
 		}
 		n.requireView(1)
 		require.Less(t, n.companies[1].progress.Applied.Size, uint64(5000))
@@ -96,7 +78,7 @@ func TestProposerThatExceedsItsOwnQuotaIsReplaced(t *testing.T) {
 func TestBlockOfTooManyTransactionsGetsNoVote(t *testing.T) {
 	runWithQuota(t, 0, func(t *testing.T, n *network) {
 		proposeOwnBatches(n, 1, 15, ledger.MaxBatchTransactionCount)
-		n.runFor(500 * time.Millisecond)
+		n.runFor(250 * time.Millisecond)
 		require.Zero(t, n.companies[1].progress.Applied.Slot)
 		require.EqualValues(t, 1, n.companies[1].core.GetStatus().Companies[0].ViolationCount)
 	})

@@ -27,14 +27,21 @@ func (r *blockRebuilder) addEntry(data []byte) (*ledger.Block, error) {
 	case entry.Kind == ledger.KindConfiguration && r.block == nil:
 		return nil, nil
 	case entry.Kind == ledger.KindSlotHeader && r.block == nil:
-		*r = blockRebuilder{slot: entry.Slot, block: &ledger.Block{Time: entry.Time, Batches: make([]ledger.Batch, len(entry.Batches))}}
+		*r = blockRebuilder{
+			slot:  entry.Slot,
+			block: &ledger.Block{Time: entry.Time, Batches: make([]ledger.Batch, len(entry.Batches))},
+		}
 		for index, header := range entry.Batches {
 			r.block.Batches[index].BatchHeader = header
 		}
 	case entry.Kind == ledger.KindShared && r.block != nil:
 		batch := &r.block.Batches[r.batchIndex]
 		if batch.Body == nil {
-			batch.Body = make([]byte, 0, min(batch.TransactionCount*(len(entry.Transaction.Payload)+16), ledger.MaxBatchBytes))
+			batch.Body = make(
+				[]byte,
+				0,
+				min(batch.TransactionCount*(len(entry.Transaction.Payload)+16), ledger.MaxBatchBytes),
+			)
 		}
 		batch.Body = ledger.AppendTransaction(batch.Body, entry.Transaction)
 		r.transactionCount++

@@ -29,8 +29,6 @@ type heldMessage struct {
 type proposedRecord struct {
 	proposedAt time.Duration
 	blockBytes int
-	// weaveTime is recordLog.weaveTime at proposedAt.
-	weaveTime time.Duration
 }
 
 // recordLog numbers the agent's records and holds back the engine's messages
@@ -52,12 +50,10 @@ type recordLog struct {
 	held       []heldMessage
 	retryAt    time.Duration
 	retryDelay time.Duration
-	// latency and averageLatency describe the time from a record's proposal to its acceptance.
+	// These describe the time from a record's proposal to its acceptance.
 	latency        peakEstimate
 	averageLatency movingAverage
-	// weaveTime is the total time that apply has spent on slots. baseLatency is the
-	// last record's latency without that time.
-	weaveTime, baseLatency time.Duration
+	lastLatency    time.Duration
 	// certificateAt is when the first certificate was added to next.
 	certificateAt time.Duration
 }
@@ -75,6 +71,12 @@ func (l *recordLog) takeBarrier(now time.Duration) []byte {
 
 // open starts the sequence of records that follows barrier.
 func (l *recordLog) open(barrier uint64) { l.barrier, l.retryAt = barrier, never }
+
+// discardNext drops the contents of the next record, which belong to an epoch that has ended.
+func (l *recordLog) discardNext() {
+	l.next = agentlog.Record{}
+	l.engineSequence = min(l.engineSequence, l.proposedSequence)
+}
 
 // store adds engine state to the next record.
 func (l *recordLog) store(writes []global.Write, blocks []global.Block) {
@@ -146,8 +148,9 @@ func (l *recordLog) takeRecord(now time.Duration, epoch uint64) []byte {
 		weave := &record.Weaves[index]
 		weave.IsStored = weave.IsStored && weave.Slot > l.windowSlot
 	}
-	l.unaccepted, l.retryAt = append(l.unaccepted, proposedRecord{now, blockBytes, l.weaveTime}), now+recordRetryDelay
-	record.Nonce, record.Barrier, record.Sequence, record.Epoch = l.nonce, l.barrier, l.proposedSequence, epoch
+	l.unaccepted, l.retryAt = append(l.unaccepted, proposedRecord{now, blockBytes}), now+recordRetryDelay
+	record.Nonce, record.Barrier = l.nonce, l.barrier
+	record.Sequence, record.Epoch = l.proposedSequence, epoch
 	return record.Encode()
 }
 
@@ -170,7 +173,7 @@ func (l *recordLog) accept(now time.Duration, sequence uint64) []heldMessage {
 	latency := now - l.unaccepted[0].proposedAt
 	l.latency.observe(latency)
 	l.averageLatency.observe(latency)
-	l.baseLatency = latency - (l.weaveTime - l.unaccepted[0].weaveTime)
+	l.lastLatency = latency
 	l.acceptedSequence, l.unaccepted = sequence, l.unaccepted[1:]
 	if len(l.unaccepted) == 0 {
 		l.retryAt = never
@@ -180,7 +183,8 @@ func (l *recordLog) accept(now time.Duration, sequence uint64) []heldMessage {
 		count++
 	}
 	released := l.held[:count]
-	if l.held = l.held[count:]; len(l.held) == 0 {
+	l.held = l.held[count:]
+	if len(l.held) == 0 {
 		l.held = nil
 	}
 	return released

@@ -2,11 +2,10 @@ package agent
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
@@ -14,14 +13,7 @@ import (
 )
 
 const (
-	// maxInboxBytes limits one company's frames that wait for the Core. Beyond
-	// it, and beyond inboundByteRate, that company's connection is not read.
-	maxInboxBytes   = 1 << 20
-	inboundByteRate = 256 << 20
-	// frameOverheadBytes is what a frame counts for on top of its length. It
-	// limits a company to 16,384 frames a second and 64 in the inbox.
-	frameOverheadBytes = 16 << 10
-	statusInterval     = 50 * time.Millisecond
+	statusInterval = 50 * time.Millisecond
 	// maxQueuedReadCount is more than a Core has outstanding.
 	maxQueuedReadCount = maxReadsPerPeer * consortium.MaxMemberCount
 	readerCount        = 2
@@ -37,7 +29,9 @@ type RunnerOptions struct {
 	// HandleCertified takes each Output.CertifiedSize.
 	HandleCertified func(sharedSize uint64)
 	// Send sends frame to the agent of company. It may lose it.
-	Send func(company string, frame []byte)
+	Send func(company string, class link.Class, frame []byte)
+	// SetBatchInterval takes each new value of Output.BatchInterval.
+	SetBatchInterval func(interval time.Duration)
 	// SetMembers names the companies to connect to, at the start of each epoch.
 	SetMembers func(members []consortium.Member)
 	// SubmitEvidence submits evidence as a shared transaction.
@@ -45,18 +39,8 @@ type RunnerOptions struct {
 	Chain          Chain
 }
 
-// inbox applies back-pressure to one company.
-type inbox struct {
-	byteCount int
-	limiter   *rate.Limiter
-	// resumeAt is the end of the company's suspension.
-	resumeAt time.Time
-}
-
-// input is an event, a call of the Core or, with neither, a frame.
+// input is an event or a call of the Core.
 type input struct {
-	from  string
-	frame []byte
 	call  func(now time.Duration)
 	event agentlog.Event
 }
@@ -68,14 +52,17 @@ type Runner struct {
 	core    *Core
 	start   time.Time
 	wakeup  chan struct{}
-	stopped chan struct{}
 	status  atomic.Pointer[Status]
+	// otherCount is the number of other members, and batchInterval the last Output.BatchInterval.
+	otherCount    int
+	batchInterval time.Duration
 
 	mutex sync.Mutex
-	// drained is signalled when inputs are taken and when Run ends.
-	drained   sync.Cond
-	inputs    []input
-	inboxes   map[string]*inbox
+	// drained is signalled when frames are taken and when Run ends.
+	drained sync.Cond
+	inputs  []input
+	// inboxes only grows.
+	inboxes   []*inbox
 	isStopped bool
 }
 
@@ -86,7 +73,7 @@ func NewRunner(options RunnerOptions) *Runner {
 	}
 	r := &Runner{
 		options: options, core: NewCore(options.Options), start: time.Now(),
-		wakeup: make(chan struct{}, 1), stopped: make(chan struct{}), inboxes: map[string]*inbox{},
+		wakeup: make(chan struct{}, 1), batchInterval: -1,
 	}
 	r.drained.L = &r.mutex
 	r.publishStatus()
@@ -98,6 +85,13 @@ func (r *Runner) GetStatus() Status { return *r.status.Load() }
 
 func (r *Runner) publishStatus() {
 	status := r.core.GetStatus()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index := range status.Companies {
+		company := &status.Companies[index]
+		queue := r.getInboxLocked(company.Name)
+		company.ProcessingTime, company.IsThrottled = queue.processingTime, r.core.now < queue.throttledUntil
+	}
 	r.status.Store(&status)
 }
 
@@ -112,39 +106,52 @@ func (r *Runner) HandleEvents(events ...agentlog.Event) {
 }
 
 // HandleConnect reports a new connection to company.
-func (r *Runner) HandleConnect(company string) {
-	r.enqueueCall(func(now time.Duration) { r.core.SetConnected(now, company, true) })
-}
+func (r *Runner) HandleConnect(company string) { r.setConnected(company, true) }
 
 // HandleDisconnect reports that company has no connection.
-func (r *Runner) HandleDisconnect(company string) {
-	r.enqueueCall(func(now time.Duration) { r.core.SetConnected(now, company, false) })
-}
+func (r *Runner) HandleDisconnect(company string) { r.setConnected(company, false) }
 
-// HandleMessage takes a frame of company. It blocks while that company is
-// suspended or over its limits, until Run ends at the latest.
-func (r *Runner) HandleMessage(company string, _ link.Class, frame []byte) {
+func (r *Runner) setConnected(company string, isConnected bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	queue := r.inboxes[company]
-	if queue == nil {
-		queue = &inbox{limiter: rate.NewLimiter(inboundByteRate, inboundByteRate/2)}
-		r.inboxes[company] = queue
-	}
-	cost, now := len(frame)+frameOverheadBytes, time.Now()
-	if delay := max(queue.limiter.ReserveN(now, min(cost, queue.limiter.Burst())).DelayFrom(now), queue.resumeAt.Sub(now)); delay > 0 {
-		r.mutex.Unlock()
-		select {
-		case <-time.After(delay):
-		case <-r.stopped:
-		}
+	queue := r.getInboxLocked(company)
+	queue.discardFrames()
+	queue.pendingChangeCount++
+	r.drained.Broadcast()
+	r.enqueueLocked(input{call: func(now time.Duration) {
+		r.core.SetConnected(now, company, isConnected)
 		r.mutex.Lock()
-	}
-	for queue.byteCount >= maxInboxBytes && !r.isStopped {
+		defer r.mutex.Unlock()
+		queue.pendingChangeCount--
+	}})
+}
+
+// HandleMessage takes a frame of company. It blocks while that company's earlier
+// frames of class wait, until Run ends at the latest.
+func (r *Runner) HandleMessage(company string, class link.Class, frame []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	queue := r.getInboxLocked(company)
+	for queue.isFull(class) && !r.isStopped {
 		r.drained.Wait()
 	}
-	queue.byteCount += cost
-	r.enqueueLocked(input{from: company, frame: frame})
+	if r.isStopped {
+		return
+	}
+	if queue.isEmpty() {
+		r.requestWakeup()
+	}
+	queue.addFrame(class, frame)
+}
+
+func (r *Runner) getInboxLocked(company string) *inbox {
+	for _, queue := range r.inboxes {
+		if queue.company == company {
+			return queue
+		}
+	}
+	r.inboxes = append(r.inboxes, &inbox{company: company})
+	return r.inboxes[len(r.inboxes)-1]
 }
 
 func (r *Runner) enqueueCall(call func(now time.Duration)) {
@@ -154,32 +161,27 @@ func (r *Runner) enqueueCall(call func(now time.Duration)) {
 }
 
 func (r *Runner) enqueueLocked(next input) {
-	if r.isStopped {
-		return
-	}
-	if r.inputs = append(r.inputs, next); len(r.inputs) == 1 {
-		select {
-		case r.wakeup <- struct{}{}:
-		default:
-		}
+	if !r.isStopped {
+		r.inputs = append(r.inputs, next)
+		r.requestWakeup()
 	}
 }
 
-// takeInputs returns the queued inputs, and reuses spare as the new queue.
-func (r *Runner) takeInputs(spare []input) []input {
+func (r *Runner) requestWakeup() {
+	select {
+	case r.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// takeInputs returns the queued inputs and the inboxes that have frames. It reuses its arguments.
+func (r *Runner) takeInputs(spare []input, ready []*inbox) ([]input, []*inbox) {
 	clear(spare)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	inputs := r.inputs
 	r.inputs = spare[:0]
-	for company, queue := range r.inboxes {
-		queue.byteCount = 0
-		if remaining := r.core.GetSuspension(company); remaining > 0 {
-			queue.resumeAt = r.start.Add(r.core.now + remaining)
-		}
-	}
-	r.drained.Broadcast()
-	return inputs
+	return inputs, slices.DeleteFunc(append(ready[:0], r.inboxes...), (*inbox).isEmpty)
 }
 
 // Run drives the Core until ctx ends, and then returns nil. An error means that
@@ -199,6 +201,7 @@ func (r *Runner) Run(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var inputs []input
+	var ready []*inbox
 	var statusAt, timerAt time.Duration
 	for {
 		select {
@@ -208,24 +211,25 @@ func (r *Runner) Run(ctx context.Context) error {
 		case <-timer.C:
 			timerAt = never
 		}
-		inputs = r.takeInputs(inputs)
+		inputs, ready = r.takeInputs(inputs, ready)
 		r.deliverInputs(inputs)
+		resumeAt := never
+		for _, queue := range ready {
+			resumeAt = min(resumeAt, r.deliverFrames(queue))
+		}
 		now := time.Since(r.start)
 		output, err := r.core.Step(now)
 		if err != nil {
 			return err
 		}
 		r.performOutput(output, reads)
-		if output.Record != nil {
-			r.core.VerifyAhead()
-		}
 		if now >= statusAt {
 			statusAt = now + statusInterval
 			r.publishStatus()
 		}
 		// An early Step is harmless, so the timer only ever moves forward by firing.
-		if output.Deadline < timerAt {
-			timerAt = output.Deadline
+		if deadline := min(output.Deadline, resumeAt); deadline < timerAt {
+			timerAt = deadline
 			timer.Reset(timerAt - now)
 		}
 	}
@@ -235,22 +239,53 @@ func (r *Runner) stop() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isStopped, r.inputs = true, nil
-	close(r.stopped)
 	r.drained.Broadcast()
 }
 
 func (r *Runner) deliverInputs(inputs []input) {
 	now := time.Since(r.start)
 	for _, next := range inputs {
-		switch {
-		case next.event != nil:
+		if next.event != nil {
 			r.core.HandleEvent(now, next.event)
-		case next.call != nil:
+		} else {
 			next.call(now)
-		default:
-			r.core.Receive(now, next.from, next.frame)
 		}
 	}
+}
+
+// deliverFrames passes one company's frames to the Core for a processingSlice. It returns when the next frames may
+// be delivered, or never if there are none.
+func (r *Runner) deliverFrames(queue *inbox) time.Duration {
+	var buffer [link.ClassCount][]byte
+	now := time.Since(r.start)
+	for sliceEnd := now + processingSlice; now < sliceEnd && now >= queue.resumeAt; {
+		frames, isEmpty := r.takeFrames(queue, buffer[:0])
+		for _, frame := range frames {
+			startedAt := now
+			r.core.Receive(now, queue.company, frame)
+			now = time.Since(r.start)
+			queue.chargeFrame(now, now-startedAt, len(frame), r.otherCount)
+		}
+		queue.resumeAt = max(queue.resumeAt, r.core.now+r.core.GetSuspension(queue.company))
+		if isEmpty {
+			return never
+		}
+		if len(frames) == 0 {
+			break
+		}
+	}
+	return max(now, queue.resumeAt)
+}
+
+// takeFrames takes no frame while a change of the connection, which precedes it, is not delivered.
+func (r *Runner) takeFrames(queue *inbox, frames [][]byte) (_ [][]byte, isEmpty bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if queue.pendingChangeCount == 0 {
+		frames = queue.takeFrames(frames)
+		r.drained.Broadcast()
+	}
+	return frames, queue.isEmpty()
 }
 
 func (r *Runner) performOutput(output Output, reads chan<- Read) {
@@ -258,13 +293,18 @@ func (r *Runner) performOutput(output Output, reads chan<- Read) {
 		r.options.Propose(output.Record, output.HasVote)
 	}
 	for _, frame := range output.Frames {
-		r.options.Send(frame.To, frame.Data)
+		r.options.Send(frame.To, frame.Class, frame.Data)
 	}
 	if output.CertifiedSize > 0 {
 		r.options.HandleCertified(output.CertifiedSize)
 	}
 	if output.Config != nil {
-		r.options.SetMembers(output.Config.Members)
+		r.otherCount = len(output.Config.Members) - 1
+		r.options.SetMembers(output.Config.ListAllMembers())
+	}
+	if output.BatchInterval != r.batchInterval {
+		r.batchInterval = output.BatchInterval
+		r.options.SetBatchInterval(r.batchInterval)
 	}
 	for _, evidence := range output.Evidence {
 		r.options.SubmitEvidence(evidence)

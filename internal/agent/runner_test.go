@@ -14,17 +14,19 @@ import (
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
+	"github.com/nerova-freight/ledger/internal/network/link"
 )
 
 // startRunner runs the agent of company 0 on a log that accepts every record
 // and applies nothing. It returns the runner and a function that stops it.
-func startRunner(t *testing.T, send func(company string, frame []byte)) (*agent.Runner, func()) {
+func startRunner(t *testing.T, send func(company string, class link.Class, frame []byte)) (*agent.Runner, func()) {
 	genesis := consortiumtest.New("pbft", 4, 1)
 	var runner *agent.Runner
 	runner = agent.NewRunner(agent.RunnerOptions{
-		Options:    agent.Options{ID: genesis.ID, Company: "company0", GetKeys: func() []ed25519.PrivateKey { return genesis.Keys[:1] }, Engines: engines},
-		Send:       send,
-		SetMembers: func([]consortium.Member) {},
+		Options:          agent.Options{ID: genesis.ID, Company: "company0", GetKeys: func() []ed25519.PrivateKey { return genesis.Keys[:1] }, Engines: engines},
+		Send:             send,
+		SetBatchInterval: func(time.Duration) {},
+		SetMembers:       func([]consortium.Member) {},
 		Propose: func(data []byte, _ bool) {
 			if record, _ := agentlog.DecodeRecord(data); record.Barrier == 0 {
 				runner.HandleEvents(agentlog.BarrierApplied{Nonce: record.Nonce, Barrier: 1, Snapshot: agentlog.Snapshot{Config: genesis.Config}})
@@ -48,7 +50,7 @@ func startRunner(t *testing.T, send func(company string, frame []byte)) (*agent.
 func TestRunnerSendsHeartbeatsAndPublishesStatus(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sent := make(chan string, 100)
-		runner, _ := startRunner(t, func(company string, _ []byte) { sent <- company })
+		runner, _ := startRunner(t, func(company string, _ link.Class, _ []byte) { sent <- company })
 		start := time.Now()
 		runner.HandleConnect("company2")
 		for range 6 {
@@ -61,15 +63,16 @@ func TestRunnerSendsHeartbeatsAndPublishesStatus(t *testing.T) {
 
 func TestRunnerBlocksOnlyTheSuspendedCompany(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		runner, stop := startRunner(t, func(string, []byte) {})
+		runner, stop := startRunner(t, func(string, link.Class, []byte) {})
 		measureDelay := func(company string) time.Duration {
 			start := time.Now()
-			runner.HandleMessage(company, 0, []byte("malformed"))
+			runner.HandleMessage(company, 0, make([]byte, 1<<20))
 			synctest.Wait()
 			return time.Since(start)
 		}
 		require.Zero(t, measureDelay("company1"))
 		require.Zero(t, measureDelay("company2"))
+		require.Zero(t, measureDelay("company1"), "this frame fills the inbox")
 		require.Equal(t, time.Second, measureDelay("company1"))
 		stop()
 		require.Zero(t, measureDelay("company1"), "a stopped runner blocks nobody")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -19,12 +20,19 @@ const (
 	servedEntryCost     = 5 * time.Microsecond
 	minServedEntryCount = 256
 	servingBurst        = 500 * time.Millisecond
+	// maxQueuedResponseBytes is the backlog of a link from which requests are refused.
+	maxQueuedResponseBytes = wire.FullFetchBytes
 )
 
 // servingState limits what one company can read.
 type servingState struct {
 	readCount int
 	budget    rateBudget
+}
+
+// takeBudget reports whether an answer of entryCount entries, or of equal cost, may be sent now.
+func (s *servingState) takeBudget(now time.Duration, entryCount int) bool {
+	return s.budget.take(now, time.Duration(1+entryCount)*servedEntryCost, servingBurst)
 }
 
 // Read is a job that reads the shared chain for another company. It may block
@@ -38,26 +46,28 @@ type Read struct {
 	response []byte
 }
 
-func (e *epoch) receiveFetchRequest(sender *peer, message wire.Message) error {
+func (c *Core) receiveFetchRequest(sender *peer, message wire.Message, appliedSize uint64) error {
 	request, err := wire.DecodeFetchRequest(message.Body)
 	if err != nil {
 		return err
 	}
-	cost := time.Duration(max(request.End-request.Start, minServedEntryCount)) * servedEntryCost
-	if request.TreeSize > e.applied.Size || sender.serving.readCount == maxReadsPerPeer || !sender.serving.budget.take(e.now, cost, servingBurst) {
+	if request.TreeSize > appliedSize || sender.serving.readCount == maxReadsPerPeer ||
+		c.options.GetLinkStatus(sender.name).Classes[link.Bulk].QueuedBytes > maxQueuedResponseBytes ||
+		!sender.serving.takeBudget(c.now, int(max(request.End-request.Start, minServedEntryCount))) {
 		refusal := wire.FetchResponse{Start: request.Start, TreeSize: request.TreeSize}
-		sender.enqueue(wire.Message{Kind: wire.KindFetchResponse, Epoch: message.Epoch, Body: refusal.Encode()}, e.now)
+		message.Kind, message.Body = wire.KindFetchResponse, refusal.Encode()
+		sender.enqueue(link.Control, message)
 		return nil
 	}
-	e.requestRead(sender, Read{epoch: message.Epoch, request: &request})
+	c.requestRead(sender, Read{epoch: message.Epoch, request: &request})
 	return nil
 }
 
-func (e *epoch) requestRead(requester *peer, read Read) {
+func (c *Core) requestRead(requester *peer, read Read) {
 	if requester.serving.readCount < maxReadsPerPeer {
 		requester.serving.readCount++
 		read.to = requester.name
-		e.output.Reads = append(e.output.Reads, read)
+		c.output.Reads = append(c.output.Reads, read)
 	}
 }
 
@@ -86,7 +96,12 @@ func ServeRead(ctx context.Context, shared Chain, read Read) (Read, error) {
 		return nil
 	})
 	if err == nil || errors.Is(err, errResponseFull) {
-		response.Proof, err = shared.ProveRange(ctx, request.Start, request.Start+uint64(len(response.Entries)), request.TreeSize)
+		response.Proof, err = shared.ProveRange(
+			ctx,
+			request.Start,
+			request.Start+uint64(len(response.Entries)),
+			request.TreeSize,
+		)
 	}
 	if err != nil {
 		return read, fmt.Errorf("read shared entries %d to %d for %s: %w", request.Start, request.End, read.to, err)
@@ -105,7 +120,7 @@ func (c *Core) CompleteRead(now time.Duration, read Read) {
 	if read.request == nil {
 		message.Kind = wire.KindCertificate
 	}
-	if read.response != nil && requester.index >= 0 {
-		requester.enqueue(message, now)
+	if read.response != nil && requester.isMember() {
+		requester.enqueue(link.Bulk, message)
 	}
 }

@@ -54,19 +54,31 @@ func (t *shareTable) getHighest() ledger.Certificate {
 
 func (t *shareTable) addShare(member int, share wire.Share, isVerified bool) {
 	tally := t.tallies[share.Checkpoint]
-	position, found := slices.BinarySearchFunc(tally, member, func(share receivedShare, member int) int { return cmp.Compare(share.MemberIndex, member) })
+	position, found := slices.BinarySearchFunc(
+		tally,
+		member,
+		func(share receivedShare, member int) int { return cmp.Compare(share.MemberIndex, member) },
+	)
 	if found || share.Checkpoint.Slot <= t.committed.Slot {
 		return
 	}
-	t.tallies[share.Checkpoint] = slices.Insert(tally, position, receivedShare{ledger.Share{MemberIndex: member, Signature: share.Signature}, isVerified})
-	if t.order[member] = append(t.order[member], share.Checkpoint); len(t.order[member]) > maxSharesPerMember {
+	t.tallies[share.Checkpoint] = slices.Insert(
+		tally,
+		position,
+		receivedShare{ledger.Share{MemberIndex: member, Signature: share.Signature}, isVerified},
+	)
+	t.order[member] = append(t.order[member], share.Checkpoint)
+	if len(t.order[member]) > maxSharesPerMember {
 		t.removeShare(member, t.order[member][0])
 		t.order[member] = t.order[member][1:]
 	}
 }
 
 func (t *shareTable) removeShare(member int, checkpoint ledger.Checkpoint) {
-	tally := slices.DeleteFunc(t.tallies[checkpoint], func(share receivedShare) bool { return share.MemberIndex == member })
+	tally := slices.DeleteFunc(
+		t.tallies[checkpoint],
+		func(share receivedShare) bool { return share.MemberIndex == member },
+	)
 	if t.tallies[checkpoint] = tally; len(tally) == 0 {
 		delete(t.tallies, checkpoint)
 	}
@@ -80,17 +92,26 @@ func (t *shareTable) findCandidate(lowSlot, highSlot uint64, threshold int) (bes
 			continue
 		}
 		// Conflicting checkpoints need more than f faults; the order keeps the choice deterministic.
-		if !found || cmp.Or(cmp.Compare(checkpoint.Slot, best.Slot), cmp.Compare(checkpoint.Size, best.Size), slices.Compare(checkpoint.Root[:], best.Root[:])) > 0 {
+		if !found ||
+			cmp.Or(
+				cmp.Compare(checkpoint.Slot, best.Slot),
+				cmp.Compare(checkpoint.Size, best.Size),
+				slices.Compare(checkpoint.Root[:], best.Root[:]),
+			) > 0 {
 			best, found = checkpoint, true
 		}
 	}
 	return best, found
 }
 
-// assemble returns threshold valid shares of the highest checkpoint above
+// buildCertificate returns threshold valid shares of the highest checkpoint above
 // lowSlot and up to highSlot that has them. It removes each invalid share that
 // it finds, and calls reject with its member index.
-func (t *shareTable) assemble(lowSlot, highSlot uint64, threshold int, reject func(member int)) (ledger.Certificate, bool) {
+func (t *shareTable) buildCertificate(
+	lowSlot, highSlot uint64,
+	threshold int,
+	reject func(member int),
+) (ledger.Certificate, bool) {
 	for {
 		checkpoint, found := t.findCandidate(lowSlot, highSlot, threshold)
 		if !found {
@@ -108,7 +129,8 @@ func (t *shareTable) assemble(lowSlot, highSlot uint64, threshold int, reject fu
 			if share.isVerified {
 				continue
 			}
-			if share.isVerified = t.keyring.VerifyText(share.MemberIndex, text, share.Signature); !share.isVerified {
+			share.isVerified = t.keyring.VerifyText(share.MemberIndex, text, share.Signature)
+			if !share.isVerified {
 				reject(share.MemberIndex)
 				t.removeShare(share.MemberIndex, checkpoint)
 				break
@@ -116,7 +138,10 @@ func (t *shareTable) assemble(lowSlot, highSlot uint64, threshold int, reject fu
 			certificate.Shares = append(certificate.Shares, share.Share)
 		}
 		if len(certificate.Shares) == threshold {
-			slices.SortFunc(certificate.Shares, func(a, b ledger.Share) int { return cmp.Compare(a.MemberIndex, b.MemberIndex) })
+			slices.SortFunc(
+				certificate.Shares,
+				func(a, b ledger.Share) int { return cmp.Compare(a.MemberIndex, b.MemberIndex) },
+			)
 			return certificate, true
 		}
 	}
@@ -133,8 +158,14 @@ func (t *shareTable) addCertificate(certificate ledger.Certificate) {
 // commit makes certificate the committed one and drops all that it covers.
 func (t *shareTable) commit(certificate ledger.Certificate) {
 	t.committed = certificate
-	t.pending = slices.DeleteFunc(t.pending, func(pending ledger.Certificate) bool { return pending.Slot <= certificate.Slot })
-	maps.DeleteFunc(t.tallies, func(checkpoint ledger.Checkpoint, _ []receivedShare) bool { return checkpoint.Slot <= certificate.Slot })
+	t.pending = slices.DeleteFunc(
+		t.pending,
+		func(pending ledger.Certificate) bool { return pending.Slot <= certificate.Slot },
+	)
+	maps.DeleteFunc(
+		t.tallies,
+		func(checkpoint ledger.Checkpoint, _ []receivedShare) bool { return checkpoint.Slot <= certificate.Slot },
+	)
 	t.dropOwnShares(certificate.Slot)
 }
 

@@ -24,7 +24,7 @@ type Status struct {
 	MissingEntryCount uint64
 	// PendingBatchCount is the number of the company's unapplied batches.
 	PendingBatchCount int
-	// Timeout is how long a batch may wait before the company complains.
+	// Timeout is how long a batch may wait before the company suspects the proposer.
 	Timeout time.Duration
 	// StallCause is empty, or says why shared writes do not complete.
 	StallCause string
@@ -42,6 +42,13 @@ type CompanyStatus struct {
 	IsProvenFaulty bool
 	// ViolationCount is the number of times it was suspended for invalid messages.
 	ViolationCount uint64
+	// IsLinkSaturated reports that the link to it carries less than this company has to send: LinkRate bytes a second.
+	IsLinkSaturated bool
+	LinkRate        float64
+	// ProcessingTime is the total time spent on its messages. IsThrottled reports that they have recently
+	// needed more than its share, and had to wait. Only a Runner sets these.
+	ProcessingTime time.Duration
+	IsThrottled    bool
 }
 
 // GetStatus returns the Core's state as of its last input.
@@ -50,49 +57,111 @@ func (c *Core) GetStatus() Status {
 	if e == nil {
 		return Status{StallCause: "the company log has not committed the new leader's barrier"}
 	}
-	highest := e.shares.getHighest()
+	highest, applied := e.certifier.getHighest(), e.weaver.applied
 	status := Status{
-		IsReady: true, IsVoting: e.signer != nil, Epoch: e.config.Epoch, View: e.view.View, Proposer: e.config.Members[e.view.Proposer].Name,
-		IsViewActive: e.view.IsActive, ViewChangeCount: c.viewChangeCount, AppliedSlot: e.applied.Slot, CertifiedSlot: highest.Slot,
-		MissingEntryCount: highest.Size - min(highest.Size, e.applied.Size), PendingBatchCount: len(e.outbox), Timeout: e.getTimeout(),
+		IsReady: true, IsVoting: e.signer != nil, Epoch: e.config.Epoch,
+		View: e.view.View, Proposer: e.config.Members[e.view.Proposer].Name,
+		IsViewActive: e.view.IsActive, ViewChangeCount: c.viewChangeCount, Timeout: e.monitor.getTimeout(),
+		AppliedSlot: applied.Slot, CertifiedSlot: highest.Slot,
+		MissingEntryCount: highest.Size - min(highest.Size, applied.Size),
+		PendingBatchCount: len(e.batches.outbox) + len(e.batches.sender.own),
 	}
-	var unreachable []string
-	for index, member := range e.config.Members {
-		company := CompanyStatus{Name: member.Name, IsReachable: true, AppliedSlot: e.applied.Slot, IsProvenFaulty: e.evidence[index].proof != nil}
-		if other := e.members[index]; other != nil {
-			company.IsReachable = other.isConnected && e.now < other.lastFrameAt+baseTimeout+e.latency
-			company.RoundTrip, company.AppliedSlot, company.ViolationCount = other.report.roundTrip.value, other.report.AppliedSlot, other.violationCount
-		} else {
-			status.PendingBatchCount += len(e.origins[index].batches)
-		}
-		if status.Companies = append(status.Companies, company); !company.IsReachable {
-			unreachable = append(unreachable, member.Name)
-		}
+	for index := range e.config.Members {
+		status.Companies = append(status.Companies, e.describeCompany(index))
 	}
-	status.StallCause = e.describeStall(&status, unreachable)
+	status.StallCause = e.describeStall(&status)
 	return status
 }
 
-func (e *epoch) describeStall(status *Status, unreachable []string) string {
+// stallThreshold is the delay, beyond the expected latency, from which the status names a cause.
+const stallThreshold = 650 * time.Millisecond
+
+func (e *epoch) describeCompany(index int) CompanyStatus {
+	name, isProvenFaulty := e.config.Members[index].Name, e.evidence.isProvenFaulty(index)
+	other := e.group.members[index]
+	if other == nil {
+		return CompanyStatus{
+			Name: name, IsReachable: true, AppliedSlot: e.weaver.applied.Slot, IsProvenFaulty: isProvenFaulty,
+		}
+	}
+	company := CompanyStatus{
+		Name:            name,
+		IsReachable:     other.isConnected && e.now < other.lastFrameAt+stallThreshold+other.roundTrip.peak.value,
+		RoundTrip:       other.roundTrip.peak.value,
+		AppliedSlot:     other.report.AppliedSlot,
+		IsProvenFaulty:  isProvenFaulty,
+		ViolationCount:  other.violationCount,
+		IsLinkSaturated: other.isLinkSaturated(),
+	}
+	if company.IsLinkSaturated {
+		company.LinkRate = e.options.GetLinkStatus(name).DeliveryRate
+	}
+	return company
+}
+
+func (e *epoch) describeStall(status *Status) string {
+	var unreachable, saturated []string
+	for _, company := range status.Companies {
+		if !company.IsReachable {
+			unreachable = append(unreachable, company.Name)
+		} else if company.IsLinkSaturated {
+			saturated = append(saturated, fmt.Sprintf("%s (%.0f kB/s)", company.Name, company.LinkRate/1000))
+		}
+	}
+	threshold := stallThreshold + e.group.latency.getDecisionTime()
 	switch {
-	case e.self < 0:
+	case e.group.self < 0 && e.config.GetAnyMember(e.options.Company) != nil:
+		return fmt.Sprintf("this company is a non-voting member in epoch %d", status.Epoch)
+	case e.group.self < 0:
 		return fmt.Sprintf("this company is not a member in epoch %d", status.Epoch)
 	case e.signer == nil:
 		return fmt.Sprintf("this node does not have the company's signing key of epoch %d", status.Epoch)
-	case e.log.getWaitTime(e.now) > baseTimeout:
+	case e.log.getWaitTime(e.now) > stallThreshold:
 		return "the company log is not committing the agent's records"
 	case len(unreachable) > e.config.FaultCount:
-		return fmt.Sprintf("%d companies are unreachable and %d are tolerated: %s", len(unreachable), e.config.FaultCount, strings.Join(unreachable, ", "))
+		return fmt.Sprintf("%d companies are unreachable and %d are tolerated: %s",
+			len(unreachable), e.config.FaultCount, strings.Join(unreachable, ", "))
 	case e.isLagging():
 		return fmt.Sprintf("this company is catching up on %d shared entries", status.MissingEntryCount)
 	case !e.view.IsActive:
 		return fmt.Sprintf("the change to view %d, with proposer %s, is incomplete", status.View, status.Proposer)
-	case e.now > e.timers.oldestWaitAt+baseTimeout:
+	case len(saturated)+len(unreachable) > e.config.FaultCount && status.PendingBatchCount > 0:
+		return "the links to these companies are too slow for the load: " + strings.Join(saturated, ", ")
+	case e.monitor.longestWait > threshold:
 		return fmt.Sprintf("proposer %s is not ordering batches", status.Proposer)
-	case e.view.HighestSlot > e.view.CertifiedSlot && e.now > e.timers.progressAt+baseTimeout:
+	case e.now > e.monitor.certified.getEndTime()+threshold:
 		return fmt.Sprintf("fewer than %d companies have signed slot %d", e.config.GetQuorum(), e.view.CertifiedSlot+1)
-	case e.origins[e.self].decided.quotaAt > e.now+quotaBurst && status.PendingBatchCount > 0:
-		return fmt.Sprintf("this company exceeds its quota of %d shared transactions a second", e.origins[e.self].quota)
+	}
+	return e.describeOwnBacklog(threshold)
+}
+
+// describeOwnBacklog says why the company's next batch is not due, if it has waited for threshold or its quota.
+func (e *epoch) describeOwnBacklog(threshold time.Duration) string {
+	cursor := &e.sequence.getCursors()[e.group.self]
+	switch next := e.batches.pool.findFirstHeld(e.group.self, cursor.number+1); {
+	case next == nil:
+	case cursor.getCostPaidTime(next) > e.now+costQuotaBurst:
+		return fmt.Sprintf("this company exceeds its quota of %d shared transactions a second",
+			e.config.GetQuota(&e.config.Members[e.group.self]))
+	case e.now < next.arrivedAt+threshold:
+	case !next.hasReached(heldByQuorum):
+		return "this company's batches have not reached " + e.listMembersWithout(next)
+	case !next.hasReached(heldByAll) && cursor.getDueTime(next) > e.now:
+		return fmt.Sprintf(
+			"this company exceeds its byte quota of %d bytes a second, and its batches have not reached %s",
+			getByteQuota(e.config, e.group.self),
+			e.listMembersWithout(next),
+		)
 	}
 	return ""
+}
+
+func (e *epoch) listMembersWithout(batch *pooledBatch) string {
+	var names []string
+	for _, other := range e.group.others {
+		if !batch.holders.contains(other.index) {
+			names = append(names, other.name)
+		}
+	}
+	return strings.Join(names, ", ")
 }

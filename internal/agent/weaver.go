@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"fmt"
 	"maps"
 	"time"
 
@@ -26,9 +25,28 @@ const (
 // decision is a block whose slot is final.
 type decision struct {
 	agentlog.Weave
-	// fetched is set if the block was rebuilt from another company's entries.
+	// held is set if the engine decided the block, and fetched if it was rebuilt from another company's entries.
+	held    *heldBlock
 	fetched *ledger.Block
-	cost    int
+}
+
+func (d *decision) computeCost() int {
+	cost := slotCost + len(d.Data)/bytesPerCost
+	if d.held != nil {
+		for _, batch := range d.held.batches {
+			cost += batch.TransactionCount
+		}
+		return cost
+	}
+	for index := range d.fetched.Batches {
+		cost += d.fetched.Batches[index].TransactionCount
+	}
+	return cost
+}
+
+type queuedWeave struct {
+	agentlog.Weave
+	cost int
 }
 
 // weaver puts decisions in slot order and paces them into the company log.
@@ -37,106 +55,81 @@ type weaver struct {
 	early map[uint64]decision
 	// decidedSlot is the last slot with no gap before it.
 	decidedSlot uint64
+	// recent holds the decisions up to decidedSlot that takeDecisions has not returned.
+	recent []decision
 	// queue holds the decisions after wovenSlot, up to decidedSlot.
-	queue     []decision
+	queue     []queuedWeave
 	queueCost int
 	// wovenSlot is the last slot in a record. weavingCosts holds the costs of the
 	// slots up to it that are not yet applied, and weavingCost their sum.
 	wovenSlot    uint64
 	weavingCosts []int
 	weavingCost  int
+	// applied is the checkpoint of the last woven slot that apply has reported.
+	applied ledger.Checkpoint
+	// isEnding is set once the epoch's last slot is applied.
+	isEnding bool
 }
 
-func newWeaver(appliedSlot uint64) weaver {
-	return weaver{early: map[uint64]decision{}, decidedSlot: appliedSlot, wovenSlot: appliedSlot}
+func newWeaver(snapshot agentlog.Snapshot) *weaver {
+	return &weaver{
+		early: map[uint64]decision{}, decidedSlot: snapshot.Applied.Slot, wovenSlot: snapshot.Applied.Slot,
+		applied: snapshot.Applied, isEnding: snapshot.NextConfig != nil,
+	}
 }
 
-func (w *weaver) markApplied(slot uint64) {
-	for uint64(len(w.weavingCosts)) > w.wovenSlot-slot {
+func (w *weaver) markApplied(event agentlog.SlotApplied) {
+	w.applied, w.isEnding = event.Checkpoint, event.NextConfig != nil
+	for uint64(len(w.weavingCosts)) > w.wovenSlot-w.applied.Slot {
 		w.weavingCost, w.weavingCosts = w.weavingCost-w.weavingCosts[0], w.weavingCosts[1:]
 	}
 }
 
-func (e *epoch) addDecision(next decision) {
-	w := &e.weaver
-	if next.Slot <= w.decidedSlot || e.isEnding {
+func (w *weaver) addDecision(next decision) {
+	if next.Slot <= w.decidedSlot || w.isEnding {
 		return
 	}
-	if next.Slot > w.decidedSlot+1 || next.fetched == nil && next.Slot > e.applied.Slot+maxBufferedSlotCount {
+	if next.Slot > w.decidedSlot+1 || next.fetched == nil && next.Slot > w.applied.Slot+maxBufferedSlotCount {
 		w.early[next.Slot] = next
 		return
 	}
 	delete(w.early, next.Slot)
-	e.countBatches(&next)
-	w.decidedSlot, w.queue, w.queueCost = next.Slot, append(w.queue, next), w.queueCost+next.cost
+	cost := next.computeCost()
+	w.decidedSlot, w.recent = next.Slot, append(w.recent, next)
+	w.queue, w.queueCost = append(w.queue, queuedWeave{next.Weave, cost}), w.queueCost+cost
 	if following, found := w.early[next.Slot+1]; found {
-		e.addDecision(following)
+		w.addDecision(following)
 	}
 }
 
-// countBatches advances the origins over the next decision and sets its cost.
-func (e *epoch) countBatches(next *decision) {
-	block := next.fetched
-	if block == nil {
-		decoded, err := ledger.DecodeBlock(next.Data)
-		if err != nil {
-			e.err = fmt.Errorf("global engine decided an invalid block in slot %d: %w", next.Slot, err)
-			return
-		}
-		block = &decoded
-	}
-	next.cost = slotCost + len(next.Data)/bytesPerCost
-	takenBytes := make([]int, len(e.origins))
-	takenCount := 0
-	for position := range block.Batches {
-		batch := &block.Batches[position]
-		index := e.config.FindMember(batch.Origin)
-		pool := &e.origins[index]
-		quotaExcess := max(0, pool.decided.quotaAt-e.now-quotaBurst)
-		if pool.advance(e.now, &pool.decided, batch) {
-			if next.fetched == nil {
-				e.timers.quotaExcess += quotaExcess
-			}
-			takenCount, next.cost = takenCount+1, next.cost+batch.TransactionCount
-			if takenBytes[index] += getBatchCost(batch); takenBytes[index] >= e.getFairShare() {
-				pool.servedAt = e.now
-			}
-		}
-	}
-	if next.fetched == nil && len(next.Data) > 0 {
-		e.timers.countBlock(takenCount > 0 && takenCount == len(block.Batches))
-	}
-	next.fetched = nil
+func (w *weaver) takeDecisions() []decision {
+	recent := w.recent
+	w.recent = nil
+	return recent
 }
 
-// getWeavingLimit bounds the weaves that are proposed and not yet applied, so that
-// a backlog delays a private transaction by one such amount at most. One block may
-// exceed it. A fixed limit would be a fixed amount for each commit, so a company
-// whose log is slow or full of private writes would fall behind without end. The
-// time of the weaves themselves does not count, or the limit would raise itself.
-func (e *epoch) getWeavingLimit() int {
-	return int(min(max(e.log.baseLatency/latencyPerCost, minWeavingLimit), maxWeavingLimit))
+// getWeavingLimit bounds the weaves that are proposed and not yet applied, and so
+// the queue of the shared lane. One block may exceed it. A fixed limit would be a
+// fixed amount for each commit, so a company whose log is slow or full of private
+// writes would fall behind without end.
+func getWeavingLimit(log *recordLog) int {
+	return int(min(max(log.lastLatency/latencyPerCost, minWeavingLimit), maxWeavingLimit))
 }
 
-// weaveDecisions adds the next decisions to the record.
-func (e *epoch) weaveDecisions() {
-	w := &e.weaver
+// weaveDecisions adds the next decisions to the next record of log.
+func (w *weaver) weaveDecisions(log *recordLog, certifiedSlot uint64) {
 	if next, found := w.early[w.decidedSlot+1]; found {
-		e.addDecision(next) // Apply may have made room.
+		w.addDecision(next) // Apply may have made room.
 	}
 	maps.DeleteFunc(w.early, func(slot uint64, _ decision) bool {
-		return slot <= e.view.CertifiedSlot && slot > e.applied.Slot+maxBufferedSlotCount
+		return slot <= certifiedSlot && slot > w.applied.Slot+maxBufferedSlotCount
 	})
-	for len(w.queue) > 0 && !e.isEnding && (w.weavingCost == 0 || w.weavingCost+w.queue[0].cost <= e.getWeavingLimit()) {
+	for len(w.queue) > 0 && !w.isEnding && (w.weavingCost == 0 || w.weavingCost+w.queue[0].cost <= getWeavingLimit(log)) {
 		next := w.queue[0]
-		w.queue[0], w.queue, w.queueCost = decision{}, w.queue[1:], w.queueCost-next.cost
-		w.wovenSlot, w.weavingCosts, w.weavingCost = next.Slot, append(w.weavingCosts, next.cost), w.weavingCost+next.cost
-		e.log.next.Weaves = append(e.log.next.Weaves, next.Weave)
+		w.queue[0] = queuedWeave{}
+		w.queue, w.queueCost = w.queue[1:], w.queueCost-next.cost
+		w.wovenSlot = next.Slot
+		w.weavingCosts, w.weavingCost = append(w.weavingCosts, next.cost), w.weavingCost+next.cost
+		log.next.Weaves = append(log.next.Weaves, next.Weave)
 	}
-}
-
-// isLagging reports whether the company is too far behind to judge or to be
-// the proposer.
-func (e *epoch) isLagging() bool {
-	return e.shares.getHighest().Slot > e.weaver.decidedSlot+Window/2
 }

@@ -34,7 +34,11 @@ var Factory = global.Factory{Name: "fastbft", CheckBound: checkBound, New: newEn
 
 func checkBound(memberCount, faultCount int) error {
 	if faultCount < 0 || memberCount < max(5*faultCount-1, 3*faultCount+1) {
-		return fmt.Errorf("fastbft needs n >= 5f - 1, n >= 3f + 1 and f >= 0, but n is %d and f is %d", memberCount, faultCount)
+		return fmt.Errorf(
+			"fastbft needs n >= 5f - 1, n >= 3f + 1 and f >= 0, but n is %d and f is %d",
+			memberCount,
+			faultCount,
+		)
 	}
 	return nil
 }

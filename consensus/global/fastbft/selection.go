@@ -81,7 +81,10 @@ func filterLatestClaims(claims []bft.MemberClaim) []bft.MemberClaim {
 	for _, claim := range claims {
 		highestView = max(highestView, claim.View)
 	}
-	return slices.DeleteFunc(slices.Clone(claims), func(claim bft.MemberClaim) bool { return claim.View != highestView })
+	return slices.DeleteFunc(
+		slices.Clone(claims),
+		func(claim bft.MemberClaim) bool { return claim.View != highestView },
+	)
 }
 
 func countClaims(claims []bft.MemberClaim, digest consortium.Hash) int {

@@ -120,7 +120,11 @@ func (m *model) addVotes(state modelState, view int, successors map[modelState]b
 // makeClaim numbers the views so that view mod n is the proposer. Slot 1 tells
 // a claim from the zero Claim, which stands for a report without one.
 func (m *model) makeClaim(state *modelState, view, value int) bft.Claim {
-	return bft.Claim{Slot: 1, View: uint64(view*m.memberCount + int(state.proposers[view])), Digest: consortium.Hash{1 << value}}
+	return bft.Claim{
+		Slot:   1,
+		View:   uint64(view*m.memberCount + int(state.proposers[view])),
+		Digest: consortium.Hash{1 << value},
+	}
 }
 
 func (m *model) listHonestClaims(state *modelState) []bft.Claim {
@@ -176,7 +180,8 @@ func (s *reportSearch) addReports(member int, claims []bft.MemberClaim, reporter
 		s.addReports(member+1, nextClaims, append(reporters, member))
 	}
 	// Of honest members with equal claims, only the first ones are omitted.
-	isSymmetric := honestIndex > 0 && s.honestClaims[honestIndex-1] == options[0] && slices.Contains(reporters, member-1)
+	isSymmetric := honestIndex > 0 && s.honestClaims[honestIndex-1] == options[0] &&
+		slices.Contains(reporters, member-1)
 	if member-len(reporters) < s.faultCount && !isSymmetric {
 		s.addReports(member+1, claims, reporters)
 	}
@@ -197,7 +202,8 @@ func (s *reportSearch) checkSelection(claims []bft.MemberClaim, reporters []int)
 		s.permitted = 1<<s.valueCount - 1
 	default:
 		s.permitted |= valueSet(choice.Digest[0])
-		if choice.IsTimeProved && !slices.ContainsFunc(s.honestClaims, func(claim bft.Claim) bool { return claim.Digest == choice.Digest }) {
+		if choice.IsTimeProved &&
+			!slices.ContainsFunc(s.honestClaims, func(claim bft.Claim) bool { return claim.Digest == choice.Digest }) {
 			s.err = fmt.Errorf("selection trusts the time of a block that no honest member claims: %v", claims)
 		}
 	}
@@ -205,12 +211,15 @@ func (s *reportSearch) checkSelection(claims []bft.MemberClaim, reporters []int)
 
 func TestSelectionIsSafeInEveryExecution(t *testing.T) {
 	for _, m := range []*model{newModel(4, 1, 4, 2), newModel(4, 1, 3, 3), newModel(5, 1, 3, 3), newModel(9, 2, 3, 2), newModel(9, 2, 2, 3), newModel(10, 2, 2, 2), newModel(14, 3, 2, 2)} {
-		t.Run(fmt.Sprintf("n=%d,f=%d,views=%d,values=%d", m.memberCount, m.faultCount, m.viewCount, m.valueCount), func(t *testing.T) {
-			t.Parallel()
-			stateCount, err := m.explore()
-			require.NoError(t, err)
-			t.Logf("%d states, %d selections", stateCount, m.selectionCount)
-		})
+		t.Run(
+			fmt.Sprintf("n=%d,f=%d,views=%d,values=%d", m.memberCount, m.faultCount, m.viewCount, m.valueCount),
+			func(t *testing.T) {
+				t.Parallel()
+				stateCount, err := m.explore()
+				require.NoError(t, err)
+				t.Logf("%d states, %d selections", stateCount, m.selectionCount)
+			},
+		)
 	}
 }
 

@@ -59,13 +59,16 @@ type Cluster struct {
 	Decided map[uint64]global.Block
 	// Accused holds the names of the members that honest nodes have evidence against.
 	Accused map[string]bool
+	// DelaysBlocks makes a requested block arrive only with Node.FetchBlocks.
+	DelaysBlocks bool
 	// OnSend, unless nil, observes each message that a node releases.
 	OnSend func(from *Node, data []byte)
 
-	t          testing.TB
-	factory    global.Factory
-	options    Options
-	proposed   map[consortium.Hash]bool
+	t       testing.TB
+	factory global.Factory
+	options Options
+	// proposed holds the data of every proposed block by digest.
+	proposed   map[consortium.Hash][]byte
 	blockCount uint64
 	// transcript hashes every released message, for the determinism check.
 	transcript consortium.Hash
@@ -80,22 +83,24 @@ type Node struct {
 	// IsFollower makes the next Restart create an engine without a signer.
 	IsFollower  bool
 	ClockOffset int64
+	// WithholdsBlocks keeps other nodes from fetching this node's blocks.
+	WithholdsBlocks bool
+	// DefersBlocks makes AdmitBlock return false, until FetchBlocks.
+	DefersBlocks bool
 	// AppliedSlot is the end of the node's gapless prefix of decided slots.
 	AppliedSlot uint64
 
 	cluster   *Cluster
 	certified global.Certificate
 	writes    map[writeKey][]byte
-	blocks    map[blockKey][]byte
-	decided   map[uint64]bool
+	// blocks holds the host's blocks, with true for the durable ones.
+	blocks map[global.BlockID]bool
+	// awaited lists the blocks for which the engine expects RecheckSlot.
+	awaited []global.BlockID
+	decided map[uint64]bool
 }
 
 type writeKey struct{ slot, key uint64 }
-
-type blockKey struct {
-	slot   uint64
-	digest consortium.Hash
-}
 
 // consortiums caches consortiumtest.New by its arguments.
 var consortiums sync.Map
@@ -114,7 +119,7 @@ func NewCluster(t testing.TB, factory global.Factory, options Options) *Cluster 
 		Decided:    map[uint64]global.Block{},
 		Accused:    map[string]bool{},
 		t:          t, factory: factory, options: options,
-		proposed: map[consortium.Hash]bool{sha256.Sum256(nil): true},
+		proposed: map[consortium.Hash][]byte{global.GapDigest: nil},
 	}
 	for member := range options.MemberCount {
 		c.addNode(member)
@@ -134,54 +139,14 @@ func (c *Cluster) addNode(member int) {
 	c.Nodes = append(c.Nodes, &Node{
 		Member: member, IsFaulty: slices.Contains(c.options.FaultyMembers, member), AppliedSlot: c.options.FirstSlot,
 		cluster: c, certified: global.Certificate{Slot: c.options.FirstSlot},
-		writes: map[writeKey][]byte{}, blocks: map[blockKey][]byte{}, decided: map[uint64]bool{},
+		writes: map[writeKey][]byte{}, blocks: map[global.BlockID]bool{}, decided: map[uint64]bool{},
 	})
 }
 
 // NewBlockData returns a new valid block with the given time.
 func (c *Cluster) NewBlockData(time int64) []byte {
 	c.blockCount++
-	data := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(time)), c.blockCount)
-	c.proposed[sha256.Sum256(data)] = true
-	return data
-}
-
-func compareTime(data []byte, now int64) global.Timeliness {
-	switch time := int64(binary.BigEndian.Uint64(data)); {
-	case time > now+ClockTolerance:
-		return global.TooNew
-	case time < now-ClockTolerance:
-		return global.TooOld
-	}
-	return global.Timely
-}
-
-// CheckBlock implements global.Host.
-func (n *Node) CheckBlock(data []byte) error {
-	if len(data) == 0 {
-		n.cluster.t.Fatalf("member %d passed a gap block to its host", n.Member)
-	}
-	if len(data) != blockBytes && !n.IsFaulty {
-		return fmt.Errorf("block has %d bytes, expected %d", len(data), blockBytes)
-	}
-	return nil
-}
-
-// CompareTime implements global.Host.
-func (n *Node) CompareTime(data []byte) global.Timeliness {
-	if n.IsFaulty {
-		return global.Timely
-	}
-	return compareTime(data, n.cluster.Now+n.ClockOffset)
-}
-
-// CheckCertificate implements global.Host. A proof is its slot number, and is
-// valid if that slot can be certified.
-func (n *Node) CheckCertificate(proof []byte) (uint64, error) {
-	if len(proof) != 8 || binary.BigEndian.Uint64(proof) > n.cluster.GetCertifiableSlot() {
-		return 0, errors.New("proof is not a certificate")
-	}
-	return binary.BigEndian.Uint64(proof), nil
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(time)), c.blockCount)
 }
 
 // GetCertifiableSlot returns the highest slot that n - f members have applied
@@ -215,7 +180,13 @@ func (n *Node) Restart() {
 
 func (n *Node) startEngine() {
 	c := n.cluster
-	config := global.Config{Keyring: c.Keyring, Self: n.Member, Window: c.options.Window, Certified: n.certified, Host: n}
+	config := global.Config{
+		Keyring:   c.Keyring,
+		Self:      n.Member,
+		Window:    c.options.Window,
+		Certified: n.certified,
+		Host:      n,
+	}
 	if !n.IsFollower {
 		config.Signer = c.Signers[n.Member]
 	}
@@ -223,9 +194,8 @@ func (n *Node) startEngine() {
 	for key, value := range n.writes {
 		config.Writes = append(config.Writes, global.Write{Slot: key.slot, Key: key.key, Value: value})
 	}
-	for key, data := range n.blocks {
-		config.Blocks = append(config.Blocks, global.Block{Slot: key.slot, Digest: key.digest, Data: data})
-	}
+	maps.DeleteFunc(n.blocks, func(_ global.BlockID, isDurable bool) bool { return !isDurable })
+	n.awaited = nil
 	engine, err := c.factory.New(config)
 	if err != nil {
 		c.t.Fatalf("start member %d: %v", n.Member, err)
@@ -246,11 +216,18 @@ func (c *Cluster) Reconnect(a, b *Node) {
 // Propose proposes a new block with the node's time, persists it and returns it.
 func (n *Node) Propose() []byte {
 	data := n.cluster.NewBlockData(n.cluster.Now + n.ClockOffset)
-	if err := n.Engine.Propose(data); err != nil {
-		n.cluster.t.Fatalf("member %d proposes: %v", n.Member, err)
-	}
+	n.ProposeData(data)
 	n.Persist()
 	return data
+}
+
+// ProposeData proposes the block that holds data, without persisting the result.
+func (n *Node) ProposeData(data []byte) {
+	block := global.NewBlock(n.Engine.GetStatus().HighestSlot+1, data)
+	n.HoldBlock(block)
+	if err := n.Engine.Propose(block.Digest); err != nil {
+		n.cluster.t.Fatalf("member %d proposes: %v", n.Member, err)
+	}
 }
 
 // Complain makes the node complain, unless it is down, and persists that.
@@ -273,13 +250,18 @@ func (n *Node) Certify(slot uint64, isDurable bool) {
 		n.Persist()
 		n.certified = certificate
 		maps.DeleteFunc(n.writes, func(key writeKey, _ []byte) bool { return key.slot > 0 && key.slot <= slot })
-		maps.DeleteFunc(n.blocks, func(key blockKey, _ []byte) bool { return key.slot <= slot })
+		maps.DeleteFunc(n.blocks, func(block global.BlockID, isDurable bool) bool {
+			return isDurable && block.Slot <= slot
+		})
 	}
 }
 
 // CatchUp applies the slots that n - 2f honest nodes have applied.
 func (n *Node) CatchUp() {
-	n.AppliedSlot = max(n.AppliedSlot, n.cluster.findAppliedSlot(n.cluster.Config.GetQuorum()-n.cluster.Config.FaultCount))
+	n.AppliedSlot = max(
+		n.AppliedSlot,
+		n.cluster.findAppliedSlot(n.cluster.Config.GetQuorum()-n.cluster.Config.FaultCount),
+	)
 	n.applyDecisions()
 }
 
@@ -302,7 +284,8 @@ func (n *Node) Persist() {
 		n.writes[writeKey{write.Slot, write.Key}] = write.Value
 	}
 	for _, block := range output.Blocks {
-		n.blocks[blockKey{block.Slot, block.Digest}] = block.Data
+		n.requireHeld(block)
+		n.blocks[block] = true
 	}
 	for _, message := range output.Messages {
 		n.releaseMessage(message)
@@ -331,7 +314,9 @@ func (n *Node) releaseMessage(message global.Message) {
 
 func (n *Node) checkOutput(output global.Output) {
 	c := n.cluster
-	for _, block := range output.Decisions {
+	for _, decision := range output.Decisions {
+		n.requireHeld(decision)
+		block := global.Block{Slot: decision.Slot, Digest: decision.Digest, Data: c.proposed[decision.Digest]}
 		if err := n.checkDecision(block); err != nil {
 			c.t.Fatalf("member %d decides slot %d: %v", n.Member, block.Slot, err)
 		}
@@ -356,18 +341,13 @@ func (n *Node) checkOutput(output global.Output) {
 func (n *Node) checkDecision(block global.Block) error {
 	c := n.cluster
 	earlier, isDecided := c.Decided[block.Slot]
-	_, isStored := n.blocks[blockKey{block.Slot, block.Digest}]
 	switch {
 	case isDecided && earlier.Digest != block.Digest:
 		return fmt.Errorf("block %x conflicts with the decided block %x", block.Data, earlier.Data)
 	case block.Slot <= c.options.FirstSlot:
 		return errors.New("the slot belongs to the previous epoch")
-	case sha256.Sum256(block.Data) != block.Digest || !c.proposed[block.Digest]:
-		return fmt.Errorf("block %x is neither a valid proposal nor a gap", block.Data)
 	case len(block.Data) > 0 && compareTime(block.Data, c.Now) == global.TooNew:
 		return fmt.Errorf("block %x is dated after time %d", block.Data, c.Now)
-	case !isStored && block.Slot > n.Engine.GetStatus().CertifiedSlot:
-		return errors.New("the block was never in Output.Blocks")
 	}
 	return nil
 }
@@ -378,7 +358,11 @@ func (c *Cluster) Deliver(packet Packet) {
 	if packet.To.Engine == nil {
 		return
 	}
-	if err := packet.To.Engine.Receive(packet.From.Member, packet.Data); err != nil && !packet.From.IsFaulty && !packet.To.IsFaulty {
+	if err := packet.To.Engine.Receive(
+		packet.From.Member,
+		packet.Data,
+	); err != nil && !packet.From.IsFaulty &&
+		!packet.To.IsFaulty {
 		c.t.Fatalf("member %d refuses a message of honest member %d: %v", packet.To.Member, packet.From.Member, err)
 	}
 }
@@ -400,6 +384,35 @@ func (c *Cluster) DeliverAll(isDelivered func(Packet) bool) int {
 	return packetCount
 }
 
+// FindProposer returns the first running node that can propose, or nil.
+func (c *Cluster) FindProposer() *Node {
+	for _, node := range c.Nodes {
+		if node.Engine != nil && node.Engine.CanPropose() {
+			return node
+		}
+	}
+	return nil
+}
+
+// AwaitProposer certifies, and replaces proposers, until a running node can propose. It returns that node.
+func (c *Cluster) AwaitProposer() *Node {
+	c.t.Helper()
+	for range c.options.MemberCount {
+		c.settle(c.Nodes)
+		if proposer := c.FindProposer(); proposer != nil {
+			return proposer
+		}
+		c.ComplainAll()
+	}
+	c.t.Fatal("no running node becomes the proposer")
+	return nil
+}
+
+// ListOthers returns all nodes but excluded.
+func (c *Cluster) ListOthers(excluded *Node) []*Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Node) bool { return node == excluded })
+}
+
 // ComplainAll makes every running node complain.
 func (c *Cluster) ComplainAll() {
 	for _, node := range c.Nodes {
@@ -416,7 +429,7 @@ func (c *Cluster) CertifyAll() {
 
 // RequireProgress stops the faulty nodes, starts and reconnects the honest ones,
 // and fails the test unless they all apply a new block. Up to f + 2 timeouts
-// may occur: one for each stopped proposer, and two for the views in progress.
+// may occur for each slot: one for each stopped proposer, and two for the views in progress.
 func (c *Cluster) RequireProgress() {
 	c.t.Helper()
 	var honestNodes []*Node
@@ -433,8 +446,13 @@ func (c *Cluster) RequireProgress() {
 		}
 		honestNodes = append(honestNodes, node)
 	}
-	for range c.Config.FaultCount + 3 {
+	lastOpenSlot := c.GetCertifiableSlot() + c.options.Window
+	for timeoutCount := 0; timeoutCount < c.Config.FaultCount+3; timeoutCount++ {
+		previousSlot := c.GetCertifiableSlot()
 		c.settle(honestNodes)
+		if c.GetCertifiableSlot() > previousSlot && previousSlot < lastOpenSlot {
+			timeoutCount = 0
+		}
 		for _, node := range honestNodes {
 			if node.Engine.CanPropose() && c.commitBlock(node, honestNodes) {
 				return
@@ -454,6 +472,8 @@ func (c *Cluster) settle(nodes []*Node) {
 		previousSlot := c.GetCertifiableSlot()
 		packetCount := c.DeliverAll(nil)
 		for _, node := range nodes {
+			node.FetchBlocks()
+			node.Persist()
 			node.CatchUp()
 		}
 		c.CertifyAll()
@@ -465,8 +485,8 @@ func (c *Cluster) settle(nodes []*Node) {
 
 // commitBlock reports whether all nodes apply the proposer's next block.
 func (c *Cluster) commitBlock(proposer *Node, nodes []*Node) bool {
+	slot := proposer.Engine.GetStatus().HighestSlot + 1
 	digest := sha256.Sum256(proposer.Propose())
-	slot := proposer.Engine.GetStatus().HighestSlot
 	c.settle(nodes)
 	return c.Decided[slot].Digest == digest && c.findAppliedSlot(len(nodes)) >= slot
 }

@@ -20,8 +20,8 @@ type schedule struct {
 }
 
 // RunSeed runs the random schedule of seed, with lost, reordered and duplicated
-// messages, crashes, clock jumps and twins that also corrupt their messages.
-// It then requires progress. prepare, unless nil, sees the cluster first.
+// messages, late blocks, crashes, clock jumps and twins that also corrupt their
+// messages. It then requires progress. prepare, unless nil, sees the cluster first.
 func RunSeed(t testing.TB, factory global.Factory, seed uint64, prepare func(*Cluster)) *Cluster {
 	random := rand.New(rand.NewPCG(seed, 0))
 	options := chooseOptions(factory, random)
@@ -54,6 +54,7 @@ func (s *schedule) chooseNode() *Node { return s.Nodes[s.random.IntN(len(s.Nodes
 
 func (s *schedule) runPhase() {
 	s.partitionNodes()
+	s.DelaysBlocks = s.random.IntN(4) == 0
 	if s.random.IntN(8) == 0 {
 		s.Now += 2 * ClockTolerance
 	}
@@ -111,6 +112,8 @@ func (s *schedule) runStep(certifyPercent int) {
 		node.CatchUp()
 		node.Certify(s.GetCertifiableSlot(), s.random.IntN(2) == 0)
 	default:
+		node.FetchBlocks()
+		node.DefersBlocks = s.DelaysBlocks && s.random.IntN(4) == 0
 		node.Persist()
 	}
 	s.deliverPacket()
@@ -126,9 +129,7 @@ func (s *schedule) proposeBlock(node *Node) {
 			data = append(data, 0)
 		}
 	}
-	if err := node.Engine.Propose(data); err != nil {
-		s.t.Fatalf("member %d proposes: %v", node.Member, err)
-	}
+	node.ProposeData(data)
 }
 
 // deliverPacket delivers one packet, usually one of the oldest.

@@ -3,7 +3,8 @@
 //
 //	func TestConformance(t *testing.T) { globaltest.Run(t, Factory) }
 //
-// The suite treats messages and writes as opaque. Its Byzantine members are
+// The suite treats messages and writes as opaque, and lets any member propose
+// that says it can, so proposers may be stable or rotate. Its Byzantine members are
 // twins: two unmodified engines under one key. Cluster is exported for an
 // engine's own scripted tests.
 package globaltest
@@ -22,7 +23,11 @@ import (
 )
 
 var (
-	seedCount = flag.Uint64("globaltest.seeds", 200, "number of random schedules in the global engine conformance suite")
+	seedCount = flag.Uint64(
+		"globaltest.seeds",
+		200,
+		"number of random schedules in the global engine conformance suite",
+	)
 	firstSeed = flag.Uint64("globaltest.first-seed", 1, "seed of the first random schedule")
 )
 
@@ -36,11 +41,13 @@ func Run(t *testing.T, factory global.Factory) {
 	}{
 		{"RefusesConfigurationOutsideBound", testBound},
 		{"DecidesInProposalOrder", testProposalOrder},
+		{"CountsNoReplacementWithoutComplaints", testReplacementCount},
 		{"StopsAtEndOfWindow", testWindow},
 		{"DecidesNothingWithoutQuorum", testQuorum},
-		{"ChangesViewOnlyWithHonestComplaint", testComplaints},
+		{"ReplacesProposerOnlyWithHonestComplaint", testComplaints},
 		{"KeepsDecisionAcrossViewsAndRestarts", testDecisionSurvives},
 		{"RefusesInvalidAndUntimelyBlocks", testBlockChecks},
+		{"VotesOnlyForHeldAndAdmittedBlocks", testBlockAvailability},
 		{"ResendsAfterRestart", testResend},
 		{"FollowsWithoutSigner", testFollower},
 		{"AccusesEquivocatingProposer", testEvidence},
@@ -63,7 +70,11 @@ func findMemberCount(factory global.Factory, faultCount int) int {
 
 // newSmallestCluster returns the smallest cluster that tolerates two faults.
 func newSmallestCluster(t *testing.T, factory global.Factory, faultyMembers ...int) *Cluster {
-	return NewCluster(t, factory, Options{MemberCount: findMemberCount(factory, 2), FaultCount: 2, FaultyMembers: faultyMembers})
+	return NewCluster(
+		t,
+		factory,
+		Options{MemberCount: findMemberCount(factory, 2), FaultCount: 2, FaultyMembers: faultyMembers},
+	)
 }
 
 func requireAppliedSlot(t *testing.T, nodes []*Node, expected uint64) {
@@ -92,71 +103,118 @@ func testProposalOrder(t *testing.T, factory global.Factory) {
 			node.Crash()
 		}
 		var storedCounts []int
-		for slot := uint64(firstSlot + 1); slot < firstSlot+40; slot += 2 {
-			first, second := c.Nodes[0].Propose(), c.Nodes[0].Propose()
+		for slot := uint64(firstSlot); len(storedCounts) < 40; {
+			proposals := [][]byte{c.AwaitProposer().Propose()}
+			if proposer := c.FindProposer(); proposer != nil {
+				proposals = append(proposals, proposer.Propose())
+			}
 			c.DeliverAll(nil)
-			require.Equal(t, first, c.Decided[slot].Data)
-			require.Equal(t, second, c.Decided[slot+1].Data)
-			requireAppliedSlot(t, c.Nodes[:memberCount-faultCount], slot+1)
+			for _, data := range proposals {
+				slot++
+				require.Equal(t, data, c.Decided[slot].Data)
+			}
+			requireAppliedSlot(t, c.Nodes[:memberCount-faultCount], slot)
 			c.CertifyAll()
 			storedCounts = append(storedCounts, c.Nodes[0].CountStoredValues())
 		}
-		require.LessOrEqual(t, slices.Max(storedCounts[10:]), slices.Max(storedCounts[:10]), "durable state must not grow")
+		require.LessOrEqual(
+			t,
+			slices.Max(storedCounts[20:]),
+			slices.Max(storedCounts[:20]),
+			"durable state must not grow",
+		)
+	}
+}
+
+func testReplacementCount(t *testing.T, factory global.Factory) {
+	c := newSmallestCluster(t, factory)
+	for range 3 * len(c.Nodes) {
+		c.FindProposer().Propose()
+		c.settle(c.Nodes)
+		for _, node := range c.Nodes {
+			status := node.Engine.GetStatus()
+			require.Zero(t, status.ReplacementCount)
+			require.False(t, status.IsWindowFull)
+			require.Equal(t, c.FindProposer().Member, status.Proposer)
+		}
 	}
 }
 
 func testWindow(t *testing.T, factory global.Factory) {
 	c := newSmallestCluster(t, factory)
-	proposer := c.Nodes[0]
-	require.False(t, c.Nodes[1].Engine.CanPropose())
-	var expected []global.Block
-	for slot := uint64(1); slot <= defaultWindow; slot++ {
-		expected = append(expected, global.NewBlock(slot, proposer.Propose()))
+	var lastSlot uint64
+	for c.FindProposer() != nil {
+		lastSlot++
+		require.LessOrEqual(t, lastSlot, uint64(defaultWindow), "decisions alone do not move the window")
+		expected := global.NewBlock(lastSlot, c.FindProposer().Propose())
+		c.DeliverAll(nil)
+		for _, node := range c.Nodes {
+			digest, isAccepted := node.Engine.GetAcceptedDigest(lastSlot)
+			require.True(t, isAccepted)
+			require.Equal(t, expected.Digest, digest)
+			require.Equal(t, lastSlot, node.Engine.GetStatus().HighestSlot)
+		}
 	}
-	c.DeliverAll(nil)
-	require.False(t, proposer.Engine.CanPropose(), "decisions alone do not move the window")
-	require.Error(t, proposer.Engine.Propose(c.NewBlockData(0)))
-	require.Equal(t, expected, proposer.Engine.GetPendingBlocks())
-	require.EqualValues(t, defaultWindow, c.Nodes[1].Engine.GetStatus().HighestSlot)
-
-	proposer.Certify(1, true)
-	require.Equal(t, expected[1:], proposer.Engine.GetPendingBlocks())
-	proposer.Propose()
-	c.DeliverAll(nil)
-	requireAppliedSlot(t, c.Nodes, defaultWindow)
-	c.CertifyAll()
-	c.DeliverAll(nil)
-	requireAppliedSlot(t, c.Nodes, defaultWindow+1)
+	for _, node := range c.Nodes {
+		require.Error(t, node.Engine.Propose(consortium.Hash{1}))
+		require.True(t, node.Engine.GetStatus().IsWindowFull)
+	}
+	// The next proposer gets the certificate, and too few others for a quorum.
+	for _, node := range c.Nodes[:c.Config.GetQuorum()-1] {
+		node.Certify(1, true)
+		_, isAccepted := node.Engine.GetAcceptedDigest(1)
+		require.False(t, isAccepted)
+	}
+	if proposer := c.FindProposer(); proposer != nil {
+		proposer.Propose()
+		c.DeliverAll(nil)
+		requireAppliedSlot(t, c.Nodes, lastSlot)
+	} else {
+		c.AwaitProposer().Propose()
+	}
+	c.settle(c.Nodes)
+	requireAppliedSlot(t, c.Nodes, lastSlot+1)
 }
 
 func testQuorum(t *testing.T, factory global.Factory) {
 	c := NewCluster(t, factory, Options{MemberCount: max(9, findMemberCount(factory, 2)), FaultCount: 2})
-	for _, node := range c.Nodes[1:4] {
+	proposer := c.FindProposer()
+	stopped := c.ListOthers(proposer)[:3]
+	for _, node := range stopped {
 		node.Crash()
 	}
-	data := c.Nodes[0].Propose()
+	data := proposer.Propose()
 	c.DeliverAll(nil)
 	require.Empty(t, c.Decided)
-	c.Nodes[1].Restart()
+	stopped[0].Restart()
 	c.DeliverAll(nil)
 	require.Equal(t, data, c.Decided[1].Data)
 }
 
 func testComplaints(t *testing.T, factory global.Factory) {
 	c := newSmallestCluster(t, factory)
-	c.Nodes[1].Complain()
-	c.Nodes[2].Complain()
-	c.Nodes[3].Crash()
-	c.Nodes[0].Propose()
+	proposer := c.FindProposer()
+	voters := c.ListOthers(proposer)
+	voters[0].Complain()
+	voters[1].Complain()
+	voters[2].Crash()
+	proposer.Propose()
 	c.DeliverAll(nil)
-	require.True(t, c.Nodes[1].Engine.GetStatus().HasComplained)
+	require.True(t, voters[0].Engine.GetStatus().HasComplained)
+	require.Zero(t, voters[0].Engine.GetStatus().ReplacementCount)
 	require.Len(t, c.Decided, 1, "f complaints change nothing, and their senders go on voting")
 
-	c.Nodes[3].Restart()
-	c.Nodes[3].Complain()
+	voters[2].Restart()
+	voters[2].Complain()
 	c.DeliverAll(nil)
+	expected := proposer.Engine.GetStatus()
+	require.NotEqual(t, proposer.Member, expected.Proposer)
+	expected = global.Status{
+		View: expected.View, ReplacementCount: 1, Proposer: expected.Proposer, IsActive: true, HighestSlot: 1,
+		IsWindowFull: expected.IsWindowFull,
+	}
 	for _, node := range c.Nodes {
-		require.Equal(t, global.Status{View: 1, Proposer: 1, IsActive: true, HighestSlot: 1}, node.Engine.GetStatus())
+		require.Equal(t, expected, node.Engine.GetStatus())
 	}
 }
 
@@ -165,8 +223,10 @@ func testComplaints(t *testing.T, factory global.Factory) {
 func testDecisionSurvives(t *testing.T, factory global.Factory) {
 	for packetLimit, isComplete := 0, false; !isComplete; packetLimit += 3 {
 		c := newSmallestCluster(t, factory)
-		last := c.Nodes[len(c.Nodes)-1]
-		c.Nodes[0].Propose()
+		proposer := c.FindProposer()
+		voters := c.ListOthers(proposer)
+		last := voters[len(voters)-1]
+		proposer.Propose()
 		packetCount := 0
 		c.DeliverAll(func(packet Packet) bool {
 			packetCount++
@@ -176,31 +236,63 @@ func testDecisionSurvives(t *testing.T, factory global.Factory) {
 		last.Crash()
 		for range 2 {
 			c.ComplainAll()
-			c.Nodes[1].Restart()
+			voters[0].Restart()
 			c.DeliverAll(nil)
 		}
-		c.Nodes[2].Propose()
+		c.AwaitProposer().Propose()
 		c.DeliverAll(nil)
-		require.Positive(t, c.Nodes[2].AppliedSlot)
+		require.Positive(t, voters[1].AppliedSlot)
 	}
 }
 
+func findFirstProposer(t *testing.T, factory global.Factory) int {
+	return newSmallestCluster(t, factory).FindProposer().Member
+}
+
 func testBlockChecks(t *testing.T, factory global.Factory) {
-	c := newSmallestCluster(t, factory, 0)
-	for _, data := range [][]byte{[]byte("invalid"), c.NewBlockData(2 * ClockTolerance), c.NewBlockData(-2 * ClockTolerance)} {
-		require.NoError(t, c.Nodes[0].Engine.Propose(data))
+	for _, makeData := range []func(*Cluster) []byte{
+		func(*Cluster) []byte { return []byte("invalid") },
+		func(c *Cluster) []byte { return c.NewBlockData(2 * ClockTolerance) },
+		func(c *Cluster) []byte { return c.NewBlockData(-2 * ClockTolerance) },
+	} {
+		c := newSmallestCluster(t, factory, findFirstProposer(t, factory))
+		proposer := c.FindProposer()
+		proposer.ProposeData(makeData(c))
+		proposer.Persist()
+		c.DeliverAll(nil)
+		require.Empty(t, c.Decided)
+		c.ComplainAll()
+		c.DeliverAll(nil)
+		c.RequireProgress()
 	}
-	c.Nodes[0].Persist()
-	c.DeliverAll(nil)
-	require.Empty(t, c.Decided)
-	c.ComplainAll()
-	c.DeliverAll(nil)
-	c.RequireProgress()
+}
+
+func testBlockAvailability(t *testing.T, factory global.Factory) {
+	for _, isMissing := range []bool{true, false} {
+		c := newSmallestCluster(t, factory)
+		proposer := c.FindProposer()
+		c.DelaysBlocks = isMissing
+		for _, voter := range c.ListOthers(proposer) {
+			voter.DefersBlocks = !isMissing
+		}
+		data := proposer.Propose()
+		c.DeliverAll(nil)
+		for _, voter := range c.ListOthers(proposer) {
+			_, isAccepted := voter.Engine.GetAcceptedDigest(1)
+			require.False(t, isAccepted)
+			voter.FetchBlocks()
+			voter.Persist()
+			require.True(t, voter.blocks[global.NewBlock(1, data).GetID()], "a voter stores the block")
+		}
+		c.DeliverAll(nil)
+		require.Equal(t, data, c.Decided[1].Data)
+		requireAppliedSlot(t, c.Nodes, 1)
+	}
 }
 
 func testResend(t *testing.T, factory global.Factory) {
 	c := newSmallestCluster(t, factory)
-	data := c.Nodes[0].Propose()
+	data := c.FindProposer().Propose()
 	c.Packets = nil
 	// Each round loses every message that is sent in reply.
 	for round := 0; len(c.Decided) == 0; round++ {
@@ -216,33 +308,34 @@ func testResend(t *testing.T, factory global.Factory) {
 
 func testFollower(t *testing.T, factory global.Factory) {
 	c := newSmallestCluster(t, factory)
-	follower := c.Nodes[0]
+	follower := c.FindProposer()
 	follower.IsFollower = true
 	follower.Restart()
 	require.False(t, follower.Engine.CanPropose())
-	c.ComplainAll()
-	c.DeliverAll(nil)
-	c.Nodes[1].Propose()
+	c.AwaitProposer().Propose()
 	c.DeliverAll(nil)
 	requireAppliedSlot(t, c.Nodes, 1)
 
-	c.Nodes[2].Crash()
-	c.Nodes[3].Crash()
-	c.Nodes[1].Propose()
+	proposer := c.AwaitProposer()
+	for _, voter := range slices.DeleteFunc(c.ListOthers(proposer), func(node *Node) bool { return node == follower })[:2] {
+		voter.Crash()
+	}
+	proposer.Propose()
 	c.DeliverAll(nil)
 	require.Len(t, c.Decided, 1, "the follower must not complete a quorum")
 }
 
 func testEvidence(t *testing.T, factory global.Factory) {
-	memberCount := findMemberCount(factory, 2)
-	c := NewCluster(t, factory, Options{MemberCount: memberCount, FaultCount: 2, FaultyMembers: []int{0}, HasTwins: true})
+	memberCount, proposer := findMemberCount(factory, 2), findFirstProposer(t, factory)
+	options := Options{MemberCount: memberCount, FaultCount: 2, FaultyMembers: []int{proposer}, HasTwins: true}
+	c := NewCluster(t, factory, options)
 	twin := c.Nodes[memberCount]
-	c.Nodes[0].Propose()
+	c.Nodes[proposer].Propose()
 	twin.Propose()
 	c.DeliverAll(func(packet Packet) bool {
 		return !packet.From.IsFaulty || (packet.From == twin) == (packet.To.Member%2 == 0)
 	})
-	require.Equal(t, map[string]bool{c.Config.Members[0].Name: true}, c.Accused)
+	require.Equal(t, map[string]bool{c.Config.Members[proposer].Name: true}, c.Accused)
 	c.RequireProgress()
 }
 
@@ -250,9 +343,9 @@ func testEvidence(t *testing.T, factory global.Factory) {
 // last proposal is never durable, and its successor proposes another block.
 func testDeposedProposer(t *testing.T, factory global.Factory) {
 	c := newSmallestCluster(t, factory)
-	proposer := c.Nodes[0]
+	proposer := c.FindProposer()
 	deposed := proposer.Engine
-	require.NoError(t, deposed.Propose(c.NewBlockData(0)))
+	proposer.ProposeData(c.NewBlockData(0))
 	proposer.Restart()
 	proposer.Propose()
 	c.DeliverAll(func(packet Packet) bool {
@@ -268,7 +361,13 @@ func testDeposedProposer(t *testing.T, factory global.Factory) {
 
 func testDeterminism(t *testing.T, factory global.Factory) {
 	for seed := range uint64(10) {
-		require.Equal(t, RunSeed(t, factory, seed, nil).transcript, RunSeed(t, factory, seed, nil).transcript, "seed %d", seed)
+		require.Equal(
+			t,
+			RunSeed(t, factory, seed, nil).transcript,
+			RunSeed(t, factory, seed, nil).transcript,
+			"seed %d",
+			seed,
+		)
 	}
 }
 

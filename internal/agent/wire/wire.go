@@ -15,11 +15,12 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-const frameVersion = 1
+const frameVersion = 2
 
 // Limits of frames and of fetches.
 const (
-	MaxFrameMessageCount = 4096
+	// MaxFrameMessageCount bounds the signature checks that one frame can cause.
+	MaxFrameMessageCount = 128
 	MaxFetchEntryCount   = 8192
 	// FullFetchBytes is the total entry size from which a FetchResponse may
 	// hold fewer entries than were requested.
@@ -33,14 +34,19 @@ type Kind byte
 
 // The kinds of message, each with its body.
 const (
-	KindHeartbeat     Kind = 1 // Heartbeat
-	KindBatch         Kind = 2 // ledger.AppendBatch, from its origin or forwarded
-	KindEngine        Kind = 3 // a message of the global engine
-	KindShare         Kind = 4 // Share
-	KindCertificate   Kind = 5 // ledger.AppendCertificate
-	KindEvidence      Kind = 6 // consortium.Evidence
-	KindFetchRequest  Kind = 7 // FetchRequest
-	KindFetchResponse Kind = 8 // FetchResponse
+	KindHeartbeat       Kind = 1  // Heartbeat
+	KindBatch           Kind = 2  // ledger.AppendBatch, from its origin or on request
+	KindEngine          Kind = 3  // a message of the global engine
+	KindShare           Kind = 4  // Share
+	KindCertificate     Kind = 5  // ledger.AppendCertificate
+	KindEvidence        Kind = 6  // consortium.Evidence
+	KindFetchRequest    Kind = 7  // FetchRequest
+	KindFetchResponse   Kind = 8  // FetchResponse
+	KindEcho            Kind = 9  // the Nonce of a Heartbeat
+	KindAcknowledgement Kind = 10 // EncodeReferences, of batches that the sender holds
+	KindBatchRequest    Kind = 11 // EncodeReferences
+	KindOutline         Kind = 12 // Outline
+	KindOutlineRequest  Kind = 13 // EncodeBlockID
 )
 
 // Message is one element of a frame.
@@ -78,45 +84,54 @@ func DecodeBatch(body []byte) (ledger.Batch, error) {
 	return batch, reader.Finish()
 }
 
+// Nonce is unpredictable, so that nobody can echo it before it has arrived.
+type Nonce [8]byte
+
 // Heartbeat reports its sender's progress and measures the round trip. It is
 // not signed, and only affects timers and retransmission.
 type Heartbeat struct {
 	// Incarnation changes when the sender has lost what it received before.
 	Incarnation uint64
-	View        uint64
-	// IsViewActive is false during a view change.
-	IsViewActive bool
+	// ReplacementCount and IsViewActive are those of the sender's global.Status.
+	ReplacementCount uint64
+	IsViewActive     bool
 	// IsAbleToPropose is false for a company that lacks its key or lags.
 	IsAbleToPropose bool
-	AppliedSlot     uint64
-	CertifiedSlot   uint64
+	// SuspectsProposer holds until the next heartbeat.
+	SuspectsProposer bool
+	AppliedSlot      uint64
+	CertifiedSlot    uint64
 	// HeldBatchNumber is the number up to which the sender has received or
 	// applied all batches of the recipient.
 	HeldBatchNumber uint64
 	// CommitLatency is the recent peak latency of the sender's company log.
 	CommitLatency time.Duration
-	// SentAt is the sender's monotonic clock.
-	SentAt time.Duration
-	// Echo is the recipient's last SentAt plus the time since it arrived, or 0.
-	Echo time.Duration
+	// Nonce is returned at once in a KindEcho message.
+	Nonce Nonce
 }
 
 // Encode returns the fields in order, with durations in nanoseconds.
 func (h Heartbeat) Encode() []byte {
-	buffer := codec.AppendUint(codec.AppendUint(make([]byte, 0, 64), h.Incarnation), h.View)
-	buffer = codec.AppendBool(codec.AppendBool(buffer, h.IsViewActive), h.IsAbleToPropose)
-	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, h.AppliedSlot), h.CertifiedSlot), h.HeldBatchNumber)
-	return codec.AppendInt(codec.AppendInt(codec.AppendInt(buffer, int64(h.CommitLatency)), int64(h.SentAt)), int64(h.Echo))
+	buffer := codec.AppendUint(codec.AppendUint(make([]byte, 0, 64), h.Incarnation), h.ReplacementCount)
+	for _, flag := range []bool{h.IsViewActive, h.IsAbleToPropose, h.SuspectsProposer} {
+		buffer = codec.AppendBool(buffer, flag)
+	}
+	for _, number := range []uint64{h.AppliedSlot, h.CertifiedSlot, h.HeldBatchNumber} {
+		buffer = codec.AppendUint(buffer, number)
+	}
+	return append(codec.AppendInt(buffer, int64(h.CommitLatency)), h.Nonce[:]...)
 }
 
 // DecodeHeartbeat reads what Heartbeat.Encode wrote.
 func DecodeHeartbeat(body []byte) (Heartbeat, error) {
 	reader := codec.NewReader(body)
 	heartbeat := Heartbeat{
-		Incarnation: reader.ReadUint(), View: reader.ReadUint(), IsViewActive: reader.ReadBool(), IsAbleToPropose: reader.ReadBool(),
+		Incarnation: reader.ReadUint(), ReplacementCount: reader.ReadUint(),
+		IsViewActive: reader.ReadBool(), IsAbleToPropose: reader.ReadBool(), SuspectsProposer: reader.ReadBool(),
 		AppliedSlot: reader.ReadUint(), CertifiedSlot: reader.ReadUint(), HeldBatchNumber: reader.ReadUint(),
-		CommitLatency: time.Duration(reader.ReadInt()), SentAt: time.Duration(reader.ReadInt()), Echo: time.Duration(reader.ReadInt()),
+		CommitLatency: time.Duration(reader.ReadInt()),
 	}
+	reader.ReadInto(heartbeat.Nonce[:])
 	return heartbeat, reader.Finish()
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -30,8 +31,36 @@ func FuzzFrame(f *testing.F) {
 }
 
 func FuzzHeartbeat(f *testing.F) {
-	sample := wire.Heartbeat{Incarnation: 1, View: 2, IsViewActive: true, AppliedSlot: 3, CertifiedSlot: 4, HeldBatchNumber: 5, CommitLatency: 6, SentAt: 7, Echo: 8}
+	sample := wire.Heartbeat{
+		Incarnation: 1, ReplacementCount: 2, IsViewActive: true, SuspectsProposer: true, AppliedSlot: 3,
+		CertifiedSlot: 4, HeldBatchNumber: 5, CommitLatency: 6, Nonce: wire.Nonce{7},
+	}
 	fuzzRoundTrip(f, sample, wire.Heartbeat.Encode, wire.DecodeHeartbeat)
+}
+
+func FuzzOutline(f *testing.F) {
+	sample := wire.Outline{
+		Block: global.BlockID{Slot: 1, Digest: ledger.Hash{2}}, Time: 3,
+		Batches: []wire.BatchReference{{Origin: 3, Number: 400, BodyBytes: 500, Digest: [16]byte{6}}},
+	}
+	fuzzRoundTrip(f, sample, wire.Outline.Encode, func(body []byte) (wire.Outline, error) {
+		return wire.DecodeOutline(body, 4)
+	})
+}
+
+func TestReferenceOutsideItsLimitsIsRefused(t *testing.T) {
+	for _, reference := range []wire.BatchReference{{Origin: 4}, {BodyBytes: ledger.MaxBatchBytes + 1}} {
+		_, err := wire.DecodeReferences(wire.EncodeReferences([]wire.BatchReference{reference}), 4)
+		require.ErrorContains(t, err, "exceeds the limit")
+	}
+}
+
+func TestReferenceCoversTheSignature(t *testing.T) {
+	var first, second ledger.Batch
+	second.Signature[0] = 1
+	digest := first.ComputeStatement().Digest
+	require.Equal(t, digest, second.ComputeStatement().Digest)
+	require.NotEqual(t, wire.NewBatchReference(0, &first, digest), wire.NewBatchReference(0, &second, digest))
 }
 
 func FuzzShare(f *testing.F) {

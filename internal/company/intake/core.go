@@ -73,6 +73,9 @@ type Core struct {
 	batchPacer pacer
 	// hasVote reports that a queued agent record holds a vote.
 	hasVote bool
+	// Shared requests join no entry for minBatchInterval after batchTime, when they last did.
+	minBatchInterval time.Duration
+	batchTime        time.Time
 }
 
 // Proposal is a log entry that is not encoded yet.
@@ -121,6 +124,21 @@ func (c *Core) AddAgentRecord(record []byte, hasVote bool) {
 	}
 }
 
+// SetMinBatchInterval sets the least time between two entries with shared requests, for the current term.
+func (c *Core) SetMinBatchInterval(interval time.Duration) { c.minBatchInterval = interval }
+
+// getBatchTime returns when shared requests may next join an entry. A full batch gains nothing by waiting.
+func (c *Core) getBatchTime() time.Time {
+	var dueTime time.Time
+	if c.shared.byteCount < maxClassBytes {
+		dueTime = c.batchTime.Add(c.minBatchInterval)
+	}
+	if !c.hasVote && c.batchPacer.dueTime.After(dueTime) {
+		return c.batchPacer.dueTime
+	}
+	return dueTime
+}
+
 // HandleApplied reports that an entry with records is about to be applied.
 func (c *Core) HandleApplied(now time.Time) {
 	if len(c.proposalTimes) > 0 {
@@ -142,10 +160,10 @@ func (c *Core) GetDeadline() (deadline time.Time, hasDeadline bool) {
 		return c.proposalTimes[len(c.proposalTimes)-1].Add(lossTimeout), true
 	case len(c.agent.records) > 0:
 		return c.stampTime, true
-	case len(c.private.records) > 0 || c.entryPacer.dueTime.After(c.batchPacer.dueTime):
+	case len(c.private.records) > 0 || c.entryPacer.dueTime.After(c.getBatchTime()):
 		return c.entryPacer.dueTime, true
 	}
-	return c.batchPacer.dueTime, true
+	return c.getBatchTime(), true
 }
 
 // TakeProposal returns the next entry if it is due. The driver proposes entries in the order that it takes them.
@@ -170,12 +188,15 @@ func (c *Core) takeRecords(now time.Time) [][]byte {
 	} else {
 		c.entryPacer.recordEvent(now, interval)
 	}
+	hasBatch := len(c.shared.records) > 0 && !c.getBatchTime().After(now)
+	if hasBatch {
+		records = c.shared.take(records)
+		c.batchTime = now
+	}
 	if c.hasVote {
 		c.hasVote = false
-		records = c.shared.take(records)
 		c.batchPacer.restartInterval(now, entriesPerBatch*interval)
-	} else if len(c.shared.records) > 0 && !c.batchPacer.dueTime.After(now) {
-		records = c.shared.take(records)
+	} else if hasBatch {
 		c.batchPacer.recordEvent(now, entriesPerBatch*interval)
 	}
 	return c.private.take(records)

@@ -65,6 +65,13 @@ func (i *Intake) AddAgentRecord(record []byte, hasVote bool) {
 	i.scheduleEntries()
 }
 
+// SetMinBatchInterval sets the least time between two entries with shared requests.
+func (i *Intake) SetMinBatchInterval(interval time.Duration) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.core.SetMinBatchInterval(interval)
+}
+
 // HandleApplied reports that an entry with records is about to be applied.
 func (i *Intake) HandleApplied() {
 	i.mutex.Lock()

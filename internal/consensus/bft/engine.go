@@ -11,6 +11,9 @@
 //     statement.
 //   - A member votes only in its current view, and only in the window above its
 //     certified slot. A certificate that permits the vote is durable with it.
+//   - A member votes for a new block only in an Output that stores it. So an
+//     honest member holds each block that a view change selects, and the view
+//     change itself waits for no block.
 //   - The stored report holds every claim from earlier views. Per-slot writes
 //     matter only for the current view.
 //   - State kept for another member is bounded by the window. Messages for later
@@ -101,18 +104,19 @@ type memberState struct {
 
 // memberViewState is cleared at each view change.
 type memberViewState struct {
-	isReportVerified   bool
-	hasRequestedBlocks bool
+	isReportVerified bool
 	// isRejected stops further verification of its view-change messages.
 	isRejected bool
 	isAccused  bool
-	// servedSlots holds the slots of the block requests that were answered.
-	servedSlots map[uint64]bool
 }
 
 // New restores an Engine from config, which must satisfy checkBound.
 // newProtocol may keep its argument, but not yet call it.
-func New(config global.Config, checkBound func(memberCount, faultCount int) error, newProtocol func(*Engine) Protocol) (global.Engine, error) {
+func New(
+	config global.Config,
+	checkBound func(memberCount, faultCount int) error,
+	newProtocol func(*Engine) Protocol,
+) (global.Engine, error) {
 	if config.Keyring == nil || config.Host == nil {
 		return nil, errors.New("global engine needs a Keyring and a Host")
 	}
@@ -140,7 +144,7 @@ func New(config global.Config, checkBound func(memberCount, faultCount int) erro
 		members:   make([]memberState, len(members)),
 	}
 	e.protocol = newProtocol(e)
-	if err := e.restoreState(config.Writes, config.Blocks); err != nil {
+	if err := e.restoreState(config.Writes); err != nil {
 		return nil, fmt.Errorf("restore global engine: %w", err)
 	}
 	return e, nil
@@ -178,12 +182,6 @@ func (e *Engine) Receive(from int, data []byte) error {
 		return e.receiveViewChange(from, message)
 	case NewView:
 		return e.receiveNewView(from, message)
-	case BlockRequest:
-		e.receiveBlockRequest(from, message)
-	case BlockResponse:
-		return e.receiveBlockResponse(from, message)
-	case CertificateResponse:
-		return e.receiveCertificateResponse(from, message)
 	case ResendRequest:
 		e.receiveResendRequest(from, message)
 	}
@@ -248,12 +246,14 @@ func (e *Engine) listSlots() []*Slot {
 // GetStatus implements global.Engine.
 func (e *Engine) GetStatus() global.Status {
 	return global.Status{
-		View:          e.view,
-		Proposer:      e.GetProposer(e.view),
-		IsActive:      e.isActive,
-		HasComplained: e.isVoter() && e.members[e.self].nextView > e.view,
-		CertifiedSlot: e.certified.Slot,
-		HighestSlot:   e.getHighestSlot(),
+		View:             e.view,
+		ReplacementCount: e.view,
+		Proposer:         e.GetProposer(e.view),
+		IsActive:         e.isActive,
+		HasComplained:    e.isVoter() && e.members[e.self].nextView > e.view,
+		IsWindowFull:     e.getHighestSlot() >= e.getWindowEnd(),
+		CertifiedSlot:    e.certified.Slot,
+		HighestSlot:      e.getHighestSlot(),
 	}
 }
 
@@ -265,15 +265,20 @@ func (e *Engine) getHighestSlot() uint64 {
 	return highestSlot
 }
 
-// GetPendingBlocks implements global.Engine.
-func (e *Engine) GetPendingBlocks() []global.Block {
-	var blocks []global.Block
-	for _, slot := range e.listSlots() {
-		if slot.number > e.certified.Slot && slot.proposal != nil {
-			blocks = append(blocks, slot.proposal.Block)
-		}
+// GetAcceptedDigest implements global.Engine.
+func (e *Engine) GetAcceptedDigest(number uint64) (consortium.Hash, bool) {
+	if slot := e.slots[number]; slot != nil && slot.hasVoted && number > e.certified.Slot {
+		return slot.digest, true
 	}
-	return blocks
+	return consortium.Hash{}, false
+}
+
+// RecheckSlot implements global.Engine.
+func (e *Engine) RecheckSlot(number uint64) {
+	if slot := e.slots[number]; slot != nil {
+		e.advanceSlot(slot)
+	}
+	e.advanceViewChange()
 }
 
 // TakeOutput implements global.Engine.

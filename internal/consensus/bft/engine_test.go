@@ -33,7 +33,6 @@ func TestInvalidConfigIsRefused(t *testing.T) {
 			"window is 0":       func(config *global.Config) { config.Window = 0 },
 			"member index is 4": func(config *global.Config) { config.Self = 4 },
 			"key of member 2":   func(config *global.Config) { config.Self = 2 },
-			"stored":            func(config *global.Config) { config.Blocks = nil },
 			"unknown key 99":    func(config *global.Config) { config.Writes[0].Key = 99 },
 			"has version 2":     func(config *global.Config) { config.Writes[0].Value = []byte{2} },
 		} {
@@ -48,8 +47,8 @@ func TestInvalidConfigIsRefused(t *testing.T) {
 func TestGapBlockInFreeSlotGetsNoVote(t *testing.T) {
 	runWithEachEngine(t, func(t *testing.T, factory global.Factory) {
 		c := newCluster(t, factory, 0)
-		require.Error(t, c.Nodes[0].Engine.Propose(nil))
-		proposal := bft.Proposal{Block: global.NewBlock(1, nil)}
+		require.Error(t, c.Nodes[0].Engine.Propose(global.GapDigest))
+		proposal := bft.Proposal{Block: global.NewBlock(1, nil).GetID()}
 		proposal.Signature = c.Signers[0].Sign(proposal.GetStatement(0))
 		require.NoError(t, c.Nodes[1].Engine.Receive(0, proposal.Encode()))
 		require.Empty(t, c.Nodes[1].Engine.TakeOutput().Messages)
@@ -71,7 +70,7 @@ func TestClaimAgainstViewProofIsRefused(t *testing.T) {
 	require.NoError(t, err)
 
 	viewChange := message.(bft.ViewChange)
-	proposal := bft.Proposal{View: 1, Block: global.NewBlock(1, c.NewBlockData(0))}
+	proposal := bft.Proposal{View: 1, Block: global.NewBlock(1, c.NewBlockData(0)).GetID()}
 	signature := c.Signers[1].Sign(proposal.GetStatement(0))
 	copy(viewChange.ClaimProofs[0], signature[:])
 	viewChange.Report.Claims[0].Digest = proposal.Block.Digest

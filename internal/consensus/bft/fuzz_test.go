@@ -13,7 +13,11 @@ import (
 // startViewChange leaves the first packets of view 1 in flight. Its proposer
 // lacks the block of slot 1.
 func startViewChange(t testing.TB, factory global.Factory, faultyMember int) *globaltest.Cluster {
-	c := globaltest.NewCluster(t, factory, globaltest.Options{MemberCount: 4, FaultCount: 1, FaultyMembers: []int{faultyMember}})
+	c := globaltest.NewCluster(
+		t,
+		factory,
+		globaltest.Options{MemberCount: 4, FaultCount: 1, FaultyMembers: []int{faultyMember}},
+	)
 	c.Nodes[0].Propose()
 	c.DeliverAll(func(packet globaltest.Packet) bool { return packet.To.Member != 1 })
 	c.ComplainAll()
@@ -33,7 +37,6 @@ func addMessageSeeds(f *testing.F, addSeed func(engineIndex, sender uint8, data 
 	}
 	addSeed(0, 0, bft.Complaint{NextView: 1<<64 - 1}.Encode())
 	addSeed(0, 0, bft.ResendRequest{View: 1}.Encode())
-	addSeed(0, 0, bft.CertificateResponse{Certificate: global.Certificate{Slot: 1<<64 - 1}}.Encode())
 }
 
 func FuzzDecodeMessage(f *testing.F) {

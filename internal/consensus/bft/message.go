@@ -32,9 +32,6 @@ const (
 	typeComplaint
 	typeViewChange
 	typeNewView
-	typeBlockRequest
-	typeBlockResponse
-	typeCertificateResponse
 	typeResendRequest
 )
 
@@ -45,14 +42,14 @@ type Message interface {
 	Encode() []byte
 }
 
-func startMessage(messageType byte, extraBytes int) []byte {
-	return append(make([]byte, 0, 192+extraBytes), messageVersion, messageType)
+func startMessage(messageType byte) []byte {
+	return append(make([]byte, 0, 192), messageVersion, messageType)
 }
 
-// Proposal is the proposer's vote together with the block.
+// Proposal is the proposer's vote.
 type Proposal struct {
 	View      uint64
-	Block     global.Block
+	Block     global.BlockID
 	Signature consortium.Signature
 }
 
@@ -63,8 +60,8 @@ func (p Proposal) GetStatement(epoch uint64) consortium.Statement {
 
 // Encode implements Message.
 func (p Proposal) Encode() []byte {
-	buffer := codec.AppendUint(startMessage(typeProposal, len(p.Block.Data)), p.View)
-	return append(global.AppendBlock(buffer, p.Block), p.Signature[:]...)
+	buffer := codec.AppendUint(codec.AppendUint(startMessage(typeProposal), p.View), p.Block.Slot)
+	return append(append(buffer, p.Block.Digest[:]...), p.Signature[:]...)
 }
 
 // Vote is a signed KindVote, KindCommit or KindEndorsement.
@@ -74,8 +71,8 @@ type Vote struct {
 	Slot      uint64
 	Digest    consortium.Hash
 	Signature consortium.Signature
-	// ProposerSignature is present in a KindVote only. With it, members that
-	// received different proposals obtain evidence against the proposer.
+	// ProposerSignature is present in a KindVote only. With it each vote relays
+	// the proposal, and members that received different ones obtain evidence.
 	ProposerSignature consortium.Signature
 }
 
@@ -85,7 +82,7 @@ func (v Vote) GetStatement(epoch uint64) consortium.Statement {
 }
 
 // Encode implements Message.
-func (v Vote) Encode() []byte { return appendVote(startMessage(typeVote, 0), v) }
+func (v Vote) Encode() []byte { return appendVote(startMessage(typeVote), v) }
 
 func appendVote(buffer []byte, vote Vote) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(append(buffer, byte(vote.Kind)), vote.View), vote.Slot)
@@ -117,7 +114,7 @@ type Complaint struct {
 
 // Encode implements Message.
 func (c Complaint) Encode() []byte {
-	return codec.AppendUint(startMessage(typeComplaint, 0), c.NextView)
+	return codec.AppendUint(startMessage(typeComplaint), c.NextView)
 }
 
 // Claim says that a member is bound to Digest in Slot since View. The Protocol
@@ -186,7 +183,7 @@ type ViewChange struct {
 
 // Encode implements Message.
 func (v ViewChange) Encode() []byte {
-	buffer := codec.AppendBytes(appendReport(startMessage(typeViewChange, 0), v.Report), v.CertificateProof)
+	buffer := codec.AppendBytes(appendReport(startMessage(typeViewChange), v.Report), v.CertificateProof)
 	return codec.AppendList(buffer, v.ClaimProofs, codec.AppendBytes)
 }
 
@@ -204,39 +201,8 @@ type NewView struct {
 
 // Encode implements Message.
 func (n NewView) Encode() []byte {
-	buffer := appendCertificate(codec.AppendUint(startMessage(typeNewView, 0), n.View), n.Certificate)
+	buffer := appendCertificate(codec.AppendUint(startMessage(typeNewView), n.View), n.Certificate)
 	return codec.AppendList(codec.AppendList(buffer, n.Reports, appendReport), n.ClaimProofs, codec.AppendBytes)
-}
-
-// BlockRequest asks a reporter for the block of its claim in Slot.
-type BlockRequest struct {
-	View uint64
-	Slot uint64
-}
-
-// Encode implements Message.
-func (b BlockRequest) Encode() []byte {
-	return codec.AppendUint(codec.AppendUint(startMessage(typeBlockRequest, 0), b.View), b.Slot)
-}
-
-// BlockResponse answers a BlockRequest.
-type BlockResponse struct {
-	Block global.Block
-}
-
-// Encode implements Message.
-func (b BlockResponse) Encode() []byte {
-	return global.AppendBlock(startMessage(typeBlockResponse, len(b.Block.Data)), b.Block)
-}
-
-// CertificateResponse answers a BlockRequest for a slot that is certified by now.
-type CertificateResponse struct {
-	Certificate global.Certificate
-}
-
-// Encode implements Message.
-func (c CertificateResponse) Encode() []byte {
-	return appendCertificate(startMessage(typeCertificateResponse, 0), c.Certificate)
 }
 
 // ResendRequest asks for all unsettled messages, because the sender dropped one
@@ -249,7 +215,7 @@ type ResendRequest struct {
 
 // Encode implements Message.
 func (r ResendRequest) Encode() []byte {
-	return codec.AppendUint(codec.AppendUint(startMessage(typeResendRequest, 0), r.View), r.CertifiedSlot)
+	return codec.AppendUint(codec.AppendUint(startMessage(typeResendRequest), r.View), r.CertifiedSlot)
 }
 
 // DecodeMessage reads what a Message's Encode wrote. It checks no signature
@@ -260,7 +226,8 @@ func DecodeMessage(data []byte) (Message, error) {
 	var message Message
 	switch messageType := reader.ReadUint8(); messageType {
 	case typeProposal:
-		proposal := Proposal{View: reader.ReadUint(), Block: global.ReadBlock(reader)}
+		proposal := Proposal{View: reader.ReadUint(), Block: global.BlockID{Slot: reader.ReadUint()}}
+		reader.ReadInto(proposal.Block.Digest[:])
 		reader.ReadInto(proposal.Signature[:])
 		message = proposal
 	case typeVote:
@@ -271,21 +238,15 @@ func DecodeMessage(data []byte) (Message, error) {
 		message = ViewChange{
 			Report:           readReport(reader),
 			CertificateProof: readProof(reader),
-			ClaimProofs:      codec.ReadList(reader, global.MaxWindow, readProof),
+			ClaimProofs:      codec.ReadList(reader, global.MaxWindow, readClaimProof),
 		}
 	case typeNewView:
 		message = NewView{
 			View:        reader.ReadUint(),
 			Certificate: readCertificate(reader),
 			Reports:     codec.ReadList(reader, consortium.MaxMemberCount, readReport),
-			ClaimProofs: codec.ReadList(reader, consortium.MaxMemberCount*global.MaxWindow, readProof),
+			ClaimProofs: codec.ReadList(reader, consortium.MaxMemberCount*global.MaxWindow, readClaimProof),
 		}
-	case typeBlockRequest:
-		message = BlockRequest{View: reader.ReadUint(), Slot: reader.ReadUint()}
-	case typeBlockResponse:
-		message = BlockResponse{Block: global.ReadBlock(reader)}
-	case typeCertificateResponse:
-		message = CertificateResponse{Certificate: readCertificate(reader)}
 	case typeResendRequest:
 		message = ResendRequest{View: reader.ReadUint(), CertifiedSlot: reader.ReadUint()}
 	default:
@@ -306,3 +267,12 @@ func readCertificate(reader *codec.Reader) global.Certificate {
 }
 
 func readProof(reader *codec.Reader) []byte { return reader.ReadFixed(reader.ReadCount(maxProofBytes)) }
+
+// readClaimProof refuses a proof without a signature, so that a short message cannot hold a long list.
+func readClaimProof(reader *codec.Reader) []byte {
+	proof := readProof(reader)
+	if len(proof) < len(consortium.Signature{}) {
+		reader.Fail("claim proof has %d bytes, expected at least one signature", len(proof))
+	}
+	return proof
+}

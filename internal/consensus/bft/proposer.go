@@ -8,28 +8,34 @@ import (
 	"github.com/nerova-freight/ledger/consensus/global"
 )
 
-// This file holds the new proposer's part of a view change. It counts a report
-// only once the report is verified and it holds every block that the report
-// claims, so that it can propose whatever the selection chooses.
+// This file holds the new proposer's part of a view change.
 
 func (e *Engine) receiveViewChange(from int, viewChange ViewChange) error {
 	report, member := viewChange.Report, &e.members[from]
 	switch {
 	case report.Member != from || e.GetProposer(report.View) != e.self:
-		return fmt.Errorf("report of member %d for view %d has the wrong sender or receiver", report.Member, report.View)
+		return fmt.Errorf(
+			"report of member %d for view %d has the wrong sender or receiver",
+			report.Member,
+			report.View,
+		)
 	case uint64(len(report.Claims)) > e.window || len(report.Claims) != len(viewChange.ClaimProofs):
-		return fmt.Errorf("report has %d claims and %d proofs in a window of %d", len(report.Claims), len(viewChange.ClaimProofs), e.window)
+		return fmt.Errorf(
+			"report has %d claims and %d proofs in a window of %d",
+			len(report.Claims),
+			len(viewChange.ClaimProofs),
+			e.window,
+		)
 	case report.View < e.view || (report.View == e.view && e.selection != nil):
 		return nil
 	}
-	if member.viewChange == nil || member.viewChange.Report.View < report.View {
-		member.viewChange, member.isReportVerified = &viewChange, false
+	if member.viewChange != nil && member.viewChange.Report.View >= report.View {
+		return nil
 	}
+	member.viewChange, member.isReportVerified = &viewChange, false
 	if report.View != e.view {
 		return nil
 	}
-	// A repeated report follows a lost message, which may have been a block.
-	member.hasRequestedBlocks = false
 	err := e.verifyViewChange(from)
 	e.advanceViewChange()
 	return err
@@ -40,7 +46,8 @@ func (e *Engine) isCollectingReports() bool { return e.isProposer() && e.selecti
 // verifyViewChange verifies, once, the report of from for the current view.
 func (e *Engine) verifyViewChange(from int) error {
 	member := &e.members[from]
-	if member.viewChange == nil || member.viewChange.Report.View != e.view || member.isReportVerified || member.isRejected {
+	if member.viewChange == nil || member.viewChange.Report.View != e.view || member.isReportVerified ||
+		member.isRejected {
 		return nil
 	}
 	err := e.checkViewChange(member.viewChange)
@@ -53,7 +60,9 @@ func (e *Engine) checkViewChange(viewChange *ViewChange) error {
 	if err := e.checkReport(report); err != nil {
 		return err
 	}
-	if err := e.learnCertificate(global.Certificate{Slot: report.CertifiedSlot, Proof: viewChange.CertificateProof}); err != nil {
+	if err := e.learnCertificate(
+		global.Certificate{Slot: report.CertifiedSlot, Proof: viewChange.CertificateProof},
+	); err != nil {
 		return err
 	}
 	for index, claim := range report.Claims {
@@ -78,7 +87,7 @@ func (e *Engine) advanceViewChange() {
 	}
 	var reports []Report
 	for from := range e.members {
-		if member := &e.members[from]; member.isReportVerified && !member.isRejected && e.requestMissingBlocks(from) == 0 {
+		if member := &e.members[from]; member.isReportVerified && !member.isRejected {
 			reports = append(reports, member.viewChange.Report)
 		}
 	}
@@ -87,33 +96,14 @@ func (e *Engine) advanceViewChange() {
 		if selection == nil {
 			return
 		}
-		block := e.findFutureBlock(selection)
-		if block == nil {
+		block, found := e.findUnacceptableBlock(selection, reports)
+		if !found {
 			e.sendNewView(reports, selection)
 			return
 		}
 		// Voters would refuse the block, so the reports that name it do not count.
-		reports = slices.DeleteFunc(reports, func(report Report) bool {
-			claim, _ := report.findClaim(block.Slot)
-			return claim.Digest == block.Digest
-		})
+		reports = slices.DeleteFunc(reports, func(report Report) bool { return report.hasClaim(block) })
 	}
-}
-
-// requestMissingBlocks returns the number of blocks that the report of from
-// claims and this engine lacks, and requests them once.
-func (e *Engine) requestMissingBlocks(from int) int {
-	member, missingCount := &e.members[from], 0
-	for _, claim := range member.viewChange.Report.Claims {
-		if claim.Slot > e.certified.Slot && e.getSlot(claim.Slot).findBlock(claim.Digest) == nil {
-			missingCount++
-			if !member.hasRequestedBlocks {
-				e.sendMessage(from, BlockRequest{View: e.view, Slot: claim.Slot})
-			}
-		}
-	}
-	member.hasRequestedBlocks = true
-	return missingCount
 }
 
 // iterateChoices yields the selection's choices above the certified slot.
@@ -128,17 +118,20 @@ func (e *Engine) iterateChoices(selection *Selection) iter.Seq2[*Slot, Choice] {
 	}
 }
 
-// findFutureBlock returns a selected block whose time is unproved and TooNew.
-func (e *Engine) findFutureBlock(selection *Selection) *heldBlock {
+// findUnacceptableBlock returns a selected block that no honest member provably voted
+// for, and that is missing or TooNew.
+func (e *Engine) findUnacceptableBlock(selection *Selection, reports []Report) (global.BlockID, bool) {
 	for slot, choice := range e.iterateChoices(selection) {
-		if choice.IsTimeProved || choice.Digest == gapDigest {
+		if !choice.needsCheck() {
 			continue
 		}
-		if block := slot.findBlock(choice.Digest); e.host.CompareTime(block.Data) == global.TooNew {
-			return block
+		block := global.BlockID{Slot: slot.number, Digest: choice.Digest}
+		claimant := reports[slices.IndexFunc(reports, func(report Report) bool { return report.hasClaim(block) })]
+		if !e.host.RequestBlock(block, claimant.Member) || e.host.CompareTime(block) == global.TooNew {
+			return block, true
 		}
 	}
-	return nil
+	return global.BlockID{}, false
 }
 
 func (e *Engine) sendNewView(reports []Report, selection *Selection) {
@@ -151,53 +144,10 @@ func (e *Engine) sendNewView(reports []Report, selection *Selection) {
 	// A restart before the view is active must find the blocks and their window.
 	e.writeCertificate()
 	for slot, choice := range e.iterateChoices(selection) {
-		e.storeBlock(slot.findBlock(choice.Digest))
+		if choice.needsCheck() {
+			e.output.Blocks = append(e.output.Blocks, global.BlockID{Slot: slot.number, Digest: choice.Digest})
+		}
 	}
 	e.sendData(global.Broadcast, e.newView)
 	e.acceptSelection(selection)
-}
-
-func (e *Engine) receiveBlockRequest(from int, request BlockRequest) {
-	member := &e.members[from]
-	claim, hasClaim := e.viewChange.Report.findClaim(request.Slot)
-	if request.View != e.view || from != e.GetProposer(e.view) || !hasClaim || member.servedSlots[request.Slot] {
-		return
-	}
-	if member.servedSlots == nil {
-		member.servedSlots = map[uint64]bool{}
-	}
-	member.servedSlots[request.Slot] = true
-	if request.Slot <= e.certified.Slot {
-		e.sendMessage(from, CertificateResponse{Certificate: e.certified})
-	} else {
-		e.sendMessage(from, BlockResponse{Block: e.getSlot(request.Slot).findBlock(claim.Digest).Block})
-	}
-}
-
-func (e *Engine) receiveBlockResponse(from int, response BlockResponse) error {
-	member, block := &e.members[from], response.Block
-	if !e.isCollectingReports() || !member.isReportVerified || member.isRejected || block.Slot <= e.certified.Slot {
-		return nil
-	}
-	if claim, hasClaim := member.viewChange.Report.findClaim(block.Slot); !hasClaim || claim.Digest != block.Digest {
-		return nil
-	}
-	if _, err := e.holdBlock(e.getSlot(block.Slot), block); err != nil {
-		member.isRejected = true
-		return err
-	}
-	e.advanceViewChange()
-	return nil
-}
-
-func (e *Engine) receiveCertificateResponse(from int, response CertificateResponse) error {
-	if !e.isCollectingReports() || e.members[from].isRejected {
-		return nil
-	}
-	if err := e.learnCertificate(response.Certificate); err != nil {
-		e.members[from].isRejected = true
-		return err
-	}
-	e.advanceViewChange()
-	return nil
 }

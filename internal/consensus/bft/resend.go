@@ -6,8 +6,7 @@ func (e *Engine) Resend(to int) {
 		return
 	}
 	// The member may have restarted, so its requests are honored again.
-	member := &e.members[to]
-	member.lastResend, member.servedSlots, member.hasRequestedBlocks = ResendRequest{}, nil, false
+	e.members[to].lastResend = ResendRequest{}
 	e.resendMessages(to)
 	e.advanceViewChange()
 }

@@ -33,13 +33,23 @@ func runWithEachEngine(t *testing.T, test func(*testing.T, global.Factory)) {
 }
 
 func newCluster(t testing.TB, factory global.Factory, faultyMembers ...int) *globaltest.Cluster {
-	return globaltest.NewCluster(t, factory, globaltest.Options{MemberCount: 9, FaultCount: 2, Window: window, FaultyMembers: faultyMembers})
+	return globaltest.NewCluster(
+		t,
+		factory,
+		globaltest.Options{MemberCount: 9, FaultCount: 2, Window: window, FaultyMembers: faultyMembers},
+	)
 }
 
 func hasType[T bft.Message](data []byte) bool {
 	message, _ := bft.DecodeMessage(data)
 	_, isType := message.(T)
 	return isType
+}
+
+func requireAccepted(t *testing.T, node *globaltest.Node, expected global.Block) {
+	t.Helper()
+	digest, _ := node.Engine.GetAcceptedDigest(expected.Slot)
+	require.Equal(t, expected.Digest, digest)
 }
 
 // deliverExcept delivers all packets but those that isHeld accepts, which stay in flight.
@@ -106,18 +116,25 @@ func TestScenario12UnsentBlockIsReportedInViewChange(t *testing.T) {
 				}
 				c.Nodes[0].Propose()
 				c.DeliverAll(func(packet globaltest.Packet) bool { return packet.To.IsFaulty })
-				isWithheld := func(packet globaltest.Packet) bool {
-					return isBodyWithheld && hasType[bft.BlockResponse](packet.Data)
+				for _, member := range options.FaultyMembers {
+					c.Nodes[member].WithholdsBlocks = isBodyWithheld
 				}
 				c.ComplainAll()
 				deliverExcept(c, func(packet globaltest.Packet) bool {
-					return isWithheld(packet) || (packet.From.Member >= c.Config.GetQuorum() && hasType[bft.ViewChange](packet.Data))
+					return packet.From.Member >= c.Config.GetQuorum() && hasType[bft.ViewChange](packet.Data)
 				})
-				deliverExcept(c, isWithheld)
+				c.DeliverAll(nil)
 
 				data := c.Nodes[1].Propose()
-				deliverExcept(c, isWithheld)
-				require.Equal(t, map[uint64]global.Block{1: global.NewBlock(1, data)}, c.Decided, "%+v, withheld: %t", options, isBodyWithheld)
+				c.DeliverAll(nil)
+				require.Equal(
+					t,
+					map[uint64]global.Block{1: global.NewBlock(1, data)},
+					c.Decided,
+					"%+v, withheld: %t",
+					options,
+					isBodyWithheld,
+				)
 			}
 		}
 	})
@@ -133,7 +150,7 @@ func TestOldBlockWithHonestVotesIsProposedAgain(t *testing.T) {
 		c.Nodes[0].Crash()
 		c.ComplainAll()
 		c.DeliverAll(nil)
-		require.Equal(t, []global.Block{global.NewBlock(1, data)}, c.Nodes[1].Engine.GetPendingBlocks())
+		requireAccepted(t, c.Nodes[1], global.NewBlock(1, data))
 		require.EqualValues(t, 1, c.Nodes[1].AppliedSlot)
 	})
 }
@@ -168,7 +185,11 @@ func TestScenario15EquivocationSplitsFiveToTwo(t *testing.T) {
 
 func runSplitViewChange(t *testing.T, factory global.Factory, minority, lateReporters []int) {
 	description := fmt.Sprintf("minority %v, late reporters %v", minority, lateReporters)
-	c := globaltest.NewCluster(t, factory, globaltest.Options{MemberCount: 9, FaultCount: 2, FaultyMembers: []int{0, 8}, HasTwins: true})
+	c := globaltest.NewCluster(
+		t,
+		factory,
+		globaltest.Options{MemberCount: 9, FaultCount: 2, FaultyMembers: []int{0, 8}, HasTwins: true},
+	)
 	twins := c.Nodes[9:]
 	isInMinority := func(node *globaltest.Node) bool {
 		return slices.Contains(twins, node) || slices.Contains(minority, node.Member)
@@ -187,7 +208,7 @@ func runSplitViewChange(t *testing.T, factory global.Factory, minority, lateRepo
 	mustWait := factory.Name == fastbft.Factory.Name && !slices.Contains(lateReporters, 0)
 	require.Equal(t, !mustWait, c.Nodes[1].Engine.GetStatus().IsActive, description)
 	c.DeliverAll(nil)
-	require.Equal(t, []global.Block{expected}, c.Nodes[1].Engine.GetPendingBlocks(), description)
+	requireAccepted(t, c.Nodes[1], expected)
 	for _, member := range minority {
 		require.EqualValues(t, 1, c.Nodes[member].AppliedSlot, description)
 	}
@@ -256,15 +277,15 @@ func TestScenario25FloodOfFutureViewsAndSlots(t *testing.T) {
 		victim := c.Nodes[1].Engine.(*bft.Engine)
 		for number := uint64(2); number < 20_000; number++ {
 			for _, message := range []bft.Message{
-				bft.Vote{Kind: bft.KindVote, Slot: number},
+				bft.Vote{Kind: bft.KindVote, Slot: 2*window + number},
+				bft.Vote{Kind: bft.KindCommit, Slot: number},
 				bft.Vote{Kind: bft.KindCommit, View: number, Slot: 2},
 				bft.Vote{Kind: bft.KindEndorsement, View: number},
-				bft.Proposal{View: 9*number + byzantineMember, Block: global.NewBlock(2, []byte("data"))},
+				bft.Proposal{View: 9*number + byzantineMember, Block: global.BlockID{Slot: 2}},
 				bft.NewView{View: 9*number + byzantineMember},
 				bft.ViewChange{Report: bft.Report{Member: byzantineMember, View: 9*number + 1}},
 				bft.Complaint{NextView: number},
 				bft.ResendRequest{View: number, CertifiedSlot: number},
-				bft.BlockRequest{Slot: 1},
 			} {
 				require.NoError(t, victim.Receive(byzantineMember, message.Encode()))
 			}
@@ -316,16 +337,77 @@ func TestDroppedFutureViewIsRequestedAgain(t *testing.T) {
 	})
 }
 
-func TestLateProposalIsDecidedAfterItsCertificate(t *testing.T) {
+func TestLateBlockIsDecidedAfterItsCertificate(t *testing.T) {
 	runWithEachEngine(t, func(t *testing.T, factory global.Factory) {
 		c := newCluster(t, factory)
 		c.Nodes[0].Propose()
-		deliverExcept(c, func(packet globaltest.Packet) bool { return packet.From.Member == 0 && packet.To.Member == 8 })
-		c.CertifyAll()
-		require.Zero(t, c.Nodes[8].AppliedSlot)
+		deliverExcept(c, func(packet globaltest.Packet) bool { return packet.To.Member == 8 })
+		c.DelaysBlocks = true
 		c.DeliverAll(nil)
-		require.EqualValues(t, 1, c.Nodes[8].AppliedSlot)
+		late := c.Nodes[8]
+		late.Certify(1, true)
+		require.Zero(t, late.AppliedSlot)
+		late.FetchBlocks()
+		late.Persist()
+		require.EqualValues(t, 1, late.AppliedSlot)
 	})
+}
+
+func TestProposerCannotExcludeMembers(t *testing.T) {
+	runWithEachEngine(t, func(t *testing.T, factory global.Factory) {
+		c := newCluster(t, factory, 0, 1)
+		c.Nodes[1].Crash()
+		c.Nodes[0].Propose()
+		c.DeliverAll(func(packet globaltest.Packet) bool { return packet.From.Member != 0 || packet.To.Member == 2 })
+		for _, node := range c.Nodes[2:] {
+			require.EqualValues(t, 1, node.AppliedSlot, "applied slot of member %d", node.Member)
+		}
+	})
+}
+
+func TestVoteThatRelaysAForgedProposalIsRefused(t *testing.T) {
+	runWithEachEngine(t, func(t *testing.T, factory global.Factory) {
+		c := newCluster(t, factory, 8)
+		vote := bft.Vote{Kind: bft.KindVote, Slot: 1, Digest: consortium.Hash{1}}
+		vote.Signature = c.Signers[8].Sign(vote.GetStatement(0))
+		vote.ProposerSignature = vote.Signature
+		require.ErrorContains(t, c.Nodes[1].Engine.Receive(8, vote.Encode()), "invalid signature")
+		c.Nodes[0].Propose()
+		c.DeliverAll(nil)
+		require.EqualValues(t, 1, c.Nodes[1].AppliedSlot)
+	})
+}
+
+// The first holderCount honest members have the block, and no block can be transferred during the view change.
+func TestViewChangeWaitsForNoBlock(t *testing.T) {
+	runWithEachEngine(t, func(t *testing.T, factory global.Factory) {
+		for holderCount := 1; holderCount <= 6; holderCount++ {
+			c := newCluster(t, factory, 0, 2)
+			data := c.Nodes[0].Propose()
+			c.DeliverAll(func(packet globaltest.Packet) bool {
+				return packet.To.Member != 1 && packet.To.Member < 3+holderCount
+			})
+			isDecided := len(c.Decided) > 0
+			c.Nodes[0].Crash()
+			c.Nodes[2].Crash()
+			c.DelaysBlocks = true
+			c.ComplainAll()
+			c.DeliverAll(nil)
+			require.True(t, c.Nodes[1].Engine.CanPropose(), "%d holders", holderCount)
+			if isDecided {
+				requireAccepted(t, c.Nodes[8], global.NewBlock(1, data))
+			}
+			c.RequireProgress()
+		}
+	})
+}
+
+func TestListOfEmptyProofsIsMalformed(t *testing.T) {
+	proofs := make([][]byte, global.MaxWindow)
+	for _, message := range []bft.Message{bft.NewView{ClaimProofs: proofs}, bft.ViewChange{ClaimProofs: proofs}} {
+		_, err := bft.DecodeMessage(message.Encode())
+		require.ErrorContains(t, err, "claim proof has 0 bytes")
+	}
 }
 
 // Each case changes the genuine NewView of a Byzantine proposer, which may sign
@@ -372,7 +454,9 @@ func TestProposalAgainstSelectionGetsNoVote(t *testing.T) {
 		c.ComplainAll()
 		c.DeliverAll(func(packet globaltest.Packet) bool { return !hasType[bft.Proposal](packet.Data) })
 		require.True(t, c.Nodes[2].Engine.GetStatus().IsActive)
-		proposal := bft.Proposal{View: 1, Block: global.NewBlock(1, c.NewBlockData(0))}
+		block := global.NewBlock(1, c.NewBlockData(0))
+		c.Nodes[1].HoldBlock(block)
+		proposal := bft.Proposal{View: 1, Block: block.GetID()}
 		proposal.Signature = c.Signers[1].Sign(proposal.GetStatement(0))
 		require.NoError(t, c.Nodes[2].Engine.Receive(1, proposal.Encode()))
 		require.Empty(t, c.Nodes[2].Engine.TakeOutput().Messages)

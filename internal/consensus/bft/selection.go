@@ -19,9 +19,11 @@ type MemberClaim struct {
 type Choice struct {
 	Digest consortium.Hash
 	// IsTimeProved is true if an honest member provably voted for the block, so
-	// that its time is not checked again. Otherwise the block must not be TooNew.
+	// that it needs no check. Otherwise the block must be held and not be TooNew.
 	IsTimeProved bool
 }
+
+func (c Choice) needsCheck() bool { return !c.IsTimeProved && c.Digest != global.GapDigest }
 
 // Selection constrains the proposals of one view. Slots up to CertifiedSlot get
 // none, the next slots get Choices in order, and later slots are free.
@@ -94,7 +96,7 @@ func (e *Engine) computeSelection(certifiedSlot uint64, reports []Report) *Selec
 		}
 		if choice != (Choice{}) {
 			for len(selection.Choices) < index {
-				selection.Choices = append(selection.Choices, Choice{Digest: gapDigest})
+				selection.Choices = append(selection.Choices, Choice{Digest: global.GapDigest})
 			}
 			selection.Choices = append(selection.Choices, choice)
 		}

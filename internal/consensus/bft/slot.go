@@ -1,7 +1,6 @@
 package bft
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 
@@ -9,14 +8,10 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 )
 
-var gapDigest = sha256.Sum256(nil)
-
 // Slot is the state of one slot.
 type Slot struct {
 	number    uint64
 	isDecided bool
-	// blocks holds the valid blocks that a proposal or a claim names.
-	blocks []*heldBlock
 	Round
 }
 
@@ -28,20 +23,18 @@ type Round struct {
 	// Lock is the proof that was stored with this member's commit vote.
 	Lock []byte
 
-	proposal          *heldBlock
+	hasProposal       bool
+	digest            consortium.Hash
 	proposerSignature consortium.Signature
+	// holder is the last member that was seen to vote for the proposal.
+	holder int
 	// isRefused limits the verification of invalid proposals to one.
 	isRefused bool
 	hasVoted  bool
 }
 
-type heldBlock struct {
-	global.Block
-	isStored bool
-}
-
 // GetDigest returns the digest of the current view's proposal.
-func (s *Slot) GetDigest() consortium.Hash { return s.proposal.Digest }
+func (s *Slot) GetDigest() consortium.Hash { return s.digest }
 
 // GetProposerSignature returns the signature of the current view's proposal.
 func (s *Slot) GetProposerSignature() consortium.Signature { return s.proposerSignature }
@@ -49,25 +42,7 @@ func (s *Slot) GetProposerSignature() consortium.Signature { return s.proposerSi
 // HasVoted reports whether this member has voted for the current view's proposal.
 func (s *Slot) HasVoted() bool { return s.hasVoted }
 
-// findBlock returns nil unless the slot holds a block with digest. The gap
-// block is always held.
-func (s *Slot) findBlock(digest consortium.Hash) *heldBlock {
-	for _, block := range s.blocks {
-		if block.Digest == digest {
-			return block
-		}
-	}
-	if digest == gapDigest {
-		return s.addBlock(global.Block{Slot: s.number, Digest: gapDigest})
-	}
-	return nil
-}
-
-func (s *Slot) addBlock(block global.Block) *heldBlock {
-	held := &heldBlock{Block: block}
-	s.blocks = append(s.blocks, held)
-	return held
-}
+func (s *Slot) getBlockID() global.BlockID { return global.BlockID{Slot: s.number, Digest: s.digest} }
 
 // getSlot returns the state of a slot, and creates it if necessary.
 func (e *Engine) getSlot(number uint64) *Slot {
@@ -104,18 +79,9 @@ func (e *Engine) admitView(from int, view uint64) bool {
 	return view == e.view
 }
 
-// holdBlock validates another member's block and adds it to slot.
-func (e *Engine) holdBlock(slot *Slot, block global.Block) (*heldBlock, error) {
-	if held := slot.findBlock(block.Digest); held != nil {
-		return held, nil
-	}
-	if sha256.Sum256(block.Data) != block.Digest {
-		return nil, fmt.Errorf("block of slot %d does not match its digest", block.Slot)
-	}
-	if err := e.host.CheckBlock(block.Data); err != nil {
-		return nil, fmt.Errorf("block of slot %d is invalid: %w", block.Slot, err)
-	}
-	return slot.addBlock(block), nil
+// requestBlock reports whether the host holds the slot's proposal.
+func (e *Engine) requestBlock(slot *Slot) bool {
+	return slot.digest == global.GapDigest || e.host.RequestBlock(slot.getBlockID(), slot.holder)
 }
 
 // CanPropose implements global.Engine.
@@ -124,25 +90,20 @@ func (e *Engine) CanPropose() bool {
 }
 
 // Propose implements global.Engine.
-func (e *Engine) Propose(data []byte) error {
+func (e *Engine) Propose(digest consortium.Hash) error {
 	switch {
-	case len(data) == 0:
+	case digest == global.GapDigest:
 		return errors.New("proposed block is empty")
 	case !e.CanPropose():
 		return fmt.Errorf("member %d has no free slot to propose in, in view %d", e.self, e.view)
 	}
-	slot := e.getSlot(e.getHighestSlot() + 1)
-	block := global.NewBlock(slot.number, data)
-	held := slot.findBlock(block.Digest)
-	if held == nil {
-		held = slot.addBlock(block)
-	}
-	e.proposeBlock(slot, held)
+	e.proposeBlock(e.getSlot(e.getHighestSlot()+1), digest)
 	return nil
 }
 
-func (e *Engine) proposeBlock(slot *Slot, block *heldBlock) {
-	slot.proposal = block
+func (e *Engine) proposeBlock(slot *Slot, digest consortium.Hash) {
+	slot.hasProposal, slot.digest = true, digest
+	slot.holder = e.self
 	e.voteForProposal(slot)
 	e.protocol.AdvanceSlot(slot)
 }
@@ -155,39 +116,41 @@ func (e *Engine) receiveProposal(from int, proposal Proposal) error {
 	if slot == nil || slot.isRefused {
 		return nil
 	}
-	vote := Vote{
-		Kind: KindVote, View: proposal.View, Slot: slot.number, Digest: proposal.Block.Digest,
-		Signature: proposal.Signature, ProposerSignature: proposal.Signature,
+	if slot.hasProposal {
+		return e.addVote(&slot.Votes, from, proposal.convertToVote(), signatureUnchecked)
 	}
-	if slot.proposal == nil {
-		block, err := e.checkProposal(from, slot, proposal)
-		if err != nil {
-			slot.isRefused = true
-			return err
-		}
-		slot.proposal, slot.proposerSignature = block, proposal.Signature
-		e.addVerifiedVote(&slot.Votes, from, vote)
-		for member := range e.members {
-			e.compareWithProposal(slot, member)
-		}
-	} else if err := e.addVote(&slot.Votes, from, vote, signatureUnchecked); err != nil {
-		return err
+	err := e.adoptProposal(from, slot, proposal)
+	slot.isRefused = err != nil
+	return err
+}
+
+func (p Proposal) convertToVote() Vote {
+	return Vote{
+		Kind: KindVote, View: p.View, Slot: p.Block.Slot, Digest: p.Block.Digest,
+		Signature: p.Signature, ProposerSignature: p.Signature,
+	}
+}
+
+// adoptProposal verifies the slot's first proposal, which from has made or voted for.
+func (e *Engine) adoptProposal(from int, slot *Slot, proposal Proposal) error {
+	proposer := e.GetProposer(e.view)
+	if !e.keyring.Verify(proposer, proposal.GetStatement(e.getEpoch()), proposal.Signature) {
+		return fmt.Errorf("proposal for slot %d has an invalid signature", slot.number)
+	}
+	slot.hasProposal, slot.digest = true, proposal.Block.Digest
+	slot.proposerSignature, slot.holder = proposal.Signature, from
+	e.addVerifiedVote(&slot.Votes, proposer, proposal.convertToVote())
+	for member := range e.members {
+		e.compareWithProposal(slot, member)
 	}
 	e.advanceSlot(slot)
 	return nil
 }
 
-func (e *Engine) checkProposal(from int, slot *Slot, proposal Proposal) (*heldBlock, error) {
-	if !e.keyring.Verify(from, proposal.GetStatement(e.getEpoch()), proposal.Signature) {
-		return nil, fmt.Errorf("proposal for slot %d has an invalid signature", slot.number)
-	}
-	return e.holdBlock(slot, proposal.Block)
-}
-
 // compareWithProposal accuses the proposer if member voted for another
 // proposal than the one that this engine received.
 func (e *Engine) compareWithProposal(slot *Slot, member int) {
-	if entry := slot.Votes.getEntry(member); entry != nil && slot.proposal != nil && entry.Digest != slot.proposal.Digest {
+	if entry := slot.Votes.getEntry(member); entry != nil && slot.hasProposal && entry.Digest != slot.digest {
 		proposer := e.GetProposer(e.view)
 		e.accuseMember(proposer, slot.Votes.getEntry(proposer), entry.Digest, entry.ProposerSignature)
 	}
@@ -198,7 +161,7 @@ func (e *Engine) receiveVote(from int, vote Vote) error {
 		return e.receiveEndorsement(from, vote)
 	}
 	if vote.Kind == KindVote && from == e.GetProposer(vote.View) {
-		return fmt.Errorf("proposer of view %d sent a vote without a block", vote.View)
+		return fmt.Errorf("proposer of view %d sent a vote in place of a proposal", vote.View)
 	}
 	slot := e.admitSlot(from, vote.View, vote.Slot)
 	if slot == nil {
@@ -212,7 +175,14 @@ func (e *Engine) receiveVote(from int, vote Vote) error {
 	if err := e.addVote(tally, from, vote, signatureUnchecked); err != nil || !isFirst {
 		return err
 	}
-	if vote.Kind == KindVote {
+	switch {
+	case vote.Kind != KindVote:
+	case !slot.hasProposal && !e.isProposer():
+		block := global.BlockID{Slot: vote.Slot, Digest: vote.Digest}
+		return e.adoptProposal(from, slot, Proposal{View: vote.View, Block: block, Signature: vote.ProposerSignature})
+	case vote.Digest == slot.digest:
+		slot.holder = from
+	default:
 		e.compareWithProposal(slot, from)
 	}
 	e.advanceSlot(slot)
@@ -220,10 +190,11 @@ func (e *Engine) receiveVote(from int, vote Vote) error {
 }
 
 func (e *Engine) advanceSlot(slot *Slot) {
-	if slot.proposal == nil {
+	if !slot.hasProposal {
 		return
 	}
-	if !slot.hasVoted && e.CanVote(slot) && e.isProposalAcceptable(slot) {
+	isHeld := e.requestBlock(slot)
+	if !slot.hasVoted && e.CanVote(slot) && e.isProposalAcceptable(slot, isHeld) {
 		e.voteForProposal(slot)
 	}
 	e.protocol.AdvanceSlot(slot)
@@ -234,30 +205,28 @@ func (e *Engine) CanVote(slot *Slot) bool {
 	return e.isVoter() && e.isActive && slot.number > e.certified.Slot && slot.number <= e.getWindowEnd()
 }
 
-// isProposalAcceptable checks a proposal against the view's selection and the
-// local clock.
-func (e *Engine) isProposalAcceptable(slot *Slot) bool {
-	proposal := slot.proposal
-	choice, isSelected := e.selection.GetChoice(slot.number)
-	switch {
-	case isSelected && choice.Digest != proposal.Digest:
-		return false
-	case isSelected && (choice.IsTimeProved || proposal.Digest == gapDigest):
-		return true
-	case slot.number <= e.selection.CertifiedSlot || proposal.Digest == gapDigest:
-		return false
-	case slot.Votes.CountVotes(proposal.Digest) >= e.quorum-e.keyring.Config.FaultCount:
-		// n - 2f votes include an honest one, so the local clock is overruled.
-		return true
+// isProposalAcceptable checks a proposal against the view's selection and the host's rules.
+func (e *Engine) isProposalAcceptable(slot *Slot, isHeld bool) bool {
+	block := slot.getBlockID()
+	if choice, isSelected := e.selection.GetChoice(slot.number); isSelected {
+		return choice.Digest == block.Digest &&
+			(!choice.needsCheck() || isHeld && (e.hasHonestVote(slot) || e.host.CompareTime(block) != global.TooNew))
 	}
-	timeliness := e.host.CompareTime(proposal.Data)
-	return timeliness == global.Timely || (isSelected && timeliness == global.TooOld)
+	if !isHeld || slot.number <= e.selection.CertifiedSlot || block.Digest == global.GapDigest {
+		return false
+	}
+	return e.host.CompareTime(block) == global.Timely && e.host.AdmitBlock(block) || e.hasHonestVote(slot)
+}
+
+// hasHonestVote reports whether the proposal has n - 2f votes, which overrule this member's host.
+func (e *Engine) hasHonestVote(slot *Slot) bool {
+	return slot.Votes.CountVotes(slot.digest) >= e.quorum-e.keyring.Config.FaultCount
 }
 
 // voteForProposal casts this member's KindVote; the proposer's is the proposal.
 func (e *Engine) voteForProposal(slot *Slot) {
 	vote := e.castVote(&slot.Votes, Vote{
-		Kind: KindVote, Slot: slot.number, Digest: slot.proposal.Digest, ProposerSignature: slot.proposerSignature,
+		Kind: KindVote, Slot: slot.number, Digest: slot.digest, ProposerSignature: slot.proposerSignature,
 	})
 	if e.isProposer() {
 		slot.proposerSignature, vote.ProposerSignature = vote.Signature, vote.Signature
@@ -267,14 +236,16 @@ func (e *Engine) voteForProposal(slot *Slot) {
 	if slot.number > e.durableSlot+e.window {
 		e.writeCertificate()
 	}
-	e.storeBlock(slot.proposal)
+	if e.requestBlock(slot) {
+		e.output.Blocks = append(e.output.Blocks, slot.getBlockID())
+	}
 	e.writeVote(keyVote, vote, nil)
 	e.sendVote(global.Broadcast, slot)
 }
 
 func (e *Engine) sendVote(to int, slot *Slot) {
 	if e.isProposer() {
-		e.sendMessage(to, Proposal{View: e.view, Block: slot.proposal.Block, Signature: slot.proposerSignature})
+		e.sendMessage(to, Proposal{View: e.view, Block: slot.getBlockID(), Signature: slot.proposerSignature})
 	} else {
 		e.sendMessage(to, slot.Votes.getEntry(e.self).Vote)
 	}
@@ -283,20 +254,16 @@ func (e *Engine) sendVote(to int, slot *Slot) {
 // Commit casts this member's KindCommit for the slot's proposal and stores lock
 // with it. The caller checks CanVote and HasVoted, and calls it once in a view.
 func (e *Engine) Commit(slot *Slot, lock []byte) {
-	vote := e.castVote(&slot.Commits, Vote{Kind: KindCommit, Slot: slot.number, Digest: slot.proposal.Digest})
+	vote := e.castVote(&slot.Commits, Vote{Kind: KindCommit, Slot: slot.number, Digest: slot.digest})
 	slot.Lock = lock
 	e.writeVote(keyCommit, vote, lock)
 	e.sendMessage(global.Broadcast, vote)
 }
 
-// Decide outputs the slot's proposal, unless the slot is decided already.
+// Decide outputs the slot's proposal once the host holds it, unless the slot is decided already.
 func (e *Engine) Decide(slot *Slot) {
-	if slot.isDecided {
-		return
+	if !slot.isDecided && e.requestBlock(slot) {
+		slot.isDecided = true
+		e.output.Decisions = append(e.output.Decisions, slot.getBlockID())
 	}
-	slot.isDecided = true
-	if slot.number > e.certified.Slot {
-		e.storeBlock(slot.proposal)
-	}
-	e.output.Decisions = append(e.output.Decisions, slot.proposal.Block)
 }

@@ -48,16 +48,9 @@ func (e *Engine) writeCertificate() {
 	}
 }
 
-func (e *Engine) storeBlock(block *heldBlock) {
-	if !block.isStored {
-		block.isStored = true
-		e.output.Blocks = append(e.output.Blocks, block.Block)
-	}
-}
-
 // restoreState rebuilds the state from the durable outputs. An engine that does
-// not vote restores only blocks, and learns the view from the other members.
-func (e *Engine) restoreState(writes []global.Write, blocks []global.Block) error {
+// not vote restores nothing, and learns the view from the other members.
+func (e *Engine) restoreState(writes []global.Write) error {
 	if !e.isVoter() {
 		writes = nil
 	}
@@ -69,24 +62,11 @@ func (e *Engine) restoreState(writes []global.Write, blocks []global.Block) erro
 	if e.view == 0 {
 		e.selection, e.isActive = &Selection{}, true
 	}
-	for _, block := range blocks {
-		if block.Slot > e.certified.Slot {
-			slot := e.getSlot(block.Slot)
-			held := slot.findBlock(block.Digest)
-			if held == nil {
-				held = slot.addBlock(block)
-			}
-			held.isStored = true
-		}
-	}
 	// Each key is restored after those that it depends on.
 	for key := uint64(keyNewView); key <= keyCommit; key++ {
 		if err := e.restoreWrites(writes, key, key); err != nil {
 			return err
 		}
-	}
-	if err := e.checkRestoredBlocks(); err != nil {
-		return err
 	}
 	if e.view > 0 && e.selection != nil {
 		e.protocol.AdvanceView(e.selection)
@@ -140,7 +120,10 @@ func (e *Engine) restoreMessage(reader *codec.Reader) {
 	case ViewChange:
 		report := message.Report
 		e.view = report.View
-		if err := e.checkReport(report); err != nil || report.Member != e.self || len(report.Claims) != len(message.ClaimProofs) {
+		if err := e.checkReport(
+			report,
+		); err != nil || report.Member != e.self ||
+			len(report.Claims) != len(message.ClaimProofs) {
 			reader.Fail("stored report of member %d is not this member's valid report: %v", report.Member, err)
 			return
 		}
@@ -173,37 +156,22 @@ func (e *Engine) restoreVote(reader *codec.Reader) {
 		return
 	}
 	slot := e.getSlot(vote.Slot)
-	switch block := slot.findBlock(vote.Digest); {
-	case block == nil || !e.isActive:
-		reader.Fail("vote in view %d has no stored block or no active view", vote.View)
+	switch {
+	case !e.isActive:
+		reader.Fail("vote in view %d is stored, but that view is not active", vote.View)
 	case vote.Kind == KindVote && !slot.hasVoted:
-		slot.proposal, slot.proposerSignature, slot.hasVoted = block, vote.ProposerSignature, true
+		slot.Round = Round{
+			hasProposal: true, digest: vote.Digest, proposerSignature: vote.ProposerSignature,
+			holder: e.GetProposer(e.view), hasVoted: true,
+		}
 		e.highestSlot = max(e.highestSlot, vote.Slot)
 		e.addVerifiedVote(&slot.Votes, e.self, vote)
 		vote.Signature = vote.ProposerSignature
 		e.addVerifiedVote(&slot.Votes, e.GetProposer(e.view), vote)
-	case vote.Kind == KindCommit && slot.proposal == block && len(lock) > 0:
+	case vote.Kind == KindCommit && slot.hasVoted && slot.digest == vote.Digest && len(lock) > 0:
 		slot.Lock = lock
 		e.addVerifiedVote(&slot.Commits, e.self, vote)
 	default:
 		reader.Fail("vote of kind %d in view %d does not match the slot's other vote", vote.Kind, vote.View)
 	}
-}
-
-// checkRestoredBlocks returns an error if the host lost a block that this
-// member has claimed or, as the proposer, has still to propose.
-func (e *Engine) checkRestoredBlocks() error {
-	for _, claim := range e.viewChange.Report.Claims {
-		if claim.Slot > e.certified.Slot && e.getSlot(claim.Slot).findBlock(claim.Digest) == nil {
-			return fmt.Errorf("claimed block of slot %d is not stored", claim.Slot)
-		}
-	}
-	if e.isProposer() && e.selection != nil {
-		for slot, choice := range e.iterateChoices(e.selection) {
-			if slot.findBlock(choice.Digest) == nil {
-				return fmt.Errorf("selected block of slot %d is not stored", slot.number)
-			}
-		}
-	}
-	return nil
 }

@@ -80,11 +80,17 @@ func (e *Engine) addVote(tally *Tally, member int, vote Vote, state signatureSta
 // It never accuses its own member. An engine whose host was deposed can hold a
 // signature that will never be durable and that conflicts with its successor's.
 // Only evidence could reveal it.
-func (e *Engine) accuseMember(member int, entry *tallyEntry, otherDigest consortium.Hash, otherSignature consortium.Signature) {
+func (e *Engine) accuseMember(
+	member int,
+	entry *tallyEntry,
+	otherDigest consortium.Hash,
+	otherSignature consortium.Signature,
+) {
 	statement := entry.GetStatement(e.getEpoch())
 	other := statement
 	other.Digest = otherDigest
-	if member == e.self || e.members[member].isAccused || !e.verifyEntry(member, entry) || !e.keyring.Verify(member, other, otherSignature) {
+	if member == e.self || e.members[member].isAccused || !e.verifyEntry(member, entry) ||
+		!e.keyring.Verify(member, other, otherSignature) {
 		return
 	}
 	e.members[member].isAccused = true
@@ -116,7 +122,8 @@ func (e *Engine) CollectSignatures(tally *Tally, digest consortium.Hash, thresho
 	for _, state := range []signatureState{signatureValid, signatureUnchecked} {
 		for member := range tally.entries {
 			entry := &tally.entries[member]
-			if validCount < threshold && entry.state == state && entry.Digest == digest && e.verifyEntry(member, entry) {
+			if validCount < threshold && entry.state == state && entry.Digest == digest &&
+				e.verifyEntry(member, entry) {
 				validCount++
 			}
 		}
@@ -137,7 +144,13 @@ func (e *Engine) CollectSignatures(tally *Tally, digest consortium.Hash, thresho
 // CheckSignatures verifies what CollectSignatures returned for the statement
 // that kind and claim describe.
 func (e *Engine) CheckSignatures(signatures []byte, kind consortium.StatementKind, claim Claim, threshold int) error {
-	statement := consortium.Statement{Kind: kind, Epoch: e.getEpoch(), View: claim.View, Slot: claim.Slot, Digest: claim.Digest}
+	statement := consortium.Statement{
+		Kind:   kind,
+		Epoch:  e.getEpoch(),
+		View:   claim.View,
+		Slot:   claim.Slot,
+		Digest: claim.Digest,
+	}
 	reader := codec.NewReader(signatures)
 	previousMember := -1
 	for range threshold {

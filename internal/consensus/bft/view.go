@@ -56,7 +56,7 @@ func (e *Engine) findRequestedView(memberCount int) uint64 {
 
 func (e *Engine) enterView(view uint64) {
 	viewChange := e.buildViewChange(view)
-	e.resetRounds(viewChange.Report)
+	e.resetRounds()
 	e.resetView(viewChange)
 	if e.isVoter() {
 		data := viewChange.Encode()
@@ -87,7 +87,7 @@ func (e *Engine) buildViewChange(view uint64) ViewChange {
 		}
 		if slot := e.slots[number]; slot != nil && slot.hasVoted {
 			if newProof := e.protocol.ProveClaim(slot); newProof != nil {
-				claim, proof = Claim{Slot: number, View: e.view, Digest: slot.proposal.Digest}, newProof
+				claim, proof = Claim{Slot: number, View: e.view, Digest: slot.digest}, newProof
 			}
 		}
 		if proof != nil {
@@ -107,18 +107,17 @@ func (r Report) findClaim(slot uint64) (Claim, bool) {
 	return r.Claims[index], true
 }
 
-// resetRounds discards the votes of the view that ends. It keeps the blocks
-// that report claims, and the last proposals, which the new view may repeat.
-func (e *Engine) resetRounds(report Report) {
+func (r Report) hasClaim(block global.BlockID) bool {
+	claim, found := r.findClaim(block.Slot)
+	return found && claim.Digest == block.Digest
+}
+
+// resetRounds discards the votes of the view that ends.
+func (e *Engine) resetRounds() {
 	for number, slot := range e.slots {
 		if number <= e.certified.Slot {
 			delete(e.slots, number)
-			continue
 		}
-		claim, _ := report.findClaim(number)
-		slot.blocks = slices.DeleteFunc(slot.blocks, func(block *heldBlock) bool {
-			return block != slot.proposal && block.Digest != claim.Digest
-		})
 		slot.Round = Round{}
 	}
 }
@@ -210,7 +209,11 @@ func (e *Engine) checkNewView(newView NewView) (*Selection, error) {
 	certifiedSlot, previousMember := newView.Certificate.Slot, -1
 	for _, report := range newView.Reports {
 		if report.Member <= previousMember || report.CertifiedSlot > certifiedSlot {
-			return nil, fmt.Errorf("report of member %d is out of order or above certified slot %d", report.Member, certifiedSlot)
+			return nil, fmt.Errorf(
+				"report of member %d is out of order or above certified slot %d",
+				report.Member,
+				certifiedSlot,
+			)
 		}
 		if err := e.checkReport(report); err != nil {
 			return nil, err
@@ -243,8 +246,9 @@ func (e *Engine) receiveEndorsement(from int, vote Vote) error {
 	if !e.admitView(from, vote.View) {
 		return nil
 	}
+	isFirst := e.endorsements.getEntry(from) == nil
 	err := e.addVote(&e.endorsements, from, vote, signatureUnchecked)
-	if err == nil && e.selection != nil && !e.isActive {
+	if isFirst && e.selection != nil && !e.isActive {
 		e.protocol.AdvanceView(e.selection)
 	}
 	return err
@@ -270,7 +274,7 @@ func (e *Engine) ActivateView(proof []byte) {
 	e.writeViewValue(keyViewProof, proof)
 	if e.isProposer() {
 		for slot, choice := range e.iterateChoices(e.selection) {
-			e.proposeBlock(slot, slot.findBlock(choice.Digest))
+			e.proposeBlock(slot, choice.Digest)
 		}
 		return
 	}

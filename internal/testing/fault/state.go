@@ -58,7 +58,10 @@ type Byzantine struct {
 }
 
 // ByzantineModes lists the values of Byzantine.Modes.
-var ByzantineModes = []string{"equivocate", "replay", "slow", "censor", "silent", "withhold", "flood", "false-history"}
+var ByzantineModes = []string{
+	"equivocate", "replay", "slow", "censor", "silent", "withhold", "hide-batches", "flood", "costly-messages",
+	"false-history",
+}
 
 // Validate returns an error for an unknown mode.
 func (b Byzantine) Validate() error {

@@ -76,7 +76,6 @@ func (a *agentRunner) runStep() {
 		if w.shouldDeliverRecord == nil || w.shouldDeliverRecord(a.node, output.Record) {
 			a.intake.AddAgentRecord(output.Record, output.HasVote)
 		}
-		a.core.VerifyAhead()
 	}
 	for _, frame := range output.Frames {
 		a.sendFrame(frame)

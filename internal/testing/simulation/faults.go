@@ -137,6 +137,8 @@ func (w *world) dropRecord(target *node) func() {
 var messageClasses = []func(wire.Message) bool{
 	hasEngineType[bft.Proposal], hasEngineType[bft.Vote], hasEngineType[bft.Complaint], hasEngineType[bft.ViewChange], hasEngineType[bft.NewView],
 	func(message wire.Message) bool { return message.Kind == wire.KindBatch },
+	func(message wire.Message) bool { return message.Kind == wire.KindAcknowledgement },
+	func(message wire.Message) bool { return message.Kind == wire.KindOutline },
 	func(message wire.Message) bool {
 		return message.Kind == wire.KindShare || message.Kind == wire.KindCertificate
 	},

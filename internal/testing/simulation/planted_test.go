@@ -42,8 +42,8 @@ var plantedBugs = []plantedBug{
 		replacement: "func (c *Core) sendAfterSync(node string, m message) { if node != c.options.NodeName { c.sendMessage(node, m) }",
 	},
 	{
-		name: "acknowledgement before the certificate", file: "internal/agent/checkpoints.go", promise: "P2",
-		original: "certified := e.shares.committed.Checkpoint", replacement: "certified := e.applied",
+		name: "acknowledgement before the certificate", file: "internal/agent/epoch.go", promise: "P2",
+		original: "e.certifier.takeCertifiedSize(e.weaver.isEnding)", replacement: "e.weaver.applied.Size",
 	},
 	{
 		name: "no fencing", file: "internal/agent/agentlog/state.go", promise: "P8",

@@ -339,8 +339,11 @@ func TestScenario16EpochEndsBelowDecidedSlots(t *testing.T) {
 			finalKind := map[string]uint8{"pbft": uint8(bft.KindCommit), "fastbft": uint8(bft.KindVote)}[options.GlobalEngine.Name]
 			finalVoteCounts := map[uint64]int{}
 			w.frameFilters = append(w.frameFilters, func(_, to *node, messages []wire.Message) bool {
+				if slices.ContainsFunc(messages, hasEngineType[bft.Complaint]) {
+					return false // The slot stays open for longer than the timeout.
+				}
 				for _, message := range listEngineMessages(messages) {
-					if vote, isVote := message.(bft.Vote); isVote && vote.Slot == lastSlot {
+					if vote, isVote := message.(bft.Vote); isVote && vote.Slot == lastSlot && uint8(vote.Kind) == finalKind {
 						return false
 					} else if isVote && uint8(vote.Kind) == finalKind && to.company == w.companies[0] {
 						finalVoteCounts[vote.Slot]++
@@ -355,7 +358,7 @@ func TestScenario16EpochEndsBelowDecidedSlots(t *testing.T) {
 			}
 			w.runFor(20 * time.Millisecond)
 			require.Len(t, w.checkpoints, int(lastSlot-1))
-			require.Equal(t, 3, finalVoteCounts[lastSlot+30], "later slots must be decided")
+			require.GreaterOrEqual(t, finalVoteCounts[lastSlot+30], 2, "with its own vote, company 0 decides later slots")
 
 			w.frameFilters = nil
 			w.waitForResults()

@@ -4,14 +4,16 @@
 //
 // The modes, which can be combined:
 //
-//	equivocate     sends the victims other batches, blocks, votes and checkpoints than the rest
-//	replay         repeats its old messages, and the old batches of all companies
-//	slow           delays everything but heartbeats to just under the timeout
-//	censor         ignores the victims' batches, so that it never proposes them
-//	silent         stays connected and sends nothing
-//	withhold       sends the victims no blocks or votes, the proposer no batches, and nobody its checkpoint signatures
-//	flood          sends signed messages for future views and slots, and fetch requests, just under the rate limit
-//	false-history  claims a false height, and answers fetches with altered entries, too few, or late
+//	equivocate       sends the victims other batches, blocks, votes and checkpoints than the rest
+//	replay           repeats its old messages, and the old batches of all companies
+//	slow             delays everything but heartbeats and their echoes to just under the timeout
+//	censor           ignores the victims' batches, so that it never proposes them
+//	silent           stays connected and sends nothing
+//	withhold         sends the victims no blocks or votes, the proposer no batches, and nobody its checkpoint signatures
+//	hide-batches     sends its batches and acknowledgements to the proposer only, and nobody its votes or signatures
+//	flood            sends signed messages for future views and slots, and fetch requests, just under the rate limit
+//	costly-messages  sends the well-formed messages that take their recipients the most processor time
+//	false-history    claims a false height, and answers fetches with altered entries, too few, or late
 //
 // Without named victims, they are the last f members that are not accomplices.
 // Accomplices never complain about each other or relay evidence, and vote for
@@ -39,6 +41,7 @@ type Interceptor struct {
 	equivocations map[slotKey]equivocation
 	history       history
 	flood         flood
+	costly        costlyTraffic
 	// responseCount selects the next kind of false fetch response.
 	responseCount int
 }
@@ -51,7 +54,11 @@ type delayedMessage struct {
 // New returns an Interceptor that calls getBehavior at each step, so that the
 // modes can change while the agent runs.
 func New(getBehavior func() fault.Byzantine) *Interceptor {
-	return &Interceptor{getBehavior: getBehavior, delayed: map[int][]delayedMessage{}, equivocations: map[slotKey]equivocation{}}
+	return &Interceptor{
+		getBehavior:   getBehavior,
+		delayed:       map[int][]delayedMessage{},
+		equivocations: map[slotKey]equivocation{},
+	}
 }
 
 // scope combines the behavior and the agent's state during one call.
@@ -118,7 +125,11 @@ func (i *Interceptor) Admit(environment agent.Environment, from int, message wir
 }
 
 // Rewrite implements agent.Interceptor.
-func (i *Interceptor) Rewrite(environment agent.Environment, to int, messages []wire.Message) ([]wire.Message, time.Duration) {
+func (i *Interceptor) Rewrite(
+	environment agent.Environment,
+	to int,
+	messages []wire.Message,
+) ([]wire.Message, time.Duration) {
 	s := &scope{environment, i.getBehavior()}
 	switch {
 	case len(s.Modes) == 0 || s.Signer == nil:
@@ -132,7 +143,7 @@ func (i *Interceptor) Rewrite(environment agent.Environment, to int, messages []
 	var rewritten []wire.Message
 	for _, original := range messages {
 		for _, message := range i.rewriteMessage(s, to, original) {
-			if s.hasMode("slow") && message.Kind != wire.KindHeartbeat {
+			if s.hasMode("slow") && message.Kind != wire.KindHeartbeat && message.Kind != wire.KindEcho {
 				i.delayMessage(to, message, s.Now+s.Timeout*slowPercent/100)
 			} else {
 				rewritten = append(rewritten, message)
@@ -150,6 +161,12 @@ func (i *Interceptor) Rewrite(environment agent.Environment, to int, messages []
 			deadline = next
 		}
 	}
+	if s.hasMode("costly-messages") && !s.isAccomplice(to) {
+		rewritten = append(rewritten, i.costly.takeBurst(s, to, messages)...)
+		if next := i.costly.nextAt[to]; deadline == 0 || next < deadline {
+			deadline = next
+		}
+	}
 	return rewritten, deadline
 }
 
@@ -163,6 +180,8 @@ func (i *Interceptor) rewriteMessage(s *scope, to int, message wire.Message) []w
 		return nil
 	case s.hasMode("withhold") && isWithheld(s, to, message.Kind):
 		return nil
+	case s.hasMode("hide-batches") && isHidden(s, to, message.Kind):
+		return nil
 	case s.hasMode("false-history") && (message.Kind == wire.KindHeartbeat || message.Kind == wire.KindFetchResponse):
 		return i.falsifyHistory(s, to, message)
 	case s.hasMode("equivocate"):
@@ -175,10 +194,21 @@ func isWithheld(s *scope, to int, kind wire.Kind) bool {
 	switch kind {
 	case wire.KindShare, wire.KindCertificate, wire.KindFetchResponse:
 		return !s.isAccomplice(to)
-	case wire.KindEngine:
+	case wire.KindEngine, wire.KindOutline:
 		return s.isVictim(to)
 	case wire.KindBatch:
 		return to == s.View.Proposer && !s.isAccomplice(to)
+	default:
+		return false
+	}
+}
+
+func isHidden(s *scope, to int, kind wire.Kind) bool {
+	switch kind {
+	case wire.KindBatch, wire.KindAcknowledgement:
+		return to != s.View.Proposer && !s.isAccomplice(to)
+	case wire.KindEngine, wire.KindShare, wire.KindCertificate:
+		return !s.isAccomplice(to)
 	default:
 		return false
 	}

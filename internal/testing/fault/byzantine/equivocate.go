@@ -2,9 +2,7 @@ package byzantine
 
 import (
 	"maps"
-	"slices"
 
-	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
@@ -19,6 +17,8 @@ type equivocation struct {
 	// originalDigest is that of the first proposal.
 	originalDigest consortium.Hash
 	proposal       *bft.Proposal
+	// outline is the encoded outline of proposal, at its proposer only.
+	outline []byte
 }
 
 func (i *Interceptor) storeEquivocation(s *scope, key slotKey, value equivocation) {
@@ -39,38 +39,41 @@ func (i *Interceptor) recordAccompliceProposal(s *scope, proposal bft.Proposal) 
 	case !found:
 		i.storeEquivocation(s, key, equivocation{originalDigest: proposal.Block.Digest})
 	case known.originalDigest != proposal.Block.Digest:
-		i.storeEquivocation(s, key, equivocation{known.originalDigest, &proposal})
+		i.storeEquivocation(s, key, equivocation{originalDigest: known.originalDigest, proposal: &proposal})
 		return true
 	}
 	return false
 }
 
-// makeConflictingProposal returns a signed proposal of the same batches in reverse order.
-func (i *Interceptor) makeConflictingProposal(s *scope, original bft.Proposal) *bft.Proposal {
+// makeConflictingProposal returns the messages that propose the same batches at another time.
+func (i *Interceptor) makeConflictingProposal(s *scope, original bft.Proposal) []wire.Message {
 	key := slotKey{s.Keyring.Config.Epoch, original.View, original.Block.Slot}
-	if known := i.equivocations[key].proposal; known != nil {
-		return known
+	known := i.equivocations[key]
+	if known.proposal == nil {
+		block, _ := ledger.DecodeBlock(s.GetBlockData(original.Block)) // The agent's own block is valid.
+		block.Time++
+		outline := wire.NewOutline(s.Keyring.Config, key.slot, block)
+		proposal := &bft.Proposal{View: original.View, Block: outline.Block}
+		proposal.Signature = s.Signer.Sign(proposal.GetStatement(key.epoch))
+		known = equivocation{originalDigest: original.Block.Digest, proposal: proposal, outline: outline.Encode()}
+		i.storeEquivocation(s, key, known)
 	}
-	block, _ := ledger.DecodeBlock(original.Block.Data) // The agent's own block is valid.
-	slices.Reverse(block.Batches)
-	block.Time++
-	proposal := &bft.Proposal{View: original.View, Block: global.NewBlock(key.slot, block.Encode())}
-	proposal.Signature = s.Signer.Sign(proposal.GetStatement(key.epoch))
-	i.storeEquivocation(s, key, equivocation{original.Block.Digest, proposal})
-	return proposal
+	return []wire.Message{
+		s.newMessage(wire.KindOutline, known.outline), s.newMessage(wire.KindEngine, known.proposal.Encode()),
+	}
 }
 
 // equivocate gives a victim a validly signed message that conflicts with message.
 func (i *Interceptor) equivocate(s *scope, to int, message wire.Message, decoded bft.Message) []wire.Message {
 	if proposal, isProposal := decoded.(bft.Proposal); isProposal && s.isAccomplice(to) {
-		return []wire.Message{message, s.newMessage(wire.KindEngine, i.makeConflictingProposal(s, proposal).Encode())}
+		return append([]wire.Message{message}, i.makeConflictingProposal(s, proposal)...)
 	}
 	if !s.isVictim(to) {
 		return []wire.Message{message}
 	}
 	switch decoded := decoded.(type) {
 	case bft.Proposal:
-		message.Body = i.makeConflictingProposal(s, decoded).Encode()
+		return i.makeConflictingProposal(s, decoded)
 	case bft.Vote:
 		known := i.equivocations[slotKey{message.Epoch, decoded.View, decoded.Slot}].proposal
 		if decoded.Digest[0] ^= 1; known != nil {

@@ -88,7 +88,10 @@ func (f *flood) takeBurst(s *scope, to int) []wire.Message {
 			f.burst = append(f.burst, forgeFutureMessages(s, f.serial)...)
 		}
 		if size := min(s.AppliedSize, wire.MaxFetchEntryCount); size > 0 {
-			f.burst = append(f.burst, s.newMessage(wire.KindFetchRequest, wire.FetchRequest{End: size, TreeSize: size}.Encode()))
+			f.burst = append(
+				f.burst,
+				s.newMessage(wire.KindFetchRequest, wire.FetchRequest{End: size, TreeSize: size}.Encode()),
+			)
 		}
 	}
 	return f.burst
@@ -105,14 +108,19 @@ func forgeFutureMessages(s *scope, serial uint64) []wire.Message {
 		vote.Signature = s.Signer.Sign(vote.GetStatement(epoch))
 		messages = append(messages, s.newMessage(wire.KindEngine, vote.Encode()))
 	}
-	batch := ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: s.Keyring.Config.Members[s.Self].Name, Number: future}}
+	batch := ledger.Batch{
+		BatchHeader: ledger.BatchHeader{Origin: s.Keyring.Config.Members[s.Self].Name, Number: future},
+	}
 	batch.Signature = s.Signer.Sign(batch.ComputeStatement())
 	return append(messages, s.newMessage(wire.KindBatch, ledger.AppendBatch(nil, batch)), forgeFutureShare(s, future))
 }
 
 func forgeFutureShare(s *scope, slot uint64) wire.Message {
 	checkpoint := ledger.Checkpoint{Epoch: s.Keyring.Config.Epoch, Slot: slot, Size: 2 * slot}
-	return s.newMessage(wire.KindShare, wire.Share{Checkpoint: checkpoint, Signature: s.Signer.SignText(checkpoint.FormatText(s.Keyring.ID))}.Encode())
+	return s.newMessage(
+		wire.KindShare,
+		wire.Share{Checkpoint: checkpoint, Signature: s.Signer.SignText(checkpoint.FormatText(s.Keyring.ID))}.Encode(),
+	)
 }
 
 // falsifyHistory rewrites one of the agent's own heartbeats or fetch responses.

@@ -61,10 +61,19 @@ type chunkRequest struct {
 	sentAt time.Duration
 }
 
-// fetcher copies decided slots that the engine has missed from other companies.
+// chainFetcher copies decided slots that the engine has missed from other companies.
 // It trusts only target, which n - 2f companies have signed: what a source says
 // about its height merely selects whom to ask.
-type fetcher struct {
+type chainFetcher struct {
+	*clock
+	peers     *peerGroup
+	weaver    *weaver
+	certifier *certifier
+	fetchProgress
+}
+
+// fetchProgress is reset when a target is reached.
+type fetchProgress struct {
 	// gapSlot is the first slot known to be missing, since gapAt.
 	gapSlot uint64
 	gapAt   time.Duration
@@ -76,18 +85,20 @@ type fetcher struct {
 	rebuilder blockRebuilder
 }
 
-func (e *epoch) fetchMissingSlots() {
-	f := &e.fetcher
-	e.rebuildBlocks()
-	if f.target.Slot != 0 && (e.weaver.decidedSlot >= f.target.Slot || e.isEnding) {
+// fetchMissingSlots advances the fetch. The engine votes on no slot up to windowSlot.
+func (f *chainFetcher) fetchMissingSlots(windowSlot uint64) error {
+	if err := f.rebuildBlocks(); err != nil {
+		return err
+	}
+	if f.target.Slot != 0 && (f.weaver.decidedSlot >= f.target.Slot || f.weaver.isEnding) {
 		resumeIndex := uint64(0)
 		if f.rebuilder.slot == f.target.Slot && f.rebuilder.block == nil {
 			resumeIndex = f.target.Size
 		}
-		*f = fetcher{nextIndex: resumeIndex}
+		f.fetchProgress = fetchProgress{nextIndex: resumeIndex}
 	}
-	if f.target.Slot == 0 && !e.selectTarget() {
-		return
+	if f.target.Slot == 0 && !f.selectTarget(windowSlot) {
+		return nil
 	}
 	for len(f.chunks) < maxChunkCount && f.nextIndex < f.target.Size {
 		end := min(f.nextIndex+wire.MaxFetchEntryCount, f.target.Size)
@@ -95,95 +106,126 @@ func (e *epoch) fetchMissingSlots() {
 	}
 	for _, next := range f.chunks {
 		if next.entries == nil {
-			e.requestChunk(next)
+			f.requestChunk(next)
 		}
 	}
+	return nil
 }
 
 // selectTarget starts a fetch if others have applied a slot that the engine has
 // not decided in time, and reports whether it did.
-func (e *epoch) selectTarget() bool {
-	f, decidedSlot := &e.fetcher, e.weaver.decidedSlot
-	threshold := len(e.members) - 2*e.config.FaultCount
-	target := e.shares.getHighest()
-	if _, isBuffered := e.weaver.early[decidedSlot+1]; isBuffered || e.isEnding {
+func (f *chainFetcher) selectTarget(windowSlot uint64) bool {
+	decidedSlot := f.weaver.decidedSlot
+	threshold := len(f.peers.members) - 2*f.peers.config.FaultCount
+	target := f.certifier.getHighest()
+	if _, isBuffered := f.weaver.early[decidedSlot+1]; isBuffered || f.weaver.isEnding {
 		return false
 	}
-	if _, found := e.shares.findCandidate(decidedSlot, math.MaxUint64, threshold); !found && target.Slot <= decidedSlot {
+	if _, found := f.certifier.findCandidate(
+		decidedSlot,
+		math.MaxUint64,
+		threshold,
+	); !found &&
+		target.Slot <= decidedSlot {
 		return false
 	}
 	if f.gapSlot != decidedSlot+1 {
-		f.gapSlot, f.gapAt = decidedSlot+1, e.now
+		f.gapSlot, f.gapAt = decidedSlot+1, f.now
 	}
-	if e.view.CertifiedSlot <= decidedSlot && !e.isDue(f.gapAt+fetchDelay+e.latency/4) {
+	if windowSlot <= decidedSlot && !f.pollDeadline(f.gapAt+fetchDelay+f.peers.latency.getDecisionTime()/4) {
 		return false
 	}
-	if signed, found := e.shares.assemble(max(decidedSlot, target.Slot), math.MaxUint64, threshold, e.rejectShare); found {
+	if signed, found := f.certifier.buildCertificate(
+		max(decidedSlot, target.Slot),
+		math.MaxUint64,
+		threshold,
+		f.certifier.rejectShare,
+	); found {
 		target = signed
 	}
 	if target.Slot <= decidedSlot {
 		return false
 	}
-	f.target, f.nextIndex = target, max(f.nextIndex, e.applied.Size)
+	f.target, f.nextIndex = target, max(f.nextIndex, f.weaver.applied.Size)
 	return true
 }
 
 // requestChunk asks the best available source, unless one is still expected to answer.
-func (e *epoch) requestChunk(next *chunk) {
+func (f *chainFetcher) requestChunk(next *chunk) {
 	if next.source != nil {
 		sentAt := next.requests[len(next.requests)-1].sentAt
-		if next.source.isConnected && !e.isDue(sentAt+e.getFetchTimeout(next)) {
+		if next.source.isConnected && !f.pollDeadline(sentAt+f.getFetchTimeout(next)) {
 			return
 		}
-		next.source.source.slowUntil = e.now + slowSourceDelay
+		next.source.source.slowUntil = f.now + slowSourceDelay
 		next.source.source.failureCount++
 		next.timeoutCount++
 		next.source = nil
 	}
-	if next.source = e.selectSource(); next.source == nil {
+	next.source = f.selectSource()
+	if next.source == nil {
 		return
 	}
 	if next.timeoutCount > 0 {
 		// Among f + 1 sources one is honest, so Byzantine companies cannot add a second timeout.
-		alternateSources := slices.DeleteFunc(e.listSources(), func(alternate *peer) bool { return alternate == next.source })
-		slices.SortStableFunc(alternateSources, func(a, b *peer) int { return cmp.Compare(a.source.failureCount, b.source.failureCount) })
-		for _, alternate := range alternateSources[:min(len(alternateSources), e.config.FaultCount)] {
-			e.sendFetchRequest(next, alternate)
+		alternateSources := slices.DeleteFunc(
+			f.listSources(),
+			func(alternate *peer) bool { return alternate == next.source },
+		)
+		slices.SortStableFunc(
+			alternateSources,
+			func(a, b *peer) int { return cmp.Compare(a.source.failureCount, b.source.failureCount) },
+		)
+		for _, alternate := range alternateSources[:min(len(alternateSources), f.peers.config.FaultCount)] {
+			f.sendFetchRequest(next, alternate)
 		}
 	}
-	e.sendFetchRequest(next, next.source)
-	e.isDue(e.now + e.getFetchTimeout(next))
+	f.sendFetchRequest(next, next.source)
+	f.scheduleStep(f.now + f.getFetchTimeout(next))
 }
 
-func (e *epoch) sendFetchRequest(next *chunk, source *peer) {
-	next.requests = slices.DeleteFunc(next.requests, func(request chunkRequest) bool { return request.source == source })
-	next.requests = append(next.requests, chunkRequest{source, e.now})
-	e.send(source, wire.KindFetchRequest, wire.FetchRequest{Start: next.start, End: next.end, TreeSize: e.fetcher.target.Size}.Encode())
+func (f *chainFetcher) sendFetchRequest(next *chunk, source *peer) {
+	next.requests = slices.DeleteFunc(
+		next.requests,
+		func(request chunkRequest) bool { return request.source == source },
+	)
+	next.requests = append(next.requests, chunkRequest{source, f.now})
+	f.peers.send(
+		source,
+		wire.KindFetchRequest,
+		wire.FetchRequest{Start: next.start, End: next.end, TreeSize: f.target.Size}.Encode(),
+	)
 }
 
-func (e *epoch) getFetchTimeout(requested *chunk) time.Duration {
+func (f *chainFetcher) getFetchTimeout(requested *chunk) time.Duration {
 	var best time.Duration
-	for _, other := range e.others {
+	for _, other := range f.peers.others {
 		if measured := other.source.responseTime; measured > 0 && (best == 0 || measured < best) {
 			best = measured
 		}
 	}
-	return (baseFetchTimeout + e.latency/2 + 4*best) << min(max(0, requested.timeoutCount-1), maxFetchTimeoutExponent)
+	return (baseFetchTimeout + f.peers.latency.getDecisionTime()/2 + 4*best) << min(
+		max(0, requested.timeoutCount-1),
+		maxFetchTimeoutExponent,
+	)
 }
 
 // listSources returns the connected companies that signed the target or claim to have it.
-func (e *epoch) listSources() []*peer {
-	return slices.DeleteFunc(slices.Clone(e.others), func(other *peer) bool {
-		hasTarget := other.report.epoch > e.config.Epoch || other.report.AppliedSlot >= e.fetcher.target.Slot ||
-			slices.ContainsFunc(e.fetcher.target.Shares, func(share ledger.Share) bool { return share.MemberIndex == other.index })
-		return !hasTarget || !other.isConnected || e.now < other.source.falseUntil
+func (f *chainFetcher) listSources() []*peer {
+	return slices.DeleteFunc(slices.Clone(f.peers.others), func(other *peer) bool {
+		hasTarget := other.report.epoch > f.peers.config.Epoch || other.report.AppliedSlot >= f.target.Slot ||
+			slices.ContainsFunc(
+				f.target.Shares,
+				func(share ledger.Share) bool { return share.MemberIndex == other.index },
+			)
+		return !hasTarget || !other.isConnected || f.now < other.source.falseUntil
 	})
 }
 
 // selectSource returns the source with the fewest failures and then the shortest
 // expected wait, or nil if all that qualify are occupied.
-func (e *epoch) selectSource() *peer {
-	sources, fewestFailures := e.listSources(), math.MaxInt
+func (f *chainFetcher) selectSource() *peer {
+	sources, fewestFailures := f.listSources(), math.MaxInt
 	for _, candidate := range sources {
 		fewestFailures = min(fewestFailures, candidate.source.failureCount)
 	}
@@ -191,34 +233,38 @@ func (e *epoch) selectSource() *peer {
 	var bestWait time.Duration
 	for _, candidate := range sources {
 		rating, chunkCount := &candidate.source, 0
-		for _, requested := range e.fetcher.chunks {
+		for _, requested := range f.chunks {
 			if requested.source == candidate {
 				chunkCount++
 			}
 		}
-		if chunkCount == maxChunksPerSource || !e.isDue(rating.busyUntil) || rating.failureCount > fewestFailures && e.now < rating.slowUntil {
+		if chunkCount == maxChunksPerSource || !f.pollDeadline(rating.busyUntil) ||
+			rating.failureCount > fewestFailures && f.now < rating.slowUntil {
 			continue
 		}
 		wait := (rating.responseTime + time.Millisecond) * time.Duration(1+chunkCount)
-		if best == nil || cmp.Or(cmp.Compare(rating.failureCount, best.source.failureCount), cmp.Compare(wait, bestWait)) < 0 {
+		if best == nil ||
+			cmp.Or(cmp.Compare(rating.failureCount, best.source.failureCount), cmp.Compare(wait, bestWait)) < 0 {
 			best, bestWait = candidate, wait
 		}
 	}
 	return best
 }
 
-func (e *epoch) receiveFetchResponse(sender *peer, body []byte) error {
+func (f *chainFetcher) receiveResponse(sender *peer, body []byte) error {
 	response, err := wire.DecodeFetchResponse(body)
 	if err != nil {
 		return err
 	}
-	f := &e.fetcher
 	position := slices.IndexFunc(f.chunks, func(requested *chunk) bool { return requested.start == response.Start })
 	if position < 0 || response.TreeSize != f.target.Size {
 		return nil
 	}
 	answered := f.chunks[position]
-	requestIndex := slices.IndexFunc(answered.requests, func(request chunkRequest) bool { return request.source == sender })
+	requestIndex := slices.IndexFunc(
+		answered.requests,
+		func(request chunkRequest) bool { return request.source == sender },
+	)
 	if requestIndex < 0 {
 		return nil
 	}
@@ -228,15 +274,15 @@ func (e *epoch) receiveFetchResponse(sender *peer, body []byte) error {
 		answered.source = nil
 	}
 	if len(response.Entries) == 0 {
-		sender.source.busyUntil = e.now + busySourceDelay
+		sender.source.busyUntil = f.now + busySourceDelay
 		sender.source.failureCount++
 		return nil
 	}
 	if err := checkResponse(response, answered.end, f.target.Checkpoint); err != nil {
-		sender.source.falseUntil = e.now + falseSourceDelay
+		sender.source.falseUntil = f.now + falseSourceDelay
 		return err
 	}
-	sender.source.responseTime, sender.source.failureCount = max(1, e.now-sentAt), 0
+	sender.source.responseTime, sender.source.failureCount = max(1, f.now-sentAt), 0
 	if end := answered.start + uint64(len(response.Entries)); end < answered.end {
 		f.chunks = slices.Insert(f.chunks, position+1, &chunk{start: end, end: answered.end})
 	}
@@ -251,27 +297,34 @@ func checkResponse(response wire.FetchResponse, end uint64, target ledger.Checkp
 	for _, entry := range response.Entries {
 		byteCount += len(entry)
 	}
-	if count, expected := uint64(len(response.Entries)), end-response.Start; count > expected || count < expected && byteCount < wire.FullFetchBytes {
+	if count, expected := uint64(
+		len(response.Entries),
+	), end-response.Start; count > expected ||
+		count < expected && byteCount < wire.FullFetchBytes {
 		return fmt.Errorf("fetch response has %d entries, expected %d", count, expected)
 	}
 	return chain.VerifyRange(response.Start, response.Entries, response.Proof, target.Size, target.Root)
 }
 
 // rebuildBlocks passes the verified chunks to the weaver, in order.
-func (e *epoch) rebuildBlocks() {
-	f := &e.fetcher
-	for len(f.chunks) > 0 && f.chunks[0].entries != nil && e.weaver.queueCost < maxFetchedCost {
+func (f *chainFetcher) rebuildBlocks() error {
+	for len(f.chunks) > 0 && f.chunks[0].entries != nil && f.weaver.queueCost < maxFetchedCost {
 		for offset, entry := range f.chunks[0].entries {
 			block, err := f.rebuilder.addEntry(entry)
 			if err != nil {
-				e.err = fmt.Errorf("certified shared entry %d: %w", f.chunks[0].start+uint64(offset), err)
-				return
+				return fmt.Errorf("certified shared entry %d: %w", f.chunks[0].start+uint64(offset), err)
 			}
-			if block != nil && f.rebuilder.slot > e.weaver.decidedSlot {
+			if block != nil && f.rebuilder.slot > f.weaver.decidedSlot {
 				// Apply reads the digest only to find a stored block.
-				e.addDecision(decision{Weave: agentlog.Weave{Block: global.Block{Slot: f.rebuilder.slot, Data: block.Encode()}}, fetched: block})
+				f.weaver.addDecision(
+					decision{
+						Weave:   agentlog.Weave{Block: global.Block{Slot: f.rebuilder.slot, Data: block.Encode()}},
+						fetched: block,
+					},
+				)
 			}
 		}
 		f.chunks = slices.Delete(f.chunks, 0, 1)
 	}
+	return nil
 }

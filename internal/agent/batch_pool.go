@@ -1,0 +1,322 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+const (
+	// An origin keeps at most this much signed and unapplied.
+	sendWindowBatchCount = 1024
+	sendWindowBytes      = 8 << 20
+	// A receiver accepts twice that, since it may apply later than the origin.
+	poolBatchCount = 2 * sendWindowBatchCount
+	poolBytes      = 2 * (sendWindowBytes + ledger.MaxBatchBytes)
+)
+
+// availability is a number of members that have acknowledged a batch.
+type availability int
+
+const (
+	heldByOneHonest availability = iota // f + 1
+	heldByMost                          // n - 2f
+	heldByQuorum                        // n - f
+	heldByAll                           // n
+	availabilityCount
+)
+
+// batchContents is a batch with a valid signature.
+type batchContents struct {
+	ledger.Batch
+	signedDigest ledger.Hash
+	// encoded is the body of a wire.KindBatch message. Batch.Body aliases it.
+	encoded   []byte
+	cost      batchCost
+	arrivedAt time.Duration
+	// sentTo holds the members that were sent the batch since their last retransmission.
+	sentTo memberSet
+	// admittedSlot, unless 0, is the slot of the last block with this batch that the company admitted for a vote,
+	// and admittedReplacement the engine's ReplacementCount at that time.
+	admittedSlot, admittedReplacement uint64
+}
+
+// pooledBatch is a batch that the company holds, or that a member has acknowledged.
+type pooledBatch struct {
+	// batchContents is nil unless the company holds the batch.
+	*batchContents
+	reference wire.BatchReference
+	holders   memberSet
+	// reachedAt holds the time at which holders reached each availability, or never.
+	reachedAt [availabilityCount]time.Duration
+}
+
+func newPooledBatch(reference wire.BatchReference) *pooledBatch {
+	return &pooledBatch{reference: reference, reachedAt: [...]time.Duration{never, never, never, never}}
+}
+
+func (b *pooledBatch) isHeld() bool { return b != nil && b.batchContents != nil }
+
+func (b *pooledBatch) hasReached(level availability) bool {
+	return b != nil && b.reachedAt[level] != never
+}
+
+// poolEntry holds the variants of one batch number. Only a faulty origin signs more than one.
+type poolEntry struct {
+	variants []*pooledBatch
+	// first is the first variant that the company held, and the only one that it acknowledges.
+	first *pooledBatch
+	// acknowledgers holds the holders of all variants, which have been a quorum since quorumAt.
+	acknowledgers memberSet
+	quorumAt      time.Duration
+}
+
+// originPool holds one company's unapplied batches.
+type originPool struct {
+	entries   map[uint64]*poolEntry
+	byteCount int
+	// The company holds or has applied each batch up to heldNumber. No entry is above highestNumber.
+	appliedNumber, heldNumber, highestNumber uint64
+	// deliveredAt is when heldNumber last grew.
+	deliveredAt time.Duration
+}
+
+// batchPool holds the batches that wait to be applied, and which members have acknowledged them. The company
+// acknowledges each origin's batches in order, and keeps what it has acknowledged until it is applied.
+type batchPool struct {
+	*clock
+	self       int
+	thresholds [availabilityCount]int
+	origins    []originPool
+	// unannounced holds the company's acknowledgements that are not yet sent.
+	unannounced []wire.BatchReference
+}
+
+func newBatchPool(clock *clock, config *consortium.Config, self int, appliedNumbers map[string]uint64) *batchPool {
+	quorum := config.GetQuorum()
+	p := &batchPool{
+		clock: clock, self: self,
+		thresholds: [...]int{config.FaultCount + 1, quorum - config.FaultCount, quorum, len(config.Members)},
+	}
+	for _, member := range config.Members {
+		number := appliedNumbers[member.Name]
+		p.origins = append(p.origins, originPool{
+			entries: map[uint64]*poolEntry{}, appliedNumber: number, heldNumber: number, highestNumber: number,
+		})
+	}
+	return p
+}
+
+func (p *batchPool) isInWindow(origin int, number uint64) bool {
+	appliedNumber := p.origins[origin].appliedNumber
+	return number > appliedNumber && number <= appliedNumber+poolBatchCount
+}
+
+// findEntry returns nil if nothing is known about the batch number.
+func (p *batchPool) findEntry(origin int, number uint64) *poolEntry {
+	return p.origins[origin].entries[number]
+}
+
+// findFirstHeld returns nil unless the company holds a variant of the batch number.
+func (p *batchPool) findFirstHeld(origin int, number uint64) *pooledBatch {
+	if entry := p.findEntry(origin, number); entry != nil {
+		return entry.first
+	}
+	return nil
+}
+
+// findBatch returns nil unless the batch is held or acknowledged.
+func (p *batchPool) findBatch(reference wire.BatchReference) *pooledBatch {
+	if entry := p.findEntry(reference.Origin, reference.Number); entry != nil {
+		return entry.findVariant(reference)
+	}
+	return nil
+}
+
+func (e *poolEntry) findVariant(reference wire.BatchReference) *pooledBatch {
+	for _, variant := range e.variants {
+		if variant.reference == reference {
+			return variant
+		}
+	}
+	return nil
+}
+
+func (e *poolEntry) ensureVariant(reference wire.BatchReference) *pooledBatch {
+	variant := e.findVariant(reference)
+	if variant == nil {
+		variant = newPooledBatch(reference)
+		e.variants = append(e.variants, variant)
+	}
+	return variant
+}
+
+func (o *originPool) ensureEntry(number uint64) *poolEntry {
+	entry := o.entries[number]
+	if entry == nil {
+		entry = &poolEntry{quorumAt: never}
+		o.entries[number] = entry
+	}
+	return entry
+}
+
+// isNeeded reports whether the pool lacks a batch that an honest member holds and that may be ordered. Each member
+// acknowledges one variant, so at most two reach heldByMost.
+func (p *batchPool) isNeeded(reference wire.BatchReference) bool {
+	batch := p.findBatch(reference)
+	return !batch.isHeld() && batch.hasReached(heldByOneHonest) &&
+		(batch.hasReached(heldByMost) || p.findFirstHeld(reference.Origin, reference.Number) == nil)
+}
+
+// addBatch returns the batch with contents, which it pools if it is a first or needed variant within the limits.
+func (p *batchPool) addBatch(reference wire.BatchReference, contents *batchContents) *pooledBatch {
+	origin := &p.origins[reference.Origin]
+	isFirst := p.isInWindow(reference.Origin, reference.Number) &&
+		p.findFirstHeld(reference.Origin, reference.Number) == nil
+	// A needed batch is within the limit of an honest member's pool, which bounds their total.
+	if !p.isNeeded(reference) && (!isFirst || !origin.makeRoom(reference)) {
+		batch := newPooledBatch(reference)
+		batch.batchContents = contents
+		return batch
+	}
+	entry := origin.ensureEntry(reference.Number)
+	batch := entry.ensureVariant(reference)
+	batch.batchContents = contents
+	origin.byteCount += reference.BodyBytes
+	origin.highestNumber = max(origin.highestNumber, reference.Number)
+	if isFirst {
+		entry.first = batch
+		p.acknowledgeHeldBatches(reference.Origin)
+	}
+	return batch
+}
+
+// makeRoom evicts higher batch numbers, which are not acknowledged yet, and reports whether the batch then fits.
+func (o *originPool) makeRoom(reference wire.BatchReference) bool {
+	for ; o.byteCount+reference.BodyBytes > poolBytes && o.highestNumber > reference.Number; o.highestNumber-- {
+		o.removeEntry(o.highestNumber)
+	}
+	return o.byteCount+reference.BodyBytes <= poolBytes
+}
+
+func (o *originPool) removeEntry(number uint64) {
+	entry := o.entries[number]
+	if entry == nil {
+		return
+	}
+	for _, variant := range entry.variants {
+		if variant.isHeld() {
+			o.byteCount -= variant.reference.BodyBytes
+		}
+	}
+	delete(o.entries, number)
+}
+
+func (p *batchPool) acknowledgeHeldBatches(index int) {
+	origin := &p.origins[index]
+	for {
+		next := p.findFirstHeld(index, origin.heldNumber+1)
+		if next == nil {
+			return
+		}
+		origin.heldNumber++
+		origin.deliveredAt = p.now
+		if p.self >= 0 {
+			p.addAcknowledgement(p.self, next.reference)
+			p.unannounced = append(p.unannounced, next.reference)
+		}
+	}
+}
+
+// addAcknowledgement notes that member holds a batch. It reports whether the batch reached an availability while
+// the company does not hold it.
+func (p *batchPool) addAcknowledgement(member int, reference wire.BatchReference) bool {
+	if !p.isInWindow(reference.Origin, reference.Number) {
+		return false
+	}
+	entry := p.origins[reference.Origin].ensureEntry(reference.Number)
+	if entry.acknowledgers.contains(member) {
+		return false
+	}
+	entry.acknowledgers.add(member)
+	if entry.acknowledgers.countMembers() == p.thresholds[heldByQuorum] {
+		entry.quorumAt = p.now
+	}
+	batch := entry.ensureVariant(reference)
+	batch.holders.add(member)
+	holderCount := batch.holders.countMembers()
+	for level, threshold := range p.thresholds {
+		if holderCount == threshold {
+			batch.reachedAt[level] = p.now
+		}
+	}
+	return !batch.isHeld() && slices.Contains(p.thresholds[:], holderCount)
+}
+
+// removeAcknowledgements forgets the batches of a member that has lost them.
+func (p *batchPool) removeAcknowledgements(member int) {
+	for index := range p.origins {
+		for number, entry := range p.origins[index].entries {
+			if entry.acknowledgers.contains(member) {
+				p.removeAcknowledgement(entry, member)
+			}
+			if len(entry.variants) == 0 {
+				delete(p.origins[index].entries, number)
+			}
+		}
+	}
+}
+
+func (p *batchPool) removeAcknowledgement(entry *poolEntry, member int) {
+	entry.acknowledgers.remove(member)
+	if entry.acknowledgers.countMembers() < p.thresholds[heldByQuorum] {
+		entry.quorumAt = never
+	}
+	for _, variant := range entry.variants {
+		variant.holders.remove(member)
+		for level, threshold := range p.thresholds {
+			if variant.holders.countMembers() < threshold {
+				variant.reachedAt[level] = never
+			}
+		}
+	}
+	entry.variants = slices.DeleteFunc(entry.variants, func(variant *pooledBatch) bool {
+		return !variant.isHeld() && variant.holders == memberSet{}
+	})
+}
+
+// listAcknowledged returns all of the company's acknowledgements.
+func (p *batchPool) listAcknowledged() []wire.BatchReference {
+	var references []wire.BatchReference
+	for index := range p.origins {
+		for number := p.origins[index].appliedNumber + 1; number <= p.origins[index].heldNumber; number++ {
+			references = append(references, p.findFirstHeld(index, number).reference)
+		}
+	}
+	return references
+}
+
+// markUnsent lets each batch be sent to member again.
+func (p *batchPool) markUnsent(member int) {
+	for index := range p.origins {
+		for _, entry := range p.origins[index].entries {
+			for _, variant := range entry.variants {
+				if variant.isHeld() {
+					variant.sentTo.remove(member)
+				}
+			}
+		}
+	}
+}
+
+// markApplied removes the origin's next batch number.
+func (p *batchPool) markApplied(index int, number uint64) {
+	origin := &p.origins[index]
+	origin.removeEntry(number)
+	origin.appliedNumber = number
+	origin.heldNumber = max(origin.heldNumber, number)
+	p.acknowledgeHeldBatches(index)
+}

@@ -1,0 +1,234 @@
+package agent
+
+import (
+	"time"
+
+	"github.com/nerova-freight/ledger/consensus/global"
+)
+
+// journal/proposer-replacement.md gives the reasons for these values.
+const (
+	// baseTimeout and baseMedianLimit are the limits of one turnaround and of an origin's median turnaround, on a
+	// network and disks without delay.
+	baseTimeout     = 300 * time.Millisecond
+	baseMedianLimit = 50 * time.Millisecond
+	// A median covers at least minMedianPeriod, limitsPerMedian times its limit, and minMedianSampleCount batches.
+	minMedianPeriod      = time.Second
+	limitsPerMedian      = 3
+	minMedianSampleCount = 3
+	// A slot whose batches lack a quorum of holders is timed only after transferTimeoutCount timeouts.
+	transferTimeoutCount = 7
+	// A block that is empty or has a batch that apply skips adds redundantBlockPenalty, and any other subtracts 1.
+	// A view change can leave a correct proposer with Window such blocks.
+	redundantBlockPenalty = 4
+	maxRedundancyPenalty  = 2 * Window * redundantBlockPenalty
+)
+
+// originTimer times one origin's batches.
+type originTimer struct {
+	// shareUsed is true while the origin has its guaranteed share in uncertified slots.
+	shareUsed conditionTimer
+	// Since periodStartedAt, lateCount of sampleCount turnarounds have exceeded the median's limit.
+	periodStartedAt        time.Duration
+	sampleCount, lateCount int
+}
+
+// orderingState is what a proposerMonitor needs to know about the rest of the agent.
+type orderingState struct {
+	global.Status
+	decidedSlot uint64
+	// isBehind reports that the company cannot judge the proposer: it lacks blocks that others hold, or the epoch ends.
+	isBehind bool
+	// isProposerFaulty reports that there is evidence against the proposer.
+	isProposerFaulty bool
+}
+
+// proposerMonitor decides whether the company suspects the proposer.
+//
+// It times the proposer's turnaround: from the moment when a batch is due, because n - f members hold it and its
+// quotas are paid, until the company has accepted every slot up to one that orders it. A slow link delays the first
+// event, and only a slow proposer the second. Votes go to all members, so another proposer could not speed them up.
+type proposerMonitor struct {
+	*clock
+	peers    *peerGroup
+	pool     *batchPool
+	sequence *blockSequence
+	levels   timeoutLevels
+
+	// startedAt is the earliest time that counts against the proposer.
+	startedAt time.Duration
+	// blocked is true while no proposal can be expected, and idle while no decision can.
+	blocked, idle conditionTimer
+	// certified is true while every slot is certified. Its end time also moves with each certificate.
+	certified conditionTimer
+	origins   []originTimer
+	// slowUntil is when the last excessive median expires.
+	slowUntil         time.Duration
+	redundancyPenalty int
+	// longestWait is the longest running turnaround.
+	longestWait time.Duration
+}
+
+func newProposerMonitor(peers *peerGroup, pool *batchPool, sequence *blockSequence) *proposerMonitor {
+	return &proposerMonitor{
+		clock: peers.clock, peers: peers, pool: pool, sequence: sequence, startedAt: peers.now,
+		certified: conditionTimer{isTrue: true},
+		levels:    newTimeoutLevels(len(peers.members), peers.config.FaultCount),
+		origins:   make([]originTimer, len(peers.members)),
+	}
+}
+
+func (m *proposerMonitor) getTimeout() time.Duration {
+	return (baseTimeout + 6*m.peers.latency.roundTrip + 4*m.peers.latency.commit) << m.levels.level
+}
+
+func (m *proposerMonitor) getMedianLimit() time.Duration {
+	return (baseMedianLimit + 4*m.peers.latency.roundTrip + 2*m.peers.latency.commit) << m.levels.level
+}
+
+// observeStatus takes a change of the engine's status.
+func (m *proposerMonitor) observeStatus(previous, current global.Status) {
+	if current.ReplacementCount != previous.ReplacementCount {
+		m.levels.recordFailure(m.now, previous.Proposer)
+		m.slowUntil, m.redundancyPenalty = 0, 0
+		clear(m.origins)
+	}
+	if current.ReplacementCount != previous.ReplacementCount || current.IsActive != previous.IsActive {
+		m.startedAt = m.now
+	}
+	if current.CertifiedSlot > previous.CertifiedSlot {
+		m.levels.recordCertificate(m.now, m.getTimeout())
+		m.certified.endedAt = m.now
+	}
+	m.certified.update(m.now, current.HighestSlot <= current.CertifiedSlot)
+}
+
+// getTurnaround returns how long the proposer has owed a batch of origin that was due at dueAt. A full window
+// excuses the lack of a block, but not a block that omits the batch.
+func (m *proposerMonitor) getTurnaround(origin int, dueAt time.Duration) time.Duration {
+	owedAt := max(dueAt, m.startedAt, m.origins[origin].shareUsed.getEndTime())
+	return max(m.sequence.proposedAt-owedAt, m.now-max(owedAt, m.blocked.getEndTime()))
+}
+
+// observeBatch takes the end of a turnaround.
+func (m *proposerMonitor) observeBatch(origin int, dueAt time.Duration) {
+	timer, limit := &m.origins[origin], m.getMedianLimit()
+	if timer.sampleCount == 0 {
+		timer.periodStartedAt = m.now
+	}
+	timer.sampleCount++
+	if m.getTurnaround(origin, dueAt) > limit {
+		timer.lateCount++
+	}
+	period := max(minMedianPeriod, limitsPerMedian*limit)
+	if timer.sampleCount < minMedianSampleCount || m.now < timer.periodStartedAt+period {
+		return
+	}
+	if 2*timer.lateCount > timer.sampleCount {
+		m.slowUntil = m.now + 2*period
+	}
+	timer.sampleCount, timer.lateCount = 0, 0
+}
+
+// observeDecision takes the next decided slot.
+func (m *proposerMonitor) observeDecision(slot *sequencedSlot) {
+	m.idle.endedAt = m.now
+	switch {
+	case slot.block == nil || slot.block.Digest == global.GapDigest:
+	case slot.takenCount > 0 && slot.takenCount == len(slot.block.batches):
+		m.redundancyPenalty = max(0, m.redundancyPenalty-1)
+	default:
+		m.redundancyPenalty += redundantBlockPenalty
+	}
+}
+
+// findSuspicion returns why the proposer should be replaced, or "". It schedules a Step for the next timeout.
+func (m *proposerMonitor) findSuspicion(state orderingState) string {
+	m.blocked.update(m.now, state.isBehind || state.IsWindowFull || !state.IsActive)
+	m.idle.update(m.now, state.isBehind || state.HighestSlot <= state.decidedSlot)
+	m.measureWaits()
+	timeout := m.getTimeout()
+	hasWork := m.longestWait > 0 || !m.idle.isTrue || !state.IsActive
+	switch {
+	case state.isProposerFaulty:
+		return "proven to equivocate"
+	case hasWork && m.isDown(m.peers.members[state.Proposer]):
+		return "down"
+	case !state.IsActive:
+		if m.pollDeadline(m.startedAt + timeout) {
+			return "view change timed out"
+		}
+	case state.isBehind:
+	case m.pollDeadline(m.now + timeout - m.longestWait):
+		return "batch timed out"
+	case !m.idle.isTrue && m.pollDeadline(m.getSlotStartTime(state.decidedSlot+1)+timeout):
+		return "slot timed out"
+	case m.now < m.slowUntil:
+		return "persistently slow"
+	case m.redundancyPenalty > maxRedundancyPenalty:
+		return "blocks are empty or hold replays"
+	}
+	return ""
+}
+
+func (m *proposerMonitor) isProposerLate() bool { return m.longestWait > m.getMedianLimit()/2 }
+
+// measureWaits sets longestWait, which is negative while no batch is due.
+func (m *proposerMonitor) measureWaits() {
+	m.longestWait = -never / 2
+	cursors := m.sequence.getCursors()
+	for origin := range cursors {
+		cursor := &cursors[origin]
+		isShareUsed := m.sequence.getOpenWeight(origin, cursor) >= m.sequence.getGuaranteedShare()
+		m.origins[origin].shareUsed.update(m.now, isShareUsed)
+		entry := m.pool.findEntry(origin, cursor.number+1)
+		if entry == nil || entry.quorumAt == never {
+			continue
+		}
+		for _, batch := range entry.variants {
+			if batch.isHeld() {
+				m.longestWait = max(m.longestWait, m.getTurnaround(origin, cursor.getDueTime(batch)))
+			}
+		}
+	}
+}
+
+// getSlotStartTime returns since when only control messages have been needed to decide the first undecided slot.
+func (m *proposerMonitor) getSlotStartTime(slot uint64) time.Duration {
+	openedAt := max(m.startedAt, m.idle.getEndTime())
+	heldAt := openedAt
+	if accepted := m.sequence.findSlot(slot); accepted != nil {
+		for _, batch := range accepted.block.batches {
+			if entry := m.pool.findEntry(batch.reference.Origin, batch.Number); entry != nil {
+				heldAt = max(heldAt, entry.quorumAt)
+			}
+		}
+	}
+	return min(heldAt, openedAt+transferTimeoutCount*m.getTimeout())
+}
+
+// isDown reports whether other, which is nil for the company itself, cannot propose.
+func (m *proposerMonitor) isDown(other *peer) bool {
+	switch {
+	case other == nil:
+		return false
+	case !other.isConnected:
+		return m.pollDeadline(other.lastFrameAt + m.getTimeout())
+	case other.report.isKnown && other.report.epoch == m.peers.config.Epoch && !other.report.IsAbleToPropose:
+		return true
+	}
+	return m.pollDeadline(other.lastFrameAt + heartbeatInterval + m.getTimeout())
+}
+
+// countSuspectingPeers returns the number of other members whose current heartbeats suspect the proposer.
+func (m *proposerMonitor) countSuspectingPeers(replacementCount uint64) int {
+	count := 0
+	for _, other := range m.peers.others {
+		report := &other.report
+		if report.SuspectsProposer && report.epoch == m.peers.config.Epoch &&
+			report.ReplacementCount == replacementCount && m.now < report.receivedAt+heartbeatInterval+2*m.getTimeout() {
+			count++
+		}
+	}
+	return count
+}

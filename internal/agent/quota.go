@@ -1,0 +1,110 @@
+package agent
+
+import (
+	"time"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// The proposer, a voter and a timer apply the same quotas, each more or less generously, so that a voter admits
+// what an honest proposer orders, and expects nothing that it holds back:
+//
+//	           byte quota accrues from   may run ahead by     cost quota may run ahead by
+//	voter      f + 1 holders             2 x byteQuotaBurst   3 x costQuotaBurst
+//	proposer   n - 2f holders            byteQuotaBurst       costQuotaBurst
+//	timer      n - f holders             0                    0
+//
+// Each row needs f more holders than the one above it, because f members may acknowledge to some companies only.
+const (
+	byteQuotaBurst      = 200 * time.Millisecond
+	voterByteQuotaBurst = 2 * byteQuotaBurst
+	costQuotaBurst      = time.Second
+	voterCostQuotaBurst = 3 * costQuotaBurst
+
+	// batchHeaderBytes is at least the size of an encoded batch without its body.
+	batchHeaderBytes = 160
+	// minBatchQuotaTime covers the signature check that each batch costs every agent.
+	minBatchQuotaTime = 200 * time.Microsecond
+	// Under rule version 1, a batch counts as one transaction for each
+	// quotaBytesPerTransaction, if that is more than it holds.
+	quotaBytesPerTransaction = 128
+)
+
+// batchCost is what a batch takes from its origin's quotas, each as the time in which that much accrues.
+type batchCost struct {
+	ordinaryTime, controlTime, byteTime time.Duration
+	// weight is the cost of executing and storing the batch, in units of one handoff.
+	weight int64
+}
+
+func computeBatchCost(config *consortium.Config, model contract.CostModel, origin int, batch *ledger.Batch) batchCost {
+	member, cost := &config.Members[origin], model.ComputeCost(batch.Body)
+	byteCount := int64(batchHeaderBytes + len(batch.Body))
+	result := batchCost{weight: 1 + (cost.Ordinary+cost.Control)/consortium.StandardCost}
+	if config.HasRuleVersion(consortium.RuleVersion2) {
+		result.ordinaryTime = getAccrualTime(cost.Ordinary, config.GetCostQuota(member))
+		result.controlTime = getAccrualTime(cost.Control, consortium.ControlCostQuota)
+	} else {
+		transactionCount := max(1, batch.TransactionCount, len(batch.Body)/quotaBytesPerTransaction)
+		result.ordinaryTime = getAccrualTime(int64(transactionCount), int64(config.GetQuota(member)))
+	}
+	if result.controlTime == 0 {
+		result.ordinaryTime = max(result.ordinaryTime, minBatchQuotaTime)
+	}
+	result.byteTime = getAccrualTime(byteCount, getByteQuota(config, origin))
+	return result
+}
+
+// getByteQuota returns the bytes per second that the origin may have ordered before all members hold them.
+func getByteQuota(config *consortium.Config, origin int) int64 {
+	if config.HasRuleVersion(consortium.RuleVersion2) {
+		return config.GetByteQuota(&config.Members[origin])
+	}
+	return int64(config.GetQuota(&config.Members[origin])) * quotaBytesPerTransaction
+}
+
+func getAccrualTime(amount, ratePerSecond int64) time.Duration {
+	const maxAccrualTime = 365 * 24 * time.Hour
+	return time.Duration(min(float64(amount)/float64(ratePerSecond)*float64(time.Second), float64(maxAccrualTime)))
+}
+
+// quotaMeter holds the times at which an origin's quotas have covered a sequence of its batches.
+type quotaMeter struct {
+	ordinaryAt, controlAt time.Duration
+	// bytesAt has an element for each availability from which the byte quota can accrue.
+	bytesAt [heldByAll]time.Duration
+}
+
+// getCostPaidTime returns when the cost quotas that batch uses have covered the earlier batches.
+func (m *quotaMeter) getCostPaidTime(batch *pooledBatch) time.Duration {
+	var paidAt time.Duration
+	if batch.cost.ordinaryTime > 0 {
+		paidAt = m.ordinaryAt
+	}
+	if batch.cost.controlTime > 0 {
+		paidAt = max(paidAt, m.controlAt)
+	}
+	return paidAt
+}
+
+// getBytesPaidTime returns when the byte quota has covered batch too. It accrues from the time at which batch
+// reached level, or from latestStart if that is earlier.
+func (m *quotaMeter) getBytesPaidTime(batch *pooledBatch, level availability, latestStart time.Duration) time.Duration {
+	return max(m.bytesAt[level], min(batch.reachedAt[level], latestStart)) + batch.cost.byteTime
+}
+
+// charge adds a batch that is ordered now. The time for which a proposer made it wait is not charged to its origin.
+func (m *quotaMeter) charge(now time.Duration, batch *pooledBatch) {
+	chargeCost := func(paidAt *time.Duration, cost time.Duration) {
+		if cost > 0 {
+			*paidAt = min(max(*paidAt, batch.arrivedAt), now+voterCostQuotaBurst) + cost
+		}
+	}
+	chargeCost(&m.ordinaryAt, batch.cost.ordinaryTime)
+	chargeCost(&m.controlAt, batch.cost.controlTime)
+	for level := range heldByAll {
+		m.bytesAt[level] = min(m.getBytesPaidTime(batch, level, now), now+voterByteQuotaBurst)
+	}
+}
