@@ -1,0 +1,202 @@
+package agent_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/internal/network/link"
+	"github.com/nerova-freight/ledger/internal/testing/fault"
+)
+
+// handoffBytes is the size of a transaction of makeHandoffs in a batch.
+const handoffBytes = 80
+
+// runOnThreeContinents runs test with the default quotas, on three sites of three companies with round trips of 80,
+// 160 and 180 ms. Each link between sites carries linkRate bytes a second.
+func runOnThreeContinents(t *testing.T, linkRate int, test func(*testing.T, *network)) {
+	roundTrips := [3][3]time.Duration{{0, 80, 160}, {80, 0, 180}, {160, 180, 0}}
+	runWithConfig(t, 9, func(*consortium.Config) {}, func(t *testing.T, n *network) {
+		n.delay = 100 * time.Microsecond
+		n.visitLinks(func(l *testLink) {
+			if roundTrip := roundTrips[l.from.index/3][l.to.index/3]; roundTrip > 0 {
+				l.delay, l.rate = roundTrip*time.Millisecond/2, linkRate
+			}
+		})
+		n.runFor(time.Second)
+		test(t, n)
+	})
+}
+
+func (c *company) makeHandoffs(count int) [][]byte {
+	payloads := make([][]byte, count)
+	for index := range payloads {
+		payloads[index] = fmt.Appendf(nil, "%s/%032d/%032d", c.name, len(c.requests), index)
+	}
+	return payloads
+}
+
+// offerHandoffs makes each of origins submit rate transactions a second, in batches at its agent's interval.
+func (n *network) offerHandoffs(duration time.Duration, rate int, origins ...int) {
+	const tick = 10 * time.Millisecond
+	for end := n.now + duration; n.now < end; n.runFor(tick) {
+		for _, origin := range origins {
+			c := n.companies[origin]
+			c.intake = append(c.intake, c.createRequest(c.makeHandoffs(rate/int(time.Second/tick))))
+			if n.now >= c.batchAt+c.batchInterval || n.now+tick >= end {
+				c.appendToLog(c.intake...)
+				c.intake, c.batchAt = nil, n.now
+			}
+		}
+	}
+}
+
+func (l *testLink) countSentBytes(classes ...link.Class) int {
+	total := 0
+	for _, class := range classes {
+		total += int(l.status.Classes[class].SentBytes)
+	}
+	return total
+}
+
+func TestBatchCrossesEachLinkOnceBetweenContinents(t *testing.T) {
+	runOnThreeContinents(t, 200_000, func(t *testing.T, n *network) {
+		n.offerHandoffs(3*time.Second, 1000, 1, 4, 7, 8)
+		n.requireSettled(time.Second)
+		n.requireView(0)
+		require.Less(t, n.takeMaxLatency(), 500*time.Millisecond)
+		n.visitLinks(func(l *testLink) {
+			if l.rate > 0 {
+				const batchCount, headerBytes = 300, 120
+				require.Less(t, l.countSentBytes(link.Payload, link.Bulk), 3000*handoffBytes+batchCount*headerBytes)
+				require.Less(t, l.countSentBytes(link.Control), 3*40_000)
+			}
+		})
+	})
+}
+
+func TestThinLinksCarryWhatTheyCanAndAreNamed(t *testing.T) {
+	const linkRate = 50_000
+	runOnThreeContinents(t, linkRate, func(t *testing.T, n *network) {
+		n.offerHandoffs(4*time.Second, 1500, 1, 4, 7)
+		observer := n.companies[4]
+		firstSize := observer.progress.Applied.Size
+		n.offerHandoffs(4*time.Second, 1500, 1, 4, 7)
+		capacity := 3 * 4 * linkRate / handoffBytes
+		require.Greater(t, int(observer.progress.Applied.Size-firstSize), capacity*3/4)
+		status := observer.core.GetStatus()
+		require.Contains(t, status.StallCause, "too slow for the load: company0 (50 kB/s)")
+		require.False(t, status.Companies[3].IsLinkSaturated)
+
+		n.visitLinks(func(l *testLink) { l.rate *= 100 })
+		n.requireSettled(2 * time.Second)
+		n.requireView(0)
+	})
+}
+
+func TestBatchThatTakesManyTimeoutsToSendCausesNoViewChange(t *testing.T) {
+	runWithConfig(t, 4, func(*consortium.Config) {}, func(t *testing.T, n *network) {
+		n.visitLinks(func(l *testLink) { l.rate = 40_000 })
+		n.companies[1].submitPayloads(n.companies[1].makeHandoffs(10_000)...)
+		n.runLoad(19*time.Second, 500*time.Millisecond, 2)
+		require.Less(t, slices.Max(n.companies[2].latencies), 250*time.Millisecond)
+		n.requireSettled(3 * time.Second)
+		n.requireView(0)
+	})
+}
+
+func TestViewChangeOnSaturatedLinksWaitsForNoPayload(t *testing.T) {
+	runOnThreeContinents(t, 50_000, func(t *testing.T, n *network) {
+		n.offerHandoffs(2*time.Second, 5000, 1, 4, 7)
+		n.companies[0].stopAgent()
+		n.companies[5].submit(1)
+		require.True(t, n.runUntil(4*time.Second, func() bool { return len(n.companies[5].pending) == 0 }))
+		n.requireView(1)
+		require.NotEmpty(t, n.companies[1].pending, "the links are still saturated")
+	})
+}
+
+func TestBurstDelaysOnlyItsOrigin(t *testing.T) {
+	for name, downCount := range map[string]int{"all members hold it": 0, "at its byte quota": 1} {
+		t.Run(name, func(t *testing.T) {
+			runOnThreeContinents(t, 1_000_000, func(t *testing.T, n *network) {
+				for _, down := range n.companies[2:][:downCount] {
+					down.stopAgent()
+				}
+				origin := n.companies[7]
+				origin.submitPayloads(origin.makeHandoffs(10_000)...)
+				n.runLoad(5*time.Second, 100*time.Millisecond, 4, 8)
+				n.requireSettled(time.Second)
+				n.requireView(0)
+				// The transfer takes 0.8 s, and the default byte quota another 4 s.
+				expected := []time.Duration{1300 * time.Millisecond, 5100 * time.Millisecond}[downCount]
+				require.InDelta(t, expected, origin.latencies[0], float64(200*time.Millisecond))
+				origin.latencies = nil
+				require.Less(t, n.takeMaxLatency(), 500*time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestBatchesShownOnlyToTheProposerStallNobody(t *testing.T) {
+	for _, transactionCount := range []int{200, 10_000} {
+		t.Run(fmt.Sprint(transactionCount), func(t *testing.T) {
+			runOnThreeContinents(t, 400_000, func(t *testing.T, n *network) {
+				n.setByzantine(fault.Byzantine{Modes: []string{"hide-batches"}}, 1, 2)
+				for range 20 {
+					for _, liar := range n.companies[1:3] {
+						if len(liar.pending) < 3 || transactionCount < 10_000 {
+							liar.submitPayloads(liar.makeHandoffs(transactionCount)...)
+						}
+					}
+					n.runLoad(200*time.Millisecond, 100*time.Millisecond, 4, 8)
+				}
+				n.runFor(time.Second)
+				require.Empty(t, n.companies[8].pending)
+				n.requireView(0)
+				require.Less(t, n.takeMaxLatency(), time.Second)
+			})
+		})
+	}
+}
+
+// Companies 2 and 3 make the proposer believe that all members hold a batch, which exempts it from the byte quota.
+func TestAcknowledgingToTheProposerOnlyReplacesOneProposerAtMost(t *testing.T) {
+	runWithConfig(t, 9, func(*consortium.Config) {}, func(t *testing.T, n *network) {
+		n.runFor(time.Second)
+		n.filter = func(from, to int, message wire.Message) bool {
+			return from != 2 && from != 3 || message.Kind != wire.KindAcknowledgement ||
+				uint64(to) == n.companies[to].core.GetStatus().View
+		}
+		for range 3 {
+			n.companies[2].submitPayloads(n.companies[2].makeHandoffs(5000)...)
+		}
+		n.runLoad(7*time.Second, 200*time.Millisecond, 5)
+		n.requireSettled(time.Second)
+		n.requireView(1)
+		require.Less(t, slices.Max(n.companies[5].latencies), 500*time.Millisecond)
+	})
+}
+
+func TestSiteThatWasCutOffForAMinuteResumesWithTheBaseTimeout(t *testing.T) {
+	runOnThreeContinents(t, 400_000, func(t *testing.T, n *network) {
+		n.offerHandoffs(200*time.Millisecond, 500, 1, 4, 7)
+		baseTimeout := n.companies[4].core.GetStatus().Timeout
+		for _, isCutOff := range []bool{true, false} {
+			for _, c := range n.companies[:3] {
+				c.setCutOff(isCutOff)
+			}
+			if isCutOff {
+				n.offerHandoffs(time.Minute, 100, 1, 4, 7)
+			}
+		}
+		n.requireSettled(4 * time.Second)
+		n.runFor(time.Second)
+		require.Less(t, n.companies[4].core.GetStatus().Timeout, baseTimeout*3/2)
+	})
+}
