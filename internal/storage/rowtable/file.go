@@ -7,10 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"math/bits"
-	"os"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A file is a sequence of blocks, of which only the last is empty. Integers are little-endian.
@@ -18,7 +15,7 @@ import (
 //	block: length of the groups (4 bytes), checksum (4), groups
 //	group: page index (4), row mask (8), the rows that have a bit in the mask
 //
-// The checksum is the CRC-32C of the file's entry in the mark, followed by the groups of all blocks so far.
+// The checksum is the CRC-32C of the file's name, followed by the groups of all blocks so far.
 const (
 	blockHeaderBytes = 8
 	groupHeaderBytes = 12
@@ -28,7 +25,7 @@ const (
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 func computeInitialChecksum(file fileInfo) uint32 {
-	return crc32.Checksum(appendFileInfo(nil, file), checksumTable)
+	return crc32.Checksum([]byte(file.getName()), checksumTable)
 }
 
 // writeRows writes a file with the rows that have a bit in their page's mask.
@@ -56,20 +53,14 @@ func (s *Snapshot) writeRows(writer io.Writer, file fileInfo, masks []uint64) (e
 	}
 }
 
-// readFile copies the rows of the file at path into the table, without indexing them.
-func (t *Table) readFile(fs vfs.FS, path string, file fileInfo) error {
-	reader, err := fs.Open(path, vfs.SequentialReadsOption)
-	if err == nil {
-		t.growRows(int(file.rowCount))
-		err = errors.Join(t.readBlocks(reader, file), reader.Close())
+// readFile copies the rows of a file into the table, without indexing them.
+func (t *Table) readFile(content io.Reader, file fileInfo) error {
+	t.growRows(int(file.rowCount))
+	err := t.readBlocks(content, file)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	if errors.Is(err, os.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		err = fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
+	return err
 }
 
 func (t *Table) readBlocks(reader io.Reader, file fileInfo) error {

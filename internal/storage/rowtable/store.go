@@ -1,16 +1,11 @@
 package rowtable
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/nerova-freight/ledger/internal/codec"
-	"github.com/nerova-freight/ledger/internal/platform/durable"
-	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
 // Each flush writes the changed rows, and also sweeps a range of whole pages, continuing where the last one ended.
@@ -21,17 +16,18 @@ const (
 	maxFlushesPerCycle = 256
 	minSweptPageCount  = 256
 
-	markVersion = 1
+	// FileSuffix ends the name of each file.
+	FileSuffix = ".rows"
+	// fileNameFormat holds the fields of a fileInfo in order.
+	fileNameFormat = "%d-%d-%d-%d" + FileSuffix
 )
 
 // ErrDamaged is wrapped by every error that is caused by missing or corrupt files.
-var ErrDamaged = chain.ErrDamaged
+var ErrDamaged = damage.ErrDamaged
 
-// Store is a table with a durable copy in immutable files.
+// Store is a table with a durable copy in immutable files, which its caller keeps.
 type Store struct {
 	*Table
-	fs        vfs.FS
-	directory string
 	// files are those of the last flush that began, oldest first.
 	files []fileInfo
 }
@@ -44,115 +40,69 @@ type fileInfo struct {
 	cycle, page uint64
 }
 
-func (f fileInfo) getName() string { return fmt.Sprintf("%012d.rows", f.sequence) }
+func (f fileInfo) getName() string {
+	return fmt.Sprintf(fileNameFormat, f.sequence, f.rowCount, f.cycle, f.page)
+}
+
+func parseFileName(name string) (file fileInfo, err error) {
+	_, err = fmt.Sscanf(name, fileNameFormat, &file.sequence, &file.rowCount, &file.cycle, &file.page)
+	if err != nil || file.rowCount > MaxRowCount {
+		return file, fmt.Errorf("%w: %q is not the name of a row file", ErrDamaged, name)
+	}
+	return file, nil
+}
 
 func (f fileInfo) isObsoleteAfter(later fileInfo) bool {
 	return later.cycle > f.cycle+1 || later.cycle == f.cycle+1 && later.page >= f.page
 }
 
-func appendFileInfo(buffer []byte, file fileInfo) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(buffer, file.sequence), file.rowCount)
-	return codec.AppendUint(codec.AppendUint(buffer, file.cycle), file.page)
-}
+// ReadFileFunc calls read with the content of the file called name. It may do so again after a failure.
+type ReadFileFunc func(name string, read func(content io.Reader, size int64) error) error
 
-// encodeMark returns markVersion and the list of files.
-func encodeMark(files []fileInfo) []byte {
-	return codec.AppendList([]byte{markVersion}, files, appendFileInfo)
-}
-
-func decodeMark(mark []byte) ([]fileInfo, error) {
-	if len(mark) == 0 {
-		return nil, nil
+// OpenStore loads the table of the flush whose FileNames are names.
+func OpenStore(layout Layout, names []string, readFile ReadFileFunc) (*Store, error) {
+	store := &Store{Table: New(layout)}
+	for _, name := range names {
+		file, err := parseFileName(name)
+		if err == nil {
+			err = readFile(name, func(content io.Reader, _ int64) error { return store.readFile(content, file) })
+		}
+		if err != nil {
+			store.Close()
+			return nil, fmt.Errorf("row file %s: %w", name, err)
+		}
+		store.files = append(store.files, file)
 	}
-	reader := codec.NewReader(mark)
-	reader.ReadVersion("row table mark", markVersion)
-	files := codec.ReadList(reader, len(mark), func(r *codec.Reader) fileInfo {
-		return fileInfo{sequence: r.ReadUint(), rowCount: r.ReadUint(), cycle: r.ReadUint(), page: r.ReadUint()}
-	})
-	if err := reader.Finish(); err != nil {
-		return nil, fmt.Errorf("row table mark: %w", err)
-	}
-	return files, nil
-}
-
-// ListFiles returns the names of the files that OpenStore needs for mark.
-func ListFiles(mark []byte) ([]string, error) {
-	files, err := decodeMark(mark)
-	return listNames(files), err
-}
-
-func listNames(files []fileInfo) (names []string) {
-	for _, file := range files {
-		names = append(names, file.getName())
-	}
-	return names
-}
-
-// OpenStore loads the table of the flush that has mark, or an empty one if mark is empty. It then deletes the other
-// files in directory.
-func OpenStore(fs vfs.FS, directory string, layout Layout, mark []byte) (*Store, error) {
-	files, err := decodeMark(mark)
-	if err != nil {
-		return nil, err
-	}
-	if err := durable.CreateDirectory(fs, directory); err != nil {
-		return nil, err
-	}
-	store := &Store{Table: New(layout), fs: fs, directory: directory, files: files}
-	if err := store.loadFiles(); err != nil {
-		store.Close()
-		return nil, err
-	}
+	store.buildIndex()
 	return store, nil
 }
 
-func (s *Store) loadFiles() error {
-	for _, file := range s.files {
-		if err := s.readFile(s.fs, s.getPath(file.getName()), file); err != nil {
-			return err
-		}
-	}
-	s.buildIndex()
-	return s.removeFilesExcept(s.files)
-}
-
-func (s *Store) getPath(name string) string { return s.fs.PathJoin(s.directory, name) }
-
-func (s *Store) removeFilesExcept(files []fileInfo) error {
-	names, err := s.fs.List(s.directory)
-	neededNames := listNames(files)
-	for _, name := range names {
-		if !slices.Contains(neededNames, name) {
-			err = errors.Join(err, s.fs.Remove(s.getPath(name)))
-		}
-	}
-	return err
-}
-
-// Flush makes the rows written before BeginFlush durable.
+// Flush holds the rows written before BeginFlush.
 type Flush struct {
-	// Mark identifies the flush. The caller stores it after Commit, and passes it to OpenStore.
-	Mark []byte
+	// FileNames lists the files that hold the table, oldest first. Other files are obsolete.
+	FileNames []string
 
-	store *Store
-	files []fileInfo
+	file fileInfo
 	// snapshot is nil if no row has changed.
 	snapshot             *Snapshot
 	changedMasks         []uint64
 	sweepStart, sweepEnd int
 }
 
-// BeginFlush captures the table without I/O. Each flush must be committed and confirmed before the next begins.
+// BeginFlush captures the table without I/O. Each flush's new file must be durable before the next flush begins.
 func (s *Store) BeginFlush() *Flush {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	flush := &Flush{store: s}
+	flush := &Flush{}
 	if s.unflushedRowCount > 0 {
 		flush.snapshot, flush.changedMasks = s.takeSnapshotLocked(), s.unflushedMasks
 		flush.sweepStart, flush.sweepEnd = s.addFile()
+		flush.file = s.files[len(s.files)-1]
 		s.unflushedMasks, s.unflushedRowCount = make([]uint64, len(s.pages)), 0
 	}
-	flush.Mark, flush.files = encodeMark(s.files), slices.Clone(s.files)
+	for _, file := range s.files {
+		flush.FileNames = append(flush.FileNames, file.getName())
+	}
 	return flush
 }
 
@@ -175,20 +125,14 @@ func (s *Store) addFile() (sweepStart, sweepEnd int) {
 	return sweepStart, sweepEnd
 }
 
-// Commit writes and syncs the flush's file. It may run on another goroutine while writes continue.
-func (f *Flush) Commit() error {
-	if f.snapshot == nil {
-		return nil
-	}
+// HasNewFile reports whether the last of FileNames is new, and needs WriteFile.
+func (f *Flush) HasNewFile() bool { return f.snapshot != nil }
+
+// WriteFile writes the content of the new file, once. It may run on another goroutine while writes continue.
+func (f *Flush) WriteFile(writer io.Writer) error {
 	defer f.snapshot.Release()
 	for pageIndex := f.sweepStart; pageIndex < f.sweepEnd; pageIndex++ {
 		f.changedMasks[pageIndex] = f.snapshot.getPageMask(pageIndex)
 	}
-	file := f.files[len(f.files)-1]
-	return durable.WriteFile(f.store.fs, f.store.getPath(file.getName()), func(writer io.Writer) error {
-		return f.snapshot.writeRows(writer, file, f.changedMasks)
-	})
+	return f.snapshot.writeRows(writer, f.file, f.changedMasks)
 }
-
-// Confirm deletes the files that Mark does not need. Call it once Mark is durable.
-func (f *Flush) Confirm() error { return f.store.removeFilesExcept(f.files) }

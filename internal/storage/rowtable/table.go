@@ -4,8 +4,10 @@
 package rowtable
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 )
 
@@ -43,6 +45,10 @@ type Table struct {
 	unflushedMasks    []uint64
 	unflushedRowCount int
 	history           history
+	// peekedIndex is the row that Peek last found, which the next Put usually replaces.
+	peekedIndex int
+	// prefetchSum keeps the compiler from removing the loads of Prefetch.
+	prefetchSum uint64
 }
 
 // New returns an empty table. Close releases its memory.
@@ -71,6 +77,19 @@ func (t *Table) Get(buffer, key []byte) (row []byte, found bool) {
 	return append(buffer, t.getRows(rowIndex, 1)...), true
 }
 
+// Peek returns the row of key without copying it. The row must not be modified, and is valid until the next Put or
+// Close, which the caller must therefore exclude.
+func (t *Table) Peek(key []byte) (row []byte, found bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	rowIndex, found := t.findRow(key)
+	if !found {
+		return nil, false
+	}
+	t.peekedIndex = rowIndex
+	return slices.Clip(t.getRows(rowIndex, 1)), true
+}
+
 // Put replaces the row that has the same key, or appends row if there is none.
 func (t *Table) Put(row []byte) {
 	if len(row) != t.layout.RowBytes {
@@ -79,7 +98,11 @@ func (t *Table) Put(row []byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	key := row[:t.layout.KeyBytes]
-	rowIndex, found := t.findRow(key)
+	rowIndex := t.peekedIndex
+	found := rowIndex < t.rowCount && bytes.Equal(t.getKey(rowIndex), key)
+	if !found {
+		rowIndex, found = t.findRow(key)
+	}
 	if !found {
 		rowIndex = t.rowCount
 		t.growRows(rowIndex + 1)

@@ -5,17 +5,16 @@ import (
 	"encoding/binary"
 	"flag"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage/rowtable"
 )
 
@@ -120,9 +119,24 @@ func TestTreeBuiltDuringWritesProvesEveryPageOfItsSnapshot(t *testing.T) {
 	}
 }
 
-func checkStore(t *testing.T, fs *vfs.MemFS, mark, expected []byte) *rowtable.Store {
+// memoryFiles holds a store's files by name.
+type memoryFiles map[string][]byte
+
+func (m memoryFiles) readFile(name string, read func(io.Reader, int64) error) error {
+	return read(bytes.NewReader(m[name]), int64(len(m[name])))
+}
+
+// commit writes the new file of flush, and deletes the obsolete ones.
+func (m memoryFiles) commit(t testing.TB, flush *rowtable.Flush) {
+	var content bytes.Buffer
+	require.NoError(t, flush.WriteFile(&content))
+	m[flush.FileNames[len(flush.FileNames)-1]] = content.Bytes()
+	maps.DeleteFunc(m, func(name string, _ []byte) bool { return !slices.Contains(flush.FileNames, name) })
+}
+
+func checkStore(t *testing.T, files memoryFiles, names []string, expected []byte) *rowtable.Store {
 	t.Helper()
-	store, err := rowtable.OpenStore(fs, "/rows", layout, mark)
+	store, err := rowtable.OpenStore(layout, names, files.readFile)
 	require.NoError(t, err)
 	snapshot := store.TakeSnapshot()
 	defer snapshot.Release()
@@ -130,60 +144,43 @@ func checkStore(t *testing.T, fs *vfs.MemFS, mark, expected []byte) *rowtable.St
 	return store
 }
 
-func TestStoreSurvivesPowerLossAndBoundsItsFiles(t *testing.T) {
-	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(3, 3))
-	store := checkStore(t, fs, nil, nil)
+func TestEachFlushRestoresTheTableFromFewFiles(t *testing.T) {
+	files, random := memoryFiles{}, rand.New(rand.NewPCG(3, 3))
+	store := checkStore(t, files, nil, nil)
 	model := writeRows(store.Table, nil, random, 70_000, 0)
-	var mark, flushed []byte
 	for round := range 20 {
+		model = writeRows(store.Table, model, random, 0, 1)
 		flush, expected := store.BeginFlush(), slices.Clone(model)
 		model = writeRows(store.Table, model, random, random.IntN(500), random.IntN(12_000))
-		require.NoError(t, flush.Commit())
-		checkStore(t, fs.CrashClone(vfs.CrashCloneCfg{}), mark, flushed).Close()
-		require.NoError(t, flush.Confirm())
-		mark, flushed = flush.Mark, expected
-		checkStore(t, fs.CrashClone(vfs.CrashCloneCfg{}), mark, flushed).Close()
+		files.commit(t, flush)
+		require.LessOrEqual(t, len(files), 6)
+		checkStore(t, files, flush.FileNames, expected).Close()
 		if round%7 == 6 {
 			store.Close()
-			store, model = checkStore(t, fs, mark, flushed), slices.Clone(flushed)
+			store, model = checkStore(t, files, flush.FileNames, expected), expected
+			require.False(t, store.BeginFlush().HasNewFile())
 		}
-		names, err := fs.List("/rows")
-		require.NoError(t, err)
-		require.LessOrEqual(t, len(names), 6)
 	}
 	store.Close()
 }
 
 func TestEveryDamagedByteAndTruncationIsReported(t *testing.T) {
-	fs := vfs.NewMem()
-	store := checkStore(t, fs, nil, nil)
+	files := memoryFiles{}
+	store := checkStore(t, files, nil, nil)
 	defer store.Close()
 	writeRows(store.Table, nil, rand.New(rand.NewPCG(4, 4)), 3, 0)
 	flush := store.BeginFlush()
-	require.NoError(t, flush.Commit())
-	names, err := rowtable.ListFiles(flush.Mark)
-	require.NoError(t, err)
-	path := "/rows/" + names[0]
-	file, err := fs.Open(path)
-	require.NoError(t, err)
-	intact, err := io.ReadAll(file)
-	require.NoError(t, err)
-	require.NoError(t, file.Close())
+	files.commit(t, flush)
+	intact := files[flush.FileNames[0]]
 	for offset := range intact {
 		flipped := slices.Clone(intact)
 		flipped[offset] ^= 0x10
 		for _, damaged := range [][]byte{flipped, intact[:offset]} {
-			require.NoError(t, durable.WriteFile(fs, path, func(writer io.Writer) error {
-				_, err := writer.Write(slices.Clone(damaged))
-				return err
-			}))
-			_, err := rowtable.OpenStore(fs, "/rows", layout, flush.Mark)
+			files[flush.FileNames[0]] = damaged
+			_, err := rowtable.OpenStore(layout, flush.FileNames, files.readFile)
 			require.ErrorIs(t, err, rowtable.ErrDamaged, "offset %d", offset)
 		}
 	}
-	require.NoError(t, fs.Remove(path))
-	_, err = rowtable.OpenStore(fs, "/rows", layout, flush.Mark)
-	require.ErrorIs(t, err, rowtable.ErrDamaged)
 }
 
 // BenchmarkStore fills a table, overwrites uniformly chosen rows through a whole sweep cycle, and opens it again.
@@ -197,8 +194,8 @@ func BenchmarkStore(b *testing.B) {
 		*total += time.Since(start)
 	}
 	for b.Loop() {
-		directory := b.TempDir()
-		store, err := rowtable.OpenStore(vfs.Default, directory, layout, nil)
+		files := memoryFiles{}
+		store, err := rowtable.OpenStore(layout, nil, nil)
 		require.NoError(b, err)
 		var insertTime, updateTime, treeTime, flushTime, openTime time.Duration
 		measureTime(&insertTime, func() {
@@ -217,8 +214,7 @@ func BenchmarkStore(b *testing.B) {
 		}
 		flushStore := func() {
 			flush = store.BeginFlush()
-			require.NoError(b, flush.Commit())
-			require.NoError(b, flush.Confirm())
+			files.commit(b, flush)
 		}
 		buildTree()
 		flushStore()
@@ -236,7 +232,7 @@ func BenchmarkStore(b *testing.B) {
 			measureTime(&flushTime, flushStore)
 		}
 		store.Close()
-		measureTime(&openTime, func() { store, err = rowtable.OpenStore(vfs.Default, directory, layout, flush.Mark) })
+		measureTime(&openTime, func() { store, err = rowtable.OpenStore(layout, flush.FileNames, files.readFile) })
 		require.NoError(b, err)
 		store.Close()
 		b.ReportMetric(float64(insertTime)/float64(rowCount), "ns/insert")

@@ -21,12 +21,12 @@ type Flush struct {
 
 // BeginFlush captures the current state for Commit. It does no I/O and copies no row. It retains
 // metadata, which the caller must not modify afterwards. attachments replace all earlier ones. A Flush
-// includes the rows of earlier ones that have not committed, so a Flush can be abandoned.
+// includes the rows of earlier ones that have not committed, so a Flush can be abandoned; but see KeepResident.
 func (s *Store) BeginFlush(metadata []byte, attachments ...Attachment) *Flush {
 	s.cache.sealDirtyChunks()
 	s.flushCount++
 	return &Flush{store: s, number: s.flushCount, lastSequence: s.cache.lastSequence, batch: &lsm.Batch{
-		LaneIndex: s.laneIndex, Metadata: metadata, Attachments: attachments,
+		LaneIndex: s.laneIndex, Metadata: metadata, Attachments: append(s.beginResidentFlush(), attachments...),
 		Rows: s.cache.snapshotUnflushedRows().iterateRows, Expiries: s.copyExpiries(),
 	}}
 }

@@ -40,6 +40,10 @@ func (s *Store) Get(key []byte) (value []byte, found bool) {
 
 // GetCached is Get without I/O. isKnown is false if the answer needs a read from the disk.
 func (s *Store) GetCached(key []byte) (value []byte, found, isKnown bool) {
+	if rowKey := s.resident.findRowKey(key); rowKey != nil {
+		value, found = s.resident.Peek(rowKey)
+		return value, found, true
+	}
 	value, isDeleted, isCached := s.cache.lookUp(key)
 	if !isCached {
 		return nil, false, !s.tree.GetManifest().MayContain(key)

@@ -56,8 +56,11 @@ type Options struct {
 // rows whose keys have the same first byte must be read and written through one lane.
 type Store struct {
 	tree      *lsm.Tree
+	lanes     []*Store
 	laneIndex int
 	cache     *rowCache
+	// resident is nil unless KeepResident was called.
+	resident *residentRows
 	// expiries holds an lsm.Expiry for each keyspace.
 	expiries [256]atomic.Uint64
 
@@ -98,7 +101,7 @@ func OpenLanes(fs vfs.FS, directory string, options Options, laneCount int) ([]*
 	stores := make([]*Store, laneCount)
 	for laneIndex := range stores {
 		cache := newRowCache(cmp.Or(options.CacheBytes, DefaultCacheBytes) / int64(laneCount))
-		store := &Store{tree: tree, laneIndex: laneIndex, cache: cache}
+		store := &Store{tree: tree, lanes: stores, laneIndex: laneIndex, cache: cache}
 		for keyspace := range store.expiries {
 			store.expiries[keyspace].Store(uint64(tree.GetManifest().GetExpiry(byte(keyspace))))
 		}
@@ -140,6 +143,10 @@ func (s *Store) Delete(key []byte) {
 }
 
 func (s *Store) writeRow(key, value []byte, isDeleted bool) {
+	if rowKey := s.resident.findRowKey(key); rowKey != nil {
+		s.writeResidentRow(rowKey, value)
+		return
+	}
 	if len(key) > MaxKeyBytes || len(value) > MaxValueBytes {
 		_ = s.tree.SetError(fmt.Errorf("row with a key of %d bytes and a value of %d bytes exceeds the limits %d and %d",
 			len(key), len(value), MaxKeyBytes, MaxValueBytes))
@@ -188,4 +195,12 @@ func (s *Store) Err() error { return s.tree.Err() }
 
 // Close closes all lanes. It waits for running commits, and discards the writes that no committed
 // Flush includes.
-func (s *Store) Close() error { return s.tree.Close() }
+func (s *Store) Close() error {
+	err := s.tree.Close()
+	for _, lane := range s.lanes {
+		if lane.resident != nil {
+			lane.resident.Close()
+		}
+	}
+	return err
+}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
+	"github.com/nerova-freight/ledger/internal/storage/rowtable"
 )
 
 // View is a Store as it was when NewView was called. It is safe for concurrent use without the
@@ -17,6 +18,9 @@ type View struct {
 	version   *lsm.Version
 	expiries  [256]lsm.Expiry
 	isClosed  atomic.Bool
+	// resident and residentSnapshot are nil unless KeepResident was called.
+	resident         *residentRows
+	residentSnapshot *rowtable.Snapshot
 }
 
 // NewView does no I/O and no sorting.
@@ -25,6 +29,9 @@ func (s *Store) NewView() *View {
 	// A view is read many times, so the rows of the open chunk are sorted once too.
 	view.unflushed.sealedChunks = append(view.unflushed.sealedChunks, &chunk{data: view.unflushed.openRows})
 	view.unflushed.openRows = nil
+	if s.resident != nil {
+		view.resident, view.residentSnapshot = s.resident, s.resident.TakeSnapshot()
+	}
 	return view
 }
 
@@ -48,6 +55,9 @@ func (v *View) Get(key []byte) (value []byte, found bool, err error) {
 		return nil, false, err
 	}
 	defer v.version.Release()
+	if rowKey := v.resident.findRowKey(key); rowKey != nil {
+		return v.getResidentRow(rowKey)
+	}
 	expiry := v.expiries[lsm.GetKeyspace(key)]
 	for _, searched := range slices.Backward(v.unflushed.sealedChunks) {
 		offsets := searched.getSortedOffsets()
@@ -64,7 +74,11 @@ func (v *View) Get(key []byte) (value []byte, found bool, err error) {
 
 // Close releases the view. Its open iterators stay valid. It can be called more than once.
 func (v *View) Close() {
-	if !v.isClosed.Swap(true) {
-		v.version.Release()
+	if v.isClosed.Swap(true) {
+		return
+	}
+	v.version.Release()
+	if v.residentSnapshot != nil {
+		v.residentSnapshot.Release()
 	}
 }
