@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +31,7 @@ func newTokenCommand(global *globalFlags) *cobra.Command {
 func newTokenIssueCommand(flags *companyFlags) *cobra.Command {
 	var levelName, outputFile string
 	var isCertificate bool
+	var scope token.Scope
 	command := flags.newEditCommand("issue NAME", "Issue a token, and write a client profile that holds it", 1,
 		func(company *founding.Company, arguments []string) (string, error) {
 			level, err := token.ParseLevel(levelName)
@@ -42,11 +45,16 @@ func newTokenIssueCommand(flags *companyFlags) *cobra.Command {
 			if isCertificate {
 				issue = company.IssueClientCertificate
 			}
-			return fmt.Sprintf("Wrote %s. %s", outputFile, distributeTokensMessage), issue(token.Grant{Name: arguments[0], Level: level}, outputFile)
+			grant := token.Grant{Name: arguments[0], Level: level, Scope: scope}
+			return fmt.Sprintf("Wrote %s. %s", outputFile, distributeTokensMessage), issue(grant, outputFile)
 		})
 	command.Flags().StringVar(&levelName, "level", "read", "access level: read, write, admin")
 	command.Flags().StringVar(&outputFile, "output", "", "`FILE` to write the profile or certificate to")
 	command.Flags().BoolVar(&isCertificate, "certificate", false, "write a client certificate with its key instead of a profile")
+	command.Flags().StringArrayVar(&scope.Prefixes, "prefix", nil,
+		"allow only the records whose keys start with `PREFIX`; may be repeated")
+	command.Flags().StringSliceVar(&scope.Operations, "operations", nil,
+		"allow only this comma-separated `LIST` of: "+strings.Join(token.ListOperations(), ", "))
 	requireFlags(command, "output")
 	return command
 }
@@ -54,7 +62,7 @@ func newTokenIssueCommand(flags *companyFlags) *cobra.Command {
 func newTokenListCommand(flags *companyFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:   "list",
-		Short: "List the names and levels of the credentials",
+		Short: "List the names, levels and scopes of the credentials",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			company, err := founding.OpenCompany(flags.directory)
@@ -66,9 +74,10 @@ func newTokenListCommand(flags *companyFlags) *cobra.Command {
 				return err
 			}
 			return flags.printResult(command, map[string]any{"tokens": entries}, func(output io.Writer) {
-				fmt.Fprintln(output, "NAME\tLEVEL")
+				fmt.Fprintln(output, "NAME\tLEVEL\tOPERATIONS\tPREFIXES")
 				for _, entry := range entries {
-					fmt.Fprintf(output, "%s\t%s\n", entry.Name, entry.Level)
+					fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", entry.Name, entry.Level,
+						cmp.Or(strings.Join(entry.Operations, ","), "all"), cmp.Or(strings.Join(entry.Prefixes, " "), "all"))
 				}
 			})
 		},

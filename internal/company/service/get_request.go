@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/api/requestid"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 )
 
@@ -74,3 +75,6 @@ func readResponse(query *replica.Query, state replica.RequestState) (Response, e
 	}
 	return response, nil
 }
+
+// NewRequestID returns the id for a request that has none.
+func (s *Service) NewRequestID() string { return requestid.New(time.Now()) }

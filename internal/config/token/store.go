@@ -140,12 +140,13 @@ func (e Entry) parseGrant() (digest, Grant, error) {
 	if err != nil || len(decoded) != sha256.Size {
 		return digest{}, Grant{}, errors.New("sha256 must be 64 hexadecimal digits")
 	}
-	return digest(decoded), Grant{e.Name, level}, nil
+	return digest(decoded), Grant{e.Name, level, e.Scope}, e.validate()
 }
 
 var entryHeaderPattern = regexp.MustCompile(`(?m)^[ \t]*\[\[tokens\]\]`)
 
-// selectIntactGrants returns those of earlier whose table in data is valid by itself, at the lower of the two levels.
+// selectIntactGrants returns those of earlier whose table in data is valid by itself and has the same scope,
+// at the lower of the two levels.
 func selectIntactGrants(data []byte, earlier grantTable) grantTable {
 	grants := grantTable{}
 	for _, table := range entryHeaderPattern.Split(string(data), -1) {
@@ -153,8 +154,9 @@ func selectIntactGrants(data []byte, earlier grantTable) grantTable {
 		if strict.ParseTOML("", []byte(table), &entry) != nil {
 			continue
 		}
-		if key, grant, err := entry.parseGrant(); err == nil && earlier[key].Level != 0 {
-			grants[key] = Grant{grant.Name, min(grant.Level, earlier[key].Level)}
+		key, grant, err := entry.parseGrant()
+		if err == nil && earlier[key].Level != 0 && grant.isEqual(earlier[key].Scope) {
+			grants[key] = Grant{grant.Name, min(grant.Level, earlier[key].Level), grant.Scope}
 		}
 	}
 	return grants

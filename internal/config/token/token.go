@@ -8,6 +8,8 @@
 //	[[tokens]]
 //	name = "gate"
 //	level = "write"
+//	prefixes = ["gate/"]
+//	operations = ["put", "handoff"]
 //	sha256 = "9f86d0..."
 package token
 
@@ -59,12 +61,15 @@ func ParseLevel(name string) (Level, error) {
 type Grant struct {
 	Name  string
 	Level Level
+	Scope
 }
 
 // Entry is one credential in the tokens file.
 type Entry struct {
-	Name   string `toml:"name" json:"name"`
-	Level  string `toml:"level" json:"level"`
+	Name  string `toml:"name" json:"name"`
+	Level string `toml:"level" json:"level"`
+	// Scope precedes SHA256, so that a truncated file cannot widen it.
+	Scope
 	SHA256 string `toml:"sha256" json:"sha256"`
 }
 
@@ -110,12 +115,15 @@ func addEntry(path string, grant Grant, credential []byte) error {
 	if grant.Name == "" {
 		return errors.New("token name is empty")
 	}
+	if err := grant.validate(); err != nil {
+		return err
+	}
 	return updateEntries(path, func(entries []Entry) ([]Entry, error) {
 		if slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Name == grant.Name }) {
 			return nil, fmt.Errorf("%s already has a token named %q", path, grant.Name)
 		}
 		digest := sha256.Sum256(credential)
-		return append(entries, Entry{grant.Name, grant.Level.String(), hex.EncodeToString(digest[:])}), nil
+		return append(entries, Entry{grant.Name, grant.Level.String(), grant.Scope, hex.EncodeToString(digest[:])}), nil
 	})
 }
 

@@ -21,7 +21,7 @@ import (
 func TestChangesApplyWithoutReopening(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "tokens.toml")
-		reader, err := Issue(path, Grant{"reader", LevelRead})
+		reader, err := Issue(path, Grant{Name: "reader", Level: LevelRead})
 		require.NoError(t, err)
 		store, err := Open(path, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
@@ -32,7 +32,7 @@ func TestChangesApplyWithoutReopening(t *testing.T) {
 		require.Equal(t, LevelRead, getLevel(reader))
 		require.Zero(t, getLevel(reader+"x"))
 
-		writer, err := Issue(path, Grant{"writer", LevelWrite})
+		writer, err := Issue(path, Grant{Name: "writer", Level: LevelWrite})
 		require.NoError(t, err)
 		require.NoError(t, Revoke(path, "reader"))
 		time.Sleep(configfile.ReloadInterval)
@@ -93,7 +93,7 @@ func TestInvalidFileRevokesButGrantsNothing(t *testing.T) {
 
 func TestUnreadableFileStaysValidOnlyWhileItIsUnchanged(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tokens.toml")
-	_, err := Issue(path, Grant{"gate", LevelWrite})
+	_, err := Issue(path, Grant{Name: "gate", Level: LevelWrite})
 	require.NoError(t, err)
 	source := &loader{path: path, logger: slog.New(slog.DiscardHandler), readFile: os.ReadFile}
 	countGrants := func() int {
@@ -111,7 +111,7 @@ func TestUnreadableFileStaysValidOnlyWhileItIsUnchanged(t *testing.T) {
 func TestCertificateBytesAreNotABearerToken(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tokens.toml")
 	certificate := pkitest.NewAuthority(t, "carrier1").Certificate
-	require.NoError(t, AddCertificate(path, Grant{"gate", LevelWrite}, certificate))
+	require.NoError(t, AddCertificate(path, Grant{Name: "gate", Level: LevelWrite}, certificate))
 	store, err := Open(path, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	_, isFound := store.CheckCertificate(certificate)
@@ -125,7 +125,7 @@ func TestConcurrentUpdatesAreNotLost(t *testing.T) {
 	var group sync.WaitGroup
 	for index := range 8 {
 		group.Go(func() {
-			if _, err := Issue(path, Grant{fmt.Sprint("client", index), LevelRead}); err != nil {
+			if _, err := Issue(path, Grant{Name: fmt.Sprint("client", index), Level: LevelRead}); err != nil {
 				t.Error(err)
 			}
 		})
@@ -135,7 +135,7 @@ func TestConcurrentUpdatesAreNotLost(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, entries, 8)
 
-	_, err = Issue(path, Grant{"client0", LevelAdmin})
+	_, err = Issue(path, Grant{Name: "client0", Level: LevelAdmin})
 	require.ErrorContains(t, err, "already has a token")
 	require.ErrorContains(t, Revoke(path, "absent"), "no token named")
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -25,70 +26,90 @@ type credential struct {
 	tokens      *token.Store
 	bearerToken string
 	certificate *x509.Certificate
+	// certificateErr is set if the company's CAs do not vouch for certificate.
+	certificateErr error
 }
 
-type credentialKey struct{}
-
-func (s *Server) newCredential(authorization string, connection *tls.ConnectionState) *credential {
-	presented := &credential{tokens: s.options.Tokens}
+func (s *Server) newCredential(authorization string, state *tls.ConnectionState, socket *connection) credential {
+	presented := credential{tokens: s.options.Tokens}
 	if scheme, value, _ := strings.Cut(authorization, " "); strings.EqualFold(scheme, "bearer") {
 		presented.bearerToken = strings.TrimSpace(value)
 	}
-	if connection != nil && len(connection.PeerCertificates) > 0 {
-		presented.certificate = connection.PeerCertificates[0]
+	if presented.bearerToken == "" && len(state.PeerCertificates) > 0 {
+		socket.verifyOnce.Do(func() { socket.certificateErr = s.options.TLSConfig.VerifyConnection(*state) })
+		presented.certificate, presented.certificateErr = state.PeerCertificates[0], socket.certificateErr
 	}
 	return presented
 }
 
-// getCredential returns the credential of an authenticated call, or nil.
-func getCredential(ctx context.Context) *credential {
-	presented, _ := ctx.Value(credentialKey{}).(*credential)
-	return presented
-}
+func getCredential(ctx context.Context) *credential { return &getCall(ctx).credential }
 
-// checkLevel returns a gRPC status error unless the credential grants level.
-func (c *credential) checkLevel(level token.Level) error {
+// getGrant returns a gRPC status error unless the credential grants level.
+func (c *credential) getGrant(level token.Level) (*token.Grant, error) {
 	var grant token.Grant
 	var isKnown bool
 	switch {
-	case c == nil || c.bearerToken == "" && c.certificate == nil:
-		return status.Error(codes.Unauthenticated, `no credential: send the header "Authorization: Bearer TOKEN"`)
 	case c.bearerToken != "":
 		grant, isKnown = c.tokens.CheckToken(c.bearerToken)
-	case time.Now().After(c.certificate.NotAfter): // TLS checks this only in the handshake.
-		return status.Errorf(codes.Unauthenticated, "the client certificate expired at %s", c.certificate.NotAfter.Format(time.RFC3339))
+	case c.certificate == nil:
+		return nil, status.Error(codes.Unauthenticated, `no credential: send the header "Authorization: Bearer TOKEN"`)
+	case time.Now().After(c.certificate.NotAfter): // certificateErr is from the connection's first call.
+		return nil, status.Errorf(codes.Unauthenticated, "the client certificate expired at %s",
+			c.certificate.NotAfter.Format(time.RFC3339))
+	case c.certificateErr != nil:
+		return nil, status.Errorf(codes.Unauthenticated, "the client certificate is not valid: %v", c.certificateErr)
 	default:
 		grant, isKnown = c.tokens.CheckCertificate(c.certificate)
 	}
 	if !isKnown && c.tokens.Err() != nil {
 		// The file may be half written, so the client tries another node. The cause is for known clients only.
-		return status.Error(codes.Unavailable, "this node's tokens file is invalid, and has no intact entry for the credential")
+		return nil, status.Error(codes.Unavailable,
+			"this node's tokens file is invalid, and has no intact entry for the credential")
 	}
 	if !isKnown {
-		return status.Error(codes.Unauthenticated, "the credential is unknown to this company, or revoked")
+		return nil, status.Error(codes.Unauthenticated, "the credential is unknown to this company, or revoked")
 	}
-	if grant.Level < level {
-		return status.Errorf(codes.PermissionDenied, "credential %q has level %s, and this call needs %s", grant.Name, grant.Level, level)
+	return &grant, convertError(grant.CheckLevel(level))
+}
+
+func (c *credential) checkLevel(level token.Level) error {
+	_, err := c.getGrant(level)
+	return err
+}
+
+func (c *credential) checkOperation(level token.Level, operation string) error {
+	grant, err := c.getGrant(level)
+	if err != nil {
+		return err
 	}
-	return nil
+	return convertError(grant.CheckOperation(operation))
 }
 
 // authenticateCall checks a gRPC call's credential, and returns a context that carries it. It is a tap
 // handle, because an interceptor would run only after the request had been read and decoded.
-func (s *Server) authenticateCall(ctx context.Context, call *tap.Info) (context.Context, error) {
-	var connection *tls.ConnectionState
-	if remote, hasPeer := peer.FromContext(ctx); hasPeer {
-		if info, isTLS := remote.AuthInfo.(credentials.TLSInfo); isTLS {
-			connection = &info.State
-		}
+func (s *Server) authenticateCall(ctx context.Context, info *tap.Info) (context.Context, error) {
+	remote, _ := peer.FromContext(ctx)
+	socket, state := remote.Addr.(connectionAddress).connection, remote.AuthInfo.(credentials.TLSInfo).State
+	started := &call{budget: s.budget, connection: socket}
+	started.credential = s.newCredential(getMetadata(ctx, "authorization"), &state, socket)
+	serviceName, _, _ := strings.Cut(strings.TrimPrefix(info.FullMethodName, "/"), "/")
+	level := s.serviceLevels[serviceName]
+	err := cmp.Or(started.credential.checkLevel(level), s.checkCompany(getMetadata(ctx, nerovav1.CompanyHeader)))
+	if err == nil && level == token.LevelAdmin {
+		err = started.credential.checkOperation(level, token.Administer)
 	}
-	presented := s.newCredential(getMetadata(ctx, "authorization"), connection)
-	serviceName, _, _ := strings.Cut(strings.TrimPrefix(call.FullMethodName, "/"), "/")
-	err := presented.checkLevel(s.serviceLevels[serviceName])
 	if err == nil {
-		err = s.checkCompany(getMetadata(ctx, nerovav1.CompanyHeader))
+		err = socket.beginCall()
 	}
-	return context.WithValue(ctx, credentialKey{}, presented), err
+	if err != nil {
+		return ctx, convertError(err)
+	}
+	started.streamID = socket.openStream()
+	context.AfterFunc(ctx, func() {
+		socket.addStreamBytes(started.streamID, 0, true)
+		socket.endCall()
+	})
+	return context.WithValue(ctx, callKey{}, started), nil
 }
 
 // checkCompany refuses a client that expects another company. An empty expectedCompany matches any.
@@ -107,15 +128,13 @@ func getMetadata(ctx context.Context, key string) string {
 	return ""
 }
 
-// requireLevel authenticates the requests to handler. A browser presents a client certificate by itself,
-// also for a form on another site, so a cross-origin write needs a token.
-func (s *Server) requireLevel(level token.Level, handler http.Handler) http.Handler {
-	if level == 0 {
-		return handler
-	}
+// authenticateRequest runs handler with a call in its context. A browser presents a client certificate by
+// itself, also for a form on another site, so a cross-origin write needs a token.
+func (s *Server) authenticateRequest(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		presented := s.newCredential(request.Header.Get("Authorization"), request.TLS)
-		if err := presented.checkLevel(level); err != nil {
+		socket := request.Context().Value(connectionKey{}).(*connection)
+		presented := s.newCredential(request.Header.Get("Authorization"), request.TLS, socket)
+		if err := presented.checkLevel(token.LevelRead); err != nil {
 			writeHTTPError(writer, request, err)
 			return
 		}
@@ -123,7 +142,15 @@ func (s *Server) requireLevel(level token.Level, handler http.Handler) http.Hand
 			writeHTTPError(writer, request, status.Error(codes.PermissionDenied, "a cross-origin request from a browser needs a bearer token"))
 			return
 		}
+		if err := socket.beginCall(); err != nil {
+			writeHTTPError(writer, request, err)
+			return
+		}
+		defer socket.endCall()
+		started := &call{credential: presented, budget: s.budget, connection: socket}
+		defer started.releaseRequest()
+		defer started.releaseResponse()
 		writer.Header().Set("Cache-Control", "no-store")
-		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), credentialKey{}, presented)))
+		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callKey{}, started)))
 	})
 }

@@ -9,8 +9,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/api/apiwire"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 )
@@ -27,6 +29,7 @@ var errorCodes = []struct {
 	{service.ErrRequestConflict, codes.AlreadyExists},
 	{service.ErrRequestExpired, codes.FailedPrecondition},
 	{service.ErrRequestNotFound, codes.NotFound},
+	{token.ErrDenied, codes.PermissionDenied},
 	// The node repairs itself, and meanwhile another can answer.
 	{storage.ErrDamaged, codes.Unavailable},
 	{state.ErrDamaged, codes.Unavailable},
@@ -63,6 +66,21 @@ func newInvalidArgument(field string, cause error) error {
 	return status.Errorf(codes.InvalidArgument, "%s: %v", field, cause)
 }
 
+// convertDecodingError returns the status error, or nil, for a request that cannot be used as it is.
+func convertDecodingError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, apiwire.ErrUnknownField):
+		return status.Error(codes.Unimplemented, err.Error())
+	}
+	return status.Error(codes.InvalidArgument, err.Error())
+}
+
+func newFieldSizeError(byteCount int) error {
+	return fmt.Errorf("a read request or a request id has %d bytes, limit %d", byteCount, maxReadRequestBytes)
+}
+
 func newOverloadError(resource string, limit int) error {
 	return fmt.Errorf("%w: the limit of %d %s is reached", service.ErrOverloaded, limit, resource)
 }
@@ -82,3 +100,14 @@ func (e invalidTransactionsError) Error() string {
 func (e invalidTransactionsError) GRPCStatus() *status.Status {
 	return status.New(codes.InvalidArgument, e.Error())
 }
+
+// recodedError is an error under another gRPC code.
+type recodedError struct {
+	error
+	code codes.Code
+}
+
+func (e recodedError) Unwrap() error { return e.error }
+
+// GRPCStatus makes the error a gRPC status error.
+func (e recodedError) GRPCStatus() *status.Status { return status.New(e.code, e.Error()) }

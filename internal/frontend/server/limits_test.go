@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"net/http/httptrace"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -131,15 +130,12 @@ func TestLimits(t *testing.T) {
 	})
 
 	t.Run("HTTP bodies that are being uploaded", func(t *testing.T) {
-		const maxBodyBytes = 256 << 20
+		const maxBodyBytes = 128 << 20
 		httpClient, err := company.NewHTTPClient()
 		require.NoError(t, err)
-		httpClient.Transport.(*http.Transport).ExpectContinueTimeout = clustertest.Timeout
-		// A body of unknown length reserves the largest size.
 		submit := func(ctx context.Context, body io.Reader) (statusCode int) {
 			request, _ := http.NewRequestWithContext(ctx, http.MethodPost, node.HTTPURL+"/v1/submit", io.NopCloser(body))
 			request.Header.Set("Authorization", "Bearer "+company.Profile.Token)
-			request.Header.Set("Expect", "100-continue")
 			if response, err := httpClient.Do(request); err == nil {
 				statusCode, _ = response.StatusCode, response.Body.Close()
 			}
@@ -147,14 +143,25 @@ func TestLimits(t *testing.T) {
 		}
 		body, upload := io.Pipe()
 		defer upload.Close()
-		var admittedCount atomic.Int64
-		trace := &httptrace.ClientTrace{Got100Continue: func() { admittedCount.Add(1) }}
-		for range maxBodyBytes / nerovav1.MaxRequestBytes {
-			go submit(httptrace.WithClientTrace(t.Context(), trace), body)
+		// The uploads stall after 15 MiB, so the last one to arrive does not fit.
+		const uploadBytes = 15 << 20
+		var sentCount atomic.Int64
+		padding := strings.Repeat(" ", uploadBytes)
+		for range maxBodyBytes / uploadBytes {
+			go submit(t.Context(), io.MultiReader(strings.NewReader(padding), sentReader{&sentCount}, body))
 		}
-		waitUntil(t, func() bool { return admittedCount.Load() == maxBodyBytes/nerovav1.MaxRequestBytes })
-		require.Equal(t, 429, submit(t.Context(), strings.NewReader("{}")))
+		waitUntil(t, func() bool { return sentCount.Load() == maxBodyBytes/uploadBytes })
+		waitUntil(t, func() bool { return submit(t.Context(), strings.NewReader(padding+"{}")) == 429 })
+		require.Equal(t, 200, submit(t.Context(), strings.NewReader(formatRequest("", `{"put":{"key":"d","value":1}}`))))
 		require.NoError(t, upload.Close())
-		waitUntil(t, func() bool { return submit(t.Context(), strings.NewReader("{}")) == 400 })
+		waitUntil(t, func() bool { return submit(t.Context(), strings.NewReader(padding+"{}")) == 400 })
 	})
+}
+
+// sentReader is empty, and counts how often a reader has reached it.
+type sentReader struct{ count *atomic.Int64 }
+
+func (r sentReader) Read([]byte) (int, error) {
+	r.count.Add(1)
+	return 0, io.EOF
 }

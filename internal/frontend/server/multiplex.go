@@ -4,16 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/mem"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
 )
 
@@ -25,20 +22,17 @@ const (
 	targetReplyFrameBytes = 1 << 20
 	// estimatedResultBytes is charged for a reply, and for each result in it.
 	estimatedResultBytes = 256
-	// maxStreamQueryCount bounds the queries that run at once for a stream.
-	maxStreamQueryCount = 8
-	// maxGroupedReadCount bounds the container reads that apply waits for at a time.
-	maxGroupedReadCount = 256
-	// maxGroupedRecordCount record reads, each of which may decode a block of the chain, fit in a pointLease.
-	maxGroupedRecordCount = 32
 )
 
-// queuedReply is a reply that waits for the sender.
+// queuedReply waits for the sender. It is the answer to one submit, or to any number of other calls.
 type queuedReply struct {
-	reply *nerovav1.Reply
-	// submission, if set, becomes the reply's response. The sender converts it, not the apply goroutine.
+	callID uint64
+	// submission, if set, becomes the reply. The sender converts it, not the apply goroutine.
 	submission *submission
-	byteCount  int
+	// encoded is otherwise a MultiplexResponse with only replies, which merges with the rest of its frame.
+	encoded   mem.BufferSlice
+	byteCount int
+	memory    *reservation
 }
 
 // multiplexer serves one Multiplex stream. Its receiver goroutine starts calls, and the handler's
@@ -47,7 +41,8 @@ type multiplexer struct {
 	api        *ledgerAPI
 	stream     nerovav1.Ledger_MultiplexServer
 	ctx        context.Context
-	credential *credential
+	cancel     context.CancelCauseFunc
+	call       *call
 	querySlots *semaphore.Weighted
 	wakeup     chan struct{}
 
@@ -60,6 +55,8 @@ type multiplexer struct {
 	unansweredCount int
 	isPinged        bool
 	isInputClosed   bool
+	// isEnded reports that the sender has returned.
+	isEnded bool
 }
 
 // Multiplex implements nerovav1.LedgerServer.
@@ -68,10 +65,12 @@ func (a *ledgerAPI) Multiplex(stream nerovav1.Ledger_MultiplexServer) error {
 	defer cancel(nil)
 	defer context.AfterFunc(a.lifetime, func() { cancel(errShuttingDown) })()
 	m := &multiplexer{
-		api: a, stream: stream, ctx: ctx, credential: getCredential(ctx),
+		api: a, stream: stream, ctx: ctx, cancel: cancel, call: getCall(ctx),
 		querySlots: semaphore.NewWeighted(maxStreamQueryCount), wakeup: make(chan struct{}, 1),
 	}
+	defer m.discardReplies()
 	go func() {
+		defer m.call.releaseRequest()
 		if err := m.receiveFrames(); err != nil {
 			cancel(err)
 		}
@@ -101,14 +100,12 @@ func (m *multiplexer) receiveFrames() error {
 
 // handleFrame starts the frame's calls. An error ends the stream, which makes the client fail over.
 func (m *multiplexer) handleFrame(frame *requestFrame) error {
-	if err := m.credential.checkLevel(token.LevelRead); err != nil {
+	grant, err := m.call.credential.getGrant(token.LevelRead)
+	if err != nil {
 		return err
 	}
 	if err := m.api.service.CheckAvailable(); err != nil {
 		return err
-	}
-	if len(frame.calls) > nerovav1.MaxFrameCallCount {
-		return status.Errorf(codes.InvalidArgument, "frame has %d calls, limit %d", len(frame.calls), nerovav1.MaxFrameCallCount)
 	}
 	if len(frame.calls) == 0 {
 		m.update(func() { m.isPinged = true })
@@ -118,189 +115,88 @@ func (m *multiplexer) handleFrame(frame *requestFrame) error {
 	m.unansweredCount += len(frame.calls)
 	m.mutex.Unlock()
 	var reads []*nerovav1.Call
+	var refusals []*nerovav1.Reply
 	for _, call := range frame.calls {
-		if call.GetSubmit() != nil {
-			m.startSubmit(call)
-		} else {
-			reads = append(reads, call.Call)
+		err := convertDecodingError(call.refusal)
+		if err == nil && call.GetSubmit() != nil {
+			err = m.startSubmit(call)
+		} else if err == nil {
+			if err = m.api.authorizeRead(grant, getReadRequest(call.Call)); err == nil {
+				reads = append(reads, call.Call)
+			}
+		}
+		if err != nil {
+			refusals = append(refusals, newErrorReply(call.Id, err))
 		}
 	}
 	frame.releaseBuffer()
+	m.call.releaseRequest()
+	m.queueRefusals(refusals...)
 	if len(reads) > 0 {
 		return m.startReads(reads, frame.header.MinimumPosition)
 	}
 	return nil
 }
 
-func (m *multiplexer) startSubmit(call frameCall) {
+func (m *multiplexer) startSubmit(call frameCall) error {
 	callID, byteCount := call.Id, (1+len(call.transactions))*estimatedResultBytes
-	err := m.api.startSubmission(m.ctx, m.credential, call.GetSubmit(), &encodedTransactions{encoded: call.transactions}, func(finished *submission) {
-		m.queueReplies(nil, queuedReply{reply: &nerovav1.Reply{Id: callID}, submission: finished, byteCount: byteCount})
+	list := &encodedTransactions{encoded: call.transactions}
+	return m.api.startSubmission(m.ctx, call.GetSubmit(), list, func(finished *submission) {
+		m.queueReply(queuedReply{callID: callID, submission: finished, byteCount: byteCount, memory: finished.memory}, 1, nil)
 	})
-	if err != nil {
-		m.queueReplies(nil, newErrorReply(callID, err))
-	}
 }
 
-func newErrorReply(callID uint64, err error) queuedReply {
-	reply := &nerovav1.Reply{Id: callID, Response: &nerovav1.Reply_Error{Error: describeError(err)}}
-	return queuedReply{reply: reply, byteCount: estimatedResultBytes + reply.SizeVT()}
+func newErrorReply(callID uint64, err error) *nerovav1.Reply {
+	return &nerovav1.Reply{Id: callID, Response: &nerovav1.Reply_Error{Error: describeError(err)}}
 }
 
-func (m *multiplexer) failCalls(calls []*nerovav1.Call, err error) {
-	replies := make([]queuedReply, len(calls))
-	for index, call := range calls {
-		replies[index] = newErrorReply(call.Id, err)
-	}
-	m.queueReplies(nil, replies...)
-}
-
-// startReads groups a frame's reads by what they wait for, so that a read of a future position delays
-// no other, and the linearizable ones share a read index.
-func (m *multiplexer) startReads(calls []*nerovav1.Call, sessionPosition string) error {
-	session, err := m.api.parseConsistency((*nerovav1.GetRecordRequest)(nil), sessionPosition)
+// queueReplies encodes replies, which show at most progress. It fails if there is no memory for them.
+func (m *multiplexer) queueReplies(replies []*nerovav1.Reply, progress *replica.Progress) error {
+	encoded, err := encodeResponse(&nerovav1.MultiplexResponse{Replies: replies})
 	if err != nil {
 		return err
 	}
-	var linearizable []*nerovav1.Call
-	plain, hasRecordRead := calls[:0], false
-	for _, call := range calls {
-		request := readRequest(call.GetGetContainer())
-		if record := call.GetGetRecord(); record != nil {
-			request, hasRecordRead = record, true
-		}
-		own, err := m.api.parseConsistency(request, "")
-		switch {
-		case err != nil:
-			m.queueReplies(nil, newErrorReply(call.Id, err))
-		case !m.api.isSatisfied(service.Consistency{MinimumPositions: own.MinimumPositions}):
-			own.MinimumPositions = append(own.MinimumPositions, session.MinimumPositions...)
-			m.deferReads([]*nerovav1.Call{call}, own)
-		case own.IsLinearizable:
-			linearizable = append(linearizable, call)
-		default:
-			plain = append(plain, call)
-		}
+	memory, err := m.call.budget.points.tryReserve(encoded.Len())
+	if err != nil && (progress != nil || encoded.Len() > smallResponseBytes) {
+		return err
 	}
-	m.deferReads(linearizable, service.Consistency{MinimumPositions: session.MinimumPositions, IsLinearizable: true})
-	// Later writes wait while the receiver reads. It therefore reads no record, whose value may be in
-	// the archive, and waits for apply only when the stream has no query slot left.
-	switch {
-	case hasRecordRead || !m.api.isSatisfied(session):
-		m.deferReads(plain, session)
-	case m.api.service.IsApplying() && m.querySlots.TryAcquire(1):
-		go func() {
-			defer m.querySlots.Release(1)
-			m.runReads(plain)
-		}()
-	default:
-		m.runReads(plain)
-	}
+	m.queueReply(queuedReply{encoded: encoded, byteCount: encoded.Len() + estimatedResultBytes, memory: memory}, len(replies), progress)
 	return nil
 }
 
-// deferReads runs calls on a new goroutine, once the node satisfies consistency.
-func (m *multiplexer) deferReads(calls []*nerovav1.Call, consistency service.Consistency) {
-	if len(calls) == 0 {
+// queueRefusals ends the stream if there is not even memory for refusals.
+func (m *multiplexer) queueRefusals(refusals ...*nerovav1.Reply) {
+	if len(refusals) == 0 {
 		return
 	}
-	if !m.api.readSlots.TryAcquire(int64(len(calls))) {
-		m.failCalls(calls, newOverloadError("concurrent reads", maxReadCount))
-		return
-	}
-	go func() {
-		defer m.api.readSlots.Release(int64(len(calls)))
-		err := m.api.waitForConsistency(m.ctx, consistency)
-		if err == nil {
-			err = m.querySlots.Acquire(m.ctx, 1)
-		}
-		if err != nil {
-			m.failCalls(calls, err)
-			return
-		}
-		defer m.querySlots.Release(1)
-		m.runReads(calls)
-	}()
-}
-
-// runReads answers calls from the node's own prefix. It waits for the client only between queries.
-func (m *multiplexer) runReads(calls []*nerovav1.Call) {
-	for len(calls) > 0 && m.waitForCapacity() == nil {
-		replies, progress, err := m.runReadGroup(calls[:min(len(calls), maxGroupedReadCount)])
-		if err != nil {
-			m.failCalls(calls, err)
-			return
-		}
-		m.queueReplies(&progress, replies...)
-		calls = calls[len(replies):]
+	if err := m.queueReplies(refusals, nil); err != nil {
+		m.cancel(err)
 	}
 }
 
-// runReadGroup answers a non-empty prefix of calls in one query.
-func (m *multiplexer) runReadGroup(calls []*nerovav1.Call) (replies []queuedReply, progress replica.Progress, err error) {
-	hasRecordRead := slices.ContainsFunc(calls, isRecordRead)
-	if hasRecordRead {
-		release, err := m.api.pointWorkers.acquireSlot(m.ctx)
-		if err != nil {
-			return nil, progress, err
-		}
-		defer release()
-		calls = calls[:min(len(calls), maxGroupedRecordCount)]
-	}
-	replies = make([]queuedReply, 0, len(calls))
-	err = m.api.service.Query(m.ctx, service.Consistency{}, func(query *replica.Query) error {
-		answerCalls := func() {
-			for byteCount := 0; len(replies) < len(calls) && byteCount < targetReplyFrameBytes; {
-				reply := answerRead(query, calls[len(replies)])
-				replies, byteCount = append(replies, reply), byteCount+reply.byteCount
-			}
-			progress = query.GetProgress()
-		}
-		if hasRecordRead {
-			answerCalls()
-		} else {
-			query.GroupReads(answerCalls)
-		}
-		return nil
-	})
-	return replies, progress, err
-}
-
-func isRecordRead(call *nerovav1.Call) bool { return call.GetGetRecord() != nil }
-
-func answerRead(query *replica.Query, call *nerovav1.Call) queuedReply {
-	answer := queuedReply{reply: &nerovav1.Reply{Id: call.Id}, byteCount: estimatedResultBytes}
-	switch request := call.Request.(type) {
-	case *nerovav1.Call_GetRecord:
-		record, err := readRecord(query, request.GetRecord.GetKey())
-		if err != nil {
-			return newErrorReply(call.Id, err)
-		}
-		answer.reply.Response = &nerovav1.Reply_Record{Record: record}
-		answer.byteCount += len(record.Key) + len(record.Value)
-	case *nerovav1.Call_GetContainer:
-		container, err := readContainer(query, request.GetContainer.GetContainer())
-		if err != nil {
-			return newErrorReply(call.Id, err)
-		}
-		answer.reply.Response = &nerovav1.Reply_Container{Container: container}
-	default:
-		return newErrorReply(call.Id, status.Error(codes.InvalidArgument, "call has no request"))
-	}
-	return answer
-}
-
-// queueReplies never blocks, so the apply goroutine may call it.
-func (m *multiplexer) queueReplies(progress *replica.Progress, replies ...queuedReply) {
+// queueReply never blocks, so the apply goroutine may call it.
+func (m *multiplexer) queueReply(reply queuedReply, callCount int, progress *replica.Progress) {
+	reply.memory.beginSending(m.call.connection)
 	m.update(func() {
-		m.replies = append(m.replies, replies...)
-		m.unansweredCount -= len(replies)
-		for _, reply := range replies {
-			m.queuedBytes += reply.byteCount
+		if m.isEnded {
+			reply.memory.release()
+			return
 		}
+		m.replies = append(m.replies, reply)
+		m.unansweredCount -= callCount
+		m.queuedBytes += reply.byteCount
 		if progress != nil && progress.PrivateSize > m.readProgress.PrivateSize {
 			m.readProgress = *progress
 		}
+	})
+}
+
+func (m *multiplexer) discardReplies() {
+	m.update(func() {
+		for _, reply := range m.replies {
+			reply.memory.release()
+		}
+		m.replies, m.isEnded = nil, true
 	})
 }
 
@@ -386,23 +282,33 @@ func (m *multiplexer) sendFrame(replies []queuedReply, position string) error {
 	storage, _ := resultStorages.Get().(*resultStorage)
 	defer resultStorages.Put(storage)
 	defer storage.reset() // Send has encoded the frame when it returns.
-	frame := &nerovav1.MultiplexResponse{
-		Replies:  make([]*nerovav1.Reply, len(replies)),
-		Position: position, Node: m.api.options.NodeName, Leader: m.api.options.GetLeader(),
+	options := &m.api.options
+	frame := &nerovav1.MultiplexResponse{Position: position, Node: options.NodeName, Leader: options.GetLeader()}
+	if options.ListSlowNodes != nil {
+		frame.SlowNodes = options.ListSlowNodes()
 	}
+	var encodedReplies mem.BufferSlice
+	reservations := make([]*reservation, len(replies))
 	for index, queued := range replies {
-		frame.Replies[index] = m.completeReply(queued, storage)
+		reservations[index] = queued.memory
+		encodedReplies = append(encodedReplies, queued.encoded...)
+		if queued.submission != nil {
+			frame.Replies = append(frame.Replies, m.completeReply(queued, storage))
+		}
 	}
-	return m.stream.Send(frame)
+	encoded, err := encodeResponse(frame)
+	encoded = releaseWhenSent(append(encoded, encodedReplies...), reservations...)
+	if err != nil {
+		encoded.Free()
+		return err
+	}
+	return m.stream.SendMsg(encoded)
 }
 
 func (m *multiplexer) completeReply(queued queuedReply, storage *resultStorage) *nerovav1.Reply {
-	if queued.submission != nil {
-		response, err := m.api.finishSubmission(queued.submission, storage)
-		if err != nil {
-			return newErrorReply(queued.reply.Id, err).reply
-		}
-		queued.reply.Response = &nerovav1.Reply_Submit{Submit: response}
+	response, err := m.api.finishSubmission(queued.submission, storage)
+	if err != nil {
+		return newErrorReply(queued.callID, err)
 	}
-	return queued.reply
+	return &nerovav1.Reply{Id: queued.callID, Response: &nerovav1.Reply_Submit{Submit: response}}
 }

@@ -19,13 +19,18 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/receipt"
 )
 
 const (
 	defaultPageSize = 100
 	// maxPageBytes ends a page once its items have this size.
 	maxPageBytes = 2 << 20
+	// pageWorkingBytes and receiptWorkingBytes are reserved before a page, or the receipt of a whole history, is built.
+	pageWorkingBytes    = 2 * maxPageBytes
+	receiptWorkingBytes = 2 * receipt.MaxBytes
 )
 
 // readRequest is a request with the consistency fields that all reads share.
@@ -143,6 +148,9 @@ func runScan[Response any](ctx context.Context, a *ledgerAPI, request readReques
 
 func runRead[Response any](ctx context.Context, a *ledgerAPI, request readRequest, isScan bool, read func(*replica.Query) (Response, error)) (Response, error) {
 	var response Response
+	if err := a.checkRead(ctx, request); err != nil {
+		return response, err
+	}
 	consistency, err := a.parseConsistency(request, getMetadata(ctx, nerovav1.MinimumPositionHeader))
 	if err != nil {
 		return response, err
@@ -160,6 +168,9 @@ func runRead[Response any](ctx context.Context, a *ledgerAPI, request readReques
 			return response, convertError(newOverloadError("concurrent scans", maxScanCount))
 		}
 		defer a.scanSlots.Release(1)
+		if err := reserveScan(ctx, request); err != nil {
+			return response, convertError(err)
+		}
 		workers = a.scanWorkers
 	}
 	release, err := workers.acquireSlot(ctx)
@@ -174,6 +185,23 @@ func runRead[Response any](ctx context.Context, a *ledgerAPI, request readReques
 		return err
 	})
 	return response, convertError(err)
+}
+
+// checkRead returns a gRPC status error unless the credential of the call may make request now.
+func (a *ledgerAPI) checkRead(ctx context.Context, request any) error {
+	grant, err := getCredential(ctx).getGrant(token.LevelRead)
+	if err != nil {
+		return err
+	}
+	return convertError(a.authorizeRead(grant, request))
+}
+
+func reserveScan(ctx context.Context, request readRequest) error {
+	current := getCall(ctx)
+	if request, isReceipt := request.(*nerovav1.GetReceiptRequest); isReceipt && request.Container != "" {
+		return current.reserveResponse(ctx, current.budget.receipts, receiptWorkingBytes)
+	}
+	return current.reserveResponse(ctx, current.budget.pages, pageWorkingBytes)
 }
 
 func parsePageSize(pageSize uint32) (int, error) {

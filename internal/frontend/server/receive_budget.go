@@ -1,52 +1,61 @@
 package server
 
 import (
-	"context"
+	"bytes"
 	"net"
-	"slices"
 	"sync"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/peer"
-
-	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/credentials"
 )
 
-// grpc-go buffers a whole message for each stream, returns connection-level flow
-// control credit at once, and has no hook before a message is complete. The bytes
-// in its buffers are therefore estimated for each connection, as those read minus
-// those of the messages received, and the largest connection is closed when their
-// sum exceeds the limit. Its client treats that as any lost connection.
 const (
-	// exemptReceiveBytes of each connection are not counted, so that small
-	// messages take no shared lock.
-	exemptReceiveBytes = 64 << 10
-	// A message is credited with its size, 1/framingDivisor of it for TLS and
-	// HTTP/2 framing, and callOverheadBytes for headers.
-	framingDivisor    = 128
-	callOverheadBytes = 512
+	// exemptReceiveBytes of each gRPC connection or HTTP body are not counted, so that a small request takes
+	// no shared lock, and large uploads cannot keep it out.
+	exemptReceiveBytes = 8 << 10
+	// frameHeaderBytes precede an HTTP/2 frame, and messageHeaderBytes a gRPC message.
+	frameHeaderBytes   = 9
+	messageHeaderBytes = 5
 )
 
-// receiveBudget bounds the bytes of incomplete and unread gRPC messages on a node.
+// receiveBudget bounds the bytes of the requests that are incomplete or wait to be decoded.
+//
+// grpc-go buffers a whole message for each stream, returns connection-level flow control credit at once, and
+// has no hook before a message is complete. Past the limit, the gRPC connection with the most such bytes is
+// therefore closed. Its client treats that as any lost connection.
 type receiveBudget struct {
 	limitBytes int
 
 	mutex        sync.Mutex
 	totalBytes   int
-	chargedBytes map[*meteredConnection]int
+	bodyBytes    int
+	chargedBytes map[*connection]int
 }
 
 func newReceiveBudget(limitBytes int) *receiveBudget {
-	return &receiveBudget{limitBytes: limitBytes, chargedBytes: map[*meteredConnection]int{}}
+	return &receiveBudget{limitBytes: limitBytes, chargedBytes: map[*connection]int{}}
 }
 
-// setCharge replaces a connection's charge, and returns the connection to close, if any.
-func (b *receiveBudget) setCharge(connection *meteredConnection, byteCount int) (evicted *meteredConnection) {
+// addBodyBytes charges or releases bytes of HTTP bodies, which may take half of the budget.
+func (b *receiveBudget) addBodyBytes(byteCount int) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.totalBytes += byteCount - b.chargedBytes[connection]
-	if b.chargedBytes[connection] = byteCount; byteCount == 0 {
-		delete(b.chargedBytes, connection)
+	if byteCount > 0 && (b.bodyBytes+byteCount > b.limitBytes/2 || b.totalBytes+byteCount > b.limitBytes) {
+		return newOverloadError("bytes of request bodies", b.limitBytes/2)
+	}
+	b.bodyBytes += byteCount
+	b.totalBytes += byteCount
+	return nil
+}
+
+// setCharge replaces a gRPC connection's charge, and returns the connection to close, if any.
+func (b *receiveBudget) setCharge(charged *connection, byteCount int) (evicted *connection) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.totalBytes += byteCount - b.chargedBytes[charged]
+	b.chargedBytes[charged] = byteCount
+	if byteCount == 0 {
+		delete(b.chargedBytes, charged)
 	}
 	if b.totalBytes <= b.limitBytes {
 		return nil
@@ -61,105 +70,98 @@ func (b *receiveBudget) setCharge(connection *meteredConnection, byteCount int) 
 	return evicted
 }
 
-type meteredListener struct {
-	net.Listener
-	budget *receiveBudget
+// streamMeter counts the message bytes that gRPC holds for the calls of one connection.
+type streamMeter struct {
+	mutex sync.Mutex
+	// lastOpenedID is the stream of the last HEADERS frame.
+	lastOpenedID uint32
+	// bytesByID has an element for each open call. gRPC discards the data of other streams.
+	bytesByID  map[uint32]int
+	totalBytes int
 }
 
-func (l meteredListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+// openStream starts counting for the call whose headers were read last. gRPC calls a tap handle on the
+// goroutine that reads the connection, and without a read buffer it has then read no later frame.
+func (c *connection) openStream() (streamID uint32) {
+	meter := &c.streams
+	meter.mutex.Lock()
+	defer meter.mutex.Unlock()
+	if meter.bytesByID == nil {
+		meter.bytesByID = map[uint32]int{}
 	}
-	return &meteredConnection{Conn: connection, budget: l.budget}, nil
+	meter.bytesByID[meter.lastOpenedID] = 0
+	return meter.lastOpenedID
 }
 
-// meteredConnection counts only while it has an authenticated call: gRPC discards
-// the data of other streams.
-type meteredConnection struct {
-	net.Conn
-	budget *receiveBudget
-
-	mutex                    sync.Mutex
-	callCount, bufferedBytes int
-}
-
-// meteredAddress lets a call find its connection through peer.FromContext.
-type meteredAddress struct {
-	net.Addr
-	connection *meteredConnection
-}
-
-func (c *meteredConnection) RemoteAddr() net.Addr { return meteredAddress{c.Conn.RemoteAddr(), c} }
-
-func (c *meteredConnection) Read(buffer []byte) (int, error) {
-	byteCount, err := c.Conn.Read(buffer)
-	c.updateCounts(0, byteCount)
-	return byteCount, err
-}
-
-func (c *meteredConnection) updateCounts(callDelta, byteDelta int) {
-	c.mutex.Lock()
-	previousBytes := c.bufferedBytes
-	if c.callCount, c.bufferedBytes = c.callCount+callDelta, max(0, c.bufferedBytes+byteDelta); c.callCount == 0 {
-		c.bufferedBytes = 0
+// addStreamBytes charges or credits an open stream. With isClosing, it credits all and forgets the stream.
+func (c *connection) addStreamBytes(streamID uint32, byteCount int, isClosing bool) {
+	meter := &c.streams
+	meter.mutex.Lock()
+	previousBytes := meter.totalBytes
+	if streamBytes, isOpen := meter.bytesByID[streamID]; isClosing {
+		meter.totalBytes -= streamBytes
+		delete(meter.bytesByID, streamID)
+	} else if isOpen {
+		meter.totalBytes += byteCount
+		meter.bytesByID[streamID] += byteCount
 	}
-	var evicted *meteredConnection
-	if max(previousBytes, c.bufferedBytes) > exemptReceiveBytes {
-		evicted = c.budget.setCharge(c, max(0, c.bufferedBytes-exemptReceiveBytes))
+	var evicted *connection
+	if max(previousBytes, meter.totalBytes) > exemptReceiveBytes {
+		evicted = c.table.received.setCharge(c, max(0, meter.totalBytes-exemptReceiveBytes))
 	}
-	c.mutex.Unlock()
+	meter.mutex.Unlock()
 	if evicted != nil {
 		_ = evicted.Close() // Its reader reports the end.
 	}
 }
 
-// beginMeteredCall returns the connection of a call, which must call endCall.
-func beginMeteredCall(ctx context.Context) *meteredConnection {
-	remote, _ := peer.FromContext(ctx)
-	connection := remote.Addr.(meteredAddress).connection
-	connection.updateCounts(1, 0)
-	return connection
+// meteredCredentials puts a frameReader between TLS and gRPC.
+type meteredCredentials struct {
+	credentials.TransportCredentials
 }
 
-func (c *meteredConnection) endCall() { c.updateCounts(-1, 0) }
-
-// receiveMessage calls receive and credits the message. The size of one that
-// failed is unknown, so the largest is assumed.
-func (c *meteredConnection) receiveMessage(message any, receive func(any) error) error {
-	err, byteCount := receive(message), nerovav1.MaxRequestBytes
-	if sized, hasSize := message.(interface{ SizeVT() int }); hasSize && err == nil {
-		byteCount = sized.SizeVT()
+func (m meteredCredentials) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	secured, info, err := m.TransportCredentials.ServerHandshake(socket)
+	if err != nil {
+		return nil, nil, err
 	}
-	c.updateCounts(0, -(byteCount + byteCount/framingDivisor + callOverheadBytes))
-	return err
+	return &frameReader{Conn: secured, connection: socket.(*connection), payloadBytes: len(http2.ClientPreface)}, info, nil
 }
 
-type meteredStream struct {
-	grpc.ServerStream
-	connection *meteredConnection
+// frameReader follows the HTTP/2 frames that are read from it, and charges those with data to their streams.
+type frameReader struct {
+	net.Conn
+	connection *connection
+	// payloadBytes of the present frame are unread. After them, header collects the next frame's.
+	payloadBytes int
+	header       bytes.Buffer
 }
 
-func (s meteredStream) RecvMsg(message any) error {
-	return s.connection.receiveMessage(message, s.ServerStream.RecvMsg)
-}
-
-func meterStream(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	connection := beginMeteredCall(stream.Context())
-	defer connection.endCall()
-	return handler(server, meteredStream{stream, connection})
-}
-
-// meterUnaryMethods returns a copy of description whose unary methods are metered.
-// An interceptor would run only after the request had been received.
-func meterUnaryMethods(description grpc.ServiceDesc) *grpc.ServiceDesc {
-	description.Methods = slices.Clone(description.Methods)
-	for index, method := range description.Methods {
-		description.Methods[index].Handler = func(server any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
-			connection := beginMeteredCall(ctx)
-			defer connection.endCall()
-			return method.Handler(server, ctx, func(message any) error { return connection.receiveMessage(message, decode) }, interceptor)
+func (r *frameReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.Conn.Read(buffer)
+	for data := buffer[:byteCount]; len(data) > 0; {
+		skippedBytes := min(r.payloadBytes, len(data))
+		r.payloadBytes -= skippedBytes
+		headerEnd := min(skippedBytes+frameHeaderBytes-r.header.Len(), len(data))
+		r.header.Write(data[skippedBytes:headerEnd])
+		data = data[headerEnd:]
+		if r.header.Len() == frameHeaderBytes {
+			r.handleHeader()
 		}
 	}
-	return &description
+	return byteCount, err
+}
+
+func (r *frameReader) handleHeader() {
+	header, _ := http2.ReadFrameHeader(&r.header) // The header is complete.
+	r.payloadBytes = int(header.Length)
+	switch meter := &r.connection.streams; header.Type {
+	case http2.FrameData:
+		r.connection.addStreamBytes(header.StreamID, r.payloadBytes, false)
+	case http2.FrameHeaders:
+		meter.mutex.Lock()
+		meter.lastOpenedID = header.StreamID
+		meter.mutex.Unlock()
+	default:
+	}
 }

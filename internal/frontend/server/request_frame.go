@@ -2,20 +2,25 @@ package server
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"slices"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/api/apiwire"
 )
 
-// Numbers of the fields that lead from a MultiplexRequest to a Put.
-const (
-	callsField        protowire.Number = 1
-	submitField       protowire.Number = 2
-	transactionsField protowire.Number = 2
-	putField          protowire.Number = 1
+// maxTransactionElementCount is far above the list elements of any valid transaction.
+const maxTransactionElementCount = 10_000
+
+var (
+	frameSchema       = apiwire.GetSchema(&nerovav1.MultiplexRequest{})
+	callSchema        = apiwire.GetSchema(&nerovav1.Call{})
+	submitSchema      = apiwire.GetSchema(&nerovav1.SubmitRequest{})
+	transactionSchema = apiwire.GetSchema(&nerovav1.Transaction{})
 )
 
 // requestFrame is a MultiplexRequest whose transactions are still encoded. They are decoded one at a
@@ -25,67 +30,87 @@ type requestFrame struct {
 	header nerovav1.MultiplexRequest
 	calls  []frameCall
 	// buffer holds the encoded frame until releaseBuffer. Only the calls' transactions alias it.
-	buffer    *[]byte
-	byteCount int
+	buffer       *[]byte
+	elementCount int
 }
 
 // frameCall is a call, and its transactions if it is a submit.
 type frameCall struct {
 	*nerovav1.Call
 	transactions [][]byte
+	// refusal fails this call alone.
+	refusal error
 }
 
-// SizeVT returns the size of the encoded frame, for the receive budget.
-func (f *requestFrame) SizeVT() int { return f.byteCount }
-
 func (f *requestFrame) decode(buffers mem.BufferSlice) error {
-	f.buffer, f.byteCount = takeBuffer(), buffers.Len()
-	*f.buffer = slices.Grow(*f.buffer, f.byteCount)[:f.byteCount]
+	f.buffer = takeBuffer()
+	*f.buffer = slices.Grow(*f.buffer, buffers.Len())[:buffers.Len()]
 	buffers.CopyTo(*f.buffer)
-	return decodeExceptField(*f.buffer, &f.header, callsField, func(encoded []byte) error {
-		f.calls = append(f.calls, frameCall{Call: &nerovav1.Call{}})
-		return f.calls[len(f.calls)-1].decode(encoded)
+	var refusal error
+	err := splitFields(*f.buffer, apiwire.CallsField, f.decodeCall, func(field []byte) {
+		refusal = cmp.Or(refusal, mergeField(&f.header, frameSchema, field))
 	})
+	return cmp.Or(err, refusal)
 }
 
 // releaseBuffer invalidates the calls' transactions.
 func (f *requestFrame) releaseBuffer() { returnBuffer(f.buffer) }
 
-func (c *frameCall) decode(encodedCall []byte) error {
-	return decodeExceptField(encodedCall, c.Call, submitField, func(encodedSubmit []byte) error {
-		if c.GetSubmit() == nil {
-			c.Request, c.transactions = &nerovav1.Call_Submit{Submit: &nerovav1.SubmitRequest{}}, nil
-		}
-		return decodeExceptField(encodedSubmit, c.GetSubmit(), transactionsField, func(transaction []byte) error {
-			c.transactions = append(c.transactions, transaction)
-			return nil
-		})
+func (f *requestFrame) decodeCall(encodedCall []byte) error {
+	if len(f.calls) == nerovav1.MaxFrameCallCount {
+		return fmt.Errorf("frame has more than %d calls", nerovav1.MaxFrameCallCount)
+	}
+	f.calls = append(f.calls, frameCall{Call: &nerovav1.Call{}})
+	f.elementCount++
+	call := &f.calls[len(f.calls)-1]
+	return splitFields(encodedCall, apiwire.SubmitField, f.decodeSubmit, func(field []byte) {
+		call.refusal = cmp.Or(call.refusal, mergeField(call.Call, callSchema, field))
 	})
 }
 
-// decodeExceptField passes each occurrence of the message field exceptedNumber to visit, and merges
-// copies of all other fields into message.
-func decodeExceptField(data []byte, message interface{ UnmarshalVTUnsafe([]byte) error }, exceptedNumber protowire.Number, visit func([]byte) error) error {
+// decodeSubmit decodes the request of the last call.
+func (f *requestFrame) decodeSubmit(encodedSubmit []byte) error {
+	call := &f.calls[len(f.calls)-1]
+	if call.GetSubmit() == nil {
+		call.Request, call.transactions = &nerovav1.Call_Submit{Submit: &nerovav1.SubmitRequest{}}, nil
+	}
+	return splitFields(encodedSubmit, apiwire.TransactionsField, func(transaction []byte) error {
+		call.transactions = append(call.transactions, transaction)
+		f.elementCount++
+		if f.elementCount > nerovav1.MaxElementCount {
+			return fmt.Errorf("frame has at least %d list elements, limit %d", f.elementCount, nerovav1.MaxElementCount)
+		}
+		return nil
+	}, func(field []byte) {
+		call.refusal = cmp.Or(call.refusal, mergeField(call.GetSubmit(), submitSchema, field))
+	})
+}
+
+// mergeField checks one encoded field, and merges a copy of it into message.
+func mergeField(message decodable, schema *apiwire.Schema, field []byte) error {
+	if len(field) > maxReadRequestBytes {
+		return newFieldSizeError(len(field))
+	}
+	if _, err := schema.Check(field); err != nil {
+		return err
+	}
+	return message.UnmarshalVTUnsafe(bytes.Clone(field))
+}
+
+// splitFields passes the contents of each occurrence of the message field number to visitSelected, and each
+// other field to visitOther.
+func splitFields(data []byte, number protowire.Number, visitSelected func([]byte) error, visitOther func([]byte)) error {
 	for len(data) > 0 {
-		number, wireType, fieldBytes := protowire.ConsumeField(data)
-		if fieldBytes < 0 {
-			return protowire.ParseError(fieldBytes)
-		}
-		var err error
-		switch field := data[:fieldBytes]; {
-		case wireType != protowire.BytesType:
-			err = message.UnmarshalVTUnsafe(field)
-		case number != exceptedNumber:
-			err = message.UnmarshalVTUnsafe(bytes.Clone(field))
-		default:
-			_, _, tagBytes := protowire.ConsumeTag(field)
-			contents, _ := protowire.ConsumeBytes(field[tagBytes:])
-			err = visit(contents)
-		}
+		field, err := apiwire.ReadField(data)
 		if err != nil {
 			return err
 		}
-		data = data[fieldBytes:]
+		if field.Number != number || field.Type != protowire.BytesType {
+			visitOther(data[:field.ByteCount])
+		} else if err := visitSelected(field.Contents); err != nil {
+			return err
+		}
+		data = data[field.ByteCount:]
 	}
 	return nil
 }
@@ -117,9 +142,12 @@ type encodedTransactions struct {
 func (l *encodedTransactions) getCount() int { return len(l.encoded) }
 
 func (l *encodedTransactions) getTransaction(index int) (*nerovav1.Transaction, error) {
+	if _, err := checkMessage(transactionSchema, l.encoded[index], maxTransactionElementCount); err != nil {
+		return nil, err
+	}
 	l.transaction = nerovav1.Transaction{}
 	// The generated decoder fills in an operation that is already set.
-	if number, _, _ := protowire.ConsumeTag(l.encoded[index]); number == putField {
+	if number, _, _ := protowire.ConsumeTag(l.encoded[index]); number == apiwire.PutField {
 		l.put, l.putOperation.Put, l.transaction.Operation = nerovav1.Put{}, &l.put, &l.putOperation
 	}
 	return &l.transaction, l.transaction.UnmarshalVTUnsafe(l.encoded[index])

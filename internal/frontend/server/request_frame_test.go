@@ -31,6 +31,9 @@ func assembleRequest(data []byte) (*nerovav1.MultiplexRequest, error) {
 		return nil, err
 	}
 	for _, call := range frame.calls {
+		if call.refusal != nil {
+			return nil, call.refusal
+		}
 		frame.header.Calls = append(frame.header.Calls, call.Call)
 		list := &encodedTransactions{encoded: call.transactions}
 		for index := 0; index < list.getCount() && call.GetSubmit() != nil; index++ {
@@ -57,6 +60,9 @@ func FuzzRequestFrameAgreesWithTheGeneratedDecoder(f *testing.F) {
 		if expected.UnmarshalVTUnsafe(data) != nil || proto.Unmarshal(data, &nerovav1.MultiplexRequest{}) != nil {
 			return
 		}
+		if _, checkErr := frameSchema.Check(data); checkErr != nil || len(data) > maxReadRequestBytes {
+			return // TestMalformedAndUnknownInput covers the refusal.
+		}
 		require.NoError(t, err)
 		require.True(t, proto.Equal(expected, actual), "expected %v, got %v", expected, actual)
 	})
@@ -73,10 +79,10 @@ func BenchmarkPutFrame(b *testing.B) {
 				frame := new(requestFrame)
 				var list transactionList
 				if isLazy {
-					require.NoError(b, requestCodec{}.Unmarshal(buffers, frame))
+					require.NoError(b, frame.decode(buffers))
 					list = &encodedTransactions{encoded: frame.calls[0].transactions}
 				} else {
-					require.NoError(b, requestCodec{}.Unmarshal(buffers, &frame.header))
+					require.NoError(b, nerovav1.Codec{}.Unmarshal(buffers, &frame.header))
 					list = decodedTransactions(frame.header.Calls[0].GetSubmit().Transactions)
 				}
 				var err error

@@ -23,7 +23,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
-	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/frontend/console"
 	"github.com/nerova-freight/ledger/internal/frontend/dcsa"
 	"github.com/nerova-freight/ledger/internal/platform/timetext"
@@ -60,11 +59,11 @@ func (s *Server) addHTTPRoutes() error {
 	if err := nerovav1.RegisterLedgerHandlerServer(context.Background(), gateway, s.api); err != nil {
 		return err
 	}
-	s.gateway = s.requireLevel(token.LevelRead, s.limitBody(checkParameters(gateway)))
+	s.gateway = s.authenticateRequest(limitMemory(checkParameters(gateway)))
 	s.httpRoutes.Handle("/v1/", s.gateway)
 	// The gateway cannot call a streaming method in the same process.
-	s.Handle("GET /v1/watch", token.LevelRead, http.HandlerFunc(s.serveWatch))
-	s.Handle(dcsa.PathPrefix, token.LevelRead, s.limitBody(checkParameters(dcsa.NewHandler(s.api))))
+	s.httpRoutes.Handle("GET /v1/watch", s.authenticateRequest(checkParameters(http.HandlerFunc(s.serveWatch))))
+	s.httpRoutes.Handle(dcsa.PathPrefix, s.authenticateRequest(limitMemory(checkParameters(dcsa.NewHandler(s.api)))))
 	// The console's files hold no data; its requests carry the token that the user enters.
 	s.Handle("GET "+console.Path, 0, console.NewHandler())
 	s.Handle("GET /{$}", 0, http.RedirectHandler(console.Path, http.StatusFound))
@@ -93,30 +92,6 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 var escapedSlashRemover = strings.NewReplacer("%2F", "", "%2f", "")
-
-// limitBody bounds the size of a request body, its upload time and the sum of all bodies in memory.
-func (s *Server) limitBody(handler http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		controller, deadline := http.NewResponseController(writer), time.Now().Add(httpTransferTimeout)
-		// Setting a deadline fails only on a closed connection.
-		_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline.Add(httpTransferTimeout))
-		byteCount := request.ContentLength
-		if byteCount > nerovav1.MaxRequestBytes {
-			writeHTTPError(writer, request, status.Errorf(codes.InvalidArgument, "the body has %d bytes, limit %d", byteCount, nerovav1.MaxRequestBytes))
-			return
-		}
-		if byteCount < 0 {
-			byteCount = nerovav1.MaxRequestBytes
-		}
-		if !s.bodyBytes.TryAcquire(byteCount) {
-			writeHTTPError(writer, request, newOverloadError("bytes of request bodies", maxBodyBytes))
-			return
-		}
-		defer s.bodyBytes.Release(byteCount)
-		request.Body = http.MaxBytesReader(writer, request.Body, nerovav1.MaxRequestBytes)
-		handler.ServeHTTP(writer, request)
-	})
-}
 
 // checkParameters refuses what grpc-gateway would drop silently: the query of a POST, such as a
 // request_id, or of a request without fields, and a minimum position header that is repeated or not ASCII.
@@ -151,11 +126,14 @@ func setPendingStatusCode(_ context.Context, writer http.ResponseWriter, message
 
 func writeHTTPError(writer http.ResponseWriter, request *http.Request, err error) {
 	described := describeError(err)
+	statusCode := runtime.HTTPStatusFromCode(codes.Code(described.Code))
 	switch codes.Code(described.Code) {
 	case codes.Unauthenticated:
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 	case codes.Unavailable, codes.ResourceExhausted:
 		writer.Header().Set("Retry-After", "1")
+	case codes.Unimplemented:
+		statusCode = http.StatusBadRequest // 501 would refer to the method.
 	default:
 	}
 	if strings.HasPrefix(request.URL.Path, dcsa.PathPrefix) {
@@ -163,7 +141,7 @@ func writeHTTPError(writer http.ResponseWriter, request *http.Request, err error
 		return
 	}
 	writer.Header().Set("Content-Type", jsonContentType)
-	writer.WriteHeader(runtime.HTTPStatusFromCode(codes.Code(described.Code)))
+	writer.WriteHeader(statusCode)
 	_, _ = writer.Write(append(apijson.Marshal(described), '\n')) // A failed write means that the client is gone.
 }
 
@@ -180,7 +158,8 @@ func (s *Server) serveWatch(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	controller, isStarted := http.NewResponseController(writer), false
-	err = s.api.watchEntries(request.Context(), watchRequest, true, func(lines []byte) error {
+	err = s.api.watchEntries(request.Context(), watchRequest, true, func(lines []byte, memory *reservation) error {
+		defer memory.release()
 		if len(lines) == 0 && isStarted {
 			lines = []byte{'\n'}
 		}

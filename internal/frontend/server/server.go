@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
@@ -26,24 +25,19 @@ import (
 
 // Limits of a node's client listeners. Past a count, a call is refused with RESOURCE_EXHAUSTED.
 const (
-	// maxConnectionCount applies to each listener. Further connections wait in the accept queue.
-	maxConnectionCount      = 32_768
 	maxStreamsPerConnection = 4096
 	// maxReadCount bounds the reads that are running or waiting for a position.
 	maxReadCount = 32_768
 	// maxScanCount bounds the running reads that return pages or receipts.
 	maxScanCount  = 64
 	maxWatchCount = 1024
-	// maxBodyBytes bounds the HTTP request bodies in memory.
-	maxBodyBytes = 256 << 20
-	// maxReceiveBytes bounds the gRPC messages that are incomplete or unread; see receive_budget.go.
-	maxReceiveBytes = 512 << 20
+	// maxReadRequestBytes is far above the size of any valid request but a submit.
+	maxReadRequestBytes = 8 << 10
 	// maxHeaderBytes bounds what is read before authentication. The default of gRPC is 16 MiB.
 	maxHeaderBytes = 64 << 10
 
 	handshakeTimeout = 10 * time.Second
-	// idleTimeout closes a connection with no call, so that clients with no credential cannot keep
-	// maxConnectionCount connections open.
+	// idleTimeout closes a connection with no call.
 	idleTimeout = 2 * time.Minute
 	// consistencyTimeout bounds a read's wait for its minimum position or read index.
 	consistencyTimeout = 5 * time.Second
@@ -60,11 +54,13 @@ type Options struct {
 	Company  string
 	NodeName string
 	Tokens   *token.Store
-	// TLSConfig supplies the node's certificate. The server sets the version and client authentication.
+	// TLSConfig supplies the node's certificate, and VerifyConnection for client certificates.
 	TLSConfig *tls.Config
 	// GetLeader returns the name of the company's leader, or "". It is called for each response frame,
 	// so it must be cheap.
 	GetLeader func() string
+	// ListSlowNodes returns the nodes that clients should leave. It may be nil, and must be cheap too.
+	ListSlowNodes func() []string
 	// CompleteStatus adds what the service does not know: the role, the proposer, the stall reason and
 	// the companies' health. It may be nil.
 	CompleteStatus func(context.Context, *nerovav1.NodeStatus)
@@ -83,7 +79,8 @@ type Server struct {
 	httpRoutes    *http.ServeMux
 	gateway       http.Handler
 	api           *ledgerAPI
-	bodyBytes     *semaphore.Weighted
+	budget        *memoryBudget
+	connections   *connectionTable
 	stop          context.CancelFunc
 }
 
@@ -103,11 +100,13 @@ type ledgerAPI struct {
 // New returns a Server. More services and handlers can be added until Serve is called.
 func New(options Options) (*Server, error) {
 	lifetime, stop := context.WithCancel(context.Background())
+	budget := newMemoryBudget()
 	server := &Server{
 		options:       options,
 		serviceLevels: map[string]token.Level{},
 		httpRoutes:    http.NewServeMux(),
-		bodyBytes:     semaphore.NewWeighted(maxBodyBytes),
+		budget:        budget,
+		connections:   newConnectionTable(getConnectionLimit(), budget.received),
 		stop:          stop,
 		api: &ledgerAPI{
 			options: options, service: options.Service, lifetime: lifetime,
@@ -118,17 +117,17 @@ func New(options Options) (*Server, error) {
 		},
 	}
 	server.grpcServer = grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(server.newTLSConfig())),
-		grpc.ForceServerCodecV2(requestCodec{}),
+		grpc.Creds(meteredCredentials{credentials.NewTLS(server.newTLSConfig())}),
+		grpc.ForceServerCodecV2(nerovav1.Codec{}),
 		grpc.InTapHandle(server.authenticateCall),
-		grpc.StreamInterceptor(meterStream),
+		grpc.StreamInterceptor(wrapStream),
 		grpc.MaxRecvMsgSize(nerovav1.MaxRequestBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.StaticStreamWindowSize(flowControlWindowBytes),
 		grpc.StaticConnWindowSize(2*flowControlWindowBytes),
-		grpc.ReadBufferSize(0), // TLS buffers already.
+		grpc.ReadBufferSize(0), // TLS buffers already, and connection.openStream depends on this.
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: idleTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
@@ -143,43 +142,67 @@ func New(options Options) (*Server, error) {
 // RegisterService adds a gRPC service whose methods all require level.
 func (s *Server) RegisterService(description *grpc.ServiceDesc, implementation any, level token.Level) {
 	s.serviceLevels[description.ServiceName] = level
-	s.grpcServer.RegisterService(meterUnaryMethods(*description), implementation)
+	s.grpcServer.RegisterService(wrapMethods(*description), implementation)
 }
 
-// Handle adds an HTTP handler for an http.ServeMux pattern. It requires level; the zero level needs no
-// credential.
+// Handle adds an HTTP handler for an http.ServeMux pattern. It requires level, and the operation that covers
+// all of that level; the zero level needs no credential.
 func (s *Server) Handle(pattern string, level token.Level, handler http.Handler) {
-	s.httpRoutes.Handle(pattern, s.requireLevel(level, handler))
+	operation := token.ReadAll
+	if level == token.LevelAdmin {
+		operation = token.Administer
+	}
+	s.HandleOperation(pattern, level, operation, handler)
+}
+
+// HandleOperation is Handle for a handler that a scoped credential may use with operation.
+func (s *Server) HandleOperation(pattern string, level token.Level, operation string, handler http.Handler) {
+	if level == 0 {
+		s.httpRoutes.Handle(pattern, handler)
+		return
+	}
+	authorized := func(writer http.ResponseWriter, request *http.Request) {
+		if err := getCredential(request.Context()).checkOperation(level, operation); err != nil {
+			writeHTTPError(writer, request, err)
+			return
+		}
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Time{}) // An audit can take hours.
+		handler.ServeHTTP(writer, request)
+	}
+	s.httpRoutes.Handle(pattern, s.authenticateRequest(http.HandlerFunc(authorized)))
 }
 
 func (s *Server) newTLSConfig() *tls.Config {
 	config := s.options.TLSConfig.Clone()
 	config.MinVersion = tls.VersionTLS13
-	// A client certificate is checked against the tokens file, not against a CA.
-	config.ClientAuth = tls.RequestClientCert
+	// A client certificate is verified only if a call has no token, which takes precedence.
+	config.ClientAuth, config.VerifyConnection = tls.RequestClientCert, nil
 	return config
 }
 
 // Serve serves both listeners until ctx ends or one fails, then closes them and all connections.
 func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
 	httpServer := &http.Server{
-		Handler:           http.HandlerFunc(s.serveHTTP),
-		TLSConfig:         s.newTLSConfig(),
-		ReadHeaderTimeout: handshakeTimeout,
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
+		Handler:        http.HandlerFunc(s.serveHTTP),
+		TLSConfig:      s.newTLSConfig(),
+		ConnContext:    addConnectionToContext,
+		ReadTimeout:    handshakeTimeout, // limitMemory extends it for an authenticated client.
+		WriteTimeout:   2 * httpTransferTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		listener := meteredListener{netutil.LimitListener(grpcListener, maxConnectionCount), newReceiveBudget(maxReceiveBytes)}
+		listener := limitedListener{grpcListener, s.connections, ctx.Done()}
 		if err := s.grpcServer.Serve(listener); !errors.Is(err, grpc.ErrServerStopped) {
 			return err
 		}
 		return nil
 	})
 	group.Go(func() error {
-		if err := httpServer.ServeTLS(netutil.LimitListener(httpListener, maxConnectionCount), "", ""); !errors.Is(err, http.ErrServerClosed) {
+		listener := limitedListener{httpListener, s.connections, ctx.Done()}
+		if err := httpServer.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil

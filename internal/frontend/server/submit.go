@@ -3,22 +3,23 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/google/uuid"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/contract/governance"
+	"github.com/nerova-freight/ledger/internal/api/apiwire"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -29,6 +30,8 @@ const (
 	replyMargin = 100 * time.Millisecond
 	// maxPooledBufferBytes keeps an unusually large request from pinning its buffer.
 	maxPooledBufferBytes = 2 << 20
+	// submissionOverheadBytes is charged for a request besides its transactions.
+	submissionOverheadBytes = 1 << 10
 
 	pendingPrivateReason = "the company's nodes have not committed the request yet"
 	pendingSharedReason  = "the consortium has not certified the request yet"
@@ -58,12 +61,18 @@ type submission struct {
 	startTime     time.Time
 	response      service.Response
 	err           error
+	// memory covers the request, and later its response. The receiver of the submission releases it.
+	memory *reservation
 }
 
 // startSubmission returns a refusal, or calls done exactly once, possibly on the apply goroutine. It
 // takes the transactions from list instead of request.
-func (a *ledgerAPI) startSubmission(ctx context.Context, presented *credential, request *nerovav1.SubmitRequest, list transactionList, done func(*submission)) error {
-	if err := presented.checkLevel(token.LevelWrite); err != nil {
+func (a *ledgerAPI) startSubmission(
+	ctx context.Context, request *nerovav1.SubmitRequest, list transactionList, done func(*submission),
+) error {
+	current := getCall(ctx)
+	grant, err := current.credential.getGrant(token.LevelWrite)
+	if err != nil {
 		return err
 	}
 	if count := list.getCount(); count < 1 || count > nerovav1.MaxTransactionCount {
@@ -75,33 +84,67 @@ func (a *ledgerAPI) startSubmission(ctx context.Context, presented *credential, 
 	}
 	buffer := takeBuffer()
 	defer returnBuffer(buffer)
-	transactions, payloads, err := encodeTransactions(a.service.GetContracts(), *buffer, list)
-	if *buffer = payloads; err != nil {
-		return err
+	admitted := &admittedTransactions{transactionList: list, grant: grant, contracts: a.service.GetContracts()}
+	transactions, payloads, err := encodeTransactions(admitted.contracts, *buffer, admitted)
+	*buffer = payloads
+	if err != nil {
+		return recodedError{err, cmp.Or(admitted.refusalCode, codes.InvalidArgument)}
 	}
 	started := &submission{
 		requestID: strings.Clone(request.RequestId), scope: contract.Private,
 		contractNames: make([]string, len(transactions)), startTime: time.Now(),
 	}
 	if started.requestID == "" {
-		started.requestID = uuid.Must(uuid.NewV7()).String()
+		started.requestID = a.service.NewRequestID()
 	}
 	if first, _ := list.getTransaction(0); first.IsShared() { // It has been decoded before.
 		started.scope = contract.Shared
 	}
 	for index := range transactions {
 		started.contractNames[index] = transactions[index].Contract
-		// A governance approval is the company's vote on keys and members, not an application's write.
-		if transactions[index].Contract == governance.Name {
-			if err := presented.checkLevel(token.LevelAdmin); err != nil {
-				return err
-			}
-		}
 	}
-	return a.service.Submit(service.Request{ID: started.requestID, Transactions: transactions}, timeout, func(response service.Response, err error) {
+	byteCount := submissionOverheadBytes + len(payloads) + len(transactions)*estimatedResultBytes
+	started.memory, err = current.budget.writes[started.scope].tryReserve(byteCount)
+	if err != nil {
+		return err
+	}
+	submitted := service.Request{ID: started.requestID, Transactions: transactions}
+	err = a.service.Submit(submitted, timeout, func(response service.Response, err error) {
 		started.response, started.err = response, err
 		done(started)
 	})
+	if err != nil {
+		started.memory.release()
+	}
+	return err
+}
+
+// admittedTransactions refuses each transaction that grant does not allow, or whose contract the node lacks.
+type admittedTransactions struct {
+	transactionList
+	grant     *token.Grant
+	contracts execution.Registry
+	// refusalCode is set once a transaction was refused that another node or credential might admit.
+	refusalCode codes.Code
+}
+
+func (l *admittedTransactions) getTransaction(index int) (*nerovav1.Transaction, error) {
+	transaction, err := l.transactionList.getTransaction(index)
+	if call := transaction.GetCall(); err == nil && call != nil && l.contracts[call.Contract] == nil {
+		l.refusalCode = codes.Unimplemented
+		return nil, fmt.Errorf("no contract is named %.40q", call.Contract)
+	}
+	if err == nil {
+		err = authorizeWrite(l.grant, transaction)
+	}
+	switch {
+	case err == nil:
+	case errors.Is(err, apiwire.ErrUnknownField):
+		l.refusalCode = codes.Unimplemented
+	case errors.Is(err, token.ErrDenied):
+		l.refusalCode = cmp.Or(l.refusalCode, codes.PermissionDenied)
+	}
+	return transaction, err
 }
 
 func getSubmitTimeout(ctx context.Context, request *nerovav1.SubmitRequest) (time.Duration, error) {
@@ -195,11 +238,18 @@ func describeResponse(requestID string, response service.Response, contractNames
 // Submit implements nerovav1.LedgerServer.
 func (a *ledgerAPI) Submit(ctx context.Context, request *nerovav1.SubmitRequest) (*nerovav1.SubmitResponse, error) {
 	done := make(chan *submission, 1)
-	if err := a.startSubmission(ctx, getCredential(ctx), request, decodedTransactions(request.Transactions), func(finished *submission) { done <- finished }); err != nil {
+	current := getCall(ctx)
+	err := a.startSubmission(ctx, request, decodedTransactions(request.Transactions), func(finished *submission) {
+		done <- finished
+	})
+	request.Reset() // The caller keeps it during the wait.
+	current.releaseRequest()
+	if err != nil {
 		return nil, convertError(err)
 	}
 	// The service answers by the timeout. An error instead would claim that nothing was written.
 	finished := <-done
+	current.response, current.isWritten = finished.memory, true
 	setPositionHeader(ctx, a.service.GetProgress())
 	return a.finishSubmission(finished, new(resultStorage))
 }
@@ -217,7 +267,11 @@ func (a *ledgerAPI) GetRequest(ctx context.Context, request *nerovav1.GetRequest
 		return nil, convertError(err)
 	}
 	return runScan(ctx, a, (*nerovav1.GetRequestRequest)(nil), func(query *replica.Query) (*nerovav1.SubmitResponse, error) {
-		contractNames, err := readContractNames(query, response.First, len(response.Outcomes))
+		grant, err := getCredential(ctx).getGrant(token.LevelRead)
+		if err != nil {
+			return nil, err
+		}
+		contractNames, err := readContractNames(query, grant, response.First, len(response.Outcomes))
 		if err != nil {
 			return nil, err
 		}
@@ -225,12 +279,16 @@ func (a *ledgerAPI) GetRequest(ctx context.Context, request *nerovav1.GetRequest
 	})
 }
 
-func readContractNames(query *replica.Query, first ledger.Position, count int) ([]string, error) {
+// readContractNames fails unless grant may see the outcomes of the count entries from first.
+func readContractNames(query *replica.Query, grant *token.Grant, first ledger.Position, count int) ([]string, error) {
 	reader := chainReader{query: query, scope: getScope(first), nextIndex: first.Index, chunkSize: count}
 	names := make([]string, count)
 	for offset := range names {
 		entry, err := reader.peekExisting()
 		if err != nil {
+			return nil, err
+		}
+		if err := authorizeOutcome(grant, reader.scope, entry.Transaction); err != nil {
 			return nil, err
 		}
 		names[offset] = entry.Transaction.Contract

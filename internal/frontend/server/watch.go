@@ -7,12 +7,12 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/grpc/mem"
+
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
-	"github.com/nerova-freight/ledger/internal/config/token"
-	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
@@ -22,32 +22,35 @@ const (
 	watchPageInterval = 5 * time.Millisecond
 	// watchHeartbeatInterval is the time between the empty pages of an idle watch.
 	watchHeartbeatInterval = 15 * time.Second
+	// watchLeaderlessTimeout ends a watch that has caught up on a node that may be cut off from its company.
+	watchLeaderlessTimeout = 3 * time.Second
 )
+
+type sendFunc func(data []byte, memory *reservation) error
 
 // watcher is the state of one watch.
 type watcher struct {
 	api     *ledgerAPI
 	request *nerovav1.WatchRequest
 	isJSON  bool
-	// send takes encodedPage.data, which it must not modify.
-	send      func(data []byte) error
+	// send takes encodedPage.data, which it must not modify, and releases its memory once it is sent.
+	send      sendFunc
 	startTime time.Time
 	cursor    viewCursor
 }
 
 // Watch implements nerovav1.LedgerServer.
 func (a *ledgerAPI) Watch(request *nerovav1.WatchRequest, stream nerovav1.Ledger_WatchServer) error {
-	return convertError(a.watchEntries(stream.Context(), request, false, func(data []byte) error {
-		// Unknown fields are sent as they are, so the client decodes the page in data.
-		page := &nerovav1.EntryPage{}
-		page.ProtoReflect().SetUnknown(data)
-		return stream.Send(page)
+	return convertError(a.watchEntries(stream.Context(), request, false, func(data []byte, memory *reservation) error {
+		return stream.SendMsg(releaseWhenSent(mem.BufferSlice{mem.SliceBuffer(data)}, memory))
 	}))
 }
 
 // watchEntries sends encoded pages until an error occurs. The first page is sent even if it is empty,
 // so that the client learns its cursor.
-func (a *ledgerAPI) watchEntries(ctx context.Context, request *nerovav1.WatchRequest, isJSON bool, send func(data []byte) error) (err error) {
+func (a *ledgerAPI) watchEntries(
+	ctx context.Context, request *nerovav1.WatchRequest, isJSON bool, send sendFunc,
+) (err error) {
 	if !a.watchSlots.TryAcquire(1) {
 		return newOverloadError("watches", maxWatchCount)
 	}
@@ -67,6 +70,16 @@ func (a *ledgerAPI) watchEntries(ctx context.Context, request *nerovav1.WatchReq
 }
 
 func (a *ledgerAPI) startWatch(ctx context.Context, request *nerovav1.WatchRequest) (viewCursor, error) {
+	if err := a.checkRead(ctx, request); err != nil {
+		return viewCursor{}, err
+	}
+	session, err := a.parseConsistency((*nerovav1.GetRecordRequest)(nil), getMetadata(ctx, nerovav1.MinimumPositionHeader))
+	if err == nil {
+		err = a.waitForConsistency(ctx, session)
+	}
+	if err != nil {
+		return viewCursor{}, err
+	}
 	afterText := request.After
 	if afterText == nerovav1.AfterNow {
 		progress := a.service.GetProgress()
@@ -78,12 +91,14 @@ func (a *ledgerAPI) startWatch(ctx context.Context, request *nerovav1.WatchReque
 	if err != nil {
 		return viewCursor{}, err
 	}
-	var consistency service.Consistency
 	if after != nil {
-		consistency.MinimumPositions = []ledger.Position{*after}
+		isReached := func(progress *replica.Progress) bool { return progress.GetSize(getScope(*after)) > after.Index }
+		if err := a.waitWhileConnected(ctx, isReached); err != nil {
+			return viewCursor{}, err
+		}
 	}
 	var cursor viewCursor
-	err = a.service.Query(ctx, consistency, func(query *replica.Query) (err error) {
+	err = a.service.Query(ctx, service.Consistency{}, func(query *replica.Query) (err error) {
 		cursor, err = findCursor(query, request.View, after)
 		return err
 	})
@@ -92,7 +107,7 @@ func (a *ledgerAPI) startWatch(ctx context.Context, request *nerovav1.WatchReque
 
 // sendNextPage sends one page. At the end of the view, it then waits for an entry or the next heartbeat.
 func (w *watcher) sendNextPage(ctx context.Context) error {
-	if err := getCredential(ctx).checkLevel(token.LevelRead); err != nil {
+	if err := w.api.checkRead(ctx, w.request); err != nil {
 		return err
 	}
 	if err := w.api.service.CheckAvailable(); err != nil {
@@ -102,17 +117,37 @@ func (w *watcher) sendNextPage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	memory, err := getCall(ctx).beginResponse(len(page.data))
+	if err != nil {
+		return err
+	}
 	w.cursor = page.next
-	if err := w.send(page.data); err != nil || !page.isAtEnd {
+	if err := w.send(page.data, memory); err != nil || !page.isAtEnd {
 		return err
 	}
 	time.Sleep(watchPageInterval - time.Since(page.readTime))
 	heartbeatContext, cancel := context.WithTimeout(ctx, watchHeartbeatInterval)
 	defer cancel()
-	if _, err := w.api.service.WaitForProgress(heartbeatContext, w.cursor.hasNext); !errors.Is(err, context.DeadlineExceeded) {
+	if err := w.api.waitWhileConnected(heartbeatContext, w.cursor.hasNext); !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
 	return ctx.Err()
+}
+
+// waitWhileConnected waits for a progress that satisfies isReached. It fails once the node has had no leader for
+// watchLeaderlessTimeout, so that the client resumes on a node that gets the entries.
+func (a *ledgerAPI) waitWhileConnected(ctx context.Context, isReached func(*replica.Progress) bool) error {
+	for {
+		pollContext, cancel := context.WithTimeout(ctx, watchLeaderlessTimeout/3)
+		_, err := a.service.WaitForProgress(pollContext, isReached)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return err
+		}
+		if err := a.service.GetView().CheckLeader(time.Now(), watchLeaderlessTimeout); err != nil {
+			return err
+		}
+	}
 }
 
 func (w *watcher) getPageKey() pageKey {
@@ -128,15 +163,19 @@ func (w *watcher) getPageKey() pageKey {
 
 // getNextPage returns the page after the cursor, from the cache if another watch has read it.
 func (w *watcher) getNextPage(ctx context.Context) (*encodedPage, error) {
+	current := getCall(ctx)
 	cache, key := &w.api.watchPages, w.getPageKey()
 	if page := cache.findPage(key, w.startTime); page != nil {
-		return page, nil
+		return page, current.reserveResponse(ctx, current.budget.pages, len(page.data)+callOverheadBytes)
 	}
 	release, err := w.api.watchWorkers.acquireSlot(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
+	if err := current.reserveResponse(ctx, current.budget.pages, pageWorkingBytes); err != nil {
+		return nil, err
+	}
 	if page := cache.findPage(key, w.startTime); page != nil {
 		return page, nil
 	}
@@ -159,8 +198,11 @@ func (w *watcher) readNextPage(ctx context.Context) (*encodedPage, error) {
 	if err != nil {
 		return nil, err
 	}
-	if encoded.isAtEnd = page.AtEnd; !w.isJSON {
-		encoded.data, err = page.MarshalVT()
+	encoded.isAtEnd = page.AtEnd
+	if !w.isJSON {
+		buffers, err := encodeResponse(page)
+		defer buffers.Free()
+		encoded.data = buffers.Materialize()
 		return encoded, err
 	}
 	var lines bytes.Buffer

@@ -33,6 +33,7 @@ func TestPointReadsWaitForAWorkerSlot(t *testing.T) {
 	calls := []*nerovav1.Call{{Request: &nerovav1.Call_GetRecord{GetRecord: request}}}
 	requireCode := func(ctx context.Context, expected codes.Code) {
 		t.Helper()
+		ctx = context.WithValue(ctx, callKey{}, &call{credential: newTestCredential(t)})
 		_, err := api.GetRecord(ctx, request)
 		require.Equal(t, expected, status.Code(err))
 		_, _, err = (&multiplexer{api: api, ctx: ctx}).runReadGroup(calls)

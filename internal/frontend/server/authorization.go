@@ -1,0 +1,126 @@
+package server
+
+import (
+	"cmp"
+	"fmt"
+
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/governance"
+	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// authorizeRead returns an error that wraps token.ErrDenied unless grant may see the answer to request. A request
+// that is not listed needs access to all private data.
+func (a *ledgerAPI) authorizeRead(grant *token.Grant, request any) error {
+	if !grant.IsScoped() {
+		return nil
+	}
+	isShared := false
+	switch request := request.(type) {
+	case *nerovav1.GetRecordRequest:
+		return cmp.Or(grant.CheckOperation(token.ReadRecords), grant.CheckKey(request.Key))
+	case *nerovav1.ListRecordsRequest:
+		return cmp.Or(grant.CheckOperation(token.ReadRecords), grant.CheckKey(request.Prefix))
+	case *nerovav1.GetRequestRequest:
+		return nil // See authorizeOutcome.
+	case *nerovav1.GetStateRequest:
+		isShared = a.service.GetContracts()[request.Contract].Scope() == contract.Shared
+	case *nerovav1.GetEntryRequest:
+		isShared = isSharedPosition(request.Position)
+	case *nerovav1.GetReceiptRequest:
+		isShared = request.Position == "" || isSharedPosition(request.Position)
+	case interface{ GetView() nerovav1.View }:
+		isShared = request.GetView() == nerovav1.View_SHARED
+	case *nerovav1.GetContainerRequest, *nerovav1.GetHolderRequest, *nerovav1.GetHistoryRequest,
+		*nerovav1.ListContainersRequest, *nerovav1.ListCorrectionsRequest, *nerovav1.ListAgreementsRequest,
+		*nerovav1.GetConfigurationRequest, *nerovav1.ListEvidenceRequest:
+		isShared = true
+	}
+	if isShared {
+		return grant.CheckOperation(token.ReadShared)
+	}
+	return grant.CheckOperation(token.ReadAll)
+}
+
+func isSharedPosition(text string) bool {
+	position, err := ledger.ParsePosition(text)
+	return err == nil && position.IsShared()
+}
+
+// getContractName returns the contract that transaction calls.
+func getContractName(transaction *nerovav1.Transaction) string {
+	if call := transaction.GetCall(); call != nil {
+		return call.Contract
+	}
+	if !transaction.IsShared() {
+		return records.Name
+	}
+	if _, arguments := transaction.GetCustody(); arguments != nil {
+		return custody.Name
+	}
+	return governance.Name
+}
+
+// authorizeWrite returns an error that wraps token.ErrDenied unless grant may send transaction.
+func authorizeWrite(grant *token.Grant, transaction *nerovav1.Transaction) error {
+	contractName := getContractName(transaction)
+	// A governance approval is the company's vote on keys and members, not an application's write.
+	if contractName == governance.Name && grant.Level < token.LevelAdmin {
+		return grant.CheckLevel(token.LevelAdmin)
+	}
+	if !grant.IsScoped() {
+		return nil
+	}
+	if put := transaction.GetPut(); put != nil {
+		return cmp.Or(grant.CheckOperation(token.Put), grant.CheckKey(put.Key))
+	}
+	hasOperations := contractName == records.Name || contractName == custody.Name || contractName == governance.Name
+	if transaction.GetCall() != nil && hasOperations {
+		return fmt.Errorf("%w: credential %q is scoped, so it must name an operation instead of calling the contract %s",
+			token.ErrDenied, grant.Name, contractName)
+	}
+	if transaction.GetUpdate() == nil {
+		if err := grant.CheckOperation(transaction.GetOperationName()); err != nil {
+			return err
+		}
+	}
+	return protorange.Range(transaction.ProtoReflect(), func(path protopath.Values) error {
+		if part, isMessage := path.Index(-1).Value.Interface().(protoreflect.Message); isMessage {
+			return authorizeRecordAccess(grant, part.Interface())
+		}
+		return nil
+	})
+}
+
+// authorizeRecordAccess checks a part of a transaction that writes a record, or has a condition on one.
+func authorizeRecordAccess(grant *token.Grant, part any) error {
+	switch part := part.(type) {
+	case *nerovav1.VersionCondition:
+		return grant.CheckKey(part.Key)
+	case *nerovav1.Delete:
+		return cmp.Or(grant.CheckOperation(token.Delete), grant.CheckKey(part.Key))
+	case interface{ GetKey() string }:
+		return cmp.Or(grant.CheckOperation(token.Put), grant.CheckKey(part.GetKey()))
+	}
+	return nil
+}
+
+// authorizeOutcome lets grant see the outcome of a transaction that it could have sent, or may read.
+func authorizeOutcome(grant *token.Grant, scope contract.Scope, transaction ledger.Transaction) error {
+	if grant.Allows(token.ReadAll) || scope == contract.Shared && grant.Allows(token.ReadShared) {
+		return nil
+	}
+	if authorizeWrite(grant, describeTransaction(transaction, scope)) != nil {
+		// The cause would name the transaction's key.
+		return fmt.Errorf("%w: the request has a transaction outside the scope of credential %q", token.ErrDenied, grant.Name)
+	}
+	return nil
+}

@@ -1,0 +1,190 @@
+package server
+
+import (
+	"container/list"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	// maxConnectionCount applies to both listeners together.
+	maxConnectionCount = 16_384
+	// maxCallCount bounds the open gRPC streams and HTTP requests of authenticated clients.
+	maxCallCount = 65_536
+	// minIdleDuration without a call lets a connection be closed for a new one. It covers a handshake.
+	minIdleDuration = time.Second
+)
+
+// getConnectionLimit leaves half of the process's file descriptors to the storage and the other nodes.
+func getConnectionLimit() int {
+	var descriptors syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) != nil {
+		return maxConnectionCount
+	}
+	return int(min(descriptors.Cur/2, maxConnectionCount))
+}
+
+// connectionTable bounds the clients' connections and calls. At its limit, a new connection replaces the one
+// that has been idle longest, or waits.
+type connectionTable struct {
+	slots    chan struct{}
+	received *receiveBudget
+
+	mutex     sync.Mutex
+	callCount int
+	// idle holds each *connection without a call, longest idle first.
+	idle list.List
+}
+
+func newConnectionTable(limit int, received *receiveBudget) *connectionTable {
+	return &connectionTable{slots: make(chan struct{}, limit), received: received}
+}
+
+// admit returns nil if stopped is closed before there is room for socket.
+func (t *connectionTable) admit(socket net.Conn, stopped <-chan struct{}) *connection {
+	for {
+		if len(t.slots) == cap(t.slots) {
+			t.closeLongestIdle()
+		}
+		select {
+		case t.slots <- struct{}{}:
+			admitted := &connection{Conn: socket, table: t}
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			admitted.markIdleLocked()
+			return admitted
+		case <-time.After(evictionInterval):
+		case <-stopped:
+			return nil
+		}
+	}
+}
+
+func (t *connectionTable) closeLongestIdle() {
+	var oldest *connection
+	t.mutex.Lock()
+	if front := t.idle.Front(); front != nil && time.Since(front.Value.(*connection).idleTime) >= minIdleDuration {
+		oldest = front.Value.(*connection)
+	}
+	t.mutex.Unlock()
+	if oldest != nil {
+		_ = oldest.Close() // Its reader reports the end.
+	}
+}
+
+// limitedListener returns each accepted socket as a *connection.
+type limitedListener struct {
+	net.Listener
+	table   *connectionTable
+	stopped <-chan struct{}
+}
+
+func (l limitedListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	if admitted := l.table.admit(socket, l.stopped); admitted != nil {
+		return admitted, nil
+	}
+	return nil, errors.Join(net.ErrClosed, socket.Close())
+}
+
+// connection is a client's TCP connection.
+type connection struct {
+	net.Conn
+	table *connectionTable
+	// streams is used only by gRPC.
+	streams streamMeter
+	// certificateErr is the result of verifying the client certificate.
+	certificateErr error
+	verifyOnce     sync.Once
+
+	isClosed atomic.Bool
+	// The table's mutex guards these fields.
+	callCount   int
+	idleTime    time.Time
+	idleElement *list.Element
+
+	unsentMutex sync.Mutex
+	unsent      map[*reservation]struct{}
+}
+
+// connectionAddress lets a gRPC call find its connection through peer.FromContext.
+type connectionAddress struct {
+	net.Addr
+	connection *connection
+}
+
+func (c *connection) RemoteAddr() net.Addr { return connectionAddress{c.Conn.RemoteAddr(), c} }
+
+// Close also releases the unsent responses, because gRPC drops their buffers without freeing them.
+func (c *connection) Close() error {
+	if c.isClosed.Swap(true) {
+		return net.ErrClosed
+	}
+	err := c.Conn.Close()
+	<-c.table.slots
+	c.table.mutex.Lock()
+	c.table.idle.Remove(c.idleElement)
+	c.table.mutex.Unlock()
+
+	c.unsentMutex.Lock()
+	unsent := c.unsent
+	c.unsent = nil
+	c.unsentMutex.Unlock()
+	for reserved := range unsent {
+		reserved.release()
+	}
+	return err
+}
+
+func (c *connection) markIdleLocked() {
+	c.idleTime = time.Now()
+	c.idleElement = c.table.idle.PushBack(c)
+}
+
+// beginCall counts an authenticated call until endCall, or refuses it.
+func (c *connection) beginCall() error {
+	table := c.table
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.callCount == maxCallCount {
+		return newOverloadError("concurrent calls", maxCallCount)
+	}
+	table.callCount++
+	c.callCount++
+	table.idle.Remove(c.idleElement)
+	return nil
+}
+
+func (c *connection) endCall() {
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
+	c.table.callCount--
+	c.callCount--
+	if c.callCount == 0 && !c.isClosed.Load() {
+		c.markIdleLocked()
+	}
+}
+
+// addUnsent returns false if the connection is closed.
+func (c *connection) addUnsent(reserved *reservation) bool {
+	c.unsentMutex.Lock()
+	defer c.unsentMutex.Unlock()
+	if c.unsent == nil {
+		c.unsent = map[*reservation]struct{}{}
+	}
+	c.unsent[reserved] = struct{}{}
+	return !c.isClosed.Load()
+}
+
+func (c *connection) removeUnsent(reserved *reservation) {
+	c.unsentMutex.Lock()
+	defer c.unsentMutex.Unlock()
+	delete(c.unsent, reserved)
+}

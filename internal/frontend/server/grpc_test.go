@@ -1,0 +1,36 @@
+package server
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/mem"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+)
+
+func TestMessageWithTooManyElementsIsNotDecoded(t *testing.T) {
+	decode := func(transactionCount int, target any) error {
+		update := &nerovav1.Update{Deletes: slices.Repeat([]*nerovav1.Delete{{Key: "a"}}, 999)}
+		transactions := slices.Repeat([]*nerovav1.Transaction{{Operation: &nerovav1.Transaction_Update{Update: update}}}, transactionCount)
+		data, err := (&nerovav1.SubmitRequest{Transactions: transactions}).MarshalVT()
+		require.NoError(t, err)
+		return decodeTestRequest(t, data, target)
+	}
+	require.NoError(t, decode(1000, &nerovav1.SubmitRequest{}))
+	require.ErrorContains(t, decode(1001, &nerovav1.SubmitRequest{}), "1001000 list elements")
+
+	// A frame is decoded one transaction at a time.
+	data := encodeSubmitFrame(t, slices.Repeat([]*nerovav1.Transaction{{}}, nerovav1.MaxElementCount)...)
+	require.ErrorContains(t, decodeTestRequest(t, data, &requestFrame{}), "1000001 list elements")
+	frame, update := &requestFrame{}, &nerovav1.Update{Deletes: slices.Repeat([]*nerovav1.Delete{{}}, 10_001)}
+	require.NoError(t, decodeTestRequest(t, encodeSubmitFrame(t, client.Update(update)), frame))
+	_, err := (&encodedTransactions{encoded: frame.calls[0].transactions}).getTransaction(0)
+	require.ErrorContains(t, err, "10001 list elements")
+}
+
+func decodeTestRequest(t *testing.T, data []byte, request any) error {
+	return (&call{budget: newMemoryBudget()}).decodeRequest(t.Context(), mem.BufferSlice{mem.SliceBuffer(data)}, request)
+}

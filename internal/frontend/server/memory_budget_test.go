@@ -1,0 +1,103 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+)
+
+func waitForUnsentCount(t *testing.T, pool *memoryPool, expected int) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		pool.mutex.Lock()
+		defer pool.mutex.Unlock()
+		return pool.unsent.Len() == expected
+	}, time.Minute, time.Millisecond)
+}
+
+func TestResponseHoldsMemoryUntilItIsSentOrAbandoned(t *testing.T) {
+	pool := newMemoryPool("pages", pageWorkingBytes)
+	server := startTestServer(t, func(server *Server) { server.budget.pages = pool })
+	for _, ending := range []string{"read", "cancel", "disconnect", "evict"} {
+		connection := server.openConnection(t)
+		ctx, cancel := context.WithCancel(server.ctx)
+		defer cancel()
+		stream, err := connection.NewStream(ctx, &grpc.StreamDesc{}, "ListRecords")
+		require.NoError(t, err)
+		require.NoError(t, stream.SendMsg(&nerovav1.ListRecordsRequest{}))
+		_, err = stream.Header()
+		require.NoError(t, err)
+		_, err = nerovav1.NewLedgerClient(connection).Submit(server.ctx, &nerovav1.SubmitRequest{})
+		require.NoError(t, err)
+		waitForUnsentCount(t, pool, 1)
+		switch ending {
+		case "read":
+			require.NoError(t, stream.RecvMsg(&nerovav1.ListRecordsResponse{}))
+		case "cancel":
+			cancel()
+		case "disconnect":
+			require.NoError(t, connection.Close())
+		case "evict":
+			_, err := nerovav1.NewLedgerClient(server.openConnection(t)).ListRecords(server.ctx, &nerovav1.ListRecordsRequest{})
+			require.NoError(t, err)
+			require.Error(t, stream.RecvMsg(&nerovav1.ListRecordsResponse{}))
+		}
+		waitForUnsentCount(t, pool, 0)
+	}
+	_, err := pool.reserve(t.Context(), pool.limitBytes)
+	require.NoError(t, err)
+}
+
+func TestIdleConnectionsGiveWayToNewOnes(t *testing.T) {
+	const limit = 4
+	server := startTestServer(t, func(server *Server) {
+		server.connections = newConnectionTable(limit, server.budget.received)
+	})
+	watch, err := nerovav1.NewLedgerClient(server.openConnection(t)).Watch(server.ctx, &nerovav1.WatchRequest{})
+	require.NoError(t, err)
+	_, err = watch.Recv()
+	require.NoError(t, err)
+	closed := make(chan struct{}, 2*limit)
+	for _, address := range slices.Repeat([]string{server.grpcAddress, server.httpAddress}, limit) {
+		socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
+		require.NoError(t, err)
+		defer socket.Close()
+		go func() {
+			_, _ = io.ReadAll(socket)
+			closed <- struct{}{}
+		}()
+	}
+	for range limit + 1 {
+		<-closed
+	}
+	require.Empty(t, closed, "the handshake timeout closes all at once")
+	_, err = nerovav1.NewLedgerClient(server.openConnection(t)).Submit(server.ctx, &nerovav1.SubmitRequest{})
+	require.NoError(t, err)
+	for range 100 {
+		_, err = watch.Recv()
+		require.NoError(t, err)
+	}
+}
+
+func TestRequestWithoutCredentialOrBodyIsClosed(t *testing.T) {
+	t.Parallel()
+	server := startTestServer(t, func(*Server) {})
+	socket, err := (&tls.Dialer{Config: server.tlsConfig}).DialContext(t.Context(), "tcp", server.httpAddress)
+	require.NoError(t, err)
+	defer socket.Close()
+	_, err = io.WriteString(socket, "POST /v1/submit HTTP/1.1\r\nHost: node\r\nContent-Length: 10\r\n\r\n")
+	require.NoError(t, err)
+	require.NoError(t, socket.SetReadDeadline(time.Now().Add(idleTimeout/2)))
+	response, err := io.ReadAll(socket)
+	require.NoError(t, err)
+	require.Contains(t, string(response), "401")
+}
