@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math"
+
 	"github.com/nerova-freight/ledger/internal/codec"
 )
 
@@ -16,7 +18,7 @@ const (
 	// KindSlotHeader: Epoch, Slot, Time, Batches. The transactions of the
 	// batches follow it, in order.
 	KindSlotHeader EntryKind = 2
-	// KindShared: Origin, Time, Transaction, Outcome.
+	// KindShared: Origin, Time, Transaction, Outcome, and WriteDigest if it has one.
 	KindShared EntryKind = 3
 	// KindOpening: Origin, Generation, SharedSize. Entry 0 of a private chain,
 	// and the first entry of each later generation.
@@ -29,7 +31,13 @@ const (
 	// KindAnchor: SharedSize, Generation, BatchNumber. That batch's anchor
 	// commits to all private entries before this one.
 	KindAnchor EntryKind = 7
+	// KindActivation: SharedSize, Transaction.Contract, ContractVersion. Later
+	// transactions of that private contract run under that version.
+	KindActivation EntryKind = 8
 )
+
+// WriteDigestBytes is the length of an Entry.WriteDigest.
+const WriteDigestBytes = 16
 
 // Outcome is the result of a transaction.
 type Outcome struct {
@@ -53,6 +61,10 @@ type Entry struct {
 	Time        int64
 	Transaction Transaction
 	Outcome     Outcome
+	// WriteDigest is set if a custom shared contract committed the transaction under rule version 2. It is a
+	// prefix of the SHA-256 of the writes in order: each key, whether the write is a deletion, and its value.
+	WriteDigest     []byte
+	ContractVersion int
 
 	// Config is an encoded consortium.Config.
 	Config  []byte
@@ -78,7 +90,7 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 		buffer = codec.AppendUint(codec.AppendUint(buffer, entry.Epoch), entry.Slot)
 		return codec.AppendList(codec.AppendInt(buffer, entry.Time), entry.Batches, appendBatchHeader)
 	case KindShared:
-		return appendExecution(codec.AppendString(buffer, entry.Origin), entry)
+		return append(appendExecution(codec.AppendString(buffer, entry.Origin), entry), entry.WriteDigest...)
 	case KindOpening:
 		buffer = codec.AppendUint(codec.AppendString(buffer, entry.Origin), entry.Generation)
 		return codec.AppendUint(buffer, entry.SharedSize)
@@ -90,6 +102,9 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 	case KindAnchor:
 		buffer = codec.AppendUint(codec.AppendUint(buffer, entry.SharedSize), entry.Generation)
 		return codec.AppendUint(buffer, entry.BatchNumber)
+	case KindActivation:
+		buffer = codec.AppendString(codec.AppendUint(buffer, entry.SharedSize), entry.Transaction.Contract)
+		return codec.AppendCount(buffer, entry.ContractVersion)
 	}
 	panic("ledger: entry has no valid kind")
 }
@@ -132,6 +147,9 @@ func DecodeEntry(data []byte) (Entry, error) {
 	case KindShared:
 		entry.Origin = reader.ReadString()
 		readExecution(reader, &entry)
+		if reader.Len() == WriteDigestBytes {
+			entry.WriteDigest = reader.ReadRest()
+		}
 	case KindOpening:
 		entry.Origin, entry.Generation, entry.SharedSize = reader.ReadString(), reader.ReadUint(), reader.ReadUint()
 	case KindPrivate:
@@ -142,6 +160,9 @@ func DecodeEntry(data []byte) (Entry, error) {
 		reader.ReadInto(entry.SharedRoot[:])
 	case KindAnchor:
 		entry.SharedSize, entry.Generation, entry.BatchNumber = reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
+	case KindActivation:
+		entry.SharedSize, entry.Transaction.Contract = reader.ReadUint(), reader.ReadString()
+		entry.ContractVersion = reader.ReadSize(math.MaxInt32)
 	default:
 		reader.Fail("entry has unknown kind %d", entry.Kind)
 	}

@@ -36,7 +36,7 @@ func (n *node) openCompanyLog() (err error) {
 	n.mesh.Handle(channelLog, n.log.Receive)
 	n.mesh.Handle(channelRequests, func(from string, record []byte) {
 		n.log.NotifyClientActivity(from)
-		n.intake.AddRequest(record)
+		n.stateMachine.addRequests(record)
 	})
 	n.mesh.Handle(channelDiskFull, n.disks.handleReport)
 	n.mesh.HandleConnectionChange(func(peer string, isConnected bool) {
@@ -54,7 +54,7 @@ func (n *node) getLeader() string { return n.service.GetView().Leader }
 
 func (n *node) sendRequests(leader string, message []byte) {
 	if leader == n.config.Name {
-		n.intake.AddRequest(message)
+		n.stateMachine.addRequests(message)
 	} else {
 		n.mesh.Send(leader, channelRequests, message)
 	}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"math/rand/v2"
 	"net"
 	"slices"
 
@@ -27,7 +26,7 @@ func (n *node) openMaintenance() storage.Options {
 	n.maintenance.repairer = catchup.NewRepairer()
 	options.OnSegmentDamage = n.maintenance.repairer.ReportDamage
 
-	n.stateMachine = &stateMachine{node: n, flushPhase: rand.Float64()}
+	n.stateMachine = newStateMachine(n)
 	server := catchup.NewServer(n.stateMachine, int64(n.config.Storage.TransferRate), n.logger)
 	n.mesh.HandleStream(catchup.ServiceName, func(peer string, stream net.Conn) { server.Serve(n.ctx, peer, stream) })
 	n.maintenance.archiver = &archive.Archiver{

@@ -109,6 +109,8 @@ func (n *node) run(ctx context.Context) (err error) {
 	}
 	n.startNetwork()
 	n.group.Go(func() error { return n.log.Run(n.ctx) })
+	n.group.Go(n.stateMachine.runSharedLane)
+	n.group.Go(n.stateMachine.superviseReplica)
 	n.startMaintenance()
 	n.group.Go(func() error { return n.server.Serve(n.ctx, n.listeners.clientGRPC, n.listeners.clientHTTP) })
 	n.logger.Info("node started", "local_engine", n.localEngine.Name, "applied_index", n.replica.GetDurableIndex())
@@ -189,7 +191,7 @@ func (n *node) openLedger() (err error) {
 		Send: n.sendRequests, CheckWritable: n.checkDiskSpace,
 		ReadIndex: func(ctx context.Context) (uint64, error) { return n.log.ReadIndex(ctx) },
 	})
-	if n.replica, err = n.openReplica(n.openMaintenance(), n.service.IsAwaited); err != nil {
+	if n.replica, err = n.openDrivenReplica(n.openMaintenance()); err != nil {
 		return err
 	}
 	return n.service.Attach(n.replica)
@@ -206,7 +208,7 @@ func (n *node) close() (err error) {
 		err = n.log.Close()
 	}
 	if n.replica != nil {
-		err = errors.Join(err, n.replica.Close())
+		err = errors.Join(err, n.replica.Close(), n.stateMachine.closeCrashGuard())
 	}
 	return err
 }

@@ -5,13 +5,11 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerova-freight/ledger/consensus/local"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -84,17 +82,4 @@ func (s *settings) getStorageOptions() storage.Options {
 		}
 	}
 	return options
-}
-
-// openReplica opens the node's storage with storageOptions. isAwaited may be nil.
-func (s *settings) openReplica(storageOptions storage.Options, isAwaited func(replica.RequestKey) bool) (*replica.Replica, error) {
-	return s.openReplicaIn(s.getStorageDirectory(), storageOptions, isAwaited)
-}
-
-func (s *settings) openReplicaIn(directory string, storageOptions storage.Options, isAwaited func(replica.RequestKey) bool) (*replica.Replica, error) {
-	return replica.Open(replica.Options{
-		Company: s.config.Company, Genesis: s.genesis, Secret: s.secret, Contracts: s.contracts,
-		CheckEngine: s.extensions.CheckGlobalEngine, IsAwaited: isAwaited, GetTime: time.Now,
-		OpenStorage: func() (*storage.Storage, error) { return storage.Open(s.fs, directory, storageOptions) },
-	})
 }

@@ -2,57 +2,83 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/catchup"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
 
-// maxFlushDemand is the unflushed work, in units of one flush, at which apply
-// waits for the running flush. It bounds memory on a slow disk.
-const maxFlushDemand = 3
-
-// stateMachine connects the company log to the replica, passes the replica's
+// stateMachine drives the replica: it applies the company log, runs the shared lane, passes the replica's
 // output on, and schedules its flushes.
 type stateMachine struct {
 	*node
-	// mutex serializes the company log's calls with the flushes that other
-	// nodes request.
-	mutex sync.Mutex
-	// lastFlush is nil until the first flush.
-	lastFlush *flush
-	// flushPhase, random in [0, 1), advances the first flush. Replicas apply the same entries, so
-	// they would otherwise all flush at once, and no majority would be free of that load.
-	flushPhase float64
+	// mutex serializes the calls of the replica, and guards flusher and sharedLane. Nobody waits for a
+	// flush or a SharedTask while holding it.
+	mutex      sync.Mutex
+	flusher    flusher
+	sharedLane sharedLane
+	// monitors follows the custom contracts of each scope.
+	monitors [contract.Shared + 1]*contractMonitor
 }
 
-// flush is a running or finished flush. err is valid once done is closed.
-type flush struct {
-	done chan struct{}
-	err  error
+func newStateMachine(n *node) *stateMachine {
+	m := &stateMachine{node: n, flusher: flusher{phase: rand.Float64()}}
+	m.sharedLane.wakeup = make(chan struct{}, 1)
+	m.monitors[contract.Private], m.monitors[contract.Shared] = newContractMonitor(n.logger), newContractMonitor(n.logger)
+	return m
 }
 
 // Apply implements companylog.StateMachine.
 func (m *stateMachine) Apply(entries []companylog.Entry) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	for _, entry := range entries {
 		if len(entry.Data) > 0 {
 			m.intake.HandleApplied()
 		}
-		output, err := m.replica.Apply(entry.Index, entry.Data)
+		m.mutex.Lock()
+		err := m.deliverLocked(m.replica.Apply(entry.Index, entry.Data))
+		m.mutex.Unlock()
 		if err != nil {
 			return err
 		}
-		if runner := m.agent.Load(); runner != nil && len(output.Agent) > 0 {
-			runner.HandleEvents(output.Agent...)
-		}
-		m.service.HandleApplied(output)
 	}
-	return m.flushIfDue()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	demand, _ := m.replica.GetFlushDemand()
+	return m.flushIfDueLocked(demand)
+}
+
+// deliverLocked passes output on unless err is set, and returns err.
+func (m *stateMachine) deliverLocked(output replica.Output, err error) error {
+	if err != nil {
+		return err
+	}
+	if m.replica.HasSharedWork() {
+		m.sharedLane.wake()
+	}
+	if runner := m.agent.Load(); runner != nil && len(output.Agent) > 0 {
+		runner.HandleEvents(output.Agent...)
+	}
+	if len(output.LaneRecords) > 0 {
+		m.intake.AddLaneRecords(output.LaneRecords)
+	}
+	m.service.HandleApplied(output)
+	return nil
+}
+
+// addRequests takes a message of service.Dispatch on the leader.
+func (m *stateMachine) addRequests(message []byte) {
+	if replica.IsUnresolvedRecord(message) {
+		m.replica.AddUnresolvedRecords(message)
+		m.sharedLane.wake()
+	} else {
+		m.intake.AddRequest(message)
+	}
 }
 
 // GetAppliedIndex implements companylog.StateMachine.
@@ -80,7 +106,11 @@ func (m *stateMachine) Restore(ctx context.Context, minimumIndex uint64, sourceN
 func (m *stateMachine) installCopy() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if err := m.waitForFlush(); err != nil {
+	defer m.resumeSharedLaneLocked()
+	if !m.suspendSharedLaneLocked() {
+		return errors.New("a shared contract has not returned, so the node must restart to replace its state")
+	}
+	if err := m.waitForFlushLocked(); err != nil {
 		return err
 	}
 	if err := m.replica.Reload(func() error { return storage.Install(m.fs, m.getStorageDirectory()) }); err != nil {
@@ -111,80 +141,6 @@ func (m *stateMachine) CreateSnapshot(ctx context.Context, minimumIndex uint64, 
 }
 
 // UseStorage implements catchup.Source.
-func (m *stateMachine) UseStorage(ctx context.Context, use func(*storage.Storage) error) error {
-	return m.replica.Query(ctx, func(query *replica.Query) error { return use(query.GetStorage()) })
-}
-
-// flushUpTo makes the applied entries up to index durable, without holding up Apply.
-func (m *stateMachine) flushUpTo(ctx context.Context, index uint64) error {
-	for m.GetDurableIndex() < index {
-		m.mutex.Lock()
-		if !m.isFlushing() && ctx.Err() == nil {
-			m.startFlush()
-		}
-		running := m.lastFlush
-		m.mutex.Unlock()
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		if <-running.done; running.err != nil {
-			return running.err
-		}
-	}
-	return nil
-}
-
-func (m *stateMachine) flushIfDue() error {
-	demand := m.replica.GetFlushDemand()
-	if m.lastFlush == nil {
-		demand += m.flushPhase
-	}
-	if demand < 1 || (demand < maxFlushDemand && m.isFlushing()) {
-		return nil
-	}
-	if err := m.waitForFlush(); err != nil {
-		return err
-	}
-	m.startFlush()
-	return nil
-}
-
-func (m *stateMachine) isFlushing() bool {
-	if m.lastFlush == nil {
-		return false
-	}
-	select {
-	case <-m.lastFlush.done:
-		return false
-	default:
-		return true
-	}
-}
-
-func (m *stateMachine) startFlush() {
-	commit, started := m.replica.BeginFlush(), &flush{done: make(chan struct{})}
-	m.lastFlush = started
-	m.group.Go(func() error {
-		defer close(started.done)
-		started.err = commit()
-		return started.err
-	})
-}
-
-func (m *stateMachine) waitForFlush() error {
-	if m.lastFlush == nil {
-		return nil
-	}
-	<-m.lastFlush.done
-	return m.lastFlush.err
-}
-
-// flushAndWait makes everything that is applied durable.
-func (m *stateMachine) flushAndWait() error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if err := m.waitForFlush(); err != nil {
-		return err
-	}
-	return m.replica.BeginFlush()()
+func (m *stateMachine) UseStorage(_ context.Context, use func(*storage.Storage) error) error {
+	return m.replica.UseStorage(use)
 }

@@ -42,6 +42,9 @@ func New(t testing.TB, contracts ...contract.Contract) *Ledger {
 		t.Fatal(err)
 	}
 	members := consortiumtest.New("test", 4, 1)
+	for _, name := range registry.ListCustomNames(contract.Shared) {
+		members.ActivateContract(name, 1)
+	}
 	result := &Ledger{
 		Consortium: members, Config: members.Config, Time: 1_800_000_000_000, t: t, registry: registry, rows: memoryState{},
 		chains: map[contract.Scope][][]byte{contract.Private: {nil}, contract.Shared: {nil}},
@@ -58,6 +61,8 @@ func (l *Ledger) Execute(origin, contractName string, payload []byte) (uint64, c
 	entry, index := ledger.Entry{Kind: ledger.KindShared, Origin: origin, Time: l.Time}, uint64(len(l.chains[scope]))
 	if scope == contract.Private {
 		entry.Kind = ledger.KindPrivate
+		list := ledger.AppendTransaction(nil, ledger.Transaction{Contract: contractName, Payload: payload})
+		l.executor.SetSharedReads(l.executor.CollectSharedReads(list))
 	}
 	l.executor.Execute(scope, index, []byte(contractName), payload, &entry)
 	l.chains[scope] = append(l.chains[scope], ledger.AppendEntry(nil, &entry))
@@ -66,6 +71,14 @@ func (l *Ledger) Execute(origin, contractName string, payload []byte) (uint64, c
 	}
 	entry.Outcome.Output = bytes.Clone(entry.Outcome.Output)
 	return index, entry.Outcome
+}
+
+// SetVersion activates a version of the custom contract called name. Each starts at version 1.
+func (l *Ledger) SetVersion(name string, version int) {
+	if l.registry[name].Scope() == contract.Shared {
+		l.Config.Contracts[name] = version
+	}
+	l.executor.SetVersion(name, version)
 }
 
 // RunInOneSlot puts all transactions that run executes in one slot.

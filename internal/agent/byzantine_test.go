@@ -99,8 +99,8 @@ func TestScenario14SlotDecidedByFewIsDecidedAgain(t *testing.T) {
 		}
 		n.companies[4].submit(5)
 		n.runFor(250 * time.Millisecond)
-		require.EqualValues(t, 1, n.companies[4].progress.Applied.Slot)
-		require.Zero(t, n.companies[5].progress.Applied.Slot)
+		require.EqualValues(t, 1, n.companies[4].progress.Executed.Slot)
+		require.Zero(t, n.companies[5].progress.Executed.Slot)
 		n.requireSettled(3 * time.Second)
 	})
 }
@@ -134,7 +134,7 @@ func TestScenario23CatchUpSurvivesLyingSources(t *testing.T) {
 		status := lagging.core.GetStatus()
 		require.Positive(t, status.Companies[0].ViolationCount+status.Companies[1].ViolationCount)
 		require.Greater(t, len(sources), 4)
-		require.Equal(t, n.companies[2].progress.Applied.Slot, status.CertifiedSlot, "the false height has no effect")
+		require.Equal(t, n.companies[2].progress.Executed.Slot, status.CertifiedSlot, "the false height has no effect")
 	})
 }
 
@@ -142,7 +142,7 @@ func TestCatchUpContinuesAfterItsLeaderAndItsSourceDie(t *testing.T) {
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		lagging := cutOffDuringLoad(n, 20)
 		lagging.setCutOff(false)
-		require.True(t, n.runUntil(time.Second, func() bool { return lagging.progress.Applied.Slot > 0 }))
+		require.True(t, n.runUntil(time.Second, func() bool { return lagging.progress.Executed.Slot > 0 }))
 		lagging.startAgent()
 		n.runFor(6 * time.Millisecond)
 		n.companies[1].stopAgent()

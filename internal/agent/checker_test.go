@@ -72,12 +72,12 @@ func (k *checker) recordSigned(signer *company, messages []wire.Message) {
 // accused or suspended.
 func (n *network) checkChains() {
 	honest := n.listHonest()
-	longest := slices.MaxFunc(honest, func(a, b *company) int { return int(a.progress.Applied.Size) - int(b.progress.Applied.Size) })
+	longest := slices.MaxFunc(honest, func(a, b *company) int { return int(a.progress.Executed.Size) - int(b.progress.Executed.Size) })
 	for _, c := range honest {
-		if size := c.progress.Applied.Size; size > 0 {
+		if size := c.progress.Executed.Size; size > 0 {
 			root, err := longest.storage.Shared.GetRootAt(n.t.Context(), size)
 			require.NoError(n.t, err)
-			require.EqualValues(n.t, root, c.progress.Applied.Root, "root of %s at size %d", c.name, size)
+			require.EqualValues(n.t, root, c.progress.Executed.Root, "root of %s at size %d", c.name, size)
 		}
 		for _, evidence := range c.evidence {
 			require.True(n.t, n.findCompany(evidence.Company).isFaulty, "%s accuses honest %s", c.name, evidence.Company)

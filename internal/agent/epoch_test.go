@@ -100,7 +100,7 @@ func TestAddedCompanyCatchesUpAndReplacesRemovedProposer(t *testing.T) {
 		member, key := consortiumtest.NewMember("joiner")
 		joiner := n.addCompany(member.Name, key)
 		n.runLoad(200*time.Millisecond, 20*time.Millisecond, 2, 3)
-		require.Zero(t, joiner.progress.Applied.Slot, "a company that is not a member is served nothing")
+		require.Zero(t, joiner.progress.Executed.Slot, "a company that is not a member is served nothing")
 		submitReconfiguration(n, func(next *consortium.Config) {
 			member.ID = next.GetNextMemberID()
 			next.Members[0] = member
@@ -129,7 +129,7 @@ func TestNonVotingMemberFollowsAndThenVotes(t *testing.T) {
 		}
 		submitReconfiguration(n, func(next *consortium.Config) { next.NonVotingMembers = []consortium.Member{member} })
 		n.runLoad(3*time.Second, 20*time.Millisecond, 2, 3)
-		require.InDelta(t, n.companies[2].progress.Applied.Slot, joiner.progress.Applied.Slot, 15)
+		require.InDelta(t, n.companies[2].progress.Executed.Slot, joiner.progress.Executed.Slot, 15)
 		require.Contains(t, joiner.core.GetStatus().StallCause, "non-voting")
 
 		submitReconfiguration(n, func(next *consortium.Config) {

@@ -174,6 +174,7 @@ func runWithConfig(t *testing.T, companyCount int, configure func(*consortium.Co
 }
 
 func newNetwork(t testing.TB, genesis *consortiumtest.Consortium) *network {
+	genesis.ActivateContract("test", 1)
 	n := &network{t: t, Consortium: genesis, now: time.Second, delay: time.Millisecond}
 	for index, member := range genesis.Config.Members {
 		n.addCompany(member.Name, genesis.Keys[index])
@@ -254,7 +255,7 @@ func (n *network) requireSettled(timeout time.Duration) {
 func (n *network) isSettled() bool {
 	honest := n.listHonest()
 	return !slices.ContainsFunc(honest, func(c *company) bool {
-		return len(c.pending) > 0 || c.progress.Applied != honest[0].progress.Applied || c.progress.Certificate.Slot != c.progress.Applied.Slot
+		return len(c.pending) > 0 || c.progress.Applied != honest[0].progress.Applied || c.progress.Certificate.Slot != c.progress.Executed.Slot
 	})
 }
 
@@ -374,7 +375,7 @@ func (c *company) step() {
 	}
 	c.evidence = append(c.evidence, output.Evidence...)
 	if output.CertifiedSize > 0 {
-		require.LessOrEqual(c.t, output.CertifiedSize, c.progress.Applied.Size)
+		require.LessOrEqual(c.t, output.CertifiedSize, c.progress.Executed.Size)
 		c.certifiedSize = output.CertifiedSize
 		c.completeRequests()
 	}
@@ -445,6 +446,20 @@ func (c *company) appendToLog(records ...[]byte) {
 func (c *company) applyEntry(entry []byte) {
 	output, err := c.replica.Apply(c.progress.AppliedIndex+1, entry)
 	require.NoError(c.t, err)
+	c.deliverOutput(output)
+	for task := c.replica.TakeSharedTask(); task != nil; task = c.replica.TakeSharedTask() {
+		task.Execute()
+		output, err := c.replica.FinishSharedTask(task)
+		require.NoError(c.t, err)
+		c.deliverOutput(output)
+	}
+}
+
+// deliverOutput applies markers at once, so that the tests measure only the agent's commits.
+func (c *company) deliverOutput(output replica.Output) {
+	if len(output.LaneRecords) > 0 {
+		defer c.applyEntry(replica.EncodeLogEntry(replica.Stamp{RequestWindow: time.Hour}, output.LaneRecords))
+	}
 	c.progress = output.Progress
 	for _, event := range output.Requests {
 		if event.Phase == replica.PhaseApplied {

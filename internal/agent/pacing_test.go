@@ -22,7 +22,7 @@ func TestRequestCompletesBeforeItsCertificateIsCommitted(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		origin := n.companies[2]
 		origin.filterRecords(func(record *agentlog.Record) bool { return len(record.Certificates) > 0 })
-		origin.submit(1)
+		origin.submit(0) // The marker of a custom contract's transaction would wait for the certificate.
 		n.runFor(100 * time.Millisecond)
 		require.Empty(t, origin.pending)
 		require.Zero(t, origin.progress.Certificate.Slot)
@@ -41,11 +41,11 @@ func TestNearbyCompaniesWriteOneRecordForEachVoteAndWeave(t *testing.T) {
 			recordCount++
 			return false
 		})
-		firstSlot := voter.progress.Applied.Slot
+		firstSlot := voter.progress.Executed.Slot
 		n.runLoad(500*time.Millisecond, time.Millisecond, 1, 2)
 		stepCount := map[string]uint64{"pbft": 3, "fastbft": 2}[n.Config.GlobalEngine]
-		require.InDelta(t, stepCount*(voter.progress.Applied.Slot-firstSlot), recordCount, 3)
-		require.InDelta(t, voter.progress.Applied.Slot, voter.progress.Certificate.Slot, 2)
+		require.InDelta(t, stepCount*(voter.progress.Executed.Slot-firstSlot), recordCount, 3)
+		require.InDelta(t, voter.progress.Executed.Slot, voter.progress.Certificate.Slot, 2)
 		n.requireSettled(time.Second)
 	})
 }
@@ -60,7 +60,7 @@ func runLoadOnSlowCompany(n *network) uint64 {
 		n.companies[1].submit(4000)
 		n.runFor(100 * time.Millisecond)
 	}
-	return n.companies[1].progress.Applied.Size - slow.progress.Applied.Size
+	return n.companies[1].progress.Executed.Size - slow.progress.Executed.Size
 }
 
 func TestCompanyWithSlowCommitsKeepsUpWithTheOthers(t *testing.T) {

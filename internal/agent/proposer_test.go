@@ -67,7 +67,7 @@ func TestProposerWithMinCommitIntervalSpacesItsBlocksAndIsKept(t *testing.T) {
 		n.runLoad(8*time.Second, 4*time.Millisecond, 2, 3)
 		n.requireSettled(time.Second)
 		n.requireView(0)
-		require.InDelta(t, 8*time.Second/(25*time.Millisecond), proposer.progress.Applied.Slot, 20)
+		require.InDelta(t, 8*time.Second/(25*time.Millisecond), proposer.progress.Executed.Slot, 20)
 	})
 }
 

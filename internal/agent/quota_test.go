@@ -71,7 +71,7 @@ func TestProposerThatExceedsItsOwnQuotaIsReplaced(t *testing.T) {
 			n.runLoad(50*time.Millisecond, 50*time.Millisecond, 2)
 		}
 		n.requireView(1)
-		require.Less(t, n.companies[1].progress.Applied.Size, uint64(5000))
+		require.Less(t, n.companies[1].progress.Executed.Size, uint64(5000))
 	})
 }
 
@@ -79,7 +79,7 @@ func TestBlockOfTooManyTransactionsGetsNoVote(t *testing.T) {
 	runWithQuota(t, 0, func(t *testing.T, n *network) {
 		proposeOwnBatches(n, 1, 15, ledger.MaxBatchTransactionCount)
 		n.runFor(250 * time.Millisecond)
-		require.Zero(t, n.companies[1].progress.Applied.Slot)
+		require.Zero(t, n.companies[1].progress.Executed.Slot)
 		require.EqualValues(t, 1, n.companies[1].core.GetStatus().Companies[0].ViolationCount)
 	})
 }

@@ -85,10 +85,10 @@ func TestThinLinksCarryWhatTheyCanAndAreNamed(t *testing.T) {
 	runOnThreeContinents(t, linkRate, func(t *testing.T, n *network) {
 		n.offerHandoffs(4*time.Second, 1500, 1, 4, 7)
 		observer := n.companies[4]
-		firstSize := observer.progress.Applied.Size
+		firstSize := observer.progress.Executed.Size
 		n.offerHandoffs(4*time.Second, 1500, 1, 4, 7)
 		capacity := 3 * 4 * linkRate / handoffBytes
-		require.Greater(t, int(observer.progress.Applied.Size-firstSize), capacity*3/4)
+		require.Greater(t, int(observer.progress.Executed.Size-firstSize), capacity*3/4)
 		status := observer.core.GetStatus()
 		require.Contains(t, status.StallCause, "too slow for the load: company0 (50 kB/s)")
 		require.False(t, status.Companies[3].IsLinkSaturated)

@@ -25,6 +25,9 @@ import (
 // files. Discard and a restore from peers recover from it.
 var ErrDamaged = chain.ErrDamaged
 
+// ErrDiverged is wrapped by the error of a node whose intact ledger differs from its company's.
+var ErrDiverged = errors.New("the ledger differs from that of the company's other nodes")
+
 // ChainID selects one of the two chains.
 type ChainID uint8
 

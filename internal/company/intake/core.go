@@ -63,6 +63,8 @@ type Core struct {
 
 	isLeader               bool
 	agent, private, shared queue
+	// lane holds the records that the replica has produced.
+	lane queue
 	// proposalTimes has an element for each entry in flight, oldest first.
 	proposalTimes []time.Time
 	// commitLatency is the moving average of the time from proposal to apply.
@@ -139,6 +141,15 @@ func (c *Core) getBatchTime() time.Time {
 	return dueTime
 }
 
+// AddLaneRecords queues replica.Output.LaneRecords. They keep their order, and are paced like private requests.
+func (c *Core) AddLaneRecords(records [][]byte) {
+	for _, record := range records {
+		if c.isLeader && c.lane.byteCount <= maxQueuedBytes {
+			c.lane.add(record)
+		}
+	}
+}
+
 // HandleApplied reports that an entry with records is about to be applied.
 func (c *Core) HandleApplied(now time.Time) {
 	if len(c.proposalTimes) > 0 {
@@ -154,13 +165,13 @@ func (c *Core) HandleRefusal() { c.proposalTimes = c.proposalTimes[:max(0, len(c
 // no record is queued.
 func (c *Core) GetDeadline() (deadline time.Time, hasDeadline bool) {
 	switch {
-	case len(c.agent.records)+len(c.private.records)+len(c.shared.records) == 0:
+	case len(c.agent.records)+len(c.lane.records)+len(c.private.records)+len(c.shared.records) == 0:
 		return time.Time{}, false
 	case len(c.proposalTimes) >= maxInFlightCount:
 		return c.proposalTimes[len(c.proposalTimes)-1].Add(lossTimeout), true
 	case len(c.agent.records) > 0:
 		return c.stampTime, true
-	case len(c.private.records) > 0 || c.entryPacer.dueTime.After(c.getBatchTime()):
+	case len(c.lane.records)+len(c.private.records) > 0 || c.entryPacer.dueTime.After(c.getBatchTime()):
 		return c.entryPacer.dueTime, true
 	}
 	return c.getBatchTime(), true
@@ -199,5 +210,5 @@ func (c *Core) takeRecords(now time.Time) [][]byte {
 	} else if hasBatch {
 		c.batchPacer.recordEvent(now, entriesPerBatch*interval)
 	}
-	return c.private.take(records)
+	return c.private.take(c.lane.take(records))
 }

@@ -72,6 +72,14 @@ func (i *Intake) SetMinBatchInterval(interval time.Duration) {
 	i.core.SetMinBatchInterval(interval)
 }
 
+// AddLaneRecords queues records of the replica.
+func (i *Intake) AddLaneRecords(records [][]byte) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.core.AddLaneRecords(records)
+	i.scheduleEntries()
+}
+
 // HandleApplied reports that an entry with records is about to be applied.
 func (i *Intake) HandleApplied() {
 	i.mutex.Lock()
@@ -96,7 +104,7 @@ func (i *Intake) armTimer() {
 // scheduleEntries leaves large entries to the timer's goroutine, so that their
 // compression does not hold up the caller's connection.
 func (i *Intake) scheduleEntries() {
-	if i.core.private.byteCount+i.core.shared.byteCount > maxInlineBytes {
+	if i.core.lane.byteCount+i.core.private.byteCount+i.core.shared.byteCount > maxInlineBytes {
 		i.armTimer()
 	} else {
 		i.proposeDueEntries()

@@ -7,17 +7,19 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/codec"
-	"github.com/nerova-freight/ledger/internal/storage/chain"
-	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// Output holds the effects of one log entry. Its slices are valid until the
-// next Apply; their elements may be kept.
+// Output holds the effects of one log entry or SharedTask. Its slices are valid until the next call that
+// returns an Output; their elements may be kept.
 type Output struct {
 	Requests []RequestEvent
 	Agent    []agentlog.Event
-	// Progress is the replica's progress after the entry.
+	// LaneRecords are proposed in this order if the node leads. They may be lost.
+	LaneRecords [][]byte
+	// RanCustomContract reports that a custom private contract ran, whose code may differ between nodes.
+	RanCustomContract bool
+	// Progress is the replica's progress after the call.
 	Progress Progress
 }
 
@@ -26,144 +28,172 @@ type Output struct {
 //
 // After an error the replica refuses all use until Reload.
 func (r *Replica) Apply(index uint64, data []byte) (Output, error) {
-	r.stateMutex.Lock()
-	defer r.stateMutex.Unlock()
-	clear(r.output.Requests)
-	clear(r.output.Agent)
-	r.output = Output{Requests: r.output.Requests[:0], Agent: r.output.Agent[:0]}
-	if r.err == nil && index > r.appliedIndex {
-		if err := r.applyEntry(index, data); err != nil {
-			r.err = fmt.Errorf("apply log entry %d: %w", index, err)
+	return r.runStep(func() error {
+		if index <= r.appliedIndex {
+			return nil
 		}
-	}
+		if err := r.applyEntry(index, data); err != nil {
+			return fmt.Errorf("apply log entry %d: %w", index, err)
+		}
+		return nil
+	})
+}
+
+// runStep runs step under stateMutex, and returns the effects.
+func (r *Replica) runStep(step func() error) (Output, error) {
 	if r.err != nil {
 		return Output{}, r.err
 	}
-	r.output.Progress = r.getProgress()
+	clear(r.output.Requests)
+	clear(r.output.Agent)
+	r.output = Output{Requests: r.output.Requests[:0], Agent: r.output.Agent[:0]}
+	r.stateMutex.Lock()
+	defer r.stateMutex.Unlock()
+	// A failed read can cause any other error, so it takes precedence.
+	stepErr := step()
+	if err := cmp.Or(r.storage.Err(), r.writer.Err(), stepErr); err != nil {
+		r.fail(err)
+		return Output{}, err
+	}
+	r.emitPendingBarrier()
+	r.emitLaneRecords()
+	r.output.Progress = r.publishProgress()
 	return r.output, nil
 }
 
 func (r *Replica) applyEntry(index uint64, data []byte) error {
-	r.appliedIndex = index
-	r.unflushed.logBytes += len(data)
 	if len(data) == 0 {
+		r.appliedIndex = index
 		return nil
 	}
-	if err := r.logEntry.decode(data); err != nil {
+	entry := &r.logEntry
+	if err := r.prepareEntry(data); err != nil {
 		return err
 	}
-	stamp, reader := r.logEntry.stamp, codec.NewReader(r.logEntry.records)
-	privateBodies := reader
-	if len(r.logEntry.frames) > 0 {
-		privateBodies = codec.NewReader(r.logEntry.transactions)
-		r.storage.Private.SetSources(r.logEntry.frames)
-		defer r.storage.Private.SetSources(nil)
-		r.startPrefetch(contract.Private, r.logEntry.transactions)
+	r.appliedIndex = index
+	r.unflushed.byteCount += len(data)
+	r.unflushed.milliseconds += entry.stamp.elapsed
+	if entry.version >= ruleVersion2 && r.rules.Version < ruleVersion2 {
+		if err := r.activateRuleVersion2(); err != nil {
+			return err
+		}
 	}
-	r.unflushed.milliseconds += stamp.elapsed
-	r.expireRequests(stamp)
-	for reader.Len() > 0 {
-		switch kind := reader.ReadUint8(); kind {
-		case recordPrivate:
-			if request := readRequest(reader, privateBodies, contract.Private); reader.Err() == nil {
-				r.applyPrivateRequest(request, stamp)
-			}
-		case recordShared:
-			if request := readRequest(reader, reader, contract.Shared); reader.Err() == nil && r.admitRequest(request, stamp) {
-				r.queueSharedRequest(request)
-			}
-		case recordAgent:
-			if err := r.applyAgentRecord(index, reader.ReadBytes()); err != nil {
-				return err
-			}
-		default:
-			reader.Fail("record has unknown kind %d", kind)
+	if len(entry.frames) > 0 {
+		r.writer.Chain.SetSources(entry.frames)
+		defer r.writer.Chain.SetSources(nil)
+		r.writer.StartPrediction(entry.transactions)
+	}
+	r.requests.advanceTime(entry.stamp)
+	for position := range entry.parsed {
+		if err := r.applyRecord(&entry.parsed[position]); err != nil {
+			return err
 		}
 	}
 	r.finishFormingBatch()
-	if err := cmp.Or(reader.Finish(), privateBodies.Finish()); err != nil {
-		return err
-	}
-	return r.storage.Err()
+	r.output.RanCustomContract = len(r.writer.Executor.TakeCustomContracts()) > 0
+	r.advanceDigest()
+	return nil
 }
 
-func (r *Replica) applyPrivateRequest(request Request, stamp stampMilliseconds) {
-	if r.admitRequest(request, stamp) {
-		entry := &ledger.Entry{Kind: ledger.KindPrivate, Origin: r.options.Company, Time: stamp.time, SharedSize: r.wovenSize}
-		if len(r.logEntry.frames) == 0 && request.Count > 1 {
-			r.startPrefetch(contract.Private, request.Body)
+// prepareEntry decodes data into r.logEntry, and loads the rows that its requests will read. It releases
+// stateMutex meanwhile, so queries wait for no disk read.
+func (r *Replica) prepareEntry(data []byte) error {
+	r.stateMutex.Unlock()
+	err := r.logEntry.decode(data)
+	if err == nil {
+		err = r.logEntry.parseRecords()
+	}
+	for position := 0; err == nil && position < len(r.logEntry.parsed); position++ {
+		request := &r.logEntry.parsed[position].request
+		if request.Key != "" {
+			r.requests.declareKeys(request.Key, r.writer.RequestRow)
 		}
-		r.executeRequest(request, entry, codec.NewReader(request.Body))
+		if request.Scope == contract.Private {
+			r.writer.RequestDeclaredRows(request.Body)
+		}
+	}
+	rows := r.writer.LoadRequestedRows()
+	r.stateMutex.Lock()
+	r.writer.State.InstallRows(rows)
+	return err
+}
+
+func (r *Replica) applyRecord(next *record) error {
+	switch next.kind {
+	case recordPrivate, recordResolved:
+		r.applyPrivateRequest(next)
+	case recordShared:
+		if r.admitRequest(&next.request) {
+			r.queueSharedRequest(&next.request)
+		}
+	case recordAgent:
+		return r.applyAgentRecord(next.data)
+	case recordMarker:
+		return r.applyMarkerRecord(next.data)
+	case recordActivation:
+		return r.applyActivationRecord(next.data)
+	}
+	return nil
+}
+
+// admitRequest reports whether request is to be executed: its id is neither
+// known nor expired. Otherwise it reports the id's state to a waiting client.
+func (r *Replica) admitRequest(request *Request) bool {
+	state, isAdmitted := r.requests.admit(request)
+	if state.Phase != 0 && r.options.IsAwaited(request.Key) {
+		r.output.Requests = append(r.output.Requests, RequestEvent{Key: request.Key, RequestState: state})
+	}
+	return isAdmitted
+}
+
+// storeRequest remembers the state of a request id, and reports it if isAwaited.
+func (r *Replica) storeRequest(event RequestEvent, isAwaited bool) {
+	r.requests.store(event.Key, event.RequestState)
+	if isAwaited {
+		r.output.Requests = append(r.output.Requests, event)
+	}
+}
+
+func (r *Replica) applyPrivateRequest(next *record) {
+	request := &next.request
+	// Shared rows of another slot may have changed. The id stays unknown, so the node sends the request again.
+	isOutdated := next.kind == recordResolved && next.readSlot != r.marked.Checkpoint.Slot
+	if !r.admitRequest(request) || isOutdated {
+		// The transactions of a retry are in the chain already. Those of a refused request must stay out of its files.
+		known, _ := r.requests.find(request.Key)
+		isRetry := known.Phase == PhaseApplied && known.Scope == contract.Private && known.Digest == request.Digest
+		r.writer.Chain.SkipSourceBytes(len(request.Body), isRetry)
 		return
 	}
-	// The transactions of a retry are in the chain already. Those of a refused request must stay out of its files.
-	known, isKnown := r.findRequest(request.Key)
-	isRetry := isKnown && known.Phase == PhaseApplied && known.Scope == contract.Private && known.Digest == request.Digest
-	r.storage.Private.SkipSourceBytes(len(request.Body), isRetry)
+	if len(r.logEntry.frames) == 0 && request.Count > 1 {
+		r.writer.StartPrediction(request.Body)
+	}
+	if r.rules.Version == ruleVersion1 {
+		r.shared.lane.Lock()
+		defer r.shared.lane.Unlock()
+		r.writer.Executor.SetSharedStore(r.shared.lane)
+	} else {
+		r.writer.Executor.SetSharedReads(next.sharedReads)
+	}
+	r.executePrivateRequest(request)
 }
 
-// executeRequest executes the request's transactions from body, and remembers
-// where their entries are.
-func (r *Replica) executeRequest(request Request, entry *ledger.Entry, body *codec.Reader) {
-	isAwaited := r.options.IsAwaited(request.Key)
+func (r *Replica) executePrivateRequest(request *Request) {
+	entry := &ledger.Entry{
+		Kind: ledger.KindPrivate, Origin: r.options.Company, Time: r.logEntry.stamp.time, SharedSize: r.wovenSize,
+	}
 	event := RequestEvent{Key: request.Key, RequestState: RequestState{
-		Phase: PhaseApplied, Scope: request.Scope, Digest: request.Digest, Count: request.Count,
-		FirstIndex: r.getChain(request.Scope).GetSize(),
+		Phase: PhaseApplied, Scope: contract.Private, Digest: request.Digest, Count: request.Count,
+		FirstIndex: r.writer.Chain.GetSize(),
 	}}
-	event.Outcomes = r.executeTransactions(request.Scope, entry, body, request.Count, isAwaited)
+	isAwaited := r.options.IsAwaited(request.Key)
+	event.Outcomes = r.writer.ExecuteTransactions(entry, codec.NewReader(request.Body), request.Count, isAwaited)
 	r.storeRequest(event, isAwaited)
-}
-
-// startPrefetch makes executeTransactions prefetch the state rows of a transaction list of scope,
-// state.PrefetchDistance transactions ahead of their execution.
-func (r *Replica) startPrefetch(scope contract.Scope, list []byte) {
-	r.keyCursors[scope] = r.executor.NewKeyCursor(scope, list)
-	for range state.PrefetchDistance {
-		r.storage.State.Prefetch(r.keyCursors[scope].PredictNextKey())
-	}
-}
-
-// executeTransactions executes the next count transactions of body, and
-// appends an entry for each. entry holds the fields that they have in common.
-func (r *Replica) executeTransactions(scope contract.Scope, entry *ledger.Entry, body *codec.Reader, count int, returnsOutcomes bool) []ledger.Outcome {
-	var outcomes []ledger.Outcome
-	var outputs []byte
-	if returnsOutcomes {
-		outcomes = make([]ledger.Outcome, 0, count)
-	}
-	target := r.getChain(scope)
-	firstIndex := target.GetSize()
-	for offset := range uint64(count) {
-		r.storage.State.Prefetch(r.keyCursors[scope].PredictNextKey())
-		contractName, payload := ledger.ReadTransaction(body)
-		r.executor.Execute(scope, firstIndex+offset, contractName, payload, entry)
-		r.appendEntry(target, entry)
-		if returnsOutcomes {
-			outcome, start := entry.Outcome, len(outputs)
-			outputs = append(outputs, outcome.Output...)
-			outcome.Output = outputs[start:len(outputs):len(outputs)]
-			outcomes = append(outcomes, outcome)
-		}
-	}
-	return outcomes
-}
-
-func (r *Replica) getChain(scope contract.Scope) *chain.Chain {
-	if scope == contract.Private {
-		return r.storage.Private
-	}
-	return r.storage.Shared
-}
-
-func (r *Replica) appendEntry(target *chain.Chain, entry *ledger.Entry) {
-	r.scratch = ledger.AppendEntry(r.scratch[:0], entry)
-	target.Append(r.scratch)
-	r.unflushed.entryCount++
 }
 
 func (r *Replica) appendPrivateEntry(entry *ledger.Entry) {
 	entry.SharedSize = r.wovenSize
-	r.appendEntry(r.storage.Private, entry)
+	r.writer.AppendEntry(entry)
 }
 
 func (r *Replica) emit(event agentlog.Event) { r.output.Agent = append(r.output.Agent, event) }

@@ -99,7 +99,13 @@ func (a *applyBenchmark) applyRecords(records ...[]byte) {
 	a.index++
 	start := a.getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
 	_, err := a.replica.Apply(a.index, data)
-	if a.replica.GetFlushDemand() >= 1 {
+	for task := a.replica.TakeSharedTask(); task != nil; task = a.replica.TakeSharedTask() {
+		task.Execute()
+		output, _ := a.replica.FinishSharedTask(task) // The next Apply repeats an error.
+		a.index++
+		_, err = a.replica.Apply(a.index, replica.EncodeLogEntry(replica.Stamp{RequestWindow: time.Hour}, output.LaneRecords))
+	}
+	if logDemand, sharedDemand := a.replica.GetFlushDemand(); max(logDemand, sharedDemand) >= 1 {
 		a.startFlush()
 	}
 	a.applyTime += a.getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID) - start

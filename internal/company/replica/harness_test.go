@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/proof/audit"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
@@ -38,67 +40,119 @@ func (epochContract) Apply(ctx *contract.Context, _ []byte) contract.Outcome {
 type harness struct {
 	*testing.T
 	consortium *consortiumtest.Consortium
-	fs         *vfs.MemFS
-	replica    *replica.Replica
-	log        [][]byte
-	stamp      replica.Stamp
-	barrier    uint64
-	sequence   uint64
+	// customContracts are registered at the next open.
+	customContracts []contract.Contract
+	fs              *vfs.MemFS
+	replica         *replica.Replica
+	log             [][]byte
+	stamp           replica.Stamp
+	// entryVersion, unless 0, replaces the version of new log entries.
+	entryVersion byte
+	epoch        uint64
+	barrier      uint64
+	sequence     uint64
 }
 
-func newHarness(t *testing.T) *harness {
+func newHarness(t *testing.T, customContracts ...contract.Contract) *harness {
 	h := &harness{
-		T: t, consortium: consortiumtest.New("pbft", 4, 1), fs: vfs.NewCrashableMem(),
+		T: t, consortium: consortiumtest.New("pbft", 4, 1), customContracts: customContracts, fs: vfs.NewCrashableMem(),
 		stamp: replica.Stamp{Time: time.Now(), RequestWindow: requestWindow},
 	}
-	h.open()
+	for _, custom := range customContracts {
+		if custom.Scope() == contract.Shared {
+			h.consortium.Config.Contracts = map[string]int{custom.Name(): 1}
+		}
+	}
+	require.NoError(t, h.open())
 	t.Cleanup(func() { require.NoError(t, h.replica.Close()) })
 	return h
 }
 
-func (h *harness) open() {
-	contracts, err := execution.NewRegistry(records.Contract{}, custody.Contract{}, governance.Contract{}, epochContract{})
+func (h *harness) newRegistry() execution.Registry {
+	builtIn := []contract.Contract{records.Contract{GetHolder: custody.GetHolder}, custody.Contract{}, governance.Contract{}}
+	contracts, err := execution.NewRegistry(append(builtIn, h.customContracts...)...)
 	require.NoError(h, err)
+	return contracts
+}
+
+func (h *harness) open() error {
 	secret := ledger.NewSecret([32]byte{1})
-	h.replica, err = replica.Open(replica.Options{
-		Company: "company0", Genesis: h.consortium.Config, Secret: secret, Contracts: contracts,
+	opened, err := replica.Open(replica.Options{
+		Company: "company0", Genesis: h.consortium.Config, Secret: secret, Contracts: h.newRegistry(),
 		CheckEngine: func(*consortium.Config) error { return nil },
 		IsAwaited:   func(replica.RequestKey) bool { return true },
 		OpenStorage: func() (*storage.Storage, error) {
 			return storage.Open(h.fs, "ledger", storage.Options{Secret: secret, State: state.Options{DisableBackgroundWork: true}})
 		},
 	})
-	require.NoError(h, err)
+	if err == nil {
+		h.replica = opened
+	}
+	return err
 }
 
-// crashAndReplay drops what is not synced, and applies the whole log again.
-func (h *harness) crashAndReplay() {
+// crash drops what is not synced, and opens the replica again.
+func (h *harness) crash() error {
 	survivor := h.fs.CrashClone(vfs.CrashCloneCfg{})
 	require.NoError(h, h.replica.Close())
 	h.fs = survivor
-	h.open()
+	return h.open()
+}
+
+// crashAndReplay crashes, and applies the whole log again.
+func (h *harness) crashAndReplay() {
+	require.NoError(h, h.crash())
 	for index, data := range h.log {
 		_, err := h.replica.Apply(uint64(index+1), data)
 		require.NoError(h, err)
 	}
+	_ = h.replica.DrainSharedLane() // The progress shows a pause.
 }
 
+func (h *harness) flush() { require.NoError(h, h.replica.BeginFlush()()) }
+
+// tryApply applies one log entry, and leaves the shared lane alone.
 func (h *harness) tryApply(records ...[]byte) (replica.Output, error) {
 	data := replica.EncodeLogEntry(h.stamp, records)
+	data[0] = cmp.Or(h.entryVersion, data[0])
 	h.log, h.stamp.Elapsed = append(h.log, data), 0
 	return h.replica.Apply(uint64(len(h.log)), data)
 }
 
-func (h *harness) apply(records ...[]byte) replica.Output {
-	output, err := h.tryApply(records...)
-	require.NoError(h, err)
-	return output
+// apply applies one log entry, runs the shared lane, applies its records, and returns all effects.
+func (h *harness) apply(records ...[]byte) (merged replica.Output) {
+	merge := func(output replica.Output, err error) {
+		require.NoError(h, err)
+		merged.Requests = append(merged.Requests, output.Requests...)
+		merged.Agent = append(merged.Agent, output.Agent...)
+		merged.LaneRecords = append(merged.LaneRecords, output.LaneRecords...)
+		merged.Progress = output.Progress
+	}
+	for hasRecords := true; hasRecords; hasRecords = len(records) > 0 {
+		merge(h.tryApply(records...))
+		for task := h.replica.TakeSharedTask(); task != nil; task = h.replica.TakeSharedTask() {
+			task.Execute()
+			merge(h.replica.FinishSharedTask(task))
+		}
+		records, merged.LaneRecords = merged.LaneRecords, nil
+	}
+	return merged
 }
 
-// advanceTime moves both clocks of the leader, and applies an empty entry.
+func (h *harness) requireAuditPasses() {
+	_, err := audit.Run(h.Context(), audit.Options{
+		Source: audit.QueryFunc(h.replica.Query), Contracts: h.newRegistry(), FS: vfs.NewMem(), Directory: "audit",
+	})
+	require.NoError(h, err)
+}
+
+// advanceTime moves both clocks of the leader, and applies an empty entry each minute.
 func (h *harness) advanceTime(duration time.Duration) {
-	h.stamp.Time, h.stamp.Elapsed = h.stamp.Time.Add(duration), duration
-	h.apply()
+	for ; duration > 0; duration -= time.Minute {
+		h.stamp.Elapsed = min(duration, time.Minute)
+		h.stamp.Time = h.stamp.Time.Add(h.stamp.Elapsed)
+		h.apply()
+	}
 }
 
 func (h *harness) applyBarrier() agentlog.BarrierApplied {
@@ -110,12 +164,21 @@ func (h *harness) applyBarrier() agentlog.BarrierApplied {
 func (h *harness) makeNextRecord(record agentlog.Record) []byte {
 	h.sequence++
 	record.Barrier, record.Sequence = h.barrier, h.sequence
+	record.Epoch = h.epoch
 	return encodeAgentRecord(record)
 }
 
-func (h *harness) weave(slot uint64, batches ...ledger.Batch) replica.Output {
+func (h *harness) makeWeave(slot uint64, batches ...ledger.Batch) []byte {
 	block := global.NewBlock(slot, ledger.Block{Time: h.stamp.Time.UnixMilli(), Batches: batches}.Encode())
-	return h.apply(h.makeNextRecord(agentlog.Record{Weaves: []agentlog.Weave{{Block: block}}}))
+	return h.makeNextRecord(agentlog.Record{Weaves: []agentlog.Weave{{Block: block}}})
+}
+
+func (h *harness) weave(slot uint64, batches ...ledger.Batch) replica.Output {
+	return h.apply(h.makeWeave(slot, batches...))
+}
+
+func (h *harness) certify(checkpoint ledger.Checkpoint) replica.Output {
+	return h.apply(h.makeNextRecord(agentlog.Record{Certificates: []ledger.Certificate{{Checkpoint: checkpoint}}}))
 }
 
 func (h *harness) getProgress() replica.Progress {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -25,7 +26,9 @@ import (
 // requests, in order, and the records omit those lists. A frame ends between
 // two transactions and holds no request id, so the private chain stores it
 // unchanged. See journal/precompressed-blocks.md.
-const logEntryVersion = 1
+//
+// Version 1 has the same layout, and is applied by ruleVersion1.
+const logEntryVersion = ruleVersion2
 
 const (
 	// minFramedBytes of private transactions go into frames. Smaller frames
@@ -110,15 +113,8 @@ func (e *logEntryEncoder) splitRecords(records [][]byte) bool {
 		for reader := codec.NewReader(data); reader.Len() > 0; {
 			record := reader.GetUnread()
 			var privateBody []byte
-			switch reader.ReadUint8() {
-			case recordPrivate:
-				privateBody = readRequest(reader, reader, contract.Private).Body
-			case recordShared:
-				readRequest(reader, reader, contract.Shared)
-			case recordAgent:
-				reader.ReadBytes()
-			default:
-				return false
+			if request := readRecord(reader, reader).request; request.Scope == contract.Private {
+				privateBody = request.Body
 			}
 			if reader.Err() != nil {
 				return false
@@ -196,8 +192,11 @@ func (e *logEntryEncoder) compressChunks(chunks [][]byte) [][]byte {
 
 // logEntry is a decoded log entry.
 type logEntry struct {
+	version byte
 	stamp   stampMilliseconds
 	records []byte
+	// parsed is the result of parseRecords.
+	parsed []record
 	// frames is empty if records include the private transaction lists.
 	// Otherwise transactions is the data of all frames.
 	frames       []chain.Source
@@ -216,7 +215,10 @@ func ExtractRecords(data []byte) ([]byte, error) {
 // never that of records, which the caller may keep.
 func (e *logEntry) decode(data []byte) (err error) {
 	reader := codec.NewReader(data)
-	reader.ReadVersion("log entry", logEntryVersion)
+	e.version = reader.ReadUint8()
+	if e.version < ruleVersion1 || e.version > logEntryVersion {
+		reader.Fail("log entry has version %d, expected at most %d", e.version, logEntryVersion)
+	}
 	e.stamp = stampMilliseconds{time: reader.ReadInt(), elapsed: reader.ReadInt(), window: reader.ReadInt()}
 	clear(e.frames)
 	e.frames, e.transactions = e.frames[:0], e.transactions[:0]
@@ -235,4 +237,18 @@ func (e *logEntry) decode(data []byte) (err error) {
 		}
 	}
 	return reader.Finish()
+}
+
+// parseRecords sets e.parsed from the decoded entry.
+func (e *logEntry) parseRecords() error {
+	reader := codec.NewReader(e.records)
+	privateBodies := reader
+	if len(e.frames) > 0 {
+		privateBodies = codec.NewReader(e.transactions)
+	}
+	clear(e.parsed)
+	for e.parsed = e.parsed[:0]; reader.Len() > 0; {
+		e.parsed = append(e.parsed, readRecord(reader, privateBodies))
+	}
+	return cmp.Or(reader.Finish(), privateBodies.Finish())
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -30,8 +31,8 @@ func (h *harness) makeRandomPuts(seed byte, count, valueBytes int) (puts []ledge
 // readPrivateSegment flushes the replica, and returns the first segment of its private chain.
 func (h *harness) readPrivateSegment() (data []byte) {
 	require.NoError(h, h.replica.BeginFlush()())
-	require.NoError(h, h.replica.Query(h.Context(), func(query *replica.Query) error {
-		file, err := query.GetStorage().Private.OpenLocalSegment(0)
+	require.NoError(h, h.replica.UseStorage(func(opened *storage.Storage) error {
+		file, err := opened.Private.OpenLocalSegment(0)
 		require.NoError(h, err)
 		data, err = io.ReadAll(chain.NewSegmentReader(h.Context(), file))
 		require.NoError(h, file.Close())
@@ -66,7 +67,9 @@ func TestFramedRequestsReachTheChainWithoutTheirIDs(t *testing.T) {
 func TestRefusedRequestInAFrameStaysOutOfTheChainFile(t *testing.T) {
 	h := newHarness(t)
 	accepted, refused := h.makeRandomPuts(1, 400, 200), h.makeRandomPuts(2, 2, 200)
-	expiredID := makeUUIDv7(h.stamp.Time.Add(-2 * requestWindow))
+	expiredID := makeUUIDv7(h.stamp.Time)
+	h.applyPut(expiredID)
+	h.advanceTime(2 * requestWindow)
 	h.apply(encodeRequest(contract.Private, "a", accepted[:100]...), encodeRequest(contract.Private, "a", refused[0]))
 	h.apply(encodeRequest(contract.Private, expiredID, refused[1]), encodeRequest(contract.Private, "b", accepted[100:]...))
 	segment := h.readPrivateSegment()

@@ -1,150 +1,173 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// metadataVersion also covers the layout of the replica's state rows.
-const metadataVersion = 1
+// The metadata's version also covers the layout of the log lane's rows. Version 2 appends fields to
+// version 1, and adds tables.
+const (
+	metadataVersion1 = 1
+	metadataVersion2 = 2
+)
 
-// metadata is the replicated state that is small or short-lived. It lives in
+// First bytes of the log lane's store keys. Package execution owns 'p' there, and 'l' and 's' in the shared lane.
+const (
+	tableDatedRequests   byte = 'd'
+	tableRetiredKeys     byte = 'k'
+	tableUndatedRequests byte = 'n'
+	tableSpooledBlocks   byte = 'w'
+	// Only rule version 1 adds rows to these.
+	tableNamedRequests byte = 'r'
+	tableUUIDRequests  byte = 'u'
+	tableExpiry        byte = 'x'
+)
+
+// metadata is the log lane's state that is small or short-lived. It lives in
 // memory, and is stored whole with each flush.
 type metadata struct {
 	appliedIndex uint64
+	rules        Rules
+	digest       uint64
 	// generationStarts holds the private index of each generation's opening entry.
 	generationStarts []uint64
-	// wovenSize is the shared size in the last weave marker.
-	wovenSize uint64
-	expiry    expiryQueue
+	requests         requestTable
+	outbox           outbox
+	unknownBatches   []UnknownBatch
+	agent            *agentlog.State
+	// keyring is that of the agent's epoch.
+	keyring *consortium.Keyring
 
-	keyring           *consortium.Keyring
-	nextConfig        *consortium.Config
-	sharedTime        int64
-	applied           ledger.Checkpoint
+	blocks blockQueue
+	// marked is the position of the last marker, and wovenSize the shared size in the last weave entry.
+	marked    sharedlane.Position
+	wovenSize uint64
+	// uncertified holds the marked checkpoints after certificate.
 	uncertified       []ledger.Checkpoint
 	certificate       ledger.Certificate
 	epochCertificates []ledger.Certificate
-	lastBatchNumbers  map[string]uint64
-
-	lastOwnBatchNumber uint64
-	outbox             []outboxBatch
-	outboxBytes        int
-	agent              *agentlog.State
+	// unmarkedCertificates holds the certificates of slots after marked.
+	unmarkedCertificates []ledger.Certificate
 }
 
-// encodeMetadata returns the version byte, the consortium ID, the company and
-// the fields of metadata in order.
+// storedMetadata is the log lane's part of a flush.
+type storedMetadata struct {
+	metadata
+	// unmarked holds the slots after marked that the shared lane's flush covers.
+	unmarked []*sharedlane.Summary
+}
+
 func (r *Replica) encodeMetadata() []byte {
-	buffer := codec.AppendString(append([]byte{metadataVersion}, r.id[:]...), r.options.Company)
+	buffer := codec.AppendString(append([]byte{metadataVersion2}, r.id[:]...), r.options.Company)
 	buffer = codec.AppendList(codec.AppendUint(buffer, r.appliedIndex), r.generationStarts, codec.AppendUint)
-	buffer = appendExpiryQueue(codec.AppendUint(buffer, r.wovenSize), r.expiry)
+	buffer = appendExpiryQueue(codec.AppendUint(buffer, r.wovenSize), &r.requests.version1)
 
-	buffer = appendConfig(appendConfig(buffer, r.keyring.Config), r.nextConfig)
-	buffer = ledger.AppendCheckpoint(codec.AppendInt(buffer, r.sharedTime), r.applied)
+	var nextConfig *consortium.Config
+	if r.endsEpoch(&r.marked) {
+		nextConfig = r.marked.Config
+	}
+	buffer = sharedlane.AppendConfig(sharedlane.AppendConfig(buffer, r.keyring.Config), nextConfig)
+	buffer = ledger.AppendCheckpoint(codec.AppendInt(buffer, r.marked.Time), r.marked.Checkpoint)
 	buffer = codec.AppendList(buffer, r.uncertified, ledger.AppendCheckpoint)
-	buffer = codec.AppendList(ledger.AppendCertificate(buffer, r.certificate), r.epochCertificates, ledger.AppendCertificate)
-	buffer = codec.AppendList(buffer, slices.Sorted(maps.Keys(r.lastBatchNumbers)), func(buffer []byte, origin string) []byte {
-		return codec.AppendUint(codec.AppendString(buffer, origin), r.lastBatchNumbers[origin])
-	})
+	buffer = ledger.AppendCertificate(buffer, r.certificate)
+	buffer = codec.AppendList(buffer, r.epochCertificates, ledger.AppendCertificate)
+	buffer = codec.AppendMap(buffer, r.marked.LastBatchNumbers, codec.AppendUint)
+	buffer = agentlog.AppendState(appendOutbox(buffer, &r.outbox), r.agent)
 
-	buffer = codec.AppendList(codec.AppendUint(buffer, r.lastOwnBatchNumber), r.outbox, appendOutboxBatch)
-	return agentlog.AppendState(buffer, r.agent)
+	var unmarked []*sharedlane.Summary
+	for _, slot := range r.shared.unmarked {
+		if slot.Checkpoint.Slot <= r.shared.flushedSlot {
+			unmarked = append(unmarked, slot.Summary)
+		}
+	}
+	buffer = codec.AppendUint(appendRules(buffer, r.rules), r.digest)
+	buffer = appendBlockQueue(appendExpiryClock(buffer, &r.requests.clock), &r.blocks)
+	buffer = codec.AppendList(buffer, r.unmarkedCertificates, ledger.AppendCertificate)
+	buffer = codec.AppendList(buffer, r.unknownBatches, appendUnknownBatch)
+	return codec.AppendList(buffer, unmarked, sharedlane.AppendSummary)
 }
 
-func (r *Replica) decodeMetadata(data []byte) error {
-	reader := codec.NewReader(data)
-	reader.ReadVersion("replica metadata", metadataVersion)
+func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
+	reader, stored := codec.NewReader(data), &storedMetadata{}
+	version := min(max(data[0], metadataVersion1), metadataVersion2)
+	reader.ReadVersion("replica metadata", version)
 	var id consortium.ID
 	reader.ReadInto(id[:])
 	if company := reader.ReadString(); reader.Err() == nil && (id != r.id || company != r.options.Company) {
-		return fmt.Errorf("stored data belongs to company %s of consortium %s, but the node is configured for company %s of consortium %s",
-			company, id, r.options.Company, r.id)
+		return nil, fmt.Errorf("stored data belongs to company %s of consortium %s, "+
+			"but the node is configured for company %s of consortium %s", company, id, r.options.Company, r.id)
 	}
-	r.appliedIndex, r.generationStarts = reader.ReadUint(), codec.ReadList(reader, math.MaxInt, (*codec.Reader).ReadUint)
-	r.wovenSize, r.expiry = reader.ReadUint(), readExpiryQueue(reader)
+	config := stored.readVersion1Fields(reader)
+	if version >= metadataVersion2 {
+		stored.readVersion2Fields(reader)
+	}
+	err := reader.Finish()
+	if err != nil {
+		return nil, fmt.Errorf("replica metadata: %w", err)
+	}
+	stored.keyring, err = consortium.NewKeyring(r.id, config)
+	return stored, err
+}
 
-	config := readConfig(reader)
-	r.nextConfig, r.sharedTime, r.applied = readConfig(reader), reader.ReadInt(), ledger.ReadCheckpoint(reader)
-	r.uncertified = codec.ReadList(reader, agentlog.MaxUncertifiedCount, ledger.ReadCheckpoint)
-	r.certificate, r.epochCertificates = ledger.ReadCertificate(reader), codec.ReadList(reader, math.MaxInt, ledger.ReadCertificate)
-	for range reader.ReadCount(math.MaxInt) {
-		origin := reader.ReadString()
-		r.lastBatchNumbers[origin] = reader.ReadUint()
-	}
+// readVersion1Fields returns the configuration of the agent's epoch.
+func (m *storedMetadata) readVersion1Fields(reader *codec.Reader) *consortium.Config {
+	m.appliedIndex = reader.ReadUint()
+	m.generationStarts = codec.ReadList(reader, math.MaxInt, (*codec.Reader).ReadUint)
+	m.wovenSize = reader.ReadUint()
+	m.requests.version1 = readExpiryQueue(reader)
 
-	r.lastOwnBatchNumber, r.outbox = reader.ReadUint(), codec.ReadList(reader, math.MaxInt, readOutboxBatch)
-	for _, batch := range r.outbox {
-		r.outboxBytes += len(batch.Body)
-	}
-	r.agent = agentlog.ReadState(reader)
+	config := sharedlane.ReadConfig(reader)
 	if config == nil {
 		reader.Fail("configuration is missing")
 	}
-	if err := reader.Finish(); err != nil {
-		return fmt.Errorf("replica metadata: %w", err)
+	m.marked = sharedlane.Position{
+		Config: cmp.Or(sharedlane.ReadConfig(reader), config), Time: reader.ReadInt(),
+		Checkpoint: ledger.ReadCheckpoint(reader),
 	}
-	if err := r.startEpoch(config); err != nil {
-		return err
-	}
-	return r.passNextConfigToExecutor()
-}
+	m.uncertified = codec.ReadList(reader, agentlog.MaxUncertifiedCount, ledger.ReadCheckpoint)
+	m.certificate = ledger.ReadCertificate(reader)
+	m.epochCertificates = codec.ReadList(reader, math.MaxInt, ledger.ReadCertificate)
+	m.marked.LastBatchNumbers = codec.ReadMap(reader, (*codec.Reader).ReadUint)
+	m.outbox = readOutbox(reader)
+	m.agent = agentlog.ReadState(reader)
 
-func appendConfig(buffer []byte, config *consortium.Config) []byte {
-	if config == nil {
-		return codec.AppendBytes(buffer, nil)
-	}
-	return codec.AppendBytes(buffer, config.Encode())
-}
-
-func readConfig(reader *codec.Reader) *consortium.Config {
-	data := reader.ReadBytes()
-	if len(data) == 0 {
-		return nil
-	}
-	config, err := consortium.ParseConfig(data)
-	if err != nil {
-		reader.Fail("%v", err)
-	}
+	m.rules = Rules{Version: ruleVersion1}
+	m.blocks = blockQueue{lastSlot: m.marked.Checkpoint.Slot}
 	return config
 }
 
-func appendExpiryQueue(buffer []byte, queue expiryQueue) []byte {
-	buffer = codec.AppendBytes(codec.AppendUint(codec.AppendUint(buffer, queue.head), queue.tail), queue.openKeys)
-	for _, number := range []int64{queue.age, queue.openAge, queue.forgottenTime, queue.sweepCredit} {
-		buffer = codec.AppendInt(buffer, number)
-	}
-	return buffer
+func (m *storedMetadata) readVersion2Fields(reader *codec.Reader) {
+	m.rules = readRules(reader)
+	m.digest = reader.ReadUint()
+	m.requests.usesBuckets = m.rules.Version >= ruleVersion2
+	m.requests.clock = readExpiryClock(reader)
+	m.blocks = readBlockQueue(reader)
+	m.unmarkedCertificates = codec.ReadList(reader, math.MaxInt, ledger.ReadCertificate)
+	m.unknownBatches = codec.ReadList(reader, math.MaxInt, readUnknownBatch)
+	m.unmarked = codec.ReadList(reader, math.MaxInt, sharedlane.ReadSummary)
 }
 
-func readExpiryQueue(reader *codec.Reader) expiryQueue {
-	return expiryQueue{
-		head: reader.ReadUint(), tail: reader.ReadUint(), openKeys: slices.Clone(reader.ReadBytes()),
-		age: reader.ReadInt(), openAge: reader.ReadInt(), forgottenTime: reader.ReadInt(), sweepCredit: reader.ReadInt(),
+// decodeSharedPosition returns the position in the shared lane's metadata, or nil if it has none. Until its
+// first flush, the lane of a 0.1.0 data directory has that release's metadata. The migration thus writes
+// nothing of its own.
+func (r *Replica) decodeSharedPosition(data []byte) (*sharedlane.Position, error) {
+	if len(data) == 0 {
+		return nil, nil
 	}
-}
-
-func appendOutboxBatch(buffer []byte, batch outboxBatch) []byte {
-	return codec.AppendList(ledger.AppendBatch(buffer, batch.Batch), batch.requests, func(buffer []byte, request queuedRequest) []byte {
-		return codec.AppendCount(append(codec.AppendString(buffer, string(request.key)), request.digest[:]...), request.count)
-	})
-}
-
-func readOutboxBatch(reader *codec.Reader) outboxBatch {
-	return outboxBatch{
-		Batch: ledger.ReadBatch(reader),
-		requests: codec.ReadList(reader, math.MaxInt, func(reader *codec.Reader) queuedRequest {
-			request := queuedRequest{key: RequestKey(reader.ReadString())}
-			reader.ReadInto(request.digest[:])
-			request.count = int(reader.ReadUint())
-			return request
-		}),
+	if data[0] != metadataVersion1 {
+		return sharedlane.DecodeMetadata(data)
 	}
+	stored, err := r.decodeMetadata(data)
+	if err != nil {
+		return nil, err
+	}
+	return &stored.marked, nil
 }

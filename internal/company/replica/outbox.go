@@ -1,19 +1,32 @@
 package replica
 
 import (
-	"bytes"
-	"slices"
+	"math"
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
+	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// outboxBatch is one of the company's unapplied batches, with the requests
-// that it holds, in order. Their ids never leave the company.
+// outbox holds the company's batches that no marker has shown in the shared chain.
+type outbox struct {
+	// lastNumber is the highest batch number that the company has used.
+	lastNumber uint64
+	batches    []outboxBatch
+	// byteCount is the size of the bodies of batches.
+	byteCount int
+	// forming collects the shared requests of the log entry that is being applied.
+	forming outboxBatch
+}
+
+// outboxBatch is a batch with the requests that it holds, in order. Their ids never leave the company.
 type outboxBatch struct {
 	ledger.Batch
 	requests []queuedRequest
+	// isAwaited reports that a client of this node waits for one of requests. It is not stored.
+	isAwaited bool
 }
 
 type queuedRequest struct {
@@ -23,63 +36,148 @@ type queuedRequest struct {
 }
 
 // queueSharedRequest adds request to the batch that this log entry is forming.
-func (r *Replica) queueSharedRequest(request Request) {
-	if r.forming.TransactionCount+request.Count > ledger.MaxBatchTransactionCount ||
-		len(r.forming.Body)+len(request.Body) > ledger.MaxBatchBytes {
+func (r *Replica) queueSharedRequest(request *Request) {
+	forming := &r.outbox.forming
+	if forming.TransactionCount+request.Count > ledger.MaxBatchTransactionCount ||
+		len(forming.Body)+len(request.Body) > ledger.MaxBatchBytes {
 		r.finishFormingBatch()
 	}
-	r.forming.Body = append(r.forming.Body, request.Body...)
-	r.forming.TransactionCount += request.Count
-	r.forming.requests = append(r.forming.requests, queuedRequest{request.Key, request.Digest, request.Count})
+	isAwaited := r.options.IsAwaited(request.Key)
+	forming.Body = append(forming.Body, request.Body...)
+	forming.TransactionCount += request.Count
+	forming.requests = append(forming.requests, queuedRequest{request.Key, request.Digest, request.Count})
+	forming.isAwaited = forming.isAwaited || isAwaited
 	state := RequestState{Phase: PhaseQueued, Scope: contract.Shared, Digest: request.Digest, Count: request.Count}
-	r.storeRequest(RequestEvent{Key: request.Key, RequestState: state}, r.options.IsAwaited(request.Key))
+	r.storeRequest(RequestEvent{Key: request.Key, RequestState: state}, isAwaited)
 }
 
 func (r *Replica) finishFormingBatch() {
-	if len(r.forming.requests) > 0 {
-		r.addToOutbox(r.forming)
-		r.forming = outboxBatch{}
+	if len(r.outbox.forming.requests) > 0 {
+		r.addToOutbox(r.outbox.forming)
+		r.outbox.forming = outboxBatch{}
 	}
 }
 
 // addToOutbox gives batch the next number and an anchor, and records the
 // anchor's opening in the private chain.
 func (r *Replica) addToOutbox(batch outboxBatch) {
-	r.lastOwnBatchNumber++
-	private, generation := r.storage.Private, r.getGeneration()
-	batch.Origin, batch.Number = r.options.Company, r.lastOwnBatchNumber
-	batch.Anchor = ledger.ComputeAnchor(r.options.Secret.DeriveAnchorSalt(generation, batch.Number), private.GetSize(), private.GetRoot())
+	r.outbox.lastNumber++
+	private, generation := r.writer.Chain, r.getGeneration()
+	batch.Origin, batch.Number = r.options.Company, r.outbox.lastNumber
+	salt := r.options.Secret.DeriveAnchorSalt(generation, batch.Number)
+	batch.Anchor = ledger.ComputeAnchor(salt, private.GetSize(), private.GetRoot())
+	r.mixHash(batch.Anchor)
 	r.appendPrivateEntry(&ledger.Entry{Kind: ledger.KindAnchor, Generation: generation, BatchNumber: batch.Number})
-	r.outbox = append(r.outbox, batch)
-	r.outboxBytes += len(batch.Body)
+	r.outbox.batches = append(r.outbox.batches, batch)
+	r.outbox.byteCount += len(batch.Body)
+	if batch.isAwaited {
+		r.shared.lastAwaitedBatch = batch.Number
+	}
 	r.emit(agentlog.BatchCreated{Batch: batch.Batch})
 }
 
-// takeFromOutbox removes the batch that has the number of applied, a batch of
-// this company that the shared chain has taken, and returns its requests.
+// settleOwnBatch removes the batch that has the number of executed, a batch of this company that the
+// shared chain has taken in slot, and records where the entries of its requests are.
 //
 // The two differ if the company was restored from a backup, and gave the
 // number out before it learned that the lost generation had used it. The
 // displaced batch can never be applied under that number, so it takes a new one.
-func (r *Replica) takeFromOutbox(applied *ledger.Batch) []queuedRequest {
-	r.lastOwnBatchNumber = max(r.lastOwnBatchNumber, applied.Number)
-	if len(r.outbox) == 0 || r.outbox[0].Number != applied.Number {
-		return nil
+func (r *Replica) settleOwnBatch(executed sharedlane.OwnBatch, slot uint64) {
+	batch, isQueued := r.outbox.takeBatch(executed.Number)
+	if !isQueued || sharedlane.ComputeContentDigest(&batch.Batch) != executed.ContentDigest {
+		r.recordUnknownBatch(executed.Number)
+		if isQueued {
+			r.addToOutbox(batch)
+		}
+		return
 	}
-	batch := r.outbox[0]
-	r.outbox[0] = outboxBatch{}
-	r.outbox, r.outboxBytes = r.outbox[1:], r.outboxBytes-len(batch.Body)
-	if batch.Anchor != applied.Anchor || !bytes.Equal(batch.Body, applied.Body) {
-		r.addToOutbox(batch)
-		return nil
+	var awaited []RequestEvent
+	firstIndex := executed.FirstIndex
+	for _, request := range batch.requests {
+		state := RequestState{
+			Phase: PhaseApplied, Scope: contract.Shared, Digest: request.digest, Count: request.count,
+			FirstIndex: firstIndex,
+		}
+		firstIndex += uint64(request.count)
+		r.requests.store(request.key, state)
+		if r.options.IsAwaited(request.key) {
+			awaited = append(awaited, RequestEvent{Key: request.key, RequestState: state})
+		}
 	}
-	return batch.requests
+	if s := &r.shared; slot > s.position.Checkpoint.Slot && len(awaited) > 0 && s.pause == nil {
+		s.delayedEvents[executed.Number] = awaited
+	} else {
+		r.reportRequests(awaited, executed)
+	}
 }
 
-func (r *Replica) listOutbox() []ledger.Batch {
-	batches := slices.Grow([]ledger.Batch(nil), len(r.outbox))
-	for _, batch := range r.outbox {
-		batches = append(batches, batch.Batch)
+// reportRequests adds the events of requests in batch to the output, with their outcomes if batch has them.
+func (r *Replica) reportRequests(events []RequestEvent, batch sharedlane.OwnBatch) {
+	for _, event := range events {
+		start := event.FirstIndex - batch.FirstIndex
+		if end := start + uint64(event.Count); start <= end && end <= uint64(len(batch.Outcomes)) {
+			event.Outcomes = batch.Outcomes[start:end:end]
+		}
+		r.output.Requests = append(r.output.Requests, event)
+	}
+}
+
+func (o *outbox) takeBatch(number uint64) (batch outboxBatch, isQueued bool) {
+	o.lastNumber = max(o.lastNumber, number)
+	if len(o.batches) == 0 || o.batches[0].Number != number {
+		return outboxBatch{}, false
+	}
+	batch = o.batches[0]
+	o.batches[0] = outboxBatch{}
+	o.batches = o.batches[1:]
+	o.byteCount -= len(batch.Body)
+	return batch, true
+}
+
+func (o *outbox) listBatchesAfter(number uint64) (batches []ledger.Batch) {
+	for _, batch := range o.batches {
+		if batch.Number > number {
+			batches = append(batches, batch.Batch)
+		}
 	}
 	return batches
+}
+
+func (o *outbox) listQueuedKeys() (keys []RequestKey) {
+	for _, batch := range o.batches {
+		for _, request := range batch.requests {
+			keys = append(keys, request.key)
+		}
+	}
+	return keys
+}
+
+// appendOutbox appends the last number and the list of batches, each followed by the list of its requests.
+func appendOutbox(buffer []byte, encoded *outbox) []byte {
+	buffer = codec.AppendUint(buffer, encoded.lastNumber)
+	return codec.AppendList(buffer, encoded.batches, func(buffer []byte, batch outboxBatch) []byte {
+		return codec.AppendList(ledger.AppendBatch(buffer, batch.Batch), batch.requests, appendQueuedRequest)
+	})
+}
+
+func appendQueuedRequest(buffer []byte, request queuedRequest) []byte {
+	buffer = append(codec.AppendString(buffer, string(request.key)), request.digest[:]...)
+	return codec.AppendCount(buffer, request.count)
+}
+
+func readOutbox(reader *codec.Reader) outbox {
+	decoded := outbox{lastNumber: reader.ReadUint()}
+	decoded.batches = codec.ReadList(reader, math.MaxInt, func(reader *codec.Reader) outboxBatch {
+		batch := ledger.ReadBatch(reader)
+		decoded.byteCount += len(batch.Body)
+		return outboxBatch{Batch: batch, requests: codec.ReadList(reader, math.MaxInt, readQueuedRequest)}
+	})
+	return decoded
+}
+
+func readQueuedRequest(reader *codec.Reader) queuedRequest {
+	request := queuedRequest{key: RequestKey(reader.ReadString())}
+	reader.ReadInto(request.digest[:])
+	request.count = int(reader.ReadUint())
+	return request
 }

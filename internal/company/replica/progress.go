@@ -18,10 +18,17 @@ type Progress struct {
 	GenerationStarts []uint64
 	// Keyring holds the consortium ID and the current configuration.
 	Keyring *consortium.Keyring
-	// Applied holds the shared chain's size.
+	Rules   Rules
+	// Applied is the last marked slot. It holds the size of the shared chain that queries show.
 	Applied ledger.Checkpoint
-	// SharedTime is the time of the last slot, in Unix milliseconds.
+	// SharedTime is the time of that slot, in Unix milliseconds.
 	SharedTime int64
+	// Executed is the last slot that this node's shared lane has executed. It can be before or after Applied.
+	Executed ledger.Checkpoint
+	// WovenSlot is the last slot whose block is queued for the shared lane.
+	WovenSlot uint64
+	// SharedPause wraps ErrSharedLanePaused, and names the cause, while the shared lane is paused.
+	SharedPause error
 	// Certificate is the highest committed one; at genesis it has no shares.
 	Certificate ledger.Certificate
 	// EpochCertificates holds the last certificate of each ended epoch. The
@@ -32,26 +39,10 @@ type Progress struct {
 	// OpenExpiryBucket is the lowest bucket in which the id of a request that
 	// takes effect from now on can be remembered.
 	OpenExpiryBucket uint64
-}
-
-// GetProgress returns the replica's progress. It is safe for concurrent use.
-func (r *Replica) GetProgress() (Progress, error) {
-	r.stateMutex.RLock()
-	defer r.stateMutex.RUnlock()
-	if r.err != nil {
-		return Progress{}, r.err
-	}
-	return r.getProgress(), nil
-}
-
-func (r *Replica) getProgress() Progress {
-	return Progress{
-		Company: r.options.Company, AppliedIndex: r.appliedIndex,
-		PrivateSize: r.storage.Private.GetSize(), GenerationStarts: r.generationStarts,
-		Keyring: r.keyring, Applied: r.applied, SharedTime: r.sharedTime,
-		Certificate: r.certificate, EpochCertificates: r.epochCertificates,
-		OutboxBatchCount: len(r.outbox), OutboxBytes: r.outboxBytes, OpenExpiryBucket: r.expiry.tail,
-	}
+	// ForgottenIDTime, in Unix milliseconds, is at least the date of every forgotten UUIDv7 id. An unknown id
+	// with a later date has never taken effect, and any other is refused.
+	ForgottenIDTime int64
+	UnknownBatches  []UnknownBatch
 }
 
 // GetSize returns the number of entries in the chain of scope.

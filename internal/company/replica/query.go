@@ -1,176 +1,180 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"time"
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/storage"
-	"github.com/nerova-freight/ledger/internal/storage/state"
-	"github.com/nerova-freight/ledger/ledger"
 )
 
-// MaxReadBytes ends a ReadEntries call once its entries have this size.
-const MaxReadBytes = 4 << 20
+const markerTimeout = 2 * time.Second
 
-// ErrNoEntry is wrapped by a read of an index beyond the end of a chain.
-var ErrNoEntry = errors.New("no such entry")
+// ErrMarkerTimeout is returned by a query that has read the effects of a slot whose marker does not commit.
+var ErrMarkerTimeout = errors.New("the company has not committed the marker of the latest shared entries")
 
-var errReadLimit = errors.New("read limit reached")
-
-// Query reads a replica while Apply goes on. Each state read and each scan
-// sees the replica between two log entries, and a later one never sees an
-// earlier state. Returned data belongs to the caller.
+// Query reads a replica while both lanes go on. Each read and each scan of private state sees the log lane
+// between two entries, and one of shared state sees the shared lane between two blocks. A later read never
+// sees an earlier state. Returned data belongs to the caller.
+//
+// A read of shared state first waits until the shared lane has executed every woven block. If it then sees
+// the effect of an unmarked slot, it waits for that slot's marker, so a query shows only what has a position in
+// the company ledger. A read of private data never waits for the shared lane.
 type Query struct {
 	replica *Replica
 	ctx     context.Context
-	err     error
-	// holdsStateLock is set during GroupReads.
-	holdsStateLock bool
+	// view is nil unless the query reads a View.
+	view *View
+	err  error
+	// hasWaited reports that the query has waited for the shared lane.
+	hasWaited bool
+	// lockedScope is the lane whose read lock the query holds, or 0. It never holds both.
+	lockedScope contract.Scope
+	// isGrouping is set during GroupReads.
+	isGrouping bool
 }
 
-// Query calls read, and returns its error or the first storage error of its
-// reads. read must not wait for a client or call Query, since it delays Reload.
+// Query calls read, and returns the first error of its state reads, or else its own. read must not wait
+// for a client or call Query, since it delays Reload. Query is safe for concurrent use.
 func (r *Replica) Query(ctx context.Context, read func(*Query) error) error {
-	r.storageMutex.RLock()
-	defer r.storageMutex.RUnlock()
-	if r.storage == nil {
-		return ErrClosed
-	}
-	query := &Query{replica: r, ctx: ctx}
-	err := read(query)
-	if query.err != nil {
-		return fmt.Errorf("%w: %w", ErrFailed, query.err)
-	}
-	return err
+	return r.UseStorage(func(*storage.Storage) error { return (&Query{replica: r, ctx: ctx}).run(read) })
 }
 
-// IsApplying reports whether a state read would wait now. It is only a hint.
-func (r *Replica) IsApplying() bool {
-	if !r.stateMutex.TryRLock() {
-		return true
-	}
-	r.stateMutex.RUnlock()
-	return false
+func (q *Query) run(read func(*Query) error) error {
+	err := read(q)
+	return cmp.Or(q.err, err)
 }
 
-// readState runs read between two log entries.
-func (q *Query) readState(read func()) {
-	r := q.replica
-	if !q.holdsStateLock {
-		r.stateMutex.RLock()
-		defer r.stateMutex.RUnlock()
+// recordFailure makes the query fail with ErrFailed, unless err is nil.
+func (q *Query) recordFailure(err error) {
+	if err != nil && q.err == nil {
+		q.err = fmt.Errorf("%w: %w", ErrFailed, err)
 	}
-	read()
-	q.err = cmp.Or(q.err, r.err, r.storage.State.Err())
 }
 
-// GroupReads runs read between two log entries. A busy Apply admits readers once
-// for each entry, so n separate state reads can wait for n entries, and a group
-// waits for one. Apply waits for read, which must be brief and read no chain.
-func (q *Query) GroupReads(read func()) {
-	q.readState(func() {
-		defer func(previous bool) { q.holdsStateLock = previous }(q.holdsStateLock)
-		q.holdsStateLock = true
-		read()
-	})
+func (q *Query) getPublication() *publication {
+	if q.view != nil {
+		return q.view.published
+	}
+	published := q.replica.published.Load()
+	q.recordFailure(published.err)
+	return published
 }
 
 // GetProgress returns a progress that covers every earlier read of the query.
-func (q *Query) GetProgress() (progress Progress) {
-	q.readState(func() { progress = q.replica.getProgress() })
-	return progress
+func (q *Query) GetProgress() Progress { return q.getPublication().Progress }
+
+// waitForExecution waits until the shared lane has executed every woven block.
+func (q *Query) waitForExecution() {
+	slot := q.getPublication().WovenSlot
+	// The end of an epoch can drop woven blocks.
+	q.waitUntil(nil, func(progress *Progress) bool { return progress.Executed.Slot >= min(slot, progress.WovenSlot) })
 }
 
-// FindRequest returns what the replica remembers of a request id.
-func (q *Query) FindRequest(key RequestKey) (state RequestState, found bool) {
-	q.readState(func() { state, found = q.replica.findRequest(key) })
-	return state, found
+// WaitForWovenSlots waits until the progress covers every block in the company log. A linearizable read of the
+// shared chain starts with it, because a company signs a slot's checkpoint before its marker is committed.
+func (q *Query) WaitForWovenSlots() error {
+	q.unlockLane()
+	q.waitForExecution()
+	q.waitForMarker(q.getPublication().Executed.Slot)
+	return q.err
 }
 
-// GetState returns the state of the contract called name.
-func (q *Query) GetState(name string) contract.Reader {
-	return q.replica.options.Contracts.NewReader((*queryReader)(q), name)
+// waitForMarker waits until slot is marked, for at most markerTimeout.
+func (q *Query) waitForMarker(slot uint64) {
+	if q.getPublication().Applied.Slot < slot {
+		q.unlockLane()
+		q.waitUntil(time.After(markerTimeout), func(progress *Progress) bool { return progress.Applied.Slot >= slot })
+	}
 }
 
-type queryReader Query
-
-func (q *queryReader) Get(key []byte) (value []byte, found bool) {
-	(*Query)(q).readState(func() {
-		value, found = q.replica.storage.State.Get(key)
-		value = bytes.Clone(value)
-	})
-	return value, found
-}
-
-// GetScan returns the scanner of the state of the contract called name. Its
-// keys and values are valid only during a visit.
-func (q *Query) GetScan(name string) contract.ScanFunc {
-	prefix := q.replica.options.Contracts.GetKeyPrefix(name)
-	return func(start, end []byte, visit func(key, value []byte) bool) error {
-		upperBound := slices.Concat(prefix, end)
-		if end == nil {
-			upperBound[len(prefix)-1]++
+// waitUntil fails the query if the shared lane is paused, or timeout fires before isReached is true.
+func (q *Query) waitUntil(timeout <-chan time.Time, isReached func(*Progress) bool) {
+	for q.err == nil {
+		published := q.replica.published.Load()
+		q.recordFailure(published.err)
+		q.err = cmp.Or(q.err, published.SharedPause)
+		if q.err != nil || isReached(&published.Progress) {
+			return
 		}
-		return q.scan(slices.Concat(prefix, start), upperBound, func(key, value []byte) bool {
-			return q.ctx.Err() == nil && visit(key[len(prefix):], value)
-		})
-	}
-}
-
-func (q *Query) scan(start, end []byte, visit func(key, value []byte) bool) error {
-	if bytes.Compare(start, end) >= 0 {
-		return nil
-	}
-	var iterator *state.Iterator
-	q.readState(func() { iterator = q.replica.storage.State.NewIterator(start, end) })
-	for iterator.Next() && visit(iterator.Key(), iterator.Value()) {
-	}
-	return cmp.Or(iterator.Close(), q.ctx.Err())
-}
-
-// GetStorage returns the storage, for proofs and checkpoints. It is valid until
-// the query ends. The state must be read through GetState only.
-func (q *Query) GetStorage() *storage.Storage { return q.replica.storage }
-
-// GetEntry returns the entry at index in the chain of scope.
-func (q *Query) GetEntry(scope contract.Scope, index uint64) (ledger.Entry, error) {
-	entries, err := q.ReadEntries(scope, index, 1)
-	if err != nil {
-		return ledger.Entry{}, err
-	}
-	if len(entries) == 0 {
-		return ledger.Entry{}, fmt.Errorf("%w: index %d", ErrNoEntry, index)
-	}
-	return entries[0], nil
-}
-
-// ReadEntries returns up to maxCount entries from index start. It returns
-// fewer at the end of the chain or after MaxReadBytes.
-func (q *Query) ReadEntries(scope contract.Scope, start uint64, maxCount int) ([]ledger.Entry, error) {
-	progress := q.GetProgress()
-	size := progress.GetSize(scope)
-	if start >= size || q.err != nil {
-		return nil, q.err
-	}
-	var entries []ledger.Entry
-	byteCount := 0
-	err := q.replica.getChain(scope).Read(q.ctx, start, min(size, start+uint64(maxCount)), func(index uint64, data []byte) error {
-		entry, err := ledger.DecodeEntry(bytes.Clone(data))
-		if err != nil {
-			return fmt.Errorf("entry %d: %w", index, err)
+		select {
+		case <-published.sharedLaneChange.Done():
+		case <-timeout:
+			q.err = ErrMarkerTimeout
+		case <-q.ctx.Done():
+			q.err = q.ctx.Err()
 		}
-		if entries, byteCount = append(entries, entry), byteCount+len(data); byteCount >= MaxReadBytes {
-			return errReadLimit
-		}
-		return nil
-	})
-	if err != nil && !errors.Is(err, errReadLimit) {
-		return nil, err
 	}
-	return entries, nil
+}
+
+// lockLane takes the read lock of the lane of scope, and reports whether its state may be read.
+func (q *Query) lockLane(scope contract.Scope) bool {
+	if q.lockedScope != scope {
+		q.unlockLane()
+		if scope == contract.Private {
+			q.replica.stateMutex.RLock()
+		} else if !q.lockSharedLane() {
+			return false
+		}
+		q.lockedScope = scope
+	}
+	if published := q.getPublication(); scope == contract.Shared {
+		q.err = cmp.Or(q.err, published.SharedPause)
+	}
+	return q.err == nil
+}
+
+// lockSharedLane gives up when the lane pauses, since a hung contract keeps its write lock.
+func (q *Query) lockSharedLane() (isLocked bool) {
+	lane := q.replica.shared.lane
+	if !q.hasWaited {
+		q.hasWaited = true
+		q.waitForExecution()
+	}
+	for isLocked = lane.TryRLock(); !isLocked; {
+		published := q.getPublication()
+		q.err = cmp.Or(q.err, published.SharedPause, q.ctx.Err())
+		if q.err != nil {
+			return false
+		}
+		ctx, cancel := context.WithCancel(q.ctx)
+		stop := context.AfterFunc(published.sharedLaneRun, cancel)
+		isLocked = lane.RLock(ctx) == nil
+		stop()
+		cancel()
+	}
+	return true
+}
+
+func (q *Query) unlockLane() {
+	switch q.lockedScope {
+	case contract.Private:
+		q.replica.stateMutex.RUnlock()
+	case contract.Shared:
+		q.replica.shared.lane.RUnlock()
+	}
+	q.lockedScope = 0
+}
+
+// finishRead releases the read lock, unless the read is part of a group.
+func (q *Query) finishRead() {
+	if !q.isGrouping {
+		q.unlockLane()
+	}
+}
+
+// GroupReads runs read, whose consecutive reads of one lane's cached rows share one lock. A busy lane admits
+// readers once for each entry or task, so n separate reads can wait n times, and a group waits once. The lane
+// waits for read, which must be brief.
+func (q *Query) GroupReads(read func()) {
+	wasGrouping := q.isGrouping
+	q.isGrouping = true
+	defer func() {
+		q.isGrouping = wasGrouping
+		q.finishRead()
+	}()
+	read()
 }

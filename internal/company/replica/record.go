@@ -8,13 +8,18 @@ import (
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
 // A record is a kind byte and:
 //
 //	recordPrivate, recordShared: key, digest, expiry bucket, transaction count, transaction list
-//	recordAgent:                 an encoded agentlog.Record
+//	recordAgent:                 the length and the encoding of an agentlog.Record
+//	recordMarker:                the length and the encoding of a list of sharedlane.Summary
+//	recordResolved:              a slot, the execution.SharedReads at its end, and the fields of a recordPrivate
+//	recordActivation:            the length and the encoding of Rules
+//	recordUnresolved:            the fields of a recordPrivate; it goes to the leader, but never into the log
 //
 // The shared requests of one log entry form one batch, or several if they
 // exceed the batch limits. One with no transactions still causes a batch.
@@ -22,14 +27,51 @@ const (
 	recordPrivate byte = iota + 1
 	recordShared
 	recordAgent
+	recordMarker
+	recordResolved
+	recordActivation
+	recordUnresolved
 )
+
+// noSharedReads is never modified.
+var noSharedReads = execution.SharedReads{}
+
+// record is a parsed record. It aliases the log entry.
+type record struct {
+	kind byte
+	// data is the contents of a record that is not a request.
+	data    []byte
+	request Request
+	// sharedReads are the shared rows of a private request, at the end of readSlot.
+	sharedReads execution.SharedReads
+	readSlot    uint64
+}
+
+// readRecord reads a record of the log. It reads a private transaction list from privateBodies, which may be reader.
+func readRecord(reader, privateBodies *codec.Reader) record {
+	parsed := record{kind: reader.ReadUint8(), sharedReads: noSharedReads}
+	switch parsed.kind {
+	case recordResolved:
+		parsed.readSlot, parsed.sharedReads = reader.ReadUint(), execution.ReadSharedReads(reader)
+		parsed.request = readRequest(reader, privateBodies, contract.Private)
+	case recordPrivate:
+		parsed.request = readRequest(reader, privateBodies, contract.Private)
+	case recordShared:
+		parsed.request = readRequest(reader, reader, contract.Shared)
+	case recordAgent, recordMarker, recordActivation:
+		parsed.data = reader.ReadBytes()
+	default:
+		reader.Fail("record has unknown kind %d", parsed.kind)
+	}
+	return parsed
+}
 
 // AppendAgentRecord appends a record that holds an encoded agentlog.Record.
 func AppendAgentRecord(buffer, record []byte) []byte {
 	return codec.AppendBytes(append(buffer, recordAgent), record)
 }
 
-// RequestKey is the stored form of a request id, and its key in the state.
+// RequestKey is the stored form of a request id.
 type RequestKey string
 
 // NewRequestKey returns the key of id. A UUID takes 16 bytes, whatever its case.

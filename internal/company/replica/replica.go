@@ -1,8 +1,18 @@
 // Package replica applies a company's log to its chains and state.
 //
-// A Replica is passive and deterministic: the nodes of a company that apply
-// the same log entries hold the same chains and state. Nothing that it writes
-// is synced until a flush, and after a crash it resumes from the last flush.
+// A Replica is passive, and has two lanes. The log lane is Apply: it owns the private chain, the private
+// state, the request ids and the agent's records. It queues decided blocks for the shared lane, whose
+// work the driver takes as a SharedTask and executes on another goroutine.
+//
+// Invariants:
+//
+//   - The log lane is a function of the log alone. All that it learns from the shared lane comes through
+//     the log: the leader proposes markers, and the shared rows that private requests read.
+//   - The log lane never waits for the shared lane.
+//   - The shared lane is never durable ahead of the log lane, and the log lane's flush holds every block
+//     that the shared lane's does not cover.
+//
+// Nothing is synced until a flush, and after a crash each lane resumes from its last one.
 package replica
 
 import (
@@ -14,6 +24,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
+	"github.com/nerova-freight/ledger/internal/company/lane"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/ledger"
@@ -24,18 +35,11 @@ var (
 	ErrClosed = errors.New("replica is closed")
 	// ErrFailed is wrapped by a query of a replica whose apply or state store has failed.
 	ErrFailed = errors.New("replica has failed")
+	// ErrSharedLanePaused is wrapped by Progress.SharedPause, and by a query that needs the paused lane.
+	ErrSharedLanePaused = errors.New("this node has paused shared transactions")
 	// ErrDiverged means that the shared chain differs from a certificate: more
 	// than f companies misbehave, or this node runs other contract code.
 	ErrDiverged = errors.New("shared chain differs from the consortium's")
-)
-
-// Any of these amounts since the last flush calls for the next. They bound the
-// replay after a restart, and the size of the company log.
-const (
-	flushLogBytes     = 192 << 20
-	flushEntryCount   = 2_000_000
-	flushDirtyBytes   = 128 << 20
-	flushMilliseconds = 60_000
 )
 
 // Options configure a Replica.
@@ -53,10 +57,14 @@ type Options struct {
 	IsAwaited func(RequestKey) bool
 	// GetTime measures agentlog.SlotApplied.Duration. With nil, that is 0.
 	GetTime func() time.Time
+	// PrivateObserver and SharedObserver follow the contracts of each lane. They may be nil.
+	PrivateObserver, SharedObserver execution.Observer
+	// BeginSlot precedes the execution of each block. Its error pauses the shared lane. It may be nil.
+	BeginSlot func(slot uint64) error
 }
 
-// Replica is one node's copy of its company's ledger. Apply, BeginFlush,
-// Reload and Close are called by one goroutine; Query by any number.
+// Replica is one node's copy of its company's ledger. Its driver serializes the calls of all methods that
+// are not documented as safe for concurrent use.
 type Replica struct {
 	options Options
 	id      consortium.ID
@@ -66,21 +74,22 @@ type Replica struct {
 	storageMutex sync.RWMutex
 	storage      *storage.Storage
 
-	// stateMutex guards the state store and the fields below.
+	// stateMutex orders the driver's writes of the log lane's store and metadata with queries.
 	stateMutex sync.RWMutex
 	metadata
-	err        error
-	executor   *execution.Executor
-	keyCursors [contract.Shared + 1]execution.KeyCursor
-	forming    outboxBatch
-	output     Output
-	logEntry   logEntry
-	scratch    []byte
-	unflushed  struct {
-		logBytes, entryCount int
-		milliseconds         int64
-	}
+	writer *lane.Writer
+	shared sharedState
+	// unresolved holds the private requests that wait for their shared rows.
+	unresolved unresolvedQueue
+	// pendingBarrier is a barrier whose event waits for the shared lane, or nil.
+	pendingBarrier *agentlog.BarrierApplied
 
+	err       error
+	output    Output
+	logEntry  logEntry
+	unflushed unflushedLog
+
+	published    atomic.Pointer[publication]
 	durableIndex atomic.Uint64
 }
 
@@ -92,6 +101,9 @@ func Open(options Options) (*Replica, error) {
 	if options.GetTime == nil {
 		options.GetTime = func() time.Time { return time.Time{} }
 	}
+	if options.BeginSlot == nil {
+		options.BeginSlot = func(uint64) error { return nil }
+	}
 	replica := &Replica{options: options, id: options.Genesis.ComputeID()}
 	if err := replica.load(); err != nil {
 		return nil, err
@@ -99,43 +111,65 @@ func Open(options Options) (*Replica, error) {
 	return replica, nil
 }
 
-func (r *Replica) load() error {
-	opened, err := r.options.OpenStorage()
-	if err != nil {
+// load runs while no query does.
+func (r *Replica) load() (err error) {
+	if r.storage, err = r.options.OpenStorage(); err != nil {
 		return err
 	}
-	r.storage, r.forming = opened, outboxBatch{}
-	r.executor = execution.NewExecutor(r.options.Contracts, opened.State, r.options.CheckEngine)
-	r.metadata = metadata{lastBatchNumbers: map[string]uint64{}, agent: agentlog.NewState()}
-	if stored := opened.GetMetadata(); len(stored) > 0 {
-		// Replay and catch-up would otherwise read most containers from the disk, one at a time.
-		opened.State.Preload([]byte{execution.SharedKeyPrefix}, []byte{execution.SharedKeyPrefix + 1})
-		err = r.decodeMetadata(stored)
-	} else {
-		err = r.startChains()
-	}
-	if err != nil {
+	r.err = nil
+	r.pendingBarrier = nil
+	if err := r.openLanes(); err != nil {
 		return errors.Join(err, r.closeStorage())
 	}
-	r.err = nil
 	r.durableIndex.Store(r.appliedIndex)
+	r.publishProgress()
 	return nil
 }
 
+func (r *Replica) openLanes() error {
+	private := r.storage.GetLane(storage.PrivateChain)
+	executor := execution.NewExecutor(r.options.Contracts, private.State, r.options.CheckEngine)
+	executor.SetObserver(r.options.PrivateObserver)
+	r.writer = lane.NewWriter(contract.Private, private, executor)
+	if len(private.GetMetadata()) == 0 {
+		return r.startChains()
+	}
+	stored, err := r.decodeMetadata(private.GetMetadata())
+	if err != nil {
+		return err
+	}
+	r.metadata = stored.metadata
+	r.requests.attachStore(private.State)
+	if err := r.openSharedLane(stored.unmarked); err != nil {
+		return err
+	}
+	return errors.Join(r.passRulesToExecutor(), r.passConfigToExecutor())
+}
+
 func (r *Replica) startChains() error {
-	r.appendEntry(r.storage.Shared, &ledger.Entry{Kind: ledger.KindConfiguration, Config: r.options.Genesis.Encode()})
-	r.applied = ledger.Checkpoint{Size: 1, Root: r.storage.Shared.GetRoot()}
-	r.certificate = ledger.Certificate{Checkpoint: r.applied}
+	r.metadata = metadata{agent: agentlog.NewState(), rules: Rules{Version: ruleVersion1}}
+	r.requests.attachStore(r.writer.State)
+	if err := r.openSharedLane(nil); err != nil {
+		return err
+	}
+	r.marked = r.shared.position.Clone()
+	r.certificate = ledger.Certificate{Checkpoint: r.marked.Checkpoint}
 	r.openGeneration()
-	r.markWeave()
-	return r.startEpoch(r.options.Genesis)
+	r.appendWeaveEntry()
+	if err := errors.Join(r.startEpoch(), r.passConfigToExecutor()); err != nil || !r.shared.retainsBlocks {
+		return err
+	}
+	// A later flush may omit the shared lane, which must then have an earlier one.
+	return r.BeginFlush()()
 }
 
 func (r *Replica) getGeneration() uint64 { return uint64(len(r.generationStarts)) }
 
 func (r *Replica) openGeneration() {
-	r.generationStarts = append(r.generationStarts, r.storage.Private.GetSize())
-	r.appendPrivateEntry(&ledger.Entry{Kind: ledger.KindOpening, Origin: r.options.Company, Generation: r.getGeneration()})
+	r.generationStarts = append(r.generationStarts, r.writer.Chain.GetSize())
+	r.appendPrivateEntry(&ledger.Entry{
+		Kind: ledger.KindOpening, Origin: r.options.Company, Generation: r.getGeneration(),
+	})
 }
 
 // StartGeneration turns a replica that was opened on a backup into the start of
@@ -145,51 +179,26 @@ func (r *Replica) StartGeneration(appliedIndex uint64) error {
 	r.stateMutex.Lock()
 	r.appliedIndex, r.agent = appliedIndex, agentlog.NewState()
 	r.openGeneration()
+	r.publishProgress()
 	r.stateMutex.Unlock()
 	return r.BeginFlush()()
 }
 
-// GetFlushDemand returns the unflushed work as a fraction of the amount that
-// calls for a flush.
-func (r *Replica) GetFlushDemand() float64 {
-	return max(
-		float64(r.unflushed.logBytes)/flushLogBytes,
-		float64(r.unflushed.entryCount)/flushEntryCount,
-		float64(r.storage.State.GetDirtyBytes())/flushDirtyBytes,
-		float64(r.unflushed.milliseconds)/flushMilliseconds,
-	)
+// UseStorage calls use with the storage, for copies and maintenance. use must not read the state or call
+// Query. UseStorage is safe for concurrent use.
+func (r *Replica) UseStorage(use func(*storage.Storage) error) error {
+	r.storageMutex.RLock()
+	defer r.storageMutex.RUnlock()
+	if r.storage == nil {
+		return ErrClosed
+	}
+	return use(r.storage)
 }
 
-// BeginFlush captures what is applied so far. The returned function makes it
-// durable; it may run on another goroutine while Apply goes on, and must return
-// before the next BeginFlush, Reload or Close.
-func (r *Replica) BeginFlush() (commit func() error) {
-	r.stateMutex.Lock()
-	defer r.stateMutex.Unlock()
-	if err := r.err; err != nil {
-		return func() error { return err }
-	}
-	flush, index := r.storage.BeginFlush(r.encodeMetadata()), r.appliedIndex
-	r.unflushed.logBytes, r.unflushed.entryCount, r.unflushed.milliseconds = 0, 0, 0
-	return func() error {
-		if err := flush.Commit(); err != nil {
-			return err
-		}
-		r.durableIndex.Store(index)
-		return nil
-	}
-}
-
-// GetDurableIndex returns the log index of the last completed flush. It is
-// safe for concurrent use.
-func (r *Replica) GetDurableIndex() uint64 { return r.durableIndex.Load() }
-
-// Reload closes the storage, lets replaceFiles change it, and opens it again.
+// Reload closes the storage, lets replaceFiles change it, and opens it again. No SharedTask may be executing.
 func (r *Replica) Reload(replaceFiles func() error) error {
-	r.storageMutex.Lock()
+	r.lockForClose()
 	defer r.storageMutex.Unlock()
-	r.stateMutex.Lock()
-	defer r.stateMutex.Unlock()
 	_ = r.closeStorage() // Damaged storage fails to close, and is replaced anyway.
 	if err := replaceFiles(); err != nil {
 		return err
@@ -197,18 +206,24 @@ func (r *Replica) Reload(replaceFiles func() error) error {
 	return r.load()
 }
 
-// Close closes the storage without flushing it.
+// Close closes the storage without flushing it. No SharedTask may be executing.
 func (r *Replica) Close() error {
-	r.storageMutex.Lock()
+	r.lockForClose()
 	defer r.storageMutex.Unlock()
-	r.stateMutex.Lock()
-	defer r.stateMutex.Unlock()
 	return r.closeStorage()
+}
+
+// lockForClose ends the queries that wait for the shared lane, and then takes storageMutex.
+func (r *Replica) lockForClose() {
+	r.fail(ErrClosed)
+	r.storageMutex.Lock()
 }
 
 func (r *Replica) closeStorage() error {
 	opened := r.storage
-	if r.storage, r.err = nil, ErrClosed; opened == nil {
+	r.storage = nil
+	r.fail(ErrClosed)
+	if opened == nil {
 		return nil
 	}
 	return opened.Close()

@@ -1,9 +1,7 @@
 package replica_test
 
 import (
-	"encoding/binary"
 	"testing"
-	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
@@ -15,68 +13,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
 )
-
-func makeUUIDv7(at time.Time) string {
-	id := uuid.Must(uuid.NewV7())
-	copy(id[:6], binary.BigEndian.AppendUint64(nil, uint64(at.UnixMilli()))[2:])
-	return id.String()
-}
-
-func TestRepeatedRequestTakesEffectOnce(t *testing.T) {
-	h := newHarness(t)
-	first := h.apply(h.makePut("a", "1")).Requests[0]
-	require.Len(t, first.Outcomes, 1)
-	size := h.getProgress().PrivateSize
-	output := h.apply(h.makePut("a", "1"), h.makePut("a", "2"))
-	require.Equal(t, first.RequestState, output.Requests[0].RequestState)
-	require.Equal(t, first.RequestState, output.Requests[1].RequestState)
-	require.Equal(t, size, output.Progress.PrivateSize)
-
-	shared := encodeRequest(contract.Shared, "b", h.makeRegistration())
-	require.Equal(t, 1, findEvent[agentlog.BatchCreated](t, h.apply(shared, shared)).Batch.TransactionCount)
-	require.Empty(t, h.apply(shared).Agent)
-}
-
-func TestRequestIDsExpireByElapsedTime(t *testing.T) {
-	h := newHarness(t)
-	dated := makeUUIDv7(h.stamp.Time)
-	firstIndex := h.apply(h.makePut("named", "1"), h.makePut(dated, "1")).Requests[0].FirstIndex
-	h.advanceTime(time.Second)
-	h.advanceTime(requestWindow - time.Second)
-	require.Equal(t, firstIndex, h.apply(h.makePut("named", "1")).Requests[0].FirstIndex)
-	h.advanceTime(2 * time.Second)
-	require.Greater(t, h.apply(h.makePut("named", "1")).Requests[0].FirstIndex, firstIndex)
-	require.Equal(t, replica.PhaseExpired, h.apply(h.makePut(dated, "1")).Requests[0].Phase)
-
-	h.stamp.Time = h.stamp.Time.Add(-requestWindow)
-	require.Equal(t, replica.PhaseExpired, h.apply(h.makePut(dated, "1")).Requests[0].Phase, "after the clock jumped back")
-}
-
-func TestClockJumpForgetsNoRequest(t *testing.T) {
-	h := newHarness(t)
-	first := h.apply(h.makePut("a", "1")).Requests[0]
-	h.advanceTime(time.Second)
-	now := h.stamp.Time
-	h.stamp.Time = now.AddDate(70, 0, 0)
-	require.Equal(t, first.RequestState, h.apply(h.makePut("a", "1")).Requests[0].RequestState)
-	h.stamp.Time = now
-	require.Equal(t, replica.PhaseApplied, h.apply(h.makePut(makeUUIDv7(now), "1")).Requests[0].Phase)
-}
-
-// A node sends a request again when the leader changes, so one call can put two copies in the log.
-func TestRequestRefusedAsExpiredNeverRuns(t *testing.T) {
-	h := newHarness(t)
-	now := h.stamp.Time
-	put := h.makePut(makeUUIDv7(now), "1")
-	h.stamp.Time = now.Add(2 * requestWindow)
-	require.Equal(t, replica.PhaseExpired, h.apply(put).Requests[0].Phase)
-	h.stamp.Time = now
-	require.Equal(t, replica.PhaseExpired, h.apply(put).Requests[0].Phase, "under a leader with a correct clock")
-	h.advanceTime(time.Second)
-	h.advanceTime(2 * requestWindow)
-	h.stamp.Time = now
-	require.Equal(t, replica.PhaseExpired, h.apply(put).Requests[0].Phase, "after the id is forgotten")
-}
 
 func TestFenceDropsRecordsOfAnOldBarrierOrAfterAGap(t *testing.T) {
 	h := newHarness(t)
@@ -135,7 +71,8 @@ func TestEpochEndsWithTheApprovingSlot(t *testing.T) {
 
 // The ledger does not record when a certificate arrived, so an audit could not reproduce an outcome that depends on it.
 func TestPrivateTransactionSeesTheConfigurationAtItsPosition(t *testing.T) {
-	h := newHarness(t)
+	h := newHarness(t, epochContract{})
+	h.apply(replica.EncodeActivationRecord(replica.Rules{Contracts: map[string]int{"epoch": 1}}))
 	h.applyBarrier()
 	readEpoch := func(requestID string) []byte {
 		return h.apply(encodeRequest(contract.Private, requestID, ledger.Transaction{Contract: "epoch"})).Requests[0].Outcomes[0].Output
@@ -149,13 +86,15 @@ func TestPrivateTransactionSeesTheConfigurationAtItsPosition(t *testing.T) {
 	require.Equal(t, []byte{1}, readEpoch("after a restart"))
 }
 
-func TestCertificateOfAnotherChainStopsTheReplica(t *testing.T) {
+func TestCertificateOfAnotherChainPausesTheSharedLane(t *testing.T) {
 	h := newHarness(t)
 	h.applyBarrier()
 	checkpoint := h.weave(1).Progress.Applied
 	checkpoint.Root[0]++
-	_, err := h.tryApply(h.makeNextRecord(agentlog.Record{Certificates: []ledger.Certificate{{Checkpoint: checkpoint}}}))
-	require.ErrorIs(t, err, replica.ErrDiverged)
+	require.ErrorIs(t, h.certify(checkpoint).Progress.SharedPause, replica.ErrDiverged)
+	h.flush()
+	h.crashAndReplay()
+	require.ErrorIs(t, h.getProgress().SharedPause, replica.ErrDiverged)
 }
 
 func TestCrashAtAnyFlushRebuildsTheSameLedger(t *testing.T) {

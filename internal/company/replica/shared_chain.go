@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -10,22 +11,26 @@ import (
 // SharedChain is the part of a replica that other companies may read.
 type SharedChain struct{ Replica *Replica }
 
-// GetSize returns the number of entries, or 0 if the replica is closed.
-func (c SharedChain) GetSize() uint64 {
-	progress, _ := c.Replica.GetProgress()
-	return progress.Applied.Size
+func (c SharedChain) useChain(ctx context.Context, size uint64, use func(ChainReader) error) error {
+	return c.Replica.Query(ctx, func(query *Query) error {
+		source, _, err := query.GetChain(contract.Shared, size)
+		if err != nil {
+			return err
+		}
+		return use(source)
+	})
 }
 
 // Read calls visit for each entry from start up to end.
 func (c SharedChain) Read(ctx context.Context, start, end uint64, visit func(index uint64, entry []byte) error) error {
-	return c.Replica.Query(ctx, func(query *Query) error { return query.GetStorage().Shared.Read(ctx, start, end, visit) })
+	return c.useChain(ctx, end, func(source ChainReader) error { return source.Read(ctx, start, end, visit) })
 }
 
 // ProveRange returns the proof of the entries from start up to end in the tree
 // of size entries.
 func (c SharedChain) ProveRange(ctx context.Context, start, end, size uint64) (proof []chain.Hash, err error) {
-	err = c.Replica.Query(ctx, func(query *Query) (err error) {
-		proof, err = query.GetStorage().Shared.ProveRange(ctx, start, end, size)
+	err = c.useChain(ctx, size, func(source ChainReader) (err error) {
+		proof, err = source.ProveRange(ctx, start, end, size)
 		return err
 	})
 	return proof, err

@@ -90,7 +90,10 @@ func (c *Core) HandleCertified(sharedSize uint64) {
 }
 
 func (c *Core) answerCertifiedCalls() {
-	certifiedSize := getCertifiedSize(c.progress, c.certifiedSize)
+	if c.progress.SharedPause != nil {
+		return // This node's outcomes may differ from the certified ones.
+	}
+	certifiedSize := min(getCertifiedSize(c.progress, c.certifiedSize), c.progress.Executed.Size)
 	for _, call := range c.uncertified {
 		if !call.isAnswered && isFinal(call.event.RequestState, certifiedSize) {
 			c.acknowledgeCall(call)

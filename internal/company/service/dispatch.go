@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/replica"
 )
 
 const (
@@ -21,11 +22,14 @@ const (
 type Dispatch struct {
 	Leader         string
 	recordsByScope [contract.Shared + 1][][]byte
+	// unresolved holds the private requests that need shared rows.
+	unresolved [][]byte
 }
 
-// EncodeMessages returns the arguments of intake.Core.AddRequest, in order. It does not access the Core.
+// EncodeMessages returns the arguments of intake.Core.AddRequest and replica.Replica.AddUnresolvedRecords, in
+// order. It does not access the Core.
 func (d Dispatch) EncodeMessages() (messages [][]byte) {
-	for _, records := range d.recordsByScope {
+	for _, records := range append(d.recordsByScope[:], d.unresolved) {
 		for len(records) > 0 {
 			count, byteCount := 1, len(records[0])
 			for ; count < len(records) && byteCount+len(records[count]) <= maxMessageBytes; count++ {
@@ -94,7 +98,11 @@ func (c *Core) TakeDispatch(now time.Time) (dispatch Dispatch, isDue bool) {
 			c.dispatcher.inFlightCount++
 		}
 		call.isQueued, call.sendTime = false, now
-		dispatch.recordsByScope[call.scope] = append(dispatch.recordsByScope[call.scope], call.record)
+		if replica.IsUnresolvedRecord(call.record) {
+			dispatch.unresolved = append(dispatch.unresolved, call.record)
+		} else {
+			dispatch.recordsByScope[call.scope] = append(dispatch.recordsByScope[call.scope], call.record)
+		}
 	}
 	clear(c.dispatcher.queue)
 	c.dispatcher.queue, c.dispatcher.lastSendTime = c.dispatcher.queue[:0], now

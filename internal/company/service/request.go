@@ -68,7 +68,28 @@ func NewCall(contracts execution.Registry, progress *replica.Progress, request R
 	}
 	call := &Call{key: replica.NewRequestKey(request.ID), scope: scope}
 	call.record, call.digest = replica.EncodeRequest(scope, call.key, progress.OpenExpiryBucket, request.Transactions)
+	needsSharedRows := scope == contract.Private && contracts.NeedsSharedReads(request.Transactions)
+	if needsSharedRows {
+		replica.MarkUnresolved(call.record)
+	}
+	if progress.SharedPause != nil && (needsSharedRows || scope == contract.Shared) {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, progress.SharedPause)
+	}
+	if scope == contract.Private {
+		return call, checkActivation(progress, request.Transactions)
+	}
 	return call, nil
+}
+
+// checkActivation refuses a private transaction whose contract some node of the company may lack.
+func checkActivation(progress *replica.Progress, transactions []ledger.Transaction) error {
+	for _, transaction := range transactions {
+		if name := transaction.Contract; !execution.IsBuiltIn(name) && progress.Rules.Contracts[name] == 0 {
+			return fmt.Errorf("%w: the contract %s becomes active once every node of the company is connected and has it",
+				ErrUnavailable, name)
+		}
+	}
+	return nil
 }
 
 func (c *Call) isLogged() bool { return c.event.Phase != 0 }

@@ -262,17 +262,23 @@ func (s *Service) Query(ctx context.Context, consistency Consistency, read func(
 		if err := s.CheckAvailable(); err != nil {
 			return err
 		}
+		if consistency.IsLinearizable && query.GetProgress().SharedPause == nil {
+			if err := query.WaitForWovenSlots(); err != nil {
+				return err
+			}
+		}
 		return read(query)
 	})
 }
 
 func (s *Service) queryReplica(ctx context.Context, read func(*replica.Query) error) error {
 	err := s.replica.Query(ctx, read)
-	if errors.Is(err, replica.ErrClosed) || errors.Is(err, replica.ErrFailed) {
+	if errors.Is(err, replica.ErrClosed) || errors.Is(err, replica.ErrFailed) ||
+		errors.Is(err, replica.ErrSharedLanePaused) || errors.Is(err, replica.ErrMarkerTimeout) {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return err
 }
 
-// IsApplying reports whether a query would wait for a log entry now. It is only a hint.
-func (s *Service) IsApplying() bool { return s.replica.IsApplying() }
+// IsApplying reports that a query may wait for a lane.
+func (s *Service) IsApplying() bool { return true }

@@ -85,6 +85,15 @@ func (h *harness) commit(records ...[]byte) replica.Output {
 	return output
 }
 
+func (h *harness) executeAndMark() replica.Output {
+	task := h.replica.TakeSharedTask()
+	task.Execute()
+	output, err := h.replica.FinishSharedTask(task)
+	require.NoError(h, err)
+	h.service.HandleApplied(output)
+	return h.commit(output.LaneRecords...)
+}
+
 func (h *harness) commitAgentRecord(record agentlog.Record) replica.Output {
 	return h.commit(replica.AppendAgentRecord(nil, record.Encode()))
 }
@@ -115,7 +124,8 @@ func TestSharedRequestIsAnsweredOnlyAfterItsCertificate(t *testing.T) {
 		answers := h.submit("a", h.makeRegistration(), time.Hour)
 		batch := h.commit(h.takeSent()...).Agent[0].(agentlog.BatchCreated).Batch
 		block := global.NewBlock(1, ledger.Block{Batches: []ledger.Batch{batch}}.Encode())
-		checkpoint := h.commitAgentRecord(agentlog.Record{Barrier: barrier, Sequence: 1, Weaves: []agentlog.Weave{{Block: block}}}).Progress.Applied
+		h.commitAgentRecord(agentlog.Record{Barrier: barrier, Sequence: 1, Weaves: []agentlog.Weave{{Block: block}}})
+		checkpoint := h.executeAndMark().Progress.Applied
 		h.service.HandleCertified(checkpoint.Size - 1)
 		require.Empty(t, answers)
 		ctx, cancelRead := context.WithTimeout(t.Context(), 2*time.Second)

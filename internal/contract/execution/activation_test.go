@@ -38,7 +38,7 @@ func (m rowMap) Get(key []byte) ([]byte, bool) {
 
 // Any member can name a contract before it is installed. A node that replays that entry later has the contract.
 func TestContractIsUnknownBeforeItsActivationEpoch(t *testing.T) {
-	members := consortiumtest.New("test", 4, 1)
+	members := consortiumtest.NewWithVersion(consortium.RuleVersion1, "test", 4, 1)
 	executeInEpoch := func(epoch uint64, contracts ...contract.Contract) (ledger.Entry, rowMap) {
 		registry, err := execution.NewRegistry(contracts...)
 		require.NoError(t, err)
@@ -61,4 +61,18 @@ func TestContractIsUnknownBeforeItsActivationEpoch(t *testing.T) {
 		entry, _ := executeInEpoch(epoch, addedContract{})
 		require.True(t, entry.Outcome.IsCommitted())
 	}
+}
+
+func TestSharedContractRunsOnlyIfTheConfigurationActivatesIt(t *testing.T) {
+	members := consortiumtest.New("test", 4, 1)
+	function := functionContract{contract.Shared, func(*contract.Context) contract.Outcome { return contract.Outcome{} }}
+	executor := newFunctionExecutor(t, rowMap{}, function)
+	var entry ledger.Entry
+	executor.Execute(contract.Shared, 1, []byte("function"), nil, &entry)
+	require.Equal(t, contract.CodeUnknownContract, entry.Outcome.Code)
+	members.ActivateContract("function", 1)
+	executor.StartEpoch(members.Keyring)
+	executor.Execute(contract.Shared, 1, []byte("function"), nil, &entry)
+	require.True(t, entry.Outcome.IsCommitted())
+	require.Len(t, entry.WriteDigest, ledger.WriteDigestBytes)
 }

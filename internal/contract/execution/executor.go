@@ -20,7 +20,7 @@ type binding struct {
 	prefix   []byte
 	reader   contract.Reader
 	isCustom bool
-	// version is the active one.
+	// version is the active one, or 0.
 	version int
 	// Each of these is nil unless the contract implements it.
 	predictor    contract.KeyPredictor
@@ -46,6 +46,8 @@ type Executor struct {
 	shared        sharedAccess
 	observer      Observer
 	err           error
+	// customContracts names the custom contracts that ran since TakeCustomContracts.
+	customContracts []string
 }
 
 // NewExecutor returns an Executor on store. checkEngine returns an error for a
@@ -74,7 +76,10 @@ func NewExecutor(registry Registry, store contract.State, checkEngine func(*cons
 
 // StartEpoch sets the configuration of all later transactions. It must be
 // called before the first one.
-func (e *Executor) StartEpoch(keyring *consortium.Keyring) { e.keyring, e.nextConfig = keyring, nil }
+func (e *Executor) StartEpoch(keyring *consortium.Keyring) {
+	e.keyring, e.nextConfig = keyring, nil
+	e.activateSharedVersions(keyring.Config)
+}
 
 // GetNextConfig returns the configuration that a transaction of this epoch has
 // committed, or nil.
@@ -85,7 +90,8 @@ func (e *Executor) GetNextConfig() *consortium.Config { return e.nextConfig }
 // which are valid until the next call.
 func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, payload []byte, entry *ledger.Entry) {
 	binding := e.findBinding(scope, contractName)
-	if binding == nil || e.keyring.Config.Epoch < binding.activationEpoch {
+	entry.WriteDigest = nil
+	if binding == nil || binding.version == 0 || e.keyring.Config.Epoch < binding.activationEpoch {
 		entry.Transaction = ledger.Transaction{Contract: string(contractName), Payload: payload}
 		entry.Outcome = contract.Reject(contract.CodeUnknownContract, "this chain has no contract of that name")
 		return
@@ -111,20 +117,13 @@ func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, pay
 	} else if e.buffer.hasOversizedKey {
 		entry.Outcome = contract.Reject(contract.CodeMalformed, "a key exceeds %d bytes", contract.MaxKeyBytes)
 	}
+	e.recordExecution(binding, entry)
 	if entry.Outcome.IsCommitted() {
 		e.buffer.commit()
 		if e.pendingConfig != nil {
 			e.nextConfig = e.pendingConfig
 		}
 	}
-}
-
-// TakeWriteDigest returns a digest of the writes that were committed since its last call. It detects
-// accidental differences only.
-func (e *Executor) TakeWriteDigest() uint64 {
-	digest := e.buffer.digest
-	e.buffer.digest = 0
-	return digest
 }
 
 func (e *Executor) findBinding(scope contract.Scope, name []byte) *binding {

@@ -132,7 +132,7 @@ func TestWriteDigestDistinguishesWrites(t *testing.T) {
 			return contract.Outcome{}
 		}})
 		executePrivateFunction(executor)
-		digests[executor.TakeWriteDigest()] = true
+		digests[executor.TakeDigest()] = true
 	}
 	require.Len(t, digests, len(writes))
 }

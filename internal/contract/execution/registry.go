@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -64,5 +65,5 @@ func (r *prefixReader) Get(key []byte) ([]byte, bool) {
 // IsBuiltIn reports whether the contract called name is part of every build. The rule versions
 // define its behavior, whereas the code of a custom contract can differ between nodes.
 func IsBuiltIn(name string) bool {
-	return name == "records" || name == "custody" || name == "governance" || name == "evidence"
+	return name == "records" || consortium.IsBuiltInContract(name)
 }

@@ -1,10 +1,6 @@
 package execution
 
 import (
-	"maps"
-	"math"
-	"slices"
-
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/codec"
 	"github.com/nerova-freight/ledger/ledger"
@@ -20,22 +16,19 @@ type SharedReads map[string][]byte
 
 // AppendSharedReads appends a list of rows in key order: the key, whether the row exists, and the value.
 func AppendSharedReads(buffer []byte, reads SharedReads) []byte {
-	return codec.AppendList(buffer, slices.Sorted(maps.Keys(reads)), func(buffer []byte, key string) []byte {
-		return codec.AppendBytes(codec.AppendBool(codec.AppendString(buffer, key), reads[key] != nil), reads[key])
+	return codec.AppendMap(buffer, reads, func(buffer, value []byte) []byte {
+		return codec.AppendBytes(codec.AppendBool(buffer, value != nil), value)
 	})
 }
 
 // ReadSharedReads reads what AppendSharedReads wrote. The values alias the input.
 func ReadSharedReads(reader *codec.Reader) SharedReads {
-	reads := SharedReads{}
-	for range reader.ReadCount(math.MaxInt) {
-		key, exists := reader.ReadString(), reader.ReadBool()
-		reads[key] = reader.ReadBytes()
-		if !exists {
-			reads[key] = nil
+	return codec.ReadMap(reader, func(reader *codec.Reader) []byte {
+		if exists, value := reader.ReadBool(), reader.ReadBytes(); exists {
+			return value
 		}
-	}
-	return reads
+		return nil
+	})
 }
 
 // NeedsSharedReads reports whether any of the private transactions declares a read of shared state.
@@ -55,8 +48,10 @@ func (r Registry) NeedsSharedReads(transactions []ledger.Transaction) (isNeeded 
 	return false
 }
 
-// sharedAccess selects how private transactions reach shared rows. The zero value reads the store.
+// sharedAccess selects how private transactions reach shared rows. The zero value reads the executor's store.
 type sharedAccess struct {
+	// store, unless nil, replaces the executor's store.
+	store contract.Reader
 	// reads, unless nil, replaces the store. With isRecording it receives the store's rows instead.
 	reads         SharedReads
 	isRecording   bool
@@ -67,6 +62,10 @@ type sharedAccess struct {
 // SetSharedReads makes later private transactions read shared rows from reads only. With nil they read
 // the store, which must then hold the shared state at their position.
 func (e *Executor) SetSharedReads(reads SharedReads) { e.shared = sharedAccess{reads: reads} }
+
+// SetSharedStore makes later private transactions read any shared row from store, as under version 1 of
+// the company's rules.
+func (e *Executor) SetSharedStore(store contract.Reader) { e.shared = sharedAccess{store: store} }
 
 // CollectSharedReads returns the rows of the store that a list of private transactions declares.
 func (e *Executor) CollectSharedReads(list []byte) SharedReads {
@@ -88,6 +87,9 @@ type sharedStore Executor
 
 func (s *sharedStore) Get(key []byte) ([]byte, bool) {
 	access := &s.shared
+	if access.store != nil {
+		return access.store.Get(key)
+	}
 	if s.scope == contract.Shared || access.reads == nil {
 		return s.buffer.readStore(key)
 	}

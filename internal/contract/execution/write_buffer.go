@@ -2,9 +2,6 @@ package execution
 
 import (
 	"bytes"
-	"math/bits"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/nerova-freight/ledger/contract"
 )
@@ -31,7 +28,7 @@ type writeBuffer struct {
 	indexedCount    int
 	hasOversizedKey bool
 	isReadingStore  bool
-	// digest covers the committed writes of all transactions since it was cleared.
+	// digest is the next result of Executor.TakeDigest.
 	digest uint64
 }
 
@@ -92,21 +89,11 @@ func (b *writeBuffer) add(key, value []byte, isDelete bool) {
 }
 
 func (b *writeBuffer) commit() {
-	b.digest = MixDigest(b.digest, xxhash.Sum64(b.data))
 	for index, write := range b.writes {
-		b.digest = MixDigest(b.digest, uint64(write.valueStart)<<32|uint64(write.end))
 		if write.isDelete {
-			b.digest = MixDigest(b.digest, 1)
 			b.store.Delete(b.getKey(index))
 		} else {
 			b.store.Put(b.getKey(index), b.data[write.valueStart:write.end])
 		}
 	}
-}
-
-// MixDigest returns a running digest that covers value too. For a fixed value it is a bijection, so
-// two digests that differ once stay different.
-func MixDigest(digest, value uint64) uint64 {
-	const oddMultiplier = 0x9e3779b97f4a7c15
-	return (bits.RotateLeft64(digest, 29) ^ value) * oddMultiplier
 }

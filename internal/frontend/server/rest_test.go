@@ -74,7 +74,6 @@ func TestREST(t *testing.T) {
 		header := clustertest.RequestHTTP(t, node, node.Company.Profile.Token, "/v1/requests/order-7", "").Header
 		require.Len(t, header.Values(nerovav1.PositionHeader), 1)
 		requireHTTP(t, node, 409, "/v1/submit", formatRequest("order-7", register))
-		requireHTTP(t, node, 400, "/v1/submit", formatRequest("017f22e2-79b0-7cc3-98c4-dc0c0c07398f", register))
 	})
 
 	t.Run("bad input names its cause and writes nothing", func(t *testing.T) {

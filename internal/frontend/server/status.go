@@ -21,6 +21,8 @@ const (
 	latencyWindow      = time.Minute
 )
 
+const evidenceTimeout = 500 * time.Millisecond
+
 // latencyRecorder is a ring of request latencies.
 type latencyRecorder struct {
 	mutex     sync.Mutex
@@ -72,16 +74,28 @@ func (a *ledgerAPI) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest)
 		served := a.service.GetProgress() // progress may be from before the node served.
 		nodeStatus.Serving, nodeStatus.Position = true, formatEndPosition(served)
 		nodeStatus.PrivateSize, nodeStatus.SharedSize, nodeStatus.CertifiedSize = served.PrivateSize, served.Applied.Size, a.service.GetCertifiedSize(served)
-		for _, company := range nodeStatus.Companies {
-			company.ProvenDishonest = evidence.IsRecorded(query.GetState(evidence.Name), config, company.Name)
-		}
 		return nil
 	})
 	if err != nil {
 		nodeStatus.StallReason = err.Error()
 	}
+	a.addEvidence(ctx, nodeStatus.Companies)
 	if a.options.CompleteStatus != nil {
 		a.options.CompleteStatus(ctx, nodeStatus)
 	}
 	return nodeStatus, nil
+}
+
+// addEvidence marks the companies that the shared chain holds evidence against, if the shared lane answers.
+func (a *ledgerAPI) addEvidence(ctx context.Context, companies []*nerovav1.CompanyStatus) {
+	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
+	defer cancel()
+	// The stall reason reports why the shared state is unreadable.
+	_ = a.service.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
+		config := query.GetProgress().Keyring.Config
+		for _, company := range companies {
+			company.ProvenDishonest = evidence.IsRecorded(query.GetState(evidence.Name), config, company.Name)
+		}
+		return nil
+	})
 }

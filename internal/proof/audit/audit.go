@@ -79,6 +79,10 @@ type auditor struct {
 	executor        *execution.Executor
 	keyring         *consortium.Keyring
 
+	// privateVersions holds the custom private contracts that an entry has activated.
+	privateVersions map[string]int
+	// markedSize is the shared size in the last weave marker.
+	markedSize       uint64
 	slot             uint64
 	sharedTime       int64
 	lastBatchNumbers map[string]uint64
@@ -115,10 +119,15 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	a.shared = newCursor(options.Source, storage.SharedChain, a.summary.SharedSize)
 	a.report = Report{Company: a.summary.Company, PrivateSize: a.summary.PrivateSize, SharedSize: a.summary.SharedSize}
 	a.certificates = a.summary.Certificates
+	a.privateVersions = map[string]int{}
 
 	err = a.checkGenesis(ctx)
 	for err == nil && !a.private.isAtEnd() {
 		err = a.checkPrivateEntry(ctx)
+	}
+	// The node may have executed slots whose marker is not committed yet.
+	for err == nil && !a.shared.isAtEnd() {
+		err = a.checkSlot(ctx)
 	}
 	if err == nil {
 		err = a.checkEnd()
@@ -151,7 +160,8 @@ func (a *auditor) startEpoch(id consortium.ID, config *consortium.Config) (err e
 	}
 	a.executor.StartEpoch(a.keyring)
 	a.report.Epoch = config.Epoch
-	return nil
+	a.sharedTime = config.GetEpochStartTime(a.sharedTime)
+	return a.Contracts.CheckSharedSupport(config)
 }
 
 func (a *auditor) checkPrivateEntry(ctx context.Context) error {
@@ -173,7 +183,14 @@ func (a *auditor) checkPrivateEntry(ctx context.Context) error {
 		return a.checkWeave(ctx, wovenSize)
 	case entry.Kind == ledger.KindAnchor:
 		a.openedAnchors[entry.BatchNumber] = append(a.openedAnchors[entry.BatchNumber], openedAnchor{a.private.anchor, a.report.Generation})
+	case entry.Kind == ledger.KindActivation:
+		a.privateVersions[entry.Transaction.Contract] = entry.ContractVersion
+		a.executor.SetPrivateVersions(a.privateVersions, 1)
+		if err := a.Contracts.CheckPrivateSupport(a.privateVersions); err != nil {
+			return err
+		}
 	case entry.Kind == ledger.KindPrivate:
+		a.selectSharedReads(entry)
 		expected := &ledger.Entry{Kind: ledger.KindPrivate, Origin: a.summary.Company, Time: entry.Time, SharedSize: entry.SharedSize}
 		if err := a.checkTransaction(contract.Private, a.private, expected); err != nil {
 			return err
@@ -185,6 +202,17 @@ func (a *auditor) checkPrivateEntry(ctx context.Context) error {
 		return a.private.fail("it records shared size %d, expected %d", entry.SharedSize, wovenSize)
 	}
 	return nil
+}
+
+// selectSharedReads lets the transaction of entry read the shared state at its position. That checks the rows
+// which the leader logged with it. A rejection for an undeclared read depends on the whole request,
+// which the chain does not delimit, so it only has to attempt a shared read.
+func (a *auditor) selectSharedReads(entry *ledger.Entry) {
+	var reads execution.SharedReads
+	if entry.Outcome.Code == contract.CodeUndeclaredRead {
+		reads = execution.SharedReads{}
+	}
+	a.executor.SetSharedReads(reads)
 }
 
 func (a *auditor) checkWeave(ctx context.Context, wovenSize uint64) error {
@@ -201,6 +229,7 @@ func (a *auditor) checkWeave(ctx context.Context, wovenSize uint64) error {
 		return a.private.fail("its size %d and root do not match the end of a slot of the shared chain", marker.SharedSize)
 	}
 	a.report.WeaveCount++
+	a.markedSize = marker.SharedSize
 	return nil
 }
 
@@ -314,8 +343,8 @@ func (a *auditor) checkEnd() error {
 	}
 	a.report.StateRowCount = hasher.rowCount
 	switch {
-	case !a.shared.isAtEnd():
-		return &Violation{fmt.Sprintf("no weave marker places the entries from shared:%d", a.shared.tree.GetSize())}
+	case a.report.CertifiedSize > a.markedSize:
+		return &Violation{fmt.Sprintf("no weave marker places the entries from shared:%d", a.markedSize)}
 	case len(a.certificates) > 0:
 		return &Violation{fmt.Sprintf("the certificate of slot %d matches no slot of the shared chain", a.certificates[0].Slot)}
 	case a.private.getRoot() != a.summary.PrivateRoot:

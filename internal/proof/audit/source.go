@@ -86,23 +86,36 @@ type QueryFunc func(ctx context.Context, read func(*replica.Query) error) error
 // ReadSummary implements Source. It scans the whole state.
 func (run QueryFunc) ReadSummary(ctx context.Context) (encoded []byte, err error) {
 	err = run(ctx, func(query *replica.Query) error {
-		hasher := newStateHasher()
-		progress, err := query.ScanContractState(hasher.addRow)
+		view, err := query.OpenAuditView()
 		if err != nil {
 			return err
 		}
-		summary := &Summary{
-			Company: progress.Company, PrivateSize: progress.PrivateSize, SharedSize: progress.GetSize(contract.Shared),
-			StateDigest: hasher.computeDigest(),
-		}
-		if progress.Certificate.Slot > 0 {
-			summary.Certificates = append(slices.Clone(progress.EpochCertificates), progress.Certificate)
-		}
-		summary.PrivateRoot, err = query.GetStorage().Private.GetRootAt(ctx, progress.PrivateSize)
-		encoded = summary.encode()
-		return err
+		defer view.Close()
+		return query.ReadView(view, func(query *replica.Query) (err error) {
+			encoded, err = encodeSummary(ctx, query)
+			return err
+		})
 	})
 	return encoded, err
+}
+
+func encodeSummary(ctx context.Context, query *replica.Query) ([]byte, error) {
+	hasher, progress := newStateHasher(), query.GetProgress()
+	if err := query.ScanContractState(hasher.addRow); err != nil {
+		return nil, err
+	}
+	summary := &Summary{
+		Company: progress.Company, PrivateSize: progress.PrivateSize, SharedSize: progress.GetSize(contract.Shared),
+		StateDigest: hasher.computeDigest(),
+	}
+	if progress.Certificate.Slot > 0 {
+		summary.Certificates = append(slices.Clone(progress.EpochCertificates), progress.Certificate)
+	}
+	private, size, err := query.GetChain(contract.Private, progress.PrivateSize)
+	if err == nil {
+		summary.PrivateRoot, err = private.GetRootAt(ctx, size)
+	}
+	return summary.encode(), err
 }
 
 var errPageFull = errors.New("page is full")
@@ -113,19 +126,22 @@ var errPageFull = errors.New("page is full")
 func (run QueryFunc) ReadPage(ctx context.Context, id storage.ChainID, start uint64) ([]byte, error) {
 	page := []byte{formatVersion}
 	err := run(ctx, func(query *replica.Query) error {
-		source, secret := query.GetStorage().GetChain(id), query.GetSecret()
-		return source.Read(ctx, start, source.GetSize(), func(index uint64, data []byte) error {
+		source, size, err := query.GetAuditChain(id == storage.SharedChain)
+		if err != nil {
+			return err
+		}
+		return source.Read(ctx, start, size, func(index uint64, data []byte) error {
 			if len(page) >= pageBytes {
 				return errPageFull
 			}
 			if page = codec.AppendBytes(page, data); id == storage.SharedChain {
 				return nil
 			}
-			if page = secret.AppendLeafSalt(page, index, data); ledger.EntryKind(data[0]) != ledger.KindAnchor {
+			if page = query.AppendLeafSalt(page, index, data); ledger.EntryKind(data[0]) != ledger.KindAnchor {
 				return nil
 			}
 			entry, err := ledger.DecodeEntry(data)
-			salt := secret.DeriveAnchorSalt(entry.Generation, entry.BatchNumber)
+			salt := query.GetAnchorSalt(&entry)
 			page = append(page, salt[:]...)
 			return err
 		})

@@ -11,7 +11,6 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/receipt"
 )
@@ -40,18 +39,24 @@ var (
 type builder struct {
 	query           *replica.Query
 	progress        replica.Progress
-	private, shared *chain.Chain
+	private, shared replica.ChainReader
 }
 
-func newBuilder(query *replica.Query) *builder {
-	opened := query.GetStorage()
-	return &builder{query: query, progress: query.GetProgress(), private: opened.Private, shared: opened.Shared}
+func newBuilder(query *replica.Query) (*builder, error) {
+	b := &builder{query: query, progress: query.GetProgress()}
+	var privateErr, sharedErr error
+	b.private, _, privateErr = query.GetChain(contract.Private, b.progress.PrivateSize)
+	b.shared, _, sharedErr = query.GetChain(contract.Shared, b.progress.Certificate.Size)
+	return b, errors.Join(privateErr, sharedErr)
 }
 
 // ProveEntry returns the receipt of a shared entry, or the disclosure of a
 // private one.
 func ProveEntry(ctx context.Context, query *replica.Query, scope contract.Scope, index uint64) (*receipt.Receipt, error) {
-	b := newBuilder(query)
+	b, err := newBuilder(query)
+	if err != nil {
+		return nil, err
+	}
 	if size := b.progress.GetSize(scope); index >= size {
 		return nil, fmt.Errorf("%w: index %d, and this node's chain has %d entries", replica.ErrNoEntry, index, size)
 	}
@@ -65,7 +70,10 @@ func ProveEntry(ctx context.Context, query *replica.Query, scope contract.Scope,
 // member can add remarks until those exceed a receipt, so it then proves the
 // holder changes alone.
 func ProveHistory(ctx context.Context, query *replica.Query, container *custody.Container) (*receipt.Receipt, error) {
-	b := newBuilder(query)
+	b, err := newBuilder(query)
+	if err != nil {
+		return nil, err
+	}
 	built, err := b.proveHistory(ctx, custody.HistoryAll, container)
 	if errors.Is(err, ErrTooLong) {
 		return b.proveHistory(ctx, custody.HistoryHolderChanges, container)
@@ -157,7 +165,7 @@ func (b *builder) formatNote(certificate ledger.Certificate, configIndex uint64)
 	return string(text), err
 }
 
-func proveInclusion(ctx context.Context, source *chain.Chain, index, size uint64) (proved receipt.ProvedEntry, err error) {
+func proveInclusion(ctx context.Context, source replica.ChainReader, index, size uint64) (proved receipt.ProvedEntry, err error) {
 	proved.Index = index
 	if proved.Data, err = source.Get(ctx, index); err != nil {
 		return proved, err
@@ -187,10 +195,9 @@ func (b *builder) disclose(ctx context.Context, index uint64) (*receipt.Receipt,
 // openAnchor returns nil if a lost generation's batch took the number of the
 // anchor's batch.
 func (b *builder) openAnchor(ctx context.Context, index, anchorIndex uint64, opening *ledger.Entry) (*receipt.Receipt, error) {
-	secret := b.query.GetSecret()
 	disclosure := &receipt.Disclosure{
 		Company: b.progress.Company, BatchNumber: opening.BatchNumber, Size: anchorIndex,
-		AnchorSalt: secret.DeriveAnchorSalt(opening.Generation, opening.BatchNumber),
+		AnchorSalt: b.query.GetAnchorSalt(opening),
 	}
 	headerIndex, anchor, err := b.findBatch(ctx, opening)
 	if err != nil {
@@ -205,7 +212,7 @@ func (b *builder) openAnchor(ctx context.Context, index, anchorIndex uint64, ope
 	if disclosure.Entry, err = proveInclusion(ctx, b.private, index, anchorIndex); err != nil {
 		return nil, err
 	}
-	disclosure.LeafSalt = secret.AppendLeafSalt(nil, index, disclosure.Entry.Data)
+	disclosure.LeafSalt = b.query.AppendLeafSalt(nil, index, disclosure.Entry.Data)
 	built, err := b.build(ctx, headerIndex)
 	if err != nil {
 		return nil, err
@@ -233,7 +240,7 @@ func (b *builder) findBatch(ctx context.Context, opening *ledger.Entry) (headerI
 }
 
 // scanEntries visits the entries of one kind in [start, end) until visit is done.
-func scanEntries(ctx context.Context, source *chain.Chain, start, end uint64, kind ledger.EntryKind, visit func(uint64, *ledger.Entry) (isDone bool, err error)) error {
+func scanEntries(ctx context.Context, source replica.ChainReader, start, end uint64, kind ledger.EntryKind, visit func(uint64, *ledger.Entry) (isDone bool, err error)) error {
 	err := source.Read(ctx, start, end, func(index uint64, data []byte) error {
 		if ledger.EntryKind(data[0]) != kind {
 			return nil

@@ -31,7 +31,9 @@ type checker struct {
 	configs     []*consortium.Config
 	entryEpochs []int
 	custody     custodyModel
-	statistics  Statistics
+	// holderHistory holds the holders after each shared entry.
+	holderHistory []holderList
+	statistics    Statistics
 }
 
 func newChecker() checker {
@@ -51,11 +53,14 @@ type chainSizes struct{ private, shared uint64 }
 type logState struct {
 	sizes       chainSizes
 	privateRoot ledger.Hash
+	digest      uint64
 }
 
 // companyHistory holds what one company's nodes have applied and sent.
 type companyHistory struct {
 	appliedIndex uint64
+	// executedSize is the largest shared size that a node has executed.
+	executedSize uint64
 	states       map[uint64]logState
 	private      chainHistory
 	// privateLogEntries holds the log entry that added each private entry.
@@ -70,7 +75,7 @@ func newCompanyHistory() companyHistory {
 	return companyHistory{states: map[uint64]logState{}, digests: map[consortium.Statement]consortium.Hash{}}
 }
 
-func (h *companyHistory) getSharedSize() uint64 { return h.states[h.appliedIndex].sizes.shared }
+func (h *companyHistory) getSharedSize() uint64 { return h.executedSize }
 
 func (p *process) getSizes() chainSizes {
 	return chainSizes{private: p.progress.PrivateSize, shared: p.progress.Applied.Size}
@@ -84,40 +89,32 @@ func (w *world) checkApply(p *process, entry companylog.Entry, output replica.Ou
 	history := &p.company.history
 	_, isKnown := history.states[entry.Index]
 	for _, event := range output.Agent {
-		switch event := event.(type) {
-		case agentlog.SlotApplied:
-			if expected, isApplied := w.checkpoints[event.Checkpoint.Slot]; isApplied && expected != event.Checkpoint {
-				w.fail("P4: %s applies %+v, expected %+v", p.name, event.Checkpoint, expected)
-			}
-			w.checkpoints[event.Checkpoint.Slot] = event.Checkpoint
-		case agentlog.RecordApplied:
-			if event.IsAccepted && !isKnown {
-				records, err := replica.ExtractRecords(entry.Data)
-				w.requireSuccess(err, "decode a log entry")
-				history.acceptedRecords = append(history.acceptedRecords, records...)
-			}
+		if applied, isRecord := event.(agentlog.RecordApplied); isRecord && applied.IsAccepted && !isKnown {
+			records, err := replica.ExtractRecords(entry.Data)
+			w.requireSuccess(err, "decode a log entry")
+			history.acceptedRecords = append(history.acceptedRecords, records...)
 		}
 	}
-	var private, shared []ledger.Entry
-	state := logState{sizes: p.getSizes()}
+	var private []ledger.Entry
+	state := logState{sizes: p.getSizes(), digest: p.replica.GetStateDigest()}
 	w.requireSuccess(p.replica.Query(context.Background(), func(query *replica.Query) error {
-		state.privateRoot = query.GetStorage().Private.GetRoot()
-		var privateErr, sharedErr error
-		private, privateErr = query.ReadEntries(contract.Private, uint64(len(history.private.entries)), int(state.sizes.private))
-		shared, sharedErr = query.ReadEntries(contract.Shared, uint64(len(w.shared.entries)), int(state.sizes.shared))
-		return errors.Join(privateErr, sharedErr)
-	}), "read the chains of "+p.name)
+		chain, size, chainErr := query.GetChain(contract.Private, state.sizes.private)
+		var rootErr, readErr error
+		state.privateRoot, rootErr = chain.GetRootAt(context.Background(), size)
+		private, readErr = query.ReadEntries(contract.Private, uint64(len(history.private.entries)), int(size))
+		return errors.Join(chainErr, rootErr, readErr)
+	}), "read the private chain of "+p.name)
+	if marked := p.progress.Applied; marked.Slot > 0 && marked != w.checkpoints[marked.Slot] {
+		w.fail("P4: %s marks %+v, expected %+v", p.name, marked, w.checkpoints[marked.Slot])
+	}
 	if expected := history.states[entry.Index]; isKnown && expected != state {
-		w.fail("P4: %s has chain sizes %v and private root %x at log index %d, expected %v and %x",
-			p.name, state.sizes, state.privateRoot, entry.Index, expected.sizes, expected.privateRoot)
+		w.fail("P4: %s has the state %+v at log index %d, expected %+v", p.name, state, entry.Index, expected)
 	}
 	history.states[entry.Index], history.appliedIndex = state, max(history.appliedIndex, entry.Index)
 	for _, added := range private {
 		history.privateLogEntries = append(history.privateLogEntries, entry)
 		w.addEntry(&history.private, added)
-	}
-	for _, added := range shared {
-		w.addSharedEntry(added)
+		w.checkHolderCondition(added)
 	}
 }
 
@@ -146,6 +143,7 @@ func (w *world) addSharedEntry(entry ledger.Entry) {
 	if entry.Transaction.Contract == custody.Name {
 		w.requireSuccess(w.custody.applyEntry(entry), "P10")
 	}
+	w.recordHolders()
 }
 
 func (w *world) isHonest(name string) bool {
@@ -179,6 +177,9 @@ func (w *world) checkAcknowledgement(p *process, sent *request, response service
 	if sent.scope == contract.Private {
 		w.checkDurability(p, firstIndex)
 		return
+	}
+	if markedSize := p.progress.Applied.Size; firstIndex+uint64(count) > markedSize {
+		w.fail("P6: %s acknowledges shared index %d, but its ledger has %d shared entries", p.name, firstIndex, markedSize)
 	}
 	// A faulty company counts, since it may have signed.
 	holders := map[string]bool{}

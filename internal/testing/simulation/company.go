@@ -67,9 +67,10 @@ type node struct {
 	process *process
 
 	// isIsolated cuts the node off from its own company, but not from the others.
-	isIsolated  bool
-	clockOffset time.Duration
-	diskDelay   time.Duration
+	isIsolated          bool
+	isSharedLaneStopped bool
+	clockOffset         time.Duration
+	diskDelay           time.Duration
 	// flushedIndex is the highest log index that a flush or a restore has made durable.
 	flushedIndex uint64
 	// shownSizes holds the chain sizes that its clients could last see.

@@ -58,12 +58,17 @@ var plantedBugs = []plantedBug{
 		original: "return append(signature[:], p.engine.GetViewProof()...)", replacement: "_ = signature; return nil",
 	},
 	{
-		name: "no request deduplication", file: "internal/company/replica/requests.go", promise: "P9",
-		original: "state, found := r.findRequest(request.Key)", replacement: "state, found := RequestState{}, false",
+		name: "no request deduplication", file: "internal/company/replica/request_ids.go", promise: "P9",
+		original: "t.find(request.Key); found {", replacement: "t.find(request.Key); found && false {",
+	},
+	{
+		name: "shared read before its marker", file: "internal/company/replica/query_state.go", promise: "P6",
+		original: "q.waitForMarker(q.replica.shared.lane.GetLastWriteSlot(key))", replacement: "",
 	},
 	{
 		name: "private value in a shared batch", file: "internal/company/replica/apply.go", promise: "P5",
-		original: "entry := &ledger.Entry{Kind: ledger.KindPrivate,", replacement: "r.queueSharedRequest(request); entry := &ledger.Entry{Kind: ledger.KindPrivate,",
+		original:    "r.executePrivateRequest(request)",
+		replacement: "r.queueSharedRequest(request); r.executePrivateRequest(request)",
 	},
 }
 

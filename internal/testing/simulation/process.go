@@ -29,10 +29,11 @@ const (
 // companylog.Network and companylog.StateMachine.
 type process struct {
 	*node
-	log      *companylog.Core
-	replica  *replica.Replica
-	status   companylog.Status
-	progress replica.Progress
+	log        *companylog.Core
+	replica    *replica.Replica
+	status     companylog.Status
+	progress   replica.Progress
+	sharedLane sharedLane
 	// commitFlush is nil unless a flush has begun.
 	commitFlush func() error
 	tickTimer   timer
@@ -217,12 +218,9 @@ func (p *process) Apply(entries []companylog.Entry) error {
 		}
 		p.progress = output.Progress
 		p.world.checkApply(p, entry, output)
-		if p.agent != nil {
-			p.agent.handleEvents(output.Agent)
-		}
-		p.service.HandleApplied(p.world.getTime(), &output.Progress, output.Requests)
+		p.deliverOutput(output)
 	}
-	if p.commitFlush == nil && p.world.drawChance(p.world.flushPercent) {
+	if p.commitFlush == nil && p.replica.CanFlush() && p.world.drawChance(p.world.flushPercent) {
 		p.commitFlush = p.replica.BeginFlush()
 		p.schedule(p.diskDelay+p.world.drawDuration(time.Millisecond, 20*time.Millisecond), p.finishFlush)
 	}
@@ -239,6 +237,7 @@ func (p *process) finishFlush() {
 
 // flushState makes everything that is applied durable.
 func (p *process) flushState() {
+	p.finishSharedTask()
 	p.finishFlush()
 	p.commitFlush = p.replica.BeginFlush()
 	p.finishFlush()
@@ -258,6 +257,7 @@ func (p *process) Restore(_ context.Context, minimumIndex uint64, sourceNodes []
 			continue
 		}
 		source.flushState()
+		p.finishSharedTask()
 		p.finishFlush()
 		p.world.requireSuccess(p.replica.Reload(func() error { return copyStorage(source.copyDisk(), p.disk) }), "restore "+p.name)
 		p.loadProgress()

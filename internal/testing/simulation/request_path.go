@@ -4,6 +4,7 @@ import "github.com/nerova-freight/ledger/internal/company/service"
 
 // driveRequests performs the duties of the drivers of a service.Core and an intake.Core.
 func (p *process) driveRequests() {
+	p.driveSharedLane()
 	now := p.world.getTime()
 	if dispatch, isDue := p.service.TakeDispatch(now); isDue {
 		for _, message := range dispatch.EncodeMessages() {
@@ -26,9 +27,9 @@ func (p *process) driveRequests() {
 
 func (p *process) sendRequests(leader string, message []byte) {
 	if leader == p.name {
-		p.intake.AddRequest(message)
+		p.addRequests(message)
 	} else {
-		p.sendOnMesh(p.company.findNode(leader), message, func(receiver *process) { receiver.intake.AddRequest(message) })
+		p.sendOnMesh(p.company.findNode(leader), message, func(receiver *process) { receiver.addRequests(message) })
 	}
 }
 

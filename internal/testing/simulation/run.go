@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -139,6 +140,11 @@ func (w *world) submitRandomRequest() {
 	newTransaction := w.newPut
 	if w.drawChance(60) {
 		newTransaction = func() ledger.Transaction { return w.newCustodyTransaction(w.drawCustodyOperation(company)) }
+	} else if w.drawChance(40) {
+		newTransaction = func() ledger.Transaction {
+			index := w.random.IntN(containerCount)
+			return w.newConditionalPut(index, cmp.Or(w.custody.holders[formatContainer(index)], company.name))
+		}
 	}
 	var transactions []ledger.Transaction
 	for range 1 + w.random.IntN(3) {
@@ -185,6 +191,7 @@ func (w *world) requireProgress() {
 			p := node.process
 			w.waitUntil(progressTimeout, node.name+" serves the whole ledger", func() bool {
 				return p.isAvailable() && p.status.Role != companylog.RoleLearner && len(p.reads) == 0 && node.hasSyncCounter() &&
+					p.progress.Executed.Slot >= p.progress.Applied.Slot &&
 					p.progress.AppliedIndex >= appliedIndex && (p.progress.Certificate.Size >= sharedSize || company.name == w.leavingName)
 			})
 		}

@@ -1,0 +1,122 @@
+// Package lane holds what the log lane and the shared lane have in common: each executes transactions on
+// one state store, and appends their entries to one chain.
+package lane
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/state"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// Either of these amounts since a lane's last flush calls for the next. They bound its memory and its
+// replay after a restart.
+const (
+	flushEntryCount = 2_000_000
+	flushDirtyBytes = 128 << 20
+)
+
+// Writer writes one lane's storage. It is used by one goroutine at a time.
+type Writer struct {
+	*storage.Lane
+	Executor *execution.Executor
+
+	scope               contract.Scope
+	keyCursor           execution.KeyCursor
+	scratch             []byte
+	missingKeys         [][]byte
+	unflushedEntryCount int
+}
+
+// NewWriter returns the Writer of the transactions of scope. executor writes the state of target.
+func NewWriter(scope contract.Scope, target *storage.Lane, executor *execution.Executor) *Writer {
+	return &Writer{Lane: target, Executor: executor, scope: scope}
+}
+
+// RequestRow adds key to the next LoadRequestedRows, unless its row is known without a disk read.
+func (w *Writer) RequestRow(key []byte) {
+	if _, _, isKnown := w.State.GetCached(key); !isKnown {
+		w.missingKeys = append(w.missingKeys, bytes.Clone(key))
+	}
+}
+
+// RequestDeclaredRows calls RequestRow with each key that a transaction list declares.
+func (w *Writer) RequestDeclaredRows(list []byte) {
+	w.Executor.DeclareKeys(w.scope, list, w.RequestRow)
+}
+
+// LoadRequestedRows reads the requested rows in parallel. The caller holds no lock meanwhile, and passes
+// the result to State.InstallRows.
+func (w *Writer) LoadRequestedRows() (rows state.LoadedRows) {
+	if len(w.missingKeys) > 0 {
+		rows = w.State.LoadRows(w.missingKeys)
+		w.missingKeys = nil
+	}
+	return rows
+}
+
+// StartPrediction makes ExecuteTransactions move the cached rows of a transaction list into the
+// processor's cache, state.PrefetchDistance transactions ahead of their execution.
+func (w *Writer) StartPrediction(list []byte) {
+	w.keyCursor = w.Executor.NewKeyCursor(w.scope, list)
+	for range state.PrefetchDistance {
+		w.State.Prefetch(w.keyCursor.PredictNextKey())
+	}
+}
+
+// ExecuteTransactions executes the next count transactions of body, and appends an entry for each. entry
+// holds the fields that they have in common. The result is nil unless returnsOutcomes is set.
+func (w *Writer) ExecuteTransactions(
+	entry *ledger.Entry, body *codec.Reader, count int, returnsOutcomes bool,
+) (outcomes []ledger.Outcome) {
+	var outputs []byte
+	if returnsOutcomes {
+		outcomes = make([]ledger.Outcome, 0, count)
+	}
+	firstIndex := w.Chain.GetSize()
+	for offset := range uint64(count) {
+		w.State.Prefetch(w.keyCursor.PredictNextKey())
+		contractName, payload := ledger.ReadTransaction(body)
+		w.Executor.Execute(w.scope, firstIndex+offset, contractName, payload, entry)
+		w.AppendEntry(entry)
+		if returnsOutcomes {
+			outcome, start := entry.Outcome, len(outputs)
+			outputs = append(outputs, outcome.Output...)
+			outcome.Output = outputs[start:len(outputs):len(outputs)]
+			outcomes = append(outcomes, outcome)
+		}
+	}
+	return outcomes
+}
+
+// AppendEntry appends entry to the chain.
+func (w *Writer) AppendEntry(entry *ledger.Entry) {
+	w.scratch = ledger.AppendEntry(w.scratch[:0], entry)
+	w.Chain.Append(w.scratch)
+	w.unflushedEntryCount++
+}
+
+// Err returns an error that wraps storage.ErrDamaged once a contract has found a corrupt row.
+func (w *Writer) Err() error {
+	if err := w.Executor.Err(); err != nil {
+		return cmp.Or(w.State.Err(), fmt.Errorf("%w: %w", storage.ErrDamaged, err))
+	}
+	return nil
+}
+
+// GetFlushDemand returns the unflushed work as a fraction of the amount that calls for a flush.
+func (w *Writer) GetFlushDemand() float64 {
+	return max(float64(w.unflushedEntryCount)/flushEntryCount, float64(w.State.GetDirtyBytes())/flushDirtyBytes)
+}
+
+// BeginFlush captures the lane with its metadata, as storage.Lane.BeginFlush does.
+func (w *Writer) BeginFlush(metadata []byte, attachments ...state.Attachment) *storage.Flush {
+	w.unflushedEntryCount = 0
+	return w.Lane.BeginFlush(metadata, attachments...)
+}

@@ -1,0 +1,11 @@
+package replica
+
+import "runtime"
+
+// WaitUntilApplyWaits returns once the driver has asked for the write lock that a query blocks.
+func (r *Replica) WaitUntilApplyWaits() {
+	for r.stateMutex.TryRLock() {
+		r.stateMutex.RUnlock()
+		runtime.Gosched()
+	}
+}

@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
+	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/internal/company/sharedlane"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// unmarkedSlot is a slot that the shared lane has executed, and whose marker is not applied yet.
+type unmarkedSlot struct {
+	*sharedlane.Summary
+	// needsCertificate reports that a custom contract ran. The private chain keeps a marker for good, so it
+	// is proposed only once a certificate shows that this node's code agrees with the consortium's.
+	needsCertificate bool
+	// followingRecords hold the shared rows at the end of this slot, so they follow its marker directly.
+	followingRecords [][]byte
+}
+
+// emitLaneRecords adds the markers that are due to the output, each with the records that follow it.
+func (r *Replica) emitLaneRecords() {
+	s := &r.shared
+	var summaries []*sharedlane.Summary
+	emitMarker := func() {
+		if len(summaries) > 0 {
+			encoded := codec.AppendList(nil, summaries, sharedlane.AppendSummary)
+			r.output.LaneRecords = append(r.output.LaneRecords, codec.AppendBytes([]byte{recordMarker}, encoded))
+			summaries = nil
+		}
+	}
+	s.proposedSlot = max(s.proposedSlot, r.marked.Checkpoint.Slot)
+	for next := r.findMarkableSlot(); next != nil; next = r.findMarkableSlot() {
+		s.proposedSlot++
+		summaries = append(summaries, next.Summary)
+		if len(next.followingRecords) > 0 {
+			emitMarker()
+			r.output.LaneRecords = append(r.output.LaneRecords, next.followingRecords...)
+			next.followingRecords = nil
+		}
+	}
+	emitMarker()
+}
+
+// findMarkableSlot returns the slot after proposedSlot if its marker may be proposed, and nil otherwise.
+func (r *Replica) findMarkableSlot() *unmarkedSlot {
+	s := &r.shared
+	index := int(s.proposedSlot - r.marked.Checkpoint.Slot)
+	if index >= len(s.unmarked) || s.verifier.hasDiverged {
+		return nil
+	}
+	// A company that is far behind gets no certificate until it has caught up.
+	isCatchingUp := len(s.unmarked)-index > agentlog.MaxUncertifiedCount
+	next := &s.unmarked[index]
+	if next.needsCertificate && next.Checkpoint.Slot > s.verifier.verifiedSlot && !isCatchingUp {
+		return nil
+	}
+	return next
+}
+
+// RepeatLostMarkers returns the markers again that were proposed before its previous call and are still
+// not applied. The driver calls it at an interval that exceeds the usual time of a commit.
+func (r *Replica) RepeatLostMarkers() (Output, error) {
+	return r.runStep(func() error {
+		s := &r.shared
+		isLost := s.awaitedSlot > r.marked.Checkpoint.Slot
+		s.awaitedSlot = s.proposedSlot
+		if isLost {
+			s.proposedSlot = 0
+		}
+		return nil
+	})
+}
+
+// applyMarkerRecord applies a list of summaries. A summary is a function of committed blocks, so it needs no
+// fence: any leader's is right, and one that is not for the next slot is ignored.
+func (r *Replica) applyMarkerRecord(data []byte) error {
+	reader := codec.NewReader(data)
+	summaries := codec.ReadList(reader, math.MaxInt, sharedlane.ReadSummary)
+	if err := reader.Finish(); err != nil {
+		return err
+	}
+	for _, summary := range summaries {
+		if slot := summary.Checkpoint.Slot; slot == r.marked.Checkpoint.Slot+1 && slot <= r.blocks.lastSlot {
+			if err := r.markSlot(summary); err != nil {
+				return err
+			}
+		}
+	}
+	r.appendWeaveEntry()
+	return r.applyMarkedCertificates()
+}
+
+// markSlot moves the log lane over the next slot.
+func (r *Replica) markSlot(summary *sharedlane.Summary) error {
+	if s := &r.shared; len(s.unmarked) > 0 {
+		if own := s.unmarked[0].Summary; own.Checkpoint == summary.Checkpoint {
+			summary = own // It is equal, but has the outcomes.
+		}
+		s.unmarked[0] = unmarkedSlot{}
+		s.unmarked = s.unmarked[1:]
+	}
+	for _, batch := range summary.OwnBatches {
+		r.settleOwnBatch(batch, summary.Checkpoint.Slot)
+	}
+	r.marked.Advance(summary)
+	r.uncertified = appendBounded(r.uncertified, summary.Checkpoint)
+	if summary.NextConfig == nil {
+		return nil
+	}
+	r.blocks.truncate(r.writer.State, summary.Checkpoint.Slot)
+	return r.passConfigToExecutor()
+}
+
+// appendWeaveEntry gives the marked shared entries their position in the company ledger.
+func (r *Replica) appendWeaveEntry() {
+	if start, end := r.wovenSize, r.marked.Checkpoint; start < end.Size {
+		r.wovenSize = end.Size
+		r.appendPrivateEntry(&ledger.Entry{Kind: ledger.KindWeave, SharedStart: start, SharedRoot: end.Root})
+	}
+}
+
+// endsEpoch reports whether the slot of position is the last one of the log lane's epoch.
+func (r *Replica) endsEpoch(position *sharedlane.Position) bool {
+	return position.Config.Epoch > r.keyring.Config.Epoch
+}
+
+// passConfigToExecutor makes private transactions see an enacted configuration
+// from its marker on. The epoch starts only with that slot's certificate, whose
+// arrival has no position in the ledger.
+func (r *Replica) passConfigToExecutor() error {
+	keyring, err := consortium.NewKeyring(r.id, r.marked.Config)
+	if err == nil {
+		r.writer.Executor.StartEpoch(keyring)
+	}
+	return err
+}

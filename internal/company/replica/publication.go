@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+)
+
+// publication is what queries know of the replica without a lock. It is immutable.
+type publication struct {
+	Progress
+	// err is set once the replica has failed or is closed.
+	err error
+	// executedTime is the time of the slot Executed.
+	executedTime        int64
+	hasVersion1Requests bool
+	// sharedLaneRun ends when the shared lane pauses or resumes, or the replica fails. sharedLaneChange also
+	// ends when another slot is executed or marked.
+	sharedLaneRun, sharedLaneChange signal
+}
+
+// signal is a context that ends at an event.
+type signal struct {
+	context.Context
+	raise context.CancelFunc
+}
+
+func newSignal() (created signal) {
+	created.Context, created.raise = context.WithCancel(context.Background())
+	return created
+}
+
+// GetProgress returns the replica's progress. It is safe for concurrent use.
+func (r *Replica) GetProgress() (Progress, error) {
+	published := r.published.Load()
+	if published.err != nil {
+		return Progress{}, published.err
+	}
+	return published.Progress, nil
+}
+
+func (r *Replica) publishProgress() Progress {
+	s := &r.shared
+	next := &publication{
+		Progress: Progress{
+			Company: r.options.Company, AppliedIndex: r.appliedIndex, Keyring: r.keyring, Rules: r.rules,
+			PrivateSize: r.writer.Chain.GetSize(), GenerationStarts: r.generationStarts,
+			WovenSlot: r.getWovenSlot(), Executed: s.position.Checkpoint,
+			Applied: r.marked.Checkpoint, SharedTime: r.marked.Time, SharedPause: cmp.Or(s.pause, s.hang),
+			Certificate: r.certificate, EpochCertificates: r.epochCertificates,
+			OutboxBatchCount: len(r.outbox.batches), OutboxBytes: r.outbox.byteCount, UnknownBatches: r.unknownBatches,
+			OpenExpiryBucket: r.requests.clock.getOpenUndatedBucket(), ForgottenIDTime: r.requests.getForgottenTime(),
+		},
+		executedTime: s.position.Time, hasVersion1Requests: r.requests.hasVersion1Rows(),
+	}
+	r.publish(next)
+	return next.Progress
+}
+
+// fail makes the replica refuse all use with err, until Reload.
+func (r *Replica) fail(err error) {
+	r.err = err
+	next := &publication{err: err}
+	if previous := r.published.Load(); previous != nil {
+		next.Progress = previous.Progress
+	}
+	r.publish(next)
+}
+
+// publish replaces the publication, and raises the signals of the previous one that are due.
+func (r *Replica) publish(next *publication) {
+	previous := r.published.Load()
+	if previous == nil {
+		previous = &publication{sharedLaneRun: newSignal(), sharedLaneChange: newSignal()}
+	}
+	next.sharedLaneRun, next.sharedLaneChange = previous.sharedLaneRun, previous.sharedLaneChange
+	isRunEnded := next.err != nil || !errors.Is(next.SharedPause, previous.SharedPause)
+	if isRunEnded {
+		next.sharedLaneRun = newSignal()
+		defer previous.sharedLaneRun.raise()
+	}
+	if isRunEnded || next.Executed != previous.Executed || next.Applied != previous.Applied {
+		next.sharedLaneChange = newSignal()
+		defer previous.sharedLaneChange.raise()
+	}
+	r.published.Store(next)
+}

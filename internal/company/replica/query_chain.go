@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// MaxReadBytes ends a ReadEntries call once its entries have this size.
+const MaxReadBytes = 4 << 20
+
+// ErrNoEntry is wrapped by a read of an index beyond the end of a chain.
+var ErrNoEntry = errors.New("no such entry")
+
+var errReadLimit = errors.New("read limit reached")
+
+// ChainReader is the read-only part of a chain.Chain, which documents the methods.
+type ChainReader interface {
+	Get(ctx context.Context, index uint64) ([]byte, error)
+	Read(ctx context.Context, start, end uint64, visit func(index uint64, entry []byte) error) error
+	GetRootAt(ctx context.Context, size uint64) (chain.Hash, error)
+	ProveInclusion(ctx context.Context, index, size uint64) ([]chain.Hash, error)
+	ProveInclusions(ctx context.Context, indexes []uint64, size uint64) ([][]chain.Hash, error)
+	ProveRange(ctx context.Context, start, end, size uint64) ([]chain.Hash, error)
+}
+
+// GetChain returns the chain of scope, and how many of its first size entries exist. It waits until the
+// shared lane has executed those. The chain is valid until the query ends.
+func (q *Query) GetChain(scope contract.Scope, size uint64) (reader ChainReader, readableSize uint64, err error) {
+	q.unlockLane()
+	published := q.getPublication()
+	readableSize = min(size, published.GetSize(scope))
+	if scope == contract.Private {
+		return q.replica.storage.Private, readableSize, q.err
+	}
+	if readableSize > published.Executed.Size || errors.Is(published.SharedPause, ErrDiverged) {
+		q.waitForExecution()
+	}
+	return q.replica.storage.Shared, readableSize, q.err
+}
+
+// GetAuditChain returns the private or the shared chain with its size, which includes entries without a marker.
+func (q *Query) GetAuditChain(isShared bool) (reader ChainReader, size uint64, err error) {
+	published := q.getPublication()
+	if isShared {
+		return q.replica.storage.Shared, published.Executed.Size, q.err
+	}
+	return q.replica.storage.Private, published.PrivateSize, q.err
+}
+
+// GetEntry returns the entry at index in the chain of scope.
+func (q *Query) GetEntry(scope contract.Scope, index uint64) (ledger.Entry, error) {
+	entries, err := q.ReadEntries(scope, index, 1)
+	if err != nil {
+		return ledger.Entry{}, err
+	}
+	if len(entries) == 0 {
+		return ledger.Entry{}, fmt.Errorf("%w: index %d", ErrNoEntry, index)
+	}
+	return entries[0], nil
+}
+
+// ReadEntries returns up to maxCount entries from index start. It returns
+// fewer at the end of the chain or after MaxReadBytes.
+func (q *Query) ReadEntries(scope contract.Scope, start uint64, maxCount int) ([]ledger.Entry, error) {
+	source, end, err := q.GetChain(scope, start+uint64(maxCount))
+	if err != nil || start >= end {
+		return nil, err
+	}
+	var entries []ledger.Entry
+	byteCount := 0
+	err = source.Read(q.ctx, start, end, func(index uint64, data []byte) error {
+		entry, err := ledger.DecodeEntry(bytes.Clone(data))
+		if err != nil {
+			return fmt.Errorf("entry %d: %w", index, err)
+		}
+		entries = append(entries, entry)
+		byteCount += len(data)
+		if byteCount >= MaxReadBytes {
+			return errReadLimit
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, errReadLimit) {
+		return nil, err
+	}
+	return entries, nil
+}
+
+// AppendLeafSalt appends the salt of the private entry data at index. It opens that entry only.
+func (q *Query) AppendLeafSalt(buffer []byte, index uint64, data []byte) []byte {
+	return q.replica.options.Secret.AppendLeafSalt(buffer, index, data)
+}
+
+// GetAnchorSalt returns the salt of the anchor that opening, an entry of ledger.KindAnchor, describes.
+func (q *Query) GetAnchorSalt(opening *ledger.Entry) ledger.Hash {
+	return q.replica.options.Secret.DeriveAnchorSalt(opening.Generation, opening.BatchNumber)
+}

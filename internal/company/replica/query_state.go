@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/storage/state"
+)
+
+// laneState is the part of a lane that a query reads.
+type laneState interface {
+	GetCached(key []byte) (value []byte, found, isKnown bool)
+	ReadStored(key []byte) (value []byte, found bool, err error)
+	NewView() *state.View
+}
+
+func (r *Replica) getLaneState(scope contract.Scope) laneState {
+	if scope == contract.Private {
+		return r.writer.State
+	}
+	return r.shared.lane
+}
+
+// getKeyScope returns the lane that holds a store key of package execution.
+func getKeyScope(key []byte) contract.Scope {
+	if key[0] == execution.PrivateKeyPrefix {
+		return contract.Private
+	}
+	return contract.Shared
+}
+
+// getRow reads the disk without a lock, so a lane never waits for it.
+func (q *Query) getRow(scope contract.Scope, key []byte) (value []byte, found bool) {
+	if q.view != nil {
+		return q.view.getRow(q, scope, key)
+	}
+	defer q.finishRead()
+	if !q.lockLane(scope) {
+		return nil, false
+	}
+	rows := q.replica.getLaneState(scope)
+	value, found, isKnown := rows.GetCached(key)
+	value = bytes.Clone(value)
+	if !isKnown {
+		q.unlockLane()
+		var err error
+		value, found, err = rows.ReadStored(key)
+		q.recordFailure(err)
+	}
+	if scope == contract.Shared && q.lockLane(scope) {
+		q.waitForMarker(q.replica.shared.lane.GetLastWriteSlot(key))
+	}
+	return value, found
+}
+
+// rowReader reads the store keys of one lane.
+type rowReader struct {
+	query *Query
+	scope contract.Scope
+}
+
+func (r rowReader) Get(key []byte) ([]byte, bool) { return r.query.getRow(r.scope, key) }
+
+// FindRequest returns what the replica remembers of a request id.
+func (q *Query) FindRequest(key RequestKey) (request RequestState, found bool) {
+	return findRequest(rowReader{q, contract.Private}, key, nil, q.getPublication().hasVersion1Requests)
+}
+
+// GetState returns the state of the contract called name.
+func (q *Query) GetState(name string) contract.Reader {
+	contracts, scope := q.replica.options.Contracts, contract.Shared
+	if implementation := contracts[name]; implementation != nil {
+		scope = implementation.Scope()
+	}
+	return contracts.NewReader(rowReader{q, scope}, name)
+}
+
+// GetScan returns the scanner of the state of the contract called name. Its
+// keys and values are valid only during a visit.
+func (q *Query) GetScan(name string) contract.ScanFunc {
+	prefix := q.replica.options.Contracts.GetKeyPrefix(name)
+	return func(start, end []byte, visit func(key, value []byte) bool) error {
+		upperBound := slices.Concat(prefix, end)
+		if end == nil {
+			upperBound[len(prefix)-1]++
+		}
+		return q.scanRows(slices.Concat(prefix, start), upperBound, func(key, value []byte) bool {
+			return visit(key[len(prefix):], value)
+		})
+	}
+}
+
+// ScanContractState visits every row that executing the chains writes, the contracts' and their rate limits',
+// in key order. On a View they belong to one progress. Keys and values are valid only during a visit.
+func (q *Query) ScanContractState(visit func(key, value []byte)) error {
+	for _, prefix := range []byte{execution.RateLimitKeyPrefix, execution.PrivateKeyPrefix, execution.SharedKeyPrefix} {
+		err := q.scanRows([]byte{prefix}, []byte{prefix + 1}, func(key, value []byte) bool {
+			visit(key, value)
+			return true
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (q *Query) scanRows(start, end []byte, visit func(key, value []byte) bool) error {
+	if bytes.Compare(start, end) >= 0 {
+		return nil
+	}
+	view, scope := q.view, getKeyScope(start)
+	if view == nil {
+		view = &View{}
+		defer view.Close()
+		if published := q.addLaneToView(view, scope); scope == contract.Shared {
+			q.waitForMarker(published.Executed.Slot)
+		}
+	}
+	rows := view.getLaneView(q, scope)
+	if q.err != nil {
+		return q.err
+	}
+	iterator := rows.NewIterator(start, end)
+	for iterator.Next() && q.ctx.Err() == nil && visit(iterator.Key(), iterator.Value()) {
+	}
+	return cmp.Or(iterator.Close(), q.ctx.Err())
+}

@@ -1,0 +1,188 @@
+package replica
+
+import (
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/internal/storage/state"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// RequestPhase is how far a request has come.
+type RequestPhase byte
+
+const (
+	// PhaseQueued means that a shared request is in the outbox.
+	PhaseQueued RequestPhase = iota + 1
+	// PhaseApplied means that its entries are in their chain. A shared request is
+	// final once a certificate covers them.
+	PhaseApplied
+	// PhaseExpired means that it was not run: its UUIDv7 id is as old as a forgotten one.
+	PhaseExpired
+)
+
+// RequestState is what the replica remembers of a request id.
+type RequestState struct {
+	Phase  RequestPhase
+	Scope  contract.Scope
+	Digest RequestDigest
+	Count  int
+	// FirstIndex is the chain index of the first of Count consecutive entries.
+	FirstIndex uint64
+}
+
+// RequestEvent reports the state of a request id that Options.IsAwaited named.
+type RequestEvent struct {
+	Key RequestKey
+	RequestState
+	// Outcomes is nil if they must be read from the chain.
+	Outcomes []ledger.Outcome
+}
+
+// appendRequestState appends the phase and scope bytes, the digest, the count and the first index.
+func appendRequestState(buffer []byte, request RequestState) []byte {
+	buffer = append(append(buffer, byte(request.Phase), byte(request.Scope)), request.Digest[:]...)
+	return codec.AppendUint(codec.AppendCount(buffer, request.Count), request.FirstIndex)
+}
+
+func readRequestState(reader *codec.Reader) RequestState {
+	request := RequestState{Phase: RequestPhase(reader.ReadUint8()), Scope: contract.Scope(reader.ReadUint8())}
+	reader.ReadInto(request.Digest[:])
+	request.Count, request.FirstIndex = int(reader.ReadUint()), reader.ReadUint()
+	return request
+}
+
+// requestTable remembers request ids. A row is its expiry bucket followed by its RequestState, and the
+// store drops whole buckets. The rows of rule version 1 stay in their own tables until they have expired.
+type requestTable struct {
+	rows *state.Store
+	// usesBuckets is false under rule version 1.
+	usesBuckets bool
+	clock       expiryClock
+	version1    expiryQueue
+	// stamp is that of the log entry that is being applied.
+	stamp    stampMilliseconds
+	key, row []byte
+}
+
+func (t *requestTable) attachStore(rows *state.Store) {
+	t.rows = rows
+	t.dropExpiredBuckets()
+}
+
+func (t *requestTable) dropExpiredBuckets() {
+	t.rows.ExpireRows(tableDatedRequests, t.clock.firstDatedBucket)
+	t.rows.ExpireRows(tableUndatedRequests, t.clock.firstUndatedBucket)
+}
+
+// startBuckets activates rule version 2. The requests in the outbox, queuedKeys, move to its tables.
+func (t *requestTable) startBuckets(queuedKeys []RequestKey) {
+	t.usesBuckets = true
+	for _, key := range queuedKeys {
+		queued, _ := findRequest(t.rows, key, nil, true)
+		t.rows.Delete([]byte(key))
+		t.store(key, queued)
+	}
+}
+
+// advanceTime starts a log entry, and forgets the ids whose window has passed.
+func (t *requestTable) advanceTime(stamp stampMilliseconds) {
+	t.stamp = stamp
+	if t.hasVersion1Rows() {
+		t.version1.expireRequests(t.rows, stamp)
+	}
+	if t.usesBuckets {
+		t.clock.advance(stamp)
+		t.dropExpiredBuckets()
+	}
+}
+
+func (t *requestTable) hasVersion1Rows() bool { return !t.usesBuckets || !t.version1.isEmpty() }
+
+// getForgottenTime returns a time that no forgotten UUIDv7 id is dated after.
+func (t *requestTable) getForgottenTime() int64 {
+	return max(t.clock.forgottenTime, t.version1.forgottenTime)
+}
+
+// appendRowKey appends the store key of key under rule version 2.
+func appendRowKey(buffer []byte, key RequestKey) []byte {
+	if key.GetTime() != 0 {
+		return append(append(buffer, tableDatedRequests), key[1:]...)
+	}
+	return append(append(buffer, tableUndatedRequests), key...)
+}
+
+// declareKeys calls declare with each store key that find reads for key.
+func (t *requestTable) declareKeys(key RequestKey, declare func([]byte)) {
+	t.key = appendRowKey(t.key[:0], key)
+	declare(t.key)
+	if t.hasVersion1Rows() {
+		declare([]byte(key))
+	}
+}
+
+func (t *requestTable) find(key RequestKey) (RequestState, bool) {
+	return findRequest(t.rows, key, t.key[:0], t.hasVersion1Rows())
+}
+
+func findRequest(rows contract.Reader, key RequestKey, scratch []byte, hasVersion1Rows bool) (RequestState, bool) {
+	if row, found := rows.Get(appendRowKey(scratch, key)); found {
+		reader := codec.NewReader(row)
+		reader.ReadUint()
+		return readRequestState(reader), true
+	}
+	if hasVersion1Rows {
+		if row, found := rows.Get([]byte(key)); found {
+			return readRequestState(codec.NewReader(row)), true
+		}
+	}
+	return RequestState{}, false
+}
+
+// admit reports whether request is to be executed. If not, known is the state to report to its client, or
+// zero if the call ends as pending.
+func (t *requestTable) admit(request *Request) (known RequestState, isAdmitted bool) {
+	if known, found := t.find(request.Key); found {
+		return known, false
+	}
+	idTime := request.Key.GetTime()
+	if idTime == 0 {
+		// Once that bucket is forgotten, an earlier copy of the same call may have run.
+		if t.usesBuckets {
+			return RequestState{}, request.ExpiryBucket >= t.clock.forgottenUndatedEnd
+		}
+		return RequestState{}, request.ExpiryBucket >= t.version1.head
+	}
+	expired := RequestState{Phase: PhaseExpired, Scope: request.Scope, Digest: request.Digest}
+	if idTime <= t.getForgottenTime() {
+		return expired, false
+	}
+	if !t.usesBuckets && idTime < t.stamp.time-t.stamp.window {
+		// The refusal rests on this leader's clock. A later copy must not run under another's.
+		t.store(request.Key, expired)
+		return expired, false
+	}
+	return RequestState{}, true
+}
+
+// store writes the row of a request, and starts its window once it has an outcome.
+func (t *requestTable) store(key RequestKey, request RequestState) {
+	if !t.usesBuckets {
+		t.row = appendRequestState(t.row[:0], request)
+		t.rows.Put([]byte(key), t.row)
+		if request.Phase != PhaseQueued {
+			t.version1.addKey(t.rows, key)
+		}
+		return
+	}
+	var bucket uint64 = state.NeverExpires
+	switch idTime := key.GetTime(); {
+	case request.Phase == PhaseQueued:
+	case idTime != 0:
+		bucket = t.clock.assignDatedBucket(idTime, t.stamp.window)
+	case request.Scope == contract.Private:
+		bucket = t.clock.assignUndatedBucket()
+	}
+	t.key = appendRowKey(t.key[:0], key)
+	t.row = appendRequestState(codec.AppendUint(t.row[:0], bucket), request)
+	t.rows.Put(t.key, t.row)
+}

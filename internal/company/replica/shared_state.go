@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/sharedlane"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/storage"
+)
+
+// sharedState is what the driver knows of this node's shared lane. It depends on timing, so nothing that
+// the log lane writes to its chain or to a contract's state may depend on it.
+type sharedState struct {
+	lane *sharedlane.Lane
+	// task is the outstanding task, or nil. The other fields describe the lane before it.
+	task        *SharedTask
+	position    sharedlane.Position
+	flushDemand float64
+	flushedSlot uint64
+	// retainsBlocks keeps executed blocks until the lane has flushed them, so that the log lane can flush
+	// alone. Only custom code can hang or diverge, so other nodes save that memory.
+	retainsBlocks bool
+	// unmarked holds the executed slots after the last marker.
+	unmarked []unmarkedSlot
+	// proposedSlot is the last slot whose marker was in an Output, and awaitedSlot its value at the last
+	// RepeatLostMarkers.
+	proposedSlot, awaitedSlot uint64
+	// lastAwaitedBatch is the last batch with a request for which a client of this node waits.
+	lastAwaitedBatch uint64
+	// delayedEvents holds the awaited requests of marked batches that the lane has not executed, by batch number.
+	delayedEvents map[uint64][]RequestEvent
+	verifier      verifier
+	// pause lasts until Reload, and hang until the outstanding task ends. Both wrap ErrSharedLanePaused.
+	pause, hang error
+}
+
+// openSharedLane opens the lane at its last flush. unmarked holds the slots from the last marker up to it.
+func (r *Replica) openSharedLane(unmarked []*sharedlane.Summary) error {
+	target := r.storage.GetLane(storage.SharedChain)
+	position, err := r.decodeSharedPosition(target.GetMetadata())
+	if err != nil {
+		return err
+	}
+	opened, err := sharedlane.Open(sharedlane.Options{
+		Company: r.options.Company, Genesis: r.options.Genesis, Contracts: r.options.Contracts,
+		CheckEngine: r.options.CheckEngine, Observer: r.options.SharedObserver, GetTime: r.options.GetTime,
+	}, target, position)
+	if err != nil {
+		return err
+	}
+	r.shared = sharedState{
+		lane: opened, position: opened.GetPosition(), retainsBlocks: runsCustomCodeInSharedLane(r.options.Contracts),
+		verifier: verifier{customContracts: map[string]uint64{}}, delayedEvents: map[uint64][]RequestEvent{},
+	}
+	s := &r.shared
+	s.flushedSlot = s.position.Checkpoint.Slot
+	if position == nil {
+		return nil
+	}
+	for _, summary := range unmarked {
+		s.unmarked = append(s.unmarked, unmarkedSlot{Summary: summary, needsCertificate: s.retainsBlocks})
+		s.verifier.executed = appendBounded(s.verifier.executed, summary.Checkpoint)
+	}
+	if len(unmarked) == 0 {
+		s.verifier.executed = append(s.verifier.executed, position.Checkpoint)
+	}
+	r.pauseSharedLane(s.verifier.addCertified(r.certificate.Checkpoint))
+	for _, certificate := range r.unmarkedCertificates {
+		r.pauseSharedLane(s.verifier.addCertified(certificate.Checkpoint))
+	}
+	return nil
+}
+
+func runsCustomCodeInSharedLane(contracts execution.Registry) bool {
+	for name, implementation := range contracts {
+		_, readsShared := implementation.(contract.SharedReader)
+		if !execution.IsBuiltIn(name) && (readsShared || implementation.Scope() == contract.Shared) {
+			return true
+		}
+	}
+	return false
+}
+
+// pauseSharedLane stops the execution of blocks until Reload, unless cause is nil.
+func (r *Replica) pauseSharedLane(cause error) {
+	if cause != nil && r.shared.pause == nil {
+		r.shared.pause = fmt.Errorf("%w: %w", ErrSharedLanePaused, cause)
+	}
+}
+
+// ReportHang counts the shared lane as paused, for cause, until the outstanding task is finished.
+func (r *Replica) ReportHang(cause error) (Output, error) {
+	return r.runStep(func() error {
+		if r.shared.task != nil {
+			r.shared.hang = fmt.Errorf("%w: %w", ErrSharedLanePaused, cause)
+		}
+		return nil
+	})
+}
+
+// getWovenSlot returns the slot that the shared lane reaches by executing the queued blocks. The log lane
+// queues blocks beyond the end of an epoch until the marker shows it that end.
+func (r *Replica) getWovenSlot() uint64 {
+	if executed := &r.shared.position; r.endsEpoch(executed) {
+		return executed.Checkpoint.Slot
+	}
+	return r.blocks.lastSlot
+}
+
+// getAppliedPosition returns the last position that is marked or executed.
+func (r *Replica) getAppliedPosition() *sharedlane.Position {
+	if len(r.shared.unmarked) > 0 && !r.shared.verifier.hasDiverged {
+		return &r.shared.position
+	}
+	return &r.marked
+}

@@ -1,0 +1,83 @@
+package sharedlane
+
+import (
+	"fmt"
+
+	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// ExecuteBlock appends the next slot, whose block is data, to the chain. CheckSupport must return nil.
+// The result has the outcomes of the company's batches up to the number lastAwaitedBatch.
+func (l *Lane) ExecuteBlock(data []byte, lastAwaitedBatch uint64) (*Result, error) {
+	config, startTime := l.position.Config, l.options.GetTime()
+	checkpoint := ledger.Checkpoint{Epoch: config.Epoch, Slot: l.position.Checkpoint.Slot + 1}
+	block, err := ledger.DecodeBlock(data)
+	if err != nil {
+		return nil, fmt.Errorf("block of slot %d: %w", checkpoint.Slot, err)
+	}
+	result := &Result{Summary: Summary{Time: l.getSlotTime(block.Time), LastBatchNumbers: map[string]uint64{}}}
+	batches := l.selectBatches(block.Batches, result)
+	for index := range batches {
+		l.writer.RequestDeclaredRows(batches[index].Body)
+	}
+	l.writer.State.InstallRows(l.writer.LoadRequestedRows())
+
+	l.writes.slot = checkpoint.Slot
+	l.writer.AppendEntry(&ledger.Entry{
+		Kind: ledger.KindSlotHeader, Epoch: config.Epoch, Slot: checkpoint.Slot, Time: result.Time,
+		Batches: result.Batches,
+	})
+	for index := range batches {
+		l.executeBatch(&batches[index], result, lastAwaitedBatch)
+	}
+	result.NextConfig = l.writer.Executor.GetNextConfig()
+	if result.NextConfig != nil {
+		l.writer.AppendEntry(&ledger.Entry{Kind: ledger.KindConfiguration, Config: result.NextConfig.Encode()})
+		if err := l.startEpoch(result.NextConfig); err != nil {
+			return nil, err
+		}
+	}
+	checkpoint.Size, checkpoint.Root = l.writer.Chain.GetSize(), l.writer.Chain.GetRoot()
+	result.Checkpoint = checkpoint
+	l.position.Advance(&result.Summary)
+	result.CustomContracts = l.writer.Executor.TakeCustomContracts()
+	result.Duration = l.options.GetTime().Sub(startTime)
+	return result, l.writer.Err()
+}
+
+func (l *Lane) getSlotTime(blockTime int64) int64 {
+	earliest := l.position.Time
+	if config := l.position.Config; config.Epoch > l.position.Checkpoint.Epoch {
+		earliest = config.GetEpochStartTime(earliest)
+	}
+	return max(earliest, blockTime)
+}
+
+// selectBatches returns the batches that the slot takes, and lists them in result. It takes a batch only
+// if that is its origin's next, so replays and conflicting variants have no effect.
+func (l *Lane) selectBatches(offered []ledger.Batch, result *Result) []ledger.Batch {
+	taken := offered[:0]
+	for _, batch := range offered {
+		lastNumber := max(l.position.LastBatchNumbers[batch.Origin], result.LastBatchNumbers[batch.Origin])
+		if l.position.Config.FindMember(batch.Origin) >= 0 && batch.Number == lastNumber+1 {
+			result.LastBatchNumbers[batch.Origin] = batch.Number
+			result.Batches = append(result.Batches, batch.BatchHeader)
+			taken = append(taken, batch)
+		}
+	}
+	return taken
+}
+
+func (l *Lane) executeBatch(batch *ledger.Batch, result *Result, lastAwaitedBatch uint64) {
+	entry := &ledger.Entry{Kind: ledger.KindShared, Origin: batch.Origin, Time: result.Time}
+	isOwn, firstIndex := batch.Origin == l.options.Company, l.writer.Chain.GetSize()
+	l.writer.StartPrediction(batch.Body)
+	isAwaited := isOwn && batch.Number <= lastAwaitedBatch
+	outcomes := l.writer.ExecuteTransactions(entry, codec.NewReader(batch.Body), batch.TransactionCount, isAwaited)
+	if isOwn {
+		result.OwnBatches = append(result.OwnBatches, OwnBatch{
+			Number: batch.Number, ContentDigest: ComputeContentDigest(batch), FirstIndex: firstIndex, Outcomes: outcomes,
+		})
+	}
+}

@@ -1,0 +1,94 @@
+package sharedlane
+
+import (
+	"fmt"
+	"maps"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// metadataVersion also covers the layout of the lane's rows. Version 1 is that of release 0.1.0, which
+// had one metadata for both lanes.
+const metadataVersion = 2
+
+// Position describes the shared chain at the end of a slot.
+type Position struct {
+	// Config is the configuration of the next slot.
+	Config *consortium.Config
+	// Time is the slot's time, in Unix milliseconds.
+	Time       int64
+	Checkpoint ledger.Checkpoint
+	// LastBatchNumbers holds each origin's last batch; absent means 0.
+	LastBatchNumbers map[string]uint64
+}
+
+// Clone returns a copy that Advance does not change.
+func (p *Position) Clone() Position {
+	cloned := *p
+	cloned.LastBatchNumbers = maps.Clone(p.LastBatchNumbers)
+	return cloned
+}
+
+// Advance moves the position over the next slot.
+func (p *Position) Advance(next *Summary) {
+	p.Time, p.Checkpoint = next.Time, next.Checkpoint
+	maps.Copy(p.LastBatchNumbers, next.LastBatchNumbers)
+	if next.NextConfig != nil {
+		p.Config = next.NextConfig
+	}
+}
+
+// AppendPosition appends the fields of position in order.
+func AppendPosition(buffer []byte, position *Position) []byte {
+	buffer = codec.AppendInt(AppendConfig(buffer, position.Config), position.Time)
+	buffer = ledger.AppendCheckpoint(buffer, position.Checkpoint)
+	return codec.AppendMap(buffer, position.LastBatchNumbers, codec.AppendUint)
+}
+
+// ReadPosition reads what AppendPosition wrote.
+func ReadPosition(reader *codec.Reader) Position {
+	position := Position{
+		Config: ReadConfig(reader), Time: reader.ReadInt(), Checkpoint: ledger.ReadCheckpoint(reader),
+		LastBatchNumbers: codec.ReadMap(reader, (*codec.Reader).ReadUint),
+	}
+	if position.Config == nil {
+		reader.Fail("configuration is missing")
+	}
+	return position
+}
+
+func (p *Position) encodeMetadata() []byte { return AppendPosition([]byte{metadataVersion}, p) }
+
+// DecodeMetadata returns the position in the metadata of a flush by Lane.BeginFlush.
+func DecodeMetadata(data []byte) (*Position, error) {
+	reader := codec.NewReader(data)
+	reader.ReadVersion("shared lane metadata", metadataVersion)
+	position := ReadPosition(reader)
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("shared lane metadata: %w", err)
+	}
+	return &position, nil
+}
+
+// AppendConfig appends the length and the encoding of config, which may be nil.
+func AppendConfig(buffer []byte, config *consortium.Config) []byte {
+	if config == nil {
+		return codec.AppendBytes(buffer, nil)
+	}
+	return codec.AppendBytes(buffer, config.Encode())
+}
+
+// ReadConfig reads what AppendConfig wrote.
+func ReadConfig(reader *codec.Reader) *consortium.Config {
+	data := reader.ReadBytes()
+	if len(data) == 0 {
+		return nil
+	}
+	config, err := consortium.ParseConfig(data)
+	if err != nil {
+		reader.Fail("%v", err)
+	}
+	return config
+}

@@ -1,0 +1,76 @@
+package sharedlane
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// Summary is all that the log lane needs to know about an executed slot. A marker record carries it.
+type Summary struct {
+	Checkpoint ledger.Checkpoint
+	// Time is the slot's time, in Unix milliseconds.
+	Time int64
+	// NextConfig is set if the slot ends its epoch.
+	NextConfig *consortium.Config
+	// LastBatchNumbers holds the last batch of each origin that has one in the slot.
+	LastBatchNumbers map[string]uint64
+	OwnBatches       []OwnBatch
+}
+
+// OwnBatch locates a batch of Options.Company in the shared chain.
+type OwnBatch struct {
+	Number uint64
+	// ContentDigest is the result of ComputeContentDigest.
+	ContentDigest ledger.Hash
+	// FirstIndex is the index of the entry of its first transaction.
+	FirstIndex uint64
+	// Outcomes is nil unless ExecuteBlock was asked for it. It is not encoded.
+	Outcomes []ledger.Outcome
+}
+
+// ComputeContentDigest returns the digest of the anchor and the transactions of batch.
+func ComputeContentDigest(batch *ledger.Batch) (digest ledger.Hash) {
+	hasher := sha256.New()
+	hasher.Write(batch.Anchor[:])
+	hasher.Write(batch.Body)
+	hasher.Sum(digest[:0])
+	return digest
+}
+
+// Result describes a slot that this node has executed.
+type Result struct {
+	Summary
+	// Batches are those that the slot took.
+	Batches []ledger.BatchHeader
+	// CustomContracts names the custom contracts that ran.
+	CustomContracts []string
+	Duration        time.Duration
+}
+
+// AppendSummary appends the fields of summary in order.
+func AppendSummary(buffer []byte, summary *Summary) []byte {
+	buffer = codec.AppendInt(ledger.AppendCheckpoint(buffer, summary.Checkpoint), summary.Time)
+	buffer = codec.AppendMap(AppendConfig(buffer, summary.NextConfig), summary.LastBatchNumbers, codec.AppendUint)
+	return codec.AppendList(buffer, summary.OwnBatches, func(buffer []byte, batch OwnBatch) []byte {
+		buffer = append(codec.AppendUint(buffer, batch.Number), batch.ContentDigest[:]...)
+		return codec.AppendUint(buffer, batch.FirstIndex)
+	})
+}
+
+// ReadSummary reads what AppendSummary wrote.
+func ReadSummary(reader *codec.Reader) *Summary {
+	return &Summary{
+		Checkpoint: ledger.ReadCheckpoint(reader), Time: reader.ReadInt(), NextConfig: ReadConfig(reader),
+		LastBatchNumbers: codec.ReadMap(reader, (*codec.Reader).ReadUint),
+		OwnBatches: codec.ReadList(reader, ledger.MaxBlockBatchCount, func(reader *codec.Reader) OwnBatch {
+			batch := OwnBatch{Number: reader.ReadUint()}
+			reader.ReadInto(batch.ContentDigest[:])
+			batch.FirstIndex = reader.ReadUint()
+			return batch
+		}),
+	}
+}

@@ -1,0 +1,122 @@
+package node
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
+)
+
+// crashFileName is in the data directory. It is empty, or holds a line with a contractRun followed by the
+// Go runtime's report of a fatal error, if there was one.
+const crashFileName = "contract-crash.log"
+
+// maxInterruptedRunCount processes may end during one slot with no report, as they do when memory runs out.
+const maxInterruptedRunCount = 2
+
+// contractRun describes a slot in which a custom shared contract is running.
+type contractRun struct {
+	// Executable is the size and modification time of the program's file.
+	Executable string `json:"executable"`
+	Slot       uint64 `json:"slot"`
+	Contract   string `json:"contract"`
+	// Attempt counts the processes that have started the slot.
+	Attempt int `json:"attempt"`
+}
+
+// crashGuard keeps a fatal error in a shared contract, such as a stack overflow, from ending the process
+// again at each restart. It needs no sync, since only the process fails. A nil crashGuard does nothing.
+type crashGuard struct {
+	file      *os.File
+	contracts execution.Registry
+	// interrupted is the run that the previous process of the same executable did not finish.
+	interrupted contractRun
+	isFatal     bool
+	current     contractRun
+}
+
+// openCrashGuard returns nil if there is no custom shared contract.
+func openCrashGuard(directory string, contracts execution.Registry) (*crashGuard, error) {
+	if len(contracts.ListCustomNames(contract.Shared)) == 0 {
+		return nil, nil
+	}
+	executable, err := identifyExecutable()
+	if err := errors.Join(err, os.MkdirAll(directory, 0o700)); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(filepath.Join(directory, crashFileName), os.O_CREATE|os.O_RDWR|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	guard := &crashGuard{file: file, contracts: contracts, current: contractRun{Executable: executable}}
+	data, err := io.ReadAll(file)
+	line, report, _ := bytes.Cut(data, []byte("\n"))
+	var run contractRun
+	if json.Unmarshal(line, &run) == nil && run.Executable == executable {
+		guard.interrupted = run
+		guard.isFatal = len(report) > 0 || run.Attempt >= maxInterruptedRunCount
+	}
+	return guard, errors.Join(err, debug.SetCrashOutput(file, debug.CrashOptions{}))
+}
+
+func identifyExecutable() (string, error) {
+	path, err := os.Executable()
+	if err != nil {
+		return "", err
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%d bytes, modified at %d", info.Size(), info.ModTime().UnixNano()), nil
+}
+
+// beginSlot implements replica.Options.BeginSlot.
+func (g *crashGuard) beginSlot(slot uint64) error {
+	if g == nil {
+		return nil
+	}
+	g.endSlot()
+	g.current.Slot, g.current.Attempt = slot, 1
+	if slot != g.interrupted.Slot {
+		return nil
+	}
+	if g.isFatal {
+		return fmt.Errorf("the contract %s ended the process in slot %d; install a corrected executable, "+
+			"or delete %s and restart to try again", g.interrupted.Contract, slot, crashFileName)
+	}
+	g.current.Attempt += g.interrupted.Attempt
+	return nil
+}
+
+// enterContract ignores a failed write, which only leaves a later crash undetected.
+func (g *crashGuard) enterContract(name string) {
+	if g == nil || name == g.current.Contract || g.current.Slot < g.interrupted.Slot ||
+		g.contracts[name].Scope() != contract.Shared {
+		return
+	}
+	g.current.Contract = name
+	_ = g.file.Truncate(0)
+	_ = json.NewEncoder(g.file).Encode(g.current)
+}
+
+func (g *crashGuard) endSlot() {
+	if g != nil && g.current.Contract != "" {
+		g.current.Contract = ""
+		_ = g.file.Truncate(0)
+	}
+}
+
+func (g *crashGuard) close() error {
+	if g == nil {
+		return nil
+	}
+	return g.file.Close()
+}

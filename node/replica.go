@@ -1,0 +1,42 @@
+package node
+
+import (
+	"time"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/storage"
+)
+
+func (s *settings) getReplicaOptions(directory string, storageOptions storage.Options) replica.Options {
+	return replica.Options{
+		Company: s.config.Company, Genesis: s.genesis, Secret: s.secret, Contracts: s.contracts,
+		CheckEngine: s.extensions.CheckGlobalEngine, GetTime: time.Now,
+		OpenStorage: func() (*storage.Storage, error) { return storage.Open(s.fs, directory, storageOptions) },
+	}
+}
+
+// openReplicaIn opens a replica that has no driver. isAwaited may be nil.
+func (s *settings) openReplicaIn(
+	directory string, storageOptions storage.Options, isAwaited func(replica.RequestKey) bool,
+) (*replica.Replica, error) {
+	options := s.getReplicaOptions(directory, storageOptions)
+	options.IsAwaited = isAwaited
+	return replica.Open(options)
+}
+
+// openDrivenReplica opens the replica that n.stateMachine drives.
+func (n *node) openDrivenReplica(storageOptions storage.Options) (*replica.Replica, error) {
+	guard, err := openCrashGuard(n.config.DataDirectory, n.contracts)
+	if err != nil {
+		return nil, err
+	}
+	private, shared := n.stateMachine.monitors[contract.Private], n.stateMachine.monitors[contract.Shared]
+	shared.guard = guard
+	options := n.getReplicaOptions(n.getStorageDirectory(), storageOptions)
+	options.IsAwaited, options.BeginSlot = n.service.IsAwaited, guard.beginSlot
+	options.PrivateObserver, options.SharedObserver = private, shared
+	return replica.Open(options)
+}
+
+func (m *stateMachine) closeCrashGuard() error { return m.monitors[contract.Shared].guard.close() }
