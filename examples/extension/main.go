@@ -4,18 +4,17 @@ package main
 
 import (
 	"example.com/extension/berth"
-	"example.com/extension/deflate"
+	"example.com/extension/roundrobin"
 
 	"github.com/nerova-freight/ledger/command"
 	"github.com/nerova-freight/ledger/consensus/global"
-	"github.com/nerova-freight/ledger/consensus/global/pbft"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/node"
 )
 
 func main() {
 	command.Main(node.Extensions{
-		GlobalEngines: []global.Factory{deflate.NewFactory(pbft.Factory)},
+		GlobalEngines: []global.Factory{roundrobin.Factory},
 		Contracts:     []contract.Contract{berth.Contract{}},
 	})
 }
