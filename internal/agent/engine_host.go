@@ -23,6 +23,7 @@ type engineHost struct {
 	keyring        *consortium.Keyring
 	blocks         *blockStore
 	admission      blockAdmission
+	monitor        *proposerMonitor
 	getWallTime    func() time.Time
 	verifiedProofs map[string]uint64
 	// recentRequests holds the blocks that the engine has requested since its last output.
@@ -36,11 +37,14 @@ func (h *engineHost) RequestBlock(id global.BlockID, holder int) bool {
 	return h.blocks.requestBlock(id, holder)
 }
 
+// CompareTime does not count against a block the time that slow links and disks have added to its age.
 func (h *engineHost) CompareTime(id global.BlockID) global.Timeliness {
-	switch blockTime, now := h.blocks.findBlock(id).time, h.getWallTime(); {
-	case blockTime < now.Add(-ClockTolerance).UnixMilli():
+	block, now := h.blocks.findBlock(id), h.getWallTime()
+	maxAge := ClockTolerance + h.monitor.getExcessDelay() + h.blocks.now - block.requestedAt
+	switch {
+	case block.time < now.Add(-maxAge).UnixMilli():
 		return global.TooOld
-	case blockTime > now.Add(ClockTolerance).UnixMilli():
+	case block.time > now.Add(ClockTolerance).UnixMilli():
 		return global.TooNew
 	}
 	return global.Timely

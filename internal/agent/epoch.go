@@ -85,10 +85,6 @@ func (e *epoch) createParts(snapshot agentlog.Snapshot) {
 		outbox: slices.Clone(snapshot.Outbox), pool: pool, blocks: blocks,
 		fetcher: newBatchFetcher(e.group, pool, blocks), sender: newBatchSender(e.group, blocks),
 	}
-	e.host = &engineHost{
-		keyring: e.keyring, blocks: blocks, getWallTime: e.options.GetWallTime,
-		admission: blockAdmission{clock: &e.clock, meters: make([]quotaMeter, memberCount)},
-	}
 	e.sequence = newBlockSequence(snapshot.Applied.Slot, pool)
 	e.builder = blockBuilder{
 		clock: &e.clock, peers: e.group, pool: pool, sequence: e.sequence,
@@ -98,6 +94,10 @@ func (e *epoch) createParts(snapshot agentlog.Snapshot) {
 		clock: &e.clock, minInterval: max(minBlockInterval, commitIntervalsPerBlock*e.options.MinCommitInterval),
 	}
 	e.monitor = newProposerMonitor(e.group, pool, e.sequence)
+	e.host = &engineHost{
+		keyring: e.keyring, blocks: blocks, monitor: e.monitor, getWallTime: e.options.GetWallTime,
+		admission: blockAdmission{clock: &e.clock, meters: make([]quotaMeter, memberCount)},
+	}
 	e.weaver = newWeaver(snapshot)
 	e.certifier = &certifier{
 		shareTable: newShareTable(e.keyring, snapshot.Certificate), peers: e.group, signer: e.signer,

@@ -45,7 +45,9 @@ type resendState struct {
 	hasLostBatches bool
 	// certificateSlot is the slot of the last certificate that the peer was sent.
 	certificateSlot uint64
-	budget          rateBudget
+	// recordSequence is the record that the messages of the last retransmission wait for.
+	recordSequence uint64
+	budget         rateBudget
 	// stalledAt is when the peer last advanced, or lacked nothing.
 	stalledAt time.Duration
 	delay     time.Duration
@@ -159,20 +161,21 @@ func (e *epoch) detectStall(other *peer) {
 	}
 }
 
-// resendUnsettled serves the requested retransmissions. It waits while the
-// company log is stalled, since the messages would only accumulate.
+// resendUnsettled serves the requested retransmissions. Each waits until the
+// company log has released the last one, since the messages would only accumulate.
 func (e *epoch) resendUnsettled() {
 	for _, other := range e.group.all {
 		resend := &other.resend
 		if !other.report.isKnown && len(other.roundTrip.unanswered) == 0 {
 			e.sendHeartbeat(other) // A connection starts with heartbeats, which say what is needed.
 		}
-		if !resend.isRequested || !other.report.isKnown || e.log.getWaitTime(e.now) > maxResendDelay ||
+		if !resend.isRequested || !other.report.isKnown || e.log.acceptedSequence < resend.recordSequence ||
 			!e.pollDeadline(time.Duration(resend.budget)-resendBurst) {
 			continue
 		}
 		resend.budget.charge(e.now, resendCost)
 		resend.isRequested, resend.certificateSlot = false, 0
+		resend.recordSequence = e.log.engineSequence
 		e.sendHeartbeat(other)
 		switch report := &other.report; {
 		case report.epoch < e.config.Epoch:

@@ -119,6 +119,9 @@ type company struct {
 	logDelay    time.Duration
 	linkDelay   time.Duration
 	clockOffset time.Duration
+	// stepInterval is the least time from the last step, at steppedAt, to the next.
+	stepInterval, steppedAt time.Duration
+	wallTimeReadCount       int
 	// dropRecord, unless nil, reports whether the log loses an agent's record.
 	dropRecord func(record []byte) bool
 	behavior   fault.Byzantine
@@ -289,8 +292,12 @@ func (n *network) findCompany(name string) *company {
 func (c *company) startAgent() {
 	c.serial++
 	options := agent.Options{
-		ID: c.ID, Company: c.name, GetKeys: func() []ed25519.PrivateKey { return c.keys }, Engines: engines, Nonce: uint64(c.serial) << 20,
-		GetWallTime: func() time.Time { return wallEpoch.Add(c.now + c.clockOffset) },
+		ID: c.ID, Company: c.name, GetKeys: func() []ed25519.PrivateKey { return c.keys }, Nonce: uint64(c.serial) << 20,
+		Engines: append(slices.Clone(engines), viewPerBlockFactory),
+		GetWallTime: func() time.Time {
+			c.wallTimeReadCount++
+			return wallEpoch.Add(c.now + c.clockOffset)
+		},
 		Interceptor: byzantine.New(func() fault.Byzantine { return c.behavior }), MinCommitInterval: c.minCommitInterval,
 		GetLinkStatus: func(to string) link.Status { return c.getLink(c.findCompany(to)).getStatus() },
 	}
@@ -341,6 +348,7 @@ func (c *company) callCore(call func(*agent.Core)) {
 }
 
 func (c *company) scheduleStep(at time.Duration) {
+	at = max(at, c.steppedAt+c.stepInterval)
 	if c.stepAt >= 0 && c.stepAt <= at {
 		return
 	}
@@ -359,7 +367,7 @@ func (c *company) step() {
 	if output.Deadline <= c.now {
 		c.t.Fatalf("deadline %v of %s is not after %v", output.Deadline, c.name, c.now)
 	}
-	c.stepAt = -1
+	c.stepAt, c.steppedAt = -1, c.now
 	c.scheduleStep(output.Deadline)
 	if output.Record != nil && (c.dropRecord == nil || !c.dropRecord(output.Record)) {
 		c.appendToLog(replica.AppendAgentRecord(nil, output.Record))

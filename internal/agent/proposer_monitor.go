@@ -55,8 +55,9 @@ type proposerMonitor struct {
 	sequence *blockSequence
 	levels   timeoutLevels
 
-	// startedAt is the earliest time that counts against the proposer.
-	startedAt time.Duration
+	// startedAt is the earliest time that counts against the proposer. One timeout from then covers both the start
+	// of its view, at activatedAt, and the batches that it inherits.
+	startedAt, activatedAt time.Duration
 	// blocked is true while no proposal can be expected, and idle while no decision can.
 	blocked, idle conditionTimer
 	// certified is true while every slot is certified. Its end time also moves with each certificate.
@@ -82,6 +83,11 @@ func (m *proposerMonitor) getTimeout() time.Duration {
 	return (baseTimeout + 6*m.peers.latency.roundTrip + 4*m.peers.latency.commit) << m.levels.level
 }
 
+// getExcessDelay returns how long a proposal may be under way beyond the measured latencies.
+func (m *proposerMonitor) getExcessDelay() time.Duration {
+	return m.getTimeout() - m.getTimeout()>>m.levels.level
+}
+
 func (m *proposerMonitor) getMedianLimit() time.Duration {
 	return (baseMedianLimit + 4*m.peers.latency.roundTrip + 2*m.peers.latency.commit) << m.levels.level
 }
@@ -92,9 +98,10 @@ func (m *proposerMonitor) observeStatus(previous, current global.Status) {
 		m.levels.recordFailure(m.now, previous.Proposer)
 		m.slowUntil, m.redundancyPenalty = 0, 0
 		clear(m.origins)
+		m.startedAt = m.now
 	}
 	if current.ReplacementCount != previous.ReplacementCount || current.IsActive != previous.IsActive {
-		m.startedAt = m.now
+		m.activatedAt = m.now
 	}
 	if current.CertifiedSlot > previous.CertifiedSlot {
 		m.levels.recordCertificate(m.now, m.getTimeout())
@@ -117,7 +124,7 @@ func (m *proposerMonitor) observeBatch(origin int, dueAt time.Duration) {
 		timer.periodStartedAt = m.now
 	}
 	timer.sampleCount++
-	if m.getTurnaround(origin, dueAt) > limit {
+	if m.getTurnaround(origin, max(dueAt, m.activatedAt)) > limit {
 		timer.lateCount++
 	}
 	period := max(minMedianPeriod, limitsPerMedian*limit)
@@ -144,7 +151,7 @@ func (m *proposerMonitor) observeDecision(slot *sequencedSlot) {
 
 // findSuspicion returns why the proposer should be replaced, or "". It schedules a Step for the next timeout.
 func (m *proposerMonitor) findSuspicion(state orderingState) string {
-	m.blocked.update(m.now, state.isBehind || state.IsWindowFull || !state.IsActive)
+	m.blocked.update(m.now, state.isBehind || state.IsWindowFull)
 	m.idle.update(m.now, state.isBehind || state.HighestSlot <= state.decidedSlot)
 	m.measureWaits()
 	timeout := m.getTimeout()
@@ -195,7 +202,7 @@ func (m *proposerMonitor) measureWaits() {
 
 // getSlotStartTime returns since when only control messages have been needed to decide the first undecided slot.
 func (m *proposerMonitor) getSlotStartTime(slot uint64) time.Duration {
-	openedAt := max(m.startedAt, m.idle.getEndTime())
+	openedAt := max(m.activatedAt, m.idle.getEndTime())
 	heldAt := openedAt
 	if accepted := m.sequence.findSlot(slot); accepted != nil {
 		for _, batch := range accepted.block.batches {

@@ -16,7 +16,7 @@ import (
 )
 
 // maxPause is the longest that a failed proposer may delay a request.
-const maxPause = 1500 * time.Millisecond
+const maxPause = time.Second
 
 func TestScenario1SlowVoterDelaysNobody(t *testing.T) {
 	runOnEngines(t, 9, func(t *testing.T, n *network) {

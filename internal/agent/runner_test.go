@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,16 +15,22 @@ import (
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
+	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/network/link"
 )
 
 // startRunner runs the agent of company 0 on a log that accepts every record
 // and applies nothing. It returns the runner and a function that stops it.
-func startRunner(t *testing.T, send func(company string, class link.Class, frame []byte)) (*agent.Runner, func()) {
+func startRunner(
+	t *testing.T, interceptor agent.Interceptor, send func(company string, class link.Class, frame []byte),
+) (*agent.Runner, func()) {
 	genesis := consortiumtest.New("pbft", 4, 1)
 	var runner *agent.Runner
 	runner = agent.NewRunner(agent.RunnerOptions{
-		Options:          agent.Options{ID: genesis.ID, Company: "company0", GetKeys: func() []ed25519.PrivateKey { return genesis.Keys[:1] }, Engines: engines},
+		Options: agent.Options{
+			ID: genesis.ID, Company: "company0", GetKeys: func() []ed25519.PrivateKey { return genesis.Keys[:1] },
+			Engines: engines, Interceptor: interceptor,
+		},
 		Send:             send,
 		SetBatchInterval: func(time.Duration) {},
 		SetMembers:       func([]consortium.Member) {},
@@ -50,7 +57,7 @@ func startRunner(t *testing.T, send func(company string, class link.Class, frame
 func TestRunnerSendsHeartbeatsAndPublishesStatus(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sent := make(chan string, 100)
-		runner, _ := startRunner(t, func(company string, _ link.Class, _ []byte) { sent <- company })
+		runner, _ := startRunner(t, nil, func(company string, _ link.Class, _ []byte) { sent <- company })
 		start := time.Now()
 		runner.HandleConnect("company2")
 		for range 6 {
@@ -63,7 +70,7 @@ func TestRunnerSendsHeartbeatsAndPublishesStatus(t *testing.T) {
 
 func TestRunnerBlocksOnlyTheSuspendedCompany(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		runner, stop := startRunner(t, func(string, link.Class, []byte) {})
+		runner, stop := startRunner(t, nil, func(string, link.Class, []byte) {})
 		measureDelay := func(company string) time.Duration {
 			start := time.Now()
 			runner.HandleMessage(company, 0, make([]byte, 1<<20))
@@ -76,5 +83,57 @@ func TestRunnerBlocksOnlyTheSuspendedCompany(t *testing.T) {
 		require.Equal(t, time.Second, measureDelay("company1"))
 		stop()
 		require.Zero(t, measureDelay("company1"), "a stopped runner blocks nobody")
+	})
+}
+
+// costlySender makes each message of company 1 take costlyMessageTime.
+type costlySender struct{ messageCount atomic.Int64 }
+
+const costlyMessageTime = 20 * time.Millisecond
+
+func (s *costlySender) Admit(_ agent.Environment, from int, _ wire.Message) bool {
+	if from == 1 {
+		s.messageCount.Add(1)
+		time.Sleep(costlyMessageTime)
+	}
+	return true
+}
+
+func (*costlySender) Rewrite(_ agent.Environment, _ int, messages []wire.Message) ([]wire.Message, time.Duration) {
+	return messages, 0
+}
+
+func TestCostlySenderGetsOnlyItsShareOfTimeAndIsNamed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sender, echoes := &costlySender{}, make(chan struct{}, 1)
+		runner, _ := startRunner(t, sender, func(company string, _ link.Class, frame []byte) {
+			messages, _ := wire.DecodeFrame(frame)
+			if company == "company2" && messages[0].Kind == wire.KindEcho {
+				echoes <- struct{}{}
+			}
+		})
+		heartbeat := wire.EncodeFrame([]wire.Message{{Kind: wire.KindHeartbeat, Body: wire.Heartbeat{}.Encode()}})
+		runner.HandleConnect("company1")
+		runner.HandleConnect("company2")
+		for class := range link.Class(link.ClassCount) {
+			go func() {
+				for t.Context().Err() == nil {
+					runner.HandleMessage("company1", class, heartbeat)
+				}
+			}()
+		}
+		start := time.Now()
+		for range 100 {
+			sentAt := time.Now()
+			runner.HandleMessage("company2", link.Control, heartbeat)
+			<-echoes
+			require.LessOrEqual(t, time.Since(sentAt), 2*link.ClassCount*costlyMessageTime)
+			time.Sleep(100 * time.Millisecond)
+		}
+		share := float64(sender.messageCount.Load()) * costlyMessageTime.Seconds() / time.Since(start).Seconds()
+		require.InDelta(t, 1.0/3, share, 0.02)
+		companies := runner.GetStatus().Companies
+		require.True(t, companies[1].IsThrottled)
+		require.False(t, companies[2].IsThrottled)
 	})
 }
