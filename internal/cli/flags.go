@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -42,10 +41,7 @@ func (f *globalFlags) loadProfile() (*client.Profile, error) {
 // which are aligned.
 func (f *globalFlags) printResult(command *cobra.Command, value any, printText func(output io.Writer)) error {
 	if f.isJSON {
-		encoder := json.NewEncoder(command.OutOrStdout())
-		encoder.SetIndent("", "  ")
-		encoder.SetEscapeHTML(false)
-		return encoder.Encode(value)
+		return writeJSON(command.OutOrStdout(), value)
 	}
 	output := bufio.NewWriter(command.OutOrStdout()) // The table writes each cell separately.
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)

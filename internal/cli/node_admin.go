@@ -9,6 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
@@ -29,10 +31,42 @@ func callAdmin[Request any](ctx context.Context, profile *client.Profile, node c
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, adminCallTimeout)
 	defer cancel()
-	return callNode(profile, node, func(connection *grpc.ClientConn) error {
+	var code codes.Code
+	err := callNode(profile, node, func(connection *grpc.ClientConn) error {
 		_, err := method(nerovav1.NewAdminClient(connection), ctx, request)
+		code = status.Code(err)
 		return err
 	})
+	if code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled {
+		return fmt.Errorf("%w: %w", errUnknownOutcome, err)
+	}
+	return err
+}
+
+var errUnknownOutcome = errors.New(`the change may or may not have been made; "nerova status" shows which`)
+
+// changeMembership sends a change, which can be repeated safely, to one member after another until its outcome is
+// known. The node called removedName is last, because a removed node may never learn of the commit.
+func (s *companyStatus) changeMembership(removedName string, send func(client.Node) error) (err error) {
+	targets := []client.Node{s.best.node}
+	for _, answer := range s.answers {
+		if answer.node != s.best.node && answer.status.GetServing() && s.findMember(answer.status.GetNode()) != nil {
+			targets = append(targets, answer.node)
+		}
+	}
+	if index := slices.IndexFunc(targets, func(node client.Node) bool { return node.Name == removedName }); index >= 0 {
+		targets = slices.Concat(targets[:index], targets[index+1:], targets[index:index+1])
+	}
+	for index, target := range targets {
+		err = send(target)
+		if err != nil && index > 0 && !errors.Is(err, errUnknownOutcome) {
+			return fmt.Errorf("%w: %w", errUnknownOutcome, err)
+		}
+		if !errors.Is(err, errUnknownOutcome) {
+			break
+		}
+	}
+	return err
 }
 
 func (s *companyStatus) checkMember(name string) error {
@@ -88,18 +122,16 @@ func (f *globalFlags) newAdminCommand(usage, summary string, checkArguments cobr
 }
 
 func (s *companyStatus) addNode(ctx context.Context, name, address string) error {
-	return callAdmin(ctx, s.profile, s.best.node, nerovav1.AdminClient.AddNode, &nerovav1.AddNodeRequest{Name: name, Address: address})
+	request := &nerovav1.AddNodeRequest{Name: name, Address: address}
+	return s.changeMembership("", func(target client.Node) error {
+		return callAdmin(ctx, s.profile, target, nerovav1.AdminClient.AddNode, request)
+	})
 }
 
-// removeNode sends the request to another node if it can, because a removed node may never learn of the commit.
 func (s *companyStatus) removeNode(ctx context.Context, name string) error {
-	target := s.best
-	for _, answer := range s.answers {
-		if target.status.GetNode() == name && answer.status.GetServing() && s.findMember(answer.status.GetNode()) != nil {
-			target = answer
-		}
-	}
-	return callAdmin(ctx, s.profile, target.node, nerovav1.AdminClient.RemoveNode, &nerovav1.RemoveNodeRequest{Name: name})
+	return s.changeMembership(name, func(target client.Node) error {
+		return callAdmin(ctx, s.profile, target, nerovav1.AdminClient.RemoveNode, &nerovav1.RemoveNodeRequest{Name: name})
+	})
 }
 
 // waitForFollower returns the first status, starting with company, that reports a healthy follower, and that

@@ -3,8 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -20,9 +20,6 @@ func newRequestCommand(flags *globalFlags) *cobra.Command {
 		response, err := call.GetRequest(ctx, &nerovav1.GetRequestRequest{
 			RequestId: arguments[0], MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal,
 		})
-		if errors.Is(err, client.ErrNotFound) {
-			return fmt.Errorf("%w; that is not final, and repeating the write with the same --request-id is safe", err)
-		}
 		if err != nil {
 			return err
 		}
@@ -45,5 +42,15 @@ func newRequestCommand(flags *globalFlags) *cobra.Command {
 		call.requestID = cmp.Or(call.requestID, request.RequestId)
 		return call.submit(ctx, request.Transactions...)
 	})
-	return newGroupCommand("request", "Send any request, or find the outcome of an earlier one", get, submit)
+	newID := &cobra.Command{
+		Use: "new-id", Short: "Print a new dated id for --request-id, under which a write never runs twice",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			requestID := client.NewRequestID()
+			return flags.printResult(command, map[string]string{"request_id": requestID}, func(output io.Writer) {
+				fmt.Fprintln(output, requestID)
+			})
+		},
+	}
+	return newGroupCommand("request", "Send any request, or find the outcome of an earlier one", get, submit, newID)
 }

@@ -47,7 +47,7 @@ async function commitTransaction(
   client: Client<typeof Ledger>,
   transaction: MessageInitShape<typeof TransactionSchema>,
 ): Promise<Result> {
-  const requestId = randomUUID();
+  const requestId = newRequestId();
   for (let attempt = 0; attempt < maxAttemptCount; attempt++) {
     const [result] = (await client.submit({ requestId, transactions: [transaction] })).results;
     if (result?.status === Status.COMMITTED) {
@@ -68,3 +68,9 @@ const client = openClient(profilePath);
 await commitTransaction(client, { operation: { case: "register", value: { container } } });
 const { position } = await commitTransaction(client, { operation: { case: "handoff", value: { container, to: receiver } } });
 console.log(toJsonString(ContainerSchema, await client.getContainer({ container, minimumPosition: position })));
+
+// Returns a UUIDv7. A node refuses such a dated id instead of running a very late retry again.
+function newRequestId(): string {
+  const time = Date.now().toString(16).padStart(12, "0");
+  return `${time.slice(0, 8)}-${time.slice(8)}-7${randomUUID().slice(15)}`;
+}
