@@ -40,3 +40,20 @@ compactions rewrite them. In the first row that is 10 MiB for each flush, which 
 **Tried and dropped:** a table of their own for the leading deletions. Compaction fell to 268 and 3 bytes for each id in the
 first two rows. But the first row kept 1,450 tables for good, and the second did not level off: 721 tables and 476 MiB after three
 windows, still growing. Bounded disk use matters more than those writes.
+
+## Whole buckets, and ids with wrong dates
+
+One id dated 30 days ahead made the company refuse all new UUIDv7 ids once it was forgotten, because the newest
+forgotten date was then in the future. Deleting ids one by one also cost a tombstone each.
+
+A row now starts with a bucket number, and the store drops whole buckets. A dated id goes into the bucket of its own date
+if that is later than the trusted time, so it is never forgotten before its date has passed. The trusted time follows the
+leaders' clocks, but gains at most a sixteenth on the monotonic clock.
+
+- With no gain at all, each outage would lengthen the retention for good.
+- With a gain of 100%, the first proposal, a clock that jumps ahead forgets ids after half a window. A sixteenth costs a
+  margin of 6% more rows instead.
+- Taking the end of the dropped buckets as the newest forgotten date refuses every id if a company's first leader has a wrong
+  clock. Each bucket therefore remembers its newest real date.
+- After an idle time longer than the window, the first entry dropped the bucket that its own request was sent in, and
+  that request never ran. One entry now adds at most half a window to the age.
