@@ -4,15 +4,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
 	// targetBlockWeight ends a block once every origin has had its guaranteed share.
 	targetBlockWeight = guaranteedWeight
-	// maxUnacknowledgedBytes limits an origin's batches that are proposed before a quorum has acknowledged them,
-	// whatever its byte quota.
+	// An origin's batches that are proposed before a quorum has acknowledged them are limited to byteQuotaBurst of
+	// its byte quota, and to maxUnacknowledgedBytes.
 	maxUnacknowledgedBytes = 256 << 10
 	// If such a batch has no quorum after a round trip and acknowledgementTimeout, voters had to fetch it. Its
 	// origin's batches wait for their quorum while that happens more than once in lateQuorumCost, beyond a burst.
@@ -21,17 +20,33 @@ const (
 	lateQuorumBurst        = 2 * lateQuorumCost
 )
 
-// earlyProposal is a batch that was proposed before a quorum had acknowledged it.
-type earlyProposal struct {
-	wire.BatchReference
-	proposedAt time.Duration
+// originAllowance limits one origin's batches that are proposed early, before a quorum has acknowledged them.
+type originAllowance struct {
+	batches   []*pooledBatch
+	byteCount int
+	byteTime  time.Duration
+	// isLate is set from when the first of batches is overdue until all have their quorum.
+	isLate     bool
+	lateBudget rateBudget
 }
 
-// originAllowance limits one origin's early proposals.
-type originAllowance struct {
-	proposals  []earlyProposal
-	byteCount  int
-	lateBudget rateBudget
+func (a *originAllowance) hasRoom(now time.Duration, batch *pooledBatch) bool {
+	return !a.isLate && a.lateBudget.isAvailable(now, lateQuorumBurst) &&
+		a.byteCount+batch.reference.BodyBytes <= maxUnacknowledgedBytes &&
+		a.byteTime+batch.cost.byteTime <= byteQuotaBurst
+}
+
+func (a *originAllowance) addBatch(batch *pooledBatch) {
+	a.batches = append(a.batches, batch)
+	a.byteCount += batch.reference.BodyBytes
+	a.byteTime += batch.cost.byteTime
+}
+
+func (a *originAllowance) removeOldest() {
+	a.byteCount -= a.batches[0].reference.BodyBytes
+	a.byteTime -= a.batches[0].cost.byteTime
+	a.batches = slices.Delete(a.batches, 0, 1)
+	a.isLate = a.isLate && len(a.batches) > 0
 }
 
 // blockBuilder selects the batches of the company's blocks.
@@ -62,23 +77,23 @@ func (b *blockBuilder) hasWaitingBatch() bool {
 	return false
 }
 
-// releaseAllowances removes the early proposals that have their quorum or are overdue.
+func (b *blockBuilder) isQuorumOverdue(batch *pooledBatch) bool {
+	return b.now > batch.arrivedAt+b.peers.latency.roundTrip+acknowledgementTimeout
+}
+
+// releaseAllowances removes the early batches that have their quorum by now.
 func (b *blockBuilder) releaseAllowances() {
-	timeout := b.peers.latency.roundTrip + acknowledgementTimeout
 	for origin := range b.allowances {
 		allowance := &b.allowances[origin]
-		for len(allowance.proposals) > 0 {
-			oldest := allowance.proposals[0]
-			if entry := b.pool.findEntry(origin, oldest.Number); entry == nil || entry.quorumAt != never {
-				allowance.proposals = allowance.proposals[1:]
-				allowance.byteCount -= oldest.BodyBytes
-				continue
+		for len(allowance.batches) > 0 {
+			if entry := b.pool.findEntry(origin, allowance.batches[0].Number); entry != nil && entry.quorumAt == never {
+				break
 			}
-			if b.now > oldest.proposedAt+timeout {
-				allowance.proposals, allowance.byteCount = nil, 0
-				allowance.lateBudget.charge(b.now, lateQuorumCost)
-			}
-			break
+			allowance.removeOldest()
+		}
+		if len(allowance.batches) > 0 && !allowance.isLate && b.isQuorumOverdue(allowance.batches[0]) {
+			allowance.isLate = true
+			allowance.lateBudget.charge(b.now, lateQuorumCost)
 		}
 	}
 }
@@ -100,9 +115,8 @@ func (b *blockBuilder) selectBatches(limits blockLimits) (batches []*pooledBatch
 		if batch == nil || blockBytes+getBatchSize(&batch.Batch) > MaxBlockBytes {
 			return false
 		}
-		if allowance := &b.allowances[origin]; isEarly {
-			allowance.proposals = append(allowance.proposals, earlyProposal{batch.reference, b.now})
-			allowance.byteCount += batch.reference.BodyBytes
+		if isEarly {
+			b.allowances[origin].addBatch(batch)
 		}
 		cursor.advance(b.now, batch)
 		batches = append(batches, batch)
@@ -142,10 +156,7 @@ func (b *blockBuilder) findReadyBatch(origin int, cursor *originCursor, isExempt
 				b.pollDeadline(cursor.getBytesPaidTime(batch, heldByMost, never)-byteQuotaBurst) {
 			return batch, false
 		}
-		allowance := &b.allowances[origin]
-		if allowance.lateBudget.isAvailable(b.now, lateQuorumBurst) &&
-			allowance.byteCount+batch.reference.BodyBytes <= maxUnacknowledgedBytes &&
-			batch.cost.byteTime <= byteQuotaBurst &&
+		if b.allowances[origin].hasRoom(b.now, batch) && !b.isQuorumOverdue(batch) &&
 			b.pollDeadline(cursor.getBytesPaidTime(batch, heldByMost, b.now)-byteQuotaBurst) {
 			return batch, true
 		}
