@@ -133,6 +133,20 @@ func (g *peerGroup) isCongested() bool {
 	return count > g.config.FaultCount
 }
 
+// areManyCongested reports whether more than f companies are congested.
+func (g *peerGroup) areManyCongested() bool {
+	count := 0
+	for _, other := range g.others {
+		if other.report.IsCongested {
+			count++
+		}
+	}
+	if g.isCongested() {
+		count++
+	}
+	return count > g.config.FaultCount
+}
+
 func (g *peerGroup) newMessage(kind wire.Kind, body []byte) wire.Message {
 	return wire.Message{Kind: kind, Epoch: g.config.Epoch, Body: body}
 }

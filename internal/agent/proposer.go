@@ -16,7 +16,7 @@ func (e *epoch) proposeBlock() {
 	slot := e.view.HighestSlot + 1
 	if e.weaver.isEnding || e.sequence.getLastSlot()+1 != slot || !e.builder.hasWaitingBatch() ||
 		!e.engine.CanPropose() ||
-		!e.pacer.pollInterval(e.log.averageLatency.value, e.group.latency.roundTrip, e.group.isCongested()) {
+		!e.pacer.pollInterval(e.log.averageLatency.value, e.group.latency.roundTrip, e.group.areManyCongested()) {
 		return
 	}
 	batches, openWeight := e.builder.selectBatches(blockLimits{

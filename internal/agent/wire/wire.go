@@ -99,8 +99,10 @@ type Heartbeat struct {
 	IsAbleToPropose bool
 	// SuspectsProposer holds until the next heartbeat.
 	SuspectsProposer bool
-	AppliedSlot      uint64
-	CertifiedSlot    uint64
+	// IsCongested reports that more than f links of the sender are saturated.
+	IsCongested   bool
+	AppliedSlot   uint64
+	CertifiedSlot uint64
 	// HeldBatchNumber is the number up to which the sender has received or
 	// applied all batches of the recipient.
 	HeldBatchNumber uint64
@@ -113,7 +115,7 @@ type Heartbeat struct {
 // Encode returns the fields in order, with durations in nanoseconds.
 func (h Heartbeat) Encode() []byte {
 	buffer := codec.AppendUint(codec.AppendUint(make([]byte, 0, 64), h.Incarnation), h.ReplacementCount)
-	for _, flag := range []bool{h.IsViewActive, h.IsAbleToPropose, h.SuspectsProposer} {
+	for _, flag := range []bool{h.IsViewActive, h.IsAbleToPropose, h.SuspectsProposer, h.IsCongested} {
 		buffer = codec.AppendBool(buffer, flag)
 	}
 	for _, number := range []uint64{h.AppliedSlot, h.CertifiedSlot, h.HeldBatchNumber} {
@@ -127,7 +129,8 @@ func DecodeHeartbeat(body []byte) (Heartbeat, error) {
 	reader := codec.NewReader(body)
 	heartbeat := Heartbeat{
 		Incarnation: reader.ReadUint(), ReplacementCount: reader.ReadUint(),
-		IsViewActive: reader.ReadBool(), IsAbleToPropose: reader.ReadBool(), SuspectsProposer: reader.ReadBool(),
+		IsViewActive: reader.ReadBool(), IsAbleToPropose: reader.ReadBool(),
+		SuspectsProposer: reader.ReadBool(), IsCongested: reader.ReadBool(),
 		AppliedSlot: reader.ReadUint(), CertifiedSlot: reader.ReadUint(), HeldBatchNumber: reader.ReadUint(),
 		CommitLatency: time.Duration(reader.ReadInt()),
 	}
