@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/internal/testing/fault"
 )
@@ -40,7 +41,8 @@ func newClusterFaultCommand(flags *clusterFlags) *cobra.Command {
 			func(localCluster *cluster.Cluster, ctx context.Context, nodes ...*cluster.Node) error {
 				return localCluster.SetDiskFull(ctx, true, nodes...)
 			}),
-		newSlowDiskCommand(flags), newPartitionCommand(flags), newDelayCommand(flags), newByzantineCommand(flags), newClearCommand(flags))
+		newSlowDiskCommand(flags), newPartitionCommand(flags), newDelayCommand(flags), newBandwidthCommand(flags),
+		newByzantineCommand(flags), newClearCommand(flags))
 	command.Long = "Injects or clears a fault. A TARGET is \"all\", a company (carrier1), a node (carrier1-node2),\n" +
 		"carrier1/leader or carrier1/follower. Faults add up, and outlast a restart of the node until \"clear\".\n" +
 		"\"nerova cluster up\" restarts the nodes that a fault has stopped."
@@ -132,6 +134,28 @@ func newDelayCommand(flags *clusterFlags) *cobra.Command {
 		})
 	command.Flags().StringSliceVar(&others, "peers", []string{"all"}, "`TARGETS` on the other side; if the sides overlap, traffic inside a company is not delayed")
 	command.Flags().DurationVar(&delay, "delay", 40*time.Millisecond, "time added in each direction")
+	return command
+}
+
+func newBandwidthCommand(flags *clusterFlags) *cobra.Command {
+	var others []string
+	var rateText string
+	const summary = "Limit the bandwidth between the targets and other companies, or --peers"
+	command := flags.newFaultCommand("bandwidth", summary,
+		func(localCluster *cluster.Cluster, ctx context.Context, nodes ...*cluster.Node) error {
+			var rate config.ByteSize
+			if err := rate.UnmarshalText([]byte(strings.TrimSuffix(rateText, "/s"))); err != nil {
+				return fmt.Errorf("--rate %w", err)
+			}
+			otherNodes, err := localCluster.SelectNodes(ctx, others...)
+			if err != nil {
+				return err
+			}
+			return localCluster.SetBandwidth(ctx, nodes, otherNodes, int64(rate))
+		})
+	command.Flags().StringSliceVar(&others, "peers", []string{"all"},
+		"`TARGETS` on the other side; if the sides overlap, traffic inside a company is not limited")
+	command.Flags().StringVar(&rateText, "rate", "300kB", "`BYTES` a second in each direction between two nodes")
 	return command
 }
 

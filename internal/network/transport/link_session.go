@@ -34,7 +34,7 @@ const (
 
 // longConnectionCounts holds the number of connections of each class on a long link. A short link has one of each
 // (journal/links.md).
-var longConnectionCounts = [link.ClassCount]int{link.Control: 8, link.Payload: 12, link.Bulk: 4}
+var longConnectionCounts = [link.ClassCount]int{link.Control: 12, link.Payload: 16, link.Bulk: 4}
 
 // linkSession drives a link.Session over the connections to one company's leader. It ends with any of them.
 type linkSession struct {

@@ -17,6 +17,9 @@ import (
 // a stopped one when it starts.
 const faultApplyTimeout = 3 * time.Second
 
+// minBytesPerSecond lets every connection of a link send something before its idle timeout.
+const minBytesPerSecond = 10_000
+
 // UpdateFaults changes the injected faults of each node, and waits until the running ones have applied the change.
 func (c *Cluster) UpdateFaults(ctx context.Context, nodes []*Node, update func(*Node, *fault.State)) error {
 	return runForEach(nodes, func(node *Node) error {
@@ -52,6 +55,7 @@ func (c *Cluster) ClearFaults(ctx context.Context, nodes ...*Node) error {
 			isPeer := func(other string) bool { return other == peer }
 			state.DropsTo, state.DropsFrom = slices.DeleteFunc(state.DropsTo, isPeer), slices.DeleteFunc(state.DropsFrom, isPeer)
 			delete(state.Delays, peer)
+			delete(state.Bandwidths, peer)
 		}
 	})
 }
@@ -92,17 +96,38 @@ func (c *Cluster) PartitionOneWay(ctx context.Context, senders, receivers []*Nod
 // SetDelay sets the delay of each message between two sets of nodes, so a round trip grows by twice that. If the sets
 // overlap, only traffic between different companies is delayed.
 func (c *Cluster) SetDelay(ctx context.Context, first, second []*Node, delay time.Duration) error {
+	return c.updateEachPair(ctx, first, second, func(state *fault.State, peer string) {
+		state.Delays = setEntry(state.Delays, peer, delay)
+	})
+}
+
+// SetBandwidth limits each direction between each pair of nodes that SetDelay would affect. 0 removes the limit.
+func (c *Cluster) SetBandwidth(ctx context.Context, first, second []*Node, bytesPerSecond int64) error {
+	if bytesPerSecond != 0 && bytesPerSecond < minBytesPerSecond {
+		return fmt.Errorf("rate is %d bytes a second, expected 0 or at least %d", bytesPerSecond, minBytesPerSecond)
+	}
+	return c.updateEachPair(ctx, first, second, func(state *fault.State, peer string) {
+		state.Bandwidths = setEntry(state.Bandwidths, peer, bytesPerSecond)
+	})
+}
+
+func setEntry[Value any](entries map[string]Value, key string, value Value) map[string]Value {
+	if entries == nil {
+		entries = map[string]Value{}
+	}
+	entries[key] = value
+	return entries
+}
+
+func (c *Cluster) updateEachPair(ctx context.Context, first, second []*Node, update func(*fault.State, string)) error {
 	all := append(subtractNodes(first, second), second...)
 	isOverlapping := len(all) < len(first)+len(second)
 	return c.UpdateFaults(ctx, all, func(node *Node, state *fault.State) {
-		if state.Delays == nil {
-			state.Delays = map[string]time.Duration{}
-		}
 		for _, other := range all {
 			isAcross := slices.Contains(first, node) && slices.Contains(second, other) ||
 				slices.Contains(second, node) && slices.Contains(first, other)
 			if isAcross && (!isOverlapping || other.Company != node.Company) {
-				state.Delays[fault.FormatPeer(other.getIdentity())] = delay
+				update(state, fault.FormatPeer(other.getIdentity()))
 			}
 		}
 	})

@@ -59,6 +59,9 @@ func (i *Injector) reloadState() error {
 	for peer, delay := range state.Delays {
 		conditions[parsePeer(peer)] = transport.Condition{Delay: delay}
 	}
+	for peer, bytesPerSecond := range state.Bandwidths {
+		conditions[parsePeer(peer)] = transport.Condition{Delay: state.Delays[peer], BytesPerSecond: max(bytesPerSecond, 0)}
+	}
 	for _, peer := range state.DropsTo {
 		condition := conditions[parsePeer(peer)]
 		condition.DropsSend = true
