@@ -108,7 +108,10 @@ func (b *blockBuilder) selectBatches(limits blockLimits) (batches []*pooledBatch
 	takeNext := func(offset int, weightLimit int64) bool {
 		origin := (b.firstOrigin + offset) % len(cursors)
 		cursor := &cursors[origin]
-		if b.sequence.getOpenWeight(origin, cursor) >= weightLimit || len(batches) == ledger.MaxBlockBatchCount {
+		// With half of the limit in each block, one is ordered while the last is executed.
+		addedWeight := cursor.weight - b.sequence.getCursors()[origin].weight
+		if b.sequence.getOpenWeight(origin, cursor) >= weightLimit ||
+			addedWeight >= max(weightLimit/2, b.sequence.getGuaranteedShare()) || len(batches) == ledger.MaxBlockBatchCount {
 			return false
 		}
 		batch, isEarly := b.findReadyBatch(origin, cursor, limits.isExemptionActive)

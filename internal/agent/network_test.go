@@ -22,7 +22,6 @@ import (
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent"
-	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/consensus/bft"
@@ -109,8 +108,10 @@ type company struct {
 	progress replica.Progress
 	// certifiedSize is the last Output.CertifiedSize.
 	certifiedSize uint64
-	// slotDuration is reported as the time that applying each slot took.
-	slotDuration time.Duration
+	// contractName is that of the transactions that the company submits.
+	contractName string
+	// entryDuration is the time that the shared lane takes for each entry.
+	entryDuration time.Duration
 	// minCommitInterval applies from the next startAgent.
 	minCommitInterval time.Duration
 	// core is nil while the company has no leader.
@@ -188,7 +189,8 @@ func newNetwork(t testing.TB, genesis *consortiumtest.Consortium) *network {
 func (n *network) addCompany(name string, key ed25519.PrivateKey) *company {
 	c := &company{
 		network: n, index: len(n.companies), name: name, keys: []ed25519.PrivateKey{key},
-		logDelay: 2 * time.Millisecond, requests: map[replica.RequestKey]*request{}, links: map[*company]*testLink{},
+		logDelay: 2 * time.Millisecond, contractName: "test",
+		requests: map[replica.RequestKey]*request{}, links: map[*company]*testLink{},
 	}
 	contracts, err := execution.NewRegistry(testContract{})
 	require.NoError(n.t, err)
@@ -455,11 +457,26 @@ func (c *company) applyEntry(entry []byte) {
 	output, err := c.replica.Apply(c.progress.AppliedIndex+1, entry)
 	require.NoError(c.t, err)
 	c.deliverOutput(output)
-	for task := c.replica.TakeSharedTask(); task != nil; task = c.replica.TakeSharedTask() {
-		task.Execute()
+	c.runSharedTask()
+}
+
+func (c *company) runSharedTask() {
+	task := c.replica.TakeSharedTask()
+	if task == nil {
+		return
+	}
+	previousSize := c.storage.Shared.GetSize()
+	task.Execute()
+	finishTask := func() {
 		output, err := c.replica.FinishSharedTask(task)
 		require.NoError(c.t, err)
 		c.deliverOutput(output)
+		c.runSharedTask()
+	}
+	if c.entryDuration == 0 {
+		finishTask()
+	} else {
+		c.schedule(time.Duration(c.storage.Shared.GetSize()-previousSize)*c.entryDuration, finishTask)
 	}
 }
 
@@ -476,10 +493,6 @@ func (c *company) deliverOutput(output replica.Output) {
 	}
 	c.completeRequests()
 	for _, event := range output.Agent {
-		if slot, isSlot := event.(agentlog.SlotApplied); isSlot {
-			slot.Duration = c.slotDuration
-			event = slot
-		}
 		c.callCore(func(core *agent.Core) { core.HandleEvent(c.now, event) })
 	}
 }
@@ -504,7 +517,7 @@ func (c *company) submitPayloads(payloads ...[]byte) { c.appendToLog(c.createReq
 func (c *company) createRequest(payloads [][]byte) []byte {
 	transactions := make([]ledger.Transaction, len(payloads))
 	for index, payload := range payloads {
-		transactions[index] = ledger.Transaction{Contract: "test", Payload: payload}
+		transactions[index] = ledger.Transaction{Contract: c.contractName, Payload: payload}
 	}
 	key := replica.NewRequestKey(fmt.Sprint(len(c.requests)))
 	c.requests[key] = &request{submittedAt: c.now}

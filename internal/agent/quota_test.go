@@ -2,12 +2,14 @@ package agent_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -81,5 +83,68 @@ func TestBlockOfTooManyTransactionsGetsNoVote(t *testing.T) {
 		n.runFor(250 * time.Millisecond)
 		require.Zero(t, n.companies[1].progress.Executed.Slot)
 		require.EqualValues(t, 1, n.companies[1].core.GetStatus().Companies[0].ViolationCount)
+	})
+}
+
+// Execution is the limit, at 125,000 transactions a second, and one origin has 1 s of it waiting.
+func TestBulkLoadTakesOnlySpareCapacity(t *testing.T) {
+	const entryDuration, batchCount, batchSize = 8 * time.Microsecond, 250, 500
+	runOnEngines(t, 9, func(t *testing.T, n *network) {
+		n.runFor(time.Second)
+		for _, c := range n.companies {
+			c.entryDuration = entryDuration
+		}
+		for range batchCount {
+			n.companies[1].submitPayloads(n.companies[1].makeHandoffs(batchSize)...)
+		}
+		n.runLoad(batchCount*batchSize*entryDuration, 20*time.Millisecond, 5)
+		n.requireSettled(100 * time.Millisecond)
+		n.requireView(0)
+		// The limit at most doubles in one step, so the queue stays below twice its target of 50 ms.
+		require.Less(t, slices.Max(n.companies[5].latencies), 125*time.Millisecond)
+	})
+}
+
+func TestSpareCapacityFillsLongLinks(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		n.delay = 90 * time.Millisecond
+		n.runFor(time.Second)
+		n.offerHandoffs(2*time.Second, 20_000, 1)
+		n.takeMaxLatency()
+		n.offerHandoffs(time.Second, 20_000, 1)
+		require.Less(t, n.takeMaxLatency(), 5*n.delay+50*time.Millisecond)
+	})
+}
+
+func TestCostlyTransactionsUseMoreQuota(t *testing.T) {
+	configure := func(config *consortium.Config) { config.Limits.Quota = 1000 }
+	runWithConfig(t, 4, configure, func(t *testing.T, n *network) {
+		n.runFor(time.Second)
+		origin := n.companies[2]
+		for index := range 100 {
+			origin.submitPayloads(fmt.Appendf(nil, "%0*d", 100*consortium.StandardCost-contract.DefaultCost, index))
+		}
+		n.runFor(3 * time.Second)
+		require.InDelta(t, 40, len(origin.latencies), 1, "3 s at the quota and 1 s of burst")
+		require.Contains(t, origin.core.GetStatus().StallCause, "exceeds its quota of 1000")
+		n.requireSettled(7 * time.Second)
+		n.requireView(0)
+	})
+}
+
+func TestGovernanceDoesNotWaitForTheDebtOfABulkLoad(t *testing.T) {
+	configure := func(config *consortium.Config) { config.Limits.Quota = 100 }
+	runWithConfig(t, 4, configure, func(t *testing.T, n *network) {
+		origin := n.companies[2]
+		origin.submitPayloads(origin.makeHandoffs(5000)...)
+		n.requireSettled(time.Second)
+		origin.contractName = "governance"
+		origin.submit(1)
+		n.requireSettled(50 * time.Millisecond)
+		origin.contractName = "test"
+		origin.submit(1)
+		n.runFor(10 * time.Second)
+		require.NotEmpty(t, origin.pending)
+		n.requireView(0)
 	})
 }
