@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/ecdh"
 	"net/http"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -24,6 +25,7 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 	n.server, err = server.New(server.Options{
 		Service: n.service, Company: n.config.Company, NodeName: n.config.Name, Tokens: tokens, TLSConfig: credentials.NewClientListenerConfig(),
 		GetLeader: n.getLeader, CompleteStatus: reporter.completeStatus, ObserveRequest: metrics.ObserveRequest, Logger: n.logger,
+		Genesis: n.genesis, LoadEncryptionKeys: n.loadEncryptionKeys,
 	})
 	if err != nil {
 		return err
@@ -35,4 +37,12 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 	n.server.Handle("GET "+audit.Path, token.LevelRead, n.newAuditHandler())
 	n.server.Handle(monitor.ProfilePath, token.LevelAdmin, monitor.NewProfileHandler())
 	return nil
+}
+
+func (n *node) loadEncryptionKeys() []*ecdh.PrivateKey {
+	keys, err := n.config.LoadEncryptionKeys()
+	if err != nil {
+		n.logger.Warn("an encryption key cannot be read, so some details may be undecryptable", "error", err)
+	}
+	return keys
 }

@@ -43,6 +43,8 @@ type Receipt struct {
 	// HoldersOf is set if Entries is that container's registrations, transfers and
 	// annulments from its first entry.
 	HoldersOf string `json:"holders_of,omitempty"`
+	// State proves that no entry of Container or HoldersOf follows Entries. Rule version 1 had no such proof.
+	State *StateProof `json:"state,omitempty"`
 	// Private is set if Entries is the slot header that holds its anchor.
 	Private *Disclosure `json:"private,omitempty"`
 }
@@ -52,6 +54,18 @@ type ProvedEntry struct {
 	Index uint64 `json:"index"`
 	// Data is what ledger.DecodeEntry reads. In the shared chain it is the leaf.
 	Data  []byte      `json:"data"`
+	Proof []tlog.Hash `json:"proof"`
+	// DetailsKey discloses the encrypted details of this custody entry, and of no other.
+	DetailsKey []byte `json:"details_key,omitempty"`
+}
+
+// StateProof shows one page of the container table, under a root that n - f companies certified.
+type StateProof struct {
+	// Commitment is the shared entry that certified the root.
+	Commitment ProvedEntry `json:"commitment"`
+	PageIndex  uint64      `json:"page_index"`
+	// Page is the leaf that custody.AppendPageLeaf returns.
+	Page  []byte      `json:"page"`
 	Proof []tlog.Hash `json:"proof"`
 }
 

@@ -12,8 +12,6 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
-	"github.com/nerova-freight/ledger/contract/evidence"
-	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -30,12 +28,15 @@ type Verified struct {
 	// Entries holds the shared entries, oldest first. An entry's outcome says
 	// whether it took effect: a rejected transaction has a receipt too.
 	Entries []Entry
-	// Container is set if Entries is its whole history up to the last of them. A
-	// receipt cannot show that there is no later entry.
+	// Container is set if Entries is its whole history up to the last of them.
 	Container string
 	// HoldersOf is set instead if Entries is all of that container's holder changes
 	// up to the last of them, without its remarks, holds, offers and corrections.
 	HoldersOf string
+	// Completeness is set if the receipt proves that no such entry followed. One from an epoch of rule version 1 cannot.
+	Completeness *Completeness
+	// Config is the configuration of Checkpoint's epoch.
+	Config *consortium.Config
 	// Private is set for a disclosure. Its Origin is the company, which had
 	// committed to it by the Time of the slot header in Entries.
 	Private *Entry
@@ -45,6 +46,8 @@ type Verified struct {
 type Entry struct {
 	Index uint64
 	ledger.Entry
+	// Disclosed is set if the receipt discloses a custody entry's encrypted details. It is the entry's whole event.
+	Disclosed *custody.Event
 }
 
 // Verify checks a receipt against the contents of the consortium's genesis
@@ -75,11 +78,15 @@ func (r *Receipt) verify(config *consortium.Config) (*Verified, error) {
 	if verified.Checkpoint, verified.Signers, err = openCertificate(r.Checkpoint, verified.Consortium, config); err != nil {
 		return nil, err
 	}
+	verified.Config = config
 	if len(r.Entries) == 0 || len(r.Entries) > MaxEntryCount {
 		return nil, fmt.Errorf("receipt has %d entries, expected 1 to %d", len(r.Entries), MaxEntryCount)
 	}
 	for _, proved := range r.Entries {
 		entry, err := proved.verify(nil, verified.Checkpoint.Size, verified.Checkpoint.Root)
+		if err == nil && proved.DetailsKey != nil {
+			err = entry.openDetails(verified.Consortium, proved.DetailsKey)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("shared:%d: %w", proved.Index, err)
 		}
@@ -87,10 +94,10 @@ func (r *Receipt) verify(config *consortium.Config) (*Verified, error) {
 	}
 	switch {
 	case r.Container != "" && r.HoldersOf == "" && r.Private == nil:
-		err = checkHistory(custody.HistoryAll, r.Container, verified.Entries)
+		err = verified.checkHistory(custody.HistoryAll, r.Container, r.State)
 	case r.HoldersOf != "" && r.Container == "" && r.Private == nil:
-		err = checkHistory(custody.HistoryHolderChanges, r.HoldersOf, verified.Entries)
-	case len(r.Entries) > 1 || r.Container != "" || r.HoldersOf != "":
+		err = verified.checkHistory(custody.HistoryHolderChanges, r.HoldersOf, r.State)
+	case len(r.Entries) > 1 || r.Container != "" || r.HoldersOf != "" || r.State != nil:
 		err = errors.New("a receipt proves one entry or one container's history")
 	case r.Private != nil:
 		verified.Private, err = r.Private.verify(&verified.Entries[0])
@@ -177,29 +184,6 @@ func (c *EpochChange) verify(id consortium.ID, config *consortium.Config) (*cons
 	return next, err
 }
 
-// checkHistory follows each entry's link to the previous one of kind, so
-// none can be left out, added or reordered.
-func checkHistory(kind custody.HistoryKind, container string, entries []Entry) error {
-	previousIndex := uint64(0)
-	for _, entry := range entries {
-		decoded, err := custody.DecodeHistoryEntry(entry.Index, &entry.Entry)
-		if err != nil {
-			return err
-		}
-		if decoded.Operation.Container != container {
-			return fmt.Errorf("shared:%d is not about container %.40q", entry.Index, container)
-		}
-		if kind == custody.HistoryHolderChanges && !decoded.Output.Action.IsHolderChange() {
-			return fmt.Errorf("shared:%d is no holder change", entry.Index)
-		}
-		if linkedIndex := kind.GetPreviousIndex(&decoded); linkedIndex != previousIndex {
-			return fmt.Errorf("the history is incomplete: shared:%d follows shared:%d", entry.Index, linkedIndex)
-		}
-		previousIndex = entry.Index
-	}
-	return nil
-}
-
 func (d *Disclosure) verify(header *Entry) (*Entry, error) {
 	anchor := ledger.ComputeAnchor(d.AnchorSalt, d.Size, d.Root)
 	isAnchored := slices.ContainsFunc(header.Batches, func(batch ledger.BatchHeader) bool {
@@ -220,7 +204,7 @@ func (d *Disclosure) verify(header *Entry) (*Entry, error) {
 	if entry.Kind < ledger.KindOpening {
 		return nil, fmt.Errorf("private entry %d has kind %d, which only the shared chain holds", entry.Index, entry.Kind)
 	}
-	if name := entry.Transaction.Contract; name == custody.Name || name == governance.Name || name == evidence.Name {
+	if name := entry.Transaction.Contract; consortium.IsBuiltInContract(name) {
 		return nil, fmt.Errorf("private entry %d is a transaction of the contract %s, which only the shared chain holds", entry.Index, name)
 	}
 	entry.Origin = d.Company

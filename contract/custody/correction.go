@@ -1,114 +1,326 @@
 package custody
 
 import (
+	"bytes"
 	"cmp"
-	"slices"
+	"time"
 
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
-// proposeCorrection checks the parties of the latest handoff against the state.
-// The state does not hold the parties of older handoffs, so a correction of one
-// is a statement by the two companies that it names, and moves nothing.
-func (e *execution) proposeCorrection() contract.Outcome {
+// CorrectionLifetime is how long a proposed correction can be confirmed.
+const CorrectionLifetime = 30 * 24 * time.Hour
+
+// Correction is a proposed correction that awaits Counterparty.
+type Correction struct {
+	// Index is the proposal's entry, and HandoffIndex the entry that it corrects.
+	Index        uint64
+	HandoffIndex uint64
+	Container    string
+	Proposer     string
+	Counterparty string
+	Reverse      bool
+	// Expiry is the last commit time that can confirm it, in Unix milliseconds.
+	Expiry int64
+
+	event publicEvent
+	// earliestTime is Operation.EarliestTime of a reversal.
+	earliestTime int64
+}
+
+// target is the entry that a correction or a retraction concerns.
+type target struct {
+	index  uint64
+	action Action
+	// giver and receiver are the parties of a transfer. For any other action, both are the sender.
+	giver, receiver string
+	isDeparture     bool
+}
+
+// correct executes KindCorrect and KindRetract.
+func (e *execution) correct() contract.Outcome {
 	operation, container := &e.operation, &e.container
-	correction := Correction{
-		Index: e.Index, HandoffIndex: cmp.Or(operation.Reference, container.TransferIndex), Container: container.Number,
-		Proposer: e.Origin, Counterparty: operation.Company, Reverse: operation.Reverse, Expiry: e.Time + CorrectionLifetime.Milliseconds(),
+	corrected, outcome := e.findTarget(cmp.Or(operation.Reference, container.TransferIndex))
+	if outcome.IsCommitted() {
+		outcome = e.checkNotWithdrawn(corrected.index)
 	}
-	switch {
-	case container.TransferIndex == 0:
-		return contract.Reject(CodeNotCorrectable, "%s has no handoff to correct", container.Number)
-	case correction.HandoffIndex == container.TransferIndex:
-		otherParty := container.Holder
-		if e.Origin == container.Holder {
-			otherParty = container.PreviousHolder
-		}
-		if (e.Origin != container.Holder && e.Origin != container.PreviousHolder) || cmp.Or(operation.Company, otherParty) != otherParty {
-			return contract.Reject(CodeNotAuthorized, "the parties of the handoff shared:%d are %s and %s", container.TransferIndex, container.PreviousHolder, container.Holder)
-		}
-		correction.Counterparty = otherParty
-	case correction.HandoffIndex > container.TransferIndex:
-		return contract.Reject(CodeNotCorrectable, "shared:%d is not a handoff of %s, whose latest is shared:%d", correction.HandoffIndex, container.Number, container.TransferIndex)
-	case operation.Reverse:
-		return e.rejectSupersededReversal()
-	case operation.Company == "":
-		return contract.Reject(CodeNotCorrectable, "a correction of a handoff before the latest, shared:%d, must name the other company", container.TransferIndex)
-	}
-	if outcome := e.checkCounterparty(correction.Counterparty); !outcome.IsCommitted() {
+	if !outcome.IsCommitted() {
 		return outcome
 	}
-	e.State.Put(encodeCorrectionKey(e.Index), encodeCorrection(&correction))
-	e.output.Reference, e.output.Counterparty = correction.HandoffIndex, correction.Counterparty
+	e.output.Reference = corrected.index
+	if corrected.action.IsTransfer() && operation.Kind == KindCorrect {
+		outcome = e.proposeCorrection(corrected)
+	} else {
+		outcome = e.correctOwnEntry(corrected)
+	}
+	if !outcome.IsCommitted() {
+		return outcome
+	}
+	return e.useProposalAllowance()
+}
+
+func (e *execution) findTarget(index uint64) (target, contract.Outcome) {
+	container := &e.container
+	switch {
+	case index == 0 || (!e.isVersion2 && container.TransferIndex == 0):
+		return target{}, contract.Reject(CodeNotCorrectable, "%s has no handoff to correct", container.Number)
+	case index == container.TransferIndex:
+		return target{index, ActionTransferred, container.PreviousHolder, container.Holder, false}, contract.Outcome{}
+	case !e.isVersion2:
+		return e.assumeTarget(index)
+	case !container.NeedsProof(index):
+		return target{index, ActionMoved, container.Holder, container.Holder, false}, contract.Outcome{}
+	}
+	data := verifyProof(e.Host.GetKeyring(), e.operation.Proof, index)
+	if data == nil {
+		return target{}, contract.Reject(CodeNotCorrectable,
+			"the request has no proof of shared:%d that is valid in epoch %d; if that entry exists, send a new request",
+			index, e.Config.Epoch)
+	}
+	entry, _ := ledger.DecodeEntry(data) // The next call refuses an incomplete entry.
+	proved, err := DecodeHistoryEntry(index, &entry)
+	if err != nil || proved.Operation.Container != container.Number || proved.Output.IsExcessRemark {
+		return target{}, contract.Reject(CodeNotCorrectable, "shared:%d is not in the history of %s",
+			index, container.Number)
+	}
+	isDeparture := proved.Operation.getPublicEvent().isDeparture()
+	found := target{index, proved.Output.Action, proved.Origin, proved.Origin, isDeparture}
+	if found.action.IsTransfer() {
+		found.giver, found.receiver = proved.GetParties()
+	}
+	return found, contract.Outcome{}
+}
+
+// assumeTarget is findTarget for an older handoff under rule version 1, which takes the sender's word for its parties.
+// The projection ignores a correction for which that was false.
+func (e *execution) assumeTarget(index uint64) (target, contract.Outcome) {
+	operation, container := &e.operation, &e.container
+	switch {
+	case index > container.TransferIndex:
+		return target{}, contract.Reject(CodeNotCorrectable,
+			"shared:%d is not a handoff of %s, whose latest is shared:%d",
+			index, container.Number, container.TransferIndex)
+	case !operation.Reverse && operation.Company == "":
+		return target{}, contract.Reject(CodeNotCorrectable,
+			"a correction of a handoff before the latest, shared:%d, must name the other company",
+			container.TransferIndex)
+	}
+	return target{index, ActionTransferred, e.Origin, operation.Company, false}, contract.Outcome{}
+}
+
+func (e *execution) checkNotWithdrawn(index uint64) contract.Outcome {
+	if _, found := e.State.Get(encodeIndexKey(withdrawnPrefix, index)); found {
+		return contract.Reject(CodeNotCorrectable, "shared:%d was retracted or reversed", index)
+	}
+	return contract.Outcome{}
+}
+
+func (e *execution) proposeCorrection(corrected target) contract.Outcome {
+	operation := &e.operation
+	counterparty := corrected.receiver
+	if e.Origin == corrected.receiver {
+		counterparty = corrected.giver
+	}
+	isParty := e.Origin == corrected.giver || e.Origin == corrected.receiver
+	switch {
+	case !isParty || cmp.Or(operation.Company, counterparty) != counterparty:
+		return contract.Reject(CodeNotAuthorized, "the parties of the handoff shared:%d are %s and %s",
+			corrected.index, corrected.giver, corrected.receiver)
+	case corrected.action == ActionReversed:
+		return contract.Reject(CodeNotCorrectable, "shared:%d is a reversal; send a new handoff", corrected.index)
+	case operation.Reverse && corrected.index != e.container.TransferIndex:
+		return e.rejectSupersededReversal()
+	}
+	if outcome := e.checkCounterparty(counterparty); !outcome.IsCommitted() {
+		return outcome
+	}
+	correction := Correction{
+		Index: e.Index, HandoffIndex: corrected.index, Container: e.container.Number, Proposer: e.Origin,
+		Counterparty: counterparty, Reverse: operation.Reverse, Expiry: e.Time + CorrectionLifetime.Milliseconds(),
+		event: operation.getPublicEvent(), earliestTime: operation.EarliestTime,
+	}
+	correction.event.isUnknown = !e.isVersion2
+	e.State.Put(encodeIndexKey(correctionPrefix, e.Index), encodeCorrection(&correction))
+	e.output.Counterparty = counterparty
 	return e.commit(ActionCorrectionProposed)
 }
 
 func (e *execution) rejectSupersededReversal() contract.Outcome {
-	return contract.Reject(CodeNotCorrectable, "only the latest handoff of %s, shared:%d, can be reversed", e.container.Number, e.container.TransferIndex)
+	container := &e.container
+	if e.isVersion2 && container.TransferIndex == 0 {
+		return contract.Reject(CodeNotCorrectable, "%s has no handoff to reverse", container.Number)
+	}
+	return contract.Reject(CodeNotCorrectable, "only the latest handoff of %s, shared:%d, can be reversed",
+		container.Number, container.TransferIndex)
+}
+
+// correctOwnEntry corrects or retracts an entry that its sender made alone.
+func (e *execution) correctOwnEntry(corrected target) contract.Outcome {
+	operation, container := &e.operation, &e.container
+	isRetraction, isMovement := operation.Kind == KindRetract, corrected.action == ActionMoved
+	switch {
+	case corrected.action.IsTransfer():
+		return contract.Reject(CodeNotCorrectable,
+			"shared:%d is a transfer, which only a correction with reverse undoes", corrected.index)
+	case !isMovement && corrected.action != ActionRemarked && (corrected.action != ActionRegistered || isRetraction):
+		return contract.Reject(CodeNotCorrectable, "%s does not apply to shared:%d, whose action is %s",
+			operation.Kind, corrected.index, corrected.action)
+	case e.Origin != corrected.giver:
+		return contract.Reject(CodeNotAuthorized, "only %s can %s shared:%d",
+			corrected.giver, operation.Kind, corrected.index)
+	case operation.Reverse || operation.Company != "":
+		return contract.Reject(CodeNotCorrectable,
+			"shared:%d is no transfer, so it has no other company and no reversal; retract withdraws it",
+			corrected.index)
+	}
+	event := operation.getPublicEvent()
+	// A new time, or the retraction of a return, can make an earlier departure the current movement again.
+	canRestoreDeparture := event.time != 0
+	action := ActionCorrected
+	if isRetraction {
+		event, action = publicEvent{}, ActionRetracted
+		canRestoreDeparture = !corrected.isDeparture
+		e.State.Put(encodeIndexKey(withdrawnPrefix, corrected.index), markerRow)
+	}
+	if corrected.action != ActionRemarked {
+		isDeparture := event.isDeparture() || (isMovement && canRestoreDeparture && container.flags.has(flagWasOutside))
+		if outcome := e.amendCustody(corrected.index, event, isDeparture); !outcome.IsCommitted() {
+			return outcome
+		}
+	}
+	return e.commit(action)
+}
+
+// amendCustody updates the row for a correction, with event, of the move at index.
+func (e *execution) amendCustody(index uint64, event publicEvent, isDeparture bool) contract.Outcome {
+	container := &e.container
+	// After a reversal, the holder's custody began at an earlier entry that the row does not name.
+	isReversed := container.TransferIndex == 0 && container.PreviousHolder != ""
+	if !e.isVersion2 || (index < container.HolderIndex && !isReversed) {
+		return contract.Outcome{}
+	}
+	if isDeparture {
+		if outcome := e.checkHolds(true); !outcome.IsCommitted() {
+			return outcome
+		}
+	}
+	container.flags |= flagAmended
+	if event.hasOutsideParty || event.isUnknown {
+		container.flags |= flagWasOutside
+	}
+	if index == container.HolderIndex && event.time != 0 {
+		container.earliestSecond = convertToSecond(computeEarliestTime(event.time, e.Time, 0, false))
+	}
+	if index == max(container.HolderIndex, container.movementIndex) && event.time != 0 {
+		container.latestSecond = convertToSecond(getEffectiveTime(event.time, e.Time))
+	}
+	return contract.Outcome{}
 }
 
 func (e *execution) resolveCorrection() contract.Outcome {
-	key := encodeCorrectionKey(e.operation.Reference)
+	container := &e.container
+	key := encodeIndexKey(correctionPrefix, e.operation.Reference)
 	var correction Correction
-	if row, found := e.State.Get(key); found {
+	if value, found := e.State.Get(key); found {
 		var err error
-		correction, err = decodeCorrection(row)
-		assertDecoded(err)
+		correction, err = decodeCorrection(value)
+		contract.FailOnCorruptState(err)
 	}
-	if correction.Container != e.container.Number {
-		return contract.Reject(CodeNoCorrection, "shared:%d is not an open correction of %s", e.operation.Reference, e.container.Number)
+	if correction.Container != container.Number {
+		return contract.Reject(CodeNoCorrection, "shared:%d is not an open correction of %s",
+			e.operation.Reference, container.Number)
 	}
 	isDecline := e.operation.Kind == KindDeclineCorrection
 	e.output.Reference, e.output.Counterparty = correction.HandoffIndex, correction.Proposer
 	if isDecline && e.Origin == correction.Proposer {
 		e.output.Counterparty = correction.Counterparty
 	} else if e.Origin != correction.Counterparty {
-		return contract.Reject(CodeNotAuthorized, "the correction shared:%d awaits %s", correction.Index, correction.Counterparty)
+		return contract.Reject(CodeNotAuthorized, "the correction shared:%d awaits %s",
+			correction.Index, correction.Counterparty)
 	}
 	e.State.Delete(key)
 	switch {
 	case isDecline:
 		return e.commit(ActionCorrectionDeclined)
-	case e.Time > correction.Expiry:
-		return contract.Reject(CodeExpired, "the correction shared:%d expired at %s", correction.Index, formatTime(correction.Expiry))
-	case !correction.Reverse:
-		return e.commit(ActionCorrected)
-	case correction.HandoffIndex != e.container.TransferIndex:
-		return e.rejectSupersededReversal()
-	case e.Config.FindMember(e.container.PreviousHolder) < 0:
-		return rejectNonMember(e.container.PreviousHolder)
+	case e.getClock().hasPassed(correction.Index, correction.Expiry):
+		return contract.Reject(CodeExpired, "the correction shared:%d expired at %s",
+			correction.Index, formatTime(correction.Expiry))
+	case correction.Reverse:
+		return e.reverseTransfer(&correction)
 	}
-	if outcome := e.checkTransferable(); !outcome.IsCommitted() {
+	return e.confirmCorrection(&correction)
+}
+
+func (e *execution) confirmCorrection(correction *Correction) contract.Outcome {
+	index, event := correction.HandoffIndex, correction.event
+	if e.isVersion2 && event.isUnknown && index != e.container.TransferIndex {
+		return contract.Reject(CodeNotCorrectable,
+			"the correction shared:%d was proposed with no proof of its parties; propose it again", correction.Index)
+	}
+	if outcome := e.checkNotWithdrawn(index); !outcome.IsCommitted() {
 		return outcome
 	}
-	e.transfer(e.container.PreviousHolder, "")
+	if outcome := e.amendCustody(index, event, event.isDeparture()); !outcome.IsCommitted() {
+		return outcome
+	}
+	if e.isVersion2 && e.Origin == e.container.Holder {
+		e.renewAllowance(correction.Proposer)
+	}
+	return e.commit(ActionCorrected)
+}
+
+func (e *execution) reverseTransfer(correction *Correction) contract.Outcome {
+	container := &e.container
+	switch {
+	case correction.HandoffIndex != container.TransferIndex:
+		return e.rejectSupersededReversal()
+	case e.Config.FindMember(container.PreviousHolder) < 0:
+		return rejectNonMember(container.PreviousHolder)
+	}
+	// The container returns to an outside party that only the history shows.
+	event := publicEvent{isUnknown: true}
+	if outcome := e.checkTransferable(event); !outcome.IsCommitted() {
+		return outcome
+	}
+	// The proposer's node states the earliest time, but cannot make it later than that of the reversed custody.
+	earliestSecond := convertToSecond(min(correction.earliestTime, e.Time-MaxClockSkew.Milliseconds()))
+	if container.HasEarliestTime() {
+		earliestSecond = min(earliestSecond, container.earliestSecond)
+	}
+	e.changeHolder(container.PreviousHolder, event)
+	if e.isVersion2 {
+		container.TransferIndex = 0
+		container.earliestSecond, container.latestSecond = earliestSecond, earliestSecond
+		e.State.Put(encodeIndexKey(withdrawnPrefix, correction.HandoffIndex), markerRow)
+	}
 	return e.commit(ActionReversed)
 }
 
-func (e *execution) approveAnnulment() contract.Outcome {
-	container := &e.container
-	if container.TransferIndex != 0 && e.Config.FindMember(container.Holder) >= 0 {
-		return contract.Reject(CodeNotAnnullable, "%s accepted a handoff of %s in shared:%d", container.Holder, container.Number, container.TransferIndex)
+// encodeCorrection returns rowFormat1 and the fields in order. The last two are left out if the event is unknown.
+func encodeCorrection(correction *Correction) []byte {
+	buffer := codec.AppendUint(codec.AppendUint([]byte{rowFormat1}, correction.Index), correction.HandoffIndex)
+	buffer = codec.AppendString(codec.AppendString(buffer, correction.Container), correction.Proposer)
+	buffer = codec.AppendBool(codec.AppendString(buffer, correction.Counterparty), correction.Reverse)
+	buffer = codec.AppendInt(buffer, correction.Expiry)
+	if correction.event.isUnknown {
+		return buffer
 	}
-	key := []byte(annulmentPrefix + container.Number)
-	approvals := annulment{epoch: e.Config.Epoch, holder: container.Holder, transferIndex: container.TransferIndex}
-	if row, found := e.State.Get(key); found {
-		stored, err := decodeAnnulment(row)
-		assertDecoded(err)
-		if stored.epoch == approvals.epoch && stored.holder == approvals.holder && stored.transferIndex == approvals.transferIndex {
-			approvals.approvers = stored.approvers
-		}
+	return codec.AppendInt(appendPublicEvent(buffer, correction.event), correction.earliestTime)
+}
+
+func decodeCorrection(value []byte) (Correction, error) {
+	reader := codec.NewReader(bytes.Clone(value))
+	reader.ReadVersion("correction row", rowFormat1)
+	correction := Correction{
+		Index: reader.ReadUint(), HandoffIndex: reader.ReadUint(), Container: readText(reader),
+		Proposer: readText(reader), Counterparty: readText(reader), Reverse: reader.ReadBool(),
+		Expiry: reader.ReadInt(), event: publicEvent{isUnknown: true},
 	}
-	if slices.Contains(approvals.approvers, e.Origin) {
-		return contract.Reject(CodeAlreadyApproved, "%s has approved the annulment of %s already", e.Origin, container.Number)
+	if reader.Len() > 0 {
+		correction.event = readPublicEvent(reader)
+		correction.earliestTime = reader.ReadInt()
 	}
-	e.output.Counterparty = container.Holder
-	if approvals.approvers = append(approvals.approvers, e.Origin); len(approvals.approvers) < e.Config.GetQuorum() {
-		e.State.Put(key, encodeAnnulment(&approvals))
-		return e.commit(ActionAnnulmentApproved)
-	}
-	e.State.Delete(key)
-	e.transfer("", "")
-	container.TransferIndex = 0
-	return e.commit(ActionAnnulled)
+	return correction, reader.Finish()
 }

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,6 +19,8 @@ const (
 	MaxSealBytes         = 32
 	MaxRemarkBytes       = 1000
 	MaxOutsidePartyBytes = 100
+	// MaxLabelBytes limits Vessel, Voyage and Facility.
+	MaxLabelBytes = 64
 
 	maxOffsetMinutes = 18 * 60
 	// maxTime is 9999-12-30T00:00:00Z, so that every offset formats as RFC 3339.
@@ -65,8 +68,8 @@ func (t EventTime) ToTime() time.Time {
 	return time.UnixMilli(t.UnixMilli).In(time.FixedZone("", t.OffsetMinutes*60))
 }
 
-// Event holds the descriptive fields of an operation. All are optional, and
-// every member of the consortium sees them.
+// Event holds the descriptive fields of an operation. All are optional. Every member of the consortium sees Type and
+// Time. The others are the details, which the sender's node encrypts under rule version 2.
 type Event struct {
 	// Type is a DCSA equipment event code, such as "GTIN".
 	Type string
@@ -78,6 +81,27 @@ type Event struct {
 	Remark   string
 	// OutsideParty is a trucker or depot that the holder answers for.
 	OutsideParty string
+	// Vessel is an IMO number or a name, and Facility the code of a terminal or depot at Location.
+	Vessel, Voyage, Facility string
+}
+
+// HasDetails reports whether any field other than Type and Time is set.
+func (e *Event) HasDetails() bool { return e.getDetailFields() != 0 }
+
+// isDepartureType reports whether a container leaves a place in an event of eventType.
+func isDepartureType(eventType string) bool {
+	return eventType == "GTOT" || eventType == "LOAD" || eventType == "PICK"
+}
+
+// isArrivalType reports whether a container reaches a place in an event of eventType.
+func isArrivalType(eventType string) bool {
+	return eventType == "DISC" || eventType == "GTIN" || eventType == "DROP"
+}
+
+// areSeparateEvents reports whether an offer or request and its acceptance, with these event types, describe two
+// events, such as a gate-out and a gate-in. Otherwise the acceptance takes its missing fields from the other.
+func areSeparateEvents(proposedType, acceptedType string) bool {
+	return proposedType != "" && acceptedType != "" && proposedType != acceptedType
 }
 
 // normalize rewrites the fields that have several accepted spellings, and checks them.
@@ -92,7 +116,7 @@ func (e *Event) normalize() (err error) {
 	return nil
 }
 
-// validate leaves Type to normalize and readEvent.
+// validate leaves Type to normalize and readEventType.
 func (e *Event) validate() error {
 	switch {
 	case e.Time.UnixMilli < 0 || e.Time.UnixMilli > maxTime:
@@ -111,10 +135,16 @@ func (e *Event) validate() error {
 			return err
 		}
 	}
-	if err := checkText("outside party", e.OutsideParty, MaxOutsidePartyBytes, ""); err != nil {
-		return err
+	if !e.HasDetails() {
+		return nil
 	}
-	return checkText("remark", e.Remark, MaxRemarkBytes, "\t\r\n")
+	return cmp.Or(
+		checkText("outside party", e.OutsideParty, MaxOutsidePartyBytes, ""),
+		checkText("remark", e.Remark, MaxRemarkBytes, "\t\r\n"),
+		checkText("vessel", e.Vessel, MaxLabelBytes, ""),
+		checkText("voyage", e.Voyage, MaxLabelBytes, ""),
+		checkText("facility", e.Facility, MaxLabelBytes, ""),
+	)
 }
 
 func checkSeal(seal string) error {
@@ -153,94 +183,41 @@ func isPrintableASCII(text string) bool {
 	return true
 }
 
-// Presence bits of an encoded Event.
-const (
-	hasType = 1 << iota
-	hasTime
-	hasLocation
-	hasLoad
-	hasSeals
-	hasRemark
-	hasOutsideParty
-)
-
-// appendEvent appends a byte of presence bits, then the present fields in the
-// order of the bits.
-func appendEvent(buffer []byte, event *Event) []byte {
-	bitsIndex := len(buffer)
-	buffer = append(buffer, 0)
-	if event.Type != "" {
-		buffer[bitsIndex] |= hasType
-		buffer = append(buffer, byte(slices.Index(eventTypes, event.Type)))
-	}
-	if !event.Time.IsZero() {
-		buffer[bitsIndex] |= hasTime
-		buffer = codec.AppendInt(codec.AppendInt(buffer, event.Time.UnixMilli), int64(event.Time.OffsetMinutes))
-	}
-	if event.Location != "" {
-		buffer[bitsIndex] |= hasLocation
-		buffer = codec.AppendString(buffer, event.Location)
-	}
-	if event.Load != LoadUnknown {
-		buffer[bitsIndex] |= hasLoad
-		buffer = append(buffer, byte(event.Load))
-	}
-	if len(event.Seals) > 0 {
-		buffer[bitsIndex] |= hasSeals
-		buffer = codec.AppendList(buffer, event.Seals, codec.AppendString)
-	}
-	if event.Remark != "" {
-		buffer[bitsIndex] |= hasRemark
-		buffer = codec.AppendString(buffer, event.Remark)
-	}
-	if event.OutsideParty != "" {
-		buffer[bitsIndex] |= hasOutsideParty
-		buffer = codec.AppendString(buffer, event.OutsideParty)
-	}
-	return buffer
+func appendEventType(buffer []byte, eventType string) []byte {
+	return append(buffer, byte(slices.Index(eventTypes, eventType)))
 }
 
-// readEvent reads what appendEvent wrote. Unless keepSeals is set, it checks
-// the seals and drops them, which avoids the only allocation.
-func readEvent(reader *codec.Reader, event *Event, keepSeals bool) {
-	bits := reader.ReadUint8()
-	if bits >= hasOutsideParty<<1 {
-		reader.Fail("event has unknown presence bits %#x", bits)
+func readEventType(reader *codec.Reader) string {
+	index := int(reader.ReadUint8())
+	if index >= len(eventTypes) {
+		reader.Fail("event has unknown type %d", index)
+		return ""
 	}
-	if bits&hasType != 0 {
-		if index := int(reader.ReadUint8()); index < len(eventTypes) {
-			event.Type = eventTypes[index]
-		} else {
-			reader.Fail("event has unknown type %d", index)
+	return eventTypes[index]
+}
+
+func appendEventTime(buffer []byte, eventTime EventTime) []byte {
+	return codec.AppendInt(codec.AppendInt(buffer, eventTime.UnixMilli), int64(eventTime.OffsetMinutes))
+}
+
+func readEventTime(reader *codec.Reader) EventTime {
+	unixMilli := reader.ReadInt()
+	// Clamped so that the conversion gives the same result on 32-bit nodes.
+	offsetMinutes := int(min(max(reader.ReadInt(), -2*maxOffsetMinutes), 2*maxOffsetMinutes))
+	return EventTime{UnixMilli: unixMilli, OffsetMinutes: offsetMinutes}
+}
+
+// readSeals reads a list of seals. Unless keepSeals is set, it checks and drops them, which avoids an allocation.
+func readSeals(reader *codec.Reader, keepSeals bool) (seals []string) {
+	for range reader.ReadCount(MaxSealCount) {
+		seal := readText(reader)
+		if err := checkSeal(seal); err != nil {
+			reader.Fail("%v", err)
+		} else if keepSeals {
+			seals = append(seals, seal)
 		}
 	}
-	if bits&hasTime != 0 {
-		event.Time.UnixMilli = reader.ReadInt()
-		// Clamped so that the conversion gives the same result on 32-bit nodes.
-		event.Time.OffsetMinutes = int(min(max(reader.ReadInt(), -2*maxOffsetMinutes), 2*maxOffsetMinutes))
-	}
-	if bits&hasLocation != 0 {
-		event.Location = readText(reader)
-	}
-	if bits&hasLoad != 0 {
-		event.Load = LoadStatus(reader.ReadUint8())
-	}
-	if bits&hasSeals != 0 {
-		for range reader.ReadCount(MaxSealCount) {
-			seal := readText(reader)
-			if err := checkSeal(seal); err != nil {
-				reader.Fail("%v", err)
-			} else if keepSeals {
-				event.Seals = append(event.Seals, seal)
-			}
-		}
-	}
-	if bits&hasRemark != 0 {
-		event.Remark = readText(reader)
-	}
-	if bits&hasOutsideParty != 0 {
-		event.OutsideParty = readText(reader)
-	}
+	return seals
 }
 
 // readText returns a string that aliases the reader's input. Apply uses it

@@ -2,73 +2,125 @@ package custody
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// MaxScannedEntryCount limits the holder changes that FindHolderChange reads.
-const MaxScannedEntryCount = 200_000
+// MaxScannedEntryCount limits the entries that one query of a HistoryReader reads.
+const MaxScannedEntryCount = 100_000
 
-// HistoryEntry is a committed custody entry, decoded.
+// ErrHistoryTooLong means that a query needs more than MaxScannedEntryCount entries.
+var ErrHistoryTooLong = errors.New("the history is too long for this query")
+
+// Access says whether an entry's details could be read. A greater value is less access.
+type Access uint8
+
+const (
+	// AccessPublic means that the entry has no encrypted details.
+	AccessPublic Access = iota
+	// AccessDecrypted means that Operation.Event holds the decrypted details.
+	AccessDecrypted
+	// AccessConfidential means that the details are meant for others.
+	AccessConfidential
+	// AccessUndecryptable means that a party or a reader cannot open the details.
+	AccessUndecryptable
+)
+
+// IsReadable reports whether the details are known.
+func (a Access) IsReadable() bool { return a <= AccessDecrypted }
+
+// HistoryEntry is a custody entry, decoded.
 type HistoryEntry struct {
 	Index uint64
 	// Origin sent the operation, and Time is its commit time in Unix milliseconds.
 	Origin    string
 	Time      int64
 	Operation Operation
-	Output    Output
+	// Output is zero if the operation was rejected.
+	Output Output
+	// Access is AccessConfidential for encrypted details until someone tries to open them.
+	Access Access
 }
 
-// GetParties returns the giver and the receiver of the transfer or the offer
-// that the entry concerns. Both are empty for other actions.
+// GetOtherParty returns the company that the sender dealt with, or "".
+func (h *HistoryEntry) GetOtherParty() string {
+	return cmp.Or(h.Output.Counterparty, h.Operation.Company)
+}
+
+// GetParties returns the giver and the receiver of the transfer, offer or request that the entry concerns. Both are
+// empty for other actions.
 func (h *HistoryEntry) GetParties() (giver, receiver string) {
-	switch h.Output.Action {
-	case ActionTransferred, ActionOffered:
-		return h.Origin, h.Operation.Company
-	case ActionAccepted, ActionDeclined:
-		return h.Output.Counterparty, h.Origin
-	case ActionCancelled:
-		return h.Origin, h.Output.Counterparty
-	case ActionReversed:
-		if h.Output.Holder == h.Origin {
-			return h.Output.Counterparty, h.Origin
-		}
-		return h.Origin, h.Output.Counterparty
-	default:
-		return "", ""
+	holder, nonHolder := h.Output.Holder, h.Origin
+	if h.Origin == holder {
+		nonHolder = h.GetOtherParty()
 	}
+	switch action := h.Output.Action; {
+	case action.IsTransfer():
+		return nonHolder, holder
+	case action == ActionOffered || action == ActionRequested || action == ActionDeclined || action == ActionCancelled:
+		return holder, nonHolder
+	}
+	return "", ""
 }
 
-// DecodeHistoryEntry decodes the committed custody entry at index of the shared chain.
-func DecodeHistoryEntry(index uint64, entry *ledger.Entry) (HistoryEntry, error) {
-	if entry.Kind != ledger.KindShared || entry.Transaction.Contract != Name || !entry.Outcome.IsCommitted() {
-		return HistoryEntry{}, fmt.Errorf("shared:%d is not a committed custody entry", index)
+// getOutsideParty returns the outside party of an entry that names one.
+func (h *HistoryEntry) getOutsideParty() OutsideParty {
+	return OutsideParty{IsPresent: true, Name: h.Operation.Event.OutsideParty, Access: h.Access}
+}
+
+// DecodeEntry decodes the custody entry at index of the shared chain, which may be rejected.
+func DecodeEntry(index uint64, entry *ledger.Entry) (HistoryEntry, error) {
+	if entry.Kind != ledger.KindShared || entry.Transaction.Contract != Name {
+		return HistoryEntry{}, fmt.Errorf("shared:%d is not a custody entry", index)
 	}
-	operation, operationErr := DecodeOperation(entry.Transaction.Payload)
-	output, outputErr := DecodeOutput(entry.Outcome.Output)
-	if err := cmp.Or(operationErr, outputErr); err != nil {
+	decoded := HistoryEntry{Index: index, Origin: entry.Origin, Time: entry.Time}
+	var err error
+	decoded.Operation, err = DecodeOperation(entry.Transaction.Payload)
+	if err == nil && entry.Outcome.IsCommitted() {
+		decoded.Output, err = DecodeOutput(entry.Outcome.Output)
+	}
+	if err != nil {
 		return HistoryEntry{}, fmt.Errorf("shared:%d: %w", index, err)
 	}
-	return HistoryEntry{Index: index, Origin: entry.Origin, Time: entry.Time, Operation: operation, Output: output}, nil
+	if decoded.Operation.Envelope.IsPresent() {
+		decoded.Access = AccessConfidential
+	}
+	return decoded, nil
+}
+
+// DecodeHistoryEntry is DecodeEntry for an entry that must be committed.
+func DecodeHistoryEntry(index uint64, entry *ledger.Entry) (HistoryEntry, error) {
+	if !entry.Outcome.IsCommitted() {
+		return HistoryEntry{}, fmt.Errorf("shared:%d is not a committed custody entry", index)
+	}
+	return DecodeEntry(index, entry)
 }
 
 // HistoryKind selects the entries of a container that a walk follows.
 type HistoryKind uint8
 
 const (
-	// HistoryAll is every committed entry.
+	// HistoryAll is every committed entry but the excess remarks.
 	HistoryAll HistoryKind = iota
-	// HistoryHolderChanges is the registrations, transfers and annulments. Unlike
-	// HistoryAll, no single company can lengthen it at will.
+	// HistoryHolderChanges is the registrations, transfers and annulments. Unlike HistoryAll, not even the holder can
+	// lengthen it alone.
 	HistoryHolderChanges
+	// HistoryExcessRemarks is the remarks beyond their senders' RemarkAllowance.
+	HistoryExcessRemarks
 )
 
 // GetLastIndex returns the newest entry of container in this history.
 func (k HistoryKind) GetLastIndex(container *Container) uint64 {
-	if k == HistoryHolderChanges {
+	switch k {
+	case HistoryHolderChanges:
 		return container.HolderIndex
+	case HistoryExcessRemarks:
+		return container.ExcessRemarkIndex
 	}
 	return container.LastIndex
 }
@@ -82,31 +134,38 @@ func (k HistoryKind) GetPreviousIndex(entry *HistoryEntry) uint64 {
 }
 
 // Walk visits the entries of container number from startIndex backwards, until visit returns false.
-func (k HistoryKind) Walk(readEntry contract.EntryFunc, number string, startIndex uint64, visit func(HistoryEntry) bool) error {
+func (k HistoryKind) Walk(
+	readEntry contract.EntryFunc, number string, startIndex uint64, visit func(HistoryEntry) bool,
+) error {
 	for index := startIndex; index != 0; {
-		entry, err := readEntry(index)
-		if err != nil {
+		decoded, err := readHistoryEntry(readEntry, number, index)
+		if err != nil || !visit(decoded) {
 			return err
-		}
-		decoded, err := DecodeHistoryEntry(index, &entry)
-		if err != nil {
-			return err
-		}
-		if decoded.Operation.Container != number || k.GetPreviousIndex(&decoded) >= index {
-			return fmt.Errorf("shared:%d is not in the history of %s", index, number)
-		}
-		if !visit(decoded) {
-			break
 		}
 		index = k.GetPreviousIndex(&decoded)
 	}
 	return nil
 }
 
-// ReadHistory returns up to limit entries of container number, newest first,
-// from startIndex: Container.LastIndex, or the nextIndex of the previous page.
-// nextIndex is 0 on the last page.
-func ReadHistory(readEntry contract.EntryFunc, number string, startIndex uint64, limit int) (entries []HistoryEntry, nextIndex uint64, err error) {
+func readHistoryEntry(readEntry contract.EntryFunc, number string, index uint64) (HistoryEntry, error) {
+	entry, err := readEntry(index)
+	if err != nil {
+		return HistoryEntry{}, err
+	}
+	decoded, err := DecodeHistoryEntry(index, &entry)
+	output := &decoded.Output
+	if err == nil &&
+		(decoded.Operation.Container != number || max(output.PreviousIndex, output.PreviousHolderIndex) >= index) {
+		err = fmt.Errorf("shared:%d is not in the history of %s", index, number)
+	}
+	return decoded, err
+}
+
+// ReadHistory returns up to limit entries of container number, newest first, from startIndex: Container.LastIndex,
+// Container.ExcessRemarkIndex, or the nextIndex of the previous page. nextIndex is 0 on the last page.
+func ReadHistory(
+	readEntry contract.EntryFunc, number string, startIndex uint64, limit int,
+) (entries []HistoryEntry, nextIndex uint64, err error) {
 	limit = contract.ClampPageSize(limit)
 	err = HistoryAll.Walk(readEntry, number, startIndex, func(entry HistoryEntry) bool {
 		entries, nextIndex = append(entries, entry), entry.Output.PreviousIndex
@@ -115,20 +174,156 @@ func ReadHistory(readEntry contract.EntryFunc, number string, startIndex uint64,
 	return entries, nextIndex, err
 }
 
-// FindHolderChange returns the container's last holder change with a commit time
-// of at most unixMilli. Its Output.Holder is the holder at that time. found is
-// false if the container was registered later.
-func FindHolderChange(readEntry contract.EntryFunc, container *Container, unixMilli int64) (entry HistoryEntry, found bool, err error) {
-	entryCount := 0
-	err = HistoryHolderChanges.Walk(readEntry, container.Number, container.HolderIndex, func(candidate HistoryEntry) bool {
-		if found = candidate.Time <= unixMilli; found {
-			entry = candidate
-		}
-		entryCount++
-		return !found && entryCount <= MaxScannedEntryCount
-	})
-	if err == nil && !found && entryCount > MaxScannedEntryCount {
-		err = fmt.Errorf("%s has over %d holder changes after %s; page through its history instead", container.Number, MaxScannedEntryCount, formatTime(unixMilli))
+// HistoryReader answers queries from a Projection of as little of a container's history as they need.
+type HistoryReader struct {
+	ReadEntry contract.EntryFunc
+	// Open, unless nil, tries to decrypt an entry with AccessConfidential, and sets its Access.
+	Open  func(*HistoryEntry) error
+	Clock Clock
+}
+
+// GetEntry returns the entry at index of container number, decrypted if possible.
+func (r *HistoryReader) GetEntry(number string, index uint64) (HistoryEntry, error) {
+	entry, err := readHistoryEntry(r.ReadEntry, number, index)
+	if err == nil {
+		err = r.openEntry(&entry)
 	}
-	return entry, found, err
+	return entry, err
+}
+
+func (r *HistoryReader) openEntry(entry *HistoryEntry) error {
+	if r.Open == nil || entry.Access != AccessConfidential {
+		return nil
+	}
+	return r.Open(entry)
+}
+
+// ReadProjection returns a Projection in which the records of the entries from firstIndex on are final.
+func (r *HistoryReader) ReadProjection(container *Container, firstIndex uint64) (*Projection, error) {
+	isOldest := func(entry *HistoryEntry) bool { return entry.Output.PreviousIndex < firstIndex }
+	return r.project(container.Number, container.LastIndex, math.MaxInt64, isOldest)
+}
+
+// project reads back from lastIndex until isOldest, and adds the older entries that those read depend on. It skips
+// the newest entries while their commit time exceeds commitTime.
+func (r *HistoryReader) project(
+	number string, lastIndex uint64, commitTime int64, isOldest func(*HistoryEntry) bool,
+) (*Projection, error) {
+	var entries []HistoryEntry
+	readCount := 0
+	err := HistoryAll.Walk(r.ReadEntry, number, lastIndex, func(entry HistoryEntry) bool {
+		readCount++
+		if len(entries) > 0 || entry.Time <= commitTime {
+			entries = append(entries, entry)
+		}
+		return readCount <= MaxScannedEntryCount && (len(entries) == 0 || !isOldest(&entries[len(entries)-1]))
+	})
+	if readCount > MaxScannedEntryCount {
+		err = fmt.Errorf("%w: it needs over %d entries of %s", ErrHistoryTooLong, MaxScannedEntryCount, number)
+	}
+	if err != nil || len(entries) == 0 {
+		return &Projection{}, err
+	}
+	oldestIndex := entries[len(entries)-1].Index
+	isAdded := map[uint64]bool{}
+	for position := 0; position < len(entries); position++ {
+		if err := r.openEntry(&entries[position]); err != nil {
+			return nil, err
+		}
+		for _, index := range []uint64{entries[position].Operation.Reference, entries[position].Output.Reference} {
+			if index == 0 || index >= oldestIndex || isAdded[index] {
+				continue
+			}
+			isAdded[index] = true
+			stored, err := r.ReadEntry(index)
+			if err != nil {
+				return nil, err
+			}
+			// A correction under rule version 1 can refer to any entry.
+			if entry, err := DecodeHistoryEntry(index, &stored); err == nil && entry.Operation.Container == number {
+				entries = append(entries, entry)
+			}
+		}
+	}
+	slices.SortFunc(entries, func(a, b HistoryEntry) int { return cmp.Compare(a.Index, b.Index) })
+	return Project(entries, r.Clock), nil
+}
+
+// newTenureSearch returns an isOldest function that stops at a holder change which committed by unixMilli and was not
+// reversed, after passing skipCount of them. No older entry affects the custody from unixMilli on.
+func newTenureSearch(unixMilli int64, skipCount int) func(*HistoryEntry) bool {
+	var reversedIndex uint64
+	return func(entry *HistoryEntry) bool {
+		switch action := entry.Output.Action; {
+		case action == ActionReversed:
+			reversedIndex = entry.Output.Reference
+		case action.IsHolderChange() && entry.Index != reversedIndex && entry.Time <= unixMilli:
+			skipCount--
+		}
+		return skipCount < 0
+	}
+}
+
+// FindCustody returns who had the container at the event time unixMilli. found is false if it was registered later.
+func (r *HistoryReader) FindCustody(container *Container, unixMilli int64) (custody Custody, found bool, err error) {
+	projection, err := r.project(container.Number, container.LastIndex, math.MaxInt64, newTenureSearch(unixMilli, 0))
+	if err == nil {
+		custody, found = projection.FindCustody(unixMilli)
+	}
+	return custody, found, err
+}
+
+// FindRecordedCustody returns who had the container according to the entries that had committed by unixMilli.
+func (r *HistoryReader) FindRecordedCustody(container *Container, unixMilli int64) (Custody, bool, error) {
+	lastIndex, readCount := container.LastIndex, 0
+	skipLaterTenure := func(entry HistoryEntry) bool {
+		if entry.Time > unixMilli {
+			lastIndex = entry.Output.PreviousIndex
+		}
+		readCount++
+		return entry.Time > unixMilli && readCount < MaxScannedEntryCount
+	}
+	// Commit times increase along the history unless governance has set the shared time back.
+	if len(r.Clock.Config.TimeCorrections) == 0 {
+		err := HistoryHolderChanges.Walk(r.ReadEntry, container.Number, container.HolderIndex, skipLaterTenure)
+		if err != nil {
+			return Custody{}, false, err
+		}
+	}
+	projection, err := r.project(container.Number, lastIndex, unixMilli, newTenureSearch(math.MaxInt64, 0))
+	if err != nil {
+		return Custody{}, false, err
+	}
+	custody, found := projection.FindCustody(math.MaxInt64)
+	return custody, found, nil
+}
+
+// GetOutsideParty returns the outside party that has the container now. It reads at most one entry, unless the
+// holder's custody has both an outside party and a correction.
+func (r *HistoryReader) GetOutsideParty(container *Container) (OutsideParty, error) {
+	switch {
+	case container.flags.has(flagAmended | flagWasOutside):
+		custody, _, err := r.FindCustody(container, math.MaxInt64)
+		return custody.OutsideParty, err
+	case !container.flags.has(flagOutside):
+		return OutsideParty{}, nil
+	}
+	entry, err := r.GetEntry(container.Number, container.movementIndex)
+	return entry.getOutsideParty(), err
+}
+
+// FindEarliestTime returns the value for Operation.EarliestTime. isReversal asks for that of the previous holder.
+func (r *HistoryReader) FindEarliestTime(container *Container, isReversal bool) (int64, error) {
+	skipCount := 0
+	if isReversal {
+		skipCount = 1
+	}
+	// An undated transfer takes its bound from the latest dated move before it.
+	const searchedTenureCount = 16
+	isOldest := newTenureSearch(math.MaxInt64, searchedTenureCount)
+	projection, err := r.project(container.Number, container.LastIndex, math.MaxInt64, isOldest)
+	if err != nil {
+		return 0, err
+	}
+	return projection.getEarliestTime(len(projection.tenures) - skipCount), nil
 }

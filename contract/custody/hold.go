@@ -5,7 +5,90 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/codec"
 )
+
+// MaxHoldCount limits one issuer's open holds on one container.
+const MaxHoldCount = 16
+
+// HoldScope is what a hold blocks. Under rule version 1, every hold blocks all transfers and no movement.
+type HoldScope uint8
+
+const (
+	// HoldDeparture stops a container from leaving, but not from arriving.
+	HoldDeparture HoldScope = iota
+	// HoldAll blocks every transfer and movement.
+	HoldAll
+)
+
+// Hold is an open customs hold.
+type Hold struct {
+	// Index is the hold's entry on the shared chain.
+	Index  uint64
+	Issuer string
+	// Reason is stored under rule version 1 only. It is the remark of the entry at Index.
+	Reason string
+	Scope  HoldScope
+}
+
+// IsBlockedByHold reports whether a hold of scope blocks a transfer, or else a movement, with event.
+func IsBlockedByHold(scope HoldScope, isTransfer bool, event *Event) bool {
+	public := (&Operation{Event: *event}).getPublicEvent()
+	return scope == HoldAll || public.isDeparture() || (isTransfer && !public.isArrival())
+}
+
+// checkHolds rejects a move that a hold blocks. isDeparture is also set for a transfer that is no stated arrival.
+func (e *execution) checkHolds(isDeparture bool) contract.Outcome {
+	container := &e.container
+	if !container.flags.has(flagHolds) {
+		return contract.Outcome{}
+	}
+	switch hold := e.getWidestHold(); {
+	case !e.isVersion2:
+		return contract.Reject(CodeOnHold, "%s is under the hold shared:%d of %s: %s",
+			container.Number, hold.Index, hold.Issuer, hold.Reason)
+	case hold.Scope == HoldAll:
+		return contract.Reject(CodeOnHold, "%s is under the hold shared:%d of %s, which blocks every move",
+			container.Number, hold.Index, hold.Issuer)
+	case isDeparture:
+		return contract.Reject(CodeOnHold,
+			"%s is under the hold shared:%d of %s, so it can arrive (DISC, GTIN or DROP) but not leave",
+			container.Number, hold.Index, hold.Issuer)
+	}
+	return contract.Outcome{}
+}
+
+// getWidestHold returns the container's first hold, without decoding the others.
+func (e *execution) getWidestHold() Hold {
+	if len(e.container.Holds) > 0 {
+		return e.container.Holds[0]
+	}
+	value, _ := e.State.Get(appendKey(e.scratch, holdsPrefix, e.container.Number))
+	reader := codec.NewReader(value)
+	reader.ReadVersion("holds row", rowFormat2)
+	reader.ReadUint()
+	hold := readHold(reader)
+	contract.FailOnCorruptState(reader.Err())
+	return hold
+}
+
+// storeHolds writes Container.Holds, in which those with HoldAll come first.
+func (e *execution) storeHolds() {
+	container := &e.container
+	container.flags.set(flagHolds, len(container.Holds) > 0)
+	if e.isVersion2 {
+		storeList(e, appendKey(e.scratch, holdsPrefix, container.Number), container.Holds, appendHold)
+	}
+}
+
+// appendHold appends Index, Issuer and Scope.
+func appendHold(buffer []byte, hold Hold) []byte {
+	return append(codec.AppendString(codec.AppendUint(buffer, hold.Index), hold.Issuer), byte(hold.Scope))
+}
+
+func readHold(reader *codec.Reader) Hold {
+	return Hold{Index: reader.ReadUint(), Issuer: readText(reader), Scope: HoldScope(reader.ReadUint8())}
+}
 
 func (e *execution) isFromCustoms() bool {
 	member := e.Config.GetMember(e.Origin)
@@ -26,10 +109,21 @@ func (e *execution) placeHold() contract.Outcome {
 	if !e.isFromCustoms() {
 		return contract.Reject(CodeNotAuthorized, "%s does not have the role %s", e.Origin, consortium.RoleCustoms)
 	}
+	contract.FailOnCorruptState(e.loadHolds())
 	if count, _ := e.findOwnHolds(); count >= MaxHoldCount {
-		return contract.Reject(CodeTooManyHolds, "%s has %d holds on %s, which is the limit", e.Origin, count, e.container.Number)
+		return contract.Reject(CodeTooManyHolds, "%s has %d holds on %s, which is the limit",
+			e.Origin, count, e.container.Number)
 	}
-	e.container.Holds = append(e.container.Holds, Hold{Index: e.Index, Issuer: e.Origin, Reason: e.operation.Event.Remark})
+	if outcome := e.useProposalAllowance(); !outcome.IsCommitted() {
+		return outcome
+	}
+	hold := Hold{Index: e.Index, Issuer: e.Origin, Reason: e.operation.Event.Remark, Scope: e.operation.HoldScope}
+	index := len(e.container.Holds)
+	if hold.Scope == HoldAll {
+		index = 0
+	}
+	e.container.Holds = slices.Insert(e.container.Holds, index, hold)
+	e.storeHolds()
 	return e.commit(ActionHeld)
 }
 
@@ -37,11 +131,13 @@ func (e *execution) placeHold() contract.Outcome {
 // consortium any customs company may, or the container could never move again.
 func (e *execution) releaseHold() contract.Outcome {
 	container, reference := &e.container, e.operation.Reference
+	contract.FailOnCorruptState(e.loadHolds())
 	index := slices.IndexFunc(container.Holds, func(hold Hold) bool { return hold.Index == reference })
 	if reference == 0 {
 		count, lastIndex := e.findOwnHolds()
 		if count > 1 {
-			return contract.Reject(CodeNoHold, "%s has %d holds on %s, so the release must name one", e.Origin, count, container.Number)
+			return contract.Reject(CodeNoHold, "%s has %d holds on %s, so the release must name one",
+				e.Origin, count, container.Number)
 		}
 		index = lastIndex
 	}
@@ -54,9 +150,11 @@ func (e *execution) releaseHold() contract.Outcome {
 	hold := container.Holds[index]
 	canInherit := reference != 0 && e.Config.FindMember(hold.Issuer) < 0 && e.isFromCustoms()
 	if hold.Issuer != e.Origin && !canInherit {
-		return contract.Reject(CodeNotAuthorized, "only %s can lift the hold shared:%d on %s", hold.Issuer, hold.Index, container.Number)
+		return contract.Reject(CodeNotAuthorized, "only %s can lift the hold shared:%d on %s",
+			hold.Issuer, hold.Index, container.Number)
 	}
 	e.output.Reference = hold.Index
 	container.Holds = slices.Delete(container.Holds, index, index+1)
+	e.storeHolds()
 	return e.commit(ActionReleased)
 }

@@ -14,10 +14,18 @@ const (
 	MaxMarkingLength = 24
 	// maxRawLength limits an identifier before normalisation, separators included.
 	maxRawLength = 128
+
+	categoryLetters = "UJZABDEK"
+	asMarkedHint    = "register a non-standard number with as_marked (--as-marked)"
+	// packedNumberCount is the number of combinations of 4 letters and 6 digits, which is less than 1<<39.
+	packedNumberCount = 26 * 26 * 26 * 26 * 1_000_000
+	packedNumberBytes = 5
 )
 
 // letterValues maps A-Z to ISO 6346 values: from 10, skipping multiples of 11.
-var letterValues = [26]int{10, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 23, 24, 25, 26, 27, 28, 29, 30, 31, 32, 34, 35, 36, 37, 38}
+var letterValues = [26]int{
+	10, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 23, 24, 25, 26, 27, 28, 29, 30, 31, 32, 34, 35, 36, 37, 38,
+}
 
 // NormalizeMarking returns the state key for a container identifier: upper
 // case, without white space, hyphens, slashes and full stops. It checks the
@@ -45,7 +53,8 @@ func NormalizeMarking(input string) (string, error) {
 		return "", errors.New("container number is empty")
 	}
 	if len(marking) > MaxMarkingLength {
-		return "", fmt.Errorf("container number %q has %d characters, limit is %d", input, len(marking), MaxMarkingLength)
+		return "", fmt.Errorf("container number %q has %d characters, limit is %d",
+			input, len(marking), MaxMarkingLength)
 	}
 	return string(marking), nil
 }
@@ -80,10 +89,11 @@ func ComputeCheckDigit[Text ~string | ~[]byte](number Text) byte {
 // checkNumber validates the shape and the check digit of a normalised number.
 func checkNumber(number string) error {
 	if !hasNumberShape(number) {
-		return fmt.Errorf("container number %s is not 4 letters, 6 digits and a check digit; register a non-standard number with as_marked (--as-marked)", number)
+		return fmt.Errorf("container number %s is not 4 letters, 6 digits and a check digit; %s", number, asMarkedHint)
 	}
-	if !strings.Contains("UJZABDEK", number[3:4]) {
-		return fmt.Errorf("container number %s has category letter %c, expected U, J or Z (ISO 6346) or A, B, D, E or K (ILU); register a non-standard number with as_marked (--as-marked)", number, number[3])
+	if !strings.Contains(categoryLetters, number[3:4]) {
+		return fmt.Errorf("container number %s has category letter %c, expected U, J or Z (ISO 6346) or "+
+			"A, B, D, E or K (ILU); %s", number, number[3], asMarkedHint)
 	}
 	expected := ComputeCheckDigit(number)
 	if len(number) < NumberLength {
@@ -93,6 +103,37 @@ func checkNumber(number string) error {
 		return fmt.Errorf("container number %s has check digit %c, expected %c", number, actual, expected)
 	}
 	return nil
+}
+
+// packNumber returns the four letters and six digits of a normalised number as one integer in mixed base 26 and 10.
+// isStandard is false unless checkNumber accepts the number.
+func packNumber(number string) (packed uint64, isStandard bool) {
+	if len(number) != NumberLength || !hasNumberShape(number) || strings.IndexByte(categoryLetters, number[3]) < 0 ||
+		number[NumberLength-1] != ComputeCheckDigit(number) {
+		return 0, false
+	}
+	for index := range 4 {
+		packed = packed*26 + uint64(number[index]-'A')
+	}
+	for index := 4; index < NumberLength-1; index++ {
+		packed = packed*10 + uint64(number[index]-'0')
+	}
+	return packed, true
+}
+
+// appendUnpackedNumber is the inverse of packNumber. packed must be less than packedNumberCount.
+func appendUnpackedNumber(buffer []byte, packed uint64) []byte {
+	var number [NumberLength]byte
+	for index := NumberLength - 2; index >= 4; index-- {
+		number[index] = '0' + byte(packed%10)
+		packed /= 10
+	}
+	for index := 3; index >= 0; index-- {
+		number[index] = 'A' + byte(packed%26)
+		packed /= 26
+	}
+	number[NumberLength-1] = ComputeCheckDigit(number[:])
+	return append(buffer, number[:]...)
 }
 
 // hasNumberShape reports whether a normalised number is 4 letters and 6 or 7 digits.
@@ -131,7 +172,8 @@ func ParseLocation(input string) (string, error) {
 	}
 	location := strings.ToUpper(strings.Join(strings.Fields(input), ""))
 	if location != "" && !isLocation(location) {
-		return "", fmt.Errorf("location %.32q is not a UN/LOCODE: expected 2 letters, then 3 letters or digits 2-9", input)
+		return "", fmt.Errorf("location %.32q is not a UN/LOCODE: expected 2 letters, then 3 letters or digits 2-9",
+			input)
 	}
 	return location, nil
 }

@@ -8,7 +8,8 @@ import (
 )
 
 func TestParseNumberNormalisesSpellings(t *testing.T) {
-	for _, input := range []string{"CSQU3054383", "csqu 305438 3", " CSQU-305438/3\t", "CSQU\u00a0305.438\u20133", "\ufeffCSQU3054383"} {
+	for _, input := range []string{"CSQU3054383", "csqu 305438 3", " CSQU-305438/3\t", "CSQU\u00a0305.438\u20133",
+		"\ufeffCSQU3054383"} {
 		number, err := ParseNumber(input)
 		require.NoError(t, err, "input %q", input)
 		require.Equal(t, "CSQU3054383", number)

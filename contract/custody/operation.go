@@ -6,10 +6,9 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/codec"
 )
-
-const payloadVersion = 1
 
 // maxCompanyBytes bounds a company name in a payload. Apply checks membership.
 const maxCompanyBytes = 32
@@ -21,43 +20,52 @@ type Kind uint8
 const (
 	// KindRegister claims Container for the sender. AsMarked, Event.
 	KindRegister Kind = iota + 1
-	// KindHandoff is sent by the holder. It completes at once under a standing
-	// agreement of Company, the receiver, and is an offer otherwise.
-	// ExpectedVersion, Deadline, OfferExpiry, Event.
+	// KindHandoff is sent by the holder. It completes at once under a standing agreement of Company, the receiver,
+	// and is an offer otherwise. ExpectedVersion, Deadline, OfferExpiry, IsImmediate, Event.
 	KindHandoff
-	// KindAccept is sent by the receiver of the open offer. ExpectedVersion, Deadline, Event.
+	// KindAccept is sent by the receiver of the open offer, or by the holder for the request of Company.
+	// ExpectedVersion, Deadline, Event.
 	KindAccept
-	// KindDecline is sent by the receiver of the open offer. ExpectedVersion, Event.
+	// KindDecline is sent by the company that could accept. Company, ExpectedVersion, Event.
 	KindDecline
-	// KindCancel is sent by the holder, and withdraws its offer. ExpectedVersion, Event.
+	// KindCancel withdraws the sender's offer or request. ExpectedVersion, Event.
 	KindCancel
-	// KindAgree lets Company hand containers to the sender with no offer.
+	// KindAgree lets Company hand containers to the sender with no offer. With ReceiverReports, it instead lets
+	// Company take containers from the sender by KindReceive.
 	KindAgree
-	// KindRevoke ends the sender's standing agreement to receive from Company.
+	// KindRevoke ends the standing agreement that the same KindAgree makes.
 	KindRevoke
-	// KindHold is sent by a customs company, and blocks handoffs. Event.Remark
-	// is the reason. The hold's identifier is the index of its entry.
+	// KindHold is sent by a customs company. Event.Remark is the reason. The hold's identifier is the index of its
+	// entry. HoldScope.
 	KindHold
-	// KindRelease is sent by the issuer of the hold at Reference. Reference may
-	// be 0 if the sender has exactly one hold on Container. Event.
+	// KindRelease is sent by the issuer of the hold at Reference. Reference may be 0 if the sender has exactly one
+	// hold on Container. Event.
 	KindRelease
 	// KindRemark is sent by any member, and blocks nothing. Event.Remark is required.
 	KindRemark
-	// KindMovement is sent by the holder. It records Event, and sets the outside
-	// party that has the container; an empty one means the holder itself. ExpectedVersion.
+	// KindMovement is sent by the holder. It records Event, and sets the outside party that has the container; an
+	// empty one means the holder itself. ExpectedVersion.
 	KindMovement
-	// KindCorrect proposes to Company, the other party of the handoff at
-	// Reference, that Event replaces that handoff's. With Reverse, custody also
-	// returns to the giver. For the latest handoff, Reference and Company may be omitted.
+	// KindCorrect proposes to the other party of the transfer at Reference that the fields set in Event replace that
+	// transfer's. With Reverse, custody returns to the giver. Reference defaults to the latest transfer. The sender's
+	// own registration, movement or remark is corrected at once. Company, ClearedFields.
 	KindCorrect
 	// KindConfirmCorrection is sent by the other party of the correction proposed at Reference.
 	KindConfirmCorrection
 	// KindDeclineCorrection is sent by either party of the correction proposed at Reference.
 	KindDeclineCorrection
-	// KindAnnul approves the annulment of a claim that was never handed off, or
-	// whose holder has left the consortium. n - f approvals in one epoch annul it.
+	// KindAnnul approves the annulment of a registration, which takes n - f approvals in one epoch.
 	// ExpectedVersion, Event.
 	KindAnnul
+	// KindReceive reports that the sender received Container. It completes at once under a standing agreement or an
+	// offer of the holder, and is a request otherwise. Company, if set, must be the holder. ExpectedVersion, Deadline,
+	// OfferExpiry, IsImmediate, Event.
+	KindReceive
+	// KindRetract withdraws the sender's movement or remark at Reference. Event.
+	KindRetract
+	// KindCarryOver moves a container of rule version 1 into the container table, as any other committed operation
+	// would. It is not part of the container's history.
+	KindCarryOver
 )
 
 // Presence bits of an encoded Operation.
@@ -71,34 +79,62 @@ const (
 	hasReference
 	hasAsMarked
 	hasReverse
+	// The remaining bits belong to payload format 2.
+	hasImmediate
+	hasHoldScope
+	hasReceiverReports
+	hasClearedFields
+	hasEarliestTime
+	hasProof
+	hasAudience
 )
 
 // fieldNames lists the fields in the order of their presence bits.
-var fieldNames = []string{"container", "company", "expected version", "event", "deadline", "offer expiry", "reference", "as marked", "reverse"}
+var fieldNames = []string{
+	"container", "company", "expected version", "event", "deadline", "offer expiry", "reference", "as marked",
+	"reverse", "immediate", "hold scope", "receiver reports", "clear fields", "earliest time", "proof",
+	"readers or visibility",
+}
 
-// kindSpecs gives each kind's name and its required and optional fields.
+const (
+	versionedEvent  = hasExpectedVersion | hasEvent
+	transferOptions = versionedEvent | hasDeadline | hasOfferExpiry
+)
+
+// kindSpecs gives each kind's name, its required and optional fields, and those that payload format 2 adds.
 var kindSpecs = [...]struct {
-	name               string
-	required, optional uint64
+	name                      string
+	required, optional, added uint64
 }{
-	KindRegister:          {"register", hasContainer, hasAsMarked | hasEvent},
-	KindHandoff:           {"handoff", hasContainer | hasCompany, hasExpectedVersion | hasDeadline | hasOfferExpiry | hasEvent},
-	KindAccept:            {"accept", hasContainer, hasExpectedVersion | hasDeadline | hasEvent},
-	KindDecline:           {"decline", hasContainer, hasExpectedVersion | hasEvent},
-	KindCancel:            {"cancel", hasContainer, hasExpectedVersion | hasEvent},
-	KindAgree:             {"agree", hasCompany, 0},
-	KindRevoke:            {"revoke", hasCompany, 0},
-	KindHold:              {"hold", hasContainer, hasEvent},
-	KindRelease:           {"release", hasContainer, hasReference | hasEvent},
-	KindRemark:            {"remark", hasContainer, hasEvent},
-	KindMovement:          {"movement", hasContainer, hasExpectedVersion | hasEvent},
-	KindCorrect:           {"correct", hasContainer, hasCompany | hasReference | hasReverse | hasEvent},
-	KindConfirmCorrection: {"confirm_correction", hasContainer | hasReference, 0},
-	KindDeclineCorrection: {"decline_correction", hasContainer | hasReference, hasEvent},
-	KindAnnul:             {"annul", hasContainer, hasExpectedVersion | hasEvent},
+	KindRegister: {"register", hasContainer, hasAsMarked | hasEvent, 0},
+	KindHandoff:  {"handoff", hasContainer | hasCompany, transferOptions, hasImmediate | hasEarliestTime},
+	KindAccept:   {"accept", hasContainer, versionedEvent | hasDeadline, hasCompany | hasEarliestTime},
+	KindDecline:  {"decline", hasContainer, versionedEvent, hasCompany},
+	KindCancel:   {"cancel", hasContainer, versionedEvent, 0},
+	KindAgree:    {"agree", hasCompany, 0, hasReceiverReports},
+	KindRevoke:   {"revoke", hasCompany, 0, hasReceiverReports},
+	KindHold:     {"hold", hasContainer, hasEvent, hasHoldScope},
+	KindRelease:  {"release", hasContainer, hasReference | hasEvent, 0},
+	KindRemark:   {"remark", hasContainer, hasEvent, 0},
+	KindMovement: {"movement", hasContainer, versionedEvent, hasEarliestTime},
+	KindCorrect: {
+		"correct", hasContainer, hasCompany | hasReference | hasReverse | hasEvent,
+		hasClearedFields | hasEarliestTime | hasProof,
+	},
+	KindConfirmCorrection: {"confirm_correction", hasContainer | hasReference, 0, 0},
+	KindDeclineCorrection: {"decline_correction", hasContainer | hasReference, hasEvent, 0},
+	KindAnnul:             {"annul", hasContainer, versionedEvent, 0},
+	KindReceive:           {"receive", hasContainer, transferOptions, hasCompany | hasImmediate | hasEarliestTime},
+	KindRetract:           {"retract", hasContainer | hasReference, hasEvent, hasProof},
+	KindCarryOver:         {"carry_over", hasContainer, 0, 0},
 }
 
 func (k Kind) isValid() bool { return k >= KindRegister && int(k) < len(kindSpecs) }
+
+// concernsOffer reports whether an operation of this kind can depend on the container's offer, or end it.
+func (k Kind) concernsOffer() bool {
+	return (k >= KindHandoff && k <= KindCancel) || k == KindConfirmCorrection || k == KindAnnul || k == KindReceive
+}
 
 // String returns the kind's lower-case name, such as "handoff".
 func (k Kind) String() string {
@@ -128,90 +164,89 @@ type Operation struct {
 	AsMarked bool
 	Reverse  bool
 	Event    Event
+
+	// The remaining fields need rule version 2.
+
+	// IsImmediate rejects the operation if it would become an offer or a request.
+	IsImmediate     bool
+	HoldScope       HoldScope
+	ReceiverReports bool
+	// ClearedFields are the details that a correction removes.
+	ClearedFields Fields
+	// Readers and Visibility tell the sender's node for whom to encrypt the details. It removes both.
+	Readers    []string
+	Visibility Visibility
+
+	// The sender's node sets the remaining fields.
+
+	// Envelope holds the encrypted details. Event then has only Type and Time.
+	Envelope Envelope
+	// Proof is what EncodeProof returns for the entry at Reference.
+	Proof []byte
+	// EarliestTime is the earliest event time of the holder's moves, in Unix milliseconds, where only the history
+	// shows it: after the proposed reversal, or after a transfer under rule version 1.
+	EarliestTime int64
 }
 
 // Encode normalises and validates the operation, and returns its payload.
 func (o Operation) Encode() ([]byte, error) { return o.Append(make([]byte, 0, 64)) }
 
-// Append is Encode into buffer. The payload is the version byte, the kind
-// byte, a varint of presence bits, and the present fields in the order of the bits.
+// Append is Encode into buffer. It uses payload format 1 wherever that can express the operation, so that a
+// request has the same digest when it is repeated under a later rule version.
 func (o Operation) Append(buffer []byte) ([]byte, error) {
 	if err := o.normalize(); err != nil {
 		return nil, err
 	}
 	bits := o.getPresenceBits()
-	if err := o.validate(bits); err != nil {
+	if err := o.validate(bits, payloadFormat2); err != nil {
 		return nil, err
 	}
-	buffer = codec.AppendUint(append(buffer, payloadVersion, byte(o.Kind)), bits)
-	if bits&hasContainer != 0 {
-		buffer = codec.AppendString(buffer, o.Container)
+	if o.needsFormat2(bits) {
+		return o.appendFormat2(buffer, bits), nil
 	}
-	if bits&hasCompany != 0 {
-		buffer = codec.AppendString(buffer, o.Company)
-	}
-	if bits&hasExpectedVersion != 0 {
-		buffer = codec.AppendUint(buffer, o.ExpectedVersion)
-	}
-	if bits&hasEvent != 0 {
-		buffer = appendEvent(buffer, &o.Event)
-	}
-	if bits&hasDeadline != 0 {
-		buffer = codec.AppendInt(buffer, o.Deadline)
-	}
-	if bits&hasOfferExpiry != 0 {
-		buffer = codec.AppendInt(buffer, o.OfferExpiry)
-	}
-	if bits&hasReference != 0 {
-		buffer = codec.AppendUint(buffer, o.Reference)
-	}
-	return buffer, nil
+	return o.appendFormat1(buffer, bits), nil
 }
 
 // DecodeOperation reads and validates what Operation.Encode wrote.
 func DecodeOperation(payload []byte) (Operation, error) {
 	var operation Operation
-	if err := operation.decode(bytes.Clone(payload), true); err != nil {
+	if err := operation.decode(bytes.Clone(payload), nil, true); err != nil {
 		return Operation{}, err
 	}
 	return operation, nil
 }
 
-// decode fills the zero Operation o with strings that alias payload.
-func (o *Operation) decode(payload []byte, keepSeals bool) error {
-	reader := codec.NewReader(payload)
-	reader.ReadVersion("custody operation", payloadVersion)
-	o.Kind = Kind(reader.ReadUint8())
-	bits := reader.ReadUint()
-	if bits&hasContainer != 0 {
-		o.Container = readText(reader)
+// decode fills the zero Operation o with strings that alias payload, or are appended to numberBuffer.
+func (o *Operation) decode(payload, numberBuffer []byte, keepSeals bool) error {
+	if NeedsRuleVersion2(payload) {
+		return o.decodeFormat2(payload, numberBuffer)
 	}
-	if bits&hasCompany != 0 {
-		o.Company = readText(reader)
-	}
-	if bits&hasExpectedVersion != 0 {
-		o.ExpectedVersion = reader.ReadUint()
-	}
-	if bits&hasEvent != 0 {
-		readEvent(reader, &o.Event, keepSeals)
-	}
-	if bits&hasDeadline != 0 {
-		o.Deadline = reader.ReadInt()
-	}
-	if bits&hasOfferExpiry != 0 {
-		o.OfferExpiry = reader.ReadInt()
-	}
-	if bits&hasReference != 0 {
-		o.Reference = reader.ReadUint()
-	}
-	o.AsMarked, o.Reverse = bits&hasAsMarked != 0, bits&hasReverse != 0
+	return o.decodeFormat1(payload, keepSeals)
+}
+
+// NeedsRuleVersion2 reports whether payload has the format that rule version 1 rejects as malformed.
+func NeedsRuleVersion2(payload []byte) bool { return len(payload) > 0 && payload[0] == payloadFormat2 }
+
+func (o *Operation) needsFormat2(bits uint64) bool {
+	spec := &kindSpecs[o.Kind]
+	return o.Kind > KindAnnul || bits&^(spec.required|spec.optional) != 0 || o.Envelope.IsPresent() ||
+		o.Event.getDetailFields()&(FieldVessel|FieldVoyage|FieldFacility) != 0
+}
+
+// HasOutsideParty reports whether the details name an outside party, also if they are encrypted.
+func (o *Operation) HasOutsideParty() bool {
+	return o.Event.OutsideParty != "" || o.Envelope.HasOutsideParty
+}
+
+// finishDecoding checks the fields that reader gave against the presence bits.
+func (o *Operation) finishDecoding(reader *codec.Reader, bits uint64, format byte) error {
 	if bits&^hasEvent != o.getPresenceBits()&^hasEvent {
 		reader.Fail("custody operation has presence bits %#x that do not match its fields", bits)
 	}
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	return o.validate(bits)
+	return o.validate(bits, format)
 }
 
 func (o *Operation) normalize() (err error) {
@@ -225,8 +260,7 @@ func (o *Operation) normalize() (err error) {
 
 func (o *Operation) getPresenceBits() uint64 {
 	event := &o.Event
-	isEventEmpty := event.Type == "" && event.Time.IsZero() && event.Location == "" && event.Load == LoadUnknown &&
-		len(event.Seals) == 0 && event.Remark == "" && event.OutsideParty == ""
+	isEventEmpty := event.Type == "" && event.Time.IsZero() && !o.Envelope.IsPresent() && !event.HasDetails()
 	selectBit := func(isPresent bool, bit uint64) uint64 {
 		if isPresent {
 			return bit
@@ -236,16 +270,28 @@ func (o *Operation) getPresenceBits() uint64 {
 	return selectBit(o.Container != "", hasContainer) | selectBit(o.Company != "", hasCompany) |
 		selectBit(o.ExpectedVersion != 0, hasExpectedVersion) | selectBit(!isEventEmpty, hasEvent) |
 		selectBit(o.Deadline != 0, hasDeadline) | selectBit(o.OfferExpiry != 0, hasOfferExpiry) |
-		selectBit(o.Reference != 0, hasReference) | selectBit(o.AsMarked, hasAsMarked) | selectBit(o.Reverse, hasReverse)
+		selectBit(o.Reference != 0, hasReference) | selectBit(o.AsMarked, hasAsMarked) |
+		selectBit(o.Reverse, hasReverse) | selectBit(o.IsImmediate, hasImmediate) |
+		selectBit(o.HoldScope != HoldDeparture, hasHoldScope) | selectBit(o.ReceiverReports, hasReceiverReports) |
+		selectBit(o.ClearedFields != 0, hasClearedFields) | selectBit(o.EarliestTime != 0, hasEarliestTime) |
+		selectBit(len(o.Proof) > 0, hasProof) |
+		selectBit(len(o.Readers) > 0 || o.Visibility != VisibilityInvolved, hasAudience)
 }
 
 // validate checks everything that does not depend on the state.
-func (o *Operation) validate(bits uint64) error {
-	if !o.Kind.isValid() {
+func (o *Operation) validate(bits uint64, format byte) error {
+	if !o.Kind.isValid() || (format == payloadFormat1 && o.Kind > KindAnnul) {
 		return fmt.Errorf("custody operation has unknown kind %d", uint8(o.Kind))
 	}
 	spec := &kindSpecs[o.Kind]
-	switch missing, unused := spec.required&^bits, bits&^(spec.required|spec.optional); {
+	allowed := spec.required | spec.optional
+	if format == payloadFormat2 {
+		allowed |= spec.added
+		if allowed&hasEvent != 0 {
+			allowed |= hasAudience
+		}
+	}
+	switch missing, unused := spec.required&^bits, bits&^allowed; {
 	case missing != 0:
 		return fmt.Errorf("%s requires the field %+q", spec.name, getFieldName(missing))
 	case unused != 0:
@@ -256,10 +302,21 @@ func (o *Operation) validate(bits uint64) error {
 		return errors.New("deadline or offer expiry is outside the years 1970 to 9999")
 	case o.Reference > math.MaxInt64:
 		return fmt.Errorf("reference %d is not an index of the shared chain", o.Reference)
-	case o.Kind == KindRemark && o.Event.Remark == "":
+	case o.HoldScope > HoldAll || o.Visibility > VisibilityPublic:
+		return fmt.Errorf("hold scope %d or visibility %d is unknown", o.HoldScope, o.Visibility)
+	case len(o.Readers) > consortium.MaxMemberCount:
+		return fmt.Errorf("readers has %d names, limit is %d", len(o.Readers), consortium.MaxMemberCount)
+	case o.ClearedFields != 0 && o.ClearedFields&o.Event.getDetailFields() != 0:
+		return errors.New("correct both sets and clears a field")
+	case o.Kind == KindRemark && o.Event.Remark == "" && !o.Envelope.IsPresent():
 		return errors.New("remark requires the field \"remark\"")
 	case o.Kind == KindRegister && !o.AsMarked:
 		if err := checkNumber(o.Container); err != nil {
+			return err
+		}
+	}
+	for _, reader := range o.Readers {
+		if err := checkText("reader", reader, maxCompanyBytes, ""); err != nil {
 			return err
 		}
 	}

@@ -17,7 +17,8 @@ var fullEvent = Event{
 }
 
 func TestOperationRoundTrip(t *testing.T) {
-	operation := Operation{Kind: KindHandoff, Container: number, Company: port, ExpectedVersion: 7, Deadline: 8, OfferExpiry: 9, Event: fullEvent}
+	operation := Operation{Kind: KindHandoff, Container: number, Company: port, ExpectedVersion: 7, Deadline: 8,
+		OfferExpiry: 9, Event: fullEvent}
 	typed := operation
 	typed.Container, typed.Event.Type, typed.Event.Location = "csqu 305438-3", " gtin", "nl rtm"
 	payload, err := typed.Encode()
@@ -30,6 +31,29 @@ func TestOperationRoundTrip(t *testing.T) {
 	require.Equal(t, fullEvent.Time, NewEventTime(decoded.Event.Time.ToTime()))
 }
 
+func TestFieldsOfRuleVersion2RoundTrip(t *testing.T) {
+	event := fullEvent
+	event.Vessel, event.Voyage, event.Facility = "9811000", "042W", strings.Repeat("9", 20)
+	for _, operation := range []Operation{
+		{Kind: KindHandoff, Container: number, Company: port, Event: event},
+		{Kind: KindReceive, Container: "BOX1", ExpectedVersion: 7, Deadline: 8, OfferExpiry: 9, IsImmediate: true},
+		{Kind: KindAccept, Container: "CSQU3054380", Company: port},
+		{Kind: KindHold, Container: number, HoldScope: HoldAll, Readers: []string{port}, Visibility: VisibilityParties},
+		{Kind: KindAgree, Company: port, ReceiverReports: true},
+		{Kind: KindCorrect, Container: number, Reference: 3, ClearedFields: FieldSeals, EarliestTime: 5,
+			Proof: []byte{1}},
+	} {
+		payload, err := operation.Encode()
+		require.NoError(t, err)
+		require.True(t, NeedsRuleVersion2(payload))
+		decoded, err := DecodeOperation(payload)
+		require.NoError(t, err)
+		require.Equal(t, operation, decoded)
+		_, outcome := newScenarioWithVersion(t, 1).Execute(carrier, Name, payload)
+		require.Equal(t, contract.CodeMalformed, outcome.Code)
+	}
+}
+
 func TestEncodeNamesTheInvalidField(t *testing.T) {
 	for expected, operation := range map[string]Operation{
 		"unknown kind":                 {Container: number},
@@ -39,8 +63,9 @@ func TestEncodeNamesTheInvalidField(t *testing.T) {
 		"expected 3":                   {Kind: KindRegister, Container: "CSQU3054380"},
 		"event type":                   {Kind: KindHold, Container: number, Event: Event{Type: "SAIL"}},
 		"control character":            {Kind: KindHold, Container: number, Event: Event{Remark: "\x1b[2J"}},
-		"limit is 1000":                {Kind: KindHold, Container: number, Event: Event{Remark: strings.Repeat("x", 1001)}},
-		"seal is empty":                {Kind: KindHold, Container: number, Event: Event{Seals: []string{""}}},
+		"limit is 1000": {Kind: KindHold, Container: number,
+			Event: Event{Remark: strings.Repeat("x", 1001)}},
+		"seal is empty": {Kind: KindHold, Container: number, Event: Event{Seals: []string{""}}},
 	} {
 		_, err := operation.Encode()
 		require.ErrorContains(t, err, expected)
@@ -60,10 +85,14 @@ func (s *fixedState) Put(_, _ []byte) {}
 func (s *fixedState) Delete([]byte)   {}
 
 func newHandoffContext(t testing.TB) (*contract.Context, []byte) {
-	payload, err := Operation{Kind: KindHandoff, Container: number, Company: port, ExpectedVersion: 1, Event: fullEvent}.Encode()
+	operation := Operation{Kind: KindHandoff, Container: number, Company: port, ExpectedVersion: 1, Event: fullEvent}
+	payload, err := operation.AppendSealed(nil, Sender{}, &GroupKey{}, KeyReference{KeyIndex: 1})
 	require.NoError(t, err)
-	state := &fixedState{row: appendContainer(nil, &Container{Holder: carrier, Version: 1, LastIndex: 1, HolderIndex: 1})}
-	return &contract.Context{Origin: carrier, Index: 2, Config: consortiumtest.New("test", 9, 2).Config, State: state, Scratch: make([]byte, 0, 1024)}, payload
+	row := appendRow(nil, &Container{Version: 1, LastIndex: 1, HolderIndex: 1}, holderIDs{holder: 1})
+	return &contract.Context{
+		Origin: carrier, Index: 2, Time: fullEvent.Time.UnixMilli, Config: consortiumtest.New("test", 9, 2).Config,
+		State: &fixedState{row: row}, Scratch: make([]byte, 0, 1024),
+	}, payload
 }
 
 func TestHandoffDoesNotAllocate(t *testing.T) {
@@ -83,12 +112,19 @@ func BenchmarkHandoff(b *testing.B) {
 // FuzzApply checks that no payload panics, and that no payload of a third
 // company takes a container or changes its version.
 func FuzzApply(f *testing.F) {
-	for kind := KindRegister; kind <= KindAnnul; kind++ {
+	for kind := KindRegister; kind <= KindCarryOver; kind++ {
 		for _, operation := range []Operation{
-			{Container: number, Event: fullEvent}, {Container: number, Company: port}, {Container: number, Reference: 2}, {Company: port},
+			{Container: number, Event: fullEvent}, {Container: number, Company: port}, {Company: port},
+			{Container: number, Reference: 2}, {Container: "BOX1", Event: Event{Vessel: "9811000"},
+				Readers: []string{port}},
+			{Container: number, Reference: 1, Proof: []byte{1, 0, 0, 2}},
 		} {
 			operation.Kind = kind
 			if payload, err := operation.Encode(); err == nil {
+				f.Add(payload)
+			}
+			if payload, err := operation.AppendSealed(nil, Sender{}, &GroupKey{},
+				KeyReference{KeyIndex: 1}); err == nil {
 				f.Add(payload)
 			}
 		}
@@ -104,9 +140,13 @@ func FuzzApply(f *testing.F) {
 			_, err = DecodeOutput(outcome.Output)
 			require.NoError(t, err)
 		}
+		require.NotEqual(t, contract.CodePanic, outcome.Code)
+		Contract{}.GetCost(payload)
+		Contract{}.AppendPredictedKey(nil, payload)
+		Contract{}.DeclareKeys(payload, func([]byte) {})
 		_, _ = DecodeOutput(payload)
 		_, _ = decodeCorrection(payload)
 		_, _ = decodeAnnulment(payload)
-		_ = decodeContainer(payload, &Container{})
+		_ = decodeVersion1Row(payload, &Container{})
 	})
 }

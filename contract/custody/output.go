@@ -10,7 +10,7 @@ import (
 // Action is what a committed operation did.
 type Action uint8
 
-// The actions. An encoded Output starts with one, so a changed layout takes new values.
+// The actions. An encoded Output starts with one, so only append to them.
 const (
 	ActionRegistered Action = iota + 1
 	// ActionTransferred is a handoff that completed under a standing agreement.
@@ -26,7 +26,7 @@ const (
 	ActionRemarked
 	ActionMoved
 	ActionCorrectionProposed
-	// ActionCorrected is a confirmed correction that left the holder unchanged.
+	// ActionCorrected is a confirmed correction that left the holder unchanged, or one of the sender's own entry.
 	ActionCorrected
 	// ActionReversed is a confirmed correction that returned custody to the giver.
 	ActionReversed
@@ -34,11 +34,21 @@ const (
 	// ActionAnnulmentApproved is an approval that did not yet reach the quorum.
 	ActionAnnulmentApproved
 	ActionAnnulled
+	// ActionReceived is a receiver's report that completed under the holder's standing agreement.
+	ActionReceived
+	// ActionRequested is a receiver's report that awaits the holder.
+	ActionRequested
+	ActionRetracted
+	ActionCarriedOver
 )
 
+// outputExcessRemark is set in the action byte of an encoded Output with IsExcessRemark.
+const outputExcessRemark = 0x80
+
 var actionNames = []string{
-	"registered", "transferred", "offered", "accepted", "declined", "cancelled", "agreed", "revoked", "held", "released",
-	"remarked", "moved", "correction_proposed", "corrected", "reversed", "correction_declined", "annulment_approved", "annulled",
+	"registered", "transferred", "offered", "accepted", "declined", "cancelled", "agreed", "revoked", "held",
+	"released", "remarked", "moved", "correction_proposed", "corrected", "reversed", "correction_declined",
+	"annulment_approved", "annulled", "received", "requested", "retracted", "carried_over",
 }
 
 func (a Action) isValid() bool { return a >= 1 && int(a) <= len(actionNames) }
@@ -53,7 +63,7 @@ func (a Action) String() string {
 
 // IsTransfer reports whether the action moved custody between two companies.
 func (a Action) IsTransfer() bool {
-	return a == ActionTransferred || a == ActionAccepted || a == ActionReversed
+	return a == ActionTransferred || a == ActionAccepted || a == ActionReversed || a == ActionReceived
 }
 
 // IsHolderChange reports whether the action is a registration, a transfer or an annulment.
@@ -68,23 +78,30 @@ type Output struct {
 	// zero for an agreement, and Holder is empty after an annulment.
 	Version uint64
 	Holder  string
-	// PreviousIndex is the container's previous entry; 0 for its first.
+	// PreviousIndex is the container's previous entry in the same list, the history or the excess remarks; 0 for the
+	// first.
 	PreviousIndex uint64
 	// PreviousHolderIndex is the container's previous holder change, if Action
 	// is a holder change too; otherwise it is 0.
 	PreviousHolderIndex uint64
 	// Counterparty is the other party, where the payload does not name it.
 	Counterparty string
-	// Reference is the entry that the operation resolved: the offer that was
-	// accepted, declined or cancelled, the released hold or the corrected handoff.
+	// Reference is the entry that the operation resolved: the offer or request that was accepted, declined or
+	// cancelled, the released hold, or the corrected or retracted entry.
 	Reference uint64
+	// IsExcessRemark marks a remark beyond its sender's RemarkAllowance, which is not in the container's history.
+	IsExcessRemark bool
 }
 
 // appendOutput appends the action byte, Version, PreviousIndex and Holder,
 // then Counterparty and Reference, then PreviousIndex - PreviousHolderIndex of a
 // holder change. Each of the last two parts is left out if all from it on is zero.
 func appendOutput(buffer []byte, output *Output) []byte {
-	buffer = codec.AppendUint(append(buffer, byte(output.Action)), output.Version)
+	actionByte := byte(output.Action)
+	if output.IsExcessRemark {
+		actionByte |= outputExcessRemark
+	}
+	buffer = codec.AppendUint(append(buffer, actionByte), output.Version)
 	buffer = codec.AppendString(codec.AppendUint(buffer, output.PreviousIndex), output.Holder)
 	hasHolderLink := output.PreviousHolderIndex != output.PreviousIndex && output.Action.IsHolderChange()
 	if hasHolderLink || output.Counterparty != "" || output.Reference != 0 {
@@ -99,12 +116,17 @@ func appendOutput(buffer []byte, output *Output) []byte {
 // DecodeOutput reads the Outcome.Output of a committed custody transaction.
 func DecodeOutput(data []byte) (Output, error) {
 	reader := codec.NewReader(bytes.Clone(data))
-	output := Output{Action: Action(reader.ReadUint8()), Version: reader.ReadUint(), PreviousIndex: reader.ReadUint(), Holder: readText(reader)}
+	actionByte := reader.ReadUint8()
+	output := Output{
+		Action: Action(actionByte &^ outputExcessRemark), IsExcessRemark: actionByte&outputExcessRemark != 0,
+		Version: reader.ReadUint(), PreviousIndex: reader.ReadUint(), Holder: readText(reader),
+	}
 	if reader.Len() > 0 {
 		output.Counterparty, output.Reference = readText(reader), reader.ReadUint()
 	}
 	if output.Action.IsHolderChange() {
-		if output.PreviousHolderIndex = output.PreviousIndex; reader.Len() > 0 {
+		output.PreviousHolderIndex = output.PreviousIndex
+		if reader.Len() > 0 {
 			output.PreviousHolderIndex -= reader.ReadUint()
 		}
 	}

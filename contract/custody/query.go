@@ -1,9 +1,9 @@
 package custody
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
@@ -13,50 +13,51 @@ import (
 // examines. Such a page can be short, or empty, and still have a next page.
 const MaxScannedRowCount = 200_000
 
-// GetContainer returns the container with the normalised identifier number.
-// found is also true for an annulled claim, whose Holder is empty.
+// loaderScratchBytes holds the keys of most lookups.
+const loaderScratchBytes = 64
+
+// GetContainer returns the container with the normalised identifier number. found is also true for an annulled
+// claim, whose Holder is empty. It reads several keys, so state must not change during the call.
 func GetContainer(state contract.Reader, number string) (container Container, found bool, err error) {
-	row, found := state.Get(appendContainerKey(make([]byte, 0, 1+len(number)), number))
-	if !found {
-		return Container{}, false, nil
+	source := loader{state: state, scratch: make([]byte, 0, loaderScratchBytes)}
+	ids, err := source.loadRow(number)
+	if err != nil || source.container.LastIndex == 0 {
+		return Container{}, false, err
 	}
-	container, err = copyContainer(number, row)
-	return container, err == nil, err
+	if source.container.isInTable {
+		source.container.Holder = source.getMemberName(ids.holder)
+		source.container.PreviousHolder = source.getMemberName(ids.previous)
+		err = cmp.Or(source.loadOffer(), source.loadRequests(), source.loadHolds())
+		slices.SortFunc(source.container.Holds, func(a, b Hold) int { return cmp.Compare(a.Index, b.Index) })
+	}
+	return source.container, err == nil, err
 }
 
 // GetHolder returns the holder of the container with the normalised identifier
 // number, or "" if it has none. Another contract's transaction can call it.
 func GetHolder(host contract.Host, number string) string {
-	container, _, err := GetContainer(host.GetSharedState(Name), number)
-	assertDecoded(err)
-	return container.Holder
+	source := loader{state: host.GetSharedState(Name), scratch: make([]byte, 0, loaderScratchBytes)}
+	ids, err := source.loadRow(number)
+	contract.FailOnCorruptState(err)
+	return cmp.Or(source.container.Holder, source.getMemberName(ids.holder))
 }
 
-func copyContainer(number string, row []byte) (Container, error) {
-	container := Container{Number: number}
-	err := decodeContainer(bytes.Clone(row), &container)
-	return container, err
+func (l *loader) getMemberName(id consortium.MemberID) string {
+	if id == 0 {
+		return ""
+	}
+	value, _ := l.state.Get(appendMemberKey(l.scratch, id))
+	return string(value[min(1, len(value)):])
 }
 
 // DescribeUnknown explains that the normalised identifier number is not
 // registered, and names the expected check digit if it is wrong.
 func DescribeUnknown(number string) string {
 	if hasNumberShape(number) && (len(number) < NumberLength || number[NumberLength-1] != ComputeCheckDigit(number)) {
-		return fmt.Sprintf("%s is not registered, and its check digit is wrong or missing: expected %c", number, ComputeCheckDigit(number))
+		return fmt.Sprintf("%s is not registered, and its check digit is wrong or missing: expected %c",
+			number, ComputeCheckDigit(number))
 	}
 	return number + " is not registered"
-}
-
-// HasAgreement reports whether receiver has a standing agreement to receive from giver.
-func HasAgreement(state contract.Reader, config *consortium.Config, receiver, giver string) bool {
-	return receiver != giver && config.FindMember(giver) >= 0 && isAgreementRecorded(state, config, receiver, giver)
-}
-
-// isAgreementRecorded is HasAgreement for a giver that need not be a member.
-func isAgreementRecorded(state contract.Reader, config *consortium.Config, receiver, giver string) bool {
-	member := config.GetMember(receiver)
-	row, _ := state.Get(appendPairKey(nil, agreementPrefix, receiver, giver))
-	return member != nil && resolveAgreement(row, member, giver)
 }
 
 // Page is one page of a list. Next is the after argument that continues it,
@@ -66,20 +67,27 @@ type Page[Item any] struct {
 	Next  string
 }
 
+// rowDecoder returns the item of a key's suffix and value, and whether it belongs in the list.
+type rowDecoder[Item any] func(suffix, value []byte) (Item, bool, error)
+
 // listPage collects the rows under prefix that decode accepts.
-func listPage[Item any](scan contract.ScanFunc, prefix, after string, limit int, decode func(suffix, row []byte) (Item, bool, error)) (Page[Item], error) {
+func listPage[Item any](
+	scan contract.ScanFunc, prefix, after string, limit int, decode rowDecoder[Item],
+) (Page[Item], error) {
 	var page Page[Item]
 	var decodeErr error
 	var lastSuffix []byte
 	limit, rowCount := contract.ClampPageSize(limit), 0
-	err := scan.ScanPrefix(prefix, after, func(suffix, row []byte) bool {
+	err := scan.ScanPrefix(prefix, after, func(suffix, value []byte) bool {
 		if len(page.Items) == limit || rowCount == MaxScannedRowCount {
 			page.Next = string(lastSuffix)
 			return false
 		}
-		lastSuffix, rowCount = append(lastSuffix[:0], suffix...), rowCount+1
-		item, isMatch, err := decode(suffix, row)
-		if decodeErr = err; isMatch && err == nil {
+		lastSuffix = append(lastSuffix[:0], suffix...)
+		rowCount++
+		item, isMatch, err := decode(suffix, value)
+		decodeErr = err
+		if isMatch && err == nil {
 			page.Items = append(page.Items, item)
 		}
 		return err == nil
@@ -87,34 +95,61 @@ func listPage[Item any](scan contract.ScanFunc, prefix, after string, limit int,
 	return page, cmp.Or(err, decodeErr)
 }
 
-// ListContainers returns the containers that holder has, or all if holder is
-// empty, in the order of their numbers.
-func ListContainers(scan contract.ScanFunc, holder, after string, limit int) (Page[Container], error) {
-	return listPage(scan, containerPrefix, after, limit, func(number, row []byte) (Container, bool, error) {
-		var aliased Container
-		if err := decodeContainer(row, &aliased); err != nil || aliased.Holder == "" || (holder != "" && aliased.Holder != holder) {
-			return Container{}, false, err
-		}
-		container, err := copyContainer(string(number), row)
-		return container, true, err
+// Filter selects containers. The zero value selects all that have a holder.
+type Filter struct {
+	Holder string
+	// OfferedTo selects those with an open offer to this company.
+	OfferedTo string
+	// IsRequested selects those with an open request.
+	IsRequested bool
+	IsOnHold    bool
+	// Clock decides which offers and requests are open.
+	Clock Clock
+	// HasVersion1Rows means that the ledger began under rule version 1, which kept no index of holds.
+	HasVersion1Rows bool
+}
+
+// getIndexPrefix returns the prefix of the fewest keys that end with the numbers of all selected containers.
+func (f *Filter) getIndexPrefix() string {
+	switch {
+	case f.OfferedTo != "":
+		return string(appendPairKey(nil, offerListPrefix, f.OfferedTo, ""))
+	case f.IsRequested && f.Holder != "":
+		return string(appendPairKey(nil, requestsPrefix, f.Holder, ""))
+	case f.IsOnHold && !f.HasVersion1Rows:
+		return holdsPrefix
+	}
+	return containerPrefix
+}
+
+func (f *Filter) matches(container *Container) bool {
+	isOpen := func(offer Offer) bool { return offer.IsOpen(f.Clock) }
+	return container.Holder != "" && (f.Holder == "" || container.Holder == f.Holder) &&
+		(f.OfferedTo == "" || (container.Offer.Receiver == f.OfferedTo && isOpen(container.Offer))) &&
+		(!f.IsRequested || slices.ContainsFunc(container.Requests, isOpen)) &&
+		(!f.IsOnHold || len(container.Holds) > 0)
+}
+
+// ContainerFunc is GetContainer on a particular state.
+type ContainerFunc func(number string) (container Container, found bool, err error)
+
+// ListContainers returns the containers that filter selects, in the order of their numbers.
+func ListContainers(
+	scan contract.ScanFunc, getContainer ContainerFunc, filter Filter, after string, limit int,
+) (Page[Container], error) {
+	return listPage(scan, filter.getIndexPrefix(), after, limit, func(number, _ []byte) (Container, bool, error) {
+		container, _, err := getContainer(string(number))
+		return container, filter.matches(&container), err
 	})
 }
 
-// ListOffers returns the containers whose offer to receiver is open at now, in
-// Unix milliseconds. Each is as it was when offered.
-func ListOffers(scan contract.ScanFunc, receiver string, now int64, after string, limit int) (Page[Container], error) {
-	prefix := string(appendPairKey(nil, offerPrefix, receiver, ""))
-	return listPage(scan, prefix, after, limit, func(number, row []byte) (Container, bool, error) {
-		container, err := copyContainer(string(number), row)
-		return container, container.Offer.IsOpen(now), err
-	})
-}
-
-// ListCorrections returns the corrections, open at now, that company proposed
-// or must answer. Page.Next is binary.
-func ListCorrections(scan contract.ScanFunc, company string, now int64, after string, limit int) (Page[Correction], error) {
-	return listPage(scan, correctionPrefix, after, limit, func(_, row []byte) (Correction, bool, error) {
-		correction, err := decodeCorrection(row)
-		return correction, now <= correction.Expiry && (correction.Proposer == company || correction.Counterparty == company), err
+// ListCorrections returns the open corrections that company proposed or must answer. Page.Next is binary.
+func ListCorrections(
+	scan contract.ScanFunc, company string, clock Clock, after string, limit int,
+) (Page[Correction], error) {
+	return listPage(scan, correctionPrefix, after, limit, func(_, value []byte) (Correction, bool, error) {
+		correction, err := decodeCorrection(value)
+		isParty := correction.Proposer == company || correction.Counterparty == company
+		return correction, isParty && !clock.hasPassed(correction.Index, correction.Expiry), err
 	})
 }

@@ -4,207 +4,155 @@ import (
 	"encoding/binary"
 
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
-// The state's keys start with one of these bytes, and each row with rowVersion.
+// The state's keys start with one of these bytes. An index in a key has 8 big-endian bytes.
 const (
-	// containerPrefix + number: a Container.
+	// containerPrefix + number: the whole container under rule version 1, and later its registration.
 	containerPrefix = "c"
-	// offerPrefix + receiver + 0 + number: the Container as it was offered.
-	offerPrefix = "o"
-	// agreementPrefix + receiver + 0 + giver: whether the agreement stands.
+	// offerListPrefix + receiver + 0 + number: present while the container has an offer to the receiver.
+	offerListPrefix = "o"
+	// agreementPrefix + receiver + 0 + giver: whether the receiver accepts the giver's handoffs.
 	agreementPrefix = "a"
-	// correctionPrefix + the proposal's index in 8 big-endian bytes: a Correction.
+	// correctionPrefix + the proposal's index: a Correction.
 	correctionPrefix = "x"
 	// annulmentPrefix + number: an annulment.
 	annulmentPrefix = "n"
 
-	rowVersion = 1
+	// The remaining keys belong to rule version 2.
+
+	// TablePrefix + the first TableKeyBytes of a row: that row of the container table, which nodes keep in memory.
+	TablePrefix = "t"
+	// offerPrefix + number: the container's Offer.
+	offerPrefix = "f"
+	// requestsPrefix + holder + 0 + number: the container's Requests.
+	requestsPrefix = "q"
+	// holdsPrefix + number: the container's Holds.
+	holdsPrefix = "h"
+	// reportAgreementPrefix + giver + 0 + receiver: whether the giver accepts the receiver's reports.
+	reportAgreementPrefix = "r"
+	// allowancePrefix + company + 0 + number: an allowance.
+	allowancePrefix = "w"
+	// withdrawnPrefix + index: present if that entry was retracted or reversed.
+	withdrawnPrefix = "d"
+	// memberPrefix + a member's ID in 2 big-endian bytes: its name. The state is thus readable with no configuration.
+	memberPrefix = "m"
+	// counterPrefix + company: the number of rows that it registered. With no company, the number of all rows.
+	counterPrefix = "k"
 )
+
+// Each value outside the container table starts with its format, which is the rule version that introduced it.
+const (
+	rowFormat1 = 1
+	rowFormat2 = 2
+)
+
+// markerRow is the value of a key that matters only by its presence.
+var markerRow = []byte{rowFormat2}
 
 // Container is the current state of one container.
 type Container struct {
 	Number string
 	// Holder is empty if the claim was annulled.
 	Holder string
-	// Version is 1 after the first registration, and grows by 1 with each change
-	// of the holder, the offer or the outside party. Remarks, holds and proposals
-	// leave it alone, so a third company cannot fail a handoff's ExpectedVersion.
+	// Version is 1 after the first registration, and grows by 1 with each change of the holder or the offer, and each
+	// movement. Remarks, holds, requests and corrections leave it alone, so a third company cannot fail a handoff's
+	// ExpectedVersion.
 	Version uint64
-	// LastIndex is the container's latest entry on the shared chain.
+	// LastIndex is the latest entry of the container's history.
 	LastIndex uint64
-	// HolderIndex is the entry that last changed Holder: a registration, a
-	// transfer or an annulment.
+	// HolderIndex is the entry that last changed Holder: a registration, a transfer or an annulment.
 	HolderIndex uint64
-	// TransferIndex is the entry that moved custody from PreviousHolder to
-	// Holder; 0 if the claim was never handed off. After an annulment,
-	// PreviousHolder is the company whose claim was annulled.
+	// ExcessRemarkIndex is the latest remark beyond its sender's RemarkAllowance, or 0.
+	ExcessRemarkIndex uint64
+	// TransferIndex is the entry that moved custody from PreviousHolder to Holder; 0 if there is none to reverse.
+	// After an annulment, PreviousHolder is the company that held the container.
 	TransferIndex  uint64
 	PreviousHolder string
 	AsMarked       bool
-	OutsideParty   string
+	// OutsideParty is stored under rule version 1 only, and ignores corrections. Use HistoryReader.GetOutsideParty.
+	OutsideParty string
 	// Offer is the latest unanswered offer, which may have expired.
 	Offer Offer
-	Holds []Hold
+	// Requests are the unanswered reports of receivers since HolderIndex, which may have expired.
+	Requests []Offer
+	Holds    []Hold
+
+	// tableKey is the key of the container's row, if isInTable.
+	tableKey  uint64
+	isInTable bool
+	flags     rowFlags
+	// movementIndex is the entry whose event names the outside party, unless flagAmended is set. It is a movement
+	// exactly if it is greater than HolderIndex.
+	movementIndex uint64
+	// earliestSecond is the earliest event time of the holder's moves, and latestSecond the time of the latest move
+	// whose time is known, both in Unix seconds.
+	earliestSecond, latestSecond uint32
 }
 
-// Offer is a handoff that awaits its receiver. The zero value means none.
+// GetGiver returns the company that handed the container to Holder, or "" after a registration or a reversal.
+func (c *Container) GetGiver() string {
+	if c.TransferIndex == 0 {
+		return ""
+	}
+	return c.PreviousHolder
+}
+
+// Offer is a transfer that awaits its other party: a handoff that awaits Receiver, or a request of Receiver that
+// awaits the holder. The zero value means none.
 type Offer struct {
 	// Index is the offer's entry on the shared chain.
 	Index    uint64
 	Receiver string
 	// Expiry is the last commit time that can accept it, in Unix milliseconds.
 	Expiry int64
+
+	event publicEvent
 }
 
-// IsOpen reports whether the offer exists and has not expired at now, in Unix milliseconds.
-func (o Offer) IsOpen(now int64) bool { return o.Index != 0 && now <= o.Expiry }
+// IsOpen reports whether the offer exists and has not expired.
+func (o Offer) IsOpen(clock Clock) bool { return o.Index != 0 && !clock.hasPassed(o.Index, o.Expiry) }
 
-// Hold is an open customs hold.
-type Hold struct {
-	// Index is the hold's entry on the shared chain.
-	Index  uint64
-	Issuer string
-	Reason string
+// Clock is a commit time, with the configuration that records the earlier corrections of the shared time.
+type Clock struct {
+	Config *consortium.Config
+	// Time is in Unix milliseconds.
+	Time int64
 }
 
-// Correction is a proposed correction that awaits Counterparty.
-type Correction struct {
-	// Index is the proposal's entry, and HandoffIndex the entry that it corrects.
-	Index        uint64
-	HandoffIndex uint64
-	Container    string
-	Proposer     string
-	Counterparty string
-	Reverse      bool
-	// Expiry is the last commit time that can confirm it, in Unix milliseconds.
-	Expiry int64
+// hasPassed reports whether the shared time has exceeded expiry since the entry at createdIndex.
+func (c Clock) hasPassed(createdIndex uint64, expiry int64) bool {
+	return c.Config.HasExpired(createdIndex, expiry+1, c.Time)
 }
 
-// annulment collects the approvals that one claim received in one epoch.
-type annulment struct {
-	epoch uint64
-	// holder and transferIndex identify the claim.
-	holder        string
-	transferIndex uint64
-	approvers     []string
+func appendKey(buffer []byte, prefix, suffix string) []byte {
+	return append(append(buffer, prefix...), suffix...)
 }
 
-// Presence bits of a container row.
-const (
-	rowAsMarked = 1 << iota
-	rowHasOutsideParty
-	rowHasOffer
-	rowHasHolds
-	// rowHasNoTransfer means that TransferIndex is 0; otherwise it is HolderIndex.
-	rowHasNoTransfer
-)
+func appendPairKey(buffer []byte, prefix, company, suffix string) []byte {
+	return append(append(appendKey(buffer, prefix, company), 0), suffix...)
+}
 
-// appendContainer appends rowVersion, presence bits, Holder, Version,
-// LastIndex, LastIndex - HolderIndex, PreviousHolder, and the present fields.
-func appendContainer(buffer []byte, container *Container) []byte {
-	bitsIndex := len(buffer) + 1
-	buffer = codec.AppendString(append(buffer, rowVersion, 0), container.Holder)
-	buffer = codec.AppendUint(codec.AppendUint(buffer, container.Version), container.LastIndex)
-	buffer = codec.AppendString(codec.AppendUint(buffer, container.LastIndex-container.HolderIndex), container.PreviousHolder)
-	if container.TransferIndex == 0 {
-		buffer[bitsIndex] |= rowHasNoTransfer
+func encodeIndexKey(prefix string, index uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(prefix), index)
+}
+
+func appendMemberKey(buffer []byte, id consortium.MemberID) []byte {
+	return binary.BigEndian.AppendUint16(append(buffer, memberPrefix...), uint16(id))
+}
+
+func appendTableKey(buffer []byte, tableKey uint64) []byte {
+	return appendBigEndian(append(buffer, TablePrefix...), tableKey, TableKeyBytes)
+}
+
+// appendBigEndian appends the lowest byteCount bytes of value.
+func appendBigEndian(buffer []byte, value uint64, byteCount int) []byte {
+	return binary.BigEndian.AppendUint64(buffer, value<<(64-8*byteCount))[:len(buffer)+byteCount]
+}
+
+func decodeBigEndian(data []byte) (value uint64) {
+	for _, next := range data {
+		value = value<<8 | uint64(next)
 	}
-	if container.AsMarked {
-		buffer[bitsIndex] |= rowAsMarked
-	}
-	if container.OutsideParty != "" {
-		buffer[bitsIndex] |= rowHasOutsideParty
-		buffer = codec.AppendString(buffer, container.OutsideParty)
-	}
-	if offer := &container.Offer; offer.Index != 0 {
-		buffer[bitsIndex] |= rowHasOffer
-		buffer = codec.AppendInt(codec.AppendString(codec.AppendUint(buffer, offer.Index), offer.Receiver), offer.Expiry)
-	}
-	if len(container.Holds) > 0 {
-		buffer[bitsIndex] |= rowHasHolds
-		buffer = codec.AppendList(buffer, container.Holds, func(buffer []byte, hold Hold) []byte {
-			return codec.AppendString(codec.AppendString(codec.AppendUint(buffer, hold.Index), hold.Issuer), hold.Reason)
-		})
-	}
-	return buffer
-}
-
-// decodeContainer sets all fields of container but Number. Strings alias row.
-func decodeContainer(row []byte, container *Container) error {
-	reader := codec.NewReader(row)
-	reader.ReadVersion("container row", rowVersion)
-	bits := reader.ReadUint8()
-	container.Holder, container.Version, container.LastIndex = readText(reader), reader.ReadUint(), reader.ReadUint()
-	container.HolderIndex, container.PreviousHolder = container.LastIndex-reader.ReadUint(), readText(reader)
-	if bits&rowHasNoTransfer == 0 {
-		container.TransferIndex = container.HolderIndex
-	}
-	container.AsMarked = bits&rowAsMarked != 0
-	if bits&rowHasOutsideParty != 0 {
-		container.OutsideParty = readText(reader)
-	}
-	if bits&rowHasOffer != 0 {
-		container.Offer = Offer{Index: reader.ReadUint(), Receiver: readText(reader), Expiry: reader.ReadInt()}
-	}
-	if bits&rowHasHolds != 0 {
-		for range reader.ReadCount(len(row)) {
-			container.Holds = append(container.Holds, Hold{Index: reader.ReadUint(), Issuer: readText(reader), Reason: readText(reader)})
-		}
-	}
-	return reader.Finish()
-}
-
-// encodeCorrection returns rowVersion and the fields in order.
-func encodeCorrection(correction *Correction) []byte {
-	buffer := codec.AppendUint(codec.AppendUint([]byte{rowVersion}, correction.Index), correction.HandoffIndex)
-	buffer = codec.AppendString(codec.AppendString(buffer, correction.Container), correction.Proposer)
-	return codec.AppendInt(codec.AppendBool(codec.AppendString(buffer, correction.Counterparty), correction.Reverse), correction.Expiry)
-}
-
-func decodeCorrection(row []byte) (Correction, error) {
-	reader := codec.NewReader(row)
-	reader.ReadVersion("correction row", rowVersion)
-	correction := Correction{
-		Index: reader.ReadUint(), HandoffIndex: reader.ReadUint(), Container: reader.ReadString(),
-		Proposer: reader.ReadString(), Counterparty: reader.ReadString(), Reverse: reader.ReadBool(), Expiry: reader.ReadInt(),
-	}
-	return correction, reader.Finish()
-}
-
-// encodeAnnulment returns rowVersion and the fields in order.
-func encodeAnnulment(approvals *annulment) []byte {
-	buffer := codec.AppendString(codec.AppendUint([]byte{rowVersion}, approvals.epoch), approvals.holder)
-	return codec.AppendList(codec.AppendUint(buffer, approvals.transferIndex), approvals.approvers, codec.AppendString)
-}
-
-func decodeAnnulment(row []byte) (annulment, error) {
-	reader := codec.NewReader(row)
-	reader.ReadVersion("annulment row", rowVersion)
-	approvals := annulment{epoch: reader.ReadUint(), holder: reader.ReadString(), transferIndex: reader.ReadUint()}
-	approvals.approvers = codec.ReadList(reader, consortium.MaxMemberCount, (*codec.Reader).ReadString)
-	return approvals, reader.Finish()
-}
-
-// Rows of an agreement.
-var (
-	agreedRow  = []byte{rowVersion, 1}
-	revokedRow = []byte{rowVersion, 0}
-	// configuredRow means the same as no row: the receiver's AcceptsFrom decides.
-	// That list changes if the receiver is removed and added again.
-	configuredRow = []byte{rowVersion, 2}
-)
-
-func appendContainerKey(buffer []byte, number string) []byte {
-	return append(append(buffer, containerPrefix...), number...)
-}
-
-// appendPairKey appends the key of an offer or an agreement.
-func appendPairKey(buffer []byte, prefix, receiver, suffix string) []byte {
-	return append(append(append(append(buffer, prefix...), receiver...), 0), suffix...)
-}
-
-func encodeCorrectionKey(index uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte(correctionPrefix), index)
+	return value
 }

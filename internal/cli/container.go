@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"strings"
 	"time"
 
@@ -20,8 +19,14 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/timetext"
 )
 
-// eventFlagNames are the flags that describe a physical event.
-const eventFlagNames = "event-type event-time location load seal remark outside-party"
+const (
+	// audienceFlagNames are the flags that say who reads an operation's details.
+	audienceFlagNames = " reader visibility"
+	// eventFlagNames are the flags that describe a physical event.
+	eventFlagNames = " event-type event-time location facility vessel voyage load seal" + audienceFlagNames
+	moveFlagNames  = " remark outside-party" + eventFlagNames
+	noteFlagNames  = " remark" + audienceFlagNames
+)
 
 // custodyCommands lists the custody operations with their optional and required flags.
 var custodyCommands = []struct {
@@ -29,53 +34,63 @@ var custodyCommands = []struct {
 	newTransaction     func(*client.Custody) *nerovav1.Transaction
 	optional, required string
 }{
-	{"register", "Claim containers for this company", client.Register, "as-marked " + eventFlagNames, ""},
+	{"register", "Claim containers for this company", client.Register, "as-marked" + moveFlagNames, ""},
 	{
-		"handoff", "Hand containers to a company, or offer them if it has no standing agreement", client.Handoff,
-		"expected-version deadline offer-expiry " + eventFlagNames, "to",
+		"handoff", "Hand containers to a company, or offer them if it has no standing agreement",
+		client.Handoff, "expected-version deadline offer-expiry immediate" + moveFlagNames, "to",
 	},
-	{"accept", "Accept containers that are offered to this company", client.Accept, "expected-version deadline " + eventFlagNames, ""},
-	{"decline", "Decline containers that are offered to this company", client.Decline, "expected-version " + eventFlagNames, ""},
-	{"cancel", "Withdraw this company's offers", client.Cancel, "expected-version remark", ""},
-	{"hold", "Place a customs hold, which blocks handoffs; --remark is its reason", client.Hold, "location", "remark"},
-	{"release", "Lift this company's customs hold", client.Release, "reference remark", ""},
-	{"remark", "Note damage, an inspection or insurance cover", client.Remark, "event-type event-time location load seal", "remark"},
-	{"move", "Record an event, and the trucker or depot that has the container now", client.Movement, "expected-version " + eventFlagNames, ""},
-	{"correct", "Propose a correction of a handoff to its other party", client.Correct, "reference company reverse " + eventFlagNames, ""},
-	{"confirm-correction", "Agree to the correction proposed at --reference", client.ConfirmCorrection, "", "reference"},
-	{"decline-correction", "Decline or withdraw the correction proposed at --reference", client.DeclineCorrection, "remark", "reference"},
-	{"annul", "Approve the annulment of a false claim; it takes n - f companies", client.Annul, "expected-version remark", ""},
+	{
+		"receive", "Report that this company received containers; without a standing agreement the holder must accept",
+		client.Receive, "company expected-version deadline offer-expiry immediate" + moveFlagNames, "",
+	},
+	{
+		"accept", "Accept an offer to this company, or a request for a container that it holds",
+		client.Accept, "company expected-version deadline" + moveFlagNames, "",
+	},
+	{
+		"decline", "Decline an offer to this company, or a request for a container that it holds",
+		client.Decline, "company expected-version" + moveFlagNames, "",
+	},
+	{"cancel", "Withdraw this company's offers or requests", client.Cancel, "expected-version" + noteFlagNames, ""},
+	{
+		"hold", "Place a customs hold, which stops containers from leaving; --remark is its reason",
+		client.Hold, "scope location" + audienceFlagNames, "remark",
+	},
+	{"release", "Lift this company's customs hold", client.Release, "reference" + noteFlagNames, ""},
+	{"remark", "Note damage, an inspection or insurance cover", client.Remark, eventFlagNames, "remark"},
+	{
+		"move", "Record an event, and the trucker or depot that has the container now",
+		client.Movement, "expected-version" + moveFlagNames, "",
+	},
+	{
+		"correct", "Correct this company's own entry, or propose the correction of a handoff to its other party",
+		client.Correct, "reference company reverse clear" + moveFlagNames, "",
+	},
+	{
+		"retract", "Withdraw this company's movement or remark at --reference",
+		client.Retract, noteFlagNames, "reference",
+	},
+	{
+		"confirm-correction", "Agree to the correction proposed at --reference",
+		client.ConfirmCorrection, "", "reference",
+	},
+	{
+		"decline-correction", "Decline or withdraw the correction proposed at --reference",
+		client.DeclineCorrection, noteFlagNames, "reference",
+	},
+	{
+		"annul", "Approve the annulment of a false claim; it takes n - f companies",
+		client.Annul, "expected-version" + noteFlagNames, "",
+	},
 }
 
 func newContainerCommand(flags *globalFlags) *cobra.Command {
-	group := newGroupCommand("container", "Change and query container custody, which every member sees", newContainerQueryCommands(flags)...)
+	group := newGroupCommand("container", "Change and query container custody, which every member sees",
+		newContainerQueryCommands(flags)...)
 	for _, spec := range custodyCommands {
-		var values custodyFlags
-		command := newWriteCommand(flags, &cobra.Command{Use: spec.name + " ID...", Short: spec.summary, Args: cobra.MinimumNArgs(1)},
-			func(ctx context.Context, call *clientCall, containers []string) error {
-				if call.command.Flags().Changed("expected-version") {
-					values.arguments.ExpectedVersion = &values.expectedVersion
-				}
-				if err := values.parseTimes(); err != nil {
-					return err
-				}
-				submit := func() error {
-					transactions := make([]*nerovav1.Transaction, len(containers))
-					for index, container := range containers {
-						arguments := proto.CloneOf(&values.arguments)
-						arguments.Container = container
-						transactions[index] = spec.newTransaction(arguments)
-					}
-					return call.submit(ctx, transactions...)
-				}
-				err := submit()
-				if status.Code(err) == codes.AlreadyExists && (isDuration(values.deadline) || isDuration(values.offerExpiry)) {
-					if err = values.restoreRelativeTimes(ctx, call); err == nil {
-						err = submit()
-					}
-				}
-				return err
-			})
+		values := &custodyFlags{newTransaction: spec.newTransaction}
+		command := &cobra.Command{Use: spec.name + " ID...", Short: spec.summary, Args: cobra.MinimumNArgs(1)}
+		command = newWriteCommand(flags, command, values.runCommand)
 		available := values.newFlagSet()
 		for name := range strings.FieldsSeq(spec.optional + " " + spec.required) {
 			command.Flags().AddFlag(available.Lookup(name))
@@ -91,26 +106,67 @@ type custodyFlags struct {
 	arguments                        client.Custody
 	expectedVersion                  uint64
 	eventTime, deadline, offerExpiry string
+	newTransaction                   func(*client.Custody) *nerovav1.Transaction
 }
 
 func (f *custodyFlags) newFlagSet() *pflag.FlagSet {
 	set, arguments := pflag.NewFlagSet("", pflag.ContinueOnError), &f.arguments
 	set.StringVar(&arguments.To, "to", "", "the receiving `COMPANY`")
-	set.StringVar(&arguments.Company, "company", "", "the handoff's other `COMPANY`, if it is not the latest handoff")
+	set.StringVar(&arguments.Company, "company", "", "reject unless the other party is this `COMPANY`")
 	set.Uint64Var(&f.expectedVersion, "expected-version", 0, "reject unless the container has this `VERSION`")
-	set.StringVar(&arguments.EventType, "event-type", "", "DCSA event `CODE`: LOAD, DISC, GTIN, GTOT, STUF, STRP, PICK, DROP, INSP, RSEA or RMVD")
-	set.StringVar(&f.eventTime, "event-time", "", "when the event happened, as a `TIME` with its offset, such as 2026-07-01T14:00+02:00")
+	set.StringVar(&arguments.EventType, "event-type", "",
+		"DCSA event `CODE`: LOAD, DISC, GTIN, GTOT, STUF, STRP, PICK, DROP, INSP, RSEA or RMVD")
+	set.StringVar(&f.eventTime, "event-time", "",
+		"when the event happened, as a `TIME` with its offset, such as 2026-07-01T14:00+02:00")
 	set.StringVar(&arguments.Location, "location", "", "UN/LOCODE, such as NLRTM")
+	set.StringVar(&arguments.Facility, "facility", "", "`CODE` of the terminal or depot")
+	set.StringVar(&arguments.Vessel, "vessel", "", "the vessel's IMO number or `NAME`")
+	set.StringVar(&arguments.Voyage, "voyage", "", "the carrier's voyage `NUMBER`")
 	set.StringVar(&arguments.Load, "load", "", "laden or empty")
 	set.StringArrayVar(&arguments.Seals, "seal", nil, "seal `NUMBER`; repeat the flag for several")
-	set.StringVar(&arguments.Remark, "remark", "", "free `TEXT`, which every member sees")
+	set.StringVar(&arguments.Remark, "remark", "", "free `TEXT`")
 	set.StringVar(&arguments.OutsideParty, "outside-party", "", "`NAME` of the trucker or depot that has the container")
+	set.StringSliceVar(&arguments.Readers, "reader", nil,
+		"a further `COMPANY` that can read the details; repeat the flag for several")
+	set.StringVar(&arguments.Visibility, "visibility", "",
+		"who reads the details: involved (default: parties, prefix owner, previous holder), parties or public")
 	set.StringVar(&f.deadline, "deadline", "", "reject if it would commit after this `TIME`, or this duration from now")
-	set.StringVar(&f.offerExpiry, "offer-expiry", "", "let an offer expire at this `TIME`, or this duration from now (default 7 days)")
-	set.StringVar(&arguments.Reference, "reference", "", "`POSITION` of the hold, handoff or correction")
+	set.StringVar(&f.offerExpiry, "offer-expiry", "",
+		"let an offer or a request expire at this `TIME`, or this duration from now (default 7 days)")
+	set.BoolVar(&arguments.Immediate, "immediate", false, "reject unless custody moves at once")
+	set.StringVar(&arguments.HoldScope, "scope", "", "what the hold blocks: departure (default) or all")
+	set.StringVar(&arguments.Reference, "reference", "", "`POSITION` of the entry that this one concerns")
 	set.BoolVar(&arguments.AsMarked, "as-marked", false, "accept a marking that is not a valid ISO 6346 or ILU number")
-	set.BoolVar(&arguments.Reverse, "reverse", false, "also return custody to the giver")
+	set.BoolVar(&arguments.Reverse, "reverse", false, "undo the handoff, which returns custody to the giver")
+	set.StringSliceVar(&arguments.ClearFields, "clear", nil, "remove this `FIELD`, such as outside-party")
 	return set
+}
+
+func (f *custodyFlags) runCommand(ctx context.Context, call *clientCall, containers []string) error {
+	if call.command.Flags().Changed("expected-version") {
+		f.arguments.ExpectedVersion = &f.expectedVersion
+	}
+	if err := f.parseTimes(); err != nil {
+		return err
+	}
+	err := f.submitTransactions(ctx, call, containers)
+	if status.Code(err) != codes.AlreadyExists || (!isDuration(f.deadline) && !isDuration(f.offerExpiry)) {
+		return err
+	}
+	if err := f.restoreRelativeTimes(ctx, call); err != nil {
+		return err
+	}
+	return f.submitTransactions(ctx, call, containers)
+}
+
+func (f *custodyFlags) submitTransactions(ctx context.Context, call *clientCall, containers []string) error {
+	transactions := make([]*nerovav1.Transaction, len(containers))
+	for index, container := range containers {
+		arguments := proto.CloneOf(&f.arguments)
+		arguments.Container = container
+		transactions[index] = f.newTransaction(arguments)
+	}
+	return call.submit(ctx, transactions...)
 }
 
 func (f *custodyFlags) parseTimes() (err error) {
@@ -121,7 +177,8 @@ func (f *custodyFlags) parseTimes() (err error) {
 		}
 		f.arguments.EventTime = eventTime.Format(time.RFC3339Nano)
 	}
-	if f.arguments.Deadline, err = parseTimeFlag("--deadline", f.deadline); err == nil {
+	f.arguments.Deadline, err = parseTimeFlag("--deadline", f.deadline)
+	if err == nil {
 		f.arguments.OfferExpiry, err = parseTimeFlag("--offer-expiry", f.offerExpiry)
 	}
 	return err
@@ -167,33 +224,8 @@ func parseTimeFlag(name, text string) (*timestamppb.Timestamp, error) {
 	}
 	parsed, err := timetext.Parser{}.Parse(text)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w; give a time with its offset, or a duration from now such as 10m, 2d or -48h", name, err)
+		return nil, fmt.Errorf("%s: %w; give a time with its offset, or a duration from now such as 10m, 2d or -48h",
+			name, err)
 	}
 	return timestamppb.New(parsed), nil
-}
-
-func newAgreementCommand(flags *globalFlags) *cobra.Command {
-	newChangeCommand := func(name, summary string, newTransaction func(*client.Custody) *nerovav1.Transaction) *cobra.Command {
-		return newWriteCommand(flags, &cobra.Command{Use: name + " COMPANY", Short: summary, Args: cobra.ExactArgs(1)},
-			func(ctx context.Context, call *clientCall, arguments []string) error {
-				return call.submit(ctx, newTransaction(&client.Custody{Company: arguments[0]}))
-			})
-	}
-	list := newReadCommand(flags, &cobra.Command{Use: "list", Short: "List the agreements that this company gives or has been given", Args: cobra.NoArgs},
-		func(ctx context.Context, call *clientCall, _ []string) error {
-			response, err := call.ListAgreements(ctx, &nerovav1.ListAgreementsRequest{MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal})
-			if err != nil {
-				return err
-			}
-			return call.printMessage(response, func(output io.Writer) {
-				fmt.Fprintln(output, "GIVER\tRECEIVER")
-				for _, agreement := range response.Agreements {
-					fmt.Fprintf(output, "%s\t%s\n", agreement.Giver, agreement.Receiver)
-				}
-			})
-		})
-	return newGroupCommand("agreement", "Manage standing agreements, under which a handoff needs no acceptance",
-		newChangeCommand("grant", "Accept every future handoff from a company", client.Agree),
-		newChangeCommand("revoke", "Make a company's future handoffs to this company offers again", client.Revoke),
-		list)
 }

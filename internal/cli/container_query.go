@@ -17,138 +17,154 @@ import (
 func newContainerQueryCommands(flags *globalFlags) []*cobra.Command {
 	return []*cobra.Command{
 		newContainerShowCommand(flags), newContainerHistoryCommand(flags), newContainerHolderCommand(flags),
-		newContainerListCommand(flags), newContainerOffersCommand(flags), newContainerCorrectionsCommand(flags),
+		newContainerListCommand(flags), newContainerOffersCommand(flags), newContainerRequestsCommand(flags),
+		newContainerCorrectionsCommand(flags),
 	}
 }
 
 func newContainerShowCommand(flags *globalFlags) *cobra.Command {
-	return newReadCommand(flags, &cobra.Command{Use: "show ID", Short: "Show who holds a container, with its offer and holds", Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, call *clientCall, arguments []string) error {
-			container, err := call.GetContainer(ctx, &nerovav1.GetContainerRequest{
-				Container: arguments[0], MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal,
-			})
-			if err != nil {
-				return err
-			}
-			return call.printMessage(container, func(output io.Writer) {
-				fmt.Fprintf(output, "container\t%s\nholder\t%s\nversion\t%d\nlast entry\t%s\n",
-					container.Container, formatHolder(container.Holder), container.Version, container.Position)
-				for _, note := range listContainerNotes(container) {
-					fmt.Fprintln(output, strings.Replace(note, ": ", "\t", 1))
-				}
-			})
-		})
-}
-
-func formatHolder(holder string) string { return cmp.Or(holder, "none: the claim was annulled") }
-
-// listContainerNotes returns a "label: text" for the container's outside party, offer and holds.
-func listContainerNotes(container *nerovav1.Container) []string {
-	notes := appendLabeled(nil, "outside party: ", container.OutsideParty)
-	if offer := container.Offer; offer != nil {
-		notes = append(notes, fmt.Sprintf("offer: to %s until %s (%s)", offer.To, apijson.FormatTime(offer.Expiry), offer.Position))
-	}
-	for _, hold := range container.Holds {
-		notes = append(notes, fmt.Sprintf("hold: %s, by %s (%s)", escapeText(hold.Reason), hold.Issuer, hold.Position))
-	}
-	return notes
-}
-
-func newContainerHistoryCommand(flags *globalFlags) *cobra.Command {
-	var paging pagingFlags
-	return paging.register(newReadCommand(flags, &cobra.Command{
-		Use: "history ID", Short: "List a container's entries; --json gives the newest first", Args: cobra.ExactArgs(1),
+	return newReadCommand(flags, &cobra.Command{
+		Use: "show ID", Short: "Show who holds a container, with its offer and holds", Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, call *clientCall, arguments []string) error {
-		entries, pageToken, err := collectPages(&paging, func(pageSize uint32, pageToken string) ([]*nerovav1.Entry, string, error) {
-			page, err := call.GetHistory(ctx, &nerovav1.GetHistoryRequest{
-				Container: arguments[0], PageSize: pageSize, PageToken: pageToken, MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal,
-			})
-			return page.GetEntries(), page.GetNextPageToken(), err
+		container, err := call.GetContainer(ctx, &nerovav1.GetContainerRequest{
+			Container: arguments[0], MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal,
 		})
 		if err != nil {
 			return err
 		}
-		return call.printMessage(&nerovav1.GetHistoryResponse{Entries: entries, NextPageToken: pageToken}, func(output io.Writer) {
-			fmt.Fprintln(output, "POSITION\tCOMMITTED\tBY\tACTION\tHOLDER\tDETAILS")
+		return call.printMessage(container, func(output io.Writer) {
+			fmt.Fprintf(output, "container\t%s\nholder\t%s\nversion\t%d\nlast entry\t%s\n",
+				container.Container, formatHolder(container.Holder), container.Version, container.Position)
+			for _, note := range listContainerNotes(container) {
+				fmt.Fprintln(output, strings.Replace(note, ": ", "\t", 1))
+			}
+		})
+	})
+}
+
+func newContainerHistoryCommand(flags *globalFlags) *cobra.Command {
+	var paging pagingFlags
+	var listsExcessRemarks bool
+	command := newReadCommand(flags, &cobra.Command{
+		Use: "history ID", Short: "List a container's entries; --json gives the newest first", Args: cobra.ExactArgs(1),
+	}, func(ctx context.Context, call *clientCall, arguments []string) (err error) {
+		history := &nerovav1.GetHistoryResponse{}
+		readPage := func(pageSize uint32, pageToken string) ([]*nerovav1.Entry, string, error) {
+			page, err := call.GetHistory(ctx, &nerovav1.GetHistoryRequest{
+				Container: arguments[0], ExcessRemarks: listsExcessRemarks, PageSize: pageSize, PageToken: pageToken,
+				MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal,
+			})
+			history.HasExcessRemarks = page.GetHasExcessRemarks()
+			return page.GetEntries(), page.GetNextPageToken(), err
+		}
+		entries, pageToken, err := collectPages(&paging, readPage)
+		if err != nil {
+			return err
+		}
+		history.Entries, history.NextPageToken = entries, pageToken
+		return call.printMessage(history, func(output io.Writer) {
+			fmt.Fprintln(output, "POSITION\tCOMMITTED\tBY\tACTION\tHOLDER\tSTATUS\tDETAILS")
 			for _, entry := range slices.Backward(entries) {
-				fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\n", entry.Position, apijson.FormatTime(entry.Time),
-					entry.Origin, entry.Result.Action, entry.Result.Holder, summarizeEvent(entry))
+				fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", entry.Position, apijson.FormatTime(entry.Time),
+					entry.Origin, entry.Result.Action, entry.Result.Holder, summarizeStatus(entry.CustodyStatus),
+					summarizeEvent(entry))
+			}
+			if history.HasExcessRemarks && !listsExcessRemarks {
+				fmt.Fprintln(output, "Some companies sent more remarks than their allowance; see --excess-remarks.")
 			}
 			printNextPage(output, pageToken)
 		})
-	}))
-}
-
-func summarizeEvent(entry *nerovav1.Entry) string {
-	var parts []string
-	if entry.Giver != "" {
-		parts = append(parts, entry.Giver+" to "+entry.Receiver)
-	}
-	_, arguments := entry.Transaction.GetCustody()
-	for _, field := range [][2]string{
-		{"", arguments.GetEventType()}, {"at ", arguments.GetEventTime()}, {"in ", arguments.GetLocation()}, {"", arguments.GetLoad()},
-		{"seal ", strings.Join(arguments.GetSeals(), " ")}, {"with ", arguments.GetOutsideParty()}, {"remark: ", arguments.GetRemark()},
-		{"refers to ", entry.FindLink(nerovav1.RelationReference)},
-	} {
-		parts = appendLabeled(parts, field[0], field[1])
-	}
-	return strings.Join(parts, ", ")
+	})
+	command.Flags().BoolVar(&listsExcessRemarks, "excess-remarks", false,
+		"list the remarks beyond their senders' allowances instead")
+	return paging.register(command)
 }
 
 func newContainerHolderCommand(flags *globalFlags) *cobra.Command {
 	var timeText string
+	var isByCommitTime bool
 	command := newReadCommand(flags, &cobra.Command{
-		Use: "holder ID --at TIME", Short: "Show who held a container at a time, by the ledger's commit times", Args: cobra.ExactArgs(1),
+		Use: "holder ID --at TIME", Short: "Show who had a container at a time, by the events' own times",
+		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, call *clientCall, arguments []string) error {
 		at, err := parseTimeFlag("--at", timeText)
 		if err != nil {
 			return err
 		}
 		holder, err := call.GetHolder(ctx, &nerovav1.GetHolderRequest{
-			Container: arguments[0], Time: at, MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal,
+			Container: arguments[0], Time: at, ByCommitTime: isByCommitTime,
+			MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal,
 		})
 		if err != nil {
 			return err
 		}
 		return call.printMessage(holder, func(output io.Writer) {
 			fmt.Fprintf(output, "container\t%s\nholder\t%s\nversion\t%d\nlast entry\t%s, committed %s\n",
-				holder.Container, formatHolder(holder.Holder), holder.Version, holder.Entry.Position, apijson.FormatTime(holder.Entry.Time))
+				holder.Container, formatHolder(holder.Holder), holder.Version,
+				holder.Entry.Position, apijson.FormatTime(holder.Entry.Time))
+			if holder.WithOutsideParty {
+				name := cmp.Or(escapeText(holder.OutsideParty), accessNotes[holder.DetailsAccess])
+				fmt.Fprintf(output, "outside party\t%s\n", name)
+			}
 		})
 	})
-	command.Flags().StringVar(&timeText, "at", "", "a `TIME` with its offset, such as 2026-07-01T14:00+02:00, or a duration from now, such as -48h")
+	command.Flags().StringVar(&timeText, "at", "",
+		"a `TIME` with its offset, such as 2026-07-01T14:00+02:00, or a duration from now, such as -48h")
+	command.Flags().BoolVar(&isByCommitTime, "by-commit-time", false, "show what the ledger said at that time instead")
 	requireFlags(command, "at")
 	return command
 }
 
 func newContainerListCommand(flags *globalFlags) *cobra.Command {
 	var paging pagingFlags
-	var holder string
+	var request nerovav1.ListContainersRequest
 	var isAll bool
-	command := newReadCommand(flags, &cobra.Command{Use: "list", Short: "List the containers that a company holds", Args: cobra.NoArgs},
-		func(ctx context.Context, call *clientCall, _ []string) (err error) {
-			if holder == "" && !isAll {
-				if holder, err = call.getCompany(ctx); err != nil {
-					return err
-				}
-			}
-			return printContainers(ctx, call, &paging, &nerovav1.ListContainersRequest{Holder: holder})
-		})
-	command.Flags().StringVar(&holder, "holder", "", "the `COMPANY` (default: this company)")
+	command := newReadCommand(flags, &cobra.Command{
+		Use: "list", Short: "List the containers that a company holds", Args: cobra.NoArgs,
+	}, func(ctx context.Context, call *clientCall, _ []string) (err error) {
+		if request.Holder == "" && !isAll {
+			request.Holder, err = call.getCompany(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		return printContainers(ctx, call, &paging, &request)
+	})
+	command.Flags().StringVar(&request.Holder, "holder", "", "the `COMPANY` (default: this company)")
 	command.Flags().BoolVar(&isAll, "all", false, "list every company's containers")
+	command.Flags().BoolVar(&request.OnHold, "on-hold", false, "list only the containers under a customs hold")
 	command.MarkFlagsMutuallyExclusive("holder", "all")
 	return paging.register(command)
 }
 
 func newContainerOffersCommand(flags *globalFlags) *cobra.Command {
+	command := &cobra.Command{Use: "offers", Short: "List the offers that await this company"}
+	return newAwaitingListCommand(flags, command, func(company string) *nerovav1.ListContainersRequest {
+		return &nerovav1.ListContainersRequest{OfferedTo: company}
+	})
+}
+
+func newContainerRequestsCommand(flags *globalFlags) *cobra.Command {
+	command := &cobra.Command{Use: "requests", Short: "List the receivers' reports that await this company"}
+	return newAwaitingListCommand(flags, command, func(company string) *nerovav1.ListContainersRequest {
+		return &nerovav1.ListContainersRequest{Holder: company, Requested: true}
+	})
+}
+
+// newAwaitingListCommand makes command list the containers that newRequest selects for the caller's company.
+func newAwaitingListCommand(
+	flags *globalFlags, command *cobra.Command, newRequest func(company string) *nerovav1.ListContainersRequest,
+) *cobra.Command {
 	var paging pagingFlags
-	return paging.register(newReadCommand(flags, &cobra.Command{Use: "offers", Short: "List the offers that await this company", Args: cobra.NoArgs},
-		func(ctx context.Context, call *clientCall, _ []string) error {
-			company, err := call.getCompany(ctx)
-			if err != nil {
-				return err
-			}
-			return printContainers(ctx, call, &paging, &nerovav1.ListContainersRequest{OfferedTo: company})
-		}))
+	command.Args = cobra.NoArgs
+	command = newReadCommand(flags, command, func(ctx context.Context, call *clientCall, _ []string) error {
+		company, err := call.getCompany(ctx)
+		if err != nil {
+			return err
+		}
+		return printContainers(ctx, call, &paging, newRequest(company))
+	})
+	return paging.register(command)
 }
 
 // getCompany returns the name that the nodes have for their company.
@@ -157,20 +173,25 @@ func (c *clientCall) getCompany(ctx context.Context) (string, error) {
 	return status.GetCompany(), err
 }
 
-func printContainers(ctx context.Context, call *clientCall, paging *pagingFlags, request *nerovav1.ListContainersRequest) error {
+func printContainers(
+	ctx context.Context, call *clientCall, paging *pagingFlags, request *nerovav1.ListContainersRequest,
+) error {
 	request.MinimumPosition, request.Linearizable = call.minimumPosition, !call.isLocal
-	containers, pageToken, err := collectPages(paging, func(pageSize uint32, pageToken string) ([]*nerovav1.Container, string, error) {
+	readPage := func(pageSize uint32, pageToken string) ([]*nerovav1.Container, string, error) {
 		request.PageSize, request.PageToken = pageSize, pageToken
 		page, err := call.ListContainers(ctx, request)
 		return page.GetContainers(), page.GetNextPageToken(), err
-	})
+	}
+	containers, pageToken, err := collectPages(paging, readPage)
 	if err != nil {
 		return err
 	}
-	return call.printMessage(&nerovav1.ListContainersResponse{Containers: containers, NextPageToken: pageToken}, func(output io.Writer) {
+	response := &nerovav1.ListContainersResponse{Containers: containers, NextPageToken: pageToken}
+	return call.printMessage(response, func(output io.Writer) {
 		fmt.Fprintln(output, "CONTAINER\tHOLDER\tVERSION\tNOTES")
 		for _, container := range containers {
-			fmt.Fprintf(output, "%s\t%s\t%d\t%s\n", container.Container, container.Holder, container.Version, strings.Join(listContainerNotes(container), "; "))
+			notes := strings.Join(listContainerNotes(container), "; ")
+			fmt.Fprintf(output, "%s\t%s\t%d\t%s\n", container.Container, container.Holder, container.Version, notes)
 		}
 		printNextPage(output, pageToken)
 	})
@@ -179,22 +200,27 @@ func printContainers(ctx context.Context, call *clientCall, paging *pagingFlags,
 func newContainerCorrectionsCommand(flags *globalFlags) *cobra.Command {
 	var paging pagingFlags
 	return paging.register(newReadCommand(flags, &cobra.Command{
-		Use: "corrections", Short: "List the open corrections that this company proposed or must answer", Args: cobra.NoArgs,
+		Use: "corrections", Short: "List the open corrections that this company proposed or must answer",
+		Args: cobra.NoArgs,
 	}, func(ctx context.Context, call *clientCall, _ []string) error {
-		corrections, pageToken, err := collectPages(&paging, func(pageSize uint32, pageToken string) ([]*nerovav1.Correction, string, error) {
+		readPage := func(pageSize uint32, pageToken string) ([]*nerovav1.Correction, string, error) {
 			page, err := call.ListCorrections(ctx, &nerovav1.ListCorrectionsRequest{
-				PageSize: pageSize, PageToken: pageToken, MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal,
+				PageSize: pageSize, PageToken: pageToken,
+				MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal,
 			})
 			return page.GetCorrections(), page.GetNextPageToken(), err
-		})
+		}
+		corrections, pageToken, err := collectPages(&paging, readPage)
 		if err != nil {
 			return err
 		}
-		return call.printMessage(&nerovav1.ListCorrectionsResponse{Corrections: corrections, NextPageToken: pageToken}, func(output io.Writer) {
+		response := &nerovav1.ListCorrectionsResponse{Corrections: corrections, NextPageToken: pageToken}
+		return call.printMessage(response, func(output io.Writer) {
 			fmt.Fprintln(output, "POSITION\tCONTAINER\tHANDOFF\tPROPOSER\tAWAITS\tREVERSES\tEXPIRES")
 			for _, correction := range corrections {
-				fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%t\t%s\n", correction.Position, correction.Container, correction.HandoffPosition,
-					correction.Proposer, correction.Counterparty, correction.Reverse, apijson.FormatTime(correction.Expiry))
+				fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%t\t%s\n", correction.Position, correction.Container,
+					correction.HandoffPosition, correction.Proposer, correction.Counterparty, correction.Reverse,
+					apijson.FormatTime(correction.Expiry))
 			}
 			printNextPage(output, pageToken)
 		})

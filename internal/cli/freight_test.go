@@ -163,7 +163,7 @@ func TestFreightTasks(t *testing.T) {
 		number := registerContainer(t)
 		carrier.requireFailure(t, "not_authorized", "container hold --remark x", number)
 		customs.requireSuccess(t, "container hold --remark scan", number)
-		carrier.requireFailure(t, "customs1: scan", "container handoff --to port1", number)
+		carrier.requireFailure(t, "of customs1, so it can arrive", "container handoff --to port1", number)
 		carrier.requireFailure(t, "rejected", "container release", number)
 		customs.requireSuccess(t, "container release", number)
 		carrier.requireFailure(t, "deadline_passed", "container handoff --to port1 --deadline -1h", number)
@@ -223,7 +223,8 @@ func TestFreightTasks(t *testing.T) {
 		require.Len(t, rows, 3)
 		require.Contains(t, rows[1], "a;'=1+1\t'@b\n'-2;'\"+3;' =4, -5")
 		jsonIndex := len(rows[0]) - 1
-		require.JSONEq(t, fmt.Sprintf(`{"remark":{"container":%q,"seals":["1","=6"],"remark":%q}}`, number, remark), rows[1][jsonIndex])
+		const expected = `{"remark":{"container":%q,"seals":["1","=6"],"remark":%q,"readers":["carrier1"]}}`
+		require.JSONEq(t, fmt.Sprintf(expected, number, remark), rows[1][jsonIndex])
 		require.JSONEq(t, `{"put":{"key":"indented","value":[-1]}}`, rows[2][jsonIndex])
 	})
 

@@ -8,8 +8,10 @@ import (
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/consortium"
@@ -25,18 +27,20 @@ func newReceiptCommand(flags *globalFlags) *cobra.Command {
 
 func newReceiptGetCommand(flags *globalFlags) *cobra.Command {
 	var container, outputFile string
+	var disclosed []string
 	command := newReadCommand(flags, &cobra.Command{
 		Use:   "get {POSITION | --container ID}",
 		Short: "Write the receipt of an entry, or of a container's history",
 		Long: "Write a receipt as JSON. The receipt of a private position discloses that entry, and the size of the\n" +
-			"private chain, to whoever receives it.",
+			"private chain, to whoever receives it. A custody entry's details stay encrypted without --disclose.",
 		Args: cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, call *clientCall, arguments []string) error {
 		if (len(arguments) == 0) == (container == "") || len(arguments) == 1 && !strings.Contains(arguments[0], ":") {
 			return errors.New("pass either a POSITION, such as shared:42, or --container ID")
 		}
 		document, err := call.GetReceipt(ctx, &nerovav1.GetReceiptRequest{
-			Position: strings.Join(arguments, ""), Container: container, MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal,
+			Position: strings.Join(arguments, ""), Container: container, Disclose: disclosed,
+			MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal,
 		})
 		if err != nil {
 			return err
@@ -48,6 +52,8 @@ func newReceiptGetCommand(flags *globalFlags) *cobra.Command {
 		return err
 	})
 	command.Flags().StringVar(&container, "container", "", "prove the whole history of this container")
+	command.Flags().StringSliceVar(&disclosed, "disclose", nil,
+		"reveal the encrypted details of the entry at this `POSITION`, or with all, of every readable entry")
 	command.Flags().StringVarP(&outputFile, "output", "o", "", "write to this `FILE` (default: standard output)")
 	return command
 }
@@ -82,17 +88,49 @@ func newReceiptVerifyCommand(flags *globalFlags) *cobra.Command {
 	return command
 }
 
+// receiptSummary is the JSON form of a verified receipt.
+type receiptSummary struct {
+	IsValid       bool     `json:"valid"`
+	Consortium    string   `json:"consortium"`
+	Epoch         uint64   `json:"epoch"`
+	CertifiedSize uint64   `json:"certified_size"`
+	Signers       []string `json:"signers"`
+	Container     string   `json:"container,omitempty"`
+	HoldersOf     string   `json:"holders_of,omitempty"`
+	// CompleteUntil is empty unless the receipt proves that no entry followed up to that time.
+	CompleteUntil    string            `json:"complete_until,omitempty"`
+	HasExcessRemarks bool              `json:"has_excess_remarks,omitempty"`
+	Entries          []json.RawMessage `json:"entries"`
+}
+
+// printScope says what a receipt of a history shows and what it does not. lastPosition is that of its last entry.
+func (s *receiptSummary) printScope(output io.Writer, lastPosition string) {
+	end := lastPosition + "; it cannot show that no entry followed"
+	if s.CompleteUntil != "" {
+		end = s.CompleteUntil + ", as the consortium certified"
+	}
+	if s.Container != "" {
+		fmt.Fprintf(output, "It is the whole history of %s up to %s.\n", escapeText(s.Container), end)
+	}
+	if s.HoldersOf != "" {
+		fmt.Fprintf(output, "It is every change of the holder of %s up to %s.\n", escapeText(s.HoldersOf), end)
+		fmt.Fprintln(output, "It is WITHOUT movements, remarks, holds, offers and corrections.")
+	}
+	if s.HasExcessRemarks {
+		fmt.Fprintln(output, "It leaves out the remarks that companies sent beyond their allowances.")
+	}
+}
+
 func printVerifiedReceipt(flags *globalFlags, command *cobra.Command, verified *receipt.Verified) error {
-	result := struct {
-		IsValid       bool              `json:"valid"`
-		Consortium    string            `json:"consortium"`
-		Epoch         uint64            `json:"epoch"`
-		CertifiedSize uint64            `json:"certified_size"`
-		Signers       []string          `json:"signers"`
-		Container     string            `json:"container,omitempty"`
-		HoldersOf     string            `json:"holders_of,omitempty"`
-		Entries       []json.RawMessage `json:"entries"`
-	}{true, verified.Consortium.String(), verified.Checkpoint.Epoch, verified.Checkpoint.Size, verified.Signers, verified.Container, verified.HoldersOf, nil}
+	result := receiptSummary{
+		IsValid: true, Consortium: verified.Consortium.String(), Epoch: verified.Checkpoint.Epoch,
+		CertifiedSize: verified.Checkpoint.Size, Signers: verified.Signers,
+		Container: verified.Container, HoldersOf: verified.HoldersOf,
+	}
+	if completeness := verified.Completeness; completeness != nil {
+		result.CompleteUntil = apijson.FormatTime(timestamppb.New(time.UnixMilli(completeness.Time)))
+		result.HasExcessRemarks = completeness.HasExcessRemarks
+	}
 	entries := server.DescribeReceiptEntries(verified)
 	for _, entry := range entries {
 		result.Entries = append(result.Entries, apijson.Marshal(entry))
@@ -101,21 +139,17 @@ func printVerifiedReceipt(flags *globalFlags, command *cobra.Command, verified *
 		fmt.Fprintf(output, "The receipt is valid for consortium %s.\n", result.Consortium)
 		fmt.Fprintf(output, "Signed in epoch %d by %s.\n", result.Epoch, strings.Join(result.Signers, ", "))
 		last := entries[len(entries)-1]
-		if verified.Container != "" {
-			fmt.Fprintf(output, "It is the whole history of %s up to %s; it cannot show that no entry followed.\n", escapeText(verified.Container), last.Position)
-		}
-		if verified.HoldersOf != "" {
-			fmt.Fprintf(output, "It is every change of the holder of %s up to %s, WITHOUT remarks, holds, offers and corrections; it cannot show that no change followed.\n",
-				escapeText(verified.HoldersOf), last.Position)
-		}
+		result.printScope(output, last.Position)
 		if private := verified.Private; private != nil {
 			fmt.Fprintf(output, "%s had committed to its private entry %d by %s.\n", private.Origin, private.Index, apijson.FormatTime(entries[0].Time))
 			last.Position = "private"
 		}
 		for _, entry := range entries {
 			fmt.Fprintln(output, formatEntryLine(entry, "\t"))
-			if details := summarizeEvent(entry); details != "" {
-				fmt.Fprintf(output, "\t\t\t%s\n", details)
+			for _, details := range []string{summarizeStatus(entry.CustodyStatus), summarizeEvent(entry)} {
+				if details != "" {
+					fmt.Fprintf(output, "\t\t\t%s\n", details)
+				}
 			}
 		}
 		if verified.Private != nil && last.Transaction != nil {

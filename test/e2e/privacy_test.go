@@ -29,7 +29,10 @@ func TestPrivateMarkersReachNoOtherCompany(t *testing.T) {
 		_, err := sender.SubmitWithID(c.newContext(), privateID, client.Put(key, []byte(value)), client.PutIfVersion(key, []byte(value), 0))
 		require.NoError(c.t, err)
 		response, err := sender.SubmitWithID(c.newContext(), sharedID,
-			client.Register(&client.Custody{Container: "CSQU3054383"}), client.Handoff(&client.Custody{Container: "CSQU3054383", To: c.Companies[0].Name, Remark: remark}))
+			client.Register(&client.Custody{Container: "CSQU3054383"}),
+			client.Handoff(&client.Custody{
+				Container: "CSQU3054383", To: c.Companies[0].Name, Remark: remark, Visibility: "public",
+			}))
 		require.NoError(c.t, err)
 
 		markers := []string{key, value, privateID, sharedID}

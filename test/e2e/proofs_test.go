@@ -69,14 +69,14 @@ func TestReceiptsVerifyOfflineAcrossAKeyRotation(t *testing.T) {
 	}
 }
 
-func TestRemarksOfAnotherMemberCannotBlockAContainersReceipt(t *testing.T) {
+func TestRemarksOfAnEarlierHolderCannotBlockAContainersReceipt(t *testing.T) {
 	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}, useDefaultConfig)
-	first, second, third := c.Companies[0], c.Companies[1], c.Companies[2]
+	first, second := c.Companies[0], c.Companies[1]
 	c.commit(c.clients[first], client.Register(&client.Custody{Container: provedContainer}))
 	c.handOff(first, second)
 	remarks := slices.Repeat([]*nerovav1.Transaction{client.Remark(&client.Custody{Container: provedContainer, Remark: "dent"})}, receipt.MaxEntryCount/4)
 	for range 4 {
-		c.commit(c.clients[third], remarks...)
+		c.commit(c.clients[second], remarks...)
 	}
 	c.handOff(second, first)
 

@@ -351,6 +351,7 @@ type CustodyStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An offer, a request, a hold or a proposed correction is "open", and then "accepted", "declined", "cancelled",
 	// "expired", "released" or "confirmed". A move or a remark is "" until it is "corrected", "retracted" or "reversed".
+	// A correction under rule version 1 between companies that were not the parties is "void".
 	State string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// The entry that set state.
 	ChangedBy string `protobuf:"bytes,2,opt,name=changed_by,json=changedBy,proto3" json:"changed_by,omitempty"`
@@ -881,7 +882,7 @@ func (x *Correction) GetExpiry() *timestamppb.Timestamp {
 	return nil
 }
 
-// Agreement lets giver hand containers to receiver with no offer.
+// Agreement is a standing agreement, under which one report moves a container from giver to receiver.
 type Agreement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Giver         string                 `protobuf:"bytes,1,opt,name=giver,proto3" json:"giver,omitempty"`
@@ -1346,10 +1347,13 @@ func (x *ListAgreementsRequest) GetLinearizable() bool {
 }
 
 type ListAgreementsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Agreements    []*Agreement           `protobuf:"bytes,1,rep,name=agreements,proto3" json:"agreements,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The receiver accepts the giver's handoffs.
+	Agreements []*Agreement `protobuf:"bytes,1,rep,name=agreements,proto3" json:"agreements,omitempty"`
+	// The giver accepts the receiver's reports.
+	ReportAgreements []*Agreement `protobuf:"bytes,2,rep,name=report_agreements,json=reportAgreements,proto3" json:"report_agreements,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListAgreementsResponse) Reset() {
@@ -1385,6 +1389,13 @@ func (*ListAgreementsResponse) Descriptor() ([]byte, []int) {
 func (x *ListAgreementsResponse) GetAgreements() []*Agreement {
 	if x != nil {
 		return x.Agreements
+	}
+	return nil
+}
+
+func (x *ListAgreementsResponse) GetReportAgreements() []*Agreement {
+	if x != nil {
+		return x.ReportAgreements
 	}
 	return nil
 }
@@ -1509,11 +1520,12 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\x15ListAgreementsRequest\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12)\n" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
-	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"N\n" +
+	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\x91\x01\n" +
 	"\x16ListAgreementsResponse\x124\n" +
 	"\n" +
 	"agreements\x18\x01 \x03(\v2\x14.nerova.v1.AgreementR\n" +
-	"agreements*c\n" +
+	"agreements\x12A\n" +
+	"\x11report_agreements\x18\x02 \x03(\v2\x14.nerova.v1.AgreementR\x10reportAgreements*c\n" +
 	"\rDetailsAccess\x12\x1e\n" +
 	"\x1aDETAILS_ACCESS_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tDECRYPTED\x10\x01\x12\x10\n" +
@@ -1569,11 +1581,12 @@ var file_nerova_v1_custody_proto_depIdxs = []int32{
 	3,  // 12: nerova.v1.ListContainersResponse.containers:type_name -> nerova.v1.Container
 	7,  // 13: nerova.v1.ListCorrectionsResponse.corrections:type_name -> nerova.v1.Correction
 	8,  // 14: nerova.v1.ListAgreementsResponse.agreements:type_name -> nerova.v1.Agreement
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	8,  // 15: nerova.v1.ListAgreementsResponse.report_agreements:type_name -> nerova.v1.Agreement
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_custody_proto_init() }

@@ -1222,6 +1222,18 @@ func (m *ListAgreementsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ReportAgreements) > 0 {
+		for iNdEx := len(m.ReportAgreements) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ReportAgreements[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
 	if len(m.Agreements) > 0 {
 		for iNdEx := len(m.Agreements) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Agreements[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1727,6 +1739,12 @@ func (m *ListAgreementsResponse) SizeVT() (n int) {
 	_ = l
 	if len(m.Agreements) > 0 {
 		for _, e := range m.Agreements {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ReportAgreements) > 0 {
+		for _, e := range m.ReportAgreements {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -5275,6 +5293,40 @@ func (m *ListAgreementsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Agreements = append(m.Agreements, &Agreement{})
 			if err := m.Agreements[len(m.Agreements)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportAgreements", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReportAgreements = append(m.ReportAgreements, &Agreement{})
+			if err := m.ReportAgreements[len(m.ReportAgreements)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

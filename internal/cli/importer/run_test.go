@@ -94,7 +94,8 @@ func TestRun(t *testing.T) {
 		interruptImport(t, number, "COMMITTED")
 		require.Equal(t, []string{"SKIPPED"}, importText(t, carrier, text, importer.RunOptions{}))
 		require.EqualValues(t, 3, getVersion(t, number))
-		require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, strings.Replace(text, "2026-", "2099-", 1), importer.RunOptions{}))
+		text = strings.Replace(text, "2026-07-01T14:00Z", time.Now().Add(time.Minute).Format(time.RFC3339), 1)
+		require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, text, importer.RunOptions{}))
 
 		page, err := carrier.ListEntries(t.Context(), &nerovav1.ListEntriesRequest{View: nerovav1.View_SHARED, PageSize: 1000, IncludeRaw: true})
 		require.NoError(t, err)

@@ -65,6 +65,11 @@ func (q *Query) GetEntry(scope contract.Scope, index uint64) (ledger.Entry, erro
 	return entries[0], nil
 }
 
+// GetEntryFunc returns GetEntry for the chain of scope.
+func (q *Query) GetEntryFunc(scope contract.Scope) contract.EntryFunc {
+	return func(index uint64) (ledger.Entry, error) { return q.GetEntry(scope, index) }
+}
+
 // ReadEntries returns up to maxCount entries from index start. It returns
 // fewer at the end of the chain or after MaxReadBytes.
 func (q *Query) ReadEntries(scope contract.Scope, start uint64, maxCount int) ([]ledger.Entry, error) {

@@ -94,7 +94,8 @@ func (q *Query) GetScan(name string) contract.ScanFunc {
 }
 
 // ScanContractState visits every row that executing the chains writes, the contracts' and their rate limits',
-// in key order. On a View they belong to one progress. Keys and values are valid only during a visit.
+// in key order, and then the container table. The query must read a View of both scopes. Keys and values are
+// valid only during a visit.
 func (q *Query) ScanContractState(visit func(key, value []byte)) error {
 	for _, prefix := range []byte{execution.RateLimitKeyPrefix, execution.PrivateKeyPrefix, execution.SharedKeyPrefix} {
 		err := q.scanRows([]byte{prefix}, []byte{prefix + 1}, func(key, value []byte) bool {
@@ -105,7 +106,10 @@ func (q *Query) ScanContractState(visit func(key, value []byte)) error {
 			return err
 		}
 	}
-	return nil
+	if q.view == nil || q.view.lanes[contract.Shared] == nil {
+		return errScopeNotInView
+	}
+	return q.view.lanes[contract.Shared].VisitResidentRows(visit)
 }
 
 func (q *Query) scanRows(start, end []byte, visit func(key, value []byte) bool) error {

@@ -136,6 +136,13 @@ func EncodeRequest(scope contract.Scope, key RequestKey, expiryBucket uint64, tr
 	return record, digest
 }
 
+// SetRequestDigest replaces the digest in record, from EncodeRequest.
+func SetRequestDigest(record []byte, digest RequestDigest) {
+	reader := codec.NewReader(record[1:])
+	reader.ReadBytes()
+	copy(reader.GetUnread(), digest[:])
+}
+
 // IsSharedRecord reports whether record, from EncodeRequest, is a shared request.
 func IsSharedRecord(record []byte) bool { return len(record) > 0 && record[0] == recordShared }
 

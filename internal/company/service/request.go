@@ -22,6 +22,9 @@ const (
 type Request struct {
 	ID           string
 	Transactions []ledger.Transaction
+	// Prepared, unless nil, is logged in place of Transactions, which still identify the request's contents. It has as
+	// many elements, and can differ between attempts, for example by its encryption.
+	Prepared []ledger.Transaction
 	// IsAnchorOnly publishes an anchor in a batch; Transactions must be empty.
 	IsAnchorOnly bool
 }
@@ -68,6 +71,10 @@ func NewCall(contracts execution.Registry, progress *replica.Progress, request R
 	}
 	call := &Call{key: replica.NewRequestKey(request.ID), scope: scope}
 	call.record, call.digest = replica.EncodeRequest(scope, call.key, progress.OpenExpiryBucket, request.Transactions)
+	if request.Prepared != nil {
+		call.record, _ = replica.EncodeRequest(scope, call.key, progress.OpenExpiryBucket, request.Prepared)
+		replica.SetRequestDigest(call.record, call.digest)
+	}
 	needsSharedRows := scope == contract.Private && contracts.NeedsSharedReads(request.Transactions)
 	if needsSharedRows {
 		replica.MarkUnresolved(call.record)
@@ -104,6 +111,9 @@ func validateRequestID(id string) error {
 func validateRequest(contracts execution.Registry, request Request) (contract.Scope, error) {
 	if err := validateRequestID(request.ID); err != nil {
 		return 0, err
+	}
+	if request.Prepared != nil {
+		request.Transactions = request.Prepared
 	}
 	count := len(request.Transactions)
 	if request.IsAnchorOnly && count == 0 {

@@ -53,6 +53,9 @@ type Lane struct {
 
 // Open resumes the lane in target from position. With a nil position it starts the chain.
 func Open(options Options, target *storage.Lane, position *Position) (*Lane, error) {
+	if err := LoadContainerTable(target.State, options.Contracts); err != nil {
+		return nil, err
+	}
 	writes := &writeTracker{State: target.State, seed: maphash.MakeSeed()}
 	executor := execution.NewExecutor(options.Contracts, writes, options.CheckEngine)
 	executor.SetObserver(options.Observer)

@@ -38,7 +38,7 @@ func encodeOperations(t testing.TB) (handoff, put ledger.Transaction) {
 
 func TestPredictKeysNamesTheRowsOfTheScope(t *testing.T) {
 	handoff, put := encodeOperations(t)
-	require.Equal(t, []string{"scustody\x00cCSQU3054383"}, predictKeys(t, contract.Shared, put, handoff))
+	require.Equal(t, []string{"scustody\x00t\x0b\x1e\x7f\x64\x1e"}, predictKeys(t, contract.Shared, put, handoff))
 	require.Equal(t, []string{"precords\x00booking/1", "precords\x00booking/1"}, predictKeys(t, contract.Private, put, handoff, put))
 }
 

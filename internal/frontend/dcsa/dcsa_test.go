@@ -32,6 +32,7 @@ func TestFeed(t *testing.T) {
 	newArguments := func(container, receiver, eventType string) *client.Custody {
 		return &client.Custody{
 			Container: container, To: receiver, EventType: eventType, EventTime: "2026-07-01T14:00:00+02:00", Load: "laden", Location: "NLRTM", Seals: []string{"007"},
+			Readers: []string{"port1"},
 		}
 	}
 	clustertest.Commit(t, carrier, client.Register(newArguments(first, "", "STUF")), client.Register(&client.Custody{Container: second, EventType: "STUF"}))
@@ -114,19 +115,21 @@ func TestFeed(t *testing.T) {
 	})
 
 	t.Run("a third company cannot add a movement", func(t *testing.T) {
-		other, customs := clustertest.NewClient(t, testCluster.Companies[1]), clustertest.NewClient(t, testCluster.Companies[3])
+		customs := clustertest.NewClient(t, testCluster.Companies[3])
 		third := clustertest.FormatContainerNumber(3)
 		handoff := clustertest.Commit(t, port, client.Register(&client.Custody{Container: third}), client.Handoff(&client.Custody{Container: third, To: "carrier1"}))
 		clustertest.Commit(t, carrier, client.Handoff(&client.Custody{Container: third, To: "carrier2"}))
-		clustertest.Commit(t, customs, client.Remark(&client.Custody{Container: third, Remark: "x", EventType: "DISC", EventTime: "2026-07-01T14:00:00Z", Load: "laden"}))
-		clustertest.Commit(t, customs, client.Remark(&client.Custody{Container: third, Remark: "x", EventType: "INSP", EventTime: "2026-07-01T14:00:00Z", Load: "laden"}))
+		for _, eventType := range []string{"DISC", "INSP"} {
+			arguments := newArguments(third, "", eventType)
+			arguments.Remark = "x"
+			clustertest.Commit(t, customs, client.Remark(arguments))
+		}
 		correct := func(proposer, confirmer *client.Client, confirmerName, eventType string) {
 			arguments := newArguments(third, "", eventType)
 			arguments.Company, arguments.Reference = confirmerName, handoff.Position
 			proposal := clustertest.Commit(t, proposer, client.Correct(arguments))
 			clustertest.Commit(t, confirmer, client.ConfirmCorrection(&client.Custody{Container: third, Reference: proposal.Position}))
 		}
-		correct(customs, other, "carrier2", "LOAD")
 		correct(carrier, port, "port1", "GTOT")
 		_, codes, _ := listEvents(t, "/v2/events?equipmentReference="+third)
 		require.Equal(t, "INSP GTOT ", codes)

@@ -5,182 +5,157 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
-	"github.com/nerova-freight/ledger/internal/api/apijson"
+	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/ledger"
 )
 
+func (a *ledgerAPI) newCustodySource(query *replica.Query) *custodyquery.Source {
+	return custodyquery.NewSource(query, a.preparer.Opener)
+}
+
 // findContainer returns the container whose number is spelled text.
-func findContainer(query *replica.Query, text string) (custody.Container, error) {
+func findContainer(source *custodyquery.Source, text string) (custody.Container, error) {
 	number, err := custody.NormalizeMarking(text)
 	if err != nil {
 		return custody.Container{}, newInvalidArgument("container", err)
 	}
-	container, isFound, err := custody.GetContainer(query.GetState(custody.Name), number)
+	container, isFound, err := source.GetContainer(number)
 	if err == nil && !isFound {
 		err = status.Error(codes.NotFound, custody.DescribeUnknown(number))
 	}
 	return container, err
 }
 
-func readContainer(query *replica.Query, text string) (*nerovav1.Container, error) {
-	container, err := findContainer(query, text)
+func (a *ledgerAPI) readContainer(query *replica.Query, text string) (*nerovav1.Container, error) {
+	source := a.newCustodySource(query)
+	container, err := findContainer(source, text)
 	if err != nil {
 		return nil, err
 	}
-	return describeContainer(query, &container), nil
+	return describeContainer(source, &container)
 }
 
-// getExpiryTime returns the earliest commit time of a transaction that is sent now, in Unix milliseconds.
-func getExpiryTime(query *replica.Query) int64 {
-	return max(time.Now().UnixMilli(), query.GetProgress().SharedTime)
-}
-
-func describeContainer(query *replica.Query, container *custody.Container) *nerovav1.Container {
-	described := &nerovav1.Container{
-		Container: container.Number, Holder: container.Holder, Version: container.Version, Position: formatSharedPosition(container.LastIndex),
-		PreviousHolder: container.PreviousHolder, OutsideParty: container.OutsideParty, AsMarked: container.AsMarked,
+func describeContainer(source *custodyquery.Source, container *custody.Container) (*nerovav1.Container, error) {
+	outsideParty, err := source.GetOutsideParty(container)
+	// Only the holder can cause this, and its container must not fail other companies' lists.
+	if errors.Is(err, custody.ErrHistoryTooLong) {
+		outsideParty, err = custody.OutsideParty{Access: custody.AccessUndecryptable}, nil
 	}
-	if offer := container.Offer; offer.Index != 0 && offer.IsOpen(getExpiryTime(query)) {
-		described.Offer = &nerovav1.Offer{Position: formatSharedPosition(offer.Index), To: offer.Receiver, Expiry: newTimestamp(offer.Expiry)}
+	if err != nil {
+		return nil, err
+	}
+	described := &nerovav1.Container{
+		Container: container.Number, Holder: container.Holder, Version: container.Version,
+		Position: formatSharedPosition(container.LastIndex), PreviousHolder: container.PreviousHolder,
+		AsMarked: container.AsMarked, OutsideParty: outsideParty.Name, WithOutsideParty: outsideParty.IsPresent,
+		DetailsAccess: nerovav1.DetailsAccess(outsideParty.Access),
+	}
+	if offer := container.Offer; offer.IsOpen(source.Clock) {
+		described.Offer = &nerovav1.Offer{
+			Position: formatSharedPosition(offer.Index), To: offer.Receiver, Expiry: newTimestamp(offer.Expiry),
+		}
+	}
+	for _, request := range container.Requests {
+		if request.IsOpen(source.Clock) {
+			described.Requests = append(described.Requests, &nerovav1.TransferRequest{
+				Position: formatSharedPosition(request.Index), Receiver: request.Receiver,
+				Expiry: newTimestamp(request.Expiry),
+			})
+		}
 	}
 	for _, hold := range container.Holds {
-		described.Holds = append(described.Holds, &nerovav1.Hold{Position: formatSharedPosition(hold.Index), Issuer: hold.Issuer, Reason: hold.Reason})
+		entry, err := source.GetEntry(container.Number, hold.Index)
+		if err != nil {
+			return nil, err
+		}
+		described.Holds = append(described.Holds, &nerovav1.Hold{
+			Position: formatSharedPosition(hold.Index), Issuer: hold.Issuer, Reason: entry.Operation.Event.Remark,
+			Scope: holdScopeNames[hold.Scope], DetailsAccess: nerovav1.DetailsAccess(entry.Access),
+		})
 	}
-	return described
+	return described, nil
 }
 
 // GetContainer implements nerovav1.LedgerServer.
-func (a *ledgerAPI) GetContainer(ctx context.Context, request *nerovav1.GetContainerRequest) (*nerovav1.Container, error) {
+func (a *ledgerAPI) GetContainer(
+	ctx context.Context, request *nerovav1.GetContainerRequest,
+) (*nerovav1.Container, error) {
 	return runQuery(ctx, a, request, func(query *replica.Query) (*nerovav1.Container, error) {
-		return readContainer(query, request.Container)
+		return a.readContainer(query, request.Container)
 	})
 }
 
 // ListContainers implements nerovav1.LedgerServer.
-func (a *ledgerAPI) ListContainers(ctx context.Context, request *nerovav1.ListContainersRequest) (*nerovav1.ListContainersResponse, error) {
+func (a *ledgerAPI) ListContainers(
+	ctx context.Context, request *nerovav1.ListContainersRequest,
+) (*nerovav1.ListContainersResponse, error) {
 	pageSize, after, err := parsePage(request)
 	if err != nil {
 		return nil, err
 	}
-	if request.Holder != "" && request.OfferedTo != "" {
-		return nil, newInvalidArgument("offered_to", errors.New("cannot be combined with holder"))
+	filter := custody.Filter{
+		Holder: normalizeCompanyName(request.Holder), OfferedTo: normalizeCompanyName(request.OfferedTo),
+		IsRequested: request.Requested, IsOnHold: request.OnHold, HasVersion1Rows: a.preparer.HasVersion1History,
 	}
-	request.Holder, request.OfferedTo = normalizeCompanyName(request.Holder), normalizeCompanyName(request.OfferedTo)
+	if filter.OfferedTo != "" && (filter.Holder != "" || filter.IsRequested || filter.IsOnHold) {
+		return nil, newInvalidArgument("offered_to", errors.New("cannot be combined with holder, requested or on_hold"))
+	}
 	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.ListContainersResponse, error) {
-		page, err := listContainers(query, request, after, pageSize)
+		source := a.newCustodySource(query)
+		filter.Clock = source.Clock
+		page, err := custody.ListContainers(query.GetScan(custody.Name), source.GetContainer, filter, after, pageSize)
+		if err != nil {
+			return nil, err
+		}
 		// A removed company can still hold containers, so only an empty list shows a misspelled name.
-		company, isListEmpty := cmp.Or(request.Holder, request.OfferedTo), after == "" && len(page.Items) == 0 && page.Next == ""
-		if err == nil && isListEmpty && company != "" && query.GetProgress().Keyring.Config.FindMember(company) < 0 {
+		company := cmp.Or(filter.Holder, filter.OfferedTo)
+		isListEmpty := after == "" && len(page.Items) == 0 && page.Next == ""
+		if isListEmpty && company != "" && source.Clock.Config.FindMember(company) < 0 {
 			return nil, status.Errorf(codes.InvalidArgument, "%.40q is not a member of the consortium", company)
 		}
-		response := &nerovav1.ListContainersResponse{NextPageToken: formatPageToken(request, page.Next)}
+		response, byteCount := &nerovav1.ListContainersResponse{}, 0
 		for index := range page.Items {
-			response.Containers = append(response.Containers, describeContainer(query, &page.Items[index]))
-		}
-		return response, err
-	})
-}
-
-func listContainers(query *replica.Query, request *nerovav1.ListContainersRequest, after string, pageSize int) (custody.Page[custody.Container], error) {
-	scan := query.GetScan(custody.Name)
-	if request.OfferedTo == "" {
-		return custody.ListContainers(scan, request.Holder, after, pageSize)
-	}
-	offered, err := custody.ListOffers(scan, request.OfferedTo, getExpiryTime(query), after, pageSize)
-	page := custody.Page[custody.Container]{Next: offered.Next}
-	// An offer's row shows the container as it was offered, without the holds placed since.
-	for _, container := range offered.Items {
-		current, readErr := findContainer(query, container.Number)
-		if err = cmp.Or(err, readErr); current.Offer.Receiver == request.OfferedTo {
-			page.Items = append(page.Items, current)
-		}
-	}
-	return page, err
-}
-
-// GetHistory implements nerovav1.LedgerServer.
-func (a *ledgerAPI) GetHistory(ctx context.Context, request *nerovav1.GetHistoryRequest) (*nerovav1.GetHistoryResponse, error) {
-	pageSize, cursor, err := parsePage(request)
-	if err != nil {
-		return nil, err
-	}
-	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.GetHistoryResponse, error) {
-		container, err := findContainer(query, request.Container)
-		if err != nil {
-			return nil, err
-		}
-		startIndex := container.LastIndex
-		if cursor != "" {
-			indexText, isOwnToken := strings.CutPrefix(cursor, container.Number+":")
-			if startIndex, err = strconv.ParseUint(indexText, 10, 63); err != nil || !isOwnToken {
-				return nil, errInvalidPageToken
+			if byteCount >= maxPageBytes {
+				page.Next = page.Items[index-1].Number
+				break
 			}
+			described, err := describeContainer(source, &page.Items[index])
+			if err != nil {
+				return nil, err
+			}
+			response.Containers = append(response.Containers, described)
+			byteCount += described.SizeVT()
 		}
-		response, progress := &nerovav1.GetHistoryResponse{}, query.GetProgress()
-		_, nextIndex, err := custody.ReadHistory(func(index uint64) (ledger.Entry, error) {
-			entry, err := query.GetEntry(contract.Shared, index)
-			response.Entries = append(response.Entries, describeEntry(&progress, contract.Shared, index, &entry, false))
-			return entry, err
-		}, container.Number, startIndex, pageSize)
-		if nextIndex != 0 {
-			response.NextPageToken = formatPageToken(request, container.Number+":"+strconv.FormatUint(nextIndex, 10))
-		}
-		return response, err
+		response.NextPageToken = formatPageToken(request, page.Next)
+		return response, nil
 	})
 }
 
-// GetHolder implements nerovav1.LedgerServer.
-func (a *ledgerAPI) GetHolder(ctx context.Context, request *nerovav1.GetHolderRequest) (*nerovav1.Holder, error) {
-	if !request.Time.IsValid() {
-		return nil, newInvalidArgument("time", errors.New("a time is required, such as 2026-07-01T14:00:00Z"))
-	}
-	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.Holder, error) {
-		container, err := findContainer(query, request.Container)
-		if err != nil {
-			return nil, err
-		}
-		found, isFound, err := custody.FindHolderChange(newEntryFunc(query, contract.Shared), &container, request.Time.AsTime().UnixMilli())
-		if err != nil {
-			return nil, err
-		}
-		if !isFound {
-			return nil, status.Errorf(codes.NotFound, "%s was registered after %s", container.Number, apijson.FormatTime(request.Time))
-		}
-		entry, err := query.GetEntry(contract.Shared, found.Index)
-		progress := query.GetProgress()
-		return &nerovav1.Holder{
-			Container: container.Number, Holder: found.Output.Holder, Version: found.Output.Version,
-			Entry: describeEntry(&progress, contract.Shared, found.Index, &entry, false),
-		}, err
-	})
-}
-
-// ListCorrections implements nerovav1.LedgerServer.
-func (a *ledgerAPI) ListCorrections(ctx context.Context, request *nerovav1.ListCorrectionsRequest) (*nerovav1.ListCorrectionsResponse, error) {
+// ListCorrections implements nerovav1.LedgerServer. The largest page is smaller than maxPageBytes.
+func (a *ledgerAPI) ListCorrections(
+	ctx context.Context, request *nerovav1.ListCorrectionsRequest,
+) (*nerovav1.ListCorrectionsResponse, error) {
 	pageSize, after, err := parsePage(request)
 	if err != nil {
 		return nil, err
 	}
 	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.ListCorrectionsResponse, error) {
-		company := cmp.Or(normalizeCompanyName(request.Company), query.GetProgress().Company)
-		page, err := custody.ListCorrections(query.GetScan(custody.Name), company, getExpiryTime(query), after, pageSize)
+		progress := query.GetProgress()
+		company, clock := cmp.Or(normalizeCompanyName(request.Company), progress.Company), custodyquery.GetClock(&progress)
+		page, err := custody.ListCorrections(query.GetScan(custody.Name), company, clock, after, pageSize)
 		response := &nerovav1.ListCorrectionsResponse{NextPageToken: formatPageToken(request, page.Next)}
 		for _, correction := range page.Items {
 			response.Corrections = append(response.Corrections, &nerovav1.Correction{
 				Position: formatSharedPosition(correction.Index), Container: correction.Container,
 				HandoffPosition: formatSharedPosition(correction.HandoffIndex), Proposer: correction.Proposer,
-				Counterparty: correction.Counterparty, Reverse: correction.Reverse, Expiry: newTimestamp(correction.Expiry),
+				Counterparty: correction.Counterparty, Reverse: correction.Reverse,
+				Expiry: newTimestamp(correction.Expiry),
 			})
 		}
 		return response, err
@@ -188,7 +163,9 @@ func (a *ledgerAPI) ListCorrections(ctx context.Context, request *nerovav1.ListC
 }
 
 // ListAgreements implements nerovav1.LedgerServer.
-func (a *ledgerAPI) ListAgreements(ctx context.Context, request *nerovav1.ListAgreementsRequest) (*nerovav1.ListAgreementsResponse, error) {
+func (a *ledgerAPI) ListAgreements(
+	ctx context.Context, request *nerovav1.ListAgreementsRequest,
+) (*nerovav1.ListAgreementsResponse, error) {
 	return runQuery(ctx, a, request, func(query *replica.Query) (*nerovav1.ListAgreementsResponse, error) {
 		progress, state := query.GetProgress(), query.GetState(custody.Name)
 		company, config := cmp.Or(normalizeCompanyName(request.Company), progress.Company), progress.Keyring.Config
@@ -197,9 +174,14 @@ func (a *ledgerAPI) ListAgreements(ctx context.Context, request *nerovav1.ListAg
 		}
 		response := &nerovav1.ListAgreementsResponse{}
 		for _, member := range config.Members {
-			for _, agreement := range []*nerovav1.Agreement{{Giver: member.Name, Receiver: company}, {Giver: company, Receiver: member.Name}} {
+			for _, agreement := range []*nerovav1.Agreement{
+				{Giver: member.Name, Receiver: company}, {Giver: company, Receiver: member.Name},
+			} {
 				if custody.HasAgreement(state, config, agreement.Receiver, agreement.Giver) {
 					response.Agreements = append(response.Agreements, agreement)
+				}
+				if custody.HasReportAgreement(state, agreement.Giver, agreement.Receiver) {
+					response.ReportAgreements = append(response.ReportAgreements, agreement)
 				}
 			}
 		}

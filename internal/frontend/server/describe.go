@@ -61,8 +61,10 @@ func fillResult(result *nerovav1.Result, contractName string, index uint64, outc
 	result.Output = outcome.Output
 }
 
-// describeEntry converts the entry at index of the chain of scope.
-func describeEntry(progress *replica.Progress, scope contract.Scope, index uint64, entry *ledger.Entry, includeRaw bool) *nerovav1.Entry {
+// describeStoredEntry converts the entry at index of the chain of scope, but for a custody operation.
+func describeStoredEntry(
+	progress *replica.Progress, scope contract.Scope, index uint64, entry *ledger.Entry, includeRaw bool,
+) *nerovav1.Entry {
 	described := &nerovav1.Entry{Position: progress.GetPosition(scope, index).String(), Origin: entry.Origin, Time: newTimestamp(entry.Time)}
 	if index > 0 {
 		addLink(described, nerovav1.RelationPrevious, progress.GetPosition(scope, index-1).String())
@@ -81,7 +83,6 @@ func describeEntry(progress *replica.Progress, scope contract.Scope, index uint6
 		described.Transaction = describeTransaction(entry.Transaction, scope)
 		described.Result = &nerovav1.Result{Position: described.Position}
 		fillResult(described.Result, entry.Transaction.Contract, index, entry.Outcome)
-		addCustodyLinks(described, index, entry)
 	case ledger.KindConfiguration:
 		described.Kind, described.Config = nerovav1.EntryKind_CONFIGURATION, entry.Config
 	case ledger.KindSlotHeader:
@@ -101,23 +102,6 @@ func addLink(entry *nerovav1.Entry, relation, position string) {
 	entry.Links = append(entry.Links, &nerovav1.Link{Relation: relation, Position: position})
 }
 
-func addCustodyLinks(described *nerovav1.Entry, index uint64, entry *ledger.Entry) {
-	if entry.Transaction.Contract != custody.Name || !entry.Outcome.IsCommitted() {
-		return
-	}
-	decoded, err := custody.DecodeHistoryEntry(index, entry)
-	if err != nil {
-		return
-	}
-	described.Giver, described.Receiver = decoded.GetParties()
-	if previous := decoded.Output.PreviousIndex; previous != 0 {
-		addLink(described, nerovav1.RelationContainer, formatSharedPosition(previous))
-	}
-	if reference := decoded.Output.Reference; reference != 0 {
-		addLink(described, nerovav1.RelationReference, formatSharedPosition(reference))
-	}
-}
-
 func describeSlot(entry *ledger.Entry) *nerovav1.Slot {
 	slot := &nerovav1.Slot{Epoch: entry.Epoch, Number: entry.Slot}
 	for _, batch := range entry.Batches {
@@ -135,10 +119,6 @@ func describeTransaction(transaction ledger.Transaction, scope contract.Scope) *
 	case records.Name:
 		if operation, err := records.DecodeOperation(transaction.Payload); err == nil && scope == contract.Private {
 			return describeRecordsOperation(operation)
-		}
-	case custody.Name:
-		if operation, err := custody.DecodeOperation(transaction.Payload); err == nil {
-			return describeCustodyOperation(&operation)
 		}
 	case governance.Name:
 		operation, err := governance.DecodeOperation(transaction.Payload)
@@ -187,30 +167,6 @@ func describeRecordsOperation(operation records.Operation) *nerovav1.Transaction
 		update.HolderConditions = append(update.HolderConditions, &nerovav1.HolderCondition{Container: condition.Container, Holder: condition.Holder})
 	}
 	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Update{Update: update}}
-}
-
-func describeCustodyOperation(operation *custody.Operation) *nerovav1.Transaction {
-	event := &operation.Event
-	arguments := &nerovav1.CustodyOperation{
-		Container: operation.Container, Company: operation.Company,
-		EventType: event.Type, Location: event.Location, Load: loadNames[event.Load], Seals: event.Seals,
-		Remark: event.Remark, OutsideParty: event.OutsideParty,
-		Deadline: newTimestamp(operation.Deadline), OfferExpiry: newTimestamp(operation.OfferExpiry),
-		AsMarked: operation.AsMarked, Reverse: operation.Reverse,
-	}
-	if operation.ExpectedVersion != 0 {
-		arguments.ExpectedVersion = new(operation.ExpectedVersion)
-	}
-	if operation.Kind == custody.KindHandoff {
-		arguments.To, arguments.Company = operation.Company, ""
-	}
-	if !event.Time.IsZero() {
-		arguments.EventTime = event.Time.ToTime().Format(time.RFC3339Nano)
-	}
-	if operation.Reference != 0 {
-		arguments.Reference = formatSharedPosition(operation.Reference)
-	}
-	return nerovav1.NewCustodyTransaction(operation.Kind.String(), arguments)
 }
 
 func describeGovernanceOperation(operation *governance.Operation) *nerovav1.Transaction {

@@ -1,13 +1,10 @@
 package server
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
-
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract"
@@ -17,11 +14,8 @@ import (
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/platform/strict"
-	"github.com/nerova-freight/ledger/internal/platform/timetext"
 	"github.com/nerova-freight/ledger/ledger"
 )
-
-var loadNames = []string{custody.LoadUnknown: "", custody.LoadLaden: "laden", custody.LoadEmpty: "empty"}
 
 // encodeTransactions converts a request's transactions to contract payloads, which it appends to
 // buffer. Its error lists every invalid transaction.
@@ -81,15 +75,6 @@ func appendPayload(contracts execution.Registry, buffer []byte, transaction *ner
 	return custody.Name, extended, err
 }
 
-// custodyKinds maps the names of Transaction's custody fields, which are the contract's own names.
-var custodyKinds = func() map[string]custody.Kind {
-	kinds := map[string]custody.Kind{}
-	for kind := custody.KindRegister; kind <= custody.KindAnnul; kind++ {
-		kinds[kind.String()] = kind
-	}
-	return kinds
-}()
-
 func appendWrite(buffer []byte, write records.Write, expectedVersion *uint64) ([]byte, error) {
 	operation := records.Operation{Writes: []records.Write{write}}
 	if expectedVersion != nil {
@@ -129,77 +114,8 @@ func appendUpdate(buffer []byte, update *nerovav1.Update) ([]byte, error) {
 	return operation.Append(buffer)
 }
 
-func appendCustody(buffer []byte, kind custody.Kind, arguments *nerovav1.CustodyOperation) ([]byte, error) {
-	switch isHandoff := kind == custody.KindHandoff; {
-	case isHandoff && (arguments.To == "" || arguments.Company != ""):
-		return nil, errors.New(`handoff names its receiver in the field "to"`)
-	case !isHandoff && arguments.To != "":
-		return nil, fmt.Errorf(`%s does not take the field "to"`, kind)
-	case arguments.ExpectedVersion != nil && *arguments.ExpectedVersion == 0:
-		return nil, errors.New("expected_version is 0, but a container's first version is 1; omit it for no condition")
-	}
-	event, eventErr := parseEvent(arguments)
-	deadline, deadlineErr := parseTimestamp("deadline", arguments.Deadline)
-	offerExpiry, expiryErr := parseTimestamp("offer_expiry", arguments.OfferExpiry)
-	reference, referenceErr := parseReference(arguments.Reference)
-	if err := cmp.Or(eventErr, deadlineErr, expiryErr, referenceErr); err != nil {
-		return nil, err
-	}
-	return custody.Operation{
-		Kind: kind, Container: arguments.Container, Company: normalizeCompanyName(cmp.Or(arguments.To, arguments.Company)),
-		ExpectedVersion: arguments.GetExpectedVersion(), Deadline: deadline, OfferExpiry: offerExpiry, Reference: reference,
-		AsMarked: arguments.AsMarked, Reverse: arguments.Reverse, Event: event,
-	}.Append(buffer)
-}
-
 // normalizeCompanyName returns name as the configuration spells a member's name, in lower case.
 func normalizeCompanyName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
-
-func parseEvent(arguments *nerovav1.CustodyOperation) (custody.Event, error) {
-	event := custody.Event{
-		Type: arguments.EventType, Location: arguments.Location, Seals: arguments.Seals,
-		Remark: arguments.Remark, OutsideParty: arguments.OutsideParty,
-	}
-	switch strings.ToLower(arguments.Load) {
-	case loadNames[custody.LoadUnknown]:
-	case loadNames[custody.LoadLaden]:
-		event.Load = custody.LoadLaden
-	case loadNames[custody.LoadEmpty]:
-		event.Load = custody.LoadEmpty
-	default:
-		return event, fmt.Errorf("load is %.40q, expected laden or empty", arguments.Load)
-	}
-	if arguments.EventTime != "" {
-		parsed, err := timetext.ParseWithOffset(arguments.EventTime)
-		if err != nil || parsed.UnixMilli() <= 0 {
-			return event, fmt.Errorf("event_time %.80q is not an RFC 3339 time after 1970 with an offset, such as 2026-07-01T14:00:00+02:00", arguments.EventTime)
-		}
-		event.Time = custody.NewEventTime(parsed)
-	}
-	return event, nil
-}
-
-// parseTimestamp returns Unix milliseconds, or 0 for nil.
-func parseTimestamp(field string, timestamp *timestamppb.Timestamp) (int64, error) {
-	if timestamp == nil {
-		return 0, nil
-	}
-	if !timestamp.IsValid() || timestamp.Seconds <= 0 {
-		return 0, fmt.Errorf("%s is outside the years 1970 to 9999", field)
-	}
-	return timestamp.AsTime().UnixMilli(), nil
-}
-
-func parseReference(text string) (uint64, error) {
-	if text == "" {
-		return 0, nil
-	}
-	position, err := ledger.ParsePosition(text)
-	if err != nil || !position.IsShared() || position.Index == 0 {
-		return 0, fmt.Errorf("reference %.80q is not the position of a shared transaction, such as shared:12", text)
-	}
-	return position.Index, nil
-}
 
 func appendGovernance(buffer []byte, kind governance.Kind, arguments *nerovav1.GovernanceOperation) ([]byte, error) {
 	operation := governance.Operation{Kind: kind, Epoch: arguments.Epoch}

@@ -12,8 +12,10 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
+	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/network/pki/pkitest"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/receipt"
 )
 
 // canonicalTransactions are in the form that the API returns.
@@ -38,7 +40,7 @@ func parseTransaction(t testing.TB, text string) *nerovav1.Transaction {
 
 func describeEncoded(transaction *nerovav1.Transaction, encoded ledger.Transaction) *nerovav1.Transaction {
 	if transaction.IsShared() {
-		return describeTransaction(encoded, contract.Shared)
+		return describeSharedTransaction(encoded)
 	}
 	return describeTransaction(encoded, contract.Private)
 }
@@ -62,6 +64,9 @@ func TestContainerOfAHolderConditionIsNormalized(t *testing.T) {
 
 func TestEveryCustodyKindHasItsField(t *testing.T) {
 	for kind := custody.KindRegister; !strings.HasPrefix(kind.String(), "kind "); kind++ {
+		if kind == custody.KindCarryOver {
+			continue // Only nodes send it.
+		}
 		name, _ := nerovav1.NewCustodyTransaction(kind.String(), &nerovav1.CustodyOperation{}).GetCustody()
 		require.Equal(t, kind, custodyKinds[name])
 	}
@@ -123,7 +128,12 @@ func FuzzDescribeTransaction(f *testing.F) {
 	}
 	f.Add("\xff", []byte{})
 	f.Fuzz(func(t *testing.T, contractName string, payload []byte) {
-		_, err := proto.Marshal(describeTransaction(ledger.Transaction{Contract: contractName, Payload: payload}, contract.Shared))
+		_, err := proto.Marshal(describeSharedTransaction(ledger.Transaction{Contract: contractName, Payload: payload}))
 		require.NoError(t, err)
 	})
+}
+
+func describeSharedTransaction(transaction ledger.Transaction) *nerovav1.Transaction {
+	entry := ledger.Entry{Kind: ledger.KindShared, Transaction: transaction, Outcome: ledger.Outcome{Code: "rejected"}}
+	return describeReceiptEntry(replica.Progress{}, contract.Shared, &receipt.Entry{Entry: entry}).Transaction
 }

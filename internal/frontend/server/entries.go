@@ -108,7 +108,9 @@ type entryFilter interface {
 
 // readPage returns the entries after the cursor, and moves it past them. With isAligned, the page also
 // ends when the index in the view's own chain reaches a multiple of pageSize.
-func (c *viewCursor) readPage(query *replica.Query, filter entryFilter, pageSize int, isAligned bool) (*nerovav1.EntryPage, error) {
+func (c *viewCursor) readPage(
+	query *replica.Query, describer *describer, filter entryFilter, pageSize int, isAligned bool,
+) (*nerovav1.EntryPage, error) {
 	private := chainReader{query: query, scope: contract.Private, nextIndex: c.privateIndex, chunkSize: pageSize}
 	shared := chainReader{query: query, scope: contract.Shared, nextIndex: c.sharedIndex, chunkSize: pageSize}
 	page, progress := &nerovav1.EntryPage{}, query.GetProgress()
@@ -123,7 +125,10 @@ func (c *viewCursor) readPage(query *replica.Query, filter entryFilter, pageSize
 			break
 		}
 		if isTransaction := entry.Kind == ledger.KindShared || entry.Kind == ledger.KindPrivate; isTransaction || !filter.GetTransactionsOnly() {
-			described := describeEntry(&progress, reader.scope, reader.nextIndex, entry, filter.GetIncludeRaw())
+			described, err := describer.describeEntry(reader.scope, reader.nextIndex, entry, filter.GetIncludeRaw())
+			if err != nil {
+				return nil, err
+			}
 			page.Entries, byteCount = append(page.Entries, described), byteCount+described.SizeVT()
 		}
 		last = progress.GetPosition(reader.scope, reader.nextIndex)
@@ -175,7 +180,7 @@ func (a *ledgerAPI) GetEntry(ctx context.Context, request *nerovav1.GetEntryRequ
 		if err != nil {
 			return nil, err
 		}
-		return describeEntry(&progress, scope, position.Index, &entry, request.IncludeRaw), nil
+		return a.newDescriber(query).describeEntry(scope, position.Index, &entry, request.IncludeRaw)
 	})
 }
 
@@ -199,6 +204,6 @@ func (a *ledgerAPI) ListEntries(ctx context.Context, request *nerovav1.ListEntri
 		if err != nil {
 			return nil, err
 		}
-		return cursor.readPage(query, request, pageSize, false)
+		return cursor.readPage(query, a.newDescriber(query), request, pageSize, false)
 	})
 }

@@ -118,9 +118,9 @@ func (m *multiplexer) runReadGroup(
 	err = m.api.service.Query(m.ctx, service.Consistency{}, func(query *replica.Query) error {
 		answerCalls := func() {
 			for byteCount := 0; len(replies) < len(calls) && byteCount < targetReplyFrameBytes; {
-				reply := answerRead(query, calls[len(replies)])
+				reply := m.api.answerRead(query, calls[len(replies)])
 				replies = append(replies, reply)
-				byteCount += len(reply.GetRecord().GetValue())
+				byteCount += len(reply.GetRecord().GetValue()) + reply.GetContainer().SizeVT()
 			}
 			progress = query.GetProgress()
 		}
@@ -136,7 +136,7 @@ func (m *multiplexer) runReadGroup(
 
 func isRecordRead(call *nerovav1.Call) bool { return call.GetGetRecord() != nil }
 
-func answerRead(query *replica.Query, call *nerovav1.Call) *nerovav1.Reply {
+func (a *ledgerAPI) answerRead(query *replica.Query, call *nerovav1.Call) *nerovav1.Reply {
 	switch request := call.Request.(type) {
 	case *nerovav1.Call_GetRecord:
 		record, err := readRecord(query, request.GetRecord.GetKey())
@@ -145,7 +145,7 @@ func answerRead(query *replica.Query, call *nerovav1.Call) *nerovav1.Reply {
 		}
 		return &nerovav1.Reply{Id: call.Id, Response: &nerovav1.Reply_Record{Record: record}}
 	case *nerovav1.Call_GetContainer:
-		container, err := readContainer(query, request.GetContainer.GetContainer())
+		container, err := a.readContainer(query, request.GetContainer.GetContainer())
 		if err != nil {
 			return newErrorReply(call.Id, err)
 		}

@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
-	"github.com/google/uuid"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
@@ -19,97 +20,164 @@ import (
 	"github.com/nerova-freight/ledger/receipt"
 )
 
-// GetReceipt implements nerovav1.LedgerServer. For a private entry that no
-// anchor covers yet, it first sends a batch that holds only an anchor.
+// discloseAll is the element of GetReceiptRequest.Disclose that selects every readable entry.
+const discloseAll = "all"
+
+// GetReceipt implements nerovav1.LedgerServer.
 func (a *ledgerAPI) GetReceipt(ctx context.Context, request *nerovav1.GetReceiptRequest) (*nerovav1.Receipt, error) {
 	if (request.Position == "") == (request.Container == "") {
 		return nil, status.Error(codes.InvalidArgument, "set exactly one of position and container")
 	}
 	ctx, setHeader := deferPositionHeader(ctx)
 	defer setHeader()
-	response, lacksAnchor, err := a.readReceipt(ctx, request)
+	if request.Container != "" {
+		return a.getHistoryReceipt(ctx, request)
+	}
+	return a.getEntryReceipt(ctx, request)
+}
+
+// getEntryReceipt first sends a batch that holds only an anchor, if none covers a private entry yet.
+func (a *ledgerAPI) getEntryReceipt(
+	ctx context.Context, request *nerovav1.GetReceiptRequest,
+) (*nerovav1.Receipt, error) {
+	position, err := a.parsePosition("position", request.Position)
+	if err != nil {
+		return nil, err
+	}
+	lacksAnchor := false
+	prove := func(query *replica.Query) (*receipt.Receipt, error) {
+		built, err := prover.ProveEntry(ctx, query, getScope(position), position.Index)
+		lacksAnchor = errors.Is(err, prover.ErrNoAnchor)
+		return built, err
+	}
+	response, err := a.readReceipt(ctx, request, prove)
 	if !lacksAnchor {
 		return response, err
 	}
 	if getCredential(ctx).checkLevel(token.LevelWrite) != nil {
-		return nil, status.Errorf(codes.PermissionDenied, "%v; sending one needs a credential of level write", prover.ErrNoAnchor)
+		return nil, status.Errorf(codes.PermissionDenied, "%v; sending one needs a credential of level write",
+			prover.ErrNoAnchor)
 	}
-	if _, err := a.service.SubmitAndWait(ctx, service.Request{ID: uuid.NewString(), IsAnchorOnly: true}, service.CertificateTimeout); err != nil {
+	if err := a.service.SendEmptyBatch(ctx); err != nil {
 		return nil, convertError(err)
 	}
-	response, _, err = a.readReceipt(ctx, request)
-	return response, err
+	return a.readReceipt(ctx, request, prove)
 }
 
-// readReceipt builds the receipt. A write can be acknowledged before its
-// certificate is committed, so if the receipt needs an applied entry that has
-// none, it waits for that certificate and builds the receipt again.
-func (a *ledgerAPI) readReceipt(ctx context.Context, request *nerovav1.GetReceiptRequest) (response *nerovav1.Receipt, lacksAnchor bool, err error) {
+// readReceipt returns the receipt that prove builds. A write can be acknowledged before its certificate is committed,
+// so if the receipt needs an applied entry that has none, it waits for that certificate and calls prove again.
+func (a *ledgerAPI) readReceipt(
+	ctx context.Context, request *nerovav1.GetReceiptRequest, prove func(*replica.Query) (*receipt.Receipt, error),
+) (*nerovav1.Receipt, error) {
 	var awaitedSize uint64
 	read := func(query *replica.Query) (*nerovav1.Receipt, error) {
-		built, isComplete, err := a.buildReceipt(ctx, query, request)
-		if errors.Is(err, prover.ErrNotCertified) || err == nil && !isComplete {
+		built, err := prove(query)
+		if errors.Is(err, prover.ErrNotCertified) {
 			awaitedSize = query.GetProgress().Applied.Size
 		}
-		switch lacksAnchor = errors.Is(err, prover.ErrNoAnchor); {
-		case lacksAnchor || errors.Is(err, prover.ErrNotCertified):
-			return nil, fmt.Errorf("%w: %w", service.ErrUnavailable, err)
-		case errors.Is(err, prover.ErrTooLong):
-			return nil, status.Error(codes.FailedPrecondition, err.Error())
-		case err != nil:
+		if err != nil {
+			return nil, convertProverError(err)
+		}
+		if err := a.discloseDetails(query, built, request.Disclose); err != nil {
 			return nil, err
 		}
 		return &nerovav1.Receipt{Document: built.Encode()}, nil
 	}
-	if response, err = runScan(ctx, a, request, read); awaitedSize == 0 {
-		return response, lacksAnchor, err
+	if response, err := runScan(ctx, a, request, read); awaitedSize == 0 {
+		return response, err
 	}
 	waitContext, cancel := context.WithTimeout(ctx, service.CertificateTimeout)
 	defer cancel()
-	if _, err := a.service.WaitForProgress(waitContext, func(progress *replica.Progress) bool { return progress.Certificate.Size >= awaitedSize }); err != nil {
-		return nil, false, convertError(fmt.Errorf("%w: %w", service.ErrUnavailable, prover.ErrNotCertified))
+	if err := a.service.WaitForCertifiedSize(waitContext, awaitedSize); err != nil {
+		return nil, convertError(convertProverError(prover.ErrNotCertified))
 	}
-	response, err = runScan(ctx, a, request, read)
-	return response, lacksAnchor, err
+	return runScan(ctx, a, request, read)
 }
 
-// buildReceipt sets isComplete unless it left out a container's latest entries,
-// which have no certificate yet.
-func (a *ledgerAPI) buildReceipt(ctx context.Context, query *replica.Query, request *nerovav1.GetReceiptRequest) (built *receipt.Receipt, isComplete bool, err error) {
-	if request.Container != "" {
-		container, err := findContainer(query, request.Container)
-		if err != nil {
-			return nil, false, err
+func convertProverError(err error) error {
+	for _, temporary := range []error{prover.ErrNoAnchor, prover.ErrNotCertified, prover.ErrNoCommitment} {
+		if errors.Is(err, temporary) {
+			return fmt.Errorf("%w: %w", service.ErrUnavailable, err)
 		}
-		isComplete = container.LastIndex < query.GetProgress().Certificate.Size
-		built, err = prover.ProveHistory(ctx, query, &container)
-		return built, isComplete, err
 	}
-	position, err := a.parsePosition("position", request.Position)
-	if err != nil {
-		return nil, false, err
+	if errors.Is(err, prover.ErrTooLong) {
+		return status.Error(codes.FailedPrecondition, err.Error())
 	}
-	built, err = prover.ProveEntry(ctx, query, getScope(position), position.Index)
-	return built, true, err
+	return err
+}
+
+// discloseDetails adds the keys of the entries that positions selects to built.
+func (a *ledgerAPI) discloseDetails(query *replica.Query, built *receipt.Receipt, positions []string) error {
+	isNamed := map[uint64]bool{}
+	for _, text := range positions {
+		if text == discloseAll {
+			continue
+		}
+		index, err := parseReference(text)
+		if err != nil {
+			return newInvalidArgument("disclose", err)
+		}
+		isNamed[index] = true
+	}
+	disclosesAll, readEntry := slices.Contains(positions, discloseAll), query.GetEntryFunc(contract.Shared)
+	for index := range built.Entries {
+		proved := &built.Entries[index]
+		if !disclosesAll && !isNamed[proved.Index] {
+			continue
+		}
+		entry, _ := ledger.DecodeEntry(proved.Data) // The next call refuses an incomplete entry.
+		decoded, err := custody.DecodeEntry(proved.Index, &entry)
+		if err != nil || decoded.Access == custody.AccessPublic {
+			delete(isNamed, proved.Index)
+			continue
+		}
+		key, err := a.preparer.Opener.Open(readEntry, &decoded)
+		if err != nil {
+			return err
+		}
+		if key != nil {
+			proved.DetailsKey = key[:]
+			delete(isNamed, proved.Index)
+		}
+	}
+	for index := range isNamed {
+		return newInvalidArgument("disclose", fmt.Errorf("%s is not in the receipt, or %s cannot decrypt its details",
+			formatSharedPosition(index), a.options.Company))
+	}
+	return nil
 }
 
 // DescribeReceiptEntries returns the entries of a verified receipt as the API
 // presents entries, the disclosed private one last.
 func DescribeReceiptEntries(verified *receipt.Verified) []*nerovav1.Entry {
-	progress := &replica.Progress{Certificate: ledger.Certificate{Checkpoint: verified.Checkpoint}}
+	progress := replica.Progress{Certificate: ledger.Certificate{Checkpoint: verified.Checkpoint}}
 	var described []*nerovav1.Entry
-	for _, entry := range verified.Entries {
-		described = append(described, describeEntry(progress, contract.Shared, entry.Index, &entry.Entry, false))
+	for index := range verified.Entries {
+		described = append(described, describeReceiptEntry(progress, contract.Shared, &verified.Entries[index]))
+	}
+	if projection := verified.ProjectHistory(); projection != nil {
+		for index, entry := range described {
+			entry.CustodyStatus = describeCustodyStatus(&projection.Records[index])
+		}
 	}
 	if entry := verified.Private; entry != nil {
 		// A receipt does not show the generation, so the position is left out.
 		progress.Company, progress.GenerationStarts = entry.Origin, []uint64{0}
-		private := describeEntry(progress, contract.Private, entry.Index, &entry.Entry, false)
+		private := describeReceiptEntry(progress, contract.Private, entry)
 		private.Position, private.Links = "", nil
 		if private.Result != nil {
 			private.Result.Position = ""
 		}
 		described = append(described, private)
 	}
+	return described
+}
+
+func describeReceiptEntry(progress replica.Progress, scope contract.Scope, entry *receipt.Entry) *nerovav1.Entry {
+	offline := describer{progress: progress, open: func(decoded *custody.HistoryEntry) error {
+		entry.AddDisclosedDetails(decoded)
+		return nil
+	}}
+	described, _ := offline.describeEntry(scope, entry.Index, &entry.Entry, false) // Only open can fail.
 	return described
 }

@@ -10,12 +10,7 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/ledger"
 )
-
-func newEntryFunc(query *replica.Query, scope contract.Scope) contract.EntryFunc {
-	return func(index uint64) (ledger.Entry, error) { return query.GetEntry(scope, index) }
-}
 
 func describeRecord(record records.Record) *nerovav1.Record {
 	return &nerovav1.Record{Key: record.Key, Value: record.Value, Version: record.Version, Time: newTimestamp(record.Time)}
@@ -32,7 +27,7 @@ func readRecord(query *replica.Query, key string) (*nerovav1.Record, error) {
 	if version == 0 {
 		return nil, status.Errorf(codes.NotFound, "record %q not found", key)
 	}
-	record, err := records.ReadRecord(newEntryFunc(query, contract.Private), key, version)
+	record, err := records.ReadRecord(query.GetEntryFunc(contract.Private), key, version)
 	return describeRecord(record), err
 }
 
@@ -48,7 +43,7 @@ func (a *ledgerAPI) ListRecords(ctx context.Context, request *nerovav1.ListRecor
 		return nil, err
 	}
 	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.ListRecordsResponse, error) {
-		page, next, err := records.ListRecords(query.GetScan(records.Name), newEntryFunc(query, contract.Private), request.Prefix, after, pageSize)
+		page, next, err := records.ListRecords(query.GetScan(records.Name), query.GetEntryFunc(contract.Private), request.Prefix, after, pageSize)
 		response := &nerovav1.ListRecordsResponse{NextPageToken: formatPageToken(request, next)}
 		for _, record := range page {
 			response.Records = append(response.Records, describeRecord(record))

@@ -4,6 +4,7 @@ package server
 
 import (
 	"context"
+	"crypto/ecdh"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -18,9 +19,13 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/contract/groupkey"
+	"github.com/nerova-freight/ledger/internal/frontend/preparation"
+	"github.com/nerova-freight/ledger/internal/proof/prover"
 )
 
 // Limits of a node's client listeners. Past a count, a call is refused with RESOURCE_EXHAUSTED.
@@ -54,6 +59,11 @@ type Options struct {
 	Company  string
 	NodeName string
 	Tokens   *token.Store
+	// Genesis is the configuration of epoch 0.
+	Genesis *consortium.Config
+	// LoadEncryptionKeys is groupkey.Opener.LoadKeys.
+	LoadEncryptionKeys func() []*ecdh.PrivateKey
+	GetCommittedTable  prover.TableFunc
 	// TLSConfig supplies the node's certificate, and VerifyConnection for client certificates.
 	TLSConfig *tls.Config
 	// GetLeader returns the name of the company's leader, or "". It is called for each response frame,
@@ -87,14 +97,25 @@ type Server struct {
 // ledgerAPI implements the Ledger service.
 type ledgerAPI struct {
 	nerovav1.UnsafeLedgerServer
-	options Options
-	service *service.Service
+	options  Options
+	service  *service.Service
+	preparer *preparation.Preparer
 	// lifetime ends when the server starts to shut down.
 	lifetime                                context.Context
 	readSlots, scanSlots, watchSlots        *semaphore.Weighted
 	scanWorkers, watchWorkers, pointWorkers workerLimit
 	watchPages                              pageCache
+	pointRequests                           pointRequester
 	latencies                               [contract.Shared + 1]latencyRecorder
+}
+
+func newPreparer(options Options) *preparation.Preparer {
+	return &preparation.Preparer{
+		Service: options.Service, HasVersion1History: !options.Genesis.HasRuleVersion(consortium.RuleVersion2),
+		Opener: &groupkey.Opener{
+			Consortium: options.Genesis.ComputeID(), Company: options.Company, LoadKeys: options.LoadEncryptionKeys,
+		},
+	}
 }
 
 // New returns a Server. More services and handlers can be added until Serve is called.
@@ -109,7 +130,7 @@ func New(options Options) (*Server, error) {
 		connections:   newConnectionTable(getConnectionLimit(), budget.received),
 		stop:          stop,
 		api: &ledgerAPI{
-			options: options, service: options.Service, lifetime: lifetime,
+			options: options, service: options.Service, lifetime: lifetime, preparer: newPreparer(options),
 			readSlots:   semaphore.NewWeighted(maxReadCount),
 			scanSlots:   semaphore.NewWeighted(maxScanCount),
 			watchSlots:  semaphore.NewWeighted(maxWatchCount),

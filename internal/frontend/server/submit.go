@@ -109,7 +109,7 @@ func (a *ledgerAPI) startSubmission(
 		return err
 	}
 	submitted := service.Request{ID: started.requestID, Transactions: transactions}
-	err = a.service.Submit(submitted, timeout, func(response service.Response, err error) {
+	err = a.preparer.Submit(submitted, timeout, func(response service.Response, err error) {
 		started.response, started.err = response, err
 		done(started)
 	})

@@ -192,7 +192,7 @@ func (w *watcher) readNextPage(ctx context.Context) (*encodedPage, error) {
 	encoded := &encodedPage{next: w.cursor, readTime: time.Now()}
 	var page *nerovav1.EntryPage
 	err := w.api.service.Query(ctx, service.Consistency{}, func(query *replica.Query) (err error) {
-		page, err = encoded.next.readPage(query, w.request, watchPageSize, true)
+		page, err = encoded.next.readPage(query, w.api.newDescriber(query), w.request, watchPageSize, true)
 		return err
 	})
 	if err != nil {

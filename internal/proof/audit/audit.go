@@ -11,6 +11,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/state"
@@ -114,6 +115,9 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 		return report, err
 	}
 	defer func() { err = errors.Join(err, a.state.Close()) }()
+	if err := sharedlane.LoadContainerTable(a.state, options.Contracts); err != nil {
+		return report, err
+	}
 	a.executor = execution.NewExecutor(options.Contracts, a.state, options.CheckEngine)
 	a.private = newCursor(options.Source, storage.PrivateChain, a.summary.PrivateSize)
 	a.shared = newCursor(options.Source, storage.SharedChain, a.summary.SharedSize)
@@ -339,6 +343,11 @@ func (a *auditor) checkEnd() error {
 		hasher.addRow(rows.Key(), rows.Value())
 	}
 	if err := rows.Close(); err != nil {
+		return err
+	}
+	view := a.state.NewView()
+	defer view.Close()
+	if err := view.VisitResidentRows(hasher.addRow); err != nil {
 		return err
 	}
 	a.report.StateRowCount = hasher.rowCount

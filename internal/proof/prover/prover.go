@@ -5,22 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/receipt"
 )
 
-const (
-	// maxAnchorScanCount bounds each search of the private chain for an anchor.
-	maxAnchorScanCount = 500_000
-	// envelopeBytes of receipt.MaxBytes are left to the response that carries a receipt.
-	envelopeBytes = 1 << 10
-)
+// maxAnchorScanCount bounds each search of the private chain for an anchor.
+const maxAnchorScanCount = 500_000
 
 var (
 	// ErrNotCertified means that the receipt needs a certificate that has not
@@ -29,8 +23,6 @@ var (
 	// ErrNoAnchor means that the company must send a batch before it can disclose
 	// the private entry.
 	ErrNoAnchor = errors.New("no anchor covers the private entry yet")
-	// ErrTooLong means that a history exceeds receipt.MaxEntryCount or receipt.MaxBytes.
-	ErrTooLong = errors.New("history is too long for one receipt")
 
 	errStopScan = errors.New("stop the scan")
 )
@@ -64,54 +56,6 @@ func ProveEntry(ctx context.Context, query *replica.Query, scope contract.Scope,
 		return b.disclose(ctx, index)
 	}
 	return b.build(ctx, index)
-}
-
-// ProveHistory returns the receipt of the certified entries of container. Any
-// member can add remarks until those exceed a receipt, so it then proves the
-// holder changes alone.
-func ProveHistory(ctx context.Context, query *replica.Query, container *custody.Container) (*receipt.Receipt, error) {
-	b, err := newBuilder(query)
-	if err != nil {
-		return nil, err
-	}
-	built, err := b.proveHistory(ctx, custody.HistoryAll, container)
-	if errors.Is(err, ErrTooLong) {
-		return b.proveHistory(ctx, custody.HistoryHolderChanges, container)
-	}
-	return built, err
-}
-
-func (b *builder) proveHistory(ctx context.Context, kind custody.HistoryKind, container *custody.Container) (*receipt.Receipt, error) {
-	tooLong := fmt.Errorf("%w: %s has over %d entries or %d MiB; get their receipts by position",
-		ErrTooLong, container.Number, receipt.MaxEntryCount, receipt.MaxBytes>>20)
-	readEntry := func(index uint64) (ledger.Entry, error) { return b.query.GetEntry(contract.Shared, index) }
-	var indexes []uint64
-	err := kind.Walk(readEntry, container.Number, kind.GetLastIndex(container), func(entry custody.HistoryEntry) bool {
-		if entry.Index < b.progress.Certificate.Size {
-			indexes = append(indexes, entry.Index)
-		}
-		return len(indexes) <= receipt.MaxEntryCount
-	})
-	if err != nil {
-		return nil, err
-	}
-	if len(indexes) > receipt.MaxEntryCount {
-		return nil, tooLong
-	}
-	slices.Reverse(indexes)
-	built, err := b.build(ctx, indexes...)
-	if err != nil {
-		return nil, err
-	}
-	if kind == custody.HistoryAll {
-		built.Container = container.Number
-	} else {
-		built.HoldersOf = container.Number
-	}
-	if len(built.Encode()) > receipt.MaxBytes-envelopeBytes {
-		return nil, tooLong
-	}
-	return built, nil
 }
 
 // build returns a receipt of the shared entries at the ascending indexes.

@@ -55,6 +55,8 @@ type Request struct {
 	// ExpectsAbsent makes a put conditional on the record not existing.
 	ExpectsAbsent bool
 	Receiver      int
+	// IsSealConfidential is set by a Scanner for a handoff between two other companies.
+	IsSealConfidential bool
 	// Seal is the random number of a handoff's seal, and Time its event time in Unix seconds.
 	Seal uint32
 	Time int64

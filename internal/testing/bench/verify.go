@@ -19,23 +19,25 @@ const (
 	maxScannedVersionCount = 1 << 21
 )
 
+const sealBits = 8
+
 var hashSeed = maphash.MakeSeed()
 
-// hashRequest identifies a write by its contents, which include random bytes.
+// hashRequest identifies a write by the contents that every reader of its chain sees.
 func hashRequest(request *Request) uint64 {
 	return maphash.Comparable(hashSeed, [...]uint64{
 		maphash.String(hashSeed, request.Key), maphash.Bytes(hashSeed, request.Value),
-		uint64(request.Company)<<48 | uint64(uint16(request.Receiver))<<32 | uint64(request.Seal),
+		uint64(request.Company)<<48 | uint64(uint16(request.Receiver))<<32,
 	})
 }
 
-// computeFingerprint returns a non-zero hash of a write and its outcome.
-func computeFingerprint(requestHash uint64, result *Result) uint32 {
+// computeFingerprint returns a non-zero hash of a write and its outcome. Only its lowest sealBits depend on seal.
+func computeFingerprint(requestHash uint64, seal uint32, result *Result) uint32 {
 	hash := requestHash
 	if result.Status == StatusOK {
 		hash += (result.Version + 1) * 0x9e3779b97f4a7c15
 	}
-	return uint32(hash>>32) | 1
+	return (uint32(hash>>40)|1)<<sealBits | seal%(1<<sealBits-1)
 }
 
 // writeLog remembers what one chain must hold: 4 bytes for each answered write
@@ -70,7 +72,7 @@ func (l *writeLog) addWrite(write *Operation) {
 	if l == nil || write.result.Status == StatusRefused {
 		return
 	}
-	index, fingerprint := write.result.Index, computeFingerprint(write.requestHash, &write.result)
+	index, fingerprint := write.result.Index, computeFingerprint(write.requestHash, write.Seal, &write.result)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if write.result.Status == StatusUnknown {
@@ -135,7 +137,12 @@ func (r *Runner) verifyChain(ctx context.Context, scanner Scanner, company int, 
 			return
 		}
 		if expected := log.getFingerprint(result.Index); expected != 0 {
-			if foundCount++; expected != computeFingerprint(hashRequest(write), &result) {
+			foundCount++
+			difference := expected ^ computeFingerprint(hashRequest(write), write.Seal, &result)
+			if write.IsSealConfidential {
+				difference >>= sealBits
+			}
+			if difference != 0 {
 				r.violations.addViolation("%s: %s:%d, a write of %s, differs from the write and outcome acknowledged there", name, log.chain, result.Index, write.Key)
 			}
 		} else if unknownCounts[hashRequest(write)]--; unknownCounts[hashRequest(write)] < 0 {
@@ -196,7 +203,7 @@ func (r *Runner) verifyState(ctx context.Context) error {
 // checkRecord compares a record with the last acknowledged put of its key.
 func (r *Runner) checkRecord(read *Operation) {
 	put := Request{Company: read.Company, Key: read.Key, Value: read.result.Value}
-	if read.result.Version != read.minimumVersion || computeFingerprint(hashRequest(&put), &read.result) != r.privateLogs[read.Company].getFingerprint(read.minimumVersion) {
+	if read.result.Version != read.minimumVersion || computeFingerprint(hashRequest(&put), 0, &read.result) != r.privateLogs[read.Company].getFingerprint(read.minimumVersion) {
 		r.violations.addViolation("%s: record %s has version %d, expected the value acknowledged with version %d %s",
 			r.config.Companies[read.Company], read.Key, read.result.Version, read.minimumVersion, read.result.Reason)
 	}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
+	"github.com/nerova-freight/ledger/internal/testing/custodymodel"
+
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -73,8 +75,11 @@ func (c *checker) checkReadValues(result *CheckResult) {
 	}
 	writes := map[keyVersion]*request{}
 	for _, write := range c.requests {
-		if write.Status == StatusOK {
-			writes[keyVersion{write.Key, write.Version}] = write
+		// A hold or a request repeats the version that an earlier write gave.
+		key := keyVersion{write.Key, write.Version}
+		if first := writes[key]; write.Status == StatusOK &&
+			(first == nil || getIndex(write.Position) < getIndex(first.Position)) {
+			writes[key] = write
 		}
 	}
 	unresolvedKeys := c.listUnresolvedKeys()
@@ -110,28 +115,24 @@ func (c *checker) groupFinalWrites() map[string][]*Operation {
 	return groups
 }
 
-// custodyState is the specification of one container.
-type custodyState struct {
-	holder, offeredTo string
-	version           uint64
-}
-
-// applyCustody returns the state after write, and whether write must commit.
-func (c *checker) applyCustody(state custodyState, write *Operation) (custodyState, bool) {
-	canHandOff := write.Kind == KindHandoff && state.holder == write.Company && state.offeredTo == "" && write.Receiver != write.Company
-	switch {
-	case write.Kind == KindRegister && state.version == 0, write.Kind == KindAccept && state.offeredTo == write.Company:
-		return custodyState{holder: write.Company, version: state.version + 1}, true
-	case canHandOff && slices.Contains(c.Header.Agreements[write.Receiver], write.Company):
-		return custodyState{holder: write.Receiver, version: state.version + 1}, true
-	case canHandOff:
-		return custodyState{holder: state.holder, offeredTo: write.Receiver, version: state.version + 1}, true
+// newCustodyModel returns the specification with the agreements and roles at the start of the history.
+func (c *checker) newCustodyModel() *custodymodel.Model {
+	model := custodymodel.New()
+	model.Customs = c.Header.Customs
+	for _, grantor := range c.Header.Companies {
+		for _, giver := range c.Header.Agreements[grantor] {
+			model.Agreements[custodymodel.Agreement{Grantor: grantor, Grantee: giver}] = true
+		}
+		for _, receiver := range c.Header.ReportAgreements[grantor] {
+			model.Agreements[custodymodel.Agreement{Grantor: grantor, Grantee: receiver, IsForReports: true}] = true
+		}
 	}
-	return state, false
+	return model
 }
 
 // checkConsent replays each container's writes in ledger order, and requires the specified outcome of each.
 func (c *checker) checkConsent(result *CheckResult) {
+	model := c.newCustodyModel()
 	for _, writes := range listGroups(c.groupFinalWrites()) {
 		if !writes[0].Kind.isSharedWrite() {
 			continue
@@ -139,12 +140,17 @@ func (c *checker) checkConsent(result *CheckResult) {
 		slices.SortFunc(writes, func(left, right *Operation) int {
 			return cmp.Compare(getIndex(left.Position), getIndex(right.Position))
 		})
-		var state custodyState
 		for _, write := range writes {
-			next, mustCommit := c.applyCustody(state, write)
-			isCorrect := mustCommit == (write.Status == StatusOK) && (!mustCommit || write.Holder == next.holder && write.Version == next.version)
+			state := model.Containers[write.Key]
+			mustCommit := model.Apply(custodymodel.Operation{
+				Name: string(write.Kind), Sender: write.Company, Container: write.Key,
+				Company: write.Receiver, EventType: write.EventType,
+			})
+			next := model.Containers[write.Key]
+			isCorrect := mustCommit == (write.Status == StatusOK) &&
+				(!mustCommit || write.Holder == next.Holder && write.Version == next.Version)
 			result.require(isCorrect, "%s gave %+v in the state %+v", write, write.Outcome, state)
-			if state = next; !isCorrect {
+			if !isCorrect {
 				break
 			}
 		}

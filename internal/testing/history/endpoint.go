@@ -91,7 +91,6 @@ func (e *endpoint) callOnStream(ctx context.Context, operation *Operation) error
 }
 
 func buildCall(operation *Operation) *nerovav1.Call {
-	arguments := &client.Custody{Container: operation.Key, To: operation.Receiver, Remark: operation.Token, AsMarked: operation.Kind == KindRegister}
 	var transaction *nerovav1.Transaction
 	switch operation.Kind {
 	case KindGetRecord:
@@ -99,15 +98,14 @@ func buildCall(operation *Operation) *nerovav1.Call {
 	case KindGetContainer:
 		request := &nerovav1.GetContainerRequest{Container: operation.Key, Linearizable: operation.IsLinearizable}
 		return &nerovav1.Call{Request: &nerovav1.Call_GetContainer{GetContainer: request}}
-	case KindRegister:
-		transaction = client.Register(arguments)
-	case KindHandoff:
-		transaction = client.Handoff(arguments)
-	case KindAccept:
-		transaction = client.Accept(arguments)
-	default:
+	case KindPut:
 		transaction = client.Put(operation.Key, []byte(operation.Token))
 		transaction.GetPut().ExpectedVersion = operation.ExpectedVersion
+	default:
+		transaction = nerovav1.NewCustodyTransaction(string(operation.Kind), &client.Custody{
+			Container: operation.Key, To: operation.Receiver, AsMarked: operation.Kind == KindRegister,
+			EventType: operation.EventType, Remark: operation.Token, Readers: operation.readers,
+		})
 	}
 	request := &nerovav1.SubmitRequest{RequestId: operation.RequestID, Transactions: []*nerovav1.Transaction{transaction}}
 	return &nerovav1.Call{Request: &nerovav1.Call_Submit{Submit: request}}

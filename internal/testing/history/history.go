@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -51,6 +52,10 @@ type Header struct {
 	Companies []string `json:"companies"`
 	// Agreements maps a receiver to the givers that it has a standing agreement with.
 	Agreements map[string][]string `json:"agreements"`
+	// ReportAgreements maps a giver to the receivers whose reports it accepts.
+	ReportAgreements map[string][]string `json:"report_agreements,omitempty"`
+	// Customs are the companies that can place holds.
+	Customs []string `json:"customs,omitempty"`
 }
 
 // Kind names what an Operation does.
@@ -62,13 +67,22 @@ const (
 	KindRegister     Kind = "register"
 	KindHandoff      Kind = "handoff"
 	KindAccept       Kind = "accept"
+	KindReceive      Kind = "receive"
+	KindMovement     Kind = "movement"
+	KindHold         Kind = "hold"
+	KindRelease      Kind = "release"
 	KindGetRequest   Kind = "get_request"
 	KindGetRecord    Kind = "get_record"
 	KindGetContainer Kind = "get_container"
 	KindGetEntry     Kind = "get_entry"
 )
 
-func (k Kind) isSharedWrite() bool { return k == KindRegister || k == KindHandoff || k == KindAccept }
+// custodyKinds have the names of the API's operations.
+var custodyKinds = []Kind{KindRegister, KindHandoff, KindAccept, KindReceive, KindMovement, KindHold, KindRelease}
+
+func (k Kind) isSharedWrite() bool {
+	return slices.Contains(custodyKinds, k)
+}
 
 func (k Kind) isWrite() bool { return k == KindPut || k.isSharedWrite() }
 
@@ -113,7 +127,10 @@ type Operation struct {
 	// ExpectedVersion, unless nil, is a put's condition.
 	ExpectedVersion *uint64 `json:"expected_version,omitempty"`
 	Receiver        string  `json:"receiver,omitempty"`
-	IsLinearizable  bool    `json:"linearizable,omitempty"`
+	EventType       string  `json:"event_type,omitempty"`
+	// readers can decrypt the Token of a custody operation.
+	readers        []string
+	IsLinearizable bool `json:"linearizable,omitempty"`
 
 	Outcome
 	// Digest is the hash of the entry that KindGetEntry returned.

@@ -124,8 +124,8 @@ func (r *recorder) findToken(transaction *nerovav1.Transaction) string {
 	if put := transaction.GetPut(); strings.HasPrefix(put.GetKey(), r.privateMarker) {
 		return string(put.Value)
 	}
-	if remark := cmp.Or(transaction.GetRegister(), transaction.GetHandoff(), transaction.GetAccept()).GetRemark(); strings.HasPrefix(remark, r.sharedMarker) {
-		return remark
+	if _, arguments := transaction.GetCustody(); strings.HasPrefix(arguments.GetRemark(), r.sharedMarker) {
+		return arguments.Remark
 	}
 	return ""
 }

@@ -75,6 +75,9 @@ type recorder struct {
 	nodeSets   map[string]*nodeSet
 	clients    map[string]*client.Client
 	faultCount int
+	// customs can place holds. hasRuleVersion2 enables the operations and the encryption of that version.
+	customs         []string
+	hasRuleVersion2 bool
 	// permanentlyByzantine misbehave throughout, and end.DishonestCompanies at any time.
 	permanentlyByzantine []string
 	end                  End
@@ -189,7 +192,16 @@ func (r *recorder) writeHeader(ctx context.Context) error {
 		return err
 	}
 	r.faultCount = config.FaultCount
-	header := &Header{Version: formatVersion, Seed: r.options.Seed, FaultCount: r.faultCount, Companies: r.companies, Agreements: map[string][]string{}}
+	r.hasRuleVersion2 = config.HasRuleVersion(consortium.RuleVersion2)
+	for _, member := range config.Members {
+		if member.HasRole(consortium.RoleCustoms) {
+			r.customs = append(r.customs, member.Name)
+		}
+	}
+	header := &Header{
+		Version: formatVersion, Seed: r.options.Seed, FaultCount: r.faultCount, Companies: r.companies,
+		Agreements: map[string][]string{}, ReportAgreements: map[string][]string{}, Customs: r.customs,
+	}
 	for _, company := range r.companies {
 		response, err := r.clients[company].ListAgreements(ctx, &nerovav1.ListAgreementsRequest{Linearizable: true})
 		if err != nil {
@@ -198,6 +210,11 @@ func (r *recorder) writeHeader(ctx context.Context) error {
 		for _, agreement := range response.Agreements {
 			if agreement.Receiver == company {
 				header.Agreements[company] = append(header.Agreements[company], agreement.Giver)
+			}
+		}
+		for _, agreement := range response.ReportAgreements {
+			if agreement.Giver == company {
+				header.ReportAgreements[company] = append(header.ReportAgreements[company], agreement.Receiver)
 			}
 		}
 	}

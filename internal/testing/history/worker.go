@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -97,15 +98,31 @@ func (w *worker) stepShared(ctx context.Context) {
 	switch {
 	case read.Status == StatusNotFound:
 		write.Kind, write.Receiver = KindRegister, ""
+	case w.hasRuleVersion2 && w.random.IntN(8) == 0:
+		write.Kind, write.Receiver = w.drawVersion2Kind(read.Holder), ""
 	case read.Holder == w.company:
 	case w.random.IntN(5) > 0:
 		return
 	case w.random.IntN(2) == 0:
 		write.Kind, write.Receiver = KindAccept, ""
 	}
+	if w.hasRuleVersion2 {
+		write.EventType, write.readers = drawItem(w.random, []string{"", "DISC", "DISC", "LOAD"}), w.companies
+	}
 	if answer := w.write(ctx, write); answer.Status.isFinal() {
 		w.readFromAllCompanies(ctx, answer.Position)
 	}
+}
+
+// drawVersion2Kind returns an operation whose rules belong to rule version 2, for a container of holder.
+func (w *worker) drawVersion2Kind(holder string) Kind {
+	switch {
+	case holder == w.company:
+		return drawItem(w.random, []Kind{KindMovement, KindAccept})
+	case slices.Contains(w.customs, w.company):
+		return drawItem(w.random, []Kind{KindReceive, KindHold, KindRelease, KindRelease, KindRelease})
+	}
+	return drawItem(w.random, []Kind{KindReceive, KindReceive, KindMovement, KindHold})
 }
 
 // readFromAllCompanies asks each company, without waiting for it to catch up,

@@ -141,7 +141,7 @@ func (w *world) addSharedEntry(entry ledger.Entry) {
 		w.configs = append(w.configs, config)
 	}
 	if entry.Transaction.Contract == custody.Name {
-		w.requireSuccess(w.custody.applyEntry(entry), "P10")
+		w.requireSuccess(w.custody.applyEntry(w.configs[len(w.configs)-1], entry), "P10")
 	}
 	w.recordHolders()
 }

@@ -70,7 +70,8 @@ func (w *world) newPut() ledger.Transaction {
 
 // newCustodyTransaction numbers operation in its remark. A revocation has none.
 func (w *world) newCustodyTransaction(operation custody.Operation) ledger.Transaction {
-	if w.idCount++; operation.Kind != custody.KindRevoke {
+	w.idCount++
+	if operation.Container != "" {
 		operation.Event.Remark = fmt.Sprint(uniqueMarker, w.idCount)
 	}
 	return w.newTransaction(custody.Name, operation)

@@ -1,58 +1,50 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/testing/custodymodel"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// custodyModel replays the committed custody transactions, and checks that
-// each change of holder has the consent of both parties.
+// custodyModel checks each committed custody transaction against the specification.
 type custodyModel struct {
-	holders map[string]string
-	// offers maps a container to the receiver of its open offer.
-	offers map[string]string
-	// revoked holds each (receiver, giver) whose agreement from genesis has ended.
-	revoked       map[[2]string]bool
+	*custodymodel.Model
 	transferCount int
 }
 
-func newCustodyModel() custodyModel {
-	return custodyModel{holders: map[string]string{}, offers: map[string]string{}, revoked: map[[2]string]bool{}}
-}
+func newCustodyModel() custodyModel { return custodyModel{Model: custodymodel.New()} }
 
-func (m *custodyModel) applyEntry(entry ledger.Entry) error {
+func (m *custodyModel) applyEntry(config *consortium.Config, entry ledger.Entry) error {
 	if !entry.Outcome.IsCommitted() {
 		return nil
 	}
-	operation, operationErr := custody.DecodeOperation(entry.Transaction.Payload)
-	output, outputErr := custody.DecodeOutput(entry.Outcome.Output)
-	if err := errors.Join(operationErr, outputErr); err != nil {
+	decoded, err := custody.DecodeEntry(0, &entry)
+	if err != nil {
 		return err
 	}
-	container, origin := operation.Container, entry.Origin
-	holder, hasConsent := m.holders[container], true
-	switch output.Action {
-	case custody.ActionRegistered:
-		hasConsent, m.holders[container] = holder == "", origin
-	case custody.ActionTransferred:
-		hasConsent, m.holders[container] = holder == origin && !m.revoked[[2]string{operation.Company, origin}], operation.Company
-	case custody.ActionOffered:
-		hasConsent, m.offers[container] = holder == origin, operation.Company
-	case custody.ActionAccepted:
-		hasConsent, m.holders[container] = m.offers[container] == origin, origin
-	case custody.ActionAgreed, custody.ActionRevoked:
-		m.revoked[[2]string{origin, operation.Company}] = output.Action == custody.ActionRevoked
-	default:
+	operation, output := &decoded.Operation, &decoded.Output
+	// The configuration decides until the receiver has sent an agree or a revoke.
+	agreement := custodymodel.Agreement{Grantor: operation.Company, Grantee: entry.Origin}
+	if _, isKnown := m.Agreements[agreement]; !isKnown && operation.Kind == custody.KindHandoff {
+		m.Agreements[agreement] = slices.Contains(config.GetMember(operation.Company).AcceptsFrom, entry.Origin)
+		defer delete(m.Agreements, agreement)
+	}
+	before := m.Containers[operation.Container]
+	mayCommit := m.Apply(custodymodel.Operation{
+		Name: operation.Kind.String(), Sender: entry.Origin, Container: operation.Container,
+		Company: operation.Company, EventType: operation.Event.Type, ReceiverReports: operation.ReceiverReports,
+	})
+	if after := m.Containers[operation.Container]; !mayCommit || output.Holder != after.Holder ||
+		output.Version != after.Version {
+		return fmt.Errorf("%s of %q by %s gives %+v in the state %+v",
+			operation.Kind, operation.Container, entry.Origin, *output, before)
 	}
 	if output.Action.IsTransfer() {
-		delete(m.offers, container)
 		m.transferCount++
-	}
-	if !hasConsent || output.Holder != m.holders[container] {
-		return fmt.Errorf("%s by %s moves container %q from %q to %q without consent", output.Action, origin, container, holder, output.Holder)
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ type holderList [containerCount]string
 func (w *world) recordHolders() {
 	var holders holderList
 	for index := range holders {
-		holders[index] = w.custody.holders[formatContainer(index)]
+		holders[index] = w.custody.Containers[formatContainer(index)].Holder
 	}
 	w.holderHistory = append(w.holderHistory, holders)
 }

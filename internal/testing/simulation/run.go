@@ -143,7 +143,7 @@ func (w *world) submitRandomRequest() {
 	} else if w.drawChance(40) {
 		newTransaction = func() ledger.Transaction {
 			index := w.random.IntN(containerCount)
-			return w.newConditionalPut(index, cmp.Or(w.custody.holders[formatContainer(index)], company.name))
+			return w.newConditionalPut(index, cmp.Or(w.custody.Containers[formatContainer(index)].Holder, company.name))
 		}
 	}
 	var transactions []ledger.Transaction
@@ -160,12 +160,16 @@ func (w *world) submitRandomRequest() {
 func (w *world) drawCustodyOperation(sender *company) custody.Operation {
 	container, other := formatContainer(w.random.IntN(containerCount)), drawItem(w, w.companies).name
 	switch {
-	case w.custody.holders[container] == "" && w.drawChance(60):
+	case w.custody.Containers[container].Holder == "" && w.drawChance(60):
 		return custody.Operation{Kind: custody.KindRegister, Container: container}
-	case w.custody.offers[container] == sender.name || w.drawChance(10):
+	case w.custody.Containers[container].OfferedTo == sender.name || w.drawChance(10):
 		return custody.Operation{Kind: custody.KindAccept, Container: container}
 	case w.drawChance(20):
 		return custody.Operation{Kind: custody.KindRevoke, Company: other}
+	case w.drawChance(10):
+		return custody.Operation{Kind: custody.KindAgree, Company: other, ReceiverReports: true}
+	case w.drawChance(20):
+		return custody.Operation{Kind: custody.KindReceive, Container: container}
 	}
 	return custody.Operation{Kind: custody.KindHandoff, Container: container, Company: other}
 }

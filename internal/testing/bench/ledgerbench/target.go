@@ -245,6 +245,7 @@ func (t *target) ScanChain(ctx context.Context, company int, isShared bool, afte
 				write = bench.Request{
 					Kind: bench.KindHandoff, Company: t.findCompany(entry.Origin), Key: handoff.Container,
 					ExpectedVersion: handoff.GetExpectedVersion(), Receiver: t.findCompany(handoff.To), Seal: uint32(seal),
+					IsSealConfidential: entry.DetailsAccess == nerovav1.DetailsAccess_CONFIDENTIAL,
 				}
 			} else {
 				continue

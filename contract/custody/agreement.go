@@ -1,0 +1,85 @@
+package custody
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
+)
+
+// Rows of an agreement.
+var (
+	agreedRow  = []byte{rowFormat1, 1}
+	revokedRow = []byte{rowFormat1, 0}
+	// configuredRow means the same as no row: the receiver's AcceptsFrom decides.
+	// That list changes if the receiver is removed and added again.
+	configuredRow = []byte{rowFormat1, 2}
+)
+
+// HasAgreement reports whether receiver has a standing agreement to receive from giver.
+func HasAgreement(state contract.Reader, config *consortium.Config, receiver, giver string) bool {
+	return receiver != giver && config.FindMember(giver) >= 0 && isAgreementRecorded(state, config, receiver, giver)
+}
+
+// HasReportAgreement reports whether giver has a standing agreement that receiver's reports move its containers.
+func HasReportAgreement(state contract.Reader, giver, receiver string) bool {
+	row, _ := state.Get(appendPairKey(nil, reportAgreementPrefix, giver, receiver))
+	return bytes.Equal(row, agreedRow)
+}
+
+// isAgreementRecorded is HasAgreement for a giver that need not be a member.
+func isAgreementRecorded(state contract.Reader, config *consortium.Config, receiver, giver string) bool {
+	member := config.GetMember(receiver)
+	row, _ := state.Get(appendPairKey(nil, agreementPrefix, receiver, giver))
+	return member != nil && resolveAgreement(row, member, giver)
+}
+
+// loadAgreement reports whether the member receiver has a standing agreement
+// to receive from the sender. An agreement from the configuration gets a row on
+// first use, so that later handoffs look up a present key, which the state caches.
+func (e *execution) loadAgreement(receiver string) bool {
+	key := appendPairKey(e.scratch, agreementPrefix, receiver, e.Origin)
+	row, found := e.State.Get(key)
+	isAgreed := resolveAgreement(row, e.Config.GetMember(receiver), e.Origin)
+	if isAgreed && !found {
+		e.State.Put(key, configuredRow)
+	}
+	return isAgreed
+}
+
+// resolveAgreement reports whether receiver has a standing agreement to receive
+// from giver, given their agreement row, which may be nil.
+func resolveAgreement(row []byte, receiver *consortium.Member, giver string) bool {
+	if len(row) == 0 || bytes.Equal(row, configuredRow) {
+		return slices.Contains(receiver.AcceptsFrom, giver)
+	}
+	return bytes.Equal(row, agreedRow)
+}
+
+func (e *execution) setAgreement() contract.Outcome {
+	company, prefix := e.operation.Company, agreementPrefix
+	if e.operation.ReceiverReports {
+		prefix = reportAgreementPrefix
+	}
+	row, action := agreedRow, ActionAgreed
+	if e.operation.Kind == KindRevoke {
+		row, action = revokedRow, ActionRevoked
+	}
+	// An agreement with a non-member applies once that company is added, so it must be revocable before.
+	outcome := e.checkCounterparty(company)
+	if !outcome.IsCommitted() && (outcome.Code != CodeUnknownCompany || action != ActionRevoked || !e.isAgreed()) {
+		return outcome
+	}
+	e.State.Put(appendPairKey(e.scratch, prefix, e.Origin, company), row)
+	e.output.Action = action
+	return contract.Outcome{Output: appendOutput(e.scratch, &e.output)}
+}
+
+// isAgreed reports whether the agreement that the operation names stands.
+func (e *execution) isAgreed() bool {
+	if e.operation.ReceiverReports {
+		return HasReportAgreement(e.State, e.Origin, e.operation.Company)
+	}
+	return isAgreementRecorded(e.State, e.Config, e.Origin, e.operation.Company)
+}

@@ -1,0 +1,73 @@
+package custody
+
+import (
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/codec"
+)
+
+// Allowances bound what a company that does not hold a container adds to its history. They are renewed only by the
+// holders: when the company has just handed the container on, or the holder accepts its request or correction. A
+// customs company's are renewed by each transfer.
+const (
+	// RemarkAllowance is the number of remarks in the history. Further ones commit as excess remarks.
+	RemarkAllowance = 16
+	// ProposalAllowance is the number of holds, requests, corrections and retractions. Further ones are rejected.
+	ProposalAllowance = 32
+)
+
+// allowance counts one company's entries on one container. It is stored as rowFormat2 and the fields in order.
+type allowance struct {
+	// holderIndex is Container.HolderIndex at the company's latest counted entry.
+	holderIndex                uint64
+	remarkCount, proposalCount uint8
+}
+
+// useAllowance calls take on the sender's allowance, and stores the result if take reports that some was left.
+func (e *execution) useAllowance(take func(allowance) (allowance, bool)) bool {
+	container := &e.container
+	if !e.isVersion2 || e.Origin == container.Holder {
+		return true
+	}
+	key := e.reserve(appendPairKey(e.scratch, allowancePrefix, e.Origin, container.Number))
+	var used allowance
+	if value, found := e.State.Get(key); found {
+		reader := codec.NewReader(value)
+		reader.ReadVersion("allowance row", rowFormat2)
+		used = allowance{reader.ReadUint(), reader.ReadUint8(), reader.ReadUint8()}
+		contract.FailOnCorruptState(reader.Finish())
+	}
+	if used.holderIndex != container.HolderIndex && (e.Origin == container.PreviousHolder || e.isFromCustoms()) {
+		used = allowance{}
+	}
+	used, isAllowed := take(used)
+	if isAllowed {
+		value := codec.AppendUint(append(e.scratch, rowFormat2), container.HolderIndex)
+		e.State.Put(key, append(value, used.remarkCount, used.proposalCount))
+	}
+	return isAllowed
+}
+
+// useRemarkAllowance reports whether the sender's remark belongs in the history.
+func (e *execution) useRemarkAllowance() bool {
+	return e.useAllowance(func(used allowance) (allowance, bool) {
+		used.remarkCount++
+		return used, used.remarkCount <= RemarkAllowance
+	})
+}
+
+func (e *execution) useProposalAllowance() contract.Outcome {
+	isAllowed := e.useAllowance(func(used allowance) (allowance, bool) {
+		used.proposalCount++
+		return used, used.proposalCount <= ProposalAllowance
+	})
+	if isAllowed {
+		return contract.Outcome{}
+	}
+	return contract.Reject(CodeTooManyEntries,
+		"%s has sent %d holds, requests and corrections for %s without holding it, which is the limit",
+		e.Origin, ProposalAllowance, e.container.Number)
+}
+
+func (e *execution) renewAllowance(company string) {
+	e.State.Delete(appendPairKey(e.scratch, allowancePrefix, company, e.container.Number))
+}

@@ -1,0 +1,28 @@
+package custody
+
+import (
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/codec"
+)
+
+// Fixed costs of operations. A transfer or a movement of a standard number costs contract.DefaultCost.
+const (
+	// storedRowCost is for an operation that reads and writes rows outside the container table.
+	storedRowCost = 4 * contract.DefaultCost
+	// proofCost is for the signatures of an Operation.Proof.
+	proofCost = 64 * contract.DefaultCost
+)
+
+// GetCost implements contract.Coster.
+func (Contract) GetCost(payload []byte) int {
+	reader := codec.NewReader(payload)
+	reader.ReadUint8()
+	kind, bits := Kind(reader.ReadUint8()), reader.ReadUint()
+	switch {
+	case bits&hasProof != 0:
+		return proofCost
+	case kind == KindHandoff || kind == KindReceive || kind == KindMovement:
+		return contract.DefaultCost
+	}
+	return storedRowCost
+}

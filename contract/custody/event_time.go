@@ -1,0 +1,105 @@
+package custody
+
+import (
+	"math"
+	"time"
+
+	"github.com/nerova-freight/ledger/contract"
+)
+
+// MaxClockSkew is how far an event time may lie after the commit time, or before the holder received the container.
+const MaxClockSkew = 10 * time.Minute
+
+// convertToSecond converts Unix milliseconds to the table's resolution and range.
+func convertToSecond(unixMilli int64) uint32 {
+	return uint32(min(max(unixMilli/1000, 0), math.MaxUint32))
+}
+
+func convertToMilli(second uint32) int64 { return int64(second) * 1000 }
+
+// getEffectiveTime returns when an event counts as having happened: at eventTime unless that is 0, but never after
+// commitTime. No claimed time can thus block a later holder.
+func getEffectiveTime(eventTime, commitTime int64) int64 {
+	if eventTime == 0 {
+		return commitTime
+	}
+	return min(eventTime, commitTime)
+}
+
+// computeEarliestTime returns the earliest event time of a receiver's moves. eventTime is that of its transfer and
+// previousTime that of the container's move before, each 0 if unknown. isReturn means that the receiver gave the
+// container away in the previous transfer, whose report must not move it again, even within MaxClockSkew.
+func computeEarliestTime(eventTime, commitTime, previousTime int64, isReturn bool) int64 {
+	receivedTime := getEffectiveTime(eventTime, commitTime)
+	earliestTime := receivedTime - MaxClockSkew.Milliseconds()
+	var afterPrevious int64
+	if previousTime != 0 {
+		afterPrevious = previousTime + time.Second.Milliseconds()
+	}
+	switch {
+	case isReturn:
+		return max(earliestTime, min(afterPrevious, receivedTime))
+	case eventTime == 0:
+		// The transfer happened at any time since the previous move.
+		return min(earliestTime, afterPrevious)
+	default:
+		return earliestTime
+	}
+}
+
+// forgetFutureTimes drops the times that a shared time left which governance has since set back.
+func (e *execution) forgetFutureTimes() {
+	container, now := &e.container, convertToSecond(e.Time)
+	container.latestSecond = min(container.latestSecond, now)
+	if container.earliestSecond > now {
+		container.earliestSecond = 0
+	}
+}
+
+func (e *execution) checkNotFuture() contract.Outcome {
+	if eventTime := e.operation.Event.Time.UnixMilli; e.isVersion2 && eventTime > e.Time+MaxClockSkew.Milliseconds() {
+		return contract.Reject(CodeFutureEvent, "the event time %s is more than %d minutes after the commit time %s",
+			formatTime(eventTime), MaxClockSkew/time.Minute, formatTime(e.Time))
+	}
+	return contract.Outcome{}
+}
+
+// checkNotStale rejects a move with an eventTime, unless 0, before the holder received the container.
+func (e *execution) checkNotStale(eventTime int64) contract.Outcome {
+	container := &e.container
+	earliestTime := max(convertToMilli(container.earliestSecond), min(e.operation.EarliestTime, e.Time))
+	if e.isVersion2 && eventTime != 0 && eventTime < earliestTime {
+		return contract.Reject(CodeStaleEvent,
+			"the event time %s is before %s received %s in shared:%d; the earliest possible time is %s",
+			formatTime(eventTime), container.Holder, container.Number, container.HolderIndex, formatTime(earliestTime))
+	}
+	return contract.Outcome{}
+}
+
+// HasEarliestTime reports whether the state bounds the event times of the holder's moves. Otherwise a move that was
+// recorded under rule version 1 may do so; see Operation.EarliestTime.
+func (c *Container) HasEarliestTime() bool { return c.earliestSecond != 0 }
+
+// recordMovement makes a movement the current one, unless the holder has reported a later one.
+func (e *execution) recordMovement() contract.Outcome {
+	container, event := &e.container, e.operation.getPublicEvent()
+	if outcome := e.checkNotStale(event.time); !outcome.IsCommitted() {
+		return outcome
+	}
+	if e.isVersion2 {
+		if outcome := e.checkHolds(event.isDeparture()); !outcome.IsCommitted() {
+			return outcome
+		}
+	}
+	second := convertToSecond(getEffectiveTime(event.time, e.Time))
+	if container.movementIndex <= container.HolderIndex || second >= container.latestSecond {
+		container.movementIndex, container.latestSecond = e.Index, second
+		container.flags.set(flagOutside, event.hasOutsideParty)
+	}
+	if event.hasOutsideParty {
+		container.flags |= flagWasOutside
+	}
+	container.OutsideParty = e.operation.Event.OutsideParty
+	container.Version++
+	return e.commit(ActionMoved)
+}

@@ -1,0 +1,212 @@
+package custody
+
+import (
+	"unsafe"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/codec"
+)
+
+const (
+	payloadFormat2 = 2
+	// markingTag is set in the first byte of a container that is no standard number. The other bits are its length.
+	markingTag = 0x80
+)
+
+// Bits of the event byte in payload format 2, after hasType and hasTime. At most one of the last four is set.
+const (
+	namesOutsideParty = 4 << iota
+	hasPublicDetails
+	hasKeyIndex
+	hasKeyDistance
+	hasGrant
+
+	hasEnvelope = hasKeyIndex | hasKeyDistance | hasGrant
+)
+
+func (o *Operation) getEventBits() (bits byte) {
+	if o.Event.Type != "" {
+		bits |= hasType
+	}
+	if !o.Event.Time.IsZero() {
+		bits |= hasTime
+	}
+	if o.Envelope.HasOutsideParty {
+		bits |= namesOutsideParty
+	}
+	switch {
+	case o.Envelope.KeyIndex != 0:
+		bits |= hasKeyIndex
+	case o.Envelope.KeyDistance != 0:
+		bits |= hasKeyDistance
+	case len(o.Envelope.Grant) > 0:
+		bits |= hasGrant
+	case o.Event.HasDetails():
+		bits |= hasPublicDetails
+	}
+	return bits
+}
+
+// appendFormat2 appends the layout that docs/entry-format.md specifies. The fields that repeat between a company's
+// entries come first, so that they compress as one match, and the details take the rest of the payload.
+func (o *Operation) appendFormat2(buffer []byte, bits uint64) []byte {
+	eventBits := o.getEventBits()
+	buffer = codec.AppendUint(append(buffer, payloadFormat2, byte(o.Kind)), bits)
+	if bits&hasEvent != 0 {
+		buffer = append(buffer, eventBits)
+	}
+	if eventBits&hasTime != 0 {
+		buffer = appendEventTime(buffer, o.Event.Time)
+	}
+	if bits&hasCompany != 0 {
+		buffer = codec.AppendString(buffer, o.Company)
+	}
+	switch eventBits & hasEnvelope {
+	case hasKeyIndex:
+		buffer = codec.AppendUint(buffer, o.Envelope.KeyIndex)
+	case hasKeyDistance:
+		buffer = codec.AppendUint(buffer, o.Envelope.KeyDistance)
+	case hasGrant:
+		buffer = codec.AppendBytes(buffer, o.Envelope.Grant)
+	}
+	if eventBits&hasType != 0 {
+		buffer = appendEventType(buffer, o.Event.Type)
+	}
+	buffer = o.appendArguments(buffer, bits)
+	if eventBits&hasPublicDetails != 0 {
+		return appendDetails(buffer, &o.Event)
+	}
+	return append(buffer, o.Envelope.sealed...)
+}
+
+func (o *Operation) appendArguments(buffer []byte, bits uint64) []byte {
+	if packed, isStandard := packNumber(o.Container); isStandard {
+		buffer = appendBigEndian(buffer, packed, packedNumberBytes)
+	} else if bits&hasContainer != 0 {
+		buffer = append(append(buffer, markingTag|byte(len(o.Container))), o.Container...)
+	}
+	if bits&hasExpectedVersion != 0 {
+		buffer = codec.AppendUint(buffer, o.ExpectedVersion)
+	}
+	if bits&hasDeadline != 0 {
+		buffer = codec.AppendInt(buffer, o.Deadline)
+	}
+	if bits&hasOfferExpiry != 0 {
+		buffer = codec.AppendInt(buffer, o.OfferExpiry)
+	}
+	if bits&hasReference != 0 {
+		buffer = codec.AppendUint(buffer, o.Reference)
+	}
+	if bits&hasClearedFields != 0 {
+		buffer = append(buffer, byte(o.ClearedFields))
+	}
+	if bits&hasEarliestTime != 0 {
+		buffer = codec.AppendInt(buffer, o.EarliestTime)
+	}
+	if bits&hasProof != 0 {
+		buffer = codec.AppendBytes(buffer, o.Proof)
+	}
+	if bits&hasAudience != 0 {
+		buffer = codec.AppendList(append(buffer, byte(o.Visibility)), o.Readers, codec.AppendString)
+	}
+	return buffer
+}
+
+func (o *Operation) decodeFormat2(payload, numberBuffer []byte) error {
+	reader := codec.NewReader(payload[1:])
+	o.Kind = Kind(reader.ReadUint8())
+	bits := reader.ReadUint()
+	eventBits := o.readLeadingFields(reader, bits)
+	o.readArguments(reader, bits, numberBuffer)
+	if o.Envelope.IsPresent() {
+		o.Envelope.HasOutsideParty = eventBits&namesOutsideParty != 0
+		o.Envelope.publicPart = payload[:len(payload)-reader.Len()]
+		o.Envelope.sealed = readSealedDetails(reader)
+	} else if eventBits&hasPublicDetails != 0 {
+		readDetails(reader, &o.Event)
+	}
+	if eventBits != o.getEventBits() {
+		reader.Fail("custody operation has event bits %#x that do not match its fields", eventBits)
+	}
+	return o.finishDecoding(reader, bits, payloadFormat2)
+}
+
+// readLeadingFields reads the fields before the container.
+func (o *Operation) readLeadingFields(reader *codec.Reader, bits uint64) (eventBits byte) {
+	if bits&hasEvent != 0 {
+		eventBits = reader.ReadUint8()
+	}
+	if eventBits&hasTime != 0 {
+		o.Event.Time = readEventTime(reader)
+	}
+	if bits&hasCompany != 0 {
+		o.Company = readText(reader)
+	}
+	switch eventBits & hasEnvelope {
+	case hasKeyIndex:
+		o.Envelope.KeyIndex = reader.ReadUint()
+	case hasKeyDistance:
+		o.Envelope.KeyDistance = reader.ReadUint()
+	case hasGrant:
+		o.Envelope.Grant = reader.ReadLimitedBytes(maxGrantBytes)
+	}
+	if eventBits&hasType != 0 {
+		o.Event.Type = readEventType(reader)
+	}
+	return eventBits
+}
+
+func (o *Operation) readArguments(reader *codec.Reader, bits uint64, numberBuffer []byte) {
+	if bits&hasContainer != 0 {
+		o.Container = readContainer(reader, numberBuffer)
+	}
+	if bits&hasExpectedVersion != 0 {
+		o.ExpectedVersion = reader.ReadUint()
+	}
+	if bits&hasDeadline != 0 {
+		o.Deadline = reader.ReadInt()
+	}
+	if bits&hasOfferExpiry != 0 {
+		o.OfferExpiry = reader.ReadInt()
+	}
+	if bits&hasReference != 0 {
+		o.Reference = reader.ReadUint()
+	}
+	if bits&hasClearedFields != 0 {
+		o.ClearedFields = Fields(reader.ReadUint8())
+	}
+	if bits&hasEarliestTime != 0 {
+		o.EarliestTime = reader.ReadInt()
+	}
+	if bits&hasProof != 0 {
+		o.Proof = reader.ReadBytes()
+	}
+	if bits&hasAudience != 0 {
+		o.Visibility = Visibility(reader.ReadUint8())
+		for range reader.ReadCount(consortium.MaxMemberCount) {
+			o.Readers = append(o.Readers, readText(reader))
+		}
+	}
+	if bits&hasHoldScope != 0 {
+		o.HoldScope = HoldAll
+	}
+	o.AsMarked, o.Reverse = bits&hasAsMarked != 0, bits&hasReverse != 0
+	o.IsImmediate, o.ReceiverReports = bits&hasImmediate != 0, bits&hasReceiverReports != 0
+}
+
+func startsWithMarking(reader *codec.Reader) bool {
+	return reader.Len() > 0 && reader.GetUnread()[0]&markingTag != 0
+}
+
+// readContainer returns a string that aliases the reader's input, or is appended to numberBuffer.
+func readContainer(reader *codec.Reader, numberBuffer []byte) string {
+	var text []byte
+	if startsWithMarking(reader) {
+		text = reader.ReadFixed(int(reader.ReadUint8() &^ markingTag))
+	} else if packed := decodeBigEndian(reader.ReadFixed(packedNumberBytes)); packed < packedNumberCount {
+		text = appendUnpackedNumber(numberBuffer, packed)
+	} else {
+		reader.Fail("packed container number %d exceeds 4 letters and 6 digits", packed)
+	}
+	return unsafe.String(unsafe.SliceData(text), len(text))
+}

@@ -1,0 +1,253 @@
+package custody
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
+
+// State is what later entries, or the passing of time, have made of an entry.
+type State string
+
+// The states. An offer, a request, a hold and a proposed correction start as StateOpen, and other entries as "".
+const (
+	StateOpen      State = "open"
+	StateAccepted  State = "accepted"
+	StateDeclined  State = "declined"
+	StateCancelled State = "cancelled"
+	StateExpired   State = "expired"
+	StateReleased  State = "released"
+	StateConfirmed State = "confirmed"
+	StateCorrected State = "corrected"
+	StateRetracted State = "retracted"
+	StateReversed  State = "reversed"
+	// StateVoid marks a correction under rule version 1 whose two companies were not the parties of its target.
+	StateVoid State = "void"
+)
+
+// Record is an entry of a container's history, as it stands after the later entries.
+type Record struct {
+	HistoryEntry
+	State State
+	// ChangedBy is the entry that set State, or 0.
+	ChangedBy uint64
+	// CorrectedBy lists the entries that confirmed or made corrections of this one, oldest first.
+	CorrectedBy []uint64
+	// Event is the operation's event after all corrections. An acceptance includes that of its offer or request.
+	Event Event
+	// EventAccess is the least access to the entries that form Event, which has no details unless it is readable.
+	EventAccess Access
+	// OutsideParty is that of Event, with the access to the one entry that named it.
+	OutsideParty OutsideParty
+	// IsEffective reports whether Event stands as something that happened.
+	IsEffective bool
+
+	// latestTime is the commit time, or an earlier one of a later entry if governance has set the shared time back.
+	latestTime int64
+}
+
+func (r *Record) setState(state State, cause *Record) { r.State, r.ChangedBy = state, cause.Index }
+
+// overlay replaces the fields of Event that the operation of source sets or clears.
+func (r *Record) overlay(source *HistoryEntry) {
+	operation, event := &source.Operation, &source.Operation.Event
+	r.Event.Type = cmp.Or(event.Type, r.Event.Type)
+	r.Event.Time = cmp.Or(event.Time, r.Event.Time)
+	r.Event.copyDetails(event, event.getDetailFields()|operation.ClearedFields)
+	if operation.HasOutsideParty() {
+		r.OutsideParty = source.getOutsideParty()
+	} else if operation.ClearedFields&FieldOutsideParty != 0 {
+		r.OutsideParty = OutsideParty{}
+	}
+	r.EventAccess = max(r.EventAccess, source.Access)
+	if !r.EventAccess.IsReadable() {
+		r.Event = Event{Type: r.Event.Type, Time: r.Event.Time}
+	}
+}
+
+// Projection is the one interpretation of a container's history, from which every view is derived.
+type Projection struct {
+	// Records has one element for each entry, oldest first.
+	Records []Record
+
+	tenures []tenure
+	// unanswered holds the offers and requests since the last holder change. Some may have been answered since.
+	unanswered []*Record
+}
+
+// Project interprets entries, which are a container's history in order. They may start later than its first entry if
+// they include each entry that they refer to.
+func Project(entries []HistoryEntry, clock Clock) *Projection {
+	p := &Projection{Records: make([]Record, len(entries))}
+	for index := range slices.Backward(entries) {
+		record := &p.Records[index]
+		record.HistoryEntry, record.latestTime = entries[index], entries[index].Time
+		record.overlay(&record.HistoryEntry)
+		if index+1 < len(entries) {
+			record.latestTime = min(record.latestTime, p.Records[index+1].latestTime)
+		}
+	}
+	for index := range p.Records {
+		p.apply(&p.Records[index])
+	}
+	for index := range p.Records {
+		if record := &p.Records[index]; record.State == StateOpen && record.hasExpired(clock) {
+			record.State = StateExpired
+		}
+	}
+	p.setTenureStarts()
+	return p
+}
+
+// FindRecord returns the record of the entry at index of the shared chain, or nil.
+func (p *Projection) FindRecord(index uint64) *Record {
+	position := sort.Search(len(p.Records), func(position int) bool { return p.Records[position].Index >= index })
+	if position == len(p.Records) || p.Records[position].Index != index {
+		return nil
+	}
+	return &p.Records[position]
+}
+
+// getRecord is like FindRecord, but returns an unused record instead of nil.
+func (p *Projection) getRecord(index uint64) *Record {
+	if record := p.FindRecord(index); record != nil {
+		return record
+	}
+	return &Record{}
+}
+
+func (r *Record) hasExpired(clock Clock) bool {
+	switch r.Output.Action {
+	case ActionOffered, ActionRequested:
+		return clock.hasPassed(r.Index, r.Operation.getOfferExpiry(r.Time))
+	case ActionCorrectionProposed:
+		return clock.hasPassed(r.Index, r.Time+CorrectionLifetime.Milliseconds())
+	default:
+		return false
+	}
+}
+
+func (p *Projection) apply(record *Record) {
+	reference := record.Output.Reference
+	switch record.Output.Action {
+	case ActionRegistered, ActionTransferred, ActionReceived:
+		record.IsEffective = true
+		p.startTenure(record)
+	case ActionAnnulled:
+		record.OutsideParty = OutsideParty{}
+		p.startTenure(record)
+	case ActionOffered, ActionRequested:
+		p.addUnanswered(record)
+	case ActionAccepted:
+		p.applyAcceptance(record, p.getRecord(reference))
+	case ActionDeclined:
+		p.getRecord(reference).setState(StateDeclined, record)
+	case ActionCancelled:
+		p.getRecord(reference).setState(StateCancelled, record)
+	case ActionHeld, ActionCorrectionProposed:
+		record.State = StateOpen
+	case ActionReleased:
+		p.getRecord(reference).setState(StateReleased, record)
+	case ActionRemarked:
+		record.IsEffective = true
+	case ActionMoved:
+		record.IsEffective = true
+		p.addMovement(record)
+	case ActionCorrected:
+		p.applyCorrection(record, p.getRecord(reference))
+	case ActionCorrectionDeclined:
+		if proposal := p.getRecord(record.Operation.Reference); proposal.Origin == record.Origin {
+			proposal.setState(StateCancelled, record)
+		} else {
+			proposal.setState(StateDeclined, record)
+		}
+	case ActionRetracted:
+		p.withdraw(p.getRecord(reference), StateRetracted, record)
+	case ActionReversed:
+		p.getRecord(record.Operation.Reference).setState(StateConfirmed, record)
+		p.withdraw(p.getRecord(reference), StateReversed, record)
+		p.reverseTenure(record)
+	default:
+	}
+}
+
+// addUnanswered opens an offer or a request, which replaces the sender's previous one.
+func (p *Projection) addUnanswered(record *Record) {
+	record.State = StateOpen
+	index := slices.IndexFunc(p.unanswered, func(earlier *Record) bool { return earlier.Origin == record.Origin })
+	if index < 0 {
+		p.unanswered = append(p.unanswered, record)
+		return
+	}
+	if earlier := p.unanswered[index]; earlier.State == StateOpen {
+		earlier.setState(StateExpired, record)
+	}
+	p.unanswered[index] = record
+}
+
+// expireUnanswered ends the offers and requests that were open at holderChange.
+func (p *Projection) expireUnanswered(holderChange *Record) {
+	for _, record := range p.unanswered {
+		if record.State == StateOpen {
+			record.setState(StateExpired, holderChange)
+		}
+	}
+	p.unanswered = nil
+}
+
+func (p *Projection) applyAcceptance(acceptance, offer *Record) {
+	offer.setState(StateAccepted, acceptance)
+	offer.IsEffective = areSeparateEvents(offer.Event.Type, acceptance.Event.Type)
+	if !offer.IsEffective {
+		acceptance.Event, acceptance.EventAccess = offer.Event, offer.EventAccess
+		acceptance.OutsideParty = offer.OutsideParty
+		acceptance.overlay(&acceptance.HistoryEntry)
+	}
+	acceptance.IsEffective = true
+	p.startTenure(acceptance)
+}
+
+// findSeparateOffer returns the offer or request that transfer accepted, if that is an event of its own.
+func (p *Projection) findSeparateOffer(transfer *Record) *Record {
+	if transfer.Output.Action != ActionAccepted {
+		return nil
+	}
+	if offer := p.getRecord(transfer.Output.Reference); offer.IsEffective {
+		return offer
+	}
+	return nil
+}
+
+func (p *Projection) applyCorrection(record, corrected *Record) {
+	source := record
+	if record.Operation.Kind == KindConfirmCorrection {
+		source = p.getRecord(record.Operation.Reference)
+		giver, receiver := corrected.GetParties()
+		parties := []string{giver, receiver}
+		if !corrected.Output.Action.IsTransfer() ||
+			!slices.Contains(parties, record.Origin) || !slices.Contains(parties, source.Origin) {
+			record.State = StateVoid
+			source.setState(StateVoid, record)
+			return
+		}
+		source.setState(StateConfirmed, record)
+	}
+	// Of an offer's and an acceptance's events, a correction concerns the latter unless its type names the former.
+	if offer := p.findSeparateOffer(corrected); offer != nil && offer.Event.Type == source.Event.Type {
+		corrected = offer
+	}
+	corrected.overlay(&source.HistoryEntry)
+	corrected.CorrectedBy = append(corrected.CorrectedBy, record.Index)
+	if corrected.IsEffective {
+		corrected.setState(StateCorrected, record)
+	}
+}
+
+// withdraw makes record count as not having happened.
+func (p *Projection) withdraw(record *Record, state State, cause *Record) {
+	if offer := p.findSeparateOffer(record); offer != nil {
+		p.withdraw(offer, state, cause)
+	}
+	record.IsEffective = false
+	record.setState(state, cause)
+}

@@ -1,0 +1,54 @@
+package custody
+
+import (
+	"math"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+const (
+	maxProofHashCount = 64
+	// maxProvedSize keeps tlog's int64 arithmetic from overflowing.
+	maxProvedSize = math.MaxInt64 / 2
+)
+
+// EncodeProof returns an Operation.Proof, which shows the contract an entry that it cannot read: a certificate of the
+// current epoch, the encoded entry, and the list of hashes that prove its inclusion under that certificate. The
+// certificate is cut to f + 1 signatures, since one honest signer proves the root.
+func EncodeProof(config *consortium.Config, certificate ledger.Certificate, entry []byte, hashes []tlog.Hash) []byte {
+	certificate.Shares = certificate.Shares[:config.FaultCount+1]
+	buffer := codec.AppendBytes(ledger.AppendCertificate(nil, certificate), entry)
+	return codec.AppendList(buffer, hashes, func(buffer []byte, hash tlog.Hash) []byte {
+		return append(buffer, hash[:]...)
+	})
+}
+
+// verifyProof returns the encoded entry that proof shows at index, or nil if it is invalid in the epoch of keyring.
+func verifyProof(keyring *consortium.Keyring, proof []byte, index uint64) []byte {
+	reader := codec.NewReader(proof)
+	certificate := ledger.ReadCertificate(reader)
+	entry := reader.ReadBytes()
+	hashes := codec.ReadList(reader, maxProofHashCount, func(reader *codec.Reader) (hash tlog.Hash) {
+		reader.ReadInto(hash[:])
+		return hash
+	})
+	size := certificate.Size
+	if reader.Finish() != nil || size > maxProvedSize || index >= size ||
+		len(certificate.Shares) != keyring.Config.FaultCount+1 ||
+		tlog.CheckRecord(hashes, int64(size), certificate.Root, int64(index), tlog.RecordHash(entry)) != nil ||
+		certificate.VerifyThreshold(keyring, len(certificate.Shares)) != nil {
+		return nil
+	}
+	return entry
+}
+
+// NeedsProof reports whether a correction or a retraction of the entry at index needs Operation.Proof, because the
+// state does not tell enough about that entry.
+func (c *Container) NeedsProof(index uint64) bool {
+	isCurrentMovement := index == c.movementIndex && index > c.HolderIndex
+	return index != c.TransferIndex && (!isCurrentMovement || c.flags.has(flagHolds))
+}

@@ -1,0 +1,29 @@
+package custody
+
+// Rejection codes.
+const (
+	CodeUnknownContainer  = "unknown_container"
+	CodeUnknownCompany    = "unknown_company"
+	CodeAlreadyRegistered = "already_registered"
+	CodeReservedPrefix    = "reserved_prefix"
+	CodeNotHolder         = "not_holder"
+	CodeNotAuthorized     = "not_authorized"
+	CodeSameCompany       = "same_company"
+	CodeVersionMismatch   = "version_mismatch"
+	CodeDeadlinePassed    = "deadline_passed"
+	CodeOnHold            = "on_hold"
+	CodeOfferOpen         = "offer_open"
+	CodeNoOffer           = "no_offer"
+	CodeExpired           = "expired"
+	CodeNoHold            = "no_hold"
+	CodeTooManyHolds      = "too_many_holds"
+	CodeNoCorrection      = "no_correction"
+	CodeNotCorrectable    = "not_correctable"
+	CodeNotAnnullable     = "not_annullable"
+	CodeAlreadyApproved   = "already_approved"
+	CodeStaleEvent        = "stale_event"
+	CodeFutureEvent       = "future_event"
+	CodeNoAgreement       = "no_agreement"
+	CodeRegistrationLimit = "registration_limit"
+	CodeTooManyEntries    = "too_many_entries"
+)

@@ -1,0 +1,149 @@
+package custody
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/nerova-freight/ledger/consortium"
+)
+
+// The layout of a row of the container table. Numbers are big-endian.
+const (
+	// TableKeyBytes is the length of a row's first column: a packed number, or markedKeyTag plus the row's index.
+	TableKeyBytes = packedNumberBytes
+
+	flagsOffset          = TableKeyBytes
+	holderOffset         = flagsOffset + 1
+	previousHolderOffset = holderOffset + 2
+	versionOffset        = previousHolderOffset + 2
+	earliestOffset       = versionOffset + indexBytes
+	latestOffset         = earliestOffset + 4
+	movementOffset       = latestOffset + 4
+	// headsOffset starts LastIndex, HolderIndex and ExcessRemarkIndex.
+	headsOffset = movementOffset + indexBytes
+
+	// TableRowBytes is the length of a row.
+	TableRowBytes = headsOffset + headsBytes
+
+	indexBytes   = 6
+	headsBytes   = 3 * indexBytes
+	markedKeyTag = 1 << (8*TableKeyBytes - 1)
+)
+
+// rowFlags is the flags column. Three flags announce values outside the table, so that most operations read none.
+type rowFlags uint8
+
+const (
+	flagAsMarked rowFlags = 1 << iota
+	// flagTransfer means that TransferIndex is HolderIndex; otherwise it is 0.
+	flagTransfer
+	flagOffer
+	flagRequests
+	flagHolds
+	// flagOutside means that the entry at movementIndex names an outside party.
+	flagOutside
+	// flagWasOutside means that some entry of the holder's custody may name an outside party.
+	flagWasOutside
+	// flagAmended means that only the history shows which of them counts, for example after a correction.
+	flagAmended
+)
+
+func (f *rowFlags) set(flags rowFlags, isSet bool) {
+	if isSet {
+		*f |= flags
+	} else {
+		*f &^= flags
+	}
+}
+
+func (f rowFlags) has(flags rowFlags) bool { return f&flags == flags }
+
+// holderIDs holds the IDs of a container's Holder and PreviousHolder.
+type holderIDs struct{ holder, previous consortium.MemberID }
+
+func appendRow(buffer []byte, container *Container, ids holderIDs) []byte {
+	flags := container.flags
+	flags.set(flagAsMarked, container.AsMarked)
+	flags.set(flagTransfer, container.TransferIndex != 0)
+	buffer = append(appendBigEndian(buffer, container.tableKey, TableKeyBytes), byte(flags))
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(ids.holder))
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(ids.previous))
+	buffer = appendBigEndian(buffer, container.Version, indexBytes)
+	buffer = binary.BigEndian.AppendUint32(buffer, container.earliestSecond)
+	buffer = binary.BigEndian.AppendUint32(buffer, container.latestSecond)
+	buffer = appendBigEndian(buffer, container.movementIndex, indexBytes)
+	buffer = appendBigEndian(buffer, container.LastIndex, indexBytes)
+	buffer = appendBigEndian(buffer, container.HolderIndex, indexBytes)
+	return appendBigEndian(buffer, container.ExcessRemarkIndex, indexBytes)
+}
+
+// decodeRow sets the fields of container that row holds, but for the names of its holders.
+func decodeRow(row *[TableRowBytes]byte, container *Container) holderIDs {
+	container.isInTable = true
+	container.flags = rowFlags(row[flagsOffset])
+	container.AsMarked = container.flags.has(flagAsMarked)
+	container.Version = decodeIndex(row[versionOffset:])
+	container.earliestSecond = binary.BigEndian.Uint32(row[earliestOffset:])
+	container.latestSecond = binary.BigEndian.Uint32(row[latestOffset:])
+	container.movementIndex = decodeIndex(row[movementOffset:])
+	decodeHeads(row[headsOffset:], container)
+	if container.flags.has(flagTransfer) {
+		container.TransferIndex = container.HolderIndex
+	}
+	return holderIDs{
+		holder:   consortium.MemberID(binary.BigEndian.Uint16(row[holderOffset:])),
+		previous: consortium.MemberID(binary.BigEndian.Uint16(row[previousHolderOffset:])),
+	}
+}
+
+func decodeHeads(heads []byte, container *Container) {
+	container.LastIndex = decodeIndex(heads)
+	container.HolderIndex = decodeIndex(heads[indexBytes:])
+	container.ExcessRemarkIndex = decodeIndex(heads[2*indexBytes:])
+}
+
+func decodeIndex(data []byte) uint64 {
+	return uint64(binary.BigEndian.Uint16(data))<<32 | uint64(binary.BigEndian.Uint32(data[2:]))
+}
+
+// GetTableKey returns the key of the container's row in the container table, or nil if it was last changed under rule
+// version 1.
+func (c *Container) GetTableKey() []byte {
+	if !c.isInTable {
+		return nil
+	}
+	return appendBigEndian(nil, c.tableKey, TableKeyBytes)
+}
+
+// AppendPageLeaf appends the leaf of a page of rows in the table's Merkle tree: the SHA-256 of the rows without their
+// three list heads, then each row's list heads. A leaf thus shows only entry indexes of the page's other containers.
+func AppendPageLeaf(buffer, rows []byte) []byte {
+	start := len(buffer)
+	for offset := 0; offset < len(rows); offset += TableRowBytes {
+		buffer = append(buffer, rows[offset:offset+headsOffset]...)
+	}
+	digest := sha256.Sum256(buffer[start:])
+	buffer = append(buffer[:start], digest[:]...)
+	for offset := 0; offset < len(rows); offset += TableRowBytes {
+		buffer = append(buffer, rows[offset+headsOffset:offset+TableRowBytes]...)
+	}
+	return buffer
+}
+
+// HashPage returns the RFC 6962 hash of the leaf that AppendPageLeaf gives for rows.
+func HashPage(rows []byte) tlog.Hash {
+	// The first byte is the leaf prefix 0. Unlike tlog.RecordHash, this keeps a page of 64 rows on the stack.
+	var buffer [2048]byte
+	return sha256.Sum256(AppendPageLeaf(buffer[:1], rows))
+}
+
+// DecodePageLeaf returns, for each row of a leaf, a Container with only LastIndex, HolderIndex and ExcessRemarkIndex.
+func DecodePageLeaf(leaf []byte) []Container {
+	containers := make([]Container, max(0, len(leaf)-sha256.Size)/headsBytes)
+	for index := range containers {
+		decodeHeads(leaf[sha256.Size+index*headsBytes:], &containers[index])
+	}
+	return containers
+}

@@ -1,0 +1,156 @@
+package custody
+
+import (
+	"math"
+	"slices"
+)
+
+// Custody is who had a container at some time.
+type Custody struct {
+	// Holder is empty after an annulment.
+	Holder       string
+	OutsideParty OutsideParty
+	// HolderChange is the registration, transfer or annulment with which that custody began.
+	HolderChange *Record
+}
+
+// OutsideParty is the trucker or depot that has a container.
+type OutsideParty struct {
+	IsPresent bool
+	// Name is empty unless Access is readable.
+	Name   string
+	Access Access
+}
+
+// tenure is one company's uninterrupted custody of a container.
+type tenure struct {
+	holderChange *Record
+	movements    []*Record
+	// start is the event time at which it began, in Unix milliseconds. It never decreases from one tenure to the next.
+	start int64
+}
+
+func (r *Record) getEffectiveTime() int64 {
+	return getEffectiveTime(r.Event.Time.UnixMilli, r.latestTime)
+}
+
+func (p *Projection) startTenure(holderChange *Record) {
+	p.expireUnanswered(holderChange)
+	p.tenures = append(p.tenures, tenure{holderChange: holderChange})
+}
+
+func (p *Projection) addMovement(movement *Record) {
+	if len(p.tenures) > 0 {
+		last := &p.tenures[len(p.tenures)-1]
+		last.movements = append(last.movements, movement)
+	}
+}
+
+// reverseTenure removes the last tenure, so that the one before continues as if it had never ended.
+func (p *Projection) reverseTenure(reversal *Record) {
+	lastIndex := len(p.tenures) - 1
+	// Under rule version 1 a reversal could be reversed in turn, and then acts as a transfer.
+	if lastIndex < 0 || p.tenures[lastIndex].holderChange.Index != reversal.Output.Reference {
+		p.startTenure(reversal)
+		return
+	}
+	p.expireUnanswered(reversal)
+	p.tenures = p.tenures[:lastIndex]
+}
+
+// getClaimedTime returns the event time of a holder change, or 0.
+func (p *Projection) getClaimedTime(holderChange *Record) int64 {
+	if offer := p.findSeparateOffer(holderChange); offer != nil && holderChange.Event.Time.IsZero() {
+		return offer.Event.Time.UnixMilli
+	}
+	return holderChange.Event.Time.UnixMilli
+}
+
+// setTenureStarts dates the tenures, whose order is that of the chain whatever times were claimed.
+func (p *Projection) setTenureStarts() {
+	isDated := make([]bool, len(p.tenures))
+	// A correction cannot shift a transfer of other companies, so it stops at the next uncorrected time.
+	nextUncorrected := int64(math.MaxInt64)
+	for index := range slices.Backward(p.tenures) {
+		current := &p.tenures[index]
+		holderChange := current.holderChange
+		claimedTime := p.getClaimedTime(holderChange)
+		if claimedTime == 0 {
+			claimedTime = current.findFirstMovementTime()
+		}
+		isDated[index] = claimedTime != 0
+		current.start = getEffectiveTime(claimedTime, holderChange.latestTime)
+		if len(holderChange.CorrectedBy) > 0 {
+			current.start = min(current.start, nextUncorrected)
+		} else if isDated[index] {
+			nextUncorrected = current.start
+		}
+	}
+	// Within the allowed clock skew, a transfer can claim a time before the previous one.
+	var previousStart int64
+	for index := range p.tenures {
+		if isDated[index] {
+			previousStart = max(previousStart, p.tenures[index].start)
+			p.tenures[index].start = previousStart
+		}
+	}
+	// An undated holder change happened by its commit time, and before the next one.
+	for index := len(p.tenures) - 2; index >= 0; index-- {
+		p.tenures[index].start = min(p.tenures[index].start, p.tenures[index+1].start)
+	}
+}
+
+// findFirstMovementTime returns the earliest event time of the tenure's movements, or 0.
+func (t *tenure) findFirstMovementTime() (first int64) {
+	for _, movement := range t.movements {
+		eventTime := movement.Event.Time.UnixMilli
+		if movement.IsEffective && eventTime != 0 && (first == 0 || eventTime < first) {
+			first = eventTime
+		}
+	}
+	return first
+}
+
+// findOutsideParty returns the outside party of the latest move at unixMilli. As in the container table, movements
+// are compared by the second, and then by their order in the chain.
+func (t *tenure) findOutsideParty(unixMilli int64) OutsideParty {
+	latest, latestSecond := t.holderChange, uint32(0)
+	for _, movement := range t.movements {
+		eventTime := movement.getEffectiveTime()
+		if movement.IsEffective && eventTime <= unixMilli && convertToSecond(eventTime) >= latestSecond {
+			latest, latestSecond = movement, convertToSecond(eventTime)
+		}
+	}
+	return latest.OutsideParty
+}
+
+// FindCustody returns who had the container at the event time unixMilli. found is false before the first tenure.
+func (p *Projection) FindCustody(unixMilli int64) (custody Custody, found bool) {
+	for _, current := range slices.Backward(p.tenures) {
+		if current.start <= unixMilli {
+			holderChange := current.holderChange
+			return Custody{holderChange.Output.Holder, current.findOutsideParty(unixMilli), holderChange}, true
+		}
+	}
+	return Custody{}, false
+}
+
+// getEarliestTime returns the earliest event time of the moves in the last of the first tenureCount tenures.
+func (p *Projection) getEarliestTime(tenureCount int) (earliestTime int64) {
+	var previousTime int64
+	for index := range tenureCount {
+		holderChange := p.tenures[index].holderChange
+		if holderChange.Output.Action == ActionAnnulled {
+			previousTime = 0
+			continue
+		}
+		isReturn := index >= 2 && holderChange.Output.Action.IsTransfer() &&
+			p.tenures[index-2].holderChange.Output.Holder == holderChange.Output.Holder
+		claimedTime := p.getClaimedTime(holderChange)
+		earliestTime = computeEarliestTime(claimedTime, holderChange.latestTime, previousTime, isReturn)
+		if claimedTime != 0 {
+			previousTime = getEffectiveTime(claimedTime, holderChange.latestTime)
+		}
+	}
+	return max(earliestTime, 0)
+}

@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/api/apijson"
+)
+
+// accessNotes stand in for details that the company cannot read.
+var accessNotes = map[nerovav1.DetailsAccess]string{
+	nerovav1.DetailsAccess_CONFIDENTIAL:  "[confidential]",
+	nerovav1.DetailsAccess_UNDECRYPTABLE: "[undecryptable]",
+}
+
+func formatHolder(holder string) string { return cmp.Or(holder, "none: the claim was annulled") }
+
+// listContainerNotes returns a "label: text" for the container's outside party, offer, requests and holds.
+func listContainerNotes(container *nerovav1.Container) []string {
+	notes := appendLabeled(nil, "outside party: ", cmp.Or(container.OutsideParty, accessNotes[container.DetailsAccess]))
+	if offer := container.Offer; offer != nil {
+		notes = append(notes, fmt.Sprintf("offer: to %s until %s (%s)",
+			offer.To, apijson.FormatTime(offer.Expiry), offer.Position))
+	}
+	for _, request := range container.Requests {
+		notes = append(notes, fmt.Sprintf("request: from %s until %s (%s)",
+			request.Receiver, apijson.FormatTime(request.Expiry), request.Position))
+	}
+	for _, hold := range container.Holds {
+		reason := cmp.Or(escapeText(hold.Reason), accessNotes[hold.DetailsAccess])
+		note := fmt.Sprintf("hold: %s, by %s (%s)", reason, hold.Issuer, hold.Position)
+		if hold.Scope == "all" {
+			note += ", blocks every move"
+		}
+		notes = append(notes, note)
+	}
+	return notes
+}
+
+// listEventParts returns the fields of event as text. hasOutsideParty and access describe those that it lacks.
+func listEventParts(event *nerovav1.CustodyOperation, hasOutsideParty bool, access nerovav1.DetailsAccess) []string {
+	var parts []string
+	outsideParty := event.GetOutsideParty()
+	if hasOutsideParty && outsideParty == "" {
+		outsideParty = "an outside party"
+	}
+	for _, field := range [][2]string{
+		{"", event.GetEventType()}, {"at ", event.GetEventTime()}, {"in ", event.GetLocation()},
+		{"facility ", event.GetFacility()}, {"vessel ", event.GetVessel()}, {"voyage ", event.GetVoyage()},
+		{"", event.GetLoad()}, {"seal ", strings.Join(event.GetSeals(), " ")}, {"with ", outsideParty},
+		{"clears ", strings.Join(event.GetClearFields(), " ")}, {"details ", accessNotes[access]},
+		{"remark: ", event.GetRemark()},
+	} {
+		parts = appendLabeled(parts, field[0], field[1])
+	}
+	return parts
+}
+
+// summarizeEvent returns the parties and the event of a custody entry: as it stands now, if the entry has a status.
+func summarizeEvent(entry *nerovav1.Entry) string {
+	var parts []string
+	if entry.Giver != "" {
+		parts = append(parts, entry.Giver+" to "+entry.Receiver)
+	}
+	if status := entry.CustodyStatus; status != nil {
+		parts = append(parts, listEventParts(status.Event, status.WithOutsideParty, status.DetailsAccess)...)
+	} else {
+		_, arguments := entry.Transaction.GetCustody()
+		parts = append(parts, listEventParts(arguments, entry.WithOutsideParty, entry.DetailsAccess)...)
+	}
+	return strings.Join(appendLabeled(parts, "refers to ", entry.FindLink(nerovav1.RelationReference)), ", ")
+}
+
+// summarizeStatus returns what later entries made of a custody entry, such as "released by shared:9", or "".
+func summarizeStatus(status *nerovav1.CustodyStatus) string {
+	switch {
+	case status.GetChangedBy() == "":
+		return status.GetState()
+	case status.State == "corrected":
+		return status.State + " by " + strings.Join(status.CorrectedBy, ", ")
+	}
+	return status.State + " by " + status.ChangedBy
+}

@@ -1,0 +1,22 @@
+package service
+
+import (
+	"context"
+
+	"github.com/google/uuid"
+
+	"github.com/nerova-freight/ledger/internal/company/replica"
+)
+
+// SendEmptyBatch publishes an anchor in a batch with no transactions, and waits for it for at most CertificateTimeout.
+// Its slot gets a certificate, and can open a point of the state commitment.
+func (s *Service) SendEmptyBatch(ctx context.Context) error {
+	_, err := s.SubmitAndWait(ctx, Request{ID: uuid.NewString(), IsAnchorOnly: true}, CertificateTimeout)
+	return err
+}
+
+// WaitForCertifiedSize returns once a committed certificate covers size entries of the shared chain.
+func (s *Service) WaitForCertifiedSize(ctx context.Context, size uint64) error {
+	_, err := s.WaitForProgress(ctx, func(progress *replica.Progress) bool { return progress.Certificate.Size >= size })
+	return err
+}

@@ -1,0 +1,14 @@
+package sharedlane
+
+import (
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/storage/rowtable"
+	"github.com/nerova-freight/ledger/internal/storage/state"
+)
+
+// LoadContainerTable makes store keep the rows of custody's container table in memory.
+func LoadContainerTable(store *state.Store, contracts execution.Registry) error {
+	prefix := append(contracts.GetKeyPrefix(custody.Name), custody.TablePrefix...)
+	return store.KeepResident(prefix, rowtable.Layout{RowBytes: custody.TableRowBytes, KeyBytes: custody.TableKeyBytes})
+}

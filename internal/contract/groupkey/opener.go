@@ -1,0 +1,129 @@
+package groupkey
+
+import (
+	"crypto/ecdh"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+)
+
+// keyReloadInterval limits how often a grant that no known key opens makes an Opener load its private keys again.
+const keyReloadInterval = time.Second
+
+// Opener decrypts details for one company. It is safe for concurrent use once its exported fields are set.
+type Opener struct {
+	Consortium consortium.ID
+	Company    string
+	// LoadKeys returns all of the company's private encryption keys, retired ones included. It may be nil.
+	LoadKeys func() []*ecdh.PrivateKey
+
+	mutex       sync.Mutex
+	privateKeys []*ecdh.PrivateKey
+	reloadTime  time.Time
+	groups      map[grantID]receivedGroup
+}
+
+// grantID identifies the grant that an entry of sender refers to.
+type grantID struct {
+	sender string
+	index  uint64
+}
+
+type receivedGroup struct {
+	readers []string
+	// key is nil unless the company could unwrap it.
+	key *custody.GroupKey
+}
+
+// Open tries to decrypt the details of entry, which has an envelope. It sets entry.Access and entry.Operation.Readers,
+// and returns the entry's key if the access is custody.AccessDecrypted. It fails only if readEntry does.
+func (o *Opener) Open(readEntry contract.EntryFunc, entry *custody.HistoryEntry) (*custody.EntryKey, error) {
+	group, err := o.findGroup(readEntry, entry)
+	if err != nil {
+		return nil, err
+	}
+	entry.Operation.Readers = group.readers
+	if group.key != nil {
+		sender := custody.Sender{Consortium: o.Consortium, Company: entry.Origin}
+		entryKey := entry.Operation.Envelope.DeriveEntryKey(sender, group.key)
+		if entry.Operation.Open(sender, &entryKey) == nil {
+			entry.Access = custody.AccessDecrypted
+			return &entryKey, nil
+		}
+	}
+	if entry.Origin == o.Company || entry.GetOtherParty() == o.Company || slices.Contains(group.readers, o.Company) {
+		entry.Access = custody.AccessUndecryptable
+	}
+	return nil, nil
+}
+
+func (o *Opener) findGroup(readEntry contract.EntryFunc, entry *custody.HistoryEntry) (receivedGroup, error) {
+	reference := entry.Operation.Envelope.KeyReference
+	if max(reference.KeyIndex, reference.KeyDistance) >= entry.Index {
+		return receivedGroup{}, nil
+	}
+	id := grantID{entry.Origin, reference.KeyIndex}
+	if id.index == 0 {
+		id.index = entry.Index - reference.KeyDistance
+	}
+	o.mutex.Lock()
+	group, isCached := o.groups[id]
+	o.mutex.Unlock()
+	if isCached {
+		return group, nil
+	}
+	grant := reference.Grant
+	if grant == nil {
+		var err error
+		if grant, err = readGrant(readEntry, id.index, id.sender); err != nil {
+			return group, err
+		}
+	}
+	for _, wrapped := range decodeGrant(grant) {
+		if wrapped.reader == o.Company && !slices.Contains(group.readers, o.Company) {
+			group.key = o.unwrap(id.sender, wrapped)
+		}
+		group.readers = append(group.readers, wrapped.reader)
+	}
+	// A failure is not cached, since an operator may still install the missing private key.
+	if group.key != nil || !slices.Contains(group.readers, o.Company) {
+		o.cacheGroup(id, group)
+	}
+	return group, nil
+}
+
+func (o *Opener) cacheGroup(id grantID, group receivedGroup) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.groups == nil || len(o.groups) == maxGroupCount {
+		o.groups = map[grantID]receivedGroup{}
+	}
+	o.groups[id] = group
+}
+
+func (o *Opener) unwrap(company string, wrapped wrappedKey) *custody.GroupKey {
+	sender := custody.Sender{Consortium: o.Consortium, Company: company}
+	if key := wrapped.unwrap(sender, o.getPrivateKeys(false)); key != nil {
+		return key
+	}
+	return wrapped.unwrap(sender, o.getPrivateKeys(true))
+}
+
+func (o *Opener) getPrivateKeys(mayReload bool) []*ecdh.PrivateKey {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if mayReload && o.LoadKeys != nil && time.Since(o.reloadTime) >= keyReloadInterval {
+		loaded := o.LoadKeys()
+		if len(loaded) <= len(o.privateKeys) {
+			o.reloadTime = time.Now()
+		}
+		if len(loaded) > 0 {
+			o.privateKeys = loaded
+		}
+	}
+	return o.privateKeys
+}

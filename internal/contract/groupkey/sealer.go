@@ -1,0 +1,125 @@
+package groupkey
+
+import (
+	"bytes"
+	"crypto/rand"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+)
+
+// maxGroupCount bounds the keys that a Sealer or an Opener remembers. Past it, either forgets them all.
+const maxGroupCount = 16_384
+
+// Sealer encrypts the details that one node sends. Its keys are only in memory, and it replaces them in each epoch.
+// The zero value is ready, and it is safe for concurrent use.
+type Sealer struct {
+	mutex sync.Mutex
+	epoch uint64
+	// groups is indexed by the sorted names of the readers, joined with spaces.
+	groups map[string]*sendingGroup
+}
+
+type sendingGroup struct {
+	key   custody.GroupKey
+	grant []byte
+	// grantIndex is a certified entry that holds grant, or 0 until one is known.
+	grantIndex atomic.Uint64
+}
+
+// Request seals the operations of one request, whose entries are consecutive on the shared chain.
+type Request struct {
+	sealer *Sealer
+	config *consortium.Config
+	sender custody.Sender
+	// grantOffsets holds, for each group whose grant the request carries, the index of that transaction.
+	grantOffsets map[*sendingGroup]int
+}
+
+// StartRequest returns a Request of company in the epoch of keyring.
+func (s *Sealer) StartRequest(keyring *consortium.Keyring, company string) *Request {
+	return &Request{sealer: s, config: keyring.Config, sender: custody.Sender{Consortium: keyring.ID, Company: company}}
+}
+
+func (r *Request) getGroup(readers []string) (*sendingGroup, error) {
+	slices.Sort(readers)
+	readers = slices.Compact(readers)
+	name, sealer := strings.Join(readers, " "), r.sealer
+	sealer.mutex.Lock()
+	defer sealer.mutex.Unlock()
+	if sealer.groups == nil || sealer.epoch != r.config.Epoch || len(sealer.groups) == maxGroupCount {
+		sealer.groups, sealer.epoch = map[string]*sendingGroup{}, r.config.Epoch
+	}
+	if group := sealer.groups[name]; group != nil {
+		return group, nil
+	}
+	group := &sendingGroup{}
+	rand.Read(group.key[:])
+	grant, err := encodeGrant(r.config, r.sender, readers, &group.key)
+	if err != nil {
+		return nil, err
+	}
+	group.grant = grant
+	sealer.groups[strings.Clone(name)] = group
+	return group, nil
+}
+
+// AppendSealed appends the payload of operation, which is the request's transaction at offset, with its details
+// encrypted for readers. It reorders readers.
+func (r *Request) AppendSealed(
+	buffer []byte, offset int, operation *custody.Operation, readers []string,
+) ([]byte, error) {
+	group, err := r.getGroup(readers)
+	if err != nil {
+		return nil, err
+	}
+	return operation.AppendSealed(buffer, r.sender, &group.key, r.locateGrant(group, offset))
+}
+
+// locateGrant returns where readers of the transaction at offset find the grant of group. A request never waits for
+// the publication of a key: until the grant is known to be on the chain, each request carries it once.
+func (r *Request) locateGrant(group *sendingGroup, offset int) custody.KeyReference {
+	if index := group.grantIndex.Load(); index != 0 {
+		return custody.KeyReference{KeyIndex: index}
+	}
+	if grantOffset, isCarried := r.grantOffsets[group]; isCarried {
+		return custody.KeyReference{KeyDistance: uint64(offset - grantOffset)}
+	}
+	if r.grantOffsets == nil {
+		r.grantOffsets = map[*sendingGroup]int{}
+	}
+	r.grantOffsets[group] = offset
+	return custody.KeyReference{Grant: group.grant}
+}
+
+// CarriesGrants reports whether the request needs a call of ConfirmGrants.
+func (r *Request) CarriesGrants() bool { return len(r.grantOffsets) > 0 }
+
+// ConfirmGrants lets later requests refer to the grants in this one, whose certified entries start at firstIndex. It
+// reads those entries, because they have other keys if another node received the same request first.
+func (r *Request) ConfirmGrants(readEntry contract.EntryFunc, firstIndex uint64) {
+	for group, offset := range r.grantOffsets {
+		if group.grantIndex.Load() != 0 {
+			continue
+		}
+		index := firstIndex + uint64(offset)
+		if grant, _ := readGrant(readEntry, index, r.sender.Company); bytes.Equal(grant, group.grant) {
+			group.grantIndex.Store(index)
+		}
+	}
+}
+
+// readGrant returns the grant in the entry at index, or nil if that is no custody entry of company.
+func readGrant(readEntry contract.EntryFunc, index uint64, company string) ([]byte, error) {
+	entry, err := readEntry(index)
+	if err != nil || entry.Origin != company {
+		return nil, err
+	}
+	decoded, _ := custody.DecodeEntry(index, &entry) // A malformed entry has no grant.
+	return decoded.Operation.Envelope.Grant, nil
+}

@@ -1,0 +1,108 @@
+package server
+
+import (
+	"time"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// describer converts entries to their API form, with the details that it can decrypt.
+type describer struct {
+	progress replica.Progress
+	// open is custody.HistoryReader.Open.
+	open func(*custody.HistoryEntry) error
+}
+
+func (a *ledgerAPI) newDescriber(query *replica.Query) *describer {
+	return &describer{progress: query.GetProgress(), open: a.newCustodySource(query).Open}
+}
+
+// describeEntry converts the entry at index of the chain of scope.
+func (d *describer) describeEntry(
+	scope contract.Scope, index uint64, entry *ledger.Entry, includeRaw bool,
+) (*nerovav1.Entry, error) {
+	described := describeStoredEntry(&d.progress, scope, index, entry, includeRaw)
+	if entry.Transaction.Contract != custody.Name {
+		return described, nil
+	}
+	// A malformed payload, and an operation that the API does not offer, stay a ContractCall.
+	decoded, err := custody.DecodeEntry(index, entry)
+	if err != nil || decoded.Operation.Kind == custody.KindCarryOver {
+		return described, nil
+	}
+	if decoded.Access == custody.AccessConfidential {
+		if err := d.open(&decoded); err != nil {
+			return nil, err
+		}
+	}
+	described.Transaction = describeCustodyOperation(&decoded.Operation)
+	described.DetailsAccess = nerovav1.DetailsAccess(decoded.Access)
+	described.WithOutsideParty = decoded.Operation.HasOutsideParty()
+	described.Giver, described.Receiver = decoded.GetParties()
+	if previous := decoded.Output.PreviousIndex; previous != 0 {
+		addLink(described, nerovav1.RelationContainer, formatSharedPosition(previous))
+	}
+	if reference := decoded.Output.Reference; reference != 0 {
+		addLink(described, nerovav1.RelationReference, formatSharedPosition(reference))
+	}
+	return described, nil
+}
+
+func describeEvent(event *custody.Event) *nerovav1.CustodyOperation {
+	described := &nerovav1.CustodyOperation{
+		EventType: event.Type, Location: event.Location, Load: loadNames[event.Load], Seals: event.Seals,
+		Remark: event.Remark, OutsideParty: event.OutsideParty,
+		Vessel: event.Vessel, Voyage: event.Voyage, Facility: event.Facility,
+	}
+	if !event.Time.IsZero() {
+		described.EventTime = event.Time.ToTime().Format(time.RFC3339Nano)
+	}
+	return described
+}
+
+func describeCustodyOperation(operation *custody.Operation) *nerovav1.Transaction {
+	arguments := describeEvent(&operation.Event)
+	arguments.Container, arguments.Company = operation.Container, operation.Company
+	arguments.Deadline, arguments.OfferExpiry = newTimestamp(operation.Deadline), newTimestamp(operation.OfferExpiry)
+	arguments.AsMarked, arguments.Reverse = operation.AsMarked, operation.Reverse
+	arguments.Immediate, arguments.ReceiverReports = operation.IsImmediate, operation.ReceiverReports
+	arguments.ClearFields, arguments.Readers = operation.ClearedFields.ListNames(), operation.Readers
+	if operation.Kind == custody.KindHandoff {
+		arguments.To, arguments.Company = operation.Company, ""
+	}
+	if operation.ExpectedVersion != 0 {
+		arguments.ExpectedVersion = new(operation.ExpectedVersion)
+	}
+	if operation.Reference != 0 {
+		arguments.Reference = formatSharedPosition(operation.Reference)
+	}
+	if operation.HoldScope != custody.HoldDeparture {
+		arguments.HoldScope = holdScopeNames[operation.HoldScope]
+	}
+	if operation.Visibility != custody.VisibilityInvolved {
+		arguments.Visibility = visibilityNames[operation.Visibility]
+	}
+	return nerovav1.NewCustodyTransaction(operation.Kind.String(), arguments)
+}
+
+// describeCustodyStatus returns nil if record is nil.
+func describeCustodyStatus(record *custody.Record) *nerovav1.CustodyStatus {
+	if record == nil {
+		return nil
+	}
+	described := &nerovav1.CustodyStatus{
+		State: string(record.State), Event: describeEvent(&record.Event), Effective: record.IsEffective,
+		DetailsAccess: nerovav1.DetailsAccess(record.EventAccess), WithOutsideParty: record.OutsideParty.IsPresent,
+	}
+	if record.ChangedBy != 0 {
+		described.ChangedBy = formatSharedPosition(record.ChangedBy)
+	}
+	for _, index := range record.CorrectedBy {
+		described.CorrectedBy = append(described.CorrectedBy, formatSharedPosition(index))
+	}
+	return described
+}

@@ -1,0 +1,142 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/api/apijson"
+	"github.com/nerova-freight/ledger/internal/company/custodyquery"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// GetHistory implements nerovav1.LedgerServer.
+func (a *ledgerAPI) GetHistory(
+	ctx context.Context, request *nerovav1.GetHistoryRequest,
+) (*nerovav1.GetHistoryResponse, error) {
+	pageSize, cursor, err := parsePage(request)
+	if err != nil {
+		return nil, err
+	}
+	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.GetHistoryResponse, error) {
+		source := a.newCustodySource(query)
+		container, err := findContainer(source, request.Container)
+		if err != nil {
+			return nil, err
+		}
+		startIndex, cursorPrefix := container.LastIndex, container.Number+":"
+		if request.ExcessRemarks {
+			startIndex, cursorPrefix = container.ExcessRemarkIndex, container.Number+"+"
+		}
+		if cursor != "" {
+			indexText, isOwnToken := strings.CutPrefix(cursor, cursorPrefix)
+			if startIndex, err = strconv.ParseUint(indexText, 10, 63); err != nil || !isOwnToken {
+				return nil, errInvalidPageToken
+			}
+		}
+		page, err := a.readHistoryPage(source, container.Number, startIndex, pageSize)
+		if err == nil && !request.ExcessRemarks {
+			err = page.addStatus(source, &container)
+		}
+		response := &nerovav1.GetHistoryResponse{
+			Entries: page.entries, HasExcessRemarks: container.ExcessRemarkIndex != 0,
+		}
+		if page.nextIndex != 0 {
+			response.NextPageToken = formatPageToken(request, cursorPrefix+strconv.FormatUint(page.nextIndex, 10))
+		}
+		return response, err
+	})
+}
+
+// historyPage holds entries of one container, newest first, with their indexes.
+type historyPage struct {
+	entries   []*nerovav1.Entry
+	indexes   []uint64
+	nextIndex uint64
+}
+
+func (a *ledgerAPI) readHistoryPage(
+	source *custodyquery.Source, number string, startIndex uint64, pageSize int,
+) (page historyPage, err error) {
+	describer, byteCount := a.newDescriber(source.Query), 0
+	readEntry := func(index uint64) (ledger.Entry, error) {
+		entry, err := source.ReadEntry(index)
+		if err != nil {
+			return entry, err
+		}
+		described, err := describer.describeEntry(contract.Shared, index, &entry, false)
+		page.entries, page.indexes = append(page.entries, described), append(page.indexes, index)
+		byteCount += 2 * described.SizeVT() // Its status repeats the event.
+		return entry, err
+	}
+	err = custody.HistoryAll.Walk(readEntry, number, startIndex, func(entry custody.HistoryEntry) bool {
+		page.nextIndex = entry.Output.PreviousIndex
+		return len(page.entries) < pageSize && byteCount < maxPageBytes
+	})
+	return page, err
+}
+
+// addStatus sets each entry's CustodyStatus, unless it lies deeper than custody.MaxScannedEntryCount in the history.
+func (p *historyPage) addStatus(source *custodyquery.Source, container *custody.Container) error {
+	if len(p.indexes) == 0 {
+		return nil
+	}
+	projection, err := source.ReadProjection(container, p.indexes[len(p.indexes)-1])
+	if errors.Is(err, custody.ErrHistoryTooLong) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	for position, index := range p.indexes {
+		p.entries[position].CustodyStatus = describeCustodyStatus(projection.FindRecord(index))
+	}
+	return nil
+}
+
+// GetHolder implements nerovav1.LedgerServer.
+func (a *ledgerAPI) GetHolder(ctx context.Context, request *nerovav1.GetHolderRequest) (*nerovav1.Holder, error) {
+	if !request.Time.IsValid() {
+		return nil, newInvalidArgument("time", errors.New("a time is required, such as 2026-07-01T14:00:00Z"))
+	}
+	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.Holder, error) {
+		source := a.newCustodySource(query)
+		container, err := findContainer(source, request.Container)
+		if err != nil {
+			return nil, err
+		}
+		findCustody := source.FindCustody
+		if request.ByCommitTime {
+			findCustody = source.FindRecordedCustody
+		}
+		found, isFound, err := findCustody(&container, request.Time.AsTime().UnixMilli())
+		switch {
+		case errors.Is(err, custody.ErrHistoryTooLong):
+			return nil, status.Errorf(codes.FailedPrecondition, "%v; page through its history instead", err)
+		case err != nil:
+			return nil, err
+		case !isFound:
+			return nil, status.Errorf(codes.NotFound, "%s was registered after %s",
+				container.Number, apijson.FormatTime(request.Time))
+		}
+		index := found.HolderChange.Index
+		entry, err := source.ReadEntry(index)
+		if err != nil {
+			return nil, err
+		}
+		described, err := a.newDescriber(query).describeEntry(contract.Shared, index, &entry, false)
+		return &nerovav1.Holder{
+			Container: container.Number, Holder: found.Holder, Version: found.HolderChange.Output.Version,
+			Entry: described, OutsideParty: found.OutsideParty.Name, WithOutsideParty: found.OutsideParty.IsPresent,
+			DetailsAccess: nerovav1.DetailsAccess(found.OutsideParty.Access),
+		}, err
+	})
+}

@@ -1,0 +1,125 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/uuid"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract/commitment"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/proof/prover"
+	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/receipt"
+)
+
+const (
+	// commitmentTimeout bounds the wait for a certified table that includes a container's latest entry.
+	commitmentTimeout = 8 * time.Second
+	// A certified table that is older than maxCommitmentAge is used only if no newer one comes in refreshTimeout.
+	maxCommitmentAge = 2 * commitment.TableInterval
+	refreshTimeout   = 3 * time.Second
+	// commitmentPollInterval separates the attempts to build a receipt, and pointRequestInterval a node's requests for
+	// a new point.
+	commitmentPollInterval = 25 * time.Millisecond
+	pointRequestInterval   = commitment.RequestInterval / 4
+)
+
+// historyProver proves one container's history, in as many attempts as it takes to get a certified table.
+type historyProver struct {
+	api       *ledgerAPI
+	container string
+	startTime time.Time
+	// lastIndex is the container's latest entry at the first attempt. A busy container would never be covered otherwise.
+	lastIndex uint64
+	// needsPoint reports that the last attempt needs a newer table, and version1Number is set if that must first
+	// receive the container.
+	needsPoint     bool
+	version1Number string
+}
+
+// getHistoryReceipt asks the consortium to certify the container table, unless a recent one includes the container's
+// latest entry. That writes nothing of the caller's, so a credential of level read is enough.
+func (a *ledgerAPI) getHistoryReceipt(
+	ctx context.Context, request *nerovav1.GetReceiptRequest,
+) (*nerovav1.Receipt, error) {
+	history := historyProver{api: a, container: request.Container, startTime: time.Now()}
+	prove := func(query *replica.Query) (*receipt.Receipt, error) { return history.prove(ctx, query) }
+	waitContext, cancel := context.WithTimeout(ctx, commitmentTimeout)
+	defer cancel()
+	for {
+		history.needsPoint = false
+		response, err := a.readReceipt(ctx, request, prove)
+		if !history.needsPoint {
+			return response, err
+		}
+		if history.version1Number != "" {
+			if err := a.carryOver(waitContext, history.version1Number); err != nil {
+				return nil, convertError(err)
+			}
+		}
+		a.pointRequests.request(a.lifetime, a.service)
+		select {
+		case <-time.After(commitmentPollInterval):
+		case <-waitContext.Done():
+			return nil, err
+		}
+	}
+}
+
+func (h *historyProver) prove(ctx context.Context, query *replica.Query) (*receipt.Receipt, error) {
+	container, err := findContainer(h.api.newCustodySource(query), h.container)
+	if err != nil {
+		return nil, err
+	}
+	h.lastIndex = cmp.Or(h.lastIndex, container.LastIndex)
+	h.version1Number = ""
+	if container.GetTableKey() == nil {
+		h.version1Number = container.Number
+	}
+	certified, err := commitment.GetCertified(query.GetState(commitment.Name), commitment.KindTable)
+	if err != nil {
+		return nil, err
+	}
+	isOld := certified.Size > 0 && h.startTime.Sub(time.UnixMilli(certified.Time)) > maxCommitmentAge
+	if isOld && time.Since(h.startTime) < refreshTimeout {
+		h.needsPoint = true
+		return nil, prover.ErrNoCommitment
+	}
+	built, err := prover.ProveHistory(ctx, query, h.api.options.GetCommittedTable, &container, h.lastIndex)
+	h.needsPoint = errors.Is(err, prover.ErrNoCommitment)
+	return built, err
+}
+
+// carryOver moves a container that was last changed under rule version 1 into the container table.
+func (a *ledgerAPI) carryOver(ctx context.Context, number string) error {
+	payload, err := custody.Operation{Kind: custody.KindCarryOver, Container: number}.Encode()
+	if err != nil {
+		return err
+	}
+	request := service.Request{
+		ID: uuid.NewString(), Transactions: []ledger.Transaction{{Contract: custody.Name, Payload: payload}},
+	}
+	_, err = a.service.SubmitAndWait(ctx, request, commitmentTimeout)
+	return err
+}
+
+// pointRequester sends the empty batches that open points of the container table, one at a time for all of a node's
+// callers.
+type pointRequester struct{ isBusy atomic.Bool }
+
+func (p *pointRequester) request(lifetime context.Context, sender *service.Service) {
+	if p.isBusy.Swap(true) {
+		return
+	}
+	go func() {
+		_ = sender.SendEmptyBatch(lifetime) // A caller that still waits asks again.
+		time.AfterFunc(pointRequestInterval, func() { p.isBusy.Store(false) })
+	}()
+}

@@ -1,0 +1,41 @@
+# Confidential details
+
+**Problem.** Every member read every seal, trucker and reason for a hold. Details must be encrypted by default, one entry
+must be disclosable with exactly one opening, and a handoff may take 80 stored bytes, or 96 with vessel, voyage and facility.
+
+## Cipher
+
+A prototype measured 111 stored bytes for AES-GCM with a separate 32-byte commitment, and 74 for a synthetic-IV
+composition of HMAC and AES-CTR with a compact payload. We built the second. `TestConfidentialHandoffsStayWithinTheirStoredSize`
+runs the real contract and chain on 36,000 handoffs, drawn uniformly from 50 million containers, with 360 group keys:
+
+| Details | Stored bytes |
+|---|---|
+| Location, load and a 7-digit seal | 76.9 |
+| Also an IMO number, a voyage and a facility of 5 characters each | 93.2 |
+
+As plain text the second set takes 37 bytes and would pad to 48. Storing strings of digits as integers brings it to 29.
+A vessel's name in place of its number can cost another 16 bytes. The prototype also stored links as distances and dropped
+the holder from the output. Neither was needed, so outputs keep the layout of version 1.
+
+## Publishing group keys
+
+| Option | Outcome |
+|---|---|
+| A separate request that publishes the key first | Dropped on paper. The first write waits a round of consensus, and none can queue during an outage. |
+| An extra transaction in the client's request | Dropped. It changes the request's count and positions. |
+| A key id, with the grant in the contract's state | Dropped. A rejected transaction stores nothing, and the state would grow with each key. |
+| The grant inside the first payload, later found by entry index | Chosen. The chain keeps rejected payloads too, and the contract knows nothing of keys. |
+
+One trap: a retry can be answered with the entries that another node encrypted first. Taking the response's position as
+the grant's would make all later entries of this node undecryptable, so the node reads the entry and compares the grant.
+
+## Where the node reads state
+
+A handoff names its receiver, so it is encrypted without any read. A movement's readers depend on the previous holder, and
+reading that waits for the shared lane. Doing so on the connection's goroutine would hold up the private writes behind it.
+One queue for the node would let a correction that reads the archive delay every handoff. Such requests therefore run in
+the background, ordered by container.
+
+A client's payload uses format 1 whenever that can express it, and the node converts it after taking the request's digest.
+A request that is repeated after the upgrade thus still matches its first attempt.

@@ -1,0 +1,58 @@
+# Custody's second rule version
+
+**Problem.** Tried with an ordinary import container, version 1 gave wrong answers: a hold stopped the discharge and let
+the gate-out pass, last month's file moved a container again, a late report replaced a newer one, corrections changed no
+view, and 20,000 remarks by a competitor emptied a receipt. Each row held its holds' reasons, so a one-byte remark could
+copy 32 kB. Version 1 entries must still replay byte for byte.
+
+## One implementation or two
+
+A frozen copy of version 1 would have repeated the checks of offers, holds and agreements. One implementation with
+`isVersion2` branches passes the 16,000-transaction fixture of 0.1.0, and the old unit tests now run under both versions.
+Containers move into the table at their first committed operation, so the activation of version 2 does no bulk work.
+
+## Who knows the outside party
+
+A retraction or a corrected time can make an earlier movement current, and a contract cannot read old entries.
+
+| Option | Outcome |
+|---|---|
+| The node restates the restored movement in the payload | Dropped on paper. It needs a condition on the last entry, so two retractions in one request would conflict. |
+| Always derive it from the history | Dropped. A list would read every entry of every holder's custody. |
+| The row points to the current movement, and a flag sends views to the history after a correction | Chosen. |
+
+That leaves two implementations of one order, so a test compares the row, and projections of partial histories, with the
+projection of the whole history after each step. It failed at seed 31: the projection imitated version 1's loss of the
+outside party in reversals, to save reading an entry for old rows, and that disagreed with a later movement. Giving entries
+of both versions one meaning removed the special cases and a flag in the output. 1,500 seeds of 80 steps then passed.
+
+Corrections merge field by field in the projection. Replacing the details whole would let the second of two open
+proposals undo the first.
+
+## Event times
+
+The first rule, "not before the received time minus the skew", had two holes. A return within the skew let the first report
+move the container again, and a return without an event time gave no bound. Taking the commit time for every undated
+transfer would reject yesterday's gate-out after a handoff typed in today. So only a return to the previous holder is
+strict, because only then does the sender have an old report to repeat. A cycle through three companies within ten minutes
+still lets its first report repeat.
+
+## Remarks
+
+Splitting the history into parties and third parties fails both ways: an insurer's remark belongs in a receipt, and the
+previous holder can be the competitor. An allowance for each company and container keeps ordinary histories in one list.
+Renewing it at each transfer would let two companies add 32 remarks for each handoff, which fills a receipt after 600
+handoffs, so only the holders' own actions renew it.
+
+## Proving a corrected entry
+
+The executor has no access to the chain, and a joining company may not have old hashes. A correction therefore carries the
+entry, its inclusion proof and f + 1 signatures of the current epoch. It costs 64 handoffs of quota. The latest transfer and
+the current movement need no proof, because the row names them, so bulk corrections stay cheap.
+
+## Complete receipts
+
+A page's leaf shows each row's three list heads and a digest of the rest. It needs no container number, because an entry
+belongs to one container. A history receipt without this proof is invalid under version 2: accepting it with a warning
+would let whoever cuts a receipt also delete the proof. The price is that a node cannot issue one for a recently changed
+container while the consortium has no quorum.
