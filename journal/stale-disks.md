@@ -22,7 +22,7 @@ This execution was found on paper while working out why rule 2 voids old votes. 
 
 Only one disk was old. Winning an election proves that the winner's log is complete, but says nothing about a higher
 term that its forgotten vote can still complete. The same works with U as an elector.
-`TestScenario17UnverifiedWinnerCannotCommit` replays it.
+`TestUnverifiedWinnerCannotCommit` replays it.
 
 ## Options
 

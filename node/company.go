@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/network/transport"
 )
 
@@ -17,7 +19,8 @@ const (
 // leadership holds what the node runs while it leads.
 type leadership struct {
 	// stopAgent ends the agent of this node's term. Only handleStatusChange uses it.
-	stopAgent context.CancelFunc
+	stopAgent  context.CancelFunc
+	isStopping atomic.Bool
 }
 
 // logNetwork carries the company log's messages on the mesh.
@@ -29,6 +32,7 @@ func (n *node) openCompanyLog() (err error) {
 	n.log, err = companylog.Open(companylog.Options{
 		FS: n.fs, Directory: n.getLogDirectory(), NodeName: n.config.Name, Engine: n.localEngine,
 		Network: logNetwork{n.mesh}, StateMachine: n.stateMachine, OnStatusChange: n.handleStatusChange, Logger: n.logger,
+		Identity: identity.New(n.genesis.ComputeID(), n.config.Company, n.secret), IsConfiguredAlone: n.isConfiguredAlone,
 	})
 	if err != nil {
 		return err

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -70,12 +69,10 @@ func (n *node) recordFreeDiskBytes(freeBytes uint64) {
 }
 
 // checkCompanyDisks reports this node's full disk to its peers. Every node
-// stores every write, so all refuse writes unless a majority has room. If one
-// has, a full leader hands over, because clients send their writes to the leader.
+// stores every write, so all refuse writes unless a majority has room.
 func (n *node) checkCompanyDisks(status companylog.Status) {
 	isFull := n.disks.ownError.Load() != nil
 	var fullNodes []string
-	var successor string
 	voterCount, writableCount := 0, 0
 	for _, member := range status.Members {
 		isSelf := member.Name == n.config.Name
@@ -85,12 +82,11 @@ func (n *node) checkCompanyDisks(status companylog.Status) {
 		if !member.IsVoter {
 			continue
 		}
-		if voterCount++; isSelf && isFull || n.disks.isPeerFull(member.Name) {
+		voterCount++
+		if isSelf && isFull || n.disks.isPeerFull(member.Name) {
 			fullNodes = append(fullNodes, member.Name)
 		} else if isSelf || n.mesh.IsConnected(member.Name) {
-			if writableCount++; member.Role == companylog.RoleFollower {
-				successor = member.Name
-			}
+			writableCount++
 		}
 	}
 	if len(fullNodes) > 0 && 2*writableCount <= voterCount {
@@ -99,11 +95,6 @@ func (n *node) checkCompanyDisks(status companylog.Status) {
 		return
 	}
 	n.disks.majorityError.Store(nil)
-	if isFull && status.Role == companylog.RoleLeader && successor != "" {
-		ctx, cancel := context.WithTimeout(n.ctx, diskCheckInterval)
-		defer cancel()
-		n.logger.Warn("transferring leadership: the disk is nearly full", "successor", successor, "error", n.log.TransferLeadership(ctx, successor))
-	}
 }
 
 // checkDiskSpace returns an error while writes must be refused for lack of space.

@@ -22,6 +22,7 @@ var errMajorityDisconnected = errors.New("no majority of the voters is connected
 // drain stops taking requests, hands leadership over, and lets the requests in
 // flight finish. Both need a majority, so it ends when the whole company stops.
 func (n *node) drain() {
+	n.leadership.isStopping.Store(true)
 	n.service.Stop("it is stopping")
 	ctx, cancelTimeout := context.WithTimeout(n.ctx, drainTimeout)
 	defer cancelTimeout()
@@ -53,7 +54,8 @@ func (n *node) isMajorityConnected() bool {
 	voterCount, connectedCount := 0, 0
 	for _, member := range n.log.Status().Members {
 		if member.IsVoter {
-			if voterCount++; member.Name == n.config.Name || n.mesh.IsConnected(member.Name) {
+			voterCount++
+			if member.Name == n.config.Name || n.mesh.IsConnected(member.Name) {
 				connectedCount++
 			}
 		}

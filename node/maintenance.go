@@ -49,6 +49,7 @@ func (n *node) startMaintenance() {
 		return n.maintenance.repairer.Run(n.ctx, n.stateMachine, n.maintenance.client, n.listRepairSources)
 	})
 	n.group.Go(n.monitorDisk)
+	n.group.Go(n.reportCondition)
 	if n.config.Archive.URL != "" {
 		n.group.Go(func() error {
 			n.maintenance.archiver.Run(n.ctx)

@@ -52,10 +52,7 @@ func (n *node) listConsortiumVersions() identity.Versions {
 // listCompanyVersions returns what the company's other nodes are told.
 func (n *node) listCompanyVersions() identity.Versions { return n.listConsortiumVersions() }
 
-func (n *node) getGeneration() uint64 {
-	term := n.log.Status().Term
-	return max(term/getGenerationStart(1).Term, min(term, 1))
-}
+func (n *node) getGeneration() uint64 { return n.log.Status().Generation }
 
 func (n *node) listPublicSigningKeys() []ed25519.PublicKey {
 	keys, _ := n.config.LoadSigningKeys() // The agent logs the error.

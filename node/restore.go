@@ -13,20 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage"
-	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
-
-// maxGeneration keeps the indexes and terms of getGenerationStart in range.
-const maxGeneration = 10_000
-
-// getGenerationStart returns the trim point at which a restored generation's
-// company log begins. A node with an empty state is behind it, and so copies the
-// restored state instead of replaying the log onto the genesis entry. It is
-// also beyond any index and term of an earlier generation, whose surviving
-// nodes therefore cannot outvote the restored ones.
-func getGenerationStart(generation uint64) wal.Snapshot {
-	return wal.Snapshot{Index: generation << 44, Term: generation << 32}
-}
 
 // RestoreBackup prepares the empty data directory of the node of configFile, for
 // a company that has lost every node. It is called once for each configured
@@ -43,8 +30,8 @@ func RestoreBackup(ctx context.Context, configFile string, extensions Extensions
 	if err != nil {
 		return err
 	}
-	if generation < 2 || generation > maxGeneration {
-		return fmt.Errorf("generation is %d, expected 2 to %d", generation, maxGeneration)
+	if generation < 2 || generation > companylog.MaxGeneration {
+		return fmt.Errorf("generation is %d, expected 2 to %d", generation, companylog.MaxGeneration)
 	}
 	firstNode := slices.Min(slices.Collect(maps.Keys(s.config.GetPeerAddresses())))
 	if (backupDirectory != "") != (s.config.Name == firstNode) {
@@ -60,7 +47,7 @@ func RestoreBackup(ctx context.Context, configFile string, extensions Extensions
 			return err
 		}
 	}
-	return companylog.BootstrapAt(s.fs, s.getLogDirectory(), s.config.Name, s.listFounders(), getGenerationStart(generation))
+	return companylog.BootstrapAt(s.fs, s.getLogDirectory(), s.config.Name, s.listFounders(), companylog.GetGenerationStart(generation))
 }
 
 func (s *settings) restoreStorage(ctx context.Context, backupDirectory string, generation uint64) (err error) {
@@ -112,7 +99,7 @@ func (s *settings) startGeneration(restored *replica.Replica, backup Backup, gen
 	restored.RetireKeys(publicKeys)
 	// A skipped generation, which a lost restore may have used, gets only its opening entry.
 	for ; current < generation && err == nil; current++ {
-		err = restored.StartGeneration(getGenerationStart(generation).Index)
+		err = restored.StartGeneration(companylog.GetGenerationStart(generation).Index)
 	}
 	return err
 }

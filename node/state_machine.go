@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/catchup"
@@ -13,6 +14,9 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
+
+// confirmationTimeout bounds the wait for a comparison of the ledgers, which needs a leader.
+const confirmationTimeout = 10 * time.Second
 
 // stateMachine drives the replica: it applies the company log, runs the shared lane, passes the replica's
 // output on, and schedules its flushes.
@@ -36,12 +40,13 @@ func newStateMachine(n *node) *stateMachine {
 
 // Apply implements companylog.StateMachine.
 func (m *stateMachine) Apply(entries []companylog.Entry) error {
-	for _, entry := range entries {
+	for i, entry := range entries {
 		if len(entry.Data) > 0 {
 			m.intake.HandleApplied()
 		}
 		m.mutex.Lock()
 		err := m.deliverLocked(m.replica.Apply(entry.Index, entry.Data))
+		entries[i].StateDigest = m.replica.GetStateDigest()
 		m.mutex.Unlock()
 		if err != nil {
 			return err
@@ -83,6 +88,13 @@ func (m *stateMachine) addRequests(message []byte) {
 
 // GetAppliedIndex implements companylog.StateMachine.
 func (m *stateMachine) GetAppliedIndex() uint64 { return m.service.GetProgress().AppliedIndex }
+
+// GetStateDigest implements companylog.StateMachine.
+func (m *stateMachine) GetStateDigest() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.replica.GetStateDigest()
+}
 
 // GetDurableIndex implements companylog.StateMachine.
 func (m *stateMachine) GetDurableIndex() uint64 { return m.replica.GetDurableIndex() }
@@ -137,7 +149,16 @@ func (m *stateMachine) CreateSnapshot(ctx context.Context, minimumIndex uint64, 
 		snapshot, err = opened.CreateSnapshot()
 		return err
 	})
-	return snapshot, err
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	// A ledger that differs from the other nodes' must not spread.
+	if err := m.log.ConfirmState(ctx, m.GetAppliedIndex()); err != nil {
+		return nil, errors.Join(fmt.Errorf("compare the ledger with the other nodes': %w", err), snapshot.Close())
+	}
+	return snapshot, nil
 }
 
 // UseStorage implements catchup.Source.

@@ -37,6 +37,8 @@ type Node struct {
 	// and nearly doubles a handoff's latency, so it is off by default. Set it where nodes
 	// share machines (journal/performance.md).
 	MinCommitInterval Duration `toml:"min_commit_interval,omitempty"`
+	// PreferredLeaders names the nodes that should lead while they are healthy. A node looks only for its own name.
+	PreferredLeaders []string `toml:"preferred_leaders,omitempty"`
 	// CacheSize bounds the state cache. Zero selects the state store's default.
 	CacheSize ByteSize   `toml:"cache_size,omitempty"`
 	LogLevel  slog.Level `toml:"log_level"`
@@ -143,6 +145,11 @@ func (n *Node) Validate() error {
 	}
 	if interval := time.Duration(n.MinCommitInterval); interval < 0 || interval > maxCommitInterval {
 		checkField("min_commit_interval", fmt.Errorf("is %s, expected 0 to %s", interval, maxCommitInterval))
+	}
+	for index, name := range n.PreferredLeaders {
+		if _, isPeer := n.GetPeerAddresses()[name]; !isPeer {
+			checkField(fmt.Sprintf("preferred_leaders[%d]", index), fmt.Errorf("is %q, expected the name of a peer", name))
+		}
 	}
 	if n.CacheSize < 0 {
 		checkField("cache_size", fmt.Errorf("is %d, expected a positive size", n.CacheSize))

@@ -199,7 +199,32 @@ func (c *Company) AddNode(node Node) error {
 	if err := forbidBootstrap(c.GetConfigFile(node.Name)); err != nil {
 		return err
 	}
+	if len(c.Nodes) == 2 {
+		return errors.Join(c.updatePeers(c.Nodes[0]), c.writeNodeList())
+	}
 	return c.writeNodeList()
+}
+
+// updatePeers rewrites the peers in the configuration of node, if that is still in the company's directory. A sole
+// voter takes from them whether it is the only node.
+func (c *Company) updatePeers(node Node) error {
+	path := c.GetConfigFile(node.Name)
+	if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	nodeConfig := config.NewNode()
+	if err := strict.DecodeTOMLFile(path, nodeConfig); err != nil {
+		return err
+	}
+	nodeConfig.Peers = c.buildNodeConfig(node).Peers
+	nodeConfig.PreferredLeaders = slices.DeleteFunc(nodeConfig.PreferredLeaders, func(name string) bool {
+		return name != node.Name
+	})
+	data, err := toml.Marshal(nodeConfig)
+	if err != nil {
+		return err
+	}
+	return configfile.Write(path, data, publicFileMode)
 }
 
 func getBootstrapMarker(configFile string) string {
@@ -235,6 +260,9 @@ func (c *Company) RemoveNode(name string) error {
 		return fmt.Errorf("node %q is the last node of %s", name, c.Name)
 	}
 	c.Nodes = slices.DeleteFunc(slices.Clone(c.Nodes), func(node Node) bool { return node.Name == name })
+	if len(c.Nodes) == 1 {
+		return errors.Join(c.updatePeers(c.Nodes[0]), c.writeNodeList())
+	}
 	return c.writeNodeList()
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/nerova-freight/ledger/consensus/local"
 	"github.com/nerova-freight/ledger/internal/storage/wal"
@@ -13,22 +12,6 @@ import (
 // maxRestoreBackoffShift caps the doubling of the delay between failed restores.
 // Each attempt makes its source flush.
 const maxRestoreBackoffShift = 6
-
-type applyState struct {
-	appliedIndex uint64
-	isRunning    bool
-	// restoreTime is the earliest time for the next attempt after a failed Restore.
-	restoreTime         time.Time
-	restoreFailureCount int
-	// targetIndex, unless zero, is what another node had applied at targetTime.
-	targetIndex uint64
-	targetTime  time.Time
-	// isLagging reports that this node is over an election timeout behind another.
-	isLagging bool
-	// replicatedIndex is the index that every member has stored.
-	replicatedIndex uint64
-	trimTime        time.Time
-}
 
 // Apply is one call of the state machine: Apply for a batch of entries, or Restore.
 type Apply struct {
@@ -39,6 +22,8 @@ type Apply struct {
 	start, end  uint64
 	sourceNodes []string
 
+	entries                    []Entry
+	restoredDigest             uint64
 	appliedIndex, durableIndex uint64
 	readErr, err               error
 }
@@ -47,64 +32,64 @@ type Apply struct {
 func (a *Apply) Execute(ctx context.Context) {
 	if a.end == 0 {
 		a.err = a.stateMachine.Restore(ctx, a.start-1, a.sourceNodes)
-		a.appliedIndex = a.stateMachine.GetAppliedIndex()
+		a.appliedIndex, a.durableIndex = a.stateMachine.GetAppliedIndex(), a.stateMachine.GetDurableIndex()
+		a.restoredDigest = a.stateMachine.GetStateDigest()
 		return
 	}
 	stored, err := a.log.ReadEntries(a.start, a.end, maxBatchBytes)
-	if a.readErr = err; err != nil {
+	if err != nil {
+		a.readErr = err
 		return
 	}
-	entries := make([]Entry, len(stored))
+	a.entries = make([]Entry, len(stored))
 	for i, entry := range stored {
-		entries[i].Index = entry.Index
+		a.entries[i] = Entry{Index: entry.Index, Digest: entry.Digest}
 		if local.EntryKind(entry.Kind) == local.EntryRecord {
-			entries[i].Data = entry.Data
+			a.entries[i].Data = entry.Data
 		}
 	}
-	a.err = a.stateMachine.Apply(entries)
-	a.appliedIndex, a.durableIndex = a.start+uint64(len(entries))-1, a.stateMachine.GetDurableIndex()
+	a.err = a.stateMachine.Apply(a.entries)
+	a.appliedIndex, a.durableIndex = a.start+uint64(len(stored))-1, a.stateMachine.GetDurableIndex()
 }
 
 func (c *Core) isRestoring() bool {
 	return c.diskState != diskEmpty && c.applies.appliedIndex+1 < c.log.GetFirstIndex()
 }
 
-// isServing reports whether the node is ready and its state is current.
-func (c *Core) isServing() bool { return c.isReady() && !c.hasOutdatedState() }
+// isServing reports whether the node is ready, its state is current, and it can forward writes.
+func (c *Core) isServing() bool {
+	return c.isReady() && !c.hasOutdatedState() && !c.repair.isActive() && !c.election.isUnheard()
+}
 
 func (c *Core) hasOutdatedState() bool { return c.isRestoring() || c.applies.isLagging }
 
-// compareAppliedIndex detects a state machine that stays behind another node's,
-// as on a hung or slow disk. A company that is slow as a whole has no such node.
 func (c *Core) compareAppliedIndex(otherIndex uint64) {
-	switch a := &c.applies; {
-	case otherIndex <= a.appliedIndex:
-		a.targetIndex, a.isLagging = 0, false
-	case a.targetIndex == 0:
-		a.targetIndex, a.targetTime = otherIndex, c.now
-	case c.now.Sub(a.targetTime) >= c.options.ElectionTimeout:
-		if c.isServing() {
-			c.logger.Warn("this node lags in applying entries and stops serving", "applied_index", a.appliedIndex, "peer_applied_index", otherIndex)
-		}
-		a.isLagging = true
+	wasServing := c.isServing()
+	c.applies.compareWithPeer(c.now, otherIndex)
+	if wasServing && c.applies.isLagging {
+		c.logger.Warn("this node lags in applying entries and stops serving",
+			"applied_index", c.applies.appliedIndex, "peer_applied_index", otherIndex)
 	}
 }
 
-func (c *Core) setAppliedIndex(index uint64) {
-	a := &c.applies
-	if a.appliedIndex = index; a.targetIndex != 0 && index >= a.targetIndex {
-		a.targetIndex = 0
-		a.isLagging = a.isLagging && c.now.Sub(a.targetTime) >= c.options.ElectionTimeout/2
+func (c *Core) recordApply(apply *Apply) {
+	if apply.end != 0 {
+		c.states.appendEntries(apply.entries)
+		c.fail(c.states.checkPendingResult())
+		c.sendStateReport()
+	} else if apply.appliedIndex != c.applies.appliedIndex {
+		c.states = newStateHistory(statePoint{apply.appliedIndex, apply.restoredDigest})
 	}
-	if c.leadership != nil && index >= c.commitIndex {
-		a.isLagging = false
+	c.applies.recordProgress(c.now, apply.appliedIndex, apply.durableIndex)
+	if c.leadership != nil && apply.appliedIndex >= c.commitIndex {
+		c.applies.isLagging = false
 	}
 }
 
 // HasApply reports whether TakeApply would return an Apply.
 func (c *Core) HasApply() bool {
 	return c.applies.appliedIndex < c.commitIndex && !c.applies.isRunning && c.err == nil &&
-		!c.now.Before(c.applies.restoreTime)
+		!c.repair.isActive() && !c.now.Before(c.applies.restoreTime)
 }
 
 // TakeApply returns the state machine's next call. It returns nil if there is
@@ -115,10 +100,14 @@ func (c *Core) TakeApply() *Apply {
 		return nil
 	}
 	c.applies.isRunning = true
-	apply := &Apply{stateMachine: c.options.StateMachine, log: c.log, start: c.applies.appliedIndex + 1, end: c.commitIndex + 1}
+	apply := &Apply{
+		stateMachine: c.options.StateMachine, log: c.log, start: c.applies.appliedIndex + 1, end: c.commitIndex + 1,
+	}
 	if c.isRestoring() {
-		apply.start, apply.end, apply.sourceNodes = c.log.GetFirstIndex(), 0, c.listRestoreSources()
-		c.logger.Info("restoring the state from other nodes", "applied_index", c.applies.appliedIndex, "minimum_index", apply.start-1)
+		apply.start, apply.end = c.log.GetFirstIndex(), 0
+		apply.sourceNodes = c.listRestoreSources()
+		c.logger.Info("restoring the state from other nodes",
+			"applied_index", c.applies.appliedIndex, "minimum_index", apply.start-1)
 	}
 	return apply
 }
@@ -144,10 +133,11 @@ func (c *Core) FinishApply(apply *Apply) {
 	}
 	switch {
 	case apply.end == 0:
-		c.setAppliedIndex(apply.appliedIndex)
+		c.recordApply(apply)
 		if apply.err != nil || apply.appliedIndex < apply.start-1 {
 			c.logger.Warn("state restore failed and will be retried", "applied_index", apply.appliedIndex, "error", apply.err)
-			c.applies.restoreTime = c.now.Add(c.options.HeartbeatInterval << min(c.applies.restoreFailureCount, maxRestoreBackoffShift))
+			shift := min(c.applies.restoreFailureCount, maxRestoreBackoffShift)
+			c.applies.restoreTime = c.now.Add(c.options.HeartbeatInterval << shift)
 			c.applies.restoreFailureCount++
 		} else {
 			c.applies.restoreFailureCount = 0
@@ -160,8 +150,8 @@ func (c *Core) FinishApply(apply *Apply) {
 	case apply.err != nil:
 		c.fail(fmt.Errorf("apply entries from index %d: %w", apply.start, apply.err))
 	default:
-		c.setAppliedIndex(apply.appliedIndex)
-		c.trimLog(apply.durableIndex)
+		c.recordApply(apply)
+		c.trimLog()
 	}
 	c.finishStep()
 }
@@ -171,7 +161,8 @@ func (c *Core) FinishApply(apply *Apply) {
 func (c *Core) updateReplicatedIndex() {
 	c.applies.replicatedIndex = c.commitIndex
 	for _, follower := range c.leadership.peers {
-		if index := max(follower.retainedIndex, c.engine.GetMatchIndex(follower.replicaID)); index+1 >= c.log.GetFirstIndex() {
+		index := max(follower.retainedIndex, c.engine.GetMatchIndex(follower.replicaID))
+		if index+1 >= c.log.GetFirstIndex() {
 			c.applies.replicatedIndex = min(c.applies.replicatedIndex, index)
 		}
 	}
@@ -181,18 +172,24 @@ func (c *Core) updateReplicatedIndex() {
 // that a member lacks, unless they exceed MaxRetainedBytes. It then keeps none,
 // so that the member's snapshot is recent and the whole allowance is available
 // for its catch-up.
-func (c *Core) trimLog(durableIndex uint64) {
-	if c.now.Before(c.applies.trimTime) || c.diskState == diskEmpty {
+func (c *Core) trimLog() {
+	if c.now.Before(c.applies.trimTime) || c.engine == nil {
 		return
 	}
 	c.applies.trimTime = c.now.Add(c.options.HeartbeatInterval)
-	index := min(durableIndex, c.commitIndex, c.applies.appliedIndex)
+	index := min(c.applies.durableIndex, c.commitIndex, c.applies.appliedIndex)
 	if needed := c.applies.replicatedIndex; needed < index &&
 		c.log.GetBytesAfter(needed)-c.log.GetBytesAfter(index) <= c.options.MaxRetainedBytes {
 		index = needed
 	}
 	if index >= c.log.GetFirstIndex() {
-		// The next sync makes the trim durable; it needs none of its own.
-		c.fail(c.log.Trim(wal.Snapshot{Index: index, Term: c.getTerm(index)}))
+		c.trimTo(c.getLogPoint(index))
+	}
+}
+
+// trimTo needs no sync of its own: the next one makes the trim durable.
+func (c *Core) trimTo(point logPoint) {
+	if point.index >= c.log.GetFirstIndex() {
+		c.fail(c.log.Trim(point.toSnapshot()))
 	}
 }

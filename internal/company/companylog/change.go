@@ -3,7 +3,6 @@ package companylog
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/nerova-freight/ledger/consensus/local"
 )
@@ -77,7 +76,8 @@ func (c *Core) isChangeDone(change Change) bool {
 }
 
 func (c *Core) handleChangeRequest(from string, request *changeRequest) {
-	if c.leadership != nil && request.configurationVersion == c.saved.configuration.version && !c.isChangeDone(request.Change) {
+	if c.leadership != nil && request.configurationVersion == c.saved.configuration.version &&
+		!c.isChangeDone(request.Change) {
 		if err := c.startChange(request.Change); err != nil {
 			c.sendMessage(from, &changeRefusal{request.Change, err.Error()})
 		}
@@ -116,9 +116,11 @@ func (c *Core) startAddition(node Member) error {
 	next := c.saved.configuration.buildSuccessor()
 	if index := next.findMember(node.Name); index >= 0 {
 		next.members[index].Member = node
+	} else if c.isSoleVoter() && c.options.IsConfiguredAlone() {
+		return fmt.Errorf("cannot add node %s: first add it to the peers in the configuration file of node %s, "+
+			"which would otherwise lead alone if it started from an old disk", node.Name, c.options.NodeName)
 	} else if len(next.members) < MaxMembers {
-		next.members = append(next.members, memberRecord{Member: node})
-		slices.SortFunc(next.members, compareMembers)
+		next.addMember(node)
 	} else {
 		return fmt.Errorf("cannot add node %s: the company has the maximum of %d nodes", node.Name, MaxMembers)
 	}
@@ -131,12 +133,13 @@ func (c *Core) startRemoval(name string) error {
 	index := current.findMember(name)
 	if current.members[index].voterID == 0 {
 		next := current.buildSuccessor()
-		next.members = slices.Delete(next.members, index, index+1)
+		next.removeMember(name, c.options.GetWallTime())
 		c.proposeConfiguration(next)
 		return nil
 	}
 	next := current.enterJoint()
-	next.members[index].voterID, next.members[index].learnerID, next.members[index].isLeaving = 0, 0, true
+	next.members[index].voterID, next.members[index].learnerID = 0, 0
+	next.members[index].isLeaving = true
 	if !c.wouldHaveQuorum(next) {
 		return fmt.Errorf("cannot remove node %s: no majority of the remaining voters is healthy", name)
 	}
@@ -151,7 +154,7 @@ func (c *Core) startTransfer(name string) error {
 	}
 	switch {
 	case successor != nil && c.canLead(successor):
-		c.beginTransfer(successor.name)
+		c.beginTransfer(handover{successor: successor.name, isNamed: name != ""})
 		return nil
 	case name != "" && successor == nil:
 		return fmt.Errorf("cannot transfer leadership: node %s is not a member", name)
@@ -172,7 +175,7 @@ func (c *Core) wouldHaveQuorum(next configuration) bool {
 
 // canChangeConfiguration allows one uncommitted change at a time, after a commit in this term.
 func (c *Core) canChangeConfiguration() bool {
-	return c.leadership.isEstablished && c.leadership.successor == "" && len(c.uncommittedConfigurations) == 0
+	return c.leadership.isEstablished && c.leadership.transfer == nil && len(c.uncommittedConfigurations) == 0
 }
 
 // proposeConfiguration ignores a refusal, because every caller is retried.
@@ -196,7 +199,7 @@ func (c *Core) reconcileMember(follower *peer) {
 	case follower.replicaID == member.learnerID && follower.diskState == diskVerified && follower.isServing:
 		next := current.enterJoint()
 		next.members[index].voterID, next.members[index].learnerID = member.learnerID, 0
-		if c.wouldHaveQuorum(next) {
+		if c.wouldHaveQuorum(next) && (!c.isSoleVoter() || !c.options.IsConfiguredAlone()) {
 			c.proposeConfiguration(next)
 		}
 	}

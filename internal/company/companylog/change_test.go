@@ -39,6 +39,7 @@ func TestGrowFromFiveToSevenAndBack(t *testing.T) {
 		for _, node := range removed {
 			require.Contains(t, node.core.GetStatus().Reason, "removed")
 			require.False(t, node.core.GetStatus().IsReady)
+			require.WithinDuration(t, c.now, c.findLeader().core.GetStatus().RemovalTimes[node.name], time.Minute)
 		}
 
 		// A removed node that is added again with its old disk takes a new replica id.

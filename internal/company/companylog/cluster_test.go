@@ -17,6 +17,7 @@ import (
 	"github.com/nerova-freight/ledger/consensus/local"
 	"github.com/nerova-freight/ledger/consensus/local/paxos"
 	"github.com/nerova-freight/ledger/consensus/local/raft"
+	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
@@ -52,6 +53,8 @@ type cluster struct {
 	packets []packet
 	// isBlocked drops the packets for which it returns true.
 	isBlocked func(packet) bool
+	// getDelay, unless nil, returns the time that a packet takes.
+	getDelay func(packet) time.Duration
 	// committed[i] is the record at index i+1.
 	committed        []string
 	leaders          map[uint64]string
@@ -60,8 +63,9 @@ type cluster struct {
 }
 
 type packet struct {
-	from, to string
-	data     []byte
+	from, to    string
+	data        []byte
+	arrivalTime time.Time
 }
 
 type testNode struct {
@@ -78,7 +82,14 @@ type testNode struct {
 	records []string
 
 	isPaused, isDiskStalled, isApplyStalled, isRestoreStalled, isFlushDisabled bool
-	restoreCount                                                               int
+	// syncDuration is the least time from writeTime to the end of write.
+	syncDuration      time.Duration
+	writeTime         time.Time
+	clockOffset       time.Duration
+	isConfiguredAlone bool
+	// stateError stands for a contract that differs from the other nodes': it is added to each state digest.
+	stateError   uint64
+	restoreCount int
 }
 
 // diskImage is a node's data directory: its log and its durable state.
@@ -98,6 +109,7 @@ func newCluster(t *testing.T, engine local.Factory, nodeCount int, seed uint64) 
 	}
 	for _, node := range c.nodes {
 		require.NoError(t, Bootstrap(node.disk.fs, logDirectory, node.name, members))
+		node.isConfiguredAlone = nodeCount == 1
 		node.start()
 	}
 	return c
@@ -130,16 +142,25 @@ func (c *cluster) createNode() *testNode {
 
 func (c *cluster) getNode(name string) *testNode { return c.nodes[name[0]-'a'] }
 
-func (n *testNode) Send(to string, data []byte) {
-	sent := packet{n.name, to, data}
-	if c := n.cluster; c.isBlocked == nil || !c.isBlocked(sent) {
-		c.packets = append(c.packets, sent)
+// sendPackets puts the node's new messages on the network.
+func (n *testNode) sendPackets() {
+	if n.core == nil {
+		return
+	}
+	for _, taken := range n.core.TakePackets() {
+		c, sent := n.cluster, packet{from: n.name, to: taken.Node, data: taken.Data}
+		if c.getDelay != nil {
+			sent.arrivalTime = c.now.Add(c.getDelay(sent))
+		}
+		if c.isBlocked == nil || !c.isBlocked(sent) {
+			c.packets = append(c.packets, sent)
+		}
 	}
 }
 
 func (n *testNode) Apply(entries []Entry) error {
 	c := n.cluster
-	for _, entry := range entries {
+	for i, entry := range entries {
 		if entry.Index != uint64(len(n.records))+1 {
 			c.t.Fatalf("node %s applies index %d after index %d", n.name, entry.Index, len(n.records))
 		}
@@ -150,6 +171,7 @@ func (n *testNode) Apply(entries []Entry) error {
 			c.t.Fatalf("node %s applies %.20q at index %d, expected %.20q", n.name, entry.Data, entry.Index, expected)
 		}
 		n.records = c.committed[:entry.Index]
+		entries[i].StateDigest = n.GetStateDigest()
 		if !n.isFlushDisabled && entry.Index%8 == 0 {
 			n.disk.durableRecords = n.records
 		}
@@ -158,6 +180,7 @@ func (n *testNode) Apply(entries []Entry) error {
 }
 
 func (n *testNode) GetAppliedIndex() uint64 { return uint64(len(n.records)) }
+func (n *testNode) GetStateDigest() uint64  { return 1 + n.GetAppliedIndex()<<8 + n.stateError }
 func (n *testNode) GetDurableIndex() uint64 { return uint64(len(n.disk.durableRecords)) }
 
 func (n *testNode) Restore(_ context.Context, minimumIndex uint64, sourceNodes []string) error {
@@ -178,9 +201,12 @@ func (n *testNode) start() {
 	c := n.cluster
 	n.records, n.write, n.isPaused = n.disk.durableRecords, nil, false
 	options := Options{
-		FS: n.disk.fs, Directory: logDirectory, NodeName: n.name, Engine: c.engine, Network: n, StateMachine: n,
+		FS: n.disk.fs, Directory: logDirectory, NodeName: n.name, Engine: c.engine, StateMachine: n,
 		SyncCounter: n.counter, Now: func() time.Time { return c.now }, Random: rand.New(rand.NewPCG(c.random.Uint64(), 2)),
-		MaxRetainedBytes: c.maxRetainedBytes, WAL: wal.Options{SegmentBytes: 32 << 10, CacheBytes: 1 << 10, MaxFreeBytes: 64 << 10},
+		Identity:          identity.Identity{Company: "carrier1"},
+		GetWallTime:       func() time.Time { return c.now.Add(n.clockOffset) },
+		IsConfiguredAlone: func() bool { return n.isConfiguredAlone },
+		MaxRetainedBytes:  c.maxRetainedBytes, WAL: wal.Options{SegmentBytes: 32 << 10, CacheBytes: 1 << 10, MaxFreeBytes: 64 << 10},
 	}
 	if n.wrapFS != nil {
 		options.FS = n.wrapFS(options.FS)
@@ -208,7 +234,11 @@ func (d diskImage) clone() diskImage {
 }
 
 // kill ends the process. The sync counter survives.
-func (n *testNode) kill() { n.core, n.write, n.disk = nil, nil, n.copyDisk() }
+func (n *testNode) kill() {
+	n.sendPackets()
+	n.core, n.write = nil, nil
+	n.disk = n.copyDisk()
+}
 
 // cutPower is kill with the loss of the sync counter.
 func (n *testNode) cutPower() {
@@ -233,10 +263,10 @@ func (n *testNode) getRole() Role {
 // advanceWrite starts a write, or executes and finishes the one that has started.
 func (n *testNode) advanceWrite() bool {
 	if n.write == nil {
-		n.write = n.core.TakeWrite()
+		n.write, n.writeTime = n.core.TakeWrite(), n.cluster.now
 		return n.write != nil
 	}
-	if n.isDiskStalled {
+	if n.isDiskStalled || n.write.hasChanges && n.cluster.now.Sub(n.writeTime) < n.syncDuration {
 		return false
 	}
 	write := n.write
@@ -261,6 +291,7 @@ func (n *testNode) advanceApply() bool {
 func (c *cluster) deliverPacket(delivered packet) {
 	if node := c.getNode(delivered.to); node.core != nil {
 		node.core.Receive(delivered.from, delivered.data)
+		node.sendPackets()
 		c.checkLeader(node)
 	}
 }
@@ -281,10 +312,13 @@ func (c *cluster) settle() {
 	for isBusy, passCount := true, 0; isBusy; passCount++ {
 		require.Less(c.t, passCount, 10_000, "the cluster does not become idle")
 		isBusy = false
+		for _, node := range c.nodes {
+			node.sendPackets()
+		}
 		packets := c.packets
 		c.packets = nil
 		for _, next := range packets {
-			if c.getNode(next.to).isPaused {
+			if c.getNode(next.to).isPaused || next.arrivalTime.After(c.now) {
 				c.packets = append(c.packets, next)
 			} else {
 				c.deliverPacket(next)
@@ -380,6 +414,7 @@ func (c *cluster) proposeRecord(leader *testNode) string {
 	c.t.Helper()
 	record := c.generateRecord()
 	require.NoError(c.t, leader.core.Propose([]byte(record)))
+	leader.sendPackets()
 	return record
 }
 
@@ -408,7 +443,7 @@ func (c *cluster) hasMessage(sent packet, isMatch func(message) bool) bool {
 	if sent.data == nil {
 		return false
 	}
-	bundle, err := decodeBundle(getEngineChecksum(c.engine), sent.data)
+	bundle, err := decodeBundle(bundleHeader{engineChecksum: getEngineChecksum(c.engine)}, sent.data)
 	require.NoError(c.t, err)
 	return slices.ContainsFunc(bundle, isMatch)
 }

@@ -3,22 +3,28 @@
 //
 // Core holds all the logic and is passive: it owns no goroutine, clock or
 // socket. Log drives a Core with goroutines. Core provides what engines share:
-// failure detection and pre-votes (election.go), heartbeats (leader.go,
-// follower.go), the timing of appends (dispatch.go), read indexes (read_index.go), membership changes (change.go),
-// trimming and restores (apply.go), and the rules under which a node with an
-// old, empty or damaged disk may vote (recovery.go).
+//
+//   - pre-votes (election.go), heartbeats (heartbeat.go, follower.go) and leadership transfers (transfer.go);
+//   - read indexes (read_index.go), membership changes (change.go), trimming and restores (apply.go);
+//   - the rules under which a node with an old, empty or damaged disk may vote (recovery.go, repair.go);
+//   - the comparison of the nodes' logs and states (log_digest.go, state_digest.go).
+//
+// Core connects parts that own their state and know nothing of Core: appendScheduler, syncScheduler, electionTimer,
+// readTracker, applyTracker, stateHistory, logRepair, outbox and package placement.
 package companylog
 
 import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
@@ -26,7 +32,7 @@ import (
 const (
 	// MaxRecordBytes limits the data of one proposal.
 	MaxRecordBytes = 64 << 20
-	// MaxMessageBytes limits a message passed to Network.Send.
+	// MaxMessageBytes limits Packet.Data.
 	MaxMessageBytes = MaxRecordBytes + 1<<20
 	// MaxMembers limits the nodes of a company.
 	MaxMembers = 31
@@ -39,6 +45,7 @@ const (
 	maxPendingBytes = 128 << 20
 	// maxHeldMessages limits the replies that wait for a sync; more are dropped.
 	maxHeldMessages = 4096
+	maxIndex        = math.MaxUint64
 )
 
 var (
@@ -49,6 +56,11 @@ var (
 	ErrBusy = errors.New("the company log is temporarily refusing proposals")
 	// ErrStopped reports a call on a log that has stopped.
 	ErrStopped = errors.New("the company log has stopped")
+	// ErrLogDiverged stops a node whose log holds other committed entries than a majority's. The log and the state
+	// may hold the only copy of some writes, and must both be moved away before the node can rejoin.
+	ErrLogDiverged = errors.New("the company log of this node differs from that of the other nodes")
+	// ErrStateDiverged stops a node whose state differs from a majority's. Only the state must be moved away.
+	ErrStateDiverged = errors.New("the ledger of this node differs from that of a majority of the nodes")
 )
 
 // Entry is a committed log entry.
@@ -57,6 +69,10 @@ type Entry struct {
 	// Data is what was proposed, or nil for an engine or membership entry. It is
 	// immutable, and the receiver can keep it.
 	Data []byte
+	// Digest covers the log up to this entry. It is zero for the first entries of a log, and for those of version 0.1.0.
+	Digest uint64
+	// StateDigest is set by StateMachine.Apply, to what GetStateDigest returns after this entry.
+	StateDigest uint64
 }
 
 // StateMachine consumes the log. Its methods are never called concurrently, and
@@ -67,6 +83,8 @@ type StateMachine interface {
 	Apply(entries []Entry) error
 	// GetAppliedIndex returns the last applied index. It can be ahead of the log.
 	GetAppliedIndex() uint64
+	// GetStateDigest returns a running digest of what Apply has written, or 0 if that is unknown.
+	GetStateDigest() uint64
 	// GetDurableIndex returns the applied index that survives a crash. The log is
 	// trimmed no further.
 	GetDurableIndex() uint64
@@ -110,20 +128,26 @@ const (
 type Status struct {
 	Role Role
 	// IsReady reports that the node has applied up to a read index obtained since
-	// its start. Before that it must not answer clients.
+	// its start, and that its state matches the other nodes'. Otherwise it must not answer clients.
 	IsReady bool
 	// IsRestoring reports that the state machine is behind the log's first index.
 	IsRestoring bool
 	// Leader is the name of the node that accepts proposals, or empty if unknown.
 	Leader string
 	// Reason says what the node is waiting for. It is empty on a healthy node.
-	Reason    string
-	Term      uint64
-	ReplicaID local.ReplicaID
+	Reason string
+	// LeaderDisadvantage, on a leader, says why another node would lead better. Its subject is the leader.
+	LeaderDisadvantage string
+	// Generation is 0 while the log and the state are empty.
+	Generation uint64
+	Term       uint64
+	ReplicaID  local.ReplicaID
 
 	FirstIndex, LastIndex, CommitIndex, AppliedIndex uint64
 	// Members is sorted by name. It is empty on a node that has no log yet.
 	Members []MemberStatus
+	// RemovalTimes has the time, in whole seconds, of each name's last committed removal.
+	RemovalTimes map[string]time.Time
 }
 
 // MemberStatus describes one member.
@@ -144,9 +168,16 @@ type Options struct {
 	Directory    string
 	NodeName     string
 	Engine       local.Factory
-	Network      Network
 	StateMachine StateMachine
 
+	// Network is used by Log. A Core returns its messages from TakePackets.
+	Network Network
+	// Identity is stored in the log, which then refuses to open under another. Its generation is not used.
+	Identity identity.Identity
+	// IsConfiguredAlone reports whether the node's configuration, which lies outside its data directory, names no
+	// other node. Only then can it lead as the sole voter with an unverified disk, and only otherwise can a node be
+	// added to a sole voter. The default returns false.
+	IsConfiguredAlone func() bool
 	// OnStatusChange is called by Log on one goroutine, first at the start and
 	// then after a change of the role, readiness, leader, term or membership.
 	// Changes that occur during a call are merged. Core does not call it.
@@ -159,11 +190,13 @@ type Options struct {
 	// values at each restart, because replica ids and nonces come from it.
 	Now    func() time.Time
 	Random *rand.Rand
+	// GetWallTime returns the clock that is compared with the other nodes'. It defaults to Now.
+	GetWallTime func() time.Time
 
 	// HeartbeatInterval defaults to 100 ms.
 	HeartbeatInterval time.Duration
-	// ElectionTimeout is the silence after which a leader is replaced. It
-	// defaults to 7 heartbeat intervals.
+	// ElectionTimeout is the silence after which a leader is replaced. It defaults to 5 heartbeat intervals,
+	// and is extended by the measured delays of the network and the processors.
 	ElectionTimeout time.Duration
 	// MaxRetainedBytes limits the applied log that is kept for a lagging member.
 	// It defaults to 256 MiB.
@@ -179,6 +212,12 @@ func (o Options) applyDefaults() Options {
 	if o.Now == nil {
 		o.Now = time.Now
 	}
+	if o.GetWallTime == nil {
+		o.GetWallTime = o.Now
+	}
+	if o.IsConfiguredAlone == nil {
+		o.IsConfiguredAlone = func() bool { return false }
+	}
 	if o.Random == nil {
 		o.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	}
@@ -186,7 +225,7 @@ func (o Options) applyDefaults() Options {
 		o.HeartbeatInterval = 100 * time.Millisecond
 	}
 	if o.ElectionTimeout == 0 {
-		o.ElectionTimeout = 7 * o.HeartbeatInterval
+		o.ElectionTimeout = 5 * o.HeartbeatInterval
 	}
 	if o.MaxRetainedBytes == 0 {
 		o.MaxRetainedBytes = 256 << 20

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/nerova-freight/ledger/consensus/local"
 	"github.com/nerova-freight/ledger/internal/codec"
@@ -12,12 +13,23 @@ import (
 // maxNameBytes limits a member's name and its address.
 const maxNameBytes = 512
 
+// maxRemovals limits the removals that a configuration lists.
+const maxRemovals = 256
+
 // configuration is a membership with node names. It is immutable. Committed
 // configurations have consecutive versions, so a node adopts a higher committed
 // version from any peer, even ahead of its own log.
 type configuration struct {
 	version uint64
 	members []memberRecord // sorted by name
+	// removals has the last removal of each name, oldest first. It stays when the name is added again.
+	removals []removal
+}
+
+type removal struct {
+	name string
+	// unixSeconds is the time on the leader's wall clock.
+	unixSeconds uint64
 }
 
 // memberRecord holds a node's replica ids; an unused one is zero. A node whose
@@ -83,17 +95,34 @@ func (c configuration) conflictsWith(other configuration) bool {
 		!slices.EqualFunc(c.members, other.members, func(a, b memberRecord) bool { return a.Name == b.Name })
 }
 
-func (c configuration) joinNames() string {
+func (c configuration) joinNames() string { return strings.Join(c.listNames(), ", ") }
+
+func (c configuration) listNames() []string {
 	var names []string
 	for _, member := range c.members {
 		names = append(names, member.Name)
 	}
-	return strings.Join(names, ", ")
+	return names
 }
 
 // buildSuccessor returns a modifiable copy with the next version.
 func (c configuration) buildSuccessor() configuration {
-	return configuration{version: c.version + 1, members: slices.Clone(c.members)}
+	return configuration{
+		version: c.version + 1, members: slices.Clone(c.members), removals: slices.Clone(c.removals),
+	}
+}
+
+// addMember modifies a result of buildSuccessor.
+func (c *configuration) addMember(member Member) {
+	c.members = append(c.members, memberRecord{Member: member})
+	slices.SortFunc(c.members, compareMembers)
+}
+
+// removeMember modifies a result of buildSuccessor.
+func (c *configuration) removeMember(name string, wallTime time.Time) {
+	c.members = slices.DeleteFunc(c.members, func(member memberRecord) bool { return member.Name == name })
+	c.removals = slices.DeleteFunc(c.removals, func(earlier removal) bool { return earlier.name == name })
+	c.removals = append(c.removals[max(0, len(c.removals)+1-maxRemovals):], removal{name, uint64(wallTime.Unix())})
 }
 
 // enterJoint returns a successor whose voters the caller can change.
@@ -105,9 +134,13 @@ func (c configuration) enterJoint() configuration {
 	return next
 }
 
-func (c configuration) leaveJoint() configuration {
+func (c configuration) leaveJoint(wallTime time.Time) configuration {
 	next := c.buildSuccessor()
-	next.members = slices.DeleteFunc(next.members, func(member memberRecord) bool { return member.isLeaving })
+	for _, member := range c.members {
+		if member.isLeaving {
+			next.removeMember(member.Name, wallTime)
+		}
+	}
 	for i := range next.members {
 		next.members[i].outgoingID = 0
 	}
@@ -115,23 +148,27 @@ func (c configuration) leaveJoint() configuration {
 }
 
 // appendConfiguration encodes a configuration, which is also the data of a
-// membership entry. Format version 1:
+// membership entry. Format version 2:
 //
-//	format version byte, configuration version, list of members
+//	format version byte, configuration version, list of members, list of removals (not in version 1)
+//	removal: name, Unix seconds
 //	member: name, address, voter id, outgoing voter id, learner id, is leaving
 func appendConfiguration(buffer []byte, c configuration) []byte {
 	buffer = codec.AppendUint(append(buffer, formatVersion), c.version)
-	return codec.AppendList(buffer, c.members, func(buffer []byte, member memberRecord) []byte {
+	buffer = codec.AppendList(buffer, c.members, func(buffer []byte, member memberRecord) []byte {
 		buffer = codec.AppendString(codec.AppendString(buffer, member.Name), member.Address)
 		for _, id := range []local.ReplicaID{member.voterID, member.outgoingID, member.learnerID} {
 			buffer = codec.AppendUint(buffer, uint64(id))
 		}
 		return codec.AppendBool(buffer, member.isLeaving)
 	})
+	return codec.AppendList(buffer, c.removals, func(buffer []byte, removed removal) []byte {
+		return codec.AppendUint(codec.AppendString(buffer, removed.name), removed.unixSeconds)
+	})
 }
 
 func readConfiguration(reader *codec.Reader) configuration {
-	reader.ReadVersion("company configuration", formatVersion)
+	version := readFormatVersion(reader, "company configuration")
 	decoded := configuration{version: reader.ReadUint()}
 	decoded.members = codec.ReadList(reader, MaxMembers, func(reader *codec.Reader) memberRecord {
 		return memberRecord{
@@ -140,6 +177,11 @@ func readConfiguration(reader *codec.Reader) configuration {
 			isLeaving: reader.ReadBool(),
 		}
 	})
+	if version >= 2 {
+		decoded.removals = codec.ReadList(reader, maxRemovals, func(reader *codec.Reader) removal {
+			return removal{reader.ReadString(), reader.ReadUint()}
+		})
+	}
 	return decoded
 }
 

@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/internal/company/companylog/placement"
 	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
 // Core is one node's company log as a passive state machine. It is not safe for
 // concurrent use. After each call its driver:
 //
+//   - sends the result of TakePackets;
 //   - stops if Err is not nil;
 //   - runs the results of TakeWrite and TakeApply, each independently of the
 //     other and of further calls, and reports them to FinishWrite and FinishApply;
@@ -27,7 +29,7 @@ type Core struct {
 	// incarnation identifies this process, or its current log if that was replaced.
 	incarnation uint64
 	now         time.Time
-	// err is the first failure. finishStep clears one that retiring the log repairs.
+	// err is the first failure. finishStep clears one that a repair or a new log resolves.
 	err error
 
 	log           *wal.Log
@@ -38,28 +40,43 @@ type Core struct {
 	// rejoinIndex is the commit index at which an admitted disk is verified.
 	rejoinIndex uint64
 
-	// engine is nil while diskState is diskEmpty.
+	// engine is nil while diskState is diskEmpty, and during a repair.
 	engine      local.Engine
 	commitIndex uint64
 	// uncommittedConfigurations lists the membership entries above commitIndex.
 	uncommittedConfigurations []configurationEntry
 	// sender is the origin of the engine message being handled.
 	sender messageSender
+	// isSyncDeferrable reports that no commit waits for the message being handled.
+	isSyncDeferrable bool
+	entryBuffer      []wal.Entry
 	// loopback holds the messages that this node sent to itself.
 	loopback []message
 
 	// leadership is nil unless the engine leads.
 	leadership *leadership
 	election   electionState
-	reads      readState
-	writes     writeState
-	applies    applyState
+	timer      electionTimer
+	reads      readTracker
+	syncs      syncScheduler
+	applies    applyTracker
+	states     stateHistory
+	repair     logRepair
+	outbox     outbox
+	monitor    *placement.Monitor
+	slowNodes  []string
+	// intervalDeadline ends the current heartbeat interval.
+	intervalDeadline time.Time
+
 	// conflicting is the last received configuration that conflictsWith this node's, from conflictingNode.
 	conflicting     configuration
 	conflictingNode string
 	// lastRefusal is the leader's last answer to a forwarded Change.
 	lastRefusal changeRefusal
-	// nextWarningTime rate-limits the warnings about undecodable messages.
+	// peerRefusal says why the last refused message was refused, at peerRefusalTime.
+	peerRefusal     string
+	peerRefusalTime time.Time
+	// nextWarningTime rate-limits the warnings about refused messages.
 	nextWarningTime time.Time
 }
 
@@ -67,8 +84,8 @@ type Core struct {
 // is not an error: the node then waits for a leader to add it as a learner.
 func OpenCore(options Options) (*Core, error) {
 	if options.FS == nil || options.Directory == "" || options.NodeName == "" ||
-		options.Engine.New == nil || options.Network == nil || options.StateMachine == nil {
-		return nil, errors.New("companylog.Options needs FS, Directory, NodeName, Engine, Network and StateMachine")
+		options.Engine.New == nil || options.StateMachine == nil {
+		return nil, errors.New("companylog.Options needs FS, Directory, NodeName, Engine and StateMachine")
 	}
 	options = options.applyDefaults()
 	if options.SyncCounter == nil {
@@ -81,9 +98,16 @@ func OpenCore(options Options) (*Core, error) {
 		engineChecksum: getEngineChecksum(options.Engine),
 		now:            options.Now(),
 	}
-	c.applies.appliedIndex = options.StateMachine.GetAppliedIndex()
+	c.monitor = placement.NewMonitor(options.NodeName, c.now, c.generateNonce())
+	c.applies = applyTracker{
+		appliedIndex: options.StateMachine.GetAppliedIndex(), durableIndex: options.StateMachine.GetDurableIndex(),
+		lagTimeout: options.ElectionTimeout,
+	}
+	c.states = newStateHistory(statePoint{c.applies.appliedIndex, options.StateMachine.GetStateDigest()})
 	c.loadLog(false)
 	c.finishStep()
+	c.fail(c.checkStateGeneration())
+	c.intervalDeadline = options.Now().Add(options.HeartbeatInterval)
 	if c.err != nil {
 		return nil, errors.Join(fmt.Errorf("open company log %s: %w", options.Directory, c.err), c.Close())
 	}
@@ -113,6 +137,9 @@ func (c *Core) Propose(data []byte) error {
 	if !c.beginStep() {
 		return ErrStopped
 	}
+	if c.leadership != nil && c.states.isDisputed {
+		return ErrBusy
+	}
 	defer c.finishStep()
 	return c.proposeEntry(local.EntryRecord, data)
 }
@@ -122,17 +149,27 @@ func (c *Core) Receive(from string, data []byte) {
 	if !c.beginStep() {
 		return
 	}
-	bundle, err := decodeBundle(c.engineChecksum, data)
+	bundle, err := decodeBundle(c.getBundleHeader(), data)
 	if err != nil {
-		c.warnAboutMessage(from, err)
+		c.recordRefusal(from, err)
 		return
 	}
+	commitIndex := findAnnouncedCommitIndex(bundle)
 	for _, received := range bundle {
 		if c.err == nil {
+			c.isSyncDeferrable = isCommittedAppend(received, commitIndex)
 			c.handleMessage(from, received)
 		}
 	}
+	c.isSyncDeferrable = false
 	c.finishStep()
+}
+
+// TakePackets returns the messages that the calls so far have produced. The slice is valid until the next call.
+func (c *Core) TakePackets() []Packet { return c.outbox.takePackets(c.getBundleHeader()) }
+
+func (c *Core) getBundleHeader() bundleHeader {
+	return bundleHeader{c.engineChecksum, c.getGeneration()}
 }
 
 // NotifyConnected reports that a connection to the named node was established.
@@ -154,21 +191,26 @@ func (c *Core) NotifyDisconnected(node string) {
 	switch {
 	case !c.beginStep():
 	case c.leadership != nil:
-		if follower := c.leadership.findPeer(node); follower != nil && follower.isEager {
-			c.startRace(c.log.GetLastIndex()+1, false)
+		if follower := c.leadership.findPeer(node); follower != nil && follower.queue.isEager {
+			c.leadership.scheduler.startSelection(c.now, c.log.GetLastIndex()+1)
+			c.finishStep()
 		}
 	case node == c.election.leader:
-		c.handleLeaderLoss("")
+		c.handleLeaderLoss(handover{})
 		c.finishStep()
 	}
 }
 
 // GetDeadline returns the time at which Tick has work to do.
 func (c *Core) GetDeadline() time.Time {
-	if c.leadership != nil {
-		return c.leadership.getDeadline()
+	deadline := c.intervalDeadline
+	if syncDeadline := c.syncs.getDeadline(); syncDeadline.After(c.now) {
+		deadline = getEarliestDeadline(deadline, syncDeadline)
 	}
-	return c.election.deadline
+	if c.leadership != nil {
+		return getEarliestDeadline(deadline, c.leadership.scheduler.getDeadline())
+	}
+	return getEarliestDeadline(deadline, c.timer.deadline)
 }
 
 // Tick runs the timers that are due.
@@ -176,12 +218,30 @@ func (c *Core) Tick() {
 	if !c.beginStep() {
 		return
 	}
+	if hasExpired(c.intervalDeadline, c.now) {
+		c.finishInterval()
+	}
 	if c.leadership != nil {
-		c.runLeaderTimers()
-	} else if !c.now.Before(c.election.deadline) {
+		c.leadership.scheduler.runTimers(c.now, c.log.GetLastIndex())
+	} else if hasExpired(c.timer.deadline, c.now) {
 		c.handleElectionTimeout()
 	}
 	c.finishStep()
+}
+
+// finishInterval does the work of each heartbeat interval.
+func (c *Core) finishInterval() {
+	c.monitor.RecordTimerDelay(c.now.Sub(c.intervalDeadline))
+	c.intervalDeadline = c.now.Add(c.options.HeartbeatInterval)
+	c.applies.lagTimeout = c.options.ElectionTimeout + lagDelayFactor*c.monitor.EstimateReplyDelay(c.now)
+	c.sendReports()
+	c.slowNodes = c.monitor.UpdateSlowNodes(c.now)
+	if c.repair.isActive() {
+		c.requestDamagedEntry()
+	}
+	if c.leadership != nil {
+		c.finishLeaderInterval()
+	}
 }
 
 func (c *Core) beginStep() bool {
@@ -205,8 +265,8 @@ func (c *Core) finishStep() {
 			break
 		}
 	}
-	if errors.Is(c.err, wal.ErrDamaged) || errors.Is(c.err, errStaleLog) {
-		c.retireLog()
+	if c.err != nil {
+		c.recoverFromFailure()
 	}
 }
 
@@ -218,6 +278,29 @@ func (c *Core) fail(err error) {
 
 func (c *Core) handleMessage(from string, received message) {
 	switch m := received.(type) {
+	case *entryRequest:
+		c.handleEntryRequest(from, m)
+	case *entryReply:
+		c.handleEntryReply(m)
+	case *placementReport:
+		c.monitor.HandleReport(c.now, c.options.GetWallTime(), from, m.Report)
+	default:
+		if !c.repair.isActive() {
+			c.handleProtocolMessage(from, received)
+		}
+	}
+}
+
+func (c *Core) handleProtocolMessage(from string, received message) {
+	switch m := received.(type) {
+	case *stateReport:
+		if follower := c.leadership.findPeer(from); follower != nil {
+			follower.stateReport = *m
+		}
+	case *removalNotice:
+		if c.diskState != diskEmpty {
+			c.adoptConfiguration(m.configuration)
+		}
 	case *engineMessage:
 		c.handleEngineMessage(from, m)
 	case *heartbeat:
@@ -232,7 +315,8 @@ func (c *Core) handleMessage(from string, received message) {
 		c.handleSnapshot(from, m)
 	case *resignation:
 		if from == c.election.leader && m.term >= c.saved.Term {
-			c.handleLeaderLoss(m.successor)
+			c.election.resignedTerm = m.term
+			c.handleLeaderLoss(m.handover)
 		}
 	case *readRequest:
 		c.handleReadRequest(from, *m)
@@ -245,24 +329,22 @@ func (c *Core) handleMessage(from string, received message) {
 	}
 }
 
-func (c *Core) sendMessage(node string, m message) { c.sendMessages(node, []message{m}) }
-
-// sendMessages sends a bundle, which its receiver handles in one step.
-func (c *Core) sendMessages(node string, bundle []message) {
+func (c *Core) sendMessage(node string, m message) {
 	switch {
 	case c.err != nil:
 	case node == c.options.NodeName:
-		c.loopback = append(c.loopback, bundle...)
+		c.loopback = append(c.loopback, m)
 	default:
-		c.options.Network.Send(node, encodeBundle(c.engineChecksum, bundle))
+		c.outbox.addMessage(node, m)
 	}
 }
 
-func (c *Core) warnAboutMessage(from string, err error) {
+func (c *Core) recordRefusal(from string, err error) {
 	const warningInterval = 10 * time.Second
+	c.peerRefusal, c.peerRefusalTime = fmt.Sprintf("node %s is refused: %v", from, err), c.now
 	if !c.now.Before(c.nextWarningTime) {
 		c.nextWarningTime = c.now.Add(warningInterval)
-		c.logger.Warn("dropped a company log message", "from", from, "error", err)
+		c.logger.Warn("refused a company log message", "from", from, "error", err)
 	}
 }
 

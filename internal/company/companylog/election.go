@@ -15,19 +15,21 @@ import (
 // challenge whenever it hears from a leader, and refuses a vote request that
 // carries an older one.
 
-// maxElectionBackoffShift caps the doubling of the delay between campaigns.
-const maxElectionBackoffShift = 3
-
 type electionState struct {
 	// leader is the other node that leads the current term, or empty.
 	leader              string
 	isLeaderEstablished bool
 	lastContactTime     time.Time
-	deadline            time.Time
-	challenge           uint64
-	campaign            *campaign
-	// attemptCount is the number of campaigns since a leader was last heard.
-	attemptCount int
+	// timeout is the election timeout that the leader last announced, or zero.
+	timeout time.Duration
+	// unheardCount is the number of consecutive heartbeats whose sender had not heard this node.
+	unheardCount int
+	// handover comes from the last leader's resignation.
+	handover handover
+	// resignedTerm is the last term whose leader has resigned. Its delayed messages are dropped.
+	resignedTerm uint64
+	challenge    uint64
+	campaign     *campaign
 	// hasYielded and hasWaitedAfterPause each allow one postponement per campaign.
 	hasYielded, hasWaitedAfterPause bool
 	// postponed holds the last pre-vote request of each candidate that arrived
@@ -58,9 +60,19 @@ type heldVote struct {
 
 func (e *electionState) clearLeader() { e.leader, e.isLeaderEstablished = "", false }
 
+func (e *electionState) recordUnheard(isUnheard bool) {
+	e.unheardCount++
+	if !isUnheard {
+		e.unheardCount = 0
+	}
+}
+
+// isUnheard disregards the first heartbeat after an outage, which this node could not yet answer.
+func (e *electionState) isUnheard() bool { return e.unheardCount > 1 }
+
 func (c *Core) isPreVoting() bool { return c.election.campaign != nil && !c.election.campaign.isVoting }
 
-func (c *Core) scheduleElection(delay time.Duration) { c.election.deadline = c.now.Add(delay) }
+func (c *Core) scheduleElection(delay time.Duration) { c.timer.deadline = c.now.Add(delay) }
 
 // getStaggerDelay orders the members' timers, starting after formerLeader, so
 // that one campaign normally ends before the next begins.
@@ -71,17 +83,25 @@ func (c *Core) getStaggerDelay(formerLeader string) time.Duration {
 	return time.Duration(rank) * c.options.HeartbeatInterval / 5
 }
 
-// getRetryDelay returns the randomized time that one campaign is given.
-func (c *Core) getRetryDelay() time.Duration {
-	delay := c.options.HeartbeatInterval << min(c.election.attemptCount, maxElectionBackoffShift)
-	return delay + time.Duration(c.options.Random.Int64N(int64(delay)/2+1))
+// getLeaderTimeout returns the silence after which the leader counts as failed.
+func (c *Core) getLeaderTimeout() time.Duration {
+	return max(c.options.ElectionTimeout, c.election.timeout)
+}
+
+// estimateVoteDuration returns a round trip plus the slowest sync among the electors.
+func (c *Core) estimateVoteDuration(current *campaign) time.Duration {
+	var syncDelay time.Duration
+	for id := range current.preVotes {
+		syncDelay = max(syncDelay, c.monitor.GetSyncDelay(c.saved.configuration.findNode(id)))
+	}
+	return c.monitor.EstimateReplyDelay(c.now) + syncDelay
 }
 
 // shortenElectionTimeout starts the next campaign sooner, after a change that can let it succeed.
 func (c *Core) shortenElectionTimeout() {
-	c.election.attemptCount = 0
-	if deadline := c.now.Add(c.getStaggerDelay("")); deadline.Before(c.election.deadline) {
-		c.election.deadline = deadline
+	c.timer.preVoteCount = 0
+	if deadline := c.now.Add(c.getStaggerDelay("")); deadline.Before(c.timer.deadline) {
+		c.timer.deadline = deadline
 	}
 }
 
@@ -89,16 +109,19 @@ func (c *Core) recordLeaderContact(leader string) {
 	e := &c.election
 	e.leader, e.lastContactTime = leader, c.now
 	e.challenge++
-	e.campaign, e.attemptCount, e.hasYielded, e.hasWaitedAfterPause = nil, 0, false, false
-	c.scheduleElection(c.options.ElectionTimeout + c.getStaggerDelay(leader))
+	e.campaign, e.handover = nil, handover{}
+	e.hasYielded, e.hasWaitedAfterPause = false, false
+	c.timer.resetBackoff()
+	c.scheduleElection(c.getLeaderTimeout() + c.getStaggerDelay(leader))
 }
 
-// handleLeaderLoss starts a staggered election, led by successor if it is not empty.
-func (c *Core) handleLeaderLoss(successor string) {
+// handleLeaderLoss starts a staggered election, led by target.successor if it is not empty.
+func (c *Core) handleLeaderLoss(target handover) {
+	c.election.handover = target
 	delay := c.getStaggerDelay(c.election.leader)
-	if successor == c.options.NodeName {
+	if target.successor == c.options.NodeName {
 		delay = 0
-	} else if successor != "" {
+	} else if target.successor != "" {
 		delay += c.options.HeartbeatInterval
 	}
 	c.election.clearLeader()
@@ -111,14 +134,14 @@ func (c *Core) handleLeaderLoss(successor string) {
 	for _, preVote := range postponed {
 		c.handlePreVoteRequest(preVote.from, preVote.request)
 	}
-	if !c.now.Before(c.election.deadline) {
+	if !c.now.Before(c.timer.deadline) {
 		c.handleElectionTimeout()
 	}
 }
 
 func (c *Core) handleElectionTimeout() {
 	e := &c.election
-	if c.now.Sub(e.deadline) > c.options.HeartbeatInterval && !e.hasWaitedAfterPause {
+	if c.now.Sub(c.timer.deadline) > c.options.HeartbeatInterval && !e.hasWaitedAfterPause {
 		// The timer is late, so this process was not running. The leader's
 		// messages may be waiting in the socket, or the leader was paused too.
 		e.hasWaitedAfterPause = true
@@ -127,14 +150,15 @@ func (c *Core) handleElectionTimeout() {
 	}
 	e.clearLeader()
 	e.campaign, e.hasYielded = nil, false
-	c.scheduleElection(c.getRetryDelay())
-	e.attemptCount++
-	if c.diskState == diskEmpty || !c.membership.IsVoter(c.saved.replicaID) {
+	c.timer.waitForPreVote(c.now, c.monitor.EstimateReplyDelay(c.now))
+	c.timer.preVoteCount++
+	if c.engine == nil || !c.membership.IsVoter(c.saved.replicaID) {
 		return
 	}
 	e.campaign = &campaign{id: c.generateNonce(), preVotes: map[local.ReplicaID]*preVoteReply{}}
 	request := &preVoteRequest{
-		term: c.saved.Term, campaignID: e.campaign.id, position: c.getLogPosition(), configuration: c.saved.configuration,
+		term: c.saved.Term, campaignID: e.campaign.id, position: c.getLogPosition(),
+		commit: c.getLogPoint(c.commitIndex), configuration: c.saved.configuration,
 	}
 	for _, member := range c.saved.configuration.members {
 		c.sendMessage(member.Name, request)
@@ -157,17 +181,22 @@ func (c *Core) handlePreVoteRequest(from string, request *preVoteRequest) {
 	if c.diskState == diskEmpty {
 		return
 	}
+	if c.conflictsWith(request.commit) {
+		c.recordRefusal(from, errConflictingLogs)
+		return
+	}
 	c.adoptConfiguration(request.configuration)
 	e := &c.election
 	reply := &preVoteReply{
 		term: c.saved.Term, campaignID: request.campaignID, replicaID: c.saved.replicaID,
-		isVerified: c.diskState == diskVerified, configuration: c.saved.configuration,
+		isVerified: c.diskState == diskVerified, commit: c.getLogPoint(c.commitIndex),
+		configuration: c.saved.configuration,
 	}
 	if c.recordConflict(from, request.configuration) {
 		c.sendMessage(from, reply)
 		return
 	}
-	if c.leadership != nil || e.leader != "" && c.now.Sub(e.lastContactTime) < c.options.ElectionTimeout*2/3 {
+	if c.leadership != nil || e.leader != "" && c.now.Sub(e.lastContactTime) < c.getLeaderTimeout()*2/3 {
 		e.postponed = slices.DeleteFunc(e.postponed, func(preVote postponedPreVote) bool { return preVote.from == from })
 		if len(e.postponed) < MaxMembers {
 			e.postponed = append(e.postponed, postponedPreVote{from, request})
@@ -178,7 +207,7 @@ func (c *Core) handlePreVoteRequest(from string, request *preVoteRequest) {
 	ownPosition := c.getLogPosition()
 	if request.term < c.saved.Term || request.position.isBefore(ownPosition) {
 		c.sendMessage(from, reply)
-		if e.leader == "" && e.attemptCount == 0 && !e.hasYielded && !c.hasOutdatedState() {
+		if e.leader == "" && c.timer.preVoteCount == 0 && !e.hasYielded && !c.hasOutdatedState() {
 			c.scheduleElection(0) // the candidate ahead in the stagger cannot win
 		}
 		return
@@ -186,7 +215,7 @@ func (c *Core) handlePreVoteRequest(from string, request *preVoteRequest) {
 	isBetter := ownPosition.isBefore(request.position) || from < c.options.NodeName
 	if from != c.options.NodeName && !e.hasYielded && (e.campaign == nil || c.isPreVoting() && isBetter) {
 		e.campaign, e.hasYielded = nil, true
-		c.scheduleElection(c.getRetryDelay())
+		c.timer.waitForPreVote(c.now, c.monitor.EstimateReplyDelay(c.now))
 	}
 	// Waiting for the disk keeps a node with a stuck sync out of the electorate.
 	reply.challenge = e.challenge
@@ -199,7 +228,7 @@ func (c *Core) recordConflict(from string, received configuration) bool {
 		return false
 	}
 	c.conflictingNode, c.conflicting = from, received
-	c.warnAboutMessage(from, errors.New(c.describeConflict()))
+	c.recordRefusal(from, errors.New(c.describeConflict()))
 	return true
 }
 
@@ -210,6 +239,10 @@ func (c *Core) describeConflict() string {
 
 func (c *Core) handlePreVoteReply(from string, reply *preVoteReply) {
 	if c.recordConflict(from, reply.configuration) || !c.isPreVoting() || reply.campaignID != c.election.campaign.id {
+		return
+	}
+	if c.conflictsWith(reply.commit) {
+		c.recordRefusal(from, errConflictingLogs)
 		return
 	}
 	if reply.term > c.saved.Term || reply.configuration.version > c.saved.configuration.version {
@@ -231,7 +264,7 @@ func (c *Core) handlePreVoteReply(from string, reply *preVoteReply) {
 	if hasQuorum && current.preVotes[c.saved.replicaID] != nil {
 		current.isVoting, current.votes = true, map[local.ReplicaID]bool{}
 		c.logger.Info("campaigning for leadership", "previous_term", c.saved.Term)
-		c.scheduleElection(c.getRetryDelay())
+		c.timer.waitForVote(c.now, c.estimateVoteDuration(current))
 		c.sender = messageSender{campaignID: current.id}
 		c.callEngine(c.engine.Campaign)
 	}
@@ -254,8 +287,8 @@ func (c *Core) acceptVoteRequest(from string, request *engineMessage) bool {
 	}
 	if from != c.options.NodeName && request.Term > c.saved.Term {
 		c.election.campaign, c.election.hasYielded = nil, true
-		c.election.attemptCount++
-		c.scheduleElection(c.getRetryDelay())
+		syncDelay := max(c.monitor.GetSyncDelay(from), c.monitor.GetSyncDelay(c.options.NodeName))
+		c.timer.waitForVote(c.now, c.monitor.EstimateReplyDelay(c.now)+syncDelay)
 	}
 	return true
 }

@@ -6,12 +6,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consensus/local"
 	"github.com/nerova-freight/ledger/internal/codec"
-	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
-
-// commitSaveInterval is the number of committed entries after which the commit
-// index is saved. It bounds the entries that a restart scans for memberships.
-const commitSaveInterval = 64
 
 type configurationEntry struct {
 	index         uint64
@@ -28,6 +23,7 @@ type messageSender struct {
 func (c *Core) restartEngine() {
 	c.election.campaign = nil
 	c.membership = c.saved.configuration.buildMembership()
+	c.monitor.SetNodes(c.saved.configuration.listNames())
 	c.callEngine(func() {
 		engine, err := c.options.Engine.New(local.Config{
 			ID:               c.saved.replicaID,
@@ -85,6 +81,7 @@ func (c *Core) advanceCommitIndex(index uint64) {
 func (c *Core) setConfiguration(next configuration) {
 	c.saved.configuration = next
 	c.membership = next.buildMembership()
+	c.monitor.SetNodes(next.listNames())
 	c.saveState()
 	c.logger.Info("company membership changed", "version", next.version, "voters", c.membership.Voters,
 		"outgoing_voters", c.membership.OutgoingVoters, "learners", c.membership.Learners)
@@ -109,9 +106,11 @@ func (c *Core) adoptTerm(term uint64) {
 }
 
 func (c *Core) saveState() {
-	c.saved.commitIndex = c.commitIndex
+	if !c.repair.isDamaged(c.commitIndex) {
+		c.saved.commit = c.getLogPoint(c.commitIndex)
+	}
 	c.fail(c.log.SetHardState(encodeSavedState(&c.saved)))
-	c.writes.isNeeded = true
+	c.syncs.isNeeded = true
 }
 
 func (c *Core) getTerm(index uint64) uint64 {
@@ -124,8 +123,7 @@ func (c *Core) getTerm(index uint64) uint64 {
 
 // hasEntry reports whether the log holds, or was trimmed exactly to, entry.
 func (c *Core) hasEntry(entry position) bool {
-	return entry.index+1 >= c.log.GetFirstIndex() && entry.index <= c.log.GetLastIndex() &&
-		c.getTerm(entry.index) == entry.term
+	return c.coversIndex(entry.index) && c.getTerm(entry.index) == entry.term
 }
 
 func (c *Core) recordConfigurationEntry(index uint64, data []byte) {
@@ -155,6 +153,9 @@ func (c *Core) handleEngineMessage(from string, m *engineMessage) {
 		if c.diskState == diskUnverified || c.diskState == diskAdmitted && m.Term != c.saved.Term {
 			return
 		}
+		if m.Term <= c.election.resignedTerm || c.conflictsWithMessage(m) {
+			return
+		}
 	}
 	c.deliverToEngine(from, m)
 	if m.Kind == local.MessageAppend && c.leadership == nil {
@@ -166,11 +167,19 @@ func (c *Core) handleEngineMessage(from string, m *engineMessage) {
 	}
 }
 
+// conflictsWithMessage compares the digests in an append or its reply with the log.
+func (c *Core) conflictsWithMessage(m *engineMessage) bool {
+	if m.Kind == local.MessageAppend {
+		return c.conflictsWith(m.points[0]) || c.conflictsWith(m.points[1])
+	}
+	return c.leadership != nil && m.Term == c.saved.Term && c.conflictsWithFollower(m.points[0])
+}
+
 func (c *Core) deliverToEngine(from string, m *engineMessage) {
 	c.sender = messageSender{from, m.From, m.campaignID}
 	c.callEngine(func() {
 		if err := c.engine.Receive(m.Message); err != nil {
-			c.warnAboutMessage(from, err)
+			c.recordRefusal(from, err)
 		}
 	})
 }
@@ -206,20 +215,20 @@ func (h engineHost) Append(entries []local.Entry) {
 	}
 	c.uncommittedConfigurations = slices.DeleteFunc(c.uncommittedConfigurations,
 		func(entry configurationEntry) bool { return entry.index >= firstIndex })
-	stored := c.writes.scratch[:0]
+	stored := c.entryBuffer[:0]
+	digest := c.getLogPoint(firstIndex - 1).digest
 	for _, entry := range entries {
-		stored = append(stored, wal.Entry{Index: entry.Index, Term: entry.Term, Kind: uint8(entry.Kind), Data: entry.Data})
+		digest = computeDigest(digest, entry)
+		stored = append(stored, convertToStoredEntry(entry, digest))
+		c.requestSync(len(entry.Data))
 		if entry.Kind == local.EntryMembership {
 			c.recordConfigurationEntry(entry.Index, entry.Data)
 		}
 	}
 	c.fail(c.log.Append(stored))
 	clear(stored)
-	c.writes.scratch, c.writes.isNeeded = stored, true
-	c.writes.syncedIndex = min(c.writes.syncedIndex, firstIndex-1)
-	if c.commitIndex >= c.saved.commitIndex+commitSaveInterval {
-		c.saveState()
-	}
+	c.entryBuffer = stored
+	c.syncs.syncedIndex = min(c.syncs.syncedIndex, firstIndex-1)
 }
 
 func (h engineHost) SaveHardState(state local.HardState) {
@@ -250,14 +259,13 @@ func (h engineHost) Send(sent local.Message) {
 		wrapped.campaignID, wrapped.isVerified = c.sender.campaignID, c.diskState == diskVerified
 		c.sendAfterSync(node, wrapped)
 	case local.MessageAppend:
-		if c.leadership != nil {
-			if follower := c.leadership.findPeer(node); follower != nil {
-				c.dispatchAppend(follower, wrapped)
-				return
-			}
+		if follower := c.leadership.findPeer(node); follower != nil {
+			follower.queue.enqueue(wrapped, c.commitIndex)
+		} else {
+			c.sendMessage(node, wrapped)
 		}
-		c.sendMessage(node, wrapped)
 	case local.MessageAppendReply:
+		wrapped.points[0] = c.getLogPoint(c.commitIndex)
 		c.sendAfterSync(node, wrapped)
 	}
 }
@@ -271,7 +279,7 @@ func (h engineHost) SendSnapshot(to local.ReplicaID) {
 	trimPoint := c.log.GetSnapshot()
 	m := &snapshot{
 		term: c.saved.Term, replicaID: to,
-		trimPoint: position{trimPoint.Term, trimPoint.Index}, configuration: c.saved.configuration,
+		trimPoint: c.getLogPoint(trimPoint.Index), configuration: c.saved.configuration,
 	}
 	if c.leadership != nil {
 		m.leaderID = c.saved.replicaID

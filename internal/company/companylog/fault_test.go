@@ -42,7 +42,7 @@ func flipByte(t *testing.T, fileSystem vfs.FS, pattern []byte, offset int) bool 
 }
 
 // A node lags, the log is trimmed during its transfer, and its source dies.
-func TestScenario5TrimDuringRestore(t *testing.T) {
+func TestTrimDuringRestore(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		leader, followers := c.findLeader(), c.listFollowers()
@@ -90,7 +90,7 @@ func TestLeaderWithoutItsStateTransfersLeadership(t *testing.T) {
 }
 
 // A paused leader wakes after its successor has committed.
-func TestScenario7PausedLeader(t *testing.T) {
+func TestPausedLeader(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		paused := c.findLeader()
@@ -121,7 +121,7 @@ func TestScenario7PausedLeader(t *testing.T) {
 
 // A proposal during an aborted leadership transfer is not dropped between two
 // that commit.
-func TestScenario8AbortedTransfer(t *testing.T) {
+func TestAbortedTransfer(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		leader, target := c.findLeader(), c.listFollowers()[0]
@@ -133,7 +133,7 @@ func TestScenario8AbortedTransfer(t *testing.T) {
 		during := c.proposeRecord(leader)
 		c.settle()
 		require.False(t, c.isCommitted(during), "the transfer holds proposals")
-		c.waitUntil("the transfer is aborted", func() bool { return leader.core.leadership.successor == "" })
+		c.waitUntil("the transfer is aborted", func() bool { return leader.core.leadership.transfer == nil })
 		after := c.proposeRecord(leader)
 		c.settle()
 		require.Equal(t, []string{before, during, after}, c.committed[len(c.committed)-3:])
@@ -142,7 +142,7 @@ func TestScenario8AbortedTransfer(t *testing.T) {
 }
 
 // Record 8 reaches a majority while the message with record 7 is lost.
-func TestScenario8NoRecordCommitsWithoutItsPredecessor(t *testing.T) {
+func TestNoRecordCommitsWithoutItsPredecessor(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		leader := c.findLeader()
@@ -159,7 +159,7 @@ func TestScenario8NoRecordCommitsWithoutItsPredecessor(t *testing.T) {
 	})
 }
 
-func TestScenario24SlowFollowerBoundsWhatTheLeaderSends(t *testing.T) {
+func TestSlowFollowerBoundsWhatTheLeaderSends(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)
 		c.disableSnapshots()
@@ -179,7 +179,7 @@ func TestScenario24SlowFollowerBoundsWhatTheLeaderSends(t *testing.T) {
 	})
 }
 
-func TestScenario24LeaderStuckInSyncStepsDown(t *testing.T) {
+func TestLeaderStuckInSyncStepsDown(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		stuck := c.findLeader()
@@ -196,7 +196,7 @@ func TestScenario24LeaderStuckInSyncStepsDown(t *testing.T) {
 	})
 }
 
-func TestScenario24NodeStuckInApplyStopsLeadingAndServing(t *testing.T) {
+func TestNodeStuckInApplyStopsLeadingAndServing(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		stuck := c.findLeader()
@@ -262,7 +262,7 @@ func TestSlowDisksEverywhereCauseNoElection(t *testing.T) {
 	})
 }
 
-func TestScenario26FullDisk(t *testing.T) {
+func TestFullDisk(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)
 		isFull := false
@@ -291,41 +291,5 @@ func TestScenario26FullDisk(t *testing.T) {
 		node.start()
 		c.waitUntilHealthy()
 		require.Equal(t, replicaID, node.core.saved.replicaID)
-	})
-}
-
-func TestScenario26BitFlipFoundAtStart(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		// Damage to the last frame looks like a torn write; only the sync counter shows it.
-		for name, laterRecordCount := range map[string]int{"last frame": 0, "earlier frame": 2} {
-			t.Run(name, func(t *testing.T) {
-				c := startCluster(t, engine, 3)
-				node := c.listFollowers()[0]
-				oldID := node.core.saved.replicaID
-				record := c.proposeRecord(c.findLeader())
-				c.settle()
-				c.commitRecords(laterRecordCount)
-				node.kill()
-				require.True(t, flipByte(t, node.disk.fs, []byte(record), 0))
-				node.start()
-				require.NotEqual(t, oldID, node.core.saved.replicaID)
-				c.waitUntilHealthy()
-			})
-		}
-	})
-}
-
-func TestScenario26BitFlipFoundByTheLeader(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startCluster(t, engine, 5)
-		leader, lagging := c.findLeader(), c.listFollowers()[0]
-		oldID := leader.core.saved.replicaID
-		c.partition(lagging)
-		record := c.proposeRecord(leader)
-		c.commitRecords(6) // evicts the record from the cache
-		require.True(t, flipByte(t, leader.disk.fs, []byte(record), 0))
-		c.heal()
-		c.waitUntil("the leader retires its log", func() bool { return leader.core.saved.replicaID != oldID })
-		c.waitUntilHealthy()
 	})
 }

@@ -1,8 +1,11 @@
 package companylog
 
 import (
+	"time"
+
 	"github.com/nerova-freight/ledger/consensus/local"
 	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/internal/network/identity"
 )
 
 // fieldCoder decodes the fields that it visits from reader or, if reader is nil,
@@ -60,7 +63,10 @@ func (c *fieldCoder) visitBytes(field *[]byte) {
 func (c *fieldCoder) visitEnum(field *uint8, maximum uint8) {
 	if c.reader == nil {
 		c.buffer = append(c.buffer, *field)
-	} else if *field = c.reader.ReadUint8(); *field > maximum {
+		return
+	}
+	*field = c.reader.ReadUint8()
+	if *field > maximum {
 		c.reader.Fail("enumeration has value %d, the maximum is %d", *field, maximum)
 	}
 }
@@ -80,11 +86,7 @@ func (c *fieldCoder) visitChange(field *Change) {
 
 // visitEntries visits a count, the first index, and each entry's term, kind and data.
 func (c *fieldCoder) visitEntries(field *[]local.Entry) {
-	if c.reader != nil {
-		*field = make([]local.Entry, c.reader.ReadCount(maxMessageEntries))
-	} else {
-		c.buffer = codec.AppendCount(c.buffer, len(*field))
-	}
+	visitLength(c, field, maxMessageEntries)
 	entries := *field
 	for i := range entries {
 		if i == 0 {
@@ -96,4 +98,46 @@ func (c *fieldCoder) visitEntries(field *[]local.Entry) {
 		c.visitEnum((*uint8)(&entries[i].Kind), uint8(local.EntryMembership))
 		c.visitBytes(&entries[i].Data)
 	}
+}
+
+// visitLength visits the length of a list, whose elements the caller then visits.
+func visitLength[T any](c *fieldCoder, field *[]T, maxLength int) {
+	if c.reader != nil {
+		*field = make([]T, c.reader.ReadCount(maxLength))
+	} else {
+		c.buffer = codec.AppendCount(c.buffer, len(*field))
+	}
+}
+
+func (c *fieldCoder) visitDurations(fields ...*time.Duration) {
+	for _, field := range fields {
+		if c.reader != nil {
+			*field = time.Duration(c.reader.ReadUint())
+		} else {
+			c.buffer = codec.AppendUint(c.buffer, uint64(*field))
+		}
+	}
+}
+
+func (c *fieldCoder) visitLogPoints(fields ...*logPoint) {
+	for _, field := range fields {
+		c.visitUints(&field.term, &field.index, &field.digest)
+	}
+}
+
+func (c *fieldCoder) visitIdentity(field *identity.Identity) {
+	if c.reader != nil {
+		*field = identity.Read(c.reader)
+	} else {
+		c.buffer = field.Append(c.buffer)
+	}
+}
+
+// readFormatVersion reads the version byte of a stored format, all of whose versions are still read.
+func readFormatVersion(reader *codec.Reader, format string) uint8 {
+	version := reader.ReadUint8()
+	if version < 1 || version > formatVersion {
+		reader.Fail("%s has format version %d, expected 1 to %d", format, version, formatVersion)
+	}
+	return version
 }

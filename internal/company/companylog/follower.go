@@ -1,13 +1,17 @@
 package companylog
 
 import (
+	"math"
+
 	"github.com/nerova-freight/ledger/consensus/local"
-	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
 func (c *Core) handleHeartbeat(from string, m *heartbeat) {
 	if m.term < c.saved.Term {
 		c.sendMessage(from, &heartbeatReply{term: c.saved.Term}) // deposes the sender
+		return
+	}
+	if m.term <= c.election.resignedTerm || !c.checkLeaderDigests(from, m) {
 		return
 	}
 	if c.diskState != diskEmpty {
@@ -16,15 +20,35 @@ func (c *Core) handleHeartbeat(from string, m *heartbeat) {
 	if c.err != nil {
 		return
 	}
+	c.election.timeout = m.electionTimeout
 	c.recordLeaderContact(from)
 	c.election.isLeaderEstablished = m.isEstablished
 	c.applies.replicatedIndex = m.trimIndex
 	if m.round != 0 {
+		c.election.recordUnheard(m.isUnheard)
 		c.compareAppliedIndex(m.appliedIndex)
-		c.sendMessage(from, &heartbeatReply{
-			term: m.term, round: m.round, replicaID: c.saved.replicaID, incarnation: c.incarnation,
-			diskState: c.diskState, appliedIndex: c.applies.appliedIndex, isServing: c.isServing(),
-		})
+		c.fail(c.states.checkResult(m.lastComparison))
+		c.sendMessage(from, c.buildHeartbeatReply(m))
+		c.states.requestedIndex = m.comparisonIndex
+		c.sendStateReport()
+	}
+}
+
+func (c *Core) buildHeartbeatReply(m *heartbeat) *heartbeatReply {
+	reply := &heartbeatReply{
+		term: m.term, round: m.round, replicaID: c.saved.replicaID, incarnation: c.incarnation,
+		diskState: c.diskState, appliedIndex: c.applies.appliedIndex, firstStateIndex: c.states.firstIndex,
+		isServing: c.isServing(), hasOutdatedState: c.hasOutdatedState(),
+	}
+	if c.diskState != diskEmpty {
+		reply.commit = c.getLogPoint(c.commitIndex)
+	}
+	return reply
+}
+
+func (c *Core) sendStateReport() {
+	if report := c.states.takeRequestedReport(); report != nil && c.election.leader != "" {
+		c.sendMessage(c.election.leader, report)
 	}
 }
 
@@ -38,7 +62,7 @@ func (c *Core) followHeartbeat(m *heartbeat) {
 		}
 	}
 	// An entry of the leader's own term proves that the whole prefix matches.
-	if m.commit.term == m.term && c.hasEntry(m.commit) {
+	if m.commit.term == m.term && c.hasEntry(m.commit.position) {
 		commitIndex = m.commit.index
 	}
 	c.followLeader(m.leaderID, m.term, commitIndex)
@@ -52,7 +76,7 @@ func (c *Core) followLeader(leader local.ReplicaID, term, commitIndex uint64) {
 }
 
 func (c *Core) handleSnapshot(from string, m *snapshot) {
-	if m.replicaID != c.saved.replicaID || m.term < c.saved.Term {
+	if m.replicaID != c.saved.replicaID || m.term < c.saved.Term || c.conflictsWith(m.trimPoint) {
 		return
 	}
 	if m.leaderID == 0 {
@@ -66,7 +90,7 @@ func (c *Core) handleSnapshot(from string, m *snapshot) {
 		c.resetLog(m)
 	case c.diskState == diskUnverified, c.diskState == diskAdmitted && m.term != c.saved.Term:
 		return
-	case m.trimPoint.index <= c.commitIndex || c.hasEntry(m.trimPoint):
+	case m.trimPoint.index <= c.commitIndex || c.hasEntry(m.trimPoint.position):
 		c.followLeader(m.leaderID, m.term, m.trimPoint.index)
 		c.adoptConfiguration(m.configuration)
 	default:
@@ -90,18 +114,31 @@ func (c *Core) handleVoterSnapshot(m *snapshot) {
 // further trimming cannot make it start again.
 func (c *Core) resetLog(m *snapshot) {
 	c.logger.Info("restarting the company log at the leader's trim point", "index", m.trimPoint.index)
-	trimPoint := wal.Snapshot{Index: m.trimPoint.index, Term: m.trimPoint.term}
-	if c.options.Engine.HasIndependentSlots && trimPoint.Index < c.log.GetLastIndex() {
-		c.fail(c.log.Trim(trimPoint))
-	} else {
-		c.fail(c.log.Reset(trimPoint))
-	}
-	c.commitIndex, c.uncommittedConfigurations = trimPoint.Index, nil
-	c.loadUncommittedConfigurations()
-	if m.configuration.version > c.saved.configuration.version {
-		c.setConfiguration(m.configuration)
-	}
-	c.saveState()
+	c.replaceLogPrefix(m.trimPoint)
+	c.skipToTrimPoint(m.configuration)
 	c.restartEngine()
 	c.checkRejoinProgress()
+}
+
+// replaceLogPrefix moves the trim point to a committed entry that the log lacks.
+func (c *Core) replaceLogPrefix(trimPoint logPoint) {
+	if c.options.Engine.HasIndependentSlots && trimPoint.index < c.log.GetLastIndex() {
+		c.fail(c.log.Trim(trimPoint.toSnapshot()))
+		// The digests of the remaining entries covered the replaced ones.
+		suffix, _ := engineHost{c}.ReadEntries(trimPoint.index+1, c.log.GetLastIndex()+1, math.MaxInt) // sets c.err
+		engineHost{c}.Append(suffix)
+	} else {
+		c.fail(c.log.Reset(trimPoint.toSnapshot()))
+	}
+}
+
+// skipToTrimPoint treats the trimmed entries as committed. committed is a configuration that covers them.
+func (c *Core) skipToTrimPoint(committed configuration) {
+	c.commitIndex = max(c.commitIndex, c.log.GetFirstIndex()-1)
+	c.uncommittedConfigurations = nil
+	c.loadUncommittedConfigurations()
+	if committed.version > c.saved.configuration.version {
+		c.setConfiguration(committed)
+	}
+	c.saveState()
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/local"
-	"github.com/nerova-freight/ledger/internal/storage/wal"
+	"github.com/nerova-freight/ledger/internal/network/identity"
 )
 
 func TestRestoredNodeIgnoresTheMembershipOfASurvivor(t *testing.T) {
@@ -19,10 +19,53 @@ func TestRestoredNodeIgnoresTheMembershipOfASurvivor(t *testing.T) {
 
 		members := []Member{{Name: "a"}, {Name: "d"}, {Name: "e"}}
 		restored.disk, restored.counter = diskImage{fs: vfs.NewCrashableMem()}, new(MemorySyncCounter)
-		require.NoError(t, BootstrapAt(restored.disk.fs, logDirectory, restored.name, members, wal.Snapshot{Index: 2 << 44, Term: 2 << 32}))
+		require.NoError(t, BootstrapAt(restored.disk.fs, logDirectory, restored.name, members, GetGenerationStart(2)))
 		restored.start()
 		expected := restored.core.GetStatus().Members
-		restored.core.Receive(survivor.name, encodeBundle(restored.core.engineChecksum, []message{&preVoteRequest{term: 1, configuration: lost}}))
+		bundle := []message{&preVoteRequest{term: 1, configuration: lost}}
+		restored.core.Receive(survivor.name, encodeBundle(survivor.core.getBundleHeader(), bundle))
 		require.Equal(t, expected, restored.core.GetStatus().Members)
 	})
+}
+
+func TestRestoreOfOneNodeChangesNothingOnTheOthers(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		leader, restored := c.findLeader(), c.listFollowers()[0]
+		term := leader.core.saved.Term
+		restored.wipe()
+		members := []Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}
+		require.NoError(t, BootstrapAt(restored.disk.fs, logDirectory, restored.name, members, GetGenerationStart(2)))
+		restored.start()
+		require.NoError(t, restored.core.Vouch())
+		c.requireNoLeader(restored)
+		require.Contains(t, restored.core.GetStatus().Reason, "holds generation 1")
+		c.commitRecords(1)
+		require.Equal(t, term, leader.core.saved.Term)
+	})
+}
+
+func TestLogOfAnotherGenerationThanItsStateIsRefused(t *testing.T) {
+	node := startCluster(t, engines[0], 1).nodes[0]
+	options := node.core.options
+	options.FS = vfs.NewMem()
+	require.NoError(t, BootstrapAt(options.FS, logDirectory, "a", []Member{{Name: "a"}}, GetGenerationStart(2)))
+	_, err := OpenCore(options)
+	require.ErrorContains(t, err, "the log is of generation 2, but the ledger beside it is of generation 1")
+}
+
+func TestLogOfAnotherIdentityIsRefused(t *testing.T) {
+	node := startCluster(t, engines[0], 1).nodes[0]
+	for field, modify := range map[string]func(*identity.Identity){
+		"consortium is":  func(other *identity.Identity) { other.Consortium[0]++ },
+		"company is":     func(other *identity.Identity) { other.Company = "port1" },
+		"company secret": func(other *identity.Identity) { other.Secret[0]++ },
+	} {
+		options := node.core.options
+		options.FS = node.copyDisk().fs
+		modify(&options.Identity)
+		_, err := OpenCore(options)
+		require.ErrorIs(t, err, identity.ErrMismatch)
+		require.ErrorContains(t, err, field)
+	}
 }

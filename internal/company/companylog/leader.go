@@ -4,11 +4,8 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/internal/company/companylog/placement"
 )
-
-// maxMissedQuorumCount is the number of heartbeat intervals that a leader allows,
-// beyond the election timeout, for a quorum to answer.
-const maxMissedQuorumCount = 2
 
 // entryOverheadBytes makes maxPendingBytes limit the number of entries too.
 const entryOverheadBytes = 1024
@@ -24,17 +21,20 @@ type leadership struct {
 	round         uint64
 	isRoundNeeded bool
 
-	heartbeatDeadline time.Time
-	startTime         time.Time
-	// missedQuorumCount is the number of consecutive heartbeat intervals without
-	// an active quorum. Unlike a duration, it does not grow while this process is paused.
-	missedQuorumCount int
+	startTime time.Time
+	// electionTimeout is Options.ElectionTimeout plus the measured delays. The heartbeats announce it.
+	electionTimeout time.Duration
+	// wasQuorumSilent reports that no quorum had answered by the previous interval. The leader waits for one more
+	// interval, because after a pause of this process the replies are still unread.
+	wasQuorumSilent bool
 
-	// successor is the target of a leadership transfer in progress.
-	successor        string
-	transferDeadline time.Time
-	// heldRecords are the proposals since the transfer began.
-	heldRecords [][]byte
+	// transfer is nil unless a leadership transfer is in progress.
+	transfer *transfer
+	selector placement.Selector
+	// disadvantage is the reason of the selector's last decision.
+	disadvantage string
+	// wasNamed reports that an operator made this node the leader.
+	wasNamed bool
 	// changeFailureTime is when a Change began to fail.
 	changeFailureTime time.Time
 
@@ -43,7 +43,10 @@ type leadership struct {
 	pendingBytes     int
 	pendingReads     []pendingRead
 
-	dispatchState
+	scheduler    appendScheduler
+	comparison   stateComparison
+	bundleBuffer []*engineMessage
+	voteBuffer   []stateVote
 }
 
 type pendingProposal struct {
@@ -57,13 +60,10 @@ type peer struct {
 	// heartbeatReply is the reply to the highest round so far.
 	heartbeatReply
 	lastContactTime time.Time
-	sentCommitIndex uint64
-	// bundle holds the messages that wait for the bundle interval; see dispatch.go.
-	bundle         []message
-	bundleBytes    int
-	isEager        bool
-	clientDeadline time.Time
-	backlog        backlog
+	queue           appendQueue
+	stateReport     stateReport
+	// divergedIncarnation, unless zero, is a process of this node whose log conflicts with the leader's.
+	divergedIncarnation uint64
 	// rejoinRound is the first round sent after this incarnation was heard of,
 	// and rejoinIndex is zero until that round is confirmed.
 	rejoinRound, rejoinIndex uint64
@@ -74,7 +74,11 @@ type peer struct {
 	progressIndex uint64
 }
 
+// findPeer returns nil if name is not a member or l is nil.
 func (l *leadership) findPeer(name string) *peer {
+	if l == nil {
+		return nil
+	}
 	for _, follower := range l.peers {
 		if follower.name == name {
 			return follower
@@ -83,18 +87,14 @@ func (l *leadership) findPeer(name string) *peer {
 	return nil
 }
 
-func (l *leadership) getDeadline() time.Time {
-	earliest := l.heartbeatDeadline
-	for _, deadline := range []time.Time{l.bundleDeadline, l.getOverdueDeadline()} {
-		if !deadline.IsZero() && deadline.Before(earliest) {
-			earliest = deadline
-		}
-	}
-	return earliest
-}
-
 func (c *Core) beginLeadership() {
-	c.leadership = &leadership{term: c.saved.Term, startTime: c.now, heartbeatDeadline: c.now.Add(c.options.HeartbeatInterval)}
+	c.leadership = &leadership{
+		term: c.saved.Term, startTime: c.now, electionTimeout: c.computeElectionTimeout(),
+		selector:   placement.Selector{FutileCount: c.election.handover.futileCount},
+		wasNamed:   c.election.handover.isNamed && c.election.handover.successor == c.options.NodeName,
+		scheduler:  appendScheduler{heartbeatInterval: c.options.HeartbeatInterval},
+		comparison: stateComparison{isRequested: true},
+	}
 	c.election = electionState{challenge: c.election.challenge + 1}
 	c.logger.Info("elected leader", "term", c.saved.Term)
 	c.updatePeers()
@@ -104,12 +104,16 @@ func (c *Core) beginLeadership() {
 func (c *Core) endLeadership() {
 	l := c.leadership
 	c.logger.Info("no longer the leader", "term", l.term)
+	m := &resignation{term: l.term}
+	if l.transfer != nil {
+		m.handover = l.transfer.handover
+	}
 	for _, follower := range l.peers {
-		c.sendMessage(follower.name, &resignation{term: l.term, successor: l.successor})
+		c.sendMessage(follower.name, m)
 	}
 	c.leadership = nil
 	c.election.postponed = nil
-	c.scheduleElection(c.options.ElectionTimeout / 2)
+	c.scheduleElection(l.electionTimeout / 2)
 }
 
 // updatePeers makes leadership.peers match the configuration.
@@ -120,11 +124,17 @@ func (c *Core) updatePeers() {
 		if follower := l.findPeer(member.Name); follower != nil {
 			peers = append(peers, follower)
 		} else if member.Name != c.options.NodeName {
-			peers = append(peers, &peer{name: member.Name, retainedIndex: max(c.applies.replicatedIndex, c.log.GetFirstIndex()-1)})
+			retainedIndex := max(c.applies.replicatedIndex, c.log.GetFirstIndex()-1)
+			peers = append(peers, &peer{name: member.Name, retainedIndex: retainedIndex})
+		}
+	}
+	for _, follower := range l.peers {
+		if c.saved.configuration.findMember(follower.name) < 0 {
+			c.sendMessage(follower.name, &removalNotice{c.saved.configuration})
 		}
 	}
 	l.peers, l.isRoundNeeded = peers, true
-	c.startRace(c.log.GetLastIndex()+1, false)
+	l.scheduler.startSelection(c.now, c.log.GetLastIndex()+1)
 }
 
 // hasCommittedInTerm reports whether the leader's commit index is current.
@@ -141,10 +151,12 @@ func (c *Core) advanceLeadership() {
 	if l == nil || c.err != nil {
 		return
 	}
+	c.advanceComparison()
 	if !l.isEstablished && c.hasCommittedInTerm() && c.isServing() {
 		l.isEstablished, l.isRoundNeeded = true, true
+		c.proposeSeed()
 	}
-	for len(l.pendingProposals) > 0 && l.pendingProposals[0].index <= min(c.commitIndex, c.writes.syncedIndex) {
+	for len(l.pendingProposals) > 0 && l.pendingProposals[0].index <= min(c.commitIndex, c.syncs.syncedIndex) {
 		l.pendingBytes -= l.pendingProposals[0].byteCount
 		l.pendingProposals = l.pendingProposals[1:]
 	}
@@ -152,12 +164,12 @@ func (c *Core) advanceLeadership() {
 	if l.isRoundNeeded {
 		c.sendHeartbeats()
 	}
-	c.advanceDispatch()
+	c.sendDueAppends()
 	switch {
-	case !c.membership.IsVoter(c.saved.replicaID), l.successor != "" && c.isSuccessorCaughtUp():
+	case !c.membership.IsVoter(c.saved.replicaID), c.isSuccessorCaughtUp():
 		c.resignLeadership()
 	case c.membership.IsJoint() && c.canChangeConfiguration():
-		c.proposeConfiguration(c.saved.configuration.leaveJoint())
+		c.proposeConfiguration(c.saved.configuration.leaveJoint(c.options.GetWallTime()))
 	case c.saved.configuration.conflictsWith(c.conflicting) && c.canChangeConfiguration():
 		// The other node adopts a higher version.
 		c.proposeConfiguration(c.saved.configuration.buildSuccessor())
@@ -172,13 +184,13 @@ func (c *Core) proposeEntry(kind local.EntryKind, data []byte) error {
 	if l.pendingBytes+len(data) > maxPendingBytes {
 		return ErrBusy
 	}
-	if l.successor != "" {
-		l.heldRecords = append(l.heldRecords, data)
+	if l.transfer != nil {
+		l.transfer.heldRecords = append(l.transfer.heldRecords, data)
 		l.pendingBytes += len(data) + entryOverheadBytes
 		return nil
 	}
 	proposal := pendingProposal{c.log.GetLastIndex() + 1, len(data) + entryOverheadBytes}
-	c.recordProposal(proposal.index, len(data))
+	l.scheduler.recordProposal(c.now, proposal.index, len(data))
 	var err error
 	c.callEngine(func() { err = c.engine.Propose(kind, data) })
 	if err == nil {
@@ -188,156 +200,79 @@ func (c *Core) proposeEntry(kind local.EntryKind, data []byte) error {
 	return err
 }
 
-func (c *Core) runLeaderTimers() {
+// sendDueAppends runs the appendScheduler.
+func (c *Core) sendDueAppends() {
 	l := c.leadership
-	c.runDispatchTimers()
-	if c.now.Before(l.heartbeatDeadline) {
-		return
+	l.scheduler.recordCommit(c.now, c.commitIndex)
+	if l.scheduler.canFinishSelection() {
+		followers := make([]replicaProgress, len(l.peers))
+		for i, follower := range l.peers {
+			followers[i] = replicaProgress{follower.replicaID, c.engine.GetMatchIndex(follower.replicaID), &follower.queue}
+		}
+		own := replicaProgress{id: c.saved.replicaID, matchIndex: c.syncs.syncedIndex}
+		l.scheduler.finishSelection(c.now, c.membership, own, followers)
 	}
-	l.heartbeatDeadline, l.isRoundNeeded = c.now.Add(c.options.HeartbeatInterval), true
-	if c.hasActiveQuorum() || c.now.Sub(l.startTime) < c.options.ElectionTimeout {
-		l.missedQuorumCount = 0
-	} else if l.missedQuorumCount++; l.missedQuorumCount > maxMissedQuorumCount {
+	for _, follower := range l.peers {
+		bundle, isCommitIndexDue := l.scheduler.takeDueAppends(l.bundleBuffer, &follower.queue, c.now, c.isAwaited(follower))
+		c.sendAppends(follower, bundle)
+		if isCommitIndexDue {
+			c.sendHeartbeat(follower, 0)
+		}
+	}
+}
+
+func (c *Core) sendQueuedAppends(follower *peer) {
+	c.sendAppends(follower, follower.queue.takeAppends(c.leadership.bundleBuffer, maxIndex))
+}
+
+// sendAppends takes ownership of appends.
+func (c *Core) sendAppends(follower *peer, appends []*engineMessage) {
+	for _, m := range appends {
+		c.addDigests(m)
+		c.sendMessage(follower.name, m)
+	}
+	clear(appends)
+	c.leadership.bundleBuffer = appends[:0]
+}
+
+// isAwaited reports whether a commit or a leadership transfer may be waiting for follower.
+func (c *Core) isAwaited(follower *peer) bool {
+	l := c.leadership
+	isSuccessor := l.transfer != nil && l.transfer.successor == follower.name
+	return c.membership.IsVoter(follower.replicaID) &&
+		(!l.isEstablished || follower.queue.isEager || isSuccessor || l.scheduler.isCommitStalled(c.now))
+}
+
+func (c *Core) computeElectionTimeout() time.Duration {
+	return c.options.ElectionTimeout + 2*c.monitor.EstimateReplyDelay(c.now)
+}
+
+func (c *Core) finishLeaderInterval() {
+	l := c.leadership
+	l.isRoundNeeded, l.comparison.isRequested = true, true
+	l.electionTimeout = c.computeElectionTimeout()
+	isQuorumSilent := c.now.Sub(l.startTime) >= l.electionTimeout &&
+		!c.hasQuorumAnsweredWithin(l.electionTimeout-c.options.HeartbeatInterval)
+	switch {
+	case isQuorumSilent && l.wasQuorumSilent:
 		c.logger.Warn("stepping down: no quorum of nodes is answering", "term", l.term)
 		c.restartEngine()
-		return
-	}
-	if l.successor != "" && c.now.After(l.transferDeadline) {
+	case l.transfer == nil:
+		c.transferToBetterNode()
+	case c.now.After(l.transfer.deadline):
 		c.abortTransfer()
-		return
 	}
-	if successor := c.chooseSuccessor(); successor != nil && l.successor == "" && c.isUnfitToLead(successor) {
-		c.logger.Warn("transferring leadership: this node's disk is stalled or its state is outdated", "successor", successor.name)
-		c.beginTransfer(successor.name)
-	}
+	l.wasQuorumSilent = isQuorumSilent
 }
 
-// isUnfitToLead reports whether this node has an outdated state, or has been stuck
-// in a sync of entries that successor has stored.
-func (c *Core) isUnfitToLead(successor *peer) bool {
-	running := c.writes.running
-	return c.hasOutdatedState() || running != nil && c.now.Sub(running.startTime) > 2*c.options.ElectionTimeout &&
-		c.engine.GetMatchIndex(successor.replicaID) > c.writes.syncedIndex
-}
-
-func (c *Core) isActive(follower *peer) bool {
-	return follower.round != 0 && c.now.Sub(follower.lastContactTime) < c.options.ElectionTimeout
-}
-
-func (c *Core) hasActiveQuorum() bool {
-	return c.hasRecoveryQuorum(func(id local.ReplicaID) (bool, bool) {
-		_, state := c.getAnswer(id)
-		follower := c.findPeerByID(id)
-		return state != diskEmpty && (follower == nil || c.isActive(follower)), state >= diskAdmitted
-	})
-}
-
-func (c *Core) findPeerByID(id local.ReplicaID) *peer {
-	for _, follower := range c.leadership.peers {
-		if follower.replicaID == id {
-			return follower
+// NotifyClientActivity tells a leader that node has forwarded a client's request.
+// For a while that node learns of each commit without delay.
+func (c *Core) NotifyClientActivity(node string) {
+	if follower := c.leadership.findPeer(node); follower != nil && c.beginStep() {
+		hadClients := follower.queue.hasClients(c.now)
+		follower.queue.recordClientActivity(c.now)
+		if !hadClients {
+			c.finishStep()
 		}
-	}
-	return nil
-}
-
-// getAnswer returns the highest round that a replica has answered, and its state then.
-func (c *Core) getAnswer(id local.ReplicaID) (uint64, diskState) {
-	if id == c.saved.replicaID {
-		return c.leadership.round + 1, c.diskState
-	}
-	if follower := c.findPeerByID(id); follower != nil {
-		return follower.round, follower.diskState
-	}
-	return 0, diskEmpty
-}
-
-func (c *Core) sendHeartbeats() {
-	l := c.leadership
-	l.round++
-	l.isRoundNeeded = false
-	c.updateReplicatedIndex()
-	for _, follower := range l.peers {
-		c.sendHeartbeat(follower, l.round)
-	}
-}
-
-func (c *Core) sendHeartbeat(follower *peer, round uint64) {
-	m := &heartbeat{
-		term: c.saved.Term, leaderID: c.saved.replicaID, round: round,
-		commit:        position{c.getTerm(c.commitIndex), c.commitIndex},
-		isEstablished: c.leadership.isEstablished, trimIndex: c.applies.replicatedIndex, appliedIndex: c.applies.appliedIndex,
-		replicaID: follower.replicaID, incarnation: follower.incarnation, rejoinIndex: follower.rejoinIndex,
-	}
-	if c.saved.configuration.findNode(follower.replicaID) == follower.name {
-		m.match.index = c.engine.GetMatchIndex(follower.replicaID)
-		if m.match.index >= c.log.GetFirstIndex() {
-			m.match.term = c.getTerm(m.match.index)
-		}
-	} else if follower.diskState != diskEmpty && c.hasCommittedInTerm() {
-		m.isExcluded = true
-	} else {
-		m.rejoinIndex = 0
-	}
-	follower.sentCommitIndex = c.commitIndex
-	follower.bundle = append(follower.bundle, m)
-	c.sendQueuedMessages(follower)
-}
-
-func (c *Core) handleHeartbeatReply(from string, reply *heartbeatReply) {
-	l := c.leadership
-	if l == nil || reply.term < l.term {
-		return
-	}
-	if reply.term > l.term {
-		c.adoptTerm(reply.term)
-		return
-	}
-	follower := l.findPeer(from)
-	if follower == nil || reply.round == 0 || reply.round < follower.round {
-		return
-	}
-	hasChanged := reply.incarnation != follower.incarnation || reply.diskState != follower.diskState
-	if reply.incarnation != follower.incarnation {
-		follower.rejoinRound, follower.rejoinIndex = l.round+1, 0
-		l.isRoundNeeded = true
-	}
-	follower.heartbeatReply, follower.lastContactTime = *reply, c.now
-	var highestAppliedIndex uint64
-	for _, other := range l.peers {
-		highestAppliedIndex = max(highestAppliedIndex, other.appliedIndex)
-	}
-	c.compareAppliedIndex(highestAppliedIndex)
-	c.admitUnverifiedNodes()
-	if c.leadership != nil && c.err == nil {
-		c.resumeReplication(follower, hasChanged)
-	}
-	if c.leadership != nil && c.err == nil {
-		c.reconcileMember(follower)
-	}
-}
-
-// resumeReplication probes a follower whose state has changed or whose
-// acknowledgements have stopped, as after a lost message.
-func (c *Core) resumeReplication(follower *peer, hasChanged bool) {
-	id := follower.replicaID
-	if follower.diskState == diskUnverified || c.saved.configuration.findNode(id) != follower.name {
-		return
-	}
-	if follower.diskState == diskEmpty {
-		engineHost{c}.SendSnapshot(id)
-		return
-	}
-	matchIndex := c.engine.GetMatchIndex(id)
-	if hasChanged {
-		follower.backlog = backlog{}
-	}
-	isStalled := matchIndex == follower.progressIndex && len(follower.backlog.messages) == 0 &&
-		c.now.Sub(follower.progressTime) >= c.options.HeartbeatInterval/2
-	if hasChanged || isStalled || matchIndex != follower.progressIndex {
-		follower.progressIndex, follower.progressTime = matchIndex, c.now
-	}
-	if hasChanged || isStalled {
-		c.callEngine(func() { c.engine.Retransmit(id) })
 	}
 }

@@ -3,8 +3,12 @@ package companylog
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/nerova-freight/ledger/internal/company/companylog/placement"
 )
 
 // changePollInterval is how often a pending Change is checked and sent again.
@@ -14,7 +18,10 @@ const changePollInterval = 10 * time.Millisecond
 // handled on the caller's goroutine; Run adds one goroutine for syncs, one for
 // the state machine and one for status changes.
 type Log struct {
+	network        Network
 	onStatusChange func(Status)
+	confirmedIndex atomic.Uint64
+	slowNodes      atomic.Pointer[[]string]
 	// Each signal has capacity 1.
 	writeSignal, applySignal, statusSignal chan struct{}
 	// stopped is closed when the core has failed or was closed.
@@ -28,6 +35,8 @@ type Log struct {
 	timerDeadline time.Time
 	statusKey     statusKey
 	readWaiters   []*readWaiter // in sequence order
+	// confirmation, unless nil, is closed when confirmedIndex changes.
+	confirmation chan struct{}
 }
 
 type readWaiter struct {
@@ -38,12 +47,15 @@ type readWaiter struct {
 
 // Open opens the log; see OpenCore. The caller must then call Run or Close.
 func Open(options Options) (*Log, error) {
+	if options.Network == nil {
+		return nil, errors.New("companylog.Options needs Network")
+	}
 	core, err := OpenCore(options)
 	if err != nil {
 		return nil, err
 	}
 	return &Log{
-		core: core, onStatusChange: options.OnStatusChange, stopped: make(chan struct{}),
+		core: core, network: options.Network, onStatusChange: options.OnStatusChange, stopped: make(chan struct{}),
 		writeSignal: make(chan struct{}, 1), applySignal: make(chan struct{}, 1), statusSignal: make(chan struct{}, 1),
 	}, nil
 }
@@ -72,7 +84,22 @@ func (l *Log) Run(ctx context.Context) error {
 	l.unlockAfterStep()
 	cancelWorkers()
 	workers.Wait()
+	if err == nil {
+		err = l.sealLog()
+	}
 	return errors.Join(err, l.Close())
+}
+
+// sealLog syncs the last changes of a stopped core, and then a seal; see syncScheduler.sealDeadline.
+func (l *Log) sealLog() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.core.diskState == diskEmpty {
+		return nil
+	}
+	err := l.core.log.Sync()
+	l.core.saveState()
+	return errors.Join(err, l.core.log.Sync())
 }
 
 // Close releases a log on which Run was not called. A second call does nothing.
@@ -155,6 +182,49 @@ func (l *Log) ReadIndex(ctx context.Context) (uint64, error) {
 	}
 }
 
+// SetCondition reports the node's fitness to lead; see Core.SetCondition.
+func (l *Log) SetCondition(condition placement.Condition) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.core.SetCondition(condition)
+}
+
+// ListSlowNodes returns the nodes that clients should avoid. It takes no lock, and the result must not be modified.
+func (l *Log) ListSlowNodes() []string {
+	if names := l.slowNodes.Load(); names != nil {
+		return *names
+	}
+	return nil
+}
+
+// GetConfirmedIndex is Core.GetConfirmedIndex. It takes no lock.
+func (l *Log) GetConfirmedIndex() uint64 { return l.confirmedIndex.Load() }
+
+// ConfirmState waits until this node's state has matched the other nodes' at index or later. That takes one round
+// trip on the leader, and two heartbeat intervals elsewhere.
+func (l *Log) ConfirmState(ctx context.Context, index uint64) error {
+	for {
+		l.mutex.Lock()
+		if l.core.GetConfirmedIndex() >= index {
+			l.mutex.Unlock()
+			return nil
+		}
+		if l.confirmation == nil {
+			l.confirmation = make(chan struct{})
+		}
+		confirmation := l.confirmation
+		l.core.RequestComparison()
+		l.unlockAfterStep()
+		select {
+		case <-confirmation:
+		case <-l.stopped:
+			return ErrStopped
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
 // AddNode adds a member, or updates its address, and returns once that is
 // committed. The node becomes a voter by itself after it has started with an
 // empty directory and caught up. Like the other changes, it works on any node.
@@ -198,6 +268,13 @@ func (l *Log) waitForChange(ctx context.Context, change Change) error {
 // unlockAfterStep schedules the work that the core has produced and releases mutex.
 func (l *Log) unlockAfterStep() {
 	defer l.mutex.Unlock()
+	for _, packet := range l.core.TakePackets() {
+		l.network.Send(packet.Node, packet.Data)
+	}
+	if index := l.core.GetConfirmedIndex(); l.confirmedIndex.Swap(index) != index && l.confirmation != nil {
+		close(l.confirmation)
+		l.confirmation = nil
+	}
 	if l.core.Err() != nil {
 		if !l.isStopped {
 			l.isStopped = true
@@ -263,6 +340,9 @@ func (l *Log) handleTimer() {
 	defer l.unlockAfterStep()
 	l.timerDeadline = time.Time{}
 	l.core.Tick()
+	if !slices.Equal(l.core.slowNodes, l.ListSlowNodes()) {
+		l.slowNodes.Store(new(l.core.slowNodes))
+	}
 }
 
 func (l *Log) executeWrites() {

@@ -34,7 +34,7 @@ type runningNode struct {
 
 func (n *runningNode) Send(to string, data []byte) {
 	select {
-	case n.peers[to].inbox <- packet{n.name, to, data}:
+	case n.peers[to].inbox <- packet{from: n.name, to: to, data: data}:
 	default:
 	}
 }
@@ -51,6 +51,7 @@ func (n *runningNode) Apply(entries []Entry) error {
 }
 
 func (n *runningNode) GetAppliedIndex() uint64 { return n.appliedIndex }
+func (n *runningNode) GetStateDigest() uint64  { return 0 }
 func (n *runningNode) GetDurableIndex() uint64 { return 0 }
 
 func (n *runningNode) Restore(context.Context, uint64, []string) error {
@@ -68,6 +69,7 @@ func (n *runningNode) start(t *testing.T, engine local.Factory) {
 	log, err := Open(Options{
 		FS: vfs.Default, Directory: n.directory, NodeName: n.name, Engine: engine, Network: n, StateMachine: n,
 		HeartbeatInterval: 20 * time.Millisecond, ElectionTimeout: 10 * time.Second,
+		IsConfiguredAlone: func() bool { return len(n.peers) == 1 },
 		OnStatusChange: func(status Status) {
 			n.mutex.Lock()
 			defer n.mutex.Unlock()

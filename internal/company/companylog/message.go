@@ -1,22 +1,19 @@
 package companylog
 
 import (
-	"encoding/binary"
-	"hash/crc32"
+	"time"
 
 	"github.com/nerova-freight/ledger/consensus/local"
-	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/internal/company/companylog/placement"
 )
 
 // formatVersion starts every message, hard state and configuration.
-const formatVersion = 1
+const formatVersion = 2
 
 // maxMessageEntries limits the entries of one append message.
 const maxMessageEntries = 1 << 20
 
-// The network carries bundles: version byte, CRC-32 of the engine's name (4 bytes,
-// little endian), then one or more messages up to the end. A message is a type
-// byte, then the fields of its type in the order of visitFields.
+// A message is encoded as a type byte, then the fields of its type in the order of visitFields.
 // Integers are varints, and strings and lists have a length prefix.
 type message interface {
 	getType() messageType
@@ -37,6 +34,11 @@ const (
 	typeReadReply
 	typeChangeRequest
 	typeChangeRefusal
+	typeStateReport
+	typePlacementReport
+	typeEntryRequest
+	typeEntryReply
+	typeRemovalNotice
 )
 
 // position orders logs by their most recent entry.
@@ -55,6 +57,16 @@ type engineMessage struct {
 	challenge uint64
 	// isVerified, in a vote, is the state of the elector's disk.
 	isVerified bool
+	// points, in an append, are those before and at the end of its entries. In an append without entries and in a
+	// reply, the first is at the sender's commit index.
+	points [2]logPoint
+}
+
+func (m *engineMessage) countEntryBytes() (byteCount int) {
+	for _, entry := range m.Entries {
+		byteCount += len(entry.Data)
+	}
+	return byteCount
 }
 
 // heartbeat goes from the leader to each member, whatever the state of its disk.
@@ -63,12 +75,20 @@ type heartbeat struct {
 	leaderID local.ReplicaID
 	// round is echoed by the reply. Zero announces commit and needs no reply.
 	round  uint64
-	commit position
+	commit logPoint
 	// isEstablished reports that the leader accepts proposals.
 	isEstablished bool
 	// trimIndex is the index that every member has stored.
-	trimIndex    uint64
-	appliedIndex uint64
+	trimIndex       uint64
+	appliedIndex    uint64
+	electionTimeout time.Duration
+	// comparisonIndex, unless zero, asks for a stateReport.
+	comparisonIndex uint64
+	lastComparison  comparisonResult
+	// divergedIncarnation, unless zero, is a process whose log conflicts with the leader's.
+	divergedIncarnation uint64
+	// isUnheard reports that the leader has received nothing from the receiver for an election timeout.
+	isUnheard bool
 
 	// The other fields apply only to the receiver with this replica id.
 	replicaID local.ReplicaID
@@ -86,13 +106,39 @@ type heartbeatReply struct {
 	incarnation  uint64
 	diskState    diskState
 	appliedIndex uint64
-	isServing    bool
+	commit       logPoint
+	// firstStateIndex is the lowest index for which the sender can send a stateReport.
+	firstStateIndex             uint64
+	isServing, hasOutdatedState bool
 }
+
+// stateReport is a node's part in a comparison of the states.
+type stateReport struct {
+	statePoint
+	// isVouched reports that an operator has vouched for this state during a dispute.
+	isVouched bool
+}
+
+type placementReport struct{ placement.Report }
+
+// entryRequest asks for a committed entry that the sender cannot read.
+type entryRequest struct{ index uint64 }
+
+// entryReply has the entry at point. Without one, point is the sender's trim point, which configuration covers.
+type entryReply struct {
+	point         logPoint
+	entries       []local.Entry
+	configuration configuration
+}
+
+// removalNotice is the leader's last message to a node that configuration no longer lists.
+type removalNotice struct{ configuration configuration }
 
 type preVoteRequest struct {
 	// term is the candidate's current term.
 	term, campaignID uint64
 	position         position
+	commit           logPoint
 	configuration    configuration
 }
 
@@ -102,6 +148,7 @@ type preVoteReply struct {
 	// challenge is zero in a refusal.
 	challenge     uint64
 	isVerified    bool
+	commit        logPoint
 	configuration configuration
 }
 
@@ -111,14 +158,23 @@ type preVoteReply struct {
 type snapshot struct {
 	term                uint64
 	leaderID, replicaID local.ReplicaID
-	trimPoint           position
+	trimPoint           logPoint
 	configuration       configuration
 }
 
 // resignation tells the members that the leader of term has stepped down.
 type resignation struct {
-	term      uint64
+	term uint64
+	handover
+}
+
+// handover describes a leadership transfer to its successor.
+type handover struct {
 	successor string
+	// isNamed reports that an operator chose the successor.
+	isNamed bool
+	// futileCount is the successor's placement.Selector.FutileCount.
+	futileCount uint64
 }
 
 type readRequest struct{ incarnation, sequence uint64 }
@@ -140,30 +196,40 @@ type changeRefusal struct {
 	reason string
 }
 
-func (*engineMessage) getType() messageType  { return typeEngine }
-func (*heartbeat) getType() messageType      { return typeHeartbeat }
-func (*heartbeatReply) getType() messageType { return typeHeartbeatReply }
-func (*preVoteRequest) getType() messageType { return typePreVoteRequest }
-func (*preVoteReply) getType() messageType   { return typePreVoteReply }
-func (*snapshot) getType() messageType       { return typeSnapshot }
-func (*resignation) getType() messageType    { return typeResignation }
-func (*readRequest) getType() messageType    { return typeReadRequest }
-func (*readReply) getType() messageType      { return typeReadReply }
-func (*changeRequest) getType() messageType  { return typeChangeRequest }
-func (*changeRefusal) getType() messageType  { return typeChangeRefusal }
+func (*engineMessage) getType() messageType   { return typeEngine }
+func (*heartbeat) getType() messageType       { return typeHeartbeat }
+func (*heartbeatReply) getType() messageType  { return typeHeartbeatReply }
+func (*preVoteRequest) getType() messageType  { return typePreVoteRequest }
+func (*preVoteReply) getType() messageType    { return typePreVoteReply }
+func (*snapshot) getType() messageType        { return typeSnapshot }
+func (*resignation) getType() messageType     { return typeResignation }
+func (*readRequest) getType() messageType     { return typeReadRequest }
+func (*readReply) getType() messageType       { return typeReadReply }
+func (*changeRequest) getType() messageType   { return typeChangeRequest }
+func (*changeRefusal) getType() messageType   { return typeChangeRefusal }
+func (*stateReport) getType() messageType     { return typeStateReport }
+func (*placementReport) getType() messageType { return typePlacementReport }
+func (*entryRequest) getType() messageType    { return typeEntryRequest }
+func (*entryReply) getType() messageType      { return typeEntryReply }
+func (*removalNotice) getType() messageType   { return typeRemovalNotice }
 
 var messageConstructors = map[messageType]func() message{
-	typeEngine:         func() message { return new(engineMessage) },
-	typeHeartbeat:      func() message { return new(heartbeat) },
-	typeHeartbeatReply: func() message { return new(heartbeatReply) },
-	typePreVoteRequest: func() message { return new(preVoteRequest) },
-	typePreVoteReply:   func() message { return new(preVoteReply) },
-	typeSnapshot:       func() message { return new(snapshot) },
-	typeResignation:    func() message { return new(resignation) },
-	typeReadRequest:    func() message { return new(readRequest) },
-	typeReadReply:      func() message { return new(readReply) },
-	typeChangeRequest:  func() message { return new(changeRequest) },
-	typeChangeRefusal:  func() message { return new(changeRefusal) },
+	typeEngine:          func() message { return new(engineMessage) },
+	typeHeartbeat:       func() message { return new(heartbeat) },
+	typeHeartbeatReply:  func() message { return new(heartbeatReply) },
+	typePreVoteRequest:  func() message { return new(preVoteRequest) },
+	typePreVoteReply:    func() message { return new(preVoteReply) },
+	typeSnapshot:        func() message { return new(snapshot) },
+	typeResignation:     func() message { return new(resignation) },
+	typeReadRequest:     func() message { return new(readRequest) },
+	typeReadReply:       func() message { return new(readReply) },
+	typeChangeRequest:   func() message { return new(changeRequest) },
+	typeChangeRefusal:   func() message { return new(changeRefusal) },
+	typeStateReport:     func() message { return new(stateReport) },
+	typePlacementReport: func() message { return new(placementReport) },
+	typeEntryRequest:    func() message { return new(entryRequest) },
+	typeEntryReply:      func() message { return new(entryReply) },
+	typeRemovalNotice:   func() message { return new(removalNotice) },
 }
 
 func (m *engineMessage) visitFields(c *fieldCoder) {
@@ -171,26 +237,33 @@ func (m *engineMessage) visitFields(c *fieldCoder) {
 	c.visitEnum((*uint8)(&m.Kind), uint8(local.MessageAppendReply))
 	c.visitUints(&m.Term, &m.campaignID, &m.challenge)
 	c.visitBools(&m.isVerified)
+	c.visitLogPoints(&m.points[0], &m.points[1])
 	c.visitBytes(&m.Header)
 	c.visitEntries(&m.Entries)
 }
 
 func (m *heartbeat) visitFields(c *fieldCoder) {
 	c.visitIDs(&m.leaderID, &m.replicaID)
-	c.visitUints(&m.term, &m.round, &m.commit.term, &m.commit.index, &m.trimIndex, &m.appliedIndex,
+	c.visitUints(&m.term, &m.round, &m.trimIndex, &m.appliedIndex,
 		&m.match.term, &m.match.index, &m.incarnation, &m.rejoinIndex)
-	c.visitBools(&m.isEstablished, &m.isExcluded)
+	c.visitLogPoints(&m.commit)
+	c.visitDurations(&m.electionTimeout)
+	c.visitUints(&m.comparisonIndex, &m.lastComparison.index, &m.lastComparison.digest, &m.divergedIncarnation)
+	c.visitEnum((*uint8)(&m.lastComparison.verdict), uint8(verdictMajority))
+	c.visitBools(&m.isEstablished, &m.isUnheard, &m.isExcluded)
 }
 
 func (m *heartbeatReply) visitFields(c *fieldCoder) {
 	c.visitIDs(&m.replicaID)
-	c.visitUints(&m.term, &m.round, &m.incarnation, &m.appliedIndex)
+	c.visitUints(&m.term, &m.round, &m.incarnation, &m.appliedIndex, &m.firstStateIndex)
+	c.visitLogPoints(&m.commit)
 	c.visitEnum((*uint8)(&m.diskState), uint8(diskVerified))
-	c.visitBools(&m.isServing)
+	c.visitBools(&m.isServing, &m.hasOutdatedState)
 }
 
 func (m *preVoteRequest) visitFields(c *fieldCoder) {
 	c.visitUints(&m.term, &m.campaignID, &m.position.term, &m.position.index)
+	c.visitLogPoints(&m.commit)
 	c.visitConfiguration(&m.configuration)
 }
 
@@ -198,17 +271,20 @@ func (m *preVoteReply) visitFields(c *fieldCoder) {
 	c.visitIDs(&m.replicaID)
 	c.visitUints(&m.term, &m.campaignID, &m.challenge)
 	c.visitBools(&m.isVerified)
+	c.visitLogPoints(&m.commit)
 	c.visitConfiguration(&m.configuration)
 }
 
 func (m *snapshot) visitFields(c *fieldCoder) {
 	c.visitIDs(&m.leaderID, &m.replicaID)
-	c.visitUints(&m.term, &m.trimPoint.term, &m.trimPoint.index)
+	c.visitUints(&m.term)
+	c.visitLogPoints(&m.trimPoint)
 	c.visitConfiguration(&m.configuration)
 }
 
 func (m *resignation) visitFields(c *fieldCoder) {
-	c.visitUints(&m.term)
+	c.visitUints(&m.term, &m.futileCount)
+	c.visitBools(&m.isNamed)
 	c.visitStrings(&m.successor)
 }
 
@@ -226,45 +302,30 @@ func (m *changeRefusal) visitFields(c *fieldCoder) {
 	c.visitStrings(&m.reason)
 }
 
-func getEngineChecksum(engine local.Factory) uint32 { return crc32.ChecksumIEEE([]byte(engine.Name)) }
-
-func encodeBundle(engineChecksum uint32, bundle []message) []byte {
-	const fixedFieldBytes, entryFieldBytes = 96, 16
-	capacity := fixedFieldBytes * len(bundle)
-	for _, m := range bundle {
-		if wrapped, ok := m.(*engineMessage); ok {
-			for _, entry := range wrapped.Entries {
-				capacity += entryFieldBytes + len(entry.Data)
-			}
-		}
-	}
-	coder := fieldCoder{buffer: binary.LittleEndian.AppendUint32(append(make([]byte, 0, capacity), formatVersion), engineChecksum)}
-	for _, m := range bundle {
-		coder.buffer = append(coder.buffer, byte(m.getType()))
-		m.visitFields(&coder)
-	}
-	return coder.buffer
+func (m *stateReport) visitFields(c *fieldCoder) {
+	c.visitUints(&m.index, &m.digest)
+	c.visitBools(&m.isVouched)
 }
 
-// decodeBundle returns messages that alias data.
-func decodeBundle(engineChecksum uint32, data []byte) ([]message, error) {
-	reader := codec.NewReader(data)
-	reader.ReadVersion("company log message", formatVersion)
-	if checksum := reader.ReadFixed(4); checksum != nil && binary.LittleEndian.Uint32(checksum) != engineChecksum {
-		reader.Fail("the sender is configured with a different local engine")
+func (m *placementReport) visitFields(c *fieldCoder) {
+	c.visitDurations(&m.Timestamp, &m.Echo, &m.InboundJitter, &m.WallTime)
+	c.visitDurations(&m.ProcessorDelay, &m.SyncDelay, &m.Jitter, &m.TimerDelay)
+	c.visitEnum((*uint8)(&m.Defect), uint8(placement.DefectStopping))
+	c.visitBools(&m.IsPreferred)
+	c.visitUints(&m.WriteRate)
+	visitLength(c, &m.RoundTrips, MaxMembers)
+	for i := range m.RoundTrips {
+		c.visitStrings(&m.RoundTrips[i].Node)
+		c.visitDurations(&m.RoundTrips[i].Duration)
 	}
-	coder := &fieldCoder{reader: reader}
-	var bundle []message
-	for len(bundle) == 0 || reader.Len() > 0 {
-		decodedType := messageType(reader.ReadUint8())
-		construct := messageConstructors[decodedType]
-		if construct == nil {
-			reader.Fail("unknown message type %d", decodedType)
-			break
-		}
-		decoded := construct()
-		decoded.visitFields(coder)
-		bundle = append(bundle, decoded)
-	}
-	return bundle, reader.Finish()
 }
+
+func (m *entryRequest) visitFields(c *fieldCoder) { c.visitUints(&m.index) }
+
+func (m *entryReply) visitFields(c *fieldCoder) {
+	c.visitLogPoints(&m.point)
+	c.visitEntries(&m.entries)
+	c.visitConfiguration(&m.configuration)
+}
+
+func (m *removalNotice) visitFields(c *fieldCoder) { c.visitConfiguration(&m.configuration) }

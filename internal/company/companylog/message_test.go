@@ -6,54 +6,80 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/internal/company/companylog/placement"
 )
 
-var sampleConfiguration = configuration{version: 3, members: []memberRecord{
-	{Member: Member{"a", "host:1"}, voterID: 1, outgoingID: 2, learnerID: 3, isLeaving: true},
-}}
-
-var sampleMessages = []message{
-	&engineMessage{local.Message{From: 1, To: 2, Kind: local.MessageAppend, Term: 3, Header: []byte{4}, Entries: []local.Entry{
+var (
+	sampleConfiguration = configuration{version: 3, removals: []removal{{"b", 4}}, members: []memberRecord{
+		{Member: Member{"a", "host:1"}, voterID: 1, outgoingID: 2, learnerID: 3, isLeaving: true},
+	}}
+	sampleEntries = []local.Entry{
 		{Index: 5, Term: 2, Kind: local.EntryRecord, Data: []byte("x")},
 		{Index: 6, Term: 3, Kind: local.EntryMembership, Data: []byte("y")},
-	}}, 7, 8, true},
-	&heartbeat{1, 2, 3, position{4, 5}, true, 6, 12, 7, position{8, 9}, true, 10, 11},
-	&heartbeatReply{1, 2, 3, 4, diskAdmitted, 5, true},
-	&preVoteRequest{1, 2, position{3, 4}, sampleConfiguration},
-	&preVoteReply{1, 2, 3, 4, true, sampleConfiguration},
-	&snapshot{1, 2, 3, position{4, 5}, sampleConfiguration},
-	&resignation{1, "b"},
+	}
+	samplePoint  = logPoint{position{20, 21}, 22}
+	sampleHeader = bundleHeader{engineChecksum: 1, generation: 1}
+)
+
+var sampleMessages = []message{
+	&engineMessage{
+		local.Message{From: 1, To: 2, Kind: local.MessageAppend, Term: 3, Header: []byte{4}, Entries: sampleEntries},
+		7, 8, true, [2]logPoint{samplePoint, {position{9, 10}, 11}},
+	},
+	&heartbeat{
+		1, 2, 3, samplePoint, true, 6, 12, 13, 14, comparisonResult{statePoint{15, 16}, verdictMajority}, 17, true,
+		7, position{8, 9}, true, 10, 11,
+	},
+	&heartbeatReply{1, 2, 3, 4, diskAdmitted, 5, samplePoint, 6, true, true},
+	&preVoteRequest{1, 2, position{3, 4}, samplePoint, sampleConfiguration},
+	&preVoteReply{1, 2, 3, 4, true, samplePoint, sampleConfiguration},
+	&snapshot{1, 2, 3, samplePoint, sampleConfiguration},
+	&resignation{1, handover{"b", true, 2}},
 	&readRequest{1, 2},
 	&readReply{readRequest{1, 2}, 3},
 	&changeRequest{Change{ChangeRemoveNode, Member{"a", "b"}}, 1},
 	&changeRefusal{Change{ChangeRemoveNode, Member{"a", "b"}}, "reason"},
+	&stateReport{statePoint{1, 2}, true},
+	&placementReport{placement.Report{
+		Timestamp: 1, Echo: 2, InboundJitter: 10, WallTime: -3, SyncDelay: 4, Jitter: 5, TimerDelay: 6,
+		Condition:  placement.Condition{Defect: placement.DefectCutOff, IsPreferred: true, ProcessorDelay: 7, WriteRate: 8},
+		RoundTrips: []placement.RoundTrip{{Node: "b", Duration: 9}},
+	}},
+	&entryRequest{1},
+	&entryReply{samplePoint, sampleEntries, sampleConfiguration},
+	&removalNotice{sampleConfiguration},
 }
 
 func TestMessagesRoundTrip(t *testing.T) {
 	require.Len(t, sampleMessages, len(messageConstructors))
-	decoded, err := decodeBundle(1, encodeBundle(1, sampleMessages))
+	decoded, err := decodeBundle(sampleHeader, encodeBundle(sampleHeader, sampleMessages))
 	require.NoError(t, err)
 	require.Equal(t, sampleMessages, decoded)
-	_, err = decodeBundle(2, encodeBundle(1, sampleMessages))
+	_, err = decodeBundle(bundleHeader{engineChecksum: 2}, encodeBundle(sampleHeader, sampleMessages))
 	require.ErrorContains(t, err, "different local engine")
 }
 
 func FuzzDecodeBundle(f *testing.F) {
 	for _, sample := range sampleMessages {
-		f.Add(encodeBundle(1, []message{sample}))
+		f.Add(encodeBundle(sampleHeader, []message{sample}))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if decoded, err := decodeBundle(1, data); err == nil {
-			require.Equal(t, data, encodeBundle(1, decoded))
+		if decoded, err := decodeBundle(sampleHeader, data); err == nil {
+			repeated, err := decodeBundle(sampleHeader, encodeBundle(sampleHeader, decoded))
+			require.NoError(t, err)
+			require.Equal(t, decoded, repeated)
 		}
 	})
 }
 
 func FuzzDecodeSavedState(f *testing.F) {
-	f.Add(encodeSavedState(&savedState{local.HardState{Term: 1, Vote: 2}, 3, 4, 5, "raft", sampleConfiguration}))
+	f.Add(encodeSavedState(&savedState{replicaID: 3, commit: samplePoint, configuration: sampleConfiguration}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := decodeSavedState(data); err == nil {
-			require.Equal(t, data, encodeSavedState(&decoded))
+			current := encodeSavedState(&decoded) // data may be of version 1
+			repeated, err := decodeSavedState(current)
+			require.NoError(t, err)
+			require.Equal(t, current, encodeSavedState(&repeated))
 		}
 	})
 }

@@ -21,16 +21,26 @@ var (
 type faultProfile struct {
 	nodeCount int
 	// maxLostDisks limits the wiped or restored disks that are not yet repaired.
-	maxLostDisks                       int
-	allowsReboots, allowsMemberChanges bool
+	maxLostDisks int
+	// spareCount is the number of further nodes that are added and removed.
+	spareCount                    int
+	allowsReboots, allowsBitFlips bool
 }
 
 var faultProfiles = []faultProfile{
 	{nodeCount: 5, maxLostDisks: 1, allowsReboots: true},
-	{nodeCount: 5, maxLostDisks: 1, allowsReboots: true, allowsMemberChanges: true},
+	{nodeCount: 5, maxLostDisks: 1, allowsReboots: true, spareCount: 2},
 	{nodeCount: 5, maxLostDisks: 2},
 	{nodeCount: 3, maxLostDisks: 1},
-	{nodeCount: 3, allowsReboots: true, allowsMemberChanges: true},
+	{nodeCount: 3, allowsReboots: true, spareCount: 2},
+}
+
+// growthAndDamageProfiles restore disks from before the company grew, or damage the logs of several nodes at once.
+var growthAndDamageProfiles = []faultProfile{
+	{nodeCount: 3, maxLostDisks: 1, spareCount: 4},
+	{nodeCount: 5, maxLostDisks: 1, allowsReboots: true, spareCount: 4},
+	{nodeCount: 3, allowsBitFlips: true},
+	{nodeCount: 5, allowsBitFlips: true},
 }
 
 // randomRun schedules every message, sync, apply and timer of a cluster at random.
@@ -57,7 +67,10 @@ func TestRandomFaults(t *testing.T) {
 		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 			t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 				t.Parallel()
-				runRandomFaults(t, engine, seed)
+				runRandomFaults(t, engine, faultProfiles, seed)
+				if seed%3 == 0 {
+					runRandomFaults(t, engine, growthAndDamageProfiles, seed)
+				}
 			})
 		}
 	})
@@ -65,14 +78,14 @@ func TestRandomFaults(t *testing.T) {
 
 func TestSeedReplaysExactly(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		first, second := runRandomFaults(t, engine, 6), runRandomFaults(t, engine, 6)
+		first, second := runRandomFaults(t, engine, faultProfiles, 6), runRandomFaults(t, engine, faultProfiles, 6)
 		require.Equal(t, first.committed, second.committed)
 		require.Equal(t, first.leaders, second.leaders)
 	})
 }
 
-func runRandomFaults(t *testing.T, engine local.Factory, seed uint64) *cluster {
-	profile := faultProfiles[seed%uint64(len(faultProfiles))]
+func runRandomFaults(t *testing.T, engine local.Factory, profiles []faultProfile, seed uint64) *cluster {
+	profile := profiles[seed%uint64(len(profiles))]
 	r := &randomRun{
 		cluster: newCluster(t, engine, profile.nodeCount, seed), profile: profile,
 		backups: map[*testNode][]diskImage{}, reads: map[*Core][]expectedRead{}, startCounts: map[*Core]int{},
@@ -80,8 +93,10 @@ func runRandomFaults(t *testing.T, engine local.Factory, seed uint64) *cluster {
 	}
 	r.maxRetainedBytes = 1 << (r.random.IntN(2) * 20) // applies from a node's next start
 	r.waitUntilHealthy()
-	if profile.allowsMemberChanges {
-		r.createNode().start()
+	for _, node := range r.nodes {
+		r.backups[node] = []diskImage{node.copyDisk()}
+	}
+	for range profile.spareCount {
 		r.createNode().start()
 	}
 	const eventCount = 30_000
@@ -174,6 +189,7 @@ func (r *randomRun) deliverRandomPacket() {
 }
 
 func (r *randomRun) checkNode(node *testNode) {
+	node.sendPackets()
 	core := node.core
 	if core.Err() != nil {
 		r.t.Fatalf("node %s failed: %v", node.name, core.Err())
@@ -226,6 +242,8 @@ func (r *randomRun) injectFault(node *testNode) {
 		r.backups[node] = append(r.backups[node], node.copyDisk())
 	case draw < 13:
 		r.crashNode(node)
+	case draw < 16 && r.profile.allowsBitFlips:
+		r.damageEntry(node)
 	case draw < 16:
 		r.loseDisk(node)
 	case draw < 18:
@@ -268,8 +286,24 @@ func (r *randomRun) loseDisk(node *testNode) {
 	node.wipe()
 	if backups := r.backups[node]; len(backups) > 0 && r.random.IntN(4) != 0 {
 		node.disk = backups[len(backups)-1-r.random.IntN(min(len(backups), 2))].clone()
+		if r.random.IntN(3) == 0 {
+			node.disk = backups[0].clone()
+		}
 	}
 	r.startNode(node)
+}
+
+// damageEntry flips a bit of a committed entry, of which one other node keeps an intact copy.
+func (r *randomRun) damageEntry(node *testNode) {
+	index := node.core.log.GetFirstIndex() + r.random.Uint64N(8)
+	holder := r.nodes[index%uint64(len(r.nodes))]
+	r.clearFaults()
+	r.waitUntilHealthy()
+	r.runFor(time.Second) // seals the logs
+	if holder != node && index <= uint64(len(r.committed)) && r.committed[index-1] != "" {
+		flipByte(r.t, node.disk.fs, []byte(r.committed[index-1]), 0)
+		r.crashNode(node)
+	}
 }
 
 // isRepaired reports whether node is a durably verified voter for every member.
@@ -279,7 +313,7 @@ func (r *randomRun) isRepaired(node *testNode) bool {
 	}
 	return !slices.ContainsFunc(node.core.saved.configuration.members, func(member memberRecord) bool {
 		other := r.getNode(member.Name).core
-		return other == nil || other.writes.isNeeded || other.writes.running != nil || other.diskState != diskEmpty &&
+		return other == nil || other.syncs.isNeeded || other.syncs.running != nil || other.diskState != diskEmpty &&
 			(other.membership.IsJoint() || !other.membership.IsVoter(node.core.saved.replicaID))
 	})
 }
@@ -287,8 +321,9 @@ func (r *randomRun) isRepaired(node *testNode) bool {
 // requestChange transfers leadership, or adds or removes one of the spare nodes.
 func (r *randomRun) requestChange(node *testNode) {
 	change := Change{ChangeTransferLeadership, Member{Name: r.chooseNode().name}}
-	if r.profile.allowsMemberChanges && r.random.IntN(4) != 0 {
-		change = Change{ChangeKind(r.random.IntN(2)), Member{Name: r.nodes[r.profile.nodeCount+r.random.IntN(2)].name}}
+	if r.profile.spareCount > 0 && r.random.IntN(4) != 0 {
+		change.Kind = ChangeKind(r.random.IntN(2))
+		change.Node.Name = r.nodes[r.profile.nodeCount+r.random.IntN(r.profile.spareCount)].name
 	}
 	if node.isRunning() {
 		_, _ = node.core.RequestChange(change) // a refusal is a valid outcome

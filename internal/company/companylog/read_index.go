@@ -1,16 +1,18 @@
 package companylog
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/consensus/local"
 )
 
-// Reads are numbered. A node has one readRequest outstanding, for all its reads
+// readTracker numbers the reads of one node.
+// A node has one readRequest outstanding, for all its reads
 // up to a sequence number. The leader answers with its commit index once a
 // majority has answered a heartbeat round that started after the request arrived.
-type readState struct {
+type readTracker struct {
 	// requested >= sent >= confirmed are sequence numbers.
 	requested, sent, confirmed uint64
 	// highestSent never decreases, unlike sent.
@@ -21,6 +23,39 @@ type readState struct {
 	sentTime time.Time
 	// startupSequence is the read that makes the node ready, and startupIndex its result.
 	startupSequence, startupIndex uint64
+	// startupAppliedIndex was applied when the startup read was requested.
+	startupAppliedIndex uint64
+}
+
+func (r *readTracker) requireStartupRead(appliedIndex uint64) {
+	r.requested++
+	r.startupSequence, r.startupAppliedIndex = r.requested, appliedIndex
+	r.sent = r.confirmed
+}
+
+func (r *readTracker) hasStartupIndex() bool { return r.confirmed >= r.startupSequence }
+
+// takeRequest returns the sequence number to ask the leader of term for, or zero. It repeats a request that is
+// older than retryInterval.
+func (r *readTracker) takeRequest(now time.Time, term uint64, retryInterval time.Duration) uint64 {
+	if r.requested == r.confirmed || r.sent != r.confirmed && r.sentTerm == term && now.Sub(r.sentTime) < retryInterval {
+		return 0
+	}
+	r.sent, r.highestSent = r.requested, r.requested
+	r.sentTerm, r.sentTime = term, now
+	return r.sent
+}
+
+func (r *readTracker) recordReply(sequence, index uint64) {
+	if sequence <= r.confirmed || sequence > r.highestSent {
+		return
+	}
+	if !r.hasStartupIndex() {
+		r.startupIndex = index
+	}
+	// A repeated request for later reads may have been ignored as a duplicate.
+	r.confirmed, r.sent = sequence, sequence
+	r.index = max(r.index, index)
 }
 
 // pendingRead is a request that waits on the leader, at most one for each member.
@@ -45,44 +80,36 @@ func (c *Core) RequestReadIndex() uint64 {
 // reads numbered up to sequence were requested.
 func (c *Core) GetReadIndex() (sequence, index uint64) { return c.reads.confirmed, c.reads.index }
 
-func (c *Core) requireStartupRead() {
-	c.reads.requested++
-	c.reads.startupSequence, c.reads.sent = c.reads.requested, c.reads.confirmed
-}
-
 // isReady reports whether the node can answer clients. A removed node cannot,
 // because its state no longer advances.
 func (c *Core) isReady() bool {
-	return c.reads.confirmed >= c.reads.startupSequence && c.applies.appliedIndex >= c.reads.startupIndex &&
+	return c.reads.hasStartupIndex() && c.applies.appliedIndex >= c.reads.startupIndex && c.states.isConfirmed() &&
 		c.saved.configuration.findMember(c.options.NodeName) >= 0
 }
 
 // advanceReads sends the next readRequest, or repeats one that may be lost.
 func (c *Core) advanceReads() {
-	r := &c.reads
 	leader := c.election.leader
 	if c.leadership != nil {
 		leader = c.options.NodeName
 	}
-	if r.requested == r.confirmed || leader == "" || c.diskState == diskEmpty {
+	if leader == "" || c.diskState == diskEmpty {
 		return
 	}
-	if r.sent == r.confirmed || r.sentTerm != c.saved.Term || c.now.Sub(r.sentTime) >= c.options.HeartbeatInterval {
-		r.sent, r.highestSent, r.sentTerm, r.sentTime = r.requested, r.requested, c.saved.Term, c.now
-		c.sendMessage(leader, &readRequest{c.incarnation, r.sent})
+	if sequence := c.reads.takeRequest(c.now, c.saved.Term, c.options.HeartbeatInterval); sequence != 0 {
+		c.sendMessage(leader, &readRequest{c.incarnation, sequence})
 	}
 }
 
 func (c *Core) handleReadReply(reply *readReply) {
-	r := &c.reads
-	if reply.incarnation != c.incarnation || reply.sequence <= r.confirmed || reply.sequence > r.highestSent {
+	if reply.incarnation != c.incarnation {
 		return
 	}
-	if r.confirmed < r.startupSequence {
-		r.startupIndex = reply.index
+	c.reads.recordReply(reply.sequence, reply.index)
+	if r := &c.reads; r.hasStartupIndex() && r.startupAppliedIndex > r.startupIndex {
+		c.fail(fmt.Errorf("%w: it has applied log index %d, but the company has committed only %d",
+			ErrStateDiverged, r.startupAppliedIndex, r.startupIndex))
 	}
-	// A repeated request for later reads may have been ignored as a duplicate.
-	r.confirmed, r.sent, r.index = reply.sequence, reply.sequence, max(r.index, reply.index)
 }
 
 func (c *Core) handleReadRequest(from string, request readRequest) {
@@ -109,8 +136,8 @@ func (c *Core) answerPendingReads() {
 	for len(l.pendingReads) > 0 && l.pendingReads[0].round <= confirmedRound {
 		read := l.pendingReads[0]
 		l.pendingReads = l.pendingReads[1:]
-		if follower := l.findPeer(read.from); follower != nil {
-			c.sendBundle(follower)
+		if follower := l.findPeer(read.from); follower != nil && follower.queue.sentCommitIndex < c.commitIndex {
+			c.sendHeartbeat(follower, 0)
 		}
 		c.sendMessage(read.from, &readReply{read.readRequest, c.commitIndex})
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
@@ -25,7 +26,10 @@ import (
 // had not voted in a higher term when it confirmed, and will not vote in that
 // campaign afterwards, because confirming changed its challenge (election.go).
 //
-// A log that is known to be stale or damaged is retired, and the node joins as a
+// A sole voter has no majority plus one, and its disk may date from before the company grew. Rule 3 then rests on
+// Options.IsConfiguredAlone.
+//
+// A log that is stale, or damaged beyond repair, is retired, and the node joins as a
 // learner under a new replica id.
 
 // diskState says how far a node's log can be trusted.
@@ -49,38 +53,58 @@ func (c *Core) loadLog(isVouched bool) {
 	c.incarnation = c.generateNonce()
 	c.saved = savedState{replicaID: local.ReplicaID(c.generateNonce())}
 	c.membership, c.diskState = local.Membership{}, diskEmpty
-	c.engine, c.leadership, c.commitIndex = nil, nil, 0
-	c.uncommittedConfigurations, c.loopback, c.sender = nil, nil, messageSender{}
-	c.writes = writeState{running: c.writes.running}
+	c.engine, c.leadership = nil, nil
+	c.commitIndex, c.uncommittedConfigurations = 0, nil
+	c.loopback, c.sender = nil, messageSender{}
+	c.repair = logRepair{}
+	c.timer = electionTimer{heartbeatInterval: c.options.HeartbeatInterval, random: c.options.Random}
+	c.syncs = syncScheduler{running: c.syncs.running}
 	c.election = electionState{challenge: c.generateNonce()}
 	c.scheduleElection(c.getStaggerDelay(""))
-	c.requireStartupRead()
+	c.reads.requireStartupRead(c.applies.appliedIndex)
 	c.hasRetiredLog = c.store.hasRetiredLog()
 
-	log, err := c.store.openLog(c.options.WAL)
+	log, gaps, err := c.store.salvageLog(c.options.WAL)
 	c.log = log
 	c.fail(err)
 	if err != nil || log.GetHardState() == nil {
 		return
 	}
-	if c.saved, err = decodeSavedState(log.GetHardState()); err != nil {
-		c.fail(err)
+	c.saved, err = decodeSavedState(log.GetHardState())
+	c.fail(err)
+	c.fail(c.bindLog())
+	if c.err != nil {
 		return
 	}
-	if c.saved.engineName != "" && c.saved.engineName != c.options.Engine.Name {
-		c.fail(fmt.Errorf("the log was written by local engine %q, but the node is configured with %q",
-			c.saved.engineName, c.options.Engine.Name))
-		return
-	}
-	c.saved.engineName = c.options.Engine.Name
-	c.commitIndex = max(c.saved.commitIndex, log.GetFirstIndex()-1)
+	c.commitIndex = max(c.saved.commit.index, log.GetFirstIndex()-1)
+	c.recordGaps(gaps)
 	c.loadUncommittedConfigurations()
 	c.checkSyncCounter(isVouched)
-	if c.err == nil {
-		c.saveState()
-		c.restartEngine()
-		c.deleteReplacedLog()
+	if c.err != nil {
+		return
 	}
+	c.saveState()
+	if c.repair.isActive() {
+		c.beginRepair()
+	} else {
+		c.restartEngine()
+	}
+	c.deleteReplacedLog()
+}
+
+// bindLog stores the node's engine and identity in a log that has none, and refuses a log that has others.
+func (c *Core) bindLog() error {
+	if c.saved.engineName != "" && c.saved.engineName != c.options.Engine.Name {
+		return fmt.Errorf("the log was written by local engine %q, but the node is configured with %q",
+			c.saved.engineName, c.options.Engine.Name)
+	}
+	if c.saved.identity != (identity.Identity{}) {
+		if err := c.options.Identity.Check(c.saved.identity); err != nil {
+			return fmt.Errorf("the log belongs to another company or consortium: %w", err)
+		}
+	}
+	c.saved.engineName, c.saved.identity = c.options.Engine.Name, c.options.Identity.WithGeneration(0)
+	return nil
 }
 
 func (c *Core) loadUncommittedConfigurations() {
@@ -148,7 +172,7 @@ func (c *Core) retireLog() {
 // createLog starts the empty log of a node that a leader has added as a learner.
 // Its replica id is new, so it has nothing to forget.
 func (c *Core) createLog() {
-	c.saved.engineName = c.options.Engine.Name
+	c.fail(c.bindLog())
 	c.diskState = diskVerified
 	c.beginHistory()
 	c.logger.Info("joining the company as a learner", "replica_id", c.saved.replicaID)
@@ -173,7 +197,12 @@ func (c *Core) hasRecoveryQuorum(getResponse func(local.ReplicaID) (hasResponded
 	}) || c.membership.HasQuorumWithMargin(1, func(id local.ReplicaID) bool {
 		hasResponded, _ := getResponse(id)
 		return hasResponded
-	})
+	}) && (!c.isSoleVoter() || c.options.IsConfiguredAlone())
+}
+
+// isSoleVoter reports whether no other voter can show that this node's membership is outdated.
+func (c *Core) isSoleVoter() bool {
+	return c.membership.HasQuorum(func(id local.ReplicaID) bool { return id == c.saved.replicaID })
 }
 
 // isRoundConfirmed reports whether hasRecoveryQuorum holds for the nodes that
@@ -235,13 +264,14 @@ func (c *Core) checkRejoinProgress() {
 
 func (c *Core) markVerified(verifier string) {
 	c.diskState = diskVerified
-	c.writes.isNeeded = true // FinishWrite stores the sync counter
+	c.syncs.isNeeded = true // FinishWrite stores the sync counter
 	c.logger.Info("disk verified", "by", verifier)
 }
 
 // Vouch applies rule 4: the operator asserts that this node's log holds all that
 // it ever acknowledged, or accepts the loss of what it lacks. On a node that has
-// retired its log and has not rejoined, it reinstates that log.
+// retired its log and has not rejoined, it reinstates that log. During a dispute,
+// this node's state becomes the company's.
 func (c *Core) Vouch() error {
 	if !c.beginStep() {
 		return ErrStopped
@@ -249,6 +279,7 @@ func (c *Core) Vouch() error {
 	defer c.finishStep()
 	switch {
 	case c.diskState == diskVerified:
+		c.states.isVouched = c.states.isDisputed
 	case c.diskState != diskEmpty && c.leadership == nil:
 		c.markVerified("an operator")
 		c.shortenElectionTimeout()
@@ -259,7 +290,8 @@ func (c *Core) Vouch() error {
 		return fmt.Errorf("node %s has no log to vouch for", c.options.NodeName)
 	default:
 		c.logger.Warn("reinstating the retired company log at an operator's request")
-		if c.fail(c.closeLog()); c.err == nil {
+		c.fail(c.closeLog())
+		if c.err == nil {
 			c.fail(c.store.reinstateLog())
 		}
 		if c.err == nil {

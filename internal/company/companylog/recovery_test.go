@@ -14,7 +14,7 @@ import (
 
 // campaignNow makes node start a pre-vote, without delivering any message.
 func (n *testNode) campaignNow() {
-	n.core.election.deadline = n.cluster.now
+	n.core.timer.deadline = n.cluster.now
 	n.core.Tick()
 }
 
@@ -27,7 +27,7 @@ func clearLeader(nodes ...*testNode) {
 
 // A node votes, then restarts from a disk copied just before the vote, while the
 // vote request is still in flight to another node.
-func TestScenario17ForgottenVoteIsVoid(t *testing.T) {
+func TestForgottenVoteIsVoid(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		leader, followers := c.findLeader(), c.listFollowers()
@@ -75,7 +75,7 @@ func TestScenario17ForgottenVoteIsVoid(t *testing.T) {
 
 // The forgotten vote has elected a leader. The deposed leader must not commit
 // with the node that forgot it.
-func TestScenario17DeposedLeaderCannotAdmit(t *testing.T) {
+func TestDeposedLeaderCannotAdmit(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		deposed, followers := c.findLeader(), c.listFollowers()
@@ -102,7 +102,7 @@ func TestScenario17DeposedLeaderCannotAdmit(t *testing.T) {
 
 // The node that forgot its vote wins a lower term under rule 3, and the delayed
 // vote request then elects the candidate. Winning alone must not verify a disk.
-func TestScenario17UnverifiedWinnerCannotCommit(t *testing.T) {
+func TestUnverifiedWinnerCannotCommit(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		former, followers := c.findLeader(), c.listFollowers()
@@ -151,7 +151,7 @@ func TestScenario17UnverifiedWinnerCannotCommit(t *testing.T) {
 }
 
 // The leader has admitted the restored node, but has not sent it the entry that it forgot.
-func TestScenario18AdmittedDiskCannotElectBeforeCatchingUp(t *testing.T) {
+func TestAdmittedDiskCannotElectBeforeCatchingUp(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		former, followers := c.findLeader(), c.listFollowers()
@@ -179,7 +179,7 @@ func TestScenario18AdmittedDiskCannotElectBeforeCatchingUp(t *testing.T) {
 
 // A, B and C commit a write; A's directory is restored from an older copy while
 // B and C are cut off. A, D and E must not elect a leader.
-func TestScenario18RestoredDiskCannotElect(t *testing.T) {
+func TestRestoredDiskCannotElect(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		for name, stopNode := range map[string]func(*testNode){"restart": (*testNode).kill, "reboot": (*testNode).cutPower} {
 			t.Run(name, func(t *testing.T) {
@@ -220,7 +220,7 @@ func TestLeaderDetectsRestoredVirtualMachine(t *testing.T) {
 	})
 }
 
-func TestScenario19WipedNodesRecoverUnaided(t *testing.T) {
+func TestWipedNodesRecoverUnaided(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		for name, injectFaults := range map[string]func(leader, follower *testNode){
 			"two wiped": func(leader, follower *testNode) {
@@ -277,7 +277,7 @@ func TestRejoinedNodeIsAFollowerOnlyOnceItReplacesItsOldReplica(t *testing.T) {
 	})
 }
 
-func TestScenario19NoCommitOnTwoOriginalDisks(t *testing.T) {
+func TestNoCommitOnTwoOriginalDisks(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		leader, followers := c.findLeader(), c.listFollowers()
@@ -295,7 +295,7 @@ func TestScenario19NoCommitOnTwoOriginalDisks(t *testing.T) {
 	})
 }
 
-func TestScenario19PowerLossWithTornTails(t *testing.T) {
+func TestPowerLossWithTornTails(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		leader := c.findLeader()
@@ -503,7 +503,7 @@ func TestLogOfAnotherEngineIsRefused(t *testing.T) {
 	node := c.nodes[0]
 	node.kill()
 	_, err := OpenCore(Options{
-		FS: node.disk.fs, Directory: logDirectory, NodeName: node.name, Network: node, StateMachine: node,
+		FS: node.disk.fs, Directory: logDirectory, NodeName: node.name, StateMachine: node,
 		Engine: local.Factory{Name: "other", New: raft.Factory.New},
 	})
 	require.ErrorContains(t, err, `written by local engine "raft"`)

@@ -1,10 +1,15 @@
 package companylog
 
 import (
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/nerova-freight/ledger/consensus/local"
 )
+
+// peerRefusalLifetime is how long a refused message explains why there is no leader.
+const peerRefusalLifetime = 5 * time.Second
 
 // statusKey holds the fields whose change triggers Options.OnStatusChange.
 type statusKey struct {
@@ -60,17 +65,30 @@ func (c *Core) getReason() string {
 	switch {
 	case c.err != nil:
 		return c.err.Error()
+	case c.getLeaderName() == "" && c.now.Sub(c.peerRefusalTime) < peerRefusalLifetime:
+		return "no leader; " + c.peerRefusal
+	case c.repair.isActive():
+		return fmt.Sprintf("log entry %d is damaged; waiting for a node that has a copy", c.repair.indexes[0])
+	case c.states.isDisputed:
+		return "the nodes' ledgers differ and none has a majority; " +
+			"start the other nodes, or vouch for the node whose ledger is right"
 	case c.diskState == diskEmpty && c.hasRetiredLog:
-		return "the log was stale or damaged; waiting for a leader to add this node as a learner, or for an operator to vouch for the log"
+		return "the log was stale or damaged; waiting for a leader to add this node as a learner, " +
+			"or for an operator to vouch for the log"
 	case c.diskState == diskEmpty:
 		return "the log is empty; waiting for a leader to add this node as a learner"
 	case c.saved.configuration.findMember(c.options.NodeName) < 0:
 		return "this node was removed from the company"
 	case c.getLeaderName() == "" && c.saved.configuration.conflictsWith(c.conflicting):
 		return c.describeConflict()
+	case c.diskState == diskUnverified && c.isSoleVoter():
+		return "the disk says that this node is the only voter, but may date from before other nodes joined; " +
+			"waiting for a leader, for an operator to vouch for it, or for the configuration file to list no other peer"
 	case c.diskState == diskUnverified:
-		return "the disk is unverified; waiting for a leader, for a majority plus one of the voters, or for an operator to vouch for it; " +
-			"a node that is replacing its log does not count"
+		return "the disk is unverified; waiting for a leader, for a majority plus one of the voters, " +
+			"or for an operator to vouch for it; a node that is replacing its log does not count"
+	case c.election.isUnheard():
+		return "the leader does not receive this node's messages"
 	case c.isRestoring():
 		return "restoring the state from other nodes"
 	case c.applies.isLagging:
@@ -90,6 +108,13 @@ func (c *Core) GetStatus() Status {
 		Role: c.getRole(), IsReady: c.isReady(), IsRestoring: c.isRestoring(), Leader: c.getLeaderName(),
 		Reason: c.getReason(), Term: c.saved.Term, ReplicaID: c.saved.replicaID,
 		CommitIndex: c.commitIndex, AppliedIndex: c.applies.appliedIndex,
+		Generation: c.getGeneration(), RemovalTimes: map[string]time.Time{},
+	}
+	for _, removed := range c.saved.configuration.removals {
+		status.RemovalTimes[removed.name] = time.Unix(int64(removed.unixSeconds), 0)
+	}
+	if c.leadership != nil {
+		status.LeaderDisadvantage = c.leadership.disadvantage
 	}
 	if c.diskState != diskEmpty {
 		status.FirstIndex, status.LastIndex = c.log.GetFirstIndex(), c.log.GetLastIndex()
@@ -97,14 +122,16 @@ func (c *Core) GetStatus() Status {
 	for _, member := range c.saved.configuration.members {
 		memberStatus := MemberStatus{Member: member.Member, IsVoter: member.voterID != 0}
 		if member.Name == c.options.NodeName {
-			memberStatus.Role, memberStatus.MatchIndex, memberStatus.AppliedIndex = status.Role, c.writes.syncedIndex, status.AppliedIndex
+			memberStatus.Role = status.Role
+			memberStatus.MatchIndex, memberStatus.AppliedIndex = c.syncs.syncedIndex, status.AppliedIndex
 		} else if c.leadership != nil && c.err == nil {
 			follower := c.leadership.findPeer(member.Name)
 			memberStatus.Role = RoleDown
 			if c.isActive(follower) {
 				memberStatus.Role = deriveRole(follower.diskState, c.isFullVoter(follower.replicaID), follower.isServing)
 			}
-			memberStatus.MatchIndex, memberStatus.AppliedIndex = c.engine.GetMatchIndex(follower.replicaID), follower.appliedIndex
+			memberStatus.MatchIndex = c.engine.GetMatchIndex(follower.replicaID)
+			memberStatus.AppliedIndex = follower.appliedIndex
 		}
 		status.Members = append(status.Members, memberStatus)
 	}

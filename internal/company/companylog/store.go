@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consensus/local"
 	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
@@ -35,30 +36,35 @@ type savedState struct {
 	// historyID names the sequence of syncs that the sync counter follows. It is
 	// zero after Bootstrap, and changes at each start with an unverified disk.
 	historyID uint64
-	// commitIndex is a lower bound that covers configuration's entry, if present.
-	commitIndex   uint64
+	// commit is a lower bound that covers configuration's entry, if present. Version 1 has only its index.
+	commit        logPoint
 	engineName    string
 	configuration configuration
+	// identity is zero after Bootstrap and in version 1.
+	identity identity.Identity
 }
 
-func (s *savedState) visitFields(c *fieldCoder) {
+func (s *savedState) visitFields(c *fieldCoder, version uint8) {
 	c.visitIDs(&s.replicaID, &s.Vote)
-	c.visitUints(&s.Term, &s.historyID, &s.commitIndex)
+	c.visitUints(&s.Term, &s.historyID, &s.commit.index)
 	c.visitStrings(&s.engineName)
 	c.visitConfiguration(&s.configuration)
+	if version >= 2 {
+		c.visitUints(&s.commit.term, &s.commit.digest)
+		c.visitIdentity(&s.identity)
+	}
 }
 
 func encodeSavedState(state *savedState) []byte {
-	coder := fieldCoder{buffer: append(make([]byte, 0, 256), formatVersion)}
-	state.visitFields(&coder)
+	coder := fieldCoder{buffer: append(make([]byte, 0, 512), formatVersion)}
+	state.visitFields(&coder, formatVersion)
 	return coder.buffer
 }
 
 func decodeSavedState(data []byte) (savedState, error) {
 	var state savedState
 	reader := codec.NewReader(data)
-	reader.ReadVersion("company log hard state", formatVersion)
-	state.visitFields(&fieldCoder{reader: reader})
+	state.visitFields(&fieldCoder{reader: reader}, readFormatVersion(reader, "company log hard state"))
 	return state, reader.Finish()
 }
 
@@ -74,7 +80,6 @@ func Bootstrap(fileSystem vfs.FS, directory, nodeName string, members []Member) 
 // state machine of at least one founder must be at start.Index already; the
 // others restore theirs from it.
 func BootstrapAt(fileSystem vfs.FS, directory, nodeName string, members []Member, start wal.Snapshot) error {
-	// A node adopts any higher version, also from a survivor of the log before start.
 	founders := configuration{version: 1 + start.Term}
 	for _, member := range members {
 		if err := checkMember(member); err != nil {
@@ -105,7 +110,8 @@ func BootstrapAt(fileSystem vfs.FS, directory, nodeName string, members []Member
 	if log.GetHardState() != nil || files.hasRetiredLog() {
 		return errors.Join(fmt.Errorf("bootstrap %s: %w", directory, ErrAlreadyBootstrapped), log.Close())
 	}
-	state := savedState{replicaID: founders.members[self].voterID, configuration: founders, commitIndex: start.Index}
+	state := savedState{replicaID: founders.members[self].voterID, configuration: founders}
+	state.commit.position = position{start.Term, start.Index}
 	state.Term = start.Term
 	return errors.Join(log.Reset(start), log.SetHardState(encodeSavedState(&state)), log.Sync(), log.Close())
 }
@@ -123,6 +129,15 @@ func (s store) openLog(options wal.Options) (*wal.Log, error) {
 		return nil, err
 	}
 	return wal.Open(s.fs, s.getPath(currentDirectory), options)
+}
+
+// salvageLog is openLog for a log that may lack some frames.
+func (s store) salvageLog(options wal.Options) (*wal.Log, []wal.Gap, error) {
+	log, err := s.openLog(options)
+	if errors.Is(err, wal.ErrDamaged) {
+		return wal.Salvage(s.fs, s.getPath(currentDirectory), options)
+	}
+	return log, nil, err
 }
 
 func (s store) hasRetiredLog() bool {

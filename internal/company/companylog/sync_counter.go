@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+const syncCounterVersion = 1
+
 // SyncCounter records the number of completed syncs of a verified log, in
 // storage that outlives the process but is not restored with the data directory.
 type SyncCounter interface {
@@ -75,14 +77,15 @@ func openDefaultSyncCounter(options Options) SyncCounter {
 }
 
 func (c *fileSyncCounter) Load() (historyID, syncCount uint64) {
-	if _, err := c.file.ReadAt(c.record[:], 0); err != nil || binary.LittleEndian.Uint64(c.record[:]) != formatVersion {
+	if _, err := c.file.ReadAt(c.record[:], 0); err != nil ||
+		binary.LittleEndian.Uint64(c.record[:]) != syncCounterVersion {
 		return 0, 0
 	}
 	return binary.LittleEndian.Uint64(c.record[8:]), binary.LittleEndian.Uint64(c.record[16:])
 }
 
 func (c *fileSyncCounter) Store(historyID, syncCount uint64) error {
-	binary.LittleEndian.PutUint64(c.record[:], formatVersion)
+	binary.LittleEndian.PutUint64(c.record[:], syncCounterVersion)
 	binary.LittleEndian.PutUint64(c.record[8:], historyID)
 	binary.LittleEndian.PutUint64(c.record[16:], syncCount)
 	_, err := c.file.WriteAt(c.record[:], 0)

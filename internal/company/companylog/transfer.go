@@ -1,10 +1,38 @@
 package companylog
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/internal/company/companylog/placement"
 )
+
+// namedLeaderDuration is how long a node that an operator made the leader counts as the only preferred one.
+const namedLeaderDuration = 10 * time.Minute
+
+// transfer is a leadership transfer in progress.
+type transfer struct {
+	handover
+	deadline time.Time
+	// heldRecords are the proposals since the transfer began.
+	heldRecords [][]byte
+}
+
+// SetCondition reports what the node knows about its own fitness to lead.
+func (c *Core) SetCondition(condition placement.Condition) { c.monitor.SetCondition(condition) }
+
+// sendReports runs once per heartbeat interval on every node.
+func (c *Core) sendReports() {
+	defect := placement.DefectNone
+	if c.hasOutdatedState() {
+		defect = placement.DefectOutdatedState
+	}
+	for _, report := range c.monitor.BuildReports(c.now, c.options.GetWallTime(), defect) {
+		c.sendMessage(report.Node, &placementReport{report.Report})
+	}
+}
 
 // canLead reports whether follower is a healthy voter that stays a member.
 func (c *Core) canLead(follower *peer) bool {
@@ -12,34 +40,70 @@ func (c *Core) canLead(follower *peer) bool {
 		slices.Contains(c.membership.Voters, follower.replicaID)
 }
 
-// chooseSuccessor returns the follower with the longest log among those that can
-// lead, or nil.
-func (c *Core) chooseSuccessor() *peer {
-	var best *peer
+// assessNodes returns the assessments of the leader and of the followers that can lead.
+func (c *Core) assessNodes() (own placement.Assessment, candidates []placement.Assessment) {
+	var voters []string
+	for _, id := range c.membership.Voters {
+		voters = append(voters, c.saved.configuration.findNode(id))
+	}
+	isNamed := c.leadership.wasNamed && c.now.Sub(c.leadership.startTime) < namedLeaderDuration
+	own, _ = c.monitor.AssessNode(c.now, c.options.NodeName, voters)
+	own.IsPreferred = own.IsPreferred || isNamed
 	for _, follower := range c.leadership.peers {
-		if c.canLead(follower) &&
-			(best == nil || c.engine.GetMatchIndex(follower.replicaID) > c.engine.GetMatchIndex(best.replicaID)) {
-			best = follower
+		if candidate, isKnown := c.monitor.AssessNode(c.now, follower.name, voters); isKnown && c.canLead(follower) {
+			candidate.IsPreferred = candidate.IsPreferred && !isNamed
+			candidates = append(candidates, candidate)
 		}
 	}
-	return best
+	return own, candidates
 }
 
-// beginTransfer holds proposals until successor has the whole log, or for at
-// most one election timeout.
-func (c *Core) beginTransfer(successor string) {
-	c.leadership.successor = successor
-	c.startRace(c.log.GetLastIndex()+1, false)
-	c.leadership.transferDeadline = c.now.Add(c.options.ElectionTimeout)
+// transferToBetterNode runs at each heartbeat of a leader.
+func (c *Core) transferToBetterNode() {
+	l := c.leadership
+	if c.isRestoring() {
+		l.selector.FutileCount = 0 // Load cannot be the cause.
+	}
+	own, candidates := c.assessNodes()
+	decision := l.selector.SelectLeader(c.now, own, candidates)
+	l.disadvantage = decision.Reason
+	if decision.Successor != "" {
+		c.logger.Warn("transferring leadership: this node "+decision.Reason, "successor", decision.Successor)
+		c.monitor.RecordResignation(c.now)
+		c.beginTransfer(handover{successor: decision.Successor, futileCount: l.selector.FutileCount + 1})
+	}
+}
+
+// chooseSuccessor returns the best of the followers that can lead, or nil. Without reports that is the one with the
+// longest log.
+func (c *Core) chooseSuccessor() *peer {
+	l := c.leadership
+	if _, candidates := c.assessNodes(); len(candidates) > 0 {
+		return l.findPeer(slices.MinFunc(candidates, placement.CompareCandidates).Node)
+	}
+	followers := slices.DeleteFunc(slices.Clone(l.peers), func(follower *peer) bool { return !c.canLead(follower) })
+	if len(followers) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(followers, func(a, b *peer) int {
+		return cmp.Compare(c.engine.GetMatchIndex(a.replicaID), c.engine.GetMatchIndex(b.replicaID))
+	})
+}
+
+// beginTransfer holds proposals until the successor has the whole log, or until it counts as failed.
+func (c *Core) beginTransfer(target handover) {
+	l := c.leadership
+	l.transfer = &transfer{handover: target, deadline: c.now.Add(l.electionTimeout + 2*c.options.HeartbeatInterval)}
+	l.scheduler.startSelection(c.now, c.log.GetLastIndex()+1)
 }
 
 // abortTransfer proposes the held records, so that a term has no gap between two
 // proposals that commit.
 func (c *Core) abortTransfer() {
 	l := c.leadership
-	c.logger.Warn("leadership transfer timed out", "successor", l.successor)
-	records := l.heldRecords
-	l.successor, l.heldRecords = "", nil
+	c.logger.Warn("leadership transfer timed out", "successor", l.transfer.successor)
+	records := l.transfer.heldRecords
+	l.transfer = nil
 	for _, record := range records {
 		l.pendingBytes -= len(record) + entryOverheadBytes
 	}
@@ -49,15 +113,22 @@ func (c *Core) abortTransfer() {
 }
 
 func (c *Core) isSuccessorCaughtUp() bool {
-	successor := c.leadership.findPeer(c.leadership.successor)
+	if c.leadership.transfer == nil {
+		return false
+	}
+	successor := c.leadership.findPeer(c.leadership.transfer.successor)
 	return successor != nil && c.engine.GetMatchIndex(successor.replicaID) == c.log.GetLastIndex()
 }
 
 func (c *Core) resignLeadership() {
+	l := c.leadership
 	if successor := c.chooseSuccessor(); successor != nil && !c.isSuccessorCaughtUp() {
-		c.leadership.successor = successor.name
+		l.transfer = &transfer{handover: handover{successor: successor.name}}
 	}
-	c.sendAllBundles()
+	for _, follower := range l.peers {
+		c.sendQueuedAppends(follower)
+		c.sendHeartbeat(follower, 0)
+	}
 	c.restartEngine()
 }
 

@@ -7,28 +7,59 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
+// syncsPerSealDelay postpones the seal on a slow disk, where the next write would have to wait for it.
+const syncsPerSealDelay = 10
+
 type heldMessage struct {
 	node    string
 	message message
 }
 
-type writeState struct {
-	// isNeeded reports changes or held messages that no Write covers yet.
+// syncScheduler decides when the log is synced, and holds the messages that wait for a sync.
+type syncScheduler struct {
+	// isNeeded reports changes or held messages that must be synced at once.
 	isNeeded bool
-	held     []heldMessage
+	// deferredDeadline, unless zero, is when the changes that no commit waits for are synced.
+	deferredDeadline time.Time
+	deferredBytes    int
+	// sealDeadline, unless zero, is when an idle log gets one more frame. Damage to the last frame cannot be told
+	// from a torn write, so that frame should hold nothing of value.
+	sealDeadline time.Time
+	held         []heldMessage
 	// running is the Write between TakeWrite and FinishWrite.
 	running     *Write
 	syncedIndex uint64
-	scratch     []wal.Entry
+}
+
+// deferSync asks for a sync of byteCount more bytes by deadline.
+func (s *syncScheduler) deferSync(deadline time.Time, byteCount int) {
+	s.deferredDeadline = getEarliestDeadline(s.deferredDeadline, deadline)
+	s.deferredBytes += byteCount
+	s.isNeeded = s.isNeeded || s.deferredBytes >= maxBundleBytes
+}
+
+// getDeadline returns when a sync becomes due without another event, or zero.
+func (s *syncScheduler) getDeadline() time.Time {
+	switch {
+	case s.running != nil || s.isNeeded:
+		return time.Time{}
+	case !s.deferredDeadline.IsZero():
+		return s.deferredDeadline
+	}
+	return s.sealDeadline
+}
+
+func (s *syncScheduler) isSyncDue(now time.Time) bool {
+	return s.isNeeded && s.running == nil || hasExpired(s.getDeadline(), now)
 }
 
 // Write is one sync of the log, with the replies that depend on it.
 type Write struct {
 	log        *wal.Log
 	hasChanges bool
+	isSeal     bool
 	isVerified bool
 	lastIndex  uint64
-	startTime  time.Time
 	held       []heldMessage
 	err        error
 }
@@ -44,14 +75,23 @@ func (w *Write) Execute() {
 func (c *Core) sendAfterSync(node string, m message) {
 	// A leader's acknowledgement to itself is never retransmitted, and
 	// maxPendingBytes already bounds the number of those.
-	if len(c.writes.held) < maxHeldMessages || node == c.options.NodeName {
-		c.writes.held = append(c.writes.held, heldMessage{node, m})
-		c.writes.isNeeded = true
+	if len(c.syncs.held) < maxHeldMessages || node == c.options.NodeName {
+		c.syncs.held = append(c.syncs.held, heldMessage{node, m})
+		c.requestSync(0)
+	}
+}
+
+// requestSync is called after a change of byteCount bytes.
+func (c *Core) requestSync(byteCount int) {
+	if c.isSyncDeferrable {
+		c.syncs.deferSync(c.now.Add(c.options.HeartbeatInterval/bundlesPerHeartbeat), byteCount)
+	} else {
+		c.syncs.isNeeded = true
 	}
 }
 
 // HasWrite reports whether TakeWrite would return a Write.
-func (c *Core) HasWrite() bool { return c.writes.isNeeded && c.writes.running == nil && c.err == nil }
+func (c *Core) HasWrite() bool { return c.err == nil && c.syncs.isSyncDue(c.now) }
 
 // TakeWrite returns a Write for all changes so far. It returns nil if there are
 // none or the previous Write has not been passed to FinishWrite.
@@ -59,27 +99,45 @@ func (c *Core) TakeWrite() *Write {
 	if !c.HasWrite() {
 		return nil
 	}
-	c.writes.running = &Write{
-		log: c.log, hasChanges: c.log.PrepareSync(), isVerified: c.diskState == diskVerified,
-		lastIndex: c.log.GetLastIndex(), startTime: c.now, held: c.writes.held,
+	isSeal := !c.syncs.isNeeded && c.syncs.deferredDeadline.IsZero()
+	if c.diskState != diskEmpty && (isSeal || c.saved.commit.index < c.commitIndex) {
+		c.saveState()
 	}
-	c.writes.held, c.writes.isNeeded = nil, false
-	return c.writes.running
+	write := &Write{
+		log: c.log, hasChanges: c.log.PrepareSync(), isSeal: isSeal, isVerified: c.diskState == diskVerified,
+		lastIndex: c.log.GetLastIndex(), held: c.syncs.held,
+	}
+	c.syncs = syncScheduler{running: write, syncedIndex: c.syncs.syncedIndex}
+	if write.hasChanges {
+		c.monitor.BeginSync(c.now)
+	}
+	return write
 }
 
 // FinishWrite reports an executed Write. A failed sync stops the core.
 func (c *Core) FinishWrite(write *Write) {
-	c.writes.running = nil
-	if !c.beginStep() || write.log != c.log {
+	c.syncs.running = nil
+	isRunning := c.beginStep()
+	if write.hasChanges {
+		c.monitor.FinishSync(c.now)
+	}
+	if !isRunning || write.log != c.log {
 		return
 	}
 	c.fail(write.err)
-	if write.isVerified && c.err == nil {
+	// No reply depends on a seal, so a log that loses one is not stale.
+	if write.isVerified && !write.isSeal && c.err == nil {
 		if err := c.options.SyncCounter.Store(c.saved.historyID, c.log.GetSyncCount()); err != nil {
 			c.fail(fmt.Errorf("store the sync counter: %w", err))
 		}
 	}
-	c.writes.syncedIndex = write.lastIndex
-	c.sendHeldMessages(write.held)
+	if !write.isSeal {
+		syncDelay := c.monitor.GetSyncDelay(c.options.NodeName)
+		c.syncs.sealDeadline = c.now.Add(c.options.HeartbeatInterval + syncsPerSealDelay*syncDelay)
+	}
+	c.syncs.syncedIndex = write.lastIndex
+	for _, held := range write.held {
+		c.sendMessage(held.node, held.message)
+	}
 	c.finishStep()
 }

@@ -5,7 +5,7 @@ import (
 	"hash/crc32"
 )
 
-// File format, version 1. Integers are little-endian and checksums are CRC-32C.
+// File format, version 2. Integers are little-endian and checksums are CRC-32C.
 //
 // A segment file is a sequence of frames with consecutive numbers, one for each Sync. A frame starts
 // at a multiple of blockBytes and is padded with zeros to the next, so a write never touches a block
@@ -14,22 +14,27 @@ import (
 //
 //	frame header  checksum u32 | magic "NWL" | version u8 | logID u64 | number u64 |
 //	              firstLiveNumber u64 | firstIndex u64 | payloadBytes u64 | payloadChecksum u32
-//	payload       optional snapshot record, optional hard-state record, entry records
+//	payload       snapshot record, hard-state record, entry records
 //	record        checksum u32 | dataBytes u32 | type u8 | kind u8 | index u64 | term u64 | data
+//	data          of a digestEntryRecord: digest u64 | the entry's data
 //
 // The checksum of a header or record covers the rest of it. payloadChecksum covers the checksums of
 // the records, which binds them to this frame. logID is random, so entry data cannot imitate a frame
 // header. firstLiveNumber is the first frame of the oldest segment that is still needed. A frame
-// discards all earlier entries at and after firstIndex, and its own entries start there. The first
-// frame of a segment always holds a snapshot record and a hard-state record.
+// discards all earlier entries at and after firstIndex, and its own entries start there. Every frame
+// repeats the snapshot and the hard state, so that Salvage can skip any earlier frame.
+//
+// Version 1 is still read. It has no digestEntryRecord, and repeats the snapshot and the hard state
+// only in the first frame of a segment.
 const (
 	formatMagic   = "NWL"
-	formatVersion = 1
+	formatVersion = 2
 
 	blockBytes        = 4096
 	frameHeaderBytes  = 52
 	recordHeaderBytes = 26
 	checksumBytes     = 4
+	digestBytes       = 8
 )
 
 type recordType uint8
@@ -38,6 +43,8 @@ const (
 	entryRecord recordType = iota + 1
 	snapshotRecord
 	hardStateRecord
+	// digestEntryRecord is the stored type of an entryRecord whose digest is not zero.
+	digestEntryRecord
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -62,8 +69,11 @@ type frame struct {
 	records []record
 }
 
-func getRecordBytes(data []byte) int64 {
-	return recordHeaderBytes + int64(len(data))
+func getRecordBytes(entry Entry) int64 {
+	if entry.Digest != 0 {
+		return recordHeaderBytes + digestBytes + int64(len(entry.Data))
+	}
+	return recordHeaderBytes + int64(len(entry.Data))
 }
 
 func roundUpToBlock(byteCount int64) int64 {
@@ -77,7 +87,7 @@ func (h *frameHeader) getFrameBytes() int64 {
 
 func (f *frame) addRecord(recordType recordType, entry Entry) {
 	f.records = append(f.records, record{recordType, entry})
-	f.payloadBytes += uint64(getRecordBytes(entry.Data))
+	f.payloadBytes += uint64(getRecordBytes(entry))
 }
 
 // encode writes the frame at the start of buffer and fills the rest of buffer with zeros.
@@ -85,12 +95,16 @@ func (f *frame) encode(buffer []byte) {
 	var payloadChecksum uint32
 	remaining := buffer[frameHeaderBytes:]
 	for _, record := range f.records {
-		encoded := remaining[:getRecordBytes(record.Data)]
-		binary.LittleEndian.PutUint32(encoded[4:], uint32(len(record.Data)))
+		encoded := remaining[:getRecordBytes(record.Entry)]
+		binary.LittleEndian.PutUint32(encoded[4:], uint32(len(encoded)-recordHeaderBytes))
 		encoded[8], encoded[9] = byte(record.recordType), record.Kind
 		binary.LittleEndian.PutUint64(encoded[10:], record.Index)
 		binary.LittleEndian.PutUint64(encoded[18:], record.Term)
-		copy(encoded[recordHeaderBytes:], record.Data)
+		if record.Digest != 0 {
+			encoded[8] = byte(digestEntryRecord)
+			binary.LittleEndian.PutUint64(encoded[recordHeaderBytes:], record.Digest)
+		}
+		copy(encoded[len(encoded)-len(record.Data):], record.Data)
 		putChecksum(encoded)
 		payloadChecksum = crc32.Update(payloadChecksum, checksumTable, encoded[:checksumBytes])
 		remaining = remaining[len(encoded):]
@@ -146,7 +160,7 @@ func decodeFrame(data []byte) (frame, bool) {
 		}
 		decoded.records = append(decoded.records, record)
 		payloadChecksum = crc32.Update(payloadChecksum, checksumTable, payload[:checksumBytes])
-		payload = payload[getRecordBytes(record.Data):]
+		payload = payload[getRecordBytes(record.Entry):]
 	}
 	return decoded, payloadChecksum == header.payloadChecksum
 }
@@ -165,8 +179,17 @@ func decodeRecord(data []byte) (record, bool) {
 		Index: binary.LittleEndian.Uint64(data[10:]),
 		Term:  binary.LittleEndian.Uint64(data[18:]),
 	}}
-	if end > recordHeaderBytes {
-		decoded.Data = data[recordHeaderBytes:end:end]
+	start := int64(recordHeaderBytes)
+	if decoded.recordType == digestEntryRecord && end >= start+digestBytes {
+		decoded.recordType = entryRecord
+		decoded.Digest = binary.LittleEndian.Uint64(data[start:])
+		if decoded.Digest == 0 {
+			return record{}, false
+		}
+		start += digestBytes
+	}
+	if end > start {
+		decoded.Data = data[start:end:end]
 	}
 	return decoded, true
 }

@@ -36,12 +36,13 @@ var (
 	ErrClosed = errors.New("write-ahead log is closed")
 )
 
-// Entry is one element of the log. Term, Kind and Data are opaque to this package.
+// Entry is one element of the log. Term, Kind, Digest and Data are opaque to this package.
 type Entry struct {
-	Index uint64
-	Term  uint64
-	Kind  uint8
-	Data  []byte
+	Index  uint64
+	Term   uint64
+	Kind   uint8
+	Digest uint64
+	Data   []byte
 }
 
 // Snapshot is the trim point: the log holds the entries after Index. Data is opaque.
@@ -64,7 +65,7 @@ type Options struct {
 
 // location is the in-memory index of one entry. It is pointer-free.
 type location struct {
-	term uint64
+	term, digest uint64
 	// segmentStart is the first frame number of the segment that holds the record. It and offset
 	// are unset until Sync assigns the entry to a frame.
 	segmentStart uint64
@@ -99,12 +100,10 @@ type Log struct {
 	syncCount uint64
 	// firstPendingIndex is the first index that no frame holds in its current version.
 	firstPendingIndex uint64
-	pending           pendingChanges
-}
-
-// pendingChanges records which parts of the log changed since the last frame was planned.
-type pendingChanges struct {
-	entries, hardState, snapshot bool
+	// hasPendingChanges reports a change since the last frame was planned.
+	hasPendingChanges bool
+	// replacements holds the entries passed to ReplaceEntry, by index.
+	replacements map[uint64]Entry
 }
 
 // Append adds entries, whose indexes must be consecutive. The first index may be anywhere from
@@ -133,8 +132,10 @@ func (l *Log) Append(entries []Entry) error {
 	}
 	l.truncateLocked(firstIndex - 1)
 	for _, entry := range entries {
-		recordBytes := getRecordBytes(entry.Data)
-		l.locations = append(l.locations, location{term: entry.Term, recordBytes: recordBytes, kind: entry.Kind})
+		recordBytes := getRecordBytes(entry)
+		l.locations = append(l.locations, location{
+			term: entry.Term, digest: entry.Digest, recordBytes: recordBytes, kind: entry.Kind,
+		})
 		l.cachedBytes += recordBytes
 	}
 	l.cachedEntries = append(l.cachedEntries, entries...)
@@ -163,7 +164,7 @@ func (l *Log) SetHardState(hardState []byte) error {
 		return l.err
 	}
 	l.hardState = append([]byte(nil), hardState...)
-	l.pending.hardState = true
+	l.hasPendingChanges = true
 	return nil
 }
 
@@ -183,8 +184,9 @@ func (l *Log) Trim(snapshot Snapshot) error {
 	}
 	l.locations = l.locations[snapshot.Index-l.snapshot.Index:]
 	l.snapshot = snapshot
+	l.dropUnusedReplacementsLocked()
 	l.firstPendingIndex = max(l.firstPendingIndex, snapshot.Index+1)
-	l.pending.snapshot = true
+	l.hasPendingChanges = true
 	return nil
 }
 
@@ -202,7 +204,7 @@ func (l *Log) Reset(snapshot Snapshot) error {
 	l.truncateLocked(l.snapshot.Index)
 	l.snapshot = snapshot
 	l.firstPendingIndex = snapshot.Index + 1
-	l.pending.snapshot = true
+	l.hasPendingChanges = true
 	return nil
 }
 
@@ -243,6 +245,16 @@ func (l *Log) GetTerm(index uint64) (uint64, error) {
 		return l.snapshot.Term, nil
 	}
 	return l.getLocationLocked(index).term, nil
+}
+
+// GetDigest returns the digest of the entry at index, without I/O. It returns false if there is no such entry.
+func (l *Log) GetDigest(index uint64) (uint64, bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.hasEntryLocked(index) {
+		return 0, false
+	}
+	return l.getLocationLocked(index).digest, true
 }
 
 // GetKind returns the kind of the entry at index, without I/O.
@@ -311,6 +323,10 @@ func (l *Log) checkIndexLocked(index uint64) error {
 	return nil
 }
 
+func (l *Log) hasEntryLocked(index uint64) bool {
+	return index > l.snapshot.Index && index <= l.getLastIndexLocked()
+}
+
 func (l *Log) getLastIndexLocked() uint64 {
 	return l.snapshot.Index + uint64(len(l.locations))
 }
@@ -325,17 +341,18 @@ func (l *Log) getFirstCachedIndexLocked() uint64 {
 
 func (l *Log) truncateLocked(lastIndex uint64) {
 	for last := len(l.cachedEntries) - 1; last >= 0 && l.cachedEntries[last].Index > lastIndex; last-- {
-		l.cachedBytes -= getRecordBytes(l.cachedEntries[last].Data)
+		l.cachedBytes -= getRecordBytes(l.cachedEntries[last])
 		l.cachedEntries[last] = Entry{}
 		l.cachedEntries = l.cachedEntries[:last]
 	}
 	l.locations = l.locations[:lastIndex-l.snapshot.Index]
+	l.dropUnusedReplacementsLocked()
 	l.firstPendingIndex = min(l.firstPendingIndex, lastIndex+1)
-	l.pending.entries = true
+	l.hasPendingChanges = true
 }
 
 func (l *Log) evictOldestLocked() {
-	l.cachedBytes -= getRecordBytes(l.cachedEntries[0].Data)
+	l.cachedBytes -= getRecordBytes(l.cachedEntries[0])
 	l.cachedEntries[0] = Entry{}
 	l.cachedEntries = l.cachedEntries[1:]
 }

@@ -33,7 +33,8 @@ func (c logContents) isEqual(other logContents) bool {
 	return bytes.Equal(c.hardState, other.hardState) && c.snapshot.Index == other.snapshot.Index &&
 		c.snapshot.Term == other.snapshot.Term && bytes.Equal(c.snapshot.Data, other.snapshot.Data) &&
 		slices.EqualFunc(c.entries, other.entries, func(a, b Entry) bool {
-			return a.Index == b.Index && a.Term == b.Term && a.Kind == b.Kind && bytes.Equal(a.Data, b.Data)
+			return a.Index == b.Index && a.Term == b.Term && a.Kind == b.Kind && a.Digest == b.Digest &&
+				bytes.Equal(a.Data, b.Data)
 		})
 }
 
@@ -93,7 +94,10 @@ func applyRandomChange(t testing.TB, random *rand.Rand, log *Log, model logConte
 		}
 		entries := make([]Entry, 1+random.IntN(3))
 		for i := range entries {
-			entries[i] = Entry{model.getLastIndex() + 1 + uint64(i), random.Uint64(), uint8(random.Uint32()), generateData(random)}
+			entries[i] = Entry{
+				Index: model.getLastIndex() + 1 + uint64(i), Term: random.Uint64(), Kind: uint8(random.Uint32()),
+				Digest: uint64(i), Data: generateData(random),
+			}
 		}
 		model.entries = slices.Concat(model.entries, entries)
 		require.NoError(t, log.Append(entries))

@@ -25,6 +25,10 @@ const lockFileName = "LOCK"
 // Damage to the very last frame, or loss of the whole last segment, looks like a write that never
 // completed. Callers detect it by comparing GetSyncCount with a value stored elsewhere.
 func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
+	return new(recovery).openLog(fs, directory, options)
+}
+
+func (r *recovery) openLog(fs vfs.FS, directory string, options Options) (*Log, error) {
 	if options.SegmentBytes < 0 || options.MaxFreeBytes < 0 || options.CacheBytes < 0 {
 		return nil, fmt.Errorf("write-ahead log options %+v contain a negative size", options)
 	}
@@ -37,11 +41,11 @@ func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock write-ahead log %s: %w", directory, err)
 	}
-	log := &Log{fs: fs, directory: directory, options: options, directoryLock: directoryLock}
-	if err := (&recovery{Log: log}).recoverLog(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open write-ahead log %s: %w", directory, err), log.Close())
+	r.Log = &Log{fs: fs, directory: directory, options: options, directoryLock: directoryLock}
+	if err := r.recoverLog(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open write-ahead log %s: %w", directory, err), r.Close())
 	}
-	return log, nil
+	return r.Log, nil
 }
 
 // recovery rebuilds a Log from its files.
@@ -53,6 +57,12 @@ type recovery struct {
 	tornSegments []segment
 	// firstIndex is the index of locations[0] during replay.
 	firstIndex uint64
+
+	// isSalvaging skips the invalid frames that precede a valid one, and lists them in gaps.
+	isSalvaging bool
+	gaps        []Gap
+	// isHardStateLost reports that no hard state has followed the last gap.
+	isHardStateLost bool
 }
 
 func (r *recovery) recoverLog() error {
@@ -64,6 +74,7 @@ func (r *recovery) recoverLog() error {
 		return err
 	}
 	r.syncCount = lastHeader.number
+	r.writer.hasOlderVersion = lastHeader.version < formatVersion
 	for _, torn := range r.tornSegments {
 		data, err := r.readFileRange(torn.fileNumber, 0, torn.fileBytes)
 		if err != nil {
@@ -109,8 +120,8 @@ func (r *recovery) listSegments() error {
 		switch {
 		case !isValid:
 			r.tornSegments = append(r.tornSegments, found)
-		case header.version != formatVersion:
-			return fmt.Errorf("%s has format version %d, expected %d", name, header.version, formatVersion)
+		case header.version > formatVersion:
+			return fmt.Errorf("%s has format version %d, expected at most %d", name, header.version, formatVersion)
 		case len(r.candidates) > 0 && header.logID != r.writer.logID:
 			return fmt.Errorf("%w: %s belongs to another log", ErrDamaged, name)
 		default:
@@ -150,10 +161,13 @@ func (r *recovery) scanSegment(scanned *segment, endNumber uint64, visit func(fr
 	}
 	scanned.usedBytes = 0
 	for number := scanned.start; number < endNumber; number++ {
-		frame, isValid := decodeFrame(data)
-		if !isValid || frame.logID != r.writer.logID || frame.number != number {
+		frame, skippedBytes, isFound := r.findNextFrame(data, number)
+		if !isFound || frame.number >= endNumber {
 			break
 		}
+		number = frame.number
+		scanned.usedBytes += skippedBytes
+		data = data[skippedBytes:]
 		if err := visit(frame, scanned.usedBytes); err != nil {
 			return nil, err
 		}
@@ -183,20 +197,24 @@ func (r *recovery) replaySegments(firstLiveNumber uint64) error {
 	}
 	r.writer.freeSegments = slices.Clone(r.candidates[:firstLive])
 	r.segments = r.candidates[firstLive:]
+	nextNumber := firstLiveNumber
 	for i := range r.segments {
 		live, isLast := &r.segments[i], i == len(r.segments)-1
-		nextNumber, endNumber := live.start, r.syncCount+1
+		endNumber := r.syncCount + 1
 		if !isLast {
 			endNumber = r.segments[i+1].start
 		}
 		tail, err := r.scanSegment(live, endNumber, func(frame frame, offset int64) error {
-			nextNumber++
+			if frame.number != nextNumber {
+				r.recordGap(frame.firstIndex, location{segmentStart: live.start, offset: offset})
+			}
+			nextNumber = frame.number + 1
 			return r.replayFrame(frame, live.start, offset)
 		})
 		switch {
 		case err != nil:
 			return err
-		case nextNumber != endNumber || live.usedBytes == 0:
+		case !r.isSalvaging && (nextNumber != endNumber || live.usedBytes == 0):
 			return fmt.Errorf("%w: frame %d at offset %d of %s is invalid or missing",
 				ErrDamaged, nextNumber, live.usedBytes, r.getSegmentPath(live.fileNumber))
 		case isLast:
@@ -204,6 +222,9 @@ func (r *recovery) replaySegments(firstLiveNumber uint64) error {
 				return err
 			}
 		}
+	}
+	if r.isHardStateLost {
+		return fmt.Errorf("%w: no hard state follows the last invalid frame", ErrDamaged)
 	}
 	lastIndex := r.firstIndex + uint64(len(r.locations)) - 1
 	if r.firstIndex == 0 || r.firstIndex-1 > r.snapshot.Index || lastIndex < r.snapshot.Index || lastIndex == math.MaxUint64 {
@@ -221,14 +242,16 @@ func (r *recovery) replayFrame(frame frame, segmentStart uint64, offset int64) e
 	}
 	offset += frameHeaderBytes
 	for _, record := range frame.records {
-		recordBytes := getRecordBytes(record.Data)
+		recordBytes := getRecordBytes(record.Entry)
 		switch {
 		case record.recordType == snapshotRecord:
 			r.snapshot = Snapshot{Index: record.Index, Term: record.Term, Data: slices.Clone(record.Data)}
 		case record.recordType == hardStateRecord:
 			r.hardState = slices.Clone(record.Data)
+			r.isHardStateLost = false
 		case record.recordType == entryRecord && record.Index == r.firstIndex+uint64(len(r.locations)):
-			r.locations = append(r.locations, location{record.Term, segmentStart, offset, recordBytes, record.Kind})
+			r.locations = append(r.locations,
+				location{record.Term, record.Digest, segmentStart, offset, recordBytes, record.Kind})
 		default:
 			return fmt.Errorf("%w: frame %d has an unexpected record of type %d and index %d",
 				ErrDamaged, frame.number, record.recordType, record.Index)
@@ -242,6 +265,9 @@ func (r *recovery) replayFrame(frame frame, segmentStart uint64, offset int64) e
 // last segment: a killed process may have written a complete frame that is not yet durable.
 func (r *recovery) prepareForWriting() error {
 	for _, torn := range r.tornSegments {
+		if r.isSalvaging && torn.start == 0 {
+			continue // It may be a live segment whose first header is damaged.
+		}
 		if err := r.fs.Remove(r.getSegmentPath(torn.fileNumber)); err != nil {
 			return err
 		}

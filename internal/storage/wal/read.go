@@ -2,6 +2,7 @@ package wal
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -10,6 +11,7 @@ type readPlan struct {
 	locations     []location
 	segments      []segment
 	cachedEntries []Entry
+	replacements  map[uint64]Entry
 }
 
 // ReadEntries returns the entries from start up to but excluding end. It returns fewer, but at
@@ -53,6 +55,7 @@ func (l *Log) planRead(start, end, maxBytes uint64) (readPlan, error) {
 	if start < firstCachedIndex {
 		plan.locations = slices.Clone(l.locations[start-firstIndex : min(end, firstCachedIndex)-firstIndex])
 		plan.segments = slices.Clone(l.segments)
+		plan.replacements = maps.Clone(l.replacements)
 	}
 	if end > firstCachedIndex {
 		plan.cachedEntries = slices.Clone(l.cachedEntries[max(start, firstCachedIndex)-firstCachedIndex : end-firstCachedIndex])
@@ -83,10 +86,14 @@ func (l *Log) readFromDisk(start uint64, plan readPlan) ([]Entry, error) {
 		isSparse := 2*recordBytes < int64(len(data))
 		for _, location := range locations[:count] {
 			index := start + uint64(len(entries))
+			if replacement, isReplaced := plan.replacements[index]; isReplaced {
+				entries = append(entries, replacement)
+				continue
+			}
 			record, isValid := decodeRecord(data[min(location.offset-startOffset, int64(len(data))):])
 			if !isValid || record.recordType != entryRecord || record.Index != index || record.Term != location.term {
-				return nil, fmt.Errorf("%w: entry %d at offset %d of %s is invalid",
-					ErrDamaged, index, location.offset, l.getSegmentPath(fileNumber))
+				return nil, fmt.Errorf("%w at offset %d of %s",
+					DamagedEntryError{index}, location.offset, l.getSegmentPath(fileNumber))
 			}
 			if isSparse {
 				record.Data = slices.Clone(record.Data)

@@ -28,6 +28,8 @@ type writer struct {
 	// file is the last segment, open for writing, or nil.
 	file          vfs.File
 	isSynchronous bool
+	// hasOlderVersion starts a new segment, because a reader checks only the version of a first frame.
+	hasOlderVersion bool
 	// freeSegments are files that the last durable frame does not need.
 	freeSegments   []segment
 	lastFileNumber uint64
@@ -62,7 +64,7 @@ func (l *Log) PrepareSync() bool {
 }
 
 func (l *Log) prepareFrameLocked() {
-	if l.err == nil && !l.writer.isPrepared && l.pending != (pendingChanges{}) {
+	if l.err == nil && !l.writer.isPrepared && l.hasPendingChanges {
 		l.writer.plan, l.writer.isPrepared = l.planFrameLocked(), true
 	}
 }
@@ -74,7 +76,8 @@ func (l *Log) Sync() error {
 	defer l.syncMutex.Unlock()
 
 	l.mutex.Lock()
-	if l.prepareFrameLocked(); l.err != nil || !l.writer.isPrepared {
+	l.prepareFrameLocked()
+	if l.err != nil || !l.writer.isPrepared {
 		defer l.mutex.Unlock()
 		return l.err
 	}
@@ -101,11 +104,11 @@ func (l *Log) planFrameLocked() writePlan {
 	var plan writePlan
 	frame := &l.writer.frame
 	l.buildFrameLocked()
-	if len(l.segments) == 0 || l.segments[len(l.segments)-1].usedBytes+frame.getFrameBytes() > l.options.SegmentBytes {
+	if len(l.segments) == 0 || l.writer.hasOlderVersion ||
+		l.segments[len(l.segments)-1].usedBytes+frame.getFrameBytes() > l.options.SegmentBytes {
 		plan.isNewFile = len(l.writer.freeSegments) == 0
 		l.segments = append(l.segments, l.writer.allocateSegment(frame.number))
-		l.pending.snapshot, l.pending.hardState = true, true
-		l.buildFrameLocked()
+		l.writer.hasOlderVersion = false
 	}
 	active := &l.segments[len(l.segments)-1]
 	frame.firstLiveNumber = l.segments[l.findFirstSegmentLocked(l.snapshot.Index+1)].start
@@ -116,10 +119,10 @@ func (l *Log) planFrameLocked() writePlan {
 			location := l.getLocationLocked(record.Index)
 			location.segmentStart, location.offset = active.start, offset
 		}
-		offset += getRecordBytes(record.Data)
+		offset += getRecordBytes(record.Entry)
 	}
 	l.firstPendingIndex = l.getLastIndexLocked() + 1
-	l.pending = pendingChanges{}
+	l.hasPendingChanges = false
 
 	plan.fileNumber, plan.offset, plan.byteCount = active.fileNumber, active.usedBytes, frame.getFrameBytes()
 	active.usedBytes += plan.byteCount
@@ -137,12 +140,8 @@ func (l *Log) buildFrameLocked() {
 		version: formatVersion, logID: l.writer.logID, number: l.syncCount + 1, firstIndex: l.firstPendingIndex,
 	}
 	frame.records = frame.records[:0]
-	if l.pending.snapshot {
-		frame.addRecord(snapshotRecord, Entry{Index: l.snapshot.Index, Term: l.snapshot.Term, Data: l.snapshot.Data})
-	}
-	if l.pending.hardState {
-		frame.addRecord(hardStateRecord, Entry{Data: l.hardState})
-	}
+	frame.addRecord(snapshotRecord, Entry{Index: l.snapshot.Index, Term: l.snapshot.Term, Data: l.snapshot.Data})
+	frame.addRecord(hardStateRecord, Entry{Data: l.hardState})
 	for _, entry := range l.cachedEntries[l.firstPendingIndex-l.getFirstCachedIndexLocked():] {
 		frame.addRecord(entryRecord, entry)
 	}

@@ -26,7 +26,7 @@ const (
 )
 
 // process is one run of a node. It stands in for package node, and implements
-// companylog.Network and companylog.StateMachine.
+// companylog.StateMachine.
 type process struct {
 	*node
 	log        *companylog.Core
@@ -84,7 +84,8 @@ func (n *node) startProcess() {
 	n.process = p
 	p.loadProgress()
 	p.log, err = companylog.OpenCore(companylog.Options{
-		FS: n.disk, Directory: logDirectory, NodeName: n.name, Engine: w.LocalEngine, Network: p, StateMachine: p,
+		FS: n.disk, Directory: logDirectory, NodeName: n.name, Engine: w.LocalEngine, StateMachine: p,
+		GetWallTime: n.getWallTime, IsConfiguredAlone: func() bool { return len(n.company.nodes) == 1 },
 		SyncCounter: n.counter, Now: w.getTime, Random: w.forkRandom(),
 		Logger: w.logger.With("node", n.name), MaxRetainedBytes: 4 << 10,
 		WAL: wal.Options{SegmentBytes: 16 << 10, CacheBytes: 4 << 10, MaxFreeBytes: 32 << 10},
@@ -170,6 +171,9 @@ func (t *timer) arm(p *process, deadline time.Duration, run func()) {
 // driveLog performs the duties of a companylog.Core's driver.
 func (p *process) driveLog() {
 	w := p.world
+	for _, packet := range p.log.TakePackets() {
+		p.sendLogMessage(packet.Node, packet.Data)
+	}
 	if err := p.log.Err(); err != nil {
 		w.fail("the log of %s stopped: %v", p.name, err)
 	}
@@ -199,8 +203,7 @@ func (p *process) driveLog() {
 	}
 }
 
-// Send implements companylog.Network.
-func (p *process) Send(to string, message []byte) {
+func (p *process) sendLogMessage(to string, message []byte) {
 	p.sendOnMesh(p.company.findNode(to), message, func(receiver *process) {
 		receiver.log.Receive(p.name, append([]byte(nil), message...))
 	})
@@ -208,11 +211,12 @@ func (p *process) Send(to string, message []byte) {
 
 // Apply implements companylog.StateMachine.
 func (p *process) Apply(entries []companylog.Entry) error {
-	for _, entry := range entries {
+	for i, entry := range entries {
 		if len(entry.Data) > 0 {
 			p.intake.HandleApplied(p.world.getTime())
 		}
 		output, err := p.replica.Apply(entry.Index, entry.Data)
+		entries[i].StateDigest = p.GetStateDigest()
 		if err != nil {
 			return err
 		}
@@ -245,6 +249,9 @@ func (p *process) flushState() {
 
 // GetAppliedIndex implements companylog.StateMachine.
 func (p *process) GetAppliedIndex() uint64 { return p.progress.AppliedIndex }
+
+// GetStateDigest implements companylog.StateMachine.
+func (p *process) GetStateDigest() uint64 { return p.replica.GetStateDigest() }
 
 // GetDurableIndex implements companylog.StateMachine.
 func (p *process) GetDurableIndex() uint64 { return p.replica.GetDurableIndex() }

@@ -10,7 +10,7 @@ import (
 	"github.com/nerova-freight/ledger/consensus/local"
 )
 
-// startSteadyCluster returns five nodes just after a race and a heartbeat.
+// startSteadyCluster returns five nodes just after a selection and a heartbeat.
 func startSteadyCluster(t *testing.T, engine local.Factory) (c *cluster, leader *testNode, eager, bundled []*testNode) {
 	c = startCluster(t, engine, 5)
 	c.runFor(2 * time.Second)
@@ -20,7 +20,7 @@ func startSteadyCluster(t *testing.T, engine local.Factory) (c *cluster, leader 
 	round := leader.core.leadership.round
 	c.waitUntil("a heartbeat is sent", func() bool { return leader.core.leadership.round > round })
 	for _, follower := range c.listFollowers() {
-		if leader.core.leadership.findPeer(follower.name).isEager {
+		if leader.core.leadership.findPeer(follower.name).queue.isEager {
 			eager = append(eager, follower)
 		} else {
 			bundled = append(bundled, follower)
@@ -50,12 +50,13 @@ func TestOnlyAQuorumSyncsEachEntry(t *testing.T) {
 
 		messageCount = 0
 		c.runFor(10 * time.Millisecond)
-		require.Equal(t, len(eager)+2*len(bundled), messageCount, "expected a commit index with no reply, or a bundle with one")
-		require.EqualValues(t, entryCount, eager[0].core.log.GetSyncCount()-eagerSyncCount)
-		require.EqualValues(t, 1, bundled[0].core.log.GetSyncCount()-bundledSyncCount)
 		for _, node := range c.nodes {
 			require.Len(t, node.records, len(c.committed))
 		}
+		c.runFor(10 * time.Millisecond)
+		require.Equal(t, len(eager)+2*len(bundled), messageCount, "expected a commit index, or a bundle and its reply")
+		require.EqualValues(t, entryCount, eager[0].core.log.GetSyncCount()-eagerSyncCount)
+		require.EqualValues(t, 1, bundled[0].core.log.GetSyncCount()-bundledSyncCount)
 	})
 }
 
@@ -108,5 +109,30 @@ func TestDisconnectedEagerFollowerDelaysNoCommit(t *testing.T) {
 		}
 		c.settle()
 		require.False(t, slices.ContainsFunc(records, func(record string) bool { return !c.isCommitted(record) }))
+	})
+}
+
+func TestFollowerWithClientsCostsOneMessageAndNoSyncPerEntry(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c, leader, _, bundled := startSteadyCluster(t, engine)
+		follower := bundled[0]
+		leader.core.NotifyClientActivity(follower.name)
+		syncCount, messageCount := follower.core.log.GetSyncCount(), 0
+		c.isBlocked = func(sent packet) bool {
+			if sent.to == follower.name || sent.from == follower.name {
+				messageCount++
+			}
+			return false
+		}
+		const entryCount = 20
+		for range entryCount {
+			c.proposeRecord(leader)
+			c.settle()
+			require.Len(t, follower.records, len(c.committed))
+		}
+		require.Equal(t, entryCount, messageCount)
+		c.runFor(10 * time.Millisecond)
+		require.Equal(t, syncCount+1, follower.core.log.GetSyncCount())
+		require.Equal(t, leader.core.commitIndex, leader.core.engine.GetMatchIndex(follower.core.saved.replicaID))
 	})
 }

@@ -1,0 +1,313 @@
+// Package placement chooses the node that should lead a company.
+//
+// Each node's Monitor exchanges a Report with every other node at a fixed interval. On the leader, a Selector
+// compares the nodes' Assessments and names a successor that is clearly better. Both are passive, and neither
+// affects safety: a wrong choice costs one leadership transfer.
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+)
+
+const (
+	// sampleCount is the number of round trips that are kept for each peer.
+	sampleCount = 16
+	// maxRoundTrip rejects an echo of a timestamp from an earlier process.
+	maxRoundTrip = time.Minute
+	// reportLifetime is how long the last report of a silent peer counts.
+	reportLifetime = 2 * time.Second
+	// clockTolerance is the largest difference between two wall clocks that agree.
+	clockTolerance = 2 * time.Second
+
+	// The timer delay rises quickly and falls slowly. maxTimerDelay limits the effect of one long pause.
+	timerRiseWeight, timerFallWeight = 4, 16
+	maxTimerDelay                    = 2 * time.Second
+	// wakeUpsPerSample is the number of timer delays that a round trip or a sync is assumed to include.
+	wakeUpsPerSample = 4
+)
+
+// Defect is a reason not to lead. A higher value is more severe.
+type Defect uint8
+
+// The defects.
+const (
+	DefectNone Defect = iota
+	// DefectCutOff marks a node that reaches too few other companies for a quorum.
+	DefectCutOff
+	// DefectSharedPause marks a node that cannot execute shared transactions.
+	DefectSharedPause
+	DefectWrongClock
+	DefectDiskFull
+	// DefectOutdatedState marks a node that applies entries much later than another.
+	DefectOutdatedState
+	DefectStopping
+)
+
+// String completes a sentence whose subject is the node.
+func (d Defect) String() string {
+	return [...]string{
+		"is healthy", "reaches too few other companies", "cannot execute shared transactions",
+		"has a clock that differs from most other nodes'",
+		"has a nearly full disk", "has an outdated state", "is stopping",
+	}[d]
+}
+
+// Condition is what a node knows about itself from outside the company log.
+type Condition struct {
+	Defect      Defect
+	IsPreferred bool
+	// ProcessorDelay is the delay that other users of the node's processors cause. The node's own load is excluded.
+	ProcessorDelay time.Duration
+	// WriteRate is the number of writes per second that the node takes from its own clients.
+	WriteRate uint64
+}
+
+// RoundTrip is the lowest recent round-trip time to a node.
+type RoundTrip struct {
+	Node     string
+	Duration time.Duration
+}
+
+// Report is one node's message to another.
+type Report struct {
+	// Timestamp is the sender's monotonic clock. Echo is the receiver's last Timestamp plus the time for which the
+	// sender has held it, or zero.
+	Timestamp, Echo time.Duration
+	// InboundJitter is the mean excess of the receiver's recent reports over their lowest transit time.
+	InboundJitter time.Duration
+	// WallTime is the sender's wall clock, since the Unix epoch.
+	WallTime time.Duration
+	Condition
+	// SyncDelay is the duration of a sync. Jitter is what the sender's network adds to the lowest round trip.
+	SyncDelay, Jitter time.Duration
+	// TimerDelay is how late the sender's timers run, whatever the cause.
+	TimerDelay time.Duration
+	RoundTrips []RoundTrip
+}
+
+type peer struct {
+	name        string
+	report      Report
+	receiveTime time.Time
+	// roundTrips and transitTimes hold the last samples, oldest first. An echo names only the newest report, so it
+	// hides the reports that waited for a retransmission. A transit time includes the offset between two clocks.
+	roundTrips, transitTimes []time.Duration
+	isClockDifferent         bool
+}
+
+func (p *peer) isCurrent(now time.Time) bool {
+	return len(p.roundTrips) > 0 && now.Sub(p.receiveTime) < reportLifetime
+}
+
+func (p *peer) computeInboundJitter() time.Duration {
+	lowest := slices.Min(p.transitTimes)
+	var excess time.Duration
+	for _, sample := range p.transitTimes {
+		excess += sample - lowest
+	}
+	return excess / time.Duration(len(p.transitTimes))
+}
+
+func appendSample(samples []time.Duration, sample time.Duration) []time.Duration {
+	return append(samples[max(0, len(samples)+1-sampleCount):], sample)
+}
+
+// Monitor measures one node and keeps the other nodes' reports.
+type Monitor struct {
+	name string
+	// origin is the zero of this process's timestamps.
+	origin     time.Time
+	peers      []*peer
+	condition  Condition
+	timerDelay time.Duration
+	syncs      syncMeter
+	penalty    penalty
+	// own is the part of the last reports that is equal for all receivers.
+	own       Report
+	slowNodes slowNodeList
+}
+
+// NewMonitor returns the Monitor of the named node. nonce must differ between its processes.
+func NewMonitor(name string, now time.Time, nonce uint64) *Monitor {
+	const maxOriginOffset = 1 << 55
+	return &Monitor{name: name, origin: now.Add(-time.Duration(1 + nonce%maxOriginOffset))}
+}
+
+// SetNodes lists the company's nodes, which may include this one.
+func (m *Monitor) SetNodes(names []string) {
+	var peers []*peer
+	for _, name := range names {
+		if known := m.findPeer(name); known != nil {
+			peers = append(peers, known)
+		} else if name != m.name {
+			peers = append(peers, &peer{name: name})
+		}
+	}
+	m.peers = peers
+}
+
+func (m *Monitor) findPeer(name string) *peer {
+	if index := slices.IndexFunc(m.peers, func(p *peer) bool { return p.name == name }); index >= 0 {
+		return m.peers[index]
+	}
+	return nil
+}
+
+// SetCondition replaces the node's Condition from the next reports on.
+func (m *Monitor) SetCondition(condition Condition) { m.condition = condition }
+
+// RecordTimerDelay records how long after its deadline a periodic timer ran.
+func (m *Monitor) RecordTimerDelay(delay time.Duration) {
+	weight := timerFallWeight
+	if delay > m.timerDelay {
+		weight = timerRiseWeight
+	}
+	m.timerDelay = timing.UpdateAverage(m.timerDelay, min(delay, maxTimerDelay), weight)
+}
+
+// BeginSync records the start of a sync.
+func (m *Monitor) BeginSync(now time.Time) { m.syncs.startTime = now }
+
+// FinishSync records the end of the sync that BeginSync started.
+func (m *Monitor) FinishSync(now time.Time) { m.syncs.finishSync(now) }
+
+// AddressedReport is a Report and its receiver.
+type AddressedReport struct {
+	Node string
+	Report
+}
+
+// BuildReports ends a measuring interval and returns a report for each peer. defect is added to the Condition.
+func (m *Monitor) BuildReports(now, wallTime time.Time, defect Defect) []AddressedReport {
+	m.own = Report{
+		Timestamp: now.Sub(m.origin), WallTime: time.Duration(wallTime.UnixNano()), Condition: m.condition,
+		SyncDelay: m.syncs.finishInterval(now), TimerDelay: m.timerDelay,
+	}
+	if now.Before(m.penalty.endTime) {
+		m.own.ProcessorDelay = max(m.own.ProcessorDelay, m.penalty.delay)
+	}
+	var jitters []time.Duration
+	differentClockCount := 0
+	for _, p := range m.peers {
+		if p.isCurrent(now) {
+			m.own.RoundTrips = append(m.own.RoundTrips, RoundTrip{p.name, slices.Min(p.roundTrips)})
+			jitters = append(jitters, p.computeInboundJitter()+p.report.InboundJitter)
+			if p.isClockDifferent {
+				differentClockCount++
+			}
+		}
+	}
+	m.own.Jitter = computeOwnJitter(jitters)
+	m.own.Defect = max(m.own.Defect, defect)
+	if 2*differentClockCount > len(jitters)+1 {
+		m.own.Defect = max(m.own.Defect, DefectWrongClock)
+	}
+	reports := make([]AddressedReport, len(m.peers))
+	for i, p := range m.peers {
+		reports[i] = AddressedReport{p.name, m.own}
+		if !p.receiveTime.IsZero() {
+			reports[i].Echo = p.report.Timestamp + now.Sub(p.receiveTime)
+			reports[i].InboundJitter = p.computeInboundJitter()
+		}
+	}
+	return reports
+}
+
+// HandleReport records the report of a peer.
+func (m *Monitor) HandleReport(now, wallTime time.Time, from string, report Report) {
+	p := m.findPeer(from)
+	if p == nil {
+		return
+	}
+	p.report = report
+	p.receiveTime = now
+	transitTime := now.Sub(m.origin) - report.Timestamp
+	if len(p.transitTimes) > 0 && (transitTime-p.transitTimes[0]).Abs() > maxRoundTrip {
+		p.transitTimes = nil
+	}
+	p.transitTimes = appendSample(p.transitTimes, transitTime)
+	roundTrip := now.Sub(m.origin) - report.Echo
+	if report.Echo == 0 || roundTrip < 0 || roundTrip > maxRoundTrip {
+		return
+	}
+	p.roundTrips = appendSample(p.roundTrips, roundTrip)
+	p.isClockDifferent = (time.Duration(wallTime.UnixNano()) - report.WallTime).Abs() > clockTolerance+roundTrip
+}
+
+// EstimateReplyDelay returns the time within which a majority of the responsive nodes usually answers this one.
+func (m *Monitor) EstimateReplyDelay(now time.Time) time.Duration {
+	var delays []time.Duration
+	for _, p := range m.peers {
+		if p.isCurrent(now) {
+			delays = append(delays, slices.Min(p.roundTrips)+wakeUpsPerSample*p.report.TimerDelay)
+		}
+	}
+	slices.Sort(delays)
+	delay := wakeUpsPerSample * m.timerDelay
+	if neededCount := min(len(delays), (len(m.peers)+1)/2); neededCount > 0 {
+		delay += delays[neededCount-1]
+	}
+	return delay
+}
+
+// GetSyncDelay returns the last reported duration of a sync on the named node.
+func (m *Monitor) GetSyncDelay(name string) time.Duration {
+	if p := m.findPeer(name); p != nil {
+		return p.report.SyncDelay
+	}
+	return m.own.SyncDelay
+}
+
+// findReport returns the current report of the named node, or nil.
+func (m *Monitor) findReport(now time.Time, name string) *Report {
+	if name == m.name {
+		return &m.own
+	}
+	if p := m.findPeer(name); p != nil && p.isCurrent(now) {
+		return &p.report
+	}
+	return nil
+}
+
+// computeOwnJitter returns the mean jitter of all links but the worst, which is attributed to its other end.
+func computeOwnJitter(linkJitters []time.Duration) time.Duration {
+	if len(linkJitters) < 2 {
+		return 0
+	}
+	sum := -slices.Max(linkJitters)
+	for _, jitter := range linkJitters {
+		sum += jitter
+	}
+	return sum / time.Duration(len(linkJitters)-1)
+}
+
+// syncMeter estimates the duration of a sync, and ignores a single slow one once it has ended.
+type syncMeter struct {
+	// startTime is zero unless a sync is running.
+	startTime time.Time
+	// total and count cover the syncs of the current interval.
+	total time.Duration
+	count int
+	// lastMean and previousMean are the means of the last two intervals that had a sync.
+	lastMean, previousMean time.Duration
+}
+
+func (s *syncMeter) finishSync(now time.Time) {
+	s.total += now.Sub(s.startTime)
+	s.count++
+	s.startTime = time.Time{}
+}
+
+func (s *syncMeter) finishInterval(now time.Time) time.Duration {
+	if s.count > 0 {
+		*s = syncMeter{startTime: s.startTime, lastMean: s.total / time.Duration(s.count), previousMean: s.lastMean}
+	}
+	delay := min(s.lastMean, s.previousMean)
+	if !s.startTime.IsZero() {
+		delay = max(delay, now.Sub(s.startTime))
+	}
+	return delay
+}

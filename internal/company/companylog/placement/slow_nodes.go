@@ -1,0 +1,51 @@
+package placement
+
+import (
+	"slices"
+	"time"
+)
+
+// slowIntervalCount is the number of report intervals after which a node enters or leaves the list of slow nodes.
+const slowIntervalCount = 8
+
+// slowNodeList holds the nodes that were recently slow.
+type slowNodeList map[string]slowNode
+
+type slowNode struct {
+	// score rises in each interval in which the node is slow, up to slowIntervalCount, and falls in the others.
+	score    int
+	isListed bool
+}
+
+// UpdateSlowNodes is called at each report interval. It returns the nodes that clients should avoid: those whose
+// delay is clearly above that of the median node, and those that refuse writes which another node takes.
+func (m *Monitor) UpdateSlowNodes(now time.Time) (names []string) {
+	nodes := []Assessment{m.own.assessDelays(m.name)}
+	for _, p := range m.peers {
+		if p.isCurrent(now) {
+			nodes = append(nodes, p.report.assessDelays(p.name))
+		}
+	}
+	median := raiseDelaysToMedian(nodes)[0]
+	lowestDefect := slices.MinFunc(nodes, CompareCandidates).Defect
+	updated := slowNodeList{}
+	for _, node := range nodes {
+		state := m.slowNodes[node.Node]
+		_, delayGain := computeGains(node, median)
+		refusesWrites := node.Defect == DefectSharedPause || node.Defect == DefectDiskFull
+		if delayGain > 0 || refusesWrites && node.Defect > lowestDefect {
+			state.score = min(state.score+1, slowIntervalCount)
+		} else {
+			state.score--
+		}
+		state.isListed = state.score == slowIntervalCount || state.isListed && state.score > 0
+		if state.score > 0 {
+			updated[node.Node] = state
+		}
+		if state.isListed {
+			names = append(names, node.Node)
+		}
+	}
+	m.slowNodes = updated
+	return names
+}

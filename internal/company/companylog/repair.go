@@ -1,0 +1,153 @@
+package companylog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/internal/storage/wal"
+)
+
+// A log that cannot read some committed entries keeps its replica id and its other entries, so damage on several
+// nodes costs no quorum. It trims the entries that its state has made durable, and copies the others from any node
+// that has them, even one that is repairing too. Until then it has no engine, and handles no other message.
+
+// logRepair lists the damaged entries of a log.
+type logRepair struct {
+	// indexes is sorted.
+	indexes []uint64
+	// progressTime is when the first index was first requested.
+	progressTime time.Time
+}
+
+func (r *logRepair) isActive() bool { return len(r.indexes) > 0 }
+
+func (r *logRepair) isDamaged(index uint64) bool {
+	_, isFound := slices.BinarySearch(r.indexes, index)
+	return isFound
+}
+
+// addRange marks the entries from start up to but excluding end.
+func (r *logRepair) addRange(start, end uint64) {
+	for index := start; index < end; index++ {
+		r.indexes = append(r.indexes, index)
+	}
+	slices.Sort(r.indexes)
+	r.indexes = slices.Compact(r.indexes)
+}
+
+func (r *logRepair) removeThrough(index uint64) {
+	count, _ := slices.BinarySearch(r.indexes, index+1)
+	r.indexes = r.indexes[count:]
+}
+
+// recordGaps marks every entry that the gaps can have written: those that were not committed before them.
+func (c *Core) recordGaps(gaps []wal.Gap) {
+	for _, gap := range gaps {
+		start := c.log.GetFirstIndex()
+		if earlier, err := decodeSavedState(gap.HardState); err == nil {
+			start = max(start, earlier.commit.index+1)
+		}
+		end := min(gap.EndIndex, c.log.GetLastIndex()+1)
+		if start < end && end > c.commitIndex+1 {
+			c.fail(fmt.Errorf("%w: entry %d is lost and not known to be committed", wal.ErrDamaged, end-1))
+			return
+		}
+		c.repair.addRange(start, end)
+	}
+}
+
+// recoverFromFailure clears a failure that a repair or a new log resolves.
+func (c *Core) recoverFromFailure() {
+	var damaged wal.DamagedEntryError
+	switch {
+	case errors.As(c.err, &damaged) && damaged.Index <= c.commitIndex:
+		c.err = nil
+		c.repair.addRange(damaged.Index, damaged.Index+1)
+		c.beginRepair()
+	case errors.Is(c.err, wal.ErrDamaged), errors.Is(c.err, errStaleLog):
+		c.retireLog()
+	}
+}
+
+func (c *Core) beginRepair() {
+	c.logger.Warn("repairing damaged entries of the company log",
+		"first_index", c.repair.indexes[0], "entry_count", len(c.repair.indexes))
+	if c.leadership != nil {
+		c.endLeadership()
+	}
+	c.election.clearLeader()
+	c.election.campaign = nil
+	c.engine, c.loopback = nil, nil
+	index := min(c.applies.durableIndex, c.commitIndex)
+	for c.repair.isDamaged(index) && (index != c.saved.commit.index || c.saved.commit.term == 0) {
+		index--
+	}
+	if c.repair.isDamaged(index) {
+		c.trimTo(c.saved.commit)
+	} else if index > c.repair.indexes[0] && c.coversIndex(index) {
+		c.trimTo(c.getLogPoint(index))
+	}
+	c.continueRepair(c.log.GetFirstIndex() - 1)
+}
+
+// continueRepair is called when no entry up to repairedIndex is damaged any more.
+func (c *Core) continueRepair(repairedIndex uint64) {
+	c.repair.removeThrough(repairedIndex)
+	c.repair.progressTime = c.now
+	if c.repair.isActive() {
+		c.requestDamagedEntry()
+		return
+	}
+	c.logger.Info("repaired the company log")
+	c.restartEngine()
+	c.shortenElectionTimeout()
+}
+
+func (c *Core) requestDamagedEntry() {
+	for _, member := range c.saved.configuration.members {
+		if member.Name != c.options.NodeName {
+			c.sendMessage(member.Name, &entryRequest{c.repair.indexes[0]})
+		}
+	}
+}
+
+func (c *Core) handleEntryRequest(from string, request *entryRequest) {
+	switch index := request.index; {
+	case c.diskState == diskEmpty, index > c.commitIndex, c.repair.isDamaged(index):
+	case index < c.log.GetFirstIndex():
+		c.sendMessage(from, &entryReply{point: c.getLogPoint(c.log.GetFirstIndex() - 1), configuration: c.saved.configuration})
+	default:
+		entries, _ := engineHost{c}.ReadEntries(index, index+1, maxBatchBytes) // an error sets c.err
+		c.sendMessage(from, &entryReply{point: c.getLogPoint(index), entries: entries})
+	}
+}
+
+func (c *Core) handleEntryReply(reply *entryReply) {
+	if !c.repair.isActive() || reply.point.index < c.repair.indexes[0] {
+		return
+	}
+	switch point := reply.point; {
+	case len(reply.entries) > 0:
+		entry := reply.entries[0]
+		if entry.Index != c.repair.indexes[0] || computeDigest(c.getLogPoint(entry.Index-1).digest, entry) != point.digest {
+			return
+		}
+		c.fail(c.log.ReplaceEntry(convertToStoredEntry(entry, point.digest)))
+	case c.now.Sub(c.repair.progressTime) < c.options.ElectionTimeout:
+		return // Skipping to a trim point costs a copy of the state, and another node may have the entry.
+	case point.index <= c.commitIndex || c.hasEntry(point.position):
+		c.fail(c.log.Trim(point.toSnapshot()))
+		c.skipToTrimPoint(reply.configuration)
+	default:
+		c.replaceLogPrefix(point)
+		c.skipToTrimPoint(reply.configuration)
+	}
+	c.continueRepair(reply.point.index)
+}
+
+func convertToStoredEntry(entry local.Entry, digest uint64) wal.Entry {
+	return wal.Entry{Index: entry.Index, Term: entry.Term, Kind: uint8(entry.Kind), Digest: digest, Data: entry.Data}
+}

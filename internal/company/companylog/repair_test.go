@@ -1,0 +1,104 @@
+package companylog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consensus/local"
+)
+
+// commitSealedRecords commits records that each have a frame of their own on every node, and returns them.
+func (c *cluster) commitSealedRecords(count int) (records []string) {
+	for range count {
+		records = append(records, c.proposeRecord(c.waitForLeader()))
+		c.runFor(300 * time.Millisecond)
+	}
+	return records
+}
+
+func TestBitFlipsOnAllNodesAreRepaired(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		for name, isFlushed := range map[string]bool{"one flushed entry": true, "different unflushed entries": false} {
+			t.Run(name, func(t *testing.T) {
+				c := startCluster(t, engine, 4)
+				c.disableSnapshots()
+				c.nodes[3].kill() // holds back the trimming
+				nodes := c.nodes[:3]
+				for _, node := range nodes {
+					node.isFlushDisabled = !isFlushed
+				}
+				records := c.commitSealedRecords(20)
+				for i, node := range nodes {
+					node.kill()
+					if isFlushed {
+						i = 0
+					}
+					require.True(t, flipByte(t, node.disk.fs, []byte(records[3*i]), 0))
+					node.start()
+				}
+				c.commitRecords(1)
+				c.waitUntilHealthy()
+				for i, node := range nodes {
+					require.EqualValues(t, i+1, node.core.saved.replicaID)
+					require.Zero(t, node.restoreCount)
+				}
+			})
+		}
+	})
+}
+
+func TestDamagedEntryThatThePeersHaveTrimmedIsSkippedByARestore(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		node := c.listFollowers()[0]
+		replicaID := node.core.saved.replicaID
+		node.isFlushDisabled = true
+		records := c.commitSealedRecords(20)
+		node.kill()
+		require.True(t, flipByte(t, node.disk.fs, []byte(records[0]), 0))
+		node.start()
+		require.Contains(t, node.core.GetStatus().Reason, "is damaged")
+		c.waitUntilHealthy()
+		require.Equal(t, replicaID, node.core.saved.replicaID)
+		require.Equal(t, 1, node.restoreCount)
+	})
+}
+
+func TestBitFlipInTheLastEntry(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		// Damage to the last frame looks like a torn write; only the sync counter shows it.
+		for _, isSealed := range []bool{false, true} {
+			c := startCluster(t, engine, 3)
+			node := c.listFollowers()[0]
+			replicaID := node.core.saved.replicaID
+			record := c.proposeRecord(c.findLeader())
+			c.runFor(30 * time.Millisecond)
+			if isSealed {
+				c.runFor(200 * time.Millisecond)
+			}
+			node.kill()
+			require.True(t, flipByte(t, node.disk.fs, []byte(record), 0))
+			node.start()
+			require.Equal(t, isSealed, replicaID == node.core.saved.replicaID)
+			c.waitUntilHealthy()
+		}
+	})
+}
+
+func TestBitFlipFoundByTheLeader(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 5)
+		leader, lagging := c.findLeader(), c.listFollowers()[0]
+		replicaID, term := leader.core.saved.replicaID, leader.core.saved.Term
+		c.partition(lagging)
+		record := c.proposeRecord(leader)
+		c.commitRecords(6) // evicts the record from the cache
+		require.True(t, flipByte(t, leader.disk.fs, []byte(record), 0))
+		c.heal()
+		c.waitUntilHealthy()
+		require.Greater(t, leader.core.saved.Term, term, "the leader did not read the damaged entry")
+		require.Equal(t, replicaID, leader.core.saved.replicaID)
+	})
+}

@@ -1,0 +1,92 @@
+package wal
+
+import (
+	"fmt"
+	"maps"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// maxGapEntryCount limits the entries that one Gap can have held.
+const maxGapEntryCount = 1 << 20
+
+// DamagedEntryError is the ErrDamaged of an entry that ReadEntries cannot read. ReplaceEntry repairs it.
+type DamagedEntryError struct{ Index uint64 }
+
+func (e DamagedEntryError) Error() string {
+	return fmt.Sprintf("%v: entry %d is invalid", ErrDamaged, e.Index)
+}
+
+func (e DamagedEntryError) Unwrap() error { return ErrDamaged }
+
+// Gap describes consecutive frames that are invalid or missing.
+type Gap struct {
+	// HardState is the last hard state before the gap, or nil.
+	HardState []byte
+	// EndIndex is the first index that the frames after the gap define. The entries below it that the gap
+	// added are unreadable and have term 0. Those that the gap overwrote appear in their earlier version.
+	EndIndex uint64
+}
+
+// Salvage is Open for a log whose hard state and trim point are intact, but which lacks earlier frames.
+// The caller must replace or trim every entry that the gaps can have written.
+func Salvage(fs vfs.FS, directory string, options Options) (*Log, []Gap, error) {
+	salvage := recovery{isSalvaging: true}
+	log, err := salvage.openLog(fs, directory, options)
+	return log, salvage.gaps, err
+}
+
+// ReplaceEntry substitutes entry for the stored one at its index, until Close. It writes nothing to the disk.
+func (l *Log) ReplaceEntry(entry Entry) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.hasEntryLocked(entry.Index) {
+		return fmt.Errorf("replace entry %d: the log holds entries %d to %d",
+			entry.Index, l.snapshot.Index+1, l.getLastIndexLocked())
+	}
+	replaced := l.getLocationLocked(entry.Index)
+	replaced.term = entry.Term
+	replaced.digest = entry.Digest
+	replaced.kind = entry.Kind
+	if l.replacements == nil {
+		l.replacements = map[uint64]Entry{}
+	}
+	l.replacements[entry.Index] = entry
+	return nil
+}
+
+func (l *Log) dropUnusedReplacementsLocked() {
+	maps.DeleteFunc(l.replacements, func(index uint64, _ Entry) bool { return !l.hasEntryLocked(index) })
+}
+
+// findNextFrame returns the frame with the given number at the start of data. While salvaging, it
+// returns instead the first valid frame with a higher number, and the bytes before it.
+func (r *recovery) findNextFrame(data []byte, number uint64) (found frame, skippedBytes int64, isFound bool) {
+	found, isValid := decodeFrame(data)
+	if isValid && found.logID == r.writer.logID && found.number == number {
+		return found, 0, true
+	}
+	for offset := blockBytes; r.isSalvaging && offset < len(data); offset += blockBytes {
+		found, isValid = decodeFrame(data[offset:])
+		if isValid && found.logID == r.writer.logID && found.number > number {
+			return found, int64(offset), true
+		}
+	}
+	return frame{}, 0, false
+}
+
+// recordGap extends the log to endIndex with copies of placeholder, which locates no valid record.
+func (r *recovery) recordGap(endIndex uint64, placeholder location) {
+	r.gaps = append(r.gaps, Gap{r.hardState, endIndex})
+	r.isHardStateLost = true
+	if r.firstIndex == 0 {
+		// The first live frame is lost. The trim point later removes the excess.
+		r.firstIndex = max(endIndex, maxGapEntryCount+1) - maxGapEntryCount
+	}
+	nextIndex := r.firstIndex + uint64(len(r.locations))
+	if endIndex > nextIndex && endIndex-nextIndex <= maxGapEntryCount {
+		for range endIndex - nextIndex {
+			r.locations = append(r.locations, placeholder)
+		}
+	}
+}

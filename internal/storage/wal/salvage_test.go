@@ -1,0 +1,57 @@
+package wal
+
+import (
+	"math"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestSalvageSkipsAnyFrameButTheLast(t *testing.T) {
+	memory, log, contents := createRecycledLog(t)
+	for _, live := range log.segments {
+		for frameIndex := range live.usedBytes / blockBytes {
+			number := live.start + uint64(frameIndex) // Frame n holds entry n.
+			for _, offset := range []int64{20, frameHeaderBytes + 12} {
+				if number == log.GetSyncCount() || frameIndex == 0 && offset < frameHeaderBytes {
+					continue
+				}
+				image := memory.CrashClone(vfs.CrashCloneCfg{})
+				flipBit(t, image, log.getSegmentPath(live.fileNumber), frameIndex*blockBytes+offset)
+				salvaged, gaps, err := Salvage(image, testDirectory, testOptions)
+				require.NoError(t, err, "frame %d", number)
+				require.Len(t, gaps, 1)
+				require.Equal(t, number+1, gaps[0].EndIndex)
+				if number >= salvaged.GetFirstIndex() {
+					_, err = salvaged.ReadEntries(salvaged.GetFirstIndex(), number+1, math.MaxUint64)
+					require.ErrorIs(t, err, DamagedEntryError{number})
+					require.NoError(t, salvaged.ReplaceEntry(contents.entries[number-salvaged.GetFirstIndex()]))
+				}
+				require.Equal(t, contents, readContents(t, salvaged))
+
+				appendAndSync(t, salvaged, 1, 10)
+				require.NoError(t, salvaged.Close())
+				salvaged, _, err = Salvage(image, testDirectory, testOptions)
+				require.NoError(t, err)
+				require.Equal(t, contents.getLastIndex()+1, salvaged.GetLastIndex())
+			}
+		}
+	}
+}
+
+func TestLogOfVersionOneIsContinuedInANewSegment(t *testing.T) {
+	memory := vfs.NewMem()
+	log := openLog(t, memory, testDirectory, testOptions)
+	appendAndSync(t, log, 1, 10)
+	require.NoError(t, log.Close())
+	data, err := memory.UnsafeGetFileDataBuffer(log.getSegmentPath(1))
+	require.NoError(t, err)
+	data[7] = 1
+	putChecksum(data[:frameHeaderBytes])
+
+	log = openLog(t, memory, testDirectory, testOptions)
+	appendAndSync(t, log, 2, 10)
+	require.Len(t, log.segments, 2)
+	require.Len(t, readContents(t, log).entries, 3)
+}

@@ -1,0 +1,43 @@
+# One rule for choosing the leader, and timeouts that grow
+
+## Problem
+
+Version 0.1.0 had three separate reasons to give up leadership: a sync stuck for 1.4 s, an apply 700 ms behind, and a full disk.
+A leader with 60 ms of delay, 10% loss, a slow disk, a wrong clock or no link to other companies kept leading. Under overload
+the first two reasons fired 30 to 40 times a minute. A majority with one disk of 1.3 s never elected anyone, because a campaign
+had at most 1.2 s.
+
+## Options
+
+1. **Move when the leader's commit latency is high.** It cannot tell a slow leader from a slow or overloaded company, so it flaps.
+2. **Try another leader and compare.** Each trial is a pause, and under overload all trials fail.
+3. **Each node reports figures that do not depend on its role, and the leader compares them.** Built, as package `placement`.
+
+The hard part of option 3 is that leading is itself a load, so any follower looks better than a busy leader. Three things deal with it.
+
+- The processor figure is the kernel's run-queue wait and stolen time for each second of run time. A Go process that overloads
+  itself queues goroutines, not threads, so its own load hardly shows there.
+- Each node measures how late its own timer runs, and four times that is deducted from its sync time and jitter. The same
+  figure extends the election timeout and the apply lag that a node may have.
+- A successor inherits a count of transfers that have not yet helped, and each multiplies the wait by four. In the simulated
+  case where the delay follows the role, that leaves three transfers in a minute.
+
+## What was wrong at first
+
+- **Round trips hid packet loss.** A report echoes the peer's newest timestamp. After a retransmission three reports arrive
+  together, and the newest has no delay. A leader with a fifth of its messages 200 ms late was replaced after 11.7 s. Jitter now
+  comes from each report's one-way transit time, and the same case takes 2.3 to 2.9 s.
+- **Among equally lossy nodes one always looks good by chance** (175 ms against 75 ms), and leadership moved. No node now counts
+  as better than the company's median.
+- **Pairwise margins allowed a cycle of three.** A property test on random constant figures found it: to a preferred node, from
+  there to a nearer but slower preferred node, and from there back. A successor must now be a node that would itself stay.
+- **A busy leader's lowest round trip is high too.** The overload test moved leadership for "distance" until the timer delay was
+  deducted there as well.
+- **A heartbeat that arrived after its sender's resignation** made the receiver refuse the successor's pre-vote, so a transfer
+  across regions ended with the old leader. Messages of a resigned term are now dropped.
+
+## Timeouts
+
+Doubling every timeout without a limit would make a company wait minutes after a long partition. Only a failed *vote* doubles,
+because a vote starts only once a majority has answered. Pre-votes stay under 1.2 s plus the measured round trip. Reports flow
+without a leader, so the first campaign already knows the voters' round trips and sync times.
