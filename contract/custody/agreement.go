@@ -24,7 +24,11 @@ func HasAgreement(state contract.Reader, config *consortium.Config, receiver, gi
 
 // HasReportAgreement reports whether giver has a standing agreement that receiver's reports move its containers.
 func HasReportAgreement(state contract.Reader, giver, receiver string) bool {
-	row, _ := state.Get(appendPairKey(nil, reportAgreementPrefix, giver, receiver))
+	return isAgreedAt(state, appendPairKey(nil, reportAgreementPrefix, giver, receiver))
+}
+
+func isAgreedAt(state contract.Reader, key []byte) bool {
+	row, _ := state.Get(key)
 	return bytes.Equal(row, agreedRow)
 }
 

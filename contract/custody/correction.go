@@ -184,6 +184,11 @@ func (e *execution) correctOwnEntry(corrected target) contract.Outcome {
 		canRestoreDeparture = !corrected.isDeparture
 		e.State.Put(encodeIndexKey(withdrawnPrefix, corrected.index), markerRow)
 	}
+	if isMovement && corrected.index > container.HolderIndex {
+		if outcome := e.checkNotStale(event.time); !outcome.IsCommitted() {
+			return outcome
+		}
+	}
 	if corrected.action != ActionRemarked {
 		isDeparture := event.isDeparture() || (isMovement && canRestoreDeparture && container.flags.has(flagWasOutside))
 		if outcome := e.amendCustody(corrected.index, event, isDeparture); !outcome.IsCommitted() {

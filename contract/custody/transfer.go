@@ -72,7 +72,7 @@ func (e *execution) receive() contract.Outcome {
 		return outcome
 	}
 	e.output.Counterparty = container.Holder
-	if HasReportAgreement(e.State, container.Holder, e.Origin) {
+	if isAgreedAt(e.State, appendPairKey(e.scratch, reportAgreementPrefix, container.Holder, e.Origin)) {
 		e.changeHolder(e.Origin, event)
 		return e.commit(ActionReceived)
 	}

@@ -2,6 +2,7 @@ package groupkey_test
 
 import (
 	"crypto/ecdh"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/contracttest"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
@@ -26,8 +28,9 @@ var handoff = custody.Operation{
 
 type fixture struct {
 	*contracttest.Ledger
-	t      *testing.T
-	sealer groupkey.Sealer
+	t          *testing.T
+	sealer     groupkey.Sealer
+	sharedSize uint64
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -36,7 +39,7 @@ func newFixture(t *testing.T) *fixture {
 
 // sealRequest returns a request of count handoffs for readers, with its payloads.
 func (f *fixture) sealRequest(count int, readers ...string) (request *groupkey.Request, payloads [][]byte) {
-	request = f.sealer.StartRequest(f.Consortium.Keyring, sender)
+	request = f.sealer.StartRequest(f.Consortium.Keyring, sender, f.sharedSize+1)
 	for offset := range count {
 		payload, err := request.AppendSealed(nil, offset, &handoff, readers)
 		require.NoError(f.t, err)
@@ -134,4 +137,34 @@ func TestPartySeesThatDishonestDetailsAreUndecryptable(t *testing.T) {
 	for _, index := range indexes {
 		require.Equal(t, custody.AccessUndecryptable, f.openEntry(index, receiver, receiver).Access, index)
 	}
+}
+
+func TestOneRequestRenewsAnOldGrant(t *testing.T) {
+	f := newFixture(t)
+	oldIndex := f.submitRequest(1, sender)[0]
+	f.sharedSize = 1 << 20
+	renewal, payloads := f.sealRequest(1, sender)
+	getKeyIndex := func() uint64 {
+		return f.openEntry(f.submitRequest(1, sender)[0], sender, sender).Operation.Envelope.KeyIndex
+	}
+	require.Equal(t, oldIndex, getKeyIndex())
+	newIndex := f.executePayloads(sender, payloads...)[0]
+	renewal.ConfirmGrants(f.GetEntryFunc(contract.Shared), newIndex)
+	require.Equal(t, newIndex, getKeyIndex())
+}
+
+func TestDistantGrantsNeitherFailNorStallAFeed(t *testing.T) {
+	opener, readCount := groupkey.Opener{Company: receiver}, 0
+	readEntry := func(uint64) (ledger.Entry, error) {
+		readCount++
+		return ledger.Entry{}, errors.New("the archive is down")
+	}
+	for index := range uint64(10_000) {
+		entry := custody.HistoryEntry{Index: 1 << 30, Origin: rival}
+		entry.Operation.Envelope.KeyIndex = index + 1
+		_, err := opener.Open(readEntry, &entry)
+		require.NoError(t, err)
+		require.Equal(t, custody.AccessUndecryptable, entry.Access)
+	}
+	require.Less(t, readCount, 1000)
 }

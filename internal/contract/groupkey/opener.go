@@ -11,8 +11,16 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 )
 
-// keyReloadInterval limits how often a grant that no known key opens makes an Opener load its private keys again.
-const keyReloadInterval = time.Second
+const (
+	// keyReloadInterval limits how often a grant that no known key opens makes an Opener load its private keys again.
+	keyReloadInterval = time.Second
+	// A grant more than distantGrantDistance entries back may be in the archive. An honest sender refers to one only
+	// after a long outage, but a dishonest one could do so in every entry, and stall others' feeds. An Opener reads at
+	// most distantReadCount such grants of one sender in distantReadInterval.
+	distantGrantDistance = 16 * renewalDistance
+	distantReadCount     = 512
+	distantReadInterval  = 10 * time.Minute
+)
 
 // Opener decrypts details for one company. It is safe for concurrent use once its exported fields are set.
 type Opener struct {
@@ -25,6 +33,9 @@ type Opener struct {
 	privateKeys []*ecdh.PrivateKey
 	reloadTime  time.Time
 	groups      map[grantID]receivedGroup
+	// distantReads counts each sender's distant grants that were read since distantReadsStart.
+	distantReads      map[string]int
+	distantReadsStart time.Time
 }
 
 // grantID identifies the grant that an entry of sender refers to.
@@ -37,6 +48,8 @@ type receivedGroup struct {
 	readers []string
 	// key is nil unless the company could unwrap it.
 	key *custody.GroupKey
+	// isUnavailable means that the grant is distant and was not read.
+	isUnavailable bool
 }
 
 // Open tries to decrypt the details of entry, which has an envelope. It sets entry.Access and entry.Operation.Readers,
@@ -55,7 +68,8 @@ func (o *Opener) Open(readEntry contract.EntryFunc, entry *custody.HistoryEntry)
 			return &entryKey, nil
 		}
 	}
-	if entry.Origin == o.Company || entry.GetOtherParty() == o.Company || slices.Contains(group.readers, o.Company) {
+	isParty := entry.Origin == o.Company || entry.GetOtherParty() == o.Company
+	if isParty || group.isUnavailable || slices.Contains(group.readers, o.Company) {
 		entry.Access = custody.AccessUndecryptable
 	}
 	return nil, nil
@@ -78,8 +92,16 @@ func (o *Opener) findGroup(readEntry contract.EntryFunc, entry *custody.HistoryE
 	}
 	grant := reference.Grant
 	if grant == nil {
+		isDistant := entry.Index-id.index > distantGrantDistance
+		if isDistant && !o.admitDistantRead(id.sender) {
+			return receivedGroup{isUnavailable: true}, nil
+		}
 		var err error
-		if grant, err = readGrant(readEntry, id.index, id.sender); err != nil {
+		grant, err = readGrant(readEntry, id.index, id.sender)
+		if err != nil && isDistant {
+			return receivedGroup{isUnavailable: true}, nil
+		}
+		if err != nil {
 			return group, err
 		}
 	}
@@ -94,6 +116,16 @@ func (o *Opener) findGroup(readEntry contract.EntryFunc, entry *custody.HistoryE
 		o.cacheGroup(id, group)
 	}
 	return group, nil
+}
+
+func (o *Opener) admitDistantRead(sender string) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if time.Since(o.distantReadsStart) >= distantReadInterval {
+		o.distantReads, o.distantReadsStart = map[string]int{}, time.Now()
+	}
+	o.distantReads[sender]++
+	return o.distantReads[sender] <= distantReadCount
 }
 
 func (o *Opener) cacheGroup(id grantID, group receivedGroup) {

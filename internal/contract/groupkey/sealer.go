@@ -13,8 +13,13 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 )
 
-// maxGroupCount bounds the keys that a Sealer or an Opener remembers. Past it, either forgets them all.
-const maxGroupCount = 16_384
+const (
+	// maxGroupCount bounds the keys that a Sealer or an Opener remembers. Past it, either forgets them all.
+	maxGroupCount = 16_384
+	// renewalDistance is the number of shared entries after which one request carries a grant again, so that the
+	// readers of new entries never need the archive.
+	renewalDistance = 1 << 18
+)
 
 // Sealer encrypts the details that one node sends. Its keys are only in memory, and it replaces them in each epoch.
 // The zero value is ready, and it is safe for concurrent use.
@@ -30,20 +35,24 @@ type sendingGroup struct {
 	grant []byte
 	// grantIndex is a certified entry that holds grant, or 0 until one is known.
 	grantIndex atomic.Uint64
+	// carriedSize is the size of the shared chain when a request last carried grant.
+	carriedSize atomic.Uint64
 }
 
 // Request seals the operations of one request, whose entries are consecutive on the shared chain.
 type Request struct {
-	sealer *Sealer
-	config *consortium.Config
-	sender custody.Sender
+	sealer     *Sealer
+	config     *consortium.Config
+	sender     custody.Sender
+	sharedSize uint64
 	// grantOffsets holds, for each group whose grant the request carries, the index of that transaction.
 	grantOffsets map[*sendingGroup]int
 }
 
-// StartRequest returns a Request of company in the epoch of keyring.
-func (s *Sealer) StartRequest(keyring *consortium.Keyring, company string) *Request {
-	return &Request{sealer: s, config: keyring.Config, sender: custody.Sender{Consortium: keyring.ID, Company: company}}
+// StartRequest returns a Request of company in the epoch of keyring, while the shared chain has sharedSize entries.
+func (s *Sealer) StartRequest(keyring *consortium.Keyring, company string, sharedSize uint64) *Request {
+	sender := custody.Sender{Consortium: keyring.ID, Company: company}
+	return &Request{sealer: s, config: keyring.Config, sender: sender, sharedSize: sharedSize}
 }
 
 func (r *Request) getGroup(readers []string) (*sendingGroup, error) {
@@ -84,7 +93,7 @@ func (r *Request) AppendSealed(
 // locateGrant returns where readers of the transaction at offset find the grant of group. A request never waits for
 // the publication of a key: until the grant is known to be on the chain, each request carries it once.
 func (r *Request) locateGrant(group *sendingGroup, offset int) custody.KeyReference {
-	if index := group.grantIndex.Load(); index != 0 {
+	if index := group.grantIndex.Load(); index != 0 && r.sharedSize < group.carriedSize.Load()+renewalDistance {
 		return custody.KeyReference{KeyIndex: index}
 	}
 	if grantOffset, isCarried := r.grantOffsets[group]; isCarried {
@@ -94,6 +103,7 @@ func (r *Request) locateGrant(group *sendingGroup, offset int) custody.KeyRefere
 		r.grantOffsets = map[*sendingGroup]int{}
 	}
 	r.grantOffsets[group] = offset
+	group.carriedSize.Store(r.sharedSize)
 	return custody.KeyReference{Grant: group.grant}
 }
 
@@ -104,8 +114,8 @@ func (r *Request) CarriesGrants() bool { return len(r.grantOffsets) > 0 }
 // reads those entries, because they have other keys if another node received the same request first.
 func (r *Request) ConfirmGrants(readEntry contract.EntryFunc, firstIndex uint64) {
 	for group, offset := range r.grantOffsets {
-		if group.grantIndex.Load() != 0 {
-			continue
+		if group.grantIndex.Load() >= r.sharedSize {
+			continue // A concurrent request has confirmed it.
 		}
 		index := firstIndex + uint64(offset)
 		if grant, _ := readGrant(readEntry, index, r.sender.Company); bytes.Equal(grant, group.grant) {

@@ -131,7 +131,7 @@ func (p *Preparer) sealAndSubmit(
 	request service.Request, items []item, timeout time.Duration, done func(service.Response, error),
 ) error {
 	progress := p.Service.GetProgress()
-	sealing := p.sealer.StartRequest(progress.Keyring, progress.Company)
+	sealing := p.sealer.StartRequest(progress.Keyring, progress.Company, progress.Applied.Size)
 	request.Prepared = slices.Clone(request.Transactions)
 	buffer := make([]byte, 0, countPayloadBytes(request.Transactions)+sealingBytes*len(items))
 	var readers []string

@@ -95,7 +95,14 @@ func (p *Preparer) completeItems(ctx context.Context, query *replica.Query, item
 			if err != nil {
 				return err
 			}
-			next.readers = []string{p.findOtherReader(operation, &container, receivers[operation.Container])}
+			receiver := receivers[operation.Container]
+			next.readers = []string{p.findOtherReader(operation, &container, receiver)}
+			// The readers are those of the latest transfer that the node knows, so the correction must not apply to a
+			// later one.
+			isParty := container.Holder == p.Opener.Company || container.GetGiver() == p.Opener.Company
+			if operation.Kind == custody.KindCorrect && needsSealing(operation) && isParty && receiver == "" {
+				operation.Reference = cmp.Or(operation.Reference, container.TransferIndex)
+			}
 			if err := p.readHistory(ctx, source, next, &container, now); err != nil {
 				return err
 			}
@@ -111,7 +118,7 @@ func (p *Preparer) completeItems(ctx context.Context, query *replica.Query, item
 // empty, is the company to which the same request hands the container before.
 func (p *Preparer) findOtherReader(operation *custody.Operation, container *custody.Container, receiver string) string {
 	switch kind := operation.Kind; {
-	case operation.Company != "" || isCorrection(operation) || kind == custody.KindDeclineCorrection:
+	case operation.Company != "" || (operation.Reference != 0 && kind != custody.KindRelease):
 		return ""
 	case receiver != "":
 		return receiver
@@ -157,7 +164,7 @@ func (p *Preparer) readHistory(
 			return err
 		}
 	}
-	index := cmp.Or(operation.Reference, container.TransferIndex)
+	index := operation.Reference
 	if index == 0 || (!isCorrection(operation) && operation.Kind != custody.KindDeclineCorrection) {
 		return nil
 	}
