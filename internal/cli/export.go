@@ -26,7 +26,7 @@ import (
 var exportColumns = []string{
 	"position", "commit_time", "origin", "operation", "status", "action", "code", "reason", "version",
 	"container", "holder", "giver", "receiver", "event_type", "event_time", "location", "load", "seal", "remark", "outside_party",
-	"key", "json",
+	"key", "vessel", "voyage", "facility", "details_access", "json",
 }
 
 type exportFlags struct {
@@ -180,12 +180,17 @@ func formatExportRow(entry *nerovav1.Entry) []string {
 	if transaction != nil {
 		operation, status, document = transaction.GetOperationName(), result.Status.String(), transaction
 	}
+	var detailsAccess string
+	if entry.DetailsAccess != nerovav1.DetailsAccess_DETAILS_ACCESS_UNSPECIFIED {
+		detailsAccess = entry.DetailsAccess.String()
+	}
 	_, custody := transaction.GetCustody()
 	return []string{
 		entry.Position, commitTime, entry.Origin, operation, status, result.GetAction(), result.GetCode(), result.GetReason(), version,
 		custody.GetContainer(), result.GetHolder(), entry.Giver, entry.Receiver, custody.GetEventType(), custody.GetEventTime(),
 		custody.GetLocation(), custody.GetLoad(), strings.Join(custody.GetSeals(), ";"), custody.GetRemark(), custody.GetOutsideParty(),
-		transaction.GetPut().GetKey() + transaction.GetDelete().GetKey(), formatJSONCell(document),
+		transaction.GetPut().GetKey() + transaction.GetDelete().GetKey(),
+		custody.GetVessel(), custody.GetVoyage(), custody.GetFacility(), detailsAccess, formatJSONCell(document),
 	}
 }
 

@@ -150,6 +150,17 @@ func (a *applyBenchmark) encodeTransaction(name string, operation interface{ Enc
 	return ledger.Transaction{Contract: name, Payload: payload}
 }
 
+// sealTransaction encodes operation as the node that receives it does.
+func (a *applyBenchmark) sealTransaction(operation custody.Operation) ledger.Transaction {
+	if !operation.Event.HasDetails() {
+		return a.encodeTransaction(custody.Name, operation)
+	}
+	reference := custody.KeyReference{KeyIndex: 1}
+	payload, err := operation.AppendSealed(nil, custody.Sender{}, &custody.GroupKey{}, reference)
+	require.NoError(a, err)
+	return ledger.Transaction{Contract: custody.Name, Payload: payload}
+}
+
 // applySlot stores a block with one batch of each member, and weaves it in the next log entry.
 func (a *applyBenchmark) applySlot(batchLength int, makeOperation func(origin int) custody.Operation) {
 	a.slot++
@@ -157,7 +168,7 @@ func (a *applyBenchmark) applySlot(batchLength int, makeOperation func(origin in
 	for origin, member := range a.members {
 		transactions := make([]ledger.Transaction, batchLength)
 		for index := range transactions {
-			transactions[index] = a.encodeTransaction(custody.Name, makeOperation(origin))
+			transactions[index] = a.sealTransaction(makeOperation(origin))
 		}
 		batches = append(batches, makeBatch(member.Name, a.slot, transactions...))
 	}
@@ -232,7 +243,7 @@ func runHandoffs(b *testing.B, restartsFirst bool) {
 			held[index], containers[origin] = held[len(held)-1], held[:len(held)-1]
 			containers[receiver] = append(containers[receiver], number)
 			return custody.Operation{Kind: custody.KindHandoff, Container: string(number[:]), Company: a.members[receiver].Name, Event: custody.Event{
-				Type: "GTIN", Time: custody.EventTime{UnixMilli: 1.8e12}, Location: "NLRTM", Load: custody.LoadLaden,
+				Type: "GTIN", Time: custody.EventTime{UnixMilli: 1.7e12}, Location: "NLRTM", Load: custody.LoadLaden,
 				Seals: []string{strconv.Itoa(a.random.IntN(1e7))},
 			}}
 		})
