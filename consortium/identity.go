@@ -35,6 +35,12 @@ func (m *Member) ListKeys() [][]byte {
 	return slices.DeleteFunc(keys, func(key []byte) bool { return len(key) == 0 })
 }
 
+// HasSameCredentials reports whether both have the same name, signing key, CAs and addresses.
+func (m *Member) HasSameCredentials(other *Member) bool {
+	return m.Name == other.Name && m.SigningKey.Equal(other.SigningKey) && m.CACertificates == other.CACertificates &&
+		slices.Equal(m.Addresses, other.Addresses)
+}
+
 // HasVersion2Fields reports whether ConvertToVersion1 would drop a value.
 func (m Member) HasVersion2Fields() bool {
 	return m.ID != 0 || len(m.EncryptionKey)+len(m.RecoveryKey) > 0 || m.ByteQuota != 0 || m.RegistrationLimit != 0

@@ -40,6 +40,7 @@ func (n *node) startAgent(term uint64) {
 			Nonce: binary.BigEndian.Uint64(nonce[:]), Interceptor: interceptor, Logger: n.logger,
 			MinCommitInterval: time.Duration(n.config.MinCommitInterval),
 			CostModel:         contract.NewCostModel(n.extensions.ListContracts()...), GetLinkStatus: n.link.GetStatus,
+			GetWallTime: n.getBlockTime,
 		},
 		Propose:          n.intake.AddAgentRecord,
 		HandleCertified:  n.service.HandleCertified,
@@ -60,6 +61,7 @@ func (n *node) startAgent(term uint64) {
 		defer close(stopped)
 		return runner.Run(ctx)
 	})
+	go n.readiness.Run(ctx)
 }
 
 func (n *node) stopAgent() {

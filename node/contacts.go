@@ -26,7 +26,7 @@ func (n *node) setLinkMembers(members []consortium.Member) {
 	if err == nil && contacts.Epoch > n.service.GetProgress().Keyring.Config.Epoch {
 		members = slices.Clone(members)
 		for index, member := range members {
-			if contact := contacts.GetMember(member.Name); contact != nil {
+			if contact := contacts.GetAnyMember(member.Name); contact != nil {
 				members[index] = *contact
 			}
 		}

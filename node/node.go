@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/grpclog"
 
 	"github.com/nerova-freight/ledger/internal/agent"
+	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/injection"
 	"github.com/nerova-freight/ledger/internal/company/intake"
@@ -59,6 +60,9 @@ type node struct {
 	intake       *intake.Intake
 	service      *service.Service
 	server       *server.Server
+
+	readiness  *attest.Readiness
+	blockClock blockClock
 
 	leadership leadership
 	// agent is nil unless this node leads.
@@ -145,6 +149,8 @@ func (n *node) open() error {
 	if err := n.openLedger(); err != nil {
 		return err
 	}
+	n.getBlockTime() // Steps are measured from the first reading.
+	n.openReadiness(credentials)
 	if err := n.openCompanyLog(); err != nil {
 		return err
 	}

@@ -103,6 +103,10 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 	if err := r.tokens.Err(); err != nil {
 		status.TokensFileError = err.Error()
 	}
+	status.Warnings = append(status.Warnings, r.node.listClockWarnings()...)
+	if obstacle := r.node.readiness.GetObstacle(); obstacle != "" {
+		status.Warnings = append(status.Warnings, obstacle)
+	}
 	status.Role, status.Leader = string(logStatus.Role), logStatus.Leader
 	status.StallReason = cmp.Or(r.node.stateMachine.describeLaneStall(), r.node.describeLocalStall(logStatus),
 		status.GetStallReason(), r.node.describeDiskStall(), report.GetStallReason())

@@ -37,11 +37,16 @@ type Ledger struct {
 
 // New returns an empty Ledger that runs contracts.
 func New(t testing.TB, contracts ...contract.Contract) *Ledger {
+	return NewWithVersion(t, consortium.LatestRuleVersion, contracts...)
+}
+
+// NewWithVersion is New for a Ledger that starts under ruleVersion.
+func NewWithVersion(t testing.TB, ruleVersion int, contracts ...contract.Contract) *Ledger {
 	registry, err := execution.NewRegistry(contracts...)
 	if err != nil {
 		t.Fatal(err)
 	}
-	members := consortiumtest.New("test", 4, 1)
+	members := consortiumtest.NewWithVersion(ruleVersion, "test", 4, 1)
 	for _, name := range registry.ListCustomNames(contract.Shared) {
 		members.ActivateContract(name, 1)
 	}
@@ -95,7 +100,7 @@ func (l *Ledger) endSlot() {
 		if err != nil {
 			l.t.Fatal(err)
 		}
-		l.Config = next
+		l.Config, l.Time = next, next.GetEpochStartTime(l.Time)
 		l.executor.StartEpoch(keyring)
 	}
 }

@@ -55,7 +55,7 @@ func listOtherKeys(member, other *consortium.Member) [][]byte {
 // splitAdmission divides a change that adds voting members into two epochs, from rule version 2 on. The admission
 // adds them as non-voting members. The promotion does all else, once they have caught up.
 func splitAdmission(current *consortium.Config, change Change) (admission, promotion Change, isSplit bool) {
-	if len(change.Add) == 0 || !current.HasRuleVersion(readinessRuleVersion) {
+	if len(change.Add) == 0 || !current.HasRuleVersion(consortium.RuleVersion2) {
 		return change, Change{}, false
 	}
 	promotion = change

@@ -28,13 +28,13 @@ func newFullChange() Change {
 	added, _ := consortiumtest.NewMember("company4")
 	rotated, _ := consortiumtest.NewMember("rotated")
 	return Change{
-		Add: []consortium.Member{added}, Remove: []string{"company2"}, FaultCount: new(0),
+		Add: []consortium.Member{added.ConvertToVersion1()}, Remove: []string{"company2"}, FaultCount: new(0),
 		Update: []Update{{Name: "company3", SigningKey: rotated.SigningKey, Roles: &[]string{"customs"}, Quota: new(5)}},
 	}
 }
 
 func TestQuorumOfApprovalsEndsTheEpoch(t *testing.T) {
-	chain, change := contracttest.New(t, Contract{}), newFullChange()
+	chain, change := contracttest.NewWithVersion(t, consortium.RuleVersion1, Contract{}), newFullChange()
 	id := execute(t, chain, "company0", "", Operation{Kind: KindPropose, Change: change}).ID
 	approve, withdraw := Operation{Kind: KindApprove, ID: id}, Operation{Kind: KindWithdraw, ID: id}
 	execute(t, chain, "company0", CodeAlreadyApproved, approve)
@@ -134,9 +134,18 @@ func FuzzApply(f *testing.F) {
 	seed, err := Operation{Kind: KindPropose, Change: newFullChange()}.Encode()
 	require.NoError(f, err)
 	f.Add(seed)
+	for _, operation := range []Operation{
+		{Kind: KindReady, Company: "company0"}, {Kind: KindPropose, Change: Change{Contracts: map[string]int{"berth": 1}}},
+		{Kind: KindPropose, Change: newUpgrade(consortiumtest.New("test", 4, 1).Config)},
+	} {
+		seed, err := operation.Encode()
+		require.NoError(f, err)
+		f.Add(seed)
+	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		chain := contracttest.New(t, Contract{})
-		chain.Execute("company0", Name, payload)
+		_, outcome := chain.Execute("company0", Name, payload)
+		require.NotEqual(t, contract.CodePanic, outcome.Code)
 		require.Zero(t, chain.Config.Epoch, "one approval ended the epoch")
 		_, err := ListProposals(chain.GetScanFunc(Name), 0)
 		require.NoError(t, err)
@@ -146,7 +155,7 @@ func FuzzApply(f *testing.F) {
 }
 
 func TestRejectedTransactionsCountTowardTheRateLimit(t *testing.T) {
-	chain, limit := contracttest.New(t, Contract{}), Contract{}.GetRateLimit()
+	chain, limit := contracttest.NewWithVersion(t, consortium.RuleVersion1, Contract{}), Contract{}.GetRateLimit()
 	invalid := Operation{Kind: KindPropose, Change: Change{FaultCount: new(9)}}
 	for range limit.BurstCount {
 		execute(t, chain, "company0", CodeInvalidChange, invalid)

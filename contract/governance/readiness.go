@@ -45,11 +45,10 @@ func (p *Proposal) CheckReadiness(keyring *consortium.Keyring, operation *Operat
 // change waits: the n - f approvals of an upgrade come from companies that run the new release.
 func needsReadiness(current, next *consortium.Config) bool {
 	hasSameVoters := slices.EqualFunc(current.Members, next.Members, func(before, after consortium.Member) bool {
-		return before.Name == after.Name && before.SigningKey.Equal(after.SigningKey) &&
-			before.CACertificates == after.CACertificates && slices.Equal(before.Addresses, after.Addresses)
+		return before.HasSameCredentials(&after)
 	})
 	hasSameRules := current.Version == next.Version && maps.Equal(current.Contracts, next.Contracts)
-	return current.HasRuleVersion(readinessRuleVersion) &&
+	return current.HasRuleVersion(consortium.RuleVersion2) &&
 		(!hasSameVoters || !hasSameRules || next.FaultCount < current.FaultCount)
 }
 
@@ -72,6 +71,3 @@ func (p *Proposal) ListUnreadyMembers(current *consortium.Config) (names []strin
 	}
 	return names
 }
-
-// readinessRuleVersion becomes 2 when nodes sign readiness statements.
-const readinessRuleVersion = 3

@@ -30,6 +30,8 @@ type certifier struct {
 	signer *consortium.Signer
 	// unreported holds the last Window applied checkpoints that have no certificate.
 	unreported []ledger.Checkpoint
+	// applied is the last argument of signCheckpoint.
+	applied ledger.Checkpoint
 }
 
 func (c *certifier) addApplied(checkpoint ledger.Checkpoint) {
@@ -42,6 +44,7 @@ func (c *certifier) addApplied(checkpoint ledger.Checkpoint) {
 // theirs from another company. The checkpoint follows from committed records,
 // so it needs none of its own.
 func (c *certifier) signCheckpoint(checkpoint ledger.Checkpoint) {
+	c.applied = checkpoint
 	certifiedSlot := c.getHighest().Slot
 	if c.signer == nil || checkpoint.Slot+Window <= certifiedSlot {
 		return
@@ -68,7 +71,7 @@ func (c *certifier) receiveShare(sender *peer, body []byte) error {
 
 func (c *certifier) receiveCertificate(body []byte) error {
 	certificate, err := ledger.DecodeCertificate(body)
-	if err != nil || certificate.Slot <= c.getHighest().Slot {
+	if err != nil || c.hasRecovery() || !certificate.IsRecovery && certificate.Slot <= c.getHighest().Slot {
 		return err
 	}
 	if err := certificate.Verify(c.keyring); err != nil {
@@ -107,7 +110,8 @@ func (c *certifier) sendCertificate(recipient *peer) {
 func (c *certifier) commitCertificate(log *recordLog, engine global.Engine, wovenSlot uint64) {
 	quorum, best := c.peers.config.GetQuorum(), c.committed
 	for _, pending := range c.pending {
-		if pending.Slot <= wovenSlot {
+		// The company may have woven another block in the slot of a recovery.
+		if pending.Slot <= wovenSlot && (!pending.IsRecovery || pending.Checkpoint == c.applied) {
 			best = pending
 		}
 	}

@@ -87,6 +87,9 @@ type fetchProgress struct {
 
 // fetchMissingSlots advances the fetch. The engine votes on no slot up to windowSlot.
 func (f *chainFetcher) fetchMissingSlots(windowSlot uint64) error {
+	if f.target.Slot != 0 && !f.target.IsRecovery && f.certifier.hasRecovery() {
+		f.fetchProgress = fetchProgress{}
+	}
 	if err := f.rebuildBlocks(); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package agent
 import (
 	"fmt"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -25,7 +26,7 @@ func (r *blockRebuilder) addEntry(data []byte) (*ledger.Block, error) {
 	case err != nil:
 		return nil, err
 	case entry.Kind == ledger.KindConfiguration && r.block == nil:
-		return nil, nil
+		return r.rebuildRecovery(entry.Config)
 	case entry.Kind == ledger.KindSlotHeader && r.block == nil:
 		*r = blockRebuilder{
 			slot:  entry.Slot,
@@ -57,4 +58,19 @@ func (r *blockRebuilder) addEntry(data []byte) (*ledger.Block, error) {
 	block := r.block
 	r.block = nil
 	return block, nil
+}
+
+// rebuildRecovery returns a block if the encoded configuration is the slot of an offline recovery. Apply derives any
+// other configuration from the transactions before it.
+func (r *blockRebuilder) rebuildRecovery(encoded []byte) (*ledger.Block, error) {
+	config, err := consortium.ParseConfig(encoded)
+	if err != nil {
+		return nil, err
+	}
+	recovery, isRecovery := config.GetStartingRecovery()
+	if !isRecovery {
+		return nil, nil
+	}
+	r.slot = recovery.Slot
+	return &ledger.Block{RecoveryConfig: encoded}, nil
 }

@@ -52,6 +52,12 @@ func (t *shareTable) getHighest() ledger.Certificate {
 	return t.committed
 }
 
+// hasRecovery reports whether the certificate of an offline recovery ends the epoch.
+func (t *shareTable) hasRecovery() bool {
+	highest := t.getHighest()
+	return highest.IsRecovery && highest.Epoch == t.keyring.Config.Epoch
+}
+
 func (t *shareTable) addShare(member int, share wire.Share, isVerified bool) {
 	tally := t.tallies[share.Checkpoint]
 	position, found := slices.BinarySearchFunc(
@@ -59,7 +65,7 @@ func (t *shareTable) addShare(member int, share wire.Share, isVerified bool) {
 		member,
 		func(share receivedShare, member int) int { return cmp.Compare(share.MemberIndex, member) },
 	)
-	if found || share.Checkpoint.Slot <= t.committed.Slot {
+	if found || share.Checkpoint.Slot <= t.committed.Slot || t.hasRecovery() {
 		return
 	}
 	t.tallies[share.Checkpoint] = slices.Insert(
@@ -149,7 +155,13 @@ func (t *shareTable) buildCertificate(
 
 // addCertificate keeps a verified certificate if it is the highest.
 func (t *shareTable) addCertificate(certificate ledger.Certificate) {
-	if certificate.Slot > t.getHighest().Slot {
+	switch highest := t.getHighest(); {
+	case t.hasRecovery():
+	case certificate.IsRecovery && certificate.Epoch == t.keyring.Config.Epoch:
+		// The slots that it replaces may have signatures, but no participant has their entries.
+		t.pending, t.own = []ledger.Certificate{certificate}, nil
+		clear(t.tallies)
+	case certificate.Slot > highest.Slot:
 		t.pending = append(t.pending[:min(len(t.pending), maxPendingCertificateCount-1)], certificate)
 		t.dropOwnShares(certificate.Slot)
 	}

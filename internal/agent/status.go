@@ -110,6 +110,9 @@ func (e *epoch) describeStall(status *Status) string {
 	}
 	threshold := stallThreshold + e.group.latency.getDecisionTime()
 	switch {
+	case e.certifier.hasRecovery() && e.weaver.isAbandonedBy(e.certifier.getHighest()):
+		return fmt.Sprintf("an offline recovery has abandoned this company's shared entries from index %d; "+
+			"restore the company from an earlier backup", e.certifier.getHighest().Size-1)
 	case e.group.self < 0 && e.config.GetAnyMember(e.options.Company) != nil:
 		return fmt.Sprintf("this company is a non-voting member in epoch %d", status.Epoch)
 	case e.group.self < 0:

@@ -21,8 +21,8 @@ import (
 	"github.com/nerova-freight/ledger/node"
 )
 
-// enactmentTimeout is how long the last approval waits for the readiness statements.
-const enactmentTimeout = 5 * time.Second
+// waitFlag names how long the last approval waits for the readiness statements.
+const waitFlag = "wait"
 
 func newGovernanceCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
 	command := newGroupCommand("governance", "Propose and approve changes of the consortium's configuration",
@@ -40,6 +40,8 @@ func newGovernanceCommand(flags *globalFlags, extensions node.Extensions) *cobra
 			func(operation *nerovav1.GovernanceOperation) *nerovav1.Transaction {
 				return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Withdraw{Withdraw: operation}}
 			}))
+	command.PersistentFlags().Duration(waitFlag, 5*time.Second,
+		"how long the last approval waits for a quorum to be ready")
 	command.Long = `A change takes effect when n - f companies approve it. A company approves by proposing the same
 change, or with "approve PROPOSAL_ID". A change of members, keys, addresses or contracts also waits until a
 quorum of the companies is ready for it, and "withdraw" cancels it meanwhile. An enacted change starts a new epoch
@@ -184,10 +186,7 @@ func (c *clientCall) waitForEnactment(ctx context.Context, current *consortium.C
 	if err != nil {
 		return false
 	}
-	timeout := enactmentTimeout
-	if c.command.Flags().Changed("timeout") {
-		timeout = c.timeout
-	}
+	timeout, _ := c.command.Flags().GetDuration(waitFlag) // Every governance command has it.
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for timing.Sleep(ctx, outcomePollInterval) {

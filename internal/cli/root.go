@@ -58,6 +58,7 @@ func NewRootCommand(extensions node.Extensions) *cobra.Command {
 	// Operator commands.
 	root.AddCommand(newCompanyCommand(flags), newTokenCommand(flags), newGenesisCommand(flags, extensions))
 	root.AddCommand(newNodeCommand(flags, extensions), newStatusCommand(flags), newGovernanceCommand(flags, extensions))
+	root.AddCommand(newRecoveryCommand(flags))
 	root.AddCommand(newBackupCommand(flags, extensions))
 	root.AddCommand(newVersionCommand(flags))
 

@@ -124,6 +124,9 @@ func (s *companyStatus) summarizeNodes() []nodeSummary {
 			if cause := answer.status.GetTokensFileError(); cause != "" {
 				row.Problem = strings.TrimPrefix(row.Problem+"; invalid tokens file: "+cause, "; ")
 			}
+			for _, warning := range answer.status.GetWarnings() {
+				row.Problem = strings.TrimPrefix(row.Problem+"; "+warning, "; ")
+			}
 		}
 		rows = append(rows, row)
 	}

@@ -23,6 +23,8 @@ const (
 	Admin_RemoveNode_FullMethodName         = "/nerova.v1.Admin/RemoveNode"
 	Admin_TransferLeadership_FullMethodName = "/nerova.v1.Admin/TransferLeadership"
 	Admin_Vouch_FullMethodName              = "/nerova.v1.Admin/Vouch"
+	Admin_GetRecoveryLedger_FullMethodName  = "/nerova.v1.Admin/GetRecoveryLedger"
+	Admin_ApplyRecovery_FullMethodName      = "/nerova.v1.Admin/ApplyRecovery"
 )
 
 // AdminClient is the client API for Admin service.
@@ -40,6 +42,11 @@ type AdminClient interface {
 	TransferLeadership(ctx context.Context, in *TransferLeadershipRequest, opts ...grpc.CallOption) (*AdminResponse, error)
 	// Vouch asserts that the called node's disk is current, so that the node may vote with it.
 	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*AdminResponse, error)
+	// GetRecoveryLedger describes the end of the shared chain for "nerova recovery". It fails while the called node
+	// can still sign in the current epoch.
+	GetRecoveryLedger(ctx context.Context, in *GetRecoveryLedgerRequest, opts ...grpc.CallOption) (*RecoveryLedger, error)
+	// ApplyRecovery returns once the company has started the epoch of an offline recovery. The leader serves it.
+	ApplyRecovery(ctx context.Context, in *ApplyRecoveryRequest, opts ...grpc.CallOption) (*AdminResponse, error)
 }
 
 type adminClient struct {
@@ -90,6 +97,26 @@ func (c *adminClient) Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *adminClient) GetRecoveryLedger(ctx context.Context, in *GetRecoveryLedgerRequest, opts ...grpc.CallOption) (*RecoveryLedger, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecoveryLedger)
+	err := c.cc.Invoke(ctx, Admin_GetRecoveryLedger_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ApplyRecovery(ctx context.Context, in *ApplyRecoveryRequest, opts ...grpc.CallOption) (*AdminResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AdminResponse)
+	err := c.cc.Invoke(ctx, Admin_ApplyRecovery_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -105,6 +132,11 @@ type AdminServer interface {
 	TransferLeadership(context.Context, *TransferLeadershipRequest) (*AdminResponse, error)
 	// Vouch asserts that the called node's disk is current, so that the node may vote with it.
 	Vouch(context.Context, *VouchRequest) (*AdminResponse, error)
+	// GetRecoveryLedger describes the end of the shared chain for "nerova recovery". It fails while the called node
+	// can still sign in the current epoch.
+	GetRecoveryLedger(context.Context, *GetRecoveryLedgerRequest) (*RecoveryLedger, error)
+	// ApplyRecovery returns once the company has started the epoch of an offline recovery. The leader serves it.
+	ApplyRecovery(context.Context, *ApplyRecoveryRequest) (*AdminResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -126,6 +158,12 @@ func (UnimplementedAdminServer) TransferLeadership(context.Context, *TransferLea
 }
 func (UnimplementedAdminServer) Vouch(context.Context, *VouchRequest) (*AdminResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
+}
+func (UnimplementedAdminServer) GetRecoveryLedger(context.Context, *GetRecoveryLedgerRequest) (*RecoveryLedger, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRecoveryLedger not implemented")
+}
+func (UnimplementedAdminServer) ApplyRecovery(context.Context, *ApplyRecoveryRequest) (*AdminResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ApplyRecovery not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -220,6 +258,42 @@ func _Admin_Vouch_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_GetRecoveryLedger_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetRecoveryLedgerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetRecoveryLedger(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetRecoveryLedger_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetRecoveryLedger(ctx, req.(*GetRecoveryLedgerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ApplyRecovery_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ApplyRecoveryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ApplyRecovery(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ApplyRecovery_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ApplyRecovery(ctx, req.(*ApplyRecoveryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -242,6 +316,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Vouch",
 			Handler:    _Admin_Vouch_Handler,
+		},
+		{
+			MethodName: "GetRecoveryLedger",
+			Handler:    _Admin_GetRecoveryLedger_Handler,
+		},
+		{
+			MethodName: "ApplyRecovery",
+			Handler:    _Admin_ApplyRecovery_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

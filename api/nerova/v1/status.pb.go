@@ -94,8 +94,10 @@ type NodeStatus struct {
 	View uint64 `protobuf:"varint,19,opt,name=view,proto3" json:"view,omitempty"`
 	// Why the node's tokens file is invalid; empty if it is valid.
 	TokensFileError string `protobuf:"bytes,20,opt,name=tokens_file_error,json=tokensFileError,proto3" json:"tokens_file_error,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What needs an operator although writes go on: a wrong clock, or an approved change that the company is not ready for.
+	Warnings      []string `protobuf:"bytes,40,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -266,6 +268,13 @@ func (x *NodeStatus) GetTokensFileError() string {
 		return x.TokensFileError
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 // MemberStatus describes one node of the company.
@@ -485,7 +494,7 @@ var File_nerova_v1_status_proto protoreflect.FileDescriptor
 const file_nerova_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x16nerova/v1/status.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xd4\x05\n" +
+	"\x10GetStatusRequest\"\xf0\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12\x12\n" +
@@ -509,7 +518,8 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\x0eshared_latency\x18\x11 \x01(\v2\x12.nerova.v1.LatencyR\rsharedLatency\x121\n" +
 	"\amembers\x18\x12 \x03(\v2\x17.nerova.v1.MemberStatusR\amembers\x12\x12\n" +
 	"\x04view\x18\x13 \x01(\x04R\x04view\x12*\n" +
-	"\x11tokens_file_error\x18\x14 \x01(\tR\x0ftokensFileError\"x\n" +
+	"\x11tokens_file_error\x18\x14 \x01(\tR\x0ftokensFileError\x12\x1a\n" +
+	"\bwarnings\x18( \x03(\tR\bwarnings\"x\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +

@@ -181,7 +181,7 @@ func TestBlocksQueuedBeyondTheEndOfAnEpochAreDropped(t *testing.T) {
 
 // makeEpochChange returns the batches of a slot that ends the epoch.
 func (h *harness) makeEpochChange() (batches []ledger.Batch) {
-	operation := governance.Operation{Kind: governance.KindPropose, Change: governance.Change{FaultCount: new(0)}}
+	operation := governance.Operation{Kind: governance.KindPropose, Change: quotaChange}
 	for _, origin := range []string{"company1", "company2", "company3"} {
 		batches = append(batches, makeBatch(origin, 1, h.makeTransaction(governance.Name, operation)))
 	}

@@ -53,8 +53,7 @@ func TestDisplacedBatchTakesANewNumber(t *testing.T) {
 func TestEpochEndsWithTheApprovingSlot(t *testing.T) {
 	h := newHarness(t)
 	h.applyBarrier()
-	faultCount := 0
-	proposal := h.makeTransaction(governance.Name, governance.Operation{Kind: governance.KindPropose, Change: governance.Change{FaultCount: &faultCount}})
+	proposal := h.makeTransaction(governance.Name, governance.Operation{Kind: governance.KindPropose, Change: quotaChange})
 	output := h.weave(1, makeBatch("company1", 1, proposal), makeBatch("company2", 1, proposal), makeBatch("company3", 1, proposal))
 	last := findEvent[agentlog.SlotApplied](t, output)
 	require.Equal(t, uint64(1), last.NextConfig.Epoch)
@@ -63,7 +62,7 @@ func TestEpochEndsWithTheApprovingSlot(t *testing.T) {
 	require.NoError(t, h.replica.BeginFlush()())
 	h.crashAndReplay()
 	output = h.apply(h.makeNextRecord(agentlog.Record{Certificates: []ledger.Certificate{{Checkpoint: last.Checkpoint}}}))
-	require.Equal(t, 0, findEvent[agentlog.EpochStarted](t, output).Config.FaultCount)
+	require.Equal(t, 5, findEvent[agentlog.EpochStarted](t, output).Config.Members[0].Quota)
 	require.Equal(t, last.Checkpoint, h.weave(2, makeBatch("company1", 2)).Progress.Applied, "a weave of epoch 0")
 	entries := h.readEntries(contract.Shared)
 	require.Equal(t, last.NextConfig.Encode(), entries[len(entries)-1].Config)
@@ -78,7 +77,7 @@ func TestPrivateTransactionSeesTheConfigurationAtItsPosition(t *testing.T) {
 		return h.apply(encodeRequest(contract.Private, requestID, ledger.Transaction{Contract: "epoch"})).Requests[0].Outcomes[0].Output
 	}
 	require.Equal(t, []byte{0}, readEpoch("before the slot"))
-	proposal := h.makeTransaction(governance.Name, governance.Operation{Kind: governance.KindPropose, Change: governance.Change{FaultCount: new(0)}})
+	proposal := h.makeTransaction(governance.Name, governance.Operation{Kind: governance.KindPropose, Change: quotaChange})
 	h.weave(1, makeBatch("company1", 1, proposal), makeBatch("company2", 1, proposal), makeBatch("company3", 1, proposal))
 	require.Equal(t, []byte{1}, readEpoch("before the certificate"))
 	require.NoError(t, h.replica.BeginFlush()())
@@ -137,3 +136,6 @@ func FuzzApply(f *testing.F) {
 		}
 	})
 }
+
+// quotaChange ends the epoch with its last approval.
+var quotaChange = governance.Change{Update: []governance.Update{{Name: "company0", Quota: new(5)}}}

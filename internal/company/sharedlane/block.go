@@ -12,26 +12,11 @@ import (
 func (l *Lane) ExecuteBlock(data []byte, lastAwaitedBatch uint64) (*Result, error) {
 	config, startTime := l.position.Config, l.options.GetTime()
 	checkpoint := ledger.Checkpoint{Epoch: config.Epoch, Slot: l.position.Checkpoint.Slot + 1}
-	block, err := ledger.DecodeBlock(data)
+	l.writes.slot = checkpoint.Slot
+	result, err := l.executeContents(checkpoint.Slot, data, lastAwaitedBatch)
 	if err != nil {
 		return nil, fmt.Errorf("block of slot %d: %w", checkpoint.Slot, err)
 	}
-	result := &Result{Summary: Summary{Time: l.getSlotTime(block.Time), LastBatchNumbers: map[string]uint64{}}}
-	batches := l.selectBatches(block.Batches, result)
-	for index := range batches {
-		l.writer.RequestDeclaredRows(batches[index].Body)
-	}
-	l.writer.State.InstallRows(l.writer.LoadRequestedRows())
-
-	l.writes.slot = checkpoint.Slot
-	l.writer.AppendEntry(&ledger.Entry{
-		Kind: ledger.KindSlotHeader, Epoch: config.Epoch, Slot: checkpoint.Slot, Time: result.Time,
-		Batches: result.Batches,
-	})
-	for index := range batches {
-		l.executeBatch(&batches[index], result, lastAwaitedBatch)
-	}
-	result.NextConfig = l.writer.Executor.GetNextConfig()
 	if result.NextConfig != nil {
 		l.writer.AppendEntry(&ledger.Entry{Kind: ledger.KindConfiguration, Config: result.NextConfig.Encode()})
 		if err := l.startEpoch(result.NextConfig); err != nil {
@@ -44,6 +29,34 @@ func (l *Lane) ExecuteBlock(data []byte, lastAwaitedBatch uint64) (*Result, erro
 	result.CustomContracts = l.writer.Executor.TakeCustomContracts()
 	result.Duration = l.options.GetTime().Sub(startTime)
 	return result, l.writer.Err()
+}
+
+// executeContents appends all entries of slot but the next configuration.
+func (l *Lane) executeContents(slot uint64, data []byte, lastAwaitedBatch uint64) (*Result, error) {
+	if encoded, isRecovery := ledger.DecodeRecoveryBlock(data); isRecovery {
+		next, err := ExecuteRecovery(l.writer.Executor, l.position.Config, encoded, slot, l.writer.Chain.GetSize())
+		return &Result{Summary: Summary{Time: l.getSlotTime(0), NextConfig: next}}, err
+	}
+	block, err := ledger.DecodeBlock(data)
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{Summary: Summary{Time: l.getSlotTime(block.Time), LastBatchNumbers: map[string]uint64{}}}
+	batches := l.selectBatches(block.Batches, result)
+	for index := range batches {
+		l.writer.RequestDeclaredRows(batches[index].Body)
+	}
+	l.writer.State.InstallRows(l.writer.LoadRequestedRows())
+
+	l.writer.AppendEntry(&ledger.Entry{
+		Kind: ledger.KindSlotHeader, Epoch: l.position.Config.Epoch, Slot: slot, Time: result.Time,
+		Batches: result.Batches,
+	})
+	for index := range batches {
+		l.executeBatch(&batches[index], result, lastAwaitedBatch)
+	}
+	result.NextConfig = l.writer.Executor.GetNextConfig()
+	return result, nil
 }
 
 func (l *Lane) getSlotTime(blockTime int64) int64 {

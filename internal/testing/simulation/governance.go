@@ -1,12 +1,15 @@
 package simulation
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract/governance"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // planChanges sometimes schedules the admission or removal of a company, or a
@@ -32,7 +35,10 @@ func (w *world) planChanges(duration time.Duration) {
 	if w.drawChance(50) {
 		changes = append(changes, w.prepareRotation("second-key"))
 	}
-	w.schedule(w.drawDuration(0, duration), func() { w.submitChanges(0, changes) })
+	w.schedule(w.drawDuration(0, duration), func() {
+		w.submitChanges(0, changes)
+		w.submitReadiness(map[readinessKey]bool{})
+	})
 }
 
 // prepareRotation gives a company that stays a further key, which keyName determines.
@@ -57,7 +63,61 @@ func (w *world) submitChanges(epoch int, changes []governance.Change) {
 		for _, company := range w.companies {
 			w.submitRequest(company, approval)
 		}
-		epoch, changes = epoch+1, changes[1:]
+		// An added company votes from the second epoch after its approval.
+		epoch, changes = epoch+1+len(changes[0].Add), changes[1:]
 	}
 	w.schedule(20*time.Millisecond, func() { w.submitChanges(epoch, changes) })
+}
+
+type readinessKey struct {
+	company *company
+	epoch   uint64
+}
+
+// submitReadiness stands in for attest.Readiness: all companies relay the statement of each leader that has applied
+// an approved proposal.
+func (w *world) submitReadiness(signed map[readinessKey]bool) {
+	for _, signer := range w.companies {
+		leader := signer.findLeader()
+		if leader == nil {
+			continue
+		}
+		config := leader.process.progress.Keyring.Config
+		if key := (readinessKey{signer, config.Epoch}); !signed[key] {
+			statement, isSigned := w.signReadiness(signer)
+			signed[key] = isSigned
+			for _, relay := range w.companies {
+				if isSigned && config.FindMember(relay.name) >= 0 && (relay == signer || config.FindMember(signer.name) < 0) {
+					w.submitRequest(relay, statement)
+				}
+			}
+		}
+	}
+	w.schedule(20*time.Millisecond, func() { w.submitReadiness(signed) })
+}
+
+// signReadiness returns the statement of signer for the approved proposal that its leader has applied, if any.
+func (w *world) signReadiness(signer *company) (statement ledger.Transaction, isSigned bool) {
+	leader := signer.findLeader().process
+	config := leader.progress.Keyring.Config
+	var proposals []governance.Proposal
+	// With a canceled context, the query fails instead of waiting for the shared lane.
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	_ = leader.replica.Query(ctx, func(query *replica.Query) (err error) {
+		proposals, err = governance.ListProposals(query.GetScan(governance.Name), config.Epoch)
+		return err
+	})
+	if len(proposals) == 0 || proposals[0].ApprovalIndex == 0 {
+		return statement, false
+	}
+	next, err := proposals[0].Change.BuildConfig(config)
+	w.requireSuccess(err, "build an approved configuration")
+	for _, key := range signer.keys {
+		if member := next.GetMember(signer.name); member != nil && member.SigningKey.Equal(key.Public()) {
+			operation := proposals[0].SignReadiness(signer.name, consortium.NewSigner(w.genesis.ID, key))
+			return w.newTransaction(governance.Name, operation), true
+		}
+	}
+	return statement, false
 }

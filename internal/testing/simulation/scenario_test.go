@@ -333,6 +333,16 @@ func TestScenario16EpochEndsBelowDecidedSlots(t *testing.T) {
 			approval := w.newTransaction(governance.Name, governance.Operation{Kind: governance.KindPropose, Change: change})
 			w.commitRequest(w.companies[0], approval)
 			w.commitRequest(w.companies[2], approval)
+			w.commitRequest(w.companies[3], approval)
+			w.runFor(100 * time.Millisecond)
+			var statements []ledger.Transaction
+			for _, company := range w.companies[:3] {
+				statement, isSigned := w.signReadiness(company)
+				require.True(t, isSigned)
+				statements = append(statements, statement)
+			}
+			w.commitRequest(w.companies[0], statements[0])
+			w.commitRequest(w.companies[0], statements[1])
 			w.runFor(100 * time.Millisecond)
 
 			lastSlot := uint64(len(w.checkpoints)) + 1
@@ -351,7 +361,7 @@ func TestScenario16EpochEndsBelowDecidedSlots(t *testing.T) {
 				}
 				return true
 			})
-			w.submitRequest(w.companies[3], approval)
+			w.submitRequest(w.companies[3], statements[2])
 			for range 30 {
 				w.runFor(15 * time.Millisecond)
 				w.submitRequest(origin, w.newRegistration())

@@ -30,16 +30,34 @@ type governanceOutput struct {
 func enactChange(t *testing.T, testCluster *cluster.Cluster, approvers []*cluster.Company, arguments ...string) string {
 	t.Helper()
 	var result governanceOutput
+	epoch := getEpoch(t, testCluster, approvers[0])
 	for index, company := range approvers {
-		result = runJSON[governanceOutput](t, testCluster, slices.Concat([]string{"governance", "--profile", company.ProfileFile}, arguments)...)
+		result = runJSON[governanceOutput](t, testCluster, slices.Concat([]string{"governance", "--profile", company.ProfileFile}, arguments,
+			[]string{"--wait", "1m"})...)
 		require.Equal(t, index == len(approvers)-1, result.Action == "enacted")
 		arguments = []string{"approve", result.Approvals.ProposalID}
 	}
 	// The next change must name the new epoch, which each company has to apply first.
 	for _, company := range approvers {
-		waitForPosition(t, company, result.Position)
+		waitUntil(t, company.Name+" starts the next epoch", func() bool { return getEpoch(t, testCluster, company) > epoch })
 	}
 	return result.Position
+}
+
+func getEpoch(t *testing.T, testCluster *cluster.Cluster, company *cluster.Company) uint64 {
+	t.Helper()
+	return runJSON[struct{ Epoch uint64 }](t, testCluster, "governance", "show", "--profile", company.ProfileFile).Epoch
+}
+
+// waitUntilVoting waits until every running company has started an epoch in which added votes.
+func waitUntilVoting(t *testing.T, testCluster *cluster.Cluster, added *cluster.Company) {
+	t.Helper()
+	for _, company := range testCluster.Companies {
+		waitUntil(t, added.Name+" votes", func() bool {
+			output := tryAs(t, testCluster, company, "governance", "show", "--timeout", "1s")
+			return company.Nodes[0].GetPID() == 0 || strings.Contains(output, added.Name) && !strings.Contains(output, "non-voting")
+		})
+	}
 }
 
 // waitForPosition waits until company has committed the certificate of position. An epoch starts with the certificate
@@ -79,7 +97,7 @@ func TestAddAndRemoveCompanyUnderLoad(t *testing.T) {
 		companies := testCluster.Companies
 		oldPosition := enactChange(t, testCluster, companies[:3], "add-company", added.Files.GetPath(founding.MemberFileName))
 		require.NoError(t, testCluster.StartAndWait(ctx, added.Nodes...))
-		waitForPosition(t, added, oldPosition)
+		waitUntilVoting(t, testCluster, added)
 		addedWriter := startLoad(t, added.ProfileFile, "")
 
 		// With customs1 down, the quorum of 4 needs the new company's votes.
@@ -106,6 +124,7 @@ func TestRemovedCompanyResumesWhenAddedAgain(t *testing.T) {
 	position := enactChange(t, testCluster, remaining[:3],
 		"add-company", "--same-company", removed.Files.GetPath(founding.MemberFileName))
 	waitForPosition(t, removed, position)
+	waitUntilVoting(t, testCluster, removed)
 	startLoad(t, removed.ProfileFile, remaining[0].Name).verify(testCluster.ListOtherNodes(nil)...)
 	clustertest.RunCommand(t, testCluster, "audit", "--genesis", testCluster.GetGenesisFile(), "--profile", removed.ProfileFile)
 }

@@ -1,0 +1,208 @@
+package cli
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/founding"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
+	"github.com/nerova-freight/ledger/internal/platform/strict"
+	"github.com/nerova-freight/ledger/internal/proof/recovery"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+const recoveryAssumptions = `The recovery assumes that:
+  - the participants are honest, and no copy of their old signing keys is used again;
+  - the nodes of every other company stay stopped until it is applied;
+  - shared entries that no participant holds are lost, even acknowledged ones.`
+
+func newRecoveryCommand(flags *globalFlags) *cobra.Command {
+	command := newGroupCommand("recovery", "Start a new epoch offline when too few companies can vote",
+		newRecoveryPrepareCommand(flags), newRecoveryPlanCommand(flags), newRecoverySignCommand(flags),
+		newRecoveryApplyCommand(flags))
+	command.Long = "The operators of n - f companies take part. " + recoveryAssumptions
+	return command
+}
+
+func newRecoveryPrepareCommand(global *globalFlags) *cobra.Command {
+	flags := &companyFlags{globalFlags: global}
+	command := flags.newEditCommand("prepare", "Step 1, at each participant: replace the signing keys", 0,
+		func(company *founding.Company, _ []string) (string, error) {
+			return fmt.Sprintf("Mirror common/ to every node, so that its old signing keys are deleted, and restart the "+
+				"nodes. Then publish %s.", company.GetPath(founding.MemberFileName)), company.ReplaceSigningKeys()
+		})
+	flags.register(command)
+	return command
+}
+
+func newRecoveryPlanCommand(flags *globalFlags) *cobra.Command {
+	var outputFile string
+	const summary = "Step 2, at the participant with the longest shared chain: write the plan"
+	command := flags.newAdminCommand("plan MEMBER_FILE...", summary, cobra.MinimumNArgs(1),
+		func(ctx context.Context, company *companyStatus, memberFiles []string) (string, error) {
+			base, err := company.fetchStoppedLedger(ctx)
+			if err != nil {
+				return "", err
+			}
+			plan := recovery.Plan{Base: base}
+			for _, path := range memberFiles {
+				member, err := founding.ReadMember(path)
+				if err != nil {
+					return "", err
+				}
+				plan.Updates = append(plan.Updates, newCredentialUpdate(member.ConvertToVersion1()))
+			}
+			_, next, err := plan.BuildSlot()
+			if err != nil {
+				return "", err
+			}
+			return describePlan(&plan, next) + "\nSend " + outputFile + " to the participants.", writeJSONFile(outputFile, plan)
+		})
+	command.Flags().StringVar(&outputFile, "output", "recovery-plan.json", "`FILE` to write")
+	return command
+}
+
+func describePlan(plan *recovery.Plan, next *consortium.Config) string {
+	base := &plan.Base
+	text := fmt.Sprintf("The plan ends epoch %d, and keeps the %d shared entries that %s holds.\n",
+		base.Config.Epoch, base.Size, escapeText(base.Company))
+	if next == nil {
+		return text + "They end with an enacted change, which this plan only certifies. After applying it, " +
+			"make a second plan for the new keys.\n" + recoveryAssumptions
+	}
+	for _, update := range plan.Updates {
+		member := next.GetAnyMember(update.Name)
+		text += fmt.Sprintf("%s gets the signing key %.8x, the CAs with SHA-256 %.8x and the addresses %q.\n",
+			member.Name, []byte(member.SigningKey), sha256.Sum256([]byte(member.CACertificates)), member.Addresses)
+	}
+	return fmt.Sprintf("%sPositions continue at %s.\n%s",
+		text, ledger.GetSharedPosition(next, base.Size), recoveryAssumptions)
+}
+
+// fetchStoppedLedger returns the leader's ledger, once every running node has confirmed that it cannot sign.
+func (s *companyStatus) fetchStoppedLedger(ctx context.Context) (own recovery.Ledger, err error) {
+	ctx, cancel := context.WithTimeout(ctx, adminCallTimeout)
+	defer cancel()
+	for _, answer := range append(slices.Clone(s.answers), s.best) {
+		if answer.status == nil || err != nil {
+			continue
+		}
+		err = callNode(s.profile, answer.node, func(connection *grpc.ClientConn) error {
+			response, err := nerovav1.NewAdminClient(connection).GetRecoveryLedger(ctx, &nerovav1.GetRecoveryLedgerRequest{})
+			if err != nil {
+				return err
+			}
+			own = recovery.Ledger{}
+			return json.Unmarshal(response.GetDocument(), &own)
+		})
+	}
+	return own, err
+}
+
+func newRecoverySignCommand(global *globalFlags) *cobra.Command {
+	flags := &companyFlags{globalFlags: global}
+	var outputFile string
+	const summary = "Step 3, at each participant: check the plan against the company's ledger, and sign it"
+	command := flags.newAdminCommand("sign PLAN_FILE", summary, cobra.ExactArgs(1),
+		func(ctx context.Context, company *companyStatus, arguments []string) (string, error) {
+			plan, err := readJSONFile[recovery.Plan](arguments[0])
+			if err != nil {
+				return "", err
+			}
+			_, next, err := plan.BuildSlot()
+			if err != nil {
+				return "", err
+			}
+			own, err := company.fetchStoppedLedger(ctx)
+			if err != nil {
+				return "", err
+			}
+			signature, err := signPlan(&plan, next, &own, flags.directory)
+			if err != nil {
+				return "", err
+			}
+			message := fmt.Sprintf("%s\nIf you agree, send %s to that company.", describePlan(&plan, next), outputFile)
+			return message, writeJSONFile(outputFile, signature)
+		})
+	flags.register(command)
+	command.Flags().StringVar(&outputFile, "output", "recovery-signature.json", "`FILE` to write")
+	return command
+}
+
+func signPlan(
+	plan *recovery.Plan, next *consortium.Config, own *recovery.Ledger, directory string,
+) (none recovery.Signature, err error) {
+	if err := plan.CheckLedger(own); err != nil {
+		return none, err
+	}
+	files, err := founding.OpenCompany(directory)
+	if err != nil {
+		return none, err
+	}
+	published, err := founding.ReadMember(files.GetPath(founding.MemberFileName))
+	if err != nil {
+		return none, err
+	}
+	if next != nil && !next.GetMember(own.Company).HasSameCredentials(&published) {
+		return none, errors.New("the plan does not give this company the signing key, CAs and addresses of its member file")
+	}
+	key, err := files.LoadRecoveryKey(own.Config.GetMember(own.Company).RecoveryKey)
+	if err != nil {
+		return none, fmt.Errorf("read the recovery key of epoch %d: %w", own.Config.Epoch, err)
+	}
+	return plan.SignCheckpoint(own.Company, key)
+}
+
+func newRecoveryApplyCommand(flags *globalFlags) *cobra.Command {
+	const summary = "Step 4, at the company that wrote the plan: start the new epoch"
+	return flags.newAdminCommand("apply PLAN_FILE SIGNATURE_FILE...", summary, cobra.MinimumNArgs(2),
+		func(ctx context.Context, company *companyStatus, arguments []string) (string, error) {
+			plan, err := readJSONFile[recovery.Plan](arguments[0])
+			signatures := make([]recovery.Signature, len(arguments)-1)
+			for index := 0; err == nil && index < len(signatures); index++ {
+				signatures[index], err = readJSONFile[recovery.Signature](arguments[index+1])
+			}
+			if err != nil {
+				return "", err
+			}
+			certificate, err := plan.BuildCertificate(signatures)
+			if err != nil {
+				return "", err
+			}
+			request := &nerovav1.ApplyRecoveryRequest{Certificate: ledger.AppendCertificate(nil, certificate)}
+			if request.Plan, err = json.Marshal(plan); err != nil {
+				return "", err
+			}
+			return fmt.Sprintf("Epoch %d has started. The other companies follow by themselves.", certificate.Epoch+1),
+				callAdmin(ctx, company.profile, company.best.node, nerovav1.AdminClient.ApplyRecovery, request)
+		})
+}
+
+func readJSONFile[T any](path string) (value T, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return value, err
+	}
+	if err := strict.DecodeJSON(data, &value); err != nil {
+		return value, fmt.Errorf("%s: %w", path, err)
+	}
+	return value, nil
+}
+
+func writeJSONFile(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return configfile.Write(path, append(data, '\n'), 0o644)
+}

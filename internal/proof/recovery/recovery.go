@@ -1,0 +1,154 @@
+// Package recovery builds and checks the plan of an offline recovery, by which the operators of n - f companies start
+// a new epoch when too few companies can vote. See docs/governance.md.
+//
+// A recovery appends one entry, the next configuration, to the longest shared chain that a participant holds. The
+// participants sign the resulting checkpoint with their recovery keys, which makes it the epoch's last certificate.
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/governance"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// Ledger describes the end of one node's shared chain.
+type Ledger struct {
+	Consortium chain.Hash `json:"consortium"`
+	Company    string     `json:"company"`
+	// Config is that of the epoch without a quorum.
+	Config *consortium.Config `json:"config"`
+	Slot   uint64             `json:"slot"`
+	Size   uint64             `json:"size"`
+	Root   chain.Hash         `json:"root"`
+	// Frontier is the argument of chain.ResumeTree.
+	Frontier []chain.Hash `json:"frontier"`
+	// EndsEpoch is set if the last slot has enacted a change, and lacks only its certificate.
+	EndsEpoch bool `json:"ends_epoch,omitempty"`
+}
+
+// Plan is what the participants sign.
+type Plan struct {
+	Base Ledger `json:"base"`
+	// Updates hold the participants' new keys, CAs and addresses. There are none if Base ends its epoch.
+	Updates []governance.Update `json:"updates,omitempty"`
+}
+
+// Signature is one company's approval of a Plan.
+type Signature struct {
+	Company   string `json:"company"`
+	Signature []byte `json:"signature"`
+}
+
+// BuildSlot returns the checkpoint that ends the epoch. Unless Base has that checkpoint already, it also returns the
+// configuration that leads to it.
+func (p *Plan) BuildSlot() (ledger.Checkpoint, *consortium.Config, error) {
+	base := &p.Base
+	if base.Config == nil || base.Config.Validate() != nil || !base.Config.HasRuleVersion(consortium.RuleVersion2) {
+		return ledger.Checkpoint{}, nil, errors.New("a recovery needs a configuration of rule version 2, with recovery keys")
+	}
+	checkpoint := ledger.Checkpoint{Epoch: base.Config.Epoch, Slot: base.Slot, Size: base.Size, Root: base.Root}
+	tree, err := chain.ResumeTree(base.Size, base.Root, base.Frontier)
+	if err != nil || base.EndsEpoch {
+		return checkpoint, nil, err
+	}
+	next, err := p.buildNextConfig()
+	if err != nil {
+		return checkpoint, nil, err
+	}
+	tree.Append(ledger.AppendEntry(nil, &ledger.Entry{Kind: ledger.KindConfiguration, Config: next.Encode()}))
+	checkpoint.Slot++
+	checkpoint.Size, checkpoint.Root = tree.GetSize(), tree.GetRoot()
+	return checkpoint, next, nil
+}
+
+func (p *Plan) buildNextConfig() (*consortium.Config, error) {
+	current, change := p.Base.Config, governance.Change{}
+	for _, update := range p.Updates {
+		change.Update = append(change.Update, governance.Update{
+			Name: update.Name, SigningKey: update.SigningKey, CACertificates: update.CACertificates,
+			Addresses: update.Addresses,
+		})
+	}
+	next, err := change.BuildConfig(current)
+	if err != nil {
+		return nil, err
+	}
+	if count := len(ListParticipants(current, next)); count < current.GetQuorum() {
+		return nil, fmt.Errorf("%d companies have a new signing key, expected at least %d", count, current.GetQuorum())
+	}
+	recovery := consortium.Recovery{Epoch: next.Epoch, Slot: p.Base.Slot + 1, Index: p.Base.Size}
+	next.Recoveries = append(next.Recoveries, recovery)
+	return next, next.Validate()
+}
+
+// ListParticipants returns the voting members whose signing key a recovery from current to next replaces.
+func ListParticipants(current, next *consortium.Config) (names []string) {
+	for index, member := range current.Members {
+		if !member.SigningKey.Equal(next.Members[index].SigningKey) {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
+// CheckLedger returns an error unless the plan is for the epoch of own, and keeps all its entries.
+func (p *Plan) CheckLedger(own *Ledger) error {
+	switch base := &p.Base; {
+	case own.Consortium != base.Consortium:
+		return errors.New("the plan is for another consortium")
+	case own.Size > base.Size:
+		return fmt.Errorf("%s holds %d shared entries, but the plan keeps only the %d of %s; make a new plan at %[1]s",
+			own.Company, own.Size, base.Size, base.Company)
+	case !bytes.Equal(own.Config.Encode(), base.Config.Encode()):
+		return fmt.Errorf("the plan's epoch %d is not the epoch %d of %s; let it catch up from %s",
+			base.Config.Epoch, own.Config.Epoch, own.Company, base.Company)
+	case own.Size == base.Size && (own.Root != base.Root || own.Slot != base.Slot || own.EndsEpoch != base.EndsEpoch):
+		return fmt.Errorf("the plan's shared chain differs from that of %s", own.Company)
+	}
+	return nil
+}
+
+// SignCheckpoint returns company's signature under its recovery key.
+func (p *Plan) SignCheckpoint(company string, key ed25519.PrivateKey) (Signature, error) {
+	checkpoint, _, err := p.BuildSlot()
+	if err != nil {
+		return Signature{}, err
+	}
+	id := consortium.ID(p.Base.Consortium)
+	signature := consortium.NewSigner(id, key).SignText(checkpoint.FormatText(id))
+	return Signature{company, signature[:]}, nil
+}
+
+// BuildCertificate returns the certificate that signatures form, if they are valid and those of a quorum.
+func (p *Plan) BuildCertificate(signatures []Signature) (ledger.Certificate, error) {
+	checkpoint, _, err := p.BuildSlot()
+	if err != nil {
+		return ledger.Certificate{}, err
+	}
+	keyring, err := consortium.NewKeyring(consortium.ID(p.Base.Consortium), p.Base.Config)
+	if err != nil {
+		return ledger.Certificate{}, err
+	}
+	certificate := ledger.Certificate{Checkpoint: checkpoint, IsRecovery: true}
+	var shares []ledger.Share
+	for _, signature := range signatures {
+		share := ledger.Share{MemberIndex: p.Base.Config.FindMember(signature.Company)}
+		copy(share.Signature[:], signature.Signature)
+		certificate.Shares = []ledger.Share{share}
+		if certificate.VerifyThreshold(keyring, 1) != nil {
+			return certificate, fmt.Errorf("the signature of %.40q is not for this plan", signature.Company)
+		}
+		shares = append(shares, share)
+	}
+	slices.SortFunc(shares, func(a, b ledger.Share) int { return cmp.Compare(a.MemberIndex, b.MemberIndex) })
+	certificate.Shares = slices.Compact(shares)
+	return certificate, certificate.Verify(keyring)
+}

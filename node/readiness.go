@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/agent"
+	"github.com/nerova-freight/ledger/internal/company/attest"
+	"github.com/nerova-freight/ledger/internal/network/pki"
+	"github.com/nerova-freight/ledger/internal/network/transport"
+)
+
+const (
+	// readinessService is the link service that takes one readiness statement to submit. A probe sends nothing.
+	readinessService  = "readiness"
+	readinessTimeout  = 5 * time.Second
+	maxReadinessBytes = 256
+)
+
+func (n *node) openReadiness(credentials *pki.Credentials) {
+	n.readiness = &attest.Readiness{
+		Service: n.service, Contracts: n.extensions.ListContracts(), GetKeys: n.loadSigningKeys,
+		CheckCaughtUp: n.checkCaughtUp, Relay: n.relayReadiness, Logger: n.logger,
+		CheckOwnCertificate: func(own *consortium.Member) error { return checkCertificate(credentials, own) },
+		Probe: func(ctx context.Context, member consortium.Member) error {
+			dialer := transport.NewLink(n.getTransportOptions(credentials))
+			dialer.SetMembers([]consortium.Member{member})
+			stream, err := dialer.DialStream(ctx, member.Name, "", readinessService)
+			if err == nil {
+				_ = stream.Close() // The handshake is the answer.
+			}
+			return err
+		},
+	}
+	n.link.HandleStream(readinessService, n.serveReadiness)
+}
+
+func checkCertificate(credentials *pki.Credentials, own *consortium.Member) error {
+	anchors, err := pki.ParseTrustAnchors([]byte(own.CACertificates))
+	if err != nil || anchors.VerifyCertificate(credentials.GetCertificate().Leaf) != nil {
+		return errors.New("the leader's certificate is not valid under the company's new ca_certificates")
+	}
+	return nil
+}
+
+func (n *node) checkCaughtUp() error {
+	runner := n.agent.Load()
+	if runner == nil {
+		return errors.New("this node does not lead")
+	}
+	if status := runner.GetStatus(); !status.IsReady || status.CertifiedSlot > status.AppliedSlot+4*agent.Window {
+		return errors.New("the company is catching up")
+	}
+	return n.service.GetProgress().SharedPause
+}
+
+func (n *node) relayReadiness(ctx context.Context, member consortium.Member, payload []byte) error {
+	stream, err := n.link.DialStream(ctx, member.Name, "", readinessService)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	_, err = stream.Write(payload)
+	return err
+}
+
+func (n *node) serveReadiness(company string, stream net.Conn) {
+	if stream.SetDeadline(time.Now().Add(readinessTimeout)) != nil {
+		return
+	}
+	if payload, _ := io.ReadAll(io.LimitReader(stream, maxReadinessBytes)); len(payload) > 0 {
+		err := n.readiness.SubmitRelayed(n.ctx, company, payload)
+		n.logger.Debug("relayed a readiness statement", "peer_company", company, "error", err)
+	}
+}

@@ -1,0 +1,116 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/platform/strict"
+	"github.com/nerova-freight/ledger/internal/proof/recovery"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+func (a *adminAPI) GetRecoveryLedger(
+	ctx context.Context, _ *nerovav1.GetRecoveryLedgerRequest,
+) (*nerovav1.RecoveryLedger, error) {
+	own, err := a.node.describeStoppedLedger(ctx)
+	if err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	document, err := json.Marshal(own)
+	return &nerovav1.RecoveryLedger{Document: document}, err
+}
+
+func (a *adminAPI) ApplyRecovery(
+	ctx context.Context, request *nerovav1.ApplyRecoveryRequest,
+) (*nerovav1.AdminResponse, error) {
+	var plan recovery.Plan
+	certificate, err := ledger.DecodeCertificate(request.GetCertificate())
+	if err := errors.Join(err, strict.DecodeJSON(request.GetPlan(), &plan)); err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "plan or certificate: %v", err)
+	}
+	return a.runChange(ctx, "apply recovery", a.node.config.Company, func(ctx context.Context) error {
+		return a.node.applyRecovery(ctx, &plan, certificate)
+	})
+}
+
+// describeStoppedLedger fails while this node could still sign in the current epoch. A quorum that has stopped
+// signing guarantees that the epoch decides nothing after a plan is made.
+func (n *node) describeStoppedLedger(ctx context.Context) (*recovery.Ledger, error) {
+	if err := n.service.WaitForReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	progress, runner := n.service.GetProgress(), n.agent.Load()
+	config, applied := progress.Keyring.Config, progress.Applied
+	member := config.GetMember(progress.Company)
+	switch {
+	case member == nil:
+		return nil, fmt.Errorf("%s is not a voting member in epoch %d", progress.Company, config.Epoch)
+	case runner != nil && runner.GetStatus().IsVoting || n.hasSigningKey(member.SigningKey):
+		return nil, fmt.Errorf(`it can still sign in epoch %d; run "nerova recovery prepare", mirror common/ `+
+			"to every node and restart them", config.Epoch)
+	case progress.Executed.Slot > applied.Slot:
+		return nil, errors.New("it is still applying shared entries; repeat the command")
+	}
+	shared := replica.SharedChain{Replica: n.replica}
+	own := &recovery.Ledger{
+		Consortium: chain.Hash(progress.Keyring.ID), Company: progress.Company, Config: config,
+		Slot: applied.Slot, Size: applied.Size, Root: applied.Root,
+	}
+	err := shared.Read(ctx, applied.Size-1, applied.Size, func(_ uint64, entry []byte) error {
+		isConfiguration := ledger.EntryKind(entry[0]) == ledger.KindConfiguration
+		own.EndsEpoch = isConfiguration && progress.Certificate.Slot < applied.Slot
+		return nil
+	})
+	if err == nil {
+		own.Frontier, err = shared.ProveRange(ctx, applied.Size, applied.Size, applied.Size)
+	}
+	return own, err
+}
+
+func (n *node) hasSigningKey(key ed25519.PublicKey) bool {
+	return slices.ContainsFunc(n.listPublicSigningKeys(), func(own ed25519.PublicKey) bool { return own.Equal(key) })
+}
+
+func (n *node) applyRecovery(ctx context.Context, plan *recovery.Plan, certificate ledger.Certificate) error {
+	isApplied := func(progress *replica.Progress) bool {
+		return slices.ContainsFunc(progress.EpochCertificates, func(ended ledger.Certificate) bool {
+			return ended.Checkpoint == certificate.Checkpoint
+		})
+	}
+	checkpoint, next, err := plan.BuildSlot()
+	if err != nil || isApplied(n.service.GetProgress()) {
+		return err
+	}
+	own, err := n.describeStoppedLedger(ctx)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(plan.CheckLedger(own), certificate.Verify(n.service.GetProgress().Keyring)); err != nil {
+		return err
+	}
+	runner := n.agent.Load()
+	switch {
+	case certificate.Checkpoint != checkpoint:
+		return errors.New("the certificate is not that of the plan")
+	case own.Size < plan.Base.Size:
+		return fmt.Errorf("this company lacks entries that the plan keeps; apply it at %s", plan.Base.Company)
+	case runner == nil:
+		return errors.New("this node does not lead")
+	case next == nil:
+		runner.ApplyRecovery(certificate, nil)
+	default:
+		runner.ApplyRecovery(certificate, next.Encode())
+	}
+	_, err = n.service.WaitForProgress(ctx, isApplied)
+	return err
+}
