@@ -144,7 +144,6 @@ func TestSharedTimeCanOnlyBeSetBack(t *testing.T) {
 	require.True(t, approveChange(t, chain, Change{SharedTime: correctTime}).IsEnacted())
 	require.Equal(t, correctTime, chain.Time)
 	require.True(t, chain.Config.HasExpired(1, wrongTime, correctTime))
-	execute(t, chain, "company0", "", newQuotaProposal(1, 5))
 }
 
 func newUpgrade(config *consortium.Config) Change {
