@@ -56,7 +56,8 @@ func TestReceiptsVerifyOfflineAcrossAKeyRotation(t *testing.T) {
 
 	report := c.auditNode(first.Nodes[0])
 	require.EqualValues(t, 1, report.Epoch)
-	require.EqualValues(t, 4, report.AnchorCount)
+	require.GreaterOrEqual(t, report.AnchorCount, uint64(4)) // Readiness statements and state claims add batches.
+	require.Zero(t, report.UnopenedAnchorCount)
 	require.NoError(t, c.Down(c.newContext()))
 
 	for name, expected := range map[string]string{

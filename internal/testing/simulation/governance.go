@@ -100,11 +100,11 @@ func (w *world) submitReadiness(signed map[readinessKey]bool) {
 func (w *world) signReadiness(signer *company) (statement ledger.Transaction, isSigned bool) {
 	leader := signer.findLeader().process
 	config := leader.progress.Keyring.Config
+	if progress := leader.progress; progress.Executed.Slot < progress.WovenSlot || progress.Executed != progress.Applied {
+		return statement, false // A query would wait for the shared lane.
+	}
 	var proposals []governance.Proposal
-	// With a canceled context, the query fails instead of waiting for the shared lane.
-	ctx, cancel := context.WithCancel(context.Background())
-	cancel()
-	_ = leader.replica.Query(ctx, func(query *replica.Query) (err error) {
+	_ = leader.replica.Query(context.Background(), func(query *replica.Query) (err error) {
 		proposals, err = governance.ListProposals(query.GetScan(governance.Name), config.Epoch)
 		return err
 	})
