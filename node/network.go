@@ -50,7 +50,9 @@ func (n *node) listConsortiumVersions() identity.Versions {
 }
 
 // listCompanyVersions returns what the company's other nodes are told.
-func (n *node) listCompanyVersions() identity.Versions { return n.listConsortiumVersions() }
+func (n *node) listCompanyVersions() identity.Versions {
+	return n.addPrivateVersions(n.listConsortiumVersions())
+}
 
 func (n *node) getGeneration() uint64 { return n.log.Status().Generation }
 

@@ -22,11 +22,12 @@ const confirmationTimeout = 10 * time.Second
 // output on, and schedules its flushes.
 type stateMachine struct {
 	*node
-	// mutex serializes the calls of the replica, and guards flusher and sharedLane. Nobody waits for a
+	// mutex serializes the calls of the replica, and guards the next three fields. Nobody waits for a
 	// flush or a SharedTask while holding it.
 	mutex      sync.Mutex
 	flusher    flusher
 	sharedLane sharedLane
+	anchorGate anchorGate
 	// monitors follows the custom contracts of each scope.
 	monitors [contract.Shared + 1]*contractMonitor
 }
@@ -66,9 +67,7 @@ func (m *stateMachine) deliverLocked(output replica.Output, err error) error {
 	if m.replica.HasSharedWork() {
 		m.sharedLane.wake()
 	}
-	if runner := m.agent.Load(); runner != nil && len(output.Agent) > 0 {
-		runner.HandleEvents(output.Agent...)
-	}
+	m.passEventsToAgentLocked(output)
 	if len(output.LaneRecords) > 0 {
 		m.intake.AddLaneRecords(output.LaneRecords)
 	}

@@ -2,7 +2,9 @@ package node
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,25 +17,33 @@ const supervisionInterval = 250 * time.Millisecond
 
 // superviseReplica performs the periodic duties of the replica's driver.
 func (m *stateMachine) superviseReplica() error {
-	checkedBatchCount := 0
-	var loggedPause error
+	previous := &replica.Progress{}
 	for interval := time.Duration(0); timing.Sleep(m.ctx, interval); interval = supervisionInterval {
 		progress := m.service.GetProgress()
-		if len(progress.UnknownBatches) != checkedBatchCount {
-			checkedBatchCount = len(progress.UnknownBatches)
+		if len(progress.UnknownBatches) != len(previous.UnknownBatches) {
 			if err := m.checkRollback(progress); err != nil {
-				return err
+				m.service.Stop("its company's disks were rolled back")
+				// The flush lets a restore start from this ledger, and a restart stop at once.
+				return errors.Join(err, m.flushUpTo(m.ctx, progress.AppliedIndex))
 			}
 		}
-		if progress.SharedPause != nil && loggedPause == nil {
-			m.logger.Error("the shared lane is paused; private writes go on", "error", progress.SharedPause)
-		}
-		loggedPause = progress.SharedPause
+		m.logChanges(previous, progress)
+		previous = progress
+		m.proposeActivation(progress.Rules)
 		if err := m.superviseLanes(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (n *node) logChanges(previous, progress *replica.Progress) {
+	if progress.SharedPause != nil && previous.SharedPause == nil {
+		n.logger.Error("the shared lane is paused; private writes go on", "error", progress.SharedPause)
+	}
+	if rules := progress.Rules; !maps.Equal(rules.Contracts, previous.Rules.Contracts) {
+		n.logger.Info("private contracts are active", "versions", rules.Contracts)
+	}
 }
 
 func (m *stateMachine) superviseLanes() error {

@@ -43,9 +43,12 @@ type harness struct {
 	// customContracts are registered at the next open.
 	customContracts []contract.Contract
 	fs              *vfs.MemFS
-	replica         *replica.Replica
-	log             [][]byte
-	stamp           replica.Stamp
+	// survival selects the unsynced data that a crash keeps.
+	survival   vfs.CrashCloneCfg
+	cacheBytes int64
+	replica    *replica.Replica
+	log        [][]byte
+	stamp      replica.Stamp
 	// entryVersion, unless 0, replaces the version of new log entries.
 	entryVersion byte
 	epoch        uint64
@@ -82,7 +85,8 @@ func (h *harness) open() error {
 		CheckEngine: func(*consortium.Config) error { return nil },
 		IsAwaited:   func(replica.RequestKey) bool { return true },
 		OpenStorage: func() (*storage.Storage, error) {
-			return storage.Open(h.fs, "ledger", storage.Options{Secret: secret, State: state.Options{DisableBackgroundWork: true}})
+			stateOptions := state.Options{CacheBytes: h.cacheBytes, DisableBackgroundWork: true}
+			return storage.Open(h.fs, "ledger", storage.Options{Secret: secret, State: stateOptions})
 		},
 	})
 	if err == nil {
@@ -93,7 +97,7 @@ func (h *harness) open() error {
 
 // crash drops what is not synced, and opens the replica again.
 func (h *harness) crash() error {
-	survivor := h.fs.CrashClone(vfs.CrashCloneCfg{})
+	survivor := h.fs.CrashClone(h.survival)
 	require.NoError(h, h.replica.Close())
 	h.fs = survivor
 	return h.open()

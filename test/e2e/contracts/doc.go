@@ -1,0 +1,2 @@
+// Package contracts tests faulty and mismatched custom contracts on real processes.
+package contracts
