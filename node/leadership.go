@@ -1,9 +1,11 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/companylog/placement"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
@@ -69,4 +71,19 @@ func (n *node) isConfiguredAlone() bool {
 		current = n.config
 	}
 	return len(current.Peers) == 1
+}
+
+// listLeadershipWarnings says why this node is a poor leader or server, or could not lead after a reboot.
+func (n *node) listLeadershipWarnings(status companylog.Status) (warnings []string) {
+	if status.LeaderDisadvantage != "" {
+		warnings = append(warnings, fmt.Sprintf("leader %s %s", n.config.Name, status.LeaderDisadvantage))
+	} else if slices.Contains(n.log.ListSlowNodes(), n.config.Name) {
+		warnings = append(warnings, fmt.Sprintf("clients avoid node %s, which is slower than the others or refuses writes",
+			n.config.Name))
+	}
+	if len(status.Members) > 0 && (len(status.Members) == 1) != n.isConfiguredAlone() {
+		warnings = append(warnings, fmt.Sprintf("the company has %d nodes, but the peers in the configuration of node %s "+
+			"say otherwise; correct them before the next reboot", len(status.Members), n.config.Name))
+	}
+	return warnings
 }

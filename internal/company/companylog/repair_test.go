@@ -102,3 +102,8 @@ func TestBitFlipFoundByTheLeader(t *testing.T) {
 		require.Equal(t, replicaID, leader.core.saved.replicaID)
 	})
 }
+
+// In this schedule, the segment of a repaired entry is recycled before the entry is trimmed.
+func TestRepairedEntryIsRepairedAgainAfterItsSegmentIsRecycled(t *testing.T) {
+	runRandomFaults(t, engines[1], growthAndDamageProfiles, 978)
+}

@@ -226,6 +226,7 @@ func (r *recovery) replaySegments(firstLiveNumber uint64) error {
 	if r.isHardStateLost {
 		return fmt.Errorf("%w: no hard state follows the last invalid frame", ErrDamaged)
 	}
+	r.extendToTrimPoint()
 	lastIndex := r.firstIndex + uint64(len(r.locations)) - 1
 	if r.firstIndex == 0 || r.firstIndex-1 > r.snapshot.Index || lastIndex < r.snapshot.Index || lastIndex == math.MaxUint64 {
 		return fmt.Errorf("%w: entries %d to %d do not adjoin trim point %d", ErrDamaged, r.firstIndex, lastIndex, r.snapshot.Index)

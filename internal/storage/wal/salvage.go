@@ -3,6 +3,7 @@ package wal
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -79,14 +80,27 @@ func (r *recovery) findNextFrame(data []byte, number uint64) (found frame, skipp
 func (r *recovery) recordGap(endIndex uint64, placeholder location) {
 	r.gaps = append(r.gaps, Gap{r.hardState, endIndex})
 	r.isHardStateLost = true
-	if r.firstIndex == 0 {
-		// The first live frame is lost. The trim point later removes the excess.
-		r.firstIndex = max(endIndex, maxGapEntryCount+1) - maxGapEntryCount
+	if r.firstIndex != 0 {
+		nextIndex := r.firstIndex + uint64(len(r.locations))
+		r.locations = append(r.locations, repeatLocation(placeholder, nextIndex, endIndex)...)
 	}
-	nextIndex := r.firstIndex + uint64(len(r.locations))
-	if endIndex > nextIndex && endIndex-nextIndex <= maxGapEntryCount {
-		for range endIndex - nextIndex {
-			r.locations = append(r.locations, placeholder)
-		}
+}
+
+// extendToTrimPoint adds a gap for the first entries, if no valid frame holds them. The segment of an earlier gap may
+// have been recycled.
+func (r *recovery) extendToTrimPoint() {
+	missing := repeatLocation(location{segmentStart: r.segments[0].start}, r.snapshot.Index+1, r.firstIndex)
+	if r.isSalvaging && len(missing) > 0 {
+		r.gaps = append(r.gaps, Gap{EndIndex: r.firstIndex})
+		r.firstIndex -= uint64(len(missing))
+		r.locations = append(missing, r.locations...)
 	}
+}
+
+// repeatLocation returns one copy for each index in [start, end), or none if that exceeds maxGapEntryCount.
+func repeatLocation(placeholder location, start, end uint64) []location {
+	if end < start || end-start > maxGapEntryCount {
+		return nil
+	}
+	return slices.Repeat([]location{placeholder}, int(end-start))
 }

@@ -21,7 +21,7 @@ func TestSalvageSkipsAnyFrameButTheLast(t *testing.T) {
 				flipBit(t, image, log.getSegmentPath(live.fileNumber), frameIndex*blockBytes+offset)
 				salvaged, gaps, err := Salvage(image, testDirectory, testOptions)
 				require.NoError(t, err, "frame %d", number)
-				require.Len(t, gaps, 1)
+				require.NotEmpty(t, gaps)
 				require.Equal(t, number+1, gaps[0].EndIndex)
 				if number >= salvaged.GetFirstIndex() {
 					_, err = salvaged.ReadEntries(salvaged.GetFirstIndex(), number+1, math.MaxUint64)

@@ -362,7 +362,7 @@ func TestScenario16EpochEndsBelowDecidedSlots(t *testing.T) {
 				return true
 			})
 			w.submitRequest(w.companies[3], statements[2])
-			for range 30 {
+			for count := 0; count < 60 && finalVoteCounts[lastSlot+30] < 2; count++ { // Requests can share a slot.
 				w.runFor(15 * time.Millisecond)
 				w.submitRequest(origin, w.newRegistration())
 			}
