@@ -97,6 +97,9 @@ type Context struct {
 	Origin string
 	// Index is the index of the transaction's entry in its chain.
 	Index uint64
+	// Generation is that of the private chain, in a private transaction. After a restore from a backup, Index
+	// repeats and Generation does not. It is 0 on the shared chain, and in the entries of release 0.1.0.
+	Generation uint64
 	// Time is the commit time in Unix milliseconds. On the shared chain it
 	// never decreases.
 	Time int64

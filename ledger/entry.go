@@ -23,12 +23,12 @@ const (
 	// KindOpening: Origin, Generation, SharedSize. Entry 0 of a private chain,
 	// and the first entry of each later generation.
 	KindOpening EntryKind = 4
-	// KindPrivate: SharedSize, Time, Transaction, Outcome.
+	// KindPrivate: SharedSize, Time, Transaction, Outcome; then RuleVersion and Credential, unless RuleVersion is 0.
 	KindPrivate EntryKind = 5
 	// KindWeave: SharedStart, SharedSize, SharedRoot. It places the shared
 	// entries from SharedStart to SharedSize in the company ledger.
 	KindWeave EntryKind = 6
-	// KindAnchor: SharedSize, Generation, BatchNumber. That batch's anchor
+	// KindAnchor: SharedSize, Generation, BatchNumber, and Senders unless it is empty. That batch's anchor
 	// commits to all private entries before this one.
 	KindAnchor EntryKind = 7
 	// KindActivation: SharedSize, Transaction.Contract, ContractVersion. Later
@@ -65,6 +65,12 @@ type Entry struct {
 	// prefix of the SHA-256 of the writes in order: each key, whether the write is a deletion, and its value.
 	WriteDigest     []byte
 	ContractVersion int
+	// RuleVersion is that of the company's own rules at a private transaction, or 0 for version 1.
+	RuleVersion int
+	// Credential is the name of the credential that sent a private transaction.
+	Credential string
+	// Senders has those of the transactions of an anchor's batch, in order.
+	Senders []Sender
 
 	// Config is an encoded consortium.Config.
 	Config  []byte
@@ -78,6 +84,20 @@ type Entry struct {
 	SharedRoot  Hash
 	Generation  uint64
 	BatchNumber uint64
+}
+
+// Sender is a run of a batch's transactions that one credential sent. Credential is empty for a node's own.
+type Sender struct {
+	Credential       string
+	TransactionCount int
+}
+
+func appendSender(buffer []byte, sender Sender) []byte {
+	return codec.AppendCount(codec.AppendString(buffer, sender.Credential), sender.TransactionCount)
+}
+
+func readSender(reader *codec.Reader) Sender {
+	return Sender{Credential: reader.ReadString(), TransactionCount: reader.ReadSize(MaxBatchTransactionCount)}
 }
 
 // AppendEntry appends the kind byte and that kind's fields.
@@ -95,13 +115,21 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 		buffer = codec.AppendUint(codec.AppendString(buffer, entry.Origin), entry.Generation)
 		return codec.AppendUint(buffer, entry.SharedSize)
 	case KindPrivate:
-		return appendExecution(codec.AppendUint(buffer, entry.SharedSize), entry)
+		buffer = appendExecution(codec.AppendUint(buffer, entry.SharedSize), entry)
+		if entry.RuleVersion == 0 {
+			return buffer
+		}
+		return codec.AppendString(codec.AppendCount(buffer, entry.RuleVersion), entry.Credential)
 	case KindWeave:
 		buffer = codec.AppendUint(codec.AppendUint(buffer, entry.SharedStart), entry.SharedSize)
 		return append(buffer, entry.SharedRoot[:]...)
 	case KindAnchor:
 		buffer = codec.AppendUint(codec.AppendUint(buffer, entry.SharedSize), entry.Generation)
-		return codec.AppendUint(buffer, entry.BatchNumber)
+		buffer = codec.AppendUint(buffer, entry.BatchNumber)
+		if len(entry.Senders) == 0 {
+			return buffer
+		}
+		return codec.AppendList(buffer, entry.Senders, appendSender)
 	case KindActivation:
 		buffer = codec.AppendString(codec.AppendUint(buffer, entry.SharedSize), entry.Transaction.Contract)
 		return codec.AppendCount(buffer, entry.ContractVersion)
@@ -155,11 +183,23 @@ func DecodeEntry(data []byte) (Entry, error) {
 	case KindPrivate:
 		entry.SharedSize = reader.ReadUint()
 		readExecution(reader, &entry)
+		if reader.Len() > 0 {
+			entry.RuleVersion, entry.Credential = reader.ReadSize(math.MaxInt32), reader.ReadString()
+			if entry.RuleVersion == 0 {
+				reader.Fail("entry has trailing bytes")
+			}
+		}
 	case KindWeave:
 		entry.SharedStart, entry.SharedSize = reader.ReadUint(), reader.ReadUint()
 		reader.ReadInto(entry.SharedRoot[:])
 	case KindAnchor:
 		entry.SharedSize, entry.Generation, entry.BatchNumber = reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
+		if reader.Len() > 0 {
+			entry.Senders = codec.ReadList(reader, math.MaxInt, readSender)
+			if len(entry.Senders) == 0 {
+				reader.Fail("entry has trailing bytes")
+			}
+		}
 	case KindActivation:
 		entry.SharedSize, entry.Transaction.Contract = reader.ReadUint(), reader.ReadString()
 		entry.ContractVersion = reader.ReadSize(math.MaxInt32)

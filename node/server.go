@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/frontend/monitor"
 	"github.com/nerova-freight/ledger/internal/frontend/server"
@@ -24,16 +25,18 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 	metrics := monitor.NewMetrics(func(sink monitor.Sink) { n.collectMetrics(sink, credentials, tokens) })
 	n.server, err = server.New(server.Options{
 		Service: n.service, Company: n.config.Company, NodeName: n.config.Name, Tokens: tokens, TLSConfig: credentials.NewClientListenerConfig(),
+		DialNode:  n.mesh.DialStream,
 		GetLeader: n.getLeader, CompleteStatus: reporter.completeStatus, ObserveRequest: metrics.ObserveRequest, Logger: n.logger,
 		Genesis: n.genesis, LoadEncryptionKeys: n.loadEncryptionKeys,
 	})
 	if err != nil {
 		return err
 	}
+	n.mesh.HandleStream(server.PageService, n.server.ServePage)
 	n.server.RegisterService(&nerovav1.Admin_ServiceDesc, &adminAPI{node: n}, token.LevelAdmin)
 	n.server.Handle("GET "+monitor.HealthPath, 0, http.HandlerFunc(monitor.ServeHealth))
-	n.server.Handle("GET "+monitor.ReadinessPath, 0, monitor.NewReadinessHandler(n.getReadiness))
-	n.server.Handle("GET "+monitor.MetricsPath, token.LevelRead, metrics.NewHandler())
+	n.server.Handle("GET "+monitor.ReadinessPath, 0, monitor.NewReadinessHandler(reporter.getReadiness))
+	n.server.HandleOperation("GET "+monitor.MetricsPath, token.LevelRead, token.ReadStatus, metrics.NewHandler())
 	n.server.Handle("GET "+audit.Path, token.LevelRead, n.newAuditHandler())
 	n.server.Handle(monitor.ProfilePath, token.LevelAdmin, monitor.NewProfileHandler())
 	return nil
@@ -45,4 +48,17 @@ func (n *node) loadEncryptionKeys() []*ecdh.PrivateKey {
 		n.logger.Warn("an encryption key cannot be read, so some details may be undecryptable", "error", err)
 	}
 	return keys
+}
+
+// getReadiness adds the causes for which a node refuses all clients although its company log is healthy. It gives no
+// details, because the endpoint needs no credential.
+func (r *statusReporter) getReadiness() monitor.Readiness {
+	readiness := r.node.getReadiness()
+	if r.tokens.IsEmpty() {
+		readiness.Detail = "the tokens file is missing or has no valid credential"
+	} else if r.node.stateMachine.monitors[contract.Private].checkProgress() != nil {
+		readiness.Detail = "a private contract has not returned, and blocks all writes"
+	}
+	readiness.IsReady = readiness.Detail == ""
+	return readiness
 }

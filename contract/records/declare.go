@@ -20,7 +20,7 @@ func walkConditions(payload []byte, kind clauseKind, visit func(key []byte)) {
 	if len(payload) < 2 || clauseKind(payload[1]) == clausePut {
 		return
 	}
-	_ = walkClauses(payload, func(next clause) bool {
+	_ = walkClauses(payload, true, func(next clause) bool {
 		if next.kind == kind {
 			visit(next.key)
 		}

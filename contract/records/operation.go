@@ -29,10 +29,22 @@ type Operation struct {
 
 // Write puts Value under Key, or deletes Key. Deleting an absent key commits.
 type Write struct {
-	Key    string
-	Value  []byte
-	Delete bool
+	Key      string
+	Value    []byte
+	Delete   bool
+	Encoding Encoding
 }
+
+// Encoding says how a value is presented in JSON. Any but the first needs version 2 of the contract.
+type Encoding byte
+
+// The encodings.
+const (
+	// EncodingAutomatic presents a value as JSON if it is JSON, else as text if it is UTF-8, else as base64.
+	EncodingAutomatic Encoding = iota
+	EncodingText
+	EncodingBase64
+)
 
 // VersionCondition requires that Key has Version. Version 0 means absent.
 type VersionCondition struct {
@@ -57,14 +69,17 @@ const (
 	clauseDelete                        // none
 	clauseVersion                       // version
 	clauseHolder                        // holder
+	// clauseEncodedPut is decoded as a clausePut.
+	clauseEncodedPut // encoding, value
 )
 
 // clause is a decoded condition or write. Its slices alias the payload.
 type clause struct {
-	kind    clauseKind
-	key     []byte
-	value   []byte
-	version uint64
+	kind     clauseKind
+	key      []byte
+	value    []byte
+	version  uint64
+	encoding Encoding
 }
 
 // CheckKey returns an error unless key can name a record.
@@ -136,6 +151,13 @@ func appendWrite(buffer []byte, write *Write) ([]byte, error) {
 		return nil, errors.New("record write has both a value and delete")
 	case write.Delete:
 		return appendClause(buffer, clauseDelete, write.Key), nil
+	case write.Encoding > EncodingBase64:
+		return nil, errors.New("record value has an unknown encoding, expected text or base64")
+	case write.Encoding == EncodingText && !utf8.Valid(write.Value):
+		return nil, errors.New("record value has the encoding text, but is not valid UTF-8")
+	case write.Encoding != EncodingAutomatic:
+		buffer = append(appendClause(buffer, clauseEncodedPut, write.Key), byte(write.Encoding))
+		return codec.AppendBytes(buffer, write.Value), nil
 	}
 	return codec.AppendBytes(appendClause(buffer, clausePut, write.Key), write.Value), nil
 }
@@ -146,12 +168,15 @@ func appendClause(buffer []byte, kind clauseKind, key string) []byte {
 
 // walkClauses decodes and validates payload, calling visit for each valid
 // clause until it returns false. A later clause can still be malformed.
-func walkClauses(payload []byte, visit func(clause) bool) error {
+func walkClauses(payload []byte, allowsEncodings bool, visit func(clause) bool) error {
 	reader := codec.NewReader(payload)
 	reader.ReadVersion("records operation", payloadVersion)
 	hasWrite := false
 	for count := 1; reader.Len() > 0; count++ {
 		next := clause{kind: clauseKind(reader.ReadUint8()), key: reader.ReadLimitedBytes(MaxKeyBytes)}
+		if next.kind == clauseEncodedPut && allowsEncodings {
+			next.kind, next.encoding = clausePut, Encoding(reader.ReadSize(int(EncodingBase64)))
+		}
 		switch next.kind {
 		case clausePut, clauseHolder:
 			next.value = reader.ReadLimitedBytes(MaxValueBytes)
@@ -184,14 +209,16 @@ func walkClauses(payload []byte, visit func(clause) bool) error {
 // DecodeOperation reads what Operation.Encode wrote. Values alias payload.
 func DecodeOperation(payload []byte) (Operation, error) {
 	var operation Operation
-	err := walkClauses(payload, func(next clause) bool {
+	err := walkClauses(payload, true, func(next clause) bool {
 		switch key := string(next.key); next.kind {
 		case clauseVersion:
 			operation.VersionConditions = append(operation.VersionConditions, VersionCondition{Key: key, Version: next.version})
 		case clauseHolder:
 			operation.HolderConditions = append(operation.HolderConditions, HolderCondition{Container: key, Holder: string(next.value)})
 		default:
-			operation.Writes = append(operation.Writes, Write{Key: key, Value: next.value, Delete: next.kind == clauseDelete})
+			operation.Writes = append(operation.Writes, Write{
+				Key: key, Value: next.value, Encoding: next.encoding, Delete: next.kind == clauseDelete,
+			})
 		}
 		return true
 	})

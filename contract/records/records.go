@@ -1,12 +1,13 @@
 // Package records is the private contract of versioned keys and values.
 //
 // A record's version is the private-chain index of the entry that last wrote
-// it, so the version of a committed write is the index of its position. The
-// state holds only that index, and a read takes the value from the entry: a
-// value is stored once, and an unconditional put reads nothing.
+// it, plus GenerationStride for each earlier restore from a backup. The state
+// holds only that version, and a read takes the value from the entry: a value is
+// stored once, and an unconditional put reads nothing.
 package records
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"github.com/nerova-freight/ledger/contract"
@@ -22,6 +23,10 @@ const (
 	CodeVersionMismatch = "version_mismatch"
 	CodeHolderMismatch  = "holder_mismatch"
 )
+
+// GenerationStride keeps the versions of a restored chain apart from those that were lost with its previous
+// generation. They stay exact in a JSON number for 90 generations.
+const GenerationStride uint64 = 1e14
 
 // A state row is rowVersion and the record's version, under the record's key.
 const rowVersion = 1
@@ -39,11 +44,15 @@ func (Contract) Name() string { return Name }
 // Scope returns contract.Private.
 func (Contract) Scope() contract.Scope { return contract.Private }
 
-// Apply executes an encoded Operation. A commit has no output.
+// Apply executes an encoded Operation. The output of a commit is for GetWrittenVersion.
 func (c Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
-	row := codec.AppendUint(append(ctx.Scratch, rowVersion), ctx.Index)
+	var output []byte
+	if ctx.Generation > 1 {
+		output = codec.AppendUint(nil, ctx.Generation-1)
+	}
+	row := codec.AppendUint(append(ctx.Scratch, rowVersion), GetWrittenVersion(ctx.Index, output))
 	var outcome contract.Outcome
-	err := walkClauses(payload, func(next clause) bool {
+	err := walkClauses(payload, ctx.Version != 1, func(next clause) bool {
 		switch next.kind {
 		case clausePut:
 			ctx.State.Put(next.key, row)
@@ -59,7 +68,16 @@ func (c Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome 
 	if err != nil {
 		return contract.Reject(contract.CodeMalformed, "%v", err)
 	}
+	if outcome.IsCommitted() {
+		outcome.Output = output
+	}
 	return outcome
+}
+
+// GetWrittenVersion returns the version that the committed entry at index, with output, gave its records.
+func GetWrittenVersion(index uint64, output []byte) uint64 {
+	restoreCount, _ := binary.Uvarint(output)
+	return restoreCount*GenerationStride + index
 }
 
 func checkVersion(state contract.Reader, key []byte, expected uint64) contract.Outcome {
@@ -110,24 +128,26 @@ func decodeRow(row []byte) (uint64, error) {
 
 // Record is one version of a key's value.
 type Record struct {
-	Key     string
-	Value   []byte
-	Version uint64
+	Key      string
+	Value    []byte
+	Encoding Encoding
+	Version  uint64
 	// Time is the commit time in Unix milliseconds.
 	Time int64
 }
 
-// ReadRecord returns the value that the private entry at version wrote under key.
+// ReadRecord returns the value that the private entry of version wrote under key.
 func ReadRecord(readEntry contract.EntryFunc, key string, version uint64) (Record, error) {
-	entry, err := readEntry(version)
+	entry, err := readEntry(version % GenerationStride)
 	if err != nil {
 		return Record{}, err
 	}
 	record, found := Record{Key: key, Version: version, Time: entry.Time}, false
 	if entry.Kind == ledger.KindPrivate && entry.Transaction.Contract == Name && entry.Outcome.IsCommitted() {
-		err = walkClauses(entry.Transaction.Payload, func(next clause) bool {
+		err = walkClauses(entry.Transaction.Payload, true, func(next clause) bool {
 			if (next.kind == clausePut || next.kind == clauseDelete) && string(next.key) == key {
-				record.Value, found = next.value, next.kind == clausePut
+				record.Value, record.Encoding = next.value, next.encoding
+				found = next.kind == clausePut
 			}
 			return true
 		})

@@ -60,6 +60,7 @@ func (f *conditionFlags) submit(ctx context.Context, call *clientCall, key strin
 func newRecordPutCommand(flags *globalFlags) *cobra.Command {
 	var conditions conditionFlags
 	var valueFile string
+	var isText bool
 	command := newWriteCommand(flags, &cobra.Command{
 		Use:     "put KEY [VALUE]",
 		Short:   "Set a record to any JSON, text or bytes",
@@ -67,6 +68,9 @@ func newRecordPutCommand(flags *globalFlags) *cobra.Command {
 		Args:    cobra.RangeArgs(1, 2),
 	}, func(ctx context.Context, call *clientCall, arguments []string) (err error) {
 		put := &nerovav1.Put{}
+		if isText {
+			put.ValueEncoding = "text"
+		}
 		switch hasValue := len(arguments) == 2; {
 		case hasValue == (valueFile != ""):
 			return fmt.Errorf("give either VALUE or --file (see %q)", call.command.CommandPath()+" --help")
@@ -80,6 +84,7 @@ func newRecordPutCommand(flags *globalFlags) *cobra.Command {
 		return conditions.submit(ctx, call, arguments[0], &nerovav1.Update{Puts: []*nerovav1.Put{put}})
 	})
 	command.Flags().StringVar(&valueFile, "file", "", "read the value from `FILE`, or from standard input if it is -")
+	command.Flags().BoolVar(&isText, "text", false, "keep the value a string in JSON, even if it looks like a number")
 	return conditions.register(command)
 }
 

@@ -168,6 +168,10 @@ type Entry struct {
 	Config []byte `protobuf:"bytes,9,opt,name=config,proto3,oneof" json:"config,omitempty"`
 	// The number of the batch whose anchor commits to all earlier private entries. Set if kind is ANCHOR.
 	AnchorBatchNumber *uint64 `protobuf:"varint,10,opt,name=anchor_batch_number,json=anchorBatchNumber,proto3,oneof" json:"anchor_batch_number,omitempty"`
+	// The credential that sent a private transaction.
+	Credential string `protobuf:"bytes,30,opt,name=credential,proto3" json:"credential,omitempty"`
+	// The credentials that sent the transactions of the anchor's batch, in order. Set if kind is ANCHOR.
+	AnchorSenders *Senders `protobuf:"bytes,31,opt,name=anchor_senders,json=anchorSenders,proto3" json:"anchor_senders,omitempty"`
 	// The companies between which custody moved or was offered. Set for such a custody entry.
 	Giver    string `protobuf:"bytes,13,opt,name=giver,proto3" json:"giver,omitempty"`
 	Receiver string `protobuf:"bytes,14,opt,name=receiver,proto3" json:"receiver,omitempty"`
@@ -285,6 +289,20 @@ func (x *Entry) GetAnchorBatchNumber() uint64 {
 	return 0
 }
 
+func (x *Entry) GetCredential() string {
+	if x != nil {
+		return x.Credential
+	}
+	return ""
+}
+
+func (x *Entry) GetAnchorSenders() *Senders {
+	if x != nil {
+		return x.AnchorSenders
+	}
+	return nil
+}
+
 func (x *Entry) GetGiver() string {
 	if x != nil {
 		return x.Giver
@@ -334,6 +352,104 @@ func (x *Entry) GetRaw() []byte {
 	return nil
 }
 
+type Senders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Senders       []*Sender              `protobuf:"bytes,1,rep,name=senders,proto3" json:"senders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Senders) Reset() {
+	*x = Senders{}
+	mi := &file_nerova_v1_entry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Senders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Senders) ProtoMessage() {}
+
+func (x *Senders) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_entry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Senders.ProtoReflect.Descriptor instead.
+func (*Senders) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Senders) GetSenders() []*Sender {
+	if x != nil {
+		return x.Senders
+	}
+	return nil
+}
+
+// Sender is a run of transactions that one credential sent.
+type Sender struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for a request of a node itself.
+	Credential       string `protobuf:"bytes,1,opt,name=credential,proto3" json:"credential,omitempty"`
+	TransactionCount uint32 `protobuf:"varint,2,opt,name=transaction_count,json=transactionCount,proto3" json:"transaction_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Sender) Reset() {
+	*x = Sender{}
+	mi := &file_nerova_v1_entry_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sender) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sender) ProtoMessage() {}
+
+func (x *Sender) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_entry_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sender.ProtoReflect.Descriptor instead.
+func (*Sender) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Sender) GetCredential() string {
+	if x != nil {
+		return x.Credential
+	}
+	return ""
+}
+
+func (x *Sender) GetTransactionCount() uint32 {
+	if x != nil {
+		return x.TransactionCount
+	}
+	return 0
+}
+
 // Link is an edge of the DAG.
 type Link struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -348,7 +464,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[1]
+	mi := &file_nerova_v1_entry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +476,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[1]
+	mi := &file_nerova_v1_entry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +489,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{1}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Link) GetRelation() string {
@@ -401,7 +517,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[2]
+	mi := &file_nerova_v1_entry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +529,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[2]
+	mi := &file_nerova_v1_entry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +542,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{2}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Slot) GetEpoch() uint64 {
@@ -464,7 +580,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[3]
+	mi := &file_nerova_v1_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +592,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[3]
+	mi := &file_nerova_v1_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +605,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{3}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Batch) GetOrigin() string {
@@ -533,7 +649,7 @@ type Weave struct {
 
 func (x *Weave) Reset() {
 	*x = Weave{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[4]
+	mi := &file_nerova_v1_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +661,7 @@ func (x *Weave) String() string {
 func (*Weave) ProtoMessage() {}
 
 func (x *Weave) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[4]
+	mi := &file_nerova_v1_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +674,7 @@ func (x *Weave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weave.ProtoReflect.Descriptor instead.
 func (*Weave) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{4}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Weave) GetSharedStart() uint64 {
@@ -594,7 +710,7 @@ type GetEntryRequest struct {
 
 func (x *GetEntryRequest) Reset() {
 	*x = GetEntryRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[5]
+	mi := &file_nerova_v1_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +722,7 @@ func (x *GetEntryRequest) String() string {
 func (*GetEntryRequest) ProtoMessage() {}
 
 func (x *GetEntryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[5]
+	mi := &file_nerova_v1_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +735,7 @@ func (x *GetEntryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEntryRequest.ProtoReflect.Descriptor instead.
 func (*GetEntryRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{5}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetEntryRequest) GetPosition() string {
@@ -668,7 +784,7 @@ type ListEntriesRequest struct {
 
 func (x *ListEntriesRequest) Reset() {
 	*x = ListEntriesRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[6]
+	mi := &file_nerova_v1_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +796,7 @@ func (x *ListEntriesRequest) String() string {
 func (*ListEntriesRequest) ProtoMessage() {}
 
 func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[6]
+	mi := &file_nerova_v1_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +809,7 @@ func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{6}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListEntriesRequest) GetView() View {
@@ -759,7 +875,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[7]
+	mi := &file_nerova_v1_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +887,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[7]
+	mi := &file_nerova_v1_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +900,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{7}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WatchRequest) GetView() View {
@@ -832,7 +948,7 @@ type EntryPage struct {
 
 func (x *EntryPage) Reset() {
 	*x = EntryPage{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[8]
+	mi := &file_nerova_v1_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +960,7 @@ func (x *EntryPage) String() string {
 func (*EntryPage) ProtoMessage() {}
 
 func (x *EntryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[8]
+	mi := &file_nerova_v1_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +973,7 @@ func (x *EntryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryPage.ProtoReflect.Descriptor instead.
 func (*EntryPage) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{8}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EntryPage) GetEntries() []*Entry {
@@ -904,7 +1020,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[9]
+	mi := &file_nerova_v1_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1032,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[9]
+	mi := &file_nerova_v1_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1045,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{9}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetHistoryRequest) GetContainer() string {
@@ -988,7 +1104,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[10]
+	mi := &file_nerova_v1_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1116,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[10]
+	mi := &file_nerova_v1_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1129,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{10}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetHistoryResponse) GetEntries() []*Entry {
@@ -1052,7 +1168,7 @@ type GetHolderRequest struct {
 
 func (x *GetHolderRequest) Reset() {
 	*x = GetHolderRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[11]
+	mi := &file_nerova_v1_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1180,7 @@ func (x *GetHolderRequest) String() string {
 func (*GetHolderRequest) ProtoMessage() {}
 
 func (x *GetHolderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[11]
+	mi := &file_nerova_v1_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1193,7 @@ func (x *GetHolderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHolderRequest.ProtoReflect.Descriptor instead.
 func (*GetHolderRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{11}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetHolderRequest) GetContainer() string {
@@ -1135,7 +1251,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[12]
+	mi := &file_nerova_v1_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1263,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[12]
+	mi := &file_nerova_v1_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1276,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{12}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Holder) GetContainer() string {
@@ -1228,7 +1344,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[13]
+	mi := &file_nerova_v1_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1356,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[13]
+	mi := &file_nerova_v1_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1369,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{13}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetReceiptRequest) GetPosition() string {
@@ -1301,7 +1417,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[14]
+	mi := &file_nerova_v1_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1429,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[14]
+	mi := &file_nerova_v1_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1442,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{14}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Receipt) GetDocument() []byte {
@@ -1340,7 +1456,7 @@ var File_nerova_v1_entry_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x15nerova/v1/entry.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\xd7\x05\n" +
+	"\x15nerova/v1/entry.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\xb2\x06\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.nerova.v1.EntryKindR\x04kind\x12\x16\n" +
@@ -1352,7 +1468,11 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\x05weave\x18\b \x01(\v2\x10.nerova.v1.WeaveR\x05weave\x12\x1b\n" +
 	"\x06config\x18\t \x01(\fH\x00R\x06config\x88\x01\x01\x123\n" +
 	"\x13anchor_batch_number\x18\n" +
-	" \x01(\x04H\x01R\x11anchorBatchNumber\x88\x01\x01\x12\x14\n" +
+	" \x01(\x04H\x01R\x11anchorBatchNumber\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"credential\x18\x1e \x01(\tR\n" +
+	"credential\x129\n" +
+	"\x0eanchor_senders\x18\x1f \x01(\v2\x12.nerova.v1.SendersR\ranchorSenders\x12\x14\n" +
 	"\x05giver\x18\r \x01(\tR\x05giver\x12\x1a\n" +
 	"\breceiver\x18\x0e \x01(\tR\breceiver\x12?\n" +
 	"\x0edetails_access\x18\x14 \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\x12,\n" +
@@ -1361,7 +1481,14 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\x05links\x18\v \x03(\v2\x0f.nerova.v1.LinkR\x05links\x12\x10\n" +
 	"\x03raw\x18\f \x01(\fR\x03rawB\t\n" +
 	"\a_configB\x16\n" +
-	"\x14_anchor_batch_number\">\n" +
+	"\x14_anchor_batch_number\"6\n" +
+	"\aSenders\x12+\n" +
+	"\asenders\x18\x01 \x03(\v2\x11.nerova.v1.SenderR\asenders\"U\n" +
+	"\x06Sender\x12\x1e\n" +
+	"\n" +
+	"credential\x18\x01 \x01(\tR\n" +
+	"credential\x12+\n" +
+	"\x11transaction_count\x18\x02 \x01(\rR\x10transactionCount\">\n" +
 	"\x04Link\x12\x1a\n" +
 	"\brelation\x18\x01 \x01(\tR\brelation\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\tR\bposition\"`\n" +
@@ -1470,54 +1597,58 @@ func file_nerova_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_nerova_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_nerova_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_nerova_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_nerova_v1_entry_proto_goTypes = []any{
 	(EntryKind)(0),                // 0: nerova.v1.EntryKind
 	(View)(0),                     // 1: nerova.v1.View
 	(*Entry)(nil),                 // 2: nerova.v1.Entry
-	(*Link)(nil),                  // 3: nerova.v1.Link
-	(*Slot)(nil),                  // 4: nerova.v1.Slot
-	(*Batch)(nil),                 // 5: nerova.v1.Batch
-	(*Weave)(nil),                 // 6: nerova.v1.Weave
-	(*GetEntryRequest)(nil),       // 7: nerova.v1.GetEntryRequest
-	(*ListEntriesRequest)(nil),    // 8: nerova.v1.ListEntriesRequest
-	(*WatchRequest)(nil),          // 9: nerova.v1.WatchRequest
-	(*EntryPage)(nil),             // 10: nerova.v1.EntryPage
-	(*GetHistoryRequest)(nil),     // 11: nerova.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),    // 12: nerova.v1.GetHistoryResponse
-	(*GetHolderRequest)(nil),      // 13: nerova.v1.GetHolderRequest
-	(*Holder)(nil),                // 14: nerova.v1.Holder
-	(*GetReceiptRequest)(nil),     // 15: nerova.v1.GetReceiptRequest
-	(*Receipt)(nil),               // 16: nerova.v1.Receipt
-	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
-	(*Transaction)(nil),           // 18: nerova.v1.Transaction
-	(*Result)(nil),                // 19: nerova.v1.Result
-	(DetailsAccess)(0),            // 20: nerova.v1.DetailsAccess
-	(*CustodyStatus)(nil),         // 21: nerova.v1.CustodyStatus
+	(*Senders)(nil),               // 3: nerova.v1.Senders
+	(*Sender)(nil),                // 4: nerova.v1.Sender
+	(*Link)(nil),                  // 5: nerova.v1.Link
+	(*Slot)(nil),                  // 6: nerova.v1.Slot
+	(*Batch)(nil),                 // 7: nerova.v1.Batch
+	(*Weave)(nil),                 // 8: nerova.v1.Weave
+	(*GetEntryRequest)(nil),       // 9: nerova.v1.GetEntryRequest
+	(*ListEntriesRequest)(nil),    // 10: nerova.v1.ListEntriesRequest
+	(*WatchRequest)(nil),          // 11: nerova.v1.WatchRequest
+	(*EntryPage)(nil),             // 12: nerova.v1.EntryPage
+	(*GetHistoryRequest)(nil),     // 13: nerova.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),    // 14: nerova.v1.GetHistoryResponse
+	(*GetHolderRequest)(nil),      // 15: nerova.v1.GetHolderRequest
+	(*Holder)(nil),                // 16: nerova.v1.Holder
+	(*GetReceiptRequest)(nil),     // 17: nerova.v1.GetReceiptRequest
+	(*Receipt)(nil),               // 18: nerova.v1.Receipt
+	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
+	(*Transaction)(nil),           // 20: nerova.v1.Transaction
+	(*Result)(nil),                // 21: nerova.v1.Result
+	(DetailsAccess)(0),            // 22: nerova.v1.DetailsAccess
+	(*CustodyStatus)(nil),         // 23: nerova.v1.CustodyStatus
 }
 var file_nerova_v1_entry_proto_depIdxs = []int32{
 	0,  // 0: nerova.v1.Entry.kind:type_name -> nerova.v1.EntryKind
-	17, // 1: nerova.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	18, // 2: nerova.v1.Entry.transaction:type_name -> nerova.v1.Transaction
-	19, // 3: nerova.v1.Entry.result:type_name -> nerova.v1.Result
-	4,  // 4: nerova.v1.Entry.slot:type_name -> nerova.v1.Slot
-	6,  // 5: nerova.v1.Entry.weave:type_name -> nerova.v1.Weave
-	20, // 6: nerova.v1.Entry.details_access:type_name -> nerova.v1.DetailsAccess
-	21, // 7: nerova.v1.Entry.custody_status:type_name -> nerova.v1.CustodyStatus
-	3,  // 8: nerova.v1.Entry.links:type_name -> nerova.v1.Link
-	5,  // 9: nerova.v1.Slot.batches:type_name -> nerova.v1.Batch
-	1,  // 10: nerova.v1.ListEntriesRequest.view:type_name -> nerova.v1.View
-	1,  // 11: nerova.v1.WatchRequest.view:type_name -> nerova.v1.View
-	2,  // 12: nerova.v1.EntryPage.entries:type_name -> nerova.v1.Entry
-	2,  // 13: nerova.v1.GetHistoryResponse.entries:type_name -> nerova.v1.Entry
-	17, // 14: nerova.v1.GetHolderRequest.time:type_name -> google.protobuf.Timestamp
-	2,  // 15: nerova.v1.Holder.entry:type_name -> nerova.v1.Entry
-	20, // 16: nerova.v1.Holder.details_access:type_name -> nerova.v1.DetailsAccess
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	19, // 1: nerova.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	20, // 2: nerova.v1.Entry.transaction:type_name -> nerova.v1.Transaction
+	21, // 3: nerova.v1.Entry.result:type_name -> nerova.v1.Result
+	6,  // 4: nerova.v1.Entry.slot:type_name -> nerova.v1.Slot
+	8,  // 5: nerova.v1.Entry.weave:type_name -> nerova.v1.Weave
+	3,  // 6: nerova.v1.Entry.anchor_senders:type_name -> nerova.v1.Senders
+	22, // 7: nerova.v1.Entry.details_access:type_name -> nerova.v1.DetailsAccess
+	23, // 8: nerova.v1.Entry.custody_status:type_name -> nerova.v1.CustodyStatus
+	5,  // 9: nerova.v1.Entry.links:type_name -> nerova.v1.Link
+	4,  // 10: nerova.v1.Senders.senders:type_name -> nerova.v1.Sender
+	7,  // 11: nerova.v1.Slot.batches:type_name -> nerova.v1.Batch
+	1,  // 12: nerova.v1.ListEntriesRequest.view:type_name -> nerova.v1.View
+	1,  // 13: nerova.v1.WatchRequest.view:type_name -> nerova.v1.View
+	2,  // 14: nerova.v1.EntryPage.entries:type_name -> nerova.v1.Entry
+	2,  // 15: nerova.v1.GetHistoryResponse.entries:type_name -> nerova.v1.Entry
+	19, // 16: nerova.v1.GetHolderRequest.time:type_name -> google.protobuf.Timestamp
+	2,  // 17: nerova.v1.Holder.entry:type_name -> nerova.v1.Entry
+	22, // 18: nerova.v1.Holder.details_access:type_name -> nerova.v1.DetailsAccess
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_entry_proto_init() }
@@ -1534,7 +1665,7 @@ func file_nerova_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_entry_proto_rawDesc), len(file_nerova_v1_entry_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,7 +24,8 @@ const (
 type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 128 bytes. Sending the same request under the same id again returns the first outcome; the
-	// same id with other contents is an error. If empty, the node makes an id, and a retry is not safe.
+	// same id with other contents is an error. Use a UUIDv7, which never runs twice at any age.
+	// If empty, the node makes an id, and a retry is not safe.
 	RequestId string `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// 1 to 10,000, all private or all shared. They run in order, each with its own result.
 	Transactions []*Transaction `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`

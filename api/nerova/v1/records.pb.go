@@ -30,8 +30,10 @@ type Put struct {
 	Value []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// If set, the record must have this version. 0 means that it must not exist.
 	ExpectedVersion *uint64 `protobuf:"varint,3,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// "text" or "base64" makes the value such a string in JSON, even if its bytes are valid JSON.
+	ValueEncoding string `protobuf:"bytes,4,opt,name=value_encoding,json=valueEncoding,proto3" json:"value_encoding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Put) Reset() {
@@ -83,6 +85,13 @@ func (x *Put) GetExpectedVersion() uint64 {
 		return *x.ExpectedVersion
 	}
 	return 0
+}
+
+func (x *Put) GetValueEncoding() string {
+	if x != nil {
+		return x.ValueEncoding
+	}
+	return ""
 }
 
 // Delete removes a private record.
@@ -323,7 +332,9 @@ type Record struct {
 	// The index, in the company's private chain, of the entry that last wrote the record.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// The commit time of that entry.
-	Time          *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	Time *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	// The value_encoding of the put.
+	ValueEncoding string `protobuf:"bytes,5,opt,name=value_encoding,json=valueEncoding,proto3" json:"value_encoding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +395,13 @@ func (x *Record) GetTime() *timestamppb.Timestamp {
 		return x.Time
 	}
 	return nil
+}
+
+func (x *Record) GetValueEncoding() string {
+	if x != nil {
+		return x.ValueEncoding
+	}
+	return ""
 }
 
 type GetRecordRequest struct {
@@ -584,11 +602,12 @@ var File_nerova_v1_records_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x17nerova/v1/records.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"r\n" +
+	"\x17nerova/v1/records.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x99\x01\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12.\n" +
-	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01B\x13\n" +
+	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12%\n" +
+	"\x0evalue_encoding\x18\x04 \x01(\tR\rvalueEncodingB\x13\n" +
 	"\x11_expected_version\"_\n" +
 	"\x06Delete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
@@ -604,12 +623,13 @@ const file_nerova_v1_records_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"G\n" +
 	"\x0fHolderCondition\x12\x1c\n" +
 	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12\x16\n" +
-	"\x06holder\x18\x02 \x01(\tR\x06holder\"z\n" +
+	"\x06holder\x18\x02 \x01(\tR\x06holder\"\xa1\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12.\n" +
-	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"s\n" +
+	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12%\n" +
+	"\x0evalue_encoding\x18\x05 \x01(\tR\rvalueEncoding\"s\n" +
 	"\x10GetRecordRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +

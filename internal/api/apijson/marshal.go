@@ -30,6 +30,9 @@ const (
 	// EncodingSuffix turns a document field's name into the name of its encoding field.
 	EncodingSuffix = "_encoding"
 
+	// storedEncodingField is the one encoding field that is also a field of its messages.
+	storedEncodingField = "value_encoding"
+
 	encodingJSON   = "json"
 	encodingText   = "text"
 	encodingBase64 = "base64"
@@ -61,7 +64,7 @@ func appendMessage(buffer []byte, message protoreflect.Message) []byte {
 	fields, start := message.Descriptor().Fields(), len(buffer)
 	for index := range fields.Len() {
 		field := fields.Get(index)
-		if !message.Has(field) && isOmittedIfUnset(field) {
+		if !message.Has(field) && isOmittedIfUnset(field) || field.Name() == storedEncodingField {
 			continue
 		}
 		if len(buffer) > start {
@@ -70,7 +73,7 @@ func appendMessage(buffer []byte, message protoreflect.Message) []byte {
 		buffer = append(appendString(buffer, string(field.Name())), ':')
 		switch value := message.Get(field); {
 		case isDocument(field):
-			buffer = appendDocument(buffer, string(field.Name()), value.Bytes())
+			buffer = appendDocument(buffer, string(field.Name()), value.Bytes(), getStoredEncoding(message))
 		case field.IsList():
 			buffer = appendList(buffer, field, value.List())
 		default:
@@ -127,13 +130,33 @@ func appendValue(buffer []byte, field protoreflect.FieldDescriptor, value protor
 	panic(fmt.Sprintf("apijson: field %s has an unsupported type", field.FullName()))
 }
 
-func appendDocument(buffer []byte, name string, document []byte) []byte {
-	encoding := encodingText
+func getStoredEncoding(message protoreflect.Message) string {
+	if encoded, hasEncoding := message.Interface().(interface{ GetValueEncoding() string }); hasEncoding {
+		return encoded.GetValueEncoding()
+	}
+	return ""
+}
+
+func detectEncoding(document []byte) string {
 	switch {
 	case !utf8.Valid(document):
-		buffer, encoding = appendString(buffer, base64.StdEncoding.EncodeToString(document)), encodingBase64
+		return encodingBase64
 	case json.Valid(document):
+		return encodingJSON
+	}
+	return encodingText
+}
+
+func appendDocument(buffer []byte, name string, document []byte, storedEncoding string) []byte {
+	encoding := storedEncoding
+	if encoding == "" || !utf8.Valid(document) {
+		encoding = detectEncoding(document)
+	}
+	switch encoding {
+	case encodingJSON:
 		return append(buffer, document...)
+	case encodingBase64:
+		buffer = appendString(buffer, base64.StdEncoding.EncodeToString(document))
 	default:
 		buffer = appendString(buffer, string(document))
 	}

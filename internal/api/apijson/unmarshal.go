@@ -131,13 +131,16 @@ func readMessage(decoder *countingDecoder, message protoreflect.Message) error {
 
 // findField returns the field called name, or the document field whose encoding name selects.
 func findField(fields protoreflect.FieldDescriptors, name string) (field protoreflect.FieldDescriptor, isEncoding bool) {
-	if field = fields.ByName(protoreflect.Name(name)); field != nil {
+	if field = fields.ByName(protoreflect.Name(name)); field != nil && name != storedEncodingField {
 		return field, false
 	}
 	if field = fields.ByName(protoreflect.Name(strings.TrimSuffix(name, EncodingSuffix))); field != nil && isDocument(field) {
 		return field, true
 	}
-	return fields.ByJSONName(name), false
+	if field = fields.ByJSONName(name); field != nil && field.Name() == storedEncodingField {
+		return findField(fields, storedEncodingField)
+	}
+	return field, false
 }
 
 // ListFieldNames returns the names of fields for an error message.
@@ -309,5 +312,9 @@ func decodeDocument(message protoreflect.Message, field protoreflect.FieldDescri
 		}
 	}
 	message.Set(field, protoreflect.ValueOfBytes(document))
+	stored := message.Descriptor().Fields().ByName(storedEncodingField)
+	if stored != nil && encoding != detectEncoding(document) {
+		message.Set(stored, protoreflect.ValueOfString(encoding))
+	}
 	return nil
 }

@@ -37,15 +37,18 @@ type queue struct {
 
 func (q *queue) add(record []byte) {
 	q.records = append(q.records, record)
-	q.byteCount += len(record)
+	q.byteCount += replica.GetUncompressedBytes(record)
 }
 
 // take moves records from the front to taken, up to maxClassBytes but at least one.
 func (q *queue) take(taken [][]byte) [][]byte {
 	count, byteCount := 0, 0
-	for count < len(q.records) && (count == 0 || byteCount+len(q.records[count]) <= maxClassBytes) {
-		byteCount += len(q.records[count])
-		count++
+	for ; count < len(q.records); count++ {
+		recordBytes := replica.GetUncompressedBytes(q.records[count])
+		if count > 0 && byteCount+recordBytes > maxClassBytes {
+			break
+		}
+		byteCount += recordBytes
 	}
 	taken = append(taken, q.records[:count]...)
 	clear(q.records[:count])

@@ -182,6 +182,10 @@ func (r *Replica) executePrivateRequest(request *Request) {
 	entry := &ledger.Entry{
 		Kind: ledger.KindPrivate, Origin: r.options.Company, Time: r.logEntry.stamp.time, SharedSize: r.wovenSize,
 	}
+	if r.rules.Version >= ruleVersion2 {
+		entry.RuleVersion, entry.Credential = r.rules.Version, request.Credential
+		entry.Generation = r.getGeneration()
+	}
 	event := RequestEvent{Key: request.Key, RequestState: RequestState{
 		Phase: PhaseApplied, Scope: contract.Private, Digest: request.Digest, Count: request.Count,
 		FirstIndex: r.writer.Chain.GetSize(),

@@ -64,6 +64,9 @@ type stampMilliseconds struct{ time, elapsed, window int64 }
 type logEntryEncoder struct {
 	// records and transactions are the two parts of the entry, uncompressed.
 	records, transactions []byte
+	// frames has frameCount encoded frames, which precede those of transactions.
+	frames     []byte
+	frameCount int
 	// compressedChunks holds reusable output buffers, by chunk index.
 	compressedChunks [][]byte
 	encoded          []byte
@@ -75,11 +78,10 @@ var logEntryEncoderPool = sync.Pool{New: func() any { return new(logEntryEncoder
 func EncodeLogEntry(stamp Stamp, records [][]byte) []byte {
 	encoder, _ := logEntryEncoderPool.Get().(*logEntryEncoder)
 	defer logEntryEncoderPool.Put(encoder)
-	var frames [][]byte
-	if encoder.splitRecords(records) && len(encoder.transactions) >= minFramedBytes {
-		frames = splitFrames(encoder.transactions)
+	if encoder.splitRecords(records) && (encoder.frameCount > 0 || len(encoder.transactions) >= minFramedBytes) {
+		encoder.finishFrames()
 	} else {
-		encoder.records = encoder.records[:0]
+		encoder.reset()
 		for _, record := range records {
 			encoder.records = append(encoder.records, record...)
 		}
@@ -89,7 +91,7 @@ func EncodeLogEntry(stamp Stamp, records [][]byte) []byte {
 	for _, number := range []int64{stamp.Time.UnixMilli(), stamp.Elapsed.Milliseconds(), stamp.RequestWindow.Milliseconds()} {
 		encoded = codec.AppendInt(encoded, number)
 	}
-	encoded = encoder.appendFrames(encoded, frames)
+	encoded = append(codec.AppendCount(encoded, encoder.frameCount), encoder.frames...)
 	if len(encoder.records) < minCompressedBytes {
 		encoder.encoded = append(codec.AppendCount(encoded, 0), encoder.records...)
 	} else {
@@ -98,18 +100,30 @@ func EncodeLogEntry(stamp Stamp, records [][]byte) []byte {
 	return bytes.Clone(encoder.encoded)
 }
 
-// splitRecords separates the private transaction lists from the rest of
-// records. It returns false if records are too short for frames, or malformed.
-func (e *logEntryEncoder) splitRecords(records [][]byte) bool {
-	byteCount := 0
+func (e *logEntryEncoder) reset() {
+	e.records, e.transactions = e.records[:0], e.transactions[:0]
+	e.frames, e.frameCount = e.frames[:0], 0
+}
+
+func countBytes(records [][]byte) (byteCount int) {
 	for _, data := range records {
 		byteCount += len(data)
 	}
-	if byteCount < minFramedBytes {
+	return byteCount
+}
+
+// splitRecords separates the private transaction lists from the rest of
+// records. It returns false if records are too short for frames, or malformed.
+func (e *logEntryEncoder) splitRecords(records [][]byte) bool {
+	e.reset()
+	if countBytes(records) < minFramedBytes && !slices.ContainsFunc(records, isCompressedRecord) {
 		return false
 	}
-	e.records, e.transactions = e.records[:0], e.transactions[:0]
 	for _, data := range records {
+		if isCompressedRecord(data) {
+			e.addCompressedRequests(data)
+			continue
+		}
 		for reader := codec.NewReader(data); reader.Len() > 0; {
 			record := reader.GetUnread()
 			var privateBody []byte
@@ -144,15 +158,15 @@ func splitFrames(transactions []byte) (frames [][]byte) {
 	return frames
 }
 
-// appendFrames appends the list of frames. The chunks of one frame decompress
+// finishFrames moves e.transactions to e.frames. The chunks of one frame decompress
 // as their concatenation.
-func (e *logEntryEncoder) appendFrames(destination []byte, frames [][]byte) []byte {
+func (e *logEntryEncoder) finishFrames() {
+	frames, destination := splitFrames(e.transactions), e.frames
 	var chunks [][]byte
 	for _, frame := range frames {
 		chunks = slices.AppendSeq(chunks, slices.Chunk(frame, maxChunkBytes))
 	}
 	compressed := e.compressChunks(chunks)
-	destination = codec.AppendCount(destination, len(frames))
 	for _, frame := range frames {
 		chunkCount, compressedBytes := (len(frame)+maxChunkBytes-1)/maxChunkBytes, 0
 		for _, chunk := range compressed[:chunkCount] {
@@ -164,7 +178,8 @@ func (e *logEntryEncoder) appendFrames(destination []byte, frames [][]byte) []by
 		}
 		compressed = compressed[chunkCount:]
 	}
-	return destination
+	e.frames, e.transactions = destination, e.transactions[:0]
+	e.frameCount += len(frames)
 }
 
 // compressChunks returns the compressed form of each chunk, valid until the next call.

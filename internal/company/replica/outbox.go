@@ -27,6 +27,8 @@ type outboxBatch struct {
 	requests []queuedRequest
 	// isAwaited reports that a client of this node waits for one of requests. It is not stored.
 	isAwaited bool
+	// senders is set only while the batch is forming.
+	senders []ledger.Sender
 }
 
 type queuedRequest struct {
@@ -46,9 +48,19 @@ func (r *Replica) queueSharedRequest(request *Request) {
 	forming.Body = append(forming.Body, request.Body...)
 	forming.TransactionCount += request.Count
 	forming.requests = append(forming.requests, queuedRequest{request.Key, request.Digest, request.Count})
+	if r.rules.Version >= ruleVersion2 {
+		forming.addSender(request)
+	}
 	forming.isAwaited = forming.isAwaited || isAwaited
 	state := RequestState{Phase: PhaseQueued, Scope: contract.Shared, Digest: request.Digest, Count: request.Count}
 	r.storeRequest(RequestEvent{Key: request.Key, RequestState: state}, isAwaited)
+}
+
+func (b *outboxBatch) addSender(request *Request) {
+	if len(b.senders) == 0 || b.senders[len(b.senders)-1].Credential != request.Credential {
+		b.senders = append(b.senders, ledger.Sender{Credential: request.Credential})
+	}
+	b.senders[len(b.senders)-1].TransactionCount += request.Count
 }
 
 func (r *Replica) finishFormingBatch() {
@@ -67,7 +79,10 @@ func (r *Replica) addToOutbox(batch outboxBatch) {
 	salt := r.options.Secret.DeriveAnchorSalt(generation, batch.Number)
 	batch.Anchor = ledger.ComputeAnchor(salt, private.GetSize(), private.GetRoot())
 	r.mixHash(batch.Anchor)
-	r.appendPrivateEntry(&ledger.Entry{Kind: ledger.KindAnchor, Generation: generation, BatchNumber: batch.Number})
+	r.appendPrivateEntry(&ledger.Entry{
+		Kind: ledger.KindAnchor, Generation: generation, BatchNumber: batch.Number, Senders: batch.senders,
+	})
+	batch.senders = nil
 	r.outbox.batches = append(r.outbox.batches, batch)
 	r.outbox.byteCount += len(batch.Body)
 	if batch.isAwaited {

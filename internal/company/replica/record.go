@@ -14,7 +14,7 @@ import (
 
 // A record is a kind byte and:
 //
-//	recordPrivate, recordShared: key, digest, expiry bucket, transaction count, transaction list
+//	recordPrivate, recordShared: key, digest, expiry bucket, transaction count, credential, transaction list
 //	recordAgent:                 the length and the encoding of an agentlog.Record
 //	recordMarker:                the length and the encoding of a list of sharedlane.Summary
 //	recordResolved:              a slot, the execution.SharedReads at its end, and the fields of a recordPrivate
@@ -32,6 +32,9 @@ const (
 	recordActivation
 	recordUnresolved
 )
+
+// credentialFlag is added to the transaction count of a request that has a credential.
+const credentialFlag = 2 * ledger.MaxBatchTransactionCount
 
 // noSharedReads is never modified.
 var noSharedReads = execution.SharedReads{}
@@ -107,25 +110,38 @@ type Request struct {
 	// ExpiryBucket is Progress.OpenExpiryBucket of the node that the client called.
 	ExpiryBucket uint64
 	Count        int
+	// Credential is the name of the client's credential, or empty.
+	Credential string
 	// Body is a transaction list.
 	Body []byte
 }
 
-// EncodeRequest returns the record of a request, and its digest.
-func EncodeRequest(scope contract.Scope, key RequestKey, expiryBucket uint64, transactions []ledger.Transaction) ([]byte, RequestDigest) {
+// EncodeRequest is Request.Encode for a request without a credential.
+func EncodeRequest(
+	scope contract.Scope, key RequestKey, expiryBucket uint64, transactions []ledger.Transaction,
+) ([]byte, RequestDigest) {
+	return Request{Scope: scope, Key: key, ExpiryBucket: expiryBucket}.Encode(transactions)
+}
+
+// Encode returns the record of the request, and its digest. transactions determine Digest, Count and Body.
+func (r Request) Encode(transactions []ledger.Transaction) ([]byte, RequestDigest) {
 	const maxLengthBytes, maxHeaderBytes = 5, 40
-	capacity := maxHeaderBytes + len(key)
+	capacity := maxHeaderBytes + len(r.Key) + len(r.Credential)
 	for _, transaction := range transactions {
 		capacity += len(transaction.Contract) + len(transaction.Payload) + maxLengthBytes
 	}
 	kind := recordPrivate
-	if scope == contract.Shared {
+	if r.Scope == contract.Shared {
 		kind = recordShared
 	}
-	record := codec.AppendString(append(make([]byte, 0, capacity), kind), string(key))
+	record := codec.AppendString(append(make([]byte, 0, capacity), kind), string(r.Key))
 	digestStart := len(record)
-	record = codec.AppendUint(append(record, make([]byte, len(RequestDigest{}))...), expiryBucket)
-	record = codec.AppendCount(record, len(transactions))
+	record = codec.AppendUint(append(record, make([]byte, len(RequestDigest{}))...), r.ExpiryBucket)
+	if r.Credential == "" {
+		record = codec.AppendCount(record, len(transactions))
+	} else {
+		record = codec.AppendString(codec.AppendCount(record, credentialFlag+len(transactions)), r.Credential)
+	}
 	bodyStart := len(record)
 	for _, transaction := range transactions {
 		record = ledger.AppendTransaction(record, transaction)
@@ -151,7 +167,14 @@ func IsSharedRecord(record []byte) bool { return len(record) > 0 && record[0] ==
 func readRequest(reader, bodies *codec.Reader, scope contract.Scope) Request {
 	request := Request{Scope: scope, Key: RequestKey(reader.ReadString())}
 	reader.ReadInto(request.Digest[:])
-	request.ExpiryBucket, request.Count = reader.ReadUint(), reader.ReadSize(ledger.MaxBatchTransactionCount)
+	request.ExpiryBucket, request.Count = reader.ReadUint(), reader.ReadSize(2*credentialFlag)
+	if request.Count >= credentialFlag {
+		request.Count -= credentialFlag
+		request.Credential = reader.ReadString()
+	}
+	if request.Count > ledger.MaxBatchTransactionCount {
+		reader.Fail("request has %d transactions, limit %d", request.Count, ledger.MaxBatchTransactionCount)
+	}
 	body := bodies.GetUnread()
 	for count := request.Count; count > 0 && bodies.Err() == nil; count-- {
 		ledger.ReadTransaction(bodies)

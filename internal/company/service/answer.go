@@ -68,6 +68,9 @@ func (c *Core) HandleApplied(now time.Time, progress *replica.Progress, events [
 func (c *Core) handleEvent(now time.Time, call *Call, event replica.RequestEvent) {
 	c.dispatcher.finishCall(call)
 	call.event = event
+	if event.Phase == replica.PhaseApplied {
+		c.scopes[call.scope].lastApplyTime = now
+	}
 	call.remainingTime = max(call.deadline.Sub(now), checkInterval)
 	switch {
 	case event.Phase == replica.PhaseExpired:

@@ -2,7 +2,6 @@ package service
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -10,19 +9,8 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 )
 
-const (
-	// maxPendingBytes bounds the unanswered requests of each scope, so that
-	// stalled shared writes leave room for private ones.
-	maxPendingBytes = 32 << 20
-	// pendingOverheadBytes is charged for each request's bookkeeping.
-	pendingOverheadBytes = 512
-	// maxOutboxBytes and maxOutboxBatchCount bound the shared writes that wait
-	// for the other companies.
-	maxOutboxBytes      = 32 << 20
-	maxOutboxBatchCount = 20_000
-	// checkInterval is the resolution of timeouts.
-	checkInterval = 50 * time.Millisecond
-)
+// checkInterval is the resolution of timeouts.
+const checkInterval = 50 * time.Millisecond
 
 // Core holds the unanswered writes of one node. It is passive: after each event, its driver sends
 // TakeDispatch, delivers TakeAnswers, and arranges a Tick at GetDeadline.
@@ -46,6 +34,9 @@ type Core struct {
 
 type scopeState struct {
 	pendingBytes int
+	// backlogDelay is the age of the oldest call at the last Tick, or 0 if the scope was stalled.
+	backlogDelay  time.Duration
+	lastApplyTime time.Time
 	// lastLogTime is when the log last reported a call for the first time, and lastLoggedSendTime is that
 	// call's firstSendTime.
 	lastLogTime, lastLoggedSendTime time.Time
@@ -61,36 +52,18 @@ func NewCore(nodeName string, now time.Time) *Core {
 
 // Submit returns a refusal, or takes call and answers it exactly once, after timeout at the latest.
 func (c *Core) Submit(now time.Time, call *Call, timeout time.Duration) error {
-	err := cmp.Or(c.CheckAvailable(), c.CheckLeader(now, leaderlessTimeout), c.checkCapacity(call.scope))
+	err := cmp.Or(c.CheckAvailable(), c.CheckLeader(now, leaderlessTimeout), c.checkCapacity(call))
 	if err != nil {
 		return err
 	}
 	if len(c.calls) == 0 {
 		c.checkTime = now.Add(checkInterval)
 	}
-	call.deadline = now.Add(timeout)
+	call.startTime, call.deadline = now, now.Add(timeout)
 	c.calls = append(c.calls, call)
 	c.callsByKey[call.key] = append(c.callsByKey[call.key], call)
 	c.scopes[call.scope].pendingBytes += len(call.record) + pendingOverheadBytes
 	c.dispatcher.queueCall(call)
-	return nil
-}
-
-func (c *Core) checkCapacity(scope contract.Scope) error {
-	if progress := c.progress; scope == contract.Shared {
-		// An added company is not a member on its own nodes until it has caught up, so a retry can succeed.
-		if config := progress.Keyring.Config; config.FindMember(progress.Company) < 0 {
-			return fmt.Errorf("%w for shared writes: %s is not a member in epoch %d",
-				ErrUnavailable, progress.Company, config.Epoch)
-		}
-		if progress.OutboxBytes >= maxOutboxBytes || progress.OutboxBatchCount >= maxOutboxBatchCount {
-			return fmt.Errorf("%w: %d batches of %d bytes already wait for the other companies",
-				ErrOverloaded, progress.OutboxBatchCount, progress.OutboxBytes)
-		}
-	}
-	if byteCount := c.scopes[scope].pendingBytes; byteCount >= maxPendingBytes {
-		return fmt.Errorf("%w: %d bytes of requests are in flight, limit %d", ErrOverloaded, byteCount, maxPendingBytes)
-	}
 	return nil
 }
 
@@ -120,6 +93,7 @@ func (c *Core) Tick(now time.Time) {
 	c.checkTime = now.Add(checkInterval)
 	c.abandonCalls(func(call *Call) bool { return !call.deadline.After(now) })
 	c.resendCalls(func(call *Call) bool { return c.isLost(call, now) })
+	c.measureBacklogs(now)
 }
 
 // AbandonCalls answers every unanswered call as pending.

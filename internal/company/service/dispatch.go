@@ -24,6 +24,7 @@ type Dispatch struct {
 	recordsByScope [contract.Shared + 1][][]byte
 	// unresolved holds the private requests that need shared rows.
 	unresolved [][]byte
+	isRemote   bool
 }
 
 // EncodeMessages returns the arguments of intake.Core.AddRequest and replica.Replica.AddUnresolvedRecords, in
@@ -35,14 +36,19 @@ func (d Dispatch) EncodeMessages() (messages [][]byte) {
 			for ; count < len(records) && byteCount+len(records[count]) <= maxMessageBytes; count++ {
 				byteCount += len(records[count])
 			}
-			messages = append(messages, joinRecords(records[:count]))
+			messages = append(messages, d.joinRecords(records[:count]))
 			records = records[count:]
 		}
 	}
 	return messages
 }
 
-func joinRecords(records [][]byte) []byte {
+func (d Dispatch) joinRecords(records [][]byte) []byte {
+	if d.isRemote {
+		if compressed := replica.CompressRequests(records); compressed != nil {
+			return compressed
+		}
+	}
 	if len(records) == 1 {
 		return records[0]
 	}
@@ -85,7 +91,7 @@ func (c *Core) TakeDispatch(now time.Time) (dispatch Dispatch, isDue bool) {
 	if dueTime, hasDispatch := c.getDispatchTime(); !hasDispatch || dueTime.After(now) {
 		return Dispatch{}, false
 	}
-	dispatch.Leader = c.Leader
+	dispatch.Leader, dispatch.isRemote = c.Leader, c.Leader != c.nodeName
 	for _, call := range c.dispatcher.queue {
 		if call.isAnswered {
 			continue

@@ -46,10 +46,10 @@ func (s *Service) readRequest(ctx context.Context, key replica.RequestKey, consi
 		case found && state.Phase == replica.PhaseExpired:
 			err = ErrRequestExpired
 		case found || wasAwaited:
-		case idTime != 0 && idTime < time.Now().Add(-s.options.RequestWindow).UnixMilli():
+		case idTime != 0 && idTime <= progress.ForgottenIDTime:
 			err = ErrRequestExpired
 		default:
-			err = ErrRequestNotFound
+			err = s.describeUnknownID(idTime != 0, &progress)
 		}
 		return err
 	})
@@ -76,5 +76,21 @@ func readResponse(query *replica.Query, state replica.RequestState) (Response, e
 	return response, nil
 }
 
-// NewRequestID returns the id for a request that has none.
-func (s *Service) NewRequestID() string { return requestid.New(time.Now()) }
+// describeUnknownID calls a repetition safe only if the id cannot have been forgotten.
+func (s *Service) describeUnknownID(isDated bool, progress *replica.Progress) error {
+	switch {
+	case !isDated:
+		return fmt.Errorf("%w; the request may still arrive, but the id is not a UUIDv7, so a private write under it "+
+			"may also have committed over %s ago, and would then run again", ErrRequestNotFound, s.options.RequestWindow)
+	case len(progress.GenerationStarts) > 1:
+		return fmt.Errorf("%w; the request may still arrive, and a shared write that was sent before the company's "+
+			"restore from a backup may have committed", ErrRequestNotFound)
+	}
+	return fmt.Errorf("%w; the request may still arrive, and repeating it under its id is safe", ErrRequestNotFound)
+}
+
+// NewRequestID returns the id for a request that has none. It has not expired, even if the node's clock is behind.
+func (s *Service) NewRequestID() string {
+	earliest := s.GetProgress().ForgottenIDTime + s.options.RequestWindow.Milliseconds()/2
+	return requestid.New(time.UnixMilli(max(time.Now().UnixMilli(), earliest)))
+}

@@ -25,6 +25,8 @@ type Request struct {
 	// Prepared, unless nil, is logged in place of Transactions, which still identify the request's contents. It has as
 	// many elements, and can differ between attempts, for example by its encryption.
 	Prepared []ledger.Transaction
+	// Credential names the sender in the company's ledger. It is empty for a request of the node itself.
+	Credential string
 	// IsAnchorOnly publishes an anchor in a batch; Transactions must be empty.
 	IsAnchorOnly bool
 }
@@ -45,13 +47,14 @@ type Call struct {
 	// Done is for the driver of the Core, which never calls it.
 	Done func(Response, error)
 
-	key    replica.RequestKey
-	digest replica.RequestDigest
-	scope  contract.Scope
-	record []byte
+	key                       replica.RequestKey
+	digest                    replica.RequestDigest
+	scope                     contract.Scope
+	record                    []byte
+	isUrgent, needsSharedRows bool
 	// firstSendTime is that of the oldest copy, and sendTime that of the newest.
 	firstSendTime, sendTime time.Time
-	deadline                time.Time
+	startTime, deadline     time.Time
 	// remainingTime is the time from event to deadline.
 	remainingTime time.Duration
 	// event is the latest state that the log reported; its Phase is 0 before.
@@ -69,17 +72,20 @@ func NewCall(contracts execution.Registry, progress *replica.Progress, request R
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	call := &Call{key: replica.NewRequestKey(request.ID), scope: scope}
-	call.record, call.digest = replica.EncodeRequest(scope, call.key, progress.OpenExpiryBucket, request.Transactions)
+	call := &Call{key: replica.NewRequestKey(request.ID), scope: scope, isUrgent: isUrgent(request.Transactions)}
+	header := replica.Request{
+		Scope: scope, Key: call.key, ExpiryBucket: progress.OpenExpiryBucket, Credential: request.Credential,
+	}
+	call.record, call.digest = header.Encode(request.Transactions)
 	if request.Prepared != nil {
-		call.record, _ = replica.EncodeRequest(scope, call.key, progress.OpenExpiryBucket, request.Prepared)
+		call.record, _ = header.Encode(request.Prepared)
 		replica.SetRequestDigest(call.record, call.digest)
 	}
-	needsSharedRows := scope == contract.Private && contracts.NeedsSharedReads(request.Transactions)
-	if needsSharedRows {
+	call.needsSharedRows = scope == contract.Private && contracts.NeedsSharedReads(request.Transactions)
+	if call.needsSharedRows {
 		replica.MarkUnresolved(call.record)
 	}
-	if progress.SharedPause != nil && (needsSharedRows || scope == contract.Shared) {
+	if progress.SharedPause != nil && (call.needsSharedRows || scope == contract.Shared) {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, progress.SharedPause)
 	}
 	if scope == contract.Private {

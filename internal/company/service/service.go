@@ -32,9 +32,9 @@ var (
 	ErrOverloaded = errors.New("node is overloaded")
 	// ErrRequestConflict: the request id was used for other contents.
 	ErrRequestConflict = errors.New("request id was used for other contents")
-	// ErrRequestExpired: the UUIDv7 id is older than the window, and any earlier
-	// outcome is forgotten.
-	ErrRequestExpired = errors.New("request id has expired")
+	// ErrRequestExpired: the UUIDv7 id is as old as one that was forgotten.
+	ErrRequestExpired = errors.New("request id has expired, so whether an earlier attempt took effect is no longer " +
+		"known; if the id is new, the clock that dated it is behind")
 	// ErrRequestNotFound is not final: the request may be on its way.
 	ErrRequestNotFound = errors.New("request id is not known")
 )
@@ -279,6 +279,3 @@ func (s *Service) queryReplica(ctx context.Context, read func(*replica.Query) er
 	}
 	return err
 }
-
-// IsApplying reports that a query may wait for a lane.
-func (s *Service) IsApplying() bool { return true }

@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
@@ -31,8 +32,10 @@ type harness struct {
 	index   uint64
 	// elapsed is the Stamp.Elapsed of each log entry.
 	elapsed time.Duration
-	mutex   sync.Mutex
-	sent    [][]byte
+	// leaderClockOffset is how far the leader's clock is ahead of the service's.
+	leaderClockOffset time.Duration
+	mutex             sync.Mutex
+	sent              [][]byte
 }
 
 type answer struct {
@@ -44,7 +47,7 @@ func newHarness(t *testing.T) *harness { return newCompanyHarness(t, "company0")
 
 func newCompanyHarness(t *testing.T, company string) *harness {
 	h := &harness{T: t}
-	contracts, err := execution.NewRegistry(records.Contract{}, custody.Contract{})
+	contracts, err := execution.NewRegistry(records.Contract{}, custody.Contract{}, governance.Contract{})
 	require.NoError(t, err)
 	h.service = service.New(service.Options{NodeName: "node1", Contracts: contracts, RequestWindow: time.Hour, Send: func(_ string, record []byte) {
 		h.mutex.Lock()
@@ -79,7 +82,7 @@ func (h *harness) takeSent() (records [][]byte) {
 
 func (h *harness) commit(records ...[]byte) replica.Output {
 	h.index++
-	output, err := h.replica.Apply(h.index, replica.EncodeLogEntry(replica.Stamp{Time: time.Now(), Elapsed: h.elapsed, RequestWindow: time.Hour}, records))
+	output, err := h.replica.Apply(h.index, replica.EncodeLogEntry(replica.Stamp{Time: time.Now().Add(h.leaderClockOffset), Elapsed: h.elapsed, RequestWindow: time.Hour}, records))
 	require.NoError(h, err)
 	h.service.HandleApplied(output)
 	return output
@@ -212,7 +215,6 @@ func TestInvalidRequestIsRefusedBeforeItIsSent(t *testing.T) {
 		"0 transactions":         {ID: "a"},
 		"mixes":                  {ID: "a", Transactions: []ledger.Transaction{put, h.makeRegistration()}},
 		"unknown contract":       {ID: "a", Transactions: []ledger.Transaction{{Contract: "other"}}},
-		"dated more than":        {ID: "ffffffff-ffff-7fff-bfff-ffffffffffff", Transactions: []ledger.Transaction{put}},
 	} {
 		err := h.service.Submit(request, time.Hour, nil)
 		require.ErrorIs(t, err, service.ErrInvalid)

@@ -2,15 +2,15 @@ package service
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 )
 
-// maxIDClockSkew bounds how far a UUIDv7 id may be dated ahead.
-const maxIDClockSkew = time.Hour
+// maxInlineBytes of a request are sent on the goroutine that submits it. The timer's goroutine compresses a larger
+// one, so that the caller can decode the next meanwhile.
+const maxInlineBytes = 16 << 10
 
 // Submit starts a request. It returns a refusal, or calls done exactly once: with
 // the final response, with a pending one after timeout, or with
@@ -22,9 +22,6 @@ func (s *Service) Submit(request Request, timeout time.Duration, done func(Respo
 		return err
 	}
 	call.Done = done
-	if skew := min(maxIDClockSkew, s.options.RequestWindow/2); call.key.GetTime() > time.Now().Add(skew).UnixMilli() {
-		return fmt.Errorf("%w: the UUIDv7 request id is dated more than %s after the node's clock", ErrInvalid, skew)
-	}
 	if s.options.CheckWritable != nil {
 		if err := s.options.CheckWritable(); err != nil {
 			return err
@@ -37,7 +34,9 @@ func (s *Service) Submit(request Request, timeout time.Duration, done func(Respo
 		return err
 	}
 	s.submittedCount.Add(uint64(len(request.Transactions)))
-	s.sendDispatch(now)
+	if len(call.record) <= maxInlineBytes {
+		s.sendDispatch(now)
+	}
 	return nil
 }
 

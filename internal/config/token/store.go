@@ -47,6 +47,9 @@ func Open(path string, logger *slog.Logger) (*Store, error) {
 // Err returns why the tokens file is invalid, or nil.
 func (s *Store) Err() error { return s.loaded.Get().err }
 
+// IsEmpty reports whether every credential is refused.
+func (s *Store) IsEmpty() bool { return len(s.loaded.Get().grants) == 0 }
+
 // CheckToken returns the grant of a bearer token. It costs one hash, so a stream can call it for each message and
 // thereby notice a revocation.
 func (s *Store) CheckToken(token string) (Grant, bool) {

@@ -86,7 +86,7 @@ func (e *Executor) StartEpoch(keyring *consortium.Keyring) {
 func (e *Executor) GetNextConfig() *consortium.Config { return e.nextConfig }
 
 // Execute runs one transaction as the entry at index of the chain of scope.
-// It reads Origin and Time from entry, and sets its Transaction and Outcome,
+// It reads Origin, Time, RuleVersion and Generation from entry, and sets its Transaction and Outcome,
 // which are valid until the next call.
 func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, payload []byte, entry *ledger.Entry) {
 	binding := e.findBinding(scope, contractName)
@@ -107,7 +107,10 @@ func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, pay
 	context := &e.context
 	context.Origin, context.Index, context.Time, context.Config = entry.Origin, index, entry.Time, e.keyring.Config
 	context.State, context.Host, context.Scratch = &e.buffer, (*host)(e), e.scratch
-	context.Version = binding.version
+	context.Version, context.Generation = binding.version, entry.Generation
+	if scope == contract.Private && !binding.isCustom {
+		context.Version = max(1, entry.RuleVersion)
+	}
 	e.shared.hasMissingRow = false
 	entry.Outcome = e.invokeApply(binding, payload)
 	if e.shared.hasMissingRow {

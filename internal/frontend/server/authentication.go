@@ -28,6 +28,8 @@ type credential struct {
 	certificate *x509.Certificate
 	// certificateErr is set if the company's CAs do not vouch for certificate.
 	certificateErr error
+	// peerGrant, if set, is that of another node of the company.
+	peerGrant *token.Grant
 }
 
 func (s *Server) newCredential(authorization string, state *tls.ConnectionState, socket *connection) credential {
@@ -49,6 +51,8 @@ func (c *credential) getGrant(level token.Level) (*token.Grant, error) {
 	var grant token.Grant
 	var isKnown bool
 	switch {
+	case c.peerGrant != nil:
+		grant, isKnown = *c.peerGrant, true
 	case c.bearerToken != "":
 		grant, isKnown = c.tokens.CheckToken(c.bearerToken)
 	case c.certificate == nil:

@@ -118,6 +118,11 @@ func authorizeOutcome(grant *token.Grant, scope contract.Scope, transaction ledg
 	if grant.Allows(token.ReadAll) || scope == contract.Shared && grant.Allows(token.ReadShared) {
 		return nil
 	}
+	if transaction.Contract == custody.Name {
+		if operation, err := custody.DecodeOperation(transaction.Payload); err == nil {
+			return grant.CheckOperation(operation.Kind.String())
+		}
+	}
 	if authorizeWrite(grant, describeTransaction(transaction, scope)) != nil {
 		// The cause would name the transaction's key.
 		return fmt.Errorf("%w: the request has a transaction outside the scope of credential %q", token.ErrDenied, grant.Name)

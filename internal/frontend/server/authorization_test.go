@@ -1,8 +1,10 @@
 package server_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,6 +45,8 @@ func TestScopedTokens(t *testing.T) {
 
 	t.Run("reads", func(t *testing.T) {
 		for target, allowed := range map[string][]*client.Profile{
+			"/v1/status":                               {tenant, monitor},
+			"/metrics":                                 {tenant, monitor},
 			"/v1/records/gate/1":                       {gate, tenant},
 			"/v1/records?prefix=gate/":                 {gate, tenant},
 			"/v1/records?prefix=yard/":                 {tenant},
@@ -80,6 +84,32 @@ func TestScopedTokens(t *testing.T) {
 		for _, err := range []error{recordErr, containerErr, adminErr} {
 			require.Equal(t, codes.PermissionDenied, status.Code(err))
 		}
+	})
+
+	t.Run("the private chain names the credential of each request", func(t *testing.T) {
+		writer := clustertest.NewClient(t, &cluster.Company{Profile: gate})
+		clustertest.Commit(t, writer, client.Put("gate/3", nil))
+		position := clustertest.Commit(t, writer,
+			client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(2)}),
+			client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(3)})).Position
+		page, err := admin.ListEntries(t.Context(), &nerovav1.ListEntriesRequest{MinimumPosition: position, IncludeRaw: true})
+		require.NoError(t, err)
+		var senders []string
+		for _, entry := range page.Entries {
+			if entry.Credential == "gate" {
+				senders = append(senders, entry.Transaction.GetPut().Key)
+			}
+			for _, sender := range entry.AnchorSenders.GetSenders() {
+				if sender.Credential == "gate" {
+					senders = append(senders, fmt.Sprint(sender.TransactionCount, " shared"))
+				}
+			}
+			if strings.HasPrefix(entry.Position, "shared:") {
+				require.NotContains(t, string(entry.Raw), "\x04gate")
+			}
+		}
+		require.Equal(t, []string{"gate/3", "2 shared"}, senders)
+		clustertest.RunCommand(t, testCluster, "audit", "--profile", company.ProfileFile)
 	})
 
 	t.Run("a write outside the scope fails alone in its batch", func(t *testing.T) {

@@ -40,7 +40,7 @@ func fillResult(result *nerovav1.Result, contractName string, index uint64, outc
 	result.Status = nerovav1.Status_COMMITTED
 	switch contractName {
 	case records.Name:
-		result.Version = index
+		result.Version = records.GetWrittenVersion(index, outcome.Output)
 		return
 	case custody.Name:
 		if output, err := custody.DecodeOutput(outcome.Output); err == nil {
@@ -79,7 +79,7 @@ func describeStoredEntry(
 	}
 	switch entry.Kind {
 	case ledger.KindShared, ledger.KindPrivate:
-		described.Kind = nerovav1.EntryKind_TRANSACTION
+		described.Kind, described.Credential = nerovav1.EntryKind_TRANSACTION, entry.Credential
 		described.Transaction = describeTransaction(entry.Transaction, scope)
 		described.Result = &nerovav1.Result{Position: described.Position}
 		fillResult(described.Result, entry.Transaction.Contract, index, entry.Outcome)
@@ -94,6 +94,16 @@ func describeStoredEntry(
 		described.Weave = &nerovav1.Weave{SharedStart: entry.SharedStart, SharedSize: entry.SharedSize, SharedRoot: hex.EncodeToString(entry.SharedRoot[:])}
 	case ledger.KindAnchor:
 		described.Kind, described.AnchorBatchNumber = nerovav1.EntryKind_ANCHOR, new(entry.BatchNumber)
+		described.AnchorSenders = describeSenders(entry.Senders)
+	}
+	return described
+}
+
+func describeSenders(senders []ledger.Sender) *nerovav1.Senders {
+	described := &nerovav1.Senders{}
+	for _, sender := range senders {
+		described.Senders = append(described.Senders,
+			&nerovav1.Sender{Credential: sender.Credential, TransactionCount: uint32(sender.TransactionCount)})
 	}
 	return described
 }
@@ -143,7 +153,9 @@ func describeRecordsOperation(operation records.Operation) *nerovav1.Transaction
 		case write.Delete:
 			update.Deletes = append(update.Deletes, &nerovav1.Delete{Key: write.Key})
 		default:
-			update.Puts = append(update.Puts, &nerovav1.Put{Key: write.Key, Value: write.Value})
+			update.Puts = append(update.Puts, &nerovav1.Put{
+				Key: write.Key, Value: write.Value, ValueEncoding: encodingNames[write.Encoding],
+			})
 		}
 	}
 	conditions := operation.VersionConditions

@@ -46,7 +46,7 @@ func appendPayload(contracts execution.Registry, buffer []byte, transaction *ner
 	case nil:
 		return "", nil, errors.New("the transaction has no operation")
 	case *nerovav1.Transaction_Put:
-		extended, err = appendWrite(buffer, records.Write{Key: operation.Put.Key, Value: operation.Put.Value}, operation.Put.ExpectedVersion)
+		extended, err = appendWrite(buffer, parsePut(operation.Put), operation.Put.ExpectedVersion)
 		return records.Name, extended, err
 	case *nerovav1.Transaction_Delete:
 		extended, err = appendWrite(buffer, records.Write{Key: operation.Delete.Key, Delete: true}, operation.Delete.ExpectedVersion)
@@ -93,7 +93,7 @@ func appendUpdate(buffer []byte, update *nerovav1.Update) ([]byte, error) {
 		}
 	}
 	for _, put := range update.Puts {
-		addWrite(records.Write{Key: put.Key, Value: put.Value}, put.ExpectedVersion)
+		addWrite(parsePut(put), put.ExpectedVersion)
 	}
 	for _, deletion := range update.Deletes {
 		addWrite(records.Write{Key: deletion.Key, Delete: true}, deletion.ExpectedVersion)

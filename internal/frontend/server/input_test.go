@@ -24,6 +24,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/network/pki/pkitest"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
@@ -121,6 +122,18 @@ func TestMalformedAndUnknownInput(t *testing.T) {
 		}
 	})
 
+	t.Run("a value keeps its encoding", func(t *testing.T) {
+		for _, value := range []string{`"value":"123","value_encoding":"text"`, `"value":"MTIz","value_encoding":"base64"`} {
+			requireHTTP(t, company.Nodes[0], 200, "/v1/submit", formatRequest("", `{"put":{"key":"e",`+value+`}}`))
+			for _, target := range []string{"/v1/records/e", "/v1/records", "/v1/entries"} {
+				require.Contains(t, clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, target, "").Body, value)
+			}
+			record, err := carrier.GetRecord(t.Context(), &nerovav1.GetRecordRequest{Key: "e"})
+			require.NoError(t, err)
+			require.Equal(t, "123", string(record.Value))
+		}
+	})
+
 	t.Run("a watch waits for the minimum position header", func(t *testing.T) {
 		ctx := metadata.AppendToOutgoingContext(t.Context(), nerovav1.MinimumPositionHeader, "carrier1:1000")
 		stream, err := stub.Watch(ctx, &nerovav1.WatchRequest{After: nerovav1.AfterNow})
@@ -174,4 +187,13 @@ func TestPendingSharedWritesLeaveRoomForPrivateOnes(t *testing.T) {
 		}, clustertest.Timeout, 10*time.Millisecond)
 	}
 	require.Equal(t, http.StatusOK, submit("private", `{"put": {"key": "a", "value": 1}}`))
+}
+
+func TestNodeWithoutTokensFileIsNotReady(t *testing.T) {
+	company := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}).Companies[0]
+	requireHTTP(t, company.Nodes[0], http.StatusOK, "/readyz", "")
+	require.NoError(t, os.Remove(company.Files.GetPath(founding.TokensFileName)))
+	require.Eventually(t, func() bool {
+		return clustertest.RequestHTTP(t, company.Nodes[0], "", "/readyz", "").StatusCode == http.StatusServiceUnavailable
+	}, clustertest.Timeout, 20*time.Millisecond)
 }

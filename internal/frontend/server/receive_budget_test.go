@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/internal/config/token"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -79,6 +80,7 @@ func startTestServer(t *testing.T, configure func(*Server)) *testServer {
 	certificateSource.Close()
 	server, err := New(Options{
 		Tokens: presented.tokens, Logger: slog.New(slog.DiscardHandler),
+		Genesis:   consortiumtest.New("pbft", 4, 1).Config,
 		TLSConfig: &tls.Config{Certificates: certificateSource.TLS.Certificates},
 	})
 	require.NoError(t, err)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -12,8 +13,19 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 )
 
+var encodingNames = []string{records.EncodingText: "text", records.EncodingBase64: "base64"}
+
+// parsePut leaves an unknown encoding for records.Operation.Append to refuse.
+func parsePut(put *nerovav1.Put) records.Write {
+	encoding := records.Encoding(slices.Index(encodingNames, put.ValueEncoding))
+	return records.Write{Key: put.Key, Value: put.Value, Encoding: encoding}
+}
+
 func describeRecord(record records.Record) *nerovav1.Record {
-	return &nerovav1.Record{Key: record.Key, Value: record.Value, Version: record.Version, Time: newTimestamp(record.Time)}
+	return &nerovav1.Record{
+		Key: record.Key, Value: record.Value, ValueEncoding: encodingNames[record.Encoding],
+		Version: record.Version, Time: newTimestamp(record.Time),
+	}
 }
 
 func readRecord(query *replica.Query, key string) (*nerovav1.Record, error) {

@@ -71,6 +71,8 @@ type Options struct {
 	GetLeader func() string
 	// ListSlowNodes returns the nodes that clients should leave. It may be nil, and must be cheap too.
 	ListSlowNodes func() []string
+	// DialNode opens a stream of service to another node of the company.
+	DialNode func(ctx context.Context, node, service string) (net.Conn, error)
 	// CompleteStatus adds what the service does not know: the role, the proposer, the stall reason and
 	// the companies' health. It may be nil.
 	CompleteStatus func(context.Context, *nerovav1.NodeStatus)
@@ -104,6 +106,7 @@ type ledgerAPI struct {
 	lifetime                                context.Context
 	readSlots, scanSlots, watchSlots        *semaphore.Weighted
 	scanWorkers, watchWorkers, pointWorkers workerLimit
+	views                                   listViews
 	watchPages                              pageCache
 	pointRequests                           pointRequester
 	latencies                               [contract.Shared + 1]latencyRecorder
@@ -228,6 +231,7 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 		}
 		return nil
 	})
+	group.Go(func() error { return s.api.views.expireViews(ctx) })
 	<-ctx.Done()
 	s.stop()
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)

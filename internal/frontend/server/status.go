@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/evidence"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/config/token"
 )
 
 // A status reports the latency of the last latencySampleCount requests within latencyWindow.
@@ -59,6 +60,9 @@ func (r *latencyRecorder) summarize(now time.Time) *nerovav1.Latency {
 
 // GetStatus implements nerovav1.LedgerServer.
 func (a *ledgerAPI) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (*nerovav1.NodeStatus, error) {
+	if err := getCredential(ctx).checkOperation(token.LevelRead, token.ReadStatus); err != nil {
+		return nil, err
+	}
 	progress, now := a.service.GetProgress(), time.Now()
 	config := progress.Keyring.Config
 	nodeStatus := &nerovav1.NodeStatus{

@@ -108,7 +108,7 @@ func (a *ledgerAPI) startSubmission(
 	if err != nil {
 		return err
 	}
-	submitted := service.Request{ID: started.requestID, Transactions: transactions}
+	submitted := service.Request{ID: started.requestID, Credential: grant.Name, Transactions: transactions}
 	err = a.preparer.Submit(submitted, timeout, func(response service.Response, err error) {
 		started.response, started.err = response, err
 		done(started)

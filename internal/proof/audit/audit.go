@@ -196,6 +196,10 @@ func (a *auditor) checkPrivateEntry(ctx context.Context) error {
 	case entry.Kind == ledger.KindPrivate:
 		a.selectSharedReads(entry)
 		expected := &ledger.Entry{Kind: ledger.KindPrivate, Origin: a.summary.Company, Time: entry.Time, SharedSize: entry.SharedSize}
+		if entry.RuleVersion != 0 {
+			expected.RuleVersion, expected.Credential = entry.RuleVersion, entry.Credential
+			expected.Generation = a.report.Generation
+		}
 		if err := a.checkTransaction(contract.Private, a.private, expected); err != nil {
 			return err
 		}

@@ -1,0 +1,81 @@
+package service
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/evidence"
+	"github.com/nerova-freight/ledger/contract/governance"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+const (
+	// maxPendingBytes bounds the unanswered requests of each scope, so that
+	// stalled shared writes leave room for private ones.
+	maxPendingBytes = 32 << 20
+	// pendingOverheadBytes is charged for each request's bookkeeping.
+	pendingOverheadBytes = 512
+	// maxOutboxBytes and maxOutboxBatchCount bound the shared writes that wait
+	// for the other companies.
+	maxOutboxBytes      = 32 << 20
+	maxOutboxBatchCount = 20_000
+	// A scope is overloaded while it makes progress, but has calls older than maxBacklogDelay. Refusing new
+	// calls then keeps the backlog short enough to end soon after the overload (journal/admission.md). A
+	// stalled scope takes calls up to the limits above, since they commit when the outage ends.
+	maxBacklogDelay = 400 * time.Millisecond
+	// stallTimeout without an applied call makes a scope stalled.
+	stallTimeout = time.Second
+)
+
+// minBacklogBytes of each scope are admitted at any delay, so that long round trips alone refuse nothing.
+var minBacklogBytes = [...]int{contract.Private: 1 << 20, contract.Shared: 2 << 20}
+
+func (c *Core) measureBacklogs(now time.Time) {
+	for _, scope := range []contract.Scope{contract.Private, contract.Shared} {
+		state := &c.scopes[scope]
+		state.backlogDelay = 0
+		oldest := slices.IndexFunc(c.calls, func(call *Call) bool { return call.scope == scope && !call.needsSharedRows })
+		if oldest >= 0 && now.Sub(state.lastApplyTime) < stallTimeout {
+			state.backlogDelay = now.Sub(c.calls[oldest].startTime)
+		}
+	}
+}
+
+func (c *Core) checkCapacity(call *Call) error {
+	state, progress := &c.scopes[call.scope], c.progress
+	backlogBytes, limitFactor := state.pendingBytes, 1
+	if call.isUrgent {
+		limitFactor = 2
+	}
+	if call.scope == contract.Shared {
+		// An added company is not a member on its own nodes until it has caught up, so a retry can succeed.
+		if config := progress.Keyring.Config; config.FindMember(progress.Company) < 0 {
+			return fmt.Errorf("%w for shared writes: %s is not a member in epoch %d",
+				ErrUnavailable, progress.Company, config.Epoch)
+		}
+		if progress.OutboxBytes >= limitFactor*maxOutboxBytes ||
+			progress.OutboxBatchCount >= limitFactor*maxOutboxBatchCount {
+			return fmt.Errorf("%w: %d batches of %d bytes already wait for the other companies",
+				ErrOverloaded, progress.OutboxBatchCount, progress.OutboxBytes)
+		}
+		backlogBytes = max(backlogBytes, progress.OutboxBytes)
+	}
+	if state.pendingBytes >= limitFactor*maxPendingBytes {
+		return fmt.Errorf("%w: %d bytes of requests are in flight, limit %d",
+			ErrOverloaded, state.pendingBytes, maxPendingBytes)
+	}
+	if state.backlogDelay > maxBacklogDelay && backlogBytes > minBacklogBytes[call.scope] && !call.isUrgent {
+		return fmt.Errorf("%w: %d bytes of requests have waited up to %s",
+			ErrOverloaded, backlogBytes, state.backlogDelay.Round(time.Millisecond))
+	}
+	return nil
+}
+
+// isUrgent reports whether transactions are all governance or evidence, which a bulk load must not keep out.
+func isUrgent(transactions []ledger.Transaction) bool {
+	return len(transactions) > 0 && !slices.ContainsFunc(transactions, func(transaction ledger.Transaction) bool {
+		return transaction.Contract != governance.Name && transaction.Contract != evidence.Name
+	})
+}

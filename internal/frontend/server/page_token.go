@@ -1,0 +1,56 @@
+package server
+
+import (
+	"cmp"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+)
+
+func parsePageSize(pageSize uint32) (int, error) {
+	if pageSize > nerovav1.MaxPageSize {
+		return 0, newInvalidArgument("page_size", fmt.Errorf("%d exceeds the limit %d", pageSize, nerovav1.MaxPageSize))
+	}
+	return cmp.Or(int(pageSize), defaultPageSize), nil
+}
+
+// pageRequest is the request of a list.
+type pageRequest interface {
+	proto.Message
+	GetPageSize() uint32
+	GetPageToken() string
+}
+
+// parsePage returns a request's page size and the cursor in its page token.
+func parsePage(request pageRequest) (pageSize int, cursor string, err error) {
+	// A token that does not decode fails the comparison.
+	pageToken := request.GetPageToken()
+	pageToken = pageToken[strings.LastIndex(pageToken, viewSeparator)+1:]
+	decoded, _ := base64.RawURLEncoding.DecodeString(pageToken)
+	cursor = string(decoded[:max(len(decoded)-crc32.Size, 0)])
+	if formatPageToken(request, cursor) != pageToken || cursor == "" && request.GetPageToken() != "" {
+		return 0, "", errInvalidPageToken
+	}
+	pageSize, err = parsePageSize(request.GetPageSize())
+	return pageSize, cursor, err
+}
+
+var errInvalidPageToken = status.Error(codes.InvalidArgument, "page_token: not the next_page_token of an earlier page")
+
+// formatPageToken returns the token that continues request at cursor, or "" for an empty cursor. Any bytes
+// are a valid cursor, so without the checksum a truncated token, or one of another list, would skip items.
+func formatPageToken(request pageRequest, cursor string) string {
+	if cursor == "" {
+		return ""
+	}
+	checksum := crc32.ChecksumIEEE([]byte(string(proto.MessageName(request)) + ":" + cursor))
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32([]byte(cursor), checksum))
+}

@@ -1,0 +1,109 @@
+package server
+
+import (
+	"errors"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+)
+
+// viewSeparator joins the three parts of the page token of a snapshotList: a node, a view id and a cursor's token.
+const viewSeparator = "~"
+
+var errListExpired = status.Errorf(codes.Aborted, "page_token: the position that the list shows has expired, as "+
+	"after %s without a page or a restart of its node; read the list again from its first page", viewIdleTimeout)
+
+// snapshotList is a request for a page of mutable state. All pages of its list show one view. The chains only
+// grow, so their lists need none.
+type snapshotList struct {
+	request  pageRequest
+	isShared bool
+	// owner is the node that holds the view viewID. Both are empty for the first page.
+	owner, viewID string
+}
+
+// findSnapshotList returns nil for any other request.
+func findSnapshotList(request any) *snapshotList {
+	isShared := false
+	switch request.(type) {
+	case *nerovav1.ListRecordsRequest:
+	case *nerovav1.ListContainersRequest, *nerovav1.ListCorrectionsRequest:
+		isShared = true
+	default:
+		return nil
+	}
+	list := &snapshotList{request: request.(pageRequest), isShared: isShared}
+	if parts := strings.Split(list.request.GetPageToken(), viewSeparator); len(parts) == 3 {
+		list.owner, list.viewID = parts[0], parts[1]
+	}
+	return list
+}
+
+// wrapWithView makes read use the view of list, and adds that view to the response's page token.
+func wrapWithView[Response any](
+	a *ledgerAPI, list *snapshotList, read func(*replica.Query) (Response, error),
+) func(*replica.Query) (Response, error) {
+	return func(query *replica.Query) (response Response, err error) {
+		err = a.readListPage(query, list, func(viewQuery *replica.Query) (pageResponse, error) {
+			response, err = read(viewQuery)
+			return any(response).(pageResponse), err
+		})
+		if errors.Is(err, replica.ErrViewExpired) {
+			err = errListExpired
+		}
+		return response, err
+	}
+}
+
+type pageResponse interface {
+	proto.Message
+	GetNextPageToken() string
+}
+
+func (a *ledgerAPI) readListPage(
+	query *replica.Query, list *snapshotList, read func(*replica.Query) (pageResponse, error),
+) error {
+	var page pageResponse
+	readView := func(view *replica.View) (hasNextPage bool, err error) {
+		err = query.ReadView(view, func(viewQuery *replica.Query) (err error) {
+			page, err = read(viewQuery)
+			return err
+		})
+		return err == nil && page.GetNextPageToken() != "", err
+	}
+	if list.request.GetPageToken() == "" {
+		opened, err := query.OpenView(list.isShared)
+		if err != nil {
+			return err
+		}
+		if hasNextPage, err := readView(opened); !hasNextPage {
+			opened.Close()
+			return err
+		}
+		a.addViewToToken(page, a.views.addView(time.Now(), opened))
+		return nil
+	}
+	view := a.views.acquireView(list.viewID)
+	if view == nil {
+		return errListExpired
+	}
+	hasNextPage, err := readView(view.View)
+	a.views.releaseView(time.Now(), view, hasNextPage)
+	if hasNextPage {
+		a.addViewToToken(page, view.id)
+	}
+	return err
+}
+
+func (a *ledgerAPI) addViewToToken(page pageResponse, viewID string) {
+	pageToken := strings.Join([]string{a.options.NodeName, viewID, page.GetNextPageToken()}, viewSeparator)
+	message := page.ProtoReflect()
+	message.Set(message.Descriptor().Fields().ByName("next_page_token"), protoreflect.ValueOfString(pageToken))
+}
