@@ -123,9 +123,9 @@ func (s *Session) findChunkToCopy(now time.Duration, class Class) *sentChunk {
 func (s *Session) hasBandwidthForCopies(now time.Duration, class Class) bool {
 	if class == Control {
 		// Control gives up its copies only when the window has no more to give up.
-		return s.getNetworkBytes() > unloadedBytes || !s.window.wasCongestedWithin(now, controlCopyHoldTime)
+		return s.getNetworkBytes() > unloadedBytes || now-s.window.congestionTime >= controlCopyHoldTime
 	}
-	return class == Payload && !s.window.wasCongestedWithin(now, congestionHoldTime) && s.getFreeWindowBytes(Payload) > 0
+	return class == Payload && !s.window.isNearCapacity(now) && s.getFreeWindowBytes(Payload) > 0
 }
 
 func (s *Session) getOverdueDelay() time.Duration { return s.roundTrip.median*5/4 + maxReportDelay }

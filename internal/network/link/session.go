@@ -123,6 +123,12 @@ func (s *Session) handleControlHeader(now time.Duration, received *packet) error
 	return nil
 }
 
+// AddSegments takes what a connection has sent since its last call.
+func (s *Session) AddSegments(now time.Duration, segments SegmentCounts) {
+	sample := windowSample{minRoundTrip: s.roundTrip.minimum, networkBytes: s.getNetworkBytes()}
+	s.window.addSegments(now, segments, sample)
+}
+
 // getNetworkBytes returns the bytes that count against the window.
 func (s *Session) getNetworkBytes() int {
 	return s.senders[Payload].getNetworkBytes() + s.senders[Bulk].getNetworkBytes()

@@ -17,11 +17,14 @@ const (
 	rebaseInterval = 500 * time.Millisecond
 	// maxDecreaseCount gradual decreases may fail to end an excess. The link is then unloaded to measure the base.
 	maxDecreaseCount = 2
+
+	// lossyBytesPerSecond is the rate below which loss does not push the window.
+	lossyBytesPerSecond = 256 << 10
 )
 
 // window limits the Payload and Bulk bytes in the network, over all connections. TCP alone fills the buffer of the
 // slowest router or proxy, in which control packets would then wait. The window shrinks when their one-way delay
-// rises above its base, as in LEDBAT (RFC 6817).
+// rises above its base, as in LEDBAT (RFC 6817), or when the loss rate does.
 type window struct {
 	limitBytes int
 	baseDelay  time.Duration
@@ -33,6 +36,10 @@ type window struct {
 	nextDecreaseTime time.Duration
 	congestionTime   time.Duration
 
+	// lossTime is when loss last showed congestion, and congestionTime when delay did.
+	lossTime time.Duration
+	loss     lossMeter
+
 	unloadedStart    time.Duration
 	unloadedMinDelay time.Duration
 }
@@ -40,12 +47,13 @@ type window struct {
 func newWindow() window {
 	return window{
 		limitBytes: initialWindowBytes, baseDelay: never, excessStart: never,
-		congestionTime: -congestionHoldTime, unloadedMinDelay: never,
+		congestionTime: -congestionHoldTime, lossTime: -congestionHoldTime, unloadedMinDelay: never,
 	}
 }
 
-func (w *window) wasCongestedWithin(now, interval time.Duration) bool {
-	return now-w.congestionTime < interval
+// isNearCapacity reports whether delay or loss has recently shown congestion.
+func (w *window) isNearCapacity(now time.Duration) bool {
+	return now-max(w.congestionTime, w.lossTime) < congestionHoldTime
 }
 
 // isLimiting reports whether networkBytes is near enough to the limit for the limit to matter.
@@ -66,9 +74,12 @@ func (w *window) addSample(now time.Duration, sample windowSample) {
 		return
 	}
 	w.excessStart, w.decreaseCount = never, 0
-	if queueDelay <= targetQueueDelay/2 && w.isLimiting(sample.networkBytes) {
+	isLossy := w.loss.isElevated && w.limitBytes >= getLossyFloorBytes(sample.minRoundTrip)
+	if queueDelay <= targetQueueDelay/2 && !isLossy && w.isLimiting(sample.networkBytes) {
 		increase := sample.arrivedBytes
-		if w.wasCongestedWithin(now, congestionHoldTime) {
+		if now-w.lossTime < congestionHoldTime {
+			increase /= 12 // Loss shows later than delay.
+		} else if w.isNearCapacity(now) {
 			increase /= 4
 		}
 		w.limitBytes = min(w.limitBytes+increase, receiveBufferBytes)
@@ -106,5 +117,23 @@ func (w *window) handleExcessDelay(now time.Duration, sample windowSample, queue
 		factor := float64(sample.minRoundTrip+targetQueueDelay/2) / float64(sample.minRoundTrip+queueDelay)
 		usedBytes := min(w.limitBytes, sample.networkBytes)
 		w.limitBytes = max(int(float64(usedBytes)*max(factor, 0.5)), minWindowBytes)
+	}
+}
+
+// getLossyFloorBytes returns the window below which loss has no effect.
+func getLossyFloorBytes(minRoundTrip time.Duration) int {
+	return max(int(lossyBytesPerSecond*minRoundTrip.Seconds()), minWindowBytes)
+}
+
+func (w *window) addSegments(now time.Duration, segments SegmentCounts, sample windowSample) {
+	if now < w.lossTime+2*sample.minRoundTrip {
+		return // These were lost before the last decrease.
+	}
+	floorBytes := getLossyFloorBytes(sample.minRoundTrip)
+	usedBytes := min(w.limitBytes, sample.networkBytes)
+	isCongested := w.loss.addSegments(segments, usedBytes <= floorBytes+minChunkBytes)
+	if isCongested {
+		w.lossTime = now
+		w.limitBytes = min(w.limitBytes, max(usedBytes*2/3, floorBytes))
 	}
 }

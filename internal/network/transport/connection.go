@@ -54,12 +54,15 @@ type connection struct {
 	// session is set on the first connection of a link, and sessionIndex on each of its connections.
 	session      *linkSession
 	sessionIndex int
+	// lastState is what the session last read from the kernel.
+	lastState tcpState
 
 	// The remaining fields are set by start, for message connections only.
 	ctx        context.Context
 	close      context.CancelCauseFunc
 	wakeWriter chan struct{}
 	pongs      chan struct{}
+	readCount  *atomic.Uint64
 	hasDropped atomic.Bool
 
 	mutex      sync.Mutex
@@ -84,8 +87,8 @@ func (f *queuedFrame) getCost() int { return len(f.prefix) + len(f.payload) + qu
 func (c *connection) getProtocol() string { return c.tls.ConnectionState().NegotiatedProtocol }
 
 // start prepares the connection for messages. It is closed when ctx ends, when close is called, or when nothing
-// arrives for timeout.
-func (c *connection) start(ctx context.Context, timeout time.Duration) {
+// arrives on the connections that share readCount.
+func (c *connection) start(ctx context.Context, readCount *atomic.Uint64) {
 	c.ctx, c.close = context.WithCancelCause(ctx)
 	closeSocket := func() { _ = c.socket.Close() }
 	context.AfterFunc(c.ctx, func() {
@@ -101,7 +104,8 @@ func (c *connection) start(ctx context.Context, timeout time.Duration) {
 	c.wakeWriter = make(chan struct{}, 1)
 	c.pongs = make(chan struct{}, 1)
 	c.plaintext = bufio.NewWriterSize(c.tls, tlsRecordBytes)
-	c.socket.enableBuffering(timeout)
+	c.readCount = readCount
+	c.socket.enableBuffering(readCount)
 }
 
 // send writes or queues a message, which is prefix followed by payload, without blocking. It keeps payload but not

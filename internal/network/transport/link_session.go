@@ -22,9 +22,6 @@ const (
 	packetOverheadBytes = 96
 	// sharingDelay is how long a class on a short link waits for its own connection before it uses Control's.
 	sharingDelay = time.Second
-	// furtherIdleTimeout replaces idleTimeout after a session's first connection. Under heavy loss, some one of many
-	// connections is often silent for seconds.
-	furtherIdleTimeout = 5 * idleTimeout
 
 	// A session reads at most inboundByteRate, counting inboundPacketCost more for each packet. This bounds the
 	// processor time of packets that never reach the handler, such as copies.
@@ -116,7 +113,7 @@ func (s *linkSession) selectCongestionControlLocked(c *connection) {
 
 // addConnection makes c a further connection of class, or closes it.
 func (s *linkSession) addConnection(class link.Class, c *connection) {
-	c.start(s.first.ctx, furtherIdleTimeout)
+	c.start(s.first.ctx, s.first.readCount)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.first.ctx.Err() != nil {
@@ -244,7 +241,8 @@ func (s *linkSession) writePacketLocked(now time.Duration, class link.Class) boo
 	for range group.connections {
 		group.nextIndex = (group.nextIndex + 1) % len(group.connections)
 		c := group.connections[group.nextIndex]
-		if packet, isTaken := s.core.TakePacket(now, class, c.sessionIndex, s.getFreeBytes(c)); isTaken {
+		packet, isTaken := s.core.TakePacket(now, class, c.sessionIndex, s.pollConnectionLocked(now, c))
+		if isTaken {
 			if !c.send(Channel(class), packet.Header, packet.Data) {
 				s.first.close(errQueueFull)
 				return false
@@ -255,9 +253,10 @@ func (s *linkSession) writePacketLocked(now time.Duration, class link.Class) boo
 	return false
 }
 
-// getFreeBytes returns how much data c can send at once. Data that waited in the kernel for a congestion window could
-// not move to a connection whose window is open. A short link has no other connection, and saves the system call.
-func (s *linkSession) getFreeBytes(c *connection) int {
+// pollConnectionLocked reports the losses of c to the core, and returns how much data c can send at once. Data that
+// waited in the kernel for a congestion window could not move to a connection whose window is open. A short link has
+// no other connection, and saves the system call.
+func (s *linkSession) pollConnectionLocked(now time.Duration, c *connection) int {
 	if !s.core.IsLong() {
 		return link.MaxPacketBytes
 	}
@@ -265,6 +264,11 @@ func (s *linkSession) getFreeBytes(c *connection) int {
 	if !isKnown {
 		return link.MaxPacketBytes
 	}
+	s.core.AddSegments(now, link.SegmentCounts{
+		SentCount:          state.segments.SentCount - c.lastState.segments.SentCount,
+		RetransmittedCount: state.segments.RetransmittedCount - c.lastState.segments.RetransmittedCount,
+	})
+	c.lastState = state
 	return state.freeBytes - packetOverheadBytes
 }
 

@@ -146,7 +146,7 @@ func (p *pool) admitConnection(c *connection) error {
 
 // addConnection makes c its peer's connection, or closes it.
 func (p *pool) addConnection(c *connection) {
-	c.start(p.ctx, idleTimeout)
+	c.start(p.ctx, new(atomic.Uint64))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// The CAs may have changed since the handshake. closeUntrustedConnections holds the same mutex.

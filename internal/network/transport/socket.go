@@ -4,9 +4,13 @@ import (
 	"bufio"
 	"errors"
 	"net"
+	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/nerova-freight/ledger/internal/network/link"
 )
 
 const (
@@ -15,6 +19,7 @@ const (
 	socketFlushBytes = 128 << 10
 	// maxSocketOutputBytes is exceeded only if a peer provokes TLS control records without reading them.
 	maxSocketOutputBytes = 8 * socketFlushBytes
+	maxIdleTimeoutCount  = 5
 )
 
 // socket lies between TLS and TCP. crypto/tls makes one system call for each 16 KiB record, so after
@@ -51,6 +56,8 @@ type tcpState struct {
 	minRoundTrip time.Duration
 	// freeBytes would leave at once if they were written now.
 	freeBytes int
+	// segments are cumulative, and wrap around.
+	segments link.SegmentCounts
 }
 
 func (s *socket) getTCPState() (state tcpState, isKnown bool) {
@@ -65,9 +72,9 @@ func (s *socket) closeRead() {
 	}
 }
 
-// enableBuffering also makes Read fail once nothing has arrived for timeout.
-func (s *socket) enableBuffering(timeout time.Duration) {
-	s.input = bufio.NewReaderSize(idleTimeoutReader{s.Conn, timeout}, socketReadBufferBytes)
+// enableBuffering also gives Read the timeout of an idleTimeoutReader.
+func (s *socket) enableBuffering(readCount *atomic.Uint64) {
+	s.input = bufio.NewReaderSize(idleTimeoutReader{s.Conn, readCount}, socketReadBufferBytes)
 	s.writeOutput = func(descriptor uintptr) bool {
 		// An error is left for the blocking flush to report.
 		if count, err := syscall.Write(int(descriptor), s.output); err == nil {
@@ -77,16 +84,28 @@ func (s *socket) enableBuffering(timeout time.Duration) {
 	}
 }
 
+// idleTimeoutReader fails once nothing has arrived for idleTimeout on any connection that shares readCount. Under heavy
+// loss some one of many connections is often silent for that long, so one alone gets maxIdleTimeoutCount of them.
 type idleTimeoutReader struct {
 	connection net.Conn
-	timeout    time.Duration
+	readCount  *atomic.Uint64
 }
 
 func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
-	if err := r.connection.SetReadDeadline(time.Now().Add(r.timeout)); err != nil {
-		return 0, err
+	for timeoutCount := 1; ; timeoutCount++ {
+		readCount := r.readCount.Load()
+		if err := r.connection.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
+			return 0, err
+		}
+		count, err := r.connection.Read(buffer)
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			r.readCount.Add(1)
+			return count, err
+		}
+		if r.readCount.Load() == readCount || timeoutCount == maxIdleTimeoutCount {
+			return count, err
+		}
 	}
-	return r.connection.Read(buffer)
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {

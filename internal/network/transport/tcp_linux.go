@@ -13,6 +13,7 @@ func readTCPState(descriptor uintptr) (state tcpState, isKnown bool) {
 	}
 	inFlightCount := int(info.Unacked) - int(info.Sacked) - int(info.Lost) + int(info.Retrans)
 	state.minRoundTrip = time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
+	state.segments.SentCount, state.segments.RetransmittedCount = info.Data_segs_out, info.Total_retrans
 	if info.Notsent_bytes == 0 {
 		state.freeBytes = (int(info.Snd_cwnd) - inFlightCount) * int(info.Snd_mss)
 	}

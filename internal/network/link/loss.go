@@ -1,0 +1,44 @@
+package link
+
+import "github.com/nerova-freight/ledger/internal/platform/timing"
+
+const (
+	// lossSampleCount is the number of segments in one sample of the loss rate.
+	lossSampleCount = 200
+	// maxExcessLossRate is how much a sample may exceed twice the base.
+	maxExcessLossRate = 0.03
+	baseLossWeight    = 3
+)
+
+// SegmentCounts counts the TCP segments that connections have sent.
+type SegmentCounts struct{ SentCount, RetransmittedCount uint32 }
+
+// lossMeter detects a bottleneck whose buffer is so small that it drops packets before their delay shows. Each
+// connection backs off by itself, but many together do so too little. Loss can also be random, so only the part above
+// the base counts.
+type lossMeter struct {
+	// segments are those since the last sample.
+	segments SegmentCounts
+	// baseRate is the loss rate at a low load.
+	baseRate float64
+	// isElevated and isExcessive describe the last sample. Elevated loss is half as far above the base.
+	isElevated, isExcessive bool
+}
+
+// addSegments reports whether a second excessive sample in a row is complete. One alone can be a pause of the path.
+func (m *lossMeter) addSegments(segments SegmentCounts, isLoadLow bool) (isCongested bool) {
+	m.segments.SentCount += segments.SentCount
+	m.segments.RetransmittedCount += segments.RetransmittedCount
+	if m.segments.SentCount < lossSampleCount {
+		return false
+	}
+	rate := float64(m.segments.RetransmittedCount) / float64(m.segments.SentCount)
+	m.segments = SegmentCounts{}
+	excess, maxExcess := rate-m.baseRate, m.baseRate+maxExcessLossRate
+	isCongested = m.isExcessive && excess > maxExcess
+	m.isElevated, m.isExcessive = excess > maxExcess/2, excess > maxExcess
+	if isLoadLow || rate < m.baseRate/3 {
+		m.baseRate = timing.UpdateAverage(m.baseRate, rate, baseLossWeight)
+	}
+	return isCongested
+}
