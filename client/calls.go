@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 const (
@@ -332,7 +333,7 @@ func (c *Client) receiveFrame(current *connection, frame *nerovav1.MultiplexResp
 		if answered.lane == lanePrivate && reply.GetSubmit() != nil {
 			current.hasNewCommit = true
 			sample := min(time.Since(answered.sendTime), framesPerCommit*maxIntervalFactor*c.options.BatchInterval)
-			current.commitLatency += (sample - current.commitLatency) / latencySmoothing
+			current.commitLatency = timing.UpdateAverage(current.commitLatency, sample, latencySmoothing)
 		}
 		if completed, isFinal := c.handleReplyLocked(answered, reply); isFinal {
 			completions = append(completions, completed)

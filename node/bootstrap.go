@@ -59,6 +59,10 @@ func Bootstrap(ctx context.Context, options BootstrapOptions) error {
 	if err != nil {
 		return err
 	}
+	// During the survey this node tells its peers that it is new.
+	if err := companylog.CheckNotBootstrapped(s.fs, s.getLogDirectory()); err != nil {
+		return err
+	}
 	if err := s.checkPeersAreNew(ctx, options); err != nil {
 		return err
 	}

@@ -16,7 +16,9 @@ const epochCheckInterval = 250 * time.Millisecond
 
 // getTransportOptions returns options that are enough to dial streams, on a mesh or on a link.
 func (s *settings) getTransportOptions(credentials *pki.Credentials) transport.Options {
-	return transport.Options{Credentials: credentials, Consortium: s.genesis.ComputeID(), Secret: s.secret, Logger: s.logger}
+	return transport.Options{
+		Credentials: credentials, Consortium: s.genesis.ComputeID(), Secret: s.secret, Logger: s.logger,
+	}
 }
 
 // openNetwork creates the mesh and the link. They use the log and the replica only once they run.
@@ -28,6 +30,7 @@ func (n *node) openNetwork(credentials *pki.Credentials) {
 	meshOptions := options
 	meshOptions.Listener = n.listeners.company
 	meshOptions.Versions = n.listCompanyVersions()
+	meshOptions.CheckRevocation = n.checkRevocation
 	n.mesh = transport.NewMesh(meshOptions)
 	n.mesh.SetConfiguredPeers(n.config.GetPeerAddresses())
 
@@ -35,6 +38,7 @@ func (n *node) openNetwork(credentials *pki.Credentials) {
 	linkOptions.Listener = n.listeners.consortium
 	linkOptions.Versions = n.listConsortiumVersions()
 	linkOptions.ListSigningKeys = n.listPublicSigningKeys
+	linkOptions.CongestionControl = n.config.LinkCongestionControl
 	n.link = transport.NewLink(linkOptions)
 }
 

@@ -1,6 +1,10 @@
 package agent
 
-import "time"
+import (
+	"time"
+
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+)
 
 // averageSampleCount is about how many samples a movingAverage covers.
 const averageSampleCount = 16
@@ -20,5 +24,5 @@ func (a *movingAverage) observe(sample time.Duration) {
 	if a.value == 0 {
 		a.value = sample
 	}
-	a.value += (min(sample, 4*a.value) - a.value) / averageSampleCount
+	a.value = timing.UpdateAverage(a.value, min(sample, 4*a.value), averageSampleCount)
 }

@@ -54,6 +54,7 @@ func newCompanyCommand(global *globalFlags) *cobra.Command {
 	flags := &companyFlags{globalFlags: global}
 	command := newGroupCommand("company", "Create and maintain a company's keys and node configurations",
 		newCompanyInitCommand(flags), newCompanyJoinCommand(flags), newCompanyAddNodeCommand(flags), newCompanyRemoveNodeCommand(flags),
+		newRotateCommand(flags),
 		newCompanyRenewCommand(flags), newRotateKeyCommand(flags), newAddKeysCommand(flags), newRotateAuthorityCommand(flags))
 	flags.register(command)
 	return command
@@ -96,6 +97,7 @@ func newCompanyInitCommand(flags *companyFlags) *cobra.Command {
 	command.Flags().IntVar(&terms.Quota, "quota", 0,
 		"handoffs per second, or other work of equal cost (0 means the consortium's default)")
 	command.Flags().StringSliceVar(&terms.AcceptsFrom, "accept-from", nil, "`COMPANIES` whose handoffs are accepted under a standing agreement")
+	addCertificateHostFlag(command, &settings.CertificateHosts)
 	requireFlags(command, "node")
 	return command
 }
@@ -140,10 +142,16 @@ func newCompanyRemoveNodeCommand(flags *companyFlags) *cobra.Command {
 
 func newCompanyRenewCommand(flags *companyFlags) *cobra.Command {
 	var dayCount uint16
+	var hosts []string
 	command := flags.newEditCommand("renew", "Renew the TLS certificates of all nodes", 0,
 		func(company *founding.Company, _ []string) (string, error) {
 			if dayCount == 0 {
 				return "", errors.New("--days is 0, expected at least 1")
+			}
+			if hosts != nil {
+				if err := company.SetCertificateHosts(hosts); err != nil {
+					return "", err
+				}
 			}
 			expiry := time.Now().AddDate(0, 0, int(dayCount))
 			isAuthorityRenewed, err := company.RenewCertificates(expiry)
@@ -154,6 +162,7 @@ func newCompanyRenewCommand(flags *companyFlags) *cobra.Command {
 			return message, err
 		})
 	command.Flags().Uint16Var(&dayCount, "days", uint16(pki.DefaultValidity.Hours()/24), "validity in days")
+	addCertificateHostFlag(command, &hosts)
 	return command
 }
 

@@ -21,6 +21,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
+	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
 )
 
 var exportColumns = []string{
@@ -73,14 +74,7 @@ func (f *exportFlags) exportToFile(ctx context.Context, call *clientCall) error 
 	if info, err := os.Lstat(f.outputFile); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("--output %s is not a regular file; redirect standard output instead", f.outputFile)
 	}
-	file, err := os.CreateTemp(filepath.Dir(f.outputFile), filepath.Base(f.outputFile)+".partial-*")
-	if err != nil {
-		return fmt.Errorf("--output %s: %w", f.outputFile, cmp.Or(errors.Unwrap(err), err))
-	}
-	if err := errors.Join(f.export(ctx, call, file), file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return os.Rename(file.Name(), f.outputFile)
+	return atomicfile.Write(f.outputFile, 0o600, func(output io.Writer) error { return f.export(ctx, call, output) })
 }
 
 func (f *exportFlags) export(ctx context.Context, call *clientCall, output io.Writer) error {

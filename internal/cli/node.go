@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,6 +32,8 @@ func newNodeRunCommand(extensions node.Extensions) *cobra.Command {
 		Short: "Run one node until SIGTERM or SIGINT",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			// Service managers send SIGHUP to ask for a reload, and a node rereads its files unasked.
+			signal.Ignore(syscall.SIGHUP)
 			release, err := configfile.AcquireProcessLock(options.ConfigFile)
 			if err != nil {
 				return err

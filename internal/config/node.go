@@ -39,6 +39,9 @@ type Node struct {
 	MinCommitInterval Duration `toml:"min_commit_interval,omitempty"`
 	// PreferredLeaders names the nodes that should lead while they are healthy. A node looks only for its own name.
 	PreferredLeaders []string `toml:"preferred_leaders,omitempty"`
+	// LinkCongestionControl names the TCP algorithm toward other companies. If it is empty, links with long round trips
+	// use BBR where the kernel allows it, and all others the system's default (journal/links.md).
+	LinkCongestionControl string `toml:"link_congestion_control,omitempty"`
 	// CacheSize bounds the state cache. Zero selects the state store's default.
 	CacheSize ByteSize   `toml:"cache_size,omitempty"`
 	LogLevel  slog.Level `toml:"log_level"`

@@ -64,7 +64,9 @@ type Settings struct {
 	CacheSize         config.ByteSize `toml:"cache_size,omitempty"`
 	// DataRoot is the parent of each node's data directory. If it is empty, the data is in the node's directory.
 	DataRoot string `toml:"data_root,omitempty"`
-	Nodes    []Node `toml:"nodes"`
+	// CertificateHosts are DNS names or IP addresses that every node's certificate has beside the node's own.
+	CertificateHosts []string `toml:"certificate_hosts,omitempty"`
+	Nodes            []Node   `toml:"nodes"`
 }
 
 // Company is a company directory.
@@ -156,12 +158,28 @@ func (c *Company) validate() error {
 	if c.DataRoot != "" && !filepath.IsAbs(c.DataRoot) {
 		return fmt.Errorf("data_root is %q, expected an absolute path", c.DataRoot)
 	}
+	for index, host := range c.CertificateHosts {
+		if !isHost(host) {
+			return fmt.Errorf("certificate_hosts[%d] is %q, expected a DNS name or IP address without a port", index, host)
+		}
+	}
 	for index, node := range c.Nodes {
 		if err := node.validate(c.Nodes[:index]); err != nil {
 			return fmt.Errorf("nodes[%d]: %w", index, err)
 		}
 	}
 	return c.buildNodeConfig(c.Nodes[0]).Validate()
+}
+
+// SetCertificateHosts replaces Settings.CertificateHosts for the certificates that are issued from now on.
+func (c *Company) SetCertificateHosts(hosts []string) error {
+	updated := *c
+	updated.CertificateHosts = hosts
+	if err := updated.validate(); err != nil {
+		return err
+	}
+	*c = updated
+	return c.writeSettings()
 }
 
 func (c *Company) writeSettings() error {

@@ -49,6 +49,18 @@ func (c *Company) AddSigningKey() (string, error) {
 	return c.getSigningKeyFile(getPublicKey(key)), c.updateMember(func(member *consortium.Member) { member.SigningKey = getPublicKey(key) })
 }
 
+// RotateKeys generates a successor for each key of a node that can have one: the signing key, the encryption key and,
+// with PrepareAuthority, the CA behind the node's certificate.
+func (c *Company) RotateKeys() error {
+	if _, err := c.AddSigningKey(); err != nil {
+		return err
+	}
+	if _, err := c.AddEncryptionKey(); err != nil {
+		return err
+	}
+	return c.PrepareAuthority()
+}
+
 func writeKeyPair(path string, pair *pki.KeyPair) error {
 	data, err := pair.EncodePEM()
 	if err != nil {
@@ -62,7 +74,7 @@ func (c *Company) loadAuthority() (*pki.KeyPair, error) {
 }
 
 func (c *Company) writeNodeCertificate(authority *pki.KeyPair, node Node, expiry time.Time) error {
-	hosts := []string{node.Host}
+	hosts := append([]string{node.Host}, c.CertificateHosts...)
 	if net.ParseIP(node.Host).IsLoopback() {
 		hosts = append(hosts, "localhost")
 	}

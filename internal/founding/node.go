@@ -43,6 +43,14 @@ const (
 
 var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9.-]*[A-Za-z0-9])?$`)
 
+// isHost reports whether text is a DNS name or a specific IP address.
+func isHost(text string) bool {
+	if address := net.ParseIP(text); address != nil {
+		return !address.IsUnspecified()
+	}
+	return hostNamePattern.MatchString(text)
+}
+
 // Node is the name and location of one node.
 type Node struct {
 	Name string `toml:"name"`
@@ -75,7 +83,7 @@ func (n Node) validate(others []Node) error {
 	if n.Name == commonDirectoryName {
 		return fmt.Errorf("name %q is reserved", n.Name)
 	}
-	if address := net.ParseIP(n.Host); address.IsUnspecified() || address == nil && !hostNamePattern.MatchString(n.Host) {
+	if !isHost(n.Host) {
 		return fmt.Errorf("host is %q, expected the DNS name or IP address at which others reach the node", n.Host)
 	}
 	if highest := math.MaxUint16 + 1 - PortCount; n.Port < 1 || n.Port > highest {
@@ -248,7 +256,11 @@ func BootstrapOnce(configFile string, bootstrap func() error) error {
 	if err := bootstrap(); err != nil {
 		return err
 	}
-	return forbidBootstrap(configFile)
+	err := forbidBootstrap(configFile)
+	if configfile.IsReadOnlyError(err) {
+		return nil // The peers still refuse a second bootstrap, and so does the node's own log.
+	}
+	return err
 }
 
 // RemoveNode removes a node from the settings, the admin profile and the member file. Its directory stays.

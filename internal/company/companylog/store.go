@@ -103,12 +103,9 @@ func BootstrapAt(fileSystem vfs.FS, directory, nodeName string, members []Member
 	}
 
 	files := store{fileSystem, directory}
-	log, err := files.openLog(wal.Options{})
+	log, err := files.openEmptyLog()
 	if err != nil {
 		return err
-	}
-	if log.GetHardState() != nil || files.hasRetiredLog() {
-		return errors.Join(fmt.Errorf("bootstrap %s: %w", directory, ErrAlreadyBootstrapped), log.Close())
 	}
 	state := savedState{replicaID: founders.members[self].voterID, configuration: founders}
 	state.commit.position = position{start.Term, start.Index}

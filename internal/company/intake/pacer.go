@@ -1,6 +1,10 @@
 package intake
 
-import "time"
+import (
+	"time"
+
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+)
 
 // journal/performance.md has the measurements behind these values.
 const (
@@ -23,7 +27,7 @@ func getEntryInterval(commitLatency time.Duration) time.Duration {
 
 // updateAverage caps the sample, so that one stall does not slow later entries.
 func updateAverage(average, sample time.Duration) time.Duration {
-	return average + (min(sample, 2*maxEntryInterval)-average)/averageWeight
+	return timing.UpdateAverage(average, min(sample, 2*maxEntryInterval), averageWeight)
 }
 
 // pacer limits the long-term rate of an event to one for each interval.

@@ -21,8 +21,8 @@ type lossMeter struct {
 	segments SegmentCounts
 	// baseRate is the loss rate at a low load.
 	baseRate float64
-	// isElevated and isExcessive describe the last sample. Elevated loss is half as far above the base.
-	isElevated, isExcessive bool
+	// isExcessive describes the last sample.
+	isExcessive bool
 }
 
 // addSegments reports whether a second excessive sample in a row is complete. One alone can be a pause of the path.
@@ -34,11 +34,10 @@ func (m *lossMeter) addSegments(segments SegmentCounts, isLoadLow bool) (isConge
 	}
 	rate := float64(m.segments.RetransmittedCount) / float64(m.segments.SentCount)
 	m.segments = SegmentCounts{}
-	excess, maxExcess := rate-m.baseRate, m.baseRate+maxExcessLossRate
-	isCongested = m.isExcessive && excess > maxExcess
-	m.isElevated, m.isExcessive = excess > maxExcess/2, excess > maxExcess
+	wasExcessive := m.isExcessive
+	m.isExcessive = rate > 2*m.baseRate+maxExcessLossRate
 	if isLoadLow || rate < m.baseRate/3 {
 		m.baseRate = timing.UpdateAverage(m.baseRate, rate, baseLossWeight)
 	}
-	return isCongested
+	return wasExcessive && m.isExcessive
 }

@@ -74,11 +74,11 @@ func (w *window) addSample(now time.Duration, sample windowSample) {
 		return
 	}
 	w.excessStart, w.decreaseCount = never, 0
-	isLossy := w.loss.isElevated && w.limitBytes >= getLossyFloorBytes(sample.minRoundTrip)
+	isLossy := w.loss.isExcessive && w.limitBytes >= getLossyFloorBytes(sample.minRoundTrip)
 	if queueDelay <= targetQueueDelay/2 && !isLossy && w.isLimiting(sample.networkBytes) {
 		increase := sample.arrivedBytes
 		if now-w.lossTime < congestionHoldTime {
-			increase /= 12 // Loss shows later than delay.
+			increase /= 32 // Loss shows later than delay.
 		} else if w.isNearCapacity(now) {
 			increase /= 4
 		}
@@ -131,7 +131,7 @@ func (w *window) addSegments(now time.Duration, segments SegmentCounts, sample w
 	}
 	floorBytes := getLossyFloorBytes(sample.minRoundTrip)
 	usedBytes := min(w.limitBytes, sample.networkBytes)
-	isCongested := w.loss.addSegments(segments, usedBytes <= floorBytes+minChunkBytes)
+	isCongested := w.loss.addSegments(segments, usedBytes <= floorBytes*5/4)
 	if isCongested {
 		w.lossTime = now
 		w.limitBytes = min(w.limitBytes, max(usedBytes*2/3, floorBytes))

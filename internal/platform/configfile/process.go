@@ -22,7 +22,7 @@ func AcquireProcessLock(configFile string) (release func(), err error) {
 		return nil, err
 	}
 	file, err := os.OpenFile(getProcessLockPath(configFile), os.O_RDWR|os.O_CREATE, 0o644)
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+	if IsReadOnlyError(err) {
 		return func() {}, nil
 	}
 	if err != nil {
@@ -35,6 +35,11 @@ func AcquireProcessLock(configFile string) (release func(), err error) {
 		fmt.Fprintln(file, os.Getpid())
 	}
 	return func() { _ = file.Close() }, nil
+}
+
+// IsReadOnlyError reports whether err means that this process may not write to a directory.
+func IsReadOnlyError(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)
 }
 
 // FindProcess returns the ID of the other process that runs configFile, or 0.

@@ -4,10 +4,13 @@ package configfile
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
 )
 
 // Write replaces the file at path with data, and creates missing parent directories with mode 0700. A reader, or a
@@ -17,22 +20,10 @@ func Write(path string, data []byte, mode fs.FileMode) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(directory, "."+filepath.Base(path)+"-*")
-	if err != nil {
+	return atomicfile.Write(path, mode, func(writer io.Writer) error {
+		_, err := writer.Write(data)
 		return err
-	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	parent, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	})
 }
 
 // LockDirectoryOf takes an exclusive advisory lock on the directory that contains path, waiting for it if needed.

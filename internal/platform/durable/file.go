@@ -6,6 +6,8 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
 )
 
 // TemporarySuffix ends the name of a file that WriteFile has not finished.
@@ -63,17 +65,10 @@ func CreatePendingFile(fs vfs.FS, temporaryPath string) (*PendingFile, error) {
 	return &PendingFile{Writer: writer, fs: fs, file: file, temporaryPath: temporaryPath}, nil
 }
 
-// Commit syncs the file and renames it to path, or removes it if the sync fails. The new name is
+// Commit syncs the file and renames it to path, or removes it if either fails. The new name is
 // durable once the caller has synced the directory.
 func (f *PendingFile) Commit(path string) error {
-	err := f.Flush()
-	if err == nil {
-		err = f.file.Sync()
-	}
-	if err := errors.Join(err, f.file.Close()); err != nil {
-		return errors.Join(err, f.fs.Remove(f.temporaryPath))
-	}
-	return f.fs.Rename(f.temporaryPath, path)
+	return atomicfile.Commit(f.fs, f.file, f.Flush(), f.temporaryPath, path)
 }
 
 // Abort removes the file.

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 const (
@@ -126,7 +127,7 @@ func (l *Log) planFrameLocked() writePlan {
 
 	plan.fileNumber, plan.offset, plan.byteCount = active.fileNumber, active.usedBytes, frame.getFrameBytes()
 	active.usedBytes += plan.byteCount
-	l.writer.meanFrameBytes += (plan.byteCount - l.writer.meanFrameBytes) / frameAverageWeight
+	l.writer.meanFrameBytes = timing.UpdateAverage(l.writer.meanFrameBytes, plan.byteCount, frameAverageWeight)
 	if active.usedBytes > active.fileBytes && l.writer.meanFrameBytes <= maxZeroFillFrameBytes && l.writer.isSynchronous {
 		plan.byteCount = max(plan.byteCount, min(l.writer.getZeroFillBytes(), l.options.SegmentBytes-plan.offset))
 	}

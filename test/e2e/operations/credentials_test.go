@@ -176,11 +176,15 @@ func TestRemovedNodeLosesAccessWithTheRotations(t *testing.T) {
 	}
 	clustertest.RunCommand(t, testCluster, "node", "remove", removed.Name, "--profile", company.ProfileFile)
 	require.NoError(t, testCluster.Stop(ctx, removed))
+	waitUntil(t, "the removal alone ends the node's access", func() bool {
+		_, err := testCluster.RunCommand(ctx, "backup", "create", "--config", removed.ConfigFile, t.TempDir())
+		return err != nil && strings.Contains(err.Error(), "was removed at")
+	})
 	editCompany("company", "remove-node", removed.Name)
 	remaining := *company
 	remaining.Nodes = company.Nodes[:2]
-	editCompany("company", "rotate-key")
-	editCompany("company", "rotate-ca", "prepare")
+	output := clustertest.RunCommand(t, testCluster, "company", "rotate", "--dir", company.Files.Directory)
+	require.Contains(t, output, "cannot be replaced:\n  - the company secret")
 	publishMember()
 
 	// The copy trusts both CAs, so only the other nodes can refuse it.
@@ -194,7 +198,7 @@ func TestRemovedNodeLosesAccessWithTheRotations(t *testing.T) {
 		_, err := testCluster.RunCommand(ctx, "backup", "create", "--config", filepath.Join(copyDirectory, removed.Name, "node.toml"), filepath.Join(t.TempDir(), "backup"))
 		return err
 	}
-	require.NoError(t, createBackup())
+	require.ErrorContains(t, createBackup(), "was removed at")
 
 	editCompany("company", "rotate-ca", "retire")
 	publishMember()

@@ -1,0 +1,24 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/company/companylog"
+)
+
+func TestAddingANameAgainDoesNotRestoreItsOldCertificate(t *testing.T) {
+	oldTime, removalTime, newTime := time.Unix(100, 0), time.Unix(200, 0), time.Unix(300, 0)
+	status := companylog.Status{RemovalTimes: map[string]time.Time{"node3": removalTime}}
+	require.NoError(t, checkRemoval(status, "node4", oldTime, true))
+	require.NoError(t, checkRemoval(status, "node3", newTime, false))
+	require.ErrorContains(t, checkRemoval(status, "node3", newTime, true), "has not been added again")
+
+	status.Members = []companylog.MemberStatus{{Member: companylog.Member{Name: "node3"}}}
+	for _, isStream := range []bool{false, true} {
+		require.NoError(t, checkRemoval(status, "node3", newTime, isStream))
+		require.ErrorContains(t, checkRemoval(status, "node3", oldTime, isStream), "revoked its certificate")
+	}
+}
