@@ -59,7 +59,7 @@ func (n *node) describeLocalStall(logStatus companylog.Status) string {
 		var unreachable []string
 		for _, member := range logStatus.Members {
 			if member.Name != n.config.Name && !n.mesh.IsConnected(member.Name) {
-				unreachable = append(unreachable, member.Name)
+				unreachable = append(unreachable, appendRefusal(member.Name, n.mesh.GetRefusal(member.Name)))
 			}
 		}
 		if len(unreachable) > 0 {
@@ -138,13 +138,25 @@ func (n *node) buildReport(logStatus companylog.Status) *nerovav1.NodeStatus {
 			report.StallReason = "shared writes: " + agentStatus.StallCause
 		}
 		for _, company := range agentStatus.Companies {
+			problem := describeProblem(company, agentStatus.CertifiedSlot)
+			if !company.IsReachable {
+				problem = appendRefusal(problem, n.link.GetRefusal(company.Name))
+			}
 			report.Companies = append(report.Companies, &nerovav1.CompanyStatus{
-				Name: company.Name, Connected: new(company.IsReachable), Problem: describeProblem(company, agentStatus.CertifiedSlot),
+				Name: company.Name, Connected: new(company.IsReachable), Problem: problem,
 			})
 		}
 	}
 	report.StallReason = cmp.Or(n.describeDiskStall(), report.GetStallReason())
 	return report
+}
+
+// appendRefusal adds to text why a handshake was refused, unless refusal is nil.
+func appendRefusal(text string, refusal error) string {
+	if refusal == nil {
+		return text
+	}
+	return fmt.Sprintf("%s (%v)", text, refusal)
 }
 
 func getLag(target, current uint64) uint64 { return target - min(target, current) }

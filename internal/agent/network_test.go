@@ -301,7 +301,7 @@ func (c *company) startAgent() {
 			return wallEpoch.Add(c.now + c.clockOffset)
 		},
 		Interceptor: byzantine.New(func() fault.Byzantine { return c.behavior }), MinCommitInterval: c.minCommitInterval,
-		GetLinkStatus: func(to string) link.Status { return c.getLink(c.findCompany(to)).getStatus() },
+		GetLinkStatus: func(to string) link.Status { return c.getLink(c.findCompany(to)).GetStatus() },
 	}
 	if os.Getenv("NEROVA_TEST_LOG") != "" {
 		options.Logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
@@ -334,8 +334,8 @@ func (c *company) isLinkedTo(other *company) bool {
 func (c *company) updateConnections() {
 	for _, other := range c.companies {
 		if other != c {
-			c.getLink(other).discardQueues()
-			other.getLink(c).discardQueues()
+			c.getLink(other).DiscardQueues()
+			other.getLink(c).DiscardQueues()
 			c.callCore(func(core *agent.Core) { core.SetConnected(c.now, other.name, c.isLinkedTo(other)) })
 			other.callCore(func(core *agent.Core) { core.SetConnected(c.now, c.name, c.isLinkedTo(other)) })
 		}

@@ -25,7 +25,7 @@ func runOnThreeContinents(t *testing.T, linkRate int, test func(*testing.T, *net
 		n.delay = 100 * time.Microsecond
 		n.visitLinks(func(l *testLink) {
 			if roundTrip := roundTrips[l.from.index/3][l.to.index/3]; roundTrip > 0 {
-				l.delay, l.rate = roundTrip*time.Millisecond/2, linkRate
+				l.delay, l.BytesPerSecond = roundTrip*time.Millisecond/2, linkRate
 			}
 		})
 		n.runFor(time.Second)
@@ -59,7 +59,7 @@ func (n *network) offerHandoffs(duration time.Duration, rate int, origins ...int
 func (l *testLink) countSentBytes(classes ...link.Class) int {
 	total := 0
 	for _, class := range classes {
-		total += int(l.status.Classes[class].SentBytes)
+		total += int(l.GetStatus().Classes[class].SentBytes)
 	}
 	return total
 }
@@ -71,7 +71,7 @@ func TestBatchCrossesEachLinkOnceBetweenContinents(t *testing.T) {
 		n.requireView(0)
 		require.Less(t, n.takeMaxLatency(), 500*time.Millisecond)
 		n.visitLinks(func(l *testLink) {
-			if l.rate > 0 {
+			if l.BytesPerSecond > 0 {
 				const batchCount, headerBytes = 300, 120
 				require.Less(t, l.countSentBytes(link.Payload, link.Bulk), 3000*handoffBytes+batchCount*headerBytes)
 				require.Less(t, l.countSentBytes(link.Control), 3*40_000)
@@ -93,7 +93,7 @@ func TestThinLinksCarryWhatTheyCanAndAreNamed(t *testing.T) {
 		require.Contains(t, status.StallCause, "too slow for the load: company0 (50 kB/s)")
 		require.False(t, status.Companies[3].IsLinkSaturated)
 
-		n.visitLinks(func(l *testLink) { l.rate *= 100 })
+		n.visitLinks(func(l *testLink) { l.BytesPerSecond *= 100 })
 		n.requireSettled(2 * time.Second)
 		n.requireView(0)
 	})
@@ -101,7 +101,7 @@ func TestThinLinksCarryWhatTheyCanAndAreNamed(t *testing.T) {
 
 func TestBatchThatTakesManyTimeoutsToSendCausesNoViewChange(t *testing.T) {
 	runWithConfig(t, 4, func(*consortium.Config) {}, func(t *testing.T, n *network) {
-		n.visitLinks(func(l *testLink) { l.rate = 40_000 })
+		n.visitLinks(func(l *testLink) { l.BytesPerSecond = 40_000 })
 		n.companies[1].submitPayloads(n.companies[1].makeHandoffs(10_000)...)
 		n.runLoad(19*time.Second, 500*time.Millisecond, 2)
 		require.Less(t, slices.Max(n.companies[2].latencies), 250*time.Millisecond)

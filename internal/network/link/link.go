@@ -18,6 +18,8 @@ const (
 	Bulk
 	// ClassCount is the number of classes.
 	ClassCount = 3
+	// BulkShareDivisor divides the bandwidth into the least share of Bulk.
+	BulkShareDivisor = 8
 )
 
 // String returns the name of the class in status and metrics.

@@ -90,7 +90,7 @@ func (s *Session) canCutChunk(class Class) bool {
 // getFreeWindowBytes divides the window. A class whose receiver has stopped reading cannot hold the other's share.
 func (s *Session) getFreeWindowBytes(class Class) int {
 	payloadBytes, bulkBytes := s.senders[Payload].getNetworkBytes(), s.senders[Bulk].getNetworkBytes()
-	bulkShare := s.window.limitBytes / 8
+	bulkShare := s.window.limitBytes / BulkShareDivisor
 	switch {
 	case class == Control:
 		return maxChunkBytes

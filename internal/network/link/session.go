@@ -16,8 +16,8 @@ const (
 	// delaySampleCount is the number of control packets whose least delay is reported. It hides retransmissions.
 	delaySampleCount = 3
 	rateInterval     = time.Second
-	// saturationDelay is the age of an unacknowledged message from which the link counts as saturated.
-	saturationDelay = time.Second
+	// SaturationDelay is how long a message may wait, beyond the round trip, before the link counts as saturated.
+	SaturationDelay = time.Second
 )
 
 // Session is one end of a link, from its first connection until any of its connections fails. Connections are
@@ -165,7 +165,7 @@ func (s *Session) GetStatus(now time.Duration) Status {
 	oldestQueueTime := min(s.senders[Control].getOldestQueueTime(), s.senders[Payload].getOldestQueueTime())
 	status := Status{
 		RoundTrip: s.roundTrip.median, MinRoundTrip: s.roundTrip.minimum, DeliveryRate: s.deliveryRate,
-		IsSaturated: s.deliveryRate > 0 && now-oldestQueueTime > s.roundTrip.minimum+saturationDelay,
+		IsSaturated: s.deliveryRate > 0 && now-oldestQueueTime > s.roundTrip.minimum+SaturationDelay,
 	}
 	for class := range status.Classes {
 		sender := &s.senders[class]

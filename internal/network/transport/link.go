@@ -121,7 +121,7 @@ func newLinkAcceptor(peers *pool) *acceptor {
 		}
 		for class := range link.Class(link.ClassCount) {
 			if class.String() == c.peerHello.service {
-				accepting.serve = func(c *connection) { first.session.addConnection(class, c) }
+				accepting.serve = func(c *connection) { first.session.acceptConnection(class, c) }
 				return nil
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -20,6 +21,8 @@ const (
 	maxPacketsPerWrite = 128
 	// packetOverheadBytes covers the link's header, the frame header and the TLS record around a chunk.
 	packetOverheadBytes = 96
+	// maxConcurrentDialCount keeps the handshakes of one session from timing each other out on a thin link.
+	maxConcurrentDialCount = 4
 	// sharingDelay is how long a class on a short link waits for its own connection before it uses Control's.
 	sharingDelay = time.Second
 
@@ -40,8 +43,10 @@ type linkSession struct {
 	handler      LinkHandler
 	inboundLimit *rate.Limiter
 	// started is closed once the handler knows of the session.
-	started chan struct{}
-	readers sync.WaitGroup
+	started          chan struct{}
+	readers          sync.WaitGroup
+	dialSlots        chan struct{}
+	unconfirmedCount atomic.Int32
 
 	mutex             sync.Mutex
 	startTime         time.Time
@@ -69,6 +74,7 @@ func newLinkSession(first *connection, ownHello hello, handler LinkHandler) *lin
 	state, _ := first.socket.getTCPState()
 	s := &linkSession{
 		first: first, ownHello: ownHello, handler: handler, started: make(chan struct{}),
+		dialSlots:    make(chan struct{}, maxConcurrentDialCount),
 		inboundLimit: rate.NewLimiter(inboundByteRate, inboundByteRate/8),
 		startTime:    time.Now(), core: link.NewSession(0, state.minRoundTrip, rand.Uint64),
 	}
@@ -111,6 +117,25 @@ func (s *linkSession) selectCongestionControlLocked(c *connection) {
 	})
 }
 
+// acceptConnection adds c after the dialer's first frame. Until then the dialer's handshake can time out, which must
+// not end the session.
+func (s *linkSession) acceptConnection(class link.Class, c *connection) {
+	defer s.unconfirmedCount.Add(-1)
+	if s.unconfirmedCount.Add(1) > maxConnectionCountPerLink {
+		_ = c.socket.Close()
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.first.ctx, maxIdleTimeoutCount*idleTimeout)
+	defer cancel()
+	err := c.runHandshake(ctx, func() error {
+		_, _, err := (&frameReader{source: c.tls}).readFrame()
+		return err
+	})
+	if err == nil {
+		s.addConnection(class, c)
+	}
+}
+
 // addConnection makes c a further connection of class, or closes it.
 func (s *linkSession) addConnection(class link.Class, c *connection) {
 	c.start(s.first.ctx, s.first.readCount)
@@ -124,6 +149,9 @@ func (s *linkSession) addConnection(class link.Class, c *connection) {
 		return
 	}
 	context.AfterFunc(c.ctx, func() { s.first.close(context.Cause(c.ctx)) })
+	if c.isDialer {
+		c.send(controlChannel, nil, nil) // for acceptConnection
+	}
 	s.registerLocked(class, c)
 	go c.runWriter()
 	s.readers.Go(func() {
@@ -151,12 +179,16 @@ func (s *linkSession) adjustConnectionsLocked() {
 		}
 		for s.first.isDialer && group.dialedCount < expectedCount {
 			group.dialedCount++
-			go s.dialConnection(class)
+			go s.dialConnection(class, group.dialedCount == 1)
 		}
 	}
 }
 
-func (s *linkSession) dialConnection(class link.Class) {
+func (s *linkSession) dialConnection(class link.Class, isFirstOfClass bool) {
+	if !isFirstOfClass {
+		s.dialSlots <- struct{}{}
+		defer func() { <-s.dialSlots }()
+	}
 	own := s.ownHello
 	own.target = s.first.peer.Company
 	own.dialNumber, own.service = s.first.dialNumber, class.String()

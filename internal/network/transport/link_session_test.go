@@ -103,7 +103,7 @@ func runOnPath(t *testing.T, path memoryPath, test func(*testing.T, *memoryNetwo
 	synctest.Test(t, func(t *testing.T) {
 		network, meter := newMemoryNetwork(1, path), &delayMeter{}
 		carrier, _ := startLinkPair(t, meter.handleMessage, useNetwork(network))
-		time.Sleep(10 * time.Second)
+		time.Sleep(15 * time.Second)
 		disconnectCount := carrier.disconnectCount.Load()
 		test(t, network, carrier, meter)
 		require.Equal(t, disconnectCount, carrier.disconnectCount.Load())
@@ -230,4 +230,16 @@ func TestBandwidthFaultLimitsAllConnectionsTogetherAndEndsAtOnce(t *testing.T) {
 		meter.sendMessages(t, carrier, time.Second, sizes)
 		require.Equal(t, path.delay, getPercentile(meter.sendMessages(t, carrier, time.Second, sizes)[link.Bulk], 100))
 	})
+}
+
+func TestOpeningConnectionsOnAVeryThinLinkEndsNoSession(t *testing.T) {
+	for _, bytesPerSecond := range []float64{5e3, 10e3, 20e3, 30e3} {
+		path := memoryPath{delay: oneWayDelay, bytesPerSecond: bytesPerSecond}
+		runOnPath(t, path, func(t *testing.T, _ *memoryNetwork, carrier *testNode, meter *delayMeter) {
+			time.Sleep(time.Minute)
+			require.Zero(t, carrier.disconnectCount.Load())
+			require.Greater(t, carrier.link.GetStatus("port1").ConnectionCount, longConnectionCounts[link.Payload])
+			require.NotEmpty(t, meter.sendMessages(t, carrier, 5*time.Second, [...]int{0, 100, 0})[link.Payload])
+		})
+	}
 }

@@ -71,12 +71,14 @@ func (p *prober) listReachableCompanies() []string {
 
 func (p *prober) probeCompany(ctx context.Context, company string) {
 	for delay := time.Duration(0); waitToRedial(ctx, delay); delay = increaseRedialDelay(delay) {
+		dialTime := time.Now()
 		probe, err := p.link.DialStream(ctx, company, "", probeService)
 		if err != nil {
 			continue
 		}
+		timeout := max(probeTimeout, time.Since(dialTime)) // A slow path must not cause one handshake after another.
 		keepOpen := context.AfterFunc(ctx, func() { _ = probe.Close() })
-		for sendTime := time.Now(); exchangeProbe(probe) == nil; sendTime = time.Now() {
+		for sendTime := time.Now(); exchangeProbe(probe, timeout) == nil; sendTime = time.Now() {
 			p.mutex.Lock()
 			p.answerTimes[company] = time.Now()
 			p.mutex.Unlock()
@@ -88,9 +90,9 @@ func (p *prober) probeCompany(ctx context.Context, company string) {
 	}
 }
 
-func exchangeProbe(probe net.Conn) error {
+func exchangeProbe(probe net.Conn, timeout time.Duration) error {
 	var data [1]byte
-	if err := probe.SetDeadline(time.Now().Add(probeTimeout)); err != nil {
+	if err := probe.SetDeadline(time.Now().Add(timeout)); err != nil {
 		return err
 	}
 	if _, err := probe.Write(data[:]); err != nil {

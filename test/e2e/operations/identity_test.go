@@ -95,6 +95,10 @@ func TestFounderWithAnotherSecretIsRefused(t *testing.T) {
 	}
 	require.NoError(t, copied.Start(ctx, founder))
 	waitForLogText(t, expected, founder)
+	require.NoError(t, testCluster.Kill(ctx, peers[1]))
+	waitUntil(t, "a node without a leader names the refusal", func() bool {
+		return strings.Contains(clustertest.RequestHTTP(t, peers[0], "", "/readyz", "").Body, expected)
+	})
 }
 
 func TestRestoredCopyDoesNotTakeOverTheLinks(t *testing.T) {
