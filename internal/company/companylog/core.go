@@ -119,7 +119,7 @@ func (c *Core) Close() error {
 	c.fail(ErrStopped)
 	var err error
 	if counter, isFile := c.options.SyncCounter.(*fileSyncCounter); isFile {
-		err = counter.file.Close()
+		err = counter.Close()
 		c.options.SyncCounter = nil
 	}
 	return errors.Join(err, c.closeLog())

@@ -2,14 +2,17 @@ package companylog
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 const syncCounterVersion = 1
@@ -55,11 +58,32 @@ func RemoveSyncCounter(directory string) error {
 	return nil
 }
 
-// fileSyncCounter stores three little-endian 64-bit words: the format version,
-// the history id and the sync count.
+// fileSyncCounter maps a file into memory, so that a store costs no system call. The file has three 64-bit words in
+// the machine's byte order: the format version, the history id and the sync count.
 type fileSyncCounter struct {
-	file   *os.File
-	record [24]byte
+	mapping []byte
+	words   *[3]atomic.Uint64
+}
+
+func openFileSyncCounter(path string) (*fileSyncCounter, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var contents [24]byte
+	if _, err = file.ReadAt(contents[:], 0); errors.Is(err, io.EOF) {
+		// Unlike Truncate, this allocates the page, so a store cannot fault on a full file system.
+		_, err = file.WriteAt(make([]byte, len(contents)), 0)
+	}
+	if err != nil {
+		return nil, err
+	}
+	mapping, err := unix.Mmap(int(file.Fd()), 0, len(contents), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, err
+	}
+	return &fileSyncCounter{mapping, (*[3]atomic.Uint64)(unsafe.Pointer(&mapping[0]))}, nil
 }
 
 // openDefaultSyncCounter falls back to process memory, with which every restart
@@ -68,26 +92,31 @@ func openDefaultSyncCounter(options Options) SyncCounter {
 	if _, isMemory := vfs.Root(options.FS).(*vfs.MemFS); isMemory {
 		return new(MemorySyncCounter)
 	}
-	file, err := os.OpenFile(GetSyncCounterPath(options.Directory), os.O_RDWR|os.O_CREATE, 0o600)
+	counter, err := openFileSyncCounter(GetSyncCounterPath(options.Directory))
 	if err == nil {
-		return &fileSyncCounter{file: file}
+		return counter
 	}
 	options.Logger.Warn("no sync counter: this node needs its peers to verify its disk after every restart", "error", err)
 	return new(MemorySyncCounter)
 }
 
 func (c *fileSyncCounter) Load() (historyID, syncCount uint64) {
-	if _, err := c.file.ReadAt(c.record[:], 0); err != nil ||
-		binary.LittleEndian.Uint64(c.record[:]) != syncCounterVersion {
+	if c.words[0].Load() != syncCounterVersion {
 		return 0, 0
 	}
-	return binary.LittleEndian.Uint64(c.record[8:]), binary.LittleEndian.Uint64(c.record[16:])
+	return c.words[1].Load(), c.words[2].Load()
 }
 
+// Store writes the count before a new history id and after a cleared one, so that a process which is killed in
+// between leaves no count that is too low for its history.
 func (c *fileSyncCounter) Store(historyID, syncCount uint64) error {
-	binary.LittleEndian.PutUint64(c.record[:], syncCounterVersion)
-	binary.LittleEndian.PutUint64(c.record[8:], historyID)
-	binary.LittleEndian.PutUint64(c.record[16:], syncCount)
-	_, err := c.file.WriteAt(c.record[:], 0)
-	return err
+	if c.words[1].Load() != historyID {
+		c.words[1].Store(0)
+	}
+	c.words[2].Store(syncCount)
+	c.words[1].Store(historyID)
+	c.words[0].Store(syncCounterVersion)
+	return nil
 }
+
+func (c *fileSyncCounter) Close() error { return unix.Munmap(c.mapping) }
