@@ -114,6 +114,10 @@ func (c *Config) GetMemberID(name string) MemberID {
 
 // GetMemberName returns the name of the current or former member with id, or "".
 func (c *Config) GetMemberName(id MemberID) string {
+	// Members are in the order of their IDs until one is removed.
+	if index := int(id) - 1; index >= 0 && index < len(c.Members) && c.Members[index].ID == id {
+		return c.Members[index].Name
+	}
 	for candidate, name := range c.visitIdentities {
 		if candidate == id && id != 0 {
 			return name

@@ -1,21 +1,28 @@
 package custody
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 )
 
-// Rows of an agreement.
-var (
-	agreedRow  = []byte{rowFormat1, 1}
-	revokedRow = []byte{rowFormat1, 0}
-	// configuredRow means the same as no row: the receiver's AcceptsFrom decides.
-	// That list changes if the receiver is removed and added again.
-	configuredRow = []byte{rowFormat1, 2}
+// An agreement's row is its format and one of these bytes. rowFormat2 also means that the receiver's name is stored.
+const (
+	agreementRevoked = iota
+	agreementAgreed
+	// agreementConfigured means the same as no row: the receiver's AcceptsFrom decides. That list changes if the
+	// receiver is removed and added again.
+	agreementConfigured
 )
+
+// decodeAgreement returns the second byte of row, which may be nil.
+func decodeAgreement(row []byte) byte {
+	if len(row) < 2 {
+		return agreementConfigured
+	}
+	return row[1]
+}
 
 // HasAgreement reports whether receiver has a standing agreement to receive from giver.
 func HasAgreement(state contract.Reader, config *consortium.Config, receiver, giver string) bool {
@@ -29,7 +36,7 @@ func HasReportAgreement(state contract.Reader, giver, receiver string) bool {
 
 func isAgreedAt(state contract.Reader, key []byte) bool {
 	row, _ := state.Get(key)
-	return bytes.Equal(row, agreedRow)
+	return decodeAgreement(row) == agreementAgreed
 }
 
 // isAgreementRecorded is HasAgreement for a giver that need not be a member.
@@ -43,22 +50,30 @@ func isAgreementRecorded(state contract.Reader, config *consortium.Config, recei
 // to receive from the sender. An agreement from the configuration gets a row on
 // first use, so that later handoffs look up a present key, which the state caches.
 func (e *execution) loadAgreement(receiver string) bool {
-	key := appendPairKey(e.scratch, agreementPrefix, receiver, e.Origin)
+	key := e.reserve(appendPairKey(e.scratch, agreementPrefix, receiver, e.Origin))
 	row, found := e.State.Get(key)
-	isAgreed := resolveAgreement(row, e.Config.GetMember(receiver), e.Origin)
-	if isAgreed && !found {
-		e.State.Put(key, configuredRow)
+	if !resolveAgreement(row, e.Config.GetMember(receiver), e.Origin) {
+		return false
 	}
-	return isAgreed
+	format := byte(rowFormat1)
+	if e.isVersion2 {
+		format = rowFormat2
+	}
+	if !found || row[0] != format {
+		e.State.Put(key, append(e.scratch, format, decodeAgreement(row)))
+		return true
+	}
+	e.isReceiverNameStored = true
+	return true
 }
 
 // resolveAgreement reports whether receiver has a standing agreement to receive
 // from giver, given their agreement row, which may be nil.
 func resolveAgreement(row []byte, receiver *consortium.Member, giver string) bool {
-	if len(row) == 0 || bytes.Equal(row, configuredRow) {
+	if decodeAgreement(row) == agreementConfigured {
 		return slices.Contains(receiver.AcceptsFrom, giver)
 	}
-	return bytes.Equal(row, agreedRow)
+	return decodeAgreement(row) == agreementAgreed
 }
 
 func (e *execution) setAgreement() contract.Outcome {
@@ -66,16 +81,16 @@ func (e *execution) setAgreement() contract.Outcome {
 	if e.operation.ReceiverReports {
 		prefix = reportAgreementPrefix
 	}
-	row, action := agreedRow, ActionAgreed
+	agreement, action := byte(agreementAgreed), ActionAgreed
 	if e.operation.Kind == KindRevoke {
-		row, action = revokedRow, ActionRevoked
+		agreement, action = agreementRevoked, ActionRevoked
 	}
 	// An agreement with a non-member applies once that company is added, so it must be revocable before.
 	outcome := e.checkCounterparty(company)
 	if !outcome.IsCommitted() && (outcome.Code != CodeUnknownCompany || action != ActionRevoked || !e.isAgreed()) {
 		return outcome
 	}
-	e.State.Put(appendPairKey(e.scratch, prefix, e.Origin, company), row)
+	e.State.Put(appendPairKey(e.scratch, prefix, e.Origin, company), []byte{rowFormat1, agreement})
 	e.output.Action = action
 	return contract.Outcome{Output: appendOutput(e.scratch, &e.output)}
 }

@@ -35,8 +35,12 @@ type execution struct {
 	loader
 	operation Operation
 	output    Output
+	// ids are those of the container's holders, once it is in the table.
+	ids holderIDs
 	// isVersion2 selects the rules.
 	isVersion2 bool
+	// isReceiverNameStored saves a handoff the lookup of storeMemberName.
+	isReceiverNameStored bool
 }
 
 // Apply executes an encoded Operation.
@@ -79,6 +83,7 @@ func (e *execution) loadContainer() {
 	ids, err := e.loadRow(e.operation.Container)
 	contract.FailOnCorruptState(err)
 	if container.isInTable {
+		e.ids = ids
 		container.Holder = e.Config.GetMemberName(ids.holder)
 		container.PreviousHolder = e.Config.GetMemberName(ids.previous)
 		e.forgetFutureTimes()
@@ -168,9 +173,8 @@ func (e *execution) storeContainer() contract.Outcome {
 			return outcome
 		}
 	}
-	ids := holderIDs{e.Config.GetMemberID(container.Holder), e.Config.GetMemberID(container.PreviousHolder)}
 	key := e.reserve(appendTableKey(e.scratch, container.tableKey))
-	e.State.Put(key, appendRow(e.scratch, container, ids))
+	e.State.Put(key, appendRow(e.scratch, container, e.ids))
 	return contract.Outcome{}
 }
 

@@ -70,6 +70,9 @@ func (e *Event) setTextDetails(texts [6]string) {
 }
 
 func (e *Event) getDetailFields() (fields Fields) {
+	if !e.HasDetails() {
+		return 0
+	}
 	if e.Load != LoadUnknown {
 		fields |= FieldLoad
 	}

@@ -86,7 +86,10 @@ type Event struct {
 }
 
 // HasDetails reports whether any field other than Type and Time is set.
-func (e *Event) HasDetails() bool { return e.getDetailFields() != 0 }
+func (e *Event) HasDetails() bool {
+	return e.Load != LoadUnknown || len(e.Seals)+len(e.Location)+len(e.Remark)+len(e.OutsideParty)+
+		len(e.Vessel)+len(e.Voyage)+len(e.Facility) > 0
+}
 
 // isDepartureType reports whether a container leaves a place in an event of eventType.
 func isDepartureType(eventType string) bool {

@@ -18,7 +18,8 @@ const (
 	categoryLetters = "UJZABDEK"
 	asMarkedHint    = "register a non-standard number with as_marked (--as-marked)"
 	// packedNumberCount is the number of combinations of 4 letters and 6 digits, which is less than 1<<39.
-	packedNumberCount = 26 * 26 * 26 * 26 * 1_000_000
+	packedNumberCount = 26 * 26 * 26 * 26 * serialNumberCount
+	serialNumberCount = 1_000_000
 	packedNumberBytes = 5
 )
 
@@ -83,8 +84,10 @@ func ComputeCheckDigit[Text ~string | ~[]byte](number Text) byte {
 		}
 		sum += value << index
 	}
-	return '0' + byte(sum%11%10)
+	return convertToCheckDigit(sum)
 }
+
+func convertToCheckDigit(weightedSum int) byte { return '0' + byte(weightedSum%11%10) }
 
 // checkNumber validates the shape and the check digit of a normalised number.
 func checkNumber(number string) error {
@@ -108,29 +111,43 @@ func checkNumber(number string) error {
 // packNumber returns the four letters and six digits of a normalised number as one integer in mixed base 26 and 10.
 // isStandard is false unless checkNumber accepts the number.
 func packNumber(number string) (packed uint64, isStandard bool) {
-	if len(number) != NumberLength || !hasNumberShape(number) || strings.IndexByte(categoryLetters, number[3]) < 0 ||
-		number[NumberLength-1] != ComputeCheckDigit(number) {
+	if len(number) != NumberLength {
 		return 0, false
 	}
+	// One pass also checks the shape and the check digit, because every node does this for every operation.
+	var letters, digits uint32
+	sum := 0
 	for index := range 4 {
-		packed = packed*26 + uint64(number[index]-'A')
+		letter := number[index] - 'A'
+		if letter >= 26 {
+			return 0, false
+		}
+		letters = letters*26 + uint32(letter)
+		sum += letterValues[letter] << index
 	}
 	for index := 4; index < NumberLength-1; index++ {
-		packed = packed*10 + uint64(number[index]-'0')
+		digit := number[index] - '0'
+		if digit >= 10 {
+			return 0, false
+		}
+		digits = digits*10 + uint32(digit)
+		sum += int(digit) << index
 	}
-	return packed, true
+	isStandard = number[NumberLength-1] == convertToCheckDigit(sum) && strings.IndexByte(categoryLetters, number[3]) >= 0
+	return uint64(letters)*serialNumberCount + uint64(digits), isStandard
 }
 
 // appendUnpackedNumber is the inverse of packNumber. packed must be less than packedNumberCount.
 func appendUnpackedNumber(buffer []byte, packed uint64) []byte {
 	var number [NumberLength]byte
+	letters, digits := uint32(packed/serialNumberCount), uint32(packed%serialNumberCount)
 	for index := NumberLength - 2; index >= 4; index-- {
-		number[index] = '0' + byte(packed%10)
-		packed /= 10
+		number[index] = '0' + byte(digits%10)
+		digits /= 10
 	}
 	for index := 3; index >= 0; index-- {
-		number[index] = 'A' + byte(packed%26)
-		packed /= 26
+		number[index] = 'A' + byte(letters%26)
+		letters /= 26
 	}
 	number[NumberLength-1] = ComputeCheckDigit(number[:])
 	return append(buffer, number[:]...)

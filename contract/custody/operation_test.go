@@ -72,6 +72,8 @@ func TestEncodeNamesTheInvalidField(t *testing.T) {
 	}
 }
 
+var agreedRow = []byte{rowFormat2, agreementAgreed}
+
 // fixedState holds a container row and an agreement, and never allocates.
 type fixedState struct{ row []byte }
 

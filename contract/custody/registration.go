@@ -100,7 +100,8 @@ func (e *execution) addToTable() contract.Outcome {
 	}
 	container.tableKey = tableKey
 	e.storeRegistration(registrant)
-	if container.Holder != "" && e.Config.GetMemberID(container.Holder) == 0 {
+	e.ids = holderIDs{e.Config.GetMemberID(container.Holder), e.Config.GetMemberID(container.PreviousHolder)}
+	if container.Holder != "" && e.ids.holder == 0 {
 		return contract.Reject(CodeUnknownCompany, "the holder %s of %s has no member id",
 			container.Holder, container.Number)
 	}

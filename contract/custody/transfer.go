@@ -198,9 +198,10 @@ func (e *execution) changeHolder(receiver string, event publicEvent) {
 		e.renewAllowance(receiver)
 	}
 	isReturn := receiver == container.PreviousHolder && container.Holder != ""
-	if container.isInTable && !isReturn {
+	if container.isInTable && !e.isReceiverNameStored {
 		e.storeMemberName(receiver)
 	}
+	e.ids = holderIDs{holder: e.Config.GetMemberID(receiver), previous: e.ids.holder}
 	previousTime := convertToMilli(container.latestSecond)
 	container.earliestSecond = convertToSecond(computeEarliestTime(event.time, e.Time, previousTime, isReturn))
 	if event.time != 0 {

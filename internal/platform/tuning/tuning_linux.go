@@ -13,6 +13,9 @@ const (
 	hugePageChunkBytes = 16 << 20
 )
 
+// AdviseHugePages asks for transparent huge pages under memory, which starts at a page boundary.
+func AdviseHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
+
 // UseHugePages asks for transparent huge pages under the first gibibyte of the
 // heap, which the row cache reads at random. Go does not ask for them itself, so
 // this marks large, untouched allocations and frees them for reuse.
@@ -20,7 +23,7 @@ func UseHugePages() {
 	chunks := make([][]byte, hugePageHeapBytes/hugePageChunkBytes)
 	for index := range chunks {
 		chunks[index] = make([]byte, hugePageChunkBytes)
-		_ = unix.Madvise(chunks[index], unix.MADV_HUGEPAGE)
+		AdviseHugePages(chunks[index])
 	}
 	runtime.KeepAlive(chunks)
 	runtime.GC()

@@ -9,3 +9,6 @@ func UseHugePages() {}
 
 // StartColocated starts command. Its adjustments exist on Linux only.
 func StartColocated(command *exec.Cmd, _, _ int) error { return command.Start() }
+
+// AdviseHugePages does nothing outside Linux.
+func AdviseHugePages([]byte) {}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nerova-freight/ledger/internal/platform/tuning"
 )
 
 // minMappedBytes keeps small tables on the Go heap, where they cost no system call.
@@ -21,6 +23,7 @@ func allocateRegion(byteCount int) region {
 	if err != nil {
 		panic(fmt.Sprintf("rowtable: allocating %d bytes: %v", byteCount, err))
 	}
+	tuning.AdviseHugePages(memory)
 	return memory
 }
 

@@ -17,7 +17,8 @@ const (
 	// MaxRowCount limits a table. The caller's rules must keep it below that.
 	MaxRowCount = 1<<rowIndexBits - 1
 
-	chunkRowCount = 1 << 16
+	// chunkRowCount rows of 48 bytes fill three huge pages.
+	chunkRowCount = 1 << 17
 )
 
 // ErrClosed is returned for a snapshot that was released, or whose table was closed.
