@@ -337,8 +337,10 @@ func (c *Client) receiveFrame(current *connection, frame *nerovav1.MultiplexResp
 		}
 		if completed, isFinal := c.handleReplyLocked(answered, reply); isFinal {
 			completions = append(completions, completed)
-		} else if codes.Code(reply.GetError().GetCode()) == codes.Unimplemented {
+		} else if code := codes.Code(reply.GetError().GetCode()); code == codes.Unimplemented {
 			isNodeOutdated = true
+		} else {
+			c.leaveRefusingNodeLocked(current, code)
 		}
 	}
 	if isNodeOutdated {

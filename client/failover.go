@@ -46,7 +46,9 @@ type failover struct {
 	failedAddress     string        // The node that was left last because it failed. A search dials it last.
 	hasConnected      bool          // A node has accepted the present profile.
 
-	search *search // Nil unless a search is running.
+	search            *search // Nil unless a search is running.
+	refusalBackoff    time.Duration
+	nextRefusalSearch time.Time
 
 	monitorTimer *time.Timer
 	isMonitoring bool
@@ -190,7 +192,8 @@ func (c *Client) runMonitorTick() {
 
 func (c *Client) checkSilenceLocked(current *connection) {
 	current.silentTickCount++
-	if current.silentTickCount == silentTicksBeforePing {
+	// Only a reply starts a planned move.
+	if current.silentTickCount == silentTicksBeforePing || current.placement.condition >= conditionSlow {
 		current.needsPing = true
 		current.wakeSender()
 	}

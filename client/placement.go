@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 )
 
@@ -23,6 +25,8 @@ const (
 	// leaderlessMoveDelay is the longest delay before a Client leaves a node that has no leader. Half of it
 	// covers an election.
 	leaderlessMoveDelay = 600 * time.Millisecond
+	minRefusalBackoff   = 50 * time.Millisecond
+	maxRefusalBackoff   = 5 * time.Second
 	// heavyTransactionCount answered transactions end the delay: few clients are so busy, and each loads its node.
 	heavyTransactionCount = 10_000
 )
@@ -113,6 +117,10 @@ func (c *Client) considerMoveLocked(current *connection, frame *nerovav1.Multipl
 	plan.scheduleMove(2 * plan.moveDelay)
 	candidates := slices.DeleteFunc(c.listNodeIndexes(current.nodeIndex+1), func(index int) bool {
 		name := c.profile.Nodes[index].Name
+		hasRefused := c.profile.Nodes[index].GRPCAddress == c.failedAddress && time.Since(c.nextRefusalSearch) < maxMoveDelay
+		if hasRefused && condition != conditionLeaderless {
+			return true
+		}
 		expected := &nerovav1.MultiplexResponse{Node: name, Leader: frame.Leader, SlowNodes: frame.SlowNodes}
 		return index == current.nodeIndex || frame.Leader != "" && c.assessNode(expected, false) >= condition
 	})
@@ -120,6 +128,26 @@ func (c *Client) considerMoveLocked(current *connection, frame *nerovav1.Multipl
 		nodeIndexes: candidates, isOrdered: c.isProfileOrdered(), needsNearNode: condition <= conditionDistant,
 		isAcceptable: func(firstReply *nerovav1.MultiplexResponse) bool { return c.assessNode(firstReply, false) < condition },
 	})
+}
+
+// leaveRefusingNodeLocked seeks another node after one has refused a call with code, as on a full disk or when it
+// is far behind. The attempts grow rarer, since all nodes may refuse.
+func (c *Client) leaveRefusingNodeLocked(refusing *connection, code codes.Code) {
+	idleTime := time.Since(c.nextRefusalSearch)
+	isNodeAtFault := code == codes.Unavailable || code == codes.DeadlineExceeded
+	if !isNodeAtFault || c.connection != refusing || c.search != nil || idleTime < 0 {
+		return
+	}
+	if idleTime > maxRefusalBackoff {
+		c.refusalBackoff = 0
+	}
+	c.refusalBackoff = min(max(2*c.refusalBackoff, minRefusalBackoff), maxRefusalBackoff)
+	c.nextRefusalSearch = time.Now().Add(addJitter(c.refusalBackoff))
+	c.startSearchLocked(&search{
+		nodeIndexes: c.listNodeIndexes(refusing.nodeIndex)[1:], isOrdered: c.isProfileOrdered(),
+		isAcceptable: func(firstReply *nerovav1.MultiplexResponse) bool { return firstReply.Leader != "" },
+	})
+	c.failedAddress = refusing.address
 }
 
 // isProfileOrdered reports whether the Client tries nodes in the order of its profile.

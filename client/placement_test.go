@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
@@ -99,4 +100,16 @@ func TestWriteOutlastsAnAddressThatLeadsToAnotherServer(t *testing.T) {
 	}()
 	receive(t, nodes[0].frames).commit("")
 	requireCommitted(t, future, "b")
+}
+
+func TestClientLeavesANodeThatRefusesItsWrites(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "other", "other")
+	nodes[1].frames = nodes[0].frames
+	future := startPuts(t, newClient(t, profile, client.Options{}), "a")[0]
+	frame := receive(t, nodes[0].frames)
+	for refusing := frame.node; frame.node == refusing; frame = receive(t, nodes[0].frames) {
+		frame.refuse(codes.Unavailable)
+	}
+	frame.commit("")
+	requireCommitted(t, future, "a")
 }

@@ -195,6 +195,9 @@ func (c *Client) retryOnNodes(ctx context.Context, attempt func(context.Context,
 		} else if !isRetryable(failure.Code) && current.lifetime.Err() == nil {
 			return failure
 		}
+		c.mutex.Lock()
+		c.leaveRefusingNodeLocked(current, failure.Code)
+		c.mutex.Unlock()
 		if lastError = failure; hasProgress {
 			retryCount = 1
 		}
