@@ -73,6 +73,10 @@ groups:
         for: 30m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} cannot archive segments, so its disk is filling." }
+      - alert: NerovaLedgerDiverged
+        expr: nerova_diverged_ledgers > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} keeps a diverged ledger, which may hold the only copy of some writes." }
       - alert: NerovaSegmentsDamaged
         expr: nerova_damaged_segments > 0
         for: 10m

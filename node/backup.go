@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/catchup"
@@ -23,6 +24,9 @@ const (
 	backupLockFileName = "backup.lock"
 )
 
+// previousSourceTimeout is how long a backup waits for Backup.Source before it asks another node too.
+const previousSourceTimeout = 15 * time.Second
+
 // Backup describes a backup directory, and is the contents of its backup.json.
 type Backup struct {
 	Version    int    `json:"version"`
@@ -35,13 +39,16 @@ type Backup struct {
 	SharedSize  uint64    `json:"shared_size"`
 	// DownloadedBytes is what the last run had to transfer.
 	DownloadedBytes int64 `json:"downloaded_bytes"`
+	// Source is the node whose state files the backup has. The next run asks it first, to reuse them.
+	Source string `json:"source,omitempty"`
 }
 
 // CreateBackup copies the company's ledger from its running nodes to directory,
 // with the credentials of the node of configFile. If directory holds an earlier
 // backup, only the difference is transferred, and that backup stays usable
 // until the new one is complete. Archived segments stay in the archive.
-func CreateBackup(ctx context.Context, configFile string, extensions Extensions, directory string) (backup Backup, err error) {
+func CreateBackup(ctx context.Context, configFile string, extensions Extensions, directory string) (backup Backup,
+	err error) {
 	s, err := loadSettings(configFile, extensions)
 	if err != nil {
 		return backup, err
@@ -63,16 +70,22 @@ func CreateBackup(ctx context.Context, configFile string, extensions Extensions,
 	if err := storage.Install(s.fs, directory); err != nil {
 		return backup, err
 	}
-	copied, err := s.openReplicaIn(directory, s.getStorageOptions(), nil)
+	copied, backup, err := s.openBackup(directory, backup)
 	if err != nil {
 		return backup, err
 	}
-	contents, err := copied.GetProgress()
-	if err := errors.Join(err, copied.Close()); err != nil {
+	removePrevious := func(opened *storage.Storage) error { return opened.RemoveDiscarded(ctx) }
+	if err := copied.UseStorage(removePrevious); err != nil {
+		s.logger.Warn("the previous backup stays until the next run", "error", err)
+	}
+	if paths, _ := storage.ListDiverged(s.fs, directory); len(paths) > 0 {
+		s.logger.Warn("earlier backups hold entries that the company does not have; they are kept", "directories", paths)
+	}
+	if err := copied.Close(); err != nil {
 		return backup, err
 	}
-	backup.Time, backup.Generation, backup.DownloadedBytes = startTime, uint64(len(contents.GenerationStarts)), progress.DownloadedBytes
-	backup.PrivateSize, backup.SharedSize = contents.PrivateSize, contents.Applied.Size
+	backup.Time = startTime
+	backup.DownloadedBytes, backup.Source = progress.DownloadedBytes, progress.Source
 	return backup, s.writeBackupFile(directory, backup)
 }
 
@@ -83,15 +96,20 @@ func (s *settings) fetchBackup(ctx context.Context, directory string, previous B
 	}
 	mesh := transport.NewMesh(s.getTransportOptions(credentials))
 	mesh.SetPeers(s.config.GetPeerAddresses())
-	target := catchup.Target{MustBeCurrent: true, MustVerifyLocal: true, CheckManifest: func(manifest *storage.Manifest) error {
-		if size := manifest.Marks[storage.PrivateChain].GetSize(); size < previous.PrivateSize {
-			return fmt.Errorf("the company's private chain has %d entries, but the backup in %s has %d; use another directory",
-				size, directory, previous.PrivateSize)
-		}
-		return nil
-	}}
+	target := catchup.Target{MustBeCurrent: true, MustVerifyLocal: true,
+		CheckManifest: func(manifest *storage.Manifest) error {
+			if size := manifest.Marks[storage.PrivateChain].GetSize(); size < previous.PrivateSize {
+				return fmt.Errorf("the company's private chain has %d entries, but the backup in %s has %d; use another directory",
+					size, directory, previous.PrivateSize)
+			}
+			return nil
+		}}
 	for _, peer := range s.config.Peers {
-		target.Sources = append(target.Sources, peer.Name)
+		if peer.Name == previous.Source {
+			target.Sources, target.HedgeDelay = slices.Insert(target.Sources, 0, peer.Name), previousSourceTimeout
+		} else {
+			target.Sources = append(target.Sources, peer.Name)
+		}
 	}
 	client := s.newCatchupClient(mesh, directory, s.getStorageOptions())
 	// Each attempt resumes, and takes its snapshot from the next node.

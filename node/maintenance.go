@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync"
 
 	"github.com/nerova-freight/ledger/internal/company/catchup"
 	"github.com/nerova-freight/ledger/internal/network/transport"
@@ -11,17 +12,25 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/archive"
 )
 
+// maxRecentBytes is how much of each chain a node copies before it serves, if the archive has the rest.
+const maxRecentBytes = 2 << 30
+
 // maintenance holds the parts that keep a node's storage complete and bounded.
 type maintenance struct {
 	client   *catchup.Client
 	repairer *catchup.Repairer
 	// archiver runs only if an archive is configured.
 	archiver *archive.Archiver
+	users    storageUsers
+	// bindMutex serializes the calls of bindStorage.
+	bindMutex sync.Mutex
 }
 
 // openMaintenance creates the parts, and returns the options to open the storage with.
 func (n *node) openMaintenance() storage.Options {
+	n.enableArchiveCaches()
 	options := n.getStorageOptions()
+	options.RecentBytes = maxRecentBytes
 	n.maintenance.client = n.newCatchupClient(n.mesh, n.getStorageDirectory(), options)
 	n.maintenance.repairer = catchup.NewRepairer()
 	options.OnSegmentDamage = n.maintenance.repairer.ReportDamage
@@ -30,14 +39,16 @@ func (n *node) openMaintenance() storage.Options {
 	server := catchup.NewServer(n.stateMachine, int64(n.config.Storage.TransferRate), n.logger)
 	n.mesh.HandleStream(catchup.ServiceName, func(peer string, stream net.Conn) { server.Serve(n.ctx, peer, stream) })
 	n.maintenance.archiver = &archive.Archiver{
-		Archives: n.archives, LocalBytes: int64(n.config.Archive.GetLocalSize()), UseStorage: n.stateMachine.UseStorage, Logger: n.logger,
+		Archives: n.archives, LocalBytes: int64(n.config.Archive.GetLocalSize()),
+		UseStorage: n.stateMachine.UseStorage, Logger: n.logger,
 	}
 	return options
 }
 
 func (s *settings) newCatchupClient(mesh *transport.Mesh, directory string, options storage.Options) *catchup.Client {
 	return catchup.NewClient(catchup.Options{
-		FS: s.fs, Directory: directory, Storage: options, BytesPerSecond: int64(s.config.Storage.TransferRate), Logger: s.logger,
+		FS: s.fs, Directory: directory, Storage: options,
+		BytesPerSecond: int64(s.config.Storage.TransferRate), Logger: s.logger,
 		Dial: func(ctx context.Context, peer string) (net.Conn, error) {
 			return mesh.DialStream(ctx, peer, catchup.ServiceName)
 		},
@@ -47,6 +58,11 @@ func (s *settings) newCatchupClient(mesh *transport.Mesh, directory string, opti
 func (n *node) startMaintenance() {
 	n.group.Go(func() error {
 		return n.maintenance.repairer.Run(n.ctx, n.stateMachine, n.maintenance.client, n.listRepairSources)
+	})
+	n.group.Go(n.bindStorage)
+	n.group.Go(func() error {
+		catchup.RunScrubber(n.ctx, n.stateMachine, n.logger)
+		return nil
 	})
 	n.group.Go(n.monitorDisk)
 	n.group.Go(n.reportCondition)
@@ -67,5 +83,6 @@ func (n *node) listRepairSources() []string {
 			sources = append(sources, member.Name)
 		}
 	}
-	return slices.DeleteFunc(append(sources, status.Leader), func(name string) bool { return name == "" || name == n.config.Name })
+	return slices.DeleteFunc(append(sources, status.Leader),
+		func(name string) bool { return name == "" || name == n.config.Name })
 }

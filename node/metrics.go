@@ -35,6 +35,7 @@ func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials, t
 	sink.AddFlag("disk_full", "Whether the node refuses writes for lack of disk space.", n.checkDiskSpace() != nil)
 	sink.AddGauge("damaged_segments", "Segment files that await repair from another node.", float64(n.maintenance.repairer.GetDamagedCount()))
 	sink.AddFlag("archive_failing", "Whether the last attempt to archive a segment failed.", n.maintenance.archiver.Err() != nil)
+	sink.AddGauge("diverged_ledgers", "Diverged ledgers that await an operator.", float64(len(n.listDivergedLedgers())))
 	transfer, isRunning := n.maintenance.client.GetProgress()
 	if !isRunning {
 		transfer = catchup.Progress{}

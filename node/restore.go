@@ -12,7 +12,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
-	"github.com/nerova-freight/ledger/internal/storage"
 )
 
 // RestoreBackup prepares the empty data directory of the node of configFile, for
@@ -25,7 +24,8 @@ import (
 //
 // The company then signs nothing until governance has approved a signing key
 // that was generated after the restore.
-func RestoreBackup(ctx context.Context, configFile string, extensions Extensions, backupDirectory string, generation uint64) error {
+func RestoreBackup(ctx context.Context, configFile string, extensions Extensions, backupDirectory string,
+	generation uint64) error {
 	s, err := loadSettings(configFile, extensions)
 	if err != nil {
 		return err
@@ -35,11 +35,13 @@ func RestoreBackup(ctx context.Context, configFile string, extensions Extensions
 	}
 	firstNode := slices.Min(slices.Collect(maps.Keys(s.config.GetPeerAddresses())))
 	if (backupDirectory != "") != (s.config.Name == firstNode) {
-		return fmt.Errorf("node %s, and only that node, is restored from the backup directory; the others copy from it", firstNode)
+		return fmt.Errorf("node %s, and only that node, is restored from the backup directory; the others copy from it",
+			firstNode)
 	}
 	for _, directory := range []string{s.getLogDirectory(), s.getStorageDirectory()} {
 		if _, err := s.fs.Stat(directory); !errors.Is(err, os.ErrNotExist) {
-			return errors.Join(fmt.Errorf("%s must not exist: a restore is only for a company that has lost every node", directory), err)
+			return errors.Join(fmt.Errorf("%s must not exist: a restore is only for a company that has lost every node",
+				directory), err)
 		}
 	}
 	if backupDirectory != "" {
@@ -47,24 +49,17 @@ func RestoreBackup(ctx context.Context, configFile string, extensions Extensions
 			return err
 		}
 	}
-	return companylog.BootstrapAt(s.fs, s.getLogDirectory(), s.config.Name, s.listFounders(), companylog.GetGenerationStart(generation))
+	return companylog.BootstrapAt(s.fs, s.getLogDirectory(), s.config.Name, s.listFounders(),
+		companylog.GetGenerationStart(generation))
 }
 
 func (s *settings) restoreStorage(ctx context.Context, backupDirectory string, generation uint64) (err error) {
-	// A surviving node's storage directory has no description. Opening the replica checks its company.
-	backup, err := s.readBackupFile(backupDirectory)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
 	stagingDirectory := s.getStorageDirectory() + durable.TemporarySuffix
 	if err := s.fs.RemoveAll(stagingDirectory); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.fs.RemoveAll(stagingDirectory)) }()
-	if err := storage.Clone(ctx, s.fs, backupDirectory, stagingDirectory, s.getStorageOptions()); err != nil {
-		return fmt.Errorf("copy the backup: %w", err)
-	}
-	restored, err := s.openReplicaIn(stagingDirectory, s.getStorageOptions(), nil)
+	restored, backup, err := s.openBackupCopy(ctx, backupDirectory, stagingDirectory)
 	if err != nil {
 		return err
 	}
@@ -75,16 +70,7 @@ func (s *settings) restoreStorage(ctx context.Context, backupDirectory string, g
 }
 
 func (s *settings) startGeneration(restored *replica.Replica, backup Backup, generation uint64) error {
-	progress, err := restored.GetProgress()
-	if err != nil {
-		return err
-	}
-	// A missing state directory opens as an empty ledger.
-	if progress.PrivateSize < backup.PrivateSize || progress.Applied.Size < backup.SharedSize {
-		return fmt.Errorf("the backup is damaged: it has %d private and %d shared entries, but %s lists %d and %d",
-			progress.PrivateSize, progress.Applied.Size, backupFileName, backup.PrivateSize, backup.SharedSize)
-	}
-	current := uint64(len(progress.GenerationStarts))
+	current := backup.Generation
 	if generation <= current {
 		return fmt.Errorf("generation is %d, but the backup is of generation %d already", generation, current)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
 	"github.com/nerova-freight/ledger/internal/storage/state"
@@ -73,7 +74,11 @@ func (s *settings) getStorageDirectory() string {
 
 func (s *settings) getStorageOptions() storage.Options {
 	options := storage.Options{
-		Secret: s.secret, State: state.Options{CacheBytes: int64(s.config.CacheSize)},
+		Secret: s.secret, Identity: identity.New(s.genesis.ComputeID(), s.config.Company, s.secret),
+		State: state.Options{
+			CacheBytes: int64(s.config.CacheSize), IndexBytes: int64(s.config.Storage.IndexMemory),
+			OnRepair: func(cause error) { s.logger.Warn("repaired a damaged state file from its parity", "damage", cause) },
+		},
 		SegmentBytes: int64(s.config.Storage.SegmentSize),
 	}
 	for id, chainArchive := range s.archives {

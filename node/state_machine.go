@@ -115,6 +115,8 @@ func (m *stateMachine) Restore(ctx context.Context, minimumIndex uint64, sourceN
 }
 
 func (m *stateMachine) installCopy() error {
+	m.maintenance.users.setSuspended(true)
+	defer m.maintenance.users.setSuspended(false)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	defer m.resumeSharedLaneLocked()
@@ -127,7 +129,10 @@ func (m *stateMachine) installCopy() error {
 	if err := m.replica.Reload(func() error { return storage.Install(m.fs, m.getStorageDirectory()) }); err != nil {
 		return err
 	}
-	return m.service.HandleReload()
+	if err := m.service.HandleReload(); err != nil {
+		return err
+	}
+	return m.bindStorage()
 }
 
 // CreateSnapshot implements catchup.Source.
@@ -144,7 +149,7 @@ func (m *stateMachine) CreateSnapshot(ctx context.Context, minimumIndex uint64, 
 	if err := m.flushUpTo(ctx, appliedIndex); err != nil {
 		return nil, err
 	}
-	err = m.UseStorage(ctx, func(opened *storage.Storage) error {
+	err = m.replica.UseStorage(func(opened *storage.Storage) error {
 		snapshot, err = opened.CreateSnapshot()
 		return err
 	})
@@ -155,12 +160,15 @@ func (m *stateMachine) CreateSnapshot(ctx context.Context, minimumIndex uint64, 
 	defer cancel()
 	// A ledger that differs from the other nodes' must not spread.
 	if err := m.log.ConfirmState(ctx, m.GetAppliedIndex()); err != nil {
-		return nil, errors.Join(fmt.Errorf("compare the ledger with the other nodes': %w", err), snapshot.Close())
+		snapshot.Close()
+		return nil, fmt.Errorf("compare the ledger with the other nodes': %w", err)
 	}
 	return snapshot, nil
 }
 
 // UseStorage implements catchup.Source.
-func (m *stateMachine) UseStorage(_ context.Context, use func(*storage.Storage) error) error {
-	return m.replica.UseStorage(use)
+func (m *stateMachine) UseStorage(ctx context.Context, use storage.UseFunc) error {
+	ctx, removeUser := m.maintenance.users.addUser(ctx)
+	defer removeUser()
+	return m.replica.UseStorage(func(opened *storage.Storage) error { return use(ctx, opened) })
 }

@@ -20,7 +20,23 @@ const (
 // ListRecords returns up to limit records whose keys start with prefix and are
 // greater than the key after, in key order. next is the after argument that
 // continues the list, and is empty on the last page.
-func ListRecords(scan contract.ScanFunc, readEntry contract.EntryFunc, prefix, after string, limit int) (page []Record, next string, err error) {
+func ListRecords(
+	scan contract.ScanFunc, readEntry contract.EntryFunc, prefix, after string, limit int,
+) (page []Record, next string, err error) {
+	return Lister{Scan: scan, ReadEntry: readEntry}.ListRecords(prefix, after, limit)
+}
+
+// Lister lists records from a source that can read entries in parallel.
+type Lister struct {
+	Scan      contract.ScanFunc
+	ReadEntry contract.EntryFunc
+	// Prefetch, unless nil, is called with the ascending indexes that ReadEntry gets next. It need not
+	// load more than limitBytes.
+	Prefetch func(indexes []uint64, limitBytes int)
+}
+
+// ListRecords is the function ListRecords.
+func (l Lister) ListRecords(prefix, after string, limit int) (page []Record, next string, err error) {
 	suffix, hasPrefix := strings.CutPrefix(after, prefix)
 	if !hasPrefix {
 		if after > prefix {
@@ -28,9 +44,9 @@ func ListRecords(scan contract.ScanFunc, readEntry contract.EntryFunc, prefix, a
 		}
 		suffix = ""
 	}
-	reader := pageReader{readEntry: readEntry, limit: contract.ClampPageSize(limit), groupEnd: 1}
+	reader := pageReader{Lister: l, limit: contract.ClampPageSize(limit), groupEnd: 1}
 	var readErr error
-	err = scan.ScanPrefix(prefix, suffix, func(suffix, row []byte) bool {
+	err = l.Scan.ScanPrefix(prefix, suffix, func(suffix, row []byte) bool {
 		record := Record{Key: prefix + string(suffix)}
 		if record.Key == after {
 			return true
@@ -56,8 +72,8 @@ func ListRecords(scan contract.ScanFunc, readEntry contract.EntryFunc, prefix, a
 // and then as many as are estimated to fit. It reads a group in version order,
 // because adjacent entries share a compressed block and adjacent keys need not.
 type pageReader struct {
-	readEntry contract.EntryFunc
-	limit     int
+	Lister
+	limit int
 	// page[:readCount] has its values. The group after it ends at groupEnd.
 	page                []Record
 	readCount, groupEnd int
@@ -95,10 +111,18 @@ func (r *pageReader) readGroup() (err error) {
 	for offset := range indexes {
 		indexes[offset] = r.readCount + offset
 	}
-	slices.SortStableFunc(indexes, func(left, right int) int { return cmp.Compare(r.page[left].Version, r.page[right].Version) })
+	slices.SortStableFunc(indexes,
+		func(left, right int) int { return cmp.Compare(r.page[left].Version, r.page[right].Version) })
+	if r.Prefetch != nil && len(indexes) > 1 {
+		entryIndexes := make([]uint64, len(indexes))
+		for offset, index := range indexes {
+			entryIndexes[offset] = r.page[index].Version % GenerationStride
+		}
+		r.Prefetch(slices.Compact(entryIndexes), MaxPageBytes)
+	}
 	for offset, index := range indexes {
 		record := &r.page[index]
-		if r.byteCount >= 2*MaxPageBytes && record.Version != r.entryIndex {
+		if r.byteCount >= 2*MaxPageBytes && record.Version%GenerationStride != r.entryIndex {
 			r.page, r.hasNextPage = r.page[:slices.Min(indexes[offset:])], true
 			break
 		}
@@ -112,7 +136,7 @@ func (r *pageReader) readGroup() (err error) {
 
 func (r *pageReader) readCachedEntry(index uint64) (ledger.Entry, error) {
 	if index != r.entryIndex {
-		entry, err := r.readEntry(index)
+		entry, err := r.ReadEntry(index)
 		if err != nil {
 			return entry, err
 		}

@@ -11,8 +11,9 @@ import (
 )
 
 func newBackupCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
-	return newGroupCommand("backup", "Back up a running company, or restore one that has lost every node",
-		newBackupCreateCommand(flags, extensions), newBackupRestoreCommand(flags, extensions))
+	return newGroupCommand("backup", "Back up a running company, verify a backup, or restore from one",
+		newBackupCreateCommand(flags, extensions), newBackupVerifyCommand(flags, extensions),
+		newBackupRestoreCommand(flags, extensions))
 }
 
 func newBackupCreateCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
@@ -29,9 +30,10 @@ func newBackupCreateCommand(flags *globalFlags, extensions node.Extensions) *cob
 				return err
 			}
 			return flags.printResult(command, backup, func(output io.Writer) {
-				fmt.Fprintf(output, "%s holds every write that %s acknowledged before %s.\n", arguments[0], backup.Company, backup.Time.Format(time.RFC3339))
-				fmt.Fprintf(output, "generation\t%d\nprivate entries\t%d\nshared entries\t%d\nbytes transferred\t%d\n",
-					backup.Generation, backup.PrivateSize, backup.SharedSize, backup.DownloadedBytes)
+				fmt.Fprintf(output, "%s holds every write that %s acknowledged before %s.\n", arguments[0], backup.Company,
+					backup.Time.Format(time.RFC3339))
+				printBackupContents(output, backup)
+				fmt.Fprintf(output, "bytes transferred\t%d\n", backup.DownloadedBytes)
 			})
 		},
 	}
@@ -40,26 +42,67 @@ func newBackupCreateCommand(flags *globalFlags, extensions node.Extensions) *cob
 	return command
 }
 
+func newBackupVerifyCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
+	options := node.VerifyOptions{Extensions: extensions}
+	command := &cobra.Command{
+		Use:   "verify --config FILE DIRECTORY",
+		Short: "Prove that a backup can be restored, without contacting any node",
+		Long: "Restore the backup in a temporary directory, check every file and open the ledger.\n" +
+			"The command does not change the backup, and is safe while the company runs.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			options.Directory = arguments[0]
+			backup, err := node.VerifyBackup(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			return flags.printResult(command, backup, func(output io.Writer) {
+				fmt.Fprintf(output, "%s is intact, and %s can be restored from it.\n", arguments[0], backup.Company)
+				printBackupContents(output, backup)
+			})
+		},
+	}
+	command.Flags().StringVar(&options.ConfigFile, "config", "", "the configuration `FILE` of any of the company's nodes")
+	command.Flags().StringVar(&options.WorkDirectory, "work-directory", "",
+		"a `DIRECTORY` with room for a copy of the backup (default: the backup's parent)")
+	command.Flags().BoolVar(&options.ShouldAudit, "audit", false,
+		"also execute every entry again, archived ones included, and compare the state")
+	requireFlags(command, "config")
+	return command
+}
+
+func printBackupContents(output io.Writer, backup node.Backup) {
+	fmt.Fprintf(output, "generation\t%d\nprivate entries\t%d\nshared entries\t%d\n",
+		backup.Generation, backup.PrivateSize, backup.SharedSize)
+}
+
 func newBackupRestoreCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
 	var configFile, backupDirectory string
 	var generation uint64
 	command := &cobra.Command{
 		Use:   "restore --config FILE --generation N [--from DIRECTORY]",
 		Short: "Prepare a node of a company that has lost every node",
-		Long: "Run this once on each node, with the same --generation, and with --from on the node whose name sorts first.\n" +
-			"Private writes made after the backup are lost. If a majority of the nodes still have their data, do not restore.",
+		Long: "Run this once on each node, with the same --generation, and with --from on the " +
+			"node whose name sorts first.\n" +
+			"Private writes made after the backup are lost. " +
+			"If a majority of the nodes still have their data, do not restore.\n" +
+			"To test a backup, use \"nerova backup verify\" instead.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := node.RestoreBackup(command.Context(), configFile, extensions, backupDirectory, generation); err != nil {
 				return err
 			}
-			return flags.printMessage(command, fmt.Sprintf("The node is ready to start in generation %d. When all nodes are prepared, run "+
-				"\"nerova company rotate-key\" and have governance approve the new key: the company neither votes nor sends shared writes until then.", generation))
+			return flags.printMessage(command, fmt.Sprintf("The node is ready to start in generation %d. "+
+				"When all nodes are prepared, run "+
+				"\"nerova company rotate-key\" and have governance approve the new key: "+
+				"the company neither votes nor sends shared writes until then.", generation))
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "", "the node's configuration `FILE`")
-	command.Flags().StringVar(&backupDirectory, "from", "", "the backup `DIRECTORY`, or the ledger directory of a stopped node that survived")
-	command.Flags().Uint64Var(&generation, "generation", 0, "a number above every generation that the company has used; 2 for its first restore")
+	command.Flags().StringVar(&backupDirectory, "from", "",
+		"the backup `DIRECTORY`, or the ledger directory of a stopped node that survived")
+	command.Flags().Uint64Var(&generation, "generation", 0,
+		"a number above every generation that the company has used; 2 for its first restore")
 	requireFlags(command, "config", "generation")
 	return command
 }

@@ -121,6 +121,9 @@ func (s *companyStatus) summarizeNodes() []nodeSummary {
 			if answer.status.GetStallReason() != s.best.status.GetStallReason() {
 				row.Problem = answer.status.GetStallReason()
 			}
+			for _, problem := range answer.status.GetStorageProblems() {
+				row.Problem = strings.TrimPrefix(row.Problem+"; "+problem, "; ")
+			}
 			if cause := answer.status.GetTokensFileError(); cause != "" {
 				row.Problem = strings.TrimPrefix(row.Problem+"; invalid tokens file: "+cause, "; ")
 			}

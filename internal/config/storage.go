@@ -21,12 +21,14 @@ const (
 
 // Storage tunes the chains and their transfer between nodes. Zero selects a field's default.
 type Storage struct {
-	// SegmentSize is the uncompressed size at which a segment is sealed. It applies when a chain is created, and
-	// must be the same on all nodes of the company.
+	// SegmentSize is the uncompressed size at which a segment is sealed. It must be the same on all nodes of the
+	// company, and cannot change once the ledger exists.
 	SegmentSize ByteSize `toml:"segment_size,omitempty"`
 	// TransferRate limits the bytes a second that the node downloads, and those that it serves, for catch-up,
 	// repair and backup.
 	TransferRate ByteSize `toml:"transfer_rate,omitempty"`
+	// IndexMemory limits the filters and indexes of the state that are held in memory.
+	IndexMemory ByteSize `toml:"index_memory,omitempty"`
 	// DiskReserve is the free space below which the node refuses new writes.
 	DiskReserve ByteSize `toml:"disk_reserve,omitempty"`
 }
@@ -40,6 +42,9 @@ func (s Storage) validate(checkField func(name string, err error)) {
 	}
 	if s.TransferRate != 0 && s.TransferRate < minimumTransferRate {
 		checkField("storage.transfer_rate", fmt.Errorf("is %d, expected at least 1MiB", s.TransferRate))
+	}
+	if s.IndexMemory < 0 {
+		checkField("storage.index_memory", fmt.Errorf("is %d, expected a positive size", s.IndexMemory))
 	}
 	if s.DiskReserve < 0 {
 		checkField("storage.disk_reserve", fmt.Errorf("is %d, expected a positive size", s.DiskReserve))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/lsm"
 )
 
 // Clone copies the closed storage in source to directory, and verifies the copy.
@@ -40,6 +41,9 @@ func Clone(ctx context.Context, fs vfs.FS, source, directory string, options Opt
 	if err := to.runMigrations(stored, options); err != nil {
 		return err
 	}
+	if _, err := lsm.ReadManifest(fs, to.getStatePath(currentName)); err != nil {
+		return err
+	}
 	opened, err := openDirectory(to, currentName, options)
 	if err != nil {
 		return err
@@ -53,14 +57,14 @@ func (s *Storage) verifyState(ctx context.Context) error {
 	version := s.tree.AcquireVersion()
 	defer version.Release()
 	for _, descriptor := range version.ListFiles() {
-		if err := cmp.Or(ctx.Err(), version.CheckFile(descriptor, func(file io.Reader) io.Reader { return file })); err != nil {
+		if err := cmp.Or(ctx.Err(), version.CopyFile(descriptor, io.Discard)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// verifyChain verifies the local sealed segments and the last archived one.
+// verifyChain verifies the local segments and the last archived one.
 func verifyChain(ctx context.Context, source *chain.Chain) error {
 	sizes, err := source.ListLocalSegments()
 	if err != nil {
@@ -81,5 +85,5 @@ func verifyChain(ctx context.Context, source *chain.Chain) error {
 			return fmt.Errorf("segment %d: %w", number, err)
 		}
 	}
-	return nil
+	return source.CheckSegment(ctx, end, io.Discard)
 }

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sort"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,8 +21,8 @@ import (
 // directory, which may stay open meanwhile. What an interrupted copy has stored
 // is reused by the next. Calls for different files may run concurrently.
 type Incoming struct {
-	// Chains receives the segments of each chain, by ChainID.
-	Chains [chainCount]*chain.Copy
+	// chains receives the segments of each chain, by ChainID.
+	chains [chainCount]*chain.Copy
 
 	layout    layout
 	options   Options
@@ -29,7 +32,8 @@ type Incoming struct {
 }
 
 // BeginIncoming starts or resumes a copy of what inventory lists.
-func BeginIncoming(ctx context.Context, fs vfs.FS, directory string, inventory *Inventory, options Options) (*Incoming, error) {
+func BeginIncoming(ctx context.Context, fs vfs.FS, directory string, inventory *Inventory,
+	options Options) (*Incoming, error) {
 	incoming := &Incoming{layout: layout{fs: fs, directory: directory}, options: options, inventory: inventory}
 	for _, id := range ChainIDs {
 		segments := make([]chain.Segment, len(inventory.Segments[id]))
@@ -40,11 +44,9 @@ func BeginIncoming(ctx context.Context, fs vfs.FS, directory string, inventory *
 		if err != nil {
 			return nil, err
 		}
-		incoming.Chains[id], err = chain.BeginCopy(fs, incoming.layout.getChainPath(incomingName, id),
+		incoming.chains[id], err = chain.BeginCopy(fs, incoming.layout.getChainPath(incomingName, id),
 			inventory.Manifest.Marks[id], segments, options.GetSalt(id))
-		if err == nil {
-			incoming.firstLocal[id], err = countArchivedSegments(ctx, options.Archives[id], inventory.Segments[id])
-		}
+		incoming.firstLocal[id] = countSkippedSegments(ctx, options.Archives[id], inventory.Segments[id], options.RecentBytes)
 		if err != nil {
 			return nil, fmt.Errorf("%s chain: %w", id, err)
 		}
@@ -56,25 +58,33 @@ func BeginIncoming(ctx context.Context, fs vfs.FS, directory string, inventory *
 	return incoming, stateDirectory.RemoveUnlistedFiles(inventory.Manifest.State.ListFiles())
 }
 
-// countArchivedSegments returns how many leading segments the source has moved
-// to an archive that this node can read too. Segments are archived in order, so
-// the last of them stands for all.
-func countArchivedSegments(ctx context.Context, archive chain.Archive, segments []SegmentSize) (uint64, error) {
-	count := 0
-	for count < len(segments) && segments[count].Size == 0 {
-		count++
+// archiveQueryTimeout keeps a slow archive from delaying a copy.
+const archiveQueryTimeout = 3 * time.Second
+
+// countSkippedSegments returns how many leading segments the copy leaves to archive. Segments are archived in order,
+// so the last of them stands for all.
+func countSkippedSegments(ctx context.Context, archive chain.Archive, segments []SegmentSize,
+	recentBytes int64) uint64 {
+	if archive == nil {
+		return 0
 	}
-	if archive == nil || count == 0 {
-		return 0, nil
+	ctx, cancel := context.WithTimeout(ctx, archiveQueryTimeout)
+	defer cancel()
+	movedCount := 0
+	for movedCount < len(segments) && segments[movedCount].Size == 0 {
+		movedCount++
 	}
-	file, err := archive.OpenSegment(ctx, segments[count-1].Segment)
-	if errors.Is(err, chain.ErrNotArchived) {
-		return 0, nil
+	// While the archive is down, the source could not supply the segments that it has moved there either.
+	if movedCount > 0 && errors.Is(archive.FindSegment(ctx, segments[movedCount-1].Segment), chain.ErrNotArchived) {
+		return 0
 	}
-	if err != nil {
-		return 0, err
+	older := segments[movedCount:]
+	for keptBytes := int64(0); len(older) > 0 && (recentBytes == 0 || keptBytes < recentBytes); {
+		keptBytes += older[len(older)-1].Size
+		older = older[:len(older)-1]
 	}
-	return uint64(count), file.Close()
+	isUnavailable := func(index int) bool { return archive.FindSegment(ctx, older[index].Segment) != nil }
+	return uint64(movedCount + sort.Search(len(older), isUnavailable))
 }
 
 // ListRequiredSegments returns the sealed segments that the copy must hold locally.
@@ -82,14 +92,32 @@ func (i *Incoming) ListRequiredSegments(id ChainID) []SegmentSize {
 	return i.inventory.Segments[id][i.firstLocal[id]:]
 }
 
-// ReuseSegment takes a sealed segment from the local disk if it is there, and
-// reports whether it was. mustVerify extends the full verification of discarded
-// segments to current ones.
-func (i *Incoming) ReuseSegment(ctx context.Context, id ChainID, segment chain.Segment, mustVerify bool) bool {
-	target := i.Chains[id]
-	return target.HasSegment(ctx, segment) ||
-		target.LinkSegment(ctx, segment, i.layout.getChainPath(currentName, id), mustVerify) ||
-		target.LinkSegment(ctx, segment, i.layout.getChainPath(discardedName, id), true)
+func (i *Incoming) listLocalNames() []string {
+	return append([]string{currentName}, i.layout.listDiscardedNames()...)
+}
+
+// ReuseSegment takes a sealed segment from the local disk if it is there, and reports whether it was. It checks the
+// checksums of a discarded storage's segment, and with mustCheck those of the current one's too.
+func (i *Incoming) ReuseSegment(ctx context.Context, id ChainID, segment chain.Segment, mustCheck bool) bool {
+	target := i.chains[id]
+	return target.HasSegment(ctx, segment) || slices.ContainsFunc(i.listLocalNames(), func(name string) bool {
+		return target.LinkSegment(ctx, segment, i.layout.getChainPath(name, id), mustCheck || name != currentName)
+	})
+}
+
+// WriteSegment verifies and stores a sealed or the active segment. It takes each block from the local disk, one of
+// otherCopies or the archive.
+func (i *Incoming) WriteSegment(ctx context.Context, id ChainID, number uint64,
+	otherCopies []chain.OpenCopyFunc) error {
+	copies := append(i.layout.listLocalCopies(i.listLocalNames(), id, number), otherCopies...)
+	sealed := i.inventory.Segments[id]
+	if number == uint64(len(sealed)) {
+		return i.chains[id].WriteActiveSegment(copies)
+	}
+	if archive := i.options.Archives[id]; archive != nil {
+		copies = append(copies, chain.GetArchivedCopy(ctx, archive, sealed[number].Segment))
+	}
+	return i.chains[id].WriteSegment(sealed[number].Segment, copies)
 }
 
 // ReuseStateFile takes a state file from the local disk if it is there and intact, and reports whether it was.
@@ -114,7 +142,7 @@ func (i *Incoming) WriteStateFile(descriptor blob.Descriptor, source io.Reader) 
 // Finish verifies that the copy is complete. After it succeeds, Install makes the copy current.
 func (i *Incoming) Finish(ctx context.Context) error {
 	for _, id := range ChainIDs {
-		if err := i.Chains[id].Finish(ctx, i.firstLocal[id]); err != nil {
+		if err := i.chains[id].Finish(ctx, i.firstLocal[id]); err != nil {
 			return fmt.Errorf("%s chain: %w", id, err)
 		}
 	}

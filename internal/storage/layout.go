@@ -4,14 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage/blob"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
-// The entries of a storage directory. Each but the last holds tables/, private/ and shared/.
+// The entries of a storage directory. A storage consists of tables/, private/ and shared/.
 const (
 	// currentName is what Open opens.
 	currentName = "current"
@@ -19,8 +22,12 @@ const (
 	incomingName = "incoming"
 	// readyName is a complete copy. Its existence commits Install.
 	readyName = "ready"
-	// discardedName is a former current, whose intact segments a copy reuses.
+	// discardedName starts the name of a former current that is not yet known to be replaced.
 	discardedName = "discarded"
+	// divergedName starts the name of a directory with a former current whose entries the company does not have.
+	divergedName = "diverged"
+	// removedName is a former current during its deletion, which is not atomic.
+	removedName = "removed"
 	// formatName is the file that holds the format version and the owner.
 	formatName = "format"
 )
@@ -69,14 +76,14 @@ func (l layout) finishInstall() error {
 	if isReady, err := l.exists(readyName); !isReady {
 		return err
 	}
-	if err := errors.Join(l.fs.RemoveAll(l.getPath(currentName)), l.fs.RemoveAll(l.getPath(discardedName))); err != nil {
+	if err := l.discardCurrent(); err != nil {
 		return err
 	}
 	return durable.Rename(l.fs, l.getPath(readyName), l.getPath(currentName))
 }
 
 // Install atomically replaces the closed storage in directory with the copy
-// that Incoming.Finish verified.
+// that Incoming.Finish verified. The replaced storage is left to RemoveDiscarded.
 func Install(fs vfs.FS, directory string) error {
 	paths := layout{fs: fs, directory: directory}
 	err := durable.Rename(fs, paths.getPath(incomingName), paths.getPath(readyName))
@@ -89,49 +96,32 @@ func Install(fs vfs.FS, directory string) error {
 	return nil
 }
 
-// Discard sets the closed, damaged storage in directory aside, so that the next
-// Open starts empty. Its files stay until a copy is installed, which reuses the
-// intact segments. If an earlier storage is set aside already, the one with more
-// chain data is kept: it may be the company's only copy.
-func Discard(fs vfs.FS, directory string) error {
-	if err := (layout{fs: fs, directory: directory}).discardCurrent(); err != nil {
-		return fmt.Errorf("discard the storage in %s: %w", directory, err)
-	}
-	return nil
+// listNames returns the sorted names of the entries that start with prefix.
+func (l layout) listNames(prefix string) ([]string, error) {
+	names, err := l.fs.List(l.directory)
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) }), err
 }
 
-func (l layout) discardCurrent() error {
-	if exists, err := l.exists(currentName); !exists {
-		return err
-	}
-	currentBytes, currentErr := l.measureChains(currentName)
-	discardedBytes, discardedErr := l.measureChains(discardedName)
-	if err := errors.Join(currentErr, discardedErr); err != nil {
-		return err
-	}
-	if currentBytes < discardedBytes {
-		return errors.Join(l.fs.RemoveAll(l.getPath(currentName)), durable.SyncDirectory(l.fs, l.directory))
-	}
-	if err := l.fs.RemoveAll(l.getPath(discardedName)); err != nil {
-		return err
-	}
-	return durable.Rename(l.fs, l.getPath(currentName), l.getPath(discardedName))
+func (l layout) listDiscardedNames() []string {
+	names, _ := l.listNames(discardedName) // An unlisted storage is neither used nor deleted.
+	return names
 }
 
-// measureChains returns the size of the chain files in the subdirectory name.
-func (l layout) measureChains(name string) (byteCount int64, err error) {
-	for _, id := range ChainIDs {
-		directory := l.getChainPath(name, id)
-		fileNames, err := l.fs.List(directory)
-		if err != nil && !errors.Is(err, os.ErrNotExist) {
-			return 0, err
-		}
-		for _, fileName := range fileNames {
-			// A file whose metadata is unreadable has no usable contents.
-			if info, err := l.fs.Stat(l.fs.PathJoin(directory, fileName)); err == nil {
-				byteCount += info.Size()
-			}
+func (l layout) findUnusedName(prefix string) (string, error) {
+	for number := 1; ; number++ {
+		name := fmt.Sprintf("%s-%d", prefix, number)
+		if exists, err := l.exists(name); !exists {
+			return name, err
 		}
 	}
-	return byteCount, nil
+}
+
+// listLocalCopies returns the copies of a segment that the storages in the given subdirectories may have.
+func (l layout) listLocalCopies(names []string, id ChainID, number uint64) []chain.OpenCopyFunc {
+	copies := make([]chain.OpenCopyFunc, len(names))
+	for index, name := range names {
+		copies[index] = chain.GetLocalCopy(l.fs, l.getChainPath(name, id), number)
+	}
+	return copies
 }

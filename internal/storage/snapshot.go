@@ -1,8 +1,8 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
+	"io"
 
 	"github.com/nerova-freight/ledger/internal/storage/blob"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
@@ -23,15 +23,11 @@ type SegmentSize struct {
 	Size int64
 }
 
-// Snapshot pins the state files and active segments of one flush. Sealed
-// segments are immutable and need no pinning. It stays valid while the storage
-// is written.
+// Snapshot pins the state files of one flush. Segments only grow, and need no pinning. It stays
+// valid while the storage is written.
 type Snapshot struct {
 	Inventory
-
-	layout         layout
-	version        *lsm.Version
-	activeSegments [chainCount]chain.SegmentFile
+	version *lsm.Version
 }
 
 // CreateSnapshot returns a snapshot of each lane's last committed flush.
@@ -39,9 +35,10 @@ func (s *Storage) CreateSnapshot() (*Snapshot, error) {
 	if err := s.Err(); err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{layout: s.layout, version: s.tree.AcquireVersion()}
+	snapshot := &Snapshot{version: s.tree.AcquireVersion()}
 	if err := snapshot.listContents(s); err != nil {
-		return nil, errors.Join(fmt.Errorf("create a snapshot: %w", err), snapshot.Close())
+		snapshot.Close()
+		return nil, fmt.Errorf("create a snapshot: %w", err)
 	}
 	return snapshot, nil
 }
@@ -52,9 +49,6 @@ func (s *Snapshot) listContents(source *Storage) (err error) {
 		err = s.Manifest.CheckIsComplete()
 	}
 	for _, id := range ChainIDs {
-		if err == nil {
-			s.activeSegments[id], err = source.GetChain(id).OpenLocalSegment(s.Manifest.Marks[id].GetSealedCount())
-		}
 		if err == nil {
 			err = s.listSegments(source, id)
 		}
@@ -77,31 +71,10 @@ func (s *Snapshot) listSegments(source *Storage, id ChainID) error {
 	return nil
 }
 
-// OpenStateFile opens one of the files that Manifest.State lists.
-func (s *Snapshot) OpenStateFile(descriptor blob.Descriptor) (chain.SegmentFile, error) {
-	return chain.OpenFile(s.layout.fs, s.layout.getStateDirectory(currentName).GetPath(descriptor))
+// CopyStateFile writes one of the files that Manifest.State lists to output. See lsm.Version.CopyFile.
+func (s *Snapshot) CopyStateFile(descriptor blob.Descriptor, output io.Writer) error {
+	return s.version.CopyFile(descriptor, output)
 }
-
-// GetActiveSegment returns the active segment of a chain, up to its mark. The
-// snapshot closes it.
-func (s *Snapshot) GetActiveSegment(id ChainID) chain.SegmentFile {
-	return filePrefix{SegmentFile: s.activeSegments[id], size: s.Manifest.Marks[id].GetActiveBytes()}
-}
-
-type filePrefix struct {
-	chain.SegmentFile
-	size int64
-}
-
-func (p filePrefix) GetSize() int64 { return p.size }
 
 // Close releases the pinned files.
-func (s *Snapshot) Close() (err error) {
-	s.version.Release()
-	for _, file := range s.activeSegments {
-		if file != nil {
-			err = errors.Join(err, file.Close())
-		}
-	}
-	return err
-}
+func (s *Snapshot) Close() { s.version.Release() }

@@ -7,9 +7,10 @@ package storage
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -51,18 +52,20 @@ type Options struct {
 	Secret *ledger.Secret
 	// Identity, unless zero, must match the one that BindIdentity has recorded.
 	Identity identity.Identity
-	State    state.Options
+	// State.CacheBytes covers the rows, with three quarters, and the entries of the chains.
+	State state.Options
 	// BlockBytes applies to new chains. SegmentBytes must match existing ones. Zero selects the stored
 	// value or the default.
 	BlockBytes   int
 	SegmentBytes int64
-	// PrivateCodec compresses the private chain. The default is Zstandard.
+	// PrivateCodec compresses the private chain. The default is chain.CodecSplitZstd.
 	PrivateCodec chain.Codec
 	// Archives holds the archive of each chain, by ChainID, or nil.
 	Archives [chainCount]chain.Archive
-	// OnSegmentDamage is called when a read finds a sealed segment damaged. It
-	// must not block. Other damage is reported by Storage.Err.
-	OnSegmentDamage func(ChainID, chain.Segment, error)
+	// RecentBytes, unless zero, is how much of each chain a copy takes if the archive has the rest.
+	RecentBytes int64
+	// OnSegmentDamage is called when a segment or its catalog record is found damaged. It must not block.
+	OnSegmentDamage func(id ChainID, number uint64, cause error)
 }
 
 // GetSalt returns the salt function of a chain.
@@ -71,6 +74,16 @@ func (o *Options) GetSalt(id ChainID) chain.SaltFunc {
 		return o.Secret.AppendLeafSalt
 	}
 	return nil
+}
+
+// DefaultCacheBytes is the default of Options.State.CacheBytes.
+const DefaultCacheBytes = 384 << 20
+
+func (o *Options) getCacheBytes() int64 { return cmp.Or(o.State.CacheBytes, DefaultCacheBytes) }
+
+// getEntryCacheBytes gives most of the chains' quarter to the values of records.
+func (o *Options) getEntryCacheBytes(id ChainID) int64 {
+	return o.getCacheBytes() / 32 * [chainCount]int64{7, 1}[id]
 }
 
 // checkMark returns an error if a chain was written under other options.
@@ -87,7 +100,7 @@ func (o *Options) checkMark(id ChainID, mark *chain.Mark) error {
 // entropy coding.
 func (o *Options) getCodec(id ChainID) chain.Codec {
 	if id == PrivateChain {
-		return o.PrivateCodec
+		return cmp.Or(o.PrivateCodec, chain.CodecSplitZstd)
 	}
 	return chain.CodecS2
 }
@@ -99,11 +112,14 @@ type Storage struct {
 	Private *chain.Chain
 	Shared  *chain.Chain
 
-	lanes  [chainCount]Lane
-	tree   *lsm.Tree
-	layout layout
-	damage atomic.Pointer[error]
+	lanes       [chainCount]Lane
+	tree        *lsm.Tree
+	layout      layout
+	privateSalt chain.SaltFunc
 }
+
+// UseFunc uses a storage that stays open until it returns. ctx ends when the storage is to be replaced.
+type UseFunc func(ctx context.Context, opened *Storage) error
 
 // Open opens the storage in directory, or creates an empty one.
 func Open(fs vfs.FS, directory string, options Options) (*Storage, error) {
@@ -114,26 +130,26 @@ func Open(fs vfs.FS, directory string, options Options) (*Storage, error) {
 	if err := paths.prepare(options); err != nil {
 		return nil, err
 	}
-	opened, err := openDirectory(paths, currentName, options)
-	if errors.Is(err, errStateMissing) {
+	// The state is created before the chains, which must not be cut back to nothing if it is lost.
+	_, stateErr := lsm.ReadManifest(fs, paths.getStatePath(currentName))
+	_, chainErr := fs.Stat(paths.getChainPath(currentName, PrivateChain))
+	if errors.Is(stateErr, lsm.ErrNoManifest) && chainErr == nil {
 		if err := Discard(fs, directory); err != nil {
 			return nil, err
 		}
-		return openDirectory(paths, currentName, options)
 	}
-	return opened, err
+	return openDirectory(paths, currentName, options)
 }
 
-// errStateMissing means that there are sealed segments but no flush. They are
-// set aside for a restore to reuse, instead of being cut back to nothing.
-var errStateMissing = fmt.Errorf("%w: chains exist without a state", ErrDamaged)
-
 func openDirectory(paths layout, name string, options Options) (*Storage, error) {
-	stores, err := state.OpenLanes(paths.fs, paths.getStatePath(name), options.State, chainCount)
+	stateOptions := options.State
+	stateOptions.CacheBytes = options.getCacheBytes() * 3 / 4
+	stores, err := state.OpenLanes(paths.fs, paths.getStatePath(name), stateOptions, chainCount)
 	if err != nil {
 		return nil, err
 	}
 	s := &Storage{State: stores[PrivateChain], tree: stores[PrivateChain].GetTree(), layout: paths}
+	s.privateSalt = options.GetSalt(PrivateChain)
 	if err := s.openChains(name, options); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -154,8 +170,6 @@ func (s *Storage) openChains(name string, options Options) error {
 	for _, id := range ChainIDs {
 		if mark := manifest.Marks[id]; mark != nil {
 			err = options.checkMark(id, mark)
-		} else if chain.HasSealedSegments(s.layout.fs, s.layout.getChainPath(name, id)) {
-			err = errStateMissing
 		}
 		if err != nil {
 			return err
@@ -170,12 +184,11 @@ func (s *Storage) openChains(name string, options Options) error {
 			WritesInBackground: !options.State.DisableBackgroundWork,
 			BlockBytes:         options.BlockBytes,
 			SegmentBytes:       options.SegmentBytes,
+			EntryCacheBytes:    options.getEntryCacheBytes(id),
 			Archive:            options.Archives[id],
-			OnDamage: func(damage chain.Damage) {
-				if damage.Segment == nil {
-					s.damage.CompareAndSwap(nil, &damage.Err)
-				} else if options.OnSegmentDamage != nil {
-					options.OnSegmentDamage(id, *damage.Segment, damage.Err)
+			OnDamage: func(number uint64, cause error) {
+				if options.OnSegmentDamage != nil {
+					options.OnSegmentDamage(id, number, cause)
 				}
 			},
 		})
@@ -200,12 +213,21 @@ func (s *Storage) GetChain(id ChainID) *chain.Chain {
 // GetMetadata returns the private lane's metadata.
 func (s *Storage) GetMetadata() []byte { return s.lanes[PrivateChain].GetMetadata() }
 
-// Err returns the first failure after which the storage must not be written: a
-// failed write, or damage anywhere but in a sealed segment.
-func (s *Storage) Err() error {
-	if damage := s.damage.Load(); damage != nil {
-		return *damage
+// CheckStateFile verifies the state file whose index is round modulo their number, and repairs it if needed. It
+// writes the file to output, which can limit the rate.
+func (s *Storage) CheckStateFile(round uint64, output io.Writer) error {
+	version := s.tree.AcquireVersion()
+	defer version.Release()
+	files := version.ListFiles()
+	if len(files) == 0 {
+		return nil
 	}
+	return version.CopyFile(files[round%uint64(len(files))], output)
+}
+
+// Err returns the first failure after which the storage must not be written: a
+// failed write, or damage in the state that its parity cannot repair.
+func (s *Storage) Err() error {
 	return cmp.Or(s.tree.Err(), s.Private.Err(), s.Shared.Err())
 }
 

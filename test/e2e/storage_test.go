@@ -55,15 +55,18 @@ func listPrivateSegments(t *testing.T, owner *cluster.Node) []string {
 	return paths
 }
 
-func flipBit(t *testing.T, path string) {
+func flipBit(t *testing.T, path string) { flipBitAt(t, path, 50) }
+
+// flipBitAt flips a bit at the given percentage of the length of a file.
+func flipBitAt(t *testing.T, path string, percent int64) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	require.NoError(t, err)
 	info, err := file.Stat()
 	require.NoError(t, err)
-	middle := make([]byte, 1)
-	_, err = file.ReadAt(middle, info.Size()/2)
+	stored := make([]byte, 1)
+	_, err = file.ReadAt(stored, info.Size()*percent/100)
 	require.NoError(t, err)
-	_, err = file.WriteAt([]byte{middle[0] ^ 1}, info.Size()/2)
+	_, err = file.WriteAt([]byte{stored[0] ^ 1}, info.Size()*percent/100)
 	require.NoError(t, err)
 	require.NoError(t, file.Close())
 }
@@ -104,7 +107,7 @@ func TestDamagedSegmentsAndStateAreRepaired(t *testing.T) {
 }
 
 func TestArchivedEntriesAreReadProvedAndBackedUp(t *testing.T) {
-	archiveDirectory := t.TempDir()
+	archiveDirectory := createArchiveDirectory(t)
 	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, func(_ *cluster.Node, text string) string {
 		return text + smallSegments + fmt.Sprintf("[archive]\nurl = '%s'\nlocal_size = '16KiB'\n", archiveDirectory)
 	})

@@ -95,9 +95,11 @@ type NodeStatus struct {
 	// Why the node's tokens file is invalid; empty if it is valid.
 	TokensFileError string `protobuf:"bytes,20,opt,name=tokens_file_error,json=tokensFileError,proto3" json:"tokens_file_error,omitempty"`
 	// What needs an operator although writes go on: a wrong clock, or an approved change that the company is not ready for.
-	Warnings      []string `protobuf:"bytes,40,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Warnings []string `protobuf:"bytes,40,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// Damage, failed copies, archive failures and diverged ledgers on this node.
+	StorageProblems []string `protobuf:"bytes,41,rep,name=storage_problems,json=storageProblems,proto3" json:"storage_problems,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -273,6 +275,13 @@ func (x *NodeStatus) GetTokensFileError() string {
 func (x *NodeStatus) GetWarnings() []string {
 	if x != nil {
 		return x.Warnings
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetStorageProblems() []string {
+	if x != nil {
+		return x.StorageProblems
 	}
 	return nil
 }
@@ -494,7 +503,7 @@ var File_nerova_v1_status_proto protoreflect.FileDescriptor
 const file_nerova_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x16nerova/v1/status.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xf0\x05\n" +
+	"\x10GetStatusRequest\"\x9b\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12\x12\n" +
@@ -519,7 +528,8 @@ const file_nerova_v1_status_proto_rawDesc = "" +
 	"\amembers\x18\x12 \x03(\v2\x17.nerova.v1.MemberStatusR\amembers\x12\x12\n" +
 	"\x04view\x18\x13 \x01(\x04R\x04view\x12*\n" +
 	"\x11tokens_file_error\x18\x14 \x01(\tR\x0ftokensFileError\x12\x1a\n" +
-	"\bwarnings\x18( \x03(\tR\bwarnings\"x\n" +
+	"\bwarnings\x18( \x03(\tR\bwarnings\x12)\n" +
+	"\x10storage_problems\x18) \x03(\tR\x0fstorageProblems\"x\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +

@@ -31,17 +31,29 @@ type testNode struct {
 	// sentBytes counts what the node has sent. Its connections fail beyond
 	// sendLimit, if that is positive.
 	sentBytes, sendLimit atomic.Int64
+	isHung               bool
+	repairer             *Repairer
 }
 
-func (n *testNode) CreateSnapshot(_ context.Context, minimumIndex uint64, _ bool) (*storage.Snapshot, error) {
-	if size := n.Storage.Private.GetSize(); size < minimumIndex {
-		return nil, fmt.Errorf("applied index %d is below %d", size, minimumIndex)
+func (n *testNode) CreateSnapshot(ctx context.Context, minimumIndex uint64, _ bool) (*storage.Snapshot, error) {
+	err := n.UseStorage(ctx, func(_ context.Context, opened *storage.Storage) error {
+		if size := opened.Private.GetSize(); size < minimumIndex {
+			return fmt.Errorf("applied index %d is below %d", size, minimumIndex)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	return n.Storage.CreateSnapshot()
 }
 
-func (n *testNode) UseStorage(_ context.Context, use func(*storage.Storage) error) error {
-	return use(n.Storage)
+func (n *testNode) UseStorage(ctx context.Context, use storage.UseFunc) error {
+	if n.isHung {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return use(ctx, n.Storage)
 }
 
 type meteredConnection struct {
@@ -63,7 +75,9 @@ type testCompany map[string]*testNode
 func newCompany(t *testing.T, writeCounts map[string]int) testCompany {
 	company := testCompany{}
 	for name, writeCount := range writeCounts {
-		company[name] = &testNode{Fixture: storagetest.New(t, vfs.NewMem(), storagetest.GetOptions())}
+		repairer, options := NewRepairer(), storagetest.GetOptions()
+		options.OnSegmentDamage = repairer.ReportDamage
+		company[name] = &testNode{Fixture: storagetest.New(t, vfs.NewMem(), options), repairer: repairer}
 		company[name].WriteAndFlush(writeCount)
 	}
 	return company
@@ -97,7 +111,8 @@ func installCopy(t *testing.T, fixture *storagetest.Fixture) {
 func TestEmptyNodeCopiesFromFollowersAndSparesTheLeader(t *testing.T) {
 	company := newCompany(t, map[string]int{"behind": 100, "first": 3000, "second": 3000, "leader": 3000})
 	target := storagetest.New(t, vfs.NewCrashableMem(), storagetest.GetOptions())
-	progress, err := company.newClient(t, target).Fetch(t.Context(), Target{MinimumIndex: 2000, Sources: []string{"down", "behind", "first", "second", "leader"}})
+	progress, err := company.newClient(t, target).Fetch(t.Context(),
+		Target{MinimumIndex: 2000, Sources: []string{"down", "behind", "first", "second", "leader"}})
 	require.NoError(t, err)
 	require.Equal(t, progress.TotalBytes, progress.DoneBytes)
 	require.Equal(t, progress.TotalBytes, progress.DownloadedBytes)
@@ -138,7 +153,8 @@ func TestFetchRejectsAnotherCompanySecret(t *testing.T) {
 	company := newCompany(t, map[string]int{"source": 100})
 	options := storagetest.GetOptions()
 	options.Secret = ledger.NewSecret([32]byte{99})
-	_, err := company.newClient(t, storagetest.New(t, vfs.NewMem(), options)).Fetch(t.Context(), Target{Sources: []string{"source"}})
+	_, err := company.newClient(t, storagetest.New(t, vfs.NewMem(), options)).Fetch(t.Context(),
+		Target{Sources: []string{"source"}})
 	require.ErrorIs(t, err, chain.ErrWrongSalt)
 }
 
@@ -165,7 +181,8 @@ func TestLocalSegmentWithADamagedHeaderIsDownloaded(t *testing.T) {
 	company := newCompany(t, map[string]int{"source": 600})
 	target := storagetest.New(t, vfs.NewMem(), storagetest.GetOptions())
 	target.WriteAndFlush(500)
-	file, err := target.FS.OpenReadWrite(storagetest.Directory+"/current/shared/0000000002.segment", vfs.WriteCategoryUnspecified)
+	file, err := target.FS.OpenReadWrite(storagetest.Directory+"/current/shared/0000000002.segment",
+		vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = file.WriteAt([]byte("damage"), 20)
 	require.NoError(t, errors.Join(err, file.Close()))
@@ -176,7 +193,8 @@ func TestLocalSegmentWithADamagedHeaderIsDownloaded(t *testing.T) {
 func TestFetchResumesAfterEitherSideStops(t *testing.T) {
 	company := newCompany(t, map[string]int{"source": 3000})
 	target := storagetest.New(t, vfs.NewCrashableMem(), storagetest.GetOptions())
-	reference, err := company.newClient(t, storagetest.New(t, vfs.NewMem(), target.Options)).Fetch(t.Context(), Target{Sources: []string{"source"}})
+	reference, err := company.newClient(t, storagetest.New(t, vfs.NewMem(), target.Options)).Fetch(t.Context(),
+		Target{Sources: []string{"source"}})
 	require.NoError(t, err)
 
 	// No attempt may transfer more than half, so only a resumed copy completes.
@@ -191,21 +209,6 @@ func TestFetchResumesAfterEitherSideStops(t *testing.T) {
 	require.Greater(t, attemptCount, 1)
 	installCopy(t, target)
 	target.RequireWrites(3000)
-}
-
-func TestDamageOnASourceIsNeverCopied(t *testing.T) {
-	for _, pattern := range []string{"current/private/0000000001.segment"} {
-		company := newCompany(t, map[string]int{"damaged": 3000, "intact": 3000})
-		company["damaged"].FlipBit(pattern)
-		target := storagetest.New(t, vfs.NewMem(), storagetest.GetOptions())
-		client := company.newClient(t, target)
-		_, err := client.Fetch(t.Context(), Target{Sources: []string{"damaged"}})
-		require.ErrorContains(t, err, "damaged", pattern)
-		_, err = client.Fetch(t.Context(), Target{Sources: []string{"damaged", "intact"}})
-		require.NoError(t, err, pattern)
-		installCopy(t, target)
-		target.RequireWrites(3000)
-	}
 }
 
 func TestSnapshotIsUnaffectedByLaterWrites(t *testing.T) {
@@ -227,34 +230,6 @@ func TestSnapshotIsUnaffectedByLaterWrites(t *testing.T) {
 	}
 }
 
-func TestRepairerReplacesSegmentsThatAReadOrAScrubFindsDamaged(t *testing.T) {
-	company := newCompany(t, map[string]int{"source": 1000})
-	repairer, options := NewRepairer(), storagetest.GetOptions()
-	options.OnSegmentDamage = repairer.ReportDamage
-	target := &testNode{Fixture: storagetest.New(t, vfs.NewMem(), options)}
-	target.WriteAndFlush(1000)
-	target.FlipBit("current/private/0000000001.segment")
-	require.NoError(t, target.FS.Remove(storagetest.Directory+"/current/shared/0000000002.segment"))
-
-	err := target.Storage.Private.Read(t.Context(), 0, 1000, func(uint64, []byte) error { return nil })
-	require.ErrorIs(t, err, storage.ErrDamaged)
-	require.Equal(t, 1, repairer.GetDamagedCount())
-	for range 2 * target.Storage.Shared.GetDurableSegmentCount() {
-		_ = repairer.scrubSegment(t.Context(), target.Storage)
-	}
-	require.Equal(t, 2, repairer.GetDamagedCount())
-
-	ctx, cancel := context.WithCancel(t.Context())
-	client, result := company.newClient(t, target.Fixture), make(chan error)
-	go func() {
-		result <- repairer.Run(ctx, target, client, func() []string { return []string{"down", "source"} })
-	}()
-	require.Eventually(t, func() bool { return repairer.GetDamagedCount() == 0 }, time.Minute, time.Millisecond)
-	cancel()
-	require.NoError(t, <-result)
-	target.RequireWrites(1000)
-}
-
 func TestStreamPacesWritesInChunks(t *testing.T) {
 	clientSide, serverSide := net.Pipe()
 	limiter := newLimiter(1)
@@ -270,7 +245,7 @@ func TestStreamPacesWritesInChunks(t *testing.T) {
 }
 
 func FuzzDecodeRequest(f *testing.F) {
-	f.Add((&request{kind: requestSealedSegment, segment: chain.Segment{Number: 3, End: 9}}).encode())
+	f.Add((&request{kind: requestSegment, segment: segmentID{number: 3}}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := decodeRequest(data); err == nil {
 			require.Equal(t, data, decoded.encode())
@@ -284,7 +259,7 @@ func FuzzReadInventory(f *testing.F) {
 	snapshot, err := fixture.Storage.CreateSnapshot()
 	require.NoError(f, err)
 	f.Add(appendInventory(nil, &snapshot.Inventory))
-	require.NoError(f, snapshot.Close())
+	snapshot.Close()
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if inventory, err := readInventory(codec.NewReader(data)); err == nil {
 			_, _ = storage.BeginIncoming(t.Context(), vfs.NewMem(), "copy", inventory, fixture.Options)

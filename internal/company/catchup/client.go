@@ -2,13 +2,13 @@ package catchup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,14 +16,16 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/nerova-freight/ledger/internal/codec"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/blob"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
 const (
 	// maxWorkerCount bounds the sealed segments in flight. Verifying one takes a core.
 	maxWorkerCount = 4
-	dialTimeout    = 3 * time.Second
+	// stateTimeoutFactor lengthens the stall timeout of the state files, which no other source can continue.
+	stateTimeoutFactor = 3
 )
 
 // Options configures a Client.
@@ -44,13 +46,19 @@ type Client struct {
 	options  Options
 	limiter  *rate.Limiter
 	progress atomic.Pointer[progressCounter]
-	// failedSource is the last node whose snapshot could not be copied.
-	failedSource string
+	fetchErr atomic.Pointer[error]
+
+	mutex         sync.Mutex
+	stallTimeout  time.Duration
+	demotionTimes map[string]time.Time
 }
 
 // NewClient returns a Client.
 func NewClient(options Options) *Client {
-	return &Client{options: options, limiter: newLimiter(options.BytesPerSecond)}
+	return &Client{
+		options: options, limiter: newLimiter(options.BytesPerSecond),
+		stallTimeout: minStallTimeout, demotionTimes: map[string]time.Time{},
+	}
 }
 
 // Target says which snapshot Fetch accepts. See Source.CreateSnapshot.
@@ -60,7 +68,9 @@ type Target struct {
 	// Sources lists the nodes to copy from. The last one, normally the leader,
 	// is used only when the others fail.
 	Sources []string
-	// MustVerifyLocal verifies the current storage's segments before it reuses
+	// HedgeDelay is how long a source has for its flush before the next one is asked too. Zero selects the default.
+	HedgeDelay time.Duration
+	// MustVerifyLocal checks the checksums of the current storage's segments before it reuses
 	// them, for a copy that no Repairer looks after.
 	MustVerifyLocal bool
 	// CheckManifest, if set, can reject a snapshot before anything is written.
@@ -71,161 +81,34 @@ type Target struct {
 // downloads only the files that the local disk lacks, so after an error a new
 // call resumes. Calls must not overlap.
 func (c *Client) Fetch(ctx context.Context, target Target) (Progress, error) {
-	group, groupContext := errgroup.WithContext(ctx)
-	primary, source, inventory, err := c.openSnapshot(groupContext, target)
-	if err != nil {
-		return Progress{}, err
-	}
-	defer primary.close()
-	c.failedSource = source
-	incoming, err := storage.BeginIncoming(ctx, c.options.FS, c.options.Directory, inventory, c.options.Storage)
-	if err != nil {
-		return Progress{}, fmt.Errorf("snapshot of %s: %w", source, err)
-	}
-	job := &fetchJob{Client: c, target: target, incoming: incoming, inventory: inventory, counter: newProgressCounter(inventory)}
-	for _, id := range storage.ChainIDs {
-		for _, segment := range incoming.ListRequiredSegments(id) {
-			job.segments = append(job.segments, segmentTask{id, segment})
-			job.counter.totalBytes.Add(segment.Size)
-		}
-	}
-	c.progress.Store(job.counter)
-	defer c.progress.Store(nil)
-	c.options.Logger.Info("copying a snapshot", "source", source, "bytes", job.counter.totalBytes.Load(), "segment_count", len(job.segments))
-
-	group.Go(func() error {
-		defer primary.close() // Unpin the snapshot early.
-		if err := job.fetchPinnedFiles(primary); err != nil {
-			return fmt.Errorf("snapshot of %s: %w", source, err)
-		}
-		return nil
-	})
-	for worker := range min(maxWorkerCount, max(2, runtime.GOMAXPROCS(0))) {
-		sources := rotateSources(target.Sources, worker)
-		group.Go(func() error { return job.fetchSealedSegments(groupContext, sources) })
-	}
-	if err = group.Wait(); err == nil {
-		err = incoming.Finish(ctx)
-	}
-	if err == nil {
-		c.failedSource = ""
-	}
-	return job.counter.getProgress(), err
-}
-
-// rotateSources returns a copy of sources in which all but the last are rotated.
-func rotateSources(sources []string, steps int) []string {
-	last := len(sources) - 1
-	steps %= max(last, 1)
-	return slices.Concat(sources[steps:last], sources[:steps], sources[last:])
-}
-
-// openSnapshot asks each source in turn, starting after the one that failed last.
-func (c *Client) openSnapshot(ctx context.Context, target Target) (*stream, string, *storage.Inventory, error) {
-	failures := []error{fmt.Errorf("none of the %d source nodes provided a snapshot", len(target.Sources))}
-	first := slices.Index(target.Sources, c.failedSource) + 1
-	for _, source := range slices.Concat(target.Sources[first:], target.Sources[:first]) {
-		opened, err := c.dial(ctx, source)
-		if err == nil {
-			var inventory *storage.Inventory
-			if inventory, err = requestInventory(opened, target); err == nil {
-				return opened, source, inventory, nil
-			}
-			opened.close()
-		}
-		failures = append(failures, fmt.Errorf("%s: %w", source, err))
-	}
-	return nil, "", nil, errors.Join(failures...)
-}
-
-func (c *Client) dial(ctx context.Context, node string) (*stream, error) {
-	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	connection, err := c.options.Dial(dialContext, node)
-	if err != nil {
-		return nil, err
+	var progress Progress
+	snapshot, err := c.openSnapshot(ctx, target)
+	if err == nil {
+		job := &fetchJob{Client: c, target: target, snapshot: snapshot}
+		progress, err = job.fetchFiles(ctx)
 	}
-	return newStream(ctx, connection, c.limiter), nil
+	c.updateStallTimeout(err)
+	c.fetchErr.Store(&err)
+	return progress, err
 }
 
-// call sends a request and returns the successful response.
-func call(peer *stream, sent request, timeout time.Duration) (*codec.Reader, error) {
-	if err := peer.writeMessage(sent.encode()); err != nil {
-		return nil, err
+// Err returns the error of the last Fetch that has ended. It is safe for concurrent use.
+func (c *Client) Err() error {
+	if err := c.fetchErr.Load(); err != nil {
+		return *err
 	}
-	data, err := peer.readMessage(maxResponseBytes, timeout)
-	if err != nil {
-		return nil, err
-	}
-	response := codec.NewReader(data)
-	if refusal := response.ReadString(); refusal != "" {
-		return nil, errors.New(refusal)
-	}
-	return response, nil
+	return nil
 }
 
-func requestInventory(peer *stream, target Target) (*storage.Inventory, error) {
-	response, err := call(peer, request{kind: requestSnapshot, minimumIndex: target.MinimumIndex, mustBeCurrent: target.MustBeCurrent}, responseTimeout)
-	if err != nil {
-		return nil, err
-	}
-	inventory, err := readInventory(response)
-	if err == nil && target.CheckManifest != nil {
-		err = target.CheckManifest(inventory.Manifest)
-	}
-	return inventory, err
+// segmentID names a segment of one chain.
+type segmentID struct {
+	chainID storage.ChainID
+	number  uint64
 }
 
-// download requests a file and passes its paced bytes to store. counter counts
-// them while they arrive, and on success as expectedBytes done.
-func download(peer *stream, sent request, expectedBytes int64, counter *progressCounter, store func(body io.Reader, length int64) error) error {
-	response, err := call(peer, sent, idleTimeout)
-	if err != nil {
-		return err
-	}
-	length, received := readSize(response), int64(0)
-	if err := response.Finish(); err != nil {
-		return err
-	}
-	body := &bodyReader{stream: peer, remaining: length, onRead: func(byteCount int) error {
-		received += int64(byteCount)
-		counter.downloadedBytes.Add(int64(byteCount))
-		counter.doneBytes.Add(int64(byteCount))
-		return peer.limiter.WaitN(peer.ctx, byteCount)
-	}}
-	if err = store(body, length); err == nil && body.remaining > 0 {
-		err = fmt.Errorf("file has %d trailing bytes", body.remaining)
-	}
-	if err != nil {
-		expectedBytes = 0
-	}
-	counter.doneBytes.Add(expectedBytes - received)
-	return err
-}
-
-// downloadSegment tries sources in order, and moves each that fails to the end.
-func (c *Client) downloadSegment(ctx context.Context, sources []string, task segmentTask, counter *progressCounter, store func(io.Reader) error) error {
-	failures := []error{fmt.Errorf("no node provided segment %d of the %s chain", task.Number, task.chainID)}
-	for range sources {
-		source := sources[0]
-		peer, err := c.dial(ctx, source)
-		if err == nil {
-			err = download(peer, request{kind: requestSealedSegment, chainID: task.chainID, segment: task.Segment}, task.Size, counter,
-				func(body io.Reader, _ int64) error { return store(body) })
-			peer.close()
-		}
-		if err == nil || ctx.Err() != nil {
-			return errors.Join(err, ctx.Err())
-		}
-		// A source's damage is not this node's, so the error is not wrapped.
-		failures = append(failures, errors.New(source+": "+err.Error()))
-		copy(sources, sources[1:])
-		sources[len(sources)-1] = source
-	}
-	return errors.Join(failures...)
-}
-
-type segmentTask struct {
+type listedSegment struct {
 	chainID storage.ChainID
 	storage.SegmentSize
 }
@@ -234,52 +117,122 @@ type segmentTask struct {
 type fetchJob struct {
 	*Client
 	target      Target
+	snapshot    offeredSnapshot
 	incoming    *storage.Incoming
-	inventory   *storage.Inventory
 	counter     *progressCounter
-	segments    []segmentTask
+	segments    []listedSegment
 	nextSegment atomic.Int64
+}
+
+func (j *fetchJob) fetchFiles(ctx context.Context) (_ Progress, err error) {
+	source, inventory := j.snapshot.source, j.snapshot.inventory
+	j.counter = newProgressCounter(source, inventory)
+	j.incoming, err = storage.BeginIncoming(ctx, j.options.FS, j.options.Directory, inventory, j.options.Storage)
+	if err == nil {
+		err = j.runWorkers(ctx)
+	}
+	if err == nil {
+		err = j.incoming.Finish(ctx)
+	}
+	if err != nil {
+		j.demoteSource(source) // The next call starts from another node's snapshot.
+		err = fmt.Errorf("snapshot of %s: %w", source, err)
+	}
+	return j.counter.getProgress(), err
+}
+
+func (j *fetchJob) runWorkers(ctx context.Context) error {
+	for _, id := range storage.ChainIDs {
+		for _, segment := range j.incoming.ListRequiredSegments(id) {
+			j.segments = append(j.segments, listedSegment{id, segment})
+			j.counter.totalBytes.Add(segment.Size)
+		}
+	}
+	j.progress.Store(j.counter)
+	defer j.progress.Store(nil)
+	j.options.Logger.Info("copying a snapshot",
+		"source", j.snapshot.source, "bytes", j.counter.totalBytes.Load(), "segment_count", len(j.segments))
+
+	group, ctx := errgroup.WithContext(ctx)
+	defer context.AfterFunc(ctx, j.snapshot.stream.close)()
+	group.Go(func() error { return j.fetchStateAndActiveSegments(ctx) })
+	for worker := range min(maxWorkerCount, max(2, runtime.GOMAXPROCS(0))) {
+		group.Go(func() error { return j.fetchSealedSegments(ctx, rotateSources(j.target.Sources, worker)) })
+	}
+	return group.Wait()
 }
 
 func (j *fetchJob) fetchSealedSegments(ctx context.Context, sources []string) error {
 	for ctx.Err() == nil {
-		position := j.nextSegment.Add(1) - 1
-		if position >= int64(len(j.segments)) {
+		index := j.nextSegment.Add(1) - 1
+		if index >= int64(len(j.segments)) {
 			break
 		}
-		task := j.segments[position]
-		if j.incoming.ReuseSegment(ctx, task.chainID, task.Segment, j.target.MustVerifyLocal) {
-			j.counter.doneBytes.Add(task.Size)
-			continue
-		}
-		err := j.downloadSegment(ctx, sources, task, j.counter, func(body io.Reader) error {
-			return j.incoming.Chains[task.chainID].WriteSegment(task.Segment, body)
-		})
-		if err != nil {
+		segment := j.segments[index]
+		if j.incoming.ReuseSegment(ctx, segment.chainID, segment.Segment, j.target.MustVerifyLocal) {
+			j.counter.doneBytes.Add(segment.Size)
+		} else if err := j.fetchSegment(ctx, sources, segment); err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
 }
 
-// fetchPinnedFiles downloads what only the snapshot's source can provide.
-func (j *fetchJob) fetchPinnedFiles(primary *stream) error {
-	for _, file := range j.inventory.Manifest.State.ListFiles() {
+func (j *fetchJob) fetchSegment(ctx context.Context, sources []string, segment listedSegment) error {
+	id := segmentID{segment.chainID, segment.Number}
+	err := j.counter.countDownload(segment.Size, func(onRead func(int)) error {
+		writeFrom := func(sources []string, minimumSize uint64) error {
+			copies := j.listRemoteCopies(ctx, sources, request{segment: id, minimumIndex: minimumSize}, onRead)
+			return j.incoming.WriteSegment(ctx, id.chainID, id.number, copies)
+		}
+		// The second attempt also uses nodes that have only a part of the segment. It starts with the snapshot's
+		// source, because the blocks of a node that was created with another segment size do not fit.
+		err := writeFrom(sources, segment.End)
+		if err != nil && writeFrom(slices.Concat([]string{j.snapshot.source}, sources), 0) != nil {
+			return err
+		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("segment %d of the %s chain: %w", id.number, id.chainID, err)
+	}
+	return nil
+}
+
+func (j *fetchJob) fetchStateAndActiveSegments(ctx context.Context) error {
+	manifest := j.snapshot.inventory.Manifest
+	j.snapshot.stream.readTimeout *= stateTimeoutFactor
+	for _, file := range manifest.State.ListFiles() {
 		if j.incoming.ReuseStateFile(file) {
 			j.counter.doneBytes.Add(file.GetFileBytes())
-			continue
-		}
-		store := func(body io.Reader, _ int64) error { return j.incoming.WriteStateFile(file, body) }
-		if err := download(primary, request{kind: requestStateFile, stateFile: file}, file.GetFileBytes(), j.counter, store); err != nil {
+			// Checking many local files can take longer than the source waits for a request.
+			if _, err := j.snapshot.stream.sendRequest(request{kind: requestKeepAlive}, responseTimeout); err != nil {
+				return err
+			}
+		} else if err := j.fetchStateFile(file); err != nil {
 			return fmt.Errorf("state file %s: %w", file.GetName(), err)
 		}
 	}
+	j.snapshot.stream.close() // Unpin the snapshot early.
 	for _, id := range storage.ChainIDs {
-		err := download(primary, request{kind: requestActiveSegment, chainID: id}, j.inventory.Manifest.Marks[id].GetActiveBytes(), j.counter,
-			func(body io.Reader, _ int64) error { return j.incoming.Chains[id].WriteActiveSegment(body) })
-		if err != nil {
-			return fmt.Errorf("active segment of the %s chain: %w", id, err)
+		mark := manifest.Marks[id]
+		active := storage.SegmentSize{Segment: chain.Segment{Number: mark.GetSealedCount()}, Size: mark.GetActiveBytes()}
+		if err := j.fetchSegment(ctx, j.target.Sources, listedSegment{id, active}); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (j *fetchJob) fetchStateFile(file blob.Descriptor) error {
+	return j.counter.countDownload(file.GetFileBytes(), func(onRead func(int)) error {
+		body, err := j.snapshot.stream.requestFile(request{kind: requestStateFile, stateFile: file}, onRead)
+		if err == nil {
+			err = j.incoming.WriteStateFile(file, body)
+		}
+		if err == nil {
+			_, err = io.Copy(io.Discard, io.LimitReader(body, 1)) // Consume the chunk that ends the file.
+		}
+		return err
+	})
 }

@@ -9,6 +9,8 @@ import (
 
 // Progress describes one Fetch.
 type Progress struct {
+	// Source is the node that supplies the state.
+	Source string
 	// DoneBytes counts the downloaded and the reused part of TotalBytes.
 	DoneBytes, TotalBytes int64
 	// DownloadedBytes counts what crossed the network, failed transfers included.
@@ -19,13 +21,14 @@ type Progress struct {
 }
 
 type progressCounter struct {
+	source                                 string
 	startTime                              time.Time
 	doneBytes, totalBytes, downloadedBytes atomic.Int64
 }
 
 // newProgressCounter counts the state files and the active segments as to do.
-func newProgressCounter(inventory *storage.Inventory) *progressCounter {
-	counter := &progressCounter{startTime: time.Now()}
+func newProgressCounter(source string, inventory *storage.Inventory) *progressCounter {
+	counter := &progressCounter{source: source, startTime: time.Now()}
 	for _, file := range inventory.Manifest.State.ListFiles() {
 		counter.totalBytes.Add(file.GetFileBytes())
 	}
@@ -35,11 +38,30 @@ func newProgressCounter(inventory *storage.Inventory) *progressCounter {
 	return counter
 }
 
+// countDownload counts the bytes that download reports while they arrive, and on success expectedBytes as done.
+func (c *progressCounter) countDownload(expectedBytes int64, download func(onRead func(byteCount int)) error) error {
+	var receivedBytes int64
+	err := download(func(byteCount int) {
+		receivedBytes += int64(byteCount)
+		c.downloadedBytes.Add(int64(byteCount))
+		c.doneBytes.Add(int64(byteCount))
+	})
+	if err != nil {
+		expectedBytes = 0
+	}
+	c.doneBytes.Add(expectedBytes - receivedBytes)
+	return err
+}
+
 func (c *progressCounter) getProgress() Progress {
-	progress := Progress{TotalBytes: c.totalBytes.Load(), DownloadedBytes: c.downloadedBytes.Load(), Elapsed: time.Since(c.startTime)}
+	progress := Progress{
+		Source: c.source, Elapsed: time.Since(c.startTime),
+		TotalBytes: c.totalBytes.Load(), DownloadedBytes: c.downloadedBytes.Load(),
+	}
 	progress.DoneBytes = min(c.doneBytes.Load(), progress.TotalBytes)
 	if progress.DownloadedBytes > 0 {
-		progress.TimeLeft = time.Duration(float64(progress.Elapsed) * float64(progress.TotalBytes-progress.DoneBytes) / float64(progress.DownloadedBytes))
+		ratio := float64(progress.TotalBytes-progress.DoneBytes) / float64(progress.DownloadedBytes)
+		progress.TimeLeft = time.Duration(float64(progress.Elapsed) * ratio)
 	}
 	return progress
 }

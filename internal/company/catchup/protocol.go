@@ -2,23 +2,15 @@
 // snapshot for a node that is behind the company log or has lost its state, and
 // single segments to repair damage.
 //
-// The state and the active segments come from one source, and the sealed
-// segments from all sources at once. Every segment is verified against the
-// chain's Merkle root before it is kept, and an interrupted copy resumes.
+// The state comes from one source, and the segments from all sources at once. Each block of a
+// segment comes from any node that has it intact. A segment is verified against the chain's Merkle
+// root, and a state file against its digest, before it is kept. An interrupted copy resumes.
 package catchup
 
 import (
 	"cmp"
-	"context"
-	"encoding/binary"
-	"errors"
-	"fmt"
-	"io"
 	"math"
-	"net"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/nerova-freight/ledger/internal/codec"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -34,10 +26,11 @@ const ServiceName = "catchup"
 // The client sends a request, and the server answers with a message that holds
 // an error string, empty on success, and then:
 //
-//	requestSnapshot  the inventory; the snapshot is pinned until the stream closes
-//	other kinds      a file length, whose bytes follow the message
+//	requestSnapshot       the inventory; the snapshot is pinned until the stream closes
+//	requestCatalogRecord  the segment
 //
-// requestStateFile and requestActiveSegment refer to the stream's snapshot.
+// A file follows the answer as a sequence of messages, the last of which is empty.
+// requestStateFile refers to the stream's snapshot.
 const protocolVersion = 2
 
 type requestKind byte
@@ -45,8 +38,11 @@ type requestKind byte
 const (
 	requestSnapshot requestKind = iota + 1
 	requestStateFile
-	requestActiveSegment
-	requestSealedSegment
+	requestSegment
+	// requestDiscardedSegment gets the concatenation of the copies in the discarded storages.
+	requestDiscardedSegment
+	requestCatalogRecord
+	requestKeepAlive
 )
 
 const (
@@ -55,30 +51,30 @@ const (
 	// chunkBytes is the unit of pacing and of the idle timeout.
 	chunkBytes = 256 << 10
 
-	// idleTimeout drops a peer that has stopped reading or writing.
+	// idleTimeout drops a peer that has stopped reading.
 	idleTimeout = 20 * time.Second
 	// responseTimeout also covers the source's flush before a snapshot.
 	responseTimeout = 2 * time.Minute
 
 	// DefaultBytesPerSecond leaves most of a server's disk to live traffic.
-	DefaultBytesPerSecond = 200 << 20
+	DefaultBytesPerSecond = 320 << 20
 )
 
 // request has the fields of every kind, all of which are encoded in order.
 type request struct {
 	kind requestKind
-	// minimumIndex and mustBeCurrent are the arguments of Source.CreateSnapshot.
+	// minimumIndex and mustBeCurrent are the arguments of Source.CreateSnapshot. In requestSegment,
+	// minimumIndex is the size that the chain must have.
 	minimumIndex  uint64
 	mustBeCurrent bool
 	stateFile     blob.Descriptor
-	chainID       storage.ChainID
-	segment       chain.Segment
+	segment       segmentID
 }
 
 func (r *request) encode() []byte {
 	buffer := codec.AppendBool(codec.AppendUint([]byte{protocolVersion, byte(r.kind)}, r.minimumIndex), r.mustBeCurrent)
 	buffer = blob.AppendDescriptor(buffer, r.stateFile)
-	return appendSegment(append(buffer, byte(r.chainID)), r.segment)
+	return codec.AppendUint(append(buffer, byte(r.segment.chainID)), r.segment.number)
 }
 
 func decodeRequest(data []byte) (request, error) {
@@ -88,10 +84,10 @@ func decodeRequest(data []byte) (request, error) {
 		kind: requestKind(reader.ReadUint8()), minimumIndex: reader.ReadUint(), mustBeCurrent: reader.ReadBool(),
 		stateFile: blob.ReadDescriptor(reader),
 	}
-	if decoded.chainID = storage.ChainID(reader.ReadUint8()); int(decoded.chainID) >= len(storage.ChainIDs) {
-		reader.Fail("unknown chain %d", decoded.chainID)
+	decoded.segment = segmentID{storage.ChainID(reader.ReadUint8()), reader.ReadUint()}
+	if int(decoded.segment.chainID) >= len(storage.ChainIDs) {
+		reader.Fail("unknown chain %d", decoded.segment.chainID)
 	}
-	decoded.segment = readSegment(reader)
 	return decoded, reader.Finish()
 }
 
@@ -141,103 +137,4 @@ func readInventory(reader *codec.Reader) (*storage.Inventory, error) {
 		return nil, err
 	}
 	return inventory, inventory.Manifest.CheckIsComplete()
-}
-
-func newLimiter(bytesPerSecond int64) *rate.Limiter {
-	if bytesPerSecond <= 0 {
-		bytesPerSecond = DefaultBytesPerSecond
-	}
-	return rate.NewLimiter(rate.Limit(bytesPerSecond), 4*chunkBytes)
-}
-
-// stream is a connection that is paced, times out when idle and closes with its
-// context.
-type stream struct {
-	ctx         context.Context
-	connection  net.Conn
-	limiter     *rate.Limiter
-	readTimeout time.Duration
-	stopWatch   func() bool
-}
-
-func newStream(ctx context.Context, connection net.Conn, limiter *rate.Limiter) *stream {
-	return &stream{
-		ctx: ctx, connection: connection, limiter: limiter, readTimeout: idleTimeout,
-		stopWatch: context.AfterFunc(ctx, func() { _ = connection.Close() }),
-	}
-}
-
-func (s *stream) close() {
-	s.stopWatch()
-	_ = s.connection.Close() // Every transfer has its own length and checks.
-}
-
-func (s *stream) Read(buffer []byte) (int, error) {
-	if err := s.connection.SetReadDeadline(time.Now().Add(s.readTimeout)); err != nil {
-		return 0, err
-	}
-	return s.connection.Read(buffer)
-}
-
-func (s *stream) Write(data []byte) (written int, err error) {
-	for written < len(data) && err == nil {
-		chunk := data[written:min(len(data), written+chunkBytes)]
-		if err := s.limiter.WaitN(s.ctx, len(chunk)); err != nil {
-			return written, err
-		}
-		count := 0
-		if err = s.connection.SetWriteDeadline(time.Now().Add(idleTimeout)); err == nil {
-			count, err = s.connection.Write(chunk)
-		}
-		written += count
-	}
-	return written, err
-}
-
-func (s *stream) writeMessage(body []byte) error {
-	_, err := s.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(body))), body...))
-	return err
-}
-
-func (s *stream) readMessage(maxBytes int64, timeout time.Duration) ([]byte, error) {
-	var prefix [4]byte
-	s.readTimeout = timeout
-	_, err := io.ReadFull(s, prefix[:])
-	if s.readTimeout = idleTimeout; err != nil {
-		return nil, err
-	}
-	length := int64(binary.LittleEndian.Uint32(prefix[:]))
-	if length > maxBytes {
-		return nil, fmt.Errorf("message has %d bytes, limit %d", length, maxBytes)
-	}
-	return io.ReadAll(&bodyReader{stream: s, remaining: length})
-}
-
-// errTruncated differs from io.ErrUnexpectedEOF, which a verifier takes for a
-// damaged file.
-var errTruncated = errors.New("the peer closed the stream during a transfer")
-
-// bodyReader reads exactly remaining bytes of a stream.
-type bodyReader struct {
-	stream    *stream
-	remaining int64
-	// onRead, if set, observes each read.
-	onRead func(byteCount int) error
-}
-
-func (r *bodyReader) Read(buffer []byte) (int, error) {
-	if r.remaining == 0 {
-		return 0, io.EOF
-	}
-	count, err := r.stream.Read(buffer[:min(int64(len(buffer)), r.remaining, chunkBytes)])
-	if r.remaining -= int64(count); r.remaining == 0 {
-		err = nil
-	}
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		err = errTruncated
-	}
-	if err == nil && r.onRead != nil {
-		err = r.onRead(count)
-	}
-	return count, err
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"syscall"
 
 	"golang.org/x/time/rate"
 
@@ -25,7 +26,7 @@ type Source interface {
 	// includes every write that was acknowledged before the call.
 	CreateSnapshot(ctx context.Context, minimumIndex uint64, mustBeCurrent bool) (*storage.Snapshot, error)
 	// UseStorage calls use with the open storage.
-	UseStorage(ctx context.Context, use func(*storage.Storage) error) error
+	UseStorage(ctx context.Context, use storage.UseFunc) error
 }
 
 // Server answers the requests of other nodes' Clients.
@@ -39,7 +40,8 @@ type Server struct {
 // NewServer returns a Server that sends at most bytesPerSecond in all. Zero
 // selects DefaultBytesPerSecond.
 func NewServer(source Source, bytesPerSecond int64, logger *slog.Logger) *Server {
-	return &Server{source: source, limiter: newLimiter(bytesPerSecond), logger: logger, slots: make(chan struct{}, maxServedStreams)}
+	return &Server{source: source, limiter: newLimiter(bytesPerSecond), logger: logger,
+		slots: make(chan struct{}, maxServedStreams)}
 }
 
 // Serve answers requests on connection until it fails or ctx ends, and closes it.
@@ -54,9 +56,10 @@ func (s *Server) Serve(ctx context.Context, peer string, connection net.Conn) {
 	}
 	err := session.serve(ctx)
 	if session.snapshot != nil {
-		err = errors.Join(err, session.snapshot.Close())
+		session.snapshot.Close()
 	}
-	if err != nil && ctx.Err() == nil {
+	// A client closes the stream as soon as it has the blocks that it needs.
+	if !errors.Is(err, errTruncated) && !errors.Is(err, syscall.ECONNRESET) && ctx.Err() == nil {
 		s.logger.Info("catch-up request failed", "peer", peer, "error", err)
 	}
 }
@@ -71,9 +74,6 @@ type session struct {
 func (s *session) serve(ctx context.Context) error {
 	for {
 		data, err := s.stream.readMessage(maxRequestBytes, responseTimeout)
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
 		if err != nil {
 			return err
 		}
@@ -81,7 +81,7 @@ func (s *session) serve(ctx context.Context) error {
 		if err = errors.Join(err, s.refusal); err != nil {
 			return s.sendError(err)
 		}
-		if err := s.answer(ctx, decoded); err != nil {
+		if err := s.answerRequest(ctx, decoded); err != nil {
 			return err
 		}
 	}
@@ -91,59 +91,96 @@ func (s *session) sendError(err error) error {
 	return errors.Join(err, s.stream.writeMessage(codec.AppendString(nil, err.Error())))
 }
 
-func (s *session) answer(ctx context.Context, received request) (err error) {
+// sendAnswer sends an empty error string and body.
+func (s *session) sendAnswer(body []byte) error {
+	return s.stream.writeMessage(append(codec.AppendString(nil, ""), body...))
+}
+
+func (s *session) answerRequest(ctx context.Context, received request) (err error) {
 	switch {
 	case received.kind == requestSnapshot && s.snapshot == nil:
-		if s.snapshot, err = s.source.CreateSnapshot(ctx, received.minimumIndex, received.mustBeCurrent); err != nil {
+		s.snapshot, err = s.source.CreateSnapshot(ctx, received.minimumIndex, received.mustBeCurrent)
+		if err != nil {
 			return s.sendError(err)
 		}
-		return s.stream.writeMessage(appendInventory(codec.AppendString(nil, ""), &s.snapshot.Inventory))
+		return s.sendAnswer(appendInventory(nil, &s.snapshot.Inventory))
 	case received.kind == requestStateFile && s.snapshot != nil:
-		return s.sendStateFile(ctx, received)
-	case received.kind == requestActiveSegment && s.snapshot != nil:
-		return s.sendFile(ctx, s.snapshot.GetActiveSegment(received.chainID))
-	case received.kind == requestSealedSegment:
-		return s.sendSealedSegment(ctx, received)
+		return s.sendFile(func(output io.Writer) error { return s.snapshot.CopyStateFile(received.stateFile, output) })
+	case received.kind == requestSegment:
+		return s.sendSegment(ctx, received.segment, received.minimumIndex)
+	case received.kind == requestDiscardedSegment:
+		return s.sendDiscardedSegment(ctx, received.segment)
+	case received.kind == requestCatalogRecord:
+		return s.sendCatalogRecord(ctx, received.segment)
+	case received.kind == requestKeepAlive:
+		return s.sendAnswer(nil)
 	}
 	return s.sendError(fmt.Errorf("request of kind %d is unknown or out of sequence", received.kind))
 }
 
-func (s *session) sendLength(length int64) error {
-	return s.stream.writeMessage(codec.AppendInt(codec.AppendString(nil, ""), length))
-}
-
-func (s *session) sendFile(ctx context.Context, file chain.SegmentFile) error {
-	if err := s.sendLength(file.GetSize()); err != nil {
+func (s *session) sendFile(write func(output io.Writer) error) error {
+	if err := s.sendAnswer(nil); err != nil {
 		return err
 	}
-	_, err := io.Copy(s.stream, chain.NewSegmentReader(ctx, file))
-	return err
-}
-
-func (s *session) sendStateFile(ctx context.Context, received request) (err error) {
-	file, err := s.snapshot.OpenStateFile(received.stateFile)
-	if err != nil {
-		return s.sendError(err)
+	if err := write(fileWriter{s.stream}); err != nil {
+		return err
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	return s.sendFile(ctx, file)
+	if s.stream.writeMessage(nil) != nil {
+		return errTruncated
+	}
+	return nil
 }
 
-func (s *session) sendSealedSegment(ctx context.Context, received request) error {
-	var file chain.SegmentFile
-	err := s.source.UseStorage(ctx, func(opened *storage.Storage) error {
-		source := opened.GetChain(received.chainID)
-		segment, err := source.GetSegment(received.segment.Number)
-		if err == nil && segment != received.segment {
-			err = fmt.Errorf("segment %d holds other entries on this node", segment.Number)
+// sendSegment sends a damaged file too, since the client may need its other blocks.
+func (s *session) sendSegment(ctx context.Context, id segmentID, minimumSize uint64) error {
+	var file *chain.CheckedFile
+	err := s.source.UseStorage(ctx, func(ctx context.Context, opened *storage.Storage) (err error) {
+		if size := opened.GetChain(id.chainID).GetSize(); size < minimumSize {
+			return fmt.Errorf("the %s chain has %d entries, expected at least %d", id.chainID, size, minimumSize)
 		}
-		if err == nil {
-			file, err = source.OpenSegment(ctx, segment)
-		}
+		file, err = opened.GetChain(id.chainID).OpenCheckedFile(ctx, id.number)
 		return err
 	})
 	if file == nil {
 		return s.sendError(err)
 	}
-	return errors.Join(s.sendFile(ctx, file), file.Close())
+	defer file.Close()
+	return s.sendFile(func(output io.Writer) error {
+		_, err := file.CopyTo(ctx, output)
+		return err
+	})
+}
+
+func (s *session) sendDiscardedSegment(ctx context.Context, id segmentID) error {
+	var copies []chain.OpenCopyFunc
+	err := s.source.UseStorage(ctx, func(_ context.Context, opened *storage.Storage) error {
+		copies = opened.ListDiscardedCopies(id.chainID, id.number)
+		return nil
+	})
+	if err != nil {
+		return s.sendError(err)
+	}
+	var files []io.Reader
+	for _, open := range copies {
+		if file, err := open(); err == nil {
+			defer file.Close()
+			files = append(files, file)
+		}
+	}
+	return s.sendFile(func(output io.Writer) error {
+		_, err := io.Copy(output, io.MultiReader(files...))
+		return err
+	})
+}
+
+func (s *session) sendCatalogRecord(ctx context.Context, id segmentID) error {
+	var segment chain.Segment
+	err := s.source.UseStorage(ctx, func(_ context.Context, opened *storage.Storage) (err error) {
+		segment, err = opened.GetChain(id.chainID).GetSegment(id.number)
+		return err
+	})
+	if err != nil {
+		return s.sendError(err)
+	}
+	return s.sendAnswer(appendSegment(nil, segment))
 }

@@ -55,11 +55,18 @@ func (a *ledgerAPI) ListRecords(ctx context.Context, request *nerovav1.ListRecor
 		return nil, err
 	}
 	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.ListRecordsResponse, error) {
-		page, next, err := records.ListRecords(query.GetScan(records.Name), query.GetEntryFunc(contract.Private), request.Prefix, after, pageSize)
+		page, next, err := newRecordLister(query).ListRecords(request.Prefix, after, pageSize)
 		response := &nerovav1.ListRecordsResponse{NextPageToken: formatPageToken(request, next)}
 		for _, record := range page {
 			response.Records = append(response.Records, describeRecord(record))
 		}
 		return response, err
 	})
+}
+
+func newRecordLister(query *replica.Query) records.Lister {
+	return records.Lister{
+		Scan: query.GetScan(records.Name), ReadEntry: query.GetEntryFunc(contract.Private),
+		Prefetch: func(indexes []uint64, limitBytes int) { query.PrefetchEntries(contract.Private, indexes, limitBytes) },
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"errors"
 	"fmt"
+	"io"
 	"path"
 
 	"github.com/nerova-freight/ledger/consortium"
@@ -15,6 +16,9 @@ import (
 
 // Archive holds the segments of one chain. It implements chain.Archive.
 type Archive struct {
+	// Cache can be set before the first use.
+	Cache *EdgeCache
+
 	store  Store
 	prefix string
 	aead   cipher.AEAD
@@ -23,7 +27,8 @@ type Archive struct {
 // New returns the archive of one of company's chains in store.
 func New(store Store, id consortium.ID, company string, chainID storage.ChainID, secret *ledger.Secret) *Archive {
 	return &Archive{
-		store: store, prefix: path.Join(id.String(), company, chainID.String()), aead: newArchiveCipher(secret.DeriveKey("archive v1")),
+		store: store, prefix: path.Join(id.String(), company, chainID.String()),
+		aead: newArchiveCipher(secret.DeriveKey("archive v1")),
 	}
 }
 
@@ -33,37 +38,66 @@ func (a *Archive) getKey(segment chain.Segment) string {
 	return fmt.Sprintf("%s/%010d-%x.segment", a.prefix, segment.Number, segment.Root[:16])
 }
 
-// OpenSegment implements chain.Archive.
+// FindSegment implements chain.Archive.
+func (a *Archive) FindSegment(ctx context.Context, segment chain.Segment) error {
+	_, err := a.store.GetSize(ctx, a.getKey(segment))
+	if errors.Is(err, chain.ErrNotArchived) {
+		a.Cache.removeEdges(a.getKey(segment))
+	}
+	return err
+}
+
+// OpenSegment implements chain.Archive. It sends no request if the segment's edges are cached.
 func (a *Archive) OpenSegment(ctx context.Context, segment chain.Segment) (chain.SegmentFile, error) {
 	key := a.getKey(segment)
-	object, err := a.store.Open(ctx, key)
+	opened := &object{store: a.store, wrapper: keyWrapper{aead: a.aead, objectKey: key}}
+	opened.onDamage = func() { a.Cache.removeEdges(key) }
+	var err error
+	opened.edges, err = a.Cache.loadEdges(key)
+	if err == nil && opened.decryptEdges(ctx) == nil {
+		return opened, nil
+	}
+	if err := opened.fetchEdges(ctx); err != nil {
+		return nil, err
+	}
+	footerOffset, err := chain.ReadFooterOffset(ctx, opened)
+	if err == nil {
+		err = opened.resizeTail(ctx, footerOffset)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return keyWrapper{aead: a.aead, objectKey: key}.decrypt(ctx, object)
+	a.Cache.storeEdges(key, opened.edges)
+	return opened, nil
 }
 
-// MoveSegment deletes a sealed segment of source from the local disk, after it
+// copySegment uploads a sealed segment of source, unless the archive is known to have it.
+func (a *Archive) copySegment(ctx context.Context, source *chain.Chain, segment chain.Segment) error {
+	if a.Cache.hasEdges(a.getKey(segment)) {
+		return nil
+	}
+	if err := a.FindSegment(ctx, segment); !errors.Is(err, chain.ErrNotArchived) {
+		return err
+	}
+	return a.uploadSegment(ctx, source, segment)
+}
+
+// moveSegment deletes a sealed segment of source from the local disk, after it
 // has read the archive's copy back and verified it against the chain's root. It
-// first uploads the segment if the archive has no intact copy.
-func (a *Archive) MoveSegment(ctx context.Context, source *chain.Chain, number uint64) error {
-	segment, err := source.GetSegment(number)
-	if err != nil {
-		return err
-	}
-	err = a.verifyCopy(ctx, source, segment)
-	if errors.Is(err, chain.ErrNotArchived) || errors.Is(err, chain.ErrDamaged) {
-		if err = a.upload(ctx, source, segment); err == nil {
-			err = a.verifyCopy(ctx, source, segment)
-		}
+// first uploads the segment if the archive has no intact, readable copy.
+func (a *Archive) moveSegment(ctx context.Context, source *chain.Chain, segment chain.Segment) error {
+	err := a.verifyCopy(ctx, source, segment)
+	if errors.Is(err, chain.ErrDamaged) || errors.Is(err, errOfflineObject) {
+		err = a.uploadSegment(ctx, source, segment)
 	}
 	if err != nil {
 		return err
 	}
-	return source.RemoveLocalSegment(number)
+	return source.RemoveLocalSegment(segment.Number)
 }
 
 func (a *Archive) verifyCopy(ctx context.Context, source *chain.Chain, segment chain.Segment) error {
+	a.Cache.removeEdges(a.getKey(segment)) // The store's own edges must be verified too.
 	file, err := a.OpenSegment(ctx, segment)
 	if err != nil {
 		return err
@@ -71,9 +105,10 @@ func (a *Archive) verifyCopy(ctx context.Context, source *chain.Chain, segment c
 	return errors.Join(source.VerifySegment(chain.NewSegmentReader(ctx, file), segment), file.Close())
 }
 
-func (a *Archive) upload(ctx context.Context, source *chain.Chain, segment chain.Segment) (err error) {
+// uploadSegment uploads and verifies a segment.
+func (a *Archive) uploadSegment(ctx context.Context, source *chain.Chain, segment chain.Segment) (err error) {
 	// A damaged file must not replace the copy that another node has just stored.
-	if err := source.CheckSegment(ctx, segment); err != nil {
+	if err := source.CheckSegment(ctx, segment.Number, io.Discard); err != nil {
 		return err
 	}
 	file, err := source.OpenLocalSegment(segment.Number)
@@ -82,9 +117,13 @@ func (a *Archive) upload(ctx context.Context, source *chain.Chain, segment chain
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	key := a.getKey(segment)
-	contents, size, err := keyWrapper{aead: a.aead, objectKey: key}.encrypt(chain.NewSegmentReader(ctx, file), file.GetSize())
+	contents, size, err := keyWrapper{aead: a.aead, objectKey: key}.encrypt(chain.NewSegmentReader(ctx, file),
+		file.GetSize())
 	if err != nil {
 		return err
 	}
-	return a.store.Put(ctx, key, contents, size)
+	if err := a.store.Put(ctx, key, contents, size); err != nil {
+		return err
+	}
+	return a.verifyCopy(ctx, source, segment)
 }

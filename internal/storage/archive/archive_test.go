@@ -7,6 +7,8 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 
@@ -23,18 +25,24 @@ import (
 const testLocalBytes = 12 << 10
 
 func newDirectoryStore(t *testing.T) Store {
-	return DirectoryStore{FS: vfs.Default, Root: t.TempDir()}
+	root := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(root, MarkerFileName), nil, 0o600))
+	return DirectoryStore{FS: vfs.Default, Root: root}
 }
 
 func newNode(t *testing.T, store Store) (*storagetest.Fixture, *Archiver) {
-	options := storagetest.GetOptions()
+	return newNodeWithOptions(t, store, storagetest.GetOptions())
+}
+
+func newNodeWithOptions(t *testing.T, store Store, options storage.Options) (*storagetest.Fixture, *Archiver) {
 	archiver := &Archiver{LocalBytes: testLocalBytes, Logger: slog.New(slog.DiscardHandler)}
 	for _, id := range storage.ChainIDs {
 		archiver.Archives[id] = New(store, consortium.ID{1}, "carrier1", id, options.Secret)
+		archiver.Archives[id].Cache = &EdgeCache{FS: vfs.NewMem(), Directory: "edges"}
 		options.Archives[id] = archiver.Archives[id]
 	}
 	fixture := storagetest.New(t, vfs.NewCrashableMem(), options)
-	archiver.UseStorage = func(_ context.Context, use func(*storage.Storage) error) error { return use(fixture.Storage) }
+	archiver.UseStorage = func(ctx context.Context, use storage.UseFunc) error { return use(ctx, fixture.Storage) }
 	return fixture, archiver
 }
 
@@ -56,11 +64,11 @@ func readAll(t *testing.T, file chain.SegmentFile) []byte {
 	return data
 }
 
-// faultyStore counts uploads, and can be down or alter what it is given.
+// faultyStore counts requests, and can be down or alter what it is given.
 type faultyStore struct {
 	Store
 	isDown, isCorrupting bool
-	putCount             atomic.Int64
+	putCount, readCount  atomic.Int64
 }
 
 var errStoreDown = errors.New("store is down")
@@ -70,17 +78,27 @@ func (s *faultyStore) Put(ctx context.Context, key string, source io.Reader, siz
 	if s.isDown || err != nil {
 		return errStoreDown
 	}
-	if s.putCount.Add(1); s.isCorrupting {
+	s.putCount.Add(1)
+	if s.isCorrupting {
 		data[len(data)/2] ^= 1
 	}
 	return s.Store.Put(ctx, key, bytes.NewReader(data), size)
 }
 
-func (s *faultyStore) Open(ctx context.Context, key string) (chain.SegmentFile, error) {
+func (s *faultyStore) GetSize(ctx context.Context, key string) (int64, error) {
 	if s.isDown {
-		return nil, errStoreDown
+		return 0, errStoreDown
 	}
-	return s.Store.Open(ctx, key)
+	s.readCount.Add(1)
+	return s.Store.GetSize(ctx, key)
+}
+
+func (s *faultyStore) ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error {
+	if s.isDown {
+		return errStoreDown
+	}
+	s.readCount.Add(1)
+	return s.Store.ReadRange(ctx, key, buffer, offset)
 }
 
 // checkStore holds the tests that both stores pass.
@@ -100,7 +118,8 @@ func checkStore(t *testing.T, store Store) {
 		shared := fixture.Storage.Shared
 		proof, err := shared.ProveInclusion(t.Context(), 5, 900)
 		require.NoError(t, err)
-		require.NoError(t, tlog.CheckRecord(proof, 900, shared.GetRoot(), 5, tlog.RecordHash([]byte(storagetest.MakeEntry(storage.SharedChain, 5)))))
+		require.NoError(t, tlog.CheckRecord(proof, 900, shared.GetRoot(), 5,
+			tlog.RecordHash([]byte(storagetest.MakeEntry(storage.SharedChain, 5)))))
 
 		putCount := counted.putCount.Load()
 		second, secondArchiver := newNode(t, counted)
@@ -119,10 +138,8 @@ func checkStore(t *testing.T, store Store) {
 			encrypted, encryptedSize, err := wrapper.encrypt(bytes.NewReader(plaintext), size)
 			require.NoError(t, err)
 			require.NoError(t, store.Put(t.Context(), wrapper.objectKey, encrypted, encryptedSize))
-			object, err := store.Open(t.Context(), wrapper.objectKey)
-			require.NoError(t, err)
-			file, err := wrapper.decrypt(t.Context(), object)
-			require.NoError(t, err)
+			file := &object{store: store, wrapper: wrapper}
+			require.NoError(t, file.fetchEdges(t.Context()))
 			for range 10 {
 				start := rand.New(random).Int64N(size)
 				buffer := make([]byte, 1+rand.New(random).Int64N(size-start))
@@ -134,18 +151,24 @@ func checkStore(t *testing.T, store Store) {
 	})
 
 	t.Run("a missing object is not archived", func(t *testing.T) {
-		_, err := store.Open(t.Context(), "missing/object")
+		_, err := store.GetSize(t.Context(), "missing/object")
 		require.ErrorIs(t, err, chain.ErrNotArchived)
 	})
 }
 
 func TestDirectoryStore(t *testing.T) { checkStore(t, newDirectoryStore(t)) }
 
-func TestMissingDirectoryIsAnOutage(t *testing.T) {
-	store := DirectoryStore{FS: vfs.NewMem(), Root: "unmounted"}
-	require.ErrorContains(t, store.Put(t.Context(), "key", bytes.NewReader(nil), 0), "not available")
-	_, err := store.Open(t.Context(), "key")
-	require.ErrorContains(t, err, "not available")
+func TestMissingDirectoryOrUnmountedVolumeIsAnOutage(t *testing.T) {
+	for _, root := range []string{t.TempDir(), filepath.Join(t.TempDir(), "missing")} {
+		store := DirectoryStore{FS: vfs.Default, Root: root}
+		fixture, archiver := newNode(t, store)
+		fixture.WriteAndFlush(300)
+		localBytes := getLocalBytes(t, fixture)
+		require.ErrorContains(t, archiver.MoveSegments(t.Context()), "not available")
+		require.Equal(t, localBytes, getLocalBytes(t, fixture))
+		require.ErrorContains(t, store.Put(t.Context(), "key", bytes.NewReader(nil), 0), "not available")
+		require.NotErrorIs(t, store.ReadRange(t.Context(), "key", make([]byte, 1), 0), chain.ErrDamaged)
+	}
 }
 
 func TestPrivateSegmentsNeedTheCompanyKey(t *testing.T) {
@@ -158,17 +181,14 @@ func TestPrivateSegmentsNeedTheCompanyKey(t *testing.T) {
 	private := archiver.Archives[storage.PrivateChain]
 	key := private.getKey(segment)
 
-	object, err := store.Open(t.Context(), key)
-	require.NoError(t, err)
+	stored := make([]byte, 1000)
+	require.NoError(t, store.ReadRange(t.Context(), key, stored, 0))
 	decrypted, err := private.OpenSegment(t.Context(), segment)
 	require.NoError(t, err)
-	require.NotContains(t, string(readAll(t, object)), string(readAll(t, decrypted)[:16]))
+	require.NotContains(t, string(stored), string(readAll(t, decrypted)[:16]))
 
 	for _, wrapper := range []keyWrapper{{newArchiveCipher([32]byte{2}), key}, {private.aead, key + "-other"}} {
-		object, err := store.Open(t.Context(), key)
-		require.NoError(t, err)
-		_, err = wrapper.decrypt(t.Context(), object)
-		require.ErrorIs(t, err, chain.ErrDamaged)
+		require.ErrorIs(t, (&object{store: store, wrapper: wrapper}).fetchEdges(t.Context()), chain.ErrDamaged)
 	}
 }
 
@@ -184,8 +204,10 @@ func TestArchivedSegmentsThatTheCompanyDidNotUploadAreNotRead(t *testing.T) {
 		original, err := archiver.Archives[id].OpenSegment(t.Context(), segment)
 		require.NoError(t, err)
 		substitute := readAll(t, original)
-		require.NoError(t, store.Put(t.Context(), archiver.Archives[id].getKey(segment), bytes.NewReader(substitute), int64(len(substitute))))
+		require.NoError(t, store.Put(t.Context(), archiver.Archives[id].getKey(segment), bytes.NewReader(substitute),
+			int64(len(substitute))))
 
+		archiver.Archives[id].Cache = nil // It holds all of a small segment.
 		fixture.Reopen()
 		_, err = fixture.Storage.GetChain(id).Get(t.Context(), 0)
 		require.ErrorIs(t, err, chain.ErrDamaged, "%s chain", id)
@@ -207,7 +229,7 @@ func TestNothingIsDeletedWithoutAVerifiedCopy(t *testing.T) {
 	require.NoError(t, archiver.MoveSegments(t.Context()))
 	fixture.RequireWrites(900)
 
-	store.isDown = true
+	store.isDown, archiver.Archives[storage.PrivateChain].Cache = true, nil
 	fixture.Reopen()
 	_, err := fixture.Storage.Private.Get(t.Context(), 0)
 	require.ErrorIs(t, err, errStoreDown)
@@ -241,14 +263,90 @@ func TestCopySkipsOnlySegmentsThatItsOwnArchiveHolds(t *testing.T) {
 	require.NoError(t, archiver.MoveSegments(t.Context()))
 	snapshot, err := source.Storage.CreateSnapshot()
 	require.NoError(t, err)
-	defer func() { require.NoError(t, snapshot.Close()) }()
+	defer snapshot.Close()
 	local, err := source.Storage.Private.ListLocalSegments()
 	require.NoError(t, err)
 
-	for targetStore, expectedCount := range map[Store]int{store: len(local), newDirectoryStore(t): len(snapshot.Segments[storage.PrivateChain])} {
+	for targetStore, expectedCount := range map[Store]int{store: len(local),
+		newDirectoryStore(t): len(snapshot.Segments[storage.PrivateChain])} {
 		target, _ := newNode(t, targetStore)
-		incoming, err := storage.BeginIncoming(t.Context(), target.FS, storagetest.Directory, &snapshot.Inventory, target.Options)
+		incoming, err := storage.BeginIncoming(t.Context(), target.FS, storagetest.Directory, &snapshot.Inventory,
+			target.Options)
 		require.NoError(t, err)
 		require.Len(t, incoming.ListRequiredSegments(storage.PrivateChain), expectedCount)
 	}
+}
+
+func TestCopyTakesOnlyRecentSegmentsAndNeedsNoWorkingArchive(t *testing.T) {
+	store := &faultyStore{Store: newDirectoryStore(t)}
+	source, archiver := newNode(t, store)
+	source.WriteAndFlush(900)
+	archiver.LocalBytes *= 5
+	require.NoError(t, archiver.MoveSegments(t.Context()))
+	snapshot, err := source.Storage.CreateSnapshot()
+	require.NoError(t, err)
+	defer snapshot.Close()
+	local, err := source.Storage.Private.ListLocalSegments()
+	require.NoError(t, err)
+	require.Greater(t, len(local), 2)
+
+	for isDown, expectedCount := range map[bool]int{false: 1, true: len(local)} {
+		target, _ := newNode(t, store)
+		store.isDown, target.Options.RecentBytes = isDown, 1
+		incoming, err := storage.BeginIncoming(t.Context(), target.FS, storagetest.Directory, &snapshot.Inventory,
+			target.Options)
+		require.NoError(t, err)
+		require.Len(t, incoming.ListRequiredSegments(storage.PrivateChain), expectedCount)
+	}
+}
+
+func TestRecentSegmentsReturnToADiskWithRoom(t *testing.T) {
+	store := &faultyStore{Store: newDirectoryStore(t)}
+	fixture, archiver := newNode(t, store)
+	fixture.WriteAndFlush(900)
+	require.NoError(t, archiver.MoveSegments(t.Context()))
+	require.False(t, archiver.FetchRecent(t.Context()))
+
+	archiver.LocalBytes *= 8
+	for archiver.FetchRecent(t.Context()) {
+	}
+	require.InDelta(t, archiver.LocalBytes*3/4, getLocalBytes(t, fixture), float64(testLocalBytes))
+	fixture.RequireWrites(900)
+}
+
+func TestArchivedEntryTakesOneRequest(t *testing.T) {
+	const writeCount = 20_000
+	store, options := &faultyStore{Store: newDirectoryStore(t)}, storagetest.GetOptions()
+	options.SegmentBytes = 512 << 10
+	fixture, archiver := newNodeWithOptions(t, store, options)
+	fixture.WriteAndFlush(writeCount)
+	require.NoError(t, archiver.MoveSegments(t.Context()))
+	shared := archiver.Archives[storage.SharedChain]
+	countRequests := func(index int) int64 {
+		fixture.Reopen()
+		store.readCount.Store(0)
+		entry, err := fixture.Storage.Shared.Get(t.Context(), uint64(index))
+		require.NoError(t, err)
+		require.Equal(t, storagetest.MakeEntry(storage.SharedChain, index), string(entry))
+		return store.readCount.Load()
+	}
+	require.EqualValues(t, 1, countRequests(1000))
+
+	// A new node fetches the edges in the background.
+	shared.Cache = &EdgeCache{FS: vfs.NewMem(), Directory: "edges"}
+	for archiver.FetchRecent(t.Context()) {
+	}
+	for index := 0; index < writeCount; index += 397 {
+		require.LessOrEqual(t, countRequests(index), int64(1))
+	}
+
+	// Another node's upload replaces the object under a new file key.
+	other, otherArchiver := newNodeWithOptions(t, store, options)
+	other.WriteAndFlush(writeCount)
+	segment, err := other.Storage.Shared.GetSegment(0)
+	require.NoError(t, err)
+	require.NoError(t, otherArchiver.Archives[storage.SharedChain].uploadSegment(t.Context(), other.Storage.Shared,
+		segment))
+	require.Greater(t, countRequests(1000), int64(1))
+	require.EqualValues(t, 1, countRequests(1000))
 }

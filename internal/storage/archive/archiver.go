@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -9,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
@@ -17,19 +20,26 @@ const (
 	checkInterval = 2 * time.Second
 	// maxRetryInterval caps the back-off while the store is down.
 	maxRetryInterval = time.Minute
+	// These limit what one pass fetches for a node that has skipped the archived segments.
+	maxRestoredSegmentCount = 4
+	maxIndexedSegmentCount  = 64
 )
 
-// Archiver keeps the sealed segments on a node's disk within a size limit. It
-// runs apart from the write path, so a store that is down costs only disk space.
+// Archiver uploads the sealed segments, and keeps the newest on the node's disk, up to a size limit.
+// It runs apart from the write path, so a store that is down costs only disk space.
 type Archiver struct {
 	// Archives holds each chain's archive, by storage.ChainID.
 	Archives [len(storage.ChainIDs)]*Archive
 	// LocalBytes limits the sealed segments of both chains together.
 	LocalBytes int64
 	// UseStorage calls use with the open storage.
-	UseStorage func(ctx context.Context, use func(*storage.Storage) error) error
+	UseStorage func(ctx context.Context, use storage.UseFunc) error
 	Logger     *slog.Logger
 
+	// uploadedCounts holds, for each chain, the number of leading segments that need no upload.
+	uploadedCounts [len(storage.ChainIDs)]uint64
+	// indexed holds, for each chain, a range of segments whose edges have been requested.
+	indexed [len(storage.ChainIDs)]struct{ start, end uint64 }
 	failure atomic.Pointer[error]
 }
 
@@ -42,93 +52,124 @@ func (a *Archiver) Err() error {
 }
 
 // Run calls MoveSegments after each flush that sealed a segment, and retries
-// after a failure, until ctx ends.
+// after a failure, until ctx ends. Meanwhile it calls FetchRecent.
 func (a *Archiver) Run(ctx context.Context) {
 	var settledCount uint64
+	hasMoreToFetch := true
 	for interval := checkInterval; ; {
-		select {
-		case <-ctx.Done():
+		if timing.Sleep(ctx, interval); ctx.Err() != nil {
 			return
-		case <-time.After(interval):
 		}
 		var sealedCount uint64
-		err := a.UseStorage(ctx, func(opened *storage.Storage) error {
+		err := a.UseStorage(ctx, func(_ context.Context, opened *storage.Storage) error {
 			sealedCount = opened.Private.GetDurableSegmentCount() + opened.Shared.GetDurableSegmentCount()
 			return nil
 		})
 		if err == nil && sealedCount != settledCount {
-			err = a.MoveSegments(ctx)
+			err, hasMoreToFetch = a.MoveSegments(ctx), true
 		}
-		if err == nil || ctx.Err() != nil {
-			settledCount, interval = sealedCount, checkInterval
-			a.failure.Store(nil)
+		if err != nil && ctx.Err() == nil {
+			interval = min(2*interval, maxRetryInterval)
+			a.failure.Store(&err)
+			a.Logger.Warn("archiving failed; segments stay on the local disk", "error", err, "retry_seconds", interval.Seconds())
 			continue
 		}
-		interval = min(2*interval, maxRetryInterval)
-		a.failure.Store(&err)
-		a.Logger.Warn("archiving failed; segments stay on the local disk", "error", err, "retry_seconds", interval.Seconds())
+		settledCount, interval = sealedCount, checkInterval
+		a.failure.Store(nil)
+		hasMoreToFetch = hasMoreToFetch && a.FetchRecent(ctx)
 	}
 }
 
 // localSegments lists one chain's sealed segments on the local disk.
 type localSegments struct {
+	id         storage.ChainID
+	chain      *chain.Chain
 	numbers    []uint64
 	sizes      map[uint64]int64
 	totalBytes int64
 }
 
-// MoveSegments archives segments until the rest fit in LocalBytes. It takes the
-// oldest one of the chain that uses more space.
-func (a *Archiver) MoveSegments(ctx context.Context) error {
-	var local [len(storage.ChainIDs)]localSegments
-	for _, id := range storage.ChainIDs {
-		err := a.UseStorage(ctx, func(opened *storage.Storage) (err error) {
-			local[id].sizes, err = opened.GetChain(id).ListLocalSegments()
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		local[id].numbers = slices.Sorted(maps.Keys(local[id].sizes))
-		for _, size := range local[id].sizes {
-			local[id].totalBytes += size
-		}
+// getFirstNumber returns the number of the oldest local segment, which may be the active one.
+func (l *localSegments) getFirstNumber() uint64 {
+	if len(l.numbers) == 0 {
+		return l.chain.GetDurableSegmentCount()
 	}
-	for local[storage.PrivateChain].totalBytes+local[storage.SharedChain].totalBytes > a.LocalBytes {
-		id := storage.PrivateChain
-		if local[storage.SharedChain].totalBytes > local[id].totalBytes {
-			id = storage.SharedChain
-		}
-		number := local[id].numbers[0]
-		err := a.UseStorage(ctx, func(opened *storage.Storage) error {
-			if err := checkPredecessor(ctx, opened.GetChain(id), number); err != nil {
+	return l.numbers[0]
+}
+
+// useLocalSegments calls use with the segments of both chains.
+func (a *Archiver) useLocalSegments(ctx context.Context, use func(context.Context, []*localSegments) error) error {
+	return a.UseStorage(ctx, func(ctx context.Context, opened *storage.Storage) error {
+		var chains []*localSegments
+		for _, id := range storage.ChainIDs {
+			sizes, err := opened.GetChain(id).ListLocalSegments()
+			if err != nil {
 				return err
 			}
-			return a.Archives[id].MoveSegment(ctx, opened.GetChain(id), number)
-		})
-		if err != nil {
-			return fmt.Errorf("archive segment %d of the %s chain: %w", number, id, err)
+			local := &localSegments{id: id, chain: opened.GetChain(id), numbers: slices.Sorted(maps.Keys(sizes)), sizes: sizes}
+			for _, size := range sizes {
+				local.totalBytes += size
+			}
+			chains = append(chains, local)
 		}
-		a.Logger.Info("archived a segment", "chain", id.String(), "segment", number, "bytes", local[id].sizes[number])
-		local[id].numbers, local[id].totalBytes = local[id].numbers[1:], local[id].totalBytes-local[id].sizes[number]
+		return use(ctx, chains)
+	})
+}
+
+func compareTotalBytes(a, b *localSegments) int { return cmp.Compare(a.totalBytes, b.totalBytes) }
+
+// MoveSegments archives segments until the rest fit in LocalBytes. It takes the
+// oldest one of the chain that uses more space. It then uploads the rest, so that
+// a new node need not copy them.
+func (a *Archiver) MoveSegments(ctx context.Context) error {
+	return a.useLocalSegments(ctx, func(ctx context.Context, chains []*localSegments) error {
+		for chains[0].totalBytes+chains[1].totalBytes > a.LocalBytes {
+			if err := a.moveOldestSegment(ctx, slices.MaxFunc(chains, compareTotalBytes)); err != nil {
+				return err
+			}
+		}
+		return errors.Join(a.uploadSegments(ctx, chains[0]), a.uploadSegments(ctx, chains[1]))
+	})
+}
+
+func (a *Archiver) moveOldestSegment(ctx context.Context, local *localSegments) error {
+	number := local.numbers[0]
+	if err := local.archiveSegment(ctx, number, a.Archives[local.id].moveSegment); err != nil {
+		return err
+	}
+	a.Logger.Info("archived a segment", "chain", local.id.String(), "segment", number, "bytes", local.sizes[number])
+	local.numbers, local.totalBytes = local.numbers[1:], local.totalBytes-local.sizes[number]
+	return nil
+}
+
+func (a *Archiver) uploadSegments(ctx context.Context, local *localSegments) error {
+	start, _ := slices.BinarySearch(local.numbers, a.uploadedCounts[local.id])
+	for _, number := range local.numbers[start:] {
+		if err := local.archiveSegment(ctx, number, a.Archives[local.id].copySegment); err != nil {
+			return err
+		}
+		a.uploadedCounts[local.id] = number + 1
 	}
 	return nil
 }
 
-// checkPredecessor upholds the rule that an archive with a segment has all
-// earlier ones, on which a catching-up node relies. A missing predecessor is
-// reported as damage, repaired, and archived by a later pass.
-func checkPredecessor(ctx context.Context, source *chain.Chain, number uint64) error {
-	if number == 0 {
-		return nil
+// archiveSegment calls archive for a segment. A catching-up node relies on an archive with a segment having all
+// earlier ones, so a missing predecessor is reported as damage, repaired, and archived by a later pass. It does not
+// stop this one, because the disk would fill up if no node has the predecessor.
+func (l *localSegments) archiveSegment(
+	ctx context.Context, number uint64, archive func(context.Context, *chain.Chain, chain.Segment) error,
+) error {
+	segment, err := l.chain.GetSegment(number)
+	if err == nil && number > 0 {
+		if previousErr := l.chain.CheckSegmentExists(ctx, number-1); !errors.Is(previousErr, chain.ErrDamaged) {
+			err = previousErr
+		}
 	}
-	previous, err := source.GetSegment(number - 1)
+	if err == nil {
+		err = archive(ctx, l.chain, segment)
+	}
 	if err != nil {
-		return err
+		return fmt.Errorf("archive segment %d of the %s chain: %w", number, l.id, err)
 	}
-	file, err := source.OpenSegment(ctx, previous)
-	if err != nil {
-		return err
-	}
-	return file.Close()
+	return nil
 }

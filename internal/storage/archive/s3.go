@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
 const (
@@ -52,14 +54,16 @@ func NewS3Store(options S3Options) (*S3Store, error) {
 	// No provider chain is used: the library's IAM provider would contact a cloud metadata address.
 	provider := credentials.NewEnvAWS()
 	if options.CredentialsFile != "" {
-		provider = credentials.New(credentialsFile{&credentials.FileAWSCredentials{Filename: options.CredentialsFile, Profile: "default"}})
+		provider = credentials.New(credentialsFile{&credentials.FileAWSCredentials{Filename: options.CredentialsFile,
+			Profile: "default"}})
 	}
 	loaded, err := provider.GetWithContext(nil)
 	if err != nil {
 		return nil, fmt.Errorf("load the S3 credentials: %w", err)
 	}
 	if loaded.AccessKeyID == "" || loaded.SecretAccessKey == "" {
-		return nil, errors.New("no S3 credentials: set archive.credentials_file, or AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+		return nil, errors.New("no S3 credentials: set archive.credentials_file, " +
+			"or AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: provider, Secure: endpoint.Scheme == "https", Region: options.Region, MaxRetries: s3AttemptCount,
@@ -76,10 +80,11 @@ type credentialsFile struct {
 	*credentials.FileAWSCredentials
 }
 
-func (f credentialsFile) RetrieveWithCredContext(credentialContext *credentials.CredContext) (credentials.Value, error) {
-	value, err := f.FileAWSCredentials.RetrieveWithCredContext(credentialContext)
+func (f credentialsFile) RetrieveWithCredContext(ctx *credentials.CredContext) (credentials.Value, error) {
+	value, err := f.FileAWSCredentials.RetrieveWithCredContext(ctx)
 	if _, isReadFailure := errors.AsType[*fs.PathError](err); err != nil && !isReadFailure {
-		err = fmt.Errorf("%s gives no credentials: expected the lines [default], aws_access_key_id = ID and aws_secret_access_key = KEY", f.Filename)
+		err = fmt.Errorf("%s gives no credentials: expected the lines [default], "+
+			"aws_access_key_id = ID and aws_secret_access_key = KEY", f.Filename)
 	}
 	return value, err
 }
@@ -97,53 +102,47 @@ func (s *S3Store) Put(ctx context.Context, key string, source io.Reader, size in
 	return s.wrapError("upload", key, err)
 }
 
-// Open implements Store.
-func (s *S3Store) Open(ctx context.Context, key string) (chain.SegmentFile, error) {
+// GetSize implements Store.
+func (s *S3Store) GetSize(ctx context.Context, key string) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, s3ReadTimeout)
 	defer cancel()
 	info, err := s.client.StatObject(ctx, s.options.Bucket, path.Join(s.options.Prefix, key), minio.StatObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		// A response to HEAD has no body, so the library gives this code for a missing bucket too.
-		if err = s.readRange(ctx, key, make([]byte, 1), 0); err == nil || minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-			return nil, fmt.Errorf("%w: %s", chain.ErrNotArchived, key)
-		}
+		err = cmp.Or(s.requestRange(ctx, key, make([]byte, 1), 0), err)
 	}
-	if err != nil {
-		return nil, s.wrapError("find", key, err)
-	}
-	return &s3Object{store: s, key: key, size: info.Size}, nil
+	return info.Size, s.wrapError("find", key, err)
 }
 
-// wrapError hides the cause from errors.Is, because a verifier takes
+// errOfflineObject means that a lifecycle rule has moved an object to a storage class that cannot be read.
+var errOfflineObject = errors.New("the object is in an offline storage class, and must be restored")
+
+// wrapError hides other causes from errors.Is, because a verifier takes
 // io.ErrUnexpectedEOF for a damaged segment.
 func (s *S3Store) wrapError(action, key string, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%s %s in archive bucket %s: %s", action, key, s.options.Bucket, err.Error())
-}
-
-type s3Object struct {
-	store *S3Store
-	key   string
-	size  int64
-}
-
-func (o *s3Object) GetSize() int64 { return o.size }
-
-func (o *s3Object) Close() error { return nil }
-
-func (o *s3Object) ReadAt(ctx context.Context, buffer []byte, offset int64) error {
-	if len(buffer) == 0 {
-		return nil
+	cause := errors.New(err.Error())
+	switch minio.ToErrorResponse(err).Code {
+	case minio.NoSuchKey:
+		cause = chain.ErrNotArchived
+	case minio.InvalidObjectState:
+		cause = errOfflineObject
+	case minio.InvalidRange:
+		cause = damage.Errorf("%w", cause)
 	}
+	return fmt.Errorf("%s %s in archive bucket %s: %w", action, key, s.options.Bucket, cause)
+}
+
+// ReadRange implements Store.
+func (s *S3Store) ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error {
 	ctx, cancel := context.WithTimeout(ctx, s3ReadTimeout)
 	defer cancel()
-	return o.store.wrapError("read", o.key, o.store.readRange(ctx, o.key, buffer, offset))
+	return s.wrapError("read", key, s.requestRange(ctx, key, buffer, offset))
 }
 
-// readRange fills buffer, which must not be empty, from offset of an object.
-func (s *S3Store) readRange(ctx context.Context, key string, buffer []byte, offset int64) error {
+func (s *S3Store) requestRange(ctx context.Context, key string, buffer []byte, offset int64) error {
 	var options minio.GetObjectOptions
 	lastOffset := offset + int64(len(buffer)) - 1
 	if err := options.SetRange(offset, lastOffset); err != nil {

@@ -12,10 +12,12 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -23,6 +25,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
@@ -34,7 +37,8 @@ const (
 
 func writeCredentials(t *testing.T, secret string) string {
 	path := filepath.Join(t.TempDir(), "credentials")
-	require.NoError(t, os.WriteFile(path, []byte("[default]\naws_access_key_id = test-id\naws_secret_access_key = "+secret+"\n"), 0o600))
+	require.NoError(t,
+		os.WriteFile(path, []byte("[default]\naws_access_key_id = test-id\naws_secret_access_key = "+secret+"\n"), 0o600))
 	return path
 }
 
@@ -43,7 +47,8 @@ func writeCredentials(t *testing.T, secret string) string {
 func findFreePorts(t *testing.T, count int) (ports []int) {
 	const lowestPort, portCount = 8000, 2000
 	for _, offset := range rand.Perm(portCount) {
-		if listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", lowestPort+offset)); err == nil {
+		if listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp",
+			fmt.Sprint("127.0.0.1:", lowestPort+offset)); err == nil {
 			require.NoError(t, listener.Close())
 			if ports = append(ports, lowestPort+offset); len(ports) == count {
 				break
@@ -64,12 +69,14 @@ func startSeaweedFS(t *testing.T) (endpoint string, stop func()) {
 	require.NoError(t, err)
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "s3.json"), []byte(s3Identities), 0o600))
-	arguments := strings.Fields(`server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -master.raftHashicorp
-		-master.electionTimeout=1s -master.volumeSizeLimitMB=64 -volume.max=20 -volume.minFreeSpace=1MiB -filer.localSocket=filer.sock
+	arguments := strings.Fields(`server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false
+		-master.raftHashicorp -master.electionTimeout=1s -master.volumeSizeLimitMB=64 -volume.max=20
+		-volume.minFreeSpace=1MiB -filer.localSocket=filer.sock
 		-s3 -s3.config=s3.json -s3.localSocket=s3.sock -s3.port.iceberg=0`)
 	ports := findFreePorts(t, 8)
 	for index, service := range []string{"s3", "master", "volume", "filer"} {
-		arguments = append(arguments, fmt.Sprintf("-%s.port=%d", service, ports[2*index]), fmt.Sprintf("-%s.port.grpc=%d", service, ports[2*index+1]))
+		arguments = append(arguments, fmt.Sprintf("-%s.port=%d", service, ports[2*index]),
+			fmt.Sprintf("-%s.port.grpc=%d", service, ports[2*index+1]))
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var output bytes.Buffer
@@ -90,11 +97,13 @@ func startSeaweedFS(t *testing.T) (endpoint string, stop func()) {
 
 func TestS3Store(t *testing.T) {
 	endpoint, stop := startSeaweedFS(t)
-	options := S3Options{Endpoint: endpoint, Region: "us-east-1", Bucket: "ledger", Prefix: "some/prefix", CredentialsFile: writeCredentials(t, "test-secret")}
+	options := S3Options{Endpoint: endpoint, Region: "us-east-1", Bucket: "ledger", Prefix: "some/prefix",
+		CredentialsFile: writeCredentials(t, "test-secret")}
 	store, err := NewS3Store(options)
 	require.NoError(t, err)
 	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
-		_ = store.client.MakeBucket(t.Context(), options.Bucket, minio.MakeBucketOptions{}) // It may exist from an earlier attempt.
+		_ = store.client.MakeBucket(t.Context(), options.Bucket,
+			minio.MakeBucketOptions{}) // It may exist from an earlier attempt.
 		require.NoError(attempt, store.Put(t.Context(), "probe", strings.NewReader("x"), 1))
 	}, s3StartTimeout, 100*time.Millisecond)
 	checkStore(t, store)
@@ -102,12 +111,12 @@ func TestS3Store(t *testing.T) {
 	options.CredentialsFile = writeCredentials(t, "wrong-secret")
 	denied, err := NewS3Store(options)
 	require.NoError(t, err)
-	_, err = denied.Open(t.Context(), "probe")
+	_, err = denied.GetSize(t.Context(), "probe")
 	require.Error(t, err)
 	require.NotErrorIs(t, err, chain.ErrNotArchived)
 
 	stop()
-	_, err = store.Open(t.Context(), "probe")
+	_, err = store.GetSize(t.Context(), "probe")
 	require.ErrorContains(t, err, "archive bucket ledger")
 	require.NotErrorIs(t, err, chain.ErrNotArchived)
 }
@@ -124,7 +133,8 @@ func TestS3StoreRequiresCredentials(t *testing.T) {
 func newMockStore(t *testing.T, handler http.HandlerFunc) *S3Store {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
-	store, err := NewS3Store(S3Options{Endpoint: server.URL, Region: "us-east-1", Bucket: "ledger", CredentialsFile: writeCredentials(t, "test-secret")})
+	store, err := NewS3Store(S3Options{Endpoint: server.URL, Region: "us-east-1", Bucket: "ledger",
+		CredentialsFile: writeCredentials(t, "test-secret")})
 	require.NoError(t, err)
 	return store
 }
@@ -134,15 +144,14 @@ func TestS3ResponseThatIgnoresTheRangeIsAnError(t *testing.T) {
 		request.Header.Del("Range")
 		http.ServeContent(writer, request, "", time.Now(), strings.NewReader("0123456789"))
 	})
-	object, err := store.Open(t.Context(), "key")
-	require.NoError(t, err)
-	require.ErrorContains(t, object.ReadAt(t.Context(), make([]byte, 2), 4), "expected bytes 4-5")
+	require.ErrorContains(t, store.ReadRange(t.Context(), "key", make([]byte, 2), 4), "expected bytes 4-5")
 }
 
 func TestS3UploadCarriesAChecksum(t *testing.T) {
 	const contents = "0123456789"
 	checksums := make(chan string, 1)
-	store := newMockStore(t, func(_ http.ResponseWriter, request *http.Request) { checksums <- request.Header.Get("Content-MD5") })
+	store := newMockStore(t,
+		func(_ http.ResponseWriter, request *http.Request) { checksums <- request.Header.Get("Content-MD5") })
 	require.NoError(t, store.Put(t.Context(), "key", io.MultiReader(strings.NewReader(contents)), int64(len(contents))))
 	expected := md5.Sum([]byte(contents))
 	require.Equal(t, base64.StdEncoding.EncodeToString(expected[:]), <-checksums)
@@ -152,19 +161,73 @@ func TestS3MissingBucketIsNotAMissingSegment(t *testing.T) {
 	for code, isNotArchived := range map[string]bool{minio.NoSuchKey: true, minio.NoSuchBucket: false} {
 		_, err := newMockStore(t, func(writer http.ResponseWriter, _ *http.Request) {
 			http.Error(writer, "<Error><Code>"+code+"</Code></Error>", http.StatusNotFound)
-		}).Open(t.Context(), "key")
+		}).GetSize(t.Context(), "key")
 		require.Error(t, err)
 		require.Equal(t, isNotArchived, errors.Is(err, chain.ErrNotArchived), "%s: %v", code, err)
 	}
 }
 
 func TestS3CredentialsErrorQuotesNoSecret(t *testing.T) {
-	store := newMockStore(t, func(http.ResponseWriter, *http.Request) { t.Error("a request was sent without credentials") })
-	require.NoError(t, os.WriteFile(store.options.CredentialsFile, []byte("[default]\naws_secret_access_key test-secret\n"), 0o600))
-	_, requestErr := store.Open(t.Context(), "key")
+	store := newMockStore(t,
+		func(http.ResponseWriter, *http.Request) { t.Error("a request was sent without credentials") })
+	require.NoError(t, os.WriteFile(store.options.CredentialsFile,
+		[]byte("[default]\naws_secret_access_key test-secret\n"), 0o600))
+	_, requestErr := store.GetSize(t.Context(), "key")
 	_, startErr := NewS3Store(store.options)
 	for _, err := range []error{requestErr, startErr} {
 		require.ErrorContains(t, err, store.options.CredentialsFile)
 		require.NotContains(t, err.Error(), "test-secret")
+	}
+}
+
+// lifecycleBucket is an S3 mock. An offline object answers HEAD, and refuses GET.
+type lifecycleBucket struct {
+	mutex     sync.Mutex
+	objects   map[string][]byte
+	isOffline map[string]bool
+}
+
+func (b *lifecycleBucket) handleRequest(writer http.ResponseWriter, request *http.Request) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	key := request.URL.Path
+	switch stored, exists := b.objects[key]; {
+	case request.Method == http.MethodPut:
+		b.objects[key], _ = io.ReadAll(httputil.NewChunkedReader(request.Body))
+		delete(b.isOffline, key)
+	case !exists:
+		http.Error(writer, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+	case b.isOffline[key] && request.Method == http.MethodGet:
+		http.Error(writer, "<Error><Code>InvalidObjectState</Code></Error>", http.StatusForbidden)
+	default:
+		http.ServeContent(writer, request, "", time.Now(), bytes.NewReader(stored))
+	}
+}
+
+func TestArchivingContinuesAfterALifecycleRule(t *testing.T) {
+	for _, isExpiration := range []bool{false, true} {
+		bucket := &lifecycleBucket{objects: map[string][]byte{}, isOffline: map[string]bool{}}
+		fixture, archiver := newNode(t, newMockStore(t, bucket.handleRequest))
+		fixture.WriteAndFlush(300)
+		require.NoError(t, archiver.MoveSegments(t.Context()))
+		newest, err := fixture.Storage.Private.GetSegment(fixture.Storage.Private.GetDurableSegmentCount() - 1)
+		require.NoError(t, err)
+
+		bucket.mutex.Lock()
+		for key := range bucket.objects {
+			bucket.isOffline[key] = true
+		}
+		if isExpiration {
+			clear(bucket.objects)
+		}
+		bucket.mutex.Unlock()
+		fixture.WriteAndFlush(900)
+		require.NoError(t, archiver.MoveSegments(t.Context()))
+		require.LessOrEqual(t, getLocalBytes(t, fixture), int64(testLocalBytes))
+
+		// This segment was still local when the rule applied, so it was uploaded again before its deletion.
+		archiver.Archives[storage.PrivateChain].Cache = nil
+		_, err = fixture.Storage.Private.Get(t.Context(), newest.Start)
+		require.NoError(t, err)
 	}
 }

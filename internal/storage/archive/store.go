@@ -2,24 +2,27 @@
 // them back by byte range.
 //
 // An object's key names its contents, so the nodes of a company can share one
-// store: the first to need the room uploads a segment, and the others only
+// store: the first to flush a sealed segment uploads it, and the others only
 // verify that copy. The segments of both chains are encrypted and authenticated
 // under the company's key: a read checks only block checksums, which whoever can
 // write to the store could recompute.
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/uuid"
 
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
 // Store holds objects under slash-separated keys.
@@ -27,28 +30,38 @@ type Store interface {
 	// Put stores size bytes of source durably, and replaces an existing object
 	// atomically.
 	Put(ctx context.Context, key string, source io.Reader, size int64) error
-	// Open returns chain.ErrNotArchived if the store works and lacks the object.
-	Open(ctx context.Context, key string) (chain.SegmentFile, error)
+	// GetSize returns chain.ErrNotArchived if the store works and lacks the object.
+	GetSize(ctx context.Context, key string) (int64, error)
+	// ReadRange fills buffer, which must not be empty, from offset of an object, in one request.
+	ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error
 }
 
-// DirectoryStore keeps objects as files below Root, which must exist: a missing
-// one is usually a volume that is not mounted.
+// MarkerFileName is the file with which an operator marks a directory as an archive. An unmounted
+// mount point lacks it, and would otherwise take segments that the mount then hides.
+const MarkerFileName = "nerova-archive"
+
+// DirectoryStore keeps objects as files below Root.
 type DirectoryStore struct {
 	FS   vfs.FS
 	Root string
 }
 
-func (d DirectoryStore) checkRoot() error {
-	if _, err := d.FS.Stat(d.Root); err != nil {
-		// Not wrapped: os.ErrNotExist would be taken for a missing segment.
-		return errors.New("archive directory is not available: " + err.Error())
+// checkRoot also accepts a directory in which an earlier release has stored objects.
+func (d DirectoryStore) checkRoot(key string) error {
+	markerPath := d.FS.PathJoin(d.Root, MarkerFileName)
+	consortiumName, _, _ := strings.Cut(key, "/")
+	_, markerErr := d.FS.Stat(markerPath)
+	if _, err := d.FS.Stat(d.FS.PathJoin(d.Root, consortiumName)); err == nil || markerErr == nil {
+		return nil
 	}
-	return nil
+	// Not wrapped: os.ErrNotExist would be taken for a missing segment.
+	return fmt.Errorf("archive directory is not available: mount its volume or, for a new archive, run \"touch %s\": %s",
+		markerPath, markerErr.Error())
 }
 
 // Put implements Store.
 func (d DirectoryStore) Put(_ context.Context, key string, source io.Reader, size int64) error {
-	if err := d.checkRoot(); err != nil {
+	if err := d.checkRoot(key); err != nil {
 		return err
 	}
 	path := d.FS.PathJoin(d.Root, key)
@@ -67,14 +80,27 @@ func (d DirectoryStore) Put(_ context.Context, key string, source io.Reader, siz
 	return durable.Rename(d.FS, uniquePath, path)
 }
 
-// Open implements Store.
-func (d DirectoryStore) Open(_ context.Context, key string) (chain.SegmentFile, error) {
-	if err := d.checkRoot(); err != nil {
-		return nil, err
+// GetSize implements Store.
+func (d DirectoryStore) GetSize(_ context.Context, key string) (int64, error) {
+	info, err := d.FS.Stat(d.FS.PathJoin(d.Root, key))
+	if err != nil {
+		return 0, d.classifyError(key, err)
 	}
-	file, err := chain.OpenFile(d.FS, d.FS.PathJoin(d.Root, key))
+	return info.Size(), nil
+}
+
+// ReadRange implements Store.
+func (d DirectoryStore) ReadRange(_ context.Context, key string, buffer []byte, offset int64) error {
+	file, err := d.FS.Open(d.FS.PathJoin(d.Root, key))
+	if err != nil {
+		return d.classifyError(key, err)
+	}
+	return errors.Join(damage.ReadAt(file, buffer, offset), file.Close())
+}
+
+func (d DirectoryStore) classifyError(key string, err error) error {
 	if errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %s", chain.ErrNotArchived, key)
+		return cmp.Or(d.checkRoot(key), fmt.Errorf("%w: %s", chain.ErrNotArchived, key))
 	}
-	return file, err
+	return err
 }

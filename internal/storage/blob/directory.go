@@ -21,6 +21,11 @@ func (d Directory) GetPath(descriptor Descriptor) string {
 	return d.FS.PathJoin(d.Path, descriptor.GetName())
 }
 
+// GetTemporaryPath returns the path of the partial blob with the given number.
+func (d Directory) GetTemporaryPath(number uint64) string {
+	return d.GetPath(Descriptor{Number: number}) + durable.TemporarySuffix
+}
+
 // ListFileNames returns the set of the names of all complete and partial blobs.
 func (d Directory) ListFileNames() (map[string]bool, error) {
 	names, err := d.FS.List(d.Path)

@@ -94,7 +94,7 @@ type Writer struct {
 
 // CreateBlob starts the blob with the given number. The caller calls Finish or Abort.
 func (d Directory) CreateBlob(number uint64) (*Writer, error) {
-	file, err := durable.CreatePendingFile(d.FS, d.GetPath(Descriptor{Number: number})+durable.TemporarySuffix)
+	file, err := durable.CreatePendingFile(d.FS, d.GetTemporaryPath(number))
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ import (
 //	8   index of the first entry
 //	4   entry count
 //	4   length of the uncompressed body
-//	1   codec: 0 none, 1 Zstandard, 2 S2; plus 128 if the block has a source
+//	1   codec: 0 none, 1 Zstandard, 2 S2, 3 split Zstandard; plus 128 if the block has a source
 //	1   spanning node count
 //	32  each spanning node, lowest level first
 //	    only with a source: 4 length of all entries, 4 length of the source's
@@ -102,14 +102,15 @@ func (b *block) replay(tree *frontier, hasher *treeHasher) error {
 
 // blockEncoder holds the buffers that encoding reuses. It is not safe for
 // concurrent use.
-type blockEncoder struct{ body []byte }
+type blockEncoder struct{ body, part, compressed []byte }
 
 // appendBlock appends the encoding of entries, whose source may be the zero
 // value. A body that does not shrink is stored uncompressed.
 func (e *blockEncoder) appendBlock(destination []byte, entries *block, source storedSource, codec Codec) []byte {
 	body, flags := source.references, byte(sourceFlag)
 	if body == nil {
-		body, flags = e.joinBody(entries), 0
+		e.body = appendBody(e.body[:0], entries.data, 0, entries.ends)
+		body, flags = e.body, 0
 	} else if len(body) < minCompressedReferenceBytes {
 		codec = codecNone
 	}
@@ -130,7 +131,12 @@ func (e *blockEncoder) appendBlock(destination []byte, entries *block, source st
 		destination = append(destination, source.compressed...)
 	}
 	bodyOffset := len(destination)
-	if destination = codec.AppendCompressed(destination, body); codec != codecNone && len(destination)-bodyOffset >= len(body) {
+	if codec == CodecSplitZstd && flags == 0 {
+		destination = e.appendSplitBody(destination, entries)
+	} else {
+		destination = codec.AppendCompressed(destination, body)
+	}
+	if codec != codecNone && len(destination)-bodyOffset >= len(body) {
 		destination = append(destination[:bodyOffset], body...)
 		destination[frameOffset+blockHeaderBytes-2] = flags | byte(codecNone)
 	}
@@ -141,15 +147,13 @@ func (e *blockEncoder) appendBlock(destination []byte, entries *block, source st
 	return destination
 }
 
-// joinBody returns the body of a block with no source, valid until the next call.
-func (e *blockEncoder) joinBody(entries *block) []byte {
-	e.body = e.body[:0]
-	offset := 0
-	for _, end := range entries.ends {
-		e.body, offset = binary.AppendUvarint(e.body, uint64(end-offset)), end
+// appendBody appends the body of the entries of data that start at offset start and have the given ends.
+func appendBody(body, data []byte, start int, ends []int) []byte {
+	offset := start
+	for _, end := range ends {
+		body, offset = binary.AppendUvarint(body, uint64(end-offset)), end
 	}
-	e.body = append(e.body, entries.data...)
-	return e.body
+	return append(body, data[start:offset]...)
 }
 
 // blockHeader is the fixed part of an encoded block.
@@ -176,7 +180,8 @@ func checkFrame(frame []byte) (blockHeader, error) {
 		hasSource:  frame[24]&sourceFlag != 0,
 		nodeCount:  int(frame[25]),
 	}
-	if header.start > MaxSize || header.bodyBytes > maxBodyBytes || header.entryCount > min(header.bodyBytes, maxBlockBytes) ||
+	if header.start > MaxSize || header.bodyBytes > maxBodyBytes ||
+		header.entryCount > min(header.bodyBytes, maxBlockBytes) ||
 		blockHeaderBytes+header.nodeCount*hashBytes > len(frame) {
 		return blockHeader{}, fmt.Errorf("%w: block header exceeds the format's limits", ErrDamaged)
 	}
@@ -193,9 +198,12 @@ func (b *block) decode(frame []byte) error {
 	for range header.nodeCount {
 		b.spanning, frame = append(b.spanning, Hash(frame)), frame[hashBytes:]
 	}
-	if header.hasSource {
+	switch {
+	case header.hasSource:
 		err = b.decodeWithSource(header, frame)
-	} else {
+	case header.codec == CodecSplitZstd:
+		err = b.decodeSplitBody(header, frame)
+	default:
 		err = b.decodeBody(header, frame)
 	}
 	if err != nil {
@@ -227,5 +235,6 @@ func (b *block) decodeBody(header blockHeader, compressed []byte) error {
 }
 
 func (b *block) clone() block {
-	return block{start: b.start, data: slices.Clone(b.data), ends: slices.Clone(b.ends), spanning: slices.Clone(b.spanning)}
+	return block{start: b.start, data: slices.Clone(b.data), ends: slices.Clone(b.ends),
+		spanning: slices.Clone(b.spanning)}
 }

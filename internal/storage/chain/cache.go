@@ -1,19 +1,22 @@
 package chain
 
 import (
+	"math/rand/v2"
 	"slices"
+	"sort"
 	"sync"
 )
 
-// Cache limits for one chain. They are small enough for a linear search.
+// Cache limits for one chain. The blocks are few enough for a linear search. An open
+// segment takes a file descriptor, and 16 bytes for each block.
 const (
 	maxCachedBlocks     = 128
 	maxCachedBlockBytes = 8 << 20
-	maxOpenSegments     = 32
+	maxOpenSegments     = 256
 )
 
-// cache holds recently used blocks and open sealed segments, the most recently
-// used last.
+// cache holds recently used blocks, the most recently used last, and open sealed
+// segments, in ascending order.
 type cache struct {
 	mutex      sync.Mutex
 	blocks     []*block
@@ -25,25 +28,17 @@ type cache struct {
 	isClosed   bool
 }
 
-// findAndPromote moves the last match to the end of items.
-func findAndPromote[T any](items []T, matches func(*T) bool) (item T, found bool) {
-	for position := len(items) - 1; position >= 0; position-- {
-		if matches(&items[position]) {
-			item = items[position]
-			copy(items[position:], items[position+1:])
-			items[len(items)-1] = item
-			return item, true
-		}
-	}
-	return item, false
-}
-
 // findBlock returns the cached block that holds index, or nil.
 func (c *cache) findBlock(index uint64) *block {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	found, _ := findAndPromote(c.blocks, func(candidate **block) bool { return (*candidate).contains(index) })
-	return found
+	for position, candidate := range slices.Backward(c.blocks) {
+		if candidate.contains(index) {
+			c.blocks = append(slices.Delete(c.blocks, position, position+1), candidate)
+			return candidate
+		}
+	}
+	return nil
 }
 
 // addBlock caches a block that nobody modifies any more.
@@ -62,25 +57,33 @@ func (c *cache) addBlock(added *block) {
 func (c *cache) findSegment(index uint64) (view segmentView, generation uint64, found bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	view, found = findAndPromote(c.segments, func(candidate *segmentView) bool {
-		return candidate.getStart() <= index && index < candidate.getLast().index
-	})
+	position, found := c.searchSegmentsLocked(index)
 	if found {
+		view = c.segments[position]
 		view.handle.retain()
 	}
 	return view, c.generation, found
 }
 
+func (c *cache) searchSegmentsLocked(index uint64) (position int, found bool) {
+	position = sort.Search(len(c.segments), func(i int) bool { return index < c.segments[i].getLast().index })
+	return position, position < len(c.segments) && c.segments[position].getStart() <= index
+}
+
+// addSegment evicts a random segment if it must.
 func (c *cache) addSegment(view segmentView, generation uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isClosed || generation != c.generation {
+	position, isCached := c.searchSegmentsLocked(view.getStart())
+	if c.isClosed || generation != c.generation || isCached {
 		return
 	}
 	view.handle.retain()
-	if c.segments = append(c.segments, view); len(c.segments) > maxOpenSegments {
-		c.segments[0].handle.release()
-		c.segments = slices.Delete(c.segments, 0, 1)
+	c.segments = slices.Insert(c.segments, position, view)
+	if len(c.segments) > maxOpenSegments {
+		evicted := rand.IntN(len(c.segments))
+		c.segments[evicted].handle.release()
+		c.segments = slices.Delete(c.segments, evicted, evicted+1)
 	}
 }
 

@@ -3,6 +3,8 @@ package chain
 import (
 	"fmt"
 	"io"
+
+	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
 // The catalog file lists the sealed segments in fixed-size records, so a lookup
@@ -23,25 +25,33 @@ func encodeCatalogRecord(segment Segment) []byte {
 	return byteOrder.AppendUint32(record, computeChecksum(byteOrder.AppendUint64(record, segment.Number)))
 }
 
+func writeCatalogRecord(catalog io.WriterAt, segment Segment) error {
+	_, err := catalog.WriteAt(encodeCatalogRecord(segment), int64(segment.Number)*catalogRecordBytes)
+	return err
+}
+
+// readCatalogRecord sets the segment's Number after an error too.
 func readCatalogRecord(catalog io.ReaderAt, number uint64) (Segment, error) {
 	var record [catalogRecordBytes]byte
-	if count, err := catalog.ReadAt(record[:], int64(number)*catalogRecordBytes); count < len(record) {
-		return Segment{}, fmt.Errorf("%w: read catalog record %d: %w", ErrDamaged, number, err)
+	if err := damage.ReadAt(catalog, record[:], int64(number)*catalogRecordBytes); err != nil {
+		return Segment{Number: number}, fmt.Errorf("catalog record: %w", err)
 	}
-	segment := Segment{Number: number, Start: byteOrder.Uint64(record[:]), End: byteOrder.Uint64(record[8:]), Root: Hash(record[16:])}
+	segment := Segment{Number: number, Start: byteOrder.Uint64(record[:]), End: byteOrder.Uint64(record[8:]),
+		Root: Hash(record[16:])}
 	if string(encodeCatalogRecord(segment)) != string(record[:]) || segment.Start >= segment.End || segment.End > MaxSize {
-		return Segment{}, fmt.Errorf("%w: catalog record %d checksum mismatch", ErrDamaged, number)
+		return Segment{Number: number}, damage.Errorf("catalog record checksum mismatch")
 	}
 	return segment, nil
 }
 
-// searchCatalog returns the segment that holds index, among the first count.
+// searchCatalog returns the segment that holds index, among the first count, or the one whose
+// record it cannot read.
 func searchCatalog(catalog io.ReaderAt, count, index uint64) (Segment, error) {
 	for low, high := uint64(0), count; low < high; {
 		segment, err := readCatalogRecord(catalog, low+(high-low)/2)
 		switch {
 		case err != nil:
-			return Segment{}, err
+			return segment, err
 		case index < segment.Start:
 			high = segment.Number
 		case index >= segment.End:

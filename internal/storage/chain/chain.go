@@ -48,7 +48,7 @@ var (
 	// ErrWrongSalt means that the chain was written with another salt function.
 	ErrWrongSalt = errors.New("the chain was written under a different company secret")
 	// ErrNotArchived is returned by an Archive that does not hold a segment.
-	ErrNotArchived = errors.New("segment is not in the archive")
+	ErrNotArchived = damage.Errorf("segment is not in the archive")
 	// ErrClosed is returned after Close.
 	ErrClosed = errors.New("chain is closed")
 )
@@ -57,14 +57,8 @@ var (
 type Archive interface {
 	// OpenSegment returns ErrNotArchived if the segment is absent.
 	OpenSegment(ctx context.Context, segment Segment) (SegmentFile, error)
-}
-
-// Damage reports stored bytes that a read found damaged.
-type Damage struct {
-	// Segment is the damaged sealed segment, which ReplaceSegment can repair.
-	// It is nil if the damage is in the active segment or the catalog.
-	Segment *Segment
-	Err     error
+	// FindSegment returns nil if the segment is present, without reading it, or ErrNotArchived.
+	FindSegment(ctx context.Context, segment Segment) error
 }
 
 // Options configures a chain. The zero value is valid.
@@ -79,13 +73,16 @@ type Options struct {
 	// chain; an existing one keeps those in its mark.
 	BlockBytes   int
 	SegmentBytes int64
+	// EntryCacheBytes limits the cache of the entries that Get has returned. Memory is allocated on demand.
+	EntryCacheBytes int64
 	// WritesInBackground moves compression and file writes from Append to a
 	// goroutine. Only deterministic simulations leave it unset.
 	WritesInBackground bool
 	// Archive is consulted for a sealed segment that is not on the local disk.
 	Archive Archive
-	// OnDamage is called by the reading goroutine and must not block.
-	OnDamage func(Damage)
+	// OnDamage is called with the number of a segment whose file or catalog record is damaged. It must
+	// not block. RepairCatalog and RepairSegment repair the damage.
+	OnDamage func(number uint64, cause error)
 }
 
 func checkSizes(blockBytes int, segmentBytes int64) error {
@@ -106,12 +103,17 @@ type Chain struct {
 	directory string
 	options   Options
 
-	cache cache
+	cache        cache
+	entries      entryCache
+	pointReaders sync.Pool
 
 	// catalogMutex is held for reading while catalog is in use, and for writing to close it.
 	catalogMutex    sync.RWMutex
 	catalog         vfs.File
 	isCatalogClosed bool
+
+	// repairMutex serializes the calls of RepairSegment. It is taken before writeMutex.
+	repairMutex sync.Mutex
 
 	// Only the goroutine that appends uses these.
 	activeWeight int64

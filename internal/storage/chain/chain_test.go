@@ -263,9 +263,9 @@ func TestOpenRejectsAnotherSalt(t *testing.T) {
 
 func TestEveryBitFlipInASealedSegmentIsDetectedAndRepairable(t *testing.T) {
 	fs := vfs.NewMem()
-	var reported []Damage
+	var reported []uint64
 	options := smallOptions
-	options.OnDamage = func(damage Damage) { reported = append(reported, damage) }
+	options.OnDamage = func(number uint64, _ error) { reported = append(reported, number) }
 	target := openChain(t, fs, nil, options)
 	appendUntil(target, 200)
 	mark := flushChain(t, target)
@@ -282,30 +282,15 @@ func TestEveryBitFlipInASealedSegmentIsDetectedAndRepairable(t *testing.T) {
 		target, reported = openChain(t, fs, mark, options), nil
 		if offset >= getSegmentHeaderBytes(segment.Start) { // reads do not use the header
 			require.ErrorIs(t, target.Read(t.Context(), 0, 200, func(uint64, []byte) error { return nil }), ErrDamaged)
-			require.Len(t, reported, 1)
-			require.Equal(t, &segment, reported[0].Segment)
+			require.Equal(t, []uint64{1}, reported)
 		}
-		require.ErrorIs(t, target.ReplaceSegment(segment, bytes.NewReader(damaged)), ErrDamaged)
-		require.NoError(t, target.ReplaceSegment(segment, bytes.NewReader(intact)))
+		// The other copy is damaged too, in another block.
+		other := bytes.Clone(intact)
+		other[(offset+len(other)/2)%len(other)] ^= 1
+		require.NoError(t, target.RepairSegment(t.Context(), 1, newCopy(damaged), newCopy(other)))
+		require.Equal(t, intact, readFile(t, fs, path))
 		requireEntries(t, target, 0, 200)
 	}
-}
-
-func TestOpenDetectsDamageInTheActiveSegment(t *testing.T) {
-	fs := vfs.NewMem()
-	target := openChain(t, fs, nil, Options{BlockBytes: 200})
-	appendUntil(target, 40)
-	mark := flushChain(t, target)
-	path := getSegmentPath(fs, testDirectory, 0)
-	for offset := range int(mark.GetActiveBytes()) {
-		flipBit(t, fs, path, offset)
-		_, err := Open(fs, testDirectory, mark, Options{})
-		require.ErrorIs(t, err, ErrDamaged, "offset %d", offset)
-		flipBit(t, fs, path, offset)
-	}
-	require.NoError(t, fs.Remove(path))
-	_, err := Open(fs, testDirectory, mark, Options{})
-	require.ErrorIs(t, err, ErrDamaged)
 }
 
 func TestFailedWriteKeepsEntriesReadableAndFailsTheFlush(t *testing.T) {
@@ -313,7 +298,8 @@ func TestFailedWriteKeepsEntriesReadableAndFailsTheFlush(t *testing.T) {
 		memory := vfs.NewCrashableMem()
 		var remaining atomic.Int32
 		fs := errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileClose && remaining.Add(-1) == 0 {
+			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileClose &&
+				remaining.Add(-1) == 0 {
 				return errorfs.ErrInjected
 			}
 			return nil
@@ -373,12 +359,14 @@ func FuzzDecodeBlock(f *testing.F) {
 	source := block{start: 5, data: bytes.Repeat([]byte("ab"), 100), ends: []int{0, 150, 200}, spanning: []Hash{{1}}}
 	f.Add(new(blockEncoder).appendBlock(nil, &source, storedSource{}, CodecZstd))
 	f.Add(new(blockEncoder).appendBlock(nil, &source, storedSource{}, CodecS2))
+	f.Add(new(blockEncoder).appendBlock(nil, &source, storedSource{}, CodecSplitZstd))
 	f.Add(new(blockEncoder).appendBlock(nil, &source, storedSource{}, codecNone))
 	var references referenceEncoder
 	references.addLiterals(&source, 1)
 	references.addEntry([]byte("ab"), 2, 146, []byte("ab"))
 	references.addLiterals(&source, 3)
-	stored := storedSource{compressed: CodecZstd.AppendCompressed(nil, source.data), dataBytes: len(source.data), references: references.encoded}
+	stored := storedSource{compressed: CodecZstd.AppendCompressed(nil, source.data), dataBytes: len(source.data),
+		references: references.encoded}
 	f.Add(new(blockEncoder).appendBlock(nil, &source, stored, CodecZstd))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		if frame = bytes.Clone(frame); len(frame) >= 8 { // reach the code behind the checksum
@@ -418,7 +406,8 @@ func TestBackgroundWriterServesReadersAndWritesTheSameFiles(t *testing.T) {
 	var fileSystems [2]vfs.FS
 	for index, writesInBackground := range []bool{false, true} {
 		fileSystems[index] = vfs.NewMem()
-		target := openChain(t, fileSystems[index], nil, Options{BlockBytes: 4 << 10, SegmentBytes: 300 << 10, Codec: CodecZstd, WritesInBackground: writesInBackground})
+		target := openChain(t, fileSystems[index], nil, Options{BlockBytes: 4 << 10, SegmentBytes: 300 << 10,
+			Codec: CodecZstd, WritesInBackground: writesInBackground})
 		for size := uint64(1000); size <= entryCount; size += 1000 {
 			appendUntil(target, size)
 			requireEntries(t, target, size-min(size, 1500), size-900)
@@ -447,7 +436,8 @@ func TestNewTailReusesTheBuffersOfAWrittenBlock(t *testing.T) {
 func TestBackgroundWriterSealsASegmentWithoutFurtherAppends(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// A pooled Zstandard encoder has a channel, which must not be created inside the bubble.
-		target := openChain(t, vfs.NewMem(), nil, Options{BlockBytes: 200, SegmentBytes: 1500, Codec: CodecS2, WritesInBackground: true})
+		target := openChain(t, vfs.NewMem(), nil, Options{BlockBytes: 200, SegmentBytes: 1500, Codec: CodecS2,
+			WritesInBackground: true})
 		target.Append(make([]byte, 1500))
 		synctest.Wait()
 		segment, err := target.GetSegment(0)

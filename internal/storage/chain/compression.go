@@ -19,6 +19,8 @@ const (
 	CodecZstd Codec = 1
 	// CodecS2 takes a quarter to a half of the CPU of CodecZstd, and stores text less densely.
 	CodecS2 Codec = 2
+	// CodecSplitZstd is CodecZstd, but a block is compressed in parts; see split_body.go.
+	CodecSplitZstd Codec = 3
 )
 
 // decoderSlackBytes of spare output capacity let the Zstandard decoder copy whole vectors.
@@ -46,7 +48,7 @@ var decompressorPool = sync.Pool{New: func() any {
 // AppendCompressed appends the compressed form of data to destination.
 func (c Codec) AppendCompressed(destination, data []byte) []byte {
 	switch c {
-	case CodecZstd:
+	case CodecZstd, CodecSplitZstd:
 		compressor, _ := compressorPool.Get().(*zstd.Encoder)
 		defer compressorPool.Put(compressor)
 		return compressor.EncodeAll(data, destination)
@@ -68,7 +70,7 @@ func (c Codec) AppendDecompressed(destination, compressed []byte, length int) ([
 	switch c {
 	case codecNone:
 		output = append(output, compressed...)
-	case CodecZstd:
+	case CodecZstd, CodecSplitZstd:
 		decompressor, _ := decompressorPool.Get().(*zstd.Decoder)
 		output, err = decompressor.DecodeAll(compressed, output)
 		decompressorPool.Put(decompressor)

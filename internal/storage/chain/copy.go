@@ -60,10 +60,10 @@ func (c *Copy) HasSegment(ctx context.Context, segment Segment) bool {
 }
 
 // LinkSegment hard-links a sealed segment from the chain in directory, and
-// reports whether that chain held it. With mustVerify the contents are verified
-// first; otherwise only the header and the index are.
-func (c *Copy) LinkSegment(ctx context.Context, segment Segment, directory string, mustVerify bool) bool {
-	if c.checkFile(ctx, directory, segment, mustVerify) != nil {
+// reports whether that chain held it. With mustCheck all checksums are checked
+// first; otherwise only those of the header and the index are.
+func (c *Copy) LinkSegment(ctx context.Context, segment Segment, directory string, mustCheck bool) bool {
+	if c.checkFile(ctx, directory, segment, mustCheck) != nil {
 		return false
 	}
 	source, target := getSegmentPath(c.fs, directory, segment.Number), getSegmentPath(c.fs, c.directory, segment.Number)
@@ -75,7 +75,7 @@ func (c *Copy) LinkSegment(ctx context.Context, segment Segment, directory strin
 	return err == nil && errors.Join(file.Sync(), file.Close()) == nil && c.fs.Link(source, target) == nil
 }
 
-func (c *Copy) checkFile(ctx context.Context, directory string, segment Segment, mustVerify bool) error {
+func (c *Copy) checkFile(ctx context.Context, directory string, segment Segment, mustCheck bool) error {
 	file, err := OpenFile(c.fs, getSegmentPath(c.fs, directory, segment.Number))
 	if err != nil {
 		return err
@@ -83,33 +83,24 @@ func (c *Copy) checkFile(ctx context.Context, directory string, segment Segment,
 	if _, err = readFooter(ctx, file, segment); err == nil {
 		_, err = readHeader(ctx, file, segment.Start)
 	}
-	if err == nil && mustVerify {
-		err = VerifySegment(NewSegmentReader(ctx, file), segment, c.salt)
+	if err == nil && mustCheck {
+		err = checkSealedSegment(NewSegmentReader(ctx, file), segment, nil)
 	}
 	return errors.Join(err, file.Close())
 }
 
 // WriteSegment verifies and stores a sealed segment.
-func (c *Copy) WriteSegment(segment Segment, source io.Reader) error {
-	return writeSealedSegment(c.fs, c.directory, segment, source, c.salt)
+func (c *Copy) WriteSegment(segment Segment, copies []OpenCopyFunc) error {
+	return writeSealedSegment(c.fs, c.directory, segment, copies, c.salt)
 }
 
 // WriteActiveSegment verifies and stores the active segment up to the mark.
-func (c *Copy) WriteActiveSegment(source io.Reader) error {
-	return durable.WriteFile(c.fs, getSegmentPath(c.fs, c.directory, c.mark.sealedCount), func(writer io.Writer) error {
-		hasher := &treeHasher{salt: c.salt}
-		scanner, err := scanSegment(io.TeeReader(source, writer), c.mark.activeStart, c.mark.tail.start, hasher)
-		if err != nil {
-			return err
-		}
-		if err := c.mark.tail.replay(&scanner.tree, hasher); err != nil {
-			return err
-		}
-		if scanner.tree.computeRoot() != c.mark.GetRoot() {
-			return fmt.Errorf("%w: the active segment does not match the mark's root", ErrDamaged)
-		}
-		return nil
-	})
+func (c *Copy) WriteActiveSegment(copies []OpenCopyFunc) error {
+	builder := segmentBuilder{
+		fs: c.fs, path: getSegmentPath(c.fs, c.directory, c.mark.sealedCount), salt: c.salt,
+		start: c.mark.activeStart, end: c.mark.tail.start, laterBlocks: []block{c.mark.tail}, root: c.mark.GetRoot(),
+	}
+	return builder.replaceFile(copies)
 }
 
 // Finish checks that each segment from number firstLocal on is present and

@@ -101,7 +101,8 @@ func DecodeMark(data []byte) (*Mark, error) {
 		return nil, err
 	}
 	if checkSizes(mark.blockBytes, mark.segmentBytes) != nil || mark.tail.getEnd() != mark.tree.size ||
-		mark.activeStart > mark.tail.start || mark.sealedCount > mark.activeStart || mark.activeBytes < 0 || mark.activeWeight < 0 {
+		mark.activeStart > mark.tail.start || mark.sealedCount > mark.activeStart || mark.activeBytes < 0 ||
+		mark.activeWeight < 0 {
 		return nil, malformed
 	}
 	return mark, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"strconv"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
 const segmentSuffix = ".segment"
@@ -27,9 +29,11 @@ func parseSegmentName(name string) (number uint64, isSegment bool) {
 }
 
 // Open opens the chain in directory and discards whatever was written after
-// mark. A nil mark starts an empty chain.
+// mark. A nil mark starts an empty chain. Damaged and missing files go to OnDamage, and do not
+// prevent appends.
 func Open(fs vfs.FS, directory string, mark *Mark, options Options) (*Chain, error) {
 	c := &Chain{fs: fs, directory: directory, options: options, hasher: treeHasher{salt: options.Salt}}
+	c.entries.setLimit(options.EntryCacheBytes)
 	var err error
 	if mark == nil {
 		err = c.create()
@@ -47,7 +51,8 @@ func Open(fs vfs.FS, directory string, mark *Mark, options Options) (*Chain, err
 
 func (c *Chain) create() (err error) {
 	c.options.BlockBytes = cmp.Or(c.options.BlockBytes, DefaultBlockBytes)
-	c.options.SegmentBytes = cmp.Or(c.options.SegmentBytes, min(DefaultSegmentBytes, int64(c.options.BlockBytes)*maxSegmentBlocks))
+	c.options.SegmentBytes = cmp.Or(c.options.SegmentBytes,
+		min(DefaultSegmentBytes, int64(c.options.BlockBytes)*maxSegmentBlocks))
 	if err := checkSizes(c.options.BlockBytes, c.options.SegmentBytes); err != nil {
 		return err
 	}
@@ -57,7 +62,8 @@ func (c *Chain) create() (err error) {
 	if err := c.removeSegmentsFrom(0); err != nil {
 		return err
 	}
-	if c.catalog, err = c.fs.Create(c.fs.PathJoin(c.directory, catalogFileName), vfs.WriteCategoryUnspecified); err != nil {
+	if c.catalog, err = c.fs.Create(c.fs.PathJoin(c.directory, catalogFileName),
+		vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
 	c.hasNewFiles = true
@@ -74,18 +80,11 @@ func (c *Chain) recover(mark *Mark) (err error) {
 	c.tail = mark.tail.clone()
 	c.flushedSize = mark.tail.start
 
-	if c.catalog, err = c.openExisting(c.fs.PathJoin(c.directory, catalogFileName)); err != nil {
-		return err
+	c.catalog, err = c.fs.OpenReadWrite(c.fs.PathJoin(c.directory, catalogFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return damage.ClassifyReadError(err)
 	}
-	if mark.sealedCount > 0 {
-		last, err := readCatalogRecord(c.catalog, mark.sealedCount-1)
-		if err != nil {
-			return err
-		}
-		if last.End != mark.activeStart {
-			return fmt.Errorf("%w: catalog ends at index %d, expected %d", ErrDamaged, last.End, mark.activeStart)
-		}
-	}
+	c.hasNewFiles = true // The catalog or the active segment may have been missing.
 	if err := c.recoverActiveSegment(mark); err != nil {
 		return err
 	}
@@ -93,35 +92,45 @@ func (c *Chain) recover(mark *Mark) (err error) {
 		c.active.handle.release()
 		return err
 	}
+	_, _ = c.GetSegment(mark.sealedCount - 1) // It reports a truncated catalog to OnDamage.
 	return nil
-}
-
-// openExisting opens a file for writing. A missing file is damage.
-func (c *Chain) openExisting(path string) (vfs.File, error) {
-	if _, err := c.fs.Stat(path); errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	return c.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 }
 
 // recoverActiveSegment checks the active segment up to mark, rebuilds its block
 // index and removes the bytes after it.
 func (c *Chain) recoverActiveSegment(mark *Mark) error {
 	path := getSegmentPath(c.fs, c.directory, mark.sealedCount)
-	file, err := c.openExisting(path)
+	file, err := c.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return err
+		return damage.ClassifyReadError(err)
 	}
-	scanner, err := scanSegment(io.NewSectionReader(file, 0, mark.activeBytes), mark.activeStart, mark.tail.start, nil)
-	if err != nil {
-		return errors.Join(fmt.Errorf("segment %d: %w", mark.sealedCount, err), file.Close())
-	}
+	// A repair can have changed the file's length since the mark.
+	scanner, err := scanSegment(io.NewSectionReader(file, 0, math.MaxInt64), mark.activeStart, mark.tail.start, nil)
 	c.active = segmentView{number: mark.sealedCount, boundaries: scanner.boundaries}
+	if err != nil {
+		if err := c.reportDamage(mark.sealedCount, err); !errors.Is(err, ErrDamaged) {
+			return errors.Join(err, file.Close())
+		}
+		if err := c.active.markRestDamaged(file, mark.tail.start); err != nil {
+			return errors.Join(err, file.Close())
+		}
+	}
 	if file, err = c.truncateFile(file, path, c.active.getLast().offset); err != nil {
 		return err
 	}
-	c.active.handle, c.writeBehind = newSegmentHandle(localFile{File: file}), durable.NewWriteBehind(file, c.active.getLast().offset)
+	c.active.handle, c.writeBehind = newSegmentHandle(localFile{File: file}),
+		durable.NewWriteBehind(file, c.active.getLast().offset)
 	return nil
+}
+
+// markRestDamaged adds a block for the entries up to end. It keeps the rest of file for a repair.
+func (v *segmentView) markRestDamaged(file vfs.File, end uint64) error {
+	info, err := file.Stat()
+	if last := v.getLast(); err == nil && last.index < end {
+		v.damagedStart, v.damagedEnd = last.index, end
+		v.boundaries = append(v.boundaries, boundary{index: end, offset: max(last.offset, info.Size())})
+	}
+	return err
 }
 
 // truncateFile returns a handle of the file cut to length, or closes file and
@@ -161,11 +170,4 @@ func (c *Chain) removeSegmentsFrom(number uint64) error {
 			return err
 		}
 	}
-}
-
-// HasSealedSegments reports whether the chain in directory has ever sealed a
-// segment, without opening it.
-func HasSealedSegments(fs vfs.FS, directory string) bool {
-	info, err := fs.Stat(fs.PathJoin(directory, catalogFileName))
-	return err == nil && info.Size() > 0
 }

@@ -104,7 +104,8 @@ func (c *Chain) dequeueLocked(count int) {
 			// A reader that follows the end of the chain needs this block next.
 			c.cache.addBlock(new(written.block))
 		} else if len(c.spareBlocks) < maxSpareBlockCount && cap(written.data) <= 3*c.options.BlockBytes {
-			c.spareBlocks = append(c.spareBlocks, block{data: written.data[:0], ends: written.ends[:0], spanning: written.spanning[:0]})
+			c.spareBlocks = append(c.spareBlocks, block{data: written.data[:0], ends: written.ends[:0],
+				spanning: written.spanning[:0]})
 		}
 	}
 	c.queue = slices.Delete(c.queue, 0, count)

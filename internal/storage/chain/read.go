@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
 // Limits on the bytes that one I/O of a sequential read covers. The size
@@ -16,21 +18,19 @@ const (
 	maxReadAheadBytes     = 2 << 20
 )
 
-// Get returns a copy of the entry at index.
-func (c *Chain) Get(ctx context.Context, index uint64) ([]byte, error) {
-	found, err := c.getBlock(ctx, index)
-	if err != nil {
-		return nil, err
-	}
-	return slices.Clone(found.getEntry(index)), nil
-}
-
 // Read calls visit for each entry of [start, end) in order, and stops at the
 // first error, which it returns. The entry is read-only and valid only during
 // the call.
 func (c *Chain) Read(ctx context.Context, start, end uint64, visit func(index uint64, entry []byte) error) error {
 	if size := c.GetSize(); start > end || end > size {
 		return fmt.Errorf("%w: entries [%d, %d) of %d", ErrOutOfRange, start, end, size)
+	}
+	if end == start+1 {
+		entry, err := c.Get(ctx, start)
+		if err != nil {
+			return err
+		}
+		return visit(start, entry)
 	}
 	// The first block goes through the cache, where a paging reader finds it
 	// again. The others bypass it, so that a scan does not evict everything.
@@ -54,7 +54,7 @@ func (c *Chain) Read(ctx context.Context, start, end uint64, visit func(index ui
 				frames, boundaries = frames[boundaries[1].offset-boundaries[0].offset:], boundaries[1:]
 			}
 			if len(boundaries) < 2 || boundaries[0].index != index {
-				if frames, boundaries, err = c.readFrames(ctx, index, end, readAheadBytes); err != nil {
+				if frames, boundaries, err = c.readFrames(ctx, nil, index, end, readAheadBytes); err != nil {
 					return err
 				}
 				readAheadBytes = min(2*readAheadBytes, maxReadAheadBytes)
@@ -101,7 +101,7 @@ func (c *Chain) getBlock(ctx context.Context, index uint64) (*block, error) {
 	if found, err := c.findInMemory(index); found != nil || err != nil {
 		return found, err
 	}
-	frame, _, err := c.readFrames(ctx, index, index+1, 0)
+	frame, _, err := c.readFrames(ctx, nil, index, index+1, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -114,14 +114,16 @@ func (c *Chain) getBlock(ctx context.Context, index uint64) (*block, error) {
 }
 
 // readFrames reads and checks the written block that holds index, and the next
-// ones of its segment while they start before end and fit in limitBytes.
-func (c *Chain) readFrames(ctx context.Context, index, end uint64, limitBytes int64) ([]byte, []boundary, error) {
+// ones of its segment while they start before end and fit in limitBytes. It reuses buffer.
+func (c *Chain) readFrames(
+	ctx context.Context, buffer []byte, index, end uint64, limitBytes int64,
+) ([]byte, []boundary, error) {
 	for attempt := 0; ; attempt++ {
 		view, err := c.acquireSegment(ctx, index)
 		if err != nil {
 			return nil, nil, err
 		}
-		frames, boundaries, err := view.readFrames(ctx, index, end, limitBytes)
+		frames, boundaries, err := view.readFrames(ctx, buffer, index, end, limitBytes)
 		view.handle.release()
 		if err == nil {
 			return frames, boundaries, nil
@@ -130,20 +132,26 @@ func (c *Chain) readFrames(ctx context.Context, index, end uint64, limitBytes in
 		// in the archive by another node's copy.
 		c.cache.invalidateSegment(view.number)
 		if attempt > 0 || ctx.Err() != nil {
-			return nil, nil, c.reportError(view.number, err)
+			return nil, nil, c.reportDamage(view.number, err)
 		}
 	}
 }
 
 // readFrames returns the intact blocks before the first damaged one, and an
 // error only if there are none.
-func (v *segmentView) readFrames(ctx context.Context, index, end uint64, limitBytes int64) ([]byte, []boundary, error) {
+func (v *segmentView) readFrames(
+	ctx context.Context, buffer []byte, index, end uint64, limitBytes int64,
+) ([]byte, []boundary, error) {
+	if v.damagedStart <= index && index < v.damagedEnd {
+		return nil, nil, damage.Errorf("the entries [%d, %d) await repair", v.damagedStart, v.damagedEnd)
+	}
 	boundaries := v.boundaries[v.findBlock(index):]
 	base, count := boundaries[0].offset, 1
 	for count+1 < len(boundaries) && boundaries[count].index < end && boundaries[count+1].offset-base <= limitBytes {
 		count++
 	}
-	frames := make([]byte, boundaries[count].offset-base)
+	length := int(boundaries[count].offset - base)
+	frames := slices.Grow(buffer[:0], length)[:length]
 	if err := v.handle.file.ReadAt(ctx, frames, base); err != nil {
 		return nil, nil, err
 	}
@@ -185,7 +193,7 @@ func (c *Chain) acquireSegment(ctx context.Context, index uint64) (segmentView, 
 		return err
 	})
 	if err != nil {
-		return view, c.reportDamage(nil, err)
+		return view, c.reportDamage(segment.Number, err)
 	}
 	file, err := c.OpenSegment(ctx, segment)
 	if err != nil {
@@ -194,32 +202,17 @@ func (c *Chain) acquireSegment(ctx context.Context, index uint64) (segmentView, 
 	view = segmentView{number: segment.Number, handle: newSegmentHandle(file)}
 	if view.boundaries, err = readFooter(ctx, file, segment); err != nil {
 		view.handle.release()
-		return view, c.reportDamage(&segment, err)
+		return view, c.reportDamage(segment.Number, err)
 	}
 	c.cache.addSegment(view, generation)
 	return view, nil
 }
 
-// reportError is reportDamage for a segment known by its number.
-func (c *Chain) reportError(number uint64, err error) error {
-	if !errors.Is(err, ErrDamaged) {
-		return err
-	}
-	segment, lookupErr := c.GetSegment(number)
-	if lookupErr != nil {
-		return c.reportDamage(nil, fmt.Errorf("segment %d: %w", number, err))
-	}
-	return c.reportDamage(&segment, err)
-}
-
-// reportDamage adds the location to err, and calls OnDamage if it is ErrDamaged.
-func (c *Chain) reportDamage(segment *Segment, err error) error {
-	if segment != nil {
-		err = fmt.Errorf("segment %d: %w", segment.Number, err)
-	}
-	err = fmt.Errorf("read chain %s: %w", c.fs.PathBase(c.directory), err)
+// reportDamage adds the location to an error of reading a segment, and calls OnDamage if it is damage.
+func (c *Chain) reportDamage(number uint64, err error) error {
+	err = fmt.Errorf("read chain %s: segment %d: %w", c.fs.PathBase(c.directory), number, damage.ClassifyReadError(err))
 	if errors.Is(err, ErrDamaged) && c.options.OnDamage != nil {
-		c.options.OnDamage(Damage{Segment: segment, Err: err})
+		c.options.OnDamage(number, err)
 	}
 	return err
 }

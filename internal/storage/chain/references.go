@@ -70,7 +70,8 @@ func (b *block) decodeWithSource(header blockHeader, payload []byte) (err error)
 	if len(payload) < sourceHeaderBytes {
 		return errors.New("source header is truncated")
 	}
-	entryBytes, dataBytes, compressedBytes := int(byteOrder.Uint32(payload)), int(byteOrder.Uint32(payload[4:])), int(byteOrder.Uint32(payload[8:]))
+	entryBytes, dataBytes, compressedBytes := int(byteOrder.Uint32(payload)), int(byteOrder.Uint32(payload[4:])),
+		int(byteOrder.Uint32(payload[8:]))
 	if payload = payload[sourceHeaderBytes:]; max(entryBytes, dataBytes) > maxBodyBytes || compressedBytes > len(payload) {
 		return errors.New("source header exceeds the format's limits")
 	}

@@ -8,9 +8,6 @@ import (
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
-
-	"github.com/nerova-freight/ledger/internal/platform/durable"
 )
 
 // GetSegment describes the sealed segment with the given number.
@@ -26,7 +23,7 @@ func (c *Chain) GetSegment(number uint64) (segment Segment, err error) {
 		return err
 	})
 	if err != nil {
-		return segment, c.reportDamage(nil, err)
+		return segment, c.reportDamage(number, err)
 	}
 	return segment, nil
 }
@@ -45,11 +42,8 @@ func (c *Chain) OpenSegment(ctx context.Context, segment Segment) (SegmentFile, 
 	if errors.Is(err, os.ErrNotExist) && c.options.Archive != nil {
 		file, err = c.options.Archive.OpenSegment(ctx, segment)
 	}
-	if errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrNotArchived) {
-		err = fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
 	if err != nil {
-		return nil, c.reportDamage(&segment, err)
+		return nil, c.reportDamage(segment.Number, err)
 	}
 	return file, nil
 }
@@ -59,56 +53,9 @@ func (c *Chain) OpenLocalSegment(number uint64) (SegmentFile, error) {
 	return OpenFile(c.fs, getSegmentPath(c.fs, c.directory, number))
 }
 
-// CheckSegment reads a whole sealed segment, checks its checksums and reports
-// damage to OnDamage. It costs far less than VerifySegment, and reads at most
-// checkBytesPerSecond, so that the log's syncs do not queue behind it.
-func (c *Chain) CheckSegment(ctx context.Context, segment Segment) error {
-	file, err := c.OpenSegment(ctx, segment)
-	if err != nil {
-		return err
-	}
-	paced := pacedFile{file, rate.NewLimiter(checkBytesPerSecond, maxReadAheadBytes)}
-	if err := errors.Join(checkSealedSegment(NewSegmentReader(ctx, paced), segment, nil), file.Close()); err != nil {
-		return c.reportDamage(&segment, err)
-	}
-	return nil
-}
-
-const checkBytesPerSecond = 64 << 20
-
-// pacedFile limits the rate of reads.
-type pacedFile struct {
-	SegmentFile
-	limiter *rate.Limiter
-}
-
-func (f pacedFile) ReadAt(ctx context.Context, buffer []byte, offset int64) error {
-	if err := f.limiter.WaitN(ctx, min(len(buffer), f.limiter.Burst())); err != nil {
-		return err
-	}
-	return f.SegmentFile.ReadAt(ctx, buffer, offset)
-}
-
 // VerifySegment is the function VerifySegment with the chain's salt.
 func (c *Chain) VerifySegment(source io.Reader, segment Segment) error {
 	return VerifySegment(source, segment, c.options.Salt)
-}
-
-// ReplaceSegment verifies the bytes of source and atomically makes them the
-// local file of a sealed segment.
-func (c *Chain) ReplaceSegment(segment Segment, source io.Reader) error {
-	if err := c.checkDurable(segment.Number); err != nil {
-		return err
-	}
-	err := writeSealedSegment(c.fs, c.directory, segment, source, c.options.Salt)
-	c.cache.invalidateSegment(segment.Number)
-	return err
-}
-
-func writeSealedSegment(fs vfs.FS, directory string, segment Segment, source io.Reader, salt SaltFunc) error {
-	return durable.WriteFile(fs, getSegmentPath(fs, directory, segment.Number), func(writer io.Writer) error {
-		return VerifySegment(io.TeeReader(source, writer), segment, salt)
-	})
 }
 
 // RemoveLocalSegment deletes the local file of a segment that the caller has

@@ -75,20 +75,29 @@ func (f localFile) ReadAt(_ context.Context, buffer []byte, offset int64) error 
 
 // OpenFile opens any local file as a SegmentFile.
 func OpenFile(fs vfs.FS, path string) (SegmentFile, error) {
-	file, err := fs.Open(path)
+	file, err := openLocalFile(fs, path)
 	if err != nil {
 		return nil, err
 	}
+	return file, nil
+}
+
+func openLocalFile(fs vfs.FS, path string) (localFile, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return localFile{}, err
+	}
 	info, err := file.Stat()
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return localFile{}, errors.Join(err, file.Close())
 	}
 	return localFile{File: file, size: info.Size()}, nil
 }
 
 // NewSegmentReader returns a sequential reader of file.
 func NewSegmentReader(ctx context.Context, file SegmentFile) io.Reader {
-	return bufio.NewReaderSize(io.NewSectionReader(contextReader{ctx: ctx, file: file}, 0, file.GetSize()), maxReadAheadBytes)
+	return bufio.NewReaderSize(io.NewSectionReader(contextReader{ctx: ctx, file: file}, 0, file.GetSize()),
+		maxReadAheadBytes)
 }
 
 type contextReader struct {
@@ -140,6 +149,8 @@ type segmentView struct {
 	number     uint64
 	handle     *segmentHandle
 	boundaries []boundary
+	// The entries [damagedStart, damagedEnd) count as one block, which Open could not read.
+	damagedStart, damagedEnd uint64
 }
 
 func (v *segmentView) getStart() uint64 { return v.boundaries[0].index }
@@ -162,7 +173,8 @@ func getSegmentHeaderBytes(start uint64) int {
 
 func decodeSegmentHeader(header []byte, start uint64) (frontier, error) {
 	contents := header[:len(header)-4]
-	if byteOrder.Uint32(header[len(contents):]) != computeChecksum(contents) || string(header[:len(segmentMagic)]) != segmentMagic {
+	if byteOrder.Uint32(header[len(contents):]) != computeChecksum(contents) ||
+		string(header[:len(segmentMagic)]) != segmentMagic {
 		return frontier{}, fmt.Errorf("%w: segment header checksum mismatch", ErrDamaged)
 	}
 	if version := header[len(segmentMagic)]; version != segmentVersion {
@@ -196,22 +208,33 @@ func encodeFooter(boundaries []boundary, root Hash) []byte {
 	return byteOrder.AppendUint32(footer, computeChecksum(footer))
 }
 
-// readFooter returns the block boundaries of a sealed segment, after checking
-// that file is the segment described.
-func readFooter(ctx context.Context, file SegmentFile, segment Segment) ([]boundary, error) {
-	malformed := fmt.Errorf("%w: segment index is malformed or belongs to another segment", ErrDamaged)
+var errMalformedFooter = damage.Errorf("segment index is malformed or belongs to another segment")
+
+// ReadFooterOffset returns where the index of a sealed segment starts. A reader needs all bytes from there on.
+func ReadFooterOffset(ctx context.Context, file SegmentFile) (int64, error) {
 	if file.GetSize() < trailerBytes {
-		return nil, malformed
+		return 0, errMalformedFooter
 	}
 	trailer := make([]byte, trailerBytes)
 	if err := file.ReadAt(ctx, trailer, file.GetSize()-trailerBytes); err != nil {
-		return nil, err
+		return 0, err
 	}
 	blockCount := int64(byteOrder.Uint32(trailer[8+hashBytes:]))
 	footerOffset := file.GetSize() - trailerBytes - blockCount*indexRecordBytes
 	if blockCount > maxSegmentBlocks || footerOffset < 0 {
-		return nil, malformed
+		return 0, errMalformedFooter
 	}
+	return footerOffset, nil
+}
+
+// readFooter returns the block boundaries of a sealed segment, after checking
+// that file is the segment described.
+func readFooter(ctx context.Context, file SegmentFile, segment Segment) ([]boundary, error) {
+	footerOffset, err := ReadFooterOffset(ctx, file)
+	if err != nil {
+		return nil, err
+	}
+	blockCount := (file.GetSize() - trailerBytes - footerOffset) / indexRecordBytes
 	footer := make([]byte, file.GetSize()-footerOffset)
 	if err := file.ReadAt(ctx, footer, footerOffset); err != nil {
 		return nil, err
@@ -221,13 +244,14 @@ func readFooter(ctx context.Context, file SegmentFile, segment Segment) ([]bound
 	for record := range slices.Chunk(footer[:blockCount*indexRecordBytes], indexRecordBytes) {
 		entryCount, length := byteOrder.Uint32(record), byteOrder.Uint32(record[4:])
 		if entryCount == 0 || length > maxFrameBytes {
-			return nil, malformed
+			return nil, errMalformedFooter
 		}
 		next = boundary{index: next.index + uint64(entryCount), offset: next.offset + int64(length)}
 		boundaries = append(boundaries, next)
 	}
-	if next != (boundary{index: segment.End, offset: footerOffset}) || !slices.Equal(footer, encodeFooter(boundaries, segment.Root)) {
-		return nil, malformed
+	if next != (boundary{index: segment.End, offset: footerOffset}) ||
+		!slices.Equal(footer, encodeFooter(boundaries, segment.Root)) {
+		return nil, errMalformedFooter
 	}
 	return boundaries, nil
 }
@@ -241,38 +265,39 @@ type segmentScanner struct {
 
 // scanSegment checks the header and the blocks of the entries [start, end).
 // With a hasher it also decodes the blocks and advances tree over their leaves;
-// without one it checks only checksums and indexes.
+// without one it checks only checksums and indexes. After an error, the scanner has the
+// boundaries of the blocks before it.
 func scanSegment(source io.Reader, start, end uint64, hasher *treeHasher) (*segmentScanner, error) {
 	scanner := &segmentScanner{reader: bufio.NewReaderSize(source, scanBufferBytes)}
 	buffer := make([]byte, getSegmentHeaderBytes(start))
-	err := scanner.readFull(buffer)
-	if err != nil {
-		return nil, err
-	}
-	if scanner.tree, err = decodeSegmentHeader(buffer, start); err != nil {
-		return nil, err
-	}
 	next := boundary{index: start, offset: int64(len(buffer))}
 	scanner.boundaries = append(scanner.boundaries, next)
+	err := scanner.readFull(buffer)
+	if err != nil {
+		return scanner, err
+	}
+	if scanner.tree, err = decodeSegmentHeader(buffer, start); err != nil {
+		return scanner, err
+	}
 	var decoded block
 	for next.index < end {
 		if buffer, err = scanner.readFrame(buffer); err != nil {
-			return nil, err
+			return scanner, err
 		}
 		header, err := checkFrame(buffer)
 		if err != nil {
-			return nil, fmt.Errorf("offset %d: %w", next.offset, err)
+			return scanner, fmt.Errorf("offset %d: %w", next.offset, err)
 		}
 		if header.start != next.index || header.entryCount == 0 || uint64(header.entryCount) > end-next.index ||
 			len(scanner.boundaries) > maxSegmentBlocks {
-			return nil, fmt.Errorf("%w: block at offset %d is out of sequence", ErrDamaged, next.offset)
+			return scanner, fmt.Errorf("%w: block at offset %d is out of sequence", ErrDamaged, next.offset)
 		}
 		if hasher != nil {
 			if err := decoded.decode(buffer); err != nil {
-				return nil, err
+				return scanner, err
 			}
 			if err := decoded.replay(&scanner.tree, hasher); err != nil {
-				return nil, err
+				return scanner, err
 			}
 		}
 		next = boundary{index: next.index + uint64(header.entryCount), offset: next.offset + int64(len(buffer))}

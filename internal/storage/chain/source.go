@@ -83,7 +83,8 @@ func (c *Chain) advanceSourceLocked(byteCount int) {
 	}
 	if !cursor.isExcluded && 2*cursor.referencedBytes > len(source.Data) {
 		cursor.references.addLiterals(&c.tail, len(c.tail.ends))
-		stored := storedSource{compressed: source.Compressed, dataBytes: len(source.Data), references: cursor.references.encoded}
+		stored := storedSource{compressed: source.Compressed, dataBytes: len(source.Data),
+			references: cursor.references.encoded}
 		if stored.isWithinLimits() {
 			c.queueTailLocked(stored)
 		}

@@ -47,7 +47,8 @@ func requireStoredEntries(t *testing.T, fs vfs.FS, target *Chain, expected [][]b
 	for number := range reopened.GetDurableSegmentCount() {
 		segment, err := reopened.GetSegment(number)
 		require.NoError(t, err)
-		require.NoError(t, VerifySegment(bytes.NewReader(readFile(t, fs, getSegmentPath(fs, testDirectory, number))), segment, nil))
+		require.NoError(t, VerifySegment(bytes.NewReader(readFile(t, fs, getSegmentPath(fs, testDirectory, number))),
+			segment, nil))
 	}
 }
 

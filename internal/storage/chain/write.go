@@ -61,10 +61,11 @@ func (c *Chain) writeBlocks(blocks []*queuedBlock) error {
 func (c *Chain) sealSegment(tree *frontier) error {
 	sealed := c.active
 	segment := Segment{Number: sealed.number, Start: sealed.getStart(), End: tree.size, Root: tree.computeRoot()}
-	if _, err := sealed.handle.getWritableFile().WriteAt(encodeFooter(sealed.boundaries, segment.Root), sealed.getLast().offset); err != nil {
+	if _, err := sealed.handle.getWritableFile().WriteAt(encodeFooter(sealed.boundaries, segment.Root),
+		sealed.getLast().offset); err != nil {
 		return err
 	}
-	if _, err := c.catalog.WriteAt(encodeCatalogRecord(segment), int64(segment.Number)*catalogRecordBytes); err != nil {
+	if err := writeCatalogRecord(c.catalog, segment); err != nil {
 		return err
 	}
 	active, err := c.createSegment(segment.Number+1, tree)

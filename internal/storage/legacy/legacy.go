@@ -41,7 +41,8 @@ func Open(fs vfs.FS, directory string) (*State, error) {
 		return nil, err
 	}
 	if description.FormatMajorVersion > pebbleFormat {
-		return nil, fmt.Errorf("%s has Pebble format %d, expected %d", directory, description.FormatMajorVersion, pebbleFormat)
+		return nil, fmt.Errorf("%s has Pebble format %d, expected %d", directory, description.FormatMajorVersion,
+			pebbleFormat)
 	}
 	if err := checkManifest(fs, directory); err != nil || !description.Exists {
 		return &State{}, classifyError(err)

@@ -44,7 +44,8 @@ func TestManifestWithPaddingAndAnIncompleteLastRecordIsValid(t *testing.T) {
 	for paddingBytes := range 2 * chunkHeaderBytes {
 		var manifest bytes.Buffer
 		writer := record.NewWriter(&manifest)
-		for _, length := range []int{manifestBlockBytes - chunkHeaderBytes - paddingBytes, 10, 2 * manifestBlockBytes, 10, 3 * manifestBlockBytes} {
+		for _, length := range []int{manifestBlockBytes - chunkHeaderBytes - paddingBytes, 10, 2 * manifestBlockBytes, 10,
+			3 * manifestBlockBytes} {
 			_, err := writer.WriteRecord(bytes.Repeat([]byte{0xff}, length))
 			require.NoError(t, err)
 		}

@@ -3,7 +3,6 @@ package lsm
 import (
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,7 +14,7 @@ import (
 )
 
 // maxOpenFileCount limits the file descriptors. Opening a table again reads nothing.
-const maxOpenFileCount = 512
+const maxOpenFileCount = 768
 
 // fileSet holds what the files of a tree share.
 type fileSet struct {
@@ -148,7 +147,7 @@ func (f *file) Repair(cause error) error {
 }
 
 // readSequentially passes the whole file to read. If that finds damage, it repairs the file and does so again.
-func (f *file) readSequentially(read func(io.Reader) error) error {
+func (f *file) readSequentially(read func(vfs.File) error) error {
 	err := f.readOnce(read)
 	if !errors.Is(err, damage.ErrDamaged) {
 		return err
@@ -159,7 +158,7 @@ func (f *file) readSequentially(read func(io.Reader) error) error {
 	return f.readOnce(read)
 }
 
-func (f *file) readOnce(read func(io.Reader) error) error {
+func (f *file) readOnce(read func(vfs.File) error) error {
 	handle, err := f.set.FS.Open(f.set.GetPath(f.Descriptor), vfs.SequentialReadsOption)
 	if err != nil {
 		return damage.ClassifyReadError(err)

@@ -4,23 +4,33 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
+
+	"github.com/nerova-freight/ledger/internal/storage/table"
 )
 
-// maxMergeCount lets the small merges of recent flushes run beside large ones.
-const maxMergeCount = 3
+const (
+	// maxJobCount lets the small merges of recent flushes run beside large ones and a filter rebuild.
+	maxJobCount = 4
+	// yieldRowCount is the number of rows, about 0.1 ms of work, after which a job lets other goroutines run.
+	yieldRowCount = 1024
+)
 
-// maintainer schedules the merges, the loading of summaries and the removal of files.
+// maintainer schedules the jobs, which are merges and filter rebuilds, the loading of summaries and the
+// removal of files.
 type maintainer struct {
 	wakeup chan struct{}
 	// passMutex serializes the passes.
 	passMutex sync.Mutex
 
-	mutex      sync.Mutex
-	mergeEnded sync.Cond
-	mergeCount int
-	isBusy     map[*run]bool
+	mutex    sync.Mutex
+	jobEnded sync.Cond
+	jobCount int
+	isBusy   map[*run]bool
+	// rebuildToken is in isBusy during a filter rebuild.
+	rebuildToken run
 }
 
 func (m *maintainer) wake() {
@@ -33,15 +43,15 @@ func (m *maintainer) wake() {
 func (t *Tree) startMaintenance() {
 	maintainer := &t.maintainer
 	maintainer.wakeup, maintainer.isBusy = make(chan struct{}, 1), map[*run]bool{}
-	maintainer.mergeEnded.L = &maintainer.mutex
+	maintainer.jobEnded.L = &maintainer.mutex
 	t.files.onObsolete = maintainer.wake
 	if t.options.DisableBackgroundWork {
 		return
 	}
 	t.writers.Go(func() {
 		for ; !t.IsClosed(); <-maintainer.wakeup {
-			for runMerge := t.reserveMerge(); runMerge != nil; runMerge = t.reserveMerge() {
-				t.writers.Go(runMerge)
+			for runJob := t.reserveJob(); runJob != nil; runJob = t.reserveJob() {
+				t.writers.Go(runJob)
 			}
 			t.runMaintenancePass()
 		}
@@ -55,68 +65,100 @@ func (t *Tree) scheduleMaintenance() {
 	t.maintainer.wake()
 }
 
-// FinishMaintenance returns once no merge is running or due, and the summaries that fit are resident.
+// FinishMaintenance returns once no job is running or due, and the summaries that fit are resident.
 func (t *Tree) FinishMaintenance() {
 	if t.addWriter() != nil {
 		return
 	}
 	defer t.writers.Done()
-	for hasMerged := true; hasMerged; {
-		hasMerged = t.maintainer.waitForMerges()
-		if runMerge := t.reserveMerge(); runMerge != nil {
-			runMerge()
-			hasMerged = true
+	for hasRunJob := true; hasRunJob; {
+		hasRunJob = t.maintainer.waitForJobs()
+		if runJob := t.reserveJob(); runJob != nil {
+			runJob()
+			hasRunJob = true
 		}
-		hasMerged = t.maintainer.waitForMerges() || hasMerged
+		hasRunJob = t.maintainer.waitForJobs() || hasRunJob
 	}
 	t.runMaintenancePass()
 }
 
-// waitForMerges reports whether a merge was running.
-func (m *maintainer) waitForMerges() bool {
+// waitForJobs reports whether a job was running.
+func (m *maintainer) waitForJobs() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	wasRunning := m.mergeCount > 0
-	for m.mergeCount > 0 {
-		m.mergeEnded.Wait()
+	wasRunning := m.jobCount > 0
+	for m.jobCount > 0 {
+		m.jobEnded.Wait()
 	}
 	return wasRunning
 }
 
-// reserveMerge returns a function that runs the next merge, or nil if none can start.
-func (t *Tree) reserveMerge() func() {
+// reserveJob returns a function that runs the next job, or nil if none can start.
+func (t *Tree) reserveJob() func() {
 	maintainer := &t.maintainer
 	maintainer.mutex.Lock()
 	defer maintainer.mutex.Unlock()
-	if maintainer.mergeCount == maxMergeCount || t.Err() != nil || t.IsClosed() {
+	if maintainer.jobCount == maxJobCount || t.Err() != nil || t.IsClosed() {
 		return nil
 	}
 	version := t.AcquireVersion()
-	planned := planMerge(version.Manifest, maintainer.isBusy, t.options)
-	if planned == nil {
+	inputs, runJob := t.planJobLocked(version.Manifest)
+	if runJob == nil {
 		version.Release()
 		return nil
 	}
-	maintainer.mergeCount++
-	for _, input := range planned.inputs {
+	maintainer.jobCount++
+	for _, input := range inputs {
 		maintainer.isBusy[input] = true
 	}
 	return func() {
-		t.recordBackgroundError("merge tables", t.runMerge(planned))
+		t.recordBackgroundError("reorganize tables", runJob())
 		version.Release()
-		maintainer.endMerge(planned)
+		maintainer.endJob(inputs)
 	}
 }
 
-func (m *maintainer) endMerge(ended *merge) {
+// planJobLocked returns the next job, if any, with the runs that no other job may use meanwhile.
+func (t *Tree) planJobLocked(manifest *Manifest) (inputs []*run, runJob func() error) {
+	isBusy, rebuildToken := t.maintainer.isBusy, &t.maintainer.rebuildToken
+	if planned := planMerge(manifest, isBusy, t.options); planned != nil {
+		return planned.inputs, func() error { return t.runMerge(planned) }
+	}
+	if planned := planFilterRebuild(manifest, isBusy, t.options); planned != nil && !isBusy[rebuildToken] {
+		return []*run{rebuildToken}, func() error { return t.runFilterRebuild(planned) }
+	}
+	return nil, nil
+}
+
+func (m *maintainer) endJob(inputs []*run) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, input := range ended.inputs {
+	for _, input := range inputs {
 		delete(m.isBusy, input)
 	}
-	m.mergeCount--
-	m.mergeEnded.Broadcast()
+	m.jobCount--
+	m.jobEnded.Broadcast()
 	m.wake()
+}
+
+// yieldProcessor lets other goroutines run, and returns ErrClosed if the job must end.
+func (t *Tree) yieldProcessor() error {
+	runtime.Gosched()
+	if t.IsClosed() {
+		return ErrClosed
+	}
+	return nil
+}
+
+// visitInBackground calls visit for each of rows, and closes them.
+func (t *Tree) visitInBackground(rows *Iterator, visit func(*table.Row) error) (err error) {
+	for rowCount := 1; err == nil && rows.Next(); rowCount++ {
+		err = visit(rows.GetRow())
+		if rowCount%yieldRowCount == 0 {
+			err = cmp.Or(err, t.yieldProcessor())
+		}
+	}
+	return cmp.Or(rows.Close(), err)
 }
 
 func (t *Tree) recordBackgroundError(action string, err error) {
@@ -134,21 +176,23 @@ func (t *Tree) runMaintenancePass() {
 	t.files.removeObsoleteFiles()
 }
 
-// updateResidency spends the budget on the smallest runs first, since every run costs a lookup the same.
-func (t *Tree) updateResidency(version *Version) error {
-	runs := version.listRuns()
+// splitByResidency spends indexBytes on the smallest runs first, since every run costs a lookup the same.
+func (m *Manifest) splitByResidency(indexBytes int64) (resident, nonResident []*run) {
+	runs := m.listRuns()
 	slices.SortStableFunc(runs, func(a, b *run) int { return cmp.Compare(a.summaryBytes, b.summaryBytes) })
-	var resident []*tableFile
-	freeBytes := t.options.IndexBytes
-	for _, listed := range listTables(runs) {
-		freeBytes -= listed.GetSummaryBytes()
-		if freeBytes >= 0 {
-			resident = append(resident, listed)
-		} else {
-			listed.UnloadSummary()
-		}
+	count := 0
+	for ; count < len(runs) && runs[count].summaryBytes <= indexBytes; count++ {
+		indexBytes -= runs[count].summaryBytes
 	}
-	for _, listed := range resident {
+	return runs[:count], runs[count:]
+}
+
+func (t *Tree) updateResidency(version *Version) error {
+	resident, nonResident := version.splitByResidency(t.options.IndexBytes)
+	for _, listed := range listTables(nonResident) {
+		listed.UnloadSummary()
+	}
+	for _, listed := range listTables(resident) {
 		if err := listed.LoadSummary(); err != nil || t.IsClosed() {
 			return err
 		}

@@ -33,7 +33,8 @@ const (
 	keyspaceCount = 256
 )
 
-var errNoManifest = damage.Errorf("the state has no %s file", manifestFileName)
+// ErrNoManifest means that a directory holds no tree, or has lost its manifest.
+var ErrNoManifest = damage.Errorf("the state has no %s file", manifestFileName)
 
 // Manifest lists the committed contents of a tree. It is immutable.
 type Manifest struct {
@@ -82,6 +83,13 @@ func (m *Manifest) iterateFiles(yield func(*file) bool) {
 			return
 		}
 	}
+	for index := range m.keyspaces {
+		for _, shard := range m.keyspaces[index].filter.shards {
+			if !yield(shard.file) {
+				return
+			}
+		}
+	}
 	for _, lane := range m.lanes {
 		for _, attachment := range lane.attachments {
 			if !yield(attachment.file) {
@@ -91,7 +99,8 @@ func (m *Manifest) iterateFiles(yield func(*file) bool) {
 	}
 }
 
-// Encode returns the version byte, the next file number, the lanes and the keyspaces.
+// Encode returns the version byte, the next file number, the lanes, the keyspaces, and then each disk filter
+// after the index of its keyspace.
 func (m *Manifest) Encode() []byte {
 	buffer := codec.AppendUint([]byte{manifestVersion}, m.nextFileNumber)
 	for _, lane := range m.lanes {
@@ -99,6 +108,11 @@ func (m *Manifest) Encode() []byte {
 	}
 	for _, keyspace := range m.keyspaces {
 		buffer = codec.AppendList(codec.AppendUint(buffer, uint64(keyspace.expiry)), keyspace.runs, appendRun)
+	}
+	for index, keyspace := range m.keyspaces {
+		if len(keyspace.filter.runIDs) > 0 {
+			buffer = appendDiskFilter(append(buffer, byte(index)), keyspace.filter)
+		}
 	}
 	return buffer
 }
@@ -115,6 +129,10 @@ func DecodeManifest(data []byte) (*Manifest, error) {
 	for index := range manifest.keyspaces {
 		manifest.keyspaces[index].expiry = Expiry(reader.ReadUint())
 		manifest.keyspaces[index].runs = codec.ReadList(reader, math.MaxInt, readRun)
+	}
+	for reader.Len() > 0 && reader.Err() == nil {
+		index := reader.ReadUint8()
+		manifest.keyspaces[index].filter = readDiskFilter(reader)
 	}
 	return manifest, reader.Finish()
 }
@@ -159,7 +177,7 @@ func ReadManifest(fileSystem vfs.FS, directory string) (*Manifest, error) {
 	path := fileSystem.PathJoin(directory, manifestFileName)
 	handle, err := fileSystem.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, errNoManifest
+		return nil, ErrNoManifest
 	}
 	if err != nil {
 		return nil, damage.ClassifyReadError(err)

@@ -2,20 +2,16 @@ package lsm
 
 import (
 	"bytes"
-	"cmp"
-	"runtime"
 	"slices"
 
 	"github.com/nerova-freight/ledger/internal/storage/table"
 )
 
-// yieldRowCount is the number of merged rows, about 0.1 ms of work, after which other goroutines may run.
-const yieldRowCount = 1024
-
 // merge replaces adjacent runs of a keyspace with one, and drops the rows that no longer hide anything.
 type merge struct {
 	keyspaceIndex byte
 	expiry        Expiry
+	filter        diskFilter
 	inputs        []*run
 	// olderRuns follow inputs in the keyspace.
 	olderRuns []*run
@@ -91,43 +87,30 @@ func groupOverlappingTables(runs []*run) []*tableGroup {
 // canDropUnread reports whether all rows of candidate have expired, and none can hide an older, live row.
 func (m *merge) canDropUnread(candidate *tableFile) bool {
 	isLiveOverlap := func(older *tableFile) bool {
-		return !m.expiry.coversBucket(older.lastBucket) &&
-			bytes.Compare(older.FirstKey, candidate.LastKey) <= 0 && bytes.Compare(candidate.FirstKey, older.LastKey) <= 0
+		return !m.expiry.coversBucket(older.lastBucket) && older.Overlaps(&candidate.Layout)
 	}
 	return m.expiry.coversBucket(candidate.lastBucket) && !slices.ContainsFunc(listTables(m.olderRuns), isLiveOverlap)
 }
 
-func (m *merge) mergeRange(output *runWriter, start, end []byte) (err error) {
+func (m *merge) mergeRange(output *runWriter, start, end []byte) error {
 	rows := &Iterator{start: start, end: end, keyspaces: []keyspace{{runs: m.inputs}}}
-	for rowCount := 1; err == nil && rows.Next(); rowCount++ {
-		if row := rows.GetRow(); row.IsDeleted || m.expiry.CoversValue(row.Value) {
-			err = m.addDeletionIfNeeded(output, row.Key)
-		} else {
-			err = output.addRow(*row)
+	return output.tree.visitInBackground(rows, func(row *table.Row) error {
+		if row.IsDeleted || m.expiry.CoversValue(row.Value) {
+			return m.addDeletionIfNeeded(output, row.Key)
 		}
-		if rowCount%yieldRowCount == 0 {
-			runtime.Gosched()
-			if output.tree.IsClosed() {
-				err = ErrClosed
-			}
-		}
-	}
-	return cmp.Or(rows.Close(), err)
+		return output.addRow(*row)
+	})
 }
 
 // addDeletionIfNeeded adds a deletion of key if an older run may have a live row of it.
 func (m *merge) addDeletionIfNeeded(output *runWriter, key []byte) error {
-	hash := table.HashKey(key)
+	probe := m.filter.newProbe(key)
 	for _, older := range m.olderRuns {
-		candidate := older.findTable(key)
-		if candidate == nil || m.expiry.coversBucket(candidate.lastBucket) {
-			continue
-		}
-		mayContain, err := candidate.CheckFilter(hash)
+		candidate, err := probe.findTable(older)
 		if err != nil {
 			return err
 		}
-		if mayContain {
+		if candidate != nil && !m.expiry.coversBucket(candidate.lastBucket) {
 			return output.addRow(table.Row{Key: key, IsDeleted: true})
 		}
 	}

@@ -29,7 +29,7 @@ func planMerge(manifest *Manifest, isBusy map[*run]bool, options Options) *merge
 			}
 			if count := keyspace.countMergedRuns(idleRuns, getMinTierBytes(options), maxBytes); count > 0 {
 				return &merge{
-					keyspaceIndex: byte(index), expiry: keyspace.expiry,
+					keyspaceIndex: byte(index), expiry: keyspace.expiry, filter: keyspace.filter,
 					inputs: idleRuns[:count], olderRuns: keyspace.runs[start+count:],
 				}
 			}

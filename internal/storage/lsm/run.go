@@ -2,7 +2,10 @@ package lsm
 
 import (
 	"bytes"
+	"slices"
 	"sort"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/nerova-freight/ledger/internal/storage/table"
 )
@@ -19,13 +22,16 @@ func GetKeyspace(key []byte) byte {
 type keyspace struct {
 	expiry Expiry
 	// runs are ordered newest first. The newest row of a key is its value.
-	runs []*run
+	runs   []*run
+	filter diskFilter
 }
 
 // run is an immutable sequence of tables with ascending, disjoint key ranges.
 type run struct {
 	tables                     []*tableFile
 	contentBytes, summaryBytes int64
+	// id is the hash of the digests of tables.
+	id uint64
 }
 
 // tableFile is a table of a run.
@@ -40,12 +46,25 @@ func newTableFile(source *file, layout table.Layout) *tableFile {
 }
 
 func newRun(tables []*tableFile) *run {
-	created := &run{tables: tables}
+	created, hasher := &run{tables: tables}, xxhash.New()
 	for _, listed := range tables {
 		created.contentBytes += listed.file.ContentBytes
 		created.summaryBytes += listed.GetSummaryBytes()
+		_, _ = hasher.Write(listed.file.Digest[:]) // It never fails.
 	}
+	created.id = hasher.Sum64()
 	return created
+}
+
+func (r *run) getKeyRange() *table.Layout {
+	return &table.Layout{FirstKey: r.tables[0].FirstKey, LastKey: r.tables[len(r.tables)-1].LastKey}
+}
+
+// overlapsAny reports whether the key range of the run overlaps that of another of runs.
+func (r *run) overlapsAny(runs []*run) bool {
+	return slices.ContainsFunc(runs, func(other *run) bool {
+		return other != r && other.getKeyRange().Overlaps(r.getKeyRange())
+	})
 }
 
 func listTables(runs []*run) []*tableFile {

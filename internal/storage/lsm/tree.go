@@ -96,7 +96,7 @@ func (t *Tree) loadManifest() error {
 		return err
 	}
 	manifest, err := ReadManifest(fs, directory)
-	if errors.Is(err, errNoManifest) && len(names) == 0 {
+	if errors.Is(err, ErrNoManifest) && len(names) == 0 {
 		manifest, err = &Manifest{}, WriteManifest(fs, directory, &Manifest{})
 	}
 	if err != nil {

@@ -1,12 +1,16 @@
 package lsm
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/nerova-freight/ledger/internal/storage/blob"
+	"github.com/nerova-freight/ledger/internal/storage/damage"
 	"github.com/nerova-freight/ledger/internal/storage/table"
 )
 
@@ -58,17 +62,14 @@ func (m *Manifest) MayContain(key []byte) bool {
 
 // ReadRow returns the newest row of key, with a copy of its value. An absent key gives a deletion.
 func (v *Version) ReadRow(key []byte) (table.Row, error) {
-	hash, absent := table.HashKey(key), table.Row{Key: key, IsDeleted: true}
-	for _, searched := range v.keyspaces[GetKeyspace(key)].runs {
-		candidate := searched.findTable(key)
-		if candidate == nil {
-			continue
-		}
-		mayContain, err := candidate.CheckFilter(hash)
+	keyspace := &v.keyspaces[GetKeyspace(key)]
+	probe, absent := keyspace.filter.newProbe(key), table.Row{Key: key, IsDeleted: true}
+	for _, searched := range keyspace.runs {
+		candidate, err := probe.findTable(searched)
 		if err != nil {
 			return absent, err
 		}
-		if !mayContain {
+		if candidate == nil {
 			continue
 		}
 		row, found, err := candidate.FindRow(key)
@@ -113,21 +114,28 @@ func (v *Version) ReadAttachment(laneIndex int, name string, read func(content i
 	if err != nil {
 		return err
 	}
-	return attachment.readSequentially(func(source io.Reader) error {
+	return attachment.readSequentially(func(source vfs.File) error {
 		return blob.ReadContent(source, attachment.Descriptor, func(content io.Reader) error {
 			return read(content, attachment.ContentBytes)
 		})
 	})
 }
 
-// CheckFile verifies one of ListFiles, read through the reader that wrapReader returns, and repairs it if needed.
-func (v *Version) CheckFile(descriptor blob.Descriptor, wrapReader func(io.Reader) io.Reader) error {
-	for checked := range v.iterateFiles {
-		if checked.Descriptor == descriptor {
-			return checked.readSequentially(func(source io.Reader) error {
-				return blob.Verify(wrapReader(source), descriptor)
-			})
+// CopyFile writes one of ListFiles to output as it is, with zeros for what cannot be read. If the file turns out to be
+// damaged, CopyFile then repairs it or sets the tree's error.
+func (v *Version) CopyFile(descriptor blob.Descriptor, output io.Writer) error {
+	for copied := range v.iterateFiles {
+		if copied.Descriptor != descriptor {
+			continue
 		}
+		err := copied.readOnce(func(handle vfs.File) error {
+			source := io.NewSectionReader(damage.SalvagingReader{File: handle}, 0, descriptor.GetFileBytes())
+			return blob.Verify(io.TeeReader(source, output), descriptor)
+		})
+		if errors.Is(err, damage.ErrDamaged) {
+			return copied.Repair(err)
+		}
+		return err
 	}
-	return nil // The file has been merged.
+	return fmt.Errorf("the state has no file %s", descriptor.GetName())
 }

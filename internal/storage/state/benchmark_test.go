@@ -109,7 +109,8 @@ func (s *benchmarkStore) generateValue(valueBytes int) []byte {
 // appendRequestKey appends a key that is higher than all earlier ones, like a UUIDv7.
 func (s *benchmarkStore) appendRequestKey(buffer []byte) []byte {
 	s.requestCount++
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(buffer, 'r'), s.requestCount), s.random.Uint64())
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(buffer, 'r'), s.requestCount),
+		s.random.Uint64())
 }
 
 // commitFlush also waits for the merges that follow, so that their cost is measured.

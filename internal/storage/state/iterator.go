@@ -48,7 +48,8 @@ func (v *View) NewIterator(start, end []byte) *Iterator {
 		return &Iterator{err: err}
 	}
 	bounds := keyRange{start: bytes.Clone(start), end: bytes.Clone(end)}
-	return &Iterator{view: v, bounds: bounds, stored: v.version.NewIterator(bounds.start, bounds.end), isStoredConsumed: true}
+	return &Iterator{view: v, bounds: bounds, stored: v.version.NewIterator(bounds.start, bounds.end),
+		isStoredConsumed: true}
 }
 
 // Next moves to the next row and reports whether there is one. See Err after it returns false.

@@ -45,7 +45,8 @@ func TestLanesFlushTheirOwnRowsMetadataAndAttachments(t *testing.T) {
 	// The private lane commits while the shared lane is writing its files.
 	lanes[0].Put([]byte("p"), []byte("2"))
 	commitPrivate := func(io.Writer) error { return lanes[0].BeginFlush([]byte("private 2")).Commit() }
-	shared = lanes[1].BeginFlush([]byte("shared 2"), Attachment{Name: "base"}, Attachment{Name: "empty", Write: commitPrivate})
+	shared = lanes[1].BeginFlush([]byte("shared 2"), Attachment{Name: "base"},
+		Attachment{Name: "empty", Write: commitPrivate})
 	lanes[1].Put([]byte("s"), []byte("unflushed"))
 	require.NoError(t, shared.Commit())
 	require.NoError(t, lanes[0].Close())

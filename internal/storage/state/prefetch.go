@@ -36,7 +36,8 @@ func (g *prefetchGroup) addSlots(shard *indexShard, hash uint64) {
 	const typicalProbeCount = 4
 	if len(shard.slots) > 0 {
 		home := shard.getHomeIndex(hash)
-		g.addRange(unsafe.Pointer(&shard.slots[home]), unsafe.Pointer(&shard.slots[min(home+typicalProbeCount, len(shard.slots))-1]))
+		g.addRange(unsafe.Pointer(&shard.slots[home]),
+			unsafe.Pointer(&shard.slots[min(home+typicalProbeCount, len(shard.slots))-1]))
 	}
 }
 
@@ -93,11 +94,12 @@ func (c *rowCache) advancePrefetches() {
 func (c *rowCache) prefetchReclaimedRows(oldest *chunk) {
 	var group prefetchGroup
 	offset := c.reclaimOffset
-	for ; group.count < len(group.addresses) && int(offset) < len(oldest.data); offset = oldest.data.getNextOffset(offset) {
+	for group.count < len(group.addresses) && int(offset) < len(oldest.data) {
 		if !oldest.data.isObsolete(offset) {
 			hash := maphash.Bytes(c.seed, oldest.data.getKey(offset))
 			group.addSlots(c.getShard(hash), hash)
 		}
+		offset = oldest.data.getNextOffset(offset)
 	}
 	group.prefetch()
 	c.prefetchedOffset = offset

@@ -232,7 +232,8 @@ func TestCacheStaysWithinLimitAndKeepsHotRows(t *testing.T) {
 		if number%1000 == 0 {
 			_, _, isCached := cache.lookUp(hotKey)
 			require.True(t, isCached)
-			require.LessOrEqual(t, cache.indexBytes+cache.dirty.allocatedBytes+cache.clean.allocatedBytes, cache.limitBytes*11/10)
+			require.LessOrEqual(t, cache.indexBytes+cache.dirty.allocatedBytes+cache.clean.allocatedBytes,
+				cache.limitBytes*11/10)
 		}
 		if store.GetDirtyBytes() > 200<<10 {
 			require.NoError(t, store.BeginFlush(nil).Commit())
@@ -269,7 +270,8 @@ func TestPreloadCachesOnlyItsRangeAndAtMostHalfTheCache(t *testing.T) {
 
 	store = openStore(t, fs, testDirectory, options)
 	store.Preload([]byte("b"), []byte("c"))
-	for key, expected := range map[string]string{"a": "", "b00000": "a value of 20 bytes.", "b00001": "", "b01000": "a value of 20 bytes.", "b19999": ""} {
+	for key, expected := range map[string]string{"a": "", "b00000": "a value of 20 bytes.", "b00001": "",
+		"b01000": "a value of 20 bytes.", "b19999": ""} {
 		value, _, isCached := store.cache.lookUp([]byte(key))
 		require.Equal(t, expected != "", isCached, key)
 		require.Equal(t, expected, string(value), key)

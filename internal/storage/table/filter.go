@@ -32,17 +32,20 @@ func findFilterBlock(hash KeyHash, filterBytes int) int {
 	return hash.scaleTo(filterBytes/filterBlockBytes) * filterBlockBytes
 }
 
-func buildFilter(hashes []KeyHash) []byte {
-	filter := make([]byte, getFilterBytes(len(hashes)))
-	for _, hash := range hashes {
-		block := (*[filterBlockBytes]byte)(filter[findFilterBlock(hash, len(filter)):])
-		indexes := hash.getBitIndexes()
-		for offset := 0; offset < filterBlockBytes; offset += 8 {
-			byteOrder.PutUint64(block[offset:], byteOrder.Uint64(block[offset:])|1<<(indexes%64))
-			indexes /= 64
-		}
+// Filter holds the blocks of a filter.
+type Filter []byte
+
+// NewFilter returns an empty filter for keyCount keys.
+func NewFilter(keyCount int) Filter { return make(Filter, getFilterBytes(keyCount)) }
+
+// AddHash adds a key.
+func (f Filter) AddHash(hash KeyHash) {
+	block := (*[filterBlockBytes]byte)(f[findFilterBlock(hash, len(f)):])
+	indexes := hash.getBitIndexes()
+	for offset := 0; offset < filterBlockBytes; offset += 8 {
+		byteOrder.PutUint64(block[offset:], byteOrder.Uint64(block[offset:])|1<<(indexes%64))
+		indexes /= 64
 	}
-	return filter
 }
 
 // matchFilterBlock reports whether the block that data starts with may contain hash.

@@ -33,9 +33,9 @@ type Layout struct {
 	IndexOffset, RootOffset, FilterOffset int64
 }
 
-// ContainsKey reports whether key is within the table's key range.
-func (l *Layout) ContainsKey(key []byte) bool {
-	return bytes.Compare(l.FirstKey, key) <= 0 && bytes.Compare(key, l.LastKey) <= 0
+// Overlaps reports whether the key ranges of two tables overlap.
+func (l *Layout) Overlaps(other *Layout) bool {
+	return bytes.Compare(l.FirstKey, other.LastKey) <= 0 && bytes.Compare(other.FirstKey, l.LastKey) <= 0
 }
 
 // GetSummaryBytes returns the memory that the filter and the index take when they are resident.

@@ -113,7 +113,11 @@ func (w *Writer) Finish() (Layout, error) {
 	w.frame = appendIndexBlock(w.frame[:0], root, w.offset)
 	w.writeFrame()
 	layout.FilterOffset = w.offset
-	for page := range slices.Chunk(buildFilter(w.hashes), filterPageBytes) {
+	filter := NewFilter(len(w.hashes))
+	for _, hash := range w.hashes {
+		filter.AddHash(hash)
+	}
+	for page := range slices.Chunk(filter, filterPageBytes) {
 		w.frame = append(w.frame[:0], page...)
 		w.writeFrame()
 	}

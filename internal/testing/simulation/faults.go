@@ -19,7 +19,7 @@ var faultKinds = []func(*world, *node) (undo func()){
 	(*world).killNode, (*world).killNode, (*world).rebootNode, (*world).rebootCompany, (*world).pauseNode,
 	(*world).isolateNode, (*world).slowDisk, (*world).damageDisk, (*world).shiftClock, (*world).transferLeadership,
 	(*world).dropRecord, (*world).killAtMessage, (*world).killAtMessage, (*world).dropMessages, (*world).dropMessages,
-	(*world).partitionCompanies, (*world).muteCompany, (*world).degradeNetwork,
+	(*world).partitionCompanies, (*world).muteCompany, (*world).degradeNetwork, (*world).damageFiles,
 }
 
 // injectFault starts a random fault, usually at a leader, and ends it later.

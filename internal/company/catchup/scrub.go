@@ -1,0 +1,87 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+)
+
+const (
+	scrubInterval = time.Minute
+	// scrubBytesPerSecond keeps the log's syncs from queueing behind a check.
+	scrubBytesPerSecond = 64 << 20
+)
+
+// RunScrubber looks for damage in the storage of node until ctx ends, and removes the discarded storages that it has
+// replaced. The damage goes to storage.Options.OnSegmentDamage or Storage.Err.
+func RunScrubber(ctx context.Context, node Source, logger *slog.Logger) {
+	// The first round and its time are random, so that frequent restarts do not keep the check on the same files, and
+	// nodes that started together do not read at once.
+	round := uint64(rand.Uint32())
+	for timing.Sleep(ctx, rand.N(scrubInterval)); ctx.Err() == nil; timing.Sleep(ctx, scrubInterval) {
+		round++
+		err := node.UseStorage(ctx, func(ctx context.Context, opened *storage.Storage) error {
+			return errors.Join(opened.RemoveDiscarded(ctx), scrubStorage(ctx, opened, round))
+		})
+		if err != nil && ctx.Err() == nil {
+			logger.Warn("the background check of the storage failed", "error", err)
+		}
+	}
+}
+
+// scrubStorage checks one state file, and one segment of one of the chains.
+func scrubStorage(ctx context.Context, opened *storage.Storage, round uint64) error {
+	output := pacedDiscarder{ctx: ctx, limiter: newLimiter(scrubBytesPerSecond)}
+	stateErr := opened.CheckStateFile(round, output)
+	return errors.Join(stateErr, scrubChain(ctx, opened.GetChain(storage.ChainIDs[round%2]), round/2, output))
+}
+
+func scrubChain(ctx context.Context, target *chain.Chain, round uint64, output pacedDiscarder) error {
+	sealedCount := target.GetDurableSegmentCount()
+	sizes, err := target.ListLocalSegments()
+	if err != nil {
+		return err
+	}
+	firstLocal := slices.Min(append(slices.Collect(maps.Keys(sizes)), sealedCount))
+	err = target.CheckSegment(ctx, firstLocal+round%(sealedCount+1-firstLocal), output)
+	if firstLocal > 0 {
+		err = errors.Join(err, target.CheckSegmentExists(ctx, round%firstLocal))
+	}
+	// Archiving removes only a prefix, so the segments that may have been deleted are those after the first local
+	// one, and those just before it.
+	for number := sealedCount; number > 0 && ctx.Err() == nil; number-- {
+		if _, isLocal := sizes[number-1]; isLocal {
+			continue
+		}
+		if !errors.Is(target.CheckSegmentExists(ctx, number-1), storage.ErrDamaged) && number <= firstLocal {
+			break
+		}
+		if firstLocal >= number+maxDamagedCount {
+			break
+		}
+	}
+	return err
+}
+
+// pacedDiscarder discards its input at a limited rate.
+type pacedDiscarder struct {
+	ctx     context.Context
+	limiter *rate.Limiter
+}
+
+func (d pacedDiscarder) Write(data []byte) (int, error) {
+	if err := d.limiter.WaitN(d.ctx, min(len(data), d.limiter.Burst())); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}

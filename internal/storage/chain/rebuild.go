@@ -1,0 +1,127 @@
+package chain
+
+import (
+	"errors"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/storage/damage"
+)
+
+// errOtherEntries means that a copy has valid checksums, but not the expected entries.
+var errOtherEntries = damage.Errorf("the entries of the segment do not match the chain's root")
+
+// segmentBuilder writes a segment's file, taking each block from the first copy in which it is intact.
+type segmentBuilder struct {
+	fs   vfs.FS
+	path string
+	salt SaltFunc
+	// start and end delimit the entries of the file.
+	start, end uint64
+	// laterBlocks follow those entries, and root is the chain's root after them.
+	laterBlocks []block
+	root        Hash
+	isSealed    bool
+
+	// boundaries is the block index of the written file.
+	boundaries []boundary
+}
+
+func writeSealedSegment(fs vfs.FS, directory string, segment Segment, copies []OpenCopyFunc, salt SaltFunc) error {
+	builder := segmentBuilder{
+		fs: fs, path: getSegmentPath(fs, directory, segment.Number), salt: salt,
+		start: segment.Start, end: segment.End, root: segment.Root, isSealed: true,
+	}
+	return builder.replaceFile(copies)
+}
+
+func (b *segmentBuilder) replaceFile(copies []OpenCopyFunc) error {
+	file, err := b.buildFile(copies)
+	if err != nil {
+		return err
+	}
+	return b.commitFile(file)
+}
+
+func (b *segmentBuilder) commitFile(file *durable.PendingFile) error {
+	if err := file.Commit(b.path); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(b.fs, b.fs.PathDir(b.path))
+}
+
+// buildFile returns the verified file. If a copy holds other entries, it tries again with the next copy first.
+func (b *segmentBuilder) buildFile(copies []OpenCopyFunc) (*durable.PendingFile, error) {
+	for first := 0; ; first++ {
+		file, err := durable.CreatePendingFile(b.fs, b.path+durable.TemporarySuffix)
+		if err != nil {
+			return nil, err
+		}
+		err = b.writeFromCopies(file, slices.Concat(copies[first:], copies[:first]))
+		if err == nil {
+			return file, nil
+		}
+		err = errors.Join(err, file.Abort())
+		if !errors.Is(err, errOtherEntries) || first+1 >= len(copies) {
+			return nil, err
+		}
+	}
+}
+
+func (b *segmentBuilder) writeFromCopies(output io.Writer, copies []OpenCopyFunc) error {
+	salvagers := make([]*blockSalvager, len(copies))
+	for index, open := range copies {
+		salvagers[index] = &blockSalvager{open: open, start: b.start, end: b.end}
+	}
+	err := b.writeSegment(output, salvagers)
+	for _, salvager := range salvagers {
+		if readErr := salvager.close(); err != nil && !errors.Is(readErr, os.ErrNotExist) {
+			err = errors.Join(err, readErr)
+		}
+	}
+	return err
+}
+
+func (b *segmentBuilder) writeSegment(output io.Writer, salvagers []*blockSalvager) error {
+	tree, hasHeader := frontier{}, b.start == 0
+	for index := 0; index < len(salvagers) && !hasHeader; index++ {
+		tree, hasHeader = salvagers[index].findHeader()
+	}
+	if !hasHeader {
+		return damage.Errorf("no copy of the segment has an intact header")
+	}
+	headerBytes, err := output.Write(encodeSegmentHeader(&tree))
+	next := boundary{index: b.start, offset: int64(headerBytes)}
+	b.boundaries = []boundary{next}
+	hasher, decoded := &treeHasher{salt: b.salt}, new(block)
+	for next.index < b.end && err == nil {
+		var frame []byte
+		for index := 0; index < len(salvagers) && frame == nil; index++ {
+			frame = salvagers[index].findFrame(next.index)
+		}
+		if frame == nil {
+			return damage.Errorf("no copy of the segment has an intact block at index %d", next.index)
+		}
+		if decoded.decode(frame) != nil || decoded.replay(&tree, hasher) != nil {
+			return errOtherEntries
+		}
+		_, err = output.Write(frame)
+		next = boundary{index: tree.size, offset: next.offset + int64(len(frame))}
+		b.boundaries = append(b.boundaries, next)
+	}
+	if err != nil {
+		return err
+	}
+	failsReplay := func(later block) bool { return later.replay(&tree, hasher) != nil }
+	if slices.ContainsFunc(b.laterBlocks, failsReplay) || tree.computeRoot() != b.root {
+		return errOtherEntries
+	}
+	if b.isSealed {
+		_, err = output.Write(encodeFooter(b.boundaries, b.root))
+	}
+	return err
+}

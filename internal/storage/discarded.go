@@ -1,0 +1,138 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/lsm"
+)
+
+// Discard moves the closed, damaged storage in directory aside, so that the next Open starts empty. Copies and repairs
+// use its intact blocks, and it stays until RemoveDiscarded finds that it has been replaced.
+func Discard(fs vfs.FS, directory string) error {
+	if err := (layout{fs: fs, directory: directory}).discardCurrent(); err != nil {
+		return fmt.Errorf("discard the storage in %s: %w", directory, err)
+	}
+	return nil
+}
+
+func (l layout) discardCurrent() error {
+	if exists, err := l.exists(currentName); !exists {
+		return err
+	}
+	name, err := l.findUnusedName(discardedName)
+	if err != nil {
+		return err
+	}
+	return durable.Rename(l.fs, l.getPath(currentName), l.getPath(name))
+}
+
+// MoveDiverged moves the closed storage in directory, and then each of otherDirectories, into a new directory that
+// only an operator deletes. It returns that directory, which can stand in for a backup.
+func MoveDiverged(fs vfs.FS, directory string, otherDirectories ...string) (string, error) {
+	target, err := layout{fs: fs, directory: directory}.moveDiverged(currentName)
+	for _, other := range otherDirectories {
+		if err == nil {
+			err = moveDirectory(fs, other, fs.PathJoin(target, fs.PathBase(other)))
+		}
+	}
+	if err != nil {
+		return "", fmt.Errorf("move the diverged ledger in %s aside: %w", directory, err)
+	}
+	return target, nil
+}
+
+func (l layout) moveDiverged(name string) (string, error) {
+	targetName, err := l.findUnusedName(divergedName)
+	target := l.getPath(targetName)
+	if err == nil {
+		err = durable.CreateDirectory(l.fs, target)
+	}
+	if err == nil {
+		err = moveDirectory(l.fs, l.getPath(name), l.fs.PathJoin(target, currentName))
+	}
+	return target, err
+}
+
+func moveDirectory(fs vfs.FS, oldPath, newPath string) error {
+	if err := durable.Rename(fs, oldPath, newPath); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(fs, fs.PathDir(oldPath))
+}
+
+// ListDiverged returns the paths of the diverged ledgers in directory.
+func ListDiverged(fs vfs.FS, directory string) ([]string, error) {
+	paths, err := layout{fs: fs, directory: directory}.listNames(divergedName)
+	for index, name := range paths {
+		paths[index] = fs.PathJoin(directory, name)
+	}
+	return paths, err
+}
+
+// ListDiscardedCopies returns the copies of a segment that discarded storages may have.
+func (s *Storage) ListDiscardedCopies(id ChainID, number uint64) []chain.OpenCopyFunc {
+	return s.layout.listLocalCopies(s.layout.listDiscardedNames(), id, number)
+}
+
+// RemoveDiscarded deletes each discarded storage whose private entries are all flushed in this one. The shared chain
+// is not compared, since other companies have it. A storage with other entries becomes a diverged ledger. One with
+// more entries stays.
+func (s *Storage) RemoveDiscarded(ctx context.Context) (err error) {
+	for _, name := range s.layout.listDiscardedNames() {
+		err = errors.Join(err, s.removeIfReplaced(ctx, name))
+	}
+	return errors.Join(err, s.layout.fs.RemoveAll(s.layout.getPath(removedName)))
+}
+
+func (s *Storage) removeIfReplaced(ctx context.Context, name string) error {
+	manifest, err := NewManifest(s.tree.GetManifest())
+	if err != nil || manifest.CheckIsComplete() != nil {
+		return err
+	}
+	extent, err := s.readPrivateExtent(name)
+	if err != nil || extent.MinSize > manifest.Marks[PrivateChain].GetSize() {
+		return err
+	}
+	root, err := s.Private.GetRootAt(ctx, extent.Size)
+	if err != nil {
+		return err
+	}
+	if extent.Size > 0 && root != extent.Root {
+		_, err := s.layout.moveDiverged(name)
+		return err
+	}
+	if err := s.layout.fs.RemoveAll(s.layout.getPath(removedName)); err != nil {
+		return err
+	}
+	return durable.Rename(s.layout.fs, s.layout.getPath(name), s.layout.getPath(removedName))
+}
+
+// readPrivateExtent returns the end of the private chain of the storage in a subdirectory.
+func (s *Storage) readPrivateExtent(name string) (chain.Extent, error) {
+	extent, err := chain.ReadExtent(s.layout.fs, s.layout.getChainPath(name, PrivateChain), s.privateSalt)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return extent, err
+	}
+	stateManifest, err := lsm.ReadManifest(s.layout.fs, s.layout.getStatePath(name))
+	if errors.Is(err, ErrDamaged) {
+		return extent, nil
+	}
+	if err != nil {
+		return extent, err
+	}
+	manifest, err := NewManifest(stateManifest)
+	if err != nil {
+		return extent, err
+	}
+	if mark := manifest.Marks[PrivateChain]; mark != nil && mark.GetSize() > extent.Size {
+		extent = chain.Extent{Size: mark.GetSize(), Root: mark.GetRoot(), MinSize: max(extent.MinSize, mark.GetSize())}
+	}
+	return extent, nil
+}

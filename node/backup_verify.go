@@ -1,0 +1,88 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/proof/audit"
+	"github.com/nerova-freight/ledger/internal/storage"
+)
+
+// VerifyOptions configure VerifyBackup.
+type VerifyOptions struct {
+	// ConfigFile is that of any of the company's nodes. It supplies the genesis, the company secret and the archive.
+	ConfigFile string
+	Extensions Extensions
+	// Directory is a backup, or the ledger directory of a stopped node.
+	Directory string
+	// WorkDirectory holds a temporary copy of the backup. The default is the parent of Directory.
+	WorkDirectory string
+	// ShouldAudit also executes every entry again, the archived ones included, and compares the state.
+	ShouldAudit bool
+}
+
+// VerifyBackup restores a backup in a temporary directory, as RestoreBackup would, and describes what it holds. It
+// neither listens nor connects to a node, so it is safe beside the running company.
+func VerifyBackup(ctx context.Context, options VerifyOptions) (backup Backup, err error) {
+	s, err := loadSettings(options.ConfigFile, options.Extensions)
+	if err != nil {
+		return backup, err
+	}
+	parent := cmp.Or(options.WorkDirectory, filepath.Join(options.Directory, ".."))
+	workDirectory, err := os.MkdirTemp(parent, "nerova-verify-")
+	if err != nil {
+		return backup, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(workDirectory)) }()
+	restored, backup, err := s.openBackupCopy(ctx, options.Directory, filepath.Join(workDirectory, "ledger"))
+	if err != nil {
+		return backup, err
+	}
+	if options.ShouldAudit {
+		_, err = audit.Run(ctx, audit.Options{
+			Source: audit.QueryFunc(restored.Query), Genesis: s.genesis, Contracts: s.contracts,
+			CheckEngine: s.extensions.CheckGlobalEngine, FS: s.fs, Directory: filepath.Join(workDirectory, "audit"),
+		})
+	}
+	return backup, errors.Join(err, restored.Close())
+}
+
+// openBackupCopy copies the backup in source to directory, verifies the copy and opens it.
+func (s *settings) openBackupCopy(ctx context.Context, source, directory string) (*replica.Replica, Backup, error) {
+	// A surviving node's storage directory has no description. Opening the replica checks its company.
+	listed, err := s.readBackupFile(source)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, listed, err
+	}
+	if err := storage.Clone(ctx, s.fs, source, directory, s.getStorageOptions()); err != nil {
+		return nil, listed, fmt.Errorf("copy the backup: %w", err)
+	}
+	copied, backup, err := s.openBackup(directory, listed)
+	if err == nil && (backup.PrivateSize < listed.PrivateSize || backup.SharedSize < listed.SharedSize) {
+		err = fmt.Errorf("the backup is damaged: it has %d private and %d shared entries, but %s lists %d and %d",
+			backup.PrivateSize, backup.SharedSize, backupFileName, listed.PrivateSize, listed.SharedSize)
+		return nil, backup, errors.Join(err, copied.Close())
+	}
+	return copied, backup, err
+}
+
+// openBackup opens the ledger in directory, and returns backup with that ledger's owner and sizes.
+func (s *settings) openBackup(directory string, backup Backup) (*replica.Replica, Backup, error) {
+	opened, err := s.openReplicaIn(directory, s.getStorageOptions(), nil)
+	if err != nil {
+		return nil, backup, err
+	}
+	progress, err := opened.GetProgress()
+	if err != nil {
+		return nil, backup, errors.Join(err, opened.Close())
+	}
+	backup.Version, backup.Generation = backupVersion, uint64(len(progress.GenerationStarts))
+	backup.Consortium, backup.Company = s.genesis.ComputeID().String(), s.config.Company
+	backup.PrivateSize, backup.SharedSize = progress.PrivateSize, progress.Applied.Size
+	return opened, backup, nil
+}

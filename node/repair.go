@@ -1,0 +1,80 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+
+	"github.com/nerova-freight/ledger/internal/storage"
+)
+
+// bindStorage records the owner of the ledger that the replica has accepted.
+func (n *node) bindStorage() error {
+	n.maintenance.bindMutex.Lock()
+	defer n.maintenance.bindMutex.Unlock()
+	generation := uint64(len(n.service.GetProgress().GenerationStarts))
+	return storage.BindIdentity(n.fs, n.getStorageDirectory(), n.getStorageOptions().Identity.WithGeneration(generation))
+}
+
+// listStorageProblems describes what needs an operator's attention, but does not stop the node.
+func (n *node) listStorageProblems() (problems []string) {
+	if count := n.maintenance.repairer.GetDamagedCount(); count > 0 {
+		problems = append(problems, fmt.Sprintf("damaged segments that await repair: %d", count))
+	}
+	if err := n.maintenance.client.Err(); err != nil {
+		problems = append(problems, "the last copy of the ledger failed: "+err.Error())
+	}
+	if err := n.maintenance.archiver.Err(); err != nil {
+		problems = append(problems, "archiving fails: "+err.Error())
+	}
+	for _, path := range n.listDivergedLedgers() {
+		problems = append(problems, path+" holds a diverged ledger; inspect it, then delete it")
+	}
+	for index, problem := range problems {
+		problems[index] = strings.ToValidUTF8(strings.ReplaceAll(problem, "\n", "; "), "?")
+	}
+	return problems
+}
+
+func (n *node) listDivergedLedgers() []string {
+	paths, _ := storage.ListDiverged(n.fs, n.getStorageDirectory()) // The next flush fails too.
+	return paths
+}
+
+// storageUsers cancels the background work that keeps the storage open, such as an upload to a hung archive.
+type storageUsers struct {
+	mutex   sync.Mutex
+	cancels map[*context.CancelFunc]bool
+	// isSuspended cancels new users at once.
+	isSuspended bool
+}
+
+// addUser returns the context of a user, and the function that ends it.
+func (u *storageUsers) addUser(ctx context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.isSuspended {
+		cancel()
+	}
+	if u.cancels == nil {
+		u.cancels = map[*context.CancelFunc]bool{}
+	}
+	u.cancels[&cancel] = true
+	return ctx, func() {
+		cancel()
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		delete(u.cancels, &cancel)
+	}
+}
+
+func (u *storageUsers) setSuspended(isSuspended bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.isSuspended = isSuspended
+	for cancel := range u.cancels {
+		(*cancel)()
+	}
+}

@@ -1,0 +1,93 @@
+package e2e_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/storage/archive"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+)
+
+func createArchiveDirectory(t *testing.T) string {
+	directory := filepath.Join(t.TempDir(), "archive")
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, archive.MarkerFileName), nil, 0o600))
+	return directory
+}
+
+func TestNodeIsReplacedWhileBothOthersHaveDamagedBlocks(t *testing.T) {
+	const bookingCount = 3000
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}, useDefaultConfig)
+	company := c.Companies[0]
+	c.putBookings(company, 0, bookingCount)
+	require.NoError(t, c.RestartInTurn(c.newContext(), company.Nodes...)) // flushes
+	c.putBookings(company, bookingCount, bookingCount+1)
+	for index, percent := range []int64{25, 75} {
+		flipBitAt(t, listPrivateSegments(t, company.Nodes[index])[0], percent)
+	}
+	require.NoError(t, c.Wipe(c.newContext(), company.Nodes[2]))
+	c.startAndWaitUntilVoting(company.Nodes[2])
+	for _, member := range company.Nodes {
+		c.requireBookings(c.connectToNode(member), bookingCount)
+		c.auditNode(member)
+	}
+}
+
+func TestNodeIsReplacedAndBackedUpDuringAnArchiveOutage(t *testing.T) {
+	const bookingCount = 5000
+	archiveDirectory := createArchiveDirectory(t)
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}, func(_ *cluster.Node, text string) string {
+		return text + smallSegments + fmt.Sprintf("[archive]\nurl = '%s'\nlocal_size = '16KiB'\n", archiveDirectory)
+	})
+	company := c.Companies[0]
+	c.putBookings(company, 0, bookingCount)
+	require.NoError(t, c.RestartInTurn(c.newContext(), company.Nodes...)) // flushes
+	for _, member := range company.Nodes {
+		require.Eventually(t, func() bool { return len(listPrivateSegments(t, member)) <= 4 }, recoveryTimeout, pollInterval)
+	}
+	c.putBookings(company, bookingCount, bookingCount+1)
+
+	require.NoError(t, os.Rename(archiveDirectory, archiveDirectory+".offline"))
+	replaced := c.findRole(company, cluster.RoleFollower)
+	require.NoError(t, c.Wipe(c.newContext(), replaced))
+	c.startAndWaitUntilVoting(replaced)
+	require.LessOrEqual(t, len(listPrivateSegments(t, replaced)), 4, "the node must have copied, not replayed")
+	c.createBackup(company, filepath.Join(t.TempDir(), "backup"))
+
+	require.NoError(t, os.Rename(archiveDirectory+".offline", archiveDirectory))
+	c.requireBookings(c.connectToNode(replaced), bookingCount)
+}
+
+func TestBackupIsIncrementalAndIsVerifiedBesideTheRunningCompany(t *testing.T) {
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
+	company, directory := c.Companies[0], filepath.Join(t.TempDir(), "backup")
+	c.putBookings(company, 0, 10_000)
+	first := c.createBackup(company, directory)
+	c.putBookings(company, 10_000, 10_010)
+	require.Less(t, c.createBackup(company, directory).DownloadedBytes, first.DownloadedBytes/4)
+	verify := func() error {
+		_, err := c.RunCommand(c.newContext(), "backup", "verify", "--audit", "--config", company.Nodes[0].ConfigFile,
+			directory)
+		return err
+	}
+	require.NoError(t, verify())
+	for _, pattern := range []string{"../nerova-verify-*", "discarded*"} {
+		leftovers, err := filepath.Glob(filepath.Join(directory, pattern))
+		require.NoError(t, err)
+		require.Empty(t, leftovers)
+	}
+
+	for _, pattern := range []string{"private/*01.segment", "shared/*.segment", "private/catalog", "tables/*.blob"} {
+		paths, err := filepath.Glob(filepath.Join(directory, "current", pattern))
+		require.NoError(t, err)
+		intact, err := os.ReadFile(paths[0])
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(paths[0], make([]byte, len(intact)), 0o600))
+		require.ErrorContains(t, verify(), "damaged", pattern)
+		require.NoError(t, os.WriteFile(paths[0], intact, 0o600))
+	}
+}
