@@ -28,6 +28,9 @@ func (d *Duration) UnmarshalText(text []byte) error {
 // ByteSize is a byte count that is written as text, such as "256MiB".
 type ByteSize int64
 
+// MarshalText implements encoding.TextMarshaler.
+func (s ByteSize) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%dB", int64(s)), nil }
+
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *ByteSize) UnmarshalText(text []byte) error {
 	// ParseBytes drops every comma, so it would read 1,5GB as 15GB.
