@@ -11,6 +11,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/testing/fault"
 	"github.com/nerova-freight/ledger/internal/testing/fault/byzantine"
 	"github.com/nerova-freight/ledger/ledger"
@@ -34,6 +35,12 @@ func (p *process) startAgent() {
 		ID: w.genesis.ID, Company: p.company.name, GetKeys: func() []ed25519.PrivateKey { return p.company.keys },
 		Engines: []global.Factory{w.GlobalEngine},
 		Nonce:   w.random.Uint64(), GetWallTime: p.getWallTime, Logger: w.logger.With("node", p.name),
+	}
+	if w.FiltersClockSteps {
+		var filter timing.StepFilter
+		options.GetWallTime = func() time.Time {
+			return filter.FilterTime(w.now, p.getWallTime(), time.UnixMilli(p.progress.SharedTime))
+		}
 	}
 	if p.company.isFaulty {
 		options.Interceptor = byzantine.New(func() fault.Byzantine { return p.company.behavior })

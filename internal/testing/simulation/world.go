@@ -40,6 +40,9 @@ type Options struct {
 	Seed         uint64
 	LocalEngine  local.Factory
 	GlobalEngine global.Factory
+	// FiltersClockSteps gives each agent the timing.StepFilter that a node has. It is off so that every injected
+	// step acts like a restart with a wrong clock, which is the harder case (journal/shared-time.md).
+	FiltersClockSteps bool
 	// Log, unless nil, receives the faults and every node's log.
 	Log io.Writer
 }

@@ -1,0 +1,30 @@
+# Readiness and offline recovery
+
+## Problem
+
+Legal commands stopped shared writes for good. With one of four companies down, removing a live one was enacted. After
+two companies restored backups, each needed a quorum to approve its new key.
+
+## Readiness
+
+A change that can cost the quorum waits for signatures of a quorum of the next epoch.
+
+- **Who signs.** An operator's command would repeat the mistake that it should catch, so the leader signs after checking
+  its key, certificate, contracts and the new addresses.
+- **When.** The statement names the entry that completed the approvals. A withdrawal thus voids all statements, and an
+  honest key never signs two digests for one index, which would be evidence against it.
+- **A company that is not yet a member** cannot read the proposal, and so cannot sign. Passing statements as files would
+  have worked, but needs one more manual step. An addition instead takes two epochs: the first makes the company
+  non-voting, and carries the approved rest of the change over to the second. A consortium of one can then add a second
+  company without risk, and a company counts toward n only when it has caught up.
+
+## Offline recovery
+
+| Question | Options | Chosen |
+|---|---|---|
+| What do operators sign? | A new kind of document, with its own entry, receipt field and message between companies; or the checkpoint that results. | The checkpoint. It is then an ordinary last certificate under other keys. Catching up, receipts and the audit needed a few lines each, and only one company applies it. |
+| What stops the old epoch? | Nothing, as the quorum is gone; or a fence. | A fence. If the quorum were only down, it could return and decide the same slot. A node therefore refuses to take part while it has the old key. |
+| How is a lost position never reused? | Filler entries; or a generation in the position. | A generation, as private chains have. The quotas allow 12 billion entries after a day-old backup, and a sparse gap would have touched every reader of the chain. |
+
+An epoch can also stop between the slot that ends it and that slot's certificate. A recovery then certifies that slot
+alone, and a second one replaces the keys.
