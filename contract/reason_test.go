@@ -40,9 +40,11 @@ func TestFalseEvidenceIsRateLimited(t *testing.T) {
 	chain := contracttest.New(t, evidence.Contract{})
 	payload := consortium.Evidence{Company: "company1", OtherDigest: consortium.Hash{1}}.Encode()
 	codeCounts := map[string]int{}
-	for range 1000 {
-		_, outcome := chain.Execute("company0", evidence.Name, payload)
-		codeCounts[outcome.Code]++
-	}
+	chain.RunInOneSlot(func() {
+		for range 1000 {
+			_, outcome := chain.Execute("company0", evidence.Name, payload)
+			codeCounts[outcome.Code]++
+		}
+	})
 	require.Equal(t, map[string]int{evidence.CodeInvalid: 100, contract.CodeRateLimited: 900}, codeCounts)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/consensus/local/raft"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/evidence"
 	"github.com/nerova-freight/ledger/contract/governance"
@@ -38,7 +39,10 @@ func (e Extensions) listGlobalEngines() []global.Factory {
 
 // ListContracts returns the built-in contracts, then the added ones.
 func (e Extensions) ListContracts() []contract.Contract {
-	builtIn := []contract.Contract{records.Contract{GetHolder: custody.GetHolder}, custody.Contract{}, governance.Contract{}, evidence.Contract{}}
+	builtIn := []contract.Contract{
+		records.Contract{GetHolder: custody.GetHolder}, custody.Contract{}, governance.Contract{}, evidence.Contract{},
+		commitment.Contract{},
+	}
 	return slices.Concat(builtIn, e.Contracts)
 }
 

@@ -62,6 +62,7 @@ type node struct {
 	server       *server.Server
 
 	readiness  *attest.Readiness
+	committer  *attest.Committer
 	blockClock blockClock
 
 	leadership leadership
@@ -116,6 +117,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	n.group.Go(n.stateMachine.runSharedLane)
 	n.group.Go(n.stateMachine.superviseReplica)
 	n.startMaintenance()
+	n.startCommitter()
 	n.group.Go(func() error { return n.server.Serve(n.ctx, n.listeners.clientGRPC, n.listeners.clientHTTP) })
 	n.logger.Info("node started", "local_engine", n.localEngine.Name, "applied_index", n.replica.GetDurableIndex())
 

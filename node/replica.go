@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
@@ -35,6 +36,8 @@ func (n *node) openDrivenReplica(storageOptions storage.Options) (*replica.Repli
 	shared.guard = guard
 	options := n.getReplicaOptions(n.getStorageDirectory(), storageOptions)
 	options.IsAwaited, options.BeginSlot = n.service.IsAwaited, guard.beginSlot
+	n.committer = attest.NewCommitter(n.getSnapshotFiles(), n.logger)
+	options.HandleCapture = n.committer.AddCapture
 	options.PrivateObserver, options.SharedObserver = private, shared
 	return replica.Open(options)
 }

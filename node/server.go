@@ -27,7 +27,8 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 		Service: n.service, Company: n.config.Company, NodeName: n.config.Name, Tokens: tokens, TLSConfig: credentials.NewClientListenerConfig(),
 		DialNode:  n.mesh.DialStream,
 		GetLeader: n.getLeader, CompleteStatus: reporter.completeStatus, ObserveRequest: metrics.ObserveRequest, Logger: n.logger,
-		Genesis: n.genesis, LoadEncryptionKeys: n.loadEncryptionKeys,
+		GetCommittedTable: n.committer.GetTable,
+		Genesis:           n.genesis, LoadEncryptionKeys: n.loadEncryptionKeys,
 	})
 	if err != nil {
 		return err

@@ -25,6 +25,8 @@ type Ledger struct {
 	Config *consortium.Config
 	// Time is the commit time of the next transaction, in Unix milliseconds.
 	Time int64
+	// Points are those that the commitment contract opened at the end of the last slot.
+	Points []execution.Point
 
 	t        testing.TB
 	registry execution.Registry
@@ -69,6 +71,9 @@ func (l *Ledger) Execute(origin, contractName string, payload []byte) (uint64, c
 		list := ledger.AppendTransaction(nil, ledger.Transaction{Contract: contractName, Payload: payload})
 		l.executor.SetSharedReads(l.executor.CollectSharedReads(list))
 	}
+	if !l.isSlotOpen {
+		l.executor.BeginSlot(&ledger.Entry{Time: l.Time})
+	}
 	l.executor.Execute(scope, index, []byte(contractName), payload, &entry)
 	l.chains[scope] = append(l.chains[scope], ledger.AppendEntry(nil, &entry))
 	if !l.isSlotOpen {
@@ -89,12 +94,18 @@ func (l *Ledger) SetVersion(name string, version int) {
 // RunInOneSlot puts all transactions that run executes in one slot.
 func (l *Ledger) RunInOneSlot(run func()) {
 	l.isSlotOpen = true
+	l.executor.BeginSlot(&ledger.Entry{Time: l.Time})
 	run()
 	l.isSlotOpen = false
 	l.endSlot()
 }
 
 func (l *Ledger) endSlot() {
+	points, err := l.executor.EndSlot(uint64(len(l.chains[contract.Shared])))
+	if err != nil {
+		l.t.Fatal(err)
+	}
+	l.Points = points
 	if next := l.executor.GetNextConfig(); next != nil {
 		keyring, err := consortium.NewKeyring(l.Consortium.ID, next)
 		if err != nil {

@@ -144,6 +144,7 @@ func TestSharedTimeCanOnlyBeSetBack(t *testing.T) {
 	require.True(t, approveChange(t, chain, Change{SharedTime: correctTime}).IsEnacted())
 	require.Equal(t, correctTime, chain.Time)
 	require.True(t, chain.Config.HasExpired(1, wrongTime, correctTime))
+	execute(t, chain, "company0", "", newQuotaProposal(1, 5))
 }
 
 func newUpgrade(config *consortium.Config) Change {
@@ -191,4 +192,16 @@ func TestEveryFieldOfAChangeSurvivesItsEncoding(t *testing.T) {
 	decoded, err := DecodeOperation(payload)
 	require.NoError(t, err)
 	require.Equal(t, change, decoded.Change)
+}
+
+func TestRateLimitRefillsWhileTheSharedTimeStandsStill(t *testing.T) {
+	chain, invalid := contracttest.New(t, Contract{}), Operation{Kind: KindApprove}
+	chain.RunInOneSlot(func() {
+		for range (Contract{}).GetRateLimit().BurstCount {
+			execute(t, chain, "company0", CodeUnknownProposal, invalid)
+		}
+		execute(t, chain, "company0", contract.CodeRateLimited, invalid)
+	})
+	execute(t, chain, "company0", contract.CodeRateLimited, invalid)
+	execute(t, chain, "company0", CodeUnknownProposal, invalid)
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/lane"
+	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/ledger"
@@ -59,6 +60,8 @@ type Options struct {
 	GetTime func() time.Time
 	// PrivateObserver and SharedObserver follow the contracts of each lane. They may be nil.
 	PrivateObserver, SharedObserver execution.Observer
+	// HandleCapture is sharedlane.Options.HandleCapture.
+	HandleCapture func(*sharedlane.Capture)
 	// BeginSlot precedes the execution of each block. Its error pauses the shared lane. It may be nil.
 	BeginSlot func(slot uint64) error
 }

@@ -45,6 +45,7 @@ func (r *Replica) openSharedLane(unmarked []*sharedlane.Summary) error {
 	opened, err := sharedlane.Open(sharedlane.Options{
 		Company: r.options.Company, Genesis: r.options.Genesis, Contracts: r.options.Contracts,
 		CheckEngine: r.options.CheckEngine, Observer: r.options.SharedObserver, GetTime: r.options.GetTime,
+		HandleCapture: r.options.HandleCapture,
 	}, target, position)
 	if err != nil {
 		return err
@@ -87,6 +88,14 @@ func (r *Replica) pauseSharedLane(cause error) {
 	if cause != nil && r.shared.pause == nil {
 		r.shared.pause = fmt.Errorf("%w: %w", ErrSharedLanePaused, cause)
 	}
+}
+
+// ReportDivergence pauses the shared lane until Reload, because its state differs from the certified one.
+func (r *Replica) ReportDivergence(cause error) (Output, error) {
+	return r.runStep(func() error {
+		r.pauseSharedLane(cause)
+		return nil
+	})
 }
 
 // ReportHang counts the shared lane as paused, for cause, until the outstanding task is finished.

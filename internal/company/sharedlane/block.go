@@ -3,7 +3,9 @@ package sharedlane
 import (
 	"fmt"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -19,13 +21,13 @@ func (l *Lane) ExecuteBlock(data []byte, lastAwaitedBatch uint64) (*Result, erro
 	}
 	if result.NextConfig != nil {
 		l.writer.AppendEntry(&ledger.Entry{Kind: ledger.KindConfiguration, Config: result.NextConfig.Encode()})
-		if err := l.startEpoch(result.NextConfig); err != nil {
-			return nil, err
-		}
 	}
 	checkpoint.Size, checkpoint.Root = l.writer.Chain.GetSize(), l.writer.Chain.GetRoot()
 	result.Checkpoint = checkpoint
 	l.position.Advance(&result.Summary)
+	if err := l.finishSlot(result.NextConfig); err != nil {
+		return nil, err
+	}
 	result.CustomContracts = l.writer.Executor.TakeCustomContracts()
 	result.Duration = l.options.GetTime().Sub(startTime)
 	return result, l.writer.Err()
@@ -48,15 +50,34 @@ func (l *Lane) executeContents(slot uint64, data []byte, lastAwaitedBatch uint64
 	}
 	l.writer.State.InstallRows(l.writer.LoadRequestedRows())
 
-	l.writer.AppendEntry(&ledger.Entry{
+	header := &ledger.Entry{
 		Kind: ledger.KindSlotHeader, Epoch: l.position.Config.Epoch, Slot: slot, Time: result.Time,
 		Batches: result.Batches,
-	})
+	}
+	l.writer.AppendEntry(header)
+	l.writer.Executor.BeginSlot(header)
 	for index := range batches {
 		l.executeBatch(&batches[index], result, lastAwaitedBatch)
 	}
 	result.NextConfig = l.writer.Executor.GetNextConfig()
 	return result, nil
+}
+
+// finishSlot captures the state at the points that are due, and starts the epoch of next unless that is nil.
+func (l *Lane) finishSlot(next *consortium.Config) error {
+	points, err := l.writer.Executor.EndSlot(l.position.Checkpoint.Size)
+	if err != nil {
+		return fmt.Errorf("%w: %w", storage.ErrDamaged, err)
+	}
+	for _, point := range points {
+		if l.options.HandleCapture != nil {
+			l.options.HandleCapture(l.captureState(point))
+		}
+	}
+	if next == nil {
+		return nil
+	}
+	return l.startEpoch(next)
 }
 
 func (l *Lane) getSlotTime(blockTime int64) int64 {

@@ -33,6 +33,8 @@ type Options struct {
 	CheckEngine func(*consortium.Config) error
 	// Observer may be nil.
 	Observer execution.Observer
+	// HandleCapture, unless nil, takes the state at each point of the commitment contract. It must not block.
+	HandleCapture func(*Capture)
 	// GetTime measures Result.Duration.
 	GetTime func() time.Time
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -42,6 +43,7 @@ type Executor struct {
 	scratch       []byte
 	scope         contract.Scope
 	pendingConfig *consortium.Config
+	slot          commitment.Slot
 	nextConfig    *consortium.Config
 	shared        sharedAccess
 	observer      Observer
@@ -91,13 +93,14 @@ func (e *Executor) GetNextConfig() *consortium.Config { return e.nextConfig }
 func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, payload []byte, entry *ledger.Entry) {
 	binding := e.findBinding(scope, contractName)
 	entry.WriteDigest = nil
+	e.slot.HasOtherTransactions = e.slot.HasOtherTransactions || string(contractName) != commitment.Name
 	if binding == nil || binding.version == 0 || e.keyring.Config.Epoch < binding.activationEpoch {
 		entry.Transaction = ledger.Transaction{Contract: string(contractName), Payload: payload}
 		entry.Outcome = contract.Reject(contract.CodeUnknownContract, "this chain has no contract of that name")
 		return
 	}
 	entry.Transaction.Contract, entry.Transaction.Payload = binding.name, payload
-	if binding.rateLimit.Interval > 0 && !e.admitTransaction(binding.name, binding.rateLimit, entry.Origin, entry.Time) {
+	if binding.rateLimit.Interval > 0 && !e.admitTransaction(binding.name, binding.rateLimit, entry) {
 		entry.Outcome = contract.Outcome{Code: contract.CodeRateLimited, Reason: "the company exceeds this contract's rate limit; send a new request later"}
 		return
 	}

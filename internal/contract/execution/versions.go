@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/commitment"
 )
 
 // CheckSharedSupport returns an error that names a shared contract which config activates and r cannot run.
@@ -44,6 +45,8 @@ func (e *Executor) activateSharedVersions(config *consortium.Config) {
 		case changed.scope != contract.Shared:
 		case config.HasRuleVersion(consortium.RuleVersion2):
 			changed.version = config.GetContractVersion(changed.name)
+		case changed.name == commitment.Name:
+			changed.version = 0
 		default:
 			changed.version = 1
 		}

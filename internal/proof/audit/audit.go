@@ -242,6 +242,9 @@ func (a *auditor) checkWeave(ctx context.Context, wovenSize uint64) error {
 }
 
 func (a *auditor) checkSlot(ctx context.Context) error {
+	if next := a.certificates; len(next) > 0 && next[0].IsRecovery && next[0].Size == a.shared.tree.GetSize()+1 {
+		return a.checkRecovery(ctx)
+	}
 	if err := a.shared.readKind(ctx, ledger.KindSlotHeader); err != nil {
 		return err
 	}
@@ -254,6 +257,7 @@ func (a *auditor) checkSlot(ctx context.Context) error {
 			header.Slot, header.Epoch, header.Time, a.slot+1, epoch, a.sharedTime)
 	}
 	a.slot, a.sharedTime = header.Slot, header.Time
+	a.executor.BeginSlot(&header)
 	for _, batchHeader := range header.Batches {
 		if err := a.checkBatch(ctx, ledger.Batch{BatchHeader: batchHeader}); err != nil {
 			return err
@@ -268,6 +272,27 @@ func (a *auditor) checkSlot(ctx context.Context) error {
 			return a.shared.fail("it is not the configuration that governance approved")
 		}
 	}
+	if _, err := a.executor.EndSlot(a.shared.tree.GetSize()); err != nil {
+		return err
+	}
+	return a.finishSlot(next)
+}
+
+// checkRecovery checks the slot of an offline recovery, whose certificate is the next one.
+func (a *auditor) checkRecovery(ctx context.Context) error {
+	if err := a.shared.readKind(ctx, ledger.KindConfiguration); err != nil {
+		return err
+	}
+	a.slot++
+	next, err := sharedlane.ExecuteRecovery(a.executor, a.keyring.Config, a.shared.entry.Config, a.slot, a.shared.index)
+	if err != nil {
+		return a.shared.fail("%v", err)
+	}
+	return a.finishSlot(next)
+}
+
+// finishSlot checks the slot's certificates, and starts the epoch of next unless that is nil.
+func (a *auditor) finishSlot(next *consortium.Config) error {
 	isCertified, err := a.checkCertificates()
 	if err != nil || next == nil {
 		return err

@@ -1,0 +1,261 @@
+package attest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nerova-freight/ledger/contract/commitment"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/company/sharedlane"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/storage/rowtable"
+)
+
+const (
+	// maxQueuedCaptureCount and maxResultCount apply to each kind. Beyond them the oldest is dropped, as happens
+	// while a node replays.
+	maxQueuedCaptureCount = 2
+	maxResultCount        = 6
+	// ownClaimTimeout is how long a node with a different state waits for its company's claim, which tells whether
+	// the leader shares the difference.
+	ownClaimTimeout = 3 * time.Second
+)
+
+var kinds = []commitment.Kind{commitment.KindTable, commitment.KindSnapshot}
+
+// Divergence is a difference between a node's shared state and the certified one.
+type Divergence struct {
+	Own, Certified commitment.Claim
+	// IsNodeAlone reports that the company submitted the certified claim, so that its leader has the right state.
+	IsNodeAlone bool
+}
+
+func (d Divergence) Error() string {
+	return fmt.Sprintf("the shared state at size %d has the digest %x on this node, but n - f companies certified %x",
+		d.Own.Size, d.Own.Digest, d.Certified.Digest)
+}
+
+// Committer hashes the shared state at each point, and compares its results with the certified ones. Every node
+// runs one, and the leader's also submits its results.
+type Committer struct {
+	files  SnapshotFiles
+	logger *slog.Logger
+	queues map[commitment.Kind]chan *sharedlane.Capture
+
+	mutex sync.Mutex
+	// results holds, for each kind, the last certified point and the later ones, oldest first.
+	results map[commitment.Kind][]result
+}
+
+type result struct {
+	claim commitment.Claim
+	// rows and tree are set for commitment.KindTable.
+	rows *rowtable.Snapshot
+	tree *rowtable.Tree
+}
+
+// NewCommitter returns a Committer that keeps snapshots for joining companies in files.
+func NewCommitter(files SnapshotFiles, logger *slog.Logger) *Committer {
+	committer := &Committer{
+		files: files, logger: logger,
+		queues: map[commitment.Kind]chan *sharedlane.Capture{}, results: map[commitment.Kind][]result{},
+	}
+	for _, kind := range kinds {
+		committer.queues[kind] = make(chan *sharedlane.Capture, maxQueuedCaptureCount)
+	}
+	return committer
+}
+
+// AddCapture takes a capture from the shared lane, and never blocks.
+func (c *Committer) AddCapture(capture *sharedlane.Capture) {
+	queue := c.queues[capture.Point.Kind]
+	if len(queue) == cap(queue) {
+		select {
+		case oldest := <-queue:
+			oldest.Close()
+		default:
+		}
+	}
+	queue <- capture
+}
+
+// GetTable returns the container table at the point of the given size, if this node still has it. Reads of the
+// snapshot fail once a later point is certified.
+func (c *Committer) GetTable(size uint64) (rows *rowtable.Snapshot, tree *rowtable.Tree, found bool) {
+	for _, candidate := range c.listResults(commitment.KindTable) {
+		if candidate.claim.Size == size {
+			return candidate.rows, candidate.tree, true
+		}
+	}
+	return nil, nil, false
+}
+
+func (c *Committer) listResults(kind commitment.Kind) []result {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.results[kind])
+}
+
+// updateResults drops the results of kind outside the sizes [minSize, endSize), and appends added.
+func (c *Committer) updateResults(kind commitment.Kind, minSize, endSize uint64, added ...result) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var kept []result
+	for index, existing := range c.results[kind] {
+		isRecent := len(c.results[kind])-index+len(added) <= maxResultCount
+		if isRecent && existing.claim.Size >= minSize && existing.claim.Size < endSize {
+			kept = append(kept, existing)
+		} else if existing.rows != nil {
+			existing.rows.Release()
+		}
+	}
+	c.results[kind] = append(kept, added...)
+}
+
+// HashCaptures computes the claim of each capture until ctx ends.
+func (c *Committer) HashCaptures(ctx context.Context) {
+	var workers sync.WaitGroup
+	for kind, queue := range c.queues {
+		workers.Go(func() {
+			var previous result
+			for ctx.Err() == nil {
+				select {
+				case capture := <-queue:
+					// Closing a capture ends its hashing, which can take a minute.
+					cancelClose := context.AfterFunc(ctx, capture.Close)
+					computed, err := c.computeResult(capture, previous.tree)
+					cancelClose()
+					previous = computed
+					if err == nil {
+						c.updateResults(kind, 0, capture.Point.Size, computed)
+					} else if ctx.Err() == nil {
+						c.logger.Warn("hashing the shared state failed", "size", capture.Point.Size, "error", err)
+					}
+				case <-ctx.Done():
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func (c *Committer) computeResult(capture *sharedlane.Capture, previous *rowtable.Tree) (result, error) {
+	if capture.Point.Kind == commitment.KindTable {
+		tree, err := rowtable.BuildTree(capture.Rows, previous, custody.HashPage)
+		if err != nil {
+			capture.Close()
+			return result{}, err
+		}
+		claim := commitment.Claim{Point: capture.Point, Count: uint64(capture.Rows.GetRowCount()), Digest: tree.GetRoot()}
+		return result{claim, capture.Rows, tree}, nil
+	}
+	defer capture.Close()
+	claim, digests, err := HashSnapshot(capture)
+	if err == nil && len(capture.Position.Config.NonVotingMembers) > 0 {
+		if err := c.files.writeSnapshot(capture, digests); err != nil {
+			c.logger.Warn("this node cannot serve the snapshot for a joining company", "error", err)
+		}
+	}
+	return result{claim: claim}, err
+}
+
+// claimStatus is what the chain holds about one of the node's claims.
+type claimStatus struct {
+	certified commitment.Certified
+	standing  commitment.Standing
+}
+
+func readClaimStatus(ctx context.Context, source *service.Service, claim commitment.Claim) (claimStatus, error) {
+	var status claimStatus
+	err := source.Query(ctx, service.Consistency{}, func(query *replica.Query) (err error) {
+		progress, state := query.GetProgress(), query.GetState(commitment.Name)
+		if status.certified, err = commitment.GetCertified(state, claim.Kind); err != nil {
+			return err
+		}
+		status.standing, err = commitment.GetStanding(state, claim, progress.Keyring.Config.GetMemberID(progress.Company))
+		return err
+	})
+	return status, err
+}
+
+// WaitForDivergence compares the node's claims with the certified ones. It returns nil when ctx ends.
+func (c *Committer) WaitForDivergence(ctx context.Context, source *service.Service) *Divergence {
+	var keptSnapshotSize uint64
+	for timing.Sleep(ctx, pollInterval) {
+		for _, kind := range kinds {
+			status, err := readClaimStatus(ctx, source, commitment.Claim{Point: commitment.Point{Kind: kind}})
+			if err != nil {
+				continue
+			}
+			certified := status.certified.Claim
+			c.updateResults(kind, certified.Size, math.MaxUint64)
+			if kind == commitment.KindSnapshot {
+				keptSnapshotSize = c.removeUnusedSnapshots(source.GetProgress(), certified.Size, keptSnapshotSize)
+			}
+			results := c.listResults(kind)
+			if len(results) == 0 || results[0].claim.Size != certified.Size || results[0].claim == certified {
+				continue
+			}
+			return &Divergence{results[0].claim, certified, waitForOwnClaim(ctx, source, certified)}
+		}
+	}
+	return nil
+}
+
+// waitForOwnClaim reports whether the company submits claim within ownClaimTimeout.
+func waitForOwnClaim(ctx context.Context, source *service.Service, claim commitment.Claim) bool {
+	ctx, cancel := context.WithTimeout(ctx, ownClaimTimeout)
+	defer cancel()
+	for {
+		status, err := readClaimStatus(ctx, source, claim)
+		if err != nil || status.standing != commitment.StandingMissing || !timing.Sleep(ctx, pollInterval) {
+			return status.standing == commitment.StandingEqual
+		}
+	}
+}
+
+// removeUnusedSnapshots removes the files that no joining company can need, unless the size below which that holds
+// is still previousMinSize. It returns that size.
+func (c *Committer) removeUnusedSnapshots(progress *replica.Progress, certifiedSize, previousMinSize uint64) uint64 {
+	minSize := certifiedSize
+	if ended := progress.EpochCertificates; len(ended) > 0 && len(progress.Keyring.Config.NonVotingMembers) == 0 {
+		minSize = ended[len(ended)-1].Size
+	}
+	if minSize != previousMinSize {
+		if err := c.files.removeSnapshots(minSize); err != nil {
+			c.logger.Warn("removing old snapshots failed", "error", err)
+		}
+	}
+	return minSize
+}
+
+// SubmitClaims submits the node's claims until ctx ends. The company's leader calls it.
+func (c *Committer) SubmitClaims(ctx context.Context, target *service.Service) {
+	// settled holds the last claim of each kind that needs no submission.
+	settled := map[commitment.Kind]commitment.Claim{}
+	for delay := pollInterval; timing.Sleep(ctx, delay); {
+		delay = pollInterval
+		for _, own := range slices.Concat(c.listResults(commitment.KindSnapshot), c.listResults(commitment.KindTable)) {
+			if own.claim.Size <= settled[own.claim.Kind].Size {
+				continue
+			}
+			status, err := readClaimStatus(ctx, target, own.claim)
+			if err == nil && status.standing == commitment.StandingMissing && own.claim.Size >= status.certified.Size {
+				err = submitTransaction(ctx, target, commitment.Name, own.claim.Encode())
+			}
+			if err != nil {
+				c.logger.Debug("a state claim was not submitted", "size", own.claim.Size, "error", err)
+				delay = retryInterval
+				break
+			}
+			settled[own.claim.Kind] = own.claim
+		}
+	}
+}

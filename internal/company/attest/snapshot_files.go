@@ -1,0 +1,115 @@
+package attest
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/contract/commitment"
+	"github.com/nerova-freight/ledger/internal/company/sharedlane"
+	"github.com/nerova-freight/ledger/internal/platform/durable"
+)
+
+// A snapshot's files are named by the size of the shared chain, and one of these.
+const (
+	snapshotSuffix = ".snapshot"
+	digestsSuffix  = ".digests"
+)
+
+// SnapshotFiles is the directory in which a node keeps snapshots while a company is joining. Their reader verifies
+// them, so they have no checksums of their own.
+type SnapshotFiles struct {
+	FS        vfs.FS
+	Directory string
+}
+
+func (f SnapshotFiles) getPath(size uint64, suffix string) string {
+	return f.FS.PathJoin(f.Directory, fmt.Sprint(size, suffix))
+}
+
+// ReadDigests returns the concatenated digests of the chunks of the snapshot at size.
+func (f SnapshotFiles) ReadDigests(size uint64) ([]byte, error) {
+	file, err := f.FS.Open(f.getPath(size, digestsSuffix))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+// ReadChunk returns one chunk of the snapshot at size.
+func (f SnapshotFiles) ReadChunk(size uint64, chunkIndex uint32) ([]byte, error) {
+	file, err := f.FS.Open(f.getPath(size, snapshotSuffix))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	const chunkBytes = commitment.SnapshotChunkBytes
+	return io.ReadAll(io.NewSectionReader(file, int64(chunkIndex)*chunkBytes, chunkBytes))
+}
+
+func (f SnapshotFiles) writeSnapshot(capture *sharedlane.Capture, digests []byte) error {
+	if err := durable.CreateDirectory(f.FS, f.Directory); err != nil {
+		return err
+	}
+	if err := durable.WriteFile(f.FS, f.getPath(capture.Point.Size, snapshotSuffix), capture.WriteSnapshot); err != nil {
+		return err
+	}
+	return durable.WriteFile(f.FS, f.getPath(capture.Point.Size, digestsSuffix), func(writer io.Writer) error {
+		_, err := writer.Write(digests)
+		return err
+	})
+}
+
+// removeSnapshots removes the snapshots below minSize.
+func (f SnapshotFiles) removeSnapshots(minSize uint64) error {
+	names, err := f.FS.List(f.Directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		digits, _, _ := strings.Cut(name, ".")
+		if size, parseErr := strconv.ParseUint(digits, 10, 64); parseErr == nil && size < minSize {
+			err = errors.Join(err, f.FS.Remove(f.FS.PathJoin(f.Directory, name)))
+		}
+	}
+	return err
+}
+
+// chunkHasher computes the digests of the chunks of what is written to it.
+type chunkHasher struct {
+	hasher    hash.Hash
+	byteCount uint64
+	digests   []byte
+}
+
+func (h *chunkHasher) Write(data []byte) (int, error) {
+	for rest := data; len(rest) > 0; {
+		length := min(len(rest), commitment.SnapshotChunkBytes-int(h.byteCount%commitment.SnapshotChunkBytes))
+		h.hasher.Write(rest[:length])
+		h.byteCount, rest = h.byteCount+uint64(length), rest[length:]
+		if h.byteCount%commitment.SnapshotChunkBytes == 0 {
+			h.digests = h.hasher.Sum(h.digests)
+			h.hasher.Reset()
+		}
+	}
+	return len(data), nil
+}
+
+// HashSnapshot returns the claim for a point of commitment.KindSnapshot, and the digests of the snapshot's chunks.
+func HashSnapshot(capture *sharedlane.Capture) (claim commitment.Claim, digests []byte, err error) {
+	chunks := &chunkHasher{hasher: sha256.New()}
+	err = capture.WriteSnapshot(chunks)
+	if chunks.byteCount%commitment.SnapshotChunkBytes != 0 {
+		chunks.digests = chunks.hasher.Sum(chunks.digests)
+	}
+	claim = commitment.Claim{Point: capture.Point, Count: chunks.byteCount, Digest: sha256.Sum256(chunks.digests)}
+	return claim, chunks.digests, err
+}

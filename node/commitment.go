@@ -1,0 +1,45 @@
+package node
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/nerova-freight/ledger/internal/company/attest"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/storage"
+)
+
+func (s *settings) getSnapshotFiles() attest.SnapshotFiles {
+	return attest.SnapshotFiles{FS: s.fs, Directory: filepath.Join(s.config.DataDirectory, "join-snapshots")}
+}
+
+func (n *node) startCommitter() {
+	n.group.Go(func() error {
+		n.committer.HashCaptures(n.ctx)
+		return nil
+	})
+	n.group.Go(n.compareSharedState)
+}
+
+// compareSharedState stops the node from answering with a shared state that differs from the certified one. It
+// repairs the node only if the leader is known to have the right state, so that a company never discards all copies.
+func (n *node) compareSharedState() error {
+	for {
+		divergence := n.committer.WaitForDivergence(n.ctx, n.service)
+		if divergence == nil {
+			return nil
+		}
+		if divergence.IsNodeAlone {
+			return fmt.Errorf("%w: %w", storage.ErrDamaged, divergence)
+		}
+		if err := n.stateMachine.pauseSharedLane(divergence); err != nil || !timing.Sleep(n.ctx, supervisionInterval) {
+			return err
+		}
+	}
+}
+
+func (m *stateMachine) pauseSharedLane(cause error) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.deliverLocked(m.replica.ReportDivergence(cause))
+}
