@@ -24,7 +24,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/frontend/server"
 	"github.com/nerova-freight/ledger/internal/network/transport"
-	"github.com/nerova-freight/ledger/internal/storage"
 )
 
 // minimumRepairInterval stops a node whose disk keeps damaging its storage.
@@ -87,11 +86,10 @@ func Run(ctx context.Context, options Options) error {
 	}
 	for repairTime := (time.Time{}); ; repairTime = time.Now() {
 		err := (&node{settings: loaded, faults: faults}).run(ctx)
-		if !errors.Is(err, storage.ErrDamaged) || time.Since(repairTime) < minimumRepairInterval {
+		if !needsNewLedger(err) || time.Since(repairTime) < minimumRepairInterval {
 			return err
 		}
-		loaded.logger.Error("the storage is damaged; rebuilding it from the log and the other nodes", "error", err)
-		if err := storage.Discard(loaded.fs, loaded.getStorageDirectory()); err != nil || ctx.Err() != nil {
+		if err := loaded.moveLedgerAside(err); err != nil || ctx.Err() != nil {
 			return err
 		}
 	}
