@@ -11,6 +11,8 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/proof/audit"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // VerifyOptions configure VerifyBackup.
@@ -24,6 +26,10 @@ type VerifyOptions struct {
 	WorkDirectory string
 	// ShouldAudit also executes every entry again, the archived ones included, and compares the state.
 	ShouldAudit bool
+	// VisitEntry, unless nil, is called with each private entry from FirstIndex on. The entry is valid only during
+	// the call.
+	VisitEntry func(index uint64, entry *ledger.Entry) error
+	FirstIndex uint64
 }
 
 // VerifyBackup restores a backup in a temporary directory, as RestoreBackup would, and describes what it holds. It
@@ -49,7 +55,21 @@ func VerifyBackup(ctx context.Context, options VerifyOptions) (backup Backup, er
 			CheckEngine: s.extensions.CheckGlobalEngine, FS: s.fs, Directory: filepath.Join(workDirectory, "audit"),
 		})
 	}
+	if err == nil && options.VisitEntry != nil {
+		err = restored.UseStorage(func(opened *storage.Storage) error { return options.visitEntries(ctx, opened.Private) })
+	}
 	return backup, errors.Join(err, restored.Close())
+}
+
+func (o *VerifyOptions) visitEntries(ctx context.Context, source *chain.Chain) error {
+	size := source.GetSize()
+	return source.Read(ctx, min(o.FirstIndex, size), size, func(index uint64, data []byte) error {
+		entry, err := ledger.DecodeEntry(data)
+		if err != nil {
+			return fmt.Errorf("private entry %d: %w", index, err)
+		}
+		return o.VisitEntry(index, &entry)
+	})
 }
 
 // openBackupCopy copies the backup in source to directory, verifies the copy and opens it.

@@ -128,6 +128,9 @@ func (n *node) run(ctx context.Context) (err error) {
 	n.service.AbandonRequests()
 	stopParts()
 	if err := n.group.Wait(); err != nil {
+		if isDivergence(err) {
+			_ = n.stateMachine.flushAndWait() // It only lets the operator read the last entries.
+		}
 		return err
 	}
 	return n.stateMachine.flushAndWait()

@@ -13,7 +13,7 @@ import (
 func newBackupCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
 	return newGroupCommand("backup", "Back up a running company, verify a backup, or restore from one",
 		newBackupCreateCommand(flags, extensions), newBackupVerifyCommand(flags, extensions),
-		newBackupRestoreCommand(flags, extensions))
+		newBackupWritesCommand(extensions), newBackupRestoreCommand(flags, extensions))
 }
 
 func newBackupCreateCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
@@ -62,13 +62,17 @@ func newBackupVerifyCommand(flags *globalFlags, extensions node.Extensions) *cob
 			})
 		},
 	}
+	addVerifyFlags(command, &options)
+	command.Flags().BoolVar(&options.ShouldAudit, "audit", false,
+		"also execute every entry again, archived ones included, and compare the state")
+	return command
+}
+
+func addVerifyFlags(command *cobra.Command, options *node.VerifyOptions) {
 	command.Flags().StringVar(&options.ConfigFile, "config", "", "the configuration `FILE` of any of the company's nodes")
 	command.Flags().StringVar(&options.WorkDirectory, "work-directory", "",
 		"a `DIRECTORY` with room for a copy of the backup (default: the backup's parent)")
-	command.Flags().BoolVar(&options.ShouldAudit, "audit", false,
-		"also execute every entry again, archived ones included, and compare the state")
 	requireFlags(command, "config")
-	return command
 }
 
 func printBackupContents(output io.Writer, backup node.Backup) {

@@ -8,8 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
 func createArchiveDirectory(t *testing.T) string {
@@ -90,4 +93,33 @@ func TestBackupIsIncrementalAndIsVerifiedBesideTheRunningCompany(t *testing.T) {
 		require.ErrorContains(t, verify(), "damaged", pattern)
 		require.NoError(t, os.WriteFile(paths[0], intact, 0o600))
 	}
+}
+
+// Two old disks and two lagging nodes elect a leader while the only node with the last writes is down.
+func TestDivergedLedgerIsKeptAndItsWritesCanBeRead(t *testing.T) {
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 5}, useDefaultConfig)
+	company := c.Companies[0]
+	returning, rolledBack := company.Nodes[0], company.Nodes[1:3]
+	c.putBookings(company, 0, 5)
+	require.NoError(t, c.Stop(c.newContext(), company.Nodes[3:]...))
+	require.NoError(t, c.CopyDisk(rolledBack...))
+	for range 3 {
+		c.commit(c.connectToNode(returning), client.Put("lost", []byte("1")))
+	}
+	require.NoError(t, c.Stop(c.newContext(), returning))
+	require.NoError(t, c.RestoreDisk(c.newContext(), rolledBack...))
+	require.NoError(t, c.CutPower(c.newContext(), rolledBack...))
+	require.NoError(t, c.Start(c.newContext(), company.Nodes[1:]...))
+	sender := c.connect(company.Profile)
+	for range 20 {
+		c.commit(sender, client.Put("kept", []byte("2")))
+	}
+
+	c.startAndWaitUntilVoting(returning)
+	_, err := c.connectToNode(returning).GetRecord(c.newContext(), &nerovav1.GetRecordRequest{Key: "lost"})
+	require.ErrorIs(t, err, client.ErrNotFound)
+	directory := filepath.Join(returning.DataDirectory, "ledger", "diverged-1")
+	require.Contains(t, c.runAs(company, "status"), directory)
+	writes := clustertest.RunCommand(t, c.Cluster, "backup", "writes", "--config", returning.ConfigFile, directory)
+	require.Contains(t, writes, `"key":"lost","value_base64":"MQ=="`)
 }
