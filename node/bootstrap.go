@@ -21,6 +21,8 @@ const (
 	// foundedService is the mesh service on which a node answers with one byte, answerNew or
 	// answerFounded. Only a node that is being bootstrapped calls it.
 	foundedService       = "founded"
+	// joinedService replaces it under FromSnapshot, so that nodes which disagree on that never confirm each other.
+	joinedService = "joined"
 	foundedTimeout       = 3 * time.Second
 	foundedRetryInterval = 200 * time.Millisecond
 
@@ -41,6 +43,9 @@ type BootstrapOptions struct {
 	// bootstrapped one at a time. It is off because it can lose acknowledged writes if the company
 	// has ever run. Set it only where the company's keys were just generated (journal/operations.md).
 	AssumeNew bool
+	// FromSnapshot starts the shared chain at a certified snapshot instead of the genesis. It must be the same on all
+	// founding nodes. The one whose name sorts first fetches the snapshot, and the others copy from it when they start.
+	FromSnapshot bool
 	// OnWait, unless nil, is called with the reason for each peer that does not answer the first query.
 	OnWait     func(peer string, reason error)
 	Extensions Extensions
@@ -62,6 +67,9 @@ func Bootstrap(ctx context.Context, options BootstrapOptions) error {
 	// During the survey this node tells its peers that it is new.
 	if err := companylog.CheckNotBootstrapped(s.fs, s.getLogDirectory()); err != nil {
 		return err
+	}
+	if options.FromSnapshot {
+		return s.bootstrapFromSnapshot(ctx, options)
 	}
 	if err := s.checkPeersAreNew(ctx, options); err != nil {
 		return err
@@ -90,6 +98,9 @@ func (s *settings) checkPeersAreNew(ctx context.Context, options BootstrapOption
 		}
 	}
 	survey := newFounderSurvey(s.config.Name, s.config.GetPeerAddresses(), meshOptions)
+	if options.FromSnapshot {
+		survey.service = joinedService
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	var server, queries sync.WaitGroup
 	defer server.Wait()
@@ -128,13 +139,16 @@ func (s *settings) checkPeersAreNew(ctx context.Context, options BootstrapOption
 // founderSurvey tracks which peers have yet to confirm that they are new.
 type founderSurvey struct {
 	dialer *transport.Mesh
+	service string
 
 	mutex            sync.Mutex
 	unconfirmedPeers map[string]string
 }
 
 func newFounderSurvey(nodeName string, addresses map[string]string, meshOptions transport.Options) *founderSurvey {
-	survey := &founderSurvey{dialer: transport.NewMesh(meshOptions), unconfirmedPeers: maps.Clone(addresses)}
+	survey := &founderSurvey{
+dialer: transport.NewMesh(meshOptions), service: foundedService, unconfirmedPeers: maps.Clone(addresses),
+}
 	survey.dialer.SetPeers(addresses)
 	survey.confirmPeer(nodeName)
 	return survey
@@ -157,7 +171,7 @@ func (s *founderSurvey) confirmPeer(peer string) {
 // after one exchange without leaving the other waiting.
 func (s *founderSurvey) serveQueries(ctx context.Context, meshOptions transport.Options) error {
 	mesh := transport.NewMesh(meshOptions)
-	mesh.HandleStream(foundedService, func(peer string, stream net.Conn) {
+	mesh.HandleStream(s.service, func(peer string, stream net.Conn) {
 		if writeFoundedAnswer(stream, answerNew) == nil {
 			s.confirmPeer(peer)
 		}
@@ -170,7 +184,7 @@ func (s *founderSurvey) queryPeer(ctx context.Context, peer string) error {
 	deadline := time.Now().Add(foundedTimeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	stream, err := s.dialer.DialStream(ctx, peer, foundedService)
+	stream, err := s.dialer.DialStream(ctx, peer, s.service)
 	if err != nil {
 		return err
 	}

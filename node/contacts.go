@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -17,21 +18,32 @@ const contactsFileName = "contacts.json"
 // that are out of use, so the contacts file overrides them until the ledger reaches its epoch. The override decides
 // only who is asked: what they send is verified against signing keys that descend from the genesis file.
 func (n *node) setLinkMembers(members []consortium.Member) {
-	path := filepath.Join(filepath.Dir(n.config.GenesisFile), contactsFileName)
-	data, err := os.ReadFile(path)
-	var contacts *consortium.Config
-	if err == nil {
-		contacts, err = consortium.ParseConfig(data)
-	}
-	if err == nil && contacts.Epoch > n.service.GetProgress().Keyring.Config.Epoch {
+	contacts, err := n.readContacts()
+	if contacts != nil && contacts.Epoch > n.service.GetProgress().Keyring.Config.Epoch {
 		members = slices.Clone(members)
 		for index, member := range members {
 			if contact := contacts.GetAnyMember(member.Name); contact != nil {
 				members[index] = *contact
 			}
 		}
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		n.logger.Error("the contacts file is ignored", "path", path, "error", err)
+	} else if err != nil {
+		n.logger.Error("the contacts file is ignored", "error", err)
 	}
 	n.link.SetMembers(members)
+}
+
+// readContacts returns nil if there is no contacts file.
+func (s *settings) readContacts() (*consortium.Config, error) {
+	path := filepath.Join(filepath.Dir(s.config.GenesisFile), contactsFileName)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	contacts, err := consortium.ParseConfig(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return contacts, nil
 }

@@ -34,12 +34,16 @@ func (n *node) openDrivenReplica(storageOptions storage.Options) (*replica.Repli
 	}
 	private, shared := n.stateMachine.monitors[contract.Private], n.stateMachine.monitors[contract.Shared]
 	shared.guard = guard
+	n.history = n.newHistory()
+	storageOptions.SharedPrefix = n.history
 	options := n.getReplicaOptions(n.getStorageDirectory(), storageOptions)
 	options.IsAwaited, options.BeginSlot = n.service.IsAwaited, guard.beginSlot
 	n.committer = attest.NewCommitter(n.getSnapshotFiles(), n.logger)
 	options.HandleCapture = n.committer.AddCapture
 	options.PrivateObserver, options.SharedObserver = private, shared
-	return replica.Open(options)
+	opened, err := replica.Open(options)
+	n.serveJoiningCompanies(opened)
+	return opened, err
 }
 
 func (m *stateMachine) closeCrashGuard() error { return m.monitors[contract.Shared].guard.close() }

@@ -93,6 +93,8 @@ func newNodeBootstrapCommand(flags *globalFlags, extensions node.Extensions) *co
 	}
 	command.Flags().StringVar(&options.ConfigFile, "config", "", "node configuration `FILE`")
 	command.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "how long to wait for the other founding nodes")
+	command.Flags().BoolVar(&options.FromSnapshot, "from-snapshot", false,
+		"on all nodes of a company that governance has added: start from a snapshot of the shared state")
 	command.Flags().BoolVar(&options.AssumeNew, "assume-new", false, "do not wait for nodes that do not answer; if the company has ever run, this can lose acknowledged writes")
 	requireFlags(command, "config")
 	return command

@@ -62,6 +62,8 @@ type Options struct {
 	PrivateCodec chain.Codec
 	// Archives holds the archive of each chain, by ChainID, or nil.
 	Archives [chainCount]chain.Archive
+	// SharedPrefix, unless nil, supplies the shared entries before the snapshot that the company started from.
+	SharedPrefix chain.Prefix
 	// RecentBytes, unless zero, is how much of each chain a copy takes if the archive has the rest.
 	RecentBytes int64
 	// OnSegmentDamage is called when a segment or its catalog record is found damaged. It must not block.
@@ -186,6 +188,7 @@ func (s *Storage) openChains(name string, options Options) error {
 			SegmentBytes:       options.SegmentBytes,
 			EntryCacheBytes:    options.getEntryCacheBytes(id),
 			Archive:            options.Archives[id],
+			Prefix: options.SharedPrefix,
 			OnDamage: func(number uint64, cause error) {
 				if options.OnSegmentDamage != nil {
 					options.OnSegmentDamage(id, number, cause)

@@ -80,6 +80,8 @@ type Options struct {
 	WritesInBackground bool
 	// Archive is consulted for a sealed segment that is not on the local disk.
 	Archive Archive
+	// Prefix, unless nil, supplies the entries before the size that was passed to SkipTo.
+	Prefix Prefix
 	// OnDamage is called with the number of a segment whose file or catalog record is damaged. It must
 	// not block. RepairCatalog and RepairSegment repair the damage.
 	OnDamage func(number uint64, cause error)
@@ -102,6 +104,8 @@ type Chain struct {
 	fs        vfs.FS
 	directory string
 	options   Options
+	// skipped is the tree of the entries before the first segment. Only SkipTo changes it.
+	skipped frontier
 
 	cache        cache
 	entries      entryCache

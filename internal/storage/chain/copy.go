@@ -29,7 +29,7 @@ func BeginCopy(fs vfs.FS, directory string, mark *Mark, segments []Segment, salt
 	if err := mark.CheckSalt(salt); err != nil {
 		return nil, err
 	}
-	end := uint64(0)
+	end := mark.skipped.size
 	for number, segment := range segments {
 		if segment.Number != uint64(number) || segment.Start != end || segment.End <= end {
 			return nil, fmt.Errorf("%w: segment %d does not follow index %d", ErrDamaged, number, end)
@@ -108,7 +108,7 @@ func (c *Copy) WriteActiveSegment(copies []OpenCopyFunc) error {
 // them. Earlier segments are in the archive.
 func (c *Copy) Finish(ctx context.Context, firstLocal uint64) error {
 	for number := firstLocal; number <= c.mark.sealedCount; number++ {
-		previous := Segment{Root: new(frontier).computeRoot()}
+		previous := Segment{End: c.mark.skipped.size, Root: c.mark.skipped.computeRoot()}
 		if number > 0 {
 			previous = c.segments[number-1]
 		}

@@ -26,10 +26,13 @@ type Mark struct {
 	activeWeight    int64
 	tree            frontier
 	tail            block
+	skipped frontier
 }
 
 const (
 	markVersion    = 1
+	// skippedMarkVersion adds the frontier of the skipped entries, before the other frontier.
+	skippedMarkVersion = 2
 	markFixedBytes = 1 + 4 + 8 + hashBytes + 4*8
 )
 
@@ -71,6 +74,10 @@ func (m *Mark) Encode() []byte {
 	for _, value := range []uint64{m.sealedCount, m.activeStart, uint64(m.activeBytes), uint64(m.activeWeight)} {
 		data = byteOrder.AppendUint64(data, value)
 	}
+	if m.skipped.size > 0 {
+		data[0] = skippedMarkVersion
+		data = m.skipped.appendTo(data)
+	}
 	return new(blockEncoder).appendBlock(m.tree.appendTo(data), &m.tail, storedSource{}, codecNone)
 }
 
@@ -80,7 +87,7 @@ func DecodeMark(data []byte) (*Mark, error) {
 	if len(data) < markFixedBytes {
 		return nil, malformed
 	}
-	if data[0] != markVersion {
+	if data[0] != markVersion && data[0] != skippedMarkVersion {
 		return nil, fmt.Errorf("chain mark has format version %d, expected %d", data[0], markVersion)
 	}
 	counters := data[13+hashBytes:]
@@ -93,8 +100,14 @@ func DecodeMark(data []byte) (*Mark, error) {
 		activeBytes:     int64(byteOrder.Uint64(counters[16:])),
 		activeWeight:    int64(byteOrder.Uint64(counters[24:])),
 	}
-	var ok bool
-	if mark.tree, data, ok = decodeFrontier(data[markFixedBytes:]); !ok {
+	rest, ok := data[markFixedBytes:], true
+	if data[0] == skippedMarkVersion {
+		mark.skipped, rest, ok = decodeFrontier(rest)
+	}
+	if ok {
+		mark.tree, data, ok = decodeFrontier(rest)
+	}
+	if !ok || mark.skipped.size > mark.activeStart {
 		return nil, malformed
 	}
 	if err := mark.tail.decode(data); err != nil {

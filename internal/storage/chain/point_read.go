@@ -34,7 +34,7 @@ func (c *Chain) Get(ctx context.Context, index uint64) ([]byte, error) {
 	if entry, found := c.entries.findEntry(index); found {
 		return entry, nil
 	}
-	found, err := c.findInMemory(index)
+	found, err := c.findOutsideSegments(ctx, index)
 	if err != nil {
 		return nil, err
 	}

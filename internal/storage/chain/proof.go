@@ -19,6 +19,10 @@ func (c *Chain) readHashes(ctx context.Context, subtrees []subtree) ([]Hash, err
 	hasher := treeHasher{salt: c.options.Salt}
 	hashes := make([]Hash, len(subtrees))
 	for position, node := range subtrees {
+		if hash, isSkipped := c.findSkippedHash(node); isSkipped {
+			hashes[position] = hash
+			continue
+		}
 		holder, err := c.getBlock(ctx, node.getEnd()-1)
 		if err != nil {
 			return nil, err

@@ -42,7 +42,7 @@ func (c *Chain) Read(ctx context.Context, start, end uint64, visit func(index ui
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		current, err := c.findInMemory(index)
+		current, err := c.findOutsideSegments(ctx, index)
 		if err == nil && current == nil && index == start {
 			current, err = c.getBlock(ctx, index)
 		}
@@ -73,12 +73,15 @@ func (c *Chain) Read(ctx context.Context, start, end uint64, visit func(index ui
 	return nil
 }
 
-// findInMemory returns the unwritten or cached block that holds index, or nil.
-func (c *Chain) findInMemory(index uint64) (*block, error) {
+// findOutsideSegments returns the unwritten, cached or skipped block that holds index, or nil.
+func (c *Chain) findOutsideSegments(ctx context.Context, index uint64) (*block, error) {
 	if tail, err := c.findUnwritten(index); tail != nil || err != nil {
 		return tail, err
 	}
-	return c.cache.findBlock(index), nil
+	if cached := c.cache.findBlock(index); cached != nil || index >= c.skipped.size {
+		return cached, nil
+	}
+	return c.getSkippedBlock(ctx, index)
 }
 
 func (c *Chain) findUnwritten(index uint64) (*block, error) {
@@ -98,7 +101,7 @@ func (c *Chain) findUnwritten(index uint64) (*block, error) {
 
 // getBlock returns the immutable block that holds index.
 func (c *Chain) getBlock(ctx context.Context, index uint64) (*block, error) {
-	if found, err := c.findInMemory(index); found != nil || err != nil {
+	if found, err := c.findOutsideSegments(ctx, index); found != nil || err != nil {
 		return found, err
 	}
 	frame, _, err := c.readFrames(ctx, nil, index, index+1, 0)

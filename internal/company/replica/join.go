@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/nerova-freight/ledger/internal/company/sharedlane"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// JoinSnapshot is the verified shared state from which a new company starts.
+type JoinSnapshot struct {
+	State *sharedlane.SnapshotReader
+	// Frontier is the argument of chain.Chain.SkipTo.
+	Frontier []chain.Hash
+	// EpochCertificates holds the last certificate of each epoch before that of State.
+	EpochCertificates []ledger.Certificate
+}
+
+// LoadJoinSnapshot turns a new replica that has no driver into the start of a company log at appliedIndex, with the
+// shared chain at the snapshot. After an error or a crash, its storage must be discarded.
+func (r *Replica) LoadJoinSnapshot(snapshot *JoinSnapshot, appliedIndex uint64) error {
+	s, position := &r.shared, snapshot.State.Position
+	slot := position.Checkpoint.Slot
+	s.position, r.marked = position.Clone(), position.Clone()
+	r.blocks = blockQueue{lastSlot: slot, spoolStart: slot + 1, spoolEnd: slot + 1}
+	r.appliedIndex, r.epochCertificates = appliedIndex, snapshot.EpochCertificates
+	r.outbox.lastNumber = position.LastBatchNumbers[r.options.Company]
+	if count := len(r.epochCertificates); count > 0 {
+		r.certificate = r.epochCertificates[count-1]
+	}
+	if r.certificate.Slot < slot {
+		r.uncertified = []ledger.Checkpoint{position.Checkpoint}
+	}
+	r.appendWeaveEntry()
+	flush := func() error { return r.BeginFlush()() }
+	if err := errors.Join(r.startEpoch(), s.lane.LoadSnapshot(snapshot.State, snapshot.Frontier, flush)); err != nil {
+		return err
+	}
+	return flush()
+}

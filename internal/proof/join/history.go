@@ -1,0 +1,237 @@
+package join
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/bits"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/storage/archive"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+)
+
+const (
+	markFileName = "mark"
+	// readSessionCount sessions serve reads, and backfillSessionCount others the backfill.
+	readSessionCount     = 4
+	backfillSessionCount = 8
+	// maxShareRangeCount limits the ranges that a session fetches in one round.
+	maxShareRangeCount = 4
+	// backfillInterval separates two rounds of the backfill, which limits it to about 500,000 entries a second.
+	backfillInterval      = 250 * time.Millisecond
+	backfillRetryInterval = 5 * time.Second
+)
+
+// HistoryOptions configure a History.
+type HistoryOptions struct {
+	FS        vfs.FS
+	Directory string
+	Sources   Sources
+	// Archive, unless nil, takes each sealed segment.
+	Archive *archive.Archive
+	// CheckDiskSpace pauses the backfill while it returns an error.
+	CheckDiskSpace func() error
+	Logger         *slog.Logger
+}
+
+// History is the chain.Prefix of a node that started from a snapshot. It copies the earlier entries to a chain of its
+// own, and meanwhile reads them from the other companies. Its directory can be deleted while the node is stopped.
+type History struct {
+	options  HistoryOptions
+	local    atomic.Pointer[chain.Chain]
+	sessions chan *session
+	damage   chan error
+}
+
+// NewHistory returns a History that has no local entries until Backfill runs.
+func NewHistory(options HistoryOptions) *History {
+	history := &History{options: options, sessions: make(chan *session, readSessionCount), damage: make(chan error, 1)}
+	for range readSessionCount {
+		history.sessions <- &session{sources: options.Sources, sourceIndex: int(rand.Int32())}
+	}
+	return history
+}
+
+// GetChain implements chain.Prefix.
+func (h *History) GetChain() *chain.Chain { return h.local.Load() }
+
+// FetchRange implements chain.Prefix.
+func (h *History) FetchRange(ctx context.Context, index, size uint64, root chain.Hash) (chain.Range, error) {
+	select {
+	case idle := <-h.sessions:
+		defer func() { h.sessions <- idle }()
+		start := index - index%minRangeEntryCount
+		return idle.fetchRange(ctx, start, min(start+minRangeEntryCount, size), size, root)
+	case <-ctx.Done():
+		return chain.Range{}, ctx.Err()
+	}
+}
+
+// Backfill copies the entries of the tree with the given size and root, and serves them until ctx ends. It starts
+// again if they are damaged.
+func (h *History) Backfill(ctx context.Context, size uint64, root chain.Hash) {
+	for {
+		err := h.fillAndServe(ctx, size, root)
+		if errors.Is(err, chain.ErrDamaged) {
+			err = errors.Join(err, h.options.FS.RemoveAll(h.options.Directory))
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		h.options.Logger.Warn("storing the entries before the snapshot failed", "error", err)
+		if !timing.Sleep(ctx, backfillRetryInterval) {
+			return
+		}
+	}
+}
+
+func (h *History) fillAndServe(ctx context.Context, size uint64, root chain.Hash) error {
+	local, err := h.openChain()
+	if err != nil {
+		return err
+	}
+	defer local.Close()
+	defer h.local.Store(nil)
+	sessions := make([]session, backfillSessionCount)
+	for index := range sessions {
+		sessions[index] = session{sources: h.options.Sources, sourceIndex: index}
+		defer sessions[index].closeStream()
+	}
+	for delay := time.Duration(0); local.GetSize() < size; {
+		if !timing.Sleep(ctx, delay) {
+			return ctx.Err()
+		}
+		ranges, err := h.fetchRanges(ctx, sessions, local.GetSize(), size, root)
+		delay = backfillInterval
+		if err != nil {
+			h.options.Logger.Debug("fetching the entries before the snapshot failed", "error", err)
+			delay = retryInterval
+		} else if err := h.appendRanges(ctx, local, ranges); err != nil {
+			return err
+		}
+	}
+	if local.GetRoot() != root {
+		return fmt.Errorf("%w: the entries before the snapshot do not match its root", chain.ErrDamaged)
+	}
+	h.local.Store(local)
+	h.options.Logger.Info("the node has all entries before its snapshot", "shared_size", size)
+	select {
+	case err := <-h.damage:
+		return err
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func (h *History) getMarkPath() string { return h.options.FS.PathJoin(h.options.Directory, markFileName) }
+
+func (h *History) openChain() (*chain.Chain, error) {
+	options := chain.Options{Codec: chain.CodecS2, OnDamage: func(damage chain.Damage) {
+		select {
+		case h.damage <- damage.Err:
+		default:
+		}
+	}}
+	if h.options.Archive != nil {
+		options.Archive = h.options.Archive
+	}
+	mark, err := h.readMark()
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	return chain.Open(h.options.FS, h.options.Directory, mark, options)
+}
+
+func (h *History) readMark() (*chain.Mark, error) {
+	file, err := h.options.FS.Open(h.getMarkPath())
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	if err != nil {
+		return nil, err
+	}
+	return chain.DecodeMark(data)
+}
+
+// fetchRanges returns consecutive ranges from start on, up to maxRangeEntryCount entries from each session.
+func (h *History) fetchRanges(
+	ctx context.Context, sessions []session, start, size uint64, root chain.Hash,
+) ([]chain.Range, error) {
+	if err := h.options.CheckDiskSpace(); err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	shares := make([][]chain.Range, len(sessions))
+	for index := range sessions {
+		next := min(start+uint64(index)*maxRangeEntryCount, size)
+		end := min(next+maxRangeEntryCount, size)
+		group.Go(func() error {
+			// Large entries end a share early, which bounds the memory.
+			for range maxShareRangeCount {
+				if next == end {
+					break
+				}
+				fetched, err := sessions[index].fetchRange(ctx, next, end, size, root)
+				if err != nil {
+					return err
+				}
+				shares[index], next = append(shares[index], fetched), next+uint64(len(fetched.Entries))
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(shares...), err
+}
+
+// appendRanges durably appends ranges as far as they are consecutive.
+func (h *History) appendRanges(ctx context.Context, local *chain.Chain, ranges []chain.Range) error {
+	// The proof starts with the frontier of the entries before it, and so verifies the stored ones too.
+	first := ranges[0]
+	if _, err := chain.ResumeTree(first.Start, local.GetRoot(), first.Proof[:bits.OnesCount64(first.Start)]); err != nil {
+		return fmt.Errorf("%w: the stored entries belong to another chain", chain.ErrDamaged)
+	}
+	h.local.Store(local)
+	for _, fetched := range ranges {
+		if fetched.Start != local.GetSize() {
+			break
+		}
+		for _, entry := range fetched.Entries {
+			local.Append(entry)
+		}
+	}
+	flush := local.BeginFlush()
+	if err := flush.Commit(); err != nil {
+		return err
+	}
+	if err := durable.WriteBytes(h.options.FS, h.getMarkPath(), flush.Mark.Encode()); err != nil {
+		return err
+	}
+	flush.Confirm()
+	return h.archiveSegments(ctx, local)
+}
+
+func (h *History) archiveSegments(ctx context.Context, local *chain.Chain) error {
+	if h.options.Archive == nil {
+		return nil
+	}
+	segments, err := local.ListLocalSegments()
+	for number := range segments {
+		err = errors.Join(err, h.options.Archive.MoveSegment(ctx, local, number))
+	}
+	return err
+}

@@ -1,0 +1,141 @@
+package join
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/nerova-freight/ledger/contract/commitment"
+	"github.com/nerova-freight/ledger/internal/company/attest"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+)
+
+const (
+	// servedBytesPerSecond limits what a node sends to one company. A response counts as at least minServedBytes.
+	servedBytesPerSecond = 32 << 20
+	minServedBytes       = 64 << 10
+	// idleTimeout closes a stream without requests.
+	idleTimeout = 2 * time.Minute
+)
+
+// Server answers the requests of other companies.
+type Server struct {
+	Replica *replica.Replica
+	Files   attest.SnapshotFiles
+
+	// budgets holds a *budget for each company.
+	budgets sync.Map
+}
+
+// budget lets one company's requests run one at a time, at a limited rate.
+type budget struct {
+	mutex   sync.Mutex
+	limiter *rate.Limiter
+}
+
+// ServeStream answers the requests of company until the stream fails or ctx ends.
+func (s *Server) ServeStream(ctx context.Context, company string, stream net.Conn) {
+	stored, _ := s.budgets.LoadOrStore(company, &budget{limiter: rate.NewLimiter(servedBytesPerSecond, maxResponseBytes)})
+	own, reader := stored.(*budget), bufio.NewReader(stream)
+	for stream.SetDeadline(time.Now().Add(idleTimeout)) == nil {
+		message, err := readMessage(reader, maxRequestBytes)
+		if err != nil {
+			return
+		}
+		own.mutex.Lock()
+		response := s.buildResponse(ctx, message)
+		err = own.limiter.WaitN(ctx, max(len(response), minServedBytes))
+		own.mutex.Unlock()
+		if err != nil || writeMessage(stream, response) != nil {
+			return
+		}
+	}
+}
+
+func (s *Server) buildResponse(ctx context.Context, message []byte) []byte {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	data, err := s.readRequested(ctx, message)
+	if err != nil {
+		// Other errors can name the company's files or its archive.
+		text := "it cannot serve that request"
+		if errors.Is(err, errNoSnapshot) {
+			text = errNoSnapshot.Error()
+		}
+		return append([]byte{statusFailure}, text...)
+	}
+	return append([]byte{statusSuccess}, data...)
+}
+
+var errNoSnapshot = errors.New("it has no certified snapshot yet")
+
+func (s *Server) readRequested(ctx context.Context, message []byte) ([]byte, error) {
+	switch asked, err := decodeRequest(message); {
+	case err != nil:
+		return nil, err
+	case asked.kind == requestManifest:
+		return s.buildManifest(ctx)
+	case asked.kind == requestChunk:
+		return s.Files.ReadChunk(asked.size, uint32(asked.start))
+	case asked.kind == requestRange && asked.end-asked.start <= maxRangeEntryCount:
+		proved, err := s.proveRange(ctx, asked.start, asked.end, asked.size)
+		return appendRange(nil, proved), err
+	default:
+		return nil, fmt.Errorf("request of kind %d is invalid", asked.kind)
+	}
+}
+
+var errRangeFull = errors.New("range is full")
+
+func (s *Server) proveRange(ctx context.Context, start, end, size uint64) (chain.Range, error) {
+	shared, proved := replica.SharedChain{Replica: s.Replica}, chain.Range{Start: start}
+	byteCount := 0
+	err := shared.Read(ctx, start, end, func(_ uint64, entry []byte) error {
+		proved.Entries = append(proved.Entries, bytes.Clone(entry))
+		byteCount += len(entry)
+		if byteCount >= fullRangeBytes && len(proved.Entries) >= minRangeEntryCount {
+			return errRangeFull
+		}
+		return nil
+	})
+	if err == nil || errors.Is(err, errRangeFull) {
+		proved.Proof, err = shared.ProveRange(ctx, start, start+uint64(len(proved.Entries)), size)
+	}
+	return proved, err
+}
+
+func (s *Server) buildManifest(ctx context.Context) ([]byte, error) {
+	var progress replica.Progress
+	var certified commitment.Certified
+	err := s.Replica.Query(ctx, func(query *replica.Query) (err error) {
+		progress = query.GetProgress()
+		certified, err = commitment.GetCertified(query.GetState(commitment.Name), commitment.KindSnapshot)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	latest := progress.Certificate
+	built := manifest{certifying: certifiedEntry{certificate: latest}}
+	built.digests, err = s.Files.ReadDigests(certified.Size)
+	if err != nil || certified.Index >= latest.Size {
+		return nil, errNoSnapshot
+	}
+	for _, certificate := range progress.EpochCertificates[:latest.Epoch] {
+		entry, err := s.proveRange(ctx, certificate.Size-1, certificate.Size, certificate.Size)
+		if err != nil {
+			return nil, err
+		}
+		built.epochEnds = append(built.epochEnds, certifiedEntry{certificate, entry})
+	}
+	built.certifying.entry, err = s.proveRange(ctx, certified.Index, certified.Index+1, latest.Size)
+	return built.encode(), err
+}

@@ -1,0 +1,116 @@
+package join
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/commitment"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/sharedlane"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+)
+
+const (
+	// sessionsPerSource connections share a download, because loss limits what one of them carries.
+	sessionsPerSource = 4
+	retryInterval     = time.Second
+)
+
+// Downloader fetches the last certified snapshot.
+type Downloader struct {
+	Sources Sources
+	// Known is Genesis, or the configuration of a later epoch from a source that the operator trusts.
+	Genesis, Known *consortium.Config
+	Logger         *slog.Logger
+}
+
+// File holds a snapshot while it is downloaded and loaded.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+}
+
+// FetchSnapshot downloads and verifies the snapshot into file. It retries until ctx ends.
+func (d *Downloader) FetchSnapshot(ctx context.Context, file File) (*replica.JoinSnapshot, error) {
+	control := &session{sources: d.Sources}
+	defer control.closeStream()
+	var offered manifest
+	var claim commitment.Claim
+	err := d.retryFetch(ctx, func() error {
+		return control.fetchVerified(ctx, request{kind: requestManifest}, func(response []byte) (err error) {
+			if offered, err = decodeManifest(response); err == nil {
+				claim, err = offered.verifyClaim(d.Genesis, d.Known)
+			}
+			return err
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	d.Logger.Info("downloading a certified snapshot", "shared_size", claim.Size, "bytes", claim.Count)
+	if err := d.fetchChunks(ctx, claim.Size, offered.digests, file); err != nil {
+		return nil, err
+	}
+	snapshot := &replica.JoinSnapshot{}
+	if snapshot.State, err = sharedlane.NewSnapshotReader(io.NewSectionReader(file, 0, int64(claim.Count))); err != nil {
+		return nil, err
+	}
+	for _, end := range offered.epochEnds[:snapshot.State.Position.Config.Epoch] {
+		snapshot.EpochCertificates = append(snapshot.EpochCertificates, end.certificate)
+	}
+	return snapshot, d.retryFetch(ctx, func() error {
+		edge, err := control.fetchRange(ctx, claim.Size, claim.Size, claim.Size, snapshot.State.Position.Checkpoint.Root)
+		snapshot.Frontier = edge.Proof
+		return err
+	})
+}
+
+func (d *Downloader) retryFetch(ctx context.Context, fetch func() error) error {
+	for previous := ""; ; {
+		err := fetch()
+		if err == nil || !timing.Sleep(ctx, retryInterval) {
+			return err
+		}
+		if err.Error() != previous {
+			previous = err.Error()
+			d.Logger.Warn("fetching the snapshot failed; retrying", "error", err)
+		}
+	}
+}
+
+// fetchChunks takes chunks from all sources at once, so that each supplies a share in proportion to its speed.
+func (d *Downloader) fetchChunks(ctx context.Context, size uint64, digests []byte, file File) error {
+	var takenCount atomic.Uint64
+	chunkCount := uint64(len(digests) / sha256.Size)
+	group, ctx := errgroup.WithContext(ctx)
+	for sourceIndex := range sessionsPerSource * len(d.Sources.ListCompanies()) {
+		group.Go(func() (err error) {
+			worker := &session{sources: d.Sources, sourceIndex: sourceIndex}
+			defer worker.closeStream()
+			for index := takenCount.Add(1) - 1; index < chunkCount && err == nil; index = takenCount.Add(1) - 1 {
+				err = d.retryFetch(ctx, func() error { return worker.fetchChunk(ctx, size, index, digests, file) })
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (s *session) fetchChunk(ctx context.Context, size, index uint64, digests []byte, file File) error {
+	return s.fetchVerified(ctx, request{kind: requestChunk, size: size, start: index}, func(chunk []byte) error {
+		if digest := sha256.Sum256(chunk); !bytes.HasPrefix(digests[index*sha256.Size:], digest[:]) {
+			return fmt.Errorf("its chunk %d is not that of the certified snapshot", index)
+		}
+		_, err := file.WriteAt(chunk, int64(index)*commitment.SnapshotChunkBytes)
+		return err
+	})
+}

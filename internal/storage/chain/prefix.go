@@ -1,0 +1,87 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// ErrPrefixUnavailable means that an entry precedes the chain's files, and its Prefix cannot supply it now.
+var ErrPrefixUnavailable = errors.New("the entry precedes this company's snapshot, and is not fetched yet")
+
+// Prefix supplies the entries that SkipTo has skipped.
+type Prefix interface {
+	// GetChain returns a chain with the first of those entries, or nil.
+	GetChain() *Chain
+	// FetchRange returns a range that holds index, verified against the tree of the given size and root.
+	FetchRange(ctx context.Context, index, size uint64, root Hash) (Range, error)
+}
+
+// Range is a run of entries with the result of ProveRange.
+type Range struct {
+	Start   uint64
+	Entries [][]byte
+	Proof   []Hash
+}
+
+// SkipTo discards the entries of a chain that has written no block, and continues it at size. Its arguments are those
+// of ResumeTree. Options.Prefix then supplies the earlier entries.
+func (c *Chain) SkipTo(size uint64, root Hash, frontier []Hash) error {
+	tree, err := ResumeTree(size, root, frontier)
+	if err != nil {
+		return err
+	}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.tail.start > 0 {
+		return fmt.Errorf("chain %s has written blocks up to index %d", c.directory, c.tail.start)
+	}
+	active, err := c.createSegment(0, &tree.frontier)
+	if err != nil {
+		return err
+	}
+	c.active.handle.release()
+	c.active, c.hasNewFiles = active, true
+	c.tree, c.skipped = tree.frontier, tree.frontier
+	c.tail = block{start: size}
+	return nil
+}
+
+// GetSkipped returns the size and root at which SkipTo continued the chain. The size is 0 if it was not called.
+func (c *Chain) GetSkipped() (size uint64, root Hash) { return c.skipped.size, c.skipped.computeRoot() }
+
+// findSkippedHash returns the hash of a subtree on the right edge of the skipped entries. Proofs of later entries
+// need no other.
+func (c *Chain) findSkippedHash(node subtree) (hash Hash, found bool) {
+	size := c.skipped.size >> node.level
+	return c.skipped.hashes[node.level], size&1 == 1 && node.getEnd() == size<<node.level
+}
+
+// getSkippedBlock returns a block that holds the skipped entry at index.
+func (c *Chain) getSkippedBlock(ctx context.Context, index uint64) (*block, error) {
+	if c.options.Prefix == nil {
+		return nil, ErrPrefixUnavailable
+	}
+	if local := c.options.Prefix.GetChain(); local != nil && index < local.GetSize() {
+		if found, err := local.getBlock(ctx, index); err == nil {
+			return found, nil
+		}
+	}
+	fetched, err := c.options.Prefix.FetchRange(ctx, index, c.skipped.size, c.skipped.computeRoot())
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrPrefixUnavailable, err)
+	}
+	built := &block{start: fetched.Start}
+	for _, entry := range fetched.Entries {
+		built.data = append(built.data, entry...)
+		built.ends = append(built.ends, len(built.data))
+	}
+	var hasher treeHasher
+	tree := newFrontier(fetched.Start, fetched.Proof)
+	leaves := hasher.hashLeaves(built.start, built.getEnd(), built.getEntry)
+	built.spanning = tree.appendLeaves(leaves, &hasher, built.start, nil)
+	c.cache.addBlock(built)
+	return built, nil
+}

@@ -1,0 +1,134 @@
+package operations
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/founding"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+// registerFleet registers containerCount containers, and returns the first.
+func registerFleet(t *testing.T, company *cluster.Company, containerCount int) string {
+	var registrations []*nerovav1.Transaction
+	for range containerCount {
+		registrations = append(registrations, client.Register(&client.Custody{Container: generateContainerNumber("TSTU")}))
+	}
+	sender := clustertest.NewClient(t, company)
+	for request := range slices.Chunk(registrations, 5000) {
+		clustertest.Commit(t, sender, request...)
+	}
+	return registrations[0].GetRegister().GetContainer()
+}
+
+// admitCompany returns a non-voting company that has the contacts file, and is not bootstrapped.
+func admitCompany(t *testing.T, testCluster *cluster.Cluster, approvers []*cluster.Company, name string) *cluster.Company {
+	added, err := testCluster.CreateCompany(newTestContext(t), name)
+	require.NoError(t, err)
+	for _, node := range added.Nodes {
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+		require.NoError(t, os.Remove(filepath.Join(filepath.Dir(node.ConfigFile), "node.bootstrapped")))
+	}
+	enactChange(t, testCluster, approvers, "add-company", added.Files.GetPath(founding.MemberFileName))
+	runAs(t, testCluster, approvers[0], "governance", "show", "--output", added.Files.GetPath("common", "contacts.json"))
+	return added
+}
+
+func listBootstrapArguments(node *cluster.Node) []string {
+	return []string{"node", "bootstrap", "--from-snapshot", "--assume-new", "--config", node.ConfigFile}
+}
+
+func joinFromSnapshot(t *testing.T, testCluster *cluster.Cluster, added *cluster.Company) {
+	t.Helper()
+	for _, node := range added.Nodes {
+		clustertest.RunCommand(t, testCluster, listBootstrapArguments(node)...)
+	}
+	require.NoError(t, testCluster.StartAndWait(newTestContext(t), added.Nodes...))
+	waitUntilVoting(t, testCluster, added)
+}
+
+func waitForHistory(t *testing.T, company *cluster.Company) {
+	t.Helper()
+	for _, node := range company.Nodes {
+		waitUntil(t, node.Name+" has the history", func() bool {
+			log, _ := os.ReadFile(node.LogFile)
+			return strings.Contains(string(log), "has all entries before its snapshot")
+		})
+	}
+}
+
+func listSnapshotFiles(node *cluster.Node, suffix string) []string {
+	paths, _ := filepath.Glob(filepath.Join(node.DataDirectory, "join-snapshots", "*"+suffix))
+	return paths
+}
+
+// flipSnapshotByte changes the last byte of the node's snapshot, or changes it back.
+func flipSnapshotByte(t *testing.T, node *cluster.Node, suffix string) {
+	waitUntil(t, node.Name+" has a snapshot", func() bool { return len(listSnapshotFiles(node, ".digests")) > 0 })
+	path := listSnapshotFiles(node, suffix)[0]
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	data[len(data)-1] ^= 1
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+}
+
+func TestCompanyJoinsFromASnapshotAndRefusesFalseOnes(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	ctx, founders := newTestContext(t), testCluster.Companies
+	container := registerFleet(t, founders[0], 40_000)
+	runAs(t, testCluster, founders[0], "container", "handoff", container, "--to", "carrier2")
+	writer := startLoad(t, founders[0].ProfileFile, "carrier2")
+	added := admitCompany(t, testCluster, founders[:3], "port2")
+
+	for _, founder := range founders {
+		flipSnapshotByte(t, founder.Nodes[0], ".snapshot")
+	}
+	flipSnapshotByte(t, founders[0].Nodes[0], ".digests")
+	waitUntil(t, "the false snapshot is refused", func() bool {
+		output := tryAs(t, testCluster, added, append(listBootstrapArguments(added.Nodes[0]), "--timeout", "1500ms")...)
+		return strings.Contains(output, "is not that of the certified snapshot")
+	})
+	require.NoDirExists(t, filepath.Join(added.Nodes[0].DataDirectory, "ledger"))
+	require.Contains(t, runAs(t, testCluster, founders[0], "governance", "show"), "port2 (non-voting)")
+
+	flipSnapshotByte(t, founders[2].Nodes[0], ".snapshot")
+	joinFromSnapshot(t, testCluster, added)
+	require.NoError(t, testCluster.Kill(ctx, founders[3].Nodes...)) // Every quorum now needs the new company.
+	writer.verify(added.Nodes...)
+	startLoad(t, added.ProfileFile, "").verify(founders[0].Nodes...)
+	waitUntil(t, "the snapshot is removed", func() bool { return len(listSnapshotFiles(founders[0].Nodes[0], "")) == 0 })
+	verifyReceipt(t, testCluster, added, "--container="+container)
+
+	waitForHistory(t, added)
+	require.NoError(t, testCluster.Kill(ctx, testCluster.ListNodes()...))
+	require.NoError(t, testCluster.StartAndWait(ctx, added.Nodes...))
+	require.Contains(t, runAs(t, testCluster, added, "container", "history", container), "carrier2")
+	runAs(t, testCluster, added, "audit", "--genesis", testCluster.GetGenesisFile())
+}
+
+func TestCompanyJoinsAfterAllFoundersWereReplaced(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 3})
+	founder := testCluster.Companies[0]
+	container := registerFleet(t, founder, 1000)
+	successor := admitCompany(t, testCluster, testCluster.Companies, "port1")
+	joinFromSnapshot(t, testCluster, successor)
+	waitForHistory(t, successor)
+	runAs(t, testCluster, founder, "governance", "remove-company", founder.Name)
+	require.Contains(t, runAs(t, testCluster, successor, "governance", "remove-company", founder.Name, "--wait", "1m"), "enacted")
+	require.NoError(t, testCluster.Kill(newTestContext(t), founder.Nodes...))
+
+	added := admitCompany(t, testCluster, []*cluster.Company{successor}, "port2")
+	joinFromSnapshot(t, testCluster, added)
+	startLoad(t, added.ProfileFile, "").verify(slices.Concat(successor.Nodes, added.Nodes)...)
+	verifyReceipt(t, testCluster, added, "--container="+container)
+}
