@@ -20,9 +20,9 @@ import (
 const (
 	// foundedService is the mesh service on which a node answers with one byte, answerNew or
 	// answerFounded. Only a node that is being bootstrapped calls it.
-	foundedService       = "founded"
+	foundedService = "founded"
 	// joinedService replaces it under FromSnapshot, so that nodes which disagree on that never confirm each other.
-	joinedService = "joined"
+	joinedService        = "joined"
 	foundedTimeout       = 3 * time.Second
 	foundedRetryInterval = 200 * time.Millisecond
 
@@ -138,7 +138,7 @@ func (s *settings) checkPeersAreNew(ctx context.Context, options BootstrapOption
 
 // founderSurvey tracks which peers have yet to confirm that they are new.
 type founderSurvey struct {
-	dialer *transport.Mesh
+	dialer  *transport.Mesh
 	service string
 
 	mutex            sync.Mutex
@@ -147,8 +147,8 @@ type founderSurvey struct {
 
 func newFounderSurvey(nodeName string, addresses map[string]string, meshOptions transport.Options) *founderSurvey {
 	survey := &founderSurvey{
-dialer: transport.NewMesh(meshOptions), service: foundedService, unconfirmedPeers: maps.Clone(addresses),
-}
+		dialer: transport.NewMesh(meshOptions), service: foundedService, unconfirmedPeers: maps.Clone(addresses),
+	}
 	survey.dialer.SetPeers(addresses)
 	survey.confirmPeer(nodeName)
 	return survey

@@ -24,6 +24,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/frontend/server"
 	"github.com/nerova-freight/ledger/internal/network/transport"
+	"github.com/nerova-freight/ledger/internal/proof/join"
 )
 
 // minimumRepairInterval stops a node whose disk keeps damaging its storage.
@@ -62,6 +63,7 @@ type node struct {
 
 	readiness  *attest.Readiness
 	committer  *attest.Committer
+	history    *join.History
 	blockClock blockClock
 
 	leadership leadership
@@ -116,6 +118,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	n.group.Go(n.stateMachine.superviseReplica)
 	n.startMaintenance()
 	n.startCommitter()
+	n.group.Go(n.backfillHistory)
 	n.group.Go(func() error { return n.server.Serve(n.ctx, n.listeners.clientGRPC, n.listeners.clientHTTP) })
 	n.logger.Info("node started", "local_engine", n.localEngine.Name, "applied_index", n.replica.GetDurableIndex())
 

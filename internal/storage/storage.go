@@ -188,7 +188,7 @@ func (s *Storage) openChains(name string, options Options) error {
 			SegmentBytes:       options.SegmentBytes,
 			EntryCacheBytes:    options.getEntryCacheBytes(id),
 			Archive:            options.Archives[id],
-			Prefix: options.SharedPrefix,
+			Prefix:             options.SharedPrefix,
 			OnDamage: func(number uint64, cause error) {
 				if options.OnSegmentDamage != nil {
 					options.OnSegmentDamage(id, number, cause)

@@ -14,8 +14,9 @@ import (
 func (a *ledgerAPI) GetConfiguration(ctx context.Context, request *nerovav1.GetConfigurationRequest) (*nerovav1.Configuration, error) {
 	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.Configuration, error) {
 		keyring := query.GetProgress().Keyring
-		config, err := keyring.Config, error(nil)
+		config := keyring.Config
 		if request.Epoch != nil {
+			var err error
 			if config, err = query.GetEpochConfig(*request.Epoch); err != nil {
 				return nil, err
 			}

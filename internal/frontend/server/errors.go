@@ -14,6 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 )
 
@@ -33,6 +34,7 @@ var errorCodes = []struct {
 	// The node repairs itself, and meanwhile another can answer.
 	{storage.ErrDamaged, codes.Unavailable},
 	{state.ErrDamaged, codes.Unavailable},
+	{chain.ErrPrefixUnavailable, codes.Unavailable},
 	{replica.ErrClosed, codes.Unavailable},
 	{replica.ErrNoEntry, codes.NotFound},
 	{context.DeadlineExceeded, codes.DeadlineExceeded},

@@ -135,12 +135,14 @@ func (h *History) fillAndServe(ctx context.Context, size uint64, root chain.Hash
 	}
 }
 
-func (h *History) getMarkPath() string { return h.options.FS.PathJoin(h.options.Directory, markFileName) }
+func (h *History) getMarkPath() string {
+	return h.options.FS.PathJoin(h.options.Directory, markFileName)
+}
 
 func (h *History) openChain() (*chain.Chain, error) {
-	options := chain.Options{Codec: chain.CodecS2, OnDamage: func(damage chain.Damage) {
+	options := chain.Options{Codec: chain.CodecS2, OnDamage: func(_ uint64, cause error) {
 		select {
-		case h.damage <- damage.Err:
+		case h.damage <- cause:
 		default:
 		}
 	}}
@@ -222,16 +224,8 @@ func (h *History) appendRanges(ctx context.Context, local *chain.Chain, ranges [
 		return err
 	}
 	flush.Confirm()
-	return h.archiveSegments(ctx, local)
-}
-
-func (h *History) archiveSegments(ctx context.Context, local *chain.Chain) error {
 	if h.options.Archive == nil {
 		return nil
 	}
-	segments, err := local.ListLocalSegments()
-	for number := range segments {
-		err = errors.Join(err, h.options.Archive.MoveSegment(ctx, local, number))
-	}
-	return err
+	return h.options.Archive.MoveSealedSegments(ctx, local)
 }

@@ -23,7 +23,7 @@ const (
 	// maxResponseBytes exceeds minRangeEntryCount entries of the largest size.
 	maxResponseBytes = 320 << 20
 	maxRequestBytes  = 64
-	maxEpochCount = 1 << 16
+	maxEpochCount    = 1 << 16
 	maxProofLength   = 256
 )
 

@@ -26,14 +26,14 @@ type Mark struct {
 	activeWeight    int64
 	tree            frontier
 	tail            block
-	skipped frontier
+	skipped         frontier
 }
 
 const (
-	markVersion    = 1
+	markVersion = 1
 	// skippedMarkVersion adds the frontier of the skipped entries, before the other frontier.
 	skippedMarkVersion = 2
-	markFixedBytes = 1 + 4 + 8 + hashBytes + 4*8
+	markFixedBytes     = 1 + 4 + 8 + hashBytes + 4*8
 )
 
 // computeSaltFingerprint identifies a salt function without revealing the salt
