@@ -28,6 +28,9 @@ func (c *Client) Submit(ctx context.Context, transactions ...*nerovav1.Transacti
 // outcome is final. The transactions run in order and each has its own result, so a nil error does
 // not mean that they committed: check the response's Status. If the outcome is unknown when ctx or
 // Options.RequestTimeout ends, the error is a *PendingError.
+//
+// One Handoff or Receive may also be followed by Put and Delete transactions without conditions. It then
+// transfers at once or is rejected, and they take effect exactly if it commits.
 func (c *Client) SubmitWithID(ctx context.Context, requestID string, transactions ...*nerovav1.Transaction) (*nerovav1.SubmitResponse, error) {
 	submitCall, err := newExplicitCall(requestID, transactions)
 	if err != nil {

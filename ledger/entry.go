@@ -23,7 +23,8 @@ const (
 	// KindOpening: Origin, Generation, SharedSize. Entry 0 of a private chain,
 	// and the first entry of each later generation.
 	KindOpening EntryKind = 4
-	// KindPrivate: SharedSize, Time, Transaction, Outcome; then RuleVersion and Credential, unless RuleVersion is 0.
+	// KindPrivate: SharedSize, Time, Transaction, Outcome; then RuleVersion and Credential, unless RuleVersion is 0;
+	// then LinkedIndex, unless that is 0.
 	KindPrivate EntryKind = 5
 	// KindWeave: SharedStart, SharedSize, SharedRoot. It places the shared
 	// entries from SharedStart to SharedSize in the company ledger.
@@ -69,6 +70,8 @@ type Entry struct {
 	RuleVersion int
 	// Credential is the name of the credential that sent a private transaction.
 	Credential string
+	// LinkedIndex is the shared entry whose commit caused a private transaction to run, or 0.
+	LinkedIndex uint64
 	// Senders has those of the transactions of an anchor's batch, in order.
 	Senders []Sender
 
@@ -119,7 +122,11 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 		if entry.RuleVersion == 0 {
 			return buffer
 		}
-		return codec.AppendString(codec.AppendCount(buffer, entry.RuleVersion), entry.Credential)
+		buffer = codec.AppendString(codec.AppendCount(buffer, entry.RuleVersion), entry.Credential)
+		if entry.LinkedIndex == 0 {
+			return buffer
+		}
+		return codec.AppendUint(buffer, entry.LinkedIndex)
 	case KindWeave:
 		buffer = codec.AppendUint(codec.AppendUint(buffer, entry.SharedStart), entry.SharedSize)
 		return append(buffer, entry.SharedRoot[:]...)
@@ -187,6 +194,12 @@ func DecodeEntry(data []byte) (Entry, error) {
 			entry.RuleVersion, entry.Credential = reader.ReadSize(math.MaxInt32), reader.ReadString()
 			if entry.RuleVersion == 0 {
 				reader.Fail("entry has trailing bytes")
+			}
+		}
+		if reader.Len() > 0 {
+			entry.LinkedIndex = reader.ReadUint()
+			if entry.LinkedIndex == 0 || entry.LinkedIndex >= entry.SharedSize {
+				reader.Fail("entry is linked to shared index %d, expected one below %d", entry.LinkedIndex, entry.SharedSize)
 			}
 		}
 	case KindWeave:

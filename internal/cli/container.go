@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -37,11 +38,11 @@ var custodyCommands = []struct {
 	{"register", "Claim containers for this company", client.Register, "as-marked" + moveFlagNames, ""},
 	{
 		"handoff", "Hand containers to a company, or offer them if it has no standing agreement",
-		client.Handoff, "expected-version deadline offer-expiry immediate" + moveFlagNames, "to",
+		client.Handoff, "expected-version deadline offer-expiry immediate put" + moveFlagNames, "to",
 	},
 	{
 		"receive", "Report that this company received containers; without a standing agreement the holder must accept",
-		client.Receive, "company expected-version deadline offer-expiry immediate" + moveFlagNames, "",
+		client.Receive, "company expected-version deadline offer-expiry immediate put" + moveFlagNames, "",
 	},
 	{
 		"accept", "Accept an offer to this company, or a request for a container that it holds",
@@ -104,6 +105,7 @@ func newContainerCommand(flags *globalFlags) *cobra.Command {
 // custodyFlags holds the flags of a custody operation.
 type custodyFlags struct {
 	arguments                        client.Custody
+	puts                             []string
 	expectedVersion                  uint64
 	eventTime, deadline, offerExpiry string
 	newTransaction                   func(*client.Custody) *nerovav1.Transaction
@@ -134,6 +136,8 @@ func (f *custodyFlags) newFlagSet() *pflag.FlagSet {
 	set.StringVar(&f.offerExpiry, "offer-expiry", "",
 		"let an offer or a request expire at this `TIME`, or this duration from now (default 7 days)")
 	set.BoolVar(&arguments.Immediate, "immediate", false, "reject unless custody moves at once")
+	set.StringArrayVar(&f.puts, "put", nil,
+		"write the private record `KEY=VALUE` exactly if custody moves; implies --immediate")
 	set.StringVar(&arguments.HoldScope, "scope", "", "what the hold blocks: departure (default) or all")
 	set.StringVar(&arguments.Reference, "reference", "", "`POSITION` of the entry that this one concerns")
 	set.BoolVar(&arguments.AsMarked, "as-marked", false, "accept a marking that is not a valid ISO 6346 or ILU number")
@@ -165,6 +169,13 @@ func (f *custodyFlags) submitTransactions(ctx context.Context, call *clientCall,
 		arguments := proto.CloneOf(&f.arguments)
 		arguments.Container = container
 		transactions[index] = f.newTransaction(arguments)
+	}
+	for _, put := range f.puts {
+		key, value, hasValue := strings.Cut(put, "=")
+		if !hasValue || len(containers) > 1 {
+			return errors.New("--put needs the form KEY=VALUE, and exactly one container")
+		}
+		transactions = append(transactions, client.Put(key, []byte(value)))
 	}
 	return call.submit(ctx, transactions...)
 }

@@ -42,4 +42,5 @@ func TestCompanyWithRolledBackDisksStopsAndIsRestored(t *testing.T) {
 	c.requireBookings(c.clients[rolledBack], 10)
 	c.approveNewKey()
 	require.EqualValues(t, 4, c.handOff(rolledBack, other).Version)
+	require.Positive(t, c.auditNode(target).UnopenedAnchorCount)
 }

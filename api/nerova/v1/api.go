@@ -48,6 +48,7 @@ const (
 	RelationShared    = "shared"
 	RelationContainer = "container"
 	RelationReference = "reference"
+	RelationTransfer  = "transfer"
 )
 
 // AfterNow is the value of WatchRequest.After that skips all existing entries.

@@ -38,6 +38,8 @@ const (
 	EntryKind_WEAVE EntryKind = 5
 	// The private position that one of the company's batches commits to.
 	EntryKind_ANCHOR EntryKind = 6
+	// The start of a new version of a private contract.
+	EntryKind_ACTIVATION EntryKind = 7
 )
 
 // Enum value maps for EntryKind.
@@ -50,6 +52,7 @@ var (
 		4: "OPENING",
 		5: "WEAVE",
 		6: "ANCHOR",
+		7: "ACTIVATION",
 	}
 	EntryKind_value = map[string]int32{
 		"ENTRY_KIND_UNSPECIFIED": 0,
@@ -59,6 +62,7 @@ var (
 		"OPENING":                4,
 		"WEAVE":                  5,
 		"ANCHOR":                 6,
+		"ACTIVATION":             7,
 	}
 )
 
@@ -184,7 +188,9 @@ type Entry struct {
 	// The entry's edges in the DAG. They point to earlier entries.
 	Links []*Link `protobuf:"bytes,11,rep,name=links,proto3" json:"links,omitempty"`
 	// The entry as the chain stores and hashes it. Set if the request has include_raw.
-	Raw           []byte `protobuf:"bytes,12,opt,name=raw,proto3" json:"raw,omitempty"`
+	Raw []byte `protobuf:"bytes,12,opt,name=raw,proto3" json:"raw,omitempty"`
+	// Set if kind is ACTIVATION.
+	Activation    *Activation `protobuf:"bytes,40,opt,name=activation,proto3" json:"activation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +358,66 @@ func (x *Entry) GetRaw() []byte {
 	return nil
 }
 
+func (x *Entry) GetActivation() *Activation {
+	if x != nil {
+		return x.Activation
+	}
+	return nil
+}
+
+// Activation names the version under which later transactions of a private contract run.
+type Activation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Contract      string                 `protobuf:"bytes,1,opt,name=contract,proto3" json:"contract,omitempty"`
+	Version       uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Activation) Reset() {
+	*x = Activation{}
+	mi := &file_nerova_v1_entry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activation) ProtoMessage() {}
+
+func (x *Activation) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_entry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activation.ProtoReflect.Descriptor instead.
+func (*Activation) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Activation) GetContract() string {
+	if x != nil {
+		return x.Contract
+	}
+	return ""
+}
+
+func (x *Activation) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type Senders struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Senders       []*Sender              `protobuf:"bytes,1,rep,name=senders,proto3" json:"senders,omitempty"`
@@ -361,7 +427,7 @@ type Senders struct {
 
 func (x *Senders) Reset() {
 	*x = Senders{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[1]
+	mi := &file_nerova_v1_entry_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +439,7 @@ func (x *Senders) String() string {
 func (*Senders) ProtoMessage() {}
 
 func (x *Senders) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[1]
+	mi := &file_nerova_v1_entry_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +452,7 @@ func (x *Senders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Senders.ProtoReflect.Descriptor instead.
 func (*Senders) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{1}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Senders) GetSenders() []*Sender {
@@ -408,7 +474,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[2]
+	mi := &file_nerova_v1_entry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +486,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[2]
+	mi := &file_nerova_v1_entry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +499,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{2}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Sender) GetCredential() string {
@@ -455,7 +521,8 @@ type Link struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "previous": the preceding entry of the same chain. "shared": the last shared entry that a private
 	// entry follows. "container": the container's preceding entry. "reference": the offer, request, hold or move
-	// that a custody entry resolves, corrects or retracts.
+	// that a custody entry resolves, corrects or retracts. "transfer": the handoff or receive that was in the same
+	// request as a private write.
 	Relation      string `protobuf:"bytes,1,opt,name=relation,proto3" json:"relation,omitempty"`
 	Position      string `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -464,7 +531,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[3]
+	mi := &file_nerova_v1_entry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +543,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[3]
+	mi := &file_nerova_v1_entry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +556,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{3}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Link) GetRelation() string {
@@ -517,7 +584,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[4]
+	mi := &file_nerova_v1_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +596,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[4]
+	mi := &file_nerova_v1_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +609,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{4}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Slot) GetEpoch() uint64 {
@@ -580,7 +647,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[5]
+	mi := &file_nerova_v1_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +659,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[5]
+	mi := &file_nerova_v1_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +672,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{5}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Batch) GetOrigin() string {
@@ -649,7 +716,7 @@ type Weave struct {
 
 func (x *Weave) Reset() {
 	*x = Weave{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[6]
+	mi := &file_nerova_v1_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +728,7 @@ func (x *Weave) String() string {
 func (*Weave) ProtoMessage() {}
 
 func (x *Weave) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[6]
+	mi := &file_nerova_v1_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +741,7 @@ func (x *Weave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weave.ProtoReflect.Descriptor instead.
 func (*Weave) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{6}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Weave) GetSharedStart() uint64 {
@@ -710,7 +777,7 @@ type GetEntryRequest struct {
 
 func (x *GetEntryRequest) Reset() {
 	*x = GetEntryRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[7]
+	mi := &file_nerova_v1_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +789,7 @@ func (x *GetEntryRequest) String() string {
 func (*GetEntryRequest) ProtoMessage() {}
 
 func (x *GetEntryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[7]
+	mi := &file_nerova_v1_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +802,7 @@ func (x *GetEntryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEntryRequest.ProtoReflect.Descriptor instead.
 func (*GetEntryRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{7}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetEntryRequest) GetPosition() string {
@@ -784,7 +851,7 @@ type ListEntriesRequest struct {
 
 func (x *ListEntriesRequest) Reset() {
 	*x = ListEntriesRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[8]
+	mi := &file_nerova_v1_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +863,7 @@ func (x *ListEntriesRequest) String() string {
 func (*ListEntriesRequest) ProtoMessage() {}
 
 func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[8]
+	mi := &file_nerova_v1_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +876,7 @@ func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{8}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListEntriesRequest) GetView() View {
@@ -875,7 +942,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[9]
+	mi := &file_nerova_v1_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +954,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[9]
+	mi := &file_nerova_v1_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +967,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{9}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchRequest) GetView() View {
@@ -948,7 +1015,7 @@ type EntryPage struct {
 
 func (x *EntryPage) Reset() {
 	*x = EntryPage{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[10]
+	mi := &file_nerova_v1_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1027,7 @@ func (x *EntryPage) String() string {
 func (*EntryPage) ProtoMessage() {}
 
 func (x *EntryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[10]
+	mi := &file_nerova_v1_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1040,7 @@ func (x *EntryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryPage.ProtoReflect.Descriptor instead.
 func (*EntryPage) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{10}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EntryPage) GetEntries() []*Entry {
@@ -1020,7 +1087,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[11]
+	mi := &file_nerova_v1_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1099,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[11]
+	mi := &file_nerova_v1_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1112,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{11}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetHistoryRequest) GetContainer() string {
@@ -1104,7 +1171,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[12]
+	mi := &file_nerova_v1_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1183,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[12]
+	mi := &file_nerova_v1_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1196,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{12}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetHistoryResponse) GetEntries() []*Entry {
@@ -1168,7 +1235,7 @@ type GetHolderRequest struct {
 
 func (x *GetHolderRequest) Reset() {
 	*x = GetHolderRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[13]
+	mi := &file_nerova_v1_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1247,7 @@ func (x *GetHolderRequest) String() string {
 func (*GetHolderRequest) ProtoMessage() {}
 
 func (x *GetHolderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[13]
+	mi := &file_nerova_v1_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1260,7 @@ func (x *GetHolderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHolderRequest.ProtoReflect.Descriptor instead.
 func (*GetHolderRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{13}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetHolderRequest) GetContainer() string {
@@ -1251,7 +1318,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[14]
+	mi := &file_nerova_v1_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1330,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[14]
+	mi := &file_nerova_v1_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1343,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{14}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Holder) GetContainer() string {
@@ -1344,7 +1411,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[15]
+	mi := &file_nerova_v1_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1423,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[15]
+	mi := &file_nerova_v1_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1436,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{15}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetReceiptRequest) GetPosition() string {
@@ -1417,7 +1484,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_nerova_v1_entry_proto_msgTypes[16]
+	mi := &file_nerova_v1_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1496,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_entry_proto_msgTypes[16]
+	mi := &file_nerova_v1_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1509,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{16}
+	return file_nerova_v1_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Receipt) GetDocument() []byte {
@@ -1456,7 +1523,7 @@ var File_nerova_v1_entry_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x15nerova/v1/entry.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\xb2\x06\n" +
+	"\x15nerova/v1/entry.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17nerova/v1/custody.proto\x1a\x1bnerova/v1/transaction.proto\"\xe9\x06\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.nerova.v1.EntryKindR\x04kind\x12\x16\n" +
@@ -1479,9 +1546,16 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\x12with_outside_party\x18\x15 \x01(\bR\x10withOutsideParty\x12?\n" +
 	"\x0ecustody_status\x18\x16 \x01(\v2\x18.nerova.v1.CustodyStatusR\rcustodyStatus\x12%\n" +
 	"\x05links\x18\v \x03(\v2\x0f.nerova.v1.LinkR\x05links\x12\x10\n" +
-	"\x03raw\x18\f \x01(\fR\x03rawB\t\n" +
+	"\x03raw\x18\f \x01(\fR\x03raw\x125\n" +
+	"\n" +
+	"activation\x18( \x01(\v2\x15.nerova.v1.ActivationR\n" +
+	"activationB\t\n" +
 	"\a_configB\x16\n" +
-	"\x14_anchor_batch_number\"6\n" +
+	"\x14_anchor_batch_number\"B\n" +
+	"\n" +
+	"Activation\x12\x1a\n" +
+	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\"6\n" +
 	"\aSenders\x12+\n" +
 	"\asenders\x18\x01 \x03(\v2\x11.nerova.v1.SenderR\asenders\"U\n" +
 	"\x06Sender\x12\x1e\n" +
@@ -1566,7 +1640,7 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
 	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"%\n" +
 	"\aReceipt\x12\x1a\n" +
-	"\bdocument\x18\x01 \x01(\fR\bdocument*\x80\x01\n" +
+	"\bdocument\x18\x01 \x01(\fR\bdocument*\x90\x01\n" +
 	"\tEntryKind\x12\x1a\n" +
 	"\x16ENTRY_KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vTRANSACTION\x10\x01\x12\x11\n" +
@@ -1575,7 +1649,9 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\aOPENING\x10\x04\x12\t\n" +
 	"\x05WEAVE\x10\x05\x12\n" +
 	"\n" +
-	"\x06ANCHOR\x10\x06*A\n" +
+	"\x06ANCHOR\x10\x06\x12\x0e\n" +
+	"\n" +
+	"ACTIVATION\x10\a*A\n" +
 	"\x04View\x12\x14\n" +
 	"\x10VIEW_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1597,58 +1673,60 @@ func file_nerova_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_nerova_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_nerova_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_nerova_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_nerova_v1_entry_proto_goTypes = []any{
 	(EntryKind)(0),                // 0: nerova.v1.EntryKind
 	(View)(0),                     // 1: nerova.v1.View
 	(*Entry)(nil),                 // 2: nerova.v1.Entry
-	(*Senders)(nil),               // 3: nerova.v1.Senders
-	(*Sender)(nil),                // 4: nerova.v1.Sender
-	(*Link)(nil),                  // 5: nerova.v1.Link
-	(*Slot)(nil),                  // 6: nerova.v1.Slot
-	(*Batch)(nil),                 // 7: nerova.v1.Batch
-	(*Weave)(nil),                 // 8: nerova.v1.Weave
-	(*GetEntryRequest)(nil),       // 9: nerova.v1.GetEntryRequest
-	(*ListEntriesRequest)(nil),    // 10: nerova.v1.ListEntriesRequest
-	(*WatchRequest)(nil),          // 11: nerova.v1.WatchRequest
-	(*EntryPage)(nil),             // 12: nerova.v1.EntryPage
-	(*GetHistoryRequest)(nil),     // 13: nerova.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),    // 14: nerova.v1.GetHistoryResponse
-	(*GetHolderRequest)(nil),      // 15: nerova.v1.GetHolderRequest
-	(*Holder)(nil),                // 16: nerova.v1.Holder
-	(*GetReceiptRequest)(nil),     // 17: nerova.v1.GetReceiptRequest
-	(*Receipt)(nil),               // 18: nerova.v1.Receipt
-	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
-	(*Transaction)(nil),           // 20: nerova.v1.Transaction
-	(*Result)(nil),                // 21: nerova.v1.Result
-	(DetailsAccess)(0),            // 22: nerova.v1.DetailsAccess
-	(*CustodyStatus)(nil),         // 23: nerova.v1.CustodyStatus
+	(*Activation)(nil),            // 3: nerova.v1.Activation
+	(*Senders)(nil),               // 4: nerova.v1.Senders
+	(*Sender)(nil),                // 5: nerova.v1.Sender
+	(*Link)(nil),                  // 6: nerova.v1.Link
+	(*Slot)(nil),                  // 7: nerova.v1.Slot
+	(*Batch)(nil),                 // 8: nerova.v1.Batch
+	(*Weave)(nil),                 // 9: nerova.v1.Weave
+	(*GetEntryRequest)(nil),       // 10: nerova.v1.GetEntryRequest
+	(*ListEntriesRequest)(nil),    // 11: nerova.v1.ListEntriesRequest
+	(*WatchRequest)(nil),          // 12: nerova.v1.WatchRequest
+	(*EntryPage)(nil),             // 13: nerova.v1.EntryPage
+	(*GetHistoryRequest)(nil),     // 14: nerova.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),    // 15: nerova.v1.GetHistoryResponse
+	(*GetHolderRequest)(nil),      // 16: nerova.v1.GetHolderRequest
+	(*Holder)(nil),                // 17: nerova.v1.Holder
+	(*GetReceiptRequest)(nil),     // 18: nerova.v1.GetReceiptRequest
+	(*Receipt)(nil),               // 19: nerova.v1.Receipt
+	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
+	(*Transaction)(nil),           // 21: nerova.v1.Transaction
+	(*Result)(nil),                // 22: nerova.v1.Result
+	(DetailsAccess)(0),            // 23: nerova.v1.DetailsAccess
+	(*CustodyStatus)(nil),         // 24: nerova.v1.CustodyStatus
 }
 var file_nerova_v1_entry_proto_depIdxs = []int32{
 	0,  // 0: nerova.v1.Entry.kind:type_name -> nerova.v1.EntryKind
-	19, // 1: nerova.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	20, // 2: nerova.v1.Entry.transaction:type_name -> nerova.v1.Transaction
-	21, // 3: nerova.v1.Entry.result:type_name -> nerova.v1.Result
-	6,  // 4: nerova.v1.Entry.slot:type_name -> nerova.v1.Slot
-	8,  // 5: nerova.v1.Entry.weave:type_name -> nerova.v1.Weave
-	3,  // 6: nerova.v1.Entry.anchor_senders:type_name -> nerova.v1.Senders
-	22, // 7: nerova.v1.Entry.details_access:type_name -> nerova.v1.DetailsAccess
-	23, // 8: nerova.v1.Entry.custody_status:type_name -> nerova.v1.CustodyStatus
-	5,  // 9: nerova.v1.Entry.links:type_name -> nerova.v1.Link
-	4,  // 10: nerova.v1.Senders.senders:type_name -> nerova.v1.Sender
-	7,  // 11: nerova.v1.Slot.batches:type_name -> nerova.v1.Batch
-	1,  // 12: nerova.v1.ListEntriesRequest.view:type_name -> nerova.v1.View
-	1,  // 13: nerova.v1.WatchRequest.view:type_name -> nerova.v1.View
-	2,  // 14: nerova.v1.EntryPage.entries:type_name -> nerova.v1.Entry
-	2,  // 15: nerova.v1.GetHistoryResponse.entries:type_name -> nerova.v1.Entry
-	19, // 16: nerova.v1.GetHolderRequest.time:type_name -> google.protobuf.Timestamp
-	2,  // 17: nerova.v1.Holder.entry:type_name -> nerova.v1.Entry
-	22, // 18: nerova.v1.Holder.details_access:type_name -> nerova.v1.DetailsAccess
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	20, // 1: nerova.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	21, // 2: nerova.v1.Entry.transaction:type_name -> nerova.v1.Transaction
+	22, // 3: nerova.v1.Entry.result:type_name -> nerova.v1.Result
+	7,  // 4: nerova.v1.Entry.slot:type_name -> nerova.v1.Slot
+	9,  // 5: nerova.v1.Entry.weave:type_name -> nerova.v1.Weave
+	4,  // 6: nerova.v1.Entry.anchor_senders:type_name -> nerova.v1.Senders
+	23, // 7: nerova.v1.Entry.details_access:type_name -> nerova.v1.DetailsAccess
+	24, // 8: nerova.v1.Entry.custody_status:type_name -> nerova.v1.CustodyStatus
+	6,  // 9: nerova.v1.Entry.links:type_name -> nerova.v1.Link
+	3,  // 10: nerova.v1.Entry.activation:type_name -> nerova.v1.Activation
+	5,  // 11: nerova.v1.Senders.senders:type_name -> nerova.v1.Sender
+	8,  // 12: nerova.v1.Slot.batches:type_name -> nerova.v1.Batch
+	1,  // 13: nerova.v1.ListEntriesRequest.view:type_name -> nerova.v1.View
+	1,  // 14: nerova.v1.WatchRequest.view:type_name -> nerova.v1.View
+	2,  // 15: nerova.v1.EntryPage.entries:type_name -> nerova.v1.Entry
+	2,  // 16: nerova.v1.GetHistoryResponse.entries:type_name -> nerova.v1.Entry
+	20, // 17: nerova.v1.GetHolderRequest.time:type_name -> google.protobuf.Timestamp
+	2,  // 18: nerova.v1.Holder.entry:type_name -> nerova.v1.Entry
+	23, // 19: nerova.v1.Holder.details_access:type_name -> nerova.v1.DetailsAccess
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_entry_proto_init() }
@@ -1665,7 +1743,7 @@ func file_nerova_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_entry_proto_rawDesc), len(file_nerova_v1_entry_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

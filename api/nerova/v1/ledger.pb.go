@@ -27,7 +27,8 @@ type SubmitRequest struct {
 	// same id with other contents is an error. Use a UUIDv7, which never runs twice at any age.
 	// If empty, the node makes an id, and a retry is not safe.
 	RequestId string `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// 1 to 10,000, all private or all shared. They run in order, each with its own result.
+	// 1 to 10,000, all private or all shared. They run in order, each with its own result. One handoff or receive
+	// may also be followed by puts and deletes without conditions. It is then immediate, and they run exactly if it commits.
 	Transactions []*Transaction `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// How long the node waits for the outcome before it answers PENDING. Default 10,000, at most 60,000.
 	TimeoutMs     uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`

@@ -26,6 +26,8 @@ const (
 type Writer struct {
 	*storage.Lane
 	Executor *execution.Executor
+	// RejectedOffsets lists the transactions that the last ExecuteTransactions rejected. The next call reuses it.
+	RejectedOffsets []uint64
 
 	scope               contract.Scope
 	keyCursor           execution.KeyCursor
@@ -80,11 +82,15 @@ func (w *Writer) ExecuteTransactions(
 		outcomes = make([]ledger.Outcome, 0, count)
 	}
 	firstIndex := w.Chain.GetSize()
+	w.RejectedOffsets = w.RejectedOffsets[:0]
 	for offset := range uint64(count) {
 		w.State.Prefetch(w.keyCursor.PredictNextKey())
 		contractName, payload := ledger.ReadTransaction(body)
 		w.Executor.Execute(w.scope, firstIndex+offset, contractName, payload, entry)
 		w.AppendEntry(entry)
+		if !entry.Outcome.IsCommitted() {
+			w.RejectedOffsets = append(w.RejectedOffsets, offset)
+		}
 		if returnsOutcomes {
 			outcome, start := entry.Outcome, len(outputs)
 			outputs = append(outputs, outcome.Output...)

@@ -89,6 +89,7 @@ func (r *Replica) applyEntry(index uint64, data []byte) error {
 			return err
 		}
 	}
+	r.finishLinkedRequests()
 	r.finishFormingBatch()
 	r.output.RanCustomContract = len(r.writer.Executor.TakeCustomContracts()) > 0
 	r.advanceDigest()
@@ -125,6 +126,11 @@ func (r *Replica) applyRecord(next *record) error {
 	case recordShared:
 		if r.admitRequest(&next.request) {
 			r.queueSharedRequest(&next.request)
+		}
+	case recordLinked:
+		if r.admitRequest(&next.request) {
+			r.queueSharedRequest(&next.request)
+			r.outbox.addLinkedWrites(next.request.Key, next.linked)
 		}
 	case recordAgent:
 		return r.applyAgentRecord(next.data)
@@ -178,14 +184,20 @@ func (r *Replica) applyPrivateRequest(next *record) {
 	r.executePrivateRequest(request)
 }
 
-func (r *Replica) executePrivateRequest(request *Request) {
+// newPrivateEntry returns the fields that the entries of one request have in common.
+func (r *Replica) newPrivateEntry(credential string) *ledger.Entry {
 	entry := &ledger.Entry{
 		Kind: ledger.KindPrivate, Origin: r.options.Company, Time: r.logEntry.stamp.time, SharedSize: r.wovenSize,
 	}
 	if r.rules.Version >= ruleVersion2 {
-		entry.RuleVersion, entry.Credential = r.rules.Version, request.Credential
+		entry.RuleVersion, entry.Credential = r.rules.Version, credential
 		entry.Generation = r.getGeneration()
 	}
+	return entry
+}
+
+func (r *Replica) executePrivateRequest(request *Request) {
+	entry := r.newPrivateEntry(request.Credential)
 	event := RequestEvent{Key: request.Key, RequestState: RequestState{
 		Phase: PhaseApplied, Scope: contract.Private, Digest: request.Digest, Count: request.Count,
 		FirstIndex: r.writer.Chain.GetSize(),

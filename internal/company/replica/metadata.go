@@ -92,6 +92,7 @@ func (r *Replica) encodeMetadata() []byte {
 	buffer = appendBlockQueue(appendExpiryClock(buffer, &r.requests.clock), &r.blocks)
 	buffer = codec.AppendList(buffer, r.unmarkedCertificates, ledger.AppendCertificate)
 	buffer = codec.AppendList(buffer, r.unknownBatches, appendUnknownBatch)
+	buffer = codec.AppendMap(buffer, r.outbox.linked, appendLinkedWrites)
 	return codec.AppendList(buffer, unmarked, sharedlane.AppendSummary)
 }
 
@@ -152,6 +153,9 @@ func (m *storedMetadata) readVersion2Fields(reader *codec.Reader) {
 	m.blocks = readBlockQueue(reader)
 	m.unmarkedCertificates = codec.ReadList(reader, math.MaxInt, ledger.ReadCertificate)
 	m.unknownBatches = codec.ReadList(reader, math.MaxInt, readUnknownBatch)
+	for key, writes := range codec.ReadMap(reader, readLinkedWrites) {
+		m.outbox.addLinkedWrites(RequestKey(key), writes)
+	}
 	m.unmarked = codec.ReadList(reader, math.MaxInt, sharedlane.ReadSummary)
 }
 

@@ -15,7 +15,10 @@ type outbox struct {
 	// lastNumber is the highest batch number that the company has used.
 	lastNumber uint64
 	batches    []outboxBatch
-	// byteCount is the size of the bodies of batches.
+	// linked holds the linked writes of the requests in batches, by RequestKey.
+	linked       map[string]linkedWrites
+	markedLinked []linkedRequest
+	// byteCount is the size of the bodies of batches and linked.
 	byteCount int
 	// forming collects the shared requests of the log entry that is being applied.
 	forming outboxBatch
@@ -114,9 +117,13 @@ func (r *Replica) settleOwnBatch(executed sharedlane.OwnBatch, slot uint64) {
 			FirstIndex: firstIndex,
 		}
 		firstIndex += uint64(request.count)
+		event := RequestEvent{Key: request.key, RequestState: state}
+		if r.outbox.deferLinkedRequest(event, &executed) {
+			continue
+		}
 		r.requests.store(request.key, state)
 		if r.options.IsAwaited(request.key) {
-			awaited = append(awaited, RequestEvent{Key: request.key, RequestState: state})
+			awaited = append(awaited, event)
 		}
 	}
 	if s := &r.shared; slot > s.position.Checkpoint.Slot && len(awaited) > 0 && s.pause == nil {

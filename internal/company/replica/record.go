@@ -20,6 +20,7 @@ import (
 //	recordResolved:              a slot, the execution.SharedReads at its end, and the fields of a recordPrivate
 //	recordActivation:            the length and the encoding of Rules
 //	recordUnresolved:            the fields of a recordPrivate; it goes to the leader, but never into the log
+//	recordLinked:                the fields of a recordShared, and linkedWrites
 //
 // The shared requests of one log entry form one batch, or several if they
 // exceed the batch limits. One with no transactions still causes a batch.
@@ -31,6 +32,7 @@ const (
 	recordResolved
 	recordActivation
 	recordUnresolved
+	recordLinked
 )
 
 // credentialFlag is added to the transaction count of a request that has a credential.
@@ -45,6 +47,7 @@ type record struct {
 	// data is the contents of a record that is not a request.
 	data    []byte
 	request Request
+	linked  linkedWrites
 	// sharedReads are the shared rows of a private request, at the end of readSlot.
 	sharedReads execution.SharedReads
 	readSlot    uint64
@@ -61,6 +64,8 @@ func readRecord(reader, privateBodies *codec.Reader) record {
 		parsed.request = readRequest(reader, privateBodies, contract.Private)
 	case recordShared:
 		parsed.request = readRequest(reader, reader, contract.Shared)
+	case recordLinked:
+		parsed.request, parsed.linked = readRequest(reader, reader, contract.Shared), readLinkedWrites(reader)
 	case recordAgent, recordMarker, recordActivation:
 		parsed.data = reader.ReadBytes()
 	default:
@@ -160,7 +165,9 @@ func SetRequestDigest(record []byte, digest RequestDigest) {
 }
 
 // IsSharedRecord reports whether record, from EncodeRequest, is a shared request.
-func IsSharedRecord(record []byte) bool { return len(record) > 0 && record[0] == recordShared }
+func IsSharedRecord(record []byte) bool {
+	return len(record) > 0 && (record[0] == recordShared || record[0] == recordLinked)
+}
 
 // readRequest reads what follows the kind byte of a request record. It reads
 // the transaction list from bodies, which may be reader.

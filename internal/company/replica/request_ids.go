@@ -28,6 +28,10 @@ type RequestState struct {
 	Count  int
 	// FirstIndex is the chain index of the first of Count consecutive entries.
 	FirstIndex uint64
+	// LinkedCount is the number of linked writes, and FirstLinkedIndex the private index of the first, or 0 if
+	// they did not run.
+	LinkedCount      int
+	FirstLinkedIndex uint64
 }
 
 // RequestEvent reports the state of a request id that Options.IsAwaited named.
@@ -38,16 +42,24 @@ type RequestEvent struct {
 	Outcomes []ledger.Outcome
 }
 
-// appendRequestState appends the phase and scope bytes, the digest, the count and the first index.
+// appendRequestState appends the phase and scope bytes, the digest, the count and the first index,
+// and then the last two fields if there are linked writes.
 func appendRequestState(buffer []byte, request RequestState) []byte {
 	buffer = append(append(buffer, byte(request.Phase), byte(request.Scope)), request.Digest[:]...)
-	return codec.AppendUint(codec.AppendCount(buffer, request.Count), request.FirstIndex)
+	buffer = codec.AppendUint(codec.AppendCount(buffer, request.Count), request.FirstIndex)
+	if request.LinkedCount == 0 {
+		return buffer
+	}
+	return codec.AppendUint(codec.AppendCount(buffer, request.LinkedCount), request.FirstLinkedIndex)
 }
 
 func readRequestState(reader *codec.Reader) RequestState {
 	request := RequestState{Phase: RequestPhase(reader.ReadUint8()), Scope: contract.Scope(reader.ReadUint8())}
 	reader.ReadInto(request.Digest[:])
 	request.Count, request.FirstIndex = int(reader.ReadUint()), reader.ReadUint()
+	if reader.Len() > 0 {
+		request.LinkedCount, request.FirstLinkedIndex = int(reader.ReadUint()), reader.ReadUint()
+	}
 	return request
 }
 

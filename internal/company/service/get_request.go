@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/api/requestid"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // GetRequest returns the state of a request that any node of the company
@@ -58,22 +60,30 @@ func (s *Service) readRequest(ctx context.Context, key replica.RequestKey, consi
 
 // readResponse reads the outcomes of a final request from its chain.
 func readResponse(query *replica.Query, state replica.RequestState) (Response, error) {
-	progress := query.GetProgress()
-	response := makeResponse(state, nil, &progress)
-	for len(response.Outcomes) < state.Count {
-		index := state.FirstIndex + uint64(len(response.Outcomes))
-		entries, err := query.ReadEntries(state.Scope, index, state.Count-len(response.Outcomes))
+	outcomes, err := readOutcomes(query, state.Scope, state.FirstIndex, state.Count)
+	response := makeResponse(state, outcomes, new(query.GetProgress()))
+	if err == nil && state.LinkedCount > 0 {
+		err = addLinkedOutcomes(query, state, &response)
+	}
+	return response, err
+}
+
+func readOutcomes(query *replica.Query, scope contract.Scope, firstIndex uint64, count int) ([]ledger.Outcome, error) {
+	var outcomes []ledger.Outcome
+	for len(outcomes) < count {
+		index := firstIndex + uint64(len(outcomes))
+		entries, err := query.ReadEntries(scope, index, count-len(outcomes))
 		if err != nil {
-			return Response{}, err
+			return nil, err
 		}
 		if len(entries) == 0 {
-			return Response{}, fmt.Errorf("%w: index %d", replica.ErrNoEntry, index)
+			return nil, fmt.Errorf("%w: index %d", replica.ErrNoEntry, index)
 		}
 		for _, entry := range entries {
-			response.Outcomes = append(response.Outcomes, entry.Outcome)
+			outcomes = append(outcomes, entry.Outcome)
 		}
 	}
-	return response, nil
+	return outcomes, nil
 }
 
 // describeUnknownID calls a repetition safe only if the id cannot have been forgotten.

@@ -27,6 +27,9 @@ type Request struct {
 	Prepared []ledger.Transaction
 	// Credential names the sender in the company's ledger. It is empty for a request of the node itself.
 	Credential string
+	// HasLinkedWrites means that only the first transaction is shared. The others are private, cannot be rejected, and
+	// run exactly if it commits.
+	HasLinkedWrites bool
 	// IsAnchorOnly publishes an anchor in a batch; Transactions must be empty.
 	IsAnchorOnly bool
 }
@@ -40,6 +43,9 @@ type Response struct {
 	First ledger.Position
 	// Outcomes has one element for each transaction. It must not be modified.
 	Outcomes []ledger.Outcome
+	// The last LinkedCount outcomes are those of linked writes. FirstLinked is the position of the first, if they ran.
+	LinkedCount int
+	FirstLinked ledger.Position
 }
 
 // Call is one submission of a request to one node. Several calls can have the same request id.
@@ -76,9 +82,13 @@ func NewCall(contracts execution.Registry, progress *replica.Progress, request R
 	header := replica.Request{
 		Scope: scope, Key: call.key, ExpiryBucket: progress.OpenExpiryBucket, Credential: request.Credential,
 	}
-	call.record, call.digest = header.Encode(request.Transactions)
+	encode := header.Encode
+	if request.HasLinkedWrites {
+		encode = header.EncodeLinked
+	}
+	call.record, call.digest = encode(request.Transactions)
 	if request.Prepared != nil {
-		call.record, _ = header.Encode(request.Prepared)
+		call.record, _ = encode(request.Prepared)
 		replica.SetRequestDigest(call.record, call.digest)
 	}
 	call.needsSharedRows = scope == contract.Private && contracts.NeedsSharedReads(request.Transactions)
@@ -120,6 +130,9 @@ func validateRequest(contracts execution.Registry, request Request) (contract.Sc
 	}
 	if request.Prepared != nil {
 		request.Transactions = request.Prepared
+	}
+	if request.HasLinkedWrites {
+		return validateLinkedRequest(contracts, request)
 	}
 	count := len(request.Transactions)
 	if request.IsAnchorOnly && count == 0 {

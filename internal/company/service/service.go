@@ -262,11 +262,6 @@ func (s *Service) Query(ctx context.Context, consistency Consistency, read func(
 		if err := s.CheckAvailable(); err != nil {
 			return err
 		}
-		if consistency.IsLinearizable && query.GetProgress().SharedPause == nil {
-			if err := query.WaitForWovenSlots(); err != nil {
-				return err
-			}
-		}
 		return read(query)
 	})
 }

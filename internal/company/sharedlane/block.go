@@ -2,6 +2,7 @@ package sharedlane
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/codec"
@@ -111,7 +112,8 @@ func (l *Lane) executeBatch(batch *ledger.Batch, result *Result, lastAwaitedBatc
 	outcomes := l.writer.ExecuteTransactions(entry, codec.NewReader(batch.Body), batch.TransactionCount, isAwaited)
 	if isOwn {
 		result.OwnBatches = append(result.OwnBatches, OwnBatch{
-			Number: batch.Number, ContentDigest: ComputeContentDigest(batch), FirstIndex: firstIndex, Outcomes: outcomes,
+			Number: batch.Number, ContentDigest: ComputeContentDigest(batch), FirstIndex: firstIndex,
+			RejectedOffsets: slices.Clone(l.writer.RejectedOffsets), Outcomes: outcomes,
 		})
 	}
 }

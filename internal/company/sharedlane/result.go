@@ -28,6 +28,8 @@ type OwnBatch struct {
 	ContentDigest ledger.Hash
 	// FirstIndex is the index of the entry of its first transaction.
 	FirstIndex uint64
+	// RejectedOffsets lists its rejected transactions in ascending order.
+	RejectedOffsets []uint64
 	// Outcomes is nil unless ExecuteBlock was asked for it. It is not encoded.
 	Outcomes []ledger.Outcome
 }
@@ -57,7 +59,7 @@ func AppendSummary(buffer []byte, summary *Summary) []byte {
 	buffer = codec.AppendMap(AppendConfig(buffer, summary.NextConfig), summary.LastBatchNumbers, codec.AppendUint)
 	return codec.AppendList(buffer, summary.OwnBatches, func(buffer []byte, batch OwnBatch) []byte {
 		buffer = append(codec.AppendUint(buffer, batch.Number), batch.ContentDigest[:]...)
-		return codec.AppendUint(buffer, batch.FirstIndex)
+		return codec.AppendList(codec.AppendUint(buffer, batch.FirstIndex), batch.RejectedOffsets, codec.AppendUint)
 	})
 }
 
@@ -70,6 +72,7 @@ func ReadSummary(reader *codec.Reader) *Summary {
 			batch := OwnBatch{Number: reader.ReadUint()}
 			reader.ReadInto(batch.ContentDigest[:])
 			batch.FirstIndex = reader.ReadUint()
+			batch.RejectedOffsets = codec.ReadList(reader, ledger.MaxBatchTransactionCount, (*codec.Reader).ReadUint)
 			return batch
 		}),
 	}

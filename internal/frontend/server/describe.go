@@ -83,6 +83,9 @@ func describeStoredEntry(
 		described.Transaction = describeTransaction(entry.Transaction, scope)
 		described.Result = &nerovav1.Result{Position: described.Position}
 		fillResult(described.Result, entry.Transaction.Contract, index, entry.Outcome)
+		if entry.LinkedIndex != 0 {
+			addLink(described, nerovav1.RelationTransfer, formatSharedPosition(entry.LinkedIndex))
+		}
 	case ledger.KindConfiguration:
 		described.Kind, described.Config = nerovav1.EntryKind_CONFIGURATION, entry.Config
 	case ledger.KindSlotHeader:
@@ -95,6 +98,11 @@ func describeStoredEntry(
 	case ledger.KindAnchor:
 		described.Kind, described.AnchorBatchNumber = nerovav1.EntryKind_ANCHOR, new(entry.BatchNumber)
 		described.AnchorSenders = describeSenders(entry.Senders)
+	case ledger.KindActivation:
+		described.Kind = nerovav1.EntryKind_ACTIVATION
+		described.Activation = &nerovav1.Activation{
+			Contract: entry.Transaction.Contract, Version: uint32(entry.ContractVersion),
+		}
 	}
 	return described
 }

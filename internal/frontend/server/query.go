@@ -180,6 +180,9 @@ func runRead[Response any](ctx context.Context, a *ledgerAPI, request readReques
 	}
 	defer release()
 	err = a.service.Query(ctx, service.Consistency{}, func(query *replica.Query) (err error) {
+		if err := waitForSharedChain(query, request); err != nil {
+			return err
+		}
 		response, err = read(query)
 		progress := query.GetProgress()
 		setPositionHeader(ctx, &progress)

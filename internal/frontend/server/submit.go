@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/api/apiwire"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
@@ -85,6 +87,7 @@ func (a *ledgerAPI) startSubmission(
 	buffer := takeBuffer()
 	defer returnBuffer(buffer)
 	admitted := &admittedTransactions{transactionList: list, grant: grant, contracts: a.service.GetContracts()}
+	admitted.hasLinkedWrites = hasLinkedWrites(list)
 	transactions, payloads, err := encodeTransactions(admitted.contracts, *buffer, admitted)
 	*buffer = payloads
 	if err != nil {
@@ -109,6 +112,7 @@ func (a *ledgerAPI) startSubmission(
 		return err
 	}
 	submitted := service.Request{ID: started.requestID, Credential: grant.Name, Transactions: transactions}
+	submitted.HasLinkedWrites = admitted.hasLinkedWrites
 	err = a.preparer.Submit(submitted, timeout, func(response service.Response, err error) {
 		started.response, started.err = response, err
 		done(started)
@@ -122,8 +126,9 @@ func (a *ledgerAPI) startSubmission(
 // admittedTransactions refuses each transaction that grant does not allow, or whose contract the node lacks.
 type admittedTransactions struct {
 	transactionList
-	grant     *token.Grant
-	contracts execution.Registry
+	grant           *token.Grant
+	contracts       execution.Registry
+	hasLinkedWrites bool
 	// refusalCode is set once a transaction was refused that another node or credential might admit.
 	refusalCode codes.Code
 }
@@ -136,6 +141,9 @@ func (l *admittedTransactions) getTransaction(index int) (*nerovav1.Transaction,
 	}
 	if err == nil {
 		err = authorizeWrite(l.grant, transaction)
+	}
+	if err == nil && l.hasLinkedWrites {
+		err = admitLinkedTransaction(index, transaction)
 	}
 	switch {
 	case err == nil:
@@ -222,6 +230,9 @@ func describeResponse(requestID string, response service.Response, contractNames
 		positions.WriteString(prefix)
 		positions.Write(strconv.AppendUint(digits[:0], index, 10))
 		result.Position = positions.String()[start:]
+		if linkedOffset := offset - (len(results) - response.LinkedCount); linkedOffset >= 0 {
+			result.Position, index = locateLinkedWrite(response.FirstLinked, linkedOffset)
+		}
 		fillResult(result, contractNames[offset], index, response.Outcomes[offset])
 		if described.Results[offset] = result; result.Status == nerovav1.Status_COMMITTED {
 			described.CommittedCount++
@@ -271,10 +282,14 @@ func (a *ledgerAPI) GetRequest(ctx context.Context, request *nerovav1.GetRequest
 		if err != nil {
 			return nil, err
 		}
-		contractNames, err := readContractNames(query, grant, response.First, len(response.Outcomes))
+		contractNames, err := readContractNames(query, grant, response.First, len(response.Outcomes)-response.LinkedCount)
+		if err == nil && response.FirstLinked.Index > 0 {
+			_, err = readContractNames(query, grant, response.FirstLinked, response.LinkedCount)
+		}
 		if err != nil {
 			return nil, err
 		}
+		contractNames = append(contractNames, slices.Repeat([]string{records.Name}, response.LinkedCount)...)
 		return describeResponse(request.RequestId, response, contractNames, new(resultStorage)), nil
 	})
 }

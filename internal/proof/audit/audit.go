@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,6 +93,9 @@ type auditor struct {
 	// anchoredGeneration is the generation of the last anchor found in the shared
 	// chain. Once it is the current one, no lost generation's batch can follow.
 	anchoredGeneration uint64
+	// anchorViolation describes an anchor that did not match. A later generation excuses it: a company whose
+	// disks were rolled back weaves its lost batches first, and is restored afterwards.
+	anchorViolation error
 	// certificates holds those still to come.
 	certificates []ledger.Certificate
 	// hasUncertifiedEpochEnd is set once an epoch has ended with no certificate,
@@ -178,6 +182,7 @@ func (a *auditor) checkPrivateEntry(ctx context.Context) error {
 	}
 	switch {
 	case entry.Kind == ledger.KindOpening:
+		a.anchorViolation = nil
 		if a.report.Generation++; entry.Origin != a.summary.Company || entry.Generation != a.report.Generation {
 			return a.private.fail("it opens generation %d of %q, expected %d of %q", entry.Generation, entry.Origin, a.report.Generation, a.summary.Company)
 		}
@@ -198,7 +203,7 @@ func (a *auditor) checkPrivateEntry(ctx context.Context) error {
 		expected := &ledger.Entry{Kind: ledger.KindPrivate, Origin: a.summary.Company, Time: entry.Time, SharedSize: entry.SharedSize}
 		if entry.RuleVersion != 0 {
 			expected.RuleVersion, expected.Credential = entry.RuleVersion, entry.Credential
-			expected.Generation = a.report.Generation
+			expected.Generation, expected.LinkedIndex = a.report.Generation, entry.LinkedIndex
 		}
 		if err := a.checkTransaction(contract.Private, a.private, expected); err != nil {
 			return err
@@ -344,7 +349,9 @@ func (a *auditor) checkBatch(ctx context.Context, batch ledger.Batch) error {
 	case a.anchoredGeneration < a.report.Generation:
 		a.report.UnopenedAnchorCount++
 	default:
-		return a.shared.fail("the anchor of the company's batch %d does not match its private chain", batch.Number)
+		a.report.UnopenedAnchorCount++
+		a.anchorViolation = cmp.Or(a.anchorViolation,
+			a.shared.fail("the anchor of the company's batch %d does not match its private chain", batch.Number))
 	}
 	delete(a.openedAnchors, batch.Number)
 	return nil
@@ -381,6 +388,8 @@ func (a *auditor) checkEnd() error {
 	}
 	a.report.StateRowCount = hasher.rowCount
 	switch {
+	case a.anchorViolation != nil:
+		return a.anchorViolation
 	case a.report.CertifiedSize > a.markedSize:
 		return &Violation{fmt.Sprintf("no weave marker places the entries from shared:%d", a.markedSize)}
 	case len(a.certificates) > 0:

@@ -1,0 +1,48 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// hasLinkedWrites reports whether list starts with a transfer and ends with a private transaction.
+func hasLinkedWrites(list transactionList) bool {
+	// encodeTransactions reports a transaction that cannot be decoded.
+	if first, err := list.getTransaction(0); err != nil || getTransfer(first) == nil {
+		return false
+	}
+	last, err := list.getTransaction(list.getCount() - 1)
+	return err == nil && last.GetOperation() != nil && !last.IsShared()
+}
+
+func getTransfer(transaction *nerovav1.Transaction) *nerovav1.CustodyOperation {
+	return cmp.Or(transaction.GetHandoff(), transaction.GetReceive())
+}
+
+// admitLinkedTransaction takes the transaction at index of a request with linked writes. The transfer may not
+// become an offer and a write may not be rejected, so all of them take effect or none does.
+func admitLinkedTransaction(index int, transaction *nerovav1.Transaction) error {
+	put, deletion := transaction.GetPut(), transaction.GetDelete()
+	switch {
+	case index == 0:
+		getTransfer(transaction).Immediate = true
+	case put != nil && put.ExpectedVersion == nil:
+	case deletion != nil && deletion.ExpectedVersion == nil:
+	default:
+		return errors.New("a request that mixes private and shared transactions must have one handoff or receive, " +
+			"followed only by put and delete without expected_version")
+	}
+	return nil
+}
+
+// locateLinkedWrite returns the position and the index of the linked write at offset from first, if it ran.
+func locateLinkedWrite(first ledger.Position, offset int) (position string, index uint64) {
+	if first.Index == 0 {
+		return "", 0
+	}
+	first.Index += uint64(offset)
+	return first.String(), first.Index
+}

@@ -1,0 +1,107 @@
+package e2e_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+)
+
+func makeBookedHandoff(container string, receiver *cluster.Company) []*nerovav1.Transaction {
+	return []*nerovav1.Transaction{
+		client.Handoff(&client.Custody{Container: container, To: receiver.Name}), client.Put(container, []byte("booked")),
+	}
+}
+
+func (c *testCluster) hasRecord(company *cluster.Company, key string) bool {
+	_, err := c.clients[company].GetRecord(c.newContext(), &nerovav1.GetRecordRequest{Key: key, Linearizable: true})
+	if err != nil {
+		require.ErrorIs(c.t, err, client.ErrNotFound)
+	}
+	return err == nil
+}
+
+func TestLinkedWriteTakesEffectExactlyIfItsHandoffCommits(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}, useDefaultConfig)
+	giver, receiver, refusing := c.Companies[0], c.Companies[1], c.Companies[2]
+	sender := c.clients[giver]
+	c.commit(sender, client.Register(&client.Custody{Container: provedContainer}))
+	c.commit(c.clients[refusing], client.Revoke(&client.Custody{Company: giver.Name}))
+	rejected, err := sender.Submit(c.newContext(), makeBookedHandoff(provedContainer, refusing)...)
+	require.NoError(t, err)
+	require.Equal(t, "no_agreement", rejected.Results[0].Code)
+	require.Equal(t, "transfer_rejected", rejected.Results[1].Code)
+	transactions := makeBookedHandoff(provedContainer, receiver)
+	_, err = sender.Submit(c.newContext(), transactions[0], client.PutIfVersion(provedContainer, nil, 0))
+	require.ErrorContains(t, err, "without expected_version")
+
+	absent := []*cluster.Node{refusing.Nodes[0], c.Companies[3].Nodes[0]}
+	require.NoError(t, c.Kill(c.newContext(), absent...))
+	ctx, cancel := context.WithTimeout(c.newContext(), time.Second)
+	defer cancel()
+	requestID := client.NewRequestID()
+	_, err = sender.SubmitWithID(ctx, requestID, transactions...)
+	require.Error(t, err)
+	require.NoError(t, c.RestartInTurn(c.newContext(), giver.Nodes...))
+	require.False(t, c.hasRecord(giver, provedContainer))
+	c.commit(sender, client.Put(provedContainer, []byte("written meanwhile")))
+	c.startAndWaitUntilVoting(absent...)
+	response, err := sender.SubmitWithID(c.newContext(), requestID, transactions...)
+	require.NoError(t, err)
+	require.Equal(t, nerovav1.Status_COMMITTED, response.Status)
+	record, err := sender.GetRecord(c.newContext(), &nerovav1.GetRecordRequest{Key: provedContainer})
+	require.NoError(t, err)
+	require.Equal(t, "booked", string(record.Value))
+	require.Equal(t, response.Results[1].Version, record.Version)
+	require.Contains(t, c.runAs(giver, "request", "get", requestID), response.Results[1].Position)
+	entry, err := sender.GetEntry(c.newContext(), &nerovav1.GetEntryRequest{Position: response.Results[1].Position})
+	require.NoError(t, err)
+	link := entry.Links[len(entry.Links)-1]
+	require.Equal(t, nerovav1.RelationTransfer+" "+response.Results[0].Position, link.Relation+" "+link.Position)
+
+	c.runAs(receiver, "container", "handoff", provedContainer, "--to", giver.Name, "--put", "release/7=a=b")
+	require.Equal(t, "a=b", c.runAs(receiver, "record", "get", "release/7", "--raw"))
+	c.auditNode(giver.Nodes[0])
+}
+
+func TestLinkedWritesSurviveTheLossOfTheirLeader(t *testing.T) {
+	const containerCount = 200
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 2, NodeCount: 3}, useDefaultConfig)
+	giver, receiver := c.Companies[0], c.Companies[1]
+	var containers []string
+	var registrations []*nerovav1.Transaction
+	for serial := range containerCount {
+		number := fmt.Sprintf("LNKU%06d", serial)
+		containers = append(containers, number+string(custody.ComputeCheckDigit(number)))
+		if serial%2 == 0 {
+			registrations = append(registrations, client.Register(&client.Custody{Container: containers[serial]}))
+		}
+	}
+	c.commit(c.clients[giver], registrations...)
+	ctx, leader := c.newContext(), c.findRole(giver, cluster.RoleLeader)
+	errs := make([]error, containerCount)
+	var senders sync.WaitGroup
+	for serial, container := range containers {
+		senders.Go(func() { _, errs[serial] = c.clients[giver].Submit(ctx, makeBookedHandoff(container, receiver)...) })
+		time.Sleep(time.Millisecond) // The requests are at different stages when the leader dies.
+		if serial == containerCount/2 {
+			require.NoError(t, c.Kill(ctx, leader))
+		}
+	}
+	senders.Wait()
+	for serial, container := range containers {
+		require.NoError(t, errs[serial])
+		require.Equal(t, serial%2 == 0, c.hasRecord(giver, container), container)
+	}
+	c.startAndWaitUntilVoting(leader)
+	require.GreaterOrEqual(t, c.auditNode(leader).TransactionCount, uint64(2*containerCount))
+}
