@@ -47,7 +47,7 @@ func (g *generator) drawContainer() string {
 }
 
 func (g *generator) drawCustodyKind() custody.Kind {
-	return drawFrom(g, custody.Kind(1+g.IntN(int(custody.KindAnnul))), drawFrom(g,
+	return drawFrom(g, custody.Kind(1+g.IntN(int(custody.KindCarryOver))), drawFrom(g,
 		custody.KindHandoff, custody.KindHandoff, custody.KindAccept, custody.KindRelease, custody.KindCorrect, custody.KindConfirmCorrection))
 }
 
@@ -74,6 +74,16 @@ func (g *generator) drawCustodyOperation(kind custody.Kind) custody.Operation {
 		operation.Deadline = g.time - g.Int64N(2)
 	case 2:
 		operation.OfferExpiry = g.time - g.Int64N(2)
+	case 3, 4, 5:
+		operation.Event.Time.UnixMilli = g.time + (1-g.Int64N(5))*time.Hour.Milliseconds()
+	case 6, 7, 8:
+		operation.Event = custody.Event{Type: drawFrom(g, "DISC", "GTOT"), Vessel: "9811000"}
+	case 9:
+		operation.IsImmediate = true
+	case 10:
+		operation.HoldScope = custody.HoldAll
+	case 11, 12, 13:
+		operation.ReceiverReports = true
 	}
 	return operation
 }
@@ -128,6 +138,10 @@ func (g *generator) executeRandomTransaction() string {
 			transaction.Payload, _ = operation.Encode()
 		}
 	}
+	if operation.Event.HasDetails() && g.IntN(2) == 0 {
+		reference := custody.KeyReference{KeyIndex: 1}
+		transaction.Payload, _ = operation.AppendSealed(nil, custody.Sender{}, &custody.GroupKey{}, reference)
+	}
 	container, _, err := custody.GetContainer(g.custodyState, operation.Container)
 	require.NoError(g.t, err)
 	if party := drawFrom(g, container.Holder, container.Holder, container.PreviousHolder, container.Offer.Receiver, ""); g.config.FindMember(party) >= 0 {
@@ -151,7 +165,7 @@ func TestWriteFixture(t *testing.T) {
 	if *fixtureVersion == "" {
 		t.Skip("pass -write-fixture VERSION")
 	}
-	members := consortiumtest.NewWithVersion(consortium.RuleVersion1, "pbft", 5, 1)
+	members := consortiumtest.New("pbft", 5, 1)
 	members.Config.Members[4].Roles = []string{consortium.RoleCustoms}
 	g := &generator{newReplayer(t, members.Config), rand.New(rand.NewPCG(1, 1)), members, 1_800_000_000_000, map[string][]uint64{}}
 	for index, key := range members.Keys {

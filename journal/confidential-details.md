@@ -11,8 +11,8 @@ runs the real contract and chain on 36,000 handoffs, drawn uniformly from 50 mil
 
 | Details | Stored bytes |
 |---|---|
-| Location, load and a 7-digit seal | 76.9 |
-| Also an IMO number, a voyage and a facility of 5 characters each | 93.2 |
+| Location, load and a 7-digit seal | 77.5 |
+| Also an IMO number, a voyage and a facility of 5 characters each | 94.6 |
 
 As plain text the second set takes 37 bytes and would pad to 48. Storing strings of digits as integers brings it to 29.
 A vessel's name in place of its number can cost another 16 bytes. The prototype also stored links as distances and dropped

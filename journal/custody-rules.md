@@ -8,7 +8,8 @@ copy 32 kB. Version 1 entries must still replay byte for byte.
 ## One implementation or two
 
 A frozen copy of version 1 would have repeated the checks of offers, holds and agreements. One implementation with
-`isVersion2` branches passes the 16,000-transaction fixture of 0.1.0, and the old unit tests now run under both versions.
+`isVersion2` branches passes the 16,000-transaction fixture of 0.1.0, and 30 more that 0.1.0 wrote from other seeds.
+The old unit tests now run under both versions.
 Containers move into the table at their first committed operation, so the activation of version 2 does no bulk work.
 
 ## Who knows the outside party
@@ -50,9 +51,17 @@ The executor has no access to the chain, and a joining company may not have old 
 entry, its inclusion proof and f + 1 signatures of the current epoch. It costs 64 handoffs of quota. The latest transfer and
 the current movement need no proof, because the row names them, so bulk corrections stay cheap.
 
+## Reading an archived history
+
+Linked entries are read one after another, so 100 of them take at least 3 s at 30 ms a request. An archived index of each
+container's positions would add a row for every handoff, and a search across files. Instead, every eighth version links to
+the previous such entry, and a reader fetches the parts between those links in parallel. That takes 19 sequential reads for
+100 entries, in virtual time. The row had no room for that link, so the head of the excess remarks, which few containers
+have, moved out of it.
+
 ## Complete receipts
 
-A page's leaf shows each row's three list heads and a digest of the rest. It needs no container number, because an entry
+A page's leaf shows each row's two list heads and a digest of the rest. It needs no container number, because an entry
 belongs to one container. A history receipt without this proof is invalid under version 2: accepting it with a warning
 would let whoever cuts a receipt also delete the proof. The price is that a node cannot issue one for a recently changed
 container while the consortium has no quorum.

@@ -56,7 +56,7 @@ func (v *Verified) checkHistory(kind custody.HistoryKind, container string, stat
 	lastIndex := v.Entries[len(v.Entries)-1].Index
 	for _, row := range custody.DecodePageLeaf(state.Page) {
 		if kind.GetLastIndex(&row) == lastIndex {
-			v.Completeness = &Completeness{claim.Size, claim.Time, row.ExcessRemarkIndex != 0}
+			v.Completeness = &Completeness{claim.Size, claim.Time, row.HasExcessRemarks}
 			return nil
 		}
 	}

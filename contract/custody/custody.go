@@ -15,6 +15,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // Name is the contract's name in a transaction.
@@ -56,13 +57,14 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 		return e.setAgreement()
 	}
 	e.loadContainer()
+	previousVersion := e.container.Version
 	if outcome := e.checkConditions(); !outcome.IsCommitted() {
 		return outcome
 	}
 	if outcome := e.dispatch(); !outcome.IsCommitted() {
 		return outcome
 	}
-	e.linkEntry()
+	e.linkEntry(previousVersion)
 	if outcome := e.storeContainer(); !outcome.IsCommitted() {
 		return outcome
 	}
@@ -149,15 +151,23 @@ func (e *execution) commit(action Action) contract.Outcome {
 	return contract.Outcome{}
 }
 
-// linkEntry makes the entry the head of its list.
-func (e *execution) linkEntry() {
-	head := &e.container.LastIndex
-	if e.output.IsExcessRemark {
-		head = &e.container.ExcessRemarkIndex
+// linkEntry makes the entry the head of its lists. previousVersion is the container's version before the operation.
+func (e *execution) linkEntry(previousVersion uint64) {
+	container := &e.container
+	switch {
+	case e.output.IsExcessRemark:
+		contract.FailOnCorruptState(e.loadExcessRemarkIndex())
+		e.output.PreviousIndex = container.ExcessRemarkIndex
+		container.HasExcessRemarks = true
+		key := e.reserve(appendKey(e.scratch, excessRemarkPrefix, container.Number))
+		e.State.Put(key, codec.AppendUint(append(e.scratch, rowFormat2), e.Index))
+	case e.output.Action != ActionCarriedOver:
+		e.output.PreviousIndex = container.LastIndex
+		container.LastIndex = e.Index
 	}
-	if e.output.Action != ActionCarriedOver {
-		e.output.PreviousIndex = *head
-		*head = e.Index
+	if e.isVersion2 && container.Version != previousVersion && container.Version%SkipDistance == 0 {
+		e.output.SkipIndex = container.SkipIndex
+		container.SkipIndex = e.Index
 	}
 }
 

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hmac"
@@ -55,6 +56,14 @@ type KeyReference struct {
 	KeyDistance uint64
 	// Grant is the grant itself.
 	Grant []byte
+}
+
+// GetGrantIndex returns the index of the entry that holds the grant of the entry at index, or 0 if there can be none.
+func (r *KeyReference) GetGrantIndex(index uint64) uint64 {
+	if max(r.KeyIndex, r.KeyDistance) >= index {
+		return 0
+	}
+	return cmp.Or(r.KeyIndex, index-r.KeyDistance)
 }
 
 // Envelope holds an operation's encrypted details. The zero value means that it has none.

@@ -31,7 +31,7 @@ func (l *loader) copyValue(key []byte) []byte {
 }
 
 // loadRow reads the container with the normalised identifier number. Its LastIndex stays 0 if there is none. For a
-// container in the table, it leaves the holders' names, the offer, the requests and the holds to the caller.
+// container in the table, it leaves the holders' names and the values outside the table to the caller.
 func (l *loader) loadRow(number string) (holderIDs, error) {
 	container := &l.container
 	container.Number = number
@@ -101,5 +101,14 @@ func (l *loader) loadHolds() error {
 	}
 	reader := l.openValue(appendKey(l.scratch, holdsPrefix, container.Number))
 	container.Holds = codec.ReadList(reader, reader.Len(), readHold)
+	return reader.Finish()
+}
+
+func (l *loader) loadExcessRemarkIndex() error {
+	if !l.container.HasExcessRemarks {
+		return nil
+	}
+	reader := l.openValue(appendKey(l.scratch, excessRemarkPrefix, l.container.Number))
+	l.container.ExcessRemarkIndex = reader.ReadUint()
 	return reader.Finish()
 }

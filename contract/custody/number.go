@@ -133,7 +133,8 @@ func packNumber(number string) (packed uint64, isStandard bool) {
 		digits = digits*10 + uint32(digit)
 		sum += int(digit) << index
 	}
-	isStandard = number[NumberLength-1] == convertToCheckDigit(sum) && strings.IndexByte(categoryLetters, number[3]) >= 0
+	isStandard = number[NumberLength-1] == convertToCheckDigit(sum) &&
+		strings.IndexByte(categoryLetters, number[3]) >= 0
 	return uint64(letters)*serialNumberCount + uint64(digits), isStandard
 }
 

@@ -71,6 +71,9 @@ func (a Action) IsHolderChange() bool {
 	return a.IsTransfer() || a == ActionRegistered || a == ActionAnnulled
 }
 
+// SkipDistance is the number of versions between two entries with an Output.SkipIndex.
+const SkipDistance = 8
+
 // Output is the Outcome.Output of a committed custody transaction.
 type Output struct {
 	Action Action
@@ -84,6 +87,9 @@ type Output struct {
 	// PreviousHolderIndex is the container's previous holder change, if Action
 	// is a holder change too; otherwise it is 0.
 	PreviousHolderIndex uint64
+	// SkipIndex is Container.SkipIndex before an operation that replaces it; otherwise it is 0. These links let a
+	// reader fetch the parts of a history in parallel.
+	SkipIndex uint64
 	// Counterparty is the other party, where the payload does not name it.
 	Counterparty string
 	// Reference is the entry that the operation resolved: the offer or request that was accepted, declined or
@@ -95,7 +101,8 @@ type Output struct {
 
 // appendOutput appends the action byte, Version, PreviousIndex and Holder,
 // then Counterparty and Reference, then PreviousIndex - PreviousHolderIndex of a
-// holder change. Each of the last two parts is left out if all from it on is zero.
+// holder change, then PreviousIndex - SkipIndex. Each of the last three parts
+// is left out if all from it on is zero.
 func appendOutput(buffer []byte, output *Output) []byte {
 	actionByte := byte(output.Action)
 	if output.IsExcessRemark {
@@ -103,12 +110,17 @@ func appendOutput(buffer []byte, output *Output) []byte {
 	}
 	buffer = codec.AppendUint(append(buffer, actionByte), output.Version)
 	buffer = codec.AppendString(codec.AppendUint(buffer, output.PreviousIndex), output.Holder)
-	hasHolderLink := output.PreviousHolderIndex != output.PreviousIndex && output.Action.IsHolderChange()
-	if hasHolderLink || output.Counterparty != "" || output.Reference != 0 {
+	hasSkipLink := output.SkipIndex != 0
+	hasHolderLink := output.Action.IsHolderChange() &&
+		(hasSkipLink || output.PreviousHolderIndex != output.PreviousIndex)
+	if hasSkipLink || hasHolderLink || output.Counterparty != "" || output.Reference != 0 {
 		buffer = codec.AppendUint(codec.AppendString(buffer, output.Counterparty), output.Reference)
 	}
 	if hasHolderLink {
 		buffer = codec.AppendUint(buffer, output.PreviousIndex-output.PreviousHolderIndex)
+	}
+	if hasSkipLink {
+		buffer = codec.AppendUint(buffer, output.PreviousIndex-output.SkipIndex)
 	}
 	return buffer
 }
@@ -129,6 +141,9 @@ func DecodeOutput(data []byte) (Output, error) {
 		if reader.Len() > 0 {
 			output.PreviousHolderIndex -= reader.ReadUint()
 		}
+	}
+	if reader.Len() > 0 {
+		output.SkipIndex = output.PreviousIndex - reader.ReadUint()
 	}
 	if !output.Action.isValid() {
 		reader.Fail("custody output has unknown action %d", uint8(output.Action))

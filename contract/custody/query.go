@@ -27,7 +27,7 @@ func GetContainer(state contract.Reader, number string) (container Container, fo
 	if source.container.isInTable {
 		source.container.Holder = source.getMemberName(ids.holder)
 		source.container.PreviousHolder = source.getMemberName(ids.previous)
-		err = cmp.Or(source.loadOffer(), source.loadRequests(), source.loadHolds())
+		err = cmp.Or(source.loadOffer(), source.loadRequests(), source.loadHolds(), source.loadExcessRemarkIndex())
 		slices.SortFunc(source.container.Holds, func(a, b Hold) int { return cmp.Compare(a.Index, b.Index) })
 	}
 	return source.container, err == nil, err

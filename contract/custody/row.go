@@ -21,15 +21,17 @@ const (
 	earliestOffset       = versionOffset + indexBytes
 	latestOffset         = earliestOffset + 4
 	movementOffset       = latestOffset + 4
-	// headsOffset starts LastIndex, HolderIndex and ExcessRemarkIndex.
-	headsOffset = movementOffset + indexBytes
+	skipOffset           = movementOffset + indexBytes
+	// headsOffset starts LastIndex, and HolderIndex plus any excessRemarksTag.
+	headsOffset = skipOffset + indexBytes
 
 	// TableRowBytes is the length of a row.
 	TableRowBytes = headsOffset + headsBytes
 
-	indexBytes   = 6
-	headsBytes   = 3 * indexBytes
-	markedKeyTag = 1 << (8*TableKeyBytes - 1)
+	indexBytes       = 6
+	headsBytes       = 2 * indexBytes
+	excessRemarksTag = 1 << (8*indexBytes - 1)
+	markedKeyTag     = 1 << (8*TableKeyBytes - 1)
 )
 
 // rowFlags is the flags column. Three flags announce values outside the table, so that most operations read none.
@@ -74,9 +76,13 @@ func appendRow(buffer []byte, container *Container, ids holderIDs) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, container.earliestSecond)
 	buffer = binary.BigEndian.AppendUint32(buffer, container.latestSecond)
 	buffer = appendBigEndian(buffer, container.movementIndex, indexBytes)
+	buffer = appendBigEndian(buffer, container.SkipIndex, indexBytes)
 	buffer = appendBigEndian(buffer, container.LastIndex, indexBytes)
-	buffer = appendBigEndian(buffer, container.HolderIndex, indexBytes)
-	return appendBigEndian(buffer, container.ExcessRemarkIndex, indexBytes)
+	holderColumn := container.HolderIndex
+	if container.HasExcessRemarks {
+		holderColumn |= excessRemarksTag
+	}
+	return appendBigEndian(buffer, holderColumn, indexBytes)
 }
 
 // decodeRow sets the fields of container that row holds, but for the names of its holders.
@@ -88,6 +94,7 @@ func decodeRow(row *[TableRowBytes]byte, container *Container) holderIDs {
 	container.earliestSecond = binary.BigEndian.Uint32(row[earliestOffset:])
 	container.latestSecond = binary.BigEndian.Uint32(row[latestOffset:])
 	container.movementIndex = decodeIndex(row[movementOffset:])
+	container.SkipIndex = decodeIndex(row[skipOffset:])
 	decodeHeads(row[headsOffset:], container)
 	if container.flags.has(flagTransfer) {
 		container.TransferIndex = container.HolderIndex
@@ -100,8 +107,8 @@ func decodeRow(row *[TableRowBytes]byte, container *Container) holderIDs {
 
 func decodeHeads(heads []byte, container *Container) {
 	container.LastIndex = decodeIndex(heads)
-	container.HolderIndex = decodeIndex(heads[indexBytes:])
-	container.ExcessRemarkIndex = decodeIndex(heads[2*indexBytes:])
+	holderColumn := decodeIndex(heads[indexBytes:])
+	container.HolderIndex, container.HasExcessRemarks = holderColumn&^excessRemarksTag, holderColumn >= excessRemarksTag
 }
 
 func decodeIndex(data []byte) uint64 {
@@ -118,7 +125,7 @@ func (c *Container) GetTableKey() []byte {
 }
 
 // AppendPageLeaf appends the leaf of a page of rows in the table's Merkle tree: the SHA-256 of the rows without their
-// three list heads, then each row's list heads. A leaf thus shows only entry indexes of the page's other containers.
+// two list heads, then each row's list heads. A leaf thus shows only entry indexes of the page's other containers.
 func AppendPageLeaf(buffer, rows []byte) []byte {
 	start := len(buffer)
 	for offset := 0; offset < len(rows); offset += TableRowBytes {
@@ -139,7 +146,7 @@ func HashPage(rows []byte) tlog.Hash {
 	return sha256.Sum256(AppendPageLeaf(buffer[:1], rows))
 }
 
-// DecodePageLeaf returns, for each row of a leaf, a Container with only LastIndex, HolderIndex and ExcessRemarkIndex.
+// DecodePageLeaf returns, for each row of a leaf, a Container with only LastIndex, HolderIndex and HasExcessRemarks.
 func DecodePageLeaf(leaf []byte) []Container {
 	containers := make([]Container, max(0, len(leaf)-sha256.Size)/headsBytes)
 	for index := range containers {

@@ -33,6 +33,8 @@ const (
 	reportAgreementPrefix = "r"
 	// allowancePrefix + company + 0 + number: an allowance.
 	allowancePrefix = "w"
+	// excessRemarkPrefix + number: the container's ExcessRemarkIndex.
+	excessRemarkPrefix = "e"
 	// withdrawnPrefix + index: present if that entry was retracted or reversed.
 	withdrawnPrefix = "d"
 	// memberPrefix + a member's ID in 2 big-endian bytes: its name. The state is thus readable with no configuration.
@@ -63,8 +65,11 @@ type Container struct {
 	LastIndex uint64
 	// HolderIndex is the entry that last changed Holder: a registration, a transfer or an annulment.
 	HolderIndex uint64
-	// ExcessRemarkIndex is the latest remark beyond its sender's RemarkAllowance, or 0.
+	// SkipIndex is the latest entry that made Version a multiple of SkipDistance under rule version 2, or 0.
+	SkipIndex uint64
+	// ExcessRemarkIndex is the latest remark beyond its sender's RemarkAllowance, if HasExcessRemarks.
 	ExcessRemarkIndex uint64
+	HasExcessRemarks  bool
 	// TransferIndex is the entry that moved custody from PreviousHolder to Holder; 0 if there is none to reverse.
 	// After an annulment, PreviousHolder is the company that held the container.
 	TransferIndex  uint64

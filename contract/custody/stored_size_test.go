@@ -38,7 +38,7 @@ func measureStoredBytes(t *testing.T, addDetails func(*Event, *rand.Rand)) float
 			giver := position / batchLength
 			receiver := (giver + 1 + random.IntN(len(members)-1)) % len(members)
 			operation := Operation{
-				Kind: KindHandoff, Company: members[receiver].Name, ExpectedVersion: 1,
+				Kind: KindHandoff, Company: members[receiver].Name, ExpectedVersion: 1 + random.Uint64N(100),
 				Container: string(appendUnpackedNumber(nil, (random.Uint64N(50)*26+'U'-'A')*1e6+random.Uint64N(1e6))),
 				Event:     Event{Type: eventTypes[random.IntN(4)], Time: EventTime{UnixMilli: ctx.Time / 1000 * 1000}},
 			}
@@ -48,13 +48,16 @@ func measureStoredBytes(t *testing.T, addDetails func(*Event, *rand.Rand)) float
 			payload, err := operation.AppendSealed(nil, Sender{}, &GroupKey{}, reference)
 			require.NoError(t, err)
 			lastIndex := 1 + random.Uint64N(fleetSize)
-			stored := &Container{Version: 1, LastIndex: lastIndex, HolderIndex: lastIndex}
+			stored := &Container{
+				Version: operation.ExpectedVersion, LastIndex: lastIndex, HolderIndex: lastIndex, SkipIndex: lastIndex / 2,
+			}
 			ctx.State = &fixedState{row: appendRow(nil, stored, holderIDs{holder: members[giver].ID})}
 			ctx.Origin = members[giver].Name
 			ctx.Index++
 			entry := ledger.Entry{
 				Kind: ledger.KindShared, Origin: ctx.Origin, Time: ctx.Time,
-				Transaction: ledger.Transaction{Contract: Name, Payload: payload}, Outcome: Contract{}.Apply(ctx, payload),
+				Transaction: ledger.Transaction{Contract: Name, Payload: payload}, Outcome: Contract{}.Apply(ctx,
+					payload),
 			}
 			require.Empty(t, entry.Outcome.Reason)
 			shared.Append(ledger.AppendEntry(nil, &entry))

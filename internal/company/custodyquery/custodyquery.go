@@ -2,12 +2,15 @@
 package custodyquery
 
 import (
+	"bytes"
+	"context"
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // maxReadAttemptCount bounds the reads of a container that changes while they wait for the disk.
@@ -52,4 +55,33 @@ func (s *Source) GetContainer(number string) (container custody.Container, found
 		}
 	})
 	return container, found, err
+}
+
+// StartReadAhead returns a custody.ReadAhead's ReadEntry for a container that query has read. The caller must call stop
+// before the query ends.
+func StartReadAhead(
+	ctx context.Context, query *replica.Query, container *custody.Container,
+) (readEntry contract.EntryFunc, stop func()) {
+	shared, _, chainErr := query.GetChain(contract.Shared, max(container.LastIndex, container.ExcessRemarkIndex)+1)
+	ctx, cancel := context.WithCancel(ctx)
+	reader := custody.NewReadAhead(func(index uint64) (ledger.Entry, error) {
+		if chainErr != nil {
+			return ledger.Entry{}, chainErr
+		}
+		data, err := shared.Get(ctx, index)
+		if err != nil {
+			return ledger.Entry{}, err
+		}
+		return ledger.DecodeEntry(bytes.Clone(data))
+	}, container)
+	return reader.ReadEntry, func() {
+		cancel()
+		reader.Close()
+	}
+}
+
+// ReadAhead makes the source read the history of container as StartReadAhead does.
+func (s *Source) ReadAhead(ctx context.Context, container *custody.Container) (stop func()) {
+	s.ReadEntry, stop = StartReadAhead(ctx, s.Query, container)
+	return stop
 }

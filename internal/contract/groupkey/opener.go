@@ -77,12 +77,9 @@ func (o *Opener) Open(readEntry contract.EntryFunc, entry *custody.HistoryEntry)
 
 func (o *Opener) findGroup(readEntry contract.EntryFunc, entry *custody.HistoryEntry) (receivedGroup, error) {
 	reference := entry.Operation.Envelope.KeyReference
-	if max(reference.KeyIndex, reference.KeyDistance) >= entry.Index {
-		return receivedGroup{}, nil
-	}
-	id := grantID{entry.Origin, reference.KeyIndex}
+	id := grantID{entry.Origin, reference.GetGrantIndex(entry.Index)}
 	if id.index == 0 {
-		id.index = entry.Index - reference.KeyDistance
+		return receivedGroup{}, nil
 	}
 	o.mutex.Lock()
 	group, isCached := o.groups[id]

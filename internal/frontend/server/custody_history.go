@@ -32,17 +32,23 @@ func (a *ledgerAPI) GetHistory(
 		if err != nil {
 			return nil, err
 		}
+		defer source.ReadAhead(ctx, &container)()
 		startIndex, cursorPrefix := container.LastIndex, container.Number+":"
 		if request.ExcessRemarks {
 			startIndex, cursorPrefix = container.ExcessRemarkIndex, container.Number+"+"
 		}
 		if cursor != "" {
 			indexText, isOwnToken := strings.CutPrefix(cursor, cursorPrefix)
-			if startIndex, err = strconv.ParseUint(indexText, 10, 63); err != nil || !isOwnToken {
+			index, err := strconv.ParseUint(indexText, 10, 63)
+			if err != nil || !isOwnToken {
 				return nil, errInvalidPageToken
 			}
+			if index > startIndex {
+				return nil, status.Errorf(codes.Unavailable, "this node does not have shared:%d yet", index)
+			}
+			startIndex = index
 		}
-		page, err := a.readHistoryPage(source, container.Number, startIndex, pageSize)
+		page, err := readHistoryPage(source, container.Number, startIndex, pageSize)
 		if err == nil && !request.ExcessRemarks {
 			err = page.addStatus(source, &container)
 		}
@@ -63,10 +69,10 @@ type historyPage struct {
 	nextIndex uint64
 }
 
-func (a *ledgerAPI) readHistoryPage(
+func readHistoryPage(
 	source *custodyquery.Source, number string, startIndex uint64, pageSize int,
 ) (page historyPage, err error) {
-	describer, byteCount := a.newDescriber(source.Query), 0
+	describer, byteCount := describer{progress: source.Query.GetProgress(), open: source.Open}, 0
 	readEntry := func(index uint64) (ledger.Entry, error) {
 		entry, err := source.ReadEntry(index)
 		if err != nil {
@@ -113,6 +119,7 @@ func (a *ledgerAPI) GetHolder(ctx context.Context, request *nerovav1.GetHolderRe
 		if err != nil {
 			return nil, err
 		}
+		defer source.ReadAhead(ctx, &container)()
 		findCustody := source.FindCustody
 		if request.ByCommitTime {
 			findCustody = source.FindRecordedCustody

@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/storage/rowtable"
 	"github.com/nerova-freight/ledger/receipt"
@@ -100,7 +100,9 @@ func (b *builder) proveHistory(
 		}
 		return len(indexes) <= receipt.MaxEntryCount
 	}
-	err := kind.Walk(b.query.GetEntryFunc(contract.Shared), container.Number, kind.GetLastIndex(container), addEntry)
+	readEntry, stop := custodyquery.StartReadAhead(ctx, b.query, container)
+	defer stop()
+	err := kind.Walk(readEntry, container.Number, kind.GetLastIndex(container), addEntry)
 	if err != nil {
 		return nil, err
 	}
