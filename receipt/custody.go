@@ -40,7 +40,7 @@ func (v *Verified) checkHistory(kind custody.HistoryKind, container string, stat
 	if err := checkLinks(kind, container, v.Entries); err != nil {
 		return err
 	}
-	switch needsState := v.Config.HasRuleVersion(consortium.RuleVersion2) && state != nil; {
+	switch needsState := v.Config.HasRuleVersion(consortium.RuleVersion2); {
 	case needsState && state == nil:
 		return errors.New("the history lacks its proof of completeness, the field state")
 	case !needsState && state != nil:

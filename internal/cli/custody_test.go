@@ -178,7 +178,6 @@ func searchDirectory(t *testing.T, directory, text string) (isFound bool) {
 }
 
 func (f *custodyFixture) testHistoryReceipt(t *testing.T, number string) {
-	t.Skip("nodes do not certify the container table yet")
 	f.commit(t, f.carrier, "container handoff --to port1 --seal S0047", number)
 	rival := clustertest.NewClient(t, f.Companies[1])
 	remark := []*nerovav1.Transaction{client.Remark(&client.Custody{Container: number, Remark: "x"})}

@@ -42,7 +42,7 @@ func ProveHistory(
 		return nil, ErrNotCertified
 	}
 	var state *receipt.StateProof
-	if b.progress.Keyring.Config.HasRuleVersion(consortium.RuleVersion2) && getTable != nil {
+	if b.progress.Keyring.Config.HasRuleVersion(consortium.RuleVersion2) {
 		if container, state, err = b.proveRow(ctx, getTable, container, lastIndex); err != nil {
 			return nil, err
 		}
