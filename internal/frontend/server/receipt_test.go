@@ -17,11 +17,17 @@ import (
 // The leader acknowledges a write before it commits the certificate, most of all
 // while another company's batches are pending.
 func TestContainerReceiptHoldsTheWriteThatWasJustAcknowledged(t *testing.T) {
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	t.Run("rule version 1", func(t *testing.T) { checkReceiptAfterEachWrite(t, 1, 100) })
+	// Here every receipt has to wait, for about a second, until the container table is certified.
+	t.Run("rule version 2", func(t *testing.T) { checkReceiptAfterEachWrite(t, 2, 5) })
+}
+
+func checkReceiptAfterEachWrite(t *testing.T, ruleVersion, writeCount int) {
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
 	holder, other := clustertest.NewClient(t, testCluster.Companies[0]), clustertest.NewClient(t, testCluster.Companies[1])
 	arguments := &client.Custody{Container: clustertest.FormatContainerNumber(0)}
 	clustertest.Commit(t, holder, client.Register(arguments))
-	for index := 1; index <= 100; index++ {
+	for index := 1; index <= writeCount; index++ {
 		other.Start(t.Context(), client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(index)}))
 		clustertest.Commit(t, holder, client.Movement(arguments))
 		document, err := holder.GetReceipt(t.Context(), &nerovav1.GetReceiptRequest{Container: arguments.Container})
