@@ -126,6 +126,25 @@ func TestEmptyNodeCopiesFromFollowersAndSparesTheLeader(t *testing.T) {
 	require.Equal(t, company["first"].Storage.Private.GetRoot(), target.Storage.Private.GetRoot())
 }
 
+func TestCrashDuringInstallLeavesTheOldOrTheNewStorage(t *testing.T) {
+	company := newCompany(t, map[string]int{"source": 300})
+	target := storagetest.New(t, vfs.NewCrashableMem(), storagetest.GetOptions())
+	target.WriteAndFlush(100)
+	_, err := company.newClient(t, target).Fetch(t.Context(), Target{Sources: []string{"source"}})
+	require.NoError(t, errors.Join(err, target.Storage.Close()))
+	recorder := storagetest.NewCrashRecorder(target.FS)
+	require.NoError(t, storage.Install(recorder.FS, storagetest.Directory))
+	writeCounts := map[int]bool{}
+	for _, image := range recorder.Images {
+		recovered := storagetest.New(t, image, target.Options)
+		writeCount := int(recovered.Storage.Private.GetSize())
+		require.NoError(t, recovered.Storage.RemoveDiscarded(t.Context()))
+		recovered.RequireWrites(writeCount)
+		writeCounts[writeCount] = true
+	}
+	require.Equal(t, map[int]bool{100: true, 300: true}, writeCounts)
+}
+
 func TestSourcesMayUseDifferentCodecs(t *testing.T) {
 	options := storagetest.GetOptions()
 	options.PrivateCodec = chain.CodecS2

@@ -65,6 +65,9 @@ func (e treeEngine) countPresentKeys(keys [][]byte) (count int) {
 	version := e.AcquireVersion()
 	defer version.Release()
 	for _, key := range keys {
+		if !version.MayContain(key) {
+			continue
+		}
 		if row, err := version.ReadRow(key); err == nil && !row.IsDeleted {
 			count++
 		}

@@ -22,7 +22,7 @@ type filterRebuild struct {
 }
 
 // planFilterRebuild returns the next rebuild that is due, or nil. A single non-resident run needs no diskFilter.
-func planFilterRebuild(manifest *Manifest, isBusy map[*run]bool, options Options) *filterRebuild {
+func planFilterRebuild(manifest *Manifest, isBusy map[*run]bool, options Options, roomBytes int64) *filterRebuild {
 	_, nonResident := manifest.splitByResidency(options.IndexBytes)
 	for index, keyspace := range manifest.keyspaces {
 		planned := &filterRebuild{keyspaceIndex: index, old: keyspace.filter}
@@ -38,12 +38,24 @@ func planFilterRebuild(manifest *Manifest, isBusy map[*run]bool, options Options
 				planned.added = listed
 			}
 		}
-		canAdd := planned.added != nil && len(planned.keptIndexes) < table.MaxGroupFilterCount
+		canAdd := planned.added != nil && len(planned.keptIndexes) < table.MaxGroupFilterCount &&
+			planned.estimateWrittenBytes() <= roomBytes
 		if canAdd || len(planned.keptIndexes) == 0 && len(keyspace.filter.runIDs) > 0 {
 			return planned
 		}
 	}
 	return nil
+}
+
+func (r *filterRebuild) estimateWrittenBytes() int64 {
+	byteCount := r.added.summaryBytes
+	for _, listed := range r.added.tables {
+		byteCount += int64(listed.RowCount) * hashBytes
+	}
+	for _, shard := range r.old.shards {
+		byteCount += shard.file.ContentBytes
+	}
+	return byteCount
 }
 
 // runFilterRebuild requires that the version from which planned was made is retained.

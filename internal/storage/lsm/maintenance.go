@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -121,10 +122,15 @@ func (t *Tree) reserveJob() func() {
 // planJobLocked returns the next job, if any, with the runs that no other job may use meanwhile.
 func (t *Tree) planJobLocked(manifest *Manifest) (inputs []*run, runJob func() error) {
 	isBusy, rebuildToken := t.maintainer.isBusy, &t.maintainer.rebuildToken
-	if planned := planMerge(manifest, isBusy, t.options); planned != nil {
+	// Half of the free space stays for the log, the chains and other jobs.
+	roomBytes := int64(math.MaxInt64)
+	if usage, err := t.files.FS.GetDiskUsage(t.files.Path); err == nil {
+		roomBytes = int64(usage.AvailBytes / 2)
+	}
+	if planned := planMerge(manifest, isBusy, t.options, roomBytes); planned != nil {
 		return planned.inputs, func() error { return t.runMerge(planned) }
 	}
-	if planned := planFilterRebuild(manifest, isBusy, t.options); planned != nil && !isBusy[rebuildToken] {
+	if planned := planFilterRebuild(manifest, isBusy, t.options, roomBytes); planned != nil && !isBusy[rebuildToken] {
 		return []*run{rebuildToken}, func() error { return t.runFilterRebuild(planned) }
 	}
 	return nil, nil

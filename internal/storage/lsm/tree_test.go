@@ -153,3 +153,30 @@ func TestRetainedVersionOutlivesTheMergeOfItsTables(t *testing.T) {
 	tree.FinishMaintenance()
 	require.ErrorIs(t, tree.files.VerifyFile(version.ListFiles()[0]), os.ErrNotExist)
 }
+
+// limitedFS reports a chosen amount of free space.
+type limitedFS struct {
+	vfs.FS
+	freeBytes atomic.Uint64
+}
+
+func (f *limitedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: f.freeBytes.Load()}, nil
+}
+
+func TestMergesAndFilterRebuildsWaitForFreeSpace(t *testing.T) {
+	const commitCount = 2 * minMergedRunCount
+	tree := openTestTree(t, Options{})
+	require.NoError(t, tree.Close())
+	disk := &limitedFS{FS: tree.fs}
+	tree.fs = disk
+	tree.open(Options{IndexBytes: 1})
+	for commitIndex := range uint64(commitCount) {
+		tree.commitRows(commitIndex, makeScatteredKey, 0)
+	}
+	require.EqualValues(t, commitCount, tree.createdCount.Load())
+	disk.freeBytes.Store(1 << 30)
+	tree.FinishMaintenance()
+	require.Len(t, tree.GetManifest().listRuns(), 1)
+	tree.measureReads(0, commitCount*rowsPerCommit, 1, true)
+}

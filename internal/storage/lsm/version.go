@@ -51,13 +51,13 @@ func (v *Version) Release() {
 
 // MayContain is false if the key ranges and the resident filters exclude key. It does no I/O.
 func (m *Manifest) MayContain(key []byte) bool {
-	hash := table.HashKey(key)
+	candidates := make([]*table.Reader, 0, 16)
 	for _, searched := range m.keyspaces[GetKeyspace(key)].runs {
-		if candidate := searched.findTable(key); candidate != nil && candidate.MayContain(hash) {
-			return true
+		if candidate := searched.findTable(key); candidate != nil {
+			candidates = append(candidates, candidate.Reader)
 		}
 	}
-	return false
+	return len(candidates) > 0 && table.MayContainAny(candidates, table.HashKey(key))
 }
 
 // ReadRow returns the newest row of key, with a copy of its value. An absent key gives a deletion.

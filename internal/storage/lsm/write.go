@@ -1,6 +1,8 @@
 package lsm
 
 import (
+	"runtime"
+
 	"github.com/nerova-freight/ledger/internal/storage/blob"
 	"github.com/nerova-freight/ledger/internal/storage/table"
 )
@@ -64,6 +66,9 @@ func (w *runWriter) addRow(row table.Row) error {
 	}
 	if err := w.rows.AddRow(row); err != nil {
 		return err
+	}
+	if w.rows.GetRowCount()%yieldRowCount == 0 {
+		runtime.Gosched()
 	}
 	if w.rows.GetWrittenBytes() >= w.tree.options.TableBytes || w.rows.GetRowCount() >= maxTableRowCount {
 		return w.finishTable()

@@ -127,10 +127,22 @@ func (r *Reader) readFilter() ([]byte, error) {
 	return filter, err
 }
 
-// MayContain is false if the resident filter excludes hash. It does no I/O.
-func (r *Reader) MayContain(hash KeyHash) bool {
-	summary := r.summary.Load()
-	return summary == nil || matchFilterBlock(summary.filter[findFilterBlock(hash, len(summary.filter)):], hash)
+// MayContainAny is false if the filters of all readers are resident and exclude hash. It does no I/O.
+func MayContainAny(readers []*Reader, hash KeyHash) bool {
+	blocks := make([][]byte, 0, 16)
+	for _, reader := range readers {
+		summary := reader.summary.Load()
+		if summary == nil {
+			return true
+		}
+		blocks = append(blocks, summary.filter[findFilterBlock(hash, len(summary.filter)):])
+	}
+	// This loop is short and does not branch on the data, so its misses to main memory overlap.
+	var firstWords uint64
+	for _, block := range blocks {
+		firstWords |= byteOrder.Uint64(block)
+	}
+	return firstWords != 0 && slices.ContainsFunc(blocks, func(block []byte) bool { return matchFilterBlock(block, hash) })
 }
 
 // readBuffers holds the memory that a lookup reuses.
@@ -140,8 +152,8 @@ var bufferPool = sync.Pool{New: func() any { return new(readBuffers) }}
 
 // CheckFilter is false if the filter excludes hash. It reads a page of a filter that is not resident.
 func (r *Reader) CheckFilter(hash KeyHash) (bool, error) {
-	if r.IsResident() {
-		return r.MayContain(hash), nil
+	if summary := r.summary.Load(); summary != nil {
+		return matchFilterBlock(summary.filter[findFilterBlock(hash, len(summary.filter)):], hash), nil
 	}
 	buffers, _ := bufferPool.Get().(*readBuffers)
 	defer bufferPool.Put(buffers)
