@@ -9,3 +9,79 @@ row. We also parsed Pebble's manifest to tell damage from a torn write, and repo
 otherwise ends the process.
 
 We used little of Pebble: no log, no memory table, no batches, no snapshots. Every flush was an ingestion of sorted tables.
+
+## Options
+
+1. **Tune Pebble.** Filters of 14 bits a key on all levels, used through `SeekPrefixGE` with `UseL6Filters` and one iterator for
+   100 lookups; 10,000 open tables; 64 MiB tables, or 2 MiB ones when the cache is small, since a filter is loaded whole.
+2. **Pebble's `sstable` package under our own manifest.** Not built. Its reader reaches the block cache through internal types,
+   and has no way to read part of a filter.
+3. **Own tables.** Sorted blocks of 4 KiB, a blocked Bloom filter and an index that stay in memory, runs merged four at a time,
+   and a manifest that is replaced whole.
+
+`BenchmarkAgedIndex` in `internal/storage/lsm` gives options 1 and 3 the same 55.5 million scattered record keys, in flushes of
+500,000. That count leaves nine runs, near the worst case for option 3. 256 MiB holds all filters. 16 MiB holds a sixth of them, as
+1 GiB would after eight days of the largest company. The ranges cover three runs. All twelve processes ran at once on an otherwise
+idle 32-core machine, with the files in the page cache, so times are higher than alone and no read reached the disk.
+
+| | Pebble, 256 MiB | Tables, 256 MiB | Pebble, 16 MiB | Tables, 16 MiB |
+|---|---|---|---|---|
+| New key: µs | 3.3-4.1 | 2.2-2.4 | 69-77 | 6.3-6.8 |
+| New key: reads, bytes | 0.02, 47 | 0.02, 69 | 2.8, 248,000 | 1.02, 15,700 |
+| Old key: µs | 16-19 | 6.7-7.5 | 83-93 | 11-13 |
+| Old key: reads, bytes | 0.92, 2,500 | 1.01, 4,200 | 4.8, 255,000 | 2.7, 20,600 |
+| CPU to write a row, with merges: µs | 4.3 | 1.3 | 4.5 | 1.7 |
+| Bytes written for a row | 142 | 65 | 151 | 78 |
+| Bytes on disk for a row | 19.6 | 18.5 | 19.7 | 20.2 |
+| Peak resident MiB, with the benchmark's own | 343-399 | 437-525 | 142-157 | 360-370 |
+
+The wrong guess was that Pebble would be far behind on new keys everywhere. While its filters fit it is close, so the 48 µs came from our
+settings and from `Get`. It also uses less memory, because its cache is outside Go's heap and our writers leave garbage. We chose the tables for
+the rest: a third of the CPU and half the bytes on the write path, and one small read once the filters no longer fit.
+They also drop expired ids without tombstones, name files by digest and need neither workaround.
+
+The price is about 2,500 lines of our own, in place of 700 around Pebble. A merge needs room for a second copy of its runs, which for the
+largest is the whole keyspace, so it waits while the disk lacks that room. Pebble stays as the file system interface, and to read 0.1.0's data.
+
+## One read when the filters do not fit
+
+| Option | Why not |
+|---|---|
+| A page of each run's own filter | One read for each run outside memory: about ten after a year. It remains the fallback. |
+| A single leveled run below the resident ones | One read, but by arithmetic it rewrites 2.7 TB every two days after a year. |
+| Interleave the filters of tables with the same key range | Every run must be cut at the oldest one's boundaries: an estimated 480,000 files. |
+| One sorted set of fingerprints | It can grow without the keys, but cannot forget expired ids or say which run to read. |
+| **One filter for each run, interleaved by hash** | Chosen. It adds 1.7 bytes a row, and is rewritten whenever a run leaves memory. |
+
+A page of 16 KiB answers for all runs. Each run passes 0.2% of absent keys, which costs the 0.02. Between a large merge and the
+rebuild that follows it, the new run takes one more read.
+
+## Each change alone
+
+| Change | Measured |
+|---|---|
+| Load the filter blocks of all runs before testing any | 1,629 to 606 ns for a new key over seven runs. One pair of runs, side by side on a busy machine. The table above predates it. |
+| Expiry as a bucket in the value, and one number for the keyspace | Counted in `TestExpiredTablesAreDroppedWhole`: dated ids are written once, and an expired table is deleted unread. Buckets in the key would have cost a probe for each bucket. |
+
+An expired row can hide an older one with a later bucket, such as a queued request's. A table is therefore dropped unread only if no older,
+live table overlaps it. Otherwise it is read, and leaves a deletion for each key that an older filter passes.
+
+## Checks
+
+`TestRandomErrorsAndPowerLossesKeepEveryAcknowledgedFlush` compares the store with a map, while random operations fail and the power is lost
+during background merges. Other tests cut the power, or fill the disk, at every file operation of a flush, a merge and the migration.
+
+Release 0.1.0 reads no format file. Reading its code showed that it would take a migrated ledger for an empty one and delete its only
+segment. The migration therefore leaves a directory where Pebble wants its lock file, and 0.1.0 exits there.
+
+## Not built: the cold tier
+
+The index of records still stays on the local disk, at about 20 bytes a record. Moving each node's old runs to the archive is easy
+now, since the interleaved filter is all that a new key needs. It would be wrong for two reasons:
+
+- Runs differ between nodes, and the archive never deletes. Five nodes that each upload a row, and again at each of about three merges, would store 360
+  bytes for a record whose entry takes 70.
+- Apply would read the archive for 0.2% of new keys for each cold run, so an outage would stop every write.
+
+It needs one node to build a cold run that a log record announces to the others, and the receiving node to put the cold values into the request.
+A node may use those values for any declared key that its local runs lack, if its cold runs are older than the receiver's applied index.
