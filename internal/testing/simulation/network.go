@@ -13,6 +13,7 @@ const meshLatency = 100 * time.Microsecond
 // network holds the conditions of both networks: the mesh between a company's
 // nodes, and the links between companies. Both deliver in order unless degraded.
 type network struct {
+	capacity
 	linkLatency time.Duration
 	// isDegraded loses, delays and duplicates messages, and delays goroutines.
 	isDegraded  bool
@@ -58,15 +59,22 @@ func (a *agentRunner) sendFrame(frame agent.Frame) {
 		w.requireSuccess(err, "decode a frame of "+a.name)
 		w.checkFrame(a.company, frame.Data, messages)
 	}
+	var receivers []*agentRunner
 	for _, peer := range a.peers {
 		isDropped := func(shouldDeliver frameFilter) bool { return !shouldDeliver(a.node, peer.node, messages) }
 		if peer.company.name != frame.To || slices.ContainsFunc(w.frameFilters, isDropped) || a.company.isMuted || a.company.side != peer.company.side {
 			continue
 		}
-		w.transmit(peer.process, w.linkLatency, func() {
-			peer.addInput(func(now time.Duration) { peer.core.Receive(now, a.company.name, frame.Data) })
-		})
+		receivers = append(receivers, peer)
 	}
+	a.getLink(frame.To).Send(frame.Class, len(frame.Data), func(arrivalDelay time.Duration) {
+		if !a.isRunning() {
+			return // Its queues have ended with it.
+		}
+		for _, peer := range receivers {
+			w.transmit(peer.process, arrivalDelay, func() { peer.receiveFrame(a.company.name, frame.Data) })
+		}
+	})
 }
 
 // refreshConnections resets the connections of stopped agents and those across
@@ -91,6 +99,7 @@ func (w *world) refreshConnections() {
 		}
 		for _, peer := range a.peers {
 			if !slices.Contains(previousPeers, peer) {
+				a.getLink(peer.company.name).DiscardQueues()
 				a.addInput(func(now time.Duration) { a.core.SetConnected(now, peer.company.name, true) })
 			}
 		}

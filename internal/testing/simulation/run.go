@@ -41,10 +41,24 @@ type Result struct {
 // Run simulates a random consortium under a random workload and random faults,
 // heals it, and waits for every result. Faulty companies stay faulty. The error
 // names the broken promise.
-func Run(options Options) (result Result, err error) {
+func Run(options Options) (Result, error) { return runWithCapacity(options, capacity{}) }
+
+// RunSlow is Run with thin links and slow processors, which stay so after the faults have healed.
+func RunSlow(options Options) (Result, error) {
+	random := rand.New(rand.NewPCG(options.Seed, 2))
+	return runWithCapacity(options, capacity{
+		linkBytesPerSecond: 5000 << random.IntN(6),
+		stepCost:           100 * time.Millisecond >> random.IntN(10),
+		frameCost:          5 * time.Millisecond >> random.IntN(8),
+		byteCost:           2 * time.Microsecond >> random.IntN(4),
+	})
+}
+
+func runWithCapacity(options Options, limits capacity) (result Result, err error) {
 	faultCount, nodeCounts := drawShape(rand.New(rand.NewPCG(options.Seed, 0)))
 	err = runWorld(options, faultCount, nodeCounts, func(w *world) {
 		w.linkLatency = drawItem(w, []time.Duration{200 * time.Microsecond, 2 * time.Millisecond, 40 * time.Millisecond})
+		w.capacity = limits
 		w.chooseFaultyCompanies()
 		duration := w.drawDuration(time.Second, 5*time.Second)
 		w.planChanges(duration)

@@ -80,7 +80,11 @@ func (s *summary) addResult(seed uint64, result Result) {
 	}
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, Run) }
+
+func TestSlowSeeds(t *testing.T) { runSeeds(t, RunSlow) }
+
+func runSeeds(t *testing.T, run func(Options) (Result, error)) {
 	var startedCount, failureCount atomic.Uint64
 	var total summary
 	var workers sync.WaitGroup
@@ -88,12 +92,13 @@ func TestSeeds(t *testing.T) {
 		workers.Go(func() {
 			for number := startedCount.Add(1); number <= *seedCount && failureCount.Load() < maxFailureCount; number = startedCount.Add(1) {
 				options := getOptions(t, *firstSeed+number-1)
-				result, err := Run(options)
+				result, err := run(options)
 				total.addResult(options.Seed, result)
 				if err != nil {
 					failureCount.Add(1)
-					t.Errorf("seed %d (%s) %v\nreplay: go test ./internal/testing/simulation -run TestSeeds -first-seed %[1]d -seeds 1 -log",
-						options.Seed, describeEngines(options), err)
+					const replay = "go test ./internal/testing/simulation -run %s -first-seed %[1]d -seeds 1 -log"
+					t.Errorf("seed %d (%s) %v\nreplay: "+replay,
+						options.Seed, describeEngines(options), err, t.Name())
 				}
 			}
 		})
