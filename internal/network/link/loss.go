@@ -7,7 +7,9 @@ const (
 	lossSampleCount = 200
 	// maxExcessLossRate is how much a sample may exceed twice the base.
 	maxExcessLossRate = 0.03
-	baseLossWeight    = 3
+	// maxBaseLossRate is the most loss that is taken for random.
+	maxBaseLossRate = 0.05
+	baseLossWeight  = 3
 )
 
 // SegmentCounts counts the TCP segments that connections have sent.
@@ -21,8 +23,8 @@ type lossMeter struct {
 	segments SegmentCounts
 	// baseRate is the loss rate at a low load.
 	baseRate float64
-	// isExcessive describes the last sample.
-	isExcessive bool
+	// isExcessive and isHeavy describe the last sample. Heavy loss is excessive whatever the base.
+	isExcessive, isHeavy bool
 }
 
 // addSegments reports whether a second excessive sample in a row is complete. One alone can be a pause of the path.
@@ -36,6 +38,8 @@ func (m *lossMeter) addSegments(segments SegmentCounts, isLoadLow bool) (isConge
 	m.segments = SegmentCounts{}
 	wasExcessive := m.isExcessive
 	m.isExcessive = rate > 2*m.baseRate+maxExcessLossRate
+	m.isHeavy = rate > 2*maxBaseLossRate
+	m.isExcessive = m.isExcessive || m.isHeavy
 	if isLoadLow || rate < m.baseRate/3 {
 		m.baseRate = timing.UpdateAverage(m.baseRate, rate, baseLossWeight)
 	}

@@ -10,11 +10,9 @@ const (
 	// maxLongChunkBytes fits in four packets of 1,500 bytes, so a large message spreads over all connections.
 	maxLongChunkBytes = 5600
 	// minChunkBytes keeps a nearly full window from cutting tiny chunks. It is the most that the window is exceeded by.
-	minChunkBytes = 2800
+	minChunkBytes = 1350
 	// delaySampleInterval is the longest time between control packets while the window needs their delays.
 	delaySampleInterval = 50 * time.Millisecond
-	// controlCopyHoldTime is short, because heavy loss can look like congestion.
-	controlCopyHoldTime = 2 * time.Second
 )
 
 // Packet is a header followed by data. Header is valid until the next call of TakePacket.
@@ -52,7 +50,8 @@ func (s *Session) TakePacket(now time.Duration, class Class, connection, freeByt
 			next.flags |= flagLastChunk
 		}
 		isWindowFilling := class != Control && s.window.isLimiting(s.getNetworkBytes())
-		if isWindowFilling || s.senders[class].inFlightBytes > receiveBufferBytes/2 {
+		isReportCostly := s.IsThin(now) && s.IsLong()
+		if isWindowFilling && !isReportCostly || s.senders[class].inFlightBytes > receiveBufferBytes/2 {
 			next.flags |= flagReportRequest
 		}
 	} else if class != Control || now < s.getControlDeadline() {
@@ -114,7 +113,7 @@ func (s *Session) findChunkToCopy(now time.Duration, class Class) *sentChunk {
 			return chunk
 		}
 	}
-	if s.getFreeWindowBytes(class) <= -minChunkBytes {
+	if s.getFreeWindowBytes(class) <= -minChunkBytes || s.IsThin(now) && class != Control {
 		return nil
 	}
 	return sender.findOverdueChunk(now - s.getOverdueDelay())
@@ -123,7 +122,7 @@ func (s *Session) findChunkToCopy(now time.Duration, class Class) *sentChunk {
 func (s *Session) hasBandwidthForCopies(now time.Duration, class Class) bool {
 	if class == Control {
 		// Control gives up its copies only when the window has no more to give up.
-		return s.getNetworkBytes() > unloadedBytes || now-s.window.congestionTime >= controlCopyHoldTime
+		return !s.IsThin(now)
 	}
 	return class == Payload && !s.window.isNearCapacity(now) && s.getFreeWindowBytes(Payload) > 0
 }

@@ -61,6 +61,9 @@ func NewSession(now, roundTrip time.Duration, newNonce func() uint64) *Session {
 // IsLong reports whether the round trip calls for several connections for each class, and for copies.
 func (s *Session) IsLong() bool { return s.roundTrip.minimum >= longRoundTrip }
 
+// IsThin reports that the link has no bandwidth for any copies.
+func (s *Session) IsThin(now time.Duration) bool { return now-s.window.thinTime < congestionHoldTime }
+
 // Enqueue queues message, which the caller must not modify afterwards.
 func (s *Session) Enqueue(now time.Duration, class Class, message []byte) error {
 	sender := &s.senders[class]

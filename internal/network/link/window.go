@@ -3,7 +3,7 @@ package link
 import "time"
 
 const (
-	minWindowBytes     = 16 << 10
+	minWindowBytes     = 4 << 10
 	initialWindowBytes = 64 << 10
 	// targetQueueDelay is the time that control packets may spend in the network's queues. A longer delay that lasts
 	// for congestionInterval is congestion; a shorter excess is a lost packet or a pause of the peer.
@@ -13,12 +13,14 @@ const (
 	congestionHoldTime = 10 * time.Second
 	// A link with at most unloadedBytes in the network for rebaseInterval has no queue of the sender's making. The
 	// least delay of that time becomes the base, which thus follows a new route, other traffic and clock drift.
-	unloadedBytes  = 3 * minWindowBytes / 2
+	unloadedBytes  = 3 * minWindowBytes
 	rebaseInterval = 500 * time.Millisecond
+	// On a link that thinLinkBytes can congest, copies of control packets take a large share.
+	thinLinkBytes = 24 << 10
 	// maxDecreaseCount gradual decreases may fail to end an excess. The link is then unloaded to measure the base.
 	maxDecreaseCount = 2
 
-	// lossyBytesPerSecond is the rate below which loss does not push the window.
+	// lossyBytesPerSecond is the rate below which only heavy loss pushes the window.
 	lossyBytesPerSecond = 256 << 10
 )
 
@@ -39,6 +41,8 @@ type window struct {
 	// lossTime is when loss last showed congestion, and congestionTime when delay did.
 	lossTime time.Duration
 	loss     lossMeter
+	// thinTime is when the link was last congested although it carried little payload.
+	thinTime time.Duration
 
 	unloadedStart    time.Duration
 	unloadedMinDelay time.Duration
@@ -47,7 +51,8 @@ type window struct {
 func newWindow() window {
 	return window{
 		limitBytes: initialWindowBytes, baseDelay: never, excessStart: never,
-		congestionTime: -congestionHoldTime, lossTime: -congestionHoldTime, unloadedMinDelay: never,
+		congestionTime: -congestionHoldTime, lossTime: -congestionHoldTime, thinTime: -congestionHoldTime,
+		unloadedMinDelay: never,
 	}
 }
 
@@ -74,7 +79,7 @@ func (w *window) addSample(now time.Duration, sample windowSample) {
 		return
 	}
 	w.excessStart, w.decreaseCount = never, 0
-	isLossy := w.loss.isExcessive && w.limitBytes >= getLossyFloorBytes(sample.minRoundTrip)
+	isLossy := w.loss.isHeavy || w.loss.isExcessive && w.limitBytes >= getLossyFloorBytes(sample.minRoundTrip)
 	if queueDelay <= targetQueueDelay/2 && !isLossy && w.isLimiting(sample.networkBytes) {
 		increase := sample.arrivedBytes
 		if now-w.lossTime < congestionHoldTime {
@@ -109,6 +114,9 @@ func (w *window) handleExcessDelay(now time.Duration, sample windowSample, queue
 	w.congestionTime = now
 	w.nextDecreaseTime = now + sample.minRoundTrip + queueDelay + congestionInterval
 	w.decreaseCount++
+	if w.decreaseCount > 1 && sample.networkBytes <= thinLinkBytes {
+		w.thinTime = now
+	}
 	switch {
 	case sample.networkBytes <= minWindowBytes:
 	case w.decreaseCount > maxDecreaseCount:
@@ -120,7 +128,7 @@ func (w *window) handleExcessDelay(now time.Duration, sample windowSample, queue
 	}
 }
 
-// getLossyFloorBytes returns the window below which loss has no effect.
+// getLossyFloorBytes returns the window below which only heavy loss has an effect.
 func getLossyFloorBytes(minRoundTrip time.Duration) int {
 	return max(int(lossyBytesPerSecond*minRoundTrip.Seconds()), minWindowBytes)
 }
@@ -133,6 +141,9 @@ func (w *window) addSegments(now time.Duration, segments SegmentCounts, sample w
 	usedBytes := min(w.limitBytes, sample.networkBytes)
 	isCongested := w.loss.addSegments(segments, usedBytes <= floorBytes*5/4)
 	if isCongested {
+		if w.loss.isHeavy && usedBytes <= floorBytes {
+			w.thinTime, floorBytes = now, minWindowBytes
+		}
 		w.lossTime = now
 		w.limitBytes = min(w.limitBytes, max(usedBytes*2/3, floorBytes))
 	}

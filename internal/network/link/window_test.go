@@ -30,6 +30,12 @@ func runLossyPath(capacityBytes int, randomLossRate float64) (utilization, lossR
 	return float64(sentTotal-lostTotal) / float64(capacityTotal), float64(lostTotal) / float64(sentTotal)
 }
 
+func TestHeavyLossPushesTheWindowBelowItsFloor(t *testing.T) {
+	utilization, lossRate := runLossyPath(20_000, 0)
+	require.Greater(t, utilization, 0.75)
+	require.Less(t, lossRate, 0.25) // It is 0.5 at the floor.
+}
+
 func TestWindowYieldsToLossThatItCausesButNotToRandomLoss(t *testing.T) {
 	for _, capacityBytes := range []int{100_000, 1_000_000} {
 		for _, randomLossRate := range []float64{0, 0.005, 0.05} {

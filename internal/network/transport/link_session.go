@@ -193,6 +193,9 @@ func (s *linkSession) dialConnection(class link.Class, isFirstOfClass bool) {
 	own.target = s.first.peer.Company
 	own.dialNumber, own.service = s.first.dialNumber, class.String()
 	for delay := time.Duration(0); waitToRedial(s.first.ctx, delay); delay = increaseRedialDelay(delay) {
+		if !isFirstOfClass && s.isThin() {
+			continue
+		}
 		c, err := s.first.endpoint.dial(s.first.ctx, s.first.socket.RemoteAddr().String(), linkProtocol, own)
 		if err != nil {
 			continue
@@ -203,6 +206,12 @@ func (s *linkSession) dialConnection(class link.Class, isFirstOfClass bool) {
 		}
 		_ = c.socket.Close()
 	}
+}
+
+func (s *linkSession) isThin() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.core.IsThin(time.Since(s.startTime))
 }
 
 // send closes the session if message does not fit, so a session has no gaps.
