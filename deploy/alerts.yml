@@ -7,6 +7,10 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} does not answer." }
+      - alert: NerovaNodeRestarting
+        expr: changes(process_start_time_seconds{job="nerova"}[15m]) > 3
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has restarted more than 3 times in 15 minutes." }
       - alert: NerovaNodeNotReady
         expr: nerova_ready == 0
         for: 10m

@@ -36,3 +36,14 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, severity: warning }
             exp_annotations: { summary: "The certificate of a expires within 30 days; run nerova company renew." }
+  - name: a crash loop alerts even if no scrape finds the node down, and one restart does not
+    interval: 1m
+    input_series:
+      - { series: 'process_start_time_seconds{job="nerova", instance="a"}', values: "0+60x10" }
+      - { series: 'process_start_time_seconds{job="nerova", instance="b"}', values: "0 0 100x8" }
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: NerovaNodeRestarting
+        exp_alerts:
+          - exp_labels: { job: nerova, instance: a, severity: warning }
+            exp_annotations: { summary: "a has restarted more than 3 times in 15 minutes." }

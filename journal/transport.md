@@ -29,12 +29,24 @@ Inline writes save about a fifth of both. The cost is that small messages sent b
 | Ask a node who leads, then dial that node | After a failover the asker must poll, and a silent old leader keeps the connection looking alive. |
 | **A new leader dials every node of every company** | Chosen. |
 
-A node that does not lead closes the TCP connection before TLS, so the 40 dials of a 9 x 5 consortium cost 8 handshakes. The hello carries the leadership term, and a lower term never replaces a live higher one. It is accepted when there is no live connection, because terms start again after a restore from backup.
+A node that does not lead ends the TLS handshake before any public-key operation, so the 40 dials of a 9 x 5 consortium cost 8 handshakes. The hello carries the leadership term, and a lower term never replaces a live higher one. It is accepted when there is no live connection, because terms start again after a restore from backup.
 
 ## A failure: both ends dial at once
 
-Both ends must dial, since either may be the one that knows the other's address. When both succeed, each keeps the connection that the lower name dialed. The first cluster run logged a disconnect between healthy nodes: one end closed the duplicate before the other had registered the survivor. A disconnect starts an election or a complaint, so a duplicate now stays open for 200 ms, and the test for simultaneous dials asserts that no disconnect is reported.
+Both ends must dial, since either may be the one that knows the other's address. When both succeed, each keeps the connection that the lower name dialed. The first cluster run logged a disconnect between healthy nodes: one end closed the duplicate before the other had registered the survivor. A disconnect starts an election or a complaint, so a duplicate then stayed open for 200 ms. An end that stalled for longer still saw a disconnect, and the test was weakened to assert only in fast rounds. The duplicate now stays open for the handshake timeout, by which the peer either has the survivor or never will. The test runs on a virtual clock with stalls of up to 500 ms at every step, and asserts in every round.
 
 ## A full queue
 
 The agent resends only on a new connection. A message dropped from a connection that stays open would never be resent, so a full link queue closes the connection. So does the end of an injected fault that dropped messages. The mesh only drops, because the company log retries by itself and treats a closed connection as a failed leader.
+
+## One handshake for identity and versions
+
+A certificate says only which company a node belongs to. A node of another consortium or generation, or with another company secret, was trusted. The hello now carries all of these, and version ranges.
+
+| Question | Options | Choice |
+|---|---|---|
+| How to show the secret | Its fingerprint alone; a MAC of the TLS session | Both. The fingerprint gives a clear message, but it is stored on every disk and so proves nothing. |
+| How to tell 0.1.0 why it is refused | A hello of another version, which it logs only at debug level | It is recognized by its ALPN name and shown a certificate whose name is the message, which it logs as a warning. |
+| Which of two processes with one name stays | The first to connect; the earlier wall time; the longer uptime | Uptime. With the first rule peers can disagree, and with the second a wrong clock evicts the real node. A ping tells a duplicate from a restart. |
+| What a removal revokes | The name, until it is added again; certificates issued before the removal | Certificates. A revoked name would be valid again for the old files, and a node that missed the addition could refuse its own leader for good. |
+| Whether a restored company gets the link | The higher generation; whoever is connected | Whoever alone holds the approved signing key, and otherwise the lower generation. A test of a backup has the higher generation, and it connects first during any failover. |

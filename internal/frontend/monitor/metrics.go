@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"maps"
 	"net/http"
 	"time"
 
@@ -87,7 +88,10 @@ type Sink struct {
 
 // WithLabel returns a Sink whose samples have this one label.
 func (s Sink) WithLabel(name, value string) Sink {
-	return Sink{s.output, prometheus.Labels{name: value}}
+	labels := prometheus.Labels{}
+	maps.Copy(labels, s.labels)
+	labels[name] = value
+	return Sink{s.output, labels}
 }
 
 // AddGauge adds a gauge sample.

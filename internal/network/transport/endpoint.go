@@ -37,7 +37,7 @@ type Options struct {
 	CheckRevocation func(node string, issueTime time.Time, isStream bool) error
 	// ListSigningKeys returns the keys with which the agent behind a Link may sign.
 	ListSigningKeys func() []ed25519.PublicKey
-	// CongestionControl names the TCP algorithm of a Link. If it is empty, long links use BBR where the kernel allows it.
+	// CongestionControl names the TCP algorithm of a Link. If it is empty, long links use BBR where it is allowed.
 	CongestionControl string
 	// Dial replaces net.Dialer.DialContext.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)

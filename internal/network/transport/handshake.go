@@ -239,7 +239,7 @@ func (e *endpoint) getIdentity() identity.Identity {
 	return e.identity.WithGeneration(e.GetGeneration())
 }
 
-// computeSecretProof returns a MAC of the TLS session and the prover's role, so it is worthless on any other connection.
+// computeSecretProof returns a MAC of the TLS session and the prover's role, so it is valid on no other connection.
 func (e *endpoint) computeSecretProof(c *connection, isDialer bool) []byte {
 	state := c.tls.ConnectionState()
 	material, err := state.ExportKeyingMaterial("EXPORTER-nerova-hello", codec.AppendBool(nil, isDialer), sha256.Size)

@@ -27,7 +27,7 @@ func TestMeshRefusesAnotherIdentityAtBothEnds(t *testing.T) {
 		"consortium is":       func(options *Options) { options.Consortium = consortium.ID{2} },
 		"company secret has":  func(options *Options) { options.Secret = ledger.NewSecret([32]byte{2}) },
 		"generation is":       useGeneration(2),
-		"protocol version is": func(options *Options) { options.Versions = identity.Versions{protocolName: {Min: 3, Max: 4}} },
+		"protocol version is": func(o *Options) { o.Versions = identity.Versions{protocolName: {Min: 3, Max: 4}} },
 	} {
 		runOnVirtualClock(t, func(t *testing.T, onNetwork func(*Options)) {
 			authority := pkitest.NewAuthority(t, "carrier1")

@@ -196,7 +196,8 @@ func (l *Link) admitLeader(current, candidate *connection) error {
 		isBetter = l.canSign(candidate)
 	}
 	if !isBetter {
-		return fmt.Errorf("generation %d of %s is connected, and generation %d does not alone hold the approved signing key",
+		return fmt.Errorf("generation %d of %s is connected, "+
+			"and generation %d does not alone hold the approved signing key",
 			currentGeneration, current.peer.Company, generation)
 	}
 	return nil

@@ -208,7 +208,8 @@ func TestBlockedClassDelaysNoOther(t *testing.T) {
 				require.Equal(t, class, receiveValue(t, received))
 			}
 		}
-		require.GreaterOrEqual(t, carrier.link.GetStatus("port1").Classes[blockedClass].GetUnacknowledgedBytes(), 7*len(message))
+		status := carrier.link.GetStatus("port1").Classes[blockedClass]
+		require.GreaterOrEqual(t, status.GetUnacknowledgedBytes(), 7*len(message))
 
 		// A full queue ends the session, so that no session has a gap.
 		session := carrier.link.pool.Load().getConnection("port1")

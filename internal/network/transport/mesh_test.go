@@ -121,9 +121,11 @@ func TestMeshDisconnectsANodeWhoseAuthorityIsRetired(t *testing.T) {
 	retired, current := pkitest.NewAuthority(t, "carrier1"), pkitest.NewAuthority(t, "carrier1")
 	currentBundle := pki.EncodeCertificate(current.Certificate)
 	for _, path := range []string{retired.CAFile, current.CAFile} {
-		require.NoError(t, configfile.Write(path, append(pki.EncodeCertificate(retired.Certificate), currentBundle...), 0o600))
+		bundle := append(pki.EncodeCertificate(retired.Certificate), currentBundle...)
+		require.NoError(t, configfile.Write(path, bundle, 0o600))
 	}
-	member, renewed, removed := startMeshNode(t, current, "node1"), startMeshNode(t, current, "node2"), startMeshNode(t, retired, "node3")
+	member, renewed := startMeshNode(t, current, "node1"), startMeshNode(t, current, "node2")
+	removed := startMeshNode(t, retired, "node3")
 	member.mesh.SetPeers(map[string]string{"node2": renewed.address, "node3": removed.address})
 	member.waitForConnection(t, "node2", true)
 	member.waitForConnection(t, "node3", true)

@@ -87,8 +87,8 @@ func (e *endpoint) addStreamCount(key streamKey, change int) int {
 	return e.streamCounts[key]
 }
 
-// watchTrust repeats the checks of the handshake until ctx ends, and calls disconnect if one fails. A CA can be retired,
-// a node removed and the generation learned while a connection is open.
+// watchTrust repeats the checks of the handshake until ctx ends, and calls disconnect if one fails. A CA can be
+// retired, a node removed and the generation learned while a connection is open.
 func (e *endpoint) watchTrust(ctx context.Context, c *connection, disconnect func(error)) {
 	var checkedAnchors *pki.TrustAnchors
 	for timing.Sleep(ctx, configfile.ReloadInterval) {

@@ -11,6 +11,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/testing/fault"
 	"github.com/nerova-freight/ledger/internal/testing/fault/byzantine"
@@ -27,14 +28,16 @@ type agentRunner struct {
 	inputs []func(now time.Duration)
 	// peers holds the agents that this one is connected to.
 	peers []*agentRunner
+	agentLoad
 }
 
 func (p *process) startAgent() {
 	w := p.world
 	options := agent.Options{
 		ID: w.genesis.ID, Company: p.company.name, GetKeys: func() []ed25519.PrivateKey { return p.company.keys },
-		Engines: []global.Factory{w.GlobalEngine},
-		Nonce:   w.random.Uint64(), GetWallTime: p.getWallTime, Logger: w.logger.With("node", p.name),
+		Engines:       []global.Factory{w.GlobalEngine},
+		GetLinkStatus: func(company string) link.Status { return p.agent.getLink(company).GetStatus() },
+		Nonce:         w.random.Uint64(), GetWallTime: p.getWallTime, Logger: w.logger.With("node", p.name),
 	}
 	if w.FiltersClockSteps {
 		var filter timing.StepFilter
@@ -65,7 +68,7 @@ func (a *agentRunner) handleEvents(events []agentlog.Event) {
 }
 
 func (a *agentRunner) runStep() {
-	if !a.isRunning() {
+	if !a.isRunning() || !a.acquireProcessor() {
 		return
 	}
 	w, inputs := a.world, a.inputs

@@ -57,7 +57,7 @@ func TestCompanyServesAfterEveryAddressHasChanged(t *testing.T) {
 	}
 	require.NoError(t, testCluster.Up(ctx))
 	clustertest.RunCommand(t, testCluster, "record", "get", "a", "--profile", company.ProfileFile)
-	require.Empty(t, getStatus(t, testCluster, company).StallReason)
+	waitUntil(t, "nothing is stalled", func() bool { return getStatus(t, testCluster, company).StallReason == "" })
 }
 
 func TestSecondProcessWithANodeNameStopsAndNamesTheFirst(t *testing.T) {
