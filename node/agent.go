@@ -43,7 +43,7 @@ func (n *node) startAgent(term uint64) {
 			GetWallTime: n.getBlockTime,
 		},
 		Propose:          n.intake.AddAgentRecord,
-		HandleCertified:  n.service.HandleCertified,
+		HandleCertified:  n.announceCertificate,
 		Send:             func(company string, class link.Class, frame []byte) { n.link.Send(company, class, frame) },
 		SetBatchInterval: n.intake.SetMinBatchInterval,
 		SetMembers:       n.setLinkMembers,

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"encoding/binary"
 	"sync/atomic"
 
 	"github.com/nerova-freight/ledger/internal/company/companylog"
@@ -14,6 +15,7 @@ const (
 	channelLog transport.Channel = iota
 	channelRequests
 	channelDiskFull
+	channelCertified
 )
 
 // leadership holds what the node runs while it leads.
@@ -40,7 +42,12 @@ func (n *node) openCompanyLog() (err error) {
 	n.mesh.Handle(channelLog, n.log.Receive)
 	n.mesh.Handle(channelRequests, func(from string, record []byte) {
 		n.log.NotifyClientActivity(from)
+		n.service.HandleForwarded(from, record)
 		n.stateMachine.addRequests(record)
+	})
+	n.mesh.Handle(channelCertified, func(_ string, notice []byte) {
+		sharedSize, _ := binary.Uvarint(notice) // A malformed notice gives 0.
+		n.service.HandleCertified(sharedSize)
 	})
 	n.mesh.Handle(channelDiskFull, n.disks.handleReport)
 	n.mesh.HandleConnectionChange(func(peer string, isConnected bool) {
@@ -52,6 +59,13 @@ func (n *node) openCompanyLog() (err error) {
 		n.service.HandleConnected(peer)
 	})
 	return nil
+}
+
+// announceCertificate passes the agent's certified size to the services whose clients wait for it.
+func (n *node) announceCertificate(sharedSize uint64) {
+	for _, peer := range n.service.HandleCertified(sharedSize) {
+		n.mesh.Send(peer, channelCertified, binary.AppendUvarint(nil, sharedSize))
+	}
 }
 
 func (n *node) getLeader() string { return n.service.GetView().Leader }

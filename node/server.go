@@ -25,7 +25,7 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 	metrics := monitor.NewMetrics(func(sink monitor.Sink) { n.collectMetrics(sink, credentials, tokens) })
 	n.server, err = server.New(server.Options{
 		Service: n.service, Company: n.config.Company, NodeName: n.config.Name, Tokens: tokens, TLSConfig: credentials.NewClientListenerConfig(),
-		DialNode:  n.mesh.DialStream,
+		ListSlowNodes: n.log.ListSlowNodes, DialNode: n.mesh.DialStream,
 		GetLeader: n.getLeader, CompleteStatus: reporter.completeStatus, ObserveRequest: metrics.ObserveRequest, Logger: n.logger,
 		GetCommittedTable: n.committer.GetTable,
 		Genesis:           n.genesis, LoadEncryptionKeys: n.loadEncryptionKeys,

@@ -41,6 +41,11 @@ func TestRequestsRunOnceUntilTheirIDsExpire(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(startTime), window)
 
 	require.NoError(t, c.RestartInTurn(c.newContext(), company.Nodes...))
+	// A dated id expires with the bucket of its date, which can be later.
 	position, err := submit(datedID)
+	for ; position == datedPosition; <-ticker.C {
+		require.Less(t, time.Since(startTime), recoveryTimeout, "the dated id never expired")
+		position, err = submit(datedID)
+	}
 	require.ErrorContains(t, err, "has expired", "first at %s, then at %s", datedPosition, position)
 }

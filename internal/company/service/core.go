@@ -19,7 +19,8 @@ type Core struct {
 	nodeName string
 	progress *replica.Progress
 	// certifiedSize is the highest argument of HandleCertified.
-	certifiedSize uint64
+	certifiedSize   uint64
+	noticeReceivers []noticeReceiver
 
 	// calls is in the order of submission. Tick removes the answered ones.
 	calls      []*Call

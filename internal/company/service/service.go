@@ -138,13 +138,20 @@ func (s *Service) HandleApplied(output replica.Output) {
 }
 
 // HandleCertified answers the shared requests below sharedSize, whose verified
-// certificate the leader's agent holds, without waiting for its commit. One
-// goroutine at a time calls it.
-func (s *Service) HandleCertified(sharedSize uint64) {
-	s.certifiedSize.Store(max(sharedSize, s.certifiedSize.Load()))
+// certificate the leader's agent holds, without waiting for its commit. It returns Core.ListNoticeReceivers.
+func (s *Service) HandleCertified(sharedSize uint64) (noticeReceivers []string) {
 	s.mutex.Lock()
 	defer s.unlockAndAnswer()
 	s.core.HandleCertified(sharedSize)
+	s.certifiedSize.Store(s.core.certifiedSize)
+	return s.core.ListNoticeReceivers(time.Now())
+}
+
+// HandleForwarded takes each message that another node has sent to this node's intake.
+func (s *Service) HandleForwarded(peer string, message []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.core.HandleForwarded(time.Now(), peer, message)
 }
 
 // GetCertifiedSize returns how many shared entries of progress are known to have

@@ -1,0 +1,2 @@
+// Package readbench measures record reads and lists through the SDK, REST and the command line.
+package readbench
