@@ -347,7 +347,7 @@ func (s *blockStore) isAwaitingAvailableBatches(slot uint64) bool {
 	})
 }
 
-// markSettled releases what the slots up to slot, which are decided and certified, no longer need.
+// markSettled releases what the slots up to slot, which are certified, no longer need.
 func (s *blockStore) markSettled(slot uint64) {
 	if slot <= s.settledSlot {
 		return

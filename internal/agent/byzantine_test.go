@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/consensus/bft"
 	"github.com/nerova-freight/ledger/internal/network/link"
@@ -161,6 +162,18 @@ func TestLaggingCompanyRejoinsUnderLoad(t *testing.T) {
 		n.runLoad(time.Second, 10*time.Millisecond, 1, 3)
 		n.requireSettled(time.Second)
 		n.requireView(0)
+	})
+}
+
+func TestCompanyThatVotesWhileFarBehindHoldsFewBlocks(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		lagging := n.companies[3]
+		lagging.entryDuration = time.Hour
+		n.filter = func(_, _ int, message wire.Message) bool { return message.Kind != wire.KindFetchRequest }
+		n.runLoad(8*time.Second, 10*time.Millisecond, 1)
+		require.Greater(t, lagging.core.GetStatus().CertifiedSlot, uint64(10*agent.Window))
+		require.Less(t, lagging.core.CountBlocks(), 2*agent.Window)
+		lagging.stopAgent()
 	})
 }
 

@@ -139,7 +139,7 @@ func (e *epoch) startEngine(snapshot agentlog.Snapshot) (err error) {
 
 // step does all work that inputs and timers have made possible.
 func (e *epoch) step() {
-	for _, slot := range e.host.takeChangedSlots(e.sequence.getLastSlot()) {
+	for _, slot := range e.host.takeChangedSlots(max(e.sequence.getLastSlot(), e.view.CertifiedSlot)) {
 		e.engine.RecheckSlot(slot)
 	}
 	e.drainEngine()
@@ -232,7 +232,9 @@ func (e *epoch) advanceSequence() {
 	}
 	settledSlot := min(e.weaver.decidedSlot, e.certifier.getHighest().Slot)
 	e.sequence.markSettled(settledSlot)
-	e.batches.blocks.markSettled(min(settledSlot, e.view.CertifiedSlot))
+	// A company that is more than a window behind fetches the entries of certified slots, and not their blocks.
+	oldestSlot := e.view.CertifiedSlot - min(e.view.CertifiedSlot, Window)
+	e.batches.blocks.markSettled(max(min(settledSlot, e.view.CertifiedSlot), oldestSlot))
 	e.pacer.recordProgress(e.weaver.decidedSlot, settledSlot)
 }
 

@@ -11,3 +11,8 @@ func (c *Core) CountBufferedItems() int {
 	}
 	return count
 }
+
+// CountBlocks returns the number of blocks that are held, missing or deferred.
+func (c *Core) CountBlocks() int {
+	return len(c.epoch.batches.blocks.held) + len(c.epoch.batches.blocks.missing) + len(c.epoch.host.admission.deferred)
+}
