@@ -11,8 +11,8 @@ import (
 const (
 	// The weaving limit is one unit for each latencyPerCost of the company log's
 	// latency, within these bounds. The unit is one small transaction.
-	minWeavingLimit = 8192
-	maxWeavingLimit = 8 * minWeavingLimit
+	minWeavingLimit = 2 * targetBlockWeight
+	maxWeavingLimit = 2 * minWeavingLimit
 	latencyPerCost  = 3 * time.Microsecond
 	// slotCost and bytesPerCost convert slots and bytes to that unit.
 	slotCost     = 16
