@@ -35,3 +35,9 @@ Two companies withhold everything, and two honest ones fetch every slot.
 
 The goal is 500,000. The limit is the replica's one apply goroutine, 81 to 92% busy at 2.3 to 2.9 µs an entry. Verifying and rebuilding take about 0.7 µs an entry
 on another goroutine. An idle machine was not available.
+
+## With a separate shared lane
+
+The weaving limit no longer protects private writes, and at 8,192 the lane used only 65% of a core during a catch-up. A limit of 32,768 took
+4.69, 4.68 and 4.52 s for 1.7 million entries, from the start of the process, against 5.08, 5.02 and 4.61 s, alternately, at a load average above 30.
+The gain is within that noise. We kept it because one block can now weigh 16,384, and two must fit.

@@ -91,3 +91,13 @@ successor's proposal then reached it, each with the successor's signature under 
 relays evidence at once. Holding back messages until they are durable did not help, because evidence is not a message. Ten thousand conformance
 schedules missed it, since a crashed engine there receives nothing more. The simulator's paused-leader scenario found it on its first run. An engine now never
 accuses its own member, and the conformance suite keeps a deposed engine running.
+
+## Engines order digests
+
+The first interface passed whole blocks, and assumed that `Proposer` is `View mod n` and stays. Its suite had one member propose 40 slots in a row.
+Engines now see only a slot and a digest, and ask the host whether it holds and admits that block. That removed three message types and the block store
+from the built-in engines, and a view change no longer waits for payload: a selected block has an honest voter, which stored it.
+
+The suite now asks who can propose, instead of assuming it. `examples/extension/roundrobin` checks that this is enough. Its first design had a message
+type for each step, and needed buffers for future slots and views. Sending the member's whole state in every message removed those, and made
+persistence and retransmission one line each.

@@ -61,3 +61,27 @@ Highest latency of an honest company's handoff in virtual time, 9 companies, 10 
 | are slow | the second was not replaced within 4 s | 1,041 ms |
 
 On 9 x 5 nodes at 44,000 writes a second, on a shared machine, two censors then paused their victims for 1,253 ms and two slow proposers for 714 ms, in one run each.
+
+## Timing the turnaround instead
+
+All of the above timed a batch until its *decision*, with a capped timeout. At 0.1% loss between continents a decision took longer than the cap,
+every view failed, and each view change sent the same blocks again. The timers now follow Prime's idea of timing only what the proposer alone must do.
+The objection in the first table, that a proposer can be prompt toward five companies only, went away: a vote carries the proposer's signature, so
+every vote relays the proposal.
+
+| Old rule | Its fault | New rule |
+|---|---|---|
+| Voters forward a late batch to the proposer | Seven copies on the links that were already slow | A batch is timed from n - f acknowledgements, and the proposer fetches it once |
+| A complaint is permanent | Three unrelated timeouts, minutes apart, changed the view | Suspicion is a flag in the heartbeat, and f + 1 must be up at once |
+| Doubling, capped at four times | No view change ended on a slow enough network. Without the cap, two liars and an outage left a faulty proposer 2,048 times the base | No cap; the level is the lesser of two (`timeout_levels.go`) |
+| Steps over 400 ms apart are a pause of the process, and restart the timers | A sender that kept the agent busy was never suspected | No such rule. A paused company raises a flag and lowers it again |
+| A shorter timeout for a successor | A special case | One timeout covers the view change and the inherited batches |
+
+What went wrong on the way:
+
+- The turnaround first restarted when a view became active. Two proposers that were slow and censored then cost 1,088 ms in virtual time, over the target of 1 s.
+- With commits of a minute, views failed even once the timeout had reached 21 minutes. Every block was older than the 10 s clock tolerance when it left
+  its proposer. A block's age is now taken when its proposal arrives, and the tolerance grows with the timeout. Reading that code also showed that
+  retransmission was switched off for as long as commits took over a few seconds.
+- A full window must excuse the proposer, but a censor can keep it full. So it excuses only the lack of a block, not a block that omits the batch.
+- An engine whose view grows with each block restarted the timers all the time, and its victim finished 0 of 300 writes. The timers now follow a separate count of replacements.

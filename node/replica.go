@@ -1,8 +1,6 @@
 package node
 
 import (
-	"time"
-
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -12,7 +10,7 @@ import (
 func (s *settings) getReplicaOptions(directory string, storageOptions storage.Options) replica.Options {
 	return replica.Options{
 		Company: s.config.Company, Genesis: s.genesis, Secret: s.secret, Contracts: s.contracts,
-		CheckEngine: s.extensions.CheckGlobalEngine, GetTime: time.Now,
+		CheckEngine: s.extensions.CheckGlobalEngine,
 		OpenStorage: func() (*storage.Storage, error) { return storage.Open(s.fs, directory, storageOptions) },
 	}
 }

@@ -111,7 +111,10 @@ func (b *blockBuilder) selectBatches(limits blockLimits) (batches []*pooledBatch
 		// With half of the limit in each block, one is ordered while the last is executed.
 		addedWeight := cursor.weight - b.sequence.getCursors()[origin].weight
 		if b.sequence.getOpenWeight(origin, cursor) >= weightLimit ||
-			addedWeight >= max(weightLimit/2, b.sequence.getGuaranteedShare()) || len(batches) == ledger.MaxBlockBatchCount {
+			addedWeight >= max(
+				weightLimit/2,
+				b.sequence.getGuaranteedShare(),
+			) || len(batches) == ledger.MaxBlockBatchCount {
 			return false
 		}
 		batch, isEarly := b.findReadyBatch(origin, cursor, limits.isExemptionActive)

@@ -14,7 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/testing/fault"
 )
 
-func TestScenario3EquivocatorsAreNamedAndSkipped(t *testing.T) {
+func TestEquivocatorsAreNamedAndSkipped(t *testing.T) {
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		n.runLoad(200*time.Millisecond, 50*time.Millisecond, 0, 1, 5)
 		n.setByzantine(fault.Byzantine{Modes: []string{"equivocate", "replay"}}, 0, 1)
@@ -26,7 +26,7 @@ func TestScenario3EquivocatorsAreNamedAndSkipped(t *testing.T) {
 	})
 }
 
-func TestScenario14LeftOutCompaniesFetchAndSign(t *testing.T) {
+func TestLeftOutCompaniesFetchAndSign(t *testing.T) {
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		n.runFor(time.Second)
 		n.setByzantine(fault.Byzantine{Modes: []string{"withhold"}, Victims: []string{"company7", "company8"}}, 0, 1)
@@ -43,7 +43,7 @@ func TestScenario14LeftOutCompaniesFetchAndSign(t *testing.T) {
 
 // The left-out companies fetch every slot, and every certificate waits for them.
 // A source that never answers must cost them one timeout, not one each penalty period.
-func TestScenario14WithholdingSourcesAreNotAskedAgain(t *testing.T) {
+func TestWithholdingSourcesAreNotAskedAgain(t *testing.T) {
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		n.setByzantine(fault.Byzantine{Modes: []string{"withhold"}}, 0, 1)
 		n.runLoad(2*time.Second, 200*time.Millisecond, 4)
@@ -55,7 +55,7 @@ func TestScenario14WithholdingSourcesAreNotAskedAgain(t *testing.T) {
 
 // The honest sources time out in turn. That must not make the
 // withholding ones preferable, or lengthen the wait for them.
-func TestScenario14FetchingSurvivesTimeoutsOfHonestSources(t *testing.T) {
+func TestFetchingSurvivesTimeoutsOfHonestSources(t *testing.T) {
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		n.setByzantine(fault.Byzantine{Modes: []string{"withhold"}}, 0, 1)
 		n.runLoad(12*time.Second, time.Second, 4)
@@ -86,7 +86,7 @@ func TestCompanySignsSlotThatItKnowsToBeCertified(t *testing.T) {
 
 // Two honest companies get no votes, and only three get the Byzantine companies' votes, so too few
 // can sign for the others to fetch. A new view must decide the slot again.
-func TestScenario14SlotDecidedByFewIsDecidedAgain(t *testing.T) {
+func TestSlotDecidedByFewIsDecidedAgain(t *testing.T) {
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		n.runFor(time.Second)
 		n.setByzantine(fault.Byzantine{Modes: []string{"withhold"}, Victims: []string{"company7", "company8"}}, 0, 1)
@@ -119,7 +119,7 @@ func cutOffDuringLoad(n *network, batchCount int) *company {
 	return lagging
 }
 
-func TestScenario23CatchUpSurvivesLyingSources(t *testing.T) {
+func TestCatchUpSurvivesLyingSources(t *testing.T) {
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		n.setByzantine(fault.Byzantine{Modes: []string{"false-history"}}, 0, 1)
 		lagging := cutOffDuringLoad(n, 30)
@@ -177,7 +177,7 @@ func TestCompanyThatVotesWhileFarBehindHoldsFewBlocks(t *testing.T) {
 	})
 }
 
-func TestScenario25FloodDelaysNobody(t *testing.T) {
+func TestFloodDelaysNobody(t *testing.T) {
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		n.setByzantine(fault.Byzantine{Modes: []string{"flood"}}, 3, 4)
 		n.runLoad(time.Second, 100*time.Millisecond, 1, 8)
@@ -188,11 +188,16 @@ func TestScenario25FloodDelaysNobody(t *testing.T) {
 	})
 }
 
-func TestScenario25CompanyOverRateLimitIsSuspended(t *testing.T) {
+func TestCompanyOverRateLimitIsSuspended(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		n.runFor(time.Second)
 		n.companies[3].isFaulty = true
-		frame := wire.EncodeFrame(slices.Repeat([]wire.Message{{Kind: wire.KindEngine, Body: bft.Complaint{NextView: 9}.Encode()}}, wire.MaxFrameMessageCount))
+		frame := wire.EncodeFrame(
+			slices.Repeat(
+				[]wire.Message{{Kind: wire.KindEngine, Body: bft.Complaint{NextView: 9}.Encode()}},
+				wire.MaxFrameMessageCount,
+			),
+		)
 		for range 80_000 / wire.MaxFrameMessageCount {
 			n.companies[3].sendFrame(n.companies[1], link.Control, frame)
 		}

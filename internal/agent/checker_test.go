@@ -34,7 +34,10 @@ func getSignedStatement(signer string, message wire.Message) (statement consorti
 	if share, err := wire.DecodeShare(message.Body); message.Kind == wire.KindShare && err == nil {
 		return consortium.Statement{Kind: kindShare, Slot: share.Checkpoint.Slot, Digest: share.Checkpoint.Root}, true
 	}
-	if batch, err := wire.DecodeBatch(message.Body); message.Kind == wire.KindBatch && err == nil && batch.Origin == signer {
+	if batch, err := wire.DecodeBatch(
+		message.Body,
+	); message.Kind == wire.KindBatch && err == nil &&
+		batch.Origin == signer {
 		return batch.ComputeStatement(), true
 	}
 	return consortium.Statement{}, false
@@ -72,7 +75,10 @@ func (k *checker) recordSigned(signer *company, messages []wire.Message) {
 // accused or suspended.
 func (n *network) checkChains() {
 	honest := n.listHonest()
-	longest := slices.MaxFunc(honest, func(a, b *company) int { return int(a.progress.Executed.Size) - int(b.progress.Executed.Size) })
+	longest := slices.MaxFunc(
+		honest,
+		func(a, b *company) int { return int(a.progress.Executed.Size) - int(b.progress.Executed.Size) },
+	)
 	for _, c := range honest {
 		if size := c.progress.Executed.Size; size > 0 {
 			root, err := longest.storage.Shared.GetRootAt(n.t.Context(), size)
@@ -80,11 +86,23 @@ func (n *network) checkChains() {
 			require.EqualValues(n.t, root, c.progress.Executed.Root, "root of %s at size %d", c.name, size)
 		}
 		for _, evidence := range c.evidence {
-			require.True(n.t, n.findCompany(evidence.Company).isFaulty, "%s accuses honest %s", c.name, evidence.Company)
+			require.True(
+				n.t,
+				n.findCompany(evidence.Company).isFaulty,
+				"%s accuses honest %s",
+				c.name,
+				evidence.Company,
+			)
 			require.NoError(n.t, evidence.Verify(n.Keyring))
 		}
 		for _, other := range c.core.GetStatus().Companies {
-			require.True(n.t, other.ViolationCount == 0 || n.findCompany(other.Name).isFaulty, "%s suspended honest %s", c.name, other.Name)
+			require.True(
+				n.t,
+				other.ViolationCount == 0 || n.findCompany(other.Name).isFaulty,
+				"%s suspended honest %s",
+				c.name,
+				other.Name,
+			)
 		}
 	}
 	isApplied := map[string]bool{}
@@ -100,11 +118,14 @@ func (n *network) checkChains() {
 
 func (c *company) readSharedEntries() []ledger.Entry {
 	var entries []ledger.Entry
-	require.NoError(c.t, c.storage.Shared.Read(c.t.Context(), 0, c.storage.Shared.GetSize(), func(_ uint64, data []byte) error {
-		entry, err := ledger.DecodeEntry(slices.Clone(data))
-		entries = append(entries, entry)
-		return err
-	}))
+	require.NoError(
+		c.t,
+		c.storage.Shared.Read(c.t.Context(), 0, c.storage.Shared.GetSize(), func(_ uint64, data []byte) error {
+			entry, err := ledger.DecodeEntry(slices.Clone(data))
+			entries = append(entries, entry)
+			return err
+		}),
+	)
 	return entries
 }
 

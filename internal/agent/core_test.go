@@ -69,7 +69,7 @@ func TestVoteIsNotSentBeforeItsRecordIsAccepted(t *testing.T) {
 
 // With one company down, each of the others is needed. The loss of any one of
 // its records, the barrier too, must restart the agent and cost nothing else.
-func TestScenario8LostRecordRestartsAgent(t *testing.T) {
+func TestLostRecordRestartsAgent(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		n.companies[3].stopAgent()
 		for _, c := range n.companies[:3] {
@@ -94,7 +94,7 @@ func TestScenario8LostRecordRestartsAgent(t *testing.T) {
 // The leader of the proposer, an origin or a voter dies at each millisecond of a
 // slot's life, while its company's vote is needed. The checker records all that
 // it and its successor sign.
-func TestScenarios2And9LeaderDiesAtEachStep(t *testing.T) {
+func TestLeaderThatDiesAtAnyStepRepeatsAndDropsNoVote(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		n.companies[3].stopAgent()
 		for _, c := range n.companies[:3] {
@@ -113,7 +113,7 @@ func TestScenarios2And9LeaderDiesAtEachStep(t *testing.T) {
 	})
 }
 
-func TestScenario4RequestsSettleSoonAfterLongOutage(t *testing.T) {
+func TestRequestsSettleSoonAfterLongOutage(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		n.companies[0].setCutOff(true)
 		n.companies[3].setCutOff(true)
@@ -141,7 +141,9 @@ func TestLargestBatchesOfAllOriginsCommit(t *testing.T) {
 			for _, c := range n.companies[:2] {
 				payloads := make([][]byte, 63)
 				for index := range payloads {
-					payloads[index] = append([]byte{'x', byte(round), byte(c.index), byte(index)}, make([]byte, 65_000)...)
+					payloads[index] = append(
+						[]byte{'x', byte(round), byte(c.index), byte(index)},
+						make([]byte, 65_000)...)
 				}
 				c.submitPayloads(payloads...)
 			}

@@ -33,7 +33,7 @@ func requireEpoch(n *network, expected uint64) {
 	}
 }
 
-func TestScenario16LaterSlotsOfEndedEpochAreNotApplied(t *testing.T) {
+func TestLaterSlotsOfEndedEpochAreNotApplied(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		n.runFor(time.Second)
 		// Slot 1 is delayed until 30 later slots are decided.

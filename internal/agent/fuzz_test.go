@@ -30,7 +30,10 @@ func FuzzFaultyCompany(f *testing.F) {
 	}
 	isSeeded := map[string]bool{}
 	runScenario(f, func(from, _ int, message wire.Message) bool {
-		if key := string(append([]byte{byte(message.Kind)}, message.Body[:2]...)); (from == 0 || message.Kind != wire.KindEngine) && !isSeeded[key] {
+		if key := string(
+			append([]byte{byte(message.Kind)}, message.Body[:2]...),
+		); (from == 0 || message.Kind != wire.KindEngine) &&
+			!isSeeded[key] {
 			isSeeded[key] = true
 			f.Add(byte(message.Kind), message.Body)
 		}

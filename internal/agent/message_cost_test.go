@@ -143,7 +143,10 @@ func BenchmarkCostlyMessages(b *testing.B) {
 			core.SetConnected(0, "company3", true)
 			b.SetBytes(int64(len(message.Body)))
 			for now := time.Duration(0); b.Loop(); now += time.Second {
-				heartbeat := wire.Message{Kind: wire.KindHeartbeat, Body: wire.Heartbeat{Incarnation: uint64(now)}.Encode()}
+				heartbeat := wire.Message{
+					Kind: wire.KindHeartbeat,
+					Body: wire.Heartbeat{Incarnation: uint64(now)}.Encode(),
+				}
 				core.Receive(now, "company3", wire.EncodeFrame([]wire.Message{heartbeat, message}))
 			}
 			require.Zero(b, core.GetStatus().Companies[3].ViolationCount)

@@ -158,7 +158,12 @@ func setLocalLimits(config *consortium.Config) {
 }
 
 // runWithConfig is runOnEngines for the genesis configuration that configure leaves.
-func runWithConfig(t *testing.T, companyCount int, configure func(*consortium.Config), test func(*testing.T, *network)) {
+func runWithConfig(
+	t *testing.T,
+	companyCount int,
+	configure func(*consortium.Config),
+	test func(*testing.T, *network),
+) {
 	t.Parallel()
 	for _, engine := range engines {
 		t.Run(engine.Name, func(t *testing.T) {
@@ -200,7 +205,11 @@ func (n *network) addCompany(name string, key ed25519.PrivateKey) *company {
 		CheckEngine: func(*consortium.Config) error { return nil },
 		IsAwaited:   func(replica.RequestKey) bool { return true },
 		OpenStorage: func() (opened *storage.Storage, err error) {
-			c.storage, err = storage.Open(vfs.NewMem(), "data", storage.Options{Secret: secret, State: state.Options{CacheBytes: 1 << 20, DisableBackgroundWork: true}})
+			c.storage, err = storage.Open(
+				vfs.NewMem(),
+				"data",
+				storage.Options{Secret: secret, State: state.Options{CacheBytes: 1 << 20, DisableBackgroundWork: true}},
+			)
 			return c.storage, err
 		},
 	})
@@ -260,13 +269,17 @@ func (n *network) requireSettled(timeout time.Duration) {
 func (n *network) isSettled() bool {
 	honest := n.listHonest()
 	return !slices.ContainsFunc(honest, func(c *company) bool {
-		return len(c.pending) > 0 || c.progress.Applied != honest[0].progress.Applied || c.progress.Certificate.Slot != c.progress.Executed.Slot
+		return len(c.pending) > 0 || c.progress.Applied != honest[0].progress.Applied ||
+			c.progress.Certificate.Slot != c.progress.Executed.Slot
 	})
 }
 
 // listHonest returns the companies that are honest, running and reachable.
 func (n *network) listHonest() []*company {
-	return slices.DeleteFunc(slices.Clone(n.companies), func(c *company) bool { return c.isFaulty || c.core == nil || c.isCutOff })
+	return slices.DeleteFunc(
+		slices.Clone(n.companies),
+		func(c *company) bool { return c.isFaulty || c.core == nil || c.isCutOff },
+	)
 }
 
 func (n *network) requireView(expected uint64) {
@@ -294,22 +307,30 @@ func (n *network) findCompany(name string) *company {
 func (c *company) startAgent() {
 	c.serial++
 	options := agent.Options{
-		ID: c.ID, Company: c.name, GetKeys: func() []ed25519.PrivateKey { return c.keys }, Nonce: uint64(c.serial) << 20,
+		ID:      c.ID,
+		Company: c.name,
+		GetKeys: func() []ed25519.PrivateKey { return c.keys },
+		Nonce:   uint64(c.serial) << 20,
 		Engines: append(slices.Clone(engines), viewPerBlockFactory),
 		GetWallTime: func() time.Time {
 			c.wallTimeReadCount++
 			return wallEpoch.Add(c.now + c.clockOffset)
 		},
-		Interceptor: byzantine.New(func() fault.Byzantine { return c.behavior }), MinCommitInterval: c.minCommitInterval,
-		GetLinkStatus: func(to string) link.Status { return c.getLink(c.findCompany(to)).GetStatus() },
+		Interceptor: byzantine.New(
+			func() fault.Byzantine { return c.behavior },
+		),
+		MinCommitInterval: c.minCommitInterval,
+		GetLinkStatus:     func(to string) link.Status { return c.getLink(c.findCompany(to)).GetStatus() },
 	}
 	if os.Getenv("NEROVA_TEST_LOG") != "" {
-		options.Logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+		replaceTime := func(_ []string, attribute slog.Attr) slog.Attr {
 			if attribute.Key == slog.TimeKey {
 				return slog.Duration(slog.TimeKey, c.now)
 			}
 			return attribute
-		}})).With("company", c.name)
+		}
+		handler := slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{ReplaceAttr: replaceTime})
+		options.Logger = slog.New(handler).With("company", c.name)
 	}
 	c.core, c.stepAt = agent.NewCore(options), -1
 	c.scheduleStep(c.now)
@@ -399,8 +420,12 @@ func (c *company) sendFrame(recipient *company, class link.Class, frame []byte) 
 			c.checker.recordSigned(c, messages)
 		}
 		if c.filter != nil {
-			messages = slices.DeleteFunc(messages, func(message wire.Message) bool { return !c.filter(c.index, recipient.index, message) })
-			if frame = wire.EncodeFrame(messages); len(messages) == 0 {
+			messages = slices.DeleteFunc(
+				messages,
+				func(message wire.Message) bool { return !c.filter(c.index, recipient.index, message) },
+			)
+			frame = wire.EncodeFrame(messages)
+			if len(messages) == 0 {
 				return
 			}
 		}
@@ -439,7 +464,9 @@ func (c *company) injectProposal(slot uint64, block ledger.Block) {
 
 // signBatch returns a batch of this company with transactionCount distinct payloads of at least payloadBytes.
 func (c *company) signBatch(number uint64, transactionCount, payloadBytes int) ledger.Batch {
-	batch := ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: c.name, Number: number, TransactionCount: transactionCount}}
+	batch := ledger.Batch{
+		BatchHeader: ledger.BatchHeader{Origin: c.name, Number: number, TransactionCount: transactionCount},
+	}
 	for index := range transactionCount {
 		payload := fmt.Appendf(nil, "%d/%0*d", number, payloadBytes, index)
 		batch.Body = ledger.AppendTransaction(batch.Body, ledger.Transaction{Payload: payload})
@@ -498,7 +525,8 @@ func (c *company) deliverOutput(output replica.Output) {
 }
 
 func (c *company) completeRequests() {
-	for len(c.pending) > 0 && c.pending[0].endIndex > 0 && c.pending[0].endIndex <= max(c.progress.Certificate.Size, c.certifiedSize) {
+	for len(c.pending) > 0 && c.pending[0].endIndex > 0 &&
+		c.pending[0].endIndex <= max(c.progress.Certificate.Size, c.certifiedSize) {
 		c.latencies, c.pending = append(c.latencies, c.now-c.pending[0].submittedAt), c.pending[1:]
 	}
 }

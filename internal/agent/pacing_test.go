@@ -50,13 +50,13 @@ func TestNearbyCompaniesWriteOneRecordForEachVoteAndWeave(t *testing.T) {
 	})
 }
 
-// runLoadOnSlowCompany offers 40,000 transactions a second for 8 s, more than the minimum weaving limit for each
-// commit of company 3. It returns the number of shared entries that this company then lacks.
+// runLoadOnSlowCompany offers 40,000 transactions a second for 4 s, while a commit of company 3 takes 400 ms. It
+// returns the number of shared entries that this company then lacks.
 func runLoadOnSlowCompany(n *network) uint64 {
 	slow := n.companies[3]
-	slow.logDelay = 1200 * time.Millisecond
+	slow.logDelay = 400 * time.Millisecond
 	n.runFor(time.Second)
-	for range 80 {
+	for range 40 {
 		n.companies[1].submit(4000)
 		n.runFor(100 * time.Millisecond)
 	}
@@ -65,7 +65,7 @@ func runLoadOnSlowCompany(n *network) uint64 {
 
 func TestCompanyWithSlowCommitsKeepsUpWithTheOthers(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
-		require.Less(t, runLoadOnSlowCompany(n), uint64(52_000))
+		require.Less(t, runLoadOnSlowCompany(n), uint64(20_000))
 		n.requireSettled(time.Second)
 	})
 }

@@ -233,7 +233,8 @@ func (m *proposerMonitor) countSuspectingPeers(replacementCount uint64) int {
 	for _, other := range m.peers.others {
 		report := &other.report
 		if report.SuspectsProposer && report.epoch == m.peers.config.Epoch &&
-			report.ReplacementCount == replacementCount && m.now < report.receivedAt+heartbeatInterval+2*m.getTimeout() {
+			report.ReplacementCount == replacementCount &&
+			m.now < report.receivedAt+heartbeatInterval+2*m.getTimeout() {
 			count++
 		}
 	}

@@ -18,7 +18,7 @@ import (
 // maxPause is the longest that a failed proposer may delay a request.
 const maxPause = time.Second
 
-func TestScenario1SlowVoterDelaysNobody(t *testing.T) {
+func TestSlowVoterDelaysNobody(t *testing.T) {
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		n.companies[4].linkDelay, n.companies[5].logDelay = 400*time.Millisecond, 400*time.Millisecond
 		n.runLoad(4*time.Second, 100*time.Millisecond, 1, 2)
@@ -28,7 +28,7 @@ func TestScenario1SlowVoterDelaysNobody(t *testing.T) {
 	})
 }
 
-func TestScenario1SlowProposerIsReplaced(t *testing.T) {
+func TestSlowProposerIsReplaced(t *testing.T) {
 	for name, slowDown := range map[string]func(*company){
 		"network": func(c *company) { c.linkDelay = 150 * time.Millisecond },
 		"disk":    func(c *company) { c.logDelay = 300 * time.Millisecond },
@@ -97,8 +97,10 @@ func TestTwoFaultyProposersInARowDelayRequestsBriefly(t *testing.T) {
 		"censor and slow": func(n *network) {
 			n.setByzantine(fault.Byzantine{Modes: []string{"censor", "slow"}, Victims: []string{"company7"}}, 0, 1)
 		},
-		"slow":         func(n *network) { n.setByzantine(fault.Byzantine{Modes: []string{"slow"}}, 0, 1) },
-		"wrong clocks": func(n *network) { n.companies[0].clockOffset, n.companies[1].clockOffset = time.Hour, time.Hour },
+		"slow": func(n *network) { n.setByzantine(fault.Byzantine{Modes: []string{"slow"}}, 0, 1) },
+		"wrong clocks": func(n *network) {
+			n.companies[0].clockOffset, n.companies[1].clockOffset = time.Hour, time.Hour
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnEngines(t, 9, func(t *testing.T, n *network) {
@@ -116,7 +118,7 @@ func TestTwoFaultyProposersInARowDelayRequestsBriefly(t *testing.T) {
 	}
 }
 
-func TestScenario10OriginCannotFrameProposer(t *testing.T) {
+func TestOriginCannotFrameProposer(t *testing.T) {
 	t.Run("withholds its batches from the proposer", func(t *testing.T) {
 		runOnEngines(t, 4, func(t *testing.T, n *network) {
 			n.filter = func(from, to int, message wire.Message) bool {
@@ -140,7 +142,9 @@ func TestScenario10OriginCannotFrameProposer(t *testing.T) {
 	t.Run("sends the rest another variant", func(t *testing.T) {
 		runOnEngines(t, 4, func(t *testing.T, n *network) {
 			n.setByzantine(fault.Byzantine{Modes: []string{"equivocate"}, Victims: []string{"company1", "company3"}}, 2)
-			n.filter = func(from, _ int, message wire.Message) bool { return from != 2 || message.Kind != wire.KindEngine }
+			n.filter = func(from, _ int, message wire.Message) bool {
+				return from != 2 || message.Kind != wire.KindEngine
+			}
 			n.runLoad(3*time.Second, 50*time.Millisecond, 1, 2)
 			n.requireSettled(time.Second)
 			n.requireView(0)
@@ -152,7 +156,14 @@ func TestScenario10OriginCannotFrameProposer(t *testing.T) {
 			n.runFor(time.Second)
 			n.companies[2].isFaulty = true
 			for _, to := range []int{1, 3} {
-				n.companies[2].injectMessage(to, wire.KindBatch, ledger.AppendBatch(nil, ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: "company2", Number: 1}}))
+				n.companies[2].injectMessage(
+					to,
+					wire.KindBatch,
+					ledger.AppendBatch(
+						nil,
+						ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: "company2", Number: 1}},
+					),
+				)
 			}
 			n.runFor(3 * time.Second)
 			n.requireView(0)
@@ -161,7 +172,7 @@ func TestScenario10OriginCannotFrameProposer(t *testing.T) {
 	})
 }
 
-func TestScenario10OriginOverQuotaIsThrottledAlone(t *testing.T) {
+func TestOriginOverQuotaIsThrottledAlone(t *testing.T) {
 	configure := func(config *consortium.Config) {
 		config.SetRuleVersion(consortium.RuleVersion1)
 		config.Members[2].Quota = 100
@@ -195,7 +206,7 @@ func TestBacklogOfOneOriginDoesNotDelayAnother(t *testing.T) {
 	})
 }
 
-func TestScenario11ViewChangeEmptiesSlotBetweenBatches(t *testing.T) {
+func TestViewChangeEmptiesSlotBetweenBatches(t *testing.T) {
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		n.runFor(time.Second)
 		n.filter = func(_, _ int, message wire.Message) bool {
@@ -219,7 +230,7 @@ func TestScenario11ViewChangeEmptiesSlotBetweenBatches(t *testing.T) {
 	})
 }
 
-func TestScenario12ProposerWithFutureClockIsReplaced(t *testing.T) {
+func TestProposerWithFutureClockIsReplaced(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		n.companies[0].clockOffset = 69 * 365 * 24 * time.Hour
 		n.companies[2].submit(1)
@@ -235,14 +246,15 @@ func proposeEmptyBlocks(n *network, duration time.Duration) {
 	byzantineCompany, slot := n.companies[0], uint64(0)
 	byzantineCompany.isFaulty = true
 	n.filter = func(_, to int, message wire.Message) bool { return to != 0 || message.Kind != wire.KindBatch }
-	for end := n.now + duration; n.now < end && n.companies[1].core.GetStatus().View == 0; n.runFor(50 * time.Millisecond) {
+	voter := n.companies[1]
+	for end := n.now + duration; n.now < end && voter.core.GetStatus().View == 0; n.runFor(50 * time.Millisecond) {
 		for ; slot < n.companies[1].progress.Certificate.Slot+agent.Window; slot++ {
 			byzantineCompany.injectProposal(slot+1, ledger.Block{Time: wallEpoch.Add(n.now).UnixMilli()})
 		}
 	}
 }
 
-func TestScenario13ProposerOfEmptyBlocksIsReplaced(t *testing.T) {
+func TestProposerOfEmptyBlocksIsReplaced(t *testing.T) {
 	for name, requestCount := range map[string]int{"idle": 0, "with a waiting batch": 1} {
 		t.Run(name, func(t *testing.T) {
 			runOnEngines(t, 4, func(t *testing.T, n *network) {
@@ -258,7 +270,7 @@ func TestScenario13ProposerOfEmptyBlocksIsReplaced(t *testing.T) {
 	}
 }
 
-func TestScenario13CensoringProposersAreReplaced(t *testing.T) {
+func TestCensoringProposersAreReplaced(t *testing.T) {
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		n.setByzantine(fault.Byzantine{Modes: []string{"censor"}, Victims: []string{"company7"}}, 0, 1)
 		n.runLoad(2*time.Second, 100*time.Millisecond, 4, 7)
@@ -269,7 +281,7 @@ func TestScenario13CensoringProposersAreReplaced(t *testing.T) {
 	})
 }
 
-func TestScenario13ProposersJustUnderTimeoutAreReplaced(t *testing.T) {
+func TestProposersJustUnderTimeoutAreReplaced(t *testing.T) {
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		n.setByzantine(fault.Byzantine{Modes: []string{"slow"}}, 0, 1)
 		n.runLoad(7*time.Second, 200*time.Millisecond, 4)
@@ -281,7 +293,7 @@ func TestScenario13ProposersJustUnderTimeoutAreReplaced(t *testing.T) {
 }
 
 // No proposal arrives for two minutes, so every view fails.
-func TestScenario21FailedViewsKeepTrafficAndRecoveryTimeBounded(t *testing.T) {
+func TestFailedViewsKeepTrafficAndRecoveryTimeBounded(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		messageCount := 0
 		n.filter = func(_, _ int, message wire.Message) bool {
@@ -305,14 +317,17 @@ func TestScenario21FailedViewsKeepTrafficAndRecoveryTimeBounded(t *testing.T) {
 	})
 }
 
-func TestScenario22CompaniesRestartAtEachStepOfViewChange(t *testing.T) {
+func TestCompaniesRestartAtEachStepOfViewChange(t *testing.T) {
 	for lifetime := range time.Duration(8) {
 		t.Run((2 * lifetime * time.Millisecond).String(), func(t *testing.T) {
 			runOnEngines(t, 4, func(t *testing.T, n *network) {
 				n.runLoad(20*time.Millisecond, 7*time.Millisecond, 2)
 				n.companies[0].stopAgent()
 				n.companies[2].submit(1)
-				require.True(t, n.runUntil(time.Second, func() bool { return n.companies[1].core.GetStatus().View > 0 }))
+				require.True(
+					t,
+					n.runUntil(time.Second, func() bool { return n.companies[1].core.GetStatus().View > 0 }),
+				)
 				n.runFor(2 * lifetime * time.Millisecond)
 				for _, c := range n.companies[1:] {
 					c.startAgent()

@@ -36,9 +36,17 @@ func startRunner(
 		SetMembers:       func([]consortium.Member) {},
 		Propose: func(data []byte, _ bool) {
 			if record, _ := agentlog.DecodeRecord(data); record.Barrier == 0 {
-				runner.HandleEvents(agentlog.BarrierApplied{Nonce: record.Nonce, Barrier: 1, Snapshot: agentlog.Snapshot{Config: genesis.Config}})
+				runner.HandleEvents(
+					agentlog.BarrierApplied{
+						Nonce:    record.Nonce,
+						Barrier:  1,
+						Snapshot: agentlog.Snapshot{Config: genesis.Config},
+					},
+				)
 			} else {
-				runner.HandleEvents(agentlog.RecordApplied{Nonce: record.Nonce, Sequence: record.Sequence, IsAccepted: true})
+				runner.HandleEvents(
+					agentlog.RecordApplied{Nonce: record.Nonce, Sequence: record.Sequence, IsAccepted: true},
+				)
 			}
 		},
 	})
@@ -64,7 +72,12 @@ func TestRunnerSendsHeartbeatsAndPublishesStatus(t *testing.T) {
 			require.Equal(t, "company2", <-sent)
 		}
 		require.Equal(t, time.Second, time.Since(start))
-		require.Contains(t, runner.GetStatus().StallCause, "company1, company2, company3", "company2 is connected, but silent")
+		require.Contains(
+			t,
+			runner.GetStatus().StallCause,
+			"company1, company2, company3",
+			"company2 is connected, but silent",
+		)
 	})
 }
 

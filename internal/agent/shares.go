@@ -85,7 +85,8 @@ func (t *shareTable) removeShare(member int, checkpoint ledger.Checkpoint) {
 		t.tallies[checkpoint],
 		func(share receivedShare) bool { return share.MemberIndex == member },
 	)
-	if t.tallies[checkpoint] = tally; len(tally) == 0 {
+	t.tallies[checkpoint] = tally
+	if len(tally) == 0 {
 		delete(t.tallies, checkpoint)
 	}
 }

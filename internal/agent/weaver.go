@@ -124,7 +124,8 @@ func (w *weaver) weaveDecisions(log *recordLog, certifiedSlot uint64) {
 	maps.DeleteFunc(w.early, func(slot uint64, _ decision) bool {
 		return slot <= certifiedSlot && slot > w.applied.Slot+maxBufferedSlotCount
 	})
-	for len(w.queue) > 0 && !w.isEnding && (w.weavingCost == 0 || w.weavingCost+w.queue[0].cost <= getWeavingLimit(log)) {
+	for len(w.queue) > 0 && !w.isEnding &&
+		(w.weavingCost == 0 || w.weavingCost+w.queue[0].cost <= getWeavingLimit(log)) {
 		next := w.queue[0]
 		w.queue[0] = queuedWeave{}
 		w.queue, w.queueCost = w.queue[1:], w.queueCost-next.cost

@@ -210,7 +210,10 @@ func (s *reportSearch) checkSelection(claims []bft.MemberClaim, reporters []int)
 }
 
 func TestSelectionIsSafeInEveryExecution(t *testing.T) {
-	for _, m := range []*model{newModel(4, 1, 4, 2), newModel(4, 1, 3, 3), newModel(5, 1, 3, 3), newModel(9, 2, 3, 2), newModel(9, 2, 2, 3), newModel(10, 2, 2, 2), newModel(14, 3, 2, 2)} {
+	for _, m := range []*model{
+		newModel(4, 1, 4, 2), newModel(4, 1, 3, 3), newModel(5, 1, 3, 3), newModel(9, 2, 3, 2),
+		newModel(9, 2, 2, 3), newModel(10, 2, 2, 2), newModel(14, 3, 2, 2),
+	} {
 		t.Run(
 			fmt.Sprintf("n=%d,f=%d,views=%d,values=%d", m.memberCount, m.faultCount, m.viewCount, m.valueCount),
 			func(t *testing.T) {

@@ -317,7 +317,8 @@ func testFollower(t *testing.T, factory global.Factory) {
 	requireAppliedSlot(t, c.Nodes, 1)
 
 	proposer := c.AwaitProposer()
-	for _, voter := range slices.DeleteFunc(c.ListOthers(proposer), func(node *Node) bool { return node == follower })[:2] {
+	voters := slices.DeleteFunc(c.ListOthers(proposer), func(node *Node) bool { return node == follower })
+	for _, voter := range voters[:2] {
 		voter.Crash()
 	}
 	proposer.Propose()

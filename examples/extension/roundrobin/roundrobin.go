@@ -160,7 +160,8 @@ func (e *engine) voteForProposal() {
 			if s.Digest == e.own.LockDigest {
 				e.castVote(s.Digest, &s.ProposerSignature)
 			}
-		case e.Host.RequestBlock(block, member) && e.Host.CompareTime(block) == global.Timely && e.Host.AdmitBlock(block):
+		case e.Host.RequestBlock(block, member) && e.Host.CompareTime(block) == global.Timely &&
+			e.Host.AdmitBlock(block):
 			e.output.Blocks = append(e.output.Blocks, block)
 			e.castVote(s.Digest, &s.ProposerSignature)
 		}
@@ -254,9 +255,13 @@ func (e *engine) Resend(to int) {
 
 func (e *engine) GetStatus() global.Status {
 	status := global.Status{
-		View: e.own.Slot - 1 + e.own.View, ReplacementCount: e.own.View, Proposer: e.getProposer(e.own.Slot, e.own.View),
-		IsActive: true, HasComplained: e.Signer != nil && e.own.NextView > e.own.View,
-		CertifiedSlot: e.Certified.Slot, HighestSlot: e.own.Slot - 1,
+		View:             e.own.Slot - 1 + e.own.View,
+		ReplacementCount: e.own.View,
+		Proposer:         e.getProposer(e.own.Slot, e.own.View),
+		IsActive:         true,
+		HasComplained:    e.Signer != nil && e.own.NextView > e.own.View,
+		CertifiedSlot:    e.Certified.Slot,
+		HighestSlot:      e.own.Slot - 1,
 	}
 	if e.own.HasVote {
 		status.HighestSlot++

@@ -29,14 +29,22 @@ func TestFenceAdmitsOnlyTheNewestBarriersNextRecord(t *testing.T) {
 		{"record of the first of the two", 10, 8, 1, false},
 		{"record of the second", 11, 9, 1, true},
 	} {
-		require.Equal(t, step.expected, state.Admit(step.logIndex, &agentlog.Record{Barrier: step.barrier, Sequence: step.sequence}), step.name)
+		require.Equal(
+			t,
+			step.expected,
+			state.Admit(step.logIndex, &agentlog.Record{Barrier: step.barrier, Sequence: step.sequence}),
+			step.name,
+		)
 	}
 }
 
 func newFilledState() *agentlog.State {
 	state := agentlog.NewState()
 	for slot := range uint64(4) {
-		state.Store([]global.Write{{Slot: slot, Key: 1, Value: []byte{1}}}, []global.Block{global.NewBlock(slot+1, []byte{2})})
+		state.Store(
+			[]global.Write{{Slot: slot, Key: 1, Value: []byte{1}}},
+			[]global.Block{global.NewBlock(slot+1, []byte{2})},
+		)
 	}
 	return state
 }
@@ -53,7 +61,11 @@ func TestWindowWritePrunesCertifiedSlotsAndSurvivesEncoding(t *testing.T) {
 	parsed, isWindow := agentlog.ParseWindowWrite(writes[2])
 	require.True(t, isWindow)
 	require.Equal(t, certificate, parsed)
-	require.Equal(t, []global.Block{global.NewBlock(3, []byte{2}), global.NewBlock(4, []byte{2})}, restored.ListBlocks())
+	require.Equal(
+		t,
+		[]global.Block{global.NewBlock(3, []byte{2}), global.NewBlock(4, []byte{2})},
+		restored.ListBlocks(),
+	)
 
 	restored.EndEpoch()
 	require.Empty(t, restored.ListWrites())
@@ -63,8 +75,10 @@ func TestWindowWritePrunesCertifiedSlotsAndSurvivesEncoding(t *testing.T) {
 func FuzzRecord(f *testing.F) {
 	block := global.NewBlock(5, []byte("block"))
 	f.Add((&agentlog.Record{
-		Nonce: 1, Barrier: 2, Sequence: 3, Epoch: 4, Writes: []global.Write{{Slot: 5, Value: []byte{6}}}, Blocks: []global.Block{block},
-		Weaves: []agentlog.Weave{{Block: block, IsStored: true}, {Block: block}}, Certificates: []ledger.Certificate{{Shares: []ledger.Share{{}}}},
+		Nonce: 1, Barrier: 2, Sequence: 3, Epoch: 4,
+		Writes: []global.Write{{Slot: 5, Value: []byte{6}}}, Blocks: []global.Block{block},
+		Weaves:       []agentlog.Weave{{Block: block, IsStored: true}, {Block: block}},
+		Certificates: []ledger.Certificate{{Shares: []ledger.Share{{}}}},
 	}).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if record, err := agentlog.DecodeRecord(data); err == nil {

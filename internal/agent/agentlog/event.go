@@ -1,8 +1,6 @@
 package agentlog
 
 import (
-	"time"
-
 	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/ledger"
@@ -65,8 +63,6 @@ type SlotApplied struct {
 	Batches []ledger.BatchHeader
 	// NextConfig is set if this slot ends the epoch.
 	NextConfig *consortium.Config
-	// Duration is how long this node took to apply the slot, or 0 if unknown.
-	Duration time.Duration
 }
 
 // EpochStarted reports that the certificate of an epoch's last slot is

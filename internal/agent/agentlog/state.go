@@ -77,7 +77,10 @@ func (s *State) GetBlockData(weave Weave) ([]byte, bool) {
 
 // Prune deletes what belongs to slots up to certifiedSlot.
 func (s *State) Prune(certifiedSlot uint64) {
-	maps.DeleteFunc(s.writes, func(key writeKey, _ global.Write) bool { return key.slot > 0 && key.slot <= certifiedSlot })
+	maps.DeleteFunc(
+		s.writes,
+		func(key writeKey, _ global.Write) bool { return key.slot > 0 && key.slot <= certifiedSlot },
+	)
 	maps.DeleteFunc(s.blocks, func(key blockKey, _ global.Block) bool { return key.slot <= certifiedSlot })
 }
 
@@ -105,7 +108,11 @@ func (s *State) ListBlocks() []global.Block {
 // The enclosing format carries the version.
 func AppendState(buffer []byte, state *State) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, state.barrier), state.sequence)
-	return codec.AppendList(codec.AppendList(buffer, state.ListWrites(), appendWrite), state.ListBlocks(), global.AppendBlock)
+	return codec.AppendList(
+		codec.AppendList(buffer, state.ListWrites(), appendWrite),
+		state.ListBlocks(),
+		global.AppendBlock,
+	)
 }
 
 // ReadState reads what AppendState wrote.

@@ -62,9 +62,13 @@ func EncodeFrame(messages []Message) []byte {
 	for _, message := range messages {
 		size += 16 + len(message.Body)
 	}
-	return codec.AppendList(append(make([]byte, 0, size), frameVersion), messages, func(buffer []byte, message Message) []byte {
-		return codec.AppendBytes(codec.AppendUint(append(buffer, byte(message.Kind)), message.Epoch), message.Body)
-	})
+	return codec.AppendList(
+		append(make([]byte, 0, size), frameVersion),
+		messages,
+		func(buffer []byte, message Message) []byte {
+			return codec.AppendBytes(codec.AppendUint(append(buffer, byte(message.Kind)), message.Epoch), message.Body)
+		},
+	)
 }
 
 // DecodeFrame reads what EncodeFrame wrote.
@@ -170,8 +174,15 @@ func (r FetchRequest) Encode() []byte {
 func DecodeFetchRequest(body []byte) (FetchRequest, error) {
 	reader := codec.NewReader(body)
 	request := FetchRequest{Start: reader.ReadUint(), End: reader.ReadUint(), TreeSize: reader.ReadUint()}
-	if request.Start >= request.End || request.End > request.TreeSize || request.End-request.Start > MaxFetchEntryCount {
-		reader.Fail("fetch range [%d, %d) must hold 1 to %d of %d entries", request.Start, request.End, MaxFetchEntryCount, request.TreeSize)
+	if request.Start >= request.End || request.End > request.TreeSize ||
+		request.End-request.Start > MaxFetchEntryCount {
+		reader.Fail(
+			"fetch range [%d, %d) must hold 1 to %d of %d entries",
+			request.Start,
+			request.End,
+			MaxFetchEntryCount,
+			request.TreeSize,
+		)
 	}
 	return request, reader.Finish()
 }
@@ -193,7 +204,11 @@ func (r FetchResponse) Encode() []byte {
 	}
 	buffer := codec.AppendUint(codec.AppendUint(make([]byte, 0, size), r.Start), r.TreeSize)
 	buffer = codec.AppendList(buffer, r.Entries, codec.AppendBytes)
-	return codec.AppendList(buffer, r.Proof, func(buffer []byte, hash tlog.Hash) []byte { return append(buffer, hash[:]...) })
+	return codec.AppendList(
+		buffer,
+		r.Proof,
+		func(buffer []byte, hash tlog.Hash) []byte { return append(buffer, hash[:]...) },
+	)
 }
 
 // DecodeFetchResponse reads what FetchResponse.Encode wrote. It checks no proof.

@@ -26,7 +26,10 @@ func fuzzRoundTrip[T any](f *testing.F, sample T, encode func(T) []byte, decode 
 }
 
 func FuzzFrame(f *testing.F) {
-	sample := []wire.Message{{Kind: wire.KindEngine, Epoch: 300, Body: []byte("vote")}, {Kind: wire.KindShare, Body: []byte{1}}}
+	sample := []wire.Message{
+		{Kind: wire.KindEngine, Epoch: 300, Body: []byte("vote")},
+		{Kind: wire.KindShare, Body: []byte{1}},
+	}
 	fuzzRoundTrip(f, sample, wire.EncodeFrame, wire.DecodeFrame)
 }
 
@@ -64,12 +67,20 @@ func TestReferenceCoversTheSignature(t *testing.T) {
 }
 
 func FuzzShare(f *testing.F) {
-	sample := wire.Share{Checkpoint: ledger.Checkpoint{Epoch: 1, Slot: 2, Size: 3, Root: ledger.Hash{4}}, Signature: [64]byte{5}}
+	sample := wire.Share{
+		Checkpoint: ledger.Checkpoint{Epoch: 1, Slot: 2, Size: 3, Root: ledger.Hash{4}},
+		Signature:  [64]byte{5},
+	}
 	fuzzRoundTrip(f, sample, wire.Share.Encode, wire.DecodeShare)
 }
 
 func FuzzFetchRequest(f *testing.F) {
-	fuzzRoundTrip(f, wire.FetchRequest{Start: 1, End: 200, TreeSize: 300}, wire.FetchRequest.Encode, wire.DecodeFetchRequest)
+	fuzzRoundTrip(
+		f,
+		wire.FetchRequest{Start: 1, End: 200, TreeSize: 300},
+		wire.FetchRequest.Encode,
+		wire.DecodeFetchRequest,
+	)
 }
 
 func FuzzFetchResponse(f *testing.F) {

@@ -19,7 +19,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
@@ -56,8 +55,6 @@ type Options struct {
 	// IsAwaited selects the requests that Output reports. It is called during
 	// Apply and must not call the replica. Nil selects none.
 	IsAwaited func(RequestKey) bool
-	// GetTime measures agentlog.SlotApplied.Duration. With nil, that is 0.
-	GetTime func() time.Time
 	// PrivateObserver and SharedObserver follow the contracts of each lane. They may be nil.
 	PrivateObserver, SharedObserver execution.Observer
 	// HandleCapture is sharedlane.Options.HandleCapture.
@@ -100,9 +97,6 @@ type Replica struct {
 func Open(options Options) (*Replica, error) {
 	if options.IsAwaited == nil {
 		options.IsAwaited = func(RequestKey) bool { return false }
-	}
-	if options.GetTime == nil {
-		options.GetTime = func() time.Time { return time.Time{} }
 	}
 	if options.BeginSlot == nil {
 		options.BeginSlot = func(uint64) error { return nil }

@@ -44,7 +44,7 @@ func (r *Replica) openSharedLane(unmarked []*sharedlane.Summary) error {
 	}
 	opened, err := sharedlane.Open(sharedlane.Options{
 		Company: r.options.Company, Genesis: r.options.Genesis, Contracts: r.options.Contracts,
-		CheckEngine: r.options.CheckEngine, Observer: r.options.SharedObserver, GetTime: r.options.GetTime,
+		CheckEngine: r.options.CheckEngine, Observer: r.options.SharedObserver,
 		HandleCapture: r.options.HandleCapture,
 	}, target, position)
 	if err != nil {

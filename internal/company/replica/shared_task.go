@@ -181,7 +181,6 @@ func (r *Replica) acceptResult(result *sharedlane.Result) {
 	if s.pause == nil {
 		r.emit(agentlog.SlotApplied{
 			Checkpoint: result.Checkpoint, Batches: result.Batches, NextConfig: result.NextConfig,
-			Duration: result.Duration,
 		})
 	}
 }

@@ -13,7 +13,7 @@ import (
 // ExecuteBlock appends the next slot, whose block is data, to the chain. CheckSupport must return nil.
 // The result has the outcomes of the company's batches up to the number lastAwaitedBatch.
 func (l *Lane) ExecuteBlock(data []byte, lastAwaitedBatch uint64) (*Result, error) {
-	config, startTime := l.position.Config, l.options.GetTime()
+	config := l.position.Config
 	checkpoint := ledger.Checkpoint{Epoch: config.Epoch, Slot: l.position.Checkpoint.Slot + 1}
 	l.writes.slot = checkpoint.Slot
 	result, err := l.executeContents(checkpoint.Slot, data, lastAwaitedBatch)
@@ -30,7 +30,6 @@ func (l *Lane) ExecuteBlock(data []byte, lastAwaitedBatch uint64) (*Result, erro
 		return nil, err
 	}
 	result.CustomContracts = l.writer.Executor.TakeCustomContracts()
-	result.Duration = l.options.GetTime().Sub(startTime)
 	return result, l.writer.Err()
 }
 

@@ -7,7 +7,6 @@ import (
 	"context"
 	"hash/maphash"
 	"math"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -35,8 +34,6 @@ type Options struct {
 	Observer execution.Observer
 	// HandleCapture, unless nil, takes the state at each point of the commitment contract. It must not block.
 	HandleCapture func(*Capture)
-	// GetTime measures Result.Duration.
-	GetTime func() time.Time
 }
 
 // Lane is one node's shared chain and shared state. Methods that change it need the write lock, and the

@@ -2,7 +2,6 @@ package sharedlane
 
 import (
 	"crypto/sha256"
-	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/codec"
@@ -50,7 +49,6 @@ type Result struct {
 	Batches []ledger.BatchHeader
 	// CustomContracts names the custom contracts that ran.
 	CustomContracts []string
-	Duration        time.Duration
 }
 
 // AppendSummary appends the fields of summary in order.

@@ -129,7 +129,8 @@ func New(
 		return nil, fmt.Errorf("window is %d, expected 1 to %d", config.Window, global.MaxWindow)
 	case config.Self < -1 || config.Self >= len(members):
 		return nil, fmt.Errorf("member index is %d, expected -1 to %d", config.Self, len(members)-1)
-	case config.Signer != nil && (config.Self < 0 || !config.Signer.GetPublicKey().Equal(members[config.Self].SigningKey)):
+	case config.Signer != nil &&
+		(config.Self < 0 || !config.Signer.GetPublicKey().Equal(members[config.Self].SigningKey)):
 		return nil, fmt.Errorf("signer does not hold the signing key of member %d", config.Self)
 	}
 	e := &Engine{

@@ -103,7 +103,7 @@ func TestHonestMemberSignsOneDigestForEachStatement(t *testing.T) {
 }
 
 // The Byzantine reports reach the new proposer first.
-func TestScenario12UnsentBlockIsReportedInViewChange(t *testing.T) {
+func TestUnsentBlockIsReportedInViewChange(t *testing.T) {
 	runWithEachEngine(t, func(t *testing.T, factory global.Factory) {
 		for _, options := range []globaltest.Options{
 			{MemberCount: 9, FaultCount: 2, FaultyMembers: []int{0, 2}},
@@ -169,7 +169,7 @@ func TestMemberWithWrongClockCompletesQuorum(t *testing.T) {
 
 // Members 0 and 8 are Byzantine. They decide one block with five honest members,
 // and their twins vote for another with two. The twins then report.
-func TestScenario15EquivocationSplitsFiveToTwo(t *testing.T) {
+func TestEquivocationSplitsFiveToTwo(t *testing.T) {
 	runWithEachEngine(t, func(t *testing.T, factory global.Factory) {
 		// The new proposer, member 1, always counts its own report.
 		others := []int{0, 2, 3, 4, 5, 6, 7, 8}
@@ -216,7 +216,7 @@ func runSplitViewChange(t *testing.T, factory global.Factory, minority, lateRepo
 
 // Two members are down, so every vote is needed. The new proposer lacks the
 // decided block, and slot 1 is a gap. No second timeout may be necessary.
-func TestScenario22RestartAtEachStepOfViewChange(t *testing.T) {
+func TestViewChangeSurvivesRestartsAtEachStep(t *testing.T) {
 	runWithEachEngine(t, func(t *testing.T, factory global.Factory) {
 		for _, victims := range [][]int{{1}, {2}, {1, 2, 3, 4, 5, 6, 7}} {
 			for step := 0; runInterruptedViewChange(t, factory, victims, step); step++ {
@@ -268,7 +268,7 @@ func runInterruptedViewChange(t *testing.T, factory global.Factory, victims []in
 	return step == 0
 }
 
-func TestScenario25FloodOfFutureViewsAndSlots(t *testing.T) {
+func TestFloodOfFutureViewsAndSlotsIsDropped(t *testing.T) {
 	runWithEachEngine(t, func(t *testing.T, factory global.Factory) {
 		const byzantineMember = 8
 		c := newCluster(t, factory, byzantineMember)
@@ -415,8 +415,10 @@ func TestListOfEmptyProofsIsMalformed(t *testing.T) {
 func TestForgedNewViewIsRefused(t *testing.T) {
 	runWithEachEngine(t, func(t *testing.T, factory global.Factory) {
 		for expectedError, forge := range map[string]func(newView *bft.NewView, own *bft.Report){
-			"do not suffice":       func(newView *bft.NewView, _ *bft.Report) { newView.Reports = newView.Reports[:6] },
-			"out of order":         func(newView *bft.NewView, _ *bft.Report) { newView.Reports[3] = newView.Reports[2] },
+			"do not suffice": func(newView *bft.NewView, _ *bft.Report) { newView.Reports = newView.Reports[:6] },
+			"out of order": func(newView *bft.NewView, _ *bft.Report) {
+				newView.Reports[3] = newView.Reports[2]
+			},
 			"an invalid signature": func(newView *bft.NewView, _ *bft.Report) { newView.Reports[2].Claims = nil },
 			"0 proofs":             func(newView *bft.NewView, _ *bft.Report) { newView.ClaimProofs = nil },
 			"not a certificate":    func(newView *bft.NewView, _ *bft.Report) { newView.Certificate.Slot = 9 },

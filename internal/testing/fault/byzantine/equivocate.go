@@ -76,7 +76,8 @@ func (i *Interceptor) equivocate(s *scope, to int, message wire.Message, decoded
 		return i.makeConflictingProposal(s, decoded)
 	case bft.Vote:
 		known := i.equivocations[slotKey{message.Epoch, decoded.View, decoded.Slot}].proposal
-		if decoded.Digest[0] ^= 1; known != nil {
+		decoded.Digest[0] ^= 1
+		if known != nil {
 			decoded.Digest, decoded.ProposerSignature = known.Block.Digest, known.Signature
 		}
 		decoded.Signature = s.Signer.Sign(decoded.GetStatement(message.Epoch))
