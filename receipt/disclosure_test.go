@@ -21,13 +21,18 @@ func verifyDisclosureOf(t *testing.T, entry ledger.Entry) error {
 		Entry: receipt.ProvedEntry{Data: ledger.AppendEntry(nil, &entry)},
 	}
 	disclosure.Root = tlog.RecordHash(slices.Concat(disclosure.LeafSalt, disclosure.Entry.Data))
-	header := ledger.AppendEntry(nil, &ledger.Entry{Kind: ledger.KindSlotHeader, Slot: 1, Batches: []ledger.BatchHeader{{
-		Origin: disclosure.Company, Number: 1, Anchor: ledger.ComputeAnchor(disclosure.AnchorSalt, disclosure.Size, disclosure.Root),
-	}}})
-	genesisHash := tlog.RecordHash(ledger.AppendEntry(nil, &ledger.Entry{Kind: ledger.KindConfiguration, Config: members.Config.Encode()}))
-	certificate := ledger.Certificate{Checkpoint: ledger.Checkpoint{Slot: 1, Size: 2, Root: tlog.NodeHash(genesisHash, tlog.RecordHash(header))}}
+	header := ledger.AppendEntry(nil,
+		&ledger.Entry{Kind: ledger.KindSlotHeader, Slot: 1, Batches: []ledger.BatchHeader{{
+			Origin: disclosure.Company, Number: 1, Anchor: ledger.ComputeAnchor(disclosure.AnchorSalt, disclosure.Size,
+				disclosure.Root),
+		}}})
+	genesisHash := tlog.RecordHash(ledger.AppendEntry(nil,
+		&ledger.Entry{Kind: ledger.KindConfiguration, Config: members.Config.Encode()}))
+	certificate := ledger.Certificate{Checkpoint: ledger.Checkpoint{Slot: 1, Size: 2,
+		Root: tlog.NodeHash(genesisHash, tlog.RecordHash(header))}}
 	for index, signer := range members.Signers {
-		certificate.Shares = append(certificate.Shares, ledger.Share{MemberIndex: index, Signature: signer.SignText(certificate.FormatText(members.ID))})
+		certificate.Shares = append(certificate.Shares,
+			ledger.Share{MemberIndex: index, Signature: signer.SignText(certificate.FormatText(members.ID))})
 	}
 	note, err := certificate.FormatNote(members.ID, members.Config)
 	require.NoError(t, err)
@@ -44,8 +49,10 @@ func TestDisclosureCannotImitateASharedEntry(t *testing.T) {
 		return ledger.Entry{Kind: kind, Transaction: ledger.Transaction{Contract: contractName}}
 	}
 	require.NoError(t, verifyDisclosureOf(t, newEntry(ledger.KindPrivate, "records")))
-	require.ErrorContains(t, verifyDisclosureOf(t, newEntry(ledger.KindShared, "records")), "only the shared chain holds")
+	require.ErrorContains(t, verifyDisclosureOf(t, newEntry(ledger.KindShared, "records")),
+		"only the shared chain holds")
 	for _, contractName := range []string{"custody", "governance", "evidence"} {
-		require.ErrorContains(t, verifyDisclosureOf(t, newEntry(ledger.KindPrivate, contractName)), "only the shared chain holds", contractName)
+		require.ErrorContains(t, verifyDisclosureOf(t, newEntry(ledger.KindPrivate, contractName)),
+			"only the shared chain holds", contractName)
 	}
 }

@@ -120,7 +120,8 @@ func Parse(document []byte) (*Receipt, error) {
 		return nil, fmt.Errorf("receipt is ambiguous: %w", err)
 	}
 	if strict.DecodeJSON(parsed.Encode(), &canonical) != nil || !reflect.DeepEqual(given, canonical) {
-		return nil, errors.New("receipt has an unknown, missing or misspelled field, or a value that is not in its canonical encoding")
+		return nil, errors.New("receipt has an unknown, missing or misspelled field, " +
+			"or a value that is not in its canonical encoding")
 	}
 	return parsed, nil
 }

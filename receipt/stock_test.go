@@ -27,7 +27,9 @@ type stockEntry struct {
 
 // verifyWithStockLibraries checks entries against a checkpoint that the members
 // of configuration signed, and returns the tree's size.
-func verifyWithStockLibraries(t *testing.T, origin string, configuration []byte, checkpoint string, entries ...stockEntry) int64 {
+func verifyWithStockLibraries(
+	t *testing.T, origin string, configuration []byte, checkpoint string, entries ...stockEntry,
+) int64 {
 	var config struct {
 		FaultCount int `json:"fault_count"`
 		Members    []struct {

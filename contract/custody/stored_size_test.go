@@ -49,7 +49,8 @@ func measureStoredBytes(t *testing.T, addDetails func(*Event, *rand.Rand)) float
 			require.NoError(t, err)
 			lastIndex := 1 + random.Uint64N(fleetSize)
 			stored := &Container{
-				Version: operation.ExpectedVersion, LastIndex: lastIndex, HolderIndex: lastIndex, SkipIndex: lastIndex / 2,
+				Version: operation.ExpectedVersion, LastIndex: lastIndex, HolderIndex: lastIndex,
+				SkipIndex: lastIndex / 2,
 			}
 			ctx.State = &fixedState{row: appendRow(nil, stored, holderIDs{holder: members[giver].ID})}
 			ctx.Origin = members[giver].Name

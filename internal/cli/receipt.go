@@ -22,7 +22,8 @@ import (
 )
 
 func newReceiptCommand(flags *globalFlags) *cobra.Command {
-	return newGroupCommand("receipt", "Get and verify proofs that need no running node", newReceiptGetCommand(flags), newReceiptVerifyCommand(flags))
+	return newGroupCommand("receipt", "Get and verify proofs that need no running node", newReceiptGetCommand(flags),
+		newReceiptVerifyCommand(flags))
 }
 
 func newReceiptGetCommand(flags *globalFlags) *cobra.Command {
@@ -70,7 +71,8 @@ func newReceiptVerifyCommand(flags *globalFlags) *cobra.Command {
 				return err
 			}
 			if _, err := consortium.ParseConfig(genesis); err != nil {
-				return fmt.Errorf("--genesis %s is not a genesis file, so the receipt was not checked: %w", genesisPath, err)
+				return fmt.Errorf("--genesis %s is not a genesis file, so the receipt was not checked: %w", genesisPath,
+					err)
 			}
 			document, err := readInput(command, arguments[0], receipt.MaxBytes+1)
 			if err != nil {
@@ -83,7 +85,8 @@ func newReceiptVerifyCommand(flags *globalFlags) *cobra.Command {
 			return printVerifiedReceipt(flags, command, verified)
 		},
 	}
-	command.Flags().StringVar(&genesisPath, "genesis", "", "the consortium's genesis `FILE`, from a source that you trust")
+	command.Flags().StringVar(&genesisPath, "genesis", "",
+		"the consortium's genesis `FILE`, from a source that you trust")
 	requireFlags(command, "genesis")
 	return command
 }
@@ -141,7 +144,8 @@ func printVerifiedReceipt(flags *globalFlags, command *cobra.Command, verified *
 		last := entries[len(entries)-1]
 		result.printScope(output, last.Position)
 		if private := verified.Private; private != nil {
-			fmt.Fprintf(output, "%s had committed to its private entry %d by %s.\n", private.Origin, private.Index, apijson.FormatTime(entries[0].Time))
+			fmt.Fprintf(output, "%s had committed to its private entry %d by %s.\n", private.Origin, private.Index,
+				apijson.FormatTime(entries[0].Time))
 			last.Position = "private"
 		}
 		for _, entry := range entries {

@@ -20,7 +20,8 @@ var (
 	loadNames       = []string{custody.LoadUnknown: "", custody.LoadLaden: "laden", custody.LoadEmpty: "empty"}
 	holdScopeNames  = []string{custody.HoldDeparture: "departure", custody.HoldAll: "all"}
 	visibilityNames = []string{
-		custody.VisibilityInvolved: "involved", custody.VisibilityParties: "parties", custody.VisibilityPublic: "public",
+		custody.VisibilityInvolved: "involved", custody.VisibilityParties: "parties",
+		custody.VisibilityPublic: "public",
 	}
 )
 

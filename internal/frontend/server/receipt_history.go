@@ -36,7 +36,8 @@ type historyProver struct {
 	api       *ledgerAPI
 	container string
 	startTime time.Time
-	// lastIndex is the container's latest entry at the first attempt. A busy container would never be covered otherwise.
+	// lastIndex is the container's latest entry at the first attempt. A busy container would never be covered
+	// otherwise.
 	lastIndex uint64
 	// needsPoint reports that the last attempt needs a newer table, and version1Number is set if that must first
 	// receive the container.

@@ -44,7 +44,9 @@ func newBuilder(query *replica.Query) (*builder, error) {
 
 // ProveEntry returns the receipt of a shared entry, or the disclosure of a
 // private one.
-func ProveEntry(ctx context.Context, query *replica.Query, scope contract.Scope, index uint64) (*receipt.Receipt, error) {
+func ProveEntry(
+	ctx context.Context, query *replica.Query, scope contract.Scope, index uint64,
+) (*receipt.Receipt, error) {
 	b, err := newBuilder(query)
 	if err != nil {
 		return nil, err
@@ -109,7 +111,9 @@ func (b *builder) formatNote(certificate ledger.Certificate, configIndex uint64)
 	return string(text), err
 }
 
-func proveInclusion(ctx context.Context, source replica.ChainReader, index, size uint64) (proved receipt.ProvedEntry, err error) {
+func proveInclusion(
+	ctx context.Context, source replica.ChainReader, index, size uint64,
+) (proved receipt.ProvedEntry, err error) {
 	proved.Index = index
 	if proved.Data, err = source.Get(ctx, index); err != nil {
 		return proved, err
@@ -125,10 +129,11 @@ func (b *builder) disclose(ctx context.Context, index uint64) (*receipt.Receipt,
 	nearEnd := min(size, index+1+maxAnchorScanCount)
 	for _, bounds := range [][2]uint64{{index + 1, nearEnd}, {max(nearEnd, size-min(size, maxAnchorScanCount)), size}} {
 		var built *receipt.Receipt
-		err := scanEntries(ctx, b.private, bounds[0], bounds[1], ledger.KindAnchor, func(anchorIndex uint64, opening *ledger.Entry) (isDone bool, err error) {
-			built, err = b.openAnchor(ctx, index, anchorIndex, opening)
-			return built != nil, err
-		})
+		err := scanEntries(ctx, b.private, bounds[0], bounds[1], ledger.KindAnchor,
+			func(anchorIndex uint64, opening *ledger.Entry) (isDone bool, err error) {
+				built, err = b.openAnchor(ctx, index, anchorIndex, opening)
+				return built != nil, err
+			})
 		if built != nil || err != nil {
 			return built, err
 		}
@@ -138,7 +143,9 @@ func (b *builder) disclose(ctx context.Context, index uint64) (*receipt.Receipt,
 
 // openAnchor returns nil if a lost generation's batch took the number of the
 // anchor's batch.
-func (b *builder) openAnchor(ctx context.Context, index, anchorIndex uint64, opening *ledger.Entry) (*receipt.Receipt, error) {
+func (b *builder) openAnchor(
+	ctx context.Context, index, anchorIndex uint64, opening *ledger.Entry,
+) (*receipt.Receipt, error) {
 	disclosure := &receipt.Disclosure{
 		Company: b.progress.Company, BatchNumber: opening.BatchNumber, Size: anchorIndex,
 		AnchorSalt: b.query.GetAnchorSalt(opening),
@@ -167,16 +174,19 @@ func (b *builder) openAnchor(ctx context.Context, index, anchorIndex uint64, ope
 
 // findBatch returns the slot header and the anchor of the company's batch that
 // has the number in opening.
-func (b *builder) findBatch(ctx context.Context, opening *ledger.Entry) (headerIndex uint64, anchor ledger.Hash, err error) {
+func (b *builder) findBatch(
+	ctx context.Context, opening *ledger.Entry,
+) (headerIndex uint64, anchor ledger.Hash, err error) {
 	end := b.progress.Certificate.Size
-	err = scanEntries(ctx, b.shared, min(opening.SharedSize, end), end, ledger.KindSlotHeader, func(index uint64, header *ledger.Entry) (bool, error) {
-		for _, batch := range header.Batches {
-			if batch.Origin == b.progress.Company && batch.Number == opening.BatchNumber {
-				headerIndex, anchor = index, batch.Anchor
+	err = scanEntries(ctx, b.shared, min(opening.SharedSize, end), end, ledger.KindSlotHeader,
+		func(index uint64, header *ledger.Entry) (bool, error) {
+			for _, batch := range header.Batches {
+				if batch.Origin == b.progress.Company && batch.Number == opening.BatchNumber {
+					headerIndex, anchor = index, batch.Anchor
+				}
 			}
-		}
-		return headerIndex != 0, nil
-	})
+			return headerIndex != 0, nil
+		})
 	if err == nil && headerIndex == 0 {
 		err = ErrNotCertified
 	}
@@ -184,7 +194,10 @@ func (b *builder) findBatch(ctx context.Context, opening *ledger.Entry) (headerI
 }
 
 // scanEntries visits the entries of one kind in [start, end) until visit is done.
-func scanEntries(ctx context.Context, source replica.ChainReader, start, end uint64, kind ledger.EntryKind, visit func(uint64, *ledger.Entry) (isDone bool, err error)) error {
+func scanEntries(
+	ctx context.Context, source replica.ChainReader, start, end uint64, kind ledger.EntryKind,
+	visit func(uint64, *ledger.Entry) (isDone bool, err error),
+) error {
 	err := source.Read(ctx, start, end, func(index uint64, data []byte) error {
 		if ledger.EntryKind(data[0]) != kind {
 			return nil

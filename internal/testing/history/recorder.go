@@ -78,6 +78,8 @@ type recorder struct {
 	// customs can place holds. hasRuleVersion2 enables the operations and the encryption of that version.
 	customs         []string
 	hasRuleVersion2 bool
+	// openHolds has a key [2]string{issuer, container} for each hold. A release can name none only while there is one.
+	openHolds sync.Map
 	// permanentlyByzantine misbehave throughout, and end.DishonestCompanies at any time.
 	permanentlyByzantine []string
 	end                  End

@@ -99,7 +99,7 @@ func (w *worker) stepShared(ctx context.Context) {
 	case read.Status == StatusNotFound:
 		write.Kind, write.Receiver = KindRegister, ""
 	case w.hasRuleVersion2 && w.random.IntN(8) == 0:
-		write.Kind, write.Receiver = w.drawVersion2Kind(read.Holder), ""
+		write.Kind, write.Receiver = w.drawVersion2Kind(container, read.Holder), ""
 	case read.Holder == w.company:
 	case w.random.IntN(5) > 0:
 		return
@@ -109,18 +109,26 @@ func (w *worker) stepShared(ctx context.Context) {
 	if w.hasRuleVersion2 {
 		write.EventType, write.readers = drawItem(w.random, []string{"", "DISC", "DISC", "LOAD"}), w.companies
 	}
-	if answer := w.write(ctx, write); answer.Status.isFinal() {
+	answer := w.write(ctx, write)
+	if (write.Kind == KindRelease && answer.Status == StatusOK) ||
+		(write.Kind == KindHold && answer.Status != StatusOK) {
+		w.openHolds.Delete([2]string{w.company, container})
+	}
+	if answer.Status.isFinal() {
 		w.readFromAllCompanies(ctx, answer.Position)
 	}
 }
 
 // drawVersion2Kind returns an operation whose rules belong to rule version 2, for a container of holder.
-func (w *worker) drawVersion2Kind(holder string) Kind {
+func (w *worker) drawVersion2Kind(container, holder string) Kind {
 	switch {
 	case holder == w.company:
 		return drawItem(w.random, []Kind{KindMovement, KindAccept})
 	case slices.Contains(w.customs, w.company):
-		return drawItem(w.random, []Kind{KindReceive, KindHold, KindRelease, KindRelease, KindRelease})
+		if _, isHeld := w.openHolds.LoadOrStore([2]string{w.company, container}, true); isHeld {
+			return KindRelease
+		}
+		return KindHold
 	}
 	return drawItem(w.random, []Kind{KindReceive, KindReceive, KindMovement, KindHold})
 }
