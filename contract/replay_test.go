@@ -3,15 +3,20 @@ package contract_test
 import (
 	"bytes"
 	"compress/gzip"
+	"crypto/sha256"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/evidence"
 	"github.com/nerova-freight/ledger/contract/governance"
@@ -31,6 +36,19 @@ func (m rowMap) Get(key []byte) ([]byte, bool) {
 	return value, found
 }
 
+func (m rowMap) getScanFunc(contractName string) contract.ScanFunc {
+	prefix := string(execution.Registry(nil).GetKeyPrefix(contractName))
+	return func(start, end []byte, visit func(key, value []byte) bool) error {
+		for _, storeKey := range slices.Sorted(maps.Keys(m)) {
+			key, hasPrefix := strings.CutPrefix(storeKey, prefix)
+			if hasPrefix && key >= string(start) && key < string(end) && !visit([]byte(key), m[storeKey]) {
+				break
+			}
+		}
+		return nil
+	}
+}
+
 // replayer executes one sequence of shared, private and configuration entries with the built-in contracts.
 type replayer struct {
 	t            *testing.T
@@ -39,13 +57,16 @@ type replayer struct {
 	executor     *execution.Executor
 	entries      [][]byte
 	custodyState contract.Reader
+	rows         rowMap
+	points       []commitment.Point
 }
 
 func newReplayer(t *testing.T, genesis *consortium.Config) *replayer {
-	registry, err := execution.NewRegistry(records.Contract{GetHolder: custody.GetHolder}, custody.Contract{}, governance.Contract{}, evidence.Contract{})
+	registry, err := execution.NewRegistry(records.Contract{GetHolder: custody.GetHolder}, custody.Contract{}, governance.Contract{}, evidence.Contract{},
+		commitment.Contract{})
 	require.NoError(t, err)
 	rows := rowMap{}
-	r := &replayer{t: t, id: genesis.ComputeID(), custodyState: registry.NewReader(rows, custody.Name)}
+	r := &replayer{t: t, rows: rows, id: genesis.ComputeID(), custodyState: registry.NewReader(rows, custody.Name)}
 	r.executor = execution.NewExecutor(registry, rows, func(*consortium.Config) error { return nil })
 	r.startEpoch(genesis)
 	return r
@@ -54,8 +75,36 @@ func newReplayer(t *testing.T, genesis *consortium.Config) *replayer {
 func (r *replayer) startEpoch(config *consortium.Config) {
 	keyring, err := consortium.NewKeyring(r.id, config)
 	require.NoError(r.t, err)
+	if r.config != nil {
+		r.endSlot()
+	}
 	r.executor.StartEpoch(keyring)
 	r.config, r.entries = config, append(r.entries, ledger.AppendEntry(nil, &ledger.Entry{Kind: ledger.KindConfiguration, Config: config.Encode()}))
+}
+
+func (r *replayer) endSlot() {
+	points, err := r.executor.EndSlot(uint64(len(r.entries)))
+	require.NoError(r.t, err)
+	r.points = append(r.points, points...)
+}
+
+func (r *replayer) startSlot(sharedTime int64) {
+	r.endSlot()
+	header := &ledger.Entry{Kind: ledger.KindSlotHeader, Time: sharedTime}
+	r.executor.BeginSlot(header)
+	r.entries = append(r.entries, ledger.AppendEntry(nil, header))
+}
+
+// appendStateDigest appends a weave entry whose root is a digest of the shared rows, which snapshots certify.
+func (r *replayer) appendStateDigest() {
+	var encoded []byte
+	for _, key := range slices.Sorted(maps.Keys(r.rows)) {
+		if key[0] != execution.PrivateKeyPrefix {
+			encoded = codec.AppendBytes(codec.AppendString(encoded, key), r.rows[key])
+		}
+	}
+	marker := &ledger.Entry{Kind: ledger.KindWeave, SharedRoot: sha256.Sum256(encoded)}
+	r.entries = append(r.entries, ledger.AppendEntry(nil, marker))
 }
 
 // execute appends entry with the outcome of its transaction.
@@ -102,6 +151,10 @@ func TestOutcomesOfEveryVersionAreReproduced(t *testing.T) {
 			case stored.Kind == ledger.KindConfiguration:
 				require.NotNil(t, r.executor.GetNextConfig(), "%s, entry %d", path, index)
 				r.startEpoch(r.executor.GetNextConfig())
+			case stored.Kind == ledger.KindSlotHeader:
+				r.startSlot(stored.Time)
+			case stored.Kind == ledger.KindWeave:
+				r.appendStateDigest()
 			default:
 				r.execute(stored)
 			}

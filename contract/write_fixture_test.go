@@ -17,6 +17,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/evidence"
 	"github.com/nerova-freight/ledger/contract/governance"
@@ -67,6 +68,9 @@ func (g *generator) drawCustodyOperation(kind custody.Kind) custody.Operation {
 			setField()
 		}
 	}
+	if (kind == custody.KindCorrect || kind == custody.KindRetract) && g.isVersion2() && g.IntN(3) > 0 {
+		operation.Proof = g.proveEntry(operation.Reference)
+	}
 	switch g.IntN(20) {
 	case 0:
 		operation.ExpectedVersion = 1 + g.Uint64N(4)
@@ -89,6 +93,9 @@ func (g *generator) drawCustodyOperation(kind custody.Kind) custody.Operation {
 }
 
 func (g *generator) drawGovernanceOperation() governance.Operation {
+	if operation, found := g.drawProposalOperation(); found && g.IntN(2) == 0 {
+		return operation
+	}
 	last := g.members.Config.Members[len(g.members.Config.Members)-1]
 	// The configuration's JSON form escapes these characters.
 	last.CACertificates, last.AcceptsFrom = last.CACertificates+"\b\f\x01<&>\u2028\u00e9", nil
@@ -96,6 +103,9 @@ func (g *generator) drawGovernanceOperation() governance.Operation {
 		governance.Change{Remove: []string{last.Name}}, governance.Change{Add: []consortium.Member{last}}, governance.Change{FaultCount: new(2)},
 		governance.Change{Update: []governance.Update{{Name: "company1", Prefixes: &[]string{"AAA"}, Roles: &[]string{consortium.RoleCustoms}}}},
 	)
+	if g.IntN(3) > 0 && g.isVersion2() {
+		change = g.drawVersion2Change()
+	}
 	epoch := g.config.Epoch + drawFrom[uint64](g, 0, 0, 0, 0, 0, 0, 0, 1)
 	kind := drawFrom(g, governance.KindPropose, governance.KindPropose, governance.KindApprove, governance.KindApprove, governance.KindWithdraw)
 	return governance.Operation{Kind: kind, Epoch: epoch, Change: change, ID: governance.ComputeProposalID(epoch, &change)}
@@ -118,7 +128,7 @@ func (g *generator) drawRecordsOperation() records.Operation {
 	}
 }
 
-// executeRandomTransaction returns the rejection code, the custody action or "committed".
+// executeRandomTransaction returns the rejection code, the custody action, or else the contract and its output format.
 func (g *generator) executeRandomTransaction() string {
 	entry := ledger.Entry{Kind: ledger.KindShared, Origin: drawFrom(g, g.config.Members...).Name, Time: g.time}
 	transaction, operation := &entry.Transaction, custody.Operation{}
@@ -132,6 +142,8 @@ func (g *generator) executeRandomTransaction() string {
 		case choice < 10:
 			transaction.Contract = governance.Name
 			transaction.Payload, _ = g.drawGovernanceOperation().Encode()
+		case choice < 15:
+			transaction.Contract, transaction.Payload = commitment.Name, g.drawClaim().Encode()
 		default:
 			// Encode returns nil for a field that the kind does not take.
 			operation, transaction.Contract = g.drawCustodyOperation(kind), custody.Name
@@ -158,28 +170,36 @@ func (g *generator) executeRandomTransaction() string {
 		g.references[operation.Container] = append(g.references[operation.Container], uint64(len(g.entries)-1))
 		return output.Action.String()
 	}
-	return "committed"
+	return fmt.Sprintf("committed %s %.1x", transaction.Contract, outcome.Output)
 }
 
 func TestWriteFixture(t *testing.T) {
 	if *fixtureVersion == "" {
 		t.Skip("pass -write-fixture VERSION")
 	}
-	members := consortiumtest.New("pbft", 5, 1)
+	members := consortiumtest.NewWithVersion(consortium.RuleVersion1, "pbft", 5, 1)
 	members.Config.Members[4].Roles = []string{consortium.RoleCustoms}
 	g := &generator{newReplayer(t, members.Config), rand.New(rand.NewPCG(1, 1)), members, 1_800_000_000_000, map[string][]uint64{}}
 	for index, key := range members.Keys {
 		members.Signers[index] = consortium.NewSigner(g.id, key)
 	}
 	counts := map[string]int{}
-	for range 16_000 {
+	for transactionIndex := range 24_000 {
 		counts[g.executeRandomTransaction()]++
-		if next := g.executor.GetNextConfig(); next != nil && g.IntN(10) == 0 {
-			g.startEpoch(next)
+		if g.IntN(10) > 0 {
+			continue
 		}
-		if g.IntN(200) == 0 {
+		if transactionIndex >= 2000 && !g.isVersion2() {
+			g.upgradeRules()
+		}
+		if next := g.executor.GetNextConfig(); next != nil {
+			g.startEpoch(next)
+			g.time = next.GetEpochStartTime(g.time)
+		}
+		if g.IntN(20) == 0 {
 			g.time += (16 * 24 * time.Hour).Milliseconds()
 		}
+		g.startSlot(g.time)
 	}
 	// Random proposals reach neither the limit of open ones nor the rate limit.
 	for quota := range 3 * governance.MaxProposalCount {
@@ -189,6 +209,8 @@ func TestWriteFixture(t *testing.T) {
 		transaction := ledger.Transaction{Contract: governance.Name, Payload: payload}
 		counts[cmp.Or(g.execute(ledger.Entry{Kind: ledger.KindShared, Origin: "company0", Time: g.time, Transaction: transaction}).Code, "committed")]++
 	}
+	g.appendStateDigest()
+	t.Logf("epoch %d, %d time corrections", g.config.Epoch, len(g.config.TimeCorrections))
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		t.Log(name, counts[name])
 	}

@@ -121,7 +121,10 @@ func TestArchivedEntriesAreReadProvedAndBackedUp(t *testing.T) {
 	receiptFile := filepath.Join(t.TempDir(), "receipt.json")
 	c.runAs(company, "receipt", "get", first.Position, "--output", receiptFile)
 	clustertest.RunCommand(t, c.Cluster, "receipt", "verify", "--genesis", c.GetGenesisFile(), receiptFile)
-	require.EqualValues(t, 5000, c.auditNode(company.Nodes[0]).TransactionCount)
+	// The receipt's anchor opens a point, whose state claim is one more transaction.
+	require.Eventually(t, func() bool {
+		return c.auditNode(company.Nodes[0]).TransactionCount == 5000+1
+	}, recoveryTimeout, pollInterval)
 	c.createBackup(company, filepath.Join(t.TempDir(), "second-backup"))
 }
 

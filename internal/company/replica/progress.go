@@ -56,7 +56,7 @@ func (p *Progress) GetSize(scope contract.Scope) uint64 {
 // GetPosition returns the position of the entry at index in the chain of scope.
 func (p *Progress) GetPosition(scope contract.Scope, index uint64) ledger.Position {
 	if scope == contract.Shared {
-		return ledger.Position{Index: index}
+		return ledger.GetSharedPosition(p.Keyring.Config, index)
 	}
 	generation := sort.Search(len(p.GenerationStarts), func(i int) bool { return p.GenerationStarts[i] > index })
 	return ledger.Position{Company: p.Company, Generation: uint64(generation), Index: index}
@@ -67,6 +67,10 @@ func (p *Progress) GetPosition(scope contract.Scope, index uint64) ledger.Positi
 // one that is still to come.
 func (p *Progress) ResolvePosition(position ledger.Position) (contract.Scope, error) {
 	switch {
+	case position.IsShared() && position.Generation <= uint64(len(p.Keyring.Config.Recoveries))+1 &&
+		position != p.GetPosition(contract.Shared, position.Index):
+		return 0, fmt.Errorf("position %s is not in the shared chain: since an offline recovery, that index belongs to %s",
+			position, p.GetPosition(contract.Shared, position.Index))
 	case position.IsShared():
 		return contract.Shared, nil
 	case position.Company != p.Company:

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -46,6 +47,7 @@ type scan struct {
 	ledger       Ledger
 	filter       *filter
 	consortiumID string
+	config       *consortium.Config
 
 	events       []*event
 	omittedCount int
@@ -113,7 +115,9 @@ func WriteError(writer http.ResponseWriter, request *http.Request, failure *stat
 	})
 }
 
-func formatPosition(index uint64) string { return ledger.Position{Index: index}.String() }
+func (s *scan) formatPosition(index uint64) string {
+	return ledger.GetSharedPosition(s.config, index).String()
+}
 
 // getIndex returns the index of a position that the ledger returned.
 func getIndex(text string) uint64 {
@@ -121,15 +125,26 @@ func getIndex(text string) uint64 {
 	return position.Index
 }
 
+// readConfiguration also waits until the node has the entry at lastIndex.
+func (s *scan) readConfiguration(ctx context.Context) error {
+	configuration, err := s.ledger.GetConfiguration(ctx, &nerovav1.GetConfigurationRequest{})
+	if err != nil {
+		return err
+	}
+	s.consortiumID, s.config = configuration.ConsortiumId, &consortium.Config{}
+	_ = json.Unmarshal(configuration.Config, s.config) // The node encoded it.
+	_, err = s.ledger.GetConfiguration(ctx, &nerovav1.GetConfigurationRequest{MinimumPosition: s.formatPosition(s.lastIndex)})
+	return err
+}
+
 func (s *scan) run(ctx context.Context) error {
 	if s.cursor = s.filter.start; s.filter.matchesNothing {
 		return nil
 	}
-	configuration, err := s.ledger.GetConfiguration(ctx, &nerovav1.GetConfigurationRequest{MinimumPosition: formatPosition(s.lastIndex)})
-	if err != nil {
+	if err := s.readConfiguration(ctx); err != nil {
 		return err
 	}
-	if s.consortiumID = configuration.ConsortiumId; s.filter.container != "" {
+	if s.filter.container != "" {
 		return s.scanHistory(ctx)
 	}
 	if s.filter.earliest > 0 && s.lastIndex == 0 {
@@ -176,7 +191,7 @@ func (s *scan) addEntries(ctx context.Context, entries []*nerovav1.Entry) (isDon
 func (s *scan) scanChain(ctx context.Context) error {
 	for firstIndex := s.lastIndex; s.lastIndex-firstIndex < maxExaminedEntryCount; {
 		page, err := s.ledger.ListEntries(ctx, &nerovav1.ListEntriesRequest{
-			View: nerovav1.View_SHARED, After: formatPosition(s.lastIndex), PageSize: readPageSize,
+			View: nerovav1.View_SHARED, After: s.formatPosition(s.lastIndex), PageSize: readPageSize,
 		})
 		if err != nil {
 			return err
@@ -222,9 +237,9 @@ func (s *scan) scanHistory(ctx context.Context) error {
 func (s *scan) skipToEarliest(ctx context.Context) error {
 	var searchErr error
 	isReached := func(index int) bool {
-		entry, err := s.ledger.GetEntry(ctx, &nerovav1.GetEntryRequest{Position: formatPosition(uint64(index))})
+		entry, err := s.ledger.GetEntry(ctx, &nerovav1.GetEntryRequest{Position: s.formatPosition(uint64(index))})
 		if err == nil && entry.Time == nil && index > 0 { // A configuration entry has the time of its predecessor.
-			entry, err = s.ledger.GetEntry(ctx, &nerovav1.GetEntryRequest{Position: formatPosition(uint64(index - 1))})
+			entry, err = s.ledger.GetEntry(ctx, &nerovav1.GetEntryRequest{Position: s.formatPosition(uint64(index - 1))})
 		}
 		if err != nil && status.Code(err) != codes.NotFound {
 			searchErr = errors.Join(searchErr, err)

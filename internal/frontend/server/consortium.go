@@ -38,7 +38,8 @@ func (a *ledgerAPI) GetConfiguration(ctx context.Context, request *nerovav1.GetC
 
 func describeProposal(proposal *governance.Proposal, current *consortium.Config) *nerovav1.Proposal {
 	described := &nerovav1.Proposal{
-		ProposalId: proposal.ID.String(), Position: formatSharedPosition(proposal.Index), Proposer: proposal.Proposer,
+		ProposalId: proposal.ID.String(), Position: formatSharedPosition(current, proposal.Index),
+		Proposer:  proposal.Proposer,
 		Approvers: proposal.Approvers, Change: describeChange(&proposal.Change),
 		AwaitsReadiness: proposal.ApprovalIndex != 0,
 	}
@@ -56,7 +57,8 @@ func (a *ledgerAPI) ListEvidence(ctx context.Context, request *nerovav1.ListEvid
 		for _, record := range recorded {
 			response.Evidence = append(response.Evidence, &nerovav1.Evidence{
 				Company: record.Evidence.Company, Reporter: record.Reporter,
-				Position: formatSharedPosition(record.Index), Time: newTimestamp(record.Time), Epoch: record.Epoch,
+				Position: formatSharedPosition(query.GetProgress().Keyring.Config, record.Index),
+				Time:     newTimestamp(record.Time), Epoch: record.Epoch,
 			})
 		}
 		return response, err

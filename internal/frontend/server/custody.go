@@ -50,21 +50,22 @@ func describeContainer(source *custodyquery.Source, container *custody.Container
 	if err != nil {
 		return nil, err
 	}
+	config := source.Clock.Config
 	described := &nerovav1.Container{
 		Container: container.Number, Holder: container.Holder, Version: container.Version,
-		Position: formatSharedPosition(container.LastIndex), PreviousHolder: container.PreviousHolder,
+		Position: formatSharedPosition(config, container.LastIndex), PreviousHolder: container.PreviousHolder,
 		AsMarked: container.AsMarked, OutsideParty: outsideParty.Name, WithOutsideParty: outsideParty.IsPresent,
 		DetailsAccess: nerovav1.DetailsAccess(outsideParty.Access),
 	}
 	if offer := container.Offer; offer.IsOpen(source.Clock) {
 		described.Offer = &nerovav1.Offer{
-			Position: formatSharedPosition(offer.Index), To: offer.Receiver, Expiry: newTimestamp(offer.Expiry),
+			Position: formatSharedPosition(config, offer.Index), To: offer.Receiver, Expiry: newTimestamp(offer.Expiry),
 		}
 	}
 	for _, request := range container.Requests {
 		if request.IsOpen(source.Clock) {
 			described.Requests = append(described.Requests, &nerovav1.TransferRequest{
-				Position: formatSharedPosition(request.Index), Receiver: request.Receiver,
+				Position: formatSharedPosition(config, request.Index), Receiver: request.Receiver,
 				Expiry: newTimestamp(request.Expiry),
 			})
 		}
@@ -75,7 +76,7 @@ func describeContainer(source *custodyquery.Source, container *custody.Container
 			return nil, err
 		}
 		described.Holds = append(described.Holds, &nerovav1.Hold{
-			Position: formatSharedPosition(hold.Index), Issuer: hold.Issuer, Reason: entry.Operation.Event.Remark,
+			Position: formatSharedPosition(config, hold.Index), Issuer: hold.Issuer, Reason: entry.Operation.Event.Remark,
 			Scope: holdScopeNames[hold.Scope], DetailsAccess: nerovav1.DetailsAccess(entry.Access),
 		})
 	}
@@ -152,8 +153,8 @@ func (a *ledgerAPI) ListCorrections(
 		response := &nerovav1.ListCorrectionsResponse{NextPageToken: formatPageToken(request, page.Next)}
 		for _, correction := range page.Items {
 			response.Corrections = append(response.Corrections, &nerovav1.Correction{
-				Position: formatSharedPosition(correction.Index), Container: correction.Container,
-				HandoffPosition: formatSharedPosition(correction.HandoffIndex), Proposer: correction.Proposer,
+				Position: formatSharedPosition(clock.Config, correction.Index), Container: correction.Container,
+				HandoffPosition: formatSharedPosition(clock.Config, correction.HandoffIndex), Proposer: correction.Proposer,
 				Counterparty: correction.Counterparty, Reverse: correction.Reverse,
 				Expiry: newTimestamp(correction.Expiry),
 			})

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -39,15 +40,16 @@ func (d *describer) describeEntry(
 			return nil, err
 		}
 	}
-	described.Transaction = describeCustodyOperation(&decoded.Operation)
+	config := d.progress.Keyring.Config
+	described.Transaction = describeCustodyOperation(config, &decoded.Operation)
 	described.DetailsAccess = nerovav1.DetailsAccess(decoded.Access)
 	described.WithOutsideParty = decoded.Operation.HasOutsideParty()
 	described.Giver, described.Receiver = decoded.GetParties()
 	if previous := decoded.Output.PreviousIndex; previous != 0 {
-		addLink(described, nerovav1.RelationContainer, formatSharedPosition(previous))
+		addLink(described, nerovav1.RelationContainer, formatSharedPosition(config, previous))
 	}
 	if reference := decoded.Output.Reference; reference != 0 {
-		addLink(described, nerovav1.RelationReference, formatSharedPosition(reference))
+		addLink(described, nerovav1.RelationReference, formatSharedPosition(config, reference))
 	}
 	return described, nil
 }
@@ -64,7 +66,7 @@ func describeEvent(event *custody.Event) *nerovav1.CustodyOperation {
 	return described
 }
 
-func describeCustodyOperation(operation *custody.Operation) *nerovav1.Transaction {
+func describeCustodyOperation(config *consortium.Config, operation *custody.Operation) *nerovav1.Transaction {
 	arguments := describeEvent(&operation.Event)
 	arguments.Container, arguments.Company = operation.Container, operation.Company
 	arguments.Deadline, arguments.OfferExpiry = newTimestamp(operation.Deadline), newTimestamp(operation.OfferExpiry)
@@ -78,7 +80,7 @@ func describeCustodyOperation(operation *custody.Operation) *nerovav1.Transactio
 		arguments.ExpectedVersion = new(operation.ExpectedVersion)
 	}
 	if operation.Reference != 0 {
-		arguments.Reference = formatSharedPosition(operation.Reference)
+		arguments.Reference = formatSharedPosition(config, operation.Reference)
 	}
 	if operation.HoldScope != custody.HoldDeparture {
 		arguments.HoldScope = holdScopeNames[operation.HoldScope]
@@ -90,7 +92,7 @@ func describeCustodyOperation(operation *custody.Operation) *nerovav1.Transactio
 }
 
 // describeCustodyStatus returns nil if record is nil.
-func describeCustodyStatus(record *custody.Record) *nerovav1.CustodyStatus {
+func describeCustodyStatus(config *consortium.Config, record *custody.Record) *nerovav1.CustodyStatus {
 	if record == nil {
 		return nil
 	}
@@ -99,10 +101,10 @@ func describeCustodyStatus(record *custody.Record) *nerovav1.CustodyStatus {
 		DetailsAccess: nerovav1.DetailsAccess(record.EventAccess), WithOutsideParty: record.OutsideParty.IsPresent,
 	}
 	if record.ChangedBy != 0 {
-		described.ChangedBy = formatSharedPosition(record.ChangedBy)
+		described.ChangedBy = formatSharedPosition(config, record.ChangedBy)
 	}
 	for _, index := range record.CorrectedBy {
-		described.CorrectedBy = append(described.CorrectedBy, formatSharedPosition(index))
+		described.CorrectedBy = append(described.CorrectedBy, formatSharedPosition(config, index))
 	}
 	return described
 }

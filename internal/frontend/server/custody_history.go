@@ -103,7 +103,7 @@ func (p *historyPage) addStatus(source *custodyquery.Source, container *custody.
 		return err
 	}
 	for position, index := range p.indexes {
-		p.entries[position].CustodyStatus = describeCustodyStatus(projection.FindRecord(index))
+		p.entries[position].CustodyStatus = describeCustodyStatus(source.Clock.Config, projection.FindRecord(index))
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/governance"
@@ -25,7 +26,9 @@ func newTimestamp(unixMilli int64) *timestamppb.Timestamp {
 	return timestamppb.New(time.UnixMilli(unixMilli))
 }
 
-func formatSharedPosition(index uint64) string { return ledger.Position{Index: index}.String() }
+func formatSharedPosition(config *consortium.Config, index uint64) string {
+	return ledger.GetSharedPosition(config, index).String()
+}
 
 // sanitizeText replaces invalid UTF-8, with which another company could make a whole response
 // undecodable for a standard Protobuf client.
@@ -71,7 +74,7 @@ func describeStoredEntry(
 	}
 	if scope == contract.Private {
 		if described.Origin = progress.Company; entry.SharedSize > 0 {
-			addLink(described, nerovav1.RelationShared, formatSharedPosition(entry.SharedSize-1))
+			addLink(described, nerovav1.RelationShared, formatSharedPosition(progress.Keyring.Config, entry.SharedSize-1))
 		}
 	}
 	if includeRaw {
@@ -84,7 +87,7 @@ func describeStoredEntry(
 		described.Result = &nerovav1.Result{Position: described.Position}
 		fillResult(described.Result, entry.Transaction.Contract, index, entry.Outcome)
 		if entry.LinkedIndex != 0 {
-			addLink(described, nerovav1.RelationTransfer, formatSharedPosition(entry.LinkedIndex))
+			addLink(described, nerovav1.RelationTransfer, formatSharedPosition(progress.Keyring.Config, entry.LinkedIndex))
 		}
 	case ledger.KindConfiguration:
 		described.Kind, described.Config = nerovav1.EntryKind_CONFIGURATION, entry.Config

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
@@ -135,5 +136,6 @@ func FuzzDescribeTransaction(f *testing.F) {
 
 func describeSharedTransaction(transaction ledger.Transaction) *nerovav1.Transaction {
 	entry := ledger.Entry{Kind: ledger.KindShared, Transaction: transaction, Outcome: ledger.Outcome{Code: "rejected"}}
-	return describeReceiptEntry(replica.Progress{}, contract.Shared, &receipt.Entry{Entry: entry}).Transaction
+	progress := replica.Progress{Keyring: &consortium.Keyring{Config: &consortium.Config{}}}
+	return describeReceiptEntry(progress, contract.Shared, &receipt.Entry{Entry: entry}).Transaction
 }

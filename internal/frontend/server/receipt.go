@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -142,7 +143,7 @@ func (a *ledgerAPI) discloseDetails(query *replica.Query, built *receipt.Receipt
 	}
 	for index := range isNamed {
 		return newInvalidArgument("disclose", fmt.Errorf("%s is not in the receipt, or %s cannot decrypt its details",
-			formatSharedPosition(index), a.options.Company))
+			formatSharedPosition(a.service.GetProgress().Keyring.Config, index), a.options.Company))
 	}
 	return nil
 }
@@ -150,14 +151,17 @@ func (a *ledgerAPI) discloseDetails(query *replica.Query, built *receipt.Receipt
 // DescribeReceiptEntries returns the entries of a verified receipt as the API
 // presents entries, the disclosed private one last.
 func DescribeReceiptEntries(verified *receipt.Verified) []*nerovav1.Entry {
-	progress := replica.Progress{Certificate: ledger.Certificate{Checkpoint: verified.Checkpoint}}
+	progress := replica.Progress{
+		Keyring:     &consortium.Keyring{Config: verified.Config},
+		Certificate: ledger.Certificate{Checkpoint: verified.Checkpoint},
+	}
 	var described []*nerovav1.Entry
 	for index := range verified.Entries {
 		described = append(described, describeReceiptEntry(progress, contract.Shared, &verified.Entries[index]))
 	}
 	if projection := verified.ProjectHistory(); projection != nil {
 		for index, entry := range described {
-			entry.CustodyStatus = describeCustodyStatus(&projection.Records[index])
+			entry.CustodyStatus = describeCustodyStatus(verified.Config, &projection.Records[index])
 		}
 	}
 	if entry := verified.Private; entry != nil {

@@ -87,7 +87,7 @@ func (a *ledgerAPI) startSubmission(
 	buffer := takeBuffer()
 	defer returnBuffer(buffer)
 	admitted := &admittedTransactions{transactionList: list, grant: grant, contracts: a.service.GetContracts()}
-	admitted.hasLinkedWrites = hasLinkedWrites(list)
+	admitted.hasLinkedWrites, admitted.progress = hasLinkedWrites(list), a.service.GetProgress()
 	transactions, payloads, err := encodeTransactions(admitted.contracts, *buffer, admitted)
 	*buffer = payloads
 	if err != nil {
@@ -129,6 +129,7 @@ type admittedTransactions struct {
 	grant           *token.Grant
 	contracts       execution.Registry
 	hasLinkedWrites bool
+	progress        *replica.Progress
 	// refusalCode is set once a transaction was refused that another node or credential might admit.
 	refusalCode codes.Code
 }
@@ -140,7 +141,7 @@ func (l *admittedTransactions) getTransaction(index int) (*nerovav1.Transaction,
 		return nil, fmt.Errorf("no contract is named %.40q", call.Contract)
 	}
 	if err == nil {
-		err = authorizeWrite(l.grant, transaction)
+		err = cmp.Or(authorizeWrite(l.grant, transaction), checkReference(l.progress, transaction))
 	}
 	if err == nil && l.hasLinkedWrites {
 		err = admitLinkedTransaction(index, transaction)
@@ -153,6 +154,17 @@ func (l *admittedTransactions) getTransaction(index int) (*nerovav1.Transaction,
 		l.refusalCode = cmp.Or(l.refusalCode, codes.PermissionDenied)
 	}
 	return transaction, err
+}
+
+// checkReference refuses the position of an entry that an offline recovery lost, since a payload holds only its index.
+func checkReference(progress *replica.Progress, transaction *nerovav1.Transaction) error {
+	if len(progress.Keyring.Config.Recoveries) == 0 {
+		return nil
+	}
+	_, arguments := transaction.GetCustody()
+	position, _ := ledger.ParsePosition(arguments.GetReference()) // Encoding reports a malformed one.
+	_, err := progress.ResolvePosition(position)
+	return err
 }
 
 func getSubmitTimeout(ctx context.Context, request *nerovav1.SubmitRequest) (time.Duration, error) {

@@ -84,7 +84,7 @@ func (a *ledgerAPI) startWatch(ctx context.Context, request *nerovav1.WatchReque
 	if afterText == nerovav1.AfterNow {
 		progress := a.service.GetProgress()
 		if afterText = formatEndPosition(progress); request.View == nerovav1.View_SHARED {
-			afterText = formatSharedPosition(progress.Applied.Size - 1)
+			afterText = formatSharedPosition(progress.Keyring.Config, progress.Applied.Size-1)
 		}
 	}
 	after, err := a.parseAfter(request.View, afterText)

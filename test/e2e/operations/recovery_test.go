@@ -1,0 +1,161 @@
+package operations
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/founding"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+// outage is a cluster of four companies of one node, with a backup of each.
+type outage struct {
+	*cluster.Cluster
+	t         *testing.T
+	directory string
+}
+
+func startWithBackups(t *testing.T, globalEngine string) *outage {
+	t.Parallel()
+	spec := cluster.Spec{CompanyCount: 4, NodeCount: 1, GlobalEngine: globalEngine}
+	o := &outage{clustertest.Start(t, spec), t, t.TempDir()}
+	_, position := o.registerContainer(o.Companies[0])
+	for _, company := range o.Companies {
+		waitForPosition(t, company, position)
+		o.runAs(company, "backup", "create", o.getPath(company.Name), "--config", company.Nodes[0].ConfigFile)
+	}
+	return o
+}
+
+func (o *outage) getPath(name string) string { return filepath.Join(o.directory, name) }
+
+func (o *outage) runAs(company *cluster.Company, arguments ...string) string {
+	o.t.Helper()
+	return runAs(o.t, o.Cluster, company, arguments...)
+}
+
+func (o *outage) requireOutput(company *cluster.Company, expected string, arguments ...string) {
+	o.t.Helper()
+	require.Contains(o.t, tryAs(o.t, o.Cluster, company, arguments...), expected)
+}
+
+func (o *outage) registerContainer(company *cluster.Company) (container, position string) {
+	o.t.Helper()
+	container = generateContainerNumber("TSTU")
+	arguments := []string{"container", "register", container, "--profile", company.ProfileFile, "--timeout", "1m"}
+	return container, runJSON[governanceOutput](o.t, o.Cluster, arguments...).Position
+}
+
+func (o *outage) restoreBackup(company *cluster.Company) {
+	node := company.Nodes[0]
+	require.NoError(o.t, os.RemoveAll(node.DataDirectory))
+	o.runAs(company, "backup", "restore", "--config", node.ConfigFile, "--generation", "2", "--from", o.getPath(company.Name))
+}
+
+// prepareRecovery performs step 1 on stopped companies, and returns the arguments of step 2.
+func (o *outage) prepareRecovery(participants []*cluster.Company) []string {
+	arguments := []string{"recovery", "plan", "--output", o.getPath("plan.json")}
+	for _, company := range participants {
+		o.runAs(company, "recovery", "prepare", "--dir", company.Files.Directory)
+		arguments = append(arguments, company.Files.GetPath(founding.MemberFileName))
+	}
+	return arguments
+}
+
+func (o *outage) listSignArguments(company *cluster.Company) []string {
+	return []string{
+		"recovery", "sign", o.getPath("plan.json"), "--dir", company.Files.Directory,
+		"--output", o.getPath(company.Name + ".json"),
+	}
+}
+
+// signAndApplyPlan performs steps 3 and 4.
+func (o *outage) signAndApplyPlan(planner *cluster.Company, participants []*cluster.Company) {
+	arguments := []string{"recovery", "apply", o.getPath("plan.json")}
+	for index, company := range participants {
+		o.requireOutput(company, "The recovery assumes", o.listSignArguments(company)...)
+		arguments = append(arguments, o.getPath(company.Name+".json"))
+		if index == len(participants)-2 {
+			repeated := append(slices.Clone(arguments), arguments[len(arguments)-1])
+			o.requireOutput(planner, "2 signatures, expected at least 3", repeated...)
+		}
+	}
+	o.runAs(planner, arguments...)
+	o.runAs(planner, arguments...) // It can be repeated.
+}
+
+func TestRecoveryAfterTwoRestoresKeepsEveryEntry(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	ctx, participants := newTestContext(t), o.Companies[:3]
+	restored, intact, absent := participants[0], participants[2], o.Companies[3]
+	container, position := o.registerContainer(restored)
+	waitForPosition(t, intact, position)
+	o.requireOutput(intact, "can still sign", "recovery", "plan", intact.Files.GetPath(founding.MemberFileName))
+
+	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
+	o.restoreBackup(participants[0])
+	o.restoreBackup(participants[1])
+	planArguments := o.prepareRecovery(participants)
+	require.NoError(t, o.StartAndWait(ctx, restored.Nodes...))
+	o.runAs(restored, planArguments...)
+	require.NoError(t, o.StartAndWait(ctx, participants[1].Nodes[0], intact.Nodes[0]))
+	o.requireOutput(intact, "make a new plan at "+intact.Name, o.listSignArguments(intact)...)
+	o.runAs(intact, planArguments...)
+	o.signAndApplyPlan(intact, participants)
+
+	o.requireOutput(restored, "COMMITTED  shared.2:", "container", "handoff", container, "--to", intact.Name)
+	// The company that took no part follows, and every quorum then needs it.
+	require.NoError(t, o.StartAndWait(ctx, absent.Nodes...))
+	require.NoError(t, o.Kill(ctx, intact.Nodes...))
+	startLoad(t, absent.ProfileFile, restored.Name).verify(restored.Nodes...)
+	verifyReceipt(t, o.Cluster, absent, position)
+	verifyReceipt(t, o.Cluster, restored, "--container="+container)
+	o.runAs(restored, "audit", "--genesis", o.GetGenesisFile())
+}
+
+func TestRecoveryNeverReusesALostPosition(t *testing.T) {
+	o := startWithBackups(t, "fastbft")
+	ctx, participants, absent := newTestContext(t), o.Companies[:3], o.Companies[3]
+	planner := participants[0]
+	lostContainer, lostPosition := o.registerContainer(absent)
+	o.runAs(absent, "receipt", "get", lostPosition, "--output", o.getPath("lost-receipt.json"))
+
+	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
+	for _, company := range participants {
+		o.restoreBackup(company)
+	}
+	planArguments := o.prepareRecovery(participants)
+	require.NoError(t, o.StartAndWait(ctx, o.ListOtherNodes(absent.Nodes)...))
+	o.runAs(planner, planArguments...)
+	o.signAndApplyPlan(planner, participants)
+
+	container, position := o.registerContainer(planner)
+	require.True(t, strings.HasPrefix(position, "shared.2:"), position)
+	o.requireOutput(planner, position, "container", "show", container, "--json")
+	o.requireOutput(planner, position, "container", "history", container)
+	o.requireOutput(planner, "since an offline recovery", "entry", "get", lostPosition)
+	o.requireOutput(planner, "since an offline recovery", "container", "show", container, "--minimum-position", lostPosition)
+	o.requireOutput(planner, "since an offline recovery", "container", "retract", container, "--reference", lostPosition)
+	o.requireOutput(planner, "not registered", "container", "show", lostContainer)
+	o.runAs(planner, "receipt", "verify", "--genesis", o.GetGenesisFile(), o.getPath("lost-receipt.json"))
+	verifyReceipt(t, o.Cluster, planner, position)
+
+	// The absent company holds the lost entry, so it returns through a restore.
+	require.NoError(t, o.StartAndWait(ctx, absent.Nodes...))
+	waitUntil(t, "the status names the recovery", func() bool {
+		return strings.Contains(tryAs(t, o.Cluster, absent, "status"), "an offline recovery has abandoned")
+	})
+	o.runAs(absent, "record", "put", "booking", "1")
+	require.NoError(t, o.Kill(ctx, absent.Nodes...))
+	o.restoreBackup(absent)
+	o.runAs(absent, "company", "rotate-key", "--dir", absent.Files.Directory)
+	require.NoError(t, o.StartAndWait(ctx, absent.Nodes...))
+	enactChange(t, o.Cluster, participants, "update-company", absent.Files.GetPath(founding.MemberFileName))
+	startLoad(t, absent.ProfileFile, planner.Name).verify(o.ListNodes()...)
+}
