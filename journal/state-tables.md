@@ -40,7 +40,7 @@ settings and from `Get`. It also uses less memory, because its cache is outside 
 the rest: a third of the CPU and half the bytes on the write path, and one small read once the filters no longer fit.
 They also drop expired ids without tombstones, name files by digest and need neither workaround.
 
-The price is about 2,500 lines of our own, in place of 700 around Pebble. A merge needs room for a second copy of its runs, which for the
+The price is about 3,100 lines of our own, parity included, in place of 700 around Pebble. A merge needs room for a second copy of its runs, which for the
 largest is the whole keyspace, so it waits while the disk lacks that room. Pebble stays as the file system interface, and to read 0.1.0's data.
 
 ## One read when the filters do not fit
