@@ -70,7 +70,9 @@ func CreateBackup(ctx context.Context, configFile string, extensions Extensions,
 	if err := storage.Install(s.fs, directory); err != nil {
 		return backup, err
 	}
-	copied, backup, err := s.openBackup(directory, backup)
+	options := s.getStorageOptions()
+	options.State.DisableBackgroundWork = true // A merge would replace files that the next run can reuse.
+	copied, backup, err := s.openBackup(directory, options, backup)
 	if err != nil {
 		return backup, err
 	}

@@ -82,7 +82,7 @@ func (s *settings) openBackupCopy(ctx context.Context, source, directory string)
 	if err := storage.Clone(ctx, s.fs, source, directory, s.getStorageOptions()); err != nil {
 		return nil, listed, fmt.Errorf("copy the backup: %w", err)
 	}
-	copied, backup, err := s.openBackup(directory, listed)
+	copied, backup, err := s.openBackup(directory, s.getStorageOptions(), listed)
 	if err == nil && (backup.PrivateSize < listed.PrivateSize || backup.SharedSize < listed.SharedSize) {
 		err = fmt.Errorf("the backup is damaged: it has %d private and %d shared entries, but %s lists %d and %d",
 			backup.PrivateSize, backup.SharedSize, backupFileName, listed.PrivateSize, listed.SharedSize)
@@ -92,8 +92,10 @@ func (s *settings) openBackupCopy(ctx context.Context, source, directory string)
 }
 
 // openBackup opens the ledger in directory, and returns backup with that ledger's owner and sizes.
-func (s *settings) openBackup(directory string, backup Backup) (*replica.Replica, Backup, error) {
-	opened, err := s.openReplicaIn(directory, s.getStorageOptions(), nil)
+func (s *settings) openBackup(
+	directory string, options storage.Options, backup Backup,
+) (*replica.Replica, Backup, error) {
+	opened, err := s.openReplicaIn(directory, options, nil)
 	if err != nil {
 		return nil, backup, err
 	}

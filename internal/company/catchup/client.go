@@ -50,6 +50,7 @@ type Client struct {
 
 	mutex         sync.Mutex
 	stallTimeout  time.Duration
+	hasStalled    bool
 	demotionTimes map[string]time.Time
 }
 

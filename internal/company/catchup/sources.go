@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"os"
 	"slices"
 	"time"
 
@@ -18,8 +19,8 @@ import (
 const (
 	dialTimeout       = 3 * time.Second
 	defaultHedgeDelay = 2 * time.Second
-	// minStallTimeout ends a download that receives nothing. It doubles with each failed Fetch or repair, up to
-	// responseTimeout, so that sources that are all slow are still used.
+	// minStallTimeout ends a download that receives nothing. It doubles with each Fetch or repair that fails after
+	// such a stall, up to responseTimeout, so that sources that are all slow are still used.
 	minStallTimeout = 3 * time.Second
 	// demotionTime is how long a source that has stalled or failed is asked last.
 	demotionTime = time.Minute
@@ -43,10 +44,12 @@ func (c *Client) dial(ctx context.Context, node string) (*stream, error) {
 func (c *Client) updateStallTimeout(err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.stallTimeout = min(2*c.stallTimeout, responseTimeout)
 	if err == nil {
 		c.stallTimeout = minStallTimeout
+	} else if c.hasStalled || errors.Is(err, os.ErrDeadlineExceeded) {
+		c.stallTimeout = min(2*c.stallTimeout, responseTimeout)
 	}
+	c.hasStalled = false
 }
 
 func (c *Client) demoteSource(source string) {
@@ -60,6 +63,9 @@ func (c *Client) recordFailure(source string, err error) error {
 	if _, isRefusal := errors.AsType[refusal](err); !isRefusal {
 		c.demoteSource(source)
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasStalled = c.hasStalled || errors.Is(err, os.ErrDeadlineExceeded)
 	return errors.New(source + ": " + err.Error())
 }
 
