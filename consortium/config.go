@@ -169,7 +169,7 @@ func (c *Config) GetMember(name string) *Member {
 // Validate returns an error that names the first invalid field. It checks
 // n >= 3f + 1; a global engine may have a stricter bound of its own.
 func (c *Config) Validate() error {
-	if err := c.checkRuleVersion(); err != nil {
+	if err := c.CheckRuleVersion(); err != nil {
 		return err
 	}
 	members := c.ListAllMembers()

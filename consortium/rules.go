@@ -66,7 +66,8 @@ func (c *Config) GetContractVersion(name string) int {
 	return c.Contracts[name]
 }
 
-func (c *Config) checkRuleVersion() error {
+// CheckRuleVersion returns an error unless this release runs the configuration's rules.
+func (c *Config) CheckRuleVersion() error {
 	if c.Version < RuleVersion1 || c.Version > LatestRuleVersion {
 		return fmt.Errorf("version is %d, but this release runs rule versions %d to %d",
 			c.Version, RuleVersion1, LatestRuleVersion)

@@ -54,15 +54,31 @@ func (m CostModel) ComputeCost(list []byte) Cost {
 			previousName = name
 			controlCost, coster = controlCosts[string(name)], m.costers[string(name)]
 		}
-		byteCount := int64(len(name) + len(payload))
-		switch {
-		case controlCost > 0:
-			cost.Control += controlCost + byteCount
-		case coster != nil:
-			cost.Ordinary += int64(max(coster.GetCost(payload), DefaultCost)) + byteCount
-		default:
-			cost.Ordinary += DefaultCost + byteCount
-		}
+		cost.addTransaction(controlCost, coster, len(name), payload)
 	}
 	return cost
 }
+
+// ComputeTransactionCost is ComputeCost for transactions that are not encoded.
+func (m CostModel) ComputeTransactionCost(transactions []ledger.Transaction) (cost Cost) {
+	for _, transaction := range transactions {
+		name := transaction.Contract
+		cost.addTransaction(controlCosts[name], m.costers[name], len(name), transaction.Payload)
+	}
+	return cost
+}
+
+func (c *Cost) addTransaction(controlCost int64, coster Coster, nameLength int, payload []byte) {
+	byteCount := int64(nameLength + len(payload))
+	switch {
+	case controlCost > 0:
+		c.Control += controlCost + byteCount
+	case coster != nil:
+		c.Ordinary += int64(max(coster.GetCost(payload), DefaultCost)) + byteCount
+	default:
+		c.Ordinary += DefaultCost + byteCount
+	}
+}
+
+// IsControlContract reports whether the transactions of the contract called name count as Cost.Control.
+func IsControlContract(name string) bool { return controlCosts[name] > 0 }

@@ -24,8 +24,12 @@ func SupportsVersion(implementation Contract, version int) bool {
 	return version == 1
 }
 
-// CheckSupport returns an error that names the first contract that config activates and contracts cannot run.
+// CheckSupport returns an error that names the rule version, or the first contract, that config activates and an
+// executable with contracts cannot run.
 func CheckSupport(config *consortium.Config, contracts []Contract) error {
+	if err := config.CheckRuleVersion(); err != nil {
+		return err
+	}
 	for _, name := range slices.Sorted(maps.Keys(config.Contracts)) {
 		version := config.Contracts[name]
 		isSupported := slices.ContainsFunc(contracts, func(candidate Contract) bool {

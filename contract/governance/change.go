@@ -23,6 +23,8 @@ type Change struct {
 
 	// The remaining fields need rule version 2, or RuleVersion to start it.
 	RuleVersion int `json:"rule_version,omitempty"`
+	// RuleParameters is for a RuleVersion above 2, whose rules define it. Rule version 2 only stores it.
+	RuleParameters []byte `json:"rule_parameters,omitempty"`
 	// FormerMembers names the companies that were removed under rule version 1, which kept no list of them.
 	FormerMembers []string `json:"former_members,omitempty"`
 	// AddNonVoting is like Add, for members that catch up before they count toward n.

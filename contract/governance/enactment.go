@@ -31,7 +31,12 @@ func buildNextConfig(ctx *contract.Context, change *Change) (*consortium.Config,
 		correction := consortium.TimeCorrection{Epoch: next.Epoch, Index: ctx.Index, From: ctx.Time, To: change.SharedTime}
 		next.TimeCorrections = append(next.TimeCorrections, correction)
 	}
-	if err := ctx.Host.CheckConfig(next); err != nil {
+	// Until a later rule version starts, releases with and without it must give the same outcomes.
+	checked := *next
+	if ctx.Config.HasRuleVersion(consortium.RuleVersion2) {
+		checked.Version, checked.Draft = ctx.Config.Version, ctx.Config.Draft
+	}
+	if err := ctx.Host.CheckConfig(&checked); err != nil {
 		return nil, err
 	}
 	for _, member := range next.ListAllMembers() {

@@ -96,7 +96,11 @@ func appendExtension(buffer []byte, change *Change) []byte {
 	for _, name := range slices.Sorted(maps.Keys(change.Contracts)) {
 		buffer = appendInt(codec.AppendString(buffer, name), change.Contracts[name])
 	}
-	return codec.AppendInt(buffer, change.SharedTime)
+	buffer = codec.AppendInt(buffer, change.SharedTime)
+	if change.RuleVersion > consortium.RuleVersion2 {
+		buffer = codec.AppendBytes(buffer, change.RuleParameters)
+	}
+	return buffer
 }
 
 func readExtension(reader *codec.Reader, change *Change) {
@@ -117,6 +121,9 @@ func readExtension(reader *codec.Reader, change *Change) {
 	})
 	change.Promote, change.Limits = readStrings(reader), readOptional(reader, readLimits)
 	change.Contracts, change.SharedTime = readContracts(reader), reader.ReadInt()
+	if change.RuleVersion > consortium.RuleVersion2 {
+		change.RuleParameters = bytes.Clone(reader.ReadBytes())
+	}
 }
 
 func appendMemberExtension(buffer []byte, member consortium.Member) []byte {

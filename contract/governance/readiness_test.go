@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -184,7 +185,8 @@ func TestEveryFieldOfAChangeSurvivesItsEncoding(t *testing.T) {
 			Name: "b", EncryptionKey: member.EncryptionKey, RecoveryKey: member.RecoveryKey,
 			ByteQuota: new(3), RegistrationLimit: new(0),
 		}},
-		RuleVersion: 3, FormerMembers: []string{"c"}, Contracts: map[string]int{"d": 0, "e": 4}, SharedTime: 5,
+		RuleVersion: 3, RuleParameters: []byte{9},
+		FormerMembers: []string{"c"}, Contracts: map[string]int{"d": 0, "e": 4}, SharedTime: 5,
 		Limits: &consortium.Limits{LinkMbitPerSecond: 6, Quota: 7, RegistrationLimit: 8},
 	}
 	payload, err := Operation{Kind: KindPropose, Change: change}.Encode()
@@ -204,4 +206,24 @@ func TestRateLimitRefillsWhileTheSharedTimeStandsStill(t *testing.T) {
 	})
 	execute(t, chain, "company0", contract.CodeRateLimited, invalid)
 	execute(t, chain, "company0", CodeUnknownProposal, invalid)
+}
+
+// fatalRecorder records the error with which a node would stop.
+type fatalRecorder struct {
+	testing.TB
+	message string
+}
+
+func (r *fatalRecorder) Fatal(arguments ...any) { r.message = fmt.Sprint(arguments...) }
+
+func TestUnknownRuleVersionCanBeApprovedAndStopsTheNodeWhenItStarts(t *testing.T) {
+	recorder := &fatalRecorder{TB: t}
+	chain := contracttest.New(recorder, Contract{})
+	require.True(t, approveChange(t, chain, Change{RuleVersion: consortium.LatestRuleVersion + 1}).IsAwaitingReadiness)
+	declareReady(t, chain, "company0", "company1")
+	require.Empty(t, recorder.message)
+	payload, err := signReadiness(t, chain, "company2", "company2").Encode()
+	require.NoError(t, err)
+	chain.Execute("company2", Name, payload)
+	require.Contains(t, recorder.message, "needs a later release")
 }

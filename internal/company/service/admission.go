@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/contract/evidence"
-	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -73,9 +71,9 @@ func (c *Core) checkCapacity(call *Call) error {
 	return nil
 }
 
-// isUrgent reports whether transactions are all governance or evidence, which a bulk load must not keep out.
+// isUrgent reports whether transactions are all of control contracts, which a bulk load must not keep out.
 func isUrgent(transactions []ledger.Transaction) bool {
 	return len(transactions) > 0 && !slices.ContainsFunc(transactions, func(transaction ledger.Transaction) bool {
-		return transaction.Contract != governance.Name && transaction.Contract != evidence.Name
+		return !contract.IsControlContract(transaction.Contract)
 	})
 }

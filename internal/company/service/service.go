@@ -57,6 +57,7 @@ type Options struct {
 // Service serves clients from one replica. It is safe for concurrent use.
 type Service struct {
 	options  Options
+	quota    *quotaDebt
 	replica  *replica.Replica
 	progress atomic.Pointer[replica.Progress]
 	// certifiedSize is the highest argument of HandleCertified.
@@ -78,6 +79,7 @@ type Service struct {
 // New returns a Service that is unavailable until Attach and HandleStatus.
 func New(options Options) *Service {
 	service := &Service{options: options, core: NewCore(options.NodeName, time.Now())}
+	service.quota = newQuotaDebt(options.Contracts)
 	service.timer = timing.NewDeadlineTimer(service.handleDeadline)
 	service.view.Store(new(service.core.View))
 	return service
@@ -129,6 +131,7 @@ func (s *Service) GetProgress() *replica.Progress { return s.progress.Load() }
 
 // HandleApplied takes the output of each log entry, in order.
 func (s *Service) HandleApplied(output replica.Output) {
+	s.quota.handleApplied(time.Now(), &output)
 	progress := output.Progress
 	s.progress.Store(&progress)
 	s.notifyChange()

@@ -27,6 +27,9 @@ func (s *Service) Submit(request Request, timeout time.Duration, done func(Respo
 			return err
 		}
 	}
+	if err := s.checkQuota(call, &request); err != nil {
+		return err
+	}
 	s.mutex.Lock()
 	defer s.unlockAndAnswer()
 	now := time.Now()

@@ -1,10 +1,12 @@
 package sharedlane
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/codec"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/ledger"
@@ -66,8 +68,10 @@ func (l *Lane) executeContents(slot uint64, data []byte, lastAwaitedBatch uint64
 // finishSlot captures the state at the points that are due, and starts the epoch of next unless that is nil.
 func (l *Lane) finishSlot(next *consortium.Config) error {
 	points, err := l.writer.Executor.EndSlot(l.position.Checkpoint.Size)
-	if err != nil {
+	if _, isCorrupt := errors.AsType[contract.CorruptStateError](err); isCorrupt {
 		return fmt.Errorf("%w: %w", storage.ErrDamaged, err)
+	} else if err != nil {
+		return err
 	}
 	for _, point := range points {
 		if l.options.HandleCapture != nil {

@@ -44,10 +44,12 @@ type Executor struct {
 	scope         contract.Scope
 	pendingConfig *consortium.Config
 	slot          commitment.Slot
-	nextConfig    *consortium.Config
-	shared        sharedAccess
-	observer      Observer
-	err           error
+	// unsupportedErr is set once a transaction starts rules that this release lacks. EndSlot returns it.
+	unsupportedErr error
+	nextConfig     *consortium.Config
+	shared         sharedAccess
+	observer       Observer
+	err            error
 	// customContracts names the custom contracts that ran since TakeCustomContracts.
 	customContracts []string
 }
@@ -175,6 +177,9 @@ func (h *host) Reconfigure(next *consortium.Config) error {
 	}
 	if h.IsEpochEnding() {
 		return errors.New("this slot has changed the configuration already")
+	}
+	if err := next.CheckRuleVersion(); err != nil {
+		h.unsupportedErr = fmt.Errorf("governance has started epoch %d, which needs a later release: %w", next.Epoch, err)
 	}
 	if err := h.CheckConfig(next); err != nil {
 		return err

@@ -38,7 +38,8 @@ func (e *Executor) BeginSlot(header *ledger.Entry) {
 }
 
 // EndSlot must follow the transactions of each slot, and precede StartEpoch. size is that of the shared chain with
-// the slot. It returns the points at which the state is to be hashed as it is now.
+// the slot. It returns the points at which the state is to be hashed as it is now. After an error, the slot's
+// entries and state must be discarded.
 func (e *Executor) EndSlot(size uint64) (points []Point, err error) {
 	if !e.keyring.Config.HasRuleVersion(consortium.RuleVersion2) {
 		return nil, nil
@@ -47,5 +48,5 @@ func (e *Executor) EndSlot(size uint64) (points []Point, err error) {
 	e.slot.HasNonVotingMembers = len(cmp.Or(e.nextConfig, e.keyring.Config).NonVotingMembers) > 0
 	e.UpdateSharedState(commitment.Name, func(state contract.State) { points, err = commitment.EndSlot(state, e.slot) })
 	e.slot = commitment.Slot{} // The slot of a recovery has no header, and opens no point.
-	return points, err
+	return points, cmp.Or(e.unsupportedErr, err)
 }

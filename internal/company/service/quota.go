@@ -1,0 +1,102 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
+)
+
+const (
+	// maxQuotaDebt is the debt from which ordinary shared writes are refused. A company's batches are ordered in
+	// sequence, so a write that waited for a longer debt would hold up the governance transactions behind it.
+	maxQuotaDebt = 3 * time.Second
+	// admissionWindow is how long an admitted call counts as debt that the log has not reported yet.
+	admissionWindow = 250 * time.Millisecond
+)
+
+// quotaDebt estimates how far the company is ahead of its cost quota.
+type quotaDebt struct {
+	model contract.CostModel
+
+	mutex sync.Mutex
+	// paidTime is when the quota has covered the batches in the company log.
+	paidTime time.Time
+	// admittedDebt is that of this node's calls since windowStart.
+	admittedDebt time.Duration
+	windowStart  time.Time
+}
+
+func newQuotaDebt(contracts execution.Registry) *quotaDebt {
+	return &quotaDebt{model: contract.NewCostModel(slices.Collect(maps.Values(contracts))...)}
+}
+
+// getAccrualTime returns the time in which the company's quota covers cost, or 0 if it has no cost quota.
+func getAccrualTime(progress *replica.Progress, cost contract.Cost) time.Duration {
+	config := progress.Keyring.Config
+	member := config.GetMember(progress.Company)
+	if member == nil || !config.HasRuleVersion(consortium.RuleVersion2) {
+		return 0
+	}
+	return time.Duration(float64(cost.Ordinary) / float64(config.GetCostQuota(member)) * float64(time.Second))
+}
+
+func (q *quotaDebt) handleApplied(now time.Time, output *replica.Output) {
+	for _, event := range output.Agent {
+		switch event := event.(type) {
+		case agentlog.BatchCreated:
+			debt := getAccrualTime(&output.Progress, q.model.ComputeCost(event.Batch.Body))
+			q.mutex.Lock()
+			q.paidTime = now.Add(max(q.paidTime.Sub(now), 0) + debt)
+			q.mutex.Unlock()
+		case agentlog.EpochStarted:
+			q.mutex.Lock()
+			q.paidTime = now
+			q.mutex.Unlock()
+		}
+	}
+}
+
+// addDebt adds the debt of a new call, unless the earlier debt exceeds maxQuotaDebt. It returns the earlier debt.
+func (q *quotaDebt) addDebt(now time.Time, added time.Duration) time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if now.Sub(q.windowStart) > admissionWindow {
+		q.admittedDebt, q.windowStart = 0, now
+	}
+	debt := max(q.paidTime.Sub(now), 0) + q.admittedDebt
+	if debt <= maxQuotaDebt {
+		q.admittedDebt += added
+	}
+	return debt
+}
+
+// checkQuota refuses a shared request that would wait for more than maxQuotaDebt, unless it repeats a logged one.
+func (s *Service) checkQuota(call *Call, request *Request) error {
+	if call.scope != contract.Shared {
+		return nil
+	}
+	// A batch that only publishes an anchor waits like any other.
+	cost := s.quota.model.ComputeTransactionCost(request.Transactions)
+	if cost.Ordinary == 0 && cost.Control > 0 {
+		return nil
+	}
+	debt := s.quota.addDebt(time.Now(), getAccrualTime(s.GetProgress(), cost))
+	if debt <= maxQuotaDebt {
+		return nil
+	}
+	return s.queryReplica(context.Background(), func(query *replica.Query) error {
+		if _, isLogged := query.FindRequest(call.key); isLogged {
+			return nil
+		}
+		return fmt.Errorf("%w: the company has used its quota of the next %s", ErrOverloaded, debt.Round(time.Second))
+	})
+}
