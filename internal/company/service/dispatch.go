@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// dispatchInterval is the least time between the dispatches of a follower that has calls in flight. A
-	// message costs the leader far more than a request in it does.
-	dispatchInterval = time.Millisecond
+	// A message costs the leader far more than a request in it does. A follower therefore waits between its
+	// dispatches: intervalPerCall for each call in flight, up to maxDispatchInterval. A client that batches by itself
+	// has few calls in flight, and hardly waits.
+	intervalPerCall     = 50 * time.Microsecond
+	maxDispatchInterval = time.Millisecond
 	// maxMessageBytes ends a message. A single record may be larger.
 	maxMessageBytes = 1 << 20
 	// A request that seems lost is sent again after resendInterval.
@@ -79,8 +81,8 @@ func (d *dispatcher) finishCall(call *Call) {
 
 func (c *Core) getDispatchTime() (dueTime time.Time, hasDispatch bool) {
 	dueTime = c.dispatcher.lastSendTime
-	if c.Leader != c.nodeName && c.dispatcher.inFlightCount > 0 {
-		dueTime = dueTime.Add(dispatchInterval)
+	if c.Leader != c.nodeName {
+		dueTime = dueTime.Add(min(time.Duration(c.dispatcher.inFlightCount)*intervalPerCall, maxDispatchInterval))
 	}
 	return dueTime, c.Leader != "" && len(c.dispatcher.queue) > 0
 }
