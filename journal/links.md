@@ -47,3 +47,5 @@ It costs throughput: 23% with CUBIC and 6% with BBR at 25 ms, and 72% with BBR a
 **Very thin links.** Three links sharing 1 Mbit/s with a 200 ms buffer each offered 10 kB/s of control and 16 kB/s of payload. Copies, early reports and a least window of 16 KiB overloaded it: 16% loss, and control 1.1 s late at the median. With a least window of 4 KiB, and no early copies or reports while little payload congests the link, that became 4% and 90 ms. The p99 is still 1.0 to 1.4 s. Using only two connections of each class there was tried and dropped: it helped in some runs, and delayed control by 6 s in another.
 
 **Opening connections closed the session.** On a thin link, 31 handshakes at once passed their timeout, and the acceptor took each abandoned one for a failed connection of the session. Now four are dialed at a time, and a connection joins only after the dialer's first frame.
+
+**A chunk as large as the window.** On a short, thin link, control was sometimes 430 ms late. The peer acknowledges whole chunks, so the link settled into one burst for each window, and the delay between bursts looked low. Its own queue also raised the least round trip until the link counted as long. A chunk is now at most a quarter of the window, and that minimum does not rise under load.

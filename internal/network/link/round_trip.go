@@ -26,10 +26,15 @@ func (m *roundTripMeter) startProbe(now time.Duration, nonce uint64) {
 	m.probeTime, m.nextProbeTime = now, never
 }
 
-func (m *roundTripMeter) handleEcho(now time.Duration, nonce uint64) {
+// handleEcho lets the minimum rise only if the link is not congested.
+func (m *roundTripMeter) handleEcho(now time.Duration, nonce uint64, isCongested bool) {
 	if m.nextProbeTime == never && nonce == m.nonce {
 		m.nextProbeTime = m.probeTime + probeInterval
+		minimum := m.minimum
 		m.addSample(now - m.probeTime)
+		if isCongested {
+			m.minimum = min(m.minimum, minimum)
+		}
 	}
 }
 

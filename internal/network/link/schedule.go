@@ -68,6 +68,10 @@ func (s *Session) takeChunk(now time.Duration, class Class, connection, freeByte
 	sender := &s.senders[class]
 	if s.canCutChunk(class) {
 		maxBytes := min(freeBytes, maxChunkBytes, max(s.getFreeWindowBytes(class), minChunkBytes))
+		if class != Control {
+			// The peer reports only whole chunks, so one that fills the window would make every later write a burst.
+			maxBytes = min(maxBytes, max(s.window.limitBytes/4, minChunkBytes))
+		}
 		if s.IsLong() {
 			maxBytes = min(maxBytes, maxLongChunkBytes)
 		}

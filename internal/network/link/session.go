@@ -108,7 +108,8 @@ func (s *Session) handleControlHeader(now time.Duration, received *packet) error
 		s.echo, s.isEchoDue = received.probe, true
 	}
 	if received.hasFlag(flagEcho) {
-		s.roundTrip.handleEcho(now, received.echo)
+		isCongested := s.window.isNearCapacity(now) || s.senders[Payload].queuedBytes > 0
+		s.roundTrip.handleEcho(now, received.echo, isCongested)
 	}
 	networkBytes := s.getNetworkBytes()
 	for class, counts := range received.report {

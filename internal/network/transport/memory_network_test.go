@@ -11,6 +11,8 @@ import (
 	"time"
 )
 
+const memoryPacketBytes = 1500
+
 // memoryNetwork replaces TCP inside a synctest bubble. All connections from one host share a first-in, first-out
 // bottleneck with an unlimited buffer, which is the worst case for control messages.
 type memoryNetwork struct {
@@ -165,15 +167,22 @@ func (c *memoryConnection) Write(data []byte) (count int, err error) {
 		host, network := c.host, c.host.network
 		host.writeCount++
 		host.idleTime = time.Now().Add(max(time.Until(host.idleTime), 0))
-		if network.path.bytesPerSecond > 0 {
-			host.idleTime = host.idleTime.Add(time.Duration(float64(len(data)) / network.path.bytesPerSecond * 1e9))
-		}
 		delay := network.path.delay + time.Duration(network.random.Int64N(int64(network.path.jitter)+1))
 		if network.random.Float64() < network.path.lossRate {
 			delay += 2 * network.path.delay
 		}
-		segment := memorySegment{data: append([]byte(nil), data...), arrivalTime: host.idleTime.Add(delay)}
-		c.peer.segments = append(c.peer.segments, segment)
+		for rest := append([]byte(nil), data...); ; {
+			length := len(rest)
+			if network.path.bytesPerSecond > 0 {
+				length = min(length, memoryPacketBytes)
+				host.idleTime = host.idleTime.Add(time.Duration(float64(length) / network.path.bytesPerSecond * 1e9))
+			}
+			c.peer.segments = append(c.peer.segments, memorySegment{rest[:length], host.idleTime.Add(delay)})
+			rest = rest[length:]
+			if len(rest) == 0 {
+				return
+			}
+		}
 	})
 	return len(data), err
 }
