@@ -18,7 +18,7 @@ const (
 	// LatestRuleVersion is the highest version that this release runs.
 	LatestRuleVersion = RuleVersion2
 	// CurrentDraft numbers the draft of LatestRuleVersion that this release runs. It is 0 once that version is frozen.
-	CurrentDraft = 1
+	CurrentDraft = 0
 )
 
 // MaxContractCount limits Config.Contracts.

@@ -36,7 +36,7 @@ func New(t testing.TB) *cluster.Cluster {
 	t.Helper()
 	testCluster, err := cluster.New(t.TempDir())
 	require.NoError(t, err)
-	testCluster.Environment, testCluster.IsAttached = []string{commandVariable + "=1", "NEROVA_DRAFT_RULES=1"}, true
+	testCluster.Environment, testCluster.IsAttached = []string{commandVariable + "=1"}, true
 	t.Cleanup(func() {
 		require.NoError(t, testCluster.CutPower(context.Background(), testCluster.ListNodes()...))
 		for _, node := range testCluster.ListNodes() {

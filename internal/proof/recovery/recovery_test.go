@@ -1,0 +1,90 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/contract/governance"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+)
+
+// newPlan returns a plan for the first three of four companies, on a chain of one entry.
+func newPlan() (*Plan, *consortiumtest.Consortium) {
+	members, root := consortiumtest.New("pbft", 4, 1), tlog.RecordHash(nil)
+	plan := &Plan{Base: Ledger{
+		Consortium: chain.Hash(members.ID), Config: members.Config, Size: 1, Root: root, Frontier: []chain.Hash{root},
+	}}
+	for _, member := range members.Config.Members[:3] {
+		rotated, _ := consortiumtest.NewMember(member.Name + "-rotated")
+		plan.Updates = append(plan.Updates, governance.Update{Name: member.Name, SigningKey: rotated.SigningKey})
+	}
+	return plan, members
+}
+
+func TestCertificateNeedsAQuorumOfRecoveryKeysOnTheSamePlan(t *testing.T) {
+	for _, endsEpoch := range []bool{false, true} {
+		plan, members := newPlan()
+		plan.Base.EndsEpoch = endsEpoch
+		var signatures []Signature
+		for _, update := range plan.Updates {
+			signature, err := plan.SignCheckpoint(update.Name, consortiumtest.NewRecoveryKey(update.Name))
+			require.NoError(t, err)
+			signatures = append(signatures, signature)
+		}
+		certificate, err := plan.BuildCertificate(signatures)
+		require.NoError(t, err)
+		require.Equal(t, endsEpoch, certificate.Size == plan.Base.Size)
+		certificate.IsRecovery = false
+		require.Error(t, certificate.Verify(members.Keyring))
+
+		_, err = plan.BuildCertificate(signatures[1:])
+		require.ErrorContains(t, err, "expected at least 3")
+		bySigningKey, err := plan.SignCheckpoint("company3", members.Keys[3])
+		require.NoError(t, err)
+		_, err = plan.BuildCertificate(append(signatures[1:], bySigningKey))
+		require.ErrorContains(t, err, "is not for this plan")
+		plan.Base.Slot++
+		_, err = plan.BuildCertificate(signatures)
+		require.ErrorContains(t, err, "is not for this plan")
+	}
+}
+
+func TestPlanChangesOnlyCredentials(t *testing.T) {
+	plan, _ := newPlan()
+	plan.Updates[0].Roles = &[]string{"customs"}
+	_, next, err := plan.BuildSlot()
+	require.NoError(t, err)
+	require.Empty(t, next.Members[0].Roles)
+}
+
+func TestInvalidPlanIsRefused(t *testing.T) {
+	for expected, edit := range map[string]func(*Plan){
+		"2 companies have a new signing key": func(p *Plan) { p.Updates = p.Updates[1:] },
+		"is not a member":                    func(p *Plan) { p.Updates[0].Name = "nobody" },
+		"does not match the root":            func(p *Plan) { p.Base.Frontier = nil },
+		"configuration of rule version 2":    func(p *Plan) { p.Base.Config = nil },
+	} {
+		plan, _ := newPlan()
+		edit(plan)
+		_, _, err := plan.BuildSlot()
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestPlanMustKeepTheSignersLedger(t *testing.T) {
+	plan, _ := newPlan()
+	for expected, edit := range map[string]func(*Ledger){
+		"another consortium": func(own *Ledger) { own.Consortium[0]++ },
+		"keeps only":         func(own *Ledger) { own.Size++ },
+		"is not the epoch":   func(own *Ledger) { own.Config.Epoch++ },
+		"differs":            func(own *Ledger) { own.Root[0]++ },
+	} {
+		other, _ := newPlan()
+		require.NoError(t, plan.CheckLedger(&other.Base))
+		edit(&other.Base)
+		require.ErrorContains(t, plan.CheckLedger(&other.Base), expected)
+	}
+}
