@@ -62,7 +62,12 @@ func (n *node) recordFreeDiskBytes(freeBytes uint64) {
 		}
 		return
 	}
-	err := fmt.Errorf("%w: its disk is nearly full: %d MiB are free, and storage.disk_reserve is %d MiB", service.ErrUnavailable, freeBytes>>20, reserve>>20)
+	err := fmt.Errorf(
+		"%w: its disk is nearly full: %d MiB are free, and storage.disk_reserve is %d MiB",
+		service.ErrUnavailable,
+		freeBytes>>20,
+		reserve>>20,
+	)
 	if n.disks.ownError.Swap(&err) == nil {
 		n.logger.Error("refusing writes", "error", err)
 	}
@@ -90,7 +95,11 @@ func (n *node) checkCompanyDisks(status companylog.Status) {
 		}
 	}
 	if len(fullNodes) > 0 && 2*writableCount <= voterCount {
-		err := fmt.Errorf("%w: no majority of the company's nodes has disk space; the disk is nearly full on %s", service.ErrUnavailable, strings.Join(fullNodes, ", "))
+		err := fmt.Errorf(
+			"%w: no majority of the company's nodes has disk space; the disk is nearly full on %s",
+			service.ErrUnavailable,
+			strings.Join(fullNodes, ", "),
+		)
 		n.disks.majorityError.Store(&err)
 		return
 	}

@@ -64,5 +64,8 @@ func (n *node) isMajorityConnected() bool {
 }
 
 func hasOtherFollower(status companylog.Status) bool {
-	return slices.ContainsFunc(status.Members, func(member companylog.MemberStatus) bool { return member.Role == companylog.RoleFollower })
+	return slices.ContainsFunc(
+		status.Members,
+		func(member companylog.MemberStatus) bool { return member.Role == companylog.RoleFollower },
+	)
 }

@@ -78,12 +78,18 @@ func (n *node) listLeadershipWarnings(status companylog.Status) (warnings []stri
 	if status.LeaderDisadvantage != "" {
 		warnings = append(warnings, fmt.Sprintf("leader %s %s", n.config.Name, status.LeaderDisadvantage))
 	} else if slices.Contains(n.log.ListSlowNodes(), n.config.Name) {
-		warnings = append(warnings, fmt.Sprintf("clients avoid node %s, which is slower than the others or refuses writes",
-			n.config.Name))
+		warnings = append(
+			warnings,
+			fmt.Sprintf("clients avoid node %s, which is slower than the others or refuses writes",
+				n.config.Name),
+		)
 	}
 	if len(status.Members) > 0 && (len(status.Members) == 1) != n.isConfiguredAlone() {
-		warnings = append(warnings, fmt.Sprintf("the company has %d nodes, but the peers in the configuration of node %s "+
-			"say otherwise; correct them before the next reboot", len(status.Members), n.config.Name))
+		warnings = append(
+			warnings,
+			fmt.Sprintf("the company has %d nodes, but the peers in the configuration of node %s "+
+				"say otherwise; correct them before the next reboot", len(status.Members), n.config.Name),
+		)
 	}
 	return warnings
 }

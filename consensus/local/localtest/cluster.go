@@ -91,7 +91,8 @@ func (c *cluster) getReplica(id local.ReplicaID) *replica { return c.replicas[id
 
 func (c *cluster) sendPacket(sent packet) {
 	traced := slices.Clone(sent.Header)
-	for _, field := range []uint64{uint64(sent.From), uint64(sent.To), uint64(sent.Kind), sent.Term, uint64(len(sent.Entries))} {
+	fields := []uint64{uint64(sent.From), uint64(sent.To), uint64(sent.Kind), sent.Term, uint64(len(sent.Entries))}
+	for _, field := range fields {
 		traced = binary.AppendUvarint(traced, field)
 	}
 	_, _ = c.trace.Write(traced) // A hash never fails.
@@ -113,7 +114,9 @@ func (c *cluster) deliverPacket(index int) {
 
 // isolateReplicas lets only the replicas in group reach each other.
 func (c *cluster) isolateReplicas(group ...local.ReplicaID) {
-	c.isBlocked = func(sent packet) bool { return !slices.Contains(group, sent.From) || !slices.Contains(group, sent.To) }
+	c.isBlocked = func(sent packet) bool {
+		return !slices.Contains(group, sent.From) || !slices.Contains(group, sent.To)
+	}
 }
 
 // deliverAll syncs every disk and delivers every packet in order, until nothing is left to do.
@@ -125,7 +128,11 @@ func (c *cluster) deliverAll() {
 		if len(c.packets) == 0 {
 			return
 		}
-		require(deliveryCount < maxDeliveryCount, "the replicas are still exchanging messages after %d deliveries", deliveryCount)
+		require(
+			deliveryCount < maxDeliveryCount,
+			"the replicas are still exchanging messages after %d deliveries",
+			deliveryCount,
+		)
 		c.deliverPacket(0)
 	}
 }
@@ -156,7 +163,13 @@ func (c *cluster) proposeEntry(leader *replica, kind local.EntryKind) string {
 	leader.callEngine(func() {
 		expected := local.Entry{Index: leader.GetLastIndex() + 1, Kind: kind, Data: []byte(data)}
 		err := leader.engine.Propose(kind, []byte(data))
-		require(err == nil && leader.current.hasValue(expected), "leader %d does not append a proposal at index %d: %v", leader.id, expected.Index, err)
+		require(
+			err == nil && leader.current.hasValue(expected),
+			"leader %d does not append a proposal at index %d: %v",
+			leader.id,
+			expected.Index,
+			err,
+		)
 	})
 	return data
 }
@@ -186,13 +199,25 @@ func (c *cluster) checkNewLeader(leader *replica) {
 func (c *cluster) checkCommittedEntry(committer *replica, entry local.Entry) {
 	if entry.Index <= uint64(len(c.committed)) {
 		expected := c.committed[entry.Index-1].Entry
-		require(isSameValue(entry, expected), "replica %d commits %q at index %d, expected %q", committer.id, entry.Data, entry.Index, expected.Data)
+		require(
+			isSameValue(entry, expected),
+			"replica %d commits %q at index %d, expected %q",
+			committer.id,
+			entry.Data,
+			entry.Index,
+			expected.Data,
+		)
 		return
 	}
 	c.committed = append(c.committed, committedEntry{entry, committer.current.hardState.Term})
 	if entry.Kind != local.EntryNoop {
 		isCommitted, isProposed := c.isCommitted[string(entry.Data)]
-		require(isProposed && !isCommitted, "replica %d commits %q, which was not proposed or is a duplicate", committer.id, entry.Data)
+		require(
+			isProposed && !isCommitted,
+			"replica %d commits %q, which was not proposed or is a duplicate",
+			committer.id,
+			entry.Data,
+		)
 		c.isCommitted[string(entry.Data)] = true
 	}
 	isDurable := func(id local.ReplicaID) bool { return c.getReplica(id).durable.hasValue(entry) }
@@ -224,8 +249,14 @@ func (c *cluster) requireReplication(leader *replica, ids ...local.ReplicaID) {
 	const maxHeartbeatCount = 10
 	isLagging := func(id local.ReplicaID) bool { return c.getReplica(id).commitIndex != leader.GetLastIndex() }
 	for heartbeatCount := 0; slices.ContainsFunc(ids, isLagging); heartbeatCount++ {
-		require(heartbeatCount < maxHeartbeatCount, "replica %d has not committed index %d of leader %d after %d heartbeats",
-			ids[slices.IndexFunc(ids, isLagging)], leader.GetLastIndex(), leader.id, heartbeatCount)
+		require(
+			heartbeatCount < maxHeartbeatCount,
+			"replica %d has not committed index %d of leader %d after %d heartbeats",
+			ids[slices.IndexFunc(ids, isLagging)],
+			leader.GetLastIndex(),
+			leader.id,
+			heartbeatCount,
+		)
 		leader.sendHeartbeats()
 		c.deliverAll()
 	}

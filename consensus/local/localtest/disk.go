@@ -40,12 +40,14 @@ func (d *disk) getTerm(index uint64) uint64 {
 }
 
 func (d *disk) hasPosition(expected position) bool {
-	return expected.index >= d.trimPoint.index && expected.index <= d.getLastIndex() && d.getTerm(expected.index) == expected.term
+	return expected.index >= d.trimPoint.index && expected.index <= d.getLastIndex() &&
+		d.getTerm(expected.index) == expected.term
 }
 
 // hasValue reports whether the log holds the kind and data of expected, or has trimmed its index.
 func (d *disk) hasValue(expected local.Entry) bool {
-	return expected.Index <= d.trimPoint.index || expected.Index <= d.getLastIndex() && isSameValue(d.getEntry(expected.Index), expected)
+	return expected.Index <= d.trimPoint.index ||
+		expected.Index <= d.getLastIndex() && isSameValue(d.getEntry(expected.Index), expected)
 }
 
 func (d *disk) getHighestPosition() position {

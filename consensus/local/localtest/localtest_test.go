@@ -75,9 +75,11 @@ func TestRandomExecutionsDetectPlantedBugs(t *testing.T) {
 		}
 	}
 	for name, plantBug := range map[string]func(*local.Factory){
-		"VoteIsNotSaved":         wrapHost(func(host local.Host) local.Host { return forgetfulHost{host} }),
-		"ReplyPrecedesSync":      wrapHost(func(host local.Host) local.Host { return eagerHost{host.(*replica)} }),
-		"JointQuorumIsIgnored":   wrapEngine(func(engine local.Engine) local.Engine { return jointIgnoringEngine{engine} }),
+		"VoteIsNotSaved":    wrapHost(func(host local.Host) local.Host { return forgetfulHost{host} }),
+		"ReplyPrecedesSync": wrapHost(func(host local.Host) local.Host { return eagerHost{host.(*replica)} }),
+		"JointQuorumIsIgnored": wrapEngine(func(engine local.Engine) local.Engine {
+			return jointIgnoringEngine{engine}
+		}),
 		"NothingIsRetransmitted": wrapEngine(func(engine local.Engine) local.Engine { return silentEngine{engine} }),
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -47,7 +47,10 @@ func interruptNewLeader() *cluster {
 	}
 	c.startCampaign(c.getReplica(2))
 	c.deliverAll()
-	require(c.getReplica(2).isLeader && c.getReplica(3).GetLastIndex() < leader.commitIndex-1, "replica 3 holds too many of the committed records")
+	require(
+		c.getReplica(2).isLeader && c.getReplica(3).GetLastIndex() < leader.commitIndex-1,
+		"replica 3 holds too many of the committed records",
+	)
 	c.getReplica(2).crash()
 	c.isBlocked = nil
 	return c
@@ -95,7 +98,10 @@ func TestPaxosChoosesRecordAfterItsPredecessorBecameNoop(t *testing.T) {
 		c.electLeader(2).crash()
 		c.isBlocked = nil
 		c.electLeader(3)
-		require(!c.isCommitted[seventh] && c.isCommitted[eighth], "expected only the later of two pipelined records to be chosen")
+		require(
+			!c.isCommitted[seventh] && c.isCommitted[eighth],
+			"expected only the later of two pipelined records to be chosen",
+		)
 	})
 }
 

@@ -28,7 +28,10 @@ type randomExecution struct {
 func newRandomExecution(factory local.Factory, seed uint64) randomExecution {
 	random := rand.New(rand.NewPCG(seed, 0))
 	voterCount := []int{1, 2, 3, 3, 3, 3, 4, 5, 5}[random.IntN(9)]
-	return randomExecution{newCluster(factory, voterCount+random.IntN(3), local.Membership{Voters: listIDs(voterCount)}), random}
+	return randomExecution{
+		newCluster(factory, voterCount+random.IntN(3), local.Membership{Voters: listIDs(voterCount)}),
+		random,
+	}
 }
 
 // runSteps runs the execution and returns a hash of its messages.
@@ -39,7 +42,10 @@ func (e randomExecution) runSteps() uint64 {
 	}
 	for range randomStepCount {
 		choice := e.random.IntN(totalWeight)
-		action := actions[slices.IndexFunc(actions, func(action weightedAction) bool { choice -= action.weight; return choice < 0 })]
+		action := actions[slices.IndexFunc(actions, func(action weightedAction) bool {
+			choice -= action.weight
+			return choice < 0
+		})]
 		if r := e.replicas[e.random.IntN(len(e.replicas))]; r.engine != nil {
 			action.run(r)
 		} else if e.random.IntN(20) == 0 {
@@ -112,7 +118,10 @@ func (e randomExecution) campaignIfLeaderless(r *replica) {
 func (e randomExecution) crashNewLeader(r *replica) {
 	if r.isLeader && r.commitIndex < r.electionIndex {
 		r.crash()
-		e.packets = slices.DeleteFunc(e.packets, func(sent packet) bool { return sent.From == r.id && e.random.IntN(2) == 0 })
+		e.packets = slices.DeleteFunc(
+			e.packets,
+			func(sent packet) bool { return sent.From == r.id && e.random.IntN(2) == 0 },
+		)
 	}
 }
 
@@ -139,7 +148,10 @@ func (e randomExecution) changeMembership(leader *replica) {
 	switch {
 	case current.IsJoint():
 	case e.random.IntN(2) == 0:
-		next.Learners = slices.DeleteFunc(listIDs(len(e.replicas)), func(id local.ReplicaID) bool { return current.IsVoter(id) || isDeleted(id) })
+		next.Learners = slices.DeleteFunc(
+			listIDs(len(e.replicas)),
+			func(id local.ReplicaID) bool { return current.IsVoter(id) || isDeleted(id) },
+		)
 	default:
 		next.Voters, next.OutgoingVoters = slices.DeleteFunc(current.ListReplicas(), isDeleted), current.Voters
 		next.Learners = slices.DeleteFunc(slices.Clone(current.Learners), next.IsVoter)
@@ -180,7 +192,8 @@ func (e randomExecution) requireProgressAfterHealing() {
 			r.restartEngine()
 		}
 		// A replica that was down with a higher term would depose the leader through its host.
-		if r.current.hardState.Term <= leader.current.hardState.Term && slices.Contains(leader.current.configuration.ListReplicas(), r.id) {
+		if r.current.hardState.Term <= leader.current.hardState.Term &&
+			slices.Contains(leader.current.configuration.ListReplicas(), r.id) {
 			e.requireReplication(leader, r.id)
 		}
 	}
@@ -200,7 +213,10 @@ func (e randomExecution) crashMinority() {
 	for _, index := range e.random.Perm(len(e.replicas)) {
 		crashed := e.replicas[index]
 		isUp := func(id local.ReplicaID) bool { return id != crashed.id && e.getReplica(id).engine != nil }
-		if !slices.ContainsFunc(memberships, func(membership local.Membership) bool { return !membership.HasQuorum(isUp) }) {
+		if !slices.ContainsFunc(
+			memberships,
+			func(membership local.Membership) bool { return !membership.HasQuorum(isUp) },
+		) {
 			crashed.crash()
 		}
 	}

@@ -66,15 +66,28 @@ func (r *replica) ReadEntries(start, end uint64, maxBytes int) ([]local.Entry, e
 func (r *replica) Append(entries []local.Entry) {
 	require(len(entries) > 0, "replica %d calls Append with no entries", r.id)
 	firstIndex := entries[0].Index
-	require(firstIndex > r.commitIndex && firstIndex <= r.GetLastIndex()+1,
-		"replica %d appends at index %d with commit index %d and last index %d", r.id, firstIndex, r.commitIndex, r.GetLastIndex())
+	require(
+		firstIndex > r.commitIndex && firstIndex <= r.GetLastIndex()+1,
+		"replica %d appends at index %d with commit index %d and last index %d",
+		r.id,
+		firstIndex,
+		r.commitIndex,
+		r.GetLastIndex(),
+	)
 	checkConsecutive(r.id, entries)
 	r.current.entries = slices.Concat(r.current.entries[:firstIndex-r.GetFirstIndex()], entries)
 }
 
 func checkConsecutive(id local.ReplicaID, entries []local.Entry) {
 	for i, entry := range entries {
-		require(entry.Index == entries[0].Index+uint64(i), "replica %d lists index %d as entry %d from index %d", id, entry.Index, i, entries[0].Index)
+		require(
+			entry.Index == entries[0].Index+uint64(i),
+			"replica %d lists index %d as entry %d from index %d",
+			id,
+			entry.Index,
+			i,
+			entries[0].Index,
+		)
 	}
 }
 
@@ -86,15 +99,32 @@ func (r *replica) SaveHardState(state local.HardState) {
 }
 
 func (r *replica) Send(message local.Message) {
-	require(message.From == r.id && message.To != 0, "replica %d sends a message from %d to %d", r.id, message.From, message.To)
+	require(
+		message.From == r.id && message.To != 0,
+		"replica %d sends a message from %d to %d",
+		r.id,
+		message.From,
+		message.To,
+	)
 	checkConsecutive(r.id, message.Entries)
 	if message.Kind == local.MessageAppend && len(message.Entries) > 1 {
-		require(countDataBytes(message.Entries) <= maxMessageBytes,
-			"replica %d sends an append of %d bytes, MaxMessageBytes is %d", r.id, countDataBytes(message.Entries), maxMessageBytes)
+		require(
+			countDataBytes(message.Entries) <= maxMessageBytes,
+			"replica %d sends an append of %d bytes, MaxMessageBytes is %d",
+			r.id,
+			countDataBytes(message.Entries),
+			maxMessageBytes,
+		)
 	}
 	if message.Kind == local.MessageVote {
-		require(r.current.hardState == local.HardState{Term: message.Term, Vote: message.To},
-			"replica %d votes for %d in term %d with hard state %+v", r.id, message.To, message.Term, r.current.hardState)
+		require(
+			r.current.hardState == local.HardState{Term: message.Term, Vote: message.To},
+			"replica %d votes for %d in term %d with hard state %+v",
+			r.id,
+			message.To,
+			message.Term,
+			r.current.hardState,
+		)
 	}
 	sent := packet{Message: message, position: r.campaignPosition, configuration: r.current.configuration}
 	if message.Kind == local.MessageVote || message.Kind == local.MessageAppendReply {
@@ -113,7 +143,8 @@ func countDataBytes(entries []local.Entry) (byteCount int) {
 
 func (r *replica) SendSnapshot(to local.ReplicaID) {
 	sent := r.createPacket(to, packetSnapshot)
-	if sent.position = r.current.trimPoint; !r.isLeader {
+	sent.position = r.current.trimPoint
+	if !r.isLeader {
 		sent.kind = packetVoterSnapshot
 	}
 	r.cluster.sendPacket(sent)
@@ -135,8 +166,13 @@ func (r *replica) restartEngine() {
 	r.commitIndex, r.isLeader = max(r.commitIndex, r.current.commitIndex), false
 	r.callEngine(func() {
 		engine, err := r.cluster.factory.New(local.Config{
-			ID: r.id, Host: r, HardState: r.current.hardState, CommitIndex: r.commitIndex,
-			Membership: r.current.configuration.Membership, MaxMessageBytes: maxMessageBytes, MaxInflightBytes: maxInflightBytes,
+			ID:               r.id,
+			Host:             r,
+			HardState:        r.current.hardState,
+			CommitIndex:      r.commitIndex,
+			Membership:       r.current.configuration.Membership,
+			MaxMessageBytes:  maxMessageBytes,
+			MaxInflightBytes: maxInflightBytes,
 		})
 		require(err == nil, "create replica %d: %v", r.id, err)
 		require(!engine.GetStatus().IsLeader, "replica %d starts as a leader", r.id)
@@ -146,7 +182,8 @@ func (r *replica) restartEngine() {
 
 // crash stops the replica and drops its unsynced writes.
 func (r *replica) crash() {
-	r.engine, r.isLeader, r.commitIndex = nil, false, 0
+	r.engine, r.isLeader = nil, false
+	r.commitIndex = 0
 	r.current, r.unsyncedCalls = r.durable, nil
 }
 
@@ -167,12 +204,19 @@ func (r *replica) callEngine(call func()) {
 	for {
 		status := r.engine.GetStatus()
 		wasLeader := r.isLeader
-		if r.isLeader = status.IsLeader; r.isLeader && !wasLeader {
+		r.isLeader = status.IsLeader
+		if r.isLeader && !wasLeader {
 			r.electionIndex, r.changeIndex = r.GetLastIndex(), 0
 			r.cluster.checkNewLeader(r)
 		}
-		require(status.CommitIndex >= r.commitIndex && status.CommitIndex <= r.GetLastIndex(),
-			"replica %d moves its commit index from %d to %d with last index %d", r.id, r.commitIndex, status.CommitIndex, r.GetLastIndex())
+		require(
+			status.CommitIndex >= r.commitIndex && status.CommitIndex <= r.GetLastIndex(),
+			"replica %d moves its commit index from %d to %d with last index %d",
+			r.id,
+			r.commitIndex,
+			status.CommitIndex,
+			r.GetLastIndex(),
+		)
 		if status.CommitIndex == r.commitIndex {
 			break
 		}
@@ -197,7 +241,8 @@ func (r *replica) applyEntries(commitIndex uint64) {
 		if entry.Kind != local.EntryMembership {
 			continue
 		}
-		if next := r.cluster.proposedConfigurations[string(entry.Data)]; next.version > r.current.configuration.version {
+		next := r.cluster.proposedConfigurations[string(entry.Data)]
+		if next.version > r.current.configuration.version {
 			r.current.configuration = next
 			r.engine.SetMembership(next.Membership)
 		}
@@ -223,7 +268,14 @@ func (r *replica) receivePacket(received packet) {
 		}
 		r.callEngine(func() {
 			err := r.engine.Receive(received.Message)
-			require(err == nil, "replica %d refuses a message of kind %d from replica %d: %v", r.id, received.Kind, received.From, err)
+			require(
+				err == nil,
+				"replica %d refuses a message of kind %d from replica %d: %v",
+				r.id,
+				received.Kind,
+				received.From,
+				err,
+			)
 		})
 	case packetHeartbeat:
 		r.checkMatchPosition(received)
@@ -245,8 +297,14 @@ func (r *replica) acceptsCandidate(request packet) bool {
 
 func (r *replica) checkMatchPosition(heartbeat packet) {
 	match := heartbeat.position
-	require(match.index <= r.commitIndex || r.current.hasPosition(match),
-		"leader %d has match index %d with term %d for replica %d, whose log lacks it", heartbeat.From, match.index, match.term, r.id)
+	require(
+		match.index <= r.commitIndex || r.current.hasPosition(match),
+		"leader %d has match index %d with term %d for replica %d, whose log lacks it",
+		heartbeat.From,
+		match.index,
+		match.term,
+		r.id,
+	)
 }
 
 func (r *replica) followLeader(received packet, commitIndex uint64) {

@@ -65,13 +65,21 @@ func checkPipelining(factory local.Factory) {
 	for range recordCount {
 		data = c.proposeEntry(leader, local.EntryRecord)
 	}
-	require(len(c.packets) == recordCount*followerCount,
-		"the leader sends %d appends before its sync and any reply, expected %d", len(c.packets), recordCount*followerCount)
+	require(
+		len(c.packets) == recordCount*followerCount,
+		"the leader sends %d appends before its sync and any reply, expected %d",
+		len(c.packets),
+		recordCount*followerCount,
+	)
 	messageCount := 0
 	c.isBlocked = func(packet) bool { messageCount++; return false }
 	c.deliverAll()
-	require(c.isCommitted[data] && messageCount <= 2*recordCount*followerCount,
-		"%d records take %d messages, expected a commit with one to and from each follower for each", recordCount, messageCount)
+	require(
+		c.isCommitted[data] && messageCount <= 2*recordCount*followerCount,
+		"%d records take %d messages, expected a commit with one to and from each follower for each",
+		recordCount,
+		messageCount,
+	)
 }
 
 func checkInflightLimit(factory local.Factory) {
@@ -86,7 +94,12 @@ func checkInflightLimit(factory local.Factory) {
 	}
 	data := c.proposeRecords(leader, 100)
 	require(c.isCommitted[data], "a silent follower delays the commit")
-	require(sentBytes-lastMessageBytes <= maxInflightBytes, "a silent follower is sent %d bytes, MaxInflightBytes is %d", sentBytes, maxInflightBytes)
+	require(
+		sentBytes-lastMessageBytes <= maxInflightBytes,
+		"a silent follower is sent %d bytes, MaxInflightBytes is %d",
+		sentBytes,
+		maxInflightBytes,
+	)
 	c.isBlocked = nil
 	c.requireReplication(leader, 3)
 }
@@ -152,7 +165,10 @@ func checkDeposedLeader(factory local.Factory) {
 	data := c.proposeRecords(deposed, 10)
 	c.requireReplication(successor, 1, 2, 3)
 	require(!deposed.isLeader && !c.isCommitted[data], "a deposed leader keeps leading or commits")
-	require(deposed.GetLastIndex() == successor.GetLastIndex(), "a follower keeps a deposed leader's entries above its successor's")
+	require(
+		deposed.GetLastIndex() == successor.GetLastIndex(),
+		"a follower keeps a deposed leader's entries above its successor's",
+	)
 }
 
 func checkSnapshot(factory local.Factory) {
@@ -162,7 +178,10 @@ func checkSnapshot(factory local.Factory) {
 	leader.trimLog(leader.commitIndex - 5)
 	c.isBlocked = nil
 	c.requireReplication(leader, 3)
-	require(c.getReplica(3).GetFirstIndex() == leader.GetFirstIndex(), "a follower catches up on trimmed entries without a snapshot")
+	require(
+		c.getReplica(3).GetFirstIndex() == leader.GetFirstIndex(),
+		"a follower catches up on trimmed entries without a snapshot",
+	)
 }
 
 // checkMalformedMessages delivers every message of an election and a commit with a truncated
@@ -176,7 +195,8 @@ func checkMalformedMessages(factory local.Factory) {
 		receiver := c.getReplica(sent.To)
 		for length := range len(sent.Header) + 1 {
 			malformed := sent.Message
-			if malformed.Header = slices.Clone(sent.Header[:length]); length == len(sent.Header) {
+			malformed.Header = slices.Clone(sent.Header[:length])
+			if length == len(sent.Header) {
 				malformed.Kind = local.MessageAppendReply + 1
 			}
 			receiver.callEngine(func() {

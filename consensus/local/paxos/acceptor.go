@@ -18,7 +18,11 @@ func (e *engine) handlePrepare(candidate local.ReplicaID, ballot uint64, prepare
 		return nil
 	}
 	lastIndex := e.host.GetLastIndex()
-	promise := header{index: max(prepare.index, e.host.GetFirstIndex()-1), commitIndex: e.config.CommitIndex, endIndex: lastIndex}
+	promise := header{
+		index:       max(prepare.index, e.host.GetFirstIndex()-1),
+		commitIndex: e.config.CommitIndex,
+		endIndex:    lastIndex,
+	}
 	promise.ballot = e.getSlotBallot(promise.index)
 	var entries []local.Entry
 	// A candidate reads its own values from its log.
@@ -36,7 +40,12 @@ func (e *engine) handlePrepare(candidate local.ReplicaID, ballot uint64, prepare
 // ballot are chosen values that this replica has yet to learn.
 func (e *engine) handleAccept(message local.Message, accept header) error {
 	if e.leadership != nil && message.Term == e.getBallot() {
-		return fmt.Errorf("replica %d sent an accept for ballot %d, which replica %d leads", message.From, message.Term, e.config.ID)
+		return fmt.Errorf(
+			"replica %d sent an accept for ballot %d, which replica %d leads",
+			message.From,
+			message.Term,
+			e.config.ID,
+		)
 	}
 	e.Follow(message.From, message.Term, 0)
 	isGap := accept.index > e.acceptedIndex && !e.hasSlot(accept.index, accept.ballot)
@@ -50,7 +59,12 @@ func (e *engine) handleAccept(message local.Message, accept header) error {
 		e.acceptedIndex = max(e.acceptedIndex, lastIndex)
 	}
 	e.advanceCommitIndex(min(accept.commitIndex, e.acceptedIndex))
-	accepted := header{index: e.acceptedIndex, ballot: e.getSlotBallot(e.acceptedIndex), rewindCount: accept.rewindCount, isGap: isGap}
+	accepted := header{
+		index:       e.acceptedIndex,
+		ballot:      e.getSlotBallot(e.acceptedIndex),
+		rewindCount: accept.rewindCount,
+		isGap:       isGap,
+	}
 	e.sendMessage(message.From, local.MessageAppendReply, accepted, nil)
 	return nil
 }

@@ -107,7 +107,8 @@ func (e *engine) finishElection() error {
 		acceptorReport := e.election.reports[id]
 		return acceptorReport != nil && acceptorReport.isComplete
 	}
-	if !hasPromised(e.config.ID) || !e.config.Membership.HasQuorum(hasPromised) || !e.host.IsElectionQuorum(hasPromised) {
+	if !hasPromised(e.config.ID) || !e.config.Membership.HasQuorum(hasPromised) ||
+		!e.host.IsElectionQuorum(hasPromised) {
 		return nil
 	}
 	ownEntries, err := e.readLog(e.config.CommitIndex + 1)

@@ -59,7 +59,9 @@ func (e *engine) Propose(kind local.EntryKind, data []byte) error {
 	if e.leadership == nil {
 		return local.ErrNotLeader
 	}
-	return e.proposeEntries([]local.Entry{{Index: e.host.GetLastIndex() + 1, Term: e.getBallot(), Kind: kind, Data: data}})
+	return e.proposeEntries(
+		[]local.Entry{{Index: e.host.GetLastIndex() + 1, Term: e.getBallot(), Kind: kind, Data: data}},
+	)
 }
 
 // proposeEntries accepts entries locally and sends them without waiting for the local sync.
@@ -69,7 +71,12 @@ func (e *engine) proposeEntries(entries []local.Entry) error {
 	for _, acceptor := range e.leadership.acceptors {
 		switch {
 		case acceptor.id == e.config.ID:
-			e.sendMessage(acceptor.id, local.MessageAppendReply, header{index: e.acceptedIndex, ballot: e.getBallot()}, nil)
+			e.sendMessage(
+				acceptor.id,
+				local.MessageAppendReply,
+				header{index: e.acceptedIndex, ballot: e.getBallot()},
+				nil,
+			)
 		case acceptor.nextIndex == e.acceptedIndex && e.hasWindow(acceptor) && len(entries) == 1:
 			e.sendAccept(acceptor, entries)
 		default:
@@ -82,7 +89,8 @@ func (e *engine) proposeEntries(entries []local.Entry) error {
 }
 
 func (e *engine) hasWindow(acceptor *progress) bool {
-	return len(acceptor.inflight) == 0 || len(acceptor.inflight) < maxInflightMessages && acceptor.inflightBytes < e.config.MaxInflightBytes
+	return len(acceptor.inflight) == 0 ||
+		len(acceptor.inflight) < maxInflightMessages && acceptor.inflightBytes < e.config.MaxInflightBytes
 }
 
 // sendPendingEntries sends the entries from acceptor.nextIndex on, as far as its window allows.
@@ -141,7 +149,8 @@ func (e *engine) handleAccepted(from local.ReplicaID, accepted header) error {
 	}
 	if accepted.isGap && accepted.rewindCount == acceptor.rewindCount {
 		acceptor.rewindCount++
-		acceptor.nextIndex, acceptor.inflight, acceptor.inflightBytes = accepted.index+1, nil, 0
+		acceptor.nextIndex = accepted.index + 1
+		acceptor.inflight, acceptor.inflightBytes = nil, 0
 	}
 	acceptor.nextIndex = max(acceptor.nextIndex, accepted.index+1)
 	for len(acceptor.inflight) > 0 && acceptor.inflight[0].lastIndex <= accepted.index {

@@ -50,7 +50,8 @@ func decodeHeader(message local.Message) (header, error) {
 		index: reader.ReadUint(), ballot: reader.ReadUint(), commitIndex: reader.ReadUint(),
 		endIndex: reader.ReadUint(), rewindCount: reader.ReadUint(), isGap: reader.ReadBool(),
 	}
-	if message.Kind < local.MessageVoteRequest || message.Kind > local.MessageAppendReply || message.Term == 0 || decoded.index > maxIndex {
+	if message.Kind < local.MessageVoteRequest || message.Kind > local.MessageAppendReply || message.Term == 0 ||
+		decoded.index > maxIndex {
 		reader.Fail("message has kind %d, ballot %d and index %d", message.Kind, message.Term, decoded.index)
 	}
 	for i, entry := range message.Entries {

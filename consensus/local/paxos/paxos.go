@@ -108,7 +108,8 @@ func (e *engine) saveHardState(state local.HardState) {
 		return
 	}
 	if state.Term > e.getBallot() {
-		e.election, e.leadership, e.acceptedIndex = nil, nil, e.config.CommitIndex
+		e.election, e.leadership = nil, nil
+		e.acceptedIndex = e.config.CommitIndex
 	}
 	e.config.HardState = state
 	e.host.SaveHardState(state)

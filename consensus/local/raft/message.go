@@ -48,7 +48,10 @@ func encodeEntries(entries []local.Entry) []*raftpb.Entry {
 func appendDecodedEntries(decoded []local.Entry, entries []*raftpb.Entry) []local.Entry {
 	for _, entry := range entries {
 		kind := local.EntryKind(max(entry.GetType()-firstEntryType, 0))
-		decoded = append(decoded, local.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Kind: kind, Data: entry.GetData()})
+		decoded = append(
+			decoded,
+			local.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Kind: kind, Data: entry.GetData()},
+		)
 	}
 	return decoded
 }

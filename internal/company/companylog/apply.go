@@ -135,7 +135,13 @@ func (c *Core) FinishApply(apply *Apply) {
 	case apply.end == 0:
 		c.recordApply(apply)
 		if apply.err != nil || apply.appliedIndex < apply.start-1 {
-			c.logger.Warn("state restore failed and will be retried", "applied_index", apply.appliedIndex, "error", apply.err)
+			c.logger.Warn(
+				"state restore failed and will be retried",
+				"applied_index",
+				apply.appliedIndex,
+				"error",
+				apply.err,
+			)
 			shift := min(c.applies.restoreFailureCount, maxRestoreBackoffShift)
 			c.applies.restoreTime = c.now.Add(c.options.HeartbeatInterval << shift)
 			c.applies.restoreFailureCount++

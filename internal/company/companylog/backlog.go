@@ -22,7 +22,12 @@ type backlog struct {
 
 // takeMessages moves the appends that the rate allows, or all if isUnlimited, to bundle. proposedBytes is the data
 // of all proposals so far.
-func (b *backlog) takeMessages(bundle []*engineMessage, now time.Time, proposedBytes int, isUnlimited bool) []*engineMessage {
+func (b *backlog) takeMessages(
+	bundle []*engineMessage,
+	now time.Time,
+	proposedBytes int,
+	isUnlimited bool,
+) []*engineMessage {
 	drainedBytes := int(min(now.Sub(b.updateTime), time.Second)*backlogBytesPerSecond/time.Second) +
 		backlogProposalFactor*(proposedBytes-b.proposedBytes)
 	b.bucketBytes = max(0, b.bucketBytes-drainedBytes)

@@ -40,7 +40,10 @@ func TestBacklogIsPacedAndDelaysNoCommit(t *testing.T) {
 		record := c.proposeRecord(c.findLeader())
 		c.settle()
 		require.True(t, c.isCommitted(record))
-		elapsed := c.waitUntil("the follower catches up", func() bool { return len(lagging.records) == len(c.committed) })
+		elapsed := c.waitUntil(
+			"the follower catches up",
+			func() bool { return len(lagging.records) == len(c.committed) },
+		)
 		require.InEpsilon(t, pacedBacklogDuration, elapsed, 0.4)
 	})
 }
@@ -86,10 +89,16 @@ func TestBacklogOfALearnerIsPacedWhileACommitIsLate(t *testing.T) {
 		}
 		endIndex := leader.core.log.GetLastIndex()
 		learner.start()
-		c.waitUntil("the backlog starts to arrive", func() bool { return learner.core.log.GetLastIndex() > startIndex+4 })
+		c.waitUntil(
+			"the backlog starts to arrive",
+			func() bool { return learner.core.log.GetLastIndex() > startIndex+4 },
+		)
 		voter.isDiskStalled = true
 		c.proposeRecord(leader)
-		elapsed := c.waitUntil("the backlog has arrived", func() bool { return learner.core.log.GetLastIndex() >= endIndex })
+		elapsed := c.waitUntil(
+			"the backlog has arrived",
+			func() bool { return learner.core.log.GetLastIndex() >= endIndex },
+		)
 		require.InEpsilon(t, pacedBacklogDuration, elapsed, 0.4)
 	})
 }

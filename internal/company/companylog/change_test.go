@@ -15,7 +15,10 @@ func TestGrowFromFiveToSevenAndBack(t *testing.T) {
 		c.commitRecords(50)
 		for range 2 {
 			node := c.createNode()
-			require.NoError(t, c.applyChange(c.listFollowers()[0], Change{ChangeAddNode, Member{node.name, "host-" + node.name}}))
+			require.NoError(
+				t,
+				c.applyChange(c.listFollowers()[0], Change{ChangeAddNode, Member{node.name, "host-" + node.name}}),
+			)
 			node.start()
 			c.commitRecords(3)
 		}
@@ -65,15 +68,31 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 		healthy, dead := c.listFollowers()[0], c.listFollowers()[1]
 		dead.kill()
 		c.runFor(2 * time.Second)
-		require.ErrorContains(t, c.applyChange(healthy, Change{ChangeRemoveNode, Member{Name: healthy.name}}), "no majority")
-		require.ErrorContains(t, c.applyChange(healthy, Change{ChangeTransferLeadership, Member{Name: dead.name}}), "not a healthy voter")
-		require.ErrorContains(t, c.applyChange(healthy, Change{ChangeTransferLeadership, Member{Name: "z"}}), "not a member")
+		require.ErrorContains(
+			t,
+			c.applyChange(healthy, Change{ChangeRemoveNode, Member{Name: healthy.name}}),
+			"no majority",
+		)
+		require.ErrorContains(
+			t,
+			c.applyChange(healthy, Change{ChangeTransferLeadership, Member{Name: dead.name}}),
+			"not a healthy voter",
+		)
+		require.ErrorContains(
+			t,
+			c.applyChange(healthy, Change{ChangeTransferLeadership, Member{Name: "z"}}),
+			"not a member",
+		)
 		require.ErrorContains(t, c.applyChange(healthy, Change{Kind: ChangeAddNode}), "non-empty name")
 
 		require.NoError(t, c.applyChange(healthy, Change{ChangeRemoveNode, Member{Name: dead.name}}))
 		require.NoError(t, c.applyChange(healthy, Change{ChangeRemoveNode, Member{Name: c.findLeader().name}}))
 		require.Same(t, healthy, c.waitForLeader())
-		require.ErrorContains(t, c.applyChange(healthy, Change{ChangeRemoveNode, Member{Name: healthy.name}}), "no majority")
+		require.ErrorContains(
+			t,
+			c.applyChange(healthy, Change{ChangeRemoveNode, Member{Name: healthy.name}}),
+			"no majority",
+		)
 		require.ErrorContains(t, c.applyChange(healthy, Change{Kind: ChangeTransferLeadership}), "no other voter")
 	})
 }

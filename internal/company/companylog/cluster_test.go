@@ -201,12 +201,19 @@ func (n *testNode) start() {
 	c := n.cluster
 	n.records, n.write, n.isPaused = n.disk.durableRecords, nil, false
 	options := Options{
-		FS: n.disk.fs, Directory: logDirectory, NodeName: n.name, Engine: c.engine, StateMachine: n,
-		SyncCounter: n.counter, Now: func() time.Time { return c.now }, Random: rand.New(rand.NewPCG(c.random.Uint64(), 2)),
+		FS:                n.disk.fs,
+		Directory:         logDirectory,
+		NodeName:          n.name,
+		Engine:            c.engine,
+		StateMachine:      n,
+		SyncCounter:       n.counter,
+		Now:               func() time.Time { return c.now },
+		Random:            rand.New(rand.NewPCG(c.random.Uint64(), 2)),
 		Identity:          identity.Identity{Company: "carrier1"},
 		GetWallTime:       func() time.Time { return c.now.Add(n.clockOffset) },
 		IsConfiguredAlone: func() bool { return n.isConfiguredAlone },
-		MaxRetainedBytes:  c.maxRetainedBytes, WAL: wal.Options{SegmentBytes: 32 << 10, CacheBytes: 1 << 10, MaxFreeBytes: 64 << 10},
+		MaxRetainedBytes:  c.maxRetainedBytes,
+		WAL:               wal.Options{SegmentBytes: 32 << 10, CacheBytes: 1 << 10, MaxFreeBytes: 64 << 10},
 	}
 	if n.wrapFS != nil {
 		options.FS = n.wrapFS(options.FS)
@@ -370,7 +377,8 @@ func (c *cluster) waitUntil(description string, isSatisfied func() bool) time.Du
 func (c *cluster) findLeader() *testNode {
 	var leader *testNode
 	for _, node := range c.nodes {
-		if node.isRunning() && node.getRole() == RoleLeader && (leader == nil || node.core.saved.Term > leader.core.saved.Term) {
+		if node.isRunning() && node.getRole() == RoleLeader &&
+			(leader == nil || node.core.saved.Term > leader.core.saved.Term) {
 			leader = node
 		}
 	}
@@ -394,7 +402,8 @@ func (c *cluster) waitUntilHealthy() {
 	c.t.Helper()
 	c.waitUntil("all running members are healthy", func() bool {
 		leader := c.findLeader()
-		if leader == nil || leader.core.membership.IsJoint() || leader.core.commitIndex < leader.core.log.GetLastIndex() {
+		if leader == nil || leader.core.membership.IsJoint() ||
+			leader.core.commitIndex < leader.core.log.GetLastIndex() {
 			return false
 		}
 		return !slices.ContainsFunc(leader.core.saved.configuration.members, func(member memberRecord) bool {

@@ -69,7 +69,8 @@ type Entry struct {
 	// Data is what was proposed, or nil for an engine or membership entry. It is
 	// immutable, and the receiver can keep it.
 	Data []byte
-	// Digest covers the log up to this entry. It is zero for the first entries of a log, and for those of version 0.1.0.
+	// Digest covers the log up to this entry. It is zero for the first entries of a log, and for those of version
+	// 0.1.0.
 	Digest uint64
 	// StateDigest is set by StateMachine.Apply, to what GetStateDigest returns after this entry.
 	StateDigest uint64

@@ -314,10 +314,7 @@ func (c *Core) handleProtocolMessage(from string, received message) {
 	case *snapshot:
 		c.handleSnapshot(from, m)
 	case *resignation:
-		if from == c.election.leader && m.term >= c.saved.Term {
-			c.election.resignedTerm = m.term
-			c.handleLeaderLoss(m.handover)
-		}
+		c.handleResignation(m)
 	case *readRequest:
 		c.handleReadRequest(from, *m)
 	case *readReply:

@@ -79,7 +79,8 @@ func (c *Core) scheduleElection(delay time.Duration) { c.timer.deadline = c.now.
 func (c *Core) getStaggerDelay(formerLeader string) time.Duration {
 	configuration := c.saved.configuration
 	count := max(len(configuration.members), 1)
-	rank := (configuration.findMember(c.options.NodeName) - configuration.findMember(formerLeader) - 1 + 2*count) % count
+	distance := configuration.findMember(c.options.NodeName) - configuration.findMember(formerLeader)
+	rank := (distance - 1 + 2*count) % count
 	return time.Duration(rank) * c.options.HeartbeatInterval / 5
 }
 
@@ -113,6 +114,21 @@ func (c *Core) recordLeaderContact(leader string) {
 	e.hasYielded, e.hasWaitedAfterPause = false, false
 	c.timer.resetBackoff()
 	c.scheduleElection(c.getLeaderTimeout() + c.getStaggerDelay(leader))
+}
+
+// handleResignation passes m on to the successor, which passes it to all, because a leader may resign for its
+// lossy network.
+func (c *Core) handleResignation(m *resignation) {
+	if c.election.leader == "" || m.term < c.saved.Term || m.term <= c.election.resignedTerm {
+		return
+	}
+	c.election.resignedTerm = m.term
+	for _, member := range c.saved.configuration.members {
+		if m.successor == member.Name || m.successor == c.options.NodeName {
+			c.sendMessage(member.Name, m)
+		}
+	}
+	c.handleLeaderLoss(m.handover)
 }
 
 // handleLeaderLoss starts a staggered election, led by target.successor if it is not empty.
@@ -197,7 +213,10 @@ func (c *Core) handlePreVoteRequest(from string, request *preVoteRequest) {
 		return
 	}
 	if c.leadership != nil || e.leader != "" && c.now.Sub(e.lastContactTime) < c.getLeaderTimeout()*2/3 {
-		e.postponed = slices.DeleteFunc(e.postponed, func(preVote postponedPreVote) bool { return preVote.from == from })
+		e.postponed = slices.DeleteFunc(
+			e.postponed,
+			func(preVote postponedPreVote) bool { return preVote.from == from },
+		)
 		if len(e.postponed) < MaxMembers {
 			e.postponed = append(e.postponed, postponedPreVote{from, request})
 		}
@@ -233,8 +252,12 @@ func (c *Core) recordConflict(from string, received configuration) bool {
 }
 
 func (c *Core) describeConflict() string {
-	return fmt.Sprintf("this node was bootstrapped or restored with the peers %s, and node %s with %s; they must be equal",
-		c.saved.configuration.joinNames(), c.conflictingNode, c.conflicting.joinNames())
+	return fmt.Sprintf(
+		"this node was bootstrapped or restored with the peers %s, and node %s with %s; they must be equal",
+		c.saved.configuration.joinNames(),
+		c.conflictingNode,
+		c.conflicting.joinNames(),
+	)
 }
 
 func (c *Core) handlePreVoteReply(from string, reply *preVoteReply) {

@@ -49,7 +49,11 @@ func TestElectionIsPromptAfterALongPartition(t *testing.T) {
 		c.isBlocked = func(packet) bool { return true }
 		c.runFor(2 * time.Minute)
 		c.heal()
-		require.Less(t, c.waitUntil("a node leads", func() bool { return c.findLeader() != nil }), 1500*time.Millisecond)
+		require.Less(
+			t,
+			c.waitUntil("a node leads", func() bool { return c.findLeader() != nil }),
+			1500*time.Millisecond,
+		)
 	})
 }
 
@@ -72,4 +76,13 @@ func TestFollowerThatCannotSendStopsServing(t *testing.T) {
 	require.Contains(t, follower.core.GetStatus().Reason, "does not receive")
 	c.heal()
 	c.waitUntilHealthy()
+}
+
+func TestResignationThatReachesOneFollowerElectsTheSuccessor(t *testing.T) {
+	c := startCluster(t, engines[0], 5)
+	leader, messenger, successor := c.findLeader(), c.listFollowers()[0], c.listFollowers()[3]
+	c.isBlocked = func(sent packet) bool { return sent.from == leader.name && sent.to != messenger.name }
+	leader.core.beginTransfer(handover{successor: successor.name})
+	c.runFor(110 * time.Millisecond)
+	require.Same(t, successor, c.findLeader())
 }

@@ -199,7 +199,12 @@ func (h engineHost) ReadEntries(start, end uint64, maxBytes int) ([]local.Entry,
 	}
 	entries := make([]local.Entry, len(stored))
 	for i, entry := range stored {
-		entries[i] = local.Entry{Index: entry.Index, Term: entry.Term, Kind: local.EntryKind(entry.Kind), Data: entry.Data}
+		entries[i] = local.Entry{
+			Index: entry.Index,
+			Term:  entry.Term,
+			Kind:  local.EntryKind(entry.Kind),
+			Data:  entry.Data,
+		}
 	}
 	return entries, nil
 }

@@ -56,7 +56,12 @@ func TestTrimDuringRestore(t *testing.T) {
 		firstIndex := lagging.core.log.GetFirstIndex()
 
 		c.commitRecords(300)
-		require.Greater(t, leader.core.log.GetFirstIndex(), firstIndex+200, "the transfer does not hold back the leader's trimming")
+		require.Greater(
+			t,
+			leader.core.log.GetFirstIndex(),
+			firstIndex+200,
+			"the transfer does not hold back the leader's trimming",
+		)
 		require.Equal(t, firstIndex, lagging.core.log.GetFirstIndex(), "the transfer's target did not move")
 		require.False(t, lagging.core.GetStatus().IsReady)
 		sources := lagging.core.listRestoreSources()
@@ -185,7 +190,10 @@ func TestLeaderStuckInSyncStepsDown(t *testing.T) {
 		stuck := c.findLeader()
 		stuck.isDiskStalled = true
 		c.commitRecords(3)
-		elapsed := c.waitUntil("another node leads", func() bool { return c.findLeader() != nil && c.findLeader() != stuck })
+		elapsed := c.waitUntil(
+			"another node leads",
+			func() bool { return c.findLeader() != nil && c.findLeader() != stuck },
+		)
 		require.Less(t, elapsed, 2*time.Second)
 
 		// The stuck node does not obstruct a later election either.
@@ -202,7 +210,10 @@ func TestNodeStuckInApplyStopsLeadingAndServing(t *testing.T) {
 		stuck := c.findLeader()
 		stuck.isApplyStalled = true
 		c.commitRecords(1)
-		elapsed := c.waitUntil("another node leads", func() bool { return c.findLeader() != nil && c.findLeader() != stuck })
+		elapsed := c.waitUntil(
+			"another node leads",
+			func() bool { return c.findLeader() != nil && c.findLeader() != stuck },
+		)
 		require.LessOrEqual(t, elapsed, time.Second)
 		require.Equal(t, RoleRecovering, stuck.getRole())
 		stuck.isApplyStalled = false

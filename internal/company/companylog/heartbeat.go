@@ -54,12 +54,19 @@ func (c *Core) sendHeartbeat(follower *peer, round uint64) {
 	l := c.leadership
 	c.sendAppends(follower, follower.queue.takeAppends(l.bundleBuffer, c.commitIndex))
 	m := &heartbeat{
-		term: c.saved.Term, leaderID: c.saved.replicaID, round: round,
-		commit: c.getLogPoint(c.commitIndex), electionTimeout: l.electionTimeout,
+		term:                c.saved.Term,
+		leaderID:            c.saved.replicaID,
+		round:               round,
+		commit:              c.getLogPoint(c.commitIndex),
+		electionTimeout:     l.electionTimeout,
 		divergedIncarnation: follower.divergedIncarnation,
 		isUnheard:           !c.isActive(follower) && c.now.Sub(l.startTime) >= l.electionTimeout/2,
-		isEstablished:       l.isEstablished, trimIndex: c.applies.replicatedIndex, appliedIndex: c.applies.appliedIndex,
-		replicaID: follower.replicaID, incarnation: follower.incarnation, rejoinIndex: follower.rejoinIndex,
+		isEstablished:       l.isEstablished,
+		trimIndex:           c.applies.replicatedIndex,
+		appliedIndex:        c.applies.appliedIndex,
+		replicaID:           follower.replicaID,
+		incarnation:         follower.incarnation,
+		rejoinIndex:         follower.rejoinIndex,
 	}
 	if round != 0 {
 		m.lastComparison = l.comparison.lastResult

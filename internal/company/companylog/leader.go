@@ -207,13 +207,22 @@ func (c *Core) sendDueAppends() {
 	if l.scheduler.canFinishSelection() {
 		followers := make([]replicaProgress, len(l.peers))
 		for i, follower := range l.peers {
-			followers[i] = replicaProgress{follower.replicaID, c.engine.GetMatchIndex(follower.replicaID), &follower.queue}
+			followers[i] = replicaProgress{
+				follower.replicaID,
+				c.engine.GetMatchIndex(follower.replicaID),
+				&follower.queue,
+			}
 		}
 		own := replicaProgress{id: c.saved.replicaID, matchIndex: c.syncs.syncedIndex}
 		l.scheduler.finishSelection(c.now, c.membership, own, followers)
 	}
 	for _, follower := range l.peers {
-		bundle, isCommitIndexDue := l.scheduler.takeDueAppends(l.bundleBuffer, &follower.queue, c.now, c.isAwaited(follower))
+		bundle, isCommitIndexDue := l.scheduler.takeDueAppends(
+			l.bundleBuffer,
+			&follower.queue,
+			c.now,
+			c.isAwaited(follower),
+		)
 		c.sendAppends(follower, bundle)
 		if isCommitIndexDue {
 			c.sendHeartbeat(follower, 0)

@@ -297,7 +297,8 @@ func (l *Log) unlockAfterStep() {
 	}
 	// A deadline that moves later, as a follower's does with each message, leaves
 	// the timer alone.
-	if deadline := l.core.GetDeadline(); l.timer != nil && (l.timerDeadline.IsZero() || deadline.Before(l.timerDeadline)) {
+	if deadline := l.core.GetDeadline(); l.timer != nil &&
+		(l.timerDeadline.IsZero() || deadline.Before(l.timerDeadline)) {
 		l.timerDeadline = deadline
 		l.timer.Reset(deadline.Sub(l.core.now))
 	}
@@ -311,7 +312,8 @@ func (l *Log) releaseReadWaitersLocked() {
 			waiter.index, waiter.isConfirmed = index, true
 		}
 	}
-	for len(l.readWaiters) > 0 && l.readWaiters[0].isConfirmed && l.readWaiters[0].index <= l.core.applies.appliedIndex {
+	for len(l.readWaiters) > 0 && l.readWaiters[0].isConfirmed &&
+		l.readWaiters[0].index <= l.core.applies.appliedIndex {
 		close(l.readWaiters[0].done)
 		l.readWaiters = l.readWaiters[1:]
 	}

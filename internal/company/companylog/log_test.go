@@ -104,7 +104,12 @@ func startRunningNodes(t *testing.T, engine local.Factory, names ...string) map[
 	var members []Member
 	for _, name := range names {
 		members = append(members, Member{Name: name})
-		nodes[name] = &runningNode{name: name, directory: filepath.Join(t.TempDir(), "log"), peers: nodes, inbox: make(chan packet, 4096)}
+		nodes[name] = &runningNode{
+			name:      name,
+			directory: filepath.Join(t.TempDir(), "log"),
+			peers:     nodes,
+			inbox:     make(chan packet, 4096),
+		}
 	}
 	for _, node := range nodes {
 		require.NoError(t, Bootstrap(vfs.Default, node.directory, node.name, members))

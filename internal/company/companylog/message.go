@@ -309,7 +309,7 @@ func (m *stateReport) visitFields(c *fieldCoder) {
 
 func (m *placementReport) visitFields(c *fieldCoder) {
 	c.visitDurations(&m.Timestamp, &m.Echo, &m.InboundJitter, &m.WallTime)
-	c.visitDurations(&m.ProcessorDelay, &m.SyncDelay, &m.Jitter, &m.TimerDelay)
+	c.visitDurations(&m.ProcessorDelay, &m.LeaderProcessorDelay, &m.SyncDelay, &m.Jitter, &m.TimerDelay)
 	c.visitEnum((*uint8)(&m.Defect), uint8(placement.DefectStopping))
 	c.visitBools(&m.IsPreferred)
 	c.visitUints(&m.WriteRate)

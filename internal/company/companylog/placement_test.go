@@ -71,7 +71,10 @@ var impairments = map[string]func(*cluster, []*testNode){
 	},
 	"lossy": func(c *cluster, nodes []*testNode) {
 		// A retransmission delays a fifth of the messages.
-		c.delayPackets(nodes, func() time.Duration { return time.Duration(c.random.IntN(5)/4) * 200 * time.Millisecond })
+		c.delayPackets(
+			nodes,
+			func() time.Duration { return time.Duration(c.random.IntN(5)/4) * 200 * time.Millisecond },
+		)
 	},
 }
 

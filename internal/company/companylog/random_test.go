@@ -155,7 +155,10 @@ func (r *randomRun) runEvent(node *testNode) {
 	case draw < 99:
 		_ = node.core.Propose([]byte(r.generateRecord())) // refused unless node leads
 	default:
-		r.reads[node.core] = append(r.reads[node.core], expectedRead{node.core.RequestReadIndex(), uint64(len(r.committed))})
+		r.reads[node.core] = append(
+			r.reads[node.core],
+			expectedRead{node.core.RequestReadIndex(), uint64(len(r.committed))},
+		)
 	}
 	if node.core != nil {
 		r.checkNode(node)
@@ -197,7 +200,12 @@ func (r *randomRun) checkNode(node *testNode) {
 	r.checkLeader(node)
 	r.checkAcknowledgements(node)
 	if core.isReady() && len(node.records) < r.startCounts[core] {
-		r.t.Fatalf("node %s is ready at index %d, but %d were committed at its start", node.name, len(node.records), r.startCounts[core])
+		r.t.Fatalf(
+			"node %s is ready at index %d, but %d were committed at its start",
+			node.name,
+			len(node.records),
+			r.startCounts[core],
+		)
 	}
 	sequence, index := core.GetReadIndex()
 	for reads := r.reads[core]; len(reads) > 0 && reads[0].sequence <= sequence; reads = reads[1:] {
@@ -216,8 +224,14 @@ func (r *randomRun) checkAcknowledgements(node *testNode) {
 			r.acknowledged[id] = max(r.acknowledged[id], min(core.commitIndex, core.engine.GetMatchIndex(id)))
 		}
 	}
-	if index := r.acknowledged[core.saved.replicaID]; core.diskState == diskVerified && core.log.GetLastIndex() < index {
-		r.t.Fatalf("node %s is verified at last index %d, but acknowledged %d", node.name, core.log.GetLastIndex(), index)
+	if index := r.acknowledged[core.saved.replicaID]; core.diskState == diskVerified &&
+		core.log.GetLastIndex() < index {
+		r.t.Fatalf(
+			"node %s is verified at last index %d, but acknowledged %d",
+			node.name,
+			core.log.GetLastIndex(),
+			index,
+		)
 	}
 }
 
@@ -237,7 +251,8 @@ func (r *randomRun) injectFault(node *testNode) {
 	case draw < 8:
 		r.packets, r.delayed = append(r.packets, r.delayed...), nil
 	case draw < 9:
-		*[]*bool{&node.isPaused, &node.isDiskStalled, &node.isApplyStalled, &node.isRestoreStalled}[r.random.IntN(4)] = true
+		stalls := []*bool{&node.isPaused, &node.isDiskStalled, &node.isApplyStalled, &node.isRestoreStalled}
+		*stalls[r.random.IntN(4)] = true
 	case draw < 11:
 		r.backups[node] = append(r.backups[node], node.copyDisk())
 	case draw < 13:
@@ -308,7 +323,8 @@ func (r *randomRun) damageEntry(node *testNode) {
 
 // isRepaired reports whether node is a durably verified voter for every member.
 func (r *randomRun) isRepaired(node *testNode) bool {
-	if node.getRole() != RoleFollower && node.getRole() != RoleLeader || node.counter.historyID != node.core.saved.historyID {
+	if node.getRole() != RoleFollower && node.getRole() != RoleLeader ||
+		node.counter.historyID != node.core.saved.historyID {
 		return false
 	}
 	return !slices.ContainsFunc(node.core.saved.configuration.members, func(member memberRecord) bool {

@@ -38,7 +38,8 @@ func (r *readTracker) hasStartupIndex() bool { return r.confirmed >= r.startupSe
 // takeRequest returns the sequence number to ask the leader of term for, or zero. It repeats a request that is
 // older than retryInterval.
 func (r *readTracker) takeRequest(now time.Time, term uint64, retryInterval time.Duration) uint64 {
-	if r.requested == r.confirmed || r.sent != r.confirmed && r.sentTerm == term && now.Sub(r.sentTime) < retryInterval {
+	if r.requested == r.confirmed ||
+		r.sent != r.confirmed && r.sentTerm == term && now.Sub(r.sentTime) < retryInterval {
 		return 0
 	}
 	r.sent, r.highestSent = r.requested, r.requested

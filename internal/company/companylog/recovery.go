@@ -229,7 +229,8 @@ func (c *Core) admitUnverifiedNodes() {
 		return
 	}
 	for _, follower := range c.leadership.peers {
-		if follower.diskState == diskUnverified && follower.rejoinIndex == 0 && c.isRoundConfirmed(follower.rejoinRound) {
+		if follower.diskState == diskUnverified && follower.rejoinIndex == 0 &&
+			c.isRoundConfirmed(follower.rejoinRound) {
 			follower.rejoinIndex = c.log.GetLastIndex()
 			c.leadership.isRoundNeeded = true
 		}
@@ -240,6 +241,8 @@ func (c *Core) admitUnverifiedNodes() {
 // the current term saw it acknowledge, or whose replica id has been replaced.
 func (c *Core) checkLogAgainstLeader(m *heartbeat) {
 	switch {
+	case m.isExcluded && c.applies.appliedIndex < c.commitIndex && !c.isRestoring():
+		// The state gets the entries first. Unlike the log, it is kept if the company turns out to lack them.
 	case m.isExcluded:
 		c.fail(fmt.Errorf("%w: replica id %d is no longer a member", errStaleLog, m.replicaID))
 	case m.match.index > c.log.GetLastIndex(),

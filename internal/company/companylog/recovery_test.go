@@ -165,7 +165,10 @@ func TestAdmittedDiskCannotElectBeforeCatchingUp(t *testing.T) {
 		former.kill()
 		former.start()
 		c.isBlocked = func(sent packet) bool { return c.isEngineMessage(sent, local.MessageAppend) }
-		c.waitUntil("a node is elected", func() bool { return former.core.leadership != nil || holder.core.leadership != nil })
+		c.waitUntil(
+			"a node is elected",
+			func() bool { return former.core.leadership != nil || holder.core.leadership != nil },
+		)
 		restored.disk = oldDisk
 		restored.start()
 		c.waitUntil("the node is admitted", func() bool { return restored.core.diskState >= diskAdmitted })
@@ -181,7 +184,8 @@ func TestAdmittedDiskCannotElectBeforeCatchingUp(t *testing.T) {
 // B and C are cut off. A, D and E must not elect a leader.
 func TestRestoredDiskCannotElect(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		for name, stopNode := range map[string]func(*testNode){"restart": (*testNode).kill, "reboot": (*testNode).cutPower} {
+		stops := map[string]func(*testNode){"restart": (*testNode).kill, "reboot": (*testNode).cutPower}
+		for name, stopNode := range stops {
 			t.Run(name, func(t *testing.T) {
 				c := startCluster(t, engine, 5)
 				b, followers := c.findLeader(), c.listFollowers()
@@ -263,7 +267,10 @@ func TestRejoinedNodeIsAFollowerOnlyOnceItReplacesItsOldReplica(t *testing.T) {
 		c.isBlocked = func(sent packet) bool {
 			return leader.core.membership.IsJoint() && c.isEngineMessage(sent, local.MessageAppend)
 		}
-		c.waitUntil("the wiped node is in the joint configuration", func() bool { return wiped.core.membership.IsJoint() && wiped.core.isServing() })
+		c.waitUntil(
+			"the wiped node is in the joint configuration",
+			func() bool { return wiped.core.membership.IsJoint() && wiped.core.isServing() },
+		)
 		status := wiped.core.GetStatus()
 		require.Equal(t, RoleLearner, status.Role)
 		require.NotEmpty(t, status.Reason)
@@ -480,7 +487,10 @@ func TestFounderWithDifferentMembersAdoptsThoseOfTheLeader(t *testing.T) {
 		outlier := c.nodes[0]
 		outlier.wipe()
 		outlier.cutPower()
-		require.NoError(t, Bootstrap(outlier.disk.fs, logDirectory, "a", []Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}))
+		require.NoError(
+			t,
+			Bootstrap(outlier.disk.fs, logDirectory, "a", []Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}),
+		)
 		outlier.start()
 		c.commitRecords(3)
 		c.waitUntilHealthy()

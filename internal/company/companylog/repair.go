@@ -118,7 +118,10 @@ func (c *Core) handleEntryRequest(from string, request *entryRequest) {
 	switch index := request.index; {
 	case c.diskState == diskEmpty, index > c.commitIndex, c.repair.isDamaged(index):
 	case index < c.log.GetFirstIndex():
-		c.sendMessage(from, &entryReply{point: c.getLogPoint(c.log.GetFirstIndex() - 1), configuration: c.saved.configuration})
+		c.sendMessage(
+			from,
+			&entryReply{point: c.getLogPoint(c.log.GetFirstIndex() - 1), configuration: c.saved.configuration},
+		)
 	default:
 		entries, _ := engineHost{c}.ReadEntries(index, index+1, maxBatchBytes) // an error sets c.err
 		c.sendMessage(from, &entryReply{point: c.getLogPoint(index), entries: entries})
@@ -132,7 +135,8 @@ func (c *Core) handleEntryReply(reply *entryReply) {
 	switch point := reply.point; {
 	case len(reply.entries) > 0:
 		entry := reply.entries[0]
-		if entry.Index != c.repair.indexes[0] || computeDigest(c.getLogPoint(entry.Index-1).digest, entry) != point.digest {
+		if entry.Index != c.repair.indexes[0] ||
+			computeDigest(c.getLogPoint(entry.Index-1).digest, entry) != point.digest {
 			return
 		}
 		c.fail(c.log.ReplaceEntry(convertToStoredEntry(entry, point.digest)))

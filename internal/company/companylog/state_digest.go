@@ -211,8 +211,14 @@ func (c *Core) advanceComparison() {
 }
 
 func (c *Core) listStateVotes(index uint64) []stateVote {
-	votes := append(c.leadership.voteBuffer[:0],
-		stateVote{c.saved.replicaID, c.states.buildReport(index), c.applies.appliedIndex < index && !c.hasOutdatedState()})
+	votes := append(
+		c.leadership.voteBuffer[:0],
+		stateVote{
+			c.saved.replicaID,
+			c.states.buildReport(index),
+			c.applies.appliedIndex < index && !c.hasOutdatedState(),
+		},
+	)
 	for _, follower := range c.leadership.peers {
 		if c.isActive(follower) && c.membership.IsVoter(follower.replicaID) {
 			isAwaited := follower.stateReport.index != index && follower.firstStateIndex <= index &&

@@ -128,7 +128,11 @@ func (c *Core) GetStatus() Status {
 			follower := c.leadership.findPeer(member.Name)
 			memberStatus.Role = RoleDown
 			if c.isActive(follower) {
-				memberStatus.Role = deriveRole(follower.diskState, c.isFullVoter(follower.replicaID), follower.isServing)
+				memberStatus.Role = deriveRole(
+					follower.diskState,
+					c.isFullVoter(follower.replicaID),
+					follower.isServing,
+				)
 			}
 			memberStatus.MatchIndex = c.engine.GetMatchIndex(follower.replicaID)
 			memberStatus.AppliedIndex = follower.appliedIndex

@@ -96,7 +96,11 @@ func openDefaultSyncCounter(options Options) SyncCounter {
 	if err == nil {
 		return counter
 	}
-	options.Logger.Warn("no sync counter: this node needs its peers to verify its disk after every restart", "error", err)
+	options.Logger.Warn(
+		"no sync counter: this node needs its peers to verify its disk after every restart",
+		"error",
+		err,
+	)
 	return new(MemorySyncCounter)
 }
 

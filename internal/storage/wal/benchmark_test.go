@@ -19,7 +19,11 @@ type bufferedFS struct{ vfs.FS }
 
 type bufferedFile struct{ vfs.File }
 
-func (f bufferedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (f bufferedFS) OpenReadWrite(
+	name string,
+	category vfs.DiskWriteCategory,
+	options ...vfs.OpenOption,
+) (vfs.File, error) {
 	file, err := f.FS.OpenReadWrite(name, category, options...)
 	return bufferedFile{file}, err
 }

@@ -22,7 +22,10 @@ func TestPowerLossDuringSync(t *testing.T) {
 			memory := vfs.NewCrashableMem()
 			var images []*vfs.MemFS
 			captureImage := errorfs.InjectorFunc(func(errorfs.Op) error {
-				configuration := vfs.CrashCloneCfg{UnsyncedDataPercent: []int{0, 50, 90, 100}[random.IntN(4)], RNG: random}
+				configuration := vfs.CrashCloneCfg{
+					UnsyncedDataPercent: []int{0, 50, 90, 100}[random.IntN(4)],
+					RNG:                 random,
+				}
 				images = append(images, memory.CrashClone(configuration))
 				return nil
 			})
@@ -36,7 +39,12 @@ func TestPowerLossDuringSync(t *testing.T) {
 				require.True(t, changed.isEqual(recoverContents(t, durableImage)), "step %d lost a synced frame", step)
 				for _, image := range images {
 					recovered := recoverContents(t, image.CrashClone(vfs.CrashCloneCfg{}))
-					require.True(t, synced.isEqual(recovered) || changed.isEqual(recovered), "step %d is not atomic", step)
+					require.True(
+						t,
+						synced.isEqual(recovered) || changed.isEqual(recovered),
+						"step %d is not atomic",
+						step,
+					)
 				}
 				synced = changed
 				if random.IntN(3) == 0 {
@@ -87,7 +95,12 @@ func TestFullDiskIsStickyAndRecoverable(t *testing.T) {
 
 		recovered := recoverContents(t, memory)
 		require.True(t, synced.isEqual(recovered) || changed.isEqual(recovered), "operation %d", failedOperation)
-		require.True(t, recovered.isEqual(recoverContents(t, memory.CrashClone(vfs.CrashCloneCfg{}))), "operation %d", failedOperation)
+		require.True(
+			t,
+			recovered.isEqual(recoverContents(t, memory.CrashClone(vfs.CrashCloneCfg{}))),
+			"operation %d",
+			failedOperation,
+		)
 	}
 }
 
@@ -169,7 +182,9 @@ func FuzzOpen(f *testing.F) {
 	f.Add(uint8(1), uint16(40), slices.Repeat([]byte{0xff}, 8), true)
 	f.Fuzz(func(t *testing.T, segmentIndex uint8, offset uint16, patch []byte, repairChecksum bool) {
 		image := memory.CrashClone(vfs.CrashCloneCfg{})
-		data, err := image.UnsafeGetFileDataBuffer(log.getSegmentPath(log.segments[int(segmentIndex)%len(log.segments)].fileNumber))
+		data, err := image.UnsafeGetFileDataBuffer(
+			log.getSegmentPath(log.segments[int(segmentIndex)%len(log.segments)].fileNumber),
+		)
 		require.NoError(t, err)
 		start := int(offset) % len(data)
 		copy(data[start:], patch)

@@ -236,7 +236,11 @@ func TestConcurrentAppendSyncAndRead(t *testing.T) {
 		start := log.GetFirstIndex()
 		entries, err := log.ReadEntries(start, log.GetLastIndex()+1, math.MaxUint64)
 		for i, entry := range entries {
-			if expected := createEntry(start+uint64(i), 1000); entry.Index != expected.Index || !bytes.Equal(entry.Data, expected.Data) {
+			if expected := createEntry(
+				start+uint64(i),
+				1000,
+			); entry.Index != expected.Index ||
+				!bytes.Equal(entry.Data, expected.Data) {
 				return fmt.Errorf("entry %d has wrong contents", expected.Index)
 			}
 		}

@@ -154,7 +154,11 @@ func (r *recovery) findLastFrame() (frameHeader, error) {
 
 // scanSegment visits the consecutive valid frames of scanned with numbers below endNumber. It sets
 // scanned.usedBytes and returns the bytes after those frames.
-func (r *recovery) scanSegment(scanned *segment, endNumber uint64, visit func(frame frame, offset int64) error) ([]byte, error) {
+func (r *recovery) scanSegment(
+	scanned *segment,
+	endNumber uint64,
+	visit func(frame frame, offset int64) error,
+) ([]byte, error) {
 	data, err := r.readFileRange(scanned.fileNumber, 0, scanned.fileBytes)
 	if err != nil {
 		return nil, err
@@ -228,8 +232,15 @@ func (r *recovery) replaySegments(firstLiveNumber uint64) error {
 	}
 	r.extendToTrimPoint()
 	lastIndex := r.firstIndex + uint64(len(r.locations)) - 1
-	if r.firstIndex == 0 || r.firstIndex-1 > r.snapshot.Index || lastIndex < r.snapshot.Index || lastIndex == math.MaxUint64 {
-		return fmt.Errorf("%w: entries %d to %d do not adjoin trim point %d", ErrDamaged, r.firstIndex, lastIndex, r.snapshot.Index)
+	if r.firstIndex == 0 || r.firstIndex-1 > r.snapshot.Index || lastIndex < r.snapshot.Index ||
+		lastIndex == math.MaxUint64 {
+		return fmt.Errorf(
+			"%w: entries %d to %d do not adjoin trim point %d",
+			ErrDamaged,
+			r.firstIndex,
+			lastIndex,
+			r.snapshot.Index,
+		)
 	}
 	r.locations = r.locations[r.snapshot.Index+1-r.firstIndex:]
 	return nil

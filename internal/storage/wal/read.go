@@ -58,7 +58,9 @@ func (l *Log) planRead(start, end, maxBytes uint64) (readPlan, error) {
 		plan.replacements = maps.Clone(l.replacements)
 	}
 	if end > firstCachedIndex {
-		plan.cachedEntries = slices.Clone(l.cachedEntries[max(start, firstCachedIndex)-firstCachedIndex : end-firstCachedIndex])
+		plan.cachedEntries = slices.Clone(
+			l.cachedEntries[max(start, firstCachedIndex)-firstCachedIndex : end-firstCachedIndex],
+		)
 	}
 	return plan, nil
 }

@@ -125,10 +125,12 @@ func (l *Log) planFrameLocked() writePlan {
 	l.firstPendingIndex = l.getLastIndexLocked() + 1
 	l.hasPendingChanges = false
 
-	plan.fileNumber, plan.offset, plan.byteCount = active.fileNumber, active.usedBytes, frame.getFrameBytes()
+	plan.fileNumber, plan.offset = active.fileNumber, active.usedBytes
+	plan.byteCount = frame.getFrameBytes()
 	active.usedBytes += plan.byteCount
 	l.writer.meanFrameBytes = timing.UpdateAverage(l.writer.meanFrameBytes, plan.byteCount, frameAverageWeight)
-	if active.usedBytes > active.fileBytes && l.writer.meanFrameBytes <= maxZeroFillFrameBytes && l.writer.isSynchronous {
+	if active.usedBytes > active.fileBytes && l.writer.meanFrameBytes <= maxZeroFillFrameBytes &&
+		l.writer.isSynchronous {
 		plan.byteCount = max(plan.byteCount, min(l.writer.getZeroFillBytes(), l.options.SegmentBytes-plan.offset))
 	}
 	active.fileBytes = max(active.fileBytes, plan.offset+plan.byteCount)
@@ -224,7 +226,8 @@ func (l *Log) commitFrame() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.syncCount = l.writer.frame.number
-	for l.cachedBytes > l.options.CacheBytes && len(l.cachedEntries) > 0 && l.cachedEntries[0].Index < l.firstPendingIndex {
+	for l.cachedBytes > l.options.CacheBytes && len(l.cachedEntries) > 0 &&
+		l.cachedEntries[0].Index < l.firstPendingIndex {
 		l.evictOldestLocked()
 	}
 	firstLive, _ := findSegment(l.segments, l.writer.frame.firstLiveNumber)

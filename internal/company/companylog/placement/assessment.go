@@ -60,6 +60,9 @@ func (m *Monitor) AssessNode(now time.Time, name string, voters []string) (Asses
 	}
 	slices.Sort(roundTrips)
 	assessment := report.assessDelays(name)
+	if name != m.name {
+		assessment.ProcessorDelay = max(report.ProcessorDelay, report.LeaderProcessorDelay)
+	}
 	assessment.Distance = commitsPerWrite*roundTrips[len(voters)/2] + time.Duration(weightedSum/max(totalRate, 1))
 	return assessment, true
 }

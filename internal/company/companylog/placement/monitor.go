@@ -83,6 +83,8 @@ type Report struct {
 	Condition
 	// SyncDelay is the duration of a sync. Jitter is what the sender's network adds to the lowest round trip.
 	SyncDelay, Jitter time.Duration
+	// LeaderProcessorDelay is the ProcessorDelay for which the sender recently gave up leadership, or zero.
+	LeaderProcessorDelay time.Duration
 	// TimerDelay is how late the sender's timers run, whatever the cause.
 	TimerDelay time.Duration
 	RoundTrips []RoundTrip
@@ -187,7 +189,7 @@ func (m *Monitor) BuildReports(now, wallTime time.Time, defect Defect) []Address
 		SyncDelay: m.syncs.finishInterval(now), TimerDelay: m.timerDelay,
 	}
 	if now.Before(m.penalty.endTime) {
-		m.own.ProcessorDelay = max(m.own.ProcessorDelay, m.penalty.delay)
+		m.own.LeaderProcessorDelay = m.penalty.delay
 	}
 	var jitters []time.Duration
 	differentClockCount := 0

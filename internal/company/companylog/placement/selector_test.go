@@ -25,7 +25,11 @@ func TestConstantAssessmentsNeverCauseACycle(t *testing.T) {
 			require.NotContains(t, leaders, leader, "%+v", nodes)
 			leaders = append(leaders, leader)
 			selector := Selector{worseTime: confirmationTime}
-			decision := selector.SelectLeader(time.Time{}, nodes[leader], slices.Concat(nodes[:leader], nodes[leader+1:]))
+			decision := selector.SelectLeader(
+				time.Time{},
+				nodes[leader],
+				slices.Concat(nodes[:leader], nodes[leader+1:]),
+			)
 			leader = slices.IndexFunc(nodes, func(node Assessment) bool { return node.Node == decision.Successor })
 		}
 	}
@@ -41,7 +45,7 @@ func TestProcessorDelayOfAFormerLeaderIsReportedLongerEachTime(t *testing.T) {
 		monitor.RecordResignation(now)
 		monitor.SetCondition(Condition{})
 		start := now
-		for monitor.BuildReports(now, now, DefectNone)[0].ProcessorDelay != 0 {
+		for monitor.BuildReports(now, now, DefectNone)[0].LeaderProcessorDelay != 0 {
 			now = now.Add(time.Second)
 		}
 		require.Equal(t, expected, now.Sub(start))
