@@ -9,8 +9,11 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage"
 )
 
-func (s *settings) getSnapshotFiles() attest.SnapshotFiles {
-	return attest.SnapshotFiles{FS: s.fs, Directory: filepath.Join(s.config.DataDirectory, "join-snapshots")}
+func (s *settings) newSnapshotFiles() *attest.SnapshotFiles {
+	return &attest.SnapshotFiles{
+		FS: s.fs, Directory: filepath.Join(s.config.DataDirectory, "join-snapshots"),
+		ReserveBytes: uint64(s.config.Storage.GetDiskReserve()),
+	}
 }
 
 func (n *node) startCommitter() {

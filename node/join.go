@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/network/transport"
@@ -117,11 +118,11 @@ func (n *node) newHistory() *join.History {
 	return join.NewHistory(options)
 }
 
-func (n *node) serveJoiningCompanies(source *replica.Replica) {
+func (n *node) serveJoiningCompanies(source *replica.Replica, files *attest.SnapshotFiles) {
 	n.mesh.HandleStream(joinedService, func(_ string, stream net.Conn) {
 		_ = writeFoundedAnswer(stream, answerFounded) // The peer repeats its query after a failure.
 	})
-	server := &join.Server{Replica: source, Files: n.getSnapshotFiles()}
+	server := &join.Server{Replica: source, Files: files}
 	n.link.HandleStream(join.Service, func(company string, stream net.Conn) { server.ServeStream(n.ctx, company, stream) })
 }
 

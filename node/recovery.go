@@ -50,7 +50,8 @@ func (n *node) describeStoppedLedger(ctx context.Context) (*recovery.Ledger, err
 		return nil, err
 	}
 	progress, runner := n.service.GetProgress(), n.agent.Load()
-	config, applied := progress.Keyring.Config, progress.Applied
+	// The marker of a slot can wait for a certificate, which will not come.
+	config, applied := progress.Keyring.Config, progress.Executed
 	member := config.GetMember(progress.Company)
 	switch {
 	case member == nil:
@@ -58,7 +59,9 @@ func (n *node) describeStoppedLedger(ctx context.Context) (*recovery.Ledger, err
 	case runner != nil && runner.GetStatus().IsVoting || n.hasSigningKey(member.SigningKey):
 		return nil, fmt.Errorf(`it can still sign in epoch %d; run "nerova recovery prepare", mirror common/ `+
 			"to every node and restart them", config.Epoch)
-	case progress.Executed.Slot > applied.Slot:
+	case progress.SharedPause != nil:
+		return nil, progress.SharedPause
+	case applied.Slot < progress.WovenSlot:
 		return nil, errors.New("it is still applying shared entries; repeat the command")
 	}
 	shared := replica.SharedChain{Replica: n.replica}

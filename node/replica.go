@@ -36,11 +36,12 @@ func (n *node) openDrivenReplica(storageOptions storage.Options) (*replica.Repli
 	storageOptions.SharedPrefix = n.history
 	options := n.getReplicaOptions(n.getStorageDirectory(), storageOptions)
 	options.IsAwaited, options.BeginSlot = n.service.IsAwaited, guard.beginSlot
-	n.committer = attest.NewCommitter(n.getSnapshotFiles(), n.logger)
+	snapshotFiles := n.newSnapshotFiles()
+	n.committer = attest.NewCommitter(snapshotFiles, n.logger)
 	options.HandleCapture = n.committer.AddCapture
 	options.PrivateObserver, options.SharedObserver = private, shared
 	opened, err := replica.Open(options)
-	n.serveJoiningCompanies(opened)
+	n.serveJoiningCompanies(opened, snapshotFiles)
 	return opened, err
 }
 

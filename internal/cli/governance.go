@@ -100,7 +100,7 @@ type changeRequest struct {
 	call      *clientCall
 	arguments []string
 	current   *consortium.Config
-	proposals []*nerovav1.Proposal
+	message   *nerovav1.Configuration
 }
 
 func (f *globalFlags) newProposeCommand(
@@ -114,7 +114,7 @@ func (f *globalFlags) newProposeCommand(
 		if err != nil {
 			return err
 		}
-		request := changeRequest{call: call, arguments: arguments, current: config, proposals: message.GetProposals()}
+		request := changeRequest{call: call, arguments: arguments, current: config, message: message}
 		change, err := buildChange(ctx, request)
 		if err != nil {
 			return err

@@ -195,9 +195,13 @@ func newSetContractCommand(flags *globalFlags) *cobra.Command {
 func newCorrectTimeCommand(flags *globalFlags) *cobra.Command {
 	return flags.newProposeCommand("correct-time", "Propose to set a shared time that is ahead back to this clock", 0,
 		func(_ context.Context, request changeRequest) (governance.Change, error) {
-			// Each company's clock reads differently, so an open correction is approved instead of competing with it.
 			now := time.Now().UnixMilli()
-			for _, proposal := range request.proposals {
+			if sharedTime := request.message.GetSharedTime().AsTime(); sharedTime.UnixMilli() <= now {
+				return governance.Change{},
+					fmt.Errorf("the shared time %s is not ahead of this clock", sharedTime.Format(time.RFC3339))
+			}
+			// Each company's clock reads differently, so an open correction is approved instead of competing with it.
+			for _, proposal := range request.message.GetProposals() {
 				change := parseChange(proposal)
 				if change.SharedTime <= now && change.SharedTime > now-(24*time.Hour).Milliseconds() {
 					return governance.Change{SharedTime: change.SharedTime}, nil

@@ -3,14 +3,10 @@ package config
 import (
 	"bytes"
 	"crypto/ed25519"
-	"crypto/x509"
 	"encoding/hex"
-	"encoding/pem"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/network/pki"
@@ -54,37 +50,14 @@ func (n *Node) LoadCompanySecret() ([SecretSize]byte, error) {
 // each call, so a call at the start of an epoch finds a key that was added for a rotation. If some files are invalid,
 // it returns the other keys with the error.
 func (n *Node) LoadSigningKeys() ([]ed25519.PrivateKey, error) {
-	entries, err := os.ReadDir(n.Keys.SigningKeyDirectory)
+	keys, err := readKeyDirectory[ed25519.PrivateKey](n.Keys.SigningKeyDirectory, "Ed25519")
 	if err != nil {
-		return nil, fmt.Errorf("%s: keys.signing_key_directory: %w", n.File, err)
+		err = fmt.Errorf("%s: keys.signing_key_directory: %w", n.File, err)
 	}
-	var keys []ed25519.PrivateKey
-	var problems []error
-	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) != ".pem" {
-			continue
-		}
-		key, err := ReadSigningKey(filepath.Join(n.Keys.SigningKeyDirectory, entry.Name()))
-		if err != nil {
-			problems = append(problems, fmt.Errorf("%s: keys.signing_key_directory: %w", n.File, err))
-			continue
-		}
-		keys = append(keys, key)
-	}
-	return keys, errors.Join(problems...)
+	return keys, err
 }
 
 // ReadSigningKey reads an Ed25519 key from a PKCS #8 PEM file.
 func ReadSigningKey(path string) (ed25519.PrivateKey, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	if block, _ := pem.Decode(data); block != nil {
-		parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
-		if key, ok := parsed.(ed25519.PrivateKey); ok && err == nil {
-			return key, nil
-		}
-	}
-	return nil, fmt.Errorf("%s does not hold an Ed25519 key in PKCS #8 PEM format", path)
+	return readPrivateKey[ed25519.PrivateKey](path, "Ed25519")
 }

@@ -3,7 +3,6 @@ package founding
 import (
 	"crypto/ed25519"
 	"crypto/x509"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -28,15 +27,11 @@ func generateSigningKey() ed25519.PrivateKey {
 func getPublicKey(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) }
 
 func (c *Company) getSigningKeyFile(key ed25519.PublicKey) string {
-	return c.GetPath(signingKeyDirectoryName, hex.EncodeToString(key[:8])+".pem")
+	return c.getKeyFile(signingKeyDirectoryName, key)
 }
 
 func (c *Company) writeSigningKey(key ed25519.PrivateKey) error {
-	data, err := pki.EncodePrivateKey(key)
-	if err != nil {
-		return err
-	}
-	return configfile.Write(c.getSigningKeyFile(getPublicKey(key)), data, privateFileMode)
+	return writePrivateKey(c.getSigningKeyFile(getPublicKey(key)), key)
 }
 
 // AddSigningKey generates a signing key, names it in the member file and returns the path of its file. Nodes sign

@@ -3,12 +3,11 @@ package founding
 import (
 	"crypto/ecdh"
 	"crypto/ed25519"
-	"crypto/x509"
 	"encoding/hex"
-	"encoding/pem"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config"
+	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
 )
 
@@ -22,11 +21,11 @@ func (c *Company) getKeyFile(directory string, publicKey []byte) string {
 }
 
 func writePrivateKey(path string, key any) error {
-	data, err := x509.MarshalPKCS8PrivateKey(key)
+	data, err := pki.EncodePrivateKey(key)
 	if err != nil {
 		return err
 	}
-	return configfile.Write(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: data}), privateFileMode)
+	return configfile.Write(path, data, privateFileMode)
 }
 
 // AddEncryptionKey generates an encryption key, names it in the member file and returns the path of its file.

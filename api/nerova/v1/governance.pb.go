@@ -313,8 +313,10 @@ type Configuration struct {
 	Proposals []*Proposal `protobuf:"bytes,4,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	// The number of approvals that enacts a proposal.
 	RequiredApprovalCount uint64 `protobuf:"varint,5,opt,name=required_approval_count,json=requiredApprovalCount,proto3" json:"required_approval_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The commit time of the last slot, if the epoch is the current one.
+	SharedTime    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=shared_time,json=sharedTime,proto3" json:"shared_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -380,6 +382,13 @@ func (x *Configuration) GetRequiredApprovalCount() uint64 {
 		return x.RequiredApprovalCount
 	}
 	return 0
+}
+
+func (x *Configuration) GetSharedTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SharedTime
+	}
+	return nil
 }
 
 // Evidence is a recorded proof that a company signed two conflicting messages.
@@ -586,13 +595,15 @@ const file_nerova_v1_governance_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12)\n" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
 	"\flinearizable\x18\x0f \x01(\bR\flinearizableB\b\n" +
-	"\x06_epoch\"\xcd\x01\n" +
+	"\x06_epoch\"\x8a\x02\n" +
 	"\rConfiguration\x12#\n" +
 	"\rconsortium_id\x18\x01 \x01(\tR\fconsortiumId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06config\x18\x03 \x01(\fR\x06config\x121\n" +
 	"\tproposals\x18\x04 \x03(\v2\x13.nerova.v1.ProposalR\tproposals\x126\n" +
-	"\x17required_approval_count\x18\x05 \x01(\x04R\x15requiredApprovalCount\"\xa2\x01\n" +
+	"\x17required_approval_count\x18\x05 \x01(\x04R\x15requiredApprovalCount\x12;\n" +
+	"\vshared_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"sharedTime\"\xa2\x01\n" +
 	"\bEvidence\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12\x1a\n" +
 	"\breporter\x18\x02 \x01(\tR\breporter\x12\x1a\n" +
@@ -631,13 +642,14 @@ var file_nerova_v1_governance_proto_goTypes = []any{
 }
 var file_nerova_v1_governance_proto_depIdxs = []int32{
 	2, // 0: nerova.v1.Configuration.proposals:type_name -> nerova.v1.Proposal
-	8, // 1: nerova.v1.Evidence.time:type_name -> google.protobuf.Timestamp
-	5, // 2: nerova.v1.ListEvidenceResponse.evidence:type_name -> nerova.v1.Evidence
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8, // 1: nerova.v1.Configuration.shared_time:type_name -> google.protobuf.Timestamp
+	8, // 2: nerova.v1.Evidence.time:type_name -> google.protobuf.Timestamp
+	5, // 3: nerova.v1.ListEvidenceResponse.evidence:type_name -> nerova.v1.Evidence
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_governance_proto_init() }

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -26,6 +28,7 @@ const (
 	// ownClaimTimeout is how long a node with a different state waits for its company's claim, which tells whether
 	// the leader shares the difference.
 	ownClaimTimeout = 3 * time.Second
+	cleanupInterval = 2 * time.Second
 )
 
 var kinds = []commitment.Kind{commitment.KindTable, commitment.KindSnapshot}
@@ -45,7 +48,7 @@ func (d Divergence) Error() string {
 // Committer hashes the shared state at each point, and compares its results with the certified ones. Every node
 // runs one, and the leader's also submits its results.
 type Committer struct {
-	files  SnapshotFiles
+	files  *SnapshotFiles
 	logger *slog.Logger
 	queues map[commitment.Kind]chan *sharedlane.Capture
 
@@ -62,7 +65,7 @@ type result struct {
 }
 
 // NewCommitter returns a Committer that keeps snapshots for joining companies in files.
-func NewCommitter(files SnapshotFiles, logger *slog.Logger) *Committer {
+func NewCommitter(files *SnapshotFiles, logger *slog.Logger) *Committer {
 	committer := &Committer{
 		files: files, logger: logger,
 		queues: map[commitment.Kind]chan *sharedlane.Capture{}, results: map[commitment.Kind][]result{},
@@ -187,7 +190,7 @@ func readClaimStatus(ctx context.Context, source *service.Service, claim commitm
 
 // WaitForDivergence compares the node's claims with the certified ones. It returns nil when ctx ends.
 func (c *Committer) WaitForDivergence(ctx context.Context, source *service.Service) *Divergence {
-	var keptSnapshotSize uint64
+	cleanup := rate.Sometimes{Interval: cleanupInterval}
 	for timing.Sleep(ctx, pollInterval) {
 		for _, kind := range kinds {
 			status, err := readClaimStatus(ctx, source, commitment.Claim{Point: commitment.Point{Kind: kind}})
@@ -197,7 +200,7 @@ func (c *Committer) WaitForDivergence(ctx context.Context, source *service.Servi
 			certified := status.certified.Claim
 			c.updateResults(kind, certified.Size, math.MaxUint64)
 			if kind == commitment.KindSnapshot {
-				keptSnapshotSize = c.removeUnusedSnapshots(source.GetProgress(), certified.Size, keptSnapshotSize)
+				cleanup.Do(func() { c.removeUnusedSnapshots(source.GetProgress(), certified.Size) })
 			}
 			results := c.listResults(kind)
 			if len(results) == 0 || results[0].claim.Size != certified.Size || results[0].claim == certified {
@@ -221,19 +224,15 @@ func waitForOwnClaim(ctx context.Context, source *service.Service, claim commitm
 	}
 }
 
-// removeUnusedSnapshots removes the files that no joining company can need, unless the size below which that holds
-// is still previousMinSize. It returns that size.
-func (c *Committer) removeUnusedSnapshots(progress *replica.Progress, certifiedSize, previousMinSize uint64) uint64 {
-	minSize := certifiedSize
+// removeUnusedSnapshots removes the files that no joining company needs.
+func (c *Committer) removeUnusedSnapshots(progress *replica.Progress, certifiedSize uint64) {
+	minSize, idleTimeout := certifiedSize, downloadIdleTimeout
 	if ended := progress.EpochCertificates; len(ended) > 0 && len(progress.Keyring.Config.NonVotingMembers) == 0 {
-		minSize = ended[len(ended)-1].Size
+		minSize, idleTimeout = ended[len(ended)-1].Size, 0
 	}
-	if minSize != previousMinSize {
-		if err := c.files.removeSnapshots(minSize); err != nil {
-			c.logger.Warn("removing old snapshots failed", "error", err)
-		}
+	if err := c.files.removeSnapshots(minSize, idleTimeout); err != nil {
+		c.logger.Warn("removing old snapshots failed", "error", err)
 	}
-	return minSize
 }
 
 // SubmitClaims submits the node's claims until ctx ends. The company's leader calls it.

@@ -9,6 +9,8 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,19 +25,31 @@ const (
 	digestsSuffix  = ".digests"
 )
 
+const (
+	// downloadIdleTimeout is how long a superseded snapshot stays after its last read.
+	downloadIdleTimeout = 2 * time.Minute
+	// maxSnapshotCount bounds the disk space that downloads can hold.
+	maxSnapshotCount = 3
+)
+
 // SnapshotFiles is the directory in which a node keeps snapshots while a company is joining. Their reader verifies
 // them, so they have no checksums of their own.
 type SnapshotFiles struct {
 	FS        vfs.FS
 	Directory string
+	// ReserveBytes of the disk stay free.
+	ReserveBytes uint64
+
+	// readTimes holds, by size, when a chunk of each snapshot was last read.
+	readTimes sync.Map
 }
 
-func (f SnapshotFiles) getPath(size uint64, suffix string) string {
+func (f *SnapshotFiles) getPath(size uint64, suffix string) string {
 	return f.FS.PathJoin(f.Directory, fmt.Sprint(size, suffix))
 }
 
 // ReadDigests returns the concatenated digests of the chunks of the snapshot at size.
-func (f SnapshotFiles) ReadDigests(size uint64) ([]byte, error) {
+func (f *SnapshotFiles) ReadDigests(size uint64) ([]byte, error) {
 	file, err := f.FS.Open(f.getPath(size, digestsSuffix))
 	if err != nil {
 		return nil, err
@@ -45,39 +59,58 @@ func (f SnapshotFiles) ReadDigests(size uint64) ([]byte, error) {
 }
 
 // ReadChunk returns one chunk of the snapshot at size.
-func (f SnapshotFiles) ReadChunk(size uint64, chunkIndex uint32) ([]byte, error) {
+func (f *SnapshotFiles) ReadChunk(size uint64, chunkIndex uint32) ([]byte, error) {
 	file, err := f.FS.Open(f.getPath(size, snapshotSuffix))
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
+	f.readTimes.Store(size, time.Now())
 	const chunkBytes = commitment.SnapshotChunkBytes
 	return io.ReadAll(io.NewSectionReader(file, int64(chunkIndex)*chunkBytes, chunkBytes))
 }
 
-func (f SnapshotFiles) writeSnapshot(capture *sharedlane.Capture, digests []byte) error {
+func (f *SnapshotFiles) writeSnapshot(capture *sharedlane.Capture, digests []byte) error {
 	if err := durable.CreateDirectory(f.FS, f.Directory); err != nil {
+		return err
+	}
+	if err := f.checkSpace(uint64(len(digests)/sha256.Size) * commitment.SnapshotChunkBytes); err != nil {
 		return err
 	}
 	if err := durable.WriteFile(f.FS, f.getPath(capture.Point.Size, snapshotSuffix), capture.WriteSnapshot); err != nil {
 		return err
 	}
-	return durable.WriteFile(f.FS, f.getPath(capture.Point.Size, digestsSuffix), func(writer io.Writer) error {
-		_, err := writer.Write(digests)
-		return err
-	})
+	return durable.WriteBytes(f.FS, f.getPath(capture.Point.Size, digestsSuffix), digests)
 }
 
-// removeSnapshots removes the snapshots below minSize.
-func (f SnapshotFiles) removeSnapshots(minSize uint64) error {
+func (f *SnapshotFiles) checkSpace(byteCount uint64) error {
+	names, err := f.FS.List(f.Directory)
+	if err != nil {
+		return err
+	}
+	if len(names) >= 2*maxSnapshotCount {
+		return fmt.Errorf("%s holds %d snapshots, which is the limit", f.Directory, maxSnapshotCount)
+	}
+	usage, err := f.FS.GetDiskUsage(f.Directory)
+	if err == nil && usage.AvailBytes < 2*byteCount+f.ReserveBytes {
+		err = fmt.Errorf("the snapshot has %d MiB, and only %d MiB are free", byteCount>>20, usage.AvailBytes>>20)
+	}
+	return err
+}
+
+// removeSnapshots removes the snapshots below minSize, except those that were read within idleTimeout.
+func (f *SnapshotFiles) removeSnapshots(minSize uint64, idleTimeout time.Duration) error {
 	names, err := f.FS.List(f.Directory)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
 	for _, name := range names {
 		digits, _, _ := strings.Cut(name, ".")
-		if size, parseErr := strconv.ParseUint(digits, 10, 64); parseErr == nil && size < minSize {
+		size, parseErr := strconv.ParseUint(digits, 10, 64)
+		readTime, wasRead := f.readTimes.Load(size)
+		if parseErr == nil && size < minSize && (!wasRead || time.Since(readTime.(time.Time)) >= idleTimeout) {
 			err = errors.Join(err, f.FS.Remove(f.FS.PathJoin(f.Directory, name)))
+			f.readTimes.Delete(size)
 		}
 	}
 	return err

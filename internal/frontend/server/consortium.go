@@ -28,6 +28,7 @@ func (a *ledgerAPI) GetConfiguration(ctx context.Context, request *nerovav1.GetC
 		if config.Epoch < keyring.Config.Epoch {
 			return response, nil
 		}
+		response.SharedTime = newTimestamp(query.GetProgress().SharedTime)
 		proposals, err := governance.ListProposals(query.GetScan(governance.Name), config.Epoch)
 		for index := range proposals {
 			response.Proposals = append(response.Proposals, describeProposal(&proposals[index], config))

@@ -29,7 +29,7 @@ const (
 // Server answers the requests of other companies.
 type Server struct {
 	Replica *replica.Replica
-	Files   attest.SnapshotFiles
+	Files   *attest.SnapshotFiles
 
 	// budgets holds a *budget for each company.
 	budgets sync.Map

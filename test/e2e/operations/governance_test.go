@@ -240,6 +240,7 @@ func TestChangeTerms(t *testing.T) {
 	for expected, arguments := range map[string][]string{
 		"already has this change": arguments,
 		"n >= 3f + 1":             {"remove-company", "port1"},
+		"is not ahead":            {"correct-time"},
 		"is not a member":         {"remove-company", "absent"},
 	} {
 		_, err := testCluster.RunCommand(ctx, slices.Concat([]string{"governance", "--profile", companies[0].ProfileFile}, arguments)...)
