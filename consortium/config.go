@@ -183,7 +183,8 @@ func (c *Config) Validate() error {
 	case len(members) > MaxMemberCount:
 		return fmt.Errorf("members and non_voting_members have %d entries, limit is %d", len(members), MaxMemberCount)
 	case c.FaultCount < 0 || c.FaultCount > (count-1)/3:
-		return fmt.Errorf("fault_count is %d, but %d members tolerate 0 to %d (n >= 3f + 1)", c.FaultCount, count, (count-1)/3)
+		return fmt.Errorf("fault_count is %d, but %d members tolerate 0 to %d (n >= 3f + 1)", c.FaultCount, count,
+			(count-1)/3)
 	case len(c.Encode()) > MaxConfigBytes:
 		return fmt.Errorf("members exceed the configuration limit of %d bytes", MaxConfigBytes)
 	}
@@ -227,7 +228,8 @@ func checkPrefixes(members []Member) error {
 		for _, prefix := range member.Prefixes {
 			for length := 1; length <= len(prefix); length++ {
 				if owner := owners[prefix[:length]]; owner != "" && owner != member.Name {
-					return fmt.Errorf("members[%d]: prefixes: %+q overlaps %+q of %s", index, prefix, prefix[:length], owner)
+					return fmt.Errorf("members[%d]: prefixes: %+q overlaps %+q of %s", index, prefix, prefix[:length],
+						owner)
 				}
 			}
 		}

@@ -123,7 +123,8 @@ func TestSignatureThatTheStandardLibraryRefusesIsRefused(t *testing.T) {
 		return encoded
 	}
 	publicKey := encodePoint(secret, curve.EIGHT_TORSION[0])
-	keyring, err := consortium.NewKeyring(consortium.ID{}, &consortium.Config{Members: []consortium.Member{{SigningKey: publicKey}}})
+	keyring, err := consortium.NewKeyring(consortium.ID{},
+		&consortium.Config{Members: []consortium.Member{{SigningKey: publicKey}}})
 	require.NoError(t, err)
 	for index, torsion := range curve.EIGHT_TORSION {
 		var signature consortium.Signature

@@ -63,9 +63,14 @@ func (g *generator) drawVersion2Change() governance.Change {
 	last, _ := consortiumtest.NewMember("company4")
 	last.ID = drawFrom(g, 0, g.config.GetMemberID(last.Name), g.config.GetMemberID(last.Name))
 	rotated, _ := consortiumtest.NewMember(drawFrom(g, "company1", "rotated"))
-	return drawFrom(g,
-		governance.Change{Add: []consortium.Member{last}}, governance.Change{Remove: []string{last.Name}},
-		governance.Change{Promote: []string{last.Name}}, governance.Change{Contracts: map[string]int{"berth": g.IntN(2)}},
+	return drawFrom(
+		g,
+		governance.Change{Add: []consortium.Member{last}},
+		governance.Change{Remove: []string{last.Name}},
+		governance.Change{
+			Promote: []string{last.Name},
+		},
+		governance.Change{Contracts: map[string]int{"berth": g.IntN(2)}},
 		governance.Change{SharedTime: g.time - g.time%(100*24*time.Hour).Milliseconds()},
 		governance.Change{Update: []governance.Update{{Name: "company1", EncryptionKey: rotated.EncryptionKey}}},
 	)
@@ -78,7 +83,8 @@ func (g *generator) drawProposalOperation() (operation governance.Operation, fou
 	if len(proposals) == 0 {
 		return operation, false
 	}
-	proposal := slices.MaxFunc(proposals, func(a, b governance.Proposal) int { return len(a.Approvers) - len(b.Approvers) })
+	proposal := slices.MaxFunc(proposals,
+		func(a, b governance.Proposal) int { return len(a.Approvers) - len(b.Approvers) })
 	if company := g.drawCompany(); proposal.ApprovalIndex != 0 || g.IntN(10) == 0 {
 		return proposal.SignReadiness(company, g.getSigner(company)), true
 	}

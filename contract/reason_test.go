@@ -16,7 +16,8 @@ import (
 // Nodes that are built with different Go releases must write the same reason.
 func TestQuotedTextInReasonsDoesNotDependOnUnicodeTables(t *testing.T) {
 	const text, container = "\u00e9", "CSQU3054383"
-	chain := contracttest.New(t, custody.Contract{}, records.Contract{GetHolder: custody.GetHolder}, evidence.Contract{})
+	chain := contracttest.New(t, custody.Contract{}, records.Contract{GetHolder: custody.GetHolder},
+		evidence.Contract{})
 	execute := func(name string, operation interface{ Encode() ([]byte, error) }) string {
 		payload, err := operation.Encode()
 		require.NoError(t, err)
@@ -29,8 +30,10 @@ func TestQuotedTextInReasonsDoesNotDependOnUnicodeTables(t *testing.T) {
 	for _, reason := range []string{
 		accusation.Reason,
 		execute(custody.Name, custody.Operation{Kind: custody.KindHandoff, Container: container, Company: text}),
-		execute(records.Name, records.Operation{Writes: writes, VersionConditions: []records.VersionCondition{{Key: text, Version: 9}}}),
-		execute(records.Name, records.Operation{Writes: writes, HolderConditions: []records.HolderCondition{{Container: container, Holder: text}}}),
+		execute(records.Name, records.Operation{Writes: writes,
+			VersionConditions: []records.VersionCondition{{Key: text, Version: 9}}}),
+		execute(records.Name, records.Operation{Writes: writes,
+			HolderConditions: []records.HolderCondition{{Container: container, Holder: text}}}),
 	} {
 		require.Contains(t, reason, `"\u00e9"`)
 	}

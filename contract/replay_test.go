@@ -62,8 +62,8 @@ type replayer struct {
 }
 
 func newReplayer(t *testing.T, genesis *consortium.Config) *replayer {
-	registry, err := execution.NewRegistry(records.Contract{GetHolder: custody.GetHolder}, custody.Contract{}, governance.Contract{}, evidence.Contract{},
-		commitment.Contract{})
+	registry, err := execution.NewRegistry(records.Contract{GetHolder: custody.GetHolder}, custody.Contract{},
+		governance.Contract{}, evidence.Contract{}, commitment.Contract{})
 	require.NoError(t, err)
 	rows := rowMap{}
 	r := &replayer{t: t, rows: rows, id: genesis.ComputeID(), custodyState: registry.NewReader(rows, custody.Name)}
@@ -79,7 +79,8 @@ func (r *replayer) startEpoch(config *consortium.Config) {
 		r.endSlot()
 	}
 	r.executor.StartEpoch(keyring)
-	r.config, r.entries = config, append(r.entries, ledger.AppendEntry(nil, &ledger.Entry{Kind: ledger.KindConfiguration, Config: config.Encode()}))
+	r.config, r.entries = config, append(r.entries,
+		ledger.AppendEntry(nil, &ledger.Entry{Kind: ledger.KindConfiguration, Config: config.Encode()}))
 }
 
 func (r *replayer) endSlot() {
@@ -113,7 +114,8 @@ func (r *replayer) execute(entry ledger.Entry) ledger.Outcome {
 	if entry.Kind == ledger.KindPrivate {
 		scope = contract.Private
 	}
-	r.executor.Execute(scope, uint64(len(r.entries)), []byte(entry.Transaction.Contract), entry.Transaction.Payload, &entry)
+	r.executor.Execute(scope, uint64(len(r.entries)), []byte(entry.Transaction.Contract), entry.Transaction.Payload,
+		&entry)
 	r.entries = append(r.entries, ledger.AppendEntry(nil, &entry))
 	return entry.Outcome
 }

@@ -44,12 +44,14 @@ func (g *generator) drawCompany() string { return drawFrom(g, g.members.Config.M
 
 func (g *generator) drawContainer() string {
 	generation := len(g.entries) / 800
-	return drawFrom(g, "CSQU3054383", fmt.Sprint("BOX", generation), fmt.Sprint("BOX", generation), fmt.Sprint("AAA", generation))
+	return drawFrom(g, "CSQU3054383", fmt.Sprint("BOX", generation), fmt.Sprint("BOX", generation),
+		fmt.Sprint("AAA", generation))
 }
 
 func (g *generator) drawCustodyKind() custody.Kind {
-	return drawFrom(g, custody.Kind(1+g.IntN(int(custody.KindCarryOver))), drawFrom(g,
-		custody.KindHandoff, custody.KindHandoff, custody.KindAccept, custody.KindRelease, custody.KindCorrect, custody.KindConfirmCorrection))
+	return drawFrom(g, custody.Kind(1+g.IntN(int(custody.KindCarryOver))), drawFrom(g, custody.KindHandoff,
+		custody.KindHandoff, custody.KindAccept, custody.KindRelease, custody.KindCorrect,
+		custody.KindConfirmCorrection))
 }
 
 func (g *generator) drawCustodyOperation(kind custody.Kind) custody.Operation {
@@ -61,7 +63,8 @@ func (g *generator) drawCustodyOperation(kind custody.Kind) custody.Operation {
 		func() { operation.AsMarked = true },
 		func() { operation.Reverse = true },
 		func() {
-			operation.Event = custody.Event{Type: "GTIN", Seals: []string{"007"}, Remark: "\u00e9", OutsideParty: "Trucker"}
+			operation.Event = custody.Event{Type: "GTIN", Seals: []string{"007"}, Remark: "\u00e9",
+				OutsideParty: "Trucker"}
 		},
 	} {
 		if g.IntN(2) == 0 {
@@ -99,24 +102,39 @@ func (g *generator) drawGovernanceOperation() governance.Operation {
 	last := g.members.Config.Members[len(g.members.Config.Members)-1]
 	// The configuration's JSON form escapes these characters.
 	last.CACertificates, last.AcceptsFrom = last.CACertificates+"\b\f\x01<&>\u2028\u00e9", nil
-	change := drawFrom(g,
-		governance.Change{Remove: []string{last.Name}}, governance.Change{Add: []consortium.Member{last}}, governance.Change{FaultCount: new(2)},
-		governance.Change{Update: []governance.Update{{Name: "company1", Prefixes: &[]string{"AAA"}, Roles: &[]string{consortium.RoleCustoms}}}},
+	change := drawFrom(
+		g,
+		governance.Change{
+			Remove: []string{last.Name},
+		},
+		governance.Change{Add: []consortium.Member{last}},
+		governance.Change{FaultCount: new(2)},
+		governance.Change{
+			Update: []governance.Update{
+				{Name: "company1", Prefixes: &[]string{"AAA"}, Roles: &[]string{consortium.RoleCustoms}},
+			},
+		},
 	)
 	if g.IntN(3) > 0 && g.isVersion2() {
 		change = g.drawVersion2Change()
 	}
 	epoch := g.config.Epoch + drawFrom[uint64](g, 0, 0, 0, 0, 0, 0, 0, 1)
-	kind := drawFrom(g, governance.KindPropose, governance.KindPropose, governance.KindApprove, governance.KindApprove, governance.KindWithdraw)
-	return governance.Operation{Kind: kind, Epoch: epoch, Change: change, ID: governance.ComputeProposalID(epoch, &change)}
+	kind := drawFrom(g, governance.KindPropose, governance.KindPropose, governance.KindApprove, governance.KindApprove,
+		governance.KindWithdraw)
+	return governance.Operation{
+		Kind: kind, Epoch: epoch, Change: change, ID: governance.ComputeProposalID(epoch, &change),
+	}
 }
 
 func (g *generator) drawEvidence() consortium.Evidence {
 	index, statement := g.IntN(len(g.members.Signers)), consortium.Statement{Kind: consortium.KindBatch}
 	other := consortium.Statement{Kind: consortium.KindBatch, Digest: consortium.Hash{byte(g.IntN(2))}}
 	return consortium.Evidence{
-		Company: g.members.Config.Members[index].Name, Statement: statement, Signature: g.members.Signers[index].Sign(statement),
-		OtherDigest: other.Digest, OtherSignature: drawFrom(g, g.members.Signers...).Sign(other),
+		Company:        g.members.Config.Members[index].Name,
+		Statement:      statement,
+		Signature:      g.members.Signers[index].Sign(statement),
+		OtherDigest:    other.Digest,
+		OtherSignature: drawFrom(g, g.members.Signers...).Sign(other),
 	}
 }
 
@@ -124,7 +142,8 @@ func (g *generator) drawRecordsOperation() records.Operation {
 	return records.Operation{
 		Writes:            []records.Write{{Key: "booking", Delete: g.IntN(2) == 0}},
 		VersionConditions: []records.VersionCondition{{Key: "booking", Version: g.Uint64N(2)}}[:g.IntN(2)],
-		HolderConditions:  []records.HolderCondition{{Container: g.drawContainer(), Holder: g.drawCompany()}}[:g.IntN(2)],
+		HolderConditions: []records.HolderCondition{{Container: g.drawContainer(),
+			Holder: g.drawCompany()}}[:g.IntN(2)],
 	}
 }
 
@@ -135,7 +154,9 @@ func (g *generator) executeRandomTransaction() string {
 	for choice, kind := g.IntN(100), g.drawCustodyKind(); transaction.Payload == nil; {
 		switch {
 		case choice < 1:
-			transaction.Contract, transaction.Payload = drawFrom(g, evidence.Name, evidence.Name, "absent"), g.drawEvidence().Encode()
+			transaction.Contract, transaction.Payload = drawFrom(g, evidence.Name, evidence.Name,
+				"absent"), g.drawEvidence().
+				Encode()
 		case choice < 4:
 			entry.Kind, transaction.Contract = ledger.KindPrivate, records.Name
 			transaction.Payload, _ = g.drawRecordsOperation().Encode()
@@ -156,7 +177,10 @@ func (g *generator) executeRandomTransaction() string {
 	}
 	container, _, err := custody.GetContainer(g.custodyState, operation.Container)
 	require.NoError(g.t, err)
-	if party := drawFrom(g, container.Holder, container.Holder, container.PreviousHolder, container.Offer.Receiver, ""); g.config.FindMember(party) >= 0 {
+	if party := drawFrom(g, container.Holder, container.Holder, container.PreviousHolder, container.Offer.Receiver,
+		""); g.config.FindMember(
+		party,
+	) >= 0 {
 		entry.Origin = party
 	}
 	if g.IntN(12) == 0 {
@@ -179,7 +203,9 @@ func TestWriteFixture(t *testing.T) {
 	}
 	members := consortiumtest.NewWithVersion(consortium.RuleVersion1, "pbft", 5, 1)
 	members.Config.Members[4].Roles = []string{consortium.RoleCustoms}
-	g := &generator{newReplayer(t, members.Config), rand.New(rand.NewPCG(1, 1)), members, 1_800_000_000_000, map[string][]uint64{}}
+	g := &generator{
+		newReplayer(t, members.Config), rand.New(rand.NewPCG(1, 1)), members, 1_800_000_000_000, map[string][]uint64{},
+	}
 	for index, key := range members.Keys {
 		members.Signers[index] = consortium.NewSigner(g.id, key)
 	}
@@ -204,10 +230,13 @@ func TestWriteFixture(t *testing.T) {
 	// Random proposals reach neither the limit of open ones nor the rate limit.
 	for quota := range 3 * governance.MaxProposalCount {
 		change := governance.Change{Update: []governance.Update{{Name: "company0", Quota: &quota}}}
-		payload, err := governance.Operation{Kind: governance.KindPropose, Epoch: g.config.Epoch, Change: change}.Encode()
+		payload, err := governance.Operation{
+			Kind: governance.KindPropose, Epoch: g.config.Epoch, Change: change,
+		}.Encode()
 		require.NoError(t, err)
 		transaction := ledger.Transaction{Contract: governance.Name, Payload: payload}
-		counts[cmp.Or(g.execute(ledger.Entry{Kind: ledger.KindShared, Origin: "company0", Time: g.time, Transaction: transaction}).Code, "committed")]++
+		counts[cmp.Or(g.execute(ledger.Entry{Kind: ledger.KindShared, Origin: "company0", Time: g.time,
+			Transaction: transaction}).Code, "committed")]++
 	}
 	g.appendStateDigest()
 	t.Logf("epoch %d, %d time corrections", g.config.Epoch, len(g.config.TimeCorrections))

@@ -30,14 +30,17 @@ type Checkpoint struct {
 // FormatText returns the C2SP checkpoint text that companies sign with
 // Signer.SignText. Epoch and slot are extension lines.
 func (c Checkpoint) FormatText(id consortium.ID) []byte {
-	return fmt.Appendf(nil, checkpointTextFormat, id, c.Size, base64.StdEncoding.EncodeToString(c.Root[:]), c.Epoch, c.Slot)
+	return fmt.Appendf(nil, checkpointTextFormat, id, c.Size, base64.StdEncoding.EncodeToString(c.Root[:]), c.Epoch,
+		c.Slot)
 }
 
 // ParseCheckpointText reads what FormatText wrote for consortium id.
 func ParseCheckpointText(id consortium.ID, text string) (Checkpoint, error) {
 	var checkpoint Checkpoint
 	var idText, rootText string
-	if _, err := fmt.Sscanf(text, checkpointTextFormat, &idText, &checkpoint.Size, &rootText, &checkpoint.Epoch, &checkpoint.Slot); err != nil {
+	if _, err := fmt.Sscanf(
+		text, checkpointTextFormat, &idText, &checkpoint.Size, &rootText, &checkpoint.Epoch, &checkpoint.Slot,
+	); err != nil {
 		return Checkpoint{}, fmt.Errorf("checkpoint text is malformed: %w", err)
 	}
 	root, err := base64.StdEncoding.DecodeString(rootText)

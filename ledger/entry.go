@@ -199,7 +199,8 @@ func DecodeEntry(data []byte) (Entry, error) {
 		if reader.Len() > 0 {
 			entry.LinkedIndex = reader.ReadUint()
 			if entry.LinkedIndex == 0 || entry.LinkedIndex >= entry.SharedSize {
-				reader.Fail("entry is linked to shared index %d, expected one below %d", entry.LinkedIndex, entry.SharedSize)
+				reader.Fail("entry is linked to shared index %d, expected one below %d", entry.LinkedIndex,
+					entry.SharedSize)
 			}
 		}
 	case KindWeave:

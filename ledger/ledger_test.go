@@ -79,7 +79,8 @@ func TestParsePosition(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, text, position.String())
 	}
-	for _, text := range []string{"", "shared", ":1", "shared:-1", "shared.1:1", "shared.0:1", "carrier1.0:1", "Carrier:1", "a:1:2"} {
+	for _, text := range []string{"", "shared", ":1", "shared:-1", "shared.1:1", "shared.0:1", "carrier1.0:1",
+		"Carrier:1", "a:1:2"} {
 		_, err := ledger.ParsePosition(text)
 		require.Error(t, err, text)
 	}
@@ -106,8 +107,17 @@ func FuzzDecodeCertificate(f *testing.F) {
 func FuzzDecodeEntry(f *testing.F) {
 	for kind := ledger.KindConfiguration; kind <= ledger.KindAnchor; kind++ {
 		data := ledger.AppendEntry(nil, &ledger.Entry{
-			Kind: kind, Origin: "company1", Time: 1, Config: []byte("{}"), Epoch: 2, Slot: 3, SharedSize: 4, SharedStart: 5,
-			Generation: 6, BatchNumber: 7, Batches: []ledger.BatchHeader{makeBatch().BatchHeader},
+			Kind:        kind,
+			Origin:      "company1",
+			Time:        1,
+			Config:      []byte("{}"),
+			Epoch:       2,
+			Slot:        3,
+			SharedSize:  4,
+			SharedStart: 5,
+			Generation:  6,
+			BatchNumber: 7,
+			Batches:     []ledger.BatchHeader{makeBatch().BatchHeader},
 			Transaction: ledger.Transaction{Contract: "custody", Payload: []byte{8}},
 			Outcome:     ledger.Outcome{Code: "code", Reason: "reason", Output: []byte{9}},
 		})

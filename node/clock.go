@@ -42,8 +42,11 @@ func (n *node) listClockWarnings() (warnings []string) {
 			n.config.Name, step.Round(time.Second), timing.StepDistrustDuration))
 	}
 	if lead := time.UnixMilli(n.service.GetProgress().SharedTime).Sub(now); lead > 3*agent.ClockTolerance {
-		warnings = append(warnings, fmt.Sprintf("the shared time is %s ahead of the clock of node %s; if that clock is "+
-			`right, run "nerova governance correct-time"`, lead.Round(time.Second), n.config.Name))
+		warnings = append(
+			warnings,
+			fmt.Sprintf("the shared time is %s ahead of the clock of node %s; if that clock is "+
+				`right, run "nerova governance correct-time"`, lead.Round(time.Second), n.config.Name),
+		)
 	}
 	return warnings
 }

@@ -77,7 +77,8 @@ func (s *settings) createStorageFromSnapshot(ctx context.Context, directory stri
 		return fmt.Errorf("fetch a snapshot, which needs \"nerova governance add-company\" to be enacted: %w", err)
 	}
 	if config := snapshot.State.Position.Config; config.FindMember(s.config.Company) >= 0 {
-		return fmt.Errorf("%s votes in epoch %d, so it is not new; restore it from a backup", s.config.Company, config.Epoch)
+		return fmt.Errorf("%s votes in epoch %d, so it is not new; restore it from a backup", s.config.Company,
+			config.Epoch)
 	}
 	created, err := replica.Open(s.getReplicaOptions(directory, s.getStorageOptions()))
 	if err != nil {
@@ -108,7 +109,9 @@ func (s *settings) fetchSnapshot(ctx context.Context, file join.File) (*replica.
 // newHistory returns the source of the shared entries before the snapshot that the company may have started from.
 func (n *node) newHistory() *join.History {
 	options := join.HistoryOptions{
-		FS: n.fs, Directory: filepath.Join(n.config.DataDirectory, "history"), Logger: n.logger,
+		FS:             n.fs,
+		Directory:      filepath.Join(n.config.DataDirectory, "history"),
+		Logger:         n.logger,
 		Sources:        n.newJoinSources(n.link, func() *consortium.Config { return n.service.GetProgress().Keyring.Config }),
 		CheckDiskSpace: n.checkDiskSpace,
 	}
@@ -123,7 +126,8 @@ func (n *node) serveJoiningCompanies(source *replica.Replica, files *attest.Snap
 		_ = writeFoundedAnswer(stream, answerFounded) // The peer repeats its query after a failure.
 	})
 	server := &join.Server{Replica: source, Files: files}
-	n.link.HandleStream(join.Service, func(company string, stream net.Conn) { server.ServeStream(n.ctx, company, stream) })
+	n.link.HandleStream(join.Service,
+		func(company string, stream net.Conn) { server.ServeStream(n.ctx, company, stream) })
 }
 
 // backfillHistory runs until the node stops. A node with an empty disk learns of the snapshot from its peers' state.

@@ -30,7 +30,9 @@ func newChainWithPoint(t *testing.T) (*contracttest.Ledger, commitment.Claim) {
 }
 
 // submitClaim requires the rejection code expectedCode, and reports whether the entry certifies the claim.
-func submitClaim(t *testing.T, chain *contracttest.Ledger, origin string, claim commitment.Claim, expectedCode string) bool {
+func submitClaim(
+	t *testing.T, chain *contracttest.Ledger, origin string, claim commitment.Claim, expectedCode string,
+) bool {
 	t.Helper()
 	index, outcome := chain.Execute(origin, commitment.Name, claim.Encode())
 	require.Equal(t, expectedCode, outcome.Code, outcome.Reason)

@@ -99,5 +99,8 @@ func appendSeries(buffer []byte, encoded series) []byte {
 }
 
 func readSeries(reader *codec.Reader) series {
-	return series{steadyTime: reader.ReadInt(), sizes: codec.ReadList(reader, MaxOpenPointCount, (*codec.Reader).ReadUint)}
+	return series{
+		steadyTime: reader.ReadInt(),
+		sizes:      codec.ReadList(reader, MaxOpenPointCount, (*codec.Reader).ReadUint),
+	}
 }

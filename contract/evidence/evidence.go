@@ -58,7 +58,8 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 		return contract.Reject(contract.CodeMalformed, "%v", err)
 	}
 	if IsRecorded(ctx.State, ctx.Config, proof.Company) {
-		return contract.Reject(CodeAlreadyRecorded, "evidence against the current key of %s is recorded already", proof.Company)
+		return contract.Reject(CodeAlreadyRecorded, "evidence against the current key of %s is recorded already",
+			proof.Company)
 	}
 	if err := proof.Verify(ctx.Host.GetKeyring()); err != nil {
 		return contract.Reject(CodeInvalid, "%v", err)
@@ -90,7 +91,9 @@ func ListRecords(scan contract.ScanFunc) ([]Record, error) {
 	err := scan.ScanPrefix("", "", func(_, row []byte) bool {
 		reader := codec.NewReader(row)
 		reader.ReadVersion("evidence row", rowVersion)
-		record := Record{Index: reader.ReadUint(), Time: reader.ReadInt(), Epoch: reader.ReadUint(), Reporter: reader.ReadString()}
+		record := Record{
+			Index: reader.ReadUint(), Time: reader.ReadInt(), Epoch: reader.ReadUint(), Reporter: reader.ReadString(),
+		}
 		record.Evidence, decodeErr = consortium.DecodeEvidence(reader.ReadRest())
 		records = append(records, record)
 		return decodeErr == nil

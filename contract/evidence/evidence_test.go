@@ -15,7 +15,8 @@ func newEvidence(signer *consortium.Signer, company string, slot uint64) consort
 	other := statement
 	other.Digest[0] = 1
 	return consortium.Evidence{
-		Company: company, Statement: statement, Signature: signer.Sign(statement), OtherDigest: other.Digest, OtherSignature: signer.Sign(other),
+		Company: company, Statement: statement, Signature: signer.Sign(statement), OtherDigest: other.Digest,
+		OtherSignature: signer.Sign(other),
 	}
 }
 

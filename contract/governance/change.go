@@ -85,7 +85,8 @@ func (c *Change) BuildConfig(current *consortium.Config) (*consortium.Config, er
 	next.Epoch++
 	if c.RuleVersion != 0 {
 		if c.RuleVersion <= current.Version {
-			return nil, fmt.Errorf("rule_version is %d, but version %d is active already", c.RuleVersion, current.Version)
+			return nil, fmt.Errorf("rule_version is %d, but version %d is active already", c.RuleVersion,
+				current.Version)
 		}
 		next.SetRuleVersion(c.RuleVersion)
 	}
@@ -177,8 +178,12 @@ func assignMemberID(next *consortium.Config, member *consortium.Member) error {
 	case index < 0:
 		member.ID = next.GetNextMemberID()
 	case member.ID != next.FormerMembers[index].ID:
-		return fmt.Errorf("add: %s is the name of a removed company, whose containers it would receive; choose another "+
-			"name, or state with id %d that it is the same company", member.Name, next.FormerMembers[index].ID)
+		return fmt.Errorf(
+			"add: %s is the name of a removed company, whose containers it would receive; choose another "+
+				"name, or state with id %d that it is the same company",
+			member.Name,
+			next.FormerMembers[index].ID,
+		)
 	default:
 		next.FormerMembers = slices.Delete(next.FormerMembers, index, index+1)
 	}

@@ -28,7 +28,9 @@ func buildNextConfig(ctx *contract.Context, change *Change) (*consortium.Config,
 		return nil, err
 	}
 	if change.SharedTime != 0 {
-		correction := consortium.TimeCorrection{Epoch: next.Epoch, Index: ctx.Index, From: ctx.Time, To: change.SharedTime}
+		correction := consortium.TimeCorrection{
+			Epoch: next.Epoch, Index: ctx.Index, From: ctx.Time, To: change.SharedTime,
+		}
 		next.TimeCorrections = append(next.TimeCorrections, correction)
 	}
 	// Until a later rule version starts, releases with and without it must give the same outcomes.
@@ -42,8 +44,10 @@ func buildNextConfig(ctx *contract.Context, change *Change) (*consortium.Config,
 	for _, member := range next.ListAllMembers() {
 		for _, key := range listOtherKeys(&member, ctx.Config.GetAnyMember(member.Name)) {
 			if _, isRetired := ctx.State.Get(append([]byte{retiredKeyPrefix}, key...)); isRetired {
-				return nil, fmt.Errorf("the key %.8x of %s was replaced in an earlier epoch; use its current member file",
-					key, member.Name)
+				return nil, fmt.Errorf(
+					"the key %.8x of %s was replaced in an earlier epoch; use its current member file", key,
+					member.Name,
+				)
 			}
 		}
 	}
@@ -53,7 +57,8 @@ func buildNextConfig(ctx *contract.Context, change *Change) (*consortium.Config,
 // listOtherKeys returns the public keys of member that other, which may be nil, does not have.
 func listOtherKeys(member, other *consortium.Member) [][]byte {
 	return slices.DeleteFunc(member.ListKeys(), func(key []byte) bool {
-		return other != nil && slices.ContainsFunc(other.ListKeys(), func(kept []byte) bool { return bytes.Equal(kept, key) })
+		return other != nil &&
+			slices.ContainsFunc(other.ListKeys(), func(kept []byte) bool { return bytes.Equal(kept, key) })
 	})
 }
 

@@ -85,7 +85,8 @@ func appendExtension(buffer []byte, change *Change) []byte {
 	}
 	for _, update := range change.Update {
 		buffer = codec.AppendBytes(codec.AppendBytes(buffer, update.EncryptionKey), update.RecoveryKey)
-		buffer = appendOptional(appendOptional(buffer, update.ByteQuota, appendInt), update.RegistrationLimit, appendInt)
+		buffer = appendOptional(appendOptional(buffer, update.ByteQuota, appendInt), update.RegistrationLimit,
+			appendInt)
 	}
 	buffer = appendStrings(appendInt(buffer, change.RuleVersion), change.FormerMembers)
 	buffer = codec.AppendList(buffer, change.AddNonVoting, func(buffer []byte, member consortium.Member) []byte {
@@ -114,11 +115,15 @@ func readExtension(reader *codec.Reader, change *Change) {
 	}
 	change.RuleVersion = readInt(reader)
 	change.FormerMembers = codec.ReadList(reader, consortium.MaxMemberCount, readString)
-	change.AddNonVoting = codec.ReadList(reader, consortium.MaxMemberCount, func(reader *codec.Reader) consortium.Member {
-		member := readBaseMember(reader)
-		readMemberExtension(reader, &member)
-		return member
-	})
+	change.AddNonVoting = codec.ReadList(
+		reader,
+		consortium.MaxMemberCount,
+		func(reader *codec.Reader) consortium.Member {
+			member := readBaseMember(reader)
+			readMemberExtension(reader, &member)
+			return member
+		},
+	)
 	change.Promote, change.Limits = readStrings(reader), readOptional(reader, readLimits)
 	change.Contracts, change.SharedTime = readContracts(reader), reader.ReadInt()
 	if change.RuleVersion > consortium.RuleVersion2 {
@@ -128,7 +133,8 @@ func readExtension(reader *codec.Reader, change *Change) {
 
 func appendMemberExtension(buffer []byte, member consortium.Member) []byte {
 	buffer = codec.AppendBytes(codec.AppendUint(buffer, uint64(member.ID)), member.EncryptionKey)
-	return appendInt(appendInt(codec.AppendBytes(buffer, member.RecoveryKey), member.ByteQuota), member.RegistrationLimit)
+	return appendInt(appendInt(codec.AppendBytes(buffer, member.RecoveryKey), member.ByteQuota),
+		member.RegistrationLimit)
 }
 
 func readMemberExtension(reader *codec.Reader, member *consortium.Member) {

@@ -54,7 +54,8 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	}
 	switch {
 	case operation.Epoch > ctx.Config.Epoch:
-		return contract.Reject(CodeWrongEpoch, "the operation names epoch %d, but the current epoch is %d", operation.Epoch, ctx.Config.Epoch)
+		return contract.Reject(CodeWrongEpoch, "the operation names epoch %d, but the current epoch is %d",
+			operation.Epoch, ctx.Config.Epoch)
 	case operation.Epoch < ctx.Config.Epoch || ctx.Host.IsEpochEnding():
 		return contract.Reject(CodeWrongEpoch, "the operation names epoch %d, which an enacted change has ended; "+
 			"any other change must be proposed again, and needs all its approvals again", operation.Epoch)

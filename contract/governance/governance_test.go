@@ -28,8 +28,12 @@ func newFullChange() Change {
 	added, _ := consortiumtest.NewMember("company4")
 	rotated, _ := consortiumtest.NewMember("rotated")
 	return Change{
-		Add: []consortium.Member{added.ConvertToVersion1()}, Remove: []string{"company2"}, FaultCount: new(0),
-		Update: []Update{{Name: "company3", SigningKey: rotated.SigningKey, Roles: &[]string{"customs"}, Quota: new(5)}},
+		Add:        []consortium.Member{added.ConvertToVersion1()},
+		Remove:     []string{"company2"},
+		FaultCount: new(0),
+		Update: []Update{
+			{Name: "company3", SigningKey: rotated.SigningKey, Roles: &[]string{"customs"}, Quota: new(5)},
+		},
 	}
 }
 
@@ -45,7 +49,13 @@ func TestQuorumOfApprovalsEndsTheEpoch(t *testing.T) {
 	require.False(t, execute(t, chain, "company2", "", Operation{Kind: KindPropose, Change: change}).IsEnacted())
 	proposals, err := ListProposals(chain.GetScanFunc(Name), 0)
 	require.NoError(t, err)
-	require.Equal(t, []Proposal{{ID: id, Index: 1, Proposer: "company0", Approvers: []string{"company0", "company2"}, Change: change}}, proposals)
+	require.Equal(
+		t,
+		[]Proposal{
+			{ID: id, Index: 1, Proposer: "company0", Approvers: []string{"company0", "company2"}, Change: change},
+		},
+		proposals,
+	)
 	require.Zero(t, chain.Config.Epoch)
 
 	require.True(t, execute(t, chain, "company1", "", approve).IsEnacted())
@@ -62,7 +72,11 @@ func TestQuorumOfApprovalsEndsTheEpoch(t *testing.T) {
 }
 
 func newQuotaProposal(epoch uint64, quota int) Operation {
-	return Operation{Kind: KindPropose, Epoch: epoch, Change: Change{Update: []Update{{Name: "company0", Quota: &quota}}}}
+	return Operation{
+		Kind:   KindPropose,
+		Epoch:  epoch,
+		Change: Change{Update: []Update{{Name: "company0", Quota: &quota}}},
+	}
 }
 
 // Every company approves two changes, and the first is enacted between the approvals of the second.
@@ -135,7 +149,8 @@ func FuzzApply(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(seed)
 	for _, operation := range []Operation{
-		{Kind: KindReady, Company: "company0"}, {Kind: KindPropose, Change: Change{Contracts: map[string]int{"berth": 1}}},
+		{Kind: KindReady, Company: "company0"}, {Kind: KindPropose,
+			Change: Change{Contracts: map[string]int{"berth": 1}}},
 		{Kind: KindPropose, Change: newUpgrade(consortiumtest.New("test", 4, 1).Config)},
 	} {
 		seed, err := operation.Encode()
@@ -206,7 +221,8 @@ func BenchmarkInvalidProposal(b *testing.B) {
 		updates = append(updates, Update{Name: fmt.Sprint("company", member), Prefixes: &prefixes})
 	}
 	invalid := Update{Name: "company3", Prefixes: &[]string{"CAA"}}
-	for name, change := range map[string][]Update{"small": {{Name: "company3", Roles: &[]string{""}}}, "prefixes": append(updates, invalid)} {
+	for name, change := range map[string][]Update{"small": {{Name: "company3", Roles: &[]string{""}}},
+		"prefixes": append(updates, invalid)} {
 		b.Run(name, func(b *testing.B) {
 			chain := contracttest.New(b, Contract{})
 			payload, err := Operation{Kind: KindPropose, Change: Change{Update: change}}.Encode()

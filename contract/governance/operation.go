@@ -88,7 +88,8 @@ func (o Operation) Encode() ([]byte, error) {
 		payload = append(codec.AppendString(payload, o.Company), o.Signature[:]...)
 	}
 	if len(payload) > ledger.MaxSharedPayloadBytes {
-		return nil, fmt.Errorf("governance change has %d bytes, limit is %d", len(payload), ledger.MaxSharedPayloadBytes)
+		return nil, fmt.Errorf("governance change has %d bytes, limit is %d", len(payload),
+			ledger.MaxSharedPayloadBytes)
 	}
 	if _, err := DecodeOperation(payload); err != nil {
 		return nil, err

@@ -80,8 +80,8 @@ func decodeProposal(row []byte) (Proposal, error) {
 	reader := codec.NewReader(row)
 	format := readFormat(reader, "proposal row", extendedFormat)
 	proposal := Proposal{
-		Epoch: reader.ReadUint(), Index: reader.ReadUint(), Proposer: reader.ReadString(), Approvers: readStrings(reader),
-		Change: readChange(reader, format),
+		Epoch: reader.ReadUint(), Index: reader.ReadUint(), Proposer: reader.ReadString(),
+		Approvers: readStrings(reader), Change: readChange(reader, format),
 	}
 	if reader.Len() > 0 {
 		proposal.ApprovalIndex, proposal.ReadyMembers = reader.ReadUint(), readStrings(reader)

@@ -34,7 +34,8 @@ func (p *Proposal) CheckReadiness(keyring *consortium.Keyring, operation *Operat
 		return err
 	}
 	nextKeyring, err := consortium.NewKeyring(keyring.ID, next)
-	if err != nil || !nextKeyring.Verify(next.FindMember(operation.Company), p.GetReadinessStatement(), operation.Signature) {
+	if err != nil ||
+		!nextKeyring.Verify(next.FindMember(operation.Company), p.GetReadinessStatement(), operation.Signature) {
 		return fmt.Errorf("the statement lacks the signature of %+.40q as a voting member of the next epoch",
 			operation.Company)
 	}

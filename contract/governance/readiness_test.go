@@ -91,9 +91,12 @@ func TestReplacedKeyIsNeverReinstated(t *testing.T) {
 	chain := contracttest.New(t, Contract{})
 	old := chain.Config.Members[3]
 	rotated, _ := consortiumtest.NewMember("rotated")
-	approveChange(t, chain, Change{Update: []Update{{
-		Name: old.Name, SigningKey: rotated.SigningKey, EncryptionKey: rotated.EncryptionKey, RecoveryKey: rotated.RecoveryKey,
-	}}})
+	approveChange(t, chain, Change{Update: []Update{
+		{
+			Name: old.Name, SigningKey: rotated.SigningKey, EncryptionKey: rotated.EncryptionKey,
+			RecoveryKey: rotated.RecoveryKey,
+		},
+	}})
 	require.True(t, declareReady(t, chain, "company0", "company1", "company2"))
 	for _, update := range []Update{
 		{Name: old.Name, SigningKey: old.SigningKey},
@@ -108,7 +111,8 @@ func TestReplacedKeyIsNeverReinstated(t *testing.T) {
 func TestAddedCompanyCountsOnlyOnceItIsReady(t *testing.T) {
 	chain := contracttest.New(t, Contract{})
 	added, _ := consortiumtest.NewMember("added")
-	require.True(t, approveChange(t, chain, Change{Add: []consortium.Member{added}, Remove: []string{"company3"}}).IsEnacted())
+	require.True(t,
+		approveChange(t, chain, Change{Add: []consortium.Member{added}, Remove: []string{"company3"}}).IsEnacted())
 	require.Equal(t, []int{-1, 3}, []int{chain.Config.FindMember("added"), chain.Config.FindMember("company3")})
 	require.EqualValues(t, 5, chain.Config.GetAnyMember("added").ID)
 
@@ -127,7 +131,8 @@ func TestNameOfARemovedCompanyNeedsItsID(t *testing.T) {
 	heir, _ := consortiumtest.NewMember("other")
 	heir.ID = 4
 	for _, change := range []Change{
-		{Add: []consortium.Member{returning}}, {AddNonVoting: []consortium.Member{returning}}, {Add: []consortium.Member{heir}},
+		{Add: []consortium.Member{returning}}, {AddNonVoting: []consortium.Member{returning}},
+		{Add: []consortium.Member{heir}},
 	} {
 		execute(t, chain, "company0", CodeInvalidChange, Operation{Kind: KindPropose, Epoch: 1, Change: change})
 	}
@@ -139,7 +144,8 @@ func TestNameOfARemovedCompanyNeedsItsID(t *testing.T) {
 func TestSharedTimeCanOnlyBeSetBack(t *testing.T) {
 	chain := contracttest.New(t, Contract{})
 	correctTime := chain.Time
-	execute(t, chain, "company0", CodeInvalidChange, Operation{Kind: KindPropose, Change: Change{SharedTime: correctTime + 1}})
+	execute(t, chain, "company0", CodeInvalidChange,
+		Operation{Kind: KindPropose, Change: Change{SharedTime: correctTime + 1}})
 	chain.Time += (48 * time.Hour).Milliseconds()
 	wrongTime := chain.Time
 	require.True(t, approveChange(t, chain, Change{SharedTime: correctTime}).IsEnacted())
@@ -153,7 +159,8 @@ func newUpgrade(config *consortium.Config) Change {
 	for _, listed := range config.Members {
 		member, _ := consortiumtest.NewMember(listed.Name)
 		change.Update = append(change.Update, Update{
-			Name: member.Name, SigningKey: member.SigningKey, EncryptionKey: member.EncryptionKey, RecoveryKey: member.RecoveryKey,
+			Name: member.Name, SigningKey: member.SigningKey, EncryptionKey: member.EncryptionKey,
+			RecoveryKey: member.RecoveryKey,
 		})
 	}
 	return change

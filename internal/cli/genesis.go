@@ -17,18 +17,23 @@ import (
 )
 
 func newGenesisCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
-	return newGroupCommand("genesis", "Assemble or inspect a genesis file", newGenesisCreateCommand(flags, extensions), &cobra.Command{
-		Use:   "show GENESIS_FILE",
-		Short: "Print a genesis file's consortium ID and members",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			genesis, err := config.ReadGenesis(arguments[0])
-			if err != nil {
-				return err
-			}
-			return printGenesis(command, flags, genesis)
+	return newGroupCommand(
+		"genesis",
+		"Assemble or inspect a genesis file",
+		newGenesisCreateCommand(flags, extensions),
+		&cobra.Command{
+			Use:   "show GENESIS_FILE",
+			Short: "Print a genesis file's consortium ID and members",
+			Args:  cobra.ExactArgs(1),
+			RunE: func(command *cobra.Command, arguments []string) error {
+				genesis, err := config.ReadGenesis(arguments[0])
+				if err != nil {
+					return err
+				}
+				return printGenesis(command, flags, genesis)
+			},
 		},
-	})
+	)
 }
 
 func newGenesisCreateCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
@@ -61,7 +66,9 @@ func newGenesisCreateCommand(flags *globalFlags, extensions node.Extensions) *co
 	}
 	command.Flags().StringVar(&terms.Name, "name", "", "name of the consortium")
 	command.Flags().StringVar(&engineName, "global-engine", "pbft", "global engine: pbft, fastbft")
-	command.Flags().IntVar(&terms.FaultCount, "fault-count", 0, "number of companies that may misbehave (default: the most that the engine tolerates)")
+	command.Flags().
+		IntVar(&terms.FaultCount, "fault-count", 0,
+			"number of companies that may misbehave (default: the most that the engine tolerates)")
 	command.Flags().StringVar(&outputFile, "output", "genesis.json", "`FILE` to write")
 	command.Flags().IntVar(&terms.Version, "rule-version", getDefaultRuleVersion(), "version of the shared rules")
 	addContractsFlag(command, &terms.Contracts, extensions)

@@ -104,7 +104,8 @@ type changeRequest struct {
 }
 
 func (f *globalFlags) newProposeCommand(
-	usage, summary string, argumentCount int, buildChange func(context.Context, changeRequest) (governance.Change, error),
+	usage, summary string, argumentCount int,
+	buildChange func(context.Context, changeRequest) (governance.Change, error),
 ) *cobra.Command {
 	command := &cobra.Command{Use: usage, Short: summary, Args: cobra.ExactArgs(argumentCount)}
 	faultCount := command.Flags().Int("fault-count", 0,

@@ -29,8 +29,11 @@ func newAddCompanyCommand(flags *globalFlags) *cobra.Command {
 			}
 			member.ID = current.GetMemberID(member.Name)
 			if member.ID != 0 && current.GetAnyMember(member.Name) == nil && !isSameCompany {
-				return governance.Change{}, fmt.Errorf("%s is the name of a removed company, whose containers it would "+
-					"receive; pass --same-company if that company returns, or else choose another name", member.Name)
+				return governance.Change{}, fmt.Errorf(
+					"%s is the name of a removed company, whose containers it would "+
+						"receive; pass --same-company if that company returns, or else choose another name",
+					member.Name,
+				)
 			}
 			if isNonVoting {
 				return governance.Change{AddNonVoting: []consortium.Member{member}}, nil
@@ -117,9 +120,13 @@ func newSetTermsCommand(flags *globalFlags) *cobra.Command {
 	var quota, byteQuota, registrationLimit int
 	command := flags.newProposeCommand("set NAME", "Propose a company's new roles, prefixes or limits", 1,
 		func(_ context.Context, request changeRequest) (governance.Change, error) {
-			if !slices.ContainsFunc([]string{"roles", "prefixes", "quota", "byte-quota", "registration-limit"}, request.hasFlag) {
+			if !slices.ContainsFunc(
+				[]string{"roles", "prefixes", "quota", "byte-quota", "registration-limit"}, request.hasFlag,
+			) {
 				return governance.Change{},
-					errors.New("pass at least one of --roles, --prefixes, --quota, --byte-quota and --registration-limit")
+					errors.New(
+						"pass at least one of --roles, --prefixes, --quota, --byte-quota and --registration-limit",
+					)
 			}
 			// The lists are sorted, so that companies that type them in another order approve the same proposal.
 			return governance.Change{Update: []governance.Update{{

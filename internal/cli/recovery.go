@@ -38,8 +38,11 @@ func newRecoveryPrepareCommand(global *globalFlags) *cobra.Command {
 	flags := &companyFlags{globalFlags: global}
 	command := flags.newEditCommand("prepare", "Step 1, at each participant: replace the signing keys", 0,
 		func(company *founding.Company, _ []string) (string, error) {
-			return fmt.Sprintf("Mirror common/ to every node, so that its old signing keys are deleted, and restart the "+
-				"nodes. Then publish %s.", company.GetPath(founding.MemberFileName)), company.ReplaceSigningKeys()
+			return fmt.Sprintf(
+				"Mirror common/ to every node, so that its old signing keys are deleted, and restart the "+
+					"nodes. Then publish %s.",
+				company.GetPath(founding.MemberFileName),
+			), company.ReplaceSigningKeys()
 		})
 	flags.register(command)
 	return command
@@ -66,7 +69,10 @@ func newRecoveryPlanCommand(flags *globalFlags) *cobra.Command {
 			if err != nil {
 				return "", err
 			}
-			return describePlan(&plan, next) + "\nSend " + outputFile + " to the participants.", writeJSONFile(outputFile, plan)
+			return describePlan(
+				&plan,
+				next,
+			) + "\nSend " + outputFile + " to the participants.", writeJSONFile(outputFile, plan)
 		})
 	command.Flags().StringVar(&outputFile, "output", "recovery-plan.json", "`FILE` to write")
 	return command
@@ -98,7 +104,8 @@ func (s *companyStatus) fetchStoppedLedger(ctx context.Context) (own recovery.Le
 			continue
 		}
 		err = callNode(s.profile, answer.node, func(connection *grpc.ClientConn) error {
-			response, err := nerovav1.NewAdminClient(connection).GetRecoveryLedger(ctx, &nerovav1.GetRecoveryLedgerRequest{})
+			response, err := nerovav1.NewAdminClient(connection).
+				GetRecoveryLedger(ctx, &nerovav1.GetRecoveryLedgerRequest{})
 			if err != nil {
 				return err
 			}
@@ -154,7 +161,9 @@ func signPlan(
 		return none, err
 	}
 	if next != nil && !next.GetMember(own.Company).HasSameCredentials(&published) {
-		return none, errors.New("the plan does not give this company the signing key, CAs and addresses of its member file")
+		return none, errors.New(
+			"the plan does not give this company the signing key, CAs and addresses of its member file",
+		)
 	}
 	key, err := files.LoadRecoveryKey(own.Config.GetMember(own.Company).RecoveryKey)
 	if err != nil {

@@ -43,7 +43,8 @@ func addContractsFlag(command *cobra.Command, target *map[string]int, extensions
 
 func addLimitFlags(command *cobra.Command, limits *consortium.Limits) {
 	addFlag := func(target *int, name, usage string, defaultValue int) {
-		command.Flags().IntVar(target, name, 0, fmt.Sprintf("%s, from rule version 2 (0 means %d)", usage, defaultValue))
+		command.Flags().
+			IntVar(target, name, 0, fmt.Sprintf("%s, from rule version 2 (0 means %d)", usage, defaultValue))
 	}
 	addFlag(&limits.LinkMbitPerSecond, "link-mbit-per-second", "rate of the links between companies",
 		consortium.DefaultLinkMbitPerSecond)

@@ -17,7 +17,8 @@ const SecretSize = 32
 
 // LoadCredentials returns the node's reloadable TLS material.
 func (n *Node) LoadCredentials(logger *slog.Logger) (*pki.Credentials, error) {
-	credentials, err := pki.LoadCredentials(pki.Identity{Company: n.Company, Node: n.Name}, n.Keys.CertificateFile, n.Keys.CAFile, logger)
+	credentials, err := pki.LoadCredentials(pki.Identity{Company: n.Company, Node: n.Name}, n.Keys.CertificateFile,
+		n.Keys.CAFile, logger)
 	if err != nil {
 		return nil, fmt.Errorf("%s: keys.%w", n.File, err)
 	}
@@ -41,7 +42,8 @@ func (n *Node) LoadCompanySecret() ([SecretSize]byte, error) {
 	}
 	secret, err := hex.DecodeString(string(bytes.TrimSpace(text)))
 	if err != nil || len(secret) != SecretSize {
-		return [SecretSize]byte{}, fmt.Errorf("%s: keys.company_secret_file: %s must hold %d hexadecimal digits", n.File, n.Keys.CompanySecretFile, 2*SecretSize)
+		return [SecretSize]byte{}, fmt.Errorf("%s: keys.company_secret_file: %s must hold %d hexadecimal digits",
+			n.File, n.Keys.CompanySecretFile, 2*SecretSize)
 	}
 	return [SecretSize]byte(secret), nil
 }

@@ -156,7 +156,9 @@ func (c *Committer) computeResult(capture *sharedlane.Capture, previous *rowtabl
 			capture.Close()
 			return result{}, err
 		}
-		claim := commitment.Claim{Point: capture.Point, Count: uint64(capture.Rows.GetRowCount()), Digest: tree.GetRoot()}
+		claim := commitment.Claim{
+			Point: capture.Point, Count: uint64(capture.Rows.GetRowCount()), Digest: tree.GetRoot(),
+		}
 		return result{claim, capture.Rows, tree}, nil
 	}
 	defer capture.Close()
@@ -182,7 +184,8 @@ func readClaimStatus(ctx context.Context, source *service.Service, claim commitm
 		if status.certified, err = commitment.GetCertified(state, claim.Kind); err != nil {
 			return err
 		}
-		status.standing, err = commitment.GetStanding(state, claim, progress.Keyring.Config.GetMemberID(progress.Company))
+		status.standing, err = commitment.GetStanding(state, claim,
+			progress.Keyring.Config.GetMemberID(progress.Company))
 		return err
 	})
 	return status, err

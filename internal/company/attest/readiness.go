@@ -70,7 +70,8 @@ func (r *Readiness) Run(ctx context.Context) {
 				continue
 			}
 			if err := r.declareReady(ctx, keyring, proposal); err != nil {
-				obstacles = append(obstacles, fmt.Sprintf("not ready for the approved proposal %s: %v", proposal.ID, err))
+				obstacles = append(obstacles,
+					fmt.Sprintf("not ready for the approved proposal %s: %v", proposal.ID, err))
 				delay = retryInterval
 			}
 		}
@@ -96,7 +97,9 @@ func (r *Readiness) listProposals(ctx context.Context) (*consortium.Keyring, []g
 }
 
 // declareReady puts the company's statement on the chain, or returns the reason why the company is not ready.
-func (r *Readiness) declareReady(ctx context.Context, keyring *consortium.Keyring, proposal *governance.Proposal) error {
+func (r *Readiness) declareReady(
+	ctx context.Context, keyring *consortium.Keyring, proposal *governance.Proposal,
+) error {
 	company, current := r.getCompany(), keyring.Config
 	next, err := proposal.Change.BuildConfig(current)
 	if err != nil || next.GetMember(company) == nil {
@@ -141,7 +144,9 @@ func findSigningKey(keys []ed25519.PrivateKey, member *consortium.Member) ed2551
 
 func (r *Readiness) checkAbleToVote(ctx context.Context, next *consortium.Config) error {
 	own := next.GetMember(r.getCompany())
-	if err := errors.Join(contract.CheckSupport(next, r.Contracts), r.CheckCaughtUp(), r.CheckOwnCertificate(own)); err != nil {
+	if err := errors.Join(
+		contract.CheckSupport(next, r.Contracts), r.CheckCaughtUp(), r.CheckOwnCertificate(own),
+	); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)

@@ -77,7 +77,9 @@ func (f *SnapshotFiles) writeSnapshot(capture *sharedlane.Capture, digests []byt
 	if err := f.checkSpace(uint64(len(digests)/sha256.Size) * commitment.SnapshotChunkBytes); err != nil {
 		return err
 	}
-	if err := durable.WriteFile(f.FS, f.getPath(capture.Point.Size, snapshotSuffix), capture.WriteSnapshot); err != nil {
+	if err := durable.WriteFile(
+		f.FS, f.getPath(capture.Point.Size, snapshotSuffix), capture.WriteSnapshot,
+	); err != nil {
 		return err
 	}
 	return durable.WriteBytes(f.FS, f.getPath(capture.Point.Size, digestsSuffix), digests)

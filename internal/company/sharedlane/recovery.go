@@ -22,6 +22,7 @@ func ExecuteRecovery(
 	if recovery, _ := next.GetStartingRecovery(); recovery != expected {
 		return nil, fmt.Errorf("the configuration records the recovery %+v, expected %+v", recovery, expected)
 	}
-	executor.UpdateSharedState(governance.Name, func(state contract.State) { governance.RetireKeys(state, current, next) })
+	executor.UpdateSharedState(governance.Name,
+		func(state contract.State) { governance.RetireKeys(state, current, next) })
 	return next, nil
 }

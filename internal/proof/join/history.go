@@ -204,7 +204,9 @@ func (h *History) fetchRanges(
 func (h *History) appendRanges(ctx context.Context, local *chain.Chain, ranges []chain.Range) error {
 	// The proof starts with the frontier of the entries before it, and so verifies the stored ones too.
 	first := ranges[0]
-	if _, err := chain.ResumeTree(first.Start, local.GetRoot(), first.Proof[:bits.OnesCount64(first.Start)]); err != nil {
+	if _, err := chain.ResumeTree(
+		first.Start, local.GetRoot(), first.Proof[:bits.OnesCount64(first.Start)],
+	); err != nil {
 		return fmt.Errorf("%w: the stored entries belong to another chain", chain.ErrDamaged)
 	}
 	h.local.Store(local)

@@ -43,7 +43,8 @@ type budget struct {
 
 // ServeStream answers the requests of company until the stream fails or ctx ends.
 func (s *Server) ServeStream(ctx context.Context, company string, stream net.Conn) {
-	stored, _ := s.budgets.LoadOrStore(company, &budget{limiter: rate.NewLimiter(servedBytesPerSecond, maxResponseBytes)})
+	stored, _ := s.budgets.LoadOrStore(company,
+		&budget{limiter: rate.NewLimiter(servedBytesPerSecond, maxResponseBytes)})
 	own, reader := stored.(*budget), bufio.NewReader(stream)
 	for stream.SetDeadline(time.Now().Add(idleTimeout)) == nil {
 		message, err := readMessage(reader, maxRequestBytes)

@@ -103,7 +103,8 @@ func (s *session) fetchRange(ctx context.Context, start, end, size uint64, root 
 		reader := codec.NewReader(response)
 		fetched = readRange(reader)
 		count := uint64(len(fetched.Entries))
-		if reader.Finish() != nil || fetched.Start != start || count > end-start || count < min(end-start, minRangeEntryCount) {
+		if reader.Finish() != nil || fetched.Start != start || count > end-start ||
+			count < min(end-start, minRangeEntryCount) {
 			return fmt.Errorf("its answer is not the range [%d, %d)", start, end)
 		}
 		return chain.VerifyRange(start, fetched.Entries, fetched.Proof, size, root)

@@ -61,14 +61,17 @@ func (d *Downloader) FetchSnapshot(ctx context.Context, file File) (*replica.Joi
 		return nil, err
 	}
 	snapshot := &replica.JoinSnapshot{}
-	if snapshot.State, err = sharedlane.NewSnapshotReader(io.NewSectionReader(file, 0, int64(claim.Count))); err != nil {
+	if snapshot.State, err = sharedlane.NewSnapshotReader(
+		io.NewSectionReader(file, 0, int64(claim.Count)),
+	); err != nil {
 		return nil, err
 	}
 	for _, end := range offered.epochEnds[:snapshot.State.Position.Config.Epoch] {
 		snapshot.EpochCertificates = append(snapshot.EpochCertificates, end.certificate)
 	}
 	return snapshot, d.retryFetch(ctx, func() error {
-		edge, err := control.fetchRange(ctx, claim.Size, claim.Size, claim.Size, snapshot.State.Position.Checkpoint.Root)
+		edge, err := control.fetchRange(ctx, claim.Size, claim.Size, claim.Size,
+			snapshot.State.Position.Checkpoint.Root)
 		snapshot.Frontier = edge.Proof
 		return err
 	})

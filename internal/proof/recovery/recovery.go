@@ -52,7 +52,9 @@ type Signature struct {
 func (p *Plan) BuildSlot() (ledger.Checkpoint, *consortium.Config, error) {
 	base := &p.Base
 	if base.Config == nil || base.Config.Validate() != nil || !base.Config.HasRuleVersion(consortium.RuleVersion2) {
-		return ledger.Checkpoint{}, nil, errors.New("a recovery needs a configuration of rule version 2, with recovery keys")
+		return ledger.Checkpoint{}, nil, errors.New(
+			"a recovery needs a configuration of rule version 2, with recovery keys",
+		)
 	}
 	checkpoint := ledger.Checkpoint{Epoch: base.Config.Epoch, Slot: base.Slot, Size: base.Size, Root: base.Root}
 	tree, err := chain.ResumeTree(base.Size, base.Root, base.Frontier)

@@ -66,7 +66,8 @@ func TestGovernanceCorrectsASharedTimeThatIsAhead(t *testing.T) {
 				}
 			}
 			change := governance.Change{SharedTime: startTime.Add(w.now).UnixMilli()}
-			approval := w.newTransaction(governance.Name, governance.Operation{Kind: governance.KindPropose, Change: change})
+			approval := w.newTransaction(governance.Name,
+				governance.Operation{Kind: governance.KindPropose, Change: change})
 			for _, company := range w.companies[:3] {
 				require.Empty(t, w.commitTransaction(company, approval).Outcome.Code)
 			}

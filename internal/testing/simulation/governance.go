@@ -44,7 +44,11 @@ func (w *world) planChanges(duration time.Duration) {
 // prepareRotation gives a company that stays a further key, which keyName determines.
 func (w *world) prepareRotation(keyName string) governance.Change {
 	member, key := consortiumtest.NewMember(keyName)
-	name := drawItem(w, slices.DeleteFunc(slices.Clone(w.companies), func(company *company) bool { return company.name == w.leavingName })).name
+	name := drawItem(
+		w,
+		slices.DeleteFunc(slices.Clone(w.companies),
+			func(company *company) bool { return company.name == w.leavingName }),
+	).name
 	for _, company := range w.companies {
 		if company.name == name {
 			company.keys = append(company.keys, key)
@@ -59,7 +63,8 @@ func (w *world) submitChanges(epoch int, changes []governance.Change) {
 	case len(changes) == 0 || (w.isHealed && epoch > 0):
 		return
 	case epoch == 0 || epoch < len(w.configs):
-		approval := w.newTransaction(governance.Name, governance.Operation{Kind: governance.KindPropose, Epoch: uint64(epoch), Change: changes[0]})
+		approval := w.newTransaction(governance.Name,
+			governance.Operation{Kind: governance.KindPropose, Epoch: uint64(epoch), Change: changes[0]})
 		for _, company := range w.companies {
 			w.submitRequest(company, approval)
 		}
@@ -87,7 +92,8 @@ func (w *world) submitReadiness(signed map[readinessKey]bool) {
 			statement, isSigned := w.signReadiness(signer)
 			signed[key] = isSigned
 			for _, relay := range w.companies {
-				if isSigned && config.FindMember(relay.name) >= 0 && (relay == signer || config.FindMember(signer.name) < 0) {
+				if isSigned && config.FindMember(relay.name) >= 0 &&
+					(relay == signer || config.FindMember(signer.name) < 0) {
 					w.submitRequest(relay, statement)
 				}
 			}
@@ -100,7 +106,8 @@ func (w *world) submitReadiness(signed map[readinessKey]bool) {
 func (w *world) signReadiness(signer *company) (statement ledger.Transaction, isSigned bool) {
 	leader := signer.findLeader().process
 	config := leader.progress.Keyring.Config
-	if progress := leader.progress; progress.Executed.Slot < progress.WovenSlot || progress.Executed != progress.Applied {
+	if progress := leader.progress; progress.Executed.Slot < progress.WovenSlot ||
+		progress.Executed != progress.Applied {
 		return statement, false // A query would wait for the shared lane.
 	}
 	var proposals []governance.Proposal

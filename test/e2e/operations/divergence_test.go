@@ -70,7 +70,8 @@ func TestNodeWithADifferentSharedStateRepairsItself(t *testing.T) {
 	requestStateCommitment(t, testCluster, company)
 	waitUntil(t, "the node is repaired", func() bool {
 		log, _ := os.ReadFile(follower.LogFile)
-		output := tryAs(t, testCluster, company, "audit", "--node", follower.Name, "--genesis", testCluster.GetGenesisFile())
+		output := tryAs(t, testCluster, company, "audit", "--node", follower.Name, "--genesis",
+			testCluster.GetGenesisFile())
 		return strings.Contains(string(log), "n - f companies certified") && strings.HasSuffix(output, "<nil>")
 	})
 }

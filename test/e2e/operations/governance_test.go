@@ -32,14 +32,18 @@ func enactChange(t *testing.T, testCluster *cluster.Cluster, approvers []*cluste
 	var result governanceOutput
 	epoch := getEpoch(t, testCluster, approvers[0])
 	for index, company := range approvers {
-		result = runJSON[governanceOutput](t, testCluster, slices.Concat([]string{"governance", "--profile", company.ProfileFile}, arguments,
-			[]string{"--wait", "1m"})...)
+		result = runJSON[governanceOutput](
+			t,
+			testCluster,
+			slices.Concat([]string{"governance", "--profile", company.ProfileFile}, arguments,
+				[]string{"--wait", "1m"})...)
 		require.Equal(t, index == len(approvers)-1, result.Action == "enacted")
 		arguments = []string{"approve", result.Approvals.ProposalID}
 	}
 	// The next change must name the new epoch, which each company has to apply first.
 	for _, company := range approvers {
-		waitUntil(t, company.Name+" starts the next epoch", func() bool { return getEpoch(t, testCluster, company) > epoch })
+		waitUntil(t, company.Name+" starts the next epoch",
+			func() bool { return getEpoch(t, testCluster, company) > epoch })
 	}
 	return result.Position
 }
@@ -55,7 +59,8 @@ func waitUntilVoting(t *testing.T, testCluster *cluster.Cluster, added *cluster.
 	for _, company := range testCluster.Companies {
 		waitUntil(t, added.Name+" votes", func() bool {
 			output := tryAs(t, testCluster, company, "governance", "show", "--timeout", "1s")
-			return company.Nodes[0].GetPID() == 0 || strings.Contains(output, added.Name) && !strings.Contains(output, "non-voting")
+			return company.Nodes[0].GetPID() == 0 ||
+				strings.Contains(output, added.Name) && !strings.Contains(output, "non-voting")
 		})
 	}
 }
@@ -65,7 +70,8 @@ func waitUntilVoting(t *testing.T, testCluster *cluster.Cluster, added *cluster.
 func waitForPosition(t *testing.T, company *cluster.Company, position string) {
 	t.Helper()
 	waitUntil(t, company.Name+" certifies "+position, func() bool {
-		return clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, "/v1/receipt?position="+position, "").StatusCode == http.StatusOK
+		return clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, "/v1/receipt?position="+position,
+			"").StatusCode == http.StatusOK
 	})
 }
 
@@ -95,7 +101,8 @@ func TestAddAndRemoveCompanyUnderLoad(t *testing.T) {
 		added, err := testCluster.CreateCompany(ctx, "port2")
 		require.NoError(t, err)
 		companies := testCluster.Companies
-		oldPosition := enactChange(t, testCluster, companies[:3], "add-company", added.Files.GetPath(founding.MemberFileName))
+		oldPosition := enactChange(t, testCluster, companies[:3], "add-company",
+			added.Files.GetPath(founding.MemberFileName))
 		require.NoError(t, testCluster.StartAndWait(ctx, added.Nodes...))
 		waitUntilVoting(t, testCluster, added)
 		addedWriter := startLoad(t, added.ProfileFile, "")
@@ -126,17 +133,22 @@ func TestRemovedCompanyResumesWhenAddedAgain(t *testing.T) {
 	waitForPosition(t, removed, position)
 	waitUntilVoting(t, testCluster, removed)
 	startLoad(t, removed.ProfileFile, remaining[0].Name).verify(testCluster.ListOtherNodes(nil)...)
-	clustertest.RunCommand(t, testCluster, "audit", "--genesis", testCluster.GetGenesisFile(), "--profile", removed.ProfileFile)
+	clustertest.RunCommand(t, testCluster, "audit", "--genesis", testCluster.GetGenesisFile(), "--profile",
+		removed.ProfileFile)
 }
 
 func TestRotateSigningKeyAndAuthorityUnderLoad(t *testing.T) {
 	runOnEachGlobalEngine(t, func(t *testing.T, testCluster *cluster.Cluster, writer *load) {
 		ctx, companies := newTestContext(t), testCluster.Companies
 		rotate := func(company *cluster.Company, arguments ...string) {
-			clustertest.RunCommand(t, testCluster, slices.Concat([]string{"company", "--dir", company.Files.Directory}, arguments)...)
+			clustertest.RunCommand(
+				t,
+				testCluster,
+				slices.Concat([]string{"company", "--dir", company.Files.Directory}, arguments)...)
 		}
 		publish := func(company *cluster.Company) string {
-			return enactChange(t, testCluster, companies[:3], "update-company", company.Files.GetPath(founding.MemberFileName))
+			return enactChange(t, testCluster, companies[:3], "update-company",
+				company.Files.GetPath(founding.MemberFileName))
 		}
 
 		// customs1 replaces its key and CA while it is offline.
@@ -182,7 +194,8 @@ func TestNewCompanyJoinsAfterEveryAuthorityChanged(t *testing.T) {
 	added, err := testCluster.CreateCompany(ctx, "port1")
 	require.NoError(t, err)
 	enactChange(t, testCluster, testCluster.Companies[:1], "add-company", added.Files.GetPath(founding.MemberFileName))
-	clustertest.RunCommand(t, testCluster, "governance", "show", "--profile", founder.ProfileFile, "--output", added.Files.GetPath("common", "contacts.json"))
+	clustertest.RunCommand(t, testCluster, "governance", "show", "--profile", founder.ProfileFile, "--output",
+		added.Files.GetPath("common", "contacts.json"))
 	require.NoError(t, testCluster.StartAndWait(ctx, added.Nodes...))
 	startLoad(t, founder.ProfileFile, "").verify(testCluster.ListNodes()...)
 }
@@ -200,7 +213,8 @@ func TestChangeApprovedDuringAnotherIsRejectedAndCanBeRepeated(t *testing.T) {
 	for _, quota := range []string{"100", "200"} {
 		for _, company := range companies {
 			waitUntil(t, "the approval is pending", func() bool {
-				runCommand(company, "governance", "set", "carrier1", "--quota", quota, "--request-id", quota, "--timeout", "500ms")
+				runCommand(company, "governance", "set", "carrier1", "--quota", quota, "--request-id", quota,
+					"--timeout", "500ms")
 				return strings.Contains(runCommand(company, "request", "get", quota), "PENDING")
 			})
 		}
@@ -230,7 +244,8 @@ func TestChangeTerms(t *testing.T) {
 	ctx, companies := newTestContext(t), testCluster.Companies
 	arguments := []string{"set", "port1", "--roles", "customs", "--prefixes", "prtu", "--quota", "500"}
 	enactChange(t, testCluster, companies[:3], arguments...)
-	require.Regexp(t, `port1 .* customs +PRTU +500`, clustertest.RunCommand(t, testCluster, "governance", "show", "--profile", companies[0].ProfileFile))
+	require.Regexp(t, `port1 .* customs +PRTU +500`,
+		clustertest.RunCommand(t, testCluster, "governance", "show", "--profile", companies[0].ProfileFile))
 
 	container := generateContainerNumber("PRTU")
 	_, err := testCluster.RunCommand(ctx, "container", "register", container, "--profile", companies[0].ProfileFile)
@@ -243,7 +258,9 @@ func TestChangeTerms(t *testing.T) {
 		"is not ahead":            {"correct-time"},
 		"is not a member":         {"remove-company", "absent"},
 	} {
-		_, err := testCluster.RunCommand(ctx, slices.Concat([]string{"governance", "--profile", companies[0].ProfileFile}, arguments)...)
+		_, err := testCluster.RunCommand(
+			ctx,
+			slices.Concat([]string{"governance", "--profile", companies[0].ProfileFile}, arguments)...)
 		require.ErrorContains(t, err, expected)
 	}
 }

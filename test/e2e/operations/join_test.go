@@ -20,7 +20,8 @@ import (
 func registerFleet(t *testing.T, company *cluster.Company, containerCount int) string {
 	var registrations []*nerovav1.Transaction
 	for range containerCount {
-		registrations = append(registrations, client.Register(&client.Custody{Container: generateContainerNumber("TSTU")}))
+		registrations = append(registrations,
+			client.Register(&client.Custody{Container: generateContainerNumber("TSTU")}))
 	}
 	sender := clustertest.NewClient(t, company)
 	for request := range slices.Chunk(registrations, 5000) {
@@ -30,7 +31,9 @@ func registerFleet(t *testing.T, company *cluster.Company, containerCount int) s
 }
 
 // admitCompany returns a non-voting company that has the contacts file, and is not bootstrapped.
-func admitCompany(t *testing.T, testCluster *cluster.Cluster, approvers []*cluster.Company, name string) *cluster.Company {
+func admitCompany(
+	t *testing.T, testCluster *cluster.Cluster, approvers []*cluster.Company, name string,
+) *cluster.Company {
 	added, err := testCluster.CreateCompany(newTestContext(t), name)
 	require.NoError(t, err)
 	for _, node := range added.Nodes {
@@ -38,7 +41,8 @@ func admitCompany(t *testing.T, testCluster *cluster.Cluster, approvers []*clust
 		require.NoError(t, os.Remove(filepath.Join(filepath.Dir(node.ConfigFile), "node.bootstrapped")))
 	}
 	enactChange(t, testCluster, approvers, "add-company", added.Files.GetPath(founding.MemberFileName))
-	runAs(t, testCluster, approvers[0], "governance", "show", "--output", added.Files.GetPath("common", "contacts.json"))
+	runAs(t, testCluster, approvers[0], "governance", "show", "--output",
+		added.Files.GetPath("common", "contacts.json"))
 	return added
 }
 
@@ -105,7 +109,8 @@ func TestCompanyJoinsFromASnapshotAndRefusesFalseOnes(t *testing.T) {
 	require.NoError(t, testCluster.Kill(ctx, founders[3].Nodes...)) // Every quorum now needs the new company.
 	writer.verify(added.Nodes...)
 	startLoad(t, added.ProfileFile, "").verify(founders[0].Nodes...)
-	waitUntil(t, "the snapshot is removed", func() bool { return len(listSnapshotFiles(founders[0].Nodes[0], "")) == 0 })
+	waitUntil(t, "the snapshot is removed",
+		func() bool { return len(listSnapshotFiles(founders[0].Nodes[0], "")) == 0 })
 	verifyReceipt(t, testCluster, added, "--container="+container)
 
 	waitForHistory(t, added)
@@ -124,7 +129,8 @@ func TestCompanyJoinsAfterAllFoundersWereReplaced(t *testing.T) {
 	joinFromSnapshot(t, testCluster, successor)
 	waitForHistory(t, successor)
 	runAs(t, testCluster, founder, "governance", "remove-company", founder.Name)
-	require.Contains(t, runAs(t, testCluster, successor, "governance", "remove-company", founder.Name, "--wait", "1m"), "enacted")
+	require.Contains(t, runAs(t, testCluster, successor, "governance", "remove-company", founder.Name, "--wait", "1m"),
+		"enacted")
 	require.NoError(t, testCluster.Kill(newTestContext(t), founder.Nodes...))
 
 	added := admitCompany(t, testCluster, []*cluster.Company{successor}, "port2")

@@ -52,11 +52,13 @@ func TestChangeThatWouldEndTheQuorumWaitsAndCanBeCancelled(t *testing.T) {
 		{[]string{"set-contract", "berth", "1"}, live[0], "shared contract berth, which this executable lacks"},
 		{updatePort(func(m *consortium.Member) { m.Addresses = wrongPort }), live[0], "customs1, port1"},
 		{updatePort(func(m *consortium.Member) { m.SigningKey = stranger.SigningKey }), port, "lacks the signing key"},
-		{updatePort(func(m *consortium.Member) { m.CACertificates = stranger.CACertificates }), port, "ca_certificates"},
+		{updatePort(func(m *consortium.Member) { m.CACertificates = stranger.CACertificates }), port,
+			"ca_certificates"},
 	} {
 		var result governanceOutput
 		for _, company := range live {
-			arguments := slices.Concat([]string{"governance"}, mistake.arguments, []string{"--profile", company.ProfileFile})
+			arguments := slices.Concat([]string{"governance"}, mistake.arguments,
+				[]string{"--profile", company.ProfileFile})
 			result = runJSON[governanceOutput](t, testCluster, append(arguments, "--wait", "0s")...)
 		}
 		require.Equal(t, "approved", result.Action)
@@ -78,8 +80,10 @@ func TestOldMemberFileCannotReinstateAReplacedKey(t *testing.T) {
 	company := testCluster.Companies[0]
 	for _, kind := range []string{"signing", "encryption", "recovery"} {
 		oldFile := writeEditedMember(t, company, func(*consortium.Member) {})
-		clustertest.RunCommand(t, testCluster, "company", "rotate-key", "--kind", kind, "--dir", company.Files.Directory)
-		enactChange(t, testCluster, testCluster.Companies, "update-company", company.Files.GetPath(founding.MemberFileName))
+		clustertest.RunCommand(t, testCluster, "company", "rotate-key", "--kind", kind, "--dir",
+			company.Files.Directory)
+		enactChange(t, testCluster, testCluster.Companies, "update-company",
+			company.Files.GetPath(founding.MemberFileName))
 		require.Contains(t, tryAs(t, testCluster, company, "governance", "update-company", oldFile), "was replaced")
 	}
 	startLoad(t, company.ProfileFile, "").verify(company.Nodes...)

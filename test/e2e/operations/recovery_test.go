@@ -55,7 +55,8 @@ func (o *outage) registerContainer(company *cluster.Company) (container, positio
 func (o *outage) restoreBackup(company *cluster.Company) {
 	node := company.Nodes[0]
 	require.NoError(o.t, os.RemoveAll(node.DataDirectory))
-	o.runAs(company, "backup", "restore", "--config", node.ConfigFile, "--generation", "2", "--from", o.getPath(company.Name))
+	o.runAs(company, "backup", "restore", "--config", node.ConfigFile, "--generation", "2", "--from",
+		o.getPath(company.Name))
 }
 
 // prepareRecovery performs step 1 on stopped companies, and returns the arguments of step 2.
@@ -140,8 +141,10 @@ func TestRecoveryNeverReusesALostPosition(t *testing.T) {
 	o.requireOutput(planner, position, "container", "show", container, "--json")
 	o.requireOutput(planner, position, "container", "history", container)
 	o.requireOutput(planner, "since an offline recovery", "entry", "get", lostPosition)
-	o.requireOutput(planner, "since an offline recovery", "container", "show", container, "--minimum-position", lostPosition)
-	o.requireOutput(planner, "since an offline recovery", "container", "retract", container, "--reference", lostPosition)
+	o.requireOutput(planner, "since an offline recovery", "container", "show", container, "--minimum-position",
+		lostPosition)
+	o.requireOutput(planner, "since an offline recovery", "container", "retract", container, "--reference",
+		lostPosition)
 	o.requireOutput(planner, "not registered", "container", "show", lostContainer)
 	o.runAs(planner, "receipt", "verify", "--genesis", o.GetGenesisFile(), o.getPath("lost-receipt.json"))
 	verifyReceipt(t, o.Cluster, planner, position)

@@ -40,7 +40,8 @@ func createFromOldConsortium(t *testing.T, fixtureDirectory string) *cluster.Clu
 		member, err := founding.ReadMember(company.Files.GetPath(founding.MemberFileName))
 		require.NoError(t, err)
 		contacts.GetMember(company.Name).Addresses = member.Addresses
-		for _, name := range []string{"common", "authority.pem", founding.MemberFileName, company.Nodes[0].Name + "/data"} {
+		for _, name := range []string{"common", "authority.pem", founding.MemberFileName,
+			company.Nodes[0].Name + "/data"} {
 			paths = append(paths, filepath.Join(company.Name, name))
 		}
 	}
@@ -92,7 +93,8 @@ func TestConsortiumOfFirstReleaseUpgradesUnderLoad(t *testing.T) {
 	writer.verify(members[0].Nodes[0], holder.Nodes[0], late.Nodes[0])
 	require.Contains(t, runAs(t, testCluster, members[0], "record", "get", "tail"), "only in the log")
 	require.Contains(t, runAs(t, testCluster, late, "container", "show", "NRVU0000044"), removed.Name)
-	require.Contains(t, runAs(t, testCluster, holder, "container", "handoff", "CSQU3054383", "--to", late.Name), "version 4")
+	require.Contains(t, runAs(t, testCluster, holder, "container", "handoff", "CSQU3054383", "--to", late.Name),
+		"version 4")
 	require.Contains(t, runAs(t, testCluster, holder, "container", "history", "CSQU3054383"), "0047")
 	verifyReceipt(t, testCluster, late, position)
 	verifyReceipt(t, testCluster, holder, "--container=CSQU3054383")
@@ -100,7 +102,9 @@ func TestConsortiumOfFirstReleaseUpgradesUnderLoad(t *testing.T) {
 	runAs(t, testCluster, late, "receipt", "verify", "--genesis", genesisFile, fixtureDirectory+"/history-receipt.json")
 	runAs(t, testCluster, late, "audit", "--genesis", genesisFile)
 
-	oldMemberFile, removedMemberFile := fixtureDirectory+"/old-member.json", removed.Files.GetPath(founding.MemberFileName)
+	oldMemberFile, removedMemberFile := fixtureDirectory+"/old-member.json", removed.Files.GetPath(
+		founding.MemberFileName,
+	)
 	require.Contains(t, tryAs(t, testCluster, holder, "governance", "update-company", oldMemberFile), "was replaced")
 	require.Contains(t, tryAs(t, testCluster, holder, "governance", "add-company", removedMemberFile), "--same-company")
 }
