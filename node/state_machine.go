@@ -22,6 +22,7 @@ const confirmationTimeout = 10 * time.Second
 // output on, and schedules its flushes.
 type stateMachine struct {
 	*node
+	preparer entryPreparer
 	// mutex serializes the calls of the replica, and guards the next three fields. Nobody waits for a
 	// flush or a SharedTask while holding it.
 	mutex      sync.Mutex
@@ -35,7 +36,11 @@ type stateMachine struct {
 func newStateMachine(n *node) *stateMachine {
 	m := &stateMachine{node: n, flusher: flusher{phase: rand.Float64()}}
 	m.sharedLane.wakeup = make(chan struct{}, 1)
-	m.monitors[contract.Private], m.monitors[contract.Shared] = newContractMonitor(n.logger), newContractMonitor(n.logger)
+	m.monitors[contract.Private], m.monitors[contract.Shared] = newContractMonitor(
+		n.logger,
+	), newContractMonitor(
+		n.logger,
+	)
 	return m
 }
 
@@ -45,8 +50,10 @@ func (m *stateMachine) Apply(entries []companylog.Entry) error {
 		if len(entry.Data) > 0 {
 			m.intake.HandleApplied()
 		}
+		m.prepareEntries(entries[i+1:])
+		prepared := m.preparer.takeEntry(entry)
 		m.mutex.Lock()
-		err := m.deliverLocked(m.replica.Apply(entry.Index, entry.Data))
+		err := m.deliverLocked(m.applyEntryLocked(entry, prepared))
 		entries[i].StateDigest = m.replica.GetStateDigest()
 		m.mutex.Unlock()
 		if err != nil {
@@ -57,6 +64,20 @@ func (m *stateMachine) Apply(entries []companylog.Entry) error {
 	defer m.mutex.Unlock()
 	demand, _ := m.replica.GetFlushDemand()
 	return m.flushIfDueLocked(demand)
+}
+
+func (m *stateMachine) prepareEntries(entries []companylog.Entry) {
+	m.preparer.startPreparations(m.replica, entries)
+}
+
+func (m *stateMachine) applyEntryLocked(
+	entry companylog.Entry,
+	prepared *replica.PreparedEntry,
+) (replica.Output, error) {
+	if prepared != nil {
+		return m.replica.ApplyPrepared(entry.Index, prepared)
+	}
+	return m.replica.Apply(entry.Index, entry.Data)
 }
 
 // deliverLocked passes output on unless err is set, and returns err.
@@ -109,8 +130,17 @@ func (m *stateMachine) Restore(ctx context.Context, minimumIndex uint64, sourceN
 		m.group.Go(func() error { return err })
 		return err
 	}
-	m.logger.Info("restored the state from other nodes", "applied_index", m.GetAppliedIndex(),
-		"bytes", progress.TotalBytes, "downloaded_bytes", progress.DownloadedBytes, "seconds", progress.Elapsed.Seconds())
+	m.logger.Info(
+		"restored the state from other nodes",
+		"applied_index",
+		m.GetAppliedIndex(),
+		"bytes",
+		progress.TotalBytes,
+		"downloaded_bytes",
+		progress.DownloadedBytes,
+		"seconds",
+		progress.Elapsed.Seconds(),
+	)
 	return nil
 }
 
@@ -136,7 +166,11 @@ func (m *stateMachine) installCopy() error {
 }
 
 // CreateSnapshot implements catchup.Source.
-func (m *stateMachine) CreateSnapshot(ctx context.Context, minimumIndex uint64, mustBeCurrent bool) (snapshot *storage.Snapshot, err error) {
+func (m *stateMachine) CreateSnapshot(
+	ctx context.Context,
+	minimumIndex uint64,
+	mustBeCurrent bool,
+) (snapshot *storage.Snapshot, err error) {
 	if mustBeCurrent {
 		if _, err := m.log.ReadIndex(ctx); err != nil {
 			return nil, err
@@ -144,7 +178,11 @@ func (m *stateMachine) CreateSnapshot(ctx context.Context, minimumIndex uint64, 
 	}
 	appliedIndex := m.GetAppliedIndex()
 	if appliedIndex < minimumIndex {
-		return nil, fmt.Errorf("this node has applied the company log up to index %d, expected at least %d", appliedIndex, minimumIndex)
+		return nil, fmt.Errorf(
+			"this node has applied the company log up to index %d, expected at least %d",
+			appliedIndex,
+			minimumIndex,
+		)
 	}
 	if err := m.flushUpTo(ctx, appliedIndex); err != nil {
 		return nil, err

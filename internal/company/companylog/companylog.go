@@ -45,7 +45,9 @@ const (
 	maxPendingBytes = 128 << 20
 	// maxHeldMessages limits the replies that wait for a sync; more are dropped.
 	maxHeldMessages = 4096
-	maxIndex        = math.MaxUint64
+	// maxAppendedEntries limits the result of TakeAppendedEntries.
+	maxAppendedEntries = 16
+	maxIndex           = math.MaxUint64
 )
 
 var (
@@ -179,6 +181,9 @@ type Options struct {
 	// other node. Only then can it lead as the sole voter with an unverified disk, and only otherwise can a node be
 	// added to a sole voter. The default returns false.
 	IsConfiguredAlone func() bool
+	// OnAppend, unless nil, is called by Log with the result of Core.TakeAppendedEntries. It must not block, call the
+	// log or retain the slice.
+	OnAppend func([]Entry)
 	// OnStatusChange is called by Log on one goroutine, first at the start and
 	// then after a change of the role, readiness, leader, term or membership.
 	// Changes that occur during a call are merged. Core does not call it.

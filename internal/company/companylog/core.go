@@ -50,6 +50,7 @@ type Core struct {
 	// isSyncDeferrable reports that no commit waits for the message being handled.
 	isSyncDeferrable bool
 	entryBuffer      []wal.Entry
+	appended         []Entry
 	// loopback holds the messages that this node sent to itself.
 	loopback []message
 
@@ -167,6 +168,14 @@ func (c *Core) Receive(from string, data []byte) {
 
 // TakePackets returns the messages that the calls so far have produced. The slice is valid until the next call.
 func (c *Core) TakePackets() []Packet { return c.outbox.takePackets(c.getBundleHeader()) }
+
+// TakeAppendedEntries returns the first records that were appended since the last call, so that the state machine can
+// prepare them. They may never commit. The slice is valid until the next call of the Core.
+func (c *Core) TakeAppendedEntries() []Entry {
+	appended := c.appended
+	c.appended = c.appended[:0]
+	return appended
+}
 
 func (c *Core) getBundleHeader() bundleHeader {
 	return bundleHeader{c.engineChecksum, c.getGeneration()}

@@ -225,6 +225,9 @@ func (h engineHost) Append(entries []local.Entry) {
 	for _, entry := range entries {
 		digest = computeDigest(digest, entry)
 		stored = append(stored, convertToStoredEntry(entry, digest))
+		if entry.Kind == local.EntryRecord && len(c.appended) < maxAppendedEntries {
+			c.appended = append(c.appended, Entry{Index: entry.Index, Data: entry.Data, Digest: digest})
+		}
 		c.requestSync(len(entry.Data))
 		if entry.Kind == local.EntryMembership {
 			c.recordConfigurationEntry(entry.Index, entry.Data)

@@ -271,6 +271,11 @@ func (l *Log) unlockAfterStep() {
 	for _, packet := range l.core.TakePackets() {
 		l.network.Send(packet.Node, packet.Data)
 	}
+	appended := l.core.TakeAppendedEntries()
+	if onAppend := l.core.options.OnAppend; onAppend != nil && len(appended) > 0 {
+		onAppend(appended)
+	}
+	clear(appended)
 	if index := l.core.GetConfirmedIndex(); l.confirmedIndex.Swap(index) != index && l.confirmation != nil {
 		close(l.confirmation)
 		l.confirmation = nil

@@ -28,11 +28,16 @@ type Output struct {
 //
 // After an error the replica refuses all use until Reload.
 func (r *Replica) Apply(index uint64, data []byte) (Output, error) {
+	return r.applyStep(index, data, nil)
+}
+
+// applyStep is given the result of PrepareEntry for data, or nil.
+func (r *Replica) applyStep(index uint64, data []byte, prepared *PreparedEntry) (Output, error) {
 	return r.runStep(func() error {
 		if index <= r.appliedIndex {
 			return nil
 		}
-		if err := r.applyEntry(index, data); err != nil {
+		if err := r.applyEntry(index, data, prepared); err != nil {
 			return fmt.Errorf("apply log entry %d: %w", index, err)
 		}
 		return nil
@@ -61,13 +66,13 @@ func (r *Replica) runStep(step func() error) (Output, error) {
 	return r.output, nil
 }
 
-func (r *Replica) applyEntry(index uint64, data []byte) error {
+func (r *Replica) applyEntry(index uint64, data []byte, prepared *PreparedEntry) error {
 	if len(data) == 0 {
 		r.appliedIndex = index
 		return nil
 	}
 	entry := &r.logEntry
-	if err := r.prepareEntry(data); err != nil {
+	if err := r.loadEntry(data, prepared); err != nil {
 		return err
 	}
 	r.appliedIndex = index
@@ -96,13 +101,22 @@ func (r *Replica) applyEntry(index uint64, data []byte) error {
 	return nil
 }
 
-// prepareEntry decodes data into r.logEntry, and loads the rows that its requests will read. It releases
+// loadEntry decodes data into r.logEntry, and loads the rows that its requests will read. It releases
 // stateMutex meanwhile, so queries wait for no disk read.
-func (r *Replica) prepareEntry(data []byte) error {
+func (r *Replica) loadEntry(data []byte, prepared *PreparedEntry) error {
+	if prepared != nil {
+		r.logEntry, prepared.logEntry = prepared.logEntry, r.logEntry
+		if prepared.store == r.writer.State {
+			r.writer.State.InstallRows(prepared.rows)
+			return nil
+		}
+	}
 	r.stateMutex.Unlock()
-	err := r.logEntry.decode(data)
-	if err == nil {
-		err = r.logEntry.parseRecords()
+	var err error
+	if prepared != nil {
+		err = prepared.err
+	} else {
+		err = r.logEntry.decodeAndParse(data)
 	}
 	for position := 0; err == nil && position < len(r.logEntry.parsed); position++ {
 		request := &r.logEntry.parsed[position].request

@@ -167,8 +167,18 @@ func (m *model) checkOutcome(operation records.Operation, isCommitted bool) {
 
 // advanceFollower applies the leader's log. The follower's shared lane runs after lanePercent of the entries.
 func (m *model) advanceFollower(follower *harness, lanePercent int) {
+	// Every other entry is prepared before any is applied, so its rows can be outdated by writes and flushes.
+	prepared := map[uint64]*replica.PreparedEntry{}
+	for index := follower.getProgress().AppliedIndex; index < uint64(len(m.log)); index += 2 {
+		prepared[index] = follower.replica.PrepareEntry(m.log[index])
+	}
 	for index := follower.getProgress().AppliedIndex; index < uint64(len(m.log)); index++ {
-		_, err := follower.replica.Apply(index+1, m.log[index])
+		var err error
+		if prepared[index] != nil {
+			_, err = follower.replica.ApplyPrepared(index+1, prepared[index])
+		} else {
+			_, err = follower.replica.Apply(index+1, m.log[index])
+		}
 		require.NoError(m, err)
 		if m.random.IntN(100) < lanePercent {
 			require.NoError(m, follower.replica.DrainSharedLane())

@@ -52,6 +52,9 @@ func (s *Store) GetCached(key []byte) (value []byte, found, isKnown bool) {
 	return value, found, true
 }
 
+// MayHaveStored reports whether LoadRows would read the disk for key. It needs no lock.
+func (s *Store) MayHaveStored(key []byte) bool { return s.tree.GetManifest().MayContain(key) }
+
 // ReadStored returns a copy of the value of key in the last committed Flush. After GetCached has
 // not known key, that is the value at the time of that call or a later one.
 func (s *Store) ReadStored(key []byte) (value []byte, found bool, err error) {
