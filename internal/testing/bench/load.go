@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +17,9 @@ import (
 const (
 	// maxBulkInFlightCount bounds the unanswered operations of Load and Verify.
 	maxBulkInFlightCount = 40_000
+	// They repeat a refused operation after refusalBackoff, until all have been refused for refusalTimeout.
+	refusalBackoff = 100 * time.Millisecond
+	refusalTimeout = 10 * time.Second
 	// maxHoldingFactor times a company's share of the containers is what Load lets it keep.
 	maxHoldingFactor = 1.25
 )
@@ -28,7 +32,16 @@ func (r *Runner) sendBulk(ctx context.Context, operations iter.Seq[*Operation], 
 	var mutex sync.Mutex
 	var inFlight sync.WaitGroup
 	slots := make(chan struct{}, maxBulkInFlightCount)
+	var lastAnswerTime atomic.Int64
+	lastAnswerTime.Store(time.Now().UnixNano())
 	onFinish := func(operation *Operation) {
+		// An overloaded target refuses operations, which a closed loop must send again.
+		if operation.result.Status != StatusRefused {
+			lastAnswerTime.Store(time.Now().UnixNano())
+		} else if time.Since(time.Unix(0, lastAnswerTime.Load())) < refusalTimeout && ctx.Err() == nil {
+			time.AfterFunc(refusalBackoff, func() { r.target.Send(operation) })
+			return
+		}
 		mutex.Lock()
 		if !operation.result.Status.isFinal() {
 			cancel(fmt.Errorf("%s: %s: %s", r.config.Companies[operation.Company], operation.Key, operation.result.Reason))

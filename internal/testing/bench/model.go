@@ -131,7 +131,7 @@ func (m *recordModel) finishPut(put *Operation) {
 		m.violations.addViolation("%s: put of %s got version %d after version %d was acknowledged", m.company, put.Key, result.Version, put.minimumVersion)
 	case result.Status == StatusOK:
 		record.version = max(record.version, result.Version)
-	case result.Status == StatusRejected && (put.ExpectedVersion == 0 || record.writeCount == put.writeCount):
+	case result.Status == StatusRejected && (!put.IsConditional() || record.writeCount == put.writeCount):
 		m.violations.addViolation("%s: put of %s was rejected with no competing write: %s", m.company, put.Key, result.Reason)
 	}
 }
