@@ -29,6 +29,8 @@ const (
 	AccessConfidential
 	// AccessUndecryptable means that a party or a reader cannot open the details.
 	AccessUndecryptable
+	// AccessUnavailable means that the entry with the details' key cannot be read at present.
+	AccessUnavailable
 )
 
 // IsReadable reports whether the details are known.

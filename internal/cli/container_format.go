@@ -13,6 +13,7 @@ import (
 var accessNotes = map[nerovav1.DetailsAccess]string{
 	nerovav1.DetailsAccess_CONFIDENTIAL:  "[confidential]",
 	nerovav1.DetailsAccess_UNDECRYPTABLE: "[undecryptable]",
+	nerovav1.DetailsAccess_UNAVAILABLE:   "[unavailable, try again later]",
 }
 
 func formatHolder(holder string) string { return cmp.Or(holder, "none: the claim was annulled") }

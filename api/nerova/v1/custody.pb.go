@@ -34,6 +34,8 @@ const (
 	DetailsAccess_CONFIDENTIAL DetailsAccess = 2
 	// The company is a party or a reader, but its keys do not open the details, or these are invalid.
 	DetailsAccess_UNDECRYPTABLE DetailsAccess = 3
+	// The node cannot read the archived entry with the details' key at present. A later read can succeed.
+	DetailsAccess_UNAVAILABLE DetailsAccess = 4
 )
 
 // Enum value maps for DetailsAccess.
@@ -43,12 +45,14 @@ var (
 		1: "DECRYPTED",
 		2: "CONFIDENTIAL",
 		3: "UNDECRYPTABLE",
+		4: "UNAVAILABLE",
 	}
 	DetailsAccess_value = map[string]int32{
 		"DETAILS_ACCESS_UNSPECIFIED": 0,
 		"DECRYPTED":                  1,
 		"CONFIDENTIAL":               2,
 		"UNDECRYPTABLE":              3,
+		"UNAVAILABLE":                4,
 	}
 )
 
@@ -1525,12 +1529,13 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\n" +
 	"agreements\x18\x01 \x03(\v2\x14.nerova.v1.AgreementR\n" +
 	"agreements\x12A\n" +
-	"\x11report_agreements\x18\x02 \x03(\v2\x14.nerova.v1.AgreementR\x10reportAgreements*c\n" +
+	"\x11report_agreements\x18\x02 \x03(\v2\x14.nerova.v1.AgreementR\x10reportAgreements*t\n" +
 	"\rDetailsAccess\x12\x1e\n" +
 	"\x1aDETAILS_ACCESS_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tDECRYPTED\x10\x01\x12\x10\n" +
 	"\fCONFIDENTIAL\x10\x02\x12\x11\n" +
-	"\rUNDECRYPTABLE\x10\x03B9Z7github.com/nerova-freight/ledger/api/nerova/v1;nerovav1b\x06proto3"
+	"\rUNDECRYPTABLE\x10\x03\x12\x0f\n" +
+	"\vUNAVAILABLE\x10\x04B9Z7github.com/nerova-freight/ledger/api/nerova/v1;nerovav1b\x06proto3"
 
 var (
 	file_nerova_v1_custody_proto_rawDescOnce sync.Once

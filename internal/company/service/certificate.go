@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/google/uuid"
 
@@ -11,7 +12,10 @@ import (
 // SendEmptyBatch publishes an anchor in a batch with no transactions, and waits for it for at most CertificateTimeout.
 // Its slot gets a certificate, and can open a point of the state commitment.
 func (s *Service) SendEmptyBatch(ctx context.Context) error {
-	_, err := s.SubmitAndWait(ctx, Request{ID: uuid.NewString(), IsAnchorOnly: true}, CertificateTimeout)
+	response, err := s.SubmitAndWait(ctx, Request{ID: uuid.NewString(), IsAnchorOnly: true}, CertificateTimeout)
+	if response.IsPending {
+		return fmt.Errorf("%w: the consortium did not certify an empty batch in time", ErrUnavailable)
+	}
 	return err
 }
 

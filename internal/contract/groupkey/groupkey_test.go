@@ -164,7 +164,7 @@ func TestDistantGrantsNeitherFailNorStallAFeed(t *testing.T) {
 		entry.Operation.Envelope.KeyIndex = index + 1
 		_, err := opener.Open(readEntry, &entry)
 		require.NoError(t, err)
-		require.Equal(t, custody.AccessUndecryptable, entry.Access)
+		require.Equal(t, custody.AccessUnavailable, entry.Access)
 	}
 	require.Less(t, readCount, 1000)
 }

@@ -69,7 +69,9 @@ func (o *Opener) Open(readEntry contract.EntryFunc, entry *custody.HistoryEntry)
 		}
 	}
 	isParty := entry.Origin == o.Company || entry.GetOtherParty() == o.Company
-	if isParty || group.isUnavailable || slices.Contains(group.readers, o.Company) {
+	if group.isUnavailable {
+		entry.Access = custody.AccessUnavailable
+	} else if isParty || slices.Contains(group.readers, o.Company) {
 		entry.Access = custody.AccessUndecryptable
 	}
 	return nil, nil
@@ -140,6 +142,11 @@ func (o *Opener) unwrap(company string, wrapped wrappedKey) *custody.GroupKey {
 		return key
 	}
 	return wrapped.unwrap(sender, o.getPrivateKeys(true))
+}
+
+// HasKeys reports whether the node has a private encryption key.
+func (o *Opener) HasKeys() bool {
+	return len(o.getPrivateKeys(false)) > 0 || len(o.getPrivateKeys(true)) > 0
 }
 
 func (o *Opener) getPrivateKeys(mayReload bool) []*ecdh.PrivateKey {

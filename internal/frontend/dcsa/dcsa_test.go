@@ -21,6 +21,8 @@ import (
 const schemaFile = "../../../../shared/samples/tnt-2.2.0-openapi.yaml"
 
 type event struct {
+	OriginalEventID string
+
 	EventID, EventCreatedDateTime, EventDateTime, EquipmentEventTypeCode, EquipmentReference, EmptyIndicatorCode string
 	EventLocation                                                                                                struct{ UNLocationCode string }
 }
@@ -32,7 +34,7 @@ func TestFeed(t *testing.T) {
 	newArguments := func(container, receiver, eventType string) *client.Custody {
 		return &client.Custody{
 			Container: container, To: receiver, EventType: eventType, EventTime: "2026-07-01T14:00:00+02:00", Load: "laden", Location: "NLRTM", Seals: []string{"007"},
-			Readers: []string{"port1"},
+			Vessel: "9811000", Voyage: "042W", Facility: "RWG", Readers: []string{"port1"},
 		}
 	}
 	clustertest.Commit(t, carrier, client.Register(newArguments(first, "", "STUF")), client.Register(&client.Custody{Container: second, EventType: "STUF"}))
@@ -76,12 +78,14 @@ func TestFeed(t *testing.T) {
 
 	t.Run("filters", func(t *testing.T) {
 		for query, expected := range map[string]string{
-			"equipmentReference=" + first + "&limit=1": "STUF GTIN ",
-			"equipmentReference=CSQU3054383":           "",
-			"equipmentEventTypeCode=DISC,STUF":         "STUF DISC ",
-			"UNLocationCode=BEANR":                     "DISC ",
-			"eventType=SHIPMENT":                       "",
-			"transportEventTypeCode=ARRI,ARRI":         "",
+			"equipmentReference=" + first + "&limit=1":         "STUF GTIN ",
+			"equipmentReference=CSQU3054383":                   "",
+			"equipmentEventTypeCode=DISC,STUF":                 "STUF DISC ",
+			"UNLocationCode=BEANR":                             "DISC ",
+			"vesselIMONumber=9811000&carrierVoyageNumber=042W": "STUF GTIN DISC ",
+			"vesselIMONumber=9811001":                          "",
+			"eventType=SHIPMENT":                               "",
+			"transportEventTypeCode=ARRI,ARRI":                 "",
 			"transportEventTypeCode=DEPA,ARRI&documentTypeCode=CBR,BKG,SHI,SRM,TRD,ARN,VGM,CAS,CUS,DGD,OOG": "STUF GTIN DISC ",
 			"carrierBookingReference=X":                         "",
 			"eventCreatedDateTime:gt=2999-01-01T00:00:00+01:00": "",
@@ -178,7 +182,7 @@ func TestFeed(t *testing.T) {
 			clustertest.Commit(t, port, client.ConfirmCorrection(&client.Custody{Container: container, Reference: proposal.Position}))
 		}
 		require.Equal(t,
-			[]string{gateOut, gateIn, "GTIN " + correctedTime + " BEANR", "GTOT " + gateOutTime + " NLAMS", "GTIN " + correctedTime + " BEZEE"},
+			[]string{"GTOT " + gateOutTime + " NLAMS", "GTIN " + correctedTime + " BEZEE"},
 			describeEvents(t, "/v2/events?equipmentReference="+container))
 	})
 

@@ -1,137 +1,117 @@
 package dcsa
 
 import (
-	"cmp"
-	"context"
+	"regexp"
 	"strings"
+	"time"
 
 	"github.com/google/uuid"
 
-	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract/custody"
-	"github.com/nerova-freight/ledger/internal/api/apijson"
 )
 
 // event is the standard's equipmentEvent. It has no seals, because the standard requires each seal's
 // type, which the ledger does not record.
 type event struct {
-	EventID                string    `json:"eventID"`
-	EventCreatedDateTime   string    `json:"eventCreatedDateTime"`
-	EventType              string    `json:"eventType"`
-	EventClassifierCode    string    `json:"eventClassifierCode"`
-	EventDateTime          string    `json:"eventDateTime"`
-	EquipmentEventTypeCode string    `json:"equipmentEventTypeCode"`
-	EquipmentReference     string    `json:"equipmentReference"`
-	EmptyIndicatorCode     string    `json:"emptyIndicatorCode"`
-	EventLocation          *location `json:"eventLocation,omitempty"`
+	EventID string `json:"eventID"`
+	// OriginalEventID extends the standard. It is the first EventID of a corrected event.
+	OriginalEventID        string        `json:"originalEventID,omitempty"`
+	EventCreatedDateTime   string        `json:"eventCreatedDateTime"`
+	EventType              string        `json:"eventType"`
+	EventClassifierCode    string        `json:"eventClassifierCode"`
+	EventDateTime          string        `json:"eventDateTime"`
+	EquipmentEventTypeCode string        `json:"equipmentEventTypeCode"`
+	EquipmentReference     string        `json:"equipmentReference"`
+	EmptyIndicatorCode     string        `json:"emptyIndicatorCode"`
+	EventLocation          location      `json:"eventLocation,omitzero"`
+	TransportCall          transportCall `json:"transportCall,omitzero"`
 }
 
 type location struct {
-	UNLocationCode string `json:"UNLocationCode"`
+	UNLocationCode string `json:"UNLocationCode,omitempty"`
+	FacilityCode   string `json:"facilityCode,omitempty"`
+	LocationName   string `json:"locationName,omitempty"`
 }
 
+type transportCall struct {
+	TransportCallID     string `json:"transportCallID"`
+	ModeOfTransport     string `json:"modeOfTransport"`
+	CarrierVoyageNumber string `json:"carrierVoyageNumber,omitempty"`
+	ExportVoyageNumber  string `json:"exportVoyageNumber,omitempty"`
+	ImportVoyageNumber  string `json:"importVoyageNumber,omitempty"`
+	UNLocationCode      string `json:"UNLocationCode,omitempty"`
+	FacilityCode        string `json:"facilityCode,omitempty"`
+	Vessel              vessel `json:"vessel,omitzero"`
+	// VesselName extends the standard, whose vessel requires an IMO number.
+	VesselName string `json:"vesselName,omitempty"`
+}
+
+type vessel struct {
+	VesselIMONumber string `json:"vesselIMONumber"`
+}
+
+const eventTypeEquipment = "EQUIPMENT"
+
+// The standard's limits, which the ledger's values can exceed.
 const (
-	eventTypeEquipment = "EQUIPMENT"
-	eventCodeInspected = "INSP"
-	// maxReferenceLength is the standard's limit, which a container that is registered as marked can exceed.
-	maxReferenceLength = 15
+	maxReferenceLength    = 15
+	maxFacilityCodeLength = 6
+	maxVoyageLength       = 50
 )
+
+var imoNumberPattern = regexp.MustCompile(`^(?i:IMO ?)?([0-9]{7})$`)
+
+// deriveID returns an identifier that every member of the consortium derives alike from name.
+func deriveID(consortiumID, name string) string {
+	return uuid.NewSHA1(uuid.NameSpaceURL, []byte("nerova:"+consortiumID+"/"+name)).String()
+}
+
+// newEvent returns the event of record as it stands now, without its identifiers and its time of creation.
+func newEvent(consortiumID string, record *custody.Record) *event {
+	source := &record.Event
+	built := &event{
+		EventType: eventTypeEquipment, EventClassifierCode: "ACT", EquipmentEventTypeCode: source.Type,
+		EquipmentReference: record.Operation.Container, EventLocation: location{UNLocationCode: source.Location},
+		EmptyIndicatorCode: [...]string{custody.LoadLaden: "LADEN", custody.LoadEmpty: "EMPTY"}[source.Load],
+	}
+	if !source.Time.IsZero() {
+		built.EventDateTime = source.Time.ToTime().Format(time.RFC3339Nano)
+	}
+	if len(source.Facility) <= maxFacilityCodeLength {
+		built.EventLocation.FacilityCode = source.Facility
+	} else {
+		built.EventLocation.LocationName = source.Facility
+	}
+	if source.Vessel != "" || source.Voyage != "" {
+		built.TransportCall = newTransportCall(consortiumID, source, built.EventLocation)
+	}
+	return built
+}
+
+func newTransportCall(consortiumID string, source *custody.Event, eventLocation location) transportCall {
+	name := strings.Join([]string{source.Vessel, source.Voyage, source.Location, source.Facility}, "\n")
+	call := transportCall{
+		TransportCallID: deriveID(consortiumID, name), ModeOfTransport: "VESSEL",
+		UNLocationCode: eventLocation.UNLocationCode, FacilityCode: eventLocation.FacilityCode,
+	}
+	if match := imoNumberPattern.FindStringSubmatch(source.Vessel); match != nil {
+		call.Vessel.VesselIMONumber = match[1]
+	} else {
+		call.VesselName = source.Vessel
+	}
+	if len(source.Voyage) <= maxVoyageLength {
+		call.CarrierVoyageNumber = source.Voyage
+	}
+	switch source.Type {
+	case "LOAD":
+		call.ExportVoyageNumber = call.CarrierVoyageNumber
+	case "DISC":
+		call.ImportVoyageNumber = call.CarrierVoyageNumber
+	}
+	return call
+}
 
 // isConformant reports whether the entry gave every value that the standard requires.
 func (e *event) isConformant() bool {
 	return e.EventDateTime != "" && e.EmptyIndicatorCode != "" && len(e.EquipmentReference) <= maxReferenceLength
-}
-
-func (e *event) getLocationCode() string {
-	if e.EventLocation == nil {
-		return ""
-	}
-	return e.EventLocation.UNLocationCode
-}
-
-// occurrence is what the ledger records about one physical event. Any field but position can be empty.
-type occurrence struct {
-	// position is that of the entry from which the event's id is derived.
-	position                            string
-	eventCode, time, load, locationCode string
-}
-
-func readOccurrence(entry *nerovav1.Entry) occurrence {
-	_, arguments := entry.Transaction.GetCustody()
-	return occurrence{entry.Position, arguments.GetEventType(), arguments.GetEventTime(), arguments.GetLoad(), arguments.GetLocation()}
-}
-
-// fillFrom returns o with its empty fields taken from earlier.
-func (o occurrence) fillFrom(earlier occurrence) occurrence {
-	return occurrence{
-		o.position, cmp.Or(o.eventCode, earlier.eventCode), cmp.Or(o.time, earlier.time),
-		cmp.Or(o.load, earlier.load), cmp.Or(o.locationCode, earlier.locationCode),
-	}
-}
-
-// buildEvents returns the equipment events that entry records. An offer and a proposed correction become
-// events only when they are agreed to.
-func (s *scan) buildEvents(ctx context.Context, entry *nerovav1.Entry) (events []*event, err error) {
-	occurrences, err := s.listOccurrences(ctx, entry)
-	for _, source := range occurrences {
-		if source.eventCode == "" {
-			continue
-		}
-		_, arguments := entry.Transaction.GetCustody()
-		built := &event{
-			// Every member derives the same id for an entry.
-			EventID:                uuid.NewSHA1(uuid.NameSpaceURL, []byte("nerova:"+s.consortiumID+"/"+source.position)).String(),
-			EventCreatedDateTime:   apijson.FormatTime(entry.Time),
-			EventType:              eventTypeEquipment,
-			EventClassifierCode:    "ACT",
-			EventDateTime:          source.time,
-			EquipmentEventTypeCode: source.eventCode,
-			EquipmentReference:     arguments.Container,
-			EmptyIndicatorCode:     strings.ToUpper(source.load),
-		}
-		if source.locationCode != "" {
-			built.EventLocation = &location{UNLocationCode: source.locationCode}
-		}
-		events = append(events, built)
-	}
-	return events, err
-}
-
-func (s *scan) listOccurrences(ctx context.Context, entry *nerovav1.Entry) ([]occurrence, error) {
-	own := readOccurrence(entry)
-	switch entry.Result.GetAction() {
-	case custody.ActionRegistered.String(), custody.ActionTransferred.String(), custody.ActionMoved.String():
-		return []occurrence{own}, nil
-	case custody.ActionRemarked.String():
-		// Any member can remark, and an event does not show who sent it.
-		if entry.Origin == entry.Result.Holder || own.eventCode == eventCodeInspected {
-			return []occurrence{own}, nil
-		}
-	case custody.ActionAccepted.String():
-		offer, err := s.readEntry(ctx, entry.FindLink(nerovav1.RelationReference))
-		if err != nil {
-			return nil, err
-		}
-		// A gate-out and a gate-in are two events, and neither has the time or location of the other.
-		offered := readOccurrence(offer)
-		if own.eventCode != "" && offered.eventCode != "" && own.eventCode != offered.eventCode {
-			return []occurrence{offered, own}, nil
-		}
-		return []occurrence{own.fillFrom(offered)}, nil
-	case custody.ActionReversed.String():
-		proposal, err := s.readProposal(ctx, entry)
-		if err != nil {
-			return nil, err
-		}
-		return []occurrence{own.fillFrom(readOccurrence(proposal))}, nil
-	case custody.ActionCorrected.String():
-		return s.listCorrectedOccurrences(ctx, entry)
-	}
-	return nil, nil
-}
-
-// readEntry reads an entry outside the scanned range, and counts it toward the page's limit.
-func (s *scan) readEntry(ctx context.Context, position string) (*nerovav1.Entry, error) {
-	s.linkedEntryCount++
-	return s.ledger.GetEntry(ctx, &nerovav1.GetEntryRequest{Position: position})
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
@@ -23,7 +24,15 @@ const (
 // unmatchedParameters are the standard's filters on values that the shared chain does not hold.
 var unmatchedParameters = []string{
 	"carrierBookingReference", "bookingReference", "transportDocumentID", "transportDocumentReference", "scheduleID",
-	"transportCallID", "vesselIMONumber", "carrierVoyageNumber", "exportVoyageNumber", "carrierServiceCode",
+	"carrierServiceCode",
+}
+
+// callParameters gives the value of an event for each filter on its transport call.
+var callParameters = map[string]func(*transportCall) string{
+	"transportCallID":     func(call *transportCall) string { return call.TransportCallID },
+	"vesselIMONumber":     func(call *transportCall) string { return call.Vessel.VesselIMONumber },
+	"carrierVoyageNumber": func(call *transportCall) string { return call.CarrierVoyageNumber },
+	"exportVoyageNumber":  func(call *transportCall) string { return call.ExportVoyageNumber },
 }
 
 // otherEventCodes holds the values of each filter on shipment and transport events. The whole list is the
@@ -41,6 +50,8 @@ type filter struct {
 	container    string
 	locationCode string
 	eventCodes   []string
+	// callValues holds the value of each of callParameters in the query.
+	callValues map[string]string
 	// earliest and latest bound the commit time, inclusively, in Unix milliseconds.
 	earliest, latest int64
 	matchesNothing   bool
@@ -48,29 +59,33 @@ type filter struct {
 
 // cursor is where a page ends.
 type cursor struct {
-	// lastIndex is the last shared entry whose events were all examined.
-	lastIndex uint64
-	// eventCount is the number of the next entry's events that were examined.
-	eventCount int
+	// last is the last shared entry whose changes were all examined.
+	last ledger.Position
+	// changeCount is the number of the next entry's changes that were examined.
+	changeCount int
 }
 
-const cursorFormat = "%d.%d"
-
+// encodeCursor encodes the index, the count and, after an offline recovery, the generation, with full stops between.
 func encodeCursor(c cursor) string {
-	return base64.RawURLEncoding.EncodeToString(fmt.Appendf(nil, cursorFormat, c.lastIndex, c.eventCount))
+	data := fmt.Appendf(nil, "%d.%d", c.last.Index, c.changeCount)
+	if c.last.Generation != 0 {
+		data = fmt.Appendf(data, ".%d", c.last.Generation)
+	}
+	return base64.RawURLEncoding.EncodeToString(data)
 }
 
 func decodeCursor(text string) (decoded cursor, err error) {
-	data, _ := base64.RawURLEncoding.DecodeString(text) // The comparison below reports a failure.
-	_, err = fmt.Sscanf(string(data), cursorFormat, &decoded.lastIndex, &decoded.eventCount)
-	if err != nil || encodeCursor(decoded) != text || decoded.lastIndex > math.MaxInt64 {
+	// The comparison below reports a failure of either step.
+	data, _ := base64.RawURLEncoding.DecodeString(text)
+	_, _ = fmt.Sscanf(string(data), "%d.%d.%d", &decoded.last.Index, &decoded.changeCount, &decoded.last.Generation)
+	if encodeCursor(decoded) != text || decoded.last.Index > math.MaxInt64 {
 		return cursor{}, fmt.Errorf("%.40q is not the cursor of an earlier page", text)
 	}
 	return decoded, nil
 }
 
 func parseFilter(query url.Values) (*filter, error) {
-	parsed := &filter{limit: defaultLimit, latest: math.MaxInt64}
+	parsed := &filter{limit: defaultLimit, latest: math.MaxInt64, callValues: map[string]string{}}
 	for name, values := range query {
 		if err := parsed.parseParameter(name, strings.Join(values, ",")); err != nil {
 			return nil, fmt.Errorf("%.80s: %w", name, err)
@@ -84,7 +99,8 @@ func (f *filter) parseParameter(name, value string) (err error) {
 	case strings.TrimSpace(value) == "":
 		return errors.New("the value is empty; omit the parameter")
 	case name == "limit":
-		if f.limit, err = strconv.Atoi(value); err != nil || f.limit < 1 {
+		f.limit, err = strconv.Atoi(value)
+		if err != nil || f.limit < 1 {
 			return fmt.Errorf("%.40q is not a positive integer", value)
 		}
 		f.limit = min(f.limit, maxLimit)
@@ -99,7 +115,7 @@ func (f *filter) parseParameter(name, value string) (err error) {
 		f.matchesNothing = f.matchesNothing || !slices.Contains(types, eventTypeEquipment)
 		return err
 	case name == "equipmentEventTypeCode":
-		f.eventCodes, err = parseCodes(value, []string{"LOAD", "DISC", "GTIN", "GTOT", "STUF", "STRP", "PICK", "DROP", "INSP", "RSEA", "RMVD"})
+		f.eventCodes, err = parseCodes(value, strings.Fields("LOAD DISC GTIN GTOT STUF STRP PICK DROP INSP RSEA RMVD"))
 	case name == "equipmentReference":
 		f.container, err = custody.NormalizeMarking(value)
 	case name == "UNLocationCode":
@@ -108,8 +124,11 @@ func (f *filter) parseParameter(name, value string) (err error) {
 		return f.parseTimeBound(operator, value)
 	case otherEventCodes[name] != nil:
 		codes, err := parseCodes(value, otherEventCodes[name])
-		f.matchesNothing = f.matchesNothing || len(slices.Compact(slices.Sorted(slices.Values(codes)))) < len(otherEventCodes[name])
+		f.matchesNothing = f.matchesNothing ||
+			len(slices.Compact(slices.Sorted(slices.Values(codes)))) < len(otherEventCodes[name])
 		return err
+	case callParameters[name] != nil:
+		f.callValues[name] = value
 	case slices.Contains(unmatchedParameters, name):
 		f.matchesNothing = true
 	default:
@@ -152,7 +171,16 @@ func (f *filter) parseTimeBound(operator, value string) error {
 	return nil
 }
 
+func (f *filter) containsTime(commitTime int64) bool {
+	return commitTime >= f.earliest && commitTime <= f.latest
+}
+
 func (f *filter) matches(candidate *event) bool {
+	for name, value := range f.callValues {
+		if callParameters[name](&candidate.TransportCall) != value {
+			return false
+		}
+	}
 	return (f.eventCodes == nil || slices.Contains(f.eventCodes, candidate.EquipmentEventTypeCode)) &&
-		(f.locationCode == "" || f.locationCode == candidate.getLocationCode())
+		(f.locationCode == "" || f.locationCode == candidate.EventLocation.UNLocationCode)
 }

@@ -42,7 +42,7 @@ func countPayloadBytes(transactions []ledger.Transaction) (byteCount int) {
 }
 
 // enter returns nil if the request can be submitted at once. Otherwise the caller must pass the turn to leave.
-func (d *deferredRequests) enter(items []item, transactions []ledger.Transaction, needsState bool) (*turn, error) {
+func (d *deferredRequests) enter(items []item, transactions []ledger.Transaction, mustWait bool) (*turn, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	var predecessors []chan struct{}
@@ -51,7 +51,7 @@ func (d *deferredRequests) enter(items []item, transactions []ledger.Transaction
 			predecessors = append(predecessors, last.submitted)
 		}
 	}
-	if !needsState && predecessors == nil {
+	if !mustWait && predecessors == nil {
 		return nil, nil
 	}
 	if d.byteCount >= maxDeferredBytes {

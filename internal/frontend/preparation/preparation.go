@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -29,8 +28,9 @@ type Preparer struct {
 	// HasVersion1History means that the ledger began under rule version 1.
 	HasVersion1History bool
 
-	sealer   groupkey.Sealer
-	deferred deferredRequests
+	sealer        groupkey.Sealer
+	deferred      deferredRequests
+	confirmations epochConfirmations
 }
 
 // item is one custody operation of a request.
@@ -46,62 +46,81 @@ type item struct {
 // never waits. A request that needs the shared state is prepared in the background, and may then pass a refusal to
 // done. Requests for one container keep their order.
 func (p *Preparer) Submit(request service.Request, timeout time.Duration, done func(service.Response, error)) error {
-	items, err := listItems(p.Service.GetProgress().Keyring.Config, request.Transactions)
-	if err != nil {
-		return fmt.Errorf("%w: %w", service.ErrInvalid, err)
-	}
+	items := listItems(request.Transactions)
 	if len(items) == 0 {
 		return p.Service.Submit(request, timeout, done)
 	}
-	now := time.Now()
-	needsState := slices.ContainsFunc(items, func(next item) bool { return p.needsState(&next.operation, now) })
-	turn, err := p.deferred.enter(items, request.Transactions, needsState)
+	now, hasVersion2 := time.Now(), p.hasRuleVersion2()
+	needsConfirmation := !hasVersion2 && p.dependsOnRuleVersion(request.Transactions, items)
+	needsState := hasVersion2 &&
+		slices.ContainsFunc(items, func(next item) bool { return p.needsState(&next.operation, now) })
+	turn, err := p.deferred.enter(items, request.Transactions, needsState || needsConfirmation)
 	if err != nil {
 		return err
 	}
 	if turn == nil {
-		return p.sealAndSubmit(request, items, timeout, done)
+		return p.submitUnderVersion(hasVersion2, request, items, timeout, done)
 	}
 	request.Transactions = cloneTransactions(request.Transactions)
 	go func() {
 		defer p.deferred.leave(turn)
+		deadline := now.Add(min(max(timeout, minReadTimeout), maxReadTimeout))
+		ctx, cancel := context.WithDeadline(context.Background(), deadline)
+		defer cancel()
+		var err error
+		if needsConfirmation {
+			err = p.confirmations.confirmEpoch(ctx, p.Service)
+			hasVersion2 = p.hasRuleVersion2()
+		}
 		turn.waitForPredecessors()
-		err := p.readState(items, now, timeout)
+		if err == nil && hasVersion2 {
+			err = p.readState(ctx, items, now)
+		}
 		if err == nil {
-			err = p.sealAndSubmit(request, items, timeout-time.Since(now), done)
+			err = p.submitUnderVersion(hasVersion2, request, items, timeout-time.Since(now), done)
 		}
 		if err != nil {
-			done(service.Response{}, err)
+			done(service.Response{}, convertTimeout(err))
 		}
 	}()
 	return nil
 }
 
 // listItems decodes the operations that need preparation. It leaves malformed payloads for the contract to reject.
-func listItems(config *consortium.Config, transactions []ledger.Transaction) (items []item, err error) {
+func listItems(transactions []ledger.Transaction) (items []item) {
 	for offset, transaction := range transactions {
 		if transaction.Contract != custody.Name {
 			continue
 		}
-		if !config.HasRuleVersion(consortium.RuleVersion2) {
-			if custody.NeedsRuleVersion2(transaction.Payload) {
-				return nil, fmt.Errorf("transaction %d has an operation or a field of rule version 2, but epoch %d "+
-					"runs rule version 1", offset, config.Epoch)
-			}
-			continue
-		}
 		operation, err := custody.DecodeOperation(transaction.Payload)
-		if err != nil || operation.Envelope.IsPresent() {
-			continue
+		if err == nil && !operation.Envelope.IsPresent() {
+			items = append(slices.Grow(items, len(transactions)-offset), item{offset: offset, operation: operation})
 		}
-		for _, reader := range operation.Readers {
+	}
+	return items
+}
+
+func (p *Preparer) submitUnderVersion(
+	hasVersion2 bool, request service.Request, items []item, timeout time.Duration, done func(service.Response, error),
+) error {
+	config := p.Service.GetProgress().Keyring.Config
+	for index := range items {
+		offset := items[index].offset
+		if !hasVersion2 && custody.NeedsRuleVersion2(request.Transactions[offset].Payload) {
+			return fmt.Errorf("%w: transaction %d has an operation or a field of rule version 2, but the consortium "+
+				"runs rule version 1", service.ErrInvalid, offset)
+		}
+		for _, reader := range items[index].operation.Readers {
 			if config.GetAnyMember(reader) == nil {
-				return nil, fmt.Errorf("transaction %d: reader %.40q is not a member of the consortium", offset, reader)
+				return fmt.Errorf("%w: transaction %d: reader %.40q is not a member of the consortium",
+					service.ErrInvalid, offset, reader)
 			}
 		}
-		items = append(slices.Grow(items, len(transactions)-offset), item{offset: offset, operation: operation})
 	}
-	return items, nil
+	if !hasVersion2 {
+		return p.Service.Submit(request, timeout, done)
+	}
+	return p.sealAndSubmit(request, items, timeout, done)
 }
 
 func cloneTransactions(transactions []ledger.Transaction) []ledger.Transaction {

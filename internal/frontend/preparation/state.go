@@ -43,10 +43,7 @@ func (p *Preparer) mayPredateRow(operation *custody.Operation, now time.Time) bo
 }
 
 // readState completes the items that need it. If a proof lacks a certificate, it obtains one and starts again.
-func (p *Preparer) readState(items []item, now time.Time, timeout time.Duration) error {
-	deadline := now.Add(min(max(timeout, minReadTimeout), maxReadTimeout))
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
-	defer cancel()
+func (p *Preparer) readState(ctx context.Context, items []item, now time.Time) error {
 	for {
 		var requiredSize uint64
 		err := p.Service.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
@@ -55,10 +52,10 @@ func (p *Preparer) readState(items []item, now time.Time, timeout time.Duration)
 			return err
 		})
 		if !errors.Is(err, prover.ErrNotCertified) {
-			return convertTimeout(err)
+			return err
 		}
 		if err := p.waitForCertificate(ctx, requiredSize); err != nil {
-			return convertTimeout(err)
+			return err
 		}
 	}
 }

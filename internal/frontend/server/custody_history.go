@@ -147,3 +147,14 @@ func (a *ledgerAPI) GetHolder(ctx context.Context, request *nerovav1.GetHolderRe
 		}, err
 	})
 }
+
+// queryCustody implements dcsa.QueryFunc, with the limits and the permission of GetHistory.
+func (a *ledgerAPI) queryCustody(
+	ctx context.Context, minimumPosition string, read func(*custodyquery.Source) error,
+) error {
+	request := &nerovav1.GetHistoryRequest{MinimumPosition: minimumPosition}
+	_, err := runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.GetHistoryResponse, error) {
+		return &nerovav1.GetHistoryResponse{}, read(a.newCustodySource(query))
+	})
+	return err
+}

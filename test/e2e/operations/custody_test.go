@@ -1,12 +1,14 @@
 package operations
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -37,11 +39,7 @@ func TestCustodyContinuesThroughAnUpgradeAKeyRotationAndARestart(t *testing.T) {
 	commit(port, "container handoff CSQU3054383 --to carrier1 --event-time "+formatAge(24*time.Hour))
 	require.Contains(t, run(port, "container receive CSQU3054383"), "runs rule version 1")
 
-	arguments := []string{"upgrade-rules"}
-	for _, company := range companies {
-		arguments = append(arguments, company.Files.GetPath(founding.MemberFileName))
-	}
-	enactChange(t, testCluster, companies[:3], arguments...)
+	upgradeRules(t, testCluster)
 	require.Equal(t, firstPosition, commit(carrier, handoff+" --request-id first"))
 	// This needs a proof under a certificate of the new epoch.
 	proposal := commit(carrier, "container correct CSQU3054383 --seal S2 --reference "+firstPosition)
@@ -60,4 +58,32 @@ func TestCustodyContinuesThroughAnUpgradeAKeyRotationAndARestart(t *testing.T) {
 		require.NoError(t, testCluster.RestartInTurn(newTestContext(t), port.Nodes...))
 	}
 	runAs(t, testCluster, port, "audit", "--genesis", testCluster.GetGenesisFile())
+}
+
+func TestCompanyThatMissedTheUpgradePublishesNoDetails(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: 1})
+	ctx, late := newTestContext(t), testCluster.Companies[3]
+	require.NoError(t, testCluster.Partition(ctx, late.Nodes, testCluster.ListOtherNodes(late.Nodes)))
+	upgradeRules(t, testCluster)
+
+	const body = `{"timeout_ms": 100, "transactions": [{"register": {"container": "CSQU3054383", "seals": ["S1"]}}]}`
+	response := clustertest.RequestHTTP(t, late.Nodes[0], late.Profile.Token, "/v1/submit", body)
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, response.Body)
+	registration := client.Register(&client.Custody{Container: "CSQU3054383", Seals: []string{"S1"}})
+	pending := clustertest.NewClient(t, late).Start(ctx, registration)
+	require.NoError(t, testCluster.ClearFaults(ctx, testCluster.ListNodes()...))
+	result, err := pending.Wait()
+	require.NoError(t, err)
+	require.Contains(t, runAs(t, testCluster, testCluster.Companies[0],
+		"container", "history", "CSQU3054383", "--minimum-position", result.Position), "[confidential]")
+}
+
+// upgradeRules makes the first three companies activate rule version 2.
+func upgradeRules(t *testing.T, testCluster *cluster.Cluster) {
+	arguments := []string{"upgrade-rules"}
+	for _, company := range testCluster.Companies {
+		arguments = append(arguments, company.Files.GetPath(founding.MemberFileName))
+	}
+	enactChange(t, testCluster, testCluster.Companies[:3], arguments...)
 }

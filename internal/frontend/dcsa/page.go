@@ -1,0 +1,76 @@
+package dcsa
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/api/apijson"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// maxRetractedCount ends a page, so that the header with these identifiers stays below 4 KiB.
+const maxRetractedCount = 100
+
+// page is one response of the feed.
+type page struct {
+	filter  *filter
+	keyring *consortium.Keyring
+
+	events []*event
+	// retractedIDs are the identifiers of earlier events that the page's entries correct or withdraw.
+	retractedIDs []string
+	omittedCount int
+	cursor
+	hasMore bool
+}
+
+func (p *page) deriveEventID(index uint64) string {
+	return deriveID(p.keyring.ID.String(), ledger.GetSharedPosition(p.keyring.Config, index).String())
+}
+
+// moveCursor marks the entries through lastIndex, and changeCount changes of the next one, as examined.
+func (p *page) moveCursor(lastIndex uint64, changeCount int) {
+	p.cursor = cursor{ledger.GetSharedPosition(p.keyring.Config, lastIndex), changeCount}
+}
+
+// addEntry adds the changes of the entry at index, which is in projection. It sets hasMore if they do not all fit.
+func (p *page) addEntry(projection *custody.Projection, index uint64) {
+	commitTime := projection.FindRecord(index).Time
+	for position, next := range listChanges(projection, index) {
+		isExamined := index == p.last.Index+1 && position < p.changeCount
+		if !isExamined && !p.addChange(next, commitTime) {
+			p.moveCursor(index-1, position)
+			p.hasMore = true
+			return
+		}
+	}
+}
+
+// addChange reports false if the page is full.
+func (p *page) addChange(next change, commitTime int64) bool {
+	built := newEvent(p.keyring.ID.String(), next.record)
+	isMatch := next.versionIndex != 0 && next.record.EventAccess != custody.AccessConfidential &&
+		p.filter.matches(built)
+	isListed := isMatch && built.isConformant()
+	isRetracted := next.replacedIndex != 0 && next.record.Access.IsReadable()
+	if (isListed && len(p.events) == p.filter.limit) || (isRetracted && len(p.retractedIDs) == maxRetractedCount) {
+		return false
+	}
+	if isRetracted {
+		p.retractedIDs = append(p.retractedIDs, p.deriveEventID(next.replacedIndex))
+	}
+	if isListed {
+		built.EventID = p.deriveEventID(next.versionIndex)
+		built.EventCreatedDateTime = apijson.FormatTime(timestamppb.New(time.UnixMilli(commitTime)))
+		if next.versionIndex != next.record.Index {
+			built.OriginalEventID = p.deriveEventID(next.record.Index)
+		}
+		p.events = append(p.events, built)
+	} else if isMatch {
+		p.omittedCount++
+	}
+	return true
+}

@@ -1,0 +1,180 @@
+package dcsa
+
+import (
+	"context"
+	"errors"
+	"sort"
+	"time"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/company/custodyquery"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+const (
+	// maxScanTime ends a page of the whole chain, even an empty one.
+	maxScanTime    = time.Second
+	readEntryCount = 1000
+)
+
+// scan fills one page from the shared chain.
+type scan struct {
+	*page
+	ctx    context.Context
+	source *custodyquery.Source
+	// sharedSize is the size of the chain at the start. Every later read of a container includes these entries.
+	sharedSize uint64
+	// projections holds the history of each container from its first examined entry on, or nil if that is too long.
+	projections map[string]*custody.Projection
+}
+
+func (p *page) fill(ctx context.Context, source *custodyquery.Source) error {
+	progress := source.Query.GetProgress()
+	p.keyring = progress.Keyring
+	s := &scan{p, ctx, source, progress.Applied.Size, map[string]*custody.Projection{}}
+	if p.filter.matchesNothing {
+		return nil
+	}
+	if p.filter.container != "" {
+		// A history that is too long is found in the whole chain instead, which has no limit.
+		if err := s.scanHistory(); !errors.Is(err, custody.ErrHistoryTooLong) {
+			return err
+		}
+		s.projections[p.filter.container] = nil
+	}
+	if p.filter.earliest > 0 && p.last.Index == 0 {
+		if err := s.skipToEarliest(); err != nil {
+			return err
+		}
+	}
+	return s.scanChain()
+}
+
+// readProjection returns the history of the container from the entry at firstIndex on.
+func (s *scan) readProjection(number string, firstIndex uint64) (*custody.Projection, error) {
+	container, _, err := s.source.GetContainer(number)
+	if err != nil || container.LastIndex < firstIndex {
+		return &custody.Projection{}, err
+	}
+	defer func(previous contract.EntryFunc) { s.source.ReadEntry = previous }(s.source.ReadEntry)
+	defer s.source.ReadAhead(s.ctx, &container)()
+	return s.source.ReadProjection(&container, firstIndex)
+}
+
+// scanHistory follows one container's links, so its cost does not depend on the chain's size.
+func (s *scan) scanHistory() error {
+	projection, err := s.readProjection(s.filter.container, s.last.Index+1)
+	if err != nil {
+		return err
+	}
+	for position := 0; position < len(projection.Records) && !s.hasMore; position++ {
+		switch record := &projection.Records[position]; {
+		case record.Index <= s.last.Index:
+		case s.filter.containsTime(record.Time) && mayChangeEvents(&record.HistoryEntry):
+			s.addEntry(projection, record.Index)
+			fallthrough
+		default:
+			s.finishEntry(record.Index)
+		}
+	}
+	return nil
+}
+
+// finishEntry moves the cursor past the entry at index, unless the page has ended within it.
+func (s *scan) finishEntry(index uint64) {
+	if !s.hasMore {
+		s.moveCursor(index, 0)
+	}
+}
+
+func (s *scan) scanChain() error {
+	deadline := time.Now().Add(maxScanTime)
+	var entries []ledger.Entry
+	for !s.hasMore && s.last.Index+1 < s.sharedSize {
+		index := s.last.Index + 1
+		if len(entries) == 0 {
+			var err error
+			if entries, err = s.source.Query.ReadEntries(contract.Shared, index, readEntryCount); len(entries) == 0 {
+				return err
+			}
+		}
+		if entries[0].Time > s.filter.latest {
+			end := s.findPeriodEnd(index)
+			if end == s.sharedSize {
+				return nil
+			}
+			s.moveCursor(end-1, 0)
+			entries = nil
+			continue
+		}
+		if err := s.examineEntry(index, &entries[0]); err != nil {
+			return err
+		}
+		entries = entries[1:]
+		s.finishEntry(index)
+		s.hasMore = s.hasMore || time.Now().After(deadline)
+	}
+	return nil
+}
+
+func (s *scan) examineEntry(index uint64, stored *ledger.Entry) error {
+	if stored.Transaction.Contract != custody.Name || !stored.Outcome.IsCommitted() ||
+		!s.filter.containsTime(stored.Time) {
+		return nil
+	}
+	entry, err := custody.DecodeEntry(index, stored)
+	number := entry.Operation.Container
+	if err != nil || (s.filter.container != "" && number != s.filter.container) {
+		return err
+	}
+	if entry.Access == custody.AccessConfidential && entry.Operation.Event.Type != "" {
+		err = s.source.Open(&entry)
+	}
+	if err != nil || !mayChangeEvents(&entry) {
+		return err
+	}
+	projection, isKnown := s.projections[number]
+	if !isKnown {
+		projection, err = s.readProjection(number, index)
+		s.projections[number] = projection
+	}
+	if projection == nil && (err == nil || errors.Is(err, custody.ErrHistoryTooLong)) {
+		projection, err = s.source.ReadProjection(&custody.Container{Number: number, LastIndex: index}, index)
+	}
+	if err == nil {
+		s.addEntry(projection, index)
+	}
+	return err
+}
+
+// findPeriodEnd returns the end of the run of entries from index on in which commit times never decrease. They do so
+// only where governance has corrected the shared time.
+func (s *scan) findPeriodEnd(index uint64) uint64 {
+	for _, correction := range s.keyring.Config.TimeCorrections {
+		if correction.Index >= index {
+			return min(correction.Index+1, s.sharedSize)
+		}
+	}
+	return s.sharedSize
+}
+
+// skipToEarliest moves the cursor to just before the first entry that has reached the filter's earliest time.
+func (s *scan) skipToEarliest() (err error) {
+	for start := uint64(1); start < s.sharedSize && err == nil; start = s.last.Index + 1 {
+		end := s.findPeriodEnd(start)
+		skippedCount := sort.Search(int(end-start), func(offset int) bool {
+			entry, readErr := s.source.ReadEntry(start + uint64(offset))
+			if entry.Kind == ledger.KindConfiguration { // It has the time of its predecessor.
+				entry, readErr = s.source.ReadEntry(start + uint64(offset) - 1)
+			}
+			err = errors.Join(err, readErr)
+			return err != nil || entry.Time >= s.filter.earliest
+		})
+		s.moveCursor(start+uint64(skippedCount)-1, 0)
+		if s.last.Index+1 < end {
+			break
+		}
+	}
+	return err
+}
