@@ -20,9 +20,10 @@ import (
 )
 
 type stockEntry struct {
-	Index int64
-	Data  []byte
-	Proof tlog.RecordProof
+	Index      int64
+	Data       []byte
+	Proof      tlog.RecordProof
+	DetailsKey []byte `json:"details_key"`
 }
 
 // verifyWithStockLibraries checks entries against a checkpoint that the members
