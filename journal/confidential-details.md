@@ -39,3 +39,10 @@ the background, ordered by container.
 
 A client's payload uses format 1 whenever that can express it, and the node converts it after taking the request's digest.
 A request that is repeated after the upgrade thus still matches its first attempt.
+
+## A node that missed the upgrade
+
+The first build chose between plain text and encryption by the node's own epoch, so a company that was cut off during the
+upgrade published its details afterwards. A lease on the last confirmation would leave a window of seconds. The node now
+sends an empty batch after the request arrives, and decides once that is certified. It does so only while it has an
+encryption key, so a consortium that has not begun to upgrade pays nothing.

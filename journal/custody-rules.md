@@ -36,7 +36,9 @@ The first rule, "not before the received time minus the skew", had two holes. A 
 move the container again, and a return without an event time gave no bound. Taking the commit time for every undated
 transfer would reject yesterday's gate-out after a handoff typed in today. So only a return to the previous holder is
 strict, because only then does the sender have an old report to repeat. A cycle through three companies within ten minutes
-still lets its first report repeat.
+still lets its first report repeat. We considered making every transfer strict whose giver received the container within
+the skew. That rejects real reports from slow clocks in the same situations, and still passes a cycle with equal times,
+because the row has no room for the earlier reports themselves.
 
 ## Remarks
 
@@ -58,6 +60,13 @@ container's positions would add a row for every handoff, and a search across fil
 the previous such entry, and a reader fetches the parts between those links in parallel. That takes 19 sequential reads for
 100 entries, in virtual time. The row had no room for that link, so the head of the excess remarks, which few containers
 have, moved out of it.
+
+## Changes in the DCSA feed
+
+Version 2.2 has no retraction. Keeping an event's id through a correction fails pollers that drop repeated ids, and a
+retraction notice in the body would be a false event to a standard client. So the body holds only true events, each at its
+last change and with that entry's id, and a header names the ids that ended. The price is a projection for each readable
+event, so a page of the whole chain ends after a second.
 
 ## Complete receipts
 

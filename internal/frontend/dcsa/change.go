@@ -31,14 +31,21 @@ func mayChangeEvents(entry *custody.HistoryEntry) bool {
 	}
 }
 
-// listChanges returns the changes that the entry at index makes, which is in projection.
+// getSubjectIndex returns the index of the entry whose events entry reports, corrects or withdraws.
+func getSubjectIndex(entry *custody.HistoryEntry) uint64 {
+	switch entry.Output.Action {
+	case custody.ActionCorrected, custody.ActionRetracted, custody.ActionReversed:
+		return entry.Output.Reference
+	default:
+		return entry.Index
+	}
+}
+
+// listChanges returns the changes that the entry at index makes. projection must be final from its subject on.
 func listChanges(projection *custody.Projection, index uint64) (changes []change) {
 	entry := projection.FindRecord(index)
-	action, subject := entry.Output.Action, entry
+	action, subject := entry.Output.Action, projection.FindRecord(getSubjectIndex(&entry.HistoryEntry))
 	isWithdrawal := action == custody.ActionRetracted || action == custody.ActionReversed
-	if isWithdrawal || action == custody.ActionCorrected {
-		subject = projection.FindRecord(entry.Output.Reference)
-	}
 	for _, record := range listEventRecords(projection, subject) {
 		versions := append([]uint64{record.Index}, record.CorrectedBy...)
 		next := change{record: record, versionIndex: record.Index}

@@ -25,14 +25,20 @@ type scan struct {
 	source *custodyquery.Source
 	// sharedSize is the size of the chain at the start. Every later read of a container includes these entries.
 	sharedSize uint64
-	// projections holds the history of each container from its first examined entry on, or nil if that is too long.
-	projections map[string]*custody.Projection
+	// projections holds the history of each container that the scan has needed.
+	projections map[string]history
+}
+
+// history is a projection whose records from firstIndex on are final. projection is nil if it would be too long.
+type history struct {
+	projection *custody.Projection
+	firstIndex uint64
 }
 
 func (p *page) fill(ctx context.Context, source *custodyquery.Source) error {
 	progress := source.Query.GetProgress()
 	p.keyring = progress.Keyring
-	s := &scan{p, ctx, source, progress.Applied.Size, map[string]*custody.Projection{}}
+	s := &scan{p, ctx, source, progress.Applied.Size, map[string]history{}}
 	if p.filter.matchesNothing {
 		return nil
 	}
@@ -41,7 +47,7 @@ func (p *page) fill(ctx context.Context, source *custodyquery.Source) error {
 		if err := s.scanHistory(); !errors.Is(err, custody.ErrHistoryTooLong) {
 			return err
 		}
-		s.projections[p.filter.container] = nil
+		s.projections[p.filter.container] = history{}
 	}
 	if p.filter.earliest > 0 && p.last.Index == 0 {
 		if err := s.skipToEarliest(); err != nil {
@@ -67,6 +73,18 @@ func (s *scan) scanHistory() error {
 	projection, err := s.readProjection(s.filter.container, s.last.Index+1)
 	if err != nil {
 		return err
+	}
+	firstIndex := s.last.Index + 1
+	for position := range projection.Records {
+		if record := &projection.Records[position]; record.Index > s.last.Index {
+			firstIndex = min(firstIndex, getSubjectIndex(&record.HistoryEntry))
+		}
+	}
+	// A changed event also depends on its earlier corrections.
+	if firstIndex <= s.last.Index {
+		if projection, err = s.readProjection(s.filter.container, firstIndex); err != nil {
+			return err
+		}
 	}
 	for position := 0; position < len(projection.Records) && !s.hasMore; position++ {
 		switch record := &projection.Records[position]; {
@@ -134,16 +152,23 @@ func (s *scan) examineEntry(index uint64, stored *ledger.Entry) error {
 	if err != nil || !mayChangeEvents(&entry) {
 		return err
 	}
-	projection, isKnown := s.projections[number]
-	if !isKnown {
-		projection, err = s.readProjection(number, index)
-		s.projections[number] = projection
+	subjectIndex := getSubjectIndex(&entry)
+	known, isKnown := s.projections[number]
+	if !isKnown || (known.projection != nil && known.firstIndex > subjectIndex) {
+		known.firstIndex = subjectIndex
+		known.projection, err = s.readProjection(number, subjectIndex)
+		s.projections[number] = known
 	}
-	if projection == nil && (err == nil || errors.Is(err, custody.ErrHistoryTooLong)) {
-		projection, err = s.source.ReadProjection(&custody.Container{Number: number, LastIndex: index}, index)
+	if known.projection == nil && (err == nil || errors.Is(err, custody.ErrHistoryTooLong)) {
+		earlierState := &custody.Container{Number: number, LastIndex: index}
+		known.projection, err = s.source.ReadProjection(earlierState, subjectIndex)
+	}
+	if errors.Is(err, custody.ErrHistoryTooLong) {
+		s.omittedCount++
+		return nil
 	}
 	if err == nil {
-		s.addEntry(projection, index)
+		s.addEntry(known.projection, index)
 	}
 	return err
 }
