@@ -74,3 +74,11 @@ A page's leaf shows each row's two list heads and a digest of the rest. It needs
 belongs to one container. A history receipt without this proof is invalid under version 2: accepting it with a warning
 would let whoever cuts a receipt also delete the proof. The price is that a node cannot issue one for a recently changed
 container while the consortium has no quorum.
+
+## Cost of a handoff
+
+`BenchmarkHandoff` of the replica, with a million containers, took 1.43 to 1.98 µs a handoff in 0.1.0, and 2.37 to 2.82 µs
+with the first build of these rules and the two lanes (three alternating runs on an idle machine). That fleet fits the old
+row cache, so the table gains nothing there. The profile showed five searches for member ids, a lookup of the receiver's
+name, and cache misses in a table that lacked the heap's huge pages. We removed those, and have not timed the result on an
+idle machine.
