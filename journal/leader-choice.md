@@ -41,3 +41,12 @@ The hard part of option 3 is that leading is itself a load, so any follower look
 Doubling every timeout without a limit would make a company wait minutes after a long partition. Only a failed *vote* doubles,
 because a vote starts only once a majority has answered. Pre-votes stay under 1.2 s plus the measured round trip. Reports flow
 without a leader, so the first campaign already knows the voters' round trips and sync times.
+
+## Overload, and a reboot under overload
+
+With 27 nodes on two cores and 200,000 writes a second offered for a minute, there was no election after the first nine, and the
+longest time without a certificate was 4.0 s.
+
+A reboot of 27 overloaded nodes on four cores still took 20.2 and 24.6 s to the first handoff. The guess was more resignations. The
+logs showed every leader elected within 2 s and then replaying: a flush was due after a number of entries or a minute, however long
+those entries had taken. A node now also flushes after 3 s of work in its lanes, which gave 5.5 s. These are single runs on a busy machine.

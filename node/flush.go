@@ -21,6 +21,10 @@ const (
 	flushPollInterval  = 5 * time.Millisecond
 )
 
+// maxReplayTime of work calls for a flush, because a restart repeats that work. A limit on entries alone lets a slow
+// or overloaded node replay for tens of seconds.
+const maxReplayTime = 3 * time.Second
+
 // flusher is the state of a stateMachine's flushes.
 type flusher struct {
 	// done is closed when the last flush ends, and nil before the first. err is valid from then on.
@@ -31,6 +35,13 @@ type flusher struct {
 	// phase, random in [0, 1), advances the first flush. Replicas apply the same entries, so
 	// they would otherwise all flush at once, and no majority would be free of that load.
 	phase float64
+	// busyTime is how long the two lanes have worked since the last flush began.
+	busyTime time.Duration
+}
+
+// isDue is given the higher of the lanes' demands.
+func (f *flusher) isDue(demand float64) bool {
+	return f.isRequested || max(demand, f.busyTime.Seconds()/maxReplayTime.Seconds())+f.phase >= 1
 }
 
 func (f *flusher) isRunning() bool {
@@ -53,7 +64,7 @@ func (m *stateMachine) flushIfDueLocked(ownDemand float64) error {
 		return err
 	}
 	logDemand, sharedDemand := m.replica.GetFlushDemand()
-	isDue := f.isRequested || max(logDemand, sharedDemand)+f.phase >= 1
+	isDue := f.isDue(max(logDemand, sharedDemand))
 	if isDue && m.replica.CanFlushSharedLane() || logDemand >= separateFlushDemand && m.replica.CanFlush() {
 		m.startFlushLocked()
 	}

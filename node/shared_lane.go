@@ -68,10 +68,12 @@ func (m *stateMachine) executeSharedTaskLocked() (isExecuted bool, err error) {
 	}
 	lane.isExecuting = true
 	m.mutex.Unlock()
+	startTime := time.Now()
 	task.Execute()
 	m.monitors[contract.Shared].guard.endSlot()
 	m.mutex.Lock()
 	lane.isExecuting = false
+	m.flusher.busyTime += time.Since(startTime)
 	if err := m.deliverLocked(m.replica.FinishSharedTask(task)); err != nil || lane.isSuspended {
 		return true, err
 	}

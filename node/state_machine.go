@@ -46,6 +46,7 @@ func newStateMachine(n *node) *stateMachine {
 
 // Apply implements companylog.StateMachine.
 func (m *stateMachine) Apply(entries []companylog.Entry) error {
+	startTime := time.Now()
 	for i, entry := range entries {
 		if len(entry.Data) > 0 {
 			m.intake.HandleApplied()
@@ -62,6 +63,7 @@ func (m *stateMachine) Apply(entries []companylog.Entry) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.flusher.busyTime += time.Since(startTime)
 	demand, _ := m.replica.GetFlushDemand()
 	return m.flushIfDueLocked(demand)
 }
