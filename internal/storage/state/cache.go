@@ -16,6 +16,9 @@ const (
 
 	// reclaimRatio is the number of bytes examined for eviction for each byte appended.
 	reclaimRatio = 4
+	// Clean rows may use one part in minCleanDivisor of the limit, however many are unflushed. Otherwise a
+	// loaded row is evicted before its use, and each one allocates a chunk.
+	minCleanDivisor = 4
 )
 
 // rowCache is a log-structured write-back cache: a hash index over rows in append-only chunks.
@@ -254,7 +257,7 @@ func (c *rowCache) reclaimRows(budgetBytes int) {
 	c.hasRoom = 4*(fixedBytes+c.clean.liveBytes) <= 3*c.limitBytes
 	for budgetBytes > 0 && len(c.clean.chunks) > 0 {
 		isMostlyLive := c.clean.allocatedBytes <= 2*c.clean.liveBytes+int64(4*c.chunkBytes)
-		if fixedBytes+c.clean.allocatedBytes <= c.limitBytes && isMostlyLive {
+		if c.clean.allocatedBytes <= max(c.limitBytes-fixedBytes, c.limitBytes/minCleanDivisor) && isMostlyLive {
 			return
 		}
 		oldest, offset := c.clean.chunks[0], c.reclaimOffset
