@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nerova-freight/ledger/contract/commitment"
-	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
@@ -51,6 +50,7 @@ type Committer struct {
 	files  *SnapshotFiles
 	logger *slog.Logger
 	queues map[commitment.Kind]chan *sharedlane.Capture
+	pacer  pagePacer
 
 	mutex sync.Mutex
 	// results holds, for each kind, the last certified point and the later ones, oldest first.
@@ -73,6 +73,7 @@ func NewCommitter(files *SnapshotFiles, logger *slog.Logger) *Committer {
 	for _, kind := range kinds {
 		committer.queues[kind] = make(chan *sharedlane.Capture, maxQueuedCaptureCount)
 	}
+	committer.pacer.isSuperseded = func() bool { return len(committer.queues[commitment.KindTable]) > 0 }
 	return committer
 }
 
@@ -151,7 +152,8 @@ func (c *Committer) HashCaptures(ctx context.Context) {
 
 func (c *Committer) computeResult(capture *sharedlane.Capture, previous *rowtable.Tree) (result, error) {
 	if capture.Point.Kind == commitment.KindTable {
-		tree, err := rowtable.BuildTree(capture.Rows, previous, custody.HashPage)
+		c.pacer.start(capture.Rows.GetPageCount())
+		tree, err := rowtable.BuildTree(capture.Rows, previous, c.pacer.hashPage)
 		if err != nil {
 			capture.Close()
 			return result{}, err
