@@ -63,7 +63,10 @@ func (m *stateMachine) superviseLanes() error {
 func (n *node) checkRollback(progress *replica.Progress) error {
 	keys := n.loadSigningKeys()
 	for _, batch := range progress.UnknownBatches {
-		if slices.ContainsFunc(keys, func(key ed25519.PrivateKey) bool { return batch.SigningKey.Equal(key.Public()) }) {
+		if slices.ContainsFunc(
+			keys,
+			func(key ed25519.PrivateKey) bool { return batch.SigningKey.Equal(key.Public()) },
+		) {
 			return fmt.Errorf("the shared chain holds batch %d of %s, which the company's log does not: the disks of "+
 				"all its nodes were rolled back, or another installation has its signing key; "+
 				"restore the company as generation %d from a backup, or from this node's %s (see docs/recovery.md)",

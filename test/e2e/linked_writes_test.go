@@ -17,7 +17,9 @@ import (
 
 func makeBookedHandoff(container string, receiver *cluster.Company) []*nerovav1.Transaction {
 	return []*nerovav1.Transaction{
-		client.Handoff(&client.Custody{Container: container, To: receiver.Name}), client.Put(container, []byte("booked")),
+		client.Handoff(
+			&client.Custody{Container: container, To: receiver.Name},
+		), client.Put(container, []byte("booked")),
 	}
 }
 

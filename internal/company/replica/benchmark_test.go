@@ -61,7 +61,13 @@ func newApplyBenchmark(b *testing.B) *applyBenchmark {
 	runtime.LockOSThread()
 	contracts, err := execution.NewRegistry(records.Contract{}, custody.Contract{})
 	require.NoError(b, err)
-	config, secret, directory := consortiumtest.New("pbft", benchmarkMemberCount+1, 2).Config, ledger.NewSecret([32]byte{1}), b.TempDir()
+	config, secret, directory := consortiumtest.New(
+		"pbft",
+		benchmarkMemberCount+1,
+		2,
+	).Config, ledger.NewSecret(
+		[32]byte{1},
+	), b.TempDir()
 	options := replica.Options{
 		Company: config.Members[0].Name, Genesis: config, Secret: secret, Contracts: contracts,
 		OpenStorage: func() (*storage.Storage, error) {
@@ -103,7 +109,8 @@ func (a *applyBenchmark) applyRecords(records ...[]byte) {
 		task.Execute()
 		output, _ := a.replica.FinishSharedTask(task) // The next Apply repeats an error.
 		a.index++
-		_, err = a.replica.Apply(a.index, replica.EncodeLogEntry(replica.Stamp{RequestWindow: time.Hour}, output.LaneRecords))
+		_, err = a.replica.Apply(a.index,
+			replica.EncodeLogEntry(replica.Stamp{RequestWindow: time.Hour}, output.LaneRecords))
 	}
 	if logDemand, sharedDemand := a.replica.GetFlushDemand(); max(logDemand, sharedDemand) >= 1 {
 		a.startFlush()
@@ -142,7 +149,10 @@ func (a *applyBenchmark) drawRow(skew float64) int {
 	return int(uint64(rank) * 2_654_435_761 % benchmarkRowCount)
 }
 
-func (a *applyBenchmark) encodeTransaction(name string, operation interface{ Encode() ([]byte, error) }) ledger.Transaction {
+func (a *applyBenchmark) encodeTransaction(
+	name string,
+	operation interface{ Encode() ([]byte, error) },
+) ledger.Transaction {
 	payload, err := operation.Encode()
 	if err != nil {
 		a.Fatal(err)
@@ -180,7 +190,12 @@ func (a *applyBenchmark) applySlot(batchLength int, makeOperation func(origin in
 	}
 	progress, err := a.replica.GetProgress()
 	require.NoError(a, err)
-	applyRecord(agentlog.Record{Blocks: []global.Block{block}, Certificates: []ledger.Certificate{{Checkpoint: progress.Applied}}})
+	applyRecord(
+		agentlog.Record{
+			Blocks:       []global.Block{block},
+			Certificates: []ledger.Certificate{{Checkpoint: progress.Applied}},
+		},
+	)
 	applyRecord(agentlog.Record{Weaves: []agentlog.Weave{{Block: block, IsStored: true}}})
 }
 
@@ -191,10 +206,21 @@ func BenchmarkPut(b *testing.B) {
 	a.measureSteps(requestsPerEntry*putsPerRequest, func() {
 		for requestIndex := range requests {
 			for index := range transactions {
-				value := fmt.Appendf(nil, `{"booking":"NRV-%08d","shipper":"S%05d","from":"NLRTM","to":"SGSIN","type":"45G1","kg":%d,"etd":"2027-01-02","v":1,"notes":"%0*x"}`,
-					a.random.IntN(1e8), a.random.IntN(1e5), a.random.IntN(1e5), int(60*a.random.ExpFloat64()), a.random.Uint64())
+				value := fmt.Appendf(
+					nil,
+					`{"booking":"NRV-%08d","shipper":"S%05d","from":"NLRTM","to":"SGSIN","type":"45G1",`+
+						`"kg":%d,"etd":"2027-01-02","v":1,"notes":"%0*x"}`,
+					a.random.IntN(
+						1e8,
+					),
+					a.random.IntN(1e5),
+					a.random.IntN(1e5),
+					int(60*a.random.ExpFloat64()),
+					a.random.Uint64(),
+				)
 				write := records.Write{Key: "bench0/booking/" + strconv.Itoa(a.drawRow(0.99)), Value: value}
-				transactions[index] = a.encodeTransaction(records.Name, records.Operation{Writes: []records.Write{write}})
+				transactions[index] = a.encodeTransaction(records.Name,
+					records.Operation{Writes: []records.Write{write}})
 			}
 			requests[requestIndex] = encodeRequest(contract.Private, uuid.Must(uuid.NewV7()).String(), transactions...)
 		}
@@ -226,9 +252,13 @@ func runHandoffs(b *testing.B, restartsFirst bool) {
 	var containers [benchmarkMemberCount][][custody.NumberLength]byte
 	for serial := 0; serial < benchmarkRowCount; {
 		a.applySlot(1000, func(origin int) custody.Operation {
-			number := fmt.Sprintf("XA%cU%06d", 'A'+serial/benchmarkRowCount, uint64(serial)*2_654_435_761%benchmarkRowCount)
+			number := fmt.Sprintf("XA%cU%06d", 'A'+serial/benchmarkRowCount,
+				uint64(serial)*2_654_435_761%benchmarkRowCount)
 			number += string(custody.ComputeCheckDigit(number))
-			containers[origin], serial = append(containers[origin], [custody.NumberLength]byte([]byte(number))), serial+1
+			containers[origin], serial = append(
+				containers[origin],
+				[custody.NumberLength]byte([]byte(number)),
+			), serial+1
 			return custody.Operation{Kind: custody.KindRegister, Container: number}
 		})
 	}
@@ -242,10 +272,16 @@ func runHandoffs(b *testing.B, restartsFirst bool) {
 			number := held[index]
 			held[index], containers[origin] = held[len(held)-1], held[:len(held)-1]
 			containers[receiver] = append(containers[receiver], number)
-			return custody.Operation{Kind: custody.KindHandoff, Container: string(number[:]), Company: a.members[receiver].Name, Event: custody.Event{
-				Type: "GTIN", Time: custody.EventTime{UnixMilli: 1.7e12}, Location: "NLRTM", Load: custody.LoadLaden,
-				Seals: []string{strconv.Itoa(a.random.IntN(1e7))},
-			}}
+			return custody.Operation{
+				Kind:      custody.KindHandoff,
+				Container: string(number[:]),
+				Company:   a.members[receiver].Name,
+				Event: custody.Event{
+					Type: "GTIN", Time: custody.EventTime{UnixMilli: 1.7e12}, Location: "NLRTM",
+					Load:  custody.LoadLaden,
+					Seals: []string{strconv.Itoa(a.random.IntN(1e7))},
+				},
+			}
 		})
 	})
 }

@@ -72,7 +72,11 @@ func newHarness(t *testing.T, customContracts ...contract.Contract) *harness {
 }
 
 func (h *harness) newRegistry() execution.Registry {
-	builtIn := []contract.Contract{records.Contract{GetHolder: custody.GetHolder}, custody.Contract{}, governance.Contract{}}
+	builtIn := []contract.Contract{
+		records.Contract{GetHolder: custody.GetHolder},
+		custody.Contract{},
+		governance.Contract{},
+	}
 	contracts, err := execution.NewRegistry(append(builtIn, h.customContracts...)...)
 	require.NoError(h, err)
 	return contracts
@@ -217,7 +221,8 @@ func (h *harness) makeTransaction(name string, operation interface{ Encode() ([]
 func (h *harness) makePut(id, value string) []byte {
 	operation := records.Operation{Writes: []records.Write{{Key: "booking", Value: []byte(value)}}}
 	transactions := []ledger.Transaction{h.makeTransaction(records.Name, operation)}
-	record, _ := replica.EncodeRequest(contract.Private, replica.NewRequestKey(id), h.getProgress().OpenExpiryBucket, transactions)
+	record, _ := replica.EncodeRequest(contract.Private, replica.NewRequestKey(id), h.getProgress().OpenExpiryBucket,
+		transactions)
 	return record
 }
 
@@ -226,7 +231,9 @@ func (h *harness) makeRegistration() ledger.Transaction {
 }
 
 func makeBatch(origin string, number uint64, transactions ...ledger.Transaction) ledger.Batch {
-	batch := ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: origin, Number: number, TransactionCount: len(transactions)}}
+	batch := ledger.Batch{
+		BatchHeader: ledger.BatchHeader{Origin: origin, Number: number, TransactionCount: len(transactions)},
+	}
 	for _, transaction := range transactions {
 		batch.Body = ledger.AppendTransaction(batch.Body, transaction)
 	}

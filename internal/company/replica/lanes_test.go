@@ -168,7 +168,8 @@ func TestLostMarkerIsRepeated(t *testing.T) {
 func TestBlocksQueuedBeyondTheEndOfAnEpochAreDropped(t *testing.T) {
 	h := newHarness(t)
 	h.applyBarrier()
-	_, err := h.tryApply(h.makeWeave(1, h.makeEpochChange()...), h.makeWeave(2, makeBatch("company1", 2, h.makeRegistration())))
+	_, err := h.tryApply(h.makeWeave(1, h.makeEpochChange()...),
+		h.makeWeave(2, makeBatch("company1", 2, h.makeRegistration())))
 	require.NoError(t, err)
 	h.flush()
 	require.EqualValues(t, 1, h.certify(h.apply().Progress.Applied).Progress.Keyring.Config.Epoch)

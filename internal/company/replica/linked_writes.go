@@ -46,7 +46,9 @@ func appendLinkedWrites(buffer []byte, writes linkedWrites) []byte {
 
 func readLinkedWrites(reader *codec.Reader) linkedWrites {
 	return linkedWrites{
-		count: reader.ReadSize(ledger.MaxBatchTransactionCount), credential: reader.ReadString(), body: reader.ReadBytes(),
+		count: reader.ReadSize(
+			ledger.MaxBatchTransactionCount,
+		), credential: reader.ReadString(), body: reader.ReadBytes(),
 	}
 }
 

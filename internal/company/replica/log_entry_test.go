@@ -23,7 +23,8 @@ func (h *harness) makeRandomPuts(seed byte, count, valueBytes int) (puts []ledge
 	for range count {
 		value := make([]byte, valueBytes)
 		_, _ = random.Read(value)
-		puts = append(puts, h.makeTransaction(records.Name, records.Operation{Writes: []records.Write{{Key: "booking", Value: value}}}))
+		puts = append(puts,
+			h.makeTransaction(records.Name, records.Operation{Writes: []records.Write{{Key: "booking", Value: value}}}))
 	}
 	return puts
 }
@@ -71,7 +72,8 @@ func TestRefusedRequestInAFrameStaysOutOfTheChainFile(t *testing.T) {
 	h.applyPut(expiredID)
 	h.advanceTime(2 * requestWindow)
 	h.apply(encodeRequest(contract.Private, "a", accepted[:100]...), encodeRequest(contract.Private, "a", refused[0]))
-	h.apply(encodeRequest(contract.Private, expiredID, refused[1]), encodeRequest(contract.Private, "b", accepted[100:]...))
+	h.apply(encodeRequest(contract.Private, expiredID, refused[1]),
+		encodeRequest(contract.Private, "b", accepted[100:]...))
 	segment := h.readPrivateSegment()
 	holdsValue := func(put ledger.Transaction) bool { return bytes.Contains(segment, put.Payload[100:150]) }
 	require.True(t, holdsValue(accepted[99]) && holdsValue(accepted[100]))

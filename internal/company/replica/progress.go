@@ -69,8 +69,9 @@ func (p *Progress) ResolvePosition(position ledger.Position) (contract.Scope, er
 	switch {
 	case position.IsShared() && position.Generation <= uint64(len(p.Keyring.Config.Recoveries))+1 &&
 		position != p.GetPosition(contract.Shared, position.Index):
-		return 0, fmt.Errorf("position %s is not in the shared chain: since an offline recovery, that index belongs to %s",
-			position, p.GetPosition(contract.Shared, position.Index))
+		return 0, fmt.Errorf(
+			"position %s is not in the shared chain: since an offline recovery, that index belongs to %s", position,
+			p.GetPosition(contract.Shared, position.Index))
 	case position.IsShared():
 		return contract.Shared, nil
 	case position.Company != p.Company:

@@ -31,9 +31,17 @@ func TestFenceDropsRecordsOfAnOldBarrierOrAfterAGap(t *testing.T) {
 func TestApplyTakesOnlyAnOriginsNextBatch(t *testing.T) {
 	h := newHarness(t)
 	h.applyBarrier()
-	first, conflicting, second := makeBatch("company1", 1, h.makeRegistration()), makeBatch("company1", 1), makeBatch("company1", 2)
+	first, conflicting, second := makeBatch(
+		"company1",
+		1,
+		h.makeRegistration(),
+	), makeBatch(
+		"company1",
+		1,
+	), makeBatch("company1", 2)
 	output := h.weave(1, second, first, conflicting, makeBatch("stranger", 1), second, first)
-	require.Equal(t, []ledger.BatchHeader{first.BatchHeader, second.BatchHeader}, findEvent[agentlog.SlotApplied](t, output).Batches)
+	require.Equal(t, []ledger.BatchHeader{first.BatchHeader, second.BatchHeader},
+		findEvent[agentlog.SlotApplied](t, output).Batches)
 	require.Equal(t, uint64(3), output.Progress.Applied.Size)
 	require.Equal(t, uint64(1), h.weave(3, makeBatch("company1", 3)).Progress.Applied.Slot, "slot 2 is missing")
 }
@@ -53,15 +61,18 @@ func TestDisplacedBatchTakesANewNumber(t *testing.T) {
 func TestEpochEndsWithTheApprovingSlot(t *testing.T) {
 	h := newHarness(t)
 	h.applyBarrier()
-	proposal := h.makeTransaction(governance.Name, governance.Operation{Kind: governance.KindPropose, Change: quotaChange})
-	output := h.weave(1, makeBatch("company1", 1, proposal), makeBatch("company2", 1, proposal), makeBatch("company3", 1, proposal))
+	proposal := h.makeTransaction(governance.Name,
+		governance.Operation{Kind: governance.KindPropose, Change: quotaChange})
+	output := h.weave(1, makeBatch("company1", 1, proposal), makeBatch("company2", 1, proposal),
+		makeBatch("company3", 1, proposal))
 	last := findEvent[agentlog.SlotApplied](t, output)
 	require.Equal(t, uint64(1), last.NextConfig.Epoch)
 	require.Equal(t, last.Checkpoint, h.weave(2, makeBatch("company1", 2)).Progress.Applied)
 
 	require.NoError(t, h.replica.BeginFlush()())
 	h.crashAndReplay()
-	output = h.apply(h.makeNextRecord(agentlog.Record{Certificates: []ledger.Certificate{{Checkpoint: last.Checkpoint}}}))
+	output = h.apply(
+		h.makeNextRecord(agentlog.Record{Certificates: []ledger.Certificate{{Checkpoint: last.Checkpoint}}}))
 	require.Equal(t, 5, findEvent[agentlog.EpochStarted](t, output).Config.Members[0].Quota)
 	require.Equal(t, last.Checkpoint, h.weave(2, makeBatch("company1", 2)).Progress.Applied, "a weave of epoch 0")
 	entries := h.readEntries(contract.Shared)
@@ -74,11 +85,14 @@ func TestPrivateTransactionSeesTheConfigurationAtItsPosition(t *testing.T) {
 	h.apply(replica.EncodeActivationRecord(replica.Rules{Contracts: map[string]int{"epoch": 1}}))
 	h.applyBarrier()
 	readEpoch := func(requestID string) []byte {
-		return h.apply(encodeRequest(contract.Private, requestID, ledger.Transaction{Contract: "epoch"})).Requests[0].Outcomes[0].Output
+		output := h.apply(encodeRequest(contract.Private, requestID, ledger.Transaction{Contract: "epoch"}))
+		return output.Requests[0].Outcomes[0].Output
 	}
 	require.Equal(t, []byte{0}, readEpoch("before the slot"))
-	proposal := h.makeTransaction(governance.Name, governance.Operation{Kind: governance.KindPropose, Change: quotaChange})
-	h.weave(1, makeBatch("company1", 1, proposal), makeBatch("company2", 1, proposal), makeBatch("company3", 1, proposal))
+	proposal := h.makeTransaction(governance.Name,
+		governance.Operation{Kind: governance.KindPropose, Change: quotaChange})
+	h.weave(1, makeBatch("company1", 1, proposal), makeBatch("company2", 1, proposal),
+		makeBatch("company3", 1, proposal))
 	require.Equal(t, []byte{1}, readEpoch("before the certificate"))
 	require.NoError(t, h.replica.BeginFlush()())
 	h.crashAndReplay()
@@ -105,7 +119,8 @@ func TestCrashAtAnyFlushRebuildsTheSameLedger(t *testing.T) {
 			func() { h.applyBarrier() },
 			func() { h.apply(h.makePut("a", "1")) },
 			func() {
-				batch = findEvent[agentlog.BatchCreated](t, h.apply(encodeRequest(contract.Shared, "b", h.makeRegistration()))).Batch
+				output := h.apply(encodeRequest(contract.Shared, "b", h.makeRegistration()))
+				batch = findEvent[agentlog.BatchCreated](t, output).Batch
 			},
 			func() { h.apply(h.makeNextRecord(agentlog.Record{Blocks: []global.Block{global.NewBlock(2, nil)}})) },
 			func() { h.weave(1, batch) },
@@ -128,7 +143,8 @@ func TestCrashAtAnyFlushRebuildsTheSameLedger(t *testing.T) {
 func FuzzApply(f *testing.F) {
 	f.Add(encodeAgentRecord(agentlog.Record{Nonce: 1}))
 	f.Add(encodeRequest(contract.Shared, "a", ledger.Transaction{Contract: "custody", Payload: []byte{1, 1}}))
-	f.Add(encodeRequest(contract.Private, uuid.Nil.String(), ledger.Transaction{Contract: "records", Payload: []byte{1}}))
+	f.Add(
+		encodeRequest(contract.Private, uuid.Nil.String(), ledger.Transaction{Contract: "records", Payload: []byte{1}}))
 	f.Fuzz(func(t *testing.T, record []byte) {
 		h := newHarness(t)
 		if output, err := h.tryApply(record); err == nil {

@@ -49,7 +49,8 @@ func TestRequestIDsExpireByElapsedTimeUnderRuleVersion1(t *testing.T) {
 	require.Equal(t, replica.PhaseExpired, h.apply(h.makePut(dated, "1")).Requests[0].Phase)
 
 	h.stamp.Time = h.stamp.Time.Add(-requestWindow)
-	require.Equal(t, replica.PhaseExpired, h.apply(h.makePut(dated, "1")).Requests[0].Phase, "after the clock jumped back")
+	require.Equal(t, replica.PhaseExpired, h.apply(h.makePut(dated, "1")).Requests[0].Phase,
+		"after the clock jumped back")
 }
 
 func TestClockJumpForgetsNoRequest(t *testing.T) {

@@ -46,7 +46,8 @@ func TestNoRecordVersionRepeatsAfterARestore(t *testing.T) {
 			require.False(t, isGivenOut[version])
 			isGivenOut[version] = true
 			require.NoError(t, h.replica.Query(t.Context(), func(query *replica.Query) error {
-				page, _, err := records.ListRecords(query.GetScan(records.Name), query.GetEntryFunc(contract.Private), "", "", 1)
+				page, _, err := records.ListRecords(query.GetScan(records.Name), query.GetEntryFunc(contract.Private),
+					"", "", 1)
 				require.Equal(t, version, page[0].Version)
 				return err
 			}))

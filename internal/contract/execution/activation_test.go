@@ -65,7 +65,10 @@ func TestContractIsUnknownBeforeItsActivationEpoch(t *testing.T) {
 
 func TestSharedContractRunsOnlyIfTheConfigurationActivatesIt(t *testing.T) {
 	members := consortiumtest.New("test", 4, 1)
-	function := functionContract{contract.Shared, func(*contract.Context) contract.Outcome { return contract.Outcome{} }}
+	function := functionContract{
+		contract.Shared,
+		func(*contract.Context) contract.Outcome { return contract.Outcome{} },
+	}
 	executor := newFunctionExecutor(t, rowMap{}, function)
 	var entry ledger.Entry
 	executor.Execute(contract.Shared, 1, []byte("function"), nil, &entry)

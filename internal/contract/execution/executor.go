@@ -57,7 +57,11 @@ type Executor struct {
 // NewExecutor returns an Executor on store. checkEngine returns an error for a
 // configuration whose global engine is unknown or outside its bound.
 func NewExecutor(registry Registry, store contract.State, checkEngine func(*consortium.Config) error) *Executor {
-	executor := &Executor{checkEngine: checkEngine, buffer: writeBuffer{store: store}, scratch: make([]byte, 0, scratchBytes)}
+	executor := &Executor{
+		checkEngine: checkEngine,
+		buffer:      writeBuffer{store: store},
+		scratch:     make([]byte, 0, scratchBytes),
+	}
 	for name, implementation := range registry {
 		added := binding{
 			name: name, contract: implementation, scope: implementation.Scope(),
@@ -103,7 +107,10 @@ func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, pay
 	}
 	entry.Transaction.Contract, entry.Transaction.Payload = binding.name, payload
 	if binding.rateLimit.Interval > 0 && !e.admitTransaction(binding.name, binding.rateLimit, entry) {
-		entry.Outcome = contract.Outcome{Code: contract.CodeRateLimited, Reason: "the company exceeds this contract's rate limit; send a new request later"}
+		entry.Outcome = contract.Outcome{
+			Code:   contract.CodeRateLimited,
+			Reason: "the company exceeds this contract's rate limit; send a new request later",
+		}
 		return
 	}
 	e.scope, e.pendingConfig = scope, nil
@@ -120,7 +127,8 @@ func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, pay
 	entry.Outcome = e.invokeApply(binding, payload)
 	if e.shared.hasMissingRow {
 		entry.Outcome = contract.Reject(contract.CodeUndeclaredRead,
-			"the contract read a shared row that ReadShared did not read, or the request reads over %d MiB of shared rows",
+			"the contract read a shared row that ReadShared did not read, "+
+				"or the request reads over %d MiB of shared rows",
 			MaxSharedReadBytes>>20)
 	} else if e.buffer.hasOversizedKey {
 		entry.Outcome = contract.Reject(contract.CodeMalformed, "a key exceeds %d bytes", contract.MaxKeyBytes)
@@ -179,7 +187,8 @@ func (h *host) Reconfigure(next *consortium.Config) error {
 		return errors.New("this slot has changed the configuration already")
 	}
 	if err := next.CheckRuleVersion(); err != nil {
-		h.unsupportedErr = fmt.Errorf("governance has started epoch %d, which needs a later release: %w", next.Epoch, err)
+		h.unsupportedErr = fmt.Errorf("governance has started epoch %d, which needs a later release: %w", next.Epoch,
+			err)
 	}
 	if err := h.CheckConfig(next); err != nil {
 		return err

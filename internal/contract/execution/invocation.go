@@ -44,7 +44,10 @@ func (e *Executor) convertPanic(name string, value any) contract.Outcome {
 	} else if e.observer != nil {
 		e.observer.HandlePanic(name, value)
 	}
-	return contract.Outcome{Code: contract.CodePanic, Reason: "the contract panicked; the node's log has the stack trace"}
+	return contract.Outcome{
+		Code:   contract.CodePanic,
+		Reason: "the contract panicked; the node's log has the stack trace",
+	}
 }
 
 // invokeHint runs call, a method of a contract that cannot change an outcome, and ignores its panic.

@@ -60,10 +60,14 @@ func TestPanicIsARejectionWithFixedTextAndNoWrites(t *testing.T) {
 	var outcomes []contract.Outcome
 	for _, value := range []any{"text", errors.New("error"), nil} {
 		rows := rowMap{}
-		executor := newFunctionExecutor(t, rows, functionContract{contract.Private, func(ctx *contract.Context) contract.Outcome {
-			ctx.State.Put([]byte("key"), nil)
-			panic(value)
-		}})
+		executor := newFunctionExecutor(
+			t,
+			rows,
+			functionContract{contract.Private, func(ctx *contract.Context) contract.Outcome {
+				ctx.State.Put([]byte("key"), nil)
+				panic(value)
+			}},
+		)
 		cursor := executor.NewKeyCursor(contract.Private, encodeFunctionCalls(""))
 		require.Nil(t, cursor.PredictNextKey())
 		executor.DeclareKeys(contract.Private, encodeFunctionCalls(""), nil)
@@ -88,7 +92,8 @@ func TestStorageFaultIsNoOutcome(t *testing.T) {
 	executor := newFunctionExecutor(t, rowMap{}, function)
 	executePrivateFunction(executor)
 	require.ErrorAs(t, executor.Err(), new(contract.CorruptStateError))
-	require.PanicsWithValue(t, "store", func() { executePrivateFunction(newFunctionExecutor(t, panickingStore{}, function)) })
+	require.PanicsWithValue(t, "store",
+		func() { executePrivateFunction(newFunctionExecutor(t, panickingStore{}, function)) })
 }
 
 func TestPrivateTransactionReadsOnlyDeclaredSharedRows(t *testing.T) {
@@ -100,11 +105,13 @@ func TestPrivateTransactionReadsOnlyDeclaredSharedRows(t *testing.T) {
 		}
 		return contract.Outcome{Output: value}
 	}}
-	leader := newFunctionExecutor(t, rowMap{"sadded\x00a": []byte("1"), "sadded\x00b": nil, "sadded\x00d": nil}, function)
+	leader := newFunctionExecutor(t, rowMap{"sadded\x00a": []byte("1"), "sadded\x00b": nil, "sadded\x00d": nil},
+		function)
 	encoded := execution.AppendSharedReads(nil, leader.CollectSharedReads(encodeFunctionCalls("a", "b", "c")))
 	follower := newFunctionExecutor(t, panickingStore{}, function)
 	follower.SetSharedReads(execution.ReadSharedReads(codec.NewReader(encoded)))
-	for readKey, expectedCode := range map[string]string{"a": "", "b": "", "c": "absent", "d": contract.CodeUndeclaredRead} {
+	expectedCodes := map[string]string{"a": "", "b": "", "c": "absent", "d": contract.CodeUndeclaredRead}
+	for readKey, expectedCode := range expectedCodes {
 		key = readKey
 		require.Equal(t, expectedCode, executePrivateFunction(follower).Code, key)
 	}
@@ -127,10 +134,14 @@ func TestWriteDigestDistinguishesWrites(t *testing.T) {
 		func(state contract.State) { state.Delete([]byte("ab")) },
 	}
 	for _, write := range append(writes, writes...) {
-		executor := newFunctionExecutor(t, rowMap{}, functionContract{contract.Private, func(ctx *contract.Context) contract.Outcome {
-			write(ctx.State)
-			return contract.Outcome{}
-		}})
+		executor := newFunctionExecutor(
+			t,
+			rowMap{},
+			functionContract{contract.Private, func(ctx *contract.Context) contract.Outcome {
+				write(ctx.State)
+				return contract.Outcome{}
+			}},
+		)
 		executePrivateFunction(executor)
 		digests[executor.TakeDigest()] = true
 	}

@@ -29,17 +29,28 @@ func predictKeys(t testing.TB, scope contract.Scope, transactions ...ledger.Tran
 }
 
 func encodeOperations(t testing.TB) (handoff, put ledger.Transaction) {
-	handoffPayload, err := custody.Operation{Kind: custody.KindHandoff, Container: "CSQU3054383", Company: "port1"}.Encode()
+	handoffPayload, err := custody.Operation{
+		Kind:      custody.KindHandoff,
+		Container: "CSQU3054383",
+		Company:   "port1",
+	}.Encode()
 	require.NoError(t, err)
 	putPayload, err := records.Operation{Writes: []records.Write{{Key: "booking/1", Value: []byte("1")}}}.Encode()
 	require.NoError(t, err)
-	return ledger.Transaction{Contract: custody.Name, Payload: handoffPayload}, ledger.Transaction{Contract: records.Name, Payload: putPayload}
+	return ledger.Transaction{
+			Contract: custody.Name,
+			Payload:  handoffPayload,
+		}, ledger.Transaction{
+			Contract: records.Name,
+			Payload:  putPayload,
+		}
 }
 
 func TestPredictKeysNamesTheRowsOfTheScope(t *testing.T) {
 	handoff, put := encodeOperations(t)
 	require.Equal(t, []string{"scustody\x00t\x0b\x1e\x7f\x64\x1e"}, predictKeys(t, contract.Shared, put, handoff))
-	require.Equal(t, []string{"precords\x00booking/1", "precords\x00booking/1"}, predictKeys(t, contract.Private, put, handoff, put))
+	require.Equal(t, []string{"precords\x00booking/1", "precords\x00booking/1"},
+		predictKeys(t, contract.Private, put, handoff, put))
 }
 
 func FuzzPredictKeys(f *testing.F) {
@@ -48,6 +59,7 @@ func FuzzPredictKeys(f *testing.F) {
 	f.Add(put.Payload)
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		require.Len(t, predictKeys(t, contract.Shared, ledger.Transaction{Contract: custody.Name, Payload: payload}), 1)
-		require.Len(t, predictKeys(t, contract.Private, ledger.Transaction{Contract: records.Name, Payload: payload}), 1)
+		require.Len(t, predictKeys(t, contract.Private, ledger.Transaction{Contract: records.Name, Payload: payload}),
+			1)
 	})
 }

@@ -78,7 +78,8 @@ func (a *ledgerAPI) startSubmission(
 		return err
 	}
 	if count := list.getCount(); count < 1 || count > nerovav1.MaxTransactionCount {
-		return status.Errorf(codes.InvalidArgument, "request has %d transactions, expected 1 to %d", count, nerovav1.MaxTransactionCount)
+		return status.Errorf(codes.InvalidArgument, "request has %d transactions, expected 1 to %d", count,
+			nerovav1.MaxTransactionCount)
 	}
 	timeout, err := getSubmitTimeout(ctx, request)
 	if err != nil {
@@ -170,7 +171,8 @@ func checkReference(progress *replica.Progress, transaction *nerovav1.Transactio
 func getSubmitTimeout(ctx context.Context, request *nerovav1.SubmitRequest) (time.Duration, error) {
 	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, defaultSubmitTimeout)
 	if timeout > maxSubmitTimeout {
-		return 0, newInvalidArgument("timeout_ms", fmt.Errorf("%d exceeds the limit %d", request.TimeoutMs, maxSubmitTimeout.Milliseconds()))
+		return 0, newInvalidArgument("timeout_ms",
+			fmt.Errorf("%d exceeds the limit %d", request.TimeoutMs, maxSubmitTimeout.Milliseconds()))
 	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		remaining := time.Until(deadline)
@@ -224,7 +226,12 @@ func (s *resultStorage) reset() {
 }
 
 // describeResponse converts a response, given the contract of each of its transactions.
-func describeResponse(requestID string, response service.Response, contractNames []string, storage *resultStorage) *nerovav1.SubmitResponse {
+func describeResponse(
+	requestID string,
+	response service.Response,
+	contractNames []string,
+	storage *resultStorage,
+) *nerovav1.SubmitResponse {
 	described := &nerovav1.SubmitResponse{RequestId: requestID, Status: nerovav1.Status_PENDING}
 	if response.IsPending {
 		return described
@@ -278,7 +285,10 @@ func (a *ledgerAPI) Submit(ctx context.Context, request *nerovav1.SubmitRequest)
 }
 
 // GetRequest implements nerovav1.LedgerServer.
-func (a *ledgerAPI) GetRequest(ctx context.Context, request *nerovav1.GetRequestRequest) (*nerovav1.SubmitResponse, error) {
+func (a *ledgerAPI) GetRequest(
+	ctx context.Context,
+	request *nerovav1.GetRequestRequest,
+) (*nerovav1.SubmitResponse, error) {
 	ctx, setHeader := deferPositionHeader(ctx)
 	defer setHeader()
 	// The first query applies the limits and waits for the consistency.
@@ -289,21 +299,27 @@ func (a *ledgerAPI) GetRequest(ctx context.Context, request *nerovav1.GetRequest
 	if err != nil {
 		return nil, convertError(err)
 	}
-	return runScan(ctx, a, (*nerovav1.GetRequestRequest)(nil), func(query *replica.Query) (*nerovav1.SubmitResponse, error) {
-		grant, err := getCredential(ctx).getGrant(token.LevelRead)
-		if err != nil {
-			return nil, err
-		}
-		contractNames, err := readContractNames(query, grant, response.First, len(response.Outcomes)-response.LinkedCount)
-		if err == nil && response.FirstLinked.Index > 0 {
-			_, err = readContractNames(query, grant, response.FirstLinked, response.LinkedCount)
-		}
-		if err != nil {
-			return nil, err
-		}
-		contractNames = append(contractNames, slices.Repeat([]string{records.Name}, response.LinkedCount)...)
-		return describeResponse(request.RequestId, response, contractNames, new(resultStorage)), nil
-	})
+	return runScan(
+		ctx,
+		a,
+		(*nerovav1.GetRequestRequest)(nil),
+		func(query *replica.Query) (*nerovav1.SubmitResponse, error) {
+			grant, err := getCredential(ctx).getGrant(token.LevelRead)
+			if err != nil {
+				return nil, err
+			}
+			contractNames, err := readContractNames(query, grant, response.First,
+				len(response.Outcomes)-response.LinkedCount)
+			if err == nil && response.FirstLinked.Index > 0 {
+				_, err = readContractNames(query, grant, response.FirstLinked, response.LinkedCount)
+			}
+			if err != nil {
+				return nil, err
+			}
+			contractNames = append(contractNames, slices.Repeat([]string{records.Name}, response.LinkedCount)...)
+			return describeResponse(request.RequestId, response, contractNames, new(resultStorage)), nil
+		},
+	)
 }
 
 // readContractNames fails unless grant may see the outcomes of the count entries from first.

@@ -111,7 +111,12 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	if err != nil {
 		return report, err
 	}
-	a := &auditor{Options: options, lastBatchNumbers: map[string]uint64{}, openedAnchors: map[uint64][]openedAnchor{}, anchoredGeneration: 1}
+	a := &auditor{
+		Options:            options,
+		lastBatchNumbers:   map[string]uint64{},
+		openedAnchors:      map[uint64][]openedAnchor{},
+		anchoredGeneration: 1,
+	}
 	if a.summary, err = decodeSummary(encoded); err != nil {
 		return report, err
 	}
@@ -184,14 +189,16 @@ func (a *auditor) checkPrivateEntry(ctx context.Context) error {
 	case entry.Kind == ledger.KindOpening:
 		a.anchorViolation = nil
 		if a.report.Generation++; entry.Origin != a.summary.Company || entry.Generation != a.report.Generation {
-			return a.private.fail("it opens generation %d of %q, expected %d of %q", entry.Generation, entry.Origin, a.report.Generation, a.summary.Company)
+			return a.private.fail("it opens generation %d of %q, expected %d of %q", entry.Generation, entry.Origin,
+				a.report.Generation, a.summary.Company)
 		}
 	case a.report.Generation == 0:
 		return a.private.fail("it is not an opening entry")
 	case entry.Kind == ledger.KindWeave:
 		return a.checkWeave(ctx, wovenSize)
 	case entry.Kind == ledger.KindAnchor:
-		a.openedAnchors[entry.BatchNumber] = append(a.openedAnchors[entry.BatchNumber], openedAnchor{a.private.anchor, a.report.Generation})
+		a.openedAnchors[entry.BatchNumber] = append(a.openedAnchors[entry.BatchNumber],
+			openedAnchor{a.private.anchor, a.report.Generation})
 	case entry.Kind == ledger.KindActivation:
 		a.privateVersions[entry.Transaction.Contract] = entry.ContractVersion
 		a.executor.SetPrivateVersions(a.privateVersions, 1)
@@ -200,7 +207,12 @@ func (a *auditor) checkPrivateEntry(ctx context.Context) error {
 		}
 	case entry.Kind == ledger.KindPrivate:
 		a.selectSharedReads(entry)
-		expected := &ledger.Entry{Kind: ledger.KindPrivate, Origin: a.summary.Company, Time: entry.Time, SharedSize: entry.SharedSize}
+		expected := &ledger.Entry{
+			Kind:       ledger.KindPrivate,
+			Origin:     a.summary.Company,
+			Time:       entry.Time,
+			SharedSize: entry.SharedSize,
+		}
 		if entry.RuleVersion != 0 {
 			expected.RuleVersion, expected.Credential = entry.RuleVersion, entry.Credential
 			expected.Generation, expected.LinkedIndex = a.report.Generation, entry.LinkedIndex
@@ -239,7 +251,8 @@ func (a *auditor) checkWeave(ctx context.Context, wovenSize uint64) error {
 		}
 	}
 	if a.shared.tree.GetSize() != marker.SharedSize || a.shared.getRoot() != marker.SharedRoot {
-		return a.private.fail("its size %d and root do not match the end of a slot of the shared chain", marker.SharedSize)
+		return a.private.fail("its size %d and root do not match the end of a slot of the shared chain",
+			marker.SharedSize)
 	}
 	a.report.WeaveCount++
 	a.markedSize = marker.SharedSize
@@ -258,8 +271,9 @@ func (a *auditor) checkSlot(ctx context.Context) error {
 		return a.shared.fail("epoch %d starts without a certificate for the end of the previous one", epoch)
 	}
 	if header.Epoch != epoch || header.Slot != a.slot+1 || header.Time < a.sharedTime {
-		return a.shared.fail("it heads slot %d of epoch %d at time %d, expected slot %d of epoch %d at time %d or later",
-			header.Slot, header.Epoch, header.Time, a.slot+1, epoch, a.sharedTime)
+		return a.shared.fail(
+			"it heads slot %d of epoch %d at time %d, expected slot %d of epoch %d at time %d or later", header.Slot,
+			header.Epoch, header.Time, a.slot+1, epoch, a.sharedTime)
 	}
 	a.slot, a.sharedTime = header.Slot, header.Time
 	a.executor.BeginSlot(&header)
@@ -323,26 +337,30 @@ func (a *auditor) checkCertificates() (isCertified bool, err error) {
 
 func (a *auditor) checkBatch(ctx context.Context, batch ledger.Batch) error {
 	if a.lastBatchNumbers[batch.Origin]++; batch.Number != a.lastBatchNumbers[batch.Origin] {
-		return a.shared.fail("slot %d takes batch %d of %q, expected batch %d", a.slot, batch.Number, batch.Origin, a.lastBatchNumbers[batch.Origin])
+		return a.shared.fail("slot %d takes batch %d of %q, expected batch %d", a.slot, batch.Number, batch.Origin,
+			a.lastBatchNumbers[batch.Origin])
 	}
 	for range batch.TransactionCount {
 		if err := a.shared.readKind(ctx, ledger.KindShared); err != nil {
 			return err
 		}
 		batch.Body = ledger.AppendTransaction(batch.Body, a.shared.entry.Transaction)
-		if err := a.checkTransaction(contract.Shared, a.shared, &ledger.Entry{Kind: ledger.KindShared, Origin: batch.Origin, Time: a.sharedTime}); err != nil {
+		expected := &ledger.Entry{Kind: ledger.KindShared, Origin: batch.Origin, Time: a.sharedTime}
+		if err := a.checkTransaction(contract.Shared, a.shared, expected); err != nil {
 			return err
 		}
 	}
 	if !batch.Verify(a.keyring) {
-		return a.shared.fail("batch %d of %q in slot %d does not match its signature", batch.Number, batch.Origin, a.slot)
+		return a.shared.fail("batch %d of %q in slot %d does not match its signature", batch.Number, batch.Origin,
+			a.slot)
 	}
 	a.report.BatchSignatureCount++
 	if batch.Origin != a.summary.Company {
 		return nil
 	}
 	candidates := a.openedAnchors[batch.Number]
-	switch position := slices.IndexFunc(candidates, func(opened openedAnchor) bool { return opened.anchor == batch.Anchor }); {
+	isMatch := func(opened openedAnchor) bool { return opened.anchor == batch.Anchor }
+	switch position := slices.IndexFunc(candidates, isMatch); {
 	case position >= 0:
 		a.report.AnchorCount++
 		a.anchoredGeneration = candidates[position].generation
@@ -393,7 +411,9 @@ func (a *auditor) checkEnd() error {
 	case a.report.CertifiedSize > a.markedSize:
 		return &Violation{fmt.Sprintf("no weave marker places the entries from shared:%d", a.markedSize)}
 	case len(a.certificates) > 0:
-		return &Violation{fmt.Sprintf("the certificate of slot %d matches no slot of the shared chain", a.certificates[0].Slot)}
+		return &Violation{
+			fmt.Sprintf("the certificate of slot %d matches no slot of the shared chain", a.certificates[0].Slot),
+		}
 	case a.private.getRoot() != a.summary.PrivateRoot:
 		return &Violation{"the private chain's entries do not match its stored root"}
 	case hasher.computeDigest() != a.summary.StateDigest:

@@ -52,7 +52,8 @@ func recordLedgers(t *testing.T) (privateOnly, complete *recordedSource) {
 	live.Token, err = company.Profile.LoadToken()
 	require.NoError(t, err)
 
-	_, err = writer.Submit(t.Context(), client.Put("booking", []byte("1")), client.PutIfVersion("booking", []byte("2"), 999))
+	_, err = writer.Submit(t.Context(), client.Put("booking", []byte("1")),
+		client.PutIfVersion("booking", []byte("2"), 999))
 	require.NoError(t, err)
 	privateOnly = recordSource(t, live)
 	registration := client.Register(&client.Custody{Container: "CSQU3054383"})
@@ -75,7 +76,13 @@ func recordSource(t *testing.T, live audit.Source) *recordedSource {
 func newOptions(t testing.TB, source audit.Source, contracts ...contract.Contract) audit.Options {
 	registry, err := execution.NewRegistry(contracts...)
 	require.NoError(t, err)
-	return audit.Options{Source: source, Contracts: registry, CheckEngine: node.Extensions{}.CheckGlobalEngine, FS: vfs.NewMem(), Directory: "state"}
+	return audit.Options{
+		Source:      source,
+		Contracts:   registry,
+		CheckEngine: node.Extensions{}.CheckGlobalEngine,
+		FS:          vfs.NewMem(),
+		Directory:   "state",
+	}
 }
 
 // alteredRecords gives the outcomes of records, but leaves another state.
@@ -112,7 +119,7 @@ func TestAudit(t *testing.T) {
 		for _, source := range []*recordedSource{privateOnly, source} {
 			_, err := audit.Run(t.Context(), getOptions(source))
 			require.NoError(t, err)
-			for part, data := range [][]byte{source.summary, source.pages[storage.PrivateChain], source.pages[storage.SharedChain]} {
+			for part, data := range append([][]byte{source.summary}, source.pages[:]...) {
 				for offset := range data {
 					data[offset] ^= 2
 					_, err := audit.Run(t.Context(), getOptions(source))
@@ -130,15 +137,18 @@ func TestAudit(t *testing.T) {
 		requireViolation(t, newOptions(t, source, alteredRecords{}, custody.Contract{}), "state differs")
 
 		rewritten := *source
-		rewritten.pages[storage.PrivateChain] = bytes.ReplaceAll(source.pages[storage.PrivateChain], []byte("booking"), []byte("cooking"))
-		requireViolation(t, newOptions(t, &rewritten, records.Contract{}, custody.Contract{}), "does not match its private chain")
+		rewritten.pages[storage.PrivateChain] = bytes.ReplaceAll(source.pages[storage.PrivateChain], []byte("booking"),
+			[]byte("cooking"))
+		requireViolation(t, newOptions(t, &rewritten, records.Contract{}, custody.Contract{}),
+			"does not match its private chain")
 	})
 }
 
 func FuzzAudit(f *testing.F) {
 	f.Add([]byte{1}, []byte{1, 0}, []byte{1, 0})
 	f.Fuzz(func(t *testing.T, summary, private, shared []byte) {
-		options := newOptions(t, &recordedSource{summary, [2][]byte{private, shared}}, records.Contract{}, custody.Contract{})
+		options := newOptions(t, &recordedSource{summary, [2][]byte{private, shared}}, records.Contract{},
+			custody.Contract{})
 		options.Genesis = consortiumtest.New("pbft", 4, 1).Config
 		_, err := audit.Run(t.Context(), options)
 		require.Error(t, err)

@@ -33,7 +33,8 @@ func NewHandler(source Source) http.Handler {
 		case slots <- struct{}{}:
 			defer func() { <-slots }()
 		default:
-			http.Error(writer, fmt.Sprintf("the node is serving %d audit requests already", maxRequestCount), http.StatusTooManyRequests)
+			http.Error(writer, fmt.Sprintf("the node is serving %d audit requests already", maxRequestCount),
+				http.StatusTooManyRequests)
 			return
 		}
 		var body []byte

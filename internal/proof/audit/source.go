@@ -47,7 +47,8 @@ type Summary struct {
 }
 
 func (s *Summary) encode() []byte {
-	buffer := codec.AppendUint(codec.AppendUint(codec.AppendString([]byte{formatVersion}, s.Company), s.PrivateSize), s.SharedSize)
+	buffer := codec.AppendUint(codec.AppendUint(codec.AppendString([]byte{formatVersion}, s.Company), s.PrivateSize),
+		s.SharedSize)
 	buffer = codec.AppendList(append(buffer, s.PrivateRoot[:]...), s.Certificates, ledger.AppendCertificate)
 	return append(buffer, s.StateDigest[:]...)
 }

@@ -75,7 +75,8 @@ func TestHandoffIsNotAnsweredBeforeItsMarker(t *testing.T) {
 		p := leader.process
 		leader.setSharedLaneStopped(true)
 		leader.submitRequest(sent)
-		w.waitUntil(settleTimeout, "the handoff is woven", func() bool { return p.progress.WovenSlot > p.progress.Executed.Slot })
+		w.waitUntil(settleTimeout, "the handoff is woven",
+			func() bool { return p.progress.WovenSlot > p.progress.Executed.Slot })
 		w.runFor(50 * time.Millisecond)
 		leader.isIsolated = true
 		leader.setSharedLaneStopped(false)
