@@ -73,6 +73,9 @@ func (e *execution) findTarget(index uint64) (target, contract.Outcome) {
 	case !container.NeedsProof(index):
 		return target{index, ActionMoved, container.Holder, container.Holder, false}, contract.Outcome{}
 	}
+	if host, isDryRun := e.Host.(dryRunHost); isDryRun {
+		return newTarget(&host.projection.getRecord(index).HistoryEntry), contract.Outcome{}
+	}
 	data := verifyProof(e.Host.GetKeyring(), e.operation.Proof, index)
 	if data == nil {
 		return target{}, contract.Reject(CodeNotCorrectable,
@@ -85,12 +88,16 @@ func (e *execution) findTarget(index uint64) (target, contract.Outcome) {
 		return target{}, contract.Reject(CodeNotCorrectable, "shared:%d is not in the history of %s",
 			index, container.Number)
 	}
-	isDeparture := proved.Operation.getPublicEvent().isDeparture()
-	found := target{index, proved.Output.Action, proved.Origin, proved.Origin, isDeparture}
+	return newTarget(&proved), contract.Outcome{}
+}
+
+func newTarget(entry *HistoryEntry) target {
+	isDeparture := entry.Operation.getPublicEvent().isDeparture()
+	found := target{entry.Index, entry.Output.Action, entry.Origin, entry.Origin, isDeparture}
 	if found.action.IsTransfer() {
-		found.giver, found.receiver = proved.GetParties()
+		found.giver, found.receiver = entry.GetParties()
 	}
-	return found, contract.Outcome{}
+	return found
 }
 
 // assumeTarget is findTarget for an older handoff under rule version 1, which takes the sender's word for its parties.

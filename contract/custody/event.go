@@ -91,6 +91,12 @@ func (e *Event) HasDetails() bool {
 		len(e.Vessel)+len(e.Voyage)+len(e.Facility) > 0
 }
 
+// IsDeparture reports whether the event states that the container leaves, or is with an outside party.
+func (e *Event) IsDeparture() bool { return (&Operation{Event: *e}).getPublicEvent().isDeparture() }
+
+// IsArrival reports whether the event states that the container arrives at a member.
+func (e *Event) IsArrival() bool { return (&Operation{Event: *e}).getPublicEvent().isArrival() }
+
 // isDepartureType reports whether a container leaves a place in an event of eventType.
 func isDepartureType(eventType string) bool {
 	return eventType == "GTOT" || eventType == "LOAD" || eventType == "PICK"

@@ -12,6 +12,8 @@ type Custody struct {
 	OutsideParty OutsideParty
 	// HolderChange is the registration, transfer or annulment with which that custody began.
 	HolderChange *Record
+	// LatestMove is the holder's latest movement by that time, or else HolderChange.
+	LatestMove *Record
 }
 
 // OutsideParty is the trucker or depot that has a container.
@@ -30,7 +32,8 @@ type tenure struct {
 	start int64
 }
 
-func (r *Record) getEffectiveTime() int64 {
+// GetEffectiveTime returns when the event counts as having happened, in Unix milliseconds.
+func (r *Record) GetEffectiveTime() int64 {
 	return getEffectiveTime(r.Event.Time.UnixMilli, r.latestTime)
 }
 
@@ -111,25 +114,25 @@ func (t *tenure) findFirstMovementTime() (first int64) {
 	return first
 }
 
-// findOutsideParty returns the outside party of the latest move at unixMilli. As in the container table, movements
-// are compared by the second, and then by their order in the chain.
-func (t *tenure) findOutsideParty(unixMilli int64) OutsideParty {
+// findLatestMove returns the latest move at unixMilli. As in the container table, movements are compared by the
+// second, and then by their order in the chain.
+func (t *tenure) findLatestMove(unixMilli int64) *Record {
 	latest, latestSecond := t.holderChange, uint32(0)
 	for _, movement := range t.movements {
-		eventTime := movement.getEffectiveTime()
+		eventTime := movement.GetEffectiveTime()
 		if movement.IsEffective && eventTime <= unixMilli && convertToSecond(eventTime) >= latestSecond {
 			latest, latestSecond = movement, convertToSecond(eventTime)
 		}
 	}
-	return latest.OutsideParty
+	return latest
 }
 
 // FindCustody returns who had the container at the event time unixMilli. found is false before the first tenure.
 func (p *Projection) FindCustody(unixMilli int64) (custody Custody, found bool) {
 	for _, current := range slices.Backward(p.tenures) {
 		if current.start <= unixMilli {
-			holderChange := current.holderChange
-			return Custody{holderChange.Output.Holder, current.findOutsideParty(unixMilli), holderChange}, true
+			holderChange, move := current.holderChange, current.findLatestMove(unixMilli)
+			return Custody{holderChange.Output.Holder, move.OutsideParty, holderChange, move}, true
 		}
 	}
 	return Custody{}, false

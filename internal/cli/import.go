@@ -8,96 +8,80 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
-	"strconv"
 	"strings"
-	"time"
 
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
+	"github.com/spf13/pflag"
 
-	"github.com/nerova-freight/ledger/internal/cli/importer"
-	"github.com/nerova-freight/ledger/internal/platform/timetext"
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
-// maxListedRowCount is the size up to which the text output lists the successful rows too.
-const maxListedRowCount = 50
-
-type importFlags struct {
-	parse               importer.ParseOptions
-	run                 importer.RunOptions
-	columns             []string
-	timezone, dateOrder string
-	reportFile          string
-}
-
-// importReport is the JSON output of nerova import.
-type importReport struct {
-	Mode           importer.Mode             `json:"mode"`
-	IsDryRun       bool                      `json:"dry_run"`
-	SharedColumns  map[importer.Field]string `json:"shared_columns"`
-	PrivateColumns []string                  `json:"private_columns"`
-	Counts         map[importer.Status]int   `json:"counts"`
-	Rows           []importer.RowResult      `json:"rows"`
-}
+const maxInputFileBytes = 512 << 20
 
 func newImportCommand(flags *globalFlags) *cobra.Command {
-	var values importFlags
+	request := &nerovav1.ImportRequest{}
+	var reportPath string
 	command := &cobra.Command{
 		Use:   "import FILE",
-		Short: "Register or hand off the containers in a CSV file",
-		Long: `Register or hand off the containers in a CSV file.
+		Short: "Record the moves in a CSV or EDIFACT file",
+		Long: `Record the moves in a CSV file, or in EDIFACT CODECO and COARRI messages.
 
-The file needs the column container, and may have to, event_type, event_time, location and seal. A file
-with a to column hands off; any other registers. Every member sees those columns. All other columns stay
-in this company's private records, under import/CONTAINER/.
+A CSV file needs the column container, and may have to, event_type, event_time, location and seal. With
+to it hands off. With event_type or event_time but no to, it records movements. Any other file registers.
+The other columns and EDIFACT's references stay in this company's private records, under import/CONTAINER/.
 
-Importing a file again moves nothing twice. The exit code is 0 only if every row is in the ledger.`,
-		Example: "  nerova import gate-out.csv --column container='Box No' --column to=Receiver --timezone Europe/Amsterdam --dry-run",
-		Args:    cobra.ExactArgs(1),
+Importing a file again moves nothing twice, and a changed row corrects its move. The exit code is 0 only
+if the ledger now says what the file says.`,
+		Example: `  nerova import gate-out.csv --event-type GTOT --column outside_party=Trucker --dry-run
+  nerova import discharge.edi --timezone Europe/Amsterdam --party MSK=carrier1
+  nerova import --waiting`,
+		Args: func(command *cobra.Command, arguments []string) error {
+			if request.Waiting {
+				return cobra.ExactArgs(0)(command, arguments)
+			}
+			return cobra.ExactArgs(1)(command, arguments)
+		},
 	}
 	setClientRun(flags, command, func(ctx context.Context, call *clientCall, arguments []string) error {
-		return values.importFile(ctx, call, arguments[0])
+		return runImport(ctx, call, request, strings.Join(arguments, ""), reportPath)
 	})
 	set := command.Flags()
-	set.BoolVar(&values.run.IsDryRun, "dry-run", false, "check every row against the ledger and write nothing")
-	set.StringArrayVar(&values.columns, "column", nil, "fill a shared field from a column with another name, as `FIELD=HEADER`; load, remark and outside_party are filled only this way")
-	set.StringVar(&values.timezone, "timezone", "", "the `ZONE` of event times without an offset, such as Europe/Amsterdam or +02:00")
-	set.StringVar(&values.dateOrder, "date-order", "", "the `ORDER` in dates such as 01/07/2026: dmy or mdy")
-	set.StringVar(&values.parse.Encoding, "encoding", "", "the file's text `ENCODING`, such as windows-1252 (default UTF-8, or what a byte order mark says)")
-	set.BoolVar(&values.parse.AsMarked, "as-marked", false, "register markings that are not valid ISO 6346 or ILU numbers")
-	set.StringVar(&values.parse.Batch, "batch", "", "treat rows as new moves even if they equal rows imported under another `NAME`")
-	set.BoolVar(&values.run.RetryRejected, "retry-rejected", false, "run rows that an earlier import rejected, even if their containers have changed since")
-	set.StringVar(&values.reportFile, "report", "", "write every row's result to this CSV `FILE`")
+	addFileFlags(set, request, &reportPath)
+	set.BoolVar(&request.DryRun, "dry-run", false, "check every row against the ledger and write nothing")
+	set.BoolVar(&request.Waiting, "waiting", false, "instead of a file, run and list the EDIFACT reports that wait")
+	set.StringArrayVar(&request.PrivateColumn, "private-column", nil, "keep the column with this `HEADER` private")
+	set.StringVar(&request.Timezone, "timezone", "",
+		"the `ZONE` of event times without an offset, such as Europe/Amsterdam or +02:00")
+	set.StringVar(&request.DateOrder, "date-order", "",
+		"the `ORDER` in dates such as 01/07/2026 or 27-Jan-05: dmy, mdy or ymd")
+	set.StringVar(&request.Mode, "mode", "", "the `MODE` of a CSV file: register, handoff or movement")
+	set.StringVar(&request.EventType, "event-type", "", "the event `TYPE` of CSV rows without one")
+	set.StringVar(&request.To, "to", "",
+		"the receiving `MEMBER` of CSV rows without one, and of EDIFACT loads with an unknown operator")
+	set.StringArrayVar(&request.Party, "party", nil, "the member for an EDIFACT operator's code, as `CODE=MEMBER`")
+	set.BoolVar(&request.AsMarked, "as-marked", false, "accept markings that are not valid ISO 6346 or ILU numbers")
+	set.StringVar(&request.Batch, "batch", "",
+		"treat rows without a time of day as new moves, even if they equal rows imported under another `NAME`")
+	set.BoolVar(&request.RetryRejected, "retry-rejected", false,
+		"also run rows that were declined, superseded, or rejected before their containers changed")
 	return command
 }
 
-func (f *importFlags) parseOptions() (err error) {
-	f.parse.ColumnNames = map[importer.Field]string{}
-	for _, mapping := range f.columns {
-		field, header, _ := strings.Cut(mapping, "=")
-		if header == "" || !slices.Contains(importer.Fields, importer.Field(field)) {
-			return fmt.Errorf("--column is %q, expected FIELD=HEADER with FIELD one of %v", mapping, importer.Fields)
-		}
-		f.parse.ColumnNames[importer.Field(field)] = header
-	}
-	order := timetext.DateOrder(strings.ToLower(f.dateOrder))
-	if order != "" && order != timetext.DayFirst && order != timetext.MonthFirst {
-		return fmt.Errorf("--date-order is %q, expected dmy or mdy", f.dateOrder)
-	}
-	if f.parse.Times.DateOrder = order; f.timezone != "" {
-		if f.parse.Times.Location, err = timetext.ParseLocation(f.timezone); err != nil {
-			return fmt.Errorf("--timezone: %w", err)
-		}
-	}
-	return nil
+// addFileFlags adds the flags that import and reconcile share.
+func addFileFlags(set *pflag.FlagSet, request *nerovav1.ImportRequest, reportPath *string) {
+	set.StringArrayVar(&request.Column, "column", nil, "fill a field from a CSV column, as `FIELD=HEADER`")
+	set.StringVar(&request.Encoding, "encoding", "",
+		"the file's text `ENCODING`, such as windows-1252 (default UTF-8, or what the file declares)")
+	set.StringVar(reportPath, "report", "", "write the results to this CSV `FILE`")
 }
 
-func (f *importFlags) parseFile(input io.Reader, path string) (*importer.File, error) {
-	if err := f.parseOptions(); err != nil {
-		return nil, err
-	}
+// parseInputFile reads the file at path, or standard input for "-", under the options of request.
+func parseInputFile(
+	call *clientCall, path string, request *nerovav1.ImportRequest,
+	parse func(*nerovav1.ImportRequest) (*importfile.File, error),
+) (*importfile.File, error) {
+	input := call.command.InOrStdin()
 	if path != "-" {
 		opened, err := os.Open(path)
 		if err != nil {
@@ -106,59 +90,65 @@ func (f *importFlags) parseFile(input io.Reader, path string) (*importer.File, e
 		defer opened.Close()
 		input = opened
 	}
-	file, err := importer.Parse(input, f.parse)
+	data, err := io.ReadAll(io.LimitReader(input, maxInputFileBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(data) > maxInputFileBytes {
+		return nil, fmt.Errorf("%s has more than %d bytes; split it", path, maxInputFileBytes)
+	}
+	request.File, request.FileName = data, strings.ToValidUTF8(filepath.Base(path), "?")
+	file, err := parse(request)
+	request.File = nil
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return file, nil
 }
 
-func (f *importFlags) importFile(ctx context.Context, call *clientCall, path string) error {
-	file, err := f.parseFile(call.command.InOrStdin(), path)
+func runImport(ctx context.Context, call *clientCall, request *nerovav1.ImportRequest, path, reportPath string) error {
+	file := &importfile.File{}
+	var err error
+	if !request.Waiting {
+		file, err = parseInputFile(call, path, request, func(request *nerovav1.ImportRequest) (*importfile.File, error) {
+			return importfile.Parse(request, nil)
+		})
+	}
 	if err != nil {
 		return err
 	}
-	var reportFile *os.File
-	if f.reportFile != "" {
-		// The report must neither replace the input nor fail after the rows have been written.
-		if reportFile, err = createOutputFile(f.reportFile, path); err != nil {
-			return err
-		}
-		defer reportFile.Close()
-	}
-	if !call.flags.isJSON {
-		printImportPlan(call.command.OutOrStdout(), file, f.run.IsDryRun)
-	}
-	bar := progressbar.NewOptions(max(len(file.Rows), 1),
-		progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
-		progressbar.OptionShowCount(), progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())
-	f.run.FileName, f.run.OnRowDone = filepath.Base(path), func() { _ = bar.Add(1) }
-	results, err := importer.Run(ctx, call.Client, file, f.run)
-	_ = bar.Finish() // A failure to draw the bar is no failure of the import.
+	writeReport, err := openReportFile(reportPath, path)
 	if err != nil {
 		return err
 	}
-	report := importReport{
-		Mode: file.Mode, IsDryRun: f.run.IsDryRun, SharedColumns: file.SharedColumns,
-		PrivateColumns: append([]string{}, file.PrivateColumns...), Counts: map[importer.Status]int{}, Rows: results,
-	}
-	for _, status := range importer.Statuses {
-		report.Counts[status] = 0
-	}
-	failureCount := 0
-	for _, result := range results {
-		if report.Counts[result.Status]++; !result.Status.IsSuccess() {
-			failureCount++
+	var response *nerovav1.ImportResponse
+	if request.Waiting {
+		response, err = importWaitingReports(ctx, call.Client, request)
+	} else {
+		if !call.flags.isJSON {
+			printImportPlan(call.command.OutOrStdout(), file, request.DryRun)
 		}
+		response, err = importRows(ctx, call.Client, request, file.Rows)
 	}
-	err = call.flags.printResult(call.command, report, report.printText)
-	if reportFile != nil {
-		err = errors.Join(err, writeImportReport(reportFile, results), reportFile.Close())
+	report := newImportReport(file.Layout, response, request.DryRun)
+	printErr := call.flags.printResult(call.command, report, report.printText)
+	return errors.Join(err, printErr, writeReport(report.listCSVRows), report.checkRows())
+}
+
+// openReportFile creates the file of --report, unless path is empty. A report must neither replace the input nor fail
+// after the work is done. write closes the file.
+func openReportFile(path, inputPath string) (write func(listRows func() [][]string) error, err error) {
+	if path == "" {
+		return func(func() [][]string) error { return nil }, nil
 	}
-	if failureCount > 0 {
-		err = errors.Join(err, fmt.Errorf("%d of %s failed; importing the file again is safe", failureCount, formatRowCount(len(results))))
-	}
-	return err
+	output, err := createOutputFile(path, inputPath)
+	return func(listRows func() [][]string) error {
+		rows := listRows()
+		for index, row := range rows {
+			rows[index] = escapeFormulas(row)
+		}
+		return errors.Join(csv.NewWriter(output).WriteAll(rows), output.Close())
+	}, err
 }
 
 // createOutputFile creates path, readable by its owner only, unless it is the file at inputPath.
@@ -169,65 +159,4 @@ func createOutputFile(path, inputPath string) (*os.File, error) {
 		return nil, fmt.Errorf("%s is the input file", path)
 	}
 	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-}
-
-func printImportPlan(output io.Writer, file *importer.File, isDryRun bool) {
-	if isDryRun {
-		fmt.Fprint(output, "Dry run, nothing is written. ")
-	}
-	if file.Mode == importer.ModeHandoff {
-		fmt.Fprintf(output, "Handing off the containers in %s, because the file has a to column.\n", formatRowCount(len(file.Rows)))
-	} else {
-		fmt.Fprintf(output, "Registering the containers in %s, because the file has no to column.\n", formatRowCount(len(file.Rows)))
-	}
-	var shared []string
-	for _, field := range importer.Fields {
-		if header, isFilled := file.SharedColumns[field]; isFilled {
-			shared = append(shared, fmt.Sprintf("%s=%q", field, header))
-		}
-	}
-	fmt.Fprintf(output, "Shared with all members: %s\n", strings.Join(shared, ", "))
-	if len(file.PrivateColumns) > 0 {
-		fmt.Fprintf(output, "Kept private: %s\n", escapeText(strings.Join(file.PrivateColumns, ", ")))
-		if file.Mode == importer.ModeRegister {
-			fmt.Fprintln(output, "If one of these names the receiver, hand off with --column to=HEADER.")
-		}
-	}
-	if file.SharedColumns[importer.FieldEventType] != "" && file.SharedColumns[importer.FieldLoad] == "" {
-		fmt.Fprintln(output, "The DCSA feed omits events without laden or empty; share that with --column load=HEADER.")
-	}
-}
-
-func formatRowCount(rowCount int) string {
-	if rowCount == 1 {
-		return "1 row"
-	}
-	return fmt.Sprintf("%d rows", rowCount)
-}
-
-func (r importReport) printText(output io.Writer) {
-	for _, row := range r.Rows {
-		if len(r.Rows) <= maxListedRowCount || !row.Status.IsSuccess() || row.Code != "" {
-			details := appendLabeled(appendLabeled(appendLabeled(nil, "", row.Action), "", row.Position), "", row.Reason)
-			fmt.Fprintf(output, "line %d\t%s\t%s\t%s\n", row.Line, escapeText(fmt.Sprintf("%.32s", row.Container)), row.Status, strings.Join(details, ", "))
-		}
-	}
-	counts := []string{formatRowCount(len(r.Rows))}
-	for _, status := range importer.Statuses {
-		if r.Counts[status] > 0 {
-			counts = append(counts, fmt.Sprintf("%d %s", r.Counts[status], strings.ToLower(string(status))))
-		}
-	}
-	fmt.Fprintln(output, strings.Join(counts, ", "))
-	if r.Mode == importer.ModeHandoff && r.Counts[importer.StatusSkipped] > 0 {
-		fmt.Fprintln(output, "Skipped rows were imported before. If they are new moves, give them an event_time or add --batch NAME.")
-	}
-}
-
-func writeImportReport(output io.Writer, results []importer.RowResult) error {
-	rows := [][]string{{"line", "container", "status", "action", "position", "code", "reason"}}
-	for _, row := range results {
-		rows = append(rows, escapeFormulas([]string{strconv.Itoa(row.Line), row.Container, string(row.Status), row.Action, row.Position, row.Code, row.Reason}))
-	}
-	return csv.NewWriter(output).WriteAll(rows)
 }

@@ -1312,6 +1312,8 @@ type Holder struct {
 	WithOutsideParty bool `protobuf:"varint,6,opt,name=with_outside_party,json=withOutsideParty,proto3" json:"with_outside_party,omitempty"`
 	// The access to outside_party.
 	DetailsAccess DetailsAccess `protobuf:"varint,7,opt,name=details_access,json=detailsAccess,proto3,enum=nerova.v1.DetailsAccess" json:"details_access,omitempty"`
+	// The event of the latest move at that time, after all corrections.
+	Event         *CustodyOperation `protobuf:"bytes,8,opt,name=event,proto3" json:"event,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1393,6 +1395,13 @@ func (x *Holder) GetDetailsAccess() DetailsAccess {
 		return x.DetailsAccess
 	}
 	return DetailsAccess_DETAILS_ACCESS_UNSPECIFIED
+}
+
+func (x *Holder) GetEvent() *CustodyOperation {
+	if x != nil {
+		return x.Event
+	}
+	return nil
 }
 
 type GetReceiptRequest struct {
@@ -1624,7 +1633,7 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12$\n" +
 	"\x0eby_commit_time\x18\x03 \x01(\bR\fbyCommitTime\x12)\n" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
-	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\x94\x02\n" +
+	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\xc7\x02\n" +
 	"\x06Holder\x12\x1c\n" +
 	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x18\n" +
@@ -1632,7 +1641,8 @@ const file_nerova_v1_entry_proto_rawDesc = "" +
 	"\x05entry\x18\x04 \x01(\v2\x10.nerova.v1.EntryR\x05entry\x12#\n" +
 	"\routside_party\x18\x05 \x01(\tR\foutsideParty\x12,\n" +
 	"\x12with_outside_party\x18\x06 \x01(\bR\x10withOutsideParty\x12?\n" +
-	"\x0edetails_access\x18\a \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\"\xb8\x01\n" +
+	"\x0edetails_access\x18\a \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\x121\n" +
+	"\x05event\x18\b \x01(\v2\x1b.nerova.v1.CustodyOperationR\x05event\"\xb8\x01\n" +
 	"\x11GetReceiptRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12\x1c\n" +
 	"\tcontainer\x18\x02 \x01(\tR\tcontainer\x12\x1a\n" +
@@ -1700,6 +1710,7 @@ var file_nerova_v1_entry_proto_goTypes = []any{
 	(*Result)(nil),                // 22: nerova.v1.Result
 	(DetailsAccess)(0),            // 23: nerova.v1.DetailsAccess
 	(*CustodyStatus)(nil),         // 24: nerova.v1.CustodyStatus
+	(*CustodyOperation)(nil),      // 25: nerova.v1.CustodyOperation
 }
 var file_nerova_v1_entry_proto_depIdxs = []int32{
 	0,  // 0: nerova.v1.Entry.kind:type_name -> nerova.v1.EntryKind
@@ -1722,11 +1733,12 @@ var file_nerova_v1_entry_proto_depIdxs = []int32{
 	20, // 17: nerova.v1.GetHolderRequest.time:type_name -> google.protobuf.Timestamp
 	2,  // 18: nerova.v1.Holder.entry:type_name -> nerova.v1.Entry
 	23, // 19: nerova.v1.Holder.details_access:type_name -> nerova.v1.DetailsAccess
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	25, // 20: nerova.v1.Holder.event:type_name -> nerova.v1.CustodyOperation
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_entry_proto_init() }

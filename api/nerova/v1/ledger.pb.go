@@ -830,7 +830,7 @@ var File_nerova_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16nerova/v1/ledger.proto\x12\tnerova.v1\x1a\x17nerova/v1/custody.proto\x1a\x15nerova/v1/entry.proto\x1a\x1anerova/v1/governance.proto\x1a\x17nerova/v1/records.proto\x1a\x16nerova/v1/status.proto\x1a\x1bnerova/v1/transaction.proto\"\x89\x01\n" +
+	"\x16nerova/v1/ledger.proto\x12\tnerova.v1\x1a\x17nerova/v1/custody.proto\x1a\x15nerova/v1/entry.proto\x1a\x1anerova/v1/governance.proto\x1a\x16nerova/v1/import.proto\x1a\x17nerova/v1/records.proto\x1a\x16nerova/v1/status.proto\x1a\x1bnerova/v1/transaction.proto\"\x89\x01\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12:\n" +
@@ -888,13 +888,13 @@ const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\x14invalid_transactions\x18\x03 \x03(\v2\x1d.nerova.v1.InvalidTransactionR\x13invalidTransactions\"D\n" +
 	"\x12InvalidTransaction\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage2\xd4\n" +
-	"\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage2\x93\v\n" +
 	"\x06Ledger\x12=\n" +
 	"\x06Submit\x12\x18.nerova.v1.SubmitRequest\x1a\x19.nerova.v1.SubmitResponse\x12E\n" +
 	"\n" +
 	"GetRequest\x12\x1c.nerova.v1.GetRequestRequest\x1a\x19.nerova.v1.SubmitResponse\x12J\n" +
-	"\tMultiplex\x12\x1b.nerova.v1.MultiplexRequest\x1a\x1c.nerova.v1.MultiplexResponse(\x010\x01\x12;\n" +
+	"\tMultiplex\x12\x1b.nerova.v1.MultiplexRequest\x1a\x1c.nerova.v1.MultiplexResponse(\x010\x01\x12=\n" +
+	"\x06Import\x12\x18.nerova.v1.ImportRequest\x1a\x19.nerova.v1.ImportResponse\x12;\n" +
 	"\tGetRecord\x12\x1b.nerova.v1.GetRecordRequest\x1a\x11.nerova.v1.Record\x12L\n" +
 	"\vListRecords\x12\x1d.nerova.v1.ListRecordsRequest\x1a\x1e.nerova.v1.ListRecordsResponse\x12D\n" +
 	"\fGetContainer\x12\x1e.nerova.v1.GetContainerRequest\x1a\x14.nerova.v1.Container\x12;\n" +
@@ -946,31 +946,33 @@ var file_nerova_v1_ledger_proto_goTypes = []any{
 	(*GetContainerRequest)(nil),     // 15: nerova.v1.GetContainerRequest
 	(*Record)(nil),                  // 16: nerova.v1.Record
 	(*Container)(nil),               // 17: nerova.v1.Container
-	(*ListRecordsRequest)(nil),      // 18: nerova.v1.ListRecordsRequest
-	(*GetHolderRequest)(nil),        // 19: nerova.v1.GetHolderRequest
-	(*GetHistoryRequest)(nil),       // 20: nerova.v1.GetHistoryRequest
-	(*ListContainersRequest)(nil),   // 21: nerova.v1.ListContainersRequest
-	(*ListCorrectionsRequest)(nil),  // 22: nerova.v1.ListCorrectionsRequest
-	(*ListAgreementsRequest)(nil),   // 23: nerova.v1.ListAgreementsRequest
-	(*GetConfigurationRequest)(nil), // 24: nerova.v1.GetConfigurationRequest
-	(*ListEvidenceRequest)(nil),     // 25: nerova.v1.ListEvidenceRequest
-	(*GetEntryRequest)(nil),         // 26: nerova.v1.GetEntryRequest
-	(*ListEntriesRequest)(nil),      // 27: nerova.v1.ListEntriesRequest
-	(*WatchRequest)(nil),            // 28: nerova.v1.WatchRequest
-	(*GetReceiptRequest)(nil),       // 29: nerova.v1.GetReceiptRequest
-	(*GetStatusRequest)(nil),        // 30: nerova.v1.GetStatusRequest
-	(*ListRecordsResponse)(nil),     // 31: nerova.v1.ListRecordsResponse
-	(*Holder)(nil),                  // 32: nerova.v1.Holder
-	(*GetHistoryResponse)(nil),      // 33: nerova.v1.GetHistoryResponse
-	(*ListContainersResponse)(nil),  // 34: nerova.v1.ListContainersResponse
-	(*ListCorrectionsResponse)(nil), // 35: nerova.v1.ListCorrectionsResponse
-	(*ListAgreementsResponse)(nil),  // 36: nerova.v1.ListAgreementsResponse
-	(*Configuration)(nil),           // 37: nerova.v1.Configuration
-	(*ListEvidenceResponse)(nil),    // 38: nerova.v1.ListEvidenceResponse
-	(*Entry)(nil),                   // 39: nerova.v1.Entry
-	(*EntryPage)(nil),               // 40: nerova.v1.EntryPage
-	(*Receipt)(nil),                 // 41: nerova.v1.Receipt
-	(*NodeStatus)(nil),              // 42: nerova.v1.NodeStatus
+	(*ImportRequest)(nil),           // 18: nerova.v1.ImportRequest
+	(*ListRecordsRequest)(nil),      // 19: nerova.v1.ListRecordsRequest
+	(*GetHolderRequest)(nil),        // 20: nerova.v1.GetHolderRequest
+	(*GetHistoryRequest)(nil),       // 21: nerova.v1.GetHistoryRequest
+	(*ListContainersRequest)(nil),   // 22: nerova.v1.ListContainersRequest
+	(*ListCorrectionsRequest)(nil),  // 23: nerova.v1.ListCorrectionsRequest
+	(*ListAgreementsRequest)(nil),   // 24: nerova.v1.ListAgreementsRequest
+	(*GetConfigurationRequest)(nil), // 25: nerova.v1.GetConfigurationRequest
+	(*ListEvidenceRequest)(nil),     // 26: nerova.v1.ListEvidenceRequest
+	(*GetEntryRequest)(nil),         // 27: nerova.v1.GetEntryRequest
+	(*ListEntriesRequest)(nil),      // 28: nerova.v1.ListEntriesRequest
+	(*WatchRequest)(nil),            // 29: nerova.v1.WatchRequest
+	(*GetReceiptRequest)(nil),       // 30: nerova.v1.GetReceiptRequest
+	(*GetStatusRequest)(nil),        // 31: nerova.v1.GetStatusRequest
+	(*ImportResponse)(nil),          // 32: nerova.v1.ImportResponse
+	(*ListRecordsResponse)(nil),     // 33: nerova.v1.ListRecordsResponse
+	(*Holder)(nil),                  // 34: nerova.v1.Holder
+	(*GetHistoryResponse)(nil),      // 35: nerova.v1.GetHistoryResponse
+	(*ListContainersResponse)(nil),  // 36: nerova.v1.ListContainersResponse
+	(*ListCorrectionsResponse)(nil), // 37: nerova.v1.ListCorrectionsResponse
+	(*ListAgreementsResponse)(nil),  // 38: nerova.v1.ListAgreementsResponse
+	(*Configuration)(nil),           // 39: nerova.v1.Configuration
+	(*ListEvidenceResponse)(nil),    // 40: nerova.v1.ListEvidenceResponse
+	(*Entry)(nil),                   // 41: nerova.v1.Entry
+	(*EntryPage)(nil),               // 42: nerova.v1.EntryPage
+	(*Receipt)(nil),                 // 43: nerova.v1.Receipt
+	(*NodeStatus)(nil),              // 44: nerova.v1.NodeStatus
 }
 var file_nerova_v1_ledger_proto_depIdxs = []int32{
 	11, // 0: nerova.v1.SubmitRequest.transactions:type_name -> nerova.v1.Transaction
@@ -989,43 +991,45 @@ var file_nerova_v1_ledger_proto_depIdxs = []int32{
 	0,  // 13: nerova.v1.Ledger.Submit:input_type -> nerova.v1.SubmitRequest
 	2,  // 14: nerova.v1.Ledger.GetRequest:input_type -> nerova.v1.GetRequestRequest
 	5,  // 15: nerova.v1.Ledger.Multiplex:input_type -> nerova.v1.MultiplexRequest
-	14, // 16: nerova.v1.Ledger.GetRecord:input_type -> nerova.v1.GetRecordRequest
-	18, // 17: nerova.v1.Ledger.ListRecords:input_type -> nerova.v1.ListRecordsRequest
-	15, // 18: nerova.v1.Ledger.GetContainer:input_type -> nerova.v1.GetContainerRequest
-	19, // 19: nerova.v1.Ledger.GetHolder:input_type -> nerova.v1.GetHolderRequest
-	20, // 20: nerova.v1.Ledger.GetHistory:input_type -> nerova.v1.GetHistoryRequest
-	21, // 21: nerova.v1.Ledger.ListContainers:input_type -> nerova.v1.ListContainersRequest
-	22, // 22: nerova.v1.Ledger.ListCorrections:input_type -> nerova.v1.ListCorrectionsRequest
-	23, // 23: nerova.v1.Ledger.ListAgreements:input_type -> nerova.v1.ListAgreementsRequest
-	24, // 24: nerova.v1.Ledger.GetConfiguration:input_type -> nerova.v1.GetConfigurationRequest
-	25, // 25: nerova.v1.Ledger.ListEvidence:input_type -> nerova.v1.ListEvidenceRequest
-	3,  // 26: nerova.v1.Ledger.GetState:input_type -> nerova.v1.GetStateRequest
-	26, // 27: nerova.v1.Ledger.GetEntry:input_type -> nerova.v1.GetEntryRequest
-	27, // 28: nerova.v1.Ledger.ListEntries:input_type -> nerova.v1.ListEntriesRequest
-	28, // 29: nerova.v1.Ledger.Watch:input_type -> nerova.v1.WatchRequest
-	29, // 30: nerova.v1.Ledger.GetReceipt:input_type -> nerova.v1.GetReceiptRequest
-	30, // 31: nerova.v1.Ledger.GetStatus:input_type -> nerova.v1.GetStatusRequest
-	1,  // 32: nerova.v1.Ledger.Submit:output_type -> nerova.v1.SubmitResponse
-	1,  // 33: nerova.v1.Ledger.GetRequest:output_type -> nerova.v1.SubmitResponse
-	7,  // 34: nerova.v1.Ledger.Multiplex:output_type -> nerova.v1.MultiplexResponse
-	16, // 35: nerova.v1.Ledger.GetRecord:output_type -> nerova.v1.Record
-	31, // 36: nerova.v1.Ledger.ListRecords:output_type -> nerova.v1.ListRecordsResponse
-	17, // 37: nerova.v1.Ledger.GetContainer:output_type -> nerova.v1.Container
-	32, // 38: nerova.v1.Ledger.GetHolder:output_type -> nerova.v1.Holder
-	33, // 39: nerova.v1.Ledger.GetHistory:output_type -> nerova.v1.GetHistoryResponse
-	34, // 40: nerova.v1.Ledger.ListContainers:output_type -> nerova.v1.ListContainersResponse
-	35, // 41: nerova.v1.Ledger.ListCorrections:output_type -> nerova.v1.ListCorrectionsResponse
-	36, // 42: nerova.v1.Ledger.ListAgreements:output_type -> nerova.v1.ListAgreementsResponse
-	37, // 43: nerova.v1.Ledger.GetConfiguration:output_type -> nerova.v1.Configuration
-	38, // 44: nerova.v1.Ledger.ListEvidence:output_type -> nerova.v1.ListEvidenceResponse
-	4,  // 45: nerova.v1.Ledger.GetState:output_type -> nerova.v1.StateRow
-	39, // 46: nerova.v1.Ledger.GetEntry:output_type -> nerova.v1.Entry
-	40, // 47: nerova.v1.Ledger.ListEntries:output_type -> nerova.v1.EntryPage
-	40, // 48: nerova.v1.Ledger.Watch:output_type -> nerova.v1.EntryPage
-	41, // 49: nerova.v1.Ledger.GetReceipt:output_type -> nerova.v1.Receipt
-	42, // 50: nerova.v1.Ledger.GetStatus:output_type -> nerova.v1.NodeStatus
-	32, // [32:51] is the sub-list for method output_type
-	13, // [13:32] is the sub-list for method input_type
+	18, // 16: nerova.v1.Ledger.Import:input_type -> nerova.v1.ImportRequest
+	14, // 17: nerova.v1.Ledger.GetRecord:input_type -> nerova.v1.GetRecordRequest
+	19, // 18: nerova.v1.Ledger.ListRecords:input_type -> nerova.v1.ListRecordsRequest
+	15, // 19: nerova.v1.Ledger.GetContainer:input_type -> nerova.v1.GetContainerRequest
+	20, // 20: nerova.v1.Ledger.GetHolder:input_type -> nerova.v1.GetHolderRequest
+	21, // 21: nerova.v1.Ledger.GetHistory:input_type -> nerova.v1.GetHistoryRequest
+	22, // 22: nerova.v1.Ledger.ListContainers:input_type -> nerova.v1.ListContainersRequest
+	23, // 23: nerova.v1.Ledger.ListCorrections:input_type -> nerova.v1.ListCorrectionsRequest
+	24, // 24: nerova.v1.Ledger.ListAgreements:input_type -> nerova.v1.ListAgreementsRequest
+	25, // 25: nerova.v1.Ledger.GetConfiguration:input_type -> nerova.v1.GetConfigurationRequest
+	26, // 26: nerova.v1.Ledger.ListEvidence:input_type -> nerova.v1.ListEvidenceRequest
+	3,  // 27: nerova.v1.Ledger.GetState:input_type -> nerova.v1.GetStateRequest
+	27, // 28: nerova.v1.Ledger.GetEntry:input_type -> nerova.v1.GetEntryRequest
+	28, // 29: nerova.v1.Ledger.ListEntries:input_type -> nerova.v1.ListEntriesRequest
+	29, // 30: nerova.v1.Ledger.Watch:input_type -> nerova.v1.WatchRequest
+	30, // 31: nerova.v1.Ledger.GetReceipt:input_type -> nerova.v1.GetReceiptRequest
+	31, // 32: nerova.v1.Ledger.GetStatus:input_type -> nerova.v1.GetStatusRequest
+	1,  // 33: nerova.v1.Ledger.Submit:output_type -> nerova.v1.SubmitResponse
+	1,  // 34: nerova.v1.Ledger.GetRequest:output_type -> nerova.v1.SubmitResponse
+	7,  // 35: nerova.v1.Ledger.Multiplex:output_type -> nerova.v1.MultiplexResponse
+	32, // 36: nerova.v1.Ledger.Import:output_type -> nerova.v1.ImportResponse
+	16, // 37: nerova.v1.Ledger.GetRecord:output_type -> nerova.v1.Record
+	33, // 38: nerova.v1.Ledger.ListRecords:output_type -> nerova.v1.ListRecordsResponse
+	17, // 39: nerova.v1.Ledger.GetContainer:output_type -> nerova.v1.Container
+	34, // 40: nerova.v1.Ledger.GetHolder:output_type -> nerova.v1.Holder
+	35, // 41: nerova.v1.Ledger.GetHistory:output_type -> nerova.v1.GetHistoryResponse
+	36, // 42: nerova.v1.Ledger.ListContainers:output_type -> nerova.v1.ListContainersResponse
+	37, // 43: nerova.v1.Ledger.ListCorrections:output_type -> nerova.v1.ListCorrectionsResponse
+	38, // 44: nerova.v1.Ledger.ListAgreements:output_type -> nerova.v1.ListAgreementsResponse
+	39, // 45: nerova.v1.Ledger.GetConfiguration:output_type -> nerova.v1.Configuration
+	40, // 46: nerova.v1.Ledger.ListEvidence:output_type -> nerova.v1.ListEvidenceResponse
+	4,  // 47: nerova.v1.Ledger.GetState:output_type -> nerova.v1.StateRow
+	41, // 48: nerova.v1.Ledger.GetEntry:output_type -> nerova.v1.Entry
+	42, // 49: nerova.v1.Ledger.ListEntries:output_type -> nerova.v1.EntryPage
+	42, // 50: nerova.v1.Ledger.Watch:output_type -> nerova.v1.EntryPage
+	43, // 51: nerova.v1.Ledger.GetReceipt:output_type -> nerova.v1.Receipt
+	44, // 52: nerova.v1.Ledger.GetStatus:output_type -> nerova.v1.NodeStatus
+	33, // [33:53] is the sub-list for method output_type
+	13, // [13:33] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name
@@ -1039,6 +1043,7 @@ func file_nerova_v1_ledger_proto_init() {
 	file_nerova_v1_custody_proto_init()
 	file_nerova_v1_entry_proto_init()
 	file_nerova_v1_governance_proto_init()
+	file_nerova_v1_import_proto_init()
 	file_nerova_v1_records_proto_init()
 	file_nerova_v1_status_proto_init()
 	file_nerova_v1_transaction_proto_init()

@@ -22,6 +22,7 @@ const (
 	Ledger_Submit_FullMethodName           = "/nerova.v1.Ledger/Submit"
 	Ledger_GetRequest_FullMethodName       = "/nerova.v1.Ledger/GetRequest"
 	Ledger_Multiplex_FullMethodName        = "/nerova.v1.Ledger/Multiplex"
+	Ledger_Import_FullMethodName           = "/nerova.v1.Ledger/Import"
 	Ledger_GetRecord_FullMethodName        = "/nerova.v1.Ledger/GetRecord"
 	Ledger_ListRecords_FullMethodName      = "/nerova.v1.Ledger/ListRecords"
 	Ledger_GetContainer_FullMethodName     = "/nerova.v1.Ledger/GetContainer"
@@ -57,6 +58,8 @@ type LedgerClient interface {
 	GetRequest(ctx context.Context, in *GetRequestRequest, opts ...grpc.CallOption) (*SubmitResponse, error)
 	// Multiplex carries many submits and point reads on one stream. Replies come in any order.
 	Multiplex(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[MultiplexRequest, MultiplexResponse], error)
+	// Import records the moves in a CSV or EDIFACT file. Repeating it moves nothing twice.
+	Import(ctx context.Context, in *ImportRequest, opts ...grpc.CallOption) (*ImportResponse, error)
 	// GetRecord returns a private record.
 	GetRecord(ctx context.Context, in *GetRecordRequest, opts ...grpc.CallOption) (*Record, error)
 	// ListRecords returns the private records whose keys start with a prefix.
@@ -131,6 +134,16 @@ func (c *ledgerClient) Multiplex(ctx context.Context, opts ...grpc.CallOption) (
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Ledger_MultiplexClient = grpc.BidiStreamingClient[MultiplexRequest, MultiplexResponse]
+
+func (c *ledgerClient) Import(ctx context.Context, in *ImportRequest, opts ...grpc.CallOption) (*ImportResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ImportResponse)
+	err := c.cc.Invoke(ctx, Ledger_Import_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *ledgerClient) GetRecord(ctx context.Context, in *GetRecordRequest, opts ...grpc.CallOption) (*Record, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -318,6 +331,8 @@ type LedgerServer interface {
 	GetRequest(context.Context, *GetRequestRequest) (*SubmitResponse, error)
 	// Multiplex carries many submits and point reads on one stream. Replies come in any order.
 	Multiplex(grpc.BidiStreamingServer[MultiplexRequest, MultiplexResponse]) error
+	// Import records the moves in a CSV or EDIFACT file. Repeating it moves nothing twice.
+	Import(context.Context, *ImportRequest) (*ImportResponse, error)
 	// GetRecord returns a private record.
 	GetRecord(context.Context, *GetRecordRequest) (*Record, error)
 	// ListRecords returns the private records whose keys start with a prefix.
@@ -368,6 +383,9 @@ func (UnimplementedLedgerServer) GetRequest(context.Context, *GetRequestRequest)
 }
 func (UnimplementedLedgerServer) Multiplex(grpc.BidiStreamingServer[MultiplexRequest, MultiplexResponse]) error {
 	return status.Error(codes.Unimplemented, "method Multiplex not implemented")
+}
+func (UnimplementedLedgerServer) Import(context.Context, *ImportRequest) (*ImportResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Import not implemented")
 }
 func (UnimplementedLedgerServer) GetRecord(context.Context, *GetRecordRequest) (*Record, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRecord not implemented")
@@ -480,6 +498,24 @@ func _Ledger_Multiplex_Handler(srv interface{}, stream grpc.ServerStream) error 
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Ledger_MultiplexServer = grpc.BidiStreamingServer[MultiplexRequest, MultiplexResponse]
+
+func _Ledger_Import_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ImportRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Import(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Import_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Import(ctx, req.(*ImportRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Ledger_GetRecord_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetRecordRequest)
@@ -776,6 +812,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetRequest",
 			Handler:    _Ledger_GetRequest_Handler,
+		},
+		{
+			MethodName: "Import",
+			Handler:    _Ledger_Import_Handler,
 		},
 		{
 			MethodName: "GetRecord",

@@ -4,6 +4,7 @@ config_version: 3
 http:
   rules:
     - { selector: nerova.v1.Ledger.Submit, post: /v1/submit, body: "*" }
+    - { selector: nerova.v1.Ledger.Import, post: /v1/import, body: file }
     - { selector: nerova.v1.Ledger.GetRequest, get: "/v1/requests/{request_id=**}" }
     - { selector: nerova.v1.Ledger.GetRecord, get: "/v1/records/{key=**}" }
     - { selector: nerova.v1.Ledger.ListRecords, get: /v1/records }

@@ -57,6 +57,11 @@ func (s *Source) GetContainer(number string) (container custody.Container, found
 	return container, found, err
 }
 
+// NewDryRun returns the result of custody.HistoryReader.StartDryRun, which is valid until the query ends.
+func (s *Source) NewDryRun(number string, isOldest func(*custody.HistoryEntry) bool) (*custody.DryRun, error) {
+	return s.StartDryRun(s.state, number, s.Query.GetProgress().Applied.Size, isOldest)
+}
+
 // StartReadAhead returns a custody.ReadAhead's ReadEntry for a container that query has read. The caller must call stop
 // before the query ends.
 func StartReadAhead(

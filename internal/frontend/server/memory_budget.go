@@ -29,8 +29,8 @@ type memoryBudget struct {
 	received *receiveBudget
 	decoding *memoryPool
 	// The other pools hold a call's memory until its response is sent.
-	writes                  [contract.Shared + 1]*memoryPool
-	points, pages, receipts *memoryPool
+	writes                           [contract.Shared + 1]*memoryPool
+	points, pages, receipts, imports *memoryPool
 }
 
 func newMemoryBudget() *memoryBudget {
@@ -43,6 +43,7 @@ func newMemoryBudget() *memoryBudget {
 		},
 		points:   newMemoryPool("point reads", 128<<20),
 		pages:    newMemoryPool("pages", 256<<20),
+		imports:  newMemoryPool("imports", 192<<20),
 		receipts: newMemoryPool("receipts", 320<<20),
 	}
 }

@@ -156,6 +156,7 @@ func New(options Options) (*Server, error) {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
 	server.RegisterService(&nerovav1.Ledger_ServiceDesc, server.api, token.LevelRead)
+	server.addImportRoute()
 	if err := server.addHTTPRoutes(); err != nil {
 		stop()
 		return nil, err

@@ -18,13 +18,14 @@ var (
 	ErrAmbiguousDate = errors.New("has an ambiguous date")
 )
 
-// DateOrder is the order of the day and the month in a numeric date that does not start with the year.
+// DateOrder is the order of the parts of a date that does not start with a four-digit year.
 type DateOrder string
 
 // The values of DateOrder. With the zero value, only a date with a single valid reading is accepted.
 const (
 	DayFirst   DateOrder = "dmy"
 	MonthFirst DateOrder = "mdy"
+	YearFirst  DateOrder = "ymd"
 )
 
 // Parser holds the user's decisions. The zero Parser accepts only unambiguous texts.
@@ -34,15 +35,24 @@ type Parser struct {
 	DateOrder DateOrder
 }
 
+const zoneExpression = ` *(Z|UTC|GMT|(?:UTC|GMT)? *[+-]\d\d?(?::?\d\d)?)?$`
+
 var (
-	clockPattern = regexp.MustCompile(`(?i)^(.+?)(?:T|,? +(?:at +)?)(\d{1,2}):(\d\d)(?::(\d\d)(?:[.,](\d{1,9}))?)? *(?:([AP])\.?M\.?)? *(Z|UTC|GMT|(?:UTC|GMT)? *[+-]\d\d?(?::?\d\d)?)?$`)
-	// numericDatePattern matches the dates whose order is in doubt.
+	clockPattern = regexp.MustCompile(`(?i)^(.+?)(?:T|,? +(?:at +)?)(\d{1,2}):(\d\d)(?::(\d\d)(?:[.,](\d{1,9}))?)?` +
+		` *(?:([AP])\.?M\.?)?` + zoneExpression)
+	// compactPattern matches a time of day without colons. It has the groups of clockPattern.
+	compactPattern = regexp.MustCompile(
+		`(?i)^((?:19|20)\d\d-?\d\d-?\d\d)[T ]?(\d\d)(\d\d)(\d\d)?()()` + zoneExpression)
+	// numericDatePattern and shortYearPattern match the dates whose order is in doubt.
 	numericDatePattern = regexp.MustCompile(`^(\d{1,2})[./-] ?(\d{1,2})[./-] ?(\d{4}|\d\d)$`)
+	shortYearPattern   = regexp.MustCompile(`^(\d{1,2})[ ./-]*([A-Za-z]{3})[ ./-]*(\d\d)$`)
 	offsetPattern      = regexp.MustCompile(`([+-])(\d\d?):?(\d\d)?$`)
 	weekdayPattern     = regexp.MustCompile(`(?i)^(mon|tue|wed|thu|fri|sat|sun)[a-z]*,? +`)
 	separatorPattern   = regexp.MustCompile(`[ ,./-]+`)
 	// dateLayouts apply after the separators have become spaces.
-	dateLayouts = []string{"2006 1 2", "20060102", "2 Jan 2006", "2 January 2006", "Jan 2 2006", "January 2 2006", "2006 Jan 2", "2 Jan 06"}
+	dateLayouts = []string{
+		"20060102", "2006 1 2", "2 Jan 2006", "2 January 2006", "Jan 2 2006", "January 2 2006", "2006 Jan 2", "2Jan2006",
+	}
 )
 
 // ParseLocation reads an IANA zone name, such as Europe/Amsterdam, or a fixed offset, such as +02:00.
@@ -91,7 +101,10 @@ func (p Parser) Parse(text string) (time.Time, error) {
 var errSyntax = errors.New("is not a time such as 2026-07-01T14:00:00+02:00")
 
 func (p Parser) parse(text string) (time.Time, error) {
-	match := clockPattern.FindStringSubmatch(text)
+	match := compactPattern.FindStringSubmatch(text)
+	if match == nil {
+		match = clockPattern.FindStringSubmatch(text)
+	}
 	if match == nil {
 		match = []string{1: text, 7: ""}
 	}
@@ -99,7 +112,8 @@ func (p Parser) parse(text string) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, err
 	}
-	hour, minute, second, meridiem := parseDigits(match[2]), parseDigits(match[3]), parseDigits(match[4]), strings.ToUpper(match[6])
+	hour, minute := parseDigits(match[2]), parseDigits(match[3])
+	second, meridiem := parseDigits(match[4]), strings.ToUpper(match[6])
 	if hour > 23 || minute > 59 || second > 59 || meridiem != "" && (hour < 1 || hour > 12) {
 		return time.Time{}, errSyntax
 	}
@@ -118,7 +132,8 @@ func (p Parser) parse(text string) (time.Time, error) {
 		return time.Time{}, ErrNoOffset
 	}
 	nanosecond := parseDigits((match[5] + "000000000")[:9])
-	return resolveWallClock(time.Date(date.Year(), date.Month(), date.Day(), hour, minute, second, nanosecond, time.UTC), location)
+	wallClock := time.Date(date.Year(), date.Month(), date.Day(), hour, minute, second, nanosecond, time.UTC)
+	return resolveWallClock(wallClock, location)
 }
 
 // resolveWallClock returns the only instant at which clocks in location show what wallClock shows in UTC.
@@ -145,6 +160,9 @@ func (p Parser) parseDate(text string) (time.Time, error) {
 	if match := numericDatePattern.FindStringSubmatch(text); match != nil {
 		return p.parseNumericDate(match[1], match[2], match[3])
 	}
+	if match := shortYearPattern.FindStringSubmatch(text); match != nil {
+		return p.parseShortYearDate(strings.Join(match[1:], " "))
+	}
 	text = separatorPattern.ReplaceAllString(text, " ")
 	for _, layout := range dateLayouts {
 		if date, err := time.Parse(layout, text); err == nil {
@@ -154,28 +172,58 @@ func (p Parser) parseDate(text string) (time.Time, error) {
 	return time.Time{}, errSyntax
 }
 
-func (p Parser) parseNumericDate(first, second, year string) (time.Time, error) {
-	if len(year) == 2 {
-		// Without a stated order, the first number could be the year.
-		if p.DateOrder == "" {
+// parseShortYearDate reads a date such as "27 Jan 05", in which either number can be the year.
+func (p Parser) parseShortYearDate(text string) (time.Time, error) {
+	switch p.DateOrder {
+	case YearFirst:
+		return p.parseUniqueDate(text, "06 Jan 02")
+	case DayFirst, MonthFirst:
+		return p.parseUniqueDate(text, "2 Jan 06")
+	}
+	return p.parseUniqueDate(text, "06 Jan 02", "2 Jan 06")
+}
+
+func (p Parser) parseNumericDate(first, second, third string) (time.Time, error) {
+	if len(third) == 2 {
+		switch p.DateOrder {
+		case YearFirst:
+			return p.parseUniqueDate("20"+first+" "+second+" "+third, "2006 1 2")
+		case DayFirst, MonthFirst:
+			third = "20" + third
+		default:
 			return time.Time{}, ErrAmbiguousDate
 		}
-		year = "20" + year
 	}
-	dayFirst, dayFirstErr := time.Parse("2 1 2006", first+" "+second+" "+year)
-	monthFirst, monthFirstErr := time.Parse("1 2 2006", first+" "+second+" "+year)
-	isDayFirst, isMonthFirst := dayFirstErr == nil && p.DateOrder != MonthFirst, monthFirstErr == nil && p.DateOrder != DayFirst
+	switch text := first + " " + second + " " + third; p.DateOrder {
+	case DayFirst:
+		return p.parseUniqueDate(text, "2 1 2006")
+	case MonthFirst:
+		return p.parseUniqueDate(text, "1 2 2006")
+	default:
+		return p.parseUniqueDate(text, "2 1 2006", "1 2 2006")
+	}
+}
+
+// parseUniqueDate returns the one date that text is under any of layouts.
+func (p Parser) parseUniqueDate(text string, layouts ...string) (time.Time, error) {
+	var found time.Time
+	for _, layout := range layouts {
+		date, err := time.Parse(layout, text)
+		if err != nil {
+			continue
+		}
+		if !found.IsZero() && !found.Equal(date) {
+			return time.Time{}, ErrAmbiguousDate
+		}
+		found = date
+	}
 	switch {
-	case isDayFirst && isMonthFirst && !dayFirst.Equal(monthFirst):
-		return time.Time{}, ErrAmbiguousDate
-	case isDayFirst:
-		return dayFirst, nil
-	case isMonthFirst:
-		return monthFirst, nil
+	case !found.IsZero():
+		return found, nil
 	case p.DateOrder != "":
-		return time.Time{}, fmt.Errorf("has no valid date in the order %s", p.DateOrder)
+		return found, fmt.Errorf("has no valid date in the order %s", p.DateOrder)
 	}
-	return time.Time{}, errSyntax
+	return found, errSyntax
 }
 
 // ParseDuration reads what time.ParseDuration reads, or a number of days of 24 hours, such as 2d.

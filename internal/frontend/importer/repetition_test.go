@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -13,30 +14,13 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/internal/cli/importer"
 	"github.com/nerova-freight/ledger/internal/config/token"
-	"github.com/nerova-freight/ledger/internal/platform/timetext"
+	"github.com/nerova-freight/ledger/internal/frontend/importer"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
-// importText returns each row's status, followed by its code if it has one.
-func importText(t *testing.T, sender *client.Client, text string, options importer.RunOptions) (outcomes []string) {
-	return importTextInZone(t, sender, text, options, nil)
-}
-
-func importTextInZone(t *testing.T, sender *client.Client, text string, options importer.RunOptions, zone *time.Location) (outcomes []string) {
-	file, err := importer.Parse(strings.NewReader(text), importer.ParseOptions{Times: timetext.Parser{Location: zone}})
-	require.NoError(t, err)
-	results, err := importer.Run(t.Context(), sender, file, options)
-	require.NoError(t, err)
-	for _, result := range results {
-		outcomes = append(outcomes, strings.TrimSpace(string(result.Status)+" "+result.Code))
-	}
-	return outcomes
-}
-
-func TestRun(t *testing.T) {
+func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
 	carrier, port := clustertest.NewClient(t, testCluster.Companies[0]), clustertest.NewClient(t, testCluster.Companies[2])
 	containerCount := 0
@@ -68,7 +52,8 @@ func TestRun(t *testing.T) {
 	interruptImport := func(t *testing.T, number, status string) {
 		record := getRowRecord(t, number)
 		require.Contains(t, string(record.Value), status)
-		clustertest.Commit(t, carrier, client.Put(record.Key, bytes.Replace(record.Value, []byte(status), []byte("PENDING"), 1)))
+		value := regexp.MustCompile(`"position":"[^"]*",`).ReplaceAll(record.Value, nil)
+		clustertest.Commit(t, carrier, client.Put(record.Key, bytes.Replace(value, []byte(status), []byte("PENDING"), 1)))
 	}
 
 	t.Run("a dry run predicts the results and writes nothing", func(t *testing.T) {
@@ -76,26 +61,28 @@ func TestRun(t *testing.T) {
 		text := fmt.Sprintf("container,to\n%s,nobody\n%[1]s,port1\n%[1]s,port1\n%[1]s,carrier2\nCSQU3054383,port1\n%[1]s,\n", number)
 		expected := []string{"REJECTED unknown_company", "VALID", "SKIPPED", "REJECTED not_holder", "REJECTED unknown_container", "INVALID"}
 		position := carrier.GetObservedPosition()
-		require.Equal(t, expected, importText(t, carrier, text, importer.RunOptions{IsDryRun: true}))
+		require.Equal(t, expected, importText(t, carrier, text, &options{DryRun: true}))
 		require.Equal(t, position, carrier.GetObservedPosition())
 		expected[1] = "COMMITTED"
-		require.Equal(t, expected, importText(t, carrier, text, importer.RunOptions{}))
+		require.Equal(t, expected, importText(t, carrier, text, &options{}))
 	})
 
 	t.Run("last month's file does not move a container that came back", func(t *testing.T) {
 		number := registerContainer(t)
 		text := "container,to,event_time,booking\n" + number + ",port1,2026-07-01T14:00Z,SECRET-1\n"
-		require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, text, importer.RunOptions{}))
+		require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, text, &options{}))
 		require.Contains(t, string(getRowRecord(t, number).Value), `"columns":{"booking":"SECRET-1"}`)
 		returnContainer(t, number)
-		require.Equal(t, []string{"SKIPPED"}, importText(t, carrier, text, importer.RunOptions{}))
-		require.Equal(t, []string{"SKIPPED"}, importText(t, carrier, strings.Replace(text, "booking", "Booking", 1), importer.RunOptions{}))
-		require.Equal(t, []string{"SKIPPED changed"}, importText(t, carrier, strings.Replace(text, "-1", "-2", 1), importer.RunOptions{}))
+		require.Equal(t, []string{"SKIPPED"}, importText(t, carrier, text, &options{}))
+		require.Equal(t, []string{"SKIPPED"}, importText(t, carrier, strings.Replace(text, "booking", "Booking", 1), &options{}))
+		text = strings.Replace(text, "-1", "-2", 1)
+		require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, text, &options{}))
+		require.Contains(t, string(getRowRecord(t, number).Value), `"columns":{"booking":"SECRET-2"}`)
 		interruptImport(t, number, "COMMITTED")
-		require.Equal(t, []string{"SKIPPED"}, importText(t, carrier, text, importer.RunOptions{}))
+		require.Equal(t, []string{"SKIPPED"}, importText(t, carrier, text, &options{}))
 		require.EqualValues(t, 3, getVersion(t, number))
 		text = strings.Replace(text, "2026-07-01T14:00Z", time.Now().Add(time.Minute).Format(time.RFC3339), 1)
-		require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, text, importer.RunOptions{}))
+		require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, text, &options{}))
 
 		page, err := carrier.ListEntries(t.Context(), &nerovav1.ListEntriesRequest{View: nerovav1.View_SHARED, PageSize: 1000, IncludeRaw: true})
 		require.NoError(t, err)
@@ -108,33 +95,30 @@ func TestRun(t *testing.T) {
 		number := registerContainer(t)
 		formatFile := func(cells string) string { return "container,to,seal,date\n" + number + ",port1," + cells + "\n" }
 		twoRows := formatFile("0047,2026-07-21") + number + ",port1,0047,2026-07-22\n"
-		require.Equal(t, []string{"COMMITTED", "REJECTED ambiguous_row"}, importText(t, carrier, twoRows, importer.RunOptions{}))
+		require.Equal(t, []string{"COMMITTED", "REJECTED ambiguous_row"}, importText(t, carrier, twoRows, &options{}))
+		require.Equal(t, []string{"REJECTED differs"}, importText(t, carrier, formatFile("47,2026-07-21"), &options{}))
 		returnContainer(t, number)
-		require.Equal(t, []string{"SKIPPED changed"}, importText(t, carrier, formatFile("47,2026-07-21"), importer.RunOptions{}))
-		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, formatFile("47,21/07/2026"), importer.RunOptions{}))
+		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, formatFile("47,2026-07-21"), &options{}))
+		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, formatFile("47,21/07/2026"), &options{}))
 		interruptImport(t, number, "COMMITTED")
-		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, formatFile("47,21/07/2026"), importer.RunOptions{}))
-		require.Equal(t, []string{"SKIPPED"}, importText(t, carrier, formatFile("0047,2026-07-21"), importer.RunOptions{}))
+		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, formatFile("47,21/07/2026"), &options{}))
+		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, formatFile("0047,2026-07-21"), &options{}))
 
 		// Another seal can be a correction as well as a new move.
 		resealed := formatFile("0048,2026-07-21")
-		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, resealed, importer.RunOptions{IsDryRun: true}))
-		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, resealed, importer.RunOptions{}))
+		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, resealed, &options{DryRun: true}))
+		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, resealed, &options{}))
 		interruptImport(t, number, "COMMITTED")
-		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, resealed, importer.RunOptions{RetryRejected: true}))
+		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, resealed, &options{RetryRejected: true}))
 		require.EqualValues(t, 3, getVersion(t, number))
 
-		file, err := importer.Parse(strings.NewReader(resealed), importer.ParseOptions{Batch: "august"})
-		require.NoError(t, err)
-		results, err := importer.Run(t.Context(), carrier, file, importer.RunOptions{})
-		require.NoError(t, err)
-		require.Equal(t, importer.StatusCommitted, results[0].Status)
+		require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, resealed, &options{Batch: "august"}))
 	})
 
 	t.Run("a corrected event time is no new move", func(t *testing.T) {
 		number := registerContainer(t)
 		importMove := func(eventTime string) string {
-			return importText(t, carrier, "container,to,event_time\n"+number+",port1,"+eventTime+"\n", importer.RunOptions{})[0]
+			return importText(t, carrier, "container,to,event_time\n"+number+",port1,"+eventTime+"\n", &options{})[0]
 		}
 		require.Equal(t, "COMMITTED", importMove("2026-07-01T14:00Z"))
 		waitForResult(t, clustertest.Commit(t, port, client.Handoff(&client.Custody{Container: number, To: "carrier1", EventTime: "2026-07-10T08:00:00+02:00"})))
@@ -152,9 +136,10 @@ func TestRun(t *testing.T) {
 	t.Run("the same file under another time zone is the same move", func(t *testing.T) {
 		number := registerContainer(t)
 		text := "container,to,event_time\n" + number + ",port1,2026-07-01 14:00\n"
-		require.Equal(t, []string{"COMMITTED"}, importTextInZone(t, carrier, text, importer.RunOptions{}, time.UTC))
+		require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, text, &options{Timezone: "UTC"}))
 		returnContainer(t, number)
-		require.Equal(t, []string{"SKIPPED changed"}, importTextInZone(t, carrier, text, importer.RunOptions{}, time.FixedZone("", 7200)))
+		require.Equal(t, []string{"WAITING"}, importText(t, carrier, text, &options{Timezone: "+02:00"}))
+		require.EqualValues(t, 3, getVersion(t, number))
 	})
 
 	t.Run("a row that did not commit runs again while its container is unchanged", func(t *testing.T) {
@@ -163,25 +148,25 @@ func TestRun(t *testing.T) {
 			arguments := &client.Custody{Container: registerContainer(t), Remark: "inspection"}
 			text := "container,to\n" + arguments.Container + ",port1\n"
 			waitForResult(t, clustertest.Commit(t, customs, client.Hold(arguments)))
-			require.Equal(t, []string{"REJECTED on_hold"}, importText(t, carrier, text, importer.RunOptions{}))
+			require.Equal(t, []string{"REJECTED on_hold"}, importText(t, carrier, text, &options{}))
 			waitForResult(t, clustertest.Commit(t, customs, client.Release(arguments)))
 			if isInterrupted {
 				interruptImport(t, arguments.Container, "REJECTED")
 			}
-			require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, text, importer.RunOptions{}))
+			require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, text, &options{}))
 		}
 	})
 
 	t.Run("an old rejected row needs the user's decision", func(t *testing.T) {
 		number := registerContainer(t)
 		text := "container,to\n" + number + ",port1\n" + number + ",carrier2\n"
-		require.Equal(t, []string{"COMMITTED", "REJECTED not_holder"}, importText(t, carrier, text, importer.RunOptions{}))
+		require.Equal(t, []string{"COMMITTED", "REJECTED not_holder"}, importText(t, carrier, text, &options{}))
 		returnContainer(t, number)
-		require.Equal(t, []string{"SKIPPED", "REJECTED stale_row"}, importText(t, carrier, text, importer.RunOptions{}))
-		require.Equal(t, []string{"SKIPPED", "COMMITTED"}, importText(t, carrier, text, importer.RunOptions{RetryRejected: true}))
+		require.Equal(t, []string{"SKIPPED", "REJECTED stale_row"}, importText(t, carrier, text, &options{}))
+		require.Equal(t, []string{"SKIPPED", "COMMITTED"}, importText(t, carrier, text, &options{RetryRejected: true}))
 	})
 
-	t.Run("a read-only token fails every row and leaves none pending", func(t *testing.T) {
+	t.Run("a read-only token allows only a dry run", func(t *testing.T) {
 		company, profileFile := testCluster.Companies[0], filepath.Join(t.TempDir(), "reader.toml")
 		require.NoError(t, company.Files.IssueToken(token.Grant{Name: "reader", Level: token.LevelRead}, profileFile))
 		reader, err := client.Open(profileFile)
@@ -190,9 +175,11 @@ func TestRun(t *testing.T) {
 		require.Eventually(t, func() bool { _, err := reader.GetStatus(t.Context()); return err == nil }, clustertest.Timeout, 50*time.Millisecond)
 		number := registerContainer(t)
 		text := "container,to\n" + number + ",port1\n" + number + ",carrier2\n"
-		require.Equal(t, []string{"FAILED", "FAILED"}, importText(t, reader, text, importer.RunOptions{}))
+		_, err = reader.Import(t.Context(), &options{File: []byte(text)})
+		require.ErrorContains(t, err, "permission denied")
+		require.Equal(t, []string{"VALID", "REJECTED not_holder"}, importText(t, reader, text, &options{DryRun: true}))
 		require.EqualValues(t, 1, getVersion(t, number))
-		require.Equal(t, []string{"COMMITTED", "REJECTED not_holder"}, importText(t, carrier, text, importer.RunOptions{}))
+		require.Equal(t, []string{"COMMITTED", "REJECTED not_holder"}, importText(t, carrier, text, &options{}))
 	})
 
 	t.Run("concurrent imports of one file move each container once", func(t *testing.T) {
@@ -203,18 +190,16 @@ func TestRun(t *testing.T) {
 			handoffs += clustertest.FormatContainerNumber(1000+index) + ",port1\n"
 		}
 		for _, text := range []string{registrations, handoffs} {
-			file, err := importer.Parse(strings.NewReader(text), importer.ParseOptions{})
-			require.NoError(t, err)
 			var imports errgroup.Group
 			for range 3 {
 				sender := clustertest.NewClient(t, testCluster.Companies[0])
 				imports.Go(func() error {
-					_, err := importer.Run(t.Context(), sender, file, importer.RunOptions{})
+					_, err := sender.Import(t.Context(), &options{File: []byte(text)})
 					return err
 				})
 			}
 			require.NoError(t, imports.Wait())
-			require.Equal(t, strings.Repeat("SKIPPED", rowCount), strings.Join(importText(t, carrier, text, importer.RunOptions{}), ""))
+			require.Equal(t, strings.Repeat("SKIPPED", rowCount), strings.Join(importText(t, carrier, text, &options{}), ""))
 		}
 		for index := range rowCount {
 			require.EqualValues(t, 2, getVersion(t, clustertest.FormatContainerNumber(1000+index)))

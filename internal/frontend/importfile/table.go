@@ -1,4 +1,4 @@
-package importer
+package importfile
 
 import (
 	"bytes"
@@ -6,23 +6,15 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
 	"regexp"
 	"slices"
 	"strings"
 	"unicode"
-	"unicode/utf8"
-
-	"golang.org/x/text/encoding/htmlindex"
-	textunicode "golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/nerova-freight/ledger/contract/custody"
 )
 
 const (
-	// MaxFileBytes limits an input file.
-	MaxFileBytes = 512 << 20
 	// maxHeaderSearchCount is the number of records in which the header must occur.
 	maxHeaderSearchCount = 50
 	// maxRecordBytes bounds one record, and thereby what an unclosed quote costs to detect.
@@ -44,36 +36,6 @@ type record struct {
 	continuationLines []string
 }
 
-// decodeText returns the input as UTF-8 with "\n" line ends. A byte order mark overrides encodingName.
-func decodeText(input io.Reader, encodingName string) ([]byte, error) {
-	data, err := io.ReadAll(io.LimitReader(input, MaxFileBytes+1))
-	if err != nil {
-		return nil, err
-	}
-	if len(data) > MaxFileBytes {
-		return nil, fmt.Errorf("the file has more than %d bytes; split it", MaxFileBytes)
-	}
-	if bytes.HasPrefix(data, []byte("PK\x03\x04")) || bytes.HasPrefix(data, []byte("\xd0\xcf\x11\xe0")) {
-		return nil, errors.New("the file is a spreadsheet or a ZIP archive; save it as CSV")
-	}
-	fileEncoding, err := htmlindex.Get(cmp.Or(encodingName, "utf-8"))
-	if err != nil {
-		return nil, fmt.Errorf("encoding %q is not known; examples are utf-8, windows-1252 and shift_jis", encodingName)
-	}
-	var decoder transform.Transformer = fileEncoding.NewDecoder()
-	if fileEncoding == textunicode.UTF8 {
-		decoder = transform.Nop // The UTF-8 decoder would replace invalid bytes silently.
-	}
-	if data, _, err = transform.Bytes(textunicode.BOMOverride(decoder), data); err != nil {
-		return nil, err
-	}
-	// UTF-16 without a byte order mark can be valid UTF-8, but has a zero byte in each ASCII character.
-	if !utf8.Valid(data) || bytes.IndexByte(data[:min(len(data), 4)], 0) >= 0 {
-		return nil, errors.New("the file is not UTF-8 text; name its encoding, as in --encoding windows-1252")
-	}
-	return bytes.ReplaceAll(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n")), nil
-}
-
 // readRecords splits text into at most maxCount records that are not blank. After a syntax error it
 // resumes on the next line, so that an unclosed quote costs one row.
 func readRecords(text []byte, delimiter rune, maxCount int) []record {
@@ -85,7 +47,8 @@ func readRecords(text []byte, delimiter rune, maxCount int) []record {
 		}
 		if err != nil || slices.ContainsFunc(cells, func(cell string) bool { return cell != "" }) {
 			parsed := record{line: line, cells: cells, err: err}
-			if _, continuation, isMultiline := bytes.Cut(bytes.TrimSuffix(text[:length], []byte("\n")), []byte("\n")); isMultiline {
+			recordText := bytes.TrimSuffix(text[:length], []byte("\n"))
+			if _, continuation, isMultiline := bytes.Cut(recordText, []byte("\n")); isMultiline {
 				parsed.continuationLines = strings.Split(string(continuation), "\n")
 			}
 			records = append(records, parsed)
@@ -153,44 +116,98 @@ func normalizeName(name string) string {
 	}, name)
 }
 
-// readTable returns the header and the records below it. The delimiter and the header are those with
-// which a record names the container column and the most other expected columns.
-func readTable(text []byte, columnNames map[Field]string) (header record, rows []record, err error) {
-	if length := len(separatorLinePattern.Find(text)); length > 0 {
-		text = text[length-1:] // The line end stays, so that line numbers are the file's.
-	}
-	var bestDelimiter rune
+// table is the header of a CSV file and the records below it.
+type table struct {
+	header         record
+	rows           []record
+	containerIndex int
+	// hasSynonym reports that the container column was found by one of its synonyms.
+	hasSynonym bool
+	// totalLine is the line of a closing total row, which rows omits, or 0.
+	totalLine int
+}
+
+// findHeader returns the record and the delimiter with which a record has one of containerNames, and the most other
+// columnNames. delimiter is 0 if there is none.
+func findHeader(text []byte, containerNames []string, columnNames map[string]string) (header record, delimiter rune) {
 	bestScore := 0
-	for _, delimiter := range delimiters {
-		for _, candidate := range readRecords(text, delimiter, maxHeaderSearchCount) {
+	for _, tried := range delimiters {
+		for _, candidate := range readRecords(text, tried, maxHeaderSearchCount) {
+			if findColumns(candidate.cells, containerNames...) == nil {
+				continue
+			}
 			if score := scoreHeader(candidate.cells, columnNames); score > bestScore {
-				header, bestDelimiter, bestScore = candidate, delimiter, score
+				header, delimiter = candidate, tried
+				bestScore = score
 			}
 		}
 	}
-	if bestScore == 0 {
+	return header, delimiter
+}
+
+// readTable finds the table in text. columnNames maps fields to the normalised headers that are expected for them.
+func readTable(text []byte, columnNames map[string]string) (*table, error) {
+	if length := len(separatorLinePattern.Find(text)); length > 0 {
+		text = text[length-1:] // The line end stays, so that line numbers are the file's.
+	}
+	containerNames := []string{columnNames[fieldContainer]}
+	if containerNames[0] == fieldContainer {
+		containerNames = append(containerNames, headerSynonyms[fieldContainer]...)
+	}
+	header, delimiter := findHeader(text, containerNames, columnNames)
+	if delimiter == 0 {
 		firstLine, _, _ := bytes.Cut(bytes.TrimSpace(text), []byte("\n"))
-		if len(firstLine) == 0 {
-			return header, nil, errors.New("the file is empty")
-		}
-		return header, nil, fmt.Errorf("no header has a column named %q, and the first line is %.200q; name the column with --column container=NAME",
-			columnNames[FieldContainer], firstLine)
+		return nil, fmt.Errorf("no header has a column named %q, and the first line is %.200q; "+
+			"name the column with --column container=NAME", containerNames[0], firstLine)
 	}
-	rows = readRecords(text, bestDelimiter, len(text))
-	if err := checkSingleTable(header, rows, columnNames[FieldContainer]); err != nil {
-		return header, nil, err
+	found := &table{header: header, rows: readRecords(text, delimiter, len(text))}
+	indexes := findColumns(header.cells, containerNames[0])
+	if indexes == nil {
+		indexes = findColumns(header.cells, containerNames...)
+		found.hasSynonym = true
 	}
-	containerIndex := findColumns(header.cells, columnNames[FieldContainer])[0]
-	rows = slices.DeleteFunc(rows, func(row record) bool {
+	found.containerIndex = indexes[0]
+	err := cmp.Or(
+		checkSingleColumn(header, fieldContainer, indexes), checkSingleTable(header, found.rows, containerNames))
+	if err != nil {
+		return nil, err
+	}
+	found.rows = slices.DeleteFunc(found.rows, func(row record) bool {
 		// A header can repeat, as in joined files and printed reports.
 		return row.line <= header.line || isSameHeader(row.cells, header.cells)
 	})
-	for index := range rows {
-		if rows[index].err == nil {
-			rows[index].err = checkEnclosedRows(rows[index], bestDelimiter, len(header.cells), containerIndex)
-		}
+	if lastIndex := len(found.rows) - 1; lastIndex >= 0 && isTotalRow(found.rows[lastIndex], found.containerIndex) {
+		found.totalLine = found.rows[lastIndex].line
+		found.rows = found.rows[:lastIndex]
 	}
-	return header, rows, nil
+	for index, row := range found.rows {
+		found.rows[index].err = cmp.Or(row.err, checkEnclosedRows(row, delimiter, len(header.cells), indexes[0]))
+	}
+	return found, nil
+}
+
+// checkSingleColumn fails if indexes, the columns that could fill field, are more than one.
+func checkSingleColumn(header record, field string, indexes []int) error {
+	if len(indexes) <= 1 {
+		return nil
+	}
+	return fmt.Errorf("line %d: columns %d (%.40q) and %d (%.40q) are both named like the field %s; "+
+		"rename one, or choose one with --column %[6]s=HEADER",
+		header.line, indexes[0]+1, header.cells[indexes[0]], indexes[1]+1, header.cells[indexes[1]], field)
+}
+
+var (
+	totalLabelPattern = regexp.MustCompile(`(?i)^(grand )?(totals?|totaal|totale|sum|summe|gesamt|count)\b`)
+	quantityPattern   = regexp.MustCompile(`^[\d.,' ]*\d ?[\pL()]*$`)
+)
+
+// isTotalRow reports whether row has a label such as "Total", and otherwise only quantities.
+func isTotalRow(row record, containerIndex int) bool {
+	isData := func(cell string) bool {
+		return cell != "" && !totalLabelPattern.MatchString(cell) && !quantityPattern.MatchString(cell)
+	}
+	return slices.ContainsFunc(row.cells, totalLabelPattern.MatchString) && !slices.ContainsFunc(row.cells, isData) &&
+		!hasContainerNumber(row.cells, containerIndex) && row.continuationLines == nil
 }
 
 func isSameHeader(left, right []string) bool {
@@ -210,15 +227,16 @@ func hasContainerNumber(cells []string, index int) bool {
 
 // checkSingleTable fails if records has another table with other columns than header. Above header, its
 // rows would be skipped as a title; below, its private cells could be read as shared fields.
-func checkSingleTable(header record, records []record, containerName string) error {
+func checkSingleTable(header record, records []record, containerNames []string) error {
 	for index := 1; index < len(records); index++ {
 		candidate := records[index-1]
 		if candidate.line >= header.line && isSameHeader(candidate.cells, header.cells) {
 			continue
 		}
-		for _, columnIndex := range findColumns(candidate.cells, containerName) {
+		for _, columnIndex := range findColumns(candidate.cells, containerNames...) {
 			if hasContainerNumber(records[index].cells, columnIndex) {
-				return fmt.Errorf("lines %d and %d are headers of tables with different columns; put each table in its own file",
+				return fmt.Errorf("lines %d and %d are headers of tables with different columns; "+
+					"put each table in its own file",
 					min(candidate.line, header.line), max(candidate.line, header.line))
 			}
 		}
@@ -231,31 +249,29 @@ func checkSingleTable(header record, records []record, containerName string) err
 func checkEnclosedRows(row record, delimiter rune, columnCount, containerIndex int) error {
 	for offset, line := range row.continuationLines {
 		if cells := strings.Split(line, string(delimiter)); len(cells) == columnCount && hasContainerNumber(cells, containerIndex) {
-			return fmt.Errorf(`a cell starts with " and ends on line %d, but line %d looks like another row, so none of these lines is imported; remove the quotes`,
+			return fmt.Errorf(`a cell starts with " and ends on line %d, but line %d looks like another row, `+
+				`so none of these lines is imported; remove the quotes`,
 				row.line+len(row.continuationLines), row.line+1+offset)
 		}
 	}
 	return nil
 }
 
-// scoreHeader is 0 if cells lack the container column. Expected columns count above all others.
-func scoreHeader(cells []string, columnNames map[Field]string) int {
+// scoreHeader counts the expected columns above all others.
+func scoreHeader(cells []string, columnNames map[string]string) int {
 	score := len(cells)
 	for field, name := range columnNames {
-		if findColumns(cells, name) != nil {
+		if field != fieldContainer && findColumns(cells, name) != nil {
 			score += maxRecordBytes
-		} else if field == FieldContainer {
-			return 0
 		}
 	}
 	return score
 }
 
-// findColumns returns the indexes of the cells that spell name.
-func findColumns(cells []string, name string) (indexes []int) {
-	name = normalizeName(name)
+// findColumns returns the indexes of the cells that spell one of names, which are normalised.
+func findColumns(cells []string, names ...string) (indexes []int) {
 	for index, cell := range cells {
-		if name != "" && normalizeName(cell) == name {
+		if name := normalizeName(cell); name != "" && slices.Contains(names, name) {
 			indexes = append(indexes, index)
 		}
 	}

@@ -1,0 +1,267 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/api/apijson"
+	"github.com/nerova-freight/ledger/internal/frontend/importer"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+)
+
+// maxReconcileReadCount is the number of containers in progress. A node serves 64 such reads at once.
+const maxReconcileReadCount = 24
+
+// maxEventTime is after every entry, whatever this machine's clock says.
+var maxEventTime = timestamppb.New(time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC))
+
+// yardDifference is one point in which a yard list and the ledger disagree.
+type yardDifference struct {
+	// Line is 0 for a container that the list lacks.
+	Line      uint32        `json:"line,omitempty"`
+	Container string        `json:"container"`
+	Code      string        `json:"code"`
+	Reason    string        `json:"reason"`
+	LastEntry *entrySummary `json:"last_entry,omitempty"`
+}
+
+type entrySummary struct {
+	Position   string `json:"position"`
+	CommitTime string `json:"commit_time"`
+	Origin     string `json:"origin"`
+	Action     string `json:"action"`
+	EventType  string `json:"event_type,omitempty"`
+	EventTime  string `json:"event_time,omitempty"`
+}
+
+// reconcileReport is the JSON output of nerova reconcile.
+type reconcileReport struct {
+	Holder      string           `json:"holder"`
+	RowCount    int              `json:"row_count"`
+	Differences []yardDifference `json:"differences"`
+}
+
+// reconciler compares one yard list with the ledger.
+type reconciler struct {
+	*client.Client
+	holder string
+	// location and facility, unless empty, select one of the holder's yards.
+	location, facility string
+}
+
+func newReconcileCommand(flags *globalFlags) *cobra.Command {
+	request, r := &nerovav1.ImportRequest{}, &reconciler{}
+	var reportPath string
+	command := &cobra.Command{
+		Use:   "reconcile FILE",
+		Short: "Compare a yard list with the ledger",
+		Long: `Compare a CSV list of the containers in a yard with the ledger, and list each difference with the
+container's last entry. Columns for seals and for laden or empty are compared too.
+
+The ledger has a container in the yard if the company holds it, and its latest move is no departure.
+Nothing is written. The exit code is 0 only if there is no difference.`,
+		Example: "  nerova reconcile yard.csv --report differences.csv",
+		Args:    cobra.ExactArgs(1),
+	}
+	setClientRun(flags, command, func(ctx context.Context, call *clientCall, arguments []string) error {
+		file, err := parseInputFile(call, arguments[0], request, importfile.ParseYardList)
+		if err != nil {
+			return err
+		}
+		r.Client = call.Client
+		report, err := r.compareList(ctx, file.Rows)
+		if err != nil {
+			return err
+		}
+		writeReport, err := openReportFile(reportPath, arguments[0])
+		if err == nil {
+			err = writeReport(report.listCSVRows)
+		}
+		if count := len(report.Differences); count > 0 {
+			err = errors.Join(err, fmt.Errorf("the list and the ledger have differences: %d", count))
+		}
+		return errors.Join(call.flags.printResult(call.command, report, report.printText), err)
+	})
+	set := command.Flags()
+	addFileFlags(set, request, &reportPath)
+	set.StringVar(&r.holder, "holder", "", "the `COMPANY` whose yard it is (default: this company)")
+	set.StringVar(&r.location, "location", "", "the yard's `UN/LOCODE`, if the company has several")
+	set.StringVar(&r.facility, "facility", "", "the yard's facility `CODE`, if the company has several")
+	return command
+}
+
+func (r *reconciler) compareList(ctx context.Context, rows []*nerovav1.ImportRow) (*reconcileReport, error) {
+	held, err := r.listHeldContainers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	found := make([][]yardDifference, len(rows)+len(held))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxReconcileReadCount)
+	startComparison := func(index int, number string, row *nerovav1.ImportRow) {
+		reads.Go(func() (err error) {
+			found[index], err = r.compareContainer(ctx, number, row)
+			return err
+		})
+	}
+	firstLines := map[string]uint32{}
+	for index, row := range rows {
+		switch number := row.Shared.Container; {
+		case row.Error != "":
+			found[index] = []yardDifference{{Line: row.Line, Container: number, Code: "invalid_row", Reason: row.Error}}
+		case firstLines[number] != 0:
+			reason := fmt.Sprintf("line %d lists it too", firstLines[number])
+			found[index] = []yardDifference{{Line: row.Line, Container: number, Code: "repeated_row", Reason: reason}}
+		default:
+			firstLines[number] = row.Line
+			startComparison(index, number, row)
+		}
+	}
+	for index, container := range held {
+		if firstLines[container.Container] == 0 && !container.WithOutsideParty {
+			startComparison(len(rows)+index, container.Container, nil)
+		}
+	}
+	err = reads.Wait()
+	differences := append([]yardDifference{}, slices.Concat(found...)...)
+	return &reconcileReport{Holder: r.holder, RowCount: len(rows), Differences: differences}, err
+}
+
+// listHeldContainers completes the options, and reads linearizably so that the client's later reads are current too.
+func (r *reconciler) listHeldContainers(ctx context.Context) ([]*nerovav1.Container, error) {
+	location, err := custody.ParseLocation(r.location)
+	if err != nil {
+		return nil, fmt.Errorf("--location: %w", err)
+	}
+	r.location, r.holder = location, strings.ToLower(r.holder)
+	if r.holder == "" {
+		status, err := r.GetStatus(ctx)
+		if err != nil {
+			return nil, err
+		}
+		r.holder = status.Company
+	}
+	readPage := func(pageSize uint32, pageToken string) ([]*nerovav1.Container, string, error) {
+		page, err := r.ListContainers(ctx, &nerovav1.ListContainersRequest{
+			Holder: r.holder, PageSize: pageSize, PageToken: pageToken, Linearizable: true,
+		})
+		return page.GetContainers(), page.GetNextPageToken(), err
+	}
+	held, _, err := collectPages(&pagingFlags{}, readPage)
+	return held, err
+}
+
+// compareContainer returns the differences of one container. row is nil if the list lacks it.
+func (r *reconciler) compareContainer(
+	ctx context.Context, number string, row *nerovav1.ImportRow,
+) (differences []yardDifference, err error) {
+	addDifference := func(code, format string, values ...any) {
+		differences = append(differences,
+			yardDifference{Line: row.GetLine(), Container: number, Code: code, Reason: fmt.Sprintf(format, values...)})
+	}
+	present, err := r.GetHolder(ctx, &nerovav1.GetHolderRequest{Container: number, Time: maxEventTime})
+	if errors.Is(err, client.ErrNotFound) {
+		addDifference(custody.CodeUnknownContainer, "%v", err)
+		return differences, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	switch code, reason := r.explainAbsence(present); {
+	case row == nil && code == "":
+		addDifference("not_listed", "the ledger has it in the yard")
+	case row == nil:
+	case code != "":
+		addDifference(code, "%s", reason)
+	default:
+		for _, field := range []struct{ name, listed, recorded string }{
+			{"seals", importer.FormatSeals(row.Shared.Seals), importer.FormatSeals(present.Event.GetSeals())},
+			{"load", row.Shared.Load, present.Event.GetLoad()},
+		} {
+			if field.listed != "" && field.recorded != "" && field.listed != field.recorded {
+				addDifference("other_"+field.name, "the list has %q, and the ledger %q", field.listed, field.recorded)
+			}
+		}
+	}
+	if differences == nil {
+		return nil, nil
+	}
+	lastEntry, err := r.summarizeLastEntry(ctx, number)
+	for index := range differences {
+		differences[index].LastEntry = lastEntry
+	}
+	return differences, err
+}
+
+// explainAbsence returns why the ledger does not have a container in the yard, or "" if it does.
+func (r *reconciler) explainAbsence(present *nerovav1.Holder) (code, reason string) {
+	event := present.Event
+	isOther := func(recorded, selected string) bool {
+		return recorded != "" && selected != "" && !strings.EqualFold(recorded, selected)
+	}
+	switch {
+	case present.Holder != r.holder:
+		return "other_holder", "the ledger has it with " + cmp.Or(present.Holder, "no holder")
+	case present.WithOutsideParty:
+		return "departed", "the ledger has it with " + cmp.Or(present.OutsideParty, "an outside party")
+	case (&custody.Event{Type: event.GetEventType()}).IsDeparture():
+		return "departed", "its latest move is " + event.EventType
+	case isOther(event.GetLocation(), r.location) || isOther(event.GetFacility(), r.facility):
+		return "other_yard", "the ledger has it at " + strings.TrimSpace(event.Location+" "+event.Facility)
+	}
+	return "", ""
+}
+
+func (r *reconciler) summarizeLastEntry(ctx context.Context, number string) (*entrySummary, error) {
+	page, err := r.GetHistory(ctx, &nerovav1.GetHistoryRequest{Container: number, PageSize: 1})
+	if err != nil {
+		return nil, err
+	}
+	entry := page.Entries[0]
+	_, arguments := entry.GetTransaction().GetCustody()
+	return &entrySummary{
+		Position: entry.Position, CommitTime: apijson.FormatTime(entry.Time), Origin: entry.Origin,
+		Action: entry.GetResult().GetAction(), EventType: arguments.GetEventType(), EventTime: arguments.GetEventTime(),
+	}, nil
+}
+
+func (r *reconcileReport) printText(output io.Writer) {
+	for _, difference := range r.Differences {
+		var lastEntry []string
+		if entry := difference.LastEntry; entry != nil {
+			lastEntry = appendLabeled([]string{"last entry", entry.Position, entry.Action}, "", entry.EventType)
+			lastEntry = append(lastEntry, "by", entry.Origin, "at", cmp.Or(entry.EventTime, entry.CommitTime))
+		}
+		line := strings.Join(appendLabeled(nil, "line ", formatUnlessZero(difference.Line)), "")
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", line, escapeText(difference.Container), difference.Code,
+			escapeText(difference.Reason), strings.Join(lastEntry, " "))
+	}
+	fmt.Fprintf(output, "%s, differences: %d\n", formatRowCount(r.RowCount), len(r.Differences))
+}
+
+func (r *reconcileReport) listCSVRows() [][]string {
+	rows := [][]string{{
+		"line", "container", "code", "reason", "position", "commit_time", "origin", "action", "event_type", "event_time",
+	}}
+	for _, difference := range r.Differences {
+		entry := cmp.Or(difference.LastEntry, &entrySummary{})
+		rows = append(rows, []string{
+			formatUnlessZero(difference.Line), difference.Container, difference.Code, difference.Reason,
+			entry.Position, entry.CommitTime, entry.Origin, entry.Action, entry.EventType, entry.EventTime,
+		})
+	}
+	return rows
+}

@@ -1,0 +1,232 @@
+package importer
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+)
+
+// maxAttemptCount bounds the plans for one statement whose container or record others keep changing.
+const maxAttemptCount = 4
+
+// containerError fails the rows of one container, and lets the import go on.
+type containerError struct{ error }
+
+// containerImport runs the statements of one container in order.
+type containerImport struct {
+	number         string
+	rows           []*row
+	hasWaitingRows bool
+	isStarted      bool
+	// statements are the unfinished ones. step, unless nil, is planned for the first.
+	statements   []*statement
+	step         *step
+	attemptCount int
+	// version is the container's before step.
+	version uint64
+	// failure is the reason given to failRemainingRows.
+	failure string
+}
+
+func (c *containerImport) isFinished() bool { return c.isStarted && len(c.statements) == 0 }
+
+// planNextStep finishes statements until one needs a write, and sets step for that one. A dry run finishes all.
+func (c *containerImport) planNextStep(ledger reader) error {
+	err := c.planStatements(ledger)
+	_, isContainerError := errors.AsType[containerError](err)
+	switch {
+	case errors.Is(err, custody.ErrInconsistentRead):
+		c.repeatStatement(newResult(StatusFailed, "", "%v", err))
+	case isContainerError || errors.Is(err, custody.ErrHistoryTooLong):
+		c.failRemainingRows(err.Error())
+	default:
+		return err
+	}
+	return nil
+}
+
+func (c *containerImport) readStatements(ledger reader) (err error) {
+	if c.hasWaitingRows {
+		waiting, err := ledger.readWaitingRows(c.number)
+		c.rows = append(c.rows, waiting...)
+		if err != nil {
+			return err
+		}
+	}
+	c.statements, err = ledger.listStatements(c.rows)
+	c.isStarted = true
+	return err
+}
+
+func (c *containerImport) planStatements(ledger reader) error {
+	if !c.isStarted {
+		if err := c.readStatements(ledger); err != nil {
+			return err
+		}
+	}
+	for len(c.statements) > 0 && c.step == nil {
+		// Only a dry run carries its predictions from one statement to the next.
+		count := 1
+		if ledger.request.DryRun {
+			count = len(c.statements)
+		}
+		planners, err := ledger.newPlanners(c.statements[:count])
+		for _, next := range planners {
+			if err == nil {
+				err = c.planStatement(next)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// newPlanners returns planners for statements of one container, which share one dry run.
+func (r reader) newPlanners(statements []*statement) (planners []*planner, err error) {
+	for _, stated := range statements {
+		next, err := r.newPlanner(stated)
+		if err != nil {
+			return nil, err
+		}
+		planners = append(planners, next)
+	}
+	dryRun, err := r.source.NewDryRun(statements[0].container, func(entry *custody.HistoryEntry) bool {
+		return !slices.ContainsFunc(planners, func(next *planner) bool { return !next.isOldestNeeded(entry) })
+	})
+	for _, next := range planners {
+		next.dryRun = dryRun
+	}
+	return planners, err
+}
+
+func (c *containerImport) planStatement(p *planner) error {
+	c.version = p.dryRun.Container.Version
+	planned, err := p.planStep()
+	switch {
+	case err != nil:
+		return err
+	case p.request.DryRun && planned.isPreliminary:
+		return c.planStatement(p)
+	case p.request.DryRun:
+		if planned.result.Status == StatusCommitted {
+			planned.result.Status = StatusValid
+		}
+		c.finishStatement(planned.result)
+		return nil
+	}
+	c.step = planned
+	firstResult := planned.result
+	if planned.transaction != nil {
+		firstResult = &nerovav1.ImportResult{Status: StatusPending}
+	}
+	planned.update = c.buildUpdate(firstResult)
+	switch byteCount := planned.update.SizeVT(); {
+	case byteCount > records.MaxValueBytes:
+		c.finishStatement(newResult(StatusInvalid, "", "the row's private records have %d bytes, limit %d",
+			byteCount, records.MaxValueBytes))
+	case byteCount > importfile.RowMemoryBytes/2:
+		return p.node.ReserveMemory(2 * byteCount)
+	case planned.update == nil && planned.transaction == nil:
+		c.finishStatement(planned.result)
+	}
+	return nil
+}
+
+// buildUpdate returns the private writes that store result for the present step, or nil if they would change nothing.
+func (c *containerImport) buildUpdate(result *nerovav1.ImportResult) *nerovav1.Update {
+	stated, update := c.statements[0], &nerovav1.Update{}
+	header := newRecordHeader(stated.row, result)
+	addPut := func(key string, value []byte) {
+		update.Puts = append(update.Puts, &nerovav1.Put{Key: key, Value: value})
+	}
+	if record := c.buildRecord(header); record != nil {
+		addPut(stated.key, encodeJSON(record))
+		update.Puts[0].ExpectedVersion = new(stated.record.version)
+		if stated.Fingerprint != "" && stated.record.version == 0 {
+			addPut(aliasPrefix+stated.Fingerprint, []byte(stated.key))
+		}
+		if routeKey := stated.computeRouteKey(); routeKey != "" && c.step.startsRoute && header.Status == StatusPending {
+			addPut(routeKey, []byte(stated.key))
+		}
+	}
+	// A waiting report leaves the list only when the ledger agrees with it, or with the report that replaces it.
+	for _, next := range append([]*row{stated.row}, stated.others...) {
+		if next.waitingKey != "" && IsSuccess(result.Status) {
+			update.Deletes = append(update.Deletes, &nerovav1.Delete{Key: next.waitingKey})
+		}
+	}
+	if stated.Report != nil && stated.waitingKey == "" && result.Status == StatusWaiting {
+		addPut(stated.computeKey(WaitingPrefix, stated.Mode),
+			encodeJSON(&waitingRecord{recordHeader: header, Batch: stated.batch, Row: stated.ImportRow}))
+	}
+	if len(update.Puts)+len(update.Deletes) == 0 {
+		return nil
+	}
+	return update
+}
+
+// buildRecord returns the move's record after the present step, or nil if that stays as it is.
+func (c *containerImport) buildRecord(header recordHeader) *moveRecord {
+	stated := c.statements[0]
+	stored := stated.record
+	columns, hasNewCells := stored.mergeCells(stated.PrivateCells)
+	isChanged := hasNewCells || header.Status != stored.Status || header.Status == StatusPending ||
+		c.step.position != stored.Position || !proto.Equal(stated.Report, stored.Report) ||
+		(c.step.position == "" && c.version != stored.ContainerVersion)
+	if c.step.keepsRecord || !isChanged {
+		return nil
+	}
+	shared := stated.Shared
+	if stated.isCancellation() && stored.exists() {
+		shared = stored.Shared // A cancellation may omit the values by which a repeated original is recognised.
+	}
+	return &moveRecord{
+		recordHeader: header, Position: c.step.position, ContainerVersion: c.version,
+		Shared: shared, Columns: columns, Report: stated.Report,
+	}
+}
+
+func encodeJSON(record any) []byte {
+	encoded, err := json.Marshal(record)
+	if err != nil {
+		panic(fmt.Sprintf("an import record has only strings and numbers, but does not encode: %v", err))
+	}
+	return encoded
+}
+
+func (c *containerImport) finishStatement(result *nerovav1.ImportResult) {
+	c.statements[0].setResult(result)
+	c.statements[0] = nil
+	c.statements = c.statements[1:]
+	c.step, c.attemptCount = nil, 0
+}
+
+// repeatStatement plans the first statement anew in the next round, or finishes it with lastResult.
+func (c *containerImport) repeatStatement(lastResult *nerovav1.ImportResult) {
+	c.step, c.statements[0].record = nil, nil
+	c.attemptCount++
+	if c.attemptCount == maxAttemptCount {
+		c.finishStatement(lastResult)
+	}
+}
+
+func (c *containerImport) failRemainingRows(reason string) {
+	for _, next := range c.rows {
+		if next.result == nil {
+			next.result = newResult(StatusFailed, "", "%s", reason)
+		}
+	}
+	c.failure = reason
+	c.statements, c.step = nil, nil
+	c.isStarted = true
+}

@@ -1,0 +1,238 @@
+package importer
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+)
+
+// eventField is a field of CustodyOperation, with its value in an event as comparable text.
+type eventField struct {
+	name    protoreflect.Name
+	getText func(*custody.Event) string
+}
+
+var eventFields = []eventField{
+	{"event_type", func(event *custody.Event) string { return event.Type }},
+	{"event_time", func(event *custody.Event) string {
+		if event.Time.IsZero() {
+			return ""
+		}
+		return event.Time.ToTime().UTC().Format(time.RFC3339Nano)
+	}},
+	{"location", func(event *custody.Event) string { return event.Location }},
+	{"load", func(event *custody.Event) string { return [...]string{"", "laden", "empty"}[event.Load] }},
+	{"seals", func(event *custody.Event) string { return FormatSeals(event.Seals) }},
+	{"remark", func(event *custody.Event) string { return event.Remark }},
+	{"outside_party", func(event *custody.Event) string { return event.OutsideParty }},
+	{"vessel", func(event *custody.Event) string { return event.Vessel }},
+	{"voyage", func(event *custody.Event) string { return event.Voyage }},
+	{"facility", func(event *custody.Event) string { return event.Facility }},
+}
+
+// FormatSeals returns the same text for the same seals in any order.
+func FormatSeals(seals []string) string {
+	return strings.Join(slices.Sorted(slices.Values(seals)), ", ")
+}
+
+// listDifferences returns the fields in which actual is not what stated says. An empty field says nothing, unless
+// isComplete is set.
+func listDifferences(stated, actual *custody.Event, isComplete bool) (fields []eventField) {
+	for _, field := range eventFields {
+		if text := field.getText(stated); (text != "" || isComplete) && text != field.getText(actual) {
+			fields = append(fields, field)
+		}
+	}
+	return fields
+}
+
+// planCorrection compares the statement with move, which has happened.
+func (p *planner) planCorrection(move *custody.Record) (*step, error) {
+	position := p.formatPosition(move.Index)
+	fields := listDifferences(&p.event, &move.Event, p.Report.GetFunction() == importfile.FunctionReplacement)
+	switch {
+	case fields == nil:
+		return p.planAgreedMove(move)
+	case p.Mode == importfile.ModeMovement && !p.isOwn(move) && p.dryRun.Container.Holder == p.company:
+		// The holder's own findings, such as damage at a discharge, need no other company's consent.
+		return p.planNewMove()
+	case !move.EventAccess.IsReadable():
+		return refuse(codeDiffers, "this company cannot read the details of %s to compare them", position), nil
+	case hasLostZeros(p.event.Seals, move.Event.Seals) && p.Report == nil && !p.request.RetryRejected:
+		return refuse(codeDiffers, "%s, so a spreadsheet may have dropped leading zeros"+retryAdvice,
+			p.describeDifferences(move, fields)), nil
+	}
+	target := p.findCorrectionTarget(move)
+	if planned := p.checkEarlierCorrections(move, target, fields); planned != nil {
+		return planned, nil
+	}
+	arguments := p.newCorrection(target)
+	stated, corrected := p.Shared.ProtoReflect(), arguments.ProtoReflect()
+	for _, field := range fields {
+		if descriptor := stated.Descriptor().Fields().ByName(field.name); stated.Has(descriptor) {
+			corrected.Set(descriptor, stated.Get(descriptor))
+		} else {
+			arguments.ClearFields = append(arguments.ClearFields, string(field.name))
+		}
+	}
+	if target != move {
+		arguments.EventType = move.Event.Type // It selects the offer's event instead of the acceptance's.
+	}
+	return p.predictAmendment(move, custody.KindCorrect, arguments)
+}
+
+func hasLostZeros(statedSeals, actualSeals []string) bool {
+	return slices.ContainsFunc(actualSeals, func(seal string) bool {
+		return !slices.Contains(statedSeals, seal) && slices.Contains(statedSeals, strings.TrimLeft(seal, "0"))
+	})
+}
+
+func (p *planner) describeDifferences(move *custody.Record, fields []eventField) string {
+	var parts []string
+	for _, field := range fields {
+		parts = append(parts, fmt.Sprintf("%s %.80q", field.name, field.getText(&move.Event)))
+	}
+	return p.formatPosition(move.Index) + " has " + strings.Join(parts, " and ")
+}
+
+// planAgreedMove handles a move whose shared fields are those of the statement.
+func (p *planner) planAgreedMove(move *custody.Record) (*step, error) {
+	// The report was cancelled and then sent again.
+	reversal := p.findReversalProposal(move)
+	if p.Report != nil && reversal != nil && reversal.State == custody.StateOpen && reversal.Origin == p.company &&
+		p.record.Report.GetFunction() == importfile.FunctionCancellation {
+		arguments := &nerovav1.CustodyOperation{Container: p.container, Reference: p.formatPosition(reversal.Index)}
+		planned, err := p.predictStep(custody.KindDeclineCorrection, arguments)
+		if err == nil {
+			planned.isPreliminary, planned.keepsRecord = planned.transaction != nil, true
+		}
+		return planned, err
+	}
+	position := p.formatPosition(move.Index)
+	result := &nerovav1.ImportResult{Status: StatusSkipped, Action: move.Output.Action.String(), Position: position}
+	if _, isChanged := p.record.mergeCells(p.PrivateCells); isChanged && p.record.exists() {
+		result.Status, result.Action = StatusCommitted, actionUpdated
+	}
+	return &step{result: result, position: position}, nil
+}
+
+// findCorrectionTarget returns the entry that a correction of move must name, which for an offer is its acceptance.
+func (p *planner) findCorrectionTarget(move *custody.Record) *custody.Record {
+	acceptance := p.findNewest(func(entry *custody.Record) bool {
+		return entry.Output.Action == custody.ActionAccepted && entry.Output.Reference == move.Index
+	})
+	if acceptance != nil {
+		return acceptance
+	}
+	return move
+}
+
+func (p *planner) newCorrection(target *custody.Record) *nerovav1.CustodyOperation {
+	arguments := &nerovav1.CustodyOperation{Container: p.container, Reference: p.formatPosition(target.Index)}
+	switch giver, receiver := target.GetParties(); p.company {
+	case giver:
+		arguments.Company = receiver
+	case receiver:
+		arguments.Company = giver
+	}
+	return arguments
+}
+
+// checkEarlierCorrections returns a step if the statement's values of fields have been proposed before, or were the
+// move's before. An old file must not undo a correction.
+func (p *planner) checkEarlierCorrections(move, target *custody.Record, fields []eventField) *step {
+	countStatedValues := func(entry *custody.Record) (count int) {
+		operation := &entry.Operation
+		for _, field := range fields {
+			text := field.getText(&p.event)
+			isCleared := slices.Contains(operation.ClearedFields.ListNames(), string(field.name))
+			if text == field.getText(&operation.Event) && (text != "" || isCleared) {
+				count++
+			}
+		}
+		return count
+	}
+	isCorrection := func(entry *custody.Record) bool {
+		return entry.Operation.Kind == custody.KindCorrect && entry.Output.Reference == target.Index &&
+			!entry.Operation.Reverse
+	}
+	if open := p.findNewest(func(entry *custody.Record) bool {
+		return isCorrection(entry) && entry.State == custody.StateOpen && countStatedValues(entry) == len(fields)
+	}); open != nil {
+		return p.awaitProposal(move, open)
+	}
+	former := p.findNewest(func(entry *custody.Record) bool {
+		isOffer := target.Output.Action == custody.ActionAccepted && entry.Index == target.Output.Reference
+		isDecided := entry.State == "" || entry.State == custody.StateConfirmed || entry.State == custody.StateDeclined
+		return (entry == move || isOffer || (isCorrection(entry) && isDecided)) && countStatedValues(entry) > 0
+	})
+	isNewAmendment := p.isAmendment() && p.Report.IssueTime > p.record.Report.GetIssueTime()
+	switch differences := p.describeDifferences(move, fields); {
+	case former == nil || isNewAmendment || p.request.RetryRejected:
+		return nil
+	case former.State == custody.StateDeclined:
+		return refuse(string(former.State), "%s, and the correction %s was declined"+retryAdvice,
+			differences, p.formatPosition(former.Index))
+	default:
+		return refuse(codeSuperseded, "%s, which has replaced the row's value"+retryAdvice, differences)
+	}
+}
+
+func (p *planner) awaitProposal(move, proposal *custody.Record) *step {
+	result := describeCommit(proposal.Output.Action.String(), p.formatPosition(proposal.Index))
+	return &step{result: result, position: p.formatPosition(move.Index)}
+}
+
+// predictAmendment is predictStep for an operation that changes or withdraws move.
+func (p *planner) predictAmendment(
+	move *custody.Record, kind custody.Kind, arguments *nerovav1.CustodyOperation,
+) (*step, error) {
+	planned, err := p.predictStep(kind, arguments)
+	if err == nil {
+		planned.position, planned.keepsRecord = p.formatPosition(move.Index), planned.transaction == nil
+	}
+	return planned, err
+}
+
+func (p *planner) findReversalProposal(move *custody.Record) *custody.Record {
+	target := p.findCorrectionTarget(move)
+	return p.findNewest(func(entry *custody.Record) bool {
+		return entry.Operation.Reverse && entry.Output.Reference == target.Index
+	})
+}
+
+// planCancellation withdraws move, which may be nil.
+func (p *planner) planCancellation(move *custody.Record) (*step, error) {
+	if !isStanding(move) {
+		planned := &step{result: newResult(StatusSkipped, "", "the ledger does not have the cancelled move")}
+		if move != nil {
+			planned.position = p.formatPosition(move.Index)
+			planned.result.Reason = fmt.Sprintf("its entry %s is %s", planned.position, move.State)
+		}
+		return planned, nil
+	}
+	arguments := p.newCorrection(p.findCorrectionTarget(move))
+	switch proposal := p.findReversalProposal(move); {
+	case !p.isOwn(move):
+		return refuse(custody.CodeNotAuthorized, "%s reported the move %s", move.Origin, arguments.Reference), nil
+	case move.State == custody.StateOpen:
+		return p.predictAmendment(move, custody.KindCancel,
+			&nerovav1.CustodyOperation{Container: p.container, ExpectedVersion: new(p.dryRun.Container.Version)})
+	case move.Output.Action == custody.ActionMoved:
+		return p.predictAmendment(move, custody.KindRetract, arguments)
+	case proposal != nil && proposal.State == custody.StateOpen:
+		return p.awaitProposal(move, proposal), nil
+	case proposal != nil && proposal.State == custody.StateDeclined && !p.request.RetryRejected:
+		return refuse(string(proposal.State), "the reversal %s was declined"+retryAdvice,
+			p.formatPosition(proposal.Index)), nil
+	}
+	arguments.Reverse = true
+	return p.predictAmendment(move, custody.KindCorrect, arguments)
+}

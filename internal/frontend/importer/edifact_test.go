@@ -1,0 +1,196 @@
+package importer_test
+
+import (
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/frontend/importer"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+var (
+	discharge             = formatInterchange(1, "44+D1+9", "011400", "RFF+BN:BK77", "SEL+007")
+	dischargeCancellation = formatInterchange(5, "44+D2+1", "011400")
+	gateOut               = formatInterchange(2, "36+G1+9", "020800", "TDT+1++3++Janssen")
+	gateOutCancellation   = formatInterchange(6, "36+G1+1", "020800")
+)
+
+func (r *trip) requireWaitingCount(expected int) {
+	r.t.Helper()
+	page, err := r.port.ListRecords(r.t.Context(), &nerovav1.ListRecordsRequest{Prefix: importer.WaitingPrefix})
+	require.NoError(r.t, err)
+	require.Len(r.t, page.Records, expected)
+}
+
+func listPermutations(texts []string) (permutations [][]string) {
+	if len(texts) == 0 {
+		return [][]string{nil}
+	}
+	for index, last := range texts {
+		for _, others := range listPermutations(slices.Concat(texts[:index], texts[index+1:])) {
+			permutations = append(permutations, append(others, last))
+		}
+	}
+	return permutations
+}
+
+func TestTerminalReports(t *testing.T) {
+	m := startMembers(t, 2)
+	m.runTrip(t, "without an agreement a discharge is a request", func(r *trip) {
+		r.requireImport(r.port, gateOut+discharge, "WAITING not_holder, WAITING")
+		r.requireWaitingCount(2)
+		r.commit(r.carrier, client.Accept, &client.Custody{})
+		require.ElementsMatch(r.t, []string{"SKIPPED", "COMMITTED"}, importText(r.t, r.port, "", &options{Waiting: true}))
+		require.Equal(r.t, "Janssen", r.getContainer().OutsideParty)
+		r.requireWaitingCount(0)
+	})
+	m.runTrip(t, "a cancellation withdraws a request", func(r *trip) {
+		r.requireImport(r.port, discharge, "WAITING")
+		r.requireImport(r.port, dischargeCancellation, "COMMITTED, SKIPPED")
+		require.Empty(r.t, r.getContainer().Requests)
+		r.requireWaitingCount(0)
+	})
+	for _, carrier := range []*client.Client{m.carrier, m.rival} {
+		clustertest.Commit(t, carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
+	}
+	testReportedMoves(t, m)
+	testAmendments(t, m)
+	testArrivalOrders(t, m)
+	testREST(t, m)
+}
+
+func testReportedMoves(t *testing.T, m *members) {
+	m.runTrip(t, "an early gate-out is applied with its discharge, and a hold keeps it listed", func(r *trip) {
+		r.requireImport(r.port, gateOut, "WAITING not_holder")
+		r.requireImport(r.port, gateOut, "WAITING not_holder")
+		r.commit(r.customs, client.Hold, &client.Custody{})
+		r.requireImport(r.port, discharge, "COMMITTED, REJECTED on_hold")
+		r.requireWaitingCount(1)
+		r.commit(r.customs, client.Release, &client.Custody{})
+		r.requireImportWith(r.port, "", &options{Waiting: true}, "COMMITTED")
+		r.requireWaitingCount(0)
+		r.requireImport(r.port, discharge+gateOut, "SKIPPED, SKIPPED")
+		r.requireImport(r.carrier, discharge+gateOut, "SKIPPED, SKIPPED")
+		require.Len(r.t, r.listEvents(), 2)
+	})
+	m.runTrip(t, "a load goes to its operator", func(r *trip) {
+		load := formatInterchange(3, "46", "030900", "NAD+CF+RIV")
+		r.requireImport(r.port, discharge+load, "COMMITTED, REJECTED unknown_company")
+		r.requireImportWith(r.port, load, &options{Party: []string{"RIV=carrier2"}}, "COMMITTED")
+		require.Equal(r.t, "carrier2", r.getContainer().Holder)
+		r.requireImport(r.port, gateOut, "REJECTED stale_event")
+	})
+	m.runTrip(t, "the terminal adds its findings to the carrier's own report", func(r *trip) {
+		r.commit(r.carrier, client.Handoff, &client.Custody{To: "port1", EventType: "DISC", EventTime: "2026-07-01T14:00Z"})
+		r.requireImport(r.port, discharge, "COMMITTED")
+		r.requireImport(r.port, discharge, "SKIPPED")
+		require.Equal(r.t, []string{"007"}, r.listEvents()[0].Seals)
+	})
+}
+
+func testAmendments(t *testing.T, m *members) {
+	m.runTrip(t, "cancellations retract a movement and reverse a transfer", func(r *trip) {
+		r.requireImport(r.port, discharge+gateOut, "COMMITTED, COMMITTED")
+		r.requireImport(r.port, gateOutCancellation, "COMMITTED")
+		r.requireImport(r.port, gateOutCancellation, "SKIPPED")
+		r.requireImport(r.port, gateOut, "REJECTED superseded")
+		r.requireImport(r.port, dischargeCancellation, "WAITING")
+		r.requireImport(r.port, dischargeCancellation, "WAITING")
+		r.answerCorrection(r.carrier, client.ConfirmCorrection)
+		r.requireImportWith(r.port, "", &options{Waiting: true}, "SKIPPED")
+		require.Empty(r.t, r.listEvents())
+		require.Equal(r.t, "carrier1", r.getContainer().Holder)
+	})
+	m.runTrip(t, "a report that is sent again withdraws its cancellation", func(r *trip) {
+		r.requireImport(r.port, discharge, "COMMITTED")
+		r.requireImport(r.port, dischargeCancellation, "WAITING")
+		r.requireImport(r.port, formatInterchange(9, "44+D3+9", "011400", "SEL+008"), "WAITING, WAITING")
+		r.answerCorrection(r.carrier, client.ConfirmCorrection)
+		r.requireImportWith(r.port, "", &options{Waiting: true}, "SKIPPED")
+		open, err := r.carrier.ListCorrections(r.t.Context(), &nerovav1.ListCorrectionsRequest{})
+		require.NoError(r.t, err)
+		require.Empty(r.t, open.Corrections)
+		require.Equal(r.t, []string{"008"}, r.listEvents()[0].Seals)
+	})
+	m.runTrip(t, "a replacement removes what it omits", func(r *trip) {
+		r.requireImport(r.port, discharge+formatInterchange(2, "36", "020800", "FTX+DAR+++dent"), "COMMITTED, COMMITTED")
+		r.requireImport(r.port, formatInterchange(3, "36++5", "020800"), "COMMITTED")
+		require.Empty(r.t, r.listEvents()[0].Remark)
+	})
+}
+
+// testArrivalOrders imports messages in every order, as separate files and as one, and then all of them again.
+func testArrivalOrders(t *testing.T, m *members) {
+	for expected, texts := range map[string][]string{
+		"GTOT 08:30 Jansen, DISC 14:00": {discharge, gateOut, formatInterchange(3, "36+G2+5", "020830", "TDT+1++3++Jansen")},
+		"DISC 14:00":                    {discharge, gateOut, gateOutCancellation},
+		"GTOT 08:00 Smit, DISC 14:00": {
+			discharge + gateOut, gateOutCancellation, formatInterchange(7, "36+G1+9", "020800", "TDT+1++3++Smit"),
+		},
+		"DISC 11:00, LOAD 09:00, DISC 14:00": {
+			formatInterchange(1, "44", "011400", "NAD+CF+CARRIER1"), formatInterchange(2, "46", "030900", "NAD+CF+CARRIER2"),
+			formatInterchange(3, "44", "201100", "NAD+CF+CARRIER2"),
+		},
+	} {
+		for _, order := range listPermutations(texts) {
+			for _, files := range [][]string{order, {strings.Join(order, "")}} {
+				m.runTrip(t, expected, func(r *trip) {
+					for range 2 {
+						for _, text := range files {
+							importText(r.t, r.port, strings.ReplaceAll(text, "#", r.number), &options{Timezone: "UTC"})
+						}
+						var events []string
+						for _, event := range r.listEvents() {
+							summary := event.EventType + " " + event.EventTime[11:16] + " " + event.OutsideParty
+							events = append(events, strings.TrimSpace(summary))
+						}
+						require.Equal(r.t, expected, strings.Join(events, ", "))
+						r.requireWaitingCount(0)
+					}
+				})
+			}
+		}
+	}
+}
+
+func testREST(t *testing.T, m *members) {
+	m.runTrip(t, "REST applies a token's scope and the memory limit", func(r *trip) {
+		company := r.Companies[2]
+		issueToken := func(name string, scope token.Scope) string {
+			profileFile := filepath.Join(r.t.TempDir(), "profile.toml")
+			grant := token.Grant{Name: name, Level: token.LevelWrite, Scope: scope}
+			require.NoError(r.t, company.Files.IssueToken(grant, profileFile))
+			profile, err := client.LoadProfile(profileFile)
+			require.NoError(r.t, err)
+			require.Eventually(r.t, func() bool {
+				response := clustertest.RequestHTTP(r.t, company.Nodes[0], profile.Token, "/v1/status", "")
+				return response.StatusCode != http.StatusUnauthorized
+			}, clustertest.Timeout, 50*time.Millisecond)
+			return profile.Token
+		}
+		postFile := func(bearer, text string) clustertest.HTTPResponse {
+			text = strings.ReplaceAll(text, "#", r.number)
+			return clustertest.RequestHTTP(r.t, company.Nodes[0], bearer, "/v1/import?timezone=+02:00", text)
+		}
+		response := postFile(issueToken("bookings", token.Scope{Prefixes: []string{"booking/"}}), discharge)
+		require.Equal(r.t, http.StatusForbidden, response.StatusCode)
+		quay := issueToken("quay", token.Scope{
+			Prefixes: []string{"import"}, Operations: []string{"read_shared", "read_records", "put", "delete", "receive"},
+		})
+		require.Regexp(r.t, `"REJECTED".*"COMMITTED","action":"received".*"FAILED".*permission denied`,
+			postFile(quay, discharge+gateOut).Body)
+		require.Equal(r.t, "2026-07-01T14:00:00+02:00", r.listEvents()[0].EventTime)
+		response = postFile(quay, "container\n"+strings.Repeat("A\n", 1_000_000))
+		require.Equal(r.t, http.StatusBadRequest, response.StatusCode)
+		require.Contains(r.t, response.Body, "split the file")
+	})
+}

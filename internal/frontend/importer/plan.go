@@ -1,0 +1,271 @@
+package importer
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+)
+
+const batchAdvice = "if it is a new move, give it an event_time with a time of day, or import it with --batch NAME"
+
+// waitingCodes are the rejections of a report that a later entry can remove.
+var waitingCodes = []string{custody.CodeUnknownContainer, custody.CodeNotHolder, custody.CodeOfferOpen}
+
+// step is what one statement needs next.
+type step struct {
+	// result is a prediction if there is a transaction.
+	result      *nerovav1.ImportResult
+	transaction *nerovav1.Transaction
+	// update, unless nil, is the next private write: one precedes transaction, and one follows it.
+	update *nerovav1.Update
+	// isNewMove means that the entry of transaction becomes the statement's move. position is that of any other.
+	isNewMove bool
+	position  string
+	// keepsRecord leaves the move's record as it is, because the statement may concern another move or be outdated.
+	keepsRecord bool
+	// isPreliminary means that the statement needs another step after transaction.
+	isPreliminary bool
+	// startsRoute means that no other move on the statement's route has committed.
+	startsRoute bool
+}
+
+// refuse returns a step that rejects the statement and writes nothing.
+func refuse(code, format string, values ...any) *step {
+	return &step{result: newResult(StatusRejected, code, format, values...), keepsRecord: true}
+}
+
+// planStep returns the step that brings the ledger to what the statement says.
+func (p *planner) planStep() (*step, error) {
+	if refusal := p.checkReport(); refusal != nil {
+		return refusal, nil
+	}
+	move, isRecorded := p.findMove()
+	switch {
+	case p.isAmendment() && move == nil && !p.hasOriginal():
+		result := newResult(StatusWaiting, codeMissingMove, "the report that this %s concerns has not arrived",
+			p.Report.Function)
+		return &step{result: result, keepsRecord: true}, nil
+	case p.isCancellation():
+		return p.planCancellation(move)
+	case move == nil:
+		return p.planNewMove()
+	case !isStanding(move) || p.findAnnulment(move) != nil:
+		return p.planWithdrawnMove(move)
+	case p.canFollow(move) && p.batch != "" && !isRecorded:
+		return p.planNewMove()
+	case p.canFollow(move):
+		return refuse(codeAmbiguousRow, "the row equals the move %s, but the container has moved since; "+batchAdvice,
+			p.formatPosition(move.Index)), nil
+	case move.State == custody.StateOpen:
+		position := p.formatPosition(move.Index)
+		return &step{result: describeCommit(move.Output.Action.String(), position), position: position}, nil
+	}
+	return p.planCorrection(move)
+}
+
+// checkReport refuses an EDIFACT report that must not run.
+func (p *planner) checkReport() *step {
+	switch record := p.record; {
+	case p.Report == nil:
+	case !p.source.Clock.Config.HasRuleVersion(consortium.RuleVersion2):
+		return refuse(codeRuleVersion, "EDIFACT needs rule version 2, which has receivers' reports and encrypts details")
+	case record.Report != nil && p.precedes(record.Report, &record.event) && !p.request.RetryRejected:
+		return refuse(codeSuperseded, "the %s in %s is later"+retryAdvice,
+			record.Report.Function, formatSource(record.File, record.Line, record.Segment))
+	}
+	return nil
+}
+
+// hasOriginal reports whether an amendment need not wait for the report that it amends.
+func (p *planner) hasOriginal() bool {
+	isOriginal := func(other *row) bool { return !other.isAmendment() }
+	return p.record.exists() || slices.ContainsFunc(p.others, isOriginal) || p.request.RetryRejected
+}
+
+// findAnnulment returns the annulment of the claim under which move happened, or nil.
+func (p *planner) findAnnulment(move *custody.Record) *custody.Record {
+	return p.findNewest(func(entry *custody.Record) bool {
+		return entry.Index > move.Index && entry.Output.Action == custody.ActionAnnulled
+	})
+}
+
+func (p *planner) planWithdrawnMove(move *custody.Record) (*step, error) {
+	wasCancelled := p.record.Report.GetFunction() == importfile.FunctionCancellation
+	if p.request.RetryRejected || (p.Report != nil && (wasCancelled || move.State == custody.StateExpired)) {
+		return p.planNewMove()
+	}
+	state := string(move.State)
+	if isStanding(move) {
+		state = custody.ActionAnnulled.String()
+	}
+	return refuse(state, "its entry %s is %s"+retryAdvice, p.formatPosition(move.Index), state), nil
+}
+
+// canRunNow reports whether the present holder allows the statement to be a new move.
+func (p *planner) canRunNow() bool {
+	return p.dryRun.Container.Holder == p.company || (p.Mode == importfile.ModeMovement && p.event.IsArrival())
+}
+
+// canFollow reports whether the statement can be a second move like move, such as the next voyage, as well as a copy.
+// Only a container's last row says where it is now.
+func (p *planner) canFollow(move *custody.Record) bool {
+	if p.Mode == importfile.ModeRegister || p.Report != nil || p.hasTimeOfDay() || !p.isLastInFile || !p.canRunNow() {
+		return false
+	}
+	latest := p.getCustody().LatestMove
+	if p.Mode == importfile.ModeHandoff {
+		latest = p.getCustody().HolderChange
+	}
+	return latest.Index > move.Index && latest.GetEffectiveTime() < p.getEndTime()
+}
+
+// planNewMove sends a statement of which the ledger has no entry, unless that could repeat an old move.
+func (p *planner) planNewMove() (*step, error) {
+	isRouteUsed := p.routeRecord.key != p.key &&
+		(p.routeRecord.hasCommittedEntry() || p.findRecordedEntry(p.routeRecord) != nil)
+	if refusal := p.checkRepetition(isRouteUsed); refusal != nil {
+		return refusal, nil
+	}
+	container := &p.dryRun.Container
+	earliestTime := p.dryRun.GetEarliestTime()
+	if p.Mode != importfile.ModeRegister && p.isDated() && p.event.Time.UnixMilli < earliestTime {
+		return &step{result: newResult(StatusRejected, custody.CodeStaleEvent,
+			"the event time is before %s received the container in %s",
+			container.Holder, p.formatPosition(container.HolderIndex))}, nil
+	}
+	arguments := copyEventFields(p.Shared)
+	kind, obstacle := p.chooseOperation(arguments)
+	if obstacle != nil {
+		return &step{result: obstacle}, nil
+	}
+	if kind != custody.KindRegister && container.Version != 0 {
+		arguments.ExpectedVersion = new(container.Version)
+	}
+	planned, err := p.predictStep(kind, arguments)
+	if err != nil {
+		return nil, err
+	}
+	planned.isNewMove, planned.startsRoute = true, !isRouteUsed
+	switch result := planned.result; {
+	case p.Report != nil && slices.Contains(waitingCodes, result.Code):
+		result.Status = StatusWaiting
+	case p.Mode == importfile.ModeMovement && result.Code == custody.CodeUnknownContainer:
+		result.Reason += "; its owner registers it, as with --mode register"
+	}
+	return planned, nil
+}
+
+// checkRepetition refuses a CSV row that the custody rules cannot tell from an old move.
+func (p *planner) checkRepetition(isRouteUsed bool) *step {
+	record, version := p.record, p.dryRun.Container.Version
+	earlier := formatSource(p.routeRecord.File, p.routeRecord.Line, 0)
+	switch receipt := p.getCustody().HolderChange; {
+	// A container at version 1 has never moved.
+	case p.computeRouteKey() == "" || !p.canRunNow() || version <= 1:
+	case record.exists() && record.ContainerVersion != version && !p.request.RetryRejected:
+		return refuse(codeStaleRow, "an earlier import did not commit this row (%s), and the container has changed since"+
+			retryAdvice, cmp.Or(record.Reason, "it was interrupted"))
+	case !isRouteUsed || (p.Mode == importfile.ModeHandoff && receipt.Output.Action == custody.ActionRegistered):
+	case !p.isDated():
+		return refuse(codeAmbiguousRow, "the row may be a changed copy of %s; "+batchAdvice, earlier)
+	case p.event.Time.UnixMilli <= receipt.GetEffectiveTime():
+		return refuse(codeAmbiguousRow, "the event_time is not after %s, when the container was last received (%s), "+
+			"so the row may correct an imported move such as %s; correct that handoff instead, or if this is a new "+
+			"move, import the row alone with --batch NAME",
+			time.UnixMilli(receipt.GetEffectiveTime()).UTC().Format(time.RFC3339), p.formatPosition(receipt.Index), earlier)
+	}
+	return nil
+}
+
+// chooseOperation returns the operation that records the statement's move, and adds its other party to arguments.
+func (p *planner) chooseOperation(arguments *nerovav1.CustodyOperation) (custody.Kind, *nerovav1.ImportResult) {
+	isHolder, operator := p.dryRun.Container.Holder == p.company, p.findOperator()
+	isReportOf := func(eventType string) bool { return p.Report != nil && p.event.Type == eventType }
+	switch {
+	case p.Mode == importfile.ModeRegister:
+		arguments.AsMarked = p.Shared.AsMarked
+		return custody.KindRegister, nil
+	case p.Mode == importfile.ModeHandoff:
+		arguments.To = p.Shared.To
+		return custody.KindHandoff, nil
+	case isReportOf("DISC") && !p.request.RetryRejected && p.isInTerminal():
+		return 0, newResult(StatusWaiting, codeMissingMove, "the ledger has no departure since the arrival %s"+retryAdvice,
+			p.formatPosition(p.getCustody().LatestMove.Index))
+	case isReportOf("LOAD") && isHolder && operator != p.company:
+		return p.chooseLoadOperation(arguments, operator)
+	case !isHolder && (p.event.IsArrival() || (isReportOf("LOAD") && operator == p.company)):
+		if isReportOf("DISC") && !p.request.RetryRejected {
+			arguments.Company = operator
+		}
+		return custody.KindReceive, nil
+	}
+	return custody.KindMovement, nil
+}
+
+// findOperator returns the member that a report names as the container's operator, or "".
+func (p *planner) findOperator() string {
+	code := strings.ToLower(p.Report.GetOperatorCode())
+	if p.Shared.Company == "" && p.source.Clock.Config.FindMember(code) >= 0 {
+		return code
+	}
+	return strings.ToLower(p.Shared.Company)
+}
+
+// chooseLoadOperation hands a loaded container to its operator. Without a name for that, it returns the container only
+// to an owner that brought it.
+func (p *planner) chooseLoadOperation(
+	arguments *nerovav1.CustodyOperation, operator string,
+) (custody.Kind, *nerovav1.ImportResult) {
+	receiver := cmp.Or(operator, strings.ToLower(p.Shared.To))
+	giver, _ := p.getCustody().HolderChange.GetParties()
+	if owner := custody.FindPrefixOwner(p.source.Clock.Config, p.container); owner == giver || owner == p.company {
+		receiver = cmp.Or(receiver, owner)
+	}
+	switch receiver {
+	case "":
+		return 0, newResult(StatusRejected, custody.CodeUnknownCompany,
+			"no member is known for the operator %.40q; name it with --party CODE=MEMBER or --to MEMBER",
+			p.Report.OperatorCode)
+	case p.company:
+		return custody.KindMovement, nil
+	}
+	arguments.To = receiver
+	return custody.KindHandoff, nil
+}
+
+// isInTerminal reports whether a company that reports its own arrivals has the container, and has not reported that it
+// left. It cannot then be on a vessel.
+func (p *planner) isInTerminal() bool {
+	present := p.getCustody()
+	receipt := present.HolderChange
+	isRequested := receipt.Output.Action == custody.ActionAccepted && receipt.Origin != present.Holder
+	return (receipt.Operation.Kind == custody.KindReceive || isRequested) && receipt.Event.IsArrival() &&
+		present.LatestMove.Event.IsArrival() && !present.OutsideParty.IsPresent
+}
+
+// predictStep runs an operation on the dry run. One that the contract rejects is not submitted, so that a wrong file
+// does not put its mistakes on the shared chain.
+func (p *planner) predictStep(kind custody.Kind, arguments *nerovav1.CustodyOperation) (*step, error) {
+	payload, err := p.node.EncodeOperation(kind, arguments)
+	if err != nil {
+		return &step{result: newResult(StatusInvalid, "", "%v", err), keepsRecord: true}, nil
+	}
+	if custody.NeedsRuleVersion2(payload) && !p.source.Clock.Config.HasRuleVersion(consortium.RuleVersion2) {
+		return refuse(codeRuleVersion, "the row needs a %s that rule version 1 cannot express", kind), nil
+	}
+	transaction := nerovav1.NewCustodyTransaction(kind.String(), arguments)
+	if err := p.node.AuthorizeWrite(transaction); err != nil {
+		return &step{result: newResult(StatusFailed, "", "%v", err), keepsRecord: true}, nil
+	}
+	action, outcome, err := p.dryRun.Apply(p.company, payload)
+	if !outcome.IsCommitted() {
+		return &step{result: newResult(StatusRejected, outcome.Code, "%s", outcome.Reason)}, err
+	}
+	return &step{result: describeCommit(action.String(), ""), transaction: transaction}, err
+}

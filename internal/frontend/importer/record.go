@@ -1,0 +1,200 @@
+package importer
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/company/custodyquery"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+)
+
+const (
+	// CommonPrefix starts the key of every record of an import.
+	CommonPrefix = "import"
+	// KeyPrefix starts the key of a move's record: "import/<container>/<identity>".
+	KeyPrefix = CommonPrefix + "/"
+	// WaitingPrefix replaces KeyPrefix in the key of a waitingRecord.
+	WaitingPrefix = CommonPrefix + "-waiting/"
+	// aliasPrefix and a row's fingerprint are the key of a record whose value is the key of the row's move. It finds
+	// a row again that is read with another time zone or column mapping, and so has another identity.
+	aliasPrefix = CommonPrefix + "-alias/"
+	// routePrefix starts the key of a record whose value is the key of the first committed move on a route, or else of
+	// the last submitted one.
+	routePrefix = aliasPrefix + "route/"
+
+	// recordFormat 2 adds segment, report and the status WAITING to format 1.
+	recordFormat = 2
+)
+
+// recordHeader says where a row came from, and what became of it.
+type recordHeader struct {
+	Format    int    `json:"format"`
+	File      string `json:"file"`
+	Line      uint32 `json:"line"`
+	Segment   uint32 `json:"segment,omitempty"`
+	Container string `json:"container"`
+	Status    string `json:"status"`
+	Action    string `json:"action,omitempty"`
+	Code      string `json:"code,omitempty"`
+	Reason    string `json:"reason,omitempty"`
+}
+
+func newRecordHeader(source *row, result *nerovav1.ImportResult) recordHeader {
+	header := recordHeader{
+		Format: recordFormat, File: source.file, Line: source.Line, Segment: source.Segment,
+		Container: source.container, Status: result.Status, Action: result.Action,
+	}
+	if IsSuccess(result.Status) {
+		header.Status = StatusCommitted
+	} else {
+		header.Code, header.Reason = result.Code, result.Reason
+	}
+	return header
+}
+
+// moveRecord is the JSON value of a move's private record. Its Status is empty if it does not exist.
+//
+// It is first written as PENDING, with the container's version at that time. The transaction expects that version, so
+// it commits at most once however often it is sent, and the container's next version in the history shows whether it
+// did. Nothing depends on a request id, which would expire.
+type moveRecord struct {
+	recordHeader
+	// Position is the move's entry, once that is known.
+	Position         string                     `json:"position,omitempty"`
+	ContainerVersion uint64                     `json:"container_version"`
+	Shared           *nerovav1.CustodyOperation `json:"shared"`
+	Columns          map[string]string          `json:"columns,omitempty"`
+	Report           *nerovav1.ImportReport     `json:"report,omitempty"`
+
+	key     string
+	version uint64
+	event   custody.Event
+}
+
+func (m *moveRecord) exists() bool { return m.Status != "" }
+
+// mergeCells returns Columns with cells, and whether those add anything. A renamed column adds nothing.
+func (m *moveRecord) mergeCells(cells []*nerovav1.ImportCell) (merged map[string]string, isChanged bool) {
+	if slices.Equal(listSortedValues(cells), slices.Sorted(maps.Values(m.Columns))) {
+		return m.Columns, false
+	}
+	merged = make(map[string]string, len(cells))
+	maps.Copy(merged, m.Columns)
+	for _, cell := range cells {
+		merged[cell.GetName()] = cell.GetValue()
+	}
+	return merged, !maps.Equal(merged, m.Columns)
+}
+
+func listSortedValues(cells []*nerovav1.ImportCell) (values []string) {
+	for _, cell := range cells {
+		values = append(values, cell.GetValue())
+	}
+	slices.Sort(values)
+	return values
+}
+
+// waitingRecord is the JSON value that keeps a report until the ledger agrees with it.
+type waitingRecord struct {
+	recordHeader
+	Batch string              `json:"batch,omitempty"`
+	Row   *nerovav1.ImportRow `json:"row"`
+}
+
+// reader reads custody and the records of earlier imports in one query.
+type reader struct {
+	*runner
+	source *custodyquery.Source
+}
+
+// readRecord returns a record with Version 0 if key does not exist.
+func (r reader) readRecord(key string) (records.Record, error) {
+	query := r.source.Query
+	version, err := records.GetVersion(query.GetState(records.Name), key)
+	if err != nil || version == 0 {
+		return records.Record{Key: key}, err
+	}
+	return records.ReadRecord(query.GetEntryFunc(contract.Private), key, version)
+}
+
+func (r reader) visitRecords(prefix string, visit func(records.Record) error) error {
+	scan, readEntry := r.source.Query.GetScan(records.Name), r.source.Query.GetEntryFunc(contract.Private)
+	for after := ""; ; {
+		page, next, err := records.ListRecords(scan, readEntry, prefix, after, contract.MaxPageSize)
+		for _, stored := range page {
+			if err := visit(stored); err != nil {
+				return err
+			}
+		}
+		if err != nil || next == "" {
+			return err
+		}
+		after = next
+	}
+}
+
+func (r reader) readMoveRecord(key string) (*moveRecord, error) {
+	stored, err := r.readRecord(key)
+	if err != nil {
+		return nil, err
+	}
+	return r.decodeMoveRecord(stored)
+}
+
+func (r reader) decodeMoveRecord(stored records.Record) (*moveRecord, error) {
+	record := &moveRecord{key: stored.Key, version: stored.Version}
+	if stored.Version == 0 {
+		return record, nil
+	}
+	err := json.Unmarshal(stored.Value, record)
+	if err != nil || record.Format < 1 || record.Format > recordFormat || record.Shared == nil {
+		return nil, newRecordError(stored.Key)
+	}
+	operation, err := r.parseFields(record.Shared)
+	if err != nil {
+		return nil, newRecordError(stored.Key)
+	}
+	record.event = operation.Event
+	return record, nil
+}
+
+func newRecordError(key string) error {
+	return containerError{fmt.Errorf("record %s is not an import record of format %d or earlier", key, recordFormat)}
+}
+
+// readAliasedRecord returns the record whose key is the value of aliasKey.
+func (r reader) readAliasedRecord(aliasKey, container string) (*moveRecord, error) {
+	alias, err := r.readRecord(aliasKey)
+	if err != nil || alias.Version == 0 {
+		return &moveRecord{}, err
+	}
+	if !strings.HasPrefix(string(alias.Value), KeyPrefix+container+"/") {
+		return nil, newRecordError(aliasKey)
+	}
+	return r.readMoveRecord(string(alias.Value))
+}
+
+// readWaitingRows returns the reports that wait for container.
+func (r reader) readWaitingRows(container string) (rows []*row, err error) {
+	err = r.visitRecords(WaitingPrefix+container+"/", func(stored records.Record) error {
+		var record waitingRecord
+		if json.Unmarshal(stored.Value, &record) != nil || record.Format != recordFormat {
+			return newRecordError(stored.Key)
+		}
+		resumed, err := r.newRow(record.Row, record.File, record.Batch)
+		if err != nil || resumed.Report == nil || resumed.container != container {
+			return newRecordError(stored.Key)
+		}
+		resumed.waitingKey = stored.Key
+		rows = append(rows, resumed)
+		return r.node.ReserveMemory(importfile.RowMemoryBytes + len(stored.Value))
+	})
+	return rows, err
+}

@@ -1,0 +1,154 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/company/custodyquery"
+)
+
+const (
+	// queryContainerCount containers are planned in one query, and maxQueryCount queries run at once.
+	queryContainerCount = 64
+	maxQueryCount       = 8
+	maxRequestBytes     = 2 << 20
+)
+
+// runRounds finishes containers. Each round plans a step for each of them, and sends all steps together: first the
+// records of what will be sent, then the shared transactions, and then the records of their results.
+func (r *runner) runRounds(ctx context.Context, containers []*containerImport) error {
+	for len(containers) > 0 {
+		if err := r.planSteps(ctx, containers); err != nil {
+			return err
+		}
+		if err := r.writeIntents(ctx, containers); err != nil {
+			return err
+		}
+		committed, err := r.sendTransactions(ctx, containers)
+		if err := cmp.Or(err, r.writeResults(ctx, committed)); err != nil {
+			return err
+		}
+		containers = slices.DeleteFunc(containers, (*containerImport).isFinished)
+	}
+	return nil
+}
+
+func (r *runner) planSteps(ctx context.Context, containers []*containerImport) error {
+	queries, ctx := errgroup.WithContext(ctx)
+	queries.SetLimit(maxQueryCount)
+	for part := range slices.Chunk(containers, queryContainerCount) {
+		queries.Go(func() error {
+			return r.node.Query(ctx, func(source *custodyquery.Source) error {
+				for _, container := range part {
+					if err := container.planNextStep(reader{r, source}); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		})
+	}
+	return queries.Wait()
+}
+
+func getUpdate(planned *step) *nerovav1.Transaction {
+	if planned.update == nil {
+		return nil
+	}
+	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Update{Update: planned.update}}
+}
+
+// writeIntents writes the first update of each step, which finishes a step without a transaction.
+func (r *runner) writeIntents(ctx context.Context, containers []*containerImport) error {
+	_, err := r.submitSteps(ctx, containers, getUpdate, func(container *containerImport, result *nerovav1.Result) {
+		switch {
+		case result.Status != nerovav1.Status_COMMITTED:
+			container.repeatStatement(
+				newResult(StatusPending, "", "another import is running this row; import the file again afterwards"))
+		case container.step.transaction == nil:
+			container.finishStatement(container.step.result)
+		default:
+			record := container.statements[0].record
+			record.version, record.Status = result.Version, StatusPending
+		}
+	})
+	return err
+}
+
+// sendTransactions returns the containers whose statement now lacks only the record of its result.
+func (r *runner) sendTransactions(
+	ctx context.Context, containers []*containerImport,
+) (committed []*containerImport, err error) {
+	getTransaction := func(planned *step) *nerovav1.Transaction { return planned.transaction }
+	handleResult := func(container *containerImport, result *nerovav1.Result) {
+		planned := container.step
+		planned.result = describeCommit(result.Action, result.Position)
+		switch {
+		case result.Status != nerovav1.Status_COMMITTED:
+			// The container has changed since the prediction, perhaps through another import of the same row.
+			container.repeatStatement(newResult(StatusRejected, result.Code, "%s", result.Reason))
+		case planned.isPreliminary:
+			container.repeatStatement(newResult(StatusFailed, "", "the container keeps changing"))
+		default:
+			if planned.isNewMove {
+				planned.position = result.Position
+			}
+			planned.update = container.buildUpdate(planned.result)
+			committed = append(committed, container)
+		}
+	}
+	pending, err := r.submitSteps(ctx, containers, getTransaction, handleResult)
+	for _, container := range pending {
+		container.finishStatement(newResult(StatusPending, "", "%v", err))
+	}
+	return committed, err
+}
+
+// writeResults finishes the steps of containers. A result stays valid if its record is not written, since the next
+// import finds it in the container's history.
+func (r *runner) writeResults(ctx context.Context, containers []*containerImport) error {
+	_, err := r.submitSteps(ctx, containers, getUpdate, func(*containerImport, *nerovav1.Result) {})
+	for _, container := range containers {
+		container.finishStatement(container.step.result)
+	}
+	return err
+}
+
+// submitSteps submits what getTransaction returns for the containers' steps, and passes each result to handleResult.
+// With an error, it returns the containers whose transactions may still commit.
+func (r *runner) submitSteps(
+	ctx context.Context, containers []*containerImport,
+	getTransaction func(*step) *nerovav1.Transaction, handleResult func(*containerImport, *nerovav1.Result),
+) (pending []*containerImport, err error) {
+	for {
+		var senders []*containerImport
+		var transactions []*nerovav1.Transaction
+		for byteCount := 0; len(containers) > 0 && byteCount < maxRequestBytes; containers = containers[1:] {
+			if containers[0].step == nil {
+				continue
+			}
+			if transaction := getTransaction(containers[0].step); transaction != nil {
+				senders, transactions = append(senders, containers[0]), append(transactions, transaction)
+				byteCount += transaction.SizeVT()
+			}
+		}
+		if len(transactions) == 0 {
+			return nil, nil
+		}
+		response, err := r.node.Submit(ctx, transactions)
+		if err != nil {
+			return nil, err
+		}
+		if response.Status == nerovav1.Status_PENDING {
+			return senders, errors.New(response.Reason)
+		}
+		for index, sender := range senders {
+			handleResult(sender, response.Results[index])
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+)
+
+const (
+	// maxRowBytes is that of the longest CSV record and its header.
+	maxRowBytes         = 512 << 10
+	maxFingerprintBytes = 64
+)
+
+// functions lists the values of ImportReport.Function in the order in which they follow each other.
+var functions = []string{
+	importfile.FunctionOriginal, importfile.FunctionChange, importfile.FunctionReplacement,
+	importfile.FunctionCancellation,
+}
+
+// row is a valid row of the request, or a waiting report of an earlier one.
+type row struct {
+	*nerovav1.ImportRow
+	file, batch, container string
+	event                  custody.Event
+	// key is that of the record of the row's move.
+	key string
+	// waitingKey is set if the row was read from the waiting list.
+	waitingKey string
+	// result is nil until the row is finished.
+	result *nerovav1.ImportResult
+}
+
+func (r *runner) newRow(source *nerovav1.ImportRow, file, batch string) (*row, error) {
+	modes := []string{importfile.ModeRegister, importfile.ModeHandoff, importfile.ModeMovement}
+	switch report := source.GetReport(); {
+	case source.GetError() != "":
+		return nil, errors.New(source.Error)
+	case !slices.Contains(modes, source.GetMode()) || source.Shared == nil:
+		return nil, fmt.Errorf("the row needs shared, and a mode of %v", modes)
+	case report != nil && (source.Mode != importfile.ModeMovement || !slices.Contains(functions, report.Function)):
+		return nil, fmt.Errorf("a report needs the mode movement, and a function of %v", functions)
+	case source.SizeVT() > maxRowBytes || len(source.Fingerprint) > maxFingerprintBytes:
+		return nil, fmt.Errorf("the row has over %d bytes, or its fingerprint over %d", maxRowBytes, maxFingerprintBytes)
+	}
+	parsed := &row{ImportRow: source, file: file, batch: batch}
+	operation, err := r.parseFields(source.Shared)
+	parsed.container, parsed.event = operation.Container, operation.Event
+	parsed.key = parsed.computeKey(KeyPrefix, source.Mode)
+	return parsed, err
+}
+
+// parseFields normalises and validates the container and the event of shared.
+func (r *runner) parseFields(shared *nerovav1.CustodyOperation) (custody.Operation, error) {
+	payload, err := r.node.EncodeOperation(custody.KindMovement, copyEventFields(shared))
+	if err != nil {
+		return custody.Operation{}, err
+	}
+	return custody.DecodeOperation(payload)
+}
+
+// copyEventFields returns the container and the event fields of source.
+func copyEventFields(source *nerovav1.CustodyOperation) *nerovav1.CustodyOperation {
+	return &nerovav1.CustodyOperation{
+		Container: source.Container, EventType: source.EventType, EventTime: source.EventTime,
+		Location: source.Location, Load: source.Load, Seals: source.Seals, Remark: source.Remark,
+		OutsideParty: source.OutsideParty, Vessel: source.Vessel, Voyage: source.Voyage, Facility: source.Facility,
+	}
+}
+
+// getReceiver returns the receiver of a row in handoff mode, or "".
+func (r *row) getReceiver() string {
+	if r.Mode != importfile.ModeHandoff {
+		return ""
+	}
+	return r.Shared.To
+}
+
+// computeKey names the row's move by what tells it from the same move on another day: the event time, or without one
+// the location and the seals. Private cells and a seal's leading zeros never count, because saving a file from a
+// spreadsheet changes them.
+func (r *row) computeKey(prefix, mode string) string {
+	parts := []any{mode, r.batch, r.container, r.getReceiver(), r.event.Type}
+	if r.isDated() {
+		parts = append(parts, r.event.Time.UnixMilli)
+	} else {
+		parts = append(parts, r.event.Location)
+		if mode == importfile.ModeMovement {
+			parts = append(parts, r.event.OutsideParty)
+		}
+		for _, seal := range r.event.Seals {
+			parts = append(parts, strings.TrimLeft(seal, "0"))
+		}
+	}
+	return prefix + r.container + "/" + importfile.ComputeDigest(parts...)
+}
+
+// computeRouteKey names all rows of which this one may be a changed copy. It is "" if that cannot be in doubt.
+func (r *row) computeRouteKey() string {
+	switch event := &r.event; {
+	case r.Mode == importfile.ModeHandoff:
+		return routePrefix + importfile.ComputeDigest(r.batch, r.container, r.Shared.To)
+	case r.Mode == importfile.ModeMovement && r.Report == nil && !r.isDated():
+		return routePrefix + importfile.ComputeDigest(r.batch, r.container, event.Type, event.Location, event.OutsideParty)
+	}
+	return ""
+}
+
+func (r *row) isDated() bool { return !r.event.Time.IsZero() }
+
+// hasTimeOfDay reports whether the row's time names one move. A date alone is read as its midnight.
+func (r *row) hasTimeOfDay() bool {
+	return r.isDated() && r.event.Time.ToTime().Format(time.TimeOnly) != "00:00:00"
+}
+
+// getEndTime returns, for a row without a time of day, the end of the period in which its move lies.
+func (r *row) getEndTime() int64 {
+	if !r.isDated() {
+		return math.MaxInt64
+	}
+	return r.event.Time.ToTime().AddDate(0, 0, 1).UnixMilli()
+}
+
+func (r *row) isCancellation() bool { return r.Report.GetFunction() == importfile.FunctionCancellation }
+
+// isAmendment reports whether the row changes, replaces or cancels an earlier report.
+func (r *row) isAmendment() bool {
+	return r.Report != nil && r.Report.Function != importfile.FunctionOriginal
+}
+
+// precedes reports whether the report r was made before other, which has otherEvent and came in another file. Within
+// one minute the functions decide, except that a report with new values follows a cancellation.
+func (r *row) precedes(other *nerovav1.ImportReport, otherEvent *custody.Event) bool {
+	if own := r.Report.IssueTime; own != "" && other.IssueTime != "" && own != other.IssueTime {
+		return own < other.IssueTime
+	}
+	if other.Function == importfile.FunctionCancellation && listDifferences(otherEvent, &r.event, false) != nil {
+		return false
+	}
+	return slices.Index(functions, r.Report.Function) < slices.Index(functions, other.Function)
+}
+
+// FormatLocation returns where in its file a row is, such as "line 7".
+func FormatLocation(line, segment uint32) string {
+	if segment != 0 {
+		return fmt.Sprintf("segment %d", segment)
+	}
+	return fmt.Sprintf("line %d", line)
+}
+
+func formatSource(file string, line, segment uint32) string {
+	if file == "" {
+		return FormatLocation(line, segment)
+	}
+	return FormatLocation(line, segment) + " of " + file
+}

@@ -1,0 +1,214 @@
+package importfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/platform/timetext"
+)
+
+var (
+	// numberPattern matches what a spreadsheet makes of a code that it takes for a number.
+	numberPattern = regexp.MustCompile(`^(\d([.,]\d+)?[eE]\+\d+|\d[.,]\d+[eE]\d+|\d+[.,]00?|\d{1,3}([,.]\d{3})+)$`)
+	// moveHeaderPattern matches a header that suggests a list of moves rather than of a fleet.
+	moveHeaderPattern = regexp.MustCompile(
+		`(?i)(^|[^a-z])((in|out)?gate|truck|haul|driver|plate|discharg|vessel|voyage|move|event|date|time)`)
+)
+
+// csvParser converts the records of one table.
+type csvParser struct {
+	*columns
+	request      *nerovav1.ImportRequest
+	times        timetext.Parser
+	mode         string
+	privateNames []string
+}
+
+func parseCSV(text []byte, request *nerovav1.ImportRequest, times timetext.Parser) (*File, error) {
+	found, err := readColumns(text, request)
+	if err != nil {
+		return nil, err
+	}
+	p := &csvParser{columns: found, request: request, times: times}
+	if err := p.recognizeColumns(); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(p.chooseMode(), p.checkLoadColumn()); err != nil {
+		return nil, err
+	}
+	file := p.parseRows()
+	if p.mode == ModeRegister && len(file.Layout.PrivateColumns) > 0 {
+		file.Layout.Notes = append(file.Layout.Notes, "If a column names the receiver, add --column to=HEADER.")
+	}
+	if p.hasEventType() && !p.hasField(fieldLoad) {
+		file.Layout.Notes = append(file.Layout.Notes,
+			"The DCSA feed omits events without laden or empty; share that with --column load=HEADER.")
+	}
+	return file, nil
+}
+
+// ParseYardList reads a CSV list of containers. Of their shared fields, the rows have only seals and load.
+func ParseYardList(request *nerovav1.ImportRequest) (*File, error) {
+	text, err := decodeText(request.File, request.Encoding)
+	if err != nil {
+		return nil, err
+	}
+	found, err := readColumns(text, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := found.assignSynonyms(fieldSeal, fieldLoad); err != nil {
+		return nil, err
+	}
+	for field := range found.fieldIndexes {
+		if !slices.Contains([]string{fieldContainer, fieldSeal, fieldLoad}, field) {
+			delete(found.fieldIndexes, field)
+		}
+	}
+	return (&csvParser{columns: found, request: request}).parseRows(), nil
+}
+
+func (p *csvParser) hasEventType() bool {
+	return p.hasField(fieldEventType) || p.request.EventType != ""
+}
+
+func (p *csvParser) hasReceiver() bool { return p.hasField(fieldTo) || p.request.To != "" }
+
+// recognizeColumns applies the synonyms to a file whose container column has one. In any other file a column with a
+// synonym stays private, so that a command that has kept it private goes on doing so.
+func (p *csvParser) recognizeColumns() error {
+	if !p.hasSynonym {
+		return nil
+	}
+	err := p.assignSynonyms(fieldEventType, fieldLocation, fieldSeal, fieldLoad)
+	if err == nil && (p.hasEventType() || p.hasReceiver() || strings.EqualFold(p.request.Mode, ModeMovement)) {
+		err = p.assignSynonyms(fieldEventTime)
+	}
+	if err == nil && p.hasField(fieldEventTime) {
+		err = p.assignSynonyms(fieldTimeOfDay)
+	}
+	return err
+}
+
+// chooseMode never takes a file that may list moves for a registration, which only n - f companies can undo.
+func (p *csvParser) chooseMode() error {
+	p.mode = strings.ToLower(p.request.Mode)
+	switch {
+	case !slices.Contains([]string{"", ModeRegister, ModeHandoff, ModeMovement}, p.mode):
+		return fmt.Errorf("--mode is %.40q, expected register, handoff or movement", p.request.Mode)
+	case p.mode == ModeHandoff && !p.hasReceiver():
+		return errors.New("--mode handoff needs a to column or --to")
+	case p.mode != "" && p.mode != ModeHandoff && p.hasReceiver():
+		return fmt.Errorf("--mode %s takes no receiver; remove --to, or add --private-column to", p.mode)
+	case p.mode != "":
+	case p.hasReceiver():
+		p.mode = ModeHandoff
+	case p.hasEventType() || p.hasField(fieldEventTime) || p.hasField(fieldOutsideParty):
+		p.mode = ModeMovement
+	default:
+		p.mode = ModeRegister
+		if index := slices.IndexFunc(p.header.cells, moveHeaderPattern.MatchString); index >= 0 {
+			return fmt.Errorf("the file has no to or event_type column, but %.40q suggests that it lists moves; "+
+				"name their type, as in --event-type GTOT or --column event_type=HEADER, "+
+				"or claim the containers with --mode register", p.header.cells[index])
+		}
+	}
+	return nil
+}
+
+// checkLoadColumn asks for the user's decision on a private column without which the DCSA feed omits the events.
+func (p *csvParser) checkLoadColumn() error {
+	indexes := p.findSynonymColumns(fieldLoad)
+	if len(indexes) == 0 || !p.hasEventType() {
+		return nil
+	}
+	return fmt.Errorf("the column %.40q says laden or empty, which the DCSA feed needs; "+
+		"share it with --column load=%.40[1]q, or keep it private with --private-column %.40[1]q",
+		p.header.cells[indexes[0]])
+}
+
+func (p *csvParser) parseRows() *File {
+	p.privateNames = p.listPrivateNames()
+	file := &File{Layout: p.describeLayout(p.mode), Rows: make([]*nerovav1.ImportRow, len(p.rows))}
+	for index, source := range p.rows {
+		file.Rows[index] = p.parseRow(source)
+	}
+	return file
+}
+
+func (p *csvParser) parseRow(source record) *nerovav1.ImportRow {
+	cells, cellErr := p.listPrivateCells(source.cells)
+	shared, sharedErr := p.parseSharedFields(source.cells)
+	row := &nerovav1.ImportRow{Line: uint32(source.line), Mode: p.mode, Shared: shared, PrivateCells: cells}
+	// One row can hold a gate-in and a gate-out, which two imports read with different options.
+	subject := shared.To
+	if p.mode == ModeMovement {
+		subject = shared.EventType
+	}
+	row.Fingerprint = ComputeDigest(p.mode, p.request.Batch, shared.Container, subject, source.cells)
+	setError(row, cmp.Or(source.err, cellErr, sharedErr))
+	return row
+}
+
+func (p *csvParser) listPrivateCells(cells []string) (private []*nerovav1.ImportCell, err error) {
+	for index, cell := range cells {
+		switch {
+		case cell == "":
+		case index >= len(p.privateNames):
+			return nil, fmt.Errorf("the row has a value in column %d, but the header has %d columns; "+
+				"is a delimiter inside a cell unquoted?", index+1, len(p.privateNames))
+		case p.privateNames[index] != "":
+			private = append(private, &nerovav1.ImportCell{Name: p.privateNames[index], Value: cell})
+		}
+	}
+	return private, nil
+}
+
+func (p *csvParser) parseSharedFields(cells []string) (*nerovav1.CustodyOperation, error) {
+	getCell := func(field string) string { return p.getCell(cells, field) }
+	timeText := strings.TrimSpace(getCell(fieldEventTime) + " " + getCell(fieldTimeOfDay))
+	eventTime, timeErr := parseEventTime(p.times, timeText)
+	load, loadErr := parseLoad(getCell(fieldLoad))
+	location, locationErr := custody.ParseLocation(getCell(fieldLocation))
+	shared := &nerovav1.CustodyOperation{
+		Container: getCell(fieldContainer), To: strings.ToLower(cmp.Or(getCell(fieldTo), p.request.To)),
+		EventType: parseEventType(cmp.Or(getCell(fieldEventType), p.request.EventType)), EventTime: eventTime,
+		Location: location, Load: load, Seals: splitSeals(getCell(fieldSeal)),
+		Remark: getCell(fieldRemark), OutsideParty: getCell(fieldOutsideParty),
+		Vessel: getCell(fieldVessel), Voyage: getCell(fieldVoyage), Facility: getCell(fieldFacility),
+	}
+	for _, field := range []string{fieldContainer, fieldSeal} {
+		if text := getCell(field); numberPattern.MatchString(text) {
+			return shared, fmt.Errorf("%s %.40q looks like a code that a spreadsheet turned into a number; "+
+				"format the column as text and export it again", field, text)
+		}
+	}
+	return shared, cmp.Or(p.checkContainerAndReceiver(shared), timeErr, loadErr, locationErr)
+}
+
+func (p *csvParser) checkContainerAndReceiver(shared *nerovav1.CustodyOperation) error {
+	text := shared.Container
+	if err := normalizeContainer(shared); err != nil {
+		return err
+	}
+	if p.mode == ModeHandoff && shared.To == "" {
+		return errors.New("to is empty: every row of a file with a to column needs a receiver")
+	}
+	switch _, err := custody.ParseNumber(text); {
+	case err == nil || p.mode != ModeRegister:
+		return nil
+	case !p.request.AsMarked:
+		return err
+	case !strings.ContainsAny(text, "0123456789"):
+		return fmt.Errorf("container %.40q has no digit, and may be a label such as Total; "+
+			"register such a marking with \"nerova container register --as-marked\"", text)
+	}
+	shared.AsMarked = true
+	return nil
+}

@@ -1,0 +1,158 @@
+// Package importfile turns a CSV or EDIFACT file into the rows that package importer runs. It needs no ledger.
+package importfile
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/htmlindex"
+	textunicode "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/platform/edifact"
+	"github.com/nerova-freight/ledger/internal/platform/timetext"
+)
+
+// The values of ImportRow.Mode.
+const (
+	ModeRegister = "register"
+	ModeHandoff  = "handoff"
+	ModeMovement = "movement"
+)
+
+// The values of ImportLayout.Format.
+const (
+	FormatCSV     = "csv"
+	FormatEDIFACT = "edifact"
+)
+
+// The values of ImportReport.Function.
+const (
+	FunctionOriginal     = "original"
+	FunctionChange       = "change"
+	FunctionReplacement  = "replacement"
+	FunctionCancellation = "cancellation"
+)
+
+// Estimates of the memory that an import takes.
+const (
+	// RowMemoryBytes covers a row and its result.
+	RowMemoryBytes = 2 << 10
+	// CellMemoryBytes covers a cell or a segment.
+	CellMemoryBytes = 112
+	textCopyCount   = 4
+)
+
+// File is a parsed file.
+type File struct {
+	Layout *nerovav1.ImportLayout
+	Rows   []*nerovav1.ImportRow
+}
+
+// Parse reads request.File under the request's options. A problem in one row or message becomes the Error of its rows.
+// reserveMemory, unless nil, is first called with an estimate of the import's memory.
+func Parse(request *nerovav1.ImportRequest, reserveMemory func(byteCount int) error) (*File, error) {
+	times, err := newTimeParser(request)
+	if err != nil {
+		return nil, err
+	}
+	text, err := decodeText(request.File, request.Encoding)
+	if err == nil && reserveMemory != nil {
+		err = reserveMemory(estimateMemory(text))
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case edifact.HasServiceSegment(text):
+		return parseEDIFACT(string(text), request, times)
+	}
+	return parseCSV(text, request, times)
+}
+
+func newTimeParser(request *nerovav1.ImportRequest) (timetext.Parser, error) {
+	parser := timetext.Parser{DateOrder: timetext.DateOrder(strings.ToLower(request.DateOrder))}
+	switch parser.DateOrder {
+	case "", timetext.DayFirst, timetext.MonthFirst, timetext.YearFirst:
+	default:
+		return parser, fmt.Errorf("--date-order is %.40q, expected dmy, mdy or ymd", request.DateOrder)
+	}
+	if request.Timezone == "" {
+		return parser, nil
+	}
+	zone := request.Timezone
+	// A URL's query decodes the plus sign of an offset as a space.
+	if offset, hasSpace := strings.CutPrefix(zone, " "); hasSpace {
+		zone = "+" + offset
+	}
+	location, err := timetext.ParseLocation(zone)
+	if err != nil {
+		return parser, fmt.Errorf("--timezone: %w", err)
+	}
+	parser.Location = location
+	return parser, nil
+}
+
+// decodeText returns data as UTF-8 with "\n" line ends. A byte order mark overrides encodingName.
+func decodeText(data []byte, encodingName string) ([]byte, error) {
+	if bytes.HasPrefix(data, []byte("PK\x03\x04")) || bytes.HasPrefix(data, []byte("\xd0\xcf\x11\xe0")) {
+		return nil, errors.New("the file is a spreadsheet or a ZIP archive; save it as CSV")
+	}
+	if encodingName == "" && !utf8.Valid(data) {
+		encodingName = edifact.GetEncodingName(data)
+	}
+	fileEncoding, err := htmlindex.Get(cmp.Or(encodingName, "utf-8"))
+	if err != nil {
+		return nil, fmt.Errorf("encoding %.40q is not known; examples are utf-8, windows-1252 and shift_jis", encodingName)
+	}
+	var decoder transform.Transformer = fileEncoding.NewDecoder()
+	if fileEncoding == textunicode.UTF8 {
+		decoder = transform.Nop // The UTF-8 decoder would replace invalid bytes silently.
+	}
+	if data, _, err = transform.Bytes(textunicode.BOMOverride(decoder), data); err != nil {
+		return nil, err
+	}
+	// UTF-16 without a byte order mark can be valid UTF-8, but has a zero byte in each ASCII character.
+	if !utf8.Valid(data) || bytes.IndexByte(data[:min(len(data), 4)], 0) >= 0 {
+		return nil, errors.New("the file is not UTF-8 text; name its encoding, as in --encoding windows-1252")
+	}
+	if len(bytes.TrimSpace(data)) == 0 {
+		return nil, errors.New("the file is empty")
+	}
+	return bytes.ReplaceAll(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n")), nil
+}
+
+func estimateMemory(text []byte) int {
+	byteCount := textCopyCount * len(text)
+	if !edifact.HasServiceSegment(text) {
+		for _, delimiter := range delimiters {
+			byteCount += CellMemoryBytes * bytes.Count(text, []byte(string(delimiter)))
+		}
+		return byteCount + RowMemoryBytes*(bytes.Count(text, []byte("\n"))+1)
+	}
+	for segment := range edifact.ScanSegments(string(text)) {
+		switch tag := segment.GetTag(); {
+		case tag == "EQD":
+			byteCount += RowMemoryBytes
+		case strings.HasPrefix(tag, "UN"): // It can end a damaged message, which becomes a row without an event.
+			byteCount += RowMemoryBytes / 2
+		default:
+			byteCount += CellMemoryBytes
+		}
+	}
+	return byteCount
+}
+
+// ComputeDigest returns a name for parts, which are strings, numbers and lists of strings. It occurs in stored keys.
+func ComputeDigest(parts ...any) string {
+	encoded, _ := json.Marshal(parts) // Such values always encode.
+	digest := sha256.Sum256(encoded)
+	return hex.EncodeToString(digest[:12])
+}

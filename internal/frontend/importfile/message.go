@@ -1,0 +1,194 @@
+package importfile
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/platform/edifact"
+	"github.com/nerova-freight/ledger/internal/platform/timetext"
+)
+
+var (
+	// documentEventTypes maps a message type and BGM's document name (data element 1001). Some senders use
+	// 98 and 270, or 119 and 122, instead of 44 and 46.
+	documentEventTypes = map[string]map[string]string{
+		"CODECO": {"34": "GTIN", "36": "GTOT"},
+		"COARRI": {"44": "DISC", "46": "LOAD", "98": "DISC", "270": "LOAD", "119": "DISC", "122": "LOAD"},
+	}
+	// messageFunctions maps data element 1225. An addition (2), a duplicate (7), a final transmission (22) and a
+	// copy (31) state moves as an original does, and a deletion (3) cancels those that it lists.
+	messageFunctions = map[string]string{
+		"": FunctionOriginal, "9": FunctionOriginal, "2": FunctionOriginal, "7": FunctionOriginal,
+		"22": FunctionOriginal, "31": FunctionOriginal, "1": FunctionCancellation, "3": FunctionCancellation,
+		"4": FunctionChange, "5": FunctionReplacement,
+	}
+	// bodyTags lists the segments between BGM and UNT. Any other may be a damaged EQD, which would give its
+	// container's data to the previous one.
+	bodyTags = strings.Fields(`EQD DTM LOC RFF SEL MEA NAD TDT FTX TMD CNT CTA COM GID HAN PIA TMP RNG SGP DGS EQN DIM
+		EQA DAM COD TSR MOA GOR DOC GDS PCD STS QTY GEI`)
+)
+
+// messageParser converts the messages of one file.
+type messageParser struct {
+	request *nerovav1.ImportRequest
+	times   timetext.Parser
+	// members maps operators' codes, in upper case, to members.
+	members map[string]string
+	// otherEquipmentCount counts the EQD segments that are no containers.
+	otherEquipmentCount int
+}
+
+func parseEDIFACT(text string, request *nerovav1.ImportRequest, times timetext.Parser) (*File, error) {
+	if len(request.Column)+len(request.PrivateColumn) > 0 || request.Mode != "" || request.EventType != "" {
+		return nil, errors.New("--column, --private-column, --mode and --event-type do not apply to an EDIFACT file")
+	}
+	p := &messageParser{request: request, times: times, members: map[string]string{}}
+	for _, mapping := range request.Party {
+		code, member, _ := strings.Cut(mapping, "=")
+		if code == "" || member == "" {
+			return nil, fmt.Errorf("--party is %.80q, expected CODE=MEMBER", mapping)
+		}
+		p.members[strings.ToUpper(code)] = member
+	}
+	file := &File{Layout: &nerovav1.ImportLayout{Format: FormatEDIFACT, Mode: ModeMovement}}
+	edifact.ReadMessages(text, func(message edifact.Message) {
+		rows, err := p.parseMessage(message)
+		if err != nil {
+			rows = refuseMessage(message, err)
+		}
+		file.Rows = append(file.Rows, rows...)
+	})
+	if p.otherEquipmentCount > 0 {
+		file.Layout.Notes = []string{
+			fmt.Sprintf("EQD segments that are not containers (CN) are left out: %d.", p.otherEquipmentCount),
+		}
+	} else if len(file.Rows) == 0 {
+		return nil, errors.New("the file has no EDIFACT message")
+	}
+	return file, nil
+}
+
+func newMessageRow(segment edifact.Segment) *nerovav1.ImportRow {
+	row := &nerovav1.ImportRow{Line: uint32(segment.Line), Segment: uint32(segment.Number), Mode: ModeMovement}
+	if segment.GetTag() == "EQD" {
+		row.Shared = &nerovav1.CustodyOperation{Container: segment.GetValue(2, 0)}
+	}
+	return row
+}
+
+// refuseMessage returns an invalid row for each container of message, and at least one.
+func refuseMessage(message edifact.Message, cause error) (rows []*nerovav1.ImportRow) {
+	for segment := range group(message.Segments).listSegments("EQD") {
+		rows = append(rows, newMessageRow(segment))
+	}
+	if rows == nil {
+		rows = append(rows, newMessageRow(message.Segments[0]))
+	}
+	for _, row := range rows {
+		setError(row, cause)
+	}
+	return rows
+}
+
+// parseMessage fails if message breaks the rules of EDIFACT. A value that only the ledger refuses fails its own row.
+func (p *messageParser) parseMessage(message edifact.Message) (rows []*nerovav1.ImportRow, err error) {
+	if message.Err != nil {
+		return nil, message.Err
+	}
+	if message.Interchange.GetValue(11, 0) == "1" && !p.request.DryRun {
+		return nil, message.Interchange.WrapError(errors.New("the test indicator is set, so only --dry-run reads it"))
+	}
+	groups := splitGroups(message.Segments)
+	header, err := parseHeader(message, groups[0])
+	if err != nil {
+		return nil, err
+	}
+	if len(groups) == 1 {
+		return nil, message.Segments[0].WrapError(errors.New("the message has no EQD, so it names no container"))
+	}
+	for _, equipment := range groups[1:] {
+		switch qualifier := equipment[0].GetValue(1, 0); {
+		case slices.Contains(otherEquipmentQualifiers, qualifier):
+			p.otherEquipmentCount++
+			continue
+		case qualifier != "CN" && qualifier != "SW":
+			return nil, equipment[0].WrapError(fmt.Errorf("the equipment qualifier is %.12q, expected CN", qualifier))
+		}
+		row, err := p.parseMove(header, equipment)
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, row)
+	}
+	return rows, nil
+}
+
+// splitGroups returns the segments before the first EQD, and then each EQD with the segments up to the next.
+func splitGroups(segments []edifact.Segment) (groups []group) {
+	start := 0
+	for index, segment := range segments {
+		if segment.GetTag() == "EQD" {
+			groups = append(groups, segments[start:index])
+			start = index
+		}
+	}
+	return append(groups, segments[start:])
+}
+
+// messageHeader holds what applies to all moves of a message.
+type messageHeader struct {
+	eventType, function, issueTime string
+	document, previousDocument     string
+	// defaults apply where an equipment group has no value.
+	defaults groupValues
+}
+
+func parseHeader(message edifact.Message, segments group) (*messageHeader, error) {
+	start, beginning := message.Segments[0], message.Segments[1]
+	messageType := start.GetValue(2, 0)
+	header := &messageHeader{
+		eventType: documentEventTypes[messageType][beginning.GetValue(1, 0)],
+		function:  messageFunctions[beginning.GetValue(3, 0)],
+		issueTime: getIssueTime(message.Interchange, segments),
+		document:  beginning.GetValue(2, 0), previousDocument: segments.findSegment("RFF", "ACW").GetValue(1, 1),
+	}
+	switch {
+	case documentEventTypes[messageType] == nil:
+		return nil, start.WrapError(fmt.Errorf("the message type is %.12q, expected CODECO or COARRI", messageType))
+	case beginning.GetTag() != "BGM":
+		return nil, beginning.WrapError(errors.New("expected BGM after UNH"))
+	case header.eventType == "":
+		return nil, beginning.WrapError(fmt.Errorf("the document name is %.12q, expected 34 (gate in) or "+
+			"36 (gate out) in CODECO, and 44 (discharge) or 46 (load) in COARRI", beginning.GetValue(1, 0)))
+	case header.function == "":
+		return nil, beginning.WrapError(fmt.Errorf("the message function is %.12q, expected 9 (original), "+
+			"1 (cancellation), 4 (change) or 5 (replacement)", beginning.GetValue(3, 0)))
+	}
+	for _, segment := range message.Segments[2 : len(message.Segments)-1] {
+		if !slices.Contains(bodyTags, segment.GetTag()) {
+			return nil, segment.WrapError(fmt.Errorf("%s has no such segment here", messageType))
+		}
+	}
+	var err error
+	header.defaults, err = segments.readValues(header.eventType)
+	return header, err
+}
+
+// getIssueTime returns the time of DTM+137 or else of UNB as CCYYMMDDHHMM, or "".
+func getIssueTime(interchange edifact.Segment, header group) string {
+	const length = len("CCYYMMDDHHMM")
+	if text, err := readTime(header.findSegment("DTM", "137")); err == nil && len(text) >= length {
+		return text[:length]
+	}
+	text := interchange.GetValue(4, 0) + interchange.GetValue(4, 1)
+	switch len(text) {
+	case length:
+		return text
+	case len("YYMMDDHHMM"):
+		return "20" + text
+	}
+	return ""
+}

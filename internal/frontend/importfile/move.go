@@ -1,0 +1,247 @@
+package importfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"regexp"
+	"slices"
+	"strings"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/platform/edifact"
+	"github.com/nerova-freight/ledger/internal/platform/timetext"
+)
+
+// maxReferenceKindCount limits the different RFF qualifiers in a group.
+const maxReferenceKindCount = 32
+
+var (
+	// otherEquipmentQualifiers are the values of data element 8053 for break bulk, chassis, generators, rail cars and
+	// trailers.
+	otherEquipmentQualifiers = []string{"BB", "CH", "RG", "RR", "TE"}
+	// fullnessLoads maps data element 8169. Codes 1 to 3 give only the free volume.
+	fullnessLoads = map[string]string{
+		"": "", "1": "", "2": "", "3": "", "4": "empty", "5": "laden", "6": "laden", "7": "laden", "8": "laden",
+	}
+	// timeFormats maps data element 2379 to the pattern of its values.
+	timeFormats = map[string]*regexp.Regexp{
+		"102": regexp.MustCompile(`^\d{8}$`), "201": regexp.MustCompile(`^\d{10}$`),
+		"203": regexp.MustCompile(`^\d{12}$`), "204": regexp.MustCompile(`^\d{14}$`),
+		"205": regexp.MustCompile(`^\d{12}[+-]\d{4}$`),
+		"303": regexp.MustCompile(`^\d{12}([+-]\d\d(\d\d)?|[A-Z]{1,4})$`),
+		"304": regexp.MustCompile(`^\d{14}([+-]\d\d(\d\d)?|[A-Z]{1,4})$`),
+	}
+	referenceNames   = map[string]string{"BN": "booking", "BM": "bill_of_lading"}
+	imoNumberPattern = regexp.MustCompile(`^\d{7}$`)
+)
+
+// group is a message's header, or an EQD with the segments that follow it.
+type group []edifact.Segment
+
+func (g group) listSegments(tag string) iter.Seq[edifact.Segment] {
+	return func(yield func(edifact.Segment) bool) {
+		for _, segment := range g {
+			if segment.GetTag() == tag && !yield(segment) {
+				return
+			}
+		}
+	}
+}
+
+// findSegment returns the first segment with tag and the earliest of qualifiers that occurs, or the zero Segment.
+func (g group) findSegment(tag string, qualifiers ...string) edifact.Segment {
+	for _, qualifier := range qualifiers {
+		for segment := range g.listSegments(tag) {
+			if segment.GetValue(1, 0) == qualifier {
+				return segment
+			}
+		}
+	}
+	return edifact.Segment{}
+}
+
+// groupValues holds what can stand both in a message's header and in an equipment group.
+type groupValues struct {
+	timeText string
+	// activityLocation is LOC+165, and port the port of discharge or of loading, which stands in for it.
+	activityLocation, port       edifact.Segment
+	vessel, voyage               string
+	operatorCode, carrierCode    string
+	inlandCarrier, inlandVehicle string
+	references                   []*nerovav1.ImportCell
+}
+
+func (g group) readValues(eventType string) (groupValues, error) {
+	mainCarriage, inland := g.findSegment("TDT", "20"), g.findSegment("TDT", "1", "30", "10")
+	roadCarrier := g.findSegment("NAD", "GA")
+	values := groupValues{
+		activityLocation: g.findSegment("LOC", "165"),
+		vessel:           mainCarriage.GetValue(8, 0), voyage: mainCarriage.GetValue(2, 0),
+		operatorCode: g.findSegment("NAD", "CF").GetValue(2, 0),
+		carrierCode:  cmp.Or(g.findSegment("NAD", "CA").GetValue(2, 0), mainCarriage.GetValue(5, 0)),
+		inlandCarrier: cmp.Or(inland.GetValue(5, 3), inland.GetValue(5, 0),
+			roadCarrier.GetValue(4, 0), roadCarrier.GetValue(3, 0), roadCarrier.GetValue(2, 0)),
+		inlandVehicle: cmp.Or(inland.GetValue(8, 3), inland.GetValue(8, 0)),
+	}
+	if !imoNumberPattern.MatchString(values.vessel) {
+		values.vessel = cmp.Or(mainCarriage.GetValue(8, 3), values.vessel)
+	}
+	timeSegment := g.findSegment("DTM", "203", "7")
+	switch eventType {
+	case "DISC":
+		values.port = g.findSegment("LOC", "11")
+	case "LOAD":
+		values.port = g.findSegment("LOC", "9")
+	default:
+		timeSegment = g.findSegment("DTM", "7", "203")
+	}
+	var timeErr, referenceErr error
+	values.timeText, timeErr = readTime(timeSegment)
+	values.references, referenceErr = g.listReferences()
+	return values, cmp.Or(timeErr, referenceErr)
+}
+
+// readTime returns the value of a DTM segment, or of the zero Segment, with a four-digit year. It drops the
+// abbreviation of a zone other than UTC, since several zones share one.
+func readTime(segment edifact.Segment) (string, error) {
+	if segment.Number == 0 {
+		return "", nil
+	}
+	value, format := segment.GetValue(1, 1), cmp.Or(segment.GetValue(1, 2), "203")
+	pattern := timeFormats[format]
+	if pattern == nil {
+		return "", segment.WrapError(
+			fmt.Errorf("the time format is %.12q, expected 102, 201, 203, 204, 205, 303 or 304", format))
+	}
+	if segment.GetValue(2, 0) != "" {
+		return "", segment.WrapError(errors.New("it has a second data element; an offset's plus sign is written ?+"))
+	}
+	text := strings.TrimRightFunc(value, func(character rune) bool { return character >= 'A' })
+	if slices.Contains([]string{"Z", "UTC", "GMT"}, value[len(text):]) {
+		text += "Z"
+	}
+	if format == "201" {
+		text = "20" + text
+	}
+	_, err := timetext.Parser{}.Parse(text)
+	if !pattern.MatchString(value) || (err != nil && !errors.Is(err, timetext.ErrNoOffset)) {
+		return "", segment.WrapError(fmt.Errorf("%.40q is not a time of format %s", value, format))
+	}
+	return text, nil
+}
+
+// listReferences returns a cell for each qualifier of the group's RFF segments, except that of a previous message.
+func (g group) listReferences() (cells []*nerovav1.ImportCell, err error) {
+	values := map[string][]string{}
+	for segment := range g.listSegments("RFF") {
+		qualifier, value := segment.GetValue(1, 0), segment.GetValue(1, 1)
+		if qualifier == "ACW" || value == "" {
+			continue
+		}
+		name := cmp.Or(referenceNames[qualifier], "RFF+"+qualifier)
+		if values[name] == nil {
+			cells = append(cells, &nerovav1.ImportCell{Name: name})
+		}
+		if len(cells) > maxReferenceKindCount {
+			return nil, segment.WrapError(fmt.Errorf("its group has over %d kinds of references", maxReferenceKindCount))
+		}
+		values[name] = append(values[name], value)
+	}
+	for _, cell := range cells {
+		cell.Value = strings.Join(values[cell.Name], ", ")
+	}
+	return cells, nil
+}
+
+func (g group) listSeals() (seals []string) {
+	for segment := range g.listSegments("SEL") {
+		if seal := segment.GetValue(1, 0); seal != "" {
+			seals = append(seals, seal)
+		}
+	}
+	return seals
+}
+
+// describeDamage returns a remark from the group's DAM and FTX+DAR segments, or "".
+func (g group) describeDamage() string {
+	var findings []string
+	addFinding := func(parts ...string) {
+		if text := strings.Join(strings.Fields(strings.Join(parts, " ")), " "); text != "" && !strings.EqualFold(text, "OK") {
+			findings = append(findings, text)
+		}
+	}
+	for _, segment := range g {
+		getValue := segment.GetValue
+		switch tag := segment.GetTag(); {
+		case tag == "DAM": // The type, the area and the severity each have a code and a text.
+			addFinding(cmp.Or(getValue(2, 3), getValue(2, 0)), cmp.Or(getValue(3, 3), getValue(3, 0)),
+				cmp.Or(getValue(4, 3), getValue(4, 0)))
+		case tag == "FTX" && getValue(1, 0) == "DAR":
+			addFinding(cmp.Or(getValue(4, 0), getValue(3, 0)), getValue(4, 1), getValue(4, 2), getValue(4, 3),
+				getValue(4, 4))
+		}
+	}
+	if findings == nil {
+		return ""
+	}
+	return "Damage: " + strings.Join(findings, "; ")
+}
+
+// parseMove converts an equipment group. An error refuses its whole message.
+func (p *messageParser) parseMove(header *messageHeader, equipment group) (*nerovav1.ImportRow, error) {
+	values, err := equipment.readValues(header.eventType)
+	if err != nil {
+		return nil, err
+	}
+	fullness := equipment[0].GetValue(6, 0)
+	load, isKnown := fullnessLoads[fullness]
+	if !isKnown {
+		return nil, equipment[0].WrapError(
+			fmt.Errorf("the full/empty indicator is %.12q, expected 4 (empty) or 5 (full)", fullness))
+	}
+	row, defaults := newMessageRow(equipment[0]), &header.defaults
+	row.Report = &nerovav1.ImportReport{
+		Function: header.function, IssueTime: header.issueTime,
+		Document: header.document, PreviousDocument: header.previousDocument,
+		OperatorCode: cmp.Or(values.operatorCode, defaults.operatorCode, values.carrierCode, defaults.carrierCode),
+	}
+	// Of two cells with one name, the later is stored.
+	row.PrivateCells = slices.Concat(defaults.references, values.references)
+	shared := row.Shared
+	shared.EventType, shared.Load = header.eventType, load
+	shared.Seals, shared.Remark = equipment.listSeals(), equipment.describeDamage()
+	shared.Vessel, shared.Voyage = cmp.Or(defaults.vessel, values.vessel), cmp.Or(defaults.voyage, values.voyage)
+	setLocation(shared, cmp.Or(values.activityLocation, defaults.activityLocation, defaults.port, values.port))
+	switch member := p.members[strings.ToUpper(row.Report.OperatorCode)]; header.eventType {
+	case "GTOT":
+		shared.OutsideParty = cmp.Or(
+			values.inlandCarrier, defaults.inlandCarrier, values.inlandVehicle, defaults.inlandVehicle)
+	case "DISC":
+		shared.Company = member
+	case "LOAD":
+		shared.Company, shared.To = member, p.request.To
+	}
+	timeText := cmp.Or(values.timeText, defaults.timeText)
+	shared.EventTime, err = parseEventTime(p.times, timeText)
+	if timeText == "" && header.function != FunctionCancellation {
+		err = errors.New("the move has no DTM+7 or DTM+203 with its time")
+	}
+	if _, numberErr := custody.ParseNumber(shared.Container); !p.request.AsMarked {
+		err = cmp.Or(numberErr, err)
+	}
+	setError(row, cmp.Or(normalizeContainer(shared), err))
+	return row, nil
+}
+
+// setLocation reads a LOC segment. A code that is not a UN/LOCODE is taken as that of the facility.
+func setLocation(shared *nerovav1.CustodyOperation, segment edifact.Segment) {
+	code, relatedCode := segment.GetValue(2, 0), segment.GetValue(3, 0)
+	if location, err := custody.ParseLocation(code); err == nil {
+		shared.Location, shared.Facility = location, relatedCode
+	} else {
+		shared.Facility = cmp.Or(relatedCode, code)
+	}
+}

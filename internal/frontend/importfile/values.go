@@ -1,0 +1,94 @@
+package importfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/platform/timetext"
+)
+
+// eventTypes and loadStatuses map normalised spellings to the API's values.
+var (
+	eventTypes = indexSpellings(map[string]string{
+		"GTIN": "gtin gatein gatedin ingate in", "GTOT": "gtot gateout gatedout outgate out",
+		"DISC": "disc discharge discharged discharging", "LOAD": "load loaded loading",
+		"STUF": "stuf stuffed stuffing", "STRP": "strp stripped stripping", "PICK": "pick pickup pickedup",
+		"DROP": "drop dropoff droppedoff", "INSP": "insp inspected inspection", "RSEA": "rsea resealed",
+		"RMVD": "rmvd removed",
+	})
+	loadStatuses = indexSpellings(map[string]string{"laden": "laden full f fcl lcl", "empty": "empty e mt mty"})
+)
+
+func indexSpellings(spellings map[string]string) map[string]string {
+	values := map[string]string{}
+	for value, list := range spellings {
+		for spelling := range strings.FieldsSeq(list) {
+			values[spelling] = value
+		}
+	}
+	return values
+}
+
+// parseEventType leaves an unknown spelling for the contract's validation to refuse.
+func parseEventType(text string) string { return cmp.Or(eventTypes[normalizeName(text)], text) }
+
+func parseLoad(text string) (string, error) {
+	load := loadStatuses[normalizeName(text)]
+	if load == "" && text != "" {
+		return "", fmt.Errorf("load is %.40q, expected laden, empty, F or E", text)
+	}
+	return load, nil
+}
+
+func splitSeals(text string) (seals []string) {
+	isSeparator := func(character rune) bool { return strings.ContainsRune(",;|\n", character) }
+	for seal := range strings.FieldsFuncSeq(text, isSeparator) {
+		if seal = strings.TrimSpace(seal); seal != "" {
+			seals = append(seals, seal)
+		}
+	}
+	return seals
+}
+
+// parseEventTime returns text, unless it is empty, in RFC 3339.
+func parseEventTime(parser timetext.Parser, text string) (string, error) {
+	if text == "" {
+		return "", nil
+	}
+	parsed, err := parser.Parse(text)
+	switch {
+	case errors.Is(err, timetext.ErrNoOffset):
+		return "", fmt.Errorf("event_time %w; name the zone with --timezone", err)
+	case errors.Is(err, timetext.ErrAmbiguousDate):
+		return "", fmt.Errorf("event_time %w; add --date-order dmy, mdy or ymd", err)
+	case err != nil:
+		return "", fmt.Errorf("event_time %w", err)
+	}
+	return parsed.Format(time.RFC3339Nano), nil
+}
+
+// normalizeContainer gives the container of shared its one spelling.
+func normalizeContainer(shared *nerovav1.CustodyOperation) error {
+	if shared.Container == "" {
+		return errors.New("container is empty")
+	}
+	number, err := custody.NormalizeMarking(shared.Container)
+	if err == nil {
+		shared.Container = number
+	}
+	return err
+}
+
+// setError makes row invalid, unless err is nil.
+func setError(row *nerovav1.ImportRow, err error) {
+	if err != nil {
+		row.Error = err.Error()
+		row.Shared = &nerovav1.CustodyOperation{Container: fmt.Sprintf("%.64s", row.Shared.GetContainer())}
+		row.PrivateCells = nil
+	}
+}

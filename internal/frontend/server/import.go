@@ -1,0 +1,220 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/api/apijson"
+	"github.com/nerova-freight/ledger/internal/company/custodyquery"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/frontend/importer"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+)
+
+const (
+	// maxImportNameBytes limits file_name and batch, which are stored with each row.
+	maxImportNameBytes = 256
+	// importSubmitTimeout bounds each write of an import, with its wait for an overloaded node.
+	importSubmitTimeout = 30 * time.Second
+	importRetryInterval = 100 * time.Millisecond
+)
+
+// linearizableRead is the consistency of an import, since an earlier one may have run on another node.
+var linearizableRead readRequest = &nerovav1.GetRecordRequest{Linearizable: true}
+
+// Import implements nerovav1.LedgerServer.
+func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest) (*nerovav1.ImportResponse, error) {
+	current := getCall(ctx)
+	grant, err := authorizeImport(&current.credential, request)
+	if err := cmp.Or(err, checkImportRequest(request)); err != nil {
+		return nil, convertError(err)
+	}
+	layout, err := readImportRows(ctx, request)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	current.releaseRequest()
+	consistency, err := a.parseConsistency(linearizableRead, getMetadata(ctx, nerovav1.MinimumPositionHeader))
+	if err == nil {
+		err = a.waitForConsistency(ctx, consistency)
+	}
+	if err != nil {
+		return nil, convertError(err)
+	}
+	response, err := importer.Run(ctx, &importNode{api: a, call: current, grant: grant}, a.options.Company, request)
+	// After UNAVAILABLE, a client repeats the request on another node.
+	if err := convertError(err); response == nil || status.Code(err) == codes.Unavailable {
+		return nil, err
+	}
+	response.Layout = layout
+	current.isWritten = true
+	setPositionHeader(ctx, a.service.GetProgress())
+	return response, nil
+}
+
+// addImportRoute serves Import over REST. The gateway would take the file only as JSON.
+func (s *Server) addImportRoute() {
+	handler := func(writer http.ResponseWriter, request *http.Request) {
+		response, err := s.importBody(request)
+		if err != nil {
+			writeHTTPError(writer, request, err)
+			return
+		}
+		writer.Header().Set("Content-Type", jsonContentType)
+		writer.Header().Set(nerovav1.PositionHeader, formatEndPosition(s.api.service.GetProgress()))
+		_, _ = writer.Write(append(apijson.Marshal(response), '\n')) // A failed write means that the client is gone.
+	}
+	s.httpRoutes.Handle("POST /v1/import", s.authenticateRequest(limitMemory(checkParameters(http.HandlerFunc(handler)))))
+}
+
+func (s *Server) importBody(request *http.Request) (*nerovav1.ImportResponse, error) {
+	importRequest := &nerovav1.ImportRequest{}
+	values, err := url.ParseQuery(request.URL.RawQuery)
+	if err == nil {
+		err = strictQueryParser{}.Parse(importRequest, values, utilities.NewDoubleArray(nil))
+	}
+	if err == nil {
+		importRequest.File, err = io.ReadAll(request.Body)
+	}
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return s.api.Import(request.Context(), importRequest)
+}
+
+// authorizeImport checks the access that every import needs. Each custody operation is checked for its own row.
+func authorizeImport(presented *credential, request *nerovav1.ImportRequest) (*token.Grant, error) {
+	level, operations := token.LevelRead, []string{token.ReadShared, token.ReadRecords}
+	if !request.DryRun {
+		level, operations = token.LevelWrite, append(operations, token.Put, token.Delete)
+	}
+	grant, err := presented.getGrant(level)
+	if err != nil {
+		return nil, err
+	}
+	for _, operation := range operations {
+		err = cmp.Or(err, grant.CheckOperation(operation))
+	}
+	return grant, cmp.Or(err, grant.CheckKey(importer.CommonPrefix))
+}
+
+func checkImportRequest(request *nerovav1.ImportRequest) error {
+	switch hasFile, hasRows := len(request.File) > 0, len(request.Rows) > 0; {
+	case (hasFile && hasRows) || (request.Waiting && (hasFile || hasRows)):
+		return newInvalidArgument("request", errors.New("expected only one of file, rows and waiting"))
+	case request.StartContainer != "" && !request.Waiting:
+		return newInvalidArgument("start_container", errors.New("applies only with waiting"))
+	case len(request.File) > nerovav1.MaxSubmitBytes:
+		return newInvalidArgument("file", fmt.Errorf("has %d bytes, limit %d", len(request.File), nerovav1.MaxSubmitBytes))
+	case max(len(request.FileName), len(request.Batch)) > maxImportNameBytes:
+		return newInvalidArgument("file_name or batch", fmt.Errorf("has more than %d bytes", maxImportNameBytes))
+	}
+	return nil
+}
+
+// readImportRows reserves the import's memory, and replaces the file of request with its rows.
+func readImportRows(ctx context.Context, request *nerovav1.ImportRequest) (*nerovav1.ImportLayout, error) {
+	current := getCall(ctx)
+	reserveMemory := func(byteCount int) error {
+		pool := current.budget.imports
+		// The rest of the pool is for records and waiting reports, whose size is not known yet.
+		if limitBytes := pool.limitBytes * 3 / 4; byteCount > limitBytes {
+			return status.Errorf(codes.InvalidArgument, "the import needs about %d MiB of memory, limit %d; "+
+				"split the file, or use \"nerova import\", which does so", byteCount>>20, limitBytes>>20)
+		}
+		return convertError(current.reserveResponse(ctx, pool, byteCount))
+	}
+	if request.Waiting || len(request.Rows) > 0 {
+		byteCount := 2 * request.SizeVT()
+		for _, row := range request.Rows {
+			byteCount += importfile.RowMemoryBytes + importfile.CellMemoryBytes*len(row.PrivateCells)
+		}
+		return nil, reserveMemory(byteCount)
+	}
+	file, err := importfile.Parse(request, reserveMemory)
+	if _, isStatus := status.FromError(err); !isStatus {
+		err = newInvalidArgument("file", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	request.File, request.Rows = nil, file.Rows
+	return file.Layout, nil
+}
+
+// importNode implements importer.Node for one call.
+type importNode struct {
+	api   *ledgerAPI
+	grant *token.Grant
+	// mutex guards the reservation of call.
+	mutex sync.Mutex
+	call  *call
+}
+
+func (n *importNode) Query(ctx context.Context, read func(*custodyquery.Source) error) error {
+	release, err := n.api.scanWorkers.acquireSlot(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return n.api.service.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
+		return read(n.api.newCustodySource(query))
+	})
+}
+
+func (n *importNode) Submit(
+	ctx context.Context, transactions []*nerovav1.Transaction,
+) (*nerovav1.SubmitResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, importSubmitTimeout)
+	defer cancel()
+	request := &nerovav1.SubmitRequest{TimeoutMs: uint32(importSubmitTimeout.Milliseconds())}
+	for {
+		response, err := n.submitOnce(ctx, request, transactions)
+		if status.Code(err) != codes.ResourceExhausted || !timing.Sleep(ctx, importRetryInterval) {
+			return response, err
+		}
+	}
+}
+
+func (n *importNode) submitOnce(
+	ctx context.Context, request *nerovav1.SubmitRequest, transactions decodedTransactions,
+) (*nerovav1.SubmitResponse, error) {
+	done := make(chan *submission, 1)
+	err := n.api.startSubmission(ctx, request, transactions, func(finished *submission) { done <- finished })
+	if err != nil {
+		return nil, convertError(err)
+	}
+	finished := <-done
+	defer finished.memory.release()
+	return n.api.finishSubmission(finished, new(resultStorage))
+}
+
+func (n *importNode) AuthorizeWrite(transaction *nerovav1.Transaction) error {
+	return authorizeWrite(n.grant, transaction)
+}
+
+func (*importNode) EncodeOperation(kind custody.Kind, arguments *nerovav1.CustodyOperation) ([]byte, error) {
+	return appendCustody(nil, kind, arguments)
+}
+
+func (n *importNode) ReserveMemory(byteCount int) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.call.response.resize(n.call.response.byteCount + byteCount)
+}
