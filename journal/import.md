@@ -23,15 +23,14 @@ written in the same transaction, now leads to the first.
 
 Storing the request id and asking for it later works for one day only. Instead the private record stores the container's
 version, and the handoff expects it. It can then commit at most once, and the entry that produced the next version shows
-whether it did, at any later time. No request id is stored, so each container is a sequential function on one of 4,096
-goroutines and the SDK does the batching.
+whether it did, at any later time. No request id is stored.
 
 A row that failed is run again only while its container is unchanged, as after a hold is lifted. Otherwise an old file's
 rejected row would move a container that has since come back; `--retry-rejected` asks for that.
 
 Rows that the custody rules exclude are not submitted. That keeps a wrong file's mistakes off the shared chain, and an
-unknown container has no version to expect. The price is a second, small statement of those rules, which the dry run needs
-anyway; the contract still decides every row that is submitted.
+unknown container has no version to expect. In 0.1.0 the price was a second statement of those rules, in a client with one
+goroutine for each container. [import-on-the-node.md](import-on-the-node.md) says why that was replaced.
 
 ## Measurements
 

@@ -179,7 +179,7 @@ func (c *containerImport) buildUpdate(result *nerovav1.ImportResult) *nerovav1.U
 func (c *containerImport) buildRecord(header recordHeader) *moveRecord {
 	stated := c.statements[0]
 	stored := stated.record
-	columns, hasNewCells := stored.mergeCells(stated.PrivateCells)
+	columns, hasNewCells := stored.mergeCells(stated.listCells())
 	isChanged := hasNewCells || header.Status != stored.Status || header.Status == StatusPending ||
 		c.step.position != stored.Position || !proto.Equal(stated.Report, stored.Report) ||
 		(c.step.position == "" && c.version != stored.ContainerVersion)

@@ -57,9 +57,11 @@ func listDifferences(stated, actual *custody.Event, isComplete bool) (fields []e
 func (p *planner) planCorrection(move *custody.Record) (*step, error) {
 	position := p.formatPosition(move.Index)
 	fields := listDifferences(&p.event, &move.Event, p.Report.GetFunction() == importfile.FunctionReplacement)
-	switch {
+	switch reversal := p.findObsoleteReversal(move); {
+	case reversal != nil:
+		return p.withdrawProposal(reversal)
 	case fields == nil:
-		return p.planAgreedMove(move)
+		return p.planAgreedMove(move), nil
 	case p.Mode == importfile.ModeMovement && !p.isOwn(move) && p.dryRun.Container.Holder == p.company:
 		// The holder's own findings, such as damage at a discharge, need no other company's consent.
 		return p.planNewMove()
@@ -103,24 +105,31 @@ func (p *planner) describeDifferences(move *custody.Record, fields []eventField)
 }
 
 // planAgreedMove handles a move whose shared fields are those of the statement.
-func (p *planner) planAgreedMove(move *custody.Record) (*step, error) {
-	// The report was cancelled and then sent again.
-	reversal := p.findReversalProposal(move)
-	if p.Report != nil && reversal != nil && reversal.State == custody.StateOpen && reversal.Origin == p.company &&
-		p.record.Report.GetFunction() == importfile.FunctionCancellation {
-		arguments := &nerovav1.CustodyOperation{Container: p.container, Reference: p.formatPosition(reversal.Index)}
-		planned, err := p.predictStep(custody.KindDeclineCorrection, arguments)
-		if err == nil {
-			planned.isPreliminary, planned.keepsRecord = planned.transaction != nil, true
-		}
-		return planned, err
-	}
+func (p *planner) planAgreedMove(move *custody.Record) *step {
 	position := p.formatPosition(move.Index)
 	result := &nerovav1.ImportResult{Status: StatusSkipped, Action: move.Output.Action.String(), Position: position}
-	if _, isChanged := p.record.mergeCells(p.PrivateCells); isChanged && p.record.exists() {
+	if _, isChanged := p.record.mergeCells(p.listCells()); isChanged && p.record.exists() {
 		result.Status, result.Action = StatusCommitted, actionUpdated
 	}
-	return &step{result: result, position: position}, nil
+	return &step{result: result, position: position}
+}
+
+// findObsoleteReversal returns the open proposal of a cancellation that the statement has replaced, or nil.
+func (p *planner) findObsoleteReversal(move *custody.Record) *custody.Record {
+	reversal := p.findReversalProposal(move)
+	if reversal == nil || reversal.State != custody.StateOpen || reversal.Origin != p.company || !p.followsCancellation() {
+		return nil
+	}
+	return reversal
+}
+
+func (p *planner) withdrawProposal(proposal *custody.Record) (*step, error) {
+	arguments := &nerovav1.CustodyOperation{Container: p.container, Reference: p.formatPosition(proposal.Index)}
+	planned, err := p.predictStep(custody.KindDeclineCorrection, arguments)
+	if err == nil {
+		planned.isPreliminary, planned.keepsRecord = planned.transaction != nil, true
+	}
+	return planned, err
 }
 
 // findCorrectionTarget returns the entry that a correction of move must name, which for an offer is its acceptance.

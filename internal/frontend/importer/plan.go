@@ -84,8 +84,7 @@ func (p *planner) checkReport() *step {
 
 // hasOriginal reports whether an amendment need not wait for the report that it amends.
 func (p *planner) hasOriginal() bool {
-	isOriginal := func(other *row) bool { return !other.isAmendment() }
-	return p.record.exists() || slices.ContainsFunc(p.others, isOriginal) || p.request.RetryRejected
+	return p.record.exists() || p.findOriginal() != nil || p.request.RetryRejected
 }
 
 // findAnnulment returns the annulment of the claim under which move happened, or nil.
@@ -95,9 +94,13 @@ func (p *planner) findAnnulment(move *custody.Record) *custody.Record {
 	})
 }
 
+// followsCancellation reports whether the statement is a report that was cancelled and then sent again.
+func (p *planner) followsCancellation() bool {
+	return p.Report != nil && p.record.Report.GetFunction() == importfile.FunctionCancellation
+}
+
 func (p *planner) planWithdrawnMove(move *custody.Record) (*step, error) {
-	wasCancelled := p.record.Report.GetFunction() == importfile.FunctionCancellation
-	if p.request.RetryRejected || (p.Report != nil && (wasCancelled || move.State == custody.StateExpired)) {
+	if p.request.RetryRejected || p.followsCancellation() || (p.Report != nil && move.State == custody.StateExpired) {
 		return p.planNewMove()
 	}
 	state := string(move.State)

@@ -20,6 +20,11 @@ import (
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
+func requireOutcomes(t *testing.T, sender *client.Client, text string, expected ...string) {
+	t.Helper()
+	require.Equal(t, expected, importText(t, sender, text, &options{}))
+}
+
 func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
 	carrier, port := clustertest.NewClient(t, testCluster.Companies[0]), clustertest.NewClient(t, testCluster.Companies[2])
@@ -70,19 +75,19 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 	t.Run("last month's file does not move a container that came back", func(t *testing.T) {
 		number := registerContainer(t)
 		text := "container,to,event_time,booking\n" + number + ",port1,2026-07-01T14:00Z,SECRET-1\n"
-		require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, text, &options{}))
+		requireOutcomes(t, carrier, text, "COMMITTED")
 		require.Contains(t, string(getRowRecord(t, number).Value), `"columns":{"booking":"SECRET-1"}`)
 		returnContainer(t, number)
-		require.Equal(t, []string{"SKIPPED"}, importText(t, carrier, text, &options{}))
-		require.Equal(t, []string{"SKIPPED"}, importText(t, carrier, strings.Replace(text, "booking", "Booking", 1), &options{}))
+		requireOutcomes(t, carrier, text, "SKIPPED")
+		requireOutcomes(t, carrier, strings.Replace(text, "booking", "Booking", 1), "SKIPPED")
 		text = strings.Replace(text, "-1", "-2", 1)
-		require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, text, &options{}))
+		requireOutcomes(t, carrier, text, "COMMITTED")
 		require.Contains(t, string(getRowRecord(t, number).Value), `"columns":{"booking":"SECRET-2"}`)
 		interruptImport(t, number, "COMMITTED")
-		require.Equal(t, []string{"SKIPPED"}, importText(t, carrier, text, &options{}))
+		requireOutcomes(t, carrier, text, "SKIPPED")
 		require.EqualValues(t, 3, getVersion(t, number))
 		text = strings.Replace(text, "2026-07-01T14:00Z", time.Now().Add(time.Minute).Format(time.RFC3339), 1)
-		require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, text, &options{}))
+		requireOutcomes(t, carrier, text, "COMMITTED")
 
 		page, err := carrier.ListEntries(t.Context(), &nerovav1.ListEntriesRequest{View: nerovav1.View_SHARED, PageSize: 1000, IncludeRaw: true})
 		require.NoError(t, err)
@@ -95,21 +100,20 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 		number := registerContainer(t)
 		formatFile := func(cells string) string { return "container,to,seal,date\n" + number + ",port1," + cells + "\n" }
 		twoRows := formatFile("0047,2026-07-21") + number + ",port1,0047,2026-07-22\n"
-		require.Equal(t, []string{"COMMITTED", "REJECTED ambiguous_row"}, importText(t, carrier, twoRows, &options{}))
-		require.Equal(t, []string{"REJECTED differs"}, importText(t, carrier, formatFile("47,2026-07-21"), &options{}))
+		requireOutcomes(t, carrier, twoRows, "COMMITTED", "REJECTED ambiguous_row")
+		requireOutcomes(t, carrier, formatFile("47,2026-07-21"), "REJECTED differs")
 		returnContainer(t, number)
-		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, formatFile("47,2026-07-21"), &options{}))
-		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, formatFile("47,21/07/2026"), &options{}))
-		interruptImport(t, number, "COMMITTED")
-		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, formatFile("47,21/07/2026"), &options{}))
-		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, formatFile("0047,2026-07-21"), &options{}))
+		requireOutcomes(t, carrier, formatFile("47,2026-07-21"), "REJECTED ambiguous_row")
+		requireOutcomes(t, carrier, formatFile("47,21/07/2026"), "REJECTED ambiguous_row")
+		requireOutcomes(t, carrier, formatFile("0047,2026-07-21"), "REJECTED ambiguous_row")
 
 		// Another seal can be a correction as well as a new move.
 		resealed := formatFile("0048,2026-07-21")
 		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, resealed, &options{DryRun: true}))
-		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, resealed, &options{}))
+		requireOutcomes(t, carrier, resealed, "REJECTED ambiguous_row")
 		interruptImport(t, number, "COMMITTED")
-		require.Equal(t, []string{"REJECTED ambiguous_row"}, importText(t, carrier, resealed, &options{RetryRejected: true}))
+		require.Equal(t, []string{"REJECTED ambiguous_row"},
+			importText(t, carrier, resealed, &options{RetryRejected: true}))
 		require.EqualValues(t, 3, getVersion(t, number))
 
 		require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, resealed, &options{Batch: "august"}))
@@ -148,21 +152,21 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 			arguments := &client.Custody{Container: registerContainer(t), Remark: "inspection"}
 			text := "container,to\n" + arguments.Container + ",port1\n"
 			waitForResult(t, clustertest.Commit(t, customs, client.Hold(arguments)))
-			require.Equal(t, []string{"REJECTED on_hold"}, importText(t, carrier, text, &options{}))
+			requireOutcomes(t, carrier, text, "REJECTED on_hold")
 			waitForResult(t, clustertest.Commit(t, customs, client.Release(arguments)))
 			if isInterrupted {
 				interruptImport(t, arguments.Container, "REJECTED")
 			}
-			require.Equal(t, []string{"COMMITTED"}, importText(t, carrier, text, &options{}))
+			requireOutcomes(t, carrier, text, "COMMITTED")
 		}
 	})
 
 	t.Run("an old rejected row needs the user's decision", func(t *testing.T) {
 		number := registerContainer(t)
 		text := "container,to\n" + number + ",port1\n" + number + ",carrier2\n"
-		require.Equal(t, []string{"COMMITTED", "REJECTED not_holder"}, importText(t, carrier, text, &options{}))
+		requireOutcomes(t, carrier, text, "COMMITTED", "REJECTED not_holder")
 		returnContainer(t, number)
-		require.Equal(t, []string{"SKIPPED", "REJECTED stale_row"}, importText(t, carrier, text, &options{}))
+		requireOutcomes(t, carrier, text, "SKIPPED", "REJECTED stale_row")
 		require.Equal(t, []string{"SKIPPED", "COMMITTED"}, importText(t, carrier, text, &options{RetryRejected: true}))
 	})
 
@@ -179,7 +183,7 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 		require.ErrorContains(t, err, "permission denied")
 		require.Equal(t, []string{"VALID", "REJECTED not_holder"}, importText(t, reader, text, &options{DryRun: true}))
 		require.EqualValues(t, 1, getVersion(t, number))
-		require.Equal(t, []string{"COMMITTED", "REJECTED not_holder"}, importText(t, carrier, text, &options{}))
+		requireOutcomes(t, carrier, text, "COMMITTED", "REJECTED not_holder")
 	})
 
 	t.Run("concurrent imports of one file move each container once", func(t *testing.T) {

@@ -97,6 +97,24 @@ func (s *statement) isRepeatedBy(next *row, isAdjacent bool) bool {
 	return hasSameCells && listDifferences(&next.event, &s.event, false) == nil && (isAdjacent || s.hasTimeOfDay())
 }
 
+// listCells returns the private cells of the deciding row, after those of the original report that it amends.
+func (s *statement) listCells() []*nerovav1.ImportCell {
+	if original := s.findOriginal(); original != nil && s.isAmendment() {
+		return slices.Concat(original.PrivateCells, s.PrivateCells)
+	}
+	return s.PrivateCells
+}
+
+// findOriginal returns the last of others that is no amendment, or nil.
+func (s *statement) findOriginal() *row {
+	for _, other := range slices.Backward(s.others) {
+		if !other.isAmendment() {
+			return other
+		}
+	}
+	return nil
+}
+
 // setResult finishes all rows of the statement.
 func (s *statement) setResult(result *nerovav1.ImportResult) {
 	s.result = result
@@ -162,12 +180,14 @@ func (r reader) findMoveRecord(source *row) (*moveRecord, error) {
 			return aliased, err
 		}
 	}
-	if source.Mode != importfile.ModeMovement {
+	event := &source.event
+	if source.Mode != importfile.ModeMovement || (event.Type+event.OutsideParty == "" && !source.isDated()) {
 		return own, nil
 	}
 	// Release 0.1.0 registered the containers of every file without receivers.
 	registration, err := r.readMoveRecord(source.computeKey(KeyPrefix, importfile.ModeRegister))
-	if err != nil || (registration.exists() && registration.Status != StatusRejected) {
+	mayBeCommitted := err == nil && registration.exists() && registration.Status != StatusRejected
+	if err != nil || (mayBeCommitted && registration.event.OutsideParty == event.OutsideParty) {
 		return registration, err
 	}
 	return own, nil

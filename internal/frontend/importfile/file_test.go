@@ -70,7 +70,7 @@ func TestEachBadRowFailsAlone(t *testing.T) {
 		file := parseText(t, "container,to,seal,event_time,note\n"+goodRow+row+"\n"+goodRow+"CSQU3054383,port1,,,40\" box", &options{})
 		require.Len(t, file.Rows, 4, row)
 		require.Contains(t, file.Rows[1].Error, expected)
-		for index, expectedLine := range []int{2, 4, 5, 7} {
+		for index, expectedLine := range []uint32{2, 4, 5, 7} {
 			require.Equal(t, expectedLine, file.Rows[index].Line)
 			require.Equal(t, index == 1, file.Rows[index].Error != "", row)
 		}

@@ -85,7 +85,9 @@ func (c *call) decodeRequest(ctx context.Context, encoded mem.BufferSlice, reque
 		return convertDecodingError(frame.decode(encoded))
 	}
 	message := request.(proto.Message)
-	if _, isSubmit := message.(*nerovav1.SubmitRequest); !isSubmit && encoded.Len() > maxReadRequestBytes {
+	_, isSubmit := message.(*nerovav1.SubmitRequest)
+	_, isImport := message.(*nerovav1.ImportRequest)
+	if !isSubmit && !isImport && encoded.Len() > maxReadRequestBytes {
 		return convertDecodingError(newFieldSizeError(encoded.Len()))
 	}
 	data := encoded.Materialize()
