@@ -85,7 +85,8 @@ func (d *DryRun) Apply(origin string, payload []byte) (action Action, outcome co
 	operation, operationErr := DecodeOperation(payload)
 	output, outputErr := DecodeOutput(outcome.Output)
 	maps.Copy(d.state.values, changes.values)
-	d.addEntry(HistoryEntry{Index: d.nextIndex, Origin: origin, Time: d.clock.Time, Operation: operation, Output: output})
+	d.addEntry(HistoryEntry{Index: d.nextIndex, Origin: origin, Time: d.clock.Time, Operation: operation,
+		Output: output})
 	return output.Action, outcome, errors.Join(operationErr, outputErr, d.loadContainer(d.Container.Number))
 }
 

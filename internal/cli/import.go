@@ -110,9 +110,7 @@ func runImport(ctx context.Context, call *clientCall, request *nerovav1.ImportRe
 	file := &importfile.File{}
 	var err error
 	if !request.Waiting {
-		file, err = parseInputFile(call, path, request, func(request *nerovav1.ImportRequest) (*importfile.File, error) {
-			return importfile.Parse(request, nil)
-		})
+		file, err = parseInputFile(call, path, request, importfile.Parse)
 	}
 	if err != nil {
 		return err

@@ -254,7 +254,8 @@ func (r *reconcileReport) printText(output io.Writer) {
 
 func (r *reconcileReport) listCSVRows() [][]string {
 	rows := [][]string{{
-		"line", "container", "code", "reason", "position", "commit_time", "origin", "action", "event_type", "event_time",
+		"line", "container", "code", "reason",
+		"position", "commit_time", "origin", "action", "event_type", "event_time",
 	}}
 	for _, difference := range r.Differences {
 		entry := cmp.Or(difference.LastEntry, &entrySummary{})

@@ -43,7 +43,9 @@ func (c *testCluster) runGuideSection(title string) string {
 }
 
 // readNodeContents returns what the API of node shows about containers, its decompressed entries, and its files.
-func (c *testCluster) readNodeContents(node *cluster.Node, lastPosition string, containers ...string) (api, files []byte) {
+func (c *testCluster) readNodeContents(
+	node *cluster.Node, lastPosition string, containers ...string,
+) (api, files []byte) {
 	for _, entry := range c.listEntries(c.connectToNode(node), nerovav1.View_LEDGER, lastPosition) {
 		api = append(api, entry.Raw...)
 	}

@@ -155,7 +155,8 @@ func (c *containerImport) buildUpdate(result *nerovav1.ImportResult) *nerovav1.U
 		if stated.Fingerprint != "" && stated.record.version == 0 {
 			addPut(aliasPrefix+stated.Fingerprint, []byte(stated.key))
 		}
-		if routeKey := stated.computeRouteKey(); routeKey != "" && c.step.startsRoute && header.Status == StatusPending {
+		routeKey := stated.computeRouteKey()
+		if routeKey != "" && c.step.startsRoute && header.Status == StatusPending {
 			addPut(routeKey, []byte(stated.key))
 		}
 	}

@@ -117,7 +117,8 @@ func (p *planner) planAgreedMove(move *custody.Record) *step {
 // findObsoleteReversal returns the open proposal of a cancellation that the statement has replaced, or nil.
 func (p *planner) findObsoleteReversal(move *custody.Record) *custody.Record {
 	reversal := p.findReversalProposal(move)
-	if reversal == nil || reversal.State != custody.StateOpen || reversal.Origin != p.company || !p.followsCancellation() {
+	if reversal == nil || reversal.State != custody.StateOpen || reversal.Origin != p.company ||
+		!p.followsCancellation() {
 		return nil
 	}
 	return reversal

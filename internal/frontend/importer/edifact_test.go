@@ -49,7 +49,8 @@ func TestTerminalReports(t *testing.T) {
 		r.requireImport(r.port, gateOut+discharge, "WAITING not_holder, WAITING")
 		r.requireWaitingCount(2)
 		r.commit(r.carrier, client.Accept, &client.Custody{})
-		require.ElementsMatch(r.t, []string{"SKIPPED", "COMMITTED"}, importText(r.t, r.port, "", &options{Waiting: true}))
+		require.ElementsMatch(r.t, []string{"SKIPPED", "COMMITTED"},
+			importText(r.t, r.port, "", &options{Waiting: true}))
 		require.Equal(r.t, "Janssen", r.getContainer().OutsideParty)
 		r.requireWaitingCount(0)
 	})
@@ -90,7 +91,8 @@ func testReportedMoves(t *testing.T, m *members) {
 		r.requireImport(r.port, gateOut, "REJECTED stale_event")
 	})
 	m.runTrip(t, "the terminal adds its findings to the carrier's own report", func(r *trip) {
-		r.commit(r.carrier, client.Handoff, &client.Custody{To: "port1", EventType: "DISC", EventTime: "2026-07-01T14:00Z"})
+		r.commit(r.carrier, client.Handoff,
+			&client.Custody{To: "port1", EventType: "DISC", EventTime: "2026-07-01T14:00Z"})
 		r.requireImport(r.port, discharge, "COMMITTED")
 		r.requireImport(r.port, discharge, "SKIPPED")
 		require.Equal(r.t, []string{"007"}, r.listEvents()[0].Seals)
@@ -122,7 +124,8 @@ func testAmendments(t *testing.T, m *members) {
 		require.Equal(r.t, []string{"008"}, r.listEvents()[0].Seals)
 	})
 	m.runTrip(t, "a replacement removes what it omits", func(r *trip) {
-		r.requireImport(r.port, discharge+formatInterchange(2, "36", "020800", "FTX+DAR+++dent"), "COMMITTED, COMMITTED")
+		r.requireImport(r.port, discharge+formatInterchange(2, "36", "020800", "FTX+DAR+++dent"),
+			"COMMITTED, COMMITTED")
 		r.requireImport(r.port, formatInterchange(3, "36++5", "020800"), "COMMITTED")
 		require.Empty(r.t, r.listEvents()[0].Remark)
 	})
@@ -131,13 +134,16 @@ func testAmendments(t *testing.T, m *members) {
 // testArrivalOrders imports messages in every order, as separate files and as one, and then all of them again.
 func testArrivalOrders(t *testing.T, m *members) {
 	for expected, texts := range map[string][]string{
-		"GTOT 08:30 Jansen, DISC 14:00": {discharge, gateOut, formatInterchange(3, "36+G2+5", "020830", "TDT+1++3++Jansen")},
-		"DISC 14:00":                    {discharge, gateOut, gateOutCancellation},
+		"GTOT 08:30 Jansen, DISC 14:00": {
+			discharge, gateOut, formatInterchange(3, "36+G2+5", "020830", "TDT+1++3++Jansen"),
+		},
+		"DISC 14:00": {discharge, gateOut, gateOutCancellation},
 		"GTOT 08:00 Smit, DISC 14:00": {
 			discharge + gateOut, gateOutCancellation, formatInterchange(7, "36+G1+9", "020800", "TDT+1++3++Smit"),
 		},
 		"DISC 11:00, LOAD 09:00, DISC 14:00": {
-			formatInterchange(1, "44", "011400", "NAD+CF+CARRIER1"), formatInterchange(2, "46", "030900", "NAD+CF+CARRIER2"),
+			formatInterchange(1, "44", "011400", "NAD+CF+CARRIER1"),
+			formatInterchange(2, "46", "030900", "NAD+CF+CARRIER2"),
 			formatInterchange(3, "44", "201100", "NAD+CF+CARRIER2"),
 		},
 	} {
@@ -184,7 +190,8 @@ func testREST(t *testing.T, m *members) {
 		response := postFile(issueToken("bookings", token.Scope{Prefixes: []string{"booking/"}}), discharge)
 		require.Equal(r.t, http.StatusForbidden, response.StatusCode)
 		quay := issueToken("quay", token.Scope{
-			Prefixes: []string{"import"}, Operations: []string{"read_shared", "read_records", "put", "delete", "receive"},
+			Prefixes:   []string{"import"},
+			Operations: []string{"read_shared", "read_records", "put", "delete", "receive"},
 		})
 		require.Regexp(r.t, `"REJECTED".*"COMMITTED","action":"received".*"FAILED".*permission denied`,
 			postFile(quay, discharge+gateOut).Body)

@@ -83,14 +83,16 @@ func TestRecordsOfFormat1MoveNothingTwice(t *testing.T) {
 		},
 		{"NRVU0000018", "", "a56cbac882ddf7a2c8cf26dd", "b05405529d58cce165e08967", "3e53294be1876f16fccd880c"},
 	} {
-		handoff := &client.Custody{Container: stored.number, To: "port1", EventTime: stored.eventTime, Seals: []string{"007"}}
+		handoff := &client.Custody{Container: stored.number, To: "port1", EventTime: stored.eventTime,
+			Seals: []string{"007"}}
 		result := clustertest.Commit(t, m.carrier,
 			client.Register(&client.Custody{Container: stored.number}), client.Handoff(handoff))
 		key := "import/" + stored.number + "/" + stored.identity
 		value := fmt.Appendf(nil, `{"format":1,"file":"b.csv","line":2,"container":%q,"status":"COMMITTED",`+
 			`"action":"transferred","position":%q,"container_version":1,"shared":%s}`,
 			stored.number, result.Position, apijson.Marshal(handoff))
-		clustertest.Commit(t, m.carrier, client.Put(key, value), client.Put("import-alias/"+stored.fingerprint, []byte(key)),
+		clustertest.Commit(t, m.carrier, client.Put(key, value),
+			client.Put("import-alias/"+stored.fingerprint, []byte(key)),
 			client.Put("import-alias/route/"+stored.route, []byte(key)))
 		(&trip{m, t, stored.number}).commit(m.port, client.Handoff, &client.Custody{To: "carrier1"})
 	}

@@ -71,7 +71,9 @@ func (r *trip) waitForMembers(sender *client.Client) {
 	}
 }
 
-func (r *trip) commit(sender *client.Client, build func(*client.Custody) *nerovav1.Transaction, fields *client.Custody) {
+type transactionBuilder func(*client.Custody) *nerovav1.Transaction
+
+func (r *trip) commit(sender *client.Client, build transactionBuilder, fields *client.Custody) {
 	r.t.Helper()
 	fields.Container = r.number
 	clustertest.Commit(r.t, sender, build(fields))
@@ -79,7 +81,7 @@ func (r *trip) commit(sender *client.Client, build func(*client.Custody) *nerova
 }
 
 // answerCorrection answers the container's last entry.
-func (r *trip) answerCorrection(sender *client.Client, build func(*client.Custody) *nerovav1.Transaction) {
+func (r *trip) answerCorrection(sender *client.Client, build transactionBuilder) {
 	r.t.Helper()
 	r.commit(sender, build, &client.Custody{Reference: r.getContainer().Position})
 }
@@ -127,7 +129,8 @@ func formatInterchange(issueMinute int, beginning, moveTime string, segments ...
 	if beginning[0] == '4' {
 		messageType = "COARRI"
 	}
-	body := fmt.Sprintf("UNH+1+%s:D:95B:UN'BGM+%s'EQD+CN+#+45G1+++5'DTM+7:202607%s:203'", messageType, beginning, moveTime)
+	body := fmt.Sprintf("UNH+1+%s:D:95B:UN'BGM+%s'EQD+CN+#+45G1+++5'DTM+7:202607%s:203'", messageType, beginning,
+		moveTime)
 	body += strings.Join(append(segments, "CNT+16:1'"), "'")
 	return fmt.Sprintf("UNB+UNOA:2+DELTA+LINE+260801:10%02d+1'%sUNT+%d+1'UNZ+1+1'\n",
 		issueMinute, body, strings.Count(body, "'")+1)

@@ -141,7 +141,8 @@ func isStanding(move *custody.Record) bool {
 
 // isOwn reports whether the company sent move, or the offer or request that move accepted.
 func (p *planner) isOwn(move *custody.Record) bool {
-	return move.Origin == p.company || (move.Output.Action == custody.ActionAccepted && move.GetOtherParty() == p.company)
+	return move.Origin == p.company || (move.Output.Action == custody.ActionAccepted &&
+		move.GetOtherParty() == p.company)
 }
 
 // findMove returns the entry of the statement's move, or nil. It prefers one that stands to a withdrawn one.

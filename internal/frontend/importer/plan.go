@@ -198,7 +198,8 @@ func (p *planner) chooseOperation(arguments *nerovav1.CustodyOperation) (custody
 		arguments.To = p.Shared.To
 		return custody.KindHandoff, nil
 	case isReportOf("DISC") && !p.request.RetryRejected && p.isInTerminal():
-		return 0, newResult(StatusWaiting, codeMissingMove, "the ledger has no departure since the arrival %s"+retryAdvice,
+		return 0, newResult(StatusWaiting, codeMissingMove,
+			"the ledger has no departure since the arrival %s"+retryAdvice,
 			p.formatPosition(p.getCustody().LatestMove.Index))
 	case isReportOf("LOAD") && isHolder && operator != p.company:
 		return p.chooseLoadOperation(arguments, operator)

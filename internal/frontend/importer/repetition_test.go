@@ -27,7 +27,8 @@ func requireOutcomes(t *testing.T, sender *client.Client, text string, expected 
 
 func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
-	carrier, port := clustertest.NewClient(t, testCluster.Companies[0]), clustertest.NewClient(t, testCluster.Companies[2])
+	carrier := clustertest.NewClient(t, testCluster.Companies[0])
+	port := clustertest.NewClient(t, testCluster.Companies[2])
 	containerCount := 0
 	registerContainer := func(t *testing.T) string {
 		containerCount++
@@ -37,14 +38,17 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 	}
 	// waitForResult makes the carrier's client see another company's write.
 	waitForResult := func(t *testing.T, result *nerovav1.Result) {
-		_, err := carrier.GetEntry(t.Context(), &nerovav1.GetEntryRequest{Position: result.Position, MinimumPosition: result.Position})
+		_, err := carrier.GetEntry(t.Context(),
+			&nerovav1.GetEntryRequest{Position: result.Position, MinimumPosition: result.Position})
 		require.NoError(t, err)
 	}
 	returnContainer := func(t *testing.T, number string) {
-		waitForResult(t, clustertest.Commit(t, port, client.Handoff(&client.Custody{Container: number, To: "carrier1"})))
+		waitForResult(t, clustertest.Commit(t, port,
+			client.Handoff(&client.Custody{Container: number, To: "carrier1"})))
 	}
 	getVersion := func(t *testing.T, number string) uint64 {
-		container, err := carrier.GetContainer(t.Context(), &nerovav1.GetContainerRequest{Container: number, Linearizable: true})
+		container, err := carrier.GetContainer(t.Context(),
+			&nerovav1.GetContainerRequest{Container: number, Linearizable: true})
 		require.NoError(t, err)
 		return container.Version
 	}
@@ -58,13 +62,15 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 		record := getRowRecord(t, number)
 		require.Contains(t, string(record.Value), status)
 		value := regexp.MustCompile(`"position":"[^"]*",`).ReplaceAll(record.Value, nil)
-		clustertest.Commit(t, carrier, client.Put(record.Key, bytes.Replace(value, []byte(status), []byte("PENDING"), 1)))
+		clustertest.Commit(t, carrier, client.Put(record.Key,
+			bytes.Replace(value, []byte(status), []byte("PENDING"), 1)))
 	}
 
 	t.Run("a dry run predicts the results and writes nothing", func(t *testing.T) {
 		number := registerContainer(t)
 		text := fmt.Sprintf("container,to\n%s,nobody\n%[1]s,port1\n%[1]s,port1\n%[1]s,carrier2\nCSQU3054383,port1\n%[1]s,\n", number)
-		expected := []string{"REJECTED unknown_company", "VALID", "SKIPPED", "REJECTED not_holder", "REJECTED unknown_container", "INVALID"}
+		expected := []string{"REJECTED unknown_company", "VALID", "SKIPPED", "REJECTED not_holder",
+			"REJECTED unknown_container", "INVALID"}
 		position := carrier.GetObservedPosition()
 		require.Equal(t, expected, importText(t, carrier, text, &options{DryRun: true}))
 		require.Equal(t, position, carrier.GetObservedPosition())
@@ -89,7 +95,8 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 		text = strings.Replace(text, "2026-07-01T14:00Z", time.Now().Add(time.Minute).Format(time.RFC3339), 1)
 		requireOutcomes(t, carrier, text, "COMMITTED")
 
-		page, err := carrier.ListEntries(t.Context(), &nerovav1.ListEntriesRequest{View: nerovav1.View_SHARED, PageSize: 1000, IncludeRaw: true})
+		page, err := carrier.ListEntries(t.Context(),
+			&nerovav1.ListEntriesRequest{View: nerovav1.View_SHARED, PageSize: 1000, IncludeRaw: true})
 		require.NoError(t, err)
 		for _, entry := range page.Entries {
 			require.NotContains(t, string(entry.Raw), "SECRET")
@@ -98,7 +105,9 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 
 	t.Run("a file without event times that a spreadsheet saved again moves nothing twice", func(t *testing.T) {
 		number := registerContainer(t)
-		formatFile := func(cells string) string { return "container,to,seal,date\n" + number + ",port1," + cells + "\n" }
+		formatFile := func(cells string) string {
+			return "container,to,seal,date\n" + number + ",port1," + cells + "\n"
+		}
 		twoRows := formatFile("0047,2026-07-21") + number + ",port1,0047,2026-07-22\n"
 		requireOutcomes(t, carrier, twoRows, "COMMITTED", "REJECTED ambiguous_row")
 		requireOutcomes(t, carrier, formatFile("47,2026-07-21"), "REJECTED differs")
@@ -125,7 +134,8 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 			return importText(t, carrier, "container,to,event_time\n"+number+",port1,"+eventTime+"\n", &options{})[0]
 		}
 		require.Equal(t, "COMMITTED", importMove("2026-07-01T14:00Z"))
-		waitForResult(t, clustertest.Commit(t, port, client.Handoff(&client.Custody{Container: number, To: "carrier1", EventTime: "2026-07-10T08:00:00+02:00"})))
+		waitForResult(t, clustertest.Commit(t, port,
+			client.Handoff(&client.Custody{Container: number, To: "carrier1", EventTime: "2026-07-10T08:00:00+02:00"})))
 		for _, corrected := range []string{"2026-06-30T14:00Z", "2026-07-01T14:30Z", "2026-07-10T06:00Z", ""} {
 			require.Equal(t, "REJECTED ambiguous_row", importMove(corrected), corrected)
 		}
@@ -133,7 +143,8 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 		require.Equal(t, "COMMITTED", importMove("2026-07-10T06:01Z"))
 
 		returnContainer(t, number)
-		require.Equal(t, "REJECTED ambiguous_row", importMove("2026-07-10T09:00Z"), "the return has only its commit time")
+		require.Equal(t, "REJECTED ambiguous_row", importMove("2026-07-10T09:00Z"),
+			"the return has only its commit time")
 		require.EqualValues(t, 5, getVersion(t, number))
 	})
 
@@ -176,7 +187,8 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 		reader, err := client.Open(profileFile)
 		require.NoError(t, err)
 		defer reader.Close()
-		require.Eventually(t, func() bool { _, err := reader.GetStatus(t.Context()); return err == nil }, clustertest.Timeout, 50*time.Millisecond)
+		require.Eventually(t, func() bool { _, err := reader.GetStatus(t.Context()); return err == nil },
+			clustertest.Timeout, 50*time.Millisecond)
 		number := registerContainer(t)
 		text := "container,to\n" + number + ",port1\n" + number + ",carrier2\n"
 		_, err = reader.Import(t.Context(), &options{File: []byte(text)})
@@ -203,7 +215,8 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 				})
 			}
 			require.NoError(t, imports.Wait())
-			require.Equal(t, strings.Repeat("SKIPPED", rowCount), strings.Join(importText(t, carrier, text, &options{}), ""))
+			require.Equal(t, strings.Repeat("SKIPPED", rowCount),
+				strings.Join(importText(t, carrier, text, &options{}), ""))
 		}
 		for index := range rowCount {
 			require.EqualValues(t, 2, getVersion(t, clustertest.FormatContainerNumber(1000+index)))

@@ -48,7 +48,8 @@ func (r *runner) newRow(source *nerovav1.ImportRow, file, batch string) (*row, e
 	case report != nil && (source.Mode != importfile.ModeMovement || !slices.Contains(functions, report.Function)):
 		return nil, fmt.Errorf("a report needs the mode movement, and a function of %v", functions)
 	case source.SizeVT() > maxRowBytes || len(source.Fingerprint) > maxFingerprintBytes:
-		return nil, fmt.Errorf("the row has over %d bytes, or its fingerprint over %d", maxRowBytes, maxFingerprintBytes)
+		return nil, fmt.Errorf("the row has over %d bytes, or its fingerprint over %d", maxRowBytes,
+			maxFingerprintBytes)
 	}
 	parsed := &row{ImportRow: source, file: file, batch: batch}
 	operation, err := r.parseFields(source.Shared)
@@ -108,7 +109,8 @@ func (r *row) computeRouteKey() string {
 	case r.Mode == importfile.ModeHandoff:
 		return routePrefix + importfile.ComputeDigest(r.batch, r.container, r.Shared.To)
 	case r.Mode == importfile.ModeMovement && r.Report == nil && !r.isDated():
-		return routePrefix + importfile.ComputeDigest(r.batch, r.container, event.Type, event.Location, event.OutsideParty)
+		return routePrefix + importfile.ComputeDigest(r.batch, r.container, event.Type, event.Location,
+			event.OutsideParty)
 	}
 	return ""
 }

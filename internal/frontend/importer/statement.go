@@ -124,7 +124,8 @@ func (s *statement) setResult(result *nerovav1.ImportResult) {
 			continue
 		}
 		relation := "repeats "
-		if s.Report.GetFunction() != other.Report.GetFunction() || listDifferences(&other.event, &s.event, false) != nil {
+		if s.Report.GetFunction() != other.Report.GetFunction() ||
+			listDifferences(&other.event, &s.event, false) != nil {
 			relation = "is replaced by "
 		}
 		other.result = newResult(StatusSkipped, "", "%s", relation+formatSource(s.file, s.Line, s.Segment))

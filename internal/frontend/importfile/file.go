@@ -58,14 +58,18 @@ type File struct {
 }
 
 // Parse reads request.File under the request's options. A problem in one row or message becomes the Error of its rows.
-// reserveMemory, unless nil, is first called with an estimate of the import's memory.
-func Parse(request *nerovav1.ImportRequest, reserveMemory func(byteCount int) error) (*File, error) {
+func Parse(request *nerovav1.ImportRequest) (*File, error) {
+	return ParseWithBudget(request, func(int) error { return nil })
+}
+
+// ParseWithBudget is Parse that first calls reserveMemory with an estimate of the import's memory.
+func ParseWithBudget(request *nerovav1.ImportRequest, reserveMemory func(byteCount int) error) (*File, error) {
 	times, err := newTimeParser(request)
 	if err != nil {
 		return nil, err
 	}
 	text, err := decodeText(request.File, request.Encoding)
-	if err == nil && reserveMemory != nil {
+	if err == nil {
 		err = reserveMemory(estimateMemory(text))
 	}
 	switch {
@@ -110,7 +114,8 @@ func decodeText(data []byte, encodingName string) ([]byte, error) {
 	}
 	fileEncoding, err := htmlindex.Get(cmp.Or(encodingName, "utf-8"))
 	if err != nil {
-		return nil, fmt.Errorf("encoding %.40q is not known; examples are utf-8, windows-1252 and shift_jis", encodingName)
+		return nil, fmt.Errorf("encoding %.40q is not known; examples are utf-8, windows-1252 and shift_jis",
+			encodingName)
 	}
 	var decoder transform.Transformer = fileEncoding.NewDecoder()
 	if fileEncoding == textunicode.UTF8 {

@@ -18,7 +18,7 @@ type options = nerovav1.ImportRequest
 
 func tryParseText(text string, request *options) (*File, error) {
 	request.File = []byte(text)
-	return Parse(request, func(int) error { return nil })
+	return Parse(request)
 }
 
 func parseText(t *testing.T, text string, request *options) *File {
@@ -29,18 +29,20 @@ func parseText(t *testing.T, text string, request *options) *File {
 }
 
 func TestSpellingsOfOneFileGiveTheSameRow(t *testing.T) {
-	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(cleanFile, ",", "\t"))
+	utf16, err := unicode.UTF16(unicode.LittleEndian,
+		unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(cleanFile, ",", "\t"))
 	require.NoError(t, err)
 	expected := parseText(t, cleanFile, &options{}).Rows[0]
-	require.JSONEq(t, `{"container":"CSQU3054383","to":"port1","event_type":"GTIN","event_time":"2026-07-01T14:00:00+02:00",
-		"location":"NLRTM","seals":["007"]}`, string(apijson.Marshal(expected.Shared)))
+	require.JSONEq(t, `{"container":"CSQU3054383","to":"port1","event_type":"GTIN",
+		"event_time":"2026-07-01T14:00:00+02:00","location":"NLRTM","seals":["007"]}`, string(apijson.Marshal(expected.Shared)))
 	for _, text := range []string{
 		utf16,
 		"\uFEFF" + strings.ReplaceAll(cleanFile, "\n", "\r\n"),
 		strings.ReplaceAll(cleanFile, "\n", "\r"),
 		"sep=;\n" + strings.ReplaceAll(cleanFile, ",", ";"),
 		"Container\nGate report, July\n\n" + cleanFile + ",,,\n\n" + strings.SplitAfter(cleanFile, "\n")[0],
-		"booking|Seal|LOCATION|Event Time|eventType|To|Container\nMüller|=\"007\"|nl rtm|1 Jul 2026 14:00 +0200|gtin| Port1 |csqu 305438-3",
+		"booking|Seal|LOCATION|Event Time|eventType|To|Container\n" +
+			"Müller|=\"007\"|nl rtm|1 Jul 2026 14:00 +0200|gtin| Port1 |csqu 305438-3",
 		strings.Replace(cleanFile, "port1,GTIN,", ` "port1" , "GTIN",`, 1),
 		strings.Replace(cleanFile, "007", "'007", 1),
 	} {
@@ -89,7 +91,8 @@ func TestRowsBetweenStrayQuotesAreReported(t *testing.T) {
 
 func TestJoinedTablesNeedTheSameColumns(t *testing.T) {
 	const firstTable = "container,seal,note\nNRVU0000002,1,Container\n\n"
-	for _, secondTable := range []string{"container,note,seal\nNRVU0000018,rate 900,2\n", "container,seal,note,location\nNRVU0000018,2,,NLRTM\n"} {
+	for _, secondTable := range []string{"container,note,seal\nNRVU0000018,rate 900,2\n",
+		"container,seal,note,location\nNRVU0000018,2,,NLRTM\n"} {
 		_, err := tryParseText(firstTable+secondTable, &options{})
 		require.ErrorContains(t, err, "lines 1 and 4 are headers of tables with different columns")
 	}

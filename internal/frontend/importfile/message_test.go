@@ -38,7 +38,8 @@ UNZ+2+77'
 `
 
 func formatRows(t *testing.T, text string) (rows []string) {
-	for _, row := range parseText(t, text, &options{Timezone: "Europe/Amsterdam", Party: []string{"lin=carrier1"}}).Rows {
+	for _, row := range parseText(t, text,
+		&options{Timezone: "Europe/Amsterdam", Party: []string{"lin=carrier1"}}).Rows {
 		require.Empty(t, row.Error, text)
 		row.Line, row.Segment = 0, 0
 		rows = append(rows, string(apijson.Marshal(row)))

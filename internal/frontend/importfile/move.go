@@ -146,7 +146,8 @@ func (g group) listReferences() (cells []*nerovav1.ImportCell, err error) {
 			cells = append(cells, &nerovav1.ImportCell{Name: name})
 		}
 		if len(cells) > maxReferenceKindCount {
-			return nil, segment.WrapError(fmt.Errorf("its group has over %d kinds of references", maxReferenceKindCount))
+			return nil, segment.WrapError(fmt.Errorf("its group has over %d kinds of references",
+				maxReferenceKindCount))
 		}
 		values[name] = append(values[name], value)
 	}
@@ -169,7 +170,8 @@ func (g group) listSeals() (seals []string) {
 func (g group) describeDamage() string {
 	var findings []string
 	addFinding := func(parts ...string) {
-		if text := strings.Join(strings.Fields(strings.Join(parts, " ")), " "); text != "" && !strings.EqualFold(text, "OK") {
+		text := strings.Join(strings.Fields(strings.Join(parts, " ")), " ")
+		if text != "" && !strings.EqualFold(text, "OK") {
 			findings = append(findings, text)
 		}
 	}

@@ -248,7 +248,8 @@ func checkSingleTable(header record, records []record, containerNames []string) 
 // such as ditto marks, are valid CSV, and would make the rows between them part of one cell.
 func checkEnclosedRows(row record, delimiter rune, columnCount, containerIndex int) error {
 	for offset, line := range row.continuationLines {
-		if cells := strings.Split(line, string(delimiter)); len(cells) == columnCount && hasContainerNumber(cells, containerIndex) {
+		cells := strings.Split(line, string(delimiter))
+		if len(cells) == columnCount && hasContainerNumber(cells, containerIndex) {
 			return fmt.Errorf(`a cell starts with " and ends on line %d, but line %d looks like another row, `+
 				`so none of these lines is imported; remove the quotes`,
 				row.line+len(row.continuationLines), row.line+1+offset)

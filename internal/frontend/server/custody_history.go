@@ -144,6 +144,7 @@ func (a *ledgerAPI) GetHolder(ctx context.Context, request *nerovav1.GetHolderRe
 			Container: container.Number, Holder: found.Holder, Version: found.HolderChange.Output.Version,
 			Entry: described, OutsideParty: found.OutsideParty.Name, WithOutsideParty: found.OutsideParty.IsPresent,
 			DetailsAccess: nerovav1.DetailsAccess(found.OutsideParty.Access),
+			Event:         describeEvent(&found.LatestMove.Event),
 		}, err
 	})
 }

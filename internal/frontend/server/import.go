@@ -80,7 +80,8 @@ func (s *Server) addImportRoute() {
 		writer.Header().Set(nerovav1.PositionHeader, formatEndPosition(s.api.service.GetProgress()))
 		_, _ = writer.Write(append(apijson.Marshal(response), '\n')) // A failed write means that the client is gone.
 	}
-	s.httpRoutes.Handle("POST /v1/import", s.authenticateRequest(limitMemory(checkParameters(http.HandlerFunc(handler)))))
+	s.httpRoutes.Handle("POST /v1/import",
+		s.authenticateRequest(limitMemory(checkParameters(http.HandlerFunc(handler)))))
 }
 
 func (s *Server) importBody(request *http.Request) (*nerovav1.ImportResponse, error) {
@@ -121,7 +122,8 @@ func checkImportRequest(request *nerovav1.ImportRequest) error {
 	case request.StartContainer != "" && !request.Waiting:
 		return newInvalidArgument("start_container", errors.New("applies only with waiting"))
 	case len(request.File) > nerovav1.MaxSubmitBytes:
-		return newInvalidArgument("file", fmt.Errorf("has %d bytes, limit %d", len(request.File), nerovav1.MaxSubmitBytes))
+		return newInvalidArgument("file",
+			fmt.Errorf("has %d bytes, limit %d", len(request.File), nerovav1.MaxSubmitBytes))
 	case max(len(request.FileName), len(request.Batch)) > maxImportNameBytes:
 		return newInvalidArgument("file_name or batch", fmt.Errorf("has more than %d bytes", maxImportNameBytes))
 	}
@@ -147,7 +149,7 @@ func readImportRows(ctx context.Context, request *nerovav1.ImportRequest) (*nero
 		}
 		return nil, reserveMemory(byteCount)
 	}
-	file, err := importfile.Parse(request, reserveMemory)
+	file, err := importfile.ParseWithBudget(request, reserveMemory)
 	if _, isStatus := status.FromError(err); !isStatus {
 		err = newInvalidArgument("file", err)
 	}

@@ -50,7 +50,9 @@ func (s *Server) addHTTPRoutes() error {
 		}),
 		runtime.WithRoutingErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, writer http.ResponseWriter, request *http.Request, statusCode int) {
 			if statusCode == http.StatusMethodNotAllowed {
-				writeHTTPError(writer, request, status.Errorf(codes.NotFound, "no route for %s %.200s; every write is POST /v1/submit, and every read is a GET", request.Method, request.URL.Path))
+				writeHTTPError(writer, request, status.Errorf(codes.NotFound, "no route for %s %.200s; "+
+					"every write is POST /v1/submit or /v1/import, and every read is a GET",
+					request.Method, request.URL.Path))
 				return
 			}
 			writeHTTPError(writer, request, status.Errorf(codes.NotFound, "no route for %s %.200s; /openapi.json lists the routes", request.Method, request.URL.Path))

@@ -68,14 +68,14 @@ type assembler struct {
 // ends at the next UNH, so it affects no other message.
 func ReadMessages(text string, visit func(Message)) {
 	a := assembler{visit: visit}
-	for segment, err := range ScanSegments(text) {
-		a.addSegment(segment, err)
+	for segment := range ScanSegments(text) {
+		a.addSegment(segment)
 	}
 	a.abandonInterchange()
 }
 
-func (a *assembler) addSegment(segment Segment, syntaxErr error) {
-	tag := segment.GetTag()
+func (a *assembler) addSegment(segment Segment) {
+	tag, syntaxErr := segment.GetTag(), segment.checkSyntax()
 	if syntaxErr != nil {
 		tag = ""
 	}

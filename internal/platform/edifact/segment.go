@@ -25,8 +25,9 @@ type Segment struct {
 	// Number counts the file's segments from 1, without UNA. Line is the line on which the segment starts.
 	Number, Line int
 
-	tag, text  string
-	delimiters delimiters
+	tag, text    string
+	delimiters   delimiters
+	isTerminated bool
 }
 
 // GetTag returns the segment's tag, such as "EQD".
@@ -77,16 +78,16 @@ func (d delimiters) getPart(text string, separator byte, index int) (part string
 	return part
 }
 
-// isPadding reports whether character may stand between segments: white space, a byte order mark or an end-of-file mark.
+// isPadding reports whether character may stand between segments, as white space or an end-of-file mark does.
 func isPadding(character rune) bool {
 	return unicode.IsSpace(character) || character == '\uFEFF' || character == '\x1a' || character == 0
 }
 
-// ScanSegments yields each segment of text, with its syntax error if it has one. Line breaks are not data, because
-// some senders wrap their lines at a fixed width.
-func ScanSegments(text string) iter.Seq2[Segment, error] {
+// ScanSegments yields each segment of text, valid or not. Line breaks are not data, because some senders wrap their
+// lines at a fixed width.
+func ScanSegments(text string) iter.Seq[Segment] {
 	const adviceBytes = len("UNA:+.? '")
-	return func(yield func(Segment, error) bool) {
+	return func(yield func(Segment) bool) {
 		next := Segment{Number: 1, Line: 1, delimiters: defaultDelimiters}
 		advance := func(rest string) {
 			next.Line += strings.Count(text[:len(text)-len(rest)], "\n")
@@ -112,7 +113,8 @@ func ScanSegments(text string) iter.Seq2[Segment, error] {
 			body, rest, isTerminated := next.delimiters.cut(text, next.delimiters.terminator)
 			next.text = strings.ReplaceAll(body, "\n", "")
 			next.tag = next.GetValue(0, 0)
-			if !yield(next, next.checkSyntax(isTerminated)) {
+			next.isTerminated = isTerminated
+			if !yield(next) {
 				return
 			}
 			next.Number++
@@ -129,14 +131,14 @@ func parseServiceAdvice(text string) delimiters {
 	return advised
 }
 
-func (s Segment) checkSyntax(isTerminated bool) error {
+func (s Segment) checkSyntax() error {
 	isNotLetter := func(character rune) bool { return character < 'A' || character > 'Z' }
 	isControl := func(character rune) bool {
 		isSeparator := character == rune(s.delimiters.element) || character == rune(s.delimiters.component)
 		return character < ' ' && character != '\t' && !isSeparator
 	}
 	switch tag := s.GetTag(); {
-	case !isTerminated:
+	case !s.isTerminated:
 		return s.WrapError(fmt.Errorf("the file ends before the segment terminator %q", s.delimiters.terminator))
 	case len(s.text) > MaxSegmentBytes:
 		return s.WrapError(fmt.Errorf("it has %d bytes, limit %d", len(s.text), MaxSegmentBytes))

@@ -51,7 +51,8 @@ var (
 	separatorPattern   = regexp.MustCompile(`[ ,./-]+`)
 	// dateLayouts apply after the separators have become spaces.
 	dateLayouts = []string{
-		"20060102", "2006 1 2", "2 Jan 2006", "2 January 2006", "Jan 2 2006", "January 2 2006", "2006 Jan 2", "2Jan2006",
+		"20060102", "2006 1 2",
+		"2 Jan 2006", "2 January 2006", "Jan 2 2006", "January 2 2006", "2006 Jan 2", "2Jan2006",
 	}
 )
 
