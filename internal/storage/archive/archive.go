@@ -96,7 +96,20 @@ func (a *Archive) moveSegment(ctx context.Context, source *chain.Chain, segment 
 	return source.RemoveLocalSegment(segment.Number)
 }
 
+// maxVerificationCount allows for the company's other nodes replacing an object while it is read, which looks like
+// damage.
+const maxVerificationCount = 4
+
 func (a *Archive) verifyCopy(ctx context.Context, source *chain.Chain, segment chain.Segment) error {
+	for count := 1; ; count++ {
+		err := a.verifyCopyOnce(ctx, source, segment)
+		if !errors.Is(err, chain.ErrDamaged) || errors.Is(err, chain.ErrNotArchived) || count == maxVerificationCount {
+			return err
+		}
+	}
+}
+
+func (a *Archive) verifyCopyOnce(ctx context.Context, source *chain.Chain, segment chain.Segment) error {
 	a.Cache.removeEdges(a.getKey(segment)) // The store's own edges must be verified too.
 	file, err := a.OpenSegment(ctx, segment)
 	if err != nil {

@@ -350,3 +350,32 @@ func TestArchivedEntryTakesOneRequest(t *testing.T) {
 	require.Greater(t, countRequests(1000), int64(1))
 	require.EqualValues(t, 1, countRequests(1000))
 }
+
+// racingStore calls race once, in the middle of the first verification.
+type racingStore struct {
+	Store
+	readCount int
+	race      func()
+}
+
+func (s *racingStore) ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error {
+	s.readCount++
+	if s.readCount == 2 {
+		s.race()
+	}
+	return s.Store.ReadRange(ctx, key, buffer, offset)
+}
+
+func TestTwoNodesUploadOneSegmentAtOnce(t *testing.T) {
+	store := &racingStore{Store: newDirectoryStore(t)}
+	uploadFirstSegment := func(store Store) {
+		fixture, archiver := newNode(t, store)
+		fixture.WriteAndFlush(300)
+		segment, err := fixture.Storage.Shared.GetSegment(0)
+		require.NoError(t, err)
+		require.NoError(t, archiver.Archives[storage.SharedChain].uploadSegment(t.Context(), fixture.Storage.Shared, segment))
+	}
+	store.race = func() { uploadFirstSegment(store.Store) }
+	uploadFirstSegment(store)
+	require.Greater(t, store.readCount, 2)
+}
