@@ -142,7 +142,7 @@ func AppendPageLeaf(buffer, rows []byte) []byte {
 // HashPage returns the RFC 6962 hash of the leaf that AppendPageLeaf gives for rows.
 func HashPage(rows []byte) tlog.Hash {
 	// The first byte is the leaf prefix 0. Unlike tlog.RecordHash, this keeps a page of 64 rows on the stack.
-	var buffer [2048]byte
+	var buffer [64 * TableRowBytes]byte
 	return sha256.Sum256(AppendPageLeaf(buffer[:1], rows))
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
@@ -121,8 +122,10 @@ func TestLeaderWithOtherPrivateCodeIsFoundBeforeItAnchors(t *testing.T) {
 	c.installRelease(releaseUndeclared, diverging)
 	clustertest.TransferLeadership(t, c.Cluster, company.ProfileFile, diverging.Name)
 	sender := c.connect(intact)
-	_, err = sender.Submit(c.ctx, makeCall(privateContract, "output"))
-	require.NoError(t, err)
+	c.waitForLog(intact, "private contracts are active")
+	// The two requests usually share a log entry, so the anchor exists before any comparison.
+	call := []*nerovav1.Transaction{makeCall(privateContract, "output")}
+	require.NoError(t, sender.SubmitAsync(client.NewRequestID(), call, func(*nerovav1.SubmitResponse, error) {}))
 	response, err := sender.Submit(c.ctx, client.Register(&client.Custody{Container: "CSQU3054383"}))
 	require.NoError(t, err)
 	c.waitForLog(diverging, "differs")
