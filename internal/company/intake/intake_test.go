@@ -123,3 +123,29 @@ func TestMinIntervalDelaysAnEntryAfterABurst(t *testing.T) {
 		require.Len(t, entries, burstCount+1)
 	})
 }
+
+func TestMinBatchIntervalDelaysOnlySharedRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval = 100 * time.Millisecond
+		intake, entries := newLeader()
+		intake.SetMinBatchInterval(interval)
+		intake.AddRequest(makeRequest(contract.Shared, "first", 0))
+		<-entries
+		intake.HandleApplied()
+
+		advanceTime(interval / 2)
+		private, shared := makeRequest(contract.Private, "private", 0), makeRequest(contract.Shared, "second", 0)
+		intake.AddRequest(shared)
+		intake.AddRequest(private)
+		intake.AddAgentRecord([]byte("vote"), true)
+		for range 2 {
+			require.False(t, bytes.Contains(<-entries, shared))
+			intake.HandleApplied()
+		}
+		advanceTime(interval/2 - 1)
+		require.Empty(t, entries)
+		advanceTime(1)
+		require.Len(t, entries, 1)
+		require.True(t, bytes.HasSuffix(<-entries, shared))
+	})
+}

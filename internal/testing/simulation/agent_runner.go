@@ -87,6 +87,7 @@ func (a *agentRunner) runStep() {
 			a.intake.AddAgentRecord(output.Record, output.HasVote)
 		}
 	}
+	a.intake.SetMinBatchInterval(output.BatchInterval)
 	for _, frame := range output.Frames {
 		a.sendFrame(frame)
 	}

@@ -97,7 +97,9 @@ func drawShape(random *rand.Rand) (faultCount int, nodeCounts []int) {
 // chooseFaultyCompanies makes up to f of the first proposers Byzantine or twins.
 // The flood mode has a scenario of its own, because it is slow to simulate.
 func (w *world) chooseFaultyCompanies() {
-	modes := []string{"equivocate", "equivocate", "replay", "slow", "censor", "silent", "withhold", "false-history"}
+	modes := []string{
+		"equivocate", "equivocate", "replay", "slow", "censor", "silent", "withhold", "hide-batches", "false-history",
+	}
 	faultCount := w.genesis.Config.FaultCount
 	var byzantineCompanies []*company
 	var names []string
