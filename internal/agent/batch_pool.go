@@ -37,8 +37,9 @@ type batchContents struct {
 	encoded   []byte
 	cost      batchCost
 	arrivedAt time.Duration
-	// sentTo holds the members that were sent the batch since their last retransmission.
-	sentTo memberSet
+	// sentTo holds the members that were sent the batch as the company's own, and relayedTo those that were sent it
+	// on request, each since their last retransmission.
+	sentTo, relayedTo memberSet
 	// admittedSlot, unless 0, is the slot of the last block with this batch that the company admitted for a vote,
 	// and admittedReplacement the engine's ReplacementCount at that time.
 	admittedSlot, admittedReplacement uint64
@@ -299,13 +300,13 @@ func (p *batchPool) listAcknowledged() []wire.BatchReference {
 	return references
 }
 
-// markUnsent lets each batch be sent to member again.
-func (p *batchPool) markUnsent(member int) {
+// markUnrelayed lets each batch be relayed to member again.
+func (p *batchPool) markUnrelayed(member int) {
 	for index := range p.origins {
 		for _, entry := range p.origins[index].entries {
 			for _, variant := range entry.variants {
 				if variant.isHeld() {
-					variant.sentTo.remove(member)
+					variant.relayedTo.remove(member)
 				}
 			}
 		}

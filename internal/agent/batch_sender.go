@@ -80,6 +80,14 @@ func (s *batchSender) isBatchLost(member *peer, deadline time.Duration) bool {
 		s.peers.getLinkStatus(member.name).Classes[link.Payload].GetUnacknowledgedBytes() == 0
 }
 
+// resendOwnBatches sends member again what it has not acknowledged.
+func (s *batchSender) resendOwnBatches(member int) {
+	s.sentNumbers[member], s.restartedAt[member] = 0, s.now
+	for _, batch := range s.own {
+		batch.sentTo.remove(member)
+	}
+}
+
 func (s *batchSender) receiveRequest(sender *peer, body []byte) error {
 	references, err := wire.DecodeReferences(body, len(s.peers.members))
 	if err != nil {
@@ -94,7 +102,8 @@ func (s *batchSender) receiveRequest(sender *peer, body []byte) error {
 }
 
 func needsBatch(recipient *peer, batch *pooledBatch) bool {
-	return batch != nil && !batch.sentTo.contains(recipient.index) && !batch.holders.contains(recipient.index)
+	return batch != nil && !batch.sentTo.contains(recipient.index) && !batch.relayedTo.contains(recipient.index) &&
+		!batch.holders.contains(recipient.index)
 }
 
 // sendBatches fills each link. Own batches up to settledNumber are certified, so members fetch their entries instead.
@@ -166,6 +175,10 @@ func (s *batchSender) sendRequestedBatches(recipient *peer, queuedBytes int) {
 }
 
 func (s *batchSender) sendBatch(recipient *peer, class link.Class, batch *pooledBatch) {
-	batch.sentTo.add(recipient.index)
+	if class == link.Bulk {
+		batch.relayedTo.add(recipient.index)
+	} else {
+		batch.sentTo.add(recipient.index)
+	}
 	recipient.enqueue(class, s.peers.newMessage(wire.KindBatch, batch.encoded))
 }

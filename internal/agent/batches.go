@@ -164,11 +164,5 @@ func (x *batchExchange) resendControl(member *peer) {
 		x.peers.sendAcknowledgements(member, x.pool.listAcknowledged())
 	}
 	x.fetcher.restartRequests(member)
-}
-
-// resendBatches sends member again what it has not acknowledged.
-func (x *batchExchange) resendBatches(member *peer) {
-	x.sender.sentNumbers[member.index], x.sender.restartedAt[member.index] = 0, x.peers.now
-	x.pool.markUnsent(member.index)
-	x.blocks.restartTransfers(member.index)
+	x.blocks.resendOutlineRequests(member.index)
 }

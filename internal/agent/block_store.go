@@ -381,11 +381,15 @@ func compareBlockIDs(a, b global.BlockID) int {
 	return cmp.Or(cmp.Compare(a.Slot, b.Slot), slices.Compare(a.Digest[:], b.Digest[:]))
 }
 
-// restartTransfers lets each batch be sent to member again, and repeats the requests for outlines.
-func (s *blockStore) restartTransfers(member int) {
+// markUnrelayed lets each batch be relayed to member again.
+func (s *blockStore) markUnrelayed(member int) {
 	for _, batch := range s.pinned {
-		batch.sentTo.remove(member)
+		batch.relayedTo.remove(member)
 	}
+	s.pool.markUnrelayed(member)
+}
+
+func (s *blockStore) resendOutlineRequests(member int) {
 	for _, block := range s.missing {
 		if !block.sources.contains(member) {
 			s.peers.send(s.peers.members[member], wire.KindOutlineRequest, wire.EncodeBlockID(block.id))

@@ -148,7 +148,7 @@ func (e *epoch) detectStall(other *peer) {
 	}
 	deliveredUntil := other.roundTrip.answeredAt - e.group.latency.getDecisionTime()
 	if !other.isObserver && e.batches.sender.isBatchLost(other, deliveredUntil-2*minResendDelay) {
-		resend.isRequested = true
+		e.batches.sender.resendOwnBatches(other.index)
 	}
 	isBehind := report.epoch < e.config.Epoch ||
 		!other.isObserver && (report.ReplacementCount < e.view.ReplacementCount ||
@@ -197,10 +197,11 @@ func (e *epoch) resendTo(other *peer) {
 		e.group.send(other, wire.KindShare, share.Encode())
 	}
 	e.batches.resendControl(other)
-	classes := e.options.GetLinkStatus(other.name).Classes
-	isTransferring := classes[link.Payload].GetUnacknowledgedBytes()+classes[link.Bulk].GetUnacknowledgedBytes() > 0
-	if other.resend.hasLostBatches || !isTransferring {
-		other.resend.hasLostBatches = false
-		e.batches.resendBatches(other)
+	if other.resend.hasLostBatches {
+		e.batches.sender.resendOwnBatches(other.index)
 	}
+	if other.resend.hasLostBatches || e.isBulkClassIdle(other) {
+		e.batches.blocks.markUnrelayed(other.index)
+	}
+	other.resend.hasLostBatches = false
 }

@@ -21,7 +21,7 @@ const (
 	messageCost  = 20 * time.Microsecond
 	messageBurst = time.Second
 	// maxFrameBytes ends a frame; a single larger message has a frame of its own.
-	maxFrameBytes = 64 << 10
+	maxFrameBytes = 16 << 10
 	// An acknowledgement waits to share a frame for an eighth of the round trip, within these bounds.
 	minAcknowledgementDelay = 10 * time.Millisecond
 	maxAcknowledgementDelay = 100 * time.Millisecond
@@ -66,6 +66,7 @@ func (p *peer) setConnected(now time.Duration, isConnected bool) {
 	clear(p.queues[:])
 	p.acknowledgements, p.flushAt = nil, never
 	p.report, p.roundTrip = peerReport{}, roundTripMeter{}
+	p.serving.answered = nil
 	p.resend.requestResend()
 }
 

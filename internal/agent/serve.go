@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/agent/wire"
@@ -28,6 +29,8 @@ const (
 type servingState struct {
 	readCount int
 	budget    rateBudget
+	// answered holds the last requests whose responses may still be on their way.
+	answered []wire.FetchRequest
 }
 
 // takeBudget reports whether an answer of entryCount entries, or of equal cost, may be sent now.
@@ -51,6 +54,13 @@ func (c *Core) receiveFetchRequest(sender *peer, message wire.Message, appliedSi
 	if err != nil {
 		return err
 	}
+	serving := &sender.serving
+	if serving.readCount == 0 && c.isBulkClassIdle(sender) {
+		serving.answered = nil
+	}
+	if slices.Contains(serving.answered, request) {
+		return nil
+	}
 	if request.TreeSize > appliedSize || sender.serving.readCount == maxReadsPerPeer ||
 		c.options.GetLinkStatus(sender.name).Classes[link.Bulk].QueuedBytes > maxQueuedResponseBytes ||
 		!sender.serving.takeBudget(c.now, int(max(request.End-request.Start, minServedEntryCount))) {
@@ -59,8 +69,13 @@ func (c *Core) receiveFetchRequest(sender *peer, message wire.Message, appliedSi
 		sender.enqueue(link.Control, message)
 		return nil
 	}
+	serving.answered = append(serving.answered[max(0, len(serving.answered)+1-maxChunkCount):], request)
 	c.requestRead(sender, Read{epoch: message.Epoch, request: &request})
 	return nil
+}
+
+func (c *Core) isBulkClassIdle(other *peer) bool {
+	return c.options.GetLinkStatus(other.name).Classes[link.Bulk].GetUnacknowledgedBytes() == 0
 }
 
 func (c *Core) requestRead(requester *peer, read Read) {
@@ -117,10 +132,11 @@ func (c *Core) CompleteRead(now time.Duration, read Read) {
 	requester.serving.readCount--
 	requester.serving.budget += rateBudget(time.Duration(len(read.response)/bytesPerCost) * servedEntryCost)
 	message := wire.Message{Kind: wire.KindFetchResponse, Epoch: read.epoch, Body: read.response}
+	class := link.Bulk
 	if read.request == nil {
-		message.Kind = wire.KindCertificate
+		message.Kind, class = wire.KindCertificate, link.Control
 	}
 	if read.response != nil && requester.isMember() {
-		requester.enqueue(link.Bulk, message)
+		requester.enqueue(class, message)
 	}
 }

@@ -200,3 +200,30 @@ func TestSiteThatWasCutOffForAMinuteResumesWithTheBaseTimeout(t *testing.T) {
 		require.Less(t, n.companies[4].core.GetStatus().Timeout, baseTimeout*3/2)
 	})
 }
+
+func TestCatchUpOnThinLinksRepeatsNothingAndBlocksNoRetransmission(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		lagging := cutOffDuringLoad(n, 2)
+		n.visitLinks(func(l *testLink) { l.BytesPerSecond = 20_000 })
+		responseCounts, batchCount := map[int]int{}, 0
+		n.filter = func(from, to int, message wire.Message) bool {
+			if message.Kind == wire.KindFetchResponse && len(message.Body) > 100_000 {
+				responseCounts[from]++
+			}
+			if message.Kind == wire.KindBatch && to == lagging.index {
+				batchCount++
+				return batchCount > 1
+			}
+			return message.Kind != wire.KindBatchRequest
+		}
+		n.companies[2].stopAgent()
+		lagging.setCutOff(false)
+		n.runFor(time.Second)
+		n.companies[1].submit(1)
+		n.runFor(2 * time.Second)
+		require.Zero(t, lagging.progress.Applied.Slot, "the entries are still on their way")
+		require.Equal(t, 2, batchCount)
+		n.requireSettled(15 * time.Second)
+		require.Equal(t, map[int]int{0: 1, 1: 1}, responseCounts)
+	})
+}

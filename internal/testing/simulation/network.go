@@ -22,6 +22,8 @@ type network struct {
 	// agent record, and drop it by returning false. They must not stop a process.
 	frameFilters        []frameFilter
 	shouldDeliverRecord func(from *node, record []byte) bool
+	// shouldDropMessage, unless nil, removes single messages from each frame.
+	shouldDropMessage func(wire.Message) bool
 }
 
 type frameFilter func(from, to *node, messages []wire.Message) (shouldDeliver bool)
@@ -58,6 +60,10 @@ func (a *agentRunner) sendFrame(frame agent.Frame) {
 	if !a.company.isFaulty {
 		w.requireSuccess(err, "decode a frame of "+a.name)
 		w.checkFrame(a.company, frame.Data, messages)
+	}
+	if w.shouldDropMessage != nil {
+		messages = slices.DeleteFunc(messages, w.shouldDropMessage)
+		frame.Data = wire.EncodeFrame(messages)
 	}
 	var receivers []*agentRunner
 	for _, peer := range a.peers {

@@ -347,30 +347,36 @@ func TestScenario16EpochEndsBelowDecidedSlots(t *testing.T) {
 
 			lastSlot := uint64(len(w.checkpoints)) + 1
 			finalKind := map[string]uint8{"pbft": uint8(bft.KindCommit), "fastbft": uint8(bft.KindVote)}[options.GlobalEngine.Name]
-			finalVoteCounts := map[uint64]int{}
-			w.frameFilters = append(w.frameFilters, func(_, to *node, messages []wire.Message) bool {
-				if slices.ContainsFunc(messages, hasEngineType[bft.Complaint]) {
-					return false // The slot stays open for longer than the timeout.
+			getFinalVoteSlot := func(message wire.Message) uint64 {
+				decoded, _ := bft.DecodeMessage(message.Body)
+				if vote, _ := decoded.(bft.Vote); message.Kind == wire.KindEngine && uint8(vote.Kind) == finalKind {
+					return vote.Slot
 				}
-				for _, message := range listEngineMessages(messages) {
-					if vote, isVote := message.(bft.Vote); isVote && vote.Slot == lastSlot && uint8(vote.Kind) == finalKind {
-						return false
-					} else if isVote && uint8(vote.Kind) == finalKind && to.company == w.companies[0] {
-						finalVoteCounts[vote.Slot]++
+				return 0
+			}
+			// The slot stays open for longer than the timeout.
+			w.shouldDropMessage = func(message wire.Message) bool {
+				return getFinalVoteSlot(message) == lastSlot || hasEngineType[bft.Complaint](message)
+			}
+			finalVoters := map[*company]bool{}
+			w.frameFilters = append(w.frameFilters, func(from, to *node, messages []wire.Message) bool {
+				for _, message := range messages {
+					if to.company == w.companies[0] && getFinalVoteSlot(message) == lastSlot+30 {
+						finalVoters[from.company] = true
 					}
 				}
 				return true
 			})
 			w.submitRequest(w.companies[3], statements[2])
-			for count := 0; count < 60 && finalVoteCounts[lastSlot+30] < 2; count++ { // Requests can share a slot.
+			for count := 0; count < 300 && len(finalVoters) < 3; count++ { // Requests can share a slot.
 				w.runFor(15 * time.Millisecond)
 				w.submitRequest(origin, w.newRegistration())
 			}
 			w.runFor(20 * time.Millisecond)
 			require.Len(t, w.checkpoints, int(lastSlot-1))
-			require.GreaterOrEqual(t, finalVoteCounts[lastSlot+30], 2, "with its own vote, company 0 decides later slots")
+			require.Equal(t, 3, len(finalVoters), "later slots must be decided")
 
-			w.frameFilters = nil
+			w.shouldDropMessage = nil
 			w.waitForResults()
 			require.Equal(t, []uint64{0, 1}, []uint64{w.checkpoints[lastSlot].Epoch, w.checkpoints[lastSlot+1].Epoch})
 			require.Equal(t, ledger.KindConfiguration, w.shared.entries[w.checkpoints[lastSlot].Size-1].Kind)
