@@ -66,7 +66,10 @@ func newClusterUpCommand(flags *clusterFlags) *cobra.Command {
 			}
 			return flags.printResult(command, clusterStatus{localCluster.GetStatus(ctx)}, func(output io.Writer) {
 				fmt.Fprintf(output, "%d nodes are serving: %s.\n", len(localCluster.ListNodes()), strings.Join(localCluster.ListCompanyNames(), ", "))
-				fmt.Fprintf(output, "To act as %s:\n  export %s=%s\n", localCluster.Companies[0].Name, profileVariable, localCluster.Companies[0].ProfileFile)
+				company := localCluster.Companies[0]
+				fmt.Fprintf(output, "The console of %s is at %s and takes the token in its profile.\n",
+					company.Name, company.Nodes[0].HTTPURL)
+				fmt.Fprintf(output, "To act as %s:\n  export %s=%s\n", company.Name, profileVariable, company.ProfileFile)
 			})
 		},
 	}

@@ -1,111 +1,90 @@
 package console_test
 
 import (
-	"context"
 	"os"
-	"os/exec"
+	"path/filepath"
 	"testing"
 
-	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
 
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/contract/evidence"
-	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/receipt"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
-func findBrowser(t *testing.T) string {
-	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
-		if path, err := exec.LookPath(name); err == nil {
-			return path
-		}
-	}
-	require.NotEqual(t, "true", os.Getenv("CI"), "CI must install chromium")
-	t.Skip("the console's test needs chromium on PATH")
-	return ""
+const containerNumber = "CSQU3054383"
+
+// testConsortium is a cluster of carrier1, carrier2, port1 and customs1, with a client of each.
+type testConsortium struct {
+	cluster                            *cluster.Cluster
+	carrier, competitor, port, customs *client.Client
 }
 
-// startBrowser starts a headless browser that resolves no host name.
-func startBrowser(t *testing.T, path string) context.Context {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.IgnoreCertErrors, chromedp.DisableGPU,
-		chromedp.Flag("disable-component-update", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
-		chromedp.WSURLReadTimeout(clustertest.Timeout))
-	if os.Geteuid() == 0 {
-		options = append(options, chromedp.NoSandbox)
-	}
-	ctx, cancelTimeout := context.WithTimeout(context.Background(), clustertest.Timeout)
-	t.Cleanup(cancelTimeout)
-	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, options...)
-	t.Cleanup(cancelAllocator)
-	ctx, cancelBrowser := chromedp.NewContext(ctx)
-	t.Cleanup(cancelBrowser)
-	return ctx
-}
-
-// waitForText waits until the element at selector is displayed and contains text.
-func waitForText(ctx context.Context, t *testing.T, selector, text string) {
-	t.Helper()
-	_, err := chromedp.Run(ctx, chromedp.PollFunction[bool](
-		`(selector, text) => [...document.querySelectorAll(selector)].some((element) => element.checkVisibility() && element.textContent.includes(text))`,
-		chromedp.WithPollingArgs(selector, text), chromedp.WithPollingTimeout(clustertest.Timeout/2)))
-	require.NoError(t, err, "%s does not show %q", selector, text)
-}
-
-// signConflictingStatements returns evidence against company, made with its own key.
-func signConflictingStatements(t *testing.T, testCluster *cluster.Cluster, company *cluster.Company) []byte {
-	data, err := os.ReadFile(testCluster.GetGenesisFile())
-	require.NoError(t, err)
-	genesis, err := consortium.ParseConfig(data)
-	require.NoError(t, err)
-	nodeConfig, err := config.Load(company.Nodes[0].ConfigFile)
-	require.NoError(t, err)
-	keys, err := nodeConfig.LoadSigningKeys()
-	require.NoError(t, err)
-	signer := consortium.NewSigner(genesis.ComputeID(), keys[0])
-	statement := consortium.Statement{Kind: consortium.KindBatch, Slot: 1000}
-	other := statement
-	other.Digest[0] = 1
-	return consortium.Evidence{
-		Company: company.Name, Statement: statement, Signature: signer.Sign(statement), OtherDigest: other.Digest, OtherSignature: signer.Sign(other),
-	}.Encode()
-}
-
-func TestConsoleInABrowser(t *testing.T) {
-	browserPath := findBrowser(t)
+func startConsortium(t *testing.T) testConsortium {
+	findBrowser(t)
+	t.Parallel()
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
-	company := testCluster.Companies[0]
-	carrier := clustertest.NewClient(t, company)
-	const markup = `<img src=x id=injected>`
-	clustertest.Commit(t, carrier, client.Register(&client.Custody{Container: "CSQU3054383"}))
-	clustertest.Commit(t, carrier, client.Put("booking/1", []byte(`12345678901234567890.10`)))
-	clustertest.Commit(t, carrier, client.Handoff(&client.Custody{Container: "CSQU3054383", To: "port1", Remark: markup}))
+	newClient := func(index int) *client.Client { return clustertest.NewClient(t, testCluster.Companies[index]) }
+	return testConsortium{testCluster, newClient(0), newClient(1), newClient(2), newClient(3)}
+}
 
-	ctx := startBrowser(t, browserPath)
-	require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(company.Nodes[0].HTTPURL), chromedp.SendKeys("#token", "nrv_WRONG\r")))
-	waitForText(ctx, t, "#problem", "unknown to this company")
-	require.NoError(t, chromedp.Do(ctx, chromedp.WaitNotVisible("#dashboard"), chromedp.SendKeys("#token", company.Profile.Token+"\r")))
-	waitForText(ctx, t, "#identity", "carrier1-node1 · leader")
-	waitForText(ctx, t, "#companies .proposer", "proposer")
-	waitForText(ctx, t, "#figures", "/s")
-	waitForText(ctx, t, "#figures", "median")
-	waitForText(ctx, t, "#evidence", "None is recorded")
+// commitTransaction returns the position of transaction.
+func commitTransaction(t *testing.T, sender *client.Client, transaction *nerovav1.Transaction) string {
+	t.Helper()
+	return clustertest.Commit(t, sender, transaction).Position
+}
 
-	require.NoError(t, chromedp.Do(ctx, chromedp.SendKeys("#container", "csqu 305438/3\r")))
-	waitForText(ctx, t, "#custody", "CSQU3054383 is held by port1")
-	waitForText(ctx, t, "#timeline li", markup)
-	waitForText(ctx, t, "#dag .node.shared", "handoff")
-	require.NoError(t, chromedp.Do(ctx, chromedp.WaitNotPresent("#injected"),
-		chromedp.WaitReady("#dag path.weave"), chromedp.WaitReady("#dag path.anchor"), chromedp.WaitReady("#dag path.container"),
-		chromedp.Click("#dag .node.private.transaction")))
-	waitForText(ctx, t, "#entry", "12345678901234567890.10")
+func (c testConsortium) requireValidReceipt(t *testing.T, document []byte) {
+	t.Helper()
+	genesis, err := os.ReadFile(c.cluster.GetGenesisFile())
+	require.NoError(t, err)
+	_, err = receipt.Verify(genesis, document)
+	require.NoError(t, err)
+}
 
-	clustertest.Commit(t, carrier, client.Call(evidence.Name, signConflictingStatements(t, testCluster, testCluster.Companies[1]), true))
-	waitForText(ctx, t, "#evidence", "carrier2 signed conflicting messages")
-	require.NoError(t, testCluster.Kill(ctx, testCluster.Companies[3].Nodes...))
-	waitForText(ctx, t, "#companies li", "customs1● unreachable")
-	require.NoError(t, testCluster.Kill(ctx, company.Nodes...))
-	waitForText(ctx, t, "#problem", "out of date")
+func TestSignInFormStaysUntilATokenIsAccepted(t *testing.T) {
+	company := startConsortium(t).cluster.Companies[0]
+	tab := openConsole(t, company.Nodes[0], "")
+	for _, refused := range []struct{ text, expected string }{
+		{"nrv_…", "That is not a token"},
+		{"“nrv_WRONG”", "The token was not accepted"},
+		{" ", "That is not a token"},
+	} {
+		tab.pressKeys(refused.text + kb.Enter)
+		tab.waitForText("#problem", refused.expected)
+		tab.waitForText("#sign-in", "Sign in")
+		tab.waitForNoText("#dashboard", "")
+	}
+	tab.pressKeys("token = ‘" + company.Profile.Token + "’\u200b " + kb.Enter)
+	tab.waitForText("#offers", "None.")
+	tab.waitForNoText("#problem, #sign-in", "")
+}
+
+func TestScopedTokenShowsWhatItAllowsUntilItIsRevoked(t *testing.T) {
+	members := startConsortium(t)
+	company, profileFile := members.cluster.Companies[0], filepath.Join(t.TempDir(), "gate.toml")
+	directory := filepath.Dir(company.ProfileFile)
+	clustertest.RunCommand(t, members.cluster,
+		"token", "issue", "gate", "--operations", "read_shared", "--output", profileFile, "--dir", directory)
+	profile, err := client.LoadProfile(profileFile)
+	require.NoError(t, err)
+	position := commitTransaction(t, members.carrier, client.Register(&client.Custody{Container: containerNumber}))
+	require.Eventually(t, func() bool {
+		return clustertest.RequestHTTP(t, company.Nodes[0], profile.Token, "/v1/status", "").StatusCode == 403
+	}, clustertest.Timeout, pollInterval)
+
+	tab := openConsole(t, company.Nodes[0], "#/containers/"+containerNumber)
+	tab.pressKeys(profile.Token + kb.Enter)
+	tab.waitForText("#custody", "In the custody of carrier1")
+	tab.submitSearch(position)
+	tab.waitForText("#dag .shared", "register")
+	tab.activateByKeyboard("#health-link")
+	tab.waitForText("#health-problem", "This token does not allow that")
+
+	clustertest.RunCommand(t, members.cluster, "token", "revoke", "gate", "--dir", directory)
+	tab.waitForText("#sign-in", "Sign in")
+	tab.waitForNoText("#dashboard", "")
 }

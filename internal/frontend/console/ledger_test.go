@@ -1,0 +1,100 @@
+package console_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/chromedp/chromedp/kb"
+	"github.com/stretchr/testify/require"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+func TestEntryURLShowsTheEntryInTheDAG(t *testing.T) {
+	members := startConsortium(t)
+	commitCustody(t, members.carrier, client.Register, &client.Custody{})
+	const value = "12345678901234567890.10"
+	booking := clustertest.Commit(t, members.carrier,
+		client.Handoff(&client.Custody{Container: containerNumber, To: "port1"}), client.Put("booking/1", []byte(value)))
+
+	tab := signIn(t, members.cluster.Companies[0], "#/entries/"+booking.Position)
+	tab.waitForText("#entry-json", value)
+	tab.waitForText("#dag .private[aria-current=true]", "booking/1")
+	for _, edge := range []string{"previous", "weave", "anchor", "container", "transfer"} {
+		tab.waitForText("#dag path."+edge, "")
+	}
+
+	tab.activateByKeyboard("#entry-summary dl > :last-child a")
+	tab.waitForText("#dag .shared[aria-current=true]", "handoff")
+	index, isShared := strings.CutPrefix(tab.evaluateText("location.hash"), "#/entries/shared:")
+	require.True(t, isShared)
+	members.requireValidReceipt(t, tab.downloadFile("#entry-download", "receipt-shared-"+index+".json"))
+
+	tab.submitSearch("Port1: 1")
+	tab.waitForText("#entry-problem", "port1:1 is not in the ledger of carrier1")
+	tab.waitForNoText("#entry", "")
+}
+
+func TestDAGPagesBackToTheFirstEntry(t *testing.T) {
+	members := startConsortium(t)
+	var puts []*nerovav1.Transaction
+	for index := range 30 {
+		puts = append(puts, client.Put(fmt.Sprint("booking/", index), []byte("1")))
+	}
+	last := clustertest.Commit(t, members.carrier, puts...)
+	tab := signIn(t, members.cluster.Companies[0], "#/entries/"+last.Position)
+	waitForIndex := func(index uint64) {
+		t.Helper()
+		tab.waitForText("#dag [aria-current=true]", fmt.Sprintf("carrier1:%d: put", index))
+	}
+	const laneLength = 11
+	waitForIndex(last.Version)
+	tab.activateByKeyboard("#private-lane a:first-of-type")
+	waitForIndex(last.Version - laneLength)
+	tab.pressKeys(kb.Enter)
+	waitForIndex(last.Version - 2*laneLength)
+	tab.waitForText("#dag .private", "carrier1:0: opening")
+	tab.waitForNoText("#private-lane", "Older")
+	tab.activateByKeyboard("#private-lane a")
+	waitForIndex(last.Version - laneLength)
+}
+
+func TestDAGIsOneTabStopUnderLoad(t *testing.T) {
+	members := startConsortium(t)
+	commitCustody(t, members.carrier, client.Register, &client.Custody{})
+	ctx, cancel := context.WithCancel(t.Context())
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer cancel()
+	writer.Go(func() {
+		for ctx.Err() == nil {
+			// The test checks below that the ledger grows.
+			_, _ = members.carrier.Submit(ctx, client.Put("booking/1", []byte("1")))
+			_, _ = members.carrier.Submit(ctx, client.Movement(&client.Custody{Container: containerNumber}))
+		}
+	})
+	tab := signIn(t, members.cluster.Companies[0], "#/entries")
+	tab.waitForText("#dag .shared", "movement")
+	const dagText = `document.querySelector("#dag").textContent`
+	const statusCount = `performance.getEntriesByType("resource").filter(({name}) => name.includes("v1/status")).length`
+
+	tab.focusByTab("#dag .shared")
+	tab.pressKeys(kb.ArrowLeft + kb.ArrowUp)
+	textWithFocus := tab.evaluateText(dagText)
+	tab.waitUntil(`(count) => `+statusCount+` > Number(count) + 1`, tab.evaluateText(statusCount))
+	require.Equal(t, textWithFocus, tab.evaluateText(dagText))
+	tab.waitForText("#dag .private:focus", "")
+
+	tab.pressKeys(kb.Tab)
+	tab.waitForNoText("#dag:focus-within", "")
+	tab.waitUntil(`(text) => `+dagText+` !== text`, textWithFocus)
+
+	tab.activateByKeyboard("#dag a")
+	tab.waitForText("#entry h2", "shared:")
+	tab.waitForText("#dag [aria-current=true]:focus", "")
+}

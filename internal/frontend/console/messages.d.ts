@@ -1,0 +1,131 @@
+// The fields of the REST API's messages that the console reads. The node omits empty strings.
+
+type DetailsAccess = "DETAILS_ACCESS_UNSPECIFIED" | "DECRYPTED" | "CONFIDENTIAL" | "UNDECRYPTABLE" | "UNAVAILABLE";
+
+/** The arguments of a transaction of any kind. */
+interface Operation {
+  container?: string;
+  key?: string;
+  company?: string;
+  contract?: string;
+  event_type?: string;
+  event_time?: string;
+  location?: string;
+  facility?: string;
+  vessel?: string;
+  voyage?: string;
+  load?: string;
+  seals?: string[];
+  outside_party?: string;
+  remark?: string;
+  hold_scope?: string;
+  offer_expiry?: string;
+  reverse?: boolean;
+  clear_fields?: string[];
+}
+
+interface CustodyStatus {
+  state?: string;
+  changed_by?: string;
+  corrected_by: string[];
+  event?: Operation;
+  details_access: DetailsAccess;
+  with_outside_party: boolean;
+}
+
+interface Entry {
+  position: string;
+  kind: string;
+  origin?: string;
+  time?: string;
+  transaction?: Record<string, Operation>;
+  result?: { status: string; action?: string; code?: string; reason?: string };
+  slot?: { number: number; batches: { origin: string; number: number }[] };
+  weave?: { shared_size: number };
+  activation?: { contract: string; version: number };
+  anchor_batch_number?: number;
+  credential?: string;
+  giver?: string;
+  receiver?: string;
+  details_access: DetailsAccess;
+  with_outside_party: boolean;
+  custody_status?: CustodyStatus;
+  links: { relation: string; position: string }[];
+}
+
+interface Container {
+  container: string;
+  holder?: string;
+  previous_holder?: string;
+  version: number;
+  outside_party?: string;
+  with_outside_party: boolean;
+  offer?: { position: string; to: string; expiry: string };
+  holds: { position: string; issuer: string; reason?: string; scope?: string; details_access: DetailsAccess }[];
+  requests: { position: string; receiver: string; expiry: string }[];
+}
+
+interface Correction {
+  container: string;
+  proposer: string;
+  counterparty: string;
+  reverse: boolean;
+  expiry: string;
+}
+
+interface Evidence {
+  company: string;
+  reporter: string;
+  position: string;
+  time: string;
+}
+
+interface Latency {
+  request_count: number;
+  p50_ms: number;
+  p99_ms: number;
+}
+
+interface CompanyStatus {
+  name: string;
+  connected?: boolean;
+  proven_dishonest: boolean;
+  problem?: string;
+}
+
+interface MemberStatus {
+  name: string;
+  role?: string;
+  lag: number;
+}
+
+interface NodeStatus {
+  company: string;
+  node: string;
+  leader?: string;
+  serving: boolean;
+  position?: string;
+  private_size: number;
+  shared_size: number;
+  epoch: number;
+  proposer?: string;
+  stall_reason?: string;
+  companies: CompanyStatus[];
+  time: string;
+  private_latency: Latency;
+  shared_latency: Latency;
+  members: MemberStatus[];
+  tokens_file_error?: string;
+  warnings: string[];
+  storage_problems: string[];
+}
+
+/** A page of any list. */
+interface ListPage {
+  next_page_token?: string;
+  has_excess_remarks?: boolean;
+  entries?: Entry[];
+  containers?: Container[];
+  corrections?: Correction[];
+  evidence?: Evidence[];
+}

@@ -1,0 +1,119 @@
+// The ledger page: the DAG at the end of the ledger or at a selected entry.
+
+import { fetchText, parseJson } from "./api.js";
+import { drawDag, handleArrowKey } from "./dag.js";
+import { createElement, getElement, getInput, showText, updateChildren } from "./dom.js";
+import { showEntry } from "./entry-panel.js";
+import { findLink } from "./entry.js";
+import { fetchLanes } from "./lanes.js";
+import { bindReceiptForm } from "./receipt.js";
+import { startRefreshLoop } from "./refresh.js";
+import { createEntryLink, getEntryPath } from "./routes.js";
+import { getStatus } from "./status.js";
+
+/** @import { Lanes } from "./lanes.js" */
+
+const LANE_TITLES = { private: "Private chain: only your company has it", shared: "Shared chain: every member has it" };
+const EMPTY_LANES = { private: { entries: [] }, shared: { entries: [] } };
+// An entry is immutable. Reading it again only retries a failure or unavailable details.
+const ENTRY_REFRESH_INTERVAL_MS = 5000;
+
+/** @type {Lanes} The drawn lanes, which stay when one of their entries is selected. */
+let shownLanes = EMPTY_LANES;
+
+/** @param {string} position */
+function isDrawn(position) {
+  return [...shownLanes.private.entries, ...shownLanes.shared.entries].some((entry) => entry.position === position);
+}
+
+/**
+ * @param {keyof Lanes} name
+ * @param {import("./lanes.js").Lane} lane
+ */
+function showLaneLinks(name, { entries, newerPosition }) {
+  const toolbar = getElement(`${name}-lane`);
+  const focusedLabel = toolbar.querySelector(":focus")?.textContent;
+  const links = Object.entries({ "← Older": findLink(entries[0], "previous"), "Newer →": newerPosition })
+    .flatMap(([label, position]) => position ? [createEntryLink(position, label)] : []);
+  updateChildren(toolbar, [createElement("span", "muted", LANE_TITLES[name]), ...links]);
+  links.find((link) => link.textContent === focusedLabel)?.focus({ preventScroll: true });
+}
+
+/**
+ * @param {Lanes} lanes
+ * @param {string} selectedPosition
+ */
+function showLanes(lanes, selectedPosition) {
+  shownLanes = lanes;
+  drawDag(getElement("dag"), lanes, selectedPosition);
+  showLaneLinks("private", lanes.private);
+  showLaneLinks("shared", lanes.shared);
+}
+
+// A narrow screen shows only a few columns.
+function scrollToTabStop() {
+  const viewport = getElement("dag-viewport");
+  const box = viewport.querySelector("[tabindex='0']")?.getBoundingClientRect();
+  viewport.scrollLeft += box ? (box.left + box.right - innerWidth) / 2 : 0;
+}
+
+/** @param {AbortSignal} pageSignal */
+function followLedger(pageSignal) {
+  let shownPosition = "";
+  const isPaused = () => shownPosition && (getInput("pause").checked || getElement("dag").matches(":focus-within"));
+  startRefreshLoop(pageSignal, getElement("dag-problem"), async (signal) => {
+    const { position } = await getStatus(signal);
+    if (!position || position === shownPosition || isPaused()) {
+      return;
+    }
+    const lanes = await fetchLanes(signal, position, true);
+    if (isPaused()) {
+      return;
+    }
+    showLanes(lanes, "");
+    if (!shownPosition) {
+      scrollToTabStop();
+    }
+    shownPosition = position;
+  });
+}
+
+/**
+ * @param {AbortSignal} pageSignal
+ * @param {string} position
+ */
+function selectEntry(pageSignal, position) {
+  let isSelected = false;
+  bindReceiptForm(pageSignal, "entry-receipt", "position", position);
+  startRefreshLoop(pageSignal, getElement("entry-problem"), async (signal) => {
+    const json = await fetchText(signal, getEntryPath(position));
+    const entry = /** @type {Entry} */ (parseJson(json));
+    showEntry(entry, json);
+    if (!isSelected) {
+      showLanes(isDrawn(entry.position) ? shownLanes : await fetchLanes(signal, entry.position, false), entry.position);
+      showText(getElement("dag-title"), `Entries at ${entry.position}`);
+      scrollToTabStop();
+      isSelected = true;
+    }
+  }, ENTRY_REFRESH_INTERVAL_MS);
+}
+
+/**
+ * @param {AbortSignal} signal
+ * @param {string} position The entry to select. If it is empty, the page follows the end of the ledger.
+ */
+export function openLedgerPage(signal, position) {
+  showText(getElement("dag-title"), position ? "Entries" : "Latest entries");
+  getElement("latest").hidden = !position;
+  getElement("pause-choice").hidden = Boolean(position);
+  for (const id of ["entry", "entry-problem", "dag-problem"]) {
+    getElement(id).hidden = true;
+  }
+  getElement("dag").addEventListener("keydown", handleArrowKey, { signal });
+  if (position) {
+    selectEntry(signal, position);
+  } else {
+    showLanes(EMPTY_LANES, "");
+    followLedger(signal);
+  }
+}
