@@ -88,9 +88,11 @@ function getConnectionState(company) {
  */
 function createCompanyTile(company, status) {
   const state = getConnectionState(company);
-  const problem = company.problem ?? (company.proven_dishonest ? "signed conflicting messages" : state);
+  const equivocation = company.proven_dishonest && "signed conflicting messages";
+  const otherProblem = company.problem !== state && company.problem !== equivocation && company.problem;
   return createTile(company.name, state,
-    problem !== state && createElement("span", company.proven_dishonest ? "bad" : "warning", problem),
+    equivocation && createElement("span", "bad", equivocation),
+    otherProblem && createElement("span", "warning", otherProblem),
     company.name === status.proposer && createElement("span", "proposer", "proposer"),
     company.name === status.company && createElement("span", "muted", "this company"));
 }
