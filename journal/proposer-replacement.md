@@ -85,3 +85,4 @@ What went wrong on the way:
   retransmission was switched off for as long as commits took over a few seconds.
 - A full window must excuse the proposer, but a censor can keep it full. So it excuses only the lack of a block, not a block that omits the batch.
 - An engine whose view grows with each block restarted the timers all the time, and its victim finished 0 of 300 writes. The timers now follow a separate count of replacements.
+- A company that is fetching a batch did not judge the proposer at all. A censor could keep most voters fetching, so that too excuses only the lack of a block.

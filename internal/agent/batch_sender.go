@@ -164,11 +164,12 @@ func (s *batchSender) sendRequestedBatches(recipient *peer, queuedBytes int) {
 		if !needsBatch(recipient, batch) {
 			continue
 		}
-		if queuedBytes >= maxQueuedBytes || !recipient.serving.takeBudget(s.now, len(batch.encoded)/bytesPerCost) {
+		if queuedBytes >= maxQueuedBytes || !recipient.serving.takeBudget(s.now, 0) {
 			s.scheduleStep(s.now + pollInterval)
 			break
 		}
 		s.sendBatch(recipient, link.Bulk, batch)
+		recipient.serving.chargeBytes(s.now, len(batch.encoded))
 		queuedBytes += len(batch.encoded)
 	}
 	s.requests[recipient.index] = slices.Delete(requests, 0, servedCount)

@@ -112,6 +112,7 @@ func newPeerGroup(core *Core, config *consortium.Config) *peerGroup {
 		other.index = config.FindMember(member.Name)
 		other.isObserver = other.index < 0
 		other.lastFrameAt, other.acknowledgements = core.now, nil
+		other.serving.bytesPerSecond = getServedByteRate(config)
 		other.resend.recordSequence = 0
 		other.resend.requestResend()
 		g.all = append(g.all, other)

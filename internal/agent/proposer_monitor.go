@@ -37,7 +37,7 @@ type originTimer struct {
 type orderingState struct {
 	global.Status
 	decidedSlot uint64
-	// isBehind reports that the company cannot judge the proposer: it lacks blocks that others hold, or the epoch ends.
+	// isBehind reports that the company can expect no block: it lacks some that others hold, or the epoch ends.
 	isBehind bool
 	// isProposerFaulty reports that there is evidence against the proposer.
 	isProposerFaulty bool
@@ -110,8 +110,8 @@ func (m *proposerMonitor) observeStatus(previous, current global.Status) {
 	m.certified.update(m.now, current.HighestSlot <= current.CertifiedSlot)
 }
 
-// getTurnaround returns how long the proposer has owed a batch of origin that was due at dueAt. A full window
-// excuses the lack of a block, but not a block that omits the batch.
+// getTurnaround returns how long the proposer has owed a batch of origin that was due at dueAt. A full window or a
+// company that is behind excuses the lack of a block, but not a block that omits the batch.
 func (m *proposerMonitor) getTurnaround(origin int, dueAt time.Duration) time.Duration {
 	owedAt := max(dueAt, m.startedAt, m.origins[origin].shareUsed.getEndTime())
 	return max(m.sequence.proposedAt-owedAt, m.now-max(owedAt, m.blocked.getEndTime()))
@@ -165,7 +165,6 @@ func (m *proposerMonitor) findSuspicion(state orderingState) string {
 		if m.pollDeadline(m.startedAt + timeout) {
 			return "view change timed out"
 		}
-	case state.isBehind:
 	case m.pollDeadline(m.now + timeout - m.longestWait):
 		return "batch timed out"
 	case !m.idle.isTrue && m.pollDeadline(m.getSlotStartTime(state.decidedSlot+1)+timeout):

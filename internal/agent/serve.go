@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/ledger"
@@ -16,11 +17,12 @@ const (
 	// maxReadsPerPeer limits one company's reads that are not yet completed.
 	maxReadsPerPeer = 4
 	// servedEntryCost limits what one company is served to 200,000 entries a
-	// second. A request counts as at least minServedEntryCount, for its proof,
-	// and a response as one more entry for each bytesPerCost.
+	// second. A request counts as at least minServedEntryCount, for its proof.
 	servedEntryCost     = 5 * time.Microsecond
 	minServedEntryCount = 256
 	servingBurst        = 500 * time.Millisecond
+	// maxServedBytesPerSecond applies where the links allow more.
+	maxServedBytesPerSecond = 50_000_000
 	// maxQueuedResponseBytes is the backlog of a link from which requests are refused.
 	maxQueuedResponseBytes = wire.FullFetchBytes
 )
@@ -28,7 +30,9 @@ const (
 // servingState limits what one company can read.
 type servingState struct {
 	readCount int
-	budget    rateBudget
+	// budget is charged for both entries and bytes.
+	budget         rateBudget
+	bytesPerSecond int64
 	// answered holds the last requests whose responses may still be on their way.
 	answered []wire.FetchRequest
 }
@@ -36,6 +40,18 @@ type servingState struct {
 // takeBudget reports whether an answer of entryCount entries, or of equal cost, may be sent now.
 func (s *servingState) takeBudget(now time.Duration, entryCount int) bool {
 	return s.budget.take(now, time.Duration(1+entryCount)*servedEntryCost, servingBurst)
+}
+
+func (s *servingState) chargeBytes(now time.Duration, byteCount int) {
+	s.budget.charge(now, getAccrualTime(int64(byteCount), s.bytesPerSecond))
+}
+
+// getServedByteRate returns a rate at which f members cannot fill a link that they share with honest ones.
+func getServedByteRate(config *consortium.Config) int64 {
+	if !config.HasRuleVersion(consortium.RuleVersion2) {
+		return maxServedBytesPerSecond
+	}
+	return min(config.GetLinkBytesPerSecond()/int64(config.FaultCount+1), maxServedBytesPerSecond)
 }
 
 // Read is a job that reads the shared chain for another company. It may block
@@ -130,7 +146,7 @@ func (c *Core) CompleteRead(now time.Duration, read Read) {
 	c.now = now
 	requester := c.getPeer(read.to)
 	requester.serving.readCount--
-	requester.serving.budget += rateBudget(time.Duration(len(read.response)/bytesPerCost) * servedEntryCost)
+	requester.serving.chargeBytes(now, len(read.response))
 	message := wire.Message{Kind: wire.KindFetchResponse, Epoch: read.epoch, Body: read.response}
 	class := link.Bulk
 	if read.request == nil {

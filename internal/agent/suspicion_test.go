@@ -107,3 +107,33 @@ func TestCensorThatKeepsTheWindowFullIsReplaced(t *testing.T) {
 		}
 	})
 }
+
+// Each block has a batch that only company 1 was sent, so the others are always fetching one.
+func TestCensorThatKeepsVotersFetchingIsReplaced(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		n.delay = 10 * time.Millisecond
+		n.runFor(time.Second)
+		proposer, victim := n.companies[0], n.companies[3]
+		n.filter = func(from, to int, message wire.Message) bool {
+			return message.Kind != wire.KindBatch || to != 0 && (from != 0 || to == 1)
+		}
+		victim.submit(1)
+		for slot := uint64(1); len(victim.pending) > 0; slot++ {
+			require.Less(t, slot, uint64(200))
+			batch := proposer.signBatch(slot, 1, 0)
+			reference := wire.NewBatchReference(0, &batch, batch.ComputeStatement().Digest)
+			for to := 2; to < len(n.companies); to++ {
+				proposer.injectMessage(
+					to,
+					wire.KindAcknowledgement,
+					wire.EncodeReferences([]wire.BatchReference{reference}),
+				)
+			}
+			proposer.injectProposal(
+				slot,
+				ledger.Block{Time: wallEpoch.Add(n.now).UnixMilli(), Batches: []ledger.Batch{batch}},
+			)
+			n.runFor(5 * time.Millisecond)
+		}
+	})
+}

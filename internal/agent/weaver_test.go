@@ -20,7 +20,10 @@ func TestWeavingLimitGrowsWithTheCommitLatency(t *testing.T) {
 		w, log := newWeaver(agentlog.Snapshot{}), recordLog{lastLatency: latency}
 		for slot := uint64(1); slot <= 100; slot++ {
 			w.addDecision(decision{
-				Weave: agentlog.Weave{Block: global.Block{Slot: slot}}, fetched: &ledger.Block{Batches: []ledger.Batch{batch}},
+				Weave: agentlog.Weave{
+					Block: global.Block{Slot: slot},
+				},
+				fetched: &ledger.Block{Batches: []ledger.Batch{batch}},
 			})
 		}
 		w.weaveDecisions(&log, 0)

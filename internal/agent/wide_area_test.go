@@ -227,3 +227,17 @@ func TestCatchUpOnThinLinksRepeatsNothingAndBlocksNoRetransmission(t *testing.T)
 		require.Equal(t, map[int]int{0: 1, 1: 1}, responseCounts)
 	})
 }
+
+func TestFetchRequestsCannotFillALink(t *testing.T) {
+	configure := func(config *consortium.Config) { config.Limits.LinkMbitPerSecond = 8 }
+	runWithConfig(t, 4, configure, func(t *testing.T, n *network) {
+		n.companies[1].submit(2000)
+		n.requireSettled(time.Second)
+		n.setByzantine(fault.Byzantine{Modes: []string{"flood"}}, 3)
+		n.runFor(time.Second)
+		served := n.companies[1].getLink(n.companies[3])
+		firstCount := served.countSentBytes(link.Bulk)
+		n.runFor(2 * time.Second)
+		require.InEpsilon(t, 1_000_000, served.countSentBytes(link.Bulk)-firstCount, 0.15, "half of 1 MB/s for 2 s")
+	})
+}
