@@ -107,7 +107,8 @@ func BenchmarkImportVesselCall(b *testing.B) {
 		moves := formatForContainers("EQD+CN+%s+45G1+++5'RFF+BN:B%[1]s'DTM+203:202607011405:203'SEL+S%[1]s'\n",
 			firstSerial, moveCount)
 		message := writeInputFile(b, fmt.Sprintf(
-			"UNH+1+COARRI:D:95B:UN'BGM+44+D1+9'TDT+20+042W+1+++++9811000'LOC+11+NLRTM+DLT'%sUNT+%d+1'", moves, 4*moveCount+5))
+			"UNH+1+COARRI:D:95B:UN'BGM+44+D1+9'TDT+20+042W+1+++++9811000'LOC+11+NLRTM+DLT'%sUNT+%d+1'",
+			moves, 4*moveCount+5))
 		durations["discharge-s"] += runAs("port1", "import", message, "--timezone", "UTC")
 		durations["repeat-s"] += runAs("port1", "import", message, "--timezone", "UTC")
 	}

@@ -74,7 +74,8 @@ func (p *planner) checkReport() *step {
 	switch record := p.record; {
 	case p.Report == nil:
 	case !p.source.Clock.Config.HasRuleVersion(consortium.RuleVersion2):
-		return refuse(codeRuleVersion, "EDIFACT needs rule version 2, which has receivers' reports and encrypts details")
+		return refuse(codeRuleVersion,
+			"EDIFACT needs rule version 2, which has receivers' reports and encrypts details")
 	case record.Report != nil && p.precedes(record.Report, &record.event) && !p.request.RetryRejected:
 		return refuse(codeSuperseded, "the %s in %s is later"+retryAdvice,
 			record.Report.Function, formatSource(record.File, record.Line, record.Segment))
@@ -172,8 +173,9 @@ func (p *planner) checkRepetition(isRouteUsed bool) *step {
 	// A container at version 1 has never moved.
 	case p.computeRouteKey() == "" || !p.canRunNow() || version <= 1:
 	case record.exists() && record.ContainerVersion != version && !p.request.RetryRejected:
-		return refuse(codeStaleRow, "an earlier import did not commit this row (%s), and the container has changed since"+
-			retryAdvice, cmp.Or(record.Reason, "it was interrupted"))
+		return refuse(codeStaleRow,
+			"an earlier import did not commit this row (%s), and the container has changed since"+retryAdvice,
+			cmp.Or(record.Reason, "it was interrupted"))
 	case !isRouteUsed || (p.Mode == importfile.ModeHandoff && receipt.Output.Action == custody.ActionRegistered):
 	case !p.isDated():
 		return refuse(codeAmbiguousRow, "the row may be a changed copy of %s; "+batchAdvice, earlier)
@@ -181,7 +183,8 @@ func (p *planner) checkRepetition(isRouteUsed bool) *step {
 		return refuse(codeAmbiguousRow, "the event_time is not after %s, when the container was last received (%s), "+
 			"so the row may correct an imported move such as %s; correct that handoff instead, or if this is a new "+
 			"move, import the row alone with --batch NAME",
-			time.UnixMilli(receipt.GetEffectiveTime()).UTC().Format(time.RFC3339), p.formatPosition(receipt.Index), earlier)
+			time.UnixMilli(receipt.GetEffectiveTime()).UTC().Format(time.RFC3339),
+			p.formatPosition(receipt.Index), earlier)
 	}
 	return nil
 }

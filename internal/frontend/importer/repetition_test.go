@@ -68,7 +68,8 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 
 	t.Run("a dry run predicts the results and writes nothing", func(t *testing.T) {
 		number := registerContainer(t)
-		text := fmt.Sprintf("container,to\n%s,nobody\n%[1]s,port1\n%[1]s,port1\n%[1]s,carrier2\nCSQU3054383,port1\n%[1]s,\n", number)
+		text := fmt.Sprintf("container,to\n%s,nobody\n%[1]s,port1\n%[1]s,port1\n%[1]s,carrier2\n"+
+			"CSQU3054383,port1\n%[1]s,\n", number)
 		expected := []string{"REJECTED unknown_company", "VALID", "SKIPPED", "REJECTED not_holder",
 			"REJECTED unknown_container", "INVALID"}
 		position := carrier.GetObservedPosition()

@@ -154,8 +154,7 @@ func (c *columns) findUndecidedColumns(names ...string) []int {
 	return slices.DeleteFunc(findColumns(c.header.cells, names...), func(index int) bool { return c.isDecided[index] })
 }
 
-// findSynonymColumns returns the undecided columns whose header and most of whose values fit field, unless that has a
-// column.
+// findSynonymColumns returns the undecided columns with a header and a value that fit field, unless that has a column.
 func (c *columns) findSynonymColumns(field string) []int {
 	if c.hasField(field) {
 		return nil
@@ -165,17 +164,9 @@ func (c *columns) findSynonymColumns(field string) []int {
 		return indexes
 	}
 	return slices.DeleteFunc(indexes, func(index int) bool {
-		filledCount, validCount := 0, 0
-		for _, row := range c.rows {
-			if index >= len(row.cells) || row.cells[index] == "" {
-				continue
-			}
-			filledCount++
-			if isValue(row.cells[index]) {
-				validCount++
-			}
-		}
-		return validCount == 0 || 2*validCount < filledCount
+		return !slices.ContainsFunc(c.rows, func(row record) bool {
+			return index < len(row.cells) && row.cells[index] != "" && isValue(row.cells[index])
+		})
 	})
 }
 

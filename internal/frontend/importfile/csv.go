@@ -113,7 +113,7 @@ func (p *csvParser) chooseMode() error {
 		p.mode = ModeMovement
 	default:
 		p.mode = ModeRegister
-		if index := slices.IndexFunc(p.header.cells, moveHeaderPattern.MatchString); index >= 0 {
+		if index := slices.IndexFunc(p.header.cells, moveHeaderPattern.MatchString); index >= 0 && len(p.rows) > 0 {
 			return fmt.Errorf("the file has no to or event_type column, but %.40q suggests that it lists moves; "+
 				"name their type, as in --event-type GTOT or --column event_type=HEADER, "+
 				"or claim the containers with --mode register", p.header.cells[index])

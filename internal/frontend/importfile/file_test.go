@@ -34,7 +34,8 @@ func TestSpellingsOfOneFileGiveTheSameRow(t *testing.T) {
 	require.NoError(t, err)
 	expected := parseText(t, cleanFile, &options{}).Rows[0]
 	require.JSONEq(t, `{"container":"CSQU3054383","to":"port1","event_type":"GTIN",
-		"event_time":"2026-07-01T14:00:00+02:00","location":"NLRTM","seals":["007"]}`, string(apijson.Marshal(expected.Shared)))
+		"event_time":"2026-07-01T14:00:00+02:00","location":"NLRTM","seals":["007"]}`,
+		string(apijson.Marshal(expected.Shared)))
 	for _, text := range []string{
 		utf16,
 		"\uFEFF" + strings.ReplaceAll(cleanFile, "\n", "\r\n"),
@@ -69,7 +70,8 @@ func TestEachBadRowFailsAlone(t *testing.T) {
 		"CSQU3054383,port1,,,\"never closed":      "not closed",
 		"CSQU3054383,port1,,,\"a \"quoted\" b\",": "not doubled",
 	} {
-		file := parseText(t, "container,to,seal,event_time,note\n"+goodRow+row+"\n"+goodRow+"CSQU3054383,port1,,,40\" box", &options{})
+		file := parseText(t, "container,to,seal,event_time,note\n"+goodRow+row+"\n"+goodRow+
+			"CSQU3054383,port1,,,40\" box", &options{})
 		require.Len(t, file.Rows, 4, row)
 		require.Contains(t, file.Rows[1].Error, expected)
 		for index, expectedLine := range []uint32{2, 4, 5, 7} {
@@ -82,7 +84,8 @@ func TestEachBadRowFailsAlone(t *testing.T) {
 
 func TestRowsBetweenStrayQuotesAreReported(t *testing.T) {
 	for _, rows := range []string{"NRVU0000002,\"\nNRVU0000018,\"\n", "NRVU0000002,\"high cube\nNRVU0000018,40\"\n"} {
-		file := parseText(t, "container,note\n"+rows+"NRVU0000023,\"loaded with\nNRVU0000039\nand others, below deck\"\n", &options{})
+		file := parseText(t, "container,note\n"+rows+
+			"NRVU0000023,\"loaded with\nNRVU0000039\nand others, below deck\"\n", &options{})
 		require.Len(t, file.Rows, 2)
 		require.Contains(t, file.Rows[0].Error, "line 3 looks like another row")
 		require.Empty(t, file.Rows[1].Error)
@@ -147,6 +150,9 @@ func TestEverydayHeadersAndValues(t *testing.T) {
 		require.JSONEq(t, `{"container":"CSQU3054383","event_type":"GTIN","event_time":"2027-01-05T10:30:00+01:00",
 			"load":"laden","seals":["007"]}`, string(apijson.Marshal(file.Rows[0].Shared)), file.Rows[0].Error)
 	}
+	require.Empty(t, parseText(t, "Container No,Move,Date\n", &options{}).Rows)
+	mostlyUnknown := parseText(t, "Container No,Move\nA1,Shift\nA2,Shift\nA3,Gate Out\n", &options{})
+	require.Equal(t, "GTOT", mostlyUnknown.Rows[2].Shared.EventType)
 	file := parseText(t, "shipper,container,location\nTotal Energy,,NLRTM\n", &options{})
 	require.Equal(t, "container is empty", file.Rows[0].Error)
 }

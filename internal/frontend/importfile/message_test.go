@@ -52,7 +52,8 @@ func TestMessagesBecomeRows(t *testing.T) {
 	require.Len(t, rows, 2)
 	require.JSONEq(t, `{"container":"CSQU3054383","company":"carrier1","event_type":"DISC","load":"laden",
 		"event_time":"2026-07-01T14:05:00+01:00","location":"NLRTM","facility":"DLT","vessel":"9811000","voyage":"042W",
-		"seals":["007"],"remark":"Damage: Tür's hinge: bent?; dent left side"}`, string(apijson.Marshal(rows[0].Shared)))
+		"seals":["007"],"remark":"Damage: Tür's hinge: bent?; dent left side"}`,
+		string(apijson.Marshal(rows[0].Shared)))
 	require.JSONEq(t, `{"name":"booking","value":"BK+1"}`, string(apijson.Marshal(rows[0].PrivateCells[0])))
 	require.Equal(t, "202607011600", rows[0].Report.IssueTime)
 	require.JSONEq(t, `{"container":"NRVU0000002","event_type":"GTOT","event_time":"2026-07-01T15:00:00+02:00",
