@@ -122,9 +122,9 @@ func (s *appendScheduler) takeDueAppends(
 	queue.bundleNumber = s.bundleNumber
 	hasBacklog := len(queue.backlog.messages) > 0
 	isUrgent := queue.isEager || s.selectionIndex != 0 || queue.hasProbe
-	if isBundleDue || hasBacklog || isUrgent || queue.byteCount >= maxBundleBytes {
+	if hasBacklog || isUrgent || queue.byteCount >= maxBundleBytes {
 		bundle = queue.takeAppends(bundle, maxIndex)
-	} else if queue.hasClients(now) {
+	} else if isBundleDue || queue.hasClients(now) {
 		bundle = queue.takeAppends(bundle, s.commitIndex)
 	}
 	if hasBacklog {

@@ -53,7 +53,7 @@ func TestOnlyAQuorumSyncsEachEntry(t *testing.T) {
 		for _, node := range c.nodes {
 			require.Len(t, node.records, len(c.committed))
 		}
-		c.runFor(10 * time.Millisecond)
+		c.runFor(25 * time.Millisecond)
 		require.Equal(t, len(eager)+2*len(bundled), messageCount, "expected a commit index, or a bundle and its reply")
 		require.EqualValues(t, entryCount, eager[0].core.log.GetSyncCount()-eagerSyncCount)
 		require.EqualValues(t, 1, bundled[0].core.log.GetSyncCount()-bundledSyncCount)
@@ -131,7 +131,7 @@ func TestFollowerWithClientsCostsOneMessageAndNoSyncPerEntry(t *testing.T) {
 			require.Len(t, follower.records, len(c.committed))
 		}
 		require.Equal(t, entryCount, messageCount)
-		c.runFor(10 * time.Millisecond)
+		c.runFor(25 * time.Millisecond)
 		require.Equal(t, syncCount+1, follower.core.log.GetSyncCount())
 		require.Equal(t, leader.core.commitIndex, leader.core.engine.GetMatchIndex(follower.core.saved.replicaID))
 	})

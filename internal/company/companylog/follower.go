@@ -23,6 +23,9 @@ func (c *Core) handleHeartbeat(from string, m *heartbeat) {
 	c.election.timeout = m.electionTimeout
 	c.recordLeaderContact(from)
 	c.election.isLeaderEstablished = m.isEstablished
+	if m.isSyncAwaited && !c.syncs.deferredDeadline.IsZero() {
+		c.syncs.isNeeded = true
+	}
 	c.applies.replicatedIndex = m.trimIndex
 	if m.round != 0 {
 		c.election.recordUnheard(m.isUnheard)

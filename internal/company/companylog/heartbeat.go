@@ -68,6 +68,7 @@ func (c *Core) sendHeartbeat(follower *peer, round uint64) {
 		incarnation:         follower.incarnation,
 		rejoinIndex:         follower.rejoinIndex,
 	}
+	m.isSyncAwaited = l.transfer != nil
 	if round != 0 {
 		m.lastComparison = l.comparison.lastResult
 		m.comparisonIndex = max(l.comparison.index, m.lastComparison.index)

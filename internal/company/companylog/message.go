@@ -89,6 +89,8 @@ type heartbeat struct {
 	divergedIncarnation uint64
 	// isUnheard reports that the leader has received nothing from the receiver for an election timeout.
 	isUnheard bool
+	// isSyncAwaited reports that a leadership transfer waits for the receiver's acknowledgement.
+	isSyncAwaited bool
 
 	// The other fields apply only to the receiver with this replica id.
 	replicaID local.ReplicaID
@@ -250,7 +252,7 @@ func (m *heartbeat) visitFields(c *fieldCoder) {
 	c.visitDurations(&m.electionTimeout)
 	c.visitUints(&m.comparisonIndex, &m.lastComparison.index, &m.lastComparison.digest, &m.divergedIncarnation)
 	c.visitEnum((*uint8)(&m.lastComparison.verdict), uint8(verdictMajority))
-	c.visitBools(&m.isEstablished, &m.isUnheard, &m.isExcluded)
+	c.visitBools(&m.isEstablished, &m.isUnheard, &m.isSyncAwaited, &m.isExcluded)
 }
 
 func (m *heartbeatReply) visitFields(c *fieldCoder) {

@@ -27,7 +27,7 @@ var sampleMessages = []message{
 		7, 8, true, [2]logPoint{samplePoint, {position{9, 10}, 11}},
 	},
 	&heartbeat{
-		1, 2, 3, samplePoint, true, 6, 12, 13, 14, comparisonResult{statePoint{15, 16}, verdictMajority}, 17, true,
+		1, 2, 3, samplePoint, true, 6, 12, 13, 14, comparisonResult{statePoint{15, 16}, verdictMajority}, 17, true, true,
 		7, position{8, 9}, true, 10, 11,
 	},
 	&heartbeatReply{1, 2, 3, 4, diskAdmitted, 5, samplePoint, 6, true, true},

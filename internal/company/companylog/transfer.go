@@ -94,6 +94,7 @@ func (c *Core) chooseSuccessor() *peer {
 func (c *Core) beginTransfer(target handover) {
 	l := c.leadership
 	l.transfer = &transfer{handover: target, deadline: c.now.Add(l.electionTimeout + 2*c.options.HeartbeatInterval)}
+	l.isRoundNeeded = true
 	l.scheduler.startSelection(c.now, c.log.GetLastIndex()+1)
 }
 

@@ -7,6 +7,9 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
+// deferredSyncsPerHeartbeat sets how long a follower may leave entries unsynced that a majority already has.
+const deferredSyncsPerHeartbeat = 4
+
 // syncsPerSealDelay postpones the seal on a slow disk, where the next write would have to wait for it.
 const syncsPerSealDelay = 10
 
@@ -84,7 +87,7 @@ func (c *Core) sendAfterSync(node string, m message) {
 // requestSync is called after a change of byteCount bytes.
 func (c *Core) requestSync(byteCount int) {
 	if c.isSyncDeferrable {
-		c.syncs.deferSync(c.now.Add(c.options.HeartbeatInterval/bundlesPerHeartbeat), byteCount)
+		c.syncs.deferSync(c.now.Add(c.options.HeartbeatInterval/deferredSyncsPerHeartbeat), byteCount)
 	} else {
 		c.syncs.isNeeded = true
 	}
