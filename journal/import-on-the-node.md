@@ -51,3 +51,21 @@ credential, so it could outlive a revoked token or exceed its scope.
 
 One fault that only the tests showed: a discharge that was cancelled and sent again with another seal left the proposed
 reversal open, so the carrier could still have undone a real move. The import now withdraws that proposal first.
+
+## Measurements
+
+`BenchmarkImportVesselCall` times the whole command on an idle 9 x 5 sandbox on one 32-core machine, with an empty ledger and
+the sandbox's quota of 100,000. Of 12 figures each, six are single imports and six are means of three. The worst came from a run
+in which the host withheld processor time.
+
+| 10,000 rows | Median | Range |
+|---|---|---|
+| Registrations from CSV | 0.57 s | 0.48 to 1.44 s |
+| Discharges from COARRI, with seals, vessel and bookings | 0.93 s | 0.74 to 1.77 s |
+| The same COARRI again | 0.94 s | 0.71 to 1.79 s |
+
+0.1.0 registered 50,000 rows in 1.6 s, in a run that was not alternated with these. So a row probably costs more now: it reads its
+history, and plans under the node's limit on read threads. A repeated file is no faster, although it writes nothing.
+
+Of 132 generated variants of a gate file, a COARRI and a yard list, none was misread. They showed that a `Move` column was not
+recognised if most of its values were bad, or if the file had no rows. One valid value is now enough, and a file without rows succeeds.
