@@ -52,7 +52,7 @@ func TestReadersWithinTheLimitsKeepANodeUnderItsMemory(t *testing.T) {
 	}
 
 	var readers errgroup.Group
-	for range 30 {
+	for range 20 {
 		reader := clustertest.NewClient(t, company)
 		readers.Go(func() error {
 			_, err := reader.GetReceipt(t.Context(), &nerovav1.GetReceiptRequest{Container: container})
@@ -65,6 +65,6 @@ func TestReadersWithinTheLimitsKeepANodeUnderItsMemory(t *testing.T) {
 	require.NoError(t, err)
 	status, err := process.NewStatus()
 	require.NoError(t, err)
-	require.Less(t, status.VmHWM>>20, uint64(2048), "peak resident MiB")
+	require.Less(t, status.VmHWM>>20, uint64(1536), "peak resident MiB")
 	t.Logf("peak resident memory: %d MiB", status.VmHWM>>20)
 }
