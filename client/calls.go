@@ -43,12 +43,10 @@ const (
 // lane holds the memory budget and the open batch of one laneKind.
 type lane struct {
 	pendingBytes int
-	// throttledCount is the number of calls with isThrottled. The lane takes no operation while it has one, so an
-	// overload reaches the callers instead of becoming a backlog.
-	throttledCount int
-	released       chan struct{} // Non-nil if a caller waits for either number to fall.
-	openBatch      *batch
-	spareBatches   []*batch
+	throttle
+	released     chan struct{} // Non-nil if a caller waits for room.
+	openBatch    *batch
+	spareBatches []*batch
 	// lastBatchLength and lastBatchBytes size the buffers of a new batch.
 	lastBatchLength, lastBatchBytes int
 }
@@ -75,9 +73,7 @@ type call struct {
 	retryCount   int
 	// unsupportedCount counts the nodes that did not know one of the request's fields or contracts.
 	unsupportedCount int
-	// isThrottled is set from a refusal for overload until the next attempt.
-	isThrottled bool
-	lastError   error
+	lastError        error
 }
 
 // completion is the argument list of a call's complete function, collected under the mutex.
@@ -111,8 +107,7 @@ func (c *Client) reserveLocked(ctx context.Context, kind laneKind, byteCount int
 		switch {
 		case c.isClosed:
 			return ErrClosed
-		case budget.pendingBytes == 0,
-			budget.throttledCount == 0 && budget.pendingBytes+byteCount <= c.options.MaxPendingBytes:
+		case !c.isPaused && budget.hasRoom(byteCount, c.options.MaxPendingBytes):
 			budget.pendingBytes += byteCount
 			return nil
 		case !canWait:
@@ -131,6 +126,10 @@ func (c *Client) reserveLocked(ctx context.Context, kind laneKind, byteCount int
 		}
 		c.mutex.Lock()
 	}
+}
+
+func (l *lane) hasRoom(byteCount, limitBytes int) bool {
+	return l.pendingBytes == 0 || len(l.refusedCalls) == 0 && l.pendingBytes+byteCount <= limitBytes
 }
 
 // startCall queues a call, after waiting for room in its lane if canWait is set.
@@ -194,20 +193,11 @@ func (c *Client) removeCallLocked(finished *call) {
 	delete(c.calls, finished.id)
 	budget := &c.lanes[finished.lane]
 	budget.pendingBytes -= finished.chargedBytes
-	budget.endThrottling(finished)
 	budget.wakeCallers()
 }
 
-func (l *lane) endThrottling(resumed *call) {
-	if resumed.isThrottled {
-		resumed.isThrottled = false
-		l.throttledCount--
-		l.wakeCallers()
-	}
-}
-
 func (l *lane) wakeCallers() {
-	if l.released != nil && l.throttledCount == 0 {
+	if l.released != nil && len(l.refusedCalls) == 0 {
 		close(l.released)
 		l.released = nil
 	}
@@ -296,7 +286,6 @@ func (c *Client) takeFrame(current *connection) (*requestFrame, time.Duration) {
 		takenCount++
 		if c.calls[ready.id] == ready {
 			ready.isInFlight, ready.sendTime = true, now
-			c.lanes[ready.lane].endThrottling(ready)
 			frame.byteCount += ready.getEncodedBytes()
 			frame.calls = append(frame.calls, ready)
 		}
@@ -320,6 +309,7 @@ func (c *Client) receiveFrame(current *connection, frame *nerovav1.MultiplexResp
 	}
 	c.observePositionLocked(frame.Position)
 	c.observeNodeLocked(current, frame)
+	c.pauseLocked(time.Duration(frame.PauseMs) * time.Millisecond)
 	isNodeOutdated := false
 	for _, reply := range frame.Replies {
 		answered := c.calls[reply.Id]
@@ -370,8 +360,8 @@ func (c *Client) handleReplyLocked(answered *call, reply *nerovav1.Reply) (compl
 		answered.unsupportedCount++
 	}
 	if code == codes.ResourceExhausted {
-		answered.isThrottled = true
-		c.lanes[answered.lane].throttledCount++
+		c.throttleCallLocked(answered)
+		return completion{}, false
 	}
 	if isRetryable(code) || code == codes.Unimplemented && answered.unsupportedCount < len(c.profile.Nodes) {
 		c.scheduleRetryLocked(answered)

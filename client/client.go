@@ -83,6 +83,7 @@ type Client struct {
 
 	mutex    sync.Mutex
 	isClosed bool
+	isPaused bool
 
 	lanes      [laneCount]lane
 	calls      map[uint64]*call // Every unfinished call, by id.

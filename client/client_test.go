@@ -333,3 +333,16 @@ func TestOverloadOfOneScopeReachesItsCallers(t *testing.T) {
 	_, err := future.Wait()
 	require.NotErrorIs(t, err, client.ErrPending)
 }
+
+func TestPauseThatANodeAsksForReachesTheCallersAndEnds(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "node0")
+	nodes[0].report.Store(&nerovav1.MultiplexResponse{Node: "node0", Leader: "node0", PauseMs: 1000})
+	ledgerClient, err := client.New(profile, client.Options{}) // Its pings bring the report.
+	require.NoError(t, err)
+	defer ledgerClient.Close()
+	require.Eventually(t, func() bool {
+		return errors.Is(ledgerClient.TryEnqueue(client.Put("a", nil), func(client.Result, error) {}), client.ErrQueueFull)
+	}, testTimeout, 100*time.Millisecond)
+	nodes[0].report.Store(nil)
+	require.NoError(t, ledgerClient.Enqueue(t.Context(), client.Put("b", nil), func(client.Result, error) {}))
+}

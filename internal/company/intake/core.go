@@ -22,8 +22,11 @@ const (
 	// maxClassBytes caps one class's part of an entry, so that neither class
 	// delays the other for long. A single record may be larger.
 	maxClassBytes = 2 << 20
-	// maxInFlightCount entries may be proposed and not yet applied.
-	maxInFlightCount = 2
+	// baseInFlightCount entries may be proposed and not yet applied, and one more for each pipelineStepBytes that
+	// wait, up to maxInFlightCount. A large entry gains nothing by gathering more.
+	baseInFlightCount = 2
+	maxInFlightCount  = 6
+	pipelineStepBytes = 128 << 10
 	// lossTimeout is the time without an applied entry after which those in
 	// flight count as dropped, as in an aborted leadership transfer.
 	lossTimeout = time.Second
@@ -164,13 +167,20 @@ func (c *Core) HandleApplied(now time.Time) {
 // HandleRefusal reports that the company log refused the last proposal, whose records are lost.
 func (c *Core) HandleRefusal() { c.proposalTimes = c.proposalTimes[:max(0, len(c.proposalTimes)-1)] }
 
+func (c *Core) getInFlightLimit() int {
+	if len(c.agent.records) > 0 && len(c.proposalTimes) > baseInFlightCount {
+		return maxInFlightCount // A deep pipeline must not delay votes.
+	}
+	return min(baseInFlightCount+c.private.byteCount/pipelineStepBytes, maxInFlightCount)
+}
+
 // GetDeadline returns when the next proposal is due, which may be in the past. hasDeadline is false while
 // no record is queued.
 func (c *Core) GetDeadline() (deadline time.Time, hasDeadline bool) {
 	switch {
 	case len(c.agent.records)+len(c.lane.records)+len(c.private.records)+len(c.shared.records) == 0:
 		return time.Time{}, false
-	case len(c.proposalTimes) >= maxInFlightCount:
+	case len(c.proposalTimes) >= c.getInFlightLimit():
 		return c.proposalTimes[len(c.proposalTimes)-1].Add(lossTimeout), true
 	case len(c.agent.records) > 0:
 		return c.stampTime, true
@@ -185,7 +195,7 @@ func (c *Core) TakeProposal(now time.Time) (proposal Proposal, isDue bool) {
 	if deadline, hasDeadline := c.GetDeadline(); !hasDeadline || deadline.After(now) {
 		return Proposal{}, false
 	}
-	if len(c.proposalTimes) >= maxInFlightCount {
+	if len(c.proposalTimes) >= c.getInFlightLimit() {
 		c.proposalTimes = nil
 	}
 	c.proposalTimes = append(c.proposalTimes, now)

@@ -39,7 +39,7 @@ func advanceTime(duration time.Duration) {
 func TestIdleLeaderProposesAtOnceAndABusyOneGathers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		intake, entries := newLeader()
-		for range maxInFlightCount {
+		for range baseInFlightCount {
 			intake.AddRequest(makeRequest(contract.Private, "early", 0))
 			require.Len(t, entries, 1)
 			<-entries
@@ -83,11 +83,11 @@ func TestAgentRecordIsNotPacedAndOnlyAVoteFormsABatch(t *testing.T) {
 func TestLostEntriesDoNotBlockLaterOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		intake, entries := newLeader()
-		for range maxInFlightCount + 1 {
+		for range baseInFlightCount + 1 {
 			intake.AddRequest(makeRequest(contract.Private, "id", 0))
 		}
 		advanceTime(lossTimeout)
-		require.Len(t, entries, maxInFlightCount+1)
+		require.Len(t, entries, baseInFlightCount+1)
 	})
 }
 
@@ -100,7 +100,7 @@ func TestQueueIsBoundedAndEndsWithTheTerm(t *testing.T) {
 		record := makeRequest(contract.Private, "id", maxClassBytes)
 		for count := 0; intake.AddRequest(record); count++ {
 			require.LessOrEqual(t, count, maxQueuedBytes/maxClassBytes+maxInFlightCount)
-			advanceTime(0)
+			advanceTime(maxEntryInterval)
 		}
 		intake.SetLeader(false)
 		require.False(t, intake.AddRequest(record))

@@ -34,6 +34,7 @@ func (c *Core) measureBacklogs(now time.Time) {
 	for _, scope := range []contract.Scope{contract.Private, contract.Shared} {
 		state := &c.scopes[scope]
 		state.backlogDelay = 0
+		state.recentBytes -= state.recentBytes / int(maxBacklogDelay/checkInterval)
 		oldest := slices.IndexFunc(c.calls, func(call *Call) bool { return call.scope == scope && !call.needsSharedRows })
 		if oldest >= 0 && now.Sub(state.lastApplyTime) < stallTimeout {
 			state.backlogDelay = now.Sub(c.calls[oldest].startTime)
@@ -64,7 +65,8 @@ func (c *Core) checkCapacity(call *Call) error {
 		return fmt.Errorf("%w: %d bytes of requests are in flight, limit %d",
 			ErrOverloaded, state.pendingBytes, maxPendingBytes)
 	}
-	if state.backlogDelay > maxBacklogDelay && backlogBytes > minBacklogBytes[call.scope] && !call.isUrgent {
+	isBehind := state.backlogDelay > maxBacklogDelay && state.pendingBytes > state.recentBytes
+	if isBehind && backlogBytes > minBacklogBytes[call.scope] && !call.isUrgent {
 		return fmt.Errorf("%w: %d bytes of requests have waited up to %s",
 			ErrOverloaded, backlogBytes, state.backlogDelay.Round(time.Millisecond))
 	}

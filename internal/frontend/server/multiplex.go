@@ -1,10 +1,13 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/mem"
@@ -45,6 +48,8 @@ type multiplexer struct {
 	call       *call
 	querySlots *semaphore.Weighted
 	wakeup     chan struct{}
+	// pauseMilliseconds is for the next response frame.
+	pauseMilliseconds atomic.Uint32
 
 	mutex       sync.Mutex
 	replies     []queuedReply
@@ -114,10 +119,17 @@ func (m *multiplexer) handleFrame(frame *requestFrame) error {
 	m.mutex.Lock()
 	m.unansweredCount += len(frame.calls)
 	m.mutex.Unlock()
+	var overload error
+	if len(*frame.buffer) <= maxGatedFrameBytes {
+		var pause time.Duration
+		pause, overload = m.api.frameGate.acquireSlot()
+		m.pauseMilliseconds.Store(uint32(pause.Milliseconds()))
+		defer m.api.frameGate.releaseSlot()
+	}
 	var reads []*nerovav1.Call
 	var refusals []*nerovav1.Reply
 	for _, call := range frame.calls {
-		err := convertDecodingError(call.refusal)
+		err := cmp.Or(convertDecodingError(call.refusal), overload)
 		if err == nil && call.GetSubmit() != nil {
 			err = m.startSubmit(call)
 		} else if err == nil {
@@ -284,6 +296,7 @@ func (m *multiplexer) sendFrame(replies []queuedReply, position string) error {
 	defer storage.reset() // Send has encoded the frame when it returns.
 	options := &m.api.options
 	frame := &nerovav1.MultiplexResponse{Position: position, Node: options.NodeName, Leader: options.GetLeader()}
+	frame.PauseMs = m.pauseMilliseconds.Swap(0)
 	if options.ListSlowNodes != nil {
 		frame.SlowNodes = options.ListSlowNodes()
 	}

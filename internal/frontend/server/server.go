@@ -106,6 +106,7 @@ type ledgerAPI struct {
 	lifetime                                context.Context
 	readSlots, scanSlots, watchSlots        *semaphore.Weighted
 	scanWorkers, watchWorkers, pointWorkers workerLimit
+	frameGate                               *frameGate
 	views                                   listViews
 	watchPages                              pageCache
 	pointRequests                           pointRequester
@@ -134,6 +135,7 @@ func New(options Options) (*Server, error) {
 		stop:          stop,
 		api: &ledgerAPI{
 			options: options, service: options.Service, lifetime: lifetime, preparer: newPreparer(options),
+			frameGate:   newFrameGate(),
 			readSlots:   semaphore.NewWeighted(maxReadCount),
 			scanSlots:   semaphore.NewWeighted(maxScanCount),
 			watchSlots:  semaphore.NewWeighted(maxWatchCount),

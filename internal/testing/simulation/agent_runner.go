@@ -92,7 +92,7 @@ func (a *agentRunner) runStep() {
 		a.sendFrame(frame)
 	}
 	if output.CertifiedSize > 0 {
-		a.service.HandleCertified(output.CertifiedSize)
+		a.announceCertificate(output.CertifiedSize)
 	}
 	for _, read := range output.Reads {
 		a.scheduleSoon(func() {

@@ -29,7 +29,17 @@ func (p *process) sendRequests(leader string, message []byte) {
 	if leader == p.name {
 		p.addRequests(message)
 	} else {
-		p.sendOnMesh(p.company.findNode(leader), message, func(receiver *process) { receiver.addRequests(message) })
+		p.sendOnMesh(p.company.findNode(leader), message, func(receiver *process) {
+			receiver.service.HandleForwarded(p.world.getTime(), p.name, message)
+			receiver.addRequests(message)
+		})
+	}
+}
+
+func (p *process) announceCertificate(sharedSize uint64) {
+	p.service.HandleCertified(sharedSize)
+	for _, peer := range p.service.ListNoticeReceivers(p.world.getTime()) {
+		p.sendOnMesh(p.company.findNode(peer), nil, func(receiver *process) { receiver.service.HandleCertified(sharedSize) })
 	}
 }
 

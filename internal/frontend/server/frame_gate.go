@@ -1,0 +1,63 @@
+package server
+
+import (
+	"fmt"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/nerova-freight/ledger/internal/company/service"
+)
+
+const (
+	// maxGatedFrameBytes exempts the frames of clients that batch. They are few, and would hold a slot for long.
+	maxGatedFrameBytes = 16 << 10
+	// The node is overloaded once every wait for a slot has exceeded targetGateDelay for gateOverloadTime. A refusal
+	// costs nearly as much as a write, so it first asks clients to pause, for pauseFactor times the excess.
+	targetGateDelay  = 25 * time.Millisecond
+	gateOverloadTime = 300 * time.Millisecond
+	pauseFactor      = 4
+	// maxGateDelay is the wait beyond which an overloaded node refuses the calls.
+	maxGateDelay = 400 * time.Millisecond
+)
+
+var errProcessorsOverloaded = fmt.Errorf("%w: its processors are busy with small requests", service.ErrOverloaded)
+
+// frameGate lets half of the processors start the calls of small frames. The Go scheduler has no priorities, so
+// thousands of streams would otherwise keep the commits and the replies from running (journal/admission.md).
+type frameGate struct {
+	slots     chan struct{}
+	startTime time.Time
+	// lastShortWait is the time after startTime at which a wait last ended within targetGateDelay.
+	lastShortWait atomic.Int64
+	// overloadEnd is when the overload ends, unless another wait is long before then.
+	overloadEnd atomic.Int64
+}
+
+func newFrameGate() *frameGate {
+	return &frameGate{slots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), startTime: time.Now()}
+}
+
+// acquireSlot waits for a slot, which the caller must release. It returns the pause to ask of the client, and the
+// refusal for the frame's calls, if any.
+func (g *frameGate) acquireSlot() (pause time.Duration, refusal error) {
+	arrival := time.Since(g.startTime)
+	g.slots <- struct{}{}
+	now := time.Since(g.startTime)
+	delay := now - arrival
+	if delay <= targetGateDelay {
+		g.lastShortWait.Store(int64(now))
+		return 0, nil
+	}
+	isLasting := arrival-time.Duration(g.lastShortWait.Load()) > gateOverloadTime
+	if !isLasting && now > time.Duration(g.overloadEnd.Load()) {
+		return 0, nil
+	}
+	g.overloadEnd.Store(int64(now + gateOverloadTime))
+	if delay > maxGateDelay {
+		refusal = errProcessorsOverloaded
+	}
+	return pauseFactor * (delay - targetGateDelay), refusal
+}
+
+func (g *frameGate) releaseSlot() { <-g.slots }
