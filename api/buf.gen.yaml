@@ -17,9 +17,12 @@ plugins:
     strategy: all
     opt:
       - grpc_api_configuration=nerova/v1/routes.yaml
+      - openapi_configuration=nerova/v1/responses.yaml
       - allow_merge=true
       - merge_file_name=ledger
       - json_names_for_fields=false
       - openapi_naming_strategy=simple
       - disable_default_errors=true
-      - omit_enum_default_value=true
+  - local: [go, run, ./tools/python]
+    out: ../python/src/nerova
+    strategy: all

@@ -10,7 +10,7 @@ import (
 
 //go:generate go -C ../.. tool -modfile=tools/buf.mod buf generate
 //go:generate go run ../../tools/clipslices
-//go:generate go run ../../tools/openapi ledger.swagger.json
+//go:generate go run ../../tools/openapi ledger.swagger.json openapi.json
 
 // Limits of the API.
 const (
@@ -54,7 +54,7 @@ const (
 // AfterNow is the value of WatchRequest.After that skips all existing entries.
 const AfterNow = "now"
 
-// OpenAPI is the OpenAPI 2.0 description of the REST routes.
+// OpenAPI is the OpenAPI 3.0 description of the REST routes.
 //
-//go:embed ledger.swagger.json
+//go:embed openapi.json
 var OpenAPI []byte

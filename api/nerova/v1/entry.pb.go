@@ -836,7 +836,7 @@ func (x *GetEntryRequest) GetLinearizable() bool {
 type ListEntriesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	View  View                   `protobuf:"varint,1,opt,name=view,proto3,enum=nerova.v1.View" json:"view,omitempty"`
-	// Start after the entry at this position. Empty starts at the first entry.
+	// Start after the entry at this position. Empty starts at the first entry. "now" returns only the cursor of the end.
 	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	// Leave out every entry that is not a transaction.
 	TransactionsOnly bool `protobuf:"varint,3,opt,name=transactions_only,json=transactionsOnly,proto3" json:"transactions_only,omitempty"`

@@ -190,6 +190,13 @@ func (a *ledgerAPI) ListEntries(ctx context.Context, request *nerovav1.ListEntri
 	if err != nil {
 		return nil, err
 	}
+	if request.After == nerovav1.AfterNow {
+		return runScan(ctx, a, request, func(*replica.Query) (*nerovav1.EntryPage, error) {
+			cursor := a.resolveAfterNow(request.View, request.After)
+			nodePosition := formatEndPosition(a.service.GetProgress())
+			return &nerovav1.EntryPage{Cursor: cursor, AtEnd: true, NodePosition: nodePosition}, nil
+		})
+	}
 	after, err := a.parseAfter(request.View, request.After)
 	if err != nil {
 		return nil, err

@@ -141,3 +141,19 @@ func TestLedgerService(t *testing.T) {
 		require.JSONEq(t, change, string(configuration.Proposals[0].Change))
 	})
 }
+
+func TestListEntriesAfterNowReturnsTheCursorOfTheEnd(t *testing.T) {
+	company := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}).Companies[0]
+	sender := clustertest.NewClient(t, company)
+	_, err := sender.GetEntry(t.Context(), &nerovav1.GetEntryRequest{Position: "shared:0", MinimumPosition: "shared:0"})
+	require.NoError(t, err)
+	position := clustertest.Commit(t, sender, client.Put("key", []byte("1"))).Position
+	for view, expected := range map[nerovav1.View]string{
+		nerovav1.View_LEDGER: position, nerovav1.View_PRIVATE: position, nerovav1.View_SHARED: "shared:0",
+	} {
+		page, err := sender.ListEntries(t.Context(), &nerovav1.ListEntriesRequest{View: view, After: nerovav1.AfterNow})
+		require.NoError(t, err)
+		require.Empty(t, page.Entries)
+		require.Equal(t, expected, page.Cursor, view)
+	}
+}

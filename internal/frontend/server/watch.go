@@ -80,14 +80,7 @@ func (a *ledgerAPI) startWatch(ctx context.Context, request *nerovav1.WatchReque
 	if err != nil {
 		return viewCursor{}, err
 	}
-	afterText := request.After
-	if afterText == nerovav1.AfterNow {
-		progress := a.service.GetProgress()
-		if afterText = formatEndPosition(progress); request.View == nerovav1.View_SHARED {
-			afterText = formatSharedPosition(progress.Keyring.Config, progress.Applied.Size-1)
-		}
-	}
-	after, err := a.parseAfter(request.View, afterText)
+	after, err := a.parseAfter(request.View, a.resolveAfterNow(request.View, request.After))
 	if err != nil {
 		return viewCursor{}, err
 	}
@@ -103,6 +96,18 @@ func (a *ledgerAPI) startWatch(ctx context.Context, request *nerovav1.WatchReque
 		return err
 	})
 	return cursor, err
+}
+
+// resolveAfterNow returns the last position of view if after is nerovav1.AfterNow, and after otherwise.
+func (a *ledgerAPI) resolveAfterNow(view nerovav1.View, after string) string {
+	if after != nerovav1.AfterNow {
+		return after
+	}
+	progress := a.service.GetProgress()
+	if view == nerovav1.View_SHARED {
+		return formatSharedPosition(progress.Keyring.Config, progress.Applied.Size-1)
+	}
+	return formatEndPosition(progress)
 }
 
 // sendNextPage sends one page. At the end of the view, it then waits for an entry or the next heartbeat.
