@@ -1,0 +1,204 @@
+"""The client of one company's nodes."""
+
+import math
+import os
+from collections.abc import Iterator, Sequence
+from datetime import datetime
+from typing import Literal, Protocol, Self, TypedDict, TypeVar, Unpack
+from urllib.parse import quote
+
+from nerova import messages
+from nerova._codec import Message, decode_message, encode_value
+from nerova._transport import Attempt, Transport, UnknownOutcomeError, format_target
+from nerova.document import format_json, parse_json
+from nerova.errors import NerovaError, PendingError
+from nerova.feed import Feed
+from nerova.profile import Profile, load_profile
+from nerova.request_id import create_request_id
+
+View = Literal["ledger", "shared", "private"]
+
+# The node answers PENDING after this part of an attempt's timeout.
+_NODE_WAIT_FRACTION = 2 / 3
+_MAX_NODE_WAIT_MS = 60_000
+_PAGE_SIZE = 1000
+
+
+class Consistency(TypedDict, total=False):
+    """What a read must include, beyond everything that this client has written or read."""
+
+    # A known entry, such as another company's handoff.
+    minimum_position: str
+    # Every write that any node of the company has acknowledged.
+    linearizable: bool
+
+
+class _Page(Protocol):
+    @property
+    def next_page_token(self) -> str: ...
+
+
+Page = TypeVar("Page", bound=_Page)
+
+
+def _quote_segment(text: str) -> str:
+    if not text:
+        raise ValueError("a key, container, position or request id is empty")
+    return quote(text, safe="")
+
+
+class Client:
+    """A thread-safe client. Each call retries on the company's other nodes for up to timeout_seconds."""
+
+    def __init__(self, profile: Profile | str | os.PathLike[str], *, timeout_seconds: float = 30.0) -> None:
+        if not 0 < timeout_seconds < math.inf:
+            raise ValueError(f"timeout_seconds is {timeout_seconds}, expected a positive finite number")
+        self.profile = profile if isinstance(profile, Profile) else load_profile(profile)
+        self._transport = Transport(self.profile, timeout_seconds)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def submit(self, *transactions: messages.Transaction, request_id: str = "") -> messages.SubmitResponse:
+        """Run transactions in order as one request, at most once, and return its final outcome.
+
+        A rejection is an outcome, so check the status. PendingError means that the request may still commit, and
+        StatusError that this call wrote nothing. To survive a crash of the caller, store a request_id from
+        create_request_id first.
+        """
+        request_id = request_id or create_request_id()
+        fields = encode_value(messages.SubmitRequest(request_id=request_id, transactions=list(transactions)))
+
+        def run_attempt(attempt: Attempt) -> messages.SubmitResponse:
+            timeout_ms = min(math.ceil(1000 * attempt.timeout_seconds * _NODE_WAIT_FRACTION), _MAX_NODE_WAIT_MS)
+            body = format_json({**fields, "timeout_ms": timeout_ms}).encode()
+            data = self._transport.send_request(attempt, "/v1/submit", body).data
+            response = decode_message(messages.SubmitResponse, parse_json(data))
+            if response.status == "PENDING":
+                raise UnknownOutcomeError(response.reason)
+            return response
+
+        try:
+            return self._transport.run_with_failover(run_attempt)
+        except UnknownOutcomeError as error:
+            raise PendingError(request_id, str(error), transactions) from error
+
+    def import_file(self, request: messages.ImportRequest) -> messages.ImportResponse:
+        """Import a CSV or EDIFACT file. After any failure, the same request can safely be sent again."""
+        target = format_target("import", {**encode_value(request), "file": None})
+        try:
+            response = self._transport.run_with_failover(
+                lambda attempt: self._transport.send_request(attempt, target, request.file), attempt_seconds=math.inf
+            )
+        except UnknownOutcomeError as error:
+            raise NerovaError(f"the import may be incomplete, so send it again: {error}") from error
+        return decode_message(messages.ImportResponse, parse_json(response.data))
+
+    def get_request(self, request_id: str, **consistency: Unpack[Consistency]) -> messages.SubmitResponse:
+        """Return the outcome of an earlier request. Neither PENDING nor NotFoundError is final."""
+        return self._read_message(messages.SubmitResponse, f"requests/{_quote_segment(request_id)}", **consistency)
+
+    def get_record(self, key: str, **consistency: Unpack[Consistency]) -> messages.Record:
+        return self._read_message(messages.Record, f"records/{_quote_segment(key)}", **consistency)
+
+    def list_records(self, prefix: str = "", **consistency: Unpack[Consistency]) -> Iterator[messages.Record]:
+        for page in self._read_pages(messages.ListRecordsResponse, "records", prefix=prefix, **consistency):
+            yield from page.records
+
+    def get_container(self, container: str, **consistency: Unpack[Consistency]) -> messages.Container:
+        return self._read_message(messages.Container, f"containers/{_quote_segment(container)}", **consistency)
+
+    def get_holder(
+        self, container: str, time: datetime, *, by_commit_time: bool = False, **consistency: Unpack[Consistency]
+    ) -> messages.Holder:
+        """Return who had container at the event time, or with by_commit_time, what the ledger said at that time."""
+        path = f"containers/{_quote_segment(container)}/holder"
+        return self._read_message(messages.Holder, path, time=time, by_commit_time=by_commit_time, **consistency)
+
+    def list_history(
+        self, container: str, *, excess_remarks: bool = False, **consistency: Unpack[Consistency]
+    ) -> Iterator[messages.Entry]:
+        """Yield the committed entries of container, newest first."""
+        path = f"containers/{_quote_segment(container)}/history"
+        for page in self._read_pages(messages.GetHistoryResponse, path, excess_remarks=excess_remarks, **consistency):
+            yield from page.entries
+
+    def list_containers(
+        self,
+        *,
+        holder: str = "",
+        offered_to: str = "",
+        requested: bool = False,
+        on_hold: bool = False,
+        **consistency: Unpack[Consistency],
+    ) -> Iterator[messages.Container]:
+        filters = {"holder": holder, "offered_to": offered_to, "requested": requested, "on_hold": on_hold}
+        for page in self._read_pages(messages.ListContainersResponse, "containers", **filters, **consistency):
+            yield from page.containers
+
+    def list_corrections(self, company: str = "", **consistency: Unpack[Consistency]) -> Iterator[messages.Correction]:
+        for page in self._read_pages(messages.ListCorrectionsResponse, "corrections", company=company, **consistency):
+            yield from page.corrections
+
+    def get_agreements(self, company: str = "", **consistency: Unpack[Consistency]) -> messages.ListAgreementsResponse:
+        return self._read_message(messages.ListAgreementsResponse, "agreements", company=company, **consistency)
+
+    def get_configuration(self, **consistency: Unpack[Consistency]) -> messages.Configuration:
+        return self._read_message(messages.Configuration, "configuration", **consistency)
+
+    def list_evidence(self, **consistency: Unpack[Consistency]) -> Iterator[messages.Evidence]:
+        yield from self._read_message(messages.ListEvidenceResponse, "evidence", **consistency).evidence
+
+    def get_state(self, contract: str, key: bytes, **consistency: Unpack[Consistency]) -> messages.StateRow:
+        return self._read_message(messages.StateRow, f"state/{_quote_segment(contract)}", key=key, **consistency)
+
+    def get_entry(self, position: str, **consistency: Unpack[Consistency]) -> messages.Entry:
+        return self._read_message(messages.Entry, f"entries/{_quote_segment(position)}", **consistency)
+
+    def get_status(self) -> messages.NodeStatus:
+        return self._read_message(messages.NodeStatus, "status")
+
+    def get_receipt(
+        self,
+        *,
+        position: str = "",
+        container: str = "",
+        disclose: Sequence[str] = (),
+        **consistency: Unpack[Consistency],
+    ) -> bytes:
+        """Return the receipt of the entry at position, or of the history of container.
+
+        disclose lists the positions whose encrypted details the receipt reveals, or is ["all"].
+        """
+        return self._read_body("receipt", position=position, container=container, disclose=disclose, **consistency)
+
+    def watch_entries(self, *, view: View = "ledger", after: str = "", transactions_only: bool = False) -> Feed:
+        """Return the feed of the entries of view that follow the position after.
+
+        An empty after starts at the first entry, and "now" after the last.
+        """
+        if after == "now":
+            after = self._read_message(messages.EntryPage, "entries", view=view, after=after).cursor
+        return Feed(self._transport, after, {"view": view, "transactions_only": transactions_only})
+
+    def _read_body(self, path: str, /, **parameters: object) -> bytes:
+        target = format_target(path, parameters)
+        return self._transport.read_with_failover(lambda attempt: self._transport.send_request(attempt, target)).data
+
+    def _read_message(self, message_type: type[Message], path: str, /, **parameters: object) -> Message:
+        return decode_message(message_type, parse_json(self._read_body(path, **parameters)))
+
+    def _read_pages(self, page_type: type[Page], path: str, /, **parameters: object) -> Iterator[Page]:
+        page_token = ""
+        while True:
+            page = self._read_message(page_type, path, page_size=_PAGE_SIZE, page_token=page_token, **parameters)
+            yield page
+            page_token = page.next_page_token
+            if not page_token:
+                return

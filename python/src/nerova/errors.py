@@ -1,0 +1,64 @@
+"""The package's exceptions."""
+
+import enum
+from collections.abc import Sequence
+
+from nerova.messages import InvalidTransaction, Transaction
+
+
+class StatusCode(enum.IntEnum):
+    """The gRPC status codes that a caller can act on. The REST API uses them too."""
+
+    INVALID_ARGUMENT = 3
+    DEADLINE_EXCEEDED = 4
+    NOT_FOUND = 5
+    ALREADY_EXISTS = 6
+    PERMISSION_DENIED = 7
+    RESOURCE_EXHAUSTED = 8
+    FAILED_PRECONDITION = 9
+    ABORTED = 10
+    UNIMPLEMENTED = 12
+    UNAVAILABLE = 14
+    UNAUTHENTICATED = 16
+
+
+class NerovaError(Exception):
+    """The base class of the package's exceptions."""
+
+
+class ProfileError(NerovaError):
+    """A profile, or a file that it names, is unreadable or invalid."""
+
+
+class StatusError(NerovaError):
+    """A read failed, or a write was refused. The call wrote nothing."""
+
+    def __init__(self, code: int, message: str, invalid_transactions: Sequence[InvalidTransaction] = ()) -> None:
+        super().__init__(code, message, invalid_transactions)
+        self.code = code
+        self.message = message
+        self.invalid_transactions = invalid_transactions
+
+    def __str__(self) -> str:
+        return self.message
+
+
+class NotFoundError(StatusError):
+    """The record, container, entry or request does not exist."""
+
+
+class PendingError(NerovaError):
+    """A write has no known outcome, and may still commit. Submit the same transactions with request_id again."""
+
+    def __init__(self, request_id: str, reason: str, transactions: Sequence[Transaction]) -> None:
+        super().__init__(request_id, reason, transactions)
+        self.request_id = request_id
+        self.reason = reason
+        self.transactions = transactions
+
+    def __str__(self) -> str:
+        return f"request {self.request_id} may still commit: {self.reason}"
+
+
+class InvalidReceiptError(NerovaError):
+    """A receipt does not prove what it states."""

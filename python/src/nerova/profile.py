@@ -1,0 +1,88 @@
+"""Client profiles, in the format that the command line and the Go SDK read."""
+
+import dataclasses
+import os
+import ssl
+import tomllib
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+from nerova.errors import ProfileError
+
+_PROFILE_FIELDS = dict.fromkeys(["company", "ca_file", "token", "token_file", "certificate_file"], str)
+_NODE_FIELDS = dict.fromkeys(["name", "grpc_address", "http_url"], str)
+
+
+@dataclasses.dataclass(frozen=True, kw_only=True)
+class Profile:
+    """A company's nodes, its CA and a credential."""
+
+    node_urls: Sequence[str]
+    ca_file: Path
+    company: str = ""
+    token: str = dataclasses.field(default="", repr=False)
+    # A client certificate with its key.
+    certificate_file: Path | None = None
+
+    def __post_init__(self) -> None:
+        if not self.node_urls or not all(url.startswith("https://") for url in self.node_urls):
+            raise ProfileError(f"the nodes' http_url values are {self.node_urls}, expected one or more https:// URLs")
+        if not self.token and self.certificate_file is None:
+            raise ProfileError("expected token, token_file or certificate_file")
+        if not (self.token.isascii() and self.token.isprintable()):
+            raise ProfileError("token has a character that is not printable ASCII")
+
+    def create_tls_context(self) -> ssl.SSLContext:
+        """Return a context that trusts only the company's CA."""
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        try:
+            context.load_verify_locations(self.ca_file)
+        except OSError as error:
+            raise ProfileError(f"ca_file {self.ca_file}: {error}") from error
+        if self.certificate_file is not None:
+            try:
+                context.load_cert_chain(self.certificate_file)
+            except OSError as error:
+                raise ProfileError(f"certificate_file {self.certificate_file}: {error}") from error
+        return context
+
+
+def load_profile(path: str | os.PathLike[str]) -> Profile:
+    """Read the TOML profile at path. Its relative paths start at its directory."""
+    directory = Path(path).absolute().parent
+    try:
+        table = tomllib.loads(_read_text(Path(path)))
+        _check_fields(table, {**_PROFILE_FIELDS, "nodes": list})
+        nodes = table.get("nodes", [])
+        for node in nodes:
+            _check_fields(node, _NODE_FIELDS)
+        if not table.get("ca_file"):
+            raise ProfileError("ca_file is missing")
+        if table.get("token") and table.get("token_file"):
+            raise ProfileError("token and token_file are both set, expected one")
+        token = _read_text(directory / table["token_file"]) if table.get("token_file") else table.get("token", "")
+        return Profile(
+            node_urls=[node["http_url"].rstrip("/") for node in nodes if node.get("http_url")],
+            ca_file=directory / table["ca_file"],
+            company=table.get("company", ""),
+            token=token.strip(),
+            certificate_file=directory / table["certificate_file"] if table.get("certificate_file") else None,
+        )
+    except (OSError, ValueError, ProfileError) as error:
+        raise ProfileError(f"profile {path}: {error}") from error
+
+
+def _read_text(path: Path) -> str:
+    return path.read_text(encoding="utf-8-sig")
+
+
+def _check_fields(table: object, field_types: dict[str, Any]) -> None:
+    if not isinstance(table, dict):
+        raise ProfileError("an element of nodes is not a table")
+    for name, value in table.items():
+        if name not in field_types:
+            raise ProfileError(f"unknown field {name!r}, expected one of {', '.join(field_types)}")
+        if not isinstance(value, field_types[name]):
+            raise ProfileError(f"{name} has type {type(value).__name__}, expected {field_types[name].__name__}")

@@ -1,0 +1,116 @@
+"""Consortium configurations, and the checkpoints that their members sign."""
+
+import codecs
+import dataclasses
+import re
+from collections.abc import Mapping
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from nerova.errors import InvalidReceiptError
+from nerova.receipt._binary import require_valid
+from nerova.receipt._json import decode_base64, parse_object
+from nerova.receipt._merkle import Tree, compute_hash
+
+_STRING_OR_WHITE_SPACE = re.compile(rb'("(?:[^"\\]|\\.)*")|\s+')
+_CHECKPOINT_TEXT = re.compile(
+    r"nerova/v1/(?P<id>[0-9a-f]{64})\n(?P<size>\d{1,20})\n(?P<root>[\w+/=]+)\n"
+    r"epoch (?P<epoch>\d{1,20})\nslot \d{1,20}\n",
+    re.ASCII,
+)
+_SIGNATURE_LINES = re.compile(r"\n(— [!-~]+ [\w+/=]+\n){1,100}", re.ASCII)
+_KEY_ID_BYTES = 4
+
+
+@dataclasses.dataclass(frozen=True)
+class Configuration:
+    rule_version: int
+    epoch: int
+    quorum_size: int
+    signing_keys: Mapping[str, Ed25519PublicKey]
+    recovery_keys: Mapping[str, Ed25519PublicKey]
+    # The first index of each generation of the shared chain after the first.
+    recovery_indexes: tuple[int, ...]
+
+    def format_position(self, index: int) -> str:
+        generation = 1 + sum(index >= start for start in self.recovery_indexes)
+        return f"shared:{index}" if generation == 1 else f"shared.{generation}:{index}"
+
+
+@dataclasses.dataclass(frozen=True)
+class Checkpoint:
+    tree: Tree
+    signers: tuple[str, ...]
+
+
+def compute_consortium_id(genesis: bytes) -> bytes:
+    return compute_hash(_STRING_OR_WHITE_SPACE.sub(rb"\1", genesis.removeprefix(codecs.BOM_UTF8)))
+
+
+def parse_configuration(name: str, document: bytes) -> Configuration:
+    fields = parse_object(name, document)
+
+    def parse_keys(field_name: str) -> dict[str, Ed25519PublicKey]:
+        return {
+            member["name"]: Ed25519PublicKey.from_public_bytes(decode_base64(field_name, member[field_name]))
+            for member in fields["members"]
+            if field_name in member
+        }
+
+    try:
+        require_valid(fields["version"] in (1, 2), f"{name} has a rule version other than 1 and 2")
+        return Configuration(
+            rule_version=fields["version"],
+            epoch=fields["epoch"],
+            quorum_size=len(fields["members"]) - fields["fault_count"],
+            signing_keys=parse_keys("signing_key"),
+            recovery_keys=parse_keys("recovery_key"),
+            recovery_indexes=tuple(recovery["index"] for recovery in fields.get("recoveries", [])),
+        )
+    except (KeyError, TypeError, ValueError) as error:
+        raise InvalidReceiptError(f"{name} is not a consortium configuration: {error!r}") from error
+
+
+def open_checkpoint(note: str, consortium_id: bytes, configuration: Configuration) -> Checkpoint:
+    """Verify that a quorum signed note, all with their signing keys or all with their recovery keys."""
+    text = _CHECKPOINT_TEXT.match(note)
+    if not text or not _SIGNATURE_LINES.fullmatch(note, text.end()):
+        raise InvalidReceiptError("a checkpoint is not a signed note with the expected five lines")
+    require_valid(
+        text["id"] == consortium_id.hex(),
+        f"the receipt is of consortium {text['id']}, but the genesis file is of {consortium_id.hex()}",
+    )
+    epoch = configuration.epoch
+    require_valid(int(text["epoch"]) == epoch, f"a checkpoint is of epoch {text['epoch']}, expected {epoch}")
+    lines = [line.split(" ") for line in note[text.end() :].strip().split("\n")]
+    signatures = [(name, decode_base64("a signature", signature)) for _, name, signature in lines]
+    signers = _list_signers(text[0].encode(), signatures, configuration.signing_keys)
+    if len(signers) < configuration.quorum_size:
+        signers = _list_signers(text[0].encode(), signatures, configuration.recovery_keys) or signers
+    require_valid(
+        len(signers) >= configuration.quorum_size,
+        f"the checkpoint of epoch {epoch} has {len(signers)} signers, expected {configuration.quorum_size}",
+    )
+    return Checkpoint(Tree(int(text["size"]), decode_base64("a checkpoint's root", text["root"])), signers)
+
+
+def _list_signers(
+    text: bytes, signatures: list[tuple[str, bytes]], keys: Mapping[str, Ed25519PublicKey]
+) -> tuple[str, ...]:
+    """Return the distinct owners of keys that signed text. A signed note ignores the signatures of unknown keys."""
+    signers = set()
+    for name, signature in signatures:
+        key = keys.get(name)
+        if key is None or not signature.startswith(_compute_key_id(name, key)):
+            continue
+        try:
+            key.verify(signature[_KEY_ID_BYTES:], text)
+        except InvalidSignature as error:
+            raise InvalidReceiptError(f"a checkpoint has an invalid signature of {name}") from error
+        signers.add(name)
+    return tuple(sorted(signers))
+
+
+def _compute_key_id(name: str, key: Ed25519PublicKey) -> bytes:
+    return compute_hash(name.encode(), b"\n\x01", key.public_bytes_raw())[:_KEY_ID_BYTES]

@@ -1,0 +1,53 @@
+"""The output of a committed custody transaction."""
+
+import dataclasses
+
+from nerova.receipt._binary import Reader, get_enum_name
+
+_ACTIONS = (
+    "registered", "transferred", "offered", "accepted", "declined", "cancelled", "agreed", "revoked", "held",
+    "released", "remarked", "moved", "correction_proposed", "corrected", "reversed", "correction_declined",
+    "annulment_approved", "annulled", "received", "requested", "retracted", "carried_over",
+)  # fmt: skip
+_HOLDER_CHANGES = {"registered", "transferred", "accepted", "reversed", "annulled", "received"}
+_EXCESS_REMARK_FLAG = 128
+
+
+@dataclasses.dataclass(kw_only=True)
+class CustodyOutput:
+    """What a custody operation did. An index of 0 means that there is no such entry."""
+
+    action: str
+    is_excess_remark: bool
+    # The container's version afterwards.
+    version: int
+    # The container's previous entry.
+    previous_index: int
+    # The container's holder afterwards.
+    holder: str
+    other_party: str = ""
+    # The entry that this one resolves or corrects.
+    reference_index: int = 0
+    # The previous holder change. None unless this entry is a holder change.
+    previous_holder_index: int | None = None
+
+
+def decode_custody_output(data: bytes) -> CustodyOutput:
+    reader = Reader(data)
+    is_excess_remark, action = divmod(reader.read_byte(), _EXCESS_REMARK_FLAG)
+    output = CustodyOutput(
+        action=get_enum_name("action", _ACTIONS, action),
+        is_excess_remark=bool(is_excess_remark),
+        version=reader.read_uint(),
+        previous_index=reader.read_uint(),
+        holder=reader.read_string(),
+    )
+    if not reader.is_at_end():
+        output.other_party = reader.read_string()
+        output.reference_index = reader.read_uint()
+    if output.action in _HOLDER_CHANGES:
+        output.previous_holder_index = output.previous_index - (0 if reader.is_at_end() else reader.read_uint())
+    if not reader.is_at_end():
+        reader.read_uint()  # The link with which nodes read a history in parallel.
+    reader.require_end()
+    return output

@@ -1,0 +1,16 @@
+"""Request ids."""
+
+import secrets
+import time
+import uuid
+
+_UUID_VERSION = 7
+_UUID_VARIANT = 0b10
+
+
+def create_request_id() -> str:
+    """Return a new UUIDv7 (RFC 9562). A request with such an id never runs twice, at any age."""
+    time_ms = time.time_ns() // 1_000_000
+    high_bits = time_ms << 16 | _UUID_VERSION << 12 | secrets.randbits(12)
+    low_bits = _UUID_VARIANT << 62 | secrets.randbits(62)
+    return str(uuid.UUID(int=high_bits << 64 | low_bits))
