@@ -62,16 +62,6 @@ func (c *company) findFollower() *node {
 	return c.nodes[(slices.Index(c.nodes, c.findLeader())+1)%len(c.nodes)]
 }
 
-func listEngineMessages(messages []wire.Message) []bft.Message {
-	var decoded []bft.Message
-	for _, message := range messages {
-		if engineMessage, err := bft.DecodeMessage(message.Body); message.Kind == wire.KindEngine && err == nil {
-			decoded = append(decoded, engineMessage)
-		}
-	}
-	return decoded
-}
-
 // Company 0 proposes, company 1 is the origin, and two companies are down.
 func TestScenario02LeaderDiesAtEachStepWithHandoffsInFlight(t *testing.T) {
 	runWithEachCombination(t, func(t *testing.T, options Options) {
