@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -27,6 +28,7 @@ import (
 var (
 	profileFile = flag.String("profile", "", "read an existing company's records, instead of those of a new node")
 	prefix      = flag.String("prefix", "", "read the records whose keys have this prefix")
+	keyFile     = flag.String("key-file", "", "keep the keys in this file, so that a later run need not list them")
 	keyCount    = flag.Int("keys", 500_000, "read at most this many records")
 )
 
@@ -36,6 +38,8 @@ type fixture struct {
 	httpClient *http.Client
 	profile    *client.Profile
 	keys       []string
+	// pageToken continues the list, so that no benchmark finds an earlier one's records in a cache.
+	pageToken string
 }
 
 func writeRecords(b *testing.B, writer *client.Client) {
@@ -111,14 +115,32 @@ func (f *fixture) measureGets(b *testing.B, callerCount int, get func(key string
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "records/s")
 }
 
-func measureList(b *testing.B, pageSize int, list pageFunc) {
-	recordCount, pageToken := 0, ""
+func (f *fixture) measureList(b *testing.B, pageSize int, list pageFunc) {
+	recordCount := 0
 	for b.Loop() {
-		keys, nextToken, err := list(b.Context(), pageSize, pageToken)
+		keys, nextToken, err := list(b.Context(), pageSize, f.pageToken)
 		require.NoError(b, err)
-		recordCount, pageToken = recordCount+len(keys), nextToken
+		recordCount, f.pageToken = recordCount+len(keys), nextToken
 	}
 	b.ReportMetric(float64(recordCount)/b.Elapsed().Seconds(), "records/s")
+}
+
+func (f *fixture) loadKeys(b *testing.B) {
+	data, err := os.ReadFile(*keyFile)
+	if err == nil {
+		f.keys = strings.Split(string(data), "\n")
+		return
+	}
+	for pageToken := ""; len(f.keys) == 0 || pageToken != "" && len(f.keys) < *keyCount; {
+		var keys []string
+		keys, pageToken, err = f.listWithSDK(b.Context(), nerovav1.MaxPageSize, pageToken)
+		require.NoError(b, err)
+		f.keys = append(f.keys, keys...)
+		require.NotEmpty(b, f.keys)
+	}
+	if *keyFile != "" {
+		require.NoError(b, os.WriteFile(*keyFile, []byte(strings.Join(f.keys, "\n")), 0o600))
+	}
 }
 
 func BenchmarkRecords(b *testing.B) {
@@ -137,13 +159,7 @@ func BenchmarkRecords(b *testing.B) {
 	require.NoError(b, err)
 	const httpCallerCount = 64
 	f.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: httpCallerCount}}
-	for pageToken := ""; len(f.keys) == 0 || pageToken != "" && len(f.keys) < *keyCount; {
-		var keys []string
-		keys, pageToken, err = f.listWithSDK(b.Context(), nerovav1.MaxPageSize, pageToken)
-		require.NoError(b, err)
-		f.keys = append(f.keys, keys...)
-		require.NotEmpty(b, f.keys)
-	}
+	f.loadKeys(b)
 
 	b.Run("get/sdk", func(b *testing.B) {
 		f.measureGets(b, 512, func(key string) (string, error) {
@@ -159,14 +175,14 @@ func BenchmarkRecords(b *testing.B) {
 		})
 	})
 	for _, pageSize := range []int{100, nerovav1.MaxPageSize} {
-		b.Run(fmt.Sprint("list/sdk/", pageSize), func(b *testing.B) { measureList(b, pageSize, f.listWithSDK) })
-		b.Run(fmt.Sprint("list/rest/", pageSize), func(b *testing.B) { measureList(b, pageSize, f.listWithREST) })
+		b.Run(fmt.Sprint("list/sdk/", pageSize), func(b *testing.B) { f.measureList(b, pageSize, f.listWithSDK) })
+		b.Run(fmt.Sprint("list/rest/", pageSize), func(b *testing.B) { f.measureList(b, pageSize, f.listWithREST) })
 	}
 	b.Run("list/cli", func(b *testing.B) {
 		limit := min(len(f.keys), 200_000)
 		for b.Loop() {
 			output := clustertest.RunCommand(b, sandbox, "record", "list", *prefix, "--limit", fmt.Sprint(limit),
-				"--profile", path, "--node", profile.Nodes[0].Name)
+				"--page-token", f.pageToken, "--profile", path, "--node", profile.Nodes[0].Name)
 			require.Greater(b, strings.Count(output, "\n"), limit)
 		}
 		b.ReportMetric(float64(b.N*limit)/b.Elapsed().Seconds(), "records/s")

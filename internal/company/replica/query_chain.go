@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,14 +56,22 @@ func (q *Query) GetAuditChain(isShared bool) (reader ChainReader, size uint64, e
 
 // GetEntry returns the entry at index in the chain of scope.
 func (q *Query) GetEntry(scope contract.Scope, index uint64) (ledger.Entry, error) {
-	entries, err := q.ReadEntries(scope, index, 1)
+	source, size, err := q.GetChain(scope, index+1)
 	if err != nil {
 		return ledger.Entry{}, err
 	}
-	if len(entries) == 0 {
+	if index >= size {
 		return ledger.Entry{}, fmt.Errorf("%w: index %d", ErrNoEntry, index)
 	}
-	return entries[0], nil
+	data, err := source.Get(q.ctx, index)
+	if err = cmp.Or(err, q.ctx.Err()); err != nil {
+		return ledger.Entry{}, err
+	}
+	entry, err := ledger.DecodeEntry(data)
+	if err != nil {
+		return ledger.Entry{}, fmt.Errorf("entry %d: %w", index, err)
+	}
+	return entry, nil
 }
 
 // GetEntryFunc returns GetEntry for the chain of scope.

@@ -23,9 +23,9 @@ type workerLimit struct {
 	lease time.Duration
 }
 
-// newWorkerLimit returns a limit of half the processors.
+// newWorkerLimit returns a limit of three quarters of the processors, rounded down.
 func newWorkerLimit(lease time.Duration) workerLimit {
-	return workerLimit{semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))), lease}
+	return workerLimit{semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4))), lease}
 }
 
 // acquireSlot waits for a slot, which is held until release is called or the lease has passed.
