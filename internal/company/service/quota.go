@@ -21,6 +21,8 @@ const (
 	maxQuotaDebt = 3 * time.Second
 	// admissionWindow is how long an admitted call counts as debt that the log has not reported yet.
 	admissionWindow = 250 * time.Millisecond
+	// maxOrderedDebt is the highest debt at which a proposer orders a batch.
+	maxOrderedDebt = time.Second
 )
 
 // quotaDebt estimates how far the company is ahead of its cost quota.
@@ -30,9 +32,17 @@ type quotaDebt struct {
 	mutex sync.Mutex
 	// paidTime is when the quota has covered the batches in the company log.
 	paidTime time.Time
+	// unordered holds the batches in the outbox, and unorderedDebt the sum of their debts.
+	unordered     []batchDebt
+	unorderedDebt time.Duration
 	// admittedDebt is that of this node's calls since windowStart.
 	admittedDebt time.Duration
 	windowStart  time.Time
+}
+
+type batchDebt struct {
+	number uint64
+	debt   time.Duration
 }
 
 func newQuotaDebt(contracts execution.Registry) *quotaDebt {
@@ -56,12 +66,32 @@ func (q *quotaDebt) handleApplied(now time.Time, output *replica.Output) {
 			debt := getAccrualTime(&output.Progress, q.model.ComputeCost(event.Batch.Body))
 			q.mutex.Lock()
 			q.paidTime = now.Add(max(q.paidTime.Sub(now), 0) + debt)
+			q.unordered = append(q.unordered, batchDebt{event.Batch.Number, debt})
+			q.unorderedDebt += debt
 			q.mutex.Unlock()
+		case agentlog.SlotApplied:
+			for _, header := range event.Batches {
+				if header.Origin == output.Progress.Company {
+					q.markOrdered(now, header.Number)
+				}
+			}
 		case agentlog.EpochStarted:
 			q.mutex.Lock()
 			q.paidTime = now
 			q.mutex.Unlock()
 		}
+	}
+}
+
+// markOrdered limits the debt to what it can be once the batches up to number are ordered. A node that replays its
+// log would otherwise charge all of those batches at once.
+func (q *quotaDebt) markOrdered(now time.Time, number uint64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for len(q.unordered) > 0 && q.unordered[0].number <= number {
+		q.paidTime = now.Add(min(q.paidTime.Sub(now), maxOrderedDebt+q.unorderedDebt))
+		q.unorderedDebt -= q.unordered[0].debt
+		q.unordered = q.unordered[1:]
 	}
 }
 
