@@ -16,6 +16,8 @@ dataclasses instead, so a new field reaches Python with `go generate`.
 - A refusal after an attempt with an unknown outcome is still reported as pending. The test revokes the token while its
   request waits for a quorum.
 - The batcher finds an invalid transaction by halving the batch, because an error in parsing JSON lists no index.
+- One record of 3,000 nested lists, or with a huge exponent, first made its whole page unparsable, which would have stopped
+  a feed for good. Such a value now comes back as bytes.
 
 ## What the documents lacked
 

@@ -54,6 +54,14 @@ def test_keys_and_values_come_back_unchanged(carrier: Client) -> None:
         carrier.get_record("absent")
 
 
+def test_json_beyond_the_limits_of_python_comes_back_as_bytes(consortium: Sandbox, carrier: Client) -> None:
+    texts = {"deep": '{"value":[' * 4000 + "]}" * 4000, "exponent": "1e" + "9" * 30, "value": '{"value":"]},"}'}
+    for key, text in texts.items():
+        consortium.run_command("record", "put", key, text, "--profile", consortium.get_profile_file())
+    values = [record.value for record in carrier.list_records()]
+    assert values == [texts["deep"].encode(), texts["exponent"].encode(), {"value": "]},"}]
+
+
 def test_repeated_request_runs_once(carrier: Client) -> None:
     create = Transaction(put=Put(key="key", value=1, expected_version=0))
     first = carrier.submit(create)

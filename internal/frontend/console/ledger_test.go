@@ -20,7 +20,8 @@ func TestEntryURLShowsTheEntryInTheDAG(t *testing.T) {
 	commitCustody(t, members.carrier, client.Register, &client.Custody{})
 	const value = "12345678901234567890.10"
 	booking := clustertest.Commit(t, members.carrier,
-		client.Handoff(&client.Custody{Container: containerNumber, To: "port1"}), client.Put("booking/1", []byte(value)))
+		client.Handoff(&client.Custody{Container: containerNumber, To: "port1"}),
+		client.Put("booking/1", []byte(value)))
 
 	tab := signIn(t, members.cluster.Companies[0], "#/entries/"+booking.Position)
 	tab.waitForText("#entry-json", value)

@@ -1,8 +1,10 @@
 """Record values and their JSON text."""
 
+import base64
 import json
-from collections.abc import Mapping, Sequence
-from decimal import Decimal
+import re
+from collections.abc import Iterator, Mapping, Sequence
+from decimal import Decimal, InvalidOperation
 from typing import Any, TypeAlias
 
 JsonValue: TypeAlias = "bool | int | float | Decimal | str | Sequence[JsonValue] | Mapping[str, JsonValue] | None"
@@ -10,11 +12,59 @@ Document: TypeAlias = Any
 """A JsonValue, or bytes. It is Any for a type checker, like the result of json.loads."""
 
 _SCALAR_ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False)
+_TOKEN = re.compile(rb'"(?:[^"\\]|\\.)*+"|[][{},]')
+_DOCUMENT_KEYS = (b'"value"', b'"config"', b'"change"')
+_MAX_DOCUMENT_DEPTH = 200
 
 
 def parse_json(text: bytes) -> Document:
-    """Parse text, with a Decimal for each number that has a fraction or an exponent."""
+    """Parse a node's message, with a Decimal for each number that has a fraction or an exponent.
+
+    A document that exceeds Python's limits becomes base64, so that it cannot block a list or a feed.
+    """
+    try:
+        return _parse_exactly(text)
+    except (RecursionError, InvalidOperation):
+        return _parse_exactly(_encode_unparsable_documents(text))
+
+
+def _parse_exactly(text: bytes) -> Document:
     return json.loads(text, parse_float=Decimal, parse_int=_parse_integer)
+
+
+def _encode_unparsable_documents(text: bytes) -> bytes:
+    parts = []
+    copied_offset = 0
+    tokens = _TOKEN.finditer(text)
+    for key in tokens:
+        if key[0] not in _DOCUMENT_KEYS or not text.startswith(b":", key.end()):
+            continue
+        start = key.end() + 1
+        end, depth = _scan_document(tokens)
+        if depth > _MAX_DOCUMENT_DEPTH or not _is_parsable(text[start:end]):
+            encoded = base64.b64encode(text[start:end])
+            parts += [text[copied_offset:start], b'"%s","%s_encoding":"base64"' % (encoded, key[0].strip(b'"'))]
+            copied_offset = end
+    return b"".join([*parts, text[copied_offset:]])
+
+
+def _scan_document(tokens: Iterator[re.Match[bytes]]) -> tuple[int, int]:
+    """Consume the tokens of a field's value and its delimiter. Return the value's end offset and nesting depth."""
+    depth = max_depth = 0
+    for token in tokens:
+        if depth == 0 and token[0] in (b",", b"}"):
+            return token.start(), max_depth
+        depth += (token[0] in (b"[", b"{")) - (token[0] in (b"]", b"}"))
+        max_depth = max(max_depth, depth)
+    raise ValueError("the JSON text ends inside a document")
+
+
+def _is_parsable(text: bytes) -> bool:
+    try:
+        _parse_exactly(text)
+    except InvalidOperation:
+        return False
+    return True
 
 
 def _parse_integer(text: str) -> int | Decimal:

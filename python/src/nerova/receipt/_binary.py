@@ -9,9 +9,9 @@ from nerova.errors import InvalidReceiptError
 Element = TypeVar("Element")
 
 _UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
-# The years 2 to 9998, which datetime can represent in every time zone.
-_MIN_TIME_MS = -62_104_060_800_000
-_MAX_TIME_MS = 253_370_764_799_999
+# The range that datetime can represent in every time zone.
+_MIN_TIME_MS = -62_135_510_400_000
+_MAX_TIME_MS = 253_402_214_400_000
 
 
 def require_valid(condition: object, message: str) -> None:
