@@ -133,7 +133,8 @@ func checkElementCount(encodedBytes int, transactions ...*nerovav1.Transaction) 
 		update := transaction.GetUpdate()
 		_, custody := transaction.GetCustody()
 		count += 1 + len(custody.GetSeals()) + len(custody.GetReaders()) + len(custody.GetClearFields()) +
-			len(update.GetPuts()) + len(update.GetDeletes()) + len(update.GetVersionConditions()) + len(update.GetHolderConditions())
+			len(update.GetPuts()) + len(update.GetDeletes()) + len(update.GetIncrements()) +
+			len(update.GetVersionConditions()) + len(update.GetHolderConditions())
 	}
 	if count > nerovav1.MaxElementCount {
 		return newInvalidArgument("request has %d list elements, limit %d", count, nerovav1.MaxElementCount)

@@ -60,6 +60,7 @@ func (n *node) startMaintenance() {
 		return n.maintenance.repairer.Run(n.ctx, n.stateMachine, n.maintenance.client, n.listRepairSources)
 	})
 	n.group.Go(n.bindStorage)
+	n.group.Go(n.indexRecordHistories)
 	n.group.Go(func() error {
 		catchup.RunScrubber(n.ctx, n.stateMachine, n.logger)
 		return nil

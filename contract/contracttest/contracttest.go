@@ -57,6 +57,9 @@ func NewWithVersion(t testing.TB, ruleVersion int, contracts ...contract.Contrac
 		chains: map[contract.Scope][][]byte{contract.Private: {nil}, contract.Shared: {nil}},
 	}
 	result.executor = execution.NewExecutor(registry, result.rows, func(*consortium.Config) error { return nil })
+	result.executor.SetPrivateEntries(func(index uint64) ([]byte, error) {
+		return result.chains[contract.Private][index], nil
+	})
 	result.executor.StartEpoch(members.Keyring)
 	return result
 }

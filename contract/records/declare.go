@@ -2,28 +2,37 @@ package records
 
 import "github.com/nerova-freight/ledger/contract"
 
-// DeclareKeys implements contract.KeyDeclarer with the keys of the version conditions.
+// DeclareKeys implements contract.KeyDeclarer with the keys of the version conditions and increments.
 func (Contract) DeclareKeys(payload []byte, declare func(key []byte)) {
-	walkConditions(payload, clauseVersion, declare)
+	walkLeadingClauses(payload, func(next clause) {
+		if next.kind != clauseHolder {
+			declare(next.key)
+		}
+	})
 }
 
 // ReadShared implements contract.SharedReader with the containers of the holder conditions.
 func (c Contract) ReadShared(host contract.Host, payload []byte) {
 	if c.GetHolder != nil {
-		walkConditions(payload, clauseHolder, func(number []byte) { c.GetHolder(host, string(number)) })
+		walkLeadingClauses(payload, func(next clause) {
+			if next.kind == clauseHolder {
+				c.GetHolder(host, string(next.key))
+			}
+		})
 	}
 }
 
-// walkConditions visits the key of each condition of one kind. Apply reports a malformed payload.
-func walkConditions(payload []byte, kind clauseKind, visit func(key []byte)) {
-	// Conditions precede writes, and most payloads have none.
+// walkLeadingClauses visits each condition and increment. Apply reports a malformed payload.
+func walkLeadingClauses(payload []byte, visit func(clause)) {
+	// They precede the puts, and most payloads have none.
 	if len(payload) < 2 || clauseKind(payload[1]) == clausePut {
 		return
 	}
 	_ = walkClauses(payload, true, func(next clause) bool {
-		if next.kind == kind {
-			visit(next.key)
+		isLeading := next.kind.getStage() != stageWrites
+		if isLeading {
+			visit(next)
 		}
-		return next.kind != clausePut && next.kind != clauseDelete
+		return isLeading
 	})
 }

@@ -51,7 +51,8 @@ func (l Lister) ListRecords(prefix, after string, limit int) (page []Record, nex
 		if record.Key == after {
 			return true
 		}
-		if record.Version, readErr = decodeRow(row); readErr == nil {
+		record.Version, _, readErr = decodeRow(row)
+		if readErr == nil {
 			readErr = reader.addRecord(record)
 		}
 		return readErr == nil && !reader.hasNextPage

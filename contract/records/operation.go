@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"unicode/utf8"
@@ -20,11 +21,12 @@ const (
 const payloadVersion = 1
 
 // Operation is the payload of a records transaction. If all conditions hold,
-// the writes take effect atomically, in order.
+// the increments and then the writes take effect atomically, in order.
 type Operation struct {
 	Writes            []Write
 	VersionConditions []VersionCondition
 	HolderConditions  []HolderCondition
+	Increments        []Increment
 }
 
 // Write puts Value under Key, or deletes Key. Deleting an absent key commits.
@@ -62,7 +64,7 @@ type HolderCondition struct {
 
 type clauseKind byte
 
-// A payload is the version byte followed by clauses, conditions first. Each is
+// A payload is the version byte followed by clauses, ordered by their stages. Each is
 // a kind byte, a key or container number, and the field named here.
 const (
 	clausePut     clauseKind = iota + 1 // value
@@ -71,7 +73,25 @@ const (
 	clauseHolder                        // holder
 	// clauseEncodedPut is decoded as a clausePut.
 	clauseEncodedPut // encoding, value
+	clauseIncrement  // the other fields of an Increment, in order, as one string of bytes
 )
+
+// The stages of clauses.
+const (
+	stageConditions = iota
+	stageIncrements
+	stageWrites
+)
+
+func (k clauseKind) getStage() int {
+	switch k {
+	case clauseVersion, clauseHolder:
+		return stageConditions
+	case clauseIncrement:
+		return stageIncrements
+	}
+	return stageWrites
+}
 
 // clause is a decoded condition or write. Its slices alias the payload.
 type clause struct {
@@ -106,10 +126,11 @@ func (o Operation) Encode() ([]byte, error) {
 
 // Append is Encode into buffer.
 func (o Operation) Append(buffer []byte) ([]byte, error) {
-	if len(o.Writes) == 0 {
+	writeCount := len(o.Writes) + len(o.Increments)
+	if writeCount == 0 {
 		return nil, errors.New("records transaction has no writes")
 	}
-	if count := len(o.Writes) + len(o.VersionConditions) + len(o.HolderConditions); count > MaxClauseCount {
+	if count := writeCount + len(o.VersionConditions) + len(o.HolderConditions); count > MaxClauseCount {
 		return nil, fmt.Errorf("records transaction has %d writes and conditions, limit is %d", count, MaxClauseCount)
 	}
 	start := len(buffer)
@@ -128,6 +149,12 @@ func (o Operation) Append(buffer []byte) ([]byte, error) {
 			return nil, fmt.Errorf("holder condition on %s names no company", condition.Container)
 		}
 		buffer = codec.AppendString(appendClause(buffer, clauseHolder, condition.Container), condition.Holder)
+	}
+	for index := range o.Increments {
+		var err error
+		if buffer, err = appendIncrement(buffer, &o.Increments[index]); err != nil {
+			return nil, err
+		}
 	}
 	for index := range o.Writes {
 		var err error
@@ -168,13 +195,13 @@ func appendClause(buffer []byte, kind clauseKind, key string) []byte {
 
 // walkClauses decodes and validates payload, calling visit for each valid
 // clause until it returns false. A later clause can still be malformed.
-func walkClauses(payload []byte, allowsEncodings bool, visit func(clause) bool) error {
+func walkClauses(payload []byte, isVersion2 bool, visit func(clause) bool) error {
 	reader := codec.NewReader(payload)
 	reader.ReadVersion("records operation", payloadVersion)
-	hasWrite := false
+	stage := stageConditions
 	for count := 1; reader.Len() > 0; count++ {
 		next := clause{kind: clauseKind(reader.ReadUint8()), key: reader.ReadLimitedBytes(MaxKeyBytes)}
-		if next.kind == clauseEncodedPut && allowsEncodings {
+		if next.kind == clauseEncodedPut && isVersion2 {
 			next.kind, next.encoding = clausePut, Encoding(reader.ReadSize(int(EncodingBase64)))
 		}
 		switch next.kind {
@@ -184,23 +211,27 @@ func walkClauses(payload []byte, allowsEncodings bool, visit func(clause) bool) 
 			next.version = reader.ReadUint()
 		case clauseDelete:
 		default:
-			reader.Fail("clause %d has unknown kind %d", count, next.kind)
+			if next.kind != clauseIncrement || !isVersion2 {
+				reader.Fail("clause %d has unknown kind %d", count, next.kind)
+			}
+			next.value = reader.ReadBytes()
 		}
-		isWrite := next.kind == clausePut || next.kind == clauseDelete
 		switch {
 		case count > MaxClauseCount:
 			reader.Fail("records operation has over %d clauses", MaxClauseCount)
 		case len(next.key) == 0 || !utf8.Valid(next.key):
 			reader.Fail("key of clause %d is empty or not valid UTF-8", count)
-		case hasWrite && !isWrite:
+		case stage == stageWrites && next.kind == clauseIncrement:
+			reader.Fail("clause %d is an increment after a put or delete", count)
+		case next.kind.getStage() < stage:
 			reader.Fail("clause %d is a condition after a write", count)
 		}
 		if reader.Err() != nil || !visit(next) {
 			return reader.Err()
 		}
-		hasWrite = isWrite
+		stage = next.kind.getStage()
 	}
-	if !hasWrite {
+	if stage == stageConditions {
 		reader.Fail("records operation has no writes")
 	}
 	return reader.Err()
@@ -209,12 +240,16 @@ func walkClauses(payload []byte, allowsEncodings bool, visit func(clause) bool) 
 // DecodeOperation reads what Operation.Encode wrote. Values alias payload.
 func DecodeOperation(payload []byte) (Operation, error) {
 	var operation Operation
+	var incrementErr error
 	err := walkClauses(payload, true, func(next clause) bool {
 		switch key := string(next.key); next.kind {
 		case clauseVersion:
 			operation.VersionConditions = append(operation.VersionConditions, VersionCondition{Key: key, Version: next.version})
 		case clauseHolder:
 			operation.HolderConditions = append(operation.HolderConditions, HolderCondition{Container: key, Holder: string(next.value)})
+		case clauseIncrement:
+			increment, err := next.decodeIncrement()
+			operation.Increments, incrementErr = append(operation.Increments, increment), cmp.Or(incrementErr, err)
 		default:
 			operation.Writes = append(operation.Writes, Write{
 				Key: key, Value: next.value, Encoding: next.encoding, Delete: next.kind == clauseDelete,
@@ -222,7 +257,7 @@ func DecodeOperation(payload []byte) (Operation, error) {
 		}
 		return true
 	})
-	if err != nil {
+	if err := cmp.Or(err, incrementErr); err != nil {
 		return Operation{}, err
 	}
 	return operation, nil

@@ -12,7 +12,6 @@ import (
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/codec"
-	"github.com/nerova-freight/ledger/ledger"
 )
 
 // Name is the contract's name in a transaction.
@@ -28,8 +27,12 @@ const (
 // generation. They stay exact in a JSON number for 90 generations.
 const GenerationStride uint64 = 1e14
 
-// A state row is rowVersion and the record's version, under the record's key.
-const rowVersion = 1
+// A state row is rowVersion and the record's version, under the record's key. After an increment it is
+// rowVersionWithValue, the version and the value, so that the next increment reads no entry.
+const (
+	rowVersion          = 1
+	rowVersionWithValue = 2
+)
 
 // Contract implements contract.Contract.
 type Contract struct {
@@ -44,13 +47,15 @@ func (Contract) Name() string { return Name }
 // Scope returns contract.Private.
 func (Contract) Scope() contract.Scope { return contract.Private }
 
-// Apply executes an encoded Operation. The output of a commit is for GetWrittenVersion.
+// Apply executes an encoded Operation. The output of a commit is for GetWrittenVersion and ListNumbers.
 func (c Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	var output []byte
 	if ctx.Generation > 1 {
 		output = codec.AppendUint(nil, ctx.Generation-1)
 	}
-	row := codec.AppendUint(append(ctx.Scratch, rowVersion), GetWrittenVersion(ctx.Index, output))
+	version := GetWrittenVersion(ctx.Index, output)
+	row := codec.AppendUint(append(ctx.Scratch, rowVersion), version)
+	var increments incrementer
 	var outcome contract.Outcome
 	err := walkClauses(payload, ctx.Version != 1, func(next clause) bool {
 		switch next.kind {
@@ -58,6 +63,8 @@ func (c Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome 
 			ctx.State.Put(next.key, row)
 		case clauseDelete:
 			ctx.State.Delete(next.key)
+		case clauseIncrement:
+			outcome = increments.applyClause(ctx, next, version)
 		case clauseVersion:
 			outcome = checkVersion(ctx.State, next.key, next.version)
 		case clauseHolder:
@@ -67,6 +74,9 @@ func (c Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome 
 	})
 	if err != nil {
 		return contract.Reject(contract.CodeMalformed, "%v", err)
+	}
+	if increments.output != nil {
+		output = append(codec.AppendUint(nil, version/GenerationStride), increments.output...)
 	}
 	if outcome.IsCommitted() {
 		outcome.Output = output
@@ -112,18 +122,29 @@ func GetVersion(state contract.Reader, key string) (uint64, error) {
 }
 
 func getVersion(state contract.Reader, key []byte) (uint64, error) {
+	version, _, err := readRow(state, key)
+	return version, err
+}
+
+// readRow returns version 0 for an absent record. value is empty unless an increment wrote the record.
+func readRow(state contract.Reader, key []byte) (version uint64, value []byte, err error) {
 	row, found := state.Get(key)
 	if !found {
-		return 0, nil
+		return 0, nil, nil
 	}
 	return decodeRow(row)
 }
 
-func decodeRow(row []byte) (uint64, error) {
+func decodeRow(row []byte) (version uint64, value []byte, err error) {
 	reader := codec.NewReader(row)
-	reader.ReadVersion("record row", rowVersion)
-	version := reader.ReadUint()
-	return version, reader.Finish()
+	if len(row) > 0 && row[0] == rowVersionWithValue {
+		reader.ReadUint8()
+		version, value = reader.ReadUint(), reader.ReadRest()
+	} else {
+		reader.ReadVersion("record row", rowVersion)
+		version = reader.ReadUint()
+	}
+	return version, value, reader.Finish()
 }
 
 // Record is one version of a key's value.
@@ -134,6 +155,8 @@ type Record struct {
 	Version  uint64
 	// Time is the commit time in Unix milliseconds.
 	Time int64
+	// IsDeleted is set only by ListChanges.
+	IsDeleted bool
 }
 
 // ReadRecord returns the value that the private entry of version wrote under key.
@@ -143,15 +166,12 @@ func ReadRecord(readEntry contract.EntryFunc, key string, version uint64) (Recor
 		return Record{}, err
 	}
 	record, found := Record{Key: key, Version: version, Time: entry.Time}, false
-	if entry.Kind == ledger.KindPrivate && entry.Transaction.Contract == Name && entry.Outcome.IsCommitted() {
-		err = walkClauses(entry.Transaction.Payload, true, func(next clause) bool {
-			if (next.kind == clausePut || next.kind == clauseDelete) && string(next.key) == key {
-				record.Value, record.Encoding = next.value, next.encoding
-				found = next.kind == clausePut
-			}
-			return true
-		})
-	}
+	err = walkWrites(&entry, func(next clause) {
+		if string(next.key) == key {
+			record.Value, record.Encoding = next.value, next.encoding
+			found = next.kind != clauseDelete
+		}
+	})
 	if err == nil && !found {
 		// The key is private, and errors reach logs.
 		err = fmt.Errorf("private entry %d does not write the requested record", version)

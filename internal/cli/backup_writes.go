@@ -49,14 +49,14 @@ func printWrites(encoder *json.Encoder, index uint64, entry *ledger.Entry) error
 		return nil
 	}
 	line := storedWrite{Index: index, Time: time.UnixMilli(entry.Time).UTC(), Contract: entry.Transaction.Contract}
-	operation, err := records.DecodeOperation(entry.Transaction.Payload)
+	changes, err := records.ListChanges(entry, index, "")
 	if line.Contract != records.Name || err != nil {
 		line.Payload = entry.Transaction.Payload
 		return encoder.Encode(line)
 	}
-	for _, write := range operation.Writes {
+	for _, write := range changes {
 		line.Key = write.Key
-		line.Value, line.IsDeleted = write.Value, write.Delete
+		line.Value, line.IsDeleted = write.Value, write.IsDeleted
 		if err := encoder.Encode(line); err != nil {
 			return err
 		}

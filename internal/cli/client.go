@@ -190,6 +190,9 @@ func summarizeResult(result *nerovav1.Result) string {
 	}
 	parts := appendLabeled(nil, "", result.Action)
 	parts = appendLabeled(parts, "holder ", result.Holder)
+	for _, number := range result.Numbers {
+		parts = append(parts, fmt.Sprintf("now %d", number))
+	}
 	if result.Version != 0 {
 		parts = append(parts, fmt.Sprintf("version %d", result.Version))
 	}
@@ -201,7 +204,7 @@ func summarizeResult(result *nerovav1.Result) string {
 
 // summarizeTransaction returns an operation's name and its subject.
 func summarizeTransaction(transaction *nerovav1.Transaction) string {
-	parts := appendLabeled([]string{transaction.GetOperationName()}, "", transaction.GetPut().GetKey()+transaction.GetDelete().GetKey())
+	parts := appendLabeled([]string{transaction.GetOperationName()}, "", getRecordKey(transaction))
 	parts = appendLabeled(parts, "", transaction.GetCall().GetContract())
 	if _, arguments := transaction.GetCustody(); arguments != nil {
 		parts = appendLabeled(appendLabeled(parts, "", arguments.Container), "to ", arguments.To)

@@ -183,7 +183,7 @@ func formatExportRow(entry *nerovav1.Entry) []string {
 		entry.Position, commitTime, entry.Origin, operation, status, result.GetAction(), result.GetCode(), result.GetReason(), version,
 		custody.GetContainer(), result.GetHolder(), entry.Giver, entry.Receiver, custody.GetEventType(), custody.GetEventTime(),
 		custody.GetLocation(), custody.GetLoad(), strings.Join(custody.GetSeals(), ";"), custody.GetRemark(), custody.GetOutsideParty(),
-		transaction.GetPut().GetKey() + transaction.GetDelete().GetKey(),
+		getRecordKey(transaction),
 		custody.GetVessel(), custody.GetVoyage(), custody.GetFacility(), detailsAccess, formatJSONCell(document),
 	}
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -18,7 +19,8 @@ const maxListedValueLength = 80
 
 func newRecordCommand(flags *globalFlags) *cobra.Command {
 	return newGroupCommand("record", "Write and read private records, which never leave the company",
-		newRecordPutCommand(flags), newRecordGetCommand(flags), newRecordDeleteCommand(flags), newRecordListCommand(flags))
+		newRecordPutCommand(flags), newRecordGetCommand(flags), newRecordDeleteCommand(flags), newRecordListCommand(flags),
+		newRecordIncrementCommand(flags), newRecordHistoryCommand(flags), newRecordWatchCommand(flags))
 }
 
 // conditionFlags holds the conditions of a record write.
@@ -99,14 +101,48 @@ func newRecordDeleteCommand(flags *globalFlags) *cobra.Command {
 	}))
 }
 
+func newRecordIncrementCommand(flags *globalFlags) *cobra.Command {
+	increment := &nerovav1.Increment{}
+	var minimum, maximum int64
+	command := newWriteCommand(flags, &cobra.Command{
+		Use:     "increment KEY",
+		Short:   "Add to a record that is an integer, or to an integer field of a JSON record",
+		Example: "  nerova record increment voyage/V42 --field free_slots --by -2 --min 0",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, call *clientCall, arguments []string) error {
+		increment.Key = arguments[0]
+		if call.command.Flags().Changed("min") {
+			increment.Min = &minimum
+		}
+		if call.command.Flags().Changed("max") {
+			increment.Max = &maximum
+		}
+		return call.submit(ctx, client.Increment(increment))
+	})
+	command.Flags().StringVar(&increment.Field, "field", "", "the `NAME` of a field of the record's JSON object")
+	command.Flags().Int64Var(&increment.By, "by", 1, "the `NUMBER` to add")
+	command.Flags().Int64Var(&minimum, "min", 0, "reject if the result would be below this `NUMBER`")
+	command.Flags().Int64Var(&maximum, "max", 0, "reject if the result would be above this `NUMBER`")
+	return command
+}
+
+func (c *clientCall) readRecord(ctx context.Context, key, position string) (*nerovav1.Record, error) {
+	if position != "" {
+		return c.GetRecordAt(ctx, key, position)
+	}
+	request := &nerovav1.GetRecordRequest{Key: key, MinimumPosition: c.minimumPosition, Linearizable: !c.isLocal}
+	return c.GetRecord(ctx, request)
+}
+
 func newRecordGetCommand(flags *globalFlags) *cobra.Command {
 	var isRaw bool
+	var position string
 	command := newReadCommand(flags, &cobra.Command{
 		Use:   "get KEY",
 		Short: "Print a record's value; --json adds its version",
 		Args:  cobra.ExactArgs(1),
 	}, func(ctx context.Context, call *clientCall, arguments []string) error {
-		record, err := call.GetRecord(ctx, &nerovav1.GetRecordRequest{Key: arguments[0], MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal})
+		record, err := call.readRecord(ctx, arguments[0], position)
 		if err != nil {
 			return err
 		}
@@ -119,6 +155,7 @@ func newRecordGetCommand(flags *globalFlags) *cobra.Command {
 		_, err = call.command.OutOrStdout().Write(record.Value)
 		return err
 	})
+	command.Flags().StringVar(&position, "at", "", "read the record as it was at this private `POSITION`")
 	command.Flags().BoolVar(&isRaw, "raw", false, "print exactly the value's bytes, without the newline that ends a text value")
 	return command
 }
@@ -143,13 +180,26 @@ func newRecordListCommand(flags *globalFlags) *cobra.Command {
 		return call.printMessage(&nerovav1.ListRecordsResponse{Records: records, NextPageToken: pageToken}, func(output io.Writer) {
 			fmt.Fprintln(output, "KEY\tVERSION\tVALUE")
 			for _, record := range records {
-				value := fmt.Sprintf("%.*s", maxListedValueLength, record.Value)
-				if len(value) < len(record.Value) {
-					value += "..."
-				}
-				fmt.Fprintf(output, "%s\t%d\t%s\n", escapeText(record.Key), record.Version, escapeText(strings.ToValidUTF8(value, "\uFFFD")))
+				fmt.Fprintf(output, "%s\t%d\t%s\n", escapeText(record.Key), record.Version, formatValue(record))
 			}
 			printNextPage(output, pageToken)
 		})
 	}))
+}
+
+// formatValue returns the start of a record's value, on one line.
+func formatValue(record *nerovav1.Record) string {
+	if record.GetDeleted() {
+		return "(deleted)"
+	}
+	value := fmt.Sprintf("%.*s", maxListedValueLength, record.Value)
+	if len(value) < len(record.Value) {
+		value += "..."
+	}
+	return escapeText(strings.ToValidUTF8(value, "\uFFFD"))
+}
+
+// getRecordKey returns the key of a transaction on one record, or "".
+func getRecordKey(transaction *nerovav1.Transaction) string {
+	return cmp.Or(transaction.GetPut().GetKey(), transaction.GetDelete().GetKey(), transaction.GetIncrement().GetKey())
 }

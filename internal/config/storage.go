@@ -29,6 +29,10 @@ type Storage struct {
 	TransferRate ByteSize `toml:"transfer_rate,omitempty"`
 	// IndexMemory limits the filters and indexes of the state that are held in memory.
 	IndexMemory ByteSize `toml:"index_memory,omitempty"`
+	// IndexHistoryOnDemand indexes the history of records only when a client asks for one, which saves up to 15 bytes
+	// of disk for each write until then. It is off because that first request waits for the whole chain to be read. Set
+	// it if no client reads histories (journal/bookings.md).
+	IndexHistoryOnDemand bool `toml:"index_history_on_demand,omitempty"`
 	// DiskReserve is the free space below which the node refuses new writes.
 	DiskReserve ByteSize `toml:"disk_reserve,omitempty"`
 }

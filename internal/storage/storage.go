@@ -17,6 +17,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/keyindex"
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
@@ -113,6 +114,8 @@ type Storage struct {
 	State   *state.Store
 	Private *chain.Chain
 	Shared  *chain.Chain
+	// RecordIndex indexes Private.
+	RecordIndex *keyindex.Index
 
 	lanes       [chainCount]Lane
 	tree        *lsm.Tree
@@ -158,6 +161,7 @@ func openDirectory(paths layout, name string, options Options) (*Storage, error)
 	for _, id := range ChainIDs {
 		s.lanes[id] = Lane{State: stores[id], Chain: s.GetChain(id)}
 	}
+	s.RecordIndex = keyindex.New(s.tree, s.Private)
 	return s, nil
 }
 

@@ -5,7 +5,7 @@ import "google.golang.org/protobuf/reflect/protoreflect"
 // IsShared reports whether the transaction goes to the shared chain, where every member sees it.
 func (x *Transaction) IsShared() bool {
 	switch operation := x.GetOperation().(type) {
-	case nil, *Transaction_Put, *Transaction_Delete, *Transaction_Update:
+	case nil, *Transaction_Put, *Transaction_Delete, *Transaction_Update, *Transaction_Increment:
 		return false
 	case *Transaction_Call:
 		return operation.Call.GetShared()

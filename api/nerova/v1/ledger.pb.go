@@ -898,7 +898,7 @@ const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\x14invalid_transactions\x18\x03 \x03(\v2\x1d.nerova.v1.InvalidTransactionR\x13invalidTransactions\"D\n" +
 	"\x12InvalidTransaction\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage2\x93\v\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage2\xd6\f\n" +
 	"\x06Ledger\x12=\n" +
 	"\x06Submit\x12\x18.nerova.v1.SubmitRequest\x1a\x19.nerova.v1.SubmitResponse\x12E\n" +
 	"\n" +
@@ -906,7 +906,9 @@ const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\tMultiplex\x12\x1b.nerova.v1.MultiplexRequest\x1a\x1c.nerova.v1.MultiplexResponse(\x010\x01\x12=\n" +
 	"\x06Import\x12\x18.nerova.v1.ImportRequest\x1a\x19.nerova.v1.ImportResponse\x12;\n" +
 	"\tGetRecord\x12\x1b.nerova.v1.GetRecordRequest\x1a\x11.nerova.v1.Record\x12L\n" +
-	"\vListRecords\x12\x1d.nerova.v1.ListRecordsRequest\x1a\x1e.nerova.v1.ListRecordsResponse\x12D\n" +
+	"\vListRecords\x12\x1d.nerova.v1.ListRecordsRequest\x1a\x1e.nerova.v1.ListRecordsResponse\x12a\n" +
+	"\x12ListRecordVersions\x12$.nerova.v1.ListRecordVersionsRequest\x1a%.nerova.v1.ListRecordVersionsResponse\x12^\n" +
+	"\x11ListRecordChanges\x12#.nerova.v1.ListRecordChangesRequest\x1a$.nerova.v1.ListRecordChangesResponse\x12D\n" +
 	"\fGetContainer\x12\x1e.nerova.v1.GetContainerRequest\x1a\x14.nerova.v1.Container\x12;\n" +
 	"\tGetHolder\x12\x1b.nerova.v1.GetHolderRequest\x1a\x11.nerova.v1.Holder\x12I\n" +
 	"\n" +
@@ -938,51 +940,55 @@ func file_nerova_v1_ledger_proto_rawDescGZIP() []byte {
 
 var file_nerova_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_nerova_v1_ledger_proto_goTypes = []any{
-	(*SubmitRequest)(nil),           // 0: nerova.v1.SubmitRequest
-	(*SubmitResponse)(nil),          // 1: nerova.v1.SubmitResponse
-	(*GetRequestRequest)(nil),       // 2: nerova.v1.GetRequestRequest
-	(*GetStateRequest)(nil),         // 3: nerova.v1.GetStateRequest
-	(*StateRow)(nil),                // 4: nerova.v1.StateRow
-	(*MultiplexRequest)(nil),        // 5: nerova.v1.MultiplexRequest
-	(*Call)(nil),                    // 6: nerova.v1.Call
-	(*MultiplexResponse)(nil),       // 7: nerova.v1.MultiplexResponse
-	(*Reply)(nil),                   // 8: nerova.v1.Reply
-	(*Error)(nil),                   // 9: nerova.v1.Error
-	(*InvalidTransaction)(nil),      // 10: nerova.v1.InvalidTransaction
-	(*Transaction)(nil),             // 11: nerova.v1.Transaction
-	(Status)(0),                     // 12: nerova.v1.Status
-	(*Result)(nil),                  // 13: nerova.v1.Result
-	(*GetRecordRequest)(nil),        // 14: nerova.v1.GetRecordRequest
-	(*GetContainerRequest)(nil),     // 15: nerova.v1.GetContainerRequest
-	(*Record)(nil),                  // 16: nerova.v1.Record
-	(*Container)(nil),               // 17: nerova.v1.Container
-	(*ImportRequest)(nil),           // 18: nerova.v1.ImportRequest
-	(*ListRecordsRequest)(nil),      // 19: nerova.v1.ListRecordsRequest
-	(*GetHolderRequest)(nil),        // 20: nerova.v1.GetHolderRequest
-	(*GetHistoryRequest)(nil),       // 21: nerova.v1.GetHistoryRequest
-	(*ListContainersRequest)(nil),   // 22: nerova.v1.ListContainersRequest
-	(*ListCorrectionsRequest)(nil),  // 23: nerova.v1.ListCorrectionsRequest
-	(*ListAgreementsRequest)(nil),   // 24: nerova.v1.ListAgreementsRequest
-	(*GetConfigurationRequest)(nil), // 25: nerova.v1.GetConfigurationRequest
-	(*ListEvidenceRequest)(nil),     // 26: nerova.v1.ListEvidenceRequest
-	(*GetEntryRequest)(nil),         // 27: nerova.v1.GetEntryRequest
-	(*ListEntriesRequest)(nil),      // 28: nerova.v1.ListEntriesRequest
-	(*WatchRequest)(nil),            // 29: nerova.v1.WatchRequest
-	(*GetReceiptRequest)(nil),       // 30: nerova.v1.GetReceiptRequest
-	(*GetStatusRequest)(nil),        // 31: nerova.v1.GetStatusRequest
-	(*ImportResponse)(nil),          // 32: nerova.v1.ImportResponse
-	(*ListRecordsResponse)(nil),     // 33: nerova.v1.ListRecordsResponse
-	(*Holder)(nil),                  // 34: nerova.v1.Holder
-	(*GetHistoryResponse)(nil),      // 35: nerova.v1.GetHistoryResponse
-	(*ListContainersResponse)(nil),  // 36: nerova.v1.ListContainersResponse
-	(*ListCorrectionsResponse)(nil), // 37: nerova.v1.ListCorrectionsResponse
-	(*ListAgreementsResponse)(nil),  // 38: nerova.v1.ListAgreementsResponse
-	(*Configuration)(nil),           // 39: nerova.v1.Configuration
-	(*ListEvidenceResponse)(nil),    // 40: nerova.v1.ListEvidenceResponse
-	(*Entry)(nil),                   // 41: nerova.v1.Entry
-	(*EntryPage)(nil),               // 42: nerova.v1.EntryPage
-	(*Receipt)(nil),                 // 43: nerova.v1.Receipt
-	(*NodeStatus)(nil),              // 44: nerova.v1.NodeStatus
+	(*SubmitRequest)(nil),              // 0: nerova.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 1: nerova.v1.SubmitResponse
+	(*GetRequestRequest)(nil),          // 2: nerova.v1.GetRequestRequest
+	(*GetStateRequest)(nil),            // 3: nerova.v1.GetStateRequest
+	(*StateRow)(nil),                   // 4: nerova.v1.StateRow
+	(*MultiplexRequest)(nil),           // 5: nerova.v1.MultiplexRequest
+	(*Call)(nil),                       // 6: nerova.v1.Call
+	(*MultiplexResponse)(nil),          // 7: nerova.v1.MultiplexResponse
+	(*Reply)(nil),                      // 8: nerova.v1.Reply
+	(*Error)(nil),                      // 9: nerova.v1.Error
+	(*InvalidTransaction)(nil),         // 10: nerova.v1.InvalidTransaction
+	(*Transaction)(nil),                // 11: nerova.v1.Transaction
+	(Status)(0),                        // 12: nerova.v1.Status
+	(*Result)(nil),                     // 13: nerova.v1.Result
+	(*GetRecordRequest)(nil),           // 14: nerova.v1.GetRecordRequest
+	(*GetContainerRequest)(nil),        // 15: nerova.v1.GetContainerRequest
+	(*Record)(nil),                     // 16: nerova.v1.Record
+	(*Container)(nil),                  // 17: nerova.v1.Container
+	(*ImportRequest)(nil),              // 18: nerova.v1.ImportRequest
+	(*ListRecordsRequest)(nil),         // 19: nerova.v1.ListRecordsRequest
+	(*ListRecordVersionsRequest)(nil),  // 20: nerova.v1.ListRecordVersionsRequest
+	(*ListRecordChangesRequest)(nil),   // 21: nerova.v1.ListRecordChangesRequest
+	(*GetHolderRequest)(nil),           // 22: nerova.v1.GetHolderRequest
+	(*GetHistoryRequest)(nil),          // 23: nerova.v1.GetHistoryRequest
+	(*ListContainersRequest)(nil),      // 24: nerova.v1.ListContainersRequest
+	(*ListCorrectionsRequest)(nil),     // 25: nerova.v1.ListCorrectionsRequest
+	(*ListAgreementsRequest)(nil),      // 26: nerova.v1.ListAgreementsRequest
+	(*GetConfigurationRequest)(nil),    // 27: nerova.v1.GetConfigurationRequest
+	(*ListEvidenceRequest)(nil),        // 28: nerova.v1.ListEvidenceRequest
+	(*GetEntryRequest)(nil),            // 29: nerova.v1.GetEntryRequest
+	(*ListEntriesRequest)(nil),         // 30: nerova.v1.ListEntriesRequest
+	(*WatchRequest)(nil),               // 31: nerova.v1.WatchRequest
+	(*GetReceiptRequest)(nil),          // 32: nerova.v1.GetReceiptRequest
+	(*GetStatusRequest)(nil),           // 33: nerova.v1.GetStatusRequest
+	(*ImportResponse)(nil),             // 34: nerova.v1.ImportResponse
+	(*ListRecordsResponse)(nil),        // 35: nerova.v1.ListRecordsResponse
+	(*ListRecordVersionsResponse)(nil), // 36: nerova.v1.ListRecordVersionsResponse
+	(*ListRecordChangesResponse)(nil),  // 37: nerova.v1.ListRecordChangesResponse
+	(*Holder)(nil),                     // 38: nerova.v1.Holder
+	(*GetHistoryResponse)(nil),         // 39: nerova.v1.GetHistoryResponse
+	(*ListContainersResponse)(nil),     // 40: nerova.v1.ListContainersResponse
+	(*ListCorrectionsResponse)(nil),    // 41: nerova.v1.ListCorrectionsResponse
+	(*ListAgreementsResponse)(nil),     // 42: nerova.v1.ListAgreementsResponse
+	(*Configuration)(nil),              // 43: nerova.v1.Configuration
+	(*ListEvidenceResponse)(nil),       // 44: nerova.v1.ListEvidenceResponse
+	(*Entry)(nil),                      // 45: nerova.v1.Entry
+	(*EntryPage)(nil),                  // 46: nerova.v1.EntryPage
+	(*Receipt)(nil),                    // 47: nerova.v1.Receipt
+	(*NodeStatus)(nil),                 // 48: nerova.v1.NodeStatus
 }
 var file_nerova_v1_ledger_proto_depIdxs = []int32{
 	11, // 0: nerova.v1.SubmitRequest.transactions:type_name -> nerova.v1.Transaction
@@ -1004,42 +1010,46 @@ var file_nerova_v1_ledger_proto_depIdxs = []int32{
 	18, // 16: nerova.v1.Ledger.Import:input_type -> nerova.v1.ImportRequest
 	14, // 17: nerova.v1.Ledger.GetRecord:input_type -> nerova.v1.GetRecordRequest
 	19, // 18: nerova.v1.Ledger.ListRecords:input_type -> nerova.v1.ListRecordsRequest
-	15, // 19: nerova.v1.Ledger.GetContainer:input_type -> nerova.v1.GetContainerRequest
-	20, // 20: nerova.v1.Ledger.GetHolder:input_type -> nerova.v1.GetHolderRequest
-	21, // 21: nerova.v1.Ledger.GetHistory:input_type -> nerova.v1.GetHistoryRequest
-	22, // 22: nerova.v1.Ledger.ListContainers:input_type -> nerova.v1.ListContainersRequest
-	23, // 23: nerova.v1.Ledger.ListCorrections:input_type -> nerova.v1.ListCorrectionsRequest
-	24, // 24: nerova.v1.Ledger.ListAgreements:input_type -> nerova.v1.ListAgreementsRequest
-	25, // 25: nerova.v1.Ledger.GetConfiguration:input_type -> nerova.v1.GetConfigurationRequest
-	26, // 26: nerova.v1.Ledger.ListEvidence:input_type -> nerova.v1.ListEvidenceRequest
-	3,  // 27: nerova.v1.Ledger.GetState:input_type -> nerova.v1.GetStateRequest
-	27, // 28: nerova.v1.Ledger.GetEntry:input_type -> nerova.v1.GetEntryRequest
-	28, // 29: nerova.v1.Ledger.ListEntries:input_type -> nerova.v1.ListEntriesRequest
-	29, // 30: nerova.v1.Ledger.Watch:input_type -> nerova.v1.WatchRequest
-	30, // 31: nerova.v1.Ledger.GetReceipt:input_type -> nerova.v1.GetReceiptRequest
-	31, // 32: nerova.v1.Ledger.GetStatus:input_type -> nerova.v1.GetStatusRequest
-	1,  // 33: nerova.v1.Ledger.Submit:output_type -> nerova.v1.SubmitResponse
-	1,  // 34: nerova.v1.Ledger.GetRequest:output_type -> nerova.v1.SubmitResponse
-	7,  // 35: nerova.v1.Ledger.Multiplex:output_type -> nerova.v1.MultiplexResponse
-	32, // 36: nerova.v1.Ledger.Import:output_type -> nerova.v1.ImportResponse
-	16, // 37: nerova.v1.Ledger.GetRecord:output_type -> nerova.v1.Record
-	33, // 38: nerova.v1.Ledger.ListRecords:output_type -> nerova.v1.ListRecordsResponse
-	17, // 39: nerova.v1.Ledger.GetContainer:output_type -> nerova.v1.Container
-	34, // 40: nerova.v1.Ledger.GetHolder:output_type -> nerova.v1.Holder
-	35, // 41: nerova.v1.Ledger.GetHistory:output_type -> nerova.v1.GetHistoryResponse
-	36, // 42: nerova.v1.Ledger.ListContainers:output_type -> nerova.v1.ListContainersResponse
-	37, // 43: nerova.v1.Ledger.ListCorrections:output_type -> nerova.v1.ListCorrectionsResponse
-	38, // 44: nerova.v1.Ledger.ListAgreements:output_type -> nerova.v1.ListAgreementsResponse
-	39, // 45: nerova.v1.Ledger.GetConfiguration:output_type -> nerova.v1.Configuration
-	40, // 46: nerova.v1.Ledger.ListEvidence:output_type -> nerova.v1.ListEvidenceResponse
-	4,  // 47: nerova.v1.Ledger.GetState:output_type -> nerova.v1.StateRow
-	41, // 48: nerova.v1.Ledger.GetEntry:output_type -> nerova.v1.Entry
-	42, // 49: nerova.v1.Ledger.ListEntries:output_type -> nerova.v1.EntryPage
-	42, // 50: nerova.v1.Ledger.Watch:output_type -> nerova.v1.EntryPage
-	43, // 51: nerova.v1.Ledger.GetReceipt:output_type -> nerova.v1.Receipt
-	44, // 52: nerova.v1.Ledger.GetStatus:output_type -> nerova.v1.NodeStatus
-	33, // [33:53] is the sub-list for method output_type
-	13, // [13:33] is the sub-list for method input_type
+	20, // 19: nerova.v1.Ledger.ListRecordVersions:input_type -> nerova.v1.ListRecordVersionsRequest
+	21, // 20: nerova.v1.Ledger.ListRecordChanges:input_type -> nerova.v1.ListRecordChangesRequest
+	15, // 21: nerova.v1.Ledger.GetContainer:input_type -> nerova.v1.GetContainerRequest
+	22, // 22: nerova.v1.Ledger.GetHolder:input_type -> nerova.v1.GetHolderRequest
+	23, // 23: nerova.v1.Ledger.GetHistory:input_type -> nerova.v1.GetHistoryRequest
+	24, // 24: nerova.v1.Ledger.ListContainers:input_type -> nerova.v1.ListContainersRequest
+	25, // 25: nerova.v1.Ledger.ListCorrections:input_type -> nerova.v1.ListCorrectionsRequest
+	26, // 26: nerova.v1.Ledger.ListAgreements:input_type -> nerova.v1.ListAgreementsRequest
+	27, // 27: nerova.v1.Ledger.GetConfiguration:input_type -> nerova.v1.GetConfigurationRequest
+	28, // 28: nerova.v1.Ledger.ListEvidence:input_type -> nerova.v1.ListEvidenceRequest
+	3,  // 29: nerova.v1.Ledger.GetState:input_type -> nerova.v1.GetStateRequest
+	29, // 30: nerova.v1.Ledger.GetEntry:input_type -> nerova.v1.GetEntryRequest
+	30, // 31: nerova.v1.Ledger.ListEntries:input_type -> nerova.v1.ListEntriesRequest
+	31, // 32: nerova.v1.Ledger.Watch:input_type -> nerova.v1.WatchRequest
+	32, // 33: nerova.v1.Ledger.GetReceipt:input_type -> nerova.v1.GetReceiptRequest
+	33, // 34: nerova.v1.Ledger.GetStatus:input_type -> nerova.v1.GetStatusRequest
+	1,  // 35: nerova.v1.Ledger.Submit:output_type -> nerova.v1.SubmitResponse
+	1,  // 36: nerova.v1.Ledger.GetRequest:output_type -> nerova.v1.SubmitResponse
+	7,  // 37: nerova.v1.Ledger.Multiplex:output_type -> nerova.v1.MultiplexResponse
+	34, // 38: nerova.v1.Ledger.Import:output_type -> nerova.v1.ImportResponse
+	16, // 39: nerova.v1.Ledger.GetRecord:output_type -> nerova.v1.Record
+	35, // 40: nerova.v1.Ledger.ListRecords:output_type -> nerova.v1.ListRecordsResponse
+	36, // 41: nerova.v1.Ledger.ListRecordVersions:output_type -> nerova.v1.ListRecordVersionsResponse
+	37, // 42: nerova.v1.Ledger.ListRecordChanges:output_type -> nerova.v1.ListRecordChangesResponse
+	17, // 43: nerova.v1.Ledger.GetContainer:output_type -> nerova.v1.Container
+	38, // 44: nerova.v1.Ledger.GetHolder:output_type -> nerova.v1.Holder
+	39, // 45: nerova.v1.Ledger.GetHistory:output_type -> nerova.v1.GetHistoryResponse
+	40, // 46: nerova.v1.Ledger.ListContainers:output_type -> nerova.v1.ListContainersResponse
+	41, // 47: nerova.v1.Ledger.ListCorrections:output_type -> nerova.v1.ListCorrectionsResponse
+	42, // 48: nerova.v1.Ledger.ListAgreements:output_type -> nerova.v1.ListAgreementsResponse
+	43, // 49: nerova.v1.Ledger.GetConfiguration:output_type -> nerova.v1.Configuration
+	44, // 50: nerova.v1.Ledger.ListEvidence:output_type -> nerova.v1.ListEvidenceResponse
+	4,  // 51: nerova.v1.Ledger.GetState:output_type -> nerova.v1.StateRow
+	45, // 52: nerova.v1.Ledger.GetEntry:output_type -> nerova.v1.Entry
+	46, // 53: nerova.v1.Ledger.ListEntries:output_type -> nerova.v1.EntryPage
+	46, // 54: nerova.v1.Ledger.Watch:output_type -> nerova.v1.EntryPage
+	47, // 55: nerova.v1.Ledger.GetReceipt:output_type -> nerova.v1.Receipt
+	48, // 56: nerova.v1.Ledger.GetStatus:output_type -> nerova.v1.NodeStatus
+	35, // [35:57] is the sub-list for method output_type
+	13, // [13:35] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name

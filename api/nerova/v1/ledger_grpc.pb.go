@@ -19,26 +19,28 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Ledger_Submit_FullMethodName           = "/nerova.v1.Ledger/Submit"
-	Ledger_GetRequest_FullMethodName       = "/nerova.v1.Ledger/GetRequest"
-	Ledger_Multiplex_FullMethodName        = "/nerova.v1.Ledger/Multiplex"
-	Ledger_Import_FullMethodName           = "/nerova.v1.Ledger/Import"
-	Ledger_GetRecord_FullMethodName        = "/nerova.v1.Ledger/GetRecord"
-	Ledger_ListRecords_FullMethodName      = "/nerova.v1.Ledger/ListRecords"
-	Ledger_GetContainer_FullMethodName     = "/nerova.v1.Ledger/GetContainer"
-	Ledger_GetHolder_FullMethodName        = "/nerova.v1.Ledger/GetHolder"
-	Ledger_GetHistory_FullMethodName       = "/nerova.v1.Ledger/GetHistory"
-	Ledger_ListContainers_FullMethodName   = "/nerova.v1.Ledger/ListContainers"
-	Ledger_ListCorrections_FullMethodName  = "/nerova.v1.Ledger/ListCorrections"
-	Ledger_ListAgreements_FullMethodName   = "/nerova.v1.Ledger/ListAgreements"
-	Ledger_GetConfiguration_FullMethodName = "/nerova.v1.Ledger/GetConfiguration"
-	Ledger_ListEvidence_FullMethodName     = "/nerova.v1.Ledger/ListEvidence"
-	Ledger_GetState_FullMethodName         = "/nerova.v1.Ledger/GetState"
-	Ledger_GetEntry_FullMethodName         = "/nerova.v1.Ledger/GetEntry"
-	Ledger_ListEntries_FullMethodName      = "/nerova.v1.Ledger/ListEntries"
-	Ledger_Watch_FullMethodName            = "/nerova.v1.Ledger/Watch"
-	Ledger_GetReceipt_FullMethodName       = "/nerova.v1.Ledger/GetReceipt"
-	Ledger_GetStatus_FullMethodName        = "/nerova.v1.Ledger/GetStatus"
+	Ledger_Submit_FullMethodName             = "/nerova.v1.Ledger/Submit"
+	Ledger_GetRequest_FullMethodName         = "/nerova.v1.Ledger/GetRequest"
+	Ledger_Multiplex_FullMethodName          = "/nerova.v1.Ledger/Multiplex"
+	Ledger_Import_FullMethodName             = "/nerova.v1.Ledger/Import"
+	Ledger_GetRecord_FullMethodName          = "/nerova.v1.Ledger/GetRecord"
+	Ledger_ListRecords_FullMethodName        = "/nerova.v1.Ledger/ListRecords"
+	Ledger_ListRecordVersions_FullMethodName = "/nerova.v1.Ledger/ListRecordVersions"
+	Ledger_ListRecordChanges_FullMethodName  = "/nerova.v1.Ledger/ListRecordChanges"
+	Ledger_GetContainer_FullMethodName       = "/nerova.v1.Ledger/GetContainer"
+	Ledger_GetHolder_FullMethodName          = "/nerova.v1.Ledger/GetHolder"
+	Ledger_GetHistory_FullMethodName         = "/nerova.v1.Ledger/GetHistory"
+	Ledger_ListContainers_FullMethodName     = "/nerova.v1.Ledger/ListContainers"
+	Ledger_ListCorrections_FullMethodName    = "/nerova.v1.Ledger/ListCorrections"
+	Ledger_ListAgreements_FullMethodName     = "/nerova.v1.Ledger/ListAgreements"
+	Ledger_GetConfiguration_FullMethodName   = "/nerova.v1.Ledger/GetConfiguration"
+	Ledger_ListEvidence_FullMethodName       = "/nerova.v1.Ledger/ListEvidence"
+	Ledger_GetState_FullMethodName           = "/nerova.v1.Ledger/GetState"
+	Ledger_GetEntry_FullMethodName           = "/nerova.v1.Ledger/GetEntry"
+	Ledger_ListEntries_FullMethodName        = "/nerova.v1.Ledger/ListEntries"
+	Ledger_Watch_FullMethodName              = "/nerova.v1.Ledger/Watch"
+	Ledger_GetReceipt_FullMethodName         = "/nerova.v1.Ledger/GetReceipt"
+	Ledger_GetStatus_FullMethodName          = "/nerova.v1.Ledger/GetStatus"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -64,6 +66,10 @@ type LedgerClient interface {
 	GetRecord(ctx context.Context, in *GetRecordRequest, opts ...grpc.CallOption) (*Record, error)
 	// ListRecords returns the private records whose keys start with a prefix.
 	ListRecords(ctx context.Context, in *ListRecordsRequest, opts ...grpc.CallOption) (*ListRecordsResponse, error)
+	// ListRecordVersions returns the history of a private record.
+	ListRecordVersions(ctx context.Context, in *ListRecordVersionsRequest, opts ...grpc.CallOption) (*ListRecordVersionsResponse, error)
+	// ListRecordChanges returns the changes of the private records whose keys start with a prefix.
+	ListRecordChanges(ctx context.Context, in *ListRecordChangesRequest, opts ...grpc.CallOption) (*ListRecordChangesResponse, error)
 	// GetContainer returns a container's present custody.
 	GetContainer(ctx context.Context, in *GetContainerRequest, opts ...grpc.CallOption) (*Container, error)
 	// GetHolder returns who held a container at a given time.
@@ -159,6 +165,26 @@ func (c *ledgerClient) ListRecords(ctx context.Context, in *ListRecordsRequest, 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListRecordsResponse)
 	err := c.cc.Invoke(ctx, Ledger_ListRecords_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) ListRecordVersions(ctx context.Context, in *ListRecordVersionsRequest, opts ...grpc.CallOption) (*ListRecordVersionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListRecordVersionsResponse)
+	err := c.cc.Invoke(ctx, Ledger_ListRecordVersions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) ListRecordChanges(ctx context.Context, in *ListRecordChangesRequest, opts ...grpc.CallOption) (*ListRecordChangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListRecordChangesResponse)
+	err := c.cc.Invoke(ctx, Ledger_ListRecordChanges_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -337,6 +363,10 @@ type LedgerServer interface {
 	GetRecord(context.Context, *GetRecordRequest) (*Record, error)
 	// ListRecords returns the private records whose keys start with a prefix.
 	ListRecords(context.Context, *ListRecordsRequest) (*ListRecordsResponse, error)
+	// ListRecordVersions returns the history of a private record.
+	ListRecordVersions(context.Context, *ListRecordVersionsRequest) (*ListRecordVersionsResponse, error)
+	// ListRecordChanges returns the changes of the private records whose keys start with a prefix.
+	ListRecordChanges(context.Context, *ListRecordChangesRequest) (*ListRecordChangesResponse, error)
 	// GetContainer returns a container's present custody.
 	GetContainer(context.Context, *GetContainerRequest) (*Container, error)
 	// GetHolder returns who held a container at a given time.
@@ -392,6 +422,12 @@ func (UnimplementedLedgerServer) GetRecord(context.Context, *GetRecordRequest) (
 }
 func (UnimplementedLedgerServer) ListRecords(context.Context, *ListRecordsRequest) (*ListRecordsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRecords not implemented")
+}
+func (UnimplementedLedgerServer) ListRecordVersions(context.Context, *ListRecordVersionsRequest) (*ListRecordVersionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRecordVersions not implemented")
+}
+func (UnimplementedLedgerServer) ListRecordChanges(context.Context, *ListRecordChangesRequest) (*ListRecordChangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRecordChanges not implemented")
 }
 func (UnimplementedLedgerServer) GetContainer(context.Context, *GetContainerRequest) (*Container, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetContainer not implemented")
@@ -549,6 +585,42 @@ func _Ledger_ListRecords_Handler(srv interface{}, ctx context.Context, dec func(
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).ListRecords(ctx, req.(*ListRecordsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_ListRecordVersions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListRecordVersionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ListRecordVersions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ListRecordVersions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ListRecordVersions(ctx, req.(*ListRecordVersionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_ListRecordChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListRecordChangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ListRecordChanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ListRecordChanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ListRecordChanges(ctx, req.(*ListRecordChangesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -824,6 +896,14 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRecords",
 			Handler:    _Ledger_ListRecords_Handler,
+		},
+		{
+			MethodName: "ListRecordVersions",
+			Handler:    _Ledger_ListRecordVersions_Handler,
+		},
+		{
+			MethodName: "ListRecordChanges",
+			Handler:    _Ledger_ListRecordChanges_Handler,
 		},
 		{
 			MethodName: "GetContainer",

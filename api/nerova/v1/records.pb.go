@@ -148,6 +148,88 @@ func (x *Delete) GetExpectedVersion() uint64 {
 	return 0
 }
 
+// Increment adds to an integer in a private record, and keeps all other bytes of its value. It needs no read
+// by the client, so concurrent increments do not conflict.
+type Increment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// A member of the JSON object that the value is. If empty, the value is the integer, and an absent record is 0.
+	Field string `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"`
+	// Must not be 0.
+	By int64 `protobuf:"varint,3,opt,name=by,proto3" json:"by,omitempty"`
+	// If set, the transaction is rejected if the result would be lower.
+	Min *int64 `protobuf:"varint,4,opt,name=min,proto3,oneof" json:"min,omitempty"`
+	// If set, the transaction is rejected if the result would be higher.
+	Max           *int64 `protobuf:"varint,5,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Increment) Reset() {
+	*x = Increment{}
+	mi := &file_nerova_v1_records_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Increment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Increment) ProtoMessage() {}
+
+func (x *Increment) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_records_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Increment.ProtoReflect.Descriptor instead.
+func (*Increment) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_records_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Increment) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Increment) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *Increment) GetBy() int64 {
+	if x != nil {
+		return x.By
+	}
+	return 0
+}
+
+func (x *Increment) GetMin() int64 {
+	if x != nil && x.Min != nil {
+		return *x.Min
+	}
+	return 0
+}
+
+func (x *Increment) GetMax() int64 {
+	if x != nil && x.Max != nil {
+		return *x.Max
+	}
+	return 0
+}
+
 // Update changes several private records atomically: if any condition fails, none changes.
 type Update struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -156,13 +238,15 @@ type Update struct {
 	Deletes           []*Delete           `protobuf:"bytes,2,rep,name=deletes,proto3" json:"deletes,omitempty"`
 	VersionConditions []*VersionCondition `protobuf:"bytes,3,rep,name=version_conditions,json=versionConditions,proto3" json:"version_conditions,omitempty"`
 	HolderConditions  []*HolderCondition  `protobuf:"bytes,4,rep,name=holder_conditions,json=holderConditions,proto3" json:"holder_conditions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Their keys may repeat, but may not be among the puts and deletes. Their values may have 16 KiB together.
+	Increments    []*Increment `protobuf:"bytes,5,rep,name=increments,proto3" json:"increments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_nerova_v1_records_proto_msgTypes[2]
+	mi := &file_nerova_v1_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -174,7 +258,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_records_proto_msgTypes[2]
+	mi := &file_nerova_v1_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -187,7 +271,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_records_proto_rawDescGZIP(), []int{2}
+	return file_nerova_v1_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Update) GetPuts() []*Put {
@@ -218,6 +302,13 @@ func (x *Update) GetHolderConditions() []*HolderCondition {
 	return nil
 }
 
+func (x *Update) GetIncrements() []*Increment {
+	if x != nil {
+		return x.Increments
+	}
+	return nil
+}
+
 // VersionCondition requires a record to have a version. 0 means that it must not exist.
 type VersionCondition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -229,7 +320,7 @@ type VersionCondition struct {
 
 func (x *VersionCondition) Reset() {
 	*x = VersionCondition{}
-	mi := &file_nerova_v1_records_proto_msgTypes[3]
+	mi := &file_nerova_v1_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +332,7 @@ func (x *VersionCondition) String() string {
 func (*VersionCondition) ProtoMessage() {}
 
 func (x *VersionCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_records_proto_msgTypes[3]
+	mi := &file_nerova_v1_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +345,7 @@ func (x *VersionCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCondition.ProtoReflect.Descriptor instead.
 func (*VersionCondition) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_records_proto_rawDescGZIP(), []int{3}
+	return file_nerova_v1_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VersionCondition) GetKey() string {
@@ -282,7 +373,7 @@ type HolderCondition struct {
 
 func (x *HolderCondition) Reset() {
 	*x = HolderCondition{}
-	mi := &file_nerova_v1_records_proto_msgTypes[4]
+	mi := &file_nerova_v1_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +385,7 @@ func (x *HolderCondition) String() string {
 func (*HolderCondition) ProtoMessage() {}
 
 func (x *HolderCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_records_proto_msgTypes[4]
+	mi := &file_nerova_v1_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +398,7 @@ func (x *HolderCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderCondition.ProtoReflect.Descriptor instead.
 func (*HolderCondition) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_records_proto_rawDescGZIP(), []int{4}
+	return file_nerova_v1_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HolderCondition) GetContainer() string {
@@ -335,13 +426,16 @@ type Record struct {
 	Time *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
 	// The value_encoding of the put.
 	ValueEncoding string `protobuf:"bytes,5,opt,name=value_encoding,json=valueEncoding,proto3" json:"value_encoding,omitempty"`
+	// In a list of versions or changes: the position of the entry, and whether it deleted the record.
+	Position      string `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
+	Deleted       *bool  `protobuf:"varint,7,opt,name=deleted,proto3,oneof" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_nerova_v1_records_proto_msgTypes[5]
+	mi := &file_nerova_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +447,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_records_proto_msgTypes[5]
+	mi := &file_nerova_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +460,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_nerova_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Record) GetKey() string {
@@ -404,6 +498,20 @@ func (x *Record) GetValueEncoding() string {
 	return ""
 }
 
+func (x *Record) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
+func (x *Record) GetDeleted() bool {
+	if x != nil && x.Deleted != nil {
+		return *x.Deleted
+	}
+	return false
+}
+
 type GetRecordRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -417,7 +525,7 @@ type GetRecordRequest struct {
 
 func (x *GetRecordRequest) Reset() {
 	*x = GetRecordRequest{}
-	mi := &file_nerova_v1_records_proto_msgTypes[6]
+	mi := &file_nerova_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +537,7 @@ func (x *GetRecordRequest) String() string {
 func (*GetRecordRequest) ProtoMessage() {}
 
 func (x *GetRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_records_proto_msgTypes[6]
+	mi := &file_nerova_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +550,7 @@ func (x *GetRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordRequest.ProtoReflect.Descriptor instead.
 func (*GetRecordRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_nerova_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetRecordRequest) GetKey() string {
@@ -481,7 +589,7 @@ type ListRecordsRequest struct {
 
 func (x *ListRecordsRequest) Reset() {
 	*x = ListRecordsRequest{}
-	mi := &file_nerova_v1_records_proto_msgTypes[7]
+	mi := &file_nerova_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +601,7 @@ func (x *ListRecordsRequest) String() string {
 func (*ListRecordsRequest) ProtoMessage() {}
 
 func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_records_proto_msgTypes[7]
+	mi := &file_nerova_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +614,7 @@ func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_nerova_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListRecordsRequest) GetPrefix() string {
@@ -550,13 +658,15 @@ type ListRecordsResponse struct {
 	Records []*Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// The private position that all pages of the list show. ListRecordChanges continues after it.
+	Position      string `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRecordsResponse) Reset() {
 	*x = ListRecordsResponse{}
-	mi := &file_nerova_v1_records_proto_msgTypes[8]
+	mi := &file_nerova_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +678,7 @@ func (x *ListRecordsResponse) String() string {
 func (*ListRecordsResponse) ProtoMessage() {}
 
 func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_records_proto_msgTypes[8]
+	mi := &file_nerova_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +691,7 @@ func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ListRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_nerova_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListRecordsResponse) GetRecords() []*Record {
@@ -598,6 +708,301 @@ func (x *ListRecordsResponse) GetNextPageToken() string {
 	return ""
 }
 
+func (x *ListRecordsResponse) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
+type ListRecordVersionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// If set, a private position. The first version is then the one that the record had there.
+	At              string `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
+	PageSize        uint32 `protobuf:"varint,12,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken       string `protobuf:"bytes,13,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	MinimumPosition string `protobuf:"bytes,14,opt,name=minimum_position,json=minimumPosition,proto3" json:"minimum_position,omitempty"`
+	Linearizable    bool   `protobuf:"varint,15,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ListRecordVersionsRequest) Reset() {
+	*x = ListRecordVersionsRequest{}
+	mi := &file_nerova_v1_records_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRecordVersionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRecordVersionsRequest) ProtoMessage() {}
+
+func (x *ListRecordVersionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_records_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRecordVersionsRequest.ProtoReflect.Descriptor instead.
+func (*ListRecordVersionsRequest) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_records_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListRecordVersionsRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ListRecordVersionsRequest) GetAt() string {
+	if x != nil {
+		return x.At
+	}
+	return ""
+}
+
+func (x *ListRecordVersionsRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListRecordVersionsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListRecordVersionsRequest) GetMinimumPosition() string {
+	if x != nil {
+		return x.MinimumPosition
+	}
+	return ""
+}
+
+func (x *ListRecordVersionsRequest) GetLinearizable() bool {
+	if x != nil {
+		return x.Linearizable
+	}
+	return false
+}
+
+type ListRecordVersionsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Newest first, deletions included.
+	Versions      []*Record `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	NextPageToken string    `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRecordVersionsResponse) Reset() {
+	*x = ListRecordVersionsResponse{}
+	mi := &file_nerova_v1_records_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRecordVersionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRecordVersionsResponse) ProtoMessage() {}
+
+func (x *ListRecordVersionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_records_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRecordVersionsResponse.ProtoReflect.Descriptor instead.
+func (*ListRecordVersionsResponse) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_records_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListRecordVersionsResponse) GetVersions() []*Record {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *ListRecordVersionsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type ListRecordChangesRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Start after this private position. Empty starts at the first entry.
+	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// How long to wait for a later entry of the private chain, at most 10,000.
+	WaitMs uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// A page ends with the transaction that reaches this many changes.
+	PageSize        uint32 `protobuf:"varint,12,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	MinimumPosition string `protobuf:"bytes,14,opt,name=minimum_position,json=minimumPosition,proto3" json:"minimum_position,omitempty"`
+	Linearizable    bool   `protobuf:"varint,15,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ListRecordChangesRequest) Reset() {
+	*x = ListRecordChangesRequest{}
+	mi := &file_nerova_v1_records_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRecordChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRecordChangesRequest) ProtoMessage() {}
+
+func (x *ListRecordChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_records_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRecordChangesRequest.ProtoReflect.Descriptor instead.
+func (*ListRecordChangesRequest) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_records_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListRecordChangesRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListRecordChangesRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListRecordChangesRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *ListRecordChangesRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListRecordChangesRequest) GetMinimumPosition() string {
+	if x != nil {
+		return x.MinimumPosition
+	}
+	return ""
+}
+
+func (x *ListRecordChangesRequest) GetLinearizable() bool {
+	if x != nil {
+		return x.Linearizable
+	}
+	return false
+}
+
+type ListRecordChangesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first. It can be empty before the end.
+	Changes []*Record `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The after of the next request.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Whether cursor is the last position that the node has.
+	AtEnd         bool `protobuf:"varint,3,opt,name=at_end,json=atEnd,proto3" json:"at_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRecordChangesResponse) Reset() {
+	*x = ListRecordChangesResponse{}
+	mi := &file_nerova_v1_records_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRecordChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRecordChangesResponse) ProtoMessage() {}
+
+func (x *ListRecordChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_records_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRecordChangesResponse.ProtoReflect.Descriptor instead.
+func (*ListRecordChangesResponse) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_records_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListRecordChangesResponse) GetChanges() []*Record {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ListRecordChangesResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListRecordChangesResponse) GetAtEnd() bool {
+	if x != nil {
+		return x.AtEnd
+	}
+	return false
+}
+
 var File_nerova_v1_records_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_records_proto_rawDesc = "" +
@@ -612,24 +1017,39 @@ const file_nerova_v1_records_proto_rawDesc = "" +
 	"\x06Delete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x10expected_version\x18\x02 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01B\x13\n" +
-	"\x11_expected_version\"\xee\x01\n" +
+	"\x11_expected_version\"\x81\x01\n" +
+	"\tIncrement\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05field\x18\x02 \x01(\tR\x05field\x12\x0e\n" +
+	"\x02by\x18\x03 \x01(\x03R\x02by\x12\x15\n" +
+	"\x03min\x18\x04 \x01(\x03H\x00R\x03min\x88\x01\x01\x12\x15\n" +
+	"\x03max\x18\x05 \x01(\x03H\x01R\x03max\x88\x01\x01B\x06\n" +
+	"\x04_minB\x06\n" +
+	"\x04_max\"\xa4\x02\n" +
 	"\x06Update\x12\"\n" +
 	"\x04puts\x18\x01 \x03(\v2\x0e.nerova.v1.PutR\x04puts\x12+\n" +
 	"\adeletes\x18\x02 \x03(\v2\x11.nerova.v1.DeleteR\adeletes\x12J\n" +
 	"\x12version_conditions\x18\x03 \x03(\v2\x1b.nerova.v1.VersionConditionR\x11versionConditions\x12G\n" +
-	"\x11holder_conditions\x18\x04 \x03(\v2\x1a.nerova.v1.HolderConditionR\x10holderConditions\">\n" +
+	"\x11holder_conditions\x18\x04 \x03(\v2\x1a.nerova.v1.HolderConditionR\x10holderConditions\x124\n" +
+	"\n" +
+	"increments\x18\x05 \x03(\v2\x14.nerova.v1.IncrementR\n" +
+	"increments\">\n" +
 	"\x10VersionCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"G\n" +
 	"\x0fHolderCondition\x12\x1c\n" +
 	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12\x16\n" +
-	"\x06holder\x18\x02 \x01(\tR\x06holder\"\xa1\x01\n" +
+	"\x06holder\x18\x02 \x01(\tR\x06holder\"\xe8\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12.\n" +
 	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12%\n" +
-	"\x0evalue_encoding\x18\x05 \x01(\tR\rvalueEncoding\"s\n" +
+	"\x0evalue_encoding\x18\x05 \x01(\tR\rvalueEncoding\x12\x1a\n" +
+	"\bposition\x18\x06 \x01(\tR\bposition\x12\x1d\n" +
+	"\adeleted\x18\a \x01(\bH\x00R\adeleted\x88\x01\x01B\n" +
+	"\n" +
+	"\b_deleted\"s\n" +
 	"\x10GetRecordRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
@@ -640,10 +1060,33 @@ const file_nerova_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\r \x01(\tR\tpageToken\x12)\n" +
 	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
-	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"j\n" +
+	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\x86\x01\n" +
 	"\x13ListRecordsResponse\x12+\n" +
 	"\arecords\x18\x01 \x03(\v2\x11.nerova.v1.RecordR\arecords\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageTokenB9Z7github.com/nerova-freight/ledger/api/nerova/v1;nerovav1b\x06proto3"
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\tR\bposition\"\xc8\x01\n" +
+	"\x19ListRecordVersionsRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\tR\x02at\x12\x1b\n" +
+	"\tpage_size\x18\f \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\r \x01(\tR\tpageToken\x12)\n" +
+	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
+	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"s\n" +
+	"\x1aListRecordVersionsResponse\x12-\n" +
+	"\bversions\x18\x01 \x03(\v2\x11.nerova.v1.RecordR\bversions\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xcd\x01\n" +
+	"\x18ListRecordChangesRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x17\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x1b\n" +
+	"\tpage_size\x18\f \x01(\rR\bpageSize\x12)\n" +
+	"\x10minimum_position\x18\x0e \x01(\tR\x0fminimumPosition\x12\"\n" +
+	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"w\n" +
+	"\x19ListRecordChangesResponse\x12+\n" +
+	"\achanges\x18\x01 \x03(\v2\x11.nerova.v1.RecordR\achanges\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x15\n" +
+	"\x06at_end\x18\x03 \x01(\bR\x05atEndB9Z7github.com/nerova-freight/ledger/api/nerova/v1;nerovav1b\x06proto3"
 
 var (
 	file_nerova_v1_records_proto_rawDescOnce sync.Once
@@ -657,31 +1100,39 @@ func file_nerova_v1_records_proto_rawDescGZIP() []byte {
 	return file_nerova_v1_records_proto_rawDescData
 }
 
-var file_nerova_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_nerova_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_nerova_v1_records_proto_goTypes = []any{
-	(*Put)(nil),                   // 0: nerova.v1.Put
-	(*Delete)(nil),                // 1: nerova.v1.Delete
-	(*Update)(nil),                // 2: nerova.v1.Update
-	(*VersionCondition)(nil),      // 3: nerova.v1.VersionCondition
-	(*HolderCondition)(nil),       // 4: nerova.v1.HolderCondition
-	(*Record)(nil),                // 5: nerova.v1.Record
-	(*GetRecordRequest)(nil),      // 6: nerova.v1.GetRecordRequest
-	(*ListRecordsRequest)(nil),    // 7: nerova.v1.ListRecordsRequest
-	(*ListRecordsResponse)(nil),   // 8: nerova.v1.ListRecordsResponse
-	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
+	(*Put)(nil),                        // 0: nerova.v1.Put
+	(*Delete)(nil),                     // 1: nerova.v1.Delete
+	(*Increment)(nil),                  // 2: nerova.v1.Increment
+	(*Update)(nil),                     // 3: nerova.v1.Update
+	(*VersionCondition)(nil),           // 4: nerova.v1.VersionCondition
+	(*HolderCondition)(nil),            // 5: nerova.v1.HolderCondition
+	(*Record)(nil),                     // 6: nerova.v1.Record
+	(*GetRecordRequest)(nil),           // 7: nerova.v1.GetRecordRequest
+	(*ListRecordsRequest)(nil),         // 8: nerova.v1.ListRecordsRequest
+	(*ListRecordsResponse)(nil),        // 9: nerova.v1.ListRecordsResponse
+	(*ListRecordVersionsRequest)(nil),  // 10: nerova.v1.ListRecordVersionsRequest
+	(*ListRecordVersionsResponse)(nil), // 11: nerova.v1.ListRecordVersionsResponse
+	(*ListRecordChangesRequest)(nil),   // 12: nerova.v1.ListRecordChangesRequest
+	(*ListRecordChangesResponse)(nil),  // 13: nerova.v1.ListRecordChangesResponse
+	(*timestamppb.Timestamp)(nil),      // 14: google.protobuf.Timestamp
 }
 var file_nerova_v1_records_proto_depIdxs = []int32{
-	0, // 0: nerova.v1.Update.puts:type_name -> nerova.v1.Put
-	1, // 1: nerova.v1.Update.deletes:type_name -> nerova.v1.Delete
-	3, // 2: nerova.v1.Update.version_conditions:type_name -> nerova.v1.VersionCondition
-	4, // 3: nerova.v1.Update.holder_conditions:type_name -> nerova.v1.HolderCondition
-	9, // 4: nerova.v1.Record.time:type_name -> google.protobuf.Timestamp
-	5, // 5: nerova.v1.ListRecordsResponse.records:type_name -> nerova.v1.Record
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0,  // 0: nerova.v1.Update.puts:type_name -> nerova.v1.Put
+	1,  // 1: nerova.v1.Update.deletes:type_name -> nerova.v1.Delete
+	4,  // 2: nerova.v1.Update.version_conditions:type_name -> nerova.v1.VersionCondition
+	5,  // 3: nerova.v1.Update.holder_conditions:type_name -> nerova.v1.HolderCondition
+	2,  // 4: nerova.v1.Update.increments:type_name -> nerova.v1.Increment
+	14, // 5: nerova.v1.Record.time:type_name -> google.protobuf.Timestamp
+	6,  // 6: nerova.v1.ListRecordsResponse.records:type_name -> nerova.v1.Record
+	6,  // 7: nerova.v1.ListRecordVersionsResponse.versions:type_name -> nerova.v1.Record
+	6,  // 8: nerova.v1.ListRecordChangesResponse.changes:type_name -> nerova.v1.Record
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_records_proto_init() }
@@ -691,13 +1142,15 @@ func file_nerova_v1_records_proto_init() {
 	}
 	file_nerova_v1_records_proto_msgTypes[0].OneofWrappers = []any{}
 	file_nerova_v1_records_proto_msgTypes[1].OneofWrappers = []any{}
+	file_nerova_v1_records_proto_msgTypes[2].OneofWrappers = []any{}
+	file_nerova_v1_records_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_records_proto_rawDesc), len(file_nerova_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,6 +8,8 @@ http:
     - { selector: nerova.v1.Ledger.GetRequest, get: "/v1/requests/{request_id=**}" }
     - { selector: nerova.v1.Ledger.GetRecord, get: "/v1/records/{key=**}" }
     - { selector: nerova.v1.Ledger.ListRecords, get: /v1/records }
+    - { selector: nerova.v1.Ledger.ListRecordVersions, get: "/v1/record-versions/{key=**}" }
+    - { selector: nerova.v1.Ledger.ListRecordChanges, get: /v1/record-changes }
     - { selector: nerova.v1.Ledger.GetContainer, get: "/v1/containers/{container}" }
     - { selector: nerova.v1.Ledger.GetHolder, get: "/v1/containers/{container}/holder" }
     - { selector: nerova.v1.Ledger.GetHistory, get: "/v1/containers/{container}/history" }

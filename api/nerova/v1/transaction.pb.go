@@ -76,8 +76,8 @@ func (Status) EnumDescriptor() ([]byte, []int) {
 	return file_nerova_v1_transaction_proto_rawDescGZIP(), []int{0}
 }
 
-// Transaction is one operation. put, delete and update are private: they never leave the company. The
-// others are shared: every member sees them, also if they are rejected, except for custody's encrypted details.
+// Transaction is one operation. put, delete, update and increment are private: they never leave the company.
+// The others are shared: every member sees them, also if they are rejected, except for custody's encrypted details.
 type Transaction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -85,6 +85,7 @@ type Transaction struct {
 	//	*Transaction_Put
 	//	*Transaction_Delete
 	//	*Transaction_Update
+	//	*Transaction_Increment
 	//	*Transaction_Register
 	//	*Transaction_Handoff
 	//	*Transaction_Accept
@@ -170,6 +171,15 @@ func (x *Transaction) GetUpdate() *Update {
 	if x != nil {
 		if x, ok := x.Operation.(*Transaction_Update); ok {
 			return x.Update
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetIncrement() *Increment {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_Increment); ok {
+			return x.Increment
 		}
 	}
 	return nil
@@ -380,6 +390,10 @@ type Transaction_Update struct {
 	Update *Update `protobuf:"bytes,3,opt,name=update,proto3,oneof"`
 }
 
+type Transaction_Increment struct {
+	Increment *Increment `protobuf:"bytes,21,opt,name=increment,proto3,oneof"`
+}
+
 type Transaction_Register struct {
 	// Claims a container for the sender. Takes as_marked.
 	Register *CustodyOperation `protobuf:"bytes,4,opt,name=register,proto3,oneof"`
@@ -495,6 +509,8 @@ func (*Transaction_Put) isTransaction_Operation() {}
 func (*Transaction_Delete) isTransaction_Operation() {}
 
 func (*Transaction_Update) isTransaction_Operation() {}
+
+func (*Transaction_Increment) isTransaction_Operation() {}
 
 func (*Transaction_Register) isTransaction_Operation() {}
 
@@ -621,7 +637,9 @@ type Result struct {
 	// After a committed governance operation.
 	Approvals *Approvals `protobuf:"bytes,8,opt,name=approvals,proto3" json:"approvals,omitempty"`
 	// After a committed call of another contract.
-	Output        []byte `protobuf:"bytes,9,opt,name=output,proto3" json:"output,omitempty"`
+	Output []byte `protobuf:"bytes,9,opt,name=output,proto3" json:"output,omitempty"`
+	// The new integer of each increment of a committed transaction.
+	Numbers       []int64 `protobuf:"varint,10,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -719,16 +737,23 @@ func (x *Result) GetOutput() []byte {
 	return nil
 }
 
+func (x *Result) GetNumbers() []int64 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
 var File_nerova_v1_transaction_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x1bnerova/v1/transaction.proto\x12\tnerova.v1\x1a\x17nerova/v1/custody.proto\x1a\x1anerova/v1/governance.proto\x1a\x17nerova/v1/records.proto\"\xde\n" +
-	"\n" +
+	"\x1bnerova/v1/transaction.proto\x12\tnerova.v1\x1a\x17nerova/v1/custody.proto\x1a\x1anerova/v1/governance.proto\x1a\x17nerova/v1/records.proto\"\x94\v\n" +
 	"\vTransaction\x12\"\n" +
 	"\x03put\x18\x01 \x01(\v2\x0e.nerova.v1.PutH\x00R\x03put\x12+\n" +
 	"\x06delete\x18\x02 \x01(\v2\x11.nerova.v1.DeleteH\x00R\x06delete\x12+\n" +
-	"\x06update\x18\x03 \x01(\v2\x11.nerova.v1.UpdateH\x00R\x06update\x129\n" +
+	"\x06update\x18\x03 \x01(\v2\x11.nerova.v1.UpdateH\x00R\x06update\x124\n" +
+	"\tincrement\x18\x15 \x01(\v2\x14.nerova.v1.IncrementH\x00R\tincrement\x129\n" +
 	"\bregister\x18\x04 \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\bregister\x127\n" +
 	"\ahandoff\x18\x05 \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\ahandoff\x125\n" +
 	"\x06accept\x18\x06 \x01(\v2\x1b.nerova.v1.CustodyOperationH\x00R\x06accept\x127\n" +
@@ -755,7 +780,7 @@ const file_nerova_v1_transaction_proto_rawDesc = "" +
 	"\fContractCall\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x16\n" +
-	"\x06shared\x18\x03 \x01(\bR\x06shared\"\x91\x02\n" +
+	"\x06shared\x18\x03 \x01(\bR\x06shared\"\xab\x02\n" +
 	"\x06Result\x12)\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x11.nerova.v1.StatusR\x06status\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\tR\bposition\x12\x18\n" +
@@ -765,7 +790,9 @@ const file_nerova_v1_transaction_proto_rawDesc = "" +
 	"\x04code\x18\x06 \x01(\tR\x04code\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x122\n" +
 	"\tapprovals\x18\b \x01(\v2\x14.nerova.v1.ApprovalsR\tapprovals\x12\x16\n" +
-	"\x06output\x18\t \x01(\fR\x06output*J\n" +
+	"\x06output\x18\t \x01(\fR\x06output\x12\x18\n" +
+	"\anumbers\x18\n" +
+	" \x03(\x03R\anumbers*J\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\f\n" +
@@ -794,42 +821,44 @@ var file_nerova_v1_transaction_proto_goTypes = []any{
 	(*Put)(nil),                 // 4: nerova.v1.Put
 	(*Delete)(nil),              // 5: nerova.v1.Delete
 	(*Update)(nil),              // 6: nerova.v1.Update
-	(*CustodyOperation)(nil),    // 7: nerova.v1.CustodyOperation
-	(*GovernanceOperation)(nil), // 8: nerova.v1.GovernanceOperation
-	(*Approvals)(nil),           // 9: nerova.v1.Approvals
+	(*Increment)(nil),           // 7: nerova.v1.Increment
+	(*CustodyOperation)(nil),    // 8: nerova.v1.CustodyOperation
+	(*GovernanceOperation)(nil), // 9: nerova.v1.GovernanceOperation
+	(*Approvals)(nil),           // 10: nerova.v1.Approvals
 }
 var file_nerova_v1_transaction_proto_depIdxs = []int32{
 	4,  // 0: nerova.v1.Transaction.put:type_name -> nerova.v1.Put
 	5,  // 1: nerova.v1.Transaction.delete:type_name -> nerova.v1.Delete
 	6,  // 2: nerova.v1.Transaction.update:type_name -> nerova.v1.Update
-	7,  // 3: nerova.v1.Transaction.register:type_name -> nerova.v1.CustodyOperation
-	7,  // 4: nerova.v1.Transaction.handoff:type_name -> nerova.v1.CustodyOperation
-	7,  // 5: nerova.v1.Transaction.accept:type_name -> nerova.v1.CustodyOperation
-	7,  // 6: nerova.v1.Transaction.decline:type_name -> nerova.v1.CustodyOperation
-	7,  // 7: nerova.v1.Transaction.cancel:type_name -> nerova.v1.CustodyOperation
-	7,  // 8: nerova.v1.Transaction.agree:type_name -> nerova.v1.CustodyOperation
-	7,  // 9: nerova.v1.Transaction.revoke:type_name -> nerova.v1.CustodyOperation
-	7,  // 10: nerova.v1.Transaction.hold:type_name -> nerova.v1.CustodyOperation
-	7,  // 11: nerova.v1.Transaction.release:type_name -> nerova.v1.CustodyOperation
-	7,  // 12: nerova.v1.Transaction.remark:type_name -> nerova.v1.CustodyOperation
-	7,  // 13: nerova.v1.Transaction.movement:type_name -> nerova.v1.CustodyOperation
-	7,  // 14: nerova.v1.Transaction.correct:type_name -> nerova.v1.CustodyOperation
-	7,  // 15: nerova.v1.Transaction.confirm_correction:type_name -> nerova.v1.CustodyOperation
-	7,  // 16: nerova.v1.Transaction.decline_correction:type_name -> nerova.v1.CustodyOperation
-	7,  // 17: nerova.v1.Transaction.annul:type_name -> nerova.v1.CustodyOperation
-	7,  // 18: nerova.v1.Transaction.receive:type_name -> nerova.v1.CustodyOperation
-	7,  // 19: nerova.v1.Transaction.retract:type_name -> nerova.v1.CustodyOperation
-	8,  // 20: nerova.v1.Transaction.propose:type_name -> nerova.v1.GovernanceOperation
-	8,  // 21: nerova.v1.Transaction.approve:type_name -> nerova.v1.GovernanceOperation
-	8,  // 22: nerova.v1.Transaction.withdraw:type_name -> nerova.v1.GovernanceOperation
-	2,  // 23: nerova.v1.Transaction.call:type_name -> nerova.v1.ContractCall
-	0,  // 24: nerova.v1.Result.status:type_name -> nerova.v1.Status
-	9,  // 25: nerova.v1.Result.approvals:type_name -> nerova.v1.Approvals
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	7,  // 3: nerova.v1.Transaction.increment:type_name -> nerova.v1.Increment
+	8,  // 4: nerova.v1.Transaction.register:type_name -> nerova.v1.CustodyOperation
+	8,  // 5: nerova.v1.Transaction.handoff:type_name -> nerova.v1.CustodyOperation
+	8,  // 6: nerova.v1.Transaction.accept:type_name -> nerova.v1.CustodyOperation
+	8,  // 7: nerova.v1.Transaction.decline:type_name -> nerova.v1.CustodyOperation
+	8,  // 8: nerova.v1.Transaction.cancel:type_name -> nerova.v1.CustodyOperation
+	8,  // 9: nerova.v1.Transaction.agree:type_name -> nerova.v1.CustodyOperation
+	8,  // 10: nerova.v1.Transaction.revoke:type_name -> nerova.v1.CustodyOperation
+	8,  // 11: nerova.v1.Transaction.hold:type_name -> nerova.v1.CustodyOperation
+	8,  // 12: nerova.v1.Transaction.release:type_name -> nerova.v1.CustodyOperation
+	8,  // 13: nerova.v1.Transaction.remark:type_name -> nerova.v1.CustodyOperation
+	8,  // 14: nerova.v1.Transaction.movement:type_name -> nerova.v1.CustodyOperation
+	8,  // 15: nerova.v1.Transaction.correct:type_name -> nerova.v1.CustodyOperation
+	8,  // 16: nerova.v1.Transaction.confirm_correction:type_name -> nerova.v1.CustodyOperation
+	8,  // 17: nerova.v1.Transaction.decline_correction:type_name -> nerova.v1.CustodyOperation
+	8,  // 18: nerova.v1.Transaction.annul:type_name -> nerova.v1.CustodyOperation
+	8,  // 19: nerova.v1.Transaction.receive:type_name -> nerova.v1.CustodyOperation
+	8,  // 20: nerova.v1.Transaction.retract:type_name -> nerova.v1.CustodyOperation
+	9,  // 21: nerova.v1.Transaction.propose:type_name -> nerova.v1.GovernanceOperation
+	9,  // 22: nerova.v1.Transaction.approve:type_name -> nerova.v1.GovernanceOperation
+	9,  // 23: nerova.v1.Transaction.withdraw:type_name -> nerova.v1.GovernanceOperation
+	2,  // 24: nerova.v1.Transaction.call:type_name -> nerova.v1.ContractCall
+	0,  // 25: nerova.v1.Result.status:type_name -> nerova.v1.Status
+	10, // 26: nerova.v1.Result.approvals:type_name -> nerova.v1.Approvals
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_transaction_proto_init() }
@@ -844,6 +873,7 @@ func file_nerova_v1_transaction_proto_init() {
 		(*Transaction_Put)(nil),
 		(*Transaction_Delete)(nil),
 		(*Transaction_Update)(nil),
+		(*Transaction_Increment)(nil),
 		(*Transaction_Register)(nil),
 		(*Transaction_Handoff)(nil),
 		(*Transaction_Accept)(nil),

@@ -4,7 +4,7 @@
 //
 //   - 64-bit integers are written as numbers; strings are accepted too;
 //   - empty strings and empty bytes are omitted, while numbers, booleans and lists are written even if
-//     they are zero, except in a custody operation and an error;
+//     they are zero, except in a custody operation, an error and a result's numbers;
 //   - a bytes field named value, config or change holds a document. If the document is valid JSON it appears
 //     as that JSON, byte for byte. Otherwise it is a string, and a sibling field such as
 //     value_encoding is "text" or "base64".
@@ -86,6 +86,9 @@ func appendMessage(buffer []byte, message protoreflect.Message) []byte {
 func isOmittedIfUnset(field protoreflect.FieldDescriptor) bool {
 	// Most fields of these messages do not apply to any one use of them.
 	if name := field.ContainingMessage().Name(); name == "CustodyOperation" || name == "Error" {
+		return true
+	}
+	if field.FullName() == "nerova.v1.Result.numbers" { // Only increments have them.
 		return true
 	}
 	if field.IsList() || field.HasPresence() {

@@ -281,6 +281,10 @@ func parseScalar(field protoreflect.FieldDescriptor, text string, isString bool)
 		if number, err := strconv.ParseUint(text, 10, 64); err == nil {
 			return protoreflect.ValueOfUint64(number), nil
 		}
+	case kind == protoreflect.Int64Kind:
+		if number, err := strconv.ParseInt(text, 10, 64); err == nil {
+			return protoreflect.ValueOfInt64(number), nil
+		}
 	case kind == protoreflect.DoubleKind:
 		if number, err := strconv.ParseFloat(text, 64); err == nil {
 			return protoreflect.ValueOfFloat64(number), nil

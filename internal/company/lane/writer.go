@@ -5,6 +5,7 @@ package lane
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/nerova-freight/ledger/contract"
@@ -110,10 +111,11 @@ func (w *Writer) AppendEntry(entry *ledger.Entry) {
 
 // Err returns an error that wraps storage.ErrDamaged once a contract has found a corrupt row.
 func (w *Writer) Err() error {
-	if err := w.Executor.Err(); err != nil {
+	err := w.Executor.Err()
+	if _, isCorrupt := errors.AsType[contract.CorruptStateError](err); isCorrupt {
 		return cmp.Or(w.State.Err(), fmt.Errorf("%w: %w", storage.ErrDamaged, err))
 	}
-	return nil
+	return err
 }
 
 // GetFlushDemand returns the unflushed work as a fraction of the amount that calls for a flush.

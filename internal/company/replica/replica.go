@@ -16,6 +16,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -127,6 +128,9 @@ func (r *Replica) openLanes() error {
 	private := r.storage.GetLane(storage.PrivateChain)
 	executor := execution.NewExecutor(r.options.Contracts, private.State, r.options.CheckEngine)
 	executor.SetObserver(r.options.PrivateObserver)
+	executor.SetPrivateEntries(func(index uint64) ([]byte, error) {
+		return private.Chain.Get(context.Background(), index)
+	})
 	r.writer = lane.NewWriter(contract.Private, private, executor)
 	if len(private.GetMetadata()) == 0 {
 		return r.startChains()

@@ -12,11 +12,11 @@ import (
 // ErrDenied is wrapped by each error of a Grant's checks.
 var ErrDenied = errors.New("permission denied")
 
-// Names of operations. Each field of a Transaction is one too, except update, which needs Put or Delete.
+// Names of operations. Each field of a Transaction is one too, except update, which needs Put, Delete or Increment.
 const (
 	// ReadStatus covers the node's status and metrics.
 	ReadStatus = "read_status"
-	// ReadRecords covers getting and listing records.
+	// ReadRecords covers getting and listing records, their versions and their changes.
 	ReadRecords = "read_records"
 	// ReadShared covers the shared chain and its state, with the details that the company may read.
 	ReadShared = "read_shared"
@@ -26,6 +26,7 @@ const (
 	Administer = "administer"
 	Put        = "put"
 	Delete     = "delete"
+	Increment  = "increment"
 	// Call covers custom contracts.
 	Call = "call"
 )

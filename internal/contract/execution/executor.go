@@ -45,11 +45,12 @@ type Executor struct {
 	pendingConfig *consortium.Config
 	slot          commitment.Slot
 	// unsupportedErr is set once a transaction starts rules that this release lacks. EndSlot returns it.
-	unsupportedErr error
-	nextConfig     *consortium.Config
-	shared         sharedAccess
-	observer       Observer
-	err            error
+	unsupportedErr   error
+	nextConfig       *consortium.Config
+	shared           sharedAccess
+	observer         Observer
+	err              error
+	readPrivateEntry func(index uint64) ([]byte, error)
 	// customContracts names the custom contracts that ran since TakeCustomContracts.
 	customContracts []string
 }

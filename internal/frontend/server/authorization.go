@@ -29,6 +29,10 @@ func (a *ledgerAPI) authorizeRead(grant *token.Grant, request any) error {
 		return cmp.Or(grant.CheckOperation(token.ReadRecords), grant.CheckKey(request.Key))
 	case *nerovav1.ListRecordsRequest:
 		return cmp.Or(grant.CheckOperation(token.ReadRecords), grant.CheckKey(request.Prefix))
+	case *nerovav1.ListRecordVersionsRequest:
+		return cmp.Or(grant.CheckOperation(token.ReadRecords), grant.CheckKey(request.Key))
+	case *nerovav1.ListRecordChangesRequest:
+		return cmp.Or(grant.CheckOperation(token.ReadRecords), grant.CheckKey(request.Prefix))
 	case *nerovav1.GetRequestRequest:
 		return nil // See authorizeOutcome.
 	case *nerovav1.GetStateRequest:
@@ -107,6 +111,8 @@ func authorizeRecordAccess(grant *token.Grant, part any) error {
 		return grant.CheckKey(part.Key)
 	case *nerovav1.Delete:
 		return cmp.Or(grant.CheckOperation(token.Delete), grant.CheckKey(part.Key))
+	case *nerovav1.Increment:
+		return cmp.Or(grant.CheckOperation(token.Increment), grant.CheckKey(part.Key))
 	case interface{ GetKey() string }:
 		return cmp.Or(grant.CheckOperation(token.Put), grant.CheckKey(part.GetKey()))
 	}

@@ -44,6 +44,7 @@ func fillResult(result *nerovav1.Result, contractName string, index uint64, outc
 	switch contractName {
 	case records.Name:
 		result.Version = records.GetWrittenVersion(index, outcome.Output)
+		result.Numbers = records.ListNumbers(outcome.Output)
 		return
 	case custody.Name:
 		if output, err := custody.DecodeOutput(outcome.Output); err == nil {
@@ -170,7 +171,13 @@ func describeRecordsOperation(operation records.Operation) *nerovav1.Transaction
 		}
 	}
 	conditions := operation.VersionConditions
-	if len(operation.Writes) == 1 && len(operation.HolderConditions) == 0 &&
+	for _, increment := range operation.Increments {
+		update.Increments = append(update.Increments, describeIncrement(increment))
+	}
+	if len(update.Increments) == 1 && len(operation.Writes)+len(conditions)+len(operation.HolderConditions) == 0 {
+		return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Increment{Increment: update.Increments[0]}}
+	}
+	if len(operation.Writes) == 1 && len(operation.HolderConditions)+len(update.Increments) == 0 &&
 		(len(conditions) == 0 || len(conditions) == 1 && conditions[0].Key == operation.Writes[0].Key) {
 		var expectedVersion *uint64
 		if len(conditions) == 1 {

@@ -51,6 +51,9 @@ func appendPayload(contracts execution.Registry, buffer []byte, transaction *ner
 	case *nerovav1.Transaction_Delete:
 		extended, err = appendWrite(buffer, records.Write{Key: operation.Delete.Key, Delete: true}, operation.Delete.ExpectedVersion)
 		return records.Name, extended, err
+	case *nerovav1.Transaction_Increment:
+		extended, err = appendUpdate(buffer, &nerovav1.Update{Increments: []*nerovav1.Increment{operation.Increment}})
+		return records.Name, extended, err
 	case *nerovav1.Transaction_Update:
 		extended, err = appendUpdate(buffer, operation.Update)
 		return records.Name, extended, err
@@ -100,6 +103,12 @@ func appendUpdate(buffer []byte, update *nerovav1.Update) ([]byte, error) {
 	}
 	if len(isWritten) < len(operation.Writes) {
 		return nil, errors.New("a key appears more than once among the puts and deletes")
+	}
+	for _, increment := range update.Increments {
+		if isWritten[increment.Key] {
+			return nil, errors.New("the key of an increment is also among the puts and deletes")
+		}
+		operation.Increments = append(operation.Increments, parseIncrement(increment))
 	}
 	for _, condition := range update.VersionConditions {
 		operation.VersionConditions = append(operation.VersionConditions, records.VersionCondition{Key: condition.Key, Version: condition.Version})

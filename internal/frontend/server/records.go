@@ -57,6 +57,7 @@ func (a *ledgerAPI) ListRecords(ctx context.Context, request *nerovav1.ListRecor
 	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.ListRecordsResponse, error) {
 		page, next, err := newRecordLister(query).ListRecords(request.Prefix, after, pageSize)
 		response := &nerovav1.ListRecordsResponse{NextPageToken: formatPageToken(request, next)}
+		response.Position = formatEndPosition(new(query.GetProgress()))
 		for _, record := range page {
 			response.Records = append(response.Records, describeRecord(record))
 		}

@@ -114,6 +114,11 @@ func (a *ledgerAPI) startSubmission(
 	}
 	submitted := service.Request{ID: started.requestID, Credential: grant.Name, Transactions: transactions}
 	submitted.HasLinkedWrites = admitted.hasLinkedWrites
+	submitted.Prepared, err = a.attachBases(ctx, transactions)
+	if err != nil {
+		started.memory.release()
+		return err
+	}
 	err = a.preparer.Submit(submitted, timeout, func(response service.Response, err error) {
 		started.response, started.err = response, err
 		done(started)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/codec"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -74,6 +75,8 @@ type openedAnchor struct {
 // auditor replays a company ledger in the order in which its nodes applied it.
 type auditor struct {
 	Options
+	// readErr is the first failure to read an earlier entry for a transaction.
+	readErr         error
 	summary         *Summary
 	report          Report
 	private, shared *cursor
@@ -128,6 +131,14 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 		return report, err
 	}
 	a.executor = execution.NewExecutor(options.Contracts, a.state, options.CheckEngine)
+	a.executor.SetPrivateEntries(func(index uint64) ([]byte, error) {
+		page, err := options.Source.ReadPage(ctx, storage.PrivateChain, index)
+		reader := codec.NewReader(page)
+		reader.ReadVersion("audit page", formatVersion)
+		data := reader.ReadBytes()
+		a.readErr = cmp.Or(a.readErr, err, reader.Err())
+		return data, a.readErr
+	})
 	a.private = newCursor(options.Source, storage.PrivateChain, a.summary.PrivateSize)
 	a.shared = newCursor(options.Source, storage.SharedChain, a.summary.SharedSize)
 	a.report = Report{Company: a.summary.Company, PrivateSize: a.summary.PrivateSize, SharedSize: a.summary.SharedSize}
@@ -145,7 +156,7 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	if err == nil {
 		err = a.checkEnd()
 	}
-	if stateErr := a.state.Err(); stateErr != nil {
+	if stateErr := cmp.Or(a.state.Err(), a.readErr); stateErr != nil {
 		err = stateErr // A failed local read would explain any violation.
 	}
 	return a.report, err

@@ -150,6 +150,7 @@ type Chain struct {
 	hasSealingBlock bool    // a block that ends a segment was queued since the queue was last empty
 	spareBlocks     []block // written, and never seen by a reader
 	active          segmentView
+	durableSize     uint64 // entries that a committed flush covers
 	durableCount    uint64 // sealed segments that a committed flush covers
 	err             error
 }

@@ -78,7 +78,7 @@ func (c *Chain) recover(mark *Mark) (err error) {
 	c.options.BlockBytes, c.options.SegmentBytes = mark.blockBytes, mark.segmentBytes
 	c.tree, c.activeWeight, c.durableCount = mark.tree, mark.activeWeight, mark.sealedCount
 	c.tail, c.skipped = mark.tail.clone(), mark.skipped
-	c.flushedSize = mark.tail.start
+	c.flushedSize, c.durableSize = mark.tail.start, mark.GetSize()
 
 	c.catalog, err = c.fs.OpenReadWrite(c.fs.PathJoin(c.directory, catalogFileName), vfs.WriteCategoryUnspecified)
 	if err != nil {

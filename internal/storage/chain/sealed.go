@@ -36,6 +36,13 @@ func (c *Chain) GetDurableSegmentCount() uint64 {
 	return c.durableCount
 }
 
+// GetDurableSize returns the number of entries that a stored mark covers.
+func (c *Chain) GetDurableSize() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.durableSize
+}
+
 // OpenSegment opens a sealed segment on the local disk, or else in the archive.
 func (c *Chain) OpenSegment(ctx context.Context, segment Segment) (SegmentFile, error) {
 	file, err := c.OpenLocalSegment(segment.Number)

@@ -138,7 +138,7 @@ func (f *Flush) Commit() error {
 func (f *Flush) Confirm() {
 	f.chain.mutex.Lock()
 	defer f.chain.mutex.Unlock()
-	f.chain.durableCount = f.Mark.sealedCount
+	f.chain.durableCount, f.chain.durableSize = f.Mark.sealedCount, f.Mark.GetSize()
 }
 
 // useCatalog calls use unless the chain is closed.

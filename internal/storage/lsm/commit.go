@@ -16,6 +16,9 @@ type Attachment struct {
 	Write func(io.Writer) error
 }
 
+// NoLane is the LaneIndex of a batch that changes no metadata and no attachments.
+const NoLane = -1
+
 // Batch is what one lane commits.
 type Batch struct {
 	LaneIndex int
@@ -109,7 +112,9 @@ func (b *writtenBatch) addToManifest(manifest *Manifest) (err error) {
 			b.attachments[index], err = manifest.lanes[b.LaneIndex].findAttachment(attachment.name)
 		}
 	}
-	manifest.lanes[b.LaneIndex] = lane{metadata: b.Metadata, attachments: b.attachments}
+	if b.LaneIndex != NoLane {
+		manifest.lanes[b.LaneIndex] = lane{metadata: b.Metadata, attachments: b.attachments}
+	}
 	for index, written := range b.runs {
 		keyspace := &manifest.keyspaces[index]
 		keyspace.expiry = max(keyspace.expiry, b.Expiries[index])

@@ -1,0 +1,221 @@
+// Package keyindex finds the entries of the private chain that wrote a record, without scanning the chain.
+//
+// The index is derived from the chain, off the write path, so it covers the entries of every release and each node
+// builds it at its own pace. Its rows are stored with the state, and so are copied, backed up and repaired with it:
+//
+//	Keyspace                                      -> the number of indexed entries
+//	Keyspace, the key's hash, the inverted index  -> the distances to later entries with that hash
+//
+// Only flushed entries are stored, because a restore from a backup replaces the others. Those are indexed in memory.
+package keyindex
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"runtime"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/lsm"
+	"github.com/nerova-freight/ledger/internal/storage/table"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+const (
+	// Keyspace is the first byte of the index's keys. No lane writes it.
+	Keyspace = 'h'
+
+	hashBytes  = 6
+	indexBytes = 6
+	// maxRowIndexCount bounds the row of a busy record.
+	maxRowIndexCount = 1024
+	// defaultBatchSize is the least number of writes that are stored at once.
+	defaultBatchSize = 256 << 10
+	// stepEntryCount is the number of entries, about 1 ms of work, that are indexed under the lock at once.
+	stepEntryCount = 2048
+)
+
+// write is the hash of a written key, with the index of its entry.
+type write struct{ hash, index uint64 }
+
+// Index is safe for concurrent use.
+type Index struct {
+	// BatchSize can be changed before the first use.
+	BatchSize int
+
+	tree  *lsm.Tree
+	chain *chain.Chain
+	// requestedSize is the largest size that a caller has waited for, and size the number of indexed entries.
+	requestedSize, size atomic.Uint64
+
+	// lock guards the rest. It can be held during a read from the archive.
+	lock     *semaphore.Weighted
+	isLoaded bool
+	// recent holds the writes of the indexed entries that are not stored, oldest first.
+	recent []write
+}
+
+// New returns the index of source. It does no I/O.
+func New(tree *lsm.Tree, source *chain.Chain) *Index {
+	return &Index{
+		BatchSize: defaultBatchSize, tree: tree, chain: source, lock: semaphore.NewWeighted(1),
+	}
+}
+
+func hashKey(key []byte) uint64 { return xxhash.Sum64(key) &^ (1<<(64-8*hashBytes) - 1) }
+
+func appendRowKey(buffer []byte, oldest write) []byte {
+	var encoded [16]byte
+	binary.BigEndian.PutUint64(encoded[:], oldest.hash)
+	binary.BigEndian.PutUint64(encoded[8:], ^oldest.index)
+	return append(append(append(buffer, Keyspace), encoded[:hashBytes]...), encoded[len(encoded)-indexBytes:]...)
+}
+
+// GetSize returns the number of indexed entries.
+func (x *Index) GetSize() uint64 { return x.size.Load() }
+
+// ExtendTo indexes the first size entries. If ctx ends first, the next ExtendBy continues.
+func (x *Index) ExtendTo(ctx context.Context, size uint64) error {
+	x.requestedSize.Store(max(x.requestedSize.Load(), size))
+	for x.GetSize() < size {
+		if err := x.runStep(ctx, size); err != nil {
+			return err
+		}
+		runtime.Gosched()
+	}
+	return nil
+}
+
+// ExtendBy indexes up to entryCount more entries, and all that ExtendTo was asked for.
+func (x *Index) ExtendBy(ctx context.Context, entryCount uint64) error {
+	if err := x.runStep(ctx, 0); err != nil {
+		return err
+	}
+	return x.ExtendTo(ctx, max(x.requestedSize.Load(), min(x.GetSize()+entryCount, x.chain.GetSize())))
+}
+
+func (x *Index) runStep(ctx context.Context, size uint64) error {
+	if err := x.lock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer x.lock.Release(1)
+	if err := x.loadSize(); err != nil {
+		return err
+	}
+	start := x.GetSize()
+	var entry ledger.Entry
+	err := x.chain.Read(ctx, start, max(start, min(size, start+stepEntryCount)), func(index uint64, data []byte) (err error) {
+		if entry, err = ledger.DecodeEntry(data); err == nil {
+			err = records.VisitWrittenKeys(&entry, func(key []byte) { x.recent = append(x.recent, write{hashKey(key), index}) })
+		}
+		if err != nil {
+			return fmt.Errorf("private entry %d: %w", index, err)
+		}
+		x.size.Store(index + 1)
+		return nil
+	})
+	if err != nil || len(x.recent) < x.BatchSize {
+		return err
+	}
+	return x.storeFlushedWrites()
+}
+
+func (x *Index) loadSize() error {
+	if x.isLoaded {
+		return nil
+	}
+	version := x.tree.AcquireVersion()
+	defer version.Release()
+	row, err := version.ReadRow([]byte{Keyspace})
+	size, _ := binary.Uvarint(row.Value)
+	x.size.Store(size)
+	x.isLoaded = err == nil
+	return err
+}
+
+func (x *Index) countRecentBefore(end uint64) int {
+	return sort.Search(len(x.recent), func(position int) bool { return x.recent[position].index >= end })
+}
+
+func (x *Index) storeFlushedWrites() error {
+	size := min(x.GetSize(), x.chain.GetDurableSize())
+	count := x.countRecentBefore(size)
+	if count < x.BatchSize {
+		return nil
+	}
+	writes := slices.Clone(x.recent[:count])
+	slices.SortFunc(writes, func(a, b write) int { return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(b.index, a.index)) })
+	err := x.tree.Commit(&lsm.Batch{LaneIndex: lsm.NoLane, Rows: iterateRows(size, slices.Compact(writes))})
+	if err == nil {
+		x.recent = slices.Clone(x.recent[count:])
+	}
+	return err
+}
+
+// iterateRows yields the row of size, and those of sorted writes.
+func iterateRows(size uint64, writes []write) iter.Seq2[table.Row, error] {
+	return func(yield func(table.Row, error) bool) {
+		row := table.Row{Key: []byte{Keyspace}, Value: binary.AppendUvarint(nil, size)}
+		for yield(row, nil) && len(writes) > 0 {
+			count := 1
+			for count < min(len(writes), maxRowIndexCount) && writes[count].hash == writes[0].hash {
+				count++
+			}
+			row.Key, row.Value = appendRowKey(row.Key[:0], writes[count-1]), row.Value[:0]
+			for older := count - 1; older > 0; older-- {
+				row.Value = binary.AppendUvarint(row.Value, writes[older-1].index-writes[older].index)
+			}
+			writes = writes[count:]
+		}
+	}
+}
+
+// ListIndexes returns the last maxCount indexes below end of the entries that may have written key, in descending
+// order. ExtendTo must have reached end, which is positive.
+func (x *Index) ListIndexes(ctx context.Context, key string, end uint64, maxCount int) ([]uint64, error) {
+	if err := x.lock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	recent, version := x.recent[:x.countRecentBefore(end)], x.tree.AcquireVersion()
+	x.lock.Release(1)
+	defer version.Release()
+
+	var indexes []uint64
+	addIndex := func(index uint64) {
+		if index < end && len(indexes) < maxCount {
+			indexes, end = append(indexes, index), index
+		}
+	}
+	hash := hashKey([]byte(key))
+	for _, candidate := range slices.Backward(recent) {
+		if candidate.hash == hash {
+			addIndex(candidate.index)
+		}
+	}
+	rows := version.NewIterator(appendRowKey(nil, write{hash, end - 1}), append(appendRowKey(nil, write{hash, 0}), 0))
+	for len(indexes) < maxCount && rows.Next() {
+		for _, index := range slices.Backward(decodeRow(rows.GetRow())) {
+			addIndex(index)
+		}
+	}
+	return indexes, rows.Close()
+}
+
+// decodeRow returns the indexes of a row in ascending order.
+func decodeRow(row *table.Row) []uint64 {
+	indexes := []uint64{^binary.BigEndian.Uint64(row.Key[len(row.Key)-8:]) & (1<<(8*indexBytes) - 1)}
+	for reader := codec.NewReader(row.Value); reader.Len() > 0 && reader.Err() == nil; {
+		indexes = append(indexes, indexes[len(indexes)-1]+reader.ReadUint())
+	}
+	return indexes
+}

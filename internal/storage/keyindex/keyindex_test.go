@@ -1,0 +1,63 @@
+package keyindex_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/storagetest"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// After each crash the lost indexes get other entries, as after a restore from a backup.
+func TestIndexMatchesTheChainAcrossCrashes(t *testing.T) {
+	fixture := storagetest.New(t, vfs.NewCrashableMem(), storagetest.GetOptions())
+	random := rand.New(rand.NewPCG(1, 1))
+	drawKey := func() string { return fmt.Sprint("key", random.IntN(2)*random.IntN(2000)) }
+	// keys holds the key that each entry wrote, or "" if it was rejected.
+	var keys []string
+	for round := range 12 {
+		private, index := fixture.Storage.GetLane(storage.PrivateChain), fixture.Storage.RecordIndex
+		index.BatchSize = 2500
+		for range 3000 {
+			write, entry := records.Write{Key: drawKey()}, ledger.Entry{Kind: ledger.KindPrivate}
+			payload, err := records.Operation{Writes: []records.Write{write, write}}.Encode()
+			require.NoError(t, err)
+			entry.Transaction = ledger.Transaction{Contract: records.Name, Payload: payload}
+			if random.IntN(10) == 0 {
+				entry.Outcome.Code, write.Key = records.CodeVersionMismatch, ""
+			}
+			private.Chain.Append(ledger.AppendEntry(nil, &entry))
+			keys = append(keys, write.Key)
+		}
+		if round%3 == 1 {
+			require.NoError(t, private.BeginFlush([]byte{1}).Commit())
+		}
+		require.NoError(t, index.ExtendTo(t.Context(), uint64(len(keys))))
+		for range 50 {
+			key, end := drawKey(), 1+random.IntN(len(keys))
+			maxCount := 1 + random.IntN(1+random.IntN(4000))
+			var expected []uint64
+			for entryIndex, written := range slices.Backward(keys[:end]) {
+				if written == key && len(expected) < maxCount {
+					expected = append(expected, uint64(entryIndex))
+				}
+			}
+			indexes, err := index.ListIndexes(t.Context(), key, uint64(end), maxCount)
+			require.NoError(t, err)
+			require.Equal(t, expected, indexes)
+		}
+		if round%3 == 2 {
+			fixture.Crash()
+			keys = keys[:fixture.Storage.Private.GetSize()]
+			require.NoError(t, fixture.Storage.RecordIndex.ExtendBy(t.Context(), 0))
+			require.InDelta(t, len(keys), fixture.Storage.RecordIndex.GetSize(), 2500, "the index is not built again")
+		}
+	}
+}
