@@ -29,8 +29,8 @@ entry. That repetition is why the incremented values of a transaction are limite
 | A filter of keys in each segment | A query costs in proportion to the age of the ledger, and reads the archive for each false match. |
 | **An index that is derived from the chain in the background** | Chosen. One mechanism serves old and new entries, and the write path is unchanged. |
 
-The first version built the index only when a query asked for it. The first query of an old ledger then scanned the whole
-archive. A node now indexes at most 16,000 entries a second in the background, which is above a company's sustained load
+If the index were built only when a query asks for it, the first query of an old ledger would scan the whole
+archive. So a node indexes at most 16,000 entries a second in the background, which is above a company's sustained load
 and a small share of a core at saturation, and a query indexes whatever remains. `storage.index_history_on_demand` turns
 the background work off for a company that never asks for history.
 

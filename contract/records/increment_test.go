@@ -43,7 +43,8 @@ func TestIncrementChangesOnlyItsInteger(t *testing.T) {
 		expectedValue, expectedCode string
 	}{
 		{" 10\n", "", -1, " 9\n", ""},
-		{`{"a": {"n": 1}, "b": "\"n\": 2",  "n" :  2 , "c": 2.50}`, "n", -2, `{"a": {"n": 1}, "b": "\"n\": 2",  "n" :  0 , "c": 2.50}`, ""},
+		{`{"a": {"n": 1}, "b": "\"n\": 2",  "n" :  2 , "c": 2.50}`, "n", -2,
+			`{"a": {"n": 1}, "b": "\"n\": 2",  "n" :  0 , "c": 2.50}`, ""},
 		{`{"n":1,"\u006e":99}`, "n", 1, `{"n":1,"\u006e":100}`, ""},
 		{`{"n": 1}`, "n", -2, "", CodeOutOfBounds},
 		{"9223372036854775807", "", 1, "", CodeOutOfBounds},
@@ -96,7 +97,8 @@ func TestIncrementsAreAtomicWithTheOtherWrites(t *testing.T) {
 	require.Equal(t, []int64{2, 1, 4}, ListNumbers(entry.Outcome.Output))
 	changes, err := ListChanges(&entry, index, "v")
 	require.NoError(t, err)
-	require.Equal(t, []Record{{Key: "voyage", Value: []byte(`{"free":1,"sold":4}`), Version: index, Time: entry.Time}}, changes)
+	require.Equal(t, []Record{{Key: "voyage", Value: []byte(`{"free":1,"sold":4}`), Version: index, Time: entry.Time}},
+		changes)
 }
 
 func TestOutdatedBaseIsIgnored(t *testing.T) {

@@ -19,7 +19,8 @@ const maxListedValueLength = 80
 
 func newRecordCommand(flags *globalFlags) *cobra.Command {
 	return newGroupCommand("record", "Write and read private records, which never leave the company",
-		newRecordPutCommand(flags), newRecordGetCommand(flags), newRecordDeleteCommand(flags), newRecordListCommand(flags),
+		newRecordPutCommand(flags), newRecordGetCommand(flags), newRecordDeleteCommand(flags),
+		newRecordListCommand(flags),
 		newRecordIncrementCommand(flags), newRecordHistoryCommand(flags), newRecordWatchCommand(flags))
 }
 

@@ -38,12 +38,14 @@ func newRecordHistoryCommand(flags *globalFlags) *cobra.Command {
 		return call.printMessage(response, func(output io.Writer) {
 			fmt.Fprintln(output, "POSITION\tTIME\tVALUE")
 			for _, record := range versions {
-				fmt.Fprintf(output, "%s\t%s\t%s\n", record.Position, record.Time.AsTime().Format(time.RFC3339), formatValue(record))
+				fmt.Fprintf(output, "%s\t%s\t%s\n", record.Position, record.Time.AsTime().Format(time.RFC3339),
+					formatValue(record))
 			}
 			printNextPage(output, pageToken)
 		})
 	})
-	command.Flags().StringVar(&position, "at", "", "start with the version that the record had at this private `POSITION`")
+	command.Flags().StringVar(&position, "at", "",
+		"start with the version that the record had at this private `POSITION`")
 	return paging.register(command)
 }
 
@@ -82,7 +84,8 @@ func printChanges(output io.Writer, page *nerovav1.ListRecordChangesResponse, is
 	var lines bytes.Buffer
 	if !isJSON {
 		for _, record := range page.Changes {
-			fmt.Fprintf(&lines, "%s  %s  %s\n", cmp.Or(record.Position, "listed"), escapeText(record.Key), formatValue(record))
+			fmt.Fprintf(&lines, "%s  %s  %s\n", cmp.Or(record.Position, "listed"), escapeText(record.Key),
+				formatValue(record))
 		}
 	} else if err := apijson.WriteLine(&lines, page); err != nil {
 		return err

@@ -81,7 +81,8 @@ func (a *ledgerAPI) ListRecordVersions(
 	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.ListRecordVersionsResponse, error) {
 		page := &changePage{progress: query.GetProgress(), pageSize: pageSize}
 		next, err := page.addVersions(query, request.Key, cmp.Or(end, page.progress.PrivateSize))
-		return &nerovav1.ListRecordVersionsResponse{Versions: page.records, NextPageToken: formatPageToken(request, next)}, err
+		pageToken := formatPageToken(request, next)
+		return &nerovav1.ListRecordVersionsResponse{Versions: page.records, NextPageToken: pageToken}, err
 	})
 }
 
@@ -151,7 +152,9 @@ func (a *ledgerAPI) waitForPrivateEntry(ctx context.Context, index uint64, timeo
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer context.AfterFunc(a.lifetime, cancel)()
-	err := a.waitWhileConnected(waitContext, func(progress *replica.Progress) bool { return progress.PrivateSize > index })
+	err := a.waitWhileConnected(waitContext, func(progress *replica.Progress) bool {
+		return progress.PrivateSize > index
+	})
 	if err == nil || waitContext.Err() == nil {
 		return err
 	}
@@ -161,7 +164,8 @@ func (a *ledgerAPI) waitForPrivateEntry(ctx context.Context, index uint64, timeo
 var errPageFull = errors.New("the page is full")
 
 // addChanges adds the changes of whole entries from index start on, and returns the index after the last of them.
-func (p *changePage) addChanges(ctx context.Context, query *replica.Query, prefix string, start uint64) (uint64, error) {
+func (p *changePage) addChanges(ctx context.Context, query *replica.Query, prefix string, start uint64) (uint64,
+	error) {
 	source, end, err := query.GetChain(contract.Private, min(p.progress.PrivateSize, start+maxScannedEntryCount))
 	if err != nil {
 		return start, err

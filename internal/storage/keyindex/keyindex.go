@@ -114,16 +114,19 @@ func (x *Index) runStep(ctx context.Context, size uint64) error {
 	}
 	start := x.GetSize()
 	var entry ledger.Entry
-	err := x.chain.Read(ctx, start, max(start, min(size, start+stepEntryCount)), func(index uint64, data []byte) (err error) {
-		if entry, err = ledger.DecodeEntry(data); err == nil {
-			err = records.VisitWrittenKeys(&entry, func(key []byte) { x.recent = append(x.recent, write{hashKey(key), index}) })
-		}
-		if err != nil {
-			return fmt.Errorf("private entry %d: %w", index, err)
-		}
-		x.size.Store(index + 1)
-		return nil
-	})
+	err := x.chain.Read(ctx, start, max(start, min(size, start+stepEntryCount)),
+		func(index uint64, data []byte) (err error) {
+			if entry, err = ledger.DecodeEntry(data); err == nil {
+				err = records.VisitWrittenKeys(&entry, func(key []byte) {
+					x.recent = append(x.recent, write{hashKey(key), index})
+				})
+			}
+			if err != nil {
+				return fmt.Errorf("private entry %d: %w", index, err)
+			}
+			x.size.Store(index + 1)
+			return nil
+		})
 	if err != nil || len(x.recent) < x.BatchSize {
 		return err
 	}
@@ -154,7 +157,8 @@ func (x *Index) storeFlushedWrites() error {
 		return nil
 	}
 	writes := slices.Clone(x.recent[:count])
-	slices.SortFunc(writes, func(a, b write) int { return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(b.index, a.index)) })
+	slices.SortFunc(writes,
+		func(a, b write) int { return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(b.index, a.index)) })
 	err := x.tree.Commit(&lsm.Batch{LaneIndex: lsm.NoLane, Rows: iterateRows(size, slices.Compact(writes))})
 	if err == nil {
 		x.recent = slices.Clone(x.recent[count:])

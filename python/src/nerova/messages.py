@@ -185,6 +185,21 @@ class HolderCondition:
     holder: str = ""
 
 
+# Increment adds to an integer in a private record, and keeps all other bytes of its value. It needs no read
+# by the client, so concurrent increments do not conflict.
+@dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
+class Increment:
+    key: str = ""
+    # A member of the JSON object that the value is. If empty, the value is the integer, and an absent record is 0.
+    field: str = ""
+    # Must not be 0.
+    by: int = 0
+    # If set, the transaction is rejected if the result would be lower.
+    min: int | None = None
+    # If set, the transaction is rejected if the result would be higher.
+    max: int | None = None
+
+
 # Update changes several private records atomically: if any condition fails, none changes.
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
 class Update:
@@ -193,6 +208,8 @@ class Update:
     deletes: list[Delete] = dataclasses.field(default_factory=list)
     version_conditions: list[VersionCondition] = dataclasses.field(default_factory=list)
     holder_conditions: list[HolderCondition] = dataclasses.field(default_factory=list)
+    # Their keys may repeat, but may not be among the puts and deletes. Their values may have 16 KiB together.
+    increments: list[Increment] = dataclasses.field(default_factory=list)
 
 
 # GovernanceOperation holds the arguments of a governance operation.
@@ -215,13 +232,14 @@ class ContractCall:
     shared: bool = False
 
 
-# Transaction is one operation. put, delete and update are private: they never leave the company. The
-# others are shared: every member sees them, also if they are rejected, except for custody's encrypted details.
+# Transaction is one operation. put, delete, update and increment are private: they never leave the company.
+# The others are shared: every member sees them, also if they are rejected, except for custody's encrypted details.
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
 class Transaction:
     put: Put | None = None
     delete: Delete | None = None
     update: Update | None = None
+    increment: Increment | None = None
     # Claims a container for the sender. Takes as_marked.
     register: CustodyOperation | None = None
     # By the holder. Completes at once under the receiver's standing agreement, and is an offer otherwise.
@@ -335,6 +353,8 @@ class Result:
     approvals: Approvals | None = None
     # After a committed call of another contract.
     output: bytes = b""
+    # The new integer of each increment of a committed transaction.
+    numbers: list[int] = dataclasses.field(default_factory=list)
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
@@ -417,6 +437,9 @@ class Record:
     time: datetime | None = None
     # The value_encoding of the put.
     value_encoding: str = ""
+    # In a list of versions or changes: the position of the entry, and whether it deleted the record.
+    position: str = ""
+    deleted: bool | None = None
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
@@ -425,6 +448,25 @@ class ListRecordsResponse:
     records: list[Record] = dataclasses.field(default_factory=list)
     # Empty on the last page.
     next_page_token: str = ""
+    # The private position that all pages of the list show. ListRecordChanges continues after it.
+    position: str = ""
+
+
+@dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
+class ListRecordVersionsResponse:
+    # Newest first, deletions included.
+    versions: list[Record] = dataclasses.field(default_factory=list)
+    next_page_token: str = ""
+
+
+@dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
+class ListRecordChangesResponse:
+    # Oldest first. It can be empty before the end.
+    changes: list[Record] = dataclasses.field(default_factory=list)
+    # The after of the next request.
+    cursor: str = ""
+    # Whether cursor is the last position that the node has.
+    at_end: bool = False
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
