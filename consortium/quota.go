@@ -19,8 +19,10 @@ const (
 	// DefaultRegistrationLimit exceeds the largest carrier's fleet, and takes 530 MB of each node's memory.
 	DefaultRegistrationLimit = 10_000_000
 
-	// byteQuotaDivisor is the ratio of the link rate to a company's default byte quota.
-	byteQuotaDivisor = 64
+	// byteQuotaDivisor is the ratio of the link rate to a company's default byte quota, because packet loss limits
+	// a fetch to a small part of a fast link. A slow link is its own limit, so the ratio falls to minByteQuotaDivisor.
+	byteQuotaDivisor    = 64
+	minByteQuotaDivisor = 2
 )
 
 // Limits holds the consortium-wide settings of RuleVersion2. A zero field takes its default.
@@ -52,7 +54,10 @@ func (c *Config) GetLinkBytesPerSecond() int64 {
 
 // GetByteQuota returns the bytes of batches per second that member may have ordered.
 func (c *Config) GetByteQuota(member *Member) int64 {
-	return cmp.Or(int64(member.ByteQuota), c.GetLinkBytesPerSecond()/byteQuotaDivisor)
+	const defaultByteQuota = DefaultLinkMbitPerSecond * 1_000_000 / 8 / byteQuotaDivisor
+	linkRate := c.GetLinkBytesPerSecond()
+	slowLinkQuota := min(linkRate/minByteQuotaDivisor, defaultByteQuota)
+	return cmp.Or(int64(member.ByteQuota), max(linkRate/byteQuotaDivisor, slowLinkQuota))
 }
 
 // GetQuota returns member's quota per second: in transactions under RuleVersion1, and later in StandardCost.

@@ -86,3 +86,14 @@ What went wrong on the way:
 - A full window must excuse the proposer, but a censor can keep it full. So it excuses only the lack of a block, not a block that omits the batch.
 - An engine whose view grows with each block restarted the timers all the time, and its victim finished 0 of 300 writes. The timers now follow a separate count of replacements.
 - A company that is fetching a batch did not judge the proposer at all. A censor could keep most voters fetching, so that too excuses only the lack of a block.
+
+The longest pause of an honest company's handoffs when two proposers in a row fail, on 9 x 5 nodes on one idle 32-core machine at 44,000 writes a second, in three runs:
+
+| Both proposers | Pause, ms |
+|---|---|
+| are killed | 361, 389, 383 |
+| censor | 713, 746, 747 |
+| are slow | 341, 722, 701 |
+| send costly messages | 848, 705, 755; the p99 afterwards was 76 to 106 ms |
+
+At 900,000 writes a second offered for 20 s, 528,000 to 565,000 committed, with no view change or election. The longest pause was 1.6 to 2.0 s.

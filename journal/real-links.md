@@ -35,6 +35,8 @@ after which the exemption is off for ten minutes.
   acknowledgements are already overdue is never proposed early.
 - On those links the proposer started 45 slots a second, since its own links were idle. Control messages took 18 of the 50 kB/s, and 1,130 of a possible 1,875
   handoffs a second committed. Heartbeats now report congestion: 9 slots a second, 4.5 kB/s, and 1,550 handoffs.
+- On links of 5 kB/s in the simulator, a lost batch was not sent again while relayed data was queued, but every acknowledgement was, five times a second. That filled the
+  link for good. Each class now has its own test for being idle.
 - A company that voted while far behind kept every block, because it released them only up to its own decided slot.
 
 ## Costly messages
@@ -65,3 +67,16 @@ Nine companies of one node with 4 cores, round trips of 80, 160 and 180 ms, 100 
 | No loss, 440,000 a second, ten times the quotas | 680, 479, 483 ms; private writes stalled in the first window too |
 | A site cut off for 60 s | 110,000 waiting handoffs drained about 3 s after the heal; then 432 ms |
 | 1 Mbit/s from each node to each other site | About 1,400 handoffs a second and no view change, but pauses of up to 7 s; 100,000 drained within 5 s of the recovery |
+
+On 9 x 5 nodes of 4 cores, otherwise the same:
+
+| Case | Result |
+|---|---|
+| 60 s without loss, then 120 s at 0.5% | 451 to 492 ms in 13 of 18 windows, and no view change. In each of the other five a company transferred its leadership, and its own p99 was 0.9 to 2.9 s |
+| Three bursts of 10,000 at 0.5% loss | Each ended within 1.7 s; the six other companies had at most 481 ms |
+| Two companies withhold and flood, at 0.5% loss | 635, 725, 614 ms |
+| A site cut off for 60 s, at 0.5% loss | 447 ms again about 5 s after the heal |
+| All 45 processes killed and started | Handoffs paused for 2.3 s |
+
+The first such restart, without delays, paused six companies for under 2 s but the three largest for up to 12 s. We suspected the byte quota. The cause was in the nodes'
+admission: they charged every batch of the replayed log to the company's quota again, and refused new writes until that was paid.
