@@ -13,7 +13,9 @@ from nerova import (
     Batcher,
     Client,
     CustodyOperation,
+    Delete,
     ImportRequest,
+    Increment,
     NotFoundError,
     Put,
     StatusCode,
@@ -71,6 +73,26 @@ def test_repeated_request_runs_once(carrier: Client) -> None:
     with pytest.raises(StatusError) as conflict:
         carrier.submit(Transaction(put=Put(key="key", value=2)), request_id=first.request_id)
     assert conflict.value.code == StatusCode.ALREADY_EXISTS
+
+
+def test_increments_with_their_versions_and_changes(carrier: Client) -> None:
+    key = "voyage/051W"
+    carrier.submit(Transaction(put=Put(key=key, value={"free": 2})))
+    [snapshot] = carrier.list_record_pages("voyage/")
+    with Batcher(carrier) as batcher:
+        booking = Transaction(increment=Increment(key=key, field="free", by=-1, min=0))
+        futures = [batcher.enqueue(booking) for _ in range(3)]
+    assert [future.result().numbers or future.result().code for future in futures] == [[1], [0], "out_of_bounds"]
+    end = carrier.submit(Transaction(put=Put(key="other", value=1)), Transaction(delete=Delete(key=key))).results[1]
+
+    changes = []
+    for page in carrier.watch_record_changes("voyage/", after=snapshot.position):
+        changes += page.changes
+        if page.cursor == end.position:
+            break
+    assert [change.deleted or change.value for change in changes] == [{"free": 1}, {"free": 0}, True]
+    assert list(carrier.list_record_versions(key))[:-1] == changes[::-1]
+    assert [record.value for record in carrier.list_record_versions(key, at=snapshot.position)] == [{"free": 2}]
 
 
 def test_invalid_input_names_its_cause(carrier: Client) -> None:

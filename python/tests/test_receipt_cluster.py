@@ -8,7 +8,7 @@ from typing import Any
 import pytest
 from sandbox import Sandbox
 
-from nerova import Client, CustodyOperation, Delete, Put, Transaction, Update
+from nerova import Client, CustodyOperation, Delete, Increment, Put, Transaction, Update
 from nerova.messages import HolderCondition, VersionCondition
 from nerova.receipt import Details, InvalidReceiptError, RecordClause, VerifiedEntry, verify_receipt
 
@@ -143,6 +143,7 @@ def test_rejected_and_private_entries(consortium: Sandbox, carrier: Client) -> N
     carrier.submit(Transaction(register=CustodyOperation(container=CONTAINER)))
     update = Update(
         puts=[Put(key="json", value=[1]), Put(key="binary", value=b"1")],
+        increments=[Increment(key="count", by=-2, max=5)],
         deletes=[Delete(key="old")],
         version_conditions=[VersionCondition(key="lock", version=0)],
         holder_conditions=[HolderCondition(container=CONTAINER, holder="carrier1")],
@@ -156,6 +157,7 @@ def test_rejected_and_private_entries(consortium: Sandbox, carrier: Client) -> N
         RecordClause("holder_condition", CONTAINER, "carrier1"),
         RecordClause("put", "json", b"[1]"),
         RecordClause("put", "binary", b"1"),
+        RecordClause("increment", "count", Increment(key="count", by=-2, max=5)),
         RecordClause("delete", "old", None),
     }
 

@@ -4,7 +4,7 @@ from nerova.batcher import Batcher
 from nerova.client import Client
 from nerova.errors import NerovaError, NotFoundError, PendingError, ProfileError, StatusCode, StatusError
 from nerova.feed import Feed
-from nerova.messages import CustodyOperation, Delete, ImportRequest, Put, Transaction, Update
+from nerova.messages import CustodyOperation, Delete, ImportRequest, Increment, Put, Transaction, Update
 from nerova.profile import Profile, load_profile
 from nerova.request_id import create_request_id
 
@@ -15,6 +15,7 @@ __all__ = [
     "Delete",
     "Feed",
     "ImportRequest",
+    "Increment",
     "NerovaError",
     "NotFoundError",
     "PendingError",

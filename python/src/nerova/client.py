@@ -4,6 +4,7 @@ import math
 import os
 from collections.abc import Iterator, Sequence
 from datetime import datetime
+from time import sleep
 from typing import Literal, Protocol, Self, TypedDict, TypeVar, Unpack
 from urllib.parse import quote
 
@@ -22,6 +23,9 @@ View = Literal["ledger", "shared", "private"]
 _NODE_WAIT_FRACTION = 2 / 3
 _MAX_NODE_WAIT_MS = 60_000
 _PAGE_SIZE = 1000
+# A long poll ends before the timeout of its attempt.
+_LONG_POLL_MS = 800
+_POLL_DELAY_SECONDS = 0.02
 
 
 class Consistency(TypedDict, total=False):
@@ -108,8 +112,44 @@ class Client:
         return self._read_message(messages.Record, f"records/{_quote_segment(key)}", **consistency)
 
     def list_records(self, prefix: str = "", **consistency: Unpack[Consistency]) -> Iterator[messages.Record]:
-        for page in self._read_pages(messages.ListRecordsResponse, "records", prefix=prefix, **consistency):
+        for page in self.list_record_pages(prefix, **consistency):
             yield from page.records
+
+    def list_record_pages(
+        self, prefix: str = "", **consistency: Unpack[Consistency]
+    ) -> Iterator[messages.ListRecordsResponse]:
+        """Yield at least one page. All have the same position, after which watch_record_changes continues."""
+        return self._read_pages(messages.ListRecordsResponse, "records", prefix=prefix, **consistency)
+
+    def list_record_versions(
+        self, key: str, *, at: str = "", **consistency: Unpack[Consistency]
+    ) -> Iterator[messages.Record]:
+        """Yield the versions of key with its deletions, newest first, starting at the private position at."""
+        path = f"record-versions/{_quote_segment(key)}"
+        for page in self._read_pages(messages.ListRecordVersionsResponse, path, at=at, **consistency):
+            yield from page.versions
+
+    def watch_record_changes(
+        self, prefix: str = "", *, after: str = ""
+    ) -> Iterator[messages.ListRecordChangesResponse]:
+        """Endlessly yield the pages of changes under prefix that follow the private position after.
+
+        A page can be empty. Store its cursor, because the changes of one transaction share a position.
+        """
+        while True:
+            page = self._read_message(
+                messages.ListRecordChangesResponse,
+                "record-changes",
+                prefix=prefix,
+                after=after,
+                wait_ms=_LONG_POLL_MS,
+                page_size=_PAGE_SIZE,
+            )
+            if page.cursor != after:
+                after = page.cursor
+                yield page
+            if page.at_end:
+                sleep(_POLL_DELAY_SECONDS)
 
     def get_container(self, container: str, **consistency: Unpack[Consistency]) -> messages.Container:
         return self._read_message(messages.Container, f"containers/{_quote_segment(container)}", **consistency)
