@@ -207,6 +207,11 @@ func (c *testCluster) requireFixtureContents(responses fixtureResponses) {
 	require.Equal(c.t, responses.Tail.Version, record.Version)
 	_, err = reader.GetRecord(c.newContext(), &nerovav1.GetRecordRequest{Key: deletedKey})
 	require.ErrorIs(c.t, err, client.ErrNotFound)
+	page, err := reader.ListRecordVersions(c.newContext(), &nerovav1.ListRecordVersionsRequest{Key: deletedKey})
+	require.NoError(c.t, err)
+	require.Len(c.t, page.Versions, 2)
+	require.True(c.t, page.Versions[0].GetDeleted())
+	require.NotEmpty(c.t, page.Versions[1].Value)
 
 	container, err := reader.GetContainer(c.newContext(), &nerovav1.GetContainerRequest{Container: provedContainer})
 	require.NoError(c.t, err)

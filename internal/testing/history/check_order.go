@@ -86,7 +86,8 @@ func (c *checker) checkReadValues(result *CheckResult) {
 	for _, read := range c.Operations {
 		if read.Status == StatusOK && (read.Kind == KindGetRecord || read.Kind == KindGetContainer) && !unresolvedKeys[read.Key] {
 			write := writes[keyVersion{read.Key, read.Version}]
-			result.require(write != nil && write.Start <= read.End && write.Holder == read.Holder && (read.Kind == KindGetContainer || write.Token == read.Token),
+			result.require(write != nil && write.Start <= read.End && write.Holder == read.Holder &&
+				(read.Kind == KindGetContainer || write.getWrittenValue() == read.Token),
 				"%s returned version %d with %q, which no earlier write produced", read, read.Version, read.Token+read.Holder)
 		}
 	}
@@ -161,6 +162,7 @@ func (c *checker) checkConsent(result *CheckResult) {
 type registerState struct {
 	token   string
 	version uint64
+	counter int64
 	// lastIndex is the index of the latest write, committed or rejected.
 	lastIndex uint64
 }
@@ -174,18 +176,23 @@ var registerModel = porcupine.Model{
 		}
 		index := getIndex(operation.Position)
 		isLegal := index > state.lastIndex
-		if state.lastIndex = index; operation.Kind == KindPut {
-			mustCommit := operation.ExpectedVersion == nil || *operation.ExpectedVersion == state.version
-			if isLegal = isLegal && mustCommit == (operation.Status == StatusOK); mustCommit {
-				state.token, state.version = operation.Token, operation.Version
-			}
+		state.lastIndex = index
+		if operation.Kind.isSharedWrite() {
+			return isLegal, state
+		}
+		sum := state.counter + operation.By
+		mustCommit := sum >= 0 && sum <= maxCounter &&
+			(operation.ExpectedVersion == nil || *operation.ExpectedVersion == state.version)
+		isLegal = isLegal && mustCommit == (operation.Status == StatusOK) && (!mustCommit || operation.Number == sum)
+		if mustCommit {
+			state = registerState{operation.getWrittenValue(), operation.Version, sum, index}
 		}
 		return isLegal, state
 	},
 }
 
 // checkLinearizability requires, for each record, a linearizable order of its
-// puts and linearizable reads, and for each container, of its writes from all
+// writes and linearizable reads, and for each container, of its writes from all
 // companies. That order must be the ledger's.
 func (c *checker) checkLinearizability(result *CheckResult) {
 	groups, unresolvedKeys := c.groupFinalWrites(), c.listUnresolvedKeys()

@@ -32,34 +32,47 @@ const (
 	witnessB
 	witnessC
 	witnessA
+	increment
+	rejectedIncrement
+	decrement
+	counterRead
 )
 
 // newValidHistory returns a sequential history of three companies. Company c has no standing agreement.
 func newValidHistory() *History {
 	const key, container = "history-X/a/key0", "0HX"
+	newIncrement := func(token string, by int64, outcome Outcome) Operation {
+		return Operation{Node: "a/1", Kind: KindIncrement, Key: key + "n", Token: token, By: by, Outcome: outcome}
+	}
 	history := &History{
 		Header: Header{Version: formatVersion, FaultCount: 1, Companies: []string{"a", "b", "c"}, Agreements: map[string][]string{"b": {"a"}}},
 		Faults: []*Fault{{Name: "kill-leader", Nodes: []string{"c-1"}, End: time.Hour, PrivateCompanies: []string{"a"}, SharedCompanies: []string{"a", "b"}}},
 		End:    End{Load: &bench.Report{VerifiedEntryCount: 1}},
 	}
 	for index, operation := range []Operation{
-		firstPut:            {Node: "a/1", Kind: KindPut, Key: key, Token: "p1", Outcome: Outcome{StatusOK, "a:5", 5, ""}, NodePosition: "a:5"},
-		retriedPut:          {Node: "a/2", Kind: KindPut, Key: key, Token: "p1", Outcome: Outcome{StatusOK, "a:5", 5, ""}, NodePosition: "a:5"},
-		conditionalPut:      {Node: "a/1", Kind: KindPut, Key: key, Token: "p2", ExpectedVersion: new(uint64(5)), Outcome: Outcome{StatusOK, "a:6", 6, ""}, NodePosition: "a:6"},
-		rejectedPut:         {Node: "a/1", Kind: KindPut, Key: key, Token: "p3", ExpectedVersion: new(uint64(5)), Outcome: Outcome{StatusRejected, "a:7", 0, ""}},
+		firstPut:            {Node: "a/1", Kind: KindPut, Key: key, Token: "p1", Outcome: Outcome{StatusOK, "a:5", 5, "", 0}, NodePosition: "a:5"},
+		retriedPut:          {Node: "a/2", Kind: KindPut, Key: key, Token: "p1", Outcome: Outcome{StatusOK, "a:5", 5, "", 0}, NodePosition: "a:5"},
+		conditionalPut:      {Node: "a/1", Kind: KindPut, Key: key, Token: "p2", ExpectedVersion: new(uint64(5)), Outcome: Outcome{StatusOK, "a:6", 6, "", 0}, NodePosition: "a:6"},
+		rejectedPut:         {Node: "a/1", Kind: KindPut, Key: key, Token: "p3", ExpectedVersion: new(uint64(5)), Outcome: Outcome{StatusRejected, "a:7", 0, "", 0}},
 		refusedPut:          {Node: "a/1", Kind: KindPut, Key: key, Token: "p4", Outcome: Outcome{Status: StatusRefused}},
 		linearizableRead:    {Node: "a/3", Kind: KindGetRecord, Key: key, Token: "p2", IsLinearizable: true, Outcome: Outcome{Status: StatusOK, Version: 6}},
 		followerRead:        {Node: "a/2", Kind: KindGetRecord, Key: key, Token: "p1", Outcome: Outcome{Status: StatusOK, Version: 5}, NodePosition: "a:5"},
 		foreignRead:         {Node: "b/1", Kind: KindGetRecord, Key: key, Outcome: Outcome{Status: StatusNotFound}},
-		register:            {Node: "a/1", Kind: KindRegister, Key: container, Token: "s1", Outcome: Outcome{StatusOK, "shared:2", 1, "a"}},
-		handoff:             {Node: "a/1", Kind: KindHandoff, Key: container, Token: "s2", Receiver: "b", Outcome: Outcome{StatusOK, "shared:4", 2, "b"}},
-		offer:               {Node: "b/1", Kind: KindHandoff, Key: container, Token: "s3", Receiver: "c", Outcome: Outcome{StatusOK, "shared:6", 3, "b"}},
-		unauthorizedHandoff: {Node: "a/1", Kind: KindHandoff, Key: container, Token: "s4", Receiver: "b", Outcome: Outcome{StatusRejected, "shared:8", 0, ""}},
-		accept:              {Node: "c/1", Kind: KindAccept, Key: container, Token: "s5", Outcome: Outcome{StatusOK, "shared:10", 4, "c"}},
+		register:            {Node: "a/1", Kind: KindRegister, Key: container, Token: "s1", Outcome: Outcome{StatusOK, "shared:2", 1, "a", 0}},
+		handoff:             {Node: "a/1", Kind: KindHandoff, Key: container, Token: "s2", Receiver: "b", Outcome: Outcome{StatusOK, "shared:4", 2, "b", 0}},
+		offer:               {Node: "b/1", Kind: KindHandoff, Key: container, Token: "s3", Receiver: "c", Outcome: Outcome{StatusOK, "shared:6", 3, "b", 0}},
+		unauthorizedHandoff: {Node: "a/1", Kind: KindHandoff, Key: container, Token: "s4", Receiver: "b", Outcome: Outcome{StatusRejected, "shared:8", 0, "", 0}},
+		accept:              {Node: "c/1", Kind: KindAccept, Key: container, Token: "s5", Outcome: Outcome{StatusOK, "shared:10", 4, "c", 0}},
 		containerRead:       {Node: "a/1", Kind: KindGetContainer, Key: container, Outcome: Outcome{Status: StatusOK, Version: 2, Holder: "b"}},
 		witnessB:            {Node: "b/1", Kind: KindGetEntry, Key: "shared:10", IsLinearizable: true, Outcome: Outcome{Status: StatusOK}, Digest: "1"},
 		witnessC:            {Node: "c/1", Kind: KindGetEntry, Key: "shared:10", IsLinearizable: true, Outcome: Outcome{Status: StatusOK}, Digest: "1"},
 		witnessA:            {Node: "a/1", Kind: KindGetEntry, Key: "shared:10", IsLinearizable: true, Outcome: Outcome{Status: StatusNotFound}},
+		increment:           newIncrement("i1", 3, Outcome{StatusOK, "a:8", 8, "", 3}),
+		rejectedIncrement:   newIncrement("i2", 2, Outcome{StatusRejected, "a:9", 0, "", 0}),
+		decrement:           newIncrement("i3", -2, Outcome{StatusOK, "a:10", 10, "", 1}),
+		counterRead: {
+			Node: "a/2", Kind: KindGetRecord, Key: key + "n", Token: "1", Outcome: Outcome{Status: StatusOK, Version: 10},
+		},
 	} {
 		operation.Company, operation.Start, operation.End = operation.Node[:1], time.Duration(10*index), time.Duration(10*index+5)
 		if operation.Kind.isWrite() {
@@ -123,7 +136,7 @@ func TestEachPlantedViolationIsDetected(t *testing.T) {
 		}},
 		{"outcome stays unknown", "at-most-once", func(_ *History, o []*Operation) { o[refusedPut].Status = StatusUnknown }},
 		{"handoff without the holder", "consent", func(h *History, o []*Operation) {
-			o[unauthorizedHandoff].Outcome = Outcome{StatusOK, "shared:8", 4, "b"}
+			o[unauthorizedHandoff].Outcome = Outcome{StatusOK, "shared:8", 4, "b", 0}
 			deriveLedgers(h)
 		}},
 		{"handoff without the receiver", "consent", func(h *History, _ []*Operation) { h.Header.Agreements = nil }},
@@ -140,6 +153,14 @@ func TestEachPlantedViolationIsDetected(t *testing.T) {
 			o[unauthorizedHandoff].Position = "shared:5"
 			deriveLedgers(h)
 		}},
+		{"increment applied twice", "linearizability", func(_ *History, o []*Operation) { o[decrement].By = -1 }},
+		{"bound ignored", "linearizability", func(_ *History, o []*Operation) {
+			o[decrement].By, o[decrement].Number = -4, -1
+		}},
+		{"rejection within the bounds", "linearizability", func(_ *History, o []*Operation) {
+			o[rejectedIncrement].By = 1
+		}},
+		{"wrong counter", "read-values", func(_ *History, o []*Operation) { o[counterRead].Token = "3" }},
 		{"wrong answer to the load", "background-load", func(h *History, _ []*Operation) { h.End.Load.ViolationCount, h.End.Load.Violations = 1, []string{"x"} }},
 	} {
 		history := newValidHistory()

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -101,6 +102,13 @@ func buildCall(operation *Operation) *nerovav1.Call {
 	case KindPut:
 		transaction = client.Put(operation.Key, []byte(operation.Token))
 		transaction.GetPut().ExpectedVersion = operation.ExpectedVersion
+	case KindIncrement:
+		transaction = client.Update(&nerovav1.Update{
+			Increments: []*nerovav1.Increment{
+				{Key: operation.Key, By: operation.By, Min: new(int64(0)), Max: new(int64(maxCounter))},
+			},
+			Puts: []*nerovav1.Put{{Key: operation.Key + "/token", Value: []byte(operation.Token)}},
+		})
 	default:
 		transaction = nerovav1.NewCustodyTransaction(string(operation.Kind), &client.Custody{
 			Container: operation.Key, To: operation.Receiver, AsMarked: operation.Kind == KindRegister,
@@ -121,7 +129,9 @@ func convertResponse(response *nerovav1.SubmitResponse) Outcome {
 func convertResult(result *nerovav1.Result) Outcome {
 	switch result.GetStatus() {
 	case nerovav1.Status_COMMITTED:
-		return Outcome{Status: StatusOK, Position: result.Position, Version: result.Version, Holder: result.Holder}
+		outcome := Outcome{Status: StatusOK, Position: result.Position, Version: result.Version, Holder: result.Holder}
+		outcome.Number = cmp.Or(result.Numbers...)
+		return outcome
 	case nerovav1.Status_REJECTED:
 		return Outcome{Status: StatusRejected, Position: result.Position}
 	default:

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -20,6 +21,8 @@ import (
 const (
 	formatVersion = 1
 	maxLineBytes  = 64 << 20
+	// maxCounter is small, so that increments often meet both bounds.
+	maxCounter = 4
 )
 
 // line is one line of a history file, which is JSON Lines. Exactly one field
@@ -64,6 +67,7 @@ type Kind string
 // The kinds of Operation.
 const (
 	KindPut          Kind = "put"
+	KindIncrement    Kind = "increment"
 	KindRegister     Kind = "register"
 	KindHandoff      Kind = "handoff"
 	KindAccept       Kind = "accept"
@@ -84,7 +88,7 @@ func (k Kind) isSharedWrite() bool {
 	return slices.Contains(custodyKinds, k)
 }
 
-func (k Kind) isWrite() bool { return k == KindPut || k.isSharedWrite() }
+func (k Kind) isWrite() bool { return k == KindPut || k == KindIncrement || k.isSharedWrite() }
 
 // Status classifies an answer.
 type Status string
@@ -108,6 +112,8 @@ type Outcome struct {
 	Position string `json:"position,omitempty"`
 	Version  uint64 `json:"version,omitempty"`
 	Holder   string `json:"holder,omitempty"`
+	// Number is the counter after an increment.
+	Number int64 `json:"number,omitempty"`
 }
 
 // Operation is one call to one node. A retry is another Operation with the same RequestID.
@@ -121,13 +127,15 @@ type Operation struct {
 	RequestID string `json:"request_id,omitempty"`
 	// Key is a record's key, a container number, or the position of KindGetEntry.
 	Key string `json:"key,omitempty"`
-	// Token is unique to a write: a put's value or a custody operation's remark.
+	// Token is unique to a write: the value of a put, or of the put beside an increment, or a custody operation's remark.
 	// For KindGetRecord it is the value that was read.
 	Token string `json:"token,omitempty"`
 	// ExpectedVersion, unless nil, is a put's condition.
 	ExpectedVersion *uint64 `json:"expected_version,omitempty"`
-	Receiver        string  `json:"receiver,omitempty"`
-	EventType       string  `json:"event_type,omitempty"`
+	// By is what an increment adds to a counter, whose bounds are 0 and maxCounter.
+	By        int64  `json:"by,omitempty"`
+	Receiver  string `json:"receiver,omitempty"`
+	EventType string `json:"event_type,omitempty"`
 	// readers can decrypt the Token of a custody operation.
 	readers        []string
 	IsLinearizable bool `json:"linearizable,omitempty"`
@@ -142,6 +150,14 @@ type Operation struct {
 
 func (o *Operation) String() string {
 	return fmt.Sprintf("%s of %s at %s (%.3f s to %.3f s, request %q)", o.Kind, o.Key, o.Node, o.Start.Seconds(), o.End.Seconds(), o.RequestID)
+}
+
+// getWrittenValue returns the value that a committed put or increment gave the record Key.
+func (o *Operation) getWrittenValue() string {
+	if o.Kind == KindIncrement {
+		return strconv.FormatInt(o.Number, 10)
+	}
+	return o.Token
 }
 
 // Fault is one injected fault, in force from Start to End.

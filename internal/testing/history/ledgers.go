@@ -121,7 +121,8 @@ func (r *recorder) scanChain(ctx context.Context, reader *client.Client, start, 
 
 // findToken returns the token of a write of this recording, or "".
 func (r *recorder) findToken(transaction *nerovav1.Transaction) string {
-	if put := transaction.GetPut(); strings.HasPrefix(put.GetKey(), r.privateMarker) {
+	put := cmp.Or(transaction.GetPut(), cmp.Or(transaction.GetUpdate().GetPuts()...))
+	if strings.HasPrefix(put.GetKey(), r.privateMarker) {
 		return string(put.Value)
 	}
 	if _, arguments := transaction.GetCustody(); strings.HasPrefix(arguments.GetRemark(), r.sharedMarker) {

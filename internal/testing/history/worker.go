@@ -73,6 +73,10 @@ func (w *worker) stepPrivate(ctx context.Context) {
 		answer = w.write(ctx, Operation{Kind: KindPut, Key: key})
 	case choice < 0.5:
 		answer = w.write(ctx, Operation{Kind: KindPut, Key: key, ExpectedVersion: new(w.versionByKey[key])})
+	case choice > 0.8 && w.hasRuleVersion2:
+		key = w.formatPrivatePrefix(w.company) + "counter"
+		w.write(ctx, Operation{Kind: KindIncrement, Key: key, By: drawItem(w.random, []int64{-2, -1, 1, 2})})
+		answer = w.perform(ctx, w.drawEndpoint(), Operation{Kind: KindGetRecord, Key: key, IsLinearizable: true})
 	case choice < 0.55:
 		key = w.formatKey(drawItem(w.random, w.companies), w.random.IntN(keyCount))
 		fallthrough
