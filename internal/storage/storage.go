@@ -245,7 +245,7 @@ func (s *Storage) BeginFlush(metadata []byte) *Flush {
 
 // Close releases all files and discards what no committed flush includes.
 func (s *Storage) Close() error {
-	err := s.tree.Close()
+	err := s.State.Close()
 	for _, id := range ChainIDs {
 		if opened := s.GetChain(id); opened != nil {
 			err = errors.Join(err, opened.Close())

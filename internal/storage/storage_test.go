@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/rowtable"
 	"github.com/nerova-freight/ledger/internal/storage/storagetest"
 )
 
@@ -55,4 +56,15 @@ func TestCrashAtEveryFileOperationRecoversOneWholeFlush(t *testing.T) {
 		recovered.RequireWrites(4 * step)
 		require.NoError(t, recovered.Storage.Close())
 	}
+}
+
+// A resident table is outside the Go heap, so only Close returns its memory.
+func TestCloseReleasesTheResidentTable(t *testing.T) {
+	opened := storagetest.New(t, vfs.NewMem(), storagetest.GetOptions()).Storage
+	store := opened.GetLane(storage.SharedChain).State
+	require.NoError(t, store.KeepResident([]byte("rows/"), rowtable.Layout{RowBytes: 2, KeyBytes: 1}))
+	rows := store.GetResidentTable()
+	rows.Put([]byte("ab"))
+	require.NoError(t, opened.Close())
+	require.Zero(t, rows.GetRowCount())
 }
