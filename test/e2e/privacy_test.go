@@ -9,11 +9,13 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -42,9 +44,14 @@ func TestPrivateMarkersReachNoOtherCompany(t *testing.T) {
 				entries = append(entries, entry.Raw...)
 			}
 			metrics := c.readMetrics(node)
-			require.NoError(c.t, c.Pause(node))
-			files := c.readFiles(node.DataDirectory)
-			require.NoError(c.t, c.Resume(node))
+			// A node applies an entry that a majority has synced, possibly before its own write of it.
+			var files []byte
+			for ctx := c.newContext(); !bytes.Contains(files, []byte(remark)) && ctx.Err() == nil; {
+				require.NoError(c.t, c.Pause(node))
+				files = c.readFiles(node.DataDirectory)
+				require.NoError(c.t, c.Resume(node))
+				timing.Sleep(ctx, 10*time.Millisecond)
+			}
 			require.True(c.t, bytes.Contains(entries, []byte(remark)), "entries of %s lack the shared remark", node.Name)
 			require.True(c.t, bytes.Contains(files, []byte(remark)), "files of %s lack the shared remark", node.Name)
 			if node.Company == owner {
