@@ -152,7 +152,7 @@ func (c *Committer) HashCaptures(ctx context.Context) {
 
 func (c *Committer) computeResult(capture *sharedlane.Capture, previous *rowtable.Tree) (result, error) {
 	if capture.Point.Kind == commitment.KindTable {
-		c.pacer.start(capture.Rows.GetPageCount())
+		c.pacer.start(rowtable.CountChangedPages(capture.Rows, previous))
 		tree, err := rowtable.BuildTree(capture.Rows, previous, c.pacer.hashPage)
 		if err != nil {
 			capture.Close()

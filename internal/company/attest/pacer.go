@@ -27,7 +27,7 @@ type pagePacer struct {
 	hashedCount  int
 }
 
-// start begins a table of pageCount pages. It will take at most half of the time since the previous start.
+// start begins a table with pageCount changed pages. It will take at most half of the time since the previous start.
 func (p *pagePacer) start(pageCount int) {
 	duration := min(maxHashingTime, time.Since(p.startTime)/2)
 	p.pageInterval = min(maxPageInterval, duration/time.Duration(max(1, pageCount)))

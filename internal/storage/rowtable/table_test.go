@@ -107,7 +107,12 @@ func TestTreeBuiltDuringWritesProvesEveryPageOfItsSnapshot(t *testing.T) {
 		var writer sync.WaitGroup
 		writer.Go(func() { model = writeRows(table, model, random, appendCount, 5+appendCount/10) })
 		var err error
-		tree, err = rowtable.BuildTree(snapshot, tree, tlog.RecordHash)
+		unhashedCount := rowtable.CountChangedPages(snapshot, tree)
+		tree, err = rowtable.BuildTree(snapshot, tree, func(rows []byte) tlog.Hash {
+			unhashedCount--
+			return tlog.RecordHash(rows)
+		})
+		require.Zero(t, unhashedCount)
 		writer.Wait()
 		require.NoError(t, err)
 		pages := slices.Collect(slices.Chunk(expected, rowtable.PageRowCount*rowBytes))
