@@ -1,10 +1,13 @@
 package e2e_test
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,10 +26,10 @@ func formatVoyage(freeSlotCount int) []byte {
 }
 
 // newBooking returns the transaction of the freight guide, for one slot.
-func newBooking(key string) *nerovav1.Transaction {
+func newBooking(voyageKey, bookingKey string) *nerovav1.Transaction {
 	return client.Update(&nerovav1.Update{
 		Increments: []*nerovav1.Increment{{Key: voyageKey, Field: "free_slots", By: -1, Min: new(int64(0))}},
-		Puts:       []*nerovav1.Put{{Key: key, Value: []byte(`{"slots": 1}`)}},
+		Puts:       []*nerovav1.Put{{Key: bookingKey, Value: []byte(`{"slots": 1}`)}},
 	})
 }
 
@@ -62,7 +65,8 @@ func TestVoyageIsNeverOverbookedWhileLeadersAreKilled(t *testing.T) {
 		for clientIndex := range clientCount {
 			clients.Go(func() error {
 				for number := 0; ; number++ {
-					response, err := sender.Submit(ctx, newBooking(fmt.Sprintf("booking/%d/%d", clientIndex, number)))
+					bookingKey := fmt.Sprintf("booking/%d/%d", clientIndex, number)
+					response, err := sender.Submit(ctx, newBooking(voyageKey, bookingKey))
 					if err != nil || response.Results[0].Code == "out_of_bounds" {
 						return err
 					}
@@ -92,7 +96,8 @@ func TestVoyageIsNeverOverbookedWhileLeadersAreKilled(t *testing.T) {
 		}
 		require.NoError(c.t, waitForClients())
 		require.NotContains(c.t, positions, "")
-		bookings, err := sender.ListRecords(ctx, &nerovav1.ListRecordsRequest{Prefix: "booking/", PageSize: 2 * slotCount})
+		bookings, err := sender.ListRecords(ctx,
+			&nerovav1.ListRecordsRequest{Prefix: "booking/", PageSize: 2 * slotCount})
 		require.NoError(c.t, err)
 		require.Len(c.t, bookings.Records, slotCount)
 		for _, node := range company.Nodes {
@@ -155,10 +160,47 @@ func TestMirrorEqualsTheLedgerAtEachCursor(t *testing.T) {
 		}
 		if amount < lastAmount {
 			c.commit(sender, client.Update(&nerovav1.Update{
-				Increments: []*nerovav1.Increment{{Key: "yard/a", By: 1}, {Key: "yard/z", By: 1}, {Key: "yardstick", By: 1}},
-				Deletes:    []*nerovav1.Delete{{Key: fmt.Sprint("yard/m", amount)}},
+				Increments: []*nerovav1.Increment{
+					{Key: "yard/a", By: 1}, {Key: "yard/z", By: 1}, {Key: "yardstick", By: 1},
+				},
+				Deletes: []*nerovav1.Delete{{Key: fmt.Sprint("yard/m", amount)}},
 			}))
 			amount++
 		}
+	}
+}
+
+// BenchmarkBookings measures 200 sequential callers, each with an SDK client of its own, on a company of five nodes.
+func BenchmarkBookings(b *testing.B) {
+	const clientCount, slotCount = 200, 1_000_000_000
+	company := clustertest.Start(b, cluster.Spec{CompanyCount: 1, NodeCount: 5}).Companies[0]
+	var senders []*client.Client
+	for range clientCount {
+		senders = append(senders, clustertest.NewClient(b, company))
+	}
+	for _, voyageCount := range []int{5000, 4} {
+		var puts []*nerovav1.Transaction
+		for index := range voyageCount {
+			puts = append(puts, client.Put(fmt.Sprint("voyage/", index), formatVoyage(slotCount)))
+		}
+		clustertest.Commit(b, senders[0], puts...)
+		b.Run(fmt.Sprint("voyages=", voyageCount), func(b *testing.B) {
+			var callers errgroup.Group
+			var startedCount atomic.Int64
+			for _, sender := range senders {
+				callers.Go(func() error {
+					for startedCount.Add(1) <= int64(b.N) {
+						response, err := sender.Submit(b.Context(), newBooking(
+							fmt.Sprint("voyage/", rand.IntN(voyageCount)), fmt.Sprint("booking/", rand.Uint64())))
+						if response.GetStatus() != nerovav1.Status_COMMITTED {
+							return errors.Join(fmt.Errorf("the booking did not commit: %v", response), err)
+						}
+					}
+					return nil
+				})
+			}
+			require.NoError(b, callers.Wait())
+			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "bookings/s")
+		})
 	}
 }

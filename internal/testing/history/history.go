@@ -127,8 +127,8 @@ type Operation struct {
 	RequestID string `json:"request_id,omitempty"`
 	// Key is a record's key, a container number, or the position of KindGetEntry.
 	Key string `json:"key,omitempty"`
-	// Token is unique to a write: the value of a put, or of the put beside an increment, or a custody operation's remark.
-	// For KindGetRecord it is the value that was read.
+	// Token is unique to a write: the value of a put (each increment has one beside it), or a custody
+	// operation's remark. For KindGetRecord it is the value that was read.
 	Token string `json:"token,omitempty"`
 	// ExpectedVersion, unless nil, is a put's condition.
 	ExpectedVersion *uint64 `json:"expected_version,omitempty"`
