@@ -74,6 +74,38 @@ during background merges. Other tests cut the power, or fill the disk, at every 
 Release 0.1.0 reads no format file. Reading its code showed that it would take a migrated ledger for an empty one and delete its only
 segment. The migration therefore leaves a directory where Pebble wants its lock file, and 0.1.0 exits there.
 
+## Record reads
+
+A random read decompresses the block that holds the record, so the block's size sets the rate. `BenchmarkRecordReads` in
+`internal/testing/bench` read 4 million records on 4 cores of an idle machine, without the API. The ranges cover three runs.
+
+| Bytes decompressed at once | Reads a second | Records a second in a prefix scan | Bytes on disk for a record |
+|---|---|---|---|
+| 32 KiB | 75,000-81,000 | 75,000-85,000 | 72.6 |
+| 16 KiB | 108,000-117,000 | 105,000-112,000 | 77.2 |
+| 8 KiB | 122,000-151,000 | 125,000-165,000 | 85.5 |
+
+A node now compresses a block in parts of 16 KiB. Blocks that the leader compressed stay whole. A scan is no faster than
+random reads, because neighbouring keys were written at different times. It misses its target of 200,000 records a second.
+
+## Three sizes
+
+One company of three nodes ran on separate virtual machines, with SeaweedFS as its S3 archive. The measured node had 4 cores,
+and the load during each measurement was 10,000 writes a second. Each figure is from one or two runs.
+
+| Private entries | 1.7 million | 22 million | 133 million |
+|---|---|---|---|
+| Local chain; state, in MiB | | 1,516; 235 | 8,380; 1,782 |
+| Resident MiB; its peak | 275 | 644; 837 | 1,067; 1,330 |
+| Ready after a graceful restart | 0.2-0.5 s | 0.15 s | not measured |
+| Ready from an empty disk | 4.2 s | 10.0 s | not measured |
+| First backup | 132 MB, 0.8 s | 1.73 GB, 11.8 s | 10.1 GB, 63.6 s |
+| Repeated backup | 10 MB, 1.0 s | 53 MB, 1.7 s | 24 MB, 3.5 s |
+
+At 133 million entries the node exited when the script restarted it after SIGKILL, and its log was lost. The script could
+start a node while the old process still held its ports, which is the likely but unproven cause. Thirty such restarts on
+one machine, at up to 124 million entries, all succeeded.
+
 ## Not built: the cold tier
 
 The index of records still stays on the local disk, at about 20 bytes a record. Moving each node's old runs to the archive is easy
