@@ -91,8 +91,11 @@ func (o *Options) validate() error {
 	if o.ConnectionCount < 0 || o.ConnectionCount > MaxConnectionCount {
 		return fmt.Errorf("connection count is %d, expected 0 to %d", o.ConnectionCount, MaxConnectionCount)
 	}
-	if len(o.ByzantineModes) > 0 && o.Cluster == nil {
-		return errors.New("only a local cluster can be made Byzantine; for remote nodes, inject the fault there and exclude the company")
+	for _, modes := range o.ByzantineModes {
+		if o.Cluster == nil && slices.ContainsFunc(modes, func(mode string) bool { return !IsLoadMode(mode) }) {
+			return errors.New("only a local cluster can be made to break the protocol; " +
+				"for remote nodes, inject the fault there and exclude the company")
+		}
 	}
 	return nil
 }
@@ -146,12 +149,20 @@ func (s *Session) prepare(ctx context.Context) error {
 			Modes:       slices.DeleteFunc(slices.Clone(modesByCompany[name]), IsLoadMode),
 			Accomplices: slices.Delete(slices.Clone(byzantineCompanies), index, index+1),
 		}
-		if err := s.options.Cluster.SetByzantine(ctx, name, behavior); err != nil {
+		if err := s.setBehavior(ctx, name, behavior); err != nil {
 			return err
 		}
 		fmt.Fprintf(s.options.Log, "%s misbehaves: %v.\n", name, modesByCompany[name])
 	}
 	return nil
+}
+
+// setBehavior does nothing to remote nodes, whose companies only send hostile loads.
+func (s *Session) setBehavior(ctx context.Context, company string, behavior fault.Byzantine) error {
+	if s.options.Cluster == nil {
+		return nil
+	}
+	return s.options.Cluster.SetByzantine(ctx, company, behavior)
 }
 
 // resolveByzantineModes returns Options.ByzantineModes with ProposerAlias replaced.
@@ -235,7 +246,7 @@ func (s *Session) Close() (err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), cleanupTimeout)
 	defer cancel()
 	for _, name := range s.byzantineCompanies {
-		err = errors.Join(err, s.options.Cluster.SetByzantine(ctx, name, fault.Byzantine{}))
+		err = errors.Join(err, s.setBehavior(ctx, name, fault.Byzantine{}))
 	}
 	return err
 }
