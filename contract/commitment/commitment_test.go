@@ -89,7 +89,7 @@ func TestClaimOfARemovedMemberDoesNotCount(t *testing.T) {
 func TestOldPointsClose(t *testing.T) {
 	chain, claim := newChainWithPoint(t)
 	for range commitment.MaxOpenPointCount {
-		executeOtherTransaction(chain, commitment.TableInterval)
+		executeOtherTransaction(chain, time.Hour)
 	}
 	submitClaim(t, chain, "company0", claim, commitment.CodeUnknownPoint)
 }
@@ -108,6 +108,24 @@ func TestPointsContinueWhileTheSharedTimeStandsStill(t *testing.T) {
 		pointCount += len(executeOtherTransaction(chain, 0))
 	}
 	require.Equal(t, 3, pointCount)
+}
+
+// A faulty proposer that repeats a block time makes the steady time run many times faster than claims arrive.
+func TestPointsWaitForClaimsThatAreSlowerThanTheSchedule(t *testing.T) {
+	const claimDelaySlotCount = 2000
+	chain, _ := newChainWithPoint(t)
+	pointsBySlot := map[int][]commitment.Point{}
+	for slot := range 2 * claimDelaySlotCount {
+		pointsBySlot[slot] = executeOtherTransaction(chain, 0)
+		for _, point := range pointsBySlot[slot-claimDelaySlotCount] {
+			for _, member := range chain.Config.Members {
+				submitClaim(t, chain, member.Name, commitment.Claim{Point: point}, "")
+			}
+		}
+	}
+	certified, err := commitment.GetCertified(chain.GetReader(commitment.Name), commitment.KindTable)
+	require.NoError(t, err)
+	require.NotZero(t, certified.Size)
 }
 
 func TestRuleVersion1HasNoCommitments(t *testing.T) {

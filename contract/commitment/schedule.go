@@ -1,6 +1,8 @@
 package commitment
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
@@ -19,6 +21,10 @@ const (
 	JoinSnapshotInterval = 10 * time.Minute
 	// MaxOpenPointCount is the number of recent points of each Kind that accept claims.
 	MaxOpenPointCount = 16
+	// Each uncertified point beyond toleratedPointCount doubles the intervals of its Kind, at most maxBackoffExponent
+	// times. A faulty proposer can speed up the steady time, and points would then close before their claims arrive.
+	toleratedPointCount = 3
+	maxBackoffExponent  = 5
 )
 
 // Slot describes the end of a slot.
@@ -40,10 +46,23 @@ type series struct {
 	steadyTime int64
 	// sizes are those of the recent points, oldest first.
 	sizes []uint64
+	// backoffExponent is set by computeBackoff, and is not stored.
+	backoffExponent int
 }
 
-func (s *series) getElapsed(slot *Slot) time.Duration {
-	return time.Duration(min(slot.SteadyTime-s.steadyTime, time.Hour.Milliseconds())) * time.Millisecond
+func (s *series) computeBackoff(state contract.Reader, kind Kind) error {
+	if len(s.sizes) <= toleratedPointCount {
+		return nil
+	}
+	certified, err := GetCertified(state, kind)
+	firstUncertified, _ := slices.BinarySearch(s.sizes, certified.Size+1)
+	s.backoffExponent = min(max(len(s.sizes)-firstUncertified-toleratedPointCount, 0), maxBackoffExponent)
+	return err
+}
+
+// hasElapsed reports whether interval, with the backoff, separates slot from the last point.
+func (s *series) hasElapsed(slot *Slot, interval time.Duration) bool {
+	return slot.SteadyTime-s.steadyTime >= interval.Milliseconds()<<s.backoffExponent
 }
 
 func (s *series) getLastSize() uint64 {
@@ -75,16 +94,18 @@ func EndSlot(state contract.State, slot Slot) ([]Point, error) {
 	if found {
 		reader := codec.NewReader(row)
 		tables, snapshots = readSeries(reader), readSeries(reader)
-		if err := reader.Finish(); err != nil {
+		err := cmp.Or(reader.Finish(), tables.computeBackoff(state, KindTable),
+			snapshots.computeBackoff(state, KindSnapshot))
+		if err != nil {
 			return nil, contract.CorruptStateError{Cause: err}
 		}
 	}
 	var points []Point
-	isRequested := slot.HasEmptyBatch && (len(tables.sizes) == 0 || tables.getElapsed(&slot) >= RequestInterval)
-	if isRequested || tables.getElapsed(&slot) >= TableInterval {
+	isRequested := slot.HasEmptyBatch && (len(tables.sizes) == 0 || tables.hasElapsed(&slot, RequestInterval))
+	if isRequested || tables.hasElapsed(&slot, TableInterval) {
 		points = append(points, tables.openPoint(state, KindTable, &slot))
 	}
-	isJoining := slot.HasNonVotingMembers && (slot.EndsEpoch || snapshots.getElapsed(&slot) >= JoinSnapshotInterval)
+	isJoining := slot.HasNonVotingMembers && (slot.EndsEpoch || snapshots.hasElapsed(&slot, JoinSnapshotInterval))
 	if isJoining || slot.Size-snapshots.getLastSize() >= SnapshotEntryCount {
 		points = append(points, snapshots.openPoint(state, KindSnapshot, &slot))
 	}

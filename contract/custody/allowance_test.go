@@ -36,7 +36,7 @@ func TestOrdinaryTripsNeverExhaustAnAllowance(t *testing.T) {
 		s.commit(customs, Operation{Kind: KindHold})
 		s.commit(customs, Operation{Kind: KindRelease})
 		s.commit(insurer, Operation{Kind: KindReceive})
-		s.commit(carrier, Operation{Kind: KindAccept})
+		s.commit(carrier, Operation{Kind: KindAccept, Company: insurer})
 		s.commit(insurer, newHandoff(port, Event{}))
 		s.commit(port, newHandoff(carrier, Event{}))
 		_, output := s.commit(port, Operation{Kind: KindRemark, Event: Event{Remark: "dent"}})

@@ -5,6 +5,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 func TestOnlyAnEntrysPartiesCorrectItAtAnyAge(t *testing.T) {
@@ -102,4 +107,19 @@ func TestCorrectedTimeDoesNotShiftOtherCompaniesTransfers(t *testing.T) {
 	require.Equal(t, port+"/", s.findCustody(6*day))
 	s.agreeOn(carrier, port, s.newCorrection(firstIndex, Event{Time: s.getTimeBefore(day)}))
 	require.Equal(t, customs+"/", s.findCustody(2*day))
+}
+
+// Operators sign a recovery plan before it is applied, and may abandon it.
+func TestSignaturesOfARecoveryPlanProveNoEntry(t *testing.T) {
+	s := newScenario(t)
+	correction := s.newCorrection(1, Event{Location: "NLRTM"})
+	reader := codec.NewReader(correction.Proof)
+	certificate := ledger.ReadCertificate(reader)
+	certificate.IsRecovery = true
+	for index := range certificate.Shares {
+		signer := consortium.NewSigner(s.Consortium.ID, consortiumtest.NewRecoveryKey(s.Config.Members[index].Name))
+		certificate.Shares[index].Signature = signer.SignText(certificate.FormatText(s.Consortium.ID))
+	}
+	correction.Proof = append(ledger.AppendCertificate(nil, certificate), reader.ReadRest()...)
+	s.requireRejection(CodeNotCorrectable, carrier, correction)
 }

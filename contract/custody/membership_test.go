@@ -98,5 +98,5 @@ func TestRequestOfRemovedCompanyCannotBeAccepted(t *testing.T) {
 	s := newScenario(t)
 	s.commit(port, Operation{Kind: KindReceive})
 	s.removeMember(port)
-	s.requireRejection(CodeUnknownCompany, carrier, Operation{Kind: KindAccept})
+	s.requireRejection(CodeUnknownCompany, carrier, Operation{Kind: KindAccept, Company: port})
 }

@@ -37,7 +37,7 @@ func verifyProof(keyring *consortium.Keyring, proof []byte, index uint64) []byte
 		return hash
 	})
 	size := certificate.Size
-	if reader.Finish() != nil || size > maxProvedSize || index >= size ||
+	if reader.Finish() != nil || certificate.IsRecovery || size > maxProvedSize || index >= size ||
 		len(certificate.Shares) != keyring.Config.FaultCount+1 ||
 		tlog.CheckRecord(hashes, int64(size), certificate.Root, int64(index), tlog.RecordHash(entry)) != nil ||
 		certificate.VerifyThreshold(keyring, len(certificate.Shares)) != nil {

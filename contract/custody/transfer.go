@@ -134,16 +134,16 @@ func (e *execution) answerRequest() contract.Outcome {
 	if e.operation.Kind == KindCancel {
 		receiver = e.Origin
 	}
+	// Any member can place a request just before the answer, which would otherwise give it the container.
+	if receiver == "" {
+		return contract.Reject(CodeNoOffer, "%s is held by %s, whose answer must name the company that requests it",
+			container.Number, e.Origin)
+	}
 	clock := e.getClock()
 	open := slices.DeleteFunc(container.Requests, func(request Offer) bool { return !request.IsOpen(clock) })
-	index := slices.IndexFunc(open, func(request Offer) bool { return receiver == "" || request.Receiver == receiver })
-	switch {
-	case index < 0:
-		return contract.Reject(CodeNoOffer, "%s has no open request of %s",
-			container.Number, cmp.Or(receiver, "any company"))
-	case receiver == "" && len(open) > 1:
-		return contract.Reject(CodeNoOffer, "%s has %d open requests, so the answer must name a company",
-			container.Number, len(open))
+	index := slices.IndexFunc(open, func(request Offer) bool { return request.Receiver == receiver })
+	if index < 0 {
+		return contract.Reject(CodeNoOffer, "%s has no open request of %s", container.Number, receiver)
 	}
 	request := open[index]
 	if e.operation.Kind == KindAccept {

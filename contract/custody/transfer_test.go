@@ -42,7 +42,7 @@ func TestRequestAwaitsTheHolderAndBlocksNothing(t *testing.T) {
 	expiredIndex := s.requireAction(ActionRequested, customs, request)
 	s.Time += DefaultOfferLifetime.Milliseconds() + 1
 	s.requireState(expiredIndex, StateExpired, 0)
-	s.requireRejection(CodeNoOffer, carrier, Operation{Kind: KindAccept})
+	s.requireRejection(CodeNoOffer, carrier, Operation{Kind: KindAccept, Company: customs})
 
 	s.requireAction(ActionRequested, port, request)
 	s.requireAction(ActionRequested, insurer, request)
@@ -80,4 +80,16 @@ func TestAcceptanceKeepsTheOffersOutsidePartyUnlessItIsALaterEvent(t *testing.T)
 		require.Equal(t, expected, s.getOutsideParty())
 		require.Equal(t, insurer+"/"+expected, s.findCustody(0))
 	}
+}
+
+// A request leaves the version unchanged, so any member can place one just before the holder's answer.
+func TestAnswerThatNamesNoCompanyNeverConcernsARequest(t *testing.T) {
+	s := newScenario(t)
+	s.requireAction(ActionOffered, carrier, newHandoff(insurer, Event{}))
+	s.requireAction(ActionAccepted, insurer, Operation{Kind: KindAccept})
+	s.requireAction(ActionRequested, port, Operation{Kind: KindReceive})
+	for _, kind := range []Kind{KindAccept, KindDecline} {
+		require.Contains(t, s.requireRejection(CodeNoOffer, insurer, Operation{Kind: kind}), "must name")
+	}
+	s.requireHolder(insurer, 3)
 }

@@ -124,7 +124,7 @@ func (f *custodyFixture) testReceiverReports(t *testing.T, number string) {
 	f.port.requireFailure(t, "no_agreement", report, "--immediate")
 	f.commit(t, f.port, report)
 	require.Regexp(t, number+".*request: from port1", f.carrier.requireSuccess(t, "container requests"))
-	f.commit(t, f.carrier, "container accept --remark agreed", number)
+	f.commit(t, f.carrier, "container accept --company port1 --remark agreed", number)
 	require.Regexp(t, "accepted .* facility RWG, vessel 9811000, voyage 042W, remark: agreed",
 		f.port.requireSuccess(t, "container history", number))
 	f.commit(t, f.port, "agreement grant carrier1 --receiver-reports")

@@ -35,7 +35,7 @@ STEPS: list[tuple[str, str, dict[str, Any], str]] = [
     ("carrier1", "handoff", {"to": "carrier2", "offer_expiry": FUTURE_TIME, "expected_version": 4}, "offered"),
     ("carrier1", "cancel", {}, "cancelled"),
     ("port1", "receive", {"company": "carrier1"}, "requested"),
-    ("carrier1", "decline", {}, "declined"),
+    ("carrier1", "decline", {"company": "port1"}, "declined"),
     ("carrier1", "handoff", {"to": "carrier2", "readers": ["customs1"], "load": "empty"}, "offered"),
     ("carrier2", "accept", {}, "accepted"),
     ("port1", "receive", {}, "received"),

@@ -406,8 +406,8 @@ type Transaction_Handoff struct {
 }
 
 type Transaction_Accept struct {
-	// By the receiver of the open offer, or by the holder for the request of company, which is optional if there is
-	// only one. Takes expected_version and deadline.
+	// By the receiver of the open offer, or by the holder for the request of company, which it must name.
+	// Takes expected_version and deadline.
 	Accept *CustodyOperation `protobuf:"bytes,6,opt,name=accept,proto3,oneof"`
 }
 

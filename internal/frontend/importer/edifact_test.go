@@ -48,7 +48,7 @@ func TestTerminalReports(t *testing.T) {
 	m.runTrip(t, "without an agreement a discharge is a request", func(r *trip) {
 		r.requireImport(r.port, gateOut+discharge, "WAITING not_holder, WAITING")
 		r.requireWaitingCount(2)
-		r.commit(r.carrier, client.Accept, &client.Custody{})
+		r.commit(r.carrier, client.Accept, &client.Custody{Company: "port1"})
 		require.ElementsMatch(r.t, []string{"SKIPPED", "COMMITTED"},
 			importText(r.t, r.port, "", &options{Waiting: true}))
 		require.Equal(r.t, "Janssen", r.getContainer().OutsideParty)

@@ -123,27 +123,11 @@ func (p *Preparer) findOtherReader(operation *custody.Operation, container *cust
 		return container.Holder
 	case kind == custody.KindCancel:
 		return container.Offer.Receiver
-	case kind == custody.KindAccept || kind == custody.KindDecline:
-		return findOnlyRequester(container, custodyquery.GetClock(p.Service.GetProgress()))
 	case (kind == custody.KindMovement || kind == custody.KindRemark) &&
 		operation.Visibility == custody.VisibilityInvolved:
 		return container.GetGiver()
 	}
 	return ""
-}
-
-// findOnlyRequester returns the sender of the container's request, if exactly one is open.
-func findOnlyRequester(container *custody.Container, clock custody.Clock) (requester string) {
-	for _, request := range container.Requests {
-		if !request.IsOpen(clock) {
-			continue
-		}
-		if requester != "" {
-			return ""
-		}
-		requester = request.Receiver
-	}
-	return requester
 }
 
 // readHistory adds to next what only the container's entries show.

@@ -15,7 +15,7 @@ type Operation struct {
 	Name      string
 	Sender    string
 	Container string
-	// Company is the receiver of a handoff, or the other party of an agreement.
+	// Company is the receiver of a handoff, or the other party of an acceptance or an agreement.
 	Company         string
 	EventType       string
 	ReceiverReports bool
@@ -91,7 +91,7 @@ func (m *Model) applyToContainer(c *Container, operation Operation) bool {
 	case "receive":
 		return !isHolder && m.receive(c, sender, operation.EventType)
 	case "accept":
-		return c.accept(sender, operation.EventType)
+		return c.accept(sender, operation.Company, operation.EventType)
 	case "movement":
 		c.Version++
 		return isHolder && (len(c.holdIssuers) == 0 || !isDeparture(operation.EventType))
@@ -180,11 +180,10 @@ func (m *Model) receive(c *Container, receiver, eventType string) bool {
 	return true
 }
 
-func (c *Container) accept(sender, eventType string) bool {
-	if sender == c.Holder && len(c.requests) == 1 {
-		for receiver, requestType := range c.requests {
-			return c.transferTo(receiver, eventType, requestType)
-		}
+func (c *Container) accept(sender, otherParty, eventType string) bool {
+	if requestType, isRequested := c.requests[otherParty]; sender == c.Holder {
+		return isRequested && c.transferTo(otherParty, eventType, requestType)
 	}
-	return sender == c.OfferedTo && c.transferTo(sender, eventType, c.offerType)
+	return sender == c.OfferedTo && (otherParty == "" || otherParty == c.Holder) &&
+		c.transferTo(sender, eventType, c.offerType)
 }

@@ -110,10 +110,14 @@ func buildCall(operation *Operation) *nerovav1.Call {
 			Puts: []*nerovav1.Put{{Key: operation.Key + "/token", Value: []byte(operation.Token)}},
 		})
 	default:
-		transaction = nerovav1.NewCustodyTransaction(string(operation.Kind), &client.Custody{
+		arguments := &client.Custody{
 			Container: operation.Key, To: operation.Receiver, AsMarked: operation.Kind == KindRegister,
 			EventType: operation.EventType, Remark: operation.Token, Readers: operation.readers,
-		})
+		}
+		if operation.Kind == KindAccept {
+			arguments.To, arguments.Company = "", operation.Receiver
+		}
+		transaction = nerovav1.NewCustodyTransaction(string(operation.Kind), arguments)
 	}
 	request := &nerovav1.SubmitRequest{RequestId: operation.RequestID, Transactions: []*nerovav1.Transaction{transaction}}
 	return &nerovav1.Call{Request: &nerovav1.Call_Submit{Submit: request}}

@@ -103,7 +103,10 @@ func (w *worker) stepShared(ctx context.Context) {
 	case read.Status == StatusNotFound:
 		write.Kind, write.Receiver = KindRegister, ""
 	case w.hasRuleVersion2 && w.random.IntN(8) == 0:
-		write.Kind, write.Receiver = w.drawVersion2Kind(container, read.Holder), ""
+		write.Kind = w.drawVersion2Kind(container, read.Holder)
+		if write.Kind != KindAccept {
+			write.Receiver = ""
+		}
 	case read.Holder == w.company:
 	case w.random.IntN(5) > 0:
 		return

@@ -178,8 +178,10 @@ func (w *world) drawCustodyOperation(sender *company) custody.Operation {
 	switch {
 	case w.custody.Containers[container].Holder == "" && w.drawChance(60):
 		return custody.Operation{Kind: custody.KindRegister, Container: container}
-	case w.custody.Containers[container].OfferedTo == sender.name || w.drawChance(10):
+	case w.custody.Containers[container].OfferedTo == sender.name:
 		return custody.Operation{Kind: custody.KindAccept, Container: container}
+	case w.drawChance(10):
+		return custody.Operation{Kind: custody.KindAccept, Container: container, Company: other}
 	case w.drawChance(20):
 		return custody.Operation{Kind: custody.KindRevoke, Company: other}
 	case w.drawChance(10):

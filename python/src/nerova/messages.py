@@ -245,8 +245,8 @@ class Transaction:
     # By the holder. Completes at once under the receiver's standing agreement, and is an offer otherwise.
     # Needs to; takes expected_version, deadline, offer_expiry and immediate.
     handoff: CustodyOperation | None = None
-    # By the receiver of the open offer, or by the holder for the request of company, which is optional if there is
-    # only one. Takes expected_version and deadline.
+    # By the receiver of the open offer, or by the holder for the request of company, which it must name.
+    # Takes expected_version and deadline.
     accept: CustodyOperation | None = None
     # By the company that could accept. Takes company and expected_version.
     decline: CustodyOperation | None = None
