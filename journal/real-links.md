@@ -18,15 +18,16 @@ A reference has 16 bytes of digest, which cover the batch's signature. A collisi
 digest decides. The reference includes the size, so a fetch timeout can allow for it, and an oversized block is refused before anything is fetched.
 
 Acknowledgements were first planned as a number and a running hash for each origin. But companies that restart have no common starting point for such
-a hash, and an additive one can be forged by the origin. Each batch is therefore acknowledged by its reference. A member acknowledges only the first
-variant of a number, which bounds the variants that anybody has to fetch at three.
+a hash, and an additive one can be forged by the origin. Each batch is therefore acknowledged by its reference.
 
 ## Batches that everybody holds
 
 A burst of 800 kB takes 4 s at the default byte quota, although nobody needs to fetch it once all nine companies hold it. Exempting it has a catch: two liars
 can acknowledge it to the proposer alone, and voters cannot tell that from a faulty proposer. Letting voters exempt at seven would let a faulty proposer
-stall everybody for as long as it likes. Signed acknowledgements would settle it, for nine more signatures on each batch. We accept one view change instead,
-after which the exemption is off for ten minutes.
+stall everybody for as long as it likes. Signed acknowledgements would settle it, for nine more signatures on each batch. The first version accepted one view change,
+and then switched the exemption off for ten minutes. In 120 random schedules of two selective senders, a quarter had a view change, with pauses of about 2 s, and three had a second one.
+Now each member tells the others when it has counted all nine, and the proposer waits for seven such confirmations. That costs a burst one more message delay. The same
+schedules then had no view change, and one had a handoff over 1 s: 2.7 s, at a company that had missed a decision and was fetching it.
 
 ## What went wrong
 
@@ -37,6 +38,11 @@ after which the exemption is off for ten minutes.
   handoffs a second committed. Heartbeats now report congestion: 9 slots a second, 4.5 kB/s, and 1,550 handoffs.
 - On links of 5 kB/s in the simulator, a lost batch was not sent again while relayed data was queued, but every acknowledgement was, five times a second. That filled the
   link for good. Each class now has its own test for being idle.
+- On the same links, `fastbft`'s reports took 63 kB, because each of 41 claims repeated the proof of its view, which itself lists every slot. Repeated proofs are now abbreviated.
+- With the sandbox's bandwidth fault at 20 kB/s, shared writes stopped. The fault let each connection write one small message for each packet of the others, which TCP does not do. Corrected,
+  it commits about 700 handoffs a second, and 400 at 10 kB/s.
+- A review found three ways for one faulty origin to make voters refuse an honest proposer's block: a skipped batch that only voters charged, two variants whose acknowledgements the proposer
+  added up, and a costly batch shown early to the proposer. All broke one rule, that voters must be at least as generous as any honest proposer. So did the voters' threshold of f + 1 among four companies.
 - A company that voted while far behind kept every block, because it released them only up to its own decided slot.
 
 ## Costly messages

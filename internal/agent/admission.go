@@ -6,11 +6,6 @@ import (
 	"time"
 )
 
-// exemptionPause is how long the company, as proposer, applies the byte quota to batches that all members hold, after
-// a proposer was replaced over a block that waited for that quota. Members that acknowledge a batch to the proposer
-// alone can thus replace one honest proposer in that time, and no more.
-const exemptionPause = 10 * time.Minute
-
 // blockAdmission decides when the company may vote for a new block. It keeps a faulty proposer from ordering more
 // than the quotas allow, and so more than the members that lack it could have fetched. It only ever delays a vote.
 type blockAdmission struct {
@@ -18,12 +13,9 @@ type blockAdmission struct {
 	// meters holds, by origin, the quota that the admitted blocks have used.
 	meters []quotaMeter
 	// deferred holds the blocks that were refused, in slot order. They are tested again at retryAt.
-	deferred []*heldBlock
-	retryAt  time.Duration
-	// isWaitingForBytes reports that the last block to be tested was refused for the byte quota.
-	isWaitingForBytes    bool
-	exemptionPausedUntil time.Duration
-	replacementCount     uint64
+	deferred         []*heldBlock
+	retryAt          time.Duration
+	replacementCount uint64
 }
 
 // admitBlock reports whether the company may vote for block, and then charges the quotas.
@@ -40,7 +32,6 @@ func (a *blockAdmission) admitBlock(block *heldBlock) bool {
 
 func (a *blockAdmission) chargeBlock(block *heldBlock) bool {
 	meters, lastNumbers := slices.Clone(a.meters), make([]uint64, len(a.meters))
-	a.isWaitingForBytes = false
 	for _, batch := range block.batches {
 		origin := batch.reference.Origin
 		isCharged := batch.admittedSlot != 0
@@ -53,11 +44,11 @@ func (a *blockAdmission) chargeBlock(block *heldBlock) bool {
 		if isCharged {
 			continue
 		}
-		a.isWaitingForBytes = !a.areBytesCovered(&meters[origin], batch, block.requestedAt)
-		if a.isWaitingForBytes || meters[origin].getCostPaidTime(batch) > a.now+voterCostQuotaBurst {
+		if !a.areBytesCovered(&meters[origin], batch, block.requestedAt) ||
+			meters[origin].getCostPaidTime(batch) > a.now+voterCostQuotaBurst {
 			return false
 		}
-		meters[origin].charge(a.now, batch)
+		meters[origin].charge(a.now, min(batch.arrivedAt, batch.reachedAt[heldByFew]), batch)
 	}
 	a.meters = meters
 	for _, batch := range block.batches {
@@ -71,10 +62,10 @@ func (a *blockAdmission) areBytesCovered(meter *quotaMeter, batch *pooledBatch, 
 	case batch.hasReached(heldByAll):
 		return true
 	case batch.cost.byteTime <= byteQuotaBurst && batch.reference.BodyBytes <= maxUnacknowledgedBytes:
-		return meter.getBytesPaidTime(batch, heldByOneHonest, proposedAt) <= a.now+voterByteQuotaBurst
+		return meter.getBytesPaidTime(batch, heldByFew, proposedAt) <= a.now+voterByteQuotaBurst
 	}
 	return batch.hasReached(heldByMost) &&
-		meter.getBytesPaidTime(batch, heldByOneHonest, never) <= a.now+voterByteQuotaBurst
+		meter.getBytesPaidTime(batch, heldByFew, never) <= a.now+voterByteQuotaBurst
 }
 
 // takeAdmittedSlots returns the slots of the deferred blocks that are admitted now.
@@ -93,11 +84,13 @@ func (a *blockAdmission) takeAdmittedSlots(orderedSlot uint64) []uint64 {
 }
 
 func (a *blockAdmission) handleReplacement(replacementCount uint64) {
-	if len(a.deferred) > 0 && a.isWaitingForBytes {
-		a.exemptionPausedUntil = a.now + exemptionPause
-	}
 	a.deferred, a.replacementCount = nil, replacementCount
 }
 
-// isExemptionActive reports whether the company may propose a batch that all members hold without its byte quota.
-func (a *blockAdmission) isExemptionActive() bool { return a.now >= a.exemptionPausedUntil }
+// forgiveUndecided limits each debt to that of the decided cursor. A replaced proposer's blocks may have held batches
+// that apply skips, which no later proposer charges.
+func (a *blockAdmission) forgiveUndecided(decided []originCursor) {
+	for origin := range decided {
+		a.meters[origin].limitTo(&decided[origin].quotaMeter)
+	}
+}

@@ -22,7 +22,8 @@ const (
 type availability int
 
 const (
-	heldByOneHonest availability = iota // f + 1
+	heldByFew       availability = iota // n - 3f, or f + 1 if that is less
+	heldByOneHonest                     // f + 1
 	heldByMost                          // n - 2f
 	heldByQuorum                        // n - f
 	heldByAll                           // n
@@ -50,13 +51,14 @@ type pooledBatch struct {
 	// batchContents is nil unless the company holds the batch.
 	*batchContents
 	reference wire.BatchReference
-	holders   memberSet
+	// holders have acknowledged the batch. confirmers have said that all members have acknowledged it to them.
+	holders, confirmers memberSet
 	// reachedAt holds the time at which holders reached each availability, or never.
 	reachedAt [availabilityCount]time.Duration
 }
 
 func newPooledBatch(reference wire.BatchReference) *pooledBatch {
-	return &pooledBatch{reference: reference, reachedAt: [...]time.Duration{never, never, never, never}}
+	return &pooledBatch{reference: reference, reachedAt: [...]time.Duration{never, never, never, never, never}}
 }
 
 func (b *pooledBatch) isHeld() bool { return b != nil && b.batchContents != nil }
@@ -68,7 +70,7 @@ func (b *pooledBatch) hasReached(level availability) bool {
 // poolEntry holds the variants of one batch number. Only a faulty origin signs more than one.
 type poolEntry struct {
 	variants []*pooledBatch
-	// first is the first variant that the company held, and the only one that it acknowledges.
+	// first is the first variant that the company held.
 	first *pooledBatch
 	// acknowledgers holds the holders of all variants, which have been a quorum since quorumAt.
 	acknowledgers memberSet
@@ -92,15 +94,18 @@ type batchPool struct {
 	self       int
 	thresholds [availabilityCount]int
 	origins    []originPool
-	// unannounced holds the company's acknowledgements that are not yet sent.
-	unannounced []wire.BatchReference
+	// unannounced holds the company's acknowledgements that are not yet sent, and unconfirmed the batches that
+	// have just reached heldByAll.
+	unannounced, unconfirmed []wire.BatchReference
 }
 
 func newBatchPool(clock *clock, config *consortium.Config, self int, appliedNumbers map[string]uint64) *batchPool {
-	quorum := config.GetQuorum()
+	quorum, faultCount := config.GetQuorum(), config.FaultCount
 	p := &batchPool{
 		clock: clock, self: self,
-		thresholds: [...]int{config.FaultCount + 1, quorum - config.FaultCount, quorum, len(config.Members)},
+		thresholds: [...]int{
+			min(quorum-2*faultCount, faultCount+1), faultCount + 1, quorum - faultCount, quorum, len(config.Members),
+		},
 	}
 	for _, member := range config.Members {
 		number := appliedNumbers[member.Name]
@@ -164,8 +169,8 @@ func (o *originPool) ensureEntry(number uint64) *poolEntry {
 	return entry
 }
 
-// isNeeded reports whether the pool lacks a batch that an honest member holds and that may be ordered. Each member
-// acknowledges one variant, so at most two reach heldByMost.
+// isNeeded reports whether the pool lacks a batch that an honest member holds and that may be ordered. A further
+// variant is needed only from heldByMost: some member may then count a quorum, so all honest ones must come to.
 func (p *batchPool) isNeeded(reference wire.BatchReference) bool {
 	batch := p.findBatch(reference)
 	return !batch.isHeld() && batch.hasReached(heldByOneHonest) &&
@@ -191,6 +196,8 @@ func (p *batchPool) addBatch(reference wire.BatchReference, contents *batchConte
 	if isFirst {
 		entry.first = batch
 		p.acknowledgeHeldBatches(reference.Origin)
+	} else if reference.Number <= origin.heldNumber {
+		p.acknowledgeEntry(entry)
 	}
 	return batch
 }
@@ -218,16 +225,18 @@ func (o *originPool) removeEntry(number uint64) {
 
 func (p *batchPool) acknowledgeHeldBatches(index int) {
 	origin := &p.origins[index]
-	for {
-		next := p.findFirstHeld(index, origin.heldNumber+1)
-		if next == nil {
-			return
-		}
+	for p.findFirstHeld(index, origin.heldNumber+1) != nil {
 		origin.heldNumber++
 		origin.deliveredAt = p.now
-		if p.self >= 0 {
-			p.addAcknowledgement(p.self, next.reference)
-			p.unannounced = append(p.unannounced, next.reference)
+		p.acknowledgeEntry(origin.entries[origin.heldNumber])
+	}
+}
+
+func (p *batchPool) acknowledgeEntry(entry *poolEntry) {
+	for _, variant := range entry.variants {
+		if p.self >= 0 && variant.isHeld() && !variant.holders.contains(p.self) {
+			p.addAcknowledgement(p.self, variant.reference)
+			p.unannounced = append(p.unannounced, variant.reference)
 		}
 	}
 }
@@ -239,12 +248,14 @@ func (p *batchPool) addAcknowledgement(member int, reference wire.BatchReference
 		return false
 	}
 	entry := p.origins[reference.Origin].ensureEntry(reference.Number)
-	if entry.acknowledgers.contains(member) {
+	known := entry.findVariant(reference)
+	// Each member can add only one variant, which bounds the memory that it takes.
+	if entry.acknowledgers.contains(member) && (known == nil || known.holders.contains(member)) {
 		return false
 	}
 	entry.acknowledgers.add(member)
-	if entry.acknowledgers.countMembers() == p.thresholds[heldByQuorum] {
-		entry.quorumAt = p.now
+	if entry.acknowledgers.countMembers() >= p.thresholds[heldByQuorum] {
+		entry.quorumAt = min(entry.quorumAt, p.now)
 	}
 	batch := entry.ensureVariant(reference)
 	batch.holders.add(member)
@@ -253,6 +264,9 @@ func (p *batchPool) addAcknowledgement(member int, reference wire.BatchReference
 		if holderCount == threshold {
 			batch.reachedAt[level] = p.now
 		}
+	}
+	if holderCount == p.thresholds[heldByAll] {
+		p.unconfirmed = append(p.unconfirmed, reference)
 	}
 	return !batch.isHeld() && slices.Contains(p.thresholds[:], holderCount)
 }
@@ -294,7 +308,11 @@ func (p *batchPool) listAcknowledged() []wire.BatchReference {
 	var references []wire.BatchReference
 	for index := range p.origins {
 		for number := p.origins[index].appliedNumber + 1; number <= p.origins[index].heldNumber; number++ {
-			references = append(references, p.findFirstHeld(index, number).reference)
+			for _, variant := range p.findEntry(index, number).variants {
+				if variant.isHeld() {
+					references = append(references, variant.reference)
+				}
+			}
 		}
 	}
 	return references

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consortium"
@@ -135,6 +136,40 @@ func (x *batchExchange) receiveAcknowledgements(sender *peer, body []byte) error
 	return nil
 }
 
+func (x *batchExchange) receiveConfirmations(sender *peer, body []byte) error {
+	references, err := wire.DecodeReferences(body, len(x.peers.members))
+	if err != nil {
+		return err
+	}
+	for _, reference := range references {
+		if batch := x.pool.findBatch(reference); batch != nil {
+			batch.confirmers.add(sender.index)
+		}
+	}
+	return nil
+}
+
+// confirmBatches tells recipients which of references all members hold. It omits the ordinary batches of an origin
+// whose pooled batches fit in the burst of its byte quota, and overwrites references.
+func (x *batchExchange) confirmBatches(references []wire.BatchReference, recipients ...*peer) {
+	references = slices.DeleteFunc(references, func(reference wire.BatchReference) bool {
+		pooledBytes := int64(x.pool.origins[reference.Origin].byteCount)
+		fitsInBurst := getAccrualTime(pooledBytes, getByteQuota(x.peers.config, reference.Origin)) <= byteQuotaBurst
+		// The step that brought the last acknowledgement may also have applied the batch.
+		batch := x.pool.findBatch(reference)
+		return batch == nil || fitsInBurst && batch.cost.controlTime == 0 || !batch.hasReached(heldByAll)
+	})
+	for _, reference := range references {
+		x.pool.findBatch(reference).confirmers.add(x.peers.self)
+	}
+	for part := range slices.Chunk(references, ledger.MaxBlockBatchCount) {
+		body := wire.EncodeReferences(part)
+		for _, recipient := range recipients {
+			x.peers.send(recipient, wire.KindConfirmation, body)
+		}
+	}
+}
+
 func (x *batchExchange) markApplied(headers []ledger.BatchHeader) {
 	for _, header := range headers {
 		origin := x.peers.config.FindMember(header.Origin)
@@ -152,6 +187,8 @@ func (x *batchExchange) transferBatches(isProposer bool, settledNumber uint64) {
 		x.peers.sendAcknowledgements(recipient, x.pool.unannounced)
 	}
 	x.pool.unannounced = x.pool.unannounced[:0]
+	x.confirmBatches(x.pool.unconfirmed, x.peers.others...)
+	x.pool.unconfirmed = x.pool.unconfirmed[:0]
 	x.blocks.requestOutlines()
 	x.fetcher.requestBatches(isProposer)
 	x.sender.sendBatches(settledNumber)
@@ -161,7 +198,9 @@ func (x *batchExchange) transferBatches(isProposer bool, settledNumber uint64) {
 func (x *batchExchange) resendControl(member *peer) {
 	if x.peers.self >= 0 {
 		member.acknowledgements = nil
-		x.peers.sendAcknowledgements(member, x.pool.listAcknowledged())
+		references := x.pool.listAcknowledged()
+		x.peers.sendAcknowledgements(member, references)
+		x.confirmBatches(references, member)
 	}
 	x.fetcher.restartRequests(member)
 	x.blocks.resendOutlineRequests(member.index)

@@ -60,14 +60,6 @@ type blockBuilder struct {
 	firstOrigin int
 }
 
-// blockLimits holds what varies between the calls of selectBatches.
-type blockLimits struct {
-	// openWeight is the weight in uncertified slots from which an origin's batches wait.
-	openWeight int64
-	// isExemptionActive waives the byte quota for a batch that all members hold.
-	isExemptionActive bool
-}
-
 func (b *blockBuilder) hasWaitingBatch() bool {
 	for origin, cursors := 0, b.sequence.getCursors(); origin < len(cursors); origin++ {
 		if b.pool.findFirstHeld(origin, cursors[origin].number+1) != nil {
@@ -100,7 +92,7 @@ func (b *blockBuilder) releaseAllowances() {
 
 // selectBatches gives each origin its guaranteed share, and then spare capacity to the origins in turn. It also
 // returns the highest open weight that an origin reaches.
-func (b *blockBuilder) selectBatches(limits blockLimits) (batches []*pooledBatch, openWeight int64) {
+func (b *blockBuilder) selectBatches(openWeightLimit int64) (batches []*pooledBatch, openWeight int64) {
 	var blockBytes int
 	var blockWeight int64
 	cursors := slices.Clone(b.sequence.getCursors())
@@ -110,14 +102,12 @@ func (b *blockBuilder) selectBatches(limits blockLimits) (batches []*pooledBatch
 		cursor := &cursors[origin]
 		// With half of the limit in each block, one is ordered while the last is executed.
 		addedWeight := cursor.weight - b.sequence.getCursors()[origin].weight
-		if b.sequence.getOpenWeight(origin, cursor) >= weightLimit ||
-			addedWeight >= max(
-				weightLimit/2,
-				b.sequence.getGuaranteedShare(),
-			) || len(batches) == ledger.MaxBlockBatchCount {
+		maxAddedWeight := max(weightLimit/2, b.sequence.getGuaranteedShare())
+		if b.sequence.getOpenWeight(origin, cursor) >= weightLimit || addedWeight >= maxAddedWeight ||
+			len(batches) == ledger.MaxBlockBatchCount {
 			return false
 		}
-		batch, isEarly := b.findReadyBatch(origin, cursor, limits.isExemptionActive)
+		batch, isEarly := b.findReadyBatch(origin, cursor)
 		if batch == nil || blockBytes+getBatchSize(&batch.Batch) > MaxBlockBytes {
 			return false
 		}
@@ -139,7 +129,7 @@ func (b *blockBuilder) selectBatches(limits blockLimits) (batches []*pooledBatch
 	for previousCount := -1; previousCount < len(batches); {
 		previousCount = len(batches)
 		for offset := 0; offset < len(cursors) && blockWeight < targetBlockWeight; offset++ {
-			takeNext(offset, limits.openWeight)
+			takeNext(offset, openWeightLimit)
 		}
 	}
 	b.firstOrigin++
@@ -148,7 +138,11 @@ func (b *blockBuilder) selectBatches(limits blockLimits) (batches []*pooledBatch
 
 // findReadyBatch returns the origin's next batch if its quotas and holders allow it. isEarly reports that it has no
 // quorum yet.
-func (b *blockBuilder) findReadyBatch(origin int, cursor *originCursor, isExempt bool) (_ *pooledBatch, isEarly bool) {
+//
+// A batch that all members hold needs no byte quota. The proposer's own count is not enough for that, since faulty
+// members may acknowledge to it alone. With n - f confirmations, n - 2f honest voters admit the batch, and their
+// votes overrule the others.
+func (b *blockBuilder) findReadyBatch(origin int, cursor *originCursor) (_ *pooledBatch, isEarly bool) {
 	entry := b.pool.findEntry(origin, cursor.number+1)
 	if entry == nil {
 		return nil, false
@@ -157,8 +151,8 @@ func (b *blockBuilder) findReadyBatch(origin int, cursor *originCursor, isExempt
 		if !batch.isHeld() || !b.pollDeadline(cursor.getCostPaidTime(batch)-costQuotaBurst) {
 			continue
 		}
-		if isExempt && batch.hasReached(heldByAll) ||
-			entry.quorumAt != never &&
+		if batch.confirmers.countMembers() >= b.peers.config.GetQuorum() ||
+			batch.hasReached(heldByQuorum) &&
 				b.pollDeadline(cursor.getBytesPaidTime(batch, heldByMost, never)-byteQuotaBurst) {
 			return batch, false
 		}

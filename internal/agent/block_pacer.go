@@ -15,6 +15,8 @@ const (
 	commitsPerBlock    = 2
 	// blocksPerRoundTrip limits the slots, and so the control messages, on long or congested links.
 	blocksPerRoundTrip = 10
+	// maxUndecidedSlotCount is more than those can fill. It shows that votes are waiting for their links.
+	maxUndecidedSlotCount = 32
 
 	// targetExecutionDelay is how long a decided block should wait for execution while spare capacity is in use.
 	targetExecutionDelay = 40 * time.Millisecond
@@ -40,7 +42,7 @@ type blockPacer struct {
 	decidedCount int
 	// decisionLatency is the time from a proposal to its decision.
 	decisionLatency movingAverage
-	// openWeightLimit is blockLimits.openWeight.
+	// openWeightLimit is the weight in uncertified slots from which an origin's batches wait.
 	openWeightLimit int64
 }
 
@@ -82,7 +84,7 @@ func (p *blockPacer) discardProposals() { p.open, p.decidedCount = nil, 0 }
 // pollInterval reports whether the next block may be proposed, and otherwise schedules a Step for it.
 func (p *blockPacer) pollInterval(commitLatency, roundTrip time.Duration, isCongested bool) bool {
 	linkInterval := roundTrip / blocksPerRoundTrip
-	if isCongested {
+	if isCongested || len(p.open)-p.decidedCount >= maxUndecidedSlotCount {
 		linkInterval = maxBlockInterval + roundTrip/2
 	}
 	return p.pollDeadline(p.proposedAt + max(p.getInterval(commitLatency), linkInterval))

@@ -212,6 +212,7 @@ func (e *epoch) observeStatus(previous global.Status) {
 		e.options.Logger.Info("view changes", "view", e.view.View, "proposer", e.config.Members[e.view.Proposer].Name)
 		e.host.handleReplacement(e.view.ReplacementCount)
 		e.sequence.discardUndecided()
+		e.host.admission.forgiveUndecided(e.sequence.getCursors())
 		e.pacer.discardProposals()
 		e.suspicion = ""
 	}
@@ -314,6 +315,8 @@ func (e *epoch) dispatch(sender *peer, message wire.Message) error {
 		return e.batches.receiveBatch(sender, message.Body)
 	case wire.KindAcknowledgement:
 		return e.batches.receiveAcknowledgements(sender, message.Body)
+	case wire.KindConfirmation:
+		return e.batches.receiveConfirmations(sender, message.Body)
 	case wire.KindBatchRequest:
 		return e.batches.sender.receiveRequest(sender, message.Body)
 	case wire.KindOutline:

@@ -19,9 +19,7 @@ func (e *epoch) proposeBlock() {
 		!e.pacer.pollInterval(e.log.averageLatency.value, e.group.latency.roundTrip, e.group.areManyCongested()) {
 		return
 	}
-	batches, openWeight := e.builder.selectBatches(blockLimits{
-		openWeight: e.pacer.openWeightLimit, isExemptionActive: e.host.admission.isExemptionActive(),
-	})
+	batches, openWeight := e.builder.selectBatches(e.pacer.openWeightLimit)
 	if len(batches) == 0 {
 		return
 	}

@@ -12,7 +12,7 @@ import (
 // what an honest proposer orders, and expects nothing that it holds back:
 //
 //	           byte quota accrues from   may run ahead by     cost quota may run ahead by
-//	voter      f + 1 holders             2 x byteQuotaBurst   3 x costQuotaBurst
+//	voter      n - 3f holders            2 x byteQuotaBurst   3 x costQuotaBurst
 //	proposer   n - 2f holders            byteQuotaBurst       costQuotaBurst
 //	timer      n - f holders             0                    0
 //
@@ -95,11 +95,12 @@ func (m *quotaMeter) getBytesPaidTime(batch *pooledBatch, level availability, la
 	return max(m.bytesAt[level], min(batch.reachedAt[level], latestStart)) + batch.cost.byteTime
 }
 
-// charge adds a batch that is ordered now. The time for which a proposer made it wait is not charged to its origin.
-func (m *quotaMeter) charge(now time.Duration, batch *pooledBatch) {
+// charge adds a batch that is ordered now. Its cost accrues from costStart, so the time for which a proposer made it
+// wait is not charged to its origin.
+func (m *quotaMeter) charge(now, costStart time.Duration, batch *pooledBatch) {
 	chargeCost := func(paidAt *time.Duration, cost time.Duration) {
 		if cost > 0 {
-			*paidAt = min(max(*paidAt, batch.arrivedAt), now+voterCostQuotaBurst) + cost
+			*paidAt = min(max(*paidAt, costStart), now+voterCostQuotaBurst) + cost
 		}
 	}
 	chargeCost(&m.ordinaryAt, batch.cost.ordinaryTime)
@@ -107,4 +108,9 @@ func (m *quotaMeter) charge(now time.Duration, batch *pooledBatch) {
 	for level := range heldByAll {
 		m.bytesAt[level] = min(m.getBytesPaidTime(batch, level, now), now+voterByteQuotaBurst)
 	}
+}
+
+// limitTo forgives the debt that other does not have.
+func (m *quotaMeter) limitTo(other *quotaMeter) {
+	m.ordinaryAt, m.controlAt = min(m.ordinaryAt, other.ordinaryAt), min(m.controlAt, other.controlAt)
 }

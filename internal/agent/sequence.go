@@ -24,7 +24,7 @@ type originCursor struct {
 func (c *originCursor) advance(now time.Duration, batch *pooledBatch) {
 	c.number++
 	c.weight += batch.cost.weight
-	c.charge(now, batch)
+	c.charge(now, min(now, batch.reachedAt[heldByQuorum]), batch)
 }
 
 // getDueTime returns when every honest proposer may propose the origin's next batch.

@@ -134,7 +134,7 @@ func TestBurstDelaysOnlyItsOrigin(t *testing.T) {
 				n.requireSettled(time.Second)
 				n.requireView(0)
 				// The transfer takes 0.8 s, and the default byte quota another 4 s.
-				expected := []time.Duration{1300 * time.Millisecond, 5100 * time.Millisecond}[downCount]
+				expected := []time.Duration{1400 * time.Millisecond, 5100 * time.Millisecond}[downCount]
 				require.InDelta(t, expected, origin.latencies[0], float64(200*time.Millisecond))
 				origin.latencies = nil
 				require.Less(t, n.takeMaxLatency(), 500*time.Millisecond)
@@ -165,8 +165,8 @@ func TestBatchesShownOnlyToTheProposerStallNobody(t *testing.T) {
 	}
 }
 
-// Companies 2 and 3 make the proposer believe that all members hold a batch, which exempts it from the byte quota.
-func TestAcknowledgingToTheProposerOnlyReplacesOneProposerAtMost(t *testing.T) {
+// Companies 2 and 3 make the proposer believe that all members hold a batch, which would exempt it from the byte quota.
+func TestAcknowledgingToTheProposerOnlyDoesNotFrameIt(t *testing.T) {
 	runWithConfig(t, 9, func(*consortium.Config) {}, func(t *testing.T, n *network) {
 		n.runFor(time.Second)
 		n.filter = func(from, to int, message wire.Message) bool {
@@ -178,8 +178,8 @@ func TestAcknowledgingToTheProposerOnlyReplacesOneProposerAtMost(t *testing.T) {
 		}
 		n.runLoad(7*time.Second, 200*time.Millisecond, 5)
 		n.requireSettled(time.Second)
-		n.requireView(1)
-		require.Less(t, slices.Max(n.companies[5].latencies), 500*time.Millisecond)
+		n.requireView(0)
+		require.Less(t, slices.Max(n.companies[5].latencies), 50*time.Millisecond)
 	})
 }
 

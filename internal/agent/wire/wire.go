@@ -47,6 +47,7 @@ const (
 	KindBatchRequest    Kind = 11 // EncodeReferences
 	KindOutline         Kind = 12 // Outline
 	KindOutlineRequest  Kind = 13 // EncodeBlockID
+	KindConfirmation    Kind = 14 // EncodeReferences, of batches that all members have acknowledged to the sender
 )
 
 // Message is one element of a frame.

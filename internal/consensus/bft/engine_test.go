@@ -78,3 +78,21 @@ func TestClaimAgainstViewProofIsRefused(t *testing.T) {
 	require.ErrorContains(t, c.Nodes[2].Engine.Receive(1, viewChange.Encode()), "does not permit the block")
 	c.RequireProgress()
 }
+
+func TestViewChangeMessagesGrowInProportionToTheOpenSlots(t *testing.T) {
+	const slotCount, maxBytesPerSlot = 64, 400
+	runWithEachEngine(t, func(t *testing.T, factory global.Factory) {
+		c := globaltest.NewCluster(t, factory, globaltest.Options{MemberCount: 4, FaultCount: 1, Window: slotCount})
+		for range slotCount {
+			c.Nodes[0].Propose()
+		}
+		c.OnSend = func(_ *globaltest.Node, data []byte) { require.Less(t, len(data), slotCount*maxBytesPerSlot) }
+		for _, restarted := range c.Nodes {
+			c.DeliverAll(nil)
+			c.ComplainAll()
+			c.DeliverAll(nil)
+			restarted.Restart()
+			require.True(t, restarted.Engine.GetStatus().IsActive)
+		}
+	})
+}

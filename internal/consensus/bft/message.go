@@ -177,7 +177,7 @@ type ViewChange struct {
 	Report Report
 	// CertificateProof certifies Report.CertifiedSlot.
 	CertificateProof []byte
-	// ClaimProofs holds one proof for each of Report.Claims.
+	// ClaimProofs holds one proof for each of Report.Claims, from abbreviateProofs.
 	ClaimProofs [][]byte
 }
 
@@ -195,7 +195,7 @@ type NewView struct {
 	// Reports are in ascending member order.
 	Reports []Report
 	// ClaimProofs holds one proof for each distinct claim above Certificate, in
-	// order of first appearance in Reports.
+	// order of first appearance in Reports, from abbreviateProofs.
 	ClaimProofs [][]byte
 }
 

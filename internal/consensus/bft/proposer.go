@@ -65,11 +65,12 @@ func (e *Engine) checkViewChange(viewChange *ViewChange) error {
 	); err != nil {
 		return err
 	}
-	for index, claim := range report.Claims {
+	for index, proof := range expandProofs(viewChange.ClaimProofs) {
+		claim := report.Claims[index]
 		if claim.Slot <= e.certified.Slot {
 			continue
 		}
-		if err := e.checkClaim(claim, viewChange.ClaimProofs[index]); err != nil {
+		if err := e.checkClaim(claim, proof); err != nil {
 			return err
 		}
 	}
@@ -139,6 +140,7 @@ func (e *Engine) sendNewView(reports []Report, selection *Selection) {
 	for _, claim := range listDistinctClaims(e.certified.Slot, reports) {
 		newView.ClaimProofs = append(newView.ClaimProofs, e.claimProofs[claim])
 	}
+	newView.ClaimProofs = abbreviateProofs(newView.ClaimProofs)
 	e.newView = newView.Encode()
 	e.writeViewValue(keyNewView, e.newView)
 	// A restart before the view is active must find the blocks and their window.

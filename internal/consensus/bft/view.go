@@ -95,6 +95,7 @@ func (e *Engine) buildViewChange(view uint64) ViewChange {
 			viewChange.ClaimProofs = append(viewChange.ClaimProofs, proof)
 		}
 	}
+	viewChange.ClaimProofs = abbreviateProofs(viewChange.ClaimProofs)
 	viewChange.Report.Signature = e.signer.Sign(viewChange.Report.GetStatement(e.getEpoch()))
 	return viewChange
 }
@@ -125,8 +126,8 @@ func (e *Engine) resetRounds() {
 // resetView starts the view of this member's viewChange, still inactive.
 func (e *Engine) resetView(viewChange ViewChange) {
 	e.viewState = viewState{view: viewChange.Report.View, viewChange: viewChange, claimProofs: map[Claim][]byte{}}
-	for index, claim := range viewChange.Report.Claims {
-		e.claimProofs[claim] = viewChange.ClaimProofs[index]
+	for index, proof := range expandProofs(viewChange.ClaimProofs) {
+		e.claimProofs[viewChange.Report.Claims[index]] = proof
 	}
 	for index := range e.members {
 		member := &e.members[index]
@@ -224,8 +225,8 @@ func (e *Engine) checkNewView(newView NewView) (*Selection, error) {
 	if len(claims) != len(newView.ClaimProofs) {
 		return nil, fmt.Errorf("%d proofs for %d distinct claims", len(newView.ClaimProofs), len(claims))
 	}
-	for index, claim := range claims {
-		if err := e.checkClaim(claim, newView.ClaimProofs[index]); err != nil {
+	for index, proof := range expandProofs(newView.ClaimProofs) {
+		if err := e.checkClaim(claims[index], proof); err != nil {
 			return nil, err
 		}
 	}

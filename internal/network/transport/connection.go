@@ -56,6 +56,8 @@ type connection struct {
 	sessionIndex int
 	// lastState is what the session last read from the kernel.
 	lastState tcpState
+	// grantedBytes may be written without waiting for an injected bandwidth limit.
+	grantedBytes int
 
 	// The remaining fields are set by start, for message connections only.
 	ctx        context.Context

@@ -37,18 +37,30 @@ func (c *connection) getCondition() Condition {
 	return c.endpoint.Faults.GetCondition(c.peer)
 }
 
-// waitForBandwidth returns how many of byteCount bytes may be written now, after waiting for an injected limit.
+// waitForBandwidth returns how many of byteCount bytes may be written now, after waiting for an injected limit. It
+// waits once for each shapedWriteBytes, because TCP would put small messages that queue up into one packet.
 func (c *connection) waitForBandwidth(ctx context.Context, byteCount int) (int, error) {
 	bytesPerSecond := c.getCondition().BytesPerSecond
 	if bytesPerSecond == 0 {
 		return byteCount, nil
 	}
+	if c.grantedBytes == 0 {
+		if err := c.getBandwidthLimiter(bytesPerSecond).WaitN(ctx, shapedWriteBytes); err != nil {
+			return 0, err
+		}
+		c.grantedBytes = shapedWriteBytes
+	}
+	byteCount = min(byteCount, c.grantedBytes)
+	c.grantedBytes -= byteCount
+	return byteCount, nil
+}
+
+func (c *connection) getBandwidthLimiter(bytesPerSecond int64) *rate.Limiter {
 	value, _ := c.endpoint.bandwidthLimiters.LoadOrStore(c.peer, rate.NewLimiter(1, shapedWriteBytes))
 	limiter := value.(*rate.Limiter)
 	limiter.SetLimit(rate.Limit(bytesPerSecond))
 	limiter.SetBurst(max(shapedWriteBytes, int(bytesPerSecond/200))) // 5 ms covers a late timer.
-	byteCount = min(byteCount, shapedWriteBytes)
-	return byteCount, limiter.WaitN(ctx, byteCount)
+	return limiter
 }
 
 // shouldDrop records an injected drop. It closes the connection if an earlier message was dropped and the fault has
