@@ -167,8 +167,9 @@ func (c *containerImport) buildUpdate(result *nerovav1.ImportResult) *nerovav1.U
 		}
 	}
 	if stated.Report != nil && stated.waitingKey == "" && result.Status == StatusWaiting {
-		addPut(stated.computeKey(WaitingPrefix, stated.Mode),
-			encodeJSON(&waitingRecord{recordHeader: header, Batch: stated.batch, Row: stated.ImportRow}))
+		addPut(stated.computeKey(WaitingPrefix, stated.Mode), encodeJSON(&waitingRecord{
+			recordHeader: header, Batch: stated.batch, Row: stated.ImportRow, Operations: stated.operations,
+		}))
 	}
 	if len(update.Puts)+len(update.Deletes) == 0 {
 		return nil

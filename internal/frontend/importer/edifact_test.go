@@ -12,6 +12,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/api/apijson"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/frontend/importer"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -168,35 +169,63 @@ func testArrivalOrders(t *testing.T, m *members) {
 	}
 }
 
+// issuePortToken returns a write token of the port.
+func (r *trip) issuePortToken(name string, scope token.Scope) string {
+	company, profileFile := r.Companies[2], filepath.Join(r.t.TempDir(), "profile.toml")
+	grant := token.Grant{Name: name, Level: token.LevelWrite, Scope: scope}
+	require.NoError(r.t, company.Files.IssueToken(grant, profileFile))
+	profile, err := client.LoadProfile(profileFile)
+	require.NoError(r.t, err)
+	require.Eventually(r.t, func() bool {
+		response := clustertest.RequestHTTP(r.t, company.Nodes[0], profile.Token, "/v1/status", "")
+		return response.StatusCode != http.StatusUnauthorized
+	}, clustertest.Timeout, 50*time.Millisecond)
+	return profile.Token
+}
+
+func (r *trip) postToPort(bearer, path, text string) clustertest.HTTPResponse {
+	return clustertest.RequestHTTP(r.t, r.Companies[2].Nodes[0], bearer, path, strings.ReplaceAll(text, "#", r.number))
+}
+
+func (r *trip) postFile(bearer, text string) clustertest.HTTPResponse {
+	return r.postToPort(bearer, "/v1/import?timezone=+02:00", text)
+}
+
 func testREST(t *testing.T, m *members) {
+	m.runTrip(t, "a waiting report keeps the scope of its sender", func(r *trip) {
+		yard := r.issuePortToken("yard", token.Scope{
+			Operations: []string{"read_shared", "read_records", "put", "delete"},
+		})
+		r.requireImport(r.port, gateOut, "WAITING not_holder")
+		page, err := r.port.ListRecords(r.t.Context(), &nerovav1.ListRecordsRequest{Prefix: importer.WaitingPrefix})
+		require.NoError(r.t, err)
+		plantReport := func(fields string) int {
+			value := strings.Replace(string(page.Records[0].Value), "{", "{"+fields, 1)
+			request := apijson.Marshal(&nerovav1.SubmitRequest{
+				Transactions: []*nerovav1.Transaction{client.Put(page.Records[0].Key, []byte(value))},
+			})
+			return r.postToPort(yard, "/v1/submit", string(request)).StatusCode
+		}
+		require.Equal(r.t, http.StatusOK, plantReport(`"operations":["put"],`))
+		r.commit(r.carrier, client.Handoff, &client.Custody{To: "port1", EventTime: "2026-07-01T14:00:00+02:00"})
+		require.Equal(r.t, []string{"FAILED"}, importText(r.t, r.port, "", &options{Waiting: true}))
+		for _, fields := range []string{"", `"operations":[],`, `"operations":["put","movement"],`} {
+			require.Equal(r.t, http.StatusForbidden, plantReport(fields))
+		}
+		r.requireImport(r.port, gateOut, "COMMITTED")
+		r.requireWaitingCount(0)
+	})
 	m.runTrip(t, "REST applies a token's scope and the memory limit", func(r *trip) {
-		company := r.Companies[2]
-		issueToken := func(name string, scope token.Scope) string {
-			profileFile := filepath.Join(r.t.TempDir(), "profile.toml")
-			grant := token.Grant{Name: name, Level: token.LevelWrite, Scope: scope}
-			require.NoError(r.t, company.Files.IssueToken(grant, profileFile))
-			profile, err := client.LoadProfile(profileFile)
-			require.NoError(r.t, err)
-			require.Eventually(r.t, func() bool {
-				response := clustertest.RequestHTTP(r.t, company.Nodes[0], profile.Token, "/v1/status", "")
-				return response.StatusCode != http.StatusUnauthorized
-			}, clustertest.Timeout, 50*time.Millisecond)
-			return profile.Token
-		}
-		postFile := func(bearer, text string) clustertest.HTTPResponse {
-			text = strings.ReplaceAll(text, "#", r.number)
-			return clustertest.RequestHTTP(r.t, company.Nodes[0], bearer, "/v1/import?timezone=+02:00", text)
-		}
-		response := postFile(issueToken("bookings", token.Scope{Prefixes: []string{"booking/"}}), discharge)
+		response := r.postFile(r.issuePortToken("bookings", token.Scope{Prefixes: []string{"booking/"}}), discharge)
 		require.Equal(r.t, http.StatusForbidden, response.StatusCode)
-		quay := issueToken("quay", token.Scope{
+		quay := r.issuePortToken("quay", token.Scope{
 			Prefixes:   []string{"import"},
 			Operations: []string{"read_shared", "read_records", "put", "delete", "receive"},
 		})
 		require.Regexp(r.t, `"REJECTED".*"COMMITTED","action":"received".*"FAILED".*permission denied`,
-			postFile(quay, discharge+gateOut).Body)
+			r.postFile(quay, discharge+gateOut).Body)
 		require.Equal(r.t, "2026-07-01T14:00:00+02:00", r.listEvents()[0].EventTime)
-		response = postFile(quay, "container\n"+strings.Repeat("A\n", 1_000_000))
+		response = r.postFile(quay, "container\n"+strings.Repeat("A\n", 1_000_000))
 		require.Equal(r.t, http.StatusBadRequest, response.StatusCode)
 		require.Contains(r.t, response.Body, "split the file")
 	})

@@ -34,6 +34,8 @@ type Node interface {
 	// Submit returns an error only if nothing was written.
 	Submit(ctx context.Context, transactions []*nerovav1.Transaction) (*nerovav1.SubmitResponse, error)
 	AuthorizeWrite(transaction *nerovav1.Transaction) error
+	// GetAllowedOperations returns the operations of the credential's scope, or nothing if it has no such limit.
+	GetAllowedOperations() []string
 	EncodeOperation(kind custody.Kind, arguments *nerovav1.CustodyOperation) ([]byte, error)
 	// ReserveMemory adds byteCount to what the request holds until it ends.
 	ReserveMemory(byteCount int) error
@@ -93,6 +95,7 @@ func Run(
 func (r *runner) addRow(source *nerovav1.ImportRow) *row {
 	added, err := r.newRow(source, r.request.FileName, r.request.Batch)
 	if err == nil {
+		added.operations = r.node.GetAllowedOperations()
 		container := r.addContainer(added.container)
 		if len(container.rows) < MaxContainerRowCount {
 			container.rows = append(container.rows, added)

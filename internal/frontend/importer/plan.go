@@ -267,7 +267,11 @@ func (p *planner) predictStep(kind custody.Kind, arguments *nerovav1.CustodyOper
 		return refuse(codeRuleVersion, "the row needs a %s that rule version 1 cannot express", kind), nil
 	}
 	transaction := nerovav1.NewCustodyTransaction(kind.String(), arguments)
-	if err := p.node.AuthorizeWrite(transaction); err != nil {
+	err = cmp.Or(p.node.AuthorizeWrite(transaction), p.checkScope(kind))
+	if p.isAmendment() {
+		err = cmp.Or(err, p.findOriginal().checkScope(kind))
+	}
+	if err != nil {
 		return &step{result: newResult(StatusFailed, "", "%v", err), keepsRecord: true}, nil
 	}
 	action, outcome, err := p.dryRun.Apply(p.company, payload)

@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
+	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
@@ -106,6 +107,27 @@ type waitingRecord struct {
 	recordHeader
 	Batch string              `json:"batch,omitempty"`
 	Row   *nerovav1.ImportRow `json:"row"`
+	// Operations, unless empty, is the scope of the credential that wrote the record. It also limits the later import
+	// that runs the report.
+	Operations []string `json:"operations,omitempty"`
+}
+
+// AuthorizeRecord returns an error that wraps token.ErrDenied if value, stored under key, would let a later import
+// run an operation that grant lacks.
+func AuthorizeRecord(grant *token.Grant, key string, value []byte) error {
+	if len(grant.Operations) == 0 || !strings.HasPrefix(key, WaitingPrefix) {
+		return nil
+	}
+	var record struct {
+		Operations []string `json:"operations"`
+	}
+	isDenied := func(operation string) bool { return !grant.Allows(operation) }
+	if json.Unmarshal(value, &record) != nil || len(record.Operations) == 0 ||
+		slices.ContainsFunc(record.Operations, isDenied) {
+		return fmt.Errorf("%w: the field operations of a record under %s must be within the scope of credential %q",
+			token.ErrDenied, WaitingPrefix, grant.Name)
+	}
+	return nil
 }
 
 // reader reads custody and the records of earlier imports in one query.
@@ -192,7 +214,7 @@ func (r reader) readWaitingRows(container string) (rows []*row, err error) {
 		if err != nil || resumed.Report == nil || resumed.container != container {
 			return newRecordError(stored.Key)
 		}
-		resumed.waitingKey = stored.Key
+		resumed.waitingKey, resumed.operations = stored.Key, record.Operations
 		rows = append(rows, resumed)
 		return r.node.ReserveMemory(importfile.RowMemoryBytes + len(stored.Value))
 	})

@@ -10,6 +10,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
@@ -34,6 +35,8 @@ type row struct {
 	key string
 	// waitingKey is set if the row was read from the waiting list.
 	waitingKey string
+	// operations, unless empty, are those that the sender of the row may send.
+	operations []string
 	// result is nil until the row is finished.
 	result *nerovav1.ImportResult
 }
@@ -74,6 +77,14 @@ func copyEventFields(source *nerovav1.CustodyOperation) *nerovav1.CustodyOperati
 		Location: source.Location, Load: source.Load, Seals: source.Seals, Remark: source.Remark,
 		OutsideParty: source.OutsideParty, Vessel: source.Vessel, Voyage: source.Voyage, Facility: source.Facility,
 	}
+}
+
+// checkScope returns an error if r, which may be nil, is a waiting report whose sender may not send kind.
+func (r *row) checkScope(kind custody.Kind) error {
+	if r == nil || len(r.operations) == 0 || slices.Contains(r.operations, kind.String()) {
+		return nil
+	}
+	return fmt.Errorf("%w: the credential that sent the waiting report lacks the operation %s", token.ErrDenied, kind)
 }
 
 // getReceiver returns the receiver of a row in handoff mode, or "".

@@ -14,6 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/frontend/importer"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -84,7 +85,7 @@ func authorizeWrite(grant *token.Grant, transaction *nerovav1.Transaction) error
 		return nil
 	}
 	if put := transaction.GetPut(); put != nil {
-		return cmp.Or(grant.CheckOperation(token.Put), grant.CheckKey(put.Key))
+		return authorizeValue(grant, token.Put, put.Key, put.Value)
 	}
 	hasOperations := contractName == records.Name || contractName == custody.Name || contractName == governance.Name
 	if transaction.GetCall() != nil && hasOperations {
@@ -112,11 +113,18 @@ func authorizeRecordAccess(grant *token.Grant, part any) error {
 	case *nerovav1.Delete:
 		return cmp.Or(grant.CheckOperation(token.Delete), grant.CheckKey(part.Key))
 	case *nerovav1.Increment:
-		return cmp.Or(grant.CheckOperation(token.Increment), grant.CheckKey(part.Key))
+		return authorizeValue(grant, token.Increment, part.Key, nil)
+	case *nerovav1.Put:
+		return authorizeValue(grant, token.Put, part.Key, part.Value)
 	case interface{ GetKey() string }:
-		return cmp.Or(grant.CheckOperation(token.Put), grant.CheckKey(part.GetKey()))
+		return authorizeValue(grant, token.Put, part.GetKey(), nil)
 	}
 	return nil
+}
+
+// authorizeValue checks an operation that sets the record key. value is nil unless it is known in advance.
+func authorizeValue(grant *token.Grant, operation, key string, value []byte) error {
+	return cmp.Or(grant.CheckOperation(operation), grant.CheckKey(key), importer.AuthorizeRecord(grant, key, value))
 }
 
 // authorizeOutcome lets grant see the outcome of a transaction that it could have sent, or may read.

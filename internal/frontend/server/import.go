@@ -211,6 +211,8 @@ func (n *importNode) AuthorizeWrite(transaction *nerovav1.Transaction) error {
 	return authorizeWrite(n.grant, transaction)
 }
 
+func (n *importNode) GetAllowedOperations() []string { return n.grant.Operations }
+
 func (*importNode) EncodeOperation(kind custody.Kind, arguments *nerovav1.CustodyOperation) ([]byte, error) {
 	return appendCustody(nil, kind, arguments)
 }
