@@ -58,14 +58,17 @@ func (f *SnapshotFiles) ReadDigests(size uint64) ([]byte, error) {
 	return io.ReadAll(file)
 }
 
-// ReadChunk returns one chunk of the snapshot at size.
-func (f *SnapshotFiles) ReadChunk(size uint64, chunkIndex uint32) ([]byte, error) {
+// ReadChunk returns one chunk of the snapshot at size. Only a joining company's read keeps a superseded snapshot, since
+// any member could otherwise hold maxSnapshotCount of them, and leave no room for the certified one.
+func (f *SnapshotFiles) ReadChunk(size uint64, chunkIndex uint32, isJoining bool) ([]byte, error) {
 	file, err := f.FS.Open(f.getPath(size, snapshotSuffix))
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	f.readTimes.Store(size, time.Now())
+	if isJoining {
+		f.readTimes.Store(size, time.Now())
+	}
 	const chunkBytes = commitment.SnapshotChunkBytes
 	return io.ReadAll(io.NewSectionReader(file, int64(chunkIndex)*chunkBytes, chunkBytes))
 }

@@ -20,7 +20,9 @@ func TestSupersededSnapshotStaysWhileItIsDownloaded(t *testing.T) {
 		}
 	}
 	require.ErrorContains(t, files.checkSpace(1), "which is the limit")
-	_, err := files.ReadChunk(0, 0)
+	_, err := files.ReadChunk(0, 0, true)
+	require.NoError(t, err)
+	_, err = files.ReadChunk(1, 0, false)
 	require.NoError(t, err)
 	require.NoError(t, files.removeSnapshots(2, time.Hour))
 	require.FileExists(t, files.getPath(0, snapshotSuffix))

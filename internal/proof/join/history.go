@@ -27,6 +27,8 @@ const (
 	// readSessionCount sessions serve reads, and backfillSessionCount others the backfill.
 	readSessionCount     = 4
 	backfillSessionCount = 8
+	// readEntryCount entries are fetched for one read.
+	readEntryCount = 256
 	// maxShareRangeCount limits the ranges that a session fetches in one round.
 	maxShareRangeCount = 4
 	// backfillInterval separates two rounds of the backfill, which limits it to about 500,000 entries a second.
@@ -72,8 +74,15 @@ func (h *History) FetchRange(ctx context.Context, index, size uint64, root chain
 	select {
 	case idle := <-h.sessions:
 		defer func() { h.sessions <- idle }()
-		start := index - index%minRangeEntryCount
-		return idle.fetchRange(ctx, start, min(start+minRangeEntryCount, size), size, root)
+		start := index - index%readEntryCount
+		end := min(start+readEntryCount, size)
+		for {
+			fetched, err := idle.fetchRange(ctx, start, end, size, root)
+			start += uint64(len(fetched.Entries))
+			if err != nil || start > index {
+				return fetched, err
+			}
+		}
 	case <-ctx.Done():
 		return chain.Range{}, ctx.Err()
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/internal/codec"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
@@ -16,12 +17,11 @@ import (
 const Service = "join"
 
 const (
-	// minRangeEntryCount entries of a range are always sent, and further ones up to fullRangeBytes.
-	minRangeEntryCount = 256
+	// A range ends early with the entry that brings it to fullRangeBytes.
 	maxRangeEntryCount = 16_384
 	fullRangeBytes     = 1 << 20
-	// maxResponseBytes exceeds minRangeEntryCount entries of the largest size.
-	maxResponseBytes = 320 << 20
+	// maxResponseBytes limits a range or a manifest.
+	maxResponseBytes = 64 << 20
 	maxRequestBytes  = 64
 	maxEpochCount    = 1 << 16
 	maxProofLength   = 256
@@ -51,6 +51,13 @@ type request struct {
 
 func (r request) encode() []byte {
 	return codec.AppendUint(codec.AppendUint(codec.AppendUint([]byte{byte(r.kind)}, r.size), r.start), r.end)
+}
+
+func (r request) getMaxResponseBytes() uint64 {
+	if r.kind == requestChunk {
+		return 1 + commitment.SnapshotChunkBytes
+	}
+	return maxResponseBytes
 }
 
 func decodeRequest(data []byte) (request, error) {

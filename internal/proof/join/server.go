@@ -52,7 +52,7 @@ func (s *Server) ServeStream(ctx context.Context, company string, stream net.Con
 			return
 		}
 		own.mutex.Lock()
-		response := s.buildResponse(ctx, message)
+		response := s.buildResponse(ctx, company, message)
 		err = own.limiter.WaitN(ctx, max(len(response), minServedBytes))
 		own.mutex.Unlock()
 		if err != nil || writeMessage(stream, response) != nil {
@@ -61,10 +61,10 @@ func (s *Server) ServeStream(ctx context.Context, company string, stream net.Con
 	}
 }
 
-func (s *Server) buildResponse(ctx context.Context, message []byte) []byte {
+func (s *Server) buildResponse(ctx context.Context, company string, message []byte) []byte {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	data, err := s.readRequested(ctx, message)
+	data, err := s.readRequested(ctx, company, message)
 	if err != nil {
 		// Other errors can name the company's files or its archive.
 		text := "it cannot serve that request"
@@ -78,16 +78,17 @@ func (s *Server) buildResponse(ctx context.Context, message []byte) []byte {
 
 var errNoSnapshot = errors.New("it has no certified snapshot yet")
 
-func (s *Server) readRequested(ctx context.Context, message []byte) ([]byte, error) {
+func (s *Server) readRequested(ctx context.Context, company string, message []byte) ([]byte, error) {
 	switch asked, err := decodeRequest(message); {
 	case err != nil:
 		return nil, err
 	case asked.kind == requestManifest:
 		return s.buildManifest(ctx)
 	case asked.kind == requestChunk:
-		return s.Files.ReadChunk(asked.size, uint32(asked.start))
+		progress, _ := s.Replica.GetProgress()
+		return s.Files.ReadChunk(asked.size, uint32(asked.start), progress.Keyring.Config.FindMember(company) < 0)
 	case asked.kind == requestRange && asked.end-asked.start <= maxRangeEntryCount:
-		proved, err := s.proveRange(ctx, asked.start, asked.end, asked.size)
+		proved, err := proveRange(ctx, s.getChain(), asked.start, asked.end, asked.size)
 		return appendRange(nil, proved), err
 	default:
 		return nil, fmt.Errorf("request of kind %d is invalid", asked.kind)
@@ -96,13 +97,21 @@ func (s *Server) readRequested(ctx context.Context, message []byte) ([]byte, err
 
 var errRangeFull = errors.New("range is full")
 
-func (s *Server) proveRange(ctx context.Context, start, end, size uint64) (chain.Range, error) {
-	shared, proved := replica.SharedChain{Replica: s.Replica}, chain.Range{Start: start}
+// rangeSource is the part of a chain that proveRange reads.
+type rangeSource interface {
+	Read(ctx context.Context, start, end uint64, visit func(index uint64, entry []byte) error) error
+	ProveRange(ctx context.Context, start, end, size uint64) ([]chain.Hash, error)
+}
+
+func (s *Server) getChain() rangeSource { return replica.SharedChain{Replica: s.Replica} }
+
+func proveRange(ctx context.Context, shared rangeSource, start, end, size uint64) (chain.Range, error) {
+	proved := chain.Range{Start: start}
 	byteCount := 0
 	err := shared.Read(ctx, start, end, func(_ uint64, entry []byte) error {
 		proved.Entries = append(proved.Entries, bytes.Clone(entry))
 		byteCount += len(entry)
-		if byteCount >= fullRangeBytes && len(proved.Entries) >= minRangeEntryCount {
+		if byteCount >= fullRangeBytes {
 			return errRangeFull
 		}
 		return nil
@@ -131,12 +140,12 @@ func (s *Server) buildManifest(ctx context.Context) ([]byte, error) {
 		return nil, errNoSnapshot
 	}
 	for _, certificate := range progress.EpochCertificates[:latest.Epoch] {
-		entry, err := s.proveRange(ctx, certificate.Size-1, certificate.Size, certificate.Size)
+		entry, err := proveRange(ctx, s.getChain(), certificate.Size-1, certificate.Size, certificate.Size)
 		if err != nil {
 			return nil, err
 		}
 		built.epochEnds = append(built.epochEnds, certifiedEntry{certificate, entry})
 	}
-	built.certifying.entry, err = s.proveRange(ctx, certified.Index, certified.Index+1, latest.Size)
+	built.certifying.entry, err = proveRange(ctx, s.getChain(), certified.Index, certified.Index+1, latest.Size)
 	return built.encode(), err
 }

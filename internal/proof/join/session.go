@@ -16,6 +16,8 @@ const (
 	dialTimeout = 5 * time.Second
 	// requestTimeout admits a chunk over a connection of 20 kB/s.
 	requestTimeout = time.Minute
+	// After an answer that took slowResponseTime, the next request goes to another source.
+	slowResponseTime = 3 * time.Second
 )
 
 // Sources are the other companies.
@@ -40,13 +42,18 @@ func (s *session) closeStream() {
 	}
 }
 
+func (s *session) selectNextSource() {
+	s.closeStream()
+	s.sourceIndex++
+}
+
 // fetchVerified asks each source at most once, until accept returns nil for a response.
 func (s *session) fetchVerified(ctx context.Context, asked request, accept func(response []byte) error) error {
 	companies := s.sources.ListCompanies()
 	failures := []error{errors.New("no other company gave a valid answer")}
 	for range companies {
 		company := companies[s.sourceIndex%len(companies)]
-		isReused := s.stream != nil
+		isReused, startTime := s.stream != nil, time.Now()
 		response, err := s.exchangeMessages(ctx, company, asked)
 		if err != nil && isReused { // The source may have closed an idle stream.
 			s.closeStream()
@@ -55,12 +62,13 @@ func (s *session) fetchVerified(ctx context.Context, asked request, accept func(
 		if err == nil {
 			err = accept(response)
 		}
+		if err != nil || time.Since(startTime) >= slowResponseTime {
+			s.selectNextSource()
+		}
 		if err == nil {
 			return nil
 		}
 		failures = append(failures, fmt.Errorf("%s: %w", company, err))
-		s.closeStream()
-		s.sourceIndex++
 		if ctx.Err() != nil {
 			break
 		}
@@ -86,7 +94,7 @@ func (s *session) exchangeMessages(ctx context.Context, company string, asked re
 	if err := writeMessage(stream, asked.encode()); err != nil {
 		return nil, err
 	}
-	response, err := readMessage(s.reader, maxResponseBytes)
+	response, err := readMessage(s.reader, asked.getMaxResponseBytes())
 	if err != nil {
 		return nil, err
 	}
@@ -102,9 +110,12 @@ func (s *session) fetchRange(ctx context.Context, start, end, size uint64, root 
 	err := s.fetchVerified(ctx, request{requestRange, size, start, end}, func(response []byte) error {
 		reader := codec.NewReader(response)
 		fetched = readRange(reader)
-		count := uint64(len(fetched.Entries))
+		count, byteCount := uint64(len(fetched.Entries)), 0
+		for _, entry := range fetched.Entries {
+			byteCount += len(entry)
+		}
 		if reader.Finish() != nil || fetched.Start != start || count > end-start ||
-			count < min(end-start, minRangeEntryCount) {
+			count < end-start && byteCount < fullRangeBytes {
 			return fmt.Errorf("its answer is not the range [%d, %d)", start, end)
 		}
 		return chain.VerifyRange(start, fetched.Entries, fetched.Proof, size, root)

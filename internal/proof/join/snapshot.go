@@ -45,19 +45,27 @@ func (d *Downloader) FetchSnapshot(ctx context.Context, file File) (*replica.Joi
 	defer control.closeStream()
 	var offered manifest
 	var claim commitment.Claim
-	err := d.retryFetch(ctx, func() error {
-		return control.fetchVerified(ctx, request{kind: requestManifest}, func(response []byte) (err error) {
-			if offered, err = decodeManifest(response); err == nil {
-				claim, err = offered.verifyClaim(d.Genesis, d.Known)
-			}
+	var isStored []bool
+	acceptManifest := func(response []byte) (err error) {
+		if offered, err = decodeManifest(response); err != nil {
 			return err
-		})
+		}
+		verified, err := offered.verifyClaim(d.Genesis, d.Known)
+		if err == nil && verified != claim {
+			claim, isStored = verified, make([]bool, len(offered.digests)/sha256.Size)
+			d.Logger.Info("downloading a certified snapshot", "shared_size", claim.Size, "bytes", claim.Count)
+		}
+		return err
+	}
+	err := d.retryFetch(ctx, func() error {
+		if err := control.fetchVerified(ctx, request{kind: requestManifest}, acceptManifest); err != nil {
+			return err
+		}
+		// A valid manifest may be of a snapshot that no company has any more, so a retry asks another source.
+		control.selectNextSource()
+		return d.fetchChunks(ctx, claim.Size, offered.digests, isStored, file)
 	})
 	if err != nil {
-		return nil, err
-	}
-	d.Logger.Info("downloading a certified snapshot", "shared_size", claim.Size, "bytes", claim.Count)
-	if err := d.fetchChunks(ctx, claim.Size, offered.digests, file); err != nil {
 		return nil, err
 	}
 	snapshot := &replica.JoinSnapshot{}
@@ -90,17 +98,21 @@ func (d *Downloader) retryFetch(ctx context.Context, fetch func() error) error {
 	}
 }
 
-// fetchChunks takes chunks from all sources at once, so that each supplies a share in proportion to its speed.
-func (d *Downloader) fetchChunks(ctx context.Context, size uint64, digests []byte, file File) error {
+// fetchChunks takes the missing chunks from all sources at once, so that each supplies a share in proportion to its
+// speed. It marks them in isStored, and fails if no source supplies one.
+func (d *Downloader) fetchChunks(ctx context.Context, size uint64, digests []byte, isStored []bool, file File) error {
 	var takenCount atomic.Uint64
-	chunkCount := uint64(len(digests) / sha256.Size)
+	chunkCount := uint64(len(isStored))
 	group, ctx := errgroup.WithContext(ctx)
 	for sourceIndex := range sessionsPerSource * len(d.Sources.ListCompanies()) {
 		group.Go(func() (err error) {
 			worker := &session{sources: d.Sources, sourceIndex: sourceIndex}
 			defer worker.closeStream()
 			for index := takenCount.Add(1) - 1; index < chunkCount && err == nil; index = takenCount.Add(1) - 1 {
-				err = d.retryFetch(ctx, func() error { return worker.fetchChunk(ctx, size, index, digests, file) })
+				if !isStored[index] {
+					err = worker.fetchChunk(ctx, size, index, digests, file)
+					isStored[index] = err == nil
+				}
 			}
 			return err
 		})
