@@ -22,7 +22,7 @@ import (
 )
 
 const recoveryAssumptions = `The recovery assumes that:
-  - the participants are honest, and no copy of their old signing keys is used again;
+  - the participants sign only one plan, and no copy of their old signing keys is used again;
   - the nodes of every other company stay stopped until it is applied;
   - shared entries that no participant holds are lost, even acknowledged ones.`
 
@@ -119,10 +119,11 @@ func (s *companyStatus) fetchStoppedLedger(ctx context.Context) (own recovery.Le
 func newRecoverySignCommand(global *globalFlags) *cobra.Command {
 	flags := &companyFlags{globalFlags: global}
 	var outputFile string
+	var trustsAuthor bool
 	const summary = "Step 3, at each participant: check the plan against the company's ledger, and sign it"
-	command := flags.newAdminCommand("sign PLAN_FILE", summary, cobra.ExactArgs(1),
+	command := flags.newAdminCommand("sign PLAN_FILE [SIGNATURE_FILE...]", summary, cobra.MinimumNArgs(1),
 		func(ctx context.Context, company *companyStatus, arguments []string) (string, error) {
-			plan, err := readJSONFile[recovery.Plan](arguments[0])
+			plan, witnesses, err := readSignedPlan(arguments)
 			if err != nil {
 				return "", err
 			}
@@ -134,6 +135,12 @@ func newRecoverySignCommand(global *globalFlags) *cobra.Command {
 			if err != nil {
 				return "", err
 			}
+			if err := plan.CheckLedger(&own); err != nil {
+				return "", err
+			}
+			if err := plan.CheckMissingEntries(&own, witnesses); err != nil && !trustsAuthor {
+				return "", fmt.Errorf("%w; add their signature files, or --trust-author if fewer hold the entries", err)
+			}
 			signature, err := signPlan(&plan, next, &own, flags.directory)
 			if err != nil {
 				return "", err
@@ -143,15 +150,14 @@ func newRecoverySignCommand(global *globalFlags) *cobra.Command {
 		})
 	flags.register(command)
 	command.Flags().StringVar(&outputFile, "output", "recovery-signature.json", "`FILE` to write")
+	command.Flags().BoolVar(&trustsAuthor, "trust-author", false,
+		"sign even if the author of the plan could have invented its last entries")
 	return command
 }
 
 func signPlan(
 	plan *recovery.Plan, next *consortium.Config, own *recovery.Ledger, directory string,
 ) (none recovery.Signature, err error) {
-	if err := plan.CheckLedger(own); err != nil {
-		return none, err
-	}
 	files, err := founding.OpenCompany(directory)
 	if err != nil {
 		return none, err
@@ -176,11 +182,7 @@ func newRecoveryApplyCommand(flags *globalFlags) *cobra.Command {
 	const summary = "Step 4, at the company that wrote the plan: start the new epoch"
 	return flags.newAdminCommand("apply PLAN_FILE SIGNATURE_FILE...", summary, cobra.MinimumNArgs(2),
 		func(ctx context.Context, company *companyStatus, arguments []string) (string, error) {
-			plan, err := readJSONFile[recovery.Plan](arguments[0])
-			signatures := make([]recovery.Signature, len(arguments)-1)
-			for index := 0; err == nil && index < len(signatures); index++ {
-				signatures[index], err = readJSONFile[recovery.Signature](arguments[index+1])
-			}
+			plan, signatures, err := readSignedPlan(arguments)
 			if err != nil {
 				return "", err
 			}
@@ -195,6 +197,16 @@ func newRecoveryApplyCommand(flags *globalFlags) *cobra.Command {
 			return fmt.Sprintf("Epoch %d has started. The other companies follow by themselves.", certificate.Epoch+1),
 				callAdmin(ctx, company.profile, company.best.node, nerovav1.AdminClient.ApplyRecovery, request)
 		})
+}
+
+// readSignedPlan reads a plan from the first of paths, and a signature from each other.
+func readSignedPlan(paths []string) (recovery.Plan, []recovery.Signature, error) {
+	plan, err := readJSONFile[recovery.Plan](paths[0])
+	signatures := make([]recovery.Signature, len(paths)-1)
+	for index := 0; err == nil && index < len(signatures); index++ {
+		signatures[index], err = readJSONFile[recovery.Signature](paths[index+1])
+	}
+	return plan, signatures, err
 }
 
 func readJSONFile[T any](path string) (value T, err error) {

@@ -32,6 +32,12 @@ type Ledger struct {
 	Frontier []chain.Hash `json:"frontier"`
 	// EndsEpoch is set if the last slot has enacted a change, and lacks only its certificate.
 	EndsEpoch bool `json:"ends_epoch,omitempty"`
+	// Certificate is the encoding of the node's highest certificate.
+	Certificate []byte `json:"certificate,omitempty"`
+}
+
+func (l *Ledger) getCheckpoint() ledger.Checkpoint {
+	return ledger.Checkpoint{Epoch: l.Config.Epoch, Slot: l.Slot, Size: l.Size, Root: l.Root}
 }
 
 // Plan is what the participants sign.
@@ -56,7 +62,7 @@ func (p *Plan) BuildSlot() (ledger.Checkpoint, *consortium.Config, error) {
 			"a recovery needs a configuration of rule version 2, with recovery keys",
 		)
 	}
-	checkpoint := ledger.Checkpoint{Epoch: base.Config.Epoch, Slot: base.Slot, Size: base.Size, Root: base.Root}
+	checkpoint := base.getCheckpoint()
 	tree, err := chain.ResumeTree(base.Size, base.Root, base.Frontier)
 	if err != nil || base.EndsEpoch {
 		return checkpoint, nil, err
@@ -118,6 +124,24 @@ func (p *Plan) CheckLedger(own *Ledger) error {
 	return nil
 }
 
+// CheckMissingEntries returns an error if the plan has entries that own lacks, and that its author may have invented.
+// Either their certificate vouches for them, or the signatures of the plan by more than f participants. CheckLedger
+// must return nil.
+func (p *Plan) CheckMissingEntries(own *Ledger, signatures []Signature) error {
+	base := &p.Base
+	witnesses, keyring, err := p.collectSignatures(signatures)
+	if err != nil || own.Size == base.Size || len(witnesses.Shares) > base.Config.FaultCount {
+		return err
+	}
+	certificate, err := ledger.DecodeCertificate(base.Certificate)
+	if err == nil && !base.EndsEpoch && certificate.Checkpoint == base.getCheckpoint() &&
+		certificate.Verify(keyring) == nil {
+		return nil
+	}
+	return fmt.Errorf("%s lacks the last %d entries of the plan, which have neither a certificate nor the signatures "+
+		"of %d participants", own.Company, base.Size-own.Size, base.Config.FaultCount+1)
+}
+
 // SignCheckpoint returns company's signature under its recovery key.
 func (p *Plan) SignCheckpoint(company string, key ed25519.PrivateKey) (Signature, error) {
 	checkpoint, _, err := p.BuildSlot()
@@ -131,13 +155,22 @@ func (p *Plan) SignCheckpoint(company string, key ed25519.PrivateKey) (Signature
 
 // BuildCertificate returns the certificate that signatures form, if they are valid and those of a quorum.
 func (p *Plan) BuildCertificate(signatures []Signature) (ledger.Certificate, error) {
+	certificate, keyring, err := p.collectSignatures(signatures)
+	if err != nil {
+		return certificate, err
+	}
+	return certificate, certificate.Verify(keyring)
+}
+
+// collectSignatures verifies signatures. It returns them as a certificate, with the keyring of its epoch.
+func (p *Plan) collectSignatures(signatures []Signature) (ledger.Certificate, *consortium.Keyring, error) {
 	checkpoint, _, err := p.BuildSlot()
 	if err != nil {
-		return ledger.Certificate{}, err
+		return ledger.Certificate{}, nil, err
 	}
 	keyring, err := consortium.NewKeyring(consortium.ID(p.Base.Consortium), p.Base.Config)
 	if err != nil {
-		return ledger.Certificate{}, err
+		return ledger.Certificate{}, nil, err
 	}
 	certificate := ledger.Certificate{Checkpoint: checkpoint, IsRecovery: true}
 	var shares []ledger.Share
@@ -146,11 +179,11 @@ func (p *Plan) BuildCertificate(signatures []Signature) (ledger.Certificate, err
 		copy(share.Signature[:], signature.Signature)
 		certificate.Shares = []ledger.Share{share}
 		if certificate.VerifyThreshold(keyring, 1) != nil {
-			return certificate, fmt.Errorf("the signature of %.40q is not for this plan", signature.Company)
+			return certificate, nil, fmt.Errorf("the signature of %.40q is not for this plan", signature.Company)
 		}
 		shares = append(shares, share)
 	}
 	slices.SortFunc(shares, func(a, b ledger.Share) int { return cmp.Compare(a.MemberIndex, b.MemberIndex) })
 	certificate.Shares = slices.Compact(shares)
-	return certificate, certificate.Verify(keyring)
+	return certificate, keyring, nil
 }

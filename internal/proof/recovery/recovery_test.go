@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // newPlan returns a plan for the first three of four companies, on a chain of one entry.
@@ -87,4 +89,46 @@ func TestPlanMustKeepTheSignersLedger(t *testing.T) {
 		edit(&other.Base)
 		require.ErrorContains(t, plan.CheckLedger(&other.Base), expected)
 	}
+}
+
+func TestEntriesThatTheSignerLacksNeedACertificateOrAnHonestWitness(t *testing.T) {
+	plan, members := newPlan()
+	own := plan.Base
+	require.NoError(t, plan.CheckMissingEntries(&own, nil))
+	plan.Base.Slot, plan.Base.Size = 1, 2
+	plan.Base.Root, plan.Base.Frontier = chain.Hash{1}, []chain.Hash{{1}}
+	require.NoError(t, plan.CheckLedger(&own))
+	certificate := ledger.Certificate{Checkpoint: plan.Base.getCheckpoint()}
+	var witnesses []Signature
+	for index, member := range members.Config.Members {
+		plan.Base.Certificate = nil
+		require.Equal(t, index > members.Config.FaultCount, plan.CheckMissingEntries(&own, witnesses) == nil)
+		plan.Base.Certificate = ledger.AppendCertificate(nil, certificate)
+		require.Equal(t, index >= members.Config.GetQuorum(), plan.CheckMissingEntries(&own, nil) == nil)
+
+		witness, err := plan.SignCheckpoint(member.Name, consortiumtest.NewRecoveryKey(member.Name))
+		require.NoError(t, err)
+		witnesses = append(witnesses, witness, witness)
+		signature := members.Signers[index].SignText(certificate.FormatText(members.ID))
+		certificate.Shares = append(certificate.Shares, ledger.Share{MemberIndex: index, Signature: signature})
+	}
+	plan.Base.Root, plan.Base.Frontier = chain.Hash{2}, []chain.Hash{{2}}
+	require.ErrorContains(t, plan.CheckMissingEntries(&own, nil), "neither a certificate")
+}
+
+func FuzzPlan(f *testing.F) {
+	own, _ := newPlan()
+	seed, err := json.Marshal(own)
+	require.NoError(f, err)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, document []byte) {
+		var plan Plan
+		if json.Unmarshal(document, &plan) != nil {
+			return
+		}
+		_, _, err := plan.BuildSlot()
+		if err == nil && plan.CheckLedger(&own.Base) == nil && plan.CheckMissingEntries(&own.Base, nil) == nil {
+			require.Equal(t, own.Base.Root, plan.Base.Root)
+		}
+	})
 }
