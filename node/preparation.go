@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync"
 
@@ -15,41 +16,69 @@ const (
 	// maxPreparedBytes and maxPreparationCount bound the memory of the decoded entries.
 	maxPreparedBytes    = 2 << 20
 	maxPreparationCount = 4
+	// maxQueuedBytes bounds the appended entries that wait for their preparation.
+	maxQueuedBytes = 32 << 20
 )
 
 // entryPreparer runs replica.Replica.PrepareEntry while an entry is replicated or its predecessors are applied.
 // It is safe for concurrent use.
 type entryPreparer struct {
-	mutex        sync.Mutex
+	prepareEntry func(data []byte) *replica.PreparedEntry
+
+	mutex sync.Mutex
+	// preparations is sorted by index. Only the first maxPreparationCount are started, so that a node that has
+	// fallen behind prepares the entries that it applies next.
 	preparations []preparation
+	queuedBytes  int
 	// takenIndex is the last argument of takeEntry.
 	takenIndex uint64
 }
 
 type preparation struct {
 	entry companylog.Entry
-	// getResult does the work, or waits for the goroutine that has begun it.
+	// getResult does the work, or waits for the goroutine that has begun it. It is nil before the start.
 	getResult func() *replica.PreparedEntry
 }
 
-// startPreparations does not block, and skips the entries that exceed a limit.
-func (p *entryPreparer) startPreparations(target *replica.Replica, entries []companylog.Entry) {
+// addEntries does not block, and skips the entries that exceed a limit.
+func (p *entryPreparer) addEntries(entries []companylog.Entry) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, entry := range entries[:min(len(entries), maxPreparationCount)] {
-		if len(entry.Data) >= minPreparedBytes && len(entry.Data) <= maxPreparedBytes && entry.Index > p.takenIndex &&
-			len(p.preparations) < maxPreparationCount && p.findPreparation(entry) < 0 {
-			getResult := sync.OnceValue(func() *replica.PreparedEntry { return target.PrepareEntry(entry.Data) })
-			p.preparations = append(p.preparations, preparation{entry, getResult})
-			go getResult()
+	for _, entry := range entries {
+		if len(entry.Data) < minPreparedBytes || len(entry.Data) > maxPreparedBytes || entry.Index <= p.takenIndex {
+			continue
+		}
+		if position, isQueued := p.findPreparation(entry.Index); !isQueued {
+			p.preparations = slices.Insert(p.preparations, position, preparation{entry: entry})
+			p.queuedBytes += len(entry.Data)
+		}
+	}
+	for p.queuedBytes > maxQueuedBytes {
+		p.removePreparations(len(p.preparations)-1, len(p.preparations))
+	}
+	p.startPreparations()
+}
+
+func (p *entryPreparer) startPreparations() {
+	for index := range min(len(p.preparations), maxPreparationCount) {
+		if next := &p.preparations[index]; next.getResult == nil {
+			data := next.entry.Data
+			next.getResult = sync.OnceValue(func() *replica.PreparedEntry { return p.prepareEntry(data) })
+			go next.getResult()
 		}
 	}
 }
 
-// findPreparation compares the data too, because a new leader can overwrite an uncommitted entry.
-func (p *entryPreparer) findPreparation(entry companylog.Entry) int {
-	return slices.IndexFunc(p.preparations, func(started preparation) bool {
-		return started.entry.Index == entry.Index && bytes.Equal(started.entry.Data, entry.Data)
+func (p *entryPreparer) removePreparations(start, end int) {
+	for _, removed := range p.preparations[start:end] {
+		p.queuedBytes -= len(removed.entry.Data)
+	}
+	p.preparations = slices.Delete(p.preparations, start, end)
+}
+
+func (p *entryPreparer) findPreparation(index uint64) (position int, isFound bool) {
+	return slices.BinarySearchFunc(p.preparations, index, func(queued preparation, index uint64) int {
+		return cmp.Compare(queued.entry.Index, index)
 	})
 }
 
@@ -57,15 +86,17 @@ func (p *entryPreparer) findPreparation(entry companylog.Entry) int {
 func (p *entryPreparer) takeEntry(entry companylog.Entry) *replica.PreparedEntry {
 	var found preparation
 	p.mutex.Lock()
-	if index := p.findPreparation(entry); index >= 0 {
-		found = p.preparations[index]
+	count, isFound := p.findPreparation(entry.Index)
+	if isFound {
+		found = p.preparations[count]
+		count++
 	}
 	p.takenIndex = entry.Index
-	p.preparations = slices.DeleteFunc(p.preparations, func(started preparation) bool {
-		return started.entry.Index <= entry.Index
-	})
+	p.removePreparations(0, count)
+	p.startPreparations()
 	p.mutex.Unlock()
-	if found.getResult == nil {
+	// A new leader can overwrite an uncommitted entry.
+	if found.getResult == nil || !bytes.Equal(found.entry.Data, entry.Data) {
 		return nil
 	}
 	return found.getResult()

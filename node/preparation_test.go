@@ -9,15 +9,17 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 )
 
-func TestPreparationOfAnOverwrittenEntryIsDropped(t *testing.T) {
-	var preparer entryPreparer
-	expected := new(replica.PreparedEntry)
-	for index := range uint64(3) {
-		entry := companylog.Entry{Index: index + 1, Data: []byte("old")}
-		getResult := func() *replica.PreparedEntry { return expected }
-		preparer.preparations = append(preparer.preparations, preparation{entry, getResult})
+func TestNodeThatIsBehindPreparesEachEntryUnlessItWasOverwritten(t *testing.T) {
+	preparer := entryPreparer{prepareEntry: func([]byte) *replica.PreparedEntry { return new(replica.PreparedEntry) }}
+	var entries []companylog.Entry
+	for index := range uint64(5 * maxPreparationCount) {
+		entries = append(entries, companylog.Entry{Index: index + 1, Data: make([]byte, minPreparedBytes)})
 	}
-	require.Nil(t, preparer.takeEntry(companylog.Entry{Index: 2, Data: []byte("new")}))
-	require.Same(t, expected, preparer.takeEntry(companylog.Entry{Index: 3, Data: []byte("old")}))
-	require.Empty(t, preparer.preparations)
+	preparer.addEntries(entries[10:])
+	preparer.addEntries(entries)
+	require.Nil(t, preparer.takeEntry(companylog.Entry{Index: 1, Data: []byte("other")}))
+	for _, entry := range entries[1:] {
+		require.NotNil(t, preparer.takeEntry(entry))
+	}
+	require.Zero(t, preparer.queuedBytes)
 }

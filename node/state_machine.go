@@ -35,6 +35,7 @@ type stateMachine struct {
 
 func newStateMachine(n *node) *stateMachine {
 	m := &stateMachine{node: n, flusher: flusher{phase: rand.Float64()}}
+	m.preparer.prepareEntry = func(data []byte) *replica.PreparedEntry { return n.replica.PrepareEntry(data) }
 	m.sharedLane.wakeup = make(chan struct{}, 1)
 	m.monitors[contract.Private], m.monitors[contract.Shared] = newContractMonitor(
 		n.logger,
@@ -47,11 +48,11 @@ func newStateMachine(n *node) *stateMachine {
 // Apply implements companylog.StateMachine.
 func (m *stateMachine) Apply(entries []companylog.Entry) error {
 	startTime := time.Now()
+	m.prepareEntries(entries[1:])
 	for i, entry := range entries {
 		if len(entry.Data) > 0 {
 			m.intake.HandleApplied()
 		}
-		m.prepareEntries(entries[i+1:])
 		prepared := m.preparer.takeEntry(entry)
 		m.mutex.Lock()
 		err := m.deliverLocked(m.applyEntryLocked(entry, prepared))
@@ -69,7 +70,7 @@ func (m *stateMachine) Apply(entries []companylog.Entry) error {
 }
 
 func (m *stateMachine) prepareEntries(entries []companylog.Entry) {
-	m.preparer.startPreparations(m.replica, entries)
+	m.preparer.addEntries(entries)
 }
 
 func (m *stateMachine) applyEntryLocked(
