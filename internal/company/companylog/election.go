@@ -138,7 +138,7 @@ func (c *Core) handleLeaderLoss(target handover) {
 	if target.successor == c.options.NodeName {
 		delay = 0
 	} else if target.successor != "" {
-		delay += c.options.HeartbeatInterval
+		delay += c.options.HeartbeatInterval + 2*c.monitor.EstimateReplyDelay(c.now)
 	}
 	c.election.clearLeader()
 	c.scheduleElection(delay)

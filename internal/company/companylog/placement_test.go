@@ -139,8 +139,9 @@ func TestOverloadedProcessorsCauseNoElection(t *testing.T) {
 	})
 }
 
+var oneWayMilliseconds = [3][3]time.Duration{{0, 5, 15}, {5, 0, 15}, {15, 15, 0}}
+
 func TestLeaderMovesToTheRegionOfTheClients(t *testing.T) {
-	oneWayMilliseconds := [3][3]time.Duration{{0, 5, 15}, {5, 0, 15}, {15, 15, 0}}
 	// Node a, the first leader, is in the distant region.
 	for _, regions := range [][]int{{2, 2, 2, 1, 1, 0, 0}, {2, 2, 1, 1, 1, 0, 0}, {2, 2, 1, 1, 0, 0, 0}} {
 		c := startCluster(t, engines[0], 7)
@@ -151,7 +152,7 @@ func TestLeaderMovesToTheRegionOfTheClients(t *testing.T) {
 		for clientRegion, entryNode := range []*testNode{c.nodes[6], c.nodes[3]} {
 			setConditions(placement.Condition{})(c, c.nodes)
 			entryNode.core.SetCondition(placement.Condition{WriteRate: 1000})
-			c.runUnderLoad(10 * time.Second)
+			c.runUnderLoad(25 * time.Second)
 			require.Equal(t, clientRegion, getRegion(c.waitForLeader().name))
 			c.requireStableLeader()
 		}
@@ -189,4 +190,24 @@ func TestEveryNodeListsASlowFollowerUnlessAllAreSlow(t *testing.T) {
 	impairments["slow disk"](c, c.nodes)
 	c.runUnderLoad(1500 * time.Millisecond)
 	require.Empty(t, slow.core.slowNodes)
+}
+
+func TestTransferAcrossRegionsEndsAtTheSuccessor(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 7)
+		regions := []int{2, 2, 2, 0, 0, 1, 1}
+		c.getDelay = func(sent packet) time.Duration {
+			return oneWayMilliseconds[regions[sent.from[0]-'a']][regions[sent.to[0]-'a']] * time.Millisecond
+		}
+		for range 20 {
+			for _, node := range c.nodes {
+				node.syncDuration = time.Duration(c.random.IntN(15)) * time.Millisecond
+			}
+			c.runUnderLoad(time.Duration(500+c.random.IntN(200)) * time.Millisecond)
+			former, successor := c.findLeader(), c.listFollowers()[c.random.IntN(6)]
+			former.core.beginTransfer(handover{successor: successor.name, isNamed: true})
+			require.Less(t, c.waitForOtherLeader(former), 300*time.Millisecond)
+			require.Equal(t, successor.name, c.findLeader().name)
+		}
+	})
 }

@@ -16,8 +16,8 @@ const (
 	idleTimerDelay = 2 * time.Millisecond
 
 	// Distances are stable, so a candidate needs only a small margin.
-	distanceMarginPercent = 15
-	minDistanceGain       = 3 * time.Millisecond
+	distanceMarginPercent = 10
+	minDistanceGain       = 5 * time.Millisecond
 	// Delays are noisy. The leader's counts only beyond twice the candidate's plus minDelayGain.
 	minDelayGain = 20 * time.Millisecond
 	// toleratedDelayLoss is the part of a candidate's higher delay that is taken for noise.

@@ -9,6 +9,10 @@ import (
 const (
 	// confirmationTime is how long a better node must exist before it gets the leadership.
 	confirmationTime = time.Second
+	// A gain below promptGain takes longer in proportion, up to maxSlowdown times. A transfer pauses a distant
+	// company's handoffs for a second or more, which a small or passing gain does not repay.
+	promptGain  = 20 * time.Millisecond
+	maxSlowdown = 20
 	// After n transfers that did not help, that time is multiplied by 4^n.
 	maxFutileCount = 3
 	// settleTime is the time without a better node after which the last transfer counts as helpful.
@@ -56,6 +60,10 @@ func (s *Selector) SelectLeader(now time.Time, leader Assessment, candidates []A
 			s.FutileCount = 0
 		}
 		return Decision{}
+	}
+	if best.Defect == leader.Defect {
+		distanceGain, delayGain := computeGains(leader, best)
+		step = max(step*min(distanceGain+delayGain, promptGain)/promptGain, step/maxSlowdown)
 	}
 	s.worseTime += step
 	s.bestTime = 0
