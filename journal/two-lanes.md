@@ -57,3 +57,40 @@ custom private contract has run since the last one.
 
 **Undeclared shared reads.** We considered finding them by a dry run on the leader. Keys can depend on private state that
 changes before apply, and an audit could not reproduce the resulting rejections. Declaration is therefore required.
+
+**A booking with its handoff.** Reserving the booking's key until the handoff is decided would make other private writes
+wait for other companies. The booking is therefore unconditional, waits in the outbox, and runs at the marker, which lists
+the rejected transactions of the company's own batches.
+
+## Measurements on one machine
+
+These are 9 x 5 nodes on 32 cores, with the aged mix and a 38 MiB cache. The versions ran alternately, three times each.
+Pairs are the private and the handoff p99 in ms, in the worst company.
+
+Before the lanes, 300,000 writes a second were offered and 123,000 to 146,000 committed, with a median latency above 9 s.
+Apply took 82-89% of the processor time. With the lanes, the resident container table and the new state tables together,
+the rate is sustained on 23.5 cores. We did not measure those three changes separately.
+
+**Hashing the container table** was the next cause of the p99, and a surprise: it is off both lanes, and takes only 2.6% of
+the processor time. But all 45 nodes start it at the same slot. It is now spread over up to 4 s. The later version also
+had other changes to the log, which did not move the medians.
+
+| Load | At full speed | Spread |
+|---|---|---|
+| 44,000/s | 32 / 120, 52 / 128, 24 / 109 | 12 / 42, 12 / 41, 11 / 39 |
+| The same, with two hostile companies at a quota of 100,000 | 220 / 475, 84 / 391, 125 / 424 | 48 / 222, 42 / 180, 348 / 872 |
+| 300,000/s | 449 / 688, and two runs with refusals | 101 / refusals, 141 / 244, and a collapse |
+
+The third run of the later version was the last on a data directory that all six shared. Its writes were refused
+after 7 s at 300,000/s. We suspect a full disk, and did not confirm that. Those runs paced by the table's size, which
+hashed a third of its pages in a third of the time; the pace now follows the changed pages.
+
+Two hostile companies cost 10 more cores there, because each of the 45 nodes executes their transactions. That delay is
+contention for the one machine. A lower thread priority for the shared lane might hide it, but would not help a node
+that has its own cores, so we did not try it.
+
+**Unflushed rows evicted all others.** With a small cache, each loaded row then allocated a chunk, and was evicted before
+its use. Clean rows now keep a quarter of the cache. Registering 500,000 containers took 20.3 s before and 6.0 s after,
+in single runs on a busy machine.
+
+The state digest takes 0.23% of the nodes' processor time, in a profile at 120,000 writes a second.
