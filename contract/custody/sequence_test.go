@@ -64,7 +64,10 @@ func FuzzSequence(f *testing.F) {
 			if stepIndex == int(version1StepCount) {
 				s.Config.Version = consortium.RuleVersion2
 			}
-			s.Time += time.Second.Milliseconds() << (step[1] / 12)
+			s.Time += int64(step[1]/16) * time.Minute.Milliseconds()
+			if step[1] >= 250 {
+				s.Time += DefaultOfferLifetime.Milliseconds()
+			}
 			payload, err := s.decodeStep(step, indexes).Encode()
 			if err != nil {
 				continue

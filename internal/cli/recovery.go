@@ -21,6 +21,8 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
+const recoveryRequestFileName = "recovery-request.json"
+
 const recoveryAssumptions = `The recovery assumes that:
   - the participants sign only one plan, and no copy of their old signing keys is used again;
   - the nodes of every other company stay stopped until it is applied;
@@ -38,32 +40,47 @@ func newRecoveryPrepareCommand(global *globalFlags) *cobra.Command {
 	flags := &companyFlags{globalFlags: global}
 	command := flags.newEditCommand("prepare", "Step 1, at each participant: replace the signing keys", 0,
 		func(company *founding.Company, _ []string) (string, error) {
-			return fmt.Sprintf(
-				"Mirror common/ to every node, so that its old signing keys are deleted, and restart the "+
-					"nodes. Then publish %s.",
-				company.GetPath(founding.MemberFileName),
-			), company.ReplaceSigningKeys()
+			if err := prepareRecovery(company); err != nil {
+				return "", err
+			}
+			return "Mirror common/ to every node, so that its old signing keys are deleted, and restart the nodes. " +
+				"Then publish " + company.GetPath(recoveryRequestFileName) + ".", nil
 		})
 	flags.register(command)
 	return command
 }
 
+func prepareRecovery(company *founding.Company) error {
+	keys, err := company.LoadRecoveryKeys()
+	if err != nil {
+		return err
+	}
+	if err := company.ReplaceSigningKeys(); err != nil {
+		return err
+	}
+	member, err := founding.ReadMember(company.GetPath(founding.MemberFileName))
+	if err != nil {
+		return err
+	}
+	return writeJSONFile(company.GetPath(recoveryRequestFileName), recovery.NewRequest(&member, keys...))
+}
+
 func newRecoveryPlanCommand(flags *globalFlags) *cobra.Command {
 	var outputFile string
 	const summary = "Step 2, at the participant with the longest shared chain: write the plan"
-	command := flags.newAdminCommand("plan MEMBER_FILE...", summary, cobra.MinimumNArgs(1),
-		func(ctx context.Context, company *companyStatus, memberFiles []string) (string, error) {
+	command := flags.newAdminCommand("plan REQUEST_FILE...", summary, cobra.MinimumNArgs(1),
+		func(ctx context.Context, company *companyStatus, requestFiles []string) (string, error) {
 			base, err := company.fetchStoppedLedger(ctx)
 			if err != nil {
 				return "", err
 			}
 			plan := recovery.Plan{Base: base}
-			for _, path := range memberFiles {
-				member, err := founding.ReadMember(path)
+			for _, path := range requestFiles {
+				request, err := readJSONFile[recovery.Request](path)
 				if err != nil {
 					return "", err
 				}
-				plan.Updates = append(plan.Updates, newCredentialUpdate(member.ConvertToVersion1()))
+				plan.Requests = append(plan.Requests, request)
 			}
 			_, next, err := plan.BuildSlot()
 			if err != nil {
@@ -86,8 +103,8 @@ func describePlan(plan *recovery.Plan, next *consortium.Config) string {
 		return text + "They end with an enacted change, which this plan only certifies. After applying it, " +
 			"make a second plan for the new keys.\n" + recoveryAssumptions
 	}
-	for _, update := range plan.Updates {
-		member := next.GetAnyMember(update.Name)
+	for _, request := range plan.Requests {
+		member := next.GetAnyMember(request.Company)
 		text += fmt.Sprintf("%s gets the signing key %.8x, the CAs with SHA-256 %.8x and the addresses %q.\n",
 			member.Name, []byte(member.SigningKey), sha256.Sum256([]byte(member.CACertificates)), member.Addresses)
 	}

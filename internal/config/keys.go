@@ -52,11 +52,16 @@ func (n *Node) LoadCompanySecret() ([SecretSize]byte, error) {
 // each call, so a call at the start of an epoch finds a key that was added for a rotation. If some files are invalid,
 // it returns the other keys with the error.
 func (n *Node) LoadSigningKeys() ([]ed25519.PrivateKey, error) {
-	keys, err := readKeyDirectory[ed25519.PrivateKey](n.Keys.SigningKeyDirectory, "Ed25519")
+	keys, err := ReadSigningKeys(n.Keys.SigningKeyDirectory)
 	if err != nil {
 		err = fmt.Errorf("%s: keys.signing_key_directory: %w", n.File, err)
 	}
 	return keys, err
+}
+
+// ReadSigningKeys is ReadSigningKey for each key in directory.
+func ReadSigningKeys(directory string) ([]ed25519.PrivateKey, error) {
+	return readKeyDirectory[ed25519.PrivateKey](directory, "Ed25519")
 }
 
 // ReadSigningKey reads an Ed25519 key from a PKCS #8 PEM file.

@@ -4,6 +4,7 @@ import (
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"encoding/hex"
+	"fmt"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config"
@@ -56,6 +57,16 @@ func (c *Company) AddRecoveryKey() (string, error) {
 // LoadRecoveryKey returns the private key of publicKey, which is valid.
 func (c *Company) LoadRecoveryKey(publicKey ed25519.PublicKey) (ed25519.PrivateKey, error) {
 	return config.ReadSigningKey(c.getKeyFile(recoveryKeyDirectoryName, publicKey))
+}
+
+// LoadRecoveryKeys returns all of the company's private recovery keys, and an error if it has none.
+func (c *Company) LoadRecoveryKeys() ([]ed25519.PrivateKey, error) {
+	directory := c.GetPath(recoveryKeyDirectoryName)
+	keys, err := config.ReadSigningKeys(directory)
+	if err == nil && len(keys) == 0 {
+		err = fmt.Errorf("%s holds no recovery key", directory)
+	}
+	return keys, err
 }
 
 // AddMissingKeys generates the keys of rule version 2 that the member file lacks, and returns the paths of their files.

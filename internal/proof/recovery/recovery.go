@@ -43,8 +43,8 @@ func (l *Ledger) getCheckpoint() ledger.Checkpoint {
 // Plan is what the participants sign.
 type Plan struct {
 	Base Ledger `json:"base"`
-	// Updates hold the participants' new keys, CAs and addresses. There are none if Base ends its epoch.
-	Updates []governance.Update `json:"updates,omitempty"`
+	// Requests have no effect if Base ends its epoch.
+	Requests []Request `json:"requests,omitempty"`
 }
 
 // Signature is one company's approval of a Plan.
@@ -79,10 +79,13 @@ func (p *Plan) BuildSlot() (ledger.Checkpoint, *consortium.Config, error) {
 
 func (p *Plan) buildNextConfig() (*consortium.Config, error) {
 	current, change := p.Base.Config, governance.Change{}
-	for _, update := range p.Updates {
+	for _, request := range p.Requests {
+		if err := request.checkSignature(current); err != nil {
+			return nil, err
+		}
 		change.Update = append(change.Update, governance.Update{
-			Name: update.Name, SigningKey: update.SigningKey, CACertificates: update.CACertificates,
-			Addresses: update.Addresses,
+			Name: request.Company, SigningKey: request.SigningKey, CACertificates: request.CACertificates,
+			Addresses: request.Addresses,
 		})
 	}
 	next, err := change.BuildConfig(current)

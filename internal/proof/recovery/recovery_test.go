@@ -8,7 +8,6 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
-	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -21,7 +20,8 @@ func newPlan() (*Plan, *consortiumtest.Consortium) {
 	}}
 	for _, member := range members.Config.Members[:3] {
 		rotated, _ := consortiumtest.NewMember(member.Name + "-rotated")
-		plan.Updates = append(plan.Updates, governance.Update{Name: member.Name, SigningKey: rotated.SigningKey})
+		member.SigningKey, member.Roles = rotated.SigningKey, []string{"customs"}
+		plan.Requests = append(plan.Requests, NewRequest(&member, consortiumtest.NewRecoveryKey(member.Name)))
 	}
 	return plan, members
 }
@@ -31,8 +31,8 @@ func TestCertificateNeedsAQuorumOfRecoveryKeysOnTheSamePlan(t *testing.T) {
 		plan, members := newPlan()
 		plan.Base.EndsEpoch = endsEpoch
 		var signatures []Signature
-		for _, update := range plan.Updates {
-			signature, err := plan.SignCheckpoint(update.Name, consortiumtest.NewRecoveryKey(update.Name))
+		for _, request := range plan.Requests {
+			signature, err := plan.SignCheckpoint(request.Company, consortiumtest.NewRecoveryKey(request.Company))
 			require.NoError(t, err)
 			signatures = append(signatures, signature)
 		}
@@ -56,7 +56,6 @@ func TestCertificateNeedsAQuorumOfRecoveryKeysOnTheSamePlan(t *testing.T) {
 
 func TestPlanChangesOnlyCredentials(t *testing.T) {
 	plan, _ := newPlan()
-	plan.Updates[0].Roles = &[]string{"customs"}
 	_, next, err := plan.BuildSlot()
 	require.NoError(t, err)
 	require.Empty(t, next.Members[0].Roles)
@@ -64,10 +63,16 @@ func TestPlanChangesOnlyCredentials(t *testing.T) {
 
 func TestInvalidPlanIsRefused(t *testing.T) {
 	for expected, edit := range map[string]func(*Plan){
-		"2 companies have a new signing key": func(p *Plan) { p.Updates = p.Updates[1:] },
-		"is not a member":                    func(p *Plan) { p.Updates[0].Name = "nobody" },
+		"2 companies have a new signing key": func(p *Plan) { p.Requests = p.Requests[1:] },
+		"is not a member":                    func(p *Plan) { p.Requests[0].Company = "nobody" },
 		"does not match the root":            func(p *Plan) { p.Base.Frontier = nil },
 		"configuration of rule version 2":    func(p *Plan) { p.Base.Config = nil },
+		"company0 lacks the signature":       func(p *Plan) { p.Requests[0].Addresses = []string{"other:1"} },
+		"company3 lacks the signature": func(p *Plan) {
+			absent, _ := consortiumtest.NewMember("author")
+			absent.Name = "company3"
+			p.Requests = append(p.Requests, NewRequest(&absent, consortiumtest.NewRecoveryKey("company0")))
+		},
 	} {
 		plan, _ := newPlan()
 		edit(plan)
