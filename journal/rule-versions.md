@@ -28,3 +28,16 @@ The upgrade is proposed under the old rules, whose outcomes are fixed for every 
 Giving a new id to a different company under an old name would have left batch numbers, agreements, holds and evidence,
 which are keyed by name, to be inherited. A name is instead bound to its id for good, and governance refuses a former
 name unless the change carries the former id.
+
+## The next version
+
+A review before the freeze found the same trap in version 2: a proposal of version 3 was rejected with a text that named
+this release's latest version. Such a proposal is now checked under the current rules and awaits readiness, which only a
+later release signs. A node that lacks the version stops when it starts.
+
+## Check on running processes
+
+Four companies of three nodes ran release 0.1.0 at 2,000 writes a second. Each was killed and restarted on the new
+release in turn, and three then approved version 2. The load generator read back 95,468 entries with no violation, and
+the longest pause of handoffs was 1.7 s (one run, on a busy machine). The generator of 0.1.0 reports differences from the
+upgrade on, presumably because it looks for seals at a company that can no longer read them.

@@ -33,7 +33,8 @@ type VerifyOptions struct {
 }
 
 // VerifyBackup restores a backup in a temporary directory, as RestoreBackup would, and describes what it holds. It
-// neither listens nor connects to a node, so it is safe beside the running company.
+// neither listens nor connects to the company's nodes, so it is safe beside them. The audit of a company that started
+// from a snapshot reads the earlier shared entries, which no backup holds, from the other companies.
 func VerifyBackup(ctx context.Context, options VerifyOptions) (backup Backup, err error) {
 	s, err := loadSettings(options.ConfigFile, options.Extensions)
 	if err != nil {
@@ -45,11 +46,15 @@ func VerifyBackup(ctx context.Context, options VerifyOptions) (backup Backup, er
 		return backup, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(workDirectory)) }()
-	restored, backup, err := s.openBackupCopy(ctx, options.Directory, filepath.Join(workDirectory, "ledger"))
+	history := &backupHistory{}
+	restored, backup, err := s.openBackupCopy(ctx, options.Directory, filepath.Join(workDirectory, "ledger"), history)
 	if err != nil {
 		return backup, err
 	}
 	if options.ShouldAudit {
+		err = history.connectSources(s, restored)
+	}
+	if options.ShouldAudit && err == nil {
 		_, err = audit.Run(ctx, audit.Options{
 			Source: audit.QueryFunc(restored.Query), Genesis: s.genesis, Contracts: s.contracts,
 			CheckEngine: s.extensions.CheckGlobalEngine, FS: s.fs, Directory: filepath.Join(workDirectory, "audit"),
@@ -72,8 +77,10 @@ func (o *VerifyOptions) visitEntries(ctx context.Context, source *chain.Chain) e
 	})
 }
 
-// openBackupCopy copies the backup in source to directory, verifies the copy and opens it.
-func (s *settings) openBackupCopy(ctx context.Context, source, directory string) (*replica.Replica, Backup, error) {
+// openBackupCopy copies the backup in source to directory, verifies the copy and opens it. sharedPrefix may be nil.
+func (s *settings) openBackupCopy(
+	ctx context.Context, source, directory string, sharedPrefix chain.Prefix,
+) (*replica.Replica, Backup, error) {
 	// A surviving node's storage directory has no description. Opening the replica checks its company.
 	listed, err := s.readBackupFile(source)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -82,7 +89,9 @@ func (s *settings) openBackupCopy(ctx context.Context, source, directory string)
 	if err := storage.Clone(ctx, s.fs, source, directory, s.getStorageOptions()); err != nil {
 		return nil, listed, fmt.Errorf("copy the backup: %w", err)
 	}
-	copied, backup, err := s.openBackup(directory, s.getStorageOptions(), listed)
+	storageOptions := s.getStorageOptions()
+	storageOptions.SharedPrefix = sharedPrefix
+	copied, backup, err := s.openBackup(directory, storageOptions, listed)
 	if err == nil && (backup.PrivateSize < listed.PrivateSize || backup.SharedSize < listed.SharedSize) {
 		err = fmt.Errorf("the backup is damaged: it has %d private and %d shared entries, but %s lists %d and %d",
 			backup.PrivateSize, backup.SharedSize, backupFileName, listed.PrivateSize, listed.SharedSize)

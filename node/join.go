@@ -89,30 +89,25 @@ func (s *settings) createStorageFromSnapshot(ctx context.Context, directory stri
 }
 
 func (s *settings) fetchSnapshot(ctx context.Context, file join.File) (*replica.JoinSnapshot, error) {
-	credentials, err := s.config.LoadCredentials(s.logger)
-	if err != nil {
-		return nil, err
-	}
 	contacts, err := s.readContacts()
 	if err != nil {
 		return nil, err
 	}
-	known, link := cmp.Or(contacts, s.genesis), transport.NewLink(s.getTransportOptions(credentials))
-	link.SetMembers(known.Members)
-	downloader := join.Downloader{
-		Sources: s.newJoinSources(link, func() *consortium.Config { return known }),
-		Genesis: s.genesis, Known: known, Logger: s.logger,
+	downloader := join.Downloader{Genesis: s.genesis, Known: cmp.Or(contacts, s.genesis), Logger: s.logger}
+	if downloader.Sources, err = s.newDialOnlySources(downloader.Known); err != nil {
+		return nil, err
 	}
 	return downloader.FetchSnapshot(ctx, file)
 }
 
 // newHistory returns the source of the shared entries before the snapshot that the company may have started from.
 func (n *node) newHistory() *join.History {
+	getConfig := func() *consortium.Config { return n.service.GetProgress().Keyring.Config }
 	options := join.HistoryOptions{
 		FS:             n.fs,
 		Directory:      filepath.Join(n.config.DataDirectory, "history"),
 		Logger:         n.logger,
-		Sources:        n.newJoinSources(n.link, func() *consortium.Config { return n.service.GetProgress().Keyring.Config }),
+		Sources:        n.newJoinSources(n.link, getConfig),
 		CheckDiskSpace: n.checkDiskSpace,
 	}
 	if shared := n.archives[storage.SharedChain]; shared != nil {
@@ -133,15 +128,44 @@ func (n *node) serveJoiningCompanies(source *replica.Replica, files *attest.Snap
 // backfillHistory runs until the node stops. A node with an empty disk learns of the snapshot from its peers' state.
 func (n *node) backfillHistory() error {
 	for timing.Sleep(n.ctx, epochCheckInterval) {
-		var size uint64
-		var root chain.Hash
-		err := n.replica.UseStorage(func(opened *storage.Storage) error {
-			size, root = opened.Shared.GetSkipped()
-			return nil
-		})
-		if err == nil && size > 0 {
+		if size, root := getSkippedTree(n.replica); size > 0 {
 			n.history.Backfill(n.ctx, size, root)
 		}
 	}
 	return nil
+}
+
+// getSkippedTree returns the size and root of the snapshot that source started from. The size is 0 if there was
+// none, or source is closed.
+func getSkippedTree(source *replica.Replica) (size uint64, root chain.Hash) {
+	_ = source.UseStorage(func(opened *storage.Storage) error {
+		size, root = opened.Shared.GetSkipped()
+		return nil
+	})
+	return size, root
+}
+
+// backupHistory is the chain.Prefix of a backup. It is usable after connectSources.
+type backupHistory struct{ *join.History }
+
+// connectSources reads from the members that restored knows, if it started from a snapshot.
+func (h *backupHistory) connectSources(s *settings, restored *replica.Replica) error {
+	progress, err := restored.GetProgress()
+	if size, _ := getSkippedTree(restored); size == 0 || err != nil {
+		return err
+	}
+	sources, err := s.newDialOnlySources(progress.Keyring.Config)
+	h.History = join.NewHistory(join.HistoryOptions{Sources: sources})
+	return err
+}
+
+// newDialOnlySources returns the members of config as sources for a command that runs no link.
+func (s *settings) newDialOnlySources(config *consortium.Config) (join.Sources, error) {
+	credentials, err := s.config.LoadCredentials(s.logger)
+	if err != nil {
+		return join.Sources{}, err
+	}
+	link := transport.NewLink(s.getTransportOptions(credentials))
+	link.SetMembers(config.Members)
+	return s.newJoinSources(link, func() *consortium.Config { return config }), nil
 }

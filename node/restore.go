@@ -59,7 +59,7 @@ func (s *settings) restoreStorage(ctx context.Context, backupDirectory string, g
 		return err
 	}
 	defer func() { err = errors.Join(err, s.fs.RemoveAll(stagingDirectory)) }()
-	restored, backup, err := s.openBackupCopy(ctx, backupDirectory, stagingDirectory)
+	restored, backup, err := s.openBackupCopy(ctx, backupDirectory, stagingDirectory, nil)
 	if err != nil {
 		return err
 	}

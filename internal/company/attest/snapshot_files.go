@@ -42,6 +42,8 @@ type SnapshotFiles struct {
 
 	// readTimes holds, by size, when a chunk of each snapshot was last read.
 	readTimes sync.Map
+	// writeMutex keeps removeSnapshots from deleting a file that is being written.
+	writeMutex sync.Mutex
 }
 
 func (f *SnapshotFiles) getPath(size uint64, suffix string) string {
@@ -74,6 +76,8 @@ func (f *SnapshotFiles) ReadChunk(size uint64, chunkIndex uint32, isJoining bool
 }
 
 func (f *SnapshotFiles) writeSnapshot(capture *sharedlane.Capture, digests []byte) error {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
 	if err := durable.CreateDirectory(f.FS, f.Directory); err != nil {
 		return err
 	}
@@ -105,6 +109,10 @@ func (f *SnapshotFiles) checkSpace(byteCount uint64) error {
 
 // removeSnapshots removes the snapshots below minSize, except those that were read within idleTimeout.
 func (f *SnapshotFiles) removeSnapshots(minSize uint64, idleTimeout time.Duration) error {
+	if !f.writeMutex.TryLock() {
+		return nil
+	}
+	defer f.writeMutex.Unlock()
 	names, err := f.FS.List(f.Directory)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil

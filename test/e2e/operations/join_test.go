@@ -113,6 +113,10 @@ func TestCompanyJoinsFromASnapshotAndRefusesFalseOnes(t *testing.T) {
 		func() bool { return len(listSnapshotFiles(founders[0].Nodes[0], "")) == 0 })
 	verifyReceipt(t, testCluster, added, "--container="+container)
 
+	backupDirectory, configFile := filepath.Join(t.TempDir(), "backup"), added.Nodes[0].ConfigFile
+	runAs(t, testCluster, added, "backup", "create", backupDirectory, "--config", configFile)
+	runAs(t, testCluster, added, "backup", "verify", backupDirectory, "--config", configFile, "--audit")
+
 	waitForHistory(t, added)
 	require.NoError(t, testCluster.Kill(ctx, testCluster.ListNodes()...))
 	require.NoError(t, testCluster.StartAndWait(ctx, added.Nodes...))
