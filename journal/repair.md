@@ -39,6 +39,13 @@ Installing a copy used to delete the old ledger, and a second discard deleted th
 current one has flushed a private chain with the same root at the old size. If the root differs, an operator decides. This also covers a
 diverged node that was so far behind that it got a copy before any digest was compared, and a backup of a company that was later restored.
 
+## A state file lost on every node
+
+We assumed that parity and one intact node were enough for the state. Deleting one file on each node then halted a company,
+although one node still had the file that the others lacked. When no node offers a snapshot, a node now uses its own discarded
+manifest, and asks for each missing file by its digest. Rebuilding the state from the chains would cover more cases, but the
+chains hold neither request ids, queued transactions nor votes.
+
 ## Hung sources
 
 The 120 s came from the time that a source is given for its flush. A shorter timeout would fail on slow disks, so the client asks the next source

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/nerova-freight/ledger/internal/company/catchup"
+	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
@@ -47,7 +48,7 @@ func (n *node) openMaintenance() storage.Options {
 
 func (s *settings) newCatchupClient(mesh *transport.Mesh, directory string, options storage.Options) *catchup.Client {
 	return catchup.NewClient(catchup.Options{
-		FS: s.fs, Directory: directory, Storage: options,
+		FS: s.fs, Directory: directory, Storage: options, GetIndex: replica.GetFlushedIndex,
 		BytesPerSecond: int64(s.config.Storage.TransferRate), Logger: s.logger,
 		Dial: func(ctx context.Context, peer string) (net.Conn, error) {
 			return mesh.DialStream(ctx, peer, catchup.ServiceName)

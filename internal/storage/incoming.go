@@ -92,15 +92,11 @@ func (i *Incoming) ListRequiredSegments(id ChainID) []SegmentSize {
 	return i.inventory.Segments[id][i.firstLocal[id]:]
 }
 
-func (i *Incoming) listLocalNames() []string {
-	return append([]string{currentName}, i.layout.listDiscardedNames()...)
-}
-
 // ReuseSegment takes a sealed segment from the local disk if it is there, and reports whether it was. It checks the
 // checksums of a discarded storage's segment, and with mustCheck those of the current one's too.
 func (i *Incoming) ReuseSegment(ctx context.Context, id ChainID, segment chain.Segment, mustCheck bool) bool {
 	target := i.chains[id]
-	return target.HasSegment(ctx, segment) || slices.ContainsFunc(i.listLocalNames(), func(name string) bool {
+	return target.HasSegment(ctx, segment) || slices.ContainsFunc(i.layout.listLocalNames(), func(name string) bool {
 		return target.LinkSegment(ctx, segment, i.layout.getChainPath(name, id), mustCheck || name != currentName)
 	})
 }
@@ -109,7 +105,7 @@ func (i *Incoming) ReuseSegment(ctx context.Context, id ChainID, segment chain.S
 // otherCopies or the archive.
 func (i *Incoming) WriteSegment(ctx context.Context, id ChainID, number uint64,
 	otherCopies []chain.OpenCopyFunc) error {
-	copies := append(i.layout.listLocalCopies(i.listLocalNames(), id, number), otherCopies...)
+	copies := append(i.layout.listLocalCopies(i.layout.listLocalNames(), id, number), otherCopies...)
 	sealed := i.inventory.Segments[id]
 	if number == uint64(len(sealed)) {
 		return i.chains[id].WriteActiveSegment(copies)
@@ -120,14 +116,18 @@ func (i *Incoming) WriteSegment(ctx context.Context, id ChainID, number uint64,
 	return i.chains[id].WriteSegment(sealed[number].Segment, copies)
 }
 
-// ReuseStateFile takes a state file from the local disk if it is there and intact, and reports whether it was.
+// ReuseStateFile takes a state file from the local disk if it is there and repairable, and reports whether it was.
 func (i *Incoming) ReuseStateFile(descriptor blob.Descriptor) bool {
 	fs, path := i.layout.fs, i.layout.getStateDirectory(incomingName).GetPath(descriptor)
 	if _, err := fs.Stat(path); err == nil {
 		return true
 	}
-	current := i.layout.getStateDirectory(currentName)
-	return current.VerifyFile(descriptor) == nil && fs.Link(current.GetPath(descriptor), path) == nil
+	localPath, isIntact := i.layout.findStateFile(descriptor)
+	if isIntact {
+		return fs.Link(localPath, path) == nil
+	}
+	repairFile := func(damaged io.Reader) error { return i.WriteStateFile(descriptor, damaged) }
+	return i.layout.readStateFile(descriptor, repairFile) == nil
 }
 
 // WriteStateFile verifies and stores one of the files that the state's manifest lists.

@@ -2,9 +2,13 @@ package e2e_test
 
 import (
 	"fmt"
+	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,6 +44,46 @@ func TestNodeIsReplacedWhileBothOthersHaveDamagedBlocks(t *testing.T) {
 	}
 }
 
+func TestCompanyRecoversAfterEachNodeHasLostAStateFile(t *testing.T) {
+	const bookingCount = 3000
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}, useSmallSegments)
+	company := c.Companies[0]
+	c.putBookings(company, 0, bookingCount)
+	for _, member := range company.Nodes {
+		c.requireBookings(c.connectToNode(member), bookingCount)
+	}
+	require.NoError(t, c.RestartInTurn(c.newContext(), company.Nodes...)) // flushes the same records on each node
+	c.putBookings(company, bookingCount, bookingCount+1)
+	time.Sleep(time.Second) // A node trims its log at most once in a heartbeat interval.
+	for _, member := range company.Nodes {
+		c.commit(c.connectToNode(member), client.Put("trimmed", nil))
+	}
+	require.NoError(t, c.Stop(c.newContext(), company.Nodes...))
+
+	pathsByName := map[string][]string{}
+	for _, member := range company.Nodes {
+		paths, err := filepath.Glob(filepath.Join(member.DataDirectory, "ledger", "current", "tables", "*.blob"))
+		require.NoError(t, err)
+		for _, path := range paths {
+			pathsByName[filepath.Base(path)] = append(pathsByName[filepath.Base(path)], path)
+		}
+	}
+	maps.DeleteFunc(pathsByName, func(_ string, paths []string) bool { return len(paths) < len(company.Nodes) })
+	copies := slices.Collect(maps.Values(pathsByName))
+	require.GreaterOrEqual(t, len(copies), 2)
+	for _, path := range []string{copies[0][0], copies[0][1], copies[1][2]} {
+		require.NoError(t, os.Remove(path))
+	}
+	c.startAndWaitUntilVoting(company.Nodes...)
+	var logs []byte
+	for _, member := range company.Nodes {
+		c.requireBookings(c.connectToNode(member), bookingCount+1)
+		c.auditNode(member)
+		logs = append(logs, c.readFiles(member.LogFile)...)
+	}
+	require.Contains(t, string(logs), "this node's discarded ledger", "the nodes must not have replayed the log")
+}
+
 func TestNodeIsReplacedAndBackedUpDuringAnArchiveOutage(t *testing.T) {
 	const bookingCount = 5000
 	archiveDirectory := createArchiveDirectory(t)
@@ -47,6 +91,7 @@ func TestNodeIsReplacedAndBackedUpDuringAnArchiveOutage(t *testing.T) {
 		return text + smallSegments + fmt.Sprintf("[archive]\nurl = '%s'\nlocal_size = '16KiB'\n", archiveDirectory)
 	})
 	company := c.Companies[0]
+	c.commit(c.clients[company], client.Put(voyageKey, formatVoyage(9)))
 	c.putBookings(company, 0, bookingCount)
 	require.NoError(t, c.RestartInTurn(c.newContext(), company.Nodes...)) // flushes
 	for _, member := range company.Nodes {
@@ -60,9 +105,15 @@ func TestNodeIsReplacedAndBackedUpDuringAnArchiveOutage(t *testing.T) {
 	c.startAndWaitUntilVoting(replaced)
 	require.LessOrEqual(t, len(listPrivateSegments(t, replaced)), 4, "the node must have copied, not replayed")
 	c.createBackup(company, filepath.Join(t.TempDir(), "backup"))
+	// An increment of an archived record is refused, and stalls no other write.
+	response := clustertest.RequestHTTP(t, replaced, company.Profile.Token, "/v1/submit",
+		`{"transactions": [{"increment": {"key": "voyage/042W", "field": "free_slots", "by": 5}}]}`)
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, response.Body)
+	c.putBookings(company, bookingCount+1, bookingCount+2)
 
 	require.NoError(t, os.Rename(archiveDirectory+".offline", archiveDirectory))
 	c.requireBookings(c.connectToNode(replaced), bookingCount)
+	require.Equal(t, []int64{8}, c.commit(c.clients[company], newBooking(voyageKey, "booking/last"))[0].Numbers)
 }
 
 func TestBackupIsIncrementalAndIsVerifiedBesideTheRunningCompany(t *testing.T) {

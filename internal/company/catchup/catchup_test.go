@@ -88,6 +88,7 @@ func (c testCompany) newClient(t *testing.T, fixture *storagetest.Fixture) *Clie
 	t.Cleanup(handlers.Wait)
 	return NewClient(Options{
 		FS: fixture.FS, Directory: storagetest.Directory, Storage: fixture.Options, Logger: testLogger,
+		GetIndex: func(manifest *storage.Manifest) uint64 { return manifest.Marks[storage.PrivateChain].GetSize() },
 		Dial: func(_ context.Context, name string) (net.Conn, error) {
 			if c[name] == nil {
 				return nil, errors.New("connection refused")

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -34,6 +35,8 @@ type Options struct {
 	FS        vfs.FS
 	Directory string
 	Storage   storage.Options
+	// GetIndex returns the index of the company log that a flush includes.
+	GetIndex func(*storage.Manifest) uint64
 	// Dial opens a stream to the Server of a node.
 	Dial func(ctx context.Context, node string) (net.Conn, error)
 	// BytesPerSecond limits all downloads together. Zero selects DefaultBytesPerSecond.
@@ -86,8 +89,11 @@ func (c *Client) Fetch(ctx context.Context, target Target) (Progress, error) {
 	defer cancel()
 	var progress Progress
 	snapshot, err := c.openSnapshot(ctx, target)
-	if err == nil {
-		job := &fetchJob{Client: c, target: target, snapshot: snapshot}
+	if err != nil {
+		snapshot = c.findDiscardedSnapshot(target)
+	}
+	if snapshot.inventory != nil {
+		job := &fetchJob{Client: c, target: target, snapshot: snapshot, offerErr: err}
 		progress, err = job.fetchFiles(ctx)
 	}
 	c.updateStallTimeout(err)
@@ -117,8 +123,10 @@ type listedSegment struct {
 // fetchJob is one call of Fetch.
 type fetchJob struct {
 	*Client
-	target      Target
-	snapshot    offeredSnapshot
+	target   Target
+	snapshot offeredSnapshot
+	// offerErr says why no source has offered a snapshot, if snapshot is a discarded storage.
+	offerErr    error
 	incoming    *storage.Incoming
 	counter     *progressCounter
 	segments    []listedSegment
@@ -137,7 +145,7 @@ func (j *fetchJob) fetchFiles(ctx context.Context) (_ Progress, err error) {
 	}
 	if err != nil {
 		j.demoteSource(source) // The next call starts from another node's snapshot.
-		err = fmt.Errorf("snapshot of %s: %w", source, err)
+		err = errors.Join(j.offerErr, fmt.Errorf("snapshot of %s: %w", source, err))
 	}
 	return j.counter.getProgress(), err
 }
@@ -155,7 +163,6 @@ func (j *fetchJob) runWorkers(ctx context.Context) error {
 		"source", j.snapshot.source, "bytes", j.counter.totalBytes.Load(), "segment_count", len(j.segments))
 
 	group, ctx := errgroup.WithContext(ctx)
-	defer context.AfterFunc(ctx, j.snapshot.stream.close)()
 	group.Go(func() error { return j.fetchStateAndActiveSegments(ctx) })
 	for worker := range min(maxWorkerCount, max(2, runtime.GOMAXPROCS(0))) {
 		group.Go(func() error { return j.fetchSealedSegments(ctx, rotateSources(j.target.Sources, worker)) })
@@ -189,7 +196,10 @@ func (j *fetchJob) fetchSegment(ctx context.Context, sources []string, segment l
 		// The second attempt also uses nodes that have only a part of the segment. It starts with the snapshot's
 		// source, because the blocks of a node that was created with another segment size do not fit.
 		err := writeFrom(sources, segment.End)
-		if err != nil && writeFrom(slices.Concat([]string{j.snapshot.source}, sources), 0) != nil {
+		if j.snapshot.stream != nil {
+			sources = slices.Concat([]string{j.snapshot.source}, sources)
+		}
+		if err != nil && writeFrom(sources, 0) != nil {
 			return err
 		}
 		return nil
@@ -202,19 +212,9 @@ func (j *fetchJob) fetchSegment(ctx context.Context, sources []string, segment l
 
 func (j *fetchJob) fetchStateAndActiveSegments(ctx context.Context) error {
 	manifest := j.snapshot.inventory.Manifest
-	j.snapshot.stream.readTimeout *= stateTimeoutFactor
-	for _, file := range manifest.State.ListFiles() {
-		if j.incoming.ReuseStateFile(file) {
-			j.counter.doneBytes.Add(file.GetFileBytes())
-			// Checking many local files can take longer than the source waits for a request.
-			if _, err := j.snapshot.stream.sendRequest(request{kind: requestKeepAlive}, responseTimeout); err != nil {
-				return err
-			}
-		} else if err := j.fetchStateFile(file); err != nil {
-			return fmt.Errorf("state file %s: %w", file.GetName(), err)
-		}
+	if err := j.fetchState(ctx); err != nil {
+		return err
 	}
-	j.snapshot.stream.close() // Unpin the snapshot early.
 	for _, id := range storage.ChainIDs {
 		mark := manifest.Marks[id]
 		active := storage.SegmentSize{Segment: chain.Segment{Number: mark.GetSealedCount()}, Size: mark.GetActiveBytes()}
@@ -225,9 +225,35 @@ func (j *fetchJob) fetchStateAndActiveSegments(ctx context.Context) error {
 	return nil
 }
 
-func (j *fetchJob) fetchStateFile(file blob.Descriptor) error {
+func (j *fetchJob) fetchState(ctx context.Context) error {
+	fetchFile := j.salvageStateFile
+	if pinned := j.snapshot.stream; pinned != nil {
+		defer pinned.close() // Unpin the snapshot early.
+		defer context.AfterFunc(ctx, pinned.close)()
+		pinned.readTimeout *= stateTimeoutFactor
+		fetchFile = j.fetchPinnedStateFile
+	}
+	for _, file := range j.snapshot.inventory.Manifest.State.ListFiles() {
+		if err := fetchFile(ctx, file); err != nil {
+			return fmt.Errorf("state file %s: %w", file.GetName(), err)
+		}
+	}
+	return nil
+}
+
+func (j *fetchJob) fetchPinnedStateFile(_ context.Context, file blob.Descriptor) error {
+	if !j.incoming.ReuseStateFile(file) {
+		return j.downloadStateFile(j.snapshot.stream, file)
+	}
+	j.counter.doneBytes.Add(file.GetFileBytes())
+	// Checking many local files can take longer than the source waits for a request.
+	_, err := j.snapshot.stream.sendRequest(request{kind: requestKeepAlive}, responseTimeout)
+	return err
+}
+
+func (j *fetchJob) downloadStateFile(peer *stream, file blob.Descriptor) error {
 	return j.counter.countDownload(file.GetFileBytes(), func(onRead func(int)) error {
-		body, err := j.snapshot.stream.requestFile(request{kind: requestStateFile, stateFile: file}, onRead)
+		body, err := peer.requestFile(request{kind: requestStateFile, stateFile: file}, onRead)
 		if err == nil {
 			err = j.incoming.WriteStateFile(file, body)
 		}

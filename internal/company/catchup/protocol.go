@@ -30,7 +30,7 @@ const ServiceName = "catchup"
 //	requestCatalogRecord  the segment
 //
 // A file follows the answer as a sequence of messages, the last of which is empty.
-// requestStateFile refers to the stream's snapshot.
+// requestStateFile refers to the stream's snapshot or, without one, to any file of the node.
 const protocolVersion = 2
 
 type requestKind byte

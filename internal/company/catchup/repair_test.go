@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -154,4 +155,35 @@ func TestSourceThatHangsOnASegmentIsReplaced(t *testing.T) {
 	require.NoError(t, client.repairSegment(t.Context(), target.Storage, segmentID{number: 1}, sources))
 	require.Equal(t, []string{"healthy", "hung"}, client.orderSources(sources))
 	target.RequireWrites(500)
+}
+
+func TestDiscardedStorageIsCompletedWithTheStateFilesOfAnother(t *testing.T) {
+	const writeCount = 500
+	company := newCompany(t, map[string]int{"first": 400, "second": 400, "undamaged": 400})
+	for _, node := range company {
+		node.WriteAndFlush(writeCount)
+	}
+	files := company["first"].Storage.State.GetTree().GetManifest().ListFiles()
+	for index, name := range company.listNames() {
+		node := company[name]
+		require.NoError(t, node.Storage.Close())
+		if name != "undamaged" {
+			require.NoError(t, node.FS.Remove(currentPath+"tables/"+files[index].GetName()))
+			node.FlipBit("current/tables/" + files[1-index].GetName())
+			node.FlipBit(fmt.Sprintf("current/private/%010d.segment", index))
+		}
+		require.NoError(t, storage.Discard(node.FS, storagetest.Directory))
+		node.Reopen()
+	}
+	fetchSnapshot := func(name string, minimumIndex uint64, sources ...string) error {
+		client := company.newClient(t, company[name].Fixture)
+		_, err := client.Fetch(t.Context(), Target{MinimumIndex: minimumIndex, Sources: sources})
+		return err
+	}
+	require.ErrorContains(t, fetchSnapshot("first", writeCount, "down"), files[0].GetName())
+	require.Error(t, fetchSnapshot("first", writeCount+1, "second"), "the storage is older than the log")
+	require.Error(t, fetchSnapshot("undamaged", writeCount, "second"), "the storage was discarded for another reason")
+	require.NoError(t, fetchSnapshot("first", writeCount, "down", "second"))
+	installCopy(t, company["first"].Fixture)
+	company["first"].RequireWrites(writeCount)
 }

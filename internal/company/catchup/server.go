@@ -106,6 +106,8 @@ func (s *session) answerRequest(ctx context.Context, received request) (err erro
 		return s.sendAnswer(appendInventory(nil, &s.snapshot.Inventory))
 	case received.kind == requestStateFile && s.snapshot != nil:
 		return s.sendFile(func(output io.Writer) error { return s.snapshot.CopyStateFile(received.stateFile, output) })
+	case received.kind == requestStateFile:
+		return s.sendUnpinnedStateFile(ctx, received.stateFile)
 	case received.kind == requestSegment:
 		return s.sendSegment(ctx, received.segment, received.minimumIndex)
 	case received.kind == requestDiscardedSegment:

@@ -9,6 +9,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/codec"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
+	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -116,6 +117,19 @@ func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 	}
 	stored.keyring, err = consortium.NewKeyring(r.id, config)
 	return stored, err
+}
+
+// GetFlushedIndex returns the applied index of a replica that opens the flush with manifest, or 0 if it cannot.
+func GetFlushedIndex(manifest *storage.Manifest) uint64 {
+	reader, stored := codec.NewReader(manifest.Metadata[storage.PrivateChain]), &storedMetadata{}
+	reader.ReadUint8() // the version
+	reader.ReadInto(new(consortium.ID)[:])
+	reader.ReadString() // the company
+	stored.readVersion1Fields(reader)
+	if reader.Err() != nil {
+		return 0
+	}
+	return stored.appliedIndex
 }
 
 // readVersion1Fields returns the configuration of the agent's epoch.
