@@ -1,0 +1,89 @@
+# An independent check of the changes after 0.1.0
+
+## Problem
+
+After 0.1.0, the state store, the apply path, block transfer, the links, leader selection, repair and the shared rules all
+changed at once. Their tests were written with them. A model that wrote none of that code therefore checked the
+[promises](../docs/guarantees.md) on real processes, while the work went on. The check covers a9958a7 to 77c81ef, and
+does not replace one of the final code.
+
+## Result
+
+No run lost, repeated or reordered an acknowledged write, gave a stale answer or leaked private contents. No node log
+showed a panic or a false divergence alarm, and the race detector reported nothing. The check found one halt of a company
+(P14), stalled view changes (P13), a memory leak, and the smaller faults under [Findings](#findings).
+
+## Runs
+
+All runs used one busy machine, so their latencies mean nothing. Sizes are companies x nodes. "Mixed" has `raft` and `paxos`
+companies in one consortium. The scripts are not in this repository.
+
+| Run | Commits | Engines | Checked by | Result |
+|---|---|---|---|---|
+| `--faults all` at 2,000 writes/s, on 4 x 3 or 4 x 5 | a9958a7 | All four pairs | `history`, `audit` | Passed |
+| The same on 4 x 3 | 095ac4a | Mixed, both global | `history`, `audit` | Passed |
+| The same on 7 x 3 at 1,000 writes/s, beside a proposer that equivocates, replays and alters history | 24fd2b8 | Mixed, `pbft` | `history`, `audit` | Passed |
+| An aged 4 x 3 ledger at 5,000 writes/s, with 89 faults in three runs | a9958a7, d55441b, 095ac4a | Mixed, both global | `history`, `bench`, `audit` | Findings 8 and 9 |
+| Two liars of 9 x 1, in all twelve modes | a9958a7 | `raft`/`pbft`, `paxos`/`fastbft` | `bench`, `audit` | Passed |
+| 9 x 1 on saturated links of 10 and 20 kB/s | a9958a7 to 24fd2b8 | Both global | `bench`, chain sizes | Findings 4 and 6 |
+| 150,000 writes/s on 4 x 3 confined to six cores, with five faults | 1c29adf | Mixed, `fastbft` | `history`, `bench`, `audit` | Passed; 138,000/s committed, 293,273 operations refused, longest pause 4 s |
+| A separate REST client with its own model, four runs | a9958a7, 1c29adf, 24fd2b8 (`-race`) | Mixed, both global | The model, a search for private markers, `audit` | Three passed, and one had a [wrong model](#wrong-guesses) |
+| A company joins from a snapshot, loses disks, is restored, removed and added again | a9958a7, 24fd2b8 (`-race`), dff2871 | Mixed, both global | `bench`, `audit`, receipts | Finding 5 |
+| Old copies of single subdirectories, and deleted files on one to three nodes | 1c29adf | `raft`/`pbft` | `bench` | Finding 1 |
+| An upgrade of a loaded 4 x 3 from the 0.1.0 binary, four runs | a9958a7, d55441b, 095ac4a | Mixed, both global | [See below](#the-upgrade) | Findings 10 and 11 |
+| `TestSeeds`, 17,472 seeds from 100000 | d55441b to 095ac4a | All four pairs | The simulator | Passed |
+| `TestSlowSeeds`, 9,948 seeds from 200000 | a9958a7 to 095ac4a | All four pairs | The simulator | Three failed: findings 2 and 7 |
+
+The aged ledger had 300,000 containers, 1.5 million records, a 16 MiB cache, 2 MiB segments, and an archive in two companies.
+Its faults were wiped, old and full disks, kills during a copy, reboots of all nodes, and thin links. Bits were flipped in the logs,
+state files or segments of all three nodes at once, and in single manifests and catalogs.
+
+The REST client covers what `history` does not send: deletes, updates, increments, bookings with their handoffs, paged lists,
+record versions, the change feed, and repeated requests at the end of a 20 to 30 s id window. Its faults included replaced nodes,
+rotated keys, syncs of up to 1 s, and nodes with different id windows.
+
+### The upgrade
+
+Companies were upgraded one after another under load, in three runs by SIGKILL. Two runs added round trips of 120 ms, to leave
+slots undecided. In those, the history checker of 0.1.0 ran through the whole change of binaries and found no violation. Old receipts,
+request ids, archive objects and backups opened, and a company was restored from a 0.1.0 backup under rule version 2.
+
+The other two runs killed each upgraded node four times within its first second. They activated version 2 while one company still ran 0.1.0 and
+two others each had a node down. An offer, a hold and a correction from version 1 were then resolved. Both ended with a restore of two
+companies and an offline recovery. On 095ac4a that needed `--trust-author`, as the command's error said.
+
+### Reproductions of the faults of 0.1.0
+
+Of 20 scripts, 18 passed on a9958a7. The other two are outdated. One does not create the archive's marker file, and passes with it.
+The other restores f + 1 companies but omits the offline recovery, which the upgrade runs performed for four companies. Its case of three companies
+was not repeated. The reboot under load passed narrowly: the first shared write came after 7.9 s, against a limit of 8 s.
+
+## Findings
+
+| | Fault | State |
+|---|---|---|
+| 1 | Each of three nodes lost one state file, and the company stopped for good, although one node had the file that the other two lacked. | Fixed in 77c81ef, with which the same data recovered and passed an audit. If no node has the file, the company still needs its backup although its chains are intact, and `backup writes` refuses the discarded ledger. |
+| 2 | Slow seeds 202063 and 203862 did not finish a `fastbft` view change on d55441b. In the first, reports grew with the square of the open slots. | Fixed in 24fd2b8, where both pass. |
+| 3 | Closing the storage did not release the container table. The simulator reached 54 GB, and a node leaked one table with each copy that it installed. | Fixed in 296b4cc. |
+| 4 | At 20 kB/s, the sampled company applied no shared entry for 106 s. The `bandwidth` fault made each control packet wait behind payload writes, whatever its size. | Fixed in 24fd2b8, where about 550 entries a second commit. |
+| 5 | `backup verify --audit` failed for a company that had joined from a snapshot. | Fixed in 6d899e1. |
+| 6 | At 20 kB/s, one company can still apply nothing for 18 s while the others go on. | Open on 24fd2b8; cause unknown. |
+| 7 | Slow seed 205469 timed out with `pbft` on 1c29adf, after three honest proposers were replaced in turn. | Unexplained. It passes on 24fd2b8, but a seed replays only on its own commit. |
+| 8 | `audit` ended on a retryable error from a damaged block, which the node repaired in the same second. | Open. |
+| 9 | A repaired log entry stays in memory, so each restart repairs it again until it is trimmed. | Open. |
+| 10 | The command line of 0.1.0 reads neither the configuration nor the receipts of rule version 2. | The changelog now says to upgrade it first. |
+| 11 | `bench` cannot read back all of a run that spans an offline recovery, because it asks for `shared:N` instead of `shared.2:N`. | Open. |
+| 12 | After a reboot, 6 of 12 nodes warned that they could not serve a join snapshot. The replay wrote an obsolete one while the cleanup deleted it. | Harmless, and not seen on dff2871. |
+
+## Wrong guesses
+
+- Finding 4 was first reported as a halt in the agent. The link metrics then showed a standing control backlog of 22 kB that drained at 1 kB/s.
+- The REST model first assumed that deleting an absent record adds no version. The product lists that deletion, so that run
+  reported 743 differences and is void. The corrected model found none with the same fault seed.
+- The `bench` of 0.1.0 reports differences when it reads back handoffs of rule version 2. They start at the activation, and are
+  attributed to the encrypted details without further proof. Its checks of the answers passed.
+
+## Not checked
+
+Separate machines, real packet loss, the loss of unsynced writes outside the simulator, 9 x 5 at 44,000 writes a second, runs of over three minutes,
+and S3. Wrong clocks ran only in the simulator, and custom contracts and a real divergence only in the reproductions.
