@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -68,6 +69,7 @@ func (c *Client) openConnection(ctx context.Context, profile *Profile, nodeIndex
 		}
 		return nil, fmt.Errorf("node %s: %w", node.GRPCAddress, failure)
 	}
+	getTopology(profile.Nodes).leaderName.Store(new(strings.Clone(opened.firstReply.Leader)))
 	return opened, nil
 }
 

@@ -32,7 +32,7 @@ func TestNearNodesAreThoseThatAcceptFirst(t *testing.T) {
 			for roundTrip := range strings.FieldsSeq(roundTrips) {
 				nodes = append(nodes, Node{GRPCAddress: roundTrip})
 			}
-			require.Equal(t, expected, findNearNodes(t.Context(), nodes, dial), roundTrips)
+			require.Equal(t, expected, getTopology(nodes).findNearNodes(t.Context(), dial), roundTrips)
 		}
 	})
 }

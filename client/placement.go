@@ -14,8 +14,6 @@ import (
 
 // journal/client-placement.md has the measurements behind these values.
 const (
-	// A node is near if it accepts a connection within nearMargin of the first one, plus a quarter of that one's time.
-	nearMargin = 2 * time.Millisecond
 	// A Client leaves a leader after a random delay, so that an election causes no burst of handshakes. The
 	// delay is up to firstMoveDelay if the node led when the Client connected, and otherwise up to maxMoveDelay.
 	firstMoveDelay = 2 * time.Second
@@ -160,48 +158,17 @@ func (s *search) rankNodes(ctx context.Context) (indexes []int, nearCount int) {
 	if s.isOrdered || len(s.nodeIndexes) == 0 {
 		return s.nodeIndexes, len(s.nodeIndexes)
 	}
-	isNear := findNearNodes(ctx, s.profile.Nodes, new(net.Dialer).DialContext)
-	var distant []int
+	known := getTopology(s.profile.Nodes)
+	isNear := known.findNearNodes(ctx, new(net.Dialer).DialContext)
+	var leader, distant []int
 	for _, offset := range rand.Perm(len(s.nodeIndexes)) {
-		if index := s.nodeIndexes[offset]; isNear[index] {
+		if index := s.nodeIndexes[offset]; isNear[index] && known.isLeader(index) {
+			leader = append(leader, index)
+		} else if isNear[index] {
 			indexes = append(indexes, index)
 		} else if !s.needsNearNode {
 			distant = append(distant, index)
 		}
 	}
-	return append(indexes, distant...), len(indexes)
-}
-
-// findNearNodes opens a TCP connection to each node, which costs far less than a TLS handshake. All are near if
-// none accepts within dialStagger.
-func findNearNodes(
-	ctx context.Context, nodes []Node, dial func(ctx context.Context, network, address string) (net.Conn, error),
-) (isNear []bool) {
-	ctx, cancel := context.WithTimeout(ctx, dialStagger)
-	defer cancel()
-	accepted, startTime := make(chan int, len(nodes)), time.Now()
-	for index, node := range nodes {
-		go func() {
-			if socket, err := dial(ctx, "tcp", node.GRPCAddress); err == nil {
-				accepted <- index
-				_ = socket.Close() // Nothing was written.
-			}
-		}()
-	}
-	isNear = make([]bool, len(nodes))
-	for count := range nodes {
-		select {
-		case index := <-accepted:
-			isNear[index] = true
-		case <-ctx.Done():
-			if count == 0 {
-				return slices.Repeat([]bool{true}, len(nodes))
-			}
-			return isNear
-		}
-		if count == 0 {
-			time.AfterFunc(nearMargin+time.Since(startTime)/4, cancel)
-		}
-	}
-	return isNear
+	return slices.Concat(indexes, leader, distant), len(indexes) + len(leader)
 }
