@@ -5,12 +5,48 @@
 A node took writes until 32 MiB were unanswered, and the SDK queued 64 MiB more. After an overload, that backlog had
 to commit before any new write could.
 
-## Decision
+## Refusing by delay
 
-A node refuses new writes of a scope while that scope makes progress, its oldest call is over 400 ms old, and its
-backlog is above a floor. The SDK takes no new operation of a scope while a refused one waits for its retry, so the
-overload reaches the caller.
+A node refuses new writes of a scope while that scope makes progress, its oldest call is too old, and its backlog
+exceeds both a floor and what it has answered in that time. The SDK takes no new operation of a scope while a refused one waits
+for its retry, so the overload reaches the caller.
 
-- A limit of "one second of the measured rate" was rejected on paper: during an outage the rate is zero, and writes that
+- A limit of "one second of the measured rate" alone was rejected on paper: during an outage the rate is zero, and writes that
   0.1.0 held as pending would be refused.
 - The floor of the shared scope counts the company's outbox, so that four followers do not each add their own.
+- `TryEnqueue` now fails below `MaxPendingBytes`. That broke the load generator's own preload, which took the error as fatal.
+
+The runs had one company of five machines and three of one machine, 4 cores each, and four generators of the standard mix
+for 15 s. A fifth offered 10,000 a second throughout. Each row is one run.
+
+| Version, offered | Committed | Handoffs a second | Elections | Back to normal after |
+|---|---|---|---|---|
+| new, 1.2 million | 1.09 million | about 93,000 | 0 | not recorded |
+| new, 2.0 million | 1.09 million | about 55,000 | 0 | 1 to 2 s |
+| new, 2.2 million | 1.31 million | about 65,000 in the first 4 s | 0 | not recorded |
+| 0.1.0, 2.0 million | 0.68 million | about 130,000, each 4 to 9 s late | 2 | 9 s |
+
+"Normal" is a p99 under 100 ms; single seconds after the overload still reached 83 ms for private writes.
+Handoffs missed the target of 90%. Both scopes then had a limit of 400 ms, and a leader could have 12 MiB of private writes in
+flight, which each of a handoff's five commits waits for. The shared limit is now 1 s, and the 12 MiB are 4 MiB again, as four entries.
+**That last change was not measured.** In the second run, one follower also stopped serving for 4 s, probably because it had fallen behind the log.
+
+## Unbatched clients
+
+2,500 connections that offered a 2-core node two to three times its capacity took it to almost nothing. Thousands of streams were
+always runnable, so commits and replies waited. The clients took the node for silent, shook hands again and resent.
+
+The runs below used two pinned cores of a busy machine, once each, so only the large differences count.
+
+| Version | Offered | Committed | Timed out |
+|---|---|---|---|
+| no gate | 60,000 | 956; 2,155 | over 600,000 |
+| small frames queue for half the processors, and are refused after 50 ms | 40,000 | 15,300 | 0 |
+| **the same, but served with a request to pause** | 18,000 | 17,600 | 0 |
+| | 24,000 | 20,400 | 0 |
+| | 40,000 | 20,400 | 0 |
+| | 60,000 | 18,700 | 0 |
+
+A refusal costs nearly as much as a write, since both are one TLS message each way, and refusing all frames at once made the rate
+oscillate. The pause grows with the queue's delay. Its threshold was 10 ms in these runs, and is now 25 ms, because the
+run at 18,000 had refusals. REST and unary gRPC calls do not pass the gate.

@@ -22,10 +22,12 @@ const (
 	// maxClassBytes caps one class's part of an entry, so that neither class
 	// delays the other for long. A single record may be larger.
 	maxClassBytes = 2 << 20
+	// maxPrivateBytes is lower, because a vote waits for all private bytes in flight.
+	maxPrivateBytes = 1 << 20
 	// baseInFlightCount entries may be proposed and not yet applied, and one more for each pipelineStepBytes that
 	// wait, up to maxInFlightCount. A large entry gains nothing by gathering more.
 	baseInFlightCount = 2
-	maxInFlightCount  = 6
+	maxInFlightCount  = 4
 	pipelineStepBytes = 128 << 10
 	// lossTimeout is the time without an applied entry after which those in
 	// flight count as dropped, as in an aborted leadership transfer.
@@ -43,12 +45,12 @@ func (q *queue) add(record []byte) {
 	q.byteCount += replica.GetUncompressedBytes(record)
 }
 
-// take moves records from the front to taken, up to maxClassBytes but at least one.
-func (q *queue) take(taken [][]byte) [][]byte {
+// take moves records from the front to taken, up to limitBytes but at least one.
+func (q *queue) take(taken [][]byte, limitBytes int) [][]byte {
 	count, byteCount := 0, 0
 	for ; count < len(q.records); count++ {
 		recordBytes := replica.GetUncompressedBytes(q.records[count])
-		if count > 0 && byteCount+recordBytes > maxClassBytes {
+		if count > 0 && byteCount+recordBytes > limitBytes {
 			break
 		}
 		byteCount += recordBytes
@@ -206,7 +208,7 @@ func (c *Core) TakeProposal(now time.Time) (proposal Proposal, isDue bool) {
 
 func (c *Core) takeRecords(now time.Time) [][]byte {
 	interval := max(getEntryInterval(c.commitLatency), c.MinInterval)
-	records := c.agent.take(nil)
+	records := c.agent.take(nil, maxClassBytes)
 	if len(records) > 0 {
 		c.entryPacer.restartInterval(now, interval)
 	} else {
@@ -214,7 +216,7 @@ func (c *Core) takeRecords(now time.Time) [][]byte {
 	}
 	hasBatch := len(c.shared.records) > 0 && !c.getBatchTime().After(now)
 	if hasBatch {
-		records = c.shared.take(records)
+		records = c.shared.take(records, maxClassBytes)
 		c.batchTime = now
 	}
 	if c.hasVote {
@@ -223,5 +225,5 @@ func (c *Core) takeRecords(now time.Time) [][]byte {
 	} else if hasBatch {
 		c.batchPacer.recordEvent(now, entriesPerBatch*interval)
 	}
-	return c.private.take(c.lane.take(records))
+	return c.private.take(c.lane.take(records, maxClassBytes), maxPrivateBytes)
 }

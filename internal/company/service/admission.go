@@ -19,13 +19,14 @@ const (
 	// for the other companies.
 	maxOutboxBytes      = 32 << 20
 	maxOutboxBatchCount = 20_000
-	// A scope is overloaded while it makes progress, but has calls older than maxBacklogDelay. Refusing new
-	// calls then keeps the backlog short enough to end soon after the overload (journal/admission.md). A
-	// stalled scope takes calls up to the limits above, since they commit when the outage ends.
-	maxBacklogDelay = 400 * time.Millisecond
 	// stallTimeout without an applied call makes a scope stalled.
 	stallTimeout = time.Second
 )
+
+// A scope is overloaded while it makes progress, but has calls older than its maxBacklogDelays. Refusing new
+// calls then keeps the backlog short enough to end soon after the overload (journal/admission.md). A
+// stalled scope takes calls up to the limits above, since they commit when the outage ends.
+var maxBacklogDelays = [...]time.Duration{contract.Private: 400 * time.Millisecond, contract.Shared: time.Second}
 
 // minBacklogBytes of each scope are admitted at any delay, so that long round trips alone refuse nothing.
 var minBacklogBytes = [...]int{contract.Private: 1 << 20, contract.Shared: 2 << 20}
@@ -34,7 +35,7 @@ func (c *Core) measureBacklogs(now time.Time) {
 	for _, scope := range []contract.Scope{contract.Private, contract.Shared} {
 		state := &c.scopes[scope]
 		state.backlogDelay = 0
-		state.recentBytes -= state.recentBytes / int(maxBacklogDelay/checkInterval)
+		state.recentBytes -= state.recentBytes / int(maxBacklogDelays[scope]/checkInterval)
 		oldest := slices.IndexFunc(c.calls, func(call *Call) bool { return call.scope == scope && !call.needsSharedRows })
 		if oldest >= 0 && now.Sub(state.lastApplyTime) < stallTimeout {
 			state.backlogDelay = now.Sub(c.calls[oldest].startTime)
@@ -65,7 +66,7 @@ func (c *Core) checkCapacity(call *Call) error {
 		return fmt.Errorf("%w: %d bytes of requests are in flight, limit %d",
 			ErrOverloaded, state.pendingBytes, maxPendingBytes)
 	}
-	isBehind := state.backlogDelay > maxBacklogDelay && state.pendingBytes > state.recentBytes
+	isBehind := state.backlogDelay > maxBacklogDelays[call.scope] && state.pendingBytes > state.recentBytes
 	if isBehind && backlogBytes > minBacklogBytes[call.scope] && !call.isUrgent {
 		return fmt.Errorf("%w: %d bytes of requests have waited up to %s",
 			ErrOverloaded, backlogBytes, state.backlogDelay.Round(time.Millisecond))

@@ -38,7 +38,7 @@ type scopeState struct {
 	// backlogDelay is the age of the oldest call at the last Tick, or 0 if the scope was stalled.
 	backlogDelay  time.Duration
 	lastApplyTime time.Time
-	// recentBytes is about the size of the calls that were answered in the last maxBacklogDelay.
+	// recentBytes is about the size of the calls that were answered within the scope's maxBacklogDelays.
 	recentBytes int
 	// lastLogTime is when the log last reported a call for the first time, and lastLoggedSendTime is that
 	// call's firstSendTime.
