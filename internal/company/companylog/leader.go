@@ -224,7 +224,7 @@ func (c *Core) sendDueAppends() {
 			c.isAwaited(follower),
 		)
 		c.sendAppends(follower, bundle)
-		if isCommitIndexDue {
+		if isCommitIndexDue && follower.queue.sentCommitIndex < c.commitIndex {
 			c.sendHeartbeat(follower, 0)
 		}
 	}
@@ -236,6 +236,10 @@ func (c *Core) sendQueuedAppends(follower *peer) {
 
 // sendAppends takes ownership of appends.
 func (c *Core) sendAppends(follower *peer, appends []*engineMessage) {
+	if relay := c.findRelay(follower, appends); relay != nil {
+		c.sendThroughRelay(relay, follower, appends)
+		return
+	}
 	for _, m := range appends {
 		c.addDigests(m)
 		c.sendMessage(follower.name, m)
