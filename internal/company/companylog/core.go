@@ -302,10 +302,6 @@ func (c *Core) handleMessage(from string, received message) {
 
 func (c *Core) handleProtocolMessage(from string, received message) {
 	switch m := received.(type) {
-	case *relayRequest:
-		c.handleRelayRequest(from, m)
-	case *relayedBundle:
-		c.Receive(m.origin, m.bundle)
 	case *stateReport:
 		if follower := c.leadership.findPeer(from); follower != nil {
 			follower.stateReport = *m

@@ -53,11 +53,6 @@ func (c *Core) sendHeartbeats() {
 func (c *Core) sendHeartbeat(follower *peer, round uint64) {
 	l := c.leadership
 	c.sendAppends(follower, follower.queue.takeAppends(l.bundleBuffer, c.commitIndex))
-	c.sendMessage(follower.name, c.buildHeartbeat(follower, round))
-}
-
-func (c *Core) buildHeartbeat(follower *peer, round uint64) *heartbeat {
-	l := c.leadership
 	m := &heartbeat{
 		term:                c.saved.Term,
 		leaderID:            c.saved.replicaID,
@@ -89,7 +84,7 @@ func (c *Core) buildHeartbeat(follower *peer, round uint64) *heartbeat {
 		m.rejoinIndex = 0
 	}
 	follower.queue.sentCommitIndex = c.commitIndex
-	return m
+	c.sendMessage(follower.name, m)
 }
 
 func (c *Core) handleHeartbeatReply(from string, reply *heartbeatReply) {

@@ -224,7 +224,7 @@ func (c *Core) sendDueAppends() {
 			c.isAwaited(follower),
 		)
 		c.sendAppends(follower, bundle)
-		if isCommitIndexDue && follower.queue.sentCommitIndex < c.commitIndex {
+		if isCommitIndexDue {
 			c.sendHeartbeat(follower, 0)
 		}
 	}
@@ -236,10 +236,6 @@ func (c *Core) sendQueuedAppends(follower *peer) {
 
 // sendAppends takes ownership of appends.
 func (c *Core) sendAppends(follower *peer, appends []*engineMessage) {
-	if relay := c.findRelay(follower, appends); relay != nil {
-		c.sendThroughRelay(relay, follower, appends)
-		return
-	}
 	for _, m := range appends {
 		c.addDigests(m)
 		c.sendMessage(follower.name, m)

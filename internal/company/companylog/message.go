@@ -39,8 +39,6 @@ const (
 	typeEntryRequest
 	typeEntryReply
 	typeRemovalNotice
-	typeRelayRequest
-	typeRelayedBundle
 )
 
 // position orders logs by their most recent entry.
@@ -234,8 +232,6 @@ var messageConstructors = map[messageType]func() message{
 	typeEntryRequest:    func() message { return new(entryRequest) },
 	typeEntryReply:      func() message { return new(entryReply) },
 	typeRemovalNotice:   func() message { return new(removalNotice) },
-	typeRelayRequest:    func() message { return new(relayRequest) },
-	typeRelayedBundle:   func() message { return new(relayedBundle) },
 }
 
 func (m *engineMessage) visitFields(c *fieldCoder) {

@@ -60,8 +60,6 @@ var sampleMessages = []message{
 		},
 	},
 	&entryRequest{1},
-	&relayRequest{"a", []byte{1}},
-	&relayedBundle{"a", []byte{1}},
 	&entryReply{samplePoint, sampleEntries, sampleConfiguration},
 	&removalNotice{sampleConfiguration},
 }
