@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/nerova-freight/ledger/internal/platform/rawio"
 	"io"
 	"log/slog"
 	"net"
@@ -120,9 +119,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	n.startMaintenance()
 	n.startCommitter()
 	n.group.Go(n.backfillHistory)
-	n.group.Go(func() error {
-		return n.server.Serve(n.ctx, rawio.L{Listener: n.listeners.clientGRPC}, n.listeners.clientHTTP)
-	})
+	n.group.Go(func() error { return n.server.Serve(n.ctx, n.listeners.clientGRPC, n.listeners.clientHTTP) })
 	n.logger.Info("node started", "local_engine", n.localEngine.Name, "applied_index", n.replica.GetDurableIndex())
 
 	select {

@@ -3,7 +3,6 @@ package transport
 import (
 	"bufio"
 	"errors"
-	"github.com/nerova-freight/ledger/internal/platform/rawio"
 	"net"
 	"os"
 	"sync"
@@ -38,7 +37,7 @@ type socket struct {
 }
 
 func newSocket(tcp net.Conn) *socket {
-	s := &socket{Conn: rawio.Wrap(tcp)}
+	s := &socket{Conn: tcp}
 	if system, isSystemSocket := tcp.(syscall.Conn); isSystemSocket {
 		s.rawConn, _ = system.SyscallConn() // It fails only for a nil connection.
 	}
@@ -78,7 +77,7 @@ func (s *socket) enableBuffering(readCount *atomic.Uint64) {
 	s.input = bufio.NewReaderSize(idleTimeoutReader{s.Conn, readCount}, socketReadBufferBytes)
 	s.writeOutput = func(descriptor uintptr) bool {
 		// An error is left for the blocking flush to report.
-		if count, err := rawio.Write(int(descriptor), s.output); err == nil {
+		if count, err := syscall.Write(int(descriptor), s.output); err == nil {
 			s.output = s.output[:copy(s.output, s.output[count:])]
 		}
 		return true

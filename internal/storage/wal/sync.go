@@ -176,9 +176,7 @@ func (l *Log) writeFrame(plan writePlan) error {
 	}
 	buffer := writer.getBuffer(plan.byteCount)
 	writer.frame.encode(buffer)
-	if useAIO && writer.isSynchronous {
-		aioWrite(writer.file.Fd(), buffer, plan.offset)
-	} else if _, err := writer.file.WriteAt(buffer, plan.offset); err != nil {
+	if _, err := writer.file.WriteAt(buffer, plan.offset); err != nil {
 		return err
 	}
 	if !writer.isSynchronous {
