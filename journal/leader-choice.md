@@ -50,3 +50,26 @@ longest time without a certificate was 4.0 s.
 A reboot of 27 overloaded nodes on four cores still took 20.2 and 24.6 s to the first handoff. The guess was more resignations. The
 logs showed every leader elected within 2 s and then replaying: a flush was due after a number of entries or a minute, however long
 those entries had taken. A node now also flushes after 3 s of work in its lanes, which gave 5.5 s. These are single runs on a busy machine.
+
+## On separate machines
+
+One company of five 4-core machines, with the fault on its leader. Each figure is one run, before the damping below.
+
+| Fault | A new leader after |
+|---|---|
+| Killed | 0.03 s |
+| Receives nothing | 0.7 to 0.8 s |
+| 30 disk operations a second | 1.2 s |
+| 60 ms of delay | 1.5 s |
+| 10% loss | 1.8 s |
+| Twelve busy processes beside it | about 2 s |
+
+Under loss the resignation did not reach the successor, and another node won. Followers now pass it on.
+
+Four companies of seven nodes, split 3 / 2 / 2 over regions 10, 25 and 25 ms apart, at 19,500 writes a second: version 0.1.0 had a p99 of 97 ms
+for private writes and 303 ms for handoffs, and this version 35 and 144. Its first leaders happened to be near the clients. After the clients' region had
+been cut off, three leaders returned after 5 s, for their processors, and the fourth after 18 s, for its distance. Losing a region paused writes for up to 1.2 s.
+
+**Small gains moved leaders too often.** On 45 machines across continents, leaders moved twice a minute for 27 against 2 ms of processor delay, or 8
+against 4 ms of distance, and each move paused that company's handoffs for 1 to 3 s. The time for which a gain must last now grows as the gain shrinks,
+up to 20 s.
