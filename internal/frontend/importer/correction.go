@@ -114,11 +114,11 @@ func (p *planner) planAgreedMove(move *custody.Record) *step {
 	return &step{result: result, position: position}
 }
 
-// findObsoleteReversal returns the open proposal of a cancellation that the statement has replaced, or nil.
+// findObsoleteReversal returns the open reversal of a report that the statement has replaced, or nil.
 func (p *planner) findObsoleteReversal(move *custody.Record) *custody.Record {
 	reversal := p.findReversalProposal(move)
 	if reversal == nil || reversal.State != custody.StateOpen || reversal.Origin != p.company ||
-		!p.followsCancellation() {
+		(!p.followsCancellation() && !p.hasOtherReceiver(move, p.record.Shared, p.record.Report)) {
 		return nil
 	}
 	return reversal

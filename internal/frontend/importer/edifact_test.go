@@ -66,6 +66,7 @@ func TestTerminalReports(t *testing.T) {
 	}
 	testReportedMoves(t, m)
 	testAmendments(t, m)
+	testChangedOperators(t, m)
 	testArrivalOrders(t, m)
 	testREST(t, m)
 }
@@ -124,11 +125,60 @@ func testAmendments(t *testing.T, m *members) {
 		require.Empty(r.t, open.Corrections)
 		require.Equal(r.t, []string{"008"}, r.listEvents()[0].Seals)
 	})
+	m.runTrip(t, "a change does not undo a cancellation of the same minute", func(r *trip) {
+		r.requireImport(r.port, discharge+gateOut, "COMMITTED, COMMITTED")
+		r.requireImport(r.port, gateOutCancellation, "COMMITTED")
+		r.requireImport(r.port, formatInterchange(6, "36+G1+4", "020800", "TDT+1++3++Smit"), "REJECTED superseded")
+		require.Len(r.t, r.listEvents(), 1)
+	})
 	m.runTrip(t, "a replacement removes what it omits", func(r *trip) {
 		r.requireImport(r.port, discharge+formatInterchange(2, "36", "020800", "FTX+DAR+++dent"),
 			"COMMITTED, COMMITTED")
 		r.requireImport(r.port, formatInterchange(3, "36++5", "020800"), "COMMITTED")
 		require.Empty(r.t, r.listEvents()[0].Remark)
+	})
+}
+
+func testChangedOperators(t *testing.T, m *members) {
+	wrongLoad := formatInterchange(2, "46+L1+9", "030900", "NAD+CF+CARRIER1")
+	cancellation := formatInterchange(3, "46+L1+1", "030900", "NAD+CF+CARRIER1")
+	change := formatInterchange(4, "46+L1+4", "030900", "NAD+CF+CARRIER2")
+	for name, texts := range map[string][]string{
+		"a change":                          {change},
+		"a replacement":                     {formatInterchange(4, "46+L1+5", "030930", "NAD+CF+CARRIER2")},
+		"a new original":                    {cancellation, formatInterchange(4, "46+L2+9", "030900", "NAD+CF+CARRIER2")},
+		"a new original of the same minute": {cancellation, formatInterchange(3, "46", "030900", "NAD+CF+CARRIER2")},
+	} {
+		m.runTrip(t, name+" hands a load to another operator", func(r *trip) {
+			r.requireImport(r.port, discharge+wrongLoad, "COMMITTED, COMMITTED")
+			for index, text := range texts {
+				r.requireImport(r.port, text, "WAITING"+strings.Repeat(", WAITING", index))
+			}
+			r.answerCorrection(r.carrier, client.ConfirmCorrection)
+			r.requireImportWith(r.port, "", &options{Waiting: true}, "COMMITTED")
+			r.requireWaitingCount(0)
+			r.requireImport(r.port, wrongLoad, "REJECTED superseded")
+			r.requireImport(r.port, texts[len(texts)-1], "SKIPPED")
+			require.Equal(r.t, "carrier2", r.getContainer().Holder)
+		})
+	}
+	m.runTrip(t, "a change back to the first operator withdraws the reversal", func(r *trip) {
+		r.requireImport(r.port, discharge+wrongLoad, "COMMITTED, COMMITTED")
+		r.requireImport(r.port, change, "WAITING")
+		r.requireImport(r.port, formatInterchange(5, "46+L1+4", "030900", "NAD+CF+CARRIER1"), "SKIPPED")
+		r.requireWaitingCount(0)
+		open, err := r.port.ListCorrections(r.t.Context(), &nerovav1.ListCorrectionsRequest{})
+		require.NoError(r.t, err)
+		require.Empty(r.t, open.Corrections)
+	})
+	m.runTrip(t, "a changed operator needs a member, and replaces a movement at once", func(r *trip) {
+		r.requireImport(r.port, discharge+formatInterchange(2, "46", "030900", "NAD+CF+PORT1"), "COMMITTED, COMMITTED")
+		unknown := formatInterchange(3, "46++4", "030900", "NAD+CF+RIV")
+		r.requireImport(r.port, unknown, "REJECTED unknown_company")
+		r.requireImportWith(r.port, unknown, &options{Party: []string{"RIV=carrier2"}}, "COMMITTED")
+		r.requireImport(r.port, unknown, "SKIPPED")
+		require.Equal(r.t, "carrier2", r.getContainer().Holder)
+		require.Len(r.t, r.listEvents(), 2)
 	})
 }
 

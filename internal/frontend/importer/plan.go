@@ -57,6 +57,10 @@ func (p *planner) planStep() (*step, error) {
 		return p.planNewMove()
 	case !isStanding(move) || p.findAnnulment(move) != nil:
 		return p.planWithdrawnMove(move)
+	case p.hasUnknownNewOperator():
+		return &step{result: p.rejectUnknownOperator(), keepsRecord: true}, nil
+	case p.hasOtherReceiver(move, p.Shared, p.Report):
+		return p.planOtherReceiver(move, isRecorded)
 	case p.canFollow(move) && p.batch != "" && !isRecorded:
 		return p.planNewMove()
 	case p.canFollow(move):
@@ -101,7 +105,8 @@ func (p *planner) followsCancellation() bool {
 }
 
 func (p *planner) planWithdrawnMove(move *custody.Record) (*step, error) {
-	if p.request.RetryRejected || p.followsCancellation() || (p.Report != nil && move.State == custody.StateExpired) {
+	if p.request.RetryRejected || p.followsCancellation() || (p.Report != nil && move.State == custody.StateExpired) ||
+		(!isStanding(move) && p.hasOtherReceiver(move, p.Shared, p.Report)) {
 		return p.planNewMove()
 	}
 	state := string(move.State)
@@ -191,7 +196,7 @@ func (p *planner) checkRepetition(isRouteUsed bool) *step {
 
 // chooseOperation returns the operation that records the statement's move, and adds its other party to arguments.
 func (p *planner) chooseOperation(arguments *nerovav1.CustodyOperation) (custody.Kind, *nerovav1.ImportResult) {
-	isHolder, operator := p.dryRun.Container.Holder == p.company, p.findOperator()
+	isHolder, operator := p.dryRun.Container.Holder == p.company, p.findOperator(p.Shared, p.Report)
 	isReportOf := func(eventType string) bool { return p.Report != nil && p.event.Type == eventType }
 	switch {
 	case p.Mode == importfile.ModeRegister:
@@ -215,15 +220,6 @@ func (p *planner) chooseOperation(arguments *nerovav1.CustodyOperation) (custody
 	return custody.KindMovement, nil
 }
 
-// findOperator returns the member that a report names as the container's operator, or "".
-func (p *planner) findOperator() string {
-	code := strings.ToLower(p.Report.GetOperatorCode())
-	if p.Shared.Company == "" && p.source.Clock.Config.FindMember(code) >= 0 {
-		return code
-	}
-	return strings.ToLower(p.Shared.Company)
-}
-
 // chooseLoadOperation hands a loaded container to its operator. Without a name for that, it returns the container only
 // to an owner that brought it.
 func (p *planner) chooseLoadOperation(
@@ -236,9 +232,7 @@ func (p *planner) chooseLoadOperation(
 	}
 	switch receiver {
 	case "":
-		return 0, newResult(StatusRejected, custody.CodeUnknownCompany,
-			"no member is known for the operator %.40q; name it with --party CODE=MEMBER or --to MEMBER",
-			p.Report.OperatorCode)
+		return 0, p.rejectUnknownOperator()
 	case p.company:
 		return custody.KindMovement, nil
 	}

@@ -149,12 +149,13 @@ func (r *row) isAmendment() bool {
 }
 
 // precedes reports whether the report r was made before other, which has otherEvent and came in another file. Within
-// one minute the functions decide, except that a report with new values follows a cancellation.
+// one minute the functions decide, except that an original with new values follows a cancellation.
 func (r *row) precedes(other *nerovav1.ImportReport, otherEvent *custody.Event) bool {
 	if own := r.Report.IssueTime; own != "" && other.IssueTime != "" && own != other.IssueTime {
 		return own < other.IssueTime
 	}
-	if other.Function == importfile.FunctionCancellation && listDifferences(otherEvent, &r.event, false) != nil {
+	hasNewValues := listDifferences(otherEvent, &r.event, false) != nil || hasOtherOperatorCode(r.Report, other)
+	if other.Function == importfile.FunctionCancellation && !r.isAmendment() && hasNewValues {
 		return false
 	}
 	return slices.Index(functions, r.Report.Function) < slices.Index(functions, other.Function)

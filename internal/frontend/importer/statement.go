@@ -124,7 +124,7 @@ func (s *statement) setResult(result *nerovav1.ImportResult) {
 			continue
 		}
 		relation := "repeats "
-		if s.Report.GetFunction() != other.Report.GetFunction() ||
+		if s.Report.GetFunction() != other.Report.GetFunction() || hasOtherOperatorCode(s.Report, other.Report) ||
 			listDifferences(&other.event, &s.event, false) != nil {
 			relation = "is replaced by "
 		}
