@@ -20,6 +20,9 @@ The node that receives a request attaches the copy (`AttachBases`), off the lane
 ignores a stale one. The entry's output holds the new value, which lets a history or a feed show each version from one
 entry. That repetition is why the incremented values of a transaction are limited to 16 KiB.
 
+`BenchmarkBookings` in `test/e2e` runs 200 clients against five nodes. In three runs on an idle 32-core machine, it made
+25,600-31,400 bookings a second over four voyages, and 22,500-28,600 over 5,000.
+
 ## How a key's versions are found
 
 | Option | Result |
@@ -33,6 +36,16 @@ If the index were built only when a query asks for it, the first query of an old
 archive. So a node indexes at most 16,000 entries a second in the background, which is above a company's sustained load
 and a small share of a core at saturation, and a query indexes whatever remains. `storage.index_history_on_demand` turns
 the background work off for a company that never asks for history.
+
+We ran the standard mix at 200,000 writes a second on 45 nodes of one 32-core machine, three times for 10 s each way:
+
+| Background indexing | Cores of all nodes | Private p99 |
+|---|---|---|
+| Off | 17.5-18.2 | 22-30 ms |
+| In one step each second | 17.7-18.0 | 40-45 ms |
+
+The likely cause of the latency is that all nodes took their step at about the same time. A node now takes ten small steps a
+second. That change has not been measured.
 
 ## The feed
 

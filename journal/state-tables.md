@@ -85,8 +85,10 @@ A random read decompresses the block that holds the record, so the block's size 
 | 16 KiB | 108,000-117,000 | 105,000-112,000 | 77.2 |
 | 8 KiB | 122,000-151,000 | 125,000-165,000 | 85.5 |
 
-A node now compresses a block in parts of 16 KiB. Blocks that the leader compressed stay whole. A scan is no faster than
-random reads, because neighbouring keys were written at different times. It misses its target of 200,000 records a second.
+A node now compresses a block in parts of 16 KiB. We expected the rates of 16 KiB blocks, but three later runs gave
+89,000-96,000 reads and 88,000-93,000 scanned records a second, at 75.9 bytes. That misses the targets of 100,000 and 200,000.
+Blocks that the leader compressed stay whole. A scan is no faster than random reads, because neighbouring keys were
+written at different times.
 
 ## Three sizes
 

@@ -13,19 +13,21 @@ const (
 	// indexedEntriesPerSecond exceeds the usual rate of the largest company, and takes little of an overloaded node.
 	// The first request for a history has the rest indexed at once.
 	indexedEntriesPerSecond = 16_000
-	indexRetryInterval      = time.Minute
+	// indexStepsPerSecond divides that work into steps that occupy a processor only briefly.
+	indexStepsPerSecond = 10
+	indexRetryInterval  = time.Minute
 )
 
 // indexRecordHistories extends the index of record histories until the node stops.
 func (n *node) indexRecordHistories() error {
-	entryCount := uint64(indexedEntriesPerSecond)
+	entryCount := uint64(indexedEntriesPerSecond / indexStepsPerSecond)
 	if n.config.Storage.IndexHistoryOnDemand {
 		entryCount = 0
 	}
 	extendIndex := func(ctx context.Context, opened *storage.Storage) error {
 		return opened.RecordIndex.ExtendBy(ctx, entryCount)
 	}
-	for timing.Sleep(n.ctx, time.Second) {
+	for timing.Sleep(n.ctx, time.Second/indexStepsPerSecond) {
 		if err := n.stateMachine.UseStorage(n.ctx, extendIndex); err != nil && !errors.Is(err, context.Canceled) {
 			n.logger.Warn("indexing the history of records failed, and will be retried", "error", err)
 			timing.Sleep(n.ctx, indexRetryInterval)
