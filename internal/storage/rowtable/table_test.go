@@ -107,13 +107,17 @@ func TestTreeBuiltDuringWritesProvesEveryPageOfItsSnapshot(t *testing.T) {
 		var writer sync.WaitGroup
 		writer.Go(func() { model = writeRows(table, model, random, appendCount, 5+appendCount/10) })
 		var err error
-		unhashedCount := rowtable.CountChangedPages(snapshot, tree)
-		tree, err = rowtable.BuildTree(snapshot, tree, func(rows []byte) tlog.Hash {
+		previous := tree
+		tree, err = rowtable.BuildTree(snapshot, previous, tlog.RecordHash)
+		writer.Wait()
+		require.NoError(t, err)
+		// Pages written after the snapshot count as changed, so the count is stable only once the writer has ended.
+		unhashedCount := rowtable.CountChangedPages(snapshot, previous)
+		_, err = rowtable.BuildTree(snapshot, previous, func(rows []byte) tlog.Hash {
 			unhashedCount--
 			return tlog.RecordHash(rows)
 		})
 		require.Zero(t, unhashedCount)
-		writer.Wait()
 		require.NoError(t, err)
 		pages := slices.Collect(slices.Chunk(expected, rowtable.PageRowCount*rowBytes))
 		for index, page := range pages {

@@ -61,13 +61,13 @@ func (c *checker) checkReplication(result *CheckResult) {
 
 // checkAgreement requires one entry for each position, during the run and on every node afterwards.
 func (c *checker) checkAgreement(result *CheckResult) {
-	type sighting struct{ node, digest string }
-	firstSightings := map[string]sighting{}
+	type observation struct{ node, digest string }
+	firstObservations := map[string]observation{}
 	compare := func(subject, node, digest string) {
-		if first, isSeen := firstSightings[subject]; isSeen {
+		if first, isSeen := firstObservations[subject]; isSeen {
 			result.require(first.digest == digest, "%s and %s show different %s", first.node, node, subject)
 		} else {
-			firstSightings[subject] = sighting{node, digest}
+			firstObservations[subject] = observation{node, digest}
 		}
 	}
 	for _, read := range c.Operations {
