@@ -85,7 +85,12 @@ func (f *Future) Wait() (Result, error) {
 	return f.result, f.err
 }
 
-func (c *Client) enqueue(ctx context.Context, transaction *nerovav1.Transaction, callback Callback, canWait bool) error {
+func (c *Client) enqueue(
+	ctx context.Context,
+	transaction *nerovav1.Transaction,
+	callback Callback,
+	canWait bool,
+) error {
 	encodedBytes := transaction.SizeVT()
 	if err := checkTransaction(transaction, encodedBytes); err != nil {
 		return err
@@ -97,7 +102,8 @@ func (c *Client) enqueue(ctx context.Context, transaction *nerovav1.Transaction,
 		return err
 	}
 	queue := &c.lanes[kind]
-	if open := queue.openBatch; open != nil && (len(open.callbacks) == maxBatchLength || len(open.encoded)+fieldBytes > maxBatchBytes) {
+	if open := queue.openBatch; open != nil &&
+		(len(open.callbacks) == maxBatchLength || len(open.encoded)+fieldBytes > maxBatchBytes) {
 		c.sealBatchLocked(queue)
 	}
 	if queue.openBatch == nil {
@@ -106,7 +112,14 @@ func (c *Client) enqueue(ctx context.Context, transaction *nerovav1.Transaction,
 	}
 	open := queue.openBatch
 	reservedLength := len(open.encoded) + fieldBytes
-	open.encoded, open.callbacks = appendTransaction(open.encoded, transaction, encodedBytes), append(open.callbacks, callback)
+	open.encoded, open.callbacks = appendTransaction(
+		open.encoded,
+		transaction,
+		encodedBytes,
+	), append(
+		open.callbacks,
+		callback,
+	)
 	queue.pendingBytes -= reservedLength - len(open.encoded)
 	c.markUnsentLocked()
 	return nil
@@ -131,7 +144,8 @@ func (c *Client) recycleBatch(answered *batch, batchCall *call) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// After a failover, the sender of the previous connection may still be reading the buffer.
-	if queue := &c.lanes[answered.lane]; !batchCall.mayBeWritten && !isOversized && len(queue.spareBatches) < maxSpareBatchCount {
+	if queue := &c.lanes[answered.lane]; !batchCall.mayBeWritten && !isOversized &&
+		len(queue.spareBatches) < maxSpareBatchCount {
 		queue.spareBatches = append(queue.spareBatches, answered)
 	}
 }
@@ -193,7 +207,12 @@ func (c *Client) failBatch(failed *batch, err error) {
 		if message, isInvalid := messages[index]; isInvalid {
 			callback(Result{}, &StatusError{Code: refusal.Code, Message: message})
 		} else {
-			remainder.encoded, remainder.callbacks = append(remainder.encoded, fields[:fieldBytes]...), append(remainder.callbacks, callback)
+			remainder.encoded, remainder.callbacks = append(
+				remainder.encoded,
+				fields[:fieldBytes]...), append(
+				remainder.callbacks,
+				callback,
+			)
 		}
 		fields = fields[fieldBytes:]
 	}

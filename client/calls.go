@@ -301,7 +301,11 @@ func (c *Client) takeFrame(current *connection) (*requestFrame, time.Duration) {
 }
 
 // receiveFrame appends the calls that frame finishes to completions, and schedules the retries.
-func (c *Client) receiveFrame(current *connection, frame *nerovav1.MultiplexResponse, completions []completion) []completion {
+func (c *Client) receiveFrame(
+	current *connection,
+	frame *nerovav1.MultiplexResponse,
+	completions []completion,
+) []completion {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.connection != current {
@@ -345,7 +349,9 @@ func (c *Client) receiveFrame(current *connection, frame *nerovav1.MultiplexResp
 
 func (c *Client) handleReplyLocked(answered *call, reply *nerovav1.Reply) (completed completion, isFinal bool) {
 	if response := reply.GetSubmit(); response != nil && response.Status == nerovav1.Status_PENDING {
-		answered.mayBeWritten, answered.lastError = true, errors.New(cmp.Or(response.Reason, "the node has no outcome yet"))
+		answered.mayBeWritten, answered.lastError = true, errors.New(
+			cmp.Or(response.Reason, "the node has no outcome yet"),
+		)
 		c.scheduleRetryLocked(answered)
 		return completion{}, false
 	}
@@ -355,7 +361,11 @@ func (c *Client) handleReplyLocked(answered *call, reply *nerovav1.Reply) (compl
 		return completion{call: answered, reply: reply}, true
 	}
 	code := codes.Code(refusal.Code)
-	answered.lastError = &StatusError{Code: code, Message: refusal.Message, InvalidTransactions: refusal.InvalidTransactions}
+	answered.lastError = &StatusError{
+		Code:                code,
+		Message:             refusal.Message,
+		InvalidTransactions: refusal.InvalidTransactions,
+	}
 	if code == codes.Unimplemented {
 		answered.unsupportedCount++
 	}

@@ -83,7 +83,10 @@ func TestInvalidTransactionFailsAloneAfterAChangeOfNode(t *testing.T) {
 	firstFrame.commit("")
 
 	receive(t, nodes[0].frames).node.server.Stop()
-	receive(t, nodes[0].frames).refuse(codes.InvalidArgument, &nerovav1.InvalidTransaction{Index: 0, Message: "record key is empty"})
+	receive(
+		t,
+		nodes[0].frames,
+	).refuse(codes.InvalidArgument, &nerovav1.InvalidTransaction{Index: 0, Message: "record key is empty"})
 	_, err := futures[0].Wait()
 	require.EqualError(t, err, "record key is empty")
 	receive(t, nodes[0].frames).commit("")
@@ -114,7 +117,10 @@ func TestRetriesKeepTheRequestIDAndReadsStayMonotonic(t *testing.T) {
 	frame.commit("carrier1:9")
 	requireCommitted(t, future, "b")
 
-	require.NoError(t, ledgerClient.GetRecordAsync(&nerovav1.GetRecordRequest{Key: "a"}, func(*nerovav1.Record, error) {}))
+	require.NoError(
+		t,
+		ledgerClient.GetRecordAsync(&nerovav1.GetRecordRequest{Key: "a"}, func(*nerovav1.Record, error) {}),
+	)
 	require.Equal(t, "carrier1:70", receive(t, nodes[0].frames).MinimumPosition)
 }
 
@@ -187,7 +193,10 @@ func TestClientMovesToTheLeaderAndAwayFromALeaderlessNode(t *testing.T) {
 	for name, leaders := range map[string][]string{"follower": {"node2", "node2", "node2"}, "leaderless": {"", "node2", "node2"}} {
 		t.Run(name, func(t *testing.T) {
 			nodes, profile := startFakeNodes(t, leaders...)
-			ledgerClient, err := client.New(profile, client.Options{PreferLeader: true}) // Its pings bring the leader's name.
+			ledgerClient, err := client.New(
+				profile,
+				client.Options{PreferLeader: true},
+			) // Its pings bring the leader's name.
 			require.NoError(t, err)
 			defer ledgerClient.Close()
 			future := startPuts(t, ledgerClient, "a")[0]
@@ -200,7 +209,9 @@ func TestClientMovesToTheLeaderAndAwayFromALeaderlessNode(t *testing.T) {
 func TestStalledSharedWritesDoNotBlockPrivateOnes(t *testing.T) {
 	nodes, profile := startFakeNodes(t, "node0")
 	ledgerClient := newClient(t, profile, client.Options{MaxPendingBytes: 1})
-	handoff, ignore := client.Handoff(&client.Custody{Container: "CSQU3054383", To: "port1"}), func(client.Result, error) {}
+	handoff, ignore := client.Handoff(
+		&client.Custody{Container: "CSQU3054383", To: "port1"},
+	), func(client.Result, error) {}
 	require.NoError(t, ledgerClient.TryEnqueue(handoff, ignore))
 	stalled := receive(t, nodes[0].frames)
 	require.ErrorIs(t, ledgerClient.TryEnqueue(handoff, ignore), client.ErrQueueFull)
@@ -252,7 +263,10 @@ func TestCallerMayReuseATransactionAndItsValue(t *testing.T) {
 		require.Equal(t, []byte{round}, inFlight.getSubmit().Transactions[0].GetPut().Value)
 	}
 	value[0] = 7
-	require.NoError(t, ledgerClient.SubmitAsync("id", []*nerovav1.Transaction{transaction}, func(*nerovav1.SubmitResponse, error) {}))
+	require.NoError(
+		t,
+		ledgerClient.SubmitAsync("id", []*nerovav1.Transaction{transaction}, func(*nerovav1.SubmitResponse, error) {}),
+	)
 	value[0] = 0xff
 	inFlight.commit("")
 	require.Equal(t, []byte{7}, receive(t, nodes[0].frames).getSubmit().Transactions[0].GetPut().Value)
@@ -261,7 +275,14 @@ func TestCallerMayReuseATransactionAndItsValue(t *testing.T) {
 func TestOperationWithNilArgumentsKeepsItsRequestDecodable(t *testing.T) {
 	nodes, profile := startFakeNodes(t, "node0")
 	transactions := []*nerovav1.Transaction{client.Update(nil), client.Put("a", nil)}
-	require.NoError(t, newClient(t, profile, client.Options{}).SubmitAsync("id", transactions, func(*nerovav1.SubmitResponse, error) {}))
+	require.NoError(
+		t,
+		newClient(
+			t,
+			profile,
+			client.Options{},
+		).SubmitAsync("id", transactions, func(*nerovav1.SubmitResponse, error) {}),
+	)
 	received := receive(t, nodes[0].frames).getSubmit().Transactions
 	require.Len(t, received, 2)
 	require.Equal(t, "a", received[1].GetPut().Key)
@@ -341,7 +362,10 @@ func TestPauseThatANodeAsksForReachesTheCallersAndEnds(t *testing.T) {
 	require.NoError(t, err)
 	defer ledgerClient.Close()
 	require.Eventually(t, func() bool {
-		return errors.Is(ledgerClient.TryEnqueue(client.Put("a", nil), func(client.Result, error) {}), client.ErrQueueFull)
+		return errors.Is(
+			ledgerClient.TryEnqueue(client.Put("a", nil), func(client.Result, error) {}),
+			client.ErrQueueFull,
+		)
 	}, testTimeout, 100*time.Millisecond)
 	nodes[0].report.Store(nil)
 	require.NoError(t, ledgerClient.Enqueue(t.Context(), client.Put("b", nil), func(client.Result, error) {}))

@@ -21,14 +21,21 @@ import (
 
 // incrementCounter writes 1, 2, 3... to key, each on the condition of the previous version, until stop is
 // set. A write that ran twice, or a read that went back, is an error.
-func incrementCounter(ctx context.Context, ledgerClient *client.Client, key string, writeCount *atomic.Int64, stop *atomic.Bool) error {
+func incrementCounter(
+	ctx context.Context,
+	ledgerClient *client.Client,
+	key string,
+	writeCount *atomic.Int64,
+	stop *atomic.Bool,
+) error {
 	for value, version := 1, uint64(0); !stop.Load(); value++ {
 		result, err := ledgerClient.Start(ctx, client.PutIfVersion(key, []byte(strconv.Itoa(value)), version)).Wait()
 		if err != nil {
 			return err
 		}
 		record, err := ledgerClient.GetRecord(ctx, &nerovav1.GetRecordRequest{Key: key})
-		if version = result.Version; err != nil || result.Status != nerovav1.Status_COMMITTED || record.Version != version {
+		if version = result.Version; err != nil || result.Status != nerovav1.Status_COMMITTED ||
+			record.Version != version {
 			return fmt.Errorf("write %d of %s gave %v, and the read %v, %w", value, key, result, record, err)
 		}
 		writeCount.Add(1)
@@ -114,13 +121,26 @@ func TestWrongProfileFailsWithoutRetrying(t *testing.T) {
 	_, err = newClient(t, &wrongCompany, options).Submit(t.Context(), client.Put("a", nil))
 	require.ErrorContains(t, err, `company = "häfen1", but node carrier1-node1 belongs to carrier1`)
 	require.NotErrorIs(t, err, client.ErrPending)
-	_, err = newClient(t, profile, options).GetRecord(t.Context(), &nerovav1.GetRecordRequest{Key: "a", Linearizable: true})
+	_, err = newClient(
+		t,
+		profile,
+		options,
+	).GetRecord(t.Context(), &nerovav1.GetRecordRequest{Key: "a", Linearizable: true})
 	require.ErrorIs(t, err, client.ErrNotFound)
 }
 
 func TestNilArgumentsAreRefusedAndKeepTheStreamUsable(t *testing.T) {
-	ledgerClient := clustertest.NewClient(t, clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}).Companies[0])
-	invalid, valid := ledgerClient.Start(t.Context(), client.Handoff(nil)), ledgerClient.Start(t.Context(), client.Put("a", nil))
+	ledgerClient := clustertest.NewClient(
+		t,
+		clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}).Companies[0],
+	)
+	invalid, valid := ledgerClient.Start(
+		t.Context(),
+		client.Handoff(nil),
+	), ledgerClient.Start(
+		t.Context(),
+		client.Put("a", nil),
+	)
 	_, err := invalid.Wait()
 	require.Equal(t, codes.InvalidArgument, status.Code(err))
 	_, err = valid.Wait()

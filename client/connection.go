@@ -45,7 +45,12 @@ func (c *Client) openConnection(ctx context.Context, profile *Profile, nodeIndex
 	if err != nil {
 		return nil, fmt.Errorf("node %s: %w", node.GRPCAddress, err)
 	}
-	opened := &connection{nodeIndex: nodeIndex, address: node.GRPCAddress, transport: transport, wakeup: make(chan struct{}, 1)}
+	opened := &connection{
+		nodeIndex: nodeIndex,
+		address:   node.GRPCAddress,
+		transport: transport,
+		wakeup:    make(chan struct{}, 1),
+	}
 	opened.lifetime, opened.cancel = context.WithCancel(c.lifetime)
 
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)

@@ -59,7 +59,11 @@ type transportCredentials struct {
 	handshakeError *atomic.Pointer[error]
 }
 
-func (t transportCredentials) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+func (t transportCredentials) ClientHandshake(
+	ctx context.Context,
+	authority string,
+	socket net.Conn,
+) (net.Conn, credentials.AuthInfo, error) {
 	tlsConfig, err := t.profile.LoadTLSConfig()
 	if err != nil {
 		return nil, nil, err

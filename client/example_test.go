@@ -17,7 +17,10 @@ func Example() {
 	}
 	defer ledger.Close()
 
-	response, err := ledger.Submit(context.Background(), client.Handoff(&client.Custody{Container: "CSQU3054383", To: "port1"}))
+	response, err := ledger.Submit(
+		context.Background(),
+		client.Handoff(&client.Custody{Container: "CSQU3054383", To: "port1"}),
+	)
 	switch {
 	case errors.Is(err, client.ErrPending):
 		fmt.Println("the handoff may still commit:", err)

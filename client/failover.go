@@ -145,7 +145,8 @@ func (c *Client) refreshProfile() {
 // stopIdleMonitorLocked saves the wake-up for a tick that would find no call, unless that tick is due to
 // refresh the profile.
 func (c *Client) stopIdleMonitorLocked() {
-	if !c.isBusyLocked() && c.search == nil && time.Since(c.lastTickTime) < configfile.ReloadInterval && c.monitorTimer.Stop() {
+	if !c.isBusyLocked() && c.search == nil && time.Since(c.lastTickTime) < configfile.ReloadInterval &&
+		c.monitorTimer.Stop() {
 		c.isMonitoring = false
 	}
 }

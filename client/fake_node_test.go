@@ -75,7 +75,10 @@ func (n *fakeNode) Multiplex(stream nerovav1.Ledger_MultiplexServer) error {
 
 // GetStatus returns the call's authorization header in the response's header.
 func (n *fakeNode) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (*nerovav1.NodeStatus, error) {
-	return &nerovav1.NodeStatus{}, grpc.SetHeader(ctx, metadata.MD{"authorization": metadata.ValueFromIncomingContext(ctx, "authorization")})
+	return &nerovav1.NodeStatus{}, grpc.SetHeader(
+		ctx,
+		metadata.MD{"authorization": metadata.ValueFromIncomingContext(ctx, "authorization")},
+	)
 }
 
 type countingListener struct {
@@ -93,7 +96,14 @@ func startFakeNodes(t *testing.T, leaders ...string) ([]*fakeNode, *client.Profi
 	certificateSource := httptest.NewTLSServer(nil)
 	certificateSource.Close()
 	profile := &client.Profile{CAFile: filepath.Join(t.TempDir(), "ca.pem"), Token: "test"}
-	require.NoError(t, os.WriteFile(profile.CAFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateSource.Certificate().Raw}), 0o600))
+	require.NoError(
+		t,
+		os.WriteFile(
+			profile.CAFile,
+			pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateSource.Certificate().Raw}),
+			0o600,
+		),
+	)
 	var nodes []*fakeNode
 	for index, leader := range leaders {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -101,7 +111,13 @@ func startFakeNodes(t *testing.T, leaders ...string) ([]*fakeNode, *client.Profi
 		node := &fakeNode{name: fmt.Sprint("node", index), leader: leader, frames: make(chan *receivedFrame, 100)}
 		node.certificates = certificateSource.TLS.Certificates
 		node.startServer(t, listener)
-		nodes, profile.Nodes = append(nodes, node), append(profile.Nodes, client.Node{Name: node.name, GRPCAddress: listener.Addr().String()})
+		nodes, profile.Nodes = append(
+			nodes,
+			node,
+		), append(
+			profile.Nodes,
+			client.Node{Name: node.name, GRPCAddress: listener.Addr().String()},
+		)
 	}
 	return nodes, profile
 }
@@ -146,15 +162,30 @@ func (f *receivedFrame) reply(position string, reply *nerovav1.Reply) {
 func (f *receivedFrame) commit(position string) {
 	response := &nerovav1.SubmitResponse{RequestId: f.getSubmit().RequestId, Status: nerovav1.Status_COMMITTED}
 	for _, transaction := range f.getSubmit().Transactions {
-		response.Results = append(response.Results, &nerovav1.Result{Status: nerovav1.Status_COMMITTED, Reason: transaction.GetPut().GetKey()})
+		response.Results = append(
+			response.Results,
+			&nerovav1.Result{Status: nerovav1.Status_COMMITTED, Reason: transaction.GetPut().GetKey()},
+		)
 	}
 	f.reply(position, &nerovav1.Reply{Response: &nerovav1.Reply_Submit{Submit: response}})
 }
 
 func (f *receivedFrame) reportPending() {
-	f.reply("", &nerovav1.Reply{Response: &nerovav1.Reply_Submit{Submit: &nerovav1.SubmitResponse{Status: nerovav1.Status_PENDING}}})
+	f.reply(
+		"",
+		&nerovav1.Reply{
+			Response: &nerovav1.Reply_Submit{Submit: &nerovav1.SubmitResponse{Status: nerovav1.Status_PENDING}},
+		},
+	)
 }
 
 func (f *receivedFrame) refuse(code codes.Code, invalid ...*nerovav1.InvalidTransaction) {
-	f.reply("", &nerovav1.Reply{Response: &nerovav1.Reply_Error{Error: &nerovav1.Error{Code: uint32(code), Message: "refused", InvalidTransactions: invalid}}})
+	f.reply(
+		"",
+		&nerovav1.Reply{
+			Response: &nerovav1.Reply_Error{
+				Error: &nerovav1.Error{Code: uint32(code), Message: "refused", InvalidTransactions: invalid},
+			},
+		},
+	)
 }

@@ -115,7 +115,8 @@ func (c *Client) considerMoveLocked(current *connection, frame *nerovav1.Multipl
 	plan.scheduleMove(2 * plan.moveDelay)
 	candidates := slices.DeleteFunc(c.listNodeIndexes(current.nodeIndex+1), func(index int) bool {
 		name := c.profile.Nodes[index].Name
-		hasRefused := c.profile.Nodes[index].GRPCAddress == c.failedAddress && time.Since(c.nextRefusalSearch) < maxMoveDelay
+		hasRefused := c.profile.Nodes[index].GRPCAddress == c.failedAddress &&
+			time.Since(c.nextRefusalSearch) < maxMoveDelay
 		if hasRefused && condition != conditionLeaderless {
 			return true
 		}
@@ -123,8 +124,12 @@ func (c *Client) considerMoveLocked(current *connection, frame *nerovav1.Multipl
 		return index == current.nodeIndex || frame.Leader != "" && c.assessNode(expected, false) >= condition
 	})
 	c.startSearchLocked(&search{
-		nodeIndexes: candidates, isOrdered: c.isProfileOrdered(), needsNearNode: condition <= conditionDistant,
-		isAcceptable: func(firstReply *nerovav1.MultiplexResponse) bool { return c.assessNode(firstReply, false) < condition },
+		nodeIndexes:   candidates,
+		isOrdered:     c.isProfileOrdered(),
+		needsNearNode: condition <= conditionDistant,
+		isAcceptable: func(firstReply *nerovav1.MultiplexResponse) bool {
+			return c.assessNode(firstReply, false) < condition
+		},
 	})
 }
 

@@ -48,7 +48,12 @@ func TestClientStaysThroughAnElectionAndLeavesAFaultyNode(t *testing.T) {
 		for _, leader := range []string{other.name, current.name} {
 			current.report.Store(&nerovav1.MultiplexResponse{Node: current.name, Leader: leader})
 			pingCount := current.pingCount.Load()
-			require.Eventually(t, func() bool { return current.pingCount.Load() > pingCount+2 }, testTimeout, time.Millisecond)
+			require.Eventually(
+				t,
+				func() bool { return current.pingCount.Load() > pingCount+2 },
+				testTimeout,
+				time.Millisecond,
+			)
 			require.Empty(t, other.frames)
 		}
 

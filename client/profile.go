@@ -79,7 +79,12 @@ func LoadProfile(path string) (*Profile, error) {
 	latest, err := configfile.NewReloader(func() (*Profile, error) {
 		changed, err := readProfile(path)
 		if err == nil && changed.Company != initial.Company {
-			return nil, fmt.Errorf("profile %s: company is %q, expected it to stay %q", path, changed.Company, initial.Company)
+			return nil, fmt.Errorf(
+				"profile %s: company is %q, expected it to stay %q",
+				path,
+				changed.Company,
+				initial.Company,
+			)
 		}
 		return changed, err
 	}, slog.Default())
@@ -150,7 +155,11 @@ func (p *Profile) Validate() error {
 			return fmt.Errorf("nodes[%d].grpc_address: %q is not host:port", index, node.GRPCAddress)
 		}
 		if node.HTTPURL != "" && !strings.HasPrefix(strings.ToLower(node.HTTPURL), "https://") {
-			return fmt.Errorf("nodes[%d].http_url: %q does not start with https://, so it would send the token unencrypted", index, node.HTTPURL)
+			return fmt.Errorf(
+				"nodes[%d].http_url: %q does not start with https://, so it would send the token unencrypted",
+				index,
+				node.HTTPURL,
+			)
 		}
 	}
 	return nil

@@ -44,7 +44,11 @@ func TestRequestInFlightMovesToTheNodesOfAChangedProfile(t *testing.T) {
 }
 
 func TestGetLatestKeepsTheCallersChangesAndTheCompany(t *testing.T) {
-	profile := &client.Profile{Company: "carrier1", Token: "first", Nodes: []client.Node{{Name: "node1", GRPCAddress: "127.0.0.1:1"}}}
+	profile := &client.Profile{
+		Company: "carrier1",
+		Token:   "first",
+		Nodes:   []client.Node{{Name: "node1", GRPCAddress: "127.0.0.1:1"}},
+	}
 	renamedPath, renamed := saveAndLoadProfile(t, profile)
 	invalidPath, invalid := saveAndLoadProfile(t, profile)
 	path, loaded := saveAndLoadProfile(t, profile)

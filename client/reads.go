@@ -47,7 +47,10 @@ func (c *Client) GetContainer(ctx context.Context, request *nerovav1.GetContaine
 }
 
 // GetContainerAsync is to GetContainer what GetRecordAsync is to GetRecord.
-func (c *Client) GetContainerAsync(request *nerovav1.GetContainerRequest, callback func(*nerovav1.Container, error)) error {
+func (c *Client) GetContainerAsync(
+	request *nerovav1.GetContainerRequest,
+	callback func(*nerovav1.Container, error),
+) error {
 	readCall, err := newReadCall(apiwire.GetContainerField, request)
 	if err != nil {
 		return err
@@ -70,12 +73,18 @@ func (c *Client) startAsyncCall(started *call, complete func(*nerovav1.Reply, er
 
 // GetRequest returns the outcome of an earlier request, which may be PENDING. An error that matches
 // ErrNotFound is not final, because the request may still be on its way: send it again instead.
-func (c *Client) GetRequest(ctx context.Context, request *nerovav1.GetRequestRequest) (*nerovav1.SubmitResponse, error) {
+func (c *Client) GetRequest(
+	ctx context.Context,
+	request *nerovav1.GetRequestRequest,
+) (*nerovav1.SubmitResponse, error) {
 	return invoke(ctx, c, nerovav1.LedgerClient.GetRequest, request)
 }
 
 // ListRecords returns one page of the private records under a prefix.
-func (c *Client) ListRecords(ctx context.Context, request *nerovav1.ListRecordsRequest) (*nerovav1.ListRecordsResponse, error) {
+func (c *Client) ListRecords(
+	ctx context.Context,
+	request *nerovav1.ListRecordsRequest,
+) (*nerovav1.ListRecordsResponse, error) {
 	return invoke(ctx, c, nerovav1.LedgerClient.ListRecords, request)
 }
 
@@ -85,33 +94,51 @@ func (c *Client) GetHolder(ctx context.Context, request *nerovav1.GetHolderReque
 }
 
 // GetHistory returns one page of a container's entries, newest first.
-func (c *Client) GetHistory(ctx context.Context, request *nerovav1.GetHistoryRequest) (*nerovav1.GetHistoryResponse, error) {
+func (c *Client) GetHistory(
+	ctx context.Context,
+	request *nerovav1.GetHistoryRequest,
+) (*nerovav1.GetHistoryResponse, error) {
 	return invoke(ctx, c, nerovav1.LedgerClient.GetHistory, request)
 }
 
 // ListContainers returns one page of the containers that match a filter. A page may be empty before
 // the last; only an empty NextPageToken marks the end.
-func (c *Client) ListContainers(ctx context.Context, request *nerovav1.ListContainersRequest) (*nerovav1.ListContainersResponse, error) {
+func (c *Client) ListContainers(
+	ctx context.Context,
+	request *nerovav1.ListContainersRequest,
+) (*nerovav1.ListContainersResponse, error) {
 	return invoke(ctx, c, nerovav1.LedgerClient.ListContainers, request)
 }
 
 // ListCorrections returns one page of the open corrections that a company proposed or must answer.
-func (c *Client) ListCorrections(ctx context.Context, request *nerovav1.ListCorrectionsRequest) (*nerovav1.ListCorrectionsResponse, error) {
+func (c *Client) ListCorrections(
+	ctx context.Context,
+	request *nerovav1.ListCorrectionsRequest,
+) (*nerovav1.ListCorrectionsResponse, error) {
 	return invoke(ctx, c, nerovav1.LedgerClient.ListCorrections, request)
 }
 
 // ListAgreements returns a company's standing agreements.
-func (c *Client) ListAgreements(ctx context.Context, request *nerovav1.ListAgreementsRequest) (*nerovav1.ListAgreementsResponse, error) {
+func (c *Client) ListAgreements(
+	ctx context.Context,
+	request *nerovav1.ListAgreementsRequest,
+) (*nerovav1.ListAgreementsResponse, error) {
 	return invoke(ctx, c, nerovav1.LedgerClient.ListAgreements, request)
 }
 
 // GetConfiguration returns the consortium's configuration and the open proposals to change it.
-func (c *Client) GetConfiguration(ctx context.Context, request *nerovav1.GetConfigurationRequest) (*nerovav1.Configuration, error) {
+func (c *Client) GetConfiguration(
+	ctx context.Context,
+	request *nerovav1.GetConfigurationRequest,
+) (*nerovav1.Configuration, error) {
 	return invoke(ctx, c, nerovav1.LedgerClient.GetConfiguration, request)
 }
 
 // ListEvidence returns the recorded proofs that a company signed conflicting messages.
-func (c *Client) ListEvidence(ctx context.Context, request *nerovav1.ListEvidenceRequest) (*nerovav1.ListEvidenceResponse, error) {
+func (c *Client) ListEvidence(
+	ctx context.Context,
+	request *nerovav1.ListEvidenceRequest,
+) (*nerovav1.ListEvidenceResponse, error) {
 	return invoke(ctx, c, nerovav1.LedgerClient.ListEvidence, request)
 }
 
@@ -143,8 +170,10 @@ func (c *Client) GetStatus(ctx context.Context) (*nerovav1.NodeStatus, error) {
 
 // invoke runs an idempotent unary method with retries, failover and monotonic reads.
 func invoke[Request, Response any](
-	ctx context.Context, c *Client,
-	method func(nerovav1.LedgerClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
+	ctx context.Context,
+	c *Client,
+	method func(nerovav1.LedgerClient, context.Context, *Request, ...grpc.CallOption) (*Response, error),
+	request *Request,
 ) (*Response, error) {
 	ctx, cancel := context.WithDeadline(ctx, c.getDeadline(ctx))
 	defer cancel()
@@ -168,7 +197,10 @@ func (c *Client) observePosition(text string) {
 
 // retryOnNodes calls attempt on the present connection until it succeeds, fails with a gRPC error
 // that cannot be retried, or ctx ends. An attempt that reports progress resets the backoff.
-func (c *Client) retryOnNodes(ctx context.Context, attempt func(context.Context, nerovav1.LedgerClient) (hasProgress bool, err error)) error {
+func (c *Client) retryOnNodes(
+	ctx context.Context,
+	attempt func(context.Context, nerovav1.LedgerClient) (hasProgress bool, err error),
+) error {
 	c.addUnaryCount(1)
 	defer c.addUnaryCount(-1)
 	var lastError error

@@ -14,7 +14,8 @@ import (
 
 const (
 	feedPageSize = 1000
-	// feedWait is how long a node may hold a request for changes, and feedPause the time between two at the chain's end.
+	// feedWait is how long a node may hold a request for changes, and feedPause the time between two
+	// at the chain's end.
 	feedWait  = time.Second
 	feedPause = 20 * time.Millisecond
 )

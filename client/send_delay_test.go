@@ -20,7 +20,10 @@ func TestResultOfAPrivateWriteShortensTheSendDelay(t *testing.T) {
 		return frame.calls[0].id
 	}
 	answerCall := func(id uint64) {
-		reply := &nerovav1.Reply{Id: id, Response: &nerovav1.Reply_Submit{Submit: &nerovav1.SubmitResponse{Status: nerovav1.Status_COMMITTED}}}
+		reply := &nerovav1.Reply{
+			Id:       id,
+			Response: &nerovav1.Reply_Submit{Submit: &nerovav1.SubmitResponse{Status: nerovav1.Status_COMMITTED}},
+		}
 		require.Len(t, c.receiveFrame(current, &nerovav1.MultiplexResponse{Replies: []*nerovav1.Reply{reply}}, nil), 1)
 	}
 	getDelay := func() time.Duration { return c.getSendDelayLocked(current, current.lastSendTime) }

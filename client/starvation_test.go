@@ -33,11 +33,21 @@ func startSpinning(t *testing.T, goroutineCount int) {
 
 func TestStarvedProcessDialsAgainOnlyIfItsNodeIsSilent(t *testing.T) {
 	nodes, profile := startFakeNodes(t, "other", "other")
-	ledgerClient, err := client.New(profile, client.Options{SilenceTimeout: 6 * time.Millisecond, RequestTimeout: 2 * testTimeout})
+	ledgerClient, err := client.New(
+		profile,
+		client.Options{SilenceTimeout: 6 * time.Millisecond, RequestTimeout: 2 * testTimeout},
+	)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, ledgerClient.Close()) })
 	startSpinning(t, 4)
-	require.NoError(t, ledgerClient.SubmitAsync("a", []*nerovav1.Transaction{client.Put("a", nil)}, func(*nerovav1.SubmitResponse, error) {}))
+	require.NoError(
+		t,
+		ledgerClient.SubmitAsync(
+			"a",
+			[]*nerovav1.Transaction{client.Put("a", nil)},
+			func(*nerovav1.SubmitResponse, error) {},
+		),
+	)
 	current, other := nodes[0], nodes[1]
 	select {
 	case <-current.frames:

@@ -31,7 +31,11 @@ func (c *Client) Submit(ctx context.Context, transactions ...*nerovav1.Transacti
 //
 // One Handoff or Receive may also be followed by Put and Delete transactions without conditions. It then
 // transfers at once or is rejected, and they take effect exactly if it commits.
-func (c *Client) SubmitWithID(ctx context.Context, requestID string, transactions ...*nerovav1.Transaction) (*nerovav1.SubmitResponse, error) {
+func (c *Client) SubmitWithID(
+	ctx context.Context,
+	requestID string,
+	transactions ...*nerovav1.Transaction,
+) (*nerovav1.SubmitResponse, error) {
 	submitCall, err := newExplicitCall(requestID, transactions)
 	if err != nil {
 		return nil, err
@@ -45,7 +49,11 @@ func (c *Client) SubmitWithID(ctx context.Context, requestID string, transaction
 
 // SubmitAsync is like SubmitWithID, but never blocks. If it returns nil, callback is called exactly
 // once, under the rules of Callback. It returns ErrQueueFull if there is no room.
-func (c *Client) SubmitAsync(requestID string, transactions []*nerovav1.Transaction, callback func(*nerovav1.SubmitResponse, error)) error {
+func (c *Client) SubmitAsync(
+	requestID string,
+	transactions []*nerovav1.Transaction,
+	callback func(*nerovav1.SubmitResponse, error),
+) error {
 	submitCall, err := newExplicitCall(requestID, transactions)
 	if err != nil {
 		return err
@@ -67,7 +75,11 @@ func newExplicitCall(requestID string, transactions []*nerovav1.Transaction) (*c
 		return nil, newInvalidArgument("request id is empty")
 	}
 	if count := len(request.Transactions); count < 1 || count > nerovav1.MaxTransactionCount {
-		return nil, newInvalidArgument("request has %d transactions, expected 1 to %d", count, nerovav1.MaxTransactionCount)
+		return nil, newInvalidArgument(
+			"request has %d transactions, expected 1 to %d",
+			count,
+			nerovav1.MaxTransactionCount,
+		)
 	}
 	encodedBytes := request.SizeVT()
 	if encodedBytes > nerovav1.MaxSubmitBytes {
@@ -150,7 +162,11 @@ func getLane(transaction *nerovav1.Transaction) laneKind {
 }
 
 // getSubmitResponse returns the final response in reply, which has a result for each transaction.
-func getSubmitResponse(requestID string, transactionCount int, reply *nerovav1.Reply) (*nerovav1.SubmitResponse, error) {
+func getSubmitResponse(
+	requestID string,
+	transactionCount int,
+	reply *nerovav1.Reply,
+) (*nerovav1.SubmitResponse, error) {
 	response := reply.GetSubmit()
 	if resultCount := len(response.GetResults()); resultCount != transactionCount {
 		cause := fmt.Errorf("node returned %d results for %d transactions", resultCount, transactionCount)

@@ -101,9 +101,12 @@ func (t *topology) probeNodes(ctx context.Context, dial dialFunc) {
 			}
 			duration := time.Since(startTime)
 			time.AfterFunc(getNearLimit(duration)-duration, cancel)
-			if known := &t.roundTrips[index]; duration <= getNearLimit(known.duration) && startTime.Before(known.expiryTime) {
+			if known := &t.roundTrips[index]; duration <= getNearLimit(known.duration) &&
+				startTime.Before(known.expiryTime) {
 				*known = roundTrip{min(duration, known.duration), startTime.Add(roundTripLifetime)}
-			} else if !startTime.Before(known.expiryTime) {
+			} else if !startTime.Before(
+				known.expiryTime,
+			) {
 				*known = roundTrip{duration, startTime.Add(roundTripLifetime)}
 			}
 			_ = socket.Close() // Nothing was written.

@@ -33,7 +33,10 @@ func (c *Client) Watch(ctx context.Context, request *nerovav1.WatchRequest) iter
 // receivePages follows one Watch stream and advances request.After. It returns a nil error only if
 // yield has returned false.
 func (c *Client) receivePages(
-	ctx context.Context, stub nerovav1.LedgerClient, request *nerovav1.WatchRequest, yield func(*nerovav1.Entry, error) bool,
+	ctx context.Context,
+	stub nerovav1.LedgerClient,
+	request *nerovav1.WatchRequest,
+	yield func(*nerovav1.Entry, error) bool,
 ) (hasProgress bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -158,7 +158,9 @@ func BenchmarkRecords(b *testing.B) {
 	tlsConfig, err := profile.LoadTLSConfig()
 	require.NoError(b, err)
 	const httpCallerCount = 64
-	f.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: httpCallerCount}}
+	f.httpClient = &http.Client{
+		Transport: &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: httpCallerCount},
+	}
 	f.loadKeys(b)
 
 	b.Run("get/sdk", func(b *testing.B) {

@@ -23,7 +23,10 @@ func newExchange(count int) []proto.Message {
 	for index := range count {
 		put := &Put{Key: fmt.Sprint("booking/NRV-", index), Value: bytes.Repeat([]byte{byte(index)}, 200)}
 		request.Transactions = append(request.Transactions, &Transaction{Operation: &Transaction_Put{Put: put}})
-		response.Results = append(response.Results, &Result{Status: Status_COMMITTED, Position: fmt.Sprint("carrier1:", 1e6+index), Version: uint64(index)})
+		response.Results = append(
+			response.Results,
+			&Result{Status: Status_COMMITTED, Position: fmt.Sprint("carrier1:", 1e6+index), Version: uint64(index)},
+		)
 	}
 	return []proto.Message{request, response}
 }

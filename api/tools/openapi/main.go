@@ -95,8 +95,9 @@ func rewriteSchemas(node any) {
 			delete(property, "format")
 			property["x-nullable"] = true
 			properties[name+apijson.EncodingSuffix] = object{
-				"type": "string", "enum": []string{"json", "text", "base64"},
-				"description": "Set to text or base64 if " + name + " is a string that stands for bytes that are not JSON.",
+				"type":        "string",
+				"enum":        []string{"json", "text", "base64"},
+				"description": "Set to text or base64 if " + name + " is a string that stands for bytes.",
 			}
 		}
 	}

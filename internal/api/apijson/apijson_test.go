@@ -47,8 +47,18 @@ func TestUnmarshalNamesTheField(t *testing.T) {
 
 func TestUnpairedSurrogateIsRefused(t *testing.T) {
 	for _, text := range []string{`"a\ud83d"`, `"\uDE00"`, `"\ud83d\ud83d\ude00"`, `"\\\ud83dx"`} {
-		require.ErrorContains(t, Unmarshal([]byte(`{"value":1,"key":`+text+`}`), &nerovav1.Put{}), "half of a surrogate pair", text)
-		require.ErrorContains(t, Unmarshal([]byte(`{"value_encoding":"text","value":`+text+`}`), &nerovav1.Put{}), "half of a surrogate pair", text)
+		require.ErrorContains(
+			t,
+			Unmarshal([]byte(`{"value":1,"key":`+text+`}`), &nerovav1.Put{}),
+			"half of a surrogate pair",
+			text,
+		)
+		require.ErrorContains(
+			t,
+			Unmarshal([]byte(`{"value_encoding":"text","value":`+text+`}`), &nerovav1.Put{}),
+			"half of a surrogate pair",
+			text,
+		)
 	}
 	put := &nerovav1.Put{}
 	require.NoError(t, Unmarshal([]byte(`{"value":1,"key":"\ufffd\uD83D\ude00\\ud83d"}`), put))
@@ -67,9 +77,16 @@ func TestBase64MayUseEitherAlphabetAndOmitPadding(t *testing.T) {
 func TestElementsOfAllListsAreLimited(t *testing.T) {
 	// With its own element, each transaction counts MaxListLength.
 	transaction := `{"update":{"deletes":[{}` + strings.Repeat(",{}", MaxListLength-2) + "]}}"
-	opening := `{"transactions":[` + transaction + strings.Repeat(","+transaction, nerovav1.MaxElementCount/MaxListLength-1)
+	opening := `{"transactions":[` + transaction + strings.Repeat(
+		","+transaction,
+		nerovav1.MaxElementCount/MaxListLength-1,
+	)
 	require.NoError(t, Unmarshal([]byte(opening+"]}"), &nerovav1.SubmitRequest{}))
-	require.ErrorContains(t, Unmarshal([]byte(opening+",{}]}"), &nerovav1.SubmitRequest{}), "more than 1000000 elements in all")
+	require.ErrorContains(
+		t,
+		Unmarshal([]byte(opening+",{}]}"), &nerovav1.SubmitRequest{}),
+		"more than 1000000 elements in all",
+	)
 }
 
 // FuzzDocument checks that any value gives valid JSON that decodes to the same bytes, apart from white
@@ -93,7 +110,11 @@ func FuzzDocument(f *testing.F) {
 
 func FuzzUnmarshal(f *testing.F) {
 	f.Add([]byte(handoffRequest))
-	f.Add([]byte(`{"transactions":[{"put":{"value":"AA==","value_encoding":"base64"}},{"call":{"payload":"AA=="}},null]}`))
+	f.Add(
+		[]byte(
+			`{"transactions":[{"put":{"value":"AA==","value_encoding":"base64"}},{"call":{"payload":"AA=="}},null]}`,
+		),
+	)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if request := (&nerovav1.SubmitRequest{}); Unmarshal(data, request) == nil {
 			require.True(t, json.Valid(Marshal(request)))

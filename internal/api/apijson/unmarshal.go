@@ -130,11 +130,17 @@ func readMessage(decoder *countingDecoder, message protoreflect.Message) error {
 }
 
 // findField returns the field called name, or the document field whose encoding name selects.
-func findField(fields protoreflect.FieldDescriptors, name string) (field protoreflect.FieldDescriptor, isEncoding bool) {
+func findField(
+	fields protoreflect.FieldDescriptors,
+	name string,
+) (field protoreflect.FieldDescriptor, isEncoding bool) {
 	if field = fields.ByName(protoreflect.Name(name)); field != nil && name != storedEncodingField {
 		return field, false
 	}
-	if field = fields.ByName(protoreflect.Name(strings.TrimSuffix(name, EncodingSuffix))); field != nil && isDocument(field) {
+	if field = fields.ByName(
+		protoreflect.Name(strings.TrimSuffix(name, EncodingSuffix)),
+	); field != nil &&
+		isDocument(field) {
 		return field, true
 	}
 	if field = fields.ByJSONName(name); field != nil && field.Name() == storedEncodingField {
@@ -200,7 +206,11 @@ func readList(decoder *countingDecoder, field protoreflect.FieldDescriptor, list
 }
 
 // readValue reads one value of field's type. If that is a message, it fills and returns empty.
-func readValue(decoder *countingDecoder, field protoreflect.FieldDescriptor, empty protoreflect.Value) (protoreflect.Value, error) {
+func readValue(
+	decoder *countingDecoder,
+	field protoreflect.FieldDescriptor,
+	empty protoreflect.Value,
+) (protoreflect.Value, error) {
 	var timestamp *timestamppb.Timestamp
 	if field.Message() != nil {
 		if timestamp, _ = empty.Message().Interface().(*timestamppb.Timestamp); timestamp == nil {
@@ -224,7 +234,10 @@ func readValue(decoder *countingDecoder, field protoreflect.FieldDescriptor, emp
 	if timestamp != nil {
 		parsed, err := timetext.ParseWithOffset(text)
 		if err != nil {
-			return empty, fmt.Errorf("%.80q is not an RFC 3339 time with an offset, such as 2026-07-01T14:00:00+02:00", text)
+			return empty, fmt.Errorf(
+				"%.80q is not an RFC 3339 time with an offset, such as 2026-07-01T14:00:00+02:00",
+				text,
+			)
 		}
 		return protoreflect.ValueOfMessage(timestamppb.New(parsed).ProtoReflect()), nil
 	}

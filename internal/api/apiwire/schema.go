@@ -48,7 +48,11 @@ func getSchema(descriptor protoreflect.MessageDescriptor) *Schema {
 	schema := &Schema{name: descriptor.Name()}
 	for index := range descriptor.Fields().Len() {
 		field := descriptor.Fields().Get(index)
-		described := fieldSchema{name: field.Name(), isText: field.Kind() == protoreflect.StringKind, isList: field.IsList()}
+		described := fieldSchema{
+			name:   field.Name(),
+			isText: field.Kind() == protoreflect.StringKind,
+			isList: field.IsList(),
+		}
 		if field.Message() != nil {
 			described.message = getSchema(field.Message())
 		}

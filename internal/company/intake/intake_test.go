@@ -26,7 +26,12 @@ func newLeader() (*Intake, chan []byte) {
 }
 
 func makeRequest(scope contract.Scope, id string, payloadBytes int) []byte {
-	record, _ := replica.EncodeRequest(scope, replica.NewRequestKey(id), 0, []ledger.Transaction{{Payload: make([]byte, payloadBytes)}})
+	record, _ := replica.EncodeRequest(
+		scope,
+		replica.NewRequestKey(id),
+		0,
+		[]ledger.Transaction{{Payload: make([]byte, payloadBytes)}},
+	)
 	return record
 }
 

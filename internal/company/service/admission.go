@@ -36,7 +36,10 @@ func (c *Core) measureBacklogs(now time.Time) {
 		state := &c.scopes[scope]
 		state.backlogDelay = 0
 		state.recentBytes -= state.recentBytes / int(maxBacklogDelays[scope]/checkInterval)
-		oldest := slices.IndexFunc(c.calls, func(call *Call) bool { return call.scope == scope && !call.needsSharedRows })
+		oldest := slices.IndexFunc(
+			c.calls,
+			func(call *Call) bool { return call.scope == scope && !call.needsSharedRows },
+		)
 		if oldest >= 0 && now.Sub(state.lastApplyTime) < stallTimeout {
 			state.backlogDelay = now.Sub(c.calls[oldest].startTime)
 		}

@@ -20,7 +20,10 @@ type noticeReceiver struct {
 // HandleForwarded reports that the node called peer has sent message, of a Dispatch, to this node.
 func (c *Core) HandleForwarded(now time.Time, peer string, message []byte) {
 	if replica.IsSharedRecord(message) {
-		c.noticeReceivers = slices.DeleteFunc(c.noticeReceivers, func(known noticeReceiver) bool { return known.name == peer })
+		c.noticeReceivers = slices.DeleteFunc(
+			c.noticeReceivers,
+			func(known noticeReceiver) bool { return known.name == peer },
+		)
 		c.noticeReceivers = append(c.noticeReceivers, noticeReceiver{peer, now.Add(noticeTimeout)})
 	}
 }

@@ -31,12 +31,19 @@ func (s *Service) GetRequest(ctx context.Context, id string, consistency Consist
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	// After a timeout the request is still pending, and the second read reports any other failure.
-	_, _ = s.WaitForProgress(waitContext, func(progress *replica.Progress) bool { return isFinal(state, s.GetCertifiedSize(progress)) })
+	_, _ = s.WaitForProgress(
+		waitContext,
+		func(progress *replica.Progress) bool { return isFinal(state, s.GetCertifiedSize(progress)) },
+	)
 	response, _, err = s.readRequest(ctx, key, Consistency{})
 	return response, err
 }
 
-func (s *Service) readRequest(ctx context.Context, key replica.RequestKey, consistency Consistency) (response Response, state replica.RequestState, err error) {
+func (s *Service) readRequest(
+	ctx context.Context,
+	key replica.RequestKey,
+	consistency Consistency,
+) (response Response, state replica.RequestState, err error) {
 	response = Response{IsPending: true}
 	wasAwaited := s.IsAwaited(key)
 	err = s.Query(ctx, consistency, func(query *replica.Query) (err error) {
@@ -91,7 +98,8 @@ func (s *Service) describeUnknownID(isDated bool, progress *replica.Progress) er
 	switch {
 	case !isDated:
 		return fmt.Errorf("%w; the request may still arrive, but the id is not a UUIDv7, so a private write under it "+
-			"may also have committed over %s ago, and would then run again", ErrRequestNotFound, s.options.RequestWindow)
+			"may also have committed over %s ago, and would then run again",
+			ErrRequestNotFound, s.options.RequestWindow)
 	case len(progress.GenerationStarts) > 1:
 		return fmt.Errorf("%w; the request may still arrive, and a shared write that was sent before the company's "+
 			"restore from a backup may have committed", ErrRequestNotFound)

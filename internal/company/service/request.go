@@ -108,8 +108,11 @@ func NewCall(contracts execution.Registry, progress *replica.Progress, request R
 func checkActivation(progress *replica.Progress, transactions []ledger.Transaction) error {
 	for _, transaction := range transactions {
 		if name := transaction.Contract; !execution.IsBuiltIn(name) && progress.Rules.Contracts[name] == 0 {
-			return fmt.Errorf("%w: the contract %s becomes active once every node of the company is connected and has it",
-				ErrUnavailable, name)
+			return fmt.Errorf(
+				"%w: the contract %s becomes active once every node of the company is connected and has it",
+				ErrUnavailable,
+				name,
+			)
 		}
 	}
 	return nil

@@ -167,7 +167,10 @@ func (s *Service) GetCertifiedSize(progress *replica.Progress) uint64 {
 // write that the node has acknowledged. It fails as WaitForProgress does.
 func (s *Service) WaitForCertificate(ctx context.Context) error {
 	acknowledgedSize := s.certifiedSize.Load()
-	_, err := s.WaitForProgress(ctx, func(progress *replica.Progress) bool { return progress.Certificate.Size >= acknowledgedSize })
+	_, err := s.WaitForProgress(
+		ctx,
+		func(progress *replica.Progress) bool { return progress.Certificate.Size >= acknowledgedSize },
+	)
 	return err
 }
 
@@ -205,11 +208,18 @@ func (s *Service) getChangeChannel() <-chan struct{} {
 
 // WaitForProgress returns the first progress that satisfies isReached. It fails
 // when ctx ends, or the node is or becomes unavailable.
-func (s *Service) WaitForProgress(ctx context.Context, isReached func(*replica.Progress) bool) (*replica.Progress, error) {
+func (s *Service) WaitForProgress(
+	ctx context.Context,
+	isReached func(*replica.Progress) bool,
+) (*replica.Progress, error) {
 	return s.waitForProgress(ctx, isReached, s.CheckAvailable)
 }
 
-func (s *Service) waitForProgress(ctx context.Context, isReached func(*replica.Progress) bool, check func() error) (*replica.Progress, error) {
+func (s *Service) waitForProgress(
+	ctx context.Context,
+	isReached func(*replica.Progress) bool,
+	check func() error,
+) (*replica.Progress, error) {
 	for changed := (<-chan struct{})(nil); ; changed = s.getChangeChannel() {
 		if err := check(); err != nil {
 			return nil, err
@@ -234,7 +244,11 @@ func (s *Service) WaitForReadIndex(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w: no read index: %w", ErrUnavailable, err)
 	}
-	_, err = s.waitForProgress(ctx, func(progress *replica.Progress) bool { return progress.AppliedIndex >= index }, ctx.Err)
+	_, err = s.waitForProgress(
+		ctx,
+		func(progress *replica.Progress) bool { return progress.AppliedIndex >= index },
+		ctx.Err,
+	)
 	return err
 }
 
@@ -263,7 +277,10 @@ func (s *Service) Query(ctx context.Context, consistency Consistency, read func(
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
-		if _, err := s.WaitForProgress(ctx, func(progress *replica.Progress) bool { return progress.GetSize(scope) > position.Index }); err != nil {
+		if _, err := s.WaitForProgress(
+			ctx,
+			func(progress *replica.Progress) bool { return progress.GetSize(scope) > position.Index },
+		); err != nil {
 			return err
 		}
 	}

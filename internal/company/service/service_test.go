@@ -49,11 +49,18 @@ func newCompanyHarness(t *testing.T, company string) *harness {
 	h := &harness{T: t}
 	contracts, err := execution.NewRegistry(records.Contract{}, custody.Contract{}, governance.Contract{})
 	require.NoError(t, err)
-	h.service = service.New(service.Options{NodeName: "node1", Contracts: contracts, RequestWindow: time.Hour, Send: func(_ string, record []byte) {
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		h.sent = append(h.sent, record)
-	}})
+	h.service = service.New(
+		service.Options{
+			NodeName:      "node1",
+			Contracts:     contracts,
+			RequestWindow: time.Hour,
+			Send: func(_ string, record []byte) {
+				h.mutex.Lock()
+				defer h.mutex.Unlock()
+				h.sent = append(h.sent, record)
+			},
+		},
+	)
 	secret := ledger.NewSecret([32]byte{})
 	h.replica, err = replica.Open(replica.Options{
 		Company: company, Genesis: consortiumtest.New("pbft", 4, 1).Config, Secret: secret, Contracts: contracts,
@@ -70,7 +77,14 @@ func newCompanyHarness(t *testing.T, company string) *harness {
 }
 
 func (h *harness) changeLeader(name string) {
-	h.service.HandleStatus(companylog.Status{Leader: name, Term: h.service.GetView().Term + 1, Role: companylog.RoleFollower, IsReady: true})
+	h.service.HandleStatus(
+		companylog.Status{
+			Leader:  name,
+			Term:    h.service.GetView().Term + 1,
+			Role:    companylog.RoleFollower,
+			IsReady: true,
+		},
+	)
 }
 
 func (h *harness) takeSent() (records [][]byte) {
@@ -82,7 +96,13 @@ func (h *harness) takeSent() (records [][]byte) {
 
 func (h *harness) commit(records ...[]byte) replica.Output {
 	h.index++
-	output, err := h.replica.Apply(h.index, replica.EncodeLogEntry(replica.Stamp{Time: time.Now().Add(h.leaderClockOffset), Elapsed: h.elapsed, RequestWindow: time.Hour}, records))
+	output, err := h.replica.Apply(
+		h.index,
+		replica.EncodeLogEntry(
+			replica.Stamp{Time: time.Now().Add(h.leaderClockOffset), Elapsed: h.elapsed, RequestWindow: time.Hour},
+			records,
+		),
+	)
 	require.NoError(h, err)
 	h.service.HandleApplied(output)
 	return output
@@ -104,7 +124,14 @@ func (h *harness) commitAgentRecord(record agentlog.Record) replica.Output {
 func (h *harness) submit(id string, transaction ledger.Transaction, timeout time.Duration) chan answer {
 	answers := make(chan answer, 1)
 	request := service.Request{ID: id, Transactions: []ledger.Transaction{transaction}}
-	require.NoError(h, h.service.Submit(request, timeout, func(response service.Response, err error) { answers <- answer{response, err} }))
+	require.NoError(
+		h,
+		h.service.Submit(
+			request,
+			timeout,
+			func(response service.Response, err error) { answers <- answer{response, err} },
+		),
+	)
 	return answers
 }
 
@@ -137,7 +164,11 @@ func TestSharedRequestIsAnsweredOnlyAfterItsCertificate(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, response.IsPending)
 
-		certificateRecord := agentlog.Record{Barrier: barrier, Sequence: 2, Certificates: []ledger.Certificate{{Checkpoint: checkpoint}}}
+		certificateRecord := agentlog.Record{
+			Barrier:      barrier,
+			Sequence:     2,
+			Certificates: []ledger.Certificate{{Checkpoint: checkpoint}},
+		}
 		if isCommitted {
 			h.commitAgentRecord(certificateRecord)
 		} else {
@@ -176,7 +207,15 @@ func TestTimeoutIsPendingAndARetryGetsTheFirstResult(t *testing.T) {
 	require.ErrorIs(t, err, service.ErrRequestNotFound)
 	size := h.commit(h.takeSent()...).Progress.PrivateSize
 
-	retry, conflict := h.submit("a", h.makePut([]byte("1")), time.Hour), h.submit("a", h.makePut([]byte("2")), time.Hour)
+	retry, conflict := h.submit(
+		"a",
+		h.makePut([]byte("1")),
+		time.Hour,
+	), h.submit(
+		"a",
+		h.makePut([]byte("2")),
+		time.Hour,
+	)
 	require.Equal(t, size, h.commit(h.takeSent()...).Progress.PrivateSize)
 	require.Equal(t, size-1, (<-retry).First.Index)
 	require.ErrorIs(t, (<-conflict).err, service.ErrRequestConflict)
@@ -188,7 +227,10 @@ func TestOverloadIsRefusedForOneScopeOnly(t *testing.T) {
 	var err error
 	for count := 0; err == nil; count++ {
 		require.Less(t, count, 1000)
-		request := service.Request{ID: strconv.Itoa(count), Transactions: []ledger.Transaction{h.makePut(make([]byte, records.MaxValueBytes))}}
+		request := service.Request{
+			ID:           strconv.Itoa(count),
+			Transactions: []ledger.Transaction{h.makePut(make([]byte, records.MaxValueBytes))},
+		}
 		err = h.service.Submit(request, time.Hour, func(service.Response, error) {})
 	}
 	require.ErrorIs(t, err, service.ErrOverloaded)
@@ -197,7 +239,11 @@ func TestOverloadIsRefusedForOneScopeOnly(t *testing.T) {
 
 func TestCompanyThatIsNotAMemberIsRefusedOnlySharedWrites(t *testing.T) {
 	h := newCompanyHarness(t, "outsider")
-	err := h.service.Submit(service.Request{ID: "a", Transactions: []ledger.Transaction{h.makeRegistration()}}, time.Hour, nil)
+	err := h.service.Submit(
+		service.Request{ID: "a", Transactions: []ledger.Transaction{h.makeRegistration()}},
+		time.Hour,
+		nil,
+	)
 	require.ErrorIs(t, err, service.ErrUnavailable)
 	require.ErrorContains(t, err, "outsider is not a member in epoch 0")
 	require.Empty(t, h.takeSent())

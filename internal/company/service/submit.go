@@ -54,7 +54,11 @@ func (s *Service) SubmitAndWait(ctx context.Context, request Request, timeout ti
 		err      error
 	}
 	results := make(chan result, 1)
-	if err := s.Submit(request, timeout, func(response Response, err error) { results <- result{response, err} }); err != nil {
+	if err := s.Submit(
+		request,
+		timeout,
+		func(response Response, err error) { results <- result{response, err} },
+	); err != nil {
 		return Response{}, err
 	}
 	select {

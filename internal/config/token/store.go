@@ -103,7 +103,8 @@ func (l *loader) loadFile() (*loadResult, error) {
 	return &loadResult{grants: grants, err: err}, nil
 }
 
-// readContents returns the previous contents if a read fails, as with no free file descriptor, and the file is unchanged.
+// readContents returns the previous contents if a read fails, as with no free file descriptor, and the
+// file is unchanged.
 func (l *loader) readContents() ([]byte, error) {
 	info, err := os.Stat(l.path)
 	if err != nil {
@@ -112,7 +113,8 @@ func (l *loader) readContents() ([]byte, error) {
 	data, err := l.readFile(l.path)
 	if err == nil {
 		l.data, l.info = data, info
-	} else if l.info == nil || !os.SameFile(info, l.info) || info.Size() != l.info.Size() || !info.ModTime().Equal(l.info.ModTime()) {
+	} else if l.info == nil || !os.SameFile(info, l.info) ||
+		info.Size() != l.info.Size() || !info.ModTime().Equal(l.info.ModTime()) {
 		return nil, err
 	}
 	return l.data, nil

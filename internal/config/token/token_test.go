@@ -47,7 +47,12 @@ func TestChangesApplyWithoutReopening(t *testing.T) {
 
 func TestInvalidFileRevokesButGrantsNothing(t *testing.T) {
 	formatEntry := func(name, level string) string {
-		return fmt.Sprintf("[[tokens]]\nname = '%s'\nlevel = '%s'\nsha256 = '%x'\n", name, level, sha256.Sum256([]byte(tokenPrefix+name)))
+		return fmt.Sprintf(
+			"[[tokens]]\nname = '%s'\nlevel = '%s'\nsha256 = '%x'\n",
+			name,
+			level,
+			sha256.Sum256([]byte(tokenPrefix+name)),
+		)
 	}
 	const header, typo = "version = 1\n", "[[tokens]]\nname = 'unclosed\n"
 	first, second := formatEntry("first", "write"), formatEntry("second", "write")

@@ -143,7 +143,11 @@ func (s *Server) authenticateRequest(handler http.Handler) http.Handler {
 			return
 		}
 		if presented.bearerToken == "" && new(http.CrossOriginProtection).Check(request) != nil {
-			writeHTTPError(writer, request, status.Error(codes.PermissionDenied, "a cross-origin request from a browser needs a bearer token"))
+			writeHTTPError(
+				writer,
+				request,
+				status.Error(codes.PermissionDenied, "a cross-origin request from a browser needs a bearer token"),
+			)
 			return
 		}
 		if err := socket.beginCall(); err != nil {

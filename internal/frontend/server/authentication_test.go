@@ -16,10 +16,17 @@ import (
 
 func TestCertificateExpiresOnAnOpenConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pair, err := pki.IssueClientCertificate(pkitest.NewAuthority(t, "carrier1").KeyPair, "gate", time.Now().Add(time.Hour))
+		pair, err := pki.IssueClientCertificate(
+			pkitest.NewAuthority(t, "carrier1").KeyPair,
+			"gate",
+			time.Now().Add(time.Hour),
+		)
 		require.NoError(t, err)
 		path := filepath.Join(t.TempDir(), "tokens.toml")
-		require.NoError(t, token.AddCertificate(path, token.Grant{Name: "gate", Level: token.LevelRead}, pair.Certificate))
+		require.NoError(
+			t,
+			token.AddCertificate(path, token.Grant{Name: "gate", Level: token.LevelRead}, pair.Certificate),
+		)
 		tokens, err := token.Open(path, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
 		presented := &credential{tokens: tokens, certificate: pair.Certificate}

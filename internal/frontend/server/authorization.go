@@ -89,8 +89,12 @@ func authorizeWrite(grant *token.Grant, transaction *nerovav1.Transaction) error
 	}
 	hasOperations := contractName == records.Name || contractName == custody.Name || contractName == governance.Name
 	if transaction.GetCall() != nil && hasOperations {
-		return fmt.Errorf("%w: credential %q is scoped, so it must name an operation instead of calling the contract %s",
-			token.ErrDenied, grant.Name, contractName)
+		return fmt.Errorf(
+			"%w: credential %q is scoped, so it must name an operation instead of calling the contract %s",
+			token.ErrDenied,
+			grant.Name,
+			contractName,
+		)
 	}
 	if transaction.GetUpdate() == nil {
 		if err := grant.CheckOperation(transaction.GetOperationName()); err != nil {
@@ -139,7 +143,11 @@ func authorizeOutcome(grant *token.Grant, scope contract.Scope, transaction ledg
 	}
 	if authorizeWrite(grant, describeTransaction(transaction, scope)) != nil {
 		// The cause would name the transaction's key.
-		return fmt.Errorf("%w: the request has a transaction outside the scope of credential %q", token.ErrDenied, grant.Name)
+		return fmt.Errorf(
+			"%w: the request has a transaction outside the scope of credential %q",
+			token.ErrDenied,
+			grant.Name,
+		)
 	}
 	return nil
 }

@@ -97,7 +97,10 @@ func TestScopedTokens(t *testing.T) {
 		position := clustertest.Commit(t, writer,
 			client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(2)}),
 			client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(3)})).Position
-		page, err := admin.ListEntries(t.Context(), &nerovav1.ListEntriesRequest{MinimumPosition: position, IncludeRaw: true})
+		page, err := admin.ListEntries(
+			t.Context(),
+			&nerovav1.ListEntriesRequest{MinimumPosition: position, IncludeRaw: true},
+		)
 		require.NoError(t, err)
 		var senders []string
 		for _, entry := range page.Entries {

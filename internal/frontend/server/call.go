@@ -72,7 +72,10 @@ func (c *call) beginResponse(byteCount int) (*reservation, error) {
 	if reserved == nil {
 		reserved = &reservation{pool: c.budget.points}
 	}
-	if err := reserved.resize(byteCount + callOverheadBytes); err != nil && !c.isWritten && byteCount > smallResponseBytes {
+	if err := reserved.resize(
+		byteCount + callOverheadBytes,
+	); err != nil && !c.isWritten &&
+		byteCount > smallResponseBytes {
 		reserved.release()
 		return nil, err
 	}

@@ -11,7 +11,10 @@ import (
 )
 
 // GetConfiguration implements nerovav1.LedgerServer.
-func (a *ledgerAPI) GetConfiguration(ctx context.Context, request *nerovav1.GetConfigurationRequest) (*nerovav1.Configuration, error) {
+func (a *ledgerAPI) GetConfiguration(
+	ctx context.Context,
+	request *nerovav1.GetConfigurationRequest,
+) (*nerovav1.Configuration, error) {
 	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.Configuration, error) {
 		keyring := query.GetProgress().Keyring
 		config := keyring.Config
@@ -51,7 +54,10 @@ func describeProposal(proposal *governance.Proposal, current *consortium.Config)
 }
 
 // ListEvidence implements nerovav1.LedgerServer.
-func (a *ledgerAPI) ListEvidence(ctx context.Context, request *nerovav1.ListEvidenceRequest) (*nerovav1.ListEvidenceResponse, error) {
+func (a *ledgerAPI) ListEvidence(
+	ctx context.Context,
+	request *nerovav1.ListEvidenceRequest,
+) (*nerovav1.ListEvidenceResponse, error) {
 	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.ListEvidenceResponse, error) {
 		recorded, err := evidence.ListRecords(query.GetScan(evidence.Name))
 		response := &nerovav1.ListEvidenceResponse{}

@@ -76,8 +76,14 @@ func describeContainer(source *custodyquery.Source, container *custody.Container
 			return nil, err
 		}
 		described.Holds = append(described.Holds, &nerovav1.Hold{
-			Position: formatSharedPosition(config, hold.Index), Issuer: hold.Issuer, Reason: entry.Operation.Event.Remark,
-			Scope: holdScopeNames[hold.Scope], DetailsAccess: nerovav1.DetailsAccess(entry.Access),
+			Position: formatSharedPosition(
+				config,
+				hold.Index,
+			),
+			Issuer:        hold.Issuer,
+			Reason:        entry.Operation.Event.Remark,
+			Scope:         holdScopeNames[hold.Scope],
+			DetailsAccess: nerovav1.DetailsAccess(entry.Access),
 		})
 	}
 	return described, nil
@@ -148,15 +154,26 @@ func (a *ledgerAPI) ListCorrections(
 	}
 	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.ListCorrectionsResponse, error) {
 		progress := query.GetProgress()
-		company, clock := cmp.Or(normalizeCompanyName(request.Company), progress.Company), custodyquery.GetClock(&progress)
+		company, clock := cmp.Or(
+			normalizeCompanyName(request.Company),
+			progress.Company,
+		), custodyquery.GetClock(
+			&progress,
+		)
 		page, err := custody.ListCorrections(query.GetScan(custody.Name), company, clock, after, pageSize)
 		response := &nerovav1.ListCorrectionsResponse{NextPageToken: formatPageToken(request, page.Next)}
 		for _, correction := range page.Items {
 			response.Corrections = append(response.Corrections, &nerovav1.Correction{
-				Position: formatSharedPosition(clock.Config, correction.Index), Container: correction.Container,
-				HandoffPosition: formatSharedPosition(clock.Config, correction.HandoffIndex), Proposer: correction.Proposer,
-				Counterparty: correction.Counterparty, Reverse: correction.Reverse,
-				Expiry: newTimestamp(correction.Expiry),
+				Position:  formatSharedPosition(clock.Config, correction.Index),
+				Container: correction.Container,
+				HandoffPosition: formatSharedPosition(
+					clock.Config,
+					correction.HandoffIndex,
+				),
+				Proposer:     correction.Proposer,
+				Counterparty: correction.Counterparty,
+				Reverse:      correction.Reverse,
+				Expiry:       newTimestamp(correction.Expiry),
 			})
 		}
 		return response, err

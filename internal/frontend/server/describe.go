@@ -53,7 +53,11 @@ func fillResult(result *nerovav1.Result, contractName string, index uint64, outc
 		}
 	case governance.Name:
 		if output, err := governance.DecodeOutput(outcome.Output); err == nil {
-			result.Approvals = &nerovav1.Approvals{ProposalId: output.ID.String(), Count: output.ApprovalCount, RequiredCount: output.RequiredCount}
+			result.Approvals = &nerovav1.Approvals{
+				ProposalId:    output.ID.String(),
+				Count:         output.ApprovalCount,
+				RequiredCount: output.RequiredCount,
+			}
 			if output.IsEnacted() {
 				result.Action = nerovav1.ActionEnacted
 			} else if output.IsAwaitingReadiness {
@@ -69,13 +73,21 @@ func fillResult(result *nerovav1.Result, contractName string, index uint64, outc
 func describeStoredEntry(
 	progress *replica.Progress, scope contract.Scope, index uint64, entry *ledger.Entry, includeRaw bool,
 ) *nerovav1.Entry {
-	described := &nerovav1.Entry{Position: progress.GetPosition(scope, index).String(), Origin: entry.Origin, Time: newTimestamp(entry.Time)}
+	described := &nerovav1.Entry{
+		Position: progress.GetPosition(scope, index).String(),
+		Origin:   entry.Origin,
+		Time:     newTimestamp(entry.Time),
+	}
 	if index > 0 {
 		addLink(described, nerovav1.RelationPrevious, progress.GetPosition(scope, index-1).String())
 	}
 	if scope == contract.Private {
 		if described.Origin = progress.Company; entry.SharedSize > 0 {
-			addLink(described, nerovav1.RelationShared, formatSharedPosition(progress.Keyring.Config, entry.SharedSize-1))
+			addLink(
+				described,
+				nerovav1.RelationShared,
+				formatSharedPosition(progress.Keyring.Config, entry.SharedSize-1),
+			)
 		}
 	}
 	if includeRaw {
@@ -88,7 +100,11 @@ func describeStoredEntry(
 		described.Result = &nerovav1.Result{Position: described.Position}
 		fillResult(described.Result, entry.Transaction.Contract, index, entry.Outcome)
 		if entry.LinkedIndex != 0 {
-			addLink(described, nerovav1.RelationTransfer, formatSharedPosition(progress.Keyring.Config, entry.LinkedIndex))
+			addLink(
+				described,
+				nerovav1.RelationTransfer,
+				formatSharedPosition(progress.Keyring.Config, entry.LinkedIndex),
+			)
 		}
 	case ledger.KindConfiguration:
 		described.Kind, described.Config = nerovav1.EntryKind_CONFIGURATION, entry.Config
@@ -98,7 +114,11 @@ func describeStoredEntry(
 		described.Kind = nerovav1.EntryKind_OPENING
 	case ledger.KindWeave:
 		described.Kind = nerovav1.EntryKind_WEAVE
-		described.Weave = &nerovav1.Weave{SharedStart: entry.SharedStart, SharedSize: entry.SharedSize, SharedRoot: hex.EncodeToString(entry.SharedRoot[:])}
+		described.Weave = &nerovav1.Weave{
+			SharedStart: entry.SharedStart,
+			SharedSize:  entry.SharedSize,
+			SharedRoot:  hex.EncodeToString(entry.SharedRoot[:]),
+		}
 	case ledger.KindAnchor:
 		described.Kind, described.AnchorBatchNumber = nerovav1.EntryKind_ANCHOR, new(entry.BatchNumber)
 		described.AnchorSenders = describeSenders(entry.Senders)
@@ -128,7 +148,10 @@ func describeSlot(entry *ledger.Entry) *nerovav1.Slot {
 	slot := &nerovav1.Slot{Epoch: entry.Epoch, Number: entry.Slot}
 	for _, batch := range entry.Batches {
 		slot.Batches = append(slot.Batches, &nerovav1.Batch{
-			Origin: batch.Origin, Number: batch.Number, TransactionCount: uint32(batch.TransactionCount), Anchor: hex.EncodeToString(batch.Anchor[:]),
+			Origin:           batch.Origin,
+			Number:           batch.Number,
+			TransactionCount: uint32(batch.TransactionCount),
+			Anchor:           hex.EncodeToString(batch.Anchor[:]),
 		})
 	}
 	return slot
@@ -148,7 +171,11 @@ func describeTransaction(transaction ledger.Transaction, scope contract.Scope) *
 			return describeGovernanceOperation(&operation)
 		}
 	}
-	call := &nerovav1.ContractCall{Contract: sanitizeText(transaction.Contract), Payload: transaction.Payload, Shared: scope == contract.Shared}
+	call := &nerovav1.ContractCall{
+		Contract: sanitizeText(transaction.Contract),
+		Payload:  transaction.Payload,
+		Shared:   scope == contract.Shared,
+	}
 	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Call{Call: call}}
 }
 
@@ -191,10 +218,16 @@ func describeRecordsOperation(operation records.Operation) *nerovav1.Transaction
 		return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Delete{Delete: update.Deletes[0]}}
 	}
 	for _, condition := range conditions {
-		update.VersionConditions = append(update.VersionConditions, &nerovav1.VersionCondition{Key: condition.Key, Version: condition.Version})
+		update.VersionConditions = append(
+			update.VersionConditions,
+			&nerovav1.VersionCondition{Key: condition.Key, Version: condition.Version},
+		)
 	}
 	for _, condition := range operation.HolderConditions {
-		update.HolderConditions = append(update.HolderConditions, &nerovav1.HolderCondition{Container: condition.Container, Holder: condition.Holder})
+		update.HolderConditions = append(
+			update.HolderConditions,
+			&nerovav1.HolderCondition{Container: condition.Container, Holder: condition.Holder},
+		)
 	}
 	return &nerovav1.Transaction{Operation: &nerovav1.Transaction_Update{Update: update}}
 }

@@ -19,7 +19,11 @@ import (
 
 // encodeTransactions converts a request's transactions to contract payloads, which it appends to
 // buffer. Its error lists every invalid transaction.
-func encodeTransactions(contracts execution.Registry, buffer []byte, transactions transactionList) ([]ledger.Transaction, []byte, error) {
+func encodeTransactions(
+	contracts execution.Registry,
+	buffer []byte,
+	transactions transactionList,
+) ([]ledger.Transaction, []byte, error) {
 	encoded := make([]ledger.Transaction, transactions.getCount())
 	var invalid invalidTransactionsError
 	for index := range encoded {
@@ -30,7 +34,10 @@ func encodeTransactions(contracts execution.Registry, buffer []byte, transaction
 			contractName, extended, err = appendPayload(contracts, buffer, transaction)
 		}
 		if err != nil {
-			invalid = append(invalid, &nerovav1.InvalidTransaction{Index: uint32(index), Message: strings.Clone(err.Error())})
+			invalid = append(
+				invalid,
+				&nerovav1.InvalidTransaction{Index: uint32(index), Message: strings.Clone(err.Error())},
+			)
 			continue
 		}
 		encoded[index], buffer = ledger.Transaction{Contract: contractName, Payload: extended[len(buffer):]}, extended
@@ -41,7 +48,11 @@ func encodeTransactions(contracts execution.Registry, buffer []byte, transaction
 	return encoded, buffer, nil
 }
 
-func appendPayload(contracts execution.Registry, buffer []byte, transaction *nerovav1.Transaction) (contractName string, extended []byte, err error) {
+func appendPayload(
+	contracts execution.Registry,
+	buffer []byte,
+	transaction *nerovav1.Transaction,
+) (contractName string, extended []byte, err error) {
 	switch operation := transaction.GetOperation().(type) {
 	case nil:
 		return "", nil, errors.New("the transaction has no operation")
@@ -49,7 +60,11 @@ func appendPayload(contracts execution.Registry, buffer []byte, transaction *ner
 		extended, err = appendWrite(buffer, parsePut(operation.Put), operation.Put.ExpectedVersion)
 		return records.Name, extended, err
 	case *nerovav1.Transaction_Delete:
-		extended, err = appendWrite(buffer, records.Write{Key: operation.Delete.Key, Delete: true}, operation.Delete.ExpectedVersion)
+		extended, err = appendWrite(
+			buffer,
+			records.Write{Key: operation.Delete.Key, Delete: true},
+			operation.Delete.ExpectedVersion,
+		)
 		return records.Name, extended, err
 	case *nerovav1.Transaction_Increment:
 		extended, err = appendUpdate(buffer, &nerovav1.Update{Increments: []*nerovav1.Increment{operation.Increment}})
@@ -92,7 +107,10 @@ func appendUpdate(buffer []byte, update *nerovav1.Update) ([]byte, error) {
 	addWrite := func(write records.Write, expectedVersion *uint64) {
 		operation.Writes, isWritten[write.Key] = append(operation.Writes, write), true
 		if expectedVersion != nil {
-			operation.VersionConditions = append(operation.VersionConditions, records.VersionCondition{Key: write.Key, Version: *expectedVersion})
+			operation.VersionConditions = append(
+				operation.VersionConditions,
+				records.VersionCondition{Key: write.Key, Version: *expectedVersion},
+			)
 		}
 	}
 	for _, put := range update.Puts {
@@ -111,14 +129,20 @@ func appendUpdate(buffer []byte, update *nerovav1.Update) ([]byte, error) {
 		operation.Increments = append(operation.Increments, parseIncrement(increment))
 	}
 	for _, condition := range update.VersionConditions {
-		operation.VersionConditions = append(operation.VersionConditions, records.VersionCondition{Key: condition.Key, Version: condition.Version})
+		operation.VersionConditions = append(
+			operation.VersionConditions,
+			records.VersionCondition{Key: condition.Key, Version: condition.Version},
+		)
 	}
 	for _, condition := range update.HolderConditions {
 		number, err := custody.NormalizeMarking(condition.Container)
 		if err != nil {
 			return nil, err
 		}
-		operation.HolderConditions = append(operation.HolderConditions, records.HolderCondition{Container: number, Holder: normalizeCompanyName(condition.Holder)})
+		operation.HolderConditions = append(
+			operation.HolderConditions,
+			records.HolderCondition{Container: number, Holder: normalizeCompanyName(condition.Holder)},
+		)
 	}
 	return operation.Append(buffer)
 }

@@ -57,7 +57,10 @@ func TestEveryFieldSurvivesEncoding(t *testing.T) {
 }
 
 func TestContainerOfAHolderConditionIsNormalized(t *testing.T) {
-	transaction := parseTransaction(t, `{"update":{"deletes":[{"key":"a"}],"holder_conditions":[{"container":"csqu 305438-3","holder":"port1"}]}}`)
+	transaction := parseTransaction(
+		t,
+		`{"update":{"deletes":[{"key":"a"}],"holder_conditions":[{"container":"csqu 305438-3","holder":"port1"}]}}`,
+	)
 	encoded, _, err := encodeTransactions(nil, nil, decodedTransactions{transaction})
 	require.NoError(t, err)
 	require.Equal(t, "CSQU3054383", describeEncoded(transaction, encoded[0]).GetUpdate().HolderConditions[0].Container)
@@ -88,7 +91,11 @@ func TestProposalThatWouldPublishAPrivateKeyOrDropAFieldIsRefused(t *testing.T) 
 		"PRIVATE KEY":     fmt.Sprintf(`{"update":[{"name":"port1","ca_certificates":%q}]}`, withKey),
 		"duplicate field": `{"remove":["port1"],"remove":["port2"]}`,
 	} {
-		_, _, err := encodeTransactions(nil, nil, decodedTransactions{parseTransaction(t, `{"propose":{"change":`+change+`}}`)})
+		_, _, err := encodeTransactions(
+			nil,
+			nil,
+			decodedTransactions{parseTransaction(t, `{"propose":{"change":`+change+`}}`)},
+		)
 		require.ErrorContains(t, err, expected)
 	}
 }
@@ -99,7 +106,11 @@ func TestProposalThatEmptiesAListShowsIt(t *testing.T) {
 	transaction := parseTransaction(t, text)
 	encoded, _, err := encodeTransactions(nil, nil, decodedTransactions{transaction})
 	require.NoError(t, err)
-	require.Equal(t, string(transaction.GetPropose().Change), string(describeEncoded(transaction, encoded[0]).GetPropose().Change))
+	require.Equal(
+		t,
+		string(transaction.GetPropose().Change),
+		string(describeEncoded(transaction, encoded[0]).GetPropose().Change),
+	)
 }
 
 // FuzzEncodeTransaction checks that no client message panics, and that an accepted one has a typed form.

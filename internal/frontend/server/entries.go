@@ -70,7 +70,8 @@ func (a *ledgerAPI) parseAfter(view nerovav1.View, after string) (*ledger.Positi
 		return nil, nil
 	}
 	position, err := a.parsePosition("after", after)
-	if err == nil && (view == nerovav1.View_SHARED && !position.IsShared() || view == nerovav1.View_PRIVATE && position.IsShared()) {
+	if err == nil &&
+		(view == nerovav1.View_SHARED && !position.IsShared() || view == nerovav1.View_PRIVATE && position.IsShared()) {
 		err = newInvalidArgument("after", fmt.Errorf("%s is not in the view %s", position, view))
 	}
 	return &position, err
@@ -116,7 +117,8 @@ func (c *viewCursor) readPage(
 	page, progress := &nerovav1.EntryPage{}, query.GetProgress()
 	var last ledger.Position
 	examinedCount, isAtBoundary := 0, false
-	for byteCount := 0; !isAtBoundary && len(page.Entries) < pageSize && byteCount < maxPageBytes && examinedCount < maxExaminedEntryCount; examinedCount++ {
+	for byteCount := 0; !isAtBoundary && len(page.Entries) < pageSize &&
+		byteCount < maxPageBytes && examinedCount < maxExaminedEntryCount; examinedCount++ {
 		reader, entry, err := c.selectNext(&private, &shared)
 		if err != nil {
 			return nil, err
@@ -124,7 +126,9 @@ func (c *viewCursor) readPage(
 		if page.AtEnd = entry == nil; page.AtEnd {
 			break
 		}
-		if isTransaction := entry.Kind == ledger.KindShared || entry.Kind == ledger.KindPrivate; isTransaction || !filter.GetTransactionsOnly() {
+		if isTransaction := entry.Kind == ledger.KindShared ||
+			entry.Kind == ledger.KindPrivate; isTransaction ||
+			!filter.GetTransactionsOnly() {
 			described, err := describer.describeEntry(reader.scope, reader.nextIndex, entry, filter.GetIncludeRaw())
 			if err != nil {
 				return nil, err
@@ -133,7 +137,8 @@ func (c *viewCursor) readPage(
 		}
 		last = progress.GetPosition(reader.scope, reader.nextIndex)
 		reader.advance()
-		isAtBoundary = isAligned && reader.nextIndex%uint64(pageSize) == 0 && (reader == &private || c.view == nerovav1.View_SHARED)
+		isAtBoundary = isAligned && reader.nextIndex%uint64(pageSize) == 0 &&
+			(reader == &private || c.view == nerovav1.View_SHARED)
 	}
 	if examinedCount > 0 {
 		c.privateIndex, c.sharedIndex, c.position = private.nextIndex, shared.nextIndex, last.String()
@@ -174,7 +179,12 @@ func (a *ledgerAPI) GetEntry(ctx context.Context, request *nerovav1.GetEntryRequ
 	return runQuery(ctx, a, request, func(query *replica.Query) (*nerovav1.Entry, error) {
 		progress, scope := query.GetProgress(), getScope(position)
 		if size := progress.GetSize(scope); position.Index >= size {
-			return nil, status.Errorf(codes.NotFound, "no entry at %s: this node's chain ends at %s", position, progress.GetPosition(scope, size-1))
+			return nil, status.Errorf(
+				codes.NotFound,
+				"no entry at %s: this node's chain ends at %s",
+				position,
+				progress.GetPosition(scope, size-1),
+			)
 		}
 		entry, err := query.GetEntry(scope, position.Index)
 		if err != nil {
@@ -185,7 +195,10 @@ func (a *ledgerAPI) GetEntry(ctx context.Context, request *nerovav1.GetEntryRequ
 }
 
 // ListEntries implements nerovav1.LedgerServer.
-func (a *ledgerAPI) ListEntries(ctx context.Context, request *nerovav1.ListEntriesRequest) (*nerovav1.EntryPage, error) {
+func (a *ledgerAPI) ListEntries(
+	ctx context.Context,
+	request *nerovav1.ListEntriesRequest,
+) (*nerovav1.EntryPage, error) {
 	pageSize, err := parsePageSize(request.PageSize)
 	if err != nil {
 		return nil, err
@@ -202,7 +215,10 @@ func (a *ledgerAPI) ListEntries(ctx context.Context, request *nerovav1.ListEntri
 		return nil, err
 	}
 	if after != nil {
-		if err := a.waitForConsistency(ctx, service.Consistency{MinimumPositions: []ledger.Position{*after}}); err != nil {
+		if err := a.waitForConsistency(
+			ctx,
+			service.Consistency{MinimumPositions: []ledger.Position{*after}},
+		); err != nil {
 			return nil, convertError(err)
 		}
 	}

@@ -33,7 +33,12 @@ func wrapMethod(handler grpc.MethodHandler) grpc.MethodHandler {
 		current := getCall(ctx)
 		defer current.releaseRequest()
 		defer current.releaseResponse()
-		response, err := handler(server, ctx, func(request any) error { return receiveRequest(ctx, receive, request) }, nil)
+		response, err := handler(
+			server,
+			ctx,
+			func(request any) error { return receiveRequest(ctx, receive, request) },
+			nil,
+		)
 		if err != nil {
 			return nil, err
 		}
@@ -122,8 +127,12 @@ func encodeResponse(response proto.Message) (mem.BufferSlice, error) {
 		return nil, err
 	}
 	if byteCount := encoded.Len(); byteCount > nerovav1.MaxResponseBytes {
-		return nil, status.Errorf(codes.FailedPrecondition, "the response has %d bytes, limit %d; request a smaller page",
-			byteCount, nerovav1.MaxResponseBytes)
+		return nil, status.Errorf(
+			codes.FailedPrecondition,
+			"the response has %d bytes, limit %d; request a smaller page",
+			byteCount,
+			nerovav1.MaxResponseBytes,
+		)
 	}
 	if _, err := apiwire.GetSchema(response).Check(encoded[0].ReadOnlyData()); errors.Is(err, apiwire.ErrInvalidText) {
 		encoded.Free()

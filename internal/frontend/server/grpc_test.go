@@ -14,7 +14,10 @@ import (
 func TestMessageWithTooManyElementsIsNotDecoded(t *testing.T) {
 	decode := func(transactionCount int, target any) error {
 		update := &nerovav1.Update{Deletes: slices.Repeat([]*nerovav1.Delete{{Key: "a"}}, 999)}
-		transactions := slices.Repeat([]*nerovav1.Transaction{{Operation: &nerovav1.Transaction_Update{Update: update}}}, transactionCount)
+		transactions := slices.Repeat(
+			[]*nerovav1.Transaction{{Operation: &nerovav1.Transaction_Update{Update: update}}},
+			transactionCount,
+		)
 		data, err := (&nerovav1.SubmitRequest{Transactions: transactions}).MarshalVT()
 		require.NoError(t, err)
 		return decodeTestRequest(t, data, target)
@@ -32,5 +35,9 @@ func TestMessageWithTooManyElementsIsNotDecoded(t *testing.T) {
 }
 
 func decodeTestRequest(t *testing.T, data []byte, request any) error {
-	return (&call{budget: newMemoryBudget()}).decodeRequest(t.Context(), mem.BufferSlice{mem.SliceBuffer(data)}, request)
+	return (&call{budget: newMemoryBudget()}).decodeRequest(
+		t.Context(),
+		mem.BufferSlice{mem.SliceBuffer(data)},
+		request,
+	)
 }

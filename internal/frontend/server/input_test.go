@@ -52,7 +52,12 @@ func TestMalformedAndUnknownInput(t *testing.T) {
 		methods := nerovav1.File_nerova_v1_ledger_proto.Services().ByName("Ledger").Methods()
 		for index := range methods.Len() {
 			name := "/nerova.v1.Ledger/" + string(methods.Get(index).Name())
-			err := connection.Invoke(t.Context(), name, mem.BufferSlice{mem.SliceBuffer{0x0a, 0x05}}, new(mem.BufferSlice))
+			err := connection.Invoke(
+				t.Context(),
+				name,
+				mem.BufferSlice{mem.SliceBuffer{0x0a, 0x05}},
+				new(mem.BufferSlice),
+			)
 			require.Equal(t, codes.InvalidArgument, status.Code(err), name)
 		}
 	})
@@ -88,7 +93,11 @@ func TestMalformedAndUnknownInput(t *testing.T) {
 		_, err = carrier.Submit(t.Context(), client.Call(records.Name, payload, false))
 		require.NoError(t, err)
 		stockCodec := grpc.ForceCodecV2(encoding.GetCodecV2("proto"))
-		page, err := stub.ListEntries(t.Context(), &nerovav1.ListEntriesRequest{View: nerovav1.View_PRIVATE}, stockCodec)
+		page, err := stub.ListEntries(
+			t.Context(),
+			&nerovav1.ListEntriesRequest{View: nerovav1.View_PRIVATE},
+			stockCodec,
+		)
 		require.NoError(t, err)
 		require.Contains(t, page.String(), "m\uFFFDrsk")
 		stream, err := stub.Watch(t.Context(), &nerovav1.WatchRequest{View: nerovav1.View_PRIVATE}, stockCodec)
@@ -126,7 +135,11 @@ func TestMalformedAndUnknownInput(t *testing.T) {
 		for _, value := range []string{`"value":"123","value_encoding":"text"`, `"value":"MTIz","value_encoding":"base64"`} {
 			requireHTTP(t, company.Nodes[0], 200, "/v1/submit", formatRequest("", `{"put":{"key":"e",`+value+`}}`))
 			for _, target := range []string{"/v1/records/e", "/v1/records", "/v1/entries"} {
-				require.Contains(t, clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, target, "").Body, value)
+				require.Contains(
+					t,
+					clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, target, "").Body,
+					value,
+				)
 			}
 			record, err := carrier.GetRecord(t.Context(), &nerovav1.GetRecordRequest{Key: "e"})
 			require.NoError(t, err)
@@ -167,7 +180,12 @@ func TestPendingSharedWritesLeaveRoomForPrivateOnes(t *testing.T) {
 	// Each body has an unknown length, and together they exceed the budget for bodies.
 	padding := strings.Repeat(" ", 8<<20)
 	submit := func(requestID, transaction string) int {
-		body := fmt.Sprintf(`{"request_id": %q, "timeout_ms": 60000, "transactions": [%s]}%s`, requestID, transaction, padding)
+		body := fmt.Sprintf(
+			`{"request_id": %q, "timeout_ms": 60000, "transactions": [%s]}%s`,
+			requestID,
+			transaction,
+			padding,
+		)
 		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, company.Nodes[0].HTTPURL+"/v1/submit",
 			io.NopCloser(strings.NewReader(body)))
 		request.Header.Set("Authorization", "Bearer "+company.Profile.Token)
@@ -182,7 +200,13 @@ func TestPendingSharedWritesLeaveRoomForPrivateOnes(t *testing.T) {
 		container := clustertest.FormatContainerNumber(index)
 		go submit(container, `{"register": {"container": "`+container+`"}}`)
 		require.Eventually(t, func() bool {
-			response := clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, "/v1/requests/"+container, "")
+			response := clustertest.RequestHTTP(
+				t,
+				company.Nodes[0],
+				company.Profile.Token,
+				"/v1/requests/"+container,
+				"",
+			)
 			return response.StatusCode == http.StatusAccepted
 		}, clustertest.Timeout, 10*time.Millisecond)
 	}
@@ -194,6 +218,12 @@ func TestNodeWithoutTokensFileIsNotReady(t *testing.T) {
 	requireHTTP(t, company.Nodes[0], http.StatusOK, "/readyz", "")
 	require.NoError(t, os.Remove(company.Files.GetPath(founding.TokensFileName)))
 	require.Eventually(t, func() bool {
-		return clustertest.RequestHTTP(t, company.Nodes[0], "", "/readyz", "").StatusCode == http.StatusServiceUnavailable
+		return clustertest.RequestHTTP(
+			t,
+			company.Nodes[0],
+			"",
+			"/readyz",
+			"",
+		).StatusCode == http.StatusServiceUnavailable
 	}, clustertest.Timeout, 20*time.Millisecond)
 }

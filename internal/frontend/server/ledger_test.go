@@ -24,7 +24,10 @@ import (
 func listPositions(t *testing.T, reader *client.Client, view nerovav1.View, after string, pageSize uint32) []string {
 	positions := []string{}
 	for {
-		page, err := reader.ListEntries(t.Context(), &nerovav1.ListEntriesRequest{View: view, After: after, PageSize: pageSize})
+		page, err := reader.ListEntries(
+			t.Context(),
+			&nerovav1.ListEntriesRequest{View: view, After: after, PageSize: pageSize},
+		)
 		require.NoError(t, err)
 		for _, entry := range page.Entries {
 			positions = append(positions, entry.Position)
@@ -53,11 +56,24 @@ func TestLedgerService(t *testing.T) {
 			return slices.DeleteFunc(slices.Clone(all), func(position string) bool { return !isSelected(position) })
 		}
 		isShared := func(position string) bool { return position[0] == 's' }
-		require.Equal(t, expectedOrder, selectPositions(func(position string) bool { return slices.Contains(expectedOrder, position) }))
+		require.Equal(
+			t,
+			expectedOrder,
+			selectPositions(func(position string) bool { return slices.Contains(expectedOrder, position) }),
+		)
 		require.Equal(t, selectPositions(isShared), listPositions(t, carrier, nerovav1.View_SHARED, "", 3))
-		require.Equal(t, selectPositions(func(position string) bool { return !isShared(position) }), listPositions(t, carrier, nerovav1.View_PRIVATE, "", 3))
+		require.Equal(
+			t,
+			selectPositions(func(position string) bool { return !isShared(position) }),
+			listPositions(t, carrier, nerovav1.View_PRIVATE, "", 3),
+		)
 		for index, position := range all {
-			require.Equal(t, all[index+1:], listPositions(t, carrier, nerovav1.View_LEDGER, position, uint32(1+index%4)), position)
+			require.Equal(
+				t,
+				all[index+1:],
+				listPositions(t, carrier, nerovav1.View_LEDGER, position, uint32(1+index%4)),
+				position,
+			)
 			entry, err := carrier.GetEntry(t.Context(), &nerovav1.GetEntryRequest{Position: position, IncludeRaw: true})
 			require.NoError(t, err)
 			_, err = ledger.DecodeEntry(entry.Raw)
@@ -118,11 +134,17 @@ func TestLedgerService(t *testing.T) {
 		require.NoError(t, err)
 		defer connection.Close()
 		stub, stockCodec := nerovav1.NewLedgerClient(connection), grpc.ForceCodecV2(encoding.GetCodecV2("proto"))
-		request := &nerovav1.SubmitRequest{Transactions: []*nerovav1.Transaction{client.Call("custody", []byte{0xff}, true)}}
+		request := &nerovav1.SubmitRequest{
+			Transactions: []*nerovav1.Transaction{client.Call("custody", []byte{0xff}, true)},
+		}
 		response, err := stub.Submit(t.Context(), request, stockCodec)
 		require.NoError(t, err)
 		require.Equal(t, "malformed", response.Results[0].Code)
-		entry, err := stub.GetEntry(t.Context(), &nerovav1.GetEntryRequest{Position: response.Results[0].Position}, stockCodec)
+		entry, err := stub.GetEntry(
+			t.Context(),
+			&nerovav1.GetEntryRequest{Position: response.Results[0].Position},
+			stockCodec,
+		)
 		require.NoError(t, err)
 		require.Equal(t, []byte{0xff}, entry.Transaction.GetCall().Payload)
 	})
@@ -134,7 +156,15 @@ func TestLedgerService(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrNotFound)
 
 		const change = `{"update":[{"name":"port1","quota":5}]}`
-		result := clustertest.Commit(t, carrier, &nerovav1.Transaction{Operation: &nerovav1.Transaction_Propose{Propose: &nerovav1.GovernanceOperation{Change: []byte(change)}}})
+		result := clustertest.Commit(
+			t,
+			carrier,
+			&nerovav1.Transaction{
+				Operation: &nerovav1.Transaction_Propose{
+					Propose: &nerovav1.GovernanceOperation{Change: []byte(change)},
+				},
+			},
+		)
 		configuration, err := carrier.GetConfiguration(t.Context(), &nerovav1.GetConfigurationRequest{})
 		require.NoError(t, err)
 		require.Equal(t, result.Approvals.ProposalId, configuration.Proposals[0].ProposalId)

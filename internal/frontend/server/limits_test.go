@@ -39,7 +39,10 @@ func TestLimits(t *testing.T) {
 
 	t.Run("a read credential sends no anchor", func(t *testing.T) {
 		profile := *company.Profile
-		profile.Token, err = token.Issue(company.Files.GetPath(founding.TokensFileName), token.Grant{Name: "reader", Level: token.LevelRead})
+		profile.Token, err = token.Issue(
+			company.Files.GetPath(founding.TokensFileName),
+			token.Grant{Name: "reader", Level: token.LevelRead},
+		)
 		require.NoError(t, err)
 		target := "/v1/receipt?position=" + clustertest.Commit(t, carrier, client.Put("a", nil)).Position
 		waitUntil(t, func() bool {
@@ -60,7 +63,13 @@ func TestLimits(t *testing.T) {
 	t.Run("another site cannot write with a browser's client certificate", func(t *testing.T) {
 		profile := *company.Profile
 		profile.Token, profile.CertificateFile = "", filepath.Join(t.TempDir(), "client.pem")
-		require.NoError(t, company.Files.IssueClientCertificate(token.Grant{Name: "browser", Level: token.LevelWrite}, profile.CertificateFile))
+		require.NoError(
+			t,
+			company.Files.IssueClientCertificate(
+				token.Grant{Name: "browser", Level: token.LevelWrite},
+				profile.CertificateFile,
+			),
+		)
 		httpClient, err := (&cluster.Company{Profile: &profile}).NewHTTPClient()
 		require.NoError(t, err)
 		submitFrom := func(site string) int {
@@ -81,7 +90,10 @@ func TestLimits(t *testing.T) {
 	t.Run("gRPC headers", func(t *testing.T) {
 		_, err := stub.GetStatus(t.Context(), &nerovav1.GetStatusRequest{})
 		require.NoError(t, err)
-		_, err = stub.GetStatus(metadata.AppendToOutgoingContext(t.Context(), "padding", strings.Repeat("x", 100_000)), &nerovav1.GetStatusRequest{})
+		_, err = stub.GetStatus(
+			metadata.AppendToOutgoingContext(t.Context(), "padding", strings.Repeat("x", 100_000)),
+			&nerovav1.GetStatusRequest{},
+		)
 		require.ErrorContains(t, err, "header list size")
 	})
 
@@ -113,7 +125,10 @@ func TestLimits(t *testing.T) {
 		require.NoError(t, err)
 		frame := &nerovav1.MultiplexRequest{MinimumPosition: "shared:1000000"}
 		for range nerovav1.MaxFrameCallCount {
-			frame.Calls = append(frame.Calls, &nerovav1.Call{Request: &nerovav1.Call_GetRecord{GetRecord: &nerovav1.GetRecordRequest{Key: "a"}}})
+			frame.Calls = append(
+				frame.Calls,
+				&nerovav1.Call{Request: &nerovav1.Call_GetRecord{GetRecord: &nerovav1.GetRecordRequest{Key: "a"}}},
+			)
 		}
 		for range maxReadCount/nerovav1.MaxFrameCallCount + 1 {
 			require.NoError(t, stream.Send(frame))
@@ -134,7 +149,12 @@ func TestLimits(t *testing.T) {
 		httpClient, err := company.NewHTTPClient()
 		require.NoError(t, err)
 		submit := func(ctx context.Context, body io.Reader) (statusCode int) {
-			request, _ := http.NewRequestWithContext(ctx, http.MethodPost, node.HTTPURL+"/v1/submit", io.NopCloser(body))
+			request, _ := http.NewRequestWithContext(
+				ctx,
+				http.MethodPost,
+				node.HTTPURL+"/v1/submit",
+				io.NopCloser(body),
+			)
 			request.Header.Set("Authorization", "Bearer "+company.Profile.Token)
 			if response, err := httpClient.Do(request); err == nil {
 				statusCode, _ = response.StatusCode, response.Body.Close()
@@ -152,7 +172,11 @@ func TestLimits(t *testing.T) {
 		}
 		waitUntil(t, func() bool { return sentCount.Load() == maxBodyBytes/uploadBytes })
 		waitUntil(t, func() bool { return submit(t.Context(), strings.NewReader(padding+"{}")) == 429 })
-		require.Equal(t, 200, submit(t.Context(), strings.NewReader(formatRequest("", `{"put":{"key":"d","value":1}}`))))
+		require.Equal(
+			t,
+			200,
+			submit(t.Context(), strings.NewReader(formatRequest("", `{"put":{"key":"d","value":1}}`))),
+		)
 		require.NoError(t, upload.Close())
 		waitUntil(t, func() bool { return submit(t.Context(), strings.NewReader(padding+"{}")) == 400 })
 	})

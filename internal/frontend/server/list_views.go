@@ -111,7 +111,8 @@ func (v *listViews) removeExpired(now time.Time) {
 		for element := queue.Back(); element != nil; element = element.Prev() {
 			view := element.Value.(*listView)
 			period := view.openTime.Truncate(viewPeriod)
-			if now.Sub(view.useTime) > viewIdleTimeout || !isPeriodKept[period] && len(isPeriodKept) == maxViewPeriodCount {
+			if now.Sub(view.useTime) > viewIdleTimeout ||
+				!isPeriodKept[period] && len(isPeriodKept) == maxViewPeriodCount {
 				expired = append(expired, view)
 			} else {
 				isPeriodKept[period] = true

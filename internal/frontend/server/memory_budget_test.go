@@ -47,7 +47,8 @@ func TestResponseHoldsMemoryUntilItIsSentOrAbandoned(t *testing.T) {
 		case "disconnect":
 			require.NoError(t, connection.Close())
 		case "evict":
-			_, err := nerovav1.NewLedgerClient(server.openConnection(t)).ListRecords(server.ctx, &nerovav1.ListRecordsRequest{})
+			_, err := nerovav1.NewLedgerClient(server.openConnection(t)).
+				ListRecords(server.ctx, &nerovav1.ListRecordsRequest{})
 			require.NoError(t, err)
 			require.Error(t, stream.RecvMsg(&nerovav1.ListRecordsResponse{}))
 		}

@@ -154,7 +154,11 @@ func (m *multiplexer) startSubmit(call frameCall) error {
 	callID, byteCount := call.Id, (1+len(call.transactions))*estimatedResultBytes
 	list := &encodedTransactions{encoded: call.transactions}
 	return m.api.startSubmission(m.ctx, call.GetSubmit(), list, func(finished *submission) {
-		m.queueReply(queuedReply{callID: callID, submission: finished, byteCount: byteCount, memory: finished.memory}, 1, nil)
+		m.queueReply(
+			queuedReply{callID: callID, submission: finished, byteCount: byteCount, memory: finished.memory},
+			1,
+			nil,
+		)
 	})
 }
 
@@ -172,7 +176,11 @@ func (m *multiplexer) queueReplies(replies []*nerovav1.Reply, progress *replica.
 	if err != nil && (progress != nil || encoded.Len() > smallResponseBytes) {
 		return err
 	}
-	m.queueReply(queuedReply{encoded: encoded, byteCount: encoded.Len() + estimatedResultBytes, memory: memory}, len(replies), progress)
+	m.queueReply(
+		queuedReply{encoded: encoded, byteCount: encoded.Len() + estimatedResultBytes, memory: memory},
+		len(replies),
+		progress,
+	)
 	return nil
 }
 

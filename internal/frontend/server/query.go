@@ -98,7 +98,11 @@ func (a *ledgerAPI) waitForConsistency(ctx context.Context, consistency service.
 	defer cancel()
 	err := a.service.Query(waitContext, consistency, func(*replica.Query) error { return nil })
 	if errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, service.ErrUnavailable) && ctx.Err() == nil {
-		return status.Errorf(codes.DeadlineExceeded, "the node did not reach the read's minimum position or read index within %s", consistencyTimeout)
+		return status.Errorf(
+			codes.DeadlineExceeded,
+			"the node did not reach the read's minimum position or read index within %s",
+			consistencyTimeout,
+		)
 	}
 	return err
 }
@@ -132,16 +136,32 @@ func setPositionHeader(ctx context.Context, progress *replica.Progress) {
 }
 
 // runQuery serves a unary read under the request's consistency.
-func runQuery[Response any](ctx context.Context, a *ledgerAPI, request readRequest, read func(*replica.Query) (Response, error)) (Response, error) {
+func runQuery[Response any](
+	ctx context.Context,
+	a *ledgerAPI,
+	request readRequest,
+	read func(*replica.Query) (Response, error),
+) (Response, error) {
 	return runRead(ctx, a, request, false, read)
 }
 
 // runScan is runQuery for a read whose time and memory are those of a whole page.
-func runScan[Response any](ctx context.Context, a *ledgerAPI, request readRequest, read func(*replica.Query) (Response, error)) (Response, error) {
+func runScan[Response any](
+	ctx context.Context,
+	a *ledgerAPI,
+	request readRequest,
+	read func(*replica.Query) (Response, error),
+) (Response, error) {
 	return runRead(ctx, a, request, true, read)
 }
 
-func runRead[Response any](ctx context.Context, a *ledgerAPI, request readRequest, isScan bool, read func(*replica.Query) (Response, error)) (Response, error) {
+func runRead[Response any](
+	ctx context.Context,
+	a *ledgerAPI,
+	request readRequest,
+	isScan bool,
+	read func(*replica.Query) (Response, error),
+) (Response, error) {
 	var response Response
 	if err := a.checkRead(ctx, request); err != nil {
 		return response, err

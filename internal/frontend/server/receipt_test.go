@@ -24,7 +24,13 @@ func TestContainerReceiptHoldsTheWriteThatWasJustAcknowledged(t *testing.T) {
 
 func checkReceiptAfterEachWrite(t *testing.T, ruleVersion, writeCount int) {
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
-	holder, other := clustertest.NewClient(t, testCluster.Companies[0]), clustertest.NewClient(t, testCluster.Companies[1])
+	holder, other := clustertest.NewClient(
+		t,
+		testCluster.Companies[0],
+	), clustertest.NewClient(
+		t,
+		testCluster.Companies[1],
+	)
 	arguments := &client.Custody{Container: clustertest.FormatContainerNumber(0)}
 	clustertest.Commit(t, holder, client.Register(arguments))
 	for index := 1; index <= writeCount; index++ {
@@ -53,12 +59,17 @@ func TestStatusAndGetRequestAgreeWithTheAcknowledgement(t *testing.T) {
 	}
 	sender := connectToNode(leader)
 	for index, node := range company.Nodes {
-		submitted, err := sender.Submit(t.Context(), client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(index)}))
+		submitted, err := sender.Submit(
+			t.Context(),
+			client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(index)}),
+		)
 		require.NoError(t, err)
 		require.Equal(t, nerovav1.Status_COMMITTED, submitted.Status)
 		status, err := sender.GetStatus(t.Context())
 		require.NoError(t, err)
-		found, err := connectToNode(node).GetRequest(t.Context(), &nerovav1.GetRequestRequest{RequestId: submitted.RequestId, Linearizable: true})
+		found, err := connectToNode(
+			node,
+		).GetRequest(t.Context(), &nerovav1.GetRequestRequest{RequestId: submitted.RequestId, Linearizable: true})
 		require.NoError(t, err)
 		assert.Equal(t, status.SharedSize, status.CertifiedSize)
 		assert.Equal(t, nerovav1.Status_COMMITTED, found.Status, node.Name)

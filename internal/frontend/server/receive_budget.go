@@ -125,7 +125,11 @@ func (m meteredCredentials) ServerHandshake(socket net.Conn) (net.Conn, credenti
 	if err != nil {
 		return nil, nil, err
 	}
-	return &frameReader{Conn: secured, connection: socket.(*connection), payloadBytes: len(http2.ClientPreface)}, info, nil
+	return &frameReader{
+		Conn:         secured,
+		connection:   socket.(*connection),
+		payloadBytes: len(http2.ClientPreface),
+	}, info, nil
 }
 
 // frameReader follows the HTTP/2 frames that are read from it, and charges those with data to their streams.

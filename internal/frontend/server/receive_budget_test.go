@@ -45,7 +45,10 @@ func (idleLedger) Multiplex(stream nerovav1.Ledger_MultiplexServer) error {
 const mebibyte = 1 << 20
 
 // ListRecords returns a page of 1 MiB.
-func (idleLedger) ListRecords(ctx context.Context, request *nerovav1.ListRecordsRequest) (*nerovav1.ListRecordsResponse, error) {
+func (idleLedger) ListRecords(
+	ctx context.Context,
+	request *nerovav1.ListRecordsRequest,
+) (*nerovav1.ListRecordsResponse, error) {
 	response := &nerovav1.ListRecordsResponse{Records: []*nerovav1.Record{{Value: make([]byte, mebibyte)}}}
 	return response, convertError(reserveScan(ctx, request))
 }
@@ -95,16 +98,23 @@ func startTestServer(t *testing.T, configure func(*Server)) *testServer {
 	}
 	go func() { _ = server.Serve(t.Context(), listeners[0], listeners[1]) }()
 	return &testServer{
-		Server: server, ctx: metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+presented.bearerToken),
-		grpcAddress: listeners[0].Addr().String(), httpAddress: listeners[1].Addr().String(),
-		tlsConfig: certificateSource.Client().Transport.(*http.Transport).TLSClientConfig,
+		Server:      server,
+		ctx:         metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+presented.bearerToken),
+		grpcAddress: listeners[0].Addr().String(),
+		httpAddress: listeners[1].Addr().String(),
+		tlsConfig:   certificateSource.Client().Transport.(*http.Transport).TLSClientConfig,
 	}
 }
 
 // testConnection directs the calls of a LedgerClient to the service "test".
 type testConnection struct{ *grpc.ClientConn }
 
-func (c testConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+func (c testConnection) Invoke(
+	ctx context.Context,
+	method string,
+	request, response any,
+	options ...grpc.CallOption,
+) error {
 	return c.ClientConn.Invoke(ctx, "/test/"+path.Base(method), request, response, options...)
 }
 

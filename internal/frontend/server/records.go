@@ -45,11 +45,19 @@ func readRecord(query *replica.Query, key string) (*nerovav1.Record, error) {
 
 // GetRecord implements nerovav1.LedgerServer.
 func (a *ledgerAPI) GetRecord(ctx context.Context, request *nerovav1.GetRecordRequest) (*nerovav1.Record, error) {
-	return runQuery(ctx, a, request, func(query *replica.Query) (*nerovav1.Record, error) { return readRecord(query, request.Key) })
+	return runQuery(
+		ctx,
+		a,
+		request,
+		func(query *replica.Query) (*nerovav1.Record, error) { return readRecord(query, request.Key) },
+	)
 }
 
 // ListRecords implements nerovav1.LedgerServer.
-func (a *ledgerAPI) ListRecords(ctx context.Context, request *nerovav1.ListRecordsRequest) (*nerovav1.ListRecordsResponse, error) {
+func (a *ledgerAPI) ListRecords(
+	ctx context.Context,
+	request *nerovav1.ListRecordsRequest,
+) (*nerovav1.ListRecordsResponse, error) {
 	pageSize, after, err := parsePage(request)
 	if err != nil {
 		return nil, err
@@ -67,7 +75,10 @@ func (a *ledgerAPI) ListRecords(ctx context.Context, request *nerovav1.ListRecor
 
 func newRecordLister(query *replica.Query) records.Lister {
 	return records.Lister{
-		Scan: query.GetScan(records.Name), ReadEntry: query.GetEntryFunc(contract.Private),
-		Prefetch: func(indexes []uint64, limitBytes int) { query.PrefetchEntries(contract.Private, indexes, limitBytes) },
+		Scan:      query.GetScan(records.Name),
+		ReadEntry: query.GetEntryFunc(contract.Private),
+		Prefetch: func(indexes []uint64, limitBytes int) {
+			query.PrefetchEntries(contract.Private, indexes, limitBytes)
+		},
 	}
 }

@@ -99,7 +99,12 @@ func mergeField(message decodable, schema *apiwire.Schema, field []byte) error {
 
 // splitFields passes the contents of each occurrence of the message field number to visitSelected, and each
 // other field to visitOther.
-func splitFields(data []byte, number protowire.Number, visitSelected func([]byte) error, visitOther func([]byte)) error {
+func splitFields(
+	data []byte,
+	number protowire.Number,
+	visitSelected func([]byte) error,
+	visitOther func([]byte),
+) error {
 	for len(data) > 0 {
 		field, err := apiwire.ReadField(data)
 		if err != nil {

@@ -50,9 +50,25 @@ func assembleRequest(data []byte) (*nerovav1.MultiplexRequest, error) {
 }
 
 func FuzzRequestFrameAgreesWithTheGeneratedDecoder(f *testing.F) {
-	f.Add(encodeSubmitFrame(f, client.PutIfVersion("a", []byte("1"), 3), client.Put("b", nil), client.Delete("c"), &nerovav1.Transaction{}))
-	f.Add(encodeSubmitFrame(f, client.Handoff(&client.Custody{Container: "CSQU3054383", Seals: []string{"1"}}), client.Put("", nil)))
-	f.Add([]byte{0x0a, 0x0a, 0x12, 0x02, 0x12, 0x00, 0x1a, 0x00, 0x12, 0x02, 0x12, 0x00}) // A submit, a read and a submit in one call.
+	f.Add(
+		encodeSubmitFrame(
+			f,
+			client.PutIfVersion("a", []byte("1"), 3),
+			client.Put("b", nil),
+			client.Delete("c"),
+			&nerovav1.Transaction{},
+		),
+	)
+	f.Add(
+		encodeSubmitFrame(
+			f,
+			client.Handoff(&client.Custody{Container: "CSQU3054383", Seals: []string{"1"}}),
+			client.Put("", nil),
+		),
+	)
+	f.Add(
+		[]byte{0x0a, 0x0a, 0x12, 0x02, 0x12, 0x00, 0x1a, 0x00, 0x12, 0x02, 0x12, 0x00},
+	) // A submit, a read and a submit in one call.
 	f.Fuzz(func(t *testing.T, data []byte) {
 		actual, err := assembleRequest(data)
 		expected := &nerovav1.MultiplexRequest{}
@@ -70,7 +86,13 @@ func FuzzRequestFrameAgreesWithTheGeneratedDecoder(f *testing.F) {
 
 // BenchmarkPutFrame converts a frame of 400 puts to contract payloads.
 func BenchmarkPutFrame(b *testing.B) {
-	buffers := mem.BufferSlice{mem.SliceBuffer(encodeSubmitFrame(b, slices.Repeat([]*nerovav1.Transaction{client.Put("bench0/booking/123456", make([]byte, 200))}, 400)...))}
+	buffers := mem.BufferSlice{
+		mem.SliceBuffer(
+			encodeSubmitFrame(
+				b,
+				slices.Repeat([]*nerovav1.Transaction{client.Put("bench0/booking/123456", make([]byte, 200))}, 400)...),
+		),
+	}
 	for _, isLazy := range []bool{false, true} {
 		b.Run(fmt.Sprint("lazy=", isLazy), func(b *testing.B) {
 			b.ReportAllocs()

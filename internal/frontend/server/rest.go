@@ -43,20 +43,41 @@ func (s *Server) addHTTPRoutes() error {
 		runtime.WithIncomingHeaderMatcher(func(name string) (string, bool) {
 			return name, strings.EqualFold(name, nerovav1.MinimumPositionHeader)
 		}),
-		runtime.WithOutgoingHeaderMatcher(func(name string) (string, bool) { return name, name == nerovav1.PositionHeader }),
+		runtime.WithOutgoingHeaderMatcher(
+			func(name string) (string, bool) { return name, name == nerovav1.PositionHeader },
+		),
 		runtime.WithForwardResponseOption(setPendingStatusCode),
-		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, writer http.ResponseWriter, request *http.Request, err error) {
-			writeHTTPError(writer, request, err)
-		}),
-		runtime.WithRoutingErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, writer http.ResponseWriter, request *http.Request, statusCode int) {
-			if statusCode == http.StatusMethodNotAllowed {
-				writeHTTPError(writer, request, status.Errorf(codes.NotFound, "no route for %s %.200s; "+
-					"every write is POST /v1/submit or /v1/import, and every read is a GET",
-					request.Method, request.URL.Path))
-				return
-			}
-			writeHTTPError(writer, request, status.Errorf(codes.NotFound, "no route for %s %.200s; /openapi.json lists the routes", request.Method, request.URL.Path))
-		}),
+		runtime.WithErrorHandler(
+			func(
+				_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler,
+				writer http.ResponseWriter, request *http.Request, err error,
+			) {
+				writeHTTPError(writer, request, err)
+			},
+		),
+		runtime.WithRoutingErrorHandler(
+			func(
+				_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler,
+				writer http.ResponseWriter, request *http.Request, statusCode int,
+			) {
+				if statusCode == http.StatusMethodNotAllowed {
+					writeHTTPError(writer, request, status.Errorf(codes.NotFound, "no route for %s %.200s; "+
+						"every write is POST /v1/submit or /v1/import, and every read is a GET",
+						request.Method, request.URL.Path))
+					return
+				}
+				writeHTTPError(
+					writer,
+					request,
+					status.Errorf(
+						codes.NotFound,
+						"no route for %s %.200s; /openapi.json lists the routes",
+						request.Method,
+						request.URL.Path,
+					),
+				)
+			},
+		),
 	)
 	if err := nerovav1.RegisterLedgerHandlerServer(context.Background(), gateway, s.api); err != nil {
 		return err
@@ -65,7 +86,10 @@ func (s *Server) addHTTPRoutes() error {
 	s.httpRoutes.Handle("/v1/", s.gateway)
 	// The gateway cannot call a streaming method in the same process.
 	s.httpRoutes.Handle("GET /v1/watch", s.authenticateRequest(checkParameters(http.HandlerFunc(s.serveWatch))))
-	s.httpRoutes.Handle(dcsa.PathPrefix, s.authenticateRequest(limitMemory(checkParameters(dcsa.NewHandler(s.api.queryCustody)))))
+	s.httpRoutes.Handle(
+		dcsa.PathPrefix,
+		s.authenticateRequest(limitMemory(checkParameters(dcsa.NewHandler(s.api.queryCustody)))),
+	)
 	// The console's files hold no data; its requests carry the token that the user enters.
 	s.Handle("GET "+console.Path, 0, console.NewHandler())
 	s.Handle("GET /{$}", 0, http.RedirectHandler(console.Path, http.StatusFound))
@@ -101,11 +125,22 @@ var escapedSlashRemover = strings.NewReplacer("%2F", "", "%2f", "")
 func checkParameters(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/v1/submit" && request.URL.RawQuery != "" {
-			writeHTTPError(writer, request, status.Error(codes.InvalidArgument, "POST /v1/submit takes no query parameters; put request_id and timeout_ms in the JSON body"))
+			writeHTTPError(
+				writer,
+				request,
+				status.Error(
+					codes.InvalidArgument,
+					"POST /v1/submit takes no query parameters; put request_id and timeout_ms in the JSON body",
+				),
+			)
 			return
 		}
 		if request.URL.Path == "/v1/status" && request.URL.RawQuery != "" {
-			writeHTTPError(writer, request, status.Error(codes.InvalidArgument, "GET /v1/status takes no query parameters"))
+			writeHTTPError(
+				writer,
+				request,
+				status.Error(codes.InvalidArgument, "GET /v1/status takes no query parameters"),
+			)
 			return
 		}
 		if text := strings.Join(request.Header.Values(nerovav1.MinimumPositionHeader), ","); text != "" {
@@ -113,14 +148,17 @@ func checkParameters(handler http.Handler) http.Handler {
 				writeHTTPError(writer, request, newInvalidArgument(nerovav1.MinimumPositionHeader, err))
 				return
 			}
-			request = request.WithContext(metadata.NewIncomingContext(request.Context(), metadata.Pairs(nerovav1.MinimumPositionHeader, text)))
+			request = request.WithContext(
+				metadata.NewIncomingContext(request.Context(), metadata.Pairs(nerovav1.MinimumPositionHeader, text)),
+			)
 		}
 		handler.ServeHTTP(writer, request)
 	})
 }
 
 func setPendingStatusCode(_ context.Context, writer http.ResponseWriter, message proto.Message) error {
-	if response, isSubmit := message.(*nerovav1.SubmitResponse); isSubmit && response.Status == nerovav1.Status_PENDING {
+	if response, isSubmit := message.(*nerovav1.SubmitResponse); isSubmit &&
+		response.Status == nerovav1.Status_PENDING {
 		writer.WriteHeader(http.StatusAccepted)
 	}
 	return nil

@@ -52,7 +52,13 @@ func TestREST(t *testing.T) {
 
 	t.Run("any key works in a path", func(t *testing.T) {
 		for _, key := range []string{"booking/NRV-1042", "a//b/", "a/../b", "50% off?#", "%41", "urn:x:y", "/leading", "ü +"} {
-			requireHTTP(t, node, 200, "/v1/submit", formatRequest(key, fmt.Sprintf(`{"put":{"key":%q,"value":%[1]q}}`, key)))
+			requireHTTP(
+				t,
+				node,
+				200,
+				"/v1/submit",
+				formatRequest(key, fmt.Sprintf(`{"put":{"key":%q,"value":%[1]q}}`, key)),
+			)
 			for _, path := range []string{url.PathEscape(key), (&url.URL{Path: key}).EscapedPath()} {
 				var record struct{ Value string }
 				require.NoError(t, json.Unmarshal([]byte(requireHTTP(t, node, 200, "/v1/records/"+path, "")), &record))
@@ -68,7 +74,11 @@ func TestREST(t *testing.T) {
 		request := formatRequest("order-7", register, register, `{"handoff":{"container":"CSQU3054383","to":"port1"}}`)
 		first := requireHTTP(t, node, 200, "/v1/submit", request)
 		require.Contains(t, first, `"request_id":"order-7","status":"REJECTED"`)
-		require.Contains(t, first, `"version":2,"holder":"port1","action":"transferred"}],"committed_count":2,"rejected_count":1`)
+		require.Contains(
+			t,
+			first,
+			`"version":2,"holder":"port1","action":"transferred"}],"committed_count":2,"rejected_count":1`,
+		)
 		require.Equal(t, first, requireHTTP(t, node, 200, "/v1/submit", request))
 		require.Equal(t, first, requireHTTP(t, node, 200, "/v1/requests/order-7?linearizable=true", ""))
 		header := clustertest.RequestHTTP(t, node, node.Company.Profile.Token, "/v1/requests/order-7", "").Header
@@ -115,7 +125,11 @@ func TestREST(t *testing.T) {
 
 	t.Run("a container number in a path may have an escaped slash", func(t *testing.T) {
 		require.Contains(t, requireHTTP(t, node, 200, "/v1/containers/CSQU%20305438%2F3", ""), `"holder":"port1"`)
-		require.Contains(t, requireHTTP(t, node, 200, "/v1/containers/CSQU305438%2f3/history", ""), `"action":"registered"`)
+		require.Contains(
+			t,
+			requireHTTP(t, node, 200, "/v1/containers/CSQU305438%2f3/history", ""),
+			`"action":"registered"`,
+		)
 	})
 
 	t.Run("a page token is refused if it is truncated or from another list", func(t *testing.T) {
@@ -123,13 +137,27 @@ func TestREST(t *testing.T) {
 		require.NoError(t, apijson.Unmarshal([]byte(requireHTTP(t, node, 200, "/v1/records?page_size=1", "")), page))
 		requireHTTP(t, node, 200, "/v1/records?page_token="+page.NextPageToken, "")
 		for length := 1; length < len(page.NextPageToken); length++ {
-			require.Contains(t, requireHTTP(t, node, 400, "/v1/records?page_token="+page.NextPageToken[:length], ""), "page_token")
+			require.Contains(
+				t,
+				requireHTTP(t, node, 400, "/v1/records?page_token="+page.NextPageToken[:length], ""),
+				"page_token",
+			)
 		}
-		require.Contains(t, requireHTTP(t, node, 400, "/v1/containers?page_token="+page.NextPageToken, ""), "page_token")
+		require.Contains(
+			t,
+			requireHTTP(t, node, 400, "/v1/containers?page_token="+page.NextPageToken, ""),
+			"page_token",
+		)
 	})
 
 	t.Run("a request id in the query is not ignored", func(t *testing.T) {
-		body := requireHTTP(t, node, 400, "/v1/submit?request_id=order-8", formatRequest("", `{"put":{"key":"never","value":1}}`))
+		body := requireHTTP(
+			t,
+			node,
+			400,
+			"/v1/submit?request_id=order-8",
+			formatRequest("", `{"put":{"key":"never","value":1}}`),
+		)
 		require.Contains(t, body, "takes no query parameters")
 		requireHTTP(t, node, 404, "/v1/records/never", "")
 	})
@@ -141,7 +169,10 @@ func TestREST(t *testing.T) {
 			for _, values := range [][]string{{"carrier1:999999\u00a0"}, {"shared:0", "carrier1:999999"}, {"port1:0"}} {
 				request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.HTTPURL+path, nil)
 				require.NoError(t, err)
-				request.Header = http.Header{"Authorization": {"Bearer " + node.Company.Profile.Token}, nerovav1.MinimumPositionHeader: values}
+				request.Header = http.Header{
+					"Authorization":                {"Bearer " + node.Company.Profile.Token},
+					nerovav1.MinimumPositionHeader: values,
+				}
 				response, err := httpClient.Do(request)
 				require.NoError(t, err)
 				require.NoError(t, response.Body.Close())
@@ -152,23 +183,42 @@ func TestREST(t *testing.T) {
 
 	t.Run("a time may omit its seconds and have an unescaped plus sign", func(t *testing.T) {
 		for _, text := range []string{"2001-07-07T14:00:00+02:00", "2001-07-07T14:00%2B02:00", "2001-07-07+14:00+0200", "2001-07-07T12:00Z"} {
-			require.Contains(t, requireHTTP(t, node, 404, "/v1/containers/CSQU3054383/holder?time="+text, ""), "registered after 2001-07-07T12:00:00.000Z")
+			require.Contains(
+				t,
+				requireHTTP(t, node, 404, "/v1/containers/CSQU3054383/holder?time="+text, ""),
+				"registered after 2001-07-07T12:00:00.000Z",
+			)
 		}
 		remark := `{"remark":{"container":"CSQU3054383","remark":"dent","event_time":"2026-07-01 14:00+02:00"}}`
 		requireHTTP(t, node, 200, "/v1/submit", formatRequest("", remark))
-		require.Contains(t, requireHTTP(t, node, 200, "/v1/containers/CSQU3054383/history", ""), "2026-07-01T14:00:00+02:00")
+		require.Contains(
+			t,
+			requireHTTP(t, node, 200, "/v1/containers/CSQU3054383/history", ""),
+			"2026-07-01T14:00:00+02:00",
+		)
 	})
 
 	t.Run("watch streams one entry on each line", func(t *testing.T) {
 		httpClient, err := node.Company.NewHTTPClient()
 		require.NoError(t, err)
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.HTTPURL+"/v1/watch?view=private&after=now&transactions_only=true", nil)
+		request, err := http.NewRequestWithContext(
+			t.Context(),
+			http.MethodGet,
+			node.HTTPURL+"/v1/watch?view=private&after=now&transactions_only=true",
+			nil,
+		)
 		require.NoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+node.Company.Profile.Token)
 		response, err := httpClient.Do(request)
 		require.NoError(t, err)
 		defer response.Body.Close()
-		requireHTTP(t, node, 200, "/v1/submit", formatRequest("", "{\"put\":{\"key\":\"watched\",\"value\":[\n1.50\n]}}"))
+		requireHTTP(
+			t,
+			node,
+			200,
+			"/v1/submit",
+			formatRequest("", "{\"put\":{\"key\":\"watched\",\"value\":[\n1.50\n]}}"),
+		)
 		lines, entry := bufio.NewScanner(response.Body), &nerovav1.Entry{}
 		for lines.Scan() && lines.Text() == "" {
 		}
@@ -184,11 +234,21 @@ func TestREST(t *testing.T) {
 		requireHTTP(t, node, 200, "/v1/submit", formatRequest("", `{"put":{"key":"gate","value":"open"}}`))
 		// NOT_FOUND is not final: the leader can propose the private write first.
 		require.Eventually(t, func() bool {
-			return clustertest.RequestHTTP(t, node, node.Company.Profile.Token, "/v1/requests/stalled", "").StatusCode != 404
+			return clustertest.RequestHTTP(
+				t,
+				node,
+				node.Company.Profile.Token,
+				"/v1/requests/stalled",
+				"",
+			).StatusCode != 404
 		}, clustertest.Timeout, 20*time.Millisecond)
 		requireHTTP(t, node, 202, "/v1/requests/stalled", "")
 		require.NoError(t, testCluster.Resume(others...))
-		require.Contains(t, requireHTTP(t, node, 200, "/v1/submit", strings.Replace(request, "200", "60000", 1)), `"action":"registered"`)
+		require.Contains(
+			t,
+			requireHTTP(t, node, 200, "/v1/submit", strings.Replace(request, "200", "60000", 1)),
+			`"action":"registered"`,
+		)
 	})
 }
 
@@ -197,7 +257,10 @@ func TestEveryRouteAndMethodNeedsItsLevel(t *testing.T) {
 	company := testCluster.Companies[0]
 	node, tokensFile := company.Nodes[0], company.Files.GetPath(founding.TokensFileName)
 	var description struct{ Paths map[string]any }
-	require.NoError(t, json.Unmarshal([]byte(clustertest.RequestHTTP(t, node, "", "/openapi.json", "").Body), &description))
+	require.NoError(
+		t,
+		json.Unmarshal([]byte(clustertest.RequestHTTP(t, node, "", "/openapi.json", "").Body), &description),
+	)
 	require.Contains(t, description.Paths, "/v1/records/{key}")
 	description.Paths["/v2/events"] = nil
 	for _, presented := range []string{"", testCluster.Companies[1].Profile.Token} {
@@ -209,11 +272,17 @@ func TestEveryRouteAndMethodNeedsItsLevel(t *testing.T) {
 		connection, err := client.Dial(&profile, profile.Nodes[0])
 		require.NoError(t, err)
 		for _, method := range nerovav1.Ledger_ServiceDesc.Methods {
-			err := connection.Invoke(t.Context(), "/nerova.v1.Ledger/"+method.MethodName, &nerovav1.GetStatusRequest{}, &nerovav1.NodeStatus{})
+			err := connection.Invoke(
+				t.Context(),
+				"/nerova.v1.Ledger/"+method.MethodName,
+				&nerovav1.GetStatusRequest{},
+				&nerovav1.NodeStatus{},
+			)
 			require.Equal(t, codes.Unauthenticated, status.Code(err), method.MethodName)
 		}
 		// An oversized message shows that the check precedes reading it.
-		_, err = nerovav1.NewLedgerClient(connection).Submit(t.Context(), &nerovav1.SubmitRequest{RequestId: strings.Repeat("x", nerovav1.MaxRequestBytes)})
+		_, err = nerovav1.NewLedgerClient(connection).
+			Submit(t.Context(), &nerovav1.SubmitRequest{RequestId: strings.Repeat("x", nerovav1.MaxRequestBytes)})
 		require.Equal(t, codes.Unauthenticated, status.Code(err))
 		require.NoError(t, connection.Close())
 	}
@@ -238,7 +307,13 @@ func TestEveryRouteAndMethodNeedsItsLevel(t *testing.T) {
 
 	certified := *company.Profile
 	certified.Token, certified.CertificateFile = "", filepath.Join(t.TempDir(), "client.pem")
-	require.NoError(t, company.Files.IssueClientCertificate(token.Grant{Name: "gate", Level: token.LevelRead}, certified.CertificateFile))
+	require.NoError(
+		t,
+		company.Files.IssueClientCertificate(
+			token.Grant{Name: "gate", Level: token.LevelRead},
+			certified.CertificateFile,
+		),
+	)
 	certifiedNode := &cluster.Node{Company: &cluster.Company{Profile: &certified}, HTTPURL: node.HTTPURL}
 	require.Eventually(t, func() bool {
 		return clustertest.RequestHTTP(t, certifiedNode, "", "/v1/records/a", "").StatusCode == 200

@@ -134,12 +134,19 @@ func New(options Options) (*Server, error) {
 		connections:   newConnectionTable(getConnectionLimit(), budget.received),
 		stop:          stop,
 		api: &ledgerAPI{
-			options: options, service: options.Service, lifetime: lifetime, preparer: newPreparer(options),
-			frameGate:   newFrameGate(),
-			readSlots:   semaphore.NewWeighted(maxReadCount),
-			scanSlots:   semaphore.NewWeighted(maxScanCount),
-			watchSlots:  semaphore.NewWeighted(maxWatchCount),
-			scanWorkers: newWorkerLimit(pageLease), watchWorkers: newWorkerLimit(pageLease), pointWorkers: newWorkerLimit(pointLease),
+			options:    options,
+			service:    options.Service,
+			lifetime:   lifetime,
+			preparer:   newPreparer(options),
+			frameGate:  newFrameGate(),
+			readSlots:  semaphore.NewWeighted(maxReadCount),
+			scanSlots:  semaphore.NewWeighted(maxScanCount),
+			watchSlots: semaphore.NewWeighted(maxWatchCount),
+			scanWorkers: newWorkerLimit(
+				pageLease,
+			),
+			watchWorkers: newWorkerLimit(pageLease),
+			pointWorkers: newWorkerLimit(pointLease),
 		},
 	}
 	server.grpcServer = grpc.NewServer(

@@ -25,7 +25,11 @@ func TestAllPagesOfAListShowOnePosition(t *testing.T) {
 		require.NoError(t, err)
 		readers = append(readers, clustertest.NewClient(t, &cluster.Company{Profile: profile}))
 		clustertest.Commit(t, writer, client.Put(fmt.Sprint("key", 5+index), []byte("old")))
-		clustertest.Commit(t, writer, client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(index)}))
+		clustertest.Commit(
+			t,
+			writer,
+			client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(index)}),
+		)
 	}
 
 	// Each page is asked of another node.

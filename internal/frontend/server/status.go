@@ -66,9 +66,16 @@ func (a *ledgerAPI) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest)
 	progress, now := a.service.GetProgress(), time.Now()
 	config := progress.Keyring.Config
 	nodeStatus := &nerovav1.NodeStatus{
-		Company: progress.Company, Node: a.options.NodeName, Leader: a.options.GetLeader(),
-		ConsortiumId: progress.Keyring.ID.String(), Epoch: config.Epoch, Time: timestamppb.New(now),
-		PrivateLatency: a.latencies[contract.Private].summarize(now), SharedLatency: a.latencies[contract.Shared].summarize(now),
+		Company:      progress.Company,
+		Node:         a.options.NodeName,
+		Leader:       a.options.GetLeader(),
+		ConsortiumId: progress.Keyring.ID.String(),
+		Epoch:        config.Epoch,
+		Time:         timestamppb.New(now),
+		PrivateLatency: a.latencies[contract.Private].summarize(
+			now,
+		),
+		SharedLatency: a.latencies[contract.Shared].summarize(now),
 	}
 	for _, member := range config.Members {
 		nodeStatus.Companies = append(nodeStatus.Companies, &nerovav1.CompanyStatus{Name: member.Name})
@@ -77,7 +84,8 @@ func (a *ledgerAPI) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest)
 	err := a.service.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
 		served := a.service.GetProgress() // progress may be from before the node served.
 		nodeStatus.Serving, nodeStatus.Position = true, formatEndPosition(served)
-		nodeStatus.PrivateSize, nodeStatus.SharedSize, nodeStatus.CertifiedSize = served.PrivateSize, served.Applied.Size, a.service.GetCertifiedSize(served)
+		nodeStatus.PrivateSize, nodeStatus.SharedSize = served.PrivateSize, served.Applied.Size
+		nodeStatus.CertifiedSize = a.service.GetCertifiedSize(served)
 		return nil
 	})
 	if err != nil {

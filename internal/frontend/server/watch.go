@@ -73,7 +73,10 @@ func (a *ledgerAPI) startWatch(ctx context.Context, request *nerovav1.WatchReque
 	if err := a.checkRead(ctx, request); err != nil {
 		return viewCursor{}, err
 	}
-	session, err := a.parseConsistency((*nerovav1.GetRecordRequest)(nil), getMetadata(ctx, nerovav1.MinimumPositionHeader))
+	session, err := a.parseConsistency(
+		(*nerovav1.GetRecordRequest)(nil),
+		getMetadata(ctx, nerovav1.MinimumPositionHeader),
+	)
 	if err == nil {
 		err = a.waitForConsistency(ctx, session)
 	}
@@ -156,7 +159,12 @@ func (a *ledgerAPI) waitWhileConnected(ctx context.Context, isReached func(*repl
 }
 
 func (w *watcher) getPageKey() pageKey {
-	key := pageKey{view: w.cursor.view, isTransactionsOnly: w.request.TransactionsOnly, includeRaw: w.request.IncludeRaw, isJSON: w.isJSON}
+	key := pageKey{
+		view:               w.cursor.view,
+		isTransactionsOnly: w.request.TransactionsOnly,
+		includeRaw:         w.request.IncludeRaw,
+		isJSON:             w.isJSON,
+	}
 	if key.view != nerovav1.View_SHARED {
 		key.privateIndex = w.cursor.privateIndex
 	}

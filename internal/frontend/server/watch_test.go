@@ -33,16 +33,28 @@ func TestWatchesThatSharePagesGetTheirOwnViews(t *testing.T) {
 			puts = append(puts, client.Put(fmt.Sprint(round, "/", index), nil))
 		}
 		private := clustertest.Commit(t, carrier, puts...).Position
-		shared := clustertest.Commit(t, carrier, client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(round)})).Position
+		shared := clustertest.Commit(
+			t,
+			carrier,
+			client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(round)}),
+		).Position
 		if round%3 == 0 {
 			private, shared = "", ""
 		}
 		for view, after := range map[nerovav1.View]string{nerovav1.View_LEDGER: shared, nerovav1.View_SHARED: shared, nerovav1.View_PRIVATE: private} {
-			request, index := &nerovav1.WatchRequest{View: view, After: after, TransactionsOnly: round%2 == 0, IncludeRaw: round%5 == 0}, len(requests)
+			request, index := &nerovav1.WatchRequest{
+				View:             view,
+				After:            after,
+				TransactionsOnly: round%2 == 0,
+				IncludeRaw:       round%5 == 0,
+			}, len(
+				requests,
+			)
 			requests = append(requests, request)
 			watches.Go(func() error {
 				for entry, err := range carrier.Watch(ctx, request) {
-					if err != nil || entry.Transaction.GetPut().GetKey() == "last" || entry.Transaction.GetRegister().GetContainer() == lastContainer {
+					if err != nil || entry.Transaction.GetPut().GetKey() == "last" ||
+						entry.Transaction.GetRegister().GetContainer() == lastContainer {
 						return err
 					}
 					watched[index] = append(watched[index], entry)
@@ -56,12 +68,24 @@ func TestWatchesThatSharePagesGetTheirOwnViews(t *testing.T) {
 	require.NoError(t, watches.Wait())
 	for index, request := range requests {
 		page, err := carrier.ListEntries(ctx, &nerovav1.ListEntriesRequest{
-			View: request.View, After: request.After, TransactionsOnly: request.TransactionsOnly, IncludeRaw: request.IncludeRaw, PageSize: nerovav1.MaxPageSize,
+			View:             request.View,
+			After:            request.After,
+			TransactionsOnly: request.TransactionsOnly,
+			IncludeRaw:       request.IncludeRaw,
+			PageSize:         nerovav1.MaxPageSize,
 		})
 		require.NoError(t, err)
 		require.Greater(t, len(page.Entries), len(watched[index]))
 		for offset, entry := range watched[index] {
-			require.True(t, proto.Equal(page.Entries[offset], entry), "%v: entry %d is %v, expected %v", request, offset, entry, page.Entries[offset])
+			require.True(
+				t,
+				proto.Equal(page.Entries[offset], entry),
+				"%v: entry %d is %v, expected %v",
+				request,
+				offset,
+				entry,
+				page.Entries[offset],
+			)
 		}
 	}
 
@@ -72,7 +96,8 @@ func TestWatchesThatSharePagesGetTheirOwnViews(t *testing.T) {
 		after := clustertest.Commit(t, carrier, client.Put("first", nil)).Position
 		for range 3 {
 			position := clustertest.Commit(t, carrier, client.Put("next", nil)).Position
-			stream, err := nerovav1.NewLedgerClient(connection).Watch(ctx, &nerovav1.WatchRequest{View: nerovav1.View_PRIVATE, After: after, TransactionsOnly: true})
+			stream, err := nerovav1.NewLedgerClient(connection).
+				Watch(ctx, &nerovav1.WatchRequest{View: nerovav1.View_PRIVATE, After: after, TransactionsOnly: true})
 			require.NoError(t, err)
 			var entries []*nerovav1.Entry
 			for page := new(nerovav1.EntryPage); !page.AtEnd; entries = append(entries, page.Entries...) {

@@ -28,7 +28,11 @@ func TestBlockedReadHoldsItsSlotForOneLease(t *testing.T) {
 }
 
 func TestPointReadsWaitForAWorkerSlot(t *testing.T) {
-	api := &ledgerAPI{service: service.New(service.Options{}), readSlots: semaphore.NewWeighted(1), pointWorkers: workerLimit{semaphore.NewWeighted(1), time.Hour}}
+	api := &ledgerAPI{
+		service:      service.New(service.Options{}),
+		readSlots:    semaphore.NewWeighted(1),
+		pointWorkers: workerLimit{semaphore.NewWeighted(1), time.Hour},
+	}
 	request := &nerovav1.GetRecordRequest{Key: "a"}
 	calls := []*nerovav1.Call{{Request: &nerovav1.Call_GetRecord{GetRecord: request}}}
 	requireCode := func(ctx context.Context, expected codes.Code) {

@@ -2,6 +2,7 @@ package contracts_test
 
 import (
 	"context"
+	"net/http"
 	"os"
 	"testing"
 	"time"
@@ -46,6 +47,7 @@ func TestStatusNamesAHungPrivateContract(t *testing.T) {
 	target := c.ListNodes()[0]
 	c.startCall(target, privateContract, "hang")
 	c.waitForStallReason(target, "contract "+privateContract+" has not returned")
+	require.Equal(t, http.StatusServiceUnavailable, clustertest.RequestHTTP(t, target, "", "/readyz", "").StatusCode)
 }
 
 func TestNodeRestartsPausedAfterAFatalErrorOfASharedContract(t *testing.T) {
