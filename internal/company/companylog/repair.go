@@ -57,6 +57,7 @@ func (c *Core) recordGaps(gaps []wal.Gap) {
 		}
 		c.repair.addRange(start, end)
 	}
+	c.repair.indexes = slices.DeleteFunc(c.repair.indexes, c.log.IsReplaced)
 }
 
 // recoverFromFailure clears a failure that a repair or a new log resolves.
@@ -140,6 +141,7 @@ func (c *Core) handleEntryReply(reply *entryReply) {
 			return
 		}
 		c.fail(c.log.ReplaceEntry(convertToStoredEntry(entry, point.digest)))
+		c.syncs.isNeeded = true
 	case c.now.Sub(c.repair.progressTime) < c.options.ElectionTimeout:
 		return // Skipping to a trim point costs a copy of the state, and another node may have the entry.
 	case point.index <= c.commitIndex || c.hasEntry(point.position):

@@ -49,6 +49,32 @@ func TestBitFlipsOnAllNodesAreRepaired(t *testing.T) {
 	})
 }
 
+// The nodes lose the same entry one after another, so the last one needs a repaired copy.
+func TestRepairedEntrySurvivesARestart(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		for _, node := range c.nodes {
+			node.isFlushDisabled = true
+		}
+		records := c.commitSealedRecords(5)
+		for _, damaged := range c.nodes {
+			for _, node := range c.nodes {
+				node.kill()
+			}
+			require.True(t, flipByte(t, damaged.disk.fs, []byte(records[1]), 0))
+			for _, node := range c.nodes {
+				node.start()
+			}
+			c.commitRecords(1)
+			c.waitUntilHealthy()
+		}
+		for i, node := range c.nodes {
+			require.EqualValues(t, i+1, node.core.saved.replicaID)
+			require.Zero(t, node.restoreCount)
+		}
+	})
+}
+
 func TestDamagedEntryThatThePeersHaveTrimmedIsSkippedByARestore(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)
@@ -104,6 +130,6 @@ func TestBitFlipFoundByTheLeader(t *testing.T) {
 }
 
 // In this schedule, the segment of a repaired entry is recycled before the entry is trimmed.
-func TestRepairedEntryIsRepairedAgainAfterItsSegmentIsRecycled(t *testing.T) {
+func TestRepairedEntryOutlivesTheRecyclingOfItsSegment(t *testing.T) {
 	runRandomFaults(t, engines[1], growthAndDamageProfiles, 978)
 }

@@ -22,7 +22,8 @@ import (
 // the records, which binds them to this frame. logID is random, so entry data cannot imitate a frame
 // header. firstLiveNumber is the first frame of the oldest segment that is still needed. A frame
 // discards all earlier entries at and after firstIndex, and its own entries start there. Every frame
-// repeats the snapshot and the hard state, so that Salvage can skip any earlier frame.
+// repeats the snapshot and the hard state, so that Salvage can skip any earlier frame. An entry record
+// with an index below firstIndex replaces that entry alone.
 //
 // Version 1 is still read. It has no digestEntryRecord, and repeats the snapshot and the hard state
 // only in the first frame of a segment.

@@ -104,6 +104,8 @@ type Log struct {
 	hasPendingChanges bool
 	// replacements holds the entries passed to ReplaceEntry, by index.
 	replacements map[uint64]Entry
+	// pendingReplacements lists the indexes passed to ReplaceEntry since the last frame was planned.
+	pendingReplacements []uint64
 }
 
 // Append adds entries, whose indexes must be consecutive. The first index may be anywhere from

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -41,7 +42,9 @@ func (r *recovery) openLog(fs vfs.FS, directory string, options Options) (*Log, 
 	if err != nil {
 		return nil, fmt.Errorf("lock write-ahead log %s: %w", directory, err)
 	}
-	r.Log = &Log{fs: fs, directory: directory, options: options, directoryLock: directoryLock}
+	r.Log = &Log{
+		fs: fs, directory: directory, options: options, directoryLock: directoryLock, replacements: map[uint64]Entry{},
+	}
 	if err := r.recoverLog(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open write-ahead log %s: %w", directory, err), r.Close())
 	}
@@ -243,10 +246,17 @@ func (r *recovery) replaySegments(firstLiveNumber uint64) error {
 		)
 	}
 	r.locations = r.locations[r.snapshot.Index+1-r.firstIndex:]
+	r.dropUnusedReplacementsLocked()
+	for _, replacement := range r.replacements {
+		r.updateLocationLocked(replacement)
+	}
 	return nil
 }
 
 func (r *recovery) replayFrame(frame frame, segmentStart uint64, offset int64) error {
+	if frame.firstIndex < r.firstIndex+uint64(len(r.locations)) {
+		maps.DeleteFunc(r.replacements, func(index uint64, _ Entry) bool { return index >= frame.firstIndex })
+	}
 	if frame.firstIndex >= r.firstIndex && frame.firstIndex-r.firstIndex <= uint64(len(r.locations)) {
 		r.locations = r.locations[:frame.firstIndex-r.firstIndex]
 	} else {
@@ -261,6 +271,9 @@ func (r *recovery) replayFrame(frame frame, segmentStart uint64, offset int64) e
 		case record.recordType == hardStateRecord:
 			r.hardState = slices.Clone(record.Data)
 			r.isHardStateLost = false
+		case record.recordType == entryRecord && record.Index < frame.firstIndex:
+			record.Data = slices.Clone(record.Data)
+			r.replacements[record.Index] = record.Entry
 		case record.recordType == entryRecord && record.Index == r.firstIndex+uint64(len(r.locations)):
 			r.locations = append(r.locations,
 				location{record.Term, record.Digest, segmentStart, offset, recordBytes, record.Kind})

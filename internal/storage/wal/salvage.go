@@ -30,14 +30,14 @@ type Gap struct {
 }
 
 // Salvage is Open for a log whose hard state and trim point are intact, but which lacks earlier frames.
-// The caller must replace or trim every entry that the gaps can have written.
+// The caller must replace or trim every entry that the gaps can have written, unless IsReplaced reports it.
 func Salvage(fs vfs.FS, directory string, options Options) (*Log, []Gap, error) {
 	salvage := recovery{isSalvaging: true}
 	log, err := salvage.openLog(fs, directory, options)
 	return log, salvage.gaps, err
 }
 
-// ReplaceEntry substitutes entry for the stored one at its index, until Close. It writes nothing to the disk.
+// ReplaceEntry substitutes entry for the stored one at its index. The next Sync makes that durable.
 func (l *Log) ReplaceEntry(entry Entry) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -45,15 +45,27 @@ func (l *Log) ReplaceEntry(entry Entry) error {
 		return fmt.Errorf("replace entry %d: the log holds entries %d to %d",
 			entry.Index, l.snapshot.Index+1, l.getLastIndexLocked())
 	}
+	l.replacements[entry.Index] = entry
+	l.updateLocationLocked(entry)
+	l.pendingReplacements = append(l.pendingReplacements, entry.Index)
+	l.hasPendingChanges = true
+	return nil
+}
+
+// IsReplaced reports whether the entry at index was passed to ReplaceEntry, before or since the log was opened.
+func (l *Log) IsReplaced(index uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	_, isReplaced := l.replacements[index]
+	return isReplaced
+}
+
+// updateLocationLocked keeps the file offset, because reads and recycling need offsets that grow with the index.
+func (l *Log) updateLocationLocked(entry Entry) {
 	replaced := l.getLocationLocked(entry.Index)
 	replaced.term = entry.Term
 	replaced.digest = entry.Digest
 	replaced.kind = entry.Kind
-	if l.replacements == nil {
-		l.replacements = map[uint64]Entry{}
-	}
-	l.replacements[entry.Index] = entry
-	return nil
 }
 
 func (l *Log) dropUnusedReplacementsLocked() {

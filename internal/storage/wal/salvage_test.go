@@ -55,3 +55,24 @@ func TestLogOfVersionOneIsContinuedInANewSegment(t *testing.T) {
 	require.Len(t, log.segments, 2)
 	require.Len(t, readContents(t, log).entries, 3)
 }
+
+func TestSyncedReplacementLastsUntilItsEntryIsOverwrittenOrTrimmed(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	log := openLog(t, memory, testDirectory, testOptions)
+	require.NoError(t, log.Append([]Entry{createEntry(1, 10), createEntry(2, 10), createEntry(3, 10)}))
+	requireRecoveredContents := func() {
+		t.Helper()
+		require.NoError(t, log.Sync())
+		require.True(t, readContents(t, log).isEqual(recoverContents(t, memory.CrashClone(vfs.CrashCloneCfg{}))))
+	}
+	requireRecoveredContents()
+	for _, index := range []uint64{1, 3} {
+		require.NoError(t, log.ReplaceEntry(Entry{Index: index, Term: 7, Digest: index - 1, Data: []byte("x")}))
+	}
+	requireRecoveredContents()
+
+	require.NoError(t, log.Append([]Entry{createEntry(3, 20)}))
+	requireRecoveredContents()
+	require.NoError(t, log.Trim(Snapshot{Index: 1}))
+	requireRecoveredContents()
+}

@@ -116,13 +116,14 @@ func (l *Log) planFrameLocked() writePlan {
 
 	offset := active.usedBytes + frameHeaderBytes
 	for _, record := range frame.records {
-		if record.recordType == entryRecord {
+		if record.recordType == entryRecord && record.Index >= frame.firstIndex {
 			location := l.getLocationLocked(record.Index)
 			location.segmentStart, location.offset = active.start, offset
 		}
 		offset += getRecordBytes(record.Entry)
 	}
 	l.firstPendingIndex = l.getLastIndexLocked() + 1
+	l.pendingReplacements = nil
 	l.hasPendingChanges = false
 
 	plan.fileNumber, plan.offset = active.fileNumber, active.usedBytes
@@ -145,6 +146,11 @@ func (l *Log) buildFrameLocked() {
 	frame.records = frame.records[:0]
 	frame.addRecord(snapshotRecord, Entry{Index: l.snapshot.Index, Term: l.snapshot.Term, Data: l.snapshot.Data})
 	frame.addRecord(hardStateRecord, Entry{Data: l.hardState})
+	for _, index := range l.pendingReplacements {
+		if replacement, isCurrent := l.replacements[index]; isCurrent && index < frame.firstIndex {
+			frame.addRecord(entryRecord, replacement)
+		}
+	}
 	for _, entry := range l.cachedEntries[l.firstPendingIndex-l.getFirstCachedIndexLocked():] {
 		frame.addRecord(entryRecord, entry)
 	}
