@@ -65,7 +65,8 @@ func newAuditCommand(flags *globalFlags, extensions node.Extensions) *cobra.Comm
 	return command
 }
 
-// findAuditSource returns the named node, or the first that answers, with its name.
+// findAuditSource returns the named node, or the first that answers, with its name. If none answers, it returns the
+// first that asks for a retry.
 func (f *globalFlags) findAuditSource(ctx context.Context, nodeName string) (audit.Source, string, error) {
 	profile, err := f.loadProfile()
 	if err == nil && nodeName != "" {
@@ -81,12 +82,19 @@ func (f *globalFlags) findAuditSource(ctx context.Context, nodeName string) (aud
 	}
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}, Timeout: auditRequestTimeout}
 	failures := []error{errors.New("no node of the profile can be audited")}
+	var busySource audit.Source
 	for _, candidate := range profile.Nodes {
 		source := &audit.HTTPSource{Client: httpClient, URL: strings.TrimSuffix(candidate.HTTPURL, "/"), Token: token}
 		if err = source.CheckAvailable(ctx); err == nil {
 			return source, candidate.Name, nil
 		}
+		if _, isRetryable := errors.AsType[audit.RetryableError](err); isRetryable && busySource == nil {
+			busySource, nodeName = source, candidate.Name
+		}
 		failures = append(failures, fmt.Errorf("%s: %w", candidate.Name, err))
+	}
+	if busySource != nil {
+		return busySource, nodeName, nil
 	}
 	return nil, "", errors.Join(failures...)
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
 
@@ -23,6 +25,9 @@ const (
 	maxErrorBytes    = 1 << 10
 	writeTimeout     = 2 * time.Minute
 	probeTimeout     = time.Minute
+	// A node that is busy, or is repairing a block, is asked again after retryInterval, for up to retryTimeout.
+	retryInterval = 500 * time.Millisecond
+	retryTimeout  = 30 * time.Second
 )
 
 // NewHandler serves source below Path.
@@ -70,14 +75,34 @@ type HTTPSource struct {
 }
 
 // ReadSummary implements Source.
-func (s *HTTPSource) ReadSummary(ctx context.Context) ([]byte, error) { return s.get(ctx, "summary") }
+func (s *HTTPSource) ReadSummary(ctx context.Context) ([]byte, error) {
+	return s.getWithRetry(ctx, "summary")
+}
 
 // ReadPage implements Source.
 func (s *HTTPSource) ReadPage(ctx context.Context, id storage.ChainID, start uint64) ([]byte, error) {
-	return s.get(ctx, fmt.Sprintf("%s?start=%d", id, start))
+	return s.getWithRetry(ctx, formatPageResource(id, start))
 }
 
-func (s *HTTPSource) get(ctx context.Context, resource string) ([]byte, error) {
+func formatPageResource(id storage.ChainID, start uint64) string {
+	return fmt.Sprintf("%s?start=%d", id, start)
+}
+
+// RetryableError is a response with status 429 or 503.
+type RetryableError struct{ error }
+
+func (s *HTTPSource) getWithRetry(ctx context.Context, resource string) ([]byte, error) {
+	deadline := time.Now().Add(retryTimeout)
+	for {
+		body, err := s.getResource(ctx, resource)
+		_, isRetryable := errors.AsType[RetryableError](err)
+		if !isRetryable || time.Now().After(deadline) || !timing.Sleep(ctx, retryInterval) {
+			return body, err
+		}
+	}
+}
+
+func (s *HTTPSource) getResource(ctx context.Context, resource string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.URL+Path+resource, nil)
 	if err != nil {
 		return nil, err
@@ -92,16 +117,20 @@ func (s *HTTPSource) get(ctx context.Context, resource string) ([]byte, error) {
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // The status is the error.
-		return nil, fmt.Errorf("GET %s: %s: %q", request.URL, response.Status, message)
+		err := fmt.Errorf("GET %s: %s: %q", request.URL, response.Status, message)
+		if response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusServiceUnavailable {
+			return nil, RetryableError{err}
+		}
+		return nil, err
 	}
 	return io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
 }
 
-// CheckAvailable returns an error unless the node accepts the token and serves.
+// CheckAvailable returns an error unless the node accepts the token and serves. It does not retry.
 func (s *HTTPSource) CheckAvailable(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	// Every shared chain has entry 0, so a page from index 1 is valid even if empty.
-	_, err := s.ReadPage(ctx, storage.SharedChain, 1)
+	_, err := s.getResource(ctx, formatPageResource(storage.SharedChain, 1))
 	return err
 }
