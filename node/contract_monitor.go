@@ -26,8 +26,9 @@ type contractMonitor struct {
 	mutex sync.Mutex
 	// running is the contract that is being called, or "".
 	running string
-	// firstCheckTime is when checkProgress first saw that call, or zero.
-	firstCheckTime time.Time
+	// observedTime is when that call started. On the shared lane it is zero until checkProgress sees the call, so
+	// that a suspension of the process does not pause the lane.
+	observedTime time.Time
 	isAbandoned    bool
 }
 
@@ -39,7 +40,10 @@ func (c *contractMonitor) EnterContract(name string) {
 	c.guard.enterContract(name)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.running, c.firstCheckTime = name, time.Time{}
+	c.running, c.observedTime = name, time.Time{}
+	if c.guard == nil {
+		c.observedTime = time.Now()
+	}
 }
 
 func (c *contractMonitor) LeaveContract() {
@@ -74,10 +78,10 @@ func (c *contractMonitor) checkProgress() error {
 	if c.running == "" {
 		return nil
 	}
-	if c.firstCheckTime.IsZero() {
-		c.firstCheckTime = time.Now()
+	if c.observedTime.IsZero() {
+		c.observedTime = time.Now()
 	}
-	if time.Since(c.firstCheckTime) < hangTimeout {
+	if time.Since(c.observedTime) < hangTimeout {
 		return nil
 	}
 	return fmt.Errorf("a call of the contract %s has not returned for over %s", c.running, hangTimeout)
