@@ -14,6 +14,7 @@ const (
 	defectIgnoreCondition defect = "ignores conditions"
 	defectIgnoreHolder    defect = "ignores the holder"
 	defectNoDeduplication defect = "executes retries again"
+	defectRejectCreation  defect = "rejects the creation of a key"
 	defectLoseEntry       defect = "loses an acknowledged entry"
 	defectAlterEntry      defect = "alters an entry"
 	defectWriteRefused    defect = "writes what it refuses"
@@ -87,6 +88,7 @@ func (m *memoryTarget) execute(request *Request) Result {
 	result := Result{Status: StatusOK, Index: uint64(len(m.chains[key.chain]) + 1), Version: state.Version + 1, Holder: request.Receiver}
 	switch {
 	case request.IsConditional() && request.ExpectedVersion != state.Version && m.defect != defectIgnoreCondition,
+		request.ExpectsAbsent && m.defect == defectRejectCreation,
 		request.Kind == KindRegister && found,
 		request.Kind == KindHandoff && state.Holder != request.Company && m.defect != defectIgnoreHolder:
 		result = Result{Status: StatusRejected, Index: result.Index}
@@ -127,7 +129,7 @@ func (m *memoryTarget) ScanChain(_ context.Context, company int, isShared bool, 
 	}
 	for index, entry := range entries[afterIndex:] {
 		if index == 5 && company == 1 && isShared && m.defect == defectAlterEntry {
-			entry.request.Seal++
+			entry.request.Seal += 255 << 8 // A shortened seal would stay the same.
 		}
 		if index != 5 || company != 1 || m.defect != defectLoseEntry {
 			visit(&entry.request, entry.result)

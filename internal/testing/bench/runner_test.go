@@ -135,6 +135,21 @@ func TestEachDefectIsDetected(t *testing.T) {
 	}
 }
 
+// The check of the answers excuses a rejected creation if a later put of its key was in flight.
+func TestVerifyDetectsARejectedCreationThatNoWriteOvertook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		target, config := newMemoryTarget(), newTestConfig()
+		config.Workload, config.RecordCount = WorkloadAged, 1000
+		runner, _ := loadRunner(t, config, target)
+		target.defect = defectRejectCreation
+		_, err := runner.Run(t.Context(), 1000, time.Second)
+		require.NoError(t, err)
+		var report Report
+		require.NoError(t, runner.Verify(t.Context(), &report))
+		require.Contains(t, strings.Join(report.Violations, "\n"), "has the wrong outcome")
+	})
+}
+
 // stallingTarget holds back one company's answers to puts during a time range.
 type stallingTarget struct {
 	Target
