@@ -317,6 +317,24 @@ func TestFailedViewsKeepTrafficAndRecoveryTimeBounded(t *testing.T) {
 	})
 }
 
+// The timeout grows beyond the limit on the recovery time, so the limit must hold wherever in a view the fault ends.
+func TestRecoveryTimeDoesNotDependOnWhenViewsStopFailing(t *testing.T) {
+	for duration := 90 * time.Second; duration <= 150*time.Second; duration += 15 * time.Second {
+		t.Run(duration.String(), func(t *testing.T) {
+			runOnEngines(t, 4, func(t *testing.T, n *network) {
+				n.filter = func(_, _ int, message wire.Message) bool {
+					_, isProposal := decodeEngineMessage(message).(bft.Proposal)
+					return !isProposal
+				}
+				n.companies[2].submit(1)
+				n.runFor(duration)
+				n.filter = nil
+				n.requireSettled(4 * time.Second)
+			})
+		})
+	}
+}
+
 func TestCompaniesRestartAtEachStepOfViewChange(t *testing.T) {
 	for lifetime := range time.Duration(8) {
 		t.Run((2 * lifetime * time.Millisecond).String(), func(t *testing.T) {

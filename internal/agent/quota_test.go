@@ -77,6 +77,29 @@ func TestProposerThatExceedsItsOwnQuotaIsReplaced(t *testing.T) {
 	})
 }
 
+// No honest batch waits, so no view change limits what the proposer orders.
+func TestVotersLimitAProposerToItsOwnQuota(t *testing.T) {
+	// Under rule version 2, these small transactions cost less than a standard one.
+	for version, maxSize := range map[int]uint64{1: 5000, 2: 5000 * consortium.StandardCost / contract.DefaultCost} {
+		configure := func(config *consortium.Config) {
+			setLocalLimits(config)
+			config.SetRuleVersion(version)
+			config.Members[0].Quota = 1000
+		}
+		t.Run(fmt.Sprint("rule version ", version), func(t *testing.T) {
+			runWithConfig(t, 4, configure, func(t *testing.T, n *network) {
+				n.runFor(time.Second)
+				for slot := uint64(1); slot <= 20; slot++ {
+					proposeOwnBatches(n, slot, 1, 500)
+					n.runFor(50 * time.Millisecond)
+				}
+				require.Greater(t, n.companies[1].progress.Executed.Size, uint64(1000))
+				require.Less(t, n.companies[1].progress.Executed.Size, maxSize)
+			})
+		})
+	}
+}
+
 func TestBlockOfTooManyTransactionsGetsNoVote(t *testing.T) {
 	runWithQuota(t, 0, func(t *testing.T, n *network) {
 		proposeOwnBatches(n, 1, 15, ledger.MaxBatchTransactionCount)

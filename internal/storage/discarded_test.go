@@ -35,8 +35,15 @@ func TestSegmentsAreKeptWhenTheStateIsMissing(t *testing.T) {
 		require.NoError(t, fixture.Storage.Close())
 		require.NoError(t, fixture.FS.RemoveAll(storagetest.Directory+"/current/tables"))
 		fixture.FlipBit("current/private/*.segment")
-		fixture.Reopen()
-		fixture.RequireWrites(0)
+		expectedNames, err := fixture.FS.List(storagetest.Directory + "/current/private")
+		require.NoError(t, err)
+		for range 2 {
+			fixture.Reopen()
+			fixture.RequireWrites(0)
+			names, err := fixture.FS.List(storagetest.Directory + "/discarded-1/private")
+			require.NoError(t, err)
+			require.ElementsMatch(t, expectedNames, names)
+		}
 		fixture.WriteAndFlush(writeCount / 2)
 		require.Equal(t, []string{"discarded-1"}, listAfterRemoval(t, fixture))
 		fixture.WriteAndFlush(writeCount)

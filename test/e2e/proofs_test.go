@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -32,6 +33,23 @@ func (c *testCluster) handOff(from, to *cluster.Company) *nerovav1.Result {
 	return c.commit(c.clients[from], client.Handoff(&client.Custody{Container: provedContainer, To: to.Name}))[0]
 }
 
+// countBatches returns the number of origin's batches in the first sharedSize entries of the shared chain.
+func (c *testCluster) countBatches(origin *cluster.Company, sharedSize uint64) (batchCount int) {
+	request := &nerovav1.ListEntriesRequest{View: nerovav1.View_SHARED, PageSize: nerovav1.MaxPageSize}
+	request.MinimumPosition = fmt.Sprint("shared:", sharedSize-1)
+	page, err := c.clients[origin].ListEntries(c.newContext(), request)
+	require.NoError(c.t, err)
+	require.GreaterOrEqual(c.t, uint64(len(page.Entries)), sharedSize)
+	for _, entry := range page.Entries[:sharedSize] {
+		for _, batch := range entry.GetSlot().GetBatches() {
+			if batch.Origin == origin.Name {
+				batchCount++
+			}
+		}
+	}
+	return batchCount
+}
+
 func TestReceiptsVerifyOfflineAcrossAKeyRotation(t *testing.T) {
 	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}, useDefaultConfig)
 	first, second, directory := c.Companies[0], c.Companies[1], t.TempDir()
@@ -57,6 +75,7 @@ func TestReceiptsVerifyOfflineAcrossAKeyRotation(t *testing.T) {
 	report := c.auditNode(first.Nodes[0])
 	require.EqualValues(t, 1, report.Epoch)
 	require.GreaterOrEqual(t, report.AnchorCount, uint64(4)) // Readiness statements and state claims add batches.
+	require.EqualValues(t, c.countBatches(first, report.SharedSize), report.AnchorCount)
 	require.Zero(t, report.UnopenedAnchorCount)
 	require.NoError(t, c.Down(c.newContext()))
 

@@ -142,7 +142,7 @@ func TestFlippedBitInAnyFileIsRepaired(t *testing.T) {
 	memory, names, models := createFlushedStore(t)
 	random := rand.New(rand.NewPCG(3, 3))
 	for _, name := range names {
-		for _, maxOffset := range []int{10, 100, 1000, 1 << 20} {
+		for _, maxOffset := range append([]int{10, 100, 1000}, slices.Repeat([]int{1 << 20}, 15)...) {
 			image := memory.CrashClone(vfs.CrashCloneCfg{})
 			flipBits(t, image, name, random.IntN(maxOffset), 1<<random.IntN(8))
 			requireLastFlush(t, image, models)

@@ -34,7 +34,7 @@ func TestFullDiskIsAnErrorAndKeepsWholeFlushes(t *testing.T) {
 			store, err := Open(fs, testDirectory, smallCache)
 			if err == nil {
 				for range flushCount {
-					for range 8 {
+					for range 20 {
 						applyRandomWrite(random, store, model)
 					}
 					expectedRows = append(expectedRows, model.listRows(nil, nil))
