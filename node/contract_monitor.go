@@ -29,7 +29,7 @@ type contractMonitor struct {
 	// observedTime is when that call started. On the shared lane it is zero until checkProgress sees the call, so
 	// that a suspension of the process does not pause the lane.
 	observedTime time.Time
-	isAbandoned    bool
+	isAbandoned  bool
 }
 
 func newContractMonitor(logger *slog.Logger) *contractMonitor {

@@ -178,7 +178,8 @@ func (r *Runner) verifyChain(ctx context.Context, scanner Scanner, company int, 
 			foundCount++
 			hasOtherSeal := !write.IsSealConfidential && write.Seal != log.seals.getValue(result.Index)
 			if hasOtherSeal || expected != computeFingerprint(requestHash, &result) {
-				r.violations.addViolation("%s: %s:%d, a write of %s, differs from the write and outcome acknowledged there",
+				r.violations.addViolation(
+					"%s: %s:%d, a write of %s, differs from the write and outcome acknowledged there",
 					name, log.chain, result.Index, write.Key)
 			}
 		} else {
@@ -246,7 +247,8 @@ func (r *Runner) verifyState(ctx context.Context) error {
 // checkRecord compares a record with the last acknowledged put of its key.
 func (r *Runner) checkRecord(read *Operation) {
 	put := Request{Company: read.Company, Key: read.Key, Value: read.result.Value}
-	if read.result.Version != read.minimumVersion || computeFingerprint(hashRequest(&put), &read.result) != r.privateLogs[read.Company].fingerprints.getValue(read.minimumVersion) {
+	expected := r.privateLogs[read.Company].fingerprints.getValue(read.minimumVersion)
+	if read.result.Version != read.minimumVersion || computeFingerprint(hashRequest(&put), &read.result) != expected {
 		r.violations.addViolation("%s: record %s has version %d, expected the value acknowledged with version %d %s",
 			r.config.Companies[read.Company], read.Key, read.result.Version, read.minimumVersion, read.result.Reason)
 	}
