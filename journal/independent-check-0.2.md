@@ -69,8 +69,8 @@ was not repeated. The reboot under load passed narrowly: the first shared write 
 | 5 | `backup verify --audit` failed for a company that had joined from a snapshot. | Fixed in 6d899e1. |
 | 6 | At 20 kB/s, one company can still apply nothing for 18 s while the others go on. | Open on 24fd2b8; cause unknown. |
 | 7 | Slow seed 205469 timed out with `pbft` on 1c29adf, after three honest proposers were replaced in turn. | Unexplained. It passes on 24fd2b8, but a seed replays only on its own commit. |
-| 8 | `audit` ended on a retryable error from a damaged block, which the node repaired in the same second. | Open. |
-| 9 | A repaired log entry stays in memory, so each restart repairs it again until it is trimmed. | Open. |
+| 8 | `audit` ended on a retryable error from a damaged block, which the node repaired in the same second. | Fixed in the [test review](test-review.md). |
+| 9 | A repaired log entry stays in memory, so each restart repairs it again until it is trimmed. | Fixed in the [test review](test-review.md). |
 | 10 | The command line of 0.1.0 reads neither the configuration nor the receipts of rule version 2. | The changelog now says to upgrade it first. |
 | 11 | `bench` cannot read back all of a run that spans an offline recovery, because it asks for `shared:N` instead of `shared.2:N`. | Open. |
 | 12 | After a reboot, 6 of 12 nodes warned that they could not serve a join snapshot. The replay wrote an obsolete one while the cleanup deleted it. | Harmless, and not seen on dff2871. |

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -17,31 +18,38 @@ import (
 // The leader acknowledges a write before it commits the certificate, most of all
 // while another company's batches are pending.
 func TestContainerReceiptHoldsTheWriteThatWasJustAcknowledged(t *testing.T) {
-	t.Run("rule version 1", func(t *testing.T) { checkReceiptAfterEachWrite(t, 1, 100) })
+	t.Run("rule version 1", func(t *testing.T) { checkReceiptAfterEachWrite(t, 1, 1, 100) })
 	// Here every receipt has to wait, for about a second, until the container table is certified.
-	t.Run("rule version 2", func(t *testing.T) { checkReceiptAfterEachWrite(t, 2, 5) })
+	t.Run("rule version 2", func(t *testing.T) { checkReceiptAfterEachWrite(t, 2, 20, 5) })
 }
 
-func checkReceiptAfterEachWrite(t *testing.T, ruleVersion, writeCount int) {
+func checkReceiptAfterEachWrite(t *testing.T, ruleVersion, containerCount, writeCount int) {
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
-	holder, other := clustertest.NewClient(
-		t,
-		testCluster.Companies[0],
-	), clustertest.NewClient(
-		t,
-		testCluster.Companies[1],
-	)
-	arguments := &client.Custody{Container: clustertest.FormatContainerNumber(0)}
-	clustertest.Commit(t, holder, client.Register(arguments))
-	for index := 1; index <= writeCount; index++ {
-		other.Start(t.Context(), client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(index)}))
-		clustertest.Commit(t, holder, client.Movement(arguments))
-		document, err := holder.GetReceipt(t.Context(), &nerovav1.GetReceiptRequest{Container: arguments.Container})
-		require.NoError(t, err)
-		decoded, err := receipt.Parse(document)
-		require.NoError(t, err)
-		require.Len(t, decoded.Entries, 1+index)
+	holder := clustertest.NewClient(t, testCluster.Companies[0])
+	other := clustertest.NewClient(t, testCluster.Companies[1])
+	var writers sync.WaitGroup
+	for index := range containerCount {
+		writers.Go(func() { checkReceiptsOfContainer(t, holder, other, index*(writeCount+1), writeCount) })
 	}
+	writers.Wait()
+}
+
+// checkReceiptsOfContainer uses the container numbers from serialNumber to serialNumber + writeCount.
+func checkReceiptsOfContainer(t *testing.T, holder, other *client.Client, serialNumber, writeCount int) {
+	arguments := &client.Custody{Container: clustertest.FormatContainerNumber(serialNumber)}
+	t.Run(arguments.Container, func(t *testing.T) {
+		clustertest.Commit(t, holder, client.Register(arguments))
+		for index := 1; index <= writeCount; index++ {
+			unrelated := &client.Custody{Container: clustertest.FormatContainerNumber(serialNumber + index)}
+			other.Start(t.Context(), client.Register(unrelated))
+			clustertest.Commit(t, holder, client.Movement(arguments))
+			document, err := holder.GetReceipt(t.Context(), &nerovav1.GetReceiptRequest{Container: arguments.Container})
+			require.NoError(t, err)
+			decoded, err := receipt.Parse(document)
+			require.NoError(t, err)
+			require.Len(t, decoded.Entries, 1+index)
+		}
+	})
 }
 
 // Slow disks keep the certificate uncommitted for some time after each acknowledgement.

@@ -63,7 +63,7 @@ func (c *company) findFollower() *node {
 }
 
 // Company 0 proposes, company 1 is the origin, and two companies are down.
-func TestScenario02LeaderDiesAtEachStepWithHandoffsInFlight(t *testing.T) {
+func TestLeaderDiesAtEachStepWithHandoffsInFlight(t *testing.T) {
 	runWithEachCombination(t, func(t *testing.T, options Options) {
 		for victimIndex, role := range []string{"proposer", "origin", "voter"} {
 			t.Run(role, func(t *testing.T) {
@@ -123,7 +123,7 @@ func runLeaderDeath(t *testing.T, options Options, victimIndex, outputIndex int,
 	return isKilled
 }
 
-func TestScenario04MoreThanFCompaniesAreUnreachable(t *testing.T) {
+func TestMoreThanFCompaniesAreUnreachable(t *testing.T) {
 	runWithEachCombination(t, func(t *testing.T, options Options) {
 		for _, outage := range []struct {
 			memberCount int
@@ -151,7 +151,7 @@ func TestScenario04MoreThanFCompaniesAreUnreachable(t *testing.T) {
 	})
 }
 
-func TestScenario04CompanyLosesItsMajority(t *testing.T) {
+func TestCompanyLosesItsMajority(t *testing.T) {
 	runWithEachCombination(t, func(t *testing.T, options Options) {
 		runScenario(t, options, 4, 0, func(w *world) {
 			minority := w.companies[0]
@@ -177,7 +177,7 @@ func TestScenario04CompanyLosesItsMajority(t *testing.T) {
 
 // The old leader is the proposer, and wakes with a batch that its successor has
 // ordered. It is cut off from its company, so that it believes that it leads.
-func TestScenario07PausedLeaderWakesAfterSuccessorVoted(t *testing.T) {
+func TestPausedLeaderWakesAfterSuccessorVoted(t *testing.T) {
 	runWithEachCombination(t, func(t *testing.T, options Options) {
 		runScenario(t, options, 4, 0, func(w *world) {
 			paused := w.companies[0].findLeader().process
@@ -224,7 +224,7 @@ func isBarrier(record *agentlog.Record) bool { return record.Barrier == 0 }
 
 // To apply, a record that became a no-op is one that never entered the log. The
 // vote of company 1 is needed, since company 3 is down.
-func TestScenario08LaterRecordIsChosenWithoutEarlierOne(t *testing.T) {
+func TestLaterRecordIsChosenWithoutEarlierOne(t *testing.T) {
 	runWithEachCombination(t, func(t *testing.T, options Options) {
 		runScenario(t, options, 4, 1, func(w *world) {
 			w.companies[3].nodes[0].killProcess()
@@ -248,7 +248,7 @@ func TestScenario08LaterRecordIsChosenWithoutEarlierOne(t *testing.T) {
 
 // The company log holds proposals during a transfer and appends them after the
 // abort. Only if one is dropped must the agent restart.
-func TestScenario08ProposalIsDroppedInAbortedTransfer(t *testing.T) {
+func TestProposalIsDroppedInAbortedTransfer(t *testing.T) {
 	runWithEachCombination(t, func(t *testing.T, options Options) {
 		for _, isDropped := range []bool{false, true} {
 			runScenario(t, options, 4, 1, func(w *world) {
@@ -279,7 +279,7 @@ func TestScenario08ProposalIsDroppedInAbortedTransfer(t *testing.T) {
 	})
 }
 
-func TestScenario09SuccessorSendsSameBatchBytes(t *testing.T) {
+func TestSuccessorSendsSameBatchBytes(t *testing.T) {
 	runWithEachCombination(t, func(t *testing.T, options Options) {
 		runScenario(t, options, 4, 1, func(w *world) {
 			origin := w.companies[1]
@@ -309,7 +309,7 @@ func TestScenario09SuccessorSendsSameBatchBytes(t *testing.T) {
 }
 
 // The votes for the slot that ends the epoch are lost until later slots are decided.
-func TestScenario16EpochEndsBelowDecidedSlots(t *testing.T) {
+func TestEpochEndsBelowDecidedSlots(t *testing.T) {
 	runWithEachCombination(t, func(t *testing.T, options Options) {
 		runScenario(t, options, 4, 1, func(w *world) {
 			origin := w.companies[1]
@@ -374,7 +374,7 @@ func TestScenario16EpochEndsBelowDecidedSlots(t *testing.T) {
 	})
 }
 
-func TestScenario20RestartedFollowerNeverShowsLessThanItAcknowledged(t *testing.T) {
+func TestRestartedFollowerNeverShowsLessThanItAcknowledged(t *testing.T) {
 	runWithEachCombination(t, func(t *testing.T, options Options) {
 		runScenario(t, options, 4, 1, func(w *world) {
 			w.flushPercent = 0
@@ -405,7 +405,7 @@ func TestScenario20RestartedFollowerNeverShowsLessThanItAcknowledged(t *testing.
 	})
 }
 
-func TestScenario25CompanyFloodsFutureViewsAndSlots(t *testing.T) {
+func TestCompanyFloodsFutureViewsAndSlots(t *testing.T) {
 	runWithEachCombination(t, func(t *testing.T, options Options) {
 		runScenario(t, options, 4, 1, func(w *world) {
 			byzantineCompany := w.companies[3]

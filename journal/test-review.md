@@ -1,0 +1,54 @@
+# Review of the tests that changed after 0.1.0
+
+## Problem
+
+The work after 0.1.0 changed or deleted about 100 test files and parts of three checkers, each together with the code that it
+tests. A reviewer who wrote none of it read each removed or changed line since 66d7d84, and planted bugs where a test looked weaker.
+
+## Weakened, and restored
+
+| Test | Weakness | Now |
+|---|---|---|
+| `TestProposerThatExceedsItsOwnQuotaIsReplaced` | It gained a censored load, so a view change came first. It passed with the voters' cost check disabled. | `TestVotersLimitAProposerToItsOwnQuota` has the old load under both rule versions, and fails with that bug. |
+| The benchmark's read-back | It compared 8 bits of a seal and 23 of a write, and no seal if the outcome was unknown. Hash collisions skipped conditions. | It compares whole seals and 31 bits, and checks the conditions of at least the last million keys. |
+| The benchmark's "overtaken creation" | The excuse is right, since writes in flight commit in any order. But nothing checked that the other write came first. | The read-back does, for a run of up to two million keys in a company. |
+| The audit's anchor count | "At least 4" replaced "4". | It equals the company's batches on the shared chain. |
+| `TestSegmentsAreKeptWhenTheStateIsMissing` | It looked only for the directory, and opened once. | It requires every file, over two openings. |
+| A receipt after each write | It made 5 checks under rule version 2, instead of 100. | It makes 100, on 20 containers at once. |
+| The state store | Bit flips fell from 15 to 4 a file, writes on a full disk from 20 to 8, and large metadata had no test. | As before. |
+
+The product passed every restored test unchanged.
+
+## Changed, and sound
+
+- The two tests of simultaneous dials assert in every round, on a controlled clock. `TestMeshConvergesWhenBothEndsDial` fails
+  if each end keeps its own connection, and `TestLinkFollowsTheHighestTerm` fails without the comparison of terms.
+- The test of failing views now bounds the recovery instead of the timeout, which may grow. One ending time could have passed by
+  luck, so a new test tries five more. All recover within the same 4 s.
+- Both tests of an epoch that ends below decided slots still require 30 later slots.
+- The privacy scan waits only for its positive control.
+- The console's tests cover what the one that they replace did. The importer's changed results follow its new rules, and its tests
+  still require that nothing moves twice.
+
+## Left as it is
+
+- `TestFalseEvidenceIsRateLimited` now runs in one slot, because rule version 2 refills a rate limit by 100 ms for each slot that
+  repeats the shared time. The old form admits all 1,000 transactions. A proposer that repeats a time thus lifts the rate
+  limits of evidence and governance, and only their cost quota remains. Changing that needs a new rule version.
+- The other old quota tests run only under rule version 1.
+- `TestOnlyAQuorumSyncsEachEntry` allows 35 ms instead of 10 for a sync that no commit awaits, because those are now deferred.
+- The fuzz tests of the company log require a stable round trip, but no longer a unique encoding.
+
+## Faults found
+
+- **A repaired log entry was kept only in memory.** Nodes that lost the same entry in turn had no copy left after a restart.
+  The next frame now holds the entry. Rewriting the log from that entry on would have needed no new rule of the format, but could put
+  hundreds of megabytes in one frame. 1,200 random schedules passed on both engines.
+- **The first `/readyz` probe passed however long a private contract had hung**, because the hang was timed from the first check.
+  Its test polled, and so could not see that.
+- **`audit` ended on a 503.** It now retries 429 and 503 for 30 s.
+
+## Wrong guesses
+
+Two reproductions of faults of 0.1.0 seemed to fail still. One had an S3 mock that kept an object offline after a new upload, which
+S3 does not. The other injected a read error at an offset that the new tables do not read. Both pass once corrected.
