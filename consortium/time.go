@@ -21,6 +21,17 @@ func (c *Config) GetEpochStartTime(previousTime int64) int64 {
 	return previousTime
 }
 
+// GetCorrectedTime returns unixMilli, a time of the shared entry at index, or the earlier time that a later
+// TimeCorrection has set.
+func (c *Config) GetCorrectedTime(index uint64, unixMilli int64) int64 {
+	for _, correction := range c.TimeCorrections {
+		if index <= correction.Index {
+			unixMilli = min(unixMilli, correction.To)
+		}
+	}
+	return unixMilli
+}
+
 // HasExpired reports whether the shared time, now at sharedTime, has reached expiryTime at any entry since
 // createdIndex. What expired before a TimeCorrection therefore stays expired.
 func (c *Config) HasExpired(createdIndex uint64, expiryTime, sharedTime int64) bool {

@@ -18,7 +18,7 @@ type blockClock struct {
 
 // readBlockClock returns the trusted time, and the step of the system clock that it leaves out.
 func (n *node) readBlockClock() (now time.Time, distrustedStep time.Duration) {
-	sharedTime, clock := time.UnixMilli(n.service.GetProgress().SharedTime), &n.blockClock
+	sharedTime, clock := time.UnixMilli(n.service.GetProgress().GetPresentSharedTime()), &n.blockClock
 	clock.mutex.Lock()
 	defer clock.mutex.Unlock()
 	now = time.Now()
@@ -41,7 +41,7 @@ func (n *node) listClockWarnings() (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("the clock of node %s stepped forward by %s; blocks ignore that for %s",
 			n.config.Name, step.Round(time.Second), timing.StepDistrustDuration))
 	}
-	if lead := time.UnixMilli(n.service.GetProgress().SharedTime).Sub(now); lead > 3*agent.ClockTolerance {
+	if lead := time.UnixMilli(n.service.GetProgress().GetPresentSharedTime()).Sub(now); lead > 3*agent.ClockTolerance {
 		warnings = append(
 			warnings,
 			fmt.Sprintf("the shared time is %s ahead of the clock of node %s; if that clock is "+

@@ -79,14 +79,14 @@ func (e *execution) findTarget(index uint64) (target, contract.Outcome) {
 	data := verifyProof(e.Host.GetKeyring(), e.operation.Proof, index)
 	if data == nil {
 		return target{}, contract.Reject(CodeNotCorrectable,
-			"the request has no proof of shared:%d that is valid in epoch %d; if that entry exists, send a new request",
-			index, e.Config.Epoch)
+			"the request has no proof of %s that is valid in epoch %d; if that entry exists, send a new request",
+			e.getPosition(index), e.Config.Epoch)
 	}
 	entry, _ := ledger.DecodeEntry(data) // The next call refuses an incomplete entry.
 	proved, err := DecodeHistoryEntry(index, &entry)
 	if err != nil || proved.Operation.Container != container.Number || proved.Output.IsExcessRemark {
-		return target{}, contract.Reject(CodeNotCorrectable, "shared:%d is not in the history of %s",
-			index, container.Number)
+		return target{}, contract.Reject(CodeNotCorrectable, "%s is not in the history of %s",
+			e.getPosition(index), container.Number)
 	}
 	return newTarget(&proved), contract.Outcome{}
 }
@@ -107,19 +107,19 @@ func (e *execution) assumeTarget(index uint64) (target, contract.Outcome) {
 	switch {
 	case index > container.TransferIndex:
 		return target{}, contract.Reject(CodeNotCorrectable,
-			"shared:%d is not a handoff of %s, whose latest is shared:%d",
-			index, container.Number, container.TransferIndex)
+			"%s is not a handoff of %s, whose latest is %s",
+			e.getPosition(index), container.Number, e.getPosition(container.TransferIndex))
 	case !operation.Reverse && operation.Company == "":
 		return target{}, contract.Reject(CodeNotCorrectable,
-			"a correction of a handoff before the latest, shared:%d, must name the other company",
-			container.TransferIndex)
+			"a correction of a handoff before the latest, %s, must name the other company",
+			e.getPosition(container.TransferIndex))
 	}
 	return target{index, ActionTransferred, e.Origin, operation.Company, false}, contract.Outcome{}
 }
 
 func (e *execution) checkNotWithdrawn(index uint64) contract.Outcome {
 	if _, found := e.State.Get(encodeIndexKey(withdrawnPrefix, index)); found {
-		return contract.Reject(CodeNotCorrectable, "shared:%d was retracted or reversed", index)
+		return contract.Reject(CodeNotCorrectable, "%s was retracted or reversed", e.getPosition(index))
 	}
 	return contract.Outcome{}
 }
@@ -133,10 +133,11 @@ func (e *execution) proposeCorrection(corrected target) contract.Outcome {
 	isParty := e.Origin == corrected.giver || e.Origin == corrected.receiver
 	switch {
 	case !isParty || cmp.Or(operation.Company, counterparty) != counterparty:
-		return contract.Reject(CodeNotAuthorized, "the parties of the handoff shared:%d are %s and %s",
-			corrected.index, corrected.giver, corrected.receiver)
+		return contract.Reject(CodeNotAuthorized, "the parties of the handoff %s are %s and %s",
+			e.getPosition(corrected.index), corrected.giver, corrected.receiver)
 	case corrected.action == ActionReversed:
-		return contract.Reject(CodeNotCorrectable, "shared:%d is a reversal; send a new handoff", corrected.index)
+		return contract.Reject(CodeNotCorrectable, "%s is a reversal; send a new handoff",
+			e.getPosition(corrected.index))
 	case operation.Reverse && corrected.index != e.container.TransferIndex:
 		return e.rejectSupersededReversal()
 	}
@@ -159,8 +160,8 @@ func (e *execution) rejectSupersededReversal() contract.Outcome {
 	if e.isVersion2 && container.TransferIndex == 0 {
 		return contract.Reject(CodeNotCorrectable, "%s has no handoff to reverse", container.Number)
 	}
-	return contract.Reject(CodeNotCorrectable, "only the latest handoff of %s, shared:%d, can be reversed",
-		container.Number, container.TransferIndex)
+	return contract.Reject(CodeNotCorrectable, "only the latest handoff of %s, %s, can be reversed",
+		container.Number, e.getPosition(container.TransferIndex))
 }
 
 // correctOwnEntry corrects or retracts an entry that its sender made alone.
@@ -170,17 +171,17 @@ func (e *execution) correctOwnEntry(corrected target) contract.Outcome {
 	switch {
 	case corrected.action.IsTransfer():
 		return contract.Reject(CodeNotCorrectable,
-			"shared:%d is a transfer, which only a correction with reverse undoes", corrected.index)
+			"%s is a transfer, which only a correction with reverse undoes", e.getPosition(corrected.index))
 	case !isMovement && corrected.action != ActionRemarked && (corrected.action != ActionRegistered || isRetraction):
-		return contract.Reject(CodeNotCorrectable, "%s does not apply to shared:%d, whose action is %s",
-			operation.Kind, corrected.index, corrected.action)
+		return contract.Reject(CodeNotCorrectable, "%s does not apply to %s, whose action is %s",
+			operation.Kind, e.getPosition(corrected.index), corrected.action)
 	case e.Origin != corrected.giver:
-		return contract.Reject(CodeNotAuthorized, "only %s can %s shared:%d",
-			corrected.giver, operation.Kind, corrected.index)
+		return contract.Reject(CodeNotAuthorized, "only %s can %s %s",
+			corrected.giver, operation.Kind, e.getPosition(corrected.index))
 	case operation.Reverse || operation.Company != "":
 		return contract.Reject(CodeNotCorrectable,
-			"shared:%d is no transfer, so it has no other company and no reversal; retract withdraws it",
-			corrected.index)
+			"%s is no transfer, so it has no other company and no reversal; retract withdraws it",
+			e.getPosition(corrected.index))
 	}
 	event := operation.getPublicEvent()
 	// A new time, or the retraction of a return, can make an earlier departure the current movement again.
@@ -241,24 +242,24 @@ func (e *execution) resolveCorrection() contract.Outcome {
 		contract.FailOnCorruptState(err)
 	}
 	if correction.Container != container.Number {
-		return contract.Reject(CodeNoCorrection, "shared:%d is not an open correction of %s",
-			e.operation.Reference, container.Number)
+		return contract.Reject(CodeNoCorrection, "%s is not an open correction of %s",
+			e.getPosition(e.operation.Reference), container.Number)
 	}
 	isDecline := e.operation.Kind == KindDeclineCorrection
 	e.output.Reference, e.output.Counterparty = correction.HandoffIndex, correction.Proposer
 	if isDecline && e.Origin == correction.Proposer {
 		e.output.Counterparty = correction.Counterparty
 	} else if e.Origin != correction.Counterparty {
-		return contract.Reject(CodeNotAuthorized, "the correction shared:%d awaits %s",
-			correction.Index, correction.Counterparty)
+		return contract.Reject(CodeNotAuthorized, "the correction %s awaits %s",
+			e.getPosition(correction.Index), correction.Counterparty)
 	}
 	e.State.Delete(key)
 	switch {
 	case isDecline:
 		return e.commit(ActionCorrectionDeclined)
 	case e.getClock().hasPassed(correction.Index, correction.Expiry):
-		return contract.Reject(CodeExpired, "the correction shared:%d expired at %s",
-			correction.Index, formatTime(correction.Expiry))
+		return contract.Reject(CodeExpired, "the correction %s expired at %s",
+			e.getPosition(correction.Index), formatTime(correction.Expiry))
 	case correction.Reverse:
 		return e.reverseTransfer(&correction)
 	}
@@ -269,7 +270,8 @@ func (e *execution) confirmCorrection(correction *Correction) contract.Outcome {
 	index, event := correction.HandoffIndex, correction.event
 	if e.isVersion2 && event.isUnknown && index != e.container.TransferIndex {
 		return contract.Reject(CodeNotCorrectable,
-			"the correction shared:%d was proposed with no proof of its parties; propose it again", correction.Index)
+			"the correction %s was proposed with no proof of its parties; propose it again",
+			e.getPosition(correction.Index))
 	}
 	if outcome := e.checkNotWithdrawn(index); !outcome.IsCommitted() {
 		return outcome

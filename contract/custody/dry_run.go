@@ -59,6 +59,9 @@ func (d *DryRun) loadContainer(number string) error {
 // GetEarliestTime returns the earliest event time of the holder's moves, in Unix milliseconds. Rule version 1 does not
 // enforce it.
 func (d *DryRun) GetEarliestTime() int64 {
+	if d.Container.earliestSecond > convertToSecond(d.clock.Time) {
+		return 0 // See execution.forgetFutureTimes.
+	}
 	return max(convertToMilli(d.Container.earliestSecond), d.earliestTime)
 }
 

@@ -50,7 +50,10 @@ func computeEarliestTime(eventTime, commitTime, previousTime int64, isReturn boo
 // forgetFutureTimes drops the times that a shared time left which governance has since set back.
 func (e *execution) forgetFutureTimes() {
 	container, now := &e.container, convertToSecond(e.Time)
-	container.latestSecond = min(container.latestSecond, now)
+	if container.latestSecond > now {
+		moveIndex := max(container.movementIndex, container.HolderIndex)
+		container.latestSecond = convertToSecond(e.Config.GetCorrectedTime(moveIndex, e.Time))
+	}
 	if container.earliestSecond > now {
 		container.earliestSecond = 0
 	}
@@ -70,8 +73,9 @@ func (e *execution) checkNotStale(eventTime int64) contract.Outcome {
 	earliestTime := max(convertToMilli(container.earliestSecond), min(e.operation.EarliestTime, e.Time))
 	if e.isVersion2 && eventTime != 0 && eventTime < earliestTime {
 		return contract.Reject(CodeStaleEvent,
-			"the event time %s is before %s received %s in shared:%d; the earliest possible time is %s",
-			formatTime(eventTime), container.Holder, container.Number, container.HolderIndex, formatTime(earliestTime))
+			"the event time %s is before %s received %s in %s; the earliest possible time is %s",
+			formatTime(eventTime), container.Holder, container.Number, e.getPosition(container.HolderIndex),
+			formatTime(earliestTime))
 	}
 	return contract.Outcome{}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
@@ -67,6 +68,36 @@ func TestCorrectedSharedTimeBlocksNoMoveAndRevivesNoOffer(t *testing.T) {
 	s.requireRejection(CodeExpired, insurer, Operation{Kind: KindAccept, Container: "BOX1"})
 	s.commit(carrier, newHandoff(customs, Event{Time: s.getTimeBefore(0)}))
 	require.Equal(t, customs+"/", s.findCustody(0))
+}
+
+func TestMovesUnderAFalseSharedTimeCountFromItsCorrection(t *testing.T) {
+	s := newScenario(t)
+	trueTime := s.Time + time.Hour.Milliseconds()
+	s.Time += 2 * day.Milliseconds()
+	s.commit(carrier, newHandoff(port, Event{}))
+	s.commit(port, newHandoff(carrier, Event{}))
+	s.commit(carrier, newHandoff(port, Event{}))
+	index, _ := s.commit(port, newMovement(Event{OutsideParty: "Trucker"}))
+	s.Config.TimeCorrections = []consortium.TimeCorrection{{Epoch: 1, Index: index, From: s.Time, To: trueTime}}
+	s.Time = trueTime + time.Hour.Milliseconds()
+
+	container, reader := s.getContainer(), s.newHistoryReader()
+	assert.Equal(t, port+"/Trucker", s.findCustody(0))
+	recorded, found, err := reader.FindRecordedCustody(&container, s.Time)
+	require.NoError(t, err)
+	assert.Equal(t, port+"/Trucker", formatCustody(recorded, found))
+	dryRun := DryRun{Container: container, clock: s.getClock()}
+	assert.LessOrEqual(t, dryRun.GetEarliestTime(), trueTime)
+
+	s.commit(port, newMovement(Event{Time: s.getTimeBefore(time.Minute), OutsideParty: "Barge"}))
+	assert.Equal(t, "Barge", s.getOutsideParty())
+	s.commit(port, newMovement(Event{Time: s.getTimeBefore(30 * time.Minute), OutsideParty: "Depot"}))
+	assert.Equal(t, port+"/Barge", s.findCustody(0))
+	assert.Equal(t, port+"/Depot", s.findCustody(20*time.Minute))
+	container = s.getContainer()
+	earliestTime, err := reader.FindEarliestTime(&container, false)
+	require.NoError(t, err)
+	assert.LessOrEqual(t, earliestTime, trueTime)
 }
 
 func TestViewsFollowEventTimes(t *testing.T) {

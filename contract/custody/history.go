@@ -215,7 +215,7 @@ func (r *HistoryReader) project(
 	readCount := 0
 	err := HistoryAll.Walk(r.ReadEntry, number, lastIndex, func(entry HistoryEntry) bool {
 		readCount++
-		if len(entries) > 0 || entry.Time <= commitTime {
+		if len(entries) > 0 || r.Clock.Config.GetCorrectedTime(entry.Index, entry.Time) <= commitTime {
 			entries = append(entries, entry)
 		}
 		return readCount <= MaxScannedEntryCount && (len(entries) == 0 || !isOldest(&entries[len(entries)-1]))

@@ -45,15 +45,15 @@ func (e *execution) checkHolds(isDeparture bool) contract.Outcome {
 	}
 	switch hold := e.getWidestHold(); {
 	case !e.isVersion2:
-		return contract.Reject(CodeOnHold, "%s is under the hold shared:%d of %s: %s",
-			container.Number, hold.Index, hold.Issuer, hold.Reason)
+		return contract.Reject(CodeOnHold, "%s is under the hold %s of %s: %s",
+			container.Number, e.getPosition(hold.Index), hold.Issuer, hold.Reason)
 	case hold.Scope == HoldAll:
-		return contract.Reject(CodeOnHold, "%s is under the hold shared:%d of %s, which blocks every move",
-			container.Number, hold.Index, hold.Issuer)
+		return contract.Reject(CodeOnHold, "%s is under the hold %s of %s, which blocks every move",
+			container.Number, e.getPosition(hold.Index), hold.Issuer)
 	case isDeparture:
 		return contract.Reject(CodeOnHold,
-			"%s is under the hold shared:%d of %s, so it can arrive (DISC, GTIN or DROP) but not leave",
-			container.Number, hold.Index, hold.Issuer)
+			"%s is under the hold %s of %s, so it can arrive (DISC, GTIN or DROP) but not leave",
+			container.Number, e.getPosition(hold.Index), hold.Issuer)
 	}
 	return contract.Outcome{}
 }
@@ -145,13 +145,13 @@ func (e *execution) releaseHold() contract.Outcome {
 		return contract.Reject(CodeNoHold, "%s is not under a hold", container.Number)
 	}
 	if index < 0 {
-		return contract.Reject(CodeNoHold, "shared:%d is not an open hold on %s", reference, container.Number)
+		return contract.Reject(CodeNoHold, "%s is not an open hold on %s", e.getPosition(reference), container.Number)
 	}
 	hold := container.Holds[index]
 	canInherit := reference != 0 && e.Config.FindMember(hold.Issuer) < 0 && e.isFromCustoms()
 	if hold.Issuer != e.Origin && !canInherit {
-		return contract.Reject(CodeNotAuthorized, "only %s can lift the hold shared:%d on %s",
-			hold.Issuer, hold.Index, container.Number)
+		return contract.Reject(CodeNotAuthorized, "only %s can lift the hold %s on %s",
+			hold.Issuer, e.getPosition(hold.Index), container.Number)
 	}
 	e.output.Reference = hold.Index
 	container.Holds = slices.Delete(container.Holds, index, index+1)

@@ -6,8 +6,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 )
+
+func TestRejectionAfterARecoveryNamesAValidPosition(t *testing.T) {
+	s := newScenario(t)
+	index, _ := s.commit(customs, Operation{Kind: KindHold})
+	s.Config.Recoveries = []consortium.Recovery{{Epoch: 1, Index: index}}
+	require.Contains(t, s.requireRejection(CodeOnHold, carrier, newHandoff(port, Event{})), "the hold shared.2:")
+}
 
 func TestHoldBlocksEveryDepartureAndNoArrival(t *testing.T) {
 	s := newScenario(t)

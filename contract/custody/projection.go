@@ -42,8 +42,11 @@ type Record struct {
 	// IsEffective reports whether Event stands as something that happened.
 	IsEffective bool
 
-	// latestTime is the commit time, or an earlier one of a later entry if governance has set the shared time back.
+	// latestTime is the commit time. If governance has set the shared time back, it is at most that of a later entry
+	// and the present time.
 	latestTime int64
+	// correctedTime replaces an event's time that exceeds latestTime but not the commit time.
+	correctedTime int64
 }
 
 func (r *Record) setState(state State, cause *Record) { r.State, r.ChangedBy = state, cause.Index }
@@ -86,6 +89,8 @@ func Project(entries []HistoryEntry, clock Clock) *Projection {
 		if index+1 < len(entries) {
 			record.latestTime = min(record.latestTime, p.Records[index+1].latestTime)
 		}
+		record.correctedTime = clock.Config.GetCorrectedTime(record.Index, record.latestTime)
+		record.latestTime = min(record.latestTime, max(record.correctedTime, clock.Time))
 	}
 	for index := range p.Records {
 		p.apply(&p.Records[index])

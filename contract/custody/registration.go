@@ -159,8 +159,8 @@ func (e *execution) approveAnnulment() contract.Outcome {
 	approvals := annulment{claim: annulledClaim{epoch: e.Config.Epoch}}
 	if !e.isVersion2 {
 		if container.TransferIndex != 0 && e.Config.FindMember(container.Holder) >= 0 {
-			return contract.Reject(CodeNotAnnullable, "%s accepted a handoff of %s in shared:%d",
-				container.Holder, container.Number, container.TransferIndex)
+			return contract.Reject(CodeNotAnnullable, "%s accepted a handoff of %s in %s",
+				container.Holder, container.Number, e.getPosition(container.TransferIndex))
 		}
 		approvals.claim.holder, approvals.claim.transferIndex = container.Holder, container.TransferIndex
 	}

@@ -1,5 +1,7 @@
 package custody
 
+import "github.com/nerova-freight/ledger/ledger"
+
 // Rejection codes.
 const (
 	CodeUnknownContainer  = "unknown_container"
@@ -27,3 +29,8 @@ const (
 	CodeRegistrationLimit = "registration_limit"
 	CodeTooManyEntries    = "too_many_entries"
 )
+
+// getPosition returns the position of the shared entry at index, for the reason of a rejection.
+func (e *execution) getPosition(index uint64) ledger.Position {
+	return ledger.GetSharedPosition(e.Config, index)
+}

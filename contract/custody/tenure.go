@@ -33,8 +33,14 @@ type tenure struct {
 }
 
 // GetEffectiveTime returns when the event counts as having happened, in Unix milliseconds.
-func (r *Record) GetEffectiveTime() int64 {
-	return getEffectiveTime(r.Event.Time.UnixMilli, r.latestTime)
+func (r *Record) GetEffectiveTime() int64 { return r.limitTime(r.Event.Time.UnixMilli) }
+
+// limitTime returns the effective time for claimedTime, which may be 0. It agrees with execution.forgetFutureTimes.
+func (r *Record) limitTime(claimedTime int64) int64 {
+	if effectiveTime := getEffectiveTime(claimedTime, r.Time); effectiveTime <= r.latestTime {
+		return effectiveTime
+	}
+	return r.correctedTime
 }
 
 func (p *Projection) startTenure(holderChange *Record) {
@@ -82,7 +88,7 @@ func (p *Projection) setTenureStarts() {
 			claimedTime = current.findFirstMovementTime()
 		}
 		isDated[index] = claimedTime != 0
-		current.start = getEffectiveTime(claimedTime, holderChange.latestTime)
+		current.start = holderChange.limitTime(claimedTime)
 		if len(holderChange.CorrectedBy) > 0 {
 			current.start = min(current.start, nextUncorrected)
 		} else if isDated[index] {
@@ -150,9 +156,9 @@ func (p *Projection) getEarliestTime(tenureCount int) (earliestTime int64) {
 		isReturn := index >= 2 && holderChange.Output.Action.IsTransfer() &&
 			p.tenures[index-2].holderChange.Output.Holder == holderChange.Output.Holder
 		claimedTime := p.getClaimedTime(holderChange)
-		earliestTime = computeEarliestTime(claimedTime, holderChange.latestTime, previousTime, isReturn)
+		earliestTime = computeEarliestTime(claimedTime, holderChange.limitTime(claimedTime), previousTime, isReturn)
 		if claimedTime != 0 {
-			previousTime = getEffectiveTime(claimedTime, holderChange.latestTime)
+			previousTime = holderChange.limitTime(claimedTime)
 		}
 	}
 	return max(earliestTime, 0)
