@@ -140,7 +140,7 @@ func testAmendments(t *testing.T, m *members) {
 }
 
 func testChangedOperators(t *testing.T, m *members) {
-	wrongLoad := formatInterchange(2, "46+L1+9", "030900", "NAD+CF+CARRIER1")
+	wrongLoad := formatInterchange(2, "46+L1+9", "030900", "NAD+CF+CARRIER1", "SEL+007")
 	cancellation := formatInterchange(3, "46+L1+1", "030900", "NAD+CF+CARRIER1")
 	change := formatInterchange(4, "46+L1+4", "030900", "NAD+CF+CARRIER2")
 	for name, texts := range map[string][]string{
@@ -159,6 +159,7 @@ func testChangedOperators(t *testing.T, m *members) {
 			r.requireWaitingCount(0)
 			r.requireImport(r.port, wrongLoad, "REJECTED superseded")
 			r.requireImport(r.port, texts[len(texts)-1], "SKIPPED")
+			require.Equal(r.t, texts[0] == change, slices.Contains(r.listEvents()[0].Seals, "007"))
 			require.Equal(r.t, "carrier2", r.getContainer().Holder)
 		})
 	}

@@ -55,6 +55,9 @@ func (p *planner) planStep() (*step, error) {
 		return p.planCancellation(move)
 	case move == nil:
 		return p.planNewMove()
+	case !isStanding(move) && p.hasOtherReceiver(move, p.Shared, p.Report):
+		p.completeChange(move)
+		return p.planNewMove()
 	case !isStanding(move) || p.findAnnulment(move) != nil:
 		return p.planWithdrawnMove(move)
 	case p.hasUnknownNewOperator():
@@ -105,8 +108,7 @@ func (p *planner) followsCancellation() bool {
 }
 
 func (p *planner) planWithdrawnMove(move *custody.Record) (*step, error) {
-	if p.request.RetryRejected || p.followsCancellation() || (p.Report != nil && move.State == custody.StateExpired) ||
-		(!isStanding(move) && p.hasOtherReceiver(move, p.Shared, p.Report)) {
+	if p.request.RetryRejected || p.followsCancellation() || (p.Report != nil && move.State == custody.StateExpired) {
 		return p.planNewMove()
 	}
 	state := string(move.State)

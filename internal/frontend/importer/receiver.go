@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"strings"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
@@ -65,4 +67,21 @@ func (p *planner) planOtherReceiver(move *custody.Record, isRecorded bool) (*ste
 		planned.isPreliminary, planned.keepsRecord = true, true
 	}
 	return planned, err
+}
+
+// completeChange copies the fields that a change omits from move, which was withdrawn.
+func (p *planner) completeChange(move *custody.Record) {
+	if p.Report.Function != importfile.FunctionChange {
+		return
+	}
+	stated := p.Shared.ProtoReflect()
+	for _, field := range eventFields {
+		switch descriptor := stated.Descriptor().Fields().ByName(field.name); {
+		case stated.Has(descriptor):
+		case field.name == "seals":
+			p.Shared.Seals = move.Event.Seals
+		default:
+			stated.Set(descriptor, protoreflect.ValueOfString(field.getText(&move.Event)))
+		}
+	}
 }
