@@ -31,7 +31,8 @@ func (a *ledgerAPI) GetConfiguration(
 		if config.Epoch < keyring.Config.Epoch {
 			return response, nil
 		}
-		response.SharedTime = newTimestamp(query.GetProgress().SharedTime)
+		progress := query.GetProgress()
+		response.SharedTime = newTimestamp(progress.GetPresentSharedTime())
 		proposals, err := governance.ListProposals(query.GetScan(governance.Name), config.Epoch)
 		for index := range proposals {
 			response.Proposals = append(response.Proposals, describeProposal(&proposals[index], config))
