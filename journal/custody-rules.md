@@ -53,6 +53,13 @@ The executor has no access to the chain, and a joining company may not have old 
 entry, its inclusion proof and f + 1 signatures of the current epoch. It costs 64 handoffs of quota. The latest transfer and
 the current movement need no proof, because the row names them, so bulk corrections stay cheap.
 
+## Listing corrections
+
+All proposals were in one list, so 210,000 of them from one holder gave every company an empty first page. Each party now
+has a copy under its own name, ordered by expiry, and a scan starts at the present time. An order by index would have left
+the expired rows in front of the other party's list for good, because a contract cannot scan to delete them. They still take
+disk space. The holder's proposals now count against an allowance, which bounds them at 32 for each container that it received.
+
 ## Reading an archived history
 
 Linked entries are read one after another, so 100 of them take at least 3 s at 30 ms a request. An archived index of each

@@ -7,7 +7,8 @@ import (
 
 // Allowances bound what a company that does not hold a container adds to its history. They are renewed only by the
 // holders: when the company has just handed the container on, or the holder accepts its request or correction. A
-// customs company's are renewed by each transfer.
+// customs company's are renewed by each transfer. The holder uses an allowance only for proposed corrections, which
+// enter another company's list, and a confirmation renews it.
 const (
 	// RemarkAllowance is the number of remarks in the history. Further ones commit as excess remarks.
 	RemarkAllowance = 16
@@ -25,7 +26,8 @@ type allowance struct {
 // useAllowance calls take on the sender's allowance, and stores the result if take reports that some was left.
 func (e *execution) useAllowance(take func(allowance) (allowance, bool)) bool {
 	container := &e.container
-	if !e.isVersion2 || e.Origin == container.Holder {
+	isHolder := e.Origin == container.Holder
+	if !e.isVersion2 || (isHolder && e.output.Action != ActionCorrectionProposed) {
 		return true
 	}
 	key := e.reserve(appendPairKey(e.scratch, allowancePrefix, e.Origin, container.Number))
@@ -36,7 +38,8 @@ func (e *execution) useAllowance(take func(allowance) (allowance, bool)) bool {
 		used = allowance{reader.ReadUint(), reader.ReadUint8(), reader.ReadUint8()}
 		contract.FailOnCorruptState(reader.Finish())
 	}
-	if used.holderIndex != container.HolderIndex && (e.Origin == container.PreviousHolder || e.isFromCustoms()) {
+	if used.holderIndex != container.HolderIndex &&
+		(isHolder || e.Origin == container.PreviousHolder || e.isFromCustoms()) {
 		used = allowance{}
 	}
 	used, isAllowed := take(used)
@@ -62,6 +65,11 @@ func (e *execution) useProposalAllowance() contract.Outcome {
 	})
 	if isAllowed {
 		return contract.Outcome{}
+	}
+	if e.Origin == e.container.Holder {
+		return contract.Reject(CodeTooManyEntries,
+			"%s has proposed %d corrections for %s without a confirmation, which is the limit",
+			e.Origin, ProposalAllowance, e.container.Number)
 	}
 	return contract.Reject(CodeTooManyEntries,
 		"%s has sent %d holds, requests and corrections for %s without holding it, which is the limit",

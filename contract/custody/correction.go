@@ -150,7 +150,7 @@ func (e *execution) proposeCorrection(corrected target) contract.Outcome {
 		event: operation.getPublicEvent(), earliestTime: operation.EarliestTime,
 	}
 	correction.event.isUnknown = !e.isVersion2
-	e.State.Put(encodeIndexKey(correctionPrefix, e.Index), encodeCorrection(&correction))
+	e.storeCorrection(&correction)
 	e.output.Counterparty = counterparty
 	return e.commit(ActionCorrectionProposed)
 }
@@ -253,7 +253,7 @@ func (e *execution) resolveCorrection() contract.Outcome {
 		return contract.Reject(CodeNotAuthorized, "the correction %s awaits %s",
 			e.getPosition(correction.Index), correction.Counterparty)
 	}
-	e.State.Delete(key)
+	e.deleteCorrection(&correction)
 	switch {
 	case isDecline:
 		return e.commit(ActionCorrectionDeclined)
@@ -279,7 +279,7 @@ func (e *execution) confirmCorrection(correction *Correction) contract.Outcome {
 	if outcome := e.amendCustody(index, event, event.isDeparture()); !outcome.IsCommitted() {
 		return outcome
 	}
-	if e.isVersion2 && e.Origin == e.container.Holder {
+	if e.isVersion2 && (e.Origin == e.container.Holder || correction.Proposer == e.container.Holder) {
 		e.renewAllowance(correction.Proposer)
 	}
 	return e.commit(ActionCorrected)

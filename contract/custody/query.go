@@ -70,15 +70,16 @@ type Page[Item any] struct {
 // rowDecoder returns the item of a key's suffix and value, and whether it belongs in the list.
 type rowDecoder[Item any] func(suffix, value []byte) (Item, bool, error)
 
-// listPage collects the rows under prefix that decode accepts.
-func listPage[Item any](
-	scan contract.ScanFunc, prefix, after string, limit int, decode rowDecoder[Item],
-) (Page[Item], error) {
+// rowVisitor receives a key's suffix and value, and reports whether the scan continues.
+type rowVisitor = func(suffix, value []byte) bool
+
+// listPage collects the rows of scanRows that decode accepts.
+func listPage[Item any](scanRows func(rowVisitor) error, limit int, decode rowDecoder[Item]) (Page[Item], error) {
 	var page Page[Item]
 	var decodeErr error
 	var lastSuffix []byte
 	limit, rowCount := contract.ClampPageSize(limit), 0
-	err := scan.ScanPrefix(prefix, after, func(suffix, value []byte) bool {
+	err := scanRows(func(suffix, value []byte) bool {
 		if len(page.Items) == limit || rowCount == MaxScannedRowCount {
 			page.Next = string(lastSuffix)
 			return false
@@ -137,19 +138,9 @@ type ContainerFunc func(number string) (container Container, found bool, err err
 func ListContainers(
 	scan contract.ScanFunc, getContainer ContainerFunc, filter Filter, after string, limit int,
 ) (Page[Container], error) {
-	return listPage(scan, filter.getIndexPrefix(), after, limit, func(number, _ []byte) (Container, bool, error) {
+	scanRows := func(visit rowVisitor) error { return scan.ScanPrefix(filter.getIndexPrefix(), after, visit) }
+	return listPage(scanRows, limit, func(number, _ []byte) (Container, bool, error) {
 		container, _, err := getContainer(string(number))
 		return container, filter.matches(&container), err
-	})
-}
-
-// ListCorrections returns the open corrections that company proposed or must answer. Page.Next is binary.
-func ListCorrections(
-	scan contract.ScanFunc, company string, clock Clock, after string, limit int,
-) (Page[Correction], error) {
-	return listPage(scan, correctionPrefix, after, limit, func(_, value []byte) (Correction, bool, error) {
-		correction, err := decodeCorrection(value)
-		isParty := correction.Proposer == company || correction.Counterparty == company
-		return correction, isParty && !clock.hasPassed(correction.Index, correction.Expiry), err
 	})
 }

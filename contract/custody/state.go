@@ -33,6 +33,9 @@ const (
 	reportAgreementPrefix = "r"
 	// allowancePrefix + company + 0 + number: an allowance.
 	allowancePrefix = "w"
+	// correctionListPrefix + company + 0 + Expiry in 8 big-endian bytes + the proposal's index: a copy of a Correction
+	// for each of its two parties.
+	correctionListPrefix = "y"
 	// excessRemarkPrefix + number: the container's ExcessRemarkIndex.
 	excessRemarkPrefix = "e"
 	// withdrawnPrefix + index: present if that entry was retracted or reversed.
