@@ -101,13 +101,10 @@ func (t *topology) probeNodes(ctx context.Context, dial dialFunc) {
 			}
 			duration := time.Since(startTime)
 			time.AfterFunc(getNearLimit(duration)-duration, cancel)
-			if known := &t.roundTrips[index]; duration <= getNearLimit(known.duration) &&
-				startTime.Before(known.expiryTime) {
-				*known = roundTrip{min(duration, known.duration), startTime.Add(roundTripLifetime)}
-			} else if !startTime.Before(
-				known.expiryTime,
-			) {
+			if known := &t.roundTrips[index]; !startTime.Before(known.expiryTime) {
 				*known = roundTrip{duration, startTime.Add(roundTripLifetime)}
+			} else if duration <= getNearLimit(known.duration) {
+				*known = roundTrip{min(duration, known.duration), startTime.Add(roundTripLifetime)}
 			}
 			_ = socket.Close() // Nothing was written.
 		})

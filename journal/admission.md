@@ -14,6 +14,8 @@ for its retry, so the overload reaches the caller.
 - A limit of "one second of the measured rate" alone was rejected on paper: during an outage the rate is zero, and writes that
   0.1.0 held as pending would be refused.
 - The floor of the shared scope counts the company's outbox, so that four followers do not each add their own.
+- The first version took the backlog behind a silent leader for an overload, and refused 25 to 355 writes in such a failover.
+  The age of a call now counts from the last change of leader.
 - `TryEnqueue` now fails below `MaxPendingBytes`. That broke the load generator's own preload, which took the error as fatal.
 
 The runs had one company of five machines and three of one machine, 4 cores each, and four generators of the standard mix
@@ -49,4 +51,4 @@ The runs below used two pinned cores of a busy machine, once each, so only the l
 
 A refusal costs nearly as much as a write, since both are one TLS message each way, and refusing all frames at once made the rate
 oscillate. The pause grows with the queue's delay. Its threshold was 10 ms in these runs, and is now 25 ms, because the
-run at 18,000 had refusals. REST and unary gRPC calls do not pass the gate.
+run at 18,000 had refusals. The queue must now also last 1 s instead of 300 ms; 50,000 offered then gave 19,400. REST and unary gRPC calls do not pass the gate.

@@ -19,14 +19,16 @@ const (
 	// for the other companies.
 	maxOutboxBytes      = 32 << 20
 	maxOutboxBatchCount = 20_000
-	// stallTimeout without an applied call makes a scope stalled.
-	stallTimeout = time.Second
 )
 
 // A scope is overloaded while it makes progress, but has calls older than its maxBacklogDelays. Refusing new
 // calls then keeps the backlog short enough to end soon after the overload (journal/admission.md). A
 // stalled scope takes calls up to the limits above, since they commit when the outage ends.
 var maxBacklogDelays = [...]time.Duration{contract.Private: 400 * time.Millisecond, contract.Shared: time.Second}
+
+// A scope is stalled after its stallTimeouts without an applied call. The private one ends before a silent leader
+// could make a call too old.
+var stallTimeouts = [...]time.Duration{contract.Private: 300 * time.Millisecond, contract.Shared: time.Second}
 
 // minBacklogBytes of each scope are admitted at any delay, so that long round trips alone refuse nothing.
 var minBacklogBytes = [...]int{contract.Private: 1 << 20, contract.Shared: 2 << 20}
@@ -40,8 +42,8 @@ func (c *Core) measureBacklogs(now time.Time) {
 			c.calls,
 			func(call *Call) bool { return call.scope == scope && !call.needsSharedRows },
 		)
-		if oldest >= 0 && now.Sub(state.lastApplyTime) < stallTimeout {
-			state.backlogDelay = now.Sub(c.calls[oldest].startTime)
+		if oldest >= 0 && now.Sub(state.lastApplyTime) < stallTimeouts[scope] {
+			state.backlogDelay = min(now.Sub(c.calls[oldest].startTime), now.Sub(c.changeTime))
 		}
 	}
 }

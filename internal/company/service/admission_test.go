@@ -51,3 +51,21 @@ func TestFullOutboxStillTakesGovernance(t *testing.T) {
 	require.ErrorIs(t, err, service.ErrOverloaded)
 	h.submit("approval", ledger.Transaction{Contract: governance.Name}, time.Hour)
 }
+
+func TestBacklogOfALeaderChangeIsNoOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t)
+		h.requireCommit("before")
+		submitFor := func(duration time.Duration) {
+			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Millisecond) {
+				h.submit(time.Now().String(), h.makePut(make([]byte, 5000)), time.Hour)
+			}
+		}
+		submitFor(750 * time.Millisecond)
+		h.changeLeader("node1")
+		h.commit(h.takeSent()[0])
+		submitFor(150 * time.Millisecond)
+		h.service.AbandonRequests()
+		time.Sleep(time.Second)
+	})
+}

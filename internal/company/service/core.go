@@ -35,7 +35,7 @@ type Core struct {
 
 type scopeState struct {
 	pendingBytes int
-	// backlogDelay is the age of the oldest call at the last Tick, or 0 if the scope was stalled.
+	// backlogDelay is how long the oldest call had waited for this leader at the last Tick, or 0 in a stall.
 	backlogDelay  time.Duration
 	lastApplyTime time.Time
 	// recentBytes is about the size of the calls that were answered within the scope's maxBacklogDelays.

@@ -14,8 +14,9 @@ const (
 	maxGatedFrameBytes = 16 << 10
 	// The node is overloaded once every wait for a slot has exceeded targetGateDelay for gateOverloadTime. A refusal
 	// costs nearly as much as a write, so it first asks clients to pause, for pauseFactor times the excess.
+	// gateOverloadTime exceeds the burst that follows a change of leader.
 	targetGateDelay  = 25 * time.Millisecond
-	gateOverloadTime = 300 * time.Millisecond
+	gateOverloadTime = time.Second
 	pauseFactor      = 4
 	// maxGateDelay is the wait beyond which an overloaded node refuses the calls.
 	maxGateDelay = 400 * time.Millisecond

@@ -66,16 +66,14 @@ func (a *ledgerAPI) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest)
 	progress, now := a.service.GetProgress(), time.Now()
 	config := progress.Keyring.Config
 	nodeStatus := &nerovav1.NodeStatus{
-		Company:      progress.Company,
-		Node:         a.options.NodeName,
-		Leader:       a.options.GetLeader(),
-		ConsortiumId: progress.Keyring.ID.String(),
-		Epoch:        config.Epoch,
-		Time:         timestamppb.New(now),
-		PrivateLatency: a.latencies[contract.Private].summarize(
-			now,
-		),
-		SharedLatency: a.latencies[contract.Shared].summarize(now),
+		Company:        progress.Company,
+		Node:           a.options.NodeName,
+		Leader:         a.options.GetLeader(),
+		ConsortiumId:   progress.Keyring.ID.String(),
+		Epoch:          config.Epoch,
+		Time:           timestamppb.New(now),
+		PrivateLatency: a.latencies[contract.Private].summarize(now),
+		SharedLatency:  a.latencies[contract.Shared].summarize(now),
 	}
 	for _, member := range config.Members {
 		nodeStatus.Companies = append(nodeStatus.Companies, &nerovav1.CompanyStatus{Name: member.Name})
