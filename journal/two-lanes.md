@@ -73,7 +73,7 @@ the rate is sustained on 23.5 cores. We did not measure those three changes sepa
 
 **Hashing the container table** was the next cause of the p99, and a surprise: it is off both lanes, and takes only 2.6% of
 the processor time. But all 45 nodes start it at the same slot. It is now spread over up to 4 s. The later version also
-had other changes to the log, which did not move the medians.
+had unrelated changes, but the one slow second in ten disappeared at 44,000/s.
 
 | Load | At full speed | Spread |
 |---|---|---|
@@ -82,7 +82,7 @@ had other changes to the log, which did not move the medians.
 | 300,000/s | 449 / 688, and two runs with refusals | 101 / refusals, 141 / 244, and a collapse |
 
 The third run of the later version was the last on a data directory that all six shared. Its writes were refused
-after 7 s at 300,000/s. We suspect a full disk, and did not confirm that. Those runs paced by the table's size, which
+after 7 s at 300,000/s. The growth of a later series fits a full disk, but we did not confirm that. Those runs paced by the table's size, which
 hashed a third of its pages in a third of the time; the pace now follows the changed pages.
 
 Two hostile companies cost 10 more cores there, because each of the 45 nodes executes their transactions. That delay is
@@ -94,3 +94,28 @@ its use. Clean rows now keep a quarter of the cache. Registering 500,000 contain
 in single runs on a busy machine.
 
 The state digest takes 0.23% of the nodes' processor time, in a profile at 120,000 writes a second.
+
+With the final pacing, six runs of 20 s at 220,000/s gave 37 / 113, 42 / 138, 45 / 127, 126 / 218, 104 / 299 and 354 / 614,
+on 21 to 23 cores. The aged capacity is thus below 220,000/s, against a target of 440,000. We did not find the cause of
+the slow seconds in the later runs. At 300,000/s the profile is flat: each lane takes about 21%, and decoding, the agent
+and compression about 7% each.
+
+Three of those runs noted a slot's written keys at its end instead of at each write, to avoid a cache miss before a lock.
+They used 21.8 cores against 21.3, so we dropped that change.
+
+## Measurements on separate machines
+
+These are single runs of 15 to 20 s on 7 x 3 nodes of 4 cores, with 10 million containers, 50 million records and the
+default cache. The page cache was not limited.
+
+| Load | Median | p99 | p99 in the worst company and window |
+|---|---|---|---|
+| 44,000/s, with 200,000 of each | 14 / 52 | 38 / 95 | 79 / 125 |
+| 44,000/s | 15 / 54 | 33 / 95 | 43 / 112 |
+| The same, while two companies send 77,000 hostile transactions a second | 17 / 79 | 94 / 185 | 184 / 245 |
+| 440,000/s | 25 / 86 | 198 / 281 | 258 / 354 |
+| 700,000/s | 44 / 143 | 297 / 465 | 330 / 569 |
+
+The hostile run began directly after 10 million rebalancing handoffs, and includes its onset. Its median second had a
+private p99 of 33 ms, against 32 ms without the hostile load, but seconds 2 to 5 and 11 had 57 to 234 ms. The largest
+company's nodes peaked at 1.7 GB. One that was killed after the last run was ready again in 3.9 s.
