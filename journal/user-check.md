@@ -19,6 +19,9 @@ The third and the fifth change rule version 2, but only after a time correction 
 
 One option was to cap every earlier entry at the corrected time. That time is the first proposal's, and approvals can take
 hours, so the cap would have moved right event times from those hours. Only queries by commit time use it.
+Comparing with the present time alone was wrong too, because the false times returned when the real time passed them. The
+cap now applies for good to undated moves and to those dated within the skew of their commit time. The row cannot tell those
+from true times, so it drops a bound above the corrected time, and the sender's node supplies it from the history.
 
 ## Not fixed
 
@@ -26,8 +29,8 @@ hours, so the cap would have moved right event times from those hours. Only quer
   `holder --at` keeps the trucker for that period. The row does not hold earlier tenures, so the contract would need proofs of them.
 - No node can check a recovery key. If more than f companies have wrong ones approved and then restore, there is no recovery.
 - A restore accepts a generation that the company has used, if its backup is older than that generation.
-- Once the real time passes the false one, the moves of a container that nobody has touched count at their false times again.
-- A receipt that was made under the false time claims completeness up to that time.
+- A receipt that was made before the correction claims completeness up to the false time, once that time has passed.
+  Nothing in it can show a later correction.
 - While two of four companies cannot sign, an idle third one's status says that writes are not stalled.
 
 ## What held

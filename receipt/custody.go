@@ -16,7 +16,8 @@ const pageRowCount = 64
 
 // Completeness says up to when a receipt holds all of a container's history or holder changes.
 type Completeness struct {
-	// Size is a size of the shared chain, and Time the shared time at that size, in Unix milliseconds.
+	// Size is a size of the shared chain, and Time the shared time at that size, in Unix milliseconds. Time
+	// is at most the time that a later correction in the receipt's configuration has set.
 	Size uint64
 	Time int64
 	// HasExcessRemarks reports that there were also remarks beyond their senders' allowances, which are not part of
@@ -56,12 +57,24 @@ func (v *Verified) checkHistory(kind custody.HistoryKind, container string, stat
 	lastIndex := v.Entries[len(v.Entries)-1].Index
 	for _, row := range custody.DecodePageLeaf(state.Page) {
 		if kind.GetLastIndex(&row) == lastIndex {
-			v.Completeness = &Completeness{claim.Size, claim.Time, row.HasExcessRemarks}
+			v.Completeness = &Completeness{claim.Size, correctClaimTime(v.Config, claim), row.HasExcessRemarks}
 			return nil
 		}
 	}
 	return fmt.Errorf("the history is incomplete: shared:%d is not the last entry of %.40q before shared:%d",
 		lastIndex, container, claim.Size)
+}
+
+// correctClaimTime returns the time of claim, or the earlier time that a later correction has set.
+func correctClaimTime(config *consortium.Config, claim commitment.Claim) int64 {
+	correctedTime := claim.Time
+	for _, correction := range config.TimeCorrections {
+		// The slot that enacts a correction still has the time From.
+		if claim.Size <= correction.Index || claim.Time == correction.From {
+			correctedTime = min(correctedTime, correction.To)
+		}
+	}
+	return correctedTime
 }
 
 // verify returns the certified claim whose table holds s.Page.

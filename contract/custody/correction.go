@@ -300,7 +300,7 @@ func (e *execution) reverseTransfer(correction *Correction) contract.Outcome {
 	}
 	// The proposer's node states the earliest time, but cannot make it later than that of the reversed custody.
 	earliestSecond := convertToSecond(min(correction.earliestTime, e.Time-MaxClockSkew.Milliseconds()))
-	if container.HasEarliestTime() {
+	if container.HasEarliestTime(e.getClock()) {
 		earliestSecond = min(earliestSecond, container.earliestSecond)
 	}
 	e.changeHolder(container.PreviousHolder, event)

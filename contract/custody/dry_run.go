@@ -40,7 +40,7 @@ func (r *HistoryReader) StartDryRun(
 	d.Projection, err = r.project(number, d.Container.LastIndex, maxTime, func(entry *HistoryEntry) bool {
 		return coversTenure(entry) && isOldest(entry)
 	})
-	if err == nil && d.Container.Holder != "" && !d.Container.HasEarliestTime() {
+	if err == nil && d.Container.Holder != "" && !d.Container.HasEarliestTime(d.clock) {
 		d.earliestTime, err = r.FindEarliestTime(&d.Container, false)
 	}
 	return d, err
@@ -59,8 +59,8 @@ func (d *DryRun) loadContainer(number string) error {
 // GetEarliestTime returns the earliest event time of the holder's moves, in Unix milliseconds. Rule version 1 does not
 // enforce it.
 func (d *DryRun) GetEarliestTime() int64 {
-	if d.Container.earliestSecond > convertToSecond(d.clock.Time) {
-		return 0 // See execution.forgetFutureTimes.
+	if !d.Container.HasEarliestTime(d.clock) {
+		return d.earliestTime
 	}
 	return max(convertToMilli(d.Container.earliestSecond), d.earliestTime)
 }

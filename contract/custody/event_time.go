@@ -49,14 +49,21 @@ func computeEarliestTime(eventTime, commitTime, previousTime int64, isReturn boo
 
 // forgetFutureTimes drops the times that a shared time left which governance has since set back.
 func (e *execution) forgetFutureTimes() {
-	container, now := &e.container, convertToSecond(e.Time)
-	if container.latestSecond > now {
-		moveIndex := max(container.movementIndex, container.HolderIndex)
-		container.latestSecond = convertToSecond(e.Config.GetCorrectedTime(moveIndex, e.Time))
+	container := &e.container
+	if e.getClock().mayBeFalse(container.LastIndex, container.latestSecond) {
+		// The row cannot tell a false commit time from a true event time, so views must read the history.
+		container.latestSecond = convertToSecond(e.Config.GetCorrectedTime(container.LastIndex, e.Time))
+		container.flags |= flagAmended
 	}
-	if container.earliestSecond > now {
+	if !container.HasEarliestTime(e.getClock()) {
 		container.earliestSecond = 0
 	}
+}
+
+// mayBeFalse reports whether second, which the entry at index left in a row, exceeds the present time or the time that
+// a later correction has set.
+func (c Clock) mayBeFalse(index uint64, second uint32) bool {
+	return second > convertToSecond(c.Config.GetCorrectedTime(index, c.Time))
 }
 
 func (e *execution) checkNotFuture() contract.Outcome {
@@ -81,8 +88,10 @@ func (e *execution) checkNotStale(eventTime int64) contract.Outcome {
 }
 
 // HasEarliestTime reports whether the state bounds the event times of the holder's moves. Otherwise a move that was
-// recorded under rule version 1 may do so; see Operation.EarliestTime.
-func (c *Container) HasEarliestTime() bool { return c.earliestSecond != 0 }
+// recorded under rule version 1, or before a correction of the shared time, may do so; see Operation.EarliestTime.
+func (c *Container) HasEarliestTime(clock Clock) bool {
+	return c.earliestSecond != 0 && !clock.mayBeFalse(c.LastIndex, c.earliestSecond)
+}
 
 // recordMovement makes a movement the current one, unless the holder has reported a later one.
 func (e *execution) recordMovement() contract.Outcome {

@@ -100,6 +100,42 @@ func TestMovesUnderAFalseSharedTimeCountFromItsCorrection(t *testing.T) {
 	assert.LessOrEqual(t, earliestTime, trueTime)
 }
 
+func TestFalseTimesDoNotReturnWhenTheSharedTimePassesThem(t *testing.T) {
+	for _, isDated := range []bool{false, true} {
+		s := newScenario(t)
+		trueTime, event := s.Time, Event{}
+		s.Time += 2 * day.Milliseconds()
+		if isDated {
+			event.Time = s.getTimeBefore(time.Second)
+		}
+		s.commit(carrier, newHandoff(port, event))
+		s.commit(port, newHandoff(carrier, event))
+		index, _ := s.commit(carrier, newMovement(Event{Time: event.Time, OutsideParty: "Trucker"}))
+		s.Config.TimeCorrections = []consortium.TimeCorrection{{Epoch: 1, Index: index, From: s.Time, To: trueTime}}
+		s.Time = trueTime + 3*day.Milliseconds()
+
+		assert.Equal(t, carrier+"/Trucker", s.findCustody(2*day))
+		s.commit(carrier, newMovement(Event{Time: s.getTimeBefore(2 * day), OutsideParty: "Depot"}))
+		assert.Equal(t, "Depot", s.getOutsideParty())
+	}
+}
+
+func TestTrueEventTimesAfterTheCorrectedTimeStillBoundMoves(t *testing.T) {
+	s := newScenario(t)
+	proposalTime := s.Time
+	s.Time += 2 * day.Milliseconds()
+	first := Event{Time: s.getTimeBefore(47 * time.Hour)}
+	s.commit(carrier, newHandoff(port, first))
+	index, _ := s.commit(port, newHandoff(carrier, Event{Time: s.getTimeBefore(45 * time.Hour)}))
+	s.Config.TimeCorrections = []consortium.TimeCorrection{{Epoch: 1, Index: index, From: s.Time, To: proposalTime}}
+
+	assert.Equal(t, port+"/", s.findCustody(46*time.Hour))
+	dryRun, err := s.newHistoryReader().StartDryRun(s.GetReader(Name), number, 0,
+		func(*HistoryEntry) bool { return true })
+	require.NoError(t, err)
+	assert.Greater(t, dryRun.GetEarliestTime(), first.Time.UnixMilli)
+}
+
 func TestViewsFollowEventTimes(t *testing.T) {
 	s := newScenario(t)
 	s.commit(carrier, newHandoff(port, Event{Type: "DISC", Time: s.getTimeBefore(3 * day)}))

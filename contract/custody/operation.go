@@ -184,7 +184,7 @@ type Operation struct {
 	// Proof is what EncodeProof returns for the entry at Reference.
 	Proof []byte
 	// EarliestTime is the earliest event time of the holder's moves, in Unix milliseconds, where only the history
-	// shows it: after the proposed reversal, or after a transfer under rule version 1.
+	// shows it: after the proposed reversal, a transfer under rule version 1, or a correction of the shared time.
 	EarliestTime int64
 }
 

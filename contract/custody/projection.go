@@ -45,7 +45,7 @@ type Record struct {
 	// latestTime is the commit time. If governance has set the shared time back, it is at most that of a later entry
 	// and the present time.
 	latestTime int64
-	// correctedTime replaces an event's time that exceeds latestTime but not the commit time.
+	// correctedTime limits an event's time that exceeds latestTime, or is within MaxClockSkew of the commit time.
 	correctedTime int64
 }
 

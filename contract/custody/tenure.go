@@ -37,10 +37,12 @@ func (r *Record) GetEffectiveTime() int64 { return r.limitTime(r.Event.Time.Unix
 
 // limitTime returns the effective time for claimedTime, which may be 0. It agrees with execution.forgetFutureTimes.
 func (r *Record) limitTime(claimedTime int64) int64 {
-	if effectiveTime := getEffectiveTime(claimedTime, r.Time); effectiveTime <= r.latestTime {
-		return effectiveTime
+	effectiveTime := getEffectiveTime(claimedTime, r.Time)
+	// A time within the clock skew of a false commit time is false too.
+	if effectiveTime > r.latestTime || effectiveTime >= r.Time-MaxClockSkew.Milliseconds() {
+		return min(effectiveTime, r.correctedTime)
 	}
-	return r.correctedTime
+	return effectiveTime
 }
 
 func (p *Projection) startTenure(holderChange *Record) {

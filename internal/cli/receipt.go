@@ -15,6 +15,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
 	"github.com/nerova-freight/ledger/internal/frontend/server"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
@@ -104,6 +105,18 @@ type receiptSummary struct {
 	CompleteUntil    string            `json:"complete_until,omitempty"`
 	HasExcessRemarks bool              `json:"has_excess_remarks,omitempty"`
 	Entries          []json.RawMessage `json:"entries"`
+	// FutureTime replaces CompleteUntil if the certified time is ahead of the verifier's clock.
+	FutureTime string `json:"future_time,omitempty"`
+}
+
+func (s *receiptSummary) setCompleteness(completeness *receipt.Completeness, now time.Time) {
+	s.HasExcessRemarks = completeness.HasExcessRemarks
+	certifiedTime := time.UnixMilli(completeness.Time)
+	if text := apijson.FormatTime(timestamppb.New(certifiedTime)); certifiedTime.Sub(now) > custody.MaxClockSkew {
+		s.FutureTime = text
+	} else {
+		s.CompleteUntil = text
+	}
 }
 
 // printScope says what a receipt of a history shows and what it does not. lastPosition is that of its last entry.
@@ -119,6 +132,10 @@ func (s *receiptSummary) printScope(output io.Writer, lastPosition string) {
 		fmt.Fprintf(output, "It is every change of the holder of %s up to %s.\n", escapeText(s.HoldersOf), end)
 		fmt.Fprintln(output, "It is WITHOUT movements, remarks, holds, offers and corrections.")
 	}
+	if s.FutureTime != "" {
+		fmt.Fprintf(output, "Its certified time %s is in the future. If this clock is right, get a new receipt.\n",
+			s.FutureTime)
+	}
 	if s.HasExcessRemarks {
 		fmt.Fprintln(output, "It leaves out the remarks that companies sent beyond their allowances.")
 	}
@@ -131,8 +148,7 @@ func printVerifiedReceipt(flags *globalFlags, command *cobra.Command, verified *
 		Container: verified.Container, HoldersOf: verified.HoldersOf,
 	}
 	if completeness := verified.Completeness; completeness != nil {
-		result.CompleteUntil = apijson.FormatTime(timestamppb.New(time.UnixMilli(completeness.Time)))
-		result.HasExcessRemarks = completeness.HasExcessRemarks
+		result.setCompleteness(completeness, time.Now())
 	}
 	entries := server.DescribeReceiptEntries(verified)
 	for _, entry := range entries {

@@ -12,6 +12,7 @@ import pytest
 from sandbox import REPOSITORY
 
 from nerova.receipt import Details, InvalidReceiptError, RecordClause, VerifiedReceipt, verify_receipt
+from nerova.receipt._checkpoint import Configuration, parse_configuration
 
 FIXTURE_DIRECTORY = REPOSITORY / "receipt/testdata"
 FIXTURE_NAMES = ["old.json", "entry.json", "history.json", "private.json", "version2/history.json"]
@@ -43,6 +44,15 @@ def test_rule_version_1_before_and_after_a_key_rotation() -> None:
     private = verify_fixture("private.json").private
     assert private
     assert private.transaction.record_clauses == (RecordClause("put", "booking/2", b'"for the auditor"'),)
+
+
+def test_completeness_ends_at_a_later_time_correction(monkeypatch: pytest.MonkeyPatch) -> None:
+    def parse_with_correction(name: str, document: bytes) -> Configuration:
+        fields = json.loads(document) | {"time_corrections": [{"index": 1000, "from": 2000, "to": 1000}]}
+        return parse_configuration(name, json.dumps(fields).encode())
+
+    monkeypatch.setattr("nerova.receipt._verifier.parse_configuration", parse_with_correction)
+    assert verify_fixture("version2/history.json").complete_until == datetime.fromisoformat("1970-01-01T00:00:01Z")
 
 
 def test_rule_version_2_is_complete_and_discloses_one_entry() -> None:

@@ -31,12 +31,13 @@ func (p *Preparer) needsState(operation *custody.Operation, now time.Time) bool 
 	return isCorrection(operation) || (!namesItsParties && needsSealing(operation)) || p.mayPredateRow(operation, now)
 }
 
-// mayPredateRow reports whether operation is a late move that only a history of rule version 1 may show to be stale.
+// mayPredateRow reports whether operation is a late move that only the history may show to be stale: after
+// rule version 1, or after a correction of the shared time.
 func (p *Preparer) mayPredateRow(operation *custody.Operation, now time.Time) bool {
 	switch eventTime := operation.Event.Time; operation.Kind {
 	case custody.KindHandoff, custody.KindReceive, custody.KindAccept, custody.KindMovement:
-		return p.HasVersion1History && !eventTime.IsZero() &&
-			eventTime.UnixMilli < now.Add(-custody.MaxClockSkew).UnixMilli()
+		return !eventTime.IsZero() && eventTime.UnixMilli < now.Add(-custody.MaxClockSkew).UnixMilli() &&
+			(p.HasVersion1History || len(p.Service.GetProgress().Keyring.Config.TimeCorrections) > 0)
 	default:
 		return false
 	}
@@ -138,7 +139,7 @@ func (p *Preparer) readHistory(
 	if container.Holder == "" {
 		return nil
 	}
-	if operation.Reverse || (p.mayPredateRow(operation, now) && !container.HasEarliestTime()) {
+	if operation.Reverse || (p.mayPredateRow(operation, now) && !container.HasEarliestTime(source.Clock)) {
 		operation.EarliestTime, err = source.FindEarliestTime(container, operation.Reverse)
 		// A long history must not stop the container from moving.
 		if err != nil && !errors.Is(err, custody.ErrHistoryTooLong) {

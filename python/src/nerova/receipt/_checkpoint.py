@@ -4,6 +4,7 @@ import codecs
 import dataclasses
 import re
 from collections.abc import Mapping
+from datetime import UTC, datetime, timedelta
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
@@ -24,6 +25,15 @@ _KEY_ID_BYTES = 4
 
 
 @dataclasses.dataclass(frozen=True)
+class TimeCorrection:
+    """The entry at index set the shared time back from from_time to to_time."""
+
+    index: int
+    from_time: datetime
+    to_time: datetime
+
+
+@dataclasses.dataclass(frozen=True)
 class Configuration:
     rule_version: int
     epoch: int
@@ -32,6 +42,12 @@ class Configuration:
     recovery_keys: Mapping[str, Ed25519PublicKey]
     # The first index of each generation of the shared chain after the first.
     recovery_indexes: tuple[int, ...]
+    time_corrections: tuple[TimeCorrection, ...]
+
+    def correct_time(self, size: int, time: datetime) -> datetime:
+        """Return time, the shared time at size entries, or the earlier time that a later correction has set."""
+        later_corrections = (item for item in self.time_corrections if size <= item.index or time == item.from_time)
+        return min([time, *(correction.to_time for correction in later_corrections)])
 
     def format_position(self, index: int) -> str:
         generation = 1 + sum(index >= start for start in self.recovery_indexes)
@@ -67,9 +83,17 @@ def parse_configuration(name: str, document: bytes) -> Configuration:
             signing_keys=parse_keys("signing_key"),
             recovery_keys=parse_keys("recovery_key"),
             recovery_indexes=tuple(recovery["index"] for recovery in fields.get("recoveries", [])),
+            time_corrections=tuple(
+                TimeCorrection(item["index"], _convert_time(item["from"]), _convert_time(item["to"]))
+                for item in fields.get("time_corrections", [])
+            ),
         )
-    except (KeyError, TypeError, ValueError) as error:
+    except (KeyError, OverflowError, TypeError, ValueError) as error:
         raise InvalidReceiptError(f"{name} is not a consortium configuration: {error!r}") from error
+
+
+def _convert_time(unix_milliseconds: int) -> datetime:
+    return datetime.fromtimestamp(0, UTC) + timedelta(milliseconds=unix_milliseconds)
 
 
 def open_checkpoint(note: str, consortium_id: bytes, configuration: Configuration) -> Checkpoint:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from nerova.errors import InvalidReceiptError
 from nerova.receipt._binary import Reader, require_valid
+from nerova.receipt._checkpoint import Configuration
 from nerova.receipt._entry import VerifiedEntry
 from nerova.receipt._json import StateProof
 from nerova.receipt._merkle import HASH_BYTES, Tree
@@ -40,7 +41,12 @@ def check_continuity(entries: Sequence[VerifiedEntry], container: str, *, is_hol
 
 
 def check_completeness(
-    state: StateProof, commitment: VerifiedEntry, last_index: int, *, is_holders_only: bool
+    state: StateProof,
+    commitment: VerifiedEntry,
+    configuration: Configuration,
+    last_index: int,
+    *,
+    is_holders_only: bool,
 ) -> Completeness:
     """Require that the container table that commitment certified has a history that ends at last_index."""
     claim = commitment.transaction
@@ -48,8 +54,8 @@ def check_completeness(
         raise InvalidReceiptError(f"{commitment.position} does not certify a state commitment")
     reader = Reader(claim.payload)
     require_valid(reader.read_fixed(2) == b"\x01\x01", f"{commitment.position} is not about the container table")
-    reader.read_uint()  # The size of the shared chain.
-    time = reader.read_time()
+    chain_size = reader.read_uint()
+    time = configuration.correct_time(chain_size, reader.read_time())
     page_count = (reader.read_uint() + _ROWS_PER_PAGE - 1) // _ROWS_PER_PAGE
     Tree(page_count, reader.read_fixed(HASH_BYTES)).check_inclusion("page", state.page_index, state.page, state.proof)
 

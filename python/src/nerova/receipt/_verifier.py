@@ -59,7 +59,11 @@ def verify_receipt(genesis: bytes, document: bytes) -> VerifiedReceipt:
     if receipt.state is not None:
         commitment = verify_entry(receipt.state.commitment)
         verified.complete_until, verified.has_excess_remarks = check_completeness(
-            receipt.state, commitment, verified.entries[-1].index, is_holders_only=verified.is_holders_only
+            receipt.state,
+            commitment,
+            configuration,
+            verified.entries[-1].index,
+            is_holders_only=verified.is_holders_only,
         )
     if receipt.private is not None:
         verified.private = open_disclosure(receipt.private, verified.entries[0])
