@@ -217,9 +217,6 @@ func (s *Storage) GetChain(id ChainID) *chain.Chain {
 	return s.Shared
 }
 
-// GetMetadata returns the private lane's metadata.
-func (s *Storage) GetMetadata() []byte { return s.lanes[PrivateChain].GetMetadata() }
-
 // CheckStateFile verifies the state file whose index is round modulo their number, and repairs it if needed. It
 // writes the file to output, which can limit the rate.
 func (s *Storage) CheckStateFile(round uint64, output io.Writer) error {
@@ -236,11 +233,6 @@ func (s *Storage) CheckStateFile(round uint64, output io.Writer) error {
 // failed write, or damage in the state that its parity cannot repair.
 func (s *Storage) Err() error {
 	return cmp.Or(s.tree.Err(), s.Private.Err(), s.Shared.Err())
-}
-
-// BeginFlush begins one flush of both lanes, with the same metadata.
-func (s *Storage) BeginFlush(metadata []byte) *Flush {
-	return joinFlushes(s.lanes[PrivateChain].BeginFlush(metadata), s.lanes[SharedChain].BeginFlush(metadata))
 }
 
 // Close releases all files and discards what no committed flush includes.

@@ -8,6 +8,13 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
+)
+
+const (
+	// exitTimeout allows for a killed process, which keeps its lock until the kernel has released its memory.
+	exitTimeout       = 2 * time.Second
+	lockRetryInterval = 20 * time.Millisecond
 )
 
 func getProcessLockPath(configFile string) string {
@@ -28,13 +35,23 @@ func AcquireProcessLock(configFile string) (release func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}); err != nil {
+	if err := lockFile(file); err != nil {
 		return nil, errors.Join(fmt.Errorf("another process already runs %s: %w", configFile, err), file.Close())
 	}
 	if err := file.Truncate(0); err == nil {
 		fmt.Fprintln(file, os.Getpid())
 	}
 	return func() { _ = file.Close() }, nil
+}
+
+// lockFile waits up to exitTimeout for the lock's holder to exit.
+func lockFile(file *os.File) error {
+	for deadline := time.Now().Add(exitTimeout); ; time.Sleep(lockRetryInterval) {
+		err := syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK})
+		if err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 // IsReadOnlyError reports whether err means that this process may not write to a directory.
