@@ -15,6 +15,7 @@ tests. A reviewer who wrote none of it read each removed or changed line since 6
 | The audit's anchor count | "At least 4" replaced "4". | It equals the company's batches on the shared chain. |
 | `TestSegmentsAreKeptWhenTheStateIsMissing` | It looked only for the directory, and opened once. | It requires every file, over two openings. |
 | A receipt after each write | It made 5 checks under rule version 2, instead of 100. | It makes 100, on 20 containers at once. |
+| The importer | No test required that two spellings of a row have one identity. | A respelled file is skipped on a cluster. |
 | The state store | Bit flips fell from 15 to 4 a file, writes on a full disk from 20 to 8, and large metadata had no test. | As before. |
 
 The product passed every restored test unchanged.

@@ -104,6 +104,18 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 		}
 	})
 
+	t.Run("another spelling of a row is the same row", func(t *testing.T) {
+		number := registerContainer(t)
+		requireOutcomes(t, carrier, "container,to,event_type,event_time,location,seal\n"+
+			number+",port1,GTIN,2026-07-01T14:00:00+02:00,NLRTM,007\n", "COMMITTED")
+		returnContainer(t, number)
+		for _, eventTime := range []string{"1 Jul 2026 14:00 +0200", "2026-07-01T12:00Z"} {
+			requireOutcomes(t, carrier, "Seal|LOCATION|Event Time|eventType|To|Container\n'007|nl rtm|"+
+				eventTime+"|gtin| Port1 |"+strings.ToLower(number), "SKIPPED")
+		}
+		require.EqualValues(t, 3, getVersion(t, number))
+	})
+
 	t.Run("a file without event times that a spreadsheet saved again moves nothing twice", func(t *testing.T) {
 		number := registerContainer(t)
 		formatFile := func(cells string) string {
