@@ -28,3 +28,15 @@ A change that can cost the quorum waits for signatures of a quorum of the next e
 
 An epoch can also stop between the slot that ends it and that slot's certificate. A recovery then certifies that slot
 alone, and a second one replaces the keys.
+
+## Keys that a company does not hold
+
+A member file with a foreign recovery key was enacted without a warning, and the mistake would have shown only in a
+recovery. The private key is on no node, so `rotate-key` now leaves a record of the public key in `common/`.
+
+| Option | Result |
+|---|---|
+| The key signs the member file. | Proves that somebody holds the key, but a file from a second, discarded company directory passes. |
+| A member is ready only if it holds all its keys of the next epoch. | A new dead end: once f + 2 companies have lost a key, no single replacement finds a quorum. |
+| Each new key waits for its owner. | A company that lost its CA too cannot connect, and so cannot sign. |
+| A new key waits for its owner, unless its signing key, CAs or addresses change too. | Chosen. The status covers the exception. |

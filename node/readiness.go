@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -25,7 +26,9 @@ func (n *node) openReadiness(credentials *pki.Credentials) {
 	n.readiness = &attest.Readiness{
 		Service: n.service, Contracts: n.extensions.ListContracts(), GetKeys: n.loadSigningKeys,
 		CheckCaughtUp: n.checkCaughtUp, Relay: n.relayReadiness, Logger: n.logger,
-		CheckOwnCertificate: func(own *consortium.Member) error { return checkCertificate(credentials, own) },
+		CheckOwnCertificate: func(own *consortium.Member) error {
+			return cmp.Or(checkCertificate(credentials, own), n.checkNewKeys(*own))
+		},
 		Probe: func(ctx context.Context, member consortium.Member) error {
 			dialer := transport.NewLink(n.getTransportOptions(credentials))
 			dialer.SetMembers([]consortium.Member{member})

@@ -104,7 +104,7 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 		status.TokensFileError = err.Error()
 	}
 	status.Warnings = append(status.Warnings, r.node.listClockWarnings()...)
-	status.Warnings = append(status.Warnings, r.node.listEncryptionKeyWarnings()...)
+	status.Warnings = append(status.Warnings, r.node.listKeyWarnings()...)
 	status.Warnings = append(status.Warnings, r.node.listLeadershipWarnings(logStatus)...)
 	if obstacle := r.node.readiness.GetObstacle(); obstacle != "" {
 		status.Warnings = append(status.Warnings, obstacle)

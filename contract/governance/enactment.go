@@ -80,7 +80,7 @@ func splitAdmission(current *consortium.Config, change Change) (admission, promo
 func enactProposal(ctx *contract.Context, proposal *Proposal) (isEnacted bool, err error) {
 	change, promotion, isSplit := splitAdmission(ctx.Config, proposal.Change)
 	next, err := buildNextConfig(ctx, &change)
-	if err != nil || needsReadiness(ctx.Config, next) && !proposal.isReady(next) {
+	if err != nil || needsReadiness(ctx.Config, next) && !proposal.isReady(ctx.Config, next) {
 		return false, err
 	}
 	if isSplit {

@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -50,13 +51,29 @@ func needsReadiness(current, next *consortium.Config) bool {
 	})
 	hasSameRules := current.Version == next.Version && maps.Equal(current.Contracts, next.Contracts)
 	return current.HasRuleVersion(consortium.RuleVersion2) &&
-		(!hasSameVoters || !hasSameRules || next.FaultCount < current.FaultCount)
+		(!hasSameVoters || !hasSameRules || next.FaultCount < current.FaultCount ||
+			len(listNewKeyOwners(current, next)) > 0)
 }
 
-// isReady reports whether a quorum of next is ready, and so is every member that starts to vote in it.
-func (p *Proposal) isReady(next *consortium.Config) bool {
+// listNewKeyOwners returns the voting members that must confirm a new encryption or recovery key. A member whose other
+// credentials change too is exempt, because it may be unable to connect before next starts.
+func listNewKeyOwners(current, next *consortium.Config) (names []string) {
+	for _, after := range next.Members {
+		before := current.GetMember(after.Name)
+		if before != nil && before.HasSameCredentials(&after) &&
+			!slices.EqualFunc(before.ListKeys(), after.ListKeys(), bytes.Equal) {
+			names = append(names, after.Name)
+		}
+	}
+	return names
+}
+
+// isReady reports whether a quorum of next is ready, and so is every member that starts to vote in it or must
+// confirm a key.
+func (p *Proposal) isReady(current, next *consortium.Config) bool {
 	isAbsent := func(name string) bool { return !slices.Contains(p.ReadyMembers, name) }
-	return len(p.ReadyMembers) >= next.GetQuorum() && !slices.ContainsFunc(p.Change.Promote, isAbsent)
+	required := slices.Concat(p.Change.Promote, listNewKeyOwners(current, next))
+	return len(p.ReadyMembers) >= next.GetQuorum() && !slices.ContainsFunc(required, isAbsent)
 }
 
 // ListUnreadyMembers returns the voting members of the next epoch that are not in ReadyMembers.

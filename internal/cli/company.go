@@ -176,7 +176,7 @@ func newRotateKeyCommand(flags *companyFlags) *cobra.Command {
 			case "encryption":
 				addKey, instruction = company.AddEncryptionKey, "Copy %s to every node, and keep the earlier keys for good."
 			case "recovery":
-				addKey, instruction = company.AddRecoveryKey, "Keep %s offline, and back it up."
+				addKey, instruction = company.AddRecoveryKey, "Keep %s offline, and back it up. Copy common/ to every node."
 			default:
 				return "", fmt.Errorf("--kind is %q, expected signing, encryption or recovery", kind)
 			}
@@ -192,9 +192,9 @@ func newAddKeysCommand(flags *companyFlags) *cobra.Command {
 	return flags.newEditCommand("add-keys", "Generate the keys of rule version 2 that the member file lacks", 0,
 		func(company *founding.Company, _ []string) (string, error) {
 			paths, err := company.AddMissingKeys()
-			return fmt.Sprintf("Generated %d keys. Copy common/%s/ to every node, and back up the company directory. "+
+			return fmt.Sprintf("Generated %d keys. Copy common/ to every node, and back up the company directory. "+
 				`Then publish %s for "nerova governance upgrade-rules".`,
-				len(paths), config.EncryptionKeyDirectoryName, company.GetPath(founding.MemberFileName)), err
+				len(paths), company.GetPath(founding.MemberFileName)), err
 		})
 }
 

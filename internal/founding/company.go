@@ -8,7 +8,7 @@
 //	authority.pem   the CA's private key; no node needs it
 //	profile.toml    a client profile with an admin token
 //	common/         what every node needs: ca.pem, genesis.json, tokens.toml, company-secret, signing-keys/,
-//	                encryption-keys/
+//	                encryption-keys/, recovery-key-records/
 //	recovery-keys/  the keys that sign an offline recovery; no node needs them
 //	NODE/           what one node needs: node.toml, node.pem
 package founding

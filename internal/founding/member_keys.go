@@ -44,11 +44,15 @@ func (c *Company) AddEncryptionKey() (string, error) {
 }
 
 // AddRecoveryKey generates a recovery key, names it in the member file and returns the path of its file. No node
-// needs that file.
+// needs that file, but each needs the key's record in the common directory.
 func (c *Company) AddRecoveryKey() (string, error) {
 	key := generateSigningKey()
 	path := c.getKeyFile(recoveryKeyDirectoryName, getPublicKey(key))
 	if err := writePrivateKey(path, key); err != nil {
+		return "", err
+	}
+	recordFile := config.GetRecoveryKeyRecordFile(c.GetPath(signingKeyDirectoryName), getPublicKey(key))
+	if err := configfile.Write(recordFile, nil, publicFileMode); err != nil {
 		return "", err
 	}
 	return path, c.updateMember(func(member *consortium.Member) { member.RecoveryKey = getPublicKey(key) })

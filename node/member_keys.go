@@ -1,0 +1,58 @@
+package node
+
+import (
+	"bytes"
+	"crypto/ecdh"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/config"
+)
+
+// listMissingKeys describes the encryption and recovery keys of own that the node's files do not confirm.
+func (n *node) listMissingKeys(own *consortium.Member) (problems []string) {
+	keys, _ := n.config.LoadEncryptionKeys() // An unreadable key counts as missing.
+	isNamed := func(key *ecdh.PrivateKey) bool { return bytes.Equal(key.PublicKey().Bytes(), own.EncryptionKey) }
+	if len(own.EncryptionKey) > 0 && !slices.ContainsFunc(keys, isNamed) {
+		problems = append(problems, fmt.Sprintf("node %s lacks the encryption key %.8x, which it needs to read new "+
+			"details; copy common/%s/ to it, or rotate the key",
+			n.config.Name, own.EncryptionKey, config.EncryptionKeyDirectoryName))
+	}
+	if len(own.RecoveryKey) > 0 && !n.config.HasRecoveryKeyRecord(own.RecoveryKey) {
+		problems = append(problems, fmt.Sprintf("node %s has no record that the company generated the recovery key "+
+			"%.8x; copy common/%s/ to it, or rotate the key",
+			n.config.Name, []byte(own.RecoveryKey), config.RecoveryKeyRecordDirectoryName))
+	}
+	return problems
+}
+
+// listKeyWarnings returns listMissingKeys for the current epoch.
+func (n *node) listKeyWarnings() (warnings []string) {
+	current := n.service.GetProgress().Keyring.Config
+	if own := current.GetAnyMember(n.config.Company); own != nil {
+		for _, problem := range n.listMissingKeys(own) {
+			warnings = append(warnings, fmt.Sprintf("in epoch %d, %s", current.Epoch, problem))
+		}
+	}
+	return warnings
+}
+
+// checkNewKeys returns an error if next gives the company a key that it lacks. Unchanged keys are not checked,
+// because companies that have lost theirs could otherwise not replace them one at a time.
+func (n *node) checkNewKeys(next consortium.Member) error {
+	if current := n.service.GetProgress().Keyring.Config.GetMember(next.Name); current != nil {
+		if bytes.Equal(current.EncryptionKey, next.EncryptionKey) {
+			next.EncryptionKey = nil
+		}
+		if current.RecoveryKey.Equal(next.RecoveryKey) {
+			next.RecoveryKey = nil
+		}
+	}
+	if problems := n.listMissingKeys(&next); len(problems) > 0 {
+		return errors.New(strings.Join(problems, "; "))
+	}
+	return nil
+}
