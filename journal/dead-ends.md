@@ -40,3 +40,17 @@ recovery. The private key is on no node, so `rotate-key` now leaves a record of 
 | A member is ready only if it holds all its keys of the next epoch. | A new dead end: once f + 2 companies have lost a key, no single replacement finds a quorum. |
 | Each new key waits for its owner. | A company that lost its CA too cannot connect, and so cannot sign. |
 | A new key waits for its owner, unless its signing key, CAs or addresses change too. | Chosen. The status covers the exception. |
+
+## A generation that was used before
+
+Restoring one backup twice as generation 2 gave two entries the same position.
+
+| Source of the used generations | Result |
+|---|---|
+| The shared chain | An anchor hides its generation behind the lost private root. Showing it would change the batch format. |
+| The other companies | They see the generation in handshakes, but do not store it, and a restore must work offline. |
+| A record beside the configuration and beside the backup | Chosen. It is exact while either file survives. |
+| A signing key that the backup does not name | Chosen too. A plain rotation also triggers it, which costs one skipped generation. |
+
+A reuse stays undetected if both records are lost, and either the key was not rotated or the generation is two or more
+above the backup's.

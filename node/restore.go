@@ -45,9 +45,14 @@ func RestoreBackup(ctx context.Context, configFile string, extensions Extensions
 		}
 	}
 	if backupDirectory != "" {
+		records := s.listGenerationRecords(configFile, backupDirectory)
+		if err := checkGenerationRecords(records, generation); err != nil {
+			return err
+		}
 		if err := s.restoreStorage(ctx, backupDirectory, generation); err != nil {
 			return err
 		}
+		s.writeGenerationRecords(records, generation)
 	}
 	return companylog.BootstrapAt(s.fs, s.getLogDirectory(), s.config.Name, s.listFounders(),
 		companylog.GetGenerationStart(generation))
@@ -63,13 +68,15 @@ func (s *settings) restoreStorage(ctx context.Context, backupDirectory string, g
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.startGeneration(restored, backup, generation), restored.Close()); err != nil {
+	if err := errors.Join(s.startGeneration(ctx, restored, backup, generation), restored.Close()); err != nil {
 		return err
 	}
 	return durable.Rename(s.fs, stagingDirectory, s.getStorageDirectory())
 }
 
-func (s *settings) startGeneration(restored *replica.Replica, backup Backup, generation uint64) error {
+func (s *settings) startGeneration(
+	ctx context.Context, restored *replica.Replica, backup Backup, generation uint64,
+) error {
 	current := backup.Generation
 	if generation <= current {
 		return fmt.Errorf("generation is %d, but the backup is of generation %d already", generation, current)
@@ -81,6 +88,11 @@ func (s *settings) startGeneration(restored *replica.Replica, backup Backup, gen
 	var publicKeys []ed25519.PublicKey
 	for _, key := range keys {
 		publicKeys = append(publicKeys, getPublicKey(key))
+	}
+	if generation == current+1 {
+		if err := checkSigningKeysKnown(ctx, restored, publicKeys); err != nil {
+			return err
+		}
 	}
 	restored.RetireKeys(publicKeys)
 	// A skipped generation, which a lost restore may have used, gets only its opening entry.

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
+)
+
+// listGenerationRecords returns the files that hold the generation of the company's last restore. They are beside
+// configFile and backupDirectory, because each restore starts from an empty data directory.
+func (s *settings) listGenerationRecords(configFile, backupDirectory string) []string {
+	name := fmt.Sprintf(".nerova-generation-%s-%.16s", s.config.Company, s.genesis.ComputeID())
+	return []string{filepath.Join(filepath.Dir(configFile), name), filepath.Join(backupDirectory, "..", name)}
+}
+
+// checkGenerationRecords returns an error unless generation exceeds that of each existing record.
+func checkGenerationRecords(paths []string, generation uint64) error {
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		if errors.Is(err, os.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		used, err := strconv.ParseUint(strings.TrimSpace(string(data)), 10, 64)
+		if err != nil {
+			return fmt.Errorf("%s does not hold the number of a generation", path)
+		}
+		if generation <= used {
+			return fmt.Errorf("generation is %d, but %s records that the company has used generation %d; "+
+				"choose a higher one on all nodes", generation, path, used)
+		}
+	}
+	return nil
+}
+
+// writeGenerationRecords only logs a failure, because a read-only directory must not prevent a restore.
+func (s *settings) writeGenerationRecords(paths []string, generation uint64) {
+	for _, path := range paths {
+		if err := configfile.Write(path, fmt.Appendln(nil, generation), 0o644); err != nil {
+			s.logger.Warn("cannot record the generation; the next restore needs a higher one",
+				"generation", generation, "error", err)
+		}
+	}
+}
+
+// checkSigningKeysKnown returns an error if the backup in restored does not know one of keys. Each restore is followed
+// by a new signing key, so the generation after that of the backup may then have been used.
+func checkSigningKeysKnown(ctx context.Context, restored *replica.Replica, keys []ed25519.PublicKey) error {
+	return restored.Query(ctx, func(query *replica.Query) error {
+		progress := query.GetProgress()
+		member := progress.Keyring.Config.GetAnyMember(progress.Company)
+		isUnknown := func(key ed25519.PublicKey) bool { return !member.SigningKey.Equal(key) && !query.IsKeyRetired(key) }
+		if member == nil || !slices.ContainsFunc(keys, isUnknown) {
+			return nil
+		}
+		return fmt.Errorf("generation %d may have been used, because this node has a signing key that the backup does "+
+			"not name, as after an earlier restore; choose a higher one on all nodes, since skipping one is harmless",
+			len(progress.GenerationStarts)+1)
+	})
+}
