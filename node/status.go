@@ -169,6 +169,8 @@ func describeProblem(company agent.CompanyStatus, certifiedSlot uint64) string {
 		return "signed conflicting messages"
 	case !company.IsReachable:
 		return "unreachable"
+	case company.LacksSigningKey:
+		return "lacks its signing key"
 	case company.IsThrottled:
 		return "its messages take more than its share of processor time, and are delayed"
 	case company.IsLinkSaturated:

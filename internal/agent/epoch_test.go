@@ -95,6 +95,22 @@ func TestOfflineCompanyCatchesUpAcrossEpochsAndVotesWithRotatedKey(t *testing.T)
 	})
 }
 
+func TestIdleCompanyReportsThatTooFewCompaniesCanSign(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		removeKeys := func(index int) (stallCause string) {
+			n.companies[index].keys = nil
+			n.companies[index].startAgent()
+			n.runFor(2 * time.Second)
+			return n.companies[0].core.GetStatus().StallCause
+		}
+		require.Empty(t, removeKeys(3))
+		require.Contains(t, removeKeys(2), "company2 (lacks its signing key), company3 (lacks its signing key)")
+		n.companies[2].stopAgent()
+		n.runFor(2 * time.Second)
+		require.Contains(t, n.companies[0].core.GetStatus().StallCause, "company2 (unreachable), company3 (lacks")
+	})
+}
+
 func TestAddedCompanyCatchesUpAndReplacesRemovedProposer(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		member, key := consortiumtest.NewMember("joiner")

@@ -128,7 +128,7 @@ func (e *epoch) sendHeartbeat(recipient *peer) {
 		Incarnation: e.incarnation, ReplacementCount: e.view.ReplacementCount, IsViewActive: e.view.IsActive,
 		IsAbleToPropose: e.signer != nil && !e.isLagging(), SuspectsProposer: e.suspicion != "",
 		AppliedSlot: e.weaver.applied.Slot, CertifiedSlot: e.certifier.getHighest().Slot,
-		CommitLatency: e.log.latency.value, IsCongested: e.group.isCongested(),
+		CommitLatency: e.log.latency.value, IsCongested: e.group.isCongested(), LacksSigningKey: e.signer == nil,
 	}
 	if !recipient.isObserver {
 		heartbeat.HeldBatchNumber = e.batches.pool.origins[recipient.index].heldNumber

@@ -40,6 +40,8 @@ type CompanyStatus struct {
 	RoundTrip      time.Duration
 	AppliedSlot    uint64
 	IsProvenFaulty bool
+	// LacksSigningKey is the claim of another member that it cannot sign in this epoch.
+	LacksSigningKey bool
 	// ViolationCount is the number of times it was suspended for invalid messages.
 	ViolationCount uint64
 	// IsLinkSaturated reports that the link to it carries less than this company has to send: LinkRate bytes a second.
@@ -91,6 +93,7 @@ func (e *epoch) describeCompany(index int) CompanyStatus {
 		AppliedSlot:     other.report.AppliedSlot,
 		IsProvenFaulty:  isProvenFaulty,
 		ViolationCount:  other.violationCount,
+		LacksSigningKey: other.report.LacksSigningKey && other.report.epoch == e.config.Epoch,
 		IsLinkSaturated: other.isLinkSaturated(),
 	}
 	if company.IsLinkSaturated {
@@ -100,11 +103,15 @@ func (e *epoch) describeCompany(index int) CompanyStatus {
 }
 
 func (e *epoch) describeStall(status *Status) string {
-	var unreachable, saturated []string
+	var unreachable, unableToVote, saturated []string
 	for _, company := range status.Companies {
-		if !company.IsReachable {
+		switch {
+		case !company.IsReachable:
 			unreachable = append(unreachable, company.Name)
-		} else if company.IsLinkSaturated {
+			unableToVote = append(unableToVote, company.Name+" (unreachable)")
+		case company.LacksSigningKey:
+			unableToVote = append(unableToVote, company.Name+" (lacks its signing key)")
+		case company.IsLinkSaturated:
 			saturated = append(saturated, fmt.Sprintf("%s (%.0f kB/s)", company.Name, company.LinkRate/1000))
 		}
 	}
@@ -124,6 +131,9 @@ func (e *epoch) describeStall(status *Status) string {
 	case len(unreachable) > e.config.FaultCount:
 		return fmt.Sprintf("%d companies are unreachable and %d are tolerated: %s",
 			len(unreachable), e.config.FaultCount, strings.Join(unreachable, ", "))
+	case len(unableToVote) > e.config.FaultCount:
+		return fmt.Sprintf("%d companies cannot vote and %d are tolerated: %s",
+			len(unableToVote), e.config.FaultCount, strings.Join(unableToVote, ", "))
 	case e.isLagging():
 		return fmt.Sprintf("this company is catching up on %d shared entries", status.MissingEntryCount)
 	case !e.view.IsActive:

@@ -102,6 +102,8 @@ type Heartbeat struct {
 	IsViewActive     bool
 	// IsAbleToPropose is false for a company that lacks its key or lags.
 	IsAbleToPropose bool
+	// LacksSigningKey reports that the sender cannot sign in its epoch.
+	LacksSigningKey bool
 	// SuspectsProposer holds until the next heartbeat.
 	SuspectsProposer bool
 	// IsCongested reports that more than f links of the sender are saturated.
@@ -120,7 +122,8 @@ type Heartbeat struct {
 // Encode returns the fields in order, with durations in nanoseconds.
 func (h Heartbeat) Encode() []byte {
 	buffer := codec.AppendUint(codec.AppendUint(make([]byte, 0, 64), h.Incarnation), h.ReplacementCount)
-	for _, flag := range []bool{h.IsViewActive, h.IsAbleToPropose, h.SuspectsProposer, h.IsCongested} {
+	flags := []bool{h.IsViewActive, h.IsAbleToPropose, h.SuspectsProposer, h.IsCongested, h.LacksSigningKey}
+	for _, flag := range flags {
 		buffer = codec.AppendBool(buffer, flag)
 	}
 	for _, number := range []uint64{h.AppliedSlot, h.CertifiedSlot, h.HeldBatchNumber} {
@@ -135,7 +138,7 @@ func DecodeHeartbeat(body []byte) (Heartbeat, error) {
 	heartbeat := Heartbeat{
 		Incarnation: reader.ReadUint(), ReplacementCount: reader.ReadUint(),
 		IsViewActive: reader.ReadBool(), IsAbleToPropose: reader.ReadBool(),
-		SuspectsProposer: reader.ReadBool(), IsCongested: reader.ReadBool(),
+		SuspectsProposer: reader.ReadBool(), IsCongested: reader.ReadBool(), LacksSigningKey: reader.ReadBool(),
 		AppliedSlot: reader.ReadUint(), CertifiedSlot: reader.ReadUint(), HeldBatchNumber: reader.ReadUint(),
 		CommitLatency: time.Duration(reader.ReadInt()),
 	}
