@@ -54,3 +54,9 @@ Restoring one backup twice as generation 2 gave two entries the same position.
 
 A reuse stays undetected if both records are lost, and either the key was not rotated or the generation is two or more
 above the backup's.
+
+## Requests from an earlier recovery
+
+A request named no epoch, so a plan's author could give an absent company an old key back. Naming the replaced signing key
+needs no flag, but would exclude a company for which a wrong key was approved. `recovery prepare` runs while the nodes are
+down, so it takes `--epoch`. A request also serves the next epoch if governance started that one, as the second plan needs.

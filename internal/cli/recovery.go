@@ -38,19 +38,22 @@ func newRecoveryCommand(flags *globalFlags) *cobra.Command {
 
 func newRecoveryPrepareCommand(global *globalFlags) *cobra.Command {
 	flags := &companyFlags{globalFlags: global}
+	var epoch uint64
 	command := flags.newEditCommand("prepare", "Step 1, at each participant: replace the signing keys", 0,
 		func(company *founding.Company, _ []string) (string, error) {
-			if err := prepareRecovery(company); err != nil {
+			if err := prepareRecovery(company, epoch); err != nil {
 				return "", err
 			}
 			return "Mirror common/ to every node, so that its old signing keys are deleted, and restart the nodes. " +
 				"Then publish " + company.GetPath(recoveryRequestFileName) + ".", nil
 		})
 	flags.register(command)
+	command.Flags().Uint64Var(&epoch, "epoch", 0, `the highest epoch that "nerova status" shows at a participant`)
+	requireFlags(command, "epoch")
 	return command
 }
 
-func prepareRecovery(company *founding.Company) error {
+func prepareRecovery(company *founding.Company, epoch uint64) error {
 	keys, err := company.LoadRecoveryKeys()
 	if err != nil {
 		return err
@@ -62,7 +65,7 @@ func prepareRecovery(company *founding.Company) error {
 	if err != nil {
 		return err
 	}
-	return writeJSONFile(company.GetPath(recoveryRequestFileName), recovery.NewRequest(&member, keys...))
+	return writeJSONFile(company.GetPath(recoveryRequestFileName), recovery.NewRequest(&member, epoch, keys...))
 }
 
 func newRecoveryPlanCommand(flags *globalFlags) *cobra.Command {

@@ -80,7 +80,7 @@ func (p *Plan) BuildSlot() (ledger.Checkpoint, *consortium.Config, error) {
 func (p *Plan) buildNextConfig() (*consortium.Config, error) {
 	current, change := p.Base.Config, governance.Change{}
 	for _, request := range p.Requests {
-		if err := request.checkSignature(current); err != nil {
+		if err := cmp.Or(request.checkSignature(current), request.checkEpoch(current)); err != nil {
 			return nil, err
 		}
 		change.Update = append(change.Update, governance.Update{

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
@@ -21,7 +22,7 @@ func newPlan() (*Plan, *consortiumtest.Consortium) {
 	for _, member := range members.Config.Members[:3] {
 		rotated, _ := consortiumtest.NewMember(member.Name + "-rotated")
 		member.SigningKey, member.Roles = rotated.SigningKey, []string{"customs"}
-		plan.Requests = append(plan.Requests, NewRequest(&member, consortiumtest.NewRecoveryKey(member.Name)))
+		plan.Requests = append(plan.Requests, NewRequest(&member, 0, consortiumtest.NewRecoveryKey(member.Name)))
 	}
 	return plan, members
 }
@@ -71,7 +72,7 @@ func TestInvalidPlanIsRefused(t *testing.T) {
 		"company3 lacks the signature": func(p *Plan) {
 			absent, _ := consortiumtest.NewMember("author")
 			absent.Name = "company3"
-			p.Requests = append(p.Requests, NewRequest(&absent, consortiumtest.NewRecoveryKey("company0")))
+			p.Requests = append(p.Requests, NewRequest(&absent, 0, consortiumtest.NewRecoveryKey("company0")))
 		},
 	} {
 		plan, _ := newPlan()
@@ -79,6 +80,27 @@ func TestInvalidPlanIsRefused(t *testing.T) {
 		_, _, err := plan.BuildSlot()
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestRequestServesOneRecovery(t *testing.T) {
+	plan, _ := newPlan()
+	config := plan.Base.Config
+	config.Epoch = 1
+	_, _, err := plan.BuildSlot()
+	require.NoError(t, err, "the second plan after a certified change uses the same requests")
+
+	config.Recoveries = []consortium.Recovery{{Epoch: 1, Slot: 1, Index: 1}}
+	plan.Base.Size = 2
+	_, _, err = plan.BuildSlot()
+	require.ErrorContains(t, err, "is for epoch 0, expected 1")
+
+	config.Epoch, config.Recoveries = 2, nil
+	_, _, err = plan.BuildSlot()
+	require.ErrorContains(t, err, "is for epoch 0, expected 2")
+
+	plan.Requests[0].Epoch = 2
+	_, _, err = plan.BuildSlot()
+	require.ErrorContains(t, err, "company0 lacks the signature")
 }
 
 func TestPlanMustKeepTheSignersLedger(t *testing.T) {

@@ -19,15 +19,17 @@ type Request struct {
 	SigningKey     ed25519.PublicKey `json:"signing_key"`
 	CACertificates string            `json:"ca_certificates"`
 	Addresses      []string          `json:"addresses"`
+	// Epoch is the epoch without a quorum. It keeps the request out of later recoveries.
+	Epoch uint64 `json:"epoch"`
 	// Signatures has one for each of the company's recovery keys, since it is made without the epoch's configuration.
 	Signatures [][]byte `json:"signatures"`
 }
 
 // NewRequest returns the request for the credentials of member.
-func NewRequest(member *consortium.Member, recoveryKeys ...ed25519.PrivateKey) Request {
+func NewRequest(member *consortium.Member, epoch uint64, recoveryKeys ...ed25519.PrivateKey) Request {
 	request := Request{
 		Company: member.Name, SigningKey: member.SigningKey, CACertificates: member.CACertificates,
-		Addresses: member.Addresses,
+		Addresses: member.Addresses, Epoch: epoch,
 	}
 	for _, key := range recoveryKeys {
 		request.Signatures = append(request.Signatures, ed25519.Sign(key, request.encodeForSigning()))
@@ -37,6 +39,7 @@ func NewRequest(member *consortium.Member, recoveryKeys ...ed25519.PrivateKey) R
 
 func (r *Request) encodeForSigning() []byte {
 	buffer := codec.AppendBytes(codec.AppendString([]byte(requestDomain), r.Company), r.SigningKey)
+	buffer = codec.AppendUint(buffer, r.Epoch)
 	return codec.AppendList(codec.AppendString(buffer, r.CACertificates), r.Addresses, codec.AppendString)
 }
 
@@ -51,4 +54,15 @@ func (r *Request) checkSignature(config *consortium.Config) error {
 		return fmt.Errorf("the request of %s lacks the signature of its recovery key", r.Company)
 	}
 	return nil
+}
+
+// checkEpoch accepts the epoch of config, and the one before it unless a recovery has replaced keys since. A company
+// can learn only during a recovery that a change has ended its epoch.
+func (r *Request) checkEpoch(config *consortium.Config) error {
+	_, isRecovered := config.GetStartingRecovery()
+	if r.Epoch == config.Epoch || config.Epoch > 0 && r.Epoch == config.Epoch-1 && !isRecovered {
+		return nil
+	}
+	return fmt.Errorf(`the request of %s is for epoch %d, expected %d; it must repeat "nerova recovery prepare"`,
+		r.Company, r.Epoch, config.Epoch)
 }

@@ -63,7 +63,7 @@ func (o *outage) restoreBackup(company *cluster.Company) {
 func (o *outage) prepareRecovery(participants []*cluster.Company) []string {
 	arguments := []string{"recovery", "plan", "--output", o.getPath("plan.json")}
 	for _, company := range participants {
-		o.runAs(company, "recovery", "prepare", "--dir", company.Files.Directory)
+		o.runAs(company, "recovery", "prepare", "--epoch", "0", "--dir", company.Files.Directory)
 		arguments = append(arguments, company.Files.GetPath("recovery-request.json"))
 	}
 	return arguments
