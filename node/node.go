@@ -156,6 +156,7 @@ func (n *node) open() error {
 		return err
 	}
 	n.getBlockTime() // Steps are measured from the first reading.
+	n.loadQuotaDebt()
 	n.openReadiness(credentials)
 	if err := n.openCompanyLog(); err != nil {
 		return err

@@ -18,6 +18,7 @@ const supervisionInterval = 250 * time.Millisecond
 // superviseReplica performs the periodic duties of the replica's driver.
 func (m *stateMachine) superviseReplica() error {
 	previous := &replica.Progress{}
+	var quotaDebt storedQuotaDebt
 	for interval := time.Duration(0); timing.Sleep(m.ctx, interval); interval = supervisionInterval {
 		progress := m.service.GetProgress()
 		if len(progress.UnknownBatches) != len(previous.UnknownBatches) {
@@ -29,6 +30,7 @@ func (m *stateMachine) superviseReplica() error {
 		}
 		m.logChanges(previous, progress)
 		previous = progress
+		quotaDebt = m.storeQuotaDebt(quotaDebt)
 		m.proposeActivation(progress.Rules)
 		if err := m.superviseLanes(); err != nil {
 			return err

@@ -38,6 +38,9 @@ type quotaDebt struct {
 	// admittedDebt is that of this node's calls since windowStart.
 	admittedDebt time.Duration
 	windowStart  time.Time
+	// restoredPaidTime is the paidTime from before a restart. It holds in restoredEpoch only.
+	restoredPaidTime time.Time
+	restoredEpoch    uint64
 }
 
 type batchDebt struct {
@@ -109,6 +112,18 @@ func (q *quotaDebt) addDebt(now time.Time, added time.Duration) time.Duration {
 	return debt
 }
 
+// GetOrderedDebt returns the debt of the ordered batches. It omits the outbox, which a log replay can overstate.
+func (s *Service) GetOrderedDebt() time.Duration {
+	s.quota.mutex.Lock()
+	defer s.quota.mutex.Unlock()
+	return max(max(time.Until(s.quota.paidTime), 0)-s.quota.unorderedDebt, 0)
+}
+
+// RestoreQuotaDebt sets the debt that remains in epoch from before a restart. It is called before any request.
+func (s *Service) RestoreQuotaDebt(epoch uint64, debt time.Duration) {
+	s.quota.restoredEpoch, s.quota.restoredPaidTime = epoch, time.Now().Add(debt)
+}
+
 // checkQuota refuses a shared request that would wait for more than maxQuotaDebt, unless it repeats a logged one.
 func (s *Service) checkQuota(call *Call, request *Request) error {
 	if call.scope != contract.Shared {
@@ -119,7 +134,11 @@ func (s *Service) checkQuota(call *Call, request *Request) error {
 	if cost.Ordinary == 0 && cost.Control > 0 {
 		return nil
 	}
-	debt := s.quota.addDebt(time.Now(), getAccrualTime(s.GetProgress(), cost))
+	now, progress := time.Now(), s.GetProgress()
+	debt := s.quota.restoredPaidTime.Sub(now)
+	if debt <= maxQuotaDebt || s.quota.restoredEpoch != progress.Keyring.Config.Epoch {
+		debt = s.quota.addDebt(now, getAccrualTime(progress, cost))
+	}
 	if debt <= maxQuotaDebt {
 		return nil
 	}

@@ -21,6 +21,9 @@ func TestGovernanceDoesNotWaitForQuotaDebt(t *testing.T) {
 
 	later := []string{"container", "register", generateContainerNumber("TSTU")}
 	require.Contains(t, tryAs(t, testCluster, debtor, append(later, "--timeout", "2s")...), "has used its quota")
+	require.NoError(t, testCluster.Stop(newTestContext(t), debtor.Nodes...))
+	require.NoError(t, testCluster.StartAndWait(newTestContext(t), debtor.Nodes...))
+	require.Contains(t, tryAs(t, testCluster, debtor, append(later, "--timeout", "2s")...), "has used its quota")
 	runAs(t, testCluster, debtor, earlier...)
 	enactChange(t, testCluster, testCluster.Companies, "set", debtor.Name, "--quota", "1000")
 	runAs(t, testCluster, debtor, later...)
