@@ -40,6 +40,22 @@ still lets its first report repeat. We considered making every transfer strict w
 the skew. That rejects real reports from slow clocks in the same situations, and still passes a cycle with equal times,
 because the row has no room for the earlier reports themselves.
 
+## Late movements
+
+A gate-in that arrived after its load was rejected, so `holder --at` kept the trucker for that period. The row has no
+earlier custody, so the movement now carries the proof of the transfer by which its sender gave the container away. The
+contract checks that giver, and that the event is not after that transfer's commit time. The sender could have reported any
+such event alone while it held the container. The row names the latest transfer, but not its time, so even that one needs a
+proof. The projection confines the movement to that custody whatever time it claims.
+
+The node checks the start of the custody and looks for a timely report of the same move, since both need the history. A late
+movement leaves the version alone, or a former holder could fail others' conditions. Two concurrent imports could then both
+commit it, so the contract keeps a key for each one.
+
+A late *transfer* is not built. It splits another company's custody, and the next recorded transfer then has the wrong giver
+or becomes a movement. It would need proofs of both neighbouring transfers, the confirmation of all their parties as for a
+correction, and holder changes that receipts order by something other than their links.
+
 ## Remarks
 
 Splitting the history into parties and third parties fails both ways: an insurer's remark belongs in a receipt, and the

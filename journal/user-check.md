@@ -25,8 +25,7 @@ from true times, so it drops a bound above the corrected time, and the sender's 
 
 ## Not fixed
 
-- A former holder cannot add a late movement, such as a gate-in that arrives after its load. The import says so, but
-  `holder --at` keeps the trucker for that period. The row does not hold earlier tenures, so the contract would need proofs of them.
+- A late transfer cannot be inserted before a recorded one. A [late movement](custody-rules.md#late-movements) can.
 - No node can check a recovery key. If more than f companies have wrong ones approved and then restore, there is no recovery.
 - A restore accepts a generation that the company has used, if its backup is older than that generation.
 - A receipt that was made before the correction claims completeness up to the false time, once that time has passed.

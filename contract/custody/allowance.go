@@ -12,7 +12,8 @@ import (
 const (
 	// RemarkAllowance is the number of remarks in the history. Further ones commit as excess remarks.
 	RemarkAllowance = 16
-	// ProposalAllowance is the number of holds, requests, corrections and retractions. Further ones are rejected.
+	// ProposalAllowance is the number of holds, requests, corrections, retractions and late movements.
+	// Further ones are rejected.
 	ProposalAllowance = 32
 )
 
@@ -72,7 +73,7 @@ func (e *execution) useProposalAllowance() contract.Outcome {
 			e.Origin, ProposalAllowance, e.container.Number)
 	}
 	return contract.Reject(CodeTooManyEntries,
-		"%s has sent %d holds, requests and corrections for %s without holding it, which is the limit",
+		"%s has sent %d holds, requests, corrections and late movements for %s without holding it, which is the limit",
 		e.Origin, ProposalAllowance, e.container.Number)
 }
 

@@ -37,6 +37,7 @@ type target struct {
 	// giver and receiver are the parties of a transfer. For any other action, both are the sender.
 	giver, receiver string
 	isDeparture     bool
+	isLateMovement  bool
 }
 
 // correct executes KindCorrect and KindRetract.
@@ -67,33 +68,44 @@ func (e *execution) findTarget(index uint64) (target, contract.Outcome) {
 	case index == 0 || (!e.isVersion2 && container.TransferIndex == 0):
 		return target{}, contract.Reject(CodeNotCorrectable, "%s has no handoff to correct", container.Number)
 	case index == container.TransferIndex:
-		return target{index, ActionTransferred, container.PreviousHolder, container.Holder, false}, contract.Outcome{}
+		found := target{index: index, action: ActionTransferred}
+		found.giver, found.receiver = container.PreviousHolder, container.Holder
+		return found, contract.Outcome{}
 	case !e.isVersion2:
 		return e.assumeTarget(index)
 	case !container.NeedsProof(index):
-		return target{index, ActionMoved, container.Holder, container.Holder, false}, contract.Outcome{}
+		found := target{index: index, action: ActionMoved, giver: container.Holder, receiver: container.Holder}
+		return found, contract.Outcome{}
 	}
+	entry, outcome := e.readProvedEntry(index)
+	return newTarget(&entry), outcome
+}
+
+// readProvedEntry returns the entry at index of the container's history, from Operation.Proof.
+func (e *execution) readProvedEntry(index uint64) (HistoryEntry, contract.Outcome) {
 	if host, isDryRun := e.Host.(dryRunHost); isDryRun {
-		return newTarget(&host.projection.getRecord(index).HistoryEntry), contract.Outcome{}
+		return host.projection.getRecord(index).HistoryEntry, contract.Outcome{}
 	}
 	data := verifyProof(e.Host.GetKeyring(), e.operation.Proof, index)
 	if data == nil {
-		return target{}, contract.Reject(CodeNotCorrectable,
+		return HistoryEntry{}, contract.Reject(CodeNotCorrectable,
 			"the request has no proof of %s that is valid in epoch %d; if that entry exists, send a new request",
 			e.getPosition(index), e.Config.Epoch)
 	}
 	entry, _ := ledger.DecodeEntry(data) // The next call refuses an incomplete entry.
 	proved, err := DecodeHistoryEntry(index, &entry)
-	if err != nil || proved.Operation.Container != container.Number || proved.Output.IsExcessRemark {
-		return target{}, contract.Reject(CodeNotCorrectable, "%s is not in the history of %s",
-			e.getPosition(index), container.Number)
+	if err != nil || proved.Operation.Container != e.container.Number || proved.Output.IsExcessRemark {
+		return HistoryEntry{}, contract.Reject(CodeNotCorrectable, "%s is not in the history of %s",
+			e.getPosition(index), e.container.Number)
 	}
-	return newTarget(&proved), contract.Outcome{}
+	return proved, contract.Outcome{}
 }
 
 func newTarget(entry *HistoryEntry) target {
-	isDeparture := entry.Operation.getPublicEvent().isDeparture()
-	found := target{entry.Index, entry.Output.Action, entry.Origin, entry.Origin, isDeparture}
+	found := target{
+		index: entry.Index, action: entry.Output.Action, giver: entry.Origin, receiver: entry.Origin,
+		isDeparture: entry.Operation.getPublicEvent().isDeparture(), isLateMovement: entry.Operation.IsLateMovement(),
+	}
 	if found.action.IsTransfer() {
 		found.giver, found.receiver = entry.GetParties()
 	}
@@ -114,7 +126,8 @@ func (e *execution) assumeTarget(index uint64) (target, contract.Outcome) {
 			"a correction of a handoff before the latest, %s, must name the other company",
 			e.getPosition(container.TransferIndex))
 	}
-	return target{index, ActionTransferred, e.Origin, operation.Company, false}, contract.Outcome{}
+	assumed := target{index: index, action: ActionTransferred, giver: e.Origin, receiver: operation.Company}
+	return assumed, contract.Outcome{}
 }
 
 func (e *execution) checkNotWithdrawn(index uint64) contract.Outcome {
@@ -192,14 +205,18 @@ func (e *execution) correctOwnEntry(corrected target) contract.Outcome {
 		canRestoreDeparture = !corrected.isDeparture
 		e.State.Put(encodeIndexKey(withdrawnPrefix, corrected.index), markerRow)
 	}
-	if isMovement && corrected.index > container.HolderIndex {
+	moveIndex := corrected.index
+	if corrected.isLateMovement {
+		moveIndex = 0 // It belongs to a custody before HolderIndex.
+	}
+	if isMovement && moveIndex > container.HolderIndex {
 		if outcome := e.checkNotStale(event.time); !outcome.IsCommitted() {
 			return outcome
 		}
 	}
 	if corrected.action != ActionRemarked {
 		isDeparture := event.isDeparture() || (isMovement && canRestoreDeparture && container.flags.has(flagWasOutside))
-		if outcome := e.amendCustody(corrected.index, event, isDeparture); !outcome.IsCommitted() {
+		if outcome := e.amendCustody(moveIndex, event, isDeparture); !outcome.IsCommitted() {
 			return outcome
 		}
 	}

@@ -98,7 +98,7 @@ func (e *execution) loadContainer() {
 // checkConditions rejects the operation for what does not depend on its kind's rules.
 func (e *execution) checkConditions() contract.Outcome {
 	operation, container := &e.operation, &e.container
-	needsHolder := operation.Kind == KindHandoff || operation.Kind == KindMovement ||
+	needsHolder := operation.Kind == KindHandoff || (operation.Kind == KindMovement && !operation.IsLateMovement()) ||
 		(operation.Kind == KindCancel && e.findRequest(e.Origin) < 0)
 	switch {
 	case operation.Kind == KindRegister || (operation.Kind == KindCarryOver && container.LastIndex != 0):
@@ -131,6 +131,9 @@ func (e *execution) dispatch() contract.Outcome {
 	case KindRelease:
 		return e.releaseHold()
 	case KindMovement:
+		if e.operation.IsLateMovement() {
+			return e.recordLateMovement()
+		}
 		return e.recordMovement()
 	case KindCorrect, KindRetract:
 		return e.correct()

@@ -261,8 +261,9 @@ func newTenureSearch(unixMilli int64, skipCount int) func(*HistoryEntry) bool {
 			reversedIndex = entry.Output.Reference
 		case action.IsHolderChange() && entry.Index != reversedIndex && entry.Time <= unixMilli:
 			skipCount--
+			return skipCount < 0
 		}
-		return skipCount < 0
+		return false
 	}
 }
 

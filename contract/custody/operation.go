@@ -44,7 +44,8 @@ const (
 	// KindRemark is sent by any member, and blocks nothing. Event.Remark is required.
 	KindRemark
 	// KindMovement is sent by the holder. It records Event, and sets the outside party that has the container; an
-	// empty one means the holder itself. ExpectedVersion.
+	// empty one means the holder itself. With Reference, it is a late movement from the giver of that transfer.
+	// ExpectedVersion.
 	KindMovement
 	// KindCorrect proposes to the other party of the transfer at Reference that the fields set in Event replace that
 	// transfer's. With Reverse, custody returns to the giver. Reference defaults to the latest transfer. The sender's
@@ -116,7 +117,7 @@ var kindSpecs = [...]struct {
 	KindHold:     {"hold", hasContainer, hasEvent, hasHoldScope},
 	KindRelease:  {"release", hasContainer, hasReference | hasEvent, 0},
 	KindRemark:   {"remark", hasContainer, hasEvent, 0},
-	KindMovement: {"movement", hasContainer, versionedEvent, hasEarliestTime},
+	KindMovement: {"movement", hasContainer, versionedEvent, hasEarliestTime | hasReference | hasProof},
 	KindCorrect: {
 		"correct", hasContainer, hasCompany | hasReference | hasReverse | hasEvent,
 		hasClearedFields | hasEarliestTime | hasProof,

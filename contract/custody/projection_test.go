@@ -27,6 +27,10 @@ func (s scenario) drawOperation(random *rand.Rand, records []Record) (string, Op
 		OutsideParty: drawElement(random, "", fmt.Sprint("party", random.IntN(1000))),
 	}
 	recent := records[max(0, len(records)-1-random.IntN(5))]
+	if recent.Output.Action.IsTransfer() && random.IntN(4) == 0 {
+		giver, _ := recent.GetParties()
+		return giver, s.newLateMovement(recent.Index, event)
+	}
 	switch random.IntN(10) {
 	case 0:
 		return holder, newHandoff(other, event)

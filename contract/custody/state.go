@@ -38,6 +38,9 @@ const (
 	correctionListPrefix = "y"
 	// excessRemarkPrefix + number: the container's ExcessRemarkIndex.
 	excessRemarkPrefix = "e"
+	// lateMovementPrefix + the transfer's index + the event time in 8 big-endian bytes + the event type: present if
+	// that late movement has committed.
+	lateMovementPrefix = "l"
 	// withdrawnPrefix + index: present if that entry was retracted or reversed.
 	withdrawnPrefix = "d"
 	// memberPrefix + a member's ID in 2 big-endian bytes: its name. The state is thus readable with no configuration.

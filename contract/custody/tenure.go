@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -51,9 +52,14 @@ func (p *Projection) startTenure(holderChange *Record) {
 }
 
 func (p *Projection) addMovement(movement *Record) {
-	if len(p.tenures) > 0 {
-		last := &p.tenures[len(p.tenures)-1]
-		last.movements = append(last.movements, movement)
+	nextIndex, found := len(p.tenures), true
+	if movement.Operation.IsLateMovement() {
+		compareIndex := func(next tenure, index uint64) int { return cmp.Compare(next.holderChange.Index, index) }
+		nextIndex, found = slices.BinarySearchFunc(p.tenures, movement.Operation.Reference, compareIndex)
+	}
+	if found && nextIndex > 0 {
+		current := &p.tenures[nextIndex-1]
+		current.movements = append(current.movements, movement)
 	}
 }
 
@@ -111,11 +117,13 @@ func (p *Projection) setTenureStarts() {
 	}
 }
 
-// findFirstMovementTime returns the earliest event time of the tenure's movements, or 0.
+// findFirstMovementTime returns the earliest event time of the tenure's movements, or 0. It ignores late movements,
+// with which a former holder could otherwise shift a transfer alone.
 func (t *tenure) findFirstMovementTime() (first int64) {
 	for _, movement := range t.movements {
 		eventTime := movement.Event.Time.UnixMilli
-		if movement.IsEffective && eventTime != 0 && (first == 0 || eventTime < first) {
+		if movement.IsEffective && !movement.Operation.IsLateMovement() &&
+			eventTime != 0 && (first == 0 || eventTime < first) {
 			first = eventTime
 		}
 	}

@@ -90,7 +90,10 @@ func testReportedMoves(t *testing.T, m *members) {
 		r.requireImport(r.port, discharge+load, "COMMITTED, REJECTED unknown_company")
 		r.requireImportWith(r.port, load, &options{Party: []string{"RIV=carrier2"}}, "COMMITTED")
 		require.Equal(r.t, "carrier2", r.getContainer().Holder)
-		r.requireImport(r.port, gateOut, "REJECTED stale_event")
+		r.requireImport(r.rival, gateOut, "REJECTED stale_event")
+		r.requireImport(r.port, gateOut, "COMMITTED")
+		require.Equal(r.t, "carrier2", r.getContainer().Holder)
+		require.Empty(r.t, r.getContainer().OutsideParty)
 	})
 	m.runTrip(t, "the terminal adds its findings to the carrier's own report", func(r *trip) {
 		r.commit(r.carrier, client.Handoff,

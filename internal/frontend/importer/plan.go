@@ -138,6 +138,9 @@ func (p *planner) canFollow(move *custody.Record) bool {
 
 // planNewMove sends a statement of which the ledger has no entry, unless that could repeat an old move.
 func (p *planner) planNewMove() (*step, error) {
+	if transfer := p.findLaterTransfer(); transfer != nil {
+		return p.planLateMovement(transfer)
+	}
 	isRouteUsed := p.routeRecord.key != p.key &&
 		(p.routeRecord.hasCommittedEntry() || p.findRecordedEntry(p.routeRecord) != nil)
 	if refusal := p.checkRepetition(isRouteUsed); refusal != nil {

@@ -28,7 +28,9 @@ func isCorrection(operation *custody.Operation) bool {
 // needsState reports whether the preparation of operation, which arrived at now, depends on its container.
 func (p *Preparer) needsState(operation *custody.Operation, now time.Time) bool {
 	namesItsParties := operation.Company != "" || operation.Kind == custody.KindRegister
-	return isCorrection(operation) || (!namesItsParties && needsSealing(operation)) || p.mayPredateRow(operation, now)
+	mayBeLate := operation.Kind == custody.KindMovement && !operation.Event.Time.IsZero()
+	return isCorrection(operation) || (!namesItsParties && needsSealing(operation)) || mayBeLate ||
+		p.mayPredateRow(operation, now)
 }
 
 // mayPredateRow reports whether operation is a late move that only the history may show to be stale: after
@@ -146,6 +148,9 @@ func (p *Preparer) readHistory(
 			return err
 		}
 	}
+	if operation.Kind == custody.KindMovement {
+		return p.prepareLateMovement(ctx, source, next, container)
+	}
 	index := operation.Reference
 	if index == 0 || (!isCorrection(operation) && operation.Kind != custody.KindDeclineCorrection) {
 		return nil
@@ -170,6 +175,28 @@ func (p *Preparer) readHistory(
 	return nil
 }
 
+// prepareLateMovement makes next a late movement if it is a new event in an ended custody of the company.
+func (p *Preparer) prepareLateMovement(
+	ctx context.Context, source *custodyquery.Source, next *item, container *custody.Container,
+) error {
+	operation := &next.operation
+	ended, err := source.FindEndedCustody(container, p.Opener.Company, operation)
+	if err != nil && !errors.Is(err, custody.ErrHistoryTooLong) {
+		return err
+	}
+	if ended.TransferIndex == 0 || cmp.Or(operation.Reference, ended.TransferIndex) != ended.TransferIndex {
+		return nil
+	}
+	// The readers are those of a timely report, which do not include the present holder.
+	next.readers = nil
+	if operation.Visibility == custody.VisibilityInvolved {
+		next.readers = []string{ended.Giver}
+	}
+	operation.Reference = ended.TransferIndex
+	operation.Proof, err = prover.ProveToContract(ctx, source.Query, ended.TransferIndex)
+	return err
+}
+
 // listCorrectionReaders returns the parties of target, and by default also those who could read it.
 func listCorrectionReaders(
 	source *custodyquery.Source, operation *custody.Operation, container *custody.Container,
@@ -183,6 +210,7 @@ func listCorrectionReaders(
 	switch action := target.Output.Action; {
 	case action == custody.ActionAccepted:
 		indexes = append(indexes, target.Output.Reference)
+	case target.Operation.IsLateMovement():
 	case action == custody.ActionMoved && target.Access == custody.AccessPublic && target.Index > container.HolderIndex:
 		readers = append(readers, container.GetGiver())
 	}
