@@ -92,6 +92,13 @@ func (g *generator) drawCustodyOperation(kind custody.Kind) custody.Operation {
 	case 11, 12, 13:
 		operation.ReceiverReports = true
 	}
+	if operation.IsLateMovement() && g.isVersion2() {
+		operation.Reference = drawFrom(g, references...)
+		operation.Proof = g.proveEntry(operation.Reference)
+		operation.Event.Time.UnixMilli = 1_800_000_000_000
+		operation.Company = ""
+		operation.AsMarked, operation.Reverse = false, false
+	}
 	return operation
 }
 

@@ -19,7 +19,8 @@ func TestLateMovementChangesOnlyTheEndedCustodyOfItsSender(t *testing.T) {
 	s.requireRejection(CodeNotHolder, carrier, late)
 	s.requireRejection(CodeNotHolder, port, s.newLateMovement(receiptIndex, event))
 	s.requireRejection(CodeNotHolder, port, s.newLateMovement(transferIndex, Event{}))
-	s.requireRejection(CodeNotHolder, port, s.newLateMovement(transferIndex, Event{Time: s.getTimeBefore(-MaxClockSkew)}))
+	afterTransfer := Event{Time: s.getTimeBefore(-MaxClockSkew)}
+	s.requireRejection(CodeNotHolder, port, s.newLateMovement(transferIndex, afterTransfer))
 	s.requireRejection(CodeNotCorrectable, port, Operation{Kind: KindMovement, Reference: transferIndex, Event: event})
 	s.commit(customs, Operation{Kind: KindHold})
 	s.requireRejection(CodeOnHold, port, late)
