@@ -235,3 +235,14 @@ func BenchmarkInvalidProposal(b *testing.B) {
 		})
 	}
 }
+
+func TestHasOpenProposalsFollowsProposalAndWithdrawal(t *testing.T) {
+	chain := contracttest.NewWithVersion(t, consortium.RuleVersion1, Contract{})
+	require.False(t, HasOpenProposals(chain.GetReader(Name), chain.Config))
+	id := execute(t, chain, "company3", "", Operation{Kind: KindPropose, Change: newFullChange()}).ID
+	execute(t, chain, "company1", "", Operation{Kind: KindApprove, ID: id})
+	execute(t, chain, "company3", "", Operation{Kind: KindWithdraw, ID: id})
+	require.True(t, HasOpenProposals(chain.GetReader(Name), chain.Config))
+	execute(t, chain, "company1", "", Operation{Kind: KindWithdraw, ID: id})
+	require.False(t, HasOpenProposals(chain.GetReader(Name), chain.Config))
+}

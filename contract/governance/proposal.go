@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/codec"
 )
@@ -46,6 +47,14 @@ func ListProposals(scan contract.ScanFunc, epoch uint64) ([]Proposal, error) {
 	})
 	slices.SortFunc(proposals, func(left, right Proposal) int { return cmp.Compare(left.Index, right.Index) })
 	return proposals, cmp.Or(err, decodeErr)
+}
+
+// HasOpenProposals reports whether the epoch of config has an open proposal. Unlike ListProposals, it needs no scan.
+func HasOpenProposals(state contract.Reader, config *consortium.Config) bool {
+	return slices.ContainsFunc(config.ListAllMembers(), func(member consortium.Member) bool {
+		row, found := state.Get(encodeKey(countPrefix, config.Epoch, []byte(member.Name)))
+		return found && row[1] > 0
+	})
 }
 
 // addProposalCount adds delta to the count of open proposals of proposal's proposer, and returns the sum.

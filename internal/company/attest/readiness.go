@@ -90,6 +90,10 @@ func (r *Readiness) listProposals(ctx context.Context) (*consortium.Keyring, []g
 	var proposals []governance.Proposal
 	err := r.Service.Query(ctx, service.Consistency{}, func(query *replica.Query) (err error) {
 		keyring = query.GetProgress().Keyring
+		// A scan sorts the unflushed rows of all shared contracts, which is too costly for each poll.
+		if !governance.HasOpenProposals(query.GetState(governance.Name), keyring.Config) {
+			return nil
+		}
 		proposals, err = governance.ListProposals(query.GetScan(governance.Name), keyring.Config.Epoch)
 		return err
 	})
