@@ -114,6 +114,8 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 	flags.IntVar(&f.options.ConnectionCount, "connections", 0, "open this many connections and send one transaction in each request; 0 uses the SDK's batching")
 	flags.DurationVar(&f.options.Client.BatchInterval, "batch-interval", client.DefaultBatchInterval, "the SDK's time between two messages while calls are unanswered")
 	flags.DurationVar(&f.options.Client.RequestTimeout, "request-timeout", client.DefaultRequestTimeout, "how long the SDK retries an operation")
+	flags.BoolVar(&f.options.Client.PreferLeader, "prefer-leader", false,
+		"send the load to each company's leader instead of a follower; saves CPU and one round trip")
 	flags.BoolVar(&f.shouldVerify, "verify", true, "read the run back from the ledgers afterwards")
 	flags.BoolVar(&f.isQuiet, "quiet", false, "print no progress on standard error")
 	f.options.Config.RegisterFlags(flags)
