@@ -178,7 +178,7 @@ func DecodeEntry(data []byte) (Entry, error) {
 		entry.Config = reader.ReadRest()
 	case KindSlotHeader:
 		entry.Epoch, entry.Slot, entry.Time = reader.ReadUint(), reader.ReadUint(), reader.ReadInt()
-		entry.Batches = codec.ReadList(reader, MaxBlockBatchCount, readBatchHeader)
+		entry.Batches = readListFromCopy(reader, MaxBlockBatchCount, readBatchHeader)
 	case KindShared:
 		entry.Origin = reader.ReadString()
 		readExecution(reader, &entry)
@@ -209,7 +209,7 @@ func DecodeEntry(data []byte) (Entry, error) {
 	case KindAnchor:
 		entry.SharedSize, entry.Generation, entry.BatchNumber = reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
 		if reader.Len() > 0 {
-			entry.Senders = codec.ReadList(reader, math.MaxInt, readSender)
+			entry.Senders = readListFromCopy(reader, math.MaxInt, readSender)
 			if len(entry.Senders) == 0 {
 				reader.Fail("entry has trailing bytes")
 			}
@@ -231,4 +231,12 @@ func readExecution(reader *codec.Reader, entry *Entry) {
 		entry.Outcome.Reason = reader.ReadString()
 	}
 	entry.Outcome.Output = reader.ReadBytes()
+}
+
+// readListFromCopy is codec.ReadList, but does not make reader escape to the heap.
+func readListFromCopy[T any](reader *codec.Reader, limit int, readElement func(*codec.Reader) T) []T {
+	copied := *reader
+	list := codec.ReadList(&copied, limit, readElement)
+	*reader = copied
+	return list
 }
