@@ -170,10 +170,10 @@ def test_history_across_an_offline_recovery(consortium: Sandbox, carrier: Client
     plan_file = consortium.directory / "plan.json"
     profile_flag = f"--profile={consortium.get_profile_file()}"
     for directory in directories:
-        consortium.run_command("recovery", "prepare", "--dir", directory)
+        consortium.run_command("recovery", "prepare", "--dir", directory, "--epoch", "0")
         consortium.run_cluster_command("fault", "restart", directory.name)
-    member_files = [directory / "member.json" for directory in directories]
-    consortium.run_command("recovery", "plan", *member_files, "--output", plan_file, profile_flag)
+    request_files = [directory / "recovery-request.json" for directory in directories]
+    consortium.run_command("recovery", "plan", *request_files, "--output", plan_file, profile_flag)
     signature_files = [directory / "signature.json" for directory in directories]
     for file in signature_files:
         flags = ["--dir", file.parent, "--profile", consortium.get_profile_file(file.parent.name)]
