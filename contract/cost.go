@@ -1,7 +1,7 @@
 package contract
 
 import (
-	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/ledger"
 )
 

@@ -10,8 +10,8 @@ import (
 	"bytes"
 	"crypto/sha256"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // Hash is a SHA-256 digest.

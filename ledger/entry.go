@@ -3,7 +3,7 @@ package ledger
 import (
 	"math"
 
-	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/codec"
 )
 
 // EntryKind is the first byte of an entry. It is also the entry's version: a

@@ -5,8 +5,8 @@ import (
 	"net"
 	"net/rpc"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract/custody"
-	"github.com/nerova-freight/ledger/internal/codec"
 	"github.com/nerova-freight/ledger/internal/testing/bench"
 )
 

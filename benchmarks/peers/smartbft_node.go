@@ -16,7 +16,7 @@ import (
 	"github.com/hyperledger/SmartBFT/smartbftprotos"
 	"go.uber.org/zap"
 
-	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/internal/testing/bench"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/hyperledger/SmartBFT/pkg/types"
 
-	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/codec"
 )
 
 // digestLength is the length of Proposal.Digest, which is hexadecimal.

@@ -28,8 +28,8 @@ package global
 import (
 	"crypto/sha256"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 const (

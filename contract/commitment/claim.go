@@ -1,7 +1,7 @@
 package commitment
 
 import (
-	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/ledger"
 )
 

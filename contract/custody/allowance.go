@@ -1,8 +1,8 @@
 package custody
 
 import (
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // Allowances bound what a company that does not hold a container adds to its history. They are renewed only by the

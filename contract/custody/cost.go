@@ -1,8 +1,8 @@
 package custody
 
 import (
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // Fixed costs of operations. A transfer or a movement of a standard number costs contract.DefaultCost.

@@ -11,8 +11,8 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // Sizes of the construction in docs/confidential-details.md.

@@ -10,7 +10,7 @@ import (
 	"unicode/utf8"
 	"unsafe"
 
-	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/codec"
 )
 
 // Limits of an Event's fields.

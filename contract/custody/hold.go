@@ -3,9 +3,9 @@ package custody
 import (
 	"slices"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // MaxHoldCount limits one issuer's open holds on one container.

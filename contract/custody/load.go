@@ -3,8 +3,8 @@ package custody
 import (
 	"fmt"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // loader reads a container from the state, in the form of either rule version.

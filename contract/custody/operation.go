@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // maxCompanyBytes bounds a company name in a payload. Apply checks membership.

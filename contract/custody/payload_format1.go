@@ -1,6 +1,6 @@
 package custody
 
-import "github.com/nerova-freight/ledger/internal/codec"
+import "github.com/nerova-freight/ledger/codec"
 
 const payloadFormat1 = 1
 

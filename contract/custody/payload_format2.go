@@ -3,8 +3,8 @@ package custody
 import (
 	"unsafe"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 const (

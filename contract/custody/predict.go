@@ -1,7 +1,7 @@
 package custody
 
 import (
-	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/codec"
 )
 
 // peekContainer returns the kind and the container of payload, without validating it. marking is empty if the

@@ -3,7 +3,7 @@ package custody
 import (
 	"cmp"
 
-	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/codec"
 )
 
 // publicEvent is what the rules know of an Event. An offer, a request and a proposed correction keep it for the

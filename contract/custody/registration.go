@@ -4,9 +4,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // MaxContainerCount limits the rows of the container table, whatever the companies' registration limits.

@@ -1,6 +1,6 @@
 package custody
 
-import "github.com/nerova-freight/ledger/internal/codec"
+import "github.com/nerova-freight/ledger/codec"
 
 // Presence bits of a container row under rule version 1.
 const (

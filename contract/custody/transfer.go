@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // DefaultOfferLifetime applies to an offer or a request with no OfferExpiry.

@@ -7,9 +7,9 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // Name is the contract's name in a transaction.

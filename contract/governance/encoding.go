@@ -5,8 +5,8 @@ import (
 	"math"
 	"unicode/utf8"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // maxListLength limits the addresses, roles, prefixes and agreements of a member.

@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // upgradeMarker starts the signing key of the Update that carries an upgrade from rule version 1.

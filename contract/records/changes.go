@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/ledger"
 )
 

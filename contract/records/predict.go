@@ -1,6 +1,6 @@
 package records
 
-import "github.com/nerova-freight/ledger/internal/codec"
+import "github.com/nerova-freight/ledger/codec"
 
 // AppendPredictedKey implements contract.KeyPredictor with the key of the first clause on a record.
 func (Contract) AppendPredictedKey(buffer, payload []byte) []byte {

@@ -10,8 +10,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // Name is the contract's name in a transaction.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consensus/local"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // The header of every message kind, version 1:

@@ -3,8 +3,8 @@ package agentlog
 import (
 	"math"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consensus/global"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // windowSlot marks the write that NewWindowWrite returns. No block has it.

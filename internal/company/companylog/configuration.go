@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consensus/local"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // maxNameBytes limits a member's name and its address.

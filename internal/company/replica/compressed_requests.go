@@ -3,7 +3,7 @@ package replica
 import (
 	"slices"
 
-	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/codec"
 )
 
 // A compressed record goes from a follower to the leader, which copies its parts into a log entry. It is

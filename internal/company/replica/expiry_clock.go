@@ -3,7 +3,7 @@ package replica
 import (
 	"math"
 
-	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/codec"
 )
 
 const (

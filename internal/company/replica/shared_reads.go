@@ -3,8 +3,8 @@ package replica
 import (
 	"sync"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/internal/codec"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 )

@@ -4,9 +4,9 @@ import (
 	"crypto/ed25519"
 	"slices"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 func makeRetiredKey(key ed25519.PublicKey) []byte { return append([]byte{tableRetiredKeys}, key...) }

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"maps"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/codec"
 	"github.com/nerova-freight/ledger/ledger"
 )
 

@@ -6,8 +6,8 @@ import (
 	"io"
 	"sync/atomic"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract/commitment"
-	"github.com/nerova-freight/ledger/internal/codec"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage/rowtable"
 	"github.com/nerova-freight/ledger/internal/storage/state"

@@ -8,8 +8,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract/custody"
-	"github.com/nerova-freight/ledger/internal/codec"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 

@@ -3,9 +3,9 @@ package bft
 import (
 	"crypto/sha256"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // MemberClaim is a claim together with the member that reported it.

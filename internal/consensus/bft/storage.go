@@ -3,8 +3,8 @@ package bft
 import (
 	"fmt"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consensus/global"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 const stateVersion = 1

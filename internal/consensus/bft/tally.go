@@ -3,8 +3,8 @@ package bft
 import (
 	"fmt"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // Tally holds each member's first vote of one kind, view and slot. The host

@@ -7,9 +7,9 @@ import (
 	"crypto/hpke"
 	"fmt"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
-	"github.com/nerova-freight/ledger/internal/codec"
 )
 
 // wrappedKeyBytes is the length of an X25519 encapsulation, a group key and an AES-GCM tag.

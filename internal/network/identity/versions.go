@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/codec"
 )
 
 // maxVersionCount limits the entries of a decoded Versions.

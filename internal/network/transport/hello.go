@@ -5,7 +5,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/internal/network/identity"
 )
 

@@ -8,7 +8,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 

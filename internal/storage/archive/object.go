@@ -7,7 +7,7 @@ import (
 
 	"filippo.io/age"
 
-	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 

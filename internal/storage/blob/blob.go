@@ -13,7 +13,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/codec"
 )
 
 // The body of a block with a source describes each entry as a prefix, a range

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 

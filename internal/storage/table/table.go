@@ -16,7 +16,7 @@ import (
 	"hash/crc32"
 	"math"
 
-	"github.com/nerova-freight/ledger/internal/codec"
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
