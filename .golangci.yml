@@ -9,6 +9,7 @@ linters:
     - bodyclose
     - copyloopvar
     - errorlint
+    - lll
     - misspell
     - nolintlint
     - revive
@@ -36,6 +37,9 @@ linters:
         - name: unreachable-code
   exclusions:
     generated: lax
+    rules:
+      - linters: [lll]
+        source: "`.{40}" # A raw string or a struct tag cannot be wrapped.
     presets:
       - std-error-handling
 

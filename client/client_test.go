@@ -190,7 +190,9 @@ func TestUnreachableNodesGiveARefusalThatNamesTheCause(t *testing.T) {
 }
 
 func TestClientMovesToTheLeaderAndAwayFromALeaderlessNode(t *testing.T) {
-	for name, leaders := range map[string][]string{"follower": {"node2", "node2", "node2"}, "leaderless": {"", "node2", "node2"}} {
+	for name, leaders := range map[string][]string{
+		"follower": {"node2", "node2", "node2"}, "leaderless": {"", "node2", "node2"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			nodes, profile := startFakeNodes(t, leaders...)
 			ledgerClient, err := client.New(

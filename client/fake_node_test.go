@@ -155,7 +155,9 @@ func (f *receivedFrame) getSubmit() *nerovav1.SubmitRequest { return f.Calls[0].
 // reply answers the frame's first call.
 func (f *receivedFrame) reply(position string, reply *nerovav1.Reply) {
 	reply.Id = f.Calls[0].Id
-	f.responses <- &nerovav1.MultiplexResponse{Node: f.node.name, Leader: f.node.leader, Position: position, Replies: []*nerovav1.Reply{reply}}
+	f.responses <- &nerovav1.MultiplexResponse{
+		Node: f.node.name, Leader: f.node.leader, Position: position, Replies: []*nerovav1.Reply{reply},
+	}
 }
 
 // commit answers the first call, a submit, with each put's key as its result's reason.

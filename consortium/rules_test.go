@@ -12,17 +12,19 @@ import (
 func TestVersion2FieldsAreValidated(t *testing.T) {
 	type config = consortium.Config
 	for expected, edit := range map[string]func(*config){
-		"data of another draft":       func(c *config) { c.Draft++ },
-		"runs rule versions 1 to":     func(c *config) { c.Version = consortium.LatestRuleVersion + 1 },
-		"has fields of rule version":  func(c *config) { c.Version, c.Draft = consortium.RuleVersion1, 0 },
-		"lacks encryption_key":        func(c *config) { c.Members[1].EncryptionKey = nil },
-		"encryption_key of company1":  func(c *config) { c.Members[1].EncryptionKey = make([]byte, 32) },
-		"recovery_key of company1":    func(c *config) { c.Members[1].RecoveryKey = make([]byte, 32) },
-		"is also a key of company0":   func(c *config) { c.Members[1].RecoveryKey = c.Members[0].RecoveryKey },
-		"is also a key of company2":   func(c *config) { c.Members[2].RecoveryKey = c.Members[2].SigningKey },
-		"company1 has id 1":           func(c *config) { c.Members[1].ID = 1 },
-		"company1 has id 0":           func(c *config) { c.Members[1].ID = 0 },
-		"company0 has id 9":           func(c *config) { c.FormerMembers = []consortium.FormerMember{{ID: 9, Name: "company0"}} },
+		"data of another draft":      func(c *config) { c.Draft++ },
+		"runs rule versions 1 to":    func(c *config) { c.Version = consortium.LatestRuleVersion + 1 },
+		"has fields of rule version": func(c *config) { c.Version, c.Draft = consortium.RuleVersion1, 0 },
+		"lacks encryption_key":       func(c *config) { c.Members[1].EncryptionKey = nil },
+		"encryption_key of company1": func(c *config) { c.Members[1].EncryptionKey = make([]byte, 32) },
+		"recovery_key of company1":   func(c *config) { c.Members[1].RecoveryKey = make([]byte, 32) },
+		"is also a key of company0":  func(c *config) { c.Members[1].RecoveryKey = c.Members[0].RecoveryKey },
+		"is also a key of company2":  func(c *config) { c.Members[2].RecoveryKey = c.Members[2].SigningKey },
+		"company1 has id 1":          func(c *config) { c.Members[1].ID = 1 },
+		"company1 has id 0":          func(c *config) { c.Members[1].ID = 0 },
+		"company0 has id 9": func(c *config) {
+			c.FormerMembers = []consortium.FormerMember{{ID: 9, Name: "company0"}}
+		},
 		"appears twice":               func(c *config) { c.NonVotingMembers = c.Members[:1] },
 		"limits.quota is -1":          func(c *config) { c.Limits.Quota = -1 },
 		"must not be built in":        func(c *config) { c.Contracts = map[string]int{"custody": 1} },

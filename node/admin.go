@@ -34,7 +34,9 @@ func (a *adminAPI) AddNode(ctx context.Context, request *nerovav1.AddNodeRequest
 	})
 }
 
-func (a *adminAPI) RemoveNode(ctx context.Context, request *nerovav1.RemoveNodeRequest) (*nerovav1.AdminResponse, error) {
+func (a *adminAPI) RemoveNode(
+	ctx context.Context, request *nerovav1.RemoveNodeRequest,
+) (*nerovav1.AdminResponse, error) {
 	if err := config.CheckName(request.GetName()); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "name %.200v", err)
 	}
@@ -43,7 +45,9 @@ func (a *adminAPI) RemoveNode(ctx context.Context, request *nerovav1.RemoveNodeR
 	})
 }
 
-func (a *adminAPI) TransferLeadership(ctx context.Context, request *nerovav1.TransferLeadershipRequest) (*nerovav1.AdminResponse, error) {
+func (a *adminAPI) TransferLeadership(
+	ctx context.Context, request *nerovav1.TransferLeadershipRequest,
+) (*nerovav1.AdminResponse, error) {
 	if err := config.CheckName(request.GetName()); err != nil && request.GetName() != "" {
 		return nil, status.Errorf(codes.InvalidArgument, "name %.200v", err)
 	}
@@ -56,7 +60,9 @@ func (a *adminAPI) Vouch(ctx context.Context, _ *nerovav1.VouchRequest) (*nerova
 	return a.runChange(ctx, "vouch", a.node.config.Name, func(context.Context) error { return a.node.log.Vouch() })
 }
 
-func (a *adminAPI) runChange(ctx context.Context, action, target string, change func(context.Context) error) (*nerovav1.AdminResponse, error) {
+func (a *adminAPI) runChange(
+	ctx context.Context, action, target string, change func(context.Context) error,
+) (*nerovav1.AdminResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
 	err := change(ctx)

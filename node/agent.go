@@ -36,8 +36,9 @@ func (n *node) startAgent(term uint64) {
 	}
 	runner := agent.NewRunner(agent.RunnerOptions{
 		Options: agent.Options{
-			ID: n.genesis.ComputeID(), Company: n.config.Company, GetKeys: n.loadSigningKeys, Engines: n.extensions.listGlobalEngines(),
-			Nonce: binary.BigEndian.Uint64(nonce[:]), Interceptor: interceptor, Logger: n.logger,
+			ID: n.genesis.ComputeID(), Company: n.config.Company, GetKeys: n.loadSigningKeys,
+			Engines: n.extensions.listGlobalEngines(),
+			Nonce:   binary.BigEndian.Uint64(nonce[:]), Interceptor: interceptor, Logger: n.logger,
 			MinCommitInterval: time.Duration(n.config.MinCommitInterval),
 			CostModel:         contract.NewCostModel(n.extensions.ListContracts()...), GetLinkStatus: n.link.GetStatus,
 			GetWallTime: n.getBlockTime,

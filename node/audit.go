@@ -27,7 +27,8 @@ func (s auditSource) ReadSummary(ctx context.Context) ([]byte, error) {
 
 // newAuditHandler serves the auditSource to `nerova audit`.
 func (n *node) newAuditHandler() http.Handler {
-	return audit.NewHandler(auditSource{service: n.service, QueryFunc: func(ctx context.Context, read func(*replica.Query) error) error {
-		return n.service.Query(ctx, service.Consistency{}, read)
-	}})
+	return audit.NewHandler(auditSource{service: n.service,
+		QueryFunc: func(ctx context.Context, read func(*replica.Query) error) error {
+			return n.service.Query(ctx, service.Consistency{}, read)
+		}})
 }

@@ -52,12 +52,16 @@ func (e Extensions) newRegistry() (execution.Registry, error) {
 
 // FindLocalEngine returns the local engine called name.
 func (e Extensions) FindLocalEngine(name string) (local.Factory, error) {
-	return findFactory("local_engine", name, e.listLocalEngines(), func(factory local.Factory) string { return factory.Name })
+	return findFactory("local_engine", name, e.listLocalEngines(), func(factory local.Factory) string {
+		return factory.Name
+	})
 }
 
 // FindGlobalEngine returns the global engine called name.
 func (e Extensions) FindGlobalEngine(name string) (global.Factory, error) {
-	return findFactory("global_engine", name, e.listGlobalEngines(), func(factory global.Factory) string { return factory.Name })
+	return findFactory("global_engine", name, e.listGlobalEngines(), func(factory global.Factory) string {
+		return factory.Name
+	})
 }
 
 // CheckGlobalEngine returns an error unless the engine that config names
@@ -70,7 +74,9 @@ func (e Extensions) CheckGlobalEngine(config *consortium.Config) error {
 	return factory.CheckBound(len(config.Members), config.FaultCount)
 }
 
-func findFactory[Factory any](field, name string, factories []Factory, getName func(Factory) string) (none Factory, err error) {
+func findFactory[Factory any](
+	field, name string, factories []Factory, getName func(Factory) string,
+) (none Factory, err error) {
 	var names []string
 	for _, factory := range factories {
 		if getName(factory) == name {

@@ -20,29 +20,36 @@ func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials, t
 	sink.AddCounter("log_applied_index", "Last applied index of the company log.", logStatus.AppliedIndex)
 	sink.AddGauge("epoch", "Epoch of the consortium's configuration.", float64(progress.Keyring.Config.Epoch))
 	sink.AddCounter("certified_entries", "Size of the shared chain that a certificate covers.", progress.Certificate.Size)
-	sink.AddGauge("outbox_bytes", "Bytes of the company's batches that await global ordering.", float64(progress.OutboxBytes))
-	sink.AddGauge("certificate_expiry_timestamp_seconds", "Expiry of the node's TLS certificate.", float64(credentials.GetExpiry().Unix()))
+	sink.AddGauge("outbox_bytes", "Bytes of the company's batches that await global ordering.",
+		float64(progress.OutboxBytes))
+	sink.AddGauge("certificate_expiry_timestamp_seconds", "Expiry of the node's TLS certificate.",
+		float64(credentials.GetExpiry().Unix()))
 	sink.AddFlag("tokens_file_invalid", "Whether the tokens file cannot be read or parsed.", tokens.Err() != nil)
 	for name, scope := range map[string]contract.Scope{"private": contract.Private, "shared": contract.Shared} {
 		scopeSink := sink.WithLabel("scope", name)
 		scopeSink.AddCounter("chain_entries", "Size of the chain on this node.", progress.GetSize(scope))
-		scopeSink.AddGauge("pending_request_bytes", "Bytes of the write requests that await an answer.", float64(n.service.GetPendingBytes(scope)))
+		scopeSink.AddGauge("pending_request_bytes", "Bytes of the write requests that await an answer.",
+			float64(n.service.GetPendingBytes(scope)))
 	}
 	if usage, err := n.fs.GetDiskUsage(n.config.DataDirectory); err == nil {
 		sink.AddGauge("disk_available_bytes", "Free space on the data directory's file system.", float64(usage.AvailBytes))
 		sink.AddGauge("disk_size_bytes", "Size of the data directory's file system.", float64(usage.TotalBytes))
 	}
 	sink.AddFlag("disk_full", "Whether the node refuses writes for lack of disk space.", n.checkDiskSpace() != nil)
-	sink.AddGauge("damaged_segments", "Segment files that await repair from another node.", float64(n.maintenance.repairer.GetDamagedCount()))
-	sink.AddFlag("archive_failing", "Whether the last attempt to archive a segment failed.", n.maintenance.archiver.Err() != nil)
+	sink.AddGauge("damaged_segments", "Segment files that await repair from another node.",
+		float64(n.maintenance.repairer.GetDamagedCount()))
+	sink.AddFlag("archive_failing", "Whether the last attempt to archive a segment failed.",
+		n.maintenance.archiver.Err() != nil)
 	sink.AddGauge("diverged_ledgers", "Diverged ledgers that await an operator.", float64(len(n.listDivergedLedgers())))
 	transfer, isRunning := n.maintenance.client.GetProgress()
 	if !isRunning {
 		transfer = catchup.Progress{}
 	}
-	sink.AddGauge("catchup_done_bytes", "Bytes of the running state transfer that are complete.", float64(transfer.DoneBytes))
+	sink.AddGauge("catchup_done_bytes", "Bytes of the running state transfer that are complete.",
+		float64(transfer.DoneBytes))
 	sink.AddGauge("catchup_size_bytes", "Size of the running state transfer.", float64(transfer.TotalBytes))
-	sink.AddGauge("catchup_remaining_seconds", "Estimated time left in the running state transfer.", transfer.TimeLeft.Seconds())
+	sink.AddGauge("catchup_remaining_seconds", "Estimated time left in the running state transfer.",
+		transfer.TimeLeft.Seconds())
 	n.collectLinkMetrics(sink)
 	if logStatus.Role == companylog.RoleLeader {
 		collectMemberMetrics(sink, logStatus)
@@ -66,11 +73,13 @@ func collectAgentMetrics(sink monitor.Sink, status agent.Status) {
 	sink.AddFlag("shared_stalled", "Whether shared writes are stalled.", status.StallCause != "")
 	sink.AddGauge("global_view", "View of the global engine.", float64(status.View))
 	sink.AddCounter("global_view_changes_total", "View changes since this node became leader.", status.ViewChangeCount)
-	sink.AddGauge("global_missing_entries", "Certified shared entries that the company has not applied.", float64(status.MissingEntryCount))
+	sink.AddGauge("global_missing_entries", "Certified shared entries that the company has not applied.",
+		float64(status.MissingEntryCount))
 	for _, company := range status.Companies {
 		peerSink := sink.WithLabel("peer", company.Name)
 		peerSink.AddFlag("peer_reachable", "Whether a company is connected and sends heartbeats.", company.IsReachable)
-		peerSink.AddFlag("peer_proven_faulty", "Whether there is evidence that a company signed conflicting messages.", company.IsProvenFaulty)
+		peerSink.AddFlag("peer_proven_faulty", "Whether there is evidence that a company signed conflicting messages.",
+			company.IsProvenFaulty)
 		peerSink.AddFlag("peer_proposer", "Whether a company is the proposer.", company.Name == status.Proposer)
 		peerSink.AddGauge("peer_round_trip_seconds", "Round-trip time to a company.", company.RoundTrip.Seconds())
 		peerSink.AddCounter("peer_violations_total", "Suspensions of a company for invalid messages.", company.ViolationCount)

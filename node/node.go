@@ -100,7 +100,8 @@ func Run(ctx context.Context, options Options) error {
 // redirectGRPCLog sends the process's gRPC and grpc-gateway errors to logger instead of writing plain text
 // to standard error. Clients cause them, so they have the level of the HTTP server's errors.
 func redirectGRPCLog(logger *slog.Logger) {
-	grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, slog.NewLogLogger(logger.Handler(), slog.LevelDebug).Writer()))
+	grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard,
+		slog.NewLogLogger(logger.Handler(), slog.LevelDebug).Writer()))
 }
 
 func (n *node) run(ctx context.Context) (err error) {
@@ -212,7 +213,9 @@ func (n *node) openLedger() (err error) {
 
 // close releases whatever open created.
 func (n *node) close() (err error) {
-	for _, listener := range []net.Listener{n.listeners.clientGRPC, n.listeners.clientHTTP, n.listeners.company, n.listeners.consortium} {
+	for _, listener := range []net.Listener{
+		n.listeners.clientGRPC, n.listeners.clientHTTP, n.listeners.company, n.listeners.consortium,
+	} {
 		if listener != nil {
 			_ = listener.Close() // A part that ran has closed it already.
 		}

@@ -24,9 +24,11 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 	n.mesh.HandleStream(foundedService, n.serveFounded)
 	metrics := monitor.NewMetrics(func(sink monitor.Sink) { n.collectMetrics(sink, credentials, tokens) })
 	n.server, err = server.New(server.Options{
-		Service: n.service, Company: n.config.Company, NodeName: n.config.Name, Tokens: tokens, TLSConfig: credentials.NewClientListenerConfig(),
+		Service: n.service, Company: n.config.Company, NodeName: n.config.Name, Tokens: tokens,
+		TLSConfig:     credentials.NewClientListenerConfig(),
 		ListSlowNodes: n.log.ListSlowNodes, DialNode: n.mesh.DialStream,
-		GetLeader: n.getLeader, CompleteStatus: reporter.completeStatus, ObserveRequest: metrics.ObserveRequest, Logger: n.logger,
+		GetLeader: n.getLeader, CompleteStatus: reporter.completeStatus, ObserveRequest: metrics.ObserveRequest,
+		Logger:            n.logger,
 		GetCommittedTable: n.committer.GetTable,
 		Genesis:           n.genesis, LoadEncryptionKeys: n.loadEncryptionKeys,
 	})

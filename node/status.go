@@ -127,7 +127,9 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 func (n *node) buildReport(logStatus companylog.Status) *nerovav1.NodeStatus {
 	report := &nerovav1.NodeStatus{}
 	for _, member := range logStatus.Members {
-		memberStatus := &nerovav1.MemberStatus{Name: member.Name, Address: member.Address, Voter: member.IsVoter, Role: string(member.Role)}
+		memberStatus := &nerovav1.MemberStatus{
+			Name: member.Name, Address: member.Address, Voter: member.IsVoter, Role: string(member.Role),
+		}
 		if member.Role != "" {
 			memberStatus.Lag = getLag(logStatus.CommitIndex, member.AppliedIndex)
 		}

@@ -75,7 +75,8 @@ func (r *Receipt) verify(config *consortium.Config) (*Verified, error) {
 			return nil, fmt.Errorf("end of epoch %d: %w", epoch, err)
 		}
 	}
-	if verified.Checkpoint, verified.Signers, err = openCertificate(r.Checkpoint, verified.Consortium, config); err != nil {
+	if verified.Checkpoint, verified.Signers, err = openCertificate(r.Checkpoint, verified.Consortium,
+		config); err != nil {
 		return nil, err
 	}
 	verified.Config = config
@@ -131,7 +132,8 @@ func openSignedCheckpoint(
 	}
 	opened, err := note.Open([]byte(text), note.VerifierList(verifiers...))
 	if err != nil {
-		return checkpoint, nil, fmt.Errorf("checkpoint is not signed by the members of consortium %s in epoch %d: %w", id, config.Epoch, err)
+		return checkpoint, nil,
+			fmt.Errorf("checkpoint is not signed by the members of consortium %s in epoch %d: %w", id, config.Epoch, err)
 	}
 	if checkpoint, err = ledger.ParseCheckpointText(id, opened.Text); err != nil {
 		return checkpoint, nil, err
@@ -190,7 +192,8 @@ func (d *Disclosure) verify(header *Entry) (*Entry, error) {
 		return batch.Origin == d.Company && batch.Number == d.BatchNumber && batch.Anchor == anchor
 	})
 	if !isAnchored {
-		return nil, fmt.Errorf("shared:%d does not hold that anchor in batch %d of %.64q", header.Index, d.BatchNumber, d.Company)
+		return nil,
+			fmt.Errorf("shared:%d does not hold that anchor in batch %d of %.64q", header.Index, d.BatchNumber, d.Company)
 	}
 	// With a free length, one leaf could be split into salt and entry in several ways.
 	if len(d.LeafSalt) != ledger.LeafSaltBytes {
@@ -205,7 +208,8 @@ func (d *Disclosure) verify(header *Entry) (*Entry, error) {
 		return nil, fmt.Errorf("private entry %d has kind %d, which only the shared chain holds", entry.Index, entry.Kind)
 	}
 	if name := entry.Transaction.Contract; consortium.IsBuiltInContract(name) {
-		return nil, fmt.Errorf("private entry %d is a transaction of the contract %s, which only the shared chain holds", entry.Index, name)
+		return nil, fmt.Errorf("private entry %d is a transaction of the contract %s, which only the shared chain holds",
+			entry.Index, name)
 	}
 	entry.Origin = d.Company
 	return &entry, nil

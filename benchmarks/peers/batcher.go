@@ -32,8 +32,13 @@ type batcher struct {
 }
 
 // startBatcher returns a batcher that runs until ctx ends.
-func startBatcher(ctx context.Context, tuning layerTuning, execute func(context.Context, []*bench.Operation) ([]bench.Result, error), finish func(*bench.Operation, bench.Result)) *batcher {
-	b := &batcher{tuning: tuning, execute: execute, finish: finish, wakeup: make(chan struct{}, 1), filled: make(chan struct{}, 1)}
+func startBatcher(
+	ctx context.Context, tuning layerTuning, execute func(context.Context, []*bench.Operation) ([]bench.Result, error),
+	finish func(*bench.Operation, bench.Result),
+) *batcher {
+	b := &batcher{
+		tuning: tuning, execute: execute, finish: finish, wakeup: make(chan struct{}, 1), filled: make(chan struct{}, 1),
+	}
 	go b.run(ctx)
 	return b
 }

@@ -133,16 +133,17 @@ func (c *comparison) searchCapacity(ctx context.Context, s *system, waitForTurn 
 	searchOptions := c.search
 	searchOptions.StartRate = s.startRate
 	var reports []*bench.Report
-	search, err := bench.SearchCapacity(searchOptions, func(rate float64, duration time.Duration, isConfirmation bool) (*bench.Report, error) {
-		if len(reports) > 0 && !waitForTurn() {
-			return nil, context.Canceled
-		}
-		report, err := c.runOnce(ctx, s, load{rate: rate, duration: duration, isProbe: !isConfirmation})
-		if err == nil {
-			reports = append(reports, report)
-		}
-		return report, err
-	})
+	search, err := bench.SearchCapacity(searchOptions,
+		func(rate float64, duration time.Duration, isConfirmation bool) (*bench.Report, error) {
+			if len(reports) > 0 && !waitForTurn() {
+				return nil, context.Canceled
+			}
+			report, err := c.runOnce(ctx, s, load{rate: rate, duration: duration, isProbe: !isConfirmation})
+			if err == nil {
+				reports = append(reports, report)
+			}
+			return report, err
+		})
 	if err == nil && search.Capacity > 0 {
 		s.outcomes = append(s.outcomes, outcome{report: search.Report})
 	} else if len(reports) > 0 {
@@ -154,7 +155,9 @@ func (c *comparison) searchCapacity(ctx context.Context, s *system, waitForTurn 
 // findBestProbe returns the run with the highest rate that is below every rate that missed the limits, or nil.
 func findBestProbe(reports []*bench.Report) (best *bench.Report) {
 	for _, report := range reports {
-		isRefuted := slices.ContainsFunc(reports, func(other *bench.Report) bool { return !other.IsWithinLimits && other.Rate <= report.Rate })
+		isRefuted := slices.ContainsFunc(reports, func(other *bench.Report) bool {
+			return !other.IsWithinLimits && other.Rate <= report.Rate
+		})
 		if !isRefuted && (best == nil || report.Rate > best.Rate) {
 			best = report
 		}

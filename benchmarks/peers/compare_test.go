@@ -23,15 +23,17 @@ type fakeComparison struct {
 func newFakeComparison() *fakeComparison {
 	f := &fakeComparison{}
 	f.comparison = comparison{output: &f.text, startTime: time.Now(), options: &options{
-		shouldSearch: true, roundCount: 1, search: bench.SearchOptions{ProbeDuration: time.Second, Duration: time.Minute, Precision: 0.5},
+		shouldSearch: true, roundCount: 1,
+		search: bench.SearchOptions{ProbeDuration: time.Second, Duration: time.Minute, Precision: 0.5},
 	}}
 	for index, capacity := range []float64{100, 400} {
 		name := []string{systemPeers, systemNerova}[index]
-		f.systems = append(f.systems, &system{name: name, startRate: 100, run: func(_ context.Context, l load) (*bench.Report, error) {
-			time.Sleep(l.duration)
-			f.runNames = append(f.runNames, name)
-			return &bench.Report{Rate: l.rate, IsWithinLimits: l.rate <= capacity}, nil
-		}})
+		f.systems = append(f.systems,
+			&system{name: name, startRate: 100, run: func(_ context.Context, l load) (*bench.Report, error) {
+				time.Sleep(l.duration)
+				f.runNames = append(f.runNames, name)
+				return &bench.Report{Rate: l.rate, IsWithinLimits: l.rate <= capacity}, nil
+			}})
 	}
 	return f
 }
@@ -74,7 +76,9 @@ func TestFailedRunEndsComparison(t *testing.T) {
 }
 
 func TestBestProbeIsBelowFailedConfirmation(t *testing.T) {
-	reports := []*bench.Report{{Rate: 100, IsWithinLimits: true}, {Rate: 200, IsWithinLimits: true}, {Rate: 400}, {Rate: 200}}
+	reports := []*bench.Report{
+		{Rate: 100, IsWithinLimits: true}, {Rate: 200, IsWithinLimits: true}, {Rate: 400}, {Rate: 200},
+	}
 	require.Same(t, reports[0], findBestProbe(reports))
 	require.Nil(t, findBestProbe(reports[2:]))
 }

@@ -24,7 +24,8 @@ type custodyOperation struct {
 func appendCustodyOperation(buffer []byte, operation *bench.Operation) []byte {
 	buffer = append(buffer, operation.Key...)
 	for _, field := range [...]uint64{
-		uint64(operation.Kind), uint64(operation.Receiver), operation.ExpectedVersion, operation.MinimumIndex, uint64(operation.Seal), uint64(operation.Time),
+		uint64(operation.Kind), uint64(operation.Receiver), operation.ExpectedVersion, operation.MinimumIndex,
+		uint64(operation.Seal), uint64(operation.Time),
 	} {
 		buffer = codec.AppendUint(buffer, field)
 	}
@@ -61,10 +62,13 @@ func (s *custodyState) applyWrite(company int, write custodyOperation) bench.Res
 	switch {
 	case write.kind == bench.KindRegister && !found:
 		current.holder = company
-	case write.kind == bench.KindHandoff && found && current.holder == company && (write.expectedVersion == 0 || write.expectedVersion == current.version):
+	case write.kind == bench.KindHandoff && found && current.holder == company &&
+		(write.expectedVersion == 0 || write.expectedVersion == current.version):
 		current.holder = write.receiver
 	default:
-		return bench.Result{Status: bench.StatusRejected, Index: s.entryCount, Reason: "the container has another holder or version"}
+		return bench.Result{
+			Status: bench.StatusRejected, Index: s.entryCount, Reason: "the container has another holder or version",
+		}
 	}
 	current.version++
 	s.containers[write.number] = current
@@ -100,7 +104,9 @@ func (c *custodyClient) read(ctx context.Context, batch []*bench.Operation) ([]b
 	return c.callMethod(ctx, "Custody.Read", batch)
 }
 
-func (c *custodyClient) callMethod(ctx context.Context, method string, batch []*bench.Operation) ([]bench.Result, error) {
+func (c *custodyClient) callMethod(
+	ctx context.Context, method string, batch []*bench.Operation,
+) ([]bench.Result, error) {
 	results := new([]bench.Result)
 	select {
 	case call := <-c.client.Go(method, codec.AppendList(nil, batch, appendCustodyOperation), results, nil).Done:

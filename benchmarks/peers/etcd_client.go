@@ -23,12 +23,14 @@ func connectEtcd(ctx context.Context, nodes []*etcdConfig) (*etcdClient, error) 
 	defer cancel()
 	for index := 0; ; index++ {
 		node := nodes[index%len(nodes)]
-		connection, err := grpc.NewClient("passthrough:///"+node.ClientAddress, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(),
+		connection, err := grpc.NewClient("passthrough:///"+node.ClientAddress,
+			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(),
 			grpc.WithStaticStreamWindowSize(etcdWindowBytes), grpc.WithStaticConnWindowSize(etcdWindowBytes))
 		if err != nil {
 			return nil, err
 		}
-		status, err := etcdserverpb.NewMaintenanceClient(connection).Status(statusContext, &etcdserverpb.StatusRequest{}, grpc.WaitForReady(true))
+		status, err := etcdserverpb.NewMaintenanceClient(connection).Status(statusContext, &etcdserverpb.StatusRequest{},
+			grpc.WaitForReady(true))
 		if err == nil && status.Leader == status.Header.MemberId {
 			context.AfterFunc(ctx, func() { _ = connection.Close() })
 			return &etcdClient{etcdserverpb.NewKVClient(connection)}, nil
@@ -102,7 +104,11 @@ func groupByKey(batch []*bench.Operation) []keyPuts {
 }
 
 func buildPut(put *bench.Operation) *etcdserverpb.RequestOp {
-	return &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: []byte(put.Key), Value: put.Value}}}
+	return &etcdserverpb.RequestOp{
+		Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{
+			Key: []byte(put.Key), Value: put.Value,
+		}},
+	}
 }
 
 // buildConditionalPuts returns at most one operation: an if-else chain in which the first true condition wins.

@@ -29,7 +29,10 @@ type etcdConfig struct {
 func planEtcdCluster(company int, addresses []string) (configs []*etcdConfig) {
 	var members []string
 	for index := range len(addresses) / 2 {
-		config := &etcdConfig{Name: fmt.Sprintf("etcd%d-%d", company+1, index+1), PeerAddress: addresses[2*index], ClientAddress: addresses[2*index+1]}
+		config := &etcdConfig{
+			Name: fmt.Sprintf("etcd%d-%d", company+1, index+1), PeerAddress: addresses[2*index],
+			ClientAddress: addresses[2*index+1],
+		}
 		configs, members = append(configs, config), append(members, config.Name+"=http://"+config.PeerAddress)
 	}
 	for _, config := range configs {
@@ -47,7 +50,8 @@ func startEtcd(node *etcdConfig, tuning tuning) error {
 	config.AdvertisePeerUrls, config.AdvertiseClientUrls = config.ListenPeerUrls, config.ListenClientUrls
 	config.EnableGRPCGateway = false
 	// A nested transaction's operations count together with those of the enclosing ones.
-	config.MaxTxnOps, config.MaxRequestBytes, config.QuotaBackendBytes = 3*maxBatchSize, maxEtcdRequestBytes, etcdQuotaBytes
+	config.MaxTxnOps, config.MaxRequestBytes, config.QuotaBackendBytes = 3*maxBatchSize, maxEtcdRequestBytes,
+		etcdQuotaBytes
 	config.SnapshotCount, config.SnapshotCatchUpEntries = etcdRetainedEntryCount, etcdRetainedEntryCount
 	config.BackendBatchInterval, config.BackendBatchLimit = tuning.BackendInterval, tuning.BackendLimit
 	// A warning formats the whole request.

@@ -71,11 +71,14 @@ func newCommand() *cobra.Command {
 	flags.BoolVar(&o.shouldSearch, "search", false, "find each system's capacity instead of running at --rate")
 	flags.Float64Var(&o.rate, "rate", 44_000, "writes a second; with --search, the first rate to try")
 	flags.Float64Var(&o.nerovaRate, "nerova-rate", 0, "with --search, nerova's first rate if it differs from --rate")
-	flags.DurationVar(&o.search.Duration, "duration", time.Minute, "measured time of a run at --rate, or of a search's confirmation")
-	flags.DurationVar(&o.search.ProbeDuration, "probe-duration", 10*time.Second, "measured time of the other steps of a search")
+	flags.DurationVar(&o.search.Duration, "duration", time.Minute,
+		"measured time of a run at --rate, or of a search's confirmation")
+	flags.DurationVar(&o.search.ProbeDuration, "probe-duration", 10*time.Second,
+		"measured time of the other steps of a search")
 	flags.Float64Var(&o.search.Precision, "precision", 0.05, "relative precision of a search")
 	flags.IntVar(&o.roundCount, "rounds", 1, "runs or searches of each system")
-	flags.DurationVar(&o.timeLimit, "time-limit", 0, "start no run that is expected to end after this time; 0 means no limit")
+	flags.DurationVar(&o.timeLimit, "time-limit", 0,
+		"start no run that is expected to end after this time; 0 means no limit")
 	flags.BoolVar(&o.isVerbose, "verbose", false, "print each run's full report")
 	flags.IntVar(&o.companyCount, "companies", cluster.DefaultCompanyCount, "number of companies")
 	flags.IntVar(&o.nodeCount, "nodes", cluster.DefaultNodeCount, "etcd or nerova nodes of each company")
@@ -98,7 +101,8 @@ func (o *options) validate() error {
 	}
 	for index, name := range o.systemNames {
 		if name != systemPeers && name != systemNerova || index > 0 && name == o.systemNames[0] {
-			problems = append(problems, fmt.Errorf("--systems has %q, expected %s or %s, each at most once", name, systemPeers, systemNerova))
+			problems = append(problems,
+				fmt.Errorf("--systems has %q, expected %s or %s, each at most once", name, systemPeers, systemNerova))
 		}
 	}
 	if o.nerovaRate != 0 && !o.shouldSearch {

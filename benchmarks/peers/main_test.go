@@ -29,8 +29,10 @@ func runCommand(t *testing.T, arguments string) (string, error) {
 func TestBothSystemsAnswerCorrectly(t *testing.T) {
 	directory := t.TempDir()
 	t.Setenv("TMPDIR", directory)
-	output, err := runCommand(t, "--companies 4 --nodes 3 --rate 1000 --warmup 0s --duration 2s --containers 5000 --keys 20 "+
-		"--conditional-fraction 0.5 --stale-fraction 0.3 --retry-fraction 0.1 --race-fraction 0.2 --etcd-batch-interval 20ms")
+	output, err := runCommand(t,
+		"--companies 4 --nodes 3 --rate 1000 --warmup 0s --duration 2s --containers 5000 --keys 20 "+
+			"--conditional-fraction 0.5 --stale-fraction 0.3 --retry-fraction 0.1 --race-fraction 0.2 "+
+			"--etcd-batch-interval 20ms")
 	require.NoError(t, err, output)
 	require.NotContains(t, output, "unanswered")
 	require.Regexp(t, `handoff p99:  peers [0-9.]+ ms  nerova [0-9.]+ ms  nerova/peers [0-9.]+\n`, output)

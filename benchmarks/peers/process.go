@@ -103,7 +103,8 @@ func (g *processGroup) startProcess(config nodeConfig) error {
 		threadCount = config.Tuning.Etcd.ThreadCount
 	}
 	command.Dir = filepath.Join(g.directory, config.Name)
-	command.Env = append(os.Environ(), nodeVariable+"=1", fmt.Sprint("GOMAXPROCS=", threadCount), fmt.Sprint("GOGC=", config.Tuning.GCPercent))
+	command.Env = append(os.Environ(), nodeVariable+"=1", fmt.Sprint("GOMAXPROCS=", threadCount),
+		fmt.Sprint("GOGC=", config.Tuning.GCPercent))
 	// As nerova's nodes do, each gets its own session: the kernel may share the CPU between sessions, not threads.
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := os.Mkdir(command.Dir, 0o700); err != nil {
@@ -126,7 +127,9 @@ func (g *processGroup) startProcess(config nodeConfig) error {
 	if err := processtuning.StartColocated(command, len(g.processes), config.Tuning.CPUCount); err != nil {
 		return err
 	}
-	p := &process{name: config.Name, logFile: logFile.Name(), command: command, ready: make(chan struct{}), exited: make(chan struct{})}
+	p := &process{
+		name: config.Name, logFile: logFile.Name(), command: command, ready: make(chan struct{}), exited: make(chan struct{}),
+	}
 	g.processes = append(g.processes, p)
 	go func() {
 		if bufio.NewScanner(output).Scan() {
@@ -151,7 +154,8 @@ func (g *processGroup) findExit() error {
 		select {
 		case <-p.exited:
 			log, _ := os.ReadFile(p.logFile) // The exit is reported without the log too.
-			return fmt.Errorf("node %s ended with %s; its log ends with:\n%s", p.name, p.command.ProcessState, log[max(0, len(log)-logTailBytes):])
+			return fmt.Errorf("node %s ended with %s; its log ends with:\n%s", p.name, p.command.ProcessState,
+				log[max(0, len(log)-logTailBytes):])
 		default:
 		}
 	}
@@ -178,5 +182,6 @@ func findFreeAddresses(count int) (addresses []string, err error) {
 			return addresses, nil
 		}
 	}
-	return nil, fmt.Errorf("found %d free ports from %d to %d, expected %d", len(addresses), lowestPort, lowestPort+portCount-1, count)
+	return nil, fmt.Errorf("found %d free ports from %d to %d, expected %d", len(addresses), lowestPort,
+		lowestPort+portCount-1, count)
 }

@@ -57,7 +57,9 @@ func connectNetwork(id uint64, addresses []string) (*network, error) {
 }
 
 // receiveMessages calls the handlers on one goroutine for each sender.
-func (n *network) receiveMessages(handleMessage func(uint64, *smartbftprotos.Message), handleRequest func(uint64, []byte)) {
+func (n *network) receiveMessages(
+	handleMessage func(uint64, *smartbftprotos.Message), handleRequest func(uint64, []byte),
+) {
 	for {
 		connection, err := n.listener.Accept()
 		exitOnError(err)

@@ -41,7 +41,10 @@ func planSmartBFTNetwork(addresses []string) (configs []*smartBFTConfig) {
 	nodeCount := len(addresses) / 2
 	publicKeys := make([]ed25519.PublicKey, nodeCount)
 	for index := range nodeCount {
-		config := &smartBFTConfig{ID: uint64(index + 1), ClientAddress: addresses[nodeCount+index], PeerAddresses: addresses[:nodeCount], PublicKeys: publicKeys}
+		config := &smartBFTConfig{
+			ID: uint64(index + 1), ClientAddress: addresses[nodeCount+index], PeerAddresses: addresses[:nodeCount],
+			PublicKeys: publicKeys,
+		}
 		publicKeys[index], config.PrivateKey, _ = ed25519.GenerateKey(nil) // The default random source cannot fail.
 		configs = append(configs, config)
 	}
@@ -88,8 +91,10 @@ func startSmartBFT(config *smartBFTConfig, tuning tuning) error {
 	}
 	n.consensus = &consensus.Consensus{
 		Config: buildSmartBFTConfiguration(config, tuning), Logger: logger.Sugar(), WAL: writeAheadLog, Comm: n.network,
-		Application: n, Assembler: n, Synchronizer: n, MembershipNotifier: n, Signer: &n.signer, Verifier: &n.signer, RequestInspector: &n.signer,
-		Metadata: &smartbftprotos.ViewMetadata{}, Scheduler: time.Tick(time.Second), ViewChangerTicker: time.Tick(time.Second),
+		Application: n, Assembler: n, Synchronizer: n, MembershipNotifier: n, Signer: &n.signer, Verifier: &n.signer,
+		RequestInspector: &n.signer,
+		Metadata:         &smartbftprotos.ViewMetadata{}, Scheduler: time.Tick(time.Second),
+		ViewChangerTicker: time.Tick(time.Second),
 	}
 	if err := n.consensus.Start(); err != nil {
 		return err
@@ -112,7 +117,8 @@ func buildSmartBFTConfiguration(node *smartBFTConfig, tuning tuning) types.Confi
 	// A block is proposed early only if it holds every request that can be in flight. The pool never fills.
 	config.RequestBatchMaxCount = uint64(len(node.PublicKeys) * tuning.SmartBFT.MaxInFlightCount)
 	config.RequestPoolSize, config.IncomingMessageBufferSize = 4*config.RequestBatchMaxCount, 1000
-	config.RequestBatchMaxInterval, config.RequestBatchMaxBytes, config.RequestMaxBytes = tuning.BlockInterval, maxBlockBytes, maxSmartBFTRequestBytes
+	config.RequestBatchMaxInterval, config.RequestBatchMaxBytes, config.RequestMaxBytes = tuning.BlockInterval,
+		maxBlockBytes, maxSmartBFTRequestBytes
 	// Rotation would add the previous block's signatures to each proposal, and strand requests at the old leader.
 	config.LeaderRotation, config.DecisionsPerLeader = false, 0
 	config.RequestForwardTimeout, config.RequestComplainTimeout = smartBFTFailureTimeout, smartBFTFailureTimeout
@@ -159,7 +165,8 @@ func (n *smartBFTNode) AssembleProposal(metadata []byte, requests [][]byte) type
 func (n *smartBFTNode) Deliver(proposal types.Proposal, signatures []types.Signature) types.Reconfig {
 	block := codec.AppendBytes(codec.AppendBytes(nil, proposal.Metadata), proposal.Payload)
 	block = codec.AppendList(block, signatures, func(buffer []byte, signature types.Signature) []byte {
-		return codec.AppendBytes(codec.AppendBytes(binary.AppendUvarint(buffer, signature.ID), signature.Msg), signature.Value)
+		return codec.AppendBytes(codec.AppendBytes(binary.AppendUvarint(buffer, signature.ID), signature.Msg),
+			signature.Value)
 	})
 	_, err := n.blockFile.Write(block)
 	exitOnError(errors.Join(err, n.blockFile.Sync()))

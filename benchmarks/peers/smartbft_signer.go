@@ -68,7 +68,8 @@ func (s *signer) SignProposal(proposal types.Proposal, auxiliaryData []byte) *ty
 }
 
 func (s *signer) VerifySignature(signature types.Signature) error {
-	if signature.ID < 1 || signature.ID > uint64(len(s.publicKeys)) || !ed25519.Verify(s.publicKeys[signature.ID-1], signature.Msg, signature.Value) {
+	if signature.ID < 1 || signature.ID > uint64(len(s.publicKeys)) ||
+		!ed25519.Verify(s.publicKeys[signature.ID-1], signature.Msg, signature.Value) {
 		return fmt.Errorf("the signature of node %d is invalid", signature.ID)
 	}
 	return nil

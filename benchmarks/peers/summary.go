@@ -22,7 +22,8 @@ func formatRun(report *bench.Report) string {
 	if failedCount := report.RefusedCount + report.UnknownCount; failedCount > 0 {
 		verdict += fmt.Sprintf(", %d unanswered", failedCount)
 	}
-	return fmt.Sprintf("%7.0f/s for %.0f s: committed %.0f/s, p99 private %.1f ms, handoff %.1f ms, nodes %.1f cores, generator %.1f, %s",
+	return fmt.Sprintf("%7.0f/s for %.0f s: committed %.0f/s, p99 private %.1f ms, handoff %.1f ms, nodes %.1f cores, "+
+		"generator %.1f, %s",
 		report.Rate, report.DurationSeconds, report.CommittedPerSecond, report.PrivateP99Ms, report.SharedP99Ms,
 		getCPUCores(report), report.GeneratorCPUCores, verdict)
 }
@@ -72,7 +73,9 @@ func (c *comparison) writeSummary() {
 // only if there is no confirmed one.
 func (f *figure) summarize(outcomes []outcome) (float64, string) {
 	suffix := ""
-	if confirmed := slices.DeleteFunc(slices.Clone(outcomes), func(o outcome) bool { return o.isUnconfirmed }); len(confirmed) > 0 {
+	if confirmed := slices.DeleteFunc(slices.Clone(outcomes), func(o outcome) bool {
+		return o.isUnconfirmed
+	}); len(confirmed) > 0 {
 		outcomes = confirmed
 	} else {
 		suffix = " (unconfirmed)"

@@ -37,18 +37,22 @@ const (
 
 func (t *tuning) registerFlags(flags *pflag.FlagSet) {
 	t.Etcd.registerFlags(flags, "etcd", layerTuning{BatchSize: 500, MaxInFlightCount: 8, ThreadCount: 8})
-	flags.DurationVar(&t.BackendInterval, "etcd-backend-interval", 100*time.Millisecond, "maximum time between two commits of etcd's backend")
+	flags.DurationVar(&t.BackendInterval, "etcd-backend-interval", 100*time.Millisecond,
+		"maximum time between two commits of etcd's backend")
 	flags.IntVar(&t.BackendLimit, "etcd-backend-limit", 10_000, "maximum puts between two commits of etcd's backend")
 	t.SmartBFT.registerFlags(flags, "smartbft", layerTuning{BatchSize: 5000, MaxInFlightCount: 4, ThreadCount: 4})
-	flags.DurationVar(&t.BlockInterval, "smartbft-block-interval", 0, "time for which SmartBFT's leader collects requests for a block; 0 derives it from the rate")
+	flags.DurationVar(&t.BlockInterval, "smartbft-block-interval", 0,
+		"time for which SmartBFT's leader collects requests for a block; 0 derives it from the rate")
 	flags.IntVar(&t.GCPercent, "peer-gc-percent", 300, "GOGC of the etcd and SmartBFT nodes")
 	flags.IntVar(&t.CPUCount, "peer-cpus", runtime.NumCPU(), "number of CPUs that an etcd or SmartBFT node may run on")
 }
 
 func (l *layerTuning) registerFlags(flags *pflag.FlagSet, layer string, defaults layerTuning) {
 	flags.IntVar(&l.BatchSize, layer+"-batch-size", defaults.BatchSize, "maximum operations in a request")
-	flags.DurationVar(&l.BatchInterval, layer+"-batch-interval", 0, "minimum time between a company's requests, unless they are full; 0 derives it from the rate")
-	flags.IntVar(&l.MaxInFlightCount, layer+"-in-flight", defaults.MaxInFlightCount, "maximum unanswered requests of a company")
+	flags.DurationVar(&l.BatchInterval, layer+"-batch-interval", 0,
+		"minimum time between a company's requests, unless they are full; 0 derives it from the rate")
+	flags.IntVar(&l.MaxInFlightCount, layer+"-in-flight", defaults.MaxInFlightCount,
+		"maximum unanswered requests of a company")
 	flags.IntVar(&l.ThreadCount, layer+"-threads", defaults.ThreadCount, "GOMAXPROCS of a node")
 }
 
@@ -69,7 +73,8 @@ func (t tuning) deriveIntervals(rate float64) tuning {
 	}
 	t.Etcd.BatchInterval = cmp.Or(t.Etcd.BatchInterval, interpolate(minEtcdBatchInterval, maxEtcdBatchInterval, fraction))
 	// Handoffs have the looser latency limit, so SmartBFT leaves the CPU to etcd only near saturation.
-	t.SmartBFT.BatchInterval = cmp.Or(t.SmartBFT.BatchInterval, interpolate(minCustodyBatchInterval, maxCustodyBatchInterval, fraction*fraction))
+	t.SmartBFT.BatchInterval = cmp.Or(t.SmartBFT.BatchInterval,
+		interpolate(minCustodyBatchInterval, maxCustodyBatchInterval, fraction*fraction))
 	t.BlockInterval = cmp.Or(t.BlockInterval, interpolate(minBlockInterval, maxBlockInterval, fraction*fraction))
 	return t
 }

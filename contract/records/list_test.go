@@ -29,7 +29,8 @@ func TestListRecordsReadsBoundedPagesInVersionOrder(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			chain := contracttest.New(t, Contract{})
 			for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(recordCount) {
-				execute(t, chain, "", Operation{Writes: []Write{newPut(fmt.Sprintf("%04d", index), strings.Repeat("x", getValueBytes(index)))}})
+				execute(t, chain, "",
+					Operation{Writes: []Write{newPut(fmt.Sprintf("%04d", index), strings.Repeat("x", getValueBytes(index)))}})
 			}
 			listedCount := 0
 			for after, isDone := "", false; !isDone; isDone = after == "" {

@@ -246,7 +246,8 @@ func DecodeOperation(payload []byte) (Operation, error) {
 		case clauseVersion:
 			operation.VersionConditions = append(operation.VersionConditions, VersionCondition{Key: key, Version: next.version})
 		case clauseHolder:
-			operation.HolderConditions = append(operation.HolderConditions, HolderCondition{Container: key, Holder: string(next.value)})
+			operation.HolderConditions = append(operation.HolderConditions,
+				HolderCondition{Container: key, Holder: string(next.value)})
 		case clauseIncrement:
 			increment, err := next.decodeIncrement()
 			operation.Increments, incrementErr = append(operation.Increments, increment), cmp.Or(incrementErr, err)

@@ -59,7 +59,10 @@ func TestVersionConditionsMakeWritesAtomic(t *testing.T) {
 
 func TestHolderConditionReadsSharedState(t *testing.T) {
 	chain := contracttest.New(t, Contract{GetHolder: custody.GetHolder}, custody.Contract{})
-	operation := Operation{Writes: []Write{newPut("a", "1")}, HolderConditions: []HolderCondition{{Container: "CSQU3054383", Holder: "company1"}}}
+	operation := Operation{
+		Writes:           []Write{newPut("a", "1")},
+		HolderConditions: []HolderCondition{{Container: "CSQU3054383", Holder: "company1"}},
+	}
 	execute(t, chain, CodeHolderMismatch, operation)
 	payload, err := custody.Operation{Kind: custody.KindRegister, Container: "CSQU3054383"}.Encode()
 	require.NoError(t, err)
@@ -71,7 +74,9 @@ func TestHolderConditionReadsSharedState(t *testing.T) {
 
 func TestListRecordsPagesByCountAndBytes(t *testing.T) {
 	chain := contracttest.New(t, Contract{})
-	execute(t, chain, "", Operation{Writes: []Write{newPut("a", "0"), newPut("b/", "1"), newPut("b/1", "2"), newPut("b/2", ""), newPut("b0", "4")}})
+	execute(t, chain, "", Operation{Writes: []Write{
+		newPut("a", "0"), newPut("b/", "1"), newPut("b/1", "2"), newPut("b/2", ""), newPut("b0", "4"),
+	}})
 	require.Equal(t, []string{"b/=1", "b/1=2", "b/2="}, listValues(t, chain, "b/"))
 	page, _, err := ListRecords(chain.GetScanFunc(Name), chain.GetEntryFunc(contract.Private), "b/", "b/", 1)
 	require.NoError(t, err)

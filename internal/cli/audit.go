@@ -34,7 +34,9 @@ func newAuditCommand(flags *globalFlags, extensions node.Extensions) *cobra.Comm
 			"(see TMPDIR), which needs as much space as the node's state.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			options := audit.Options{CheckEngine: extensions.CheckGlobalEngine, FS: vfs.Default, OnProgress: newAuditProgress(command)}
+			options := audit.Options{
+				CheckEngine: extensions.CheckGlobalEngine, FS: vfs.Default, OnProgress: newAuditProgress(command),
+			}
 			if options.Contracts, err = execution.NewRegistry(extensions.ListContracts()...); err != nil {
 				return err
 			}
@@ -57,11 +59,14 @@ func newAuditCommand(flags *globalFlags, extensions node.Extensions) *cobra.Comm
 			if err != nil {
 				return fmt.Errorf("the audit of node %s did not finish: %w", nodeName, err)
 			}
-			return flags.printResult(command, report, func(output io.Writer) { printAuditReport(output, nodeName, &report, options.Genesis != nil) })
+			return flags.printResult(command, report, func(output io.Writer) {
+				printAuditReport(output, nodeName, &report, options.Genesis != nil)
+			})
 		},
 	}
 	command.Flags().StringVar(&genesisPath, "genesis", "", "require the ledger to start from this genesis `FILE`")
-	command.Flags().StringVar(&nodeName, "node", "", "audit the profile's node with this `NAME` (default: the first that serves)")
+	command.Flags().StringVar(&nodeName, "node", "",
+		"audit the profile's node with this `NAME` (default: the first that serves)")
 	return command
 }
 
@@ -119,7 +124,8 @@ func printAuditReport(output io.Writer, nodeName string, report *audit.Report, h
 	fmt.Fprintf(output, "DAG links\t%d weave markers, %d anchors\n", report.WeaveCount, report.AnchorCount)
 	fmt.Fprintf(output, "state rows\t%d\n", report.StateRowCount)
 	if report.UnopenedAnchorCount > 0 {
-		fmt.Fprintf(output, "%d anchors commit to private entries that a restore from backup did not recover.\n", report.UnopenedAnchorCount)
+		fmt.Fprintf(output, "%d anchors commit to private entries that a restore from backup did not recover.\n",
+			report.UnopenedAnchorCount)
 	}
 	if !hasGenesis {
 		fmt.Fprintln(output, "The consortium ID is the node's own claim; pass --genesis FILE to check it.")

@@ -33,10 +33,14 @@ type consortiumFlags struct {
 
 func (f *consortiumFlags) register(command *cobra.Command) {
 	flags := command.Flags()
-	flags.StringVar(&f.directory, "dir", "", "`DIRECTORY` of a running local cluster; without it and --profiles, a temporary cluster is started")
-	flags.StringSliceVar(&f.profileFiles, "profiles", nil, "client profile `FILES`, one for each company, of nodes on any machine")
+	flags.StringVar(&f.directory, "dir", "",
+		"`DIRECTORY` of a running local cluster; without it and --profiles, a temporary cluster is started")
+	flags.StringSliceVar(&f.profileFiles, "profiles", nil,
+		"client profile `FILES`, one for each company, of nodes on any machine")
 	registerSpecFlags(flags, &f.spec)
-	for _, name := range []string{"profiles", "companies", "nodes", "local-engine", "global-engine", "min-commit-interval", "cache-size"} {
+	for _, name := range []string{
+		"profiles", "companies", "nodes", "local-engine", "global-engine", "min-commit-interval", "cache-size",
+	} {
 		command.MarkFlagsMutuallyExclusive("dir", name)
 		if name != "profiles" {
 			command.MarkFlagsMutuallyExclusive("profiles", name)
@@ -47,9 +51,12 @@ func (f *consortiumFlags) register(command *cobra.Command) {
 func (f *consortiumFlags) isTemporary() bool { return f.directory == "" && len(f.profileFiles) == 0 }
 
 // withConsortium calls use with either a local cluster or remote profiles. It deletes a temporary cluster afterwards.
-func (f *consortiumFlags) withConsortium(ctx context.Context, log io.Writer, use func(*cluster.Cluster, []*client.Profile) error) error {
+func (f *consortiumFlags) withConsortium(
+	ctx context.Context, log io.Writer, use func(*cluster.Cluster, []*client.Profile) error,
+) error {
 	if f.isTemporary() {
-		fmt.Fprintf(log, "Starting a temporary cluster of %d companies with %d nodes each...\n", f.spec.CompanyCount, f.spec.NodeCount)
+		fmt.Fprintf(log, "Starting a temporary cluster of %d companies with %d nodes each...\n", f.spec.CompanyCount,
+			f.spec.NodeCount)
 		temporary, err := ledgerbench.StartTemporaryCluster(ctx, f.spec)
 		if err != nil {
 			return err
@@ -107,13 +114,18 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 	flags.DurationVar(&f.search.Duration, "duration", time.Minute, "measured time")
 	f.consortium.register(command)
 	registerByzantineFlag(flags, &f.byzantine)
-	flags.StringSliceVar(&f.options.ExcludedCompanies, "exclude", nil, "`COMPANIES` that are not contacted, such as ones that are down")
+	flags.StringSliceVar(&f.options.ExcludedCompanies, "exclude", nil,
+		"`COMPANIES` that are not contacted, such as ones that are down")
 	flags.BoolVar(&f.shouldSearch, "search", false, "find the capacity: the highest rate within the latency limits")
-	flags.DurationVar(&f.search.ProbeDuration, "probe-duration", 10*time.Second, "measured time of each step of a search but the last")
+	flags.DurationVar(&f.search.ProbeDuration, "probe-duration", 10*time.Second,
+		"measured time of each step of a search but the last")
 	flags.Float64Var(&f.search.Precision, "precision", 0.05, "relative precision of a search")
-	flags.IntVar(&f.options.ConnectionCount, "connections", 0, "open this many connections and send one transaction in each request; 0 uses the SDK's batching")
-	flags.DurationVar(&f.options.Client.BatchInterval, "batch-interval", client.DefaultBatchInterval, "the SDK's time between two messages while calls are unanswered")
-	flags.DurationVar(&f.options.Client.RequestTimeout, "request-timeout", client.DefaultRequestTimeout, "how long the SDK retries an operation")
+	flags.IntVar(&f.options.ConnectionCount, "connections", 0,
+		"open this many connections and send one transaction in each request; 0 uses the SDK's batching")
+	flags.DurationVar(&f.options.Client.BatchInterval, "batch-interval", client.DefaultBatchInterval,
+		"the SDK's time between two messages while calls are unanswered")
+	flags.DurationVar(&f.options.Client.RequestTimeout, "request-timeout", client.DefaultRequestTimeout,
+		"how long the SDK retries an operation")
 	flags.BoolVar(&f.options.Client.PreferLeader, "prefer-leader", false,
 		"send the load to each company's leader instead of a follower; saves CPU and one round trip")
 	flags.BoolVar(&f.shouldVerify, "verify", true, "read the run back from the ledgers afterwards")
@@ -158,15 +170,16 @@ func (f *benchFlags) completeOptions(command *cobra.Command) (err error) {
 }
 
 func (f *benchFlags) withSession(ctx context.Context, use func(*ledgerbench.Session) error) error {
-	return f.consortium.withConsortium(ctx, f.options.Log, func(localCluster *cluster.Cluster, profiles []*client.Profile) error {
-		options := f.options
-		options.Cluster, options.Profiles = localCluster, profiles
-		session, err := ledgerbench.Open(ctx, options)
-		if err != nil {
-			return err
-		}
-		return errors.Join(use(session), session.Close())
-	})
+	return f.consortium.withConsortium(ctx, f.options.Log,
+		func(localCluster *cluster.Cluster, profiles []*client.Profile) error {
+			options := f.options
+			options.Cluster, options.Profiles = localCluster, profiles
+			session, err := ledgerbench.Open(ctx, options)
+			if err != nil {
+				return err
+			}
+			return errors.Join(use(session), session.Close())
+		})
 }
 
 // runSearch gives each step a new temporary cluster, so that the disk holds one step's data at a time. On an
@@ -176,13 +189,14 @@ func (f *benchFlags) runSearch(command *cobra.Command) (err error) {
 	var search *bench.SearchReport
 	searchWith := func(withSession func(context.Context, func(*ledgerbench.Session) error) error) (err error) {
 		f.search.StartRate = f.rate
-		search, err = bench.SearchCapacity(f.search, func(rate float64, duration time.Duration, isConfirmation bool) (report *bench.Report, err error) {
-			err = withSession(ctx, func(session *ledgerbench.Session) (err error) {
-				report, err = session.Run(ctx, rate, duration, isConfirmation && f.shouldVerify)
-				return err
+		search, err = bench.SearchCapacity(f.search,
+			func(rate float64, duration time.Duration, isConfirmation bool) (report *bench.Report, err error) {
+				err = withSession(ctx, func(session *ledgerbench.Session) (err error) {
+					report, err = session.Run(ctx, rate, duration, isConfirmation && f.shouldVerify)
+					return err
+				})
+				return report, err
 			})
-			return report, err
-		})
 		return err
 	}
 	if f.consortium.isTemporary() {
@@ -205,12 +219,14 @@ func (f *benchFlags) runSearch(command *cobra.Command) (err error) {
 func registerSpecFlags(flags *pflag.FlagSet, spec *cluster.Spec) {
 	flags.IntVar(&spec.CompanyCount, "companies", cluster.DefaultCompanyCount, "number of companies")
 	flags.IntVar(&spec.NodeCount, "nodes", cluster.DefaultNodeCount, "number of nodes in each company")
-	flags.StringSliceVar(&spec.LocalEngines, "local-engine", []string{"raft"}, "local engines, assigned to the companies in rotation: raft, paxos")
+	flags.StringSliceVar(&spec.LocalEngines, "local-engine", []string{"raft"},
+		"local engines, assigned to the companies in rotation: raft, paxos")
 	flags.StringVar(&spec.GlobalEngine, "global-engine", "pbft", "global engine: pbft, fastbft")
 	flags.Func("cache-size", "`SIZE` of each node's state cache, such as 38MiB", func(size string) error {
 		return spec.CacheSize.UnmarshalText([]byte(size))
 	})
-	flags.DurationVar(&spec.MinCommitInterval, "min-commit-interval", 0, "least time between a company's log entries, up to 5ms; saves CPU and adds latency")
+	flags.DurationVar(&spec.MinCommitInterval, "min-commit-interval", 0,
+		"least time between a company's log entries, up to 5ms; saves CPU and adds latency")
 }
 
 func registerByzantineFlag(flags *pflag.FlagSet, arguments *[]string) {

@@ -62,7 +62,8 @@ func setClientRun(flags *globalFlags, command *cobra.Command, run clientFunc) *c
 // newWriteCommand completes command with the flags of a write.
 func newWriteCommand(flags *globalFlags, command *cobra.Command, run clientFunc) *cobra.Command {
 	call := setClientRun(flags, command, run)
-	command.Flags().StringVar(&call.requestID, "request-id", "", "send under this `ID`, so that running the command again is safe (default: a new UUIDv7)")
+	command.Flags().StringVar(&call.requestID, "request-id", "",
+		"send under this `ID`, so that running the command again is safe (default: a new UUIDv7)")
 	return command
 }
 
@@ -71,7 +72,8 @@ func newWriteCommand(flags *globalFlags, command *cobra.Command, run clientFunc)
 func newReadCommand(flags *globalFlags, command *cobra.Command, run clientFunc) *cobra.Command {
 	call := setClientRun(flags, command, run)
 	command.Flags().StringVar(&call.minimumPosition, "minimum-position", "", "wait until the node has this `POSITION`")
-	command.Flags().BoolVar(&call.isLocal, "local", false, "read the node's own prefix, which works while the company has no leader")
+	command.Flags().BoolVar(&call.isLocal, "local", false,
+		"read the node's own prefix, which works while the company has no leader")
 	return command
 }
 
@@ -120,7 +122,9 @@ func (c *clientCall) sendRequest(
 	}
 	response, err := c.SubmitWithID(ctx, c.requestID, transactions...)
 	if pending, isPending := errors.AsType[*client.PendingError](err); isPending {
-		response = &nerovav1.SubmitResponse{RequestId: c.requestID, Status: nerovav1.Status_PENDING, Reason: pending.Cause.Error()}
+		response = &nerovav1.SubmitResponse{
+			RequestId: c.requestID, Status: nerovav1.Status_PENDING, Reason: pending.Cause.Error(),
+		}
 	} else if err != nil {
 		return nil, fmt.Errorf("refused, nothing was written: %w", err)
 	}
@@ -176,7 +180,8 @@ func checkResponse(response *nerovav1.SubmitResponse) error {
 	case response.Status == nerovav1.Status_COMMITTED:
 		return nil
 	case response.Status == nerovav1.Status_PENDING:
-		return fmt.Errorf("the request may still commit (%s); check with \"nerova request get %s\", or repeat the write with --request-id %[2]s; \"nerova status\" shows why writes stall",
+		return fmt.Errorf("the request may still commit (%s); check with \"nerova request get %s\", or repeat the write "+
+			"with --request-id %[2]s; \"nerova status\" shows why writes stall",
 			cmp.Or(response.Reason, "it has no outcome yet"), response.RequestId)
 	case len(response.Results) == 1:
 		return fmt.Errorf("rejected: %s", summarizeResult(response.Results[0]))
@@ -197,7 +202,8 @@ func summarizeResult(result *nerovav1.Result) string {
 		parts = append(parts, fmt.Sprintf("version %d", result.Version))
 	}
 	if approvals := result.Approvals; approvals != nil {
-		parts = append(parts, fmt.Sprintf("%d of %d approvals of proposal %s", approvals.Count, approvals.RequiredCount, approvals.ProposalId))
+		parts = append(parts,
+			fmt.Sprintf("%d of %d approvals of proposal %s", approvals.Count, approvals.RequiredCount, approvals.ProposalId))
 	}
 	return strings.Join(parts, ", ")
 }
@@ -231,7 +237,9 @@ func escapeText(text string) string {
 
 // collectPages calls readPage until the last page, or until it has limit items if limit is positive.
 // It returns the items and the token that continues after them.
-func collectPages[Item any](paging *pagingFlags, readPage func(pageSize uint32, pageToken string) ([]Item, string, error)) ([]Item, string, error) {
+func collectPages[Item any](
+	paging *pagingFlags, readPage func(pageSize uint32, pageToken string) ([]Item, string, error),
+) ([]Item, string, error) {
 	var items []Item
 	for pageToken := paging.pageToken; ; {
 		pageSize := nerovav1.MaxPageSize

@@ -23,7 +23,8 @@ type clusterFlags struct {
 func newClusterCommand(global *globalFlags) *cobra.Command {
 	flags := &clusterFlags{globalFlags: global}
 	command := newGroupCommand("cluster", "Run a whole consortium on this machine",
-		newClusterUpCommand(flags), newClusterStatusCommand(flags), newClusterFaultCommand(flags), newClusterDownCommand(flags))
+		newClusterUpCommand(flags), newClusterStatusCommand(flags), newClusterFaultCommand(flags),
+		newClusterDownCommand(flags))
 	command.PersistentFlags().StringVar(&flags.directory, "dir", "", "cluster `DIRECTORY` (required)")
 	return command
 }
@@ -48,7 +49,8 @@ func newClusterUpCommand(flags *clusterFlags) *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if spec.CompanyCount < 1 || spec.NodeCount < 1 {
-				return fmt.Errorf("--companies is %d and --nodes is %d, expected at least 1 each", spec.CompanyCount, spec.NodeCount)
+				return fmt.Errorf("--companies is %d and --nodes is %d, expected at least 1 each", spec.CompanyCount,
+					spec.NodeCount)
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
@@ -62,10 +64,12 @@ func newClusterUpCommand(flags *clusterFlags) *cobra.Command {
 				return err
 			}
 			if err := localCluster.Up(ctx); err != nil {
-				return fmt.Errorf("%w\nThe other nodes still run; stop them with: nerova cluster down --dir %s", err, flags.directory)
+				return fmt.Errorf("%w\nThe other nodes still run; stop them with: nerova cluster down --dir %s", err,
+					flags.directory)
 			}
 			return flags.printResult(command, clusterStatus{localCluster.GetStatus(ctx)}, func(output io.Writer) {
-				fmt.Fprintf(output, "%d nodes are serving: %s.\n", len(localCluster.ListNodes()), strings.Join(localCluster.ListCompanyNames(), ", "))
+				fmt.Fprintf(output, "%d nodes are serving: %s.\n", len(localCluster.ListNodes()),
+					strings.Join(localCluster.ListCompanyNames(), ", "))
 				company := localCluster.Companies[0]
 				fmt.Fprintf(output, "The console of %s is at %s and takes the token in its profile.\n",
 					company.Name, company.Nodes[0].HTTPURL)
@@ -87,12 +91,16 @@ func checkSpecFlags(command *cobra.Command, requested, existing cluster.Spec) er
 	}{
 		{"companies", requested.CompanyCount == existing.CompanyCount, existing.CompanyCount},
 		{"nodes", requested.NodeCount == existing.NodeCount, existing.NodeCount},
-		{"local-engine", slices.Equal(requested.LocalEngines, existing.LocalEngines), strings.Join(existing.LocalEngines, ",")},
+		{
+			"local-engine", slices.Equal(requested.LocalEngines, existing.LocalEngines),
+			strings.Join(existing.LocalEngines, ","),
+		},
 		{"global-engine", requested.GlobalEngine == existing.GlobalEngine, existing.GlobalEngine},
 		{"min-commit-interval", requested.MinCommitInterval == existing.MinCommitInterval, existing.MinCommitInterval},
 	} {
 		if command.Flags().Changed(flag.name) && !flag.isEqual {
-			return fmt.Errorf("the cluster was created with --%s %v; omit the flag or use another directory", flag.name, flag.existing)
+			return fmt.Errorf("the cluster was created with --%s %v; omit the flag or use another directory", flag.name,
+				flag.existing)
 		}
 	}
 	return nil
@@ -116,7 +124,8 @@ func newClusterStatusCommand(flags *clusterFlags) *cobra.Command {
 			return flags.printResult(command, status, func(output io.Writer) {
 				fmt.Fprintln(output, "COMPANY\tNODE\tROLE\tPID\tURL\tDETAIL")
 				for _, node := range status.Nodes {
-					fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\n", node.Company, node.Name, node.Role, node.PID, node.HTTPURL, node.Detail)
+					fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\n", node.Company, node.Name, node.Role, node.PID,
+						node.HTTPURL, node.Detail)
 				}
 			})
 		},
@@ -144,7 +153,8 @@ func newClusterDownCommand(flags *clusterFlags) *cobra.Command {
 				return err
 			}
 			return flags.printResult(command, clusterStatus{localCluster.GetStatus(command.Context())}, func(output io.Writer) {
-				fmt.Fprintf(output, "%d nodes are stopped. Their data is in %s.\n", len(localCluster.ListNodes()), localCluster.Directory)
+				fmt.Fprintf(output, "%d nodes are stopped. Their data is in %s.\n", len(localCluster.ListNodes()),
+					localCluster.Directory)
 			})
 		},
 	}

@@ -30,13 +30,17 @@ func newClusterFaultCommand(flags *clusterFlags) *cobra.Command {
 		flags.newFaultCommand("kill", "Kill nodes with SIGKILL", (*cluster.Cluster).Kill),
 		flags.newFaultCommand("stop", "Stop nodes gracefully", (*cluster.Cluster).Stop),
 		flags.newFaultCommand("start", "Start nodes, without waiting until they serve", (*cluster.Cluster).Start),
-		flags.newFaultCommand("restart", "Restart nodes gracefully one at a time, waiting until each serves", (*cluster.Cluster).RestartInTurn),
+		flags.newFaultCommand("restart", "Restart nodes gracefully one at a time, waiting until each serves",
+			(*cluster.Cluster).RestartInTurn),
 		flags.newFaultCommand("pause", "Freeze nodes with SIGSTOP", ignoreContext((*cluster.Cluster).Pause)),
 		flags.newFaultCommand("resume", "Resume paused nodes", ignoreContext((*cluster.Cluster).Resume)),
-		flags.newFaultCommand("power-loss", "Kill nodes and delete their sync counters, as a reboot does", (*cluster.Cluster).CutPower),
+		flags.newFaultCommand("power-loss", "Kill nodes and delete their sync counters, as a reboot does",
+			(*cluster.Cluster).CutPower),
 		flags.newFaultCommand("wipe", "Kill nodes and delete their data directories", (*cluster.Cluster).Wipe),
-		flags.newFaultCommand("copy-disk", "Save a copy of the nodes' data directories", ignoreContext((*cluster.Cluster).CopyDisk)),
-		flags.newFaultCommand("restore-disk", "Kill nodes and restore the copies from copy-disk", (*cluster.Cluster).RestoreDisk),
+		flags.newFaultCommand("copy-disk", "Save a copy of the nodes' data directories",
+			ignoreContext((*cluster.Cluster).CopyDisk)),
+		flags.newFaultCommand("restore-disk", "Kill nodes and restore the copies from copy-disk",
+			(*cluster.Cluster).RestoreDisk),
 		flags.newFaultCommand("full-disk", "Make the nodes' disk writes fail with ENOSPC",
 			func(localCluster *cluster.Cluster, ctx context.Context, nodes ...*cluster.Node) error {
 				return localCluster.SetDiskFull(ctx, true, nodes...)
@@ -78,7 +82,8 @@ func (f *clusterFlags) newFaultCommand(name, summary string, action faultAction)
 }
 
 func newClearCommand(flags *clusterFlags) *cobra.Command {
-	command := flags.newFaultCommand("clear", "Clear all injected faults and resume paused nodes (default target: all)", (*cluster.Cluster).ClearFaults)
+	command := flags.newFaultCommand("clear", "Clear all injected faults and resume paused nodes (default target: all)",
+		(*cluster.Cluster).ClearFaults)
 	run := command.RunE
 	command.Use, command.Args = "clear [TARGET...]", cobra.ArbitraryArgs
 	command.RunE = func(command *cobra.Command, targets []string) error {
@@ -132,7 +137,8 @@ func newDelayCommand(flags *clusterFlags) *cobra.Command {
 			}
 			return localCluster.SetDelay(ctx, nodes, otherNodes, delay)
 		})
-	command.Flags().StringSliceVar(&others, "peers", []string{"all"}, "`TARGETS` on the other side; if the sides overlap, traffic inside a company is not delayed")
+	command.Flags().StringSliceVar(&others, "peers", []string{"all"},
+		"`TARGETS` on the other side; if the sides overlap, traffic inside a company is not delayed")
 	command.Flags().DurationVar(&delay, "delay", 40*time.Millisecond, "time added in each direction")
 	return command
 }
@@ -182,7 +188,8 @@ func newByzantineCommand(flags *clusterFlags) *cobra.Command {
 			return nil
 		})
 	command.Use = "byzantine COMPANY..."
-	command.Flags().StringSliceVar(&behavior.Modes, "mode", nil, "one or more of: "+strings.Join(fault.ByzantineModes, ", "))
+	command.Flags().StringSliceVar(&behavior.Modes, "mode", nil,
+		"one or more of: "+strings.Join(fault.ByzantineModes, ", "))
 	command.Flags().StringSliceVar(&behavior.Victims, "victims", nil, "`COMPANIES` to censor or withhold from")
 	requireFlags(command, "mode")
 	return command

@@ -27,11 +27,15 @@ func (f *companyFlags) register(command *cobra.Command) {
 
 // printMessage prints a sentence for the operator, or {"message": ...} under --json.
 func (f *globalFlags) printMessage(command *cobra.Command, message string) error {
-	return f.printResult(command, map[string]string{"message": message}, func(output io.Writer) { fmt.Fprintln(output, message) })
+	return f.printResult(command, map[string]string{"message": message}, func(output io.Writer) {
+		fmt.Fprintln(output, message)
+	})
 }
 
 // newEditCommand returns a command that runs edit on the company directory and prints the message that it returns.
-func (f *companyFlags) newEditCommand(usage, summary string, argumentCount int, edit func(*founding.Company, []string) (string, error)) *cobra.Command {
+func (f *companyFlags) newEditCommand(
+	usage, summary string, argumentCount int, edit func(*founding.Company, []string) (string, error),
+) *cobra.Command {
 	return &cobra.Command{
 		Use:   usage,
 		Short: summary,
@@ -53,7 +57,8 @@ func (f *companyFlags) newEditCommand(usage, summary string, argumentCount int, 
 func newCompanyCommand(global *globalFlags) *cobra.Command {
 	flags := &companyFlags{globalFlags: global}
 	command := newGroupCommand("company", "Create and maintain a company's keys and node configurations",
-		newCompanyInitCommand(flags), newCompanyJoinCommand(flags), newCompanyAddNodeCommand(flags), newCompanyRemoveNodeCommand(flags),
+		newCompanyInitCommand(flags), newCompanyJoinCommand(flags), newCompanyAddNodeCommand(flags),
+		newCompanyRemoveNodeCommand(flags),
 		newRotateCommand(flags),
 		newCompanyRenewCommand(flags), newRotateKeyCommand(flags), newAddKeysCommand(flags), newRotateAuthorityCommand(flags))
 	flags.register(command)
@@ -85,18 +90,23 @@ func newCompanyInitCommand(flags *companyFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return flags.printMessage(command, fmt.Sprintf("Created %s. Publish %s, and keep every other file inside the company.",
-				company.Name, company.GetPath(founding.MemberFileName)))
+			return flags.printMessage(command,
+				fmt.Sprintf("Created %s. Publish %s, and keep every other file inside the company.",
+					company.Name, company.GetPath(founding.MemberFileName)))
 		},
 	}
-	command.Flags().StringSliceVar(&nodes, "node", nil, fmt.Sprintf("a node as `NAME=HOST[:PORT]`; it uses %d ports from PORT (default %d)", founding.PortCount, founding.DefaultPort))
+	command.Flags().StringSliceVar(&nodes, "node", nil,
+		fmt.Sprintf("a node as `NAME=HOST[:PORT]`; it uses %d ports from PORT (default %d)", founding.PortCount,
+			founding.DefaultPort))
 	command.Flags().StringVar(&settings.LocalEngine, "local-engine", "raft", "local engine: raft, paxos")
-	command.Flags().StringVar(&settings.DataRoot, "data-root", "", "keep each node's data in `DIRECTORY`/COMPANY/NODE instead of the node's directory")
+	command.Flags().StringVar(&settings.DataRoot, "data-root", "",
+		"keep each node's data in `DIRECTORY`/COMPANY/NODE instead of the node's directory")
 	command.Flags().StringSliceVar(&terms.Roles, "role", nil, "roles, such as customs")
 	command.Flags().StringSliceVar(&terms.Prefixes, "prefix", nil, "container prefixes that only this company registers")
 	command.Flags().IntVar(&terms.Quota, "quota", 0,
 		"handoffs per second, or other work of equal cost (0 means the consortium's default)")
-	command.Flags().StringSliceVar(&terms.AcceptsFrom, "accept-from", nil, "`COMPANIES` whose handoffs are accepted under a standing agreement")
+	command.Flags().StringSliceVar(&terms.AcceptsFrom, "accept-from", nil,
+		"`COMPANIES` whose handoffs are accepted under a standing agreement")
 	addCertificateHostFlag(command, &settings.CertificateHosts)
 	requireFlags(command, "node")
 	return command
@@ -104,7 +114,8 @@ func newCompanyInitCommand(flags *companyFlags) *cobra.Command {
 
 func newCompanyJoinCommand(flags *companyFlags) *cobra.Command {
 	var expectedID string
-	command := flags.newEditCommand("join GENESIS_FILE", "Check a genesis file against the agreed ID and this company's member file, and install it", 1,
+	command := flags.newEditCommand("join GENESIS_FILE",
+		"Check a genesis file against the agreed ID and this company's member file, and install it", 1,
 		func(company *founding.Company, arguments []string) (string, error) {
 			genesis, err := config.ReadGenesis(arguments[0])
 			if err != nil {
@@ -112,7 +123,8 @@ func newCompanyJoinCommand(flags *companyFlags) *cobra.Command {
 			}
 			isFounder, err := company.InstallGenesis(genesis, expectedID)
 			if !isFounder {
-				return fmt.Sprintf("Installed the genesis of %s. It does not list %s, which the members must add with \"nerova governance add-company\".", genesis.Name, company.Name), err
+				return fmt.Sprintf("Installed the genesis of %s. It does not list %s, which the members must add with \"nerova "+
+					"governance add-company\".", genesis.Name, company.Name), err
 			}
 			return fmt.Sprintf("Installed the genesis of %s. It lists %s exactly as published.", genesis.Name, company.Name), err
 		})
@@ -136,7 +148,8 @@ func newCompanyAddNodeCommand(flags *companyFlags) *cobra.Command {
 func newCompanyRemoveNodeCommand(flags *companyFlags) *cobra.Command {
 	return flags.newEditCommand("remove-node NAME", "Remove a node from the admin profile and the member file", 1,
 		func(company *founding.Company, arguments []string) (string, error) {
-			return fmt.Sprintf("Removed %s from the company's files. Its directory was not deleted.", arguments[0]), company.RemoveNode(arguments[0])
+			return fmt.Sprintf("Removed %s from the company's files. Its directory was not deleted.", arguments[0]),
+				company.RemoveNode(arguments[0])
 		})
 }
 
@@ -155,7 +168,8 @@ func newCompanyRenewCommand(flags *companyFlags) *cobra.Command {
 			}
 			expiry := time.Now().AddDate(0, 0, int(dayCount))
 			isAuthorityRenewed, err := company.RenewCertificates(expiry)
-			message := fmt.Sprintf("Renewed until %s. Copy each NODE/node.pem to its node; no restart is needed.", expiry.Format(time.DateOnly))
+			message := fmt.Sprintf("Renewed until %s. Copy each NODE/node.pem to its node; no restart is needed.",
+				expiry.Format(time.DateOnly))
 			if isAuthorityRenewed {
 				message += "\nThe CA certificate was extended too. Copy common/ca.pem to all clients."
 			}
@@ -200,7 +214,9 @@ func newAddKeysCommand(flags *companyFlags) *cobra.Command {
 
 func newRotateAuthorityCommand(flags *companyFlags) *cobra.Command {
 	newStepCommand := func(name, summary, nextAction string, step func(*founding.Company) error) *cobra.Command {
-		return flags.newEditCommand(name, summary, 0, func(company *founding.Company, _ []string) (string, error) { return nextAction, step(company) })
+		return flags.newEditCommand(name, summary, 0, func(company *founding.Company, _ []string) (string, error) {
+			return nextAction, step(company)
+		})
 	}
 	return newGroupCommand("rotate-ca", "Replace the company's CA in three steps",
 		newStepCommand("prepare", "Step 1: generate a CA and trust it beside the current one",

@@ -24,11 +24,13 @@ func newDemoCommand(global *globalFlags) *cobra.Command {
 			if report == nil {
 				return err
 			}
-			return errors.Join(err, global.printResult(command, report, report.WriteText), report.CheckViolations(), report.CheckFailures())
+			return errors.Join(err, global.printResult(command, report, report.WriteText), report.CheckViolations(),
+				report.CheckFailures())
 		},
 	}
 	registerSpecFlags(command.Flags(), &options.Spec)
-	command.Flags().Float64Var(&options.Rate, "rate", demo.ComputeDefaultRate(), "writes a second; the default depends on the number of cores")
+	command.Flags().Float64Var(&options.Rate, "rate", demo.ComputeDefaultRate(),
+		"writes a second; the default depends on the number of cores")
 	command.Flags().DurationVar(&options.Duration, "duration", 15*time.Second, "measured time under load")
 	return command
 }

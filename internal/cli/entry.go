@@ -21,9 +21,11 @@ type viewFlags struct {
 }
 
 func (f *viewFlags) register(command *cobra.Command) *cobra.Command {
-	command.Flags().StringVar(&f.viewName, "view", "ledger", "ledger (the private chain woven with the shared one), shared or private")
+	command.Flags().StringVar(&f.viewName, "view", "ledger",
+		"ledger (the private chain woven with the shared one), shared or private")
 	command.Flags().StringVar(&f.after, "after", "", "start after this `POSITION` (default: at the first entry)")
-	command.Flags().BoolVar(&f.includeAll, "all", false, "include the entries that are not transactions, such as slot headers and weave markers")
+	command.Flags().BoolVar(&f.includeAll, "all", false,
+		"include the entries that are not transactions, such as slot headers and weave markers")
 	return command
 }
 
@@ -36,13 +38,17 @@ func (f *viewFlags) getView() (nerovav1.View, error) {
 }
 
 func newEntryCommand(flags *globalFlags) *cobra.Command {
-	return newGroupCommand("entry", "Read the ledger's entries by position", newEntryGetCommand(flags), newEntryListCommand(flags))
+	return newGroupCommand("entry", "Read the ledger's entries by position", newEntryGetCommand(flags),
+		newEntryListCommand(flags))
 }
 
 func newEntryGetCommand(flags *globalFlags) *cobra.Command {
-	return newReadCommand(flags, &cobra.Command{Use: "get POSITION", Short: "Show an entry with its links in the DAG", Args: cobra.ExactArgs(1)},
+	return newReadCommand(flags,
+		&cobra.Command{Use: "get POSITION", Short: "Show an entry with its links in the DAG", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, call *clientCall, arguments []string) error {
-			entry, err := call.GetEntry(ctx, &nerovav1.GetEntryRequest{Position: arguments[0], MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal})
+			entry, err := call.GetEntry(ctx, &nerovav1.GetEntryRequest{
+				Position: arguments[0], MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal,
+			})
 			if err != nil {
 				return err
 			}
@@ -95,9 +101,11 @@ func formatEntryLine(entry *nerovav1.Entry, separator string) string {
 	}
 	switch {
 	case entry.Transaction != nil:
-		summary = fmt.Sprintf("%s: %s %s", summarizeTransaction(entry.Transaction), entry.Result.Status, summarizeResult(entry.Result))
+		summary = fmt.Sprintf("%s: %s %s", summarizeTransaction(entry.Transaction), entry.Result.Status,
+			summarizeResult(entry.Result))
 	case entry.Slot != nil:
-		summary = fmt.Sprintf("slot %d of epoch %d, batch count %d", entry.Slot.Number, entry.Slot.Epoch, len(entry.Slot.Batches))
+		summary = fmt.Sprintf("slot %d of epoch %d, batch count %d", entry.Slot.Number, entry.Slot.Epoch,
+			len(entry.Slot.Batches))
 	case entry.Weave != nil:
 		summary = fmt.Sprintf("weave of shared:%d to shared:%d", entry.Weave.SharedStart, entry.Weave.SharedSize-1)
 	case entry.AnchorBatchNumber != nil:
@@ -128,7 +136,8 @@ func newWatchCommand(flags *globalFlags) *cobra.Command {
 			return err
 		}
 		var line bytes.Buffer
-		for entry, err := range call.Watch(ctx, &nerovav1.WatchRequest{View: view, After: selection.after, TransactionsOnly: !selection.includeAll}) {
+		for entry, err := range call.Watch(ctx,
+			&nerovav1.WatchRequest{View: view, After: selection.after, TransactionsOnly: !selection.includeAll}) {
 			if ctx.Err() != nil {
 				return nil // An interrupt is the normal end.
 			}

@@ -26,7 +26,8 @@ import (
 
 var exportColumns = []string{
 	"position", "commit_time", "origin", "operation", "status", "action", "code", "reason", "version",
-	"container", "holder", "giver", "receiver", "event_type", "event_time", "location", "load", "seal", "remark", "outside_party",
+	"container", "holder", "giver", "receiver", "event_type", "event_time", "location", "load", "seal", "remark",
+	"outside_party",
 	"key", "vessel", "voyage", "facility", "details_access", "json",
 }
 
@@ -48,26 +49,30 @@ The export includes private records. A CSV row has the common fields in columns,
 transaction in the column json. In the other columns, ' precedes what a spreadsheet would run as a formula.`,
 		Args: cobra.NoArgs,
 	}
-	command.Flags().StringVar(&values.format, "format", "", "jsonl or csv (default: csv if --output ends in .csv, otherwise jsonl)")
-	command.Flags().StringVarP(&values.outputFile, "output", "o", "", "write to `FILE`, which appears only when complete (default: standard output)")
+	command.Flags().StringVar(&values.format, "format", "",
+		"jsonl or csv (default: csv if --output ends in .csv, otherwise jsonl)")
+	command.Flags().StringVarP(&values.outputFile, "output", "o", "",
+		"write to `FILE`, which appears only when complete (default: standard output)")
 	command.Flags().BoolVar(&values.includeRaw, "raw", false, "add each entry's stored bytes to JSON Lines")
-	return values.selection.register(newReadCommand(flags, command, func(ctx context.Context, call *clientCall, _ []string) error {
-		if values.format = strings.ToLower(values.format); values.format == "" {
-			switch extension := strings.ToLower(filepath.Ext(values.outputFile)); extension {
-			case ".csv":
-				values.format = "csv"
-			case ".xlsx", ".xls", ".ods", ".tsv":
-				return fmt.Errorf("--output ends in %s, but the formats are jsonl and csv; a spreadsheet opens a .csv file", extension)
+	return values.selection.register(newReadCommand(flags, command,
+		func(ctx context.Context, call *clientCall, _ []string) error {
+			if values.format = strings.ToLower(values.format); values.format == "" {
+				switch extension := strings.ToLower(filepath.Ext(values.outputFile)); extension {
+				case ".csv":
+					values.format = "csv"
+				case ".xlsx", ".xls", ".ods", ".tsv":
+					return fmt.Errorf("--output ends in %s, but the formats are jsonl and csv; a spreadsheet opens a .csv file",
+						extension)
+				}
 			}
-		}
-		if values.format != "" && values.format != "jsonl" && values.format != "csv" {
-			return fmt.Errorf("--format is %q, expected jsonl or csv", values.format)
-		}
-		if values.outputFile == "" {
-			return values.export(ctx, call, command.OutOrStdout())
-		}
-		return values.exportToFile(ctx, call)
-	}))
+			if values.format != "" && values.format != "jsonl" && values.format != "csv" {
+				return fmt.Errorf("--format is %q, expected jsonl or csv", values.format)
+			}
+			if values.outputFile == "" {
+				return values.export(ctx, call, command.OutOrStdout())
+			}
+			return values.exportToFile(ctx, call)
+		}))
 }
 
 func (f *exportFlags) exportToFile(ctx context.Context, call *clientCall) error {
@@ -180,9 +185,12 @@ func formatExportRow(entry *nerovav1.Entry) []string {
 	}
 	_, custody := transaction.GetCustody()
 	return []string{
-		entry.Position, commitTime, entry.Origin, operation, status, result.GetAction(), result.GetCode(), result.GetReason(), version,
-		custody.GetContainer(), result.GetHolder(), entry.Giver, entry.Receiver, custody.GetEventType(), custody.GetEventTime(),
-		custody.GetLocation(), custody.GetLoad(), strings.Join(custody.GetSeals(), ";"), custody.GetRemark(), custody.GetOutsideParty(),
+		entry.Position, commitTime, entry.Origin, operation, status, result.GetAction(), result.GetCode(),
+		result.GetReason(), version,
+		custody.GetContainer(), result.GetHolder(), entry.Giver, entry.Receiver, custody.GetEventType(),
+		custody.GetEventTime(),
+		custody.GetLocation(), custody.GetLoad(), strings.Join(custody.GetSeals(), ";"), custody.GetRemark(),
+		custody.GetOutsideParty(),
 		getRecordKey(transaction),
 		custody.GetVessel(), custody.GetVoyage(), custody.GetFacility(), detailsAccess, formatJSONCell(document),
 	}

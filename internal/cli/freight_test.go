@@ -62,7 +62,8 @@ func (c companyCLI) requireJSON(t *testing.T, commandLine string, extraArguments
 func TestFreightTasks(t *testing.T) {
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
 	companies := testCluster.Companies
-	carrier, port, customs := companyCLI{companies[0].ProfileFile}, companyCLI{companies[2].ProfileFile}, companyCLI{companies[3].ProfileFile}
+	carrier, port, customs := companyCLI{companies[0].ProfileFile}, companyCLI{companies[2].ProfileFile},
+		companyCLI{companies[3].ProfileFile}
 	containerCount := 0
 	registerContainer := func(t *testing.T) string {
 		containerCount++
@@ -81,13 +82,16 @@ func TestFreightTasks(t *testing.T) {
 		require.JSONEq(t, `"two\tcells"`, string(carrier.requireJSON(t, "record get booking/2").Value))
 		require.Contains(t, carrier.requireSuccess(t, "record list booking/ --limit 1"), "--page-token")
 		carrier.requireSuccess(t, fmt.Sprint("record delete booking/1 --expected-version ", version))
-		require.Equal(t, []string{"KEY", "VERSION", "VALUE", "booking/2"}, strings.Fields(carrier.requireSuccess(t, "record list"))[:4])
+		require.Equal(t, []string{"KEY", "VERSION", "VALUE", "booking/2"},
+			strings.Fields(carrier.requireSuccess(t, "record list"))[:4])
 	})
 
 	t.Run("holder now and earlier, with a retried request", func(t *testing.T) {
 		number := registerContainer(t)
 		registration := carrier.requireJSON(t, "entry get", carrier.requireJSON(t, "container show", number).Position)
-		require.Eventually(t, func() bool { return time.Now().UTC().Format("2006-01-02T15:04:05.000Z") > registration.Time }, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool {
+			return time.Now().UTC().Format("2006-01-02T15:04:05.000Z") > registration.Time
+		}, time.Minute, time.Millisecond)
 		handoff := carrier.requireJSON(t, "container handoff --to port1 --request-id gate-1", number)
 		require.Equal(t, handoff, carrier.requireJSON(t, "container handoff --to port1 --request-id gate-1", number))
 		require.Equal(t, handoff, carrier.requireJSON(t, "request get gate-1"))
@@ -97,7 +101,8 @@ func TestFreightTasks(t *testing.T) {
 		port.requireFailure(t, "registered after", "container holder --at -1h", number)
 		require.Contains(t, port.requireSuccess(t, "container list"), number)
 		require.NotContains(t, carrier.requireSuccess(t, "container list"), number)
-		require.Contains(t, carrier.requireFailure(t, "not_holder", "container handoff --to carrier2 --json", number), `"status": "REJECTED"`)
+		require.Contains(t, carrier.requireFailure(t, "not_holder", "container handoff --to carrier2 --json", number),
+			`"status": "REJECTED"`)
 		carrier.requireFailure(t, "1 of 2", "container handoff --to port1", number, registerContainer(t))
 		carrier.requireFailure(t, "refused", "container register CSQU3054384")
 	})
@@ -151,7 +156,9 @@ func TestFreightTasks(t *testing.T) {
 		offerContainer("")
 		carrier.requireSuccess(t, "container cancel", number)
 		offerContainer("--offer-expiry 3s")
-		require.Eventually(t, func() bool { return !strings.Contains(port.requireSuccess(t, "container offers"), number) }, time.Minute, 100*time.Millisecond)
+		require.Eventually(t, func() bool {
+			return !strings.Contains(port.requireSuccess(t, "container offers"), number)
+		}, time.Minute, 100*time.Millisecond)
 		port.requireFailure(t, "expired", "container accept", number)
 		offerContainer("")
 		require.Equal(t, "port1", port.requireJSON(t, "container accept", number, "--remark", "dent\nleft door").Holder)
@@ -170,8 +177,10 @@ func TestFreightTasks(t *testing.T) {
 		carrier.requireSuccess(t, "container handoff --to port1", number)
 		proposal := carrier.requireJSON(t, "container correct --reverse", number)
 		require.Contains(t, port.requireSuccess(t, "container corrections --minimum-position", proposal.Position), number)
-		require.Equal(t, "carrier1", port.requireJSON(t, "container confirm-correction", number, "--reference", proposal.Position).Holder)
-		require.Regexp(t, `(?s)transferred.*correction_proposed.*reversed`, port.requireSuccess(t, "container history", number))
+		require.Equal(t, "carrier1",
+			port.requireJSON(t, "container confirm-correction", number, "--reference", proposal.Position).Holder)
+		require.Regexp(t, `(?s)transferred.*correction_proposed.*reversed`,
+			port.requireSuccess(t, "container history", number))
 	})
 
 	t.Run("an annulled claim has no holder", func(t *testing.T) {
@@ -180,21 +189,25 @@ func TestFreightTasks(t *testing.T) {
 		customs.requireSuccess(t, "container annul", number)
 		annulment := carrier.requireJSON(t, "container annul", number)
 		for _, commandLine := range []string{"container show", "container holder --at 1h"} {
-			require.Regexp(t, `(?s)holder +none: the claim was annulled.*last entry +`+annulment.Position, carrier.requireSuccess(t, commandLine, number))
+			require.Regexp(t, `(?s)holder +none: the claim was annulled.*last entry +`+annulment.Position,
+				carrier.requireSuccess(t, commandLine, number))
 		}
 	})
 
 	t.Run("import and export", func(t *testing.T) {
 		directory, number := t.TempDir(), clustertest.FormatContainerNumber(900)
-		inputFile, reportFile, exportFile := filepath.Join(directory, "in.csv"), filepath.Join(directory, "report.csv"), filepath.Join(directory, "out.csv")
+		inputFile, reportFile, exportFile := filepath.Join(directory, "in.csv"), filepath.Join(directory, "report.csv"),
+			filepath.Join(directory, "out.csv")
 		require.NoError(t, os.WriteFile(inputFile, []byte("Box;Receiver\n"+number+";port1\n=1+1;port1\n"), 0o600))
-		output := carrier.requireFailure(t, "1 of 2 rows failed", "import --column container=Box", inputFile, "--report", reportFile)
+		output := carrier.requireFailure(t, "1 of 2 rows failed", "import --column container=Box", inputFile,
+			"--report", reportFile)
 		require.Contains(t, output, "Registering the containers in 2 rows")
 		report, err := os.ReadFile(reportFile)
 		require.NoError(t, err)
 		require.Contains(t, string(report), "3,'=1+1,INVALID")
 		carrier.requireFailure(t, "is the input file", "import --column container=Box", inputFile, "--report", inputFile)
-		output = carrier.requireFailure(t, "1 of 2 rows failed", "import --column container=Box --column to=Receiver", inputFile)
+		output = carrier.requireFailure(t, "1 of 2 rows failed",
+			"import --column container=Box --column to=Receiver", inputFile)
 		require.Contains(t, output, "transferred")
 
 		carrier.requireSuccess(t, "container remark --remark =HYPERLINK(1)", number)

@@ -26,7 +26,8 @@ func newHistoryCommand(global *globalFlags) *cobra.Command {
 			return checkHistoryFile(command, global, arguments[0])
 		},
 	}
-	return newGroupCommand("history", "Record what clients see under load and faults, and check the promises", newHistoryRecordCommand(global), check)
+	return newGroupCommand("history", "Record what clients see under load and faults, and check the promises",
+		newHistoryRecordCommand(global), check)
 }
 
 func newHistoryRecordCommand(global *globalFlags) *cobra.Command {
@@ -59,15 +60,16 @@ func newHistoryRecordCommand(global *globalFlags) *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(options.Load.Log, "Recording with --seed %d.\n", options.Seed)
-			err = target.withConsortium(command.Context(), options.Load.Log, func(localCluster *cluster.Cluster, profiles []*client.Profile) error {
-				options.Load.Cluster, options.Load.Profiles = localCluster, profiles
-				ctx := command.Context()
-				if localCluster == nil {
-					// The first signal ends the recording, which is then checked.
-					options.Stop, ctx = ctx.Done(), context.WithoutCancel(ctx)
-				}
-				return history.Record(ctx, options, file)
-			})
+			err = target.withConsortium(command.Context(), options.Load.Log,
+				func(localCluster *cluster.Cluster, profiles []*client.Profile) error {
+					options.Load.Cluster, options.Load.Profiles = localCluster, profiles
+					ctx := command.Context()
+					if localCluster == nil {
+						// The first signal ends the recording, which is then checked.
+						options.Stop, ctx = ctx.Done(), context.WithoutCancel(ctx)
+					}
+					return history.Record(ctx, options, file)
+				})
 			if err := errors.Join(err, file.Close()); err != nil {
 				return err
 			}
@@ -77,8 +79,10 @@ func newHistoryRecordCommand(global *globalFlags) *cobra.Command {
 	flags := command.Flags()
 	flags.SortFlags = false
 	target.register(command)
-	flags.DurationVar(&options.Duration, "duration", time.Minute, "time after which no new fault starts; 0 injects each of --faults once")
-	flags.StringSliceVar(&options.Faults, "faults", nil, "`NAMES` of the faults to inject one at a time, or \"all\": "+strings.Join(history.ListFaultNames(), ", "))
+	flags.DurationVar(&options.Duration, "duration", time.Minute,
+		"time after which no new fault starts; 0 injects each of --faults once")
+	flags.StringSliceVar(&options.Faults, "faults", nil,
+		"`NAMES` of the faults to inject one at a time, or \"all\": "+strings.Join(history.ListFaultNames(), ", "))
 	registerByzantineFlag(flags, &byzantine)
 	flags.Uint64Var(&options.Seed, "seed", options.Load.Config.Seed, "seed of the fault schedule and the clients")
 	flags.Lookup("seed").DefValue = "random"
@@ -86,7 +90,8 @@ func newHistoryRecordCommand(global *globalFlags) *cobra.Command {
 	flags.IntVar(&options.Load.Config.ContainerCount, "containers", 50_000, "containers of the background load")
 	flags.IntVar(&options.Load.Config.Namespace, "namespace", 1, "namespace of the background load")
 	flags.StringSliceVar(&options.Load.ExcludedCompanies, "exclude", nil, "`COMPANIES` that are not contacted")
-	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", history.DefaultRecoveryTimeout, "how long progress and recovery may take")
+	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", history.DefaultRecoveryTimeout,
+		"how long progress and recovery may take")
 	return command
 }
 

@@ -21,7 +21,8 @@ import (
 func newNodeCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
 	return newGroupCommand("node", "Run a node, or change a company's nodes",
 		newNodeRunCommand(extensions), newNodeBootstrapCommand(flags, extensions), newNodeAddCommand(flags),
-		newNodeRemoveCommand(flags), newNodeReplaceCommand(flags), newTransferLeadershipCommand(flags), newVouchCommand(flags))
+		newNodeRemoveCommand(flags), newNodeReplaceCommand(flags), newTransferLeadershipCommand(flags),
+		newVouchCommand(flags))
 }
 
 func newNodeRunCommand(extensions node.Extensions) *cobra.Command {
@@ -52,8 +53,10 @@ func newNodeRunCommand(extensions node.Extensions) *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&options.ConfigFile, "config", "", "node configuration `FILE`")
-	command.Flags().BoolVar(&options.EnableFaultInjection, "enable-fault-injection", false, "apply the faults in faults.json beside the configuration; for tests only")
-	command.Flags().BoolVar(&exitsOnStdinClose, "exit-on-stdin-close", false, "stop when standard input closes, so that the node ends with its parent")
+	command.Flags().BoolVar(&options.EnableFaultInjection, "enable-fault-injection", false,
+		"apply the faults in faults.json beside the configuration; for tests only")
+	command.Flags().BoolVar(&exitsOnStdinClose, "exit-on-stdin-close", false,
+		"stop when standard input closes, so that the node ends with its parent")
 	requireFlags(command, "config")
 	return command
 }
@@ -95,7 +98,8 @@ func newNodeBootstrapCommand(flags *globalFlags, extensions node.Extensions) *co
 	command.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "how long to wait for the other founding nodes")
 	command.Flags().BoolVar(&options.FromSnapshot, "from-snapshot", false,
 		"on all nodes of a company that governance has added: start from a snapshot of the shared state")
-	command.Flags().BoolVar(&options.AssumeNew, "assume-new", false, "do not wait for nodes that do not answer; if the company has ever run, this can lose acknowledged writes")
+	command.Flags().BoolVar(&options.AssumeNew, "assume-new", false,
+		"do not wait for nodes that do not answer; if the company has ever run, this can lose acknowledged writes")
 	requireFlags(command, "config")
 	return command
 }

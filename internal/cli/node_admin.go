@@ -27,7 +27,8 @@ const (
 
 // callAdmin calls the Admin service of node.
 func callAdmin[Request any](ctx context.Context, profile *client.Profile, node client.Node,
-	method func(nerovav1.AdminClient, context.Context, *Request, ...grpc.CallOption) (*nerovav1.AdminResponse, error), request *Request,
+	method func(nerovav1.AdminClient, context.Context, *Request, ...grpc.CallOption) (*nerovav1.AdminResponse, error),
+	request *Request,
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, adminCallTimeout)
 	defer cancel()
@@ -94,7 +95,8 @@ func (f *globalFlags) waitForLeader(ctx context.Context) (*companyStatus, error)
 			return company, err
 		}
 		if time.Now().After(deadline) || !timing.Sleep(ctx, statusPollInterval) {
-			return nil, fmt.Errorf("%s has no leader, so nothing was changed: %s", company.best.status.GetCompany(), company.best.status.GetStallReason())
+			return nil, fmt.Errorf("%s has no leader, so nothing was changed: %s", company.best.status.GetCompany(),
+				company.best.status.GetStallReason())
 		}
 	}
 }
@@ -136,10 +138,14 @@ func (s *companyStatus) removeNode(ctx context.Context, name string) error {
 
 // waitForFollower returns the first status, starting with company, that reports a healthy follower, and that
 // follower's name. Just after an election, none is healthy yet.
-func (f *globalFlags) waitForFollower(ctx context.Context, company *companyStatus) (_ *companyStatus, name string, err error) {
+func (f *globalFlags) waitForFollower(
+	ctx context.Context, company *companyStatus,
+) (_ *companyStatus, name string, err error) {
 	for deadline := time.Now().Add(leaderTimeout); err == nil; company, err = f.waitForLeader(ctx) {
 		members := company.best.status.GetMembers()
-		if index := slices.IndexFunc(members, func(member *nerovav1.MemberStatus) bool { return member.GetRole() == "follower" }); index >= 0 {
+		if index := slices.IndexFunc(members, func(member *nerovav1.MemberStatus) bool {
+			return member.GetRole() == "follower"
+		}); index >= 0 {
 			return company, members[index].GetName(), nil
 		}
 		if len(members) == 1 || time.Now().After(deadline) || !timing.Sleep(ctx, statusPollInterval) {
@@ -159,7 +165,8 @@ func (f *globalFlags) transferLeadership(ctx context.Context, company *companySt
 			name = "" // The leader chooses the follower with the longest log.
 		}
 	}
-	return callAdmin(ctx, company.profile, company.best.node, nerovav1.AdminClient.TransferLeadership, &nerovav1.TransferLeadershipRequest{Name: name})
+	return callAdmin(ctx, company.profile, company.best.node, nerovav1.AdminClient.TransferLeadership,
+		&nerovav1.TransferLeadershipRequest{Name: name})
 }
 
 // waitUntilVoter returns the first status in which the named node votes and serves.
@@ -167,7 +174,8 @@ func (f *globalFlags) waitUntilVoter(ctx context.Context, name string) (*company
 	for {
 		company, err := f.fetchCompanyStatus(ctx)
 		if err == nil {
-			if member := company.findMember(name); member.GetVoter() && (member.GetRole() == "follower" || member.GetRole() == "leader") {
+			if member := company.findMember(name); member.GetVoter() &&
+				(member.GetRole() == "follower" || member.GetRole() == "leader") {
 				return company, nil
 			}
 		}
@@ -181,7 +189,8 @@ func (f *globalFlags) waitUntilVoter(ctx context.Context, name string) (*company
 
 func newNodeAddCommand(flags *globalFlags) *cobra.Command {
 	var shouldWait bool
-	command := flags.newAdminCommand("add NAME HOST:PORT", "Add a node by its company listener, or change its address", cobra.ExactArgs(2),
+	command := flags.newAdminCommand("add NAME HOST:PORT", "Add a node by its company listener, or change its address",
+		cobra.ExactArgs(2),
 		func(ctx context.Context, company *companyStatus, arguments []string) (string, error) {
 			if err := company.addNode(ctx, arguments[0], arguments[1]); err != nil || !shouldWait {
 				return fmt.Sprintf("Added %s. It votes once it has caught up.", arguments[0]), err
@@ -204,11 +213,14 @@ func newNodeRemoveCommand(flags *globalFlags) *cobra.Command {
 }
 
 func newNodeReplaceCommand(flags *globalFlags) *cobra.Command {
-	return flags.newAdminCommand("replace OLD_NAME NEW_NAME HOST:PORT", "Add a node, wait until it votes, and then remove another", cobra.ExactArgs(3),
+	return flags.newAdminCommand("replace OLD_NAME NEW_NAME HOST:PORT",
+		"Add a node, wait until it votes, and then remove another", cobra.ExactArgs(3),
 		func(ctx context.Context, company *companyStatus, arguments []string) (string, error) {
 			oldName, newName := arguments[0], arguments[1]
 			if oldName == newName {
-				return "", errors.New("OLD_NAME equals NEW_NAME; to replace only the disk or machine, start the node with an empty data directory")
+				return "",
+					errors.New("OLD_NAME equals NEW_NAME; to replace only the disk or machine, start the node with an empty " +
+						"data directory")
 			}
 			if err := company.checkMember(oldName); err != nil {
 				return "", err
@@ -225,7 +237,8 @@ func newNodeReplaceCommand(flags *globalFlags) *cobra.Command {
 }
 
 func newTransferLeadershipCommand(flags *globalFlags) *cobra.Command {
-	return flags.newAdminCommand("transfer-leadership [NAME]", "Make the named node, or any other node, the leader", cobra.MaximumNArgs(1),
+	return flags.newAdminCommand("transfer-leadership [NAME]", "Make the named node, or any other node, the leader",
+		cobra.MaximumNArgs(1),
 		func(ctx context.Context, company *companyStatus, arguments []string) (string, error) {
 			var name string
 			if len(arguments) == 1 {
@@ -246,7 +259,8 @@ func newVouchCommand(flags *globalFlags) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if !isConfirmed {
-				return errors.New("vouching for a disk that was restored from an older copy can lose acknowledged writes; pass --disk-is-current if it was not")
+				return errors.New("vouching for a disk that was restored from an older copy can lose acknowledged writes; pass " +
+					"--disk-is-current if it was not")
 			}
 			profile, err := flags.loadProfile()
 			if err == nil {
@@ -261,6 +275,7 @@ func newVouchCommand(flags *globalFlags) *cobra.Command {
 			return flags.printMessage(command, fmt.Sprintf("Node %s may vote.", arguments[0]))
 		},
 	}
-	command.Flags().BoolVar(&isConfirmed, "disk-is-current", false, "confirm that the disk holds everything that the node ever wrote")
+	command.Flags().BoolVar(&isConfirmed, "disk-is-current", false,
+		"confirm that the disk holds everything that the node ever wrote")
 	return command
 }

@@ -31,8 +31,10 @@ type conditionFlags struct {
 }
 
 func (f *conditionFlags) register(command *cobra.Command) *cobra.Command {
-	command.Flags().Uint64Var(&f.expectedVersion, "expected-version", 0, "reject unless the record has this `VERSION`; 0 means that it must not exist")
-	command.Flags().StringArrayVar(&f.holders, "if-holder", nil, "reject unless COMPANY holds CONTAINER, given as `CONTAINER=COMPANY`")
+	command.Flags().Uint64Var(&f.expectedVersion, "expected-version", 0,
+		"reject unless the record has this `VERSION`; 0 means that it must not exist")
+	command.Flags().StringArrayVar(&f.holders, "if-holder", nil,
+		"reject unless COMPANY holds CONTAINER, given as `CONTAINER=COMPANY`")
 	return command
 }
 
@@ -47,7 +49,8 @@ func (f *conditionFlags) submit(ctx context.Context, call *clientCall, key strin
 		if !isPair {
 			return fmt.Errorf("--if-holder is %q, expected CONTAINER=COMPANY", condition)
 		}
-		update.HolderConditions = append(update.HolderConditions, &nerovav1.HolderCondition{Container: container, Holder: holder})
+		update.HolderConditions = append(update.HolderConditions,
+			&nerovav1.HolderCondition{Container: container, Holder: holder})
 	}
 	transaction := client.Update(update)
 	if len(update.Puts) > 0 {
@@ -157,7 +160,8 @@ func newRecordGetCommand(flags *globalFlags) *cobra.Command {
 		return err
 	})
 	command.Flags().StringVar(&position, "at", "", "read the record as it was at this private `POSITION`")
-	command.Flags().BoolVar(&isRaw, "raw", false, "print exactly the value's bytes, without the newline that ends a text value")
+	command.Flags().BoolVar(&isRaw, "raw", false,
+		"print exactly the value's bytes, without the newline that ends a text value")
 	return command
 }
 
@@ -168,23 +172,25 @@ func newRecordListCommand(flags *globalFlags) *cobra.Command {
 		Short: "List the records whose keys start with a prefix",
 		Args:  cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, call *clientCall, arguments []string) error {
-		records, pageToken, err := collectPages(&paging, func(pageSize uint32, pageToken string) ([]*nerovav1.Record, string, error) {
-			page, err := call.ListRecords(ctx, &nerovav1.ListRecordsRequest{
-				Prefix: strings.Join(arguments, ""), PageSize: pageSize, PageToken: pageToken,
-				MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal,
+		records, pageToken, err := collectPages(&paging,
+			func(pageSize uint32, pageToken string) ([]*nerovav1.Record, string, error) {
+				page, err := call.ListRecords(ctx, &nerovav1.ListRecordsRequest{
+					Prefix: strings.Join(arguments, ""), PageSize: pageSize, PageToken: pageToken,
+					MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal,
+				})
+				return page.GetRecords(), page.GetNextPageToken(), err
 			})
-			return page.GetRecords(), page.GetNextPageToken(), err
-		})
 		if err != nil {
 			return err
 		}
-		return call.printMessage(&nerovav1.ListRecordsResponse{Records: records, NextPageToken: pageToken}, func(output io.Writer) {
-			fmt.Fprintln(output, "KEY\tVERSION\tVALUE")
-			for _, record := range records {
-				fmt.Fprintf(output, "%s\t%d\t%s\n", escapeText(record.Key), record.Version, formatValue(record))
-			}
-			printNextPage(output, pageToken)
-		})
+		return call.printMessage(&nerovav1.ListRecordsResponse{Records: records, NextPageToken: pageToken},
+			func(output io.Writer) {
+				fmt.Fprintln(output, "KEY\tVERSION\tVALUE")
+				for _, record := range records {
+					fmt.Fprintf(output, "%s\t%d\t%s\n", escapeText(record.Key), record.Version, formatValue(record))
+				}
+				printNextPage(output, pageToken)
+			})
 	}))
 }
 

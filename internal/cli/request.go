@@ -15,7 +15,8 @@ import (
 
 func newRequestCommand(flags *globalFlags) *cobra.Command {
 	get := newReadCommand(flags, &cobra.Command{
-		Use: "get ID", Short: "Show a request's outcome; the exit code is 0 only if all of it committed", Args: cobra.ExactArgs(1),
+		Use: "get ID", Short: "Show a request's outcome; the exit code is 0 only if all of it committed",
+		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, call *clientCall, arguments []string) error {
 		response, err := call.GetRequest(ctx, &nerovav1.GetRequestRequest{
 			RequestId: arguments[0], MinimumPosition: call.minimumPosition, Linearizable: !call.isLocal,

@@ -97,7 +97,8 @@ func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra
 					names = append(names, subcommand.Name())
 				}
 			}
-			return fmt.Errorf("unknown command %q for %q, expected one of %s", arguments[0], command.CommandPath(), strings.Join(names, ", "))
+			return fmt.Errorf("unknown command %q for %q, expected one of %s", arguments[0], command.CommandPath(),
+				strings.Join(names, ", "))
 		},
 	}
 	group.AddCommand(subcommands...)

@@ -171,7 +171,8 @@ func (s *companyStatus) printText(output io.Writer) {
 	} else {
 		fmt.Fprintf(output, "%s: STALLED: %s.\n", best.GetCompany(), best.GetStallReason())
 	}
-	fmt.Fprintf(output, "Consortium %.12s, epoch %d, %d certified shared entries.\n", best.GetConsortiumId(), best.GetEpoch(), best.GetCertifiedSize())
+	fmt.Fprintf(output, "Consortium %.12s, epoch %d, %d certified shared entries.\n", best.GetConsortiumId(),
+		best.GetEpoch(), best.GetCertifiedSize())
 
 	fmt.Fprintln(output, "\nNODE\tROLE\tPOSITION\tPROBLEM")
 	for _, row := range s.summarizeNodes() {

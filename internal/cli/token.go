@@ -50,7 +50,8 @@ func newTokenIssueCommand(flags *companyFlags) *cobra.Command {
 		})
 	command.Flags().StringVar(&levelName, "level", "read", "access level: read, write, admin")
 	command.Flags().StringVar(&outputFile, "output", "", "`FILE` to write the profile or certificate to")
-	command.Flags().BoolVar(&isCertificate, "certificate", false, "write a client certificate with its key instead of a profile")
+	command.Flags().BoolVar(&isCertificate, "certificate", false,
+		"write a client certificate with its key instead of a profile")
 	command.Flags().StringArrayVar(&scope.Prefixes, "prefix", nil,
 		"allow only the records whose keys start with `PREFIX`; may be repeated")
 	command.Flags().StringSliceVar(&scope.Operations, "operations", nil,

@@ -104,13 +104,15 @@ func (a *Archive) validate(checkField func(name string, err error)) {
 	}
 	if !isS3 {
 		if a.Endpoint+a.Region+a.CredentialsFile != "" {
-			checkField("archive.url", errors.New("must be s3://BUCKET/PREFIX, since endpoint, region or credentials_file is set"))
+			checkField("archive.url",
+				errors.New("must be s3://BUCKET/PREFIX, since endpoint, region or credentials_file is set"))
 		}
 		return
 	}
 	endpoint, err := url.Parse(a.Endpoint)
 	if err != nil || (endpoint.Scheme != "https" && endpoint.Scheme != "http") || endpoint.Host == "" ||
 		endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
-		checkField("archive.endpoint", errors.New("expected https://HOST[:PORT] or http://HOST[:PORT], with no credentials or path"))
+		checkField("archive.endpoint",
+			errors.New("expected https://HOST[:PORT] or http://HOST[:PORT], with no credentials or path"))
 	}
 }

@@ -99,7 +99,8 @@ func CreateCompany(directory string, settings Settings, terms consortium.Member)
 	}
 	signingKey := generateSigningKey()
 	member := terms
-	member.Name, member.SigningKey, member.Addresses = settings.Name, getPublicKey(signingKey), company.listConsortiumAddresses()
+	member.Name, member.SigningKey, member.Addresses = settings.Name, getPublicKey(signingKey),
+		company.listConsortiumAddresses()
 	member.CACertificates = string(pki.EncodeCertificate(authority.Certificate))
 	if err := member.Validate(); err != nil {
 		return nil, err
@@ -124,7 +125,8 @@ func CreateCompany(directory string, settings Settings, terms consortium.Member)
 			return nil, err
 		}
 	}
-	if err := company.IssueToken(token.Grant{Name: "admin", Level: token.LevelAdmin}, company.GetPath(ProfileFileName)); err != nil {
+	if err := company.IssueToken(token.Grant{Name: "admin", Level: token.LevelAdmin},
+		company.GetPath(ProfileFileName)); err != nil {
 		return nil, err
 	}
 	return company, company.writeSettings()

@@ -26,9 +26,10 @@ var testEngine = global.Factory{Name: "test", CheckBound: func(memberCount, faul
 }}
 
 func createTestCompany(t *testing.T, name string) *Company {
-	company, err := CreateCompany(filepath.Join(t.TempDir(), name), Settings{Name: name, LocalEngine: "raft", Nodes: []Node{
-		{"node1", "127.0.0.1", DefaultPort}, {"node2", "ledger2.example.test", DefaultPort},
-	}}, consortium.Member{})
+	company, err := CreateCompany(filepath.Join(t.TempDir(), name),
+		Settings{Name: name, LocalEngine: "raft", Nodes: []Node{
+			{"node1", "127.0.0.1", DefaultPort}, {"node2", "ledger2.example.test", DefaultPort},
+		}}, consortium.Member{})
 	require.NoError(t, err)
 	return company
 }
@@ -46,7 +47,8 @@ func TestGeneratedFilesLoad(t *testing.T) {
 	require.NoError(t, company.AddNode(Node{"node3", "::1", DefaultPort}))
 	_, err := company.AddSigningKey()
 	require.NoError(t, err)
-	require.Equal(t, []string{"ledger2.example.test"}, loadNodeCredentials(t, company, "node2").GetCertificate().Leaf.DNSNames)
+	require.Equal(t, []string{"ledger2.example.test"},
+		loadNodeCredentials(t, company, "node2").GetCertificate().Leaf.DNSNames)
 
 	nodeConfig, err := config.Load(company.GetConfigFile("node3"))
 	require.NoError(t, err)
@@ -123,7 +125,8 @@ func TestGenesisIsCheckedByEachCompany(t *testing.T) {
 	require.ErrorContains(t, err, "another consortium")
 
 	require.Equal(t, []int{0, 1, 1, 2}, []int{
-		GetMaxFaultCount(testEngine, 1), GetMaxFaultCount(testEngine, 4), GetMaxFaultCount(testEngine, 8), GetMaxFaultCount(testEngine, 9),
+		GetMaxFaultCount(testEngine, 1), GetMaxFaultCount(testEngine, 4), GetMaxFaultCount(testEngine, 8),
+		GetMaxFaultCount(testEngine, 9),
 	})
 }
 

@@ -98,7 +98,8 @@ func (c *Company) InstallGenesis(genesis *consortium.Config, expectedID string) 
 	listed := genesis.GetMember(c.Name)
 	if listed != nil {
 		if fields := listChangedFields(own, *listed); len(fields) > 0 {
-			return false, fmt.Errorf("the genesis entry of %s differs from %s in: %s", c.Name, c.GetPath(MemberFileName), strings.Join(fields, ", "))
+			return false, fmt.Errorf("the genesis entry of %s differs from %s in: %s", c.Name, c.GetPath(MemberFileName),
+				strings.Join(fields, ", "))
 		}
 	}
 	return listed != nil, WriteGenesis(c.GetPath(GenesisFileName), genesis)

@@ -41,7 +41,9 @@ func (c *Company) AddSigningKey() (string, error) {
 	if err := c.writeSigningKey(key); err != nil {
 		return "", err
 	}
-	return c.getSigningKeyFile(getPublicKey(key)), c.updateMember(func(member *consortium.Member) { member.SigningKey = getPublicKey(key) })
+	return c.getSigningKeyFile(getPublicKey(key)), c.updateMember(func(member *consortium.Member) {
+		member.SigningKey = getPublicKey(key)
+	})
 }
 
 // RotateKeys generates a successor for each key of a node that can have one: the signing key, the encryption key and,

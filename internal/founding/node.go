@@ -142,7 +142,8 @@ func (c *Company) listConsortiumAddresses() []string {
 func (c *Company) listProfileNodes() []client.Node {
 	var nodes []client.Node
 	for _, node := range c.Nodes {
-		nodes = append(nodes, client.Node{Name: node.Name, GRPCAddress: node.getAddress(grpcPortOffset), HTTPURL: node.GetHTTPURL()})
+		nodes = append(nodes,
+			client.Node{Name: node.Name, GRPCAddress: node.getAddress(grpcPortOffset), HTTPURL: node.GetHTTPURL()})
 	}
 	return nodes
 }
@@ -250,7 +251,8 @@ func forbidBootstrap(configFile string) error {
 func BootstrapOnce(configFile string, bootstrap func() error) error {
 	marker := getBootstrapMarker(configFile)
 	if _, err := os.Stat(marker); err == nil {
-		return fmt.Errorf("%s shows that the company is already founded; start the node with \"nerova node run\", and it will copy its peers", marker)
+		return fmt.Errorf("%s shows that the company is already founded; start the node with \"nerova node run\", and it "+
+			"will copy its peers", marker)
 	}
 	// The marker comes last, because bootstrap can be killed while it waits for the peers.
 	if err := bootstrap(); err != nil {

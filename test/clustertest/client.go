@@ -54,7 +54,8 @@ func RequestHTTP(t testing.TB, node *cluster.Node, token, target, body string) H
 	t.Helper()
 	httpClient, err := node.Company.NewHTTPClient()
 	require.NoError(t, err)
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.HTTPURL+strings.TrimPrefix(target, node.HTTPURL), strings.NewReader(body))
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet,
+		node.HTTPURL+strings.TrimPrefix(target, node.HTTPURL), strings.NewReader(body))
 	require.NoError(t, err)
 	if body != "" {
 		request.Method = http.MethodPost

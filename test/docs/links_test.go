@@ -22,7 +22,8 @@ var (
 // listAnchors returns the fragments that GitHub derives from a page's headings.
 func listAnchors(page string) (anchors []string) {
 	for _, heading := range headingPattern.FindAllStringSubmatch(page, -1) {
-		anchors = append(anchors, strings.ReplaceAll(punctuationPattern.ReplaceAllString(strings.ToLower(heading[1]), ""), " ", "-"))
+		anchors = append(anchors,
+			strings.ReplaceAll(punctuationPattern.ReplaceAllString(strings.ToLower(heading[1]), ""), " ", "-"))
 	}
 	return anchors
 }

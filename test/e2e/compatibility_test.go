@@ -72,7 +72,8 @@ func TestWriteFixture(t *testing.T) {
 	for _, localEngine := range []string{"raft", "paxos"} {
 		c := startTestCluster(t, newFixtureSpec(localEngine), useSmallSegments)
 		c.writeFixtureLedger()
-		file, err := os.OpenFile(filepath.Join(fixtureDirectory, *fixtureVersion+"-"+localEngine+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+		file, err := os.OpenFile(filepath.Join(fixtureDirectory, *fixtureVersion+"-"+localEngine+".zip"),
+			os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 		require.NoError(t, err)
 		writer := zip.NewWriter(file)
 		require.NoError(t, writer.AddFS(os.DirFS(c.Directory)))
@@ -90,22 +91,26 @@ func (c *testCluster) writeFixtureLedger() {
 	c.putBookings(company, 0, flushedBookingCount)
 	var registrations []*nerovav1.Transaction
 	for index := range flushedContainerCount {
-		registrations = append(registrations, client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(index)}))
+		registrations = append(registrations,
+			client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(index)}))
 	}
 	c.commit(sender, registrations...)
 	importFile := filepath.Join(c.Directory, importFileName)
 	require.NoError(c.t, os.WriteFile(importFile, []byte("container,booking\nNRVU0000044,BK-1\n"), 0o600))
 	c.runAs(company, "import", importFile)
 	c.runAs(company, "governance", "set", company.Name, "--prefixes", "CSQU")
-	c.commit(sender, client.Register(&client.Custody{Container: provedContainer, Location: "NLRTM", Seals: []string{"0047"}}))
+	c.commit(sender,
+		client.Register(&client.Custody{Container: provedContainer, Location: "NLRTM", Seals: []string{"0047"}}))
 	responses.Flushed = c.commitAndRecord(client.Put(deletedKey, []byte(`"flushed, then deleted"`)))
 	require.NoError(c.t, c.RestartInTurn(c.newContext(), node))
 
 	c.commit(sender, client.Delete(deletedKey))
-	c.commit(sender, client.Movement(&client.Custody{Container: provedContainer, EventType: "GTOT", OutsideParty: fixtureOutsideParty}))
+	c.commit(sender,
+		client.Movement(&client.Custody{Container: provedContainer, EventType: "GTOT", OutsideParty: fixtureOutsideParty}))
 	responses.Tail = c.commitAndRecord(client.Put(tailKey, []byte(tailValue)))
 	c.putBookings(company, flushedBookingCount, bookingCount)
-	c.runAs(company, "receipt", "get", "--output", filepath.Join(c.Directory, historyReceiptName), "--container", provedContainer)
+	c.runAs(company, "receipt", "get", "--output", filepath.Join(c.Directory, historyReceiptName), "--container",
+		provedContainer)
 	c.runAs(company, "receipt", "get", "--output", filepath.Join(c.Directory, privateReceiptName), responses.Tail.Position)
 	require.NoError(c.t, c.Kill(c.newContext(), node))
 
@@ -128,8 +133,11 @@ func TestFixturesOfEveryVersionOpen(t *testing.T) {
 			fixture, _ = extractFixture(t, path)
 			c := startOnFixture(t, fixture)
 			c.requireFixtureContents(responses)
-			for name, expected := range map[string]string{historyReceiptName: fixtureOutsideParty, privateReceiptName: "only in the log"} {
-				output := clustertest.RunCommand(t, c.Cluster, "receipt", "verify", "--genesis", c.GetGenesisFile(), filepath.Join(fixture.Directory, name))
+			for name, expected := range map[string]string{
+				historyReceiptName: fixtureOutsideParty, privateReceiptName: "only in the log",
+			} {
+				output := clustertest.RunCommand(t, c.Cluster, "receipt", "verify", "--genesis", c.GetGenesisFile(),
+					filepath.Join(fixture.Directory, name))
 				require.Contains(t, output, expected)
 			}
 
@@ -164,7 +172,8 @@ func requireFlushBetween(t *testing.T, node *cluster.Node, responses fixtureResp
 	require.NoError(t, err)
 	secret, err := nodeConfig.LoadCompanySecret()
 	require.NoError(t, err)
-	opened, err := storage.Open(vfs.Default, filepath.Join(node.DataDirectory, "ledger"), storage.Options{Secret: ledger.NewSecret(secret)})
+	opened, err := storage.Open(vfs.Default, filepath.Join(node.DataDirectory, "ledger"),
+		storage.Options{Secret: ledger.NewSecret(secret)})
 	require.NoError(t, err)
 	require.Greater(t, opened.Private.GetSize(), responses.Flushed.Version)
 	require.LessOrEqual(t, opened.Private.GetSize(), responses.Tail.Version)
@@ -183,7 +192,10 @@ func startOnFixture(t *testing.T, fixture *cluster.Cluster) *testCluster {
 		nodeConfig, err := config.Load(owner.ListNodes()[0].ConfigFile)
 		require.NoError(t, err)
 		keys := nodeConfig.Keys
-		return []string{owner.GetGenesisFile(), nodeConfig.GenesisFile, nodeConfig.DataDirectory, keys.SigningKeyDirectory, keys.CompanySecretFile, keys.TokensFile}
+		return []string{
+			owner.GetGenesisFile(), nodeConfig.GenesisFile, nodeConfig.DataDirectory, keys.SigningKeyDirectory,
+			keys.CompanySecretFile, keys.TokensFile,
+		}
 	}
 	sources := listPaths(fixture)
 	for index, target := range listPaths(c.Cluster) {

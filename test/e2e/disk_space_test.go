@@ -37,7 +37,9 @@ func TestLeaderWithANearlyFullDiskHandsOver(t *testing.T) {
 func TestNodeWithRoomRefusesWritesWhileAMajorityIsNearlyFull(t *testing.T) {
 	company := startWithFullDisks(t, 2).Companies[0]
 	require.Eventually(t, func() bool {
-		response := clustertest.RequestHTTP(t, company.Nodes[2], company.Profile.Token, "/v1/submit", `{"transactions":[{"put":{"key":"a","value":1}}]}`)
-		return response.StatusCode == 503 && strings.Contains(response.Body, "no majority of the company's nodes has disk space")
+		response := clustertest.RequestHTTP(t, company.Nodes[2], company.Profile.Token, "/v1/submit",
+			`{"transactions":[{"put":{"key":"a","value":1}}]}`)
+		return response.StatusCode == 503 &&
+			strings.Contains(response.Body, "no majority of the company's nodes has disk space")
 	}, 30*time.Second, 50*time.Millisecond)
 }

@@ -32,7 +32,9 @@ func TestLeaderDiesWithHandoffsInFlightAndItsVoteNeeded(t *testing.T) {
 			proposer, err := ledgerbench.FindProposer(c.newContext(), c.clients[liveCompanies[0]])
 			require.NoError(c.t, err)
 			// A proposer that is down is about to be replaced by the first company.
-			proposerIndex := max(slices.IndexFunc(liveCompanies, func(company *cluster.Company) bool { return company.Name == proposer }), 0)
+			proposerIndex := max(slices.IndexFunc(liveCompanies, func(company *cluster.Company) bool {
+				return company.Name == proposer
+			}), 0)
 			companyByRole := map[string]*cluster.Company{}
 			for offset, name := range []string{"proposer", "origin", "voter"} {
 				companyByRole[name] = liveCompanies[(proposerIndex+offset)%len(liveCompanies)]
@@ -48,8 +50,12 @@ func TestLeaderDiesWithHandoffsInFlightAndItsVoteNeeded(t *testing.T) {
 	})
 }
 
-func (c *testCluster) killLeaderWithHandoffsInFlight(prefix string, origin, victim *cluster.Company, liveCompanies []*cluster.Company) {
-	others := slices.DeleteFunc(slices.Clone(liveCompanies), func(company *cluster.Company) bool { return company == origin })
+func (c *testCluster) killLeaderWithHandoffsInFlight(
+	prefix string, origin, victim *cluster.Company, liveCompanies []*cluster.Company,
+) {
+	others := slices.DeleteFunc(slices.Clone(liveCompanies), func(company *cluster.Company) bool {
+		return company == origin
+	})
 	var registers, handoffs []*nerovav1.Transaction
 	for index := range inFlightRequestCount * handoffsPerRequest {
 		container := fmt.Sprintf("%s%d", prefix, index)
@@ -67,7 +73,8 @@ func (c *testCluster) killLeaderWithHandoffsInFlight(prefix string, origin, vict
 	for index := range responses {
 		requestID, ctx := client.NewRequestID(), c.newContext()
 		submits.Go(func() (err error) {
-			responses[index], err = sender.SubmitWithID(ctx, requestID, handoffs[index*handoffsPerRequest:][:handoffsPerRequest]...)
+			responses[index], err = sender.SubmitWithID(ctx, requestID,
+				handoffs[index*handoffsPerRequest:][:handoffsPerRequest]...)
 			return err
 		})
 		require.Eventually(c.t, func() bool {
@@ -97,8 +104,12 @@ func (c *testCluster) killLeaderWithHandoffsInFlight(prefix string, origin, vict
 }
 
 // listEntries returns a whole view, with the stored bytes, through at least minimumPosition.
-func (c *testCluster) listEntries(reader *client.Client, view nerovav1.View, minimumPosition string) (entries []*nerovav1.Entry) {
-	for request := (&nerovav1.ListEntriesRequest{View: view, IncludeRaw: true, PageSize: 1000, MinimumPosition: minimumPosition}); ; {
+func (c *testCluster) listEntries(
+	reader *client.Client, view nerovav1.View, minimumPosition string,
+) (entries []*nerovav1.Entry) {
+	for request := (&nerovav1.ListEntriesRequest{
+		View: view, IncludeRaw: true, PageSize: 1000, MinimumPosition: minimumPosition,
+	}); ; {
 		page, err := reader.ListEntries(c.newContext(), request)
 		require.NoError(c.t, err)
 		if entries, request.After = append(entries, page.Entries...), page.Cursor; page.AtEnd {

@@ -114,7 +114,8 @@ func (c *testCluster) startAndWaitUntilVoting(nodes ...*cluster.Node) {
 func (c *testCluster) checkHistory(options history.Options) *history.Report {
 	c.t.Helper()
 	config := bench.NewConfig()
-	config.Seed, config.Warmup, config.ContainerCount, config.KeyCount = *seed, 0, max(int(*rate)*5, 2000), max(int(*rate)*20, 2000)
+	config.Seed, config.Warmup, config.ContainerCount, config.KeyCount = *seed, 0, max(int(*rate)*5, 2000),
+		max(int(*rate)*20, 2000)
 	options.Load.Config, options.Load.Cluster, options.Load.Log = config, c.Cluster, c.t.Output()
 	options.Rate, options.Seed, options.RecoveryTimeout = *rate, *seed, recoveryTimeout
 	c.t.Logf("repeat the schedule with -args -seed %d", *seed)
@@ -157,6 +158,7 @@ func (c *testCluster) runAs(company *cluster.Company, arguments ...string) strin
 func (c *testCluster) auditNode(node *cluster.Node) (report audit.Report) {
 	c.t.Helper()
 	require.NoError(c.t, history.WaitUntilVoting(c.newContext(), node)) // A node that lags stops serving.
-	require.NoError(c.t, json.Unmarshal([]byte(c.runAs(node.Company, "audit", "--json", "--node", node.Name, "--genesis", c.GetGenesisFile())), &report))
+	require.NoError(c.t, json.Unmarshal([]byte(c.runAs(node.Company, "audit", "--json", "--node", node.Name, "--genesis",
+		c.GetGenesisFile())), &report))
 	return report
 }

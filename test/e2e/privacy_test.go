@@ -28,7 +28,8 @@ func TestPrivateMarkersReachNoOtherCompany(t *testing.T) {
 		owner := c.Companies[1]
 		key, value, privateID, sharedID, remark := rand.Text(), rand.Text(), rand.Text(), rand.Text(), rand.Text()
 		sender := c.connectToNode(c.findRole(owner, cluster.RoleFollower))
-		_, err := sender.SubmitWithID(c.newContext(), privateID, client.Put(key, []byte(value)), client.PutIfVersion(key, []byte(value), 0))
+		_, err := sender.SubmitWithID(c.newContext(), privateID, client.Put(key, []byte(value)),
+			client.PutIfVersion(key, []byte(value), 0))
 		require.NoError(c.t, err)
 		response, err := sender.SubmitWithID(c.newContext(), sharedID,
 			client.Register(&client.Custody{Container: "CSQU3054383"}),
@@ -60,13 +61,16 @@ func TestPrivateMarkersReachNoOtherCompany(t *testing.T) {
 			} else {
 				require.Empty(c.t, findMarkers(slices.Concat(entries, files), markers), "entries and files of %s", node.Name)
 			}
-			require.Empty(c.t, findMarkers(slices.Concat(metrics, c.readFiles(node.LogFile)), markers), "metrics and log of %s", node.Name)
+			require.Empty(c.t, findMarkers(slices.Concat(metrics, c.readFiles(node.LogFile)), markers),
+				"metrics and log of %s", node.Name)
 		}
 	})
 }
 
 func findMarkers(data []byte, markers []string) []string {
-	return slices.DeleteFunc(slices.Clone(markers), func(marker string) bool { return !bytes.Contains(data, []byte(marker)) })
+	return slices.DeleteFunc(slices.Clone(markers), func(marker string) bool {
+		return !bytes.Contains(data, []byte(marker))
+	})
 }
 
 // readFiles returns the contents of all files under root.

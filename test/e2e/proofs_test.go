@@ -62,7 +62,8 @@ func TestReceiptsVerifyOfflineAcrossAKeyRotation(t *testing.T) {
 	c.approveNewKey()
 	c.handOff(second, first)
 	c.handOff(first, second)
-	bookings := c.commit(c.clients[first], client.Put("booking/1", []byte(`"undisclosed"`)), client.Put("booking/2", []byte(`"for the auditor"`)))
+	bookings := c.commit(c.clients[first], client.Put("booking/1", []byte(`"undisclosed"`)),
+		client.Put("booking/2", []byte(`"for the auditor"`)))
 
 	getReceipt("entry.json", handoff.Position)
 	getReceipt("history.json", "--container", "csqu 305438-3")
@@ -83,7 +84,8 @@ func TestReceiptsVerifyOfflineAcrossAKeyRotation(t *testing.T) {
 		"old.json": "Signed in epoch 0", "entry.json": "Signed in epoch 1",
 		"history.json": "whole history of " + provedContainer, "private.json": "for the auditor",
 	} {
-		output := clustertest.RunCommand(t, c.Cluster, "receipt", "verify", "--genesis", c.GetGenesisFile(), filepath.Join(directory, name))
+		output := clustertest.RunCommand(t, c.Cluster, "receipt", "verify", "--genesis", c.GetGenesisFile(),
+			filepath.Join(directory, name))
 		require.Contains(t, output, expected)
 		require.NotContains(t, output, "undisclosed")
 	}
@@ -94,7 +96,9 @@ func TestRemarksOfAnEarlierHolderCannotBlockAContainersReceipt(t *testing.T) {
 	first, second := c.Companies[0], c.Companies[1]
 	c.commit(c.clients[first], client.Register(&client.Custody{Container: provedContainer}))
 	c.handOff(first, second)
-	remarks := slices.Repeat([]*nerovav1.Transaction{client.Remark(&client.Custody{Container: provedContainer, Remark: "dent"})}, receipt.MaxEntryCount/4)
+	remarks := slices.Repeat([]*nerovav1.Transaction{client.Remark(&client.Custody{
+		Container: provedContainer, Remark: "dent",
+	})}, receipt.MaxEntryCount/4)
 	for range 4 {
 		c.commit(c.clients[second], remarks...)
 	}

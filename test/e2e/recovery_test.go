@@ -29,7 +29,8 @@ func (c *testCluster) putRecords(sender *client.Client, prefix string, count int
 // requireRecordCount requires that the first answer of node lists count records.
 func (c *testCluster) requireRecordCount(node *cluster.Node, count int) {
 	c.t.Helper()
-	response, err := c.connectToNode(node).ListRecords(c.newContext(), &nerovav1.ListRecordsRequest{PageSize: nerovav1.MaxPageSize})
+	response, err := c.connectToNode(node).ListRecords(c.newContext(),
+		&nerovav1.ListRecordsRequest{PageSize: nerovav1.MaxPageSize})
 	require.NoError(c.t, err)
 	require.Len(c.t, response.Records, count, "node %s", node.Name)
 }

@@ -72,7 +72,8 @@ func flipBitAt(t *testing.T, path string, percent int64) {
 }
 
 func (c *testCluster) createBackup(company *cluster.Company, directory string) (backup node.Backup) {
-	output := clustertest.RunCommand(c.t, c.Cluster, "backup", "create", "--json", "--config", company.Nodes[0].ConfigFile, directory)
+	output := clustertest.RunCommand(c.t, c.Cluster, "backup", "create", "--json", "--config",
+		company.Nodes[0].ConfigFile, directory)
 	require.NoError(c.t, json.Unmarshal([]byte(output), &backup))
 	return backup
 }
@@ -114,7 +115,9 @@ func TestArchivedEntriesAreReadProvedAndBackedUp(t *testing.T) {
 	company := c.Companies[0]
 	first := c.putBookings(company, 0, 5000)[0]
 	c.createBackup(company, filepath.Join(t.TempDir(), "backup")) // flushes
-	require.Eventually(t, func() bool { return len(listPrivateSegments(t, company.Nodes[0])) <= 4 }, recoveryTimeout, pollInterval)
+	require.Eventually(t, func() bool {
+		return len(listPrivateSegments(t, company.Nodes[0])) <= 4
+	}, recoveryTimeout, pollInterval)
 	require.NoError(t, c.RestartInTurn(c.newContext(), company.Nodes...))
 
 	c.requireBookings(c.clients[company], 5000)
@@ -146,7 +149,8 @@ func TestNearlyFullDiskRefusesWrites(t *testing.T) {
 func TestCompanyThatLostEveryNodeIsRestoredFromABackup(t *testing.T) {
 	for _, engine := range []string{"raft", "paxos"} {
 		t.Run(engine, func(t *testing.T) {
-			checkRestore(startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 3, LocalEngines: []string{engine}}, useSmallSegments))
+			checkRestore(startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 3, LocalEngines: []string{engine}},
+				useSmallSegments))
 		})
 	}
 }
@@ -159,7 +163,8 @@ func TestBackupWithoutItsStateIsNotRestoredAsAnEmptyLedger(t *testing.T) {
 	require.NoError(t, c.Down(c.newContext()))
 	require.NoError(t, os.RemoveAll(company.Nodes[0].DataDirectory))
 	require.NoError(t, os.RemoveAll(filepath.Join(backupDirectory, "current", "tables")))
-	_, err := c.RunCommand(c.newContext(), "backup", "restore", "--config", company.Nodes[0].ConfigFile, "--generation", "2", "--from", backupDirectory)
+	_, err := c.RunCommand(c.newContext(), "backup", "restore", "--config", company.Nodes[0].ConfigFile, "--generation",
+		"2", "--from", backupDirectory)
 	require.ErrorContains(t, err, "damaged")
 }
 
@@ -192,7 +197,8 @@ func checkRestore(c *testCluster) {
 	c.handOff(other, lost)
 	require.NoError(t, c.Wipe(c.newContext(), lost.Nodes...))
 	restore := func(target *cluster.Node, arguments ...string) error {
-		_, err := c.RunCommand(c.newContext(), append([]string{"backup", "restore", "--config", target.ConfigFile, "--generation", "2"}, arguments...)...)
+		_, err := c.RunCommand(c.newContext(),
+			append([]string{"backup", "restore", "--config", target.ConfigFile, "--generation", "2"}, arguments...)...)
 		return err
 	}
 	require.ErrorContains(t, restore(lost.Nodes[1], "--from", backupDirectory), "only that node")

@@ -38,7 +38,9 @@ func NewSource(query *replica.Query, opener *groupkey.Opener) *Source {
 
 // GetClock returns the earliest commit time of a transaction that is sent now.
 func GetClock(progress *replica.Progress) custody.Clock {
-	return custody.Clock{Config: progress.Keyring.Config, Time: max(time.Now().UnixMilli(), progress.GetPresentSharedTime())}
+	return custody.Clock{
+		Config: progress.Keyring.Config, Time: max(time.Now().UnixMilli(), progress.GetPresentSharedTime()),
+	}
 }
 
 // GetContainer implements custody.ContainerFunc. A container consists of several rows, and the shared lane can run

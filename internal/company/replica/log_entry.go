@@ -88,7 +88,9 @@ func EncodeLogEntry(stamp Stamp, records [][]byte) []byte {
 	}
 
 	encoded := append(encoder.encoded[:0], logEntryVersion)
-	for _, number := range []int64{stamp.Time.UnixMilli(), stamp.Elapsed.Milliseconds(), stamp.RequestWindow.Milliseconds()} {
+	for _, number := range []int64{
+		stamp.Time.UnixMilli(), stamp.Elapsed.Milliseconds(), stamp.RequestWindow.Milliseconds(),
+	} {
 		encoded = codec.AppendInt(encoded, number)
 	}
 	encoded = append(codec.AppendCount(encoded, encoder.frameCount), encoder.frames...)

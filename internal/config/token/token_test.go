@@ -66,9 +66,11 @@ func TestInvalidFileRevokesButGrantsNothing(t *testing.T) {
 		"entry in comment": {header + strings.Replace(first, "sha256", "# sha256", 1) + second, [3]Level{0, LevelWrite}},
 		"unknown field":    {header + first + "revoked = true\n" + second, [3]Level{0, LevelWrite}},
 		"misspelled level": {header + formatEntry("first", "raed") + second, [3]Level{0, LevelWrite}},
-		"levels changed":   {header + typo + formatEntry("first", "read") + formatEntry("second", "admin"), [3]Level{LevelRead, LevelWrite}},
-		"entry added":      {header + typo + first + second + formatEntry("third", "read"), [3]Level{LevelWrite, LevelWrite}},
-		"empty file":       {"", [3]Level{}},
+		"levels changed": {
+			header + typo + formatEntry("first", "read") + formatEntry("second", "admin"), [3]Level{LevelRead, LevelWrite},
+		},
+		"entry added": {header + typo + first + second + formatEntry("third", "read"), [3]Level{LevelWrite, LevelWrite}},
+		"empty file":  {"", [3]Level{}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "tokens.toml")

@@ -24,7 +24,8 @@ type event struct {
 	OriginalEventID string
 
 	EventID, EventCreatedDateTime, EventDateTime, EquipmentEventTypeCode, EquipmentReference, EmptyIndicatorCode string
-	EventLocation                                                                                                struct{ UNLocationCode string }
+
+	EventLocation struct{ UNLocationCode string }
 }
 
 func TestFeed(t *testing.T) {
@@ -33,11 +34,13 @@ func TestFeed(t *testing.T) {
 	first, second := clustertest.FormatContainerNumber(1), clustertest.FormatContainerNumber(2)
 	newArguments := func(container, receiver, eventType string) *client.Custody {
 		return &client.Custody{
-			Container: container, To: receiver, EventType: eventType, EventTime: "2026-07-01T14:00:00+02:00", Load: "laden", Location: "NLRTM", Seals: []string{"007"},
+			Container: container, To: receiver, EventType: eventType, EventTime: "2026-07-01T14:00:00+02:00", Load: "laden",
+			Location: "NLRTM", Seals: []string{"007"},
 			Vessel: "9811000", Voyage: "042W", Facility: "RWG", Readers: []string{"port1"},
 		}
 	}
-	clustertest.Commit(t, carrier, client.Register(newArguments(first, "", "STUF")), client.Register(&client.Custody{Container: second, EventType: "STUF"}))
+	clustertest.Commit(t, carrier, client.Register(newArguments(first, "", "STUF")),
+		client.Register(&client.Custody{Container: second, EventType: "STUF"}))
 	clustertest.Commit(t, carrier, client.Handoff(newArguments(first, "port1", "GTIN")))
 	clustertest.Commit(t, port, client.Revoke(&client.Custody{Company: "carrier1"}))
 	clustertest.Commit(t, carrier,
@@ -59,7 +62,8 @@ func TestFeed(t *testing.T) {
 			require.Equal(t, 200, response.StatusCode, response.Body)
 			var page []event
 			require.NoError(t, json.Unmarshal([]byte(response.Body), &page))
-			events, target, resumeLink = append(events, page...), response.Header.Get("Next-Page"), response.Header.Get("Nerova-Resume-Page")
+			events, target, resumeLink = append(events, page...), response.Header.Get("Next-Page"),
+				response.Header.Get("Nerova-Resume-Page")
 		}
 		for _, listed := range events {
 			codes += listed.EquipmentEventTypeCode + " "
@@ -72,7 +76,8 @@ func TestFeed(t *testing.T) {
 		require.Equal(t, "STUF GTIN DISC ", codes)
 		accepted := events[2]
 		require.Equal(t, second+" 2026-07-01T14:00:00+02:00 EMPTY {BEANR}",
-			fmt.Sprintf("%s %s %s %v", accepted.EquipmentReference, accepted.EventDateTime, accepted.EmptyIndicatorCode, accepted.EventLocation))
+			fmt.Sprintf("%s %s %s %v", accepted.EquipmentReference, accepted.EventDateTime, accepted.EmptyIndicatorCode,
+				accepted.EventLocation))
 		require.Equal(t, "1", get(t, "/v2/events").Header.Get("Nerova-Omitted-Count"))
 	})
 
@@ -107,7 +112,10 @@ func TestFeed(t *testing.T) {
 			listed, _, _ := listEvents(t, "/v2/events?eventCreatedDateTime"+operator+"="+url.QueryEscape(bound))
 			require.Equal(t, expected, listed, operator)
 		}
-		for _, query := range []string{"limit=0", "cursor=x", "container=A", "UNLocationCode=", "documentTypeCode=X", "eventCreatedDateTime:near=2026-01-01T00:00:00Z"} {
+		for _, query := range []string{
+			"limit=0", "cursor=x", "container=A", "UNLocationCode=", "documentTypeCode=X",
+			"eventCreatedDateTime:near=2026-01-01T00:00:00Z",
+		} {
 			require.Equal(t, 400, get(t, "/v2/events?"+query).StatusCode, query)
 		}
 	})
@@ -121,7 +129,8 @@ func TestFeed(t *testing.T) {
 	t.Run("a third company cannot add a movement", func(t *testing.T) {
 		customs := clustertest.NewClient(t, testCluster.Companies[3])
 		third := clustertest.FormatContainerNumber(3)
-		handoff := clustertest.Commit(t, port, client.Register(&client.Custody{Container: third}), client.Handoff(&client.Custody{Container: third, To: "carrier1"}))
+		handoff := clustertest.Commit(t, port, client.Register(&client.Custody{Container: third}),
+			client.Handoff(&client.Custody{Container: third, To: "carrier1"}))
 		clustertest.Commit(t, carrier, client.Handoff(&client.Custody{Container: third, To: "carrier2"}))
 		for _, eventType := range []string{"DISC", "INSP"} {
 			arguments := newArguments(third, "", eventType)
@@ -132,7 +141,8 @@ func TestFeed(t *testing.T) {
 			arguments := newArguments(third, "", eventType)
 			arguments.Company, arguments.Reference = confirmerName, handoff.Position
 			proposal := clustertest.Commit(t, proposer, client.Correct(arguments))
-			clustertest.Commit(t, confirmer, client.ConfirmCorrection(&client.Custody{Container: third, Reference: proposal.Position}))
+			clustertest.Commit(t, confirmer,
+				client.ConfirmCorrection(&client.Custody{Container: third, Reference: proposal.Position}))
 		}
 		correct(carrier, port, "port1", "GTOT")
 		_, codes, _ := listEvents(t, "/v2/events?equipmentReference="+third)
@@ -144,15 +154,20 @@ func TestFeed(t *testing.T) {
 	commitGateOutAndIn := func(t *testing.T, serialNumber int, acceptedTime string) (container string) {
 		container = clustertest.FormatContainerNumber(serialNumber)
 		clustertest.Commit(t, carrier, client.Register(&client.Custody{Container: container}),
-			client.Handoff(&client.Custody{Container: container, To: "port1", EventType: "GTOT", EventTime: gateOutTime, Load: "laden", Location: "NLRTM"}))
-		clustertest.Commit(t, port, client.Accept(&client.Custody{Container: container, EventType: "GTIN", EventTime: acceptedTime, Load: "laden", Location: "BEANR"}))
+			client.Handoff(&client.Custody{
+				Container: container, To: "port1", EventType: "GTOT", EventTime: gateOutTime, Load: "laden", Location: "NLRTM",
+			}))
+		clustertest.Commit(t, port, client.Accept(&client.Custody{
+			Container: container, EventType: "GTIN", EventTime: acceptedTime, Load: "laden", Location: "BEANR",
+		}))
 		return container
 	}
 	describeEvents := func(t *testing.T, target string) (descriptions []string) {
 		events, _, _ := listEvents(t, target)
 		ids := map[string]bool{}
 		for _, listed := range events {
-			descriptions = append(descriptions, listed.EquipmentEventTypeCode+" "+listed.EventDateTime+" "+listed.EventLocation.UNLocationCode)
+			descriptions = append(descriptions,
+				listed.EquipmentEventTypeCode+" "+listed.EventDateTime+" "+listed.EventLocation.UNLocationCode)
 			ids[listed.EventID] = true
 		}
 		require.Len(t, ids, len(events))
@@ -179,7 +194,8 @@ func TestFeed(t *testing.T) {
 		} {
 			arguments.Container = container
 			proposal := clustertest.Commit(t, carrier, client.Correct(arguments))
-			clustertest.Commit(t, port, client.ConfirmCorrection(&client.Custody{Container: container, Reference: proposal.Position}))
+			clustertest.Commit(t, port,
+				client.ConfirmCorrection(&client.Custody{Container: container, Reference: proposal.Position}))
 		}
 		require.Equal(t,
 			[]string{"GTOT " + gateOutTime + " NLAMS", "GTIN " + correctedTime + " BEZEE"},
@@ -188,7 +204,8 @@ func TestFeed(t *testing.T) {
 
 	t.Run("Next-Page-Cursor continues the same query", func(t *testing.T) {
 		header := get(t, "/v2/events?limit=1").Header
-		require.Equal(t, get(t, header.Get("Next-Page")).Body, get(t, "/v2/events?limit=1&cursor="+header.Get("Next-Page-Cursor")).Body)
+		require.Equal(t, get(t, header.Get("Next-Page")).Body,
+			get(t, "/v2/events?limit=1&cursor="+header.Get("Next-Page-Cursor")).Body)
 	})
 
 	t.Run("every error has the standard's form", func(t *testing.T) {

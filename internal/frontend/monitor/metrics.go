@@ -114,5 +114,6 @@ func (s Sink) AddFlag(name, help string, isSet bool) {
 }
 
 func (s Sink) addSample(name, help string, valueType prometheus.ValueType, value float64) {
-	s.output <- prometheus.MustNewConstMetric(prometheus.NewDesc(namespace+"_"+name, help, nil, s.labels), valueType, value)
+	s.output <- prometheus.MustNewConstMetric(prometheus.NewDesc(namespace+"_"+name, help, nil, s.labels),
+		valueType, value)
 }

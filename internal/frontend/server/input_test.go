@@ -110,7 +110,9 @@ func TestMalformedAndUnknownInput(t *testing.T) {
 	t.Run("a token takes precedence over an expired certificate", func(t *testing.T) {
 		authority, err := pki.LoadKeyPair(company.Files.GetPath("authority.pem"))
 		require.NoError(t, err)
-		for cause, issuer := range map[string]*pki.KeyPair{"expired": authority, "not valid": pkitest.NewAuthority(t, "other").KeyPair} {
+		for cause, issuer := range map[string]*pki.KeyPair{
+			"expired": authority, "not valid": pkitest.NewAuthority(t, "other").KeyPair,
+		} {
 			expiry := time.Now().Add(time.Hour)
 			if cause == "expired" {
 				expiry = time.Now().Add(-time.Hour)

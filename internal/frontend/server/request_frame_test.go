@@ -16,7 +16,9 @@ import (
 
 func encodeSubmitFrame(t testing.TB, transactions ...*nerovav1.Transaction) []byte {
 	data, err := (&nerovav1.MultiplexRequest{MinimumPosition: "shared:7", Calls: []*nerovav1.Call{
-		{Id: 1, Request: &nerovav1.Call_Submit{Submit: &nerovav1.SubmitRequest{RequestId: "id", TimeoutMs: 5, Transactions: transactions}}},
+		{Id: 1, Request: &nerovav1.Call_Submit{Submit: &nerovav1.SubmitRequest{
+			RequestId: "id", TimeoutMs: 5, Transactions: transactions,
+		}}},
 		{Id: 2, Request: &nerovav1.Call_GetRecord{GetRecord: &nerovav1.GetRecordRequest{Key: "key"}}},
 	}}).MarshalVT()
 	require.NoError(t, err)

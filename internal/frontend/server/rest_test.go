@@ -43,7 +43,8 @@ func TestREST(t *testing.T) {
 	t.Run("values keep their bytes", func(t *testing.T) {
 		for _, fields := range []string{
 			`"value":{"z": 12345678901234567890.10, "a":[1e400, -0, "<\u00e9>"]}`, `"value":null`, `"value":"text"`,
-			`"value":"not { JSON","value_encoding":"text"`, `"value":"","value_encoding":"text"`, `"value":"/wA=","value_encoding":"base64"`,
+			`"value":"not { JSON","value_encoding":"text"`, `"value":"","value_encoding":"text"`,
+			`"value":"/wA=","value_encoding":"base64"`,
 		} {
 			requireHTTP(t, node, 200, "/v1/submit", formatRequest("", `{"put":{"key":"k",`+fields+`}}`))
 			require.Contains(t, requireHTTP(t, node, 200, "/v1/records/k", ""), `{"key":"k",`+fields+`,"version":`)
@@ -51,7 +52,9 @@ func TestREST(t *testing.T) {
 	})
 
 	t.Run("any key works in a path", func(t *testing.T) {
-		for _, key := range []string{"booking/NRV-1042", "a//b/", "a/../b", "50% off?#", "%41", "urn:x:y", "/leading", "ü +"} {
+		for _, key := range []string{
+			"booking/NRV-1042", "a//b/", "a/../b", "50% off?#", "%41", "urn:x:y", "/leading", "ü +",
+		} {
 			requireHTTP(
 				t,
 				node,
@@ -182,7 +185,9 @@ func TestREST(t *testing.T) {
 	})
 
 	t.Run("a time may omit its seconds and have an unescaped plus sign", func(t *testing.T) {
-		for _, text := range []string{"2001-07-07T14:00:00+02:00", "2001-07-07T14:00%2B02:00", "2001-07-07+14:00+0200", "2001-07-07T12:00Z"} {
+		for _, text := range []string{
+			"2001-07-07T14:00:00+02:00", "2001-07-07T14:00%2B02:00", "2001-07-07+14:00+0200", "2001-07-07T12:00Z",
+		} {
 			require.Contains(
 				t,
 				requireHTTP(t, node, 404, "/v1/containers/CSQU3054383/holder?time="+text, ""),

@@ -41,7 +41,9 @@ func TestWatchesThatSharePagesGetTheirOwnViews(t *testing.T) {
 		if round%3 == 0 {
 			private, shared = "", ""
 		}
-		for view, after := range map[nerovav1.View]string{nerovav1.View_LEDGER: shared, nerovav1.View_SHARED: shared, nerovav1.View_PRIVATE: private} {
+		for view, after := range map[nerovav1.View]string{
+			nerovav1.View_LEDGER: shared, nerovav1.View_SHARED: shared, nerovav1.View_PRIVATE: private,
+		} {
 			request, index := &nerovav1.WatchRequest{
 				View:             view,
 				After:            after,

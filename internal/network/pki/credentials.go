@@ -23,7 +23,9 @@ type material struct {
 
 // LoadCredentials loads the key pair in certificateFile and checks that a CA in caFile issued it to identity.
 func LoadCredentials(identity Identity, certificateFile, caFile string, logger *slog.Logger) (*Credentials, error) {
-	value, err := configfile.NewReloader(func() (*material, error) { return loadMaterial(identity, certificateFile, caFile) }, logger)
+	value, err := configfile.NewReloader(func() (*material, error) {
+		return loadMaterial(identity, certificateFile, caFile)
+	}, logger)
 	if err != nil {
 		return nil, err
 	}

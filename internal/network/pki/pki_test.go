@@ -57,7 +57,8 @@ func TestExpiredAuthorityIsTrustedAndExpiredNodeCertificateIsNot(t *testing.T) {
 }
 
 func TestClientCertificateNamesNoNode(t *testing.T) {
-	pair, err := pki.IssueClientCertificate(pkitest.NewAuthority(t, "carrier1").KeyPair, "node1", time.Now().Add(time.Hour))
+	pair, err := pki.IssueClientCertificate(pkitest.NewAuthority(t, "carrier1").KeyPair, "node1",
+		time.Now().Add(time.Hour))
 	require.NoError(t, err)
 	_, err = pki.GetIdentity(pair.Certificate)
 	require.Error(t, err)
@@ -73,7 +74,8 @@ func TestBundleWithAPrivateKeyOrAMalformedBlockIsRefused(t *testing.T) {
 	certificate := string(pki.EncodeCertificate(authority.Certificate))
 	_, err = pki.ParseTrustAnchors([]byte(certificate + strings.Replace(certificate, "\n", "\n> ", 2)))
 	require.ErrorContains(t, err, "1 of the 2 PEM blocks are malformed")
-	_, err = pki.ParseTrustAnchors([]byte("# old\n" + certificate + "# new\r\n" + strings.ReplaceAll(certificate, "\n", "\r\n")))
+	_, err = pki.ParseTrustAnchors([]byte("# old\n" + certificate + "# new\r\n" +
+		strings.ReplaceAll(certificate, "\n", "\r\n")))
 	require.NoError(t, err)
 }
 
@@ -81,7 +83,8 @@ func TestBundleWithAPrivateKeyOrAMalformedBlockIsRefused(t *testing.T) {
 func TestResumedSessionIsCheckedAgainstTheCurrentAuthority(t *testing.T) {
 	retired, current := pkitest.NewAuthority(t, "carrier1"), pkitest.NewAuthority(t, "carrier1")
 	currentBundle := pki.EncodeCertificate(current.Certificate)
-	require.NoError(t, os.WriteFile(current.CAFile, append(pki.EncodeCertificate(retired.Certificate), currentBundle...), 0o600))
+	require.NoError(t,
+		os.WriteFile(current.CAFile, append(pki.EncodeCertificate(retired.Certificate), currentBundle...), 0o600))
 	credentials := current.NewCredentials(t, "node1")
 	listener, err := tls.Listen("tcp", "127.0.0.1:0", credentials.NewClientListenerConfig())
 	require.NoError(t, err)

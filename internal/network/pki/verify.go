@@ -43,7 +43,9 @@ func ParseCertificates(bundle []byte) ([]*x509.Certificate, error) {
 	var certificates []*x509.Certificate
 	for block, rest := pem.Decode(bundle); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type != "CERTIFICATE" {
-			return nil, fmt.Errorf("found a PEM block of type %.40q, expected only certificates; a private key must stay out of it", block.Type)
+			return nil,
+				fmt.Errorf("found a PEM block of type %.40q, expected only certificates; a private key must stay out of it",
+					block.Type)
 		}
 		certificate, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {
@@ -66,7 +68,9 @@ func (a *TrustAnchors) IsEqual(other *TrustAnchors) bool { return a.pool.Equal(o
 
 // VerifyCertificate checks that one of the CAs issued certificate directly and that it is valid now.
 func (a *TrustAnchors) VerifyCertificate(certificate *x509.Certificate) error {
-	_, err := certificate.Verify(x509.VerifyOptions{Roots: a.pool, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	_, err := certificate.Verify(x509.VerifyOptions{
+		Roots: a.pool, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	})
 	return err
 }
 
@@ -83,5 +87,6 @@ func GetIdentity(certificate *x509.Certificate) (Identity, error) {
 			return Identity{Company: uri.Host, Node: name}, nil
 		}
 	}
-	return Identity{}, fmt.Errorf("certificate %q has no %s://COMPANY%sNAME URI", certificate.Subject.CommonName, identityScheme, nodePathPrefix)
+	return Identity{}, fmt.Errorf("certificate %q has no %s://COMPANY%sNAME URI", certificate.Subject.CommonName,
+		identityScheme, nodePathPrefix)
 }

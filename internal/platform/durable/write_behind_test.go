@@ -9,7 +9,9 @@ import (
 
 func TestEvictionFollowsOnlyAFastWriter(t *testing.T) {
 	const stepBytes, fileBytes = 600 << 10, 12 * evictionBytes
-	for interval, expectedBytes := range map[time.Duration]int64{100 * time.Millisecond: fileBytes - 2*evictionBytes, time.Second: 0} {
+	for interval, expectedBytes := range map[time.Duration]int64{
+		100 * time.Millisecond: fileBytes - 2*evictionBytes, time.Second: 0,
+	} {
 		var writeBehind WriteBehind
 		now, evictedEnd := time.Now(), int64(0)
 		for start := int64(0); start+stepBytes < fileBytes; start += stepBytes {

@@ -14,8 +14,11 @@ type document struct {
 
 func TestDecodeAcceptsTheSameFieldInDifferentObjects(t *testing.T) {
 	var decoded document
-	require.NoError(t, DecodeJSON([]byte("\uFEFF"+`{"roles": ["roles", "roles"], "children": [{"roles": ["a"]}, {"roles": null}]}`+"\r\n"), &decoded))
-	require.Equal(t, document{Roles: []string{"roles", "roles"}, Children: []document{{Roles: []string{"a"}}, {}}}, decoded)
+	require.NoError(t,
+		DecodeJSON([]byte("\uFEFF"+`{"roles": ["roles", "roles"], "children": [{"roles": ["a"]}, {"roles": null}]}`+"\r\n"),
+			&decoded))
+	require.Equal(t,
+		document{Roles: []string{"roles", "roles"}, Children: []document{{Roles: []string{"a"}}, {}}}, decoded)
 }
 
 func TestErrorsNameTheCause(t *testing.T) {

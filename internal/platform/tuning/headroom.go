@@ -45,7 +45,8 @@ func limitHeadroom() {
 		metrics.Read(samples)
 		totalBytes := samples[1].Value.Uint64()
 		// SetGCPercent stops every thread, so an unchanged value is not set again.
-		if percent := computeGCPercent(samples[0].Value.Uint64(), totalBytes-previousTotalBytes, runtime.NumGoroutine()); percent != currentPercent {
+		if percent := computeGCPercent(samples[0].Value.Uint64(), totalBytes-previousTotalBytes,
+			runtime.NumGoroutine()); percent != currentPercent {
 			debug.SetGCPercent(percent)
 			currentPercent = percent
 		}

@@ -91,8 +91,10 @@ func NewConfig() Config {
 		Seed:            rand.Uint64N(1 << 53), // JSON numbers hold 53 bits exactly.
 		HandoffFraction: 1.0 / 11, ReadsPerHandoff: 1, LargestShare: 0.25, SmallestShare: 0.03,
 		KeyCount: 1_000_000, KeySkew: 0.99, ContainerCount: 1_000_000, ContainerSkew: 0.99, ValueBytes: 200,
-		ConditionalFraction: 0.1, StaleFraction: 0.005, RetryFraction: 0.002, RaceFraction: 0.01, BurstInterval: 10 * time.Second,
-		Warmup: 2 * time.Second, Window: 10 * time.Second, PrivateLimit: 50 * time.Millisecond, SharedLimit: 250 * time.Millisecond,
+		ConditionalFraction: 0.1, StaleFraction: 0.005, RetryFraction: 0.002, RaceFraction: 0.01,
+		BurstInterval: 10 * time.Second,
+		Warmup:        2 * time.Second, Window: 10 * time.Second, PrivateLimit: 50 * time.Millisecond,
+		SharedLimit: 250 * time.Millisecond,
 	}
 }
 
@@ -165,5 +167,6 @@ func (c *Config) Validate() error {
 
 // CheckLoad returns an error unless a run of the workload can have rate and duration.
 func (c *Config) CheckLoad(rate float64, duration time.Duration) error {
-	return errors.Join(checkRange("rate", rate, 0.001, MaxRate), checkRange("duration", duration, time.Millisecond, maxWindowCount*c.Window))
+	return errors.Join(checkRange("rate", rate, 0.001, MaxRate),
+		checkRange("duration", duration, time.Millisecond, maxWindowCount*c.Window))
 }

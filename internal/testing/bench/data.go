@@ -27,14 +27,17 @@ const (
 
 // Locations lists the UN/LOCODEs in generated data.
 var Locations = [16]string{
-	"NLRTM", "BEANR", "DEHAM", "CNSHA", "CNNGB", "SGSIN", "KRPUS", "AEJEA", "USLAX", "USNYC", "BRSSZ", "INNSA", "MYPKG", "ESVLC", "GBFXT", "JPTYO",
+	"NLRTM", "BEANR", "DEHAM", "CNSHA", "CNNGB", "SGSIN", "KRPUS", "AEJEA", "USLAX", "USNYC", "BRSSZ", "INNSA", "MYPKG",
+	"ESVLC", "GBFXT", "JPTYO",
 }
 
 var (
 	equipmentTypes = [4]string{"22G1", "42G1", "45G1", "45R1"}
-	noteWords      = strings.Fields(`cargo pallets cartons drums frozen dry keep upright deliver before after gate terminal customs broker
-		invoice prepaid collect consignee notify shipper release original draft amended vessel voyage rolled priority reefer hazardous class
-		stow below deck weight verified contact desk reference order season textiles machinery parts furniture coffee resin paper tiles`)
+	noteWords      = strings.Fields(`
+		cargo pallets cartons drums frozen dry keep upright deliver before after gate terminal customs broker invoice
+		prepaid collect consignee notify shipper release original draft amended vessel voyage rolled priority reefer
+		hazardous class stow below deck weight verified contact desk reference order season textiles machinery parts
+		furniture coffee resin paper tiles`)
 )
 
 // dataset names the keys and containers of one Config, and generates values.

@@ -22,7 +22,9 @@ func computeShares(count int, largest, smallest float64) []float64 {
 	if count > 2 && largest+lastIndex*smallest <= 1 && smallest+lastIndex*largest >= 1 {
 		for low, high := 1e-6, 1e6; high/low > 1+1e-12; {
 			exponent := math.Sqrt(low * high)
-			if sum = fillShares(func(fraction float64) float64 { return smallest + (largest-smallest)*math.Pow(1-fraction, exponent) }); sum > 1 {
+			if sum = fillShares(func(fraction float64) float64 {
+				return smallest + (largest-smallest)*math.Pow(1-fraction, exponent)
+			}); sum > 1 {
 				low = exponent
 			} else {
 				high = exponent

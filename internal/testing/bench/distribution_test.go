@@ -70,7 +70,8 @@ func TestValuesAreJSONWithTheMeanSizeAndALongTail(t *testing.T) {
 func TestContainerNumbersAreValidAndDistinctAcrossNamespaces(t *testing.T) {
 	seen := map[string]bool{}
 	for _, namespace := range []int{0, 1, MaxNamespace} {
-		data, other := &dataset{config: &Config{Namespace: namespace, ContainerCount: MaxContainerCount}}, &dataset{config: &Config{Namespace: 2}}
+		data, other := &dataset{config: &Config{Namespace: namespace, ContainerCount: MaxContainerCount}},
+			&dataset{config: &Config{Namespace: 2}}
 		for rank := range int32(1000) {
 			number, err := custody.ParseNumber(data.formatContainer(rank))
 			require.NoError(t, err)

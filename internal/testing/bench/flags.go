@@ -54,13 +54,18 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.ContainerCount, "containers", c.ContainerCount, "containers in all")
 	flags.Float64Var(&c.ContainerSkew, "container-skew", c.ContainerSkew, "Zipf exponent of the containers")
 	flags.IntVar(&c.ValueBytes, "value-bytes", c.ValueBytes, "mean size of a record's value")
-	flags.Float64Var(&c.ConditionalFraction, "conditional-fraction", c.ConditionalFraction, "fraction of the writes that name an expected version")
-	flags.Float64Var(&c.StaleFraction, "stale-fraction", c.StaleFraction, "extra puts with a false condition, as a fraction of the puts")
-	flags.Float64Var(&c.RetryFraction, "retry-fraction", c.RetryFraction, "fraction of the writes that are sent twice under one request id")
+	flags.Float64Var(&c.ConditionalFraction, "conditional-fraction", c.ConditionalFraction,
+		"fraction of the writes that name an expected version")
+	flags.Float64Var(&c.StaleFraction, "stale-fraction", c.StaleFraction,
+		"extra puts with a false condition, as a fraction of the puts")
+	flags.Float64Var(&c.RetryFraction, "retry-fraction", c.RetryFraction,
+		"fraction of the writes that are sent twice under one request id")
 	flags.Float64Var(&c.RaceFraction, "race-fraction", c.RaceFraction, "fraction of the handoffs that race with a rival")
-	flags.IntVar(&c.BurstSize, "burst-size", c.BurstSize, "extra handoffs that one company sends at once in each --burst-interval")
+	flags.IntVar(&c.BurstSize, "burst-size", c.BurstSize,
+		"extra handoffs that one company sends at once in each --burst-interval")
 	flags.DurationVar(&c.BurstInterval, "burst-interval", c.BurstInterval, "time between bursts")
-	flags.IntVar(&c.Namespace, "namespace", c.Namespace, "selects the keys and containers; concurrent generators need different ones")
+	flags.IntVar(&c.Namespace, "namespace", c.Namespace,
+		"selects the keys and containers; concurrent generators need different ones")
 	flags.Uint64Var(&c.Seed, "seed", c.Seed, "seed of the workload")
 	flags.Lookup("seed").DefValue = "random"
 	flags.Lookup("handoff-fraction").DefValue = "1/11"

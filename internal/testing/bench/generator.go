@@ -50,7 +50,9 @@ type generator struct {
 }
 
 func (r *Runner) newGenerator(company int, duration time.Duration) *generator {
-	g := &generator{Runner: r, company: company, statistics: newCompanyStatistics(r.config.Companies[company], &r.config, duration)}
+	g := &generator{
+		Runner: r, company: company, statistics: newCompanyStatistics(r.config.Companies[company], &r.config, duration),
+	}
 	g.source.Seed(r.config.Seed, r.runCount*maxCompanyCount+uint64(company))
 	g.random, g.onFinish = rand.New(&g.source), g.finishOperation
 	return g
@@ -94,7 +96,9 @@ func (g *generator) generate(ctx context.Context, writeRate float64, endTime tim
 }
 
 func (g *generator) newOperation(kind Kind, series series, intendedTime time.Duration) *Operation {
-	return &Operation{Request: Request{Kind: kind, Company: g.company}, onFinish: g.onFinish, series: series, intendedTime: intendedTime}
+	return &Operation{
+		Request: Request{Kind: kind, Company: g.company}, onFinish: g.onFinish, series: series, intendedTime: intendedTime,
+	}
 }
 
 func (g *generator) drawBool(probability float64) bool { return g.random.Float64() < probability }
@@ -140,7 +144,9 @@ func (g *generator) sendHandoff(series series, intendedTime time.Duration) {
 		rivalReceiver = drawWeighted(g.random, g.receiverWeights, g.company)
 	}
 	if !g.containers.startHandoff(handoff, rivalReceiver, g.random) {
-		handoff.result = Result{Status: StatusRefused, Reason: "the company has no container without a handoff in flight; raise the container count"}
+		handoff.result = Result{
+			Status: StatusRefused, Reason: "the company has no container without a handoff in flight; raise the container count",
+		}
 		g.statistics.recordAnswer(handoff, time.Since(g.startTime), false)
 		return
 	}
@@ -206,7 +212,8 @@ func (g *generator) finishOperation(operation *Operation) {
 	writes := operation.pair
 	if operation.series != seriesNone {
 		// A race commits one handoff, whichever of the two wins.
-		isCommitted := operation.result.Status == StatusOK || writes != nil && writes.isRace && operation.result.Status == StatusRejected
+		isCommitted := operation.result.Status == StatusOK ||
+			writes != nil && writes.isRace && operation.result.Status == StatusRejected
 		g.statistics.recordAnswer(operation, time.Since(g.startTime), isCommitted)
 	}
 	switch {
@@ -228,7 +235,8 @@ func (g *generator) finishOperation(operation *Operation) {
 // mergeRetry returns the attempt whose result says most about the write.
 func (g *generator) mergeRetry(write, retry *Operation) *Operation {
 	first, second := &write.result, &retry.result
-	if first.Status.isFinal() && second.Status.isFinal() && (first.Status != second.Status || first.Index != second.Index || first.Version != second.Version) {
+	if first.Status.isFinal() && second.Status.isFinal() &&
+		(first.Status != second.Status || first.Index != second.Index || first.Version != second.Version) {
 		g.violations.addViolation("%s: request %s gave index %d and version %d, but its retry gave index %d and version %d",
 			g.config.Companies[g.company], write.ID, first.Index, first.Version, second.Index, second.Version)
 	}

@@ -31,14 +31,18 @@ const (
 // A size in proportion to the live heap would follow the writes in flight, and take its page faults just
 // when the target is slow. The heap grows again if the live data come to fill half of it.
 func fixHeapSize(rate float64, duration time.Duration, connectionCount int) (restore func()) {
-	maxBytes, err := memlimit.ApplyRatio(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem), maxMemoryFraction)()
+	maxBytes, err := memlimit.ApplyRatio(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem),
+		maxMemoryFraction)()
 	if err != nil || os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return func() {}
 	}
 	runtime.GC()
-	usedBytes := readMetric("/memory/classes/total:bytes") - readMetric("/memory/classes/heap/free:bytes") - readMetric("/memory/classes/heap/released:bytes")
+	usedBytes := readMetric("/memory/classes/total:bytes") - readMetric("/memory/classes/heap/free:bytes") - readMetric(
+		"/memory/classes/heap/released:bytes",
+	)
 	runBytes := uint64(min(rate*duration.Seconds()*unbatchedWriteBytes, float64(maxBytes)))
-	growthBytes := max(minGrowthBytes, 2*usedBytes, uint64(rate*min(duration, collectionInterval).Seconds()*batchedWriteBytes))
+	growthBytes := max(minGrowthBytes, 2*usedBytes,
+		uint64(rate*min(duration, collectionInterval).Seconds()*batchedWriteBytes))
 	if connectionCount >= minDeferringConnectionCount {
 		// Real clients do not share one heap, so no collection is to fall in the run. One starts at 70% of
 		// the way to the limit, at the earliest.

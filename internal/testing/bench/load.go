@@ -118,7 +118,8 @@ func (r *Runner) loadContainers(ctx context.Context) (writeCount int, err error)
 	}
 	err = r.sendBulk(ctx, r.planPlacement(), func(write *Operation) error {
 		if write.result.Status != StatusOK || write.result.Holder != write.Receiver {
-			return fmt.Errorf("%s did not reach %s; all companies need standing agreements, and no other generator may use namespace %d: %s",
+			return fmt.Errorf("%s did not reach %s; all companies need standing agreements, and no other generator may use "+
+				"namespace %d: %s",
 				write.Key, r.config.Companies[write.Receiver], r.config.Namespace, write.result.Reason)
 		}
 		writeCount++
@@ -141,7 +142,8 @@ func (r *Runner) loadContainers(ctx context.Context) (writeCount int, err error)
 			model.addIdleLocked(int32(rank))
 		}
 	}
-	return writeCount, r.sendToEachSender(ctx, Request{Kind: KindReadContainer, MinimumIndex: model.loadIndex, IsUnobserved: true})
+	return writeCount,
+		r.sendToEachSender(ctx, Request{Kind: KindReadContainer, MinimumIndex: model.loadIndex, IsUnobserved: true})
 }
 
 func newContainerState(result *Result) containerState {
@@ -180,7 +182,8 @@ func (r *Runner) sendToEachSender(ctx context.Context, request Request) error {
 // newContainerRead returns a read that reflects the shared chain through minimumIndex.
 func (r *Runner) newContainerRead(rank int32, minimumIndex uint64) *Operation {
 	return &Operation{rank: rank, Request: Request{
-		Kind: KindReadContainer, Company: r.senders[int(rank)%len(r.senders)], Key: r.data.formatContainer(rank), MinimumIndex: minimumIndex, IsUnobserved: true,
+		Kind: KindReadContainer, Company: r.senders[int(rank)%len(r.senders)], Key: r.data.formatContainer(rank),
+		MinimumIndex: minimumIndex, IsUnobserved: true,
 	}}
 }
 
@@ -233,7 +236,9 @@ func (r *Runner) planPlacement() iter.Seq[*Operation] {
 		for _, rank := range misplacedRanks {
 			holder := int(containers[rank].holders[0])
 			receiver := drawWeighted(random, deficits, holder)
-			write := &Operation{rank: rank, Request: Request{Kind: KindHandoff, Company: holder, Key: r.data.formatContainer(rank), Receiver: receiver, Time: time.Now().Unix()}}
+			write := &Operation{rank: rank, Request: Request{
+				Kind: KindHandoff, Company: holder, Key: r.data.formatContainer(rank), Receiver: receiver, Time: time.Now().Unix(),
+			}}
 			if holder == NoCompany {
 				write.Kind, write.Company = KindRegister, receiver
 			}

@@ -49,7 +49,10 @@ type stateKey struct {
 }
 
 func newMemoryTarget() *memoryTarget {
-	return &memoryTarget{chains: map[int][]memoryEntry{}, current: map[stateKey]Result{}, previous: map[stateKey]Result{}, resultByID: map[string]Result{}}
+	return &memoryTarget{
+		chains: map[int][]memoryEntry{}, current: map[stateKey]Result{}, previous: map[stateKey]Result{},
+		resultByID: map[string]Result{},
+	}
 }
 
 func (m *memoryTarget) Send(operation *Operation) {
@@ -65,7 +68,8 @@ func (m *memoryTarget) Send(operation *Operation) {
 		m.execute(&request)
 		result = Result{Status: StatusUnknown, Reason: "timeout"}
 	default:
-		if result = (Result{Status: StatusRefused, Reason: "overloaded"}); m.defect == defectWriteRefused && operation.Kind == KindPut {
+		if result = (Result{Status: StatusRefused, Reason: "overloaded"}); m.defect == defectWriteRefused &&
+			operation.Kind == KindPut {
 			m.execute(&request)
 		}
 	}
@@ -85,7 +89,9 @@ func (m *memoryTarget) execute(request *Request) Result {
 	if result, isRetry := m.resultByID[request.ID]; isRetry && request.ID != "" && m.defect != defectNoDeduplication {
 		return result
 	}
-	result := Result{Status: StatusOK, Index: uint64(len(m.chains[key.chain]) + 1), Version: state.Version + 1, Holder: request.Receiver}
+	result := Result{
+		Status: StatusOK, Index: uint64(len(m.chains[key.chain]) + 1), Version: state.Version + 1, Holder: request.Receiver,
+	}
 	switch {
 	case request.IsConditional() && request.ExpectedVersion != state.Version && m.defect != defectIgnoreCondition,
 		request.ExpectsAbsent && m.defect == defectRejectCreation,
@@ -120,7 +126,9 @@ func (m *memoryTarget) read(request *Request, key stateKey) Result {
 	return result
 }
 
-func (m *memoryTarget) ScanChain(_ context.Context, company int, isShared bool, afterIndex, _ uint64, visit func(*Request, Result)) error {
+func (m *memoryTarget) ScanChain(
+	_ context.Context, company int, isShared bool, afterIndex, _ uint64, visit func(*Request, Result),
+) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	entries := m.chains[company]

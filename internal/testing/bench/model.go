@@ -113,7 +113,8 @@ func (m *recordModel) finishPut(put *Operation) {
 	result := &put.result
 	if put.isStale {
 		if result.Status == StatusOK {
-			m.violations.addViolation("%s: put of %s committed with the outdated expected version %d", m.company, put.Key, put.ExpectedVersion)
+			m.violations.addViolation("%s: put of %s committed with the outdated expected version %d", m.company, put.Key,
+				put.ExpectedVersion)
 		}
 		return
 	}
@@ -128,7 +129,8 @@ func (m *recordModel) finishPut(put *Operation) {
 	}
 	switch {
 	case result.Status == StatusOK && result.Version <= put.minimumVersion:
-		m.violations.addViolation("%s: put of %s got version %d after version %d was acknowledged", m.company, put.Key, result.Version, put.minimumVersion)
+		m.violations.addViolation("%s: put of %s got version %d after version %d was acknowledged", m.company, put.Key,
+			result.Version, put.minimumVersion)
 	case result.Status == StatusOK:
 		record.version = max(record.version, result.Version)
 	case result.Status == StatusRejected && (!put.IsConditional() || record.writeCount == put.writeCount):
@@ -215,9 +217,12 @@ func (m *containerModel) finishHandoffs(handoffs ...*Operation) {
 	switch {
 	case countByStatus[StatusOK] > 1:
 		m.violations.addViolation("%s: two rival handoffs of %s both committed", sender, winner.Key)
-	case result.Status == StatusOK && (result.Version != container.version+1 || result.Holder != winner.Receiver || result.Index <= container.lastIndex):
-		m.violations.addViolation("%s: handoff of %s gave version %d and holder %s at index %d, expected version %d and holder %s after index %d",
-			sender, winner.Key, result.Version, m.getName(result.Holder), result.Index, container.version+1, m.getName(winner.Receiver), container.lastIndex)
+	case result.Status == StatusOK &&
+		(result.Version != container.version+1 || result.Holder != winner.Receiver || result.Index <= container.lastIndex):
+		m.violations.addViolation("%s: handoff of %s gave version %d and holder %s at index %d, expected version %d and "+
+			"holder %s after index %d",
+			sender, winner.Key, result.Version, m.getName(result.Holder), result.Index, container.version+1,
+			m.getName(winner.Receiver), container.lastIndex)
 	case countByStatus[StatusUnknown] > 0:
 	case result.Status == StatusRejected:
 		m.violations.addViolation("%s: handoff of %s, which it holds, was rejected: %s", sender, winner.Key, result.Reason)
@@ -259,12 +264,15 @@ func (m *containerModel) finishRead(read *Operation) {
 	holder := int8(result.Holder)
 	switch age := int64(container.version) - int64(result.Version); {
 	case age < 0:
-		isCorrect = isCorrect && age == -1 && holder != NoCompany && (holder == container.receivers[0] || holder == container.receivers[1])
+		isCorrect = isCorrect && age == -1 && holder != NoCompany &&
+			(holder == container.receivers[0] || holder == container.receivers[1])
 	case age < holderHistoryLength:
 		isCorrect = isCorrect && holder == container.holders[age] && holder != NoCompany
 	}
 	if !isCorrect {
-		m.violations.addViolation("%s: read of %s gave version %d and holder %s, expected at least version %d; the last acknowledged is version %d with holder %s %s",
-			m.companies[read.Company], read.Key, result.Version, m.getName(result.Holder), read.minimumVersion, container.version, m.getName(int(container.holders[0])), result.Reason)
+		m.violations.addViolation("%s: read of %s gave version %d and holder %s, expected at least version %d; the last "+
+			"acknowledged is version %d with holder %s %s",
+			m.companies[read.Company], read.Key, result.Version, m.getName(result.Holder), read.minimumVersion,
+			container.version, m.getName(int(container.holders[0])), result.Reason)
 	}
 }

@@ -40,7 +40,8 @@ func PrepareProcess() {
 // adjustRuntime prepares the process for a run, until restore is called.
 func adjustRuntime(rate float64, duration time.Duration, connectionCount int) (restore func()) {
 	restoreCollector := fixHeapSize(rate, duration, connectionCount)
-	restoreProcessors := limitProcessors(minProcessorCount + int(rate/ratePerProcessor) + connectionCount/connectionsPerProcessor)
+	restoreProcessors := limitProcessors(minProcessorCount + int(rate/ratePerProcessor) +
+		connectionCount/connectionsPerProcessor)
 	return func() {
 		restoreProcessors()
 		restoreCollector()

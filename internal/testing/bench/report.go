@@ -97,7 +97,10 @@ func roundFigure(value float64) float64 { return math.Round(value*1000) / 1000 }
 func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
 
 func summarizeLatency(h histogram) Latency {
-	return Latency{Count: h.getCount(), P50Ms: h.getPercentileMs(50), P99Ms: h.getPercentileMs(99), P999Ms: h.getPercentileMs(99.9), MaxMs: h.getPercentileMs(100)}
+	return Latency{
+		Count: h.getCount(), P50Ms: h.getPercentileMs(50), P99Ms: h.getPercentileMs(99), P999Ms: h.getPercentileMs(99.9),
+		MaxMs: h.getPercentileMs(100),
+	}
 }
 
 func buildReport(config *Config, rate float64, duration time.Duration, companies []*companyStatistics) *Report {
@@ -118,7 +121,8 @@ func buildReport(config *Config, rate float64, duration time.Duration, companies
 			}
 		}
 	}
-	report.CommittedPerSecond, report.PrivateP99Ms, report.SharedP99Ms = total.CommittedPerSecond, total.PrivateP99Ms, total.SharedP99Ms
+	report.CommittedPerSecond, report.PrivateP99Ms, report.SharedP99Ms = total.CommittedPerSecond, total.PrivateP99Ms,
+		total.SharedP99Ms
 	report.Private, report.Shared = summarizeLatency(totals[seriesPrivate]), summarizeLatency(totals[seriesShared])
 	report.Read, report.Burst = summarizeLatency(totals[seriesRead]), summarizeLatency(totals[seriesBurst])
 	report.OfferedPerSecond = roundFigure(float64(report.Private.Count+report.Shared.Count) / duration.Seconds())
@@ -149,8 +153,12 @@ func (r *Report) addCompany(s *companyStatistics, duration time.Duration) Compan
 		r.Windows[index].include(count/length.Seconds(), privateP99Ms, sharedP99Ms)
 		company.include(count/duration.Seconds(), privateP99Ms, sharedP99Ms)
 	}
-	r.RefusedCount, r.UnknownCount, r.FirstFailure = r.RefusedCount+s.refusedCount, r.UnknownCount+s.unknownCount, cmp.Or(r.FirstFailure, s.firstFailure)
-	r.Pauses = Pauses{max(r.LongestPrivatePauseMs, company.LongestPrivatePauseMs), max(r.LongestSharedPauseMs, company.LongestSharedPauseMs)}
+	r.RefusedCount, r.UnknownCount, r.FirstFailure = r.RefusedCount+s.refusedCount, r.UnknownCount+s.unknownCount,
+		cmp.Or(r.FirstFailure, s.firstFailure)
+	r.Pauses = Pauses{
+		max(r.LongestPrivatePauseMs, company.LongestPrivatePauseMs),
+		max(r.LongestSharedPauseMs, company.LongestSharedPauseMs),
+	}
 	r.Companies = append(r.Companies, company)
 	return company
 }
@@ -171,24 +179,32 @@ func (r *Report) setUsage(start, end usageSample) {
 
 // WriteText prints the report for a person. Tabs separate columns.
 func (r *Report) WriteText(output io.Writer) {
-	fmt.Fprintf(output, "Committed\t%.0f writes/s of %.0f offered, over %.0f s\n", r.CommittedPerSecond, r.OfferedPerSecond, r.DurationSeconds)
-	writeLatency(output, "Private", r.Private, fmt.Sprintf("; worst company and window p99 %.1f ms; longest pause %.0f ms", r.PrivateP99Ms, r.LongestPrivatePauseMs))
-	writeLatency(output, "Handoffs", r.Shared, fmt.Sprintf("; worst company and window p99 %.1f ms; longest pause %.0f ms", r.SharedP99Ms, r.LongestSharedPauseMs))
+	fmt.Fprintf(output, "Committed\t%.0f writes/s of %.0f offered, over %.0f s\n", r.CommittedPerSecond,
+		r.OfferedPerSecond, r.DurationSeconds)
+	writeLatency(output, "Private", r.Private,
+		fmt.Sprintf("; worst company and window p99 %.1f ms; longest pause %.0f ms", r.PrivateP99Ms, r.LongestPrivatePauseMs))
+	writeLatency(output, "Handoffs", r.Shared,
+		fmt.Sprintf("; worst company and window p99 %.1f ms; longest pause %.0f ms", r.SharedP99Ms, r.LongestSharedPauseMs))
 	writeLatency(output, "Reads", r.Read, "")
 	writeLatency(output, "Bursts", r.Burst, "")
 	if r.NodeCPUCores != nil {
-		fmt.Fprintf(output, "Nodes\t%.1f cores in all; the largest holds %d MiB\n", *r.NodeCPUCores, *r.NodeMemoryMaxBytes>>20)
+		fmt.Fprintf(output, "Nodes\t%.1f cores in all; the largest holds %d MiB\n", *r.NodeCPUCores,
+			*r.NodeMemoryMaxBytes>>20)
 	}
-	fmt.Fprintf(output, "Generator\t%.1f cores; lag p99 %.1f ms; seed %d\n", r.GeneratorCPUCores, r.GeneratorLagP99Ms, r.Config.Seed)
+	fmt.Fprintf(output, "Generator\t%.1f cores; lag p99 %.1f ms; seed %d\n", r.GeneratorCPUCores, r.GeneratorLagP99Ms,
+		r.Config.Seed)
 	if r.FirstFailure != "" {
-		fmt.Fprintf(output, "Failures\t%d refused, %d with an unknown outcome; the first: %s\n", r.RefusedCount, r.UnknownCount, r.FirstFailure)
+		fmt.Fprintf(output, "Failures\t%d refused, %d with an unknown outcome; the first: %s\n", r.RefusedCount,
+			r.UnknownCount, r.FirstFailure)
 	}
 	verdict := "missed"
 	if r.IsWithinLimits {
 		verdict = "met"
 	}
-	fmt.Fprintf(output, "Limits\t%s (p99 of %s private, %s for handoffs)\n", verdict, r.Config.PrivateLimit, r.Config.SharedLimit)
-	fmt.Fprintf(output, "Violations\t%d; every answer checked, and %d entries read back from the ledgers\n", r.ViolationCount, r.VerifiedEntryCount)
+	fmt.Fprintf(output, "Limits\t%s (p99 of %s private, %s for handoffs)\n", verdict, r.Config.PrivateLimit,
+		r.Config.SharedLimit)
+	fmt.Fprintf(output, "Violations\t%d; every answer checked, and %d entries read back from the ledgers\n",
+		r.ViolationCount, r.VerifiedEntryCount)
 	for _, violation := range r.Violations {
 		fmt.Fprintf(output, "\t%s\n", violation)
 	}
@@ -196,13 +212,15 @@ func (r *Report) WriteText(output io.Writer) {
 
 func writeLatency(output io.Writer, name string, latency Latency, suffix string) {
 	if latency.Count > 0 {
-		fmt.Fprintf(output, "%s\tp50 %.1f ms, p99 %.1f ms, max %.0f ms%s\n", name, latency.P50Ms, latency.P99Ms, latency.MaxMs, suffix)
+		fmt.Fprintf(output, "%s\tp50 %.1f ms, p99 %.1f ms, max %.0f ms%s\n", name, latency.P50Ms, latency.P99Ms,
+			latency.MaxMs, suffix)
 	}
 }
 
 // String returns one line for a terminal.
 func (p Progress) String() string {
-	line := fmt.Sprintf("%4.0f s  %8.0f writes/s   p99: private %6.1f ms, handoff %6.1f ms", p.Elapsed.Seconds(), p.CommittedPerSecond, p.PrivateP99Ms, p.SharedP99Ms)
+	line := fmt.Sprintf("%4.0f s  %8.0f writes/s   p99: private %6.1f ms, handoff %6.1f ms", p.Elapsed.Seconds(),
+		p.CommittedPerSecond, p.PrivateP99Ms, p.SharedP99Ms)
 	if p.FailedCount > 0 {
 		line += fmt.Sprintf("   %d failed so far", p.FailedCount)
 	}

@@ -62,8 +62,9 @@ func NewRunner(config Config, target Target) (*Runner, error) {
 	r := &Runner{
 		config: config, target: target, senders: config.listSenders(),
 		shares: make([]float64, companyCount), receiverWeights: make([]float64, companyCount),
-		keyRanks: newZipf(config.KeyCount, config.KeySkew), containerRanks: newZipf(config.ContainerCount, config.ContainerSkew),
-		records: make([]*recordModel, companyCount), privateLogs: make([]*writeLog, companyCount),
+		keyRanks:       newZipf(config.KeyCount, config.KeySkew),
+		containerRanks: newZipf(config.ContainerCount, config.ContainerSkew),
+		records:        make([]*recordModel, companyCount), privateLogs: make([]*writeLog, companyCount),
 	}
 	r.agedKeys = make([]agedKeys, companyCount)
 	r.data = newDataset(&r.config)
@@ -126,7 +127,9 @@ func (r *Runner) Run(ctx context.Context, rate float64, duration time.Duration) 
 }
 
 // waitUntil reports progress at each whole second after startTime, until endTime or the end of ctx.
-func (r *Runner) waitUntil(ctx context.Context, startTime time.Time, endTime time.Duration, statistics []*companyStatistics) {
+func (r *Runner) waitUntil(
+	ctx context.Context, startTime time.Time, endTime time.Duration, statistics []*companyStatistics,
+) {
 	for elapsed := time.Since(startTime); elapsed < endTime; elapsed = time.Since(startTime) {
 		nextTime := min(elapsed.Truncate(time.Second)+time.Second, endTime)
 		select {

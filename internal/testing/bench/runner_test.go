@@ -168,7 +168,8 @@ func (s *stallingTarget) Send(operation *Operation) {
 func TestStallOfTheSmallestCompanyShowsInItsWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now().Add(15 * time.Second)
-		runner, _ := loadRunner(t, newTestConfig(), &stallingTarget{newMemoryTarget(), start, start.Add(500 * time.Millisecond)})
+		runner, _ := loadRunner(t, newTestConfig(),
+			&stallingTarget{newMemoryTarget(), start, start.Add(500 * time.Millisecond)})
 		report, err := runner.Run(t.Context(), 2200, 30*time.Second)
 		require.NoError(t, err)
 		require.Empty(t, report.Violations)
@@ -203,7 +204,9 @@ func TestSearchConfirmsTheHighestSustainedRate(t *testing.T) {
 		require.LessOrEqual(t, search.Capacity, capacity)
 		require.Greater(t, search.Capacity, 0.9*capacity)
 	}
-	search, err := SearchCapacity(options, func(float64, time.Duration, bool) (*Report, error) { return &Report{ViolationCount: 1}, nil })
+	search, err := SearchCapacity(options, func(float64, time.Duration, bool) (*Report, error) {
+		return &Report{ViolationCount: 1}, nil
+	})
 	require.NoError(t, err)
 	require.Zero(t, search.Capacity)
 	require.Len(t, search.Steps, 1)

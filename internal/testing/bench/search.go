@@ -43,8 +43,11 @@ type SearchReport struct {
 // or halves the rate until it has bracketed that rate, bisects with short runs, and
 // confirms with a full one. After a failed confirmation it lowers the rate in
 // growing steps. A violation ends the search.
-func SearchCapacity(options SearchOptions, run func(rate float64, duration time.Duration, isConfirmation bool) (*Report, error)) (*SearchReport, error) {
-	if err := errors.Join(checkRange("start rate", options.StartRate, 1, MaxRate), checkRange("precision", options.Precision, 0.001, 0.5)); err != nil {
+func SearchCapacity(
+	options SearchOptions, run func(rate float64, duration time.Duration, isConfirmation bool) (*Report, error),
+) (*SearchReport, error) {
+	if err := errors.Join(checkRange("start rate", options.StartRate, 1, MaxRate),
+		checkRange("precision", options.Precision, 0.001, 0.5)); err != nil {
 		return nil, err
 	}
 	search := &SearchReport{}
@@ -89,7 +92,8 @@ func SearchCapacity(options SearchOptions, run func(rate float64, duration time.
 func (s *SearchReport) WriteText(output io.Writer) {
 	fmt.Fprintln(output, "RATE\tSECONDS\tCOMMITTED/S\tPRIVATE P99 MS\tHANDOFF P99 MS\tWITHIN LIMITS")
 	for _, step := range s.Steps {
-		fmt.Fprintf(output, "%.0f\t%.0f\t%.0f\t%.1f\t%.1f\t%t\n", step.Rate, step.DurationSeconds, step.CommittedPerSecond, step.PrivateP99Ms, step.SharedP99Ms, step.IsWithinLimits)
+		fmt.Fprintf(output, "%.0f\t%.0f\t%.0f\t%.1f\t%.1f\t%t\n", step.Rate, step.DurationSeconds, step.CommittedPerSecond,
+			step.PrivateP99Ms, step.SharedP99Ms, step.IsWithinLimits)
 	}
 	fmt.Fprintln(output)
 	s.Report.WriteText(output)

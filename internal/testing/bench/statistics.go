@@ -123,7 +123,8 @@ type companyStatistics struct {
 func newCompanyStatistics(name string, config *Config, duration time.Duration) *companyStatistics {
 	windowCount := (duration + config.Window - 1) / config.Window
 	s := &companyStatistics{
-		name: name, startTime: config.Warmup, endTime: config.Warmup + duration, window: config.Window, committedCounts: make([]int64, windowCount),
+		name: name, startTime: config.Warmup, endTime: config.Warmup + duration, window: config.Window,
+		committedCounts: make([]int64, windowCount),
 	}
 	for index := range s.series {
 		s.series[index].windows = make([]histogram, windowCount)
@@ -184,6 +185,7 @@ func takeProgress(now time.Duration, companies []*companyStatistics) Progress {
 			recent[index].merge(taken[index])
 		}
 	}
-	progress.PrivateP99Ms, progress.SharedP99Ms = recent[seriesPrivate].getPercentileMs(99), recent[seriesShared].getPercentileMs(99)
+	progress.PrivateP99Ms, progress.SharedP99Ms = recent[seriesPrivate].getPercentileMs(99),
+		recent[seriesShared].getPercentileMs(99)
 	return progress
 }

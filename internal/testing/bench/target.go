@@ -22,7 +22,8 @@ type Scanner interface {
 	// ScanChain visits, in order, the puts of company's private chain or the
 	// handoffs of its copy of the shared chain, from after afterIndex through at
 	// least minimumIndex. visit does not retain its arguments.
-	ScanChain(ctx context.Context, company int, isShared bool, afterIndex, minimumIndex uint64, visit func(*Request, Result)) error
+	ScanChain(ctx context.Context, company int, isShared bool, afterIndex, minimumIndex uint64,
+		visit func(*Request, Result)) error
 }
 
 // Kind selects what a Request does.

@@ -169,45 +169,47 @@ func (r *Runner) verifyChain(ctx context.Context, scanner Scanner, company int, 
 	}
 	name, foundCount, unknownCounts := r.config.Companies[company], 0, maps.Clone(log.unknownCounts)
 	versions := scannedVersions{recent: map[uint64]uint64{}}
-	err := scanner.ScanChain(ctx, company, log == r.sharedLog, log.minIndex-1, log.maxIndex, func(write *Request, result Result) {
-		if !r.data.isInNamespace(write) {
-			return
-		}
-		requestHash, expected := hashRequest(write), log.fingerprints.getValue(result.Index)
-		if expected != 0 {
-			foundCount++
-			hasOtherSeal := !write.IsSealConfidential && write.Seal != log.seals.getValue(result.Index)
-			if hasOtherSeal || expected != computeFingerprint(requestHash, &result) {
-				r.violations.addViolation(
-					"%s: %s:%d, a write of %s, differs from the write and outcome acknowledged there",
-					name, log.chain, result.Index, write.Key)
+	err := scanner.ScanChain(ctx, company, log == r.sharedLog, log.minIndex-1, log.maxIndex,
+		func(write *Request, result Result) {
+			if !r.data.isInNamespace(write) {
+				return
 			}
-		} else {
-			unknownCounts[requestHash]--
-			hasOtherSeal := !write.IsSealConfidential && !log.unknownSeals[requestHash+uint64(write.Seal)]
-			if hasOtherSeal || unknownCounts[requestHash] < 0 {
-				r.violations.addViolation("%s: %s:%d is a write of %s that was refused, repeated or never sent",
-					name, log.chain, result.Index, write.Key)
+			requestHash, expected := hashRequest(write), log.fingerprints.getValue(result.Index)
+			if expected != 0 {
+				foundCount++
+				hasOtherSeal := !write.IsSealConfidential && write.Seal != log.seals.getValue(result.Index)
+				if hasOtherSeal || expected != computeFingerprint(requestHash, &result) {
+					r.violations.addViolation(
+						"%s: %s:%d, a write of %s, differs from the write and outcome acknowledged there",
+						name, log.chain, result.Index, write.Key)
+				}
+			} else {
+				unknownCounts[requestHash]--
+				hasOtherSeal := !write.IsSealConfidential && !log.unknownSeals[requestHash+uint64(write.Seal)]
+				if hasOtherSeal || unknownCounts[requestHash] < 0 {
+					r.violations.addViolation("%s: %s:%d is a write of %s that was refused, repeated or never sent",
+						name, log.chain, result.Index, write.Key)
+				}
 			}
-		}
-		keyHash := maphash.String(hashSeed, write.Key)
-		version, isKnown := versions.getVersion(keyHash)
-		// The key of this run's creation is new, so only a write earlier in the scan can have overtaken it.
-		isNewKey := write.ExpectsAbsent && expected != 0 && !versions.hasForgotten
-		isCheckable := write.IsConditional() && (isKnown || isNewKey)
-		if isCheckable && (version == write.ExpectedVersion) != (result.Status == StatusOK) {
-			r.violations.addViolation("%s: %s:%d has the wrong outcome: %s had version %d, expected %d",
-				name, log.chain, result.Index, write.Key, version, write.ExpectedVersion)
-		}
-		if result.Status == StatusOK {
-			versions.setVersion(keyHash, result.Version)
-		}
-	})
+			keyHash := maphash.String(hashSeed, write.Key)
+			version, isKnown := versions.getVersion(keyHash)
+			// The key of this run's creation is new, so only a write earlier in the scan can have overtaken it.
+			isNewKey := write.ExpectsAbsent && expected != 0 && !versions.hasForgotten
+			isCheckable := write.IsConditional() && (isKnown || isNewKey)
+			if isCheckable && (version == write.ExpectedVersion) != (result.Status == StatusOK) {
+				r.violations.addViolation("%s: %s:%d has the wrong outcome: %s had version %d, expected %d",
+					name, log.chain, result.Index, write.Key, version, write.ExpectedVersion)
+			}
+			if result.Status == StatusOK {
+				versions.setVersion(keyHash, result.Version)
+			}
+		})
 	if err != nil {
 		return fmt.Errorf("read the chain %s from %s: %w", log.chain, name, err)
 	}
 	if foundCount < log.count {
-		r.violations.addViolation("%s: the chain %s lacks %d of %d acknowledged writes", name, log.chain, log.count-foundCount, log.count)
+		r.violations.addViolation("%s: the chain %s lacks %d of %d acknowledged writes", name, log.chain,
+			log.count-foundCount, log.count)
 	}
 	return nil
 }
@@ -226,7 +228,10 @@ func (r *Runner) verifyState(ctx context.Context) error {
 			records, log := r.records[company].records, r.privateLogs[company]
 			for rank := 0; rank < len(records); rank += 1 + rank*16/maxSampledRecordCount {
 				if record := records[rank]; record.pendingCount == 0 && log.fingerprints.getValue(record.version) != 0 {
-					read := &Operation{minimumVersion: record.version, Request: Request{Kind: KindReadRecord, Company: company, Key: r.data.formatKey(record.serial)}}
+					read := &Operation{
+						minimumVersion: record.version,
+						Request:        Request{Kind: KindReadRecord, Company: company, Key: r.data.formatKey(record.serial)},
+					}
 					if !yield(read) {
 						return
 					}

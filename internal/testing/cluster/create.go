@@ -111,7 +111,8 @@ func (c *Cluster) foundConsortium(ctx context.Context, names []string) error {
 	}
 	if err := runForEach(names, func(name string) error {
 		index := slices.Index(names, name)
-		return c.createCompany(name, c.Spec.LocalEngines[index%len(c.Spec.LocalEngines)], firstPort+index*companyPortCount, names)
+		return c.createCompany(name, c.Spec.LocalEngines[index%len(c.Spec.LocalEngines)],
+			firstPort+index*companyPortCount, names)
 	}); err != nil {
 		return err
 	}
@@ -119,7 +120,9 @@ func (c *Cluster) foundConsortium(ctx context.Context, names []string) error {
 		return err
 	}
 	// The executable assembles the genesis file and bootstraps the nodes, because only it knows its engines.
-	arguments := []string{"genesis", "create", "--name", "sandbox", "--global-engine", c.Spec.GlobalEngine, "--output", c.GetGenesisFile()}
+	arguments := []string{
+		"genesis", "create", "--name", "sandbox", "--global-engine", c.Spec.GlobalEngine, "--output", c.GetGenesisFile(),
+	}
 	arguments = append(arguments, "--link-mbit-per-second", sandboxLinkMbitPerSecond, "--quota", sandboxQuota)
 	if c.Spec.RuleVersion != 0 {
 		arguments = append(arguments, "--rule-version", fmt.Sprint(c.Spec.RuleVersion))
@@ -130,7 +133,9 @@ func (c *Cluster) foundConsortium(ctx context.Context, names []string) error {
 	if _, err := c.RunCommand(ctx, arguments...); err != nil {
 		return err
 	}
-	if err := runForEach(c.Companies, func(company *Company) error { return c.bootstrapCompany(ctx, company) }); err != nil {
+	if err := runForEach(c.Companies, func(company *Company) error {
+		return c.bootstrapCompany(ctx, company)
+	}); err != nil {
 		return err
 	}
 	return c.writeManifest()
@@ -138,12 +143,17 @@ func (c *Cluster) foundConsortium(ctx context.Context, names []string) error {
 
 // createCompany generates a company directory with standing agreements to accept containers from partners.
 func (c *Cluster) createCompany(name, localEngine string, firstPort int, partners []string) error {
-	settings := founding.Settings{Name: name, LocalEngine: localEngine, MinCommitInterval: config.Duration(c.Spec.MinCommitInterval)}
+	settings := founding.Settings{
+		Name: name, LocalEngine: localEngine, MinCommitInterval: config.Duration(c.Spec.MinCommitInterval),
+	}
 	settings.CacheSize = c.Spec.CacheSize
 	for index := range c.Spec.NodeCount {
-		settings.Nodes = append(settings.Nodes, founding.Node{Name: formatNodeName(name, index+1), Host: loopbackHost, Port: firstPort + index*founding.PortCount})
+		settings.Nodes = append(settings.Nodes,
+			founding.Node{Name: formatNodeName(name, index+1), Host: loopbackHost, Port: firstPort + index*founding.PortCount})
 	}
-	terms := consortium.Member{AcceptsFrom: slices.DeleteFunc(slices.Clone(partners), func(other string) bool { return other == name })}
+	terms := consortium.Member{AcceptsFrom: slices.DeleteFunc(slices.Clone(partners), func(other string) bool {
+		return other == name
+	})}
 	if strings.HasPrefix(name, "customs") {
 		terms.Roles = []string{consortium.RoleCustoms}
 	}

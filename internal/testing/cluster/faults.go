@@ -133,7 +133,9 @@ func (c *Cluster) updateEachPair(ctx context.Context, first, second []*Node, upd
 	})
 }
 
-func (c *Cluster) updateBothSides(ctx context.Context, first, second []*Node, update func(state *fault.State, others []*Node, isFirst bool)) error {
+func (c *Cluster) updateBothSides(
+	ctx context.Context, first, second []*Node, update func(state *fault.State, others []*Node, isFirst bool),
+) error {
 	if len(first) == 0 || len(second) == 0 || len(subtractNodes(first, second)) != len(first) {
 		return errors.New("the two sides of a partition must be non-empty and have no node in common")
 	}
@@ -213,7 +215,9 @@ func (c *Cluster) RestoreDisk(ctx context.Context, nodes ...*Node) error {
 	if err := c.Kill(ctx, nodes...); err != nil {
 		return err
 	}
-	return runForEach(nodes, func(node *Node) error { return replaceDirectory(node.DataDirectory, node.getCopyDirectory()) })
+	return runForEach(nodes, func(node *Node) error {
+		return replaceDirectory(node.DataDirectory, node.getCopyDirectory())
+	})
 }
 
 func replaceDirectory(destination, source string) error {

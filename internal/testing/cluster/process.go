@@ -138,7 +138,8 @@ func (c *Cluster) startProcess(ctx context.Context, node *Node) error {
 		}
 		command.Stdin, command.Args = pipe[0], append(command.Args, "--exit-on-stdin-close")
 	}
-	if err := tuning.StartColocated(command, slices.Index(c.ListNodes(), node), cpusPerThread*c.getThreadCount()); err != nil {
+	if err := tuning.StartColocated(command, slices.Index(c.ListNodes(), node),
+		cpusPerThread*c.getThreadCount()); err != nil {
 		return fmt.Errorf("start node %s: %w", node.Name, err)
 	}
 	exitResult := make(chan error, 1)

@@ -55,7 +55,10 @@ func getStatuses(ctx context.Context, nodes []*Node) []NodeStatus {
 
 // GetStatus asks the node for its state.
 func (n *Node) GetStatus(ctx context.Context) NodeStatus {
-	status := NodeStatus{Company: n.Company.Name, Name: n.Name, PID: n.GetPID(), Role: RoleDown, DataDirectory: n.DataDirectory, HTTPURL: n.HTTPURL}
+	status := NodeStatus{
+		Company: n.Company.Name, Name: n.Name, PID: n.GetPID(), Role: RoleDown, DataDirectory: n.DataDirectory,
+		HTTPURL: n.HTTPURL,
+	}
 	if status.PID == 0 {
 		return status
 	}

@@ -51,7 +51,8 @@ func Run(ctx context.Context, options Options, output io.Writer) (report *bench.
 	if err := config.CheckLoad(options.Rate, options.Duration); err != nil {
 		return nil, err
 	}
-	fmt.Fprintf(output, "1. Starting %d companies with %d nodes each: one process a node, with TLS, signatures and synced disks\n",
+	fmt.Fprintf(output,
+		"1. Starting %d companies with %d nodes each: one process a node, with TLS, signatures and synced disks\n",
 		options.Spec.CompanyCount, options.Spec.NodeCount)
 	startTime := time.Now()
 	temporary, err := ledgerbench.StartTemporaryCluster(ctx, options.Spec)
@@ -62,15 +63,20 @@ func Run(ctx context.Context, options Options, output io.Writer) (report *bench.
 		fmt.Fprintf(output, "\nStopping the nodes and deleting %s\n\n", temporary.Directory)
 		err = errors.Join(err, temporary.Delete())
 	}()
-	fmt.Fprintf(output, "   %d nodes serve after %.1f s: %s\n", len(temporary.ListNodes()), time.Since(startTime).Seconds(), strings.Join(temporary.ListCompanyNames(), ", "))
+	fmt.Fprintf(output, "   %d nodes serve after %.1f s: %s\n", len(temporary.ListNodes()),
+		time.Since(startTime).Seconds(), strings.Join(temporary.ListCompanyNames(), ", "))
 	if err := runWalkthrough(ctx, temporary, output); err != nil {
 		return nil, err
 	}
-	fmt.Fprintf(output, "\n4. The mixed load on %d cores: 10 private writes to 1 handoff, with retries, conditions and races\n", runtime.GOMAXPROCS(0))
+	fmt.Fprintf(output,
+		"\n4. The mixed load on %d cores: 10 private writes to 1 handoff, with retries, conditions and races\n",
+		runtime.GOMAXPROCS(0))
 	if runtime.GOMAXPROCS(0) < fullRateCoreCount {
-		fmt.Fprintf(output, "   %d nodes share these cores, so waiting for a core may exceed the latency limits.\n", len(temporary.ListNodes()))
+		fmt.Fprintf(output, "   %d nodes share these cores, so waiting for a core may exceed the latency limits.\n",
+			len(temporary.ListNodes()))
 	}
-	session, err := ledgerbench.Open(ctx, ledgerbench.Options{Config: config, Cluster: temporary, Log: indentingWriter{output}})
+	session, err := ledgerbench.Open(ctx,
+		ledgerbench.Options{Config: config, Cluster: temporary, Log: indentingWriter{output}})
 	if err != nil {
 		return nil, err
 	}

@@ -57,7 +57,9 @@ func runWalkthrough(ctx context.Context, localCluster *cluster.Cluster, output i
 }
 
 // submit sends one transaction, requires the rejection expectedCode or else a commit, and prints a line.
-func (w *walkthrough) submit(ctx context.Context, company, description string, transaction *nerovav1.Transaction, expectedCode string) error {
+func (w *walkthrough) submit(
+	ctx context.Context, company, description string, transaction *nerovav1.Transaction, expectedCode string,
+) error {
 	startTime := time.Now()
 	response, err := w.clients[company].Submit(ctx, transaction)
 	if err != nil {
@@ -65,12 +67,14 @@ func (w *walkthrough) submit(ctx context.Context, company, description string, t
 	}
 	result := response.Results[0]
 	if result.Code != expectedCode {
-		return fmt.Errorf("%s %s: got the rejection code %q, expected %q: %s", company, description, result.Code, expectedCode, result.Reason)
+		return fmt.Errorf("%s %s: got the rejection code %q, expected %q: %s", company, description, result.Code,
+			expectedCode, result.Reason)
 	}
 	if transaction.IsShared() {
 		w.sharedPosition = result.Position
 	}
-	fmt.Fprintf(w.output, "   %-9s %-38s %-9s %-12s %4d ms\n", company, description, result.Status, result.Position, time.Since(startTime).Milliseconds())
+	fmt.Fprintf(w.output, "   %-9s %-38s %-9s %-12s %4d ms\n", company, description, result.Status, result.Position,
+		time.Since(startTime).Milliseconds())
 	if result.Reason != "" {
 		fmt.Fprintf(w.output, "             (%s)\n", result.Reason)
 	}
@@ -79,7 +83,9 @@ func (w *walkthrough) submit(ctx context.Context, company, description string, t
 
 func (w *walkthrough) followContainer(ctx context.Context) error {
 	newHandoff := func(receiver, eventType string) *nerovav1.Transaction {
-		return client.Handoff(&client.Custody{Container: containerNumber, To: receiver, EventType: eventType, Location: "NLRTM", Seals: []string{"0048213"}})
+		return client.Handoff(&client.Custody{
+			Container: containerNumber, To: receiver, EventType: eventType, Location: "NLRTM", Seals: []string{"0048213"},
+		})
 	}
 	for _, step := range []struct {
 		company, description string
@@ -89,7 +95,10 @@ func (w *walkthrough) followContainer(ctx context.Context) error {
 		{carrier, "registers it", client.Register(&client.Custody{Container: containerNumber}), ""},
 		{carrier, "hands it to " + port, newHandoff(port, "DISC"), ""},
 		{carrier, "tries to hand it to " + otherCarrier + " too", newHandoff(otherCarrier, "DISC"), custody.CodeNotHolder},
-		{customs, "places a hold", client.Hold(&client.Custody{Container: containerNumber, Remark: "selected for a scan"}), ""},
+		{
+			customs, "places a hold",
+			client.Hold(&client.Custody{Container: containerNumber, Remark: "selected for a scan"}), "",
+		},
 		{port, "tries to hand it to " + otherCarrier, newHandoff(otherCarrier, "LOAD"), custody.CodeOnHold},
 		{customs, "lifts the hold", client.Release(&client.Custody{Container: containerNumber}), ""},
 		{port, "hands it to " + otherCarrier, newHandoff(otherCarrier, "LOAD"), ""},
@@ -100,16 +109,21 @@ func (w *walkthrough) followContainer(ctx context.Context) error {
 	}
 	expected := []string{"transferred", "released", "held", "transferred", "registered"}
 	for name, reader := range w.clients {
-		history, err := reader.GetHistory(ctx, &nerovav1.GetHistoryRequest{Container: containerNumber, MinimumPosition: w.sharedPosition})
+		history, err := reader.GetHistory(ctx,
+			&nerovav1.GetHistoryRequest{Container: containerNumber, MinimumPosition: w.sharedPosition})
 		if err != nil {
 			return fmt.Errorf("read the history from %s: %w", name, err)
 		}
-		isExpected := slices.EqualFunc(history.Entries, expected, func(entry *nerovav1.Entry, action string) bool { return entry.GetResult().GetAction() == action })
-		if !isExpected || history.Entries[0].Position != w.sharedPosition || history.Entries[0].Result.Holder != otherCarrier {
+		isExpected := slices.EqualFunc(history.Entries, expected, func(entry *nerovav1.Entry, action string) bool {
+			return entry.GetResult().GetAction() == action
+		})
+		if !isExpected || history.Entries[0].Position != w.sharedPosition ||
+			history.Entries[0].Result.Holder != otherCarrier {
 			return fmt.Errorf("%s shows the history %v, expected the actions %v", name, history.Entries, expected)
 		}
 	}
-	fmt.Fprintf(w.output, "   All %d companies show the same %d entries in its history, and %s as the holder.\n", len(w.clients), len(expected), otherCarrier)
+	fmt.Fprintf(w.output, "   All %d companies show the same %d entries in its history, and %s as the holder.\n",
+		len(w.clients), len(expected), otherCarrier)
 	return nil
 }
 
@@ -123,7 +137,8 @@ func (w *walkthrough) showPrivacy(ctx context.Context, companies []string) error
 		return err
 	}
 	for _, name := range companies {
-		record, err := w.clients[name].GetRecord(ctx, &nerovav1.GetRecordRequest{Key: bookingKey, MinimumPosition: w.sharedPosition})
+		record, err := w.clients[name].GetRecord(ctx,
+			&nerovav1.GetRecordRequest{Key: bookingKey, MinimumPosition: w.sharedPosition})
 		if err != nil && !errors.Is(err, client.ErrNotFound) {
 			return fmt.Errorf("read the booking from %s: %w", name, err)
 		}
@@ -132,11 +147,13 @@ func (w *walkthrough) showPrivacy(ctx context.Context, companies []string) error
 			return err
 		}
 		if isOwner := name == carrier; isOwner != isInLedger || isOwner != (string(record.GetValue()) == bookingValue) {
-			return fmt.Errorf("%s has the record %q, and a search of its ledger gives %t; expected the booking only at %s", name, record.GetValue(), isInLedger, carrier)
+			return fmt.Errorf("%s has the record %q, and a search of its ledger gives %t; expected the booking only at %s", name,
+				record.GetValue(), isInLedger, carrier)
 		}
 	}
 	fmt.Fprintf(w.output, "   %s reads back %s\n", carrier, bookingValue)
-	fmt.Fprintf(w.output, "   The other %d companies get \"not found\", and no entry of their ledgers contains %q.\n", len(companies)-1, shipperName)
+	fmt.Fprintf(w.output, "   The other %d companies get \"not found\", and no entry of their ledgers contains %q.\n",
+		len(companies)-1, shipperName)
 	return nil
 }
 
@@ -147,7 +164,9 @@ func (w *walkthrough) searchLedger(ctx context.Context, company string) (bool, e
 		if err != nil {
 			return false, fmt.Errorf("read the ledger of %s: %w", company, err)
 		}
-		isFound := slices.ContainsFunc(page.Entries, func(entry *nerovav1.Entry) bool { return bytes.Contains(entry.Raw, []byte(shipperName)) })
+		isFound := slices.ContainsFunc(page.Entries, func(entry *nerovav1.Entry) bool {
+			return bytes.Contains(entry.Raw, []byte(shipperName))
+		})
 		if isFound || page.AtEnd {
 			return isFound, nil
 		}

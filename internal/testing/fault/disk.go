@@ -42,7 +42,9 @@ func (f *faultFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	return f.wrapFile(f.FS.Create(name, category))
 }
 
-func (f *faultFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (f *faultFS) OpenReadWrite(
+	name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
+) (vfs.File, error) {
 	return f.wrapFile(f.FS.OpenReadWrite(name, category, options...))
 }
 

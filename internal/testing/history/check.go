@@ -91,7 +91,8 @@ func newChecker(history *History) *checker {
 		joined := c.requestByID[attempt.RequestID]
 		if joined == nil {
 			joined = &request{Operation: *attempt}
-			c.requests, c.requestByID[attempt.RequestID], c.requestByToken[attempt.Token] = append(c.requests, joined), joined, joined
+			c.requests, c.requestByID[attempt.RequestID], c.requestByToken[attempt.Token] = append(c.requests, joined),
+				joined, joined
 		}
 		if !joined.Status.isFinal() && attempt.Status != StatusRefused {
 			joined.Outcome, joined.End, joined.Node = attempt.Outcome, attempt.End, attempt.Node
@@ -104,7 +105,10 @@ func newChecker(history *History) *checker {
 // Check runs every check on history.
 func Check(history *History) *Report {
 	c := newChecker(history)
-	report := &Report{OperationCount: len(history.Operations), Seed: history.Header.Seed, AccusedCompanies: history.End.AccusedCompanies, Load: history.End.Load}
+	report := &Report{
+		OperationCount: len(history.Operations), Seed: history.Header.Seed, AccusedCompanies: history.End.AccusedCompanies,
+		Load: history.End.Load,
+	}
 	for _, injected := range history.Faults {
 		if len(injected.Nodes) > 0 {
 			report.FaultCount++
@@ -122,7 +126,8 @@ func Check(history *History) *Report {
 func (r *Report) CheckViolations() error {
 	for _, result := range r.Checks {
 		if result.ViolationCount > 0 {
-			return fmt.Errorf("%d violations; the first, of %s (%s): %s", r.ViolationCount, result.Name, result.Promises, cmp.Or(result.Examples...))
+			return fmt.Errorf("%d violations; the first, of %s (%s): %s", r.ViolationCount, result.Name, result.Promises,
+				cmp.Or(result.Examples...))
 		}
 	}
 	return nil

@@ -54,7 +54,8 @@ func (c *checker) checkReplication(result *CheckResult) {
 					absentCompanies = append(absentCompanies, read.Company)
 				}
 			}
-			result.require(len(absentCompanies) <= c.Header.FaultCount, "%s was acknowledged at %s, which %v had not committed", write, write.Position, absentCompanies)
+			result.require(len(absentCompanies) <= c.Header.FaultCount, "%s was acknowledged at %s, which %v had not committed",
+				write, write.Position, absentCompanies)
 		}
 	}
 }
@@ -93,7 +94,8 @@ func (c *checker) checkPrivacy(result *CheckResult) {
 		}
 	}
 	for _, held := range c.Ledgers {
-		result.require(len(held.LeakedPositions) == 0, "%s holds private data outside its owner's private chain, at %v", held.Node, held.LeakedPositions)
+		result.require(len(held.LeakedPositions) == 0, "%s holds private data outside its owner's private chain, at %v",
+			held.Node, held.LeakedPositions)
 	}
 }
 
@@ -102,16 +104,19 @@ func (c *checker) checkProgress(result *CheckResult) {
 	for _, injected := range c.Faults {
 		hasProgress := map[progressKey]bool{}
 		for _, attempt := range c.Operations {
-			if attempt.Kind.isWrite() && attempt.Status.isFinal() && attempt.Start >= injected.Start && attempt.End <= injected.End {
+			if attempt.Kind.isWrite() && attempt.Status.isFinal() && attempt.Start >= injected.Start &&
+				attempt.End <= injected.End {
 				hasProgress[progressKey{attempt.Company, attempt.Kind.isSharedWrite()}] = true
 			}
 		}
 		const format = "%s completed no %s write from %s to %s, under the fault %s of %v"
 		for _, company := range injected.PrivateCompanies {
-			result.require(hasProgress[progressKey{company, false}], format, company, "private", injected.Start, injected.End, injected.Name, injected.Nodes)
+			result.require(hasProgress[progressKey{company, false}], format, company, "private", injected.Start, injected.End,
+				injected.Name, injected.Nodes)
 		}
 		for _, company := range injected.SharedCompanies {
-			result.require(hasProgress[progressKey{company, true}], format, company, "shared", injected.Start, injected.End, injected.Name, injected.Nodes)
+			result.require(hasProgress[progressKey{company, true}], format, company, "shared", injected.Start, injected.End,
+				injected.Name, injected.Nodes)
 		}
 	}
 }
@@ -119,7 +124,8 @@ func (c *checker) checkProgress(result *CheckResult) {
 // checkEvidence requires that no honest company has signed two conflicting messages that another has seen.
 func (c *checker) checkEvidence(result *CheckResult) {
 	for _, company := range subtract(c.Header.Companies, c.End.DishonestCompanies) {
-		result.require(!slices.Contains(c.End.AccusedCompanies, company), "the shared chain holds evidence against the honest company %s", company)
+		result.require(!slices.Contains(c.End.AccusedCompanies, company),
+			"the shared chain holds evidence against the honest company %s", company)
 	}
 }
 
@@ -127,11 +133,13 @@ func (c *checker) checkEvidence(result *CheckResult) {
 // was refused, and no entry that nobody sent.
 func (c *checker) checkAtMostOnce(result *CheckResult) {
 	for _, write := range c.requests {
-		result.require(write.Status != StatusUnknown, "%s never got its outcome; last error: %s", write, write.attempts[len(write.attempts)-1].Error)
+		result.require(write.Status != StatusUnknown, "%s never got its outcome; last error: %s", write,
+			write.attempts[len(write.attempts)-1].Error)
 	}
 	for _, answer := range c.Operations {
 		if write := c.requestByID[answer.RequestID]; write != nil && answer.Status.isFinal() {
-			result.require(answer.Outcome == write.Outcome, "%s gave %+v, but the request's first outcome was %+v", answer, answer.Outcome, write.Outcome)
+			result.require(answer.Outcome == write.Outcome, "%s gave %+v, but the request's first outcome was %+v", answer,
+				answer.Outcome, write.Outcome)
 		}
 	}
 	for _, held := range c.Ledgers {
@@ -153,7 +161,8 @@ func (c *checker) checkAtMostOnce(result *CheckResult) {
 // checkRecovery requires that every node votes again after each fault, and serves the whole ledger at the end.
 func (c *checker) checkRecovery(result *CheckResult) {
 	for _, injected := range c.Faults {
-		result.require(injected.RecoveryError == "", "after the fault %s of %v: %s", injected.Name, injected.Nodes, injected.RecoveryError)
+		result.require(injected.RecoveryError == "", "after the fault %s of %v: %s", injected.Name, injected.Nodes,
+			injected.RecoveryError)
 	}
 	for _, held := range c.Ledgers {
 		result.require(held.Error == "", "%s did not serve its ledger: %s", held.Node, held.Error)

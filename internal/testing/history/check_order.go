@@ -40,9 +40,12 @@ func checkGrowth(result *CheckResult, subject string, groups map[string][]observ
 			}
 		}
 		for _, later := range group {
-			if count := sort.Search(len(group), func(index int) bool { return group[index].End >= later.Start }); later.isChecked && count > 0 {
+			if count := sort.Search(len(group), func(index int) bool {
+				return group[index].End >= later.Start
+			}); later.isChecked && count > 0 {
 				earlier := highest[count-1]
-				result.require(later.value >= earlier.value, "%s showed %s %d after %s had shown %d", later.Operation, subject, later.value, earlier.Operation, earlier.value)
+				result.require(later.value >= earlier.value, "%s showed %s %d after %s had shown %d", later.Operation, subject,
+					later.value, earlier.Operation, earlier.value)
 			}
 		}
 	}
@@ -84,7 +87,8 @@ func (c *checker) checkReadValues(result *CheckResult) {
 	}
 	unresolvedKeys := c.listUnresolvedKeys()
 	for _, read := range c.Operations {
-		if read.Status == StatusOK && (read.Kind == KindGetRecord || read.Kind == KindGetContainer) && !unresolvedKeys[read.Key] {
+		if read.Status == StatusOK && (read.Kind == KindGetRecord || read.Kind == KindGetContainer) &&
+			!unresolvedKeys[read.Key] {
 			write := writes[keyVersion{read.Key, read.Version}]
 			result.require(write != nil && write.Start <= read.End && write.Holder == read.Holder &&
 				(read.Kind == KindGetContainer || write.getWrittenValue() == read.Token),
@@ -197,16 +201,19 @@ var registerModel = porcupine.Model{
 func (c *checker) checkLinearizability(result *CheckResult) {
 	groups, unresolvedKeys := c.groupFinalWrites(), c.listUnresolvedKeys()
 	for _, read := range c.Operations {
-		if read.Kind == KindGetRecord && read.IsLinearizable && isOwnKey(read) && !unresolvedKeys[read.Key] && (read.Status == StatusOK || read.Status == StatusNotFound) {
+		if read.Kind == KindGetRecord && read.IsLinearizable && isOwnKey(read) && !unresolvedKeys[read.Key] &&
+			(read.Status == StatusOK || read.Status == StatusNotFound) {
 			groups[read.Key] = append(groups[read.Key], read)
 		}
 	}
 	for _, group := range listGroups(groups) {
 		var operations []porcupine.Operation
 		for _, operation := range group {
-			operations = append(operations, porcupine.Operation{Input: operation, Call: int64(operation.Start), Return: int64(operation.End)})
+			operations = append(operations,
+				porcupine.Operation{Input: operation, Call: int64(operation.Start), Return: int64(operation.End)})
 		}
 		verdict := porcupine.CheckOperationsTimeout(registerModel, operations, linearizabilityTimeout)
-		result.require(verdict == porcupine.Ok, "Porcupine's verdict on the %d operations on %s is %s", len(group), group[0].Key, verdict)
+		result.require(verdict == porcupine.Ok, "Porcupine's verdict on the %d operations on %s is %s", len(group),
+			group[0].Key, verdict)
 	}
 }

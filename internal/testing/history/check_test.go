@@ -45,36 +45,82 @@ func newValidHistory() *History {
 		return Operation{Node: "a/1", Kind: KindIncrement, Key: key + "n", Token: token, By: by, Outcome: outcome}
 	}
 	history := &History{
-		Header: Header{Version: formatVersion, FaultCount: 1, Companies: []string{"a", "b", "c"}, Agreements: map[string][]string{"b": {"a"}}},
-		Faults: []*Fault{{Name: "kill-leader", Nodes: []string{"c-1"}, End: time.Hour, PrivateCompanies: []string{"a"}, SharedCompanies: []string{"a", "b"}}},
-		End:    End{Load: &bench.Report{VerifiedEntryCount: 1}},
+		Header: Header{
+			Version: formatVersion, FaultCount: 1, Companies: []string{"a", "b", "c"},
+			Agreements: map[string][]string{"b": {"a"}},
+		},
+		Faults: []*Fault{{
+			Name: "kill-leader", Nodes: []string{"c-1"}, End: time.Hour, PrivateCompanies: []string{"a"},
+			SharedCompanies: []string{"a", "b"},
+		}},
+		End: End{Load: &bench.Report{VerifiedEntryCount: 1}},
 	}
 	for index, operation := range []Operation{
-		firstPut:            {Node: "a/1", Kind: KindPut, Key: key, Token: "p1", Outcome: Outcome{StatusOK, "a:5", 5, "", 0}, NodePosition: "a:5"},
-		retriedPut:          {Node: "a/2", Kind: KindPut, Key: key, Token: "p1", Outcome: Outcome{StatusOK, "a:5", 5, "", 0}, NodePosition: "a:5"},
-		conditionalPut:      {Node: "a/1", Kind: KindPut, Key: key, Token: "p2", ExpectedVersion: new(uint64(5)), Outcome: Outcome{StatusOK, "a:6", 6, "", 0}, NodePosition: "a:6"},
-		rejectedPut:         {Node: "a/1", Kind: KindPut, Key: key, Token: "p3", ExpectedVersion: new(uint64(5)), Outcome: Outcome{StatusRejected, "a:7", 0, "", 0}},
-		refusedPut:          {Node: "a/1", Kind: KindPut, Key: key, Token: "p4", Outcome: Outcome{Status: StatusRefused}},
-		linearizableRead:    {Node: "a/3", Kind: KindGetRecord, Key: key, Token: "p2", IsLinearizable: true, Outcome: Outcome{Status: StatusOK, Version: 6}},
-		followerRead:        {Node: "a/2", Kind: KindGetRecord, Key: key, Token: "p1", Outcome: Outcome{Status: StatusOK, Version: 5}, NodePosition: "a:5"},
-		foreignRead:         {Node: "b/1", Kind: KindGetRecord, Key: key, Outcome: Outcome{Status: StatusNotFound}},
-		register:            {Node: "a/1", Kind: KindRegister, Key: container, Token: "s1", Outcome: Outcome{StatusOK, "shared:2", 1, "a", 0}},
-		handoff:             {Node: "a/1", Kind: KindHandoff, Key: container, Token: "s2", Receiver: "b", Outcome: Outcome{StatusOK, "shared:4", 2, "b", 0}},
-		offer:               {Node: "b/1", Kind: KindHandoff, Key: container, Token: "s3", Receiver: "c", Outcome: Outcome{StatusOK, "shared:6", 3, "b", 0}},
-		unauthorizedHandoff: {Node: "a/1", Kind: KindHandoff, Key: container, Token: "s4", Receiver: "b", Outcome: Outcome{StatusRejected, "shared:8", 0, "", 0}},
-		accept:              {Node: "c/1", Kind: KindAccept, Key: container, Token: "s5", Outcome: Outcome{StatusOK, "shared:10", 4, "c", 0}},
-		containerRead:       {Node: "a/1", Kind: KindGetContainer, Key: container, Outcome: Outcome{Status: StatusOK, Version: 2, Holder: "b"}},
-		witnessB:            {Node: "b/1", Kind: KindGetEntry, Key: "shared:10", IsLinearizable: true, Outcome: Outcome{Status: StatusOK}, Digest: "1"},
-		witnessC:            {Node: "c/1", Kind: KindGetEntry, Key: "shared:10", IsLinearizable: true, Outcome: Outcome{Status: StatusOK}, Digest: "1"},
-		witnessA:            {Node: "a/1", Kind: KindGetEntry, Key: "shared:10", IsLinearizable: true, Outcome: Outcome{Status: StatusNotFound}},
-		increment:           newIncrement("i1", 3, Outcome{StatusOK, "a:8", 8, "", 3}),
-		rejectedIncrement:   newIncrement("i2", 2, Outcome{StatusRejected, "a:9", 0, "", 0}),
-		decrement:           newIncrement("i3", -2, Outcome{StatusOK, "a:10", 10, "", 1}),
+		firstPut: {
+			Node: "a/1", Kind: KindPut, Key: key, Token: "p1", Outcome: Outcome{StatusOK, "a:5", 5, "", 0}, NodePosition: "a:5",
+		},
+		retriedPut: {
+			Node: "a/2", Kind: KindPut, Key: key, Token: "p1", Outcome: Outcome{StatusOK, "a:5", 5, "", 0}, NodePosition: "a:5",
+		},
+		conditionalPut: {
+			Node: "a/1", Kind: KindPut, Key: key, Token: "p2", ExpectedVersion: new(uint64(5)),
+			Outcome: Outcome{StatusOK, "a:6", 6, "", 0}, NodePosition: "a:6",
+		},
+		rejectedPut: {
+			Node: "a/1", Kind: KindPut, Key: key, Token: "p3", ExpectedVersion: new(uint64(5)),
+			Outcome: Outcome{StatusRejected, "a:7", 0, "", 0},
+		},
+		refusedPut: {Node: "a/1", Kind: KindPut, Key: key, Token: "p4", Outcome: Outcome{Status: StatusRefused}},
+		linearizableRead: {
+			Node: "a/3", Kind: KindGetRecord, Key: key, Token: "p2", IsLinearizable: true,
+			Outcome: Outcome{Status: StatusOK, Version: 6},
+		},
+		followerRead: {
+			Node: "a/2", Kind: KindGetRecord, Key: key, Token: "p1", Outcome: Outcome{Status: StatusOK, Version: 5},
+			NodePosition: "a:5",
+		},
+		foreignRead: {Node: "b/1", Kind: KindGetRecord, Key: key, Outcome: Outcome{Status: StatusNotFound}},
+		register: {
+			Node: "a/1", Kind: KindRegister, Key: container, Token: "s1", Outcome: Outcome{StatusOK, "shared:2", 1, "a", 0},
+		},
+		handoff: {
+			Node: "a/1", Kind: KindHandoff, Key: container, Token: "s2", Receiver: "b",
+			Outcome: Outcome{StatusOK, "shared:4", 2, "b", 0},
+		},
+		offer: {
+			Node: "b/1", Kind: KindHandoff, Key: container, Token: "s3", Receiver: "c",
+			Outcome: Outcome{StatusOK, "shared:6", 3, "b", 0},
+		},
+		unauthorizedHandoff: {
+			Node: "a/1", Kind: KindHandoff, Key: container, Token: "s4", Receiver: "b",
+			Outcome: Outcome{StatusRejected, "shared:8", 0, "", 0},
+		},
+		accept: {
+			Node: "c/1", Kind: KindAccept, Key: container, Token: "s5", Outcome: Outcome{StatusOK, "shared:10", 4, "c", 0},
+		},
+		containerRead: {
+			Node: "a/1", Kind: KindGetContainer, Key: container, Outcome: Outcome{Status: StatusOK, Version: 2, Holder: "b"},
+		},
+		witnessB: {
+			Node: "b/1", Kind: KindGetEntry, Key: "shared:10", IsLinearizable: true,
+			Outcome: Outcome{Status: StatusOK}, Digest: "1",
+		},
+		witnessC: {
+			Node: "c/1", Kind: KindGetEntry, Key: "shared:10", IsLinearizable: true,
+			Outcome: Outcome{Status: StatusOK}, Digest: "1",
+		},
+		witnessA: {
+			Node: "a/1", Kind: KindGetEntry, Key: "shared:10", IsLinearizable: true, Outcome: Outcome{Status: StatusNotFound},
+		},
+		increment:         newIncrement("i1", 3, Outcome{StatusOK, "a:8", 8, "", 3}),
+		rejectedIncrement: newIncrement("i2", 2, Outcome{StatusRejected, "a:9", 0, "", 0}),
+		decrement:         newIncrement("i3", -2, Outcome{StatusOK, "a:10", 10, "", 1}),
 		counterRead: {
 			Node: "a/2", Kind: KindGetRecord, Key: key + "n", Token: "1", Outcome: Outcome{Status: StatusOK, Version: 10},
 		},
 	} {
-		operation.Company, operation.Start, operation.End = operation.Node[:1], time.Duration(10*index), time.Duration(10*index+5)
+		operation.Company, operation.Start, operation.End = operation.Node[:1], time.Duration(10*index),
+			time.Duration(10*index+5)
 		if operation.Kind.isWrite() {
 			operation.RequestID = "request-" + operation.Token
 		}
@@ -112,22 +158,38 @@ func TestEachPlantedViolationIsDetected(t *testing.T) {
 		name, check string
 		plant       func(*History, []*Operation)
 	}{
-		{"lost private write", "durability", func(h *History, _ []*Operation) { h.Ledgers[0].Writes = h.Ledgers[0].Writes[1:] }},
-		{"shared write missing at one company", "durability", func(h *History, _ []*Operation) { h.Ledgers[2].Writes = h.Ledgers[2].Writes[1:] }},
+		{"lost private write", "durability", func(h *History, _ []*Operation) {
+			h.Ledgers[0].Writes = h.Ledgers[0].Writes[1:]
+		}},
+		{"shared write missing at one company", "durability", func(h *History, _ []*Operation) {
+			h.Ledgers[2].Writes = h.Ledgers[2].Writes[1:]
+		}},
 		{"moved entry", "durability", func(h *History, _ []*Operation) { h.Ledgers[0].Writes[0].Position = "a:4" }},
-		{"acknowledgement before a quorum", "replication", func(_ *History, o []*Operation) { o[witnessB].Status = StatusNotFound }},
+		{"acknowledgement before a quorum", "replication", func(_ *History, o []*Operation) {
+			o[witnessB].Status = StatusNotFound
+		}},
 		{"fork during the run", "agreement", func(_ *History, o []*Operation) { o[witnessB].Digest = "2" }},
 		{"fork at the end", "agreement", func(h *History, _ []*Operation) { h.Ledgers[1].Digests["shared:10"] = "2" }},
 		{"foreign record readable", "privacy", func(_ *History, o []*Operation) { o[foreignRead].Status = StatusOK }},
-		{"private value in a shared entry", "privacy", func(h *History, _ []*Operation) { h.Ledgers[1].LeakedPositions = []string{"shared:2"} }},
-		{"node forgets its acknowledgement", "monotonic-reads", func(_ *History, o []*Operation) { o[followerRead].Node, o[followerRead].NodePosition = "a/1", "" }},
+		{"private value in a shared entry", "privacy", func(h *History, _ []*Operation) {
+			h.Ledgers[1].LeakedPositions = []string{"shared:2"}
+		}},
+		{"node forgets its acknowledgement", "monotonic-reads", func(_ *History, o []*Operation) {
+			o[followerRead].Node, o[followerRead].NodePosition = "a/1", ""
+		}},
 		{"ledger shrinks", "monotonic-reads", func(_ *History, o []*Operation) { o[followerRead].NodePosition = "a:4" }},
-		{"container disappears", "monotonic-reads", func(_ *History, o []*Operation) { o[containerRead].Outcome = Outcome{Status: StatusNotFound} }},
+		{"container disappears", "monotonic-reads", func(_ *History, o []*Operation) {
+			o[containerRead].Outcome = Outcome{Status: StatusNotFound}
+		}},
 		{"private stall", "progress", func(h *History, _ []*Operation) { h.Faults[0].PrivateCompanies = []string{"b"} }},
 		{"shared stall", "progress", func(h *History, o []*Operation) { h.Faults[0].End = o[handoff].End }},
-		{"honest company signs twice", "no-false-evidence", func(h *History, _ []*Operation) { h.End.AccusedCompanies = []string{"b"} }},
+		{"honest company signs twice", "no-false-evidence", func(h *History, _ []*Operation) {
+			h.End.AccusedCompanies = []string{"b"}
+		}},
 		{"retry runs again", "at-most-once", func(_ *History, o []*Operation) { o[retriedPut].Position = "a:4" }},
-		{"entry appears twice", "at-most-once", func(h *History, _ []*Operation) { h.Ledgers[0].Writes = slices.Repeat(h.Ledgers[0].Writes, 2) }},
+		{"entry appears twice", "at-most-once", func(h *History, _ []*Operation) {
+			h.Ledgers[0].Writes = slices.Repeat(h.Ledgers[0].Writes, 2)
+		}},
 		{"refused write takes effect", "at-most-once", func(h *History, _ []*Operation) {
 			h.Ledgers[0].Writes = append(h.Ledgers[0].Writes, LedgerWrite{Token: "p4"})
 		}},
@@ -144,7 +206,9 @@ func TestEachPlantedViolationIsDetected(t *testing.T) {
 		{"node lacks the ledger", "recovery", func(h *History, _ []*Operation) { h.Ledgers[2].Error = "timeout" }},
 		{"wrong value", "read-values", func(_ *History, o []*Operation) { o[followerRead].Token = "p3" }},
 		{"wrong holder", "read-values", func(_ *History, o []*Operation) { o[containerRead].Holder = "c" }},
-		{"stale linearizable read", "linearizability", func(_ *History, o []*Operation) { o[linearizableRead].Token, o[linearizableRead].Version = "p1", 5 }},
+		{"stale linearizable read", "linearizability", func(_ *History, o []*Operation) {
+			o[linearizableRead].Token, o[linearizableRead].Version = "p1", 5
+		}},
 		{"condition ignored", "linearizability", func(h *History, o []*Operation) {
 			o[conditionalPut].ExpectedVersion = new(uint64(4))
 			deriveLedgers(h)
@@ -161,7 +225,9 @@ func TestEachPlantedViolationIsDetected(t *testing.T) {
 			o[rejectedIncrement].By = 1
 		}},
 		{"wrong counter", "read-values", func(_ *History, o []*Operation) { o[counterRead].Token = "3" }},
-		{"wrong answer to the load", "background-load", func(h *History, _ []*Operation) { h.End.Load.ViolationCount, h.End.Load.Violations = 1, []string{"x"} }},
+		{"wrong answer to the load", "background-load", func(h *History, _ []*Operation) {
+			h.End.Load.ViolationCount, h.End.Load.Violations = 1, []string{"x"}
+		}},
 	} {
 		history := newValidHistory()
 		planted.plant(history, history.Operations)

@@ -41,7 +41,9 @@ func (e *endpoint) call(ctx context.Context, operation *Operation) {
 		operation.Outcome = convertResponse(response)
 	case KindGetEntry:
 		var entry *nerovav1.Entry
-		if entry, err = e.stub.GetEntry(ctx, &nerovav1.GetEntryRequest{Position: operation.Key, IncludeRaw: true, Linearizable: operation.IsLinearizable}); err == nil {
+		if entry, err = e.stub.GetEntry(ctx, &nerovav1.GetEntryRequest{
+			Position: operation.Key, IncludeRaw: true, Linearizable: operation.IsLinearizable,
+		}); err == nil {
 			digest := sha256.Sum256(entry.Raw)
 			operation.Status, operation.Digest = StatusOK, hex.EncodeToString(digest[:16])
 		}
@@ -77,7 +79,8 @@ func (e *endpoint) callOnStream(ctx context.Context, operation *Operation) error
 	case *nerovav1.Reply_Submit:
 		operation.Outcome = convertResponse(reply.Submit)
 	case *nerovav1.Reply_Record:
-		operation.Outcome, operation.Token = Outcome{Status: StatusOK, Version: reply.Record.Version}, string(reply.Record.Value)
+		operation.Outcome, operation.Token = Outcome{Status: StatusOK, Version: reply.Record.Version},
+			string(reply.Record.Value)
 	case *nerovav1.Reply_Container:
 		operation.Outcome = Outcome{Status: StatusOK, Version: reply.Container.Version, Holder: reply.Container.Holder}
 	case *nerovav1.Reply_Error:
@@ -95,7 +98,9 @@ func buildCall(operation *Operation) *nerovav1.Call {
 	var transaction *nerovav1.Transaction
 	switch operation.Kind {
 	case KindGetRecord:
-		return &nerovav1.Call{Request: &nerovav1.Call_GetRecord{GetRecord: &nerovav1.GetRecordRequest{Key: operation.Key, Linearizable: operation.IsLinearizable}}}
+		return &nerovav1.Call{Request: &nerovav1.Call_GetRecord{GetRecord: &nerovav1.GetRecordRequest{
+			Key: operation.Key, Linearizable: operation.IsLinearizable,
+		}}}
 	case KindGetContainer:
 		request := &nerovav1.GetContainerRequest{Container: operation.Key, Linearizable: operation.IsLinearizable}
 		return &nerovav1.Call{Request: &nerovav1.Call_GetContainer{GetContainer: request}}

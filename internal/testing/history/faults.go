@@ -51,18 +51,24 @@ type faultKind struct {
 }
 
 var faultKinds = []faultKind{
-	{"kill-leader", true, func(i *injection, ctx context.Context) error { return i.Kill(ctx, i.selectNodes(i.leader)...) }},
+	{"kill-leader", true, func(i *injection, ctx context.Context) error {
+		return i.Kill(ctx, i.selectNodes(i.leader)...)
+	}},
 	{"kill-minority", true, func(i *injection, ctx context.Context) error { return i.Kill(ctx, i.selectMinority()...) }},
 	{"kill-majority", false, func(i *injection, ctx context.Context) error {
 		i.downCompanies = []string{i.victim.Name}
 		return i.Kill(ctx, i.drawNodes(len(i.victim.Nodes)/2+1)...)
 	}},
-	{"kill-company", false, func(i *injection, ctx context.Context) error { return i.Kill(ctx, i.selectCompanies(i.victim)...) }},
+	{"kill-company", false, func(i *injection, ctx context.Context) error {
+		return i.Kill(ctx, i.selectCompanies(i.victim)...)
+	}},
 	{"kill-proposer", false, (*injection).killProposer},
 	{"kill-all", false, func(i *injection, ctx context.Context) error {
 		return i.Kill(ctx, i.selectCompanies(i.Companies...)...)
 	}},
-	{"power-loss", true, func(i *injection, ctx context.Context) error { return i.CutPower(ctx, i.selectCompanies(i.victim)...) }},
+	{"power-loss", true, func(i *injection, ctx context.Context) error {
+		return i.CutPower(ctx, i.selectCompanies(i.victim)...)
+	}},
 	{"pause-leader", true, func(i *injection, _ context.Context) error { return i.Pause(i.selectNodes(i.leader)...) }},
 	{"isolate-leader", true, func(i *injection, ctx context.Context) error {
 		return i.Partition(ctx, i.selectNodes(i.leader), i.ListOtherNodes(i.nodes))
@@ -146,7 +152,8 @@ func (i *injection) killProposer(ctx context.Context) error {
 // isolateCompanies cuts off f + 1 companies, so that no side has a quorum.
 func (i *injection) isolateCompanies(ctx context.Context) error {
 	for _, index := range i.random.Perm(len(i.Companies))[:i.faultCount+1] {
-		i.nodes, i.isolatedCompanies = append(i.nodes, i.Companies[index].Nodes...), append(i.isolatedCompanies, i.Companies[index].Name)
+		i.nodes, i.isolatedCompanies = append(i.nodes, i.Companies[index].Nodes...),
+			append(i.isolatedCompanies, i.Companies[index].Name)
 	}
 	return i.Partition(ctx, i.nodes, i.ListOtherNodes(i.nodes))
 }
@@ -154,14 +161,18 @@ func (i *injection) isolateCompanies(ctx context.Context) error {
 // misbehave makes companies lie, but never more than f over the whole recording.
 func (i *injection) misbehave(ctx context.Context) error {
 	for _, index := range i.random.Perm(len(i.companies)) {
-		if name := i.companies[index]; len(i.end.DishonestCompanies) < i.faultCount && !slices.Contains(i.end.DishonestCompanies, name) {
+		if name := i.companies[index]; len(i.end.DishonestCompanies) < i.faultCount &&
+			!slices.Contains(i.end.DishonestCompanies, name) {
 			i.end.DishonestCompanies = append(i.end.DishonestCompanies, name)
 		}
 	}
 	for _, company := range i.Companies {
 		if slices.Contains(i.end.DishonestCompanies, company.Name) && !slices.Contains(i.permanentlyByzantine, company.Name) {
 			i.nodes, i.isolatedCompanies = append(i.nodes, company.Nodes...), append(i.isolatedCompanies, company.Name)
-			behavior := fault.Byzantine{Modes: []string{drawItem(i.random, fault.ByzantineModes)}, Accomplices: subtract(i.end.DishonestCompanies, []string{company.Name})}
+			behavior := fault.Byzantine{
+				Modes:       []string{drawItem(i.random, fault.ByzantineModes)},
+				Accomplices: subtract(i.end.DishonestCompanies, []string{company.Name}),
+			}
 			i.logf("%s misbehaves: %v.", company.Name, behavior.Modes)
 			if err := i.SetByzantine(ctx, company.Name, behavior); err != nil {
 				return err
@@ -180,7 +191,9 @@ func (i *injection) injectOverlappingFaults(ctx context.Context) error {
 	for range overlappingStepCount {
 		company, other := drawItem(i.random, i.Companies), drawItem(i.random, i.Companies)
 		node, shuffled := drawItem(i.random, company.Nodes), slices.Clone(company.Nodes)
-		i.random.Shuffle(len(shuffled), func(left, right int) { shuffled[left], shuffled[right] = shuffled[right], shuffled[left] })
+		i.random.Shuffle(len(shuffled), func(left, right int) {
+			shuffled[left], shuffled[right] = shuffled[right], shuffled[left]
+		})
 		if i.random.IntN(2) == 0 {
 			node = cmp.Or(findLeader(ctx, company, paused), node)
 		}
@@ -242,7 +255,8 @@ func (r *recorder) runFaults(ctx context.Context) error {
 		kinds = append(kinds, kind)
 	}
 	isOver := func() bool { return r.options.Duration > 0 && time.Since(r.startTime) >= r.options.Duration }
-	for isFirstRound := true; len(kinds) > 0 && !isOver() && (isFirstRound || r.options.Duration > 0); isFirstRound = false {
+	for isFirstRound := true; len(kinds) > 0 && !isOver() &&
+		(isFirstRound || r.options.Duration > 0); isFirstRound = false {
 		for _, index := range random.Perm(len(kinds)) {
 			if isOver() {
 				break
@@ -293,7 +307,8 @@ func (r *recorder) runFault(ctx context.Context, kind faultKind, random *rand.Ra
 	if err := i.heal(healCtx); err != nil {
 		record.RecoveryError = err.Error()
 	}
-	r.logf("Fault %s ended after %.1f s; recovery took %.1f s. %s", kind.name, (record.End - record.Start).Seconds(), (time.Since(r.startTime) - record.End).Seconds(), record.RecoveryError)
+	r.logf("Fault %s ended after %.1f s; recovery took %.1f s. %s", kind.name, (record.End - record.Start).Seconds(),
+		(time.Since(r.startTime) - record.End).Seconds(), record.RecoveryError)
 	r.output.writeLine(line{Fault: record})
 	return record.RecoveryError == "", errors.Join(err, ctx.Err())
 }
@@ -304,7 +319,8 @@ func (r *recorder) holdFault(ctx context.Context, record *Fault, minDuration tim
 	defer cancel()
 	record.Start = time.Since(r.startTime)
 	for delay := minDuration; timing.Sleep(ctx, delay); delay = pollInterval {
-		if r.hasProgress(record.PrivateCompanies, false, record.Start) && r.hasProgress(record.SharedCompanies, true, record.Start) {
+		if r.hasProgress(record.PrivateCompanies, false, record.Start) &&
+			r.hasProgress(record.SharedCompanies, true, record.Start) {
 			break
 		}
 	}
@@ -320,7 +336,8 @@ func (i *injection) clearInjectedFaults(node *cluster.Node, state *fault.State) 
 
 // heal ends the fault, and waits until every node serves and votes.
 func (i *injection) heal(ctx context.Context) error {
-	if err := errors.Join(i.Resume(i.nodes...), i.UpdateFaults(ctx, i.ListNodes(), i.clearInjectedFaults), i.Start(ctx, i.nodes...)); err != nil {
+	if err := errors.Join(i.Resume(i.nodes...), i.UpdateFaults(ctx, i.ListNodes(), i.clearInjectedFaults),
+		i.Start(ctx, i.nodes...)); err != nil {
 		return err
 	}
 	for _, node := range i.ListNodes() {
@@ -339,7 +356,8 @@ func WaitUntilVoting(ctx context.Context, node *cluster.Node) error {
 			return nil
 		}
 		if status.PID == 0 || !timing.Sleep(ctx, pollInterval) {
-			return fmt.Errorf("node %s has the role %s (%s); its log ends with:\n%s", node.Name, status.Role, status.Detail, node.ReadLogTail())
+			return fmt.Errorf("node %s has the role %s (%s); its log ends with:\n%s", node.Name, status.Role, status.Detail,
+				node.ReadLogTail())
 		}
 	}
 }

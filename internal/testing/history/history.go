@@ -149,7 +149,8 @@ type Operation struct {
 }
 
 func (o *Operation) String() string {
-	return fmt.Sprintf("%s of %s at %s (%.3f s to %.3f s, request %q)", o.Kind, o.Key, o.Node, o.Start.Seconds(), o.End.Seconds(), o.RequestID)
+	return fmt.Sprintf("%s of %s at %s (%.3f s to %.3f s, request %q)", o.Kind, o.Key, o.Node, o.Start.Seconds(),
+		o.End.Seconds(), o.RequestID)
 }
 
 // getWrittenValue returns the value that a committed put or increment gave the record Key.

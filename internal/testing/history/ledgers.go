@@ -28,7 +28,8 @@ const (
 func (r *recorder) readChainEnds(ctx context.Context) (map[string]ledger.Position, error) {
 	ends := map[string]ledger.Position{}
 	for company, reader := range r.clients {
-		page, err := reader.ListEntries(ctx, &nerovav1.ListEntriesRequest{View: nerovav1.View_PRIVATE, PageSize: 1, Linearizable: true})
+		page, err := reader.ListEntries(ctx,
+			&nerovav1.ListEntriesRequest{View: nerovav1.View_PRIVATE, PageSize: 1, Linearizable: true})
 		if err == nil {
 			ends[company], err = ledger.ParsePosition(page.NodePosition)
 		}
@@ -83,8 +84,12 @@ func (r *recorder) writeLedgers(ctx context.Context, startPositions map[string]l
 }
 
 // scanChain adds the entries after start, through end, to result.
-func (r *recorder) scanChain(ctx context.Context, reader *client.Client, start, end ledger.Position, result *Ledger) error {
-	request := &nerovav1.ListEntriesRequest{View: nerovav1.View_PRIVATE, MinimumPosition: end.String(), IncludeRaw: true, PageSize: pageSize}
+func (r *recorder) scanChain(
+	ctx context.Context, reader *client.Client, start, end ledger.Position, result *Ledger,
+) error {
+	request := &nerovav1.ListEntriesRequest{
+		View: nerovav1.View_PRIVATE, MinimumPosition: end.String(), IncludeRaw: true, PageSize: pageSize,
+	}
 	if end.IsShared() {
 		request.View = nerovav1.View_SHARED
 	}
@@ -105,14 +110,16 @@ func (r *recorder) scanChain(ctx context.Context, reader *client.Client, start, 
 				result.Digests[position.String()] = hex.EncodeToString(hasher.Sum(nil)[:16])
 				hasher.Reset()
 			}
-			if count := bytes.Count(entry.Raw, []byte(r.privateMarker)); count > 0 && (end.IsShared() || count != bytes.Count(entry.Raw, ownPrefix)) {
+			if count := bytes.Count(entry.Raw, []byte(r.privateMarker)); count > 0 &&
+				(end.IsShared() || count != bytes.Count(entry.Raw, ownPrefix)) {
 				result.LeakedPositions = append(result.LeakedPositions, position.String())
 			}
 			if token := r.findToken(entry.Transaction); token != "" {
 				// The entry's strings alias the whole page.
 				outcome := convertResult(entry.Result)
 				outcome.Position, outcome.Holder = position.String(), strings.Clone(outcome.Holder)
-				result.Writes = append(result.Writes, LedgerWrite{Token: strings.Clone(token), Origin: strings.Clone(entry.Origin), Outcome: outcome})
+				result.Writes = append(result.Writes,
+					LedgerWrite{Token: strings.Clone(token), Origin: strings.Clone(entry.Origin), Outcome: outcome})
 			}
 		}
 	}

@@ -33,7 +33,9 @@ func (s *nodeSet) refreshEndpoints() ([]*endpoint, error) {
 	for _, node := range latest.Nodes {
 		nodeProfile := *latest
 		nodeProfile.Nodes = []client.Node{node}
-		if index := slices.IndexFunc(previous, func(opened *endpoint) bool { return opened.profile.Equal(&nodeProfile) }); index >= 0 {
+		if index := slices.IndexFunc(previous, func(opened *endpoint) bool {
+			return opened.profile.Equal(&nodeProfile)
+		}); index >= 0 {
 			next = append(next, previous[index])
 			continue
 		}
@@ -50,7 +52,9 @@ func (s *nodeSet) refreshEndpoints() ([]*endpoint, error) {
 	s.mutex.Lock()
 	s.endpoints = next
 	s.mutex.Unlock()
-	return added, closeEndpoints(slices.DeleteFunc(slices.Clone(previous), func(opened *endpoint) bool { return slices.Contains(next, opened) }))
+	return added, closeEndpoints(slices.DeleteFunc(slices.Clone(previous), func(opened *endpoint) bool {
+		return slices.Contains(next, opened)
+	}))
 }
 
 func (s *nodeSet) close() error { return closeEndpoints(s.listEndpoints()) }

@@ -13,7 +13,9 @@ import (
 func TestEndpointsFollowAProfileThatWasJustChanged(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "profile.toml")
 	saveProfile := func(nodeName string) {
-		profile := client.Profile{Company: "a", Token: "test", Nodes: []client.Node{{Name: nodeName, GRPCAddress: "127.0.0.1:0"}}}
+		profile := client.Profile{
+			Company: "a", Token: "test", Nodes: []client.Node{{Name: nodeName, GRPCAddress: "127.0.0.1:0"}},
+		}
 		require.NoError(t, profile.Save(path))
 	}
 	saveProfile("removed")

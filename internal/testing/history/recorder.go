@@ -104,7 +104,8 @@ func Record(ctx context.Context, options Options, output io.Writer) (err error) 
 		return err
 	}
 	if len(options.Faults) > 0 && options.Load.Cluster == nil {
-		return errors.New("faults can be injected only into a local cluster; on other machines, cause them while the recording runs")
+		return errors.New("faults can be injected only into a local cluster; on other machines, cause them while the " +
+			"recording runs")
 	}
 	if options.Load.Log == nil {
 		options.Load.Log = io.Discard
@@ -118,9 +119,11 @@ func Record(ctx context.Context, options Options, output io.Writer) (err error) 
 	}
 	runID := rand.Text()[:12]
 	r := &recorder{
-		options: options, output: writer{buffer: bufio.NewWriter(output)}, permanentlyByzantine: session.ListByzantineCompanies(),
-		nodeSets: map[string]*nodeSet{}, clients: map[string]*client.Client{}, progressTimes: map[progressKey]time.Duration{},
-		runID: runID, privateMarker: "history-" + runID + "/", sharedMarker: "check " + runID + " ",
+		options: options, output: writer{buffer: bufio.NewWriter(output)},
+		permanentlyByzantine: session.ListByzantineCompanies(),
+		nodeSets:             map[string]*nodeSet{}, clients: map[string]*client.Client{},
+		progressTimes: map[progressKey]time.Duration{},
+		runID:         runID, privateMarker: "history-" + runID + "/", sharedMarker: "check " + runID + " ",
 	}
 	defer func() { err = errors.Join(err, r.output.flush(), r.close(), session.Close()) }()
 	if err := r.connect(session.ListHonestProfiles()); err != nil {
@@ -291,5 +294,7 @@ func (r *recorder) perform(ctx context.Context, node *endpoint, operation Operat
 func (r *recorder) hasProgress(companies []string, isShared bool, since time.Duration) bool {
 	r.progressMutex.Lock()
 	defer r.progressMutex.Unlock()
-	return !slices.ContainsFunc(companies, func(company string) bool { return r.progressTimes[progressKey{company, isShared}] <= since })
+	return !slices.ContainsFunc(companies, func(company string) bool {
+		return r.progressTimes[progressKey{company, isShared}] <= since
+	})
 }

@@ -81,7 +81,8 @@ func (w *worker) stepPrivate(ctx context.Context) {
 		key = w.formatKey(drawItem(w.random, w.companies), w.random.IntN(keyCount))
 		fallthrough
 	default:
-		answer = w.perform(ctx, w.drawEndpoint(), Operation{Kind: KindGetRecord, Key: key, IsLinearizable: w.random.IntN(2) == 0})
+		answer = w.perform(ctx, w.drawEndpoint(),
+			Operation{Kind: KindGetRecord, Key: key, IsLinearizable: w.random.IntN(2) == 0})
 	}
 	if answer.Status == StatusOK {
 		w.versionByKey[key] = answer.Version
@@ -97,7 +98,8 @@ func (w *worker) stepPrivate(ctx context.Context) {
 // come from a company that has no right to send them.
 func (w *worker) stepShared(ctx context.Context) {
 	container := w.formatContainer(w.random.IntN(containerCount))
-	read := w.perform(ctx, w.drawEndpoint(), Operation{Kind: KindGetContainer, Key: container, IsLinearizable: w.random.IntN(2) == 0})
+	read := w.perform(ctx, w.drawEndpoint(),
+		Operation{Kind: KindGetContainer, Key: container, IsLinearizable: w.random.IntN(2) == 0})
 	write := Operation{Kind: KindHandoff, Key: container, Receiver: drawItem(w.random, w.companies)}
 	switch {
 	case read.Status == StatusNotFound:

@@ -125,7 +125,8 @@ func (w *world) addEntry(chain *chainHistory, entry ledger.Entry) {
 		}
 		key := string(entry.Transaction.Payload)
 		if index, isRepeated := chain.indexes[key]; isRepeated {
-			w.fail("P9: the %s transaction at index %d runs again at index %d", entry.Transaction.Contract, index, len(chain.entries))
+			w.fail("P9: the %s transaction at index %d runs again at index %d", entry.Transaction.Contract, index,
+				len(chain.entries))
 		}
 		chain.indexes[key] = len(chain.entries)
 	}
@@ -147,7 +148,9 @@ func (w *world) addSharedEntry(entry ledger.Entry) {
 }
 
 func (w *world) isHonest(name string) bool {
-	return !slices.ContainsFunc(w.companies, func(company *company) bool { return company.name == name && company.isFaulty })
+	return !slices.ContainsFunc(w.companies, func(company *company) bool {
+		return company.name == name && company.isFaulty
+	})
 }
 
 // checkShownSizes checks a node that answers clients.
@@ -170,7 +173,8 @@ func (w *world) checkAcknowledgement(p *process, sent *request, response service
 	}
 	for offset, transaction := range sent.Transactions {
 		index := firstIndex + uint64(offset)
-		if index >= uint64(len(chain.entries)) || !bytes.Equal(chain.entries[index].Transaction.Payload, transaction.Payload) {
+		if index >= uint64(len(chain.entries)) ||
+			!bytes.Equal(chain.entries[index].Transaction.Payload, transaction.Payload) {
 			w.fail("P9: %s answers with index %d, which does not hold the transaction", p.name, index)
 		}
 	}
@@ -190,7 +194,8 @@ func (w *world) checkAcknowledgement(p *process, sent *request, response service
 	}
 	config := w.configs[w.entryEpochs[firstIndex]]
 	if quorum := len(config.Members) - config.FaultCount; len(holders) < quorum {
-		w.fail("P2: %s acknowledges shared index %d, which %d companies hold, expected %d", p.name, firstIndex, len(holders), quorum)
+		w.fail("P2: %s acknowledges shared index %d, which %d companies hold, expected %d", p.name, firstIndex,
+			len(holders), quorum)
 	}
 }
 
@@ -204,7 +209,8 @@ func (w *world) checkDurability(p *process, firstIndex uint64) {
 		}
 	}
 	if diskCount <= len(p.company.nodes)/2 {
-		w.fail("P1: %s acknowledges log index %d, which is on %d of %d disks", p.name, entry.Index, diskCount, len(p.company.nodes))
+		w.fail("P1: %s acknowledges log index %d, which is on %d of %d disks", p.name, entry.Index, diskCount,
+			len(p.company.nodes))
 	}
 }
 
@@ -281,9 +287,11 @@ func (w *world) checkStatement(sender *company, statement consortium.Statement, 
 	digest, isRepeated := sender.history.digests[key]
 	switch {
 	case isRepeated && digest != statement.Digest:
-		w.fail("P8: %s signs two digests of kind %d in epoch %d, view %d, slot %d", sender.name, key.Kind, key.Epoch, key.View, key.Slot)
+		w.fail("P8: %s signs two digests of kind %d in epoch %d, view %d, slot %d", sender.name, key.Kind, key.Epoch,
+			key.View, key.Slot)
 	case !isRepeated && !bytes.Contains(sender.history.acceptedRecords, storedSignature):
-		w.fail("P8: %s sends a vote of kind %d in view %d, slot %d before its log has accepted it", sender.name, key.Kind, key.View, key.Slot)
+		w.fail("P8: %s sends a vote of kind %d in view %d, slot %d before its log has accepted it", sender.name, key.Kind,
+			key.View, key.Slot)
 	}
 	sender.history.digests[key] = statement.Digest
 }

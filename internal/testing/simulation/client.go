@@ -48,7 +48,9 @@ func (w *world) newRequestID() string {
 	return fmt.Sprintf("%s-request-%d;", privateMarker, w.idCount)
 }
 
-func (w *world) newTransaction(contractName string, operation interface{ Encode() ([]byte, error) }) ledger.Transaction {
+func (w *world) newTransaction(
+	contractName string, operation interface{ Encode() ([]byte, error) },
+) ledger.Transaction {
 	payload, err := operation.Encode()
 	w.requireSuccess(err, "encode an operation")
 	return ledger.Transaction{Contract: contractName, Payload: payload}
@@ -64,7 +66,8 @@ func (w *world) newPut() ledger.Transaction {
 		padding = make([]byte, paddingBytes)
 	}
 	return w.newTransaction(records.Name, records.Operation{Writes: []records.Write{{
-		Key: fmt.Sprintf("%s-key-%d", privateMarker, w.random.IntN(4)), Value: fmt.Append(padding, privateMarker, uniqueMarker, w.idCount),
+		Key:   fmt.Sprintf("%s-key-%d", privateMarker, w.random.IntN(4)),
+		Value: fmt.Append(padding, privateMarker, uniqueMarker, w.idCount),
 	}}})
 }
 
@@ -84,7 +87,9 @@ func formatContainer(index int) string {
 
 // newRegistration returns a shared transaction that commits.
 func (w *world) newRegistration() ledger.Transaction {
-	return w.newCustodyTransaction(custody.Operation{Kind: custody.KindRegister, Container: formatContainer(containerCount + w.idCount)})
+	return w.newCustodyTransaction(custody.Operation{
+		Kind: custody.KindRegister, Container: formatContainer(containerCount + w.idCount),
+	})
 }
 
 // newRequest returns a request that is not yet sent.
@@ -159,7 +164,8 @@ func (p *process) answerReads() {
 	sequence, index := p.log.GetReadIndex()
 	for len(p.reads) > 0 && p.reads[0].sequence <= sequence && p.progress.AppliedIndex >= index {
 		if minimumIndex := p.reads[0].minimumIndex; p.progress.AppliedIndex < minimumIndex {
-			p.world.fail("%s serves a linearizable read at log index %d, expected at least %d", p.name, p.progress.AppliedIndex, minimumIndex)
+			p.world.fail("%s serves a linearizable read at log index %d, expected at least %d", p.name, p.progress.AppliedIndex,
+				minimumIndex)
 		}
 		p.reads = p.reads[1:]
 	}

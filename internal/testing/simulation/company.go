@@ -132,7 +132,8 @@ func (c *company) findNode(name string) *node {
 func (c *company) findLeader() *node {
 	var leader *node
 	for _, node := range c.nodes {
-		if p := node.process; p != nil && !p.isPaused && p.agent != nil && (leader == nil || p.service.Term > leader.process.service.Term) {
+		if p := node.process; p != nil && !p.isPaused && p.agent != nil &&
+			(leader == nil || p.service.Term > leader.process.service.Term) {
 			leader = node
 		}
 	}
@@ -189,14 +190,16 @@ func (n *node) replaceDisk(disk *vfs.MemFS) {
 func (w *world) describeNodes() string {
 	var text strings.Builder
 	for _, node := range w.listNodes() {
-		fmt.Fprintf(&text, "%s (%s, faulty %t %v): ", node.name, node.company.name, node.company.isFaulty, node.company.behavior.Modes)
+		fmt.Fprintf(&text, "%s (%s, faulty %t %v): ", node.name, node.company.name, node.company.isFaulty,
+			node.company.behavior.Modes)
 		p := node.process
 		if p == nil {
 			text.WriteString("down\n")
 			continue
 		}
 		fmt.Fprintf(&text, "%s %q, term %d, log index %d, slot %d, certified %d, outbox %d\n", p.status.Role, p.status.Reason,
-			p.status.Term, p.progress.AppliedIndex, p.progress.Applied.Slot, p.progress.Certificate.Slot, p.progress.OutboxBatchCount)
+			p.status.Term, p.progress.AppliedIndex, p.progress.Applied.Slot, p.progress.Certificate.Slot,
+			p.progress.OutboxBatchCount)
 		if p.agent != nil {
 			status := p.agent.core.GetStatus()
 			fmt.Fprintf(&text, "    agent: epoch %d, view %d, active %t, certified %d, %q\n",

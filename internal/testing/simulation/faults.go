@@ -33,11 +33,12 @@ func (w *world) injectFault() {
 	}
 	w.statistics.FaultCount++
 	undo := drawItem(w, faultKinds)(w, target)
-	w.schedule(w.drawDuration(0, drawItem(w, []time.Duration{20 * time.Millisecond, time.Second, 3 * time.Second})), func() {
-		if !w.isHealed {
-			undo()
-		}
-	})
+	w.schedule(w.drawDuration(0, drawItem(w, []time.Duration{20 * time.Millisecond, time.Second, 3 * time.Second})),
+		func() {
+			if !w.isHealed {
+				undo()
+			}
+		})
 }
 
 func (w *world) killNode(target *node) func() {
@@ -91,7 +92,8 @@ func (w *world) damageDisk(target *node) func() {
 		disk = vfs.NewCrashableMem()
 	}
 	return func() {
-		if company := target.company; len(company.nodes) > 1 && (company.damagedNode == nil || company.damagedNode == target) {
+		if company := target.company; len(company.nodes) > 1 &&
+			(company.damagedNode == nil || company.damagedNode == target) {
 			target.replaceDisk(disk)
 			target.startProcess()
 		}
@@ -100,7 +102,8 @@ func (w *world) damageDisk(target *node) func() {
 
 func (w *world) shiftClock(target *node) func() {
 	forwardJump := time.Hour
-	if w.GlobalEngine.Name == fastbft.Factory.Name && (len(w.genesis.Config.Members) == 4 || w.leavingName != "") && w.hasFaultyCompany() {
+	if w.GlobalEngine.Name == fastbft.Factory.Name && (len(w.genesis.Config.Members) == 4 || w.leavingName != "") &&
+		w.hasFaultyCompany() {
 		// With one of four members silent, fastbft must wait until a claimed block
 		// is timely; see its package comment. The wait has to fit progressTimeout.
 		forwardJump = agent.ClockTolerance + 5*time.Second
@@ -113,7 +116,9 @@ func (w *world) shiftClock(target *node) func() {
 // transferLeadership starts a transfer to a node that may be unreachable.
 func (w *world) transferLeadership(target *node) func() {
 	if p := target.process; p != nil {
-		change := companylog.Change{Kind: companylog.ChangeTransferLeadership, Node: companylog.Member{Name: drawItem(w, target.company.nodes).name}}
+		change := companylog.Change{
+			Kind: companylog.ChangeTransferLeadership, Node: companylog.Member{Name: drawItem(w, target.company.nodes).name},
+		}
 		w.logger.Info("fault: leadership transfer", "node", target.name, "to", change.Node.Name)
 		// A refused transfer is no fault of the product.
 		p.schedule(0, func() { _, _ = p.log.RequestChange(change) })
@@ -135,7 +140,8 @@ func (w *world) dropRecord(target *node) func() {
 
 // messageClasses holds predicates that each select one step of the protocol.
 var messageClasses = []func(wire.Message) bool{
-	hasEngineType[bft.Proposal], hasEngineType[bft.Vote], hasEngineType[bft.Complaint], hasEngineType[bft.ViewChange], hasEngineType[bft.NewView],
+	hasEngineType[bft.Proposal], hasEngineType[bft.Vote], hasEngineType[bft.Complaint], hasEngineType[bft.ViewChange],
+	hasEngineType[bft.NewView],
 	func(message wire.Message) bool { return message.Kind == wire.KindBatch },
 	func(message wire.Message) bool { return message.Kind == wire.KindAcknowledgement },
 	func(message wire.Message) bool { return message.Kind == wire.KindOutline },

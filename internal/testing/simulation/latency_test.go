@@ -19,7 +19,8 @@ func TestSharedWriteTakesMinimumDelayCount(t *testing.T) {
 				w.linkLatency = oneWayDelay
 				if mode != "healthy" {
 					for _, byzantineCompany := range w.companies[:2] {
-						byzantineCompany.isFaulty, byzantineCompany.behavior.Modes, byzantineCompany.behavior.Accomplices = true, []string{mode}, []string{"company0", "company1"}
+						byzantineCompany.isFaulty, byzantineCompany.behavior.Modes, byzantineCompany.behavior.Accomplices = true,
+							[]string{mode}, []string{"company0", "company1"}
 					}
 				}
 				var latencies []time.Duration
@@ -31,7 +32,8 @@ func TestSharedWriteTakesMinimumDelayCount(t *testing.T) {
 				}
 				// The first requests wait for the faulty proposers to be replaced.
 				steady := slices.Max(latencies[3:])
-				t.Logf("%s: first request %s, later ones at most %s", mode, latencies[0].Round(time.Millisecond), steady.Round(time.Millisecond))
+				t.Logf("%s: first request %s, later ones at most %s", mode, latencies[0].Round(time.Millisecond),
+					steady.Round(time.Millisecond))
 				require.Equal(t, int(expected), int(steady/oneWayDelay), mode)
 			}))
 		}

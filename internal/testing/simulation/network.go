@@ -68,7 +68,8 @@ func (a *agentRunner) sendFrame(frame agent.Frame) {
 	var receivers []*agentRunner
 	for _, peer := range a.peers {
 		isDropped := func(shouldDeliver frameFilter) bool { return !shouldDeliver(a.node, peer.node, messages) }
-		if peer.company.name != frame.To || slices.ContainsFunc(w.frameFilters, isDropped) || a.company.isMuted || a.company.side != peer.company.side {
+		if peer.company.name != frame.To || slices.ContainsFunc(w.frameFilters, isDropped) || a.company.isMuted ||
+			a.company.side != peer.company.side {
 			continue
 		}
 		receivers = append(receivers, peer)

@@ -13,7 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var isPlanted = flag.Bool("planted", false, "rebuild the simulator with each planted bug, and require that it finds the bug")
+var isPlanted = flag.Bool("planted", false,
+	"rebuild the simulator with each planted bug, and require that it finds the bug")
 
 // plantedBug replaces the only occurrence of original in file, at build time.
 type plantedBug struct {
@@ -30,7 +31,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "quorum of n - 2f in pbft", file: "consensus/global/pbft/pbft.go", promise: "P4",
-		original: "config.Keyring.Config.GetQuorum()", replacement: "config.Keyring.Config.GetQuorum() - config.Keyring.Config.FaultCount",
+		original:    "config.Keyring.Config.GetQuorum()",
+		replacement: "config.Keyring.Config.GetQuorum() - config.Keyring.Config.FaultCount",
 	},
 	{
 		name: "quorum of n - 2f everywhere", file: "consortium/config.go", promise: "P2",
@@ -38,8 +40,9 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "acknowledgement before the sync", file: "internal/company/companylog/write.go", promise: "P1",
-		original:    "func (c *Core) sendAfterSync(node string, m message) {",
-		replacement: "func (c *Core) sendAfterSync(node string, m message) { if node != c.options.NodeName { c.sendMessage(node, m) }",
+		original: "func (c *Core) sendAfterSync(node string, m message) {",
+		replacement: "func (c *Core) sendAfterSync(node string, m message) { if node != c.options.NodeName { " +
+			"c.sendMessage(node, m) }",
 	},
 	{
 		name: "acknowledgement before the certificate", file: "internal/agent/epoch.go", promise: "P2",
@@ -84,7 +87,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", bug.writeOverlay(t), "-vet=off", ".", "-run", "^TestSeeds$", "-seeds", "5000")
+			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", bug.writeOverlay(t), "-vet=off", ".", "-run",
+				"^TestSeeds$", "-seeds", "5000")
 			output, err := command.CombinedOutput()
 			require.Error(t, err, "the simulator passes with the bug")
 			finding := regexp.MustCompile(`seed \d+ \S+ at \S+: ` + bug.promise + `: .{0,120}`).Find(output)
@@ -104,7 +108,8 @@ func (b plantedBug) writeOverlay(t *testing.T) string {
 	plantedPath, overlayPath := filepath.Join(t.TempDir(), "planted.go"), filepath.Join(t.TempDir(), "overlay.json")
 	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {sourcePath: plantedPath}})
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(plantedPath, []byte(strings.Replace(string(source), b.original, b.replacement, 1)), 0o600))
+	require.NoError(t,
+		os.WriteFile(plantedPath, []byte(strings.Replace(string(source), b.original, b.replacement, 1)), 0o600))
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 	return overlayPath
 }

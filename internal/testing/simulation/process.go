@@ -266,7 +266,9 @@ func (p *process) Restore(_ context.Context, minimumIndex uint64, sourceNodes []
 		source.flushState()
 		p.finishSharedTask()
 		p.finishFlush()
-		p.world.requireSuccess(p.replica.Reload(func() error { return copyStorage(source.copyDisk(), p.disk) }), "restore "+p.name)
+		p.world.requireSuccess(p.replica.Reload(func() error {
+			return copyStorage(source.copyDisk(), p.disk)
+		}), "restore "+p.name)
 		p.loadProgress()
 		p.world.statistics.RestoreCount++
 		return nil

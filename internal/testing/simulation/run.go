@@ -74,7 +74,8 @@ func runWithCapacity(options Options, limits capacity) (result Result, err error
 			w.requireIdleness()
 		}
 		result = Result{Statistics: w.statistics, Trace: w.trace.Sum64(), RecoveryTime: recoveryTime}
-		result.EventCount, result.SlotCount, result.TransferCount = int(w.eventCount), len(w.checkpoints), w.custody.transferCount
+		result.EventCount, result.SlotCount, result.TransferCount = int(w.eventCount), len(w.checkpoints),
+			w.custody.transferCount
 		result.EpochChangeCount = len(w.configs) - 1
 	})
 	return result, err
@@ -198,11 +199,15 @@ func (w *world) drawCustodyOperation(sender *company) custody.Operation {
 // covers private data only.
 func (w *world) requireProgress() {
 	w.healFaults()
-	honestCompanies := slices.DeleteFunc(slices.Clone(w.companies), func(company *company) bool { return company.isFaulty })
+	honestCompanies := slices.DeleteFunc(slices.Clone(w.companies), func(company *company) bool {
+		return company.isFaulty
+	})
 	for _, company := range honestCompanies {
 		w.submitRequest(company, w.newPut())
 	}
-	origins := slices.DeleteFunc(slices.Clone(honestCompanies), func(company *company) bool { return company.name == w.leavingName })
+	origins := slices.DeleteFunc(slices.Clone(honestCompanies), func(company *company) bool {
+		return company.name == w.leavingName
+	})
 	w.submitRequest(drawItem(w, origins), w.newRegistration())
 	w.schedule(vouchDelay, w.vouchForIntactDisks)
 	w.waitUntil(progressTimeout, "every request has a result", func() bool { return w.unansweredCount == 0 })
@@ -214,7 +219,8 @@ func (w *world) requireProgress() {
 			w.waitUntil(progressTimeout, node.name+" serves the whole ledger", func() bool {
 				return p.isAvailable() && p.status.Role != companylog.RoleLearner && len(p.reads) == 0 && node.hasSyncCounter() &&
 					p.progress.Executed.Slot >= p.progress.Applied.Slot &&
-					p.progress.AppliedIndex >= appliedIndex && (p.progress.Certificate.Size >= sharedSize || company.name == w.leavingName)
+					p.progress.AppliedIndex >= appliedIndex &&
+					(p.progress.Certificate.Size >= sharedSize || company.name == w.leavingName)
 			})
 		}
 	}
@@ -229,7 +235,8 @@ func (w *world) requireIdleness() {
 	}
 	expected := getActivity()
 	if w.runFor(vouchDelay); getActivity() != expected {
-		w.fail("the idle consortium's slot, report and agent counts grow from %v to %v\n%s", expected, getActivity(), w.describeNodes())
+		w.fail("the idle consortium's slot, report and agent counts grow from %v to %v\n%s", expected, getActivity(),
+			w.describeNodes())
 	}
 }
 

@@ -90,7 +90,8 @@ func runSeeds(t *testing.T, run func(Options) (Result, error)) {
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for number := startedCount.Add(1); number <= *seedCount && failureCount.Load() < maxFailureCount; number = startedCount.Add(1) {
+			for number := startedCount.Add(1); number <= *seedCount &&
+				failureCount.Load() < maxFailureCount; number = startedCount.Add(1) {
 				options := getOptions(t, *firstSeed+number-1)
 				result, err := run(options)
 				total.addResult(options.Seed, result)
@@ -106,7 +107,8 @@ func runSeeds(t *testing.T, run func(Options) (Result, error)) {
 	workers.Wait()
 	t.Logf("%+v; longest recovery %s (seed %d)", total.Statistics, total.longestRecovery, total.slowestSeed)
 	if *seedCount >= 200 && !t.Failed() {
-		require.Positive(t, min(total.TransferCount, total.EpochChangeCount, total.RestoreCount, total.FetchCount, total.EvidenceCount, int(total.HighestView)),
+		require.Positive(t, min(total.TransferCount, total.EpochChangeCount, total.RestoreCount, total.FetchCount,
+			total.EvidenceCount, int(total.HighestView)),
 			"the seeds must reach every counted path")
 	}
 }

@@ -89,8 +89,10 @@ func runLeaderDeath(t *testing.T, options Options, victimIndex, outputIndex int,
 		var registrations, handoffs []ledger.Transaction
 		for index := range requestCount * handoffsPerRequest {
 			container := formatContainer(100_000 + index)
-			registrations = append(registrations, w.newCustodyTransaction(custody.Operation{Kind: custody.KindRegister, Container: container}))
-			handoffs = append(handoffs, w.newCustodyTransaction(custody.Operation{Kind: custody.KindHandoff, Container: container, Company: "company3"}))
+			registrations = append(registrations,
+				w.newCustodyTransaction(custody.Operation{Kind: custody.KindRegister, Container: container}))
+			handoffs = append(handoffs,
+				w.newCustodyTransaction(custody.Operation{Kind: custody.KindHandoff, Container: container, Company: "company3"}))
 		}
 		w.commitRequest(origin, registrations...)
 		w.runFor(100 * time.Millisecond)
@@ -188,7 +190,8 @@ func TestPausedLeaderWakesAfterSuccessorVoted(t *testing.T) {
 			require.NotNil(t, paused.agent)
 
 			w.frameFilters = append(w.frameFilters, func(from, _ *node, messages []wire.Message) bool {
-				require.False(t, from == paused.node && slices.ContainsFunc(messages, isSignedMessage), "the deposed leader sends a signature")
+				require.False(t, from == paused.node &&
+					slices.ContainsFunc(messages, isSignedMessage), "the deposed leader sends a signature")
 				return true
 			})
 			paused.startRead()
@@ -202,7 +205,8 @@ func TestPausedLeaderWakesAfterSuccessorVoted(t *testing.T) {
 }
 
 func isSignedMessage(message wire.Message) bool {
-	return message.Kind == wire.KindShare || hasEngineType[bft.Proposal](message) || hasEngineType[bft.Vote](message) || hasEngineType[bft.ViewChange](message)
+	return message.Kind == wire.KindShare || hasEngineType[bft.Proposal](message) || hasEngineType[bft.Vote](message) ||
+		hasEngineType[bft.ViewChange](message)
 }
 
 // watchRecords passes each record of company to shouldDeliver, and returns the list of them.
@@ -259,7 +263,9 @@ func TestProposalIsDroppedInAbortedTransfer(t *testing.T) {
 				target.isIsolated = true
 				leader.submitRequest(w.submitRequest(company, w.newPut()))
 				w.runFor(10 * time.Millisecond)
-				_, err := leader.log.RequestChange(companylog.Change{Kind: companylog.ChangeTransferLeadership, Node: companylog.Member{Name: target.name}})
+				_, err := leader.log.RequestChange(companylog.Change{
+					Kind: companylog.ChangeTransferLeadership, Node: companylog.Member{Name: target.name},
+				})
 				require.NoError(t, err)
 
 				recordCount, appliedIndex := 0, company.history.appliedIndex
@@ -290,7 +296,8 @@ func TestSuccessorSendsSameBatchBytes(t *testing.T) {
 			fifthBatches := map[*node][]byte{}
 			w.frameFilters = append(w.frameFilters, func(from, _ *node, messages []wire.Message) bool {
 				for _, message := range messages {
-					if batch, _ := wire.DecodeBatch(message.Body); from.company == origin && message.Kind == wire.KindBatch && batch.Number == 5 {
+					if batch, _ := wire.DecodeBatch(message.Body); from.company == origin && message.Kind == wire.KindBatch &&
+						batch.Number == 5 {
 						fifthBatches[from] = message.Body
 					}
 				}
@@ -336,7 +343,9 @@ func TestEpochEndsBelowDecidedSlots(t *testing.T) {
 			w.runFor(100 * time.Millisecond)
 
 			lastSlot := uint64(len(w.checkpoints)) + 1
-			finalKind := map[string]uint8{"pbft": uint8(bft.KindCommit), "fastbft": uint8(bft.KindVote)}[options.GlobalEngine.Name]
+			finalKind := map[string]uint8{
+				"pbft": uint8(bft.KindCommit), "fastbft": uint8(bft.KindVote),
+			}[options.GlobalEngine.Name]
 			getFinalVoteSlot := func(message wire.Message) uint64 {
 				decoded, _ := bft.DecodeMessage(message.Body)
 				if vote, _ := decoded.(bft.Vote); message.Kind == wire.KindEngine && uint8(vote.Kind) == finalKind {

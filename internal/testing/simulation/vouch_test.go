@@ -46,7 +46,8 @@ func (w *world) requireRecoveryByOperator(company *company, expected []*node) {
 	w.healFaults()
 	w.runFor(progressTimeout)
 	if actual := company.listNodesToVouchFor(); !slices.Equal(actual, expected) {
-		w.fail("listNodesToVouchFor returns %d nodes that differ from the %d expected\n%s", len(actual), len(expected), w.describeNodes())
+		w.fail("listNodesToVouchFor returns %d nodes that differ from the %d expected\n%s", len(actual), len(expected),
+			w.describeNodes())
 	}
 	w.requireProgress()
 }

@@ -103,7 +103,8 @@ func runWorld(options Options, faultCount int, nodeCounts []int, run func(*world
 			node.closeProcess()
 		}
 	}()
-	w.contracts, err = execution.NewRegistry(records.Contract{GetHolder: custody.GetHolder}, custody.Contract{}, governance.Contract{}, evidence.Contract{})
+	w.contracts, err = execution.NewRegistry(records.Contract{GetHolder: custody.GetHolder}, custody.Contract{},
+		governance.Contract{}, evidence.Contract{})
 	w.requireSuccess(err, "register contracts")
 	for index, nodeCount := range nodeCounts {
 		w.addCompany(w.genesis.Config.Members[index].Name, w.genesis.Keys[index], nodeCount)

@@ -52,7 +52,8 @@ func TestCertificatesAndTokensChangeWithoutRestart(t *testing.T) {
 	profileFiles, tokens := map[string]string{}, map[string]string{}
 	for _, level := range []string{"read", "write"} {
 		profileFiles[level] = filepath.Join(t.TempDir(), "profile.toml")
-		clustertest.RunCommand(t, testCluster, "token", "issue", level, "--level", level, "--output", profileFiles[level], "--dir", company.Files.Directory)
+		clustertest.RunCommand(t, testCluster, "token", "issue", level, "--level", level, "--output", profileFiles[level],
+			"--dir", company.Files.Directory)
 		profile, err := client.LoadProfile(profileFiles[level])
 		require.NoError(t, err)
 		tokens[level] = profile.Token
@@ -67,7 +68,8 @@ func TestCertificatesAndTokensChangeWithoutRestart(t *testing.T) {
 	require.ErrorContains(t, err, "write")
 	_, err = testCluster.RunCommand(ctx, "node", "add", "intruder", "127.0.0.1:1", "--profile", profileFiles["write"])
 	require.ErrorContains(t, err, "admin")
-	_, err = testCluster.RunCommand(ctx, "governance", "set", "carrier1", "--quota", "5", "--profile", profileFiles["write"])
+	_, err = testCluster.RunCommand(ctx, "governance", "set", "carrier1", "--quota", "5", "--profile",
+		profileFiles["write"])
 	require.ErrorContains(t, err, "admin")
 
 	require.Equal(t, http.StatusOK, getStatusCode("/healthz", ""))
@@ -77,7 +79,8 @@ func TestCertificatesAndTokensChangeWithoutRestart(t *testing.T) {
 	require.Equal(t, http.StatusOK, getStatusCode("/debug/pprof/heap", company.Profile.Token))
 
 	certificateFile := filepath.Join(t.TempDir(), "client.pem")
-	clustertest.RunCommand(t, testCluster, "token", "issue", "gate", "--certificate", "--output", certificateFile, "--dir", company.Files.Directory)
+	clustertest.RunCommand(t, testCluster, "token", "issue", "gate", "--certificate", "--output", certificateFile, "--dir",
+		company.Files.Directory)
 	certificate, err := tls.LoadX509KeyPair(certificateFile, certificateFile)
 	require.NoError(t, err)
 	httpClient, err := company.NewHTTPClient()
@@ -89,7 +92,9 @@ func TestCertificatesAndTokensChangeWithoutRestart(t *testing.T) {
 	})
 
 	clustertest.RunCommand(t, testCluster, "token", "revoke", "write", "--dir", company.Files.Directory)
-	waitUntil(t, "the token is revoked", func() bool { return getStatusCode("/v1/status", tokens["write"]) == http.StatusUnauthorized })
+	waitUntil(t, "the token is revoked", func() bool {
+		return getStatusCode("/v1/status", tokens["write"]) == http.StatusUnauthorized
+	})
 	require.Equal(t, http.StatusOK, getStatusCode("/v1/status", tokens["read"]))
 	writer.verify(node)
 	require.Equal(t, pid, node.GetPID())
@@ -110,12 +115,17 @@ func TestRevocationWithATypoTakesEffectAndIsReported(t *testing.T) {
 	waitUntil(t, "the token works", func() bool { return request("/v1/status", revoked).StatusCode == http.StatusOK })
 
 	require.NoError(t, configfile.Write(tokensFile, append(original, "[[tokens]]\nname = 'gate'\n"...), 0o600))
-	waitUntil(t, "the token is refused", func() bool { return request("/v1/status", revoked).StatusCode == http.StatusServiceUnavailable })
+	waitUntil(t, "the token is refused", func() bool {
+		return request("/v1/status", revoked).StatusCode == http.StatusServiceUnavailable
+	})
 	require.Regexp(t, `nerova_tokens_file_invalid\S* 1`, request("/metrics", company.Profile.Token).Body)
-	require.Contains(t, clustertest.RunCommand(t, testCluster, "status", "--profile", company.ProfileFile), "invalid tokens file")
+	require.Contains(t, clustertest.RunCommand(t, testCluster, "status", "--profile", company.ProfileFile),
+		"invalid tokens file")
 
 	require.NoError(t, configfile.Write(tokensFile, original, 0o600))
-	waitUntil(t, "the file is valid", func() bool { return request("/v1/status", revoked).StatusCode == http.StatusUnauthorized })
+	waitUntil(t, "the file is valid", func() bool {
+		return request("/v1/status", revoked).StatusCode == http.StatusUnauthorized
+	})
 	require.Regexp(t, `nerova_tokens_file_invalid\S* 0`, request("/metrics", company.Profile.Token).Body)
 }
 
@@ -156,7 +166,8 @@ func TestEverythingRestartsAfterAnAuthorityExpires(t *testing.T) {
 	// Its own clients use stock TLS verification, and need the renewed CA certificate. No governance change is needed.
 	_, err = testCluster.RunCommand(ctx, "status", "--profile", company.ProfileFile)
 	require.ErrorContains(t, err, "expired")
-	require.Contains(t, clustertest.RunCommand(t, testCluster, "company", "renew", "--dir", company.Files.Directory), "CA certificate was extended")
+	require.Contains(t, clustertest.RunCommand(t, testCluster, "company", "renew", "--dir", company.Files.Directory),
+		"CA certificate was extended")
 	waitForCertificates(t, company)
 	require.NoError(t, testCluster.RestartInTurn(ctx, company.Nodes...))
 	writer.verify(testCluster.ListNodes()...)
@@ -195,7 +206,8 @@ func TestRemovedNodeLosesAccessWithTheRotations(t *testing.T) {
 	editCompany("company", "rotate-ca", "activate")
 	waitForCertificates(t, &remaining)
 	createBackup := func() error {
-		_, err := testCluster.RunCommand(ctx, "backup", "create", "--config", filepath.Join(copyDirectory, removed.Name, "node.toml"), filepath.Join(t.TempDir(), "backup"))
+		_, err := testCluster.RunCommand(ctx, "backup", "create", "--config",
+			filepath.Join(copyDirectory, removed.Name, "node.toml"), filepath.Join(t.TempDir(), "backup"))
 		return err
 	}
 	require.ErrorContains(t, createBackup(), "was removed at")

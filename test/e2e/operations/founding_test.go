@@ -25,7 +25,8 @@ func TestFoundingCommands(t *testing.T) {
 		arguments = append(arguments, filepath.Join(directory, "member.json"))
 	}
 	id := runJSON[struct{ ID string }](t, runner, arguments...).ID
-	require.Contains(t, clustertest.RunCommand(t, runner, "genesis", "show", genesisFile), "4 companies, of which 1 may misbehave")
+	require.Contains(t, clustertest.RunCommand(t, runner, "genesis", "show", genesisFile),
+		"4 companies, of which 1 may misbehave")
 
 	bootstrap := []string{"node", "bootstrap", "--config", filepath.Join(directory, "node1", "node.toml")}
 	_, err := runner.RunCommand(ctx, bootstrap...)
@@ -100,7 +101,8 @@ func TestBootstrapOfACopiedNodeDirectoryNeverCreatesALog(t *testing.T) {
 	require.NoDirExists(t, node.DataDirectory)
 
 	require.NoError(t, testCluster.StartAndWait(ctx, company.Nodes[:2]...))
-	require.Contains(t, clustertest.RunCommand(t, testCluster, "node", "bootstrap", "--config", node.ConfigFile), "running already")
+	require.Contains(t, clustertest.RunCommand(t, testCluster, "node", "bootstrap", "--config", node.ConfigFile),
+		"running already")
 	require.NoDirExists(t, node.DataDirectory)
 	require.NoError(t, testCluster.StartAndWait(ctx, node))
 	require.Equal(t, 200, clustertest.RequestHTTP(t, node, company.Profile.Token, "/v1/records/a", "").StatusCode)

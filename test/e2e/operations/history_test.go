@@ -51,7 +51,8 @@ func TestClientsFollowARotatedAuthorityAndTheReplacementOfEveryNode(t *testing.T
 	require.NoError(t, testCluster.Start(ctx, newNode))
 	settings, err := newNode.Company.Files.FindNode(newNode.Name)
 	require.NoError(t, err)
-	clustertest.RunCommand(t, testCluster, "node", "replace", oldNode.Name, newNode.Name, settings.GetCompanyAddress(), "--profile", replaced.ProfileFile)
+	clustertest.RunCommand(t, testCluster, "node", "replace", oldNode.Name, newNode.Name, settings.GetCompanyAddress(),
+		"--profile", replaced.ProfileFile)
 	require.NoError(t, testCluster.Stop(ctx, oldNode))
 	clustertest.RunCommand(t, testCluster, "company", "remove-node", oldNode.Name, "--dir", replaced.Files.Directory)
 	writer.verify(newNode, rotated.Nodes[0])

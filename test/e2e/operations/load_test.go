@@ -50,7 +50,8 @@ func openClient(t *testing.T, profileFile string) *client.Client {
 // runJSON runs the command line with --json and decodes its output.
 func runJSON[T any](t *testing.T, testCluster *cluster.Cluster, arguments ...string) (result T) {
 	t.Helper()
-	require.NoError(t, json.Unmarshal([]byte(clustertest.RunCommand(t, testCluster, append(arguments, "--json")...)), &result))
+	require.NoError(t,
+		json.Unmarshal([]byte(clustertest.RunCommand(t, testCluster, append(arguments, "--json")...)), &result))
 	return result
 }
 
@@ -97,7 +98,10 @@ func startLoad(t *testing.T, profileFile, receiver string) *load {
 
 func (l *load) runRound() error {
 	container := generateContainerNumber("TSTU")
-	transactions := []*nerovav1.Transaction{client.PutIfVersion("secret-key/"+container, []byte(container), 0), client.Register(&client.Custody{Container: container})}
+	transactions := []*nerovav1.Transaction{
+		client.PutIfVersion("secret-key/"+container, []byte(container), 0),
+		client.Register(&client.Custody{Container: container}),
+	}
 	if l.receiver != "" {
 		transactions = append(transactions, client.Handoff(&client.Custody{Container: container, To: l.receiver}))
 	}
@@ -139,7 +143,8 @@ func (l *load) verify(nodes ...*cluster.Node) {
 		reader, err := client.New(profile, client.Options{})
 		require.NoError(l.t, err)
 		for _, container := range l.containers {
-			actual, err := reader.GetContainer(ctx, &nerovav1.GetContainerRequest{Container: container, MinimumPosition: last.GetPosition()})
+			actual, err := reader.GetContainer(ctx,
+				&nerovav1.GetContainerRequest{Container: container, MinimumPosition: last.GetPosition()})
 			require.NoError(l.t, err, node.Name)
 			require.Equal(l.t, last.GetHolder(), actual.GetHolder(), node.Name)
 			if node.Company.Name == l.client.GetCompany() {

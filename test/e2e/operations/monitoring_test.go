@@ -65,7 +65,9 @@ func TestMetricsCoverTheAlertsAndShowNoPrivateContents(t *testing.T) {
 
 	log, err := os.ReadFile(company.Nodes[0].LogFile)
 	require.NoError(t, err)
-	for _, text := range []string{metrics, string(log), clustertest.RunCommand(t, testCluster, "status", "--json", "--profile", company.ProfileFile)} {
+	for _, text := range []string{
+		metrics, string(log), clustertest.RunCommand(t, testCluster, "status", "--json", "--profile", company.ProfileFile),
+	} {
 		require.NotContains(t, text, "secret-key")
 		require.NotContains(t, text, company.Profile.Token)
 	}
@@ -81,7 +83,8 @@ func TestGatewayErrorKeepsTheLogValidJSON(t *testing.T) {
 	require.NoError(t, err)
 	tlsConfig, err := profile.LoadTLSConfig()
 	require.NoError(t, err)
-	request, err := http.NewRequestWithContext(newTestContext(t), http.MethodGet, company.Nodes[0].HTTPURL+"/v1/status", nil)
+	request, err := http.NewRequestWithContext(newTestContext(t), http.MethodGet,
+		company.Nodes[0].HTTPURL+"/v1/status", nil)
 	require.NoError(t, err)
 	request.Header = http.Header{"Authorization": {"Bearer " + bearerToken}, "Content-Type": {"malformed/"}}
 	response, err := (&http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}).RoundTrip(request)

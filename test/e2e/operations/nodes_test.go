@@ -146,7 +146,8 @@ func TestTransferLeadershipWaitsForAHealthyFollower(t *testing.T) {
 	require.NoError(t, testCluster.SetDiskDelay(ctx, 50*time.Millisecond, added))
 	settings, err := added.Company.Files.FindNode(added.Name)
 	require.NoError(t, err)
-	clustertest.RunCommand(t, testCluster, "node", "add", added.Name, settings.GetCompanyAddress(), "--profile", profileFile)
+	clustertest.RunCommand(t, testCluster, "node", "add", added.Name, settings.GetCompanyAddress(),
+		"--profile", profileFile)
 	require.NoError(t, testCluster.Start(ctx, added))
 	clustertest.RunCommand(t, testCluster, "node", "transfer-leadership", "--profile", profileFile)
 	require.Equal(t, added.Name, getStatus(t, testCluster, added.Company).Leader)
@@ -197,8 +198,10 @@ func TestStopOfARemovedNodeDoesNotReachTheDrainTimeout(t *testing.T) {
 
 	// Without the other company, the registration stays open on the follower.
 	require.NoError(t, testCluster.Kill(ctx, testCluster.Companies[1].Nodes...))
-	requestID, registration := client.NewRequestID(), client.Register(&client.Custody{Container: generateContainerNumber("TSTU")})
-	require.NoError(t, sender.SubmitAsync(requestID, []*nerovav1.Transaction{registration}, func(*nerovav1.SubmitResponse, error) {}))
+	requestID, registration := client.NewRequestID(),
+		client.Register(&client.Custody{Container: generateContainerNumber("TSTU")})
+	require.NoError(t,
+		sender.SubmitAsync(requestID, []*nerovav1.Transaction{registration}, func(*nerovav1.SubmitResponse, error) {}))
 	waitUntil(t, "the request is in the company log", func() bool {
 		_, err := sender.GetRequest(ctx, &nerovav1.GetRequestRequest{RequestId: requestID})
 		return err == nil
@@ -225,10 +228,12 @@ func TestBareMajorityAfterRebootWaitsForVouch(t *testing.T) {
 		_, err := testCluster.RunCommand(ctx, "node", "vouch", majority[0].Name, "--profile", company.ProfileFile)
 		require.ErrorContains(t, err, "--disk-is-current")
 		for _, node := range majority {
-			clustertest.RunCommand(t, testCluster, "node", "vouch", node.Name, "--disk-is-current", "--profile", company.ProfileFile)
+			clustertest.RunCommand(t, testCluster, "node", "vouch", node.Name, "--disk-is-current", "--profile",
+				company.ProfileFile)
 		}
 		require.NoError(t, testCluster.StartAndWait(ctx, majority...))
-		require.Contains(t, clustertest.RunCommand(t, testCluster, "record", "get", "key", "--profile", company.ProfileFile), "value")
+		require.Contains(t,
+			clustertest.RunCommand(t, testCluster, "record", "get", "key", "--profile", company.ProfileFile), "value")
 	})
 }
 
@@ -236,11 +241,13 @@ func TestEachNodeFaultHealsUnderLoad(t *testing.T) {
 	runOnEachEngine(t, 3, func(t *testing.T, testCluster *cluster.Cluster) {
 		writer := startLoad(t, testCluster.Companies[0].ProfileFile, "")
 		runCluster := func(arguments ...string) {
-			clustertest.RunCommand(t, testCluster, slices.Concat([]string{"cluster", "--dir", testCluster.Directory}, arguments)...)
+			clustertest.RunCommand(t, testCluster,
+				slices.Concat([]string{"cluster", "--dir", testCluster.Directory}, arguments)...)
 		}
 		runCluster("fault", "copy-disk", "all")
 		for _, fault := range [][]string{
-			{"kill"}, {"pause"}, {"partition"}, {"partition", "--one-way"}, {"slow-disk", "--delay", "1m"}, {"power-loss"}, {"restore-disk"}, {"wipe"},
+			{"kill"}, {"pause"}, {"partition"}, {"partition", "--one-way"}, {"slow-disk", "--delay", "1m"}, {"power-loss"},
+			{"restore-disk"}, {"wipe"},
 		} {
 			t.Log("fault:", fault)
 			runCluster(slices.Concat([]string{"fault"}, fault, []string{"carrier1/leader"})...)
@@ -251,7 +258,8 @@ func TestEachNodeFaultHealsUnderLoad(t *testing.T) {
 		writer.verify(testCluster.ListNodes()...)
 
 		runCluster("down")
-		for _, node := range runJSON[struct{ Nodes []cluster.NodeStatus }](t, testCluster, "cluster", "status", "--dir", testCluster.Directory).Nodes {
+		for _, node := range runJSON[struct{ Nodes []cluster.NodeStatus }](t, testCluster, "cluster", "status", "--dir",
+			testCluster.Directory).Nodes {
 			require.Equal(t, cluster.RoleDown, node.Role)
 			require.Zero(t, node.PID)
 		}

@@ -34,7 +34,8 @@ func NewAuthority(t testing.TB, company string) *Authority {
 // WriteCertificate issues a certificate for 127.0.0.1 to node and writes it, with its key, to path.
 func (a *Authority) WriteCertificate(t testing.TB, node, path string, expiry time.Time) {
 	t.Helper()
-	pair, err := pki.IssueNodeCertificate(a.KeyPair, pki.Identity{Company: a.Company, Node: node}, []string{"127.0.0.1"}, expiry)
+	pair, err := pki.IssueNodeCertificate(a.KeyPair, pki.Identity{Company: a.Company, Node: node},
+		[]string{"127.0.0.1"}, expiry)
 	require.NoError(t, err)
 	data, err := pair.EncodePEM()
 	require.NoError(t, err)
@@ -46,7 +47,8 @@ func (a *Authority) NewCredentials(t testing.TB, node string) *pki.Credentials {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "node.pem")
 	a.WriteCertificate(t, node, path, time.Now().Add(pki.DefaultValidity))
-	credentials, err := pki.LoadCredentials(pki.Identity{Company: a.Company, Node: node}, path, a.CAFile, slog.New(slog.DiscardHandler))
+	credentials, err := pki.LoadCredentials(pki.Identity{Company: a.Company, Node: node}, path, a.CAFile,
+		slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	return credentials
 }

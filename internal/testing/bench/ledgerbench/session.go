@@ -182,7 +182,8 @@ func (s *Session) resolveByzantineModes(ctx context.Context) (map[string][]strin
 		modesByCompany[name] = append(modesByCompany[name], modes...)
 	}
 	if modesByCompany[proposer] == nil {
-		fmt.Fprintf(s.options.Log, "Note: the proposer, %s, is honest. Name a company as %q to include it.\n", proposer, ProposerAlias)
+		fmt.Fprintf(s.options.Log, "Note: the proposer, %s, is honest. Name a company as %q to include it.\n", proposer,
+			ProposerAlias)
 	}
 	return modesByCompany, nil
 }
@@ -207,8 +208,11 @@ func FindProposer(ctx context.Context, reader *client.Client) (string, error) {
 
 // Run offers rate writes a second for the warmup and duration. With
 // shouldVerify it then reads the run back from the ledgers.
-func (s *Session) Run(ctx context.Context, rate float64, duration time.Duration, shouldVerify bool) (*bench.Report, error) {
-	fmt.Fprintf(s.options.Log, "Offering %.0f writes/s for %s, after a warmup of %s...\n", rate, duration, s.options.Config.Warmup)
+func (s *Session) Run(
+	ctx context.Context, rate float64, duration time.Duration, shouldVerify bool,
+) (*bench.Report, error) {
+	fmt.Fprintf(s.options.Log, "Offering %.0f writes/s for %s, after a warmup of %s...\n", rate, duration,
+		s.options.Config.Warmup)
 	report, err := s.runWithHostileLoads(ctx, rate, duration)
 	if err != nil || !shouldVerify || ctx.Err() != nil {
 		return report, errors.Join(err, ctx.Err())
@@ -217,7 +221,9 @@ func (s *Session) Run(ctx context.Context, rate float64, duration time.Duration,
 	return report, s.runner.Verify(ctx, report)
 }
 
-func (s *Session) runWithHostileLoads(ctx context.Context, rate float64, duration time.Duration) (*bench.Report, error) {
+func (s *Session) runWithHostileLoads(
+	ctx context.Context, rate float64, duration time.Duration,
+) (*bench.Report, error) {
 	for _, company := range s.byzantineCompanies {
 		for _, mode := range s.modesByCompany[company] {
 			if IsLoadMode(mode) {
@@ -237,7 +243,9 @@ func (s *Session) ListByzantineCompanies() []string { return slices.Clone(s.byza
 
 // ListHonestProfiles returns the profiles of the other companies.
 func (s *Session) ListHonestProfiles() []*client.Profile {
-	return slices.DeleteFunc(slices.Clone(s.profiles), func(profile *client.Profile) bool { return slices.Contains(s.byzantineCompanies, profile.Company) })
+	return slices.DeleteFunc(slices.Clone(s.profiles), func(profile *client.Profile) bool {
+		return slices.Contains(s.byzantineCompanies, profile.Company)
+	})
 }
 
 // Close disconnects, and makes the Byzantine companies honest again.

@@ -50,7 +50,9 @@ type formattedTime struct {
 }
 
 // connect opens one client for each profile, or connectionCount in all.
-func connect(ctx context.Context, profiles []*client.Profile, connectionCount int, options client.Options) (*target, error) {
+func connect(
+	ctx context.Context, profiles []*client.Profile, connectionCount int, options client.Options,
+) (*target, error) {
 	t := &target{
 		indexByName: map[string]int{}, clients: make([][]*client.Client, len(profiles)),
 		isUnbatched: connectionCount > 0, privateChains: make([]ledger.Position, len(profiles)),
@@ -109,9 +111,12 @@ func (t *target) Send(operation *bench.Operation) {
 	case bench.KindReadContainer:
 		err = t.readContainer(sender, operation)
 	case bench.KindReadRecord:
-		err = sender.GetRecordAsync(&nerovav1.GetRecordRequest{Key: operation.Key, Linearizable: t.isUnbatched}, func(record *nerovav1.Record, err error) {
-			operation.Finish(overrideWithError(bench.Result{Status: bench.StatusOK, Version: record.GetVersion(), Value: record.GetValue()}, err))
-		})
+		err = sender.GetRecordAsync(&nerovav1.GetRecordRequest{Key: operation.Key, Linearizable: t.isUnbatched},
+			func(record *nerovav1.Record, err error) {
+				operation.Finish(overrideWithError(bench.Result{
+					Status: bench.StatusOK, Version: record.GetVersion(), Value: record.GetValue(),
+				}, err))
+			})
 	default:
 		err = t.write(sender, operation)
 	}
@@ -127,7 +132,9 @@ func (t *target) readContainer(sender *client.Client, read *bench.Operation) err
 		request.MinimumPosition = ledger.Position{Index: read.MinimumIndex}.String()
 	}
 	return sender.GetContainerAsync(request, func(container *nerovav1.Container, err error) {
-		read.Finish(overrideWithError(bench.Result{Status: bench.StatusOK, Version: container.GetVersion(), Holder: t.findCompany(container.GetHolder())}, err))
+		read.Finish(overrideWithError(bench.Result{
+			Status: bench.StatusOK, Version: container.GetVersion(), Holder: t.findCompany(container.GetHolder()),
+		}, err))
 	})
 }
 
@@ -149,13 +156,14 @@ func (t *target) write(sender *client.Client, write *bench.Operation) error {
 	if requestID == "" {
 		requestID = t.newRequestID()
 	}
-	return sender.SubmitAsync(requestID, []*nerovav1.Transaction{transaction}, func(response *nerovav1.SubmitResponse, err error) {
-		var result *nerovav1.Result
-		if err == nil {
-			result = response.Results[0]
-		}
-		write.Finish(overrideWithError(t.convertResult(result), err))
-	})
+	return sender.SubmitAsync(requestID, []*nerovav1.Transaction{transaction},
+		func(response *nerovav1.SubmitResponse, err error) {
+			var result *nerovav1.Result
+			if err == nil {
+				result = response.Results[0]
+			}
+			write.Finish(overrideWithError(t.convertResult(result), err))
+		})
 }
 
 // buildTransaction converts any write but an unconditional put.
@@ -170,8 +178,9 @@ func (t *target) buildTransaction(request *bench.Request) *nerovav1.Transaction 
 		}
 		return client.Handoff(&client.Custody{
 			Container: request.Key, To: t.names[request.Receiver], ExpectedVersion: expectedVersion,
-			EventType: eventTypes[request.Seal%4], EventTime: t.formatEventTime(request.Time), Location: bench.Locations[request.Seal/4%16],
-			Load: "laden", Seals: []string{strconv.FormatUint(uint64(request.Seal), 10)},
+			EventType: eventTypes[request.Seal%4], EventTime: t.formatEventTime(request.Time),
+			Location: bench.Locations[request.Seal/4%16],
+			Load:     "laden", Seals: []string{strconv.FormatUint(uint64(request.Seal), 10)},
 		})
 	}
 	return client.PutIfVersion(request.Key, request.Value, request.ExpectedVersion)
@@ -200,7 +209,9 @@ func (t *target) convertResult(result *nerovav1.Result) bench.Result {
 	index, _ := strconv.ParseUint(position[strings.LastIndexByte(position, ':')+1:], 10, 64)
 	switch result.GetStatus() {
 	case nerovav1.Status_COMMITTED:
-		return bench.Result{Status: bench.StatusOK, Index: index, Version: result.Version, Holder: t.findCompany(result.Holder)}
+		return bench.Result{
+			Status: bench.StatusOK, Index: index, Version: result.Version, Holder: t.findCompany(result.Holder),
+		}
 	case nerovav1.Status_REJECTED:
 		return bench.Result{Status: bench.StatusRejected, Index: index, Reason: result.Reason}
 	default:
@@ -222,14 +233,19 @@ func overrideWithError(result bench.Result, err error) bench.Result {
 }
 
 // ScanChain implements bench.Scanner.
-func (t *target) ScanChain(ctx context.Context, company int, isShared bool, afterIndex, minimumIndex uint64, visit func(*bench.Request, bench.Result)) error {
+func (t *target) ScanChain(
+	ctx context.Context, company int, isShared bool, afterIndex, minimumIndex uint64,
+	visit func(*bench.Request, bench.Result),
+) error {
 	after, view := t.privateChains[company], nerovav1.View_PRIVATE
 	if isShared {
 		after, view = ledger.Position{}, nerovav1.View_SHARED
 	}
 	minimum := after
 	after.Index, minimum.Index = afterIndex, minimumIndex
-	request := &nerovav1.ListEntriesRequest{View: view, After: after.String(), MinimumPosition: minimum.String(), TransactionsOnly: true, PageSize: scanPageSize}
+	request := &nerovav1.ListEntriesRequest{
+		View: view, After: after.String(), MinimumPosition: minimum.String(), TransactionsOnly: true, PageSize: scanPageSize,
+	}
 	for {
 		page, err := t.clients[company][0].ListEntries(ctx, request)
 		if err != nil {
@@ -238,7 +254,9 @@ func (t *target) ScanChain(ctx context.Context, company int, isShared bool, afte
 		var write bench.Request
 		for _, entry := range page.Entries {
 			if put := entry.GetTransaction().GetPut(); put != nil {
-				write = bench.Request{Kind: bench.KindPut, Company: company, Key: put.Key, Value: put.Value, ExpectedVersion: put.GetExpectedVersion()}
+				write = bench.Request{
+					Kind: bench.KindPut, Company: company, Key: put.Key, Value: put.Value, ExpectedVersion: put.GetExpectedVersion(),
+				}
 				write.ExpectsAbsent = put.ExpectedVersion != nil && write.ExpectedVersion == 0
 			} else if handoff := entry.GetTransaction().GetHandoff(); handoff != nil {
 				seal, _ := strconv.ParseUint(strings.Join(handoff.Seals, ""), 10, 32) // Another client's seal need not be a number.
