@@ -52,6 +52,10 @@ The node checks the start of the custody and looks for a timely report of the sa
 movement leaves the version alone, or a former holder could fail others' conditions. Two concurrent imports could then both
 commit it, so the contract keeps a key for each one.
 
+A repeated report was at first encrypted for the present holder, who could read it in the rejected entry. The node assumes
+that a non-holder's movement follows a transfer that it has not applied yet, which would make the known holder the giver. It
+no longer assumes that for a repeated move. Dropping the assumption altogether would hide a gate-out from its carrier.
+
 A late *transfer* is not built. It splits another company's custody, and the next recorded transfer then has the wrong giver
 or becomes a movement. It would need proofs of both neighbouring transfers, the confirmation of all their parties as for a
 correction, and holder changes that receipts order by something other than their links.

@@ -45,19 +45,21 @@ func (e *execution) recordLateMovement() contract.Outcome {
 	return e.commit(ActionMoved)
 }
 
-// EndedCustody is a custody that a transfer has ended. The zero value means none.
+// EndedCustody is a custody that a transfer has ended. A TransferIndex of 0 means none.
 type EndedCustody struct {
 	// TransferIndex is that transfer, which is the Operation.Reference of a late movement.
 	TransferIndex uint64
 	// Giver handed the container to the custody's holder. It is empty after a registration.
 	Giver string
+	// IsRepeated means that there is none because the history has a move with the event's type and time.
+	IsRepeated bool
 }
 
 // FindEndedCustody returns the ended custody of company in which event happened. It returns none if the history has a
 // move with the event's type and time.
 func (p *Projection) FindEndedCustody(company string, event *Event) EndedCustody {
 	if event.Time.IsZero() || slices.ContainsFunc(p.Records, func(record Record) bool { return record.isMove(event) }) {
-		return EndedCustody{}
+		return EndedCustody{IsRepeated: !event.Time.IsZero()}
 	}
 	for index := 1; index < len(p.tenures); index++ {
 		holderChange, next := p.tenures[index-1].holderChange, &p.tenures[index]

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -71,6 +72,23 @@ func TestGateInThatArrivesAfterItsLoad(t *testing.T) {
 			page, err := reader.GetHistory(r.t.Context(), &nerovav1.GetHistoryRequest{Container: r.number})
 			require.NoError(r.t, err)
 			require.Equal(r.t, expected, page.Entries[0].CustodyStatus.Event.Remark)
+		}
+	})
+	m.runTrip(t, "the present holder cannot decrypt a rejected movement", func(r *trip) {
+		importVisit(r)
+		for _, rejected := range []*client.Custody{
+			{Container: r.number, Remark: "repeated", EventType: "GTOT", EventTime: "2026-07-02T08:00Z"},
+			{Container: r.number, Remark: "undated", Visibility: "parties"},
+		} {
+			response, err := r.port.Submit(r.t.Context(), client.Movement(rejected))
+			require.NoError(r.t, err)
+			require.Equal(r.t, "not_holder", response.Results[0].Code)
+			position := response.Results[0].Position
+			request := &nerovav1.GetEntryRequest{Position: position, MinimumPosition: position}
+			entry, err := r.rival.GetEntry(r.t.Context(), request)
+			require.NoError(r.t, err)
+			require.Equal(r.t, r.number, entry.Transaction.GetMovement().Container)
+			assert.Empty(r.t, entry.Transaction.GetMovement().Remark)
 		}
 	})
 }

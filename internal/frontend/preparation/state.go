@@ -120,6 +120,8 @@ func (p *Preparer) findOtherReader(operation *custody.Operation, container *cust
 	switch kind := operation.Kind; {
 	case operation.Company != "" || (operation.Reference != 0 && kind != custody.KindRelease):
 		return ""
+	case kind == custody.KindMovement && operation.Visibility != custody.VisibilityInvolved:
+		return ""
 	case receiver != "":
 		return receiver
 	case container.Holder != p.Opener.Company:
@@ -183,6 +185,10 @@ func (p *Preparer) prepareLateMovement(
 	ended, err := source.FindEndedCustody(container, p.Opener.Company, operation)
 	if err != nil && !errors.Is(err, custody.ErrHistoryTooLong) {
 		return err
+	}
+	// The readers of a rejected entry can decrypt it too, so the present holder must not be among them.
+	if container.Holder != p.Opener.Company && (ended.IsRepeated || err != nil) {
+		next.readers = nil
 	}
 	if ended.TransferIndex == 0 || cmp.Or(operation.Reference, ended.TransferIndex) != ended.TransferIndex {
 		return nil
