@@ -261,7 +261,13 @@ func TestFreightTasks(t *testing.T) {
 		require.Contains(t, carrier.requireFailure(t, "request get gate-2", handoff, "3s", number), `"status": "PENDING"`)
 		carrier.requireSuccess(t, "record put gate open")
 		require.NoError(t, testCluster.Resume(others...))
-		require.Contains(t, carrier.requireSuccess(t, "watch --view shared --limit 1 --after", last), "handoff "+number)
+		const watch = "watch --view shared --limit 1 --after"
+		line := carrier.requireSuccess(t, watch, last)
+		// The nodes submit their claims of the shared state at any time.
+		for strings.Contains(line, "call commitment") {
+			line = carrier.requireSuccess(t, watch, strings.Fields(line)[0])
+		}
+		require.Contains(t, line, "handoff "+number)
 		carrier.requireSuccess(t, handoff, "1m", number)
 	})
 }

@@ -72,8 +72,8 @@ func TestNodeRestartsPausedAfterAFatalErrorOfASharedContract(t *testing.T) {
 func TestCompanyWithOtherSharedCodeWaitsAndCatchesUp(t *testing.T) {
 	t.Parallel()
 	for release, expected := range map[string]string{
-		releaseStock:      "shared contract " + sharedContract + ", which this executable lacks",
-		releaseUndeclared: "contract " + sharedContract + " behaves differently",
+		releasePrivateOnly: "shared contract " + sharedContract + ", which this executable lacks",
+		releaseUndeclared:  "contract " + sharedContract + " behaves differently",
 	} {
 		t.Run(release, func(t *testing.T) {
 			c := startCluster(t, releaseFirst, 4, 1)

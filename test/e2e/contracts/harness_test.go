@@ -34,6 +34,8 @@ const (
 	releaseSecond = "second"
 	// releaseStock has no custom contract.
 	releaseStock = "stock"
+	// releasePrivateOnly lacks the shared contract, and has the private one of releaseFirst.
+	releasePrivateOnly = "private-only"
 )
 
 const (
@@ -92,6 +94,10 @@ func TestMain(m *testing.M) {
 		os.Exit(m.Run())
 	case releaseStock:
 		command.Main(node.Extensions{})
+	case releasePrivateOnly:
+		command.Main(node.Extensions{Contracts: []contract.Contract{
+			chargeContract{privateContract, contract.Private, releaseFirst},
+		}})
 	default:
 		command.Main(node.Extensions{Contracts: []contract.Contract{
 			chargeContract{privateContract, contract.Private, release},
