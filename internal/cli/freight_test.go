@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -211,13 +212,17 @@ func TestFreightTasks(t *testing.T) {
 		require.Contains(t, output, "transferred")
 
 		carrier.requireSuccess(t, "container remark --remark =HYPERLINK(1)", number)
-		carrier.requireSuccess(t, "export --output", exportFile)
+		// A node's claim of the shared state can extend the ledger between two exports.
+		lines := carrier.requireSuccess(t, "export")
+		for earlierLines := ""; earlierLines != lines; lines = carrier.requireSuccess(t, "export") {
+			earlierLines = lines
+			carrier.requireSuccess(t, "export --output", exportFile)
+		}
 		exported, err := os.ReadFile(exportFile)
 		require.NoError(t, err)
 		rows, err := csv.NewReader(bytes.NewReader(exported)).ReadAll()
 		require.NoError(t, err)
-		require.Contains(t, rows[len(rows)-1], "'=HYPERLINK(1)")
-		lines := carrier.requireSuccess(t, "export")
+		require.Contains(t, slices.Concat(rows...), "'=HYPERLINK(1)")
 		require.Equal(t, len(rows)-1, strings.Count(lines, "\n"))
 		require.Equal(t, lines, carrier.requireSuccess(t, fmt.Sprint("watch --json --limit ", len(rows)-1)))
 		require.NotContains(t, carrier.requireSuccess(t, "export --view shared"), "booking/")
