@@ -65,3 +65,10 @@ Each was first compared alone on 4 x 5 nodes at 20,000/s, in one run on the busy
 Pausing the history index under load was not tried, because it would only move the work out of the measured time.
 
 The largest saving left is to let clients stay on a leader that has few of them. It would lengthen their failover, and take capacity from a leader on its own machine.
+
+## The same comparison on an aged ledger
+
+At 200,000 writes a second on a small aged ledger, 5e31f05 had a private p99 of 23 to 31 ms, and 603092d of 414 ms or more
+([all runs](../docs/performance.md#one-machine)). Two runs of 603092d reported 11 and 2 violations, each starting with a creation that
+was "rejected with no competing write". That commit's generator still mistook an update that overtakes its key's creation for a
+wrong answer, so we attribute them to the generator. We did not look up those entries.

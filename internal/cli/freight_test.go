@@ -238,6 +238,9 @@ func TestFreightTasks(t *testing.T) {
 		require.NotRegexp(t, `[;\t\n][ "]*[-=+@]`, exported)
 		rows, err := csv.NewReader(strings.NewReader(exported)).ReadAll()
 		require.NoError(t, err)
+		rows = slices.DeleteFunc(rows, func(row []string) bool {
+			return strings.Contains(row[len(row)-1], `"contract":"commitment"`)
+		})
 		require.Len(t, rows, 3)
 		require.Contains(t, rows[1], "a;'=1+1\t'@b\n'-2;'\"+3;' =4, -5")
 		jsonIndex := len(rows[0]) - 1
