@@ -183,3 +183,17 @@ request ids and backups worked. The final audits of both passed. Three things fa
 - The power loss keeps direct writes, which the company log uses, and tears no block. Only the simulated disks can therefore expose
   a missing sync of that log. The capped disks make an interrupted flush likely, but nothing confirmed one.
 - The two liars' own ledgers were not read. No bit was flipped and no divergence was caused.
+
+## Open bug: slow recovery on slow links
+
+Two seeds of `TestSlowSeeds` missed the limit of 30 s, and no fix was aimed at either: 205469 on 1c29adf, and 2455 shortly before 5a7c66e.
+To replay the first, run this on its commit:
+
+```sh
+go test ./internal/testing/simulation -run TestSlowSeeds -first-seed 205469 -seeds 1 -log
+```
+
+It is slow progress rather than a deadlock. The faults end at 1.9 s. Three honest proposers then time out in turn, until 15.7 s. Epoch 1
+takes 13 s for two slots, and epoch 2 starts at 30.0 s. Each new epoch begins with the known equivocator as its proposer, which costs 1 to
+2 s each time. We have not found why the honest proposers time out, or what epoch 1 waits for. Seeds 2,000 to 3,499 pass on 9b42b8c, but
+schedules differ between commits, so that shows no fix.
