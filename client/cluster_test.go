@@ -74,7 +74,8 @@ func runLeaderFailures(t *testing.T, prefersLeader bool) {
 			if err != nil || put.Key == "end" {
 				return err
 			}
-			if values[put.Key]++; string(put.Value) != strconv.Itoa(values[put.Key]) {
+			values[put.Key]++
+			if string(put.Value) != strconv.Itoa(values[put.Key]) {
 				return fmt.Errorf("watch gave %v, expected value %d", entry, values[put.Key])
 			}
 			watchedCount++

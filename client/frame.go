@@ -1,6 +1,8 @@
 package client
 
 import (
+	"slices"
+
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -13,9 +15,13 @@ const maxCallHeaderBytes = 32
 // frameBuffers has a tier for each power of two from 2 KiB to 4 MiB. The exponents are valid.
 var frameBuffers, _ = mem.NewBinaryTieredBufferPool(11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22)
 
+var maySplitField = protowire.AppendVarint(protowire.AppendTag(nil, apiwire.MaySplitField, protowire.VarintType), 1)
+
 // requestFrame is a MultiplexRequest whose calls are encoded already. One without calls is a ping.
 type requestFrame struct {
-	calls           []*call
+	calls []*call
+	// splittableIDs holds the ids of the calls that are sent with may_split.
+	splittableIDs   []uint64
 	minimumPosition string
 	// byteCount is the sum of the calls' getEncodedBytes.
 	byteCount int
@@ -25,7 +31,7 @@ func (f *requestFrame) encode() mem.BufferSlice {
 	buffer := frameBuffers.Get(f.byteCount + len(f.minimumPosition) + maxCallHeaderBytes)
 	*buffer = appendText((*buffer)[:0], apiwire.MinimumPositionField, f.minimumPosition)
 	for _, included := range f.calls {
-		*buffer = included.appendEncoding(*buffer)
+		*buffer = included.appendEncoding(*buffer, slices.Contains(f.splittableIDs, included.id))
 	}
 	return mem.BufferSlice{mem.NewBuffer(buffer, frameBuffers)}
 }
@@ -33,15 +39,19 @@ func (f *requestFrame) encode() mem.BufferSlice {
 func (c *call) getEncodedBytes() int { return maxCallHeaderBytes + len(c.requestID) + len(c.encoded) }
 
 // appendEncoding appends the call as a field of a MultiplexRequest.
-func (c *call) appendEncoding(buffer []byte) []byte {
-	requestBytes := len(c.encoded)
+func (c *call) appendEncoding(buffer []byte, maySplit bool) []byte {
+	var options []byte
+	if maySplit {
+		options = maySplitField
+	}
+	requestBytes := len(options) + len(c.encoded)
 	if c.requestID != "" {
 		requestBytes += apiwire.GetFieldBytes(apiwire.RequestIDField, len(c.requestID))
 	}
 	idBytes := protowire.SizeTag(apiwire.CallIDField) + protowire.SizeVarint(c.id)
 	buffer = apiwire.AppendFieldHeader(buffer, apiwire.CallsField, idBytes+apiwire.GetFieldBytes(c.field, requestBytes))
 	buffer = protowire.AppendVarint(protowire.AppendTag(buffer, apiwire.CallIDField, protowire.VarintType), c.id)
-	buffer = apiwire.AppendFieldHeader(buffer, c.field, requestBytes)
+	buffer = append(apiwire.AppendFieldHeader(buffer, c.field, requestBytes), options...)
 	return append(appendText(buffer, apiwire.RequestIDField, c.requestID), c.encoded...)
 }
 

@@ -35,7 +35,8 @@ func (scan ScanFunc) ScanPrefix(prefix, after string, visit func(suffix, value [
 func getPrefixEnd(prefix string) []byte {
 	end := []byte(prefix)
 	for index := len(end) - 1; index >= 0; index-- {
-		if end[index]++; end[index] != 0 {
+		end[index]++
+		if end[index] != 0 {
 			return end[:index+1]
 		}
 	}

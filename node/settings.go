@@ -15,6 +15,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
+	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -31,6 +32,8 @@ type settings struct {
 	logger      *slog.Logger
 	// archives holds each chain's archive by storage.ChainID, or nils.
 	archives [len(storage.ChainIDs)]*archive.Archive
+	// coldStore is nil without an archive.
+	coldStore *cold.Store
 }
 
 func loadSettings(configFile string, extensions Extensions) (*settings, error) {
@@ -41,7 +44,8 @@ func loadSettings(configFile string, extensions Extensions) (*settings, error) {
 	s := &settings{config: nodeConfig, extensions: extensions, fs: vfs.Default}
 	s.logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: nodeConfig.LogLevel})).
 		With("company", nodeConfig.Company, "node", nodeConfig.Name)
-	if s.localEngine, err = extensions.FindLocalEngine(nodeConfig.LocalEngine); err != nil {
+	s.localEngine, err = extensions.FindLocalEngine(nodeConfig.LocalEngine)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", configFile, err)
 	}
 	if err := s.loadGenesis(); err != nil {
@@ -60,7 +64,8 @@ func loadSettings(configFile string, extensions Extensions) (*settings, error) {
 }
 
 func (s *settings) loadGenesis() (err error) {
-	if s.genesis, err = config.ReadGenesis(s.config.GenesisFile); err != nil {
+	s.genesis, err = config.ReadGenesis(s.config.GenesisFile)
+	if err != nil {
 		return err
 	}
 	return s.extensions.CheckGlobalEngine(s.genesis)
@@ -79,7 +84,7 @@ func (s *settings) getStorageOptions() storage.Options {
 			CacheBytes: int64(s.config.CacheSize), IndexBytes: int64(s.config.Storage.IndexMemory),
 			OnRepair: func(cause error) { s.logger.Warn("repaired a damaged state file from its parity", "damage", cause) },
 		},
-		SegmentBytes: int64(s.config.Storage.SegmentSize),
+		SegmentBytes: int64(s.config.Storage.SegmentSize), Cold: s.coldStore, MaxHistoryBatchSize: s.getExportRowCount(),
 	}
 	for id, chainArchive := range s.archives {
 		if chainArchive != nil {

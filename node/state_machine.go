@@ -124,7 +124,14 @@ func (m *stateMachine) GetDurableIndex() uint64 { return m.replica.GetDurableInd
 
 // Restore implements companylog.StateMachine.
 func (m *stateMachine) Restore(ctx context.Context, minimumIndex uint64, sourceNodes []string) error {
-	progress, err := m.maintenance.client.Fetch(ctx, catchup.Target{MinimumIndex: minimumIndex, Sources: sourceNodes})
+	if !m.maintenance.copyMutex.TryLock() {
+		return errors.New("another copy of the ledger is in progress")
+	}
+	defer m.maintenance.copyMutex.Unlock()
+	progress, err := m.maintenance.client.Fetch(ctx, catchup.Target{
+		MinimumIndex: minimumIndex, Sources: sourceNodes, SharedPrefix: m.history,
+		RebuildState: m.getReplicaOptions("", storage.Options{}).RebuildState,
+	})
 	if err != nil {
 		return err
 	}
@@ -177,6 +184,9 @@ func (m *stateMachine) CreateSnapshot(
 	if mustBeCurrent {
 		if _, err := m.log.ReadIndex(ctx); err != nil {
 			return nil, err
+		}
+		if m.service.GetProgress().IsAwaitingSnapshot() {
+			return nil, errSnapshotNotLoaded
 		}
 	}
 	appliedIndex := m.GetAppliedIndex()

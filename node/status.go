@@ -44,7 +44,7 @@ type statusReporter struct {
 }
 
 func (n *node) getReadiness() monitor.Readiness {
-	logStatus := n.log.Status()
+	logStatus := n.log.GetStatus()
 	readiness := monitor.Readiness{Role: string(logStatus.Role), Detail: n.describeLocalStall(logStatus)}
 	readiness.IsReady = readiness.Detail == ""
 	return readiness
@@ -81,18 +81,10 @@ func describeTransfer(progress catchup.Progress) string {
 	return text
 }
 
-// describeDiskStall says why this node's disk refuses writes, or returns "".
-func (n *node) describeDiskStall() string {
-	if err := n.checkDiskSpace(); err != nil {
-		return fmt.Sprintf("node %s: %v", n.config.Name, err)
-	}
-	return ""
-}
-
 // completeStatus implements server.Options.CompleteStatus.
 func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.NodeStatus) {
-	logStatus := r.node.log.Status()
-	report := r.node.buildReport(logStatus)
+	logStatus := r.node.log.GetStatus()
+	report := r.buildReport(logStatus)
 	if logStatus.Leader != "" && logStatus.Role != companylog.RoleLeader {
 		if fetched, err := r.getLeaderReport(ctx, logStatus.Leader); err == nil {
 			report = fetched
@@ -103,17 +95,23 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 	if err := r.tokens.Err(); err != nil {
 		status.TokensFileError = err.Error()
 	}
-	status.Warnings = append(status.Warnings, r.node.listClockWarnings()...)
-	status.Warnings = append(status.Warnings, r.node.listKeyWarnings()...)
+	status.Warnings = append(status.Warnings, r.node.blockClock.listWarnings()...)
+	status.Warnings = append(status.Warnings, r.node.keys.listKeyWarnings()...)
 	status.Warnings = append(status.Warnings, r.node.listLeadershipWarnings(logStatus)...)
-	if obstacle := r.node.readiness.GetObstacle(); obstacle != "" {
-		status.Warnings = append(status.Warnings, obstacle)
+	if unreadyReason := r.node.readiness.GetUnreadyReason(); unreadyReason != "" {
+		status.Warnings = append(status.Warnings, unreadyReason)
+	}
+	// logStatus.Reason takes precedence in StallReason, as during the election after a rollback was found.
+	if err := r.node.service.CheckAvailable(); err != nil && r.node.isRolledBack && logStatus.Reason != "" {
+		status.Warnings = append(status.Warnings, err.Error())
 	}
 	status.StorageProblems = r.node.listStorageProblems()
 	status.Role, status.Leader = string(logStatus.Role), logStatus.Leader
 	status.StallReason = cmp.Or(r.node.stateMachine.describeLaneStall(), r.node.describeLocalStall(logStatus),
-		status.GetStallReason(), r.node.describeDiskStall(), report.GetStallReason())
-	status.Members, status.Proposer, status.View = report.GetMembers(), report.GetProposer(), report.GetView()
+		status.GetStallReason(), r.node.disks.describeDiskStall(), report.GetStallReason())
+	status.Members = report.GetMembers()
+	status.Proposer = report.GetProposer()
+	status.View = report.GetView()
 	for _, company := range status.GetCompanies() {
 		for _, reported := range report.GetCompanies() {
 			if reported.GetName() == company.GetName() {
@@ -124,7 +122,7 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 }
 
 // buildReport returns the fields of a NodeStatus that are complete only on the leader.
-func (n *node) buildReport(logStatus companylog.Status) *nerovav1.NodeStatus {
+func (r *statusReporter) buildReport(logStatus companylog.Status) *nerovav1.NodeStatus {
 	report := &nerovav1.NodeStatus{}
 	for _, member := range logStatus.Members {
 		memberStatus := &nerovav1.MemberStatus{
@@ -135,7 +133,7 @@ func (n *node) buildReport(logStatus companylog.Status) *nerovav1.NodeStatus {
 		}
 		report.Members = append(report.Members, memberStatus)
 	}
-	if runner := n.agent.Load(); runner != nil {
+	if runner := r.node.agent.Load(); runner != nil {
 		agentStatus := runner.GetStatus()
 		report.Proposer, report.View = agentStatus.Proposer, agentStatus.View
 		if agentStatus.StallCause != "" {
@@ -144,14 +142,14 @@ func (n *node) buildReport(logStatus companylog.Status) *nerovav1.NodeStatus {
 		for _, company := range agentStatus.Companies {
 			problem := describeProblem(company, agentStatus.CertifiedSlot)
 			if !company.IsReachable {
-				problem = appendRefusal(problem, n.link.GetRefusal(company.Name))
+				problem = appendRefusal(problem, r.node.link.GetRefusal(company.Name))
 			}
 			report.Companies = append(report.Companies, &nerovav1.CompanyStatus{
 				Name: company.Name, Connected: new(company.IsReachable), Problem: problem,
 			})
 		}
 	}
-	report.StallReason = cmp.Or(n.describeDiskStall(), report.GetStallReason())
+	report.StallReason = cmp.Or(r.node.disks.describeDiskStall(), report.GetStallReason())
 	return report
 }
 
@@ -186,7 +184,7 @@ func describeProblem(company agent.CompanyStatus, certifiedSlot uint64) string {
 }
 
 func (r *statusReporter) serveReport(_ string, stream net.Conn) {
-	data, err := proto.Marshal(r.node.buildReport(r.node.log.Status()))
+	data, err := proto.Marshal(r.buildReport(r.node.log.GetStatus()))
 	if err == nil && stream.SetDeadline(time.Now().Add(reportTimeout)) == nil {
 		_, _ = stream.Write(data) // The follower reports a failure.
 	}

@@ -75,8 +75,9 @@ func (r *Receipt) verify(config *consortium.Config) (*Verified, error) {
 			return nil, fmt.Errorf("end of epoch %d: %w", epoch, err)
 		}
 	}
-	if verified.Checkpoint, verified.Signers, err = openCertificate(r.Checkpoint, verified.Consortium,
-		config); err != nil {
+	verified.Checkpoint, verified.Signers, err = openCertificate(r.Checkpoint, verified.Consortium,
+		config)
+	if err != nil {
 		return nil, err
 	}
 	verified.Config = config
@@ -126,7 +127,8 @@ func openSignedCheckpoint(
 ) (checkpoint ledger.Checkpoint, signers []string, err error) {
 	verifiers := make([]note.Verifier, len(config.Members))
 	for index := range config.Members {
-		if verifiers[index], err = ledger.NewNoteVerifier(&config.Members[index]); err != nil {
+		verifiers[index], err = ledger.NewNoteVerifier(&config.Members[index])
+		if err != nil {
 			return checkpoint, nil, err
 		}
 	}

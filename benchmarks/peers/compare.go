@@ -63,7 +63,8 @@ func compareSystems(ctx context.Context, o *options, output io.Writer) error {
 			return err
 		}
 		defer os.RemoveAll(directory)
-		if o.nerovaExecutable, err = buildNerova(ctx, directory); err != nil {
+		o.nerovaExecutable, err = buildNerova(ctx, directory)
+		if err != nil {
 			return err
 		}
 	}

@@ -116,7 +116,8 @@ func areSeparateEvents(proposedType, acceptedType string) bool {
 // normalize rewrites the fields that have several accepted spellings, and checks them.
 func (e *Event) normalize() (err error) {
 	e.Type = strings.ToUpper(strings.TrimSpace(e.Type))
-	if e.Location, err = ParseLocation(e.Location); err != nil {
+	e.Location, err = ParseLocation(e.Location)
+	if err != nil {
 		return err
 	}
 	if e.Type != "" && !slices.Contains(eventTypes, e.Type) {

@@ -55,6 +55,8 @@ func (Contract) DeclareKeys(payload []byte, declare func(key []byte)) {
 		prefix = offerPrefix
 	case KindHold, KindRelease:
 		prefix = holdsPrefix
+	case KindMovement:
+		prefix = recentMovementsPrefix
 	default:
 		return
 	}

@@ -97,7 +97,8 @@ func (r *pageReader) addRecord(record Record) error {
 			r.groupEnd = min(r.groupEnd, sampleRecordCount)
 		}
 		// A small last group would decode a block for each record.
-		if r.hasNextPage = r.groupEnd <= r.readCount || r.byteCount >= MaxPageBytes*3/4; r.hasNextPage {
+		r.hasNextPage = r.groupEnd <= r.readCount || r.byteCount >= MaxPageBytes*3/4
+		if r.hasNextPage {
 			return nil
 		}
 	}
@@ -127,7 +128,8 @@ func (r *pageReader) readGroup() (err error) {
 			r.page, r.hasNextPage = r.page[:slices.Min(indexes[offset:])], true
 			break
 		}
-		if *record, err = ReadRecord(r.readCachedEntry, record.Key, record.Version); err != nil {
+		*record, err = ReadRecord(r.readCachedEntry, record.Key, record.Version)
+		if err != nil {
 			return err
 		}
 	}
@@ -141,7 +143,9 @@ func (r *pageReader) readCachedEntry(index uint64) (ledger.Entry, error) {
 		if err != nil {
 			return entry, err
 		}
-		r.entry, r.entryIndex, r.byteCount = entry, index, r.byteCount+len(entry.Transaction.Payload)
+		r.entry = entry
+		r.entryIndex = index
+		r.byteCount += len(entry.Transaction.Payload)
 	}
 	return r.entry, nil
 }

@@ -7,19 +7,19 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func markHeard(levels *timeoutLevels, memberCount int) {
+func markActive(levels *timeoutLevels, memberCount int) {
 	for member := range memberCount {
-		levels.markHeard(member)
+		levels.markActive(member)
 	}
 }
 
-// failViews fails viewCount views of nine members, of which the first heardCount are heard.
-func failViews(levels *timeoutLevels, viewCount, heardCount int) {
+// failViews fails viewCount views of nine members, of which the first activeCount are heard.
+func failViews(levels *timeoutLevels, viewCount, activeCount int) {
 	for view := range viewCount {
-		markHeard(levels, heardCount)
+		markActive(levels, activeCount)
 		levels.recordFailure(0, view%9)
 	}
-	markHeard(levels, heardCount)
+	markActive(levels, activeCount)
 }
 
 func TestTimeoutDoublesOnceFPlusOneProposersHaveFailed(t *testing.T) {
@@ -33,7 +33,7 @@ func TestTimeoutDoublesOnceFPlusOneProposersHaveFailed(t *testing.T) {
 func TestFProposersCannotRaiseTheTimeout(t *testing.T) {
 	levels := newTimeoutLevels(9, 2)
 	for view := range 100 {
-		markHeard(&levels, 9)
+		markActive(&levels, 9)
 		levels.recordFailure(0, view%2)
 		require.Zero(t, levels.level)
 	}
@@ -43,17 +43,17 @@ func TestViewsThatFailWithoutSomeMembersLeaveTheBaseTimeoutForTheirReturn(t *tes
 	levels := newTimeoutLevels(9, 2)
 	failViews(&levels, 33, 7)
 	require.Equal(t, 11, levels.level)
-	levels.markHeard(8)
+	levels.markActive(8)
 	require.Zero(t, levels.level)
 }
 
-func TestMemberThatIsHeardInSomeViewsOnlyCannotKeepTheTimeoutLow(t *testing.T) {
+func TestIntermittentlyActiveMemberCannotKeepTheTimeoutLow(t *testing.T) {
 	levels := newTimeoutLevels(9, 2)
 	for view := range 60 {
-		markHeard(&levels, 8+view%2)
+		markActive(&levels, 8+view%2)
 		levels.recordFailure(0, view%9)
 	}
-	markHeard(&levels, 9)
+	markActive(&levels, 9)
 	require.Greater(t, levels.level, 10)
 }
 

@@ -37,18 +37,22 @@ func newAuditCommand(flags *globalFlags, extensions node.Extensions) *cobra.Comm
 			options := audit.Options{
 				CheckEngine: extensions.CheckGlobalEngine, FS: vfs.Default, OnProgress: newAuditProgress(command),
 			}
-			if options.Contracts, err = execution.NewRegistry(extensions.ListContracts()...); err != nil {
+			options.Contracts, err = execution.NewRegistry(extensions.ListContracts()...)
+			if err != nil {
 				return err
 			}
 			if genesisPath != "" {
-				if options.Genesis, err = config.ReadGenesis(genesisPath); err != nil {
+				options.Genesis, err = config.ReadGenesis(genesisPath)
+				if err != nil {
 					return err
 				}
 			}
-			if options.Source, nodeName, err = flags.findAuditSource(command.Context(), nodeName); err != nil {
+			options.Source, nodeName, err = flags.findAuditSource(command.Context(), nodeName)
+			if err != nil {
 				return err
 			}
-			if options.Directory, err = os.MkdirTemp("", "nerova-audit-"); err != nil {
+			options.Directory, err = os.MkdirTemp("", "nerova-audit-")
+			if err != nil {
 				return err
 			}
 			defer func() { err = errors.Join(err, os.RemoveAll(options.Directory)) }()

@@ -167,8 +167,11 @@ func newAwaitingListCommand(
 	return paging.register(command)
 }
 
-// getCompany returns the name that the nodes have for their company.
+// getCompany returns the company's name. It prefers the profile's, because a token may lack read_status.
 func (c *clientCall) getCompany(ctx context.Context) (string, error) {
+	if company := c.GetCompany(); company != "" {
+		return company, nil
+	}
 	status, err := c.GetStatus(ctx)
 	return status.GetCompany(), err
 }
@@ -216,11 +219,12 @@ func newContainerCorrectionsCommand(flags *globalFlags) *cobra.Command {
 		}
 		response := &nerovav1.ListCorrectionsResponse{Corrections: corrections, NextPageToken: pageToken}
 		return call.printMessage(response, func(output io.Writer) {
-			fmt.Fprintln(output, "POSITION\tCONTAINER\tHANDOFF\tPROPOSER\tAWAITS\tREVERSES\tEXPIRES")
+			fmt.Fprintln(output, "POSITION\tCONTAINER\tHANDOFF\tPROPOSER\tAWAITS\tREVERSES\tEXPIRES\tLATE TRANSFER")
 			for _, correction := range corrections {
-				fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%t\t%s\n", correction.Position, correction.Container,
+				lateTransfer := strings.Join(appendLabeled(nil, correction.Giver+" to ", correction.Receiver), "")
+				fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%t\t%s\t%s\n", correction.Position, correction.Container,
 					correction.HandoffPosition, correction.Proposer, correction.Counterparty, correction.Reverse,
-					apijson.FormatTime(correction.Expiry))
+					apijson.FormatTime(correction.Expiry), lateTransfer)
 			}
 			printNextPage(output, pageToken)
 		})

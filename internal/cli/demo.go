@@ -16,11 +16,11 @@ func newDemoCommand(global *globalFlags) *cobra.Command {
 		Short: "Start a temporary consortium, show it at work, check every answer, and clean up",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			narration := command.OutOrStdout()
+			progressOutput := command.OutOrStdout()
 			if global.isJSON {
-				narration = command.ErrOrStderr()
+				progressOutput = command.ErrOrStderr()
 			}
-			report, err := demo.Run(command.Context(), options, narration)
+			report, err := demo.Run(command.Context(), options, progressOutput)
 			if report == nil {
 				return err
 			}

@@ -64,10 +64,11 @@ func (f *globalFlags) fetchCompanyStatus(ctx context.Context) (*companyStatus, e
 		group.Go(func() {
 			answer := &company.answers[index]
 			answer.node = node
-			if failures[index] = callNode(profile, node, func(connection *grpc.ClientConn) (err error) {
+			failures[index] = callNode(profile, node, func(connection *grpc.ClientConn) (err error) {
 				answer.status, err = nerovav1.NewLedgerClient(connection).GetStatus(ctx, &nerovav1.GetStatusRequest{})
 				return err
-			}); failures[index] != nil {
+			})
+			if failures[index] != nil {
 				answer.failure = failures[index].Error()
 			}
 		})
@@ -156,7 +157,8 @@ func newStatusCommand(flags *globalFlags) *cobra.Command {
 			if err := json.Unmarshal(apijson.Marshal(company.best.status), &document); err != nil {
 				return err
 			}
-			if document["nodes"], err = json.Marshal(company.summarizeNodes()); err != nil {
+			document["nodes"], err = json.Marshal(company.summarizeNodes())
+			if err != nil {
 				return err
 			}
 			return flags.printResult(command, document, company.printText)

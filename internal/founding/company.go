@@ -31,7 +31,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/network/pki"
-	"github.com/nerova-freight/ledger/internal/platform/configfile"
+	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
 	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
 
@@ -99,8 +99,9 @@ func CreateCompany(directory string, settings Settings, terms consortium.Member)
 	}
 	signingKey := generateSigningKey()
 	member := terms
-	member.Name, member.SigningKey, member.Addresses = settings.Name, getPublicKey(signingKey),
-		company.listConsortiumAddresses()
+	member.Name = settings.Name
+	member.SigningKey = getPublicKey(signingKey)
+	member.Addresses = company.listConsortiumAddresses()
 	member.CACertificates = string(pki.EncodeCertificate(authority.Certificate))
 	if err := member.Validate(); err != nil {
 		return nil, err
@@ -110,8 +111,8 @@ func CreateCompany(directory string, settings Settings, terms consortium.Member)
 	_, _ = rand.Read(secret) // never fails
 	if err := errors.Join(
 		writeKeyPair(company.GetPath(authorityFileName), authority),
-		configfile.Write(company.GetPath(caFileName), []byte(member.CACertificates), publicFileMode),
-		configfile.Write(company.GetPath(secretFileName), []byte(hex.EncodeToString(secret)+"\n"), privateFileMode),
+		atomicfile.WriteBytes(company.GetPath(caFileName), []byte(member.CACertificates), publicFileMode),
+		atomicfile.WriteBytes(company.GetPath(secretFileName), []byte(hex.EncodeToString(secret)+"\n"), privateFileMode),
 		company.writeSigningKey(signingKey),
 		company.writeMember(member),
 	); err != nil {
@@ -189,11 +190,11 @@ func (c *Company) writeSettings() error {
 	if err != nil {
 		return err
 	}
-	return configfile.Write(c.GetPath(settingsFileName), data, publicFileMode)
+	return atomicfile.WriteBytes(c.GetPath(settingsFileName), data, publicFileMode)
 }
 
 func (c *Company) writeMember(member consortium.Member) error {
-	return writePublicJSON(c.GetPath(MemberFileName), member)
+	return writePublicJSON(c.GetPath(MemberFileName), MemberFile{member, c.endorseKeys(&member)})
 }
 
 // updateMember rewrites the member file.
@@ -211,7 +212,7 @@ func writePublicJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return configfile.Write(path, append(data, '\n'), publicFileMode)
+	return atomicfile.WriteBytes(path, append(data, '\n'), publicFileMode)
 }
 
 // IssueToken adds a bearer token to the company's tokens file, and writes a client profile that uses it to
@@ -226,10 +227,12 @@ func (c *Company) IssueToken(grant token.Grant, profileFile string) error {
 		return err
 	}
 	profile := &client.Profile{Company: c.Name, Nodes: c.listProfileNodes()}
-	if profile.CAFile, err = filepath.Rel(profileDirectory, caFile); err != nil {
+	profile.CAFile, err = filepath.Rel(profileDirectory, caFile)
+	if err != nil {
 		return err
 	}
-	if profile.Token, err = token.Issue(c.GetPath(TokensFileName), grant); err != nil {
+	profile.Token, err = token.Issue(c.GetPath(TokensFileName), grant)
+	if err != nil {
 		return err
 	}
 	if err := profile.Save(profileFile); err != nil {

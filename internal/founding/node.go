@@ -19,6 +19,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/network/pki"
+	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
 	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
@@ -69,7 +70,8 @@ func ParseNode(text string) (Node, error) {
 	node := Node{Name: name, Host: address, Port: DefaultPort}
 	if host, port, err := net.SplitHostPort(address); err == nil {
 		node.Host = host
-		if node.Port, err = strconv.Atoi(port); err != nil {
+		node.Port, err = strconv.Atoi(port)
+		if err != nil {
 			return Node{}, fmt.Errorf("node %s: port is %q, expected a number", name, port)
 		}
 	}
@@ -150,7 +152,9 @@ func (c *Company) listProfileNodes() []client.Node {
 
 func (c *Company) buildNodeConfig(node Node) *config.Node {
 	nodeConfig := config.NewNode()
-	nodeConfig.Company, nodeConfig.Name, nodeConfig.LocalEngine = c.Name, node.Name, c.LocalEngine
+	nodeConfig.Company = c.Name
+	nodeConfig.Name = node.Name
+	nodeConfig.LocalEngine = c.LocalEngine
 	nodeConfig.MinCommitInterval, nodeConfig.CacheSize = c.MinCommitInterval, c.CacheSize
 	nodeConfig.DataDirectory, nodeConfig.GenesisFile = "data", "../"+GenesisFileName
 	if c.DataRoot != "" {
@@ -180,7 +184,7 @@ func (c *Company) writeNode(authority *pki.KeyPair, node Node) error {
 	if err != nil {
 		return err
 	}
-	if err := configfile.Write(c.GetConfigFile(node.Name), data, publicFileMode); err != nil {
+	if err := atomicfile.WriteBytes(c.GetConfigFile(node.Name), data, publicFileMode); err != nil {
 		return err
 	}
 	return c.writeNodeCertificate(authority, node, time.Now().Add(pki.DefaultValidity))
@@ -233,7 +237,7 @@ func (c *Company) updatePeers(node Node) error {
 	if err != nil {
 		return err
 	}
-	return configfile.Write(path, data, publicFileMode)
+	return atomicfile.WriteBytes(path, data, publicFileMode)
 }
 
 func getBootstrapMarker(configFile string) string {
@@ -242,7 +246,7 @@ func getBootstrapMarker(configFile string) string {
 
 func forbidBootstrap(configFile string) error {
 	text := "The company of this node has been founded. With an empty data directory, the node copies its peers.\n"
-	return configfile.Write(getBootstrapMarker(configFile), []byte(text), publicFileMode)
+	return atomicfile.WriteBytes(getBootstrapMarker(configFile), []byte(text), publicFileMode)
 }
 
 // BootstrapOnce calls bootstrap unless the node was bootstrapped before or was added to a running company. A second

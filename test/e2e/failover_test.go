@@ -19,10 +19,10 @@ const (
 	handoffsPerRequest   = 50
 )
 
-// TestLeaderDiesWithHandoffsInFlightAndItsVoteNeeded kills f companies, so that
+// TestLeaderCrashesWithHandoffsInFlightAndItsVoteNeeded kills f companies, so that
 // every other vote is needed, and then the leader of the origin, of a voter and
 // of the proposer, each with 1,000 handoffs in flight.
-func TestLeaderDiesWithHandoffsInFlightAndItsVoteNeeded(t *testing.T) {
+func TestLeaderCrashesWithHandoffsInFlightAndItsVoteNeeded(t *testing.T) {
 	forEachEngine(t, getFlagSpec(), func(c *testCluster) {
 		liveCompanies := c.Companies[:len(c.Companies)-c.getFaultCount()]
 		for _, company := range c.Companies[len(liveCompanies):] {
@@ -112,7 +112,8 @@ func (c *testCluster) listEntries(
 	}); ; {
 		page, err := reader.ListEntries(c.newContext(), request)
 		require.NoError(c.t, err)
-		if entries, request.After = append(entries, page.Entries...), page.Cursor; page.AtEnd {
+		entries, request.After = append(entries, page.Entries...), page.Cursor
+		if page.AtEnd {
 			return entries
 		}
 	}

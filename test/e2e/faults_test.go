@@ -26,7 +26,7 @@ func TestPrivateWritesContinueWithoutAQuorumOfCompanies(t *testing.T) {
 	requireFaultsTolerated(t, "isolate-companies", "kill-majority")
 }
 
-func TestWipedRestoredAndPowerCycledNodesRecoverUnaided(t *testing.T) {
+func TestWipedRestoredAndPowerCycledNodesRecoverAutomatically(t *testing.T) {
 	requireFaultsTolerated(t, "wipe-minority", "restore-old-disk", "power-loss")
 }
 

@@ -39,7 +39,8 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 		}
 		data := encodeBuffers.Get(size)
 		var err error
-		if *data, err = marshalToBuffer(message, *data); err != nil {
+		*data, err = marshalToBuffer(message, *data)
+		if err != nil {
 			encodeBuffers.Put(data)
 			return nil, err
 		}

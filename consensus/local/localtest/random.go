@@ -180,7 +180,8 @@ func (e randomExecution) requireProgressAfterHealing() {
 				e.deliverAll()
 				candidate.sendHeartbeats()
 			}
-			if e.deliverAll(); e.canChangeMembership(candidate) {
+			e.deliverAll()
+			if e.canChangeMembership(candidate) {
 				leader = candidate
 			}
 		}

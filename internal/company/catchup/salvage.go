@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -14,16 +15,28 @@ const discardedSource = "this node's discarded ledger"
 
 // findDiscardedSnapshot is the fallback for a company in which every node has lost a state file. The result has no
 // stream, and has no inventory if no discarded storage satisfies target.
-func (c *Client) findDiscardedSnapshot(target Target) offeredSnapshot {
-	if target.MustBeCurrent || len(target.Sources) == 0 {
+func (c *Client) findDiscardedSnapshot(ctx context.Context, target Target) offeredSnapshot {
+	if target.MustBeCurrent {
 		return offeredSnapshot{}
 	}
 	isUsable := func(manifest *storage.Manifest) bool { return c.options.GetIndex(manifest) >= target.MinimumIndex }
 	inventory := storage.FindSalvageableInventory(c.options.FS, c.options.Directory, isUsable)
-	return offeredSnapshot{source: discardedSource, inventory: inventory}
+	if inventory == nil {
+		return offeredSnapshot{}
+	}
+	sources := storage.ListSalvageSources(c.options.FS, c.options.Directory)
+	for _, node := range target.Sources {
+		listed, _ := c.fetchSalvageSources(ctx, node) // The rebuild fails if it needs them.
+		sources = append(sources, listed...)
+	}
+	inventory.CompleteSegments(sources)
+	for _, source := range sources {
+		source.CompleteSegments(sources)
+	}
+	return offeredSnapshot{source: discardedSource, inventory: inventory, salvageSources: sources}
 }
 
-// salvageStateFile takes file from the local disk or any source.
+// salvageStateFile takes file from the local disk or any source, or leaves it to rebuildState.
 func (j *fetchJob) salvageStateFile(ctx context.Context, file blob.Descriptor) (failures error) {
 	if j.incoming.ReuseStateFile(file) {
 		j.counter.doneBytes.Add(file.GetFileBytes())
@@ -40,7 +53,11 @@ func (j *fetchJob) salvageStateFile(ctx context.Context, file blob.Descriptor) (
 		}
 		failures = errors.Join(failures, j.recordFailure(source, err))
 	}
-	return failures
+	if j.target.RebuildState == nil || ctx.Err() != nil {
+		return cmp.Or(failures, storage.ErrDamaged)
+	}
+	j.lostFiles = append(j.lostFiles, file)
+	return nil
 }
 
 // sendUnpinnedStateFile answers a requestStateFile on a stream that has no snapshot.

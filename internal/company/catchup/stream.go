@@ -106,7 +106,8 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	count, err := r.stream.Read(buffer[:min(int64(len(buffer)), r.remaining, chunkBytes)])
-	if r.remaining -= int64(count); r.remaining == 0 {
+	r.remaining -= int64(count)
+	if r.remaining == 0 {
 		err = nil
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {

@@ -29,7 +29,7 @@ func checkOldDiskAfterGrowth(c *cluster, newCount int) {
 	for _, node := range outdated {
 		node.kill()
 	}
-	restored.isConfiguredAlone = false
+	restored.isSingleNodeConfig = false
 	for len(c.nodes) < newCount {
 		added := c.createNode()
 		require.NoError(c.t, c.applyChange(restored, Change{ChangeAddNode, Member{Name: added.name}}))
@@ -59,11 +59,11 @@ func TestSoleVoterNeedsItsConfigurationToAgree(t *testing.T) {
 		node := c.nodes[0]
 		require.ErrorContains(t, c.applyChange(node, Change{ChangeAddNode, Member{Name: "b"}}), "add it to the peers")
 		node.cutPower()
-		node.isConfiguredAlone = false
+		node.isSingleNodeConfig = false
 		node.start()
 		c.requireNoLeader(node)
 		require.Contains(t, node.core.GetStatus().Reason, "the only voter")
-		node.isConfiguredAlone = true
+		node.isSingleNodeConfig = true
 		c.commitRecords(1)
 	})
 }

@@ -85,25 +85,25 @@ func (c *Core) GetReadIndex() (sequence, index uint64) { return c.reads.confirme
 // because its state no longer advances.
 func (c *Core) isReady() bool {
 	return c.reads.hasStartupIndex() && c.applies.appliedIndex >= c.reads.startupIndex && c.states.isConfirmed() &&
-		c.saved.configuration.findMember(c.options.NodeName) >= 0
+		c.stored.saved.configuration.findMember(c.options.NodeName) >= 0
 }
 
 // advanceReads sends the next readRequest, or repeats one that may be lost.
 func (c *Core) advanceReads() {
 	leader := c.election.leader
-	if c.leadership != nil {
+	if c.driver.isLeading() {
 		leader = c.options.NodeName
 	}
-	if leader == "" || c.diskState == diskEmpty {
+	if leader == "" || c.disk.state == diskEmpty {
 		return
 	}
-	if sequence := c.reads.takeRequest(c.now, c.saved.Term, c.options.HeartbeatInterval); sequence != 0 {
-		c.sendMessage(leader, &readRequest{c.incarnation, sequence})
+	if sequence := c.reads.takeRequest(c.now, c.stored.saved.Term, c.options.HeartbeatInterval); sequence != 0 {
+		c.sendMessage(leader, &readRequest{c.disk.incarnation, sequence})
 	}
 }
 
 func (c *Core) handleReadReply(reply *readReply) {
-	if reply.incarnation != c.incarnation {
+	if reply.incarnation != c.disk.incarnation {
 		return
 	}
 	c.reads.recordReply(reply.sequence, reply.index)
@@ -113,9 +113,8 @@ func (c *Core) handleReadReply(reply *readReply) {
 	}
 }
 
-func (c *Core) handleReadRequest(from string, request readRequest) {
-	l := c.leadership
-	if l == nil || c.saved.configuration.findMember(from) < 0 ||
+func (l *leadership) handleReadRequest(from string, request readRequest) {
+	if l.stored.saved.configuration.findMember(from) < 0 ||
 		slices.ContainsFunc(l.pendingReads, func(read pendingRead) bool { return read.from == from }) {
 		return
 	}
@@ -123,13 +122,12 @@ func (c *Core) handleReadRequest(from string, request readRequest) {
 }
 
 // answerPendingReads also starts the round that the oldest waiting read needs.
-func (c *Core) answerPendingReads() {
-	l := c.leadership
-	if len(l.pendingReads) == 0 || !c.hasCommittedInTerm() {
+func (l *leadership) answerPendingReads() {
+	if len(l.pendingReads) == 0 || !l.hasCommittedInTerm() {
 		return
 	}
-	confirmedRound := c.membership.GetQuorumIndex(func(id local.ReplicaID) uint64 {
-		if round, state := c.getAnswer(id); state >= diskAdmitted {
+	confirmedRound := l.membership.GetQuorumIndex(func(id local.ReplicaID) uint64 {
+		if round, state := l.getAnswer(id); state >= diskAdmitted {
 			return round
 		}
 		return 0
@@ -137,10 +135,10 @@ func (c *Core) answerPendingReads() {
 	for len(l.pendingReads) > 0 && l.pendingReads[0].round <= confirmedRound {
 		read := l.pendingReads[0]
 		l.pendingReads = l.pendingReads[1:]
-		if follower := l.findPeer(read.from); follower != nil && follower.queue.sentCommitIndex < c.commitIndex {
-			c.sendHeartbeat(follower, 0)
+		if follower := l.findPeer(read.from); follower != nil && follower.queue.sentCommitIndex < l.stored.commitIndex {
+			l.sendHeartbeat(follower, 0)
 		}
-		c.sendMessage(read.from, &readReply{read.readRequest, c.commitIndex})
+		l.sendMessage(read.from, &readReply{read.readRequest, l.stored.commitIndex})
 	}
 	if len(l.pendingReads) > 0 && l.pendingReads[0].round > l.round {
 		l.isRoundNeeded = true

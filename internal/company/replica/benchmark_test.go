@@ -3,6 +3,7 @@
 package replica_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -61,13 +62,15 @@ func newApplyBenchmark(b *testing.B) *applyBenchmark {
 	runtime.LockOSThread()
 	contracts, err := execution.NewRegistry(records.Contract{}, custody.Contract{})
 	require.NoError(b, err)
-	config, secret, directory := consortiumtest.New(
+	config := consortiumtest.New(
 		"pbft",
 		benchmarkMemberCount+1,
 		2,
-	).Config, ledger.NewSecret(
+	).Config
+	secret := ledger.NewSecret(
 		[32]byte{1},
-	), b.TempDir()
+	)
+	directory := b.TempDir()
 	options := replica.Options{
 		Company: config.Members[0].Name, Genesis: config, Secret: secret, Contracts: contracts,
 		OpenStorage: func() (*storage.Storage, error) {
@@ -160,14 +163,17 @@ func (a *applyBenchmark) encodeTransaction(
 	return ledger.Transaction{Contract: name, Payload: payload}
 }
 
-// sealTransaction encodes operation as the node that receives it does.
+// sealTransaction encodes operation as the node that receives it does, with random bytes as the encrypted details.
 func (a *applyBenchmark) sealTransaction(operation custody.Operation) ledger.Transaction {
 	if !operation.Event.HasDetails() {
 		return a.encodeTransaction(custody.Name, operation)
 	}
-	reference := custody.KeyReference{KeyIndex: 1}
-	payload, err := operation.AppendSealed(nil, custody.Sender{}, &custody.GroupKey{}, reference)
-	require.NoError(a, err)
+	const sealedWordCount = 6
+	operation.Envelope.KeyIndex = 1
+	payload := a.encodeTransaction(custody.Name, operation).Payload
+	for range sealedWordCount {
+		payload = binary.LittleEndian.AppendUint64(payload, a.random.Uint64())
+	}
 	return ledger.Transaction{Contract: custody.Name, Payload: payload}
 }
 

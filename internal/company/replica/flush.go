@@ -64,13 +64,16 @@ func (r *Replica) BeginFlush() (commit func() error) {
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
 	r.blocks.spoolBlocks(r.writer.State, r.shared.flushedSlot)
-	flushes = append(flushes, r.writer.BeginFlush(r.encodeMetadata()))
+	encodeMetadata, logFlush := r.captureMetadata(), r.writer.BeginFlush(nil)
+	flushes = append(flushes, logFlush)
 	r.unflushed = unflushedLog{}
-	index := r.appliedIndex
+	index, catalog := r.appliedIndex, r.GetColdCatalog()
 	return func() error {
+		logFlush.SetMetadata(encodeMetadata())
 		if err := storage.CommitFlushes(flushes...); err != nil {
 			return err
 		}
+		r.catalogs.durable.Store(catalog)
 		r.durableIndex.Store(index)
 		return nil
 	}

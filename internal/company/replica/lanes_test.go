@@ -96,7 +96,9 @@ func TestUndeclaredSharedDifferenceLeavesNoTraceAfterTheCorrection(t *testing.T)
 }
 
 func TestHungSharedContractStopsNoPrivateWrite(t *testing.T) {
-	entered, release, executed := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	entered := make(chan struct{})
+	release := make(chan struct{})
+	executed := make(chan struct{})
 	h := newHarness(t, tariffContract{scope: contract.Shared, beforeApply: func() {
 		close(entered)
 		<-release
@@ -247,7 +249,7 @@ func TestPrivateContractVersionsStartAtTheirActivation(t *testing.T) {
 	}
 }
 
-func TestStateDigestShowsAnUndeclaredDifferenceForGood(t *testing.T) {
+func TestStateDigestDiffersPermanentlyAfterAnUndeclaredDifference(t *testing.T) {
 	var digests []uint64
 	stamp := newHarness(t).stamp
 	for _, rate := range []byte{1, 1, 2} {

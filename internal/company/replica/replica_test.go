@@ -31,14 +31,16 @@ func TestFenceDropsRecordsOfAnOldBarrierOrAfterAGap(t *testing.T) {
 func TestApplyTakesOnlyAnOriginsNextBatch(t *testing.T) {
 	h := newHarness(t)
 	h.applyBarrier()
-	first, conflicting, second := makeBatch(
+	first := makeBatch(
 		"company1",
 		1,
 		h.makeRegistration(),
-	), makeBatch(
+	)
+	conflicting := makeBatch(
 		"company1",
 		1,
-	), makeBatch("company1", 2)
+	)
+	second := makeBatch("company1", 2)
 	output := h.weave(1, second, first, conflicting, makeBatch("stranger", 1), second, first)
 	require.Equal(t, []ledger.BatchHeader{first.BatchHeader, second.BatchHeader},
 		findEvent[agentlog.SlotApplied](t, output).Batches)
@@ -127,7 +129,8 @@ func TestCrashAtAnyFlushRebuildsTheSameLedger(t *testing.T) {
 			func() { h.apply(encodeRequest(contract.Shared, "c", h.makeRegistration())) },
 			func() { h.apply(h.makePut("a", "1"), h.makePut("d", "2")) },
 		} {
-			if step(); index == flushStep {
+			step()
+			if index == flushStep {
 				require.NoError(t, h.replica.BeginFlush()())
 			}
 		}

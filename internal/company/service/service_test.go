@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/global"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/governance"
@@ -46,6 +47,10 @@ type answer struct {
 func newHarness(t *testing.T) *harness { return newCompanyHarness(t, "company0") }
 
 func newCompanyHarness(t *testing.T, company string) *harness {
+	return newHarnessWithGenesis(t, company, consortiumtest.New("pbft", 4, 1).Config)
+}
+
+func newHarnessWithGenesis(t *testing.T, company string, genesis *consortium.Config) *harness {
 	h := &harness{T: t}
 	contracts, err := execution.NewRegistry(records.Contract{}, custody.Contract{}, governance.Contract{})
 	require.NoError(t, err)
@@ -63,7 +68,7 @@ func newCompanyHarness(t *testing.T, company string) *harness {
 	)
 	secret := ledger.NewSecret([32]byte{})
 	h.replica, err = replica.Open(replica.Options{
-		Company: company, Genesis: consortiumtest.New("pbft", 4, 1).Config, Secret: secret, Contracts: contracts,
+		Company: company, Genesis: genesis, Secret: secret, Contracts: contracts,
 		IsAwaited: h.service.IsAwaited,
 		OpenStorage: func() (*storage.Storage, error) {
 			return storage.Open(vfs.NewMem(), "ledger", storage.Options{Secret: secret})

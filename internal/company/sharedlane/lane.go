@@ -43,7 +43,13 @@ type Lane struct {
 	id       consortium.ID
 	writer   *lane.Writer
 	writes   *writeTracker
+	reads    *readCounter
+	handoffs directHandoffs
 	position Position
+	// entry is reused for each transaction.
+	entry   ledger.Entry
+	window  window
+	yielder yielder
 	// supportErr is set while position.Config activates a contract that the node lacks.
 	supportErr error
 	// lock is a readers-writer lock whose readers can give up, because a contract may never return.
@@ -55,13 +61,15 @@ func Open(options Options, target *storage.Lane, position *Position) (*Lane, err
 	if err := LoadContainerTable(target.State, options.Contracts); err != nil {
 		return nil, err
 	}
-	writes := &writeTracker{State: target.State, seed: maphash.MakeSeed()}
+	reads := &readCounter{Store: target.State}
+	writes := &writeTracker{State: reads, seed: maphash.MakeSeed(), tablePrefix: getTablePrefix(options.Contracts)}
 	executor := execution.NewExecutor(options.Contracts, writes, options.CheckEngine)
 	executor.SetObserver(options.Observer)
 	l := &Lane{
-		options: options, id: options.Genesis.ComputeID(), writes: writes,
+		options: options, id: options.Genesis.ComputeID(), reads: reads, writes: writes,
 		writer: lane.NewWriter(contract.Shared, target, executor), lock: semaphore.NewWeighted(writerWeight),
 	}
+	l.handoffs.writer, l.handoffs.writes = l.writer, writes
 	if position == nil {
 		l.writer.AppendEntry(&ledger.Entry{Kind: ledger.KindConfiguration, Config: options.Genesis.Encode()})
 		position = &Position{
@@ -85,6 +93,7 @@ func (l *Lane) startEpoch(config *consortium.Config) error {
 	l.position.Config = config
 	l.supportErr = l.options.Contracts.CheckSharedSupport(config)
 	l.writer.Executor.StartEpoch(keyring)
+	l.handoffs.startEpoch(config, l.options.Contracts)
 	return nil
 }
 

@@ -33,8 +33,12 @@ type writeBuffer struct {
 }
 
 func (b *writeBuffer) reset(prefix []byte) {
-	b.prefix, b.data, b.writes = prefix, b.data[:0], b.writes[:0]
-	b.indexByKey, b.indexedCount, b.hasOversizedKey = nil, 0, false
+	b.prefix = prefix
+	b.data = b.data[:0]
+	b.writes = b.writes[:0]
+	b.indexByKey = nil
+	b.indexedCount = 0
+	b.hasOversizedKey = false
 }
 
 func (b *writeBuffer) getKey(index int) []byte {

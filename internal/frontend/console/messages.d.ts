@@ -71,6 +71,8 @@ interface Correction {
   counterparty: string;
   reverse: boolean;
   expiry: string;
+  giver?: string;
+  receiver?: string;
 }
 
 interface Evidence {

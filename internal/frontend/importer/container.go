@@ -112,14 +112,16 @@ func (r reader) newPlanners(statements []*statement) (planners []*planner, err e
 func (c *containerImport) planStatement(p *planner) error {
 	c.version = p.dryRun.Container.Version
 	planned, err := p.planStep()
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case p.request.DryRun && planned.isPreliminary:
-		return c.planStatement(p)
-	case p.request.DryRun:
+	}
+	if p.request.DryRun {
 		if planned.result.Status == StatusCommitted {
 			planned.result.Status = StatusValid
+		}
+		if planned.isPreliminary {
+			c.keepMoveResult(planned)
+			return c.planStatement(p)
 		}
 		c.finishStatement(planned.result)
 		return nil
@@ -211,6 +213,13 @@ func (c *containerImport) finishStatement(result *nerovav1.ImportResult) {
 	c.statements[0] = nil
 	c.statements = c.statements[1:]
 	c.step, c.attemptCount = nil, 0
+}
+
+// keepMoveResult makes the result of the preliminary step that of its statement, if the step sent its move.
+func (c *containerImport) keepMoveResult(preliminary *step) {
+	if preliminary.isNewMove {
+		c.statements[0].moveResult = preliminary.result
+	}
 }
 
 // repeatStatement plans the first statement anew in the next round, or finishes it with lastResult.

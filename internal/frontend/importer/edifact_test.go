@@ -1,6 +1,7 @@
 package importer_test
 
 import (
+	"fmt"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -32,6 +33,16 @@ func (r *trip) requireWaitingCount(expected int) {
 	require.Len(r.t, page.Records, expected)
 }
 
+// waitForWaitingReports returns once the port's node has applied all of its waiting reports by itself.
+func (r *trip) waitForWaitingReports() {
+	r.t.Helper()
+	require.Eventually(r.t, func() bool {
+		page, err := r.port.ListRecords(r.t.Context(), &nerovav1.ListRecordsRequest{Prefix: importer.WaitingPrefix})
+		return err == nil && len(page.Records) == 0
+	}, clustertest.Timeout, 20*time.Millisecond)
+	r.waitForMembers(r.port)
+}
+
 func listPermutations(texts []string) (permutations [][]string) {
 	if len(texts) == 0 {
 		return [][]string{nil}
@@ -45,15 +56,21 @@ func listPermutations(texts []string) (permutations [][]string) {
 }
 
 func TestTerminalReports(t *testing.T) {
-	m := startMembers(t, 2)
+	for _, ruleVersion := range []int{2, 3} {
+		t.Run(fmt.Sprint("version", ruleVersion), func(t *testing.T) {
+			testTerminalReports(t, startMembers(t, ruleVersion))
+		})
+	}
+}
+
+func testTerminalReports(t *testing.T, m *members) {
 	m.runTrip(t, "without an agreement a discharge is a request", func(r *trip) {
 		r.requireImport(r.port, gateOut+discharge, "WAITING not_holder, WAITING")
 		r.requireWaitingCount(2)
 		r.commit(r.carrier, client.Accept, &client.Custody{Company: "port1"})
-		require.ElementsMatch(r.t, []string{"SKIPPED", "COMMITTED"},
-			importText(r.t, r.port, "", &options{Waiting: true}))
+		r.waitForWaitingReports()
 		require.Equal(r.t, "Janssen", r.getContainer().OutsideParty)
-		r.requireWaitingCount(0)
+		require.Len(r.t, r.listEvents(), 2)
 	})
 	m.runTrip(t, "a cancellation withdraws a request", func(r *trip) {
 		r.requireImport(r.port, discharge, "WAITING")
@@ -61,7 +78,7 @@ func TestTerminalReports(t *testing.T) {
 		require.Empty(r.t, r.getContainer().Requests)
 		r.requireWaitingCount(0)
 	})
-	for _, carrier := range []*client.Client{m.carrier, m.rival} {
+	for _, carrier := range []*client.Client{m.carrier, m.competitor} {
 		clustertest.Commit(t, carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
 	}
 	testReportedMoves(t, m)
@@ -79,7 +96,8 @@ func testReportedMoves(t *testing.T, m *members) {
 		r.requireImport(r.port, discharge, "COMMITTED, REJECTED on_hold")
 		r.requireWaitingCount(1)
 		r.commit(r.customs, client.Release, &client.Custody{})
-		r.requireImportWith(r.port, "", &options{Waiting: true}, "COMMITTED")
+		// The node's own retry may come first.
+		require.Subset(r.t, []string{"COMMITTED", "SKIPPED"}, importText(r.t, r.port, "", &options{Waiting: true}))
 		r.requireWaitingCount(0)
 		r.requireImport(r.port, discharge+gateOut, "SKIPPED, SKIPPED")
 		r.requireImport(r.carrier, discharge+gateOut, "SKIPPED, SKIPPED")
@@ -90,7 +108,7 @@ func testReportedMoves(t *testing.T, m *members) {
 		r.requireImport(r.port, discharge+load, "COMMITTED, REJECTED unknown_company")
 		r.requireImportWith(r.port, load, &options{Party: []string{"RIV=carrier2"}}, "COMMITTED")
 		require.Equal(r.t, "carrier2", r.getContainer().Holder)
-		r.requireImport(r.rival, gateOut, "REJECTED stale_event")
+		r.requireImport(r.competitor, gateOut, map[int]string{2: "REJECTED", 3: "WAITING"}[m.Spec.RuleVersion]+" stale_event")
 		r.requireImport(r.port, gateOut, "COMMITTED")
 		require.Equal(r.t, "carrier2", r.getContainer().Holder)
 		require.Empty(r.t, r.getContainer().OutsideParty)
@@ -113,7 +131,7 @@ func testAmendments(t *testing.T, m *members) {
 		r.requireImport(r.port, dischargeCancellation, "WAITING")
 		r.requireImport(r.port, dischargeCancellation, "WAITING")
 		r.answerCorrection(r.carrier, client.ConfirmCorrection)
-		r.requireImportWith(r.port, "", &options{Waiting: true}, "SKIPPED")
+		r.waitForWaitingReports()
 		require.Empty(r.t, r.listEvents())
 		require.Equal(r.t, "carrier1", r.getContainer().Holder)
 	})
@@ -122,7 +140,7 @@ func testAmendments(t *testing.T, m *members) {
 		r.requireImport(r.port, dischargeCancellation, "WAITING")
 		r.requireImport(r.port, formatInterchange(9, "44+D3+9", "011400", "SEL+008"), "WAITING, WAITING")
 		r.answerCorrection(r.carrier, client.ConfirmCorrection)
-		r.requireImportWith(r.port, "", &options{Waiting: true}, "SKIPPED")
+		r.waitForWaitingReports()
 		open, err := r.carrier.ListCorrections(r.t.Context(), &nerovav1.ListCorrectionsRequest{})
 		require.NoError(r.t, err)
 		require.Empty(r.t, open.Corrections)
@@ -158,8 +176,7 @@ func testChangedOperators(t *testing.T, m *members) {
 				r.requireImport(r.port, text, "WAITING"+strings.Repeat(", WAITING", index))
 			}
 			r.answerCorrection(r.carrier, client.ConfirmCorrection)
-			r.requireImportWith(r.port, "", &options{Waiting: true}, "COMMITTED")
-			r.requireWaitingCount(0)
+			r.waitForWaitingReports()
 			r.requireImport(r.port, wrongLoad, "REJECTED superseded")
 			r.requireImport(r.port, texts[len(texts)-1], "SKIPPED")
 			require.Equal(r.t, texts[0] == change, slices.Contains(r.listEvents()[0].Seals, "007"))

@@ -41,7 +41,11 @@ func (p *planner) isOldestNeeded(entry *custody.HistoryEntry) bool {
 			return false
 		}
 	}
-	return !p.isDated() || entry.Time < p.event.Time.UnixMilli-custody.MaxClockSkew.Milliseconds()
+	startTime := p.event.Time.UnixMilli
+	if p.mayHaveEditedTime() {
+		startTime = min(p.period.start, startTime-maxReferencedShift.Milliseconds())
+	}
+	return !p.isDated() || entry.Time < startTime-custody.MaxClockSkew.Milliseconds()
 }
 
 // hasCommittedEntry reports whether Position is known to have committed. Format 1 also has those of rejections.
@@ -99,9 +103,11 @@ func (p *planner) canBeMove(entry *custody.Record) bool {
 	case custody.ActionMoved:
 		return p.Mode == importfile.ModeMovement
 	case custody.ActionTransferred, custody.ActionReceived, custody.ActionAccepted, custody.ActionOffered,
-		custody.ActionRequested:
+		custody.ActionRequested, custody.ActionTransferredLate, custody.ActionReceivedLate,
+		custody.ActionCorrectionProposed:
+		// A proposed correction has parties only if it is a late transfer.
 		giver, receiver := entry.GetParties()
-		return p.Mode == importfile.ModeMovement || (giver == p.company && receiver == p.getReceiver())
+		return giver != "" && (p.Mode == importfile.ModeMovement || (giver == p.company && receiver == p.getReceiver()))
 	default:
 		return false
 	}
@@ -126,35 +132,37 @@ func (p *planner) isSameMove(entry *custody.Record) bool {
 		entry.Event.OutsideParty == p.event.OutsideParty
 }
 
-// followAcceptance returns the entry that carries the event of entry, which may be nil or an accepted offer.
+// followAcceptance returns the entry that carries the event of entry, which may be nil, an accepted offer or a
+// confirmed late transfer.
 func (p *planner) followAcceptance(entry *custody.Record) *custody.Record {
-	if entry != nil && entry.State == custody.StateAccepted && !entry.IsEffective {
+	if entry != nil && (entry.State == custody.StateAccepted || entry.State == custody.StateConfirmed) &&
+		!entry.IsEffective {
 		return p.dryRun.Projection.FindRecord(entry.ChangedBy)
 	}
 	return entry
 }
 
-// isStanding reports whether move has happened, or awaits its answer.
-func isStanding(move *custody.Record) bool {
+// isEffectiveOrPending reports whether move has happened, or awaits its answer.
+func isEffectiveOrPending(move *custody.Record) bool {
 	return move != nil && (move.IsEffective || move.State == custody.StateOpen)
 }
 
-// isOwn reports whether the company sent move, or the offer or request that move accepted.
+// isOwn reports whether the company sent move, or the report that move accepted or confirmed.
 func (p *planner) isOwn(move *custody.Record) bool {
-	return move.Origin == p.company || (move.Output.Action == custody.ActionAccepted &&
-		move.GetOtherParty() == p.company)
+	isAnswer := move.Output.Action == custody.ActionAccepted || move.Operation.Kind == custody.KindConfirmCorrection
+	return move.Origin == p.company || (isAnswer && move.GetOtherParty() == p.company)
 }
 
 // findMove returns the entry of the statement's move, or nil. It prefers one that stands to a withdrawn one.
 // isRecorded means that an earlier import of the statement names that entry.
 func (p *planner) findMove() (move *custody.Record, isRecorded bool) {
 	recorded := p.followAcceptance(p.findRecordedEntry(p.record))
-	if isStanding(recorded) {
+	if isEffectiveOrPending(recorded) {
 		return recorded, true
 	}
 	for _, needsOwn := range []bool{true, false} {
 		move = p.findNewest(func(entry *custody.Record) bool {
-			return isStanding(entry) && p.isOwn(entry) == needsOwn && p.isSameMove(entry)
+			return isEffectiveOrPending(entry) && p.isOwn(entry) == needsOwn && p.isSameMove(entry)
 		})
 		if move != nil {
 			return move, false

@@ -77,7 +77,9 @@ func readRecord(text []byte, delimiter rune) (cells []string, length int, err er
 	}
 	newReader := func(data []byte, isLazy bool) *csv.Reader {
 		reader := csv.NewReader(bytes.NewReader(data))
-		reader.Comma, reader.LazyQuotes, reader.TrimLeadingSpace = delimiter, isLazy, delimiter != '\t'
+		reader.Comma = delimiter
+		reader.LazyQuotes = isLazy
+		reader.TrimLeadingSpace = delimiter != '\t'
 		return reader
 	}
 	reader := newReader(text[:min(len(text), maxRecordBytes)], false)

@@ -32,7 +32,8 @@ type chainReader struct {
 func (r *chainReader) peek() (*ledger.Entry, error) {
 	if len(r.buffered) == 0 {
 		var err error
-		if r.buffered, err = r.query.ReadEntries(r.scope, r.nextIndex, r.chunkSize); len(r.buffered) == 0 {
+		r.buffered, err = r.query.ReadEntries(r.scope, r.nextIndex, r.chunkSize)
+		if len(r.buffered) == 0 {
 			return nil, err
 		}
 	}
@@ -89,7 +90,8 @@ func findCursor(query *replica.Query, view nerovav1.View, after *ledger.Position
 		cursor.privateIndex, cursor.sharedIndex = after.Index+1, entry.SharedSize
 		return cursor, err
 	}
-	if cursor.sharedIndex = after.Index + 1; view == nerovav1.View_SHARED {
+	cursor.sharedIndex = after.Index + 1
+	if view == nerovav1.View_SHARED {
 		return cursor, nil
 	}
 	var searchErr error
@@ -123,7 +125,8 @@ func (c *viewCursor) readPage(
 		if err != nil {
 			return nil, err
 		}
-		if page.AtEnd = entry == nil; page.AtEnd {
+		page.AtEnd = entry == nil
+		if page.AtEnd {
 			break
 		}
 		if isTransaction := entry.Kind == ledger.KindShared ||
@@ -141,7 +144,9 @@ func (c *viewCursor) readPage(
 			(reader == &private || c.view == nerovav1.View_SHARED)
 	}
 	if examinedCount > 0 {
-		c.privateIndex, c.sharedIndex, c.position = private.nextIndex, shared.nextIndex, last.String()
+		c.privateIndex = private.nextIndex
+		c.sharedIndex = shared.nextIndex
+		c.position = last.String()
 	}
 	progress = query.GetProgress()
 	page.Cursor, page.NodePosition = c.position, formatEndPosition(&progress)

@@ -50,6 +50,7 @@ type multiplexer struct {
 	wakeup     chan struct{}
 	// pauseMilliseconds is for the next response frame.
 	pauseMilliseconds atomic.Uint32
+	load              streamLoad
 
 	mutex       sync.Mutex
 	replies     []queuedReply
@@ -263,7 +264,8 @@ func (m *multiplexer) takeReplies() (replies []queuedReply, position string, isF
 	for ; count < len(m.replies) && byteCount < targetReplyFrameBytes; count++ {
 		byteCount += m.replies[count].byteCount
 	}
-	if replies, m.replies = m.replies[:count], m.replies[count:]; len(m.replies) == 0 {
+	replies, m.replies = m.replies[:count], m.replies[count:]
+	if len(m.replies) == 0 {
 		m.replies = nil
 	}
 	m.queuedBytes, m.isPinged = m.queuedBytes-byteCount, false
@@ -304,8 +306,10 @@ func (m *multiplexer) sendFrame(replies []queuedReply, position string) error {
 	defer storage.reset() // Send has encoded the frame when it returns.
 	options := &m.api.options
 	frame := &nerovav1.MultiplexResponse{Position: position, Node: options.NodeName, Leader: options.GetLeader()}
+	frame.SupportsMaySplit = true
 	frame.PauseMs = m.pauseMilliseconds.Swap(0)
-	if options.ListSlowNodes != nil {
+	frame.SlowNodes = m.api.balancer.listAvoidedNodes(time.Now(), &m.load, m.api.service.GetSubmittedCount())
+	if frame.SlowNodes == nil && options.ListSlowNodes != nil {
 		frame.SlowNodes = options.ListSlowNodes()
 	}
 	var encodedReplies mem.BufferSlice
@@ -314,6 +318,7 @@ func (m *multiplexer) sendFrame(replies []queuedReply, position string) error {
 		reservations[index] = queued.memory
 		encodedReplies = append(encodedReplies, queued.encoded...)
 		if queued.submission != nil {
+			m.load.writeCount += uint64(len(queued.submission.contractNames))
 			frame.Replies = append(frame.Replies, m.completeReply(queued, storage))
 		}
 	}

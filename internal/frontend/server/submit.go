@@ -108,17 +108,12 @@ func (a *ledgerAPI) startSubmission(
 		started.contractNames[index] = transactions[index].Contract
 	}
 	byteCount := submissionOverheadBytes + len(payloads) + len(transactions)*estimatedResultBytes
-	started.memory, err = current.budget.writes[started.scope].tryReserve(byteCount)
+	started.memory, err = current.budget.getWritePool(started.scope, started.contractNames[0]).tryReserve(byteCount)
 	if err != nil {
 		return err
 	}
 	submitted := service.Request{ID: started.requestID, Credential: grant.Name, Transactions: transactions}
-	submitted.HasLinkedWrites = admitted.hasLinkedWrites
-	submitted.Prepared, err = a.attachBases(ctx, transactions)
-	if err != nil {
-		started.memory.release()
-		return err
-	}
+	submitted.HasLinkedWrites, submitted.MaySplit = admitted.hasLinkedWrites, request.GetMaySplit()
 	err = a.preparer.Submit(submitted, timeout, func(response service.Response, err error) {
 		started.response, started.err = response, err
 		done(started)
@@ -250,7 +245,9 @@ func describeResponse(
 	positions.Grow((len(firstPosition) + 1) * len(results))
 	var digits [20]byte
 	for offset := range results {
-		result, index, start := &results[offset], response.First.Index+uint64(offset), positions.Len()
+		result := &results[offset]
+		index := response.First.Index + uint64(offset)
+		start := positions.Len()
 		positions.WriteString(prefix)
 		positions.Write(strconv.AppendUint(digits[:0], index, 10))
 		result.Position = positions.String()[start:]
@@ -258,13 +255,15 @@ func describeResponse(
 			result.Position, index = locateLinkedWrite(response.FirstLinked, linkedOffset)
 		}
 		fillResult(result, contractNames[offset], index, response.Outcomes[offset])
-		if described.Results[offset] = result; result.Status == nerovav1.Status_COMMITTED {
+		described.Results[offset] = result
+		if result.Status == nerovav1.Status_COMMITTED {
 			described.CommittedCount++
 		} else {
 			described.RejectedCount++
 		}
 	}
-	if described.Status = nerovav1.Status_COMMITTED; described.RejectedCount > 0 {
+	described.Status = nerovav1.Status_COMMITTED
+	if described.RejectedCount > 0 {
 		described.Status = nerovav1.Status_REJECTED
 	}
 	return described

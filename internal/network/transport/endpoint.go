@@ -155,7 +155,8 @@ func (e *endpoint) endHandshake(host string) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.handshakeCount--
-	if e.handshakeCountsByHost[host]--; e.handshakeCountsByHost[host] == 0 {
+	e.handshakeCountsByHost[host]--
+	if e.handshakeCountsByHost[host] == 0 {
 		delete(e.handshakeCountsByHost, host)
 	}
 }

@@ -1,3 +1,5 @@
+// Package configfile reloads small configuration and key files, and identifies the process that runs a node
+// configuration.
 package configfile
 
 import (

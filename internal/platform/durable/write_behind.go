@@ -58,7 +58,8 @@ func (w *WriteBehind) selectEviction(start, end int64, now time.Time) (offset, b
 		return 0, 0
 	}
 	isFast := now.Sub(w.unitTime) < maxEvictedWriteTime
-	if w.unitTime = now; !isFast {
+	w.unitTime = now
+	if !isFast {
 		return 0, 0
 	}
 	offset = max(startUnit-1, 0) * evictionBytes

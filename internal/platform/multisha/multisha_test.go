@@ -59,7 +59,8 @@ func BenchmarkDigests(b *testing.B) {
 			var batch Batch
 			var digests [][sha256.Size]byte
 			for index := 0; b.Loop(); index++ {
-				if copy(batch.Add(length), data); index%messageCount == 0 {
+				copy(batch.Add(length), data)
+				if index%messageCount == 0 {
 					digests = AppendDigests(digests[:0], &batch)
 				}
 			}

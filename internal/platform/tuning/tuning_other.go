@@ -2,7 +2,10 @@
 
 package tuning
 
-import "os/exec"
+import (
+	"os/exec"
+	"runtime"
+)
 
 // UseHugePages has an effect on Linux only.
 func UseHugePages() {}
@@ -12,3 +15,6 @@ func StartColocated(command *exec.Cmd, _, _ int) error { return command.Start() 
 
 // AdviseHugePages does nothing outside Linux.
 func AdviseHugePages([]byte) {}
+
+// YieldThread lets the goroutines that wait for this processor run first.
+func YieldThread() { runtime.Gosched() }

@@ -71,11 +71,13 @@ func (b *builder) build(ctx context.Context, indexes ...uint64) (*receipt.Receip
 	for _, last := range b.progress.EpochCertificates[:certificate.Epoch] {
 		var change receipt.EpochChange
 		var err error
-		if change.Checkpoint, err = b.formatNote(last, configIndex); err != nil {
+		change.Checkpoint, err = b.formatNote(last, configIndex)
+		if err != nil {
 			return nil, err
 		}
 		configIndex = last.Size - 1
-		if change.Entry, err = proveInclusion(ctx, b.shared, configIndex, last.Size); err != nil {
+		change.Entry, err = proveInclusion(ctx, b.shared, configIndex, last.Size)
+		if err != nil {
 			return nil, err
 		}
 		built.Epochs = append(built.Epochs, change)
@@ -115,7 +117,8 @@ func proveInclusion(
 	ctx context.Context, source replica.ChainReader, index, size uint64,
 ) (proved receipt.ProvedEntry, err error) {
 	proved.Index = index
-	if proved.Data, err = source.Get(ctx, index); err != nil {
+	proved.Data, err = source.Get(ctx, index)
+	if err != nil {
 		return proved, err
 	}
 	proved.Proof, err = source.ProveInclusion(ctx, index, size)
@@ -154,13 +157,15 @@ func (b *builder) openAnchor(
 	if err != nil {
 		return nil, err
 	}
-	if disclosure.Root, err = b.private.GetRootAt(ctx, anchorIndex); err != nil {
+	disclosure.Root, err = b.private.GetRootAt(ctx, anchorIndex)
+	if err != nil {
 		return nil, err
 	}
 	if anchor != ledger.ComputeAnchor(disclosure.AnchorSalt, disclosure.Size, disclosure.Root) {
 		return nil, nil
 	}
-	if disclosure.Entry, err = proveInclusion(ctx, b.private, index, anchorIndex); err != nil {
+	disclosure.Entry, err = proveInclusion(ctx, b.private, index, anchorIndex)
+	if err != nil {
 		return nil, err
 	}
 	disclosure.LeafSalt = b.query.AppendLeafSalt(nil, index, disclosure.Entry.Data)

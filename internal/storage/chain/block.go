@@ -194,7 +194,9 @@ func (b *block) decode(frame []byte) error {
 	if err != nil {
 		return err
 	}
-	b.start, b.spanning, frame = header.start, b.spanning[:0], frame[blockHeaderBytes:]
+	b.start = header.start
+	b.spanning = b.spanning[:0]
+	frame = frame[blockHeaderBytes:]
 	for range header.nodeCount {
 		b.spanning, frame = append(b.spanning, Hash(frame)), frame[hashBytes:]
 	}
@@ -228,7 +230,8 @@ func (b *block) decodeBody(header blockHeader, compressed []byte) error {
 		rest, total = rest[width:], total+int(length)
 		b.ends = append(b.ends, total)
 	}
-	if b.body, b.data = body, rest; total != len(rest) {
+	b.body, b.data = body, rest
+	if total != len(rest) {
 		return fmt.Errorf("entries have %d bytes, expected %d", len(rest), total)
 	}
 	return nil

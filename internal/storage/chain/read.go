@@ -73,18 +73,19 @@ func (c *Chain) Read(ctx context.Context, start, end uint64, visit func(index ui
 	return nil
 }
 
-// findOutsideSegments returns the unwritten, cached or skipped block that holds index, or nil.
+// findOutsideSegments returns the unwritten, recent, cached or skipped block that holds index, or nil.
 func (c *Chain) findOutsideSegments(ctx context.Context, index uint64) (*block, error) {
-	if tail, err := c.findUnwritten(index); tail != nil || err != nil {
+	if tail, err := c.findInMemory(index); tail != nil || err != nil {
 		return tail, err
 	}
-	if cached := c.cache.findBlock(index); cached != nil || index >= c.skipped.size {
+	cached, gap := c.cache.findBlock(index), c.ListGaps().findGap(index)
+	if cached != nil || gap == nil {
 		return cached, nil
 	}
-	return c.getSkippedBlock(ctx, index)
+	return c.getSkippedBlock(ctx, gap, index)
 }
 
-func (c *Chain) findUnwritten(index uint64) (*block, error) {
+func (c *Chain) findInMemory(index uint64) (*block, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
@@ -96,7 +97,7 @@ func (c *Chain) findUnwritten(index uint64) (*block, error) {
 		c.isTailShared = true
 		return new(c.tail), nil
 	}
-	return c.findInQueueLocked(index), nil
+	return c.findInMemoryLocked(index), nil
 }
 
 // getBlock returns the immutable block that holds index.
@@ -203,7 +204,8 @@ func (c *Chain) acquireSegment(ctx context.Context, index uint64) (segmentView, 
 		return view, err
 	}
 	view = segmentView{number: segment.Number, handle: newSegmentHandle(file)}
-	if view.boundaries, err = readFooter(ctx, file, segment); err != nil {
+	view.boundaries, err = readFooter(ctx, file, segment)
+	if err != nil {
 		view.handle.release()
 		return view, c.reportDamage(segment.Number, err)
 	}

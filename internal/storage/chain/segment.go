@@ -276,7 +276,8 @@ func scanSegment(source io.Reader, start, end uint64, hasher *treeHasher) (*segm
 	if err != nil {
 		return scanner, err
 	}
-	if scanner.tree, err = decodeSegmentHeader(buffer, start); err != nil {
+	scanner.tree, err = decodeSegmentHeader(buffer, start)
+	if err != nil {
 		return scanner, err
 	}
 	var decoded block

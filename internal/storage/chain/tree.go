@@ -84,7 +84,8 @@ func (h *treeHasher) hashLeaves(start, end uint64, getEntry func(index uint64) [
 		prefix := h.encodePrefix(index, entry)
 		message := h.batch.Add(len(prefix) + len(entry))
 		copy(message[copy(message, prefix):], entry)
-		if batchCount++; batchCount == maxBatchLeafCount {
+		batchCount++
+		if batchCount == maxBatchLeafCount {
 			h.hashes, batchCount = multisha.AppendDigests(h.hashes, &h.batch), 0
 		}
 	}

@@ -22,8 +22,9 @@ func GetKeyspace(key []byte) byte {
 type keyspace struct {
 	expiry Expiry
 	// runs are ordered newest first. The newest row of a key is its value.
-	runs   []*run
-	filter diskFilter
+	runs      []*run
+	filter    diskFilter
+	purgeMark PurgeMark
 }
 
 // run is an immutable sequence of tables with ascending, disjoint key ranges.

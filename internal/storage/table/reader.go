@@ -28,7 +28,10 @@ type frameReader struct {
 func (r *frameReader) readFrames(buffer []byte, frameCount int, getOffset func(index int) int64) ([]byte, error) {
 	start := getOffset(0)
 	length := int(getOffset(frameCount) - start)
-	buffer = slices.Grow(buffer[:0], length)[:length]
+	if length > cap(buffer) {
+		buffer = make([]byte, length) // Unlike slices.Grow, this can be preempted while it clears a large filter.
+	}
+	buffer = buffer[:length]
 	readOnce := func() error {
 		err := r.source.ReadAt(buffer, start)
 		for index := 0; index < frameCount && err == nil; index++ {

@@ -74,7 +74,8 @@ func TestFullDiskIsStickyAndRecoverable(t *testing.T) {
 		remainingCount := -1
 		log := openLog(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-				if remainingCount--; remainingCount == -1 {
+				remainingCount--
+				if remainingCount == -1 {
 					return syscall.ENOSPC
 				}
 			}
@@ -144,7 +145,7 @@ func TestBitFlipIsDamageExceptInLastFrame(t *testing.T) {
 	}
 }
 
-func TestBitFlipInFreeSegmentIsHarmless(t *testing.T) {
+func TestBitFlipInFreeSegmentIsIgnored(t *testing.T) {
 	memory, log, contents := createRecycledLog(t)
 	require.NotEmpty(t, log.writer.freeSegments)
 	for _, offset := range []int64{5, frameHeaderBytes + 5} {

@@ -26,7 +26,7 @@ type SearchOptions struct {
 type SearchStep struct {
 	Rate            float64 `json:"rate"`
 	DurationSeconds float64 `json:"duration_seconds"`
-	Figures
+	Metrics
 	IsWithinLimits bool `json:"within_limits"`
 }
 
@@ -51,8 +51,12 @@ func SearchCapacity(
 		return nil, err
 	}
 	search := &SearchReport{}
-	rate, passedRate, failedRate := options.StartRate, 0.0, math.Inf(1)
-	duration, isConfirmation, reduction := options.ProbeDuration, false, options.Precision
+	rate := options.StartRate
+	passedRate := 0.0
+	failedRate := math.Inf(1)
+	duration := options.ProbeDuration
+	isConfirmation := false
+	reduction := options.Precision
 	for len(search.Steps) < maxSearchRunCount && rate >= 1 && rate <= MaxRate {
 		report, err := run(math.Round(rate), duration, isConfirmation)
 		if err != nil {
@@ -60,7 +64,7 @@ func SearchCapacity(
 		}
 		search.Report, search.Steps = report, append(search.Steps, SearchStep{
 			Rate: report.Rate, DurationSeconds: report.DurationSeconds, IsWithinLimits: report.IsWithinLimits,
-			Figures: Figures{report.CommittedPerSecond, report.PrivateP99Ms, report.SharedP99Ms},
+			Metrics: Metrics{report.CommittedPerSecond, report.PrivateP99Ms, report.SharedP99Ms},
 		})
 		if report.IsWithinLimits {
 			passedRate = rate
@@ -82,7 +86,9 @@ func SearchCapacity(
 		case failedRate > passedRate*(1+options.Precision):
 			rate = math.Sqrt(passedRate * failedRate)
 		default:
-			rate, duration, isConfirmation = passedRate, options.Duration, true
+			rate = passedRate
+			duration = options.Duration
+			isConfirmation = true
 		}
 	}
 	return search, nil

@@ -37,10 +37,12 @@ type CheckResult struct {
 
 // require counts one case, and a violation unless isSatisfied.
 func (r *CheckResult) require(isSatisfied bool, format string, arguments ...any) {
-	if r.CaseCount++; isSatisfied {
+	r.CaseCount++
+	if isSatisfied {
 		return
 	}
-	if r.ViolationCount++; r.ViolationCount <= maxExampleCount {
+	r.ViolationCount++
+	if r.ViolationCount <= maxExampleCount {
 		r.Examples = append(r.Examples, fmt.Sprintf(format, arguments...))
 	}
 }
@@ -83,19 +85,22 @@ type checker struct {
 
 func newChecker(history *History) *checker {
 	c := &checker{History: history, requestByID: map[string]*request{}, requestByToken: map[string]*request{}}
-	byEnd := func(left, right *Operation) int { return cmp.Compare(left.End, right.End) }
-	for _, attempt := range slices.SortedStableFunc(slices.Values(history.Operations), byEnd) {
+	compareEndTimes := func(left, right *Operation) int { return cmp.Compare(left.End, right.End) }
+	for _, attempt := range slices.SortedStableFunc(slices.Values(history.Operations), compareEndTimes) {
 		if !attempt.Kind.isWrite() {
 			continue
 		}
 		joined := c.requestByID[attempt.RequestID]
 		if joined == nil {
 			joined = &request{Operation: *attempt}
-			c.requests, c.requestByID[attempt.RequestID], c.requestByToken[attempt.Token] = append(c.requests, joined),
-				joined, joined
+			c.requests = append(c.requests, joined)
+			c.requestByID[attempt.RequestID] = joined
+			c.requestByToken[attempt.Token] = joined
 		}
 		if !joined.Status.isFinal() && attempt.Status != StatusRefused {
-			joined.Outcome, joined.End, joined.Node = attempt.Outcome, attempt.End, attempt.Node
+			joined.Outcome = attempt.Outcome
+			joined.End = attempt.End
+			joined.Node = attempt.Node
 		}
 		joined.Start, joined.attempts = min(joined.Start, attempt.Start), append(joined.attempts, attempt)
 	}

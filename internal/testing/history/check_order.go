@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -137,7 +138,13 @@ func (c *checker) newCustodyModel() *custodymodel.Model {
 
 // checkConsent replays each container's writes in ledger order, and requires the specified outcome of each.
 func (c *checker) checkConsent(result *CheckResult) {
-	model := c.newCustodyModel()
+	model, holderReads := c.newCustodyModel(), c.groupHolderReads()
+	givers := map[string]string{}
+	var configurationIndexes []uint64
+	for _, held := range c.Ledgers {
+		maps.Copy(givers, held.Givers)
+		configurationIndexes = append(configurationIndexes, held.ConfigurationIndexes...)
+	}
 	for _, writes := range listGroups(c.groupFinalWrites()) {
 		if !writes[0].Kind.isSharedWrite() {
 			continue
@@ -145,11 +152,15 @@ func (c *checker) checkConsent(result *CheckResult) {
 		slices.SortFunc(writes, func(left, right *Operation) int {
 			return cmp.Compare(getIndex(left.Position), getIndex(right.Position))
 		})
+		if writes[0].EventTime != 0 {
+			checkTrip(result, model.NewTimeline(), removeExpiredProofs(writes, configurationIndexes), holderReads)
+			continue
+		}
 		for _, write := range writes {
 			state := model.Containers[write.Key]
 			mustCommit := model.Apply(custodymodel.Operation{
 				Name: string(write.Kind), Sender: write.Company, Container: write.Key,
-				Company: write.Receiver, EventType: write.EventType,
+				Company: cmp.Or(write.Receiver, givers[write.Position]), EventType: write.EventType,
 			})
 			next := model.Containers[write.Key]
 			isCorrect := mustCommit == (write.Status == StatusOK) &&

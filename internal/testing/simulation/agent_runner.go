@@ -56,8 +56,9 @@ func (p *process) startAgent() {
 func (a *agentRunner) isRunning() bool { return a.agent == a }
 
 func (a *agentRunner) addInput(input func(now time.Duration)) {
-	if a.inputs = append(a.inputs, input); len(a.inputs) == 1 {
-		a.scheduleSoon(a.runStep)
+	a.inputs = append(a.inputs, input)
+	if len(a.inputs) == 1 {
+		a.scheduleWithJitter(a.runStep)
 	}
 }
 
@@ -84,6 +85,7 @@ func (a *agentRunner) runStep() {
 	w.checkSuspensions(a)
 	if output.Record != nil {
 		if w.shouldDeliverRecord == nil || w.shouldDeliverRecord(a.node, output.Record) {
+			w.rememberProposedRecord(a.company, output.Record)
 			a.intake.AddAgentRecord(output.Record, output.HasVote)
 		}
 	}
@@ -95,7 +97,7 @@ func (a *agentRunner) runStep() {
 		a.announceCertificate(output.CertifiedSize)
 	}
 	for _, read := range output.Reads {
-		a.scheduleSoon(func() {
+		a.scheduleWithJitter(func() {
 			// A failed read still has a result, which the core expects.
 			result, _ := agent.ServeRead(context.Background(), replica.SharedChain{Replica: a.replica}, read)
 			a.addInput(func(now time.Duration) { a.core.CompleteRead(now, result) })

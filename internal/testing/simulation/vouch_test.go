@@ -75,7 +75,8 @@ func TestOperatorVouchesOnlyForABareMajorityWithoutSyncCounters(t *testing.T) {
 					}
 					w.commitRequest(company, w.newPut())
 					for _, node := range company.nodes {
-						if node.killProcess(); testCase.isPowerCut {
+						node.killProcess()
+						if testCase.isPowerCut {
 							node.cutPower()
 						}
 					}

@@ -7,9 +7,11 @@ import (
 )
 
 const (
-	// commitsPerWrite weighs the round trip to a majority against that to the clients. A private write waits for
-	// up to two commits, and a handoff for about five.
+	// commitsPerWrite weighs the round trip to a majority. A private write waits for up to two commits, and a handoff
+	// for about five.
 	commitsPerWrite = 2
+	// clientRoundTripWeight is measured: 10 ms to the clients add 20 ms to the private p99 (journal/leader-choice.md).
+	clientRoundTripWeight = 2
 	// unreachableRoundTrip stands for the round trip to a node that does not answer.
 	unreachableRoundTrip = time.Second
 	// idleTimerDelay is how late the timers of an idle process can run.
@@ -22,8 +24,8 @@ const (
 	minDelayGain = 20 * time.Millisecond
 	// toleratedDelayLoss is the part of a candidate's higher delay that is taken for noise.
 	toleratedDelayLoss = 5 * time.Millisecond
-	// preferenceBonus is the distance that an operator's preference outweighs.
-	preferenceBonus = 100 * time.Millisecond
+	// preferenceMargin is the distance that an operator's preference outweighs.
+	preferenceMargin = 100 * time.Millisecond
 )
 
 // Assessment estimates the latency that a node would add to a write as the leader.
@@ -33,7 +35,7 @@ type Assessment struct {
 	IsPreferred bool
 	// Distance is the part due to the round trips to a majority and to the clients.
 	Distance time.Duration
-	// LoadDelay is the part of a measurement that the node's own load can explain.
+	// LoadDelay is the part of a round trip that the node's own load can explain.
 	LoadDelay time.Duration
 	// The delays exclude the node's own load, which would move to its successor.
 	DiskDelay, NetworkDelay, ProcessorDelay time.Duration
@@ -60,18 +62,26 @@ func (m *Monitor) AssessNode(now time.Time, name string, voters []string) (Asses
 	}
 	slices.Sort(roundTrips)
 	assessment := report.assessDelays(name)
+	// A moderate load lengthens all of a node's round trips alike, so it explains at most the shortest.
+	loadDelay, shortest := report.getLoadDelay(), roundTrips[min(1, len(voters)-1)]
+	assessment.LoadDelay = min(loadDelay, shortest+max(0, loadDelay-minDelayGain))
 	if name != m.name {
 		assessment.ProcessorDelay = max(report.ProcessorDelay, report.LeaderProcessorDelay)
 	}
-	assessment.Distance = commitsPerWrite*roundTrips[len(voters)/2] + time.Duration(weightedSum/max(totalRate, 1))
+	clientRoundTrip := time.Duration(weightedSum / max(totalRate, 1))
+	assessment.Distance = commitsPerWrite*roundTrips[len(voters)/2] + clientRoundTripWeight*clientRoundTrip
 	return assessment, true
+}
+
+func (r *Report) getLoadDelay() time.Duration {
+	return wakeUpsPerSample * max(0, r.TimerDelay-idleTimerDelay)
 }
 
 // assessDelays returns an Assessment without Distance.
 func (r *Report) assessDelays(name string) Assessment {
-	loadDelay := wakeUpsPerSample * max(0, r.TimerDelay-idleTimerDelay)
+	loadDelay := r.getLoadDelay()
 	return Assessment{
-		Node: name, Defect: r.Defect, IsPreferred: r.IsPreferred, LoadDelay: loadDelay,
+		Node: name, Defect: r.Defect, IsPreferred: r.IsPreferred,
 		DiskDelay:      max(0, r.SyncDelay-loadDelay),
 		NetworkDelay:   commitsPerWrite * max(0, r.Jitter-loadDelay),
 		ProcessorDelay: r.ProcessorDelay,
@@ -92,7 +102,7 @@ func (a Assessment) getDelay() time.Duration { return a.DiskDelay + a.NetworkDel
 // getCost ranks the candidates that have the same defect.
 func (a Assessment) getCost() time.Duration {
 	if a.IsPreferred {
-		return a.Distance + a.getDelay() - preferenceBonus
+		return a.Distance + a.getDelay() - preferenceMargin
 	}
 	return a.Distance + a.getDelay()
 }
@@ -105,16 +115,16 @@ func computeGains(leader, candidate Assessment) (distanceGain, delayGain time.Du
 	switch {
 	// A preference must not attract leadership to a node that would pass it back for its delay.
 	case candidate.IsPreferred && !leader.IsPreferred && delayLoss < minDelayGain/2:
-		distanceGain += preferenceBonus
+		distanceGain += preferenceMargin
 	case leader.IsPreferred && !candidate.IsPreferred && distanceGain > 0:
-		distanceGain = max(0, distanceGain-preferenceBonus)
+		distanceGain = max(0, distanceGain-preferenceMargin)
 	}
 	delayGain = max(0, leader.getDelay()-2*candidate.getDelay()-minDelayGain) - max(0, delayLoss-toleratedDelayLoss)
 	return distanceGain, delayGain
 }
 
-// isClearlyBetter is the rule that moves leadership.
-func isClearlyBetter(candidate, leader Assessment) bool {
+// isBetterByMargin is the rule that moves leadership.
+func isBetterByMargin(candidate, leader Assessment) bool {
 	if candidate.Defect != leader.Defect {
 		return candidate.Defect < leader.Defect
 	}
@@ -122,8 +132,8 @@ func isClearlyBetter(candidate, leader Assessment) bool {
 	return distanceGain+delayGain > 0
 }
 
-// describeDisadvantage completes a sentence whose subject is leader.
-func describeDisadvantage(leader, candidate Assessment) string {
+// describeLeaderProblem completes a sentence whose subject is leader.
+func describeLeaderProblem(leader, candidate Assessment) string {
 	describe := func(cause string, own, other time.Duration) string {
 		return fmt.Sprintf("%s (%s, against %s on %s)",
 			cause, own.Round(time.Millisecond), other.Round(time.Millisecond), candidate.Node)

@@ -77,7 +77,8 @@ func Open(ctx context.Context, options Options) (*Session, error) {
 		options.Log = io.Discard
 	}
 	s := &Session{options: options, profiles: profiles}
-	if s.target, err = connect(ctx, profiles, options.ConnectionCount, options.Client); err != nil {
+	s.target, err = connect(ctx, profiles, options.ConnectionCount, options.Client)
+	if err != nil {
 		return nil, err
 	}
 	s.target.newRequestID = options.Config.NewRequestID
@@ -128,7 +129,8 @@ func (s *Session) prepare(ctx context.Context) error {
 	s.modesByCompany = modesByCompany
 	config, byzantineCompanies := s.options.Config, slices.Sorted(maps.Keys(modesByCompany))
 	config.Companies, config.FaultyCompanies = s.target.names, slices.Concat(config.FaultyCompanies, byzantineCompanies)
-	if s.runner, err = bench.NewRunner(config, s.target); err != nil {
+	s.runner, err = bench.NewRunner(config, s.target)
+	if err != nil {
 		return err
 	}
 	s.runner.OwnsProcess, s.runner.ConnectionCount = s.options.OwnsProcess, s.options.ConnectionCount
