@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -126,7 +125,7 @@ func (c *Client) enqueue(
 	return nil
 }
 
-// takeEmptyBatch returns a spare batch, or a new one with free space for a little more than the last.
+// takeEmptyBatch returns a spare batch, or a new one with room for a little more than the last.
 func (l *lane) takeEmptyBatch() *batch {
 	if count := len(l.spareBatches); count > 0 {
 		spare := l.spareBatches[count-1]
@@ -159,9 +158,7 @@ func (c *Client) sealBatchesLocked() {
 // sealBatchLocked turns the lane's open batch, if any, into a call.
 func (c *Client) sealBatchLocked(queue *lane) {
 	if sealed := queue.openBatch; sealed != nil {
-		queue.openBatch = nil
-		queue.lastBatchLength = len(sealed.callbacks)
-		queue.lastBatchBytes = len(sealed.encoded)
+		queue.openBatch, queue.lastBatchLength, queue.lastBatchBytes = nil, len(sealed.callbacks), len(sealed.encoded)
 		c.addCallLocked(c.newBatchCall(sealed))
 	}
 }
@@ -170,7 +167,6 @@ func (c *Client) newBatchCall(sealed *batch) *call {
 	requestID := NewRequestID()
 	batchCall := newSubmitCall(requestID, sealed.lane, sealed.encoded, len(sealed.callbacks))
 	batchCall.deadline = sealed.deadline
-	batchCall.isSplittable = sealed.lane == lanePrivate && len(sealed.callbacks) > 1
 	batchCall.complete = func(reply *nerovav1.Reply, err error) {
 		var response *nerovav1.SubmitResponse
 		if err == nil {
@@ -189,8 +185,7 @@ func (c *Client) newBatchCall(sealed *batch) *call {
 }
 
 // failBatch reports err to the batch's callers. If the node refused the batch because of particular
-// transactions, only those fail, and the others are sent as a new request. Transactions that must wait for
-// the archive become a request of their own.
+// transactions, only those fail, and the others are sent as a new request.
 func (c *Client) failBatch(failed *batch, err error) {
 	if pending, isPending := errors.AsType[*PendingError](err); isPending {
 		for index, callback := range failed.callbacks {
@@ -205,39 +200,28 @@ func (c *Client) failBatch(failed *batch, err error) {
 			messages[int(invalid.Index)] = invalid.Message
 		}
 	}
-	isSplit := isRefusal && refusal.Code == codes.Aborted
 	remainder := &batch{lane: failed.lane, deadline: failed.deadline}
-	delayed := new(*remainder)
 	fields := failed.encoded
 	for index, callback := range failed.callbacks {
 		_, _, fieldBytes := protowire.ConsumeField(fields)
-		switch message, isListed := messages[index]; {
-		case !isListed:
-			remainder.addField(fields[:fieldBytes], callback)
-		case isSplit:
-			delayed.addField(fields[:fieldBytes], callback)
-		default:
+		if message, isInvalid := messages[index]; isInvalid {
 			callback(Result{}, &StatusError{Code: refusal.Code, Message: message})
+		} else {
+			remainder.encoded, remainder.callbacks = append(
+				remainder.encoded,
+				fields[:fieldBytes]...), append(
+				remainder.callbacks,
+				callback,
+			)
 		}
 		fields = fields[fieldBytes:]
 	}
-	c.resendPart(remainder, failed, err)
-	c.resendPart(delayed, failed, err)
-}
-
-func (b *batch) addField(field []byte, callback Callback) {
-	b.encoded = append(b.encoded, field...)
-	b.callbacks = append(b.callbacks, callback)
-}
-
-// resendPart sends part as a new request, unless it is all of the batch that failed with err.
-func (c *Client) resendPart(part, failed *batch, err error) {
-	if length := len(part.callbacks); length > 0 && length < len(failed.callbacks) {
-		if err = c.resendBatch(part); err == nil {
+	if length := len(remainder.callbacks); length > 0 && length < len(failed.callbacks) {
+		if err = c.resendBatch(remainder); err == nil {
 			return
 		}
 	}
-	for _, callback := range part.callbacks {
+	for _, callback := range remainder.callbacks {
 		callback(Result{}, err)
 	}
 }

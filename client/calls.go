@@ -44,7 +44,6 @@ const (
 type lane struct {
 	pendingBytes int
 	throttle
-	window
 	released     chan struct{} // Non-nil if a caller waits for room.
 	openBatch    *batch
 	spareBatches []*batch
@@ -63,28 +62,18 @@ type call struct {
 	lane         laneKind
 	chargedBytes int
 	deadline     time.Time
-	// isSplittable marks an automatic batch of several private transactions.
-	isSplittable bool
 	// complete is called exactly once, without the mutex. Either reply or err is nil.
 	complete func(reply *nerovav1.Reply, err error)
 
 	// The Client's mutex guards the remaining fields.
 	sendTime   time.Time
-	connection *connection // Nil unless the call is in flight.
+	isInFlight bool // Sent on the present connection and not answered yet.
 	// mayBeWritten is set once an attempt of a submit has ended without a refusal.
 	mayBeWritten bool
 	retryCount   int
 	// unsupportedCount counts the nodes that did not know one of the request's fields or contracts.
 	unsupportedCount int
 	lastError        error
-}
-
-// pacing spaces a Client's frames.
-type pacing struct {
-	inFlightCount int
-	lastSendTime  time.Time
-	commitLatency time.Duration // Moving average over private requests.
-	hasNewCommit  bool          // A private request has been answered since lastSendTime.
 }
 
 // completion is the argument list of a call's complete function, collected under the mutex.
@@ -118,7 +107,7 @@ func (c *Client) reserveLocked(ctx context.Context, kind laneKind, byteCount int
 		switch {
 		case c.isClosed:
 			return ErrClosed
-		case !c.isPaused && budget.hasCapacity(byteCount, c.options.MaxPendingBytes):
+		case !c.isPaused && budget.hasRoom(byteCount, c.options.MaxPendingBytes):
 			budget.pendingBytes += byteCount
 			return nil
 		case !canWait:
@@ -139,9 +128,8 @@ func (c *Client) reserveLocked(ctx context.Context, kind laneKind, byteCount int
 	}
 }
 
-func (l *lane) hasCapacity(byteCount, limitBytes int) bool {
-	return l.pendingBytes == 0 ||
-		len(l.refusedCalls) == 0 && l.pendingBytes+byteCount <= limitBytes && !l.isWindowFull(l.pendingBytes)
+func (l *lane) hasRoom(byteCount, limitBytes int) bool {
+	return l.pendingBytes == 0 || len(l.refusedCalls) == 0 && l.pendingBytes+byteCount <= limitBytes
 }
 
 // startCall queues a call, after waiting for room in its lane if canWait is set.
@@ -194,8 +182,8 @@ func (c *Client) markUnsentLocked() {
 		return
 	}
 	c.hasUnsent = true
-	if c.active != nil {
-		c.active.wakeSender()
+	if c.connection != nil {
+		c.connection.wakeSender()
 	}
 	c.ensureProgressLocked()
 }
@@ -215,22 +203,16 @@ func (l *lane) wakeCallers() {
 	}
 }
 
-func (c *Client) endAttemptLocked(sent *call) {
-	sent.connection = nil
-	c.inFlightCount--
-}
-
 // abandonCallLocked removes a call that has no final reply, and returns its failure.
 func (c *Client) abandonCallLocked(abandoned *call, reason error) completion {
 	c.removeCallLocked(abandoned)
-	if abandoned.connection != nil {
-		c.endAttemptLocked(abandoned)
-		abandoned.mayBeWritten = true
+	if abandoned.isInFlight {
+		c.connection.inFlightCount--
 	}
 	if lastError := cmp.Or(c.connectError, abandoned.lastError); !errors.Is(reason, lastError) {
 		reason = joinLastError(reason, lastError)
 	}
-	if abandoned.requestID != "" && abandoned.mayBeWritten {
+	if abandoned.requestID != "" && (abandoned.mayBeWritten || abandoned.isInFlight) {
 		reason = &PendingError{RequestID: abandoned.requestID, Cause: reason}
 	}
 	return completion{call: abandoned, err: reason}
@@ -251,11 +233,10 @@ func (c *Client) removeCallsLocked(getReason func(*call) error) []completion {
 }
 
 // requeueCallsLocked queues the calls that were in flight on a closed connection, oldest first.
-func (c *Client) requeueCallsLocked(closed *connection) {
+func (c *Client) requeueCallsLocked() {
 	for _, unfinished := range c.calls {
-		if unfinished.connection == closed {
-			c.endAttemptLocked(unfinished)
-			unfinished.mayBeWritten = true
+		if unfinished.isInFlight {
+			unfinished.isInFlight, unfinished.mayBeWritten = false, true
 			c.readyCalls = append(c.readyCalls, unfinished)
 			c.hasUnsent = true
 		}
@@ -266,15 +247,15 @@ func (c *Client) requeueCallsLocked(closed *connection) {
 // getSendDelayLocked returns how long queued calls must wait for the next frame. The result of a private
 // write shortens the wait: the leader has just finished a log entry, and a frame that leaves now is
 // in time for the next (journal/client-api.md).
-func (c *Client) getSendDelayLocked(now time.Time) time.Duration {
-	if c.inFlightCount == 0 {
+func (c *Client) getSendDelayLocked(current *connection, now time.Time) time.Duration {
+	if current.inFlightCount == 0 {
 		return 0
 	}
-	interval := max(c.commitLatency/framesPerCommit, c.options.BatchInterval)
-	if c.hasNewCommit {
-		interval /= 2
+	interval := max(current.commitLatency/framesPerCommit, c.options.BatchInterval)
+	if current.hasNewCommit {
+		interval = c.options.BatchInterval / 2
 	}
-	return c.lastSendTime.Add(interval).Sub(now)
+	return current.lastSendTime.Add(interval).Sub(now)
 }
 
 // takeFrame returns the next frame to send on current. If there is none, it returns how long the
@@ -282,16 +263,16 @@ func (c *Client) getSendDelayLocked(now time.Time) time.Duration {
 func (c *Client) takeFrame(current *connection) (*requestFrame, time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if current.needsPing {
-		current.needsPing = false
-		return &requestFrame{}, 0
-	}
-	if c.active != current || !c.hasUnsent {
+	if c.connection != current || !c.hasUnsent && !current.needsPing {
 		return nil, 0
 	}
 	now := time.Now()
-	if delay := c.getSendDelayLocked(now); delay > 0 {
+	if delay := c.getSendDelayLocked(current, now); delay > 0 && !current.needsPing {
 		return nil, delay
+	}
+	if current.needsPing {
+		current.needsPing = false
+		return &requestFrame{}, 0
 	}
 	c.sealBatchesLocked()
 	frame := &requestFrame{minimumPosition: c.observedPositionText}
@@ -304,25 +285,18 @@ func (c *Client) takeFrame(current *connection) (*requestFrame, time.Duration) {
 		}
 		takenCount++
 		if c.calls[ready.id] == ready {
-			ready.connection, ready.sendTime = current, now
-			if ready.lane == lanePrivate && len(c.standbyConnections) > 0 {
-				current.privateCalls = append(current.privateCalls, ready)
-			}
+			ready.isInFlight, ready.sendTime = true, now
 			frame.byteCount += ready.getEncodedBytes()
 			frame.calls = append(frame.calls, ready)
-			if ready.isSplittable && !ready.mayBeWritten && current.firstReply.GetSupportsMaySplit() {
-				frame.splittableIDs = append(frame.splittableIDs, ready.id)
-			}
 		}
 	}
-	c.inFlightCount += len(frame.calls)
+	current.inFlightCount += len(frame.calls)
 	c.readyCalls = slices.Delete(c.readyCalls, 0, takenCount)
 	c.hasUnsent = len(c.readyCalls) > 0
 	if !c.hasUnsent {
 		// A backlog is sent without pauses; the interval starts after its last frame.
-		c.lastSendTime, c.hasNewCommit = now, false
+		current.lastSendTime, current.hasNewCommit = now, false
 	}
-	c.selectActiveLocked(now)
 	return frame, 0
 }
 
@@ -334,7 +308,7 @@ func (c *Client) receiveFrame(
 ) []completion {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isOpenLocked(current) {
+	if c.connection != current {
 		return completions
 	}
 	c.observePositionLocked(frame.Position)
@@ -343,15 +317,20 @@ func (c *Client) receiveFrame(
 	isNodeOutdated := false
 	for _, reply := range frame.Replies {
 		answered := c.calls[reply.Id]
-		if answered == nil || answered.connection != current {
+		if answered == nil || !answered.isInFlight {
 			continue
 		}
-		c.measureReplyLocked(answered, reply)
-		c.endAttemptLocked(answered)
+		answered.isInFlight = false
+		current.inFlightCount--
+		c.silenceDoublingCount = 0
+		current.placement.transactionCount += max(1, len(reply.GetSubmit().GetResults()))
+		if answered.lane == lanePrivate && reply.GetSubmit() != nil {
+			current.hasNewCommit = true
+			sample := min(time.Since(answered.sendTime), framesPerCommit*maxIntervalFactor*c.options.BatchInterval)
+			current.commitLatency = timing.UpdateAverage(current.commitLatency, sample, latencySmoothing)
+		}
 		if completed, isFinal := c.handleReplyLocked(answered, reply); isFinal {
 			completions = append(completions, completed)
-		} else if current != c.connection {
-			current.startAvoidance(time.Now())
 		} else if code := codes.Code(reply.GetError().GetCode()); code == codes.Unimplemented {
 			isNodeOutdated = true
 		} else {
@@ -361,25 +340,11 @@ func (c *Client) receiveFrame(
 	if isNodeOutdated {
 		c.moveToNextNodeLocked()
 	}
-	if c.hasUnsent && c.active != nil && (c.inFlightCount == 0 || c.hasNewCommit) {
-		c.active.wakeSender()
+	if c.hasUnsent && (current.inFlightCount == 0 || current.hasNewCommit) {
+		current.wakeSender()
 	}
 	c.stopIdleMonitorLocked()
 	return completions
-}
-
-func (c *Client) measureReplyLocked(answered *call, reply *nerovav1.Reply) {
-	c.silenceDoublingCount = 0
-	resultCount := max(1, len(reply.GetSubmit().GetResults()))
-	answered.connection.placement.transactionCount += resultCount
-	c.resultCount += resultCount
-	if answered.lane == lanePrivate && reply.GetSubmit() != nil {
-		c.hasNewCommit = true
-		latency := time.Since(answered.sendTime)
-		c.recordLatency(latency)
-		sample := min(latency, framesPerCommit*maxIntervalFactor*c.options.BatchInterval)
-		c.commitLatency = timing.UpdateAverage(c.commitLatency, sample, latencySmoothing)
-	}
 }
 
 func (c *Client) handleReplyLocked(answered *call, reply *nerovav1.Reply) (completed completion, isFinal bool) {
@@ -392,9 +357,6 @@ func (c *Client) handleReplyLocked(answered *call, reply *nerovav1.Reply) (compl
 	}
 	refusal := reply.GetError()
 	if refusal == nil {
-		budget := &c.lanes[answered.lane]
-		budget.hasSucceeded = true
-		budget.recordCompletion(time.Now(), answered, budget.pendingBytes)
 		c.removeCallLocked(answered)
 		return completion{call: answered, reply: reply}, true
 	}

@@ -4,8 +4,7 @@
 // picks at random, and stays there through a change of leader. It retries a request under the same
 // request id until the outcome is final, so a retry never applies it twice. It moves when its node
 // disconnects, stops responding, is slow or has no leader, and a read never shows an older ledger
-// than one that the same Client has already seen. A busy Client also connects to the other near
-// followers, and sends to them while its node answers late.
+// than one that the same Client has already seen.
 //
 // Writes take one of two forms. Submit sends the caller's transactions as one request. Enqueue and
 // Start merge many callers' transactions into requests. An idle Client sends at once; a busy one
@@ -29,7 +28,7 @@ import (
 const (
 	DefaultRequestTimeout  = 30 * time.Second
 	DefaultBatchInterval   = time.Millisecond
-	DefaultSilenceTimeout  = 500 * time.Millisecond
+	DefaultSilenceTimeout  = 750 * time.Millisecond
 	DefaultMaxPendingBytes = 64 << 20
 )
 
@@ -82,9 +81,6 @@ type Client struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 
-	// completionMutex keeps the callbacks of different connections' replies from running at once.
-	completionMutex sync.Mutex
-
 	mutex    sync.Mutex
 	isClosed bool
 	isPaused bool
@@ -100,9 +96,7 @@ type Client struct {
 	observedPosition     ledger.Position
 	observedPositionText string
 
-	pacing
 	failover
-	standbys
 }
 
 // New returns a Client for the profile's nodes. It connects when the first operation starts. It

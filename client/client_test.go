@@ -21,7 +21,7 @@ import (
 
 func requireCommitted(t *testing.T, future *client.Future, expectedKey string) client.Result {
 	t.Helper()
-	receiveValue(t, future.Done())
+	receive(t, future.Done())
 	result, err := future.Wait()
 	require.NoError(t, err)
 	require.Equal(t, expectedKey, result.Reason)
@@ -39,12 +39,12 @@ func TestIdleClientSendsAtOnceAndBusyClientBatches(t *testing.T) {
 	nodes, profile := startFakeNodes(t, "node0")
 	ledgerClient := newClient(t, profile, client.Options{BatchInterval: time.Hour})
 	first := startPuts(t, ledgerClient, "a")[0]
-	firstFrame := receiveValue(t, nodes[0].frames)
+	firstFrame := receive(t, nodes[0].frames)
 	futures := startPuts(t, ledgerClient, "b", "c", "d")
 	firstFrame.commit("")
 	requireCommitted(t, first, "a")
 
-	secondFrame := receiveValue(t, nodes[0].frames)
+	secondFrame := receive(t, nodes[0].frames)
 	require.Len(t, secondFrame.getSubmit().Transactions, 3)
 	secondFrame.commit("")
 	for index, key := range []string{"b", "c", "d"} {
@@ -58,13 +58,13 @@ func TestInvalidTransactionDoesNotFailItsBatch(t *testing.T) {
 	nodes, profile := startFakeNodes(t, "node0")
 	ledgerClient := newClient(t, profile, client.Options{BatchInterval: time.Hour})
 	startPuts(t, ledgerClient, "first")
-	firstFrame := receiveValue(t, nodes[0].frames)
+	firstFrame := receive(t, nodes[0].frames)
 	futures := startPuts(t, ledgerClient, "a", "", "c")
 	firstFrame.commit("")
 
-	refused := receiveValue(t, nodes[0].frames)
-	refused.refuseCalls(codes.InvalidArgument, &nerovav1.InvalidTransaction{Index: 1, Message: "record key is empty"})
-	resent := receiveValue(t, nodes[0].frames)
+	refused := receive(t, nodes[0].frames)
+	refused.refuse(codes.InvalidArgument, &nerovav1.InvalidTransaction{Index: 1, Message: "record key is empty"})
+	resent := receive(t, nodes[0].frames)
 	require.NotEqual(t, refused.getSubmit().RequestId, resent.getSubmit().RequestId)
 	resent.commit("")
 	requireCommitted(t, futures[0], "a")
@@ -73,23 +73,23 @@ func TestInvalidTransactionDoesNotFailItsBatch(t *testing.T) {
 	require.EqualError(t, err, "record key is empty")
 }
 
-func TestInvalidTransactionFailsNoOtherAfterFailover(t *testing.T) {
+func TestInvalidTransactionFailsAloneAfterAChangeOfNode(t *testing.T) {
 	nodes, profile := startFakeNodes(t, "other", "other")
 	nodes[1].frames = nodes[0].frames
 	ledgerClient := newClient(t, profile, client.Options{BatchInterval: time.Hour})
 	startPuts(t, ledgerClient, "first")
-	firstFrame := receiveValue(t, nodes[0].frames)
+	firstFrame := receive(t, nodes[0].frames)
 	futures := startPuts(t, ledgerClient, "", "b")
 	firstFrame.commit("")
 
-	receiveValue(t, nodes[0].frames).node.server.Stop()
-	receiveValue(
+	receive(t, nodes[0].frames).node.server.Stop()
+	receive(
 		t,
 		nodes[0].frames,
-	).refuseCalls(codes.InvalidArgument, &nerovav1.InvalidTransaction{Index: 0, Message: "record key is empty"})
+	).refuse(codes.InvalidArgument, &nerovav1.InvalidTransaction{Index: 0, Message: "record key is empty"})
 	_, err := futures[0].Wait()
 	require.EqualError(t, err, "record key is empty")
-	receiveValue(t, nodes[0].frames).commit("")
+	receive(t, nodes[0].frames).commit("")
 	requireCommitted(t, futures[1], "b")
 }
 
@@ -98,23 +98,20 @@ func TestRetriesKeepTheRequestIDAndReadsStayMonotonic(t *testing.T) {
 	nodes[1].frames = nodes[0].frames
 	ledgerClient := newClient(t, profile, client.Options{})
 	future := startPuts(t, ledgerClient, "a")[0]
-	frame := receiveValue(t, nodes[0].frames)
+	frame := receive(t, nodes[0].frames)
 	requestID := frame.getSubmit().RequestId
-	for _, fail := range []func(){
-		func() { frame.refuseCalls(codes.ResourceExhausted) },
-		func() { frame.reportPending() },
-	} {
+	for _, fail := range []func(){func() { frame.refuse(codes.ResourceExhausted) }, func() { frame.reportPending() }} {
 		fail()
-		frame = receiveValue(t, nodes[0].frames)
+		frame = receive(t, nodes[0].frames)
 		require.Equal(t, requestID, frame.getSubmit().RequestId)
 	}
 	frame.commit("carrier1:70")
 	requireCommitted(t, future, "a")
 
 	future = startPuts(t, ledgerClient, "b")[0]
-	lost := receiveValue(t, nodes[0].frames)
+	lost := receive(t, nodes[0].frames)
 	lost.node.server.Stop()
-	frame = receiveValue(t, nodes[0].frames)
+	frame = receive(t, nodes[0].frames)
 	require.NotSame(t, lost.node, frame.node)
 	require.Equal(t, lost.getSubmit().RequestId, frame.getSubmit().RequestId)
 	frame.commit("carrier1:9")
@@ -124,7 +121,7 @@ func TestRetriesKeepTheRequestIDAndReadsStayMonotonic(t *testing.T) {
 		t,
 		ledgerClient.GetRecordAsync(&nerovav1.GetRecordRequest{Key: "a"}, func(*nerovav1.Record, error) {}),
 	)
-	require.Equal(t, "carrier1:70", receiveValue(t, nodes[0].frames).MinimumPosition)
+	require.Equal(t, "carrier1:70", receive(t, nodes[0].frames).MinimumPosition)
 }
 
 func TestErrorIsPendingOnlyIfAnAttemptMayHaveBeenWritten(t *testing.T) {
@@ -142,10 +139,10 @@ func TestErrorIsPendingOnlyIfAnAttemptMayHaveBeenWritten(t *testing.T) {
 			nodes, profile := startFakeNodes(t, "node0")
 			future := startPuts(t, newClient(t, profile, client.Options{}), "a")[0]
 			for _, code := range test.codes {
-				if frame := receiveValue(t, nodes[0].frames); code == codes.OK {
+				if frame := receive(t, nodes[0].frames); code == codes.OK {
 					frame.reportPending()
 				} else {
-					frame.refuseCalls(code)
+					frame.refuse(code)
 				}
 			}
 			_, err := future.Wait()
@@ -164,14 +161,14 @@ func TestCancellationAndCloseReportAnUnansweredWriteAsPending(t *testing.T) {
 		_, err := ledgerClient.SubmitWithID(ctx, "order-7", client.Put("a", nil))
 		failures <- err
 	}()
-	receiveValue(t, nodes[0].frames)
+	receive(t, nodes[0].frames)
 	cancel()
-	pending, isPending := errors.AsType[*client.PendingError](receiveValue(t, failures))
+	pending, isPending := errors.AsType[*client.PendingError](receive(t, failures))
 	require.True(t, isPending)
 	require.Equal(t, "order-7", pending.RequestID)
 
 	future := startPuts(t, ledgerClient, "b")[0]
-	receiveValue(t, nodes[0].frames)
+	receive(t, nodes[0].frames)
 	require.NoError(t, ledgerClient.Close())
 	_, err := future.Wait()
 	require.ErrorIs(t, err, client.ErrPending)
@@ -205,7 +202,7 @@ func TestClientMovesToTheLeaderAndAwayFromALeaderlessNode(t *testing.T) {
 			require.NoError(t, err)
 			defer ledgerClient.Close()
 			future := startPuts(t, ledgerClient, "a")[0]
-			receiveValue(t, nodes[2].frames).commit("")
+			receive(t, nodes[2].frames).commit("")
 			requireCommitted(t, future, "a")
 		})
 	}
@@ -218,17 +215,17 @@ func TestStalledSharedWritesDoNotBlockPrivateOnes(t *testing.T) {
 		&client.Custody{Container: "CSQU3054383", To: "port1"},
 	), func(client.Result, error) {}
 	require.NoError(t, ledgerClient.TryEnqueue(handoff, ignore))
-	stalled := receiveValue(t, nodes[0].frames)
+	stalled := receive(t, nodes[0].frames)
 	require.ErrorIs(t, ledgerClient.TryEnqueue(handoff, ignore), client.ErrQueueFull)
 
 	future := startPuts(t, ledgerClient, "a")[0]
-	receiveValue(t, nodes[0].frames).commit("")
+	receive(t, nodes[0].frames).commit("")
 	requireCommitted(t, future, "a")
 
 	queued := make(chan error)
 	go func() { queued <- ledgerClient.Enqueue(t.Context(), handoff, ignore) }()
 	stalled.commit("")
-	require.NoError(t, receiveValue(t, queued))
+	require.NoError(t, receive(t, queued))
 }
 
 func TestLoadProfileNamesTheWrongField(t *testing.T) {
@@ -254,7 +251,7 @@ func TestCallerMayReuseATransactionAndItsValue(t *testing.T) {
 	nodes, profile := startFakeNodes(t, "node0")
 	ledgerClient := newClient(t, profile, client.Options{BatchInterval: time.Hour})
 	startPuts(t, ledgerClient, "first")
-	inFlight := receiveValue(t, nodes[0].frames)
+	inFlight := receive(t, nodes[0].frames)
 	value := make([]byte, 1)
 	transaction := client.Put("key", value)
 	// Later rounds encode into the buffers of answered batches.
@@ -263,7 +260,7 @@ func TestCallerMayReuseATransactionAndItsValue(t *testing.T) {
 		ledgerClient.Start(t.Context(), transaction)
 		value[0] = 0xff
 		inFlight.commit("")
-		inFlight = receiveValue(t, nodes[0].frames)
+		inFlight = receive(t, nodes[0].frames)
 		require.Len(t, inFlight.getSubmit().Transactions, 1)
 		require.Equal(t, []byte{round}, inFlight.getSubmit().Transactions[0].GetPut().Value)
 	}
@@ -274,7 +271,7 @@ func TestCallerMayReuseATransactionAndItsValue(t *testing.T) {
 	)
 	value[0] = 0xff
 	inFlight.commit("")
-	require.Equal(t, []byte{7}, receiveValue(t, nodes[0].frames).getSubmit().Transactions[0].GetPut().Value)
+	require.Equal(t, []byte{7}, receive(t, nodes[0].frames).getSubmit().Transactions[0].GetPut().Value)
 }
 
 func TestOperationWithNilArgumentsKeepsItsRequestDecodable(t *testing.T) {
@@ -288,7 +285,7 @@ func TestOperationWithNilArgumentsKeepsItsRequestDecodable(t *testing.T) {
 			client.Options{},
 		).SubmitAsync("id", transactions, func(*nerovav1.SubmitResponse, error) {}),
 	)
-	received := receiveValue(t, nodes[0].frames).getSubmit().Transactions
+	received := receive(t, nodes[0].frames).getSubmit().Transactions
 	require.Len(t, received, 2)
 	require.Equal(t, "a", received[1].GetPut().Key)
 }
@@ -297,13 +294,13 @@ func TestCallerMayReuseAReadRequest(t *testing.T) {
 	nodes, profile := startFakeNodes(t, "node0")
 	ledgerClient := newClient(t, profile, client.Options{BatchInterval: time.Hour})
 	startPuts(t, ledgerClient, "first")
-	firstFrame := receiveValue(t, nodes[0].frames)
+	firstFrame := receive(t, nodes[0].frames)
 	record, container := &nerovav1.GetRecordRequest{Key: "a"}, &nerovav1.GetContainerRequest{Container: "b"}
 	require.NoError(t, ledgerClient.GetRecordAsync(record, func(*nerovav1.Record, error) {}))
 	require.NoError(t, ledgerClient.GetContainerAsync(container, func(*nerovav1.Container, error) {}))
 	record.Key, container.Container = "changed", "changed"
 	firstFrame.commit("")
-	calls := receiveValue(t, nodes[0].frames).Calls
+	calls := receive(t, nodes[0].frames).Calls
 	require.Equal(t, "a", calls[0].GetGetRecord().Key)
 	require.Equal(t, "b", calls[1].GetGetContainer().Container)
 }
@@ -323,20 +320,20 @@ func TestRequestThatANodeDoesNotKnowGoesToTheOthers(t *testing.T) {
 	ledgerClient := newClient(t, profile, client.Options{DisableLeaderPreference: true})
 	unknown := &nerovav1.InvalidTransaction{Message: "field 99 of Put is unknown"}
 	future := startPuts(t, ledgerClient, "a")[0]
-	receiveValue(t, nodes[0].frames).refuseCalls(codes.Unimplemented, unknown)
-	receiveValue(t, nodes[1].frames).commit("")
+	receive(t, nodes[0].frames).refuse(codes.Unimplemented, unknown)
+	receive(t, nodes[1].frames).commit("")
 	requireCommitted(t, future, "a")
 
 	future = startPuts(t, ledgerClient, "b")[0]
-	receiveValue(t, nodes[1].frames).refuseCalls(codes.Unimplemented, unknown)
-	receiveValue(t, nodes[0].frames).refuseCalls(codes.Unimplemented, unknown)
+	receive(t, nodes[1].frames).refuse(codes.Unimplemented, unknown)
+	receive(t, nodes[0].frames).refuse(codes.Unimplemented, unknown)
 	_, err := future.Wait()
 	require.EqualError(t, err, unknown.Message)
 
 	future = startPuts(t, ledgerClient, "c")[0]
-	receiveValue(t, nodes[0].frames).reportPending()
-	receiveValue(t, nodes[0].frames).refuseCalls(codes.Unimplemented, unknown)
-	receiveValue(t, nodes[1].frames).refuseCalls(codes.Unimplemented, unknown)
+	receive(t, nodes[0].frames).reportPending()
+	receive(t, nodes[0].frames).refuse(codes.Unimplemented, unknown)
+	receive(t, nodes[1].frames).refuse(codes.Unimplemented, unknown)
 	_, err = future.Wait()
 	require.ErrorIs(t, err, client.ErrPending)
 }
@@ -345,12 +342,12 @@ func TestOverloadOfOneScopeReachesItsCallers(t *testing.T) {
 	nodes, profile := startFakeNodes(t, "node0")
 	ledgerClient := newClient(t, profile, client.Options{BatchInterval: time.Hour})
 	startPuts(t, ledgerClient, "first")
-	firstFrame := receiveValue(t, nodes[0].frames)
+	firstFrame := receive(t, nodes[0].frames)
 	future, ignoreResult := startPuts(t, ledgerClient, "a")[0], func(client.Result, error) {}
 	require.NoError(t, ledgerClient.TryEnqueue(client.Handoff(nil), ignoreResult))
 	firstFrame.commit("")
 	// The unanswered handoff keeps the retry from being sent.
-	receiveValue(t, nodes[0].frames).refuseCalls(codes.ResourceExhausted)
+	receive(t, nodes[0].frames).refuse(codes.ResourceExhausted)
 	require.Eventually(t, func() bool {
 		return errors.Is(ledgerClient.TryEnqueue(client.Put("b", nil), ignoreResult), client.ErrQueueFull)
 	}, testTimeout, time.Millisecond)

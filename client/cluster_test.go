@@ -74,8 +74,7 @@ func runLeaderFailures(t *testing.T, prefersLeader bool) {
 			if err != nil || put.Key == "end" {
 				return err
 			}
-			values[put.Key]++
-			if string(put.Value) != strconv.Itoa(values[put.Key]) {
+			if values[put.Key]++; string(put.Value) != strconv.Itoa(values[put.Key]) {
 				return fmt.Errorf("watch gave %v, expected value %d", entry, values[put.Key])
 			}
 			watchedCount++

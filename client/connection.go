@@ -27,10 +27,13 @@ type connection struct {
 	wakeup     chan struct{} // Wakes the sender goroutine.
 
 	// The Client's mutex guards the remaining fields.
-	silentTickCount int // Monitor ticks since the last received frame.
+	inFlightCount   int
+	lastSendTime    time.Time
+	commitLatency   time.Duration // Moving average over private requests.
+	hasNewCommit    bool          // A private request has been answered since lastSendTime.
+	silentTickCount int           // Monitor ticks since the last received frame.
 	needsPing       bool
 	placement       placement
-	lateness
 }
 
 // openConnection connects to a node and waits for its reply to a ping. Cancelling ctx aborts only
@@ -133,11 +136,9 @@ func (c *Client) runReceiver(current *connection) {
 			return
 		}
 		completions = c.receiveFrame(current, frame, completions[:0])
-		c.completionMutex.Lock()
 		for _, completed := range completions {
 			completed.call.complete(completed.reply, completed.err)
 		}
-		c.completionMutex.Unlock()
 		clear(completions)
 	}
 }

@@ -2,7 +2,37 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+)
+
+const (
+	// dialStagger is how long one node has to respond before the next is dialed as well.
+	dialStagger = 200 * time.Millisecond
+	// handshakeRoundTripCount counts those of TCP, TLS, HTTP/2 and the first ping.
+	handshakeRoundTripCount = 4
+	// staleAddressTimeout is how long a wrong certificate may be due to an outdated DNS record.
+	staleAddressTimeout = 10 * time.Second
+	// ticksPerSilenceTimeout sets the monitor's period. Counting ticks instead of comparing times
+	// keeps a pause of the client process from being taken for a silent node.
+	ticksPerSilenceTimeout = 6
+	silentTicksBeforePing  = 2
+	// maxSilenceDoublings bounds the growth of the silence timeout.
+	maxSilenceDoublings = 6
+	// yieldsPerTick is about the number of goroutines that a ping and its reply pass.
+	yieldsPerTick = 4
 )
 
 // failover is the part of a Client's state that selects the node. The Client's mutex guards it.
@@ -20,7 +50,28 @@ type failover struct {
 	refusalBackoff    time.Duration
 	nextRefusalSearch time.Time
 
-	silenceMonitor
+	monitorTimer *time.Timer
+	isMonitoring bool
+	lastTickTime time.Time
+	// silenceDoublingCount counts the failovers from silent nodes since the last completed call.
+	// Without it, a frame that takes longer than SilenceTimeout to upload would never arrive.
+	silenceDoublingCount int
+}
+
+// search is an attempt to replace the connection.
+type search struct {
+	startTime time.Time
+	profile   *Profile
+	// nodeIndexes are dialed in their order if isOrdered, and otherwise as rankNodes decides.
+	nodeIndexes   []int
+	isOrdered     bool
+	needsNearNode bool
+	// isAcceptable is set if the present connection works and the search only seeks a better one.
+	// Such a search dials each node once. Any other accepts any node and dials until cancelled.
+	isAcceptable func(firstReply *nerovav1.MultiplexResponse) bool
+	cancel       context.CancelFunc
+	untriedCount int   // Nodes that have not failed yet.
+	fatalError   error // An error that retrying cannot fix, from any node.
 }
 
 // isBusyLocked reports whether any operation is unfinished.
@@ -91,14 +142,216 @@ func (c *Client) refreshProfile() {
 	}
 }
 
+// stopIdleMonitorLocked saves the wake-up for a tick that would find no call, unless that tick is due to
+// refresh the profile.
+func (c *Client) stopIdleMonitorLocked() {
+	if !c.isBusyLocked() && c.search == nil && time.Since(c.lastTickTime) < configfile.ReloadInterval &&
+		c.monitorTimer.Stop() {
+		c.isMonitoring = false
+	}
+}
+
+// waitForRunQueue returns at once unless the process is short of CPU. A timer's goroutine skips the run queue
+// and one that the network wakes does not, so without this wait an unread reply would look like silence.
+func waitForRunQueue() {
+	for range yieldsPerTick {
+		runtime.Gosched()
+	}
+}
+
+func (c *Client) isAwaitingPing() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.connection != nil && c.connection.silentTickCount >= silentTicksBeforePing
+}
+
+// runMonitorTick expires calls and detects a silent node. It runs only while the Client is busy.
+func (c *Client) runMonitorTick() {
+	c.refreshProfile()
+	if c.isAwaitingPing() {
+		waitForRunQueue()
+	}
+	now := time.Now()
+	c.mutex.Lock()
+	c.isMonitoring, c.lastTickTime = false, now
+	failures := c.removeCallsLocked(func(unfinished *call) error {
+		if now.Before(unfinished.deadline) {
+			return nil
+		}
+		return context.DeadlineExceeded
+	})
+	switch {
+	case c.isBusyLocked() && c.connection != nil:
+		c.checkSilenceLocked(c.connection)
+	case !c.isBusyLocked() && c.search != nil && c.search.isAcceptable == nil:
+		c.stopSearchLocked()
+	}
+	c.ensureProgressLocked()
+	c.mutex.Unlock()
+	reportFailures(failures)
+}
+
+func (c *Client) checkSilenceLocked(current *connection) {
+	current.silentTickCount++
+	// Only a reply starts a planned move.
+	if current.silentTickCount == silentTicksBeforePing || current.placement.condition >= conditionSlow {
+		current.needsPing = true
+		current.wakeSender()
+	}
+	isSilent := current.silentTickCount > ticksPerSilenceTimeout<<c.silenceDoublingCount
+	if isSilent && (c.search == nil || c.search.isAcceptable != nil) {
+		c.failedAddress = current.address
+		c.startFailoverLocked()
+	}
+}
+
+// observeNodeLocked reacts to a frame from the present node.
+func (c *Client) observeNodeLocked(current *connection, frame *nerovav1.MultiplexResponse) {
+	current.silentTickCount = 0
+	if c.search != nil && c.search.isAcceptable == nil {
+		c.stopSearchLocked()
+	}
+	c.considerMoveLocked(current, frame)
+}
+
+func (c *Client) stopSearchLocked() {
+	if c.search != nil {
+		c.search.cancel()
+		c.search = nil
+	}
+}
+
+func (c *Client) startSearchLocked(started *search) {
+	c.stopSearchLocked()
+	ctx, cancel := context.WithCancel(c.lifetime)
+	started.profile, started.cancel = c.profile, cancel
+	started.startTime = time.Now()
+	c.search = started
+	go c.runSearch(ctx, started, c.failedAddress)
+}
+
+// runSearch dials the nodes in order. Each is dialed when its predecessor has failed or has
+// not responded for dialStagger.
+func (c *Client) runSearch(ctx context.Context, running *search, failedAddress string) {
+	// An idle Client has no monitor, so its profile can be old. A change cancels ctx.
+	c.refreshProfile()
+	ranked, nearCount := running.rankNodes(ctx)
+	var nodeIndexes, failedIndexes []int
+	for _, index := range ranked {
+		if running.profile.Nodes[index].GRPCAddress == failedAddress {
+			failedIndexes = append(failedIndexes, index)
+		} else {
+			nodeIndexes = append(nodeIndexes, index)
+		}
+	}
+	c.mutex.Lock()
+	running.untriedCount = len(ranked)
+	if len(ranked) == 0 && c.search == running {
+		c.stopSearchLocked()
+	}
+	c.mutex.Unlock()
+	for _, nodeIndex := range append(nodeIndexes, failedIndexes...) {
+		if ctx.Err() != nil {
+			return
+		}
+		failed, isDistant := make(chan struct{}), slices.Index(ranked, nodeIndex) >= nearCount
+		go c.dialUntilAccepted(ctx, running, nodeIndex, isDistant, sync.OnceFunc(func() { close(failed) }))
+		select {
+		case <-failed:
+		case <-time.After(dialStagger):
+			for range handshakeRoundTripCount {
+				waitForRunQueue()
+			}
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (c *Client) dialUntilAccepted(
+	ctx context.Context, running *search, nodeIndex int, isDistant bool, reportFailure func(),
+) {
+	for attemptCount := 1; ; attemptCount++ {
+		candidate, err := c.openConnection(ctx, running.profile, nodeIndex)
+		if candidate != nil && c.offerConnection(running, candidate, isDistant) {
+			return
+		}
+		c.recordDialFailure(running, err, attemptCount == 1)
+		reportFailure()
+		if running.isAcceptable != nil || !timing.Sleep(ctx, computeBackoff(attemptCount+2)) {
+			return
+		}
+	}
+}
+
+// offerConnection installs candidate if the search is still running and accepts it. Otherwise it
+// closes candidate.
+func (c *Client) offerConnection(running *search, candidate *connection, isDistant bool) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.search != running || running.isAcceptable != nil && !running.isAcceptable(candidate.firstReply) {
+		candidate.close()
+		return false
+	}
+	if running.isAcceptable == nil && c.connection != nil {
+		c.silenceDoublingCount = min(c.silenceDoublingCount+1, maxSilenceDoublings)
+	}
+	candidate.placement.isDistant = isDistant
+	c.hasConnected = true
+	c.replaceConnectionLocked(candidate)
+	c.observeNodeLocked(candidate, candidate.firstReply)
+	go c.runSender(candidate)
+	go c.runReceiver(candidate)
+	return true
+}
+
+// recordDialFailure notes that a node failed with err, or was not accepted if err is nil. Once every
+// node has failed and one of the errors is fatal, it fails all operations.
+func (c *Client) recordDialFailure(running *search, err error, isFirstAttempt bool) {
+	c.mutex.Lock()
+	if c.search != running {
+		c.mutex.Unlock()
+		return
+	}
+	if isFirstAttempt {
+		running.untriedCount--
+	}
+	if err != nil && running.isFatalError(err, c.hasConnected) {
+		running.fatalError = err
+	}
+	var failures []completion
+	switch {
+	case running.isAcceptable != nil:
+		if running.untriedCount == 0 {
+			c.stopSearchLocked()
+		}
+	case running.untriedCount == 0 && running.fatalError != nil:
+		c.connectError = running.fatalError
+		c.fatalErrorCount++
+		c.replaceConnectionLocked(nil)
+		failures = c.removeCallsLocked(func(*call) error { return running.fatalError })
+	default:
+		c.connectError = err
+	}
+	c.mutex.Unlock()
+	reportFailures(failures)
+}
+
+// isFatalError reports whether err shows a wrong profile rather than an outage. While DNS is out of
+// date, an address can present the certificate of another node, or of another company.
+func (s *search) isFatalError(err error, hasConnected bool) bool {
+	if code := status.Code(err); code == codes.Unauthenticated || code == codes.PermissionDenied {
+		return true
+	}
+	_, isUnverified := errors.AsType[*tls.CertificateVerificationError](err)
+	_, isOtherName := errors.AsType[x509.HostnameError](err)
+	return isUnverified && (!isOtherName && !hasConnected || time.Since(s.startTime) > staleAddressTimeout)
+}
+
 // handleConnectionError starts a failover if broken is still the present connection.
 func (c *Client) handleConnectionError(broken *connection, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.connection != broken {
-		if c.isOpenLocked(broken) {
-			c.closeStandbyLocked(broken)
-		}
 		return
 	}
 	c.connectError, c.failedAddress = err, broken.address
@@ -111,13 +364,10 @@ func (c *Client) handleConnectionError(broken *connection, err error) {
 func (c *Client) replaceConnectionLocked(next *connection) {
 	c.stopSearchLocked()
 	if c.connection != nil {
-		c.closeStandbysLocked()
 		c.connection.close()
-		c.requeueCallsLocked(c.connection)
+		c.requeueCallsLocked()
 	}
-	c.connection, c.active = next, next
-	c.pacing = pacing{}
-	if next != nil {
+	if c.connection = next; next != nil {
 		c.connectError = nil
 	}
 	close(c.connectionChanged)

@@ -139,7 +139,7 @@ func newClient(t *testing.T, profile *client.Profile, options client.Options) *c
 	return ledgerClient
 }
 
-func receiveValue[Value any](t *testing.T, channel <-chan Value) Value {
+func receive[Value any](t *testing.T, channel <-chan Value) Value {
 	t.Helper()
 	select {
 	case value := <-channel:
@@ -181,7 +181,7 @@ func (f *receivedFrame) reportPending() {
 	)
 }
 
-func (f *receivedFrame) refuseCalls(code codes.Code, invalid ...*nerovav1.InvalidTransaction) {
+func (f *receivedFrame) refuse(code codes.Code, invalid ...*nerovav1.InvalidTransaction) {
 	f.reply(
 		"",
 		&nerovav1.Reply{

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"slices"
-
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -15,13 +13,9 @@ const maxCallHeaderBytes = 32
 // frameBuffers has a tier for each power of two from 2 KiB to 4 MiB. The exponents are valid.
 var frameBuffers, _ = mem.NewBinaryTieredBufferPool(11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22)
 
-var maySplitField = protowire.AppendVarint(protowire.AppendTag(nil, apiwire.MaySplitField, protowire.VarintType), 1)
-
 // requestFrame is a MultiplexRequest whose calls are encoded already. One without calls is a ping.
 type requestFrame struct {
-	calls []*call
-	// splittableIDs holds the ids of the calls that are sent with may_split.
-	splittableIDs   []uint64
+	calls           []*call
 	minimumPosition string
 	// byteCount is the sum of the calls' getEncodedBytes.
 	byteCount int
@@ -31,7 +25,7 @@ func (f *requestFrame) encode() mem.BufferSlice {
 	buffer := frameBuffers.Get(f.byteCount + len(f.minimumPosition) + maxCallHeaderBytes)
 	*buffer = appendText((*buffer)[:0], apiwire.MinimumPositionField, f.minimumPosition)
 	for _, included := range f.calls {
-		*buffer = included.appendEncoding(*buffer, slices.Contains(f.splittableIDs, included.id))
+		*buffer = included.appendEncoding(*buffer)
 	}
 	return mem.BufferSlice{mem.NewBuffer(buffer, frameBuffers)}
 }
@@ -39,19 +33,15 @@ func (f *requestFrame) encode() mem.BufferSlice {
 func (c *call) getEncodedBytes() int { return maxCallHeaderBytes + len(c.requestID) + len(c.encoded) }
 
 // appendEncoding appends the call as a field of a MultiplexRequest.
-func (c *call) appendEncoding(buffer []byte, maySplit bool) []byte {
-	var options []byte
-	if maySplit {
-		options = maySplitField
-	}
-	requestBytes := len(options) + len(c.encoded)
+func (c *call) appendEncoding(buffer []byte) []byte {
+	requestBytes := len(c.encoded)
 	if c.requestID != "" {
 		requestBytes += apiwire.GetFieldBytes(apiwire.RequestIDField, len(c.requestID))
 	}
 	idBytes := protowire.SizeTag(apiwire.CallIDField) + protowire.SizeVarint(c.id)
 	buffer = apiwire.AppendFieldHeader(buffer, apiwire.CallsField, idBytes+apiwire.GetFieldBytes(c.field, requestBytes))
 	buffer = protowire.AppendVarint(protowire.AppendTag(buffer, apiwire.CallIDField, protowire.VarintType), c.id)
-	buffer = append(apiwire.AppendFieldHeader(buffer, c.field, requestBytes), options...)
+	buffer = apiwire.AppendFieldHeader(buffer, c.field, requestBytes)
 	return append(appendText(buffer, apiwire.RequestIDField, c.requestID), c.encoded...)
 }
 

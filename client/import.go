@@ -12,5 +12,5 @@ func (c *Client) Import(ctx context.Context, request *nerovav1.ImportRequest) (*
 	if byteCount := request.SizeVT(); byteCount > nerovav1.MaxRequestBytes {
 		return nil, newInvalidArgument("request has %d bytes, limit %d", byteCount, nerovav1.MaxRequestBytes)
 	}
-	return invokeUnary(ctx, c, nerovav1.LedgerClient.Import, request)
+	return invoke(ctx, c, nerovav1.LedgerClient.Import, request)
 }

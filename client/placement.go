@@ -25,8 +25,8 @@ const (
 	leaderlessMoveDelay = 600 * time.Millisecond
 	minRefusalBackoff   = 50 * time.Millisecond
 	maxRefusalBackoff   = 5 * time.Second
-	// earlyMoveTransactionCount answered transactions end the delay: few clients are so busy, and each loads its node.
-	earlyMoveTransactionCount = 10_000
+	// heavyTransactionCount answered transactions end the delay: few clients are so busy, and each loads its node.
+	heavyTransactionCount = 10_000
 )
 
 // nodeCondition is the reason, if any, to leave the present node.
@@ -98,7 +98,7 @@ func (p *placement) scheduleMove(delay time.Duration) {
 
 func (p *placement) isMoveDue() bool {
 	return p.condition != conditionSuitable &&
-		(p.attemptCount == 0 && p.transactionCount >= earlyMoveTransactionCount || time.Now().After(p.moveTime))
+		(p.attemptCount == 0 && p.transactionCount >= heavyTransactionCount || time.Now().After(p.moveTime))
 }
 
 // considerMoveLocked starts the search for a better node than that of frame, once it is due.

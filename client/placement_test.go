@@ -17,7 +17,7 @@ import (
 // commitOnAnyNode commits one put, and returns the node that received it. The nodes must share their frames.
 func commitOnAnyNode(t *testing.T, ledgerClient *client.Client, nodes []*fakeNode) *fakeNode {
 	future := startPuts(t, ledgerClient, "a")[0]
-	frame := receiveValue(t, nodes[0].frames)
+	frame := receive(t, nodes[0].frames)
 	frame.commit("")
 	requireCommitted(t, future, "a")
 	return frame.node
@@ -41,7 +41,7 @@ func TestClientStaysThroughAnElectionAndLeavesAFaultyNode(t *testing.T) {
 		require.NoError(t, err)
 		defer ledgerClient.Close()
 		startPuts(t, ledgerClient, "a")
-		current, other := receiveValue(t, nodes[0].frames).node, nodes[0]
+		current, other := receive(t, nodes[0].frames).node, nodes[0]
 		if other == current {
 			other = nodes[1]
 		}
@@ -62,7 +62,7 @@ func TestClientStaysThroughAnElectionAndLeavesAFaultyNode(t *testing.T) {
 			report.Leader, report.SlowNodes = "other", []string{current.name}
 		}
 		current.report.Store(report)
-		require.Same(t, other, receiveValue(t, other.frames).node)
+		require.Same(t, other, receive(t, other.frames).node)
 	}
 }
 
@@ -73,9 +73,9 @@ func TestClientLeavesTheLeaderForAFollower(t *testing.T) {
 	require.NoError(t, err)
 	defer ledgerClient.Close()
 	future := startPuts(t, ledgerClient, "a")[0]
-	receiveValue(t, nodes[0].frames)
+	receive(t, nodes[0].frames)
 	nodes[1].isSilent.Store(false)
-	receiveValue(t, nodes[1].frames).commit("")
+	receive(t, nodes[1].frames).commit("")
 	requireCommitted(t, future, "a")
 }
 
@@ -103,7 +103,7 @@ func TestWriteOutlastsAnAddressThatLeadsToAnotherServer(t *testing.T) {
 		}
 		nodes[0].startServer(t, listener)
 	}()
-	receiveValue(t, nodes[0].frames).commit("")
+	receive(t, nodes[0].frames).commit("")
 	requireCommitted(t, future, "b")
 }
 
@@ -111,9 +111,9 @@ func TestClientLeavesANodeThatRefusesItsWrites(t *testing.T) {
 	nodes, profile := startFakeNodes(t, "other", "other")
 	nodes[1].frames = nodes[0].frames
 	future := startPuts(t, newClient(t, profile, client.Options{}), "a")[0]
-	frame := receiveValue(t, nodes[0].frames)
-	for refusing := frame.node; frame.node == refusing; frame = receiveValue(t, nodes[0].frames) {
-		frame.refuseCalls(codes.Unavailable)
+	frame := receive(t, nodes[0].frames)
+	for refusing := frame.node; frame.node == refusing; frame = receive(t, nodes[0].frames) {
+		frame.refuse(codes.Unavailable)
 	}
 	frame.commit("")
 	requireCommitted(t, future, "a")

@@ -15,7 +15,6 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
 	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
@@ -143,7 +142,7 @@ func (p *Profile) Save(path string) error {
 	if err != nil {
 		return fmt.Errorf("encode profile: %w", err)
 	}
-	return atomicfile.WriteBytes(path, data, 0o600)
+	return configfile.Write(path, data, 0o600)
 }
 
 // Validate reports the first missing or malformed field.

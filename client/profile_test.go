@@ -33,11 +33,11 @@ func TestRequestInFlightMovesToTheNodesOfAChangedProfile(t *testing.T) {
 	require.NoError(t, err)
 	defer ledgerClient.Close()
 	future := startPuts(t, ledgerClient, "a")[0]
-	firstAttempt := receiveValue(t, nodes[0].frames)
+	firstAttempt := receive(t, nodes[0].frames)
 
 	profile.Nodes = allNodes[1:]
 	require.NoError(t, profile.Save(path))
-	secondAttempt := receiveValue(t, nodes[1].frames)
+	secondAttempt := receive(t, nodes[1].frames)
 	require.Equal(t, firstAttempt.getSubmit().RequestId, secondAttempt.getSubmit().RequestId)
 	secondAttempt.commit("")
 	requireCommitted(t, future, "a")

@@ -77,7 +77,7 @@ func (c *Client) GetRequest(
 	ctx context.Context,
 	request *nerovav1.GetRequestRequest,
 ) (*nerovav1.SubmitResponse, error) {
-	return invokeUnary(ctx, c, nerovav1.LedgerClient.GetRequest, request)
+	return invoke(ctx, c, nerovav1.LedgerClient.GetRequest, request)
 }
 
 // ListRecords returns one page of the private records under a prefix.
@@ -85,12 +85,12 @@ func (c *Client) ListRecords(
 	ctx context.Context,
 	request *nerovav1.ListRecordsRequest,
 ) (*nerovav1.ListRecordsResponse, error) {
-	return invokeUnary(ctx, c, nerovav1.LedgerClient.ListRecords, request)
+	return invoke(ctx, c, nerovav1.LedgerClient.ListRecords, request)
 }
 
 // GetHolder returns who held a container at a given time.
 func (c *Client) GetHolder(ctx context.Context, request *nerovav1.GetHolderRequest) (*nerovav1.Holder, error) {
-	return invokeUnary(ctx, c, nerovav1.LedgerClient.GetHolder, request)
+	return invoke(ctx, c, nerovav1.LedgerClient.GetHolder, request)
 }
 
 // GetHistory returns one page of a container's entries, newest first.
@@ -98,7 +98,7 @@ func (c *Client) GetHistory(
 	ctx context.Context,
 	request *nerovav1.GetHistoryRequest,
 ) (*nerovav1.GetHistoryResponse, error) {
-	return invokeUnary(ctx, c, nerovav1.LedgerClient.GetHistory, request)
+	return invoke(ctx, c, nerovav1.LedgerClient.GetHistory, request)
 }
 
 // ListContainers returns one page of the containers that match a filter. A page may be empty before
@@ -107,7 +107,7 @@ func (c *Client) ListContainers(
 	ctx context.Context,
 	request *nerovav1.ListContainersRequest,
 ) (*nerovav1.ListContainersResponse, error) {
-	return invokeUnary(ctx, c, nerovav1.LedgerClient.ListContainers, request)
+	return invoke(ctx, c, nerovav1.LedgerClient.ListContainers, request)
 }
 
 // ListCorrections returns one page of the open corrections that a company proposed or must answer.
@@ -115,7 +115,7 @@ func (c *Client) ListCorrections(
 	ctx context.Context,
 	request *nerovav1.ListCorrectionsRequest,
 ) (*nerovav1.ListCorrectionsResponse, error) {
-	return invokeUnary(ctx, c, nerovav1.LedgerClient.ListCorrections, request)
+	return invoke(ctx, c, nerovav1.LedgerClient.ListCorrections, request)
 }
 
 // ListAgreements returns a company's standing agreements.
@@ -123,7 +123,7 @@ func (c *Client) ListAgreements(
 	ctx context.Context,
 	request *nerovav1.ListAgreementsRequest,
 ) (*nerovav1.ListAgreementsResponse, error) {
-	return invokeUnary(ctx, c, nerovav1.LedgerClient.ListAgreements, request)
+	return invoke(ctx, c, nerovav1.LedgerClient.ListAgreements, request)
 }
 
 // GetConfiguration returns the consortium's configuration and the open proposals to change it.
@@ -131,7 +131,7 @@ func (c *Client) GetConfiguration(
 	ctx context.Context,
 	request *nerovav1.GetConfigurationRequest,
 ) (*nerovav1.Configuration, error) {
-	return invokeUnary(ctx, c, nerovav1.LedgerClient.GetConfiguration, request)
+	return invoke(ctx, c, nerovav1.LedgerClient.GetConfiguration, request)
 }
 
 // ListEvidence returns the recorded proofs that a company signed conflicting messages.
@@ -139,37 +139,37 @@ func (c *Client) ListEvidence(
 	ctx context.Context,
 	request *nerovav1.ListEvidenceRequest,
 ) (*nerovav1.ListEvidenceResponse, error) {
-	return invokeUnary(ctx, c, nerovav1.LedgerClient.ListEvidence, request)
+	return invoke(ctx, c, nerovav1.LedgerClient.ListEvidence, request)
 }
 
 // GetState returns one row of any contract's state, or an error that matches ErrNotFound.
 func (c *Client) GetState(ctx context.Context, request *nerovav1.GetStateRequest) (*nerovav1.StateRow, error) {
-	return invokeUnary(ctx, c, nerovav1.LedgerClient.GetState, request)
+	return invoke(ctx, c, nerovav1.LedgerClient.GetState, request)
 }
 
 // GetEntry returns the entry at a position, or an error that matches ErrNotFound.
 func (c *Client) GetEntry(ctx context.Context, request *nerovav1.GetEntryRequest) (*nerovav1.Entry, error) {
-	return invokeUnary(ctx, c, nerovav1.LedgerClient.GetEntry, request)
+	return invoke(ctx, c, nerovav1.LedgerClient.GetEntry, request)
 }
 
 // ListEntries returns one page of a view.
 func (c *Client) ListEntries(ctx context.Context, request *nerovav1.ListEntriesRequest) (*nerovav1.EntryPage, error) {
-	return invokeUnary(ctx, c, nerovav1.LedgerClient.ListEntries, request)
+	return invoke(ctx, c, nerovav1.LedgerClient.ListEntries, request)
 }
 
 // GetReceipt returns a JSON document that package receipt verifies offline.
 func (c *Client) GetReceipt(ctx context.Context, request *nerovav1.GetReceiptRequest) ([]byte, error) {
-	response, err := invokeUnary(ctx, c, nerovav1.LedgerClient.GetReceipt, request)
+	response, err := invoke(ctx, c, nerovav1.LedgerClient.GetReceipt, request)
 	return response.GetDocument(), err
 }
 
 // GetStatus returns the status of the node that the Client is connected to.
 func (c *Client) GetStatus(ctx context.Context) (*nerovav1.NodeStatus, error) {
-	return invokeUnary(ctx, c, nerovav1.LedgerClient.GetStatus, &nerovav1.GetStatusRequest{})
+	return invoke(ctx, c, nerovav1.LedgerClient.GetStatus, &nerovav1.GetStatusRequest{})
 }
 
-// invokeUnary runs an idempotent unary method with retries, failover and monotonic reads.
-func invokeUnary[Request, Response any](
+// invoke runs an idempotent unary method with retries, failover and monotonic reads.
+func invoke[Request, Response any](
 	ctx context.Context,
 	c *Client,
 	method func(nerovav1.LedgerClient, context.Context, *Request, ...grpc.CallOption) (*Response, error),

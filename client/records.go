@@ -29,7 +29,7 @@ func Increment(increment *nerovav1.Increment) *nerovav1.Transaction {
 func (c *Client) ListRecordVersions(
 	ctx context.Context, request *nerovav1.ListRecordVersionsRequest,
 ) (*nerovav1.ListRecordVersionsResponse, error) {
-	return invokeUnary(ctx, c, nerovav1.LedgerClient.ListRecordVersions, request)
+	return invoke(ctx, c, nerovav1.LedgerClient.ListRecordVersions, request)
 }
 
 // GetRecordAt returns a record as it was at a position of the private chain, or an error that matches ErrNotFound.
@@ -48,7 +48,7 @@ func (c *Client) GetRecordAt(ctx context.Context, key, position string) (*nerova
 func (c *Client) ListRecordChanges(
 	ctx context.Context, request *nerovav1.ListRecordChangesRequest,
 ) (*nerovav1.ListRecordChangesResponse, error) {
-	return invokeUnary(ctx, c, nerovav1.LedgerClient.ListRecordChanges, request)
+	return invoke(ctx, c, nerovav1.LedgerClient.ListRecordChanges, request)
 }
 
 // WatchRecords yields the pages that keep a mirror of the records under prefix, until ctx ends or it yields an error.

@@ -10,13 +10,12 @@ import (
 )
 
 func TestResultOfAPrivateWriteShortensTheSendDelay(t *testing.T) {
-	current := &connection{wakeup: make(chan struct{}, 1)}
+	current := &connection{wakeup: make(chan struct{}, 1), commitLatency: 6 * time.Hour}
 	c := &Client{options: Options{BatchInterval: time.Hour}, calls: map[uint64]*call{}}
-	c.connection, c.active = current, current
-	c.commitLatency = 6 * time.Hour
+	c.connection = current
 	sendCall := func(kind laneKind) uint64 {
 		c.addCallLocked(newSubmitCall("id", kind, nil, 1))
-		c.hasUnsent, c.lastSendTime = true, time.Time{}
+		c.hasUnsent, current.lastSendTime = true, time.Time{}
 		frame, _ := c.takeFrame(current)
 		return frame.calls[0].id
 	}
@@ -27,19 +26,13 @@ func TestResultOfAPrivateWriteShortensTheSendDelay(t *testing.T) {
 		}
 		require.Len(t, c.receiveFrame(current, &nerovav1.MultiplexResponse{Replies: []*nerovav1.Reply{reply}}, nil), 1)
 	}
-	getDelay := func() time.Duration { return c.getSendDelayLocked(c.lastSendTime) }
+	getDelay := func() time.Duration { return c.getSendDelayLocked(current, current.lastSendTime) }
 
-	privateID := sendCall(lanePrivate)
-	firstSharedID := sendCall(laneShared)
-	secondSharedID := sendCall(laneShared)
+	privateID, firstSharedID, secondSharedID := sendCall(lanePrivate), sendCall(laneShared), sendCall(laneShared)
 	answerCall(firstSharedID)
 	require.Equal(t, 3*time.Hour, getDelay())
 	answerCall(privateID)
-	// The result takes an eighth off the average of 6 hours.
-	require.InDelta(t, 6*time.Hour*7/8/4, getDelay(), float64(time.Second))
-	c.commitLatency = 0
 	require.Equal(t, time.Hour/2, getDelay())
-	c.commitLatency = 6 * time.Hour
 	lastID := sendCall(laneShared)
 	require.Greater(t, getDelay(), time.Hour)
 	answerCall(secondSharedID)

@@ -17,16 +17,16 @@ import (
 func startSpinning(t *testing.T, goroutineCount int) {
 	processorCount := runtime.GOMAXPROCS(1)
 	var isStopped atomic.Bool
-	var busyGoroutines sync.WaitGroup
+	var spinners sync.WaitGroup
 	for range goroutineCount {
-		busyGoroutines.Go(func() {
+		spinners.Go(func() {
 			for !isStopped.Load() {
 			}
 		})
 	}
 	t.Cleanup(func() {
 		isStopped.Store(true)
-		busyGoroutines.Wait()
+		spinners.Wait()
 		runtime.GOMAXPROCS(processorCount)
 	})
 }
@@ -65,5 +65,5 @@ func TestStarvedProcessDialsAgainOnlyIfItsNodeIsSilent(t *testing.T) {
 	require.Equal(t, connectionCount, other.connectionCount.Load())
 
 	current.isSilent.Store(true)
-	require.Equal(t, "a", receiveValue(t, other.frames).getSubmit().RequestId)
+	require.Equal(t, "a", receive(t, other.frames).getSubmit().RequestId)
 }

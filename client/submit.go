@@ -11,12 +11,12 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/api/apiwire"
-	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/api/requestid"
 )
 
 // NewRequestID returns a new UUIDv7, dated by the local clock. A node refuses such an id once it may have
 // forgotten its outcome, so even a very late retry cannot run the request again.
-func NewRequestID() string { return timing.NewDatedID(time.Now()) }
+func NewRequestID() string { return requestid.New(time.Now()) }
 
 // Submit sends transactions, all private or all shared, as one request under a new id. See
 // SubmitWithID.

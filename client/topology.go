@@ -13,8 +13,6 @@ const (
 	// The time between two probes doubles from minProbeInterval to maxProbeInterval.
 	minProbeInterval = 10 * time.Millisecond
 	maxProbeInterval = time.Second
-	// maxProbeAge is the age up to which a probe counts after a node's failure.
-	maxProbeAge = 200 * time.Millisecond
 	// roundTripLifetime is how long the lowest measurement of a node hides higher ones.
 	roundTripLifetime = time.Minute
 	// A node is near if its round trip is within nearMargin of the lowest one, plus a quarter of that.
@@ -40,8 +38,6 @@ type topology struct {
 type roundTrip struct {
 	duration   time.Duration
 	expiryTime time.Time
-	// hasAnswered reports an answer to the latest probe, which ends once the nearest running nodes have answered.
-	hasAnswered bool
 }
 
 var topologies struct {
@@ -88,28 +84,6 @@ func (t *topology) findNearNodes(ctx context.Context, dial dialFunc) (isNear []b
 	return isNear
 }
 
-// reportFailure makes the next findNearNodes probe again, unless the latest probe is newer than maxProbeAge.
-func (t *topology) reportFailure() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if time.Since(t.nextProbeTime.Add(-t.probeInterval)) > maxProbeAge {
-		t.nextProbeTime = time.Time{}
-	}
-}
-
-// preferAnsweringNodes moves the nodes that answered the latest probe to the front of indexes, unless one of the
-// first nearCount did. A client whose region's nodes are down then waits for none of them.
-func (t *topology) preferAnsweringNodes(indexes []int, nearCount int) []int {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	hasAnswered := func(index int) bool { return t.roundTrips[index].hasAnswered }
-	if slices.ContainsFunc(indexes[:nearCount], hasAnswered) {
-		return indexes
-	}
-	answering := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return !hasAnswered(index) })
-	return append(answering, slices.DeleteFunc(slices.Clone(indexes), hasAnswered)...)
-}
-
 func getNearLimit(lowest time.Duration) time.Duration { return lowest + lowest/4 + nearMargin }
 
 // probeNodes opens a TCP connection to each node, which costs far less than a TLS handshake. It waits for the near
@@ -120,7 +94,6 @@ func (t *topology) probeNodes(ctx context.Context, dial dialFunc) {
 	var probes sync.WaitGroup
 	for index, node := range t.nodes {
 		probes.Go(func() {
-			t.roundTrips[index].hasAnswered = false
 			startTime := time.Now()
 			socket, err := dial(ctx, "tcp", node.GRPCAddress)
 			if err != nil {
@@ -129,11 +102,10 @@ func (t *topology) probeNodes(ctx context.Context, dial dialFunc) {
 			duration := time.Since(startTime)
 			time.AfterFunc(getNearLimit(duration)-duration, cancel)
 			if known := &t.roundTrips[index]; !startTime.Before(known.expiryTime) {
-				*known = roundTrip{duration: duration, expiryTime: startTime.Add(roundTripLifetime)}
+				*known = roundTrip{duration, startTime.Add(roundTripLifetime)}
 			} else if duration <= getNearLimit(known.duration) {
-				*known = roundTrip{duration: min(duration, known.duration), expiryTime: startTime.Add(roundTripLifetime)}
+				*known = roundTrip{min(duration, known.duration), startTime.Add(roundTripLifetime)}
 			}
-			t.roundTrips[index].hasAnswered = true
 			_ = socket.Close() // Nothing was written.
 		})
 	}

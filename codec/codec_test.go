@@ -58,16 +58,14 @@ func FuzzReader(f *testing.F) {
 		isValid := width > 0 && width == len(codec.AppendUint(nil, number))
 		reader := codec.NewReader(data)
 		value := reader.ReadUint()
-		require.Equal(t, isValid, reader.Err() == nil)
-		if isValid {
+		if require.Equal(t, isValid, reader.Err() == nil); isValid {
 			require.Equal(t, number, value)
 			require.Equal(t, len(data)-width, reader.Len())
 		}
 		isValid = isValid && number <= uint64(min(limit, len(data)-width))
 		reader = codec.NewReader(data)
 		text := reader.ReadLimitedBytes(limit)
-		require.Equal(t, isValid, reader.Err() == nil)
-		if isValid {
+		if require.Equal(t, isValid, reader.Err() == nil); isValid {
 			require.Equal(t, data[width:][:number], text)
 			require.Equal(t, len(data)-width-len(text), reader.Len())
 		}

@@ -115,9 +115,7 @@ func FuzzParseConfig(f *testing.F) {
 // The library's default rules accept a signature whose R has a component of small order. A company could put one in a
 // certificate, which receipts would then carry to verifiers that refuse it.
 func TestSignatureThatTheStandardLibraryRefusesIsRefused(t *testing.T) {
-	secret := scalar.NewFromUint64(7)
-	nonce := scalar.NewFromUint64(11)
-	text := []byte("checkpoint")
+	secret, nonce, text := scalar.NewFromUint64(7), scalar.NewFromUint64(11), []byte("checkpoint")
 	encodePoint := func(multiplier *scalar.Scalar, torsion *curve.EdwardsPoint) []byte {
 		point := curve.NewEdwardsPoint().MulBasepoint(curve.ED25519_BASEPOINT_TABLE, multiplier)
 		encoded, err := point.Add(point, torsion).MarshalBinary()

@@ -13,7 +13,7 @@ import (
 type Signature = [ed25519.SignatureSize]byte
 
 // verifyOptions accepts exactly what crypto/ed25519 accepts, so that a
-// signature that a node took also verifies with third-party libraries.
+// signature that a node took also verifies with stock libraries.
 var verifyOptions = &voi.Options{Verify: voi.VerifyOptionsStdLib}
 
 // Signer signs for one company in one consortium. Signatures are

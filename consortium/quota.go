@@ -14,8 +14,6 @@ const (
 	DefaultStandardQuota = 10_000
 	// ControlCostQuota is each company's cost per second for governance, evidence and state commitments.
 	ControlCostQuota = 128 << 10
-	// ControlByteQuota is the byte quota of each company's control sequence under RuleVersion3.
-	ControlByteQuota = 16 << 10
 	// DefaultLinkMbitPerSecond fits links between continents.
 	DefaultLinkMbitPerSecond = 100
 	// DefaultRegistrationLimit exceeds the largest carrier's fleet, and takes 530 MB of each node's memory.

@@ -15,11 +15,8 @@ const (
 	RuleVersion1 = 1
 	// RuleVersion2 adds member IDs, encryption and recovery keys, cost quotas, readiness and state commitments.
 	RuleVersion2 = 2
-	// RuleVersion3 adds late transfers, checks for repeated reports, a batch sequence for governance, rate limits that
-	// follow block times, and a snapshot after each change of a signing key.
-	RuleVersion3 = 3
 	// LatestRuleVersion is the highest version that this release runs.
-	LatestRuleVersion = RuleVersion3
+	LatestRuleVersion = RuleVersion2
 	// CurrentDraft numbers the draft of LatestRuleVersion that this release runs. It is 0 once that version is frozen.
 	CurrentDraft = 0
 )

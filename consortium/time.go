@@ -11,9 +11,6 @@ type TimeCorrection struct {
 	// From is the shared time at the end of the previous epoch, and To the earlier time at which Epoch starts.
 	From int64 `json:"from"`
 	To   int64 `json:"to"`
-	// IsMeasured, from rule version 3 on, reports that To is the time of the enacting block, which voters have compared
-	// with their clocks. Index is then the last transaction of that block.
-	IsMeasured bool `json:"measured,omitempty"`
 }
 
 // GetEpochStartTime returns the shared time at the start of the epoch, given the time at the end of the previous one.
@@ -29,17 +26,6 @@ func (c *Config) GetEpochStartTime(previousTime int64) int64 {
 func (c *Config) GetCorrectedTime(index uint64, unixMilli int64) int64 {
 	for _, correction := range c.TimeCorrections {
 		if index <= correction.Index {
-			unixMilli = min(unixMilli, correction.To)
-		}
-	}
-	return unixMilli
-}
-
-// GetLatestPossibleTime is GetCorrectedTime for the measured corrections only. The entry at index existed by then, so
-// nothing that it reports can have happened later.
-func (c *Config) GetLatestPossibleTime(index uint64, unixMilli int64) int64 {
-	for _, correction := range c.TimeCorrections {
-		if index <= correction.Index && correction.IsMeasured {
 			unixMilli = min(unixMilli, correction.To)
 		}
 	}

@@ -82,11 +82,3 @@ func (c *Cost) addTransaction(controlCost int64, coster Coster, nameLength int, 
 
 // IsControlContract reports whether the transactions of the contract called name count as Cost.Control.
 func IsControlContract(name string) bool { return controlCosts[name] > 0 }
-
-// IsControlList reports whether a transaction list belongs in ledger.ControlSequence: it has exactly one transaction,
-// of a control contract.
-func IsControlList(list []byte) bool {
-	reader := codec.NewReader(list)
-	name, _ := ledger.ReadTransaction(reader)
-	return reader.Len() == 0 && IsControlContract(string(name))
-}

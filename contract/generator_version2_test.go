@@ -32,9 +32,11 @@ func (g *generator) upgradeRules() {
 			RecoveryKey: member.RecoveryKey,
 		})
 	}
+	payload, err := governance.Operation{Kind: governance.KindPropose, Epoch: g.config.Epoch, Change: change}.Encode()
+	require.NoError(g.t, err)
+	transaction := ledger.Transaction{Contract: governance.Name, Payload: payload}
 	for _, member := range g.config.Members {
-		g.executeGovernanceOperation(member.Name,
-			governance.Operation{Kind: governance.KindPropose, Epoch: g.config.Epoch, Change: change})
+		g.execute(ledger.Entry{Kind: ledger.KindShared, Origin: member.Name, Time: g.time, Transaction: transaction})
 	}
 }
 

@@ -35,8 +35,7 @@ func (scan ScanFunc) ScanPrefix(prefix, after string, visit func(suffix, value [
 func getPrefixEnd(prefix string) []byte {
 	end := []byte(prefix)
 	for index := len(end) - 1; index >= 0; index-- {
-		end[index]++
-		if end[index] != 0 {
+		if end[index]++; end[index] != 0 {
 			return end[:index+1]
 		}
 	}

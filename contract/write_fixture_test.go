@@ -99,9 +99,6 @@ func (g *generator) drawCustodyOperation(kind custody.Kind) custody.Operation {
 		operation.Company = ""
 		operation.AsMarked, operation.Reverse = false, false
 	}
-	if g.isVersion3() && g.IntN(3) == 0 {
-		return g.drawDatedReport()
-	}
 	return operation
 }
 
@@ -227,12 +224,6 @@ func TestWriteFixture(t *testing.T) {
 		}
 		if transactionIndex >= 2000 && !g.isVersion2() {
 			g.upgradeRules()
-		}
-		if transactionIndex >= 4000 && !g.isVersion3() {
-			g.upgradeToVersion3()
-		}
-		if g.isVersion3() && g.IntN(40) == 0 {
-			g.executeLateTrip(counts)
 		}
 		if next := g.executor.GetNextConfig(); next != nil {
 			g.startEpoch(next)

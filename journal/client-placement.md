@@ -48,30 +48,6 @@ With one client, compressing on its follower gave about 358,000 a second for the
 These runs cannot separate the gain of compressing on followers from the noise. It stays because compression was 36% of the leader's profile. A client uses
 one follower at a time, so a company needs several clients to use all of them.
 
-## Spreading busy clients
-
-Four clients that each choose one of four followers at random are evenly spread one time in eleven. At 1,000,000 writes a second, a quarter of the largest company's load costs
-a follower's machine about a core, so a second such client overloads it.
-
-The busiest follower now passes one client on, if the least busy one is near and the difference exceeds one and a half times that client's rate. It lists all other nodes as slow in
-its replies to that client alone, so the API and the SDK did not change. In a run at 600,000 a second, the largest company's four followers then each received 20 MB/s.
-
-## A follower that is late
-
-A follower answers a write only after applying it, so its clients feel each of its stalls, while the company's quorum feels none. A client with 2,000 results a second therefore keeps
-a standby connection to each other near follower. Once its oldest private write is 1.4 times as old as the mean latency, plus 4 ms, new frames go to the standbys in turn for 0.2 to 5 s.
-One run at 600,000 writes a second on 45 machines switched between three variants every 5 s, seven times each. The figures are the largest company's private p99.
-
-| Variant | Median phase | Two worst phases |
-|---|---|---|
-| No standby | 53 ms | 115 and 246 ms |
-| **Standbys in turn** | 59 ms | 68 and 75 ms |
-| Only standbys that were late less often than the present node | 54 ms | 61 and 81 ms |
-
-The standbys do not lower the usual p99. They stay because both bad phases had none, which is weak evidence: the worse one was also the run's first.
-
-Sending the late request itself again was considered and not built. A write takes 22 ms there, so a copy that leaves after 30 ms would often miss the limit of 50 too.
-
 ## What it costs
 
 A private write takes one more round trip between nodes: the median was 14 ms against 12 ms. On one machine at 44,000 a second, the nodes took 14.5 cores against 13.8.

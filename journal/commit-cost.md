@@ -38,10 +38,6 @@ Letting a follower without clients apply only every 10 ms gave 15.3 against 15.9
 So a commit still costs tens of system calls. Whatever a change saves, the pacing spends on more commits, until the shared disk is at about
 35,000 requests a second.
 
-A later count gave 38 for each entry on a leader of its own machine, at 125,000 private writes a second, which is one call for 16 writes. After the
-[work on the p99](tail-latency.md), a leader at 10,000 a second made 42 for each sync. Most are still `futex`, `read`, `epoll_pwait` and `nanosleep`. All system calls
-together take 0.27 of the largest leader's 1.8 cores at 600,000 a second, so they are not what limits it.
-
 ## Against 0.1.0 on one machine
 
 Standard mix, three alternating runs of 10 s. In the first two the host took 1 to 6 cores.
@@ -58,8 +54,6 @@ Standard mix, three alternating runs of 10 s. In the first two the host took 1 t
 and encrypting their details and indexing record histories are new. One machine pays 45 times for the first and gains nothing from idle followers.
 
 ## The roofline of a node with four cores
-
-This was the first estimate. [Later measurements](tail-latency.md#the-full-ledger) showed that the processors, and not the lane, are the nearest limit.
 
 At 1,000,000 writes a second of the aged mix, the largest company has 227,000 private writes and 91,000 handoffs a second.
 

@@ -41,23 +41,3 @@ on another goroutine. An idle machine was not available.
 The weaving limit no longer protects private writes, and at 8,192 the lane used only 65% of a core during a catch-up. A limit of 32,768 took
 4.69, 4.68 and 4.52 s for 1.7 million entries, from the start of the process, against 5.08, 5.02 and 4.61 s, alternately, at a load average above 30.
 The gain is within that noise. We kept it because one block can now weigh 16,384, and two must fit.
-
-## Over 50 million containers
-
-Three 4-core machines replayed uniformly random handoffs from eight sources, and archived to S3. They reached about 285,000 entries a second
-while the consortium took 75,000 more. The shared lane was only 41% busy. One record held the whole weaving limit, so its commit and its
-execution did not overlap. A sixth of the leader's time went to hashing points that were certified long ago.
-
-A replay now has three to six times the weaving limit, in records of 8,192 units. It cancels that hashing, and copies each transaction without decoding its entry.
-These runs had 3,600 handoffs a second, and lasted 35 s. The three changes were not measured separately.
-
-| The company's private writes a second | Before | After |
-|---|---|---|
-| 0 | Not measured | 360,000 and 320,000 |
-| 4,400 | 235,000, with a private p99 of 144 ms | 285,000, with 237 ms |
-
-Private writes thus pay for the gain, probably because a longer backlog enlarges the fragments before them. Each figure is one run.
-
-The goal of 500,000 is missed. The limit is now the leader's processors: at 360,000 they were 3.1 of 4 busy, which is 8.6 µs an entry and allows 465,000.
-The node takes 5.6 µs of that: 1.7 to execute, 0.9 to verify and rebuild, 0.9 to flush the table, 0.5 to write the chain and 0.5 to verify the archive.
-The execution alone would allow about 590,000. A larger machine was not measured, nor a history of very small blocks.

@@ -27,40 +27,6 @@ rejected, because a wrong ledger would then overwrite the right one.
 A node that is behind the leader's trim point shares no index with it, so no digest can be compared before its state is replaced. Only
 the state copy can see that case.
 
-### Cost and time to detection
-
-In profiles of the three nodes of the busiest company, at 220,000 writes a second offered to the sandbox, both digests and the comparison
-took 0.13 s of 22.1 s, or 0.6%. At 60,000 a second, all uses of xxHash together took 0.8%.
-
-`TestUndeclaredDifferenceEndsTheNodesAnswers` polls a node that runs other contract code. Each cell is five runs on a busy machine.
-
-| Time with wrong answers | Idle | 25,000 puts a second |
-|---|---|---|
-| Private contract, on the leader | 2-88 ms | 25-102 ms |
-| Private contract, on a follower | 102-173 ms | 94-186 ms |
-| Shared contract, on either | none | none |
-
-Closing the private window would mean holding each answer and read after a custom contract until a comparison has ended. That adds two
-round trips to a write of one, so it was not built. A declared version closes it at no cost.
-
-## A company that is rolled back
-
-At first the nodes exited, and the operator moved a ledger aside, wiped every node and restored each. A new generation needs none of
-that: the nodes agree with each other, so one log record can open it and retire the keys.
-
-The leader could propose that record by itself, since other companies remember the used generations. We kept one command, because the
-right disks or a newer backup may exist, and only an operator can decide that acknowledged writes are lost.
-
-Finding the lost batch was a race with signing. With three of four companies rolled back, and the fourth 600 ms away, the three
-committed new shared writes in the lost slots and never noticed. So a restarted company now withholds signatures until it has caught up.
-
-| Option | Result |
-|---|---|
-| Start the agent without its key | The others would replace such a proposer, also at the first start of a consortium. |
-| Wait only for a quorum's reports | The rolled-back companies are that quorum. |
-| Wait for all reports | One silent company stops everybody after a restart. |
-| Drop signed messages until all have reported, or a quorum has for 2 s | Chosen. A node that has applied a slot dated after its start skips this, so a failover under load costs nothing. |
-
 ## Damaged entries
 
 A log with one flipped bit was discarded whole, so two such nodes of three stopped the company. The write-ahead log now skips invalid

@@ -56,7 +56,7 @@ A repeated report was at first encrypted for the present holder, who could read 
 that a non-holder's movement follows a transfer that it has not applied yet, which would make the known holder the giver. It
 no longer assumes that for a repeated move. Dropping the assumption altogether would hide a gate-out from its carrier.
 
-A late *transfer* came with rule version 3, in a [simpler form](late-transfers.md) than we expected here. It splits another company's custody, and the next recorded transfer then has the wrong giver
+A late *transfer* is not built. It splits another company's custody, and the next recorded transfer then has the wrong giver
 or becomes a movement. It would need proofs of both neighbouring transfers, the confirmation of all their parties as for a
 correction, and holder changes that receipts order by something other than their links.
 
@@ -109,20 +109,3 @@ with the first build of these rules and the two lanes (three alternating runs on
 row cache, so the table gains nothing there. The profile showed five searches for member ids, a lookup of the receiver's
 name, and cache misses in a table that lacked the heap's huge pages. We removed those, and have not timed the result on an
 idle machine.
-
-## Completeness of the feed
-
-A poller that starts at the time of its last poll skipped events that had a commit time but were not applied yet. Returning events from
-before the filter's start would break the filter, so a query with a start time waits for the shared time instead.
-
-An event with 100,000 later entries was meant to be listed uncorrected. The first test of that path found that it failed the request instead.
-Reading the whole history would let one holder stall other companies' feeds. Rule version 3 keeps a key for each correction of an entry, which
-costs the ordinary handoff nothing.
-
-## Waiting reports and edited times
-
-The leader looks at a page of the waiting list twice a second, and runs the reports of containers whose last entry has changed. Following
-the shared chain would cost something for every handoff, and would need a stored cursor. A new leader simply runs every report once.
-
-A CSV row with another time can be an edit or a second move whose gate-in is in another file. Correcting it unasked would erase a real move,
-so the import asks.

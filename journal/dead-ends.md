@@ -39,15 +39,7 @@ recovery. The private key is on no node, so `rotate-key` now leaves a record of 
 | The key signs the member file. | Proves that somebody holds the key, but a file from a second, discarded company directory passes. |
 | A member is ready only if it holds all its keys of the next epoch. | A new dead end: once f + 2 companies have lost a key, no single replacement finds a quorum. |
 | Each new key waits for its owner. | A company that lost its CA too cannot connect, and so cannot sign. |
-| A new key waits for its owner, unless its signing key, CAs or addresses change too. | Chosen. |
-| For that exception, a current signing or recovery key endorses the new keys in the member file. | Chosen later, because a warning was no fix. A second directory has no current key. |
-| For that exception, the new keys follow in a second epoch. | A stolen encryption key would stay in use while its company is offline. It remains as `--credentials-only`, for a company without any current key. |
-
-The proposer's node checks the endorsement, not the contract, because the upgrade from version 1 runs under fixed rules. Keys
-from a full copy of the directory that is then deleted still pass, as do keys that are lost a minute after their approval.
-
-`recovery prepare` retired the signing keys before anybody had checked the recovery key, so it could cost one more vote and
-gain nothing. It now needs the epoch's configuration first.
+| A new key waits for its owner, unless its signing key, CAs or addresses change too. | Chosen. The status covers the exception. |
 
 ## A generation that was used before
 
@@ -56,39 +48,15 @@ Restoring one backup twice as generation 2 gave two entries the same position.
 | Source of the used generations | Result |
 |---|---|
 | The shared chain | An anchor hides its generation behind the lost private root. Showing it would change the batch format. |
-| The clock, or a random number | A record version holds the generation, and stays exact in JSON for only 90 of them. |
-| The other companies | Rejected at first, because a restore must work offline. Chosen later: nothing else survives a company's total loss. |
+| The other companies | They see the generation in handshakes, but do not store it, and a restore must work offline. |
 | A record beside the configuration and beside the backup | Chosen. It is exact while either file survives. |
 | A signing key that the backup does not name | Chosen too. A plain rotation also triggers it, which costs one skipped generation. |
 
-A restore first asks every node of the others, and then stores its claim there. A MAC under the company secret keeps a liar
-from inventing a high generation. Without f + 1 answers the restore stops, unless the operator passes `--offline`. If
-no record and no witness remains, a second restore has the same inputs as the first, apart from the clock.
-
-The MAC was not enough. A witness that returned the claim it had just received made every generation look used, also with
-`--offline`, and an honest node with two addresses did so too. An answer equal to the new claim now proves nothing; the earlier query
-finds a real reuse. `--generation 10000`, the maximum, also left none for a later restore, so one restore can add at most 50.
-
-## A recovery that worked only in small tests
-
-The first recovery with four participants failed: the 8 KiB limit of read requests also applied to the plan. Every earlier
-test had three participants of four companies, which just fit. A plan for eight companies has 18 kB. The test now has nine.
+A reuse stays undetected if both records are lost, and either the key was not rotated or the generation is two or more
+above the backup's.
 
 ## Requests from an earlier recovery
 
 A request named no epoch, so a plan's author could give an absent company an old key back. Naming the replaced signing key
 needs no flag, but would exclude a company for which a wrong key was approved. `recovery prepare` runs while the nodes are
 down, so it takes `--epoch`. A request also serves the next epoch if governance started that one, as the second plan needs.
-
-## A contract that cannot decode an intact row
-
-`FailOnCorruptState` counted as damage. Rows have checksums, so the likelier cause is a bug, and one shared transaction then made
-every node of every company discard its ledger. Corrected code did not help, because no node took back a ledger with intact files.
-
-A rejection would hide real damage, and a permanent pause would end automatic repair. The node now pauses, and repairs itself only once
-its company's log has a marker for that slot. A private contract has no lane to pause, so its discarded ledger is marked as reusable.
-
-## Readiness of the leader alone
-
-With only the leaders of three companies on the new release, version 3 was enacted. Their followers exited, and all private writes
-stopped. A leader now also checks the releases of its connected nodes. It does not wait for a node that is down, which harms only itself.

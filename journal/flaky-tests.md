@@ -37,7 +37,7 @@ The delays were inserted into a copy of the code at about 800 sites: before lock
 | `TestNearlyFullDiskRefusesWrites` | No attempt is in flight at the command's deadline. | 900 ms |
 | `TestStatusAndGetRequestAgreeWithTheAcknowledgement`, named transfers, audits of one node | The leader stays, and no node stops serving because it lags. | 900 ms |
 | `TestLimits` | A certificate arrives within 5 s. A first fix also assumed that each later call waits that long. | 900 ms |
-| `TestREST`, `TestNodeWithFreeSpaceRefusesWritesWhileAMajorityIsNearlyFull`, `TestS3Store`, `TestConsoleInABrowser` | A shared request is proposed before a later private one; a 503 has one cause; an ephemeral port stays free; a browser starts within 20 s. | Found by reading |
+| `TestREST`, `TestNodeWithRoomRefusesWritesWhileAMajorityIsNearlyFull`, `TestS3Store`, `TestConsoleInABrowser` | A shared request is proposed before a later private one; a 503 has one cause; an ephemeral port stays free; a browser starts within 20 s. | Found by reading |
 
 A wrong guess: the governance failure looked like the audit's defect, and we wrote a wait into `GetConfiguration`. Its test passed without it, because the last slot of an epoch is acknowledged only after its certificate is committed. We dropped it.
 
@@ -45,12 +45,3 @@ A wrong guess: the governance failure looked like the audit's defect, and we wro
 
 - With repeated stalls above the election timeout of 700 ms, two tests can still fail, and each did once after the fixes, at 900 ms. In `TestGrowShrinkAndReplaceUnderLoad` the new leader lagged and handed over before the test read the status. In `TestNodeCommandsWaitForAnElection` the successor stalled and the old leader was elected again. The nodes acted as designed, and a retry would hide what those tests check.
 - `TestClientsFollowARotatedAuthorityAndTheReplacementOfEveryNode` once took 150 s instead of 3, and that run's output is lost. It did not recur: the slowest of the 628 runs took 36 s, at a load average above 200. The run preceded the change that rereads the profiles before a recording reads the ledgers. Without it, a read of the removed node waits 120 s, which would fit but is not confirmed.
-
-## Standby connections of the SDK
-
-`TestCallOnAFailedStandbyIsSentAgainUnderItsRequestID` once timed out under the race detector, because no write reached the standby. The SDK closed its standbys after a
-second with few results, which a stall of its node also causes. We did not reproduce that timeout, but a slow machine raised the lateness threshold to over 600 ms, near
-that second. Standbys now stay open while a private write is unanswered, and `TestStandbyStaysOpenWhileAStallStopsAllResults` checks it.
-
-Sixty copies on six cores showed a second failure, in the test: it seems to have stopped the standby before the answer to its last warm-up request arrived, so that request
-was rightly sent again. The warm-up now waits for each outcome.

@@ -49,16 +49,3 @@ It costs throughput: 23% with CUBIC and 6% with BBR at 25 ms, and 72% with BBR a
 **Opening connections closed the session.** On a thin link, 31 handshakes at once passed their timeout, and the acceptor took each abandoned one for a failed connection of the session. Now four are dialed at a time, and a connection joins only after the dialer's first frame.
 
 **A chunk as large as the window.** On a short, thin link, control was sometimes 430 ms late. The peer acknowledges whole chunks, so the link settled into one burst for each window, and the delay between bursts looked low. Its own queue also raised the least round trip until the link counted as long. A chunk is now at most a quarter of the window, and that minimum does not rise under load.
-
-## Standby connections
-
-A leader change between continents paused the company's handoffs for 1 to 3 s. The first connection took three round trips, the next four another three, and all 32 about four seconds. The other leaders redialed too, and for half of the pairs their connection then replaced the new session.
-
-| Option | Verdict |
-|---|---|
-| Dial all connections at once | Three round trips remain, and on slow links the handshakes time each other out. |
-| The successor dials before a planned transfer | It does nothing for a crash. |
-| Followers keep authenticated connections, and exchange hellos when they lead | One round trip. |
-| **The same, but the second hello is not answered** | None. The follower already has the peer's term and keys, and a refusal closes the connection. |
-
-With 8 such connections for each distant company, at 44,000 writes a second and 0.5% loss, the worst company's p99 in the 10 s around a leader change was 586 ms for two killed leaders, one of them the proposer's, and 872 ms for one transfer. At 440,000 a second the proposer's transfer gave 1,065 ms. Three payload connections in slow start carry far less than its 860 kB/s, so there are now 17.

@@ -14,9 +14,8 @@ halt all others with messages that were cheap to send and costly to process. `pr
 | Availability certificates, as in Narwhal | Seven acknowledgements prove only five honest holders, and seven must execute. In a model, one 4 MiB batch still stalled everybody for 5.9 s, and every handoff took 603 ms instead of 465. |
 | **Keep the block and its digest, and send it by reference** | No stored or signed byte changes, so it works under both rule versions, and 0.1.0's votes stay valid. An outline cannot be verified until it is complete, so the store keeps one for each sender. |
 
-A reference's digest covers the batch's signature. It first had 16 bytes, because we believed that a collision only delays one block. That was wrong. The block's own digest
-keeps the ledger safe, but an origin that shows one of two colliding batches to half of the members stops ordering: no proposer's block can be rebuilt by the other half, and the batch stays
-next in every view. The 2^64 signatures can be computed ahead, for a future batch number. Rule version 3 uses 24 bytes, which costs 8 bytes for each acknowledgement. The reference includes the size, so a fetch timeout can allow for it, and an oversized block is refused before anything is fetched.
+A reference has 16 bytes of digest, which cover the batch's signature. A collision costs 2^64 signatures and only delays one block, since the block's own
+digest decides. The reference includes the size, so a fetch timeout can allow for it, and an oversized block is refused before anything is fetched.
 
 Acknowledgements were first planned as a number and a running hash for each origin. But companies that restart have no common starting point for such
 a hash, and an additive one can be forged by the origin. Each batch is therefore acknowledged by its reference.
@@ -87,13 +86,3 @@ On 9 x 5 nodes of 4 cores, otherwise the same:
 
 The first such restart, without delays, paused six companies for under 2 s but the three largest for up to 12 s. We suspected the byte quota. The cause was in the nodes'
 admission: they charged every batch of the replayed log to the company's quota again, and refused new writes until that was paid.
-
-## Ten minutes
-
-With standby connections (`links.md`) and fewer leader transfers (`leader-choice.md`), a0a2b8d ran for ten minutes on 9 x 5 machines at 0.5% loss, with the default quotas and one generator. All answers were read back.
-Of 60 windows, 55 had a p99 of 451 to 477 ms. The other five had 481, 498, 510, 553 and 643 ms, and each follows one of the five leader transfers. The earlier missed windows were probably all transfers too:
-with several generators, a small company has too few samples for a window, so windows are merged and one event shows in several. The margin of the worst window is only 7 ms, so another run can miss when the proposer's
-company changes its leader. The other cases in `docs/performance.md` were measured earlier the same day, with four generators.
-
-At 440,000 writes a second without loss, an earlier run had 557, 553 and 561 ms, and then 1,065 ms at a transfer of the proposer's leader. On a0a2b8d, all six windows missed 600 ms. Each peak lasted a second or two and showed at only one of
-the four generators, mostly with a higher private p99. That points to stalls of the follower that served it, not to the links. We did not find their cause, and do not know whether the code or the other machines made the difference.

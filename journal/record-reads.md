@@ -26,26 +26,3 @@ benchmark read only such keys, and flattered every figure.
 An uncached record costs the decoding of a whole block, which is 57% of the profile of a list; the API's own code is small beside it. Frames of 8 KiB nearly double the
 rates, but store 14% more bytes for good (`precompressed-blocks.md`), so they were not adopted. Reads may now take three quarters of the processors instead of half;
 that change was not measured alone, and the cause of the one p99 of 150 ms was not found.
-
-## The limit, and what would move it
-
-In a profile of random SDK reads over 3 million bulk-loaded records of the standard size, Zstandard took 66% of the node's time, reading the file 8%, rebuilding the block's
-entries 6% and the index 3%. Decoding took about 46 µs a read, so the three processors that reads may use cannot pass 65,000 a second, however cheap the rest becomes.
-
-We then cut 200 of that ledger's frames in other ways. Times are thread processor time, the best of seven passes, on a busy machine, so they are rough. Bytes are exact.
-
-| A frame of 32 KiB as | Bytes a transaction | ns to compress one | µs to decode for one read |
-|---|---|---|---|
-| One frame, as shipped | 67.2 | 1,040 | 52 |
-| 2 frames | 70.4 | 1,510 | 23 |
-| 4 frames | 76.3 | 1,220 | 15 |
-| 8 frames | 86.3 | 1,610 | 14 |
-| One frame of 4 blocks, decoded only up to the entry | 68.9 | 1,990 | 47 |
-| 8 frames with a trained dictionary of 16 KiB | 65.2 | 2,260 | 15 |
-| 16 frames with that dictionary | 66.5 | 2,950 | 6 |
-
-We expected the partial decoding to save a third for free. It saved a tenth, probably because each block builds its own entropy tables.
-
-Only the last row could reach both aims without storing more. It was not built. It nearly triples the compression time of each private write, and writes are the
-main job. The generator's uniform bookings also flatter a dictionary. And each block would depend on a dictionary stored elsewhere, whereas repair and the
-one-request archive read rely on blocks that decode alone.

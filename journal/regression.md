@@ -72,9 +72,3 @@ At 200,000 writes a second on a small aged ledger, 5e31f05 had a private p99 of 
 ([all runs](../docs/performance.md#one-machine)). Two runs of 603092d reported 11 and 2 violations, each starting with a creation that
 was "rejected with no competing write". That commit's generator still mistook an update that overtakes its key's creation for a
 wrong answer, so we attribute them to the generator. We did not look up those entries.
-
-## After the cheaper handoff
-
-Halving the cost of executing a handoff (`isolation.md`) barely moved the whole machine. In three alternating runs of bea81a0 at 440,000 writes a second, the nodes
-took 22.3 to 22.7 cores against 17.7 to 18.9 for 0.1.0, so the gap of about a quarter remains. The earlier comparison had 23.1 to 23.6 against 18.7 to 18.8, with a
-private p99 of 354, 76 and 81 ms against 46, 27 and 25. One new run at 360,000 had a p99 of 1.3 s while the host was busiest; we did not find its cause.

@@ -41,12 +41,3 @@ Four companies of three nodes ran release 0.1.0 at 2,000 writes a second. Each w
 release in turn, and three then approved version 2. The load generator read back 95,468 entries with no violation, and
 the longest pause of handoffs was 1.7 s (one run, on a busy machine). The generator of 0.1.0 reports differences from the
 upgrade on, presumably because it looks for seals at a company that can no longer read them.
-
-## From version 1 to version 3
-
-We first wrapped version 3 in a version 1 change, as for version 2. A company that still ran the build which knows only version 2 read it
-as an ordinary change, and started another epoch than the others. Its shared chain stayed paused even after it had installed the new build.
-
-The upgrade is therefore the frozen one to version 2, with a marker that makes each leader approve version 3. The marker must survive restarts
-and mean nothing to the older build. A deleted proposal does not survive, and a custom contract's name would stop that build, so it is the name
-of a former member.

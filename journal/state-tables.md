@@ -108,6 +108,14 @@ At 133 million entries the node exited when the script restarted it after SIGKIL
 start a node while the old process still held its ports, which is the likely but unproven cause. Thirty such restarts on
 one machine, at up to 124 million entries, all succeeded.
 
-## The cold tier
+## Not built: the cold tier
 
-The old rows [now move to the archive](cold-index.md), which also has later measurements of these sizes.
+The index of records still stays on the local disk, at about 20 bytes a record. Moving each node's old runs to the archive is easy
+now, since the interleaved filter is all that a new key needs. It would be wrong for two reasons:
+
+- Runs differ between nodes, and the archive never deletes. Five nodes that each upload a row, and again at each of about three merges, would store 360
+  bytes for a record whose entry takes 70.
+- Apply would read the archive for 0.2% of new keys for each cold run, so an outage would stop every write.
+
+It needs one node to build a cold run that a log record announces to the others, and the receiving node to put the cold values into the request.
+A node may use those values for any declared key that its local runs lack, if its cold runs are older than the receiver's applied index.

@@ -53,54 +53,3 @@ The product passed every restored test unchanged.
 
 Two reproductions of faults of 0.1.0 seemed to fail still. One had an S3 mock that kept an object offline after a new upload, which
 S3 does not. The other injected a read error at an offset that the new tables do not read. Both pass once corrected.
-
-## Second review: the changes since 342f113
-
-Another reviewer read the changed lines of 181 files, after a script had removed the hunks that only rename or reformat.
-
-| Test | Weakness | Now |
-|---|---|---|
-| The simulator's restart | It discarded any ledger that opened as damaged and copied a peer's, which would hide damage from a crash. | That is a failure again, unless the run has damaged the company's files. |
-| The benchmark's handoffs | One that was told "send it again" was repeated without a limit, and the model saw none of those rejections. | It is repeated once, through the same client, and the model checks a second rejection. |
-| `TestResultOfAPrivateWriteShortensTheSendDelay`, `TestContentionCountsRunQueueWaitsAndStolenTime` | Each took its expected value from the code under test. | They expect constants. |
-| `TestGateInThatArrivesAfterItsLoad` | It asked for the holder at 18:00 instead of noon. | As before. |
-| `TestTerminalReports` | No successful `import --waiting` was left. | One must leave no waiting report, although the node's own retry may come first. |
-| The export in `TestFreightTasks` | The last write could be in any row. | It is the last row apart from state claims. |
-| `TestMissingFileIsDamage` | It skipped the new spare manifest. | The store must open without it. |
-
-The product passed all of these unchanged.
-
-### A fault that padding hid
-
-`TestCompanyWithRolledBackDisksResumesWithoutABackup` requires that a lost position is refused, and 37ba945 put 20 writes before that
-position. Without them it failed in both runs: `carrier1:14`, the position of a lost put, returned a weave entry. The nodes append
-such entries under the old generation while they fetch the batch that reveals the rollback.
-
-- Finding the rollback before any marker is applied would not cover private writes, unless every restart delayed them.
-- Only refusing those positions would also refuse a reader whose page ends on one of the new entries.
-- Chosen: the generation record moves the positions of those entries to the new generation. No entry changes. The 20 writes are gone.
-
-The index of the restart is not stored, and the entries' times would make it depend on clocks. The lower bound is the last anchor
-before the unknown batch's number, because the shared chain's copy of that anchor commits to the same prefix. The cost is that surviving
-entries after it get new positions too. The search reads back to that anchor within the admin call's 30 s; its speed was not measured.
-
-The test also failed about once in 60 runs before the resume: during an election, `nerova status` named only the missing leader. It now
-names the rollback too.
-
-Still open, by reading: a `backup restore` from the rolled-back ledger moves no position, and a write before the detection keeps a record
-version that a lost write may have had. The bound can be too high if the snapshot precedes the catch-up after an earlier restore.
-
-### Changed, and sound
-
-- `TestRebuildWithUncountedIDsIsExactOrRefused` keeps the earlier test's exception for expired ids. With counted ids there is none.
-- 9b42b8c and 1ada993 skip only state claims, which nodes send at any time.
-- The catch-up test counts fetched entries instead of responses, and allows no repetition.
-- The simulator damages a segment only with three running nodes instead of two, but then on all of them.
-
-### Review of the skip, the cold tier, the rollback check and the restore of records
-
-- **A restore with `--records-only` repeated a retried write.** It kept an increment and forgot its request id, so a counter went from
-  4711 to 9422. Earlier UUIDv7 ids now count as expired. Other ids have no date, and their rows point into the discarded chain, so a
-  retry under one still runs again.
-- A new test watches the ledger and the shared view across a gap, and from inside it. It passed unchanged.
-- By reading, a first source that never answers delays a skip by one request timeout of 60 s in each of about four steps.

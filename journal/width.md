@@ -103,12 +103,3 @@ reads a second, and pages of 10,000 gave 46,000 records a second. Smaller blocks
 
 With three generators that offered 1.2 million a second in all, the four largest companies once completed no handoff within 5 s for 11 to 19 s.
 It was the cap on weaves in flight, and is fixed (`weaving.md`).
-
-## 31 companies
-
-Each company's three nodes shared a machine of four cores, at 44,000 writes a second for 40 s. In two runs, 27 and 28 companies were within the limits, most of them near 30 / 130.
-The medians were 9 to 11 and 76 ms, and there was no election. Both runs missed on the same three companies, at up to 85 / 565.
-
-The host took 0.5 and 0.6 cores from two of those machines, and the third needed the most processor time of all for an ordinary share. A leader cannot escape that, since its followers share its machine.
-Every machine was busy for 2.1 to 2.8 cores, almost whatever its share, so the cost lies in ordering with 30 peers and executing each handoff three times. We tried no change to it.
-A third run is void, because its generator overlapped the previous one on the same containers.

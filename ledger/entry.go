@@ -15,7 +15,7 @@ const (
 	// KindConfiguration: Config. Entry 0 of the shared chain, and the last
 	// entry of a slot that ends an epoch.
 	KindConfiguration EntryKind = 1
-	// KindSlotHeader: Epoch, Slot, Time, Batches, and ClockLag unless it is 0. The transactions of the
+	// KindSlotHeader: Epoch, Slot, Time, Batches. The transactions of the
 	// batches follow it, in order.
 	KindSlotHeader EntryKind = 2
 	// KindShared: Origin, Time, Transaction, Outcome, and WriteDigest if it has one.
@@ -80,9 +80,6 @@ type Entry struct {
 	Epoch   uint64
 	Slot    uint64
 	Batches []BatchHeader
-	// ClockLag is by how many milliseconds the block's time was behind Time, from rule version 3 on. It equals Time
-	// for a gap block.
-	ClockLag int64
 
 	// SharedSize is the size of the shared chain at this private entry.
 	SharedSize  uint64
@@ -114,11 +111,7 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 		return append(buffer, entry.Config...)
 	case KindSlotHeader:
 		buffer = codec.AppendUint(codec.AppendUint(buffer, entry.Epoch), entry.Slot)
-		buffer = codec.AppendList(codec.AppendInt(buffer, entry.Time), entry.Batches, appendBatchHeader)
-		if entry.ClockLag == 0 {
-			return buffer
-		}
-		return codec.AppendInt(buffer, entry.ClockLag)
+		return codec.AppendList(codec.AppendInt(buffer, entry.Time), entry.Batches, appendBatchHeader)
 	case KindShared:
 		return append(appendExecution(codec.AppendString(buffer, entry.Origin), entry), entry.WriteDigest...)
 	case KindOpening:
@@ -168,39 +161,12 @@ func LocatePrivateTransaction(data []byte) (start, end int) {
 		return 0, 0
 	}
 	reader.ReadUint()
-	return locateTransaction(data, reader)
-}
-
-// LocateSharedTransaction is LocatePrivateTransaction for a KindShared.
-func LocateSharedTransaction(data []byte) (start, end int) {
-	reader := codec.NewReader(data)
-	if EntryKind(reader.ReadUint8()) != KindShared {
-		return 0, 0
-	}
-	reader.ReadBytes()
-	return locateTransaction(data, reader)
-}
-
-// locateTransaction is given a reader of data at what appendExecution wrote.
-func locateTransaction(data []byte, reader *codec.Reader) (start, end int) {
 	reader.ReadInt()
 	start = len(data) - reader.Len()
-	ReadTransaction(reader)
-	if reader.Err() != nil {
+	if ReadTransaction(reader); reader.Err() != nil {
 		return 0, 0
 	}
 	return start, len(data) - reader.Len()
-}
-
-func readClockLag(reader *codec.Reader) int64 {
-	if reader.Len() == 0 {
-		return 0
-	}
-	lag := reader.ReadInt()
-	if lag <= 0 {
-		reader.Fail("entry has trailing bytes")
-	}
-	return lag
 }
 
 // DecodeEntry reads what AppendEntry wrote.
@@ -211,11 +177,8 @@ func DecodeEntry(data []byte) (Entry, error) {
 	case KindConfiguration:
 		entry.Config = reader.ReadRest()
 	case KindSlotHeader:
-		entry.Epoch = reader.ReadUint()
-		entry.Slot = reader.ReadUint()
-		entry.Time = reader.ReadInt()
+		entry.Epoch, entry.Slot, entry.Time = reader.ReadUint(), reader.ReadUint(), reader.ReadInt()
 		entry.Batches = readListFromCopy(reader, MaxBlockBatchCount, readBatchHeader)
-		entry.ClockLag = readClockLag(reader)
 	case KindShared:
 		entry.Origin = reader.ReadString()
 		readExecution(reader, &entry)
@@ -223,9 +186,7 @@ func DecodeEntry(data []byte) (Entry, error) {
 			entry.WriteDigest = reader.ReadRest()
 		}
 	case KindOpening:
-		entry.Origin = reader.ReadString()
-		entry.Generation = reader.ReadUint()
-		entry.SharedSize = reader.ReadUint()
+		entry.Origin, entry.Generation, entry.SharedSize = reader.ReadString(), reader.ReadUint(), reader.ReadUint()
 	case KindPrivate:
 		entry.SharedSize = reader.ReadUint()
 		readExecution(reader, &entry)
@@ -246,9 +207,7 @@ func DecodeEntry(data []byte) (Entry, error) {
 		entry.SharedStart, entry.SharedSize = reader.ReadUint(), reader.ReadUint()
 		reader.ReadInto(entry.SharedRoot[:])
 	case KindAnchor:
-		entry.SharedSize = reader.ReadUint()
-		entry.Generation = reader.ReadUint()
-		entry.BatchNumber = reader.ReadUint()
+		entry.SharedSize, entry.Generation, entry.BatchNumber = reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
 		if reader.Len() > 0 {
 			entry.Senders = readListFromCopy(reader, math.MaxInt, readSender)
 			if len(entry.Senders) == 0 {
@@ -268,8 +227,7 @@ func readExecution(reader *codec.Reader, entry *Entry) {
 	entry.Time = reader.ReadInt()
 	contractName, payload := ReadTransaction(reader)
 	entry.Transaction = Transaction{Contract: string(contractName), Payload: payload}
-	entry.Outcome.Code = reader.ReadString()
-	if !entry.Outcome.IsCommitted() {
+	if entry.Outcome.Code = reader.ReadString(); !entry.Outcome.IsCommitted() {
 		entry.Outcome.Reason = reader.ReadString()
 	}
 	entry.Outcome.Output = reader.ReadBytes()

@@ -33,7 +33,7 @@ func (s *settings) addPrivateVersions(versions identity.Versions) identity.Versi
 // findCommonRules returns the newest versions that every member of the company supports. A member that is not
 // connected supports none.
 func (n *node) findCommonRules() replica.Rules {
-	common, members := replica.Rules{Contracts: map[string]int{}}, n.log.GetStatus().Members
+	common, members := replica.Rules{Contracts: map[string]int{}}, n.log.Status().Members
 	for name, supported := range n.addPrivateVersions(identity.Versions{}) {
 		for _, member := range members {
 			if member.Name != n.config.Name {

@@ -41,7 +41,7 @@ func (n *node) startAgent(term uint64) {
 			Nonce:   binary.BigEndian.Uint64(nonce[:]), Interceptor: interceptor, Logger: n.logger,
 			MinCommitInterval: time.Duration(n.config.MinCommitInterval),
 			CostModel:         contract.NewCostModel(n.extensions.ListContracts()...), GetLinkStatus: n.link.GetStatus,
-			GetWallTime: n.blockClock.getBlockTime, GetReplayLimit: n.skipper.replayLimit.Load,
+			GetWallTime: n.getBlockTime,
 		},
 		Propose:          n.intake.AddAgentRecord,
 		HandleCertified:  n.announceCertificate,
@@ -50,7 +50,6 @@ func (n *node) startAgent(term uint64) {
 		SetMembers:       n.setLinkMembers,
 		SubmitEvidence:   func(proof consortium.Evidence) { go n.submitEvidence(ctx, proof) },
 		Chain:            replica.SharedChain{Replica: n.replica},
-		GetCheckedSlot:   n.rollbackSearch.getSlotReader(),
 	})
 	n.agent.Store(runner)
 	n.link.Activate(term, runner)
@@ -104,16 +103,9 @@ func (n *node) submitEvidence(ctx context.Context, proof consortium.Evidence) {
 	}
 }
 
-func (n *node) loadSigningKeys() []ed25519.PrivateKey {
-	if n.isRolledBack {
-		return nil
-	}
-	return n.loadUnretiredKeys()
-}
-
-// loadUnretiredKeys reads the keys again, so that a rotation needs no restart. An unreadable key must not stop the
+// loadSigningKeys reads the keys again, so that a rotation needs no restart. An unreadable key must not stop the
 // node, which still commits private transactions without it.
-func (n *node) loadUnretiredKeys() []ed25519.PrivateKey {
+func (n *node) loadSigningKeys() []ed25519.PrivateKey {
 	keys, err := n.config.LoadSigningKeys()
 	if err != nil {
 		n.logger.Error("a signing key is unreadable", "error", err)

@@ -9,7 +9,7 @@ import (
 )
 
 // anchorGate keeps an anchor from the agent until the other nodes have confirmed the effects of each custom
-// private contract before it. The shared chain keeps an anchor permanently, so that of a leader with other contract
+// private contract before it. The shared chain keeps an anchor for good, so that of a leader with other contract
 // code would fail every later audit. Built-in contracts are equal on all nodes, and cause no wait.
 type anchorGate struct {
 	// requiredIndex is the last log index at which a custom private contract may have run.

@@ -28,16 +28,11 @@ func (s *settings) loadArchives() (err error) {
 	for _, id := range storage.ChainIDs {
 		s.archives[id] = archive.New(store, s.genesis.ComputeID(), s.config.Company, id, s.secret)
 	}
-	s.coldStore = archive.NewColdStore(store, s.genesis.ComputeID(), s.config.Company, s.secret)
 	return nil
 }
 
 // enableArchiveCaches lets a read of an archived entry take one request. Only the running node uses the directory.
 func (n *node) enableArchiveCaches() {
-	if n.coldStore != nil {
-		n.coldStore.FS = n.fs
-		n.coldStore.Directory = filepath.Join(n.config.DataDirectory, "archive-cache", "index")
-	}
 	for id, chainArchive := range n.archives {
 		if chainArchive != nil {
 			directory := filepath.Join(n.config.DataDirectory, "archive-cache", storage.ChainID(id).String())

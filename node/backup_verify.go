@@ -10,7 +10,6 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/proof/audit"
-	"github.com/nerova-freight/ledger/internal/proof/join"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
@@ -21,14 +20,14 @@ type VerifyOptions struct {
 	// ConfigFile is that of any of the company's nodes. It supplies the genesis, the company secret and the archive.
 	ConfigFile string
 	Extensions Extensions
-	// Directory is a backup, the ledger directory of a stopped node, or a diverged or discarded ledger in that.
+	// Directory is a backup, or the ledger directory of a stopped node.
 	Directory string
 	// WorkDirectory holds a temporary copy of the backup. The default is the parent of Directory.
 	WorkDirectory string
 	// ShouldAudit also executes every entry again, the archived ones included, and compares the state.
 	ShouldAudit bool
 	// VisitEntry, unless nil, is called with each private entry from FirstIndex on. The entry is valid only during
-	// the call. A discarded ledger is then only read: the error names the entries that are unreadable.
+	// the call.
 	VisitEntry func(index uint64, entry *ledger.Entry) error
 	FirstIndex uint64
 }
@@ -40,9 +39,6 @@ func VerifyBackup(ctx context.Context, options VerifyOptions) (backup Backup, er
 	s, err := loadSettings(options.ConfigFile, options.Extensions)
 	if err != nil {
 		return backup, err
-	}
-	if options.VisitEntry != nil && storage.IsDiscarded(s.fs, options.Directory) {
-		return backup, storage.SalvagePrivateEntries(ctx, s.fs, options.Directory, options.FirstIndex, options.visitEncoded)
 	}
 	parent := cmp.Or(options.WorkDirectory, filepath.Join(options.Directory, ".."))
 	workDirectory, err := os.MkdirTemp(parent, "nerova-verify-")
@@ -72,15 +68,13 @@ func VerifyBackup(ctx context.Context, options VerifyOptions) (backup Backup, er
 
 func (o *VerifyOptions) visitEntries(ctx context.Context, source *chain.Chain) error {
 	size := source.GetSize()
-	return source.Read(ctx, min(o.FirstIndex, size), size, o.visitEncoded)
-}
-
-func (o *VerifyOptions) visitEncoded(index uint64, data []byte) error {
-	entry, err := ledger.DecodeEntry(data)
-	if err != nil {
-		return fmt.Errorf("private entry %d: %w", index, err)
-	}
-	return o.VisitEntry(index, &entry)
+	return source.Read(ctx, min(o.FirstIndex, size), size, func(index uint64, data []byte) error {
+		entry, err := ledger.DecodeEntry(data)
+		if err != nil {
+			return fmt.Errorf("private entry %d: %w", index, err)
+		}
+		return o.VisitEntry(index, &entry)
+	})
 }
 
 // openBackupCopy copies the backup in source to directory, verifies the copy and opens it. sharedPrefix may be nil.
@@ -92,11 +86,11 @@ func (s *settings) openBackupCopy(
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, listed, err
 	}
-	storageOptions := s.getStorageOptions()
-	storageOptions.SharedPrefix = sharedPrefix
-	if err := s.cloneLedger(ctx, source, directory); err != nil {
+	if err := storage.Clone(ctx, s.fs, source, directory, s.getStorageOptions()); err != nil {
 		return nil, listed, fmt.Errorf("copy the backup: %w", err)
 	}
+	storageOptions := s.getStorageOptions()
+	storageOptions.SharedPrefix = sharedPrefix
 	copied, backup, err := s.openBackup(directory, storageOptions, listed)
 	if err == nil && (backup.PrivateSize < listed.PrivateSize || backup.SharedSize < listed.SharedSize) {
 		err = fmt.Errorf("the backup is damaged: it has %d private and %d shared entries, but %s lists %d and %d",
@@ -104,25 +98,6 @@ func (s *settings) openBackupCopy(
 		return nil, backup, errors.Join(err, copied.Close())
 	}
 	return copied, backup, err
-}
-
-func (s *settings) cloneLedger(ctx context.Context, source, directory string) error {
-	options := s.getStorageOptions()
-	if !storage.IsDiscarded(s.fs, source) {
-		return storage.Clone(ctx, s.fs, source, directory, options)
-	}
-	// Only a company that started from a snapshot reads from these sources.
-	contacts, err := s.readContacts()
-	if err != nil {
-		return err
-	}
-	sources, err := s.newDialOnlySources(cmp.Or(contacts, s.genesis))
-	if err != nil {
-		return err
-	}
-	options.SharedPrefix = join.NewHistory(join.HistoryOptions{Sources: sources})
-	rebuild := s.getReplicaOptions(directory, options).RebuildStateForRestore
-	return storage.CloneDiscarded(ctx, s.fs, source, directory, options, rebuild)
 }
 
 // openBackup opens the ledger in directory, and returns backup with that ledger's owner and sizes.

@@ -93,30 +93,29 @@ func (s *settings) checkPeersAreNew(ctx context.Context, options BootstrapOption
 	}
 	meshOptions := s.getTransportOptions(credentials)
 	if !options.AssumeNew {
-		meshOptions.Listener, err = s.openListener(ctx, "company", s.config.Listen.Company)
-		if err != nil {
+		if meshOptions.Listener, err = s.openListener(ctx, "company", s.config.Listen.Company); err != nil {
 			return err
 		}
 	}
-	confirmations := newFounderConfirmations(s.config.Name, s.config.GetPeerAddresses(), meshOptions)
+	survey := newFounderSurvey(s.config.Name, s.config.GetPeerAddresses(), meshOptions)
 	if options.FromSnapshot {
-		confirmations.service = joinedService
+		survey.service = joinedService
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	var server, queries sync.WaitGroup
 	defer server.Wait()
 	defer cancel(nil)
 	if !options.AssumeNew {
-		server.Go(func() { cancel(confirmations.serveQueries(ctx, meshOptions)) })
+		server.Go(func() { cancel(survey.serveQueries(ctx, meshOptions)) })
 	}
-	for _, peer := range confirmations.listUnconfirmedPeers() {
+	for _, peer := range survey.listUnconfirmedPeers() {
 		queries.Go(func() {
-			for isFirstQuery := true; slices.Contains(confirmations.listUnconfirmedPeers(), peer); isFirstQuery = false {
-				err := confirmations.queryPeer(ctx, peer)
+			for isFirstQuery := true; slices.Contains(survey.listUnconfirmedPeers(), peer); isFirstQuery = false {
+				err := survey.queryPeer(ctx, peer)
 				if errors.Is(err, ErrCompanyRunning) {
 					cancel(err)
 				}
-				if refusal := confirmations.dialer.GetRefusal(peer); refusal != nil {
+				if refusal := survey.dialer.GetRefusal(peer); refusal != nil {
 					cancel(fmt.Errorf("%w: %w", errFounderRefused, refusal))
 				}
 				if err == nil || ctx.Err() != nil || options.AssumeNew {
@@ -134,11 +133,11 @@ func (s *settings) checkPeersAreNew(ctx context.Context, options BootstrapOption
 		return err
 	}
 	return fmt.Errorf("nothing was created, because the company may exist on nodes that did not answer (%s): %w",
-		strings.Join(confirmations.listUnconfirmedPeers(), ", "), context.Cause(ctx))
+		strings.Join(survey.listUnconfirmedPeers(), ", "), context.Cause(ctx))
 }
 
-// founderConfirmations tracks which peers have yet to confirm that they are new.
-type founderConfirmations struct {
+// founderSurvey tracks which peers have yet to confirm that they are new.
+type founderSurvey struct {
 	dialer  *transport.Mesh
 	service string
 
@@ -146,26 +145,22 @@ type founderConfirmations struct {
 	unconfirmedPeers map[string]string
 }
 
-func newFounderConfirmations(
-	nodeName string,
-	addresses map[string]string,
-	meshOptions transport.Options,
-) *founderConfirmations {
-	confirmations := &founderConfirmations{
+func newFounderSurvey(nodeName string, addresses map[string]string, meshOptions transport.Options) *founderSurvey {
+	survey := &founderSurvey{
 		dialer: transport.NewMesh(meshOptions), service: foundedService, unconfirmedPeers: maps.Clone(addresses),
 	}
-	confirmations.dialer.SetPeers(addresses)
-	confirmations.confirmPeer(nodeName)
-	return confirmations
+	survey.dialer.SetPeers(addresses)
+	survey.confirmPeer(nodeName)
+	return survey
 }
 
-func (s *founderConfirmations) listUnconfirmedPeers() []string {
+func (s *founderSurvey) listUnconfirmedPeers() []string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.Sorted(maps.Keys(s.unconfirmedPeers))
 }
 
-func (s *founderConfirmations) confirmPeer(peer string) {
+func (s *founderSurvey) confirmPeer(peer string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.unconfirmedPeers, peer)
@@ -174,7 +169,7 @@ func (s *founderConfirmations) confirmPeer(peer string) {
 // serveQueries answers the other founders until ctx ends. A query confirms its sender as well, and
 // does so before the sender sees the end of the answer. Either of two founders can therefore exit
 // after one exchange without leaving the other waiting.
-func (s *founderConfirmations) serveQueries(ctx context.Context, meshOptions transport.Options) error {
+func (s *founderSurvey) serveQueries(ctx context.Context, meshOptions transport.Options) error {
 	mesh := transport.NewMesh(meshOptions)
 	mesh.HandleStream(s.service, func(peer string, stream net.Conn) {
 		if writeFoundedAnswer(stream, answerNew) == nil {
@@ -185,7 +180,7 @@ func (s *founderConfirmations) serveQueries(ctx context.Context, meshOptions tra
 }
 
 // queryPeer confirms peer, or returns ErrCompanyRunning or the reason why peer did not answer.
-func (s *founderConfirmations) queryPeer(ctx context.Context, peer string) error {
+func (s *founderSurvey) queryPeer(ctx context.Context, peer string) error {
 	deadline := time.Now().Add(foundedTimeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -218,7 +213,7 @@ func writeFoundedAnswer(stream net.Conn, answer byte) error {
 
 func (n *node) serveFounded(_ string, stream net.Conn) {
 	answer := answerNew
-	if n.log.GetStatus().Term > 0 {
+	if n.log.Status().Term > 0 {
 		answer = answerFounded
 	}
 	_ = writeFoundedAnswer(stream, answer) // The peer repeats its query after a failure.

@@ -6,56 +6,46 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/agent"
-	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 // blockClock is the clock by which a node stamps and checks blocks.
 type blockClock struct {
-	nodeName string
-	service  *service.Service
-
 	mutex     sync.Mutex
 	startTime time.Time
 	filter    timing.StepFilter
 }
 
-func newBlockClock(nodeName string, service *service.Service) *blockClock {
-	clock := &blockClock{nodeName: nodeName, service: service}
-	clock.readTime() // Steps are measured from the first reading.
-	return clock
-}
-
-// readTime returns the trusted time, and the step of the system clock that it leaves out.
-func (c *blockClock) readTime() (now time.Time, ignoredStep time.Duration) {
-	sharedTime := time.UnixMilli(c.service.GetProgress().GetPresentSharedTime())
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+// readBlockClock returns the trusted time, and the step of the system clock that it leaves out.
+func (n *node) readBlockClock() (now time.Time, distrustedStep time.Duration) {
+	sharedTime, clock := time.UnixMilli(n.service.GetProgress().GetPresentSharedTime()), &n.blockClock
+	clock.mutex.Lock()
+	defer clock.mutex.Unlock()
 	now = time.Now()
-	if c.startTime.IsZero() {
-		c.startTime = now
+	if clock.startTime.IsZero() {
+		clock.startTime = now
 	}
-	now = c.filter.FilterTime(now.Sub(c.startTime), now, sharedTime)
-	return now, c.filter.GetIgnoredStep()
+	now = clock.filter.FilterTime(now.Sub(clock.startTime), now, sharedTime)
+	return now, clock.filter.GetDistrustedStep()
 }
 
-func (c *blockClock) getBlockTime() time.Time {
-	now, _ := c.readTime()
+func (n *node) getBlockTime() time.Time {
+	now, _ := n.readBlockClock()
 	return now
 }
 
-// listWarnings says what is wrong with the system clock or the shared time.
-func (c *blockClock) listWarnings() (warnings []string) {
-	now, step := c.readTime()
+// listClockWarnings says what is wrong with the system clock or the shared time.
+func (n *node) listClockWarnings() (warnings []string) {
+	now, step := n.readBlockClock()
 	if step != 0 {
 		warnings = append(warnings, fmt.Sprintf("the clock of node %s stepped forward by %s; blocks ignore that for %s",
-			c.nodeName, step.Round(time.Second), timing.StepIgnoreDuration))
+			n.config.Name, step.Round(time.Second), timing.StepDistrustDuration))
 	}
-	if lead := time.UnixMilli(c.service.GetProgress().GetPresentSharedTime()).Sub(now); lead > 3*agent.ClockTolerance {
+	if lead := time.UnixMilli(n.service.GetProgress().GetPresentSharedTime()).Sub(now); lead > 3*agent.ClockTolerance {
 		warnings = append(
 			warnings,
 			fmt.Sprintf("the shared time is %s ahead of the clock of node %s; if that clock is "+
-				`right, run "nerova governance correct-time"`, lead.Round(time.Second), c.nodeName),
+				`right, run "nerova governance correct-time"`, lead.Round(time.Second), n.config.Name),
 		)
 	}
 	return warnings

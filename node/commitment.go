@@ -32,7 +32,7 @@ func (n *node) compareSharedState() error {
 		if divergence == nil {
 			return nil
 		}
-		if divergence.IsLocalToNode {
+		if divergence.IsNodeAlone {
 			return fmt.Errorf("%w: %w", storage.ErrDamaged, divergence)
 		}
 		if err := n.stateMachine.pauseSharedLane(divergence); err != nil || !timing.Sleep(n.ctx, supervisionInterval) {

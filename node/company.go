@@ -16,7 +16,6 @@ const (
 	channelRequests
 	channelDiskFull
 	channelCertified
-	channelMulticast
 )
 
 // leadership holds what the node runs while it leads.
@@ -26,17 +25,27 @@ type leadership struct {
 	isStopping atomic.Bool
 }
 
+// logNetwork carries the company log's messages on the mesh.
+type logNetwork struct{ mesh *transport.Mesh }
+
+func (l logNetwork) Send(node string, message []byte) { l.mesh.Send(node, channelLog, message) }
+
 func (n *node) openCompanyLog() (err error) {
-	n.logNetwork = n.newLogNetwork()
 	n.log, err = companylog.Open(companylog.Options{
 		FS: n.fs, Directory: n.getLogDirectory(), NodeName: n.config.Name, Engine: n.localEngine,
-		Network: n.logNetwork, StateMachine: n.stateMachine, OnStatusChange: n.handleStatusChange, Logger: n.logger,
-		Identity: identity.New(n.genesis.ComputeID(), n.config.Company, n.secret), IsSingleNodeConfig: n.isSingleNodeConfig,
+		Network: logNetwork{n.mesh}, StateMachine: n.stateMachine, OnStatusChange: n.handleStatusChange, Logger: n.logger,
+		Identity: identity.New(n.genesis.ComputeID(), n.config.Company, n.secret), IsConfiguredAlone: n.isConfiguredAlone,
 		OnAppend: n.stateMachine.prepareEntries,
 	})
 	if err != nil {
 		return err
 	}
+	n.mesh.Handle(channelLog, n.log.Receive)
+	n.mesh.Handle(channelRequests, func(from string, record []byte) {
+		n.log.NotifyClientActivity(from)
+		n.service.HandleForwarded(from, record)
+		n.stateMachine.addRequests(record)
+	})
 	n.mesh.Handle(channelCertified, func(_ string, notice []byte) {
 		sharedSize, _ := binary.Uvarint(notice) // A malformed notice gives 0.
 		n.service.HandleCertified(sharedSize)
@@ -66,7 +75,7 @@ func (n *node) sendRequests(leader string, message []byte) {
 	if leader == n.config.Name {
 		n.stateMachine.addRequests(message)
 	} else {
-		n.logNetwork.forwardRequests(leader, message)
+		n.mesh.Send(leader, channelRequests, message)
 	}
 }
 
@@ -77,7 +86,6 @@ func (n *node) handleStatusChange(status companylog.Status) {
 		addresses[member.Name] = member.Address
 	}
 	n.mesh.SetPeers(addresses)
-	n.logNetwork.members.Store(&status.Members)
 
 	if n.service.GetView().IsLeaderChange(status) {
 		n.logger.Info("leader changed", "leader", status.Leader, "term", status.Term)

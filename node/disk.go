@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/service"
-	"github.com/nerova-freight/ledger/internal/network/transport"
 )
 
 const (
@@ -24,11 +22,8 @@ const (
 // reserve. The reserve is left to the writes in flight, to compactions and to
 // the other companies' shared entries.
 type diskMonitor struct {
-	*settings
-	mesh *transport.Mesh
-
 	// ownError is set while this node's disk is nearly full, and majorityError
-	// while no majority of the voters has free space.
+	// while no majority of the voters has room.
 	ownError, majorityError atomic.Pointer[error]
 	// reportTimes maps a peer's name to the time.Time of its last report.
 	reportTimes sync.Map
@@ -42,28 +37,28 @@ func (m *diskMonitor) isPeerFull(name string) bool {
 	return time.Since(reportTime) < diskReportLifetime
 }
 
-func (m *diskMonitor) monitorDisk(ctx context.Context, log *companylog.Log) error {
+func (n *node) monitorDisk() error {
 	ticker := time.NewTicker(diskCheckInterval)
 	defer ticker.Stop()
 	for {
 		// Without a measurement the last verdict stands.
-		if usage, err := m.fs.GetDiskUsage(m.config.DataDirectory); err == nil {
-			m.recordFreeDiskBytes(usage.AvailBytes)
+		if usage, err := n.fs.GetDiskUsage(n.config.DataDirectory); err == nil {
+			n.recordFreeDiskBytes(usage.AvailBytes)
 		}
-		m.checkCompanyDisks(log.GetStatus())
+		n.checkCompanyDisks(n.log.Status())
 		select {
-		case <-ctx.Done():
+		case <-n.ctx.Done():
 			return nil
 		case <-ticker.C:
 		}
 	}
 }
 
-func (m *diskMonitor) recordFreeDiskBytes(freeBytes uint64) {
-	reserve := m.config.Storage.GetDiskReserve()
+func (n *node) recordFreeDiskBytes(freeBytes uint64) {
+	reserve := n.config.Storage.GetDiskReserve()
 	if freeBytes >= uint64(reserve) {
-		if m.ownError.Swap(nil) != nil {
-			m.logger.Info("the disk has free space again; accepting writes")
+		if n.disks.ownError.Swap(nil) != nil {
+			n.logger.Info("the disk has room again; accepting writes")
 		}
 		return
 	}
@@ -73,29 +68,29 @@ func (m *diskMonitor) recordFreeDiskBytes(freeBytes uint64) {
 		freeBytes>>20,
 		reserve>>20,
 	)
-	if m.ownError.Swap(&err) == nil {
-		m.logger.Error("refusing writes", "error", err)
+	if n.disks.ownError.Swap(&err) == nil {
+		n.logger.Error("refusing writes", "error", err)
 	}
 }
 
 // checkCompanyDisks reports this node's full disk to its peers. Every node
-// stores every write, so all refuse writes unless a majority has free space.
-func (m *diskMonitor) checkCompanyDisks(status companylog.Status) {
-	isFull := m.ownError.Load() != nil
+// stores every write, so all refuse writes unless a majority has room.
+func (n *node) checkCompanyDisks(status companylog.Status) {
+	isFull := n.disks.ownError.Load() != nil
 	var fullNodes []string
 	voterCount, writableCount := 0, 0
 	for _, member := range status.Members {
-		isSelf := member.Name == m.config.Name
+		isSelf := member.Name == n.config.Name
 		if isFull && !isSelf {
-			m.mesh.Send(member.Name, channelDiskFull, nil)
+			n.mesh.Send(member.Name, channelDiskFull, nil)
 		}
 		if !member.IsVoter {
 			continue
 		}
 		voterCount++
-		if isSelf && isFull || m.isPeerFull(member.Name) {
+		if isSelf && isFull || n.disks.isPeerFull(member.Name) {
 			fullNodes = append(fullNodes, member.Name)
-		} else if isSelf || m.mesh.IsConnected(member.Name) {
+		} else if isSelf || n.mesh.IsConnected(member.Name) {
 			writableCount++
 		}
 	}
@@ -105,26 +100,18 @@ func (m *diskMonitor) checkCompanyDisks(status companylog.Status) {
 			service.ErrUnavailable,
 			strings.Join(fullNodes, ", "),
 		)
-		m.majorityError.Store(&err)
+		n.disks.majorityError.Store(&err)
 		return
 	}
-	m.majorityError.Store(nil)
+	n.disks.majorityError.Store(nil)
 }
 
 // checkDiskSpace returns an error while writes must be refused for lack of space.
-func (m *diskMonitor) checkDiskSpace() error {
-	for _, err := range [...]*error{m.ownError.Load(), m.majorityError.Load()} {
+func (n *node) checkDiskSpace() error {
+	for _, err := range [...]*error{n.disks.ownError.Load(), n.disks.majorityError.Load()} {
 		if err != nil {
 			return *err
 		}
 	}
 	return nil
-}
-
-// describeDiskStall says why this node's disk refuses writes, or returns "".
-func (m *diskMonitor) describeDiskStall() string {
-	if err := m.checkDiskSpace(); err != nil {
-		return fmt.Sprintf("node %s: %v", m.config.Name, err)
-	}
-	return ""
 }

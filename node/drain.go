@@ -35,7 +35,7 @@ func (n *node) drain() {
 			}
 		}
 	}()
-	if status := n.log.GetStatus(); status.Role == companylog.RoleLeader && hasOtherFollower(status) {
+	if status := n.log.Status(); status.Role == companylog.RoleLeader && hasOtherFollower(status) {
 		if err := n.log.TransferLeadership(ctx, ""); err != nil {
 			if ctx.Err() != nil {
 				err = context.Cause(ctx)
@@ -52,7 +52,7 @@ func (n *node) drain() {
 // isMajorityConnected counts this node as connected.
 func (n *node) isMajorityConnected() bool {
 	voterCount, connectedCount := 0, 0
-	for _, member := range n.log.GetStatus().Members {
+	for _, member := range n.log.Status().Members {
 		if member.IsVoter {
 			voterCount++
 			if member.Name == n.config.Name || n.mesh.IsConnected(member.Name) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
@@ -18,28 +17,16 @@ func isDivergence(err error) bool {
 		errors.Is(err, companylog.ErrStateDiverged) || errors.Is(err, companylog.ErrLogDiverged)
 }
 
-// isReportedByContract reports whether only a contract's code, and no checksum, has found a row to be corrupt.
-func isReportedByContract(err error) bool {
-	_, isReported := errors.AsType[contract.CorruptStateError](err)
-	return isReported
-}
-
 // needsNewLedger reports whether the node has stopped for a cause that a rebuilt ledger removes.
 func needsNewLedger(cause error) bool {
 	return isDivergence(cause) || errors.Is(cause, storage.ErrDamaged)
 }
 
-// quarantineLedger makes the stopped node start with an empty ledger. It deletes nothing.
-func (s *settings) quarantineLedger(cause error) error {
+// moveLedgerAside makes the stopped node start with an empty ledger. It deletes nothing.
+func (s *settings) moveLedgerAside(cause error) error {
 	directory := s.getStorageDirectory()
 	if !isDivergence(cause) {
 		s.logger.Error("the storage is damaged; rebuilding it from the log and the other nodes", "error", cause)
-		if isReportedByContract(cause) {
-			if err := storage.DiscardAsReusable(s.fs, directory); err != nil {
-				return errors.Join(cause, err)
-			}
-			return nil
-		}
 		return storage.Discard(s.fs, directory)
 	}
 	if paths, _ := storage.ListDiverged(s.fs, directory); len(paths) >= maxDivergedCount {

@@ -25,13 +25,6 @@ const (
 // or overloaded node replay for tens of seconds.
 const maxReplayTime = 3 * time.Second
 
-// A node with spare time flushes after shortReplayTime of work already, but for that reason at most once in
-// spareFlushInterval.
-const (
-	shortReplayTime    = 500 * time.Millisecond
-	spareFlushInterval = 5 * time.Second
-)
-
 // flusher is the state of a stateMachine's flushes.
 type flusher struct {
 	// done is closed when the last flush ends, and nil before the first. err is valid from then on.
@@ -42,16 +35,13 @@ type flusher struct {
 	// phase, random in [0, 1), advances the first flush. Replicas apply the same entries, so
 	// they would otherwise all flush at once, and no majority would be free of that load.
 	phase float64
-	// busyTime is how long the two lanes have worked since startTime, when the last flush began.
-	busyTime  time.Duration
-	startTime time.Time
+	// busyTime is how long the two lanes have worked since the last flush began.
+	busyTime time.Duration
 }
 
 // isDue is given the higher of the lanes' demands.
 func (f *flusher) isDue(demand float64) bool {
-	busySeconds, elapsedSeconds := f.busyTime.Seconds(), time.Since(f.startTime).Seconds()
-	spareDemand := min(busySeconds/shortReplayTime.Seconds(), elapsedSeconds/spareFlushInterval.Seconds())
-	return f.isRequested || max(demand, spareDemand, busySeconds/maxReplayTime.Seconds())+f.phase >= 1
+	return f.isRequested || max(demand, f.busyTime.Seconds()/maxReplayTime.Seconds())+f.phase >= 1
 }
 
 func (f *flusher) isRunning() bool {
@@ -83,7 +73,7 @@ func (m *stateMachine) flushIfDueLocked(ownDemand float64) error {
 
 func (m *stateMachine) startFlushLocked() {
 	commit, done := m.replica.BeginFlush(), make(chan struct{})
-	m.flusher = flusher{done: done, startTime: time.Now()}
+	m.flusher = flusher{done: done}
 	m.group.Go(func() error {
 		defer close(done)
 		m.flusher.err = commit()

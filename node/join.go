@@ -9,7 +9,6 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -95,27 +94,26 @@ func (s *settings) fetchSnapshot(ctx context.Context, file join.File) (*replica.
 		return nil, err
 	}
 	downloader := join.Downloader{Genesis: s.genesis, Known: cmp.Or(contacts, s.genesis), Logger: s.logger}
-	downloader.Sources, err = s.newDialOnlySources(downloader.Known)
-	if err != nil {
+	if downloader.Sources, err = s.newDialOnlySources(downloader.Known); err != nil {
 		return nil, err
 	}
 	return downloader.FetchSnapshot(ctx, file)
 }
 
-func (n *node) newMemberSources() join.Sources {
-	return n.newJoinSources(n.link, func() *consortium.Config { return n.service.GetProgress().Keyring.Config })
-}
-
-// newHistory returns the source of the shared entries that the company has skipped by loading snapshots.
+// newHistory returns the source of the shared entries before the snapshot that the company may have started from.
 func (n *node) newHistory() *join.History {
-	return join.NewHistory(join.HistoryOptions{
+	getConfig := func() *consortium.Config { return n.service.GetProgress().Keyring.Config }
+	options := join.HistoryOptions{
 		FS:             n.fs,
 		Directory:      filepath.Join(n.config.DataDirectory, "history"),
 		Logger:         n.logger,
-		Sources:        n.newMemberSources(),
-		Archive:        n.archives[storage.SharedChain],
-		CheckDiskSpace: n.disks.checkDiskSpace,
-	})
+		Sources:        n.newJoinSources(n.link, getConfig),
+		CheckDiskSpace: n.checkDiskSpace,
+	}
+	if shared := n.archives[storage.SharedChain]; shared != nil {
+		options.Archive = shared.NewSibling("history")
+	}
+	return join.NewHistory(options)
 }
 
 func (n *node) serveJoiningCompanies(source *replica.Replica, files *attest.SnapshotFiles) {
@@ -127,41 +125,33 @@ func (n *node) serveJoiningCompanies(source *replica.Replica, files *attest.Snap
 		func(company string, stream net.Conn) { server.ServeStream(n.ctx, company, stream) })
 }
 
-// backfillHistory runs until the node stops. A skip or a copy of another node's ledger changes the gaps.
+// backfillHistory runs until the node stops. A node with an empty disk learns of the snapshot from its peers' state.
 func (n *node) backfillHistory() error {
-	isSameRange := func(a, b *chain.Gap) bool { return a.GetStart() == b.GetStart() && a.GetEnd() == b.GetEnd() }
-	for n.ctx.Err() == nil {
-		ctx, cancel := context.WithCancel(n.ctx)
-		var workers sync.WaitGroup
-		gaps := listSharedGaps(n.replica)
-		for _, gap := range gaps {
-			workers.Go(func() { n.history.Backfill(ctx, gap) })
+	for timing.Sleep(n.ctx, epochCheckInterval) {
+		if size, root := getSkippedTree(n.replica); size > 0 {
+			n.history.Backfill(n.ctx, size, root)
 		}
-		for isCurrent := true; isCurrent && timing.Sleep(ctx, epochCheckInterval); {
-			isCurrent = slices.EqualFunc(gaps, listSharedGaps(n.replica), isSameRange)
-		}
-		cancel()
-		workers.Wait()
 	}
 	return nil
 }
 
-// listSharedGaps returns none if source is closed.
-func listSharedGaps(source *replica.Replica) (gaps chain.Gaps) {
+// getSkippedTree returns the size and root of the snapshot that source started from. The size is 0 if there was
+// none, or source is closed.
+func getSkippedTree(source *replica.Replica) (size uint64, root chain.Hash) {
 	_ = source.UseStorage(func(opened *storage.Storage) error {
-		gaps = opened.Shared.ListGaps()
+		size, root = opened.Shared.GetSkipped()
 		return nil
 	})
-	return gaps
+	return size, root
 }
 
 // backupHistory is the chain.Prefix of a backup. It is usable after connectSources.
 type backupHistory struct{ *join.History }
 
-// connectSources reads from the members that restored knows, if it has loaded a snapshot.
+// connectSources reads from the members that restored knows, if it started from a snapshot.
 func (h *backupHistory) connectSources(s *settings, restored *replica.Replica) error {
 	progress, err := restored.GetProgress()
-	if len(listSharedGaps(restored)) == 0 || err != nil {
+	if size, _ := getSkippedTree(restored); size == 0 || err != nil {
 		return err
 	}
 	sources, err := s.newDialOnlySources(progress.Keyring.Config)

@@ -20,12 +20,9 @@ const maxRecentBytes = 2 << 30
 type maintenance struct {
 	client   *catchup.Client
 	repairer *catchup.Repairer
-	// archiver and coldTier run only if an archive is configured.
+	// archiver runs only if an archive is configured.
 	archiver *archive.Archiver
-	coldTier coldTier
 	users    storageUsers
-	// copyMutex is held from the start of a copy of another node's ledger until its installation.
-	copyMutex sync.Mutex
 	// bindMutex serializes the calls of bindStorage.
 	bindMutex sync.Mutex
 }
@@ -69,10 +66,9 @@ func (n *node) startMaintenance() {
 		catchup.RunScrubber(n.ctx, n.stateMachine, n.logger)
 		return nil
 	})
-	n.group.Go(func() error { return n.disks.monitorDisk(n.ctx, n.log) })
+	n.group.Go(n.monitorDisk)
 	n.group.Go(n.reportCondition)
 	if n.config.Archive.URL != "" {
-		n.group.Go(n.runColdTier)
 		n.group.Go(func() error {
 			n.maintenance.archiver.Run(n.ctx)
 			return nil
@@ -82,7 +78,7 @@ func (n *node) startMaintenance() {
 
 // listRepairSources returns the company's other nodes, the leader last.
 func (n *node) listRepairSources() []string {
-	status := n.log.GetStatus()
+	status := n.log.Status()
 	var sources []string
 	for _, member := range status.Members {
 		if member.Name != status.Leader {

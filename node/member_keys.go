@@ -9,38 +9,31 @@ import (
 	"strings"
 
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config"
 )
 
-// keyFiles compares the node's key files with the keys that the consortium's configuration gives its company.
-type keyFiles struct {
-	*settings
-	service *service.Service
-}
-
 // listMissingKeys describes the encryption and recovery keys of own that the node's files do not confirm.
-func (k *keyFiles) listMissingKeys(own *consortium.Member) (problems []string) {
-	keys, _ := k.config.LoadEncryptionKeys() // An unreadable key counts as missing.
+func (n *node) listMissingKeys(own *consortium.Member) (problems []string) {
+	keys, _ := n.config.LoadEncryptionKeys() // An unreadable key counts as missing.
 	isNamed := func(key *ecdh.PrivateKey) bool { return bytes.Equal(key.PublicKey().Bytes(), own.EncryptionKey) }
 	if len(own.EncryptionKey) > 0 && !slices.ContainsFunc(keys, isNamed) {
 		problems = append(problems, fmt.Sprintf("node %s lacks the encryption key %.8x, which it needs to read new "+
 			"details; copy common/%s/ to it, or rotate the key",
-			k.config.Name, own.EncryptionKey, config.EncryptionKeyDirectoryName))
+			n.config.Name, own.EncryptionKey, config.EncryptionKeyDirectoryName))
 	}
-	if len(own.RecoveryKey) > 0 && !k.config.HasRecoveryKeyRecord(own.RecoveryKey) {
+	if len(own.RecoveryKey) > 0 && !n.config.HasRecoveryKeyRecord(own.RecoveryKey) {
 		problems = append(problems, fmt.Sprintf("node %s has no record that the company generated the recovery key "+
 			"%.8x; copy common/%s/ to it, or rotate the key",
-			k.config.Name, []byte(own.RecoveryKey), config.RecoveryKeyRecordDirectoryName))
+			n.config.Name, []byte(own.RecoveryKey), config.RecoveryKeyRecordDirectoryName))
 	}
 	return problems
 }
 
 // listKeyWarnings returns listMissingKeys for the current epoch.
-func (k *keyFiles) listKeyWarnings() (warnings []string) {
-	current := k.service.GetProgress().Keyring.Config
-	if own := current.GetAnyMember(k.config.Company); own != nil {
-		for _, problem := range k.listMissingKeys(own) {
+func (n *node) listKeyWarnings() (warnings []string) {
+	current := n.service.GetProgress().Keyring.Config
+	if own := current.GetAnyMember(n.config.Company); own != nil {
+		for _, problem := range n.listMissingKeys(own) {
 			warnings = append(warnings, fmt.Sprintf("in epoch %d, %s", current.Epoch, problem))
 		}
 	}
@@ -49,8 +42,8 @@ func (k *keyFiles) listKeyWarnings() (warnings []string) {
 
 // checkNewKeys returns an error if next gives the company a key that it lacks. Unchanged keys are not checked,
 // because companies that have lost theirs could otherwise not replace them one at a time.
-func (k *keyFiles) checkNewKeys(next consortium.Member) error {
-	if current := k.service.GetProgress().Keyring.Config.GetMember(next.Name); current != nil {
+func (n *node) checkNewKeys(next consortium.Member) error {
+	if current := n.service.GetProgress().Keyring.Config.GetMember(next.Name); current != nil {
 		if bytes.Equal(current.EncryptionKey, next.EncryptionKey) {
 			next.EncryptionKey = nil
 		}
@@ -58,7 +51,7 @@ func (k *keyFiles) checkNewKeys(next consortium.Member) error {
 			next.RecoveryKey = nil
 		}
 	}
-	if problems := k.listMissingKeys(&next); len(problems) > 0 {
+	if problems := n.listMissingKeys(&next); len(problems) > 0 {
 		return errors.New(strings.Join(problems, "; "))
 	}
 	return nil

@@ -12,7 +12,7 @@ import (
 
 // collectMetrics adds the samples of one scrape. deploy/alerts.yml and docs/monitoring.md use these names.
 func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials, tokens *token.Store) {
-	logStatus, progress := n.log.GetStatus(), n.service.GetProgress()
+	logStatus, progress := n.log.Status(), n.service.GetProgress()
 	sink.AddFlag("ready", "Whether the node has caught up and has a leader.", n.describeLocalStall(logStatus) == "")
 	sink.AddFlag("leader", "Whether the node leads its company.", logStatus.Role == companylog.RoleLeader)
 	sink.AddCounter("log_term", "Term of the company log, which rises with each election.", logStatus.Term)
@@ -35,13 +35,11 @@ func (n *node) collectMetrics(sink monitor.Sink, credentials *pki.Credentials, t
 		sink.AddGauge("disk_available_bytes", "Free space on the data directory's file system.", float64(usage.AvailBytes))
 		sink.AddGauge("disk_size_bytes", "Size of the data directory's file system.", float64(usage.TotalBytes))
 	}
-	sink.AddFlag("disk_full", "Whether the node refuses writes for lack of disk space.", n.disks.checkDiskSpace() != nil)
+	sink.AddFlag("disk_full", "Whether the node refuses writes for lack of disk space.", n.checkDiskSpace() != nil)
 	sink.AddGauge("damaged_segments", "Segment files that await repair from another node.",
 		float64(n.maintenance.repairer.GetDamagedCount()))
-	sink.AddFlag("archive_failing", "Whether the last attempt to archive a segment or an index failed.",
-		n.getArchiveFailure() != nil)
-	sink.AddGauge("archive_missing_filter_bytes", "Filters of the archived indexes that the node has yet to fetch.",
-		float64(n.coldStore.GetMissingBytes()))
+	sink.AddFlag("archive_failing", "Whether the last attempt to archive a segment failed.",
+		n.maintenance.archiver.Err() != nil)
 	sink.AddGauge("diverged_ledgers", "Diverged ledgers that await an operator.", float64(len(n.listDivergedLedgers())))
 	transfer, isRunning := n.maintenance.client.GetProgress()
 	if !isRunning {

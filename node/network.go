@@ -14,9 +14,6 @@ import (
 // epochCheckInterval is how soon a follower's link follows a new configuration of the consortium.
 const epochCheckInterval = 250 * time.Millisecond
 
-// sharedRulesName names the rule versions of the consortium in a handshake.
-const sharedRulesName = "rules"
-
 // getTransportOptions returns options that are enough to dial streams, on a mesh or on a link.
 func (s *settings) getTransportOptions(credentials *pki.Credentials) transport.Options {
 	return transport.Options{
@@ -53,17 +50,15 @@ func (n *node) startNetwork() {
 
 // listConsortiumVersions returns what the other companies are told. It must name nothing private.
 func (n *node) listConsortiumVersions() identity.Versions {
-	return identity.Versions{sharedRulesName: {Min: consortium.RuleVersion1, Max: consortium.LatestRuleVersion}}
+	return identity.Versions{"rules": {Min: consortium.RuleVersion1, Max: consortium.RuleVersion2}}
 }
 
 // listCompanyVersions returns what the company's other nodes are told.
 func (n *node) listCompanyVersions() identity.Versions {
-	versions := n.addColdTierVersion(n.addPrivateVersions(n.listConsortiumVersions()))
-	versions[multicastName] = identity.Range{Min: multicastVersion, Max: multicastVersion}
-	return versions
+	return n.addPrivateVersions(n.listConsortiumVersions())
 }
 
-func (n *node) getGeneration() uint64 { return n.log.GetStatus().Generation }
+func (n *node) getGeneration() uint64 { return n.log.Status().Generation }
 
 func (n *node) listPublicSigningKeys() []ed25519.PublicKey {
 	keys, _ := n.config.LoadSigningKeys() // The agent logs the error.

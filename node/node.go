@@ -5,15 +5,16 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/grpclog"
 
-	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
@@ -24,7 +25,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/frontend/server"
 	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/proof/join"
-	"github.com/nerova-freight/ledger/internal/storage"
 )
 
 // minimumRepairInterval stops a node whose disk keeps damaging its storage.
@@ -49,14 +49,13 @@ type node struct {
 	group *errgroup.Group
 	ctx   context.Context
 
-	listeners    listeners
+	listeners    struct{ clientGRPC, clientHTTP, company, consortium net.Listener }
 	mesh         *transport.Mesh
-	logNetwork   *logNetwork
 	link         *transport.Link
 	log          *companylog.Log
 	stateMachine *stateMachine
 	maintenance  maintenance
-	disks        *diskMonitor
+	disks        diskMonitor
 	replica      *replica.Replica
 	intake       *intake.Intake
 	service      *service.Service
@@ -65,15 +64,9 @@ type node struct {
 	readiness  *attest.Readiness
 	committer  *attest.Committer
 	history    *join.History
-	skipper    *skipper
-	blockClock *blockClock
-	keys       *keyFiles
-	quotaDebt  *quotaDebtFile
+	blockClock blockClock
 
 	leadership leadership
-	// isRolledBack is constant once the parts have started.
-	isRolledBack   bool
-	rollbackSearch rollbackSearch
 	// agent is nil unless this node leads.
 	agent atomic.Pointer[agent.Runner]
 }
@@ -95,19 +88,10 @@ func Run(ctx context.Context, options Options) error {
 	}
 	for repairTime := (time.Time{}); ; repairTime = time.Now() {
 		err := (&node{settings: loaded, faults: faults}).run(ctx)
-		for errors.Is(err, errRollbackChanged) || errors.Is(err, errSharedContractFailed) || errors.Is(err, errCopyReady) {
-			if errors.Is(err, errCopyReady) {
-				loaded.logger.Info(errCopyReady.Error())
-				if err := storage.Install(loaded.fs, loaded.getStorageDirectory()); err != nil {
-					return err
-				}
-			}
-			err = (&node{settings: loaded, faults: faults}).run(ctx)
-		}
 		if !needsNewLedger(err) || time.Since(repairTime) < minimumRepairInterval {
 			return err
 		}
-		if err := loaded.quarantineLedger(err); err != nil || ctx.Err() != nil {
+		if err := loaded.moveLedgerAside(err); err != nil || ctx.Err() != nil {
 			return err
 		}
 	}
@@ -129,18 +113,13 @@ func (n *node) run(ctx context.Context) (err error) {
 	if err := n.open(); err != nil {
 		return err
 	}
-	n.startGenerationWitness()
-	n.stopIfRolledBack()
 	n.startNetwork()
 	n.group.Go(func() error { return n.log.Run(n.ctx) })
 	n.group.Go(n.stateMachine.runSharedLane)
 	n.group.Go(n.stateMachine.superviseReplica)
-	n.group.Go(n.stateMachine.monitorRollback)
 	n.startMaintenance()
 	n.startCommitter()
 	n.group.Go(n.backfillHistory)
-	n.group.Go(n.skipper.runSkips)
-	n.group.Go(n.skipper.runSettlements)
 	n.group.Go(func() error { return n.server.Serve(n.ctx, n.listeners.clientGRPC, n.listeners.clientHTTP) })
 	n.logger.Info("node started", "local_engine", n.localEngine.Name, "applied_index", n.replica.GetDurableIndex())
 
@@ -156,14 +135,14 @@ func (n *node) run(ctx context.Context) (err error) {
 		if isDivergence(err) {
 			_ = n.stateMachine.flushAndWait() // It only lets the operator read the last entries.
 		}
-		return n.stateMachine.monitors[contract.Shared].guard.deferRepair(err)
+		return err
 	}
 	return n.stateMachine.flushAndWait()
 }
 
 // open creates the parts, and starts none.
 func (n *node) open() error {
-	if err := n.listeners.openAll(n.ctx, n.settings); err != nil {
+	if err := n.listen(); err != nil {
 		return err
 	}
 	credentials, err := n.config.LoadCredentials(n.logger)
@@ -174,19 +153,44 @@ func (n *node) open() error {
 		return err
 	}
 	n.openNetwork(credentials)
-	n.disks = &diskMonitor{settings: n.settings, mesh: n.mesh}
 	if err := n.openLedger(); err != nil {
 		return err
 	}
-	n.blockClock = newBlockClock(n.config.Name, n.service)
-	n.keys = &keyFiles{settings: n.settings, service: n.service}
-	n.quotaDebt = &quotaDebtFile{settings: n.settings, service: n.service}
-	n.quotaDebt.loadDebt()
+	n.getBlockTime() // Steps are measured from the first reading.
+	n.loadQuotaDebt()
 	n.openReadiness(credentials)
 	if err := n.openCompanyLog(); err != nil {
 		return err
 	}
 	return n.openServer(credentials)
+}
+
+func (n *node) listen() error {
+	addresses := n.config.Listen
+	for _, listener := range []struct {
+		field, address string
+		target         *net.Listener
+	}{
+		{"client_grpc", addresses.ClientGRPC, &n.listeners.clientGRPC},
+		{"client_http", addresses.ClientHTTP, &n.listeners.clientHTTP},
+		{"company", addresses.Company, &n.listeners.company},
+		{"consortium", addresses.Consortium, &n.listeners.consortium},
+	} {
+		var err error
+		if *listener.target, err = n.openListener(n.ctx, listener.field, listener.address); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// openListener listens on address, which is the value of field in the configuration's listen table.
+func (s *settings) openListener(ctx context.Context, field, address string) (net.Listener, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%s: listen.%s: %w", s.config.File, field, err)
+	}
+	return listener, nil
 }
 
 // openLedger creates the replica and what feeds and serves it.
@@ -198,11 +202,10 @@ func (n *node) openLedger() (err error) {
 	})
 	n.service = service.New(service.Options{
 		NodeName: n.config.Name, Contracts: n.contracts, RequestWindow: requestWindow,
-		Send: n.sendRequests, CheckWritable: n.disks.checkDiskSpace,
+		Send: n.sendRequests, CheckWritable: n.checkDiskSpace,
 		ReadIndex: func(ctx context.Context) (uint64, error) { return n.log.ReadIndex(ctx) },
 	})
-	n.replica, err = n.openDrivenReplica(n.openMaintenance())
-	if err != nil {
+	if n.replica, err = n.openDrivenReplica(n.openMaintenance()); err != nil {
 		return err
 	}
 	return n.service.Attach(n.replica)
@@ -210,7 +213,13 @@ func (n *node) openLedger() (err error) {
 
 // close releases whatever open created.
 func (n *node) close() (err error) {
-	n.listeners.closeAll()
+	for _, listener := range []net.Listener{
+		n.listeners.clientGRPC, n.listeners.clientHTTP, n.listeners.company, n.listeners.consortium,
+	} {
+		if listener != nil {
+			_ = listener.Close() // A part that ran has closed it already.
+		}
+	}
 	if n.log != nil {
 		err = n.log.Close()
 	}

@@ -6,8 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/nerova-freight/ledger/internal/company/service"
-	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
 )
 
 // quotaDebtResolution is by how much the stored debt may fall short. It keeps an ordinary load from causing writes.
@@ -25,41 +24,33 @@ func (s storedQuotaDebt) getRemainder() time.Duration {
 	return max(s.Debt-max(time.Since(s.Time), 0), 0)
 }
 
-// quotaDebtFile keeps the service's quota debt in the data directory.
-type quotaDebtFile struct {
-	*settings
-	service    *service.Service
-	lastStored storedQuotaDebt
+func (n *node) getQuotaDebtFile() string {
+	return filepath.Join(n.config.DataDirectory, "quota-debt.json")
 }
 
-func (f *quotaDebtFile) getPath() string {
-	return filepath.Join(f.config.DataDirectory, "quota-debt.json")
-}
-
-// loadDebt ignores a missing or damaged file, because the debt is only an estimate.
-func (f *quotaDebtFile) loadDebt() {
+// loadQuotaDebt ignores a missing or damaged file, because the debt is only an estimate.
+func (n *node) loadQuotaDebt() {
 	var stored storedQuotaDebt
-	if data, err := os.ReadFile(f.getPath()); err == nil && json.Unmarshal(data, &stored) == nil {
-		f.service.RestoreQuotaDebt(stored.Epoch, stored.getRemainder())
+	if data, err := os.ReadFile(n.getQuotaDebtFile()); err == nil && json.Unmarshal(data, &stored) == nil {
+		n.service.RestoreQuotaDebt(stored.Epoch, stored.getRemainder())
 	}
 }
 
-// storeDebt writes the debt if it exceeds the stored one.
-func (f *quotaDebtFile) storeDebt() {
-	current := storedQuotaDebt{f.service.GetProgress().Keyring.Config.Epoch, time.Now(), f.service.GetOrderedDebt()}
-	previous := f.lastStored
+// storeQuotaDebt writes the debt if it has outgrown previous, and returns the argument of the next call.
+func (n *node) storeQuotaDebt(previous storedQuotaDebt) storedQuotaDebt {
+	current := storedQuotaDebt{n.service.GetProgress().Keyring.Config.Epoch, time.Now(), n.service.GetOrderedDebt()}
 	if current.Epoch != previous.Epoch {
 		previous = storedQuotaDebt{}
 	}
 	if current.Debt <= previous.getRemainder()+quotaDebtResolution {
-		return
+		return previous
 	}
 	data, err := json.Marshal(current)
 	if err == nil {
-		err = atomicfile.WriteBytes(f.getPath(), data, 0o600)
+		err = configfile.Write(n.getQuotaDebtFile(), data, 0o600)
 	}
 	if err != nil {
-		f.logger.Warn("cannot store the quota debt", "error", err)
+		n.logger.Warn("cannot store the quota debt", "error", err)
 	}
-	f.lastStored = current
+	return current
 }

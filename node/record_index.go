@@ -25,9 +25,6 @@ func (n *node) indexRecordHistories() error {
 		entryCount = 0
 	}
 	extendIndex := func(ctx context.Context, opened *storage.Storage) error {
-		if n.disks.checkDiskSpace() != nil {
-			return nil //nolint:nilerr // The index continues once the disk has room.
-		}
 		return opened.RecordIndex.ExtendBy(ctx, entryCount)
 	}
 	for timing.Sleep(n.ctx, time.Second/indexStepsPerSecond) {

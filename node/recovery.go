@@ -69,7 +69,6 @@ func (n *node) describeStoppedLedger(ctx context.Context) (*recovery.Ledger, err
 		Consortium: chain.Hash(progress.Keyring.ID), Company: progress.Company, Config: config,
 		Slot: applied.Slot, Size: applied.Size, Root: applied.Root,
 		Certificate: ledger.AppendCertificate(nil, progress.Certificate),
-		UsableKeys:  append([]ed25519.PublicKey{}, n.listPublicSigningKeys()...),
 	}
 	err := shared.Read(ctx, applied.Size-1, applied.Size, func(_ uint64, entry []byte) error {
 		isConfiguration := ledger.EntryKind(entry[0]) == ledger.KindConfiguration

@@ -42,7 +42,6 @@ func (n *node) openDrivenReplica(storageOptions storage.Options) (*replica.Repli
 	options.PrivateObserver, options.SharedObserver = private, shared
 	opened, err := replica.Open(options)
 	n.serveJoiningCompanies(opened, snapshotFiles)
-	n.skipper = n.newSkipper(opened)
 	return opened, err
 }
 

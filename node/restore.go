@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/nerova-freight/ledger/internal/company/companylog"
@@ -23,25 +22,10 @@ import (
 // start from different backups. The storage directory of a stopped node can
 // stand in for a backup.
 //
-// With backupDirectory, it fails unless f + 1 other companies confirm that generation is unused.
-//
 // The company then signs nothing until governance has approved a signing key
 // that was generated after the restore.
 func RestoreBackup(ctx context.Context, configFile string, extensions Extensions, backupDirectory string,
 	generation uint64) error {
-	return restoreBackup(ctx, configFile, extensions, backupDirectory, generation, restoreMode{})
-}
-
-// RestoreBackupOffline is RestoreBackup without the need for an answer from other companies.
-func RestoreBackupOffline(ctx context.Context, configFile string, extensions Extensions, backupDirectory string,
-	generation uint64) error {
-	return restoreBackup(ctx, configFile, extensions, backupDirectory, generation, restoreMode{isOffline: true})
-}
-
-type restoreMode struct{ isOffline, isRecordsOnly bool }
-
-func restoreBackup(ctx context.Context, configFile string, extensions Extensions, backupDirectory string,
-	generation uint64, mode restoreMode) error {
 	s, err := loadSettings(configFile, extensions)
 	if err != nil {
 		return err
@@ -62,11 +46,10 @@ func restoreBackup(ctx context.Context, configFile string, extensions Extensions
 	}
 	if backupDirectory != "" {
 		records := s.listGenerationRecords(configFile, backupDirectory)
-		recorded, err := checkGenerationRecords(records, generation)
-		if err != nil {
+		if err := checkGenerationRecords(records, generation); err != nil {
 			return err
 		}
-		if err := s.restoreStorage(ctx, backupDirectory, recorded, generation, mode); err != nil {
+		if err := s.restoreStorage(ctx, backupDirectory, generation); err != nil {
 			return err
 		}
 		s.writeGenerationRecords(records, generation)
@@ -75,38 +58,20 @@ func restoreBackup(ctx context.Context, configFile string, extensions Extensions
 		companylog.GetGenerationStart(generation))
 }
 
-func (s *settings) restoreStorage(
-	ctx context.Context, backupDirectory string, recordedGeneration, generation uint64, mode restoreMode,
-) (err error) {
+func (s *settings) restoreStorage(ctx context.Context, backupDirectory string, generation uint64) (err error) {
 	stagingDirectory := s.getStorageDirectory() + durable.TemporarySuffix
 	if err := s.fs.RemoveAll(stagingDirectory); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.fs.RemoveAll(stagingDirectory)) }()
-	resultDirectory, history := filepath.Join(stagingDirectory, "backup"), &backupHistory{}
-	if err := durable.CreateDirectory(s.fs, stagingDirectory); err != nil {
-		return err
-	}
-	restored, backup, err := s.openBackupCopy(ctx, backupDirectory, resultDirectory, history)
+	restored, backup, err := s.openBackupCopy(ctx, backupDirectory, stagingDirectory, nil)
 	if err != nil {
 		return err
 	}
-	progress, err := restored.GetProgress()
-	err = errors.Join(err, s.startGeneration(ctx, restored, backup, generation))
-	if err == nil && mode.isRecordsOnly {
-		resultDirectory = filepath.Join(stagingDirectory, "records")
-		if err = history.connectSources(s, restored); err == nil {
-			err = s.copyRecords(ctx, restored, resultDirectory)
-		}
-	}
-	if err := errors.Join(err, restored.Close()); err != nil {
+	if err := errors.Join(s.startGeneration(ctx, restored, backup, generation), restored.Close()); err != nil {
 		return err
 	}
-	knownGeneration := max(recordedGeneration, backup.Generation)
-	if err := s.reserveGeneration(ctx, progress.Keyring.Config, knownGeneration, generation, mode.isOffline); err != nil {
-		return err
-	}
-	return durable.Rename(s.fs, resultDirectory, s.getStorageDirectory())
+	return durable.Rename(s.fs, stagingDirectory, s.getStorageDirectory())
 }
 
 func (s *settings) startGeneration(

@@ -12,7 +12,7 @@ import (
 	"strings"
 
 	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
 )
 
 // listGenerationRecords returns the files that hold the generation of the company's last restore. They are beside
@@ -22,32 +22,31 @@ func (s *settings) listGenerationRecords(configFile, backupDirectory string) []s
 	return []string{filepath.Join(filepath.Dir(configFile), name), filepath.Join(backupDirectory, "..", name)}
 }
 
-// checkGenerationRecords returns the highest generation in the existing records, which generation must exceed.
-func checkGenerationRecords(paths []string, generation uint64) (highest uint64, _ error) {
+// checkGenerationRecords returns an error unless generation exceeds that of each existing record.
+func checkGenerationRecords(paths []string, generation uint64) error {
 	for _, path := range paths {
 		data, err := os.ReadFile(path)
 		if errors.Is(err, os.ErrNotExist) {
 			continue
 		} else if err != nil {
-			return 0, err
+			return err
 		}
 		used, err := strconv.ParseUint(strings.TrimSpace(string(data)), 10, 64)
 		if err != nil {
-			return 0, fmt.Errorf("%s does not hold the number of a generation", path)
+			return fmt.Errorf("%s does not hold the number of a generation", path)
 		}
 		if generation <= used {
-			return 0, fmt.Errorf("generation is %d, but %s records that the company has used generation %d; "+
+			return fmt.Errorf("generation is %d, but %s records that the company has used generation %d; "+
 				"choose a higher one on all nodes", generation, path, used)
 		}
-		highest = max(highest, used)
 	}
-	return highest, nil
+	return nil
 }
 
 // writeGenerationRecords only logs a failure, because a read-only directory must not prevent a restore.
 func (s *settings) writeGenerationRecords(paths []string, generation uint64) {
 	for _, path := range paths {
-		if err := atomicfile.WriteBytes(path, fmt.Appendln(nil, generation), 0o644); err != nil {
+		if err := configfile.Write(path, fmt.Appendln(nil, generation), 0o644); err != nil {
 			s.logger.Warn("cannot record the generation; the next restore needs a higher one",
 				"generation", generation, "error", err)
 		}
@@ -65,7 +64,7 @@ func checkSigningKeysKnown(ctx context.Context, restored *replica.Replica, keys 
 			return nil
 		}
 		return fmt.Errorf("generation %d may have been used, because this node has a signing key that the backup does "+
-			"not name, as after an earlier restore; choose a higher one on all nodes, since skipping one is safe",
+			"not name, as after an earlier restore; choose a higher one on all nodes, since skipping one is harmless",
 			len(progress.GenerationStarts)+1)
 	})
 }

@@ -10,7 +10,7 @@ import (
 
 // checkRevocation implements transport.Options.CheckRevocation.
 func (n *node) checkRevocation(name string, issueTime time.Time, isStream bool) error {
-	return checkRemoval(n.log.GetStatus(), name, issueTime, isStream)
+	return checkRemoval(n.log.Status(), name, issueTime, isStream)
 }
 
 // checkRemoval refuses, for good, the certificates that a node had when it was removed. A later certificate may

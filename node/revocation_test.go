@@ -10,9 +10,7 @@ import (
 )
 
 func TestAddingANameAgainDoesNotRestoreItsOldCertificate(t *testing.T) {
-	oldTime := time.Unix(100, 0)
-	removalTime := time.Unix(200, 0)
-	newTime := time.Unix(300, 0)
+	oldTime, removalTime, newTime := time.Unix(100, 0), time.Unix(200, 0), time.Unix(300, 0)
 	status := companylog.Status{RemovalTimes: map[string]time.Time{"node3": removalTime}}
 	require.NoError(t, checkRemoval(status, "node4", oldTime, true))
 	require.NoError(t, checkRemoval(status, "node3", newTime, false))

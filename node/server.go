@@ -26,7 +26,7 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 	n.server, err = server.New(server.Options{
 		Service: n.service, Company: n.config.Company, NodeName: n.config.Name, Tokens: tokens,
 		TLSConfig:     credentials.NewClientListenerConfig(),
-		ListSlowNodes: n.listAvoidedNodes, FindSpareNode: n.log.FindSpareNode, DialNode: n.mesh.DialStream,
+		ListSlowNodes: n.log.ListSlowNodes, DialNode: n.mesh.DialStream,
 		GetLeader: n.getLeader, CompleteStatus: reporter.completeStatus, ObserveRequest: metrics.ObserveRequest,
 		Logger:            n.logger,
 		GetCommittedTable: n.committer.GetTable,

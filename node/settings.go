@@ -15,7 +15,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
-	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -32,8 +31,6 @@ type settings struct {
 	logger      *slog.Logger
 	// archives holds each chain's archive by storage.ChainID, or nils.
 	archives [len(storage.ChainIDs)]*archive.Archive
-	// coldStore is nil without an archive.
-	coldStore *cold.Store
 }
 
 func loadSettings(configFile string, extensions Extensions) (*settings, error) {
@@ -44,8 +41,7 @@ func loadSettings(configFile string, extensions Extensions) (*settings, error) {
 	s := &settings{config: nodeConfig, extensions: extensions, fs: vfs.Default}
 	s.logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: nodeConfig.LogLevel})).
 		With("company", nodeConfig.Company, "node", nodeConfig.Name)
-	s.localEngine, err = extensions.FindLocalEngine(nodeConfig.LocalEngine)
-	if err != nil {
+	if s.localEngine, err = extensions.FindLocalEngine(nodeConfig.LocalEngine); err != nil {
 		return nil, fmt.Errorf("%s: %w", configFile, err)
 	}
 	if err := s.loadGenesis(); err != nil {
@@ -64,8 +60,7 @@ func loadSettings(configFile string, extensions Extensions) (*settings, error) {
 }
 
 func (s *settings) loadGenesis() (err error) {
-	s.genesis, err = config.ReadGenesis(s.config.GenesisFile)
-	if err != nil {
+	if s.genesis, err = config.ReadGenesis(s.config.GenesisFile); err != nil {
 		return err
 	}
 	return s.extensions.CheckGlobalEngine(s.genesis)
@@ -84,7 +79,7 @@ func (s *settings) getStorageOptions() storage.Options {
 			CacheBytes: int64(s.config.CacheSize), IndexBytes: int64(s.config.Storage.IndexMemory),
 			OnRepair: func(cause error) { s.logger.Warn("repaired a damaged state file from its parity", "damage", cause) },
 		},
-		SegmentBytes: int64(s.config.Storage.SegmentSize), Cold: s.coldStore, MaxHistoryBatchSize: s.getExportRowCount(),
+		SegmentBytes: int64(s.config.Storage.SegmentSize),
 	}
 	for id, chainArchive := range s.archives {
 		if chainArchive != nil {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/internal/company/replica"
 )
 
 // sharedLane is the state of the goroutine that executes the replica's shared tasks.
@@ -59,36 +58,27 @@ func (m *stateMachine) executeSharedTasks() error {
 
 // executeSharedTaskLocked executes the next task, if there is one, and releases the mutex meanwhile.
 func (m *stateMachine) executeSharedTaskLocked() (isExecuted bool, err error) {
-	if m.sharedLane.isSuspended {
+	lane := &m.sharedLane
+	if lane.isSuspended {
 		return false, nil
 	}
 	task := m.replica.TakeSharedTask()
 	if task == nil {
 		return false, nil
 	}
-	duration := m.runTaskLocked(task)
-	m.flusher.busyTime += duration
-	return true, m.finishTaskLocked(task)
-}
-
-// runTaskLocked releases the mutex while it executes task, and returns how long that took.
-func (m *stateMachine) runTaskLocked(task *replica.SharedTask) time.Duration {
-	m.sharedLane.isExecuting = true
+	lane.isExecuting = true
 	m.mutex.Unlock()
 	startTime := time.Now()
 	task.Execute()
 	m.monitors[contract.Shared].guard.endSlot()
 	m.mutex.Lock()
-	m.sharedLane.isExecuting = false
-	return time.Since(startTime)
-}
-
-func (m *stateMachine) finishTaskLocked(task *replica.SharedTask) error {
-	if err := m.deliverLocked(m.replica.FinishSharedTask(task)); err != nil || m.sharedLane.isSuspended {
-		return err
+	lane.isExecuting = false
+	m.flusher.busyTime += time.Since(startTime)
+	if err := m.deliverLocked(m.replica.FinishSharedTask(task)); err != nil || lane.isSuspended {
+		return true, err
 	}
 	_, demand := m.replica.GetFlushDemand()
-	return m.flushIfDueLocked(demand)
+	return true, m.flushIfDueLocked(demand)
 }
 
 // suspendSharedLaneLocked prevents further tasks, and waits for the current one. It returns false if that hangs.

@@ -124,14 +124,7 @@ func (m *stateMachine) GetDurableIndex() uint64 { return m.replica.GetDurableInd
 
 // Restore implements companylog.StateMachine.
 func (m *stateMachine) Restore(ctx context.Context, minimumIndex uint64, sourceNodes []string) error {
-	if !m.maintenance.copyMutex.TryLock() {
-		return errors.New("another copy of the ledger is in progress")
-	}
-	defer m.maintenance.copyMutex.Unlock()
-	progress, err := m.maintenance.client.Fetch(ctx, catchup.Target{
-		MinimumIndex: minimumIndex, Sources: sourceNodes, SharedPrefix: m.history,
-		RebuildState: m.getReplicaOptions("", storage.Options{}).RebuildState,
-	})
+	progress, err := m.maintenance.client.Fetch(ctx, catchup.Target{MinimumIndex: minimumIndex, Sources: sourceNodes})
 	if err != nil {
 		return err
 	}
@@ -184,9 +177,6 @@ func (m *stateMachine) CreateSnapshot(
 	if mustBeCurrent {
 		if _, err := m.log.ReadIndex(ctx); err != nil {
 			return nil, err
-		}
-		if m.service.GetProgress().IsAwaitingSnapshot() {
-			return nil, errSnapshotNotLoaded
 		}
 	}
 	appliedIndex := m.GetAppliedIndex()

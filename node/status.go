@@ -44,7 +44,7 @@ type statusReporter struct {
 }
 
 func (n *node) getReadiness() monitor.Readiness {
-	logStatus := n.log.GetStatus()
+	logStatus := n.log.Status()
 	readiness := monitor.Readiness{Role: string(logStatus.Role), Detail: n.describeLocalStall(logStatus)}
 	readiness.IsReady = readiness.Detail == ""
 	return readiness
@@ -81,10 +81,18 @@ func describeTransfer(progress catchup.Progress) string {
 	return text
 }
 
+// describeDiskStall says why this node's disk refuses writes, or returns "".
+func (n *node) describeDiskStall() string {
+	if err := n.checkDiskSpace(); err != nil {
+		return fmt.Sprintf("node %s: %v", n.config.Name, err)
+	}
+	return ""
+}
+
 // completeStatus implements server.Options.CompleteStatus.
 func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.NodeStatus) {
-	logStatus := r.node.log.GetStatus()
-	report := r.buildReport(logStatus)
+	logStatus := r.node.log.Status()
+	report := r.node.buildReport(logStatus)
 	if logStatus.Leader != "" && logStatus.Role != companylog.RoleLeader {
 		if fetched, err := r.getLeaderReport(ctx, logStatus.Leader); err == nil {
 			report = fetched
@@ -95,23 +103,17 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 	if err := r.tokens.Err(); err != nil {
 		status.TokensFileError = err.Error()
 	}
-	status.Warnings = append(status.Warnings, r.node.blockClock.listWarnings()...)
-	status.Warnings = append(status.Warnings, r.node.keys.listKeyWarnings()...)
+	status.Warnings = append(status.Warnings, r.node.listClockWarnings()...)
+	status.Warnings = append(status.Warnings, r.node.listKeyWarnings()...)
 	status.Warnings = append(status.Warnings, r.node.listLeadershipWarnings(logStatus)...)
-	if unreadyReason := r.node.readiness.GetUnreadyReason(); unreadyReason != "" {
-		status.Warnings = append(status.Warnings, unreadyReason)
-	}
-	// logStatus.Reason takes precedence in StallReason, as during the election after a rollback was found.
-	if err := r.node.service.CheckAvailable(); err != nil && r.node.isRolledBack && logStatus.Reason != "" {
-		status.Warnings = append(status.Warnings, err.Error())
+	if obstacle := r.node.readiness.GetObstacle(); obstacle != "" {
+		status.Warnings = append(status.Warnings, obstacle)
 	}
 	status.StorageProblems = r.node.listStorageProblems()
 	status.Role, status.Leader = string(logStatus.Role), logStatus.Leader
 	status.StallReason = cmp.Or(r.node.stateMachine.describeLaneStall(), r.node.describeLocalStall(logStatus),
-		status.GetStallReason(), r.node.disks.describeDiskStall(), report.GetStallReason())
-	status.Members = report.GetMembers()
-	status.Proposer = report.GetProposer()
-	status.View = report.GetView()
+		status.GetStallReason(), r.node.describeDiskStall(), report.GetStallReason())
+	status.Members, status.Proposer, status.View = report.GetMembers(), report.GetProposer(), report.GetView()
 	for _, company := range status.GetCompanies() {
 		for _, reported := range report.GetCompanies() {
 			if reported.GetName() == company.GetName() {
@@ -122,7 +124,7 @@ func (r *statusReporter) completeStatus(ctx context.Context, status *nerovav1.No
 }
 
 // buildReport returns the fields of a NodeStatus that are complete only on the leader.
-func (r *statusReporter) buildReport(logStatus companylog.Status) *nerovav1.NodeStatus {
+func (n *node) buildReport(logStatus companylog.Status) *nerovav1.NodeStatus {
 	report := &nerovav1.NodeStatus{}
 	for _, member := range logStatus.Members {
 		memberStatus := &nerovav1.MemberStatus{
@@ -133,7 +135,7 @@ func (r *statusReporter) buildReport(logStatus companylog.Status) *nerovav1.Node
 		}
 		report.Members = append(report.Members, memberStatus)
 	}
-	if runner := r.node.agent.Load(); runner != nil {
+	if runner := n.agent.Load(); runner != nil {
 		agentStatus := runner.GetStatus()
 		report.Proposer, report.View = agentStatus.Proposer, agentStatus.View
 		if agentStatus.StallCause != "" {
@@ -142,14 +144,14 @@ func (r *statusReporter) buildReport(logStatus companylog.Status) *nerovav1.Node
 		for _, company := range agentStatus.Companies {
 			problem := describeProblem(company, agentStatus.CertifiedSlot)
 			if !company.IsReachable {
-				problem = appendRefusal(problem, r.node.link.GetRefusal(company.Name))
+				problem = appendRefusal(problem, n.link.GetRefusal(company.Name))
 			}
 			report.Companies = append(report.Companies, &nerovav1.CompanyStatus{
 				Name: company.Name, Connected: new(company.IsReachable), Problem: problem,
 			})
 		}
 	}
-	report.StallReason = cmp.Or(r.node.disks.describeDiskStall(), report.GetStallReason())
+	report.StallReason = cmp.Or(n.describeDiskStall(), report.GetStallReason())
 	return report
 }
 
@@ -184,7 +186,7 @@ func describeProblem(company agent.CompanyStatus, certifiedSlot uint64) string {
 }
 
 func (r *statusReporter) serveReport(_ string, stream net.Conn) {
-	data, err := proto.Marshal(r.buildReport(r.node.log.GetStatus()))
+	data, err := proto.Marshal(r.node.buildReport(r.node.log.Status()))
 	if err == nil && stream.SetDeadline(time.Now().Add(reportTimeout)) == nil {
 		_, _ = stream.Write(data) // The follower reports a failure.
 	}

@@ -1,7 +1,11 @@
 package node
 
 import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
@@ -14,18 +18,20 @@ const supervisionInterval = 250 * time.Millisecond
 // superviseReplica performs the periodic duties of the replica's driver.
 func (m *stateMachine) superviseReplica() error {
 	previous := &replica.Progress{}
+	var quotaDebt storedQuotaDebt
 	for interval := time.Duration(0); timing.Sleep(m.ctx, interval); interval = supervisionInterval {
 		progress := m.service.GetProgress()
+		if len(progress.UnknownBatches) != len(previous.UnknownBatches) {
+			if err := m.checkRollback(progress); err != nil {
+				m.service.Stop("its company's disks were rolled back")
+				// The flush lets a restore start from this ledger, and a restart stop at once.
+				return errors.Join(err, m.flushUpTo(m.ctx, progress.AppliedIndex))
+			}
+		}
 		m.logChanges(previous, progress)
 		previous = progress
-		m.quotaDebt.storeDebt()
+		quotaDebt = m.storeQuotaDebt(quotaDebt)
 		m.proposeActivation(progress.Rules)
-		if progress.Rules.AllowsFragments() {
-			m.intake.AllowFragments()
-		}
-		if err := m.monitors[contract.Shared].guard.checkDeferredRepair(progress.Applied.Slot); err != nil {
-			return err
-		}
 		if err := m.superviseLanes(); err != nil {
 			return err
 		}
@@ -34,11 +40,8 @@ func (m *stateMachine) superviseReplica() error {
 }
 
 func (n *node) logChanges(previous, progress *replica.Progress) {
-	if progress.SharedPause != nil && previous.SharedPause == nil && !progress.IsAwaitingSnapshot() {
+	if progress.SharedPause != nil && previous.SharedPause == nil {
 		n.logger.Error("the shared lane is paused; private writes go on", "error", progress.SharedPause)
-	}
-	if progress.Rules.Version != previous.Rules.Version {
-		n.logger.Info("company rules are active", "version", progress.Rules.Version)
 	}
 	if rules := progress.Rules; !maps.Equal(rules.Contracts, previous.Rules.Contracts) {
 		n.logger.Info("private contracts are active", "versions", rules.Contracts)
@@ -53,6 +56,24 @@ func (m *stateMachine) superviseLanes() error {
 	}
 	if progress := m.service.GetProgress(); progress.Executed.Slot > progress.Applied.Slot {
 		return m.deliverLocked(m.replica.RepeatLostMarkers())
+	}
+	return nil
+}
+
+// checkRollback fails if the shared chain holds a batch that the company's log did not create, but that a key
+// has signed which this node would still use.
+func (n *node) checkRollback(progress *replica.Progress) error {
+	keys := n.loadSigningKeys()
+	for _, batch := range progress.UnknownBatches {
+		if slices.ContainsFunc(
+			keys,
+			func(key ed25519.PrivateKey) bool { return batch.SigningKey.Equal(key.Public()) },
+		) {
+			return fmt.Errorf("the shared chain holds batch %d of %s, which the company's log does not: the disks of "+
+				"all its nodes were rolled back, or another installation has its signing key; "+
+				"restore the company as generation %d from a backup, or from this node's %s (see docs/recovery.md)",
+				batch.Number, progress.Company, len(progress.GenerationStarts)+1, n.getStorageDirectory())
+		}
 	}
 	return nil
 }

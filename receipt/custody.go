@@ -3,7 +3,6 @@ package receipt
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -39,22 +38,7 @@ func (e *Entry) openDetails(id consortium.ID, key []byte) error {
 
 // checkHistory checks that v.Entries is the whole history of kind, and sets v.Completeness from state.
 func (v *Verified) checkHistory(kind custody.HistoryKind, container string, state *StateProof) error {
-	entries, err := decodeHistory(container, v.Entries)
-	if err != nil {
-		return err
-	}
-	lastIndex := entries[len(entries)-1].Index
-	hasAmendments := kind == custody.HistoryHolderChanges && v.Config.HasRuleVersion(consortium.RuleVersion3)
-	if hasAmendments {
-		if err := checkAmendmentLinks(entries); err != nil {
-			return err
-		}
-		entries = slices.DeleteFunc(entries, func(entry custody.HistoryEntry) bool {
-			return !entry.Output.Action.IsHolderChange()
-		})
-	}
-	lastLinkedIndex, err := checkLinks(kind, entries)
-	if err != nil {
+	if err := checkLinks(kind, container, v.Entries); err != nil {
 		return err
 	}
 	switch needsState := v.Config.HasRuleVersion(consortium.RuleVersion2); {
@@ -70,8 +54,9 @@ func (v *Verified) checkHistory(kind custody.HistoryKind, container string, stat
 		return fmt.Errorf("state: %w", err)
 	}
 	// An entry belongs to one container, so a row that points to it is that container's.
+	lastIndex := v.Entries[len(v.Entries)-1].Index
 	for _, row := range custody.DecodePageLeaf(state.Page) {
-		if kind.GetLastIndex(&row) == lastLinkedIndex && (!hasAmendments || row.LastIndex == lastIndex) {
+		if kind.GetLastIndex(&row) == lastIndex {
 			v.Completeness = &Completeness{claim.Size, correctClaimTime(v.Config, claim), row.HasExcessRemarks}
 			return nil
 		}
@@ -110,60 +95,27 @@ func (s *StateProof) verify(verified *Verified) (commitment.Claim, error) {
 	return claim, nil
 }
 
-func decodeHistory(container string, entries []Entry) ([]custody.HistoryEntry, error) {
-	history := make([]custody.HistoryEntry, len(entries))
-	for index, entry := range entries {
-		var err error
-		history[index], err = custody.DecodeHistoryEntry(entry.Index, &entry.Entry)
+// checkLinks follows each entry's link to the previous one of kind, so
+// none can be left out, added or reordered.
+func checkLinks(kind custody.HistoryKind, container string, entries []Entry) error {
+	previousIndex := uint64(0)
+	for _, entry := range entries {
+		decoded, err := custody.DecodeHistoryEntry(entry.Index, &entry.Entry)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if history[index].Operation.Container != container {
-			return nil, fmt.Errorf("shared:%d is not about container %.40q", entry.Index, container)
+		if decoded.Operation.Container != container {
+			return fmt.Errorf("shared:%d is not about container %.40q", entry.Index, container)
 		}
-	}
-	return history, nil
-}
-
-// checkLinks follows each entry's link to the previous one of kind, so none can be left out, added or reordered.
-func checkLinks(kind custody.HistoryKind, entries []custody.HistoryEntry) (lastIndex uint64, err error) {
-	for _, entry := range entries {
-		if kind == custody.HistoryHolderChanges && !entry.Output.Action.IsHolderChange() {
-			return 0, fmt.Errorf("shared:%d is no holder change", entry.Index)
+		if kind == custody.HistoryHolderChanges && !decoded.Output.Action.IsHolderChange() {
+			return fmt.Errorf("shared:%d is no holder change", entry.Index)
 		}
-		if linkedIndex := kind.GetPreviousIndex(&entry); linkedIndex != lastIndex {
-			return 0, newGapError(entry.Index, linkedIndex)
+		if linkedIndex := kind.GetPreviousIndex(&decoded); linkedIndex != previousIndex {
+			return fmt.Errorf("the history is incomplete: shared:%d follows shared:%d", entry.Index, linkedIndex)
 		}
-		lastIndex = entry.Index
-	}
-	return lastIndex, nil
-}
-
-// checkAmendmentLinks checks that entries has every amendment before its last element, and each one's proposal.
-func checkAmendmentLinks(entries []custody.HistoryEntry) error {
-	var previousIndex, amendmentIndex uint64
-	isIncluded := map[uint64]bool{}
-	for _, entry := range entries {
-		switch proposalIndex := entry.Operation.Reference; {
-		case entry.Index <= previousIndex || entry.Output.IsExcessRemark:
-			return fmt.Errorf("shared:%d does not follow shared:%d in the history", entry.Index, previousIndex)
-		case entry.Output.AmendmentIndex != amendmentIndex:
-			return newGapError(entry.Index, entry.Output.AmendmentIndex)
-		case entry.Output.Action.IsHolderChange():
-			amendmentIndex = 0
-		case !entry.IsAmendment():
-		case entry.Operation.Kind == custody.KindConfirmCorrection && !isIncluded[proposalIndex]:
-			return newGapError(entry.Index, proposalIndex)
-		default:
-			amendmentIndex = entry.Index
-		}
-		previousIndex, isIncluded[entry.Index] = entry.Index, true
+		previousIndex = entry.Index
 	}
 	return nil
-}
-
-func newGapError(index, linkedIndex uint64) error {
-	return fmt.Errorf("the history is incomplete: shared:%d follows shared:%d", index, linkedIndex)
 }
 
 // ProjectHistory returns the projection of the proved history, or nil unless Container is set.
@@ -173,7 +125,7 @@ func (v *Verified) ProjectHistory() *custody.Projection {
 	}
 	entries := make([]custody.HistoryEntry, len(v.Entries))
 	for index, entry := range v.Entries {
-		entries[index], _ = custody.DecodeHistoryEntry(entry.Index, &entry.Entry) // decodeHistory has decoded it.
+		entries[index], _ = custody.DecodeHistoryEntry(entry.Index, &entry.Entry) // checkLinks has decoded it.
 		entry.AddDisclosedDetails(&entries[index])
 	}
 	clock := custody.Clock{Config: v.Config, Time: entries[len(entries)-1].Time}

@@ -75,9 +75,8 @@ func (r *Receipt) verify(config *consortium.Config) (*Verified, error) {
 			return nil, fmt.Errorf("end of epoch %d: %w", epoch, err)
 		}
 	}
-	verified.Checkpoint, verified.Signers, err = openCertificate(r.Checkpoint, verified.Consortium,
-		config)
-	if err != nil {
+	if verified.Checkpoint, verified.Signers, err = openCertificate(r.Checkpoint, verified.Consortium,
+		config); err != nil {
 		return nil, err
 	}
 	verified.Config = config
@@ -127,8 +126,7 @@ func openSignedCheckpoint(
 ) (checkpoint ledger.Checkpoint, signers []string, err error) {
 	verifiers := make([]note.Verifier, len(config.Members))
 	for index := range config.Members {
-		verifiers[index], err = ledger.NewNoteVerifier(&config.Members[index])
-		if err != nil {
+		if verifiers[index], err = ledger.NewNoteVerifier(&config.Members[index]); err != nil {
 			return checkpoint, nil, err
 		}
 	}

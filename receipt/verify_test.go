@@ -55,8 +55,7 @@ func TestVerifyReturnsWhatIsProved(t *testing.T) {
 
 func TestHolderChangesVerifyWithoutTheRemark(t *testing.T) {
 	holders := parseTestReceipt(t, "history")
-	holders.Container, holders.HoldersOf = "", holders.Container
-	holders.Entries = slices.Delete(holders.Entries, 1, 2)
+	holders.Container, holders.HoldersOf, holders.Entries = "", holders.Container, slices.Delete(holders.Entries, 1, 2)
 	verified, err := receipt.Verify(readTestFile(t, "genesis"), holders.Encode())
 	require.NoError(t, err)
 	require.Equal(t, "CSQU3054383", verified.HoldersOf)
@@ -99,8 +98,7 @@ func TestEditedReceiptsAreRejected(t *testing.T) {
 		{"history", "one entry or one container", func(r *receipt.Receipt) { r.Container = "" }},
 		{"history", "one entry or one container", func(r *receipt.Receipt) { r.HoldersOf = r.Container }},
 		{"history", "history is incomplete", func(r *receipt.Receipt) {
-			r.Container, r.HoldersOf = "", r.Container
-			r.Entries = slices.Delete(r.Entries, 1, 3)
+			r.Container, r.HoldersOf, r.Entries = "", r.Container, slices.Delete(r.Entries, 1, 3)
 		}},
 		{"history", "is no holder change", func(r *receipt.Receipt) { r.Container, r.HoldersOf = "", r.Container }},
 		{"entry", "has 0 entries", func(r *receipt.Receipt) { r.Entries = nil }},

@@ -47,8 +47,7 @@ func (b *batcher) add(operation *bench.Operation) {
 	b.mutex.Lock()
 	isAccepted := len(b.queue) < maxQueuedCount && !b.isClosed
 	if isAccepted {
-		b.queue = append(b.queue, operation)
-		if len(b.queue) == 1 {
+		if b.queue = append(b.queue, operation); len(b.queue) == 1 {
 			sendSignal(b.wakeup)
 		}
 		if len(b.queue) == b.tuning.BatchSize {

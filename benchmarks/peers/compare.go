@@ -63,8 +63,7 @@ func compareSystems(ctx context.Context, o *options, output io.Writer) error {
 			return err
 		}
 		defer os.RemoveAll(directory)
-		o.nerovaExecutable, err = buildNerova(ctx, directory)
-		if err != nil {
+		if o.nerovaExecutable, err = buildNerova(ctx, directory); err != nil {
 			return err
 		}
 	}

@@ -41,22 +41,6 @@ func connectEtcd(ctx context.Context, nodes []*etcdConfig) (*etcdClient, error) 
 	}
 }
 
-// readRecords reads one record at a time, because only the preload reads any.
-func (c *etcdClient) readRecords(ctx context.Context, batch []*bench.Operation) (results []bench.Result, _ error) {
-	for _, read := range batch {
-		response, err := c.kv.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(read.Key)})
-		if err != nil {
-			return nil, err
-		}
-		result := bench.Result{Status: bench.StatusRejected}
-		for _, record := range response.Kvs {
-			result = bench.Result{Status: bench.StatusOK, Version: uint64(record.ModRevision), Value: record.Value}
-		}
-		results = append(results, result)
-	}
-	return results, nil
-}
-
 // keyPuts holds the puts of one key in one batch, as indexes into the batch.
 type keyPuts struct {
 	conditionalIndexes []int
@@ -83,8 +67,7 @@ func (c *etcdClient) putRecords(ctx context.Context, batch []*bench.Operation) (
 	results := make([]bench.Result, len(batch))
 	committed := bench.Result{Status: bench.StatusOK, Version: uint64(response.Header.Revision)}
 	for index, put := range batch {
-		results[index] = committed
-		if put.IsConditional() {
+		if results[index] = committed; put.IsConditional() {
 			results[index] = bench.Result{Status: bench.StatusRejected, Reason: "the record has another version"}
 		}
 	}

@@ -44,18 +44,14 @@ func planEtcdCluster(company int, addresses []string) (configs []*etcdConfig) {
 // startEtcd returns when the node has joined its cluster. The log and the backend are synced, as by default.
 func startEtcd(node *etcdConfig, tuning tuning) error {
 	config := embed.NewConfig()
-	config.Name = node.Name
-	config.InitialCluster = node.InitialCluster
-	config.Dir = "data"
-	config.LogLevel = "error"
+	config.Name, config.InitialCluster, config.Dir, config.LogLevel = node.Name, node.InitialCluster, "data", "error"
 	config.ListenPeerUrls = []url.URL{{Scheme: "http", Host: node.PeerAddress}}
 	config.ListenClientUrls = []url.URL{{Scheme: "http", Host: node.ClientAddress}}
 	config.AdvertisePeerUrls, config.AdvertiseClientUrls = config.ListenPeerUrls, config.ListenClientUrls
 	config.EnableGRPCGateway = false
 	// A nested transaction's operations count together with those of the enclosing ones.
-	config.MaxTxnOps = 3 * maxBatchSize
-	config.MaxRequestBytes = maxEtcdRequestBytes
-	config.QuotaBackendBytes = etcdQuotaBytes
+	config.MaxTxnOps, config.MaxRequestBytes, config.QuotaBackendBytes = 3*maxBatchSize, maxEtcdRequestBytes,
+		etcdQuotaBytes
 	config.SnapshotCount, config.SnapshotCatchUpEntries = etcdRetainedEntryCount, etcdRetainedEntryCount
 	config.BackendBatchInterval, config.BackendBatchLimit = tuning.BackendInterval, tuning.BackendLimit
 	// A warning formats the whole request.

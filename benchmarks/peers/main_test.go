@@ -41,15 +41,6 @@ func TestBothSystemsAnswerCorrectly(t *testing.T) {
 	require.Empty(t, remainingFiles)
 }
 
-func TestPeersRunTheAgedWorkload(t *testing.T) {
-	t.Setenv("TMPDIR", t.TempDir())
-	output, err := runCommand(t, "--systems peers --companies 4 --nodes 3 --rate 500 --warmup 0s --duration 1s "+
-		"--workload aged --containers 1000 --records 1000 --request-ids 100")
-	require.NoError(t, err, output)
-	require.NotContains(t, output, "unanswered")
-	require.Regexp(t, `private p99:  peers [0-9.]+ ms`, output)
-}
-
 func TestInvalidFlagsAreNamed(t *testing.T) {
 	for arguments, expected := range map[string]string{
 		"--systems etcd":        `--systems has "etcd"`,

@@ -83,12 +83,10 @@ func startSmartBFT(config *smartBFTConfig, tuning tuning) error {
 	if err != nil {
 		return err
 	}
-	n.blockFile, err = os.Create("blocks")
-	if err != nil {
+	if n.blockFile, err = os.Create("blocks"); err != nil {
 		return err
 	}
-	n.network, err = connectNetwork(config.ID, config.PeerAddresses)
-	if err != nil {
+	if n.network, err = connectNetwork(config.ID, config.PeerAddresses); err != nil {
 		return err
 	}
 	n.consensus = &consensus.Consensus{
@@ -119,9 +117,8 @@ func buildSmartBFTConfiguration(node *smartBFTConfig, tuning tuning) types.Confi
 	// A block is proposed early only if it holds every request that can be in flight. The pool never fills.
 	config.RequestBatchMaxCount = uint64(len(node.PublicKeys) * tuning.SmartBFT.MaxInFlightCount)
 	config.RequestPoolSize, config.IncomingMessageBufferSize = 4*config.RequestBatchMaxCount, 1000
-	config.RequestBatchMaxInterval = tuning.BlockInterval
-	config.RequestBatchMaxBytes = maxBlockBytes
-	config.RequestMaxBytes = maxSmartBFTRequestBytes
+	config.RequestBatchMaxInterval, config.RequestBatchMaxBytes, config.RequestMaxBytes = tuning.BlockInterval,
+		maxBlockBytes, maxSmartBFTRequestBytes
 	// Rotation would add the previous block's signatures to each proposal, and strand requests at the old leader.
 	config.LeaderRotation, config.DecisionsPerLeader = false, 0
 	config.RequestForwardTimeout, config.RequestComplainTimeout = smartBFTFailureTimeout, smartBFTFailureTimeout

@@ -27,9 +27,7 @@ func decodeRequest(data []byte) (r request, err error) {
 	reader := codec.NewReader(data)
 	r.signature = reader.ReadFixed(ed25519.SignatureSize)
 	r.signedData = data[len(data)-reader.Len():]
-	r.sender = reader.ReadUint()
-	r.number = reader.ReadUint()
-	r.operations = reader.ReadRest()
+	r.sender, r.number, r.operations = reader.ReadUint(), reader.ReadUint(), reader.ReadRest()
 	return r, reader.Finish()
 }
 

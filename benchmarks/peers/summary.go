@@ -28,8 +28,8 @@ func formatRun(report *bench.Report) string {
 		getCPUCores(report), report.GeneratorCPUCores, verdict)
 }
 
-// metric is one row of the summary.
-type metric struct {
+// figure is one row of the summary.
+type figure struct {
 	name      string
 	format    string
 	getValue  func(*bench.Report) float64
@@ -37,10 +37,10 @@ type metric struct {
 }
 
 var (
-	capacityMetrics = []metric{
+	capacityFigures = []figure{
 		{"capacity", "%.0f/s", func(report *bench.Report) float64 { return report.Rate }, slices.Min[[]float64]},
 	}
-	fixedRateMetrics = []metric{
+	fixedRateFigures = []figure{
 		{"private p99", "%.1f ms", func(report *bench.Report) float64 { return report.PrivateP99Ms }, slices.Max[[]float64]},
 		{"handoff p99", "%.1f ms", func(report *bench.Report) float64 { return report.SharedP99Ms }, slices.Max[[]float64]},
 		{"node CPU", "%.1f cores", getCPUCores, slices.Max[[]float64]},
@@ -49,12 +49,12 @@ var (
 
 // writeSummary prints each system's worst round for each figure, and the ratio of the two.
 func (c *comparison) writeSummary() {
-	metrics, title := fixedRateMetrics, fmt.Sprintf("Summary at %.0f/s", c.rate)
+	figures, title := fixedRateFigures, fmt.Sprintf("Summary at %.0f/s", c.rate)
 	if c.shouldSearch {
-		metrics, title = capacityMetrics, "Summary"
+		figures, title = capacityFigures, "Summary"
 	}
 	fmt.Fprintf(c.output, "\n%s (each system's worst round):\n", title)
-	for _, f := range metrics {
+	for _, f := range figures {
 		fmt.Fprintf(c.output, "%s:", f.name)
 		valueByName := map[string]float64{}
 		for _, s := range c.systems {
@@ -71,7 +71,7 @@ func (c *comparison) writeSummary() {
 
 // summarize returns the worst value in outcomes, or 0 if there is none, and its text. Unconfirmed outcomes count
 // only if there is no confirmed one.
-func (f *metric) summarize(outcomes []outcome) (float64, string) {
+func (f *figure) summarize(outcomes []outcome) (float64, string) {
 	suffix := ""
 	if confirmed := slices.DeleteFunc(slices.Clone(outcomes), func(o outcome) bool {
 		return o.isUnconfirmed

@@ -94,23 +94,6 @@ func TestOldPointsClose(t *testing.T) {
 	submitClaim(t, chain, "company0", claim, commitment.CodeUnknownPoint)
 }
 
-func TestMemberWithoutAClaimForAnyOpenPointIsAbsent(t *testing.T) {
-	chain, claim := newChainWithPoint(t)
-	requireAbsent := func(expected []consortium.Member) {
-		absent, err := commitment.ListAbsentMembers(chain.GetReader(commitment.Name), chain.Config)
-		require.NoError(t, err)
-		require.Equal(t, expected, absent)
-	}
-	submitClaim(t, chain, "company0", claim, "")
-	for range commitment.MaxOpenPointCount - 1 {
-		requireAbsent(nil)
-		executeOtherTransaction(chain, time.Hour)
-	}
-	requireAbsent(chain.Config.Members[1:])
-	executeOtherTransaction(chain, time.Hour)
-	requireAbsent(chain.Config.Members)
-}
-
 func TestClaimsOpenNoPoint(t *testing.T) {
 	chain, claim := newChainWithPoint(t)
 	chain.Time += time.Hour.Milliseconds()
@@ -118,7 +101,7 @@ func TestClaimsOpenNoPoint(t *testing.T) {
 	require.Empty(t, chain.Points)
 }
 
-func TestPointsContinueWhileTheSharedTimeIsConstant(t *testing.T) {
+func TestPointsContinueWhileTheSharedTimeStandsStill(t *testing.T) {
 	chain, _ := newChainWithPoint(t)
 	pointCount := 0
 	for range 300 {

@@ -38,9 +38,6 @@ type Slot struct {
 	HasEmptyBatch, HasOtherTransactions bool
 	// EndsEpoch is set for the last slot of an epoch. HasNonVotingMembers describes the next slot's configuration.
 	EndsEpoch, HasNonVotingMembers bool
-	// ReplacesSigningKey is set from rule version 3 on if a member has another signing key in the next slot. A restored
-	// company needs a new key, and then a snapshot to catch up from.
-	ReplacesSigningKey bool
 }
 
 // series is the schedule's state for one Kind.
@@ -109,7 +106,7 @@ func EndSlot(state contract.State, slot Slot) ([]Point, error) {
 		points = append(points, tables.openPoint(state, KindTable, &slot))
 	}
 	isJoining := slot.HasNonVotingMembers && (slot.EndsEpoch || snapshots.hasElapsed(&slot, JoinSnapshotInterval))
-	if isJoining || slot.ReplacesSigningKey || slot.Size-snapshots.getLastSize() >= SnapshotEntryCount {
+	if isJoining || slot.Size-snapshots.getLastSize() >= SnapshotEntryCount {
 		points = append(points, snapshots.openPoint(state, KindSnapshot, &slot))
 	}
 	if len(points) > 0 || !found {

@@ -24,14 +24,10 @@ type Correction struct {
 	Reverse      bool
 	// Expiry is the last commit time that can confirm it, in Unix milliseconds.
 	Expiry int64
-	// Giver and Receiver are set if it proposes a late transfer, which happened before the one at HandoffIndex.
-	Giver, Receiver string
 
 	event publicEvent
 	// earliestTime is Operation.EarliestTime of a reversal.
 	earliestTime int64
-	// divided is set if it proposes or corrects a late transfer.
-	divided recordedCustody
 }
 
 // target is the entry that a correction or a retraction concerns.
@@ -42,8 +38,6 @@ type target struct {
 	giver, receiver string
 	isDeparture     bool
 	isLateMovement  bool
-	// divided is set for a late transfer.
-	divided recordedCustody
 }
 
 // correct executes KindCorrect and KindRetract.
@@ -57,7 +51,7 @@ func (e *execution) correct() contract.Outcome {
 		return outcome
 	}
 	e.output.Reference = corrected.index
-	if corrected.action.HasTwoParties() && operation.Kind == KindCorrect {
+	if corrected.action.IsTransfer() && operation.Kind == KindCorrect {
 		outcome = e.proposeCorrection(corrected)
 	} else {
 		outcome = e.correctOwnEntry(corrected)
@@ -90,11 +84,13 @@ func (e *execution) findTarget(index uint64) (target, contract.Outcome) {
 // readProvedEntry returns the entry at index of the container's history, from Operation.Proof.
 func (e *execution) readProvedEntry(index uint64) (HistoryEntry, contract.Outcome) {
 	if host, isDryRun := e.Host.(dryRunHost); isDryRun {
-		return host.readEntry(index), contract.Outcome{}
+		return host.projection.getRecord(index).HistoryEntry, contract.Outcome{}
 	}
-	data, outcome := e.verifyProof(index)
-	if !outcome.IsCommitted() {
-		return HistoryEntry{}, outcome
+	data := verifyProof(e.Host.GetKeyring(), e.operation.Proof, index)
+	if data == nil {
+		return HistoryEntry{}, contract.Reject(CodeNotCorrectable,
+			"the request has no proof of %s that is valid in epoch %d; if that entry exists, send a new request",
+			e.getPosition(index), e.Config.Epoch)
 	}
 	entry, _ := ledger.DecodeEntry(data) // The next call refuses an incomplete entry.
 	proved, err := DecodeHistoryEntry(index, &entry)
@@ -110,11 +106,8 @@ func newTarget(entry *HistoryEntry) target {
 		index: entry.Index, action: entry.Output.Action, giver: entry.Origin, receiver: entry.Origin,
 		isDeparture: entry.Operation.getPublicEvent().isDeparture(), isLateMovement: entry.Operation.IsLateMovement(),
 	}
-	if found.action.HasTwoParties() {
+	if found.action.IsTransfer() {
 		found.giver, found.receiver = entry.GetParties()
-	}
-	if found.action.IsLateTransfer() {
-		found.divided = findDividedCustody(entry)
 	}
 	return found
 }
@@ -158,34 +151,21 @@ func (e *execution) proposeCorrection(corrected target) contract.Outcome {
 	case corrected.action == ActionReversed:
 		return contract.Reject(CodeNotCorrectable, "%s is a reversal; send a new handoff",
 			e.getPosition(corrected.index))
-	case operation.Reverse && corrected.index != e.container.TransferIndex && !corrected.action.IsLateTransfer():
+	case operation.Reverse && corrected.index != e.container.TransferIndex:
 		return e.rejectSupersededReversal()
 	}
 	if outcome := e.checkCounterparty(counterparty); !outcome.IsCommitted() {
 		return outcome
 	}
-	correction := e.newCorrection(corrected.index, counterparty)
-	correction.divided = corrected.divided
-	e.storeCorrection(&correction)
-	e.output.Counterparty = counterparty
-	return e.commit(ActionCorrectionProposed)
-}
-
-// newCorrection returns the proposal that the operation makes to counterparty about the transfer at index.
-func (e *execution) newCorrection(index uint64, counterparty string) Correction {
-	operation := &e.operation
 	correction := Correction{
-		Index: e.Index, HandoffIndex: index, Container: e.container.Number, Proposer: e.Origin,
-		Counterparty: counterparty, Reverse: operation.Reverse, Expiry: operation.getCorrectionExpiry(e.Time),
+		Index: e.Index, HandoffIndex: corrected.index, Container: e.container.Number, Proposer: e.Origin,
+		Counterparty: counterparty, Reverse: operation.Reverse, Expiry: e.Time + CorrectionLifetime.Milliseconds(),
 		event: operation.getPublicEvent(), earliestTime: operation.EarliestTime,
 	}
 	correction.event.isUnknown = !e.isVersion2
-	return correction
-}
-
-// getCorrectionExpiry returns the expiry of the correction that the operation proposes at commitTime.
-func (o *Operation) getCorrectionExpiry(commitTime int64) int64 {
-	return cmp.Or(o.OfferExpiry, commitTime+CorrectionLifetime.Milliseconds())
+	e.storeCorrection(&correction)
+	e.output.Counterparty = counterparty
+	return e.commit(ActionCorrectionProposed)
 }
 
 func (e *execution) rejectSupersededReversal() contract.Outcome {
@@ -202,7 +182,7 @@ func (e *execution) correctOwnEntry(corrected target) contract.Outcome {
 	operation, container := &e.operation, &e.container
 	isRetraction, isMovement := operation.Kind == KindRetract, corrected.action == ActionMoved
 	switch {
-	case corrected.action.HasTwoParties():
+	case corrected.action.IsTransfer():
 		return contract.Reject(CodeNotCorrectable,
 			"%s is a transfer, which only a correction with reverse undoes", e.getPosition(corrected.index))
 	case !isMovement && corrected.action != ActionRemarked && (corrected.action != ActionRegistered || isRetraction):
@@ -236,18 +216,11 @@ func (e *execution) correctOwnEntry(corrected target) contract.Outcome {
 	}
 	if corrected.action != ActionRemarked {
 		isDeparture := event.isDeparture() || (isMovement && canRestoreDeparture && container.flags.has(flagWasOutside))
-		// A movement before a backdated transfer can belong to the present custody.
-		if isDeparture && isMovement && e.Origin == container.Holder && container.flags.has(flagAmended) &&
-			e.hasVersion3() {
-			if outcome := e.checkHolds(true); !outcome.IsCommitted() {
-				return outcome
-			}
-		}
 		if outcome := e.amendCustody(moveIndex, event, isDeparture); !outcome.IsCommitted() {
 			return outcome
 		}
 	}
-	return e.commitChange(action)
+	return e.commit(action)
 }
 
 // amendCustody updates the row for a correction, with event, of the move at index.
@@ -270,11 +243,8 @@ func (e *execution) amendCustody(index uint64, event publicEvent, isDeparture bo
 	if index == container.HolderIndex && event.time != 0 {
 		container.earliestSecond = convertToSecond(computeEarliestTime(event.time, e.Time, 0, false))
 	}
-	second := convertToSecond(getEffectiveTime(event.time, e.Time))
-	isLatest := index == max(container.HolderIndex, container.movementIndex) ||
-		(second > container.latestSecond && e.hasVersion3())
-	if isLatest && event.time != 0 {
-		e.setLatestSecond(second)
+	if index == max(container.HolderIndex, container.movementIndex) && event.time != 0 {
+		container.latestSecond = convertToSecond(getEffectiveTime(event.time, e.Time))
 	}
 	return contract.Outcome{}
 }
@@ -307,10 +277,6 @@ func (e *execution) resolveCorrection() contract.Outcome {
 	case e.getClock().hasPassed(correction.Index, correction.Expiry):
 		return contract.Reject(CodeExpired, "the correction %s expired at %s",
 			e.getPosition(correction.Index), formatTime(correction.Expiry))
-	case correction.Receiver != "":
-		return e.insertLateTransfer(&correction)
-	case correction.Reverse && correction.divided.endIndex != 0:
-		return e.reverseLateTransfer(&correction)
 	case correction.Reverse:
 		return e.reverseTransfer(&correction)
 	}
@@ -333,19 +299,16 @@ func (e *execution) confirmCorrection(correction *Correction) contract.Outcome {
 	if e.isVersion2 && (e.Origin == e.container.Holder || correction.Proposer == e.container.Holder) {
 		e.renewAllowance(correction.Proposer)
 	}
-	e.correctLateTransfer(correction)
-	return e.commitChange(ActionCorrected)
+	return e.commit(ActionCorrected)
 }
 
 func (e *execution) reverseTransfer(correction *Correction) contract.Outcome {
 	container := &e.container
-	list := e.loadLateTransfers(recordedCustody{container.PreviousHolder, correction.HandoffIndex})
-	previousHolder := list.listHolders()[len(list.transfers)]
 	switch {
 	case correction.HandoffIndex != container.TransferIndex:
 		return e.rejectSupersededReversal()
-	case e.Config.FindMember(previousHolder) < 0:
-		return rejectNonMember(previousHolder)
+	case e.Config.FindMember(container.PreviousHolder) < 0:
+		return rejectNonMember(container.PreviousHolder)
 	}
 	// The container returns to an outside party that only the history shows.
 	event := publicEvent{isUnknown: true}
@@ -357,18 +320,16 @@ func (e *execution) reverseTransfer(correction *Correction) contract.Outcome {
 	if container.HasEarliestTime(e.getClock()) {
 		earliestSecond = min(earliestSecond, container.earliestSecond)
 	}
-	e.changeHolder(previousHolder, event)
+	e.changeHolder(container.PreviousHolder, event)
 	if e.isVersion2 {
 		container.TransferIndex = 0
-		container.earliestSecond = earliestSecond
-		e.setLatestSecond(earliestSecond)
+		container.earliestSecond, container.latestSecond = earliestSecond, earliestSecond
 		e.State.Put(encodeIndexKey(withdrawnPrefix, correction.HandoffIndex), markerRow)
 	}
-	return e.commitChange(ActionReversed)
+	return e.commit(ActionReversed)
 }
 
-// encodeCorrection returns rowFormat1 and the fields in order. It ends after Expiry if the event is unknown,
-// and has Giver and Receiver last, only with divided.
+// encodeCorrection returns rowFormat1 and the fields in order. The last two are left out if the event is unknown.
 func encodeCorrection(correction *Correction) []byte {
 	buffer := codec.AppendUint(codec.AppendUint([]byte{rowFormat1}, correction.Index), correction.HandoffIndex)
 	buffer = codec.AppendString(codec.AppendString(buffer, correction.Container), correction.Proposer)
@@ -377,12 +338,7 @@ func encodeCorrection(correction *Correction) []byte {
 	if correction.event.isUnknown {
 		return buffer
 	}
-	buffer = codec.AppendInt(appendPublicEvent(buffer, correction.event), correction.earliestTime)
-	if correction.divided.endIndex == 0 {
-		return buffer
-	}
-	buffer = codec.AppendUint(codec.AppendString(buffer, correction.divided.holder), correction.divided.endIndex)
-	return codec.AppendString(codec.AppendString(buffer, correction.Giver), correction.Receiver)
+	return codec.AppendInt(appendPublicEvent(buffer, correction.event), correction.earliestTime)
 }
 
 func decodeCorrection(value []byte) (Correction, error) {
@@ -396,10 +352,6 @@ func decodeCorrection(value []byte) (Correction, error) {
 	if reader.Len() > 0 {
 		correction.event = readPublicEvent(reader)
 		correction.earliestTime = reader.ReadInt()
-	}
-	if reader.Len() > 0 {
-		correction.divided = recordedCustody{readText(reader), reader.ReadUint()}
-		correction.Giver, correction.Receiver = readText(reader), readText(reader)
 	}
 	return correction, reader.Finish()
 }

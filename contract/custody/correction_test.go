@@ -41,7 +41,6 @@ func TestProofMustBeIntactAndOfTheSameEntryContainerAndEpoch(t *testing.T) {
 		altered := correction
 		altered.Proof = bytes.Clone(correction.Proof)
 		altered.Proof[index] ^= 1
-		s.Time += 2 // The rate limit of certificates admits one in that time.
 		s.requireRejection(CodeNotCorrectable, carrier, altered)
 	}
 	s.requireAction(ActionCorrected, carrier, correction)

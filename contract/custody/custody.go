@@ -6,7 +6,7 @@
 // holder also points at the previous such entry. Remarks beyond their sender's allowance form a separate list, so no
 // third party can lengthen the history at will. An offer expires by the shared chain's time, with no entry.
 //
-// One implementation runs all rule versions. Outcomes are hashed into the chain, so those of a released version,
+// One implementation runs both rule versions. Outcomes are hashed into the chain, so those of a released version,
 // with their reasons, never change.
 package custody
 
@@ -38,8 +38,6 @@ type execution struct {
 	output    Output
 	// ids are those of the container's holders, once it is in the table.
 	ids holderIDs
-	// moveTime is the event time of the transfer or movement that the operation makes, or 0.
-	moveTime int64
 	// isVersion2 selects the rules.
 	isVersion2 bool
 	// isReceiverNameStored saves a handoff the lookup of storeMemberName.
@@ -59,17 +57,14 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 		return e.setAgreement()
 	}
 	e.loadContainer()
-	previousVersion, maxClaimedSecond := e.container.Version, e.container.getMaxClaimedSecond()
-	e.output.AmendmentIndex = e.loadAmendmentIndex()
+	previousVersion := e.container.Version
 	if outcome := e.checkConditions(); !outcome.IsCommitted() {
 		return outcome
 	}
 	if outcome := e.dispatch(); !outcome.IsCommitted() {
 		return outcome
 	}
-	e.updateClaimedTimes(maxClaimedSecond)
 	e.linkEntry(previousVersion)
-	e.linkAmendment()
 	if outcome := e.storeContainer(); !outcome.IsCommitted() {
 		return outcome
 	}
@@ -82,7 +77,7 @@ func (e *execution) decodeOperation(payload []byte) error {
 		return e.operation.decodeFormat1(payload, false)
 	}
 	numberBuffer := e.reserve(append(e.scratch, make([]byte, NumberLength)...))
-	return e.operation.decode(payload, numberBuffer[:0], e.Config.Version, false)
+	return e.operation.decode(payload, numberBuffer[:0], false)
 }
 
 func (e *execution) loadContainer() {
@@ -103,7 +98,7 @@ func (e *execution) loadContainer() {
 // checkConditions rejects the operation for what does not depend on its kind's rules.
 func (e *execution) checkConditions() contract.Outcome {
 	operation, container := &e.operation, &e.container
-	needsHolder := ((operation.Kind == KindHandoff || operation.Kind == KindMovement) && operation.Reference == 0) ||
+	needsHolder := operation.Kind == KindHandoff || (operation.Kind == KindMovement && !operation.IsLateMovement()) ||
 		(operation.Kind == KindCancel && e.findRequest(e.Origin) < 0)
 	switch {
 	case operation.Kind == KindRegister || (operation.Kind == KindCarryOver && container.LastIndex != 0):
@@ -122,9 +117,6 @@ func (e *execution) checkConditions() contract.Outcome {
 }
 
 func (e *execution) dispatch() contract.Outcome {
-	if e.operation.IsLateTransfer() {
-		return e.reportLateTransfer()
-	}
 	switch e.operation.Kind {
 	case KindRegister:
 		return e.register()
@@ -218,8 +210,6 @@ func (e *execution) rejectNonHolder(company string) contract.Outcome {
 	container := &e.container
 	return contract.Reject(CodeNotHolder, "%s is held by %s, not by %s", container.Number, container.Holder, company)
 }
-
-func (e *execution) hasVersion3() bool { return e.Config.HasRuleVersion(consortium.RuleVersion3) }
 
 func (e *execution) getClock() Clock { return Clock{Config: e.Config, Time: e.Time} }
 

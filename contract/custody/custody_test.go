@@ -106,7 +106,7 @@ func TestOfferLifecycle(t *testing.T) {
 	})
 }
 
-func TestHoldsBlockTransfersUntilTheIssuerReleasesAll(t *testing.T) {
+func TestHoldsBlockTransfersUntilTheIssuerLiftsAll(t *testing.T) {
 	forEachRuleVersion(t, func(t *testing.T, s scenario) {
 		s.Config.GetMember(port).Roles = []string{consortium.RoleCustoms}
 		s.commit(carrier, Operation{Kind: KindHandoff, Company: insurer})

@@ -67,17 +67,27 @@ func (d *DryRun) GetEarliestTime() int64 {
 
 // Apply runs payload, an operation on the container with its details in plain text, as a transaction of origin. A
 // correction needs no proof of an entry that is in the projection.
-func (d *DryRun) Apply(origin string, payload []byte) (Action, contract.Outcome, error) {
-	readEntry := func(index uint64) HistoryEntry { return d.Projection.getRecord(index).HistoryEntry }
-	outcome, err := d.state.applyPayload(&contract.Context{
-		Origin: origin, Index: d.nextIndex, Time: d.clock.Time, Config: d.clock.Config,
-		Host: dryRunHost{readEntry: readEntry},
+func (d *DryRun) Apply(origin string, payload []byte) (action Action, outcome contract.Outcome, err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case contract.CorruptStateError:
+			err = fmt.Errorf("%w: %w", ErrInconsistentRead, cause)
+		default:
+			panic(cause)
+		}
+	}()
+	changes := bufferedState{d.state, map[string][]byte{}}
+	outcome = Contract{}.Apply(&contract.Context{
+		Origin: origin, Index: d.nextIndex, Time: d.clock.Time, Config: d.clock.Config, State: changes,
+		Host: dryRunHost{projection: d.Projection},
 	}, payload)
-	if err != nil || !outcome.IsCommitted() {
-		return 0, outcome, err
+	if !outcome.IsCommitted() {
+		return 0, outcome, nil
 	}
 	operation, operationErr := DecodeOperation(payload)
 	output, outputErr := DecodeOutput(outcome.Output)
+	maps.Copy(d.state.values, changes.values)
 	d.addEntry(HistoryEntry{Index: d.nextIndex, Origin: origin, Time: d.clock.Time, Operation: operation,
 		Output: output})
 	return output.Action, outcome, errors.Join(operationErr, outputErr, d.loadContainer(d.Container.Number))
@@ -95,33 +105,13 @@ func (d *DryRun) addEntry(entry HistoryEntry) {
 // dryRunHost gives the contract the entries that it otherwise takes from a proof. Its Host is nil.
 type dryRunHost struct {
 	contract.Host
-	readEntry func(index uint64) HistoryEntry
+	projection *Projection
 }
 
 // bufferedState keeps its reads and writes in values, where nil marks an absent key.
 type bufferedState struct {
 	base   contract.Reader
 	values map[string][]byte
-}
-
-// applyPayload runs the contract in ctx, whose State it sets, and keeps the writes if the operation commits.
-func (s bufferedState) applyPayload(ctx *contract.Context, payload []byte) (outcome contract.Outcome, err error) {
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case contract.CorruptStateError:
-			err = fmt.Errorf("%w: %w", ErrInconsistentRead, cause)
-		default:
-			panic(cause)
-		}
-	}()
-	changes := bufferedState{s, map[string][]byte{}}
-	ctx.State = changes
-	outcome = Contract{}.Apply(ctx, payload)
-	if outcome.IsCommitted() {
-		maps.Copy(s.values, changes.values)
-	}
-	return outcome, nil
 }
 
 func (s bufferedState) Get(key []byte) ([]byte, bool) {

@@ -116,8 +116,7 @@ func areSeparateEvents(proposedType, acceptedType string) bool {
 // normalize rewrites the fields that have several accepted spellings, and checks them.
 func (e *Event) normalize() (err error) {
 	e.Type = strings.ToUpper(strings.TrimSpace(e.Type))
-	e.Location, err = ParseLocation(e.Location)
-	if err != nil {
+	if e.Location, err = ParseLocation(e.Location); err != nil {
 		return err
 	}
 	if e.Type != "" && !slices.Contains(eventTypes, e.Type) {

@@ -84,25 +84,13 @@ func (e *execution) checkNotStale(eventTime int64) contract.Outcome {
 			formatTime(eventTime), container.Holder, container.Number, e.getPosition(container.HolderIndex),
 			formatTime(earliestTime))
 	}
-	if e.operation.HistoryCheck == (HistoryCheck{}) {
-		return contract.Outcome{}
-	}
-	return e.checkReport()
+	return contract.Outcome{}
 }
 
 // HasEarliestTime reports whether the state bounds the event times of the holder's moves. Otherwise a move that was
 // recorded under rule version 1, or before a correction of the shared time, may do so; see Operation.EarliestTime.
 func (c *Container) HasEarliestTime(clock Clock) bool {
 	return c.earliestSecond != 0 && !clock.mayBeFalse(c.LastIndex, c.earliestSecond)
-}
-
-// setLatestSecond sets the time of the latest move. If only the history shows that move, as after a backdated transfer,
-// another may be later, so the time does not decrease.
-func (e *execution) setLatestSecond(second uint32) {
-	container := &e.container
-	if second > container.latestSecond || !container.flags.has(flagAmended|flagWasOutside) || !e.hasVersion3() {
-		container.latestSecond = second
-	}
 }
 
 // recordMovement makes a movement the current one, unless the holder has reported a later one.
@@ -118,8 +106,7 @@ func (e *execution) recordMovement() contract.Outcome {
 	}
 	second := convertToSecond(getEffectiveTime(event.time, e.Time))
 	if container.movementIndex <= container.HolderIndex || second >= container.latestSecond {
-		container.movementIndex = e.Index
-		e.setLatestSecond(second)
+		container.movementIndex, container.latestSecond = e.Index, second
 		container.flags.set(flagOutside, event.hasOutsideParty)
 	}
 	if event.hasOutsideParty {
@@ -127,9 +114,5 @@ func (e *execution) recordMovement() contract.Outcome {
 	}
 	container.OutsideParty = e.operation.Event.OutsideParty
 	container.Version++
-	e.moveTime = event.time
-	if e.hasVersion3() {
-		e.storeRecentMovement(event)
-	}
 	return e.commit(ActionMoved)
 }

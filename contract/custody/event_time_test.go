@@ -55,7 +55,7 @@ func TestNoClaimedTimeBlocksTheNextHolder(t *testing.T) {
 	s.commit(carrier, newHandoff(port, Event{Time: s.getTimeBefore(0)}))
 }
 
-func TestCorrectedSharedTimeBlocksNoMoveAndReactivatesNoOffer(t *testing.T) {
+func TestCorrectedSharedTimeBlocksNoMoveAndRevivesNoOffer(t *testing.T) {
 	s := newScenario(t)
 	trueTime := s.Time
 	s.commit(carrier, Operation{Kind: KindRegister, Container: "BOX1", AsMarked: true})
@@ -118,21 +118,6 @@ func TestFalseTimesDoNotReturnWhenTheSharedTimePassesThem(t *testing.T) {
 		s.commit(carrier, newMovement(Event{Time: s.getTimeBefore(2 * day), OutsideParty: "Depot"}))
 		assert.Equal(t, "Depot", s.getOutsideParty())
 	}
-}
-
-func TestEventTimeAfterAMeasuredCorrectionNeverCounts(t *testing.T) {
-	s := newScenario(t)
-	trueTime := s.Time
-	s.Time += 2 * day.Milliseconds()
-	index, _ := s.commit(carrier, newHandoff(port, Event{Time: s.getTimeBefore(day)}))
-	s.Config.TimeCorrections = []consortium.TimeCorrection{
-		{Epoch: 1, Index: index, From: s.Time, To: trueTime, IsMeasured: true},
-	}
-	s.Time = trueTime + 3*day.Milliseconds()
-
-	assert.Equal(t, port+"/", s.findCustody(60*time.Hour))
-	s.commit(port, newMovement(Event{Time: s.getTimeBefore(61 * time.Hour), OutsideParty: "Depot"}))
-	assert.Equal(t, port+"/Depot", s.findCustody(60*time.Hour))
 }
 
 func TestTrueEventTimesAfterTheCorrectedTimeStillBoundMoves(t *testing.T) {

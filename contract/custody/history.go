@@ -64,12 +64,6 @@ func (h *HistoryEntry) GetParties() (giver, receiver string) {
 	switch action := h.Output.Action; {
 	case action.IsTransfer():
 		return nonHolder, holder
-	case action == ActionTransferredLate:
-		return h.Origin, h.GetOtherParty()
-	case action == ActionReceivedLate:
-		return h.GetOtherParty(), h.Origin
-	case action == ActionCorrectionProposed && h.Operation.IsLateTransfer():
-		return h.Operation.getReportedParties(h.Origin)
 	case action == ActionOffered || action == ActionRequested || action == ActionDeclined || action == ActionCancelled:
 		return holder, nonHolder
 	}
@@ -232,53 +226,39 @@ func (r *HistoryReader) project(
 	if err != nil || len(entries) == 0 {
 		return &Projection{}, err
 	}
-	var references []uint64
-	for position := range entries {
-		references = append(references, entries[position].Operation.Reference, entries[position].Output.Reference)
-	}
-	return r.projectWithReferences(number, entries, references, entries[len(entries)-1].Index)
-}
-
-// projectWithReferences projects entries, those at references before oldestIndex, and all that the latter refer to.
-func (r *HistoryReader) projectWithReferences(
-	number string, entries []HistoryEntry, references []uint64, oldestIndex uint64,
-) (*Projection, error) {
+	oldestIndex := entries[len(entries)-1].Index
 	isAdded := map[uint64]bool{}
-	for position := 0; position < len(references); position++ {
-		index := references[position]
-		if index == 0 || index >= oldestIndex || isAdded[index] {
-			continue
-		}
-		isAdded[index] = true
-		stored, err := r.ReadEntry(index)
-		if err != nil {
-			return nil, err
-		}
-		// A correction under rule version 1 can refer to any entry.
-		if entry, err := DecodeHistoryEntry(index, &stored); err == nil && entry.Operation.Container == number {
-			entries = append(entries, entry)
-			references = append(references, entry.Operation.Reference, entry.Output.Reference)
-		}
-	}
-	for position := range entries {
+	for position := 0; position < len(entries); position++ {
 		if err := r.openEntry(&entries[position]); err != nil {
 			return nil, err
+		}
+		for _, index := range []uint64{entries[position].Operation.Reference, entries[position].Output.Reference} {
+			if index == 0 || index >= oldestIndex || isAdded[index] {
+				continue
+			}
+			isAdded[index] = true
+			stored, err := r.ReadEntry(index)
+			if err != nil {
+				return nil, err
+			}
+			// A correction under rule version 1 can refer to any entry.
+			if entry, err := DecodeHistoryEntry(index, &stored); err == nil && entry.Operation.Container == number {
+				entries = append(entries, entry)
+			}
 		}
 	}
 	slices.SortFunc(entries, func(a, b HistoryEntry) int { return cmp.Compare(a.Index, b.Index) })
 	return Project(entries, r.Clock), nil
 }
 
-// newTenureSearch returns an isOldest function that stops at a holder change which committed by unixMilli and was
-// neither reversed nor backdated, after passing skipCount of them. No older entry affects the custody from
-// unixMilli on.
+// newTenureSearch returns an isOldest function that stops at a holder change which committed by unixMilli and was not
+// reversed, after passing skipCount of them. No older entry affects the custody from unixMilli on.
 func newTenureSearch(unixMilli int64, skipCount int) func(*HistoryEntry) bool {
 	var reversedIndex uint64
 	return func(entry *HistoryEntry) bool {
 		switch action := entry.Output.Action; {
 		case action == ActionReversed:
 			reversedIndex = entry.Output.Reference
-		case entry.Output.IsBackdated:
 		case action.IsHolderChange() && entry.Index != reversedIndex && entry.Time <= unixMilli:
 			skipCount--
 			return skipCount < 0
@@ -333,24 +313,6 @@ func (r *HistoryReader) GetOutsideParty(container *Container) (OutsideParty, err
 	}
 	entry, err := r.GetEntry(container.Number, container.movementIndex)
 	return entry.getOutsideParty(), err
-}
-
-// GetPreviousHolder returns Container.PreviousHolder as it stands after reversals and late transfers. It reads the
-// history only after one of those, or a correction.
-func (r *HistoryReader) GetPreviousHolder(container *Container) (string, error) {
-	if !container.flags.has(flagAmended) || container.PreviousHolder == "" {
-		return container.PreviousHolder, nil
-	}
-	projection, err := r.project(container.Number, container.LastIndex, math.MaxInt64, newTenureSearch(maxTime, 1))
-	if err != nil {
-		return "", err
-	}
-	for _, earlier := range slices.Backward(projection.tenures) {
-		if holder := earlier.getHolder(); holder != "" && holder != container.Holder {
-			return holder, nil
-		}
-	}
-	return "", nil
 }
 
 // FindEarliestTime returns the value for Operation.EarliestTime. isReversal asks for that of the previous holder.

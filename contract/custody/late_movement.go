@@ -2,6 +2,7 @@ package custody
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/nerova-freight/ledger/contract"
@@ -13,15 +14,19 @@ func (o *Operation) IsLateMovement() bool { return o.Kind == KindMovement && o.R
 // recordLateMovement adds a movement to an earlier custody of the sender. The row's custody and version stay unchanged.
 func (e *execution) recordLateMovement() contract.Outcome {
 	index, event := e.operation.Reference, e.operation.getPublicEvent()
-	transfer, outcome := e.readNextTransfer()
+	transfer, outcome := e.readProvedEntry(index)
+	if outcome.IsCommitted() {
+		outcome = e.checkNotWithdrawn(index)
+	}
 	if !outcome.IsCommitted() {
 		return outcome
 	}
 	key := binary.BigEndian.AppendUint64(encodeIndexKey(lateMovementPrefix, index), uint64(event.time))
 	key = append(key, event.eventType...)
 	_, isRepeated := e.State.Get(key)
-	switch list := e.loadLateTransfers(findDividedCustody(&transfer)); {
-	case !slices.Contains(list.listHolders(), e.Origin):
+	giver, _ := transfer.GetParties()
+	switch action := transfer.Output.Action; {
+	case !action.IsTransfer() || action == ActionReversed || giver != e.Origin:
 		return contract.Reject(CodeNotHolder, "%s is not a transfer from %s", e.getPosition(index), e.Origin)
 	case event.time == 0 || event.time > transfer.Time:
 		return contract.Reject(CodeNotHolder, "a late movement needs an event time before the transfer %s",
@@ -38,4 +43,63 @@ func (e *execution) recordLateMovement() contract.Outcome {
 	}
 	e.State.Put(key, markerRow)
 	return e.commit(ActionMoved)
+}
+
+// EndedCustody is a custody that a transfer has ended. A TransferIndex of 0 means none.
+type EndedCustody struct {
+	// TransferIndex is that transfer, which is the Operation.Reference of a late movement.
+	TransferIndex uint64
+	// Giver handed the container to the custody's holder. It is empty after a registration.
+	Giver string
+	// IsRepeated means that there is none because the history has a move with the event's type and time.
+	IsRepeated bool
+}
+
+// FindEndedCustody returns the ended custody of company in which event happened. It returns none if the history has a
+// move with the event's type and time.
+func (p *Projection) FindEndedCustody(company string, event *Event) EndedCustody {
+	if event.Time.IsZero() || slices.ContainsFunc(p.Records, func(record Record) bool { return record.isMove(event) }) {
+		return EndedCustody{IsRepeated: !event.Time.IsZero()}
+	}
+	for index := 1; index < len(p.tenures); index++ {
+		holderChange, next := p.tenures[index-1].holderChange, &p.tenures[index]
+		if holderChange.Output.Holder != company || event.Time.UnixMilli >= next.start {
+			continue
+		}
+		if event.Time.UnixMilli < p.getEarliestTime(index) || !next.holderChange.Output.Action.IsTransfer() {
+			break
+		}
+		giver, _ := holderChange.GetParties()
+		return EndedCustody{TransferIndex: next.holderChange.Index, Giver: giver}
+	}
+	return EndedCustody{}
+}
+
+// isMove reports whether the record is or was a move with the type and the time of event.
+func (r *Record) isMove(event *Event) bool {
+	isSame := func(other *Event) bool {
+		return other.Type == event.Type && other.Time.UnixMilli == event.Time.UnixMilli
+	}
+	action := r.Output.Action
+	return (action == ActionMoved || action.IsHolderChange() || (r.IsEffective && action != ActionRemarked)) &&
+		(isSame(&r.Event) || isSame(&r.Operation.Event))
+}
+
+// FindEndedCustody is Projection.FindEndedCustody, but returns none if event can belong to the present custody.
+func (r *HistoryReader) FindEndedCustody(
+	container *Container, company string, operation *Operation,
+) (EndedCustody, error) {
+	event, earliestTime := &operation.Event, operation.EarliestTime
+	if container.HasEarliestTime(r.Clock) {
+		earliestTime = convertToMilli(container.earliestSecond)
+	}
+	if event.Time.IsZero() || (container.Holder == company && event.Time.UnixMilli >= earliestTime) {
+		return EndedCustody{}, nil
+	}
+	isOldest := newTenureSearch(event.Time.UnixMilli-MaxClockSkew.Milliseconds(), 0)
+	projection, err := r.project(container.Number, container.LastIndex, math.MaxInt64, isOldest)
+	if err != nil {
+		return EndedCustody{}, err
+	}
+	return projection.FindEndedCustody(company, event), nil
 }

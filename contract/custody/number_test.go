@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestParseNumberNormalizesSpellings(t *testing.T) {
+func TestParseNumberNormalisesSpellings(t *testing.T) {
 	for _, input := range []string{"CSQU3054383", "csqu 305438 3", " CSQU-305438/3\t", "CSQU\u00a0305.438\u20133",
 		"\ufeffCSQU3054383"} {
 		number, err := ParseNumber(input)

@@ -21,8 +21,7 @@ const (
 	// KindRegister claims Container for the sender. AsMarked, Event.
 	KindRegister Kind = iota + 1
 	// KindHandoff is sent by the holder. It completes at once under a standing agreement of Company, the receiver,
-	// and is an offer otherwise. ExpectedVersion, Deadline, OfferExpiry, IsImmediate, Event. With Reference, it is a
-	// late transfer that happened before that one.
+	// and is an offer otherwise. ExpectedVersion, Deadline, OfferExpiry, IsImmediate, Event.
 	KindHandoff
 	// KindAccept is sent by the receiver of the open offer, or by the holder for the request of Company.
 	// ExpectedVersion, Deadline, Event.
@@ -61,7 +60,7 @@ const (
 	KindAnnul
 	// KindReceive reports that the sender received Container. It completes at once under a standing agreement or an
 	// offer of the holder, and is a request otherwise. Company, if set, must be the holder. ExpectedVersion, Deadline,
-	// OfferExpiry, IsImmediate, Event. With Reference, it is a late transfer from Company.
+	// OfferExpiry, IsImmediate, Event.
 	KindReceive
 	// KindRetract withdraws the sender's movement or remark at Reference. Event.
 	KindRetract
@@ -89,14 +88,13 @@ const (
 	hasEarliestTime
 	hasProof
 	hasAudience
-	hasHistoryCheck
 )
 
 // fieldNames lists the fields in the order of their presence bits.
 var fieldNames = []string{
 	"container", "company", "expected version", "event", "deadline", "offer expiry", "reference", "as marked",
 	"reverse", "immediate", "hold scope", "receiver reports", "clear fields", "earliest time", "proof",
-	"readers or visibility", "history check",
+	"readers or visibility",
 }
 
 const (
@@ -189,8 +187,6 @@ type Operation struct {
 	// EarliestTime is the earliest event time of the holder's moves, in Unix milliseconds, where only the history
 	// shows it: after the proposed reversal, a transfer under rule version 1, or a correction of the shared time.
 	EarliestTime int64
-	// HistoryCheck is for a dated movement, handoff or receive with no ExpectedVersion. It needs rule version 3.
-	HistoryCheck HistoryCheck
 }
 
 // Encode normalises and validates the operation, and returns its payload.
@@ -203,7 +199,7 @@ func (o Operation) Append(buffer []byte) ([]byte, error) {
 		return nil, err
 	}
 	bits := o.getPresenceBits()
-	if err := o.validate(bits, consortium.LatestRuleVersion); err != nil {
+	if err := o.validate(bits, payloadFormat2); err != nil {
 		return nil, err
 	}
 	if o.needsFormat2(bits) {
@@ -215,16 +211,16 @@ func (o Operation) Append(buffer []byte) ([]byte, error) {
 // DecodeOperation reads and validates what Operation.Encode wrote.
 func DecodeOperation(payload []byte) (Operation, error) {
 	var operation Operation
-	if err := operation.decode(bytes.Clone(payload), nil, consortium.LatestRuleVersion, true); err != nil {
+	if err := operation.decode(bytes.Clone(payload), nil, true); err != nil {
 		return Operation{}, err
 	}
 	return operation, nil
 }
 
 // decode fills the zero Operation o with strings that alias payload, or are appended to numberBuffer.
-func (o *Operation) decode(payload, numberBuffer []byte, ruleVersion int, keepSeals bool) error {
+func (o *Operation) decode(payload, numberBuffer []byte, keepSeals bool) error {
 	if NeedsRuleVersion2(payload) {
-		return o.decodeFormat2(payload, numberBuffer, ruleVersion)
+		return o.decodeFormat2(payload, numberBuffer)
 	}
 	return o.decodeFormat1(payload, keepSeals)
 }
@@ -244,20 +240,19 @@ func (o *Operation) HasOutsideParty() bool {
 }
 
 // finishDecoding checks the fields that reader gave against the presence bits.
-func (o *Operation) finishDecoding(reader *codec.Reader, bits uint64, ruleVersion int) error {
+func (o *Operation) finishDecoding(reader *codec.Reader, bits uint64, format byte) error {
 	if bits&^hasEvent != o.getPresenceBits()&^hasEvent {
 		reader.Fail("custody operation has presence bits %#x that do not match its fields", bits)
 	}
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	return o.validate(bits, ruleVersion)
+	return o.validate(bits, format)
 }
 
 func (o *Operation) normalize() (err error) {
 	if o.Container != "" {
-		o.Container, err = NormalizeMarking(o.Container)
-		if err != nil {
+		if o.Container, err = NormalizeMarking(o.Container); err != nil {
 			return err
 		}
 	}
@@ -280,50 +275,24 @@ func (o *Operation) getPresenceBits() uint64 {
 		selectBit(o.Reverse, hasReverse) | selectBit(o.IsImmediate, hasImmediate) |
 		selectBit(o.HoldScope != HoldDeparture, hasHoldScope) | selectBit(o.ReceiverReports, hasReceiverReports) |
 		selectBit(o.ClearedFields != 0, hasClearedFields) | selectBit(o.EarliestTime != 0, hasEarliestTime) |
-		selectBit(len(o.Proof) > 0, hasProof) | selectBit(o.HistoryCheck != HistoryCheck{}, hasHistoryCheck) |
+		selectBit(len(o.Proof) > 0, hasProof) |
 		selectBit(len(o.Readers) > 0 || o.Visibility != VisibilityInvolved, hasAudience)
 }
 
-// getAllowedBits returns the presence bits of the fields that the operation may have under ruleVersion.
-func (o *Operation) getAllowedBits(ruleVersion int) uint64 {
+// validate checks everything that does not depend on the state.
+func (o *Operation) validate(bits uint64, format byte) error {
+	if !o.Kind.isValid() || (format == payloadFormat1 && o.Kind > KindAnnul) {
+		return fmt.Errorf("custody operation has unknown kind %d", uint8(o.Kind))
+	}
 	spec := &kindSpecs[o.Kind]
 	allowed := spec.required | spec.optional
-	if ruleVersion >= consortium.RuleVersion2 {
+	if format == payloadFormat2 {
 		allowed |= spec.added
 		if allowed&hasEvent != 0 {
 			allowed |= hasAudience
 		}
 	}
-	if ruleVersion >= consortium.RuleVersion3 && o.IsDatedReport() && o.Reference == 0 {
-		allowed |= hasHistoryCheck
-	}
-	if ruleVersion >= consortium.RuleVersion3 && o.IsLateTransfer() {
-		allowed = allowed&^hasImmediate | hasReference | hasProof
-	}
-	return allowed
-}
-
-// IsDatedReport reports whether the operation is a movement, a handoff or a receive with an event time.
-func (o *Operation) IsDatedReport() bool {
-	return (o.Kind == KindHandoff || o.Kind == KindReceive || o.Kind == KindMovement) && !o.Event.Time.IsZero()
-}
-
-// getReportedParties returns the giver and the receiver that a handoff or a receive of sender names. For a movement,
-// the giver is sender.
-func (o *Operation) getReportedParties(sender string) (giver, receiver string) {
-	if o.Kind == KindReceive {
-		return o.Company, sender
-	}
-	return sender, o.Company
-}
-
-// validate checks everything that does not depend on the state.
-func (o *Operation) validate(bits uint64, ruleVersion int) error {
-	if !o.Kind.isValid() || (ruleVersion == consortium.RuleVersion1 && o.Kind > KindAnnul) {
-		return fmt.Errorf("custody operation has unknown kind %d", uint8(o.Kind))
-	}
-	spec := &kindSpecs[o.Kind]
-	switch missing, unused := spec.required&^bits, bits&^o.getAllowedBits(ruleVersion); {
+	switch missing, unused := spec.required&^bits, bits&^allowed; {
 	case missing != 0:
 		return fmt.Errorf("%s requires the field %+q", spec.name, getFieldName(missing))
 	case unused != 0:

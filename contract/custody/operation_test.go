@@ -20,9 +20,7 @@ func TestOperationRoundTrip(t *testing.T) {
 	operation := Operation{Kind: KindHandoff, Container: number, Company: port, ExpectedVersion: 7, Deadline: 8,
 		OfferExpiry: 9, Event: fullEvent}
 	typed := operation
-	typed.Container = "csqu 305438-3"
-	typed.Event.Type = " gtin"
-	typed.Event.Location = "nl rtm"
+	typed.Container, typed.Event.Type, typed.Event.Location = "csqu 305438-3", " gtin", "nl rtm"
 	payload, err := typed.Encode()
 	require.NoError(t, err)
 	decoded, err := DecodeOperation(payload)
@@ -35,9 +33,7 @@ func TestOperationRoundTrip(t *testing.T) {
 
 func TestFieldsOfRuleVersion2RoundTrip(t *testing.T) {
 	event := fullEvent
-	event.Vessel = "9811000"
-	event.Voyage = "042W"
-	event.Facility = strings.Repeat("9", 20)
+	event.Vessel, event.Voyage, event.Facility = "9811000", "042W", strings.Repeat("9", 20)
 	for _, operation := range []Operation{
 		{Kind: KindHandoff, Container: number, Company: port, Event: event},
 		{Kind: KindReceive, Container: "BOX1", ExpectedVersion: 7, Deadline: 8, OfferExpiry: 9, IsImmediate: true},

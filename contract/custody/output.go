@@ -38,27 +38,17 @@ const (
 	ActionReceived
 	// ActionRequested is a receiver's report that awaits the holder.
 	ActionRequested
-	// ActionRetracted is a retraction, or the confirmed reversal of a late transfer.
 	ActionRetracted
 	ActionCarriedOver
-	// ActionTransferredLate is a late transfer that its giver reported or confirmed, and ActionReceivedLate one that
-	// its receiver did. Neither changes the present holder.
-	ActionTransferredLate
-	ActionReceivedLate
 )
 
-// Flags in the action byte of an encoded Output.
-const (
-	outputAmendmentLink = 0x20
-	outputBackdated     = 0x40
-	outputExcessRemark  = 0x80
-)
+// outputExcessRemark is set in the action byte of an encoded Output with IsExcessRemark.
+const outputExcessRemark = 0x80
 
 var actionNames = []string{
 	"registered", "transferred", "offered", "accepted", "declined", "cancelled", "agreed", "revoked", "held",
 	"released", "remarked", "moved", "correction_proposed", "corrected", "reversed", "correction_declined",
 	"annulment_approved", "annulled", "received", "requested", "retracted", "carried_over",
-	"transferred_late", "received_late",
 }
 
 func (a Action) isValid() bool { return a >= 1 && int(a) <= len(actionNames) }
@@ -75,12 +65,6 @@ func (a Action) String() string {
 func (a Action) IsTransfer() bool {
 	return a == ActionTransferred || a == ActionAccepted || a == ActionReversed || a == ActionReceived
 }
-
-// IsLateTransfer reports whether the action inserted a transfer before a recorded one.
-func (a Action) IsLateTransfer() bool { return a == ActionTransferredLate || a == ActionReceivedLate }
-
-// HasTwoParties reports whether the action is a transfer or a late transfer.
-func (a Action) HasTwoParties() bool { return a.IsTransfer() || a.IsLateTransfer() }
 
 // IsHolderChange reports whether the action is a registration, a transfer or an annulment.
 func (a Action) IsHolderChange() bool {
@@ -106,22 +90,16 @@ type Output struct {
 	// SkipIndex is Container.SkipIndex before an operation that replaces it; otherwise it is 0. These links let a
 	// reader fetch the parts of a history in parallel.
 	SkipIndex uint64
-	// AmendmentIndex is the latest amendment before the entry and after the previous holder change, or 0. These links
-	// show that a receipt of the holder changes has every late transfer and correction.
-	AmendmentIndex uint64
 	// Counterparty is the other party, where the payload does not name it.
 	Counterparty string
 	// Reference is the entry that the operation resolved: the offer or request that was accepted, declined or
-	// cancelled, the released hold, or the corrected or retracted entry. For a late transfer, it is the next holder
-	// change.
+	// cancelled, the released hold, or the corrected or retracted entry.
 	Reference uint64
 	// IsExcessRemark marks a remark beyond its sender's RemarkAllowance, which is not in the container's history.
 	IsExcessRemark bool
-	// IsBackdated marks a transfer that is dated before a recorded movement, which may thus belong to a later custody.
-	IsBackdated bool
 }
 
-// appendOutput appends the action byte, any AmendmentIndex, Version, PreviousIndex and Holder,
+// appendOutput appends the action byte, Version, PreviousIndex and Holder,
 // then Counterparty and Reference, then PreviousIndex - PreviousHolderIndex of a
 // holder change, then PreviousIndex - SkipIndex. Each of the last three parts
 // is left out if all from it on is zero.
@@ -130,15 +108,7 @@ func appendOutput(buffer []byte, output *Output) []byte {
 	if output.IsExcessRemark {
 		actionByte |= outputExcessRemark
 	}
-	if output.IsBackdated {
-		actionByte |= outputBackdated
-	}
-	if output.AmendmentIndex == 0 {
-		buffer = append(buffer, actionByte)
-	} else {
-		buffer = codec.AppendUint(append(buffer, actionByte|outputAmendmentLink), output.AmendmentIndex)
-	}
-	buffer = codec.AppendUint(buffer, output.Version)
+	buffer = codec.AppendUint(append(buffer, actionByte), output.Version)
 	buffer = codec.AppendString(codec.AppendUint(buffer, output.PreviousIndex), output.Holder)
 	hasSkipLink := output.SkipIndex != 0
 	hasHolderLink := output.Action.IsHolderChange() &&
@@ -159,13 +129,8 @@ func appendOutput(buffer []byte, output *Output) []byte {
 func DecodeOutput(data []byte) (Output, error) {
 	reader := codec.NewReader(bytes.Clone(data))
 	actionByte := reader.ReadUint8()
-	var amendmentIndex uint64
-	if actionByte&outputAmendmentLink != 0 {
-		amendmentIndex = reader.ReadUint()
-	}
 	output := Output{
-		Action: Action(actionByte % outputAmendmentLink), AmendmentIndex: amendmentIndex,
-		IsExcessRemark: actionByte&outputExcessRemark != 0, IsBackdated: actionByte&outputBackdated != 0,
+		Action: Action(actionByte &^ outputExcessRemark), IsExcessRemark: actionByte&outputExcessRemark != 0,
 		Version: reader.ReadUint(), PreviousIndex: reader.ReadUint(), Holder: readText(reader),
 	}
 	if reader.Len() > 0 {

@@ -109,21 +109,15 @@ func (o *Operation) appendArguments(buffer []byte, bits uint64) []byte {
 	if bits&hasAudience != 0 {
 		buffer = codec.AppendList(append(buffer, byte(o.Visibility)), o.Readers, codec.AppendString)
 	}
-	if bits&hasHistoryCheck != 0 {
-		buffer = codec.AppendUint(buffer, o.HistoryCheck.encode())
-	}
 	return buffer
 }
 
-func (o *Operation) decodeFormat2(payload, numberBuffer []byte, ruleVersion int) error {
+func (o *Operation) decodeFormat2(payload, numberBuffer []byte) error {
 	reader := codec.NewReader(payload[1:])
 	o.Kind = Kind(reader.ReadUint8())
 	bits := reader.ReadUint()
 	eventBits := o.readLeadingFields(reader, bits)
 	o.readArguments(reader, bits, numberBuffer)
-	if bits&hasHistoryCheck != 0 && ruleVersion >= consortium.RuleVersion3 {
-		o.HistoryCheck = decodeHistoryCheck(reader.ReadUint())
-	}
 	if o.Envelope.IsPresent() {
 		o.Envelope.HasOutsideParty = eventBits&namesOutsideParty != 0
 		o.Envelope.publicPart = payload[:len(payload)-reader.Len()]
@@ -134,7 +128,7 @@ func (o *Operation) decodeFormat2(payload, numberBuffer []byte, ruleVersion int)
 	if eventBits != o.getEventBits() {
 		reader.Fail("custody operation has event bits %#x that do not match its fields", eventBits)
 	}
-	return o.finishDecoding(reader, bits, ruleVersion)
+	return o.finishDecoding(reader, bits, payloadFormat2)
 }
 
 // readLeadingFields reads the fields before the container.

@@ -55,8 +55,6 @@ func (Contract) DeclareKeys(payload []byte, declare func(key []byte)) {
 		prefix = offerPrefix
 	case KindHold, KindRelease:
 		prefix = holdsPrefix
-	case KindMovement:
-		prefix = recentMovementsPrefix
 	default:
 		return
 	}

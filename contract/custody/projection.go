@@ -89,7 +89,6 @@ func Project(entries []HistoryEntry, clock Clock) *Projection {
 		if index+1 < len(entries) {
 			record.latestTime = min(record.latestTime, p.Records[index+1].latestTime)
 		}
-		record.latestTime = clock.Config.GetLatestPossibleTime(record.Index, record.latestTime)
 		record.correctedTime = clock.Config.GetCorrectedTime(record.Index, record.latestTime)
 		record.latestTime = min(record.latestTime, max(record.correctedTime, clock.Time))
 	}
@@ -101,9 +100,7 @@ func Project(entries []HistoryEntry, clock Clock) *Projection {
 			record.State = StateExpired
 		}
 	}
-	p.flattenTenures()
 	p.setTenureStarts()
-	p.distributeMovements()
 	return p
 }
 
@@ -129,7 +126,7 @@ func (r *Record) hasExpired(clock Clock) bool {
 	case ActionOffered, ActionRequested:
 		return clock.hasPassed(r.Index, r.Operation.getOfferExpiry(r.Time))
 	case ActionCorrectionProposed:
-		return clock.hasPassed(r.Index, r.Operation.getCorrectionExpiry(r.Time))
+		return clock.hasPassed(r.Index, r.Time+CorrectionLifetime.Milliseconds())
 	default:
 		return false
 	}
@@ -170,9 +167,7 @@ func (p *Projection) apply(record *Record) {
 			proposal.setState(StateDeclined, record)
 		}
 	case ActionRetracted:
-		p.applyRetraction(record, p.getRecord(reference))
-	case ActionTransferredLate, ActionReceivedLate:
-		p.applyLateTransfer(record)
+		p.withdraw(p.getRecord(reference), StateRetracted, record)
 	case ActionReversed:
 		p.getRecord(record.Operation.Reference).setState(StateConfirmed, record)
 		p.withdraw(p.getRecord(reference), StateReversed, record)
@@ -217,39 +212,6 @@ func (p *Projection) applyAcceptance(acceptance, offer *Record) {
 	p.startTenure(acceptance)
 }
 
-// applyLateTransfer inserts transfer, which takes its event from the proposal if it is a confirmation.
-func (p *Projection) applyLateTransfer(transfer *Record) {
-	report := transfer
-	if transfer.Operation.Kind == KindConfirmCorrection {
-		report = p.getRecord(transfer.Operation.Reference)
-		report.setState(StateConfirmed, transfer)
-		transfer.overlay(&report.HistoryEntry)
-	}
-	transfer.IsEffective = true
-	divided := p.findTenureBefore(transfer.Output.Reference)
-	if divided == nil {
-		return
-	}
-	// The contract cannot tell that the next holder change was reversed under rule version 1.
-	position := divided.findLateTenure(report.Operation.Reference)
-	if position < len(divided.lateTenures) || p.getRecord(transfer.Output.Reference).IsEffective {
-		divided.lateTenures = slices.Insert(divided.lateTenures, position, tenure{holderChange: transfer})
-	}
-}
-
-func (p *Projection) applyRetraction(retraction, retracted *Record) {
-	if !retracted.Output.Action.IsLateTransfer() {
-		p.withdraw(retracted, StateRetracted, retraction)
-		return
-	}
-	p.getRecord(retraction.Operation.Reference).setState(StateConfirmed, retraction)
-	p.withdraw(retracted, StateReversed, retraction)
-	if divided := p.findTenureBefore(retracted.Output.Reference); divided != nil {
-		isReversed := func(late tenure) bool { return late.holderChange == retracted }
-		divided.lateTenures = slices.DeleteFunc(divided.lateTenures, isReversed)
-	}
-}
-
 // findSeparateOffer returns the offer or request that transfer accepted, if that is an event of its own.
 func (p *Projection) findSeparateOffer(transfer *Record) *Record {
 	if transfer.Output.Action != ActionAccepted {
@@ -267,7 +229,7 @@ func (p *Projection) applyCorrection(record, corrected *Record) {
 		source = p.getRecord(record.Operation.Reference)
 		giver, receiver := corrected.GetParties()
 		parties := []string{giver, receiver}
-		if !corrected.Output.Action.HasTwoParties() ||
+		if !corrected.Output.Action.IsTransfer() ||
 			!slices.Contains(parties, record.Origin) || !slices.Contains(parties, source.Origin) {
 			record.State = StateVoid
 			source.setState(StateVoid, record)

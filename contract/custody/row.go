@@ -7,7 +7,6 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/platform/multisha"
 )
 
 // The layout of a row of the container table. Numbers are big-endian.
@@ -18,9 +17,8 @@ const (
 	flagsOffset          = TableKeyBytes
 	holderOffset         = flagsOffset + 1
 	previousHolderOffset = holderOffset + 2
-	claimedTimesOffset   = previousHolderOffset + 2
-	versionOffset        = claimedTimesOffset + 1
-	earliestOffset       = versionOffset + versionBytes
+	versionOffset        = previousHolderOffset + 2
+	earliestOffset       = versionOffset + indexBytes
 	latestOffset         = earliestOffset + 4
 	movementOffset       = latestOffset + 4
 	skipOffset           = movementOffset + indexBytes
@@ -30,7 +28,6 @@ const (
 	// TableRowBytes is the length of a row.
 	TableRowBytes = headsOffset + headsBytes
 
-	versionBytes     = 5
 	indexBytes       = 6
 	headsBytes       = 2 * indexBytes
 	excessRemarksTag = 1 << (8*indexBytes - 1)
@@ -75,7 +72,7 @@ func appendRow(buffer []byte, container *Container, ids holderIDs) []byte {
 	buffer = append(appendBigEndian(buffer, container.tableKey, TableKeyBytes), byte(flags))
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(ids.holder))
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(ids.previous))
-	buffer = appendBigEndian(append(buffer, container.claimedTimes.encode()), container.Version, versionBytes)
+	buffer = appendBigEndian(buffer, container.Version, indexBytes)
 	buffer = binary.BigEndian.AppendUint32(buffer, container.earliestSecond)
 	buffer = binary.BigEndian.AppendUint32(buffer, container.latestSecond)
 	buffer = appendBigEndian(buffer, container.movementIndex, indexBytes)
@@ -93,8 +90,7 @@ func decodeRow(row *[TableRowBytes]byte, container *Container) holderIDs {
 	container.isInTable = true
 	container.flags = rowFlags(row[flagsOffset])
 	container.AsMarked = container.flags.has(flagAsMarked)
-	container.claimedTimes = decodeClaimedTimes(row[claimedTimesOffset])
-	container.Version = binary.BigEndian.Uint64(row[versionOffset:]) >> (64 - 8*versionBytes)
+	container.Version = decodeIndex(row[versionOffset:])
 	container.earliestSecond = binary.BigEndian.Uint32(row[earliestOffset:])
 	container.latestSecond = binary.BigEndian.Uint32(row[latestOffset:])
 	container.movementIndex = decodeIndex(row[movementOffset:])
@@ -132,38 +128,23 @@ func (c *Container) GetTableKey() []byte {
 // two list heads, then each row's list heads. A leaf thus shows only entry indexes of the page's other containers.
 func AppendPageLeaf(buffer, rows []byte) []byte {
 	start := len(buffer)
-	digest := sha256.Sum256(appendColumns(buffer, rows, 0, headsOffset)[start:])
-	return appendColumns(append(buffer, digest[:]...), rows, headsOffset, TableRowBytes)
-}
-
-// appendColumns appends the bytes [start, end) of each of rows.
-func appendColumns(buffer, rows []byte, start, end int) []byte {
-	for ; len(rows) > 0; rows = rows[TableRowBytes:] {
-		buffer = append(buffer, rows[start:end]...)
+	for offset := 0; offset < len(rows); offset += TableRowBytes {
+		buffer = append(buffer, rows[offset:offset+headsOffset]...)
+	}
+	digest := sha256.Sum256(buffer[start:])
+	buffer = append(buffer[:start], digest[:]...)
+	for offset := 0; offset < len(rows); offset += TableRowBytes {
+		buffer = append(buffer, rows[offset+headsOffset:offset+TableRowBytes]...)
 	}
 	return buffer
 }
 
-// PageHasher hashes several pages of rows at once, which is faster. The zero value is ready to use.
-type PageHasher struct{ batch multisha.Batch }
-
-// AppendPageHashes appends the RFC 6962 hash of the leaf that AppendPageLeaf gives for each of pages.
-func (h *PageHasher) AppendPageHashes(hashes []tlog.Hash, pages [][]byte) []tlog.Hash {
-	const leafPrefix = 0
-	for _, rows := range pages {
-		appendColumns(h.batch.Add(len(rows) / TableRowBytes * headsOffset)[:0], rows, 0, headsOffset)
-	}
-	start := len(hashes)
-	hashes = multisha.AppendDigests(hashes, &h.batch)
-	for index, rows := range pages {
-		message := h.batch.Add(1 + sha256.Size + len(rows)/TableRowBytes*headsBytes)[:0]
-		appendColumns(append(append(message, leafPrefix), hashes[start+index][:]...), rows, headsOffset, TableRowBytes)
-	}
-	return multisha.AppendDigests(hashes[:start], &h.batch)
+// HashPage returns the RFC 6962 hash of the leaf that AppendPageLeaf gives for rows.
+func HashPage(rows []byte) tlog.Hash {
+	// The first byte is the leaf prefix 0. Unlike tlog.RecordHash, this keeps a page of 64 rows on the stack.
+	var buffer [64 * TableRowBytes]byte
+	return sha256.Sum256(AppendPageLeaf(buffer[:1], rows))
 }
-
-// HashPage is PageHasher.AppendPageHashes for one page.
-func HashPage(rows []byte) tlog.Hash { return tlog.RecordHash(AppendPageLeaf(nil, rows)) }
 
 // DecodePageLeaf returns, for each row of a leaf, a Container with only LastIndex, HolderIndex and HasExcessRemarks.
 func DecodePageLeaf(leaf []byte) []Container {

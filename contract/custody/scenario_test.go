@@ -30,13 +30,11 @@ type scenario struct {
 	t *testing.T
 }
 
-func newScenario(t *testing.T) scenario {
-	return newScenarioWithVersion(t, consortium.LatestRuleVersion)
-}
+func newScenario(t *testing.T) scenario { return newScenarioWithVersion(t, consortium.RuleVersion2) }
 
 // forEachRuleVersion runs test on a new scenario of each rule version.
 func forEachRuleVersion(t *testing.T, test func(*testing.T, scenario)) {
-	for version := consortium.RuleVersion1; version <= consortium.LatestRuleVersion; version++ {
+	for version := consortium.RuleVersion1; version <= consortium.RuleVersion2; version++ {
 		t.Run(fmt.Sprint("version", version), func(t *testing.T) { test(t, newScenarioWithVersion(t, version)) })
 	}
 }

@@ -20,9 +20,7 @@ var companies = []string{carrier, port, customs, insurer}
 // decodeStep returns an operation with those of the step's fields that its kind takes.
 func (s scenario) decodeStep(step []byte, indexes []uint64) Operation {
 	operation := Operation{Kind: KindRegister + Kind(step[0])%KindCarryOver, Container: number}
-	spec := kindSpecs[operation.Kind]
-	fields := step[2]
-	choice := int(step[3])
+	spec, fields, choice := kindSpecs[operation.Kind], step[2], int(step[3])
 	isSelected := func(bit uint64, mask byte) bool {
 		return spec.required&bit != 0 || (spec.optional|spec.added)&bit != 0 && fields&mask != 0
 	}

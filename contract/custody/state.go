@@ -19,7 +19,7 @@ const (
 	// annulmentPrefix + number: an annulment.
 	annulmentPrefix = "n"
 
-	// Rule version 2 added the next keys.
+	// The remaining keys belong to rule version 2.
 
 	// TablePrefix + the first TableKeyBytes of a row: that row of the container table, which nodes keep in memory.
 	TablePrefix = "t"
@@ -47,17 +47,6 @@ const (
 	memberPrefix = "m"
 	// counterPrefix + company: the number of rows that it registered. With no company, the number of all rows.
 	counterPrefix = "k"
-
-	// The remaining keys belong to rule version 3.
-
-	// lateTransfersPrefix + the index of a transfer: the lateTransferList before it.
-	lateTransfersPrefix = "i"
-	// changePrefix + two indexes: present if the second entry corrected, retracted or reversed the first.
-	changePrefix = "u"
-	// recentMovementsPrefix + number: the container's latest movements, as a list of recentMovement.
-	recentMovementsPrefix = "v"
-	// amendmentPrefix + number: the index of the container's latest amendment.
-	amendmentPrefix = "z"
 )
 
 // Each value outside the container table starts with its format, which is the rule version that introduced it.
@@ -110,7 +99,6 @@ type Container struct {
 	// earliestSecond is the earliest event time of the holder's moves, and latestSecond the time of the latest move
 	// whose time is known, both in Unix seconds.
 	earliestSecond, latestSecond uint32
-	claimedTimes                 claimedTimes
 }
 
 // GetGiver returns the company that handed the container to Holder, or "" after a registration or a reversal.

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -30,18 +31,6 @@ type tenure struct {
 	movements    []*Record
 	// start is the event time at which it began, in Unix milliseconds. It never decreases from one tenure to the next.
 	start int64
-	// lateTenures are those that late transfers insert after this one, until flattenTenures.
-	lateTenures []tenure
-}
-
-func (t *tenure) isLate() bool { return t.holderChange.Output.Action.IsLateTransfer() }
-
-func (t *tenure) getHolder() string {
-	if t.isLate() {
-		_, receiver := t.holderChange.GetParties()
-		return receiver
-	}
-	return t.holderChange.Output.Holder
 }
 
 // GetEffectiveTime returns when the event counts as having happened, in Unix milliseconds.
@@ -62,20 +51,16 @@ func (p *Projection) startTenure(holderChange *Record) {
 	p.tenures = append(p.tenures, tenure{holderChange: holderChange})
 }
 
-// addMovement adds a late movement to the recorded tenure that it names, and any other to the last tenure.
 func (p *Projection) addMovement(movement *Record) {
-	endIndex := movement.Index
+	nextIndex, found := len(p.tenures), true
 	if movement.Operation.IsLateMovement() {
-		endIndex = findDividedCustody(&p.getRecord(movement.Operation.Reference).HistoryEntry).endIndex
+		compareIndex := func(next tenure, index uint64) int { return cmp.Compare(next.holderChange.Index, index) }
+		nextIndex, found = slices.BinarySearchFunc(p.tenures, movement.Operation.Reference, compareIndex)
 	}
-	current := p.findTenureBefore(endIndex)
-	if current == nil {
-		return
+	if found && nextIndex > 0 {
+		current := &p.tenures[nextIndex-1]
+		current.movements = append(current.movements, movement)
 	}
-	if count := len(current.lateTenures); count > 0 && !movement.Operation.IsLateMovement() {
-		current = &current.lateTenures[count-1]
-	}
-	current.movements = append(current.movements, movement)
 }
 
 // reverseTenure removes the last tenure, so that the one before continues as if it had never ended.
@@ -98,36 +83,32 @@ func (p *Projection) getClaimedTime(holderChange *Record) int64 {
 	return holderChange.Event.Time.UnixMilli
 }
 
-// setTenureStarts dates the tenures, whose order is that of the chain whatever times were claimed. A late
-// transfer bounds only other late transfers, because the parties of the others have not agreed to it.
+// setTenureStarts dates the tenures, whose order is that of the chain whatever times were claimed.
 func (p *Projection) setTenureStarts() {
 	isDated := make([]bool, len(p.tenures))
 	// A correction cannot shift a transfer of other companies, so it stops at the next uncorrected time.
-	nextUncorrected := timeBound{math.MaxInt64, math.MaxInt64}
+	nextUncorrected := int64(math.MaxInt64)
 	for index := range slices.Backward(p.tenures) {
 		current := &p.tenures[index]
 		holderChange := current.holderChange
 		claimedTime := p.getClaimedTime(holderChange)
 		if claimedTime == 0 {
 			claimedTime = current.findFirstMovementTime()
-			if index+1 < len(p.tenures) {
-				claimedTime = min(claimedTime, p.tenures[index+1].start)
-			}
 		}
 		isDated[index] = claimedTime != 0
 		current.start = holderChange.limitTime(claimedTime)
 		if len(holderChange.CorrectedBy) > 0 {
-			current.start = min(current.start, nextUncorrected.getFor(current))
+			current.start = min(current.start, nextUncorrected)
 		} else if isDated[index] {
-			nextUncorrected.setFrom(current)
+			nextUncorrected = current.start
 		}
 	}
 	// Within the allowed clock skew, a transfer can claim a time before the previous one.
-	var previousStart timeBound
+	var previousStart int64
 	for index := range p.tenures {
-		if current := &p.tenures[index]; isDated[index] {
-			current.start = max(current.start, previousStart.getFor(current))
-			previousStart.setFrom(current)
+		if isDated[index] {
+			previousStart = max(previousStart, p.tenures[index].start)
+			p.tenures[index].start = previousStart
 		}
 	}
 	// An undated holder change happened by its commit time, and before the next one.
@@ -136,13 +117,12 @@ func (p *Projection) setTenureStarts() {
 	}
 }
 
-// findFirstMovementTime returns the earliest event time of the tenure's movements, or 0. It ignores late movements
-// after the first tenure, because a former holder could otherwise shift a transfer alone.
+// findFirstMovementTime returns the earliest event time of the tenure's movements, or 0. It ignores late movements,
+// with which a former holder could otherwise shift a transfer alone.
 func (t *tenure) findFirstMovementTime() (first int64) {
-	isFirst := t.holderChange.Output.PreviousIndex == 0
 	for _, movement := range t.movements {
 		eventTime := movement.Event.Time.UnixMilli
-		if movement.IsEffective && (isFirst || !movement.Operation.IsLateMovement()) &&
+		if movement.IsEffective && !movement.Operation.IsLateMovement() &&
 			eventTime != 0 && (first == 0 || eventTime < first) {
 			first = eventTime
 		}
@@ -168,7 +148,7 @@ func (p *Projection) FindCustody(unixMilli int64) (custody Custody, found bool) 
 	for _, current := range slices.Backward(p.tenures) {
 		if current.start <= unixMilli {
 			holderChange, move := current.holderChange, current.findLatestMove(unixMilli)
-			return Custody{current.getHolder(), move.OutsideParty, holderChange, move}, true
+			return Custody{holderChange.Output.Holder, move.OutsideParty, holderChange, move}, true
 		}
 	}
 	return Custody{}, false
@@ -183,8 +163,8 @@ func (p *Projection) getEarliestTime(tenureCount int) (earliestTime int64) {
 			previousTime = 0
 			continue
 		}
-		isReturn := index >= 2 && holderChange.Output.Action.HasTwoParties() &&
-			p.tenures[index-2].getHolder() == p.tenures[index].getHolder()
+		isReturn := index >= 2 && holderChange.Output.Action.IsTransfer() &&
+			p.tenures[index-2].holderChange.Output.Holder == holderChange.Output.Holder
 		claimedTime := p.getClaimedTime(holderChange)
 		earliestTime = computeEarliestTime(claimedTime, holderChange.limitTime(claimedTime), previousTime, isReturn)
 		if claimedTime != 0 {

@@ -202,22 +202,14 @@ func (e *execution) changeHolder(receiver string, event publicEvent) {
 		e.storeMemberName(receiver)
 	}
 	e.ids = holderIDs{holder: e.Config.GetMemberID(receiver), previous: e.ids.holder}
-	e.moveTime = event.time
 	previousTime := convertToMilli(container.latestSecond)
 	container.earliestSecond = convertToSecond(computeEarliestTime(event.time, e.Time, previousTime, isReturn))
 	if event.time != 0 {
-		second := convertToSecond(getEffectiveTime(event.time, e.Time))
-		mayHaveMovement := container.movementIndex > container.HolderIndex || container.flags.has(flagAmended)
-		e.output.IsBackdated = second < container.latestSecond && mayHaveMovement && container.Holder != "" &&
-			receiver != "" && e.hasVersion3()
-		if !e.output.IsBackdated {
-			container.latestSecond = second
-		}
+		container.latestSecond = convertToSecond(getEffectiveTime(event.time, e.Time))
 	}
-	needsHistory := event.isUnknown || e.output.IsBackdated
 	container.flags.set(flagOutside, event.hasOutsideParty)
-	container.flags.set(flagWasOutside, event.hasOutsideParty || needsHistory)
-	container.flags.set(flagAmended, needsHistory)
+	container.flags.set(flagWasOutside, event.hasOutsideParty || event.isUnknown)
+	container.flags.set(flagAmended, event.isUnknown)
 	container.OutsideParty = e.operation.Event.OutsideParty
 	container.PreviousHolder = container.Holder
 	container.Holder = receiver

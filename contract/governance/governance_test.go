@@ -98,9 +98,7 @@ func TestApprovalsFromDifferentEpochsDoNotAddUp(t *testing.T) {
 }
 
 func TestOperationsAfterTheEnactingApprovalOfTheirSlotAreRejected(t *testing.T) {
-	chain := contracttest.New(t, Contract{})
-	enacted := newQuotaProposal(0, 100)
-	other := newQuotaProposal(0, 200)
+	chain, enacted, other := contracttest.New(t, Contract{}), newQuotaProposal(0, 100), newQuotaProposal(0, 200)
 	var enactedID, otherID ProposalID
 	for _, origin := range []string{"company0", "company1"} {
 		enactedID, otherID = execute(t, chain, origin, "", enacted).ID, execute(t, chain, origin, "", other).ID

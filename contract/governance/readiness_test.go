@@ -128,11 +128,11 @@ func TestNameOfARemovedCompanyNeedsItsID(t *testing.T) {
 	approveChange(t, chain, Change{Remove: []string{"company3"}, FaultCount: new(0)})
 	require.True(t, declareReady(t, chain, "company0", "company1", "company2"))
 	returning, _ := consortiumtest.NewMember("company3")
-	successor, _ := consortiumtest.NewMember("other")
-	successor.ID = 4
+	heir, _ := consortiumtest.NewMember("other")
+	heir.ID = 4
 	for _, change := range []Change{
 		{Add: []consortium.Member{returning}}, {AddNonVoting: []consortium.Member{returning}},
-		{Add: []consortium.Member{successor}},
+		{Add: []consortium.Member{heir}},
 	} {
 		execute(t, chain, "company0", CodeInvalidChange, Operation{Kind: KindPropose, Epoch: 1, Change: change})
 	}
@@ -152,20 +152,6 @@ func TestSharedTimeCanOnlyBeSetBack(t *testing.T) {
 	require.Equal(t, correctTime, chain.Time)
 	require.True(t, chain.Config.HasExpired(1, wrongTime, correctTime))
 	execute(t, chain, "company0", "", newQuotaProposal(1, 5))
-}
-
-func TestTimeCorrectionTakesTheTimeOfItsBlockAndCoversItsWholeSlot(t *testing.T) {
-	chain := contracttest.New(t, Contract{})
-	proposedTime, enactedTime := chain.Time, chain.Time+time.Hour.Milliseconds()
-	chain.Time += (48 * time.Hour).Milliseconds()
-	chain.ClockLag = chain.Time - enactedTime
-	wrongTime, lastIndex := chain.Time, uint64(0)
-	chain.RunInOneSlot(func() {
-		require.True(t, approveChange(t, chain, Change{SharedTime: proposedTime}).IsEnacted())
-		lastIndex, _ = chain.Execute("company0", Name, nil)
-	})
-	require.Equal(t, enactedTime, chain.Config.GetLatestPossibleTime(lastIndex, wrongTime))
-	require.Equal(t, wrongTime, chain.Config.GetLatestPossibleTime(lastIndex+1, wrongTime))
 }
 
 func newUpgrade(config *consortium.Config) Change {
@@ -191,7 +177,7 @@ func TestUpgradeIsAnOrdinaryProposalUntilItsLastApproval(t *testing.T) {
 	execute(t, chain, "company0", contract.CodeMalformed, Operation{Kind: KindReady})
 
 	require.True(t, approveChange(t, chain, newUpgrade(chain.Config)).IsEnacted())
-	expected := consortiumtest.NewWithVersion(consortium.RuleVersion2, "test", 4, 1).Config
+	expected := consortiumtest.New("test", 4, 1).Config
 	expected.Epoch, expected.FormerMembers = 1, []consortium.FormerMember{{ID: 5, Name: "removed"}}
 	require.Equal(t, expected, chain.Config)
 }
@@ -217,9 +203,8 @@ func TestEveryFieldOfAChangeSurvivesItsEncoding(t *testing.T) {
 	require.Equal(t, change, decoded.Change)
 }
 
-// TestOnlyElapsedTimeRefillsARateLimit in package contract covers rule version 3.
-func TestRateLimitRefillsWhileTheSharedTimeIsConstant(t *testing.T) {
-	chain, invalid := contracttest.NewWithVersion(t, consortium.RuleVersion2, Contract{}), Operation{Kind: KindApprove}
+func TestRateLimitRefillsWhileTheSharedTimeStandsStill(t *testing.T) {
+	chain, invalid := contracttest.New(t, Contract{}), Operation{Kind: KindApprove}
 	chain.RunInOneSlot(func() {
 		for range (Contract{}).GetRateLimit().BurstCount {
 			execute(t, chain, "company0", CodeUnknownProposal, invalid)

@@ -38,22 +38,6 @@ func VisitWrittenKeys(entry *ledger.Entry, visit func(key []byte)) error {
 	return walkWrites(entry, func(next clause) { visit(next.key) })
 }
 
-// VisitWrittenRows calls visit with each state row that Apply wrote for the entry at index, in order. The row of a
-// deletion is nil.
-func VisitWrittenRows(entry *ledger.Entry, index uint64, visit func(key, row []byte)) error {
-	version := GetWrittenVersion(index, entry.Outcome.Output)
-	return walkWrites(entry, func(next clause) {
-		switch next.kind {
-		case clausePut:
-			visit(next.key, codec.AppendUint([]byte{rowVersion}, version))
-		case clauseIncrement:
-			visit(next.key, encodeRowWithValue(version, next.value))
-		default:
-			visit(next.key, nil)
-		}
-	})
-}
-
 // ListChanges returns the versions that the entry at index gave the records whose keys start with prefix, in key
 // order. Their values alias entry.
 func ListChanges(entry *ledger.Entry, index uint64, prefix string) (changes []Record, err error) {

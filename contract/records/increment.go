@@ -101,13 +101,9 @@ func (i *incrementer) applyClause(ctx *contract.Context, next clause, version ui
 	value, sum, outcome := increment.addTo(value)
 	if outcome.IsCommitted() {
 		i.output = codec.AppendBytes(codec.AppendInt(i.output, sum), value)
-		ctx.State.Put(next.key, encodeRowWithValue(version, value))
+		ctx.State.Put(next.key, append(codec.AppendUint([]byte{rowVersionWithValue}, version), value...))
 	}
 	return outcome
-}
-
-func encodeRowWithValue(version uint64, value []byte) []byte {
-	return append(codec.AppendUint([]byte{rowVersionWithValue}, version), value...)
 }
 
 // readValue returns the record's value, or "0" if it does not exist.
@@ -208,9 +204,8 @@ func HasIncrement(payload []byte) bool {
 // AttachBases returns payload with a base for each increment whose record was last written by a put.
 func AttachBases(payload []byte, state contract.Reader, readEntry contract.EntryFunc) ([]byte, error) {
 	operation, _ := DecodeOperation(payload) // Apply reports a malformed payload.
-	isChanged, baseBytes := false, 0
-	// Apply ends at the increment that exceeds MaxIncrementedBytes.
-	for index := 0; index < len(operation.Increments) && baseBytes <= MaxIncrementedBytes; index++ {
+	isChanged := false
+	for index := range operation.Increments {
 		increment := &operation.Increments[index]
 		version, value, err := readRow(state, []byte(increment.Key))
 		if err == nil && version != 0 && len(value) == 0 {
@@ -219,7 +214,6 @@ func AttachBases(payload []byte, state contract.Reader, readEntry contract.Entry
 			// A longer value is rejected in the same way.
 			increment.BaseValue = record.Value[:min(len(record.Value), MaxIncrementedBytes+1)]
 			increment.BaseVersion, isChanged = version, true
-			baseBytes += len(increment.BaseValue)
 		}
 		if err != nil {
 			return nil, err

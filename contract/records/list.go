@@ -97,8 +97,7 @@ func (r *pageReader) addRecord(record Record) error {
 			r.groupEnd = min(r.groupEnd, sampleRecordCount)
 		}
 		// A small last group would decode a block for each record.
-		r.hasNextPage = r.groupEnd <= r.readCount || r.byteCount >= MaxPageBytes*3/4
-		if r.hasNextPage {
+		if r.hasNextPage = r.groupEnd <= r.readCount || r.byteCount >= MaxPageBytes*3/4; r.hasNextPage {
 			return nil
 		}
 	}
@@ -128,8 +127,7 @@ func (r *pageReader) readGroup() (err error) {
 			r.page, r.hasNextPage = r.page[:slices.Min(indexes[offset:])], true
 			break
 		}
-		*record, err = ReadRecord(r.readCachedEntry, record.Key, record.Version)
-		if err != nil {
+		if *record, err = ReadRecord(r.readCachedEntry, record.Key, record.Version); err != nil {
 			return err
 		}
 	}
@@ -143,9 +141,7 @@ func (r *pageReader) readCachedEntry(index uint64) (ledger.Entry, error) {
 		if err != nil {
 			return entry, err
 		}
-		r.entry = entry
-		r.entryIndex = index
-		r.byteCount += len(entry.Transaction.Payload)
+		r.entry, r.entryIndex, r.byteCount = entry, index, r.byteCount+len(entry.Transaction.Payload)
 	}
 	return r.entry, nil
 }

@@ -33,7 +33,7 @@ func (a *blockAdmission) admitBlock(block *heldBlock) bool {
 func (a *blockAdmission) chargeBlock(block *heldBlock) bool {
 	meters, lastNumbers := slices.Clone(a.meters), make([]uint64, len(a.meters))
 	for _, batch := range block.batches {
-		origin := batch.poolIndex
+		origin := batch.reference.Origin
 		isCharged := batch.admittedSlot != 0
 		// A reference is small, so repeating a batch would let a proposer fill every company's log at no cost.
 		if batch.Number <= lastNumbers[origin] ||
@@ -45,7 +45,7 @@ func (a *blockAdmission) chargeBlock(block *heldBlock) bool {
 			continue
 		}
 		if !a.areBytesCovered(&meters[origin], batch, block.requestedAt) ||
-			meters[origin].getCostRefillTime(batch) > a.now+voterCostQuotaBurst {
+			meters[origin].getCostPaidTime(batch) > a.now+voterCostQuotaBurst {
 			return false
 		}
 		meters[origin].charge(a.now, min(batch.arrivedAt, batch.reachedAt[heldByFew]), batch)
@@ -62,10 +62,10 @@ func (a *blockAdmission) areBytesCovered(meter *quotaMeter, batch *pooledBatch, 
 	case batch.hasReached(heldByAll):
 		return true
 	case batch.cost.byteTime <= byteQuotaBurst && batch.reference.BodyBytes <= maxUnacknowledgedBytes:
-		return meter.getByteRefillTime(batch, heldByFew, proposedAt) <= a.now+voterByteQuotaBurst
+		return meter.getBytesPaidTime(batch, heldByFew, proposedAt) <= a.now+voterByteQuotaBurst
 	}
 	return batch.hasReached(heldByMost) &&
-		meter.getByteRefillTime(batch, heldByFew, never) <= a.now+voterByteQuotaBurst
+		meter.getBytesPaidTime(batch, heldByFew, never) <= a.now+voterByteQuotaBurst
 }
 
 // takeAdmittedSlots returns the slots of the deferred blocks that are admitted now.
@@ -87,9 +87,9 @@ func (a *blockAdmission) handleReplacement(replacementCount uint64) {
 	a.deferred, a.replacementCount = nil, replacementCount
 }
 
-// discardUndecidedCharges limits each debt to that of the decided cursor. A replaced proposer's blocks may have held
-// batches that apply skips, which no later proposer charges.
-func (a *blockAdmission) discardUndecidedCharges(decided []originCursor) {
+// forgiveUndecided limits each debt to that of the decided cursor. A replaced proposer's blocks may have held batches
+// that apply skips, which no later proposer charges.
+func (a *blockAdmission) forgiveUndecided(decided []originCursor) {
 	for origin := range decided {
 		a.meters[origin].limitTo(&decided[origin].quotaMeter)
 	}

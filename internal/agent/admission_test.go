@@ -76,20 +76,20 @@ func TestBatchThatReachesTheProposerEarlyDoesNotReplaceIt(t *testing.T) {
 // Five honest companies get one variant, and count a quorum with the liars' acknowledgements. The proposer does not.
 func TestVariantWithAQuorumAtSomeMembersIsOrdered(t *testing.T) {
 	runWithFaultyOrigin(t, 8, func(n *network, faulty *company) {
-		colluder := n.companies[7]
-		colluder.isFaulty = true
+		accomplice := n.companies[7]
+		accomplice.isFaulty = true
 		n.filter = func(_, to int, message wire.Message) bool { return to < 7 || message.Kind != wire.KindBatch }
 		rare, common := faulty.signBatch(1, 1, 50_000), faulty.signBatch(1, 1, 50_001)
-		reference := wire.NewBatchReference(n.Config, faulty.index, &common, common.ComputeStatement().Digest)
+		reference := wire.NewBatchReference(faulty.index, &common, common.ComputeStatement().Digest)
 		for recipient := range 2 {
 			faulty.injectMessage(recipient, wire.KindBatch, ledger.AppendBatch(nil, rare))
 		}
 		for recipient := 2; recipient < 7; recipient++ {
 			faulty.injectMessage(recipient, wire.KindBatch, ledger.AppendBatch(nil, common))
-			colluder.injectMessage(
+			accomplice.injectMessage(
 				recipient,
 				wire.KindAcknowledgement,
-				wire.EncodeReferences(n.Config, []wire.BatchReference{reference}),
+				wire.EncodeReferences([]wire.BatchReference{reference}),
 			)
 		}
 		n.runFor(2 * time.Second)

@@ -26,8 +26,8 @@ func getFetchTimeout(roundTrip time.Duration, failureCount int) time.Duration {
 type missingBatch struct {
 	reference wire.BatchReference
 	neededAt  time.Duration
-	// requested holds the members that were asked. The last, source, has until retryAt.
-	requested    memberSet
+	// asked holds the members that were asked. The last, source, has until retryAt.
+	asked        memberSet
 	source       *peer
 	retryAt      time.Duration
 	requestCount int
@@ -69,7 +69,7 @@ func (f *batchFetcher) addMissing(reference wire.BatchReference) {
 // restartRequests lets member, which has reconnected, be asked for every batch at once.
 func (f *batchFetcher) restartRequests(member *peer) {
 	for _, batch := range f.missing {
-		batch.requested.remove(member.index)
+		batch.asked.remove(member.index)
 		if batch.source == member {
 			batch.source, batch.retryAt = nil, 0
 			f.scanAt = f.now
@@ -106,7 +106,7 @@ func (f *batchFetcher) requestBatches(isProposer bool) {
 	f.scheduleStep(f.scanAt)
 	for member, references := range requests {
 		for part := range slices.Chunk(references, ledger.MaxBlockBatchCount) {
-			f.peers.send(f.peers.members[member], wire.KindBatchRequest, wire.EncodeReferences(f.peers.config, part))
+			f.peers.send(f.peers.members[member], wire.KindBatchRequest, wire.EncodeReferences(part))
 		}
 	}
 }
@@ -119,35 +119,26 @@ func (f *batchFetcher) assignSource(batch *missingBatch, isProposer bool) bool {
 	}
 	source := f.selectSource(batch)
 	if source == nil {
-		batch.requested = memberSet{}
+		batch.asked = memberSet{}
 		return false
 	}
 	reference, roundTrip := batch.reference, source.roundTrip.peak.value
 	// A link carries at least two byte quotas.
-	byteQuota := getByteQuota(f.peers.config, reference.Origin, reference.Number)
-	transferTime := getAccrualTime(int64(reference.BodyBytes), 2*byteQuota)
+	transferTime := getAccrualTime(int64(reference.BodyBytes), 2*getByteQuota(f.peers.config, reference.Origin))
 	startAt := batch.neededAt + roundTrip/2
 	if f.blocks.awaited[reference] == nil {
 		startAt = f.getPrefetchTime(batch, isProposer) + transferTime/2
-	}
-	congestionDelay := f.peers.getCongestionDelay()
-	origin := f.pool.getOriginPool(reference.Origin, reference.Number)
-	if congestionDelay > 0 && origin.pushedNumber < reference.Number {
-		startAt = max(startAt, min(origin.pushedAt+congestionDelay, startAt+2*congestionDelay))
 	}
 	if f.now < startAt {
 		return false
 	}
 	batch.source = source
-	batch.requested.add(source.index)
-	// The first f sources may be faulty, which says nothing about the links. Together they get half a transfer time, so
-	// that an honest one after them delivers the batch by the time that its origin's byte quota has covered it.
-	faultCount := f.peers.config.FaultCount
-	if batch.requestCount < faultCount {
-		transferTime /= time.Duration(2 * faultCount)
-	}
-	timeout := getFetchTimeout(roundTrip, max(0, batch.requestCount-faultCount))
-	batch.retryAt = f.now + transferTime + congestionDelay + timeout
+	batch.asked.add(source.index)
+	// The first f sources may be faulty, which says nothing about the links.
+	batch.retryAt = f.now + transferTime + getFetchTimeout(
+		roundTrip,
+		max(0, batch.requestCount-f.peers.config.FaultCount),
+	)
 	batch.requestCount++
 	return true
 }
@@ -159,8 +150,7 @@ func (f *batchFetcher) getPrefetchTime(batch *missingBatch, isProposer bool) tim
 	if isProposer {
 		mostAt -= delay // Other members may already be timing the proposer.
 	}
-	deliveredAt := f.pool.getOriginPool(batch.reference.Origin, batch.reference.Number).deliveredAt
-	return min(mostAt, max(batch.neededAt, deliveredAt)) + delay
+	return min(mostAt, max(batch.neededAt, f.pool.origins[batch.reference.Origin].deliveredAt)) + delay
 }
 
 // selectSource returns the holder with the fewest failures and then the shortest round trip, or nil if all were
@@ -175,7 +165,7 @@ func (f *batchFetcher) selectSource(batch *missingBatch) *peer {
 	}
 	var best *peer
 	for _, candidate := range f.peers.others {
-		if !candidate.isConnected || !holders.contains(candidate.index) || batch.requested.contains(candidate.index) {
+		if !candidate.isConnected || !holders.contains(candidate.index) || batch.asked.contains(candidate.index) {
 			continue
 		}
 		if best == nil || best.index == batch.reference.Origin || candidate.index != batch.reference.Origin && cmp.Or(

@@ -34,8 +34,6 @@ const (
 type batchContents struct {
 	ledger.Batch
 	signedDigest ledger.Hash
-	// poolIndex is the result of batchPool.getIndex.
-	poolIndex int
 	// encoded is the body of a wire.KindBatch message. Batch.Body aliases it.
 	encoded   []byte
 	cost      batchCost
@@ -79,16 +77,14 @@ type poolEntry struct {
 	quorumAt      time.Duration
 }
 
-// originPool holds the unapplied batches of one sequence of one company.
+// originPool holds one company's unapplied batches.
 type originPool struct {
 	entries   map[uint64]*poolEntry
 	byteCount int
 	// The company holds or has applied each batch up to heldNumber. No entry is above highestNumber.
 	appliedNumber, heldNumber, highestNumber uint64
-	// deliveredAt is when heldNumber last grew, and pushedAt when the origin itself last sent a new batch.
-	deliveredAt, pushedAt time.Duration
-	// pushedNumber is the number of that batch. The origin has sent or skipped all lower ones.
-	pushedNumber uint64
+	// deliveredAt is when heldNumber last grew.
+	deliveredAt time.Duration
 }
 
 // batchPool holds the batches that wait to be applied, and which members have acknowledged them. The company
@@ -97,57 +93,37 @@ type batchPool struct {
 	*clock
 	self       int
 	thresholds [availabilityCount]int
-	// origins holds each member's ordinary sequence at its member index, and then the later sequences up to
-	// lastSequence. Cursors, quota meters, allowances and timers have the same indexes.
-	origins      []originPool
-	memberCount  int
-	lastSequence ledger.Sequence
+	origins    []originPool
 	// unannounced holds the company's acknowledgements that are not yet sent, and unconfirmed the batches that
 	// have just reached heldByAll.
 	unannounced, unconfirmed []wire.BatchReference
 }
 
-func newBatchPool(clock *clock, config *consortium.Config, self int, appliedNumbers ledger.BatchNumbers) *batchPool {
+func newBatchPool(clock *clock, config *consortium.Config, self int, appliedNumbers map[string]uint64) *batchPool {
 	quorum, faultCount := config.GetQuorum(), config.FaultCount
 	p := &batchPool{
-		clock: clock, self: self, memberCount: len(config.Members), lastSequence: ledger.GetLastSequence(config),
+		clock: clock, self: self,
 		thresholds: [...]int{
 			min(quorum-2*faultCount, faultCount+1), faultCount + 1, quorum - faultCount, quorum, len(config.Members),
 		},
 	}
-	for sequence := range p.lastSequence + 1 {
-		for _, member := range config.Members {
-			number := appliedNumbers.GetLast(member.Name, sequence)
-			p.origins = append(p.origins, originPool{
-				entries: map[uint64]*poolEntry{}, appliedNumber: number, heldNumber: number, highestNumber: number,
-			})
-		}
+	for _, member := range config.Members {
+		number := appliedNumbers[member.Name]
+		p.origins = append(p.origins, originPool{
+			entries: map[uint64]*poolEntry{}, appliedNumber: number, heldNumber: number, highestNumber: number,
+		})
 	}
 	return p
 }
 
-// getIndex returns the index in origins of a batch number of the member at origin.
-func (p *batchPool) getIndex(origin int, number uint64) int {
-	return origin + p.memberCount*int(min(ledger.GetSequence(number), p.lastSequence))
-}
-
-func (p *batchPool) getOriginPool(origin int, number uint64) *originPool {
-	return &p.origins[p.getIndex(origin, number)]
-}
-
 func (p *batchPool) isInWindow(origin int, number uint64) bool {
-	appliedNumber := p.getOriginPool(origin, number).appliedNumber
+	appliedNumber := p.origins[origin].appliedNumber
 	return number > appliedNumber && number <= appliedNumber+poolBatchCount
 }
 
 // findEntry returns nil if nothing is known about the batch number.
 func (p *batchPool) findEntry(origin int, number uint64) *poolEntry {
-	return p.getOriginPool(origin, number).entries[number]
-}
-
-// findNextEntry returns the entry after cursor, which belongs to origins[index], or nil.
-func (p *batchPool) findNextEntry(index int, cursor *originCursor) *poolEntry {
-	return p.origins[index].entries[cursor.number+1]
+	return p.origins[origin].entries[number]
 }
 
 // findFirstHeld returns nil unless the company holds a variant of the batch number.
@@ -165,8 +141,6 @@ func (p *batchPool) findBatch(reference wire.BatchReference) *pooledBatch {
 	}
 	return nil
 }
-
-func (e *poolEntry) isHeld() bool { return e != nil && e.first != nil }
 
 func (e *poolEntry) findVariant(reference wire.BatchReference) *pooledBatch {
 	for _, variant := range e.variants {
@@ -205,11 +179,11 @@ func (p *batchPool) isNeeded(reference wire.BatchReference) bool {
 
 // addBatch returns the batch with contents, which it pools if it is a first or needed variant within the limits.
 func (p *batchPool) addBatch(reference wire.BatchReference, contents *batchContents) *pooledBatch {
-	origin := p.getOriginPool(reference.Origin, reference.Number)
+	origin := &p.origins[reference.Origin]
 	isFirst := p.isInWindow(reference.Origin, reference.Number) &&
 		p.findFirstHeld(reference.Origin, reference.Number) == nil
 	// A needed batch is within the limit of an honest member's pool, which bounds their total.
-	if !p.isNeeded(reference) && (!isFirst || !origin.evictForBatch(reference)) {
+	if !p.isNeeded(reference) && (!isFirst || !origin.makeRoom(reference)) {
 		batch := newPooledBatch(reference)
 		batch.batchContents = contents
 		return batch
@@ -221,15 +195,15 @@ func (p *batchPool) addBatch(reference wire.BatchReference, contents *batchConte
 	origin.highestNumber = max(origin.highestNumber, reference.Number)
 	if isFirst {
 		entry.first = batch
-		p.acknowledgeHeldBatches(origin)
+		p.acknowledgeHeldBatches(reference.Origin)
 	} else if reference.Number <= origin.heldNumber {
 		p.acknowledgeEntry(entry)
 	}
 	return batch
 }
 
-// evictForBatch evicts higher batch numbers, which are not acknowledged yet, and reports whether the batch then fits.
-func (o *originPool) evictForBatch(reference wire.BatchReference) bool {
+// makeRoom evicts higher batch numbers, which are not acknowledged yet, and reports whether the batch then fits.
+func (o *originPool) makeRoom(reference wire.BatchReference) bool {
 	for ; o.byteCount+reference.BodyBytes > poolBytes && o.highestNumber > reference.Number; o.highestNumber-- {
 		o.removeEntry(o.highestNumber)
 	}
@@ -249,8 +223,9 @@ func (o *originPool) removeEntry(number uint64) {
 	delete(o.entries, number)
 }
 
-func (p *batchPool) acknowledgeHeldBatches(origin *originPool) {
-	for origin.entries[origin.heldNumber+1].isHeld() {
+func (p *batchPool) acknowledgeHeldBatches(index int) {
+	origin := &p.origins[index]
+	for p.findFirstHeld(index, origin.heldNumber+1) != nil {
 		origin.heldNumber++
 		origin.deliveredAt = p.now
 		p.acknowledgeEntry(origin.entries[origin.heldNumber])
@@ -272,7 +247,7 @@ func (p *batchPool) addAcknowledgement(member int, reference wire.BatchReference
 	if !p.isInWindow(reference.Origin, reference.Number) {
 		return false
 	}
-	entry := p.getOriginPool(reference.Origin, reference.Number).ensureEntry(reference.Number)
+	entry := p.origins[reference.Origin].ensureEntry(reference.Number)
 	known := entry.findVariant(reference)
 	// Each member can add only one variant, which bounds the memory that it takes.
 	if entry.acknowledgers.contains(member) && (known == nil || known.holders.contains(member)) {
@@ -333,7 +308,7 @@ func (p *batchPool) listAcknowledged() []wire.BatchReference {
 	var references []wire.BatchReference
 	for index := range p.origins {
 		for number := p.origins[index].appliedNumber + 1; number <= p.origins[index].heldNumber; number++ {
-			for _, variant := range p.origins[index].entries[number].variants {
+			for _, variant := range p.findEntry(index, number).variants {
 				if variant.isHeld() {
 					references = append(references, variant.reference)
 				}
@@ -357,10 +332,10 @@ func (p *batchPool) markUnrelayed(member int) {
 }
 
 // markApplied removes the origin's next batch number.
-func (p *batchPool) markApplied(member int, number uint64) {
-	origin := p.getOriginPool(member, number)
+func (p *batchPool) markApplied(index int, number uint64) {
+	origin := &p.origins[index]
 	origin.removeEntry(number)
 	origin.appliedNumber = number
 	origin.heldNumber = max(origin.heldNumber, number)
-	p.acknowledgeHeldBatches(origin)
+	p.acknowledgeHeldBatches(index)
 }

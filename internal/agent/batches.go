@@ -19,48 +19,29 @@ type batchExchange struct {
 	costModel contract.CostModel
 	evidence  *evidenceTable
 
-	// outbox holds the company's batches that are not yet signed, by sequence.
-	outbox  [ledger.SequenceCount][]ledger.Batch
+	// outbox holds the company's batches that are not yet signed.
+	outbox  []ledger.Batch
 	pool    *batchPool
 	blocks  *blockStore
 	fetcher *batchFetcher
 	sender  *batchSender
 }
 
-func (x *batchExchange) addToOutbox(batches ...ledger.Batch) {
-	for _, batch := range batches {
-		sequence := ledger.GetSequence(batch.Number)
-		x.outbox[sequence] = append(x.outbox[sequence], batch)
-	}
-}
-
-func (x *batchExchange) countPendingBatches() int {
-	return len(x.outbox[ledger.OrdinarySequence]) + len(x.sender.own) +
-		len(x.outbox[ledger.ControlSequence]) + len(x.sender.ownControl)
-}
-
+// signBatches moves batches from the outbox to the pool while the send window has room.
 func (x *batchExchange) signBatches() {
-	for sequence, unsigned := range x.outbox {
-		x.outbox[sequence] = x.signSequence(unsigned)
-	}
-}
-
-// signSequence moves batches from unsigned to the pool while the send window has free space, and returns the rest.
-func (x *batchExchange) signSequence(unsigned []ledger.Batch) []ledger.Batch {
 	self := x.peers.self
-	for self >= 0 && len(unsigned) > 0 {
-		if batch := unsigned[0]; batch.Number > x.pool.getOriginPool(self, batch.Number).appliedNumber {
-			if x.signer == nil || x.sender.isWindowFull(ledger.GetSequence(batch.Number)) {
-				break
+	for self >= 0 && len(x.outbox) > 0 {
+		if batch := x.outbox[0]; batch.Number > x.pool.origins[self].appliedNumber {
+			if x.signer == nil || x.sender.isWindowFull() {
+				return
 			}
 			statement := batch.ComputeStatement()
 			batch.Signature = x.signer.Sign(statement)
 			x.sender.addOwnBatch(x.holdBatch(self, batch, statement.Digest, nil))
 		}
-		unsigned[0] = ledger.Batch{}
-		unsigned = unsigned[1:]
+		x.outbox[0] = ledger.Batch{}
+		x.outbox = x.outbox[1:]
 	}
-	return unsigned
 }
 
 // holdBatch keeps a batch with a valid signature. encoded is its encoding, or nil.
@@ -70,7 +51,7 @@ func (x *batchExchange) holdBatch(
 	signedDigest ledger.Hash,
 	encoded []byte,
 ) *pooledBatch {
-	reference := wire.NewBatchReference(x.peers.config, origin, &batch, signedDigest)
+	reference := wire.NewBatchReference(origin, &batch, signedDigest)
 	if pooled := x.pool.findBatch(reference); pooled.isHeld() {
 		return pooled
 	}
@@ -80,7 +61,7 @@ func (x *batchExchange) holdBatch(
 	batch.Body = encoded[len(encoded)-len(batch.Body):]
 	held := x.pool.addBatch(reference, &batchContents{
 		Batch: batch, signedDigest: signedDigest, encoded: encoded, arrivedAt: x.peers.now,
-		cost: computeBatchCost(x.peers.config, x.costModel, origin, &batch), poolIndex: x.pool.getIndex(origin, batch.Number),
+		cost: computeBatchCost(x.peers.config, x.costModel, origin, &batch),
 	})
 	x.blocks.supplyBatch(held)
 	return held
@@ -111,16 +92,13 @@ func (x *batchExchange) receiveBatch(sender *peer, body []byte) error {
 	if origin < 0 {
 		return fmt.Errorf("batch has origin %.40q, which is not a member", batch.Origin)
 	}
-	if isControlBatch(x.peers.config, batch.Number) && !contract.IsControlList(batch.Body) {
-		return fmt.Errorf("control batch %d of %s is not one control transaction", batch.Number, batch.Origin)
-	}
 	statement := batch.ComputeStatement()
-	reference := wire.NewBatchReference(x.peers.config, origin, &batch, statement.Digest)
+	reference := wire.NewBatchReference(origin, &batch, statement.Digest)
 	first := x.pool.findFirstHeld(origin, batch.Number)
 	isEvidence := first != nil && first.signedDigest != statement.Digest &&
 		origin != x.peers.self && !x.evidence.submitted.contains(origin)
 	isFirst := first == nil && origin == sender.index && x.pool.isInWindow(origin, batch.Number) &&
-		x.pool.getOriginPool(origin, batch.Number).evictForBatch(reference)
+		x.pool.origins[origin].makeRoom(reference)
 	if !isFirst && !isEvidence && !x.fetcher.isNeeded(reference) {
 		return nil
 	}
@@ -135,8 +113,6 @@ func (x *batchExchange) receiveBatch(sender *peer, body []byte) error {
 	}
 	if origin == sender.index {
 		x.pool.addAcknowledgement(origin, reference)
-		pushed := x.pool.getOriginPool(origin, batch.Number)
-		pushed.pushedAt, pushed.pushedNumber = x.peers.now, batch.Number
 	} else {
 		x.fetcher.failureCounts[sender.index] /= 2
 	}
@@ -145,7 +121,7 @@ func (x *batchExchange) receiveBatch(sender *peer, body []byte) error {
 }
 
 func (x *batchExchange) receiveAcknowledgements(sender *peer, body []byte) error {
-	references, err := wire.DecodeReferences(x.peers.config, body)
+	references, err := wire.DecodeReferences(body, len(x.peers.members))
 	if err != nil {
 		return err
 	}
@@ -153,7 +129,7 @@ func (x *batchExchange) receiveAcknowledgements(sender *peer, body []byte) error
 		if x.pool.addAcknowledgement(sender.index, reference) {
 			x.fetcher.addMissing(reference)
 		}
-		if reference.Origin == x.peers.self && !isControlBatch(x.peers.config, reference.Number) {
+		if reference.Origin == x.peers.self {
 			sender.report.HeldBatchNumber = max(sender.report.HeldBatchNumber, reference.Number)
 		}
 	}
@@ -161,7 +137,7 @@ func (x *batchExchange) receiveAcknowledgements(sender *peer, body []byte) error
 }
 
 func (x *batchExchange) receiveConfirmations(sender *peer, body []byte) error {
-	references, err := wire.DecodeReferences(x.peers.config, body)
+	references, err := wire.DecodeReferences(body, len(x.peers.members))
 	if err != nil {
 		return err
 	}
@@ -177,9 +153,8 @@ func (x *batchExchange) receiveConfirmations(sender *peer, body []byte) error {
 // whose pooled batches fit in the burst of its byte quota, and overwrites references.
 func (x *batchExchange) confirmBatches(references []wire.BatchReference, recipients ...*peer) {
 	references = slices.DeleteFunc(references, func(reference wire.BatchReference) bool {
-		pooledBytes := int64(x.pool.getOriginPool(reference.Origin, reference.Number).byteCount)
-		byteQuota := getByteQuota(x.peers.config, reference.Origin, reference.Number)
-		fitsInBurst := getAccrualTime(pooledBytes, byteQuota) <= byteQuotaBurst
+		pooledBytes := int64(x.pool.origins[reference.Origin].byteCount)
+		fitsInBurst := getAccrualTime(pooledBytes, getByteQuota(x.peers.config, reference.Origin)) <= byteQuotaBurst
 		// The step that brought the last acknowledgement may also have applied the batch.
 		batch := x.pool.findBatch(reference)
 		return batch == nil || fitsInBurst && batch.cost.controlTime == 0 || !batch.hasReached(heldByAll)
@@ -188,7 +163,7 @@ func (x *batchExchange) confirmBatches(references []wire.BatchReference, recipie
 		x.pool.findBatch(reference).confirmers.add(x.peers.self)
 	}
 	for part := range slices.Chunk(references, ledger.MaxBlockBatchCount) {
-		body := wire.EncodeReferences(x.peers.config, part)
+		body := wire.EncodeReferences(part)
 		for _, recipient := range recipients {
 			x.peers.send(recipient, wire.KindConfirmation, body)
 		}
@@ -207,14 +182,14 @@ func (x *batchExchange) markApplied(headers []ledger.BatchHeader) {
 
 // transferBatches sends the acknowledgements, requests and batches that are due. The company's own batches up to
 // settledNumber are certified.
-func (x *batchExchange) transferBatches(isProposer bool, settledNumber, nextSlot uint64) {
+func (x *batchExchange) transferBatches(isProposer bool, settledNumber uint64) {
 	for _, recipient := range x.peers.others {
 		x.peers.sendAcknowledgements(recipient, x.pool.unannounced)
 	}
 	x.pool.unannounced = x.pool.unannounced[:0]
 	x.confirmBatches(x.pool.unconfirmed, x.peers.others...)
 	x.pool.unconfirmed = x.pool.unconfirmed[:0]
-	x.blocks.requestOutlines(nextSlot)
+	x.blocks.requestOutlines()
 	x.fetcher.requestBatches(isProposer)
 	x.sender.sendBatches(settledNumber)
 }

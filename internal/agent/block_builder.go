@@ -30,7 +30,7 @@ type originAllowance struct {
 	lateBudget rateBudget
 }
 
-func (a *originAllowance) hasCapacity(now time.Duration, batch *pooledBatch) bool {
+func (a *originAllowance) hasRoom(now time.Duration, batch *pooledBatch) bool {
 	return !a.isLate && a.lateBudget.isAvailable(now, lateQuorumBurst) &&
 		a.byteCount+batch.reference.BodyBytes <= maxUnacknowledgedBytes &&
 		a.byteTime+batch.cost.byteTime <= byteQuotaBurst
@@ -62,7 +62,7 @@ type blockBuilder struct {
 
 func (b *blockBuilder) hasWaitingBatch() bool {
 	for origin, cursors := 0, b.sequence.getCursors(); origin < len(cursors); origin++ {
-		if b.pool.findNextEntry(origin, &cursors[origin]).isHeld() {
+		if b.pool.findFirstHeld(origin, cursors[origin].number+1) != nil {
 			return true
 		}
 	}
@@ -78,8 +78,7 @@ func (b *blockBuilder) releaseAllowances() {
 	for origin := range b.allowances {
 		allowance := &b.allowances[origin]
 		for len(allowance.batches) > 0 {
-			oldest := allowance.batches[0].reference
-			if entry := b.pool.findEntry(oldest.Origin, oldest.Number); entry != nil && entry.quorumAt == never {
+			if entry := b.pool.findEntry(origin, allowance.batches[0].Number); entry != nil && entry.quorumAt == never {
 				break
 			}
 			allowance.removeOldest()
@@ -144,22 +143,21 @@ func (b *blockBuilder) selectBatches(openWeightLimit int64) (batches []*pooledBa
 // members may acknowledge to it alone. With n - f confirmations, n - 2f honest voters admit the batch, and their
 // votes overrule the others.
 func (b *blockBuilder) findReadyBatch(origin int, cursor *originCursor) (_ *pooledBatch, isEarly bool) {
-	entry := b.pool.findNextEntry(origin, cursor)
+	entry := b.pool.findEntry(origin, cursor.number+1)
 	if entry == nil {
 		return nil, false
 	}
 	for _, batch := range entry.variants {
-		if !batch.isHeld() || !b.pollDeadline(cursor.getCostRefillTime(batch)-costQuotaBurst) {
+		if !batch.isHeld() || !b.pollDeadline(cursor.getCostPaidTime(batch)-costQuotaBurst) {
 			continue
 		}
 		if batch.confirmers.countMembers() >= b.peers.config.GetQuorum() ||
 			batch.hasReached(heldByQuorum) &&
-				b.pollDeadline(cursor.getByteRefillTime(batch, heldByMost, never)-byteQuotaBurst) {
+				b.pollDeadline(cursor.getBytesPaidTime(batch, heldByMost, never)-byteQuotaBurst) {
 			return batch, false
 		}
-		if b.allowances[origin].hasCapacity(b.now, batch) && !b.isQuorumOverdue(batch) &&
-			!b.peers.isCongested() && !b.peers.areManyCongested() &&
-			b.pollDeadline(cursor.getByteRefillTime(batch, heldByMost, b.now)-byteQuotaBurst) {
+		if b.allowances[origin].hasRoom(b.now, batch) && !b.isQuorumOverdue(batch) &&
+			b.pollDeadline(cursor.getBytesPaidTime(batch, heldByMost, b.now)-byteQuotaBurst) {
 			return batch, true
 		}
 	}

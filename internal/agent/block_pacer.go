@@ -22,8 +22,6 @@ const (
 	targetExecutionDelay = 40 * time.Millisecond
 	// maxOpenWeight limits one origin's batches in uncertified slots.
 	maxOpenWeight = 4 * guaranteedWeight
-	// minOpenWeight executes in a few milliseconds, so a lower limit cannot be what makes a certificate earlier.
-	minOpenWeight = guaranteedWeight / 4
 )
 
 // timedSlot is a slot that the company has proposed.
@@ -78,7 +76,6 @@ func (p *blockPacer) adjustWeightLimit(settled timedSlot) {
 		// One late certificate, as after a lost packet, has little effect.
 		p.openWeightLimit = max(min(p.openWeightLimit, limit), p.openWeightLimit*7/8)
 	}
-	p.openWeightLimit = max(p.openWeightLimit, minOpenWeight)
 }
 
 // discardProposals forgets the slots of a view that has ended.

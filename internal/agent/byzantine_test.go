@@ -139,7 +139,7 @@ func TestCatchUpSurvivesLyingSources(t *testing.T) {
 	})
 }
 
-func TestCatchUpContinuesAfterItsLeaderAndItsSourceCrash(t *testing.T) {
+func TestCatchUpContinuesAfterItsLeaderAndItsSourceDie(t *testing.T) {
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		lagging := cutOffDuringLoad(n, 20)
 		lagging.setCutOff(false)
@@ -177,7 +177,7 @@ func TestCompanyThatVotesWhileFarBehindHoldsFewBlocks(t *testing.T) {
 	})
 }
 
-func TestFloodDelaysNoMember(t *testing.T) {
+func TestFloodDelaysNobody(t *testing.T) {
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		n.setByzantine(fault.Byzantine{Modes: []string{"flood"}}, 3, 4)
 		n.runLoad(time.Second, 100*time.Millisecond, 1, 8)

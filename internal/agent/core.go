@@ -65,9 +65,6 @@ type Options struct {
 	CostModel contract.CostModel
 	// GetLinkStatus describes the link to a company. If it is nil, every link counts as idle.
 	GetLinkStatus func(company string) link.Status
-	// GetReplayLimit returns the Status.MissingEntryCount from which no entries are fetched, because the node is
-	// getting a snapshot instead. If it is nil, there is no limit.
-	GetReplayLimit func() uint64
 	// Nonce is random for each Core, and never leaves the company.
 	Nonce uint64
 	// GetWallTime returns the clock that dates and checks blocks. Timers never use it.
@@ -182,11 +179,9 @@ func (c *Core) HandleEvent(now time.Duration, event agentlog.Event) {
 	case agentlog.RecordApplied:
 		c.handleRecordApplied(event)
 	case agentlog.BatchCreated:
-		c.epoch.batches.addToOutbox(event.Batch)
+		c.epoch.batches.outbox = append(c.epoch.batches.outbox, event.Batch)
 	case agentlog.SlotApplied:
 		c.epoch.handleSlotApplied(event)
-	case agentlog.SlotsSkipped:
-		c.restart("the company has skipped to a snapshot")
 	case agentlog.EpochStarted:
 		c.startEpoch(event.Snapshot)
 	}
@@ -217,9 +212,6 @@ func (c *Core) startEpoch(snapshot agentlog.Snapshot) {
 	started, err := newEpoch(c, snapshot)
 	if err != nil {
 		c.reportFailure(fmt.Errorf("start epoch %d: %w", snapshot.Config.Epoch, err))
-	}
-	if err == nil && c.epoch != nil {
-		started.evidence.inheritProofs(c.epoch.evidence)
 	}
 	c.epoch = started
 	c.output.Config = snapshot.Config
@@ -266,16 +258,6 @@ func (c *Core) GetSuspension(company string) time.Duration {
 	return 0
 }
 
-func (c *Core) stepEpoch() {
-	missingCount, getLimit := c.epoch.fetcher.countMissingEntries(), c.options.GetReplayLimit
-	c.epoch.fetcher.isPaused = getLimit != nil && missingCount >= getLimit()
-	c.epoch.weaver.isReplaying = missingCount >= minReplayEntryCount
-	c.epoch.step()
-	if c.epoch.weaver.hasNextRecord {
-		c.scheduleStep(c.now + 1)
-	}
-}
-
 // Step runs the timers and returns the effects of all inputs since the last
 // call. After an error the Core is unusable.
 func (c *Core) Step(now time.Duration) (Output, error) {
@@ -283,7 +265,7 @@ func (c *Core) Step(now time.Duration) (Output, error) {
 	if c.epoch == nil {
 		c.output.Record = c.log.takeBarrier(now)
 	} else {
-		c.stepEpoch()
+		c.epoch.step()
 		if !c.epoch.shouldDeferRecord() {
 			c.output.HasVote = c.log.isNextAwaited()
 			c.output.Record = c.log.takeRecord(now, c.epoch.config.Epoch)

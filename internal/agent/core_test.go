@@ -91,10 +91,10 @@ func TestLostRecordRestartsAgent(t *testing.T) {
 	})
 }
 
-// The leader of the proposer, an origin or a voter crashes at each millisecond of a
+// The leader of the proposer, an origin or a voter dies at each millisecond of a
 // slot's life, while its company's vote is needed. The checker records all that
 // it and its successor sign.
-func TestLeaderCrashAtAnyStepRepeatsAndDropsNoVote(t *testing.T) {
+func TestLeaderThatDiesAtAnyStepRepeatsAndDropsNoVote(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		n.companies[3].stopAgent()
 		for _, c := range n.companies[:3] {

@@ -32,7 +32,6 @@ type epoch struct {
 	evidence  *evidenceTable
 	batches   *batchExchange
 	sequence  *blockSequence
-	debts     debtExchange
 	builder   blockBuilder
 	pacer     blockPacer
 	monitor   *proposerMonitor
@@ -83,15 +82,13 @@ func (e *epoch) createParts(snapshot agentlog.Snapshot) {
 	e.evidence = &evidenceTable{peers: e.group, keyring: e.keyring, proofs: make([][]byte, memberCount)}
 	e.batches = &batchExchange{
 		peers: e.group, keyring: e.keyring, signer: e.signer, costModel: e.options.CostModel, evidence: e.evidence,
-		pool: pool, blocks: blocks,
+		outbox: slices.Clone(snapshot.Outbox), pool: pool, blocks: blocks,
 		fetcher: newBatchFetcher(e.group, pool, blocks), sender: newBatchSender(e.group, blocks),
 	}
-	e.batches.addToOutbox(snapshot.Outbox...)
 	e.sequence = newBlockSequence(snapshot.Applied.Slot, pool)
-	e.debts = debtExchange{peers: e.group, sequence: e.sequence}
 	e.builder = blockBuilder{
 		clock: &e.clock, peers: e.group, pool: pool, sequence: e.sequence,
-		allowances: make([]originAllowance, len(pool.origins)),
+		allowances: make([]originAllowance, memberCount),
 	}
 	e.pacer = blockPacer{
 		clock: &e.clock, minInterval: max(minBlockInterval, commitIntervalsPerBlock*e.options.MinCommitInterval),
@@ -99,7 +96,7 @@ func (e *epoch) createParts(snapshot agentlog.Snapshot) {
 	e.monitor = newProposerMonitor(e.group, pool, e.sequence)
 	e.host = &engineHost{
 		keyring: e.keyring, blocks: blocks, monitor: e.monitor, getWallTime: e.options.GetWallTime,
-		admission: blockAdmission{clock: &e.clock, meters: make([]quotaMeter, len(pool.origins))},
+		admission: blockAdmission{clock: &e.clock, meters: make([]quotaMeter, memberCount)},
 	}
 	e.weaver = newWeaver(snapshot)
 	e.certifier = &certifier{
@@ -147,7 +144,7 @@ func (e *epoch) step() {
 	}
 	e.drainEngine()
 	e.batches.signBatches()
-	e.reportFailure(e.fetcher.fetchMissingSlots(e.view.CertifiedSlot, e.isNextBlockKnown()))
+	e.reportFailure(e.fetcher.fetchMissingSlots(e.view.CertifiedSlot))
 	e.weaver.weaveDecisions(&e.log, e.view.CertifiedSlot)
 	e.certifier.commitCertificate(&e.log, e.engine, e.weaver.wovenSlot)
 	e.output.CertifiedSize = e.certifier.takeCertifiedSize(e.weaver.isEnding)
@@ -165,7 +162,7 @@ func (e *epoch) step() {
 	if self := e.group.self; self >= 0 {
 		settledNumber = e.sequence.slots[0].cursors[self].number
 	}
-	e.batches.transferBatches(e.view.Proposer == e.group.self, settledNumber, e.sequence.getLastSlot()+1)
+	e.batches.transferBatches(e.view.Proposer == e.group.self, settledNumber)
 }
 
 // drainEngine performs the engine's effects. It reports whether the engine has
@@ -215,7 +212,7 @@ func (e *epoch) observeStatus(previous global.Status) {
 		e.options.Logger.Info("view changes", "view", e.view.View, "proposer", e.config.Members[e.view.Proposer].Name)
 		e.host.handleReplacement(e.view.ReplacementCount)
 		e.sequence.discardUndecided()
-		e.host.admission.discardUndecidedCharges(e.sequence.getCursors())
+		e.host.admission.forgiveUndecided(e.sequence.getCursors())
 		e.pacer.discardProposals()
 		e.suspicion = ""
 	}
@@ -252,13 +249,6 @@ func (e *epoch) findNextAccepted() (block *heldBlock, isAccepted bool) {
 	return e.batches.blocks.findBlock(id), true
 }
 
-// isNextBlockKnown reports whether the first undecided slot lacks only votes, or batches that others hold.
-func (e *epoch) isNextBlockKnown() bool {
-	slot := e.weaver.decidedSlot + 1
-	return slot+Window > e.certifier.getHighest().Slot &&
-		(e.sequence.getLastSlot() >= slot || e.batches.blocks.isAwaitingAvailableBatches(slot))
-}
-
 // isLagging reports whether the company is too far behind to be the proposer.
 func (e *epoch) isLagging() bool {
 	return e.certifier.getHighest().Slot > e.weaver.decidedSlot+Window/2
@@ -285,7 +275,7 @@ func (e *epoch) receive(sender *peer, messages []wire.Message, frameBytes int) e
 	}
 	sender.lastFrameAt = e.now
 	if !sender.isObserver {
-		e.monitor.levels.markActive(sender.index)
+		e.monitor.levels.markHeard(sender.index)
 	}
 	for _, message := range messages {
 		if e.now < sender.suspendedUntil || !e.shouldHandle(sender, message) {
@@ -327,8 +317,6 @@ func (e *epoch) dispatch(sender *peer, message wire.Message) error {
 		return e.batches.receiveAcknowledgements(sender, message.Body)
 	case wire.KindConfirmation:
 		return e.batches.receiveConfirmations(sender, message.Body)
-	case wire.KindQuotaDebts:
-		return e.debts.receiveDebts(sender, message.Body)
 	case wire.KindBatchRequest:
 		return e.batches.sender.receiveRequest(sender, message.Body)
 	case wire.KindOutline:

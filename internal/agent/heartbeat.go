@@ -18,11 +18,6 @@ const (
 	// by reconnecting.
 	resendCost  = 250 * time.Millisecond
 	resendBurst = 7 * resendCost
-	// Retransmissions after a stall take at most one part in resendShareDivisor of what the link delivers, which counts
-	// as at least minLinkRate bytes a second. An acknowledgement takes about referenceBytes.
-	resendShareDivisor = 16
-	minLinkRate        = 5000
-	referenceBytes     = 24
 	// incarnationCost is what forgetting a peer's acknowledgements takes from its message budget.
 	incarnationCost = 20 * time.Millisecond
 
@@ -44,8 +39,6 @@ type peerReport struct {
 // resendState decides when a peer gets all unsettled messages again.
 type resendState struct {
 	isRequested bool
-	// hasSentDebts is reset with each connection and incarnation.
-	hasSentDebts bool
 	// incarnation is that of the peer's last heartbeat on any connection.
 	incarnation uint64
 	// hasLostBatches reports that batches which the link has delivered, or still holds, need not have arrived.
@@ -58,8 +51,6 @@ type resendState struct {
 	// stalledAt is when the peer last advanced, or lacked nothing.
 	stalledAt time.Duration
 	delay     time.Duration
-	// repeatAt is the earliest time at which a stall causes another retransmission.
-	repeatAt time.Duration
 }
 
 // requestResend has all unsettled messages and batches sent again.
@@ -72,7 +63,7 @@ func (e *epoch) receiveHeartbeat(sender *peer, message wire.Message) error {
 	}
 	report, resend := &sender.report, &sender.resend
 	if heartbeat.Incarnation != resend.incarnation {
-		resend.incarnation, resend.hasSentDebts = heartbeat.Incarnation, false
+		resend.incarnation = heartbeat.Incarnation
 		resend.requestResend()
 		sender.messageBudget.charge(e.now, incarnationCost)
 		if !sender.isObserver {
@@ -104,7 +95,7 @@ func (e *epoch) exchangeHeartbeats() {
 	for _, recipient := range e.group.all {
 		status := e.options.GetLinkStatus(recipient.name)
 		recipient.saturation <<= 1
-		if status.IsSaturated || !recipient.isObserver && e.batches.sender.isWaitingForLink(recipient) {
+		if status.IsSaturated {
 			recipient.saturation |= 1
 		}
 		// A later heartbeat supersedes one that would only wait in the queue.
@@ -135,7 +126,7 @@ func (e *epoch) sendHeartbeat(recipient *peer) {
 	}
 	heartbeat := wire.Heartbeat{
 		Incarnation: e.incarnation, ReplacementCount: e.view.ReplacementCount, IsViewActive: e.view.IsActive,
-		CanPropose: e.signer != nil && !e.isLagging(), SuspectsProposer: e.suspicion != "",
+		IsAbleToPropose: e.signer != nil && !e.isLagging(), SuspectsProposer: e.suspicion != "",
 		AppliedSlot: e.weaver.applied.Slot, CertifiedSlot: e.certifier.getHighest().Slot,
 		CommitLatency: e.log.latency.value, IsCongested: e.group.isCongested(), LacksSigningKey: e.signer == nil,
 	}
@@ -159,18 +150,12 @@ func (e *epoch) detectStall(other *peer) {
 	if !other.isObserver && e.batches.sender.isBatchLost(other, deliveredUntil-2*minResendDelay) {
 		e.batches.sender.resendOwnBatches(other.index)
 	}
-	if !other.isObserver {
-		e.batches.sender.resendLostControlBatches(other.index, deliveredUntil-2*minResendDelay)
-	}
 	isBehind := report.epoch < e.config.Epoch ||
 		!other.isObserver && (report.ReplacementCount < e.view.ReplacementCount ||
 			!report.IsViewActive || report.CertifiedSlot < max(e.view.HighestSlot, e.weaver.applied.Slot))
 	if !isBehind && e.view.IsActive && !e.view.HasComplained && !e.builder.hasWaitingBatch() {
 		resend.stalledAt, resend.delay = e.now, 0
-		return
-	}
-	delay := max(resend.delay, minResendDelay)
-	if deliveredUntil >= resend.stalledAt+delay && e.now >= resend.repeatAt {
+	} else if delay := max(resend.delay, minResendDelay); deliveredUntil >= resend.stalledAt+delay {
 		resend.isRequested = true
 		resend.stalledAt, resend.delay = e.now, min(2*delay, maxResendDelay)
 	}
@@ -181,10 +166,6 @@ func (e *epoch) detectStall(other *peer) {
 func (e *epoch) resendUnsettled() {
 	for _, other := range e.group.all {
 		resend := &other.resend
-		if !resend.hasSentDebts {
-			resend.hasSentDebts = true
-			e.debts.sendDebts(other)
-		}
 		if !other.report.isKnown && len(other.roundTrip.unanswered) == 0 {
 			e.sendHeartbeat(other) // A connection starts with heartbeats, which say what is needed.
 		}
@@ -201,18 +182,8 @@ func (e *epoch) resendUnsettled() {
 			e.requestRead(other, Read{epoch: report.epoch})
 		case report.epoch == e.config.Epoch:
 			e.resendTo(other)
-			resend.repeatAt = e.now + min(resendShareDivisor*e.estimateControlTime(other), maxLatency)
 		}
 	}
-}
-
-// estimateControlTime returns how long the link needs for the control messages that wait for other.
-func (e *epoch) estimateControlTime(other *peer) time.Duration {
-	byteCount := referenceBytes * len(other.acknowledgements)
-	for _, message := range other.queues[link.Control] {
-		byteCount += len(message.Body)
-	}
-	return getAccrualTime(int64(byteCount), max(int64(e.options.GetLinkStatus(other.name).DeliveryRate), minLinkRate))
 }
 
 func (e *epoch) resendTo(other *peer) {
@@ -228,7 +199,6 @@ func (e *epoch) resendTo(other *peer) {
 	e.batches.resendControl(other)
 	if other.resend.hasLostBatches {
 		e.batches.sender.resendOwnBatches(other.index)
-		e.batches.sender.resendLostControlBatches(other.index, never)
 	}
 	if other.resend.hasLostBatches || e.isBulkClassIdle(other) {
 		e.batches.blocks.markUnrelayed(other.index)

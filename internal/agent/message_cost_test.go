@@ -90,18 +90,18 @@ func TestProposerCannotHaveOneBatchStoredManyTimes(t *testing.T) {
 	})
 }
 
-func TestInvalidOutlineSuspendsItsSenderAndDelaysNoMember(t *testing.T) {
+func TestFalseOutlineSuspendsItsSenderAndDelaysNobody(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		n.runFor(time.Second)
 		proposer := n.companies[0]
 		proposer.isFaulty = true
 		n.filter = func(from, to int, message wire.Message) bool {
-			outline, _ := wire.DecodeOutline(n.Config, message.Body)
+			outline, _ := wire.DecodeOutline(message.Body, len(n.companies))
 			if from != 0 || to != 3 || message.Kind != wire.KindOutline || outline.Time == 0 {
 				return from != 0 || message.Kind != wire.KindShare
 			}
 			outline.Time = 0
-			proposer.injectMessage(to, wire.KindOutline, outline.Encode(n.Config))
+			proposer.injectMessage(to, wire.KindOutline, outline.Encode())
 			return false
 		}
 		n.companies[2].submit(1)

@@ -18,7 +18,7 @@ import (
 // maxPause is the longest that a failed proposer may delay a request.
 const maxPause = time.Second
 
-func TestSlowVoterDelaysNoMember(t *testing.T) {
+func TestSlowVoterDelaysNobody(t *testing.T) {
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		n.companies[4].linkDelay, n.companies[5].logDelay = 400*time.Millisecond, 400*time.Millisecond
 		n.runLoad(4*time.Second, 100*time.Millisecond, 1, 2)
@@ -172,21 +172,21 @@ func TestOriginCannotFrameProposer(t *testing.T) {
 	})
 }
 
-func TestOnlyTheOriginOverQuotaIsThrottled(t *testing.T) {
+func TestOriginOverQuotaIsThrottledAlone(t *testing.T) {
 	configure := func(config *consortium.Config) {
 		config.SetRuleVersion(consortium.RuleVersion1)
 		config.Members[2].Quota = 100
 	}
 	runWithConfig(t, 4, configure, func(t *testing.T, n *network) {
-		overQuota := n.companies[2]
+		greedy := n.companies[2]
 		for range 100 {
-			overQuota.submit(10)
+			greedy.submit(10)
 		}
 		n.runLoad(3*time.Second, 100*time.Millisecond, 1)
 		n.companies[1].startAgent() // A new agent has no record of the quota used so far.
 		n.companies[3].startAgent()
 		n.runLoad(3*time.Second, 100*time.Millisecond, 1)
-		require.InDelta(t, 70, len(overQuota.latencies), 3, "6 s at the quota and 1 s of burst")
+		require.InDelta(t, 70, len(greedy.latencies), 3, "6 s at the quota and 1 s of burst")
 		require.Less(t, slices.Max(n.companies[1].latencies), 40*time.Millisecond)
 		n.requireSettled(4 * time.Second)
 		n.requireView(0)

@@ -22,7 +22,6 @@ const (
 	voterByteQuotaBurst = 2 * byteQuotaBurst
 	costQuotaBurst      = time.Second
 	voterCostQuotaBurst = 3 * costQuotaBurst
-	maxAccrualTime      = 365 * 24 * time.Hour
 
 	// batchHeaderBytes is at least the size of an encoded batch without its body.
 	batchHeaderBytes = 160
@@ -54,20 +53,12 @@ func computeBatchCost(config *consortium.Config, model contract.CostModel, origi
 	if result.controlTime == 0 {
 		result.ordinaryTime = max(result.ordinaryTime, minBatchQuotaTime)
 	}
-	result.byteTime = getAccrualTime(byteCount, getByteQuota(config, origin, batch.Number))
+	result.byteTime = getAccrualTime(byteCount, getByteQuota(config, origin))
 	return result
 }
 
-func isControlBatch(config *consortium.Config, number uint64) bool {
-	return min(ledger.GetSequence(number), ledger.GetLastSequence(config)) == ledger.ControlSequence
-}
-
-// getByteQuota returns the bytes per second that the origin may have ordered, in the sequence of the batch number,
-// before all members hold them.
-func getByteQuota(config *consortium.Config, origin int, number uint64) int64 {
-	if isControlBatch(config, number) {
-		return consortium.ControlByteQuota
-	}
+// getByteQuota returns the bytes per second that the origin may have ordered before all members hold them.
+func getByteQuota(config *consortium.Config, origin int) int64 {
 	if config.HasRuleVersion(consortium.RuleVersion2) {
 		return config.GetByteQuota(&config.Members[origin])
 	}
@@ -75,6 +66,7 @@ func getByteQuota(config *consortium.Config, origin int, number uint64) int64 {
 }
 
 func getAccrualTime(amount, ratePerSecond int64) time.Duration {
+	const maxAccrualTime = 365 * 24 * time.Hour
 	return time.Duration(min(float64(amount)/float64(ratePerSecond)*float64(time.Second), float64(maxAccrualTime)))
 }
 
@@ -85,40 +77,36 @@ type quotaMeter struct {
 	bytesAt [heldByAll]time.Duration
 }
 
-// getCostRefillTime returns when the cost quotas that batch uses have covered the earlier batches.
-func (m *quotaMeter) getCostRefillTime(batch *pooledBatch) time.Duration {
-	var refilledAt time.Duration
+// getCostPaidTime returns when the cost quotas that batch uses have covered the earlier batches.
+func (m *quotaMeter) getCostPaidTime(batch *pooledBatch) time.Duration {
+	var paidAt time.Duration
 	if batch.cost.ordinaryTime > 0 {
-		refilledAt = m.ordinaryAt
+		paidAt = m.ordinaryAt
 	}
 	if batch.cost.controlTime > 0 {
-		refilledAt = max(refilledAt, m.controlAt)
+		paidAt = max(paidAt, m.controlAt)
 	}
-	return refilledAt
+	return paidAt
 }
 
-// getByteRefillTime returns when the byte quota has covered batch too. It accrues from the time at which batch
+// getBytesPaidTime returns when the byte quota has covered batch too. It accrues from the time at which batch
 // reached level, or from latestStart if that is earlier.
-func (m *quotaMeter) getByteRefillTime(
-	batch *pooledBatch,
-	level availability,
-	latestStart time.Duration,
-) time.Duration {
+func (m *quotaMeter) getBytesPaidTime(batch *pooledBatch, level availability, latestStart time.Duration) time.Duration {
 	return max(m.bytesAt[level], min(batch.reachedAt[level], latestStart)) + batch.cost.byteTime
 }
 
 // charge adds a batch that is ordered now. Its cost accrues from costStart, so the time for which a proposer made it
 // wait is not charged to its origin.
 func (m *quotaMeter) charge(now, costStart time.Duration, batch *pooledBatch) {
-	chargeCost := func(refilledAt *time.Duration, cost time.Duration) {
+	chargeCost := func(paidAt *time.Duration, cost time.Duration) {
 		if cost > 0 {
-			*refilledAt = min(max(*refilledAt, costStart), now+voterCostQuotaBurst) + cost
+			*paidAt = min(max(*paidAt, costStart), now+voterCostQuotaBurst) + cost
 		}
 	}
 	chargeCost(&m.ordinaryAt, batch.cost.ordinaryTime)
 	chargeCost(&m.controlAt, batch.cost.controlTime)
 	for level := range heldByAll {
-		m.bytesAt[level] = min(m.getByteRefillTime(batch, level, now), now+voterByteQuotaBurst)
+		m.bytesAt[level] = min(m.getBytesPaidTime(batch, level, now), now+voterByteQuotaBurst)
 	}
 }
 

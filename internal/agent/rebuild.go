@@ -21,10 +21,6 @@ type blockRebuilder struct {
 
 // addEntry takes the next entry. It returns a block if that entry completes slot.
 func (r *blockRebuilder) addEntry(data []byte) (*ledger.Block, error) {
-	if start, end := ledger.LocateSharedTransaction(data); start < end && r.block != nil {
-		r.addTransaction(data[start:end])
-		return r.takeCompleteBlock(), nil
-	}
 	entry, err := ledger.DecodeEntry(data)
 	switch {
 	case err != nil:
@@ -34,37 +30,34 @@ func (r *blockRebuilder) addEntry(data []byte) (*ledger.Block, error) {
 	case entry.Kind == ledger.KindSlotHeader && r.block == nil:
 		*r = blockRebuilder{
 			slot:  entry.Slot,
-			block: &ledger.Block{Time: entry.Time - entry.ClockLag, Batches: make([]ledger.Batch, len(entry.Batches))},
+			block: &ledger.Block{Time: entry.Time, Batches: make([]ledger.Batch, len(entry.Batches))},
 		}
 		for index, header := range entry.Batches {
 			r.block.Batches[index].BatchHeader = header
 		}
-		return r.takeCompleteBlock(), nil
+	case entry.Kind == ledger.KindShared && r.block != nil:
+		batch := &r.block.Batches[r.batchIndex]
+		if batch.Body == nil {
+			batch.Body = make(
+				[]byte,
+				0,
+				min(batch.TransactionCount*(len(entry.Transaction.Payload)+16), ledger.MaxBatchBytes),
+			)
+		}
+		batch.Body = ledger.AppendTransaction(batch.Body, entry.Transaction)
+		r.transactionCount++
 	default:
 		return nil, fmt.Errorf("unexpected entry of kind %d in or after slot %d", entry.Kind, r.slot)
 	}
-}
-
-func (r *blockRebuilder) addTransaction(encoded []byte) {
-	batch := &r.block.Batches[r.batchIndex]
-	if batch.Body == nil {
-		batch.Body = make([]byte, 0, min(batch.TransactionCount*len(encoded)*9/8, ledger.MaxBatchBytes))
-	}
-	batch.Body = append(batch.Body, encoded...)
-	r.transactionCount++
-}
-
-// takeCompleteBlock returns nil while the block lacks transactions.
-func (r *blockRebuilder) takeCompleteBlock() *ledger.Block {
 	for r.batchIndex < len(r.block.Batches) && r.transactionCount == r.block.Batches[r.batchIndex].TransactionCount {
 		r.batchIndex, r.transactionCount = r.batchIndex+1, 0
 	}
 	if r.batchIndex < len(r.block.Batches) {
-		return nil
+		return nil, nil
 	}
 	block := r.block
 	r.block = nil
-	return block
+	return block, nil
 }
 
 // rebuildRecovery returns a block if the encoded configuration is the slot of an offline recovery. Apply derives any

@@ -24,13 +24,6 @@ import (
 func startRunner(
 	t *testing.T, interceptor agent.Interceptor, send func(company string, class link.Class, frame []byte),
 ) (*agent.Runner, func()) {
-	return startRunnerWithCheck(t, interceptor, send, nil)
-}
-
-func startRunnerWithCheck(
-	t *testing.T, interceptor agent.Interceptor, send func(company string, class link.Class, frame []byte),
-	getCheckedSlot func() uint64,
-) (*agent.Runner, func()) {
 	genesis := consortiumtest.New("pbft", 4, 1)
 	var runner *agent.Runner
 	runner = agent.NewRunner(agent.RunnerOptions{
@@ -39,7 +32,6 @@ func startRunnerWithCheck(
 			Engines: engines, Interceptor: interceptor,
 		},
 		Send:             send,
-		GetCheckedSlot:   getCheckedSlot,
 		SetBatchInterval: func(time.Duration) {},
 		SetMembers:       func([]consortium.Member) {},
 		Propose: func(data []byte, _ bool) {

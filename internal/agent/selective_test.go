@@ -17,8 +17,8 @@ var selectiveSeedCount = flag.Uint64("selective-seeds", 2, "number of schedules 
 // selectiveSenders makes two companies send each kind of message to random members only, and suspect every proposer.
 type selectiveSenders struct {
 	*network
-	random          *rand.Rand
-	faultyCompanies []*company
+	random *rand.Rand
+	liars  []*company
 	// recipients holds a bit for each member, by kind of message.
 	recipients map[wire.Kind]uint
 }
@@ -56,7 +56,7 @@ func TestSelectiveSendersNeitherStallNorFrameTheProposer(t *testing.T) {
 					recipients: map[wire.Kind]uint{},
 				}
 				for _, offset := range s.random.Perm(6)[:2] {
-					s.faultyCompanies = append(s.faultyCompanies, n.companies[2+offset])
+					s.liars = append(s.liars, n.companies[2+offset])
 					n.companies[2+offset].isFaulty = true
 				}
 				n.filter = s.shouldDeliver
@@ -64,8 +64,8 @@ func TestSelectiveSendersNeitherStallNorFrameTheProposer(t *testing.T) {
 					if round%10 == 0 {
 						s.drawRecipients()
 					}
-					for _, faultyCompany := range s.faultyCompanies {
-						faultyCompany.submitPayloads(faultyCompany.makeHandoffs([]int{1, 1, 1, 100, 450, 3000}[s.random.IntN(6)])...)
+					for _, liar := range s.liars {
+						liar.submitPayloads(liar.makeHandoffs([]int{1, 1, 1, 100, 450, 3000}[s.random.IntN(6)])...)
 					}
 					n.runLoad(300*time.Millisecond, 300*time.Millisecond, 1, 8)
 				}

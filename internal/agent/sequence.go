@@ -29,7 +29,7 @@ func (c *originCursor) advance(now time.Duration, batch *pooledBatch) {
 
 // getDueTime returns when every honest proposer may propose the origin's next batch.
 func (c *originCursor) getDueTime(batch *pooledBatch) time.Duration {
-	return min(never, max(c.getCostRefillTime(batch), c.getByteRefillTime(batch, heldByQuorum, never)))
+	return min(never, max(c.getCostPaidTime(batch), c.getBytesPaidTime(batch, heldByQuorum, never)))
 }
 
 // sequencedSlot holds each origin's cursor after one slot.
@@ -41,7 +41,7 @@ type sequencedSlot struct {
 	takenCount int
 }
 
-// blockSequence replays apply's rule, that a batch is taken only if it is next in its sequence, over the decided
+// blockSequence replays apply's rule, that a batch is taken only if it is its origin's next, over the decided
 // blocks and then over the accepted ones that follow them without a gap.
 type blockSequence struct {
 	pool *batchPool
@@ -81,7 +81,7 @@ func (s *blockSequence) getOpenWeight(origin int, cursor *originCursor) int64 {
 }
 
 func (s *blockSequence) getGuaranteedShare() int64 {
-	return guaranteedWeight / int64(s.pool.memberCount)
+	return guaranteedWeight / int64(len(s.getCursors()))
 }
 
 // batchObserver takes the origin and the due time of each batch that is ordered.
@@ -91,8 +91,8 @@ type batchObserver func(origin int, dueAt time.Duration)
 func (s *blockSequence) appendBlock(block *heldBlock, observeBatch batchObserver) {
 	next := sequencedSlot{cursors: slices.Clone(s.getCursors()), block: block}
 	for _, batch := range block.batches {
-		if cursor := &next.cursors[batch.poolIndex]; batch.Number == cursor.number+1 {
-			observeBatch(batch.poolIndex, cursor.getDueTime(batch))
+		if cursor := &next.cursors[batch.reference.Origin]; batch.Number == cursor.number+1 {
+			observeBatch(batch.reference.Origin, cursor.getDueTime(batch))
 			cursor.advance(s.pool.now, batch)
 			next.takenCount++
 		}
@@ -123,11 +123,10 @@ func (s *blockSequence) appendFetchedBlock(block *ledger.Block, config *consorti
 	cursors := slices.Clone(s.getCursors())
 	for index := range block.Batches {
 		origin := config.FindMember(block.Batches[index].Origin)
-		cursor := &cursors[s.pool.getIndex(origin, block.Batches[index].Number)]
-		if pooled := s.pool.findFirstHeld(origin, cursor.number+1); pooled != nil {
-			cursor.advance(s.pool.now, pooled)
+		if pooled := s.pool.findFirstHeld(origin, cursors[origin].number+1); pooled != nil {
+			cursors[origin].advance(s.pool.now, pooled)
 		} else {
-			cursor.number++
+			cursors[origin].number++
 		}
 	}
 	s.slots = append(s.slots, sequencedSlot{cursors: cursors})

@@ -65,8 +65,8 @@ func (c *Core) GetStatus() Status {
 		View: e.view.View, Proposer: e.config.Members[e.view.Proposer].Name,
 		IsViewActive: e.view.IsActive, ViewChangeCount: c.viewChangeCount, Timeout: e.monitor.getTimeout(),
 		AppliedSlot: applied.Slot, CertifiedSlot: highest.Slot,
-		MissingEntryCount: e.fetcher.countMissingEntries(),
-		PendingBatchCount: e.batches.countPendingBatches(),
+		MissingEntryCount: highest.Size - min(highest.Size, applied.Size),
+		PendingBatchCount: len(e.batches.outbox) + len(e.batches.sender.own),
 	}
 	for index := range e.config.Members {
 		status.Companies = append(status.Companies, e.describeCompany(index))
@@ -119,14 +119,13 @@ func (e *epoch) describeStall(status *Status) string {
 	switch {
 	case e.certifier.hasRecovery() && e.weaver.isAbandonedBy(e.certifier.getHighest()):
 		return fmt.Sprintf("an offline recovery has abandoned this company's shared entries from index %d; "+
-			"restore the company from an earlier backup, or with --records-only", e.certifier.getHighest().Size-1)
+			"restore the company from an earlier backup", e.certifier.getHighest().Size-1)
 	case e.group.self < 0 && e.config.GetAnyMember(e.options.Company) != nil:
 		return fmt.Sprintf("this company is a non-voting member in epoch %d", status.Epoch)
 	case e.group.self < 0:
 		return fmt.Sprintf("this company is not a member in epoch %d", status.Epoch)
 	case e.signer == nil:
-		return fmt.Sprintf("this node does not have the company's signing key of epoch %d, or a restore has retired it",
-			status.Epoch)
+		return fmt.Sprintf("this node does not have the company's signing key of epoch %d", status.Epoch)
 	case e.log.getWaitTime(e.now) > stallThreshold:
 		return "the company log is not committing the agent's records"
 	case len(unreachable) > e.config.FaultCount:
@@ -154,7 +153,7 @@ func (e *epoch) describeOwnBacklog(threshold time.Duration) string {
 	cursor := &e.sequence.getCursors()[e.group.self]
 	switch next := e.batches.pool.findFirstHeld(e.group.self, cursor.number+1); {
 	case next == nil:
-	case cursor.getCostRefillTime(next) > e.now+costQuotaBurst:
+	case cursor.getCostPaidTime(next) > e.now+costQuotaBurst:
 		return fmt.Sprintf("this company exceeds its quota of %d shared transactions a second",
 			e.config.GetQuota(&e.config.Members[e.group.self]))
 	case e.now < next.arrivedAt+threshold:
@@ -163,7 +162,7 @@ func (e *epoch) describeOwnBacklog(threshold time.Duration) string {
 	case !next.hasReached(heldByAll) && cursor.getDueTime(next) > e.now:
 		return fmt.Sprintf(
 			"this company exceeds its byte quota of %d bytes a second, and its batches have not reached %s",
-			getByteQuota(e.config, e.group.self, next.Number),
+			getByteQuota(e.config, e.group.self),
 			e.listMembersWithout(next),
 		)
 	}

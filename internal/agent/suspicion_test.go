@@ -19,13 +19,13 @@ import (
 func TestUnrelatedTimeoutsDoNotAddUp(t *testing.T) {
 	runOnEngines(t, 9, func(t *testing.T, n *network) {
 		hasSuspected := map[int]bool{}
-		for _, partitionedIndex := range []int{3, 4, 5} {
+		for _, deaf := range []int{3, 4, 5} {
 			n.filter = func(from, to int, message wire.Message) bool {
 				heartbeat, _ := wire.DecodeHeartbeat(message.Body)
 				if message.Kind == wire.KindHeartbeat && heartbeat.SuspectsProposer {
 					hasSuspected[from] = true
 				}
-				return to != partitionedIndex || message.Kind != wire.KindEngine && message.Kind != wire.KindShare &&
+				return to != deaf || message.Kind != wire.KindEngine && message.Kind != wire.KindShare &&
 					message.Kind != wire.KindCertificate
 			}
 			n.runLoad(600*time.Millisecond, 200*time.Millisecond, 1)
@@ -121,12 +121,12 @@ func TestCensorThatKeepsVotersFetchingIsReplaced(t *testing.T) {
 		for slot := uint64(1); len(victim.pending) > 0; slot++ {
 			require.Less(t, slot, uint64(200))
 			batch := proposer.signBatch(slot, 1, 0)
-			reference := wire.NewBatchReference(n.Config, 0, &batch, batch.ComputeStatement().Digest)
+			reference := wire.NewBatchReference(0, &batch, batch.ComputeStatement().Digest)
 			for to := 2; to < len(n.companies); to++ {
 				proposer.injectMessage(
 					to,
 					wire.KindAcknowledgement,
-					wire.EncodeReferences(n.Config, []wire.BatchReference{reference}),
+					wire.EncodeReferences([]wire.BatchReference{reference}),
 				)
 			}
 			proposer.injectProposal(

@@ -18,36 +18,36 @@ const (
 // member that is heard now was heard too.
 type timeoutLevels struct {
 	faultCount int
-	// failedLevels and activeLevels are indexed by member.
-	failedLevels, activeLevels []int
-	// received holds the members that have sent a frame in the current view.
-	received memberSet
-	level    int
+	// failedLevels and heardLevels are indexed by member.
+	failedLevels, heardLevels []int
+	// heard holds the members that have sent a frame in the current view.
+	heard memberSet
+	level int
 	// changedAt is when the levels were last raised or decremented.
 	changedAt time.Duration
 }
 
 func newTimeoutLevels(memberCount, faultCount int) timeoutLevels {
 	return timeoutLevels{
-		faultCount: faultCount, failedLevels: make([]int, memberCount), activeLevels: make([]int, memberCount),
+		faultCount: faultCount, failedLevels: make([]int, memberCount), heardLevels: make([]int, memberCount),
 	}
 }
 
-func (l *timeoutLevels) markActive(member int) {
-	l.received.add(member)
-	l.level = min(l.level, l.activeLevels[member])
+func (l *timeoutLevels) markHeard(member int) {
+	l.heard.add(member)
+	l.level = min(l.level, l.heardLevels[member])
 }
 
 // recordFailure ends the view of proposer.
 func (l *timeoutLevels) recordFailure(now time.Duration, proposer int) {
 	raised := min(l.level+1, maxTimeoutLevel)
 	l.failedLevels[proposer] = max(l.failedLevels[proposer], raised)
-	for member := range l.activeLevels {
-		if l.received.contains(member) {
-			l.activeLevels[member] = max(l.activeLevels[member], raised)
+	for member := range l.heardLevels {
+		if l.heard.contains(member) {
+			l.heardLevels[member] = max(l.heardLevels[member], raised)
 		}
 	}
-	l.received, l.changedAt = memberSet{}, now
+	l.heard, l.changedAt = memberSet{}, now
 	l.level = slices.Sorted(slices.Values(l.failedLevels))[len(l.failedLevels)-1-l.faultCount]
 }
 
@@ -59,6 +59,6 @@ func (l *timeoutLevels) recordCertificate(now, timeout time.Duration) {
 	l.level, l.changedAt = max(0, l.level-1), now
 	for member := range l.failedLevels {
 		l.failedLevels[member] = max(0, l.failedLevels[member]-1)
-		l.activeLevels[member] = max(0, l.activeLevels[member]-1)
+		l.heardLevels[member] = max(0, l.heardLevels[member]-1)
 	}
 }

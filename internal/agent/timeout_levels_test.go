@@ -7,19 +7,19 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func markActive(levels *timeoutLevels, memberCount int) {
+func markHeard(levels *timeoutLevels, memberCount int) {
 	for member := range memberCount {
-		levels.markActive(member)
+		levels.markHeard(member)
 	}
 }
 
-// failViews fails viewCount views of nine members, of which the first activeCount are heard.
-func failViews(levels *timeoutLevels, viewCount, activeCount int) {
+// failViews fails viewCount views of nine members, of which the first heardCount are heard.
+func failViews(levels *timeoutLevels, viewCount, heardCount int) {
 	for view := range viewCount {
-		markActive(levels, activeCount)
+		markHeard(levels, heardCount)
 		levels.recordFailure(0, view%9)
 	}
-	markActive(levels, activeCount)
+	markHeard(levels, heardCount)
 }
 
 func TestTimeoutDoublesOnceFPlusOneProposersHaveFailed(t *testing.T) {
@@ -33,7 +33,7 @@ func TestTimeoutDoublesOnceFPlusOneProposersHaveFailed(t *testing.T) {
 func TestFProposersCannotRaiseTheTimeout(t *testing.T) {
 	levels := newTimeoutLevels(9, 2)
 	for view := range 100 {
-		markActive(&levels, 9)
+		markHeard(&levels, 9)
 		levels.recordFailure(0, view%2)
 		require.Zero(t, levels.level)
 	}
@@ -43,17 +43,17 @@ func TestViewsThatFailWithoutSomeMembersLeaveTheBaseTimeoutForTheirReturn(t *tes
 	levels := newTimeoutLevels(9, 2)
 	failViews(&levels, 33, 7)
 	require.Equal(t, 11, levels.level)
-	levels.markActive(8)
+	levels.markHeard(8)
 	require.Zero(t, levels.level)
 }
 
-func TestIntermittentlyActiveMemberCannotKeepTheTimeoutLow(t *testing.T) {
+func TestMemberThatIsHeardInSomeViewsOnlyCannotKeepTheTimeoutLow(t *testing.T) {
 	levels := newTimeoutLevels(9, 2)
 	for view := range 60 {
-		markActive(&levels, 8+view%2)
+		markHeard(&levels, 8+view%2)
 		levels.recordFailure(0, view%9)
 	}
-	markActive(&levels, 9)
+	markHeard(&levels, 9)
 	require.Greater(t, levels.level, 10)
 }
 

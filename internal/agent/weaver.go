@@ -13,15 +13,7 @@ const (
 	// latency, within these bounds. The unit is one small transaction.
 	minWeavingLimit = 2 * targetBlockWeight
 	maxWeavingLimit = 2 * minWeavingLimit
-	// storedWeavingLimit applies to a block that the company log holds already. If its weave waited until the engine's
-	// window has passed it, the log would carry it again, and a company that is briefly behind would stay behind.
-	storedWeavingLimit = 4 * maxWeavingLimit
-	// replayWeavingLimit applies while the company lacks minReplayEntryCount entries. It covers a commit and an execution
-	// at full speed, in records of at most replayRecordCost, so that the two overlap.
-	replayWeavingLimit  = 3 * maxWeavingLimit
-	replayRecordCost    = targetBlockWeight / 2
-	minReplayEntryCount = 500_000
-	latencyPerCost      = 3 * time.Microsecond
+	latencyPerCost  = 3 * time.Microsecond
 	// slotCost and bytesPerCost convert slots and bytes to that unit.
 	slotCost     = 16
 	bytesPerCost = 256
@@ -77,10 +69,6 @@ type weaver struct {
 	applied ledger.Checkpoint
 	// isEnding is set once the epoch's last slot is applied.
 	isEnding bool
-	// isReplaying selects replayWeavingLimit.
-	isReplaying bool
-	// hasNextRecord reports that weaveDecisions has stopped at replayRecordCost.
-	hasNextRecord bool
 }
 
 func newWeaver(snapshot agentlog.Snapshot) *weaver {
@@ -128,16 +116,6 @@ func getWeavingLimit(log *recordLog) int {
 	return int(min(max(log.lastLatency/latencyPerCost, minWeavingLimit), maxWeavingLimit))
 }
 
-func (q *queuedWeave) getLimit(log *recordLog, isReplaying bool) int {
-	if q.IsStored && q.Slot > log.windowSlot {
-		return storedWeavingLimit
-	}
-	if isReplaying {
-		return replayWeavingLimit
-	}
-	return getWeavingLimit(log)
-}
-
 // weaveDecisions adds the next decisions to the next record of log.
 func (w *weaver) weaveDecisions(log *recordLog, certifiedSlot uint64) {
 	if next, found := w.early[w.decidedSlot+1]; found {
@@ -146,14 +124,8 @@ func (w *weaver) weaveDecisions(log *recordLog, certifiedSlot uint64) {
 	maps.DeleteFunc(w.early, func(slot uint64, _ decision) bool {
 		return slot <= certifiedSlot && slot > w.applied.Slot+maxBufferedSlotCount
 	})
-	initialCost := w.weavingCost
-	w.hasNextRecord = false
 	for len(w.queue) > 0 && !w.isEnding &&
-		(w.weavingCost == 0 || w.weavingCost+w.queue[0].cost <= w.queue[0].getLimit(log, w.isReplaying)) {
-		if w.isReplaying && w.weavingCost-initialCost >= replayRecordCost {
-			w.hasNextRecord = true
-			return
-		}
+		(w.weavingCost == 0 || w.weavingCost+w.queue[0].cost <= getWeavingLimit(log)) {
 		next := w.queue[0]
 		w.queue[0] = queuedWeave{}
 		w.queue, w.queueCost = w.queue[1:], w.queueCost-next.cost

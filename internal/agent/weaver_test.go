@@ -30,20 +30,3 @@ func TestWeavingLimitGrowsWithTheCommitLatency(t *testing.T) {
 		require.Len(t, log.next.Weaves, expectedCount, "at a latency of %v", latency)
 	}
 }
-
-func TestReplayFillsItsLimitWithSmallRecords(t *testing.T) {
-	const blockCost = 1024
-	block := &ledger.Block{Batches: []ledger.Batch{{}}}
-	block.Batches[0].TransactionCount = blockCost - slotCost
-	w := newWeaver(agentlog.Snapshot{})
-	w.isReplaying = true
-	for slot := uint64(1); slot <= 2*replayWeavingLimit/blockCost; slot++ {
-		w.addDecision(decision{Weave: agentlog.Weave{Block: global.Block{Slot: slot}}, fetched: block})
-	}
-	for hasRecord := true; hasRecord; hasRecord = w.hasNextRecord {
-		var log recordLog
-		w.weaveDecisions(&log, 0)
-		require.Len(t, log.next.Weaves, replayRecordCost/blockCost)
-	}
-	require.Equal(t, replayWeavingLimit, w.weavingCost)
-}

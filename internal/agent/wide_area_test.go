@@ -80,7 +80,7 @@ func TestBatchCrossesEachLinkOnceBetweenContinents(t *testing.T) {
 	})
 }
 
-func TestLowBandwidthLinksAreSaturatedAndReported(t *testing.T) {
+func TestThinLinksCarryWhatTheyCanAndAreNamed(t *testing.T) {
 	const linkRate = 50_000
 	runOnThreeContinents(t, linkRate, func(t *testing.T, n *network) {
 		n.offerHandoffs(4*time.Second, 1500, 1, 4, 7)
@@ -143,15 +143,15 @@ func TestBurstDelaysOnlyItsOrigin(t *testing.T) {
 	}
 }
 
-func TestBatchesSentOnlyToTheProposerStallNoMember(t *testing.T) {
+func TestBatchesShownOnlyToTheProposerStallNobody(t *testing.T) {
 	for _, transactionCount := range []int{200, 10_000} {
 		t.Run(fmt.Sprint(transactionCount), func(t *testing.T) {
 			runOnThreeContinents(t, 400_000, func(t *testing.T, n *network) {
 				n.setByzantine(fault.Byzantine{Modes: []string{"hide-batches"}}, 1, 2)
 				for range 20 {
-					for _, faultyCompany := range n.companies[1:3] {
-						if len(faultyCompany.pending) < 3 || transactionCount < 10_000 {
-							faultyCompany.submitPayloads(faultyCompany.makeHandoffs(transactionCount)...)
+					for _, liar := range n.companies[1:3] {
+						if len(liar.pending) < 3 || transactionCount < 10_000 {
+							liar.submitPayloads(liar.makeHandoffs(transactionCount)...)
 						}
 					}
 					n.runLoad(200*time.Millisecond, 100*time.Millisecond, 4, 8)
@@ -201,19 +201,14 @@ func TestSiteThatWasCutOffForAMinuteResumesWithTheBaseTimeout(t *testing.T) {
 	})
 }
 
-func TestCatchUpAtLowBandwidthRepeatsNothingAndBlocksNoRetransmission(t *testing.T) {
+func TestCatchUpOnThinLinksRepeatsNothingAndBlocksNoRetransmission(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		lagging := cutOffDuringLoad(n, 2)
-		missingCount := n.companies[0].progress.Executed.Size - lagging.progress.Executed.Size
 		n.visitLinks(func(l *testLink) { l.BytesPerSecond = 20_000 })
-		fetchedCount, batchCount := 0, 0
-		countsBySource := map[int]int{}
+		responseCounts, batchCount := map[int]int{}, 0
 		n.filter = func(from, to int, message wire.Message) bool {
-			if message.Kind == wire.KindFetchResponse {
-				response, err := wire.DecodeFetchResponse(message.Body)
-				require.NoError(t, err)
-				fetchedCount += len(response.Entries)
-				countsBySource[from] += len(response.Entries)
+			if message.Kind == wire.KindFetchResponse && len(message.Body) > 100_000 {
+				responseCounts[from]++
 			}
 			if message.Kind == wire.KindBatch && to == lagging.index {
 				batchCount++
@@ -229,9 +224,7 @@ func TestCatchUpAtLowBandwidthRepeatsNothingAndBlocksNoRetransmission(t *testing
 		require.Zero(t, lagging.progress.Applied.Slot, "the entries are still on their way")
 		require.Equal(t, 2, batchCount)
 		n.requireSettled(15 * time.Second)
-		require.Equal(t, int(missingCount), fetchedCount)
-		require.Len(t, countsBySource, 2)
-		require.InEpsilon(t, countsBySource[0], countsBySource[1], 0.05)
+		require.Equal(t, map[int]int{0: 1, 1: 1}, responseCounts)
 	})
 }
 
@@ -246,51 +239,5 @@ func TestFetchRequestsCannotFillALink(t *testing.T) {
 		firstCount := served.countSentBytes(link.Bulk)
 		n.runFor(2 * time.Second)
 		require.InEpsilon(t, 1_000_000, served.countSentBytes(link.Bulk)-firstCount, 0.15, "half of 1 MB/s for 2 s")
-	})
-}
-
-// Two liars show a large batch to five honest members, serve nobody and do not vote, so the other two must fetch it.
-func TestLargeBatchIsFetchedPastLyingHoldersBeforeItIsOrdered(t *testing.T) {
-	runOnThreeContinents(t, 450_000, func(t *testing.T, n *network) {
-		n.companies[6].isFaulty, n.companies[7].isFaulty = true, true
-		n.filter = func(from, to int, message wire.Message) bool {
-			isHidden := message.Kind == wire.KindEngine || message.Kind == wire.KindBatch && (to == 5 || to == 8)
-			return !n.companies[from].isFaulty || !isHidden
-		}
-		n.companies[7].submitPayloads(n.companies[7].makeHandoffs(10_000)...)
-		n.runLoad(7*time.Second, 100*time.Millisecond, 1)
-		n.runFor(time.Second)
-		require.Greater(t, n.companies[8].progress.Executed.Size, uint64(10_000))
-		require.Less(t, n.takeMaxLatency(), 1100*time.Millisecond)
-		n.requireView(0)
-	})
-}
-
-func TestLeaderChangeBetweenContinentsDelaysHandoffsByAboutARoundTrip(t *testing.T) {
-	runOnThreeContinents(t, 1_000_000, func(t *testing.T, n *network) {
-		origins := []int{0, 2, 4, 5, 7, 8}
-		for _, changed := range []int{2, 4, 7, 0} {
-			n.offerHandoffs(time.Second, 100, origins...)
-			n.companies[changed].stopAgent()
-			n.offerHandoffs(20*time.Millisecond, 100, origins...)
-			n.companies[changed].startAgent()
-			n.offerHandoffs(time.Second, 100, origins...)
-			require.Less(t, n.takeMaxLatency(), 650*time.Millisecond, "company %d", changed)
-		}
-		n.requireView(0)
-	})
-}
-
-func TestOutageWithoutAQuorumDoesNotReplaceTheProposer(t *testing.T) {
-	runOnThreeContinents(t, 1_000_000, func(t *testing.T, n *network) {
-		n.offerHandoffs(time.Second, 100, 1, 4, 7)
-		for _, isCutOff := range []bool{true, false} {
-			for _, c := range n.companies[:3] {
-				c.setCutOff(isCutOff)
-			}
-			n.offerHandoffs(3*time.Second, 100, 1, 4, 7)
-		}
-		n.requireSettled(time.Second)
-		n.requireView(0)
 	})
 }

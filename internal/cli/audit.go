@@ -37,22 +37,18 @@ func newAuditCommand(flags *globalFlags, extensions node.Extensions) *cobra.Comm
 			options := audit.Options{
 				CheckEngine: extensions.CheckGlobalEngine, FS: vfs.Default, OnProgress: newAuditProgress(command),
 			}
-			options.Contracts, err = execution.NewRegistry(extensions.ListContracts()...)
-			if err != nil {
+			if options.Contracts, err = execution.NewRegistry(extensions.ListContracts()...); err != nil {
 				return err
 			}
 			if genesisPath != "" {
-				options.Genesis, err = config.ReadGenesis(genesisPath)
-				if err != nil {
+				if options.Genesis, err = config.ReadGenesis(genesisPath); err != nil {
 					return err
 				}
 			}
-			options.Source, nodeName, err = flags.findAuditSource(command.Context(), nodeName)
-			if err != nil {
+			if options.Source, nodeName, err = flags.findAuditSource(command.Context(), nodeName); err != nil {
 				return err
 			}
-			options.Directory, err = os.MkdirTemp("", "nerova-audit-")
-			if err != nil {
+			if options.Directory, err = os.MkdirTemp("", "nerova-audit-"); err != nil {
 				return err
 			}
 			defer func() { err = errors.Join(err, os.RemoveAll(options.Directory)) }()

@@ -71,7 +71,7 @@ func newBackupVerifyCommand(flags *globalFlags, extensions node.Extensions) *cob
 func addVerifyFlags(command *cobra.Command, options *node.VerifyOptions) {
 	command.Flags().StringVar(&options.ConfigFile, "config", "", "the configuration `FILE` of any of the company's nodes")
 	command.Flags().StringVar(&options.WorkDirectory, "work-directory", "",
-		"a `DIRECTORY` with free space for a copy of the backup (default: the backup's parent)")
+		"a `DIRECTORY` with room for a copy of the backup (default: the backup's parent)")
 	requireFlags(command, "config")
 }
 
@@ -83,7 +83,6 @@ func printBackupContents(output io.Writer, backup node.Backup) {
 func newBackupRestoreCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
 	var configFile, backupDirectory string
 	var generation uint64
-	var isOffline, isRecordsOnly bool
 	command := &cobra.Command{
 		Use:   "restore --config FILE --generation N [--from DIRECTORY]",
 		Short: "Prepare a node of a company that has lost every node",
@@ -94,16 +93,7 @@ func newBackupRestoreCommand(flags *globalFlags, extensions node.Extensions) *co
 			"To test a backup, use \"nerova backup verify\" instead.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			var err error
-			switch ctx := command.Context(); {
-			case isRecordsOnly:
-				err = node.RestoreRecords(ctx, configFile, extensions, backupDirectory, generation, isOffline)
-			case isOffline:
-				err = node.RestoreBackupOffline(ctx, configFile, extensions, backupDirectory, generation)
-			default:
-				err = node.RestoreBackup(ctx, configFile, extensions, backupDirectory, generation)
-			}
-			if err != nil {
+			if err := node.RestoreBackup(command.Context(), configFile, extensions, backupDirectory, generation); err != nil {
 				return err
 			}
 			return flags.printMessage(command, fmt.Sprintf("The node is ready to start in generation %d. "+
@@ -117,10 +107,6 @@ func newBackupRestoreCommand(flags *globalFlags, extensions node.Extensions) *co
 		"the backup `DIRECTORY`, or the ledger directory of a stopped node that survived")
 	command.Flags().Uint64Var(&generation, "generation", 0,
 		"a number above every generation that the company has used; 2 for its first restore")
-	command.Flags().BoolVar(&isOffline, "offline", false,
-		"restore even if too few other companies can confirm that the generation is unused")
-	command.Flags().BoolVar(&isRecordsOnly, "records-only", false,
-		"keep only the current records, if an offline recovery has abandoned shared entries of every backup")
 	requireFlags(command, "config", "generation")
 	return command
 }

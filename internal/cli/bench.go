@@ -157,15 +157,13 @@ func (f *benchFlags) run(command *cobra.Command) error {
 
 // completeOptions derives f.options from the flags that do not map to a field, and validates the load.
 func (f *benchFlags) completeOptions(command *cobra.Command) (err error) {
-	f.options.ByzantineModes, err = parseByzantineFlag(f.byzantine)
-	if err != nil {
+	if f.options.ByzantineModes, err = parseByzantineFlag(f.byzantine); err != nil {
 		return err
 	}
 	if len(f.byzantine) > 0 && !command.Flags().Changed("warmup") {
 		f.options.Config.Warmup = faultyWarmup
 	}
-	f.options.Log = command.ErrOrStderr()
-	if f.isQuiet {
+	if f.options.Log = command.ErrOrStderr(); f.isQuiet {
 		f.options.Log = io.Discard
 	}
 	return f.options.Config.CheckLoad(f.rate, f.search.Duration)
@@ -227,8 +225,6 @@ func registerSpecFlags(flags *pflag.FlagSet, spec *cluster.Spec) {
 	flags.Func("cache-size", "`SIZE` of each node's state cache, such as 38MiB", func(size string) error {
 		return spec.CacheSize.UnmarshalText([]byte(size))
 	})
-	flags.IntVar(&spec.Quota, "quota", 0,
-		fmt.Sprintf("each company's quota, in handoffs a second (default %d)", cluster.DefaultQuota))
 	flags.DurationVar(&spec.MinCommitInterval, "min-commit-interval", 0,
 		"least time between a company's log entries, up to 5ms; saves CPU and adds latency")
 }

@@ -188,7 +188,7 @@ func newRotateKeyCommand(flags *companyFlags) *cobra.Command {
 			switch kind {
 			case "signing":
 			case "encryption":
-				addKey, instruction = company.AddEncryptionKey, "Copy %s to every node, and keep the earlier keys permanently."
+				addKey, instruction = company.AddEncryptionKey, "Copy %s to every node, and keep the earlier keys for good."
 			case "recovery":
 				addKey, instruction = company.AddRecoveryKey, "Keep %s offline, and back it up. Copy common/ to every node."
 			default:

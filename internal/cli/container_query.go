@@ -167,11 +167,8 @@ func newAwaitingListCommand(
 	return paging.register(command)
 }
 
-// getCompany returns the company's name. It prefers the profile's, because a token may lack read_status.
+// getCompany returns the name that the nodes have for their company.
 func (c *clientCall) getCompany(ctx context.Context) (string, error) {
-	if company := c.GetCompany(); company != "" {
-		return company, nil
-	}
 	status, err := c.GetStatus(ctx)
 	return status.GetCompany(), err
 }
@@ -219,12 +216,11 @@ func newContainerCorrectionsCommand(flags *globalFlags) *cobra.Command {
 		}
 		response := &nerovav1.ListCorrectionsResponse{Corrections: corrections, NextPageToken: pageToken}
 		return call.printMessage(response, func(output io.Writer) {
-			fmt.Fprintln(output, "POSITION\tCONTAINER\tHANDOFF\tPROPOSER\tAWAITS\tREVERSES\tEXPIRES\tLATE TRANSFER")
+			fmt.Fprintln(output, "POSITION\tCONTAINER\tHANDOFF\tPROPOSER\tAWAITS\tREVERSES\tEXPIRES")
 			for _, correction := range corrections {
-				lateTransfer := strings.Join(appendLabeled(nil, correction.Giver+" to ", correction.Receiver), "")
-				fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%t\t%s\t%s\n", correction.Position, correction.Container,
+				fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%t\t%s\n", correction.Position, correction.Container,
 					correction.HandoffPosition, correction.Proposer, correction.Counterparty, correction.Reverse,
-					apijson.FormatTime(correction.Expiry), lateTransfer)
+					apijson.FormatTime(correction.Expiry))
 			}
 			printNextPage(output, pageToken)
 		})

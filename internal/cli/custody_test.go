@@ -20,10 +20,10 @@ import (
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
-// custodyFixture is a consortium of carrier1, its competitor carrier2, port1 and customs1.
+// custodyFixture is a consortium of carrier1, its rival carrier2, port1 and customs1.
 type custodyFixture struct {
 	*cluster.Cluster
-	carrier, competitor, port, customs companyCLI
+	carrier, rival, port, customs companyCLI
 }
 
 func formatDaysAgo(dayCount float64) string {
@@ -32,7 +32,7 @@ func formatDaysAgo(dayCount float64) string {
 
 // waitForEntry returns once every company has the entry of result.
 func (f *custodyFixture) waitForEntry(t *testing.T, result commandResult) string {
-	for _, company := range []companyCLI{f.carrier, f.competitor, f.port, f.customs} {
+	for _, company := range []companyCLI{f.carrier, f.rival, f.port, f.customs} {
 		company.requireSuccess(t, "agreement list --minimum-position", result.Position)
 	}
 	return result.Position
@@ -46,7 +46,7 @@ func (f *custodyFixture) commit(t *testing.T, sender companyCLI, commandLine str
 func (f *custodyFixture) verifyReceipt(t *testing.T, document string) (string, error) {
 	path := filepath.Join(t.TempDir(), "receipt.json")
 	require.NoError(t, os.WriteFile(path, []byte(document), 0o600))
-	return f.competitor.run(t, "receipt verify --genesis", f.GetGenesisFile(), path)
+	return f.rival.run(t, "receipt verify --genesis", f.GetGenesisFile(), path)
 }
 
 func TestCustodyOfRealContainers(t *testing.T) {
@@ -77,7 +77,7 @@ func (f *custodyFixture) testHold(t *testing.T, number string) {
 	require.ErrorContains(t, err, "on_hold")
 	require.NotContains(t, output+err.Error(), "narcotics")
 	require.Contains(t, f.carrier.requireSuccess(t, "container show", number), "narcotics, by customs1")
-	require.Contains(t, f.competitor.requireSuccess(t, "container list --all --on-hold"), "[confidential], by customs1")
+	require.Contains(t, f.rival.requireSuccess(t, "container list --all --on-hold"), "[confidential], by customs1")
 	second := f.commit(t, f.customs, "container hold --remark seized --scope all", number)
 	f.port.requireFailure(t, "blocks every move", "container handoff --to carrier1 --event-type GTIN", number)
 	release := f.commit(t, f.customs, "container release --reference", second, number)
@@ -106,11 +106,11 @@ func (f *custodyFixture) testCorrections(t *testing.T, number string) {
 	require.Regexp(t, number+".*outside party: Jansen", f.carrier.requireSuccess(t, "container list --holder port1"))
 	f.commit(t, f.port, "container retract --reference", gateOut, number)
 	f.commit(t, f.port, "container handoff --to carrier2", number)
-	reversal := f.commit(t, f.competitor, "container correct --reverse", number)
+	reversal := f.commit(t, f.rival, "container correct --reverse", number)
 	f.commit(t, f.port, "container confirm-correction --reference", reversal, number)
 	require.Regexp(t, "outside party +Depot", f.port.requireSuccess(t, "container show", number))
 
-	f.competitor.requireFailure(t, "not_authorized", "container correct --company customs1 --seal 1 --reference",
+	f.rival.requireFailure(t, "not_authorized", "container correct --company customs1 --seal 1 --reference",
 		first, number)
 	f.port.requireFailure(t, "not_correctable", "container retract --reference shared:99999999", number)
 	proposal := f.commit(t, f.carrier, "container correct --seal 0048 --reference", first, number)
@@ -142,15 +142,15 @@ func (f *custodyFixture) testConfidentialDetails(t *testing.T, number string) {
 	f.commit(t, f.port, "container remark --visibility parties --reader customs1 --remark dent", number)
 	f.port.requireFailure(t, `reader "nobody" is not a member`, "container remark --reader nobody --remark x", number)
 	for company, expected := range map[companyCLI][]bool{
-		f.port: {true, true}, f.carrier: {true, false}, f.customs: {false, true}, f.competitor: {false, false},
+		f.port: {true, true}, f.carrier: {true, false}, f.customs: {false, true}, f.rival: {false, false},
 	} {
 		history := company.requireSuccess(t, "container history", number)
 		require.Contains(t, history, published)
 		require.Equal(t, expected, []bool{strings.Contains(history, secret), strings.Contains(history, "remark: dent")})
 	}
-	require.Regexp(t, `outside party +\[confidential]`, f.competitor.requireSuccess(t, "container show", number))
-	require.NotContains(t, f.competitor.requireSuccess(t, "export --all"), secret)
-	f.competitor.requireFailure(t, "cannot decrypt", "receipt get --disclose", position, position)
+	require.Regexp(t, `outside party +\[confidential]`, f.rival.requireSuccess(t, "container show", number))
+	require.NotContains(t, f.rival.requireSuccess(t, "export --all"), secret)
+	f.rival.requireFailure(t, "cannot decrypt", "receipt get --disclose", position, position)
 
 	node := f.Companies[1].Nodes[0]
 	require.NoError(t, f.Stop(t.Context(), node))
@@ -179,10 +179,10 @@ func searchDirectory(t *testing.T, directory, text string) (isFound bool) {
 
 func (f *custodyFixture) testHistoryReceipt(t *testing.T, number string) {
 	f.commit(t, f.carrier, "container handoff --to port1 --seal S0047", number)
-	competitor := clustertest.NewClient(t, f.Companies[1])
+	rival := clustertest.NewClient(t, f.Companies[1])
 	remark := []*nerovav1.Transaction{client.Remark(&client.Custody{Container: number, Remark: "x"})}
 	for range 2 {
-		clustertest.Commit(t, competitor, slices.Repeat(remark, receipt.MaxEntryCount/2)...)
+		clustertest.Commit(t, rival, slices.Repeat(remark, receipt.MaxEntryCount/2)...)
 	}
 	damage := f.commit(t, f.port, "container remark --remark crushed-door", number)
 	f.commit(t, f.customs, "container hold --remark scan", number)

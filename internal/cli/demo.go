@@ -16,11 +16,11 @@ func newDemoCommand(global *globalFlags) *cobra.Command {
 		Short: "Start a temporary consortium, show it at work, check every answer, and clean up",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			progressOutput := command.OutOrStdout()
+			narration := command.OutOrStdout()
 			if global.isJSON {
-				progressOutput = command.ErrOrStderr()
+				narration = command.ErrOrStderr()
 			}
-			report, err := demo.Run(command.Context(), options, progressOutput)
+			report, err := demo.Run(command.Context(), options, narration)
 			if report == nil {
 				return err
 			}

@@ -8,8 +8,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
@@ -133,8 +131,8 @@ func newWatchCommand(flags *globalFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		// A watch retries for ever, which would hide a profile with wrong addresses. It needs no read_status.
-		if _, err := call.GetStatus(ctx); err != nil && status.Code(err) != codes.PermissionDenied {
+		// A watch retries for ever, which would hide a profile with wrong addresses.
+		if _, err := call.GetStatus(ctx); err != nil {
 			return err
 		}
 		var line bytes.Buffer
@@ -154,8 +152,7 @@ func newWatchCommand(flags *globalFlags) *cobra.Command {
 			if _, err := line.WriteTo(command.OutOrStdout()); err != nil {
 				return err
 			}
-			limit--
-			if limit == 0 {
+			if limit--; limit == 0 {
 				break
 			}
 		}

@@ -56,8 +56,7 @@ transaction in the column json. In the other columns, ' precedes what a spreadsh
 	command.Flags().BoolVar(&values.includeRaw, "raw", false, "add each entry's stored bytes to JSON Lines")
 	return values.selection.register(newReadCommand(flags, command,
 		func(ctx context.Context, call *clientCall, _ []string) error {
-			values.format = strings.ToLower(values.format)
-			if values.format == "" {
+			if values.format = strings.ToLower(values.format); values.format == "" {
 				switch extension := strings.ToLower(filepath.Ext(values.outputFile)); extension {
 				case ".csv":
 					values.format = "csv"
@@ -169,10 +168,7 @@ func findLastPosition(ctx context.Context, call *clientCall, view nerovav1.View,
 
 func formatExportRow(entry *nerovav1.Entry) []string {
 	transaction, result := entry.Transaction, entry.Result
-	commitTime := ""
-	operation := strings.ToLower(entry.Kind.String())
-	status := ""
-	version := ""
+	commitTime, operation, status, version := "", strings.ToLower(entry.Kind.String()), "", ""
 	if entry.Time != nil {
 		commitTime = apijson.FormatTime(entry.Time)
 	}
@@ -181,9 +177,7 @@ func formatExportRow(entry *nerovav1.Entry) []string {
 	}
 	var document proto.Message = entry
 	if transaction != nil {
-		operation = transaction.GetOperationName()
-		status = result.Status.String()
-		document = transaction
+		operation, status, document = transaction.GetOperationName(), result.Status.String(), transaction
 	}
 	var detailsAccess string
 	if entry.DetailsAccess != nerovav1.DetailsAccess_DETAILS_ACCESS_UNSPECIFIED {

@@ -60,16 +60,11 @@ func (c companyCLI) requireJSON(t *testing.T, commandLine string, extraArguments
 	return result
 }
 
-func isClaimRow(row []string) bool {
-	return strings.Contains(row[len(row)-1], `"contract":"commitment"`)
-}
-
 func TestFreightTasks(t *testing.T) {
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
 	companies := testCluster.Companies
-	carrier := companyCLI{companies[0].ProfileFile}
-	port := companyCLI{companies[2].ProfileFile}
-	customs := companyCLI{companies[3].ProfileFile}
+	carrier, port, customs := companyCLI{companies[0].ProfileFile}, companyCLI{companies[2].ProfileFile},
+		companyCLI{companies[3].ProfileFile}
 	containerCount := 0
 	registerContainer := func(t *testing.T) string {
 		containerCount++
@@ -202,9 +197,8 @@ func TestFreightTasks(t *testing.T) {
 
 	t.Run("import and export", func(t *testing.T) {
 		directory, number := t.TempDir(), clustertest.FormatContainerNumber(900)
-		inputFile := filepath.Join(directory, "in.csv")
-		reportFile := filepath.Join(directory, "report.csv")
-		exportFile := filepath.Join(directory, "out.csv")
+		inputFile, reportFile, exportFile := filepath.Join(directory, "in.csv"), filepath.Join(directory, "report.csv"),
+			filepath.Join(directory, "out.csv")
 		require.NoError(t, os.WriteFile(inputFile, []byte("Box;Receiver\n"+number+";port1\n=1+1;port1\n"), 0o600))
 		output := carrier.requireFailure(t, "1 of 2 rows failed", "import --column container=Box", inputFile,
 			"--report", reportFile)
@@ -228,8 +222,7 @@ func TestFreightTasks(t *testing.T) {
 		require.NoError(t, err)
 		rows, err := csv.NewReader(bytes.NewReader(exported)).ReadAll()
 		require.NoError(t, err)
-		userRows := slices.DeleteFunc(slices.Clone(rows), isClaimRow)
-		require.Contains(t, userRows[len(userRows)-1], "'=HYPERLINK(1)")
+		require.Contains(t, slices.Concat(rows...), "'=HYPERLINK(1)")
 		require.Equal(t, len(rows)-1, strings.Count(lines, "\n"))
 		require.Equal(t, lines, carrier.requireSuccess(t, fmt.Sprint("watch --json --limit ", len(rows)-1)))
 		require.NotContains(t, carrier.requireSuccess(t, "export --view shared"), "booking/")
@@ -245,7 +238,9 @@ func TestFreightTasks(t *testing.T) {
 		require.NotRegexp(t, `[;\t\n][ "]*[-=+@]`, exported)
 		rows, err := csv.NewReader(strings.NewReader(exported)).ReadAll()
 		require.NoError(t, err)
-		rows = slices.DeleteFunc(rows, isClaimRow)
+		rows = slices.DeleteFunc(rows, func(row []string) bool {
+			return strings.Contains(row[len(row)-1], `"contract":"commitment"`)
+		})
 		require.Len(t, rows, 3)
 		require.Contains(t, rows[1], "a;'=1+1\t'@b\n'-2;'\"+3;' =4, -5")
 		jsonIndex := len(rows[0]) - 1

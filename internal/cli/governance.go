@@ -16,7 +16,7 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/governance"
-	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/node"
 )
@@ -125,8 +125,7 @@ func (f *globalFlags) newProposeCommand(
 			return err
 		}
 		operation := &nerovav1.GovernanceOperation{Epoch: config.Epoch}
-		operation.Change, err = json.Marshal(change)
-		if err != nil {
+		if operation.Change, err = json.Marshal(change); err != nil {
 			return err
 		}
 		transaction := &nerovav1.Transaction{Operation: &nerovav1.Transaction_Propose{Propose: operation}}
@@ -208,7 +207,7 @@ func newGovernanceShowCommand(flags *globalFlags) *cobra.Command {
 	return newReadCommand(flags, command, func(ctx context.Context, call *clientCall, _ []string) error {
 		message, config, err := call.fetchConfiguration(ctx)
 		if err == nil && *outputFile != "" {
-			err = atomicfile.WriteBytes(*outputFile, message.GetConfig(), 0o644)
+			err = configfile.Write(*outputFile, message.GetConfig(), 0o644)
 		}
 		if err != nil {
 			return err

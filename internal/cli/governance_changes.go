@@ -63,30 +63,25 @@ func newRemoveCompanyCommand(flags *globalFlags) *cobra.Command {
 }
 
 func newUpdateCompanyCommand(flags *globalFlags) *cobra.Command {
-	var isCredentialsOnly bool
-	command := flags.newProposeCommand("update-company MEMBER_FILE", "Propose a company's new keys, CAs or addresses", 1,
+	return flags.newProposeCommand("update-company MEMBER_FILE", "Propose a company's new keys, CAs or addresses", 1,
 		func(ctx context.Context, request changeRequest) (governance.Change, error) {
-			member, err := founding.ReadMemberFile(request.arguments[0])
+			member, err := founding.ReadMember(request.arguments[0])
 			if err != nil {
 				return governance.Change{}, err
 			}
-			if isCredentialsOnly || !request.current.HasRuleVersion(consortium.RuleVersion2) {
-				member = founding.MemberFile{Member: member.ConvertToVersion1()}
+			if !request.current.HasRuleVersion(consortium.RuleVersion2) {
+				member = member.ConvertToVersion1()
 			}
 			change := governance.Change{Update: []governance.Update{newCredentialUpdate(member)}}
-			return change, request.checkKeyNotReplaced(ctx, member.Member)
+			return change, request.checkKeyNotReplaced(ctx, member)
 		})
-	command.Flags().BoolVar(&isCredentialsOnly, "credentials-only", false,
-		"take only the signing key, CAs and addresses, as the first step for a company that has lost all its keys")
-	return command
 }
 
 // newCredentialUpdate returns the update to the keys, CAs and addresses of a member file.
-func newCredentialUpdate(member founding.MemberFile) governance.Update {
+func newCredentialUpdate(member consortium.Member) governance.Update {
 	return governance.Update{
 		Name: member.Name, SigningKey: member.SigningKey, CACertificates: member.CACertificates,
 		Addresses: member.Addresses, EncryptionKey: member.EncryptionKey, RecoveryKey: member.RecoveryKey,
-		KeyEndorsements: member.KeyEndorsements,
 	}
 }
 
@@ -224,57 +219,36 @@ func newCorrectTimeCommand(flags *globalFlags) *cobra.Command {
 }
 
 func newUpgradeRulesCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
-	change := governance.Change{Limits: &consortium.Limits{}}
-	const summary = "Propose the latest rule version; from version 1, with the new keys in every company's member file"
-	command := flags.newProposeCommand("upgrade-rules [MEMBER_FILE...]", summary, 0,
+	var limits consortium.Limits
+	var contracts map[string]int
+	const summary = "Propose rule version 2, with the new keys in every company's member file"
+	command := flags.newProposeCommand("upgrade-rules MEMBER_FILE...", summary, 0,
 		func(ctx context.Context, request changeRequest) (governance.Change, error) {
-			target := consortium.Config{}
-			target.SetRuleVersion(change.RuleVersion)
-			if err := errors.Join(target.CheckRuleVersion(), checkDraftEnabled(change.RuleVersion)); err != nil {
+			change := governance.Change{RuleVersion: consortium.RuleVersion2, Limits: &limits, Contracts: contracts}
+			if err := checkDraftEnabled(change.RuleVersion); err != nil {
 				return change, err
 			}
-			if !request.current.HasRuleVersion(consortium.RuleVersion2) {
-				return request.completeFirstUpgrade(ctx, change)
+			for _, path := range request.arguments {
+				update, err := readUpgradeKeys(path, request.current)
+				if err != nil {
+					return change, err
+				}
+				change.Update = append(change.Update, update)
 			}
-			hasOptions := len(request.arguments) > 0 || *change.Limits != (consortium.Limits{}) ||
-				request.call.command.Flags().Changed("contracts")
-			if hasOptions && change.RuleVersion > request.current.Version {
-				return change, errors.New("member files, limits and --contracts apply only under rule version 1")
-			}
-			return governance.Change{RuleVersion: change.RuleVersion}, nil
-		})
-	command.Args = cobra.ArbitraryArgs
-	command.Flags().IntVar(&change.RuleVersion, "rule-version", getDefaultRuleVersion(), "version of the shared rules")
-	addLimitFlags(command, change.Limits)
-	addContractsFlag(command, &change.Contracts, extensions)
-	return command
-}
-
-// completeFirstUpgrade adds to change the keys and the former members that rule version 1 lacks.
-func (r changeRequest) completeFirstUpgrade(ctx context.Context, change governance.Change) (governance.Change, error) {
-	if len(r.arguments) == 0 {
-		return change, errors.New("an upgrade from rule version 1 needs every company's member file")
-	}
-	for _, path := range r.arguments {
-		update, err := readUpgradeKeys(path, r.current)
-		if err != nil {
+			slices.SortFunc(change.Update, func(a, b governance.Update) int { return strings.Compare(a.Name, b.Name) })
+			configs, err := request.listVersion1Configs(ctx)
+			change.FormerMembers = listFormerMembers(configs, request.current)
 			return change, err
-		}
-		change.Update = append(change.Update, update)
-	}
-	slices.SortFunc(change.Update, func(a, b governance.Update) int { return strings.Compare(a.Name, b.Name) })
-	configs, err := r.listVersion1Configs(ctx)
-	change.FormerMembers = listFormerMembers(configs, r.current)
-	if change.RuleVersion > consortium.RuleVersion2 {
-		change.FormerMembers = append(change.FormerMembers, governance.FormatUpgradeMarker(change.RuleVersion))
-		change.RuleVersion = consortium.RuleVersion2
-	}
-	return change, err
+		})
+	command.Args = cobra.MinimumNArgs(1)
+	addLimitFlags(command, &limits)
+	addContractsFlag(command, &contracts, extensions)
+	return command
 }
 
 // readUpgradeKeys returns the update that gives a member the keys of rule version 2 in its member file at path.
 func readUpgradeKeys(path string, current *consortium.Config) (governance.Update, error) {
-	member, err := founding.ReadMemberFile(path)
+	member, err := founding.ReadMember(path)
 	switch listed := current.GetMember(member.Name); {
 	case err != nil:
 		return governance.Update{}, err
@@ -287,7 +261,6 @@ func readUpgradeKeys(path string, current *consortium.Config) (governance.Update
 	return governance.Update{
 		Name: member.Name, SigningKey: member.SigningKey,
 		EncryptionKey: member.EncryptionKey, RecoveryKey: member.RecoveryKey,
-		KeyEndorsements: member.KeyEndorsements,
 	}, nil
 }
 

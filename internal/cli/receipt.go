@@ -18,7 +18,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
 	"github.com/nerova-freight/ledger/internal/frontend/server"
-	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
 	"github.com/nerova-freight/ledger/receipt"
 )
 
@@ -48,7 +48,7 @@ func newReceiptGetCommand(flags *globalFlags) *cobra.Command {
 			return err
 		}
 		if document = append(document, '\n'); outputFile != "" {
-			return atomicfile.WriteBytes(outputFile, document, 0o600)
+			return configfile.Write(outputFile, document, 0o600)
 		}
 		_, err = call.command.OutOrStdout().Write(document)
 		return err
@@ -61,7 +61,7 @@ func newReceiptGetCommand(flags *globalFlags) *cobra.Command {
 }
 
 func newReceiptVerifyCommand(flags *globalFlags) *cobra.Command {
-	var genesisPath, laterPath string
+	var genesisPath string
 	command := &cobra.Command{
 		Use:   "verify --genesis FILE RECEIPT",
 		Short: "Verify a receipt offline and show what it proves; RECEIPT - is standard input",
@@ -83,37 +83,13 @@ func newReceiptVerifyCommand(flags *globalFlags) *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("the receipt is NOT valid: %w", err)
 			}
-			if err := checkLaterReceipt(command, genesis, verified, laterPath); err != nil {
-				return err
-			}
 			return printVerifiedReceipt(flags, command, verified)
 		},
 	}
 	command.Flags().StringVar(&genesisPath, "genesis", "",
 		"the consortium's genesis `FILE`, from a source that you trust")
-	command.Flags().StringVar(&laterPath, "later-receipt", "",
-		"any newer receipt `FILE`, which shows whether the shared time was corrected since")
 	requireFlags(command, "genesis")
 	return command
-}
-
-// checkLaterReceipt does nothing if laterPath is empty.
-func checkLaterReceipt(command *cobra.Command, genesis []byte, verified *receipt.Verified, laterPath string) error {
-	if laterPath == "" {
-		return nil
-	}
-	document, err := readInput(command, laterPath, receipt.MaxBytes+1)
-	if err != nil {
-		return err
-	}
-	later, err := receipt.Verify(genesis, document)
-	if err != nil {
-		return fmt.Errorf("--later-receipt is NOT valid: %w", err)
-	}
-	if err := verified.CheckTimes(later); err != nil {
-		return fmt.Errorf("the receipt's time is NOT confirmed: %w", err)
-	}
-	return nil
 }
 
 // receiptSummary is the JSON form of a verified receipt.
@@ -125,7 +101,6 @@ type receiptSummary struct {
 	Signers       []string `json:"signers"`
 	Container     string   `json:"container,omitempty"`
 	HoldersOf     string   `json:"holders_of,omitempty"`
-	hasAmendments bool
 	// CompleteUntil is empty unless the receipt proves that no entry followed up to that time.
 	CompleteUntil    string            `json:"complete_until,omitempty"`
 	HasExcessRemarks bool              `json:"has_excess_remarks,omitempty"`
@@ -155,12 +130,7 @@ func (s *receiptSummary) printScope(output io.Writer, lastPosition string) {
 	}
 	if s.HoldersOf != "" {
 		fmt.Fprintf(output, "It is every change of the holder of %s up to %s.\n", escapeText(s.HoldersOf), end)
-		if s.hasAmendments {
-			fmt.Fprintln(output, "It has every late transfer, and the corrections of transfers since rule version 3.")
-			fmt.Fprintln(output, "Apart from the last entry, it is WITHOUT movements, remarks, holds and offers.")
-		} else {
-			fmt.Fprintln(output, "It is WITHOUT movements, remarks, holds, offers and corrections.")
-		}
+		fmt.Fprintln(output, "It is WITHOUT movements, remarks, holds, offers and corrections.")
 	}
 	if s.FutureTime != "" {
 		fmt.Fprintf(output, "Its certified time %s is in the future. If this clock is right, get a new receipt.\n",
@@ -176,7 +146,6 @@ func printVerifiedReceipt(flags *globalFlags, command *cobra.Command, verified *
 		IsValid: true, Consortium: verified.Consortium.String(), Epoch: verified.Checkpoint.Epoch,
 		CertifiedSize: verified.Checkpoint.Size, Signers: verified.Signers,
 		Container: verified.Container, HoldersOf: verified.HoldersOf,
-		hasAmendments: verified.Config.HasRuleVersion(consortium.RuleVersion3),
 	}
 	if completeness := verified.Completeness; completeness != nil {
 		result.setCompleteness(completeness, time.Now())

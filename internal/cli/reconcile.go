@@ -56,7 +56,7 @@ type reconcileReport struct {
 
 // reconciler compares one yard list with the ledger.
 type reconciler struct {
-	*clientCall
+	*client.Client
 	holder string
 	// location and facility, unless empty, select one of the holder's yards.
 	location, facility string
@@ -81,7 +81,7 @@ Nothing is written. The exit code is 0 only if there is no difference.`,
 		if err != nil {
 			return err
 		}
-		r.clientCall = call
+		r.Client = call.Client
 		report, err := r.compareList(ctx, file.Rows)
 		if err != nil {
 			return err
@@ -148,10 +148,11 @@ func (r *reconciler) listHeldContainers(ctx context.Context) ([]*nerovav1.Contai
 	}
 	r.location, r.holder = location, strings.ToLower(r.holder)
 	if r.holder == "" {
-		r.holder, err = r.getCompany(ctx)
+		status, err := r.GetStatus(ctx)
 		if err != nil {
 			return nil, err
 		}
+		r.holder = status.Company
 	}
 	readPage := func(pageSize uint32, pageToken string) ([]*nerovav1.Container, string, error) {
 		page, err := r.ListContainers(ctx, &nerovav1.ListContainersRequest{

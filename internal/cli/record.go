@@ -54,15 +54,11 @@ func (f *conditionFlags) submit(ctx context.Context, call *clientCall, key strin
 	}
 	transaction := client.Update(update)
 	if len(update.Puts) > 0 {
-		update.Puts[0].Key, update.Puts[0].ExpectedVersion = key, expectedVersion
-		if len(f.holders) == 0 {
+		if update.Puts[0].Key, update.Puts[0].ExpectedVersion = key, expectedVersion; len(f.holders) == 0 {
 			transaction.Operation = &nerovav1.Transaction_Put{Put: update.Puts[0]}
 		}
-	} else {
-		update.Deletes = []*nerovav1.Delete{{Key: key, ExpectedVersion: expectedVersion}}
-		if len(f.holders) == 0 {
-			transaction.Operation = &nerovav1.Transaction_Delete{Delete: update.Deletes[0]}
-		}
+	} else if update.Deletes = []*nerovav1.Delete{{Key: key, ExpectedVersion: expectedVersion}}; len(f.holders) == 0 {
+		transaction.Operation = &nerovav1.Transaction_Delete{Delete: update.Deletes[0]}
 	}
 	return call.submit(ctx, transaction)
 }
@@ -87,8 +83,7 @@ func newRecordPutCommand(flags *globalFlags) *cobra.Command {
 		case hasValue:
 			put.Value = []byte(arguments[1])
 		default:
-			put.Value, err = readRequestInput(call.command, valueFile)
-			if err != nil {
+			if put.Value, err = readRequestInput(call.command, valueFile); err != nil {
 				return err
 			}
 		}

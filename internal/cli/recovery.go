@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -9,25 +8,20 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/founding"
-	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
 	"github.com/nerova-freight/ledger/internal/platform/strict"
 	"github.com/nerova-freight/ledger/internal/proof/recovery"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-const (
-	recoveryRequestFileName = "recovery-request.json"
-	configFetchTimeout      = 5 * time.Second
-)
+const recoveryRequestFileName = "recovery-request.json"
 
 const recoveryAssumptions = `The recovery assumes that:
   - the participants sign only one plan, and no copy of their old signing keys is used again;
@@ -45,14 +39,9 @@ func newRecoveryCommand(flags *globalFlags) *cobra.Command {
 func newRecoveryPrepareCommand(global *globalFlags) *cobra.Command {
 	flags := &companyFlags{globalFlags: global}
 	var epoch uint64
-	var configFile string
 	command := flags.newEditCommand("prepare", "Step 1, at each participant: replace the signing keys", 0,
 		func(company *founding.Company, _ []string) (string, error) {
-			config, err := findEpochConfig(company, epoch, configFile)
-			if err != nil {
-				return "", err
-			}
-			if err := prepareRecovery(company, config); err != nil {
+			if err := prepareRecovery(company, epoch); err != nil {
 				return "", err
 			}
 			return "Mirror common/ to every node, so that its old signing keys are deleted, and restart the nodes. " +
@@ -60,56 +49,11 @@ func newRecoveryPrepareCommand(global *globalFlags) *cobra.Command {
 		})
 	flags.register(command)
 	command.Flags().Uint64Var(&epoch, "epoch", 0, `the highest epoch that "nerova status" shows at a participant`)
-	command.Flags().StringVar(&configFile, "configuration", "",
-		"that epoch's configuration `FILE`, if no running node of this company has it")
 	requireFlags(command, "epoch")
 	return command
 }
 
-// findEpochConfig returns the configuration of epoch from configFile, the genesis file or a node of company.
-func findEpochConfig(company *founding.Company, epoch uint64, configFile string) (*consortium.Config, error) {
-	var data []byte
-	var err error
-	if configFile != "" || epoch == 0 {
-		data, err = os.ReadFile(cmp.Or(configFile, company.GetPath(founding.GenesisFileName)))
-	} else {
-		data, err = fetchLocalConfig(company, epoch)
-	}
-	if err != nil {
-		return nil, fmt.Errorf(`cannot check the recovery key of epoch %d; pass --configuration with the output of `+
-			`"nerova governance show --local --output FILE" at a participant in that epoch: %w`, epoch, err)
-	}
-	config, err := consortium.ParseConfig(data)
-	if err == nil && config.Epoch != epoch {
-		err = fmt.Errorf("--configuration is of epoch %d, expected %d", config.Epoch, epoch)
-	}
-	return config, err
-}
-
-func fetchLocalConfig(company *founding.Company, epoch uint64) ([]byte, error) {
-	profile, err := client.LoadProfile(company.GetPath(founding.ProfileFileName))
-	if err != nil {
-		return nil, err
-	}
-	connection, err := client.New(profile, client.Options{RequestTimeout: configFetchTimeout})
-	if err != nil {
-		return nil, err
-	}
-	defer connection.Close()
-	message, err := connection.GetConfiguration(context.Background(), &nerovav1.GetConfigurationRequest{Epoch: &epoch})
-	return message.GetConfig(), err
-}
-
-// prepareRecovery changes nothing unless company holds the recovery key that config names.
-func prepareRecovery(company *founding.Company, config *consortium.Config) error {
-	listed := config.GetAnyMember(company.Name)
-	if listed == nil || !config.HasRuleVersion(consortium.RuleVersion2) {
-		return fmt.Errorf("epoch %d names no recovery key of %s", config.Epoch, company.Name)
-	}
-	if _, err := company.LoadRecoveryKey(listed.RecoveryKey); err != nil {
-		return fmt.Errorf("%s cannot take part without the recovery key of epoch %d, so it keeps its signing keys: %w",
-			company.Name, config.Epoch, err)
-	}
+func prepareRecovery(company *founding.Company, epoch uint64) error {
 	keys, err := company.LoadRecoveryKeys()
 	if err != nil {
 		return err
@@ -121,7 +65,7 @@ func prepareRecovery(company *founding.Company, config *consortium.Config) error
 	if err != nil {
 		return err
 	}
-	return writeJSONFile(company.GetPath(recoveryRequestFileName), recovery.NewRequest(&member, config.Epoch, keys...))
+	return writeJSONFile(company.GetPath(recoveryRequestFileName), recovery.NewRequest(&member, epoch, keys...))
 }
 
 func newRecoveryPlanCommand(flags *globalFlags) *cobra.Command {
@@ -133,7 +77,6 @@ func newRecoveryPlanCommand(flags *globalFlags) *cobra.Command {
 			if err != nil {
 				return "", err
 			}
-			base.UsableKeys = nil
 			plan := recovery.Plan{Base: base}
 			for _, path := range requestFiles {
 				request, err := readJSONFile[recovery.Request](path)
@@ -248,10 +191,6 @@ func signPlan(
 			"the plan does not give this company the signing key, CAs and addresses of its member file",
 		)
 	}
-	if next != nil && !own.CanSignIn(next) {
-		return none, errors.New(`this company's leader cannot use the plan's signing key; mirror common/ to every ` +
-			`node, or repeat "nerova recovery prepare" and the plan if a restore has retired that key since`)
-	}
 	key, err := files.LoadRecoveryKey(own.Config.GetMember(own.Company).RecoveryKey)
 	if err != nil {
 		return none, fmt.Errorf("read the recovery key of epoch %d: %w", own.Config.Epoch, err)
@@ -272,8 +211,7 @@ func newRecoveryApplyCommand(flags *globalFlags) *cobra.Command {
 				return "", err
 			}
 			request := &nerovav1.ApplyRecoveryRequest{Certificate: ledger.AppendCertificate(nil, certificate)}
-			request.Plan, err = json.Marshal(plan)
-			if err != nil {
+			if request.Plan, err = json.Marshal(plan); err != nil {
 				return "", err
 			}
 			return fmt.Sprintf("Epoch %d has started. The other companies follow by themselves.", certificate.Epoch+1),
@@ -307,5 +245,5 @@ func writeJSONFile(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.WriteBytes(path, append(data, '\n'), 0o644)
+	return configfile.Write(path, append(data, '\n'), 0o644)
 }

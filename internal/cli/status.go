@@ -64,11 +64,10 @@ func (f *globalFlags) fetchCompanyStatus(ctx context.Context) (*companyStatus, e
 		group.Go(func() {
 			answer := &company.answers[index]
 			answer.node = node
-			failures[index] = callNode(profile, node, func(connection *grpc.ClientConn) (err error) {
+			if failures[index] = callNode(profile, node, func(connection *grpc.ClientConn) (err error) {
 				answer.status, err = nerovav1.NewLedgerClient(connection).GetStatus(ctx, &nerovav1.GetStatusRequest{})
 				return err
-			})
-			if failures[index] != nil {
+			}); failures[index] != nil {
 				answer.failure = failures[index].Error()
 			}
 		})
@@ -157,8 +156,7 @@ func newStatusCommand(flags *globalFlags) *cobra.Command {
 			if err := json.Unmarshal(apijson.Marshal(company.best.status), &document); err != nil {
 				return err
 			}
-			document["nodes"], err = json.Marshal(company.summarizeNodes())
-			if err != nil {
+			if document["nodes"], err = json.Marshal(company.summarizeNodes()); err != nil {
 				return err
 			}
 			return flags.printResult(command, document, company.printText)

@@ -10,10 +10,8 @@ import (
 )
 
 const (
-	defaultDiskReserve    ByteSize = 512 << 20
-	defaultLocalIndexSize ByteSize = 16 << 30
-	minimumLocalIndexSize ByteSize = 16 << 10
-	defaultLocalSize      ByteSize = 64 << 30
+	defaultDiskReserve ByteSize = 512 << 20
+	defaultLocalSize   ByteSize = 64 << 30
 
 	minimumSegmentSize ByteSize = 64 << 10
 	maximumSegmentSize ByteSize = 1 << 30
@@ -37,16 +35,6 @@ type Storage struct {
 	IndexHistoryOnDemand bool `toml:"index_history_on_demand,omitempty"`
 	// DiskReserve is the free space below which the node refuses new writes.
 	DiskReserve ByteSize `toml:"disk_reserve,omitempty"`
-	// MinSkippedEntries is the least number of shared entries that the company skips by loading a certified snapshot.
-	MinSkippedEntries uint64 `toml:"min_skipped_entries,omitempty"`
-}
-
-// defaultMinSkippedEntries have about the bytes of a snapshot of 50 million containers.
-const defaultMinSkippedEntries = 40_000_000
-
-// GetMinSkippedEntries returns MinSkippedEntries or its default.
-func (s Storage) GetMinSkippedEntries() uint64 {
-	return cmp.Or(s.MinSkippedEntries, defaultMinSkippedEntries)
 }
 
 // GetDiskReserve returns DiskReserve or its default.
@@ -73,9 +61,6 @@ type Archive struct {
 	URL string `toml:"url,omitempty"`
 	// LocalSize is how much of the sealed segments stays on the local disk. Zero selects the default.
 	LocalSize ByteSize `toml:"local_size,omitempty"`
-	// LocalIndexSize is about how much of the indexes of records and of their histories stays on the local disk. Zero
-	// selects the default.
-	LocalIndexSize ByteSize `toml:"local_index_size,omitempty"`
 	// Endpoint is the http or https URL of the S3 service.
 	Endpoint string `toml:"endpoint,omitempty"`
 	Region   string `toml:"region,omitempty"`
@@ -86,11 +71,6 @@ type Archive struct {
 
 // GetLocalSize returns LocalSize or its default.
 func (a *Archive) GetLocalSize() ByteSize { return cmp.Or(a.LocalSize, defaultLocalSize) }
-
-// GetLocalIndexSize returns LocalIndexSize or its default.
-func (a *Archive) GetLocalIndexSize() ByteSize {
-	return cmp.Or(a.LocalIndexSize, defaultLocalIndexSize)
-}
 
 // GetBucket returns the parts of an s3 URL. isS3 is false for a directory.
 func (a *Archive) GetBucket() (bucket, prefix string, isS3 bool) {
@@ -117,12 +97,6 @@ func (a *Archive) validate(checkField func(name string, err error)) {
 	}
 	if a.URL == "" && a.LocalSize != 0 {
 		checkField("archive.local_size", errors.New("requires archive.url"))
-	}
-	if a.GetLocalIndexSize() < minimumLocalIndexSize {
-		checkField("archive.local_index_size", fmt.Errorf("is %d, expected at least 16KiB", a.LocalIndexSize))
-	}
-	if a.URL == "" && a.LocalIndexSize != 0 {
-		checkField("archive.local_index_size", errors.New("requires archive.url"))
 	}
 	bucket, _, isS3 := a.GetBucket()
 	if (isS3 && bucket == "") || (!isS3 && strings.Contains(a.URL, "://")) {

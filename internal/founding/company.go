@@ -31,7 +31,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/network/pki"
-	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
 	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
 
@@ -99,9 +99,8 @@ func CreateCompany(directory string, settings Settings, terms consortium.Member)
 	}
 	signingKey := generateSigningKey()
 	member := terms
-	member.Name = settings.Name
-	member.SigningKey = getPublicKey(signingKey)
-	member.Addresses = company.listConsortiumAddresses()
+	member.Name, member.SigningKey, member.Addresses = settings.Name, getPublicKey(signingKey),
+		company.listConsortiumAddresses()
 	member.CACertificates = string(pki.EncodeCertificate(authority.Certificate))
 	if err := member.Validate(); err != nil {
 		return nil, err
@@ -111,8 +110,8 @@ func CreateCompany(directory string, settings Settings, terms consortium.Member)
 	_, _ = rand.Read(secret) // never fails
 	if err := errors.Join(
 		writeKeyPair(company.GetPath(authorityFileName), authority),
-		atomicfile.WriteBytes(company.GetPath(caFileName), []byte(member.CACertificates), publicFileMode),
-		atomicfile.WriteBytes(company.GetPath(secretFileName), []byte(hex.EncodeToString(secret)+"\n"), privateFileMode),
+		configfile.Write(company.GetPath(caFileName), []byte(member.CACertificates), publicFileMode),
+		configfile.Write(company.GetPath(secretFileName), []byte(hex.EncodeToString(secret)+"\n"), privateFileMode),
 		company.writeSigningKey(signingKey),
 		company.writeMember(member),
 	); err != nil {
@@ -190,11 +189,11 @@ func (c *Company) writeSettings() error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.WriteBytes(c.GetPath(settingsFileName), data, publicFileMode)
+	return configfile.Write(c.GetPath(settingsFileName), data, publicFileMode)
 }
 
 func (c *Company) writeMember(member consortium.Member) error {
-	return writePublicJSON(c.GetPath(MemberFileName), MemberFile{member, c.endorseKeys(&member)})
+	return writePublicJSON(c.GetPath(MemberFileName), member)
 }
 
 // updateMember rewrites the member file.
@@ -212,7 +211,7 @@ func writePublicJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.WriteBytes(path, append(data, '\n'), publicFileMode)
+	return configfile.Write(path, append(data, '\n'), publicFileMode)
 }
 
 // IssueToken adds a bearer token to the company's tokens file, and writes a client profile that uses it to
@@ -227,12 +226,10 @@ func (c *Company) IssueToken(grant token.Grant, profileFile string) error {
 		return err
 	}
 	profile := &client.Profile{Company: c.Name, Nodes: c.listProfileNodes()}
-	profile.CAFile, err = filepath.Rel(profileDirectory, caFile)
-	if err != nil {
+	if profile.CAFile, err = filepath.Rel(profileDirectory, caFile); err != nil {
 		return err
 	}
-	profile.Token, err = token.Issue(c.GetPath(TokensFileName), grant)
-	if err != nil {
+	if profile.Token, err = token.Issue(c.GetPath(TokensFileName), grant); err != nil {
 		return err
 	}
 	if err := profile.Save(profileFile); err != nil {

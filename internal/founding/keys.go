@@ -13,7 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/network/pki"
-	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
 )
 
 // nextAuthorityFileName holds the new CA between PrepareAuthority and ActivateAuthority.
@@ -63,7 +63,7 @@ func writeKeyPair(path string, pair *pki.KeyPair) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.WriteBytes(path, data, privateFileMode)
+	return configfile.Write(path, data, privateFileMode)
 }
 
 func (c *Company) loadAuthority() (*pki.KeyPair, error) {
@@ -126,7 +126,7 @@ func (c *Company) writeTrustAnchors(certificate *x509.Certificate, keepsOthers b
 			}
 		}
 	}
-	if err := atomicfile.WriteBytes(c.GetPath(caFileName), bundle, publicFileMode); err != nil {
+	if err := configfile.Write(c.GetPath(caFileName), bundle, publicFileMode); err != nil {
 		return err
 	}
 	return c.updateMember(func(member *consortium.Member) { member.CACertificates = string(bundle) })

@@ -1,17 +1,15 @@
 package founding
 
 import (
-	"bytes"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
-	"slices"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/network/pki"
-	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
 )
 
 const (
@@ -28,7 +26,7 @@ func writePrivateKey(path string, key any) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.WriteBytes(path, data, privateFileMode)
+	return configfile.Write(path, data, privateFileMode)
 }
 
 // AddEncryptionKey generates an encryption key, names it in the member file and returns the path of its file.
@@ -54,7 +52,7 @@ func (c *Company) AddRecoveryKey() (string, error) {
 		return "", err
 	}
 	recordFile := config.GetRecoveryKeyRecordFile(c.GetPath(signingKeyDirectoryName), getPublicKey(key))
-	if err := atomicfile.WriteBytes(recordFile, nil, publicFileMode); err != nil {
+	if err := configfile.Write(recordFile, nil, publicFileMode); err != nil {
 		return "", err
 	}
 	return path, c.updateMember(func(member *consortium.Member) { member.RecoveryKey = getPublicKey(key) })
@@ -75,27 +73,7 @@ func (c *Company) LoadRecoveryKeys() ([]ed25519.PrivateKey, error) {
 	return keys, err
 }
 
-// endorseKeys returns no endorsement unless the directory holds the member's encryption key, and the record of its
-// recovery key, which may itself be stored elsewhere. An unreadable key endorses nothing.
-func (c *Company) endorseKeys(member *consortium.Member) (endorsements [][]byte) {
-	files := config.Node{Keys: config.Keys{SigningKeyDirectory: c.GetPath(signingKeyDirectoryName)}}
-	encryptionKeys, _ := files.LoadEncryptionKeys()
-	isNamed := func(key *ecdh.PrivateKey) bool { return bytes.Equal(key.PublicKey().Bytes(), member.EncryptionKey) }
-	if !slices.ContainsFunc(encryptionKeys, isNamed) || len(member.RecoveryKey) == 0 ||
-		!files.HasRecoveryKeyRecord(member.RecoveryKey) {
-		return nil
-	}
-	for _, directory := range []string{signingKeyDirectoryName, recoveryKeyDirectoryName} {
-		keys, _ := config.ReadSigningKeys(c.GetPath(directory))
-		for _, key := range keys {
-			endorsements = append(endorsements, member.EndorseKeys(key))
-		}
-	}
-	return endorsements
-}
-
 // AddMissingKeys generates the keys of rule version 2 that the member file lacks, and returns the paths of their files.
-// It also renews the file's endorsements.
 func (c *Company) AddMissingKeys() ([]string, error) {
 	member, err := ReadMember(c.GetPath(MemberFileName))
 	if err != nil {
@@ -115,5 +93,5 @@ func (c *Company) AddMissingKeys() ([]string, error) {
 		}
 		paths = append(paths, path)
 	}
-	return paths, c.updateMember(func(*consortium.Member) {})
+	return paths, nil
 }

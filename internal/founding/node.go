@@ -19,7 +19,6 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/network/pki"
-	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
 	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
@@ -70,8 +69,7 @@ func ParseNode(text string) (Node, error) {
 	node := Node{Name: name, Host: address, Port: DefaultPort}
 	if host, port, err := net.SplitHostPort(address); err == nil {
 		node.Host = host
-		node.Port, err = strconv.Atoi(port)
-		if err != nil {
+		if node.Port, err = strconv.Atoi(port); err != nil {
 			return Node{}, fmt.Errorf("node %s: port is %q, expected a number", name, port)
 		}
 	}
@@ -152,9 +150,7 @@ func (c *Company) listProfileNodes() []client.Node {
 
 func (c *Company) buildNodeConfig(node Node) *config.Node {
 	nodeConfig := config.NewNode()
-	nodeConfig.Company = c.Name
-	nodeConfig.Name = node.Name
-	nodeConfig.LocalEngine = c.LocalEngine
+	nodeConfig.Company, nodeConfig.Name, nodeConfig.LocalEngine = c.Name, node.Name, c.LocalEngine
 	nodeConfig.MinCommitInterval, nodeConfig.CacheSize = c.MinCommitInterval, c.CacheSize
 	nodeConfig.DataDirectory, nodeConfig.GenesisFile = "data", "../"+GenesisFileName
 	if c.DataRoot != "" {
@@ -184,7 +180,7 @@ func (c *Company) writeNode(authority *pki.KeyPair, node Node) error {
 	if err != nil {
 		return err
 	}
-	if err := atomicfile.WriteBytes(c.GetConfigFile(node.Name), data, publicFileMode); err != nil {
+	if err := configfile.Write(c.GetConfigFile(node.Name), data, publicFileMode); err != nil {
 		return err
 	}
 	return c.writeNodeCertificate(authority, node, time.Now().Add(pki.DefaultValidity))
@@ -237,7 +233,7 @@ func (c *Company) updatePeers(node Node) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.WriteBytes(path, data, publicFileMode)
+	return configfile.Write(path, data, publicFileMode)
 }
 
 func getBootstrapMarker(configFile string) string {
@@ -246,7 +242,7 @@ func getBootstrapMarker(configFile string) string {
 
 func forbidBootstrap(configFile string) error {
 	text := "The company of this node has been founded. With an empty data directory, the node copies its peers.\n"
-	return atomicfile.WriteBytes(getBootstrapMarker(configFile), []byte(text), publicFileMode)
+	return configfile.Write(getBootstrapMarker(configFile), []byte(text), publicFileMode)
 }
 
 // BootstrapOnce calls bootstrap unless the node was bootstrapped before or was added to a running company. A second

@@ -52,58 +52,6 @@ func Clone(ctx context.Context, fs vfs.FS, source, directory string, options Opt
 		opened.Close(), durable.SyncDirectory(fs, directory))
 }
 
-// IsDiscarded reports whether path has the layout of a discarded storage, as opposed to that of a backup.
-func IsDiscarded(fs vfs.FS, path string) bool {
-	_, err := fs.Stat(fs.PathJoin(path, PrivateChain.String()))
-	return err == nil
-}
-
-// CloneDiscarded is Clone for the discarded storage in source. It replaces lost state files through rebuild.
-func CloneDiscarded(
-	ctx context.Context, fs vfs.FS, source, directory string, options Options, rebuild RebuildFunc,
-) error {
-	const copyName = discardedName + "-1"
-	to := layout{fs: fs, directory: directory}
-	if err := to.prepare(options); err != nil {
-		return err
-	}
-	if _, err := vfs.Clone(fs, fs, source, to.getPath(copyName), vfs.CloneSync); err != nil {
-		return err
-	}
-	original, err := to.openSalvageSource(copyName, true)
-	if err != nil {
-		return err
-	}
-	incoming, err := BeginIncoming(ctx, fs, directory, original.Inventory, options)
-	if err == nil {
-		err = incoming.copyLocalSegments(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	if lostFiles := slices.DeleteFunc(original.Manifest.State.ListFiles(), incoming.ReuseStateFile); len(lostFiles) > 0 {
-		err = incoming.FinishWithRebuild(ctx, lostFiles, []SalvageSource{original}, nil, rebuild)
-	} else {
-		err = incoming.Finish(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	return errors.Join(Install(fs, directory), fs.RemoveAll(to.getPath(copyName)))
-}
-
-func (i *Incoming) copyLocalSegments(ctx context.Context) (err error) {
-	for _, id := range ChainIDs {
-		for _, segment := range i.ListRequiredSegments(id) {
-			if !i.ReuseSegment(ctx, id, segment.Segment, true) {
-				err = errors.Join(err, i.WriteSegment(ctx, id, segment.Number, nil))
-			}
-		}
-		err = errors.Join(err, i.WriteSegment(ctx, id, uint64(len(i.inventory.Segments[id])), nil))
-	}
-	return err
-}
-
 // verifyState checks the digest of every state file, and repairs those that parity can.
 func (s *Storage) verifyState(ctx context.Context) error {
 	version := s.tree.AcquireVersion()

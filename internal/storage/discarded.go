@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,28 +20,6 @@ func Discard(fs vfs.FS, directory string) error {
 		return fmt.Errorf("discard the storage in %s: %w", directory, err)
 	}
 	return nil
-}
-
-// reusableFileName is an empty file in a storage that DiscardAsReusable has discarded.
-const reusableFileName = "reusable"
-
-// DiscardAsReusable is Discard for a failure that a contract's code may have caused on every node. The node takes the
-// storage back if no other node has one. It fails while an earlier such storage remains, so that restarts with the same
-// code do not fill the disk.
-func DiscardAsReusable(fs vfs.FS, directory string) error {
-	paths := layout{fs: fs, directory: directory}
-	if slices.ContainsFunc(paths.listDiscardedNames(), paths.isReusable) {
-		return fmt.Errorf("%s holds a ledger that was discarded for the same kind of failure", directory)
-	}
-	if err := durable.WriteBytes(fs, fs.PathJoin(paths.getPath(currentName), reusableFileName), nil); err != nil {
-		return err
-	}
-	return Discard(fs, directory)
-}
-
-func (l layout) isReusable(name string) bool {
-	_, err := l.fs.Stat(l.fs.PathJoin(l.getPath(name), reusableFileName))
-	return err == nil
 }
 
 func (l layout) discardCurrent() error {

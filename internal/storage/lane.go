@@ -22,28 +22,22 @@ func (l *Lane) GetMetadata() []byte {
 
 // Flush makes everything durable that was written to a lane before BeginFlush.
 type Flush struct {
-	chains   []*chain.Flush
-	states   []*state.Flush
-	metadata [][]byte
+	chains []*chain.Flush
+	states []*state.Flush
 }
 
-// BeginFlush captures the lane's state and chain without I/O. It needs the state's write lock. attachments
+// BeginFlush captures the lane's state and chain without a sync. It needs the state's write lock. attachments
 // replace those of the last flush. Each flush must be committed before the lane's next one begins.
 func (l *Lane) BeginFlush(metadata []byte, attachments ...state.Attachment) *Flush {
-	return &Flush{
-		chains: []*chain.Flush{l.Chain.BeginFlush()}, states: []*state.Flush{l.State.BeginFlush(nil, attachments...)},
-		metadata: [][]byte{metadata},
-	}
+	chainFlush := l.Chain.BeginFlush()
+	stateFlush := l.State.BeginFlush(encodeLaneMetadata(chainFlush.Mark, metadata), attachments...)
+	return &Flush{chains: []*chain.Flush{chainFlush}, states: []*state.Flush{stateFlush}}
 }
-
-// SetMetadata replaces the metadata that BeginFlush was given. It must precede the commit.
-func (f *Flush) SetMetadata(metadata []byte) { f.metadata[0] = metadata }
 
 func joinFlushes(flushes ...*Flush) *Flush {
 	joined := &Flush{}
 	for _, flush := range flushes {
 		joined.chains, joined.states = append(joined.chains, flush.chains...), append(joined.states, flush.states...)
-		joined.metadata = append(joined.metadata, flush.metadata...)
 	}
 	return joined
 }
@@ -58,9 +52,6 @@ func (f *Flush) Commit() (err error) {
 	}
 	if err != nil {
 		return err
-	}
-	for index, flush := range f.states {
-		flush.SetMetadata(encodeLaneMetadata(f.chains[index].Mark, f.metadata[index]))
 	}
 	if err := state.CommitFlushes(f.states...); err != nil {
 		return err

@@ -18,8 +18,6 @@ import (
 // so a step must succeed on what a crash at any point of it has left, and change nothing in a later version.
 var migrations = [...]func(layout, Options) error{
 	convertPebbleState,
-	// Version 3 may hold archived indexes and gaps in the shared chain, which an older program must not open.
-	func(layout, Options) error { return nil },
 }
 
 func (l layout) runMigrations(stored format, options Options) error {

@@ -11,14 +11,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
-	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/internal/storage/keyindex"
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
 	"github.com/nerova-freight/ledger/internal/storage/state"
@@ -65,10 +63,6 @@ type Options struct {
 	PrivateCodec chain.Codec
 	// Archives holds the archive of each chain, by ChainID, or nil.
 	Archives [chainCount]chain.Archive
-	// Cold holds the archived part of the indexes. It is nil without an archive.
-	Cold *cold.Store
-	// MaxHistoryBatchSize, unless zero, limits keyindex.Index.BatchSize.
-	MaxHistoryBatchSize int
 	// SharedPrefix, unless nil, supplies the shared entries before the snapshot that the company started from.
 	SharedPrefix chain.Prefix
 	// RecentBytes, unless zero, is how much of each chain a copy takes if the archive has the rest.
@@ -93,15 +87,6 @@ func (o *Options) getCacheBytes() int64 { return cmp.Or(o.State.CacheBytes, Defa
 // getEntryCacheBytes gives most of the chains' quarter to the values of records.
 func (o *Options) getEntryCacheBytes(id ChainID) int64 {
 	return o.getCacheBytes() / 32 * [chainCount]int64{7, 1}[id]
-}
-
-// getRecentBytes keeps about two seconds of a busy shared chain in memory. A node compares a container's move with
-// the earlier ones of the same second.
-func (o *Options) getRecentBytes(id ChainID) int64 {
-	if id == PrivateChain || o.State.DisableBackgroundWork {
-		return 0
-	}
-	return 24 << 20
 }
 
 // checkMark returns an error if a chain was written under other options.
@@ -131,8 +116,6 @@ type Storage struct {
 	Shared  *chain.Chain
 	// RecordIndex indexes Private.
 	RecordIndex *keyindex.Index
-	// Cold is that of the Options.
-	Cold *cold.Store
 
 	lanes       [chainCount]Lane
 	tree        *lsm.Tree
@@ -178,9 +161,7 @@ func openDirectory(paths layout, name string, options Options) (*Storage, error)
 	for _, id := range ChainIDs {
 		s.lanes[id] = Lane{State: stores[id], Chain: s.GetChain(id)}
 	}
-	s.Cold = options.Cold
 	s.RecordIndex = keyindex.New(s.tree, s.Private)
-	s.RecordIndex.BatchSize = min(s.RecordIndex.BatchSize, cmp.Or(options.MaxHistoryBatchSize, math.MaxInt))
 	return s, nil
 }
 
@@ -210,7 +191,6 @@ func (s *Storage) openChains(name string, options Options) error {
 			BlockBytes:         options.BlockBytes,
 			SegmentBytes:       options.SegmentBytes,
 			EntryCacheBytes:    options.getEntryCacheBytes(id),
-			RecentBytes:        options.getRecentBytes(id),
 			Archive:            options.Archives[id],
 			Prefix:             options.SharedPrefix,
 			OnDamage: func(number uint64, cause error) {

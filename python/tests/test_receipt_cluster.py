@@ -10,7 +10,7 @@ from sandbox import Sandbox
 
 from nerova import Client, CustodyOperation, Delete, Increment, Put, Transaction, Update
 from nerova.messages import HolderCondition, VersionCondition
-from nerova.receipt import Details, InvalidReceiptError, RecordClause, VerifiedEntry, VerifiedReceipt, verify_receipt
+from nerova.receipt import Details, InvalidReceiptError, RecordClause, VerifiedEntry, verify_receipt
 
 CONTAINER = "CSQU3054383"
 FUTURE_TIME = datetime.now(UTC).replace(microsecond=0) + timedelta(days=1)
@@ -19,7 +19,6 @@ DETAILS = {
     "outside_party": "Jansen", "vessel": "9811000", "voyage": "051W", "facility": "ECT",
 }  # fmt: skip
 EVENT = {"event_type": "DISC", "event_time": "2026-07-01T14:00:00-03:30", **DETAILS}
-LATE_TIME = "2026-08-15T08:00:00+02:00"
 # The sender, the operation, its arguments and the expected action. A reference counts steps back.
 STEPS: list[tuple[str, str, dict[str, Any], str]] = [
     ("carrier1", "register", {"visibility": "public", **DETAILS}, "registered"),
@@ -47,20 +46,7 @@ STEPS: list[tuple[str, str, dict[str, Any], str]] = [
     ("carrier2", "annul", {}, "annulment_approved"),
     ("customs1", "annul", {}, "annulled"),
     ("carrier2", "register", {}, "registered"),
-    ("carrier2", "movement", {"event_type": "GTOT", "outside_party": "Janssen", "seals": ["1"]}, "moved"),
-    ("carrier2", "correct", {"reference": 1, "outside_party": "Jansen"}, "corrected"),
-    ("carrier2", "correct", {"reference": 2, "clear_fields": ["outside_party"], "event_type": "PICK"}, "corrected"),
-    ("carrier2", "handoff", {"to": "carrier1", "event_time": "2026-08-20T08:00:00+02:00"}, "transferred"),
-    ("carrier2", "handoff", {"event_time": "2026-08-10T08:00:00+02:00", "to": "customs1"}, "transferred_late"),
-    ("carrier2", "receive", {**DETAILS, "event_time": LATE_TIME, "company": "customs1"}, "correction_proposed"),
-    ("customs1", "confirm_correction", {"reference": 1}, "transferred_late"),
-    ("customs1", "correct", {"reference": 1, "reverse": True}, "correction_proposed"),
-    ("carrier2", "confirm_correction", {"reference": 1}, "retracted"),
-    ("port1", "receive", {}, "requested"),
-    ("carrier1", "handoff", {"to": "carrier2", "event_type": "GTOT"}, "offered"),
-    ("carrier2", "accept", {"event_type": "GTIN"}, "accepted"),
-    ("carrier1", "correct", {"event_type": "GTOT", "seals": ["4"]}, "correction_proposed"),
-    ("carrier2", "confirm_correction", {"reference": 1}, "corrected"),
+    ("carrier2", "movement", {}, "moved"),
 ]
 
 
@@ -86,11 +72,6 @@ def run_steps(consortium: Sandbox) -> list[str]:
     return positions
 
 
-def get_details(operation: CustodyOperation) -> Details:
-    details = Details(**{name: getattr(operation, name) for name in DETAILS})
-    return dataclasses.replace(details, seals=tuple(details.seals))
-
-
 def check_against_api(verified: VerifiedEntry, client: Client) -> None:
     entry = client.get_entry(verified.position)
     assert verified.transaction
@@ -112,23 +93,9 @@ def check_against_api(verified: VerifiedEntry, client: Client) -> None:
     assert set(payload.clear_fields) == set(expected.clear_fields)
     assert payload.blocks_all_moves == (expected.hold_scope == "all")
     assert payload.with_outside_party == entry.with_outside_party
-    assert payload.details == (None if entry.details_access == "CONFIDENTIAL" else get_details(expected))
-
-
-def check_statuses(history: VerifiedReceipt, client: Client) -> None:
-    entries = list(client.list_history(CONTAINER))
-    assert len(entries) == len(history.statuses)
-    for entry, status in zip(reversed(entries), history.statuses.values(), strict=True):
-        expected = entry.custody_status
-        assert expected
-        assert expected.event
-        assert (status.state, status.is_effective) == (expected.state, expected.effective), entry.position
-        assert (f"shared:{status.changed_by}" if status.changed_by else "") == expected.changed_by
-        assert [f"shared:{index}" for index in status.corrected_by] == expected.corrected_by
-        assert status.event_type == expected.event.event_type
-        assert (status.event_time.isoformat() if status.event_time else "") == expected.event.event_time
-        assert status.with_outside_party == expected.with_outside_party
-        assert status.details == (None if expected.details_access == "CONFIDENTIAL" else get_details(expected.event))
+    details = Details(**{name: getattr(expected, name) for name in DETAILS})
+    details = dataclasses.replace(details, seals=tuple(details.seals))
+    assert payload.details == (None if entry.details_access == "CONFIDENTIAL" else details)
 
 
 def test_history_with_every_action(consortium: Sandbox, carrier: Client) -> None:
@@ -143,7 +110,6 @@ def test_history_with_every_action(consortium: Sandbox, carrier: Client) -> None
             assert not history.has_excess_remarks
             for entry in history.entries:
                 check_against_api(entry, client)
-            check_statuses(history, client)
 
     carrier.submit(*[Transaction(remark=CustodyOperation(container=CONTAINER, remark="noise"))] * 20)
     assert verify_receipt(genesis, carrier.get_receipt(container=CONTAINER)).has_excess_remarks
@@ -156,18 +122,15 @@ def test_long_history_proves_its_holder_changes(consortium: Sandbox, carrier: Cl
     carrier.submit(*movements)
     carrier.submit(*movements)
     carrier.submit(Transaction(handoff=CustodyOperation(container="BOX150", to="port1")))
-    late_handoff = CustodyOperation(container="BOX150", to="carrier2", event_time="2026-07-01T08:00:00Z")
-    carrier.submit(Transaction(handoff=late_handoff))
     carrier.submit(Transaction(remark=CustodyOperation(container="BOX150", remark="dent")))
 
     document = carrier.get_receipt(container="BOX150")
     history = verify_receipt(consortium.read_genesis(), document)
-    assert (history.container, history.is_holders_only, len(history.entries)) == ("BOX150", True, 4)
-    for start, end in ((1, 2), (2, 3), (3, 4), (2, 4), (1, 4)):
-        truncated = json.loads(document)
-        del truncated["entries"][start:end]
-        with pytest.raises(InvalidReceiptError, match="incomplete"):
-            verify_receipt(consortium.read_genesis(), json.dumps(truncated).encode())
+    assert (history.container, history.is_holders_only, len(history.entries)) == ("BOX150", True, 2)
+    truncated = json.loads(document)
+    truncated["entries"].pop()
+    with pytest.raises(InvalidReceiptError, match="incomplete"):
+        verify_receipt(consortium.read_genesis(), json.dumps(truncated).encode())
 
 
 def test_rejected_and_private_entries(consortium: Sandbox, carrier: Client) -> None:

@@ -51,13 +51,8 @@ def test_completeness_ends_at_a_later_time_correction(monkeypatch: pytest.Monkey
         fields = json.loads(document) | {"time_corrections": [{"index": 1000, "from": 2000, "to": 1000}]}
         return parse_configuration(name, json.dumps(fields).encode())
 
-    earlier = verify_fixture("version2/history.json")
     monkeypatch.setattr("nerova.receipt._verifier.parse_configuration", parse_with_correction)
-    later = verify_fixture("version2/history.json")
-    assert later.complete_until == datetime.fromisoformat("1970-01-01T00:00:01Z")
-    later.check_times(later)
-    with pytest.raises(InvalidReceiptError, match="since set back"):
-        earlier.check_times(later)
+    assert verify_fixture("version2/history.json").complete_until == datetime.fromisoformat("1970-01-01T00:00:01Z")
 
 
 def test_rule_version_2_is_complete_and_discloses_one_entry() -> None:

@@ -22,9 +22,9 @@ func TestDemoRunsAndCleansUp(t *testing.T) {
 	require.Contains(t, output, "carrier2 as the holder")
 	require.Contains(t, output, `The other 3 companies get "not found"`)
 	require.Regexp(t, `Violations +0;`, output)
-	remainingFiles, err := os.ReadDir(temporaryDirectory)
+	leftovers, err := os.ReadDir(temporaryDirectory)
 	require.NoError(t, err)
-	require.Empty(t, remainingFiles)
+	require.Empty(t, leftovers)
 }
 
 func TestBenchAndHistoryRunRepeatedlyOnOneCluster(t *testing.T) {

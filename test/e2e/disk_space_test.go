@@ -34,7 +34,7 @@ func TestLeaderWithANearlyFullDiskHandsOver(t *testing.T) {
 	c.commit(c.clients[company], client.Put("key", nil))
 }
 
-func TestNodeWithFreeSpaceRefusesWritesWhileAMajorityIsNearlyFull(t *testing.T) {
+func TestNodeWithRoomRefusesWritesWhileAMajorityIsNearlyFull(t *testing.T) {
 	company := startWithFullDisks(t, 2).Companies[0]
 	require.Eventually(t, func() bool {
 		response := clustertest.RequestHTTP(t, company.Nodes[2], company.Profile.Token, "/v1/submit",

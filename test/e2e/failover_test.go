@@ -19,10 +19,10 @@ const (
 	handoffsPerRequest   = 50
 )
 
-// TestLeaderCrashesWithHandoffsInFlightAndItsVoteNeeded kills f companies, so that
+// TestLeaderDiesWithHandoffsInFlightAndItsVoteNeeded kills f companies, so that
 // every other vote is needed, and then the leader of the origin, of a voter and
 // of the proposer, each with 1,000 handoffs in flight.
-func TestLeaderCrashesWithHandoffsInFlightAndItsVoteNeeded(t *testing.T) {
+func TestLeaderDiesWithHandoffsInFlightAndItsVoteNeeded(t *testing.T) {
 	forEachEngine(t, getFlagSpec(), func(c *testCluster) {
 		liveCompanies := c.Companies[:len(c.Companies)-c.getFaultCount()]
 		for _, company := range c.Companies[len(liveCompanies):] {
@@ -112,8 +112,7 @@ func (c *testCluster) listEntries(
 	}); ; {
 		page, err := reader.ListEntries(c.newContext(), request)
 		require.NoError(c.t, err)
-		entries, request.After = append(entries, page.Entries...), page.Cursor
-		if page.AtEnd {
+		if entries, request.After = append(entries, page.Entries...), page.Cursor; page.AtEnd {
 			return entries
 		}
 	}

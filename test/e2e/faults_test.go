@@ -26,7 +26,7 @@ func TestPrivateWritesContinueWithoutAQuorumOfCompanies(t *testing.T) {
 	requireFaultsTolerated(t, "isolate-companies", "kill-majority")
 }
 
-func TestWipedRestoredAndPowerCycledNodesRecoverAutomatically(t *testing.T) {
+func TestWipedRestoredAndPowerCycledNodesRecoverUnaided(t *testing.T) {
 	requireFaultsTolerated(t, "wipe-minority", "restore-old-disk", "power-loss")
 }
 

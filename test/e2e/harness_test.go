@@ -114,16 +114,10 @@ func (c *testCluster) startAndWaitUntilVoting(nodes ...*cluster.Node) {
 func (c *testCluster) checkHistory(options history.Options) *history.Report {
 	c.t.Helper()
 	config := bench.NewConfig()
-	config.Seed = *seed
-	config.Warmup = 0
-	config.ContainerCount = max(int(*rate)*5, 2000)
-	config.KeyCount = max(int(*rate)*20, 2000)
-	options.Load.Config = config
-	options.Load.Cluster = c.Cluster
-	options.Load.Log = c.t.Output()
-	options.Rate = *rate
-	options.Seed = *seed
-	options.RecoveryTimeout = recoveryTimeout
+	config.Seed, config.Warmup, config.ContainerCount, config.KeyCount = *seed, 0, max(int(*rate)*5, 2000),
+		max(int(*rate)*20, 2000)
+	options.Load.Config, options.Load.Cluster, options.Load.Log = config, c.Cluster, c.t.Output()
+	options.Rate, options.Seed, options.RecoveryTimeout = *rate, *seed, recoveryTimeout
 	c.t.Logf("repeat the schedule with -args -seed %d", *seed)
 	var file bytes.Buffer
 	require.NoError(c.t, history.Record(c.t.Context(), options, &file))

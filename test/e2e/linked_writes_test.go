@@ -34,9 +34,7 @@ func (c *testCluster) hasRecord(company *cluster.Company, key string) bool {
 func TestLinkedWriteTakesEffectExactlyIfItsHandoffCommits(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}, useDefaultConfig)
-	giver := c.Companies[0]
-	receiver := c.Companies[1]
-	refusing := c.Companies[2]
+	giver, receiver, refusing := c.Companies[0], c.Companies[1], c.Companies[2]
 	sender := c.clients[giver]
 	c.commit(sender, client.Register(&client.Custody{Container: provedContainer}))
 	c.commit(c.clients[refusing], client.Revoke(&client.Custody{Company: giver.Name}))

@@ -26,11 +26,7 @@ import (
 func TestPrivateMarkersReachNoOtherCompany(t *testing.T) {
 	forEachEngine(t, getFlagSpec(), func(c *testCluster) {
 		owner := c.Companies[1]
-		key := rand.Text()
-		value := rand.Text()
-		privateID := rand.Text()
-		sharedID := rand.Text()
-		remark := rand.Text()
+		key, value, privateID, sharedID, remark := rand.Text(), rand.Text(), rand.Text(), rand.Text(), rand.Text()
 		sender := c.connectToNode(c.findRole(owner, cluster.RoleFollower))
 		_, err := sender.SubmitWithID(c.newContext(), privateID, client.Put(key, []byte(value)),
 			client.PutIfVersion(key, []byte(value), 0))

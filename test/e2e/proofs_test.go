@@ -2,7 +2,6 @@ package e2e_test
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -53,9 +52,7 @@ func (c *testCluster) countBatches(origin *cluster.Company, sharedSize uint64) (
 
 func TestReceiptsVerifyOfflineAcrossAKeyRotation(t *testing.T) {
 	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}, useDefaultConfig)
-	first := c.Companies[0]
-	second := c.Companies[1]
-	directory := t.TempDir()
+	first, second, directory := c.Companies[0], c.Companies[1], t.TempDir()
 	getReceipt := func(name string, arguments ...string) {
 		c.runAs(first, append([]string{"receipt", "get", "--output", filepath.Join(directory, name)}, arguments...)...)
 	}
@@ -95,13 +92,10 @@ func TestReceiptsVerifyOfflineAcrossAKeyRotation(t *testing.T) {
 }
 
 func TestRemarksOfAnEarlierHolderCannotBlockAContainersReceipt(t *testing.T) {
-	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: 3}, useDefaultConfig)
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}, useDefaultConfig)
 	first, second := c.Companies[0], c.Companies[1]
 	c.commit(c.clients[first], client.Register(&client.Custody{Container: provedContainer}))
 	c.handOff(first, second)
-	late := c.commit(c.clients[first], client.Handoff(&client.Custody{
-		Container: provedContainer, To: c.Companies[2].Name, EventTime: "2026-07-01T08:00Z",
-	}))
 	remarks := slices.Repeat([]*nerovav1.Transaction{client.Remark(&client.Custody{
 		Container: provedContainer, Remark: "dent",
 	})}, receipt.MaxEntryCount/4)
@@ -109,33 +103,11 @@ func TestRemarksOfAnEarlierHolderCannotBlockAContainersReceipt(t *testing.T) {
 		c.commit(c.clients[second], remarks...)
 	}
 	c.handOff(second, first)
-	proposal := c.commit(c.clients[first], client.Correct(&client.Custody{
-		Container: provedContainer, Reference: late[0].Position, EventTime: "2026-07-02T08:00Z",
-	}))
-	c.commit(c.clients[c.Companies[2]],
-		client.ConfirmCorrection(&client.Custody{Container: provedContainer, Reference: proposal[0].Position}))
-	c.commit(c.clients[second], remarks[0])
 
 	receiptFile := filepath.Join(t.TempDir(), "receipt.json")
 	c.runAs(second, "receipt", "get", "--container", provedContainer, "--output", receiptFile)
 	output := clustertest.RunCommand(t, c.Cluster, "receipt", "verify", "--genesis", c.GetGenesisFile(), receiptFile)
 	require.Contains(t, output, "every change of the holder of "+provedContainer)
 	require.NotContains(t, output, "whole history")
-	const entryCount = 7
-	require.Equal(t, entryCount, strings.Count(output, "COMMITTED"))
-	require.Regexp(t, `(?s)transferred_late.*correction_proposed.*corrected`, output)
-
-	genesis, err := os.ReadFile(c.GetGenesisFile())
-	require.NoError(t, err)
-	document, err := os.ReadFile(receiptFile)
-	require.NoError(t, err)
-	for start := range entryCount {
-		for end := start + 1; end <= entryCount; end++ {
-			cut, err := receipt.Parse(document)
-			require.NoError(t, err)
-			cut.Entries = slices.Delete(cut.Entries, start, end)
-			_, err = receipt.Verify(genesis, cut.Encode())
-			require.Error(t, err, "without the entries [%d, %d)", start, end)
-		}
-	}
+	require.Equal(t, 3, strings.Count(output, "COMMITTED"))
 }

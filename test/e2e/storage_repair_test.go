@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -110,8 +109,6 @@ func TestNodeIsReplacedAndBackedUpDuringAnArchiveOutage(t *testing.T) {
 	response := clustertest.RequestHTTP(t, replaced, company.Profile.Token, "/v1/submit",
 		`{"transactions": [{"increment": {"key": "voyage/042W", "field": "free_slots", "by": 5}}]}`)
 	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, response.Body)
-	response = clustertest.RequestHTTP(t, replaced, company.Profile.Token, "/v1/records/booking%2F1", "")
-	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, response.Body)
 	c.putBookings(company, bookingCount+1, bookingCount+2)
 
 	require.NoError(t, os.Rename(archiveDirectory+".offline", archiveDirectory))
@@ -133,9 +130,9 @@ func TestBackupIsIncrementalAndIsVerifiedBesideTheRunningCompany(t *testing.T) {
 	}
 	require.NoError(t, verify())
 	for _, pattern := range []string{"../nerova-verify-*", "discarded*"} {
-		remainingFiles, err := filepath.Glob(filepath.Join(directory, pattern))
+		leftovers, err := filepath.Glob(filepath.Join(directory, pattern))
 		require.NoError(t, err)
-		require.Empty(t, remainingFiles)
+		require.Empty(t, leftovers)
 	}
 
 	for _, pattern := range []string{"private/*01.segment", "shared/*.segment", "private/catalog", "tables/*.blob"} {
@@ -176,77 +173,4 @@ func TestDivergedLedgerIsKeptAndItsWritesCanBeRead(t *testing.T) {
 	require.Contains(t, c.runAs(company, "status"), directory)
 	writes := clustertest.RunCommand(t, c.Cluster, "backup", "writes", "--config", returning.ConfigFile, directory)
 	require.Contains(t, writes, `"key":"lost","value_base64":"MQ=="`)
-}
-
-// trimLogsAndStop leaves the nodes of company with logs that do not reach back to the genesis.
-func (c *testCluster) trimLogsAndStop(company *cluster.Company) {
-	require.NoError(c.t, c.RestartInTurn(c.newContext(), company.Nodes...))
-	time.Sleep(time.Second) // A node trims its log at most once in a heartbeat interval.
-	for _, member := range slices.Concat(company.Nodes, company.Nodes) {
-		c.commit(c.connectToNode(member), client.Put("trimmed", nil))
-	}
-	require.NoError(c.t, c.Stop(c.newContext(), company.Nodes...))
-}
-
-func TestCompanyRebuildsTheStateThatEveryNodeHasLost(t *testing.T) {
-	t.Parallel()
-	const bookingCount = 3000
-	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}, useSmallSegments)
-	company := c.Companies[0]
-	c.commit(c.clients[company], client.Register(&client.Custody{Container: provedContainer}))
-	putOnce := func() string { return c.runAs(company, "record", "put", "once", "1", "--request-id", "once") }
-	expected := putOnce()
-	c.putBookings(company, 0, bookingCount)
-	c.trimLogsAndStop(company)
-	for index, keyspaces := range []string{"plshdn", "plshd", "plshn"} {
-		clustertest.RemoveStateFiles(t, company.Nodes[index], keyspaces)
-	}
-
-	c.startAndWaitUntilVoting(company.Nodes...)
-	for _, member := range company.Nodes {
-		c.requireBookings(c.connectToNode(member), bookingCount)
-		c.auditNode(member)
-	}
-	require.Equal(t, expected, putOnce())
-}
-
-func TestOnlyNodeWithoutStateIsRestoredFromItsDiscardedLedger(t *testing.T) {
-	t.Parallel()
-	const bookingCount = 3000
-	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
-	company := c.Companies[0]
-	member := company.Nodes[0]
-	c.putBookings(company, 0, bookingCount)
-	c.trimLogsAndStop(company)
-	clustertest.RemoveStateFiles(t, member, "plshdn")
-	require.NoError(t, c.Start(c.newContext(), member))
-	require.Eventually(t, func() bool { return strings.Contains(member.ReadLogTail(), "copy of the request id") },
-		recoveryTimeout, 20*time.Millisecond)
-	require.NoError(t, c.Stop(c.newContext(), member))
-
-	discarded := filepath.Join(t.TempDir(), "discarded-1")
-	require.NoError(t, os.CopyFS(discarded, os.DirFS(filepath.Join(member.DataDirectory, "ledger", "discarded-1"))))
-	writes := clustertest.RunCommand(t, c.Cluster, "backup", "writes", "--config", member.ConfigFile, discarded)
-	require.Equal(t, bookingCount+2, strings.Count(writes, `"key":`))
-	clustertest.RunCommand(t, c.Cluster, "backup", "verify", "--audit", "--config", member.ConfigFile, discarded)
-	require.NoError(t, c.Wipe(c.newContext(), member))
-	clustertest.RunCommand(t, c.Cluster,
-		"backup", "restore", "--config", member.ConfigFile, "--generation", "2", "--from", discarded)
-	c.startAndWaitUntilVoting(member)
-	c.requireBookings(c.connect(company.Profile), bookingCount)
-	c.auditNode(member)
-}
-
-func TestOnlyNodeWithoutItsManifestRepairsItself(t *testing.T) {
-	t.Parallel()
-	const bookingCount = 3000
-	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
-	company := c.Companies[0]
-	member := company.Nodes[0]
-	c.putBookings(company, 0, bookingCount)
-	c.trimLogsAndStop(company)
-	require.NoError(t, os.Remove(filepath.Join(member.DataDirectory, "ledger", "current", "tables", "manifest")))
-	c.startAndWaitUntilVoting(member)
-	c.requireBookings(c.connectToNode(member), bookingCount)
-	c.auditNode(member)
 }

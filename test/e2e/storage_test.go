@@ -185,10 +185,7 @@ func TestCompanyIsRestoredFromASurvivingNode(t *testing.T) {
 }
 
 func checkRestore(c *testCluster) {
-	t := c.t
-	lost := c.Companies[0]
-	other := c.Companies[1]
-	backupDirectory := filepath.Join(c.t.TempDir(), "backup")
+	t, lost, other, backupDirectory := c.t, c.Companies[0], c.Companies[1], filepath.Join(c.t.TempDir(), "backup")
 	c.commit(c.clients[lost], client.Register(&client.Custody{Container: provedContainer}))
 	c.putBookings(lost, 0, 9000)
 	full := c.createBackup(lost, backupDirectory)

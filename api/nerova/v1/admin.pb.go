@@ -199,51 +199,6 @@ func (*VouchRequest) Descriptor() ([]byte, []int) {
 	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
-type ResumeCompanyRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// If 0, the first generation that f + 1 other companies confirm to be unused. Any other needs no confirmation.
-	Generation    uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ResumeCompanyRequest) Reset() {
-	*x = ResumeCompanyRequest{}
-	mi := &file_nerova_v1_admin_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ResumeCompanyRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ResumeCompanyRequest) ProtoMessage() {}
-
-func (x *ResumeCompanyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_admin_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ResumeCompanyRequest.ProtoReflect.Descriptor instead.
-func (*ResumeCompanyRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *ResumeCompanyRequest) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
 type GetRecoveryLedgerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -252,7 +207,7 @@ type GetRecoveryLedgerRequest struct {
 
 func (x *GetRecoveryLedgerRequest) Reset() {
 	*x = GetRecoveryLedgerRequest{}
-	mi := &file_nerova_v1_admin_proto_msgTypes[5]
+	mi := &file_nerova_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +219,7 @@ func (x *GetRecoveryLedgerRequest) String() string {
 func (*GetRecoveryLedgerRequest) ProtoMessage() {}
 
 func (x *GetRecoveryLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_admin_proto_msgTypes[5]
+	mi := &file_nerova_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +232,7 @@ func (x *GetRecoveryLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecoveryLedgerRequest.ProtoReflect.Descriptor instead.
 func (*GetRecoveryLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 type RecoveryLedger struct {
@@ -290,7 +245,7 @@ type RecoveryLedger struct {
 
 func (x *RecoveryLedger) Reset() {
 	*x = RecoveryLedger{}
-	mi := &file_nerova_v1_admin_proto_msgTypes[6]
+	mi := &file_nerova_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +257,7 @@ func (x *RecoveryLedger) String() string {
 func (*RecoveryLedger) ProtoMessage() {}
 
 func (x *RecoveryLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_admin_proto_msgTypes[6]
+	mi := &file_nerova_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +270,7 @@ func (x *RecoveryLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryLedger.ProtoReflect.Descriptor instead.
 func (*RecoveryLedger) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecoveryLedger) GetDocument() []byte {
@@ -337,7 +292,7 @@ type ApplyRecoveryRequest struct {
 
 func (x *ApplyRecoveryRequest) Reset() {
 	*x = ApplyRecoveryRequest{}
-	mi := &file_nerova_v1_admin_proto_msgTypes[7]
+	mi := &file_nerova_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +304,7 @@ func (x *ApplyRecoveryRequest) String() string {
 func (*ApplyRecoveryRequest) ProtoMessage() {}
 
 func (x *ApplyRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_admin_proto_msgTypes[7]
+	mi := &file_nerova_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +317,7 @@ func (x *ApplyRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ApplyRecoveryRequest) GetPlan() []byte {
@@ -387,7 +342,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_nerova_v1_admin_proto_msgTypes[8]
+	mi := &file_nerova_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +354,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_admin_proto_msgTypes[8]
+	mi := &file_nerova_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +367,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 var File_nerova_v1_admin_proto protoreflect.FileDescriptor
@@ -427,25 +382,20 @@ const file_nerova_v1_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"/\n" +
 	"\x19TransferLeadershipRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x0e\n" +
-	"\fVouchRequest\"6\n" +
-	"\x14ResumeCompanyRequest\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\"\x1a\n" +
+	"\fVouchRequest\"\x1a\n" +
 	"\x18GetRecoveryLedgerRequest\",\n" +
 	"\x0eRecoveryLedger\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\fR\bdocument\"L\n" +
 	"\x14ApplyRecoveryRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\"\x0f\n" +
-	"\rAdminResponse2\x8c\x04\n" +
+	"\rAdminResponse2\xc0\x03\n" +
 	"\x05Admin\x12>\n" +
 	"\aAddNode\x12\x19.nerova.v1.AddNodeRequest\x1a\x18.nerova.v1.AdminResponse\x12D\n" +
 	"\n" +
 	"RemoveNode\x12\x1c.nerova.v1.RemoveNodeRequest\x1a\x18.nerova.v1.AdminResponse\x12T\n" +
 	"\x12TransferLeadership\x12$.nerova.v1.TransferLeadershipRequest\x1a\x18.nerova.v1.AdminResponse\x12:\n" +
-	"\x05Vouch\x12\x17.nerova.v1.VouchRequest\x1a\x18.nerova.v1.AdminResponse\x12J\n" +
-	"\rResumeCompany\x12\x1f.nerova.v1.ResumeCompanyRequest\x1a\x18.nerova.v1.AdminResponse\x12S\n" +
+	"\x05Vouch\x12\x17.nerova.v1.VouchRequest\x1a\x18.nerova.v1.AdminResponse\x12S\n" +
 	"\x11GetRecoveryLedger\x12#.nerova.v1.GetRecoveryLedgerRequest\x1a\x19.nerova.v1.RecoveryLedger\x12J\n" +
 	"\rApplyRecovery\x12\x1f.nerova.v1.ApplyRecoveryRequest\x1a\x18.nerova.v1.AdminResponseB9Z7github.com/nerova-freight/ledger/api/nerova/v1;nerovav1b\x06proto3"
 
@@ -461,35 +411,32 @@ func file_nerova_v1_admin_proto_rawDescGZIP() []byte {
 	return file_nerova_v1_admin_proto_rawDescData
 }
 
-var file_nerova_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_nerova_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_nerova_v1_admin_proto_goTypes = []any{
 	(*AddNodeRequest)(nil),            // 0: nerova.v1.AddNodeRequest
 	(*RemoveNodeRequest)(nil),         // 1: nerova.v1.RemoveNodeRequest
 	(*TransferLeadershipRequest)(nil), // 2: nerova.v1.TransferLeadershipRequest
 	(*VouchRequest)(nil),              // 3: nerova.v1.VouchRequest
-	(*ResumeCompanyRequest)(nil),      // 4: nerova.v1.ResumeCompanyRequest
-	(*GetRecoveryLedgerRequest)(nil),  // 5: nerova.v1.GetRecoveryLedgerRequest
-	(*RecoveryLedger)(nil),            // 6: nerova.v1.RecoveryLedger
-	(*ApplyRecoveryRequest)(nil),      // 7: nerova.v1.ApplyRecoveryRequest
-	(*AdminResponse)(nil),             // 8: nerova.v1.AdminResponse
+	(*GetRecoveryLedgerRequest)(nil),  // 4: nerova.v1.GetRecoveryLedgerRequest
+	(*RecoveryLedger)(nil),            // 5: nerova.v1.RecoveryLedger
+	(*ApplyRecoveryRequest)(nil),      // 6: nerova.v1.ApplyRecoveryRequest
+	(*AdminResponse)(nil),             // 7: nerova.v1.AdminResponse
 }
 var file_nerova_v1_admin_proto_depIdxs = []int32{
 	0, // 0: nerova.v1.Admin.AddNode:input_type -> nerova.v1.AddNodeRequest
 	1, // 1: nerova.v1.Admin.RemoveNode:input_type -> nerova.v1.RemoveNodeRequest
 	2, // 2: nerova.v1.Admin.TransferLeadership:input_type -> nerova.v1.TransferLeadershipRequest
 	3, // 3: nerova.v1.Admin.Vouch:input_type -> nerova.v1.VouchRequest
-	4, // 4: nerova.v1.Admin.ResumeCompany:input_type -> nerova.v1.ResumeCompanyRequest
-	5, // 5: nerova.v1.Admin.GetRecoveryLedger:input_type -> nerova.v1.GetRecoveryLedgerRequest
-	7, // 6: nerova.v1.Admin.ApplyRecovery:input_type -> nerova.v1.ApplyRecoveryRequest
-	8, // 7: nerova.v1.Admin.AddNode:output_type -> nerova.v1.AdminResponse
-	8, // 8: nerova.v1.Admin.RemoveNode:output_type -> nerova.v1.AdminResponse
-	8, // 9: nerova.v1.Admin.TransferLeadership:output_type -> nerova.v1.AdminResponse
-	8, // 10: nerova.v1.Admin.Vouch:output_type -> nerova.v1.AdminResponse
-	8, // 11: nerova.v1.Admin.ResumeCompany:output_type -> nerova.v1.AdminResponse
-	6, // 12: nerova.v1.Admin.GetRecoveryLedger:output_type -> nerova.v1.RecoveryLedger
-	8, // 13: nerova.v1.Admin.ApplyRecovery:output_type -> nerova.v1.AdminResponse
-	7, // [7:14] is the sub-list for method output_type
-	0, // [0:7] is the sub-list for method input_type
+	4, // 4: nerova.v1.Admin.GetRecoveryLedger:input_type -> nerova.v1.GetRecoveryLedgerRequest
+	6, // 5: nerova.v1.Admin.ApplyRecovery:input_type -> nerova.v1.ApplyRecoveryRequest
+	7, // 6: nerova.v1.Admin.AddNode:output_type -> nerova.v1.AdminResponse
+	7, // 7: nerova.v1.Admin.RemoveNode:output_type -> nerova.v1.AdminResponse
+	7, // 8: nerova.v1.Admin.TransferLeadership:output_type -> nerova.v1.AdminResponse
+	7, // 9: nerova.v1.Admin.Vouch:output_type -> nerova.v1.AdminResponse
+	5, // 10: nerova.v1.Admin.GetRecoveryLedger:output_type -> nerova.v1.RecoveryLedger
+	7, // 11: nerova.v1.Admin.ApplyRecovery:output_type -> nerova.v1.AdminResponse
+	6, // [6:12] is the sub-list for method output_type
+	0, // [0:6] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -506,7 +453,7 @@ func file_nerova_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_admin_proto_rawDesc), len(file_nerova_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

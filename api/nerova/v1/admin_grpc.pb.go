@@ -23,7 +23,6 @@ const (
 	Admin_RemoveNode_FullMethodName         = "/nerova.v1.Admin/RemoveNode"
 	Admin_TransferLeadership_FullMethodName = "/nerova.v1.Admin/TransferLeadership"
 	Admin_Vouch_FullMethodName              = "/nerova.v1.Admin/Vouch"
-	Admin_ResumeCompany_FullMethodName      = "/nerova.v1.Admin/ResumeCompany"
 	Admin_GetRecoveryLedger_FullMethodName  = "/nerova.v1.Admin/GetRecoveryLedger"
 	Admin_ApplyRecovery_FullMethodName      = "/nerova.v1.Admin/ApplyRecovery"
 )
@@ -43,8 +42,6 @@ type AdminClient interface {
 	TransferLeadership(ctx context.Context, in *TransferLeadershipRequest, opts ...grpc.CallOption) (*AdminResponse, error)
 	// Vouch asserts that the called node's disk is current, so that the node may vote with it.
 	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*AdminResponse, error)
-	// ResumeCompany starts a new generation in a company whose disks were all rolled back. The leader serves it.
-	ResumeCompany(ctx context.Context, in *ResumeCompanyRequest, opts ...grpc.CallOption) (*AdminResponse, error)
 	// GetRecoveryLedger describes the end of the shared chain for "nerova recovery". It fails while the called node
 	// can still sign in the current epoch.
 	GetRecoveryLedger(ctx context.Context, in *GetRecoveryLedgerRequest, opts ...grpc.CallOption) (*RecoveryLedger, error)
@@ -100,16 +97,6 @@ func (c *adminClient) Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.
 	return out, nil
 }
 
-func (c *adminClient) ResumeCompany(ctx context.Context, in *ResumeCompanyRequest, opts ...grpc.CallOption) (*AdminResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(AdminResponse)
-	err := c.cc.Invoke(ctx, Admin_ResumeCompany_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *adminClient) GetRecoveryLedger(ctx context.Context, in *GetRecoveryLedgerRequest, opts ...grpc.CallOption) (*RecoveryLedger, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RecoveryLedger)
@@ -145,8 +132,6 @@ type AdminServer interface {
 	TransferLeadership(context.Context, *TransferLeadershipRequest) (*AdminResponse, error)
 	// Vouch asserts that the called node's disk is current, so that the node may vote with it.
 	Vouch(context.Context, *VouchRequest) (*AdminResponse, error)
-	// ResumeCompany starts a new generation in a company whose disks were all rolled back. The leader serves it.
-	ResumeCompany(context.Context, *ResumeCompanyRequest) (*AdminResponse, error)
 	// GetRecoveryLedger describes the end of the shared chain for "nerova recovery". It fails while the called node
 	// can still sign in the current epoch.
 	GetRecoveryLedger(context.Context, *GetRecoveryLedgerRequest) (*RecoveryLedger, error)
@@ -173,9 +158,6 @@ func (UnimplementedAdminServer) TransferLeadership(context.Context, *TransferLea
 }
 func (UnimplementedAdminServer) Vouch(context.Context, *VouchRequest) (*AdminResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
-}
-func (UnimplementedAdminServer) ResumeCompany(context.Context, *ResumeCompanyRequest) (*AdminResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method ResumeCompany not implemented")
 }
 func (UnimplementedAdminServer) GetRecoveryLedger(context.Context, *GetRecoveryLedgerRequest) (*RecoveryLedger, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRecoveryLedger not implemented")
@@ -276,24 +258,6 @@ func _Admin_Vouch_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Admin_ResumeCompany_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ResumeCompanyRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(AdminServer).ResumeCompany(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Admin_ResumeCompany_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).ResumeCompany(ctx, req.(*ResumeCompanyRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Admin_GetRecoveryLedger_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetRecoveryLedgerRequest)
 	if err := dec(in); err != nil {
@@ -352,10 +316,6 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Vouch",
 			Handler:    _Admin_Vouch_Handler,
-		},
-		{
-			MethodName: "ResumeCompany",
-			Handler:    _Admin_ResumeCompany_Handler,
 		},
 		{
 			MethodName: "GetRecoveryLedger",

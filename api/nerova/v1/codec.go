@@ -39,8 +39,7 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 		}
 		data := encodeBuffers.Get(size)
 		var err error
-		*data, err = marshalToBuffer(message, *data)
-		if err != nil {
+		if *data, err = marshalToBuffer(message, *data); err != nil {
 			encodeBuffers.Put(data)
 			return nil, err
 		}

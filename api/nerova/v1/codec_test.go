@@ -31,7 +31,7 @@ func newExchange(count int) []proto.Message {
 	return []proto.Message{request, response}
 }
 
-func roundTripMessage(t testing.TB, message proto.Message, encoder, decoder encoding.CodecV2) proto.Message {
+func transfer(t testing.TB, message proto.Message, encoder, decoder encoding.CodecV2) proto.Message {
 	buffers, err := encoder.Marshal(message)
 	require.NoError(t, err)
 	decoded := message.ProtoReflect().New().Interface()
@@ -40,13 +40,13 @@ func roundTripMessage(t testing.TB, message proto.Message, encoder, decoder enco
 	return decoded
 }
 
-func TestCodecMatchesTheStandardCodecAndRetainsNoPooledBuffer(t *testing.T) {
+func TestCodecAgreesWithTheStockCodecAndKeepsNoPooledBuffer(t *testing.T) {
 	messages := append(newExchange(1), newExchange(100)...)
 	for _, encoder := range testCodecs {
 		for _, decoder := range testCodecs {
 			var decoded []proto.Message
 			for _, message := range messages {
-				decoded = append(decoded, roundTripMessage(t, message, encoder, decoder))
+				decoded = append(decoded, transfer(t, message, encoder, decoder))
 			}
 			for index, message := range messages {
 				require.True(t, proto.Equal(message, decoded[index]))
@@ -60,8 +60,8 @@ func TestCodecEncodesANilOneofMessageAsEmpty(t *testing.T) {
 	for _, putCount := range []int{0, 100} {
 		request, _ := newExchange(putCount)[0].(*SubmitRequest)
 		request.Transactions = append(request.Transactions, &Transaction{Operation: &Transaction_Handoff{}})
-		expected := roundTripMessage(t, request, testCodecs["stock"], testCodecs["stock"])
-		require.True(t, proto.Equal(expected, roundTripMessage(t, request, Codec{}, Codec{})))
+		expected := transfer(t, request, testCodecs["stock"], testCodecs["stock"])
+		require.True(t, proto.Equal(expected, transfer(t, request, Codec{}, Codec{})))
 	}
 }
 
@@ -74,7 +74,7 @@ func BenchmarkCodec(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
 				for _, message := range messages {
-					roundTripMessage(b, message, codec, codec)
+					transfer(b, message, codec, codec)
 				}
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*transactionCount), "ns/transaction")

@@ -803,11 +803,8 @@ type Correction struct {
 	Counterparty    string                 `protobuf:"bytes,5,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
 	Reverse         bool                   `protobuf:"varint,6,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	Expiry          *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	// Set if it proposes a late transfer, which happened before the one at handoff_position.
-	Giver         string `protobuf:"bytes,8,opt,name=giver,proto3" json:"giver,omitempty"`
-	Receiver      string `protobuf:"bytes,9,opt,name=receiver,proto3" json:"receiver,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Correction) Reset() {
@@ -887,20 +884,6 @@ func (x *Correction) GetExpiry() *timestamppb.Timestamp {
 		return x.Expiry
 	}
 	return nil
-}
-
-func (x *Correction) GetGiver() string {
-	if x != nil {
-		return x.Giver
-	}
-	return ""
-}
-
-func (x *Correction) GetReceiver() string {
-	if x != nil {
-		return x.Receiver
-	}
-	return ""
 }
 
 // Agreement is a standing agreement, under which one report moves a container from giver to receiver.
@@ -1495,7 +1478,7 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05scope\x18\x04 \x01(\tR\x05scope\x12?\n" +
-	"\x0edetails_access\x18\x05 \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\"\xb1\x02\n" +
+	"\x0edetails_access\x18\x05 \x01(\x0e2\x18.nerova.v1.DetailsAccessR\rdetailsAccess\"\xff\x01\n" +
 	"\n" +
 	"Correction\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12\x1c\n" +
@@ -1504,9 +1487,7 @@ const file_nerova_v1_custody_proto_rawDesc = "" +
 	"\bproposer\x18\x04 \x01(\tR\bproposer\x12\"\n" +
 	"\fcounterparty\x18\x05 \x01(\tR\fcounterparty\x12\x18\n" +
 	"\areverse\x18\x06 \x01(\bR\areverse\x122\n" +
-	"\x06expiry\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x06expiry\x12\x14\n" +
-	"\x05giver\x18\b \x01(\tR\x05giver\x12\x1a\n" +
-	"\breceiver\x18\t \x01(\tR\breceiver\"=\n" +
+	"\x06expiry\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x06expiry\"=\n" +
 	"\tAgreement\x12\x14\n" +
 	"\x05giver\x18\x01 \x01(\tR\x05giver\x12\x1a\n" +
 	"\breceiver\x18\x02 \x01(\tR\breceiver\"\x82\x01\n" +

@@ -31,11 +31,7 @@ type SubmitRequest struct {
 	// may also be followed by puts and deletes without conditions. It is then immediate, and they run exactly if it commits.
 	Transactions []*Transaction `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// How long the node waits for the outcome before it answers PENDING. Default 10,000, at most 60,000.
-	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	// The transactions are independent. If only some of them must wait for the archive, the node refuses the request
-	// at once with code 10 (aborted), and lists those in invalid_transactions. Send the two parts under new ids. Do
-	// not set this once an attempt may have been written.
-	MaySplit      *bool `protobuf:"varint,4,opt,name=may_split,json=maySplit,proto3,oneof" json:"may_split,omitempty"`
+	TimeoutMs     uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,13 +85,6 @@ func (x *SubmitRequest) GetTimeoutMs() uint32 {
 		return x.TimeoutMs
 	}
 	return 0
-}
-
-func (x *SubmitRequest) GetMaySplit() bool {
-	if x != nil && x.MaySplit != nil {
-		return *x.MaySplit
-	}
-	return false
 }
 
 type SubmitResponse struct {
@@ -531,11 +520,9 @@ type MultiplexResponse struct {
 	// The nodes that are much slower than the company's others now. Clients should use another.
 	SlowNodes []string `protobuf:"bytes,5,rep,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
 	// The node is overloaded, and asks the client to start no call for this long. It refuses calls if that does not help.
-	PauseMs uint32 `protobuf:"varint,6,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
-	// The node knows SubmitRequest.may_split.
-	SupportsMaySplit bool `protobuf:"varint,15,opt,name=supports_may_split,json=supportsMaySplit,proto3" json:"supports_may_split,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	PauseMs       uint32 `protobuf:"varint,6,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MultiplexResponse) Reset() {
@@ -608,13 +595,6 @@ func (x *MultiplexResponse) GetPauseMs() uint32 {
 		return x.PauseMs
 	}
 	return 0
-}
-
-func (x *MultiplexResponse) GetSupportsMaySplit() bool {
-	if x != nil {
-		return x.SupportsMaySplit
-	}
-	return false
 }
 
 type Reply struct {
@@ -859,16 +839,13 @@ var File_nerova_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16nerova/v1/ledger.proto\x12\tnerova.v1\x1a\x17nerova/v1/custody.proto\x1a\x15nerova/v1/entry.proto\x1a\x1anerova/v1/governance.proto\x1a\x16nerova/v1/import.proto\x1a\x17nerova/v1/records.proto\x1a\x16nerova/v1/status.proto\x1a\x1bnerova/v1/transaction.proto\"\xb9\x01\n" +
+	"\x16nerova/v1/ledger.proto\x12\tnerova.v1\x1a\x17nerova/v1/custody.proto\x1a\x15nerova/v1/entry.proto\x1a\x1anerova/v1/governance.proto\x1a\x16nerova/v1/import.proto\x1a\x17nerova/v1/records.proto\x1a\x16nerova/v1/status.proto\x1a\x1bnerova/v1/transaction.proto\"\x89\x01\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12:\n" +
 	"\ftransactions\x18\x02 \x03(\v2\x16.nerova.v1.TransactionR\ftransactions\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12 \n" +
-	"\tmay_split\x18\x04 \x01(\bH\x00R\bmaySplit\x88\x01\x01B\f\n" +
-	"\n" +
-	"_may_split\"\xef\x01\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xef\x01\n" +
 	"\x0eSubmitResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12)\n" +
@@ -898,7 +875,7 @@ const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"get_record\x18\x03 \x01(\v2\x1b.nerova.v1.GetRecordRequestH\x00R\tgetRecord\x12E\n" +
 	"\rget_container\x18\x04 \x01(\v2\x1e.nerova.v1.GetContainerRequestH\x00R\fgetContainerB\t\n" +
-	"\arequest\"\xef\x01\n" +
+	"\arequest\"\xc1\x01\n" +
 	"\x11MultiplexResponse\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.nerova.v1.ReplyR\areplies\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\tR\bposition\x12\x12\n" +
@@ -906,8 +883,7 @@ const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12\x1d\n" +
 	"\n" +
 	"slow_nodes\x18\x05 \x03(\tR\tslowNodes\x12\x19\n" +
-	"\bpause_ms\x18\x06 \x01(\rR\apauseMs\x12,\n" +
-	"\x12supports_may_split\x18\x0f \x01(\bR\x10supportsMaySplit\"\xe5\x01\n" +
+	"\bpause_ms\x18\x06 \x01(\rR\apauseMs\"\xe5\x01\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x06submit\x18\x02 \x01(\v2\x19.nerova.v1.SubmitResponseH\x00R\x06submit\x12+\n" +
@@ -1091,7 +1067,6 @@ func file_nerova_v1_ledger_proto_init() {
 	file_nerova_v1_records_proto_init()
 	file_nerova_v1_status_proto_init()
 	file_nerova_v1_transaction_proto_init()
-	file_nerova_v1_ledger_proto_msgTypes[0].OneofWrappers = []any{}
 	file_nerova_v1_ledger_proto_msgTypes[6].OneofWrappers = []any{
 		(*Call_Submit)(nil),
 		(*Call_GetRecord)(nil),

@@ -402,7 +402,6 @@ type Transaction_Register struct {
 type Transaction_Handoff struct {
 	// By the holder. Completes at once under the receiver's standing agreement, and is an offer otherwise.
 	// Needs to; takes expected_version, deadline, offer_expiry and immediate.
-	// A handoff or a receive that is dated before a recorded transfer is a late transfer. It enters only the history.
 	Handoff *CustodyOperation `protobuf:"bytes,5,opt,name=handoff,proto3,oneof"`
 }
 
@@ -628,8 +627,8 @@ type Result struct {
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// After a committed custody operation, the company that holds the container.
 	Holder string `protobuf:"bytes,4,opt,name=holder,proto3" json:"holder,omitempty"`
-	// What a committed shared operation did. A handoff gives "transferred" or "offered", and a late one
-	// "transferred_late" or "correction_proposed". A governance operation gives "enacted" if it started a new epoch.
+	// What a committed shared operation did. A handoff gives "transferred" or "offered", and a governance
+	// operation gives "enacted" if it started a new epoch.
 	Action string `protobuf:"bytes,5,opt,name=action,proto3" json:"action,omitempty"`
 	// The stable name of the rejection, such as "not_holder".
 	Code string `protobuf:"bytes,6,opt,name=code,proto3" json:"code,omitempty"`

@@ -27,10 +27,10 @@ func TestEnginesConform(t *testing.T) {
 	}
 }
 
-// volatileHost drops every hard state that the engine saves a vote in.
-type volatileHost struct{ local.Host }
+// forgetfulHost drops every hard state that the engine saves a vote in.
+type forgetfulHost struct{ local.Host }
 
-func (h volatileHost) SaveHardState(state local.HardState) {
+func (h forgetfulHost) SaveHardState(state local.HardState) {
 	h.Host.SaveHardState(local.HardState{Term: state.Term})
 }
 
@@ -75,7 +75,7 @@ func TestRandomExecutionsDetectPlantedBugs(t *testing.T) {
 		}
 	}
 	for name, plantBug := range map[string]func(*local.Factory){
-		"VoteIsNotSaved":    wrapHost(func(host local.Host) local.Host { return volatileHost{host} }),
+		"VoteIsNotSaved":    wrapHost(func(host local.Host) local.Host { return forgetfulHost{host} }),
 		"ReplyPrecedesSync": wrapHost(func(host local.Host) local.Host { return eagerHost{host.(*replica)} }),
 		"JointQuorumIsIgnored": wrapEngine(func(engine local.Engine) local.Engine {
 			return jointIgnoringEngine{engine}

@@ -82,9 +82,7 @@ func TestPaxosMergesEveryPromiseOfAnExtendedQuorum(t *testing.T) {
 		leader.durable = staleDisk
 		leader.crash()
 		leader.restartEngine()
-		c.isBlocked = nil
-		c.allowsAnyCandidate = true
-		c.electionMargin = 1
+		c.isBlocked, c.allowsAnyCandidate, c.electionMargin = nil, true, 1
 		// Replicas 1 and 2 are a majority that lacks the records. Only replica 3 reports them.
 		c.requireReplication(c.electLeader(2), 1, 2, 3)
 	})

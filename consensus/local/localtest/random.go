@@ -180,8 +180,7 @@ func (e randomExecution) requireProgressAfterHealing() {
 				e.deliverAll()
 				candidate.sendHeartbeats()
 			}
-			e.deliverAll()
-			if e.canChangeMembership(candidate) {
+			if e.deliverAll(); e.canChangeMembership(candidate) {
 				leader = candidate
 			}
 		}

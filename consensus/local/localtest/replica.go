@@ -319,8 +319,7 @@ func (r *replica) installSnapshot(snapshot packet) {
 	case snapshot.kind == packetSnapshot && r.current.hasPosition(snapshot.position):
 		r.followLeader(snapshot, snapshot.position.index)
 	default:
-		r.current.trimTo(snapshot.position)
-		if !r.cluster.factory.HasIndependentSlots {
+		if r.current.trimTo(snapshot.position); !r.cluster.factory.HasIndependentSlots {
 			r.current.entries = nil
 		}
 		if snapshot.configuration.version > r.current.configuration.version {

@@ -25,8 +25,8 @@ type Snapshot struct {
 	// Uncertified holds the checkpoints above Certificate in slot order, at
 	// most the last MaxUncertifiedCount.
 	Uncertified []ledger.Checkpoint
-	// LastBatchNumbers holds the last applied batches.
-	LastBatchNumbers ledger.BatchNumbers
+	// LastBatchNumbers holds each origin's last applied batch; absent means 0.
+	LastBatchNumbers map[string]uint64
 	// Outbox holds the company's own unapplied batches, unsigned, in order.
 	Outbox []ledger.Batch
 	Writes []global.Write
@@ -69,10 +69,6 @@ type SlotApplied struct {
 // committed. The engine's writes and blocks are deleted; the barrier stays.
 type EpochStarted struct{ Snapshot }
 
-// SlotsSkipped reports that the company has moved to a certified snapshot. The agent starts again from a new barrier.
-type SlotsSkipped struct{}
-
-func (SlotsSkipped) isEvent()   {}
 func (BarrierApplied) isEvent() {}
 func (RecordApplied) isEvent()  {}
 func (BatchCreated) isEvent()   {}

@@ -43,31 +43,9 @@ type Weave struct {
 	IsStored bool
 }
 
-// maxItemHeaderBytes exceeds the encoding of a write or a block without its data.
-const maxItemHeaderBytes = 64
-
-// estimateEncodedBytes returns a capacity for writes, blocks and the usual other fields, so that no block is copied
-// twice.
-func estimateEncodedBytes(writes []global.Write, blocks []global.Block) int {
-	byteCount := 1024
-	for _, write := range writes {
-		byteCount += maxItemHeaderBytes + len(write.Value)
-	}
-	for _, block := range blocks {
-		byteCount += maxItemHeaderBytes + len(block.Data)
-	}
-	return byteCount + byteCount/64
-}
-
 // Encode returns the version byte followed by the fields in order.
 func (r *Record) Encode() []byte {
-	capacity := estimateEncodedBytes(r.Writes, r.Blocks)
-	for _, weave := range r.Weaves {
-		if !weave.IsStored {
-			capacity += maxItemHeaderBytes + len(weave.Data)
-		}
-	}
-	buffer := append(make([]byte, 0, capacity), recordVersion)
+	buffer := append(make([]byte, 0, 1024), recordVersion)
 	for _, number := range []uint64{r.Nonce, r.Barrier, r.Sequence, r.Epoch} {
 		buffer = codec.AppendUint(buffer, number)
 	}

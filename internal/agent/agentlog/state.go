@@ -33,11 +33,6 @@ func NewState() *State {
 	return &State{writes: map[writeKey]global.Write{}, blocks: map[blockKey]global.Block{}}
 }
 
-// Clone returns a copy for AppendState, which shares the data of the writes and blocks.
-func (s *State) Clone() *State {
-	return &State{barrier: s.barrier, sequence: s.sequence, writes: maps.Clone(s.writes), blocks: maps.Clone(s.blocks)}
-}
-
 // Admit applies the fence to the record at logIndex, and reports whether the
 // record is accepted. A barrier always is, and fences all earlier agents.
 func (s *State) Admit(logIndex uint64, record *Record) bool {
@@ -97,11 +92,6 @@ func (s *State) EndEpoch() {
 
 // ListWrites returns the writes ordered by slot and key.
 func (s *State) ListWrites() []global.Write {
-	return slices.DeleteFunc(s.listAllWrites(),
-		func(write global.Write) bool { return write.Slot == partialRecordKey.slot })
-}
-
-func (s *State) listAllWrites() []global.Write {
 	return slices.SortedFunc(maps.Values(s.writes), func(a, b global.Write) int {
 		return cmp.Or(cmp.Compare(a.Slot, b.Slot), cmp.Compare(a.Key, b.Key))
 	})
@@ -117,10 +107,12 @@ func (s *State) ListBlocks() []global.Block {
 // AppendState appends the barrier, the sequence, the writes and the blocks.
 // The enclosing format carries the version.
 func AppendState(buffer []byte, state *State) []byte {
-	writes, blocks := state.listAllWrites(), state.ListBlocks()
-	buffer = slices.Grow(buffer, estimateEncodedBytes(writes, blocks))
 	buffer = codec.AppendUint(codec.AppendUint(buffer, state.barrier), state.sequence)
-	return codec.AppendList(codec.AppendList(buffer, writes, appendWrite), blocks, global.AppendBlock)
+	return codec.AppendList(
+		codec.AppendList(buffer, state.ListWrites(), appendWrite),
+		state.ListBlocks(),
+		global.AppendBlock,
+	)
 }
 
 // ReadState reads what AppendState wrote.

@@ -48,7 +48,6 @@ const (
 	KindOutline         Kind = 12 // Outline
 	KindOutlineRequest  Kind = 13 // EncodeBlockID
 	KindConfirmation    Kind = 14 // EncodeReferences, of batches that all members have acknowledged to the sender
-	KindQuotaDebts      Kind = 15 // EncodeQuotaDebts
 )
 
 // Message is one element of a frame.
@@ -101,8 +100,8 @@ type Heartbeat struct {
 	// ReplacementCount and IsViewActive are those of the sender's global.Status.
 	ReplacementCount uint64
 	IsViewActive     bool
-	// CanPropose is false for a company that lacks its key or lags.
-	CanPropose bool
+	// IsAbleToPropose is false for a company that lacks its key or lags.
+	IsAbleToPropose bool
 	// LacksSigningKey reports that the sender cannot sign in its epoch.
 	LacksSigningKey bool
 	// SuspectsProposer holds until the next heartbeat.
@@ -123,7 +122,7 @@ type Heartbeat struct {
 // Encode returns the fields in order, with durations in nanoseconds.
 func (h Heartbeat) Encode() []byte {
 	buffer := codec.AppendUint(codec.AppendUint(make([]byte, 0, 64), h.Incarnation), h.ReplacementCount)
-	flags := []bool{h.IsViewActive, h.CanPropose, h.SuspectsProposer, h.IsCongested, h.LacksSigningKey}
+	flags := []bool{h.IsViewActive, h.IsAbleToPropose, h.SuspectsProposer, h.IsCongested, h.LacksSigningKey}
 	for _, flag := range flags {
 		buffer = codec.AppendBool(buffer, flag)
 	}
@@ -138,32 +137,13 @@ func DecodeHeartbeat(body []byte) (Heartbeat, error) {
 	reader := codec.NewReader(body)
 	heartbeat := Heartbeat{
 		Incarnation: reader.ReadUint(), ReplacementCount: reader.ReadUint(),
-		IsViewActive: reader.ReadBool(), CanPropose: reader.ReadBool(),
+		IsViewActive: reader.ReadBool(), IsAbleToPropose: reader.ReadBool(),
 		SuspectsProposer: reader.ReadBool(), IsCongested: reader.ReadBool(), LacksSigningKey: reader.ReadBool(),
 		AppliedSlot: reader.ReadUint(), CertifiedSlot: reader.ReadUint(), HeldBatchNumber: reader.ReadUint(),
 		CommitLatency: time.Duration(reader.ReadInt()),
 	}
 	reader.ReadInto(heartbeat.Nonce[:])
 	return heartbeat, reader.Finish()
-}
-
-// QuotaDebt is the time until an origin's cost quotas have covered the ordered batches of one sequence.
-type QuotaDebt struct{ Ordinary, Control time.Duration }
-
-// EncodeQuotaDebts returns the list of debts, each with its fields in nanoseconds.
-func EncodeQuotaDebts(debts []QuotaDebt) []byte {
-	return codec.AppendList(nil, debts, func(buffer []byte, debt QuotaDebt) []byte {
-		return codec.AppendInt(codec.AppendInt(buffer, int64(debt.Ordinary)), int64(debt.Control))
-	})
-}
-
-// DecodeQuotaDebts reads at most maxCount debts that EncodeQuotaDebts wrote.
-func DecodeQuotaDebts(body []byte, maxCount int) ([]QuotaDebt, error) {
-	reader := codec.NewReader(body)
-	debts := codec.ReadList(reader, maxCount, func(reader *codec.Reader) QuotaDebt {
-		return QuotaDebt{Ordinary: time.Duration(reader.ReadInt()), Control: time.Duration(reader.ReadInt())}
-	})
-	return debts, reader.Finish()
 }
 
 // Share is the sender's signature of a checkpoint.

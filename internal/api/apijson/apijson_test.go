@@ -17,9 +17,7 @@ const handoffRequest = `{"request_id":"a\"b","transactions":[{"handoff":{"contai
 	`"expected_version":18446744073709551615,"seals":["007"],"deadline":"2026-07-01T12:00:00.500Z","reverse":true}}],"timeout_ms":5}`
 
 func TestMessagesWithoutDocumentsFollowTheProtobufMapping(t *testing.T) {
-	request := &nerovav1.SubmitRequest{}
-	expected := &nerovav1.SubmitRequest{}
-	decoded := &nerovav1.SubmitRequest{}
+	request, expected, decoded := &nerovav1.SubmitRequest{}, &nerovav1.SubmitRequest{}, &nerovav1.SubmitRequest{}
 	require.NoError(t, Unmarshal([]byte(handoffRequest), request))
 	require.Equal(t, handoffRequest, string(Marshal(request)))
 	require.NoError(t, protojson.Unmarshal([]byte(handoffRequest), expected))

@@ -24,9 +24,6 @@ import (
 // bounds the memory that a small input can claim.
 const MaxListLength = 10_000
 
-// ErrUnknownField is wrapped by the error for a field that the message does not have.
-var ErrUnknownField = errors.New("unknown field")
-
 // countingDecoder counts the list elements of one input.
 type countingDecoder struct {
 	*json.Decoder
@@ -57,8 +54,6 @@ type pathError struct {
 }
 
 func (e *pathError) Error() string { return strings.TrimPrefix(e.path, ".") + ": " + e.cause.Error() }
-
-func (e *pathError) Unwrap() error { return e.cause }
 
 func addPathPrefix(prefix string, err error) error {
 	if nested, isNested := errors.AsType[*pathError](err); isNested {
@@ -106,7 +101,7 @@ func readMessage(decoder *countingDecoder, message protoreflect.Message) error {
 		field, isEncoding := findField(fields, name)
 		switch {
 		case field == nil:
-			return fmt.Errorf("%w %.80q, expected one of %s", ErrUnknownField, name, ListFieldNames(fields))
+			return fmt.Errorf("unknown field %.80q, expected one of %s", name, ListFieldNames(fields))
 		case isEncoding:
 			var encoding string
 			err = decoder.Decode(&encoding)
@@ -197,8 +192,7 @@ func readList(decoder *countingDecoder, field protoreflect.FieldDescriptor, list
 		if list.Len() == MaxListLength {
 			return fmt.Errorf("the list has more than %d elements", MaxListLength)
 		}
-		decoder.elementCount++
-		if decoder.elementCount > nerovav1.MaxElementCount {
+		if decoder.elementCount++; decoder.elementCount > nerovav1.MaxElementCount {
 			return fmt.Errorf("the lists have more than %d elements in all", nerovav1.MaxElementCount)
 		}
 		element, err := readValue(decoder, field, list.NewElement())

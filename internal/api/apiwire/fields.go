@@ -19,7 +19,6 @@ var (
 	GetContainerField    = getFieldNumber(&nerovav1.Call{}, "get_container")
 	RequestIDField       = getFieldNumber(&nerovav1.SubmitRequest{}, "request_id")
 	TransactionsField    = getFieldNumber(&nerovav1.SubmitRequest{}, "transactions")
-	MaySplitField        = getFieldNumber(&nerovav1.SubmitRequest{}, "may_split")
 	PutField             = getFieldNumber(&nerovav1.Transaction{}, "put")
 )
 

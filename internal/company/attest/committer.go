@@ -2,25 +2,21 @@ package attest
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/storage/rowtable"
-	"github.com/nerova-freight/ledger/internal/storage/state"
 )
 
 const (
@@ -39,8 +35,8 @@ var kinds = []commitment.Kind{commitment.KindTable, commitment.KindSnapshot}
 // Divergence is a difference between a node's shared state and the certified one.
 type Divergence struct {
 	Own, Certified commitment.Claim
-	// IsLocalToNode reports that the company submitted the certified claim, so that its leader has the right state.
-	IsLocalToNode bool
+	// IsNodeAlone reports that the company submitted the certified claim, so that its leader has the right state.
+	IsNodeAlone bool
 }
 
 func (d Divergence) Error() string {
@@ -55,11 +51,6 @@ type Committer struct {
 	logger *slog.Logger
 	queues map[commitment.Kind]chan *sharedlane.Capture
 	pacer  pagePacer
-	// replays and recentCaptures belong to the goroutine that calls AddCapture.
-	replays        replayDetector
-	recentCaptures []*sharedlane.Capture
-	// hasAbsentMember reports that another company is offline or far behind, and may need a snapshot.
-	hasAbsentMember atomic.Bool
 
 	mutex sync.Mutex
 	// results holds, for each kind, the last certified point and the later ones, oldest first.
@@ -88,17 +79,6 @@ func NewCommitter(files *SnapshotFiles, logger *slog.Logger) *Committer {
 
 // AddCapture takes a capture from the shared lane, and never blocks.
 func (c *Committer) AddCapture(capture *sharedlane.Capture) {
-	now := time.Now()
-	c.replays.recordPoint(capture.Point, now)
-	if c.replays.isReplaying(now) {
-		for _, obsolete := range append(c.recentCaptures, capture) {
-			obsolete.Close()
-		}
-		c.recentCaptures = nil
-		c.ReleaseTables()
-		return
-	}
-	c.recentCaptures = append(c.recentCaptures[max(0, len(c.recentCaptures)-2*replayPointCount):], capture)
 	queue := c.queues[capture.Point.Kind]
 	if len(queue) == cap(queue) {
 		select {
@@ -120,9 +100,6 @@ func (c *Committer) GetTable(size uint64) (rows *rowtable.Snapshot, tree *rowtab
 	}
 	return nil, nil, false
 }
-
-// ReleaseTables drops the tables of earlier points, which would keep a copy of each row that a snapshot overwrites.
-func (c *Committer) ReleaseTables() { c.updateResults(commitment.KindTable, 0, 0) }
 
 func (c *Committer) listResults(kind commitment.Kind) []result {
 	c.mutex.Lock()
@@ -162,7 +139,7 @@ func (c *Committer) HashCaptures(ctx context.Context) {
 					previous = computed
 					if err == nil {
 						c.updateResults(kind, 0, capture.Point.Size, computed)
-					} else if !isCaptureClosed(err) {
+					} else if ctx.Err() == nil {
 						c.logger.Warn("hashing the shared state failed", "size", capture.Point.Size, "error", err)
 					}
 				case <-ctx.Done():
@@ -175,8 +152,8 @@ func (c *Committer) HashCaptures(ctx context.Context) {
 
 func (c *Committer) computeResult(capture *sharedlane.Capture, previous *rowtable.Tree) (result, error) {
 	if capture.Point.Kind == commitment.KindTable {
-		c.pacer.start(rowtable.CountChangedPages(capture.Rows, previous), capture.IsRequested)
-		tree, err := rowtable.BuildTree(capture.Rows, previous, c.pacer.hashPages)
+		c.pacer.start(rowtable.CountChangedPages(capture.Rows, previous))
+		tree, err := rowtable.BuildTree(capture.Rows, previous, c.pacer.hashPage)
 		if err != nil {
 			capture.Close()
 			return result{}, err
@@ -187,20 +164,13 @@ func (c *Committer) computeResult(capture *sharedlane.Capture, previous *rowtabl
 		return result{claim, capture.Rows, tree}, nil
 	}
 	defer capture.Close()
-	busyFraction := getSnapshotBusyFraction(capture)
-	if isSnapshotAwaited(capture) || c.hasAbsentMember.Load() {
-		claim, err := c.files.writeSnapshot(capture, busyFraction)
-		if err == nil || isCaptureClosed(err) {
-			return result{claim: claim}, err
+	claim, digests, err := HashSnapshot(capture)
+	if err == nil && len(capture.Position.Config.NonVotingMembers) > 0 {
+		if err := c.files.writeSnapshot(capture, digests); err != nil {
+			c.logger.Warn("this node cannot serve the snapshot for a joining company", "error", err)
 		}
-		c.logger.Warn("this node cannot serve the snapshot for a company that is joining or far behind", "error", err)
 	}
-	claim, _, err := HashSnapshot(capture, busyFraction)
 	return result{claim: claim}, err
-}
-
-func isCaptureClosed(err error) bool {
-	return errors.Is(err, state.ErrClosed) || errors.Is(err, rowtable.ErrClosed)
 }
 
 // claimStatus is what the chain holds about one of the node's claims.
@@ -213,8 +183,7 @@ func readClaimStatus(ctx context.Context, source *service.Service, claim commitm
 	var status claimStatus
 	err := source.Query(ctx, service.Consistency{}, func(query *replica.Query) (err error) {
 		progress, state := query.GetProgress(), query.GetState(commitment.Name)
-		status.certified, err = commitment.GetCertified(state, claim.Kind)
-		if err != nil {
+		if status.certified, err = commitment.GetCertified(state, claim.Kind); err != nil {
 			return err
 		}
 		status.standing, err = commitment.GetStanding(state, claim,
@@ -236,7 +205,7 @@ func (c *Committer) WaitForDivergence(ctx context.Context, source *service.Servi
 			certified := status.certified.Claim
 			c.updateResults(kind, certified.Size, math.MaxUint64)
 			if kind == commitment.KindSnapshot {
-				cleanup.Do(func() { c.removeUnusedSnapshots(ctx, source, certified.Size) })
+				cleanup.Do(func() { c.removeUnusedSnapshots(source.GetProgress(), certified.Size) })
 			}
 			results := c.listResults(kind)
 			if len(results) == 0 || results[0].claim.Size != certified.Size || results[0].claim == certified {
@@ -260,25 +229,11 @@ func waitForOwnClaim(ctx context.Context, source *service.Service, claim commitm
 	}
 }
 
-// updateAbsence sets hasAbsentMember.
-func (c *Committer) updateAbsence(query *replica.Query) error {
-	progress := query.GetProgress()
-	absent, err := commitment.ListAbsentMembers(query.GetState(commitment.Name), progress.Keyring.Config)
-	isOther := func(member consortium.Member) bool { return member.Name != progress.Company }
-	c.hasAbsentMember.Store(slices.ContainsFunc(absent, isOther))
-	return err
-}
-
-// removeUnusedSnapshots removes the files that no joining or absent company needs.
-func (c *Committer) removeUnusedSnapshots(ctx context.Context, source *service.Service, certifiedSize uint64) {
-	if source.Query(ctx, service.Consistency{}, c.updateAbsence) != nil {
-		return
-	}
-	progress := source.GetProgress()
+// removeUnusedSnapshots removes the files that no joining company needs.
+func (c *Committer) removeUnusedSnapshots(progress *replica.Progress, certifiedSize uint64) {
 	minSize, idleTimeout := certifiedSize, downloadIdleTimeout
-	isNeeded := len(progress.Keyring.Config.NonVotingMembers) > 0 || c.hasAbsentMember.Load()
-	if ended := progress.EpochCertificates; len(ended) > 0 && !isNeeded {
-		minSize, idleTimeout = max(certifiedSize, ended[len(ended)-1].Size), 0
+	if ended := progress.EpochCertificates; len(ended) > 0 && len(progress.Keyring.Config.NonVotingMembers) == 0 {
+		minSize, idleTimeout = ended[len(ended)-1].Size, 0
 	}
 	if err := c.files.removeSnapshots(minSize, idleTimeout); err != nil {
 		c.logger.Warn("removing old snapshots failed", "error", err)
@@ -297,7 +252,7 @@ func (c *Committer) SubmitClaims(ctx context.Context, target *service.Service) {
 			}
 			status, err := readClaimStatus(ctx, target, own.claim)
 			if err == nil && status.standing == commitment.StandingMissing && own.claim.Size >= status.certified.Size {
-				err = submitClaim(ctx, target, own.claim)
+				err = submitTransaction(ctx, target, commitment.Name, own.claim.Encode())
 			}
 			if err != nil {
 				c.logger.Debug("a state claim was not submitted", "size", own.claim.Size, "error", err)

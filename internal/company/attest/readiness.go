@@ -31,42 +31,37 @@ type Readiness struct {
 	GetKeys func() []ed25519.PrivateKey
 	// CheckCaughtUp returns an error while the company is too far behind the others to vote.
 	CheckCaughtUp func() error
-	// CheckRuleSupport returns an error if one of the company's other nodes lacks ruleVersion.
-	CheckRuleSupport func(ruleVersion int) error
-	// CheckCertificateAndKeys returns an error unless the node's certificate is valid under own.CACertificates.
-	CheckCertificateAndKeys func(own *consortium.Member) error
+	// CheckOwnCertificate returns an error unless the node's certificate is valid under own.CACertificates.
+	CheckOwnCertificate func(own *consortium.Member) error
 	// Probe returns an error unless a node of member answers at its addresses, with a certificate of its CAs.
 	Probe func(ctx context.Context, member consortium.Member) error
 	// Relay passes payload to SubmitRelayed on a node of member.
 	Relay  func(ctx context.Context, member consortium.Member, payload []byte) error
 	Logger *slog.Logger
 
-	unreadyReason atomic.Pointer[string]
+	obstacle atomic.Pointer[string]
 	// relayCount rotates the members that are asked to relay.
 	relayCount int
 	// relayedCompanies holds the companies whose statement this node is submitting.
 	relayedCompanies sync.Map
 }
 
-// GetUnreadyReason says why the company is not ready for an approved proposal, or returns "".
-func (r *Readiness) GetUnreadyReason() string {
-	if unreadyReason := r.unreadyReason.Load(); unreadyReason != nil {
-		return *unreadyReason
+// GetObstacle says why the company is not ready for an approved proposal, or returns "".
+func (r *Readiness) GetObstacle() string {
+	if obstacle := r.obstacle.Load(); obstacle != nil {
+		return *obstacle
 	}
 	return ""
 }
 
 // Run signs statements until ctx ends. The company's leader calls it.
 func (r *Readiness) Run(ctx context.Context) {
-	defer r.unreadyReason.Store(nil)
+	defer r.obstacle.Store(nil)
 	for delay := pollInterval; timing.Sleep(ctx, delay); {
 		delay = pollInterval
 		keyring, proposals, err := r.listProposals(ctx)
 		if err != nil {
 			continue
-		}
-		if r.proposeApprovedUpgrade(ctx, keyring.Config, proposals) != nil {
-			delay = retryInterval
 		}
 		var obstacles []string
 		for index := range proposals {
@@ -80,31 +75,12 @@ func (r *Readiness) Run(ctx context.Context) {
 				delay = retryInterval
 			}
 		}
-		unreadyReason := strings.Join(obstacles, "; ")
-		if unreadyReason != "" && unreadyReason != r.GetUnreadyReason() && ctx.Err() == nil {
-			r.Logger.Warn("the company is not ready for a change", "cause", unreadyReason)
+		obstacle := strings.Join(obstacles, "; ")
+		if obstacle != "" && obstacle != r.GetObstacle() && ctx.Err() == nil {
+			r.Logger.Warn("the company is not ready for a change", "cause", obstacle)
 		}
-		r.unreadyReason.Store(&unreadyReason)
+		r.obstacle.Store(&obstacle)
 	}
-}
-
-// proposeApprovedUpgrade sends the company's approval of the second step of an upgrade from rule version 1.
-func (r *Readiness) proposeApprovedUpgrade(
-	ctx context.Context, current *consortium.Config, proposals []governance.Proposal,
-) error {
-	change, found := governance.FindApprovedUpgrade(current)
-	isSent := func(open governance.Proposal) bool {
-		return open.ID == governance.ComputeProposalID(current.Epoch, &change) &&
-			slices.Contains(open.Approvers, r.getCompany())
-	}
-	if !found || current.GetMember(r.getCompany()) == nil || slices.ContainsFunc(proposals, isSent) {
-		return nil
-	}
-	payload, err := governance.Operation{Kind: governance.KindPropose, Epoch: current.Epoch, Change: change}.Encode()
-	if err != nil {
-		return err
-	}
-	return submitTransaction(ctx, r.Service, governance.Name, payload)
 }
 
 func (r *Readiness) getCompany() string { return r.Service.GetProgress().Company }
@@ -138,7 +114,7 @@ func (r *Readiness) declareReady(
 	if key == nil {
 		return fmt.Errorf("the leader lacks the signing key %.8x", []byte(next.GetMember(company).SigningKey))
 	}
-	if err := r.checkVotingPreconditions(ctx, next); err != nil {
+	if err := r.checkAbleToVote(ctx, next); err != nil {
 		return err
 	}
 	payload, err := proposal.SignReadiness(company, consortium.NewSigner(keyring.ID, key)).Encode()
@@ -170,19 +146,12 @@ func findSigningKey(keys []ed25519.PrivateKey, member *consortium.Member) ed2551
 	return nil
 }
 
-func (r *Readiness) checkVotingPreconditions(ctx context.Context, next *consortium.Config) error {
+func (r *Readiness) checkAbleToVote(ctx context.Context, next *consortium.Config) error {
 	own := next.GetMember(r.getCompany())
 	if err := errors.Join(
-		contract.CheckSupport(next, r.Contracts), r.CheckRuleSupport(next.Version),
-		r.CheckCaughtUp(), r.CheckCertificateAndKeys(own),
+		contract.CheckSupport(next, r.Contracts), r.CheckCaughtUp(), r.CheckOwnCertificate(own),
 	); err != nil {
 		return err
-	}
-	// The present links show that an unchanged quorum is reachable, also at addresses from a contacts file.
-	current := r.Service.GetProgress().Keyring.Config
-	isUnchanged := func(before, after consortium.Member) bool { return before.HasSameCredentials(&after) }
-	if current.FaultCount == next.FaultCount && slices.EqualFunc(current.Members, next.Members, isUnchanged) {
-		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()

@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerova-freight/ledger/contract/commitment"
-	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 )
@@ -33,8 +32,8 @@ const (
 	maxSnapshotCount = 3
 )
 
-// SnapshotFiles is the directory in which a node keeps snapshots while a company is joining or far behind. Their reader
-// verifies them, so they have no checksums of their own.
+// SnapshotFiles is the directory in which a node keeps snapshots while a company is joining. Their reader verifies
+// them, so they have no checksums of their own.
 type SnapshotFiles struct {
 	FS        vfs.FS
 	Directory string
@@ -61,53 +60,36 @@ func (f *SnapshotFiles) ReadDigests(size uint64) ([]byte, error) {
 	return io.ReadAll(file)
 }
 
-// IsRecent reports whether at most one snapshot is later than that at size.
-func (f *SnapshotFiles) IsRecent(size uint64) bool {
-	names, _ := f.FS.List(f.Directory) // The read of a chunk fails too.
-	laterCount := 0
-	for _, name := range names {
-		if other, err := strconv.ParseUint(strings.TrimSuffix(name, digestsSuffix), 10, 64); err == nil && other > size {
-			laterCount++
-		}
-	}
-	return laterCount <= 1
-}
-
-// ReadChunk returns one chunk of the snapshot at size. With mayRetain, the read keeps a superseded snapshot.
-func (f *SnapshotFiles) ReadChunk(size uint64, chunkIndex uint32, mayRetain bool) ([]byte, error) {
+// ReadChunk returns one chunk of the snapshot at size. Only a joining company's read keeps a superseded snapshot, since
+// any member could otherwise hold maxSnapshotCount of them, and leave no room for the certified one.
+func (f *SnapshotFiles) ReadChunk(size uint64, chunkIndex uint32, isJoining bool) ([]byte, error) {
 	file, err := f.FS.Open(f.getPath(size, snapshotSuffix))
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	if mayRetain {
+	if isJoining {
 		f.readTimes.Store(size, time.Now())
 	}
 	const chunkBytes = commitment.SnapshotChunkBytes
 	return io.ReadAll(io.NewSectionReader(file, int64(chunkIndex)*chunkBytes, chunkBytes))
 }
 
-// writeSnapshot is HashSnapshot that also stores the snapshot.
-func (f *SnapshotFiles) writeSnapshot(
-	capture *sharedlane.Capture, busyFraction float64,
-) (claim commitment.Claim, err error) {
+func (f *SnapshotFiles) writeSnapshot(capture *sharedlane.Capture, digests []byte) error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
 	if err := durable.CreateDirectory(f.FS, f.Directory); err != nil {
-		return claim, err
-	}
-	if err := f.checkSpace(uint64(capture.Rows.GetRowCount()) * custody.TableRowBytes); err != nil {
-		return claim, err
-	}
-	var digests []byte
-	err = durable.WriteFile(f.FS, f.getPath(capture.Point.Size, snapshotSuffix), func(file io.Writer) (err error) {
-		claim, digests, err = HashSnapshot(capture, busyFraction, file)
 		return err
-	})
-	if err != nil {
-		return claim, err
 	}
-	return claim, durable.WriteBytes(f.FS, f.getPath(capture.Point.Size, digestsSuffix), digests)
+	if err := f.checkSpace(uint64(len(digests)/sha256.Size) * commitment.SnapshotChunkBytes); err != nil {
+		return err
+	}
+	if err := durable.WriteFile(
+		f.FS, f.getPath(capture.Point.Size, snapshotSuffix), capture.WriteSnapshot,
+	); err != nil {
+		return err
+	}
+	return durable.WriteBytes(f.FS, f.getPath(capture.Point.Size, digestsSuffix), digests)
 }
 
 func (f *SnapshotFiles) checkSpace(byteCount uint64) error {
@@ -119,7 +101,7 @@ func (f *SnapshotFiles) checkSpace(byteCount uint64) error {
 		return fmt.Errorf("%s holds %d snapshots, which is the limit", f.Directory, maxSnapshotCount)
 	}
 	usage, err := f.FS.GetDiskUsage(f.Directory)
-	if err == nil && usage.AvailBytes < byteCount*5/4+f.ReserveBytes {
+	if err == nil && usage.AvailBytes < 2*byteCount+f.ReserveBytes {
 		err = fmt.Errorf("the snapshot has %d MiB, and only %d MiB are free", byteCount>>20, usage.AvailBytes>>20)
 	}
 	return err
@@ -168,13 +150,9 @@ func (h *chunkHasher) Write(data []byte) (int, error) {
 }
 
 // HashSnapshot returns the claim for a point of commitment.KindSnapshot, and the digests of the snapshot's chunks.
-// It takes busyFraction of a processor, and writes the snapshot to each of outputs.
-func HashSnapshot(
-	capture *sharedlane.Capture, busyFraction float64, outputs ...io.Writer,
-) (claim commitment.Claim, digests []byte, err error) {
+func HashSnapshot(capture *sharedlane.Capture) (claim commitment.Claim, digests []byte, err error) {
 	chunks := &chunkHasher{hasher: sha256.New()}
-	paced := &pacedWriter{Writer: io.MultiWriter(append(outputs, chunks)...), busyFraction: busyFraction}
-	err = capture.WriteSnapshot(paced)
+	err = capture.WriteSnapshot(chunks)
 	if chunks.byteCount%commitment.SnapshotChunkBytes != 0 {
 		chunks.digests = chunks.hasher.Sum(chunks.digests)
 	}

@@ -76,7 +76,7 @@ func (l *testLane) endEpoch(epoch uint64) commitment.Claim {
 	addTransaction(governance.Name, governance.Operation{Kind: governance.KindPropose, Epoch: epoch, Change: change})
 	_, err := l.ExecuteBlock(ledger.Block{Time: 1_800_000_000_000, Batches: []ledger.Batch{batch}}.Encode(), 0)
 	require.NoError(l.t, err)
-	claim, _, err := attest.HashSnapshot(l.snapshot, 1)
+	claim, _, err := attest.HashSnapshot(l.snapshot)
 	require.NoError(l.t, err)
 	require.EqualValues(l.t, 100*(epoch+1), l.snapshot.Rows.GetRowCount())
 	return claim
@@ -90,16 +90,6 @@ func TestSnapshotOfRuleVersion2NeverChanges(t *testing.T) {
 
 func TestLaneThatLoadsASnapshotContinuesIdentically(t *testing.T) {
 	original, loaded := newTestLane(t), newTestLane(t)
-	// The rows take several steps, and the loading lane has equal, different and obsolete ones.
-	for index := range 100_000 {
-		key := fmt.Appendf(nil, "%cother/%030d", "ls"[index%2], index)
-		if index%3 > 0 {
-			original.storage.GetLane(storage.SharedChain).State.Put(key, []byte{0})
-		}
-		if index%5 > 0 {
-			loaded.storage.GetLane(storage.SharedChain).State.Put(key, []byte{byte(index % 7 / 3)})
-		}
-	}
 	size := original.endEpoch(0).Size
 	var encoded bytes.Buffer
 	require.NoError(t, original.snapshot.WriteSnapshot(&encoded))

@@ -79,9 +79,6 @@ type Target struct {
 	MustVerifyLocal bool
 	// CheckManifest, if set, can reject a snapshot before anything is written.
 	CheckManifest func(*storage.Manifest) error
-	// RebuildState, if set, replaces the state files that no node has intact. It may read SharedPrefix.
-	RebuildState storage.RebuildFunc
-	SharedPrefix chain.Prefix
 }
 
 // Fetch copies and verifies a snapshot, for storage.Install to make current. It
@@ -93,7 +90,7 @@ func (c *Client) Fetch(ctx context.Context, target Target) (Progress, error) {
 	var progress Progress
 	snapshot, err := c.openSnapshot(ctx, target)
 	if err != nil {
-		snapshot = c.findDiscardedSnapshot(ctx, target)
+		snapshot = c.findDiscardedSnapshot(target)
 	}
 	if snapshot.inventory != nil {
 		job := &fetchJob{Client: c, target: target, snapshot: snapshot, offerErr: err}
@@ -129,9 +126,7 @@ type fetchJob struct {
 	target   Target
 	snapshot offeredSnapshot
 	// offerErr says why no source has offered a snapshot, if snapshot is a discarded storage.
-	offerErr error
-	// lostFiles lists the state files of a discarded storage that no source has supplied.
-	lostFiles   []blob.Descriptor
+	offerErr    error
 	incoming    *storage.Incoming
 	counter     *progressCounter
 	segments    []listedSegment
@@ -141,15 +136,11 @@ type fetchJob struct {
 func (j *fetchJob) fetchFiles(ctx context.Context) (_ Progress, err error) {
 	source, inventory := j.snapshot.source, j.snapshot.inventory
 	j.counter = newProgressCounter(source, inventory)
-	options := j.options.Storage
-	options.SharedPrefix = j.target.SharedPrefix
-	j.incoming, err = storage.BeginIncoming(ctx, j.options.FS, j.options.Directory, inventory, options)
+	j.incoming, err = storage.BeginIncoming(ctx, j.options.FS, j.options.Directory, inventory, j.options.Storage)
 	if err == nil {
 		err = j.runWorkers(ctx)
 	}
-	if err == nil && len(j.lostFiles) > 0 {
-		err = j.rebuildState(ctx)
-	} else if err == nil {
+	if err == nil {
 		err = j.incoming.Finish(ctx)
 	}
 	if err != nil {

@@ -71,12 +71,11 @@ func (r *Repairer) Run(ctx context.Context, node Source, client *Client, listSou
 		if errors.Is(err, storage.ErrDamaged) {
 			return err
 		}
-		r.RepairSegments(ctx, node, client, listSources)
+		r.repairSegments(ctx, node, client, listSources)
 	}
 }
 
-// RepairSegments tries once to repair each queued segment.
-func (r *Repairer) RepairSegments(ctx context.Context, node Source, client *Client, listSources func() []string) {
+func (r *Repairer) repairSegments(ctx context.Context, node Source, client *Client, listSources func() []string) {
 	r.mutex.Lock()
 	damaged := maps.Clone(r.damaged)
 	r.mutex.Unlock()

@@ -20,7 +20,7 @@ const currentPath = storagetest.Directory + "/current/"
 func (c testCompany) listNames() []string { return slices.Sorted(maps.Keys(c)) }
 
 func (c testCompany) repairNode(t *testing.T, node *testNode) {
-	node.repairer.RepairSegments(t.Context(), node, c.newClient(t, node.Fixture), c.listNames)
+	node.repairer.repairSegments(t.Context(), node, c.newClient(t, node.Fixture), c.listNames)
 }
 
 // flipBitInEachFile damages every file of the node, at the given percentage of its length.

@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -15,28 +14,16 @@ const discardedSource = "this node's discarded ledger"
 
 // findDiscardedSnapshot is the fallback for a company in which every node has lost a state file. The result has no
 // stream, and has no inventory if no discarded storage satisfies target.
-func (c *Client) findDiscardedSnapshot(ctx context.Context, target Target) offeredSnapshot {
-	if target.MustBeCurrent {
+func (c *Client) findDiscardedSnapshot(target Target) offeredSnapshot {
+	if target.MustBeCurrent || len(target.Sources) == 0 {
 		return offeredSnapshot{}
 	}
 	isUsable := func(manifest *storage.Manifest) bool { return c.options.GetIndex(manifest) >= target.MinimumIndex }
 	inventory := storage.FindSalvageableInventory(c.options.FS, c.options.Directory, isUsable)
-	if inventory == nil {
-		return offeredSnapshot{}
-	}
-	sources := storage.ListSalvageSources(c.options.FS, c.options.Directory)
-	for _, node := range target.Sources {
-		listed, _ := c.fetchSalvageSources(ctx, node) // The rebuild fails if it needs them.
-		sources = append(sources, listed...)
-	}
-	inventory.CompleteSegments(sources)
-	for _, source := range sources {
-		source.CompleteSegments(sources)
-	}
-	return offeredSnapshot{source: discardedSource, inventory: inventory, salvageSources: sources}
+	return offeredSnapshot{source: discardedSource, inventory: inventory}
 }
 
-// salvageStateFile takes file from the local disk or any source, or leaves it to rebuildState.
+// salvageStateFile takes file from the local disk or any source.
 func (j *fetchJob) salvageStateFile(ctx context.Context, file blob.Descriptor) (failures error) {
 	if j.incoming.ReuseStateFile(file) {
 		j.counter.doneBytes.Add(file.GetFileBytes())
@@ -53,11 +40,7 @@ func (j *fetchJob) salvageStateFile(ctx context.Context, file blob.Descriptor) (
 		}
 		failures = errors.Join(failures, j.recordFailure(source, err))
 	}
-	if j.target.RebuildState == nil || ctx.Err() != nil {
-		return cmp.Or(failures, storage.ErrDamaged)
-	}
-	j.lostFiles = append(j.lostFiles, file)
-	return nil
+	return failures
 }
 
 // sendUnpinnedStateFile answers a requestStateFile on a stream that has no snapshot.

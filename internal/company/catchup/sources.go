@@ -81,7 +81,7 @@ func (c *Client) orderSources(sources []string) []string {
 
 // rotateSources returns a copy of sources in which all but the last are rotated.
 func rotateSources(sources []string, steps int) []string {
-	last := max(len(sources)-1, 0)
+	last := len(sources) - 1
 	steps %= max(last, 1)
 	return slices.Concat(sources[steps:last], sources[:steps], sources[last:])
 }
@@ -113,21 +113,19 @@ type offeredSnapshot struct {
 	stream    *stream
 	inventory *storage.Inventory
 	err       error
-	// salvageSources is set for a discarded storage.
-	salvageSources []storage.SalvageSource
 }
 
 // openSnapshot returns the first snapshot that a source offers. It asks the next source when one fails or is slow.
 // The stream closes when ctx ends.
 func (c *Client) openSnapshot(ctx context.Context, target Target) (offeredSnapshot, error) {
 	failures := []error{fmt.Errorf("none of the %d source nodes provided a snapshot", len(target.Sources))}
-	remainingSources, offers := c.orderSources(target.Sources), make(chan offeredSnapshot, len(target.Sources))
+	unasked, offers := c.orderSources(target.Sources), make(chan offeredSnapshot, len(target.Sources))
 	pending := map[string]context.CancelFunc{}
-	for len(remainingSources)+len(pending) > 0 {
-		if len(remainingSources) > 0 {
-			source := remainingSources[0]
+	for len(unasked)+len(pending) > 0 {
+		if len(unasked) > 0 {
+			source := unasked[0]
 			requestContext, cancel := context.WithCancel(ctx)
-			remainingSources, pending[source] = remainingSources[1:], cancel
+			unasked, pending[source] = unasked[1:], cancel
 			go func() { offers <- c.requestSnapshot(requestContext, source, target) }()
 		}
 		select {

@@ -106,8 +106,7 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	count, err := r.stream.Read(buffer[:min(int64(len(buffer)), r.remaining, chunkBytes)])
-	r.remaining -= int64(count)
-	if r.remaining == 0 {
+	if r.remaining -= int64(count); r.remaining == 0 {
 		err = nil
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {

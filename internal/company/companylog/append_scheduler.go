@@ -14,8 +14,6 @@ const (
 	bundlesPerHeartbeat = 10
 	// maxBundleBytes is the entry data at which a bundle is sent, or a deferred sync starts, early.
 	maxBundleBytes = 256 << 10
-	// A follower with clients gets minEarlyBytes of entries before their commit, so that it decodes them meanwhile.
-	minEarlyBytes = 16 << 10
 	// heartbeatsPerSelection sets the period of the selections that find faster followers.
 	heartbeatsPerSelection = 10
 	// A commit is overdue after overdueFactor times the mean commit latency, and no sooner than minOverdueDelay.
@@ -123,8 +121,7 @@ func (s *appendScheduler) takeDueAppends(
 	isBundleDue := queue.bundleNumber != s.bundleNumber
 	queue.bundleNumber = s.bundleNumber
 	hasBacklog := len(queue.backlog.messages) > 0
-	isUrgent := queue.isEager || s.selectionIndex != 0 || queue.hasProbe ||
-		queue.hasClients(now) && queue.byteCount >= minEarlyBytes
+	isUrgent := queue.isEager || s.selectionIndex != 0 || queue.hasProbe
 	if hasBacklog || isUrgent || queue.byteCount >= maxBundleBytes {
 		bundle = queue.takeAppends(bundle, maxIndex)
 	} else if isBundleDue || queue.hasClients(now) {
@@ -133,9 +130,9 @@ func (s *appendScheduler) takeDueAppends(
 	if hasBacklog {
 		bundle = queue.backlog.takeMessages(bundle, now, s.proposedBytes, isAwaited)
 	}
-	isCommitIndexUnsent := queue.sentCommitIndex < s.commitIndex
-	isCommitIndexDue = isCommitIndexUnsent && (isBundleDue || queue.hasClients(now))
-	hasRemainder := len(queue.appends)+len(queue.backlog.messages) > 0 || isCommitIndexUnsent && !isCommitIndexDue
+	isCommitIndexOwed := queue.sentCommitIndex < s.commitIndex
+	isCommitIndexDue = isCommitIndexOwed && (isBundleDue || queue.hasClients(now))
+	hasRemainder := len(queue.appends)+len(queue.backlog.messages) > 0 || isCommitIndexOwed && !isCommitIndexDue
 	if hasRemainder && s.bundleDeadline.IsZero() {
 		s.bundleDeadline = now.Add(s.heartbeatInterval / bundlesPerHeartbeat)
 	}

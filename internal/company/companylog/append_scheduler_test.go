@@ -17,10 +17,10 @@ func startSteadyCluster(t *testing.T, engine local.Factory) (c *cluster, leader 
 	c.commitRecords(1)
 	c.waitUntilHealthy()
 	leader = c.findLeader()
-	round := leader.core.driver.leadership.round
-	c.waitUntil("a heartbeat is sent", func() bool { return leader.core.driver.leadership.round > round })
+	round := leader.core.leadership.round
+	c.waitUntil("a heartbeat is sent", func() bool { return leader.core.leadership.round > round })
 	for _, follower := range c.listFollowers() {
-		if leader.core.driver.leadership.findPeer(follower.name).queue.isEager {
+		if leader.core.leadership.findPeer(follower.name).queue.isEager {
 			eager = append(eager, follower)
 		} else {
 			bundled = append(bundled, follower)
@@ -33,7 +33,7 @@ func startSteadyCluster(t *testing.T, engine local.Factory) (c *cluster, leader 
 func TestOnlyAQuorumSyncsEachEntry(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c, leader, eager, bundled := startSteadyCluster(t, engine)
-		eagerSyncCount, bundledSyncCount := eager[0].core.stored.log.GetSyncCount(), bundled[0].core.stored.log.GetSyncCount()
+		eagerSyncCount, bundledSyncCount := eager[0].core.log.GetSyncCount(), bundled[0].core.log.GetSyncCount()
 		messageCount := 0
 		c.isBlocked = func(packet) bool {
 			messageCount++
@@ -55,8 +55,8 @@ func TestOnlyAQuorumSyncsEachEntry(t *testing.T) {
 		}
 		c.runFor(25 * time.Millisecond)
 		require.Equal(t, len(eager)+2*len(bundled), messageCount, "expected a commit index, or a bundle and its reply")
-		require.EqualValues(t, entryCount, eager[0].core.stored.log.GetSyncCount()-eagerSyncCount)
-		require.EqualValues(t, 1, bundled[0].core.stored.log.GetSyncCount()-bundledSyncCount)
+		require.EqualValues(t, entryCount, eager[0].core.log.GetSyncCount()-eagerSyncCount)
+		require.EqualValues(t, 1, bundled[0].core.log.GetSyncCount()-bundledSyncCount)
 	})
 }
 
@@ -117,7 +117,7 @@ func TestFollowerWithClientsCostsOneMessageAndNoSyncPerEntry(t *testing.T) {
 		c, leader, _, bundled := startSteadyCluster(t, engine)
 		follower := bundled[0]
 		leader.core.NotifyClientActivity(follower.name)
-		syncCount, messageCount := follower.core.stored.log.GetSyncCount(), 0
+		syncCount, messageCount := follower.core.log.GetSyncCount(), 0
 		c.isBlocked = func(sent packet) bool {
 			if sent.to == follower.name || sent.from == follower.name {
 				messageCount++
@@ -132,11 +132,7 @@ func TestFollowerWithClientsCostsOneMessageAndNoSyncPerEntry(t *testing.T) {
 		}
 		require.Equal(t, entryCount, messageCount)
 		c.runFor(25 * time.Millisecond)
-		require.Equal(t, syncCount+1, follower.core.stored.log.GetSyncCount())
-		require.Equal(
-			t,
-			leader.core.stored.commitIndex,
-			leader.core.driver.engine.GetMatchIndex(follower.core.stored.saved.replicaID),
-		)
+		require.Equal(t, syncCount+1, follower.core.log.GetSyncCount())
+		require.Equal(t, leader.core.commitIndex, leader.core.engine.GetMatchIndex(follower.core.saved.replicaID))
 	})
 }

@@ -52,10 +52,16 @@ func (a *Apply) Execute(ctx context.Context) {
 	a.appliedIndex, a.durableIndex = a.start+uint64(len(stored))-1, a.stateMachine.GetDurableIndex()
 }
 
+func (c *Core) isRestoring() bool {
+	return c.diskState != diskEmpty && c.applies.appliedIndex+1 < c.log.GetFirstIndex()
+}
+
 // isServing reports whether the node is ready, its state is current, and it can forward writes.
 func (c *Core) isServing() bool {
-	return c.isReady() && !c.applies.hasOutdatedState() && !c.stored.repair.isActive() && !c.election.areRepliesLost()
+	return c.isReady() && !c.hasOutdatedState() && !c.repair.isActive() && !c.election.isUnheard()
 }
+
+func (c *Core) hasOutdatedState() bool { return c.isRestoring() || c.applies.isLagging }
 
 func (c *Core) compareAppliedIndex(otherIndex uint64) {
 	wasServing := c.isServing()
@@ -72,18 +78,18 @@ func (c *Core) recordApply(apply *Apply) {
 		c.fail(c.states.checkPendingResult())
 		c.sendStateReport()
 	} else if apply.appliedIndex != c.applies.appliedIndex {
-		*c.states = newStateHistory(statePoint{apply.appliedIndex, apply.restoredDigest})
+		c.states = newStateHistory(statePoint{apply.appliedIndex, apply.restoredDigest})
 	}
 	c.applies.recordProgress(c.now, apply.appliedIndex, apply.durableIndex)
-	if c.driver.isLeading() && apply.appliedIndex >= c.stored.commitIndex {
+	if c.leadership != nil && apply.appliedIndex >= c.commitIndex {
 		c.applies.isLagging = false
 	}
 }
 
 // HasApply reports whether TakeApply would return an Apply.
 func (c *Core) HasApply() bool {
-	return c.applies.appliedIndex < c.stored.commitIndex && !c.applies.isRunning && c.err == nil &&
-		!c.stored.repair.isActive() && !c.now.Before(c.applies.restoreTime)
+	return c.applies.appliedIndex < c.commitIndex && !c.applies.isRunning && c.err == nil &&
+		!c.repair.isActive() && !c.now.Before(c.applies.restoreTime)
 }
 
 // TakeApply returns the state machine's next call. It returns nil if there is
@@ -95,13 +101,10 @@ func (c *Core) TakeApply() *Apply {
 	}
 	c.applies.isRunning = true
 	apply := &Apply{
-		stateMachine: c.options.StateMachine,
-		log:          c.stored.log,
-		start:        c.applies.appliedIndex + 1,
-		end:          c.stored.commitIndex + 1,
+		stateMachine: c.options.StateMachine, log: c.log, start: c.applies.appliedIndex + 1, end: c.commitIndex + 1,
 	}
-	if c.applies.isRestoring() {
-		apply.start, apply.end = c.stored.log.GetFirstIndex(), 0
+	if c.isRestoring() {
+		apply.start, apply.end = c.log.GetFirstIndex(), 0
 		apply.sourceNodes = c.listRestoreSources()
 		c.logger.Info("restoring the state from other nodes",
 			"applied_index", c.applies.appliedIndex, "minimum_index", apply.start-1)
@@ -111,7 +114,7 @@ func (c *Core) TakeApply() *Apply {
 
 func (c *Core) listRestoreSources() []string {
 	var sources []string
-	for _, member := range c.stored.saved.configuration.members {
+	for _, member := range c.saved.configuration.members {
 		if member.Name != c.options.NodeName && member.Name != c.election.leader {
 			sources = append(sources, member.Name)
 		}
@@ -147,28 +150,52 @@ func (c *Core) FinishApply(apply *Apply) {
 		}
 	case apply.readErr != nil:
 		// The log may have been reset or retired since TakeApply.
-		if apply.log == c.stored.log && !errors.Is(apply.readErr, wal.ErrCompacted) {
+		if apply.log == c.log && !errors.Is(apply.readErr, wal.ErrCompacted) {
 			c.fail(fmt.Errorf("read entries from index %d: %w", apply.start, apply.readErr))
 		}
 	case apply.err != nil:
 		c.fail(fmt.Errorf("apply entries from index %d: %w", apply.start, apply.err))
 	default:
 		c.recordApply(apply)
-		if c.driver.engine != nil {
-			c.applies.trimLog()
-		}
+		c.trimLog()
 	}
 	c.finishStep()
 }
 
 // updateReplicatedIndex runs on the leader. It ignores a follower that is behind
 // the trim point, which needs a snapshot in any case.
-func (l *leadership) updateReplicatedIndex() {
-	l.applies.replicatedIndex = l.stored.commitIndex
-	for _, follower := range l.peers {
-		index := max(follower.retainedIndex, l.progress.GetMatchIndex(follower.replicaID))
-		if index+1 >= l.stored.log.GetFirstIndex() {
-			l.applies.replicatedIndex = min(l.applies.replicatedIndex, index)
+func (c *Core) updateReplicatedIndex() {
+	c.applies.replicatedIndex = c.commitIndex
+	for _, follower := range c.leadership.peers {
+		index := max(follower.retainedIndex, c.engine.GetMatchIndex(follower.replicaID))
+		if index+1 >= c.log.GetFirstIndex() {
+			c.applies.replicatedIndex = min(c.applies.replicatedIndex, index)
 		}
+	}
+}
+
+// trimLog trims what the state machine has made durable. It keeps the entries
+// that a member lacks, unless they exceed MaxRetainedBytes. It then keeps none,
+// so that the member's snapshot is recent and the whole allowance is available
+// for its catch-up.
+func (c *Core) trimLog() {
+	if c.now.Before(c.applies.trimTime) || c.engine == nil {
+		return
+	}
+	c.applies.trimTime = c.now.Add(c.options.HeartbeatInterval)
+	index := min(c.applies.durableIndex, c.commitIndex, c.applies.appliedIndex)
+	if needed := c.applies.replicatedIndex; needed < index &&
+		c.log.GetBytesAfter(needed)-c.log.GetBytesAfter(index) <= c.options.MaxRetainedBytes {
+		index = needed
+	}
+	if index >= c.log.GetFirstIndex() {
+		c.trimTo(c.getLogPoint(index))
+	}
+}
+
+// trimTo needs no sync of its own: the next one makes the trim durable.
+func (c *Core) trimTo(point logPoint) {
+	if point.index >= c.log.GetFirstIndex() {
+		c.fail(c.log.Trim(point.toSnapshot()))
 	}
 }

@@ -1,22 +1,13 @@
 package companylog
 
-import (
-	"time"
-)
+import "time"
 
-// heartbeatsPerLag is the number of heartbeat intervals for which any node may lag.
-const heartbeatsPerLag = 5
-
-// lagDelayFactor is the number of reply delays that a node may lag beyond that. Under overload
+// lagDelayFactor is the number of reply delays that a node may lag beyond the election timeout. Under overload
 // every node falls behind at times, and one that stops serving only adds its clients to the others' load.
 const lagDelayFactor = 4
 
 // applyTracker follows the progress of the state machine.
 type applyTracker struct {
-	*environment
-	stored *storedLog
-	disk   *diskVerifier
-
 	appliedIndex, durableIndex uint64
 	isRunning                  bool
 	// restoreTime is the earliest time for the next attempt after a failed Restore.
@@ -51,30 +42,5 @@ func (a *applyTracker) recordProgress(now time.Time, appliedIndex, durableIndex 
 	if a.targetIndex != 0 && appliedIndex >= a.targetIndex {
 		a.targetIndex = 0
 		a.isLagging = a.isLagging && now.Sub(a.targetTime) >= a.lagTimeout/2
-	}
-}
-
-func (a *applyTracker) isRestoring() bool {
-	return a.disk.state != diskEmpty && a.appliedIndex+1 < a.stored.log.GetFirstIndex()
-}
-
-func (a *applyTracker) hasOutdatedState() bool { return a.isRestoring() || a.isLagging }
-
-// trimLog trims what the state machine has made durable. It keeps the entries
-// that a member lacks, unless they exceed MaxRetainedBytes. It then keeps none,
-// so that the member's snapshot is recent and the whole allowance is available
-// for its catch-up.
-func (a *applyTracker) trimLog() {
-	if a.now.Before(a.trimTime) {
-		return
-	}
-	a.trimTime = a.now.Add(a.options.HeartbeatInterval)
-	index := min(a.durableIndex, a.stored.commitIndex, a.appliedIndex)
-	if needed := a.replicatedIndex; needed < index &&
-		a.stored.log.GetBytesAfter(needed)-a.stored.log.GetBytesAfter(index) <= a.options.MaxRetainedBytes {
-		index = needed
-	}
-	if index >= a.stored.log.GetFirstIndex() {
-		a.stored.trimTo(a.stored.getLogPoint(index))
 	}
 }

@@ -72,34 +72,32 @@ func TestBacklogIsNotPacedWhenACommitNeedsTheFollower(t *testing.T) {
 func TestBacklogOfALearnerIsPacedWhileACommitIsLate(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)
-		leader := c.findLeader()
-		learner := c.listFollowers()[0]
-		voter := c.listFollowers()[1]
+		leader, learner, voter := c.findLeader(), c.listFollowers()[0], c.listFollowers()[1]
 		learner.wipe()
 		c.commitRecords(100)
 		// A node stays a learner until it has its state.
 		learner.isRestoreStalled = true
 		learner.start()
-		c.waitUntil("the learner restores", learner.core.applies.isRestoring)
+		c.waitUntil("the learner restores", learner.core.isRestoring)
 		c.runFor(time.Second)
 		c.disableSnapshots()
 		learner.kill()
-		startIndex := leader.core.stored.log.GetLastIndex()
+		startIndex := leader.core.log.GetLastIndex()
 		for range backlogBytes / backlogEntryBytes {
 			require.NoError(t, leader.core.Propose(make([]byte, backlogEntryBytes)))
 			c.runStep()
 		}
-		endIndex := leader.core.stored.log.GetLastIndex()
+		endIndex := leader.core.log.GetLastIndex()
 		learner.start()
 		c.waitUntil(
 			"the backlog starts to arrive",
-			func() bool { return learner.core.stored.log.GetLastIndex() > startIndex+4 },
+			func() bool { return learner.core.log.GetLastIndex() > startIndex+4 },
 		)
 		voter.isDiskStalled = true
 		c.proposeRecord(leader)
 		elapsed := c.waitUntil(
 			"the backlog has arrived",
-			func() bool { return learner.core.stored.log.GetLastIndex() >= endIndex },
+			func() bool { return learner.core.log.GetLastIndex() >= endIndex },
 		)
 		require.InEpsilon(t, pacedBacklogDuration, elapsed, 0.4)
 	})

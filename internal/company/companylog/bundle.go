@@ -43,7 +43,7 @@ func encodeBundle(header bundleHeader, bundle []message) []byte {
 	for _, m := range bundle {
 		capacity += estimateMessageBytes(m)
 	}
-	buffer := append(takePacketBuffer(capacity), formatVersion)
+	buffer := append(make([]byte, 0, capacity), formatVersion)
 	coder := fieldCoder{buffer: binary.LittleEndian.AppendUint32(buffer, header.engineChecksum)}
 	coder.visitUints(&header.generation)
 	for _, m := range bundle {

@@ -3,6 +3,8 @@ package companylog
 import (
 	"errors"
 	"fmt"
+
+	"github.com/nerova-freight/ledger/consensus/local"
 )
 
 // ChangeKind selects the operation of a Change.
@@ -47,36 +49,36 @@ func (c *Core) RequestChange(change Change) (isDone bool, err error) {
 		c.lastRefusal = changeRefusal{}
 		return false, errors.New(refusal.reason)
 	}
-	if c.driver.isLeading() {
-		return false, c.driver.startChange(change)
+	if c.leadership != nil {
+		return false, c.startChange(change)
 	}
 	// A transfer without a name only moves the leadership away from this node. A successor would pass it on again.
 	if c.election.leader != "" && change != (Change{Kind: ChangeTransferLeadership}) {
-		c.sendMessage(c.election.leader, &changeRequest{change, c.stored.saved.configuration.version})
+		c.sendMessage(c.election.leader, &changeRequest{change, c.saved.configuration.version})
 	}
 	return false, nil
 }
 
 func (c *Core) isChangeDone(change Change) bool {
-	members := c.stored.saved.configuration.members
-	index := c.stored.saved.configuration.findMember(change.Node.Name)
+	members := c.saved.configuration.members
+	index := c.saved.configuration.findMember(change.Node.Name)
 	switch change.Kind {
 	case ChangeAddNode:
 		return index >= 0 && members[index].Member == change.Node && !members[index].isLeaving
 	case ChangeRemoveNode:
-		return index < 0 && c.disk.state != diskEmpty
+		return index < 0 && c.diskState != diskEmpty
 	default:
 		if change.Node.Name == "" {
-			return !c.driver.isLeading() && c.getLeaderName() != ""
+			return c.leadership == nil && c.getLeaderName() != ""
 		}
 		return c.getLeaderName() == change.Node.Name
 	}
 }
 
 func (c *Core) handleChangeRequest(from string, request *changeRequest) {
-	if c.driver.isLeading() && request.configurationVersion == c.stored.saved.configuration.version &&
+	if c.leadership != nil && request.configurationVersion == c.saved.configuration.version &&
 		!c.isChangeDone(request.Change) {
-		if err := c.driver.startChange(request.Change); err != nil {
+		if err := c.startChange(request.Change); err != nil {
 			c.sendMessage(from, &changeRefusal{request.Change, err.Error()})
 		}
 	}
@@ -85,80 +87,74 @@ func (c *Core) handleChangeRequest(from string, request *changeRequest) {
 // startChange runs on the leader. It does nothing while another change is in
 // progress. It refuses a change only after that has failed for a few heartbeat
 // intervals, because it learns of a follower's recovery from heartbeat replies.
-func (d *engineDriver) startChange(change Change) error {
-	if !d.leadership.canChangeConfiguration() || d.membership.IsJoint() {
+func (c *Core) startChange(change Change) error {
+	if !c.canChangeConfiguration() || c.membership.IsJoint() {
 		return nil
 	}
-	var next configuration
 	var err error
 	switch change.Kind {
 	case ChangeAddNode:
-		next, err = d.membership.planAddition(change.Node)
+		err = c.startAddition(change.Node)
 	case ChangeRemoveNode:
-		next, err = d.leadership.planRemoval(change.Node.Name)
+		err = c.startRemoval(change.Node.Name)
 	default:
-		return d.leadership.delayChangeError(d.leadership.startTransfer(change.Node.Name))
+		err = c.startTransfer(change.Node.Name)
 	}
-	if err == nil {
-		d.proposeConfiguration(next)
-		return nil
-	}
-	return d.leadership.delayChangeError(err)
-}
-
-// delayChangeError returns err only if changes have failed for half an election timeout.
-func (l *leadership) delayChangeError(err error) error {
 	if err == nil {
 		return nil
 	}
-	if elapsed := l.now.Sub(l.changeFailureTime); elapsed > 2*l.options.ElectionTimeout {
-		l.changeFailureTime, l.isRoundNeeded = l.now, true
-	} else if elapsed > l.options.ElectionTimeout/2 {
+	l := c.leadership
+	if elapsed := c.now.Sub(l.changeFailureTime); elapsed > 2*c.options.ElectionTimeout {
+		l.changeFailureTime, l.isRoundNeeded = c.now, true
+	} else if elapsed > c.options.ElectionTimeout/2 {
 		return err
 	}
 	return nil
 }
 
-func (m *membershipTracker) planAddition(node Member) (configuration, error) {
-	next := m.stored.saved.configuration.buildSuccessor()
+func (c *Core) startAddition(node Member) error {
+	next := c.saved.configuration.buildSuccessor()
 	if index := next.findMember(node.Name); index >= 0 {
 		next.members[index].Member = node
-	} else if m.isSoleVoter() && m.options.IsSingleNodeConfig() {
-		return next, fmt.Errorf("cannot add node %s: first add it to the peers in the configuration file of node %s, "+
-			"which would otherwise lead alone if it started from an old disk", node.Name, m.options.NodeName)
+	} else if c.isSoleVoter() && c.options.IsConfiguredAlone() {
+		return fmt.Errorf("cannot add node %s: first add it to the peers in the configuration file of node %s, "+
+			"which would otherwise lead alone if it started from an old disk", node.Name, c.options.NodeName)
 	} else if len(next.members) < MaxMembers {
 		next.addMember(node)
 	} else {
-		return next, fmt.Errorf("cannot add node %s: the company has the maximum of %d nodes", node.Name, MaxMembers)
+		return fmt.Errorf("cannot add node %s: the company has the maximum of %d nodes", node.Name, MaxMembers)
 	}
-	return next, nil
+	c.proposeConfiguration(next)
+	return nil
 }
 
-func (t *peerTracker) planRemoval(name string) (configuration, error) {
-	current := t.stored.saved.configuration
+func (c *Core) startRemoval(name string) error {
+	current := c.saved.configuration
 	index := current.findMember(name)
 	if current.members[index].voterID == 0 {
 		next := current.buildSuccessor()
-		next.removeMember(name, t.options.GetWallTime())
-		return next, nil
+		next.removeMember(name, c.options.GetWallTime())
+		c.proposeConfiguration(next)
+		return nil
 	}
 	next := current.enterJoint()
 	next.members[index].voterID, next.members[index].learnerID = 0, 0
 	next.members[index].isLeaving = true
-	if !t.wouldHaveQuorum(next) {
-		return next, fmt.Errorf("cannot remove node %s: no majority of the remaining voters is healthy", name)
+	if !c.wouldHaveQuorum(next) {
+		return fmt.Errorf("cannot remove node %s: no majority of the remaining voters is healthy", name)
 	}
-	return next, nil
+	c.proposeConfiguration(next)
+	return nil
 }
 
-func (l *leadership) startTransfer(name string) error {
-	successor := l.findPeer(name)
+func (c *Core) startTransfer(name string) error {
+	successor := c.leadership.findPeer(name)
 	if name == "" {
-		successor = l.chooseSuccessor()
+		successor = c.chooseSuccessor()
 	}
 	switch {
-	case successor != nil && l.canLead(successor):
-		l.beginTransfer(handover{successor: successor.name, isNamed: name != ""})
+	case successor != nil && c.canLead(successor):
+		c.beginTransfer(handover{successor: successor.name, isNamed: name != ""})
 		return nil
 	case name != "" && successor == nil:
 		return fmt.Errorf("cannot transfer leadership: node %s is not a member", name)
@@ -169,29 +165,42 @@ func (l *leadership) startTransfer(name string) error {
 	}
 }
 
+// wouldHaveQuorum reports whether the active, verified nodes form a quorum of next.
+func (c *Core) wouldHaveQuorum(next configuration) bool {
+	return next.buildMembership().HasQuorum(func(id local.ReplicaID) bool {
+		follower := c.findPeerByID(id)
+		return id == c.saved.replicaID || follower != nil && c.isActive(follower) && follower.diskState == diskVerified
+	})
+}
+
 // canChangeConfiguration allows one uncommitted change at a time, after a commit in this term.
-func (l *leadership) canChangeConfiguration() bool {
-	return l.isEstablished && l.transfer == nil && len(l.membership.uncommittedConfigurations) == 0
+func (c *Core) canChangeConfiguration() bool {
+	return c.leadership.isEstablished && c.leadership.transfer == nil && len(c.uncommittedConfigurations) == 0
+}
+
+// proposeConfiguration ignores a refusal, because every caller is retried.
+func (c *Core) proposeConfiguration(next configuration) {
+	_ = c.proposeEntry(local.EntryMembership, appendConfiguration(nil, next))
 }
 
 // reconcileMember adds the new replica id of a member with an empty disk as a
 // learner, and swaps a learner that has caught up for the member's old voter.
-func (d *engineDriver) reconcileMember(follower *peer) {
-	current := d.stored.saved.configuration
+func (c *Core) reconcileMember(follower *peer) {
+	current := c.saved.configuration
 	index := current.findMember(follower.name)
-	if index < 0 || !d.leadership.canChangeConfiguration() || d.membership.IsJoint() {
+	if index < 0 || !c.canChangeConfiguration() || c.membership.IsJoint() {
 		return
 	}
 	switch member := current.members[index]; {
 	case follower.diskState == diskEmpty && !member.hasReplica(follower.replicaID):
 		next := current.buildSuccessor()
 		next.members[index].learnerID = follower.replicaID
-		d.proposeConfiguration(next)
+		c.proposeConfiguration(next)
 	case follower.replicaID == member.learnerID && follower.diskState == diskVerified && follower.isServing:
 		next := current.enterJoint()
 		next.members[index].voterID, next.members[index].learnerID = member.learnerID, 0
-		if d.leadership.wouldHaveQuorum(next) && (!d.membership.isSoleVoter() || !d.options.IsSingleNodeConfig()) {
-			d.proposeConfiguration(next)
+		if c.wouldHaveQuorum(next) && (!c.isSoleVoter() || !c.options.IsConfiguredAlone()) {
+			c.proposeConfiguration(next)
 		}
 	}
 }

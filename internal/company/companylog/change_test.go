@@ -36,9 +36,9 @@ func TestGrowFromFiveToSevenAndBack(t *testing.T) {
 		}
 		c.waitUntilHealthy()
 		require.Len(t, c.findLeader().core.membership.Voters, 5)
-		term := c.findLeader().core.stored.saved.Term
+		term := c.findLeader().core.saved.Term
 		c.requireNoLeader(removed...)
-		require.Equal(t, term, c.findLeader().core.stored.saved.Term)
+		require.Equal(t, term, c.findLeader().core.saved.Term)
 		for _, node := range removed {
 			require.Contains(t, node.core.GetStatus().Reason, "removed")
 			require.False(t, node.core.GetStatus().IsReady)
@@ -46,10 +46,10 @@ func TestGrowFromFiveToSevenAndBack(t *testing.T) {
 		}
 
 		// A removed node that is added again with its old disk takes a new replica id.
-		oldID := removed[0].core.stored.saved.replicaID
+		oldID := removed[0].core.saved.replicaID
 		require.NoError(t, c.applyChange(c.findLeader(), Change{ChangeAddNode, Member{Name: removed[0].name}}))
 		c.waitUntilHealthy()
-		require.NotEqual(t, oldID, removed[0].core.stored.saved.replicaID)
+		require.NotEqual(t, oldID, removed[0].core.saved.replicaID)
 	})
 }
 
@@ -104,7 +104,7 @@ func TestTransferAwayFromANodeIsNotPassedToItsSuccessor(t *testing.T) {
 		require.NoError(t, c.applyChange(former, change))
 		c.waitUntilHealthy()
 		successor := c.findLeader()
-		term := successor.core.stored.saved.Term
+		term := successor.core.saved.Term
 
 		// The former leader has heard of its successor, but not yet that it is established.
 		former.core.election.isLeaderEstablished = false
@@ -113,7 +113,7 @@ func TestTransferAwayFromANodeIsNotPassedToItsSuccessor(t *testing.T) {
 		require.False(t, isDone)
 		c.runFor(time.Second)
 		require.Same(t, successor, c.findLeader())
-		require.Equal(t, term, successor.core.stored.saved.Term)
+		require.Equal(t, term, successor.core.saved.Term)
 	})
 }
 

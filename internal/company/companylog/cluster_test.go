@@ -83,10 +83,10 @@ type testNode struct {
 
 	isPaused, isDiskStalled, isApplyStalled, isRestoreStalled, isFlushDisabled bool
 	// syncDuration is the least time from writeTime to the end of write.
-	syncDuration       time.Duration
-	writeTime          time.Time
-	clockOffset        time.Duration
-	isSingleNodeConfig bool
+	syncDuration      time.Duration
+	writeTime         time.Time
+	clockOffset       time.Duration
+	isConfiguredAlone bool
 	// stateError stands for a contract that differs from the other nodes': it is added to each state digest.
 	stateError   uint64
 	restoreCount int
@@ -109,7 +109,7 @@ func newCluster(t *testing.T, engine local.Factory, nodeCount int, seed uint64) 
 	}
 	for _, node := range c.nodes {
 		require.NoError(t, Bootstrap(node.disk.fs, logDirectory, node.name, members))
-		node.isSingleNodeConfig = nodeCount == 1
+		node.isConfiguredAlone = nodeCount == 1
 		node.start()
 	}
 	return c
@@ -199,23 +199,21 @@ func (n *testNode) Restore(_ context.Context, minimumIndex uint64, sourceNodes [
 
 func (n *testNode) start() {
 	c := n.cluster
-	n.records = n.disk.durableRecords
-	n.write = nil
-	n.isPaused = false
+	n.records, n.write, n.isPaused = n.disk.durableRecords, nil, false
 	options := Options{
-		FS:                 n.disk.fs,
-		Directory:          logDirectory,
-		NodeName:           n.name,
-		Engine:             c.engine,
-		StateMachine:       n,
-		SyncCounter:        n.counter,
-		Now:                func() time.Time { return c.now },
-		Random:             rand.New(rand.NewPCG(c.random.Uint64(), 2)),
-		Identity:           identity.Identity{Company: "carrier1"},
-		GetWallTime:        func() time.Time { return c.now.Add(n.clockOffset) },
-		IsSingleNodeConfig: func() bool { return n.isSingleNodeConfig },
-		MaxRetainedBytes:   c.maxRetainedBytes,
-		WAL:                wal.Options{SegmentBytes: 32 << 10, CacheBytes: 1 << 10, MaxFreeBytes: 64 << 10},
+		FS:                n.disk.fs,
+		Directory:         logDirectory,
+		NodeName:          n.name,
+		Engine:            c.engine,
+		StateMachine:      n,
+		SyncCounter:       n.counter,
+		Now:               func() time.Time { return c.now },
+		Random:            rand.New(rand.NewPCG(c.random.Uint64(), 2)),
+		Identity:          identity.Identity{Company: "carrier1"},
+		GetWallTime:       func() time.Time { return c.now.Add(n.clockOffset) },
+		IsConfiguredAlone: func() bool { return n.isConfiguredAlone },
+		MaxRetainedBytes:  c.maxRetainedBytes,
+		WAL:               wal.Options{SegmentBytes: 32 << 10, CacheBytes: 1 << 10, MaxFreeBytes: 64 << 10},
 	}
 	if n.wrapFS != nil {
 		options.FS = n.wrapFS(options.FS)
@@ -306,8 +304,8 @@ func (c *cluster) deliverPacket(delivered packet) {
 }
 
 func (c *cluster) checkLeader(node *testNode) {
-	if l := node.core.driver.leadership; l != nil && node.core.disk.state == diskVerified {
-		identity := fmt.Sprintf("%s/%x", node.name, node.core.disk.incarnation)
+	if l := node.core.leadership; l != nil && node.core.diskState == diskVerified {
+		identity := fmt.Sprintf("%s/%x", node.name, node.core.incarnation)
 		if other, isKnown := c.leaders[l.term]; isKnown && other != identity {
 			c.t.Fatalf("term %d has leaders %s and %s", l.term, other, identity)
 		}
@@ -366,7 +364,7 @@ func (c *cluster) waitUntil(description string, isSatisfied func() bool) time.Du
 		if c.now.Sub(start) > waitTimeout {
 			for _, node := range c.nodes {
 				if node.core != nil {
-					c.t.Logf("%s: %+v %+v", node.name, node.core.GetStatus(), node.core.membership.Membership)
+					c.t.Logf("%s: %+v %+v", node.name, node.core.GetStatus(), node.core.membership)
 				}
 			}
 			c.t.Fatalf("timeout waiting until %s", description)
@@ -380,7 +378,7 @@ func (c *cluster) findLeader() *testNode {
 	var leader *testNode
 	for _, node := range c.nodes {
 		if node.isRunning() && node.getRole() == RoleLeader &&
-			(leader == nil || node.core.stored.saved.Term > leader.core.stored.saved.Term) {
+			(leader == nil || node.core.saved.Term > leader.core.saved.Term) {
 			leader = node
 		}
 	}
@@ -405,10 +403,10 @@ func (c *cluster) waitUntilHealthy() {
 	c.waitUntil("all running members are healthy", func() bool {
 		leader := c.findLeader()
 		if leader == nil || leader.core.membership.IsJoint() ||
-			leader.core.stored.commitIndex < leader.core.stored.log.GetLastIndex() {
+			leader.core.commitIndex < leader.core.log.GetLastIndex() {
 			return false
 		}
-		return !slices.ContainsFunc(leader.core.stored.saved.configuration.members, func(member memberRecord) bool {
+		return !slices.ContainsFunc(leader.core.saved.configuration.members, func(member memberRecord) bool {
 			node := c.getNode(member.Name)
 			return node.isRunning() && (len(node.records) < len(c.committed) ||
 				node != leader && (node.getRole() != RoleFollower || node.core.getLeaderName() != leader.name))
@@ -481,7 +479,7 @@ func (c *cluster) requireNoLeader(nodes ...*testNode) {
 	c.t.Helper()
 	for end := c.now.Add(10 * time.Second); c.now.Before(end); c.runStep() {
 		for _, node := range nodes {
-			require.Nil(c.t, node.core.driver.leadership, "node %s was elected", node.name)
+			require.Nil(c.t, node.core.leadership, "node %s was elected", node.name)
 		}
 	}
 }

@@ -139,8 +139,8 @@ type Status struct {
 	Leader string
 	// Reason says what the node is waiting for. It is empty on a healthy node.
 	Reason string
-	// LeaderProblem, on a leader, says why another node would lead better. Its subject is the leader.
-	LeaderProblem string
+	// LeaderDisadvantage, on a leader, says why another node would lead better. Its subject is the leader.
+	LeaderDisadvantage string
 	// Generation is 0 while the log and the state are empty.
 	Generation uint64
 	Term       uint64
@@ -177,10 +177,10 @@ type Options struct {
 	Network Network
 	// Identity is stored in the log, which then refuses to open under another. Its generation is not used.
 	Identity identity.Identity
-	// IsSingleNodeConfig reports whether the node's configuration, which lies outside its data directory, names no
+	// IsConfiguredAlone reports whether the node's configuration, which lies outside its data directory, names no
 	// other node. Only then can it lead as the sole voter with an unverified disk, and only otherwise can a node be
 	// added to a sole voter. The default returns false.
-	IsSingleNodeConfig func() bool
+	IsConfiguredAlone func() bool
 	// OnAppend, unless nil, is called by Log with the result of Core.TakeAppendedEntries. It must not block, call the
 	// log or retain the slice.
 	OnAppend func([]Entry)
@@ -201,7 +201,7 @@ type Options struct {
 
 	// HeartbeatInterval defaults to 100 ms.
 	HeartbeatInterval time.Duration
-	// ElectionTimeout is the silence after which a leader is replaced. It defaults to 3 heartbeat intervals,
+	// ElectionTimeout is the silence after which a leader is replaced. It defaults to 5 heartbeat intervals,
 	// and is extended by the measured delays of the network and the processors.
 	ElectionTimeout time.Duration
 	// MaxRetainedBytes limits the applied log that is kept for a lagging member.
@@ -221,8 +221,8 @@ func (o Options) applyDefaults() Options {
 	if o.GetWallTime == nil {
 		o.GetWallTime = o.Now
 	}
-	if o.IsSingleNodeConfig == nil {
-		o.IsSingleNodeConfig = func() bool { return false }
+	if o.IsConfiguredAlone == nil {
+		o.IsConfiguredAlone = func() bool { return false }
 	}
 	if o.Random == nil {
 		o.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
@@ -231,7 +231,7 @@ func (o Options) applyDefaults() Options {
 		o.HeartbeatInterval = 100 * time.Millisecond
 	}
 	if o.ElectionTimeout == 0 {
-		o.ElectionTimeout = 3 * o.HeartbeatInterval
+		o.ElectionTimeout = 5 * o.HeartbeatInterval
 	}
 	if o.MaxRetainedBytes == 0 {
 		o.MaxRetainedBytes = 256 << 20

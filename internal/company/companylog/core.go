@@ -3,9 +3,12 @@ package companylog
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/internal/company/companylog/placement"
+	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
 // Core is one node's company log as a passive state machine. It is not safe for
@@ -18,57 +21,64 @@ import (
 //   - calls Tick at GetDeadline, or more often.
 //
 // Core itself touches the disk only to read old entries and to replace its log.
-//
-// Core passes each event to the parts that own the state. A part knows only those below it, and none knows Core:
-//
-//	engineDriver
-//	elector, leadership
-//	applyTracker, stateHistory, readTracker
-//	diskVerifier
-//	membershipTracker
-//	storedLog
-//	syncScheduler
-//	environment
 type Core struct {
-	baseParts
-	driver   *engineDriver
-	election *elector
-	reads    readTracker
-
+	options        Options
+	logger         *slog.Logger
+	store          store
 	engineChecksum uint32
-	slowNodes      []string
+	// incarnation identifies this process, or its current log if that was replaced.
+	incarnation uint64
+	now         time.Time
+	// err is the first failure. finishStep clears one that a repair or a new log resolves.
+	err error
+
+	log           *wal.Log
+	hasRetiredLog bool
+	saved         savedState
+	membership    local.Membership // derived from saved.configuration
+	diskState     diskState
+	// rejoinIndex is the commit index at which an admitted disk is verified.
+	rejoinIndex uint64
+
+	// engine is nil while diskState is diskEmpty, and during a repair.
+	engine      local.Engine
+	commitIndex uint64
+	// uncommittedConfigurations lists the membership entries above commitIndex.
+	uncommittedConfigurations []configurationEntry
+	// sender is the origin of the engine message being handled.
+	sender messageSender
+	// isSyncDeferrable reports that no commit waits for the message being handled.
+	isSyncDeferrable bool
+	entryBuffer      []wal.Entry
+	appended         []Entry
+	// loopback holds the messages that this node sent to itself.
+	loopback []message
+
+	// leadership is nil unless the engine leads.
+	leadership *leadership
+	election   electionState
+	timer      electionTimer
+	reads      readTracker
+	syncs      syncScheduler
+	applies    applyTracker
+	states     stateHistory
+	repair     logRepair
+	outbox     outbox
+	monitor    *placement.Monitor
+	slowNodes  []string
 	// intervalDeadline ends the current heartbeat interval.
 	intervalDeadline time.Time
+
+	// conflicting is the last received configuration that conflictsWith this node's, from conflictingNode.
+	conflicting     configuration
+	conflictingNode string
 	// lastRefusal is the leader's last answer to a forwarded Change.
 	lastRefusal changeRefusal
-}
-
-// baseParts are the parts that a node has in every role.
-type baseParts struct {
-	*environment
-	syncs      *syncScheduler
-	stored     *storedLog
-	membership *membershipTracker
-	disk       *diskVerifier
-	applies    *applyTracker
-	states     *stateHistory
-}
-
-func newBaseParts(options Options) baseParts {
-	env := newEnvironment(options)
-	syncs := &syncScheduler{environment: env}
-	stored := &storedLog{environment: env, syncs: syncs}
-	membership := &membershipTracker{environment: env, stored: stored}
-	disk := &diskVerifier{
-		environment: env, syncs: syncs, stored: stored, membership: membership,
-		store: store{options.FS, options.Directory},
-	}
-	applies := &applyTracker{
-		environment: env, stored: stored, disk: disk, lagTimeout: heartbeatsPerLag * options.HeartbeatInterval,
-		appliedIndex: options.StateMachine.GetAppliedIndex(), durableIndex: options.StateMachine.GetDurableIndex(),
-	}
-	states := newStateHistory(statePoint{applies.appliedIndex, options.StateMachine.GetStateDigest()})
-	return baseParts{env, syncs, stored, membership, disk, applies, &states}
+	// peerRefusal says why the last refused message was refused, at peerRefusalTime.
+	peerRefusal     string
+	peerRefusalTime time.Time
+	// nextWarningTime rate-limits the warnings about refused messages.
+	nextWarningTime time.Time
 }
 
 // OpenCore opens the log in options.Directory. An empty, damaged or stale log
@@ -82,15 +92,22 @@ func OpenCore(options Options) (*Core, error) {
 	if options.SyncCounter == nil {
 		options.SyncCounter = openDefaultSyncCounter(options)
 	}
-	parts := newBaseParts(options)
-	election := &elector{baseParts: parts}
 	c := &Core{
-		baseParts: parts, election: election, driver: &engineDriver{baseParts: parts, election: election},
+		options:        options,
+		logger:         options.Logger,
+		store:          store{options.FS, options.Directory},
 		engineChecksum: getEngineChecksum(options.Engine),
+		now:            options.Now(),
 	}
+	c.monitor = placement.NewMonitor(options.NodeName, c.now, c.generateNonce())
+	c.applies = applyTracker{
+		appliedIndex: options.StateMachine.GetAppliedIndex(), durableIndex: options.StateMachine.GetDurableIndex(),
+		lagTimeout: options.ElectionTimeout,
+	}
+	c.states = newStateHistory(statePoint{c.applies.appliedIndex, options.StateMachine.GetStateDigest()})
 	c.loadLog(false)
 	c.finishStep()
-	c.fail(c.applies.checkStateGeneration())
+	c.fail(c.checkStateGeneration())
 	c.intervalDeadline = options.Now().Add(options.HeartbeatInterval)
 	if c.err != nil {
 		return nil, errors.Join(fmt.Errorf("open company log %s: %w", options.Directory, c.err), c.Close())
@@ -106,7 +123,7 @@ func (c *Core) Close() error {
 		err = counter.Close()
 		c.options.SyncCounter = nil
 	}
-	return errors.Join(err, c.stored.closeLog())
+	return errors.Join(err, c.closeLog())
 }
 
 // Err returns the failure that stopped the core, such as a failed sync.
@@ -121,11 +138,11 @@ func (c *Core) Propose(data []byte) error {
 	if !c.beginStep() {
 		return ErrStopped
 	}
-	if c.driver.isLeading() && c.states.isDisputed {
+	if c.leadership != nil && c.states.isDisputed {
 		return ErrBusy
 	}
 	defer c.finishStep()
-	return c.driver.proposeEntry(local.EntryRecord, data)
+	return c.proposeEntry(local.EntryRecord, data)
 }
 
 // Receive handles a message from another node and takes ownership of data.
@@ -141,11 +158,11 @@ func (c *Core) Receive(from string, data []byte) {
 	commitIndex := findAnnouncedCommitIndex(bundle)
 	for _, received := range bundle {
 		if c.err == nil {
-			c.syncs.isSyncDeferrable = isCommittedAppend(received, commitIndex)
+			c.isSyncDeferrable = isCommittedAppend(received, commitIndex)
 			c.handleMessage(from, received)
 		}
 	}
-	c.syncs.isSyncDeferrable = false
+	c.isSyncDeferrable = false
 	c.finishStep()
 }
 
@@ -155,13 +172,13 @@ func (c *Core) TakePackets() []Packet { return c.outbox.takePackets(c.getBundleH
 // TakeAppendedEntries returns the first records that were appended since the last call, so that the state machine can
 // prepare them. They may never commit. The slice is valid until the next call of the Core.
 func (c *Core) TakeAppendedEntries() []Entry {
-	appended := c.stored.appended
-	c.stored.appended = c.stored.appended[:0]
+	appended := c.appended
+	c.appended = c.appended[:0]
 	return appended
 }
 
 func (c *Core) getBundleHeader() bundleHeader {
-	return bundleHeader{c.engineChecksum, c.applies.getGeneration()}
+	return bundleHeader{c.engineChecksum, c.getGeneration()}
 }
 
 // NotifyConnected reports that a connection to the named node was established.
@@ -169,10 +186,10 @@ func (c *Core) NotifyConnected(string) {
 	if !c.beginStep() {
 		return
 	}
-	if c.driver.isLeading() {
-		c.driver.leadership.sendHeartbeats()
-	} else if c.election.isWaitingForPeers() {
-		c.election.shortenElectionTimeout()
+	if c.leadership != nil {
+		c.sendHeartbeats()
+	} else if e := &c.election; e.leader == "" && e.campaign == nil && !e.hasYielded || c.isPreVoting() {
+		c.shortenElectionTimeout()
 	}
 	c.finishStep()
 }
@@ -182,9 +199,9 @@ func (c *Core) NotifyConnected(string) {
 func (c *Core) NotifyDisconnected(node string) {
 	switch {
 	case !c.beginStep():
-	case c.driver.isLeading():
-		if follower := c.driver.leadership.findPeer(node); follower != nil && follower.queue.isEager {
-			c.driver.leadership.scheduler.startSelection(c.now, c.stored.log.GetLastIndex()+1)
+	case c.leadership != nil:
+		if follower := c.leadership.findPeer(node); follower != nil && follower.queue.isEager {
+			c.leadership.scheduler.startSelection(c.now, c.log.GetLastIndex()+1)
 			c.finishStep()
 		}
 	case node == c.election.leader:
@@ -199,10 +216,10 @@ func (c *Core) GetDeadline() time.Time {
 	if syncDeadline := c.syncs.getDeadline(); syncDeadline.After(c.now) {
 		deadline = getEarliestDeadline(deadline, syncDeadline)
 	}
-	if c.driver.isLeading() {
-		return getEarliestDeadline(deadline, c.driver.leadership.scheduler.getDeadline())
+	if c.leadership != nil {
+		return getEarliestDeadline(deadline, c.leadership.scheduler.getDeadline())
 	}
-	return getEarliestDeadline(deadline, c.election.timer.deadline)
+	return getEarliestDeadline(deadline, c.timer.deadline)
 }
 
 // Tick runs the timers that are due.
@@ -213,10 +230,10 @@ func (c *Core) Tick() {
 	if hasExpired(c.intervalDeadline, c.now) {
 		c.finishInterval()
 	}
-	if c.driver.isLeading() {
-		c.driver.leadership.scheduler.runTimers(c.now, c.stored.log.GetLastIndex())
-	} else if hasExpired(c.election.timer.deadline, c.now) {
-		c.election.handleElectionTimeout(c.driver.engine != nil)
+	if c.leadership != nil {
+		c.leadership.scheduler.runTimers(c.now, c.log.GetLastIndex())
+	} else if hasExpired(c.timer.deadline, c.now) {
+		c.handleElectionTimeout()
 	}
 	c.finishStep()
 }
@@ -225,16 +242,20 @@ func (c *Core) Tick() {
 func (c *Core) finishInterval() {
 	c.monitor.RecordTimerDelay(c.now.Sub(c.intervalDeadline))
 	c.intervalDeadline = c.now.Add(c.options.HeartbeatInterval)
-	c.applies.lagTimeout = heartbeatsPerLag*c.options.HeartbeatInterval +
-		lagDelayFactor*c.monitor.EstimateReplyDelay(c.now)
+	c.applies.lagTimeout = c.options.ElectionTimeout + lagDelayFactor*c.monitor.EstimateReplyDelay(c.now)
 	c.sendReports()
 	c.slowNodes = c.monitor.UpdateSlowNodes(c.now)
-	if c.stored.repair.isActive() {
-		c.stored.requestDamagedEntry()
+	if c.repair.isActive() {
+		c.requestDamagedEntry()
 	}
-	if c.driver.isLeading() {
+	if c.leadership != nil {
 		c.finishLeaderInterval()
 	}
+}
+
+func (c *Core) beginStep() bool {
+	c.now = c.options.Now()
+	return c.err == nil
 }
 
 // finishStep does the work that follows from an event.
@@ -245,7 +266,7 @@ func (c *Core) finishStep() {
 			c.loopback = c.loopback[1:]
 			c.handleMessage(c.options.NodeName, next)
 		}
-		if c.driver.isLeading() {
+		if c.leadership != nil {
 			c.advanceLeadership()
 		}
 		c.advanceReads()
@@ -258,6 +279,12 @@ func (c *Core) finishStep() {
 	}
 }
 
+func (c *Core) fail(err error) {
+	if c.err == nil {
+		c.err = err
+	}
+}
+
 func (c *Core) handleMessage(from string, received message) {
 	switch m := received.(type) {
 	case *entryRequest:
@@ -267,7 +294,7 @@ func (c *Core) handleMessage(from string, received message) {
 	case *placementReport:
 		c.monitor.HandleReport(c.now, c.options.GetWallTime(), from, m.Report)
 	default:
-		if !c.stored.repair.isActive() {
+		if !c.repair.isActive() {
 			c.handleProtocolMessage(from, received)
 		}
 	}
@@ -276,15 +303,15 @@ func (c *Core) handleMessage(from string, received message) {
 func (c *Core) handleProtocolMessage(from string, received message) {
 	switch m := received.(type) {
 	case *stateReport:
-		if follower := c.driver.leadership.findPeer(from); follower != nil {
+		if follower := c.leadership.findPeer(from); follower != nil {
 			follower.stateReport = *m
 		}
 	case *removalNotice:
-		if c.disk.state != diskEmpty {
-			c.driver.adoptConfiguration(m.configuration)
+		if c.diskState != diskEmpty {
+			c.adoptConfiguration(m.configuration)
 		}
 	case *engineMessage:
-		c.driver.handleEngineMessage(from, m)
+		c.handleEngineMessage(from, m)
 	case *heartbeat:
 		c.handleHeartbeat(from, m)
 	case *heartbeatReply:
@@ -296,13 +323,9 @@ func (c *Core) handleProtocolMessage(from string, received message) {
 	case *snapshot:
 		c.handleSnapshot(from, m)
 	case *resignation:
-		if c.election.acceptResignation(m) {
-			c.handleLeaderLoss(m.handover)
-		}
+		c.handleResignation(m)
 	case *readRequest:
-		if c.driver.isLeading() {
-			c.driver.leadership.handleReadRequest(from, *m)
-		}
+		c.handleReadRequest(from, *m)
 	case *readReply:
 		c.handleReadReply(m)
 	case *changeRequest:
@@ -311,3 +334,26 @@ func (c *Core) handleProtocolMessage(from string, received message) {
 		c.lastRefusal = *m
 	}
 }
+
+func (c *Core) sendMessage(node string, m message) {
+	switch {
+	case c.err != nil:
+	case node == c.options.NodeName:
+		c.loopback = append(c.loopback, m)
+	default:
+		c.outbox.addMessage(node, m)
+	}
+}
+
+func (c *Core) recordRefusal(from string, err error) {
+	const warningInterval = 10 * time.Second
+	c.peerRefusal, c.peerRefusalTime = fmt.Sprintf("node %s is refused: %v", from, err), c.now
+	if !c.now.Before(c.nextWarningTime) {
+		c.nextWarningTime = c.now.Add(warningInterval)
+		c.logger.Warn("refused a company log message", "from", from, "error", err)
+	}
+}
+
+// generateNonce returns a random value that is valid as a replica id and
+// distinct from the small ids that Bootstrap assigns.
+func (c *Core) generateNonce() uint64 { return c.options.Random.Uint64()>>2 | 1<<62 }

@@ -41,14 +41,14 @@ func TestReturningNodeWithAConflictingLogStops(t *testing.T) {
 			c, returning := forkCluster(t, engine, 30, newCount)
 			returning.isApplyStalled = true // The cluster's check would fail on the lost records.
 			returning.start()
-			lastIndex := returning.core.stored.log.GetLastIndex()
+			lastIndex := returning.core.log.GetLastIndex()
 			c.waitUntil("the node stops", func() bool {
 				require.False(t, returning.core.isReady())
 				return returning.core.Err() != nil
 			})
 			require.ErrorIs(t, returning.core.Err(), ErrLogDiverged)
-			require.Equal(t, lastIndex, returning.core.stored.log.GetLastIndex())
-			require.Zero(t, c.findLeader().core.driver.engine.GetMatchIndex(returning.core.stored.saved.replicaID))
+			require.Equal(t, lastIndex, returning.core.log.GetLastIndex())
+			require.Zero(t, c.findLeader().core.engine.GetMatchIndex(returning.core.saved.replicaID))
 			returning.wipe()
 			c.commitRecords(1)
 		}
@@ -63,14 +63,10 @@ func TestReturningNodeWithAConflictingLogIsNotElected(t *testing.T) {
 		returning.isApplyStalled = true
 		returning.start()
 		// Its log ends in a higher term, so only the digests speak against it.
-		term := leader.core.stored.saved.Term + 1
-		returning.core.driver.adoptTerm(term)
-		engineHost{
-			returning.core.driver,
-		}.Append(
-			[]local.Entry{{Index: returning.core.stored.log.GetLastIndex() + 1, Term: term}},
-		)
-		returning.core.driver.restartEngine()
+		term := leader.core.saved.Term + 1
+		returning.core.adoptTerm(term)
+		engineHost{returning.core}.Append([]local.Entry{{Index: returning.core.log.GetLastIndex() + 1, Term: term}})
+		returning.core.restartEngine()
 		leader.kill()
 		c.requireNoLeader(returning)
 		require.ErrorIs(t, returning.core.Err(), ErrLogDiverged)

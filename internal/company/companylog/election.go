@@ -1,6 +1,8 @@
 package companylog
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,14 +15,6 @@ import (
 // challenge whenever it hears from a leader, and refuses a vote request that
 // carries an older one.
 
-// elector takes part in elections while the node does not lead. It never calls the engine.
-type elector struct {
-	baseParts
-	electionState
-	timer electionTimer
-}
-
-// electionState is reset when the node begins to lead.
 type electionState struct {
 	// leader is the other node that leads the current term, or empty.
 	leader              string
@@ -28,8 +22,8 @@ type electionState struct {
 	lastContactTime     time.Time
 	// timeout is the election timeout that the leader last announced, or zero.
 	timeout time.Duration
-	// lostReplyCount is the number of consecutive heartbeats whose sender had not heard this node.
-	lostReplyCount int
+	// unheardCount is the number of consecutive heartbeats whose sender had not heard this node.
+	unheardCount int
 	// handover comes from the last leader's resignation.
 	handover handover
 	// resignedTerm is the last term whose leader has resigned. Its delayed messages are dropped.
@@ -44,9 +38,8 @@ type electionState struct {
 }
 
 type postponedPreVote struct {
-	from        string
-	request     *preVoteRequest
-	receiveTime time.Time
+	from    string
+	request *preVoteRequest
 }
 
 type campaign struct {
@@ -67,203 +60,243 @@ type heldVote struct {
 
 func (e *electionState) clearLeader() { e.leader, e.isLeaderEstablished = "", false }
 
-func (e *electionState) recordReplyLoss(areRepliesLost bool) {
-	e.lostReplyCount++
-	if !areRepliesLost {
-		e.lostReplyCount = 0
+func (e *electionState) recordUnheard(isUnheard bool) {
+	e.unheardCount++
+	if !isUnheard {
+		e.unheardCount = 0
 	}
 }
 
-// areRepliesLost disregards the first heartbeat after an outage, which this node could not yet answer.
-func (e *electionState) areRepliesLost() bool { return e.lostReplyCount > 1 }
+// isUnheard disregards the first heartbeat after an outage, which this node could not yet answer.
+func (e *electionState) isUnheard() bool { return e.unheardCount > 1 }
 
-func (e *elector) isPreVoting() bool { return e.campaign != nil && !e.campaign.isVoting }
+func (c *Core) isPreVoting() bool { return c.election.campaign != nil && !c.election.campaign.isVoting }
 
-// isWaitingForPeers reports whether a new connection can let an election succeed.
-func (e *elector) isWaitingForPeers() bool {
-	return e.leader == "" && e.campaign == nil && !e.hasYielded || e.isPreVoting()
-}
-
-func (e *elector) scheduleElection(delay time.Duration) { e.timer.deadline = e.now.Add(delay) }
+func (c *Core) scheduleElection(delay time.Duration) { c.timer.deadline = c.now.Add(delay) }
 
 // getStaggerDelay orders the members' timers, starting after formerLeader, so
 // that one campaign normally ends before the next begins.
-func (e *elector) getStaggerDelay(formerLeader string) time.Duration {
-	configuration := e.stored.saved.configuration
+func (c *Core) getStaggerDelay(formerLeader string) time.Duration {
+	configuration := c.saved.configuration
 	count := max(len(configuration.members), 1)
-	distance := configuration.findMember(e.options.NodeName) - configuration.findMember(formerLeader)
+	distance := configuration.findMember(c.options.NodeName) - configuration.findMember(formerLeader)
 	rank := (distance - 1 + 2*count) % count
-	return time.Duration(rank) * e.options.HeartbeatInterval / 5
+	return time.Duration(rank) * c.options.HeartbeatInterval / 5
 }
 
 // getLeaderTimeout returns the silence after which the leader counts as failed.
-func (e *elector) getLeaderTimeout() time.Duration {
-	return max(e.options.ElectionTimeout, e.timeout)
+func (c *Core) getLeaderTimeout() time.Duration {
+	return max(c.options.ElectionTimeout, c.election.timeout)
 }
 
 // estimateVoteDuration returns a round trip plus the slowest sync among the electors.
-func (e *elector) estimateVoteDuration(current *campaign) time.Duration {
+func (c *Core) estimateVoteDuration(current *campaign) time.Duration {
 	var syncDelay time.Duration
 	for id := range current.preVotes {
-		syncDelay = max(syncDelay, e.monitor.GetSyncDelay(e.stored.saved.configuration.findNode(id)))
+		syncDelay = max(syncDelay, c.monitor.GetSyncDelay(c.saved.configuration.findNode(id)))
 	}
-	return e.monitor.EstimateReplyDelay(e.now) + syncDelay
+	return c.monitor.EstimateReplyDelay(c.now) + syncDelay
 }
 
 // shortenElectionTimeout starts the next campaign sooner, after a change that can let it succeed.
-func (e *elector) shortenElectionTimeout() {
-	e.timer.preVoteCount = 0
-	if deadline := e.now.Add(e.getStaggerDelay("")); deadline.Before(e.timer.deadline) {
-		e.timer.deadline = deadline
+func (c *Core) shortenElectionTimeout() {
+	c.timer.preVoteCount = 0
+	if deadline := c.now.Add(c.getStaggerDelay("")); deadline.Before(c.timer.deadline) {
+		c.timer.deadline = deadline
 	}
 }
 
-func (e *elector) recordLeaderContact(leader string) {
-	e.leader, e.lastContactTime = leader, e.now
+func (c *Core) recordLeaderContact(leader string) {
+	e := &c.election
+	e.leader, e.lastContactTime = leader, c.now
 	e.challenge++
 	e.campaign, e.handover = nil, handover{}
 	e.hasYielded, e.hasWaitedAfterPause = false, false
-	e.timer.resetBackoff()
-	e.scheduleElection(e.getLeaderTimeout() + e.getStaggerDelay(leader))
+	c.timer.resetBackoff()
+	c.scheduleElection(c.getLeaderTimeout() + c.getStaggerDelay(leader))
 }
 
-// acceptResignation reports whether m is new. If so it passes m on to the successor, which passes it to all, because
-// a leader may resign for its lossy network.
-func (e *elector) acceptResignation(m *resignation) bool {
-	if e.leader == "" || m.term < e.stored.saved.Term || m.term <= e.resignedTerm {
-		return false
+// handleResignation passes m on to the successor, which passes it to all, because a leader may resign for its
+// lossy network.
+func (c *Core) handleResignation(m *resignation) {
+	if c.election.leader == "" || m.term < c.saved.Term || m.term <= c.election.resignedTerm {
+		return
 	}
-	e.resignedTerm = m.term
-	for _, member := range e.stored.saved.configuration.members {
-		if m.successor == member.Name || m.successor == e.options.NodeName {
-			e.sendMessage(member.Name, m)
+	c.election.resignedTerm = m.term
+	for _, member := range c.saved.configuration.members {
+		if m.successor == member.Name || m.successor == c.options.NodeName {
+			c.sendMessage(member.Name, m)
 		}
 	}
-	return true
+	c.handleLeaderLoss(m.handover)
 }
 
-// recordLeaderLoss schedules an election, and returns the pre-vote requests that can now be granted.
-func (e *elector) recordLeaderLoss(target handover) []postponedPreVote {
-	e.handover = target
-	delay := e.getStaggerDelay(e.leader)
-	if target.successor == e.options.NodeName {
+// handleLeaderLoss starts a staggered election, led by target.successor if it is not empty.
+func (c *Core) handleLeaderLoss(target handover) {
+	c.election.handover = target
+	delay := c.getStaggerDelay(c.election.leader)
+	if target.successor == c.options.NodeName {
 		delay = 0
 	} else if target.successor != "" {
-		delay += e.options.HeartbeatInterval + 2*e.monitor.EstimateReplyDelay(e.now)
+		delay += c.options.HeartbeatInterval + 2*c.monitor.EstimateReplyDelay(c.now)
 	}
-	e.clearLeader()
-	e.scheduleElection(delay)
-	if e.applies.hasOutdatedState() {
-		e.scheduleElection(e.options.ElectionTimeout)
+	c.election.clearLeader()
+	c.scheduleElection(delay)
+	if c.hasOutdatedState() {
+		c.scheduleElection(c.options.ElectionTimeout)
 	}
-	// An old request would look like a candidate that cannot win, and start this node's campaign out of turn.
-	postponed := slices.DeleteFunc(e.postponed, func(preVote postponedPreVote) bool {
-		return e.now.Sub(preVote.receiveTime) > e.getLeaderTimeout()
-	})
-	e.postponed = nil
-	return postponed
+	postponed := c.election.postponed
+	c.election.postponed = nil
+	for _, preVote := range postponed {
+		c.handlePreVoteRequest(preVote.from, preVote.request)
+	}
+	if !c.now.Before(c.timer.deadline) {
+		c.handleElectionTimeout()
+	}
 }
 
-func (e *elector) handleElectionTimeout(hasEngine bool) {
-	if e.now.Sub(e.timer.deadline) > e.options.HeartbeatInterval && !e.hasWaitedAfterPause {
+func (c *Core) handleElectionTimeout() {
+	e := &c.election
+	if c.now.Sub(c.timer.deadline) > c.options.HeartbeatInterval && !e.hasWaitedAfterPause {
 		// The timer is late, so this process was not running. The leader's
 		// messages may be waiting in the socket, or the leader was paused too.
 		e.hasWaitedAfterPause = true
-		e.scheduleElection(2 * e.options.HeartbeatInterval)
+		c.scheduleElection(2 * c.options.HeartbeatInterval)
 		return
 	}
 	e.clearLeader()
 	e.campaign, e.hasYielded = nil, false
-	e.timer.waitForPreVote(e.now, e.monitor.EstimateReplyDelay(e.now))
-	e.timer.preVoteCount++
-	if !hasEngine || !e.membership.IsVoter(e.stored.saved.replicaID) {
+	c.timer.waitForPreVote(c.now, c.monitor.EstimateReplyDelay(c.now))
+	c.timer.preVoteCount++
+	if c.engine == nil || !c.membership.IsVoter(c.saved.replicaID) {
 		return
 	}
-	e.campaign = &campaign{id: e.generateNonce(), preVotes: map[local.ReplicaID]*preVoteReply{}}
+	e.campaign = &campaign{id: c.generateNonce(), preVotes: map[local.ReplicaID]*preVoteReply{}}
 	request := &preVoteRequest{
-		term: e.stored.saved.Term, campaignID: e.campaign.id, position: e.stored.getLogPosition(),
-		commit: e.stored.getLogPoint(e.stored.commitIndex), configuration: e.stored.saved.configuration,
+		term: c.saved.Term, campaignID: e.campaign.id, position: c.getLogPosition(),
+		commit: c.getLogPoint(c.commitIndex), configuration: c.saved.configuration,
 	}
-	for _, member := range e.stored.saved.configuration.members {
-		e.sendMessage(member.Name, request)
+	for _, member := range c.saved.configuration.members {
+		c.sendMessage(member.Name, request)
 	}
 }
 
-func (e *elector) answerPreVote(from string, request *preVoteRequest, isLeading bool) {
-	reply := &preVoteReply{
-		term: e.stored.saved.Term, campaignID: request.campaignID, replicaID: e.stored.saved.replicaID,
-		isVerified: e.disk.state == diskVerified, commit: e.stored.getLogPoint(e.stored.commitIndex),
-		configuration: e.stored.saved.configuration,
+// getLogPosition returns the highest (term, index) in the log. That is its last
+// entry unless the engine keeps a suffix from an older term.
+func (c *Core) getLogPosition() position {
+	var highest position
+	for index, lastIndex := c.commitIndex, c.log.GetLastIndex(); index <= lastIndex; index++ {
+		if term := c.getTerm(index); term >= highest.term {
+			highest = position{term, index}
+		}
 	}
-	if e.membership.recordConflict(from, request.configuration) {
-		e.sendMessage(from, reply)
+	return highest
+}
+
+func (c *Core) handlePreVoteRequest(from string, request *preVoteRequest) {
+	if c.diskState == diskEmpty {
 		return
 	}
-	if isLeading || e.leader != "" && e.now.Sub(e.lastContactTime) < e.getLeaderTimeout()*2/3 {
+	if c.conflictsWith(request.commit) {
+		c.recordRefusal(from, errConflictingLogs)
+		return
+	}
+	c.adoptConfiguration(request.configuration)
+	e := &c.election
+	reply := &preVoteReply{
+		term: c.saved.Term, campaignID: request.campaignID, replicaID: c.saved.replicaID,
+		isVerified: c.diskState == diskVerified, commit: c.getLogPoint(c.commitIndex),
+		configuration: c.saved.configuration,
+	}
+	if c.recordConflict(from, request.configuration) {
+		c.sendMessage(from, reply)
+		return
+	}
+	if c.leadership != nil || e.leader != "" && c.now.Sub(e.lastContactTime) < c.getLeaderTimeout()*2/3 {
 		e.postponed = slices.DeleteFunc(
 			e.postponed,
 			func(preVote postponedPreVote) bool { return preVote.from == from },
 		)
 		if len(e.postponed) < MaxMembers {
-			e.postponed = append(e.postponed, postponedPreVote{from, request, e.now})
+			e.postponed = append(e.postponed, postponedPreVote{from, request})
 		}
-		e.sendMessage(from, reply)
+		c.sendMessage(from, reply)
 		return
 	}
-	ownPosition := e.stored.getLogPosition()
-	if request.term < e.stored.saved.Term || request.position.isBefore(ownPosition) {
-		e.sendMessage(from, reply)
-		if e.leader == "" && e.timer.preVoteCount == 0 && !e.hasYielded && !e.applies.hasOutdatedState() {
-			e.scheduleElection(0) // the candidate ahead in the stagger cannot win
+	ownPosition := c.getLogPosition()
+	if request.term < c.saved.Term || request.position.isBefore(ownPosition) {
+		c.sendMessage(from, reply)
+		if e.leader == "" && c.timer.preVoteCount == 0 && !e.hasYielded && !c.hasOutdatedState() {
+			c.scheduleElection(0) // the candidate ahead in the stagger cannot win
 		}
 		return
 	}
-	isBetter := ownPosition.isBefore(request.position) || from < e.options.NodeName
-	if from != e.options.NodeName && !e.hasYielded && (e.campaign == nil || e.isPreVoting() && isBetter) {
+	isBetter := ownPosition.isBefore(request.position) || from < c.options.NodeName
+	if from != c.options.NodeName && !e.hasYielded && (e.campaign == nil || c.isPreVoting() && isBetter) {
 		e.campaign, e.hasYielded = nil, true
-		e.timer.waitForPreVote(e.now, e.monitor.EstimateReplyDelay(e.now))
+		c.timer.waitForPreVote(c.now, c.monitor.EstimateReplyDelay(c.now))
 	}
 	// Waiting for the disk keeps a node with a stuck sync out of the electorate.
 	reply.challenge = e.challenge
-	e.syncs.sendAfterSync(from, reply)
+	c.sendAfterSync(from, reply)
 }
 
-// acceptPreVoteReply reports whether reply belongs to the running pre-vote and its sender's log is compatible.
-func (e *elector) acceptPreVoteReply(from string, reply *preVoteReply) bool {
-	if e.membership.recordConflict(from, reply.configuration) || !e.isPreVoting() || reply.campaignID != e.campaign.id {
+// recordConflict reports whether the configuration of node from conflicts with this node's.
+func (c *Core) recordConflict(from string, received configuration) bool {
+	if !c.saved.configuration.conflictsWith(received) {
 		return false
 	}
-	if e.disk.conflictsWith(reply.commit) {
-		e.recordRefusal(from, errConflictingLogs)
-		return false
-	}
+	c.conflictingNode, c.conflicting = from, received
+	c.recordRefusal(from, errors.New(c.describeConflict()))
 	return true
 }
 
-// recordPreVote reports whether reply completes the pre-vote, so that the engine must campaign.
-func (e *elector) recordPreVote(reply *preVoteReply) bool {
-	if reply.challenge == 0 {
-		return false
+func (c *Core) describeConflict() string {
+	return fmt.Sprintf(
+		"this node was bootstrapped or restored with the peers %s, and node %s with %s; they must be equal",
+		c.saved.configuration.joinNames(),
+		c.conflictingNode,
+		c.conflicting.joinNames(),
+	)
+}
+
+func (c *Core) handlePreVoteReply(from string, reply *preVoteReply) {
+	if c.recordConflict(from, reply.configuration) || !c.isPreVoting() || reply.campaignID != c.election.campaign.id {
+		return
 	}
-	current := e.campaign
+	if c.conflictsWith(reply.commit) {
+		c.recordRefusal(from, errConflictingLogs)
+		return
+	}
+	if reply.term > c.saved.Term || reply.configuration.version > c.saved.configuration.version {
+		c.adoptConfiguration(reply.configuration)
+		if reply.term > c.saved.Term {
+			c.adoptTerm(reply.term)
+		}
+		return
+	}
+	if reply.challenge == 0 {
+		return
+	}
+	current := c.election.campaign
 	current.preVotes[reply.replicaID] = reply
-	hasQuorum := e.membership.hasRecoveryQuorum(func(id local.ReplicaID) (bool, bool) {
+	hasQuorum := c.hasRecoveryQuorum(func(id local.ReplicaID) (bool, bool) {
 		preVote := current.preVotes[id]
 		return preVote != nil, preVote != nil && preVote.isVerified
 	})
-	if !hasQuorum || current.preVotes[e.stored.saved.replicaID] == nil {
-		return false
+	if hasQuorum && current.preVotes[c.saved.replicaID] != nil {
+		current.isVoting, current.votes = true, map[local.ReplicaID]bool{}
+		c.logger.Info("campaigning for leadership", "previous_term", c.saved.Term)
+		c.timer.waitForVote(c.now, c.estimateVoteDuration(current))
+		c.sender = messageSender{campaignID: current.id}
+		c.callEngine(c.engine.Campaign)
 	}
-	current.isVoting, current.votes = true, map[local.ReplicaID]bool{}
-	e.logger.Info("campaigning for leadership", "previous_term", e.stored.saved.Term)
-	e.timer.waitForVote(e.now, e.estimateVoteDuration(current))
-	return true
 }
 
 // authorizeVoteRequest completes a request to an elector of the pre-vote, and
 // returns false for any other node.
-func (e *elector) authorizeVoteRequest(request *engineMessage) bool {
-	current := e.campaign
+func (c *Core) authorizeVoteRequest(request *engineMessage) bool {
+	current := c.election.campaign
 	if current == nil || current.preVotes[request.To] == nil {
 		return false
 	}
@@ -271,28 +304,40 @@ func (e *elector) authorizeVoteRequest(request *engineMessage) bool {
 	return true
 }
 
-func (e *elector) acceptVoteRequest(from string, request *engineMessage) bool {
-	if request.challenge != e.challenge {
+func (c *Core) acceptVoteRequest(from string, request *engineMessage) bool {
+	if request.challenge != c.election.challenge || c.leadership != nil {
 		return false
 	}
-	if from != e.options.NodeName && request.Term > e.stored.saved.Term {
-		e.campaign, e.hasYielded = nil, true
-		syncDelay := max(e.monitor.GetSyncDelay(from), e.monitor.GetSyncDelay(e.options.NodeName))
-		e.timer.waitForVote(e.now, e.monitor.EstimateReplyDelay(e.now)+syncDelay)
+	if from != c.options.NodeName && request.Term > c.saved.Term {
+		c.election.campaign, c.election.hasYielded = nil, true
+		syncDelay := max(c.monitor.GetSyncDelay(from), c.monitor.GetSyncDelay(c.options.NodeName))
+		c.timer.waitForVote(c.now, c.monitor.EstimateReplyDelay(c.now)+syncDelay)
 	}
 	return true
 }
 
-// releaseHeldVotes removes and returns the unverified votes of current, once the voters form a recovery quorum.
-func (e *elector) releaseHeldVotes(current *campaign) []heldVote {
-	hasQuorum := e.membership.hasRecoveryQuorum(func(id local.ReplicaID) (bool, bool) {
+// handleVote passes a verified vote to the engine at once, and an unverified one
+// only when a majority plus one has voted.
+func (c *Core) handleVote(from string, vote *engineMessage) {
+	current := c.election.campaign
+	if current == nil || !current.isVoting || vote.campaignID != current.id {
+		return
+	}
+	current.votes[vote.From] = vote.isVerified
+	if vote.isVerified {
+		c.deliverToEngine(from, vote)
+	} else if len(current.heldVotes) < maxHeldMessages {
+		current.heldVotes = append(current.heldVotes, heldVote{from, vote})
+	}
+	hasQuorum := c.hasRecoveryQuorum(func(id local.ReplicaID) (bool, bool) {
 		isVerified, hasVoted := current.votes[id]
 		return hasVoted, isVerified
 	})
-	if !hasQuorum {
-		return nil
+	if hasQuorum {
+		heldVotes := current.heldVotes
+		current.heldVotes = nil
+		for _, held := range heldVotes {
+			c.deliverToEngine(held.from, held.vote)
+		}
 	}
-	heldVotes := current.heldVotes
-	current.heldVotes = nil
-	return heldVotes
 }

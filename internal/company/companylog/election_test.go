@@ -31,9 +31,9 @@ func TestElectionEndsAndLeaderStaysWithSlowLinks(t *testing.T) {
 		c := startCluster(t, engine, 5)
 		c.getDelay = func(packet) time.Duration { return time.Second }
 		c.findLeader().kill()
-		term := c.waitForLeader().core.stored.saved.Term
+		term := c.waitForLeader().core.saved.Term
 		c.commitRecords(10)
-		require.Equal(t, term, c.findLeader().core.stored.saved.Term)
+		require.Equal(t, term, c.findLeader().core.saved.Term)
 
 		// The timeouts shrink again.
 		c.getDelay = nil
@@ -80,11 +80,9 @@ func TestFollowerThatCannotSendStopsServing(t *testing.T) {
 
 func TestResignationThatReachesOneFollowerElectsTheSuccessor(t *testing.T) {
 	c := startCluster(t, engines[0], 5)
-	leader := c.findLeader()
-	relay := c.listFollowers()[0]
-	successor := c.listFollowers()[3]
-	c.isBlocked = func(sent packet) bool { return sent.from == leader.name && sent.to != relay.name }
-	leader.core.driver.leadership.beginTransfer(handover{successor: successor.name})
+	leader, messenger, successor := c.findLeader(), c.listFollowers()[0], c.listFollowers()[3]
+	c.isBlocked = func(sent packet) bool { return sent.from == leader.name && sent.to != messenger.name }
+	leader.core.beginTransfer(handover{successor: successor.name})
 	c.runFor(110 * time.Millisecond)
 	require.Same(t, successor, c.findLeader())
 }

@@ -41,28 +41,28 @@ func flipByte(t *testing.T, fileSystem vfs.FS, pattern []byte, offset int) bool 
 	return false
 }
 
-// A node lags, the log is trimmed during its transfer, and its source crashes.
+// A node lags, the log is trimmed during its transfer, and its source dies.
 func TestTrimDuringRestore(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		leader, followers := c.findLeader(), c.listFollowers()
 		lagging := followers[3]
-		replicaID := lagging.core.stored.saved.replicaID
+		replicaID := lagging.core.saved.replicaID
 		lagging.kill()
 		c.commitRecords(300)
 		lagging.isRestoreStalled = true
 		lagging.start()
-		c.waitUntil("the node restores", lagging.core.applies.isRestoring)
-		firstIndex := lagging.core.stored.log.GetFirstIndex()
+		c.waitUntil("the node restores", lagging.core.isRestoring)
+		firstIndex := lagging.core.log.GetFirstIndex()
 
 		c.commitRecords(300)
 		require.Greater(
 			t,
-			leader.core.stored.log.GetFirstIndex(),
+			leader.core.log.GetFirstIndex(),
 			firstIndex+200,
 			"the transfer does not hold back the leader's trimming",
 		)
-		require.Equal(t, firstIndex, lagging.core.stored.log.GetFirstIndex(), "the transfer's target did not move")
+		require.Equal(t, firstIndex, lagging.core.log.GetFirstIndex(), "the transfer's target did not move")
 		require.False(t, lagging.core.GetStatus().IsReady)
 		sources := lagging.core.listRestoreSources()
 		require.Equal(t, leader.name, sources[len(sources)-1])
@@ -71,7 +71,7 @@ func TestTrimDuringRestore(t *testing.T) {
 		lagging.isRestoreStalled = false
 		c.waitUntilHealthy()
 		require.Equal(t, 1, lagging.restoreCount)
-		require.Equal(t, replicaID, lagging.core.stored.saved.replicaID)
+		require.Equal(t, replicaID, lagging.core.saved.replicaID)
 	})
 }
 
@@ -138,11 +138,11 @@ func TestAbortedTransfer(t *testing.T) {
 		during := c.proposeRecord(leader)
 		c.settle()
 		require.False(t, c.isCommitted(during), "the transfer holds proposals")
-		c.waitUntil("the transfer is aborted", func() bool { return leader.core.driver.leadership.transfer == nil })
+		c.waitUntil("the transfer is aborted", func() bool { return leader.core.leadership.transfer == nil })
 		after := c.proposeRecord(leader)
 		c.settle()
 		require.Equal(t, []string{before, during, after}, c.committed[len(c.committed)-3:])
-		require.Zero(t, leader.core.driver.leadership.pendingBytes)
+		require.Zero(t, leader.core.leadership.pendingBytes)
 	})
 }
 
@@ -170,57 +170,53 @@ func TestSlowFollowerBoundsWhatTheLeaderSends(t *testing.T) {
 		c.disableSnapshots()
 		leader, slow := c.findLeader(), c.listFollowers()[0]
 		slow.isDiskStalled = true
-		startIndex := slow.core.stored.log.GetLastIndex()
+		startIndex := slow.core.log.GetLastIndex()
 		const recordBytes = 256 << 10
 		for range 3 * maxInflightBytes / recordBytes {
 			require.NoError(t, leader.core.Propose(make([]byte, recordBytes)))
 			c.runFor(20 * time.Millisecond)
 		}
-		require.Equal(t, leader.core.stored.log.GetLastIndex(), leader.core.stored.commitIndex)
-		require.Zero(t, leader.core.driver.leadership.pendingBytes)
-		require.LessOrEqual(
-			t,
-			int(slow.core.stored.log.GetLastIndex()-startIndex)*recordBytes,
-			maxInflightBytes+maxBatchBytes,
-		)
+		require.Equal(t, leader.core.log.GetLastIndex(), leader.core.commitIndex)
+		require.Zero(t, leader.core.leadership.pendingBytes)
+		require.LessOrEqual(t, int(slow.core.log.GetLastIndex()-startIndex)*recordBytes, maxInflightBytes+maxBatchBytes)
 		slow.isDiskStalled = false
 		c.waitUntilHealthy()
 	})
 }
 
-func TestLeaderBlockedInSyncStepsDown(t *testing.T) {
+func TestLeaderStuckInSyncStepsDown(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
-		stalled := c.findLeader()
-		stalled.isDiskStalled = true
+		stuck := c.findLeader()
+		stuck.isDiskStalled = true
 		c.commitRecords(3)
 		elapsed := c.waitUntil(
 			"another node leads",
-			func() bool { return c.findLeader() != nil && c.findLeader() != stalled },
+			func() bool { return c.findLeader() != nil && c.findLeader() != stuck },
 		)
 		require.Less(t, elapsed, 2*time.Second)
 
 		// The stuck node does not obstruct a later election either.
 		c.findLeader().kill()
 		c.commitRecords(1)
-		stalled.isDiskStalled = false
+		stuck.isDiskStalled = false
 		c.waitUntilHealthy()
 	})
 }
 
-func TestNodeBlockedInApplyStopsLeadingAndServing(t *testing.T) {
+func TestNodeStuckInApplyStopsLeadingAndServing(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
-		stalled := c.findLeader()
-		stalled.isApplyStalled = true
+		stuck := c.findLeader()
+		stuck.isApplyStalled = true
 		c.commitRecords(1)
 		elapsed := c.waitUntil(
 			"another node leads",
-			func() bool { return c.findLeader() != nil && c.findLeader() != stalled },
+			func() bool { return c.findLeader() != nil && c.findLeader() != stuck },
 		)
 		require.LessOrEqual(t, elapsed, time.Second)
-		require.Equal(t, RoleRecovering, stalled.getRole())
-		stalled.isApplyStalled = false
+		require.Equal(t, RoleRecovering, stuck.getRole())
+		stuck.isApplyStalled = false
 		c.waitUntilHealthy()
 
 		// With every node equally slow, none is preferable.
@@ -231,16 +227,14 @@ func TestNodeBlockedInApplyStopsLeadingAndServing(t *testing.T) {
 		c.proposeRecord(leader)
 		c.runFor(10 * time.Second)
 		require.Same(t, leader, c.findLeader())
-		require.Equal(t, RoleFollower, stalled.getRole())
+		require.Equal(t, RoleFollower, stuck.getRole())
 	})
 }
 
 func TestNodeWithAnApplyBacklogDoesNotServeOrLead(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)
-		leader := c.findLeader()
-		slow := c.listFollowers()[0]
-		healthy := c.listFollowers()[1]
+		leader, slow, healthy := c.findLeader(), c.listFollowers()[0], c.listFollowers()[1]
 		slow.isApplyStalled = true
 		for range 10 {
 			// The node makes progress, at half the rate of the others.
@@ -295,18 +289,18 @@ func TestFullDisk(t *testing.T) {
 		node.kill()
 		node.start()
 		c.waitUntilHealthy()
-		replicaID, leader := node.core.stored.saved.replicaID, c.findLeader()
-		matchIndex := leader.core.driver.engine.GetMatchIndex(replicaID)
+		replicaID, leader := node.core.saved.replicaID, c.findLeader()
+		matchIndex := leader.core.engine.GetMatchIndex(replicaID)
 
 		isFull = true
 		c.commitRecords(3)
 		require.ErrorIs(t, node.core.Err(), syscall.ENOSPC)
-		require.Equal(t, matchIndex, leader.core.driver.engine.GetMatchIndex(replicaID), "a failed sync was acknowledged")
+		require.Equal(t, matchIndex, leader.core.engine.GetMatchIndex(replicaID), "a failed sync was acknowledged")
 
 		isFull = false
 		node.kill()
 		node.start()
 		c.waitUntilHealthy()
-		require.Equal(t, replicaID, node.core.stored.saved.replicaID)
+		require.Equal(t, replicaID, node.core.saved.replicaID)
 	})
 }

@@ -24,21 +24,21 @@ func GetGenerationStart(generation uint64) wal.Snapshot {
 func getIndexGeneration(index uint64) uint64 { return max(1, index>>generationIndexShift) }
 
 // getGeneration returns the generation of the log or else of the state, or 0 if both are empty.
-func (a *applyTracker) getGeneration() uint64 {
+func (c *Core) getGeneration() uint64 {
 	switch {
-	case a.disk.state != diskEmpty:
-		return getIndexGeneration(a.stored.commitIndex)
-	case a.appliedIndex != 0:
-		return getIndexGeneration(a.appliedIndex)
+	case c.diskState != diskEmpty:
+		return getIndexGeneration(c.commitIndex)
+	case c.applies.appliedIndex != 0:
+		return getIndexGeneration(c.applies.appliedIndex)
 	}
 	return 0
 }
 
 // checkStateGeneration refuses a log that would replace the state of another generation.
-func (a *applyTracker) checkStateGeneration() error {
-	if index := a.appliedIndex; index != 0 && getIndexGeneration(index) != a.getGeneration() {
+func (c *Core) checkStateGeneration() error {
+	if index := c.applies.appliedIndex; index != 0 && getIndexGeneration(index) != c.getGeneration() {
 		return fmt.Errorf("the log is of generation %d, but the ledger beside it is of generation %d",
-			a.getGeneration(), getIndexGeneration(index))
+			c.getGeneration(), getIndexGeneration(index))
 	}
 	return nil
 }

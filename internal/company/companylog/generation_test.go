@@ -14,7 +14,7 @@ func TestRestoredNodeIgnoresTheMembershipOfASurvivor(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)
 		restored, survivor := c.nodes[0], c.nodes[1]
-		lost := survivor.core.stored.saved.configuration.buildSuccessor()
+		lost := survivor.core.saved.configuration.buildSuccessor()
 		lost.members = lost.members[1:]
 
 		members := []Member{{Name: "a"}, {Name: "d"}, {Name: "e"}}
@@ -32,7 +32,7 @@ func TestRestoreOfOneNodeChangesNothingOnTheOthers(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)
 		leader, restored := c.findLeader(), c.listFollowers()[0]
-		term := leader.core.stored.saved.Term
+		term := leader.core.saved.Term
 		restored.wipe()
 		members := []Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}
 		require.NoError(t, BootstrapAt(restored.disk.fs, logDirectory, restored.name, members, GetGenerationStart(2)))
@@ -41,7 +41,7 @@ func TestRestoreOfOneNodeChangesNothingOnTheOthers(t *testing.T) {
 		c.requireNoLeader(restored)
 		require.Contains(t, restored.core.GetStatus().Reason, "holds generation 1")
 		c.commitRecords(1)
-		require.Equal(t, term, leader.core.stored.saved.Term)
+		require.Equal(t, term, leader.core.saved.Term)
 	})
 }
 

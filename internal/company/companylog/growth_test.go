@@ -29,7 +29,7 @@ func checkOldDiskAfterGrowth(c *cluster, newCount int) {
 	for _, node := range outdated {
 		node.kill()
 	}
-	restored.isSingleNodeConfig = false
+	restored.isConfiguredAlone = false
 	for len(c.nodes) < newCount {
 		added := c.createNode()
 		require.NoError(c.t, c.applyChange(restored, Change{ChangeAddNode, Member{Name: added.name}}))
@@ -59,11 +59,11 @@ func TestSoleVoterNeedsItsConfigurationToAgree(t *testing.T) {
 		node := c.nodes[0]
 		require.ErrorContains(t, c.applyChange(node, Change{ChangeAddNode, Member{Name: "b"}}), "add it to the peers")
 		node.cutPower()
-		node.isSingleNodeConfig = false
+		node.isConfiguredAlone = false
 		node.start()
 		c.requireNoLeader(node)
 		require.Contains(t, node.core.GetStatus().Reason, "the only voter")
-		node.isSingleNodeConfig = true
+		node.isConfiguredAlone = true
 		c.commitRecords(1)
 	})
 }

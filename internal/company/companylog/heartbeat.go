@@ -1,28 +1,69 @@
 package companylog
 
-func (l *leadership) sendHeartbeats() {
+import (
+	"time"
+
+	"github.com/nerova-freight/ledger/consensus/local"
+)
+
+func (c *Core) isActive(follower *peer) bool {
+	return follower.round != 0 && c.now.Sub(follower.lastContactTime) < c.leadership.electionTimeout
+}
+
+func (c *Core) hasQuorumAnsweredWithin(duration time.Duration) bool {
+	return c.hasRecoveryQuorum(func(id local.ReplicaID) (bool, bool) {
+		_, state := c.getAnswer(id)
+		follower := c.findPeerByID(id)
+		isRecent := follower == nil || c.now.Sub(follower.lastContactTime) < duration
+		return state != diskEmpty && isRecent, state >= diskAdmitted
+	})
+}
+
+func (c *Core) findPeerByID(id local.ReplicaID) *peer {
+	for _, follower := range c.leadership.peers {
+		if follower.replicaID == id {
+			return follower
+		}
+	}
+	return nil
+}
+
+// getAnswer returns the highest round that a replica has answered, and its state then.
+func (c *Core) getAnswer(id local.ReplicaID) (uint64, diskState) {
+	if id == c.saved.replicaID {
+		return c.leadership.round + 1, c.diskState
+	}
+	if follower := c.findPeerByID(id); follower != nil {
+		return follower.round, follower.diskState
+	}
+	return 0, diskEmpty
+}
+
+func (c *Core) sendHeartbeats() {
+	l := c.leadership
 	l.round++
 	l.isRoundNeeded = false
-	l.updateReplicatedIndex()
+	c.updateReplicatedIndex()
 	for _, follower := range l.peers {
-		l.sendHeartbeat(follower, l.round)
+		c.sendHeartbeat(follower, l.round)
 	}
 }
 
 // sendHeartbeat first sends the queued appends that the commit index covers.
-func (l *leadership) sendHeartbeat(follower *peer, round uint64) {
-	l.sendAppends(follower, follower.queue.takeAppends(l.bundleBuffer, l.stored.commitIndex))
+func (c *Core) sendHeartbeat(follower *peer, round uint64) {
+	l := c.leadership
+	c.sendAppends(follower, follower.queue.takeAppends(l.bundleBuffer, c.commitIndex))
 	m := &heartbeat{
-		term:                l.stored.saved.Term,
-		leaderID:            l.stored.saved.replicaID,
+		term:                c.saved.Term,
+		leaderID:            c.saved.replicaID,
 		round:               round,
-		commit:              l.stored.getLogPoint(l.stored.commitIndex),
+		commit:              c.getLogPoint(c.commitIndex),
 		electionTimeout:     l.electionTimeout,
 		divergedIncarnation: follower.divergedIncarnation,
-		areRepliesLost:      !l.isActive(follower) && l.now.Sub(l.startTime) >= l.electionTimeout/2,
+		isUnheard:           !c.isActive(follower) && c.now.Sub(l.startTime) >= l.electionTimeout/2,
 		isEstablished:       l.isEstablished,
-		trimIndex:           l.applies.replicatedIndex,
-		appliedIndex:        l.applies.appliedIndex,
+		trimIndex:           c.applies.replicatedIndex,
+		appliedIndex:        c.applies.appliedIndex,
 		replicaID:           follower.replicaID,
 		incarnation:         follower.incarnation,
 		rejoinIndex:         follower.rejoinIndex,
@@ -32,34 +73,34 @@ func (l *leadership) sendHeartbeat(follower *peer, round uint64) {
 		m.lastComparison = l.comparison.lastResult
 		m.comparisonIndex = max(l.comparison.index, m.lastComparison.index)
 	}
-	if l.stored.saved.configuration.findNode(follower.replicaID) == follower.name {
-		m.match.index = l.progress.GetMatchIndex(follower.replicaID)
-		if m.match.index >= l.stored.log.GetFirstIndex() {
-			m.match.term = l.stored.getTerm(m.match.index)
+	if c.saved.configuration.findNode(follower.replicaID) == follower.name {
+		m.match.index = c.engine.GetMatchIndex(follower.replicaID)
+		if m.match.index >= c.log.GetFirstIndex() {
+			m.match.term = c.getTerm(m.match.index)
 		}
-	} else if follower.diskState != diskEmpty && l.hasCommittedInTerm() {
+	} else if follower.diskState != diskEmpty && c.hasCommittedInTerm() {
 		m.isExcluded = true
 	} else {
 		m.rejoinIndex = 0
 	}
-	follower.queue.sentCommitIndex = l.stored.commitIndex
-	l.sendMessage(follower.name, m)
+	follower.queue.sentCommitIndex = c.commitIndex
+	c.sendMessage(follower.name, m)
 }
 
 func (c *Core) handleHeartbeatReply(from string, reply *heartbeatReply) {
-	l := c.driver.leadership
+	l := c.leadership
 	if l == nil || reply.term < l.term {
 		return
 	}
 	if reply.term > l.term {
-		c.driver.adoptTerm(reply.term)
+		c.adoptTerm(reply.term)
 		return
 	}
 	follower := l.findPeer(from)
 	if follower == nil || reply.round == 0 || reply.round < follower.round {
 		return
 	}
-	if c.disk.conflictsWithFollower(reply.commit) {
+	if c.conflictsWithFollower(reply.commit) {
 		follower.divergedIncarnation = reply.incarnation
 		return
 	}
@@ -75,36 +116,36 @@ func (c *Core) handleHeartbeatReply(from string, reply *heartbeatReply) {
 		highestAppliedIndex = max(highestAppliedIndex, other.appliedIndex)
 	}
 	c.compareAppliedIndex(highestAppliedIndex)
-	c.driver.admitUnverifiedNodes()
-	if c.driver.isLeading() && c.err == nil {
-		c.driver.resumeReplication(follower, hasChanged)
+	c.admitUnverifiedNodes()
+	if c.leadership != nil && c.err == nil {
+		c.resumeReplication(follower, hasChanged)
 	}
-	if c.driver.isLeading() && c.err == nil {
-		c.driver.reconcileMember(follower)
+	if c.leadership != nil && c.err == nil {
+		c.reconcileMember(follower)
 	}
 }
 
 // resumeReplication probes a follower whose state has changed or whose
 // acknowledgements have stopped, as after a lost message.
-func (d *engineDriver) resumeReplication(follower *peer, hasChanged bool) {
+func (c *Core) resumeReplication(follower *peer, hasChanged bool) {
 	id := follower.replicaID
-	if follower.diskState == diskUnverified || d.stored.saved.configuration.findNode(id) != follower.name {
+	if follower.diskState == diskUnverified || c.saved.configuration.findNode(id) != follower.name {
 		return
 	}
 	if follower.diskState == diskEmpty {
-		engineHost{d}.SendSnapshot(id)
+		engineHost{c}.SendSnapshot(id)
 		return
 	}
-	matchIndex := d.engine.GetMatchIndex(id)
+	matchIndex := c.engine.GetMatchIndex(id)
 	if hasChanged {
 		follower.queue.backlog = backlog{}
 	}
 	isStalled := matchIndex == follower.progressIndex && len(follower.queue.backlog.messages) == 0 &&
-		d.now.Sub(follower.progressTime) >= d.options.HeartbeatInterval/2
+		c.now.Sub(follower.progressTime) >= c.options.HeartbeatInterval/2
 	if hasChanged || isStalled || matchIndex != follower.progressIndex {
-		follower.progressIndex, follower.progressTime = matchIndex, d.now
+		follower.progressIndex, follower.progressTime = matchIndex, c.now
 	}
 	if hasChanged || isStalled {
-		d.callEngine(func() { d.engine.Retransmit(id) })
+		c.callEngine(func() { c.engine.Retransmit(id) })
 	}
 }

@@ -94,12 +94,12 @@ func (l *Log) Run(ctx context.Context) error {
 func (l *Log) sealLog() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.core.disk.state == diskEmpty {
+	if l.core.diskState == diskEmpty {
 		return nil
 	}
-	err := l.core.stored.log.Sync()
-	l.core.stored.saveState()
-	return errors.Join(err, l.core.stored.log.Sync())
+	err := l.core.log.Sync()
+	l.core.saveState()
+	return errors.Join(err, l.core.log.Sync())
 }
 
 // Close releases a log on which Run was not called. A second call does nothing.
@@ -144,8 +144,8 @@ func (l *Log) NotifyClientActivity(node string) {
 	l.core.NotifyClientActivity(node)
 }
 
-// GetStatus returns the node's current status.
-func (l *Log) GetStatus() Status {
+// Status returns the node's current status.
+func (l *Log) Status() Status {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.core.GetStatus()
@@ -195,13 +195,6 @@ func (l *Log) ListSlowNodes() []string {
 		return *names
 	}
 	return nil
-}
-
-// FindSpareNode returns the follower that should take one of this node's clients, if any.
-func (l *Log) FindSpareNode() (spare placement.SpareNode, isFound bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.core.monitor.FindSpareNode(l.core.now, l.core.election.leader)
 }
 
 // GetConfirmedIndex is Core.GetConfirmedIndex. It takes no lock.
@@ -387,6 +380,6 @@ func (l *Log) executeApplies(ctx context.Context) {
 
 func (l *Log) reportStatus() {
 	if l.onStatusChange != nil {
-		l.onStatusChange(l.GetStatus())
+		l.onStatusChange(l.Status())
 	}
 }

@@ -46,44 +46,67 @@ func (p logPoint) toSnapshot() wal.Snapshot {
 	return wal.Snapshot{Index: p.index, Term: p.term, Data: binary.LittleEndian.AppendUint64(nil, p.digest)}
 }
 
+func (c *Core) getLogPoint(index uint64) logPoint {
+	digest, isEntry := c.log.GetDigest(index)
+	if !isEntry {
+		if data := c.log.GetSnapshot().Data; len(data) == 8 {
+			digest = binary.LittleEndian.Uint64(data)
+		}
+	}
+	return logPoint{position{c.getTerm(index), index}, digest}
+}
+
+// coversIndex reports whether index is an entry or the trim point.
+func (c *Core) coversIndex(index uint64) bool {
+	return index+1 >= c.log.GetFirstIndex() && index <= c.log.GetLastIndex()
+}
+
 // addDigests sets the points of an append, as far as the log still covers them.
-func (s *storedLog) addDigests(m *engineMessage) {
-	indexes := []uint64{s.commitIndex}
+func (c *Core) addDigests(m *engineMessage) {
+	indexes := []uint64{c.commitIndex}
 	if count := len(m.Entries); count > 0 {
 		indexes = []uint64{m.Entries[0].Index - 1, m.Entries[count-1].Index}
 	}
 	for i, index := range indexes {
-		if s.coversIndex(index) {
-			m.points[i] = s.getLogPoint(index)
+		if c.coversIndex(index) {
+			m.points[i] = c.getLogPoint(index)
 		}
 	}
 }
 
 // conflictsWith reports whether this log should contain point and does not. point is committed on its sender, or
 // comes from the leader of at least this node's term.
-func (d *diskVerifier) conflictsWith(point logPoint) bool {
-	if point.index == 0 || d.state == diskEmpty || !d.stored.coversIndex(point.index) {
+func (c *Core) conflictsWith(point logPoint) bool {
+	if point.index == 0 || c.diskState == diskEmpty || !c.coversIndex(point.index) {
 		return false
 	}
-	own := d.stored.getLogPoint(point.index)
-	return own.digest != point.digest && (point.index <= d.stored.commitIndex || own.term == point.term)
+	own := c.getLogPoint(point.index)
+	return own.digest != point.digest && (point.index <= c.commitIndex || own.term == point.term)
 }
 
 // conflictsWithFollower is conflictsWith on a leader, whose log must also reach the follower's commit index.
-func (d *diskVerifier) conflictsWithFollower(commit logPoint) bool {
-	return commit.index > d.stored.log.GetLastIndex() || d.conflictsWith(commit)
+func (c *Core) conflictsWithFollower(commit logPoint) bool {
+	return commit.index > c.log.GetLastIndex() || c.conflictsWith(commit)
 }
 
 // checkLeaderDigests reports whether the sender of m can be followed.
-func (d *diskVerifier) checkLeaderDigests(from string, m *heartbeat) bool {
-	if m.divergedIncarnation != d.incarnation && !d.conflictsWith(m.commit) {
+func (c *Core) checkLeaderDigests(from string, m *heartbeat) bool {
+	if m.divergedIncarnation != c.incarnation && !c.conflictsWith(m.commit) {
 		return true
 	}
 	err := fmt.Errorf("%w: its commit index is %d, and that of leader %s is %d",
-		ErrLogDiverged, d.stored.commitIndex, from, m.commit.index)
+		ErrLogDiverged, c.commitIndex, from, m.commit.index)
 	if m.commit.term == m.term {
-		d.fail(err)
+		c.fail(err)
 	}
-	d.recordRefusal(from, err)
+	c.recordRefusal(from, err)
 	return false
+}
+
+// proposeSeed proposes the seed entry, unless the leader's log has one.
+func (c *Core) proposeSeed() {
+	if c.getLogPoint(c.log.GetLastIndex()).digest == 0 {
+		seed := binary.LittleEndian.AppendUint64(nil, c.generateNonce())
+		c.callEngine(func() { c.fail(c.engine.Propose(local.EntryNoop, seed)) })
+	}
 }

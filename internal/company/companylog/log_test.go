@@ -43,8 +43,7 @@ func (n *runningNode) Apply(entries []Entry) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, entry := range entries {
-		n.appliedIndex = entry.Index
-		if entry.Data != nil {
+		if n.appliedIndex = entry.Index; entry.Data != nil {
 			n.records = append(n.records, string(entry.Data))
 		}
 	}
@@ -66,13 +65,11 @@ func (n *runningNode) getState() ([]string, Status) {
 }
 
 func (n *runningNode) start(t *testing.T, engine local.Factory) {
-	n.appliedIndex = 0
-	n.records = nil
-	n.reported = Status{}
+	n.appliedIndex, n.records, n.reported = 0, nil, Status{}
 	log, err := Open(Options{
 		FS: vfs.Default, Directory: n.directory, NodeName: n.name, Engine: engine, Network: n, StateMachine: n,
 		HeartbeatInterval: 20 * time.Millisecond, ElectionTimeout: 10 * time.Second,
-		IsSingleNodeConfig: func() bool { return len(n.peers) == 1 },
+		IsConfiguredAlone: func() bool { return len(n.peers) == 1 },
 		OnStatusChange: func(status Status) {
 			n.mutex.Lock()
 			defer n.mutex.Unlock()
@@ -173,7 +170,7 @@ func TestLogOnRealFiles(t *testing.T) {
 		requireLinearizableRead(nodes["b"])
 		waitForRole(t, nodes["b"], RoleFollower)
 		require.NoError(t, nodes["b"].log.RemoveNode(ctx, "a"))
-		require.Len(t, nodes["b"].log.GetStatus().Members, 2)
+		require.Len(t, nodes["b"].log.Status().Members, 2)
 	})
 }
 
@@ -205,7 +202,7 @@ func TestFileSyncCounterExposesRestoredDirectory(t *testing.T) {
 	require.NoError(t, os.RemoveAll(node.directory))
 	require.NoError(t, os.CopyFS(node.directory, os.DirFS(backup)))
 	node.start(t, engines[0])
-	require.Contains(t, node.log.GetStatus().Reason, "stale")
+	require.Contains(t, node.log.Status().Reason, "stale")
 	require.NoError(t, node.log.Vouch())
 	waitForRole(t, node, RoleLeader)
 }

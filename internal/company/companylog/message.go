@@ -87,8 +87,8 @@ type heartbeat struct {
 	lastComparison  comparisonResult
 	// divergedIncarnation, unless zero, is a process whose log conflicts with the leader's.
 	divergedIncarnation uint64
-	// areRepliesLost reports that the leader has received nothing from the receiver for an election timeout.
-	areRepliesLost bool
+	// isUnheard reports that the leader has received nothing from the receiver for an election timeout.
+	isUnheard bool
 	// isSyncAwaited reports that a leadership transfer waits for the receiver's acknowledgement.
 	isSyncAwaited bool
 
@@ -175,8 +175,8 @@ type handover struct {
 	successor string
 	// isNamed reports that an operator chose the successor.
 	isNamed bool
-	// ineffectiveTransferCount is the successor's placement.Selector.IneffectiveTransferCount.
-	ineffectiveTransferCount uint64
+	// futileCount is the successor's placement.Selector.FutileCount.
+	futileCount uint64
 }
 
 type readRequest struct{ incarnation, sequence uint64 }
@@ -252,7 +252,7 @@ func (m *heartbeat) visitFields(c *fieldCoder) {
 	c.visitDurations(&m.electionTimeout)
 	c.visitUints(&m.comparisonIndex, &m.lastComparison.index, &m.lastComparison.digest, &m.divergedIncarnation)
 	c.visitEnum((*uint8)(&m.lastComparison.verdict), uint8(verdictMajority))
-	c.visitBools(&m.isEstablished, &m.areRepliesLost, &m.isSyncAwaited, &m.isExcluded)
+	c.visitBools(&m.isEstablished, &m.isUnheard, &m.isSyncAwaited, &m.isExcluded)
 }
 
 func (m *heartbeatReply) visitFields(c *fieldCoder) {
@@ -285,7 +285,7 @@ func (m *snapshot) visitFields(c *fieldCoder) {
 }
 
 func (m *resignation) visitFields(c *fieldCoder) {
-	c.visitUints(&m.term, &m.ineffectiveTransferCount)
+	c.visitUints(&m.term, &m.futileCount)
 	c.visitBools(&m.isNamed)
 	c.visitStrings(&m.successor)
 }

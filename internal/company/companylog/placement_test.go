@@ -32,9 +32,9 @@ func (c *cluster) waitForOtherLeader(former *testNode) time.Duration {
 
 func (c *cluster) requireStableLeader() {
 	c.t.Helper()
-	term := c.waitForLeader().core.stored.saved.Term
+	term := c.waitForLeader().core.saved.Term
 	c.runUnderLoad(10 * time.Second)
-	require.Equal(c.t, term, c.waitForLeader().core.stored.saved.Term)
+	require.Equal(c.t, term, c.waitForLeader().core.saved.Term)
 }
 
 // delayPackets adds the result of getDelay to what nodes send.
@@ -88,7 +88,7 @@ func TestLeadershipLeavesAnImpairedNodeUnlessAllAreImpaired(t *testing.T) {
 				impair(c, []*testNode{former})
 				elapsed := c.waitUntil("the status names the cause", func() bool {
 					c.runUnderLoad(stepDuration)
-					return strings.Contains(former.core.GetStatus().LeaderProblem, reason)
+					return strings.Contains(former.core.GetStatus().LeaderDisadvantage, reason)
 				})
 				require.Less(t, elapsed+c.waitForOtherLeader(former), 3*time.Second)
 				c.requireStableLeader()
@@ -102,7 +102,7 @@ func TestLeadershipLeavesAnImpairedNodeUnlessAllAreImpaired(t *testing.T) {
 
 func TestDelayThatFollowsTheLeaderCausesFewTransfers(t *testing.T) {
 	c := startCluster(t, engines[0], 5)
-	term := c.findLeader().core.stored.saved.Term
+	term := c.findLeader().core.saved.Term
 	for range 600 {
 		for _, node := range c.nodes {
 			node.syncDuration = 0
@@ -110,7 +110,7 @@ func TestDelayThatFollowsTheLeaderCausesFewTransfers(t *testing.T) {
 		c.waitForLeader().syncDuration = 100 * time.Millisecond
 		c.runUnderLoad(100 * time.Millisecond)
 	}
-	require.LessOrEqual(t, c.findLeader().core.stored.saved.Term-term, uint64(3))
+	require.LessOrEqual(t, c.findLeader().core.saved.Term-term, uint64(3))
 }
 
 // Each process gets the processor only after a random wait, the leader after a longer one.
@@ -118,7 +118,7 @@ func TestOverloadedProcessorsCauseNoElection(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		leader := c.findLeader()
-		term, start := leader.core.stored.saved.Term, c.now
+		term, start := leader.core.saved.Term, c.now
 		resumeTimes := map[*testNode]time.Time{}
 		for c.now.Sub(start) < time.Minute {
 			for _, node := range c.nodes {
@@ -135,7 +135,7 @@ func TestOverloadedProcessorsCauseNoElection(t *testing.T) {
 			}
 			c.runStep()
 		}
-		require.Equal(t, term, leader.core.stored.saved.Term)
+		require.Equal(t, term, leader.core.saved.Term)
 	})
 }
 
@@ -205,24 +205,9 @@ func TestTransferAcrossRegionsEndsAtTheSuccessor(t *testing.T) {
 			}
 			c.runUnderLoad(time.Duration(500+c.random.IntN(200)) * time.Millisecond)
 			former, successor := c.findLeader(), c.listFollowers()[c.random.IntN(6)]
-			former.core.driver.leadership.beginTransfer(handover{successor: successor.name, isNamed: true})
+			former.core.beginTransfer(handover{successor: successor.name, isNamed: true})
 			require.Less(t, c.waitForOtherLeader(former), 300*time.Millisecond)
 			require.Equal(t, successor.name, c.findLeader().name)
 		}
 	})
-}
-
-func TestOldPreVoteDoesNotDivertATransfer(t *testing.T) {
-	c := startCluster(t, engines[0], 5)
-	former := c.findLeader()
-	followers := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == former })
-	successor := followers[3]
-	for _, node := range followers[:3] {
-		request := &preVoteRequest{configuration: node.core.stored.saved.configuration}
-		node.core.handlePreVoteRequest(successor.name, request)
-	}
-	c.runUnderLoad(2 * time.Second)
-	successor.core.SetCondition(placement.Condition{IsPreferred: true})
-	c.waitForOtherLeader(former)
-	require.Equal(t, successor.name, c.findLeader().name)
 }

@@ -130,10 +130,7 @@ func (r *randomRun) startNode(node *testNode) {
 func (r *randomRun) clearFaults() {
 	r.heal()
 	for _, node := range r.nodes {
-		node.isPaused = false
-		node.isDiskStalled = false
-		node.isApplyStalled = false
-		node.isRestoreStalled = false
+		node.isPaused, node.isDiskStalled, node.isApplyStalled, node.isRestoreStalled = false, false, false, false
 		if node.core == nil {
 			r.startNode(node)
 		}
@@ -222,17 +219,17 @@ func (r *randomRun) checkNode(node *testNode) {
 // checkAcknowledgements checks that a verified log has forgotten no committed entry.
 func (r *randomRun) checkAcknowledgements(node *testNode) {
 	core := node.core
-	if core.driver.isLeading() {
+	if core.leadership != nil {
 		for _, id := range core.membership.Voters {
-			r.acknowledged[id] = max(r.acknowledged[id], min(core.stored.commitIndex, core.driver.engine.GetMatchIndex(id)))
+			r.acknowledged[id] = max(r.acknowledged[id], min(core.commitIndex, core.engine.GetMatchIndex(id)))
 		}
 	}
-	if index := r.acknowledged[core.stored.saved.replicaID]; core.disk.state == diskVerified &&
-		core.stored.log.GetLastIndex() < index {
+	if index := r.acknowledged[core.saved.replicaID]; core.diskState == diskVerified &&
+		core.log.GetLastIndex() < index {
 		r.t.Fatalf(
 			"node %s is verified at last index %d, but acknowledged %d",
 			node.name,
-			core.stored.log.GetLastIndex(),
+			core.log.GetLastIndex(),
 			index,
 		)
 	}
@@ -313,7 +310,7 @@ func (r *randomRun) loseDisk(node *testNode) {
 
 // damageEntry flips a bit of a committed entry, of which one other node keeps an intact copy.
 func (r *randomRun) damageEntry(node *testNode) {
-	index := node.core.stored.log.GetFirstIndex() + r.random.Uint64N(8)
+	index := node.core.log.GetFirstIndex() + r.random.Uint64N(8)
 	holder := r.nodes[index%uint64(len(r.nodes))]
 	r.clearFaults()
 	r.waitUntilHealthy()
@@ -327,13 +324,13 @@ func (r *randomRun) damageEntry(node *testNode) {
 // isRepaired reports whether node is a durably verified voter for every member.
 func (r *randomRun) isRepaired(node *testNode) bool {
 	if node.getRole() != RoleFollower && node.getRole() != RoleLeader ||
-		node.counter.historyID != node.core.stored.saved.historyID {
+		node.counter.historyID != node.core.saved.historyID {
 		return false
 	}
-	return !slices.ContainsFunc(node.core.stored.saved.configuration.members, func(member memberRecord) bool {
+	return !slices.ContainsFunc(node.core.saved.configuration.members, func(member memberRecord) bool {
 		other := r.getNode(member.Name).core
-		return other == nil || other.syncs.isNeeded || other.syncs.running != nil || other.disk.state != diskEmpty &&
-			(other.membership.IsJoint() || !other.membership.IsVoter(node.core.stored.saved.replicaID))
+		return other == nil || other.syncs.isNeeded || other.syncs.running != nil || other.diskState != diskEmpty &&
+			(other.membership.IsJoint() || !other.membership.IsVoter(node.core.saved.replicaID))
 	})
 }
 

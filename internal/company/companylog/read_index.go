@@ -85,25 +85,25 @@ func (c *Core) GetReadIndex() (sequence, index uint64) { return c.reads.confirme
 // because its state no longer advances.
 func (c *Core) isReady() bool {
 	return c.reads.hasStartupIndex() && c.applies.appliedIndex >= c.reads.startupIndex && c.states.isConfirmed() &&
-		c.stored.saved.configuration.findMember(c.options.NodeName) >= 0
+		c.saved.configuration.findMember(c.options.NodeName) >= 0
 }
 
 // advanceReads sends the next readRequest, or repeats one that may be lost.
 func (c *Core) advanceReads() {
 	leader := c.election.leader
-	if c.driver.isLeading() {
+	if c.leadership != nil {
 		leader = c.options.NodeName
 	}
-	if leader == "" || c.disk.state == diskEmpty {
+	if leader == "" || c.diskState == diskEmpty {
 		return
 	}
-	if sequence := c.reads.takeRequest(c.now, c.stored.saved.Term, c.options.HeartbeatInterval); sequence != 0 {
-		c.sendMessage(leader, &readRequest{c.disk.incarnation, sequence})
+	if sequence := c.reads.takeRequest(c.now, c.saved.Term, c.options.HeartbeatInterval); sequence != 0 {
+		c.sendMessage(leader, &readRequest{c.incarnation, sequence})
 	}
 }
 
 func (c *Core) handleReadReply(reply *readReply) {
-	if reply.incarnation != c.disk.incarnation {
+	if reply.incarnation != c.incarnation {
 		return
 	}
 	c.reads.recordReply(reply.sequence, reply.index)
@@ -113,8 +113,9 @@ func (c *Core) handleReadReply(reply *readReply) {
 	}
 }
 
-func (l *leadership) handleReadRequest(from string, request readRequest) {
-	if l.stored.saved.configuration.findMember(from) < 0 ||
+func (c *Core) handleReadRequest(from string, request readRequest) {
+	l := c.leadership
+	if l == nil || c.saved.configuration.findMember(from) < 0 ||
 		slices.ContainsFunc(l.pendingReads, func(read pendingRead) bool { return read.from == from }) {
 		return
 	}
@@ -122,12 +123,13 @@ func (l *leadership) handleReadRequest(from string, request readRequest) {
 }
 
 // answerPendingReads also starts the round that the oldest waiting read needs.
-func (l *leadership) answerPendingReads() {
-	if len(l.pendingReads) == 0 || !l.hasCommittedInTerm() {
+func (c *Core) answerPendingReads() {
+	l := c.leadership
+	if len(l.pendingReads) == 0 || !c.hasCommittedInTerm() {
 		return
 	}
-	confirmedRound := l.membership.GetQuorumIndex(func(id local.ReplicaID) uint64 {
-		if round, state := l.getAnswer(id); state >= diskAdmitted {
+	confirmedRound := c.membership.GetQuorumIndex(func(id local.ReplicaID) uint64 {
+		if round, state := c.getAnswer(id); state >= diskAdmitted {
 			return round
 		}
 		return 0
@@ -135,10 +137,10 @@ func (l *leadership) answerPendingReads() {
 	for len(l.pendingReads) > 0 && l.pendingReads[0].round <= confirmedRound {
 		read := l.pendingReads[0]
 		l.pendingReads = l.pendingReads[1:]
-		if follower := l.findPeer(read.from); follower != nil && follower.queue.sentCommitIndex < l.stored.commitIndex {
-			l.sendHeartbeat(follower, 0)
+		if follower := l.findPeer(read.from); follower != nil && follower.queue.sentCommitIndex < c.commitIndex {
+			c.sendHeartbeat(follower, 0)
 		}
-		l.sendMessage(read.from, &readReply{read.readRequest, l.stored.commitIndex})
+		c.sendMessage(read.from, &readReply{read.readRequest, c.commitIndex})
 	}
 	if len(l.pendingReads) > 0 && l.pendingReads[0].round > l.round {
 		l.isRoundNeeded = true

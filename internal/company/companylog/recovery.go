@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/internal/network/identity"
+	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
 // An engine assumes that a disk never forgets a vote or an acknowledgement. This
@@ -25,7 +27,7 @@ import (
 // campaign afterwards, because confirming changed its challenge (election.go).
 //
 // A sole voter has no majority plus one, and its disk may date from before the company grew. Rule 3 then rests on
-// Options.IsSingleNodeConfig.
+// Options.IsConfiguredAlone.
 //
 // A log that is stale, or damaged beyond repair, is retired, and the node joins as a
 // learner under a new replica id.
@@ -46,87 +48,191 @@ const (
 
 var errStaleLog = errors.New("the log is older than what this node has acknowledged")
 
-// diskVerifier applies the rules above to this node's log.
-type diskVerifier struct {
-	*environment
-	syncs      *syncScheduler
-	stored     *storedLog
-	membership *membershipTracker
+// loadLog opens the current log and determines diskState.
+func (c *Core) loadLog(isVouched bool) {
+	c.incarnation = c.generateNonce()
+	c.saved = savedState{replicaID: local.ReplicaID(c.generateNonce())}
+	c.membership, c.diskState = local.Membership{}, diskEmpty
+	c.engine, c.leadership = nil, nil
+	c.commitIndex, c.uncommittedConfigurations = 0, nil
+	c.loopback, c.sender = nil, messageSender{}
+	c.repair = logRepair{}
+	c.timer = electionTimer{heartbeatInterval: c.options.HeartbeatInterval, random: c.options.Random}
+	c.syncs = syncScheduler{running: c.syncs.running}
+	c.election = electionState{challenge: c.generateNonce()}
+	c.scheduleElection(c.getStaggerDelay(""))
+	c.reads.requireStartupRead(c.applies.appliedIndex)
+	c.hasRetiredLog = c.store.hasRetiredLog()
 
-	store         store
-	hasRetiredLog bool
-	state         diskState
-	// incarnation identifies this process, or its current log if that was replaced.
-	incarnation uint64
-	// rejoinIndex is the commit index at which an admitted disk is verified.
-	rejoinIndex uint64
+	log, gaps, err := c.store.salvageLog(c.options.WAL)
+	c.log = log
+	c.fail(err)
+	if err != nil || log.GetHardState() == nil {
+		return
+	}
+	c.saved, err = decodeSavedState(log.GetHardState())
+	c.fail(err)
+	c.fail(c.bindLog())
+	if c.err != nil {
+		return
+	}
+	c.commitIndex = max(c.saved.commit.index, log.GetFirstIndex()-1)
+	c.recordGaps(gaps)
+	c.loadUncommittedConfigurations()
+	c.checkSyncCounter(isVouched)
+	if c.err != nil {
+		return
+	}
+	c.saveState()
+	if c.repair.isActive() {
+		c.beginRepair()
+	} else {
+		c.restartEngine()
+	}
+	c.deleteReplacedLog()
+}
+
+// bindLog stores the node's engine and identity in a log that has none, and refuses a log that has others.
+func (c *Core) bindLog() error {
+	if c.saved.engineName != "" && c.saved.engineName != c.options.Engine.Name {
+		return fmt.Errorf("the log was written by local engine %q, but the node is configured with %q",
+			c.saved.engineName, c.options.Engine.Name)
+	}
+	if c.saved.identity != (identity.Identity{}) {
+		if err := c.options.Identity.Check(c.saved.identity); err != nil {
+			return fmt.Errorf("the log belongs to another company or consortium: %w", err)
+		}
+	}
+	c.saved.engineName, c.saved.identity = c.options.Engine.Name, c.options.Identity.WithGeneration(0)
+	return nil
+}
+
+func (c *Core) loadUncommittedConfigurations() {
+	for next, end := c.commitIndex+1, c.log.GetLastIndex()+1; next < end && c.err == nil; {
+		entries, _ := engineHost{c}.ReadEntries(next, end, maxBatchBytes) // an error sets c.err
+		for _, entry := range entries {
+			if entry.Kind == local.EntryMembership {
+				c.recordConfigurationEntry(entry.Index, entry.Data)
+			}
+			next++
+		}
+	}
 }
 
 // checkSyncCounter applies rule 1.
-func (d *diskVerifier) checkSyncCounter(isVouched bool) {
-	historyID, syncCount := d.options.SyncCounter.Load()
+func (c *Core) checkSyncCounter(isVouched bool) {
+	historyID, syncCount := c.options.SyncCounter.Load()
 	switch {
-	case d.err != nil:
+	case c.err != nil:
 	case isVouched:
-		d.state = diskVerified
-		d.beginHistory()
-	case historyID == 0 || d.stored.saved.historyID == 0:
+		c.diskState = diskVerified
+		c.beginHistory()
+	case historyID == 0 || c.saved.historyID == 0:
 		// A log fresh from Bootstrap is unrelated to a counter left at its path.
-		d.state = diskUnverified
-		d.beginHistory()
-	case historyID == d.stored.saved.historyID && d.stored.log.GetSyncCount() >= syncCount:
-		d.state = diskVerified
+		c.diskState = diskUnverified
+		c.beginHistory()
+	case historyID == c.saved.historyID && c.log.GetSyncCount() >= syncCount:
+		c.diskState = diskVerified
 	default:
-		d.fail(fmt.Errorf("%w: it has %d syncs of history %x, and the sync counter has %d of history %x",
-			errStaleLog, d.stored.log.GetSyncCount(), d.stored.saved.historyID, syncCount, historyID))
+		c.fail(fmt.Errorf("%w: it has %d syncs of history %x, and the sync counter has %d of history %x",
+			errStaleLog, c.log.GetSyncCount(), c.saved.historyID, syncCount, historyID))
 	}
 }
 
 // beginHistory detaches the log from every earlier copy of it. The sync counter
 // stays empty until a sync completes in state diskVerified.
-func (d *diskVerifier) beginHistory() {
-	d.stored.saved.historyID = d.generateNonce()
-	d.fail(d.options.SyncCounter.Store(0, 0))
+func (c *Core) beginHistory() {
+	c.saved.historyID = c.generateNonce()
+	c.fail(c.options.SyncCounter.Store(0, 0))
+}
+
+func (c *Core) closeLog() error {
+	if c.log == nil {
+		return nil
+	}
+	return c.log.Close()
+}
+
+// retireLog replaces the log that c.err reports as stale or damaged with an empty one.
+func (c *Core) retireLog() {
+	c.logger.Warn("retiring the company log; this node will rejoin as a learner", "cause", c.err)
+	c.err = nil
+	if c.leadership != nil {
+		c.endLeadership()
+	}
+	c.fail(c.closeLog())
+	if c.err == nil {
+		c.fail(c.store.retireLog())
+	}
+	if c.err == nil {
+		c.loadLog(false)
+	}
 }
 
 // createLog starts the empty log of a node that a leader has added as a learner.
 // Its replica id is new, so it has nothing to forget.
-func (d *diskVerifier) createLog() {
-	d.fail(d.stored.bindLog())
-	d.state = diskVerified
-	d.beginHistory()
-	d.logger.Info("joining the company as a learner", "replica_id", d.stored.saved.replicaID)
+func (c *Core) createLog() {
+	c.fail(c.bindLog())
+	c.diskState = diskVerified
+	c.beginHistory()
+	c.logger.Info("joining the company as a learner", "replica_id", c.saved.replicaID)
 }
 
 // deleteReplacedLog deletes the retired log once its replica id has been swapped out.
-func (d *diskVerifier) deleteReplacedLog() {
-	if d.hasRetiredLog && !d.membership.IsJoint() && d.membership.IsVoter(d.stored.saved.replicaID) {
-		d.hasRetiredLog = false
-		if err := d.store.deleteLog(retiredDirectory); err != nil {
-			d.logger.Warn("could not delete the retired company log", "error", err)
+func (c *Core) deleteReplacedLog() {
+	if c.hasRetiredLog && !c.membership.IsJoint() && c.membership.IsVoter(c.saved.replicaID) {
+		c.hasRetiredLog = false
+		if err := c.store.deleteLog(retiredDirectory); err != nil {
+			c.logger.Warn("could not delete the retired company log", "error", err)
 		}
 	}
 }
 
+// hasRecoveryQuorum reports whether some nodes can speak for the company: a
+// majority with trusted disks or, which tolerates one stale disk, a majority plus one.
+func (c *Core) hasRecoveryQuorum(getResponse func(local.ReplicaID) (hasResponded, isTrusted bool)) bool {
+	return c.membership.HasQuorum(func(id local.ReplicaID) bool {
+		hasResponded, isTrusted := getResponse(id)
+		return hasResponded && isTrusted
+	}) || c.membership.HasQuorumWithMargin(1, func(id local.ReplicaID) bool {
+		hasResponded, _ := getResponse(id)
+		return hasResponded
+	}) && (!c.isSoleVoter() || c.options.IsConfiguredAlone())
+}
+
+// isSoleVoter reports whether no other voter can show that this node's membership is outdated.
+func (c *Core) isSoleVoter() bool {
+	return c.membership.HasQuorum(func(id local.ReplicaID) bool { return id == c.saved.replicaID })
+}
+
+// isRoundConfirmed reports whether hasRecoveryQuorum holds for the nodes that
+// answered round or a later one.
+func (c *Core) isRoundConfirmed(round uint64) bool {
+	return c.hasRecoveryQuorum(func(id local.ReplicaID) (bool, bool) {
+		answeredRound, state := c.getAnswer(id)
+		return answeredRound >= round && state != diskEmpty, state >= diskAdmitted
+	})
+}
+
 // admitUnverifiedNodes is the leader's part of rules 2 and 3.
-func (d *engineDriver) admitUnverifiedNodes() {
-	if d.disk.state != diskVerified {
-		if !d.leadership.isRoundConfirmed(1) {
+func (c *Core) admitUnverifiedNodes() {
+	if c.diskState != diskVerified {
+		if !c.isRoundConfirmed(1) {
 			return
 		}
-		d.disk.markVerified("an election")
+		c.markVerified("an election")
 		// The acknowledgements so far were dropped, including this node's own, so
 		// another entry has to be replicated.
-		d.callEngine(func() { d.fail(d.engine.Propose(local.EntryNoop, nil)) })
+		c.callEngine(func() { c.fail(c.engine.Propose(local.EntryNoop, nil)) })
 	}
-	if !d.isLeading() {
+	if c.leadership == nil {
 		return
 	}
-	for _, follower := range d.leadership.peers {
+	for _, follower := range c.leadership.peers {
 		if follower.diskState == diskUnverified && follower.rejoinIndex == 0 &&
-			d.leadership.isRoundConfirmed(follower.rejoinRound) {
-			follower.rejoinIndex = d.stored.log.GetLastIndex()
-			d.leadership.isRoundNeeded = true
+			c.isRoundConfirmed(follower.rejoinRound) {
+			follower.rejoinIndex = c.log.GetLastIndex()
+			c.leadership.isRoundNeeded = true
 		}
 	}
 }
@@ -135,32 +241,68 @@ func (d *engineDriver) admitUnverifiedNodes() {
 // the current term saw it acknowledge, or whose replica id has been replaced.
 func (c *Core) checkLogAgainstLeader(m *heartbeat) {
 	switch {
-	case m.isExcluded && c.applies.appliedIndex < c.stored.commitIndex && !c.applies.isRestoring():
+	case m.isExcluded && c.applies.appliedIndex < c.commitIndex && !c.isRestoring():
 		// The state gets the entries first. Unlike the log, it is kept if the company turns out to lack them.
 	case m.isExcluded:
 		c.fail(fmt.Errorf("%w: replica id %d is no longer a member", errStaleLog, m.replicaID))
-	case m.match.index > c.stored.log.GetLastIndex(),
-		m.match.index > c.stored.commitIndex && m.match.term != 0 && !c.stored.hasEntry(m.match):
+	case m.match.index > c.log.GetLastIndex(),
+		m.match.index > c.commitIndex && m.match.term != 0 && !c.hasEntry(m.match):
 		c.fail(fmt.Errorf("%w: it lacks index %d of term %d", errStaleLog, m.match.index, m.match.term))
 	}
 }
 
 // acceptAdmission is the follower's part of rules 2 and 3.
-func (d *diskVerifier) acceptAdmission(m *heartbeat) {
-	if d.state == diskUnverified && m.incarnation == d.incarnation && m.rejoinIndex != 0 {
-		d.state, d.rejoinIndex = diskAdmitted, m.rejoinIndex
-		d.checkRejoinProgress()
+func (c *Core) acceptAdmission(m *heartbeat) {
+	if c.diskState == diskUnverified && m.incarnation == c.incarnation && m.rejoinIndex != 0 {
+		c.diskState, c.rejoinIndex = diskAdmitted, m.rejoinIndex
+		c.checkRejoinProgress()
 	}
 }
 
-func (d *diskVerifier) checkRejoinProgress() {
-	if d.state == diskAdmitted && d.stored.commitIndex >= d.rejoinIndex {
-		d.markVerified("the leader")
+func (c *Core) checkRejoinProgress() {
+	if c.diskState == diskAdmitted && c.commitIndex >= c.rejoinIndex {
+		c.markVerified("the leader")
 	}
 }
 
-func (d *diskVerifier) markVerified(verifier string) {
-	d.state = diskVerified
-	d.syncs.isNeeded = true // FinishWrite stores the sync counter
-	d.logger.Info("disk verified", "by", verifier)
+func (c *Core) markVerified(verifier string) {
+	c.diskState = diskVerified
+	c.syncs.isNeeded = true // FinishWrite stores the sync counter
+	c.logger.Info("disk verified", "by", verifier)
+}
+
+// Vouch applies rule 4: the operator asserts that this node's log holds all that
+// it ever acknowledged, or accepts the loss of what it lacks. On a node that has
+// retired its log and has not rejoined, it reinstates that log. During a dispute,
+// this node's state becomes the company's.
+func (c *Core) Vouch() error {
+	if !c.beginStep() {
+		return ErrStopped
+	}
+	defer c.finishStep()
+	switch {
+	case c.diskState == diskVerified:
+		c.states.isVouched = c.states.isDisputed
+	case c.diskState != diskEmpty && c.leadership == nil:
+		c.markVerified("an operator")
+		c.shortenElectionTimeout()
+	case c.diskState != diskEmpty:
+		c.markVerified("an operator")
+		c.restartEngine()
+	case !c.hasRetiredLog:
+		return fmt.Errorf("node %s has no log to vouch for", c.options.NodeName)
+	default:
+		c.logger.Warn("reinstating the retired company log at an operator's request")
+		c.fail(c.closeLog())
+		if c.err == nil {
+			c.fail(c.store.reinstateLog())
+		}
+		if c.err == nil {
+			c.loadLog(true)
+		}
+		if errors.Is(c.err, wal.ErrDamaged) {
+			return fmt.Errorf("the retired log of node %s is unusable: %w", c.options.NodeName, c.err)
+		}
+	}
+	return c.err
 }

@@ -14,7 +14,7 @@ import (
 
 // campaignNow makes node start a pre-vote, without delivering any message.
 func (n *testNode) campaignNow() {
-	n.core.election.timer.deadline = n.cluster.now
+	n.core.timer.deadline = n.cluster.now
 	n.core.Tick()
 }
 
@@ -31,13 +31,11 @@ func TestForgottenVoteIsVoid(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		leader, followers := c.findLeader(), c.listFollowers()
-		candidate := followers[0]
-		rolledBack := followers[1]
-		slow := followers[2]
-		oldDisk := rolledBack.copyDisk()
+		candidate, forgetful, slow := followers[0], followers[1], followers[2]
+		oldDisk := forgetful.copyDisk()
 
 		var delayed []packet
-		c.partition(candidate, rolledBack, slow)
+		c.partition(candidate, forgetful, slow)
 		isAcrossPartition := c.isBlocked
 		c.isBlocked = func(sent packet) bool {
 			if sent.to == slow.name && c.isEngineMessage(sent, local.MessageVoteRequest) {
@@ -46,17 +44,17 @@ func TestForgottenVoteIsVoid(t *testing.T) {
 			}
 			return isAcrossPartition(sent)
 		}
-		clearLeader(rolledBack, slow)
+		clearLeader(forgetful, slow)
 		candidate.campaignNow()
 		c.settle()
 		require.NotEmpty(t, delayed)
-		require.Greater(t, rolledBack.core.stored.saved.Term, leader.core.stored.saved.Term, "the node has voted")
+		require.Greater(t, forgetful.core.saved.Term, leader.core.saved.Term, "the node has voted")
 
 		candidate.isPaused = true
 		c.partition(candidate)
-		rolledBack.cutPower()
-		rolledBack.disk = oldDisk
-		rolledBack.start()
+		forgetful.cutPower()
+		forgetful.disk = oldDisk
+		forgetful.start()
 		c.waitUntilHealthy()
 
 		// This record commits on the leader, the forgetful node and one more. The
@@ -67,7 +65,7 @@ func TestForgottenVoteIsVoid(t *testing.T) {
 		candidate.isPaused = false
 		c.packets = append(c.packets, delayed...)
 		c.settle()
-		require.Nil(t, candidate.core.driver.leadership, "the forgotten vote completed an election")
+		require.Nil(t, candidate.core.leadership, "the forgotten vote completed an election")
 
 		c.heal()
 		c.commitRecords(2)
@@ -81,24 +79,22 @@ func TestDeposedLeaderCannotAdmit(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		deposed, followers := c.findLeader(), c.listFollowers()
-		successor := followers[0]
-		rolledBack := followers[1]
-		elector := followers[2]
-		oldDisk := rolledBack.copyDisk()
-		c.partition(successor, rolledBack, elector)
-		clearLeader(rolledBack, elector)
+		successor, forgetful, elector := followers[0], followers[1], followers[2]
+		oldDisk := forgetful.copyDisk()
+		c.partition(successor, forgetful, elector)
+		clearLeader(forgetful, elector)
 		successor.campaignNow()
 		c.settle()
 		require.Same(t, successor, c.findLeader())
 
 		c.partition(successor, elector)
-		rolledBack.cutPower()
-		rolledBack.disk = oldDisk
-		rolledBack.start()
+		forgetful.cutPower()
+		forgetful.disk = oldDisk
+		forgetful.start()
 		record := c.proposeRecord(deposed)
 		c.runFor(5 * time.Second)
 		require.False(t, c.isCommitted(record))
-		require.False(t, rolledBack.core.isReady())
+		require.False(t, forgetful.core.isReady())
 		c.heal()
 		c.waitUntilHealthy()
 	})
@@ -110,14 +106,12 @@ func TestUnverifiedWinnerCannotCommit(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		former, followers := c.findLeader(), c.listFollowers()
-		candidate := followers[0]
-		rolledBack := followers[1]
-		slow := followers[2]
-		oldDisk := rolledBack.copyDisk()
-		c.partition(candidate, rolledBack, slow)
+		candidate, forgetful, slow := followers[0], followers[1], followers[2]
+		oldDisk := forgetful.copyDisk()
+		c.partition(candidate, forgetful, slow)
 		isAcrossPartition := c.isBlocked
 		clearLeader(followers...)
-		former.core.driver.restartEngine()
+		former.core.restartEngine()
 
 		// The first campaign only raises the candidate's term. In the second, one
 		// node votes and the other's request is delayed.
@@ -133,24 +127,24 @@ func TestUnverifiedWinnerCannotCommit(t *testing.T) {
 			candidate.campaignNow()
 			c.settle()
 		}
-		rolledBack.cutPower()
-		rolledBack.disk = oldDisk
-		rolledBack.start()
+		forgetful.cutPower()
+		forgetful.disk = oldDisk
+		forgetful.start()
 		c.isBlocked = func(sent packet) bool {
 			isHeartbeat := c.hasMessage(sent, func(m message) bool { return m.getType() == typeHeartbeat })
 			isFromLeader := isHeartbeat || c.isEngineMessage(sent, local.MessageAppend)
 			return sent.from == candidate.name || sent.to == candidate.name || sent.to == slow.name && isFromLeader
 		}
-		rolledBack.campaignNow()
+		forgetful.campaignNow()
 		c.settle()
-		require.NotNil(t, rolledBack.core.driver.leadership)
-		require.Less(t, rolledBack.core.stored.saved.Term, candidate.core.stored.saved.Term)
+		require.NotNil(t, forgetful.core.leadership)
+		require.Less(t, forgetful.core.saved.Term, candidate.core.saved.Term)
 
 		c.partition(candidate, slow)
 		c.packets = append(c.packets, delayed...)
 		c.settle()
-		require.NotNil(t, candidate.core.driver.leadership)
-		require.ErrorIs(t, rolledBack.core.Propose([]byte("refused")), ErrNotLeader)
+		require.NotNil(t, candidate.core.leadership)
+		require.ErrorIs(t, forgetful.core.Propose([]byte("refused")), ErrNotLeader)
 		c.heal()
 		c.waitUntilHealthy()
 	})
@@ -161,9 +155,7 @@ func TestAdmittedDiskCannotElectBeforeCatchingUp(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		former, followers := c.findLeader(), c.listFollowers()
-		restored := followers[0]
-		holder := followers[1]
-		lagging := followers[2:]
+		restored, holder, lagging := followers[0], followers[1], followers[2:]
 		oldDisk := restored.copyDisk()
 		c.partition(lagging...)
 		c.commitRecords(1)
@@ -175,11 +167,11 @@ func TestAdmittedDiskCannotElectBeforeCatchingUp(t *testing.T) {
 		c.isBlocked = func(sent packet) bool { return c.isEngineMessage(sent, local.MessageAppend) }
 		c.waitUntil(
 			"a node is elected",
-			func() bool { return former.core.driver.isLeading() || holder.core.driver.isLeading() },
+			func() bool { return former.core.leadership != nil || holder.core.leadership != nil },
 		)
 		restored.disk = oldDisk
 		restored.start()
-		c.waitUntil("the node is admitted", func() bool { return restored.core.disk.state >= diskAdmitted })
+		c.waitUntil("the node is admitted", func() bool { return restored.core.diskState >= diskAdmitted })
 
 		c.partition(former, holder)
 		c.requireNoLeader(restored, lagging[0], lagging[1])
@@ -197,10 +189,7 @@ func TestRestoredDiskCannotElect(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				c := startCluster(t, engine, 5)
 				b, followers := c.findLeader(), c.listFollowers()
-				a := followers[0]
-				other := followers[1]
-				d := followers[2]
-				e := followers[3]
+				a, other, d, e := followers[0], followers[1], followers[2], followers[3]
 				oldDisk := a.copyDisk()
 				c.partition(d, e)
 				c.commitRecords(1)
@@ -224,20 +213,18 @@ func TestLeaderDetectsRestoredVirtualMachine(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		node := c.listFollowers()[0]
-		oldDisk := node.copyDisk()
-		oldCounter := *node.counter
-		oldID := node.core.stored.saved.replicaID
+		oldDisk, oldCounter, oldID := node.copyDisk(), *node.counter, node.core.saved.replicaID
 		c.commitRecords(3)
 		node.kill()
 		node.disk, node.counter = oldDisk, &oldCounter
 		node.start()
 		c.commitRecords(1)
 		c.waitUntilHealthy()
-		require.NotEqual(t, oldID, node.core.stored.saved.replicaID)
+		require.NotEqual(t, oldID, node.core.saved.replicaID)
 	})
 }
 
-func TestWipedNodesRecoverAutomatically(t *testing.T) {
+func TestWipedNodesRecoverUnaided(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		for name, injectFaults := range map[string]func(leader, follower *testNode){
 			"two wiped": func(leader, follower *testNode) {
@@ -256,13 +243,13 @@ func TestWipedNodesRecoverAutomatically(t *testing.T) {
 				c := startCluster(t, engine, 5)
 				c.commitRecords(50)
 				wiped := c.listFollowers()[0]
-				oldID := wiped.core.stored.saved.replicaID
+				oldID := wiped.core.saved.replicaID
 				injectFaults(c.findLeader(), wiped)
 				c.commitRecords(3)
 				c.waitUntilHealthy()
-				membership := c.findLeader().core.membership.Membership
+				membership := c.findLeader().core.membership
 				require.Len(t, membership.Voters, 5)
-				require.Contains(t, membership.Voters, wiped.core.stored.saved.replicaID)
+				require.Contains(t, membership.Voters, wiped.core.saved.replicaID)
 				require.NotContains(t, membership.Voters, oldID)
 			})
 		}
@@ -273,9 +260,7 @@ func TestWipedNodesRecoverAutomatically(t *testing.T) {
 func TestRejoinedNodeIsAFollowerOnlyOnceItReplacesItsOldReplica(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)
-		leader := c.findLeader()
-		wiped := c.listFollowers()[0]
-		other := c.listFollowers()[1]
+		leader, wiped, other := c.findLeader(), c.listFollowers()[0], c.listFollowers()[1]
 		wiped.wipe()
 		wiped.start()
 		// The entry that ends the joint change reaches no follower.
@@ -337,7 +322,7 @@ func TestPowerLossWithTornTails(t *testing.T) {
 		c.commitRecords(1)
 		c.waitUntilHealthy()
 		for i, node := range c.nodes {
-			require.EqualValues(t, i+1, node.core.stored.saved.replicaID, "a torn tail is not damage")
+			require.EqualValues(t, i+1, node.core.saved.replicaID, "a torn tail is not damage")
 		}
 	})
 }
@@ -437,10 +422,10 @@ func TestRetiredLogIsKeptUntilItsReplicaIsReplaced(t *testing.T) {
 		c.waitUntil("the node is a learner", func() bool { return node.getRole() == RoleLearner })
 		c.runFor(time.Second)
 		require.Equal(t, RoleLearner, node.getRole(), "a learner without its state is not promoted")
-		require.True(t, node.core.disk.store.hasRetiredLog())
+		require.True(t, node.core.store.hasRetiredLog())
 		node.isRestoreStalled = false
 		c.waitUntilHealthy()
-		require.False(t, node.core.disk.store.hasRetiredLog())
+		require.False(t, node.core.store.hasRetiredLog())
 	})
 }
 
@@ -484,15 +469,13 @@ func TestFoundersWithDifferentMembersDoNotVoteForEachOther(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		// Replica id 2 is node b to a, and node c to c. Node b never starts.
 		c := newCluster(t, engine, 0, 1)
-		first := c.createNode()
-		c.createNode()
-		third := c.createNode()
+		first, _, third := c.createNode(), c.createNode(), c.createNode()
 		require.NoError(t, Bootstrap(first.disk.fs, logDirectory, "a", []Member{{Name: "a"}, {Name: "b"}}))
 		require.NoError(t, Bootstrap(third.disk.fs, logDirectory, "c", []Member{{Name: "a"}, {Name: "c"}}))
 		first.start()
 		third.start()
 		c.requireNoLeader(first, third)
-		require.Equal(t, []uint64{0, 0}, []uint64{first.core.stored.saved.Term, third.core.stored.saved.Term})
+		require.Equal(t, []uint64{0, 0}, []uint64{first.core.saved.Term, third.core.saved.Term})
 		require.Contains(t, first.core.GetStatus().Reason, "the peers a, b, and node c with a, c")
 		require.Contains(t, third.core.GetStatus().Reason, "the peers a, c, and node a with a, b")
 	})

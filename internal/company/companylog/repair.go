@@ -44,29 +44,29 @@ func (r *logRepair) removeThrough(index uint64) {
 }
 
 // recordGaps marks every entry that the gaps can have written: those that were not committed before them.
-func (s *storedLog) recordGaps(gaps []wal.Gap) {
+func (c *Core) recordGaps(gaps []wal.Gap) {
 	for _, gap := range gaps {
-		start := s.log.GetFirstIndex()
+		start := c.log.GetFirstIndex()
 		if earlier, err := decodeSavedState(gap.HardState); err == nil {
 			start = max(start, earlier.commit.index+1)
 		}
-		end := min(gap.EndIndex, s.log.GetLastIndex()+1)
-		if start < end && end > s.commitIndex+1 {
-			s.fail(fmt.Errorf("%w: entry %d is lost and not known to be committed", wal.ErrDamaged, end-1))
+		end := min(gap.EndIndex, c.log.GetLastIndex()+1)
+		if start < end && end > c.commitIndex+1 {
+			c.fail(fmt.Errorf("%w: entry %d is lost and not known to be committed", wal.ErrDamaged, end-1))
 			return
 		}
-		s.repair.addRange(start, end)
+		c.repair.addRange(start, end)
 	}
-	s.repair.indexes = slices.DeleteFunc(s.repair.indexes, s.log.IsReplaced)
+	c.repair.indexes = slices.DeleteFunc(c.repair.indexes, c.log.IsReplaced)
 }
 
 // recoverFromFailure clears a failure that a repair or a new log resolves.
 func (c *Core) recoverFromFailure() {
 	var damaged wal.DamagedEntryError
 	switch {
-	case errors.As(c.err, &damaged) && damaged.Index <= c.stored.commitIndex:
+	case errors.As(c.err, &damaged) && damaged.Index <= c.commitIndex:
 		c.err = nil
-		c.stored.repair.addRange(damaged.Index, damaged.Index+1)
+		c.repair.addRange(damaged.Index, damaged.Index+1)
 		c.beginRepair()
 	case errors.Is(c.err, wal.ErrDamaged), errors.Is(c.err, errStaleLog):
 		c.retireLog()
@@ -75,80 +75,77 @@ func (c *Core) recoverFromFailure() {
 
 func (c *Core) beginRepair() {
 	c.logger.Warn("repairing damaged entries of the company log",
-		"first_index", c.stored.repair.indexes[0], "entry_count", len(c.stored.repair.indexes))
-	if c.driver.isLeading() {
-		c.driver.endLeadership()
+		"first_index", c.repair.indexes[0], "entry_count", len(c.repair.indexes))
+	if c.leadership != nil {
+		c.endLeadership()
 	}
 	c.election.clearLeader()
 	c.election.campaign = nil
-	c.driver.engine, c.loopback = nil, nil
-	index := min(c.applies.durableIndex, c.stored.commitIndex)
-	for c.stored.repair.isDamaged(index) && (index != c.stored.saved.commit.index || c.stored.saved.commit.term == 0) {
+	c.engine, c.loopback = nil, nil
+	index := min(c.applies.durableIndex, c.commitIndex)
+	for c.repair.isDamaged(index) && (index != c.saved.commit.index || c.saved.commit.term == 0) {
 		index--
 	}
-	if c.stored.repair.isDamaged(index) {
-		c.stored.trimTo(c.stored.saved.commit)
-	} else if index > c.stored.repair.indexes[0] && c.stored.coversIndex(index) {
-		c.stored.trimTo(c.stored.getLogPoint(index))
+	if c.repair.isDamaged(index) {
+		c.trimTo(c.saved.commit)
+	} else if index > c.repair.indexes[0] && c.coversIndex(index) {
+		c.trimTo(c.getLogPoint(index))
 	}
-	c.continueRepair(c.stored.log.GetFirstIndex() - 1)
+	c.continueRepair(c.log.GetFirstIndex() - 1)
 }
 
 // continueRepair is called when no entry up to repairedIndex is damaged any more.
 func (c *Core) continueRepair(repairedIndex uint64) {
-	c.stored.repair.removeThrough(repairedIndex)
-	c.stored.repair.progressTime = c.now
-	if c.stored.repair.isActive() {
-		c.stored.requestDamagedEntry()
+	c.repair.removeThrough(repairedIndex)
+	c.repair.progressTime = c.now
+	if c.repair.isActive() {
+		c.requestDamagedEntry()
 		return
 	}
 	c.logger.Info("repaired the company log")
-	c.driver.restartEngine()
-	c.election.shortenElectionTimeout()
+	c.restartEngine()
+	c.shortenElectionTimeout()
 }
 
-func (s *storedLog) requestDamagedEntry() {
-	for _, member := range s.saved.configuration.members {
-		if member.Name != s.options.NodeName {
-			s.sendMessage(member.Name, &entryRequest{s.repair.indexes[0]})
+func (c *Core) requestDamagedEntry() {
+	for _, member := range c.saved.configuration.members {
+		if member.Name != c.options.NodeName {
+			c.sendMessage(member.Name, &entryRequest{c.repair.indexes[0]})
 		}
 	}
 }
 
 func (c *Core) handleEntryRequest(from string, request *entryRequest) {
 	switch index := request.index; {
-	case c.disk.state == diskEmpty, index > c.stored.commitIndex, c.stored.repair.isDamaged(index):
-	case index < c.stored.log.GetFirstIndex():
+	case c.diskState == diskEmpty, index > c.commitIndex, c.repair.isDamaged(index):
+	case index < c.log.GetFirstIndex():
 		c.sendMessage(
 			from,
-			&entryReply{
-				point:         c.stored.getLogPoint(c.stored.log.GetFirstIndex() - 1),
-				configuration: c.stored.saved.configuration,
-			},
+			&entryReply{point: c.getLogPoint(c.log.GetFirstIndex() - 1), configuration: c.saved.configuration},
 		)
 	default:
-		entries, _ := c.stored.readEntries(index, index+1, maxBatchBytes) // an error sets c.err
-		c.sendMessage(from, &entryReply{point: c.stored.getLogPoint(index), entries: entries})
+		entries, _ := engineHost{c}.ReadEntries(index, index+1, maxBatchBytes) // an error sets c.err
+		c.sendMessage(from, &entryReply{point: c.getLogPoint(index), entries: entries})
 	}
 }
 
 func (c *Core) handleEntryReply(reply *entryReply) {
-	if !c.stored.repair.isActive() || reply.point.index < c.stored.repair.indexes[0] {
+	if !c.repair.isActive() || reply.point.index < c.repair.indexes[0] {
 		return
 	}
 	switch point := reply.point; {
 	case len(reply.entries) > 0:
 		entry := reply.entries[0]
-		if entry.Index != c.stored.repair.indexes[0] ||
-			computeDigest(c.stored.getLogPoint(entry.Index-1).digest, entry) != point.digest {
+		if entry.Index != c.repair.indexes[0] ||
+			computeDigest(c.getLogPoint(entry.Index-1).digest, entry) != point.digest {
 			return
 		}
-		c.fail(c.stored.log.ReplaceEntry(convertToStoredEntry(entry, point.digest)))
+		c.fail(c.log.ReplaceEntry(convertToStoredEntry(entry, point.digest)))
 		c.syncs.isNeeded = true
-	case c.now.Sub(c.stored.repair.progressTime) < c.options.ElectionTimeout:
+	case c.now.Sub(c.repair.progressTime) < c.options.ElectionTimeout:
 		return // Skipping to a trim point costs a copy of the state, and another node may have the entry.
-	case point.index <= c.stored.commitIndex || c.stored.hasEntry(point.position):
-		c.fail(c.stored.log.Trim(point.toSnapshot()))
+	case point.index <= c.commitIndex || c.hasEntry(point.position):
+		c.fail(c.log.Trim(point.toSnapshot()))
 		c.skipToTrimPoint(reply.configuration)
 	default:
 		c.replaceLogPrefix(point)

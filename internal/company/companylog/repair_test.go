@@ -41,7 +41,7 @@ func TestBitFlipsOnAllNodesAreRepaired(t *testing.T) {
 				c.commitRecords(1)
 				c.waitUntilHealthy()
 				for i, node := range nodes {
-					require.EqualValues(t, i+1, node.core.stored.saved.replicaID)
+					require.EqualValues(t, i+1, node.core.saved.replicaID)
 					require.Zero(t, node.restoreCount)
 				}
 			})
@@ -69,7 +69,7 @@ func TestRepairedEntrySurvivesARestart(t *testing.T) {
 			c.waitUntilHealthy()
 		}
 		for i, node := range c.nodes {
-			require.EqualValues(t, i+1, node.core.stored.saved.replicaID)
+			require.EqualValues(t, i+1, node.core.saved.replicaID)
 			require.Zero(t, node.restoreCount)
 		}
 	})
@@ -79,7 +79,7 @@ func TestDamagedEntryThatThePeersHaveTrimmedIsSkippedByARestore(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)
 		node := c.listFollowers()[0]
-		replicaID := node.core.stored.saved.replicaID
+		replicaID := node.core.saved.replicaID
 		node.isFlushDisabled = true
 		records := c.commitSealedRecords(20)
 		node.kill()
@@ -87,7 +87,7 @@ func TestDamagedEntryThatThePeersHaveTrimmedIsSkippedByARestore(t *testing.T) {
 		node.start()
 		require.Contains(t, node.core.GetStatus().Reason, "is damaged")
 		c.waitUntilHealthy()
-		require.Equal(t, replicaID, node.core.stored.saved.replicaID)
+		require.Equal(t, replicaID, node.core.saved.replicaID)
 		require.Equal(t, 1, node.restoreCount)
 	})
 }
@@ -98,7 +98,7 @@ func TestBitFlipInTheLastEntry(t *testing.T) {
 		for _, isSealed := range []bool{false, true} {
 			c := startCluster(t, engine, 3)
 			node := c.listFollowers()[0]
-			replicaID := node.core.stored.saved.replicaID
+			replicaID := node.core.saved.replicaID
 			record := c.proposeRecord(c.findLeader())
 			c.runFor(30 * time.Millisecond)
 			if isSealed {
@@ -107,7 +107,7 @@ func TestBitFlipInTheLastEntry(t *testing.T) {
 			node.kill()
 			require.True(t, flipByte(t, node.disk.fs, []byte(record), 0))
 			node.start()
-			require.Equal(t, isSealed, replicaID == node.core.stored.saved.replicaID)
+			require.Equal(t, isSealed, replicaID == node.core.saved.replicaID)
 			c.waitUntilHealthy()
 		}
 	})
@@ -117,15 +117,15 @@ func TestBitFlipFoundByTheLeader(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		leader, lagging := c.findLeader(), c.listFollowers()[0]
-		replicaID, term := leader.core.stored.saved.replicaID, leader.core.stored.saved.Term
+		replicaID, term := leader.core.saved.replicaID, leader.core.saved.Term
 		c.partition(lagging)
 		record := c.proposeRecord(leader)
 		c.commitRecords(6) // evicts the record from the cache
 		require.True(t, flipByte(t, leader.disk.fs, []byte(record), 0))
 		c.heal()
 		c.waitUntilHealthy()
-		require.Greater(t, leader.core.stored.saved.Term, term, "the leader did not read the damaged entry")
-		require.Equal(t, replicaID, leader.core.stored.saved.replicaID)
+		require.Greater(t, leader.core.saved.Term, term, "the leader did not read the damaged entry")
+		require.Equal(t, replicaID, leader.core.saved.replicaID)
 	})
 }
 

@@ -25,7 +25,7 @@ func TestReplicatesAndRestarts(t *testing.T) {
 					c.waitUntilHealthy()
 				}
 				for i, node := range c.nodes {
-					require.EqualValues(t, i+1, node.core.stored.saved.replicaID, "a restart keeps the replica id")
+					require.EqualValues(t, i+1, node.core.saved.replicaID, "a restart keeps the replica id")
 				}
 			})
 		}
@@ -57,11 +57,11 @@ func TestFailoverTime(t *testing.T) {
 	})
 }
 
-func TestNoSpuriousElection(t *testing.T) {
+func TestNoNeedlessElection(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 5)
 		leader, followers := c.findLeader(), c.listFollowers()
-		term := leader.core.stored.saved.Term
+		term := leader.core.saved.Term
 
 		followers[0].core.NotifyDisconnected(leader.name)
 		c.partition(followers[1], followers[2])
@@ -79,7 +79,7 @@ func TestNoSpuriousElection(t *testing.T) {
 		c.runFor(5 * time.Second)
 
 		require.Same(t, leader, c.findLeader())
-		require.Equal(t, term, leader.core.stored.saved.Term)
+		require.Equal(t, term, leader.core.saved.Term)
 	})
 }
 
@@ -94,7 +94,7 @@ func TestNewConnectionDoesNotInterruptAnElection(t *testing.T) {
 		c.settle()
 		deadline := elector.core.GetDeadline()
 		elector.core.NotifyConnected(candidate.name)
-		require.Equal(t, candidate.core.stored.saved.replicaID, elector.core.stored.saved.Vote)
+		require.Equal(t, candidate.core.saved.replicaID, elector.core.saved.Vote)
 		require.Equal(t, deadline, elector.core.GetDeadline())
 	})
 }
@@ -121,8 +121,8 @@ func TestTrimsBehindDurableStateAndRetainsForLaggingFollower(t *testing.T) {
 		leader, followers := c.waitForLeader(), c.listFollowers()
 		followers[0].isFlushDisabled = true
 		c.commitRecords(100)
-		require.Greater(t, leader.core.stored.log.GetFirstIndex(), uint64(50))
-		require.EqualValues(t, 1, followers[0].core.stored.log.GetFirstIndex())
+		require.Greater(t, leader.core.log.GetFirstIndex(), uint64(50))
+		require.EqualValues(t, 1, followers[0].core.log.GetFirstIndex())
 
 		followers[1].kill()
 		c.commitRecords(100)
@@ -137,13 +137,13 @@ func TestDeletedStateIsRestoredUnderTheSameReplicaID(t *testing.T) {
 		c := startCluster(t, engine, 3)
 		c.commitRecords(100)
 		node := c.listFollowers()[0]
-		replicaID := node.core.stored.saved.replicaID
+		replicaID := node.core.saved.replicaID
 		node.kill()
 		node.disk.durableRecords = nil
 		node.start()
 		c.waitUntilHealthy()
 		require.Equal(t, 1, node.restoreCount)
-		require.Equal(t, replicaID, node.core.stored.saved.replicaID)
+		require.Equal(t, replicaID, node.core.saved.replicaID)
 	})
 }
 

@@ -179,8 +179,8 @@ type stateComparison struct {
 
 // RequestComparison makes a leader compare the nodes' states without waiting for its next heartbeat.
 func (c *Core) RequestComparison() {
-	if c.beginStep() && c.driver.isLeading() {
-		c.driver.leadership.comparison.isRequested = true
+	if c.beginStep() && c.leadership != nil {
+		c.leadership.comparison.isRequested = true
 		c.finishStep()
 	}
 }
@@ -189,42 +189,43 @@ func (c *Core) RequestComparison() {
 func (c *Core) GetConfirmedIndex() uint64 { return c.states.confirmedIndex }
 
 // advanceComparison runs at the end of each step of a leader.
-func (l *leadership) advanceComparison() {
+func (c *Core) advanceComparison() {
+	l := c.leadership
 	comparison := &l.comparison
 	if comparison.index != 0 {
-		votes := l.listStateVotes(comparison.index)
-		result := countStateVotes(comparison.index, l.membership.Membership, votes)
+		votes := c.listStateVotes(comparison.index)
+		result := countStateVotes(comparison.index, c.membership, votes)
 		if result.verdict != verdictNone {
 			l.isRoundNeeded = l.isRoundNeeded || result.verdict != comparison.lastResult.verdict
 			comparison.index, comparison.lastResult = 0, result
-			l.fail(l.states.checkResult(result))
+			c.fail(c.states.checkResult(result))
 		} else if !slices.ContainsFunc(votes, func(vote stateVote) bool { return vote.isAwaited }) {
 			comparison.index = 0
 		}
 	}
-	if comparison.index == 0 && comparison.isRequested && l.hasCommittedInTerm() {
-		comparison.index, comparison.isRequested = l.stored.commitIndex, false
+	if comparison.index == 0 && comparison.isRequested && c.hasCommittedInTerm() {
+		comparison.index, comparison.isRequested = c.commitIndex, false
 		l.isRoundNeeded = true
-		l.advanceComparison() // A sole voter needs no reply.
+		c.advanceComparison() // A sole voter needs no reply.
 	}
 }
 
-func (l *leadership) listStateVotes(index uint64) []stateVote {
+func (c *Core) listStateVotes(index uint64) []stateVote {
 	votes := append(
-		l.voteBuffer[:0],
+		c.leadership.voteBuffer[:0],
 		stateVote{
-			l.stored.saved.replicaID,
-			l.states.buildReport(index),
-			l.applies.appliedIndex < index && !l.applies.hasOutdatedState(),
+			c.saved.replicaID,
+			c.states.buildReport(index),
+			c.applies.appliedIndex < index && !c.hasOutdatedState(),
 		},
 	)
-	for _, follower := range l.peers {
-		if l.isActive(follower) && l.membership.IsVoter(follower.replicaID) {
+	for _, follower := range c.leadership.peers {
+		if c.isActive(follower) && c.membership.IsVoter(follower.replicaID) {
 			isAwaited := follower.stateReport.index != index && follower.firstStateIndex <= index &&
 				!follower.hasOutdatedState
 			votes = append(votes, stateVote{follower.replicaID, follower.stateReport, isAwaited})
 		}
 	}
-	l.voteBuffer = votes
+	c.leadership.voteBuffer = votes
 	return votes
 }

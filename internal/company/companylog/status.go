@@ -2,7 +2,10 @@ package companylog
 
 import (
 	"fmt"
+	"slices"
 	"time"
+
+	"github.com/nerova-freight/ledger/consensus/local"
 )
 
 // peerRefusalLifetime is how long a refused message explains why there is no leader.
@@ -17,20 +20,14 @@ type statusKey struct {
 }
 
 func (c *Core) getStatusKey() statusKey {
-	return statusKey{
-		c.getRole(),
-		c.isReady(),
-		c.getLeaderName(),
-		c.stored.saved.Term,
-		c.stored.saved.configuration.version,
-	}
+	return statusKey{c.getRole(), c.isReady(), c.getLeaderName(), c.saved.Term, c.saved.configuration.version}
 }
 
 func (c *Core) getLeaderName() string {
 	switch {
 	case c.err != nil:
 		return ""
-	case c.driver.isLeading() && c.driver.leadership.isEstablished:
+	case c.leadership != nil && c.leadership.isEstablished:
 		return c.options.NodeName
 	case c.election.isLeaderEstablished:
 		return c.election.leader
@@ -40,12 +37,18 @@ func (c *Core) getLeaderName() string {
 
 func (c *Core) getRole() Role {
 	switch {
-	case c.err != nil, c.stored.saved.configuration.findMember(c.options.NodeName) < 0:
+	case c.err != nil, c.saved.configuration.findMember(c.options.NodeName) < 0:
 		return RoleRecovering
-	case c.driver.isLeading() && c.driver.leadership.isEstablished:
+	case c.leadership != nil && c.leadership.isEstablished:
 		return RoleLeader
 	}
-	return deriveRole(c.disk.state, c.membership.isFullVoter(c.stored.saved.replicaID), c.isServing())
+	return deriveRole(c.diskState, c.isFullVoter(c.saved.replicaID), c.isServing())
+}
+
+// isFullVoter reports whether id counts in every quorum. Until the joint change that
+// promotes a learner has ended, the company tolerates no more failures than without it.
+func (c *Core) isFullVoter(id local.ReplicaID) bool {
+	return c.membership.IsVoter(id) && (!c.membership.IsJoint() || slices.Contains(c.membership.OutgoingVoters, id))
 }
 
 func deriveRole(state diskState, isVoter, isServing bool) Role {
@@ -64,35 +67,35 @@ func (c *Core) getReason() string {
 		return c.err.Error()
 	case c.getLeaderName() == "" && c.now.Sub(c.peerRefusalTime) < peerRefusalLifetime:
 		return "no leader; " + c.peerRefusal
-	case c.stored.repair.isActive():
-		return fmt.Sprintf("log entry %d is damaged; waiting for a node that has a copy", c.stored.repair.indexes[0])
+	case c.repair.isActive():
+		return fmt.Sprintf("log entry %d is damaged; waiting for a node that has a copy", c.repair.indexes[0])
 	case c.states.isDisputed:
 		return "the nodes' ledgers differ and none has a majority; " +
 			"start the other nodes, or vouch for the node whose ledger is right"
-	case c.disk.state == diskEmpty && c.disk.hasRetiredLog:
+	case c.diskState == diskEmpty && c.hasRetiredLog:
 		return "the log was stale or damaged; waiting for a leader to add this node as a learner, " +
 			"or for an operator to vouch for the log"
-	case c.disk.state == diskEmpty:
+	case c.diskState == diskEmpty:
 		return "the log is empty; waiting for a leader to add this node as a learner"
-	case c.stored.saved.configuration.findMember(c.options.NodeName) < 0:
+	case c.saved.configuration.findMember(c.options.NodeName) < 0:
 		return "this node was removed from the company"
-	case c.getLeaderName() == "" && c.membership.hasConflict():
-		return c.membership.describeConflict()
-	case c.disk.state == diskUnverified && c.membership.isSoleVoter():
+	case c.getLeaderName() == "" && c.saved.configuration.conflictsWith(c.conflicting):
+		return c.describeConflict()
+	case c.diskState == diskUnverified && c.isSoleVoter():
 		return "the disk says that this node is the only voter, but may date from before other nodes joined; " +
 			"waiting for a leader, for an operator to vouch for it, or for the configuration file to list no other peer"
-	case c.disk.state == diskUnverified:
+	case c.diskState == diskUnverified:
 		return "the disk is unverified; waiting for a leader, for a majority plus one of the voters, " +
 			"or for an operator to vouch for it; a node that is replacing its log does not count"
-	case c.election.areRepliesLost():
+	case c.election.isUnheard():
 		return "the leader does not receive this node's messages"
-	case c.applies.isRestoring():
+	case c.isRestoring():
 		return "restoring the state from other nodes"
 	case c.applies.isLagging:
 		return "applying entries later than the other nodes; if this lasts, check its disk and CPU"
 	case c.getLeaderName() == "":
 		return "no leader; an election needs a majority of the nodes with verified disks, or a majority plus one"
-	case c.disk.state == diskAdmitted || !c.isReady() || !c.membership.isFullVoter(c.stored.saved.replicaID):
+	case c.diskState == diskAdmitted || !c.isReady() || !c.isFullVoter(c.saved.replicaID):
 		return "catching up with the leader"
 	}
 	return ""
@@ -102,36 +105,36 @@ func (c *Core) getReason() string {
 func (c *Core) GetStatus() Status {
 	c.now = c.options.Now()
 	status := Status{
-		Role: c.getRole(), IsReady: c.isReady(), IsRestoring: c.applies.isRestoring(), Leader: c.getLeaderName(),
-		Reason: c.getReason(), Term: c.stored.saved.Term, ReplicaID: c.stored.saved.replicaID,
-		CommitIndex: c.stored.commitIndex, AppliedIndex: c.applies.appliedIndex,
-		Generation: c.applies.getGeneration(), RemovalTimes: map[string]time.Time{},
+		Role: c.getRole(), IsReady: c.isReady(), IsRestoring: c.isRestoring(), Leader: c.getLeaderName(),
+		Reason: c.getReason(), Term: c.saved.Term, ReplicaID: c.saved.replicaID,
+		CommitIndex: c.commitIndex, AppliedIndex: c.applies.appliedIndex,
+		Generation: c.getGeneration(), RemovalTimes: map[string]time.Time{},
 	}
-	for _, removed := range c.stored.saved.configuration.removals {
+	for _, removed := range c.saved.configuration.removals {
 		status.RemovalTimes[removed.name] = time.Unix(int64(removed.unixSeconds), 0)
 	}
-	if c.driver.isLeading() {
-		status.LeaderProblem = c.driver.leadership.problem
+	if c.leadership != nil {
+		status.LeaderDisadvantage = c.leadership.disadvantage
 	}
-	if c.disk.state != diskEmpty {
-		status.FirstIndex, status.LastIndex = c.stored.log.GetFirstIndex(), c.stored.log.GetLastIndex()
+	if c.diskState != diskEmpty {
+		status.FirstIndex, status.LastIndex = c.log.GetFirstIndex(), c.log.GetLastIndex()
 	}
-	for _, member := range c.stored.saved.configuration.members {
+	for _, member := range c.saved.configuration.members {
 		memberStatus := MemberStatus{Member: member.Member, IsVoter: member.voterID != 0}
 		if member.Name == c.options.NodeName {
 			memberStatus.Role = status.Role
 			memberStatus.MatchIndex, memberStatus.AppliedIndex = c.syncs.syncedIndex, status.AppliedIndex
-		} else if c.driver.isLeading() && c.err == nil {
-			follower := c.driver.leadership.findPeer(member.Name)
+		} else if c.leadership != nil && c.err == nil {
+			follower := c.leadership.findPeer(member.Name)
 			memberStatus.Role = RoleDown
-			if c.driver.leadership.isActive(follower) {
+			if c.isActive(follower) {
 				memberStatus.Role = deriveRole(
 					follower.diskState,
-					c.membership.isFullVoter(follower.replicaID),
+					c.isFullVoter(follower.replicaID),
 					follower.isServing,
 				)
 			}
-			memberStatus.MatchIndex = c.driver.engine.GetMatchIndex(follower.replicaID)
+			memberStatus.MatchIndex = c.engine.GetMatchIndex(follower.replicaID)
 			memberStatus.AppliedIndex = follower.appliedIndex
 		}
 		status.Members = append(status.Members, memberStatus)

@@ -170,5 +170,8 @@ func (s store) deleteLog(name string) error {
 }
 
 func (s store) renameLog(from, to string) error {
-	return durable.Rename(s.fs, s.getPath(from), s.getPath(to))
+	if err := s.fs.Rename(s.getPath(from), s.getPath(to)); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(s.fs, s.directory)
 }

@@ -26,7 +26,7 @@ func (c *Core) SetCondition(condition placement.Condition) { c.monitor.SetCondit
 // sendReports runs once per heartbeat interval on every node.
 func (c *Core) sendReports() {
 	defect := placement.DefectNone
-	if c.applies.hasOutdatedState() {
+	if c.hasOutdatedState() {
 		defect = placement.DefectOutdatedState
 	}
 	for _, report := range c.monitor.BuildReports(c.now, c.options.GetWallTime(), defect) {
@@ -34,17 +34,23 @@ func (c *Core) sendReports() {
 	}
 }
 
+// canLead reports whether follower is a healthy voter that stays a member.
+func (c *Core) canLead(follower *peer) bool {
+	return c.isActive(follower) && follower.diskState == diskVerified && follower.isServing &&
+		slices.Contains(c.membership.Voters, follower.replicaID)
+}
+
 // assessNodes returns the assessments of the leader and of the followers that can lead.
-func (l *leadership) assessNodes() (own placement.Assessment, candidates []placement.Assessment) {
+func (c *Core) assessNodes() (own placement.Assessment, candidates []placement.Assessment) {
 	var voters []string
-	for _, id := range l.membership.Voters {
-		voters = append(voters, l.stored.saved.configuration.findNode(id))
+	for _, id := range c.membership.Voters {
+		voters = append(voters, c.saved.configuration.findNode(id))
 	}
-	isNamed := l.wasNamed && l.now.Sub(l.startTime) < namedLeaderDuration
-	own, _ = l.monitor.AssessNode(l.now, l.options.NodeName, voters)
+	isNamed := c.leadership.wasNamed && c.now.Sub(c.leadership.startTime) < namedLeaderDuration
+	own, _ = c.monitor.AssessNode(c.now, c.options.NodeName, voters)
 	own.IsPreferred = own.IsPreferred || isNamed
-	for _, follower := range l.peers {
-		if candidate, isKnown := l.monitor.AssessNode(l.now, follower.name, voters); isKnown && l.canLead(follower) {
+	for _, follower := range c.leadership.peers {
+		if candidate, isKnown := c.monitor.AssessNode(c.now, follower.name, voters); isKnown && c.canLead(follower) {
 			candidate.IsPreferred = candidate.IsPreferred && !isNamed
 			candidates = append(candidates, candidate)
 		}
@@ -53,84 +59,85 @@ func (l *leadership) assessNodes() (own placement.Assessment, candidates []place
 }
 
 // transferToBetterNode runs at each heartbeat of a leader.
-func (l *leadership) transferToBetterNode() {
-	if l.applies.isRestoring() {
-		l.selector.IneffectiveTransferCount = 0 // Load cannot be the cause.
+func (c *Core) transferToBetterNode() {
+	l := c.leadership
+	if c.isRestoring() {
+		l.selector.FutileCount = 0 // Load cannot be the cause.
 	}
-	own, candidates := l.assessNodes()
-	decision := l.selector.SelectLeader(l.now, own, candidates)
-	l.problem = decision.Reason
+	own, candidates := c.assessNodes()
+	decision := l.selector.SelectLeader(c.now, own, candidates)
+	l.disadvantage = decision.Reason
 	if decision.Successor != "" {
-		l.logger.Warn("transferring leadership: this node "+decision.Reason, "successor", decision.Successor)
-		l.monitor.RecordResignation(l.now)
-		l.beginTransfer(
-			handover{successor: decision.Successor, ineffectiveTransferCount: l.selector.IneffectiveTransferCount + 1},
-		)
+		c.logger.Warn("transferring leadership: this node "+decision.Reason, "successor", decision.Successor)
+		c.monitor.RecordResignation(c.now)
+		c.beginTransfer(handover{successor: decision.Successor, futileCount: l.selector.FutileCount + 1})
 	}
 }
 
 // chooseSuccessor returns the best of the followers that can lead, or nil. Without reports that is the one with the
 // longest log.
-func (l *leadership) chooseSuccessor() *peer {
-	if _, candidates := l.assessNodes(); len(candidates) > 0 {
+func (c *Core) chooseSuccessor() *peer {
+	l := c.leadership
+	if _, candidates := c.assessNodes(); len(candidates) > 0 {
 		return l.findPeer(slices.MinFunc(candidates, placement.CompareCandidates).Node)
 	}
-	followers := slices.DeleteFunc(slices.Clone(l.peers), func(follower *peer) bool { return !l.canLead(follower) })
+	followers := slices.DeleteFunc(slices.Clone(l.peers), func(follower *peer) bool { return !c.canLead(follower) })
 	if len(followers) == 0 {
 		return nil
 	}
 	return slices.MaxFunc(followers, func(a, b *peer) int {
-		return cmp.Compare(l.progress.GetMatchIndex(a.replicaID), l.progress.GetMatchIndex(b.replicaID))
+		return cmp.Compare(c.engine.GetMatchIndex(a.replicaID), c.engine.GetMatchIndex(b.replicaID))
 	})
 }
 
 // beginTransfer holds proposals until the successor has the whole log, or until it counts as failed.
-func (l *leadership) beginTransfer(target handover) {
-	l.transfer = &transfer{handover: target, deadline: l.now.Add(l.electionTimeout + 4*l.options.HeartbeatInterval)}
+func (c *Core) beginTransfer(target handover) {
+	l := c.leadership
+	l.transfer = &transfer{handover: target, deadline: c.now.Add(l.electionTimeout + 2*c.options.HeartbeatInterval)}
 	l.isRoundNeeded = true
-	l.scheduler.startSelection(l.now, l.stored.log.GetLastIndex()+1)
+	l.scheduler.startSelection(c.now, c.log.GetLastIndex()+1)
 }
 
 // abortTransfer proposes the held records, so that a term has no gap between two
 // proposals that commit.
-func (d *engineDriver) abortTransfer() {
-	l := d.leadership
-	d.logger.Warn("leadership transfer timed out", "successor", l.transfer.successor)
+func (c *Core) abortTransfer() {
+	l := c.leadership
+	c.logger.Warn("leadership transfer timed out", "successor", l.transfer.successor)
 	records := l.transfer.heldRecords
 	l.transfer = nil
 	for _, record := range records {
 		l.pendingBytes -= len(record) + entryOverheadBytes
 	}
 	for _, record := range records {
-		_ = d.proposeEntry(local.EntryRecord, record) // fails only if leadership ends
+		_ = c.proposeEntry(local.EntryRecord, record) // fails only if leadership ends
 	}
 }
 
-func (l *leadership) isSuccessorCaughtUp() bool {
-	if l.transfer == nil {
+func (c *Core) isSuccessorCaughtUp() bool {
+	if c.leadership.transfer == nil {
 		return false
 	}
-	successor := l.findPeer(l.transfer.successor)
-	return successor != nil && l.progress.GetMatchIndex(successor.replicaID) == l.stored.log.GetLastIndex()
+	successor := c.leadership.findPeer(c.leadership.transfer.successor)
+	return successor != nil && c.engine.GetMatchIndex(successor.replicaID) == c.log.GetLastIndex()
 }
 
-func (d *engineDriver) resignLeadership() {
-	l := d.leadership
-	if successor := d.leadership.chooseSuccessor(); successor != nil && !d.leadership.isSuccessorCaughtUp() {
+func (c *Core) resignLeadership() {
+	l := c.leadership
+	if successor := c.chooseSuccessor(); successor != nil && !c.isSuccessorCaughtUp() {
 		l.transfer = &transfer{handover: handover{successor: successor.name}}
 	}
 	for _, follower := range l.peers {
-		d.leadership.sendQueuedAppends(follower)
-		d.leadership.sendHeartbeat(follower, 0)
+		c.sendQueuedAppends(follower)
+		c.sendHeartbeat(follower, 0)
 	}
-	d.restartEngine()
+	c.restartEngine()
 }
 
 // Resign makes a leader step down at once and name the best successor, so that
 // the company does not wait for a timeout. It has no effect on other nodes.
 func (c *Core) Resign() {
-	if c.beginStep() && c.driver.isLeading() {
-		c.driver.resignLeadership()
+	if c.beginStep() && c.leadership != nil {
+		c.resignLeadership()
 		c.finishStep()
 	}
 }

@@ -20,18 +20,6 @@ type heldMessage struct {
 
 // syncScheduler decides when the log is synced, and holds the messages that wait for a sync.
 type syncScheduler struct {
-	*environment
-
-	// isSyncDeferrable reports that no commit waits for the message being handled.
-	isSyncDeferrable bool
-	nextSync
-	// running is the Write between TakeWrite and FinishWrite.
-	running     *Write
-	syncedIndex uint64
-}
-
-// nextSync describes the sync that has not begun yet.
-type nextSync struct {
 	// isNeeded reports changes or held messages that must be synced at once.
 	isNeeded bool
 	// deferredDeadline, unless zero, is when the changes that no commit waits for are synced.
@@ -41,6 +29,9 @@ type nextSync struct {
 	// from a torn write, so that frame should hold nothing of value.
 	sealDeadline time.Time
 	held         []heldMessage
+	// running is the Write between TakeWrite and FinishWrite.
+	running     *Write
+	syncedIndex uint64
 }
 
 // deferSync asks for a sync of byteCount more bytes by deadline.
@@ -84,21 +75,21 @@ func (w *Write) Execute() {
 }
 
 // sendAfterSync sends m once every earlier change of the log is durable.
-func (s *syncScheduler) sendAfterSync(node string, m message) {
+func (c *Core) sendAfterSync(node string, m message) {
 	// A leader's acknowledgement to itself is never retransmitted, and
 	// maxPendingBytes already bounds the number of those.
-	if len(s.held) < maxHeldMessages || node == s.options.NodeName {
-		s.held = append(s.held, heldMessage{node, m})
-		s.requestSync(0)
+	if len(c.syncs.held) < maxHeldMessages || node == c.options.NodeName {
+		c.syncs.held = append(c.syncs.held, heldMessage{node, m})
+		c.requestSync(0)
 	}
 }
 
 // requestSync is called after a change of byteCount bytes.
-func (s *syncScheduler) requestSync(byteCount int) {
-	if s.isSyncDeferrable {
-		s.deferSync(s.now.Add(s.options.HeartbeatInterval/deferredSyncsPerHeartbeat), byteCount)
+func (c *Core) requestSync(byteCount int) {
+	if c.isSyncDeferrable {
+		c.syncs.deferSync(c.now.Add(c.options.HeartbeatInterval/deferredSyncsPerHeartbeat), byteCount)
 	} else {
-		s.isNeeded = true
+		c.syncs.isNeeded = true
 	}
 }
 
@@ -112,14 +103,14 @@ func (c *Core) TakeWrite() *Write {
 		return nil
 	}
 	isSeal := !c.syncs.isNeeded && c.syncs.deferredDeadline.IsZero()
-	if c.disk.state != diskEmpty && (isSeal || c.stored.saved.commit.index < c.stored.commitIndex) {
-		c.stored.saveState()
+	if c.diskState != diskEmpty && (isSeal || c.saved.commit.index < c.commitIndex) {
+		c.saveState()
 	}
 	write := &Write{
-		log: c.stored.log, hasChanges: c.stored.log.PrepareSync(), isSeal: isSeal, isVerified: c.disk.state == diskVerified,
-		lastIndex: c.stored.log.GetLastIndex(), held: c.syncs.held,
+		log: c.log, hasChanges: c.log.PrepareSync(), isSeal: isSeal, isVerified: c.diskState == diskVerified,
+		lastIndex: c.log.GetLastIndex(), held: c.syncs.held,
 	}
-	c.syncs.nextSync, c.syncs.running = nextSync{}, write
+	c.syncs = syncScheduler{running: write, syncedIndex: c.syncs.syncedIndex}
 	if write.hasChanges {
 		c.monitor.BeginSync(c.now)
 	}
@@ -133,13 +124,13 @@ func (c *Core) FinishWrite(write *Write) {
 	if write.hasChanges {
 		c.monitor.FinishSync(c.now)
 	}
-	if !isRunning || write.log != c.stored.log {
+	if !isRunning || write.log != c.log {
 		return
 	}
 	c.fail(write.err)
 	// No reply depends on a seal, so a log that loses one is not stale.
 	if write.isVerified && !write.isSeal && c.err == nil {
-		if err := c.options.SyncCounter.Store(c.stored.saved.historyID, c.stored.log.GetSyncCount()); err != nil {
+		if err := c.options.SyncCounter.Store(c.saved.historyID, c.log.GetSyncCount()); err != nil {
 			c.fail(fmt.Errorf("store the sync counter: %w", err))
 		}
 	}

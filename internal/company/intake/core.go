@@ -27,8 +27,8 @@ const (
 	// baseInFlightCount entries may be proposed and not yet applied, and one more for each pipelineStepBytes that
 	// wait, up to maxInFlightCount. A large entry gains nothing by gathering more.
 	baseInFlightCount = 2
-	maxInFlightCount  = 6
-	pipelineStepBytes = 64 << 10
+	maxInFlightCount  = 4
+	pipelineStepBytes = 128 << 10
 	// lossTimeout is the time without an applied entry after which those in
 	// flight count as dropped, as in an aborted leadership transfer.
 	lossTimeout = time.Second
@@ -68,16 +68,13 @@ type Core struct {
 	RequestWindow time.Duration
 	// MinInterval raises the least interval between paced entries.
 	MinInterval time.Duration
-	// FixedFragmentBytes, unless 0, is the size of all fragments. It lets a simulation with small blocks have some.
-	FixedFragmentBytes int
 
-	isLeader        bool
-	agent           agentQueue
-	private, shared queue
+	isLeader               bool
+	agent, private, shared queue
 	// lane holds the records that the replica has produced.
 	lane queue
-	// inFlight holds the entries that are proposed and not yet applied, oldest first.
-	inFlight []proposedEntry
+	// proposalTimes has an element for each entry in flight, oldest first.
+	proposalTimes []time.Time
 	// commitLatency is the moving average of the time from proposal to apply.
 	commitLatency time.Duration
 	// stampTime is the time up to which Stamp.Elapsed has been counted.
@@ -89,14 +86,6 @@ type Core struct {
 	// Shared requests join no entry for minBatchInterval after batchTime, when they last did.
 	minBatchInterval time.Duration
 	batchTime        time.Time
-	// privateTime is when private requests last joined an entry, or the start of the term.
-	privateTime time.Time
-}
-
-type proposedEntry struct {
-	time time.Time
-	// hasFragment and followsFragment report a fragment in this entry, and in flight before it.
-	hasFragment, followsFragment bool
 }
 
 // Proposal is a log entry that is not encoded yet.
@@ -115,11 +104,8 @@ func (p Proposal) Encode(wallTime time.Time) []byte {
 // dropped: requests are sent again, and the next agent starts from a barrier.
 func (c *Core) SetLeader(now time.Time, isLeader bool) {
 	*c = Core{
-		RequestWindow: c.RequestWindow, MinInterval: c.MinInterval, FixedFragmentBytes: c.FixedFragmentBytes,
-		isLeader: isLeader, commitLatency: c.commitLatency, stampTime: now, privateTime: now,
-		agent: agentQueue{
-			baseLatency: c.agent.baseLatency, mayFragment: c.agent.mayFragment, fixedLimit: c.FixedFragmentBytes,
-		},
+		RequestWindow: c.RequestWindow, MinInterval: c.MinInterval,
+		isLeader: isLeader, commitLatency: c.commitLatency, stampTime: now,
 	}
 }
 
@@ -143,13 +129,10 @@ func (c *Core) AddRequest(records []byte) bool {
 // reaches the proposer together with that vote.
 func (c *Core) AddAgentRecord(record []byte, hasVote bool) {
 	if c.isLeader {
-		c.agent.addRecord(record)
+		c.agent.add(replica.AppendAgentRecord(nil, record))
 		c.hasVote = c.hasVote || hasVote
 	}
 }
-
-// AllowFragments reports that every node can assemble the fragments of an agent record.
-func (c *Core) AllowFragments() { c.agent.mayFragment = true }
 
 // SetMinBatchInterval sets the least time between two entries with shared requests, for the current term.
 func (c *Core) SetMinBatchInterval(interval time.Duration) { c.minBatchInterval = interval }
@@ -177,53 +160,31 @@ func (c *Core) AddLaneRecords(records [][]byte) {
 
 // HandleApplied reports that an entry with records is about to be applied.
 func (c *Core) HandleApplied(now time.Time) {
-	if len(c.inFlight) == 0 {
-		return
+	if len(c.proposalTimes) > 0 {
+		c.commitLatency = updateAverage(c.commitLatency, now.Sub(c.proposalTimes[0]))
+		c.proposalTimes = slices.Delete(c.proposalTimes, 0, 1)
 	}
-	oldest := c.inFlight[0]
-	c.commitLatency = updateAverage(c.commitLatency, now.Sub(oldest.time))
-	if !oldest.hasFragment && !oldest.followsFragment {
-		c.agent.observeBaseLatency(now.Sub(oldest.time))
-	}
-	c.inFlight = slices.Delete(c.inFlight, 0, 1)
-}
-
-func (c *Core) isFragmentInFlight() bool {
-	return slices.ContainsFunc(c.inFlight, func(entry proposedEntry) bool { return entry.hasFragment })
-}
-
-func (c *Core) isAgentReady() bool {
-	return !c.agent.isEmpty() && (!c.agent.startsWithFragment() || !c.isFragmentInFlight())
 }
 
 // HandleRefusal reports that the company log refused the last proposal, whose records are lost.
-func (c *Core) HandleRefusal() { c.inFlight = c.inFlight[:max(0, len(c.inFlight)-1)] }
+func (c *Core) HandleRefusal() { c.proposalTimes = c.proposalTimes[:max(0, len(c.proposalTimes)-1)] }
 
 func (c *Core) getInFlightLimit() int {
-	if c.isAgentReady() && len(c.inFlight) > baseInFlightCount {
+	if len(c.agent.records) > 0 && len(c.proposalTimes) > baseInFlightCount {
 		return maxInFlightCount // A deep pipeline must not delay votes.
 	}
 	return min(baseInFlightCount+c.private.byteCount/pipelineStepBytes, maxInFlightCount)
-}
-
-func (c *Core) hasRequests() bool {
-	return len(c.lane.records)+len(c.private.records)+len(c.shared.records) > 0
-}
-
-// isBlocked reports whether the queued records, of which there must be one, wait for an entry in flight.
-func (c *Core) isBlocked() bool {
-	return len(c.inFlight) >= c.getInFlightLimit() || !c.hasRequests() && !c.isAgentReady()
 }
 
 // GetDeadline returns when the next proposal is due, which may be in the past. hasDeadline is false while
 // no record is queued.
 func (c *Core) GetDeadline() (deadline time.Time, hasDeadline bool) {
 	switch {
-	case !c.hasRequests() && c.agent.isEmpty():
+	case len(c.agent.records)+len(c.lane.records)+len(c.private.records)+len(c.shared.records) == 0:
 		return time.Time{}, false
-	case c.isBlocked():
-		return c.inFlight[len(c.inFlight)-1].time.Add(lossTimeout), true
-	case c.isAgentReady():
+	case len(c.proposalTimes) >= c.getInFlightLimit():
+		return c.proposalTimes[len(c.proposalTimes)-1].Add(lossTimeout), true
+	case len(c.agent.records) > 0:
 		return c.stampTime, true
 	case len(c.lane.records)+len(c.private.records) > 0 || c.entryPacer.dueTime.After(c.getBatchTime()):
 		return c.entryPacer.dueTime, true
@@ -236,9 +197,10 @@ func (c *Core) TakeProposal(now time.Time) (proposal Proposal, isDue bool) {
 	if deadline, hasDeadline := c.GetDeadline(); !hasDeadline || deadline.After(now) {
 		return Proposal{}, false
 	}
-	if c.isBlocked() {
-		c.inFlight = nil
+	if len(c.proposalTimes) >= c.getInFlightLimit() {
+		c.proposalTimes = nil
 	}
+	c.proposalTimes = append(c.proposalTimes, now)
 	elapsed := now.Sub(c.stampTime).Truncate(time.Millisecond)
 	c.stampTime = c.stampTime.Add(elapsed)
 	return Proposal{replica.Stamp{Elapsed: elapsed, RequestWindow: c.RequestWindow}, c.takeRecords(now)}, true
@@ -246,20 +208,12 @@ func (c *Core) TakeProposal(now time.Time) (proposal Proposal, isDue bool) {
 
 func (c *Core) takeRecords(now time.Time) [][]byte {
 	interval := max(getEntryInterval(c.commitLatency), c.MinInterval)
-	if len(c.private.records) > 0 {
-		c.privateTime = now
-	}
-	c.agent.isPrivateIdle = now.Sub(c.privateTime) > privateIdleTime
-	entry := proposedEntry{time: now, followsFragment: c.isFragmentInFlight()}
-	var records [][]byte
-	if c.isAgentReady() {
-		entry.hasFragment = c.agent.startsWithFragment()
-		records = c.agent.takeRecords()
+	records := c.agent.take(nil, maxClassBytes)
+	if len(records) > 0 {
 		c.entryPacer.restartInterval(now, interval)
 	} else {
 		c.entryPacer.recordEvent(now, interval)
 	}
-	c.inFlight = append(c.inFlight, entry)
 	hasBatch := len(c.shared.records) > 0 && !c.getBatchTime().After(now)
 	if hasBatch {
 		records = c.shared.take(records, maxClassBytes)

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
@@ -28,15 +27,9 @@ const (
 type Writer struct {
 	*storage.Lane
 	Executor *execution.Executor
-	// RejectedOffsets lists the rejected transactions since BeginList, which reuses it.
+	// RejectedOffsets lists the transactions that the last ExecuteTransactions rejected. The next call reuses it.
 	RejectedOffsets []uint64
-	// Outcomes has those of the transactions since BeginList, if that asked for them.
-	Outcomes []ledger.Outcome
 
-	// firstIndex is that of the list's first entry, and nextIndex that of its next one.
-	firstIndex, nextIndex uint64
-	// outputs holds the bytes of Outcomes.
-	outputs             []byte
 	scope               contract.Scope
 	keyCursor           execution.KeyCursor
 	scratch             []byte
@@ -80,53 +73,33 @@ func (w *Writer) StartPrediction(list []byte) {
 	}
 }
 
-// ExecuteTransactions executes the next count transactions of body as one list. The result is nil unless
-// returnsOutcomes is set.
+// ExecuteTransactions executes the next count transactions of body, and appends an entry for each. entry
+// holds the fields that they have in common. The result is nil unless returnsOutcomes is set.
 func (w *Writer) ExecuteTransactions(
 	entry *ledger.Entry, body *codec.Reader, count int, returnsOutcomes bool,
-) []ledger.Outcome {
-	w.BeginList(count, returnsOutcomes)
-	for range count {
-		w.ExecuteTransaction(entry, body)
+) (outcomes []ledger.Outcome) {
+	var outputs []byte
+	if returnsOutcomes {
+		outcomes = make([]ledger.Outcome, 0, count)
 	}
-	return w.Outcomes
-}
-
-// BeginList precedes count transactions whose entries are consecutive.
-func (w *Writer) BeginList(count int, recordsOutcomes bool) {
-	w.firstIndex = w.Chain.GetSize()
-	w.nextIndex, w.RejectedOffsets = w.firstIndex, w.RejectedOffsets[:0]
-	w.Outcomes, w.outputs = nil, nil
-	if recordsOutcomes {
-		w.Outcomes = make([]ledger.Outcome, 0, count)
+	firstIndex := w.Chain.GetSize()
+	w.RejectedOffsets = w.RejectedOffsets[:0]
+	for offset := range uint64(count) {
+		w.State.Prefetch(w.keyCursor.PredictNextKey())
+		contractName, payload := ledger.ReadTransaction(body)
+		w.Executor.Execute(w.scope, firstIndex+offset, contractName, payload, entry)
+		w.AppendEntry(entry)
+		if !entry.Outcome.IsCommitted() {
+			w.RejectedOffsets = append(w.RejectedOffsets, offset)
+		}
+		if returnsOutcomes {
+			outcome, start := entry.Outcome, len(outputs)
+			outputs = append(outputs, outcome.Output...)
+			outcome.Output = outputs[start:len(outputs):len(outputs)]
+			outcomes = append(outcomes, outcome)
+		}
 	}
-}
-
-// GetNextIndex returns the index of the list's next entry.
-func (w *Writer) GetNextIndex() uint64 { return w.nextIndex }
-
-// ExecuteTransaction executes the next transaction of body, and appends its entry to the list. entry holds the
-// fields that the list's entries have in common.
-func (w *Writer) ExecuteTransaction(entry *ledger.Entry, body *codec.Reader) {
-	w.State.Prefetch(w.keyCursor.PredictNextKey())
-	contractName, payload := ledger.ReadTransaction(body)
-	w.Executor.Execute(w.scope, w.nextIndex, contractName, payload, entry)
-	w.AppendTransaction(entry)
-}
-
-// AppendTransaction appends the entry of an executed transaction to the list.
-func (w *Writer) AppendTransaction(entry *ledger.Entry) {
-	w.AppendEntry(entry)
-	if !entry.Outcome.IsCommitted() {
-		w.RejectedOffsets = append(w.RejectedOffsets, w.nextIndex-w.firstIndex)
-	}
-	w.nextIndex++
-	if w.Outcomes != nil {
-		outcome, start := entry.Outcome, len(w.outputs)
-		w.outputs = append(w.outputs, outcome.Output...)
-		outcome.Output = slices.Clip(w.outputs[start:])
-		w.Outcomes = append(w.Outcomes, outcome)
-	}
+	return outcomes
 }
 
 // AppendEntry appends entry to the chain.

@@ -11,8 +11,8 @@ import (
 
 // applyAgentRecord applies one record of an agent, if the fence admits it.
 func (r *Replica) applyAgentRecord(data []byte) error {
-	record, err := r.agent.AssembleRecord(data)
-	if err != nil || record == nil {
+	record, err := agentlog.DecodeRecord(data)
+	if err != nil {
 		return err
 	}
 	isAccepted := r.agent.Admit(r.appliedIndex, record)
@@ -61,10 +61,10 @@ func (r *Replica) weaveSlots(weaves []agentlog.Weave) error {
 
 // executeAndMarkSlot is the weave of rule version 1, which needs no marker record.
 func (r *Replica) executeAndMarkSlot() error {
-	s, task := &r.shared, r.shared.takeBlockTask()
+	s, task := &r.shared, r.takeBlockTask()
 	task.Execute()
 	defer s.lane.Unlock()
-	err := r.shared.acceptTask(task)
+	err := r.acceptTask(task)
 	if err := cmp.Or(err, s.pause); err != nil {
 		return err
 	}
@@ -74,7 +74,7 @@ func (r *Replica) executeAndMarkSlot() error {
 // emitPendingBarrier reports a barrier once the shared lane has executed the earlier weaves. The agent
 // then starts from the last woven slot, and receives each later SlotApplied.
 func (r *Replica) emitPendingBarrier() {
-	if r.pendingBarrier != nil && r.shared.pause == nil && r.shared.position.Checkpoint.Slot == r.shared.getWovenSlot() {
+	if r.pendingBarrier != nil && r.shared.pause == nil && r.shared.position.Checkpoint.Slot == r.getWovenSlot() {
 		r.pendingBarrier.Snapshot = r.takeSnapshot()
 		r.emit(*r.pendingBarrier)
 		r.pendingBarrier = nil
@@ -83,14 +83,14 @@ func (r *Replica) emitPendingBarrier() {
 
 // takeSnapshot describes the replica up to the last slot that is marked or executed.
 func (r *Replica) takeSnapshot() agentlog.Snapshot {
-	position, uncertified := r.shared.getAppliedPosition(), slices.Clone(r.uncertified)
+	position, uncertified := r.getAppliedPosition(), slices.Clone(r.uncertified)
 	for _, slot := range r.shared.unmarked {
 		uncertified = appendBounded(uncertified, slot.Checkpoint)
 	}
 	snapshot := agentlog.Snapshot{
 		Config: r.keyring.Config, Certificate: r.certificate, Applied: position.Checkpoint, Uncertified: uncertified,
 		LastBatchNumbers: maps.Clone(position.LastBatchNumbers),
-		Outbox:           r.outbox.listBatchesAfter(position.LastBatchNumbers),
+		Outbox:           r.outbox.listBatchesAfter(position.LastBatchNumbers[r.options.Company]),
 		Writes:           r.agent.ListWrites(), Blocks: r.agent.ListBlocks(),
 	}
 	if r.endsEpoch(position) {

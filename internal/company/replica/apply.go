@@ -61,7 +61,7 @@ func (r *Replica) runStep(step func() error) (Output, error) {
 		return Output{}, err
 	}
 	r.emitPendingBarrier()
-	r.shared.emitLaneRecords()
+	r.emitLaneRecords()
 	r.output.Progress = r.publishProgress()
 	return r.output, nil
 }
@@ -150,16 +150,8 @@ func (r *Replica) applyRecord(next *record) error {
 		return r.applyAgentRecord(next.data)
 	case recordMarker:
 		return r.applyMarkerRecord(next.data)
-	case recordGeneration:
-		return r.applyGenerationRecord(next.data)
-	case recordSkip:
-		return r.applySkipRecord(next.data)
-	case recordSettlement:
-		return r.applySettlementRecord(next.data)
 	case recordActivation:
 		return r.applyActivationRecord(next.data)
-	case recordColdEdit:
-		return r.catalogs.applyEditRecord(next.data)
 	}
 	return nil
 }
@@ -167,9 +159,6 @@ func (r *Replica) applyRecord(next *record) error {
 // admitRequest reports whether request is to be executed: its id is neither
 // known nor expired. Otherwise it reports the id's state to a waiting client.
 func (r *Replica) admitRequest(request *Request) bool {
-	if !r.rows.useColdRows(request) {
-		return false
-	}
 	state, isAdmitted := r.requests.admit(request)
 	if state.Phase != 0 && r.options.IsAwaited(request.Key) {
 		r.output.Requests = append(r.output.Requests, RequestEvent{Key: request.Key, RequestState: state})

@@ -3,7 +3,6 @@
 package replica_test
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -62,15 +61,13 @@ func newApplyBenchmark(b *testing.B) *applyBenchmark {
 	runtime.LockOSThread()
 	contracts, err := execution.NewRegistry(records.Contract{}, custody.Contract{})
 	require.NoError(b, err)
-	config := consortiumtest.New(
+	config, secret, directory := consortiumtest.New(
 		"pbft",
 		benchmarkMemberCount+1,
 		2,
-	).Config
-	secret := ledger.NewSecret(
+	).Config, ledger.NewSecret(
 		[32]byte{1},
-	)
-	directory := b.TempDir()
+	), b.TempDir()
 	options := replica.Options{
 		Company: config.Members[0].Name, Genesis: config, Secret: secret, Contracts: contracts,
 		OpenStorage: func() (*storage.Storage, error) {
@@ -163,17 +160,14 @@ func (a *applyBenchmark) encodeTransaction(
 	return ledger.Transaction{Contract: name, Payload: payload}
 }
 
-// sealTransaction encodes operation as the node that receives it does, with random bytes as the encrypted details.
+// sealTransaction encodes operation as the node that receives it does.
 func (a *applyBenchmark) sealTransaction(operation custody.Operation) ledger.Transaction {
 	if !operation.Event.HasDetails() {
 		return a.encodeTransaction(custody.Name, operation)
 	}
-	const sealedWordCount = 6
-	operation.Envelope.KeyIndex = 1
-	payload := a.encodeTransaction(custody.Name, operation).Payload
-	for range sealedWordCount {
-		payload = binary.LittleEndian.AppendUint64(payload, a.random.Uint64())
-	}
+	reference := custody.KeyReference{KeyIndex: 1}
+	payload, err := operation.AppendSealed(nil, custody.Sender{}, &custody.GroupKey{}, reference)
+	require.NoError(a, err)
 	return ledger.Transaction{Contract: custody.Name, Payload: payload}
 }
 

@@ -62,15 +62,8 @@ func (q *blockQueue) truncate(store contract.State, slot uint64) {
 	}
 }
 
-// skipSlots drops all blocks, and makes slot the last woven one.
-func (q *blockQueue) skipSlots(store contract.State, slot uint64) {
-	q.spoolBlocks(store, q.lastSlot)
-	*q = blockQueue{lastSlot: slot, spoolStart: slot + 1, spoolEnd: slot + 1}
-}
-
-// spoolBlocks makes store hold exactly the blocks after flushedSlot that are not skipped.
+// spoolBlocks makes store hold exactly the blocks after flushedSlot.
 func (q *blockQueue) spoolBlocks(store contract.State, flushedSlot uint64) {
-	flushedSlot = max(flushedSlot+1, q.spoolStart) - 1
 	for slot := q.spoolStart; slot < min(q.spoolEnd, flushedSlot+1); slot++ {
 		store.Delete(makeSpoolKey(slot))
 	}

@@ -21,7 +21,7 @@ func (r *Replica) acceptCertificate(certificate ledger.Certificate) error {
 		return nil
 	}
 	r.unmarkedCertificates = appendBounded(r.unmarkedCertificates, certificate)
-	r.shared.pauseLane(r.shared.verifier.addCertified(certificate.Checkpoint))
+	r.pauseSharedLane(r.shared.verifier.addCertified(certificate.Checkpoint))
 	return r.applyMarkedCertificates()
 }
 
@@ -44,7 +44,7 @@ func (r *Replica) applyCertificate(certificate ledger.Certificate) error {
 	}
 	marker, verifier := r.uncertified[index], &r.shared.verifier
 	if marker.Size != certificate.Size {
-		r.shared.pauseLane(describeDivergence(marker, certificate.Checkpoint))
+		r.pauseSharedLane(describeDivergence(marker, certificate.Checkpoint))
 		return nil
 	}
 	if marker == certificate.Checkpoint && verifier.hasDiverged && len(verifier.customContracts) == 0 {

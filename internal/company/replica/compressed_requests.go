@@ -12,12 +12,9 @@ import (
 const (
 	recordCompressed byte = 0x7f
 	// minFollowerFrameBytes is the least that a follower compresses. The leader merges smaller requests into
-	// larger frames, which take less space permanently.
+	// larger frames, which take less space for good.
 	minFollowerFrameBytes = 16 << 10
 )
-
-// FrameMarker is Zstandard's magic number. From there on, a log entry repeats the frames of a compressed record.
-const FrameMarker = "\x28\xb5\x2f\xfd"
 
 // CompressRequests returns one record that stands for records from EncodeRequest, all of one kind, in a call of
 // EncodeLogEntry. It returns nil if they are not worth compressing.
@@ -36,12 +33,11 @@ func CompressRequests(records [][]byte) []byte {
 	return slices.Concat(codec.AppendCount(header, len(encoder.frames)), encoder.frames, encoder.records)
 }
 
-// IsCompressedRecord reports whether record is a result of CompressRequests.
-func IsCompressedRecord(record []byte) bool { return len(record) > 0 && record[0] == recordCompressed }
+func isCompressedRecord(record []byte) bool { return len(record) > 0 && record[0] == recordCompressed }
 
 // GetUncompressedBytes returns the size that a record, or a concatenation of them, had before CompressRequests.
 func GetUncompressedBytes(record []byte) int {
-	if IsCompressedRecord(record) {
+	if isCompressedRecord(record) {
 		return max(len(record), codec.NewReader(record[1:]).ReadSize(maxRecordsBytes))
 	}
 	return len(record)

@@ -64,16 +64,13 @@ func (r *Replica) BeginFlush() (commit func() error) {
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
 	r.blocks.spoolBlocks(r.writer.State, r.shared.flushedSlot)
-	encodeMetadata, logFlush := r.captureMetadata(), r.writer.BeginFlush(nil)
-	flushes = append(flushes, logFlush)
+	flushes = append(flushes, r.writer.BeginFlush(r.encodeMetadata()))
 	r.unflushed = unflushedLog{}
-	index, catalog := r.appliedIndex, r.GetColdCatalog()
+	index := r.appliedIndex
 	return func() error {
-		logFlush.SetMetadata(encodeMetadata())
 		if err := storage.CommitFlushes(flushes...); err != nil {
 			return err
 		}
-		r.catalogs.durable.Store(catalog)
 		r.durableIndex.Store(index)
 		return nil
 	}

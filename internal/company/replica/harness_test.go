@@ -17,12 +17,9 @@ import (
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/proof/audit"
 	"github.com/nerova-freight/ledger/internal/storage"
-	"github.com/nerova-freight/ledger/internal/storage/chain"
-	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -47,14 +44,11 @@ type harness struct {
 	customContracts []contract.Contract
 	fs              *vfs.MemFS
 	// survival selects the unsynced data that a crash keeps.
-	survival      vfs.CrashCloneCfg
-	cacheBytes    int64
-	coldStore     *cold.Store
-	sharedPrefix  chain.Prefix
-	handleCapture func(*sharedlane.Capture)
-	replica       *replica.Replica
-	log           [][]byte
-	stamp         replica.Stamp
+	survival   vfs.CrashCloneCfg
+	cacheBytes int64
+	replica    *replica.Replica
+	log        [][]byte
+	stamp      replica.Stamp
 	// entryVersion, unless 0, replaces the version of new log entries.
 	entryVersion byte
 	epoch        uint64
@@ -68,7 +62,7 @@ func newHarness(t *testing.T, customContracts ...contract.Contract) *harness {
 		stamp: replica.Stamp{Time: time.Now(), RequestWindow: requestWindow},
 	}
 	for _, custom := range customContracts {
-		if custom.Scope() == contract.Shared && !execution.IsBuiltIn(custom.Name()) {
+		if custom.Scope() == contract.Shared {
 			h.consortium.Config.Contracts = map[string]int{custom.Name(): 1}
 		}
 	}
@@ -92,14 +86,11 @@ func (h *harness) open() error {
 	secret := ledger.NewSecret([32]byte{1})
 	opened, err := replica.Open(replica.Options{
 		Company: "company0", Genesis: h.consortium.Config, Secret: secret, Contracts: h.newRegistry(),
-		CheckEngine:   func(*consortium.Config) error { return nil },
-		IsAwaited:     func(replica.RequestKey) bool { return true },
-		HandleCapture: h.handleCapture,
+		CheckEngine: func(*consortium.Config) error { return nil },
+		IsAwaited:   func(replica.RequestKey) bool { return true },
 		OpenStorage: func() (*storage.Storage, error) {
 			stateOptions := state.Options{CacheBytes: h.cacheBytes, DisableBackgroundWork: true}
-			return storage.Open(h.fs, "ledger", storage.Options{
-				Secret: secret, State: stateOptions, Cold: h.coldStore, SharedPrefix: h.sharedPrefix,
-			})
+			return storage.Open(h.fs, "ledger", storage.Options{Secret: secret, State: stateOptions})
 		},
 	})
 	if err == nil {
@@ -159,7 +150,6 @@ func (h *harness) apply(records ...[]byte) (merged replica.Output) {
 func (h *harness) requireAuditPasses() {
 	_, err := audit.Run(h.Context(), audit.Options{
 		Source: audit.QueryFunc(h.replica.Query), Contracts: h.newRegistry(), FS: vfs.NewMem(), Directory: "audit",
-		CheckEngine: func(*consortium.Config) error { return nil },
 	})
 	require.NoError(h, err)
 }

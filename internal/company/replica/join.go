@@ -24,9 +24,14 @@ func (r *Replica) LoadJoinSnapshot(snapshot *JoinSnapshot, appliedIndex uint64) 
 	slot := position.Checkpoint.Slot
 	s.position, r.marked = position.Clone(), position.Clone()
 	r.blocks = blockQueue{lastSlot: slot, spoolStart: slot + 1, spoolEnd: slot + 1}
-	r.appliedIndex = appliedIndex
+	r.appliedIndex, r.epochCertificates = appliedIndex, snapshot.EpochCertificates
 	r.outbox.lastNumber = position.LastBatchNumbers[r.options.Company]
-	r.skipCertificates(snapshot.EpochCertificates)
+	if count := len(r.epochCertificates); count > 0 {
+		r.certificate = r.epochCertificates[count-1]
+	}
+	if r.certificate.Slot < slot {
+		r.uncertified = []ledger.Checkpoint{position.Checkpoint}
+	}
 	r.appendWeaveEntry()
 	flush := func() error { return r.BeginFlush()() }
 	if err := errors.Join(r.startEpoch(), s.lane.LoadSnapshot(snapshot.State, snapshot.Frontier, flush)); err != nil {

@@ -96,9 +96,7 @@ func TestUndeclaredSharedDifferenceLeavesNoTraceAfterTheCorrection(t *testing.T)
 }
 
 func TestHungSharedContractStopsNoPrivateWrite(t *testing.T) {
-	entered := make(chan struct{})
-	release := make(chan struct{})
-	executed := make(chan struct{})
+	entered, release, executed := make(chan struct{}), make(chan struct{}), make(chan struct{})
 	h := newHarness(t, tariffContract{scope: contract.Shared, beforeApply: func() {
 		close(entered)
 		<-release
@@ -249,7 +247,7 @@ func TestPrivateContractVersionsStartAtTheirActivation(t *testing.T) {
 	}
 }
 
-func TestStateDigestDiffersPermanentlyAfterAnUndeclaredDifference(t *testing.T) {
+func TestStateDigestShowsAnUndeclaredDifferenceForGood(t *testing.T) {
 	var digests []uint64
 	stamp := newHarness(t).stamp
 	for _, rate := range []byte{1, 1, 2} {

@@ -32,7 +32,7 @@ const logEntryVersion = ruleVersion2
 
 const (
 	// minFramedBytes of private transactions go into frames. Smaller frames
-	// compress too badly to be kept permanently.
+	// compress too badly to be kept for good.
 	minFramedBytes = 12 << 10
 	// minCompressedBytes of the remaining records are compressed: from this
 	// size on, that can save a block of the write-ahead log.
@@ -118,11 +118,11 @@ func countBytes(records [][]byte) (byteCount int) {
 // records. It returns false if records are too short for frames, or malformed.
 func (e *logEntryEncoder) splitRecords(records [][]byte) bool {
 	e.reset()
-	if countBytes(records) < minFramedBytes && !slices.ContainsFunc(records, IsCompressedRecord) {
+	if countBytes(records) < minFramedBytes && !slices.ContainsFunc(records, isCompressedRecord) {
 		return false
 	}
 	for _, data := range records {
-		if IsCompressedRecord(data) {
+		if isCompressedRecord(data) {
 			e.addCompressedRequests(data)
 			continue
 		}
@@ -242,17 +242,14 @@ func (e *logEntry) decode(data []byte) (err error) {
 	for count := reader.ReadCount(reader.Len()); count > 0 && reader.Err() == nil; count-- {
 		start := len(e.transactions)
 		length, compressed := reader.ReadSize(maxRecordsBytes-start), reader.ReadBytes()
-		e.transactions, err = chain.CodecZstd.AppendDecompressed(e.transactions, compressed, length)
-		if err != nil {
+		if e.transactions, err = chain.CodecZstd.AppendDecompressed(e.transactions, compressed, length); err != nil {
 			return fmt.Errorf("%w: frame %d: %w", codec.ErrMalformed, len(e.frames), err)
 		}
 		e.frames = append(e.frames, chain.Source{Data: e.transactions[start:], Compressed: compressed})
 	}
 	length := reader.ReadSize(maxRecordsBytes)
-	e.records = reader.ReadRest()
-	if length > 0 {
-		e.records, err = chain.CodecS2.AppendDecompressed(nil, e.records, length)
-		if err != nil {
+	if e.records = reader.ReadRest(); length > 0 {
+		if e.records, err = chain.CodecS2.AppendDecompressed(nil, e.records, length); err != nil {
 			return fmt.Errorf("%w: records: %w", codec.ErrMalformed, err)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // unmarkedSlot is a slot that the shared lane has executed, and whose marker is not applied yet.
 type unmarkedSlot struct {
 	*sharedlane.Summary
-	// needsCertificate reports that a custom contract ran. The private chain keeps a marker permanently, so it
+	// needsCertificate reports that a custom contract ran. The private chain keeps a marker for good, so it
 	// is proposed only once a certificate shows that this node's code agrees with the consortium's.
 	needsCertificate bool
 	// followingRecords hold the shared rows at the end of this slot, so they follow its marker directly.
@@ -21,22 +21,23 @@ type unmarkedSlot struct {
 }
 
 // emitLaneRecords adds the markers that are due to the output, each with the records that follow it.
-func (s *sharedState) emitLaneRecords() {
+func (r *Replica) emitLaneRecords() {
+	s := &r.shared
 	var summaries []*sharedlane.Summary
 	emitMarker := func() {
 		if len(summaries) > 0 {
 			encoded := codec.AppendList(nil, summaries, sharedlane.AppendSummary)
-			s.output.LaneRecords = append(s.output.LaneRecords, codec.AppendBytes([]byte{recordMarker}, encoded))
+			r.output.LaneRecords = append(r.output.LaneRecords, codec.AppendBytes([]byte{recordMarker}, encoded))
 			summaries = nil
 		}
 	}
-	s.proposedSlot = max(s.proposedSlot, s.log.marked.Checkpoint.Slot)
-	for next := s.findMarkableSlot(); next != nil; next = s.findMarkableSlot() {
+	s.proposedSlot = max(s.proposedSlot, r.marked.Checkpoint.Slot)
+	for next := r.findMarkableSlot(); next != nil; next = r.findMarkableSlot() {
 		s.proposedSlot++
 		summaries = append(summaries, next.Summary)
 		if len(next.followingRecords) > 0 {
 			emitMarker()
-			s.output.LaneRecords = append(s.output.LaneRecords, next.followingRecords...)
+			r.output.LaneRecords = append(r.output.LaneRecords, next.followingRecords...)
 			next.followingRecords = nil
 		}
 	}
@@ -44,8 +45,9 @@ func (s *sharedState) emitLaneRecords() {
 }
 
 // findMarkableSlot returns the slot after proposedSlot if its marker may be proposed, and nil otherwise.
-func (s *sharedState) findMarkableSlot() *unmarkedSlot {
-	index := int(s.proposedSlot - s.log.marked.Checkpoint.Slot)
+func (r *Replica) findMarkableSlot() *unmarkedSlot {
+	s := &r.shared
+	index := int(s.proposedSlot - r.marked.Checkpoint.Slot)
 	if index >= len(s.unmarked) || s.verifier.hasDiverged {
 		return nil
 	}
@@ -101,7 +103,7 @@ func (r *Replica) markSlot(summary *sharedlane.Summary) error {
 		s.unmarked = s.unmarked[1:]
 	}
 	for _, batch := range summary.OwnBatches {
-		r.settleOwnBatch(batch, summary.Checkpoint.Slot, r.getMarkedSigningKey())
+		r.settleOwnBatch(batch, summary.Checkpoint.Slot)
 	}
 	r.marked.Advance(summary)
 	r.uncertified = appendBounded(r.uncertified, summary.Checkpoint)
@@ -121,8 +123,8 @@ func (r *Replica) appendWeaveEntry() {
 }
 
 // endsEpoch reports whether the slot of position is the last one of the log lane's epoch.
-func (m *metadata) endsEpoch(position *sharedlane.Position) bool {
-	return position.Config.Epoch > m.keyring.Config.Epoch
+func (r *Replica) endsEpoch(position *sharedlane.Position) bool {
+	return position.Config.Epoch > r.keyring.Config.Epoch
 }
 
 // passConfigToExecutor makes private transactions see an enacted configuration

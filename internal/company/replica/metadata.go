@@ -10,20 +10,14 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/storage"
-	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
 // The metadata's version also covers the layout of the log lane's rows. Version 2 appends fields to
-// version 1, and adds tables. Version 3 appends the catalog of the cold tier, and is used once that is enabled.
-// Version 4 appends the last Skip, and is used once there is one. Version 5 inserts the requestCounts and a presence
-// flag before the Skip, and is used from ruleVersion5 on.
+// version 1, and adds tables.
 const (
 	metadataVersion1 = 1
 	metadataVersion2 = 2
-	metadataVersion3 = 3
-	metadataVersion4 = 4
-	metadataVersion5 = 5
 )
 
 // First bytes of the log lane's store keys. Package execution owns 'p' there, and 'l' and 's' in the shared lane.
@@ -44,8 +38,7 @@ type metadata struct {
 	appliedIndex uint64
 	rules        Rules
 	digest       uint64
-	// generationStarts holds the private index of each generation's first position. That is its opening entry,
-	// or an earlier one after a rollback.
+	// generationStarts holds the private index of each generation's opening entry.
 	generationStarts []uint64
 	requests         requestTable
 	outbox           outbox
@@ -64,7 +57,6 @@ type metadata struct {
 	epochCertificates []ledger.Certificate
 	// unmarkedCertificates holds the certificates of slots after marked.
 	unmarkedCertificates []ledger.Certificate
-	skip                 *Skip
 }
 
 // storedMetadata is the log lane's part of a flush.
@@ -72,36 +64,10 @@ type storedMetadata struct {
 	metadata
 	// unmarked holds the slots after marked that the shared lane's flush covers.
 	unmarked []*sharedlane.Summary
-	catalog  *cold.Catalog
-	// hasRequestCounts is false before metadataVersion5.
-	hasRequestCounts bool
 }
 
-// captureMetadata returns a function that encodes the metadata as it is now. The outbox and the agent's blocks can
-// have hundreds of megabytes, depending on the other companies, so the log lane must not wait while they are copied.
-func (r *Replica) captureMetadata() (encode func() []byte) {
-	leading, trailing := r.encodeLeadingMetadata(), r.encodeTrailingMetadata()
-	lastNumber, batches := r.outbox.lastNumber, r.outbox.listBatches()
-	agent := r.agent.Clone()
-	return func() []byte {
-		return append(agentlog.AppendState(appendOutbox(leading, lastNumber, batches), agent), trailing...)
-	}
-}
-
-func (r *Replica) selectMetadataVersion() byte {
-	switch {
-	case r.rules.Version >= ruleVersion5:
-		return metadataVersion5
-	case r.skip != nil:
-		return metadataVersion4
-	case r.GetColdCatalog().IsEnabled():
-		return metadataVersion3
-	}
-	return metadataVersion2
-}
-
-func (r *Replica) encodeLeadingMetadata() []byte {
-	buffer := codec.AppendString(append([]byte{r.selectMetadataVersion()}, r.id[:]...), r.options.Company)
+func (r *Replica) encodeMetadata() []byte {
+	buffer := codec.AppendString(append([]byte{metadataVersion2}, r.id[:]...), r.options.Company)
 	buffer = codec.AppendList(codec.AppendUint(buffer, r.appliedIndex), r.generationStarts, codec.AppendUint)
 	buffer = appendExpiryQueue(codec.AppendUint(buffer, r.wovenSize), &r.requests.version1)
 
@@ -114,38 +80,26 @@ func (r *Replica) encodeLeadingMetadata() []byte {
 	buffer = codec.AppendList(buffer, r.uncertified, ledger.AppendCheckpoint)
 	buffer = ledger.AppendCertificate(buffer, r.certificate)
 	buffer = codec.AppendList(buffer, r.epochCertificates, ledger.AppendCertificate)
-	return codec.AppendMap(buffer, r.marked.LastBatchNumbers, codec.AppendUint)
-}
+	buffer = codec.AppendMap(buffer, r.marked.LastBatchNumbers, codec.AppendUint)
+	buffer = agentlog.AppendState(appendOutbox(buffer, &r.outbox), r.agent)
 
-func (r *Replica) encodeTrailingMetadata() []byte {
 	var unmarked []*sharedlane.Summary
 	for _, slot := range r.shared.unmarked {
 		if slot.Checkpoint.Slot <= r.shared.flushedSlot {
 			unmarked = append(unmarked, slot.Summary)
 		}
 	}
-	buffer := codec.AppendUint(appendRules(nil, r.rules), r.digest)
+	buffer = codec.AppendUint(appendRules(buffer, r.rules), r.digest)
 	buffer = appendBlockQueue(appendExpiryClock(buffer, &r.requests.clock), &r.blocks)
 	buffer = codec.AppendList(buffer, r.unmarkedCertificates, ledger.AppendCertificate)
 	buffer = codec.AppendList(buffer, r.unknownBatches, appendUnknownBatch)
 	buffer = codec.AppendMap(buffer, r.outbox.linked, appendLinkedWrites)
-	buffer = codec.AppendList(buffer, unmarked, sharedlane.AppendSummary)
-	version := r.selectMetadataVersion()
-	if version >= metadataVersion3 {
-		buffer = cold.AppendCatalog(buffer, r.GetColdCatalog())
-	}
-	if version >= metadataVersion5 {
-		buffer = codec.AppendBool(appendRequestCounts(buffer, &r.requests.counts), r.skip != nil)
-	}
-	if r.skip != nil {
-		buffer = appendSkip(buffer, r.skip)
-	}
-	return buffer
+	return codec.AppendList(buffer, unmarked, sharedlane.AppendSummary)
 }
 
 func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
-	reader, stored := codec.NewReader(data), &storedMetadata{catalog: &cold.Catalog{}}
-	version := min(max(data[0], metadataVersion1), metadataVersion5)
+	reader, stored := codec.NewReader(data), &storedMetadata{}
+	version := min(max(data[0], metadataVersion1), metadataVersion2)
 	reader.ReadVersion("replica metadata", version)
 	var id consortium.ID
 	reader.ReadInto(id[:])
@@ -156,17 +110,6 @@ func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 	config := stored.readVersion1Fields(reader)
 	if version >= metadataVersion2 {
 		stored.readVersion2Fields(reader)
-	}
-	if version >= metadataVersion3 {
-		stored.catalog = cold.ReadCatalog(reader)
-	}
-	hasSkip := version == metadataVersion4
-	if version >= metadataVersion5 {
-		stored.requests.counts, stored.hasRequestCounts = readRequestCounts(reader), true
-		hasSkip = reader.ReadBool()
-	}
-	if hasSkip {
-		stored.skip = readSkip(reader)
 	}
 	err := reader.Finish()
 	if err != nil {

@@ -1,10 +1,7 @@
 package replica
 
 import (
-	"cmp"
-	"crypto/ed25519"
 	"math"
-	"slices"
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
@@ -15,11 +12,9 @@ import (
 
 // outbox holds the company's batches that no marker has shown in the shared chain.
 type outbox struct {
-	// lastNumber is the highest number that the company has used in its ordinary sequence. lastControlNumber is not
-	// stored, so it may be below the last control batch that a marker has shown.
-	lastNumber, lastControlNumber uint64
-	// batches is indexed by sequence.
-	batches [ledger.SequenceCount][]outboxBatch
+	// lastNumber is the highest batch number that the company has used.
+	lastNumber uint64
+	batches    []outboxBatch
 	// linked holds the linked writes of the requests in batches, by RequestKey.
 	linked       map[string]linkedWrites
 	markedLinked []linkedRequest
@@ -45,23 +40,13 @@ type queuedRequest struct {
 	count  int
 }
 
-// queueSharedRequest adds request to the batch that this log entry is forming, or to a control batch of its own.
+// queueSharedRequest adds request to the batch that this log entry is forming.
 func (r *Replica) queueSharedRequest(request *Request) {
-	if ledger.GetLastSequence(r.marked.Config) == ledger.ControlSequence && contract.IsControlList(request.Body) {
-		var batch outboxBatch
-		r.addToBatch(&batch, request)
-		r.addToOutbox(batch, ledger.ControlSequence)
-		return
-	}
 	forming := &r.outbox.forming
 	if forming.TransactionCount+request.Count > ledger.MaxBatchTransactionCount ||
 		len(forming.Body)+len(request.Body) > ledger.MaxBatchBytes {
 		r.finishFormingBatch()
 	}
-	r.addToBatch(forming, request)
-}
-
-func (r *Replica) addToBatch(forming *outboxBatch, request *Request) {
 	isAwaited := r.options.IsAwaited(request.Key)
 	forming.Body = append(forming.Body, request.Body...)
 	forming.TransactionCount += request.Count
@@ -83,27 +68,17 @@ func (b *outboxBatch) addSender(request *Request) {
 
 func (r *Replica) finishFormingBatch() {
 	if len(r.outbox.forming.requests) > 0 {
-		r.addToOutbox(r.outbox.forming, ledger.OrdinarySequence)
+		r.addToOutbox(r.outbox.forming)
 		r.outbox.forming = outboxBatch{}
 	}
 }
 
-func (r *Replica) takeBatchNumber(sequence ledger.Sequence) uint64 {
-	o := &r.outbox
-	if sequence == ledger.ControlSequence {
-		o.lastControlNumber = max(o.lastControlNumber, r.marked.LastBatchNumbers.GetLast(r.options.Company, sequence)) + 1
-		return o.lastControlNumber
-	}
-	o.lastNumber++
-	return o.lastNumber
-}
-
-// addToOutbox gives batch the next number of sequence and an anchor, and records the
+// addToOutbox gives batch the next number and an anchor, and records the
 // anchor's opening in the private chain.
-func (r *Replica) addToOutbox(batch outboxBatch, sequence ledger.Sequence) {
+func (r *Replica) addToOutbox(batch outboxBatch) {
+	r.outbox.lastNumber++
 	private, generation := r.writer.Chain, r.getGeneration()
-	batch.Origin = r.options.Company
-	batch.Number = r.takeBatchNumber(sequence)
+	batch.Origin, batch.Number = r.options.Company, r.outbox.lastNumber
 	salt := r.options.Secret.DeriveAnchorSalt(generation, batch.Number)
 	batch.Anchor = ledger.ComputeAnchor(salt, private.GetSize(), private.GetRoot())
 	r.mixHash(batch.Anchor)
@@ -111,8 +86,9 @@ func (r *Replica) addToOutbox(batch outboxBatch, sequence ledger.Sequence) {
 		Kind: ledger.KindAnchor, Generation: generation, BatchNumber: batch.Number, Senders: batch.senders,
 	})
 	batch.senders = nil
-	r.outbox.appendBatch(batch)
-	if batch.isAwaited && sequence == ledger.OrdinarySequence {
+	r.outbox.batches = append(r.outbox.batches, batch)
+	r.outbox.byteCount += len(batch.Body)
+	if batch.isAwaited {
 		r.shared.lastAwaitedBatch = batch.Number
 	}
 	r.emit(agentlog.BatchCreated{Batch: batch.Batch})
@@ -124,12 +100,12 @@ func (r *Replica) addToOutbox(batch outboxBatch, sequence ledger.Sequence) {
 // The two differ if the company was restored from a backup, and gave the
 // number out before it learned that the lost generation had used it. The
 // displaced batch can never be applied under that number, so it takes a new one.
-func (r *Replica) settleOwnBatch(executed sharedlane.OwnBatch, slot uint64, signingKey ed25519.PublicKey) {
+func (r *Replica) settleOwnBatch(executed sharedlane.OwnBatch, slot uint64) {
 	batch, isQueued := r.outbox.takeBatch(executed.Number)
 	if !isQueued || sharedlane.ComputeContentDigest(&batch.Batch) != executed.ContentDigest {
-		r.recordUnknownBatch(UnknownBatch{executed.Number, signingKey})
+		r.recordUnknownBatch(executed.Number)
 		if isQueued {
-			r.addToOutbox(batch, ledger.GetSequence(batch.Number))
+			r.addToOutbox(batch)
 		}
 		return
 	}
@@ -153,58 +129,36 @@ func (r *Replica) settleOwnBatch(executed sharedlane.OwnBatch, slot uint64, sign
 	if s := &r.shared; slot > s.position.Checkpoint.Slot && len(awaited) > 0 && s.pause == nil {
 		s.delayedEvents[executed.Number] = awaited
 	} else {
-		r.output.reportRequests(awaited, executed)
+		r.reportRequests(awaited, executed)
 	}
 }
 
 // reportRequests adds the events of requests in batch to the output, with their outcomes if batch has them.
-func (o *Output) reportRequests(events []RequestEvent, batch sharedlane.OwnBatch) {
+func (r *Replica) reportRequests(events []RequestEvent, batch sharedlane.OwnBatch) {
 	for _, event := range events {
 		start := event.FirstIndex - batch.FirstIndex
 		if end := start + uint64(event.Count); start <= end && end <= uint64(len(batch.Outcomes)) {
 			event.Outcomes = batch.Outcomes[start:end:end]
 		}
-		o.Requests = append(o.Requests, event)
+		r.output.Requests = append(r.output.Requests, event)
 	}
-}
-
-func (o *outbox) markNumberUsed(number uint64) {
-	if ledger.GetSequence(number) == ledger.ControlSequence {
-		o.lastControlNumber = max(o.lastControlNumber, number)
-	} else {
-		o.lastNumber = max(o.lastNumber, number)
-	}
-}
-
-func (o *outbox) appendBatch(batch outboxBatch) {
-	sequence := ledger.GetSequence(batch.Number)
-	o.batches[sequence] = append(o.batches[sequence], batch)
-	o.byteCount += len(batch.Body)
-	o.markNumberUsed(batch.Number)
 }
 
 func (o *outbox) takeBatch(number uint64) (batch outboxBatch, isQueued bool) {
-	o.markNumberUsed(number)
-	sequence := ledger.GetSequence(number)
-	queue := o.batches[sequence]
-	index, isQueued := slices.BinarySearchFunc(queue, number,
-		func(queued outboxBatch, number uint64) int { return cmp.Compare(queued.Number, number) })
-	if !isQueued {
+	o.lastNumber = max(o.lastNumber, number)
+	if len(o.batches) == 0 || o.batches[0].Number != number {
 		return outboxBatch{}, false
 	}
-	batch = queue[index]
-	copy(queue[1:], queue[:index]) // Only unsettled batches of skipped slots precede it.
-	queue[0] = outboxBatch{}
-	o.batches[sequence] = queue[1:]
+	batch = o.batches[0]
+	o.batches[0] = outboxBatch{}
+	o.batches = o.batches[1:]
 	o.byteCount -= len(batch.Body)
 	return batch, true
 }
 
-func (o *outbox) listBatches() []outboxBatch { return slices.Concat(o.batches[:]...) }
-
-func (o *outbox) listBatchesAfter(applied ledger.BatchNumbers) (batches []ledger.Batch) {
-	for _, batch := range o.listBatches() {
-		if batch.Number > applied.GetLast(batch.Origin, ledger.GetSequence(batch.Number)) {
+func (o *outbox) listBatchesAfter(number uint64) (batches []ledger.Batch) {
+	for _, batch := range o.batches {
+		if batch.Number > number {
 			batches = append(batches, batch.Batch)
 		}
 	}
@@ -212,7 +166,7 @@ func (o *outbox) listBatchesAfter(applied ledger.BatchNumbers) (batches []ledger
 }
 
 func (o *outbox) listQueuedKeys() (keys []RequestKey) {
-	for _, batch := range o.listBatches() {
+	for _, batch := range o.batches {
 		for _, request := range batch.requests {
 			keys = append(keys, request.key)
 		}
@@ -221,9 +175,9 @@ func (o *outbox) listQueuedKeys() (keys []RequestKey) {
 }
 
 // appendOutbox appends the last number and the list of batches, each followed by the list of its requests.
-func appendOutbox(buffer []byte, lastNumber uint64, batches []outboxBatch) []byte {
-	buffer = codec.AppendUint(buffer, lastNumber)
-	return codec.AppendList(buffer, batches, func(buffer []byte, batch outboxBatch) []byte {
+func appendOutbox(buffer []byte, encoded *outbox) []byte {
+	buffer = codec.AppendUint(buffer, encoded.lastNumber)
+	return codec.AppendList(buffer, encoded.batches, func(buffer []byte, batch outboxBatch) []byte {
 		return codec.AppendList(ledger.AppendBatch(buffer, batch.Batch), batch.requests, appendQueuedRequest)
 	})
 }
@@ -235,13 +189,11 @@ func appendQueuedRequest(buffer []byte, request queuedRequest) []byte {
 
 func readOutbox(reader *codec.Reader) outbox {
 	decoded := outbox{lastNumber: reader.ReadUint()}
-	batches := codec.ReadList(reader, math.MaxInt, func(reader *codec.Reader) outboxBatch {
+	decoded.batches = codec.ReadList(reader, math.MaxInt, func(reader *codec.Reader) outboxBatch {
 		batch := ledger.ReadBatch(reader)
+		decoded.byteCount += len(batch.Body)
 		return outboxBatch{Batch: batch, requests: codec.ReadList(reader, math.MaxInt, readQueuedRequest)}
 	})
-	for _, batch := range batches {
-		decoded.appendBatch(batch)
-	}
 	return decoded
 }
 

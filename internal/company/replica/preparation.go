@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 
@@ -10,12 +11,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
-)
-
-const (
-	// The keys of an entry share buffers of keyBufferBytes.
-	keyBufferBytes          = 4 << 10
-	typicalTransactionBytes = 256
 )
 
 // PreparedEntry is a decoded log entry, with the stored rows that it will read.
@@ -54,15 +49,11 @@ func (e *logEntry) decodeAndParse(data []byte) error {
 
 // loadRows leaves an entry with a custom contract to the lane, because its code need not be safe for concurrent use.
 func (r *Replica) loadRows(prepared *PreparedEntry, store *state.Store) {
-	keys := make([][]byte, 0, len(prepared.transactions)/typicalTransactionBytes)
-	var keyBuffer []byte
+	var keys [][]byte
 	addKey := func(key []byte) {
-		if len(key) > cap(keyBuffer) {
-			keyBuffer = make([]byte, 0, max(len(key), keyBufferBytes))
+		if store.MayHaveStored(key) {
+			keys = append(keys, bytes.Clone(key))
 		}
-		keyBuffer = append(keyBuffer, key...)
-		keys = append(keys, slices.Clip(keyBuffer))
-		keyBuffer = keyBuffer[len(key):]
 	}
 	var requestKey []byte
 	prefix := slices.Grow(r.options.Contracts.GetKeyPrefix(records.Name), records.MaxKeyBytes)
@@ -81,7 +72,15 @@ func (r *Replica) loadRows(prepared *PreparedEntry, store *state.Store) {
 			records.Contract{}.DeclareKeys(payload, addRecordKey)
 		}
 	}
-	prepared.store, prepared.rows = store, store.PrepareRows(keys, r.stateMutex.RLocker())
+	if len(keys) > 0 {
+		r.stateMutex.RLock()
+		keys = slices.DeleteFunc(keys, func(key []byte) bool {
+			_, _, isKnown := store.GetCached(key)
+			return isKnown
+		})
+		r.stateMutex.RUnlock()
+	}
+	prepared.store, prepared.rows = store, store.LoadRows(keys)
 }
 
 // ApplyPrepared is Apply for a result of PrepareEntry, which it consumes.

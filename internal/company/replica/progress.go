@@ -36,8 +36,6 @@ type Progress struct {
 	EpochCertificates []ledger.Certificate
 	OutboxBatchCount  int
 	OutboxBytes       int
-	// ControlBatchCount is the part of OutboxBatchCount in ledger.ControlSequence.
-	ControlBatchCount int
 	// OpenExpiryBucket is the lowest bucket in which the id of a request that
 	// takes effect from now on can be remembered.
 	OpenExpiryBucket uint64
@@ -45,11 +43,6 @@ type Progress struct {
 	// with a later date has never taken effect, and any other is refused.
 	ForgottenIDTime int64
 	UnknownBatches  []UnknownBatch
-	// Skip is nil if the company has never skipped slots.
-	Skip *Skip
-	// UnsettledBatch, unless 0, is the first batch of the outbox whose number a skipped slot has taken. Its requests are
-	// pending until the leader has found that slot, and committed the record of EncodeSettlementRecord.
-	UnsettledBatch uint64
 }
 
 // GetSize returns the number of entries in the chain of scope.

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-
-	"github.com/nerova-freight/ledger/ledger"
 )
 
 // publication is what queries know of the replica without a lock. It is immutable.
@@ -43,17 +41,14 @@ func (r *Replica) GetProgress() (Progress, error) {
 
 func (r *Replica) publishProgress() Progress {
 	s := &r.shared
-	controlBatchCount := len(r.outbox.batches[ledger.ControlSequence])
 	next := &publication{
 		Progress: Progress{
 			Company: r.options.Company, AppliedIndex: r.appliedIndex, Keyring: r.keyring, Rules: r.rules,
 			PrivateSize: r.writer.Chain.GetSize(), GenerationStarts: r.generationStarts,
-			WovenSlot: r.shared.getWovenSlot(), Executed: s.position.Checkpoint,
-			Applied: r.marked.Checkpoint, SharedTime: r.marked.Time,
-			SharedPause: cmp.Or(s.pause, s.hang, s.getSnapshotPause()), Skip: r.skip, UnsettledBatch: r.findUnsettledBatch(),
+			WovenSlot: r.getWovenSlot(), Executed: s.position.Checkpoint,
+			Applied: r.marked.Checkpoint, SharedTime: r.marked.Time, SharedPause: cmp.Or(s.pause, s.hang),
 			Certificate: r.certificate, EpochCertificates: r.epochCertificates,
-			OutboxBatchCount:  len(r.outbox.batches[ledger.OrdinarySequence]) + controlBatchCount,
-			ControlBatchCount: controlBatchCount, OutboxBytes: r.outbox.byteCount, UnknownBatches: r.unknownBatches,
+			OutboxBatchCount: len(r.outbox.batches), OutboxBytes: r.outbox.byteCount, UnknownBatches: r.unknownBatches,
 			OpenExpiryBucket: r.requests.clock.getOpenUndatedBucket(), ForgottenIDTime: r.requests.getForgottenTime(),
 		},
 		executedTime: s.position.Time, hasVersion1Requests: r.requests.hasVersion1Rows(),

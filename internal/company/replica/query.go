@@ -9,7 +9,6 @@ import (
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/storage"
-	"github.com/nerova-freight/ledger/ledger"
 )
 
 const markerTimeout = 2 * time.Second
@@ -36,8 +35,6 @@ type Query struct {
 	lockedScope contract.Scope
 	// isGrouping is set during GroupReads.
 	isGrouping bool
-	// proofCertificate is the last result of GetProofCertificate.
-	proofCertificate *ledger.Certificate
 }
 
 // Query calls read, and returns the first error of its state reads, or else its own. read must not wait
@@ -69,16 +66,6 @@ func (q *Query) getPublication() *publication {
 
 // GetProgress returns a progress that covers every earlier read of the query.
 func (q *Query) GetProgress() Progress { return q.getPublication().Progress }
-
-// GetProofCertificate returns the latest certificate, or its own last result if that covers the shared entry at index
-// in the current epoch. Other nodes then verify one certificate for all proofs of a request.
-func (q *Query) GetProofCertificate(index uint64) ledger.Certificate {
-	latest, last := &q.getPublication().Certificate, q.proofCertificate
-	if last == nil || index >= last.Size || last.Epoch != latest.Epoch {
-		q.proofCertificate = latest
-	}
-	return *q.proofCertificate
-}
 
 // waitForExecution waits until the shared lane has executed every woven block.
 func (q *Query) waitForExecution() {

@@ -32,8 +32,8 @@ func getKeyScope(key []byte) contract.Scope {
 	return contract.Shared
 }
 
-// getLocalRow reads the disk without a lock, so a lane never waits for it.
-func (q *Query) getLocalRow(scope contract.Scope, key []byte) (value []byte, found bool) {
+// getRow reads the disk without a lock, so a lane never waits for it.
+func (q *Query) getRow(scope contract.Scope, key []byte) (value []byte, found bool) {
 	if q.view != nil {
 		return q.view.getRow(q, scope, key)
 	}
@@ -129,6 +129,7 @@ func (q *Query) scanRows(start, end []byte, visit func(key, value []byte) bool) 
 		return q.err
 	}
 	iterator := rows.NewIterator(start, end)
-	err := q.visitTieredRows(view, iterator, start, end, visit)
-	return cmp.Or(iterator.Close(), err)
+	for iterator.Next() && q.ctx.Err() == nil && visit(iterator.Key(), iterator.Value()) {
+	}
+	return cmp.Or(iterator.Close(), q.ctx.Err())
 }

@@ -14,17 +14,13 @@ import (
 
 // A record is a kind byte and:
 //
-//	recordPrivate, recordShared: key, digest, expiry bucket, transaction count, ColdRows, credential, transaction list
+//	recordPrivate, recordShared: key, digest, expiry bucket, transaction count, credential, transaction list
 //	recordAgent:                 the length and the encoding of an agentlog.Record
 //	recordMarker:                the length and the encoding of a list of sharedlane.Summary
 //	recordResolved:              a slot, the execution.SharedReads at its end, and the fields of a recordPrivate
 //	recordActivation:            the length and the encoding of Rules
 //	recordUnresolved:            the fields of a recordPrivate; it goes to the leader, but never into the log
 //	recordLinked:                the fields of a recordShared, and linkedWrites
-//	recordColdEdit:              the length and the encoding of a cold.Edit
-//	recordGeneration:            the length of a generation, a list of public keys and an optional index, and those
-//	recordSkip:                  the length and the fields of a SkipRecord
-//	recordSettlement:            the length of a sharedlane.OwnBatch and a public key, and those
 //
 // The shared requests of one log entry form one batch, or several if they
 // exceed the batch limits. One with no transactions still causes a batch.
@@ -37,17 +33,10 @@ const (
 	recordActivation
 	recordUnresolved
 	recordLinked
-	recordColdEdit
-	recordGeneration
-	recordSkip
-	recordSettlement
 )
 
-// These are added to the transaction count of a request that has the optional field.
-const (
-	credentialFlag = 2 * ledger.MaxBatchTransactionCount
-	coldRowsFlag   = 2 * credentialFlag
-)
+// credentialFlag is added to the transaction count of a request that has a credential.
+const credentialFlag = 2 * ledger.MaxBatchTransactionCount
 
 // noSharedReads is never modified.
 var noSharedReads = execution.SharedReads{}
@@ -77,7 +66,7 @@ func readRecord(reader, privateBodies *codec.Reader) record {
 		parsed.request = readRequest(reader, reader, contract.Shared)
 	case recordLinked:
 		parsed.request, parsed.linked = readRequest(reader, reader, contract.Shared), readLinkedWrites(reader)
-	case recordAgent, recordMarker, recordActivation, recordColdEdit, recordGeneration, recordSkip, recordSettlement:
+	case recordAgent, recordMarker, recordActivation:
 		parsed.data = reader.ReadBytes()
 	default:
 		reader.Fail("record has unknown kind %d", parsed.kind)
@@ -129,8 +118,7 @@ type Request struct {
 	// Credential is the name of the client's credential, or empty.
 	Credential string
 	// Body is a transaction list.
-	Body     []byte
-	coldRows ColdRows
+	Body []byte
 }
 
 // EncodeRequest is Request.Encode for a request without a credential.
@@ -186,11 +174,7 @@ func IsSharedRecord(record []byte) bool {
 func readRequest(reader, bodies *codec.Reader, scope contract.Scope) Request {
 	request := Request{Scope: scope, Key: RequestKey(reader.ReadString())}
 	reader.ReadInto(request.Digest[:])
-	request.ExpiryBucket, request.Count = reader.ReadUint(), reader.ReadSize(2*coldRowsFlag)
-	if request.Count >= coldRowsFlag {
-		request.Count -= coldRowsFlag
-		request.coldRows = readColdRows(reader)
-	}
+	request.ExpiryBucket, request.Count = reader.ReadUint(), reader.ReadSize(2*credentialFlag)
 	if request.Count >= credentialFlag {
 		request.Count -= credentialFlag
 		request.Credential = reader.ReadString()
@@ -202,8 +186,7 @@ func readRequest(reader, bodies *codec.Reader, scope contract.Scope) Request {
 	for count := request.Count; count > 0 && bodies.Err() == nil; count-- {
 		ledger.ReadTransaction(bodies)
 	}
-	request.Body = body[:len(body)-bodies.Len()]
-	if bodies.Err() != nil {
+	if request.Body = body[:len(body)-bodies.Len()]; bodies.Err() != nil {
 		reader.Fail("request has a malformed transaction list: %v", bodies.Err())
 	}
 	if request.Key == "" || (request.Key[0] == tableUUIDRequests && len(request.Key) != 1+len(uuid.Nil)) {

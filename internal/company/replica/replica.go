@@ -28,7 +28,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage"
-	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -80,7 +79,6 @@ type Replica struct {
 	stateMutex sync.RWMutex
 	metadata
 	writer *lane.Writer
-	rows   *tieredStore
 	shared sharedState
 	// unresolved holds the private requests that wait for their shared rows.
 	unresolved unresolvedQueue
@@ -92,7 +90,6 @@ type Replica struct {
 	logEntry  logEntry
 	unflushed unflushedLog
 
-	catalogs     coldCatalogs
 	published    atomic.Pointer[publication]
 	durableIndex atomic.Uint64
 }
@@ -114,8 +111,7 @@ func Open(options Options) (*Replica, error) {
 
 // load runs while no query does.
 func (r *Replica) load() (err error) {
-	r.storage, err = r.options.OpenStorage()
-	if err != nil {
+	if r.storage, err = r.options.OpenStorage(); err != nil {
 		return err
 	}
 	r.err = nil
@@ -130,9 +126,7 @@ func (r *Replica) load() (err error) {
 
 func (r *Replica) openLanes() error {
 	private := r.storage.GetLane(storage.PrivateChain)
-	r.catalogs.resetCatalogs(&cold.Catalog{}, r.storage)
-	r.rows = newTieredStore(private, &r.catalogs)
-	executor := execution.NewExecutor(r.options.Contracts, r.rows, r.options.CheckEngine)
+	executor := execution.NewExecutor(r.options.Contracts, private.State, r.options.CheckEngine)
 	executor.SetObserver(r.options.PrivateObserver)
 	executor.SetPrivateEntries(func(index uint64) ([]byte, error) {
 		return private.Chain.Get(context.Background(), index)
@@ -145,10 +139,8 @@ func (r *Replica) openLanes() error {
 	if err != nil {
 		return err
 	}
-	stored.startRequestCounts(private.Chain.GetSize())
 	r.metadata = stored.metadata
-	r.catalogs.resetCatalogs(stored.catalog, r.storage)
-	r.requests.attachStore(r.rows)
+	r.requests.attachStore(private.State)
 	if err := r.openSharedLane(stored.unmarked); err != nil {
 		return err
 	}
@@ -157,7 +149,7 @@ func (r *Replica) openLanes() error {
 
 func (r *Replica) startChains() error {
 	r.metadata = metadata{agent: agentlog.NewState(), rules: Rules{Version: ruleVersion1}}
-	r.requests.attachStore(r.rows)
+	r.requests.attachStore(r.writer.State)
 	if err := r.openSharedLane(nil); err != nil {
 		return err
 	}

@@ -31,16 +31,14 @@ func TestFenceDropsRecordsOfAnOldBarrierOrAfterAGap(t *testing.T) {
 func TestApplyTakesOnlyAnOriginsNextBatch(t *testing.T) {
 	h := newHarness(t)
 	h.applyBarrier()
-	first := makeBatch(
+	first, conflicting, second := makeBatch(
 		"company1",
 		1,
 		h.makeRegistration(),
-	)
-	conflicting := makeBatch(
+	), makeBatch(
 		"company1",
 		1,
-	)
-	second := makeBatch("company1", 2)
+	), makeBatch("company1", 2)
 	output := h.weave(1, second, first, conflicting, makeBatch("stranger", 1), second, first)
 	require.Equal(t, []ledger.BatchHeader{first.BatchHeader, second.BatchHeader},
 		findEvent[agentlog.SlotApplied](t, output).Batches)
@@ -129,8 +127,7 @@ func TestCrashAtAnyFlushRebuildsTheSameLedger(t *testing.T) {
 			func() { h.apply(encodeRequest(contract.Shared, "c", h.makeRegistration())) },
 			func() { h.apply(h.makePut("a", "1"), h.makePut("d", "2")) },
 		} {
-			step()
-			if index == flushStep {
+			if step(); index == flushStep {
 				require.NoError(t, h.replica.BeginFlush()())
 			}
 		}

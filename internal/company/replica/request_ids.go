@@ -66,18 +66,17 @@ func readRequestState(reader *codec.Reader) RequestState {
 // requestTable remembers request ids. A row is its expiry bucket followed by its RequestState, and the
 // store drops whole buckets. The rows of rule version 1 stay in their own tables until they have expired.
 type requestTable struct {
-	rows *tieredStore
+	rows *state.Store
 	// usesBuckets is false under rule version 1.
 	usesBuckets bool
 	clock       expiryClock
-	counts      requestCounts
 	version1    expiryQueue
 	// stamp is that of the log entry that is being applied.
 	stamp    stampMilliseconds
 	key, row []byte
 }
 
-func (t *requestTable) attachStore(rows *tieredStore) {
+func (t *requestTable) attachStore(rows *state.Store) {
 	t.rows = rows
 	t.dropExpiredBuckets()
 }
@@ -85,8 +84,6 @@ func (t *requestTable) attachStore(rows *tieredStore) {
 func (t *requestTable) dropExpiredBuckets() {
 	t.rows.ExpireRows(tableDatedRequests, t.clock.firstDatedBucket)
 	t.rows.ExpireRows(tableUndatedRequests, t.clock.firstUndatedBucket)
-	t.counts.dated.dropBucketsBefore(t.clock.firstDatedBucket)
-	t.counts.undated.dropBucketsBefore(t.clock.firstUndatedBucket)
 }
 
 // startBuckets activates rule version 2. The requests in the outbox, queuedKeys, move to its tables.
@@ -194,13 +191,8 @@ func (t *requestTable) store(key RequestKey, request RequestState) {
 	case request.Phase == PhaseQueued:
 	case idTime != 0:
 		bucket = t.clock.assignDatedBucket(idTime, t.stamp.window)
-		t.counts.dated.addID(bucket, maxDatedCountBuckets)
 	case request.Scope == contract.Private:
 		bucket = t.clock.assignUndatedBucket()
-		t.counts.undated.addID(bucket, maxUndatedCountBuckets)
-	default:
-		bucket = t.rows.getPermanentBucket()
-		t.counts.permanentCount++
 	}
 	t.key = appendRowKey(t.key[:0], key)
 	t.row = appendRequestState(codec.AppendUint(t.row[:0], bucket), request)

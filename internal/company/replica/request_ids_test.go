@@ -88,9 +88,7 @@ func TestRequestIDsExpireByWholeBuckets(t *testing.T) {
 	h := newHarness(t)
 	h.applyBarrier()
 	dated, shared := makeUUIDv7(h.stamp.Time), encodeRequest(contract.Shared, "gate-4711", h.makeRegistration())
-	firstNamed := h.applyPut("named")
-	firstDated := h.applyPut(dated)
-	lateCopy := h.makePut("named", "1")
+	firstNamed, firstDated, lateCopy := h.applyPut("named"), h.applyPut(dated), h.makePut("named", "1")
 	firstShared := h.weave(1, findEvent[agentlog.BatchCreated](t, h.apply(shared)).Batch).Requests[0]
 	h.advanceTime(requestWindow)
 	require.Equal(t, firstNamed.RequestState, h.applyPut("named").RequestState)

@@ -17,14 +17,8 @@ const (
 	// ruleVersion2 has two lanes. Nodes that lack it cannot connect to those that have it, so the first log
 	// entry of format 2 activates it. An activation record activates each later version.
 	ruleVersion2 = 2
-	// ruleVersion3 lets an agent record enter the log in fragments.
-	ruleVersion3 = 3
-	// ruleVersion4 lets the company skip to a certified snapshot.
-	ruleVersion4 = 4
-	// ruleVersion5 applies entries as version 4 does. It shows that every node can open a copy with metadataVersion5.
-	ruleVersion5 = 5
 	// LatestRuleVersion is the newest version that this executable supports.
-	LatestRuleVersion = ruleVersion5
+	LatestRuleVersion = ruleVersion2
 )
 
 // Rules are the versions that all nodes of a company run. They are immutable.
@@ -33,12 +27,6 @@ type Rules struct {
 	// Contracts holds the version of each active custom private contract.
 	Contracts map[string]int
 }
-
-// AllowsFragments reports whether every node assembles the fragments of agent records.
-func (r Rules) AllowsFragments() bool { return r.Version >= ruleVersion3 }
-
-// AllowsSkips reports whether every node applies a SkipRecord.
-func (r Rules) AllowsSkips() bool { return r.Version >= ruleVersion4 }
 
 // Raise returns the rules with the higher of each version in r and other, and whether they differ from r.
 func (r Rules) Raise(other Rules) (raised Rules, isChanged bool) {

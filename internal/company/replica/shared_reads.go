@@ -80,13 +80,13 @@ func appendResolvedRecords(resolved [][]byte, records []byte, lane *sharedlane.L
 }
 
 // acceptResolvedRecords makes records follow the marker of the last executed slot.
-func (s *sharedState) acceptResolvedRecords(records [][]byte) {
-	switch {
+func (r *Replica) acceptResolvedRecords(records [][]byte) {
+	switch s := &r.shared; {
 	case s.pause != nil:
 	case len(s.unmarked) > 0 && s.proposedSlot < s.position.Checkpoint.Slot:
 		last := &s.unmarked[len(s.unmarked)-1]
 		last.followingRecords = append(last.followingRecords, records...)
 	default:
-		s.output.LaneRecords = append(s.output.LaneRecords, records...)
+		r.output.LaneRecords = append(r.output.LaneRecords, records...)
 	}
 }

@@ -7,19 +7,11 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage"
-	"github.com/nerova-freight/ledger/internal/storage/state"
 )
 
 // sharedState is what the driver knows of this node's shared lane. It depends on timing, so nothing that
 // the log lane writes to its chain or to a contract's state may depend on it.
 type sharedState struct {
-	// log and spool are the log lane's metadata and store.
-	log       *metadata
-	spool     *state.Store
-	beginSlot func(slot uint64) error
-	// output is that of the replica's current step.
-	output *Output
-
 	lane *sharedlane.Lane
 	// task is the outstanding task, or nil. The other fields describe the lane before it.
 	task        *SharedTask
@@ -59,7 +51,6 @@ func (r *Replica) openSharedLane(unmarked []*sharedlane.Summary) error {
 		return err
 	}
 	r.shared = sharedState{
-		log: &r.metadata, spool: r.writer.State, beginSlot: r.options.BeginSlot, output: &r.output,
 		lane: opened, position: opened.GetPosition(), retainsBlocks: runsCustomCodeInSharedLane(r.options.Contracts),
 		verifier: verifier{customContracts: map[string]uint64{}}, delayedEvents: map[uint64][]RequestEvent{},
 	}
@@ -75,9 +66,9 @@ func (r *Replica) openSharedLane(unmarked []*sharedlane.Summary) error {
 	if len(unmarked) == 0 {
 		s.verifier.executed = append(s.verifier.executed, position.Checkpoint)
 	}
-	r.shared.pauseLane(s.verifier.addCertified(r.certificate.Checkpoint))
+	r.pauseSharedLane(s.verifier.addCertified(r.certificate.Checkpoint))
 	for _, certificate := range r.unmarkedCertificates {
-		r.shared.pauseLane(s.verifier.addCertified(certificate.Checkpoint))
+		r.pauseSharedLane(s.verifier.addCertified(certificate.Checkpoint))
 	}
 	return nil
 }
@@ -92,17 +83,17 @@ func runsCustomCodeInSharedLane(contracts execution.Registry) bool {
 	return false
 }
 
-// pauseLane stops the execution of blocks until Reload, unless cause is nil.
-func (s *sharedState) pauseLane(cause error) {
-	if cause != nil && s.pause == nil {
-		s.pause = fmt.Errorf("%w: %w", ErrSharedLanePaused, cause)
+// pauseSharedLane stops the execution of blocks until Reload, unless cause is nil.
+func (r *Replica) pauseSharedLane(cause error) {
+	if cause != nil && r.shared.pause == nil {
+		r.shared.pause = fmt.Errorf("%w: %w", ErrSharedLanePaused, cause)
 	}
 }
 
 // ReportDivergence pauses the shared lane until Reload, because its state differs from the certified one.
 func (r *Replica) ReportDivergence(cause error) (Output, error) {
 	return r.runStep(func() error {
-		r.shared.pauseLane(cause)
+		r.pauseSharedLane(cause)
 		return nil
 	})
 }
@@ -119,17 +110,17 @@ func (r *Replica) ReportHang(cause error) (Output, error) {
 
 // getWovenSlot returns the slot that the shared lane reaches by executing the queued blocks. The log lane
 // queues blocks beyond the end of an epoch until the marker shows it that end.
-func (s *sharedState) getWovenSlot() uint64 {
-	if executed := &s.position; s.log.endsEpoch(executed) {
+func (r *Replica) getWovenSlot() uint64 {
+	if executed := &r.shared.position; r.endsEpoch(executed) {
 		return executed.Checkpoint.Slot
 	}
-	return s.log.blocks.lastSlot
+	return r.blocks.lastSlot
 }
 
 // getAppliedPosition returns the last position that is marked or executed.
-func (s *sharedState) getAppliedPosition() *sharedlane.Position {
-	if len(s.unmarked) > 0 && !s.verifier.hasDiverged {
-		return &s.position
+func (r *Replica) getAppliedPosition() *sharedlane.Position {
+	if len(r.shared.unmarked) > 0 && !r.shared.verifier.hasDiverged {
+		return &r.shared.position
 	}
-	return &s.log.marked
+	return &r.marked
 }

@@ -26,8 +26,6 @@ type SharedTask struct {
 	blocks           []taskBlock
 	lastAwaitedBatch uint64
 	unresolved       [][]byte
-	// loadStep is set by TakeLoadTask, instead of blocks and unresolved.
-	loadStep func()
 
 	// slot is the last executed slot.
 	slot        uint64
@@ -50,10 +48,10 @@ func (r *Replica) TakeSharedTask() *SharedTask {
 	if !r.HasSharedWork() {
 		return nil
 	}
-	task := r.shared.takeBlockTask()
+	task := r.takeBlockTask()
 	// Rows may be read only where a marker can be proposed at once, or the records would pile up.
 	if last := len(r.shared.unmarked) - 1; last < 0 || len(r.shared.unmarked[last].followingRecords) == 0 {
-		task.unresolved = r.unresolved.takeRecords(r.shared.getWovenSlot(), task.slot+uint64(len(task.blocks)))
+		task.unresolved = r.unresolved.takeRecords(r.getWovenSlot(), task.slot+uint64(len(task.blocks)))
 	}
 	if len(task.blocks)+len(task.unresolved) == 0 {
 		r.shared.task = nil
@@ -64,29 +62,30 @@ func (r *Replica) TakeSharedTask() *SharedTask {
 // HasSharedWork reports whether the shared lane is idle, and blocks or requests wait for it.
 func (r *Replica) HasSharedWork() bool {
 	s := &r.shared
-	return r.err == nil && r.rules.Version >= ruleVersion2 && s.task == nil && s.pause == nil && !s.isAwaitingSnapshot() &&
-		(s.position.Checkpoint.Slot < r.shared.getWovenSlot() || !r.unresolved.isEmpty())
+	return r.err == nil && r.rules.Version >= ruleVersion2 && s.task == nil && s.pause == nil &&
+		(s.position.Checkpoint.Slot < r.getWovenSlot() || !r.unresolved.isEmpty())
 }
 
-func (s *sharedState) takeBlockTask() *SharedTask {
+func (r *Replica) takeBlockTask() *SharedTask {
+	s := &r.shared
 	s.task = &SharedTask{
-		lane: s.lane, beginSlot: s.beginSlot, spool: s.spool,
+		lane: s.lane, beginSlot: r.options.BeginSlot, spool: r.writer.State,
 		lastAwaitedBatch: s.lastAwaitedBatch, slot: s.position.Checkpoint.Slot,
 	}
-	lastSlot := min(s.getWovenSlot(), s.task.slot+maxTaskBlockCount)
+	lastSlot := min(r.getWovenSlot(), s.task.slot+maxTaskBlockCount)
 	for slot, byteCount := s.task.slot+1, 0; slot <= lastSlot && byteCount < maxTaskBytes; slot++ {
-		block := s.getTaskBlock(slot)
+		block := r.getTaskBlock(slot)
 		s.task.blocks = append(s.task.blocks, block)
 		byteCount += len(block.data)
 	}
 	return s.task
 }
 
-func (s *sharedState) getTaskBlock(slot uint64) taskBlock {
-	if data, isRecent := s.log.blocks.getRecentBlock(slot); isRecent {
+func (r *Replica) getTaskBlock(slot uint64) taskBlock {
+	if data, isRecent := r.blocks.getRecentBlock(slot); isRecent {
 		return taskBlock{data: data}
 	}
-	data, found, _ := s.spool.GetCached(makeSpoolKey(slot))
+	data, found, _ := r.writer.State.GetCached(makeSpoolKey(slot))
 	return taskBlock{data: bytes.Clone(data), isOnDisk: !found}
 }
 
@@ -94,9 +93,6 @@ func (s *sharedState) getTaskBlock(slot uint64) taskBlock {
 // Queries of shared state wait from its start until FinishSharedTask.
 func (t *SharedTask) Execute() {
 	t.lane.Lock()
-	if t.loadStep != nil {
-		t.loadStep()
-	}
 	for _, block := range t.blocks {
 		if !t.executeBlock(block) {
 			break
@@ -141,12 +137,7 @@ func readSpooledBlock(spool *state.Store, slot uint64) ([]byte, error) {
 func (r *Replica) FinishSharedTask(task *SharedTask) (Output, error) {
 	// The published progress must cover what a query can read.
 	defer task.lane.Unlock()
-	return r.runStep(func() error {
-		if task.loadStep != nil {
-			r.shared.acceptLoadStep(r.options.Company)
-		}
-		return r.shared.acceptTask(task)
-	})
+	return r.runStep(func() error { return r.acceptTask(task) })
 }
 
 // DrainSharedLane executes all queued blocks on the caller's goroutine, for a replica that has no driver.
@@ -160,36 +151,35 @@ func (r *Replica) DrainSharedLane() error {
 	return r.shared.pause
 }
 
-func (s *sharedState) acceptTask(task *SharedTask) error {
+func (r *Replica) acceptTask(task *SharedTask) error {
+	s := &r.shared
 	s.task, s.hang = nil, nil
 	s.flushDemand = task.flushDemand
 	for _, result := range task.results {
-		s.acceptResult(result)
+		r.acceptResult(result)
 	}
 	if !s.retainsBlocks {
-		s.log.blocks.releaseBlocks(s.position.Checkpoint.Slot)
+		r.blocks.releaseBlocks(s.position.Checkpoint.Slot)
 	}
-	s.pauseLane(task.pause)
-	s.acceptResolvedRecords(task.resolved)
-	if s.isAwaitingSnapshot() {
-		return nil // The skip may have deleted a spooled block of the task.
-	}
+	r.pauseSharedLane(task.pause)
+	r.acceptResolvedRecords(task.resolved)
 	return task.err
 }
 
-func (s *sharedState) acceptResult(result *sharedlane.Result) {
+func (r *Replica) acceptResult(result *sharedlane.Result) {
+	s := &r.shared
 	s.position.Advance(&result.Summary)
-	if result.Checkpoint.Slot > s.log.marked.Checkpoint.Slot {
+	if result.Checkpoint.Slot > r.marked.Checkpoint.Slot {
 		added := unmarkedSlot{Summary: &result.Summary, needsCertificate: len(result.CustomContracts) > 0}
 		s.unmarked = append(s.unmarked, added)
 	}
 	for _, batch := range result.OwnBatches {
-		s.output.reportRequests(s.delayedEvents[batch.Number], batch)
+		r.reportRequests(s.delayedEvents[batch.Number], batch)
 		delete(s.delayedEvents, batch.Number)
 	}
-	s.pauseLane(s.verifier.addExecuted(result.Checkpoint, result.CustomContracts))
+	r.pauseSharedLane(s.verifier.addExecuted(result.Checkpoint, result.CustomContracts))
 	if s.pause == nil {
-		s.output.Agent = append(s.output.Agent, agentlog.SlotApplied{
+		r.emit(agentlog.SlotApplied{
 			Checkpoint: result.Checkpoint, Batches: result.Batches, NextConfig: result.NextConfig,
 		})
 	}

@@ -18,11 +18,7 @@ func makeRetiredKey(key ed25519.PublicKey) []byte { return append([]byte{tableRe
 func (r *Replica) RetireKeys(keys []ed25519.PublicKey) {
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
-	r.retireKeysLocked(keys)
-}
-
-func (r *Replica) retireKeysLocked(keys []ed25519.PublicKey) {
-	for _, config := range []*consortium.Config{r.keyring.Config, r.shared.getAppliedPosition().Config} {
+	for _, config := range []*consortium.Config{r.keyring.Config, r.getAppliedPosition().Config} {
 		if member := config.GetMember(r.options.Company); member != nil {
 			keys = append(keys, member.SigningKey)
 		}
@@ -46,19 +42,12 @@ type UnknownBatch struct {
 }
 
 // recordUnknownBatch remembers the first unknown batch of each signing key.
-func (r *Replica) recordUnknownBatch(batch UnknownBatch) {
-	hasKey := func(known UnknownBatch) bool { return known.SigningKey.Equal(batch.SigningKey) }
-	if len(batch.SigningKey) > 0 && !slices.ContainsFunc(r.unknownBatches, hasKey) {
-		r.unknownBatches = append(r.unknownBatches, batch)
+func (r *Replica) recordUnknownBatch(number uint64) {
+	member := r.marked.Config.GetMember(r.options.Company)
+	hasKey := func(known UnknownBatch) bool { return known.SigningKey.Equal(member.SigningKey) }
+	if member != nil && !slices.ContainsFunc(r.unknownBatches, hasKey) {
+		r.unknownBatches = append(r.unknownBatches, UnknownBatch{number, member.SigningKey})
 	}
-}
-
-// getMarkedSigningKey returns nil if the company does not vote in the slot after the last marker.
-func (r *Replica) getMarkedSigningKey() ed25519.PublicKey {
-	if member := r.marked.Config.GetMember(r.options.Company); member != nil {
-		return member.SigningKey
-	}
-	return nil
 }
 
 func appendUnknownBatch(buffer []byte, batch UnknownBatch) []byte {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/storage"
-	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 )
 
@@ -20,8 +19,6 @@ var errScopeNotInView = errors.New("the view does not hold the state of that sco
 type View struct {
 	storage   *storage.Storage
 	published *publication
-	// catalog belongs to the private state.
-	catalog *cold.Catalog
 	// lanes holds the state of each scope, or nil.
 	lanes [contract.Shared + 1]*state.View
 }
@@ -65,9 +62,6 @@ func (q *Query) addLaneToView(view *View, scope contract.Scope) *publication {
 	defer q.finishRead()
 	if q.lockLane(scope) {
 		view.lanes[scope] = q.replica.getLaneState(scope).NewView()
-	}
-	if scope == contract.Private {
-		view.catalog = q.replica.GetColdCatalog()
 	}
 	return q.getPublication()
 }

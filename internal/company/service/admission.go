@@ -19,8 +19,6 @@ const (
 	// for the other companies.
 	maxOutboxBytes      = 32 << 20
 	maxOutboxBatchCount = 20_000
-	// maxControlRequestCount bounds the control batches in the outbox and the control calls of one node together.
-	maxControlRequestCount = 512
 )
 
 // A scope is overloaded while it makes progress, but has calls older than its maxBacklogDelays. Refusing new
@@ -62,9 +60,6 @@ func (c *Core) checkCapacity(call *Call) error {
 			return fmt.Errorf("%w for shared writes: %s is not a member in epoch %d",
 				ErrUnavailable, progress.Company, config.Epoch)
 		}
-		if call.isControl && ledger.GetLastSequence(progress.Keyring.Config) == ledger.ControlSequence {
-			return c.checkControlCapacity()
-		}
 		if progress.OutboxBytes >= limitFactor*maxOutboxBytes ||
 			progress.OutboxBatchCount >= limitFactor*maxOutboxBatchCount {
 			return fmt.Errorf("%w: %d batches of %d bytes already wait for the other companies",
@@ -80,20 +75,6 @@ func (c *Core) checkCapacity(call *Call) error {
 	if isBehind && backlogBytes > minBacklogBytes[call.scope] && !call.isUrgent {
 		return fmt.Errorf("%w: %d bytes of requests have waited up to %s",
 			ErrOverloaded, backlogBytes, state.backlogDelay.Round(time.Millisecond))
-	}
-	return nil
-}
-
-// checkControlCapacity applies the limits of the control sequence, which no ordinary write uses up.
-func (c *Core) checkControlCapacity() error {
-	waitingCount := c.progress.ControlBatchCount
-	for _, call := range c.calls {
-		if call.isControl {
-			waitingCount++
-		}
-	}
-	if waitingCount >= maxControlRequestCount {
-		return fmt.Errorf("%w: %d governance, evidence or commitment requests already wait", ErrOverloaded, waitingCount)
 	}
 	return nil
 }

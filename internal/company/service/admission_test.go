@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/company/service"
@@ -52,20 +50,6 @@ func TestFullOutboxStillTakesGovernance(t *testing.T) {
 	}
 	require.ErrorIs(t, err, service.ErrOverloaded)
 	h.submit("approval", ledger.Transaction{Contract: governance.Name}, time.Hour)
-}
-
-func TestControlSequenceHasALimitOfItsOwn(t *testing.T) {
-	genesis := consortiumtest.New("pbft", 4, 1).Config
-	genesis.SetRuleVersion(consortium.RuleVersion3)
-	h := newHarnessWithGenesis(t, "company0", genesis)
-	defer h.service.AbandonRequests()
-	approval := ledger.Transaction{Contract: governance.Name}
-	for index := range 512 {
-		h.submit(fmt.Sprint(index), approval, time.Hour)
-	}
-	request := service.Request{ID: "excess", Transactions: []ledger.Transaction{approval}}
-	require.ErrorIs(t, h.service.Submit(request, time.Hour, func(service.Response, error) {}), service.ErrOverloaded)
-	h.submit("handoff", ledger.Transaction{Contract: custody.Name}, time.Hour)
 }
 
 func TestBacklogOfALeaderChangeIsNoOverload(t *testing.T) {

@@ -14,12 +14,8 @@ const (
 	// has few calls in flight, and hardly waits.
 	intervalPerCall     = 50 * time.Microsecond
 	maxDispatchInterval = time.Millisecond
-	// A follower with fullDispatchBytes of private requests unanswered waits up to fillInterval for as many new ones.
-	// It can then compress them itself, into a frame of full size.
-	fullDispatchBytes = 32 << 10
-	fillInterval      = 4 * time.Millisecond
 	// maxMessageBytes ends a message. A single record may be larger.
-	maxMessageBytes = 256 << 10
+	maxMessageBytes = 1 << 20
 	// A request that seems lost is sent again after resendInterval.
 	resendInterval = 2 * time.Second
 )
@@ -68,34 +64,11 @@ type dispatcher struct {
 	// inFlightCount is the number of calls with isInFlight.
 	inFlightCount int
 	lastSendTime  time.Time
-	// queuedBytes and inFlightBytes count the records of private calls.
-	queuedBytes, inFlightBytes int
 }
 
 func (d *dispatcher) queueCall(call *Call) {
 	call.isQueued = true
 	d.queue = append(d.queue, call)
-	d.queuedBytes += call.getPrivateBytes()
-}
-
-func (d *dispatcher) clearQueue() {
-	clear(d.queue)
-	d.queue, d.queuedBytes = d.queue[:0], 0
-}
-
-// getInterval returns the least time between a follower's dispatches.
-func (d *dispatcher) getInterval() time.Duration {
-	if d.inFlightBytes >= fullDispatchBytes && d.queuedBytes < fullDispatchBytes {
-		return fillInterval
-	}
-	return min(time.Duration(d.inFlightCount)*intervalPerCall, maxDispatchInterval)
-}
-
-func (c *Call) getPrivateBytes() int {
-	if c.scope == contract.Private {
-		return len(c.record)
-	}
-	return 0
 }
 
 // finishCall reports that call is logged or answered.
@@ -103,14 +76,13 @@ func (d *dispatcher) finishCall(call *Call) {
 	if call.isInFlight {
 		call.isInFlight = false
 		d.inFlightCount--
-		d.inFlightBytes -= call.getPrivateBytes()
 	}
 }
 
 func (c *Core) getDispatchTime() (dueTime time.Time, hasDispatch bool) {
 	dueTime = c.dispatcher.lastSendTime
 	if c.Leader != c.nodeName {
-		dueTime = dueTime.Add(c.dispatcher.getInterval())
+		dueTime = dueTime.Add(min(time.Duration(c.dispatcher.inFlightCount)*intervalPerCall, maxDispatchInterval))
 	}
 	return dueTime, c.Leader != "" && len(c.dispatcher.queue) > 0
 }
@@ -132,7 +104,6 @@ func (c *Core) TakeDispatch(now time.Time) (dispatch Dispatch, isDue bool) {
 		if !call.isInFlight {
 			call.isInFlight = true
 			c.dispatcher.inFlightCount++
-			c.dispatcher.inFlightBytes += call.getPrivateBytes()
 		}
 		call.isQueued, call.sendTime = false, now
 		if replica.IsUnresolvedRecord(call.record) {
@@ -141,8 +112,8 @@ func (c *Core) TakeDispatch(now time.Time) (dispatch Dispatch, isDue bool) {
 			dispatch.recordsByScope[call.scope] = append(dispatch.recordsByScope[call.scope], call.record)
 		}
 	}
-	c.dispatcher.clearQueue()
-	c.dispatcher.lastSendTime = now
+	clear(c.dispatcher.queue)
+	c.dispatcher.queue, c.dispatcher.lastSendTime = c.dispatcher.queue[:0], now
 	return dispatch, true
 }
 
@@ -160,7 +131,8 @@ func (c *Core) resendUnloggedCalls() { c.resendCalls(func(call *Call) bool { ret
 
 // resendCalls adds the selected calls to the queue, which keeps the order of submission.
 func (c *Core) resendCalls(isSelected func(*Call) bool) {
-	c.dispatcher.clearQueue()
+	clear(c.dispatcher.queue)
+	c.dispatcher.queue = c.dispatcher.queue[:0]
 	for _, call := range c.calls {
 		if !call.isAnswered && (call.isQueued || isSelected(call)) {
 			c.dispatcher.queueCall(call)

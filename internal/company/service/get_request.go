@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/api/requestid"
 	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -110,5 +110,5 @@ func (s *Service) describeUnknownID(isDated bool, progress *replica.Progress) er
 // NewRequestID returns the id for a request that has none. It has not expired, even if the node's clock is behind.
 func (s *Service) NewRequestID() string {
 	earliest := s.GetProgress().ForgottenIDTime + s.options.RequestWindow.Milliseconds()/2
-	return timing.NewDatedID(time.UnixMilli(max(time.Now().UnixMilli(), earliest)))
+	return requestid.New(time.UnixMilli(max(time.Now().UnixMilli(), earliest)))
 }

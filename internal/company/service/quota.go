@@ -13,12 +13,11 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
-	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
-	// maxQuotaDebt is the debt from which ordinary shared writes are refused. Under rule version 2, a write
-	// that waited for a longer debt would also hold up the governance transactions behind it.
+	// maxQuotaDebt is the debt from which ordinary shared writes are refused. A company's batches are ordered in
+	// sequence, so a write that waited for a longer debt would hold up the governance transactions behind it.
 	maxQuotaDebt = 3 * time.Second
 	// admissionWindow is how long an admitted call counts as debt that the log has not reported yet.
 	admissionWindow = 250 * time.Millisecond
@@ -31,17 +30,17 @@ type quotaDebt struct {
 	model contract.CostModel
 
 	mutex sync.Mutex
-	// refillTime is when the quota has covered the batches in the company log.
-	refillTime time.Time
+	// paidTime is when the quota has covered the batches in the company log.
+	paidTime time.Time
 	// unordered holds the batches in the outbox, and unorderedDebt the sum of their debts.
 	unordered     []batchDebt
 	unorderedDebt time.Duration
 	// admittedDebt is that of this node's calls since windowStart.
 	admittedDebt time.Duration
 	windowStart  time.Time
-	// restoredRefillTime is the refillTime from before a restart. It holds in restoredEpoch only.
-	restoredRefillTime time.Time
-	restoredEpoch      uint64
+	// restoredPaidTime is the paidTime from before a restart. It holds in restoredEpoch only.
+	restoredPaidTime time.Time
+	restoredEpoch    uint64
 }
 
 type batchDebt struct {
@@ -67,24 +66,21 @@ func (q *quotaDebt) handleApplied(now time.Time, output *replica.Output) {
 	for _, event := range output.Agent {
 		switch event := event.(type) {
 		case agentlog.BatchCreated:
-			if ledger.GetSequence(event.Batch.Number) == ledger.ControlSequence {
-				continue
-			}
 			debt := getAccrualTime(&output.Progress, q.model.ComputeCost(event.Batch.Body))
 			q.mutex.Lock()
-			q.refillTime = now.Add(max(q.refillTime.Sub(now), 0) + debt)
+			q.paidTime = now.Add(max(q.paidTime.Sub(now), 0) + debt)
 			q.unordered = append(q.unordered, batchDebt{event.Batch.Number, debt})
 			q.unorderedDebt += debt
 			q.mutex.Unlock()
 		case agentlog.SlotApplied:
 			for _, header := range event.Batches {
-				if header.Origin == output.Progress.Company && ledger.GetSequence(header.Number) != ledger.ControlSequence {
+				if header.Origin == output.Progress.Company {
 					q.markOrdered(now, header.Number)
 				}
 			}
 		case agentlog.EpochStarted:
 			q.mutex.Lock()
-			q.refillTime = now
+			q.paidTime = now
 			q.mutex.Unlock()
 		}
 	}
@@ -96,7 +92,7 @@ func (q *quotaDebt) markOrdered(now time.Time, number uint64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for len(q.unordered) > 0 && q.unordered[0].number <= number {
-		q.refillTime = now.Add(min(q.refillTime.Sub(now), maxOrderedDebt+q.unorderedDebt))
+		q.paidTime = now.Add(min(q.paidTime.Sub(now), maxOrderedDebt+q.unorderedDebt))
 		q.unorderedDebt -= q.unordered[0].debt
 		q.unordered = q.unordered[1:]
 	}
@@ -109,7 +105,7 @@ func (q *quotaDebt) addDebt(now time.Time, added time.Duration) time.Duration {
 	if now.Sub(q.windowStart) > admissionWindow {
 		q.admittedDebt, q.windowStart = 0, now
 	}
-	debt := max(q.refillTime.Sub(now), 0) + q.admittedDebt
+	debt := max(q.paidTime.Sub(now), 0) + q.admittedDebt
 	if debt <= maxQuotaDebt {
 		q.admittedDebt += added
 	}
@@ -120,12 +116,12 @@ func (q *quotaDebt) addDebt(now time.Time, added time.Duration) time.Duration {
 func (s *Service) GetOrderedDebt() time.Duration {
 	s.quota.mutex.Lock()
 	defer s.quota.mutex.Unlock()
-	return max(max(time.Until(s.quota.refillTime), 0)-s.quota.unorderedDebt, 0)
+	return max(max(time.Until(s.quota.paidTime), 0)-s.quota.unorderedDebt, 0)
 }
 
 // RestoreQuotaDebt sets the debt that remains in epoch from before a restart. It is called before any request.
 func (s *Service) RestoreQuotaDebt(epoch uint64, debt time.Duration) {
-	s.quota.restoredEpoch, s.quota.restoredRefillTime = epoch, time.Now().Add(debt)
+	s.quota.restoredEpoch, s.quota.restoredPaidTime = epoch, time.Now().Add(debt)
 }
 
 // checkQuota refuses a shared request that would wait for more than maxQuotaDebt, unless it repeats a logged one.
@@ -139,7 +135,7 @@ func (s *Service) checkQuota(call *Call, request *Request) error {
 		return nil
 	}
 	now, progress := time.Now(), s.GetProgress()
-	debt := s.quota.restoredRefillTime.Sub(now)
+	debt := s.quota.restoredPaidTime.Sub(now)
 	if debt <= maxQuotaDebt || s.quota.restoredEpoch != progress.Keyring.Config.Epoch {
 		debt = s.quota.addDebt(now, getAccrualTime(progress, cost))
 	}

@@ -32,8 +32,6 @@ type Request struct {
 	HasLinkedWrites bool
 	// IsAnchorOnly publishes an anchor in a batch; Transactions must be empty.
 	IsAnchorOnly bool
-	// MaySplit asks for a SplitError if only some of Transactions need the archive.
-	MaySplit bool
 }
 
 // Response is the state of a request.
@@ -60,8 +58,6 @@ type Call struct {
 	scope                     contract.Scope
 	record                    []byte
 	isUrgent, needsSharedRows bool
-	// isControl reports that the call takes ledger.ControlSequence if the rules have it.
-	isControl bool
 	// firstSendTime is that of the oldest copy, and sendTime that of the newest.
 	firstSendTime, sendTime time.Time
 	startTime, deadline     time.Time
@@ -83,7 +79,6 @@ func NewCall(contracts execution.Registry, progress *replica.Progress, request R
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	call := &Call{key: replica.NewRequestKey(request.ID), scope: scope, isUrgent: isUrgent(request.Transactions)}
-	call.isControl = call.isUrgent && len(request.Transactions) == 1
 	header := replica.Request{
 		Scope: scope, Key: call.key, ExpiryBucket: progress.OpenExpiryBucket, Credential: request.Credential,
 	}
@@ -150,9 +145,7 @@ func validateRequest(contracts execution.Registry, request Request) (contract.Sc
 		return 0, fmt.Errorf("request has %d transactions, expected 1 to %d", count, MaxTransactionCount)
 	}
 	var scope contract.Scope
-	payloadLimit := ledger.MaxPrivatePayloadBytes
-	requestLimit := MaxPrivateRequestBytes
-	byteCount := 0
+	payloadLimit, requestLimit, byteCount := ledger.MaxPrivatePayloadBytes, MaxPrivateRequestBytes, 0
 	for index, transaction := range request.Transactions {
 		if index == 0 || transaction.Contract != request.Transactions[index-1].Contract {
 			implementation := contracts[transaction.Contract]
@@ -160,8 +153,7 @@ func validateRequest(contracts execution.Registry, request Request) (contract.Sc
 				return 0, fmt.Errorf("transaction %d calls the unknown contract %.40q", index, transaction.Contract)
 			}
 			if index > 0 && implementation.Scope() != scope {
-				return 0, fmt.Errorf("transaction %d mixes private and shared transactions in one request; "+
-					"only one handoff or receive can precede private writes", index)
+				return 0, fmt.Errorf("transaction %d mixes private and shared transactions in one request", index)
 			}
 			if scope = implementation.Scope(); scope == contract.Shared {
 				payloadLimit, requestLimit = ledger.MaxSharedPayloadBytes, MaxSharedRequestBytes

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/internal/api/requestid"
 	"github.com/nerova-freight/ledger/internal/company/service"
-	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 // advanceLeaderTime commits a private write for each hour, which is the request window.
@@ -15,7 +15,7 @@ func (h *harness) advanceLeaderTime(hourCount int) {
 	for range hourCount {
 		h.elapsed = time.Hour
 		h.leaderClockOffset += time.Hour
-		h.requireCommit(timing.NewDatedID(time.Now().Add(h.leaderClockOffset)))
+		h.requireCommit(requestid.New(time.Now().Add(h.leaderClockOffset)))
 	}
 	h.elapsed = 0
 }
@@ -28,7 +28,7 @@ func (h *harness) requireCommit(id string) {
 
 func TestWrongClockOfAClientOrANodeRefusesNoNewRequest(t *testing.T) {
 	h := newHarness(t)
-	h.requireCommit(timing.NewDatedID(time.Now().Add(30 * 24 * time.Hour)))
+	h.requireCommit(requestid.New(time.Now().Add(30 * 24 * time.Hour)))
 	h.advanceLeaderTime(48)
 	// The service's own clock is now two days behind.
 	h.requireCommit(h.service.NewRequestID())

@@ -63,8 +63,6 @@ type Service struct {
 	// certifiedSize is the highest argument of HandleCertified.
 	certifiedSize  atomic.Uint64
 	submittedCount atomic.Uint64
-	// archiveWaitBytes is the size of the requests that wait for the archive.
-	archiveWaitBytes atomic.Int64
 	// view is a copy of the core's, for readers that take no lock.
 	view atomic.Pointer[View]
 
@@ -99,7 +97,7 @@ func (s *Service) HandleStatus(status companylog.Status) {
 	s.updateView(func() { s.core.HandleStatus(time.Now(), status) })
 }
 
-// Stop refuses new calls permanently, with reason. Writes in flight go on.
+// Stop refuses new calls for good, with reason. Writes in flight go on.
 func (s *Service) Stop(reason string) { s.updateView(func() { s.core.Stop(reason) }) }
 
 func (s *Service) updateView(update func()) {

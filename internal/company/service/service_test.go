@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/global"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/governance"
@@ -47,10 +46,6 @@ type answer struct {
 func newHarness(t *testing.T) *harness { return newCompanyHarness(t, "company0") }
 
 func newCompanyHarness(t *testing.T, company string) *harness {
-	return newHarnessWithGenesis(t, company, consortiumtest.New("pbft", 4, 1).Config)
-}
-
-func newHarnessWithGenesis(t *testing.T, company string, genesis *consortium.Config) *harness {
 	h := &harness{T: t}
 	contracts, err := execution.NewRegistry(records.Contract{}, custody.Contract{}, governance.Contract{})
 	require.NoError(t, err)
@@ -68,7 +63,7 @@ func newHarnessWithGenesis(t *testing.T, company string, genesis *consortium.Con
 	)
 	secret := ledger.NewSecret([32]byte{})
 	h.replica, err = replica.Open(replica.Options{
-		Company: company, Genesis: genesis, Secret: secret, Contracts: contracts,
+		Company: company, Genesis: consortiumtest.New("pbft", 4, 1).Config, Secret: secret, Contracts: contracts,
 		IsAwaited: h.service.IsAwaited,
 		OpenStorage: func() (*storage.Storage, error) {
 			return storage.Open(vfs.NewMem(), "ledger", storage.Options{Secret: secret})

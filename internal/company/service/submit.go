@@ -12,10 +12,12 @@ import (
 // one, so that the caller can decode the next meanwhile.
 const maxInlineBytes = 16 << 10
 
-func (s *Service) resolveAndSubmit(
-	ctx context.Context, request Request, deadline time.Time, done func(Response, error),
-) error {
-	call, err := NewResolvedCall(ctx, s.replica, s.options.Contracts, s.GetProgress(), request)
+// Submit starts a request. It returns a refusal, or calls done exactly once: with
+// the final response, with a pending one after timeout, or with
+// ErrRequestConflict or ErrRequestExpired. done may run on the apply goroutine,
+// so it must not block or call the service. Submit copies what it keeps.
+func (s *Service) Submit(request Request, timeout time.Duration, done func(Response, error)) error {
+	call, err := NewCall(s.options.Contracts, s.GetProgress(), request)
 	if err != nil {
 		return err
 	}
@@ -31,7 +33,7 @@ func (s *Service) resolveAndSubmit(
 	s.mutex.Lock()
 	defer s.unlockAndAnswer()
 	now := time.Now()
-	if err := s.core.Submit(now, call, deadline.Sub(now)); err != nil {
+	if err := s.core.Submit(now, call, timeout); err != nil {
 		return err
 	}
 	s.submittedCount.Add(uint64(len(request.Transactions)))

@@ -66,5 +66,5 @@ func (c *Core) HandleConnected(peer string) {
 	}
 }
 
-// Stop refuses new calls permanently, with reason.
+// Stop refuses new calls for good, with reason.
 func (c *Core) Stop(reason string) { c.stopErr = fmt.Errorf("%w: %s", ErrUnavailable, reason) }

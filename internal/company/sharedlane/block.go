@@ -3,7 +3,9 @@ package sharedlane
 import (
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -15,7 +17,7 @@ import (
 func (l *Lane) ExecuteBlock(data []byte, lastAwaitedBatch uint64) (*Result, error) {
 	config := l.position.Config
 	checkpoint := ledger.Checkpoint{Epoch: config.Epoch, Slot: l.position.Checkpoint.Slot + 1}
-	l.writes.slot, l.yielder = checkpoint.Slot, yielder{}
+	l.writes.slot = checkpoint.Slot
 	result, err := l.executeContents(checkpoint.Slot, data, lastAwaitedBatch)
 	if err != nil {
 		return nil, fmt.Errorf("block of slot %d: %w", checkpoint.Slot, err)
@@ -43,14 +45,16 @@ func (l *Lane) executeContents(slot uint64, data []byte, lastAwaitedBatch uint64
 	if err != nil {
 		return nil, err
 	}
-	result := &Result{Summary: Summary{Time: l.getSlotTime(block.Time), LastBatchNumbers: ledger.BatchNumbers{}}}
+	result := &Result{Summary: Summary{Time: l.getSlotTime(block.Time), LastBatchNumbers: map[string]uint64{}}}
 	batches := l.selectBatches(block.Batches, result)
+	for index := range batches {
+		l.writer.RequestDeclaredRows(batches[index].Body)
+	}
+	l.writer.State.InstallRows(l.writer.LoadRequestedRows())
+
 	header := &ledger.Entry{
 		Kind: ledger.KindSlotHeader, Epoch: l.position.Config.Epoch, Slot: slot, Time: result.Time,
 		Batches: result.Batches,
-	}
-	if l.position.Config.HasRuleVersion(consortium.RuleVersion3) {
-		header.ClockLag = result.Time - max(block.Time, 0)
 	}
 	l.writer.AppendEntry(header)
 	l.writer.Executor.BeginSlot(header)
@@ -63,7 +67,6 @@ func (l *Lane) executeContents(slot uint64, data []byte, lastAwaitedBatch uint64
 
 // finishSlot captures the state at the points that are due, and starts the epoch of next unless that is nil.
 func (l *Lane) finishSlot(next *consortium.Config) error {
-	isRequested := l.writer.Executor.HasEmptyBatch()
 	points, err := l.writer.Executor.EndSlot(l.position.Checkpoint.Size)
 	if _, isCorrupt := errors.AsType[contract.CorruptStateError](err); isCorrupt {
 		return fmt.Errorf("%w: %w", storage.ErrDamaged, err)
@@ -72,9 +75,7 @@ func (l *Lane) finishSlot(next *consortium.Config) error {
 	}
 	for _, point := range points {
 		if l.options.HandleCapture != nil {
-			capture := l.captureState(point)
-			capture.IsRequested = isRequested
-			l.options.HandleCapture(capture)
+			l.options.HandleCapture(l.captureState(point))
 		}
 	}
 	if next == nil {
@@ -92,17 +93,30 @@ func (l *Lane) getSlotTime(blockTime int64) int64 {
 }
 
 // selectBatches returns the batches that the slot takes, and lists them in result. It takes a batch only
-// if that is next in its sequence, so replays and conflicting variants have no effect.
+// if that is its origin's next, so replays and conflicting variants have no effect.
 func (l *Lane) selectBatches(offered []ledger.Batch, result *Result) []ledger.Batch {
-	taken, config := offered[:0], l.position.Config
+	taken := offered[:0]
 	for _, batch := range offered {
-		header := &batch.BatchHeader
-		next := max(l.position.LastBatchNumbers.GetNext(config, header), result.LastBatchNumbers.GetNext(config, header))
-		if config.FindMember(batch.Origin) >= 0 && batch.Number == next {
-			result.LastBatchNumbers.SetLast(header)
+		lastNumber := max(l.position.LastBatchNumbers[batch.Origin], result.LastBatchNumbers[batch.Origin])
+		if l.position.Config.FindMember(batch.Origin) >= 0 && batch.Number == lastNumber+1 {
+			result.LastBatchNumbers[batch.Origin] = batch.Number
 			result.Batches = append(result.Batches, batch.BatchHeader)
 			taken = append(taken, batch)
 		}
 	}
 	return taken
+}
+
+func (l *Lane) executeBatch(batch *ledger.Batch, result *Result, lastAwaitedBatch uint64) {
+	entry := &ledger.Entry{Kind: ledger.KindShared, Origin: batch.Origin, Time: result.Time}
+	isOwn, firstIndex := batch.Origin == l.options.Company, l.writer.Chain.GetSize()
+	l.writer.StartPrediction(batch.Body)
+	isAwaited := isOwn && batch.Number <= lastAwaitedBatch
+	outcomes := l.writer.ExecuteTransactions(entry, codec.NewReader(batch.Body), batch.TransactionCount, isAwaited)
+	if isOwn {
+		result.OwnBatches = append(result.OwnBatches, OwnBatch{
+			Number: batch.Number, ContentDigest: ComputeContentDigest(batch), FirstIndex: firstIndex,
+			RejectedOffsets: slices.Clone(l.writer.RejectedOffsets), Outcomes: outcomes,
+		})
+	}
 }

@@ -9,10 +9,6 @@ import (
 
 // LoadContainerTable makes store keep the rows of custody's container table in memory.
 func LoadContainerTable(store *state.Store, contracts execution.Registry) error {
-	layout := rowtable.Layout{RowBytes: custody.TableRowBytes, KeyBytes: custody.TableKeyBytes}
-	return store.KeepResident(getTablePrefix(contracts), layout)
-}
-
-func getTablePrefix(contracts execution.Registry) []byte {
-	return append(contracts.GetKeyPrefix(custody.Name), custody.TablePrefix...)
+	prefix := append(contracts.GetKeyPrefix(custody.Name), custody.TablePrefix...)
+	return store.KeepResident(prefix, rowtable.Layout{RowBytes: custody.TableRowBytes, KeyBytes: custody.TableKeyBytes})
 }

@@ -43,13 +43,7 @@ type Lane struct {
 	id       consortium.ID
 	writer   *lane.Writer
 	writes   *writeTracker
-	reads    *readCounter
-	handoffs directHandoffs
 	position Position
-	// entry is reused for each transaction.
-	entry   ledger.Entry
-	window  window
-	yielder yielder
 	// supportErr is set while position.Config activates a contract that the node lacks.
 	supportErr error
 	// lock is a readers-writer lock whose readers can give up, because a contract may never return.
@@ -61,15 +55,13 @@ func Open(options Options, target *storage.Lane, position *Position) (*Lane, err
 	if err := LoadContainerTable(target.State, options.Contracts); err != nil {
 		return nil, err
 	}
-	reads := &readCounter{Store: target.State}
-	writes := &writeTracker{State: reads, seed: maphash.MakeSeed(), tablePrefix: getTablePrefix(options.Contracts)}
+	writes := &writeTracker{State: target.State, seed: maphash.MakeSeed()}
 	executor := execution.NewExecutor(options.Contracts, writes, options.CheckEngine)
 	executor.SetObserver(options.Observer)
 	l := &Lane{
-		options: options, id: options.Genesis.ComputeID(), reads: reads, writes: writes,
+		options: options, id: options.Genesis.ComputeID(), writes: writes,
 		writer: lane.NewWriter(contract.Shared, target, executor), lock: semaphore.NewWeighted(writerWeight),
 	}
-	l.handoffs.writer, l.handoffs.writes = l.writer, writes
 	if position == nil {
 		l.writer.AppendEntry(&ledger.Entry{Kind: ledger.KindConfiguration, Config: options.Genesis.Encode()})
 		position = &Position{
@@ -93,7 +85,6 @@ func (l *Lane) startEpoch(config *consortium.Config) error {
 	l.position.Config = config
 	l.supportErr = l.options.Contracts.CheckSharedSupport(config)
 	l.writer.Executor.StartEpoch(keyring)
-	l.handoffs.startEpoch(config, l.options.Contracts)
 	return nil
 }
 

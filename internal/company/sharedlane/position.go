@@ -18,9 +18,10 @@ type Position struct {
 	// Config is the configuration of the next slot.
 	Config *consortium.Config
 	// Time is the slot's time, in Unix milliseconds.
-	Time             int64
-	Checkpoint       ledger.Checkpoint
-	LastBatchNumbers ledger.BatchNumbers
+	Time       int64
+	Checkpoint ledger.Checkpoint
+	// LastBatchNumbers holds each origin's last batch; absent means 0.
+	LastBatchNumbers map[string]uint64
 }
 
 // Clone returns a copy that Advance does not change.

@@ -15,8 +15,8 @@ type Summary struct {
 	Time int64
 	// NextConfig is set if the slot ends its epoch.
 	NextConfig *consortium.Config
-	// LastBatchNumbers holds the last batch of each sequence that has one in the slot.
-	LastBatchNumbers ledger.BatchNumbers
+	// LastBatchNumbers holds the last batch of each origin that has one in the slot.
+	LastBatchNumbers map[string]uint64
 	OwnBatches       []OwnBatch
 }
 
@@ -55,7 +55,10 @@ type Result struct {
 func AppendSummary(buffer []byte, summary *Summary) []byte {
 	buffer = codec.AppendInt(ledger.AppendCheckpoint(buffer, summary.Checkpoint), summary.Time)
 	buffer = codec.AppendMap(AppendConfig(buffer, summary.NextConfig), summary.LastBatchNumbers, codec.AppendUint)
-	return codec.AppendList(buffer, summary.OwnBatches, AppendOwnBatch)
+	return codec.AppendList(buffer, summary.OwnBatches, func(buffer []byte, batch OwnBatch) []byte {
+		buffer = append(codec.AppendUint(buffer, batch.Number), batch.ContentDigest[:]...)
+		return codec.AppendList(codec.AppendUint(buffer, batch.FirstIndex), batch.RejectedOffsets, codec.AppendUint)
+	})
 }
 
 // ReadSummary reads what AppendSummary wrote.
@@ -63,21 +66,12 @@ func ReadSummary(reader *codec.Reader) *Summary {
 	return &Summary{
 		Checkpoint: ledger.ReadCheckpoint(reader), Time: reader.ReadInt(), NextConfig: ReadConfig(reader),
 		LastBatchNumbers: codec.ReadMap(reader, (*codec.Reader).ReadUint),
-		OwnBatches:       codec.ReadList(reader, ledger.MaxBlockBatchCount, ReadOwnBatch),
+		OwnBatches: codec.ReadList(reader, ledger.MaxBlockBatchCount, func(reader *codec.Reader) OwnBatch {
+			batch := OwnBatch{Number: reader.ReadUint()}
+			reader.ReadInto(batch.ContentDigest[:])
+			batch.FirstIndex = reader.ReadUint()
+			batch.RejectedOffsets = codec.ReadList(reader, ledger.MaxBatchTransactionCount, (*codec.Reader).ReadUint)
+			return batch
+		}),
 	}
-}
-
-// AppendOwnBatch appends the fields of batch in order.
-func AppendOwnBatch(buffer []byte, batch OwnBatch) []byte {
-	buffer = append(codec.AppendUint(buffer, batch.Number), batch.ContentDigest[:]...)
-	return codec.AppendList(codec.AppendUint(buffer, batch.FirstIndex), batch.RejectedOffsets, codec.AppendUint)
-}
-
-// ReadOwnBatch reads what AppendOwnBatch wrote.
-func ReadOwnBatch(reader *codec.Reader) OwnBatch {
-	batch := OwnBatch{Number: reader.ReadUint()}
-	reader.ReadInto(batch.ContentDigest[:])
-	batch.FirstIndex = reader.ReadUint()
-	batch.RejectedOffsets = codec.ReadList(reader, ledger.MaxBatchTransactionCount, (*codec.Reader).ReadUint)
-	return batch
 }

@@ -13,16 +13,11 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/state"
 )
 
-const (
-	snapshotVersion    = 1
-	snapshotWriteBytes = 128 << 10
-)
+const snapshotVersion = 1
 
 // Capture is the shared state at a point. Its receiver closes it.
 type Capture struct {
 	Point commitment.Point
-	// IsRequested reports that a company has asked for the point.
-	IsRequested bool
 	// Rows is the container table.
 	Rows *rowtable.Snapshot
 	// Position and View, which holds the other rows, are set for commitment.KindSnapshot.
@@ -53,7 +48,7 @@ func (c *Capture) Close() {
 // length-prefixed items: the version byte with the position; each page of the container table; an empty item; and the
 // key and the value of each other shared row, in the order of the keys.
 func (c *Capture) WriteSnapshot(destination io.Writer) error {
-	writer := bufio.NewWriterSize(destination, snapshotWriteBytes)
+	writer := bufio.NewWriter(destination)
 	writeItem := func(item []byte) error {
 		if c.isClosed.Load() {
 			return state.ErrClosed

@@ -3,11 +3,14 @@ package sharedlane
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 
 	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
 // maxSnapshotItemBytes exceeds any position, page, key or value.
@@ -21,7 +24,7 @@ type SnapshotReader struct {
 
 // NewSnapshotReader reads the snapshot up to its position.
 func NewSnapshotReader(source io.Reader) (*SnapshotReader, error) {
-	snapshot := &SnapshotReader{source: bufio.NewReaderSize(source, loadStepBytes)}
+	snapshot := &SnapshotReader{source: bufio.NewReader(source)}
 	header, err := snapshot.readItem(nil)
 	if err != nil {
 		return nil, err
@@ -44,4 +47,35 @@ func (s *SnapshotReader) readItem(buffer []byte) ([]byte, error) {
 	buffer = slices.Grow(buffer[:0], int(length))[:length]
 	_, err = io.ReadFull(s.source, buffer)
 	return buffer, err
+}
+
+// LoadSnapshot replaces a lane that has executed no block by the snapshot. frontier is the argument of
+// chain.Chain.SkipTo. It calls flush whenever the loaded rows fill the memory for unflushed ones.
+func (l *Lane) LoadSnapshot(snapshot *SnapshotReader, frontier []chain.Hash, flush func() error) error {
+	l.position = snapshot.Position
+	checkpoint, store := l.position.Checkpoint, l.writer.State
+	if err := l.writer.Chain.SkipTo(checkpoint.Size, checkpoint.Root, frontier); err != nil {
+		return err
+	}
+	page, err := snapshot.readItem(nil)
+	for ; err == nil && len(page) > 0; page, err = snapshot.readItem(page) {
+		for row := range slices.Chunk(page, custody.TableRowBytes) {
+			store.GetResidentTable().Put(row)
+		}
+	}
+	var key, value []byte
+	for err == nil {
+		if key, err = snapshot.readItem(key); errors.Is(err, io.EOF) {
+			return l.startEpoch(l.position.Config)
+		} else if err == nil {
+			value, err = snapshot.readItem(value)
+		}
+		if err == nil {
+			store.Put(key, value)
+		}
+		if err == nil && l.GetFlushDemand() >= 1 {
+			err = flush()
+		}
+	}
+	return err
 }

@@ -1,7 +1,6 @@
 package sharedlane
 
 import (
-	"bytes"
 	"hash/maphash"
 
 	"github.com/nerova-freight/ledger/contract"
@@ -13,45 +12,23 @@ const trackedHashCount = 1 << 15
 // writeTracker is a contract.State that remembers, for each hash of a key, the last slot that wrote it.
 type writeTracker struct {
 	contract.State
-	seed        maphash.Seed
-	tablePrefix []byte
+	seed maphash.Seed
 	// slot is the one that is executing, and openSlot the last one before the lane was opened.
 	slot, openSlot uint64
 	lastSlots      [trackedHashCount]uint64
-	// handleWatchedWrite, unless nil, is called for each Put or Delete of a key with watchedPrefix.
-	handleWatchedWrite func()
-	watchedPrefix      []byte
-}
-
-func (t *writeTracker) watchPrefix(prefix []byte, handleWrite func()) {
-	t.watchedPrefix, t.handleWatchedWrite = prefix, handleWrite
-}
-
-// recordTableWrite takes a key of the container table, without tablePrefix.
-func (t *writeTracker) recordTableWrite(tableKey []byte) { *t.findHashedSlot(tableKey) = t.slot }
-
-func (t *writeTracker) recordWrite(key []byte) {
-	*t.findLastSlot(key) = t.slot
-	if t.handleWatchedWrite != nil && bytes.HasPrefix(key, t.watchedPrefix) {
-		t.handleWatchedWrite()
-	}
 }
 
 func (t *writeTracker) findLastSlot(key []byte) *uint64 {
-	return t.findHashedSlot(bytes.TrimPrefix(key, t.tablePrefix))
-}
-
-func (t *writeTracker) findHashedSlot(key []byte) *uint64 {
 	return &t.lastSlots[maphash.Bytes(t.seed, key)%trackedHashCount]
 }
 
 func (t *writeTracker) Put(key, value []byte) {
-	t.recordWrite(key)
+	*t.findLastSlot(key) = t.slot
 	t.State.Put(key, value)
 }
 
 func (t *writeTracker) Delete(key []byte) {
-	t.recordWrite(key)
+	*t.findLastSlot(key) = t.slot
 	t.State.Delete(key)
 }
 

@@ -27,7 +27,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
 	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
 
@@ -140,7 +140,7 @@ func Revoke(path, name string) error {
 
 // updateEntries rewrites the file under a lock, so that a concurrent Issue cannot undo a Revoke.
 func updateEntries(path string, update func([]Entry) ([]Entry, error)) error {
-	unlock, err := atomicfile.LockDirectoryOf(path)
+	unlock, err := configfile.LockDirectoryOf(path)
 	if err != nil {
 		return err
 	}
@@ -156,5 +156,5 @@ func updateEntries(path string, update func([]Entry) ([]Entry, error)) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.WriteBytes(path, data, 0o600)
+	return configfile.Write(path, data, 0o600)
 }

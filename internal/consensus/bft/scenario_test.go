@@ -302,7 +302,7 @@ func TestFloodOfFutureViewsAndSlotsIsDropped(t *testing.T) {
 func TestDroppedFutureSlotIsRequestedAgain(t *testing.T) {
 	runWithEachEngine(t, func(t *testing.T, factory global.Factory) {
 		c := newCluster(t, factory)
-		laggingMember := c.Nodes[8]
+		laggard := c.Nodes[8]
 		for range 3 * window {
 			c.Nodes[0].Propose()
 			c.DeliverAll(nil)
@@ -315,7 +315,7 @@ func TestDroppedFutureSlotIsRequestedAgain(t *testing.T) {
 		c.Nodes[0].Propose()
 		c.DeliverAll(nil)
 		require.Len(t, c.Decided, 3*window)
-		laggingMember.Certify(c.GetCertifiableSlot(), true)
+		laggard.Certify(c.GetCertifiableSlot(), true)
 		c.DeliverAll(nil)
 		require.Len(t, c.Decided, 3*window+1)
 	})
@@ -324,13 +324,13 @@ func TestDroppedFutureSlotIsRequestedAgain(t *testing.T) {
 func TestDroppedFutureViewIsRequestedAgain(t *testing.T) {
 	runWithEachEngine(t, func(t *testing.T, factory global.Factory) {
 		c := newCluster(t, factory)
-		isComplaintToLaggingMember := func(packet globaltest.Packet) bool {
+		isComplaintToLaggard := func(packet globaltest.Packet) bool {
 			return packet.To.Member == 8 && hasType[bft.Complaint](packet.Data)
 		}
 		c.ComplainAll()
-		deliverExcept(c, isComplaintToLaggingMember)
+		deliverExcept(c, isComplaintToLaggard)
 		c.Nodes[1].Propose()
-		deliverExcept(c, isComplaintToLaggingMember)
+		deliverExcept(c, isComplaintToLaggard)
 		require.Zero(t, c.Nodes[8].AppliedSlot)
 		c.DeliverAll(nil)
 		require.EqualValues(t, 1, c.Nodes[8].AppliedSlot)

@@ -44,13 +44,6 @@ type Executor struct {
 	scope         contract.Scope
 	pendingConfig *consortium.Config
 	slot          commitment.Slot
-	// slotCertificates holds the results of VerifyCertificate in this slot, by encoded certificate.
-	slotCertificates map[string]bool
-	// rateLimitOffset is the rate limit time minus the shared time.
-	rateLimitOffset int64
-	// clockLag is that of the slot's header, and lastIndex the index of the last transaction.
-	clockLag  int64
-	lastIndex uint64
 	// unsupportedErr is set once a transaction starts rules that this release lacks. EndSlot returns it.
 	unsupportedErr   error
 	nextConfig       *consortium.Config
@@ -94,18 +87,12 @@ func NewExecutor(registry Registry, store contract.State, checkEngine func(*cons
 // called before the first one.
 func (e *Executor) StartEpoch(keyring *consortium.Keyring) {
 	e.keyring, e.nextConfig = keyring, nil
-	e.slotCertificates = nil
 	e.activateSharedVersions(keyring.Config)
 }
 
 // GetNextConfig returns the configuration that a transaction of this epoch has
 // committed, or nil.
-func (e *Executor) GetNextConfig() *consortium.Config {
-	if e.nextConfig != nil {
-		e.measureTimeCorrection(e.nextConfig)
-	}
-	return e.nextConfig
-}
+func (e *Executor) GetNextConfig() *consortium.Config { return e.nextConfig }
 
 // Execute runs one transaction as the entry at index of the chain of scope.
 // It reads Origin, Time, RuleVersion and Generation from entry, and sets its Transaction and Outcome,
@@ -113,7 +100,6 @@ func (e *Executor) GetNextConfig() *consortium.Config {
 func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, payload []byte, entry *ledger.Entry) {
 	binding := e.findBinding(scope, contractName)
 	entry.WriteDigest = nil
-	e.lastIndex = index
 	e.slot.HasOtherTransactions = e.slot.HasOtherTransactions || string(contractName) != commitment.Name
 	if binding == nil || binding.version == 0 || e.keyring.Config.Epoch < binding.activationEpoch {
 		entry.Transaction = ledger.Transaction{Contract: string(contractName), Payload: payload}
@@ -132,13 +118,8 @@ func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, pay
 	e.buffer.reset(binding.prefix)
 	// Assigning a whole struct would build it on the stack and stall on the copy.
 	context := &e.context
-	context.Origin = entry.Origin
-	context.Index = index
-	context.Time = entry.Time
-	context.Config = e.keyring.Config
-	context.State = &e.buffer
-	context.Host = (*host)(e)
-	context.Scratch = e.scratch
+	context.Origin, context.Index, context.Time, context.Config = entry.Origin, index, entry.Time, e.keyring.Config
+	context.State, context.Host, context.Scratch = &e.buffer, (*host)(e), e.scratch
 	context.Version, context.Generation = binding.version, entry.Generation
 	if scope == contract.Private && !binding.isCustom {
 		context.Version = max(1, entry.RuleVersion)

@@ -3,7 +3,6 @@ package execution
 import (
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/internal/platform/prefetch"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -13,13 +12,11 @@ type KeyCursor struct {
 	executor *Executor
 	scope    contract.Scope
 	list     codec.Reader
-	// uncached is the suffix of list that has not been prefetched.
-	uncached []byte
 }
 
 // NewKeyCursor returns a cursor at the start of a transaction list of scope.
 func (e *Executor) NewKeyCursor(scope contract.Scope, list []byte) KeyCursor {
-	return KeyCursor{executor: e, scope: scope, list: *codec.NewReader(list), uncached: list}
+	return KeyCursor{executor: e, scope: scope, list: *codec.NewReader(list)}
 }
 
 // PredictNextKey returns the key of the next transaction, or nil if there is no prediction or no
@@ -28,7 +25,6 @@ func (c *KeyCursor) PredictNextKey() (key []byte) {
 	if c.list.Len() == 0 {
 		return nil
 	}
-	c.prefetchList()
 	contractName, payload := ledger.ReadTransaction(&c.list)
 	binding := c.executor.findBinding(c.scope, contractName)
 	if binding == nil || binding.predictor == nil {
@@ -37,17 +33,6 @@ func (c *KeyCursor) PredictNextKey() (key []byte) {
 	prefix := append(c.executor.scratch, binding.prefix...)
 	c.executor.invokeHint(binding, func() { key = binding.predictor.AppendPredictedKey(prefix, payload) })
 	return key
-}
-
-// prefetchList keeps the next bytes of the list in the processor's cache. Another processor has decoded them.
-func (c *KeyCursor) prefetchList() {
-	const stepBytes = 1024
-	c.uncached = c.uncached[max(0, len(c.uncached)-c.list.Len()):]
-	if c.list.Len()-len(c.uncached) < 2*stepBytes {
-		length := min(stepBytes, len(c.uncached))
-		prefetch.LoadBytes(c.uncached[:length])
-		c.uncached = c.uncached[length:]
-	}
 }
 
 // DeclareKeys calls declare with each store key that a transaction list of scope declares. The key is

@@ -2,7 +2,6 @@ package execution
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
@@ -23,9 +22,7 @@ type Point = commitment.Point
 
 // BeginSlot must precede the shared transactions of each slot. header is its KindSlotHeader entry.
 func (e *Executor) BeginSlot(header *ledger.Entry) {
-	e.slotCertificates = nil
 	e.slot = commitment.Slot{Time: header.Time, SteadyTime: header.Time}
-	e.rateLimitOffset, e.clockLag = 0, header.ClockLag
 	if !e.keyring.Config.HasRuleVersion(consortium.RuleVersion2) {
 		return
 	}
@@ -38,18 +35,6 @@ func (e *Executor) BeginSlot(header *ledger.Entry) {
 		e.slot.SteadyTime = reader.ReadInt() + cmp.Or(elapsed, stalledSlotMilliseconds)
 	}
 	e.buffer.store.Put(steadyTimeKey, codec.AppendInt(codec.AppendInt(e.scratch, header.Time), e.slot.SteadyTime))
-	e.advanceRateLimitTime(header)
-}
-
-// measureTimeCorrection replaces the proposed time of a correction that this slot has enacted, which may be hours old,
-// with the block's own. Without a lag, the clocks still agree with the false time.
-func (e *Executor) measureTimeCorrection(next *consortium.Config) {
-	if count := len(next.TimeCorrections); e.clockLag > 0 && count > 0 {
-		if correction := &next.TimeCorrections[count-1]; correction.Epoch == next.Epoch {
-			correction.Index, correction.To = e.lastIndex, e.slot.Time-e.clockLag
-			correction.IsMeasured = true
-		}
-	}
 }
 
 // EndSlot must follow the transactions of each slot, and precede StartEpoch. size is that of the shared chain with
@@ -59,19 +44,9 @@ func (e *Executor) EndSlot(size uint64) (points []Point, err error) {
 	if !e.keyring.Config.HasRuleVersion(consortium.RuleVersion2) {
 		return nil, nil
 	}
-	e.slot.Size, e.slot.EndsEpoch = size, e.GetNextConfig() != nil
-	e.clockLag = 0
+	e.slot.Size, e.slot.EndsEpoch = size, e.nextConfig != nil
 	e.slot.HasNonVotingMembers = len(cmp.Or(e.nextConfig, e.keyring.Config).NonVotingMembers) > 0
-	e.slot.ReplacesSigningKey = e.slot.EndsEpoch && replacesSigningKey(e.keyring.Config, e.nextConfig)
 	e.UpdateSharedState(commitment.Name, func(state contract.State) { points, err = commitment.EndSlot(state, e.slot) })
 	e.slot = commitment.Slot{} // The slot of a recovery has no header, and opens no point.
 	return points, cmp.Or(e.unsupportedErr, err)
-}
-
-func replacesSigningKey(current, next *consortium.Config) bool {
-	hasNewKey := func(member consortium.Member) bool {
-		previous := current.GetMember(member.Name)
-		return previous != nil && !previous.SigningKey.Equal(member.SigningKey)
-	}
-	return current.HasRuleVersion(consortium.RuleVersion3) && slices.ContainsFunc(next.Members, hasNewKey)
 }

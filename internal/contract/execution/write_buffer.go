@@ -33,12 +33,8 @@ type writeBuffer struct {
 }
 
 func (b *writeBuffer) reset(prefix []byte) {
-	b.prefix = prefix
-	b.data = b.data[:0]
-	b.writes = b.writes[:0]
-	b.indexByKey = nil
-	b.indexedCount = 0
-	b.hasOversizedKey = false
+	b.prefix, b.data, b.writes = prefix, b.data[:0], b.writes[:0]
+	b.indexByKey, b.indexedCount, b.hasOversizedKey = nil, 0, false
 }
 
 func (b *writeBuffer) getKey(index int) []byte {

@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	sender     = "company0"
-	receiver   = "company1"
-	competitor = "company2"
+	sender   = "company0"
+	receiver = "company1"
+	rival    = "company2"
 )
 
 // handoff is rejected, because its container is not registered. Its grant must serve all the same.
@@ -89,8 +89,8 @@ func TestOnlyReadersOpenDetailsWhereverTheGrantIs(t *testing.T) {
 	for _, index := range indexes {
 		require.Equal(t, custody.AccessDecrypted, f.openEntry(index, sender, sender).Access)
 		require.Equal(t, custody.AccessDecrypted, f.openEntry(index, receiver, receiver).Access)
-		require.Equal(t, custody.AccessUndecryptable, f.openEntry(index, receiver, competitor).Access)
-		entry := f.openEntry(index, competitor, competitor)
+		require.Equal(t, custody.AccessUndecryptable, f.openEntry(index, receiver, rival).Access)
+		entry := f.openEntry(index, rival, rival)
 		require.Equal(t, custody.AccessConfidential, entry.Access)
 		require.Equal(t, []string{sender, receiver}, entry.Operation.Readers)
 		references = append(references, entry.Operation.Envelope.KeyReference)
@@ -126,7 +126,7 @@ func TestPartySeesThatDishonestDetailsAreUndecryptable(t *testing.T) {
 	_, copied := f.sealRequest(1, sender, receiver)
 	stored, err := f.GetEntryFunc(contract.Shared)(grantIndex)
 	require.NoError(t, err)
-	indexes = append(indexes, f.executePayloads(competitor, copied[0], stored.Transaction.Payload)...)
+	indexes = append(indexes, f.executePayloads(rival, copied[0], stored.Transaction.Payload)...)
 	for _, reference := range []custody.KeyReference{
 		{KeyIndex: grantIndex}, {KeyIndex: 1 << 40}, {KeyDistance: 1 << 40}, {Grant: []byte("malformed")},
 	} {
@@ -160,7 +160,7 @@ func TestDistantGrantsNeitherFailNorStallAFeed(t *testing.T) {
 		return ledger.Entry{}, errors.New("the archive is down")
 	}
 	for index := range uint64(10_000) {
-		entry := custody.HistoryEntry{Index: 1 << 30, Origin: competitor}
+		entry := custody.HistoryEntry{Index: 1 << 30, Origin: rival}
 		entry.Operation.Envelope.KeyIndex = index + 1
 		_, err := opener.Open(readEntry, &entry)
 		require.NoError(t, err)

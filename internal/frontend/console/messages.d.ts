@@ -71,8 +71,6 @@ interface Correction {
   counterparty: string;
   reverse: boolean;
   expiry: string;
-  giver?: string;
-  receiver?: string;
 }
 
 interface Evidence {

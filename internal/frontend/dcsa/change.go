@@ -20,8 +20,7 @@ type change struct {
 // possible. It spares most of the other companies' entries a projection.
 func mayChangeEvents(entry *custody.HistoryEntry) bool {
 	switch entry.Output.Action {
-	case custody.ActionCorrected, custody.ActionRetracted, custody.ActionReversed, custody.ActionAccepted,
-		custody.ActionTransferredLate, custody.ActionReceivedLate:
+	case custody.ActionCorrected, custody.ActionRetracted, custody.ActionReversed, custody.ActionAccepted:
 		return true
 	case custody.ActionRegistered, custody.ActionTransferred, custody.ActionReceived, custody.ActionMoved,
 		custody.ActionRemarked:

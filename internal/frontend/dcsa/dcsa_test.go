@@ -62,9 +62,8 @@ func TestFeed(t *testing.T) {
 			require.Equal(t, 200, response.StatusCode, response.Body)
 			var page []event
 			require.NoError(t, json.Unmarshal([]byte(response.Body), &page))
-			events = append(events, page...)
-			target = response.Header.Get("Next-Page")
-			resumeLink = response.Header.Get("Nerova-Resume-Page")
+			events, target, resumeLink = append(events, page...), response.Header.Get("Next-Page"),
+				response.Header.Get("Nerova-Resume-Page")
 		}
 		for _, listed := range events {
 			codes += listed.EquipmentEventTypeCode + " "

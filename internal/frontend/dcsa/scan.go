@@ -6,7 +6,6 @@ import (
 	"sort"
 	"time"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
@@ -158,13 +157,11 @@ func (s *scan) examineEntry(index uint64, stored *ledger.Entry) error {
 	if !isKnown || (known.projection != nil && known.firstIndex > subjectIndex) {
 		known.firstIndex = subjectIndex
 		known.projection, err = s.readProjection(number, subjectIndex)
-		if err != nil {
-			known.projection = nil
-		}
 		s.projections[number] = known
 	}
 	if known.projection == nil && (err == nil || errors.Is(err, custody.ErrHistoryTooLong)) {
-		known.projection, err = s.readSubject(number, subjectIndex, index)
+		earlierState := &custody.Container{Number: number, LastIndex: index}
+		known.projection, err = s.source.ReadProjection(earlierState, subjectIndex)
 	}
 	if errors.Is(err, custody.ErrHistoryTooLong) {
 		s.omittedCount++
@@ -174,14 +171,6 @@ func (s *scan) examineEntry(index uint64, stored *ledger.Entry) error {
 		s.addEntry(known.projection, index)
 	}
 	return err
-}
-
-// readSubject returns a projection of the entry at index and its subject, whose later history is too long to read.
-func (s *scan) readSubject(number string, subjectIndex, index uint64) (*custody.Projection, error) {
-	if s.keyring.Config.HasRuleVersion(consortium.RuleVersion3) {
-		return s.source.ReadSparseProjection(s.source.Query.GetScan(custody.Name), number, subjectIndex, index)
-	}
-	return s.source.ReadProjection(&custody.Container{Number: number, LastIndex: index}, subjectIndex)
 }
 
 // findPeriodEnd returns the end of the run of entries from index on in which commit times never decrease. They do so

@@ -112,16 +112,14 @@ func (r reader) newPlanners(statements []*statement) (planners []*planner, err e
 func (c *containerImport) planStatement(p *planner) error {
 	c.version = p.dryRun.Container.Version
 	planned, err := p.planStep()
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	}
-	if p.request.DryRun {
+	case p.request.DryRun && planned.isPreliminary:
+		return c.planStatement(p)
+	case p.request.DryRun:
 		if planned.result.Status == StatusCommitted {
 			planned.result.Status = StatusValid
-		}
-		if planned.isPreliminary {
-			c.keepMoveResult(planned)
-			return c.planStatement(p)
 		}
 		c.finishStatement(planned.result)
 		return nil
@@ -213,13 +211,6 @@ func (c *containerImport) finishStatement(result *nerovav1.ImportResult) {
 	c.statements[0] = nil
 	c.statements = c.statements[1:]
 	c.step, c.attemptCount = nil, 0
-}
-
-// keepMoveResult makes the result of the preliminary step that of its statement, if the step sent its move.
-func (c *containerImport) keepMoveResult(preliminary *step) {
-	if preliminary.isNewMove {
-		c.statements[0].moveResult = preliminary.result
-	}
 }
 
 // repeatStatement plans the first statement anew in the next round, or finishes it with lastResult.

@@ -66,9 +66,9 @@ func (p *planner) planCorrection(move *custody.Record) (*step, error) {
 		// The holder's own findings, such as damage at a discharge, need no other company's consent.
 		return p.planNewMove()
 	case !move.EventAccess.IsReadable():
-		return newRefusalStep(codeDiffers, "this company cannot read the details of %s to compare them", position), nil
+		return refuse(codeDiffers, "this company cannot read the details of %s to compare them", position), nil
 	case hasLostZeros(p.event.Seals, move.Event.Seals) && p.Report == nil && !p.request.RetryRejected:
-		return newRefusalStep(codeDiffers, "%s, so a spreadsheet may have dropped leading zeros"+retryHint,
+		return refuse(codeDiffers, "%s, so a spreadsheet may have dropped leading zeros"+retryAdvice,
 			p.describeDifferences(move, fields)), nil
 	}
 	target := p.findCorrectionTarget(move)
@@ -188,10 +188,10 @@ func (p *planner) checkEarlierCorrections(move, target *custody.Record, fields [
 	case former == nil || isNewAmendment || p.request.RetryRejected:
 		return nil
 	case former.State == custody.StateDeclined:
-		return newRefusalStep(string(former.State), "%s, and the correction %s was declined"+retryHint,
+		return refuse(string(former.State), "%s, and the correction %s was declined"+retryAdvice,
 			differences, p.formatPosition(former.Index))
 	default:
-		return newRefusalStep(codeSuperseded, "%s, which has replaced the row's value"+retryHint, differences)
+		return refuse(codeSuperseded, "%s, which has replaced the row's value"+retryAdvice, differences)
 	}
 }
 
@@ -220,7 +220,7 @@ func (p *planner) findReversalProposal(move *custody.Record) *custody.Record {
 
 // planCancellation withdraws move, which may be nil.
 func (p *planner) planCancellation(move *custody.Record) (*step, error) {
-	if !isEffectiveOrPending(move) {
+	if !isStanding(move) {
 		planned := &step{result: newResult(StatusSkipped, "", "the ledger does not have the cancelled move")}
 		if move != nil {
 			planned.position = p.formatPosition(move.Index)
@@ -231,7 +231,7 @@ func (p *planner) planCancellation(move *custody.Record) (*step, error) {
 	arguments := p.newCorrection(p.findCorrectionTarget(move))
 	switch proposal := p.findReversalProposal(move); {
 	case !p.isOwn(move):
-		return newRefusalStep(custody.CodeNotAuthorized, "%s reported the move %s", move.Origin, arguments.Reference), nil
+		return refuse(custody.CodeNotAuthorized, "%s reported the move %s", move.Origin, arguments.Reference), nil
 	case move.State == custody.StateOpen:
 		return p.predictAmendment(move, custody.KindCancel,
 			&nerovav1.CustodyOperation{Container: p.container, ExpectedVersion: new(p.dryRun.Container.Version)})
@@ -240,7 +240,7 @@ func (p *planner) planCancellation(move *custody.Record) (*step, error) {
 	case proposal != nil && proposal.State == custody.StateOpen:
 		return p.awaitProposal(move, proposal), nil
 	case proposal != nil && proposal.State == custody.StateDeclined && !p.request.RetryRejected:
-		return newRefusalStep(string(proposal.State), "the reversal %s was declined"+retryHint,
+		return refuse(string(proposal.State), "the reversal %s was declined"+retryAdvice,
 			p.formatPosition(proposal.Index)), nil
 	}
 	arguments.Reverse = true

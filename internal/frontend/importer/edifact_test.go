@@ -1,7 +1,6 @@
 package importer_test
 
 import (
-	"fmt"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -33,16 +32,6 @@ func (r *trip) requireWaitingCount(expected int) {
 	require.Len(r.t, page.Records, expected)
 }
 
-// waitForWaitingReports returns once the port's node has applied all of its waiting reports by itself.
-func (r *trip) waitForWaitingReports() {
-	r.t.Helper()
-	require.Eventually(r.t, func() bool {
-		page, err := r.port.ListRecords(r.t.Context(), &nerovav1.ListRecordsRequest{Prefix: importer.WaitingPrefix})
-		return err == nil && len(page.Records) == 0
-	}, clustertest.Timeout, 20*time.Millisecond)
-	r.waitForMembers(r.port)
-}
-
 func listPermutations(texts []string) (permutations [][]string) {
 	if len(texts) == 0 {
 		return [][]string{nil}
@@ -56,21 +45,15 @@ func listPermutations(texts []string) (permutations [][]string) {
 }
 
 func TestTerminalReports(t *testing.T) {
-	for _, ruleVersion := range []int{2, 3} {
-		t.Run(fmt.Sprint("version", ruleVersion), func(t *testing.T) {
-			testTerminalReports(t, startMembers(t, ruleVersion))
-		})
-	}
-}
-
-func testTerminalReports(t *testing.T, m *members) {
+	m := startMembers(t, 2)
 	m.runTrip(t, "without an agreement a discharge is a request", func(r *trip) {
 		r.requireImport(r.port, gateOut+discharge, "WAITING not_holder, WAITING")
 		r.requireWaitingCount(2)
 		r.commit(r.carrier, client.Accept, &client.Custody{Company: "port1"})
-		r.waitForWaitingReports()
+		require.ElementsMatch(r.t, []string{"SKIPPED", "COMMITTED"},
+			importText(r.t, r.port, "", &options{Waiting: true}))
 		require.Equal(r.t, "Janssen", r.getContainer().OutsideParty)
-		require.Len(r.t, r.listEvents(), 2)
+		r.requireWaitingCount(0)
 	})
 	m.runTrip(t, "a cancellation withdraws a request", func(r *trip) {
 		r.requireImport(r.port, discharge, "WAITING")
@@ -78,7 +61,7 @@ func testTerminalReports(t *testing.T, m *members) {
 		require.Empty(r.t, r.getContainer().Requests)
 		r.requireWaitingCount(0)
 	})
-	for _, carrier := range []*client.Client{m.carrier, m.competitor} {
+	for _, carrier := range []*client.Client{m.carrier, m.rival} {
 		clustertest.Commit(t, carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
 	}
 	testReportedMoves(t, m)
@@ -96,8 +79,7 @@ func testReportedMoves(t *testing.T, m *members) {
 		r.requireImport(r.port, discharge, "COMMITTED, REJECTED on_hold")
 		r.requireWaitingCount(1)
 		r.commit(r.customs, client.Release, &client.Custody{})
-		// The node's own retry may come first.
-		require.Subset(r.t, []string{"COMMITTED", "SKIPPED"}, importText(r.t, r.port, "", &options{Waiting: true}))
+		r.requireImportWith(r.port, "", &options{Waiting: true}, "COMMITTED")
 		r.requireWaitingCount(0)
 		r.requireImport(r.port, discharge+gateOut, "SKIPPED, SKIPPED")
 		r.requireImport(r.carrier, discharge+gateOut, "SKIPPED, SKIPPED")
@@ -108,7 +90,7 @@ func testReportedMoves(t *testing.T, m *members) {
 		r.requireImport(r.port, discharge+load, "COMMITTED, REJECTED unknown_company")
 		r.requireImportWith(r.port, load, &options{Party: []string{"RIV=carrier2"}}, "COMMITTED")
 		require.Equal(r.t, "carrier2", r.getContainer().Holder)
-		r.requireImport(r.competitor, gateOut, map[int]string{2: "REJECTED", 3: "WAITING"}[m.Spec.RuleVersion]+" stale_event")
+		r.requireImport(r.rival, gateOut, "REJECTED stale_event")
 		r.requireImport(r.port, gateOut, "COMMITTED")
 		require.Equal(r.t, "carrier2", r.getContainer().Holder)
 		require.Empty(r.t, r.getContainer().OutsideParty)
@@ -131,7 +113,7 @@ func testAmendments(t *testing.T, m *members) {
 		r.requireImport(r.port, dischargeCancellation, "WAITING")
 		r.requireImport(r.port, dischargeCancellation, "WAITING")
 		r.answerCorrection(r.carrier, client.ConfirmCorrection)
-		r.waitForWaitingReports()
+		r.requireImportWith(r.port, "", &options{Waiting: true}, "SKIPPED")
 		require.Empty(r.t, r.listEvents())
 		require.Equal(r.t, "carrier1", r.getContainer().Holder)
 	})
@@ -140,7 +122,7 @@ func testAmendments(t *testing.T, m *members) {
 		r.requireImport(r.port, dischargeCancellation, "WAITING")
 		r.requireImport(r.port, formatInterchange(9, "44+D3+9", "011400", "SEL+008"), "WAITING, WAITING")
 		r.answerCorrection(r.carrier, client.ConfirmCorrection)
-		r.waitForWaitingReports()
+		r.requireImportWith(r.port, "", &options{Waiting: true}, "SKIPPED")
 		open, err := r.carrier.ListCorrections(r.t.Context(), &nerovav1.ListCorrectionsRequest{})
 		require.NoError(r.t, err)
 		require.Empty(r.t, open.Corrections)
@@ -176,7 +158,8 @@ func testChangedOperators(t *testing.T, m *members) {
 				r.requireImport(r.port, text, "WAITING"+strings.Repeat(", WAITING", index))
 			}
 			r.answerCorrection(r.carrier, client.ConfirmCorrection)
-			r.waitForWaitingReports()
+			r.requireImportWith(r.port, "", &options{Waiting: true}, "COMMITTED")
+			r.requireWaitingCount(0)
 			r.requireImport(r.port, wrongLoad, "REJECTED superseded")
 			r.requireImport(r.port, texts[len(texts)-1], "SKIPPED")
 			require.Equal(r.t, texts[0] == change, slices.Contains(r.listEvents()[0].Seals, "007"))

@@ -34,18 +34,14 @@ func importText(t testing.TB, sender *client.Client, text string, request *optio
 // members holds the clients of a consortium.
 type members struct {
 	*cluster.Cluster
-	carrier, competitor, port, customs *client.Client
-	containerCount                     int
+	carrier, rival, port, customs *client.Client
+	containerCount                int
 }
 
 func startMembers(t *testing.T, ruleVersion int) *members {
-	spec := cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion}
-	return connectMembers(t, clustertest.Start(t, spec))
-}
-
-func connectMembers(t *testing.T, started *cluster.Cluster) *members {
+	started := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
 	connect := func(index int) *client.Client { return clustertest.NewClient(t, started.Companies[index]) }
-	return &members{Cluster: started, carrier: connect(0), competitor: connect(1), port: connect(2), customs: connect(3)}
+	return &members{Cluster: started, carrier: connect(0), rival: connect(1), port: connect(2), customs: connect(3)}
 }
 
 // trip is a test of one container, for which "#" stands in its files.
@@ -68,7 +64,7 @@ func (m *members) runTrip(t *testing.T, name string, test func(*trip)) {
 // waitForMembers returns once every company has the container's entries that sender has.
 func (r *trip) waitForMembers(sender *client.Client) {
 	request := &nerovav1.GetContainerRequest{Container: r.number}
-	for _, reader := range []*client.Client{sender, r.carrier, r.competitor, r.port} {
+	for _, reader := range []*client.Client{sender, r.carrier, r.rival, r.port} {
 		container, err := reader.GetContainer(r.t.Context(), request)
 		require.NoError(r.t, err)
 		request.MinimumPosition = container.Position

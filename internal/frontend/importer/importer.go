@@ -46,14 +46,9 @@ type runner struct {
 	node    Node
 	company string
 	request *nerovav1.ImportRequest
-	period  filePeriod
 
 	containers        []*containerImport
 	containerByNumber map[string]*containerImport
-}
-
-func newRunner(node Node, company string, request *nerovav1.ImportRequest) *runner {
-	return &runner{node: node, company: company, request: request, containerByNumber: map[string]*containerImport{}}
 }
 
 // Run imports request.Rows, or the waiting reports, as company. An error stops the import. If rows had been started,
@@ -61,7 +56,7 @@ func newRunner(node Node, company string, request *nerovav1.ImportRequest) *runn
 func Run(
 	ctx context.Context, node Node, company string, request *nerovav1.ImportRequest,
 ) (*nerovav1.ImportResponse, error) {
-	r := newRunner(node, company, request)
+	r := &runner{node: node, company: company, request: request, containerByNumber: map[string]*containerImport{}}
 	rows := make([]*row, len(request.Rows))
 	for index, source := range request.Rows {
 		rows[index] = r.addRow(source)
@@ -101,7 +96,6 @@ func (r *runner) addRow(source *nerovav1.ImportRow) *row {
 	added, err := r.newRow(source, r.request.FileName, r.request.Batch)
 	if err == nil {
 		added.operations = r.node.GetAllowedOperations()
-		r.period.addTime(added.event.Time)
 		container := r.addContainer(added.container)
 		if len(container.rows) < MaxContainerRowCount {
 			container.rows = append(container.rows, added)

@@ -13,16 +13,11 @@ import (
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
-// requireCustodyAt checks "holder/outside party" at 18:00 on a day in July 2026.
+// requireCustodyAt checks "holder/outside party" at noon of a day in July 2026.
 func (r *trip) requireCustodyAt(day int, expected string) {
 	r.t.Helper()
-	r.requireCustodyAtHour(day, 18, expected)
-}
-
-func (r *trip) requireCustodyAtHour(day, hour int, expected string) {
-	r.t.Helper()
 	answer, err := r.port.GetHolder(r.t.Context(), &nerovav1.GetHolderRequest{
-		Container: r.number, Time: timestamppb.New(time.Date(2026, time.July, day, hour, 0, 0, 0, time.UTC)),
+		Container: r.number, Time: timestamppb.New(time.Date(2026, time.July, day, 12, 0, 0, 0, time.UTC)),
 	})
 	require.NoError(r.t, err)
 	require.Equal(r.t, expected, answer.Holder+"/"+answer.OutsideParty)
@@ -34,12 +29,12 @@ func TestGateInThatArrivesAfterItsLoad(t *testing.T) {
 	importVisit := func(r *trip) {
 		load := formatInterchange(4, "46", "050900", "NAD+CF+CARRIER2")
 		r.requireImport(r.port, discharge+gateOut+load, "COMMITTED, COMMITTED, COMMITTED")
-		r.requireCustodyAtHour(4, 12, "port1/Janssen")
+		r.requireCustodyAt(4, "port1/Janssen")
 	}
 	requireGateIn := func(r *trip) {
-		r.requireCustodyAtHour(2, 12, "port1/Janssen")
-		r.requireCustodyAtHour(4, 12, "port1/")
-		r.requireCustodyAtHour(5, 12, "carrier2/")
+		r.requireCustodyAt(2, "port1/Janssen")
+		r.requireCustodyAt(4, "port1/")
+		r.requireCustodyAt(5, "carrier2/")
 		require.EqualValues(r.t, 4, r.getContainer().Version)
 		require.Len(r.t, r.listEvents(), 4)
 	}
@@ -51,7 +46,7 @@ func TestGateInThatArrivesAfterItsLoad(t *testing.T) {
 		r.requireImport(r.port, formatInterchange(5, "34+I1+5", "030830"), "COMMITTED")
 		requireGateIn(r)
 		r.requireImport(r.port, formatInterchange(6, "34+I1+1", "030830"), "COMMITTED")
-		r.requireCustodyAtHour(4, 12, "port1/Janssen")
+		r.requireCustodyAt(4, "port1/Janssen")
 	})
 	m.runTrip(t, "CSV", func(r *trip) {
 		importVisit(r)
@@ -73,7 +68,7 @@ func TestGateInThatArrivesAfterItsLoad(t *testing.T) {
 			require.Equal(r.t, "not_holder", response.Results[0].Code)
 		}
 		requireGateIn(r)
-		for reader, expected := range map[*client.Client]string{r.carrier: "dent", r.competitor: ""} {
+		for reader, expected := range map[*client.Client]string{r.carrier: "dent", r.rival: ""} {
 			page, err := reader.GetHistory(r.t.Context(), &nerovav1.GetHistoryRequest{Container: r.number})
 			require.NoError(r.t, err)
 			require.Equal(r.t, expected, page.Entries[0].CustodyStatus.Event.Remark)
@@ -90,7 +85,7 @@ func TestGateInThatArrivesAfterItsLoad(t *testing.T) {
 			require.Equal(r.t, "not_holder", response.Results[0].Code)
 			position := response.Results[0].Position
 			request := &nerovav1.GetEntryRequest{Position: position, MinimumPosition: position}
-			entry, err := r.competitor.GetEntry(r.t.Context(), request)
+			entry, err := r.rival.GetEntry(r.t.Context(), request)
 			require.NoError(r.t, err)
 			require.Equal(r.t, r.number, entry.Transaction.GetMovement().Container)
 			assert.Empty(r.t, entry.Transaction.GetMovement().Remark)

@@ -41,11 +41,7 @@ func (p *planner) isOldestNeeded(entry *custody.HistoryEntry) bool {
 			return false
 		}
 	}
-	startTime := p.event.Time.UnixMilli
-	if p.mayHaveEditedTime() {
-		startTime = min(p.period.start, startTime-maxReferencedShift.Milliseconds())
-	}
-	return !p.isDated() || entry.Time < startTime-custody.MaxClockSkew.Milliseconds()
+	return !p.isDated() || entry.Time < p.event.Time.UnixMilli-custody.MaxClockSkew.Milliseconds()
 }
 
 // hasCommittedEntry reports whether Position is known to have committed. Format 1 also has those of rejections.
@@ -103,11 +99,9 @@ func (p *planner) canBeMove(entry *custody.Record) bool {
 	case custody.ActionMoved:
 		return p.Mode == importfile.ModeMovement
 	case custody.ActionTransferred, custody.ActionReceived, custody.ActionAccepted, custody.ActionOffered,
-		custody.ActionRequested, custody.ActionTransferredLate, custody.ActionReceivedLate,
-		custody.ActionCorrectionProposed:
-		// A proposed correction has parties only if it is a late transfer.
+		custody.ActionRequested:
 		giver, receiver := entry.GetParties()
-		return giver != "" && (p.Mode == importfile.ModeMovement || (giver == p.company && receiver == p.getReceiver()))
+		return p.Mode == importfile.ModeMovement || (giver == p.company && receiver == p.getReceiver())
 	default:
 		return false
 	}
@@ -132,37 +126,35 @@ func (p *planner) isSameMove(entry *custody.Record) bool {
 		entry.Event.OutsideParty == p.event.OutsideParty
 }
 
-// followAcceptance returns the entry that carries the event of entry, which may be nil, an accepted offer or a
-// confirmed late transfer.
+// followAcceptance returns the entry that carries the event of entry, which may be nil or an accepted offer.
 func (p *planner) followAcceptance(entry *custody.Record) *custody.Record {
-	if entry != nil && (entry.State == custody.StateAccepted || entry.State == custody.StateConfirmed) &&
-		!entry.IsEffective {
+	if entry != nil && entry.State == custody.StateAccepted && !entry.IsEffective {
 		return p.dryRun.Projection.FindRecord(entry.ChangedBy)
 	}
 	return entry
 }
 
-// isEffectiveOrPending reports whether move has happened, or awaits its answer.
-func isEffectiveOrPending(move *custody.Record) bool {
+// isStanding reports whether move has happened, or awaits its answer.
+func isStanding(move *custody.Record) bool {
 	return move != nil && (move.IsEffective || move.State == custody.StateOpen)
 }
 
-// isOwn reports whether the company sent move, or the report that move accepted or confirmed.
+// isOwn reports whether the company sent move, or the offer or request that move accepted.
 func (p *planner) isOwn(move *custody.Record) bool {
-	isAnswer := move.Output.Action == custody.ActionAccepted || move.Operation.Kind == custody.KindConfirmCorrection
-	return move.Origin == p.company || (isAnswer && move.GetOtherParty() == p.company)
+	return move.Origin == p.company || (move.Output.Action == custody.ActionAccepted &&
+		move.GetOtherParty() == p.company)
 }
 
 // findMove returns the entry of the statement's move, or nil. It prefers one that stands to a withdrawn one.
 // isRecorded means that an earlier import of the statement names that entry.
 func (p *planner) findMove() (move *custody.Record, isRecorded bool) {
 	recorded := p.followAcceptance(p.findRecordedEntry(p.record))
-	if isEffectiveOrPending(recorded) {
+	if isStanding(recorded) {
 		return recorded, true
 	}
 	for _, needsOwn := range []bool{true, false} {
 		move = p.findNewest(func(entry *custody.Record) bool {
-			return isEffectiveOrPending(entry) && p.isOwn(entry) == needsOwn && p.isSameMove(entry)
+			return isStanding(entry) && p.isOwn(entry) == needsOwn && p.isSameMove(entry)
 		})
 		if move != nil {
 			return move, false

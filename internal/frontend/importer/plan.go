@@ -12,7 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
-const batchHint = "if it is a new move, give it an event_time with a time of day, or import it with --batch NAME"
+const batchAdvice = "if it is a new move, give it an event_time with a time of day, or import it with --batch NAME"
 
 // waitingCodes are the rejections of a report that a later entry can remove.
 var waitingCodes = []string{custody.CodeUnknownContainer, custody.CodeNotHolder, custody.CodeOfferOpen}
@@ -35,8 +35,8 @@ type step struct {
 	startsRoute bool
 }
 
-// newRefusalStep returns a step that rejects the statement and writes nothing.
-func newRefusalStep(code, format string, values ...any) *step {
+// refuse returns a step that rejects the statement and writes nothing.
+func refuse(code, format string, values ...any) *step {
 	return &step{result: newResult(StatusRejected, code, format, values...), keepsRecord: true}
 }
 
@@ -44,9 +44,6 @@ func newRefusalStep(code, format string, values ...any) *step {
 func (p *planner) planStep() (*step, error) {
 	if refusal := p.checkReport(); refusal != nil {
 		return refusal, nil
-	}
-	if planned, err := p.planMisplacedArrival(); planned != nil || err != nil {
-		return planned, err
 	}
 	move, isRecorded := p.findMove()
 	switch {
@@ -57,11 +54,11 @@ func (p *planner) planStep() (*step, error) {
 	case p.isCancellation():
 		return p.planCancellation(move)
 	case move == nil:
-		return p.planUnmatchedRow()
-	case !isEffectiveOrPending(move) && p.hasOtherReceiver(move, p.Shared, p.Report):
+		return p.planNewMove()
+	case !isStanding(move) && p.hasOtherReceiver(move, p.Shared, p.Report):
 		p.completeChange(move)
 		return p.planNewMove()
-	case !isEffectiveOrPending(move) || p.findAnnulment(move) != nil:
+	case !isStanding(move) || p.findAnnulment(move) != nil:
 		return p.planWithdrawnMove(move)
 	case p.hasUnknownNewOperator():
 		return &step{result: p.rejectUnknownOperator(), keepsRecord: true}, nil
@@ -70,7 +67,7 @@ func (p *planner) planStep() (*step, error) {
 	case p.canFollow(move) && p.batch != "" && !isRecorded:
 		return p.planNewMove()
 	case p.canFollow(move):
-		return newRefusalStep(codeAmbiguousRow, "the row equals the move %s, but the container has moved since; "+batchHint,
+		return refuse(codeAmbiguousRow, "the row equals the move %s, but the container has moved since; "+batchAdvice,
 			p.formatPosition(move.Index)), nil
 	case move.State == custody.StateOpen:
 		position := p.formatPosition(move.Index)
@@ -84,10 +81,10 @@ func (p *planner) checkReport() *step {
 	switch record := p.record; {
 	case p.Report == nil:
 	case !p.source.Clock.Config.HasRuleVersion(consortium.RuleVersion2):
-		return newRefusalStep(codeRuleVersion,
+		return refuse(codeRuleVersion,
 			"EDIFACT needs rule version 2, which has receivers' reports and encrypts details")
 	case record.Report != nil && p.precedes(record.Report, &record.event) && !p.request.RetryRejected:
-		return newRefusalStep(codeSuperseded, "the %s in %s is later"+retryHint,
+		return refuse(codeSuperseded, "the %s in %s is later"+retryAdvice,
 			record.Report.Function, formatSource(record.File, record.Line, record.Segment))
 	}
 	return nil
@@ -115,10 +112,10 @@ func (p *planner) planWithdrawnMove(move *custody.Record) (*step, error) {
 		return p.planNewMove()
 	}
 	state := string(move.State)
-	if isEffectiveOrPending(move) {
+	if isStanding(move) {
 		state = custody.ActionAnnulled.String()
 	}
-	return newRefusalStep(state, "its entry %s is %s"+retryHint, p.formatPosition(move.Index), state), nil
+	return refuse(state, "its entry %s is %s"+retryAdvice, p.formatPosition(move.Index), state), nil
 }
 
 // canRunNow reports whether the present holder allows the statement to be a new move.
@@ -142,26 +139,24 @@ func (p *planner) canFollow(move *custody.Record) bool {
 // planNewMove sends a statement of which the ledger has no entry, unless that could repeat an old move.
 func (p *planner) planNewMove() (*step, error) {
 	if transfer := p.findLaterTransfer(); transfer != nil {
-		arguments := copyEventFields(p.Shared)
-		arguments.Reference = p.formatPosition(transfer.Index)
-		return p.planLateReport(custody.KindMovement, arguments)
+		return p.planLateMovement(transfer)
 	}
 	isRouteUsed := p.routeRecord.key != p.key &&
 		(p.routeRecord.hasCommittedEntry() || p.findRecordedEntry(p.routeRecord) != nil)
 	if refusal := p.checkRepetition(isRouteUsed); refusal != nil {
 		return refusal, nil
 	}
-	if kind, arguments := p.buildLateTransfer(); arguments != nil {
-		return p.planLateReport(kind, arguments)
-	}
 	container := &p.dryRun.Container
-	if p.Mode != importfile.ModeRegister && p.isStale() {
-		return &step{result: p.describeStaleRow()}, nil
+	earliestTime := p.dryRun.GetEarliestTime()
+	if p.Mode != importfile.ModeRegister && p.isDated() && p.event.Time.UnixMilli < earliestTime {
+		return &step{result: newResult(StatusRejected, custody.CodeStaleEvent,
+			"the event time is before %s received the container in %s",
+			container.Holder, p.formatPosition(container.HolderIndex))}, nil
 	}
 	arguments := copyEventFields(p.Shared)
-	kind, failedPrecondition := p.chooseOperation(arguments)
-	if failedPrecondition != nil {
-		return &step{result: failedPrecondition}, nil
+	kind, obstacle := p.chooseOperation(arguments)
+	if obstacle != nil {
+		return &step{result: obstacle}, nil
 	}
 	if kind != custody.KindRegister && container.Version != 0 {
 		arguments.ExpectedVersion = new(container.Version)
@@ -171,7 +166,6 @@ func (p *planner) planNewMove() (*step, error) {
 		return nil, err
 	}
 	planned.isNewMove, planned.startsRoute = true, !isRouteUsed
-	planned.isPreliminary = planned.transaction != nil && kind == custody.KindHandoff && p.findMisplacedArrival() != nil
 	switch result := planned.result; {
 	case p.Report != nil && slices.Contains(waitingCodes, result.Code):
 		result.Status = StatusWaiting
@@ -189,14 +183,14 @@ func (p *planner) checkRepetition(isRouteUsed bool) *step {
 	// A container at version 1 has never moved.
 	case p.computeRouteKey() == "" || !p.canRunNow() || version <= 1:
 	case record.exists() && record.ContainerVersion != version && !p.request.RetryRejected:
-		return newRefusalStep(codeStaleRow,
-			"an earlier import did not commit this row (%s), and the container has changed since"+retryHint,
+		return refuse(codeStaleRow,
+			"an earlier import did not commit this row (%s), and the container has changed since"+retryAdvice,
 			cmp.Or(record.Reason, "it was interrupted"))
 	case !isRouteUsed || (p.Mode == importfile.ModeHandoff && receipt.Output.Action == custody.ActionRegistered):
 	case !p.isDated():
-		return newRefusalStep(codeAmbiguousRow, "the row may be a changed copy of %s; "+batchHint, earlier)
+		return refuse(codeAmbiguousRow, "the row may be a changed copy of %s; "+batchAdvice, earlier)
 	case p.event.Time.UnixMilli <= receipt.GetEffectiveTime():
-		return newRefusalStep(codeAmbiguousRow, "the event_time is not after %s, when the container was last received (%s), "+
+		return refuse(codeAmbiguousRow, "the event_time is not after %s, when the container was last received (%s), "+
 			"so the row may correct an imported move such as %s; correct that handoff instead, or if this is a new "+
 			"move, import the row alone with --batch NAME",
 			time.UnixMilli(receipt.GetEffectiveTime()).UTC().Format(time.RFC3339),
@@ -218,7 +212,7 @@ func (p *planner) chooseOperation(arguments *nerovav1.CustodyOperation) (custody
 		return custody.KindHandoff, nil
 	case isReportOf("DISC") && !p.request.RetryRejected && p.isInTerminal():
 		return 0, newResult(StatusWaiting, codeMissingMove,
-			"the ledger has no departure since the arrival %s"+retryHint,
+			"the ledger has no departure since the arrival %s"+retryAdvice,
 			p.formatPosition(p.getCustody().LatestMove.Index))
 	case isReportOf("LOAD") && isHolder && operator != p.company:
 		return p.chooseLoadOperation(arguments, operator)
@@ -231,22 +225,16 @@ func (p *planner) chooseOperation(arguments *nerovav1.CustodyOperation) (custody
 	return custody.KindMovement, nil
 }
 
-// findLoadReceiver returns the member to which a load hands the container, or "". Without a name for its operator,
-// that is only an owner which is the company itself or giver, from which the company received it.
-func (p *planner) findLoadReceiver(operator, giver string) string {
-	receiver := cmp.Or(operator, strings.ToLower(p.Shared.To))
-	if owner := custody.FindPrefixOwner(p.source.Clock.Config, p.container); owner == giver || owner == p.company {
-		return cmp.Or(receiver, owner)
-	}
-	return receiver
-}
-
-// chooseLoadOperation hands a loaded container to its operator.
+// chooseLoadOperation hands a loaded container to its operator. Without a name for that, it returns the container only
+// to an owner that brought it.
 func (p *planner) chooseLoadOperation(
 	arguments *nerovav1.CustodyOperation, operator string,
 ) (custody.Kind, *nerovav1.ImportResult) {
+	receiver := cmp.Or(operator, strings.ToLower(p.Shared.To))
 	giver, _ := p.getCustody().HolderChange.GetParties()
-	receiver := p.findLoadReceiver(operator, giver)
+	if owner := custody.FindPrefixOwner(p.source.Clock.Config, p.container); owner == giver || owner == p.company {
+		receiver = cmp.Or(receiver, owner)
+	}
 	switch receiver {
 	case "":
 		return 0, p.rejectUnknownOperator()
@@ -275,7 +263,7 @@ func (p *planner) predictStep(kind custody.Kind, arguments *nerovav1.CustodyOper
 		return &step{result: newResult(StatusInvalid, "", "%v", err), keepsRecord: true}, nil
 	}
 	if custody.NeedsRuleVersion2(payload) && !p.source.Clock.Config.HasRuleVersion(consortium.RuleVersion2) {
-		return newRefusalStep(codeRuleVersion, "the row needs a %s that rule version 1 cannot express", kind), nil
+		return refuse(codeRuleVersion, "the row needs a %s that rule version 1 cannot express", kind), nil
 	}
 	transaction := nerovav1.NewCustodyTransaction(kind.String(), arguments)
 	err = cmp.Or(p.node.AuthorizeWrite(transaction), p.checkScope(kind))

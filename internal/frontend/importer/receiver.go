@@ -59,7 +59,7 @@ func (p *planner) hasOtherReceiver(
 // move.
 func (p *planner) planOtherReceiver(move *custody.Record, isRecorded bool) (*step, error) {
 	if !isRecorded && !p.request.RetryRejected {
-		return newRefusalStep(codeDiffers, "the load %s has another receiver"+retryHint, p.formatPosition(move.Index)), nil
+		return refuse(codeDiffers, "the load %s has another receiver"+retryAdvice, p.formatPosition(move.Index)), nil
 	}
 	needsConfirmation := move.State != custody.StateOpen && move.Output.Action != custody.ActionMoved
 	planned, err := p.planCancellation(move)
@@ -71,21 +71,17 @@ func (p *planner) planOtherReceiver(move *custody.Record, isRecorded bool) (*ste
 
 // completeChange copies the fields that a change omits from move, which was withdrawn.
 func (p *planner) completeChange(move *custody.Record) {
-	if p.Report.Function == importfile.FunctionChange {
-		addMissingFields(p.Shared, &move.Event)
+	if p.Report.Function != importfile.FunctionChange {
+		return
 	}
-}
-
-// addMissingFields copies the fields of event that arguments lacks.
-func addMissingFields(arguments *nerovav1.CustodyOperation, event *custody.Event) {
-	stated := arguments.ProtoReflect()
+	stated := p.Shared.ProtoReflect()
 	for _, field := range eventFields {
 		switch descriptor := stated.Descriptor().Fields().ByName(field.name); {
 		case stated.Has(descriptor):
 		case field.name == "seals":
-			arguments.Seals = event.Seals
+			p.Shared.Seals = move.Event.Seals
 		default:
-			stated.Set(descriptor, protoreflect.ValueOfString(field.getText(event)))
+			stated.Set(descriptor, protoreflect.ValueOfString(field.getText(&move.Event)))
 		}
 	}
 }

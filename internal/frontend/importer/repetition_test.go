@@ -57,7 +57,7 @@ func TestRepeatedImportsMoveNothingTwice(t *testing.T) {
 		require.NoError(t, err)
 		return page.Records[0]
 	}
-	// interruptImport puts a row's record back to what an import leaves if it crashes before the outcome is stored.
+	// interruptImport puts a row's record back to what an import leaves if it dies before the outcome is stored.
 	interruptImport := func(t *testing.T, number, status string) {
 		record := getRowRecord(t, number)
 		require.Contains(t, string(record.Value), status)

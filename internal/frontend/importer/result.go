@@ -45,7 +45,7 @@ const (
 // actionUpdated is the action of a row of which only private cells were new.
 const actionUpdated = "updated"
 
-const retryHint = "; add --retry-rejected to run the row anyway"
+const retryAdvice = "; add --retry-rejected to run the row anyway"
 
 // IsSuccess reports whether the ledger says what a row with status says, or would after a real run.
 func IsSuccess(status string) bool {

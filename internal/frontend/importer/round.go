@@ -93,7 +93,6 @@ func (r *runner) sendTransactions(
 			// The container has changed since the prediction, perhaps through another import of the same row.
 			container.repeatStatement(newResult(StatusRejected, result.Code, "%s", result.Reason))
 		case planned.isPreliminary:
-			container.keepMoveResult(planned)
 			container.repeatStatement(newResult(StatusFailed, "", "the container keeps changing"))
 		default:
 			if planned.isNewMove {

@@ -28,10 +28,6 @@ type statement struct {
 	record *moveRecord
 	// isLastInFile means that only waiting reports follow it for its container.
 	isLastInFile bool
-	// containerRows are all rows of its container.
-	containerRows []*row
-	// moveResult is that of its move, if further steps followed that.
-	moveResult *nerovav1.ImportResult
 }
 
 // listStatements groups the rows of one container, and returns them in the order in which they must run.
@@ -44,7 +40,7 @@ func (r reader) listStatements(rows []*row) ([]*statement, error) {
 	for _, next := range rows {
 		index := slices.IndexFunc(statements, func(earlier *statement) bool { return earlier.key == next.key })
 		if index < 0 {
-			statements = append(statements, &statement{row: next, record: foundRecords[next.key], containerRows: rows})
+			statements = append(statements, &statement{row: next, record: foundRecords[next.key]})
 		} else {
 			statements[index].addRow(next, index == len(statements)-1)
 		}
@@ -121,7 +117,6 @@ func (s *statement) findOriginal() *row {
 
 // setResult finishes all rows of the statement.
 func (s *statement) setResult(result *nerovav1.ImportResult) {
-	result = cmp.Or(s.moveResult, result)
 	s.result = result
 	for _, other := range s.others {
 		other.result = proto.CloneOf(result)

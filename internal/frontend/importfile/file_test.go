@@ -57,8 +57,8 @@ func TestSpellingsOfOneFileGiveTheSameRow(t *testing.T) {
 	require.Equal(t, expected.PrivateCells, latin.Rows[0].PrivateCells)
 }
 
-func TestInvalidRowFailsNoOtherRow(t *testing.T) {
-	const validRow = "CSQU3054383,port1,,,\"two\nlines\"\n"
+func TestEachBadRowFailsAlone(t *testing.T) {
+	const goodRow = "CSQU3054383,port1,,,\"two\nlines\"\n"
 	for row, expected := range map[string]string{
 		"CSQU3054383,,,,":                         "to is empty",
 		"CSQU3054383":                             "to is empty",
@@ -70,7 +70,7 @@ func TestInvalidRowFailsNoOtherRow(t *testing.T) {
 		"CSQU3054383,port1,,,\"never closed":      "not closed",
 		"CSQU3054383,port1,,,\"a \"quoted\" b\",": "not doubled",
 	} {
-		file := parseText(t, "container,to,seal,event_time,note\n"+validRow+row+"\n"+validRow+
+		file := parseText(t, "container,to,seal,event_time,note\n"+goodRow+row+"\n"+goodRow+
 			"CSQU3054383,port1,,,40\" box", &options{})
 		require.Len(t, file.Rows, 4, row)
 		require.Contains(t, file.Rows[1].Error, expected)
@@ -82,7 +82,7 @@ func TestInvalidRowFailsNoOtherRow(t *testing.T) {
 	require.Contains(t, parseText(t, "container\nCSQU3054384", &options{}).Rows[0].Error, "expected 3")
 }
 
-func TestRowsBetweenUnbalancedQuotesAreReported(t *testing.T) {
+func TestRowsBetweenStrayQuotesAreReported(t *testing.T) {
 	for _, rows := range []string{"NRVU0000002,\"\nNRVU0000018,\"\n", "NRVU0000002,\"high cube\nNRVU0000018,40\"\n"} {
 		file := parseText(t, "container,note\n"+rows+
 			"NRVU0000023,\"loaded with\nNRVU0000039\nand others, below deck\"\n", &options{})
@@ -137,7 +137,7 @@ func TestFileErrorsNameTheFix(t *testing.T) {
 	require.ErrorContains(t, err, `no column is named "Receiver"`)
 }
 
-func TestCommonHeadersAndValuesAreRecognized(t *testing.T) {
+func TestEverydayHeadersAndValues(t *testing.T) {
 	for _, text := range []string{
 		"Container No,Move,Date/Time,F/E,Seal No,Type\nCSQU3054383,Gate In,202701051030,F,007,40HC\nTotal,,,1,,\n",
 		"Cntr No;Event;Date;Time;Status;Seals;Type\nCSQU3054383;GATE-IN;2027-01-05;10:30;Full;007;40HC\n;Total: 1\n",

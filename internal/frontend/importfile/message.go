@@ -13,9 +13,9 @@ import (
 
 var (
 	// documentEventTypes maps a message type and BGM's document name (data element 1001). Some senders use
-	// 98 and 270 instead of 44 and 46. The SMDG profiles of directory D.00B use 109, 111, 119 and 122.
+	// 98 and 270, or 119 and 122, instead of 44 and 46.
 	documentEventTypes = map[string]map[string]string{
-		"CODECO": {"34": "GTIN", "36": "GTOT", "109": "GTIN", "111": "GTOT"},
+		"CODECO": {"34": "GTIN", "36": "GTOT"},
 		"COARRI": {"44": "DISC", "46": "LOAD", "98": "DISC", "270": "LOAD", "119": "DISC", "122": "LOAD"},
 	}
 	// messageFunctions maps data element 1225. An addition (2), a duplicate (7), a final transmission (22) and a

@@ -62,13 +62,6 @@ func TestMessagesBecomeRows(t *testing.T) {
 	require.EqualValues(t, 17, rows[1].Segment)
 }
 
-func TestCodesOfDirectory00BGiveTheSameRows(t *testing.T) {
-	text := strings.NewReplacer("95B", "00B", "BGM+44", "BGM+119", "BGM+36", "BGM+111", "LOC+165", "LOC+175").
-		Replace(cleanInterchange)
-	require.Equal(t, formatRows(t, cleanInterchange), formatRows(t, text))
-	require.Contains(t, formatRows(t, strings.Replace(text, "BGM+111", "BGM+109", 1))[1], "GTIN")
-}
-
 func TestSpellingsOfOneInterchangeGiveTheSameRows(t *testing.T) {
 	oneLine := strings.ReplaceAll(cleanInterchange, "\n", "")
 	replaceDelimiters := func(component, element, terminator string) string {
@@ -123,7 +116,7 @@ func TestEveryTruncationIsReported(t *testing.T) {
 	}
 }
 
-func TestInvalidMoveFailsNoOtherMove(t *testing.T) {
+func TestUnusableMoveFailsAlone(t *testing.T) {
 	const text = "UNH+1+CODECO'BGM+34'EQD+CN+CSQU3054384'DTM+7:202607011500UTC:303'" +
 		"EQD+CN+CSQU3054383'DTM+7:202607011500CST:303'EQD+CN+CSQU3054383'EQD+CH+CHASSIS9'" +
 		"EQD+CN+CSQU3054383'DTM+7:202607011500-0530:205'UNT+11+1'"

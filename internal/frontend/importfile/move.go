@@ -22,8 +22,8 @@ var (
 	// otherEquipmentQualifiers are the values of data element 8053 for break bulk, chassis, generators, rail cars and
 	// trailers.
 	otherEquipmentQualifiers = []string{"BB", "CH", "RG", "RR", "TE"}
-	// loadsByIndicator maps data element 8169. Codes 1 to 3 give only the free volume.
-	loadsByIndicator = map[string]string{
+	// fullnessLoads maps data element 8169. Codes 1 to 3 give only the free volume.
+	fullnessLoads = map[string]string{
 		"": "", "1": "", "2": "", "3": "", "4": "empty", "5": "laden", "6": "laden", "7": "laden", "8": "laden",
 	}
 	// timeFormats maps data element 2379 to the pattern of its values.
@@ -66,7 +66,7 @@ func (g group) findSegment(tag string, qualifiers ...string) edifact.Segment {
 // groupValues holds what can stand both in a message's header and in an equipment group.
 type groupValues struct {
 	timeText string
-	// activityLocation is LOC+165 or LOC+175, and port the port of discharge or of loading, which stands in for it.
+	// activityLocation is LOC+165, and port the port of discharge or of loading, which stands in for it.
 	activityLocation, port       edifact.Segment
 	vessel, voyage               string
 	operatorCode, carrierCode    string
@@ -78,7 +78,7 @@ func (g group) readValues(eventType string) (groupValues, error) {
 	mainCarriage, inland := g.findSegment("TDT", "20"), g.findSegment("TDT", "1", "30", "10")
 	roadCarrier := g.findSegment("NAD", "GA")
 	values := groupValues{
-		activityLocation: g.findSegment("LOC", "165", "175"),
+		activityLocation: g.findSegment("LOC", "165"),
 		vessel:           mainCarriage.GetValue(8, 0), voyage: mainCarriage.GetValue(2, 0),
 		operatorCode: g.findSegment("NAD", "CF").GetValue(2, 0),
 		carrierCode:  cmp.Or(g.findSegment("NAD", "CA").GetValue(2, 0), mainCarriage.GetValue(5, 0)),
@@ -198,11 +198,11 @@ func (p *messageParser) parseMove(header *messageHeader, equipment group) (*nero
 	if err != nil {
 		return nil, err
 	}
-	fullEmptyIndicator := equipment[0].GetValue(6, 0)
-	load, isKnown := loadsByIndicator[fullEmptyIndicator]
+	fullness := equipment[0].GetValue(6, 0)
+	load, isKnown := fullnessLoads[fullness]
 	if !isKnown {
 		return nil, equipment[0].WrapError(
-			fmt.Errorf("the full/empty indicator is %.12q, expected 4 (empty) or 5 (full)", fullEmptyIndicator))
+			fmt.Errorf("the full/empty indicator is %.12q, expected 4 (empty) or 5 (full)", fullness))
 	}
 	row, defaults := newMessageRow(equipment[0]), &header.defaults
 	row.Report = &nerovav1.ImportReport{

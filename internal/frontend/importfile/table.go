@@ -77,9 +77,7 @@ func readRecord(text []byte, delimiter rune) (cells []string, length int, err er
 	}
 	newReader := func(data []byte, isLazy bool) *csv.Reader {
 		reader := csv.NewReader(bytes.NewReader(data))
-		reader.Comma = delimiter
-		reader.LazyQuotes = isLazy
-		reader.TrimLeadingSpace = delimiter != '\t'
+		reader.Comma, reader.LazyQuotes, reader.TrimLeadingSpace = delimiter, isLazy, delimiter != '\t'
 		return reader
 	}
 	reader := newReader(text[:min(len(text), maxRecordBytes)], false)

@@ -4,6 +4,7 @@
 package preparation
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -39,12 +40,6 @@ type item struct {
 	operation custody.Operation
 	// readers are those that the state or the history adds.
 	readers []string
-	// needsCheck means that it lacks its custody.HistoryCheck, and needsState that it depends on its container otherwise.
-	needsCheck, needsState bool
-	// precedingCount counts the request's earlier reports for the same container.
-	precedingCount uint64
-	// isRejected means that the consortium's present state rejects it, so its details concern no other company.
-	isRejected bool
 }
 
 // Submit is service.Service.Submit for a request whose custody operations still have their details in plain text. It
@@ -57,7 +52,8 @@ func (p *Preparer) Submit(request service.Request, timeout time.Duration, done f
 	}
 	now, hasVersion2 := time.Now(), p.hasRuleVersion2()
 	needsConfirmation := !hasVersion2 && p.dependsOnRuleVersion(request.Transactions, items)
-	needsState := p.markItems(request.Transactions, items, now) && hasVersion2
+	needsState := hasVersion2 &&
+		slices.ContainsFunc(items, func(next item) bool { return p.needsState(&next.operation, now) })
 	turn, err := p.deferred.enter(items, request.Transactions, needsState || needsConfirmation)
 	if err != nil {
 		return err
@@ -65,7 +61,7 @@ func (p *Preparer) Submit(request service.Request, timeout time.Duration, done f
 	if turn == nil {
 		return p.submitUnderVersion(hasVersion2, request, items, timeout, done)
 	}
-	request.Transactions = service.CloneTransactions(request.Transactions)
+	request.Transactions = cloneTransactions(request.Transactions)
 	go func() {
 		defer p.deferred.leave(turn)
 		deadline := now.Add(min(max(timeout, minReadTimeout), maxReadTimeout))
@@ -78,7 +74,7 @@ func (p *Preparer) Submit(request service.Request, timeout time.Duration, done f
 		}
 		turn.waitForPredecessors()
 		if err == nil && hasVersion2 {
-			err = p.completeItems(ctx, items, now)
+			err = p.readState(ctx, items, now)
 		}
 		if err == nil {
 			err = p.submitUnderVersion(hasVersion2, request, items, timeout-time.Since(now), done)
@@ -127,6 +123,14 @@ func (p *Preparer) submitUnderVersion(
 	return p.sealAndSubmit(request, items, timeout, done)
 }
 
+func cloneTransactions(transactions []ledger.Transaction) []ledger.Transaction {
+	cloned := slices.Clone(transactions)
+	for index := range cloned {
+		cloned[index].Payload = bytes.Clone(cloned[index].Payload)
+	}
+	return cloned
+}
+
 func needsSealing(operation *custody.Operation) bool {
 	return operation.Event.HasDetails() && operation.Visibility != custody.VisibilityPublic
 }
@@ -135,7 +139,7 @@ func needsSealing(operation *custody.Operation) bool {
 func listReaders(readers []string, progress *replica.Progress, next *item) []string {
 	operation, config := &next.operation, progress.Keyring.Config
 	readers = append(append(readers, progress.Company, operation.Company), next.readers...)
-	if operation.Visibility == custody.VisibilityInvolved && !next.isRejected {
+	if operation.Visibility == custody.VisibilityInvolved {
 		readers = append(readers, custody.FindPrefixOwner(config, operation.Container))
 	}
 	readers = append(readers, operation.Readers...)

@@ -5,16 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/proof/prover"
-	"github.com/nerova-freight/ledger/ledger"
 )
 
 // The reads for a request take its own timeout, within these bounds.
@@ -27,80 +25,40 @@ func isCorrection(operation *custody.Operation) bool {
 	return operation.Kind == custody.KindCorrect || operation.Kind == custody.KindRetract
 }
 
-// markItems completes what it can of a request that arrived at now, and reports whether the rest must wait for a read.
-func (p *Preparer) markItems(transactions []ledger.Transaction, items []item, now time.Time) bool {
-	hasVersion3 := p.Service.GetProgress().Keyring.Config.HasRuleVersion(consortium.RuleVersion3)
-	needsCheck := false
-	for index := range items {
-		next, operation := &items[index], &items[index].operation
-		mayBeLate := operation.IsLateTransfer() ||
-			(operation.Kind == custody.KindMovement && !operation.Event.Time.IsZero())
-		next.needsCheck = hasVersion3 && isUnconditionalReport(operation)
-		next.needsState = isCorrection(operation) || hasUnnamedReaders(operation) || mayBeLate ||
-			(!next.needsCheck && p.mayPredateRow(operation, now))
-		needsCheck = needsCheck || next.needsCheck
-	}
-	if needsCheck {
-		countPrecedingReports(transactions, items)
-		p.checkRows(items, now)
-	}
-	return slices.ContainsFunc(items, func(next item) bool { return next.needsCheck || next.needsState })
+// needsState reports whether the preparation of operation, which arrived at now, depends on its container.
+func (p *Preparer) needsState(operation *custody.Operation, now time.Time) bool {
+	namesItsParties := operation.Company != "" || operation.Kind == custody.KindRegister
+	mayBeLate := operation.Kind == custody.KindMovement && !operation.Event.Time.IsZero()
+	return isCorrection(operation) || (!namesItsParties && needsSealing(operation)) || mayBeLate ||
+		p.mayPredateRow(operation, now)
 }
 
 // mayPredateRow reports whether operation is a late move that only the history may show to be stale: after
 // rule version 1, or after a correction of the shared time.
 func (p *Preparer) mayPredateRow(operation *custody.Operation, now time.Time) bool {
-	switch operation.Kind {
+	switch eventTime := operation.Event.Time; operation.Kind {
 	case custody.KindHandoff, custody.KindReceive, custody.KindAccept, custody.KindMovement:
-		return isOld(operation, now) &&
+		return !eventTime.IsZero() && eventTime.UnixMilli < now.Add(-custody.MaxClockSkew).UnixMilli() &&
 			(p.HasVersion1History || len(p.Service.GetProgress().Keyring.Config.TimeCorrections) > 0)
 	default:
 		return false
 	}
 }
 
-// completeItems completes the items that need the state. If their readers depend on entries that the node may lack, it
-// first obtains all entries that the consortium has committed.
-func (p *Preparer) completeItems(ctx context.Context, items []item, now time.Time) error {
-	if p.checkLocally(ctx, items, now) {
-		return nil
-	}
-	finished, err := p.runPass(ctx, pass{items: items, now: now})
-	if err != nil && leaveChecksToContract(items, now) {
-		return nil
-	}
-	if err == nil && finished.needsPresentState && p.confirmState(ctx, now) {
-		finished, err = p.runPass(ctx, pass{items: items, now: now, hasPresentState: true})
-	}
-	if err == nil {
-		copy(items, finished.items)
-	}
-	return err
-}
-
-// runPass completes a copy of the items of template. If a proof lacks a certificate, it obtains one and starts
-// again.
-func (p *Preparer) runPass(ctx context.Context, template pass) (*pass, error) {
+// readState completes the items that need it. If a proof lacks a certificate, it obtains one and starts again.
+func (p *Preparer) readState(ctx context.Context, items []item, now time.Time) error {
 	for {
-		started := template
-		started.Preparer, started.items = p, slices.Clone(template.items)
 		var requiredSize uint64
-		err := p.Service.Query(ctx, service.Consistency{IsLinearizable: !started.isLocal}, func(query *replica.Query) error {
-			started.source = custodyquery.NewSource(query, p.Opener)
-			err := started.readState(ctx)
+		err := p.Service.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
+			err := p.completeItems(ctx, query, items, now)
 			requiredSize = query.GetProgress().Applied.Size
 			return err
 		})
-		switch {
-		case errors.Is(err, prover.ErrNotCertified):
-			err = p.waitForCertificate(ctx, requiredSize)
-		case errors.Is(err, custody.ErrInconsistentRead):
-			err = ctx.Err()
-		default:
-			return &started, err
+		if !errors.Is(err, prover.ErrNotCertified) {
+			return err
 		}
-		if err != nil {
-			return nil, err
+		if err := p.waitForCertificate(ctx, requiredSize); err != nil {
+			return err
 		}
 	}
 }
@@ -123,4 +81,151 @@ func (p *Preparer) waitForCertificate(ctx context.Context, size uint64) error {
 		size++
 	}
 	return cmp.Or(p.Service.WaitForCertifiedSize(ctx, size), ctx.Err())
+}
+
+func (p *Preparer) completeItems(ctx context.Context, query *replica.Query, items []item, now time.Time) error {
+	source := custodyquery.NewSource(query, p.Opener)
+	// receivers holds the companies to which earlier items hand their containers.
+	receivers := map[string]string{}
+	for index := range items {
+		next := &items[index]
+		operation := &next.operation
+		if p.needsState(operation, now) {
+			container, _, err := source.GetContainer(operation.Container)
+			if err != nil {
+				return err
+			}
+			receiver := receivers[operation.Container]
+			next.readers = []string{p.findOtherReader(operation, &container, receiver)}
+			// The readers are those of the latest transfer that the node knows, so the correction must not apply to a
+			// later one.
+			isParty := container.Holder == p.Opener.Company || container.GetGiver() == p.Opener.Company
+			if operation.Kind == custody.KindCorrect && needsSealing(operation) && isParty && receiver == "" {
+				operation.Reference = cmp.Or(operation.Reference, container.TransferIndex)
+			}
+			if err := p.readHistory(ctx, source, next, &container, now); err != nil {
+				return err
+			}
+		}
+		if operation.Kind == custody.KindHandoff {
+			receivers[operation.Container] = operation.Company
+		}
+	}
+	return nil
+}
+
+// findOtherReader returns the default reader of an operation that names no other party, or "". receiver, unless
+// empty, is the company to which the same request hands the container before.
+func (p *Preparer) findOtherReader(operation *custody.Operation, container *custody.Container, receiver string) string {
+	switch kind := operation.Kind; {
+	case operation.Company != "" || (operation.Reference != 0 && kind != custody.KindRelease):
+		return ""
+	case kind == custody.KindMovement && operation.Visibility != custody.VisibilityInvolved:
+		return ""
+	case receiver != "":
+		return receiver
+	case container.Holder != p.Opener.Company:
+		return container.Holder
+	case kind == custody.KindCancel:
+		return container.Offer.Receiver
+	case (kind == custody.KindMovement || kind == custody.KindRemark) &&
+		operation.Visibility == custody.VisibilityInvolved:
+		return container.GetGiver()
+	}
+	return ""
+}
+
+// readHistory adds to next what only the container's entries show.
+func (p *Preparer) readHistory(
+	ctx context.Context, source *custodyquery.Source, next *item, container *custody.Container, now time.Time,
+) (err error) {
+	operation := &next.operation
+	if container.Holder == "" {
+		return nil
+	}
+	if operation.Reverse || (p.mayPredateRow(operation, now) && !container.HasEarliestTime(source.Clock)) {
+		operation.EarliestTime, err = source.FindEarliestTime(container, operation.Reverse)
+		// A long history must not stop the container from moving.
+		if err != nil && !errors.Is(err, custody.ErrHistoryTooLong) {
+			return err
+		}
+	}
+	if operation.Kind == custody.KindMovement {
+		return p.prepareLateMovement(ctx, source, next, container)
+	}
+	index := operation.Reference
+	if index == 0 || (!isCorrection(operation) && operation.Kind != custody.KindDeclineCorrection) {
+		return nil
+	}
+	stored, err := source.Query.GetEntry(contract.Shared, index)
+	if errors.Is(err, replica.ErrNoEntry) {
+		return nil // The contract rejects the operation.
+	}
+	if err != nil {
+		return err
+	}
+	target, err := custody.DecodeHistoryEntry(index, &stored)
+	if err == nil && target.Operation.Container == container.Number && needsSealing(operation) {
+		if next.readers, err = listCorrectionReaders(source, operation, container, &target); err != nil {
+			return err
+		}
+	}
+	if isCorrection(operation) && container.NeedsProof(index) && target.Index != 0 {
+		operation.Proof, err = prover.ProveToContract(ctx, source.Query, index)
+		return err
+	}
+	return nil
+}
+
+// prepareLateMovement makes next a late movement if it is a new event in an ended custody of the company.
+func (p *Preparer) prepareLateMovement(
+	ctx context.Context, source *custodyquery.Source, next *item, container *custody.Container,
+) error {
+	operation := &next.operation
+	ended, err := source.FindEndedCustody(container, p.Opener.Company, operation)
+	if err != nil && !errors.Is(err, custody.ErrHistoryTooLong) {
+		return err
+	}
+	// The readers of a rejected entry can decrypt it too, so the present holder must not be among them.
+	if container.Holder != p.Opener.Company && (ended.IsRepeated || err != nil) {
+		next.readers = nil
+	}
+	if ended.TransferIndex == 0 || cmp.Or(operation.Reference, ended.TransferIndex) != ended.TransferIndex {
+		return nil
+	}
+	// The readers are those of a timely report, which do not include the present holder.
+	next.readers = nil
+	if operation.Visibility == custody.VisibilityInvolved {
+		next.readers = []string{ended.Giver}
+	}
+	operation.Reference = ended.TransferIndex
+	operation.Proof, err = prover.ProveToContract(ctx, source.Query, ended.TransferIndex)
+	return err
+}
+
+// listCorrectionReaders returns the parties of target, and by default also those who could read it.
+func listCorrectionReaders(
+	source *custodyquery.Source, operation *custody.Operation, container *custody.Container,
+	target *custody.HistoryEntry,
+) ([]string, error) {
+	readers := []string{target.Origin, target.GetOtherParty()}
+	if operation.Visibility != custody.VisibilityInvolved {
+		return readers, nil
+	}
+	indexes := []uint64{target.Index}
+	switch action := target.Output.Action; {
+	case action == custody.ActionAccepted:
+		indexes = append(indexes, target.Output.Reference)
+	case target.Operation.IsLateMovement():
+	case action == custody.ActionMoved && target.Access == custody.AccessPublic && target.Index > container.HolderIndex:
+		readers = append(readers, container.GetGiver())
+	}
+	for _, index := range indexes {
+		opened, err := source.GetEntry(container.Number, index)
+		if err != nil {
+			return nil, err
+		}
+		readers = append(readers, opened.Operation.Readers...)
+	}
+	return readers, nil
 }

@@ -108,9 +108,6 @@ func (s *Server) authenticateCall(ctx context.Context, info *tap.Info) (context.
 	if err != nil {
 		return ctx, convertError(err)
 	}
-	if info.FullMethodName == nerovav1.Ledger_Submit_FullMethodName {
-		started.gate = s.unaryGate
-	}
 	started.streamID = socket.openStream()
 	context.AfterFunc(ctx, func() {
 		socket.addStreamBytes(started.streamID, 0, true)
@@ -159,9 +156,6 @@ func (s *Server) authenticateRequest(handler http.Handler) http.Handler {
 		}
 		defer socket.endCall()
 		started := &call{credential: presented, budget: s.budget, connection: socket}
-		if request.URL.Path == "/v1/submit" {
-			started.gate = s.unaryGate
-		}
 		defer started.releaseRequest()
 		defer started.releaseResponse()
 		writer.Header().Set("Cache-Control", "no-store")

@@ -77,9 +77,8 @@ func getContractName(transaction *nerovav1.Transaction) string {
 // authorizeWrite returns an error that wraps token.ErrDenied unless grant may send transaction.
 func authorizeWrite(grant *token.Grant, transaction *nerovav1.Transaction) error {
 	contractName := getContractName(transaction)
-	// A governance approval is the company's vote on keys and members, not an application's write. The other control
-	// contracts share its queue.
-	if contract.IsControlContract(contractName) && grant.Level < token.LevelAdmin {
+	// A governance approval is the company's vote on keys and members, not an application's write.
+	if contractName == governance.Name && grant.Level < token.LevelAdmin {
 		return grant.CheckLevel(token.LevelAdmin)
 	}
 	if !grant.IsScoped() {

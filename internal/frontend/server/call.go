@@ -28,9 +28,6 @@ type call struct {
 	response *reservation
 	// isWritten reports that a request was admitted, so that the response must not be replaced with a refusal.
 	isWritten bool
-	// gate is set for a unary write.
-	gate        *frameGate
-	hasGateSlot bool
 }
 
 type callKey struct{}
@@ -46,26 +43,8 @@ func (c *call) reserveDecoding(ctx context.Context, byteCount, elementCount int)
 	return err
 }
 
-// passGate waits until a unary write of byteCount bytes may be decoded. It holds a slot until releaseRequest.
-func (c *call) passGate(ctx context.Context, byteCount int) error {
-	if c.gate == nil || byteCount > maxGatedFrameBytes {
-		return nil
-	}
-	pause, refusal := c.gate.acquireSlot()
-	c.hasGateSlot = true
-	if refusal != nil {
-		c.releaseRequest()
-		delayRefusal(ctx, pause)
-	}
-	return refusal
-}
-
 // releaseRequest reports that the handler no longer refers to the request.
 func (c *call) releaseRequest() {
-	if c.hasGateSlot {
-		c.hasGateSlot = false
-		c.gate.releaseSlot()
-	}
 	c.decoding.release()
 	c.decoding = nil
 	if c.bodyBytes > 0 {

@@ -50,14 +50,10 @@ func describeContainer(source *custodyquery.Source, container *custody.Container
 	if err != nil {
 		return nil, err
 	}
-	previousHolder, err := source.GetPreviousHolder(container)
-	if err != nil && !errors.Is(err, custody.ErrHistoryTooLong) {
-		return nil, err
-	}
 	config := source.Clock.Config
 	described := &nerovav1.Container{
 		Container: container.Number, Holder: container.Holder, Version: container.Version,
-		Position: formatSharedPosition(config, container.LastIndex), PreviousHolder: previousHolder,
+		Position: formatSharedPosition(config, container.LastIndex), PreviousHolder: container.PreviousHolder,
 		AsMarked: container.AsMarked, OutsideParty: outsideParty.Name, WithOutsideParty: outsideParty.IsPresent,
 		DetailsAccess: nerovav1.DetailsAccess(outsideParty.Access),
 	}
@@ -178,8 +174,6 @@ func (a *ledgerAPI) ListCorrections(
 				Counterparty: correction.Counterparty,
 				Reverse:      correction.Reverse,
 				Expiry:       newTimestamp(correction.Expiry),
-				Giver:        correction.Giver,
-				Receiver:     correction.Receiver,
 			})
 		}
 		return response, err

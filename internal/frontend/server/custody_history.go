@@ -10,13 +10,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/api/apijson"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -92,27 +90,20 @@ func readHistoryPage(
 	return page, err
 }
 
-// addStatus sets each entry's CustodyStatus. Deeper than custody.MaxScannedEntryCount, only events have one.
+// addStatus sets each entry's CustodyStatus, unless it lies deeper than custody.MaxScannedEntryCount in the history.
 func (p *historyPage) addStatus(source *custodyquery.Source, container *custody.Container) error {
 	if len(p.indexes) == 0 {
 		return nil
 	}
 	projection, err := source.ReadProjection(container, p.indexes[len(p.indexes)-1])
-	isSparse := errors.Is(err, custody.ErrHistoryTooLong)
-	if isSparse && !source.Clock.Config.HasRuleVersion(consortium.RuleVersion3) {
+	if errors.Is(err, custody.ErrHistoryTooLong) {
 		return nil
-	}
-	if isSparse {
-		projection, err = source.ReadSparseProjection(source.Query.GetScan(custody.Name), container.Number,
-			p.indexes...)
 	}
 	if err != nil {
 		return err
 	}
 	for position, index := range p.indexes {
-		if record := projection.FindRecord(index); !isSparse || record.Output.Action.IsEvent() {
-			p.entries[position].CustodyStatus = describeCustodyStatus(source.Clock.Config, record)
-		}
+		p.entries[position].CustodyStatus = describeCustodyStatus(source.Clock.Config, projection.FindRecord(index))
 	}
 	return nil
 }
@@ -156,14 +147,6 @@ func (a *ledgerAPI) GetHolder(ctx context.Context, request *nerovav1.GetHolderRe
 			Event:         describeEvent(&found.LatestMove.Event),
 		}, err
 	})
-}
-
-// waitForSharedTime implements dcsa.WaitFunc.
-func (a *ledgerAPI) waitForSharedTime(ctx context.Context, unixMilli int64) error {
-	if err := getCredential(ctx).checkOperation(token.LevelRead, token.ReadShared); err != nil {
-		return err
-	}
-	return convertError(a.preparer.WaitForSharedTime(ctx, unixMilli))
 }
 
 // queryCustody implements dcsa.QueryFunc, with the limits and the permission of GetHistory.

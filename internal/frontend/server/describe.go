@@ -37,9 +37,7 @@ func sanitizeText(text string) string { return strings.ToValidUTF8(text, "\uFFFD
 // fillResult sets all of result but its position, from the outcome of the entry at index.
 func fillResult(result *nerovav1.Result, contractName string, index uint64, outcome ledger.Outcome) {
 	if !outcome.IsCommitted() {
-		result.Status = nerovav1.Status_REJECTED
-		result.Code = outcome.Code
-		result.Reason = sanitizeText(outcome.Reason)
+		result.Status, result.Code, result.Reason = nerovav1.Status_REJECTED, outcome.Code, sanitizeText(outcome.Reason)
 		return
 	}
 	result.Status = nerovav1.Status_COMMITTED
@@ -50,9 +48,7 @@ func fillResult(result *nerovav1.Result, contractName string, index uint64, outc
 		return
 	case custody.Name:
 		if output, err := custody.DecodeOutput(outcome.Output); err == nil {
-			result.Version = output.Version
-			result.Holder = output.Holder
-			result.Action = output.Action.String()
+			result.Version, result.Holder, result.Action = output.Version, output.Holder, output.Action.String()
 			return
 		}
 	case governance.Name:
@@ -86,8 +82,7 @@ func describeStoredEntry(
 		addLink(described, nerovav1.RelationPrevious, progress.GetPosition(scope, index-1).String())
 	}
 	if scope == contract.Private {
-		described.Origin = progress.Company
-		if entry.SharedSize > 0 {
+		if described.Origin = progress.Company; entry.SharedSize > 0 {
 			addLink(
 				described,
 				nerovav1.RelationShared,

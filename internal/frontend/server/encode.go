@@ -33,9 +33,6 @@ func encodeTransactions(
 		if err == nil {
 			contractName, extended, err = appendPayload(contracts, buffer, transaction)
 		}
-		if admitted, isAdmitted := transactions.(*admittedTransactions); err == nil && isAdmitted {
-			err = checkKeyEndorsements(admitted.progress, transaction)
-		}
 		if err != nil {
 			invalid = append(
 				invalid,
@@ -163,11 +160,8 @@ func appendGovernance(buffer []byte, kind governance.Kind, arguments *nerovav1.G
 		if err := checkAuthorities(&operation.Change); err != nil {
 			return nil, err
 		}
-	} else {
-		operation.ID, err = governance.ParseProposalID(arguments.ProposalId)
-		if err != nil {
-			return nil, err
-		}
+	} else if operation.ID, err = governance.ParseProposalID(arguments.ProposalId); err != nil {
+		return nil, err
 	}
 	payload, err := operation.Encode()
 	return append(buffer, payload...), err

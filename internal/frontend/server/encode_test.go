@@ -131,7 +131,7 @@ func FuzzEncodeTransaction(f *testing.F) {
 	})
 }
 
-// FuzzDescribeTransaction checks that any entry from another company gives a message that standard Protobuf accepts.
+// FuzzDescribeTransaction checks that any entry from another company gives a message that stock Protobuf accepts.
 func FuzzDescribeTransaction(f *testing.F) {
 	for _, text := range canonicalTransactions {
 		encoded, _, err := encodeTransactions(nil, nil, decodedTransactions{parseTransaction(f, text)})

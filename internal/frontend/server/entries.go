@@ -32,8 +32,7 @@ type chainReader struct {
 func (r *chainReader) peek() (*ledger.Entry, error) {
 	if len(r.buffered) == 0 {
 		var err error
-		r.buffered, err = r.query.ReadEntries(r.scope, r.nextIndex, r.chunkSize)
-		if len(r.buffered) == 0 {
+		if r.buffered, err = r.query.ReadEntries(r.scope, r.nextIndex, r.chunkSize); len(r.buffered) == 0 {
 			return nil, err
 		}
 	}
@@ -90,8 +89,7 @@ func findCursor(query *replica.Query, view nerovav1.View, after *ledger.Position
 		cursor.privateIndex, cursor.sharedIndex = after.Index+1, entry.SharedSize
 		return cursor, err
 	}
-	cursor.sharedIndex = after.Index + 1
-	if view == nerovav1.View_SHARED {
+	if cursor.sharedIndex = after.Index + 1; view == nerovav1.View_SHARED {
 		return cursor, nil
 	}
 	var searchErr error
@@ -125,8 +123,7 @@ func (c *viewCursor) readPage(
 		if err != nil {
 			return nil, err
 		}
-		page.AtEnd = entry == nil
-		if page.AtEnd {
+		if page.AtEnd = entry == nil; page.AtEnd {
 			break
 		}
 		if isTransaction := entry.Kind == ledger.KindShared ||
@@ -144,9 +141,7 @@ func (c *viewCursor) readPage(
 			(reader == &private || c.view == nerovav1.View_SHARED)
 	}
 	if examinedCount > 0 {
-		c.privateIndex = private.nextIndex
-		c.sharedIndex = shared.nextIndex
-		c.position = last.String()
+		c.privateIndex, c.sharedIndex, c.position = private.nextIndex, shared.nextIndex, last.String()
 	}
 	progress = query.GetProgress()
 	page.Cursor, page.NodePosition = c.position, formatEndPosition(&progress)

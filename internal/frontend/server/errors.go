@@ -15,7 +15,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
-	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 )
 
@@ -36,8 +35,6 @@ var errorCodes = []struct {
 	{storage.ErrDamaged, codes.Unavailable},
 	{state.ErrDamaged, codes.Unavailable},
 	{chain.ErrPrefixUnavailable, codes.Unavailable},
-	{chain.ErrArchiveUnavailable, codes.Unavailable},
-	{cold.ErrUnavailable, codes.Unavailable},
 	{replica.ErrNotIndexed, codes.Unavailable},
 	{replica.ErrClosed, codes.Unavailable},
 	{replica.ErrNoEntry, codes.NotFound},
@@ -49,9 +46,6 @@ var errorCodes = []struct {
 func convertError(err error) error {
 	if _, isStatus := status.FromError(err); isStatus {
 		return err
-	}
-	if _, isSplit := errors.AsType[*service.SplitError](err); isSplit {
-		return recodedError{err, codes.Aborted}
 	}
 	for _, known := range errorCodes {
 		if errors.Is(err, known.target) {
@@ -67,12 +61,6 @@ func describeError(err error) *nerovav1.Error {
 	described := &nerovav1.Error{Code: uint32(converted.Code()), Message: converted.Message()}
 	if invalid, isInvalid := errors.AsType[invalidTransactionsError](err); isInvalid {
 		described.InvalidTransactions = invalid
-	}
-	if split, isSplit := errors.AsType[*service.SplitError](err); isSplit {
-		for _, index := range split.Indexes {
-			described.InvalidTransactions = append(described.InvalidTransactions,
-				&nerovav1.InvalidTransaction{Index: uint32(index), Message: "must wait for the archive"})
-		}
 	}
 	return described
 }

@@ -92,8 +92,7 @@ func (c *call) decodeRequest(ctx context.Context, encoded mem.BufferSlice, reque
 	message := request.(proto.Message)
 	_, isSubmit := message.(*nerovav1.SubmitRequest)
 	_, isImport := message.(*nerovav1.ImportRequest)
-	_, isRecovery := message.(*nerovav1.ApplyRecoveryRequest)
-	if !isSubmit && !isImport && !isRecovery && encoded.Len() > maxReadRequestBytes {
+	if !isSubmit && !isImport && encoded.Len() > maxReadRequestBytes {
 		return convertDecodingError(newFieldSizeError(encoded.Len()))
 	}
 	data := encoded.Materialize()
@@ -102,9 +101,6 @@ func (c *call) decodeRequest(ctx context.Context, encoded mem.BufferSlice, reque
 		return convertDecodingError(err)
 	}
 	if err := c.reserveDecoding(ctx, len(data), elementCount); err != nil {
-		return err
-	}
-	if err := c.passGate(ctx, len(data)); err != nil {
 		return err
 	}
 	return convertDecodingError(message.(decodable).UnmarshalVTUnsafe(data))

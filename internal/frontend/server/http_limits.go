@@ -44,10 +44,7 @@ func (c *call) readBody(request *http.Request) (*receivedBody, error) {
 		return nil, err
 	}
 	maxElementCount := min(bytes.Count(data, []byte{','}), nerovav1.MaxElementCount)
-	if err := c.reserveDecoding(request.Context(), len(data), maxElementCount); err != nil {
-		return nil, err
-	}
-	return &receivedBody{data}, c.passGate(request.Context(), len(data))
+	return &receivedBody{data}, c.reserveDecoding(request.Context(), len(data), maxElementCount)
 }
 
 type meteredBody struct {
@@ -96,12 +93,8 @@ type meteredWriter struct {
 }
 
 func (w *meteredWriter) Write(data []byte) (int, error) {
-	current := getCall(w.request.Context())
-	if current.hasGateSlot {
-		current.releaseRequest() // The request was malformed, and its client may never read the refusal.
-	}
 	// The handler still holds the message that data encodes.
-	reserved, err := current.beginResponse(2 * len(data))
+	reserved, err := getCall(w.request.Context()).beginResponse(2 * len(data))
 	if err != nil {
 		w.Header().Del("Content-Length")
 		writeHTTPError(w.ResponseWriter, w.request, err)

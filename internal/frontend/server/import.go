@@ -70,7 +70,7 @@ func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest)
 
 // addImportRoute serves Import over REST. The gateway would take the file only as JSON.
 func (s *Server) addImportRoute() {
-	serveImport := func(writer http.ResponseWriter, request *http.Request) {
+	handler := func(writer http.ResponseWriter, request *http.Request) {
 		response, err := s.importBody(request)
 		if err != nil {
 			writeHTTPError(writer, request, err)
@@ -81,7 +81,7 @@ func (s *Server) addImportRoute() {
 		_, _ = writer.Write(append(apijson.Marshal(response), '\n')) // A failed write means that the client is gone.
 	}
 	s.httpRoutes.Handle("POST /v1/import",
-		s.authenticateRequest(limitMemory(checkParameters(http.HandlerFunc(serveImport)))))
+		s.authenticateRequest(limitMemory(checkParameters(http.HandlerFunc(handler)))))
 }
 
 func (s *Server) importBody(request *http.Request) (*nerovav1.ImportResponse, error) {

@@ -92,15 +92,15 @@ func TestMalformedAndUnknownInput(t *testing.T) {
 		require.NoError(t, err)
 		_, err = carrier.Submit(t.Context(), client.Call(records.Name, payload, false))
 		require.NoError(t, err)
-		standardCodec := grpc.ForceCodecV2(encoding.GetCodecV2("proto"))
+		stockCodec := grpc.ForceCodecV2(encoding.GetCodecV2("proto"))
 		page, err := stub.ListEntries(
 			t.Context(),
 			&nerovav1.ListEntriesRequest{View: nerovav1.View_PRIVATE},
-			standardCodec,
+			stockCodec,
 		)
 		require.NoError(t, err)
 		require.Contains(t, page.String(), "m\uFFFDrsk")
-		stream, err := stub.Watch(t.Context(), &nerovav1.WatchRequest{View: nerovav1.View_PRIVATE}, standardCodec)
+		stream, err := stub.Watch(t.Context(), &nerovav1.WatchRequest{View: nerovav1.View_PRIVATE}, stockCodec)
 		require.NoError(t, err)
 		page, err = stream.Recv()
 		require.NoError(t, err)
@@ -173,7 +173,7 @@ func TestWatchEndsOnAPartitionedNode(t *testing.T) {
 	require.ErrorContains(t, err, "no leader")
 }
 
-func TestPendingSharedWritesLeaveCapacityForPrivateOnes(t *testing.T) {
+func TestPendingSharedWritesLeaveRoomForPrivateOnes(t *testing.T) {
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
 	company := testCluster.Companies[0]
 	require.NoError(t, testCluster.Kill(t.Context(), testCluster.ListNodes()[2:]...))

@@ -133,17 +133,17 @@ func TestLedgerService(t *testing.T) {
 		connection, err := client.Dial(company.Profile, company.Profile.Nodes[0])
 		require.NoError(t, err)
 		defer connection.Close()
-		stub, standardCodec := nerovav1.NewLedgerClient(connection), grpc.ForceCodecV2(encoding.GetCodecV2("proto"))
+		stub, stockCodec := nerovav1.NewLedgerClient(connection), grpc.ForceCodecV2(encoding.GetCodecV2("proto"))
 		request := &nerovav1.SubmitRequest{
 			Transactions: []*nerovav1.Transaction{client.Call("custody", []byte{0xff}, true)},
 		}
-		response, err := stub.Submit(t.Context(), request, standardCodec)
+		response, err := stub.Submit(t.Context(), request, stockCodec)
 		require.NoError(t, err)
 		require.Equal(t, "malformed", response.Results[0].Code)
 		entry, err := stub.GetEntry(
 			t.Context(),
 			&nerovav1.GetEntryRequest{Position: response.Results[0].Position},
-			standardCodec,
+			stockCodec,
 		)
 		require.NoError(t, err)
 		require.Equal(t, []byte{0xff}, entry.Transaction.GetCall().Payload)

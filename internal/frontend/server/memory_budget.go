@@ -31,7 +31,6 @@ type memoryBudget struct {
 	// The other pools hold a call's memory until its response is sent.
 	writes                           [contract.Shared + 1]*memoryPool
 	points, pages, receipts, imports *memoryPool
-	controlWrites                    *memoryPool
 }
 
 func newMemoryBudget() *memoryBudget {
@@ -42,20 +41,11 @@ func newMemoryBudget() *memoryBudget {
 			contract.Private: newMemoryPool("private writes", 96<<20),
 			contract.Shared:  newMemoryPool("shared writes", 96<<20),
 		},
-		controlWrites: newMemoryPool("governance writes", 8<<20),
-		points:        newMemoryPool("point reads", 128<<20),
-		pages:         newMemoryPool("pages", 256<<20),
-		imports:       newMemoryPool("imports", 192<<20),
-		receipts:      newMemoryPool("receipts", 320<<20),
+		points:   newMemoryPool("point reads", 128<<20),
+		pages:    newMemoryPool("pages", 256<<20),
+		imports:  newMemoryPool("imports", 192<<20),
+		receipts: newMemoryPool("receipts", 320<<20),
 	}
-}
-
-// getWritePool returns the pool of a request whose first transaction calls contractName.
-func (b *memoryBudget) getWritePool(scope contract.Scope, contractName string) *memoryPool {
-	if scope == contract.Shared && contract.IsControlContract(contractName) {
-		return b.controlWrites
-	}
-	return b.writes[scope]
 }
 
 // memoryPool is one part of a memoryBudget.

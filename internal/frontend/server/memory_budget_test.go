@@ -58,7 +58,7 @@ func TestResponseHoldsMemoryUntilItIsSentOrAbandoned(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestNewConnectionsEvictIdleOnes(t *testing.T) {
+func TestIdleConnectionsGiveWayToNewOnes(t *testing.T) {
 	const limit = 4
 	server := startTestServer(t, func(server *Server) {
 		server.connections = newConnectionTable(limit, server.budget.received)

@@ -50,7 +50,6 @@ type multiplexer struct {
 	wakeup     chan struct{}
 	// pauseMilliseconds is for the next response frame.
 	pauseMilliseconds atomic.Uint32
-	load              streamLoad
 
 	mutex       sync.Mutex
 	replies     []queuedReply
@@ -264,8 +263,7 @@ func (m *multiplexer) takeReplies() (replies []queuedReply, position string, isF
 	for ; count < len(m.replies) && byteCount < targetReplyFrameBytes; count++ {
 		byteCount += m.replies[count].byteCount
 	}
-	replies, m.replies = m.replies[:count], m.replies[count:]
-	if len(m.replies) == 0 {
+	if replies, m.replies = m.replies[:count], m.replies[count:]; len(m.replies) == 0 {
 		m.replies = nil
 	}
 	m.queuedBytes, m.isPinged = m.queuedBytes-byteCount, false
@@ -306,10 +304,8 @@ func (m *multiplexer) sendFrame(replies []queuedReply, position string) error {
 	defer storage.reset() // Send has encoded the frame when it returns.
 	options := &m.api.options
 	frame := &nerovav1.MultiplexResponse{Position: position, Node: options.NodeName, Leader: options.GetLeader()}
-	frame.SupportsMaySplit = true
 	frame.PauseMs = m.pauseMilliseconds.Swap(0)
-	frame.SlowNodes = m.api.balancer.listAvoidedNodes(time.Now(), &m.load, m.api.service.GetSubmittedCount())
-	if frame.SlowNodes == nil && options.ListSlowNodes != nil {
+	if options.ListSlowNodes != nil {
 		frame.SlowNodes = options.ListSlowNodes()
 	}
 	var encodedReplies mem.BufferSlice
@@ -318,7 +314,6 @@ func (m *multiplexer) sendFrame(replies []queuedReply, position string) error {
 		reservations[index] = queued.memory
 		encodedReplies = append(encodedReplies, queued.encoded...)
 		if queued.submission != nil {
-			m.load.writeCount += uint64(len(queued.submission.contractNames))
 			frame.Replies = append(frame.Replies, m.completeReply(queued, storage))
 		}
 	}

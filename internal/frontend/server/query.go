@@ -52,7 +52,7 @@ func (a *ledgerAPI) parseConsistency(request readRequest, sessionPosition string
 	if err != nil {
 		return consistency, newInvalidArgument(nerovav1.MinimumPositionHeader, err)
 	}
-	// After a restore from a backup, the end of an earlier generation may be lost permanently.
+	// After a restore from a backup, the end of an earlier generation may be lost for good.
 	if position.IsShared() || position.Generation >= uint64(len(a.service.GetProgress().GenerationStarts)) {
 		consistency.MinimumPositions = append(consistency.MinimumPositions, position)
 	}

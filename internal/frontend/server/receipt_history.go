@@ -8,11 +8,8 @@ import (
 	"time"
 
 	"github.com/google/uuid"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -28,8 +25,6 @@ const (
 	// A certified table that is older than maxCommitmentAge is used only if no newer one comes in refreshTimeout.
 	maxCommitmentAge = 2 * commitment.TableInterval
 	refreshTimeout   = 3 * time.Second
-	// maxSharedTimeLead is three times the clock difference that a voter accepts.
-	maxSharedTimeLead = 30 * time.Second
 	// commitmentPollInterval separates the attempts to build a receipt, and pointRequestInterval a node's requests for
 	// a new point.
 	commitmentPollInterval = 25 * time.Millisecond
@@ -79,16 +74,6 @@ func (a *ledgerAPI) getHistoryReceipt(
 	}
 }
 
-func checkSharedTimeLead(progress *replica.Progress) error {
-	if lead := time.Until(time.UnixMilli(progress.GetPresentSharedTime())); lead > maxSharedTimeLead &&
-		progress.Keyring.Config.HasRuleVersion(consortium.RuleVersion2) {
-		return status.Errorf(codes.FailedPrecondition, "the shared time is %s ahead of this node's clock, so the "+
-			`receipt would claim completeness for the future; fix the clock, or run "nerova governance correct-time"`,
-			lead.Round(time.Second))
-	}
-	return nil
-}
-
 func (h *historyProver) prove(ctx context.Context, query *replica.Query) (*receipt.Receipt, error) {
 	container, err := findContainer(h.api.newCustodySource(query), h.container)
 	if err != nil {
@@ -103,16 +88,8 @@ func (h *historyProver) prove(ctx context.Context, query *replica.Query) (*recei
 	if err != nil {
 		return nil, err
 	}
-	progress := query.GetProgress()
-	if err := checkSharedTimeLead(&progress); err != nil {
-		return nil, err
-	}
-	// The last entry of an epoch follows its time correction.
-	isFalse := certified.Size > 1 &&
-		progress.Keyring.Config.GetCorrectedTime(certified.Size-2, certified.Time) < certified.Time ||
-		certified.Time > progress.GetPresentSharedTime()
 	isOld := certified.Size > 0 && h.startTime.Sub(time.UnixMilli(certified.Time)) > maxCommitmentAge
-	if isFalse || isOld && time.Since(h.startTime) < refreshTimeout {
+	if isOld && time.Since(h.startTime) < refreshTimeout {
 		h.needsPoint = true
 		return nil, prover.ErrNoCommitment
 	}

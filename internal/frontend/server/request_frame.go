@@ -153,8 +153,7 @@ func (l *encodedTransactions) getTransaction(index int) (*nerovav1.Transaction, 
 	l.transaction = nerovav1.Transaction{}
 	// The generated decoder fills in an operation that is already set.
 	if number, _, _ := protowire.ConsumeTag(l.encoded[index]); number == apiwire.PutField {
-		l.put = nerovav1.Put{}
-		l.putOperation.Put, l.transaction.Operation = &l.put, &l.putOperation
+		l.put, l.putOperation.Put, l.transaction.Operation = nerovav1.Put{}, &l.put, &l.putOperation
 	}
 	return &l.transaction, l.transaction.UnmarshalVTUnsafe(l.encoded[index])
 }

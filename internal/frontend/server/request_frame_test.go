@@ -25,9 +25,9 @@ func encodeSubmitFrame(t testing.TB, transactions ...*nerovav1.Transaction) []by
 	return data
 }
 
-// decodeRequestFrame decodes data as a requestFrame, and overwrites the frame's buffer before it returns
+// assembleRequest decodes data as a requestFrame, and overwrites the frame's buffer before it returns
 // the equivalent message.
-func decodeRequestFrame(data []byte) (*nerovav1.MultiplexRequest, error) {
+func assembleRequest(data []byte) (*nerovav1.MultiplexRequest, error) {
 	frame := new(requestFrame)
 	if err := frame.decode(mem.BufferSlice{mem.SliceBuffer(data)}); err != nil {
 		return nil, err
@@ -72,7 +72,7 @@ func FuzzRequestFrameAgreesWithTheGeneratedDecoder(f *testing.F) {
 		[]byte{0x0a, 0x0a, 0x12, 0x02, 0x12, 0x00, 0x1a, 0x00, 0x12, 0x02, 0x12, 0x00},
 	) // A submit, a read and a submit in one call.
 	f.Fuzz(func(t *testing.T, data []byte) {
-		actual, err := decodeRequestFrame(data)
+		actual, err := assembleRequest(data)
 		expected := &nerovav1.MultiplexRequest{}
 		// The generated decoder accepts some malformed varints, and decodes an operation that a later one replaces.
 		if expected.UnmarshalVTUnsafe(data) != nil || proto.Unmarshal(data, &nerovav1.MultiplexRequest{}) != nil {

@@ -88,7 +88,7 @@ func (s *Server) addHTTPRoutes() error {
 	s.httpRoutes.Handle("GET /v1/watch", s.authenticateRequest(checkParameters(http.HandlerFunc(s.serveWatch))))
 	s.httpRoutes.Handle(
 		dcsa.PathPrefix,
-		s.authenticateRequest(limitMemory(checkParameters(dcsa.NewHandler(s.api.queryCustody, s.api.waitForSharedTime)))),
+		s.authenticateRequest(limitMemory(checkParameters(dcsa.NewHandler(s.api.queryCustody)))),
 	)
 	// The console's files hold no data; its requests carry the token that the user enters.
 	s.Handle("GET "+console.Path, 0, console.NewHandler())
@@ -164,15 +164,8 @@ func setPendingStatusCode(_ context.Context, writer http.ResponseWriter, message
 	return nil
 }
 
-// unknownFieldSuffix ends the message for an unknown field or query parameter. grpc-gateway turns every decoding
-// error into INVALID_ARGUMENT and keeps only its text, so writeHTTPError recognizes the error by this suffix.
-const unknownFieldSuffix = " in this node's version"
-
 func writeHTTPError(writer http.ResponseWriter, request *http.Request, err error) {
 	described := describeError(err)
-	if codes.Code(described.Code) == codes.InvalidArgument && strings.HasSuffix(described.Message, unknownFieldSuffix) {
-		described.Code = uint32(codes.Unimplemented)
-	}
 	statusCode := runtime.HTTPStatusFromCode(codes.Code(described.Code))
 	switch codes.Code(described.Code) {
 	case codes.Unauthenticated:
@@ -240,8 +233,7 @@ func (strictQueryParser) Parse(message proto.Message, values url.Values, filter 
 			field = fields.ByJSONName(name)
 		}
 		if field == nil {
-			return fmt.Errorf("unknown query parameter %.80q, expected one of %s%s", name, apijson.ListFieldNames(fields),
-				unknownFieldSuffix)
+			return fmt.Errorf("unknown query parameter %.80q, expected one of %s", name, apijson.ListFieldNames(fields))
 		}
 		if field.Enum() != nil {
 			texts[0] = strings.ToUpper(texts[0])
@@ -277,11 +269,7 @@ func (jsonMarshaler) Unmarshal(data []byte, value any) error {
 	if !isMessage {
 		return fmt.Errorf("cannot decode into %T: not a Protobuf message", value)
 	}
-	err := apijson.Unmarshal(data, message)
-	if errors.Is(err, apijson.ErrUnknownField) {
-		return fmt.Errorf("%w%s", err, unknownFieldSuffix)
-	}
-	return err
+	return apijson.Unmarshal(data, message)
 }
 
 func (m jsonMarshaler) NewDecoder(reader io.Reader) runtime.Decoder {

@@ -89,16 +89,6 @@ func TestREST(t *testing.T) {
 		requireHTTP(t, node, 409, "/v1/submit", formatRequest("order-7", register))
 	})
 
-	t.Run("an unknown field or query parameter has a code of its own", func(t *testing.T) {
-		conditionalPut := formatRequest("", `{"put":{"key":"never","value":1,"if_later":1}}`)
-		for target, body := range map[string]string{
-			"/v1/submit": conditionalPut, "/v1/records/k?later=1": "", "/v1/watch?later=1": "",
-		} {
-			require.Contains(t, requireHTTP(t, node, 400, target, body), `"code":12`)
-		}
-		require.Contains(t, requireHTTP(t, node, 400, "/v1/submit", formatRequest("", `{"put":{"key":1}}`)), `"code":3`)
-	})
-
 	t.Run("bad input names its cause and writes nothing", func(t *testing.T) {
 		const put = `{"put":{"key":"never","value":1}}`
 		for expected, transaction := range map[string]string{
@@ -316,10 +306,8 @@ func TestEveryRouteAndMethodNeedsItsLevel(t *testing.T) {
 	}
 	_, err := clients[token.LevelRead].Submit(t.Context(), client.Put("a", nil))
 	require.Equal(t, codes.PermissionDenied, status.Code(err))
-	for _, name := range []string{"governance", "evidence", "commitment"} {
-		_, err = clients[token.LevelWrite].Submit(t.Context(), client.Call(name, nil, true))
-		require.Equal(t, codes.PermissionDenied, status.Code(err), name)
-	}
+	_, err = clients[token.LevelWrite].Submit(t.Context(), client.Call("governance", nil, true))
+	require.Equal(t, codes.PermissionDenied, status.Code(err))
 	clustertest.Commit(t, clients[token.LevelWrite], client.Put("a", nil))
 
 	certified := *company.Profile

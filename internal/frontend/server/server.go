@@ -21,7 +21,6 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/internal/company/companylog/placement"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
@@ -72,8 +71,6 @@ type Options struct {
 	GetLeader func() string
 	// ListSlowNodes returns the nodes that clients should leave. It may be nil, and must be cheap too.
 	ListSlowNodes func() []string
-	// FindSpareNode returns the follower that should take one of this node's clients, if any. It may be nil.
-	FindSpareNode func() (placement.SpareNode, bool)
 	// DialNode opens a stream of service to another node of the company.
 	DialNode func(ctx context.Context, node, service string) (net.Conn, error)
 	// CompleteStatus adds what the service does not know: the role, the proposer, the stall reason and
@@ -97,8 +94,6 @@ type Server struct {
 	budget        *memoryBudget
 	connections   *connectionTable
 	stop          context.CancelFunc
-	// unaryGate is separate from the streams' gate, so that a flood of one kind does not queue ahead of the other.
-	unaryGate *frameGate
 }
 
 // ledgerAPI implements the Ledger service.
@@ -112,7 +107,6 @@ type ledgerAPI struct {
 	readSlots, scanSlots, watchSlots        *semaphore.Weighted
 	scanWorkers, watchWorkers, pointWorkers workerLimit
 	frameGate                               *frameGate
-	balancer                                *balancer
 	views                                   listViews
 	watchPages                              pageCache
 	pointRequests                           pointRequester
@@ -139,14 +133,12 @@ func New(options Options) (*Server, error) {
 		budget:        budget,
 		connections:   newConnectionTable(getConnectionLimit(), budget.received),
 		stop:          stop,
-		unaryGate:     newFrameGate(),
 		api: &ledgerAPI{
 			options:    options,
 			service:    options.Service,
 			lifetime:   lifetime,
 			preparer:   newPreparer(options),
 			frameGate:  newFrameGate(),
-			balancer:   &balancer{findSpareNode: options.FindSpareNode},
 			readSlots:  semaphore.NewWeighted(maxReadCount),
 			scanSlots:  semaphore.NewWeighted(maxScanCount),
 			watchSlots: semaphore.NewWeighted(maxWatchCount),
@@ -203,7 +195,7 @@ func (s *Server) HandleOperation(pattern string, level token.Level, operation st
 		s.httpRoutes.Handle(pattern, handler)
 		return
 	}
-	serveAuthorized := func(writer http.ResponseWriter, request *http.Request) {
+	authorized := func(writer http.ResponseWriter, request *http.Request) {
 		if err := getCredential(request.Context()).checkOperation(level, operation); err != nil {
 			writeHTTPError(writer, request, err)
 			return
@@ -211,7 +203,7 @@ func (s *Server) HandleOperation(pattern string, level token.Level, operation st
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Time{}) // An audit can take hours.
 		handler.ServeHTTP(writer, request)
 	}
-	s.httpRoutes.Handle(pattern, s.authenticateRequest(http.HandlerFunc(serveAuthorized)))
+	s.httpRoutes.Handle(pattern, s.authenticateRequest(http.HandlerFunc(authorized)))
 }
 
 func (s *Server) newTLSConfig() *tls.Config {
@@ -250,7 +242,6 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 		return nil
 	})
 	group.Go(func() error { return s.api.views.expireViews(ctx) })
-	group.Go(func() error { return s.resumeImports(ctx) })
 	<-ctx.Done()
 	s.stop()
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)

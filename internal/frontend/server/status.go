@@ -52,8 +52,7 @@ func (r *latencyRecorder) summarize(now time.Time) *nerovav1.Latency {
 	}
 	r.mutex.Unlock()
 	summary := &nerovav1.Latency{RequestCount: uint64(len(milliseconds))}
-	slices.Sort(milliseconds)
-	if len(milliseconds) > 0 {
+	if slices.Sort(milliseconds); len(milliseconds) > 0 {
 		summary.P50Ms, summary.P99Ms = milliseconds[len(milliseconds)/2], milliseconds[len(milliseconds)*99/100]
 	}
 	return summary

@@ -108,12 +108,17 @@ func (a *ledgerAPI) startSubmission(
 		started.contractNames[index] = transactions[index].Contract
 	}
 	byteCount := submissionOverheadBytes + len(payloads) + len(transactions)*estimatedResultBytes
-	started.memory, err = current.budget.getWritePool(started.scope, started.contractNames[0]).tryReserve(byteCount)
+	started.memory, err = current.budget.writes[started.scope].tryReserve(byteCount)
 	if err != nil {
 		return err
 	}
 	submitted := service.Request{ID: started.requestID, Credential: grant.Name, Transactions: transactions}
-	submitted.HasLinkedWrites, submitted.MaySplit = admitted.hasLinkedWrites, request.GetMaySplit()
+	submitted.HasLinkedWrites = admitted.hasLinkedWrites
+	submitted.Prepared, err = a.attachBases(ctx, transactions)
+	if err != nil {
+		started.memory.release()
+		return err
+	}
 	err = a.preparer.Submit(submitted, timeout, func(response service.Response, err error) {
 		started.response, started.err = response, err
 		done(started)
@@ -245,9 +250,7 @@ func describeResponse(
 	positions.Grow((len(firstPosition) + 1) * len(results))
 	var digits [20]byte
 	for offset := range results {
-		result := &results[offset]
-		index := response.First.Index + uint64(offset)
-		start := positions.Len()
+		result, index, start := &results[offset], response.First.Index+uint64(offset), positions.Len()
 		positions.WriteString(prefix)
 		positions.Write(strconv.AppendUint(digits[:0], index, 10))
 		result.Position = positions.String()[start:]
@@ -255,15 +258,13 @@ func describeResponse(
 			result.Position, index = locateLinkedWrite(response.FirstLinked, linkedOffset)
 		}
 		fillResult(result, contractNames[offset], index, response.Outcomes[offset])
-		described.Results[offset] = result
-		if result.Status == nerovav1.Status_COMMITTED {
+		if described.Results[offset] = result; result.Status == nerovav1.Status_COMMITTED {
 			described.CommittedCount++
 		} else {
 			described.RejectedCount++
 		}
 	}
-	described.Status = nerovav1.Status_COMMITTED
-	if described.RejectedCount > 0 {
+	if described.Status = nerovav1.Status_COMMITTED; described.RejectedCount > 0 {
 		described.Status = nerovav1.Status_REJECTED
 	}
 	return described

@@ -23,8 +23,8 @@ type lossMeter struct {
 	segments SegmentCounts
 	// baseRate is the loss rate at a low load.
 	baseRate float64
-	// isExcessive and isSevere describe the last sample. Heavy loss is excessive whatever the base.
-	isExcessive, isSevere bool
+	// isExcessive and isHeavy describe the last sample. Heavy loss is excessive whatever the base.
+	isExcessive, isHeavy bool
 }
 
 // addSegments reports whether a second excessive sample in a row is complete. One alone can be a pause of the path.
@@ -38,8 +38,8 @@ func (m *lossMeter) addSegments(segments SegmentCounts, isLoadLow bool) (isConge
 	m.segments = SegmentCounts{}
 	wasExcessive := m.isExcessive
 	m.isExcessive = rate > 2*m.baseRate+maxExcessLossRate
-	m.isSevere = rate > 2*maxBaseLossRate
-	m.isExcessive = m.isExcessive || m.isSevere
+	m.isHeavy = rate > 2*maxBaseLossRate
+	m.isExcessive = m.isExcessive || m.isHeavy
 	if isLoadLow || rate < m.baseRate/3 {
 		m.baseRate = timing.UpdateAverage(m.baseRate, rate, baseLossWeight)
 	}

@@ -50,7 +50,7 @@ func (s *Session) TakePacket(now time.Duration, class Class, connection, freeByt
 			next.flags |= flagLastChunk
 		}
 		isWindowFilling := class != Control && s.window.isLimiting(s.getNetworkBytes())
-		isReportCostly := s.IsLowBandwidth(now) && s.IsLong()
+		isReportCostly := s.IsThin(now) && s.IsLong()
 		if isWindowFilling && !isReportCostly || s.senders[class].inFlightBytes > receiveBufferBytes/2 {
 			next.flags |= flagReportRequest
 		}
@@ -117,7 +117,7 @@ func (s *Session) findChunkToCopy(now time.Duration, class Class) *sentChunk {
 			return chunk
 		}
 	}
-	if s.getFreeWindowBytes(class) <= -minChunkBytes || s.IsLowBandwidth(now) && class != Control {
+	if s.getFreeWindowBytes(class) <= -minChunkBytes || s.IsThin(now) && class != Control {
 		return nil
 	}
 	return sender.findOverdueChunk(now - s.getOverdueDelay())
@@ -126,7 +126,7 @@ func (s *Session) findChunkToCopy(now time.Duration, class Class) *sentChunk {
 func (s *Session) hasBandwidthForCopies(now time.Duration, class Class) bool {
 	if class == Control {
 		// Control gives up its copies only when the window has no more to give up.
-		return !s.IsLowBandwidth(now)
+		return !s.IsThin(now)
 	}
 	return class == Payload && !s.window.isNearCapacity(now) && s.getFreeWindowBytes(Payload) > 0
 }

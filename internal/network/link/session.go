@@ -9,8 +9,8 @@ import (
 const (
 	// never is later than any time, and leaves room for adding an interval.
 	never = time.Duration(math.MaxInt64 / 2)
-	// LongRoundTrip is the round trip from which a retransmission costs more than a second copy.
-	LongRoundTrip = 20 * time.Millisecond
+	// longRoundTrip is the round trip from which a retransmission costs more than a second copy.
+	longRoundTrip = 20 * time.Millisecond
 	// maxReportDelay is how long an acknowledgement waits for a control message to carry it.
 	maxReportDelay = 40 * time.Millisecond
 	// delaySampleCount is the number of control packets whose least delay is reported. It hides retransmissions.
@@ -59,12 +59,10 @@ func NewSession(now, roundTrip time.Duration, newNonce func() uint64) *Session {
 }
 
 // IsLong reports whether the round trip calls for several connections for each class, and for copies.
-func (s *Session) IsLong() bool { return s.roundTrip.minimum >= LongRoundTrip }
+func (s *Session) IsLong() bool { return s.roundTrip.minimum >= longRoundTrip }
 
-// IsLowBandwidth reports that the link has no bandwidth for any copies.
-func (s *Session) IsLowBandwidth(now time.Duration) bool {
-	return now-s.window.lowBandwidthTime < congestionHoldTime
-}
+// IsThin reports that the link has no bandwidth for any copies.
+func (s *Session) IsThin(now time.Duration) bool { return now-s.window.thinTime < congestionHoldTime }
 
 // Enqueue queues message, which the caller must not modify afterwards.
 func (s *Session) Enqueue(now time.Duration, class Class, message []byte) error {
@@ -126,11 +124,6 @@ func (s *Session) handleControlHeader(now time.Duration, received *packet) error
 		})
 	}
 	s.updateDeliveryRate(now)
-	var payloadDelay time.Duration
-	if payload := &s.senders[Payload]; len(payload.inFlight) > 0 && payload.getNetworkBytes() > 0 {
-		payloadDelay = now - payload.inFlight[0].sendTime - s.roundTrip.minimum
-	}
-	s.window.addPayloadDelay(now, payloadDelay, s.deliveryRate)
 	return nil
 }
 

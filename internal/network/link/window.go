@@ -15,15 +15,10 @@ const (
 	// least delay of that time becomes the base, which thus follows a new route, other traffic and clock drift.
 	unloadedBytes  = 3 * minWindowBytes
 	rebaseInterval = 500 * time.Millisecond
-	// On a link that lowBandwidthWindowBytes can congest, copies of control packets take a large share.
-	lowBandwidthWindowBytes = 24 << 10
+	// On a link that thinLinkBytes can congest, copies of control packets take a large share.
+	thinLinkBytes = 24 << 10
 	// maxDecreaseCount gradual decreases may fail to end an excess. The link is then unloaded to measure the base.
 	maxDecreaseCount = 2
-
-	// A router with a queue for each flow delays only payload. Payload that stays later than maxPayloadDelay for
-	// SaturationDelay therefore ends the copies too, and below lowBandwidthBytesPerSecond also those of control.
-	maxPayloadDelay            = 300 * time.Millisecond
-	lowBandwidthBytesPerSecond = 64 << 10
 
 	// lossyBytesPerSecond is the rate below which only heavy loss pushes the window.
 	lossyBytesPerSecond = 256 << 10
@@ -46,11 +41,8 @@ type window struct {
 	// lossTime is when loss last showed congestion, and congestionTime when delay did.
 	lossTime time.Duration
 	loss     lossMeter
-	// lowBandwidthTime is when the link was last congested although it carried little payload.
-	lowBandwidthTime time.Duration
-
-	// latePayloadStart is the first report of the current run of late payload, or never.
-	latePayloadStart time.Duration
+	// thinTime is when the link was last congested although it carried little payload.
+	thinTime time.Duration
 
 	unloadedStart    time.Duration
 	unloadedMinDelay time.Duration
@@ -59,8 +51,8 @@ type window struct {
 func newWindow() window {
 	return window{
 		limitBytes: initialWindowBytes, baseDelay: never, excessStart: never,
-		congestionTime: -congestionHoldTime, lossTime: -congestionHoldTime, lowBandwidthTime: -congestionHoldTime,
-		unloadedMinDelay: never, latePayloadStart: never,
+		congestionTime: -congestionHoldTime, lossTime: -congestionHoldTime, thinTime: -congestionHoldTime,
+		unloadedMinDelay: never,
 	}
 }
 
@@ -87,7 +79,7 @@ func (w *window) addSample(now time.Duration, sample windowSample) {
 		return
 	}
 	w.excessStart, w.decreaseCount = never, 0
-	isLossy := w.loss.isSevere || w.loss.isExcessive && w.limitBytes >= getLossyFloorBytes(sample.minRoundTrip)
+	isLossy := w.loss.isHeavy || w.loss.isExcessive && w.limitBytes >= getLossyFloorBytes(sample.minRoundTrip)
 	if queueDelay <= targetQueueDelay/2 && !isLossy && w.isLimiting(sample.networkBytes) {
 		increase := sample.arrivedBytes
 		if now-w.lossTime < congestionHoldTime {
@@ -96,21 +88,6 @@ func (w *window) addSample(now time.Duration, sample windowSample) {
 			increase /= 4
 		}
 		w.limitBytes = min(w.limitBytes+increase, receiveBufferBytes)
-	}
-}
-
-// addPayloadDelay takes the time beyond a round trip for which the oldest payload has been in flight.
-func (w *window) addPayloadDelay(now, delay time.Duration, deliveryRate float64) {
-	if delay <= maxPayloadDelay {
-		w.latePayloadStart = never
-		return
-	}
-	w.latePayloadStart = min(w.latePayloadStart, now)
-	if now-w.latePayloadStart >= SaturationDelay {
-		w.congestionTime = now
-		if deliveryRate < lowBandwidthBytesPerSecond {
-			w.lowBandwidthTime = now
-		}
 	}
 }
 
@@ -137,8 +114,8 @@ func (w *window) handleExcessDelay(now time.Duration, sample windowSample, queue
 	w.congestionTime = now
 	w.nextDecreaseTime = now + sample.minRoundTrip + queueDelay + congestionInterval
 	w.decreaseCount++
-	if w.decreaseCount > 1 && sample.networkBytes <= lowBandwidthWindowBytes {
-		w.lowBandwidthTime = now
+	if w.decreaseCount > 1 && sample.networkBytes <= thinLinkBytes {
+		w.thinTime = now
 	}
 	switch {
 	case sample.networkBytes <= minWindowBytes:
@@ -164,8 +141,8 @@ func (w *window) addSegments(now time.Duration, segments SegmentCounts, sample w
 	usedBytes := min(w.limitBytes, sample.networkBytes)
 	isCongested := w.loss.addSegments(segments, usedBytes <= floorBytes*5/4)
 	if isCongested {
-		if w.loss.isSevere && usedBytes <= floorBytes {
-			w.lowBandwidthTime, floorBytes = now, minWindowBytes
+		if w.loss.isHeavy && usedBytes <= floorBytes {
+			w.thinTime, floorBytes = now, minWindowBytes
 		}
 		w.lossTime = now
 		w.limitBytes = min(w.limitBytes, max(usedBytes*2/3, floorBytes))

@@ -30,7 +30,7 @@ func runLossyPath(capacityBytes int, randomLossRate float64) (utilization, lossR
 	return float64(sentTotal-lostTotal) / float64(capacityTotal), float64(lostTotal) / float64(sentTotal)
 }
 
-func TestSevereLossReducesTheWindowBelowItsFloor(t *testing.T) {
+func TestHeavyLossPushesTheWindowBelowItsFloor(t *testing.T) {
 	utilization, lossRate := runLossyPath(20_000, 0)
 	require.Greater(t, utilization, 0.75)
 	require.Less(t, lossRate, 0.25) // It is 0.5 at the floor.
@@ -44,16 +44,4 @@ func TestWindowYieldsToLossThatItCausesButNotToRandomLoss(t *testing.T) {
 			require.Less(t, lossRate, 2*randomLossRate+0.04, "capacity %d, random loss %g", capacityBytes, randomLossRate)
 		}
 	}
-}
-
-func TestPayloadThatStaysLateEndsCopiesWithoutAnyDelayOfControl(t *testing.T) {
-	s := NewSession(0, LongRoundTrip, nil)
-	const rate = lowBandwidthBytesPerSecond / 2
-	s.window.addPayloadDelay(0, 2*maxPayloadDelay, rate)
-	s.window.addPayloadDelay(SaturationDelay/2, 0, rate)
-	s.window.addPayloadDelay(SaturationDelay, 2*maxPayloadDelay, rate)
-	require.True(t, s.hasBandwidthForCopies(SaturationDelay, Payload))
-	s.window.addPayloadDelay(2*SaturationDelay, 2*maxPayloadDelay, rate)
-	require.False(t, s.hasBandwidthForCopies(2*SaturationDelay, Payload))
-	require.False(t, s.hasBandwidthForCopies(2*SaturationDelay, Control))
 }

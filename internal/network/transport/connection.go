@@ -47,10 +47,6 @@ type connection struct {
 	certificate *x509.Certificate
 	peerHello   hello
 	isDialer    bool
-	// address is what a dialer has dialed.
-	address string
-	// spares are the standby connections that follow a promoted first one. They are closed with it.
-	spares []*connection
 	// dialNumber is from the dialer's hello, so both ends have the same.
 	dialNumber uint64
 	// peerStartTime is when the peer's Mesh or Link was created, on this node's monotonic clock.
@@ -92,14 +88,11 @@ func (f *queuedFrame) getCost() int { return len(f.prefix) + len(f.payload) + qu
 
 func (c *connection) getProtocol() string { return c.tls.ConnectionState().NegotiatedProtocol }
 
-// isStandby also holds after a promotion.
-func (c *connection) isStandby() bool { return c.getProtocol() == linkStandbyProtocol }
-
 // start prepares the connection for messages. It is closed when ctx ends, when close is called, or when nothing
 // arrives on the connections that share readCount.
 func (c *connection) start(ctx context.Context, readCount *atomic.Uint64) {
 	c.ctx, c.close = context.WithCancelCause(ctx)
-	closeSocket := func() { closeConnections(append(slices.Clip(c.spares), c)...) }
+	closeSocket := func() { _ = c.socket.Close() }
 	context.AfterFunc(c.ctx, func() {
 		if !errors.Is(context.Cause(c.ctx), errRedundant) {
 			closeSocket()
@@ -258,14 +251,10 @@ func (c *connection) flush() error {
 	return c.socket.flush()
 }
 
-func newControlFrameLimiter() *rate.Limiter {
-	return rate.NewLimiter(maxControlFrameRate, maxControlFrameRate)
-}
-
 // runReader passes messages of up to maxBytes to handle until the connection closes.
 func (c *connection) runReader(maxBytes int, handle func(Channel, []byte)) {
 	reader := &frameReader{source: c.tls, maxBytes: maxBytes}
-	controlLimit := newControlFrameLimiter()
+	controlLimit := rate.NewLimiter(maxControlFrameRate, maxControlFrameRate)
 	for c.ctx.Err() == nil {
 		channel, payload, err := reader.readFrame()
 		switch {

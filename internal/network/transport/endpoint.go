@@ -155,8 +155,7 @@ func (e *endpoint) endHandshake(host string) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.handshakeCount--
-	e.handshakeCountsByHost[host]--
-	if e.handshakeCountsByHost[host] == 0 {
+	if e.handshakeCountsByHost[host]--; e.handshakeCountsByHost[host] == 0 {
 		delete(e.handshakeCountsByHost, host)
 	}
 }

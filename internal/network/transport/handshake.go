@@ -19,12 +19,11 @@ import (
 
 // ALPN names make a connection to the wrong listener fail. Release 0.1.0 knows only the legacy ones.
 const (
-	meshProtocol        = "nerova-mesh"
-	linkProtocol        = "nerova-link"
-	linkStreamProtocol  = "nerova-link-stream"
-	linkStandbyProtocol = "nerova-link-standby"
-	legacyMeshProtocol  = "nerova-company"
-	legacyLinkProtocol  = "nerova-consortium"
+	meshProtocol       = "nerova-mesh"
+	linkProtocol       = "nerova-link"
+	linkStreamProtocol = "nerova-link-stream"
+	legacyMeshProtocol = "nerova-company"
+	legacyLinkProtocol = "nerova-consortium"
 )
 
 var (
@@ -98,7 +97,7 @@ func (e *endpoint) dial(ctx context.Context, address, protocol string, own hello
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{endpoint: e, socket: newSocket(tcp), isDialer: true, address: address}
+	c := &connection{endpoint: e, socket: newSocket(tcp), isDialer: true}
 	c.tls = tls.Client(c.socket, e.newTLSConfig(c, protocol))
 	return c, c.runHandshake(ctx, func() error { return e.exchangeHellosAsDialer(c, own) })
 }
@@ -226,7 +225,7 @@ func (e *endpoint) sendHello(c *connection, own hello) error {
 	if e.Secret != nil {
 		own.secretProof = e.computeSecretProof(c, c.isDialer)
 	}
-	isFirstOfLink := (c.getProtocol() == linkProtocol || c.isStandby()) && own.service == "" && c.peerHello.service == ""
+	isFirstOfLink := c.getProtocol() == linkProtocol && own.service == "" && c.peerHello.service == ""
 	if isFirstOfLink && own.verdict == verdictAccepted && e.ListSigningKeys != nil {
 		own.signingKeys = e.ListSigningKeys()
 	}
@@ -255,9 +254,9 @@ func (e *endpoint) computeSecretProof(c *connection, isDialer bool) []byte {
 
 // checkPeer compares the hello of c with this node's current identity. Its errors describe the peer.
 func (e *endpoint) checkPeer(c *connection) error {
-	own, remote := e.Versions[protocolName], c.peerHello.versions[protocolName]
-	if own.FindHighestCommon(remote) == 0 {
-		return fmt.Errorf("its protocol version is %s, expected %s; upgrade the older node", remote, own)
+	own, theirs := e.Versions[protocolName], c.peerHello.versions[protocolName]
+	if own.FindHighestCommon(theirs) == 0 {
+		return fmt.Errorf("its protocol version is %s, expected %s; upgrade the older node", theirs, own)
 	}
 	if e.Secret == nil {
 		return identity.Identity{Consortium: e.Consortium, Company: c.peer.Company}.Check(c.peerHello.identity)

@@ -82,10 +82,6 @@ func readHello(source io.Reader) (hello, error) {
 	if err != nil {
 		return hello{}, err
 	}
-	return decodeHello(payload)
-}
-
-func decodeHello(payload []byte) (hello, error) {
 	reader := codec.NewReader(payload)
 	reader.ReadVersion("transport hello", helloVersion)
 	message := hello{

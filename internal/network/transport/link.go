@@ -40,8 +40,6 @@ type Link struct {
 	prober   *prober
 	pool     atomic.Pointer[pool] // nil while inactive
 	members  atomic.Pointer[map[string]linkMember]
-	// standbySets maps a company to its *standbySet.
-	standbySets sync.Map
 
 	mutex      sync.Mutex
 	addresses  map[string][]string
@@ -105,8 +103,6 @@ func (l *Link) getAcceptor(ctx context.Context, protocol string) *acceptor {
 		return &acceptor{serve: func(c *connection) { l.endpoint.serveStream(ctx, c, maxLinkStreamCount) }}
 	case protocol == linkProtocol && peers != nil:
 		return newLinkAcceptor(peers)
-	case protocol == linkStandbyProtocol && peers != nil:
-		return &acceptor{hello: peers.hello, serve: func(c *connection) { serveStandby(peers, c) }}
 	}
 	return nil
 }
@@ -168,7 +164,6 @@ func (l *Link) Activate(term uint64, handler LinkHandler) {
 	own := hello{term: term, session: rand.Uint64()}
 	peers := &pool{
 		ctx: ctx, endpoint: l.endpoint, hello: own, peers: map[string]*peer{}, admit: l.admitLeader,
-		promoteStandby: l.promoteStandby,
 		prepare: func(c *connection) func() {
 			c.session = newLinkSession(c, own, handler)
 			return c.session.run

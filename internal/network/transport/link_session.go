@@ -21,7 +21,7 @@ const (
 	maxPacketsPerWrite = 128
 	// packetOverheadBytes covers the link's header, the frame header and the TLS record around a chunk.
 	packetOverheadBytes = 96
-	// maxConcurrentDialCount keeps the handshakes of one session from timing each other out on a low-bandwidth link.
+	// maxConcurrentDialCount keeps the handshakes of one session from timing each other out on a thin link.
 	maxConcurrentDialCount = 4
 	// sharingDelay is how long a class on a short link waits for its own connection before it uses Control's.
 	sharingDelay = time.Second
@@ -79,9 +79,6 @@ func newLinkSession(first *connection, ownHello hello, handler LinkHandler) *lin
 		startTime:    time.Now(), core: link.NewSession(0, state.minRoundTrip, rand.Uint64),
 	}
 	s.groups[link.Control].dialedCount = 1
-	for _, class := range spareClasses[:len(first.spares)] {
-		s.groups[class].dialedCount++
-	}
 	s.registerLocked(link.Control, first)
 	return s
 }
@@ -89,7 +86,6 @@ func newLinkSession(first *connection, ownHello hello, handler LinkHandler) *lin
 // run reads until the session ends, and returns once no call of the handler is running.
 func (s *linkSession) run() {
 	close(s.started)
-	s.promoteSpares()
 	s.handleTimer()
 	s.runReader(s.first)
 	s.mutex.Lock()
@@ -193,9 +189,11 @@ func (s *linkSession) dialConnection(class link.Class, isFirstOfClass bool) {
 		s.dialSlots <- struct{}{}
 		defer func() { <-s.dialSlots }()
 	}
-	own := s.getClassHello(class)
+	own := s.ownHello
+	own.target = s.first.peer.Company
+	own.dialNumber, own.service = s.first.dialNumber, class.String()
 	for delay := time.Duration(0); waitToRedial(s.first.ctx, delay); delay = increaseRedialDelay(delay) {
-		if !isFirstOfClass && s.isLowBandwidth() {
+		if !isFirstOfClass && s.isThin() {
 			continue
 		}
 		c, err := s.first.endpoint.dial(s.first.ctx, s.first.socket.RemoteAddr().String(), linkProtocol, own)
@@ -210,17 +208,10 @@ func (s *linkSession) dialConnection(class link.Class, isFirstOfClass bool) {
 	}
 }
 
-func (s *linkSession) getClassHello(class link.Class) hello {
-	own := s.ownHello
-	own.target = s.first.peer.Company
-	own.dialNumber, own.service = s.first.dialNumber, class.String()
-	return own
-}
-
-func (s *linkSession) isLowBandwidth() bool {
+func (s *linkSession) isThin() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.core.IsLowBandwidth(time.Since(s.startTime))
+	return s.core.IsThin(time.Since(s.startTime))
 }
 
 // send closes the session if message does not fit, so a session has no gaps.

@@ -138,7 +138,7 @@ func TestCopiesHideLossOnALongLink(t *testing.T) {
 	})
 }
 
-func TestControlDoesNotWaitBehindPayloadAtLowBandwidth(t *testing.T) {
+func TestControlDoesNotWaitBehindPayloadOnAThinLink(t *testing.T) {
 	for _, path := range []memoryPath{
 		{delay: oneWayDelay, bytesPerSecond: 300e3},
 		{delay: oneWayDelay, bytesPerSecond: 1500e3},
@@ -233,7 +233,7 @@ func TestBandwidthFaultLimitsAllConnectionsTogetherAndEndsAtOnce(t *testing.T) {
 	})
 }
 
-func TestOpeningConnectionsAtVeryLowBandwidthEndsNoSession(t *testing.T) {
+func TestOpeningConnectionsOnAVeryThinLinkEndsNoSession(t *testing.T) {
 	for _, bytesPerSecond := range []float64{5e3, 10e3, 20e3, 30e3} {
 		path := memoryPath{delay: oneWayDelay, bytesPerSecond: bytesPerSecond}
 		runOnPath(t, path, func(t *testing.T, _ *memoryNetwork, carrier *testNode, meter *delayMeter) {

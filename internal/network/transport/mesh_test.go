@@ -14,7 +14,7 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/network/pki/pkitest"
-	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
 )
 
 func TestMeshDeliversInOrderAcrossInlineAndQueuedWrites(t *testing.T) {
@@ -103,13 +103,13 @@ func TestMeshStream(t *testing.T) {
 func TestMeshRefusesOtherAuthorities(t *testing.T) {
 	member := startMeshNode(t, pkitest.NewAuthority(t, "carrier1"), "node1")
 	for _, company := range []string{"carrier1", "carrier2"} {
-		nonMember := startMeshNode(t, pkitest.NewAuthority(t, company), "node2")
-		member.mesh.SetPeers(map[string]string{"node2": nonMember.address})
+		outsider := startMeshNode(t, pkitest.NewAuthority(t, company), "node2")
+		member.mesh.SetPeers(map[string]string{"node2": outsider.address})
 		_, err := member.mesh.DialStream(t.Context(), "node2", "echo")
 		require.ErrorContains(t, err, company)
 
 		// The outsider trusts the member, so only the acceptor's check can fail.
-		dialer := NewMesh(nonMember.options).endpoint
+		dialer := NewMesh(outsider.options).endpoint
 		dialer.getTrustAnchors = func(string) *pki.TrustAnchors { return member.options.Credentials.GetTrustAnchors() }
 		_, err = dialer.dial(t.Context(), member.address, meshProtocol, hello{target: "node1"})
 		require.ErrorContains(t, err, "bad certificate")
@@ -122,7 +122,7 @@ func TestMeshDisconnectsANodeWhoseAuthorityIsRetired(t *testing.T) {
 	currentBundle := pki.EncodeCertificate(current.Certificate)
 	for _, path := range []string{retired.CAFile, current.CAFile} {
 		bundle := append(pki.EncodeCertificate(retired.Certificate), currentBundle...)
-		require.NoError(t, atomicfile.WriteBytes(path, bundle, 0o600))
+		require.NoError(t, configfile.Write(path, bundle, 0o600))
 	}
 	member, renewed := startMeshNode(t, current, "node1"), startMeshNode(t, current, "node2")
 	removed := startMeshNode(t, retired, "node3")
@@ -147,7 +147,7 @@ func TestMeshDisconnectsANodeWhoseAuthorityIsRetired(t *testing.T) {
 	renewedStream, removedStream := openStream(renewed), openStream(removed)
 	require.True(t, isOpen(removedStream))
 
-	require.NoError(t, atomicfile.WriteBytes(current.CAFile, currentBundle, 0o600))
+	require.NoError(t, configfile.Write(current.CAFile, currentBundle, 0o600))
 	member.waitForConnection(t, "node3", false)
 	waitUntil(t, func() bool { return !isOpen(removedStream) })
 	require.True(t, isOpen(renewedStream))

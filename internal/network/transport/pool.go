@@ -27,9 +27,7 @@ type pool struct {
 	handleChange func(peer string, isConnected bool)
 	// handleDialError may be nil.
 	handleDialError func(error)
-	// promoteStandby may be nil. It returns nil if the address must be dialed.
-	promoteStandby func(address string, own hello) *connection
-	dialCount      atomic.Uint64
+	dialCount       atomic.Uint64
 
 	mutex sync.RWMutex
 	peers map[string]*peer
@@ -38,11 +36,10 @@ type pool struct {
 type peer struct {
 	name    string
 	current atomic.Pointer[connection]
-	// callbackLock is held from a connection's connect callback to its disconnect callback. It is a channel, because
-	// so long a wait for a mutex would stop the virtual clock of tests.
-	callbackLock chan struct{}
-	isConnected  bool // as last reported; guarded by callbackLock
-	connectLimit *rate.Limiter
+	// callbackMutex is held from a connection's connect callback to its disconnect callback.
+	callbackMutex sync.Mutex
+	isConnected   bool // as last reported; guarded by callbackMutex
+	connectLimit  *rate.Limiter
 
 	// These are guarded by pool.mutex.
 	addresses   []string
@@ -53,9 +50,7 @@ type peer struct {
 func (p *pool) getOrAddPeerLocked(name string) *peer {
 	if p.peers[name] == nil && name != p.endpoint.getOwnName() && len(p.peers) < maxPeerCount {
 		connectLimit := rate.NewLimiter(connectsPerSecond, connectBurst)
-		p.peers[name] = &peer{
-			name: name, callbackLock: make(chan struct{}, 1), connectLimit: connectLimit, stopDialing: func() {},
-		}
+		p.peers[name] = &peer{name: name, connectLimit: connectLimit, stopDialing: func() {}}
 	}
 	return p.peers[name]
 }
@@ -84,11 +79,8 @@ func (p *pool) setAddresses(addressesByPeer map[string][]string) {
 
 // runDialer dials one address whenever the peer has no connection.
 func (p *pool) runDialer(ctx context.Context, target *peer, address string) {
-	hasDialed := false
 	for delay := time.Duration(0); waitToRedial(ctx, delay); delay = increaseRedialDelay(delay) {
-		// A promoted connection does not show that its node still leads.
-		current := target.current.Load()
-		if current != nil && current.ctx.Err() == nil && (hasDialed || !current.isStandby()) {
+		if current := target.current.Load(); current != nil && current.ctx.Err() == nil {
 			startTime := time.Now()
 			select {
 			case <-ctx.Done():
@@ -101,8 +93,8 @@ func (p *pool) runDialer(ctx context.Context, target *peer, address string) {
 		}
 		own := p.hello
 		own.target, own.dialNumber = target.name, p.dialCount.Add(1)
-		c, err := p.openConnection(address, own)
-		hasDialed = true
+		// The handshake outlives a change of addresses, because the peer may be using the connection already.
+		c, err := p.endpoint.dial(p.ctx, address, p.endpoint.protocol, own)
 		if err == nil {
 			p.addConnection(c)
 			continue
@@ -112,16 +104,6 @@ func (p *pool) runDialer(ctx context.Context, target *peer, address string) {
 			p.handleDialError(err)
 		}
 	}
-}
-
-func (p *pool) openConnection(address string, own hello) (*connection, error) {
-	if p.promoteStandby != nil {
-		if c := p.promoteStandby(address, own); c != nil {
-			return c, nil
-		}
-	}
-	// The handshake outlives a change of addresses, because the peer may be using the connection already.
-	return p.endpoint.dial(p.ctx, address, p.endpoint.protocol, own)
 }
 
 // checkCandidate returns an error unless candidate is better than current, which may be nil. Both ends of two
@@ -135,8 +117,6 @@ func (p *pool) checkCandidate(current, candidate *connection) error {
 		return p.admit(current, candidate)
 	case candidate.isDialer == current.isDialer:
 		isBetter = candidate.dialNumber > current.dialNumber
-	case candidate.isStandby() != current.isStandby():
-		isBetter = candidate.isStandby() // It is in use three round trips before the other end's dial completes.
 	default:
 		// Both ends dialed at once. Keep the connection that the end with the lower name dialed.
 		isBetter = candidate.isDialer == (p.endpoint.getOwnName() < p.endpoint.getPeerName(candidate.peer))
@@ -198,8 +178,8 @@ func (p *pool) addConnection(c *connection) {
 // serveConnection runs all callbacks of one connection. A replaced connection reports no disconnect, so a peer that is
 // reachable throughout is never reported as down.
 func (p *pool) serveConnection(target *peer, c *connection, runReader func()) {
-	target.callbackLock <- struct{}{}
-	defer func() { <-target.callbackLock }()
+	target.callbackMutex.Lock()
+	defer target.callbackMutex.Unlock()
 	logger := p.endpoint.Logger.With("peer_company", c.peer.Company, "peer_node", c.peer.Node)
 	if c.ctx.Err() == nil {
 		logger.Debug("connected")

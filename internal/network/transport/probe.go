@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
@@ -17,12 +16,8 @@ const (
 	// probeService echoes single bytes.
 	probeService  = "probe"
 	probeInterval = 500 * time.Millisecond
-	// answerLifetime is how long an answer counts. It leaves a company time to replace a cut-off leader within 3 s.
-	answerLifetime = 1200 * time.Millisecond
-	// probeTimeout is how long an answer is awaited.
+	// probeTimeout is how long an answer counts, and how long the next one is awaited.
 	probeTimeout = 3 * probeInterval
-	// A company gets standby connections after minLongProbeCount long round trips in a row.
-	minLongProbeCount = 4
 )
 
 // prober finds out which companies this node can reach, whether it leads or not. It keeps a stream to any one node
@@ -70,12 +65,11 @@ func (p *prober) followMembers() {
 func (p *prober) listReachableCompanies() []string {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	maps.DeleteFunc(p.answerTimes, func(_ string, answer time.Time) bool { return time.Since(answer) > answerLifetime })
+	maps.DeleteFunc(p.answerTimes, func(_ string, answer time.Time) bool { return time.Since(answer) > probeTimeout })
 	return slices.Sorted(maps.Keys(p.answerTimes))
 }
 
 func (p *prober) probeCompany(ctx context.Context, company string) {
-	startStandby := sync.OnceFunc(func() { go p.link.maintainStandby(ctx, company) })
 	for delay := time.Duration(0); waitToRedial(ctx, delay); delay = increaseRedialDelay(delay) {
 		dialTime := time.Now()
 		probe, err := p.link.DialStream(ctx, company, "", probeService)
@@ -84,18 +78,11 @@ func (p *prober) probeCompany(ctx context.Context, company string) {
 		}
 		timeout := max(probeTimeout, time.Since(dialTime)) // A slow path must not cause one handshake after another.
 		keepOpen := context.AfterFunc(ctx, func() { _ = probe.Close() })
-		longProbeCount := 0
 		for sendTime := time.Now(); exchangeProbe(probe, timeout) == nil; sendTime = time.Now() {
 			p.mutex.Lock()
 			p.answerTimes[company] = time.Now()
 			p.mutex.Unlock()
 			delay = 0
-			longProbeCount++
-			if time.Since(sendTime) < link.LongRoundTrip {
-				longProbeCount = 0
-			} else if longProbeCount >= minLongProbeCount {
-				startStandby()
-			}
 			timing.Sleep(ctx, probeInterval-time.Since(sendTime))
 		}
 		keepOpen()

@@ -1,5 +1,3 @@
-// Package configfile reloads small configuration and key files, and identifies the process that runs a node
-// configuration.
 package configfile
 
 import (

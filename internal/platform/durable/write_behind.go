@@ -58,8 +58,7 @@ func (w *WriteBehind) selectEviction(start, end int64, now time.Time) (offset, b
 		return 0, 0
 	}
 	isFast := now.Sub(w.unitTime) < maxEvictedWriteTime
-	w.unitTime = now
-	if !isFast {
+	if w.unitTime = now; !isFast {
 		return 0, 0
 	}
 	offset = max(startUnit-1, 0) * evictionBytes

@@ -20,7 +20,7 @@ var (
 	// encodingNames maps the syntax identifiers of data element 0001 that are not subsets of UTF-8.
 	encodingNames = map[string]string{
 		"UNOC": "iso-8859-1", "UNOD": "iso-8859-2", "UNOE": "iso-8859-5", "UNOF": "iso-8859-7", "UNOG": "iso-8859-3",
-		"UNOH": "iso-8859-4", "UNOI": "iso-8859-6", "UNOJ": "iso-8859-8", "UNOK": "iso-8859-9", "UNOL": "iso-8859-15",
+		"UNOH": "iso-8859-4", "UNOI": "iso-8859-6", "UNOJ": "iso-8859-8", "UNOK": "iso-8859-9",
 	}
 )
 
@@ -57,8 +57,8 @@ type envelope struct {
 
 func (e *envelope) isOpen() bool { return e.header.Number != 0 }
 
-// messageBuilder collects segments into messages.
-type messageBuilder struct {
+// assembler collects segments into messages.
+type assembler struct {
 	visit              func(Message)
 	message            Message
 	interchange, group envelope
@@ -67,14 +67,14 @@ type messageBuilder struct {
 // ReadMessages calls visit for each message of text, which has "\n" line ends and any number of interchanges. Damage
 // ends at the next UNH, so it affects no other message.
 func ReadMessages(text string, visit func(Message)) {
-	a := messageBuilder{visit: visit}
+	a := assembler{visit: visit}
 	for segment := range ScanSegments(text) {
 		a.addSegment(segment)
 	}
 	a.abandonInterchange()
 }
 
-func (a *messageBuilder) addSegment(segment Segment) {
+func (a *assembler) addSegment(segment Segment) {
 	tag, syntaxErr := segment.GetTag(), segment.checkSyntax()
 	if syntaxErr != nil {
 		tag = ""
@@ -110,7 +110,7 @@ func (a *messageBuilder) addSegment(segment Segment) {
 	}
 }
 
-func (a *messageBuilder) extendMessage(segment Segment, err error) {
+func (a *assembler) extendMessage(segment Segment, err error) {
 	if err == nil && len(a.message.Segments) == 0 {
 		err = segment.WrapError(errors.New("it is outside a message, expected UNH"))
 	}
@@ -118,28 +118,28 @@ func (a *messageBuilder) extendMessage(segment Segment, err error) {
 	a.message.Err = cmp.Or(a.message.Err, err)
 }
 
-func (a *messageBuilder) finishMessage(err error) {
+func (a *assembler) finishMessage(err error) {
 	a.visit(Message{Interchange: a.interchange.header, Segments: a.message.Segments, Err: cmp.Or(a.message.Err, err)})
 	a.message = Message{}
 }
 
-func (a *messageBuilder) abandonMessage() {
+func (a *assembler) abandonMessage() {
 	if count := len(a.message.Segments); count > 0 {
 		a.finishMessage(a.message.Segments[count-1].WrapError(errors.New("the message ends here, without UNT")))
 	}
 }
 
-func (a *messageBuilder) abandonGroup() {
+func (a *assembler) abandonGroup() {
 	a.abandonMessage()
 	a.abandonEnvelope(&a.group, "UNE")
 }
 
-func (a *messageBuilder) abandonInterchange() {
+func (a *assembler) abandonInterchange() {
 	a.abandonGroup()
 	a.abandonEnvelope(&a.interchange, "UNZ")
 }
 
-func (a *messageBuilder) abandonEnvelope(open *envelope, trailerTag string) {
+func (a *assembler) abandonEnvelope(open *envelope, trailerTag string) {
 	if open.isOpen() {
 		err := open.header.WrapError(fmt.Errorf("it has no %s, so messages may be missing", trailerTag))
 		a.visit(Message{Segments: []Segment{open.header}, Err: err})
@@ -147,7 +147,7 @@ func (a *messageBuilder) abandonEnvelope(open *envelope, trailerTag string) {
 	*open = envelope{}
 }
 
-func (a *messageBuilder) closeEnvelope(open *envelope, trailer Segment) {
+func (a *assembler) closeEnvelope(open *envelope, trailer Segment) {
 	// UNB and UNG have their control references at the same index.
 	err := checkTrailer(trailer, open.itemCount, open.header.GetValue(5, 0))
 	if !open.isOpen() {

@@ -16,7 +16,7 @@ const (
 	minLaneCount = 4
 	// maxBlockCount limits the blocks of a message in a lane, since a pass lasts as long as its
 	// longest message.
-	maxBlockCount = 40
+	maxBlockCount = 16
 	// lengthBytes is the size of the bit count that ends the padding.
 	lengthBytes = 8
 )

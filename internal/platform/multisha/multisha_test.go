@@ -59,8 +59,7 @@ func BenchmarkDigests(b *testing.B) {
 			var batch Batch
 			var digests [][sha256.Size]byte
 			for index := 0; b.Loop(); index++ {
-				copy(batch.Add(length), data)
-				if index%messageCount == 0 {
+				if copy(batch.Add(length), data); index%messageCount == 0 {
 					digests = AppendDigests(digests[:0], &batch)
 				}
 			}

@@ -5,8 +5,8 @@ import "time"
 const (
 	// maxTrustedStep is the largest forward step of the wall clock that a StepFilter follows at once.
 	maxTrustedStep = 2 * time.Second
-	// StepIgnoreDuration is how long a larger step must persist before a StepFilter follows it.
-	StepIgnoreDuration = 15 * time.Minute
+	// StepDistrustDuration is how long a larger step must persist before a StepFilter follows it.
+	StepDistrustDuration = 15 * time.Minute
 	// confirmationTolerance is how far a stepped clock may be ahead of a time that others have agreed on.
 	confirmationTolerance = 10 * time.Second
 )
@@ -30,7 +30,7 @@ func (f *StepFilter) FilterTime(monotonic time.Duration, wall, agreedTime time.T
 		f.stepSeenAt = monotonic
 	}
 	isTrusted := f.origin.IsZero() || step <= maxTrustedStep || origin.Sub(f.previousOrigin).Abs() <= maxTrustedStep ||
-		wall.Sub(agreedTime) <= confirmationTolerance || monotonic-f.stepSeenAt >= StepIgnoreDuration
+		wall.Sub(agreedTime) <= confirmationTolerance || monotonic-f.stepSeenAt >= StepDistrustDuration
 	if !isTrusted {
 		f.step = step
 		return f.origin.Add(monotonic)
@@ -42,5 +42,5 @@ func (f *StepFilter) FilterTime(monotonic time.Duration, wall, agreedTime time.T
 	return wall
 }
 
-// GetIgnoredStep returns the step that the last FilterTime hid, or 0.
-func (f *StepFilter) GetIgnoredStep() time.Duration { return f.step }
+// GetDistrustedStep returns the step that the last FilterTime hid, or 0.
+func (f *StepFilter) GetDistrustedStep() time.Duration { return f.step }

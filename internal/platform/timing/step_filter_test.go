@@ -17,10 +17,10 @@ func TestStepFilter(t *testing.T) {
 		},
 		"each step is timed from its own start": {
 			{0, 0, 0, 0}, {time.Second, day, 0, 0}, {time.Minute, 0, 0, 0}, {time.Hour, day, 0, 0},
-			{time.Hour + StepIgnoreDuration, 2 * day, 0, 0},
+			{time.Hour + StepDistrustDuration, 2 * day, 0, 0},
 		},
 		"a persistent step is followed": {
-			{0, -day, -2 * day, -day}, {time.Second, 0, -day, -day}, {time.Second + StepIgnoreDuration, 0, -day, 0},
+			{0, -day, -2 * day, -day}, {time.Second, 0, -day, -day}, {time.Second + StepDistrustDuration, 0, -day, 0},
 		},
 		"the agreed time confirms a correction": {{0, -day, 0, -day}, {time.Second, 0, -time.Second, 0}},
 		"a backward step and its reversal are followed": {
@@ -34,7 +34,7 @@ func TestStepFilter(t *testing.T) {
 				now := time.Unix(1_800_000_000, 0).Add(next.monotonic)
 				filtered := filter.FilterTime(next.monotonic, now.Add(next.wallOffset), now.Add(next.agreedOffset))
 				require.Equal(t, next.expectedOffset, filtered.Sub(now), "reading %d", index)
-				require.Equal(t, next.wallOffset-next.expectedOffset, filter.GetIgnoredStep())
+				require.Equal(t, next.wallOffset-next.expectedOffset, filter.GetDistrustedStep())
 			}
 		})
 	}

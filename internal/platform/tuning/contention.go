@@ -11,10 +11,6 @@ import (
 // do not count as contention.
 const minRunFraction = 0.1
 
-// stealWeight counts stolen time more than a wait in the kernel. It comes in longer pauses, during which no other
-// processor can take over the thread (journal/tail-latency.md).
-const stealWeight = 5
-
 // ContentionMeter measures how far other processes, a quota or a hypervisor keep this process from its processors.
 // The process's own load hardly shows, because its goroutines wait in the Go runtime and not in the kernel.
 // The zero value is ready to use.
@@ -24,8 +20,8 @@ type ContentionMeter struct {
 	machine procfs.CPUStat
 }
 
-// MeasureContention returns the weighted seconds that the process has waited for each second that it ran, since the
-// previous call. It returns 0 at the first call, and where the system has no such statistics.
+// MeasureContention returns the seconds that the process has waited for each second that it ran, since the previous
+// call. It returns 0 at the first call, and where the system has no such statistics.
 func (m *ContentionMeter) MeasureContention() float64 {
 	previous := *m
 	*m = ContentionMeter{time: time.Now(), threads: map[int]procfs.ProcSchedstat{}}
@@ -56,7 +52,6 @@ func computeContention(previous, current ContentionMeter) float64 {
 	minRunSeconds := minRunFraction * current.time.Sub(previous.time).Seconds()
 	getBusySeconds := func(cpu procfs.CPUStat) float64 { return cpu.User + cpu.Nice + cpu.System + cpu.SoftIRQ }
 	busySeconds := getBusySeconds(current.machine) - getBusySeconds(previous.machine)
-	stolenSeconds := current.machine.Steal - previous.machine.Steal
-	waitSeconds += stealWeight * runSeconds * stolenSeconds / (busySeconds + minRunSeconds)
+	waitSeconds += runSeconds * (current.machine.Steal - previous.machine.Steal) / (busySeconds + minRunSeconds)
 	return max(0, waitSeconds/(runSeconds+minRunSeconds))
 }

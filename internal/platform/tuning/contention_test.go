@@ -19,7 +19,7 @@ func TestContentionCountsRunQueueWaitsAndStolenTime(t *testing.T) {
 	}
 	require.Zero(t, measure(time.Second, 0, 0))
 	require.InDelta(t, 3, measure(time.Second, 3*time.Second, 0), 0.3)
-	require.InDelta(t, 15, measure(time.Second, 0, 3), 3)
+	require.InDelta(t, 3, measure(time.Second, 0, 3), 0.6)
 	require.Less(t, measure(time.Millisecond, 10*time.Millisecond, 0), 0.1)
 	require.Zero(t, new(ContentionMeter).MeasureContention())
 }

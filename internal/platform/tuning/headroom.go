@@ -12,11 +12,10 @@ import (
 // it only wastes memory (journal/scale.md).
 const (
 	minHeadroomBytes = 192 << 20
-	// smallHeapHeadroomBytes is added to Go's headroom, since each collection stops and wakes every thread.
-	smallHeapHeadroomBytes = 64 << 20
 	// headroomInterval is both the period of the adjustment and the shortest time
 	// between collections that a reduced headroom may cause.
-	headroomInterval = 3 * time.Second
+	headroomInterval = 2 * time.Second
+	defaultGCPercent = 100
 )
 
 // With thousands of client connections a collection is a pause of about 30 ms, because each
@@ -28,30 +27,29 @@ const (
 	maxGoroutineHeadroomBytes = 1 << 30
 )
 
-// computeHeadroom returns by how much a heap of liveBytes may grow, in a process that has
-// goroutineCount goroutines and allocates allocatedBytes in a headroomInterval.
-func computeHeadroom(liveBytes, allocatedBytes uint64, goroutineCount int) uint64 {
-	headroomBytes := min(max(minHeadroomBytes, allocatedBytes, liveBytes/10), liveBytes+smallHeapHeadroomBytes)
+// computeGCPercent returns the GOGC value for a heap of liveBytes in a process that has
+// goroutineCount goroutines and allocated allocatedBytes in the last headroomInterval.
+func computeGCPercent(liveBytes, allocatedBytes uint64, goroutineCount int) int {
+	const minGCPercent = 10
+	headroomBytes := max(minHeadroomBytes, allocatedBytes)
 	goroutineHeadroomBytes := min(uint64(goroutineCount/goroutinesPerStep)*stepHeadroomBytes, maxGoroutineHeadroomBytes)
-	return max(headroomBytes, goroutineHeadroomBytes)
+	percent := min(defaultGCPercent, max(minGCPercent, 100*headroomBytes/max(1, liveBytes)))
+	return int(max(percent, 100*goroutineHeadroomBytes/max(1, liveBytes)))
 }
 
-// limitHeadroom never returns. untouchedBytes of the live heap take no memory.
-func limitHeadroom(untouchedBytes uint64) {
+// limitHeadroom never returns.
+func limitHeadroom() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
-	metrics.Read(samples)
-	var currentPercent, allocatedBytes uint64
-	for ticks := time.Tick(headroomInterval); ; <-ticks {
-		previousTotalBytes := samples[1].Value.Uint64()
+	currentPercent, previousTotalBytes := defaultGCPercent, uint64(0)
+	for range time.Tick(headroomInterval) {
 		metrics.Read(samples)
-		// The estimate falls slowly, because the runtime returns memory whenever the headroom shrinks.
-		allocatedBytes = max(samples[1].Value.Uint64()-previousTotalBytes, allocatedBytes/8*7)
-		liveBytes := max(samples[0].Value.Uint64(), untouchedBytes+smallHeapHeadroomBytes)
-		headroomBytes := computeHeadroom(liveBytes-untouchedBytes, allocatedBytes, runtime.NumGoroutine())
+		totalBytes := samples[1].Value.Uint64()
 		// SetGCPercent stops every thread, so an unchanged value is not set again.
-		if percent := 100 * headroomBytes / liveBytes; percent != currentPercent {
-			debug.SetGCPercent(int(percent))
+		if percent := computeGCPercent(samples[0].Value.Uint64(), totalBytes-previousTotalBytes,
+			runtime.NumGoroutine()); percent != currentPercent {
+			debug.SetGCPercent(percent)
 			currentPercent = percent
 		}
+		previousTotalBytes = totalBytes
 	}
 }

@@ -7,16 +7,15 @@ import (
 )
 
 func TestHeadroomShrinksOnlyForALargeHeapThatAllocatesSlowly(t *testing.T) {
-	const unit = minHeadroomBytes
-	require.EqualValues(t, smallHeapHeadroomBytes, computeHeadroom(0, 0, 100))
-	require.EqualValues(t, unit, computeHeadroom(unit, 0, 100))
-	require.EqualValues(t, unit, computeHeadroom(4*unit, unit/2, 100))
-	require.EqualValues(t, 2*unit, computeHeadroom(4*unit, 2*unit, 100))
-	require.EqualValues(t, 4*unit+smallHeapHeadroomBytes, computeHeadroom(4*unit, 8*unit, 100))
-	require.EqualValues(t, 100*unit, computeHeadroom(1000*unit, 0, 100))
+	require.Equal(t, defaultGCPercent, computeGCPercent(0, 0, 100))
+	require.Equal(t, defaultGCPercent, computeGCPercent(minHeadroomBytes, 0, 100))
+	require.Equal(t, 25, computeGCPercent(4*minHeadroomBytes, minHeadroomBytes/2, 100))
+	require.Equal(t, 50, computeGCPercent(4*minHeadroomBytes, 2*minHeadroomBytes, 100))
+	require.Equal(t, defaultGCPercent, computeGCPercent(4*minHeadroomBytes, 8*minHeadroomBytes, 100))
+	require.Equal(t, 10, computeGCPercent(1000*minHeadroomBytes, 0, 100))
 }
 
 func TestHeadroomGrowsWithTheGoroutinesUpToALimit(t *testing.T) {
-	require.EqualValues(t, 5*stepHeadroomBytes, computeHeadroom(stepHeadroomBytes, 0, 5*goroutinesPerStep+1))
-	require.EqualValues(t, maxGoroutineHeadroomBytes, computeHeadroom(maxGoroutineHeadroomBytes/4, 0, 1_000_000))
+	require.Equal(t, 500, computeGCPercent(stepHeadroomBytes, 0, 5*goroutinesPerStep+1))
+	require.Equal(t, 400, computeGCPercent(maxGoroutineHeadroomBytes/4, 0, 1_000_000))
 }

@@ -2,10 +2,7 @@
 
 package tuning
 
-import (
-	"os/exec"
-	"runtime"
-)
+import "os/exec"
 
 // UseHugePages has an effect on Linux only.
 func UseHugePages() {}
@@ -15,6 +12,3 @@ func StartColocated(command *exec.Cmd, _, _ int) error { return command.Start() 
 
 // AdviseHugePages does nothing outside Linux.
 func AdviseHugePages([]byte) {}
-
-// YieldThread lets the goroutines that wait for this processor run first.
-func YieldThread() { runtime.Gosched() }

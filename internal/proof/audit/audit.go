@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -89,7 +90,7 @@ type auditor struct {
 	markedSize       uint64
 	slot             uint64
 	sharedTime       int64
-	lastBatchNumbers ledger.BatchNumbers
+	lastBatchNumbers map[string]uint64
 	// openedAnchors holds the anchors of the company's batches still to come, by number.
 	openedAnchors map[uint64][]openedAnchor
 	// anchoredGeneration is the generation of the last anchor found in the shared
@@ -115,16 +116,14 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	}
 	a := &auditor{
 		Options:            options,
-		lastBatchNumbers:   ledger.BatchNumbers{},
+		lastBatchNumbers:   map[string]uint64{},
 		openedAnchors:      map[uint64][]openedAnchor{},
 		anchoredGeneration: 1,
 	}
-	a.summary, err = decodeSummary(encoded)
-	if err != nil {
+	if a.summary, err = decodeSummary(encoded); err != nil {
 		return report, err
 	}
-	a.state, err = state.Open(options.FS, options.Directory, state.Options{})
-	if err != nil {
+	if a.state, err = state.Open(options.FS, options.Directory, state.Options{}); err != nil {
 		return report, err
 	}
 	defer func() { err = errors.Join(err, a.state.Close()) }()
@@ -163,16 +162,238 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	return a.report, err
 }
 
+func (a *auditor) checkGenesis(ctx context.Context) error {
+	if err := a.shared.readKind(ctx, ledger.KindConfiguration); err != nil {
+		return err
+	}
+	genesis, err := consortium.ParseConfig(a.shared.entry.Config)
+	if err != nil {
+		return a.shared.fail("%v", err)
+	}
+	id := genesis.ComputeID()
+	if a.Genesis != nil && id != a.Genesis.ComputeID() {
+		return a.shared.fail("it founds consortium %s, expected %s", id, a.Genesis.ComputeID())
+	}
+	a.report.Consortium, a.report.CertifiedSize = id.String(), 1
+	return a.startEpoch(id, genesis)
+}
+
+func (a *auditor) startEpoch(id consortium.ID, config *consortium.Config) (err error) {
+	if a.keyring, err = consortium.NewKeyring(id, config); err != nil {
+		return a.shared.fail("%v", err)
+	}
+	a.executor.StartEpoch(a.keyring)
+	a.report.Epoch = config.Epoch
+	a.sharedTime = config.GetEpochStartTime(a.sharedTime)
+	return a.Contracts.CheckSharedSupport(config)
+}
+
+func (a *auditor) checkPrivateEntry(ctx context.Context) error {
+	if err := a.private.readEntry(ctx); err != nil {
+		return err
+	}
+	entry, wovenSize := &a.private.entry, a.shared.tree.GetSize()
+	if a.report.WeaveCount == 0 {
+		wovenSize = 0 // The first marker places the genesis entry.
+	}
+	switch {
+	case entry.Kind == ledger.KindOpening:
+		a.anchorViolation = nil
+		if a.report.Generation++; entry.Origin != a.summary.Company || entry.Generation != a.report.Generation {
+			return a.private.fail("it opens generation %d of %q, expected %d of %q", entry.Generation, entry.Origin,
+				a.report.Generation, a.summary.Company)
+		}
+	case a.report.Generation == 0:
+		return a.private.fail("it is not an opening entry")
+	case entry.Kind == ledger.KindWeave:
+		return a.checkWeave(ctx, wovenSize)
+	case entry.Kind == ledger.KindAnchor:
+		a.openedAnchors[entry.BatchNumber] = append(a.openedAnchors[entry.BatchNumber],
+			openedAnchor{a.private.anchor, a.report.Generation})
+	case entry.Kind == ledger.KindActivation:
+		a.privateVersions[entry.Transaction.Contract] = entry.ContractVersion
+		a.executor.SetPrivateVersions(a.privateVersions, 1)
+		if err := a.Contracts.CheckPrivateSupport(a.privateVersions); err != nil {
+			return err
+		}
+	case entry.Kind == ledger.KindPrivate:
+		a.selectSharedReads(entry)
+		expected := &ledger.Entry{
+			Kind:       ledger.KindPrivate,
+			Origin:     a.summary.Company,
+			Time:       entry.Time,
+			SharedSize: entry.SharedSize,
+		}
+		if entry.RuleVersion != 0 {
+			expected.RuleVersion, expected.Credential = entry.RuleVersion, entry.Credential
+			expected.Generation, expected.LinkedIndex = a.report.Generation, entry.LinkedIndex
+		}
+		if err := a.checkTransaction(contract.Private, a.private, expected); err != nil {
+			return err
+		}
+	default:
+		return a.private.fail("it has kind %d, which only the shared chain holds", entry.Kind)
+	}
+	if entry.SharedSize != wovenSize {
+		return a.private.fail("it records shared size %d, expected %d", entry.SharedSize, wovenSize)
+	}
+	return nil
+}
+
+// selectSharedReads lets the transaction of entry read the shared state at its position. That checks the rows
+// which the leader logged with it. A rejection for an undeclared read depends on the whole request,
+// which the chain does not delimit, so it only has to attempt a shared read.
+func (a *auditor) selectSharedReads(entry *ledger.Entry) {
+	var reads execution.SharedReads
+	if entry.Outcome.Code == contract.CodeUndeclaredRead {
+		reads = execution.SharedReads{}
+	}
+	a.executor.SetSharedReads(reads)
+}
+
+func (a *auditor) checkWeave(ctx context.Context, wovenSize uint64) error {
+	marker := &a.private.entry
+	if marker.SharedStart != wovenSize {
+		return a.private.fail("it weaves from shared:%d, expected shared:%d", marker.SharedStart, wovenSize)
+	}
+	for a.shared.tree.GetSize() < marker.SharedSize {
+		if err := a.checkSlot(ctx); err != nil {
+			return err
+		}
+	}
+	if a.shared.tree.GetSize() != marker.SharedSize || a.shared.getRoot() != marker.SharedRoot {
+		return a.private.fail("its size %d and root do not match the end of a slot of the shared chain",
+			marker.SharedSize)
+	}
+	a.report.WeaveCount++
+	a.markedSize = marker.SharedSize
+	return nil
+}
+
+func (a *auditor) checkSlot(ctx context.Context) error {
+	if next := a.certificates; len(next) > 0 && next[0].IsRecovery && next[0].Size == a.shared.tree.GetSize()+1 {
+		return a.checkRecovery(ctx)
+	}
+	if err := a.shared.readKind(ctx, ledger.KindSlotHeader); err != nil {
+		return err
+	}
+	header, epoch := a.shared.entry, a.keyring.Config.Epoch
+	if a.hasUncertifiedEpochEnd {
+		return a.shared.fail("epoch %d starts without a certificate for the end of the previous one", epoch)
+	}
+	if header.Epoch != epoch || header.Slot != a.slot+1 || header.Time < a.sharedTime {
+		return a.shared.fail(
+			"it heads slot %d of epoch %d at time %d, expected slot %d of epoch %d at time %d or later", header.Slot,
+			header.Epoch, header.Time, a.slot+1, epoch, a.sharedTime)
+	}
+	a.slot, a.sharedTime = header.Slot, header.Time
+	a.executor.BeginSlot(&header)
+	for _, batchHeader := range header.Batches {
+		if err := a.checkBatch(ctx, ledger.Batch{BatchHeader: batchHeader}); err != nil {
+			return err
+		}
+	}
+	next := a.executor.GetNextConfig()
+	if next != nil {
+		if err := a.shared.readKind(ctx, ledger.KindConfiguration); err != nil {
+			return err
+		}
+		if !bytes.Equal(a.shared.entry.Config, next.Encode()) {
+			return a.shared.fail("it is not the configuration that governance approved")
+		}
+	}
+	if _, err := a.executor.EndSlot(a.shared.tree.GetSize()); err != nil {
+		return err
+	}
+	return a.finishSlot(next)
+}
+
+// checkRecovery checks the slot of an offline recovery, whose certificate is the next one.
+func (a *auditor) checkRecovery(ctx context.Context) error {
+	if err := a.shared.readKind(ctx, ledger.KindConfiguration); err != nil {
+		return err
+	}
+	a.slot++
+	next, err := sharedlane.ExecuteRecovery(a.executor, a.keyring.Config, a.shared.entry.Config, a.slot, a.shared.index)
+	if err != nil {
+		return a.shared.fail("%v", err)
+	}
+	return a.finishSlot(next)
+}
+
+// finishSlot checks the slot's certificates, and starts the epoch of next unless that is nil.
+func (a *auditor) finishSlot(next *consortium.Config) error {
+	isCertified, err := a.checkCertificates()
+	if err != nil || next == nil {
+		return err
+	}
+	a.hasUncertifiedEpochEnd = !isCertified
+	return a.startEpoch(a.keyring.ID, next)
+}
+
+// checkCertificates verifies those of the slot that has just ended.
+func (a *auditor) checkCertificates() (isCertified bool, err error) {
+	for ; len(a.certificates) > 0 && a.certificates[0].Slot == a.slot; a.certificates = a.certificates[1:] {
+		certificate := a.certificates[0]
+		if err := certificate.Verify(a.keyring); err != nil {
+			return false, a.shared.fail("slot %d: %v", a.slot, err)
+		}
+		if certificate.Size != a.shared.tree.GetSize() || certificate.Root != a.shared.getRoot() {
+			return false, a.shared.fail("the chain up to here differs from the certificate of slot %d", a.slot)
+		}
+		a.report.CertifiedSize, isCertified = certificate.Size, true
+	}
+	return isCertified, nil
+}
+
+func (a *auditor) checkBatch(ctx context.Context, batch ledger.Batch) error {
+	if a.lastBatchNumbers[batch.Origin]++; batch.Number != a.lastBatchNumbers[batch.Origin] {
+		return a.shared.fail("slot %d takes batch %d of %q, expected batch %d", a.slot, batch.Number, batch.Origin,
+			a.lastBatchNumbers[batch.Origin])
+	}
+	for range batch.TransactionCount {
+		if err := a.shared.readKind(ctx, ledger.KindShared); err != nil {
+			return err
+		}
+		batch.Body = ledger.AppendTransaction(batch.Body, a.shared.entry.Transaction)
+		expected := &ledger.Entry{Kind: ledger.KindShared, Origin: batch.Origin, Time: a.sharedTime}
+		if err := a.checkTransaction(contract.Shared, a.shared, expected); err != nil {
+			return err
+		}
+	}
+	if !batch.Verify(a.keyring) {
+		return a.shared.fail("batch %d of %q in slot %d does not match its signature", batch.Number, batch.Origin,
+			a.slot)
+	}
+	a.report.BatchSignatureCount++
+	if batch.Origin != a.summary.Company {
+		return nil
+	}
+	candidates := a.openedAnchors[batch.Number]
+	isMatch := func(opened openedAnchor) bool { return opened.anchor == batch.Anchor }
+	switch position := slices.IndexFunc(candidates, isMatch); {
+	case position >= 0:
+		a.report.AnchorCount++
+		a.anchoredGeneration = candidates[position].generation
+	case a.anchoredGeneration < a.report.Generation:
+		a.report.UnopenedAnchorCount++
+	default:
+		a.report.UnopenedAnchorCount++
+		a.anchorViolation = cmp.Or(a.anchorViolation,
+			a.shared.fail("the anchor of the company's batch %d does not match its private chain", batch.Number))
+	}
+	delete(a.openedAnchors, batch.Number)
+	return nil
+}
+
 // checkTransaction executes the cursor's transaction in the context that
 // expected holds, and requires the same entry to result.
 func (a *auditor) checkTransaction(scope contract.Scope, at *cursor, expected *ledger.Entry) error {
 	a.executor.Execute(scope, at.index, []byte(at.entry.Transaction.Contract), at.entry.Transaction.Payload, expected)
-	a.encoded = ledger.AppendEntry(a.encoded[:0], expected)
-	if !bytes.Equal(a.encoded, at.data) {
+	if a.encoded = ledger.AppendEntry(a.encoded[:0], expected); !bytes.Equal(a.encoded, at.data) {
 		return at.fail("executing its transaction again gives another entry")
 	}
-	a.report.TransactionCount++
-	if a.OnProgress != nil && a.report.TransactionCount%progressEntryCount == 0 {
+	if a.report.TransactionCount++; a.OnProgress != nil && a.report.TransactionCount%progressEntryCount == 0 {
 		a.OnProgress(a.private.tree.GetSize()+a.shared.tree.GetSize(), a.private.size+a.shared.size)
 	}
 	if a.state.GetDirtyBytes() >= flushDirtyBytes {

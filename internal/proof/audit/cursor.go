@@ -43,8 +43,7 @@ func (c *cursor) fail(format string, arguments ...any) error {
 }
 
 func (c *cursor) readEntry(ctx context.Context) error {
-	c.index = c.tree.GetSize()
-	if c.isAtEnd() {
+	if c.index = c.tree.GetSize(); c.isAtEnd() {
 		return c.fail("it is referred to, but the chain ends before it")
 	}
 	if c.page.Len() == 0 {

@@ -6,10 +6,11 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/bits"
 	"math/rand/v2"
 	"os"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,41 +38,28 @@ const (
 
 // HistoryOptions configure a History.
 type HistoryOptions struct {
-	FS vfs.FS
-	// Directory holds the gap from index 0. That of another gap has its start as a suffix.
+	FS        vfs.FS
 	Directory string
 	Sources   Sources
-	// Archive, unless nil, is that of the shared chain. Its siblings take each sealed segment.
+	// Archive, unless nil, takes each sealed segment.
 	Archive *archive.Archive
 	// CheckDiskSpace pauses the backfill while it returns an error.
 	CheckDiskSpace func() error
 	Logger         *slog.Logger
 }
 
-// History is the chain.Prefix of a node that has loaded a snapshot. It copies the entries of each gap to a chain of its
-// own, and meanwhile reads them from the other companies. Its directories can be deleted while the node is stopped.
+// History is the chain.Prefix of a node that started from a snapshot. It copies the earlier entries to a chain of its
+// own, and meanwhile reads them from the other companies. Its directory can be deleted while the node is stopped.
 type History struct {
-	options HistoryOptions
-	// locals holds a *chain.Chain for the start of each gap that is being copied.
-	locals   sync.Map
+	options  HistoryOptions
+	local    atomic.Pointer[chain.Chain]
 	sessions chan *session
+	damage   chan error
 }
-
-// gapCopy is the backfill of one gap.
-type gapCopy struct {
-	options HistoryOptions
-	gap     *chain.Gap
-	locals  *sync.Map
-	damage  chan error
-}
-
-// isServingKey marks the context of a read for another company. It must not ask other companies in turn, or two with
-// the same gap would wait for each other.
-type isServingKey struct{}
 
 // NewHistory returns a History that has no local entries until Backfill runs.
 func NewHistory(options HistoryOptions) *History {
-	history := &History{options: options, sessions: make(chan *session, readSessionCount)}
+	history := &History{options: options, sessions: make(chan *session, readSessionCount), damage: make(chan error, 1)}
 	for range readSessionCount {
 		history.sessions <- &session{sources: options.Sources, sourceIndex: int(rand.Int32())}
 	}
@@ -79,24 +67,15 @@ func NewHistory(options HistoryOptions) *History {
 }
 
 // GetChain implements chain.Prefix.
-func (h *History) GetChain(gap *chain.Gap) *chain.Chain {
-	stored, _ := h.locals.Load(gap.GetStart())
-	local, _ := stored.(*chain.Chain)
-	return local
-}
+func (h *History) GetChain() *chain.Chain { return h.local.Load() }
 
 // FetchRange implements chain.Prefix.
-func (h *History) FetchRange(ctx context.Context, gap *chain.Gap, index uint64) (chain.Range, error) {
-	if ctx.Value(isServingKey{}) != nil {
-		return chain.Range{}, errors.New("the read is for another company")
-	}
-	size, root := gap.GetEnd(), gap.GetEndRoot()
+func (h *History) FetchRange(ctx context.Context, index, size uint64, root chain.Hash) (chain.Range, error) {
 	select {
 	case idle := <-h.sessions:
 		defer func() { h.sessions <- idle }()
 		start := index - index%readEntryCount
 		end := min(start+readEntryCount, size)
-		start = max(start, gap.GetStart())
 		for {
 			fetched, err := idle.fetchRange(ctx, start, end, size, root)
 			start += uint64(len(fetched.Entries))
@@ -109,19 +88,13 @@ func (h *History) FetchRange(ctx context.Context, gap *chain.Gap, index uint64) 
 	}
 }
 
-// Backfill copies the entries of gap, and serves them until ctx ends. It starts again if they are damaged.
-func (h *History) Backfill(ctx context.Context, gap *chain.Gap) {
-	copied := &gapCopy{options: h.options, gap: gap, locals: &h.locals, damage: make(chan error, 1)}
-	if gap.GetStart() > 0 {
-		copied.options.Directory += fmt.Sprint("-", gap.GetStart())
-	}
-	if h.options.Archive != nil {
-		copied.options.Archive = h.options.Archive.NewSibling(h.options.FS.PathBase(copied.options.Directory))
-	}
+// Backfill copies the entries of the tree with the given size and root, and serves them until ctx ends. It starts
+// again if they are damaged.
+func (h *History) Backfill(ctx context.Context, size uint64, root chain.Hash) {
 	for {
-		err := copied.fillAndServe(ctx, gap.GetEnd(), gap.GetEndRoot())
+		err := h.fillAndServe(ctx, size, root)
 		if errors.Is(err, chain.ErrDamaged) {
-			err = errors.Join(err, h.options.FS.RemoveAll(copied.options.Directory))
+			err = errors.Join(err, h.options.FS.RemoveAll(h.options.Directory))
 		}
 		if ctx.Err() != nil {
 			return
@@ -133,74 +106,67 @@ func (h *History) Backfill(ctx context.Context, gap *chain.Gap) {
 	}
 }
 
-func (c *gapCopy) fillAndServe(ctx context.Context, size uint64, root chain.Hash) error {
-	local, err := c.openChain()
+func (h *History) fillAndServe(ctx context.Context, size uint64, root chain.Hash) error {
+	local, err := h.openChain()
 	if err != nil {
 		return err
 	}
 	defer local.Close()
-	defer c.locals.Delete(c.gap.GetStart())
+	defer h.local.Store(nil)
 	sessions := make([]session, backfillSessionCount)
 	for index := range sessions {
-		sessions[index] = session{sources: c.options.Sources, sourceIndex: index}
+		sessions[index] = session{sources: h.options.Sources, sourceIndex: index}
 		defer sessions[index].closeStream()
 	}
 	for delay := time.Duration(0); local.GetSize() < size; {
 		if !timing.Sleep(ctx, delay) {
 			return ctx.Err()
 		}
-		ranges, err := c.fetchRanges(ctx, sessions, local.GetSize(), size, root)
+		ranges, err := h.fetchRanges(ctx, sessions, local.GetSize(), size, root)
 		delay = backfillInterval
 		if err != nil {
-			c.options.Logger.Debug("fetching the entries before the snapshot failed", "error", err)
+			h.options.Logger.Debug("fetching the entries before the snapshot failed", "error", err)
 			delay = retryInterval
-		} else if err := c.appendRanges(ctx, local, ranges); err != nil {
+		} else if err := h.appendRanges(ctx, local, ranges); err != nil {
 			return err
 		}
 	}
 	if local.GetRoot() != root {
 		return fmt.Errorf("%w: the entries before the snapshot do not match its root", chain.ErrDamaged)
 	}
-	c.locals.Store(c.gap.GetStart(), local)
-	c.options.Logger.Info("the node has all entries before its snapshot", "shared_size", size)
+	h.local.Store(local)
+	h.options.Logger.Info("the node has all entries before its snapshot", "shared_size", size)
 	select {
-	case err := <-c.damage:
+	case err := <-h.damage:
 		return err
 	case <-ctx.Done():
 		return nil
 	}
 }
 
-func (c *gapCopy) getMarkPath() string {
-	return c.options.FS.PathJoin(c.options.Directory, markFileName)
+func (h *History) getMarkPath() string {
+	return h.options.FS.PathJoin(h.options.Directory, markFileName)
 }
 
-func (c *gapCopy) openChain() (*chain.Chain, error) {
+func (h *History) openChain() (*chain.Chain, error) {
 	options := chain.Options{Codec: chain.CodecS2, OnDamage: func(_ uint64, cause error) {
 		select {
-		case c.damage <- cause:
+		case h.damage <- cause:
 		default:
 		}
 	}}
-	if c.options.Archive != nil {
-		options.Archive = c.options.Archive
+	if h.options.Archive != nil {
+		options.Archive = h.options.Archive
 	}
-	mark, err := c.readMark()
+	mark, err := h.readMark()
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	local, err := chain.Open(c.options.FS, c.options.Directory, mark, options)
-	if err != nil || mark != nil {
-		return local, err
-	}
-	if err := c.gap.StartChain(local); err != nil {
-		return nil, errors.Join(err, local.Close())
-	}
-	return local, nil
+	return chain.Open(h.options.FS, h.options.Directory, mark, options)
 }
 
-func (c *gapCopy) readMark() (*chain.Mark, error) {
-	file, err := c.options.FS.Open(c.getMarkPath())
+func (h *History) readMark() (*chain.Mark, error) {
+	file, err := h.options.FS.Open(h.getMarkPath())
 	if err != nil {
 		return nil, err
 	}
@@ -213,10 +179,10 @@ func (c *gapCopy) readMark() (*chain.Mark, error) {
 }
 
 // fetchRanges returns consecutive ranges from start on, up to maxRangeEntryCount entries from each session.
-func (c *gapCopy) fetchRanges(
+func (h *History) fetchRanges(
 	ctx context.Context, sessions []session, start, size uint64, root chain.Hash,
 ) ([]chain.Range, error) {
-	if err := c.options.CheckDiskSpace(); err != nil {
+	if err := h.options.CheckDiskSpace(); err != nil {
 		return nil, err
 	}
 	var group errgroup.Group
@@ -244,12 +210,15 @@ func (c *gapCopy) fetchRanges(
 }
 
 // appendRanges durably appends ranges as far as they are consecutive.
-func (c *gapCopy) appendRanges(ctx context.Context, local *chain.Chain, ranges []chain.Range) error {
+func (h *History) appendRanges(ctx context.Context, local *chain.Chain, ranges []chain.Range) error {
 	// The proof starts with the frontier of the entries before it, and so verifies the stored ones too.
-	if ranges[0].ComputeStartRoot() != local.GetRoot() {
+	first := ranges[0]
+	if _, err := chain.ResumeTree(
+		first.Start, local.GetRoot(), first.Proof[:bits.OnesCount64(first.Start)],
+	); err != nil {
 		return fmt.Errorf("%w: the stored entries belong to another chain", chain.ErrDamaged)
 	}
-	c.locals.Store(c.gap.GetStart(), local)
+	h.local.Store(local)
 	for _, fetched := range ranges {
 		if fetched.Start != local.GetSize() {
 			break
@@ -262,12 +231,12 @@ func (c *gapCopy) appendRanges(ctx context.Context, local *chain.Chain, ranges [
 	if err := flush.Commit(); err != nil {
 		return err
 	}
-	if err := durable.WriteBytes(c.options.FS, c.getMarkPath(), flush.Mark.Encode()); err != nil {
+	if err := durable.WriteBytes(h.options.FS, h.getMarkPath(), flush.Mark.Encode()); err != nil {
 		return err
 	}
 	flush.Confirm()
-	if c.options.Archive == nil {
+	if h.options.Archive == nil {
 		return nil
 	}
-	return c.options.Archive.MoveSealedSegments(ctx, local)
+	return h.options.Archive.MoveSealedSegments(ctx, local)
 }

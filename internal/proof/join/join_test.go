@@ -157,32 +157,11 @@ func TestOversizedChunkIsNotRead(t *testing.T) {
 }
 
 // A server holds a response for each of a company's streams until that company reads it.
-func TestCompressedChunkCannotExceedTheChunkSize(t *testing.T) {
-	f := newFixture(t, 1, 1)
-	asked := request{kind: requestChunk, end: acceptsCompression}
-	for _, byteCount := range []int{commitment.SnapshotChunkBytes, commitment.SnapshotChunkBytes + 1} {
-		source := &session{sources: f.newSources(func(stream io.Writer, asked request) error {
-			return writeMessage(stream, compressChunk("company0", asked.encode(), make([]byte, 1+byteCount)))
-		})}
-		chunk, err := source.exchangeMessages(t.Context(), source.sources.ListCompanies()[0], asked)
-		source.closeStream()
-		if byteCount > commitment.SnapshotChunkBytes {
-			require.ErrorContains(t, err, "exceed")
-		} else {
-			require.Len(t, chunk, byteCount)
-		}
-	}
-}
-
 func TestLargeEntriesDoNotEnlargeARange(t *testing.T) {
 	const entryCount, entryBytes = 100, ledger.MaxSharedPayloadBytes
 	f := newFixture(t, entryCount, entryBytes)
 	history := NewHistory(HistoryOptions{Sources: f.newSources(f.answerHonestly)})
-	frontier, err := f.shared.ProveRange(t.Context(), entryCount, entryCount, entryCount)
-	require.NoError(t, err)
-	partial := newFixture(t, 0, 0).shared
-	require.NoError(t, partial.SkipTo(entryCount, f.shared.GetRoot(), frontier))
-	fetched, err := history.FetchRange(t.Context(), partial.ListGaps()[0], entryCount-1)
+	fetched, err := history.FetchRange(t.Context(), entryCount-1, entryCount, f.shared.GetRoot())
 	require.NoError(t, err)
 	require.EqualValues(t, entryCount, fetched.Start+uint64(len(fetched.Entries)))
 	require.LessOrEqual(t, len(fetched.Entries)*entryBytes, fullRangeBytes)

@@ -55,13 +55,6 @@ func (m *manifest) encode() []byte {
 	return append(buffer, m.digests...)
 }
 
-func (m *manifest) listEpochCertificates(endEpoch uint64) (certificates []ledger.Certificate) {
-	for _, end := range m.epochEnds[:endEpoch] {
-		certificates = append(certificates, end.certificate)
-	}
-	return certificates
-}
-
 func decodeManifest(data []byte) (manifest, error) {
 	reader := codec.NewReader(data)
 	decoded := manifest{

@@ -1,10 +1,9 @@
-// Package join lets a company that is new or far behind start from a certified snapshot of the shared state, and fetch
-// the earlier entries afterwards. It trusts no source: all that it receives is verified from the genesis file.
+// Package join lets a new company start from a certified snapshot of the shared state, and fetch the earlier entries
+// afterwards. It trusts no source: all that it receives is verified from the genesis file.
 package join
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -22,11 +21,10 @@ const (
 	maxRangeEntryCount = 16_384
 	fullRangeBytes     = 1 << 20
 	// maxResponseBytes limits a range or a manifest.
-	maxResponseBytes    = 64 << 20
-	initialMessageBytes = 2 << 20
-	maxRequestBytes     = 64
-	maxEpochCount       = 1 << 16
-	maxProofLength      = 256
+	maxResponseBytes = 64 << 20
+	maxRequestBytes  = 64
+	maxEpochCount    = 1 << 16
+	maxProofLength   = 256
 )
 
 type requestKind uint8
@@ -34,23 +32,17 @@ type requestKind uint8
 const (
 	// requestManifest asks for the manifest of the last certified snapshot.
 	requestManifest requestKind = iota + 1
-	// requestChunk asks for chunk number start of the snapshot at size. end is 0 or acceptsCompression.
+	// requestChunk asks for chunk number start of the snapshot at size.
 	requestChunk
 	// requestRange asks for the entries [start, end), with their proof in the tree of size.
 	requestRange
-	// requestDigests asks for the digests of the chunks of the snapshot at size.
-	requestDigests
 )
 
 // The first byte of a response. The requested data or the text of an error follows.
 const (
 	statusSuccess = 0
 	statusFailure = 1
-	// statusCompressed precedes a chunk in a Zstandard frame.
-	statusCompressed = 2
 )
-
-const acceptsCompression = 1
 
 type request struct {
 	kind             requestKind
@@ -80,7 +72,7 @@ func writeMessage(stream io.Writer, message []byte) error {
 	return err
 }
 
-// readMessage allocates only as much as the sender really sends, beyond initialMessageBytes.
+// readMessage allocates only as much as the sender really sends.
 func readMessage(stream *bufio.Reader, maxBytes uint64) ([]byte, error) {
 	length, err := binary.ReadUvarint(stream)
 	if err != nil {
@@ -89,9 +81,11 @@ func readMessage(stream *bufio.Reader, maxBytes uint64) ([]byte, error) {
 	if length == 0 || length > maxBytes {
 		return nil, fmt.Errorf("message has %d bytes, expected 1 to %d", length, maxBytes)
 	}
-	message := bytes.NewBuffer(make([]byte, 0, min(length, initialMessageBytes)+bytes.MinRead))
-	_, err = io.CopyN(message, stream, int64(length))
-	return message.Bytes(), err
+	message, err := io.ReadAll(io.LimitReader(stream, int64(length)))
+	if err == nil && uint64(len(message)) < length {
+		err = io.ErrUnexpectedEOF
+	}
+	return message, err
 }
 
 func appendRange(buffer []byte, encoded chain.Range) []byte {

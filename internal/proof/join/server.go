@@ -3,7 +3,6 @@ package join
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,12 +26,10 @@ const (
 	idleTimeout = 2 * time.Minute
 )
 
-// Server answers the requests of other companies, or those of the company's own nodes.
+// Server answers the requests of other companies.
 type Server struct {
 	Replica *replica.Replica
 	Files   *attest.SnapshotFiles
-	// BytesPerSecond, unless zero, replaces servedBytesPerSecond.
-	BytesPerSecond int64
 
 	// budgets holds a *budget for each company.
 	budgets sync.Map
@@ -47,7 +44,7 @@ type budget struct {
 // ServeStream answers the requests of company until the stream fails or ctx ends.
 func (s *Server) ServeStream(ctx context.Context, company string, stream net.Conn) {
 	stored, _ := s.budgets.LoadOrStore(company,
-		&budget{limiter: rate.NewLimiter(rate.Limit(cmp.Or(s.BytesPerSecond, servedBytesPerSecond)), maxResponseBytes)})
+		&budget{limiter: rate.NewLimiter(servedBytesPerSecond, maxResponseBytes)})
 	own, reader := stored.(*budget), bufio.NewReader(stream)
 	for stream.SetDeadline(time.Now().Add(idleTimeout)) == nil {
 		message, err := readMessage(reader, maxRequestBytes)
@@ -58,26 +55,14 @@ func (s *Server) ServeStream(ctx context.Context, company string, stream net.Con
 		response := s.buildResponse(ctx, company, message)
 		err = own.limiter.WaitN(ctx, max(len(response), minServedBytes))
 		own.mutex.Unlock()
-		if err != nil || writeMessage(stream, compressChunk(company, message, response)) != nil {
+		if err != nil || writeMessage(stream, response) != nil {
 			return
 		}
 	}
 }
 
-// compressChunk returns other responses unchanged, and so it does for the company's own nodes, whose company is "".
-func compressChunk(company string, message, response []byte) []byte {
-	asked, _ := decodeRequest(message) // A malformed request has failed.
-	if company == "" || response[0] != statusSuccess || asked.kind != requestChunk || asked.end != acceptsCompression {
-		return response
-	}
-	if compressed := getChunkEncoder().EncodeAll(response[1:], []byte{statusCompressed}); len(compressed) < len(response) {
-		return compressed
-	}
-	return response
-}
-
 func (s *Server) buildResponse(ctx context.Context, company string, message []byte) []byte {
-	ctx, cancel := context.WithTimeout(context.WithValue(ctx, isServingKey{}, true), requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	data, err := s.readRequested(ctx, company, message)
 	if err != nil {
@@ -99,28 +84,15 @@ func (s *Server) readRequested(ctx context.Context, company string, message []by
 		return nil, err
 	case asked.kind == requestManifest:
 		return s.buildManifest(ctx)
-	case asked.kind == requestDigests:
-		return s.Files.ReadDigests(asked.size)
 	case asked.kind == requestChunk:
-		return s.readChunk(company, asked)
+		progress, _ := s.Replica.GetProgress()
+		return s.Files.ReadChunk(asked.size, uint32(asked.start), progress.Keyring.Config.FindMember(company) < 0)
 	case asked.kind == requestRange && asked.end-asked.start <= maxRangeEntryCount:
 		proved, err := proveRange(ctx, s.getChain(), asked.start, asked.end, asked.size)
 		return appendRange(nil, proved), err
 	default:
 		return nil, fmt.Errorf("request of kind %d is invalid", asked.kind)
 	}
-}
-
-// readChunk lets a voting member keep at most one superseded snapshot, and none while a company is joining. It could
-// otherwise leave no room for the certified one.
-func (s *Server) readChunk(company string, asked request) ([]byte, error) {
-	progress, err := s.Replica.GetProgress()
-	if err != nil {
-		return nil, err
-	}
-	config := progress.Keyring.Config
-	mayRetain := config.FindMember(company) < 0 || len(config.NonVotingMembers) == 0 && s.Files.IsRecent(asked.size)
-	return s.Files.ReadChunk(asked.size, uint32(asked.start), mayRetain)
 }
 
 var errRangeFull = errors.New("range is full")

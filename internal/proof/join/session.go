@@ -98,9 +98,6 @@ func (s *session) exchangeMessages(ctx context.Context, company string, asked re
 	if err != nil {
 		return nil, err
 	}
-	if response[0] == statusCompressed {
-		return getChunkDecoder().DecodeAll(response[1:], nil)
-	}
 	if response[0] != statusSuccess {
 		return nil, fmt.Errorf("%.200q", response[1:])
 	}

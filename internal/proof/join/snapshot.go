@@ -63,19 +63,20 @@ func (d *Downloader) FetchSnapshot(ctx context.Context, file File) (*replica.Joi
 		}
 		// A valid manifest may be of a snapshot that no company has any more, so a retry asks another source.
 		control.selectNextSource()
-		return fetchChunks(ctx, d.Sources, claim.Size, offered.digests, isStored, file)
+		return d.fetchChunks(ctx, claim.Size, offered.digests, isStored, file)
 	})
 	if err != nil {
 		return nil, err
 	}
 	snapshot := &replica.JoinSnapshot{}
-	snapshot.State, err = sharedlane.NewSnapshotReader(
+	if snapshot.State, err = sharedlane.NewSnapshotReader(
 		io.NewSectionReader(file, 0, int64(claim.Count)),
-	)
-	if err != nil {
+	); err != nil {
 		return nil, err
 	}
-	snapshot.EpochCertificates = offered.listEpochCertificates(snapshot.State.Position.Config.Epoch)
+	for _, end := range offered.epochEnds[:snapshot.State.Position.Config.Epoch] {
+		snapshot.EpochCertificates = append(snapshot.EpochCertificates, end.certificate)
+	}
 	return snapshot, d.retryFetch(ctx, func() error {
 		edge, err := control.fetchRange(ctx, claim.Size, claim.Size, claim.Size,
 			snapshot.State.Position.Checkpoint.Root)
@@ -99,13 +100,13 @@ func (d *Downloader) retryFetch(ctx context.Context, fetch func() error) error {
 
 // fetchChunks takes the missing chunks from all sources at once, so that each supplies a share in proportion to its
 // speed. It marks them in isStored, and fails if no source supplies one.
-func fetchChunks(ctx context.Context, sources Sources, size uint64, digests []byte, isStored []bool, file File) error {
+func (d *Downloader) fetchChunks(ctx context.Context, size uint64, digests []byte, isStored []bool, file File) error {
 	var takenCount atomic.Uint64
 	chunkCount := uint64(len(isStored))
 	group, ctx := errgroup.WithContext(ctx)
-	for sourceIndex := range sessionsPerSource * max(1, len(sources.ListCompanies())) {
+	for sourceIndex := range sessionsPerSource * len(d.Sources.ListCompanies()) {
 		group.Go(func() (err error) {
-			worker := &session{sources: sources, sourceIndex: sourceIndex}
+			worker := &session{sources: d.Sources, sourceIndex: sourceIndex}
 			defer worker.closeStream()
 			for index := takenCount.Add(1) - 1; index < chunkCount && err == nil; index = takenCount.Add(1) - 1 {
 				if !isStored[index] {
@@ -120,17 +121,11 @@ func fetchChunks(ctx context.Context, sources Sources, size uint64, digests []by
 }
 
 func (s *session) fetchChunk(ctx context.Context, size, index uint64, digests []byte, file File) error {
-	asked := request{kind: requestChunk, size: size, start: index, end: acceptsCompression}
-	return s.fetchVerified(ctx, asked, func(chunk []byte) error {
-		if !isCertifiedChunk(chunk, index, digests) {
+	return s.fetchVerified(ctx, request{kind: requestChunk, size: size, start: index}, func(chunk []byte) error {
+		if digest := sha256.Sum256(chunk); !bytes.HasPrefix(digests[index*sha256.Size:], digest[:]) {
 			return fmt.Errorf("its chunk %d is not that of the certified snapshot", index)
 		}
 		_, err := file.WriteAt(chunk, int64(index)*commitment.SnapshotChunkBytes)
 		return err
 	})
-}
-
-func isCertifiedChunk(chunk []byte, index uint64, digests []byte) bool {
-	digest := sha256.Sum256(chunk)
-	return bytes.HasPrefix(digests[index*sha256.Size:], digest[:])
 }

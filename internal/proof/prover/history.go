@@ -102,19 +102,14 @@ func (b *builder) proveHistory(
 	}
 	readEntry, stop := custodyquery.StartReadAhead(ctx, b.query, container)
 	defer stop()
-	var err error
-	if kind == custody.HistoryHolderChanges && b.progress.Keyring.Config.HasRuleVersion(consortium.RuleVersion3) {
-		indexes, err = custody.ListCustodyEntries(readEntry, container, receipt.MaxEntryCount)
-	} else {
-		err = kind.Walk(readEntry, container.Number, kind.GetLastIndex(container), addEntry)
-	}
+	err := kind.Walk(readEntry, container.Number, kind.GetLastIndex(container), addEntry)
 	if err != nil {
 		return nil, err
 	}
 	if len(indexes) > receipt.MaxEntryCount {
 		return nil, tooLong
 	}
-	slices.Sort(indexes)
+	slices.Reverse(indexes)
 	built, err := b.build(ctx, indexes...)
 	if err != nil {
 		return nil, err
@@ -137,7 +132,7 @@ func ProveToContract(ctx context.Context, query *replica.Query, index uint64) ([
 	if err != nil {
 		return nil, err
 	}
-	certificate, config := query.GetProofCertificate(index), b.progress.Keyring.Config
+	certificate, config := b.progress.Certificate, b.progress.Keyring.Config
 	if index >= certificate.Size || certificate.Epoch != config.Epoch {
 		return nil, ErrNotCertified
 	}

@@ -71,13 +71,11 @@ func (b *builder) build(ctx context.Context, indexes ...uint64) (*receipt.Receip
 	for _, last := range b.progress.EpochCertificates[:certificate.Epoch] {
 		var change receipt.EpochChange
 		var err error
-		change.Checkpoint, err = b.formatNote(last, configIndex)
-		if err != nil {
+		if change.Checkpoint, err = b.formatNote(last, configIndex); err != nil {
 			return nil, err
 		}
 		configIndex = last.Size - 1
-		change.Entry, err = proveInclusion(ctx, b.shared, configIndex, last.Size)
-		if err != nil {
+		if change.Entry, err = proveInclusion(ctx, b.shared, configIndex, last.Size); err != nil {
 			return nil, err
 		}
 		built.Epochs = append(built.Epochs, change)
@@ -117,8 +115,7 @@ func proveInclusion(
 	ctx context.Context, source replica.ChainReader, index, size uint64,
 ) (proved receipt.ProvedEntry, err error) {
 	proved.Index = index
-	proved.Data, err = source.Get(ctx, index)
-	if err != nil {
+	if proved.Data, err = source.Get(ctx, index); err != nil {
 		return proved, err
 	}
 	proved.Proof, err = source.ProveInclusion(ctx, index, size)
@@ -157,15 +154,13 @@ func (b *builder) openAnchor(
 	if err != nil {
 		return nil, err
 	}
-	disclosure.Root, err = b.private.GetRootAt(ctx, anchorIndex)
-	if err != nil {
+	if disclosure.Root, err = b.private.GetRootAt(ctx, anchorIndex); err != nil {
 		return nil, err
 	}
 	if anchor != ledger.ComputeAnchor(disclosure.AnchorSalt, disclosure.Size, disclosure.Root) {
 		return nil, nil
 	}
-	disclosure.Entry, err = proveInclusion(ctx, b.private, index, anchorIndex)
-	if err != nil {
+	if disclosure.Entry, err = proveInclusion(ctx, b.private, index, anchorIndex); err != nil {
 		return nil, err
 	}
 	disclosure.LeafSalt = b.query.AppendLeafSalt(nil, index, disclosure.Entry.Data)

@@ -34,8 +34,6 @@ type Ledger struct {
 	EndsEpoch bool `json:"ends_epoch,omitempty"`
 	// Certificate is the encoding of the node's highest certificate.
 	Certificate []byte `json:"certificate,omitempty"`
-	// UsableKeys are the public signing keys that the node holds and has not retired. A plan omits them.
-	UsableKeys []ed25519.PublicKey `json:"usable_keys,omitzero"`
 }
 
 func (l *Ledger) getCheckpoint() ledger.Checkpoint {
@@ -127,13 +125,6 @@ func (p *Plan) CheckLedger(own *Ledger) error {
 		return fmt.Errorf("the plan's shared chain differs from that of %s", own.Company)
 	}
 	return nil
-}
-
-// CanSignIn reports whether the node can use its company's signing key of config, or is of a release that does not say.
-func (l *Ledger) CanSignIn(config *consortium.Config) bool {
-	return l.UsableKeys == nil || slices.ContainsFunc(l.UsableKeys, func(key ed25519.PublicKey) bool {
-		return key.Equal(config.GetMember(l.Company).SigningKey)
-	})
 }
 
 // CheckMissingEntries returns an error if the plan has entries that own lacks, and that its author may have invented.

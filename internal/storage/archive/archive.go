@@ -11,7 +11,6 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
-	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -30,13 +29,6 @@ func New(store Store, id consortium.ID, company string, chainID storage.ChainID,
 	return &Archive{
 		store: store, prefix: path.Join(id.String(), company, chainID.String()),
 		aead: newArchiveCipher(secret.DeriveKey("archive v1")),
-	}
-}
-
-// NewColdStore returns the store of the cold part of company's indexes.
-func NewColdStore(store Store, id consortium.ID, company string, secret *ledger.Secret) *cold.Store {
-	return &cold.Store{
-		Objects: store, Prefix: path.Join(id.String(), company, "index"), Key: secret.DeriveKey("cold index v1"),
 	}
 }
 

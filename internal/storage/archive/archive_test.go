@@ -270,7 +270,10 @@ func TestCopySkipsOnlySegmentsThatItsOwnArchiveHolds(t *testing.T) {
 	for targetStore, expectedCount := range map[Store]int{store: len(local),
 		newDirectoryStore(t): len(snapshot.Segments[storage.PrivateChain])} {
 		target, _ := newNode(t, targetStore)
-		require.Equal(t, expectedCount, countRequiredSegments(t, target, &snapshot.Inventory))
+		incoming, err := storage.BeginIncoming(t.Context(), target.FS, storagetest.Directory, &snapshot.Inventory,
+			target.Options)
+		require.NoError(t, err)
+		require.Len(t, incoming.ListRequiredSegments(storage.PrivateChain), expectedCount)
 	}
 }
 
@@ -290,11 +293,14 @@ func TestCopyTakesOnlyRecentSegmentsAndNeedsNoWorkingArchive(t *testing.T) {
 	for isDown, expectedCount := range map[bool]int{false: 1, true: len(local)} {
 		target, _ := newNode(t, store)
 		store.isDown, target.Options.RecentBytes = isDown, 1
-		require.Equal(t, expectedCount, countRequiredSegments(t, target, &snapshot.Inventory))
+		incoming, err := storage.BeginIncoming(t.Context(), target.FS, storagetest.Directory, &snapshot.Inventory,
+			target.Options)
+		require.NoError(t, err)
+		require.Len(t, incoming.ListRequiredSegments(storage.PrivateChain), expectedCount)
 	}
 }
 
-func TestRecentSegmentsReturnToADiskWithFreeSpace(t *testing.T) {
+func TestRecentSegmentsReturnToADiskWithRoom(t *testing.T) {
 	store := &faultyStore{Store: newDirectoryStore(t)}
 	fixture, archiver := newNode(t, store)
 	fixture.WriteAndFlush(900)
@@ -372,11 +378,4 @@ func TestTwoNodesUploadOneSegmentAtOnce(t *testing.T) {
 	store.race = func() { uploadFirstSegment(store.Store) }
 	uploadFirstSegment(store)
 	require.Greater(t, store.readCount, 2)
-}
-
-// countRequiredSegments returns the number of private segments that target must copy to install inventory.
-func countRequiredSegments(t *testing.T, target *storagetest.Fixture, inventory *storage.Inventory) int {
-	incoming, err := storage.BeginIncoming(t.Context(), target.FS, storagetest.Directory, inventory, target.Options)
-	require.NoError(t, err)
-	return len(incoming.ListRequiredSegments(storage.PrivateChain))
 }

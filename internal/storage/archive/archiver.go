@@ -22,8 +22,7 @@ const (
 	maxRetryInterval = time.Minute
 	// These limit what one pass fetches for a node that has skipped the archived segments.
 	maxRestoredSegmentCount = 4
-	maxIndexedSegmentCount  = 2048
-	edgeFetcherCount        = 16
+	maxIndexedSegmentCount  = 64
 )
 
 // Archiver uploads the sealed segments, and keeps the newest on the node's disk, up to a size limit.
@@ -39,12 +38,10 @@ type Archiver struct {
 
 	// uploadedCounts holds, for each chain, the number of leading segments that need no upload.
 	uploadedCounts [len(storage.ChainIDs)]uint64
-	indexed        [len(storage.ChainIDs)]indexedSegments
-	failure        atomic.Pointer[error]
+	// indexed holds, for each chain, a range of segments whose edges have been requested.
+	indexed [len(storage.ChainIDs)]struct{ start, end uint64 }
+	failure atomic.Pointer[error]
 }
-
-// indexedSegments says that the edges of the segments below earlierEnd, and of [start, end), have been requested.
-type indexedSegments struct{ earlierEnd, start, end uint64 }
 
 // Err returns why the last pass failed, or nil. It is safe for concurrent use.
 func (a *Archiver) Err() error {
@@ -60,8 +57,7 @@ func (a *Archiver) Run(ctx context.Context) {
 	var settledCount uint64
 	hasMoreToFetch := true
 	for interval := checkInterval; ; {
-		timing.Sleep(ctx, interval)
-		if ctx.Err() != nil {
+		if timing.Sleep(ctx, interval); ctx.Err() != nil {
 			return
 		}
 		var sealedCount uint64

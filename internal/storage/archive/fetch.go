@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
@@ -56,30 +54,18 @@ func (a *Archiver) restoreSegments(ctx context.Context, local *localSegments, fr
 
 func (a *Archiver) fetchEdges(ctx context.Context, local *localSegments) (fetchedCount int, err error) {
 	archive, indexed := a.Archives[local.id], &a.indexed[local.id]
-	if first := local.getFirstNumber(); indexed.start == indexed.earlierEnd && first > indexed.end {
-		// A catch-up can skip segments at any time.
-		*indexed = indexedSegments{earlierEnd: indexed.end, start: first, end: first}
+	if first := local.getFirstNumber(); indexed.end == 0 {
+		indexed.start, indexed.end = first, first
 	}
-	fetchers, ctx := errgroup.WithContext(ctx)
-	fetchers.SetLimit(edgeFetcherCount)
-	start := indexed.start
-	for ; archive.Cache != nil && start > indexed.earlierEnd && fetchedCount < maxIndexedSegmentCount; start-- {
-		segment, err := local.chain.GetSegment(start - 1)
-		if err != nil || archive.Cache.hasEdges(archive.getKey(segment)) {
-			continue // GetSegment has reported any damage.
+	for ; archive.Cache != nil && indexed.start > 0 && fetchedCount < maxIndexedSegmentCount; indexed.start-- {
+		segment, err := local.chain.GetSegment(indexed.start - 1)
+		if err == nil && !archive.Cache.hasEdges(archive.getKey(segment)) {
+			_, err = archive.OpenSegment(ctx, segment)
+			fetchedCount++
 		}
-		fetchedCount++
-		fetchers.Go(func() error {
-			_, err := archive.OpenSegment(ctx, segment)
-			if errors.Is(err, errOfflineObject) || errors.Is(err, chain.ErrDamaged) {
-				return nil
-			}
-			return err
-		})
+		if err != nil && !errors.Is(err, errOfflineObject) && !errors.Is(err, chain.ErrDamaged) {
+			return 0, err
+		}
 	}
-	if err := fetchers.Wait(); err != nil {
-		return 0, err
-	}
-	indexed.start = start
 	return fetchedCount, nil
 }

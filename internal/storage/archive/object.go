@@ -3,13 +3,11 @@ package archive
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 
 	"filippo.io/age"
 
 	"github.com/nerova-freight/ledger/codec"
-	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
@@ -49,12 +47,8 @@ type object struct {
 
 // fetchEdges sends three requests.
 func (o *object) fetchEdges(ctx context.Context) (err error) {
-	if err := chain.CheckArchiveAccess(ctx); err != nil {
-		return err
-	}
 	o.edges = objectEdges{}
 	o.edges.size, err = o.store.GetSize(ctx, o.wrapper.objectKey)
-	err = wrapStoreError(err)
 	if err == nil {
 		o.edges.head, err = o.readEncrypted(ctx, 0, headBytes)
 	}
@@ -103,18 +97,8 @@ func (o *object) readEncrypted(ctx context.Context, offset, length int64) ([]byt
 	if data, found := o.findInEdges(offset, end); found {
 		return data, nil
 	}
-	if err := chain.CheckArchiveAccess(ctx); err != nil {
-		return nil, err
-	}
 	data := make([]byte, end-offset)
-	return data, wrapStoreError(o.store.ReadRange(ctx, o.wrapper.objectKey, data, offset))
-}
-
-func wrapStoreError(err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("%w: %w", chain.ErrArchiveUnavailable, err)
+	return data, o.store.ReadRange(ctx, o.wrapper.objectKey, data, offset)
 }
 
 func (o *object) GetSize() int64 { return o.size }

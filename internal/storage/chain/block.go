@@ -194,9 +194,7 @@ func (b *block) decode(frame []byte) error {
 	if err != nil {
 		return err
 	}
-	b.start = header.start
-	b.spanning = b.spanning[:0]
-	frame = frame[blockHeaderBytes:]
+	b.start, b.spanning, frame = header.start, b.spanning[:0], frame[blockHeaderBytes:]
 	for range header.nodeCount {
 		b.spanning, frame = append(b.spanning, Hash(frame)), frame[hashBytes:]
 	}
@@ -230,8 +228,7 @@ func (b *block) decodeBody(header blockHeader, compressed []byte) error {
 		rest, total = rest[width:], total+int(length)
 		b.ends = append(b.ends, total)
 	}
-	b.body, b.data = body, rest
-	if total != len(rest) {
+	if b.body, b.data = body, rest; total != len(rest) {
 		return fmt.Errorf("entries have %d bytes, expected %d", len(rest), total)
 	}
 	return nil

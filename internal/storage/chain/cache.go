@@ -106,8 +106,5 @@ func (c *cache) close() {
 	for _, view := range c.segments {
 		view.handle.release()
 	}
-	c.segments = nil
-	c.blocks = nil
-	c.blockBytes = 0
-	c.isClosed = true
+	c.segments, c.blocks, c.blockBytes, c.isClosed = nil, nil, 0, true
 }

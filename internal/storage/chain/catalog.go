@@ -1,10 +1,8 @@
 package chain
 
 import (
-	"errors"
 	"fmt"
 	"io"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -68,18 +66,19 @@ func searchCatalog(catalog io.ReaderAt, count, index uint64) (Segment, error) {
 }
 
 // VisitCatalog calls visit with each sealed segment of the closed chain in directory that ends at mark. fileBytes is
-// zero for a segment that is not there. A segment whose record is damaged has only its Number.
+// zero for a segment that is not there.
 func VisitCatalog(fs vfs.FS, directory string, mark *Mark, visit func(segment Segment, fileBytes int64)) error {
-	var catalog io.ReaderAt = strings.NewReader("")
-	if file, err := fs.Open(fs.PathJoin(directory, catalogFileName)); err == nil {
-		defer file.Close()
-		catalog = file
-	} else if !errors.Is(damage.ClassifyReadError(err), ErrDamaged) {
+	if mark.GetSealedCount() == 0 {
+		return nil
+	}
+	catalog, err := fs.Open(fs.PathJoin(directory, catalogFileName))
+	if err != nil {
 		return err
 	}
+	defer catalog.Close()
 	for number := range mark.GetSealedCount() {
 		segment, err := readCatalogRecord(catalog, number)
-		if err != nil && !errors.Is(err, ErrDamaged) {
+		if err != nil {
 			return err
 		}
 		fileBytes := int64(0)

@@ -16,7 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -76,14 +75,12 @@ type Options struct {
 	SegmentBytes int64
 	// EntryCacheBytes limits the cache of the entries that Get has returned. Memory is allocated on demand.
 	EntryCacheBytes int64
-	// RecentBytes of the last written blocks stay in memory, for readers of the newest entries.
-	RecentBytes int64
 	// WritesInBackground moves compression and file writes from Append to a
 	// goroutine. Only deterministic simulations leave it unset.
 	WritesInBackground bool
 	// Archive is consulted for a sealed segment that is not on the local disk.
 	Archive Archive
-	// Prefix, unless nil, supplies the entries of the gaps.
+	// Prefix, unless nil, supplies the entries before the size that was passed to SkipTo.
 	Prefix Prefix
 	// OnDamage is called with the number of a segment whose file or catalog record is damaged. It must
 	// not block. RepairCatalog and RepairSegment repair the damage.
@@ -101,13 +98,14 @@ func checkSizes(blockBytes int, segmentBytes int64) error {
 }
 
 // Chain is an append-only Merkle log. One goroutine at a time may call Append,
-// AppendRange, AppendAndSkip, SetSources, SkipSourceBytes, BeginFlush and Close; all
-// other methods are safe for concurrent use.
+// SetSources, SkipSourceBytes, BeginFlush and Close; all other methods are safe
+// for concurrent use.
 type Chain struct {
 	fs        vfs.FS
 	directory string
 	options   Options
-	gaps      atomic.Pointer[Gaps]
+	// skipped is the tree of the entries before the first segment. Only SkipTo changes it.
+	skipped frontier
 
 	cache        cache
 	entries      entryCache
@@ -131,9 +129,9 @@ type Chain struct {
 	encoder     blockEncoder
 	frames      []byte
 	writeBehind durable.WriteBehind
-	unsynced    []*segmentHandle // sealed since the last flush
-	flushedSize uint64           // tail.start at the last flush
-	hasNewFiles bool             // a file was created since the last flush
+	unsynced    []*segmentHandle // sealed since the last BeginFlush
+	flushedSize uint64           // tail.start at the last BeginFlush
+	hasNewFiles bool             // a file was created since the last BeginFlush
 
 	// mutex guards the rest. The holder of writeMutex reads active without it.
 	mutex sync.Mutex
@@ -145,11 +143,6 @@ type Chain struct {
 	// append-only, and are reused only if no reader has seen them.
 	tail         block
 	isTailShared bool
-	// unwrittenFlushes wait for blocks of queue, oldest first.
-	unwrittenFlushes []*Flush
-	// recent holds the last written blocks, oldest first.
-	recent       []*queuedBlock
-	recentWeight int
 	// queue holds the full blocks that are not written yet, oldest first.
 	queue           []*queuedBlock
 	queueWeight     int

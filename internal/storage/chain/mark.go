@@ -26,14 +26,13 @@ type Mark struct {
 	activeWeight    int64
 	tree            frontier
 	tail            block
-	gaps            Gaps
+	skipped         frontier
 }
 
 const (
 	markVersion = 1
-	// Before the frontier, skippedMarkVersion has the end of one gap from index 0, and gapsMarkVersion has Gaps.
+	// skippedMarkVersion adds the frontier of the skipped entries, before the other frontier.
 	skippedMarkVersion = 2
-	gapsMarkVersion    = 3
 	markFixedBytes     = 1 + 4 + 8 + hashBytes + 4*8
 )
 
@@ -75,12 +74,9 @@ func (m *Mark) Encode() []byte {
 	for _, value := range []uint64{m.sealedCount, m.activeStart, uint64(m.activeBytes), uint64(m.activeWeight)} {
 		data = byteOrder.AppendUint64(data, value)
 	}
-	if len(m.gaps) == 1 && m.gaps[0].start.size == 0 {
+	if m.skipped.size > 0 {
 		data[0] = skippedMarkVersion
-		data = m.gaps[0].end.appendTo(data)
-	} else if len(m.gaps) > 0 {
-		data[0] = gapsMarkVersion
-		data = m.gaps.appendTo(data)
+		data = m.skipped.appendTo(data)
 	}
 	return new(blockEncoder).appendBlock(m.tree.appendTo(data), &m.tail, storedSource{}, codecNone)
 }
@@ -91,7 +87,7 @@ func DecodeMark(data []byte) (*Mark, error) {
 	if len(data) < markFixedBytes {
 		return nil, malformed
 	}
-	if data[0] < markVersion || data[0] > gapsMarkVersion {
+	if data[0] != markVersion && data[0] != skippedMarkVersion {
 		return nil, fmt.Errorf("chain mark has format version %d, expected %d", data[0], markVersion)
 	}
 	counters := data[13+hashBytes:]
@@ -105,17 +101,13 @@ func DecodeMark(data []byte) (*Mark, error) {
 		activeWeight:    int64(byteOrder.Uint64(counters[24:])),
 	}
 	rest, ok := data[markFixedBytes:], true
-	switch data[0] {
-	case skippedMarkVersion:
-		mark.gaps = Gaps{{}}
-		mark.gaps[0].end, rest, ok = decodeFrontier(rest)
-	case gapsMarkVersion:
-		mark.gaps, rest, ok = decodeGaps(rest)
+	if data[0] == skippedMarkVersion {
+		mark.skipped, rest, ok = decodeFrontier(rest)
 	}
 	if ok {
 		mark.tree, data, ok = decodeFrontier(rest)
 	}
-	if !ok || len(mark.gaps) > 0 && mark.gaps[len(mark.gaps)-1].end.size > mark.activeStart {
+	if !ok || mark.skipped.size > mark.activeStart {
 		return nil, malformed
 	}
 	if err := mark.tail.decode(data); err != nil {

@@ -62,9 +62,8 @@ func (c *Chain) create() (err error) {
 	if err := c.removeSegmentsFrom(0); err != nil {
 		return err
 	}
-	c.catalog, err = c.fs.Create(c.fs.PathJoin(c.directory, catalogFileName),
-		vfs.WriteCategoryUnspecified)
-	if err != nil {
+	if c.catalog, err = c.fs.Create(c.fs.PathJoin(c.directory, catalogFileName),
+		vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
 	c.hasNewFiles = true
@@ -77,11 +76,8 @@ func (c *Chain) recover(mark *Mark) (err error) {
 		return err
 	}
 	c.options.BlockBytes, c.options.SegmentBytes = mark.blockBytes, mark.segmentBytes
-	c.tree = mark.tree
-	c.activeWeight = mark.activeWeight
-	c.durableCount = mark.sealedCount
-	c.tail = mark.tail.clone()
-	c.gaps.Store(new(mark.gaps))
+	c.tree, c.activeWeight, c.durableCount = mark.tree, mark.activeWeight, mark.sealedCount
+	c.tail, c.skipped = mark.tail.clone(), mark.skipped
 	c.flushedSize, c.durableSize = mark.tail.start, mark.GetSize()
 
 	c.catalog, err = c.fs.OpenReadWrite(c.fs.PathJoin(c.directory, catalogFileName), vfs.WriteCategoryUnspecified)

@@ -3,7 +3,6 @@ package chain
 import (
 	"bytes"
 	"context"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
@@ -90,28 +89,4 @@ func TestPrefetchReadsArchivedEntriesInParallel(t *testing.T) {
 		require.Less(t, time.Since(startTime), time.Second, "the clock is simulated")
 		require.GreaterOrEqual(t, archive.readCount.Load(), int64(len(indexes)))
 	})
-}
-
-func TestRecentEntriesAreReadFromMemory(t *testing.T) {
-	var readCount int
-	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt {
-			readCount++
-		}
-		return nil
-	}))
-	target := openChain(t, fs, nil, Options{BlockBytes: 200, RecentBytes: 64 << 10})
-	appendUntil(target, 10_000)
-	flushChain(t, target)
-	countReads := func(index uint64) int {
-		readCount = 0
-		entry, err := target.Get(t.Context(), index)
-		require.NoError(t, err)
-		require.Equal(t, string(makeEntry(index)), string(entry))
-		return readCount
-	}
-	for index := uint64(9950); index < 10_000; index++ {
-		require.Zero(t, countReads(index))
-	}
-	require.NotZero(t, countReads(0))
 }

@@ -16,15 +16,13 @@ type remotePrefix struct {
 	fetchCount int
 }
 
-func (p *remotePrefix) GetChain(*Gap) *Chain { return nil }
+func (p *remotePrefix) GetChain() *Chain { return nil }
 
-func (p *remotePrefix) FetchRange(ctx context.Context, gap *Gap, index uint64) (fetched Range, err error) {
-	size := gap.GetEnd()
+func (p *remotePrefix) FetchRange(ctx context.Context, index, size uint64, _ Hash) (fetched Range, err error) {
 	p.fetchCount++
-	fetched.Start = max(index-index%8, gap.GetStart())
+	fetched.Start = index - index%8
 	end := min(fetched.Start+8, size)
-	fetched.Proof, err = p.source.ProveRange(ctx, fetched.Start, end, size)
-	if err != nil {
+	if fetched.Proof, err = p.source.ProveRange(ctx, fetched.Start, end, size); err != nil {
 		return fetched, err
 	}
 	err = p.source.Read(ctx, fetched.Start, end, func(_ uint64, entry []byte) error {
@@ -80,74 +78,4 @@ func TestChainWithASkippedPrefixGivesTheSameEntriesAndProofs(t *testing.T) {
 		}
 		require.NoError(t, partial.Close())
 	}
-}
-
-func TestChainWithGapsGivesTheSameEntriesAndProofsAfterACopy(t *testing.T) {
-	const size, gapSize = 90, 13
-	ctx, options := t.Context(), Options{BlockBytes: 40, SegmentBytes: 120}
-	appendEntries := func(target *Chain, end uint64) {
-		for index := target.GetSize(); index < end; index++ {
-			target.Append(fmt.Append(nil, "entry ", index))
-		}
-	}
-	whole, err := Open(vfs.NewMem(), "whole", nil, options)
-	require.NoError(t, err)
-	appendEntries(whole, size)
-	skipEntries := func(target *Chain) {
-		start := target.GetSize()
-		last := Range{Start: start, Entries: [][]byte{fmt.Append(nil, "entry ", start)}}
-		last.Proof, err = whole.ProveRange(ctx, start, start+1, start+gapSize)
-		require.NoError(t, err)
-		root, err := whole.GetRootAt(ctx, start+gapSize)
-		require.NoError(t, err)
-		require.ErrorIs(t, target.AppendAndSkip(last, start+gapSize, Hash{}), ErrInvalidProof)
-		require.NoError(t, target.AppendAndSkip(last, start+gapSize, root))
-	}
-	options.Prefix = &remotePrefix{source: whole}
-	options.OnDamage = func(_ uint64, cause error) { t.Error(cause) }
-	for keptSize := uint64(1); keptSize <= size-2*gapSize; keptSize++ {
-		fs := vfs.NewMem()
-		partial, err := Open(fs, "partial", nil, options)
-		require.NoError(t, err)
-		appendEntries(partial, keptSize)
-		flush := partial.BeginFlush()
-		skipEntries(partial) // The reopened chain has lost this skip.
-		require.NoError(t, flush.Commit())
-		require.NoError(t, partial.Close())
-		partial, err = Open(fs, "partial", flush.Mark, options)
-		require.NoError(t, err)
-		skipEntries(partial)
-		skipEntries(partial)
-		appendEntries(partial, size)
-		flush = partial.BeginFlush()
-		require.NoError(t, flush.Commit())
-
-		mark, err := DecodeMark(flush.Mark.Encode())
-		require.NoError(t, err)
-		copyChain(t, fs, "partial", "copy", mark)
-		copied, err := Open(fs, "copy", mark, options)
-		require.NoError(t, err)
-		require.Len(t, copied.ListGaps(), 2)
-		require.NoError(t, copied.Read(ctx, 0, size, func(index uint64, entry []byte) error {
-			require.Equal(t, fmt.Sprint("entry ", index), string(entry))
-			expected, err := whole.ProveInclusion(ctx, index, size)
-			require.NoError(t, err)
-			actual, err := copied.ProveInclusion(ctx, index, size)
-			require.Equal(t, expected, actual)
-			return err
-		}))
-	}
-}
-
-func copyChain(t *testing.T, fs vfs.FS, sourceDirectory, directory string, mark *Mark) {
-	var segments []Segment
-	addSegment := func(segment Segment, _ int64) { segments = append(segments, segment) }
-	require.NoError(t, VisitCatalog(fs, sourceDirectory, mark, addSegment))
-	target, err := BeginCopy(fs, directory, mark, segments, nil)
-	require.NoError(t, err)
-	for _, segment := range segments {
-		require.NoError(t, target.WriteSegment(segment, []OpenCopyFunc{GetLocalCopy(fs, sourceDirectory, segment.Number)}))
-	}
-	require.NoError(t, target.WriteActiveSegment([]OpenCopyFunc{GetLocalCopy(fs, sourceDirectory, mark.sealedCount)}))
-	require.NoError(t, target.Finish(t.Context(), 0))
 }

@@ -19,7 +19,7 @@ func (c *Chain) readHashes(ctx context.Context, subtrees []subtree) ([]Hash, err
 	hasher := treeHasher{salt: c.options.Salt}
 	hashes := make([]Hash, len(subtrees))
 	for position, node := range subtrees {
-		if hash, isSkipped := c.ListGaps().findHash(node); isSkipped {
+		if hash, isSkipped := c.findSkippedHash(node); isSkipped {
 			hashes[position] = hash
 			continue
 		}
@@ -27,8 +27,7 @@ func (c *Chain) readHashes(ctx context.Context, subtrees []subtree) ([]Hash, err
 		if err != nil {
 			return nil, err
 		}
-		hashes[position], err = holder.computeHash(node, &hasher)
-		if err != nil {
+		if hashes[position], err = holder.computeHash(node, &hasher); err != nil {
 			return nil, err
 		}
 	}

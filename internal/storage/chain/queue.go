@@ -1,9 +1,6 @@
 package chain
 
-import (
-	"slices"
-	"sort"
-)
+import "slices"
 
 const (
 	// backgroundWriteBytes of full blocks start the background writer, which
@@ -35,11 +32,8 @@ func (c *Chain) queueTailLocked(source storedSource) {
 	queued := &queuedBlock{block: c.tail, source: source, isShared: c.isTailShared}
 	// A source can end a block of any size, and a segment has at most maxSegmentBlocks.
 	minWeight := (c.options.SegmentBytes + maxSegmentBlocks - 1) / maxSegmentBlocks
-	c.activeWeight += max(int64(queued.getWeight()), minWeight)
-	if c.activeWeight >= c.options.SegmentBytes {
-		queued.sealingTree = new(c.tree)
-		c.activeWeight = 0
-		c.hasSealingBlock = true
+	if c.activeWeight += max(int64(queued.getWeight()), minWeight); c.activeWeight >= c.options.SegmentBytes {
+		queued.sealingTree, c.activeWeight, c.hasSealingBlock = new(c.tree), 0, true
 	}
 	c.queue, c.queueWeight = append(c.queue, queued), c.queueWeight+queued.getQueueWeight()
 	if last := len(c.spareBlocks) - 1; last >= 0 {
@@ -91,53 +85,37 @@ func (c *Chain) writeQueue() {
 func (c *Chain) peekQueue() []*queuedBlock {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.captureFilesLocked()
 	if len(c.queue) == 0 || c.err != nil {
 		c.hasWriter, c.hasSealingBlock = false, false
 		return nil
 	}
 	count, weight := 1, c.queue[0].getWeight()
-	for count < len(c.queue) && weight < 2*backgroundWriteBytes && c.queue[count-1].sealingTree == nil &&
-		!c.endsFlushLocked(c.queue[count-1]) {
+	for count < len(c.queue) && weight < 2*backgroundWriteBytes && c.queue[count-1].sealingTree == nil {
 		count, weight = count+1, weight+c.queue[count].getWeight()
 	}
 	return slices.Clone(c.queue[:count])
 }
 
-// dequeueLocked moves the first count blocks, which have been written, to the recent ones.
+// dequeueLocked removes the first count blocks, which have been written.
 func (c *Chain) dequeueLocked(count int) {
 	for _, written := range c.queue[:count] {
 		c.queueWeight -= written.getQueueWeight()
-		c.recentWeight += written.getQueueWeight()
+		if written.isShared {
+			// A reader that follows the end of the chain needs this block next.
+			c.cache.addBlock(new(written.block))
+		} else if len(c.spareBlocks) < maxSpareBlockCount && cap(written.data) <= 3*c.options.BlockBytes {
+			c.spareBlocks = append(c.spareBlocks, block{data: written.data[:0], ends: written.ends[:0],
+				spanning: written.spanning[:0]})
+		}
 	}
-	c.recent = append(c.recent, c.queue[:count]...)
 	c.queue = slices.Delete(c.queue, 0, count)
-	for int64(c.recentWeight) > c.options.RecentBytes {
-		c.releaseOldestBlockLocked()
-	}
 }
 
-func (c *Chain) releaseOldestBlockLocked() {
-	oldest := c.recent[0]
-	c.recent[0] = nil
-	c.recent = c.recent[1:]
-	c.recentWeight -= oldest.getQueueWeight()
-	if oldest.isShared {
-		// A reader that follows the end of the chain needs this block next.
-		c.cache.addBlock(new(oldest.block))
-	} else if len(c.spareBlocks) < maxSpareBlockCount && cap(oldest.data) <= 3*c.options.BlockBytes {
-		c.spareBlocks = append(c.spareBlocks, block{data: oldest.data[:0], ends: oldest.ends[:0],
-			spanning: oldest.spanning[:0]})
-	}
-}
-
-// findInMemoryLocked returns the queued or recent block that holds index, or nil.
-func (c *Chain) findInMemoryLocked(index uint64) *block {
-	for _, blocks := range [...][]*queuedBlock{c.queue, c.recent} {
-		position := sort.Search(len(blocks), func(position int) bool { return index < blocks[position].getEnd() })
-		if position < len(blocks) && blocks[position].contains(index) {
-			blocks[position].isShared = true
-			return &blocks[position].block
+func (c *Chain) findInQueueLocked(index uint64) *block {
+	for _, queued := range c.queue {
+		if queued.contains(index) {
+			queued.isShared = true
+			return &queued.block
 		}
 	}
 	return nil

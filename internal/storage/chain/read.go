@@ -73,19 +73,18 @@ func (c *Chain) Read(ctx context.Context, start, end uint64, visit func(index ui
 	return nil
 }
 
-// findOutsideSegments returns the unwritten, recent, cached or skipped block that holds index, or nil.
+// findOutsideSegments returns the unwritten, cached or skipped block that holds index, or nil.
 func (c *Chain) findOutsideSegments(ctx context.Context, index uint64) (*block, error) {
-	if tail, err := c.findInMemory(index); tail != nil || err != nil {
+	if tail, err := c.findUnwritten(index); tail != nil || err != nil {
 		return tail, err
 	}
-	cached, gap := c.cache.findBlock(index), c.ListGaps().findGap(index)
-	if cached != nil || gap == nil {
+	if cached := c.cache.findBlock(index); cached != nil || index >= c.skipped.size {
 		return cached, nil
 	}
-	return c.getSkippedBlock(ctx, gap, index)
+	return c.getSkippedBlock(ctx, index)
 }
 
-func (c *Chain) findInMemory(index uint64) (*block, error) {
+func (c *Chain) findUnwritten(index uint64) (*block, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
@@ -97,7 +96,7 @@ func (c *Chain) findInMemory(index uint64) (*block, error) {
 		c.isTailShared = true
 		return new(c.tail), nil
 	}
-	return c.findInMemoryLocked(index), nil
+	return c.findInQueueLocked(index), nil
 }
 
 // getBlock returns the immutable block that holds index.
@@ -204,8 +203,7 @@ func (c *Chain) acquireSegment(ctx context.Context, index uint64) (segmentView, 
 		return view, err
 	}
 	view = segmentView{number: segment.Number, handle: newSegmentHandle(file)}
-	view.boundaries, err = readFooter(ctx, file, segment)
-	if err != nil {
+	if view.boundaries, err = readFooter(ctx, file, segment); err != nil {
 		view.handle.release()
 		return view, c.reportDamage(segment.Number, err)
 	}

@@ -70,20 +70,17 @@ func (b *block) decodeWithSource(header blockHeader, payload []byte) (err error)
 	if len(payload) < sourceHeaderBytes {
 		return errors.New("source header is truncated")
 	}
-	entryBytes := int(byteOrder.Uint32(payload))
-	dataBytes := int(byteOrder.Uint32(payload[4:]))
-	compressedBytes := int(byteOrder.Uint32(payload[8:]))
+	entryBytes, dataBytes, compressedBytes := int(byteOrder.Uint32(payload)), int(byteOrder.Uint32(payload[4:])),
+		int(byteOrder.Uint32(payload[8:]))
 	if payload = payload[sourceHeaderBytes:]; max(entryBytes, dataBytes) > maxBodyBytes || compressedBytes > len(payload) {
 		return errors.New("source header exceeds the format's limits")
 	}
 	scratch, _ := scratchPool.Get().(*[]byte)
 	defer scratchPool.Put(scratch)
-	*scratch, err = CodecZstd.AppendDecompressed((*scratch)[:0], payload[:compressedBytes], dataBytes)
-	if err != nil {
+	if *scratch, err = CodecZstd.AppendDecompressed((*scratch)[:0], payload[:compressedBytes], dataBytes); err != nil {
 		return err
 	}
-	*scratch, err = header.codec.AppendDecompressed(*scratch, payload[compressedBytes:], header.bodyBytes)
-	if err != nil {
+	if *scratch, err = header.codec.AppendDecompressed(*scratch, payload[compressedBytes:], header.bodyBytes); err != nil {
 		return err
 	}
 	return b.resolveReferences((*scratch)[dataBytes:], (*scratch)[:dataBytes], header.entryCount, entryBytes)
@@ -106,8 +103,7 @@ func (b *block) resolveReferences(references, sourceData []byte, entryCount, ent
 		data = append(append(append(data, prefix...), source.ReadFixed(field/2)...), suffix...)
 		b.ends = append(b.ends, len(data))
 	}
-	b.body, b.data = data, data
-	if len(data) != entryBytes {
+	if b.body, b.data = data, data; len(data) != entryBytes {
 		reader.Fail("entries have %d bytes, expected %d", len(data), entryBytes)
 	}
 	return errors.Join(reader.Finish(), source.Err())

@@ -110,9 +110,7 @@ func (c *Chain) replaceActiveFile(number uint64, builder *segmentBuilder, file *
 func (c *Chain) RepairCatalog(segment Segment) error {
 	previous, previousErr := c.GetSegment(segment.Number - 1)
 	next, nextErr := c.GetSegment(segment.Number + 1)
-	gaps := c.ListGaps()
-	if previousErr == nil && gaps.extendSegment(previous).End != segment.Start ||
-		nextErr == nil && next.Start != gaps.extendSegment(segment).End {
+	if previousErr == nil && previous.End != segment.Start || nextErr == nil && next.Start != segment.End {
 		return fmt.Errorf("the entries [%d, %d) cannot be segment %d", segment.Start, segment.End, segment.Number)
 	}
 	return c.useCatalog(func(catalog vfs.File) error {

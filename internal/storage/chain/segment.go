@@ -276,8 +276,7 @@ func scanSegment(source io.Reader, start, end uint64, hasher *treeHasher) (*segm
 	if err != nil {
 		return scanner, err
 	}
-	scanner.tree, err = decodeSegmentHeader(buffer, start)
-	if err != nil {
+	if scanner.tree, err = decodeSegmentHeader(buffer, start); err != nil {
 		return scanner, err
 	}
 	var decoded block

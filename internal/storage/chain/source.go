@@ -78,8 +78,7 @@ func (c *Chain) matchSourceLocked(entry []byte) {
 func (c *Chain) advanceSourceLocked(byteCount int) {
 	cursor := &c.cursor
 	source := cursor.sources[0]
-	cursor.offset += byteCount
-	if cursor.offset < len(source.Data) {
+	if cursor.offset += byteCount; cursor.offset < len(source.Data) {
 		return
 	}
 	if !cursor.isExcluded && 2*cursor.referencedBytes > len(source.Data) {

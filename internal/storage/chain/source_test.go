@@ -93,8 +93,7 @@ func TestSourcesKeepEntriesAndFilesAcrossRestarts(t *testing.T) {
 	var expected [][]byte
 	for seed := range uint64(400) {
 		expected = append(expected, appendSourceRound(reference, seed)...)
-		appendSourceRound(restarted, seed)
-		if seed%3 == 0 {
+		if appendSourceRound(restarted, seed); seed%3 == 0 {
 			restarted = openChain(t, restartedFS, flushChain(t, restarted), sourceOptions)
 		}
 	}
@@ -117,9 +116,7 @@ func TestSourceIsStoredUnlessExcludedOrMostlyUnreferenced(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			fs := vfs.NewMem()
 			target := openChain(t, fs, nil, sourceOptions)
-			first := makeRandomPart(1, 300)
-			skipped := makeRandomPart(2, test.skippedBytes)
-			last := makeRandomPart(3, 300)
+			first, skipped, last := makeRandomPart(1, 300), makeRandomPart(2, test.skippedBytes), makeRandomPart(3, 300)
 			source := makeSource(first, skipped, last)
 			target.SetSources([]Source{source})
 			target.Append(first)
@@ -134,7 +131,7 @@ func TestSourceIsStoredUnlessExcludedOrMostlyUnreferenced(t *testing.T) {
 	}
 }
 
-func TestBlockThatExceedsItsLimitEndsInsideASource(t *testing.T) {
+func TestBlockThatOutgrowsItsLimitEndsInsideASource(t *testing.T) {
 	fs := vfs.NewMem()
 	target := openChain(t, fs, nil, sourceOptions)
 	parts := slices.Repeat([][]byte{[]byte("[part]")}, 10)

@@ -84,8 +84,7 @@ func (h *treeHasher) hashLeaves(start, end uint64, getEntry func(index uint64) [
 		prefix := h.encodePrefix(index, entry)
 		message := h.batch.Add(len(prefix) + len(entry))
 		copy(message[copy(message, prefix):], entry)
-		batchCount++
-		if batchCount == maxBatchLeafCount {
+		if batchCount++; batchCount == maxBatchLeafCount {
 			h.hashes, batchCount = multisha.AppendDigests(h.hashes, &h.batch), 0
 		}
 	}

@@ -3,7 +3,6 @@ package chain
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -82,7 +81,7 @@ func (c *Chain) sealSegment(tree *frontier) error {
 
 // Flush makes a chain durable up to a mark.
 type Flush struct {
-	// Mark is complete, and may be stored, once Commit has succeeded.
+	// Mark may be stored once Commit has succeeded.
 	Mark *Mark
 
 	chain       *Chain
@@ -90,52 +89,38 @@ type Flush struct {
 	hasNewFiles bool
 }
 
-// BeginFlush captures the chain's current end, without I/O. Every flush must be committed, in the order begun.
+// BeginFlush writes the queued blocks, without a sync, and captures the chain's
+// current end. Every flush must be committed, in the order begun.
 func (c *Chain) BeginFlush() *Flush {
+	c.writeQueue()
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.updateTreeLocked()
-	flush := &Flush{chain: c, Mark: &Mark{
+	flush := &Flush{chain: c, handles: c.unsynced, hasNewFiles: c.hasNewFiles, Mark: &Mark{
 		blockBytes:      c.options.BlockBytes,
 		segmentBytes:    c.options.SegmentBytes,
 		saltFingerprint: computeSaltFingerprint(c.options.Salt),
+		sealedCount:     c.active.number,
+		activeStart:     c.active.getStart(),
+		activeBytes:     c.active.getLast().offset,
 		activeWeight:    c.activeWeight,
 		tree:            c.tree,
 		tail:            c.tail,
-		gaps:            c.ListGaps(),
+		skipped:         c.skipped,
 	}}
-	c.isTailShared = true
-	c.unwrittenFlushes = append(c.unwrittenFlushes, flush)
+	if c.active.handle != nil && (c.hasNewFiles || c.tail.start != c.flushedSize) {
+		flush.handles = append(flush.handles, c.active.handle.retain())
+	}
+	c.isTailShared, c.unsynced, c.hasNewFiles, c.flushedSize = true, nil, false, c.tail.start
 	return flush
 }
 
-// captureFilesLocked completes the flushes whose blocks are exactly the written ones. It also needs writeMutex.
-func (c *Chain) captureFilesLocked() {
-	for len(c.unwrittenFlushes) > 0 && c.unwrittenFlushes[0].Mark.tail.start == c.active.getLast().index {
-		flush := c.unwrittenFlushes[0]
-		c.unwrittenFlushes = slices.Delete(c.unwrittenFlushes, 0, 1)
-		mark := flush.Mark
-		mark.sealedCount = c.active.number
-		mark.activeStart, mark.activeBytes = c.active.getStart(), c.active.getLast().offset
-		flush.handles, flush.hasNewFiles = c.unsynced, c.hasNewFiles
-		if c.active.handle != nil && (c.hasNewFiles || mark.tail.start != c.flushedSize) {
-			flush.handles = append(flush.handles, c.active.handle.retain())
-		}
-		c.unsynced, c.hasNewFiles = nil, false
-		c.flushedSize = mark.tail.start
-	}
-}
-
-// endsFlushLocked reports whether queued is the last block of a flush.
-func (c *Chain) endsFlushLocked(queued *queuedBlock) bool {
-	return len(c.unwrittenFlushes) > 0 && c.unwrittenFlushes[0].Mark.tail.start == queued.getEnd()
-}
-
-// Commit writes and syncs the files up to the mark. It may run concurrently with Append.
+// Commit syncs the files up to the mark. It may run concurrently with Append.
 // A failure is permanent, because a retried sync proves nothing.
 func (f *Flush) Commit() error {
 	c := f.chain
-	c.writeQueue()
 	for _, handle := range f.handles {
 		c.recordError(handle.getWritableFile().SyncData())
 		handle.release()

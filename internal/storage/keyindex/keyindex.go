@@ -19,16 +19,13 @@ import (
 	"slices"
 	"sort"
 	"sync/atomic"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract/records"
-	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
-	"github.com/nerova-freight/ledger/internal/storage/cold"
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
 	"github.com/nerova-freight/ledger/internal/storage/table"
 	"github.com/nerova-freight/ledger/ledger"
@@ -55,8 +52,6 @@ type write struct{ hash, index uint64 }
 type Index struct {
 	// BatchSize can be changed before the first use.
 	BatchSize int
-	// NewColdReader returns the reader of the rows below purgedEnd. It must be set before a row is purged.
-	NewColdReader func(purgedEnd uint64) cold.Reader
 
 	tree  *lsm.Tree
 	chain *chain.Chain
@@ -117,11 +112,6 @@ func (x *Index) runStep(ctx context.Context, size uint64) error {
 	if err := x.loadSize(); err != nil {
 		return err
 	}
-	if purgedEnd := x.tree.GetManifest().GetPurgeMark(Keyspace).End; x.GetSize() < purgedEnd {
-		// Another node has indexed these entries, and exported the rows.
-		x.size.Store(purgedEnd)
-		x.recent = nil
-	}
 	start := x.GetSize()
 	var entry ledger.Entry
 	err := x.chain.Read(ctx, start, max(start, min(size, start+stepEntryCount)),
@@ -149,7 +139,8 @@ func (x *Index) loadSize() error {
 	}
 	version := x.tree.AcquireVersion()
 	defer version.Release()
-	size, err := readStoredSize(version)
+	row, err := version.ReadRow([]byte{Keyspace})
+	size, _ := binary.Uvarint(row.Value)
 	x.size.Store(size)
 	x.isLoaded = err == nil
 	return err
@@ -165,29 +156,14 @@ func (x *Index) storeFlushedWrites() error {
 	if count < x.BatchSize {
 		return nil
 	}
-	writes := sortWrites(x.recent[:count])
+	writes := slices.Clone(x.recent[:count])
+	slices.SortFunc(writes,
+		func(a, b write) int { return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(b.index, a.index)) })
 	err := x.tree.Commit(&lsm.Batch{LaneIndex: lsm.NoLane, Rows: iterateRows(size, slices.Compact(writes))})
 	if err == nil {
 		x.recent = slices.Clone(x.recent[count:])
 	}
 	return err
-}
-
-// sortWrites returns a copy of writes in the order of their rows. It pauses between the buckets of the hashes.
-func sortWrites(writes []write) []write {
-	var buckets [256][]write
-	for _, next := range writes {
-		buckets[next.hash>>56] = append(buckets[next.hash>>56], next)
-	}
-	sorted := make([]write, 0, len(writes))
-	startTime, dutyCycle := time.Now(), timing.DutyCycle{}
-	for _, bucket := range buckets {
-		slices.SortFunc(bucket,
-			func(a, b write) int { return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(b.index, a.index)) })
-		sorted = append(sorted, bucket...)
-		dutyCycle.YieldProcessor(lsm.GetCommitBusyFraction(startTime))
-	}
-	return sorted
 }
 
 // iterateRows yields the row of size, and those of sorted writes.
@@ -219,10 +195,8 @@ func (x *Index) ListIndexes(ctx context.Context, key string, end uint64, maxCoun
 	defer version.Release()
 
 	var indexes []uint64
-	// The local rows may lack indexes below start.
-	start := version.GetPurgeMark(Keyspace).End
 	addIndex := func(index uint64) {
-		if start <= index && index < end && len(indexes) < maxCount {
+		if index < end && len(indexes) < maxCount {
 			indexes, end = append(indexes, index), index
 		}
 	}
@@ -232,40 +206,18 @@ func (x *Index) ListIndexes(ctx context.Context, key string, end uint64, maxCoun
 			addIndex(candidate.index)
 		}
 	}
-	addRow := func(row *table.Row) {
-		for _, index := range slices.Backward(decodeRow(row)) {
+	rows := version.NewIterator(appendRowKey(nil, write{hash, end - 1}), append(appendRowKey(nil, write{hash, 0}), 0))
+	for len(indexes) < maxCount && rows.Next() {
+		for _, index := range slices.Backward(decodeRow(rows.GetRow())) {
 			addIndex(index)
 		}
 	}
-	startKey, endKey := appendRowKey(nil, write{hash, end - 1}), append(appendRowKey(nil, write{hash, 0}), 0)
-	rows := version.NewIterator(startKey, endKey)
-	for len(indexes) < maxCount && rows.Next() {
-		addRow(rows.GetRow())
-	}
-	if err := rows.Close(); err != nil || start == 0 {
-		return indexes, err
-	}
-	coldRows := x.NewColdReader(min(start, end)).NewIterator(startKey, endKey)
-	start = 0
-	for len(indexes) < maxCount && coldRows.Next(ctx) {
-		addRow(coldRows.GetRow())
-	}
-	return indexes, coldRows.Err()
-}
-
-func getOldestIndex(row *table.Row) uint64 {
-	return ^binary.BigEndian.Uint64(row.Key[len(row.Key)-8:]) & (1<<(8*indexBytes) - 1)
-}
-
-func readStoredSize(version *lsm.Version) (uint64, error) {
-	row, err := version.ReadRow([]byte{Keyspace})
-	size, _ := binary.Uvarint(row.Value)
-	return size, err
+	return indexes, rows.Close()
 }
 
 // decodeRow returns the indexes of a row in ascending order.
 func decodeRow(row *table.Row) []uint64 {
-	indexes := []uint64{getOldestIndex(row)}
+	indexes := []uint64{^binary.BigEndian.Uint64(row.Key[len(row.Key)-8:]) & (1<<(8*indexBytes) - 1)}
 	for reader := codec.NewReader(row.Value); reader.Len() > 0 && reader.Err() == nil; {
 		indexes = append(indexes, indexes[len(indexes)-1]+reader.ReadUint())
 	}

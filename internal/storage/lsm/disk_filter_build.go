@@ -2,7 +2,6 @@ package lsm
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 
@@ -23,7 +22,7 @@ type filterRebuild struct {
 }
 
 // planFilterRebuild returns the next rebuild that is due, or nil. A single non-resident run needs no diskFilter.
-func planFilterRebuild(manifest *Manifest, isBusy map[*run]bool, options Options, availableBytes int64) *filterRebuild {
+func planFilterRebuild(manifest *Manifest, isBusy map[*run]bool, options Options, roomBytes int64) *filterRebuild {
 	_, nonResident := manifest.splitByResidency(options.IndexBytes)
 	for index, keyspace := range manifest.keyspaces {
 		planned := &filterRebuild{keyspaceIndex: index, old: keyspace.filter}
@@ -40,7 +39,7 @@ func planFilterRebuild(manifest *Manifest, isBusy map[*run]bool, options Options
 			}
 		}
 		canAdd := planned.added != nil && len(planned.keptIndexes) < table.MaxGroupFilterCount &&
-			planned.estimateWrittenBytes() <= availableBytes
+			planned.estimateWrittenBytes() <= roomBytes
 		if canAdd || len(planned.keptIndexes) == 0 && len(keyspace.filter.runIDs) > 0 {
 			return planned
 		}
@@ -84,8 +83,7 @@ func (r *filterRebuild) writeFilter(files *fileWriter) (rebuilt diskFilter, err 
 	}
 	defer func() { err = errors.Join(err, hashes.remove()) }()
 	rows := &Iterator{keyspaces: []keyspace{{runs: []*run{r.added}}}}
-	err = files.tree.VisitRows(context.Background(), rows,
-		func(row *table.Row) error { return hashes.addHash(table.HashKey(row.Key)) })
+	err = files.tree.visitInBackground(rows, func(row *table.Row) error { return hashes.addHash(table.HashKey(row.Key)) })
 	for _, index := range r.keptIndexes {
 		rebuilt.runIDs = append(rebuilt.runIDs, r.old.runIDs[index])
 	}

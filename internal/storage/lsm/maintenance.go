@@ -2,15 +2,12 @@ package lsm
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/nerova-freight/ledger/internal/storage/table"
 )
@@ -33,10 +30,8 @@ type maintainer struct {
 	jobEnded sync.Cond
 	jobCount int
 	isBusy   map[*run]bool
-	// rebuildToken is in isBusy during a filter rebuild, with the size that it writes.
+	// rebuildToken is in isBusy during a filter rebuild.
 	rebuildToken run
-	// waitingPurge keeps new merges out of its keyspace. Under load, one is otherwise always running.
-	waitingPurge atomic.Pointer[Purge]
 }
 
 func (m *maintainer) wake() {
@@ -104,7 +99,7 @@ func (t *Tree) reserveJob() func() {
 	maintainer := &t.maintainer
 	maintainer.mutex.Lock()
 	defer maintainer.mutex.Unlock()
-	if maintainer.jobCount >= maxJobCount || t.Err() != nil || t.IsClosed() {
+	if maintainer.jobCount == maxJobCount || t.Err() != nil || t.IsClosed() {
 		return nil
 	}
 	version := t.AcquireVersion()
@@ -113,7 +108,10 @@ func (t *Tree) reserveJob() func() {
 		version.Release()
 		return nil
 	}
-	maintainer.startJobLocked(inputs)
+	maintainer.jobCount++
+	for _, input := range inputs {
+		maintainer.isBusy[input] = true
+	}
 	return func() {
 		t.recordBackgroundError("reorganize tables", runJob())
 		version.Release()
@@ -124,42 +122,18 @@ func (t *Tree) reserveJob() func() {
 // planJobLocked returns the next job, if any, with the runs that no other job may use meanwhile.
 func (t *Tree) planJobLocked(manifest *Manifest) (inputs []*run, runJob func() error) {
 	isBusy, rebuildToken := t.maintainer.isBusy, &t.maintainer.rebuildToken
-	if purge := t.maintainer.waitingPurge.Load(); purge != nil {
-		isBusy = maps.Clone(isBusy)
-		for _, awaited := range manifest.keyspaces[GetKeyspace(purge.StartKey)].runs {
-			isBusy[awaited] = true
-		}
+	// Half of the free space stays for the log, the chains and other jobs.
+	roomBytes := int64(math.MaxInt64)
+	if usage, err := t.files.FS.GetDiskUsage(t.files.Path); err == nil {
+		roomBytes = int64(usage.AvailBytes / 2)
 	}
-	availableBytes := t.getAvailableBytes()
-	for input := range t.maintainer.isBusy {
-		availableBytes -= input.contentBytes // Its job may write as much again.
+	if planned := planMerge(manifest, isBusy, t.options, roomBytes); planned != nil {
+		return planned.inputs, func() error { return t.runMerge(planned) }
 	}
-	if planned := planMerge(manifest, isBusy, t.options, availableBytes); planned != nil {
-		return planned.inputs, func() error { return t.runMerge(context.Background(), planned) }
-	}
-	if planned := planFilterRebuild(manifest, isBusy, t.options, availableBytes); planned != nil && !isBusy[rebuildToken] {
-		rebuildToken.contentBytes = 0
-		if planned.added != nil {
-			rebuildToken.contentBytes = planned.estimateWrittenBytes()
-		}
+	if planned := planFilterRebuild(manifest, isBusy, t.options, roomBytes); planned != nil && !isBusy[rebuildToken] {
 		return []*run{rebuildToken}, func() error { return t.runFilterRebuild(planned) }
 	}
 	return nil, nil
-}
-
-// getAvailableBytes leaves half of the free space for the log, the chains and other jobs.
-func (t *Tree) getAvailableBytes() int64 {
-	if usage, err := t.files.FS.GetDiskUsage(t.files.Path); err == nil {
-		return int64(usage.AvailBytes / 2)
-	}
-	return math.MaxInt64
-}
-
-func (m *maintainer) startJobLocked(inputs []*run) {
-	m.jobCount++
-	for _, input := range inputs {
-		m.isBusy[input] = true
-	}
 }
 
 func (m *maintainer) endJob(inputs []*run) {
@@ -182,12 +156,12 @@ func (t *Tree) yieldProcessor() error {
 	return nil
 }
 
-// VisitRows calls visit for each of rows, and closes them. It lets other goroutines run meanwhile.
-func (t *Tree) VisitRows(ctx context.Context, rows *Iterator, visit func(*table.Row) error) (err error) {
+// visitInBackground calls visit for each of rows, and closes them.
+func (t *Tree) visitInBackground(rows *Iterator, visit func(*table.Row) error) (err error) {
 	for rowCount := 1; err == nil && rows.Next(); rowCount++ {
 		err = visit(rows.GetRow())
 		if rowCount%yieldRowCount == 0 {
-			err = cmp.Or(err, t.yieldProcessor(), ctx.Err())
+			err = cmp.Or(err, t.yieldProcessor())
 		}
 	}
 	return cmp.Or(rows.Close(), err)

@@ -21,16 +21,12 @@ import (
 )
 
 // The manifest file holds two equal copies, so that a damaged sector loses nothing. A copy is the length-prefixed
-// encoding, padded so that its XXH64 ends a page. The tables cannot be read without it, so a spare file has a third
-// copy. That file is written last, and may therefore be older or incomplete after a crash.
+// encoding, padded so that its XXH64 ends a page.
 const (
-	spareManifestFileName = "manifest-spare"
 	manifestFileName      = "manifest"
 	manifestPageBytes     = 4 << 10
 	manifestChecksumBytes = 8
-	// Only a manifest with a PurgeMark has version 2, so that nodes of an earlier release can copy any other.
-	manifestVersion1 = 1
-	manifestVersion2 = 2
+	manifestVersion       = 1
 
 	// LaneCount is the number of independent writers of a tree.
 	LaneCount     = 2
@@ -106,18 +102,12 @@ func (m *Manifest) iterateFiles(yield func(*file) bool) {
 // Encode returns the version byte, the next file number, the lanes, the keyspaces, and then each disk filter
 // after the index of its keyspace.
 func (m *Manifest) Encode() []byte {
-	buffer := codec.AppendUint([]byte{manifestVersion1}, m.nextFileNumber)
-	if slices.ContainsFunc(m.keyspaces[:], func(listed keyspace) bool { return listed.purgeMark != PurgeMark{} }) {
-		buffer[0] = manifestVersion2
-	}
+	buffer := codec.AppendUint([]byte{manifestVersion}, m.nextFileNumber)
 	for _, lane := range m.lanes {
 		buffer = codec.AppendList(codec.AppendBytes(buffer, lane.metadata), lane.attachments, appendAttachment)
 	}
 	for _, keyspace := range m.keyspaces {
 		buffer = codec.AppendList(codec.AppendUint(buffer, uint64(keyspace.expiry)), keyspace.runs, appendRun)
-		if buffer[0] == manifestVersion2 {
-			buffer = appendPurgeMark(buffer, keyspace.purgeMark)
-		}
 	}
 	for index, keyspace := range m.keyspaces {
 		if len(keyspace.filter.runIDs) > 0 {
@@ -130,11 +120,7 @@ func (m *Manifest) Encode() []byte {
 // DecodeManifest reverses Manifest.Encode.
 func DecodeManifest(data []byte) (*Manifest, error) {
 	reader := codec.NewReader(data)
-	var version byte = manifestVersion1
-	if len(data) > 0 && data[0] > manifestVersion1 {
-		version = manifestVersion2
-	}
-	reader.ReadVersion("state manifest", version)
+	reader.ReadVersion("state manifest", manifestVersion)
 	manifest := &Manifest{nextFileNumber: reader.ReadUint()}
 	for index := range manifest.lanes {
 		manifest.lanes[index].metadata = append([]byte(nil), reader.ReadBytes()...)
@@ -143,9 +129,6 @@ func DecodeManifest(data []byte) (*Manifest, error) {
 	for index := range manifest.keyspaces {
 		manifest.keyspaces[index].expiry = Expiry(reader.ReadUint())
 		manifest.keyspaces[index].runs = codec.ReadList(reader, math.MaxInt, readRun)
-		if version == manifestVersion2 {
-			manifest.keyspaces[index].purgeMark = readPurgeMark(reader)
-		}
 	}
 	for reader.Len() > 0 && reader.Err() == nil {
 		index := reader.ReadUint8()
@@ -186,34 +169,12 @@ func WriteManifest(fs vfs.FS, directory string, manifest *Manifest) error {
 	data := codec.AppendBytes(nil, manifest.Encode())
 	data = append(data, make([]byte, -(len(data)+manifestChecksumBytes)&(manifestPageBytes-1))...)
 	data = binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data))
-	if err := durable.WriteBytes(fs, fs.PathJoin(directory, manifestFileName), bytes.Repeat(data, 2)); err != nil {
-		return err
-	}
-	// The commit is durable, so a failure to write the spare file must not fail it.
-	if spare, err := fs.Create(fs.PathJoin(directory, spareManifestFileName), vfs.WriteCategoryUnspecified); err == nil {
-		_, _ = spare.Write(data)
-		_ = errors.Join(spare.Sync(), spare.Close())
-	}
-	return nil
+	return durable.WriteBytes(fs, fs.PathJoin(directory, manifestFileName), bytes.Repeat(data, 2))
 }
 
 // ReadManifest returns the manifest of the tree in directory, without opening the tree.
 func ReadManifest(fileSystem vfs.FS, directory string) (*Manifest, error) {
-	return readManifestFile(fileSystem, fileSystem.PathJoin(directory, manifestFileName), 2)
-}
-
-// SalvageManifest is ReadManifest, but falls back to the spare file, which may describe an earlier commit.
-func SalvageManifest(fileSystem vfs.FS, directory string) (*Manifest, error) {
-	manifest, err := ReadManifest(fileSystem, directory)
-	if errors.Is(err, damage.ErrDamaged) {
-		if spare, err := readManifestFile(fileSystem, fileSystem.PathJoin(directory, spareManifestFileName), 1); err == nil {
-			return spare, nil
-		}
-	}
-	return manifest, err
-}
-
-func readManifestFile(fileSystem vfs.FS, path string, copyCount int) (*Manifest, error) {
+	path := fileSystem.PathJoin(directory, manifestFileName)
 	handle, err := fileSystem.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrNoManifest
@@ -230,7 +191,7 @@ func readManifestFile(fileSystem vfs.FS, path string, copyCount int) (*Manifest,
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
-	for stored := range slices.Chunk(data, max(len(data)/copyCount, manifestPageBytes)) {
+	for stored := range slices.Chunk(data, max(len(data)/2, manifestPageBytes)) {
 		end := len(stored) - manifestChecksumBytes
 		if end > 0 && xxhash.Sum64(stored[:end]) == binary.LittleEndian.Uint64(stored[end:]) {
 			return DecodeManifest(codec.NewReader(stored).ReadBytes())

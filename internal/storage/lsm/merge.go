@@ -2,7 +2,6 @@ package lsm
 
 import (
 	"bytes"
-	"context"
 	"slices"
 
 	"github.com/nerova-freight/ledger/internal/storage/table"
@@ -16,14 +15,12 @@ type merge struct {
 	inputs        []*run
 	// olderRuns follow inputs in the keyspace.
 	olderRuns []*run
-	// purge is nil for an ordinary merge.
-	purge *Purge
 }
 
 // runMerge requires that the version from which planned was made is retained.
-func (t *Tree) runMerge(ctx context.Context, planned *merge) error {
+func (t *Tree) runMerge(planned *merge) error {
 	output := &runWriter{fileWriter: &fileWriter{tree: t}, isExpiring: planned.expiry != 0}
-	if err := planned.writeOutput(ctx, output); err != nil {
+	if err := planned.writeOutput(output); err != nil {
 		output.removeFiles()
 		return err
 	}
@@ -33,34 +30,28 @@ func (t *Tree) runMerge(ctx context.Context, planned *merge) error {
 		if len(output.tables) > 0 {
 			replacement = []*run{newRun(output.tables)}
 		}
-		if len(planned.inputs) > 0 {
-			start := slices.Index(keyspace.runs, planned.inputs[0])
-			keyspace.runs = slices.Concat(keyspace.runs[:start], replacement, keyspace.runs[start+len(planned.inputs):])
-		}
-		if planned.purge != nil {
-			planned.purge.setMark(manifest)
-		}
+		start := slices.Index(keyspace.runs, planned.inputs[0])
+		keyspace.runs = slices.Concat(keyspace.runs[:start], replacement, keyspace.runs[start+len(planned.inputs):])
 		return nil
 	})
 }
 
-func (m *merge) writeOutput(ctx context.Context, output *runWriter) error {
+func (m *merge) writeOutput(output *runWriter) error {
 	minKeptBytes := output.tree.options.TableBytes / 8
 	if m.expiry != 0 {
 		minKeptBytes = getMinTierBytes(output.tree.options)
 	}
 	for _, group := range groupOverlappingTables(m.inputs) {
 		var err error
-		first := group.tables[0]
-		hasSingleTable := len(group.tables) == 1 && !m.purge.overlapsRange(first.FirstKey, first.LastKey)
+		first, isAlone := group.tables[0], len(group.tables) == 1
 		switch {
-		case hasSingleTable && m.canDropUnread(first):
-		case hasSingleTable && first.file.ContentBytes >= minKeptBytes && !m.expiry.coversBucket(first.purgeBucket):
+		case isAlone && m.canDropUnread(first):
+		case isAlone && first.file.ContentBytes >= minKeptBytes && !m.expiry.coversBucket(first.purgeBucket):
 			// Ascending keys, such as dated request ids, are thus written only once.
 			err = output.finishTable()
 			output.tables = append(output.tables, first)
 		default:
-			err = m.mergeRange(ctx, output, first.FirstKey, append(slices.Clip(group.lastKey), 0))
+			err = m.mergeRange(output, first.FirstKey, append(slices.Clip(group.lastKey), 0))
 		}
 		if err != nil {
 			return err
@@ -101,14 +92,11 @@ func (m *merge) canDropUnread(candidate *tableFile) bool {
 	return m.expiry.coversBucket(candidate.lastBucket) && !slices.ContainsFunc(listTables(m.olderRuns), isLiveOverlap)
 }
 
-func (m *merge) mergeRange(ctx context.Context, output *runWriter, start, end []byte) error {
+func (m *merge) mergeRange(output *runWriter, start, end []byte) error {
 	rows := &Iterator{start: start, end: end, keyspaces: []keyspace{{runs: m.inputs}}}
-	return output.tree.VisitRows(ctx, rows, func(row *table.Row) error {
+	return output.tree.visitInBackground(rows, func(row *table.Row) error {
 		if row.IsDeleted || m.expiry.CoversValue(row.Value) {
 			return m.addDeletionIfNeeded(output, row.Key)
-		}
-		if m.purge != nil {
-			return m.purge.addRowUnlessSelected(output, row)
 		}
 		return output.addRow(*row)
 	})

@@ -16,8 +16,8 @@ const (
 func getMinTierBytes(options Options) int64 { return options.TableBytes / 256 }
 
 // planMerge returns the next merge of runs that are not in isBusy, or nil if none is due. A merge needs room
-// for a second copy of its runs, and waits while they exceed availableBytes.
-func planMerge(manifest *Manifest, isBusy map[*run]bool, options Options, availableBytes int64) *merge {
+// for a second copy of its runs, and waits while they exceed roomBytes.
+func planMerge(manifest *Manifest, isBusy map[*run]bool, options Options, roomBytes int64) *merge {
 	for index, keyspace := range manifest.keyspaces {
 		maxBytes := manifest.GetKeyspaceBytes(byte(index))
 		if keyspace.expiry != 0 {
@@ -28,7 +28,7 @@ func planMerge(manifest *Manifest, isBusy map[*run]bool, options Options, availa
 			if end := slices.IndexFunc(idleRuns, func(listed *run) bool { return isBusy[listed] }); end >= 0 {
 				idleRuns = idleRuns[:end]
 			}
-			if count := keyspace.countMergedRuns(idleRuns, getMinTierBytes(options), min(maxBytes, availableBytes)); count > 0 {
+			if count := keyspace.countMergedRuns(idleRuns, getMinTierBytes(options), min(maxBytes, roomBytes)); count > 0 {
 				return &merge{
 					keyspaceIndex: byte(index), expiry: keyspace.expiry, filter: keyspace.filter,
 					inputs: idleRuns[:count], olderRuns: keyspace.runs[start+count:],

@@ -22,9 +22,8 @@ func GetKeyspace(key []byte) byte {
 type keyspace struct {
 	expiry Expiry
 	// runs are ordered newest first. The newest row of a key is its value.
-	runs      []*run
-	filter    diskFilter
-	purgeMark PurgeMark
+	runs   []*run
+	filter diskFilter
 }
 
 // run is an immutable sequence of tables with ascending, disjoint key ranges.

@@ -180,19 +180,3 @@ func TestMergesAndFilterRebuildsWaitForFreeSpace(t *testing.T) {
 	require.Len(t, tree.GetManifest().listRuns(), 1)
 	tree.measureReads(0, commitCount*rowsPerCommit, 1, true)
 }
-
-func TestRunningJobsReserveTheirDiskSpace(t *testing.T) {
-	disk, manifest := &limitedFS{}, &Manifest{}
-	disk.freeBytes.Store(1000)
-	tree := &Tree{files: &fileSet{}, options: Options{IndexBytes: 1}}
-	tree.files.FS, tree.maintainer.isBusy = disk, map[*run]bool{}
-	for index := range 2 * minMergedRunCount {
-		keyspace := &manifest.keyspaces[index%2]
-		keyspace.runs = append(keyspace.runs, &run{contentBytes: 100})
-	}
-	inputs, _ := tree.planJobLocked(manifest)
-	require.Len(t, inputs, minMergedRunCount)
-	tree.maintainer.startJobLocked(inputs)
-	inputs, _ = tree.planJobLocked(manifest)
-	require.Empty(t, inputs)
-}

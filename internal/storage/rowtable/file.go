@@ -8,7 +8,6 @@ import (
 	"io"
 	"math/bits"
 	"slices"
-	"sync"
 )
 
 // A file is a sequence of blocks, of which only the last is empty. Integers are little-endian.
@@ -54,25 +53,17 @@ func (s *Snapshot) writeRows(writer io.Writer, file fileInfo, masks []uint64) (e
 	}
 }
 
-// fileLoader copies the rows of files into a table, without indexing them. It loads files concurrently, in any order.
-type fileLoader struct {
-	*Table
-	// fileIndexes has 2 bytes for each row: the index of the newest file that has set it.
-	fileIndexes region
-	// pageMutexes guards the pages and their fileIndexes, by page index modulo its length.
-	pageMutexes [4096]sync.Mutex
-}
-
-func (l *fileLoader) readFile(content io.Reader, file fileInfo, fileIndex uint16) error {
-	err := l.readBlocks(content, file, fileIndex)
+// readFile copies the rows of a file into the table, without indexing them.
+func (t *Table) readFile(content io.Reader, file fileInfo) error {
+	t.growRows(int(file.rowCount))
+	err := t.readBlocks(content, file)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return err
 }
 
-func (l *fileLoader) readBlocks(reader io.Reader, file fileInfo, fileIndex uint16) error {
-	t := l.Table
+func (t *Table) readBlocks(reader io.Reader, file fileInfo) error {
 	checksum := computeInitialChecksum(file)
 	var header [blockHeaderBytes]byte
 	var groups []byte
@@ -95,37 +86,22 @@ func (l *fileLoader) readBlocks(reader io.Reader, file fileInfo, fileIndex uint1
 		if length == 0 {
 			return nil
 		}
-		if !l.applyGroups(groups, fileIndex) {
+		if !t.applyGroups(groups) {
 			return fmt.Errorf("block %d does not fit %d rows of %d bytes", blockIndex, t.rowCount, t.layout.RowBytes)
 		}
 	}
 }
 
-func (l *fileLoader) applyGroups(groups []byte, fileIndex uint16) (isValid bool) {
-	t := l.Table
+func (t *Table) applyGroups(groups []byte) (isValid bool) {
 	for len(groups) >= groupHeaderBytes {
 		pageIndex, mask := int(binary.LittleEndian.Uint32(groups)), binary.LittleEndian.Uint64(groups[4:])
 		groups = groups[groupHeaderBytes:]
 		if pageIndex*PageRowCount+bits.Len64(mask) > t.rowCount || bits.OnesCount64(mask)*t.layout.RowBytes > len(groups) {
 			return false
 		}
-		groups = l.applyRows(pageIndex, mask, groups, fileIndex)
+		for rows := range t.selectRows(pageIndex, mask) {
+			groups = groups[copy(rows, groups):]
+		}
 	}
 	return len(groups) == 0
-}
-
-// applyRows consumes a row of rows for each bit of mask, and stores those that no newer file has set.
-func (l *fileLoader) applyRows(pageIndex int, mask uint64, rows []byte, fileIndex uint16) (rest []byte) {
-	mutex := &l.pageMutexes[pageIndex%len(l.pageMutexes)]
-	mutex.Lock()
-	defer mutex.Unlock()
-	for ; mask != 0; mask &= mask - 1 {
-		rowIndex := pageIndex*PageRowCount + bits.TrailingZeros64(mask)
-		if newest := l.fileIndexes[2*rowIndex:]; binary.LittleEndian.Uint16(newest) <= fileIndex {
-			binary.LittleEndian.PutUint16(newest, fileIndex)
-			copy(l.getRows(rowIndex, 1), rows)
-		}
-		rows = rows[l.layout.RowBytes:]
-	}
-	return rows
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
+	"runtime"
+	"sync"
 )
 
 const (
@@ -71,10 +73,7 @@ func (s *shard) insertRow(hash uint64, rowIndex int) {
 func getSlotRow(slot uint32) int { return int(slot&MaxRowCount) - 1 }
 
 func (t *Table) findRow(key []byte) (rowIndex int, found bool) {
-	return t.findHashedRow(key, t.index.hashKey(key))
-}
-
-func (t *Table) findHashedRow(key []byte, hash uint64) (rowIndex int, found bool) {
+	hash := t.index.hashKey(key)
 	target := &t.index.shards[hash%shardCount]
 	if target.rowCount == 0 {
 		return 0, false
@@ -117,4 +116,34 @@ func (t *Table) growShard(shardIndex uint64) {
 	}
 	previous.slots.release()
 	t.index.shards[shardIndex] = grown
+}
+
+// buildIndex indexes all rows of a table that was just loaded. Each worker fills its own range of shards.
+func (t *Table) buildIndex() {
+	workerCount := uint64(min(runtime.GOMAXPROCS(0), 8, len(t.chunks)))
+	for shardIndex := range uint64(shardCount) {
+		t.index.shards[shardIndex] = newShard(shardIndex, t.rowCount/shardCount)
+	}
+	var group sync.WaitGroup
+	for worker := range workerCount {
+		group.Go(func() {
+			type hashedRow struct {
+				hash  uint64
+				index int
+			}
+			// Inserting in batches lets the processor overlap the slots' cache misses.
+			batch := make([]hashedRow, 0, 256)
+			for rowIndex := 0; rowIndex < t.rowCount; batch = batch[:0] {
+				for ; rowIndex < t.rowCount && len(batch) < cap(batch); rowIndex++ {
+					if hash := t.index.hashKey(t.getKey(rowIndex)); hash%shardCount*workerCount/shardCount == worker {
+						batch = append(batch, hashedRow{hash, rowIndex})
+					}
+				}
+				for _, row := range batch {
+					t.indexRow(row.hash, row.index)
+				}
+			}
+		})
+	}
+	group.Wait()
 }

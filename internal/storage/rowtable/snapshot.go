@@ -4,7 +4,6 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
-	"sync"
 )
 
 const undoChunkRecordCount = 1024
@@ -37,14 +36,6 @@ type undoChunk struct {
 	pageOffset [undoChunkRecordCount]uint8
 }
 
-var undoChunkPool = sync.Pool{New: func() any { return new(undoChunk) }}
-
-func allocateUndoChunk(rowBytes int) *undoChunk {
-	chunk, _ := undoChunkPool.Get().(*undoChunk)
-	chunk.rows = slices.Grow(chunk.rows[:0], undoChunkRecordCount*rowBytes)[:undoChunkRecordCount*rowBytes]
-	return chunk
-}
-
 func newHistory(rowBytes int) history { return history{rowBytes: rowBytes, start: 1, end: 1} }
 
 func (h *history) locateRecord(position uint64) (chunk *undoChunk, recordIndex int) {
@@ -61,7 +52,7 @@ func (h *history) recordWrite(page *pageState, rowIndex int, row []byte) {
 		return
 	}
 	if h.end-h.start == uint64(len(h.chunks))*undoChunkRecordCount {
-		h.chunks = append(h.chunks, allocateUndoChunk(h.rowBytes))
+		h.chunks = append(h.chunks, &undoChunk{rows: make([]byte, undoChunkRecordCount*h.rowBytes)})
 	}
 	chunk, recordIndex := h.locateRecord(h.end)
 	copy(chunk.rows[recordIndex*h.rowBytes:], row)
@@ -89,9 +80,6 @@ func (h *history) dropReleased() {
 		needed = h.snapshots[0].position
 	}
 	chunkCount := (needed - h.start) / undoChunkRecordCount
-	for _, chunk := range h.chunks[:chunkCount] {
-		undoChunkPool.Put(chunk)
-	}
 	h.chunks = slices.Delete(h.chunks, 0, int(chunkCount))
 	h.start += chunkCount * undoChunkRecordCount
 }

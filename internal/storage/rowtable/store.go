@@ -3,10 +3,7 @@ package rowtable
 import (
 	"fmt"
 	"io"
-	"math"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
@@ -18,8 +15,6 @@ const (
 	sweptRowsPerChange = 2
 	maxFlushesPerCycle = 256
 	minSweptPageCount  = 256
-	// loaderCount files are read at once, which keeps the disk and four processors busy.
-	loaderCount = 8
 
 	// FileSuffix ends the name of each file.
 	FileSuffix = ".rows"
@@ -62,7 +57,6 @@ func (f fileInfo) isObsoleteAfter(later fileInfo) bool {
 }
 
 // ReadFileFunc calls read with the content of the file called name. It may do so again after a failure.
-// It must be safe for concurrent use.
 type ReadFileFunc func(name string, read func(content io.Reader, size int64) error) error
 
 // OpenStore loads the table of the flush whose FileNames are names.
@@ -70,48 +64,17 @@ func OpenStore(layout Layout, names []string, readFile ReadFileFunc) (*Store, er
 	store := &Store{Table: New(layout)}
 	for _, name := range names {
 		file, err := parseFileName(name)
+		if err == nil {
+			err = readFile(name, func(content io.Reader, _ int64) error { return store.readFile(content, file) })
+		}
 		if err != nil {
-			return nil, err
+			store.Close()
+			return nil, fmt.Errorf("row file %s: %w", name, err)
 		}
 		store.files = append(store.files, file)
 	}
-	if err := store.loadFiles(names, readFile); err != nil {
-		store.Close()
-		return nil, err
-	}
 	store.buildIndex()
 	return store, nil
-}
-
-func (s *Store) loadFiles(names []string, readFile ReadFileFunc) error {
-	if len(names) > math.MaxUint16 {
-		return fmt.Errorf("%w: the table has %d files, limit %d", ErrDamaged, len(names), math.MaxUint16)
-	}
-	for _, file := range s.files {
-		s.growRows(int(file.rowCount))
-	}
-	loader := &fileLoader{Table: s.Table, fileIndexes: allocateRegion(2 * s.rowCount)}
-	defer loader.fileIndexes.release()
-	var group errgroup.Group
-	group.SetLimit(loaderCount)
-	for index, name := range names {
-		loadFile := func() error {
-			err := readFile(name, func(content io.Reader, _ int64) error {
-				return loader.readFile(content, s.files[index], uint16(index))
-			})
-			if err != nil {
-				return fmt.Errorf("row file %s: %w", name, err)
-			}
-			return nil
-		}
-		// A small table is loaded in order, as a deterministic simulation needs.
-		if len(s.chunks) > 1 {
-			group.Go(loadFile)
-		} else if err := loadFile(); err != nil {
-			return err
-		}
-	}
-	return group.Wait()
 }
 
 // Flush holds the rows written before BeginFlush.

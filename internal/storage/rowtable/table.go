@@ -48,8 +48,6 @@ type Table struct {
 	history           history
 	// peekedIndex is the row that Peek last found, which the next Put usually replaces.
 	peekedIndex int
-	// updatedRow is the buffer of UpdateRows.
-	updatedRow []byte
 	// prefetchSum keeps the compiler from removing the loads of Prefetch.
 	prefetchSum uint64
 }
@@ -111,10 +109,6 @@ func (t *Table) Put(row []byte) {
 		t.growRows(rowIndex + 1)
 		t.indexRow(t.index.hashKey(key), rowIndex)
 	}
-	t.storeRow(rowIndex, row)
-}
-
-func (t *Table) storeRow(rowIndex int, row []byte) {
 	stored, pageIndex := t.getRows(rowIndex, 1), rowIndex/PageRowCount
 	t.history.recordWrite(&t.pages[pageIndex], rowIndex, stored)
 	copy(stored, row)

@@ -108,15 +108,15 @@ func TestTreeBuiltDuringWritesProvesEveryPageOfItsSnapshot(t *testing.T) {
 		writer.Go(func() { model = writeRows(table, model, random, appendCount, 5+appendCount/10) })
 		var err error
 		previous := tree
-		tree, err = rowtable.BuildTree(snapshot, previous, hashEachPage(tlog.RecordHash))
+		tree, err = rowtable.BuildTree(snapshot, previous, tlog.RecordHash)
 		writer.Wait()
 		require.NoError(t, err)
 		// Pages written after the snapshot count as changed, so the count is stable only once the writer has ended.
 		unhashedCount := rowtable.CountChangedPages(snapshot, previous)
-		_, err = rowtable.BuildTree(snapshot, previous, hashEachPage(func(rows []byte) tlog.Hash {
+		_, err = rowtable.BuildTree(snapshot, previous, func(rows []byte) tlog.Hash {
 			unhashedCount--
 			return tlog.RecordHash(rows)
-		}))
+		})
 		require.Zero(t, unhashedCount)
 		require.NoError(t, err)
 		pages := slices.Collect(slices.Chunk(expected, rowtable.PageRowCount*rowBytes))
@@ -218,7 +218,7 @@ func BenchmarkStore(b *testing.B) {
 		buildTree := func() {
 			snapshot := store.TakeSnapshot()
 			defer snapshot.Release()
-			tree, err = rowtable.BuildTree(snapshot, tree, hashEachPage(tlog.RecordHash))
+			tree, err = rowtable.BuildTree(snapshot, tree, tlog.RecordHash)
 			require.NoError(b, err)
 		}
 		flushStore := func() {
@@ -249,14 +249,5 @@ func BenchmarkStore(b *testing.B) {
 		b.ReportMetric(float64(treeTime)/float64(roundCount*updateCount), "tree-ns/update")
 		b.ReportMetric(float64(flushTime)/float64(roundCount*updateCount), "flush-ns/update")
 		b.ReportMetric(openTime.Seconds(), "open-s")
-	}
-}
-
-func hashEachPage(hashPage func(rows []byte) tlog.Hash) rowtable.HashPagesFunc {
-	return func(hashes []tlog.Hash, pages [][]byte) []tlog.Hash {
-		for _, rows := range pages {
-			hashes = append(hashes, hashPage(rows))
-		}
-		return hashes
 	}
 }

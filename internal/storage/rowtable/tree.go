@@ -21,45 +21,13 @@ type Tree struct {
 	levels [][]tlog.Hash
 }
 
-// HashPagesFunc appends the leaf hash of the rows of each page. It must not retain them.
-type HashPagesFunc func(hashes []tlog.Hash, pages [][]byte) []tlog.Hash
-
-// leafHasher holds the buffers of BuildTree.
-type leafHasher struct {
-	snapshot  *Snapshot
-	hashPages HashPagesFunc
-	// pages fill the lanes of a vector hash.
-	pages  [16][]byte
-	hashes []tlog.Hash
-}
-
-// updateLeaves sets those of leaves that have a bit in mask. The first is that of the page at firstPage.
-func (h *leafHasher) updateLeaves(leaves []tlog.Hash, firstPage int, mask uint64) (err error) {
-	for mask != 0 {
-		count := 0
-		for unread := mask; unread != 0 && count < len(h.pages); unread &= unread - 1 {
-			h.pages[count], err = h.snapshot.ReadPage(h.pages[count][:0], firstPage+bits.TrailingZeros64(unread))
-			if err != nil {
-				return err
-			}
-			count++
-		}
-		h.hashes = h.hashPages(h.hashes[:0], h.pages[:count])
-		for _, hash := range h.hashes {
-			leaves[bits.TrailingZeros64(mask)] = hash
-			mask &= mask - 1
-		}
-	}
-	return nil
-}
-
-// BuildTree returns the tree of snapshot. previous may be nil. If it is a tree of the same table and hashPages, only
-// pages written since then are hashed.
-func BuildTree(snapshot *Snapshot, previous *Tree, hashPages HashPagesFunc) (*Tree, error) {
+// BuildTree returns the tree of snapshot. hashPage returns the leaf hash of a page's rows, and must not retain them.
+// previous may be nil. If it is a tree of the same table and hashPage, only pages written since then are hashed.
+func BuildTree(snapshot *Snapshot, previous *Tree, hashPage func(rows []byte) tlog.Hash) (*Tree, error) {
 	previous = selectBase(snapshot, previous)
 	tree := &Tree{table: snapshot.table, generation: snapshot.generation}
 	var roots []tlog.Hash
-	hasher := leafHasher{snapshot: snapshot, hashPages: hashPages}
+	var rows []byte
 	for firstPage := 0; firstPage < snapshot.GetPageCount(); firstPage += subtreePageCount {
 		subtreeIndex := len(roots)
 		pageCount := min(subtreePageCount, snapshot.GetPageCount()-firstPage)
@@ -76,8 +44,14 @@ func BuildTree(snapshot *Snapshot, previous *Tree, hashPages HashPagesFunc) (*Tr
 		if subtreeIndex < len(previous.subtrees) {
 			copy(leaves, previous.subtrees[subtreeIndex])
 		}
-		if err := hasher.updateLeaves(leaves, firstPage, changedMask); err != nil {
-			return nil, err
+		for offset := range leaves {
+			if changedMask>>offset&1 == 0 {
+				continue
+			}
+			if rows, err = snapshot.ReadPage(rows[:0], firstPage+offset); err != nil {
+				return nil, err
+			}
+			leaves[offset] = hashPage(rows)
 		}
 		tree.subtrees = append(tree.subtrees, leaves)
 		roots = append(roots, computeSubtreeRoot(leaves))

@@ -49,9 +49,9 @@ type rowCache struct {
 	// reclaimOffset is the next row to reclaim in clean.chunks[0], and prefetchedOffset the first
 	// whose slot has not been prefetched.
 	reclaimOffset, prefetchedOffset uint32
-	// hasCapacity reports that no live row is evicted soon, so reads need not set referenced bits.
-	hasCapacity bool
-	prefetches  prefetchQueue
+	// hasRoom reports that no live row is evicted soon, so reads need not set referenced bits.
+	hasRoom    bool
+	prefetches prefetchQueue
 
 	// frozenPosition is the position (see getPosition) below which rows are immutable.
 	frozenPosition atomic.Uint64
@@ -147,7 +147,7 @@ func (c *rowCache) lookUp(key []byte) (value []byte, isDeleted, isCached bool) {
 	if entry.slot == nil {
 		return nil, false, false
 	}
-	if !c.hasCapacity && atomic.LoadUint64(entry.slot)&referencedBit == 0 {
+	if !c.hasRoom && atomic.LoadUint64(entry.slot)&referencedBit == 0 {
 		atomic.OrUint64(entry.slot, referencedBit)
 	}
 	if data.isDeleted(0) {
@@ -254,7 +254,7 @@ func (c *rowCache) retireFlushedChunks() {
 // or most of its clean rows are obsolete.
 func (c *rowCache) reclaimRows(budgetBytes int) {
 	fixedBytes := c.indexBytes + c.dirty.allocatedBytes
-	c.hasCapacity = 4*(fixedBytes+c.clean.liveBytes) <= 3*c.limitBytes
+	c.hasRoom = 4*(fixedBytes+c.clean.liveBytes) <= 3*c.limitBytes
 	for budgetBytes > 0 && len(c.clean.chunks) > 0 {
 		isMostlyLive := c.clean.allocatedBytes <= 2*c.clean.liveBytes+int64(4*c.chunkBytes)
 		if c.clean.allocatedBytes <= max(c.limitBytes-fixedBytes, c.limitBytes/minCleanDivisor) && isMostlyLive {
@@ -284,7 +284,7 @@ func (c *rowCache) reclaimRows(budgetBytes int) {
 
 func (c *rowCache) reclaimRow(reclaimed table.Row) {
 	entry, _ := c.findEntry(reclaimed.Key)
-	if *entry.slot&referencedBit != 0 || c.hasCapacity && !reclaimed.IsDeleted {
+	if *entry.slot&referencedBit != 0 || c.hasRoom && !reclaimed.IsDeleted {
 		c.appendRow(&c.clean, entry, &reclaimed, 0)
 		return
 	}

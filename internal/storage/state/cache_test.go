@@ -9,7 +9,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/table"
 )
 
-func TestUnflushedRowsLeaveCapacityForLoadedRows(t *testing.T) {
+func TestUnflushedRowsLeaveRoomForLoadedRows(t *testing.T) {
 	const limitBytes, loadedCount = 1 << 20, 1000
 	cache := newRowCache(limitBytes)
 	for serial := 0; cache.dirty.allocatedBytes < 2*limitBytes; serial++ {

@@ -102,9 +102,7 @@ func TestFullDiskKeepsPreviousFlush(t *testing.T) {
 func createFlushedStore(t testing.TB) (*vfs.MemFS, []string, []rowModel) {
 	memory := vfs.NewCrashableMem()
 	store := openStore(t, memory, testDirectory, Options{DisableBackgroundWork: true})
-	random := rand.New(rand.NewPCG(2, 2))
-	model := rowModel{}
-	models := []rowModel{{}}
+	random, model, models := rand.New(rand.NewPCG(2, 2)), rowModel{}, []rowModel{{}}
 	for flushCount := 1; flushCount <= 3; flushCount++ {
 		for range 200 {
 			applyRandomWrite(random, store, model)
@@ -157,10 +155,6 @@ func TestMissingFileIsDamage(t *testing.T) {
 	for _, name := range names {
 		image := memory.CrashClone(vfs.CrashCloneCfg{})
 		require.NoError(t, image.Remove(image.PathJoin(testDirectory, name)))
-		if name == "manifest-spare" { // It is a third copy, which the next commit writes again.
-			openStore(t, image, testDirectory, Options{})
-			continue
-		}
 		_, err := Open(image, testDirectory, Options{})
 		require.ErrorIs(t, err, ErrDamaged, name)
 	}

@@ -3,9 +3,7 @@ package state
 import (
 	"cmp"
 	"slices"
-	"time"
 
-	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
 	"github.com/nerova-freight/ledger/internal/storage/table"
 )
@@ -33,15 +31,7 @@ func (s *Store) BeginFlush(metadata []byte, attachments ...Attachment) *Flush {
 	}}
 }
 
-// SetMetadata replaces the metadata that BeginFlush was given. It must precede Commit.
-func (f *Flush) SetMetadata(metadata []byte) { f.batch.Metadata = metadata }
-
 func (r unflushedRows) iterateRows(yield func(table.Row, error) bool) {
-	startTime, dutyCycle := time.Now(), timing.DutyCycle{}
-	for _, sealed := range r.sealedChunks {
-		sealed.getSortedOffsets()
-		dutyCycle.YieldProcessor(lsm.GetCommitBusyFraction(startTime))
-	}
 	merger := newRowMerger(r, keyRange{})
 	for row, hasRow := merger.popRow(); hasRow && yield(row, nil); {
 		row, hasRow = merger.popRow()

@@ -136,8 +136,7 @@ func (m *rowMerger) advanceWinner() {
 
 // advance moves to the next row, and returns the code of its key with the previous one as the base.
 func (c *runCursor) advance() keyCode {
-	c.offsets = c.offsets[1:]
-	if len(c.offsets) == 0 {
+	if c.offsets = c.offsets[1:]; len(c.offsets) == 0 {
 		return codeOfExhaustedRun
 	}
 	// Sorted rows are scattered in their chunk.

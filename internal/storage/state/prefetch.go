@@ -3,8 +3,6 @@ package state
 import (
 	"hash/maphash"
 	"unsafe"
-
-	"github.com/nerova-freight/ledger/internal/platform/prefetch"
 )
 
 const (
@@ -14,6 +12,7 @@ const (
 	// PrefetchDistance is the number of calls of Prefetch that should separate a key's call from its
 	// use. A lookup takes two dependent misses to main memory, and each gets one group's time.
 	PrefetchDistance = 2 * prefetchGroupCount
+	cacheLineBytes   = 64
 )
 
 // prefetchGroup collects the first and last address of up to prefetchGroupCount short memory ranges.
@@ -29,7 +28,7 @@ func (g *prefetchGroup) addRange(first, last unsafe.Pointer) {
 
 // addRow adds the start of the first row of data.
 func (g *prefetchGroup) addRow(data rowData) {
-	g.addRange(unsafe.Pointer(&data[0]), unsafe.Pointer(&data[min(prefetch.CacheLineBytes, len(data))-1]))
+	g.addRange(unsafe.Pointer(&data[0]), unsafe.Pointer(&data[min(cacheLineBytes, len(data))-1]))
 }
 
 // addSlots adds the slots that a search for hash usually probes.
@@ -43,7 +42,7 @@ func (g *prefetchGroup) addSlots(shard *indexShard, hash uint64) {
 }
 
 func (g *prefetchGroup) prefetch() {
-	prefetch.LoadAddresses(g.addresses[:g.count])
+	prefetchAddresses(g.addresses[:g.count])
 	g.count = 0
 }
 

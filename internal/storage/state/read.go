@@ -12,9 +12,6 @@ import (
 const (
 	// maxPendingFillCount limits the rows that Get queues for the cache between two writes.
 	maxPendingFillCount = 256
-	// These limit the rows that ReadStored queues between two calls of InstallRows.
-	maxQueriedRowCount   = 4
-	maxQueriedValueBytes = 1 << 10
 	// LoadRows uses a goroutine for each keysPerLoader keys, and at most maxLoaderCount.
 	keysPerLoader  = 4
 	maxLoaderCount = 16
@@ -49,33 +46,21 @@ func (s *Store) GetCached(key []byte) (value []byte, found, isKnown bool) {
 	}
 	value, isDeleted, isCached := s.cache.lookUp(key)
 	if !isCached {
-		return nil, false, s.isKnownAbsent(key) || !s.tree.GetManifest().MayContain(key)
+		return nil, false, !s.tree.GetManifest().MayContain(key)
 	}
 	value, found = getLiveValue(table.Row{Value: value, IsDeleted: isDeleted}, s.getExpiry(key))
 	return value, found, true
 }
 
+// MayHaveStored reports whether LoadRows would read the disk for key. It needs no lock.
+func (s *Store) MayHaveStored(key []byte) bool { return s.tree.GetManifest().MayContain(key) }
+
 // ReadStored returns a copy of the value of key in the last committed Flush. After GetCached has
 // not known key, that is the value at the time of that call or a later one.
 func (s *Store) ReadStored(key []byte) (value []byte, found bool, err error) {
-	flushedSequence := s.cache.flushedSequence.Load()
 	stored, err := s.readRow(key)
 	value, found = getLiveValue(stored, s.getExpiry(key))
-	if found && err == nil && len(value) <= maxQueriedValueBytes {
-		s.queueQueriedRow(stored, flushedSequence)
-	}
 	return value, found, err
-}
-
-// queueQueriedRow lets the next InstallRows cache a copy of stored. A row that every query reads, but no
-// transaction, would otherwise stay on the disk.
-func (s *Store) queueQueriedRow(stored table.Row, flushedSequence uint64) {
-	s.fillMutex.Lock()
-	defer s.fillMutex.Unlock()
-	if len(s.queriedRows) < maxQueriedRowCount {
-		row := table.Row{Key: bytes.Clone(stored.Key), Value: bytes.Clone(stored.Value)}
-		s.queriedRows = append(s.queriedRows, LoadedRows{rows: []table.Row{row}, flushedSequence: flushedSequence})
-	}
 }
 
 func (s *Store) readRow(key []byte) (table.Row, error) {
@@ -96,7 +81,6 @@ type LoadedRows struct {
 	rows []table.Row
 	// flushedSequence is the cache's at the start of the load. rows reflect all chunks up to it.
 	flushedSequence uint64
-	absent          *absentKeys
 }
 
 // LoadRows reads the stored rows of keys in parallel, for InstallRows. It retains the keys. After a
@@ -141,17 +125,6 @@ func readRows(version *lsm.Version, rows []table.Row) bool {
 
 // InstallRows caches the loaded rows whose keys have not been written since.
 func (s *Store) InstallRows(loaded LoadedRows) {
-	s.absent = loaded.absent
-	s.fillRows(loaded)
-	s.fillMutex.Lock()
-	defer s.fillMutex.Unlock()
-	for _, queried := range s.queriedRows {
-		s.fillRows(queried)
-	}
-	s.queriedRows = nil
-}
-
-func (s *Store) fillRows(loaded LoadedRows) {
 	if s.cache.reclaimedSequence > loaded.flushedSequence {
 		return // A newer row may have been flushed and evicted.
 	}

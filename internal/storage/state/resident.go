@@ -85,6 +85,9 @@ func (s *Store) beginResidentFlush() (attachments []Attachment) {
 	return attachments
 }
 
+// GetResidentRows returns the view's snapshot of the table of KeepResident, or nil. Close releases it.
+func (v *View) GetResidentRows() *rowtable.Snapshot { return v.residentSnapshot }
+
 // VisitResidentRows calls visit with the store key and the value of each resident row, in the order of their
 // insertion. Both are valid only during the call.
 func (v *View) VisitResidentRows(visit func(key, value []byte)) (err error) {

@@ -49,10 +49,10 @@ func TestResidentRowsAreViewedAndFlushedWithTheOthers(t *testing.T) {
 	require.NoError(t, store.BeginFlush([]byte("second")).Commit())
 	require.NoError(t, store.Close())
 
-	withoutResidentRows, err := state.Open(fs, "/state", state.Options{})
+	unaware, err := state.Open(fs, "/state", state.Options{})
 	require.NoError(t, err)
-	require.NoError(t, withoutResidentRows.BeginFlush([]byte("third")).Commit())
-	require.NoError(t, withoutResidentRows.Close())
+	require.NoError(t, unaware.BeginFlush([]byte("third")).Commit())
+	require.NoError(t, unaware.Close())
 	require.Equal(t, []string{"b2", "a1"}, listRowsAfterPowerLoss())
 }
 

@@ -61,8 +61,6 @@ type Store struct {
 	cache     *rowCache
 	// resident is nil unless KeepResident was called.
 	resident *residentRows
-	// absent is nil unless the last InstallRows was given a result of PrepareRows.
-	absent *absentKeys
 	// expiries holds an lsm.Expiry for each keyspace.
 	expiries [256]atomic.Uint64
 
@@ -70,8 +68,6 @@ type Store struct {
 	// the cache, so the next write inserts them. fillMutex orders the readers among themselves.
 	fillMutex    sync.Mutex
 	pendingFills []table.Row
-	// queriedRows are results of ReadStored, and are guarded by fillMutex alone.
-	queriedRows []LoadedRows
 
 	// flushCount numbers the calls of BeginFlush.
 	flushCount uint64

@@ -87,9 +87,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 func runRandomOperations(t *testing.T, random *rand.Rand, options Options, operationCount int) {
 	fs := vfs.NewMem()
 	store := openStore(t, fs, testDirectory, options)
-	model := rowModel{}
-	committedModel := rowModel{}
-	committedStep := -1
+	model, committedModel, committedStep := rowModel{}, rowModel{}, -1
 	var delayed []func()
 	runDelayed := func(count int) {
 		for range min(count, len(delayed)) {
@@ -131,25 +129,8 @@ func runRandomOperations(t *testing.T, random *rand.Rand, options Options, opera
 			}
 			loaded := store.LoadRows(keys)
 			delayed = append(delayed, func() { store.InstallRows(loaded) })
-		case choice < 105:
-			keys := make([][]byte, 50)
-			for index := range keys {
-				keys[index] = generateKey(random)
-			}
-			prepared := store.PrepareRows(slices.Clone(keys), new(sync.Mutex))
-			delayed = append(delayed, func() {
-				store.InstallRows(prepared)
-				for _, key := range keys {
-					value, found := store.Get(key)
-					expected, isExpected := model[string(key)]
-					require.True(t, found == isExpected && string(value) == expected, "Get(%q)", key)
-				}
-			})
-		case choice < 220:
+		case choice < 160:
 			runDelayed(1)
-		case choice < 300:
-			_, _, err := store.ReadStored(generateKey(random))
-			require.NoError(t, err)
 		case choice < 5000:
 			applyRandomWrite(random, store, model)
 		default:
@@ -313,9 +294,7 @@ func TestCachedGetAndPutDoNotAllocate(t *testing.T) {
 func TestLargeRowsAndMetadata(t *testing.T) {
 	fs := vfs.NewMem()
 	store := openStore(t, fs, testDirectory, smallCache)
-	key := make([]byte, MaxKeyBytes)
-	value := bytes.Repeat([]byte("v"), 3<<20)
-	metadata := bytes.Repeat([]byte("m"), 20<<20)
+	key, value, metadata := make([]byte, MaxKeyBytes), bytes.Repeat([]byte("v"), 3<<20), bytes.Repeat([]byte("m"), 20<<20)
 	store.Put(key, value)
 	require.NoError(t, store.BeginFlush(metadata).Commit())
 

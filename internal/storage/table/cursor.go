@@ -18,10 +18,9 @@ type Cursor struct {
 	nextIndex, nextBlock int
 	readAheadBytes       int64
 	// frames holds the blocks from nextBlock on that have been read, and rows the rest of the current block.
-	frames  []byte
-	rows    Block
-	buffers readBuffers
-	err     error
+	frames, rows []byte
+	buffers      readBuffers
+	err          error
 }
 
 // Reset places the cursor before the first row of reader whose key is at least start. start must not exceed the
@@ -36,8 +35,12 @@ func (c *Cursor) Reset(reader *Reader, start []byte) {
 // Next moves to the next row and reports whether there is one. See Err after it returns false.
 func (c *Cursor) Next() bool {
 	for len(c.rows) > 0 || c.loadBlock() {
-		c.rows.TakeRow(&c.Row)
+		sharedBytes, suffixBytes, valueField, rest := readRowHeader(c.rows)
+		rowEnd := suffixBytes + max(valueField-1, 0)
+		c.Row.Key = append(c.Row.Key[:sharedBytes], rest[:suffixBytes]...)
+		c.rows = rest[rowEnd:]
 		if c.start == nil || bytes.Compare(c.Row.Key, c.start) >= 0 {
+			c.Row.Value, c.Row.IsDeleted = rest[suffixBytes:rowEnd:rowEnd], valueField == 0
 			c.start = nil
 			return true
 		}

@@ -1,12 +1,6 @@
 package table
 
-import (
-	"slices"
-
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/nerova-freight/ledger/internal/platform/prefetch"
-)
+import "github.com/cespare/xxhash/v2"
 
 // A filter is a blocked Bloom filter. A key sets one bit in each 64-bit word of one block, so a lookup touches one
 // cache line. The block index ascends with the hash. About 0.2% of absent keys pass.
@@ -51,20 +45,6 @@ func (f Filter) AddHash(hash KeyHash) {
 	for offset := 0; offset < filterBlockBytes; offset += 8 {
 		byteOrder.PutUint64(block[offset:], byteOrder.Uint64(block[offset:])|1<<(indexes%64))
 		indexes /= 64
-	}
-}
-
-// addHashes calls AddHash for each of hashes, and overlaps the cache misses.
-func (f Filter) addHashes(hashes []KeyHash) {
-	var blocks [64][]byte
-	for group := range slices.Chunk(hashes, len(blocks)) {
-		for index, hash := range group {
-			blocks[index] = f[findFilterBlock(hash, len(f)):]
-		}
-		prefetch.LoadFirstLines(blocks[:len(group)])
-		for _, hash := range group {
-			f.AddHash(hash)
-		}
 	}
 }
 

@@ -28,10 +28,7 @@ type frameReader struct {
 func (r *frameReader) readFrames(buffer []byte, frameCount int, getOffset func(index int) int64) ([]byte, error) {
 	start := getOffset(0)
 	length := int(getOffset(frameCount) - start)
-	if length > cap(buffer) {
-		buffer = make([]byte, length) // Unlike slices.Grow, this can be preempted while it clears a large filter.
-	}
-	buffer = buffer[:length]
+	buffer = slices.Grow(buffer[:0], length)[:length]
 	readOnce := func() error {
 		err := r.source.ReadAt(buffer, start)
 		for index := 0; index < frameCount && err == nil; index++ {

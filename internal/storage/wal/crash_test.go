@@ -74,8 +74,7 @@ func TestFullDiskIsStickyAndRecoverable(t *testing.T) {
 		remainingCount := -1
 		log := openLog(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-				remainingCount--
-				if remainingCount == -1 {
+				if remainingCount--; remainingCount == -1 {
 					return syscall.ENOSPC
 				}
 			}
@@ -145,7 +144,7 @@ func TestBitFlipIsDamageExceptInLastFrame(t *testing.T) {
 	}
 }
 
-func TestBitFlipInFreeSegmentIsIgnored(t *testing.T) {
+func TestBitFlipInFreeSegmentIsHarmless(t *testing.T) {
 	memory, log, contents := createRecycledLog(t)
 	require.NotEmpty(t, log.writer.freeSegments)
 	for _, offset := range []int64{5, frameHeaderBytes + 5} {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 )
@@ -48,7 +47,7 @@ func (g *generator) startAgedPut(put *Operation) {
 		g.send(read)
 	default:
 		put.rank = g.keyRanks.drawRank(g.random) % trackedCount
-		records.startPut(put, g.pendingConditionCount > 0)
+		records.startPut(put, g.owedConditionCount > 0)
 	}
 }
 
@@ -89,7 +88,6 @@ func (r *Runner) preloadRecords(ctx context.Context) (writeCount int, err error)
 func (r *Runner) yieldPreloadedPuts(nextSerials []uint64, yield func(*Operation) bool) {
 	const roundPutCount = 1000
 	value := []byte(preloadedValue)
-	random := rand.New(rand.NewPCG(r.config.Seed, 0)) //nolint:gosec // Test data.
 	for isComplete := false; !isComplete; {
 		isComplete = true
 		for _, company := range r.senders {
@@ -97,9 +95,6 @@ func (r *Runner) yieldPreloadedPuts(nextSerials []uint64, yield func(*Operation)
 			endSerial := min(recordCount, nextSerials[company]+uint64(math.Ceil(share*roundPutCount)))
 			for serial := nextSerials[company]; serial < endSerial; serial++ {
 				put := &Operation{Request: Request{Kind: KindPut, Company: company, Key: r.data.formatKey(serial), Value: value}}
-				if r.config.HasFullSizePreload {
-					put.Value = r.data.generateValue(nil, random)
-				}
 				if float64(recordCount-serial) <= share*float64(r.config.RequestIDCount) {
 					put.ID = r.config.NewRequestID()
 				}

@@ -46,8 +46,6 @@ type Config struct {
 	// RequestIDCount of them are each a request of their own.
 	RecordCount    int `json:"record_count"`
 	RequestIDCount int `json:"request_id_count"`
-	// HasFullSizePreload gives the preloaded records values of ValueBytes, instead of a few bytes.
-	HasFullSizePreload bool `json:"full_size_preload"`
 	// HasRandomRequestIDs selects UUIDv4 instead of UUIDv7 for requests of one transaction.
 	HasRandomRequestIDs bool `json:"random_request_ids"`
 
@@ -70,23 +68,17 @@ type Config struct {
 	ConditionalFraction float64 `json:"conditional_fraction"`
 	// The following come on top of the rate. StaleFraction of the puts are joined
 	// by one with a false condition, RetryFraction of the writes are sent twice
-	// under one request id, and RaceFraction of the handoffs have a conflicting one.
+	// under one request id, and RaceFraction of the handoffs have a rival.
 	StaleFraction float64 `json:"stale_fraction"`
 	RetryFraction float64 `json:"retry_fraction"`
 	RaceFraction  float64 `json:"race_fraction"`
 	// BurstSize handoffs of one company are sent at once in each BurstInterval.
 	BurstSize     int           `json:"burst_size"`
 	BurstInterval time.Duration `json:"burst_interval_ns"`
-	// SurgeFactor multiplies the rate in the middle third of the measured time.
-	SurgeFactor float64 `json:"surge_factor"`
 
-	// StartTime, unless zero, is the earliest start of the warmup.
-	StartTime time.Time `json:"start_time,omitzero"`
 	// Warmup is the time under load before the first window.
 	Warmup time.Duration `json:"warmup_ns"`
 	Window time.Duration `json:"window_ns"`
-	// IncludesHistograms adds CompanyReport.Histograms.
-	IncludesHistograms bool `json:"-"`
 	// PrivateLimit and SharedLimit bound the p99 of each company in each window.
 	PrivateLimit time.Duration `json:"private_limit_ns"`
 	SharedLimit  time.Duration `json:"shared_limit_ns"`
@@ -100,8 +92,8 @@ func NewConfig() Config {
 		HandoffFraction: 1.0 / 11, ReadsPerHandoff: 1, LargestShare: 0.25, SmallestShare: 0.03,
 		KeyCount: 1_000_000, KeySkew: 0.99, ContainerCount: 1_000_000, ContainerSkew: 0.99, ValueBytes: 200,
 		ConditionalFraction: 0.1, StaleFraction: 0.005, RetryFraction: 0.002, RaceFraction: 0.01,
-		BurstInterval: 10 * time.Second, SurgeFactor: 1,
-		Warmup: 2 * time.Second, Window: 10 * time.Second, PrivateLimit: 50 * time.Millisecond,
+		BurstInterval: 10 * time.Second,
+		Warmup:        2 * time.Second, Window: 10 * time.Second, PrivateLimit: 50 * time.Millisecond,
 		SharedLimit: 250 * time.Millisecond,
 	}
 }
@@ -168,7 +160,6 @@ func (c *Config) Validate() error {
 		checkRange("race fraction", c.RaceFraction, 0, 1),
 		checkRange("burst size", c.BurstSize, 0, c.ContainerCount),
 		checkRange("burst interval", c.BurstInterval, time.Millisecond, math.MaxInt64),
-		checkRange("surge factor", c.SurgeFactor, 1, 100),
 		checkRange("warmup", c.Warmup, 0, 24*time.Hour),
 		checkRange("window", c.Window, time.Millisecond, 24*time.Hour),
 	)

@@ -40,9 +40,7 @@ func TestZipfMatchesItsDistribution(t *testing.T) {
 	const count, drawCount = 20, 500_000
 	for _, skew := range []float64{0, 0.99, 1, 1.5} {
 		sampler, random := newZipf(count, skew), rand.New(rand.NewPCG(1, 1))
-		expected := make([]float64, count)
-		actual := make([]float64, count)
-		sum := 0.0
+		expected, actual, sum := make([]float64, count), make([]float64, count), 0.0
 		for rank := range expected {
 			expected[rank] = math.Pow(float64(rank+1), -skew)
 			sum += expected[rank]

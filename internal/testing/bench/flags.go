@@ -3,7 +3,6 @@ package bench
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/spf13/pflag"
 )
@@ -40,16 +39,10 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 		"standard, or aged: new keys in a ledger of 5 million containers, 25 million records and 2 million request ids")
 	flags.IntVar(&c.RecordCount, "records", c.RecordCount, "records that the aged workload preloads, over all companies")
 	flags.IntVar(&c.RequestIDCount, "request-ids", c.RequestIDCount, "preloaded records that are a request of their own")
-	flags.BoolVar(&c.HasFullSizePreload, "full-size-preload", c.HasFullSizePreload,
-		"give the preloaded records values of --value-bytes")
 	flags.BoolVar(&c.HasRandomRequestIDs, "random-request-ids", c.HasRandomRequestIDs,
 		"give requests of one transaction a UUIDv4 instead of a UUIDv7")
-	flags.TimeVar(&c.StartTime, "start-time", c.StartTime, []string{time.RFC3339},
-		"RFC 3339 `TIME` before which the load does not start, so that several generators start together")
 	flags.DurationVar(&c.Warmup, "warmup", c.Warmup, "time under load before the first window; 10s if a company is faulty")
 	flags.DurationVar(&c.Window, "window", c.Window, "length of the windows in which each company's p99 is taken")
-	flags.BoolVar(&c.IncludesHistograms, "histograms", c.IncludesHistograms,
-		"add each company's latencies in each window to the JSON, to merge those of several generators")
 	flags.DurationVar(&c.PrivateLimit, "private-limit", c.PrivateLimit, "p99 limit of private writes")
 	flags.DurationVar(&c.SharedLimit, "shared-limit", c.SharedLimit, "p99 limit of handoffs")
 	flags.Float64Var(&c.HandoffFraction, "handoff-fraction", c.HandoffFraction, "fraction of the writes that are handoffs")
@@ -71,8 +64,6 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.BurstSize, "burst-size", c.BurstSize,
 		"extra handoffs that one company sends at once in each --burst-interval")
 	flags.DurationVar(&c.BurstInterval, "burst-interval", c.BurstInterval, "time between bursts")
-	flags.Float64Var(&c.SurgeFactor, "surge-factor", c.SurgeFactor,
-		"multiplies the rate in the middle third of --duration, to measure an overload and the recovery")
 	flags.IntVar(&c.Namespace, "namespace", c.Namespace,
 		"selects the keys and containers; concurrent generators need different ones")
 	flags.Uint64Var(&c.Seed, "seed", c.Seed, "seed of the workload")

@@ -17,12 +17,12 @@ const (
 	// lagSampleInterval is the number of overdue arrivals for each further sample of the lag.
 	// Without those, a generator that never catches up would record almost none.
 	lagSampleInterval = 256
-	// maxPendingConditionCount bounds the conditional puts that wait for a record with a known version.
-	maxPendingConditionCount = 1000
-	sealCount                = 10_000_000
+	// maxOwedConditionCount bounds the conditional puts that wait for a record with a known version.
+	maxOwedConditionCount = 1000
+	sealCount             = 10_000_000
 )
 
-// pair is a write with its retry or a conflicting one. The model takes both results together.
+// pair is a write with its retry or its rival. The model takes both results together.
 type pair struct {
 	first, second *Operation
 	isRace        bool
@@ -40,8 +40,8 @@ type generator struct {
 	statistics *companyStatistics
 	inFlight   sync.WaitGroup
 	// onFinish is finishOperation, bound once.
-	onFinish              func(*Operation)
-	pendingConditionCount int
+	onFinish           func(*Operation)
+	owedConditionCount int
 	// source is the state of random. As an allocation of its own, it would share a cache line with
 	// those of other generators.
 	source rand.PCG
@@ -64,24 +64,15 @@ func (g *generator) generate(ctx context.Context, writeRate float64, endTime tim
 	config := &g.config
 	readFraction := config.HandoffFraction * config.ReadsPerHandoff
 	meanGap := float64(time.Second) / (writeRate * (1 + readFraction))
-	surgeDuration := (endTime - config.Warmup) / 3
-	surgeStart, surgeEnd := float64(config.Warmup+surgeDuration), float64(endTime-surgeDuration)
-	drawGap := func(arrivalTime float64) float64 {
-		if arrivalTime >= surgeStart && arrivalTime < surgeEnd {
-			return g.random.ExpFloat64() * meanGap / config.SurgeFactor
-		}
-		return g.random.ExpFloat64() * meanGap
-	}
 	burstTime := config.Warmup + config.BurstInterval/2
-	arrivalTime := drawGap(0)
+	arrivalTime := g.random.ExpFloat64() * meanGap
 	for ctx.Err() == nil {
 		now := time.Since(g.startTime)
 		if lag := now - time.Duration(arrivalTime); lag >= 0 {
 			g.statistics.recordSendLag(lag)
 		}
-		for arrivalCount := 0; arrivalTime < float64(min(now, endTime)); arrivalTime += drawGap(arrivalTime) {
-			arrivalCount++
-			if arrivalCount%lagSampleInterval == 0 {
+		for arrivalCount := 0; arrivalTime < float64(min(now, endTime)); arrivalTime += g.random.ExpFloat64() * meanGap {
+			if arrivalCount++; arrivalCount%lagSampleInterval == 0 {
 				g.statistics.recordSendLag(time.Since(g.startTime) - time.Duration(arrivalTime))
 			}
 			switch choice, intendedTime := g.random.Float64()*(1+readFraction), time.Duration(arrivalTime); {
@@ -116,25 +107,22 @@ func (g *generator) sendPut(intendedTime time.Duration) {
 	put := g.newOperation(KindPut, seriesPrivate, intendedTime)
 	g.putValue = g.data.generateValue(g.putValue[:0], g.random)
 	if g.drawBool(g.config.ConditionalFraction) {
-		g.pendingConditionCount = min(g.pendingConditionCount+1, maxPendingConditionCount)
+		g.owedConditionCount = min(g.owedConditionCount+1, maxOwedConditionCount)
 	}
 	if g.config.isAged() {
 		g.startAgedPut(put)
 	} else {
 		put.rank = g.keyRanks.drawRank(g.random)
-		g.records[g.company].startPut(put, g.pendingConditionCount > 0)
+		g.records[g.company].startPut(put, g.owedConditionCount > 0)
 	}
 	put.Key, put.Value = g.data.formatKey(put.serial), g.putValue
 	if put.ExpectedVersion != 0 {
-		g.pendingConditionCount--
+		g.owedConditionCount--
 	}
 	if put.minimumVersion > 1 && g.drawBool(g.config.StaleFraction) {
 		stale := g.newOperation(KindPut, seriesNone, intendedTime)
 		g.staleValue = g.data.generateValue(g.staleValue[:0], g.random)
-		stale.Key = put.Key
-		stale.Value = g.staleValue
-		stale.ExpectedVersion = put.minimumVersion - 1
-		stale.isStale = true
+		stale.Key, stale.Value, stale.ExpectedVersion, stale.isStale = put.Key, g.staleValue, put.minimumVersion-1, true
 		g.send(stale)
 	}
 	g.sendWithRetry(put)
@@ -151,11 +139,11 @@ func (g *generator) sendHandoff(series series, intendedTime time.Duration) {
 	handoff := g.newOperation(KindHandoff, series, intendedTime)
 	handoff.rank, handoff.Seal = g.drawContainerRank(), g.random.Uint32N(sealCount)
 	handoff.Receiver = drawWeighted(g.random, g.receiverWeights, g.company)
-	conflictingReceiver := NoCompany
+	rivalReceiver := NoCompany
 	if g.drawBool(g.config.RaceFraction) {
-		conflictingReceiver = drawWeighted(g.random, g.receiverWeights, g.company)
+		rivalReceiver = drawWeighted(g.random, g.receiverWeights, g.company)
 	}
-	if !g.containers.startHandoff(handoff, conflictingReceiver, g.random) {
+	if !g.containers.startHandoff(handoff, rivalReceiver, g.random) {
 		handoff.result = Result{
 			Status: StatusRefused, Reason: "the company has no container without a handoff in flight; raise the container count",
 		}
@@ -167,15 +155,13 @@ func (g *generator) sendHandoff(series series, intendedTime time.Duration) {
 	if g.drawBool(g.config.ConditionalFraction) {
 		handoff.ExpectedVersion = handoff.minimumVersion
 	}
-	if conflictingReceiver == NoCompany {
+	if rivalReceiver == NoCompany {
 		g.sendWithRetry(handoff)
 		return
 	}
-	conflicting := *handoff
-	conflicting.Receiver = conflictingReceiver
-	conflicting.Seal = g.random.Uint32N(sealCount)
-	conflicting.ID = g.config.NewRequestID()
-	g.sendPair(&pair{first: handoff, second: &conflicting, isRace: true})
+	rival := *handoff
+	rival.Receiver, rival.Seal, rival.ID = rivalReceiver, g.random.Uint32N(sealCount), g.config.NewRequestID()
+	g.sendPair(&pair{first: handoff, second: &rival, isRace: true})
 }
 
 // sendBurst sends a burst if it is this company's turn. All generators draw the same company.
@@ -206,9 +192,7 @@ func (g *generator) sendWithRetry(write *Operation) {
 }
 
 func (g *generator) sendPair(writes *pair) {
-	writes.first.pair = writes
-	writes.second.pair = writes
-	writes.second.series = seriesNone
+	writes.first.pair, writes.second.pair, writes.second.series = writes, writes, seriesNone
 	g.send(writes.first)
 	if !writes.isSequential {
 		g.send(writes.second)

@@ -34,7 +34,7 @@ func (r *Runner) sendBulk(ctx context.Context, operations iter.Seq[*Operation], 
 	slots := make(chan struct{}, maxBulkInFlightCount)
 	var lastAnswerTime atomic.Int64
 	lastAnswerTime.Store(time.Now().UnixNano())
-	handleFinish := func(operation *Operation) {
+	onFinish := func(operation *Operation) {
 		// An overloaded target refuses operations, which a closed loop must send again.
 		if operation.result.Status != StatusRefused {
 			lastAnswerTime.Store(time.Now().UnixNano())
@@ -53,12 +53,11 @@ func (r *Runner) sendBulk(ctx context.Context, operations iter.Seq[*Operation], 
 		inFlight.Done()
 	}
 	for operation := range operations {
-		slots <- struct{}{}
-		if ctx.Err() != nil {
+		if slots <- struct{}{}; ctx.Err() != nil {
 			break
 		}
 		inFlight.Add(1)
-		operation.onFinish = handleFinish
+		operation.onFinish = onFinish
 		r.target.Send(operation)
 	}
 	inFlight.Wait()

@@ -20,8 +20,7 @@ type violationLog struct {
 func (l *violationLog) addViolation(format string, arguments ...any) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.count++
-	if l.count <= maxViolationMessageCount {
+	if l.count++; l.count <= maxViolationMessageCount {
 		l.messages = append(l.messages, fmt.Sprintf(format, arguments...))
 	}
 }
@@ -150,7 +149,7 @@ type containerState struct {
 	lastIndex uint64
 	// holders[n] held it at version - n, or is NoCompany if that is not known.
 	holders [holderHistoryLength]int8
-	// receivers are those of the handoff in flight and a conflicting one, or NoCompany.
+	// receivers are those of the handoff in flight and its rival, or NoCompany.
 	receivers [2]int8
 }
 
@@ -183,7 +182,7 @@ func (m *containerModel) addIdleLocked(rank int32) {
 // startHandoff picks an idle container of handoff's sender, about as popular
 // as handoff.rank, and counts the handoff as in flight. It reports false if
 // the sender has none.
-func (m *containerModel) startHandoff(handoff *Operation, conflictingReceiver int, random *rand.Rand) bool {
+func (m *containerModel) startHandoff(handoff *Operation, rivalReceiver int, random *rand.Rand) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	classes := m.idleRanks[handoff.Company]
@@ -194,8 +193,7 @@ func (m *containerModel) startHandoff(handoff *Operation, conflictingReceiver in
 			handoff.rank, (*ranks)[index] = (*ranks)[index], (*ranks)[count-1]
 			*ranks = (*ranks)[:count-1]
 			container := &m.containers[handoff.rank]
-			container.receivers = [2]int8{int8(handoff.Receiver), int8(conflictingReceiver)}
-			handoff.minimumVersion = container.version
+			container.receivers, handoff.minimumVersion = [2]int8{int8(handoff.Receiver), int8(rivalReceiver)}, container.version
 			return true
 		}
 	}
@@ -203,7 +201,7 @@ func (m *containerModel) startHandoff(handoff *Operation, conflictingReceiver in
 }
 
 // finishHandoffs takes the results of one handoff, or of the two in a race.
-// After an unknown outcome the container stays in flight permanently.
+// After an unknown outcome the container stays in flight for good.
 func (m *containerModel) finishHandoffs(handoffs ...*Operation) {
 	var countByStatus [StatusRejected + 1]int
 	winner := handoffs[0]
@@ -215,9 +213,7 @@ func (m *containerModel) finishHandoffs(handoffs ...*Operation) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	container := &m.containers[winner.rank]
-	result := &winner.result
-	sender := m.companies[winner.Company]
+	container, result, sender := &m.containers[winner.rank], &winner.result, m.companies[winner.Company]
 	switch {
 	case countByStatus[StatusOK] > 1:
 		m.violations.addViolation("%s: two rival handoffs of %s both committed", sender, winner.Key)
@@ -232,9 +228,7 @@ func (m *containerModel) finishHandoffs(handoffs ...*Operation) {
 		m.violations.addViolation("%s: handoff of %s, which it holds, was rejected: %s", sender, winner.Key, result.Reason)
 	case result.Status == StatusOK:
 		copy(container.holders[1:], container.holders[:])
-		container.holders[0] = int8(result.Holder)
-		container.version = result.Version
-		container.lastIndex = result.Index
+		container.holders[0], container.version, container.lastIndex = int8(result.Holder), result.Version, result.Index
 		m.addIdleLocked(winner.rank)
 	default:
 		m.addIdleLocked(winner.rank)

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/platform/timing"
@@ -55,9 +56,9 @@ func limitProcessors(initialCount int) (restore func()) {
 	maxCount := runtime.GOMAXPROCS(0)
 	count := min(initialCount, maxCount)
 	runtime.GOMAXPROCS(count)
-	lastTime, lastCPUTime := time.Now(), tuning.GetProcessorTime()
+	lastTime, lastCPUTime := time.Now(), getOwnCPUTime()
 	return startChecks(func() bool {
-		now, cpuTime := time.Now(), tuning.GetProcessorTime()
+		now, cpuTime := time.Now(), getOwnCPUTime()
 		if coreCount := float64(cpuTime-lastCPUTime) / float64(now.Sub(lastTime)); coreCount > maxUtilization*float64(count) {
 			count *= 2
 			runtime.GOMAXPROCS(min(count, maxCount))
@@ -81,4 +82,11 @@ func startChecks(check func() (shouldContinue bool), finish func()) (stop func()
 		cancel()
 		running.Wait()
 	}
+}
+
+// getOwnCPUTime returns the CPU time of this process.
+func getOwnCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -66,8 +66,8 @@ type Latency struct {
 	MaxMs  float64 `json:"max_ms"`
 }
 
-// Metrics holds the throughput and the worst p99 of one company or one window.
-type Metrics struct {
+// Figures holds the throughput and the worst p99 of one company or one window.
+type Figures struct {
 	CommittedPerSecond float64 `json:"committed_per_second"`
 	PrivateP99Ms       float64 `json:"private_p99_ms"`
 	SharedP99Ms        float64 `json:"shared_p99_ms"`
@@ -76,33 +76,23 @@ type Metrics struct {
 // CompanyReport describes one company over all windows.
 type CompanyReport struct {
 	Name string `json:"name"`
-	Metrics
+	Figures
 	Pauses
 	FailedCount int64 `json:"failed_count"`
-	// Histograms has an element for each window, if Config.IncludesHistograms is set.
-	Histograms []WindowHistograms `json:"histograms,omitempty"`
-}
-
-// WindowHistograms holds the numbers of writes by their latency in microseconds.
-type WindowHistograms struct {
-	Private map[int64]int64 `json:"private"`
-	Shared  map[int64]int64 `json:"shared"`
 }
 
 // WindowReport describes one window over all companies.
 type WindowReport struct {
 	StartSeconds float64 `json:"start_seconds"`
-	// HandoffsPerSecond is the part of CommittedPerSecond that is not private.
-	HandoffsPerSecond float64 `json:"handoffs_per_second"`
-	Metrics
+	Figures
 }
 
-func (f *Metrics) include(committedPerSecond, privateP99Ms, sharedP99Ms float64) {
-	f.CommittedPerSecond = roundMetric(f.CommittedPerSecond + committedPerSecond)
+func (f *Figures) include(committedPerSecond, privateP99Ms, sharedP99Ms float64) {
+	f.CommittedPerSecond = roundFigure(f.CommittedPerSecond + committedPerSecond)
 	f.PrivateP99Ms, f.SharedP99Ms = max(f.PrivateP99Ms, privateP99Ms), max(f.SharedP99Ms, sharedP99Ms)
 }
 
-func roundMetric(value float64) float64 { return math.Round(value*1000) / 1000 }
+func roundFigure(value float64) float64 { return math.Round(value*1000) / 1000 }
 
 func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
 
@@ -118,7 +108,7 @@ func buildReport(config *Config, rate float64, duration time.Duration, companies
 	for start := time.Duration(0); start < duration; start += config.Window {
 		report.Windows = append(report.Windows, WindowReport{StartSeconds: start.Seconds()})
 	}
-	var total Metrics
+	var total Figures
 	var totals [seriesCount]histogram
 	var sendLag histogram
 	for _, s := range companies {
@@ -131,12 +121,11 @@ func buildReport(config *Config, rate float64, duration time.Duration, companies
 			}
 		}
 	}
-	report.CommittedPerSecond = total.CommittedPerSecond
-	report.PrivateP99Ms = total.PrivateP99Ms
-	report.SharedP99Ms = total.SharedP99Ms
+	report.CommittedPerSecond, report.PrivateP99Ms, report.SharedP99Ms = total.CommittedPerSecond, total.PrivateP99Ms,
+		total.SharedP99Ms
 	report.Private, report.Shared = summarizeLatency(totals[seriesPrivate]), summarizeLatency(totals[seriesShared])
 	report.Read, report.Burst = summarizeLatency(totals[seriesRead]), summarizeLatency(totals[seriesBurst])
-	report.OfferedPerSecond = roundMetric(float64(report.Private.Count+report.Shared.Count) / duration.Seconds())
+	report.OfferedPerSecond = roundFigure(float64(report.Private.Count+report.Shared.Count) / duration.Seconds())
 	report.GeneratorLagP99Ms = sendLag.getPercentileMs(99)
 	privateLimitMs, sharedLimitMs := toMilliseconds(config.PrivateLimit), toMilliseconds(config.SharedLimit)
 	passedCount := 0
@@ -146,7 +135,7 @@ func buildReport(config *Config, rate float64, duration time.Duration, companies
 		}
 	}
 	report.IsWithinLimits = passedCount == len(report.Windows)
-	report.WindowsWithinLimits = roundMetric(float64(passedCount) / float64(len(report.Windows)))
+	report.WindowsWithinLimits = roundFigure(float64(passedCount) / float64(len(report.Windows)))
 	return report
 }
 
@@ -159,22 +148,13 @@ func (r *Report) addCompany(s *companyStatistics, duration time.Duration) Compan
 	}
 	privateWindows, sharedWindows := mergeSmallWindows(private.windows), mergeSmallWindows(shared.windows)
 	for index := range r.Windows {
-		handoffCount := float64(s.committedCounts[index][seriesShared])
-		count := float64(s.committedCounts[index][seriesPrivate]) + handoffCount
-		length := min(s.window, duration-time.Duration(index)*s.window)
-		window := &r.Windows[index]
-		window.HandoffsPerSecond = roundMetric(window.HandoffsPerSecond + handoffCount/length.Seconds())
+		count, length := float64(s.committedCounts[index]), min(s.window, duration-time.Duration(index)*s.window)
 		privateP99Ms, sharedP99Ms := privateWindows[index].getPercentileMs(99), sharedWindows[index].getPercentileMs(99)
-		window.include(count/length.Seconds(), privateP99Ms, sharedP99Ms)
+		r.Windows[index].include(count/length.Seconds(), privateP99Ms, sharedP99Ms)
 		company.include(count/duration.Seconds(), privateP99Ms, sharedP99Ms)
-		if r.Config.IncludesHistograms {
-			exported := WindowHistograms{private.windows[index].exportCounts(), shared.windows[index].exportCounts()}
-			company.Histograms = append(company.Histograms, exported)
-		}
 	}
-	r.RefusedCount += s.refusedCount
-	r.UnknownCount += s.unknownCount
-	r.FirstFailure = cmp.Or(r.FirstFailure, s.firstFailure)
+	r.RefusedCount, r.UnknownCount, r.FirstFailure = r.RefusedCount+s.refusedCount, r.UnknownCount+s.unknownCount,
+		cmp.Or(r.FirstFailure, s.firstFailure)
 	r.Pauses = Pauses{
 		max(r.LongestPrivatePauseMs, company.LongestPrivatePauseMs),
 		max(r.LongestSharedPauseMs, company.LongestSharedPauseMs),
@@ -186,7 +166,7 @@ func (r *Report) addCompany(s *companyStatistics, duration time.Duration) Compan
 // setUsage sets the CPU figures. A process that ended between the samples is not counted.
 func (r *Report) setUsage(start, end usageSample) {
 	seconds := max(end.time.Sub(start.time), time.Millisecond).Seconds()
-	r.GeneratorCPUCores = roundMetric((end.generatorCPUTime - start.generatorCPUTime).Seconds() / seconds)
+	r.GeneratorCPUCores = roundFigure((end.generatorCPUTime - start.generatorCPUTime).Seconds() / seconds)
 	if start.nodes == nil || end.nodes == nil {
 		return
 	}
@@ -194,7 +174,7 @@ func (r *Report) setUsage(start, end usageSample) {
 	for pid, endTime := range end.nodes.CPUTimeByPID {
 		cpuTime += endTime - start.nodes.CPUTimeByPID[pid]
 	}
-	r.NodeCPUCores, r.NodeMemoryMaxBytes = new(roundMetric(cpuTime.Seconds()/seconds)), &end.nodes.MaxMemoryBytes
+	r.NodeCPUCores, r.NodeMemoryMaxBytes = new(roundFigure(cpuTime.Seconds()/seconds)), &end.nodes.MaxMemoryBytes
 }
 
 // WriteText prints the report for a person. Tabs separate columns.

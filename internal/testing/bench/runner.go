@@ -5,9 +5,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
-
-	"github.com/nerova-freight/ledger/internal/platform/timing"
-	"github.com/nerova-freight/ledger/internal/platform/tuning"
 )
 
 // Runner holds the model of one Target across runs. Call Load once, then Run
@@ -108,7 +105,6 @@ func (r *Runner) Run(ctx context.Context, rate float64, duration time.Duration) 
 	if r.OwnsProcess {
 		defer adjustRuntime(rate, r.config.Warmup+duration, r.ConnectionCount)()
 	}
-	timing.Sleep(ctx, time.Until(r.config.StartTime))
 	startTime := time.Now()
 	var running sync.WaitGroup
 	for _, g := range generators {
@@ -155,7 +151,7 @@ type usageSample struct {
 }
 
 func (r *Runner) sampleUsage() usageSample {
-	sample := usageSample{time: time.Now(), generatorCPUTime: tuning.GetProcessorTime()}
+	sample := usageSample{time: time.Now(), generatorCPUTime: getOwnCPUTime()}
 	if r.GetNodeUsage != nil {
 		if usage, err := r.GetNodeUsage(); err == nil {
 			sample.nodes = &usage

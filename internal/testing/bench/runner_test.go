@@ -14,10 +14,7 @@ import (
 
 func newTestConfig() Config {
 	config := NewConfig()
-	config.Companies = []string{"a", "b", "c", "d"}
-	config.Seed = 1
-	config.KeyCount = 1000
-	config.ContainerCount = 2000
+	config.Companies, config.Seed, config.KeyCount, config.ContainerCount = []string{"a", "b", "c", "d"}, 1, 1000, 2000
 	config.RetryFraction, config.RaceFraction = 0.05, 0.1
 	return config
 }
@@ -127,8 +124,7 @@ func TestEachDefectIsDetected(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				target := newMemoryTarget()
 				runner, _ := loadRunner(t, newTestConfig(), target)
-				target.defect = planted
-				if planted == defectWriteRefused {
+				if target.defect = planted; planted == defectWriteRefused {
 					target.failureInterval = 500
 				}
 				report := runAndVerify(t, runner)
@@ -140,7 +136,7 @@ func TestEachDefectIsDetected(t *testing.T) {
 }
 
 // The check of the answers excuses a rejected creation if a later put of its key was in flight.
-func TestVerifyDetectsARejectedCreationThatNoWritePreceded(t *testing.T) {
+func TestVerifyDetectsARejectedCreationThatNoWriteOvertook(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		target, config := newMemoryTarget(), newTestConfig()
 		config.Workload, config.RecordCount = WorkloadAged, 1000
@@ -230,9 +226,7 @@ func (c *countingTarget) Send(operation *Operation) {
 // BenchmarkPut measures what generating, checking and recording one put costs.
 func BenchmarkPut(b *testing.B) {
 	config := NewConfig()
-	config.Companies = []string{"a", "b"}
-	config.StaleFraction = 0
-	config.RetryFraction = 0
+	config.Companies, config.StaleFraction, config.RetryFraction = []string{"a", "b"}, 0, 0
 	runner, err := NewRunner(config, &countingTarget{})
 	require.NoError(b, err)
 	runner.privateLogs[0].reset()
@@ -242,18 +236,4 @@ func BenchmarkPut(b *testing.B) {
 	for b.Loop() {
 		g.sendPut(config.Warmup)
 	}
-}
-
-func TestSurgeMultipliesTheRateOfBothScopesInTheMiddleThird(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		config := newTestConfig()
-		config.SurgeFactor = 2
-		runner, _ := loadRunner(t, config, newMemoryTarget())
-		report, err := runner.Run(t.Context(), 2200, 3*config.Window)
-		require.NoError(t, err)
-		for index, factor := range []float64{1, 2, 1} {
-			require.InEpsilon(t, factor*2200, report.Windows[index].CommittedPerSecond, 0.03)
-			require.InEpsilon(t, factor*200, report.Windows[index].HandoffsPerSecond, 0.1)
-		}
-	})
 }

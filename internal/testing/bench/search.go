@@ -26,7 +26,7 @@ type SearchOptions struct {
 type SearchStep struct {
 	Rate            float64 `json:"rate"`
 	DurationSeconds float64 `json:"duration_seconds"`
-	Metrics
+	Figures
 	IsWithinLimits bool `json:"within_limits"`
 }
 
@@ -51,12 +51,8 @@ func SearchCapacity(
 		return nil, err
 	}
 	search := &SearchReport{}
-	rate := options.StartRate
-	passedRate := 0.0
-	failedRate := math.Inf(1)
-	duration := options.ProbeDuration
-	isConfirmation := false
-	reduction := options.Precision
+	rate, passedRate, failedRate := options.StartRate, 0.0, math.Inf(1)
+	duration, isConfirmation, reduction := options.ProbeDuration, false, options.Precision
 	for len(search.Steps) < maxSearchRunCount && rate >= 1 && rate <= MaxRate {
 		report, err := run(math.Round(rate), duration, isConfirmation)
 		if err != nil {
@@ -64,7 +60,7 @@ func SearchCapacity(
 		}
 		search.Report, search.Steps = report, append(search.Steps, SearchStep{
 			Rate: report.Rate, DurationSeconds: report.DurationSeconds, IsWithinLimits: report.IsWithinLimits,
-			Metrics: Metrics{report.CommittedPerSecond, report.PrivateP99Ms, report.SharedP99Ms},
+			Figures: Figures{report.CommittedPerSecond, report.PrivateP99Ms, report.SharedP99Ms},
 		})
 		if report.IsWithinLimits {
 			passedRate = rate
@@ -86,9 +82,7 @@ func SearchCapacity(
 		case failedRate > passedRate*(1+options.Precision):
 			rate = math.Sqrt(passedRate * failedRate)
 		default:
-			rate = passedRate
-			duration = options.Duration
-			isConfirmation = true
+			rate, duration, isConfirmation = passedRate, options.Duration, true
 		}
 	}
 	return search, nil

@@ -62,18 +62,6 @@ func (h histogram) getPercentileMs(percentile float64) float64 {
 	return float64(h.counts.ValueAtQuantile(percentile)) / 1000
 }
 
-// exportCounts returns the count of each non-empty bucket, by its highest latency.
-func (h histogram) exportCounts() map[int64]int64 {
-	counts := map[int64]int64{}
-	h.allocate()
-	for _, bucket := range h.counts.Distribution() {
-		if bucket.Count > 0 {
-			counts[bucket.To] = bucket.Count
-		}
-	}
-	return counts
-}
-
 // mergeSmallWindows joins consecutive windows until each has minWindowSampleCount
 // samples. A short remainder joins the last. The result is indexed like windows,
 // so a merged histogram appears once for each window that it covers.
@@ -124,8 +112,8 @@ type companyStatistics struct {
 	mutex   sync.Mutex
 	series  [seriesCount]seriesStatistics
 	sendLag histogram
-	// committedCounts is indexed by the window of the answer's time, and then by series.
-	committedCounts            [][seriesShared + 1]int64
+	// committedCounts is indexed by the window of the answer's time.
+	committedCounts            []int64
 	refusedCount, unknownCount int64
 	firstFailure               string
 	recentCommittedCount       int64
@@ -136,7 +124,7 @@ func newCompanyStatistics(name string, config *Config, duration time.Duration) *
 	windowCount := (duration + config.Window - 1) / config.Window
 	s := &companyStatistics{
 		name: name, startTime: config.Warmup, endTime: config.Warmup + duration, window: config.Window,
-		committedCounts: make([][seriesShared + 1]int64, windowCount),
+		committedCounts: make([]int64, windowCount),
 	}
 	for index := range s.series {
 		s.series[index].windows = make([]histogram, windowCount)
@@ -174,7 +162,7 @@ func (s *companyStatistics) recordAnswer(operation *Operation, now time.Duration
 	if isCommitted && operation.series <= seriesShared {
 		s.recentCommittedCount++
 		if now >= s.startTime && now < s.endTime {
-			s.committedCounts[(now-s.startTime)/s.window][operation.series]++
+			s.committedCounts[(now-s.startTime)/s.window]++
 		}
 	}
 }

@@ -113,9 +113,7 @@ func (l *writeLog) addWrite(write *Operation) {
 	if write.Seal != 0 {
 		l.seals.setValue(index, write.Seal)
 	}
-	l.count++
-	l.minIndex = min(l.minIndex, index)
-	l.maxIndex = max(l.maxIndex, index)
+	l.count, l.minIndex, l.maxIndex = l.count+1, min(l.minIndex, index), max(l.maxIndex, index)
 }
 
 // Verify reads the latest run back from each sender, and adds what differs
@@ -169,9 +167,7 @@ func (r *Runner) verifyChain(ctx context.Context, scanner Scanner, company int, 
 	if log.count == 0 {
 		return nil
 	}
-	name := r.config.Companies[company]
-	foundCount := 0
-	unknownCounts := maps.Clone(log.unknownCounts)
+	name, foundCount, unknownCounts := r.config.Companies[company], 0, maps.Clone(log.unknownCounts)
 	versions := scannedVersions{recent: map[uint64]uint64{}}
 	err := scanner.ScanChain(ctx, company, log == r.sharedLog, log.minIndex-1, log.maxIndex,
 		func(write *Request, result Result) {
@@ -223,8 +219,7 @@ func (r *Runner) verifyState(ctx context.Context) error {
 		for rank := range r.containers.containers {
 			if container := &r.containers.containers[rank]; container.lastIndex >= r.sharedLog.minIndex {
 				read := r.newContainerRead(int32(rank), r.sharedLog.maxIndex)
-				read.minimumVersion = container.version
-				if !yield(read) {
+				if read.minimumVersion = container.version; !yield(read) {
 					return
 				}
 			}

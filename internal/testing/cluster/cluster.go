@@ -20,7 +20,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/network/pki"
-	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
 )
 
 const (
@@ -124,7 +124,7 @@ func (c *Cluster) writeManifest() error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.WriteBytes(filepath.Join(c.Directory, manifestFileName), data, 0o644)
+	return configfile.Write(filepath.Join(c.Directory, manifestFileName), data, 0o644)
 }
 
 func (c *Cluster) loadCompanies(names []string) error {
@@ -135,8 +135,7 @@ func (c *Cluster) loadCompanies(names []string) error {
 			return err
 		}
 		company := &Company{Name: name, Files: files, ProfileFile: files.GetPath(founding.ProfileFileName)}
-		company.Profile, err = client.LoadProfile(company.ProfileFile)
-		if err != nil {
+		if company.Profile, err = client.LoadProfile(company.ProfileFile); err != nil {
 			return err
 		}
 		for _, node := range files.Nodes {

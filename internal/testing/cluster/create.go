@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -28,8 +27,7 @@ const (
 // The limits in a sandbox's genesis suit a capacity benchmark on the loopback interface.
 const (
 	sandboxLinkMbitPerSecond = "100000"
-	// DefaultQuota is the default of Spec.Quota.
-	DefaultQuota = 100_000
+	sandboxQuota             = "100000"
 )
 
 // Spec describes a new cluster. A zero field takes its default.
@@ -45,8 +43,6 @@ type Spec struct {
 	MinCommitInterval time.Duration `json:"min_commit_interval_ns,omitempty"`
 	// CacheSize is each node's config.Node.CacheSize.
 	CacheSize config.ByteSize `json:"cache_size,omitempty"`
-	// Quota is each company's, in handoffs a second.
-	Quota int `json:"quota,omitempty"`
 	// RuleVersion defaults to that of `nerova genesis create`.
 	RuleVersion int `json:"rule_version,omitempty"`
 }
@@ -98,7 +94,7 @@ func (c *Cluster) Create(ctx context.Context, spec Spec) error {
 	}
 	c.Spec = spec
 	names := generateCompanyNames(spec.CompanyCount)
-	err := c.createConsortium(ctx, names)
+	err := c.foundConsortium(ctx, names)
 	if err != nil {
 		for _, name := range append(names, filepath.Base(c.GetGenesisFile())) {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(c.Directory, name)))
@@ -107,7 +103,7 @@ func (c *Cluster) Create(ctx context.Context, spec Spec) error {
 	return err
 }
 
-func (c *Cluster) createConsortium(ctx context.Context, names []string) error {
+func (c *Cluster) foundConsortium(ctx context.Context, names []string) error {
 	companyPortCount := c.Spec.NodeCount * founding.PortCount
 	firstPort, err := c.reservePorts(len(names) * companyPortCount)
 	if err != nil {
@@ -127,13 +123,9 @@ func (c *Cluster) createConsortium(ctx context.Context, names []string) error {
 	arguments := []string{
 		"genesis", "create", "--name", "sandbox", "--global-engine", c.Spec.GlobalEngine, "--output", c.GetGenesisFile(),
 	}
-	arguments = append(arguments, "--link-mbit-per-second", sandboxLinkMbitPerSecond,
-		"--quota", strconv.Itoa(cmp.Or(c.Spec.Quota, DefaultQuota)))
+	arguments = append(arguments, "--link-mbit-per-second", sandboxLinkMbitPerSecond, "--quota", sandboxQuota)
 	if c.Spec.RuleVersion != 0 {
 		arguments = append(arguments, "--rule-version", fmt.Sprint(c.Spec.RuleVersion))
-	}
-	if consortium.GetDraft(c.Spec.RuleVersion) != 0 {
-		c.Environment = append(c.Environment, "NEROVA_DRAFT_RULES=1")
 	}
 	for _, company := range c.Companies {
 		arguments = append(arguments, company.Files.GetPath(founding.MemberFileName))
@@ -218,8 +210,7 @@ func (c *Cluster) CreateNode(companyName string) (*Node, error) {
 		return nil, err
 	}
 	node := founding.Node{Host: loopbackHost}
-	node.Port, err = c.reservePorts(founding.PortCount)
-	if err != nil {
+	if node.Port, err = c.reservePorts(founding.PortCount); err != nil {
 		return nil, err
 	}
 	for number := 1; err == nil; number++ {

@@ -127,9 +127,7 @@ func (c *Cluster) startProcess(ctx context.Context, node *Node) error {
 	}
 	defer logFile.Close()
 	command := exec.Command(c.Executable, "node", "run", "--config", node.ConfigFile, "--enable-fault-injection")
-	command.Stdout = logFile
-	command.Stderr = logFile
-	command.Dir = c.Directory
+	command.Stdout, command.Stderr, command.Dir = logFile, logFile, c.Directory
 	// A later entry takes precedence, so the caller's environment can override GOMAXPROCS.
 	command.Env = slices.Concat([]string{fmt.Sprint("GOMAXPROCS=", c.getThreadCount())}, os.Environ(), c.Environment)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

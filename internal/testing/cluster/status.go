@@ -66,9 +66,7 @@ func (n *Node) GetStatus(ctx context.Context) NodeStatus {
 	if err != nil {
 		status.Detail = "the process does not answer: " + err.Error()
 	} else {
-		status.Role = readiness.Role
-		status.IsReady = readiness.IsReady
-		status.Detail = readiness.Detail
+		status.Role, status.IsReady, status.Detail = readiness.Role, readiness.IsReady, readiness.Detail
 	}
 	return status
 }

@@ -1,12 +1,9 @@
 // Package custodymodel is the specification against which the history checker and the simulator check custody's
-// outcomes. It shares no code with the contract. Model covers consent and holds, for operations without event times
-// and within an offer's lifetime. Timeline covers event times and corrections.
+// outcomes. It shares no code with the contract. It covers consent and holds, for operations without event times and
+// within an offer's lifetime.
 package custodymodel
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 const (
 	maxHoldCount      = 16
@@ -92,7 +89,7 @@ func (m *Model) applyToContainer(c *Container, operation Operation) bool {
 	case "handoff":
 		return isHolder && m.handOff(c, operation.Company, operation.EventType)
 	case "receive":
-		return !isHolder && cmp.Or(operation.Company, c.Holder) == c.Holder && m.receive(c, sender, operation.EventType)
+		return !isHolder && m.receive(c, sender, operation.EventType)
 	case "accept":
 		return c.accept(sender, operation.Company, operation.EventType)
 	case "movement":

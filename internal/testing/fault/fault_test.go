@@ -20,9 +20,8 @@ func TestInjectorLoadsAtStartAndOnSignal(t *testing.T) {
 	peer := pki.Identity{Company: "port1", Node: "node2"}
 	const delay = 20 * time.Millisecond
 	_, err := UpdateState(configFile, func(state *State) {
-		state.DropsTo = []string{FormatPeer(peer)}
-		state.Delays = map[string]time.Duration{FormatPeer(peer): delay}
-		state.DiskDelay = delay
+		state.DropsTo, state.Delays, state.DiskDelay = []string{FormatPeer(peer)},
+			map[string]time.Duration{FormatPeer(peer): delay}, delay
 	})
 	require.NoError(t, err)
 	injector, err := Start(t.Context(), configFile, slog.New(slog.DiscardHandler))

@@ -20,7 +20,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/network/pki"
-	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
 )
 
 const (
@@ -109,7 +109,7 @@ func ReadState(configFile string) (*State, error) {
 
 // UpdateState changes the faults of the node that configFile configures, and returns the new sequence number.
 func UpdateState(configFile string, update func(*State)) (uint64, error) {
-	unlock, err := atomicfile.LockDirectoryOf(configFile)
+	unlock, err := configfile.LockDirectoryOf(configFile)
 	if err != nil {
 		return 0, err
 	}
@@ -125,7 +125,7 @@ func UpdateState(configFile string, update func(*State)) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return sequence, atomicfile.WriteBytes(getSiblingPath(configFile, stateFileName), data, 0o600)
+	return sequence, configfile.Write(getSiblingPath(configFile, stateFileName), data, 0o600)
 }
 
 // IsApplied reports whether the node has applied the state with this sequence number, or a later one.

@@ -37,12 +37,10 @@ type CheckResult struct {
 
 // require counts one case, and a violation unless isSatisfied.
 func (r *CheckResult) require(isSatisfied bool, format string, arguments ...any) {
-	r.CaseCount++
-	if isSatisfied {
+	if r.CaseCount++; isSatisfied {
 		return
 	}
-	r.ViolationCount++
-	if r.ViolationCount <= maxExampleCount {
+	if r.ViolationCount++; r.ViolationCount <= maxExampleCount {
 		r.Examples = append(r.Examples, fmt.Sprintf(format, arguments...))
 	}
 }
@@ -85,22 +83,19 @@ type checker struct {
 
 func newChecker(history *History) *checker {
 	c := &checker{History: history, requestByID: map[string]*request{}, requestByToken: map[string]*request{}}
-	compareEndTimes := func(left, right *Operation) int { return cmp.Compare(left.End, right.End) }
-	for _, attempt := range slices.SortedStableFunc(slices.Values(history.Operations), compareEndTimes) {
+	byEnd := func(left, right *Operation) int { return cmp.Compare(left.End, right.End) }
+	for _, attempt := range slices.SortedStableFunc(slices.Values(history.Operations), byEnd) {
 		if !attempt.Kind.isWrite() {
 			continue
 		}
 		joined := c.requestByID[attempt.RequestID]
 		if joined == nil {
 			joined = &request{Operation: *attempt}
-			c.requests = append(c.requests, joined)
-			c.requestByID[attempt.RequestID] = joined
-			c.requestByToken[attempt.Token] = joined
+			c.requests, c.requestByID[attempt.RequestID], c.requestByToken[attempt.Token] = append(c.requests, joined),
+				joined, joined
 		}
 		if !joined.Status.isFinal() && attempt.Status != StatusRefused {
-			joined.Outcome = attempt.Outcome
-			joined.End = attempt.End
-			joined.Node = attempt.Node
+			joined.Outcome, joined.End, joined.Node = attempt.Outcome, attempt.End, attempt.Node
 		}
 		joined.Start, joined.attempts = min(joined.Start, attempt.Start), append(joined.attempts, attempt)
 	}

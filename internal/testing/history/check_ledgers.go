@@ -123,7 +123,7 @@ func (c *checker) checkProgress(result *CheckResult) {
 
 // checkEvidence requires that no honest company has signed two conflicting messages that another has seen.
 func (c *checker) checkEvidence(result *CheckResult) {
-	for _, company := range subtractNames(c.Header.Companies, c.End.DishonestCompanies) {
+	for _, company := range subtract(c.Header.Companies, c.End.DishonestCompanies) {
 		result.require(!slices.Contains(c.End.AccusedCompanies, company),
 			"the shared chain holds evidence against the honest company %s", company)
 	}

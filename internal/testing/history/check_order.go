@@ -2,7 +2,6 @@ package history
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -138,13 +137,7 @@ func (c *checker) newCustodyModel() *custodymodel.Model {
 
 // checkConsent replays each container's writes in ledger order, and requires the specified outcome of each.
 func (c *checker) checkConsent(result *CheckResult) {
-	model, holderReads := c.newCustodyModel(), c.groupHolderReads()
-	givers := map[string]string{}
-	var configurationIndexes []uint64
-	for _, held := range c.Ledgers {
-		maps.Copy(givers, held.Givers)
-		configurationIndexes = append(configurationIndexes, held.ConfigurationIndexes...)
-	}
+	model := c.newCustodyModel()
 	for _, writes := range listGroups(c.groupFinalWrites()) {
 		if !writes[0].Kind.isSharedWrite() {
 			continue
@@ -152,15 +145,11 @@ func (c *checker) checkConsent(result *CheckResult) {
 		slices.SortFunc(writes, func(left, right *Operation) int {
 			return cmp.Compare(getIndex(left.Position), getIndex(right.Position))
 		})
-		if writes[0].EventTime != 0 {
-			checkTrip(result, model.NewTimeline(), removeExpiredProofs(writes, configurationIndexes), holderReads)
-			continue
-		}
 		for _, write := range writes {
 			state := model.Containers[write.Key]
 			mustCommit := model.Apply(custodymodel.Operation{
 				Name: string(write.Kind), Sender: write.Company, Container: write.Key,
-				Company: cmp.Or(write.Receiver, givers[write.Position]), EventType: write.EventType,
+				Company: write.Receiver, EventType: write.EventType,
 			})
 			next := model.Containers[write.Key]
 			isCorrect := mustCommit == (write.Status == StatusOK) &&

@@ -119,9 +119,8 @@ func newValidHistory() *History {
 			Node: "a/2", Kind: KindGetRecord, Key: key + "n", Token: "1", Outcome: Outcome{Status: StatusOK, Version: 10},
 		},
 	} {
-		operation.Company = operation.Node[:1]
-		operation.Start = time.Duration(10 * index)
-		operation.End = time.Duration(10*index + 5)
+		operation.Company, operation.Start, operation.End = operation.Node[:1], time.Duration(10*index),
+			time.Duration(10*index+5)
 		if operation.Kind.isWrite() {
 			operation.RequestID = "request-" + operation.Token
 		}

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
@@ -48,22 +47,13 @@ func (e *endpoint) call(ctx context.Context, operation *Operation) {
 			digest := sha256.Sum256(entry.Raw)
 			operation.Status, operation.Digest = StatusOK, hex.EncodeToString(digest[:16])
 		}
-	case KindGetHolder:
-		var holder *nerovav1.Holder
-		holder, err = e.stub.GetHolder(ctx, &nerovav1.GetHolderRequest{
-			Container: operation.Key, Time: timestamppb.New(time.UnixMilli(operation.EventTime)),
-			MinimumPosition: operation.Reference,
-		})
-		operation.Outcome = Outcome{Status: StatusOK, Holder: holder.GetHolder()}
-		operation.OutsideParty = holder.GetOutsideParty()
 	default:
 		err = e.callOnStream(ctx, operation)
 	}
 	if status.Code(err) == codes.NotFound && !operation.Kind.isWrite() {
 		operation.Status = StatusNotFound
 	} else if err != nil {
-		operation.Error = err.Error()
-		if operation.Status != StatusRefused {
+		if operation.Error = err.Error(); operation.Status != StatusRefused {
 			operation.Status = StatusUnknown
 		}
 		e.connection.ResetConnectBackoff()
@@ -88,8 +78,6 @@ func (e *endpoint) callOnStream(ctx context.Context, operation *Operation) error
 	switch reply := frame.Replies[0].Response.(type) {
 	case *nerovav1.Reply_Submit:
 		operation.Outcome = convertResponse(reply.Submit)
-		operation.action = cmp.Or(reply.Submit.GetResults()...).GetAction()
-		operation.Code = cmp.Or(reply.Submit.GetResults()...).GetCode()
 	case *nerovav1.Reply_Record:
 		operation.Outcome, operation.Token = Outcome{Status: StatusOK, Version: reply.Record.Version},
 			string(reply.Record.Value)
@@ -127,31 +115,17 @@ func buildCall(operation *Operation) *nerovav1.Call {
 			Puts: []*nerovav1.Put{{Key: operation.Key + "/token", Value: []byte(operation.Token)}},
 		})
 	default:
-		transaction = nerovav1.NewCustodyTransaction(string(operation.Kind), buildCustodyArguments(operation))
+		arguments := &client.Custody{
+			Container: operation.Key, To: operation.Receiver, AsMarked: operation.Kind == KindRegister,
+			EventType: operation.EventType, Remark: operation.Token, Readers: operation.readers,
+		}
+		if operation.Kind == KindAccept {
+			arguments.To, arguments.Company = "", operation.Receiver
+		}
+		transaction = nerovav1.NewCustodyTransaction(string(operation.Kind), arguments)
 	}
 	request := &nerovav1.SubmitRequest{RequestId: operation.RequestID, Transactions: []*nerovav1.Transaction{transaction}}
 	return &nerovav1.Call{Request: &nerovav1.Call_Submit{Submit: request}}
-}
-
-func buildCustodyArguments(operation *Operation) *client.Custody {
-	if operation.Kind == KindConfirmCorrection {
-		return &client.Custody{Container: operation.Key, Reference: operation.Reference}
-	}
-	arguments := &client.Custody{
-		Container: operation.Key, Company: operation.Receiver, AsMarked: operation.Kind == KindRegister,
-		EventType: operation.EventType, Remark: operation.Token, Readers: operation.readers,
-		OutsideParty: operation.OutsideParty, Reverse: operation.Reverse,
-	}
-	if operation.Kind == KindHandoff {
-		arguments.To, arguments.Company = operation.Receiver, ""
-	}
-	if operation.Kind != KindAccept {
-		arguments.Reference = operation.Reference
-	}
-	if operation.EventTime != 0 {
-		arguments.EventTime = time.UnixMilli(operation.EventTime).Format(time.RFC3339Nano)
-	}
-	return arguments
 }
 
 func convertResponse(response *nerovav1.SubmitResponse) Outcome {

@@ -171,7 +171,7 @@ func (i *injection) misbehave(ctx context.Context) error {
 			i.nodes, i.isolatedCompanies = append(i.nodes, company.Nodes...), append(i.isolatedCompanies, company.Name)
 			behavior := fault.Byzantine{
 				Modes:       []string{drawItem(i.random, fault.ByzantineModes)},
-				Accomplices: subtractNames(i.end.DishonestCompanies, []string{company.Name}),
+				Accomplices: subtract(i.end.DishonestCompanies, []string{company.Name}),
 			}
 			i.logf("%s misbehaves: %v.", company.Name, behavior.Modes)
 			if err := i.SetByzantine(ctx, company.Name, behavior); err != nil {
@@ -235,7 +235,7 @@ func findLeader(ctx context.Context, company *cluster.Company, paused []*cluster
 	return nil
 }
 
-func subtractNames(names, excluded []string) []string {
+func subtract(names, excluded []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(excluded, name) })
 }
 
@@ -283,12 +283,10 @@ func (r *recorder) runFault(ctx context.Context, kind faultKind, random *rand.Ra
 	i := &injection{recorder: r, Cluster: r.options.Load.Cluster, random: random}
 	injectCtx, cancel := context.WithTimeout(ctx, r.options.RecoveryTimeout)
 	defer cancel()
-	i.victim, err = i.FindCompany(drawItem(random, r.companies))
-	if err != nil {
+	if i.victim, err = i.FindCompany(drawItem(random, r.companies)); err != nil {
 		return false, err
 	}
-	i.leader, err = i.victim.WaitForRole(injectCtx, cluster.RoleLeader)
-	if err != nil {
+	if i.leader, err = i.victim.WaitForRole(injectCtx, cluster.RoleLeader); err != nil {
 		return false, err
 	}
 	record := &Fault{Name: kind.name}
@@ -297,15 +295,8 @@ func (r *recorder) runFault(ctx context.Context, kind faultKind, random *rand.Ra
 			record.Nodes = append(record.Nodes, node.Name)
 		}
 		r.logf("Fault %s: %s", kind.name, describeNodes(record.Nodes))
-		record.PrivateCompanies = subtractNames(r.companies, i.downCompanies)
-		if shared := subtractNames(
-			record.PrivateCompanies,
-			i.isolatedCompanies,
-		); len(
-			shared,
-		) >= len(
-			i.Companies,
-		)-r.faultCount {
+		record.PrivateCompanies = subtract(r.companies, i.downCompanies)
+		if shared := subtract(record.PrivateCompanies, i.isolatedCompanies); len(shared) >= len(i.Companies)-r.faultCount {
 			record.SharedCompanies = shared
 		}
 		r.holdFault(ctx, record, minFaultTime+time.Duration(random.Int64N(int64(maxFaultTime-minFaultTime))))
@@ -337,11 +328,7 @@ func (r *recorder) holdFault(ctx context.Context, record *Fault, minDuration tim
 }
 
 func (i *injection) clearInjectedFaults(node *cluster.Node, state *fault.State) {
-	state.DropsTo = nil
-	state.DropsFrom = nil
-	state.Delays = nil
-	state.DiskDelay = 0
-	state.IsDiskFull = false
+	state.DropsTo, state.DropsFrom, state.Delays, state.DiskDelay, state.IsDiskFull = nil, nil, nil, 0, false
 	if !slices.Contains(i.permanentlyByzantine, node.Company.Name) {
 		state.Byzantine = fault.Byzantine{}
 	}

@@ -79,18 +79,10 @@ const (
 	KindGetRecord    Kind = "get_record"
 	KindGetContainer Kind = "get_container"
 	KindGetEntry     Kind = "get_entry"
-
-	KindCorrect           Kind = "correct"
-	KindConfirmCorrection Kind = "confirm_correction"
-	KindRetract           Kind = "retract"
-	KindGetHolder         Kind = "get_holder"
 )
 
 // custodyKinds have the names of the API's operations.
-var custodyKinds = []Kind{
-	KindRegister, KindHandoff, KindAccept, KindReceive, KindMovement, KindHold, KindRelease,
-	KindCorrect, KindConfirmCorrection, KindRetract,
-}
+var custodyKinds = []Kind{KindRegister, KindHandoff, KindAccept, KindReceive, KindMovement, KindHold, KindRelease}
 
 func (k Kind) isSharedWrite() bool {
 	return slices.Contains(custodyKinds, k)
@@ -144,17 +136,6 @@ type Operation struct {
 	By        int64  `json:"by,omitempty"`
 	Receiver  string `json:"receiver,omitempty"`
 	EventType string `json:"event_type,omitempty"`
-	// EventTime is that of a report in a trip, or the time that KindGetHolder asks for, in Unix milliseconds.
-	EventTime int64 `json:"event_time,omitempty"`
-	// OutsideParty is that of a report, or the one that KindGetHolder returned.
-	OutsideParty string `json:"outside_party,omitempty"`
-	// Reference is the position of the entry that a write answers or corrects, or that KindGetHolder follows.
-	Reference string `json:"reference,omitempty"`
-	Reverse   bool   `json:"reverse,omitempty"`
-	// Code is that of a rejected write.
-	Code string `json:"code,omitempty"`
-	// action is that of a committed custody operation.
-	action string
 	// readers can decrypt the Token of a custody operation.
 	readers        []string
 	IsLinearizable bool `json:"linearizable,omitempty"`
@@ -201,10 +182,6 @@ type Ledger struct {
 	Digests map[string]string `json:"digests"`
 	// Writes are the entries with a recorded client's token. One node of each company lists them.
 	Writes []LedgerWrite `json:"writes,omitempty"`
-	// Givers maps the position of each receive to the company that its entry names, which its node may have added.
-	Givers map[string]string `json:"givers,omitempty"`
-	// ConfigurationIndexes are the shared indexes at which an epoch ended.
-	ConfigurationIndexes []uint64 `json:"configuration_indexes,omitempty"`
 	// LeakedPositions are entries that contain private data of another company, or shared entries that contain any.
 	LeakedPositions []string `json:"leaked_positions,omitempty"`
 	Error           string   `json:"error,omitempty"`

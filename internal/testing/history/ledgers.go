@@ -73,7 +73,7 @@ func (r *recorder) writeLedgers(ctx context.Context, startPositions map[string]l
 					}
 				}
 				if index > 0 {
-					result.Writes, result.Givers = nil, nil
+					result.Writes = nil
 				}
 				r.output.writeLine(line{Ledger: result})
 				return reader.Close()
@@ -114,30 +114,16 @@ func (r *recorder) scanChain(
 				(end.IsShared() || count != bytes.Count(entry.Raw, ownPrefix)) {
 				result.LeakedPositions = append(result.LeakedPositions, position.String())
 			}
-			if entry.Kind == nerovav1.EntryKind_CONFIGURATION {
-				result.ConfigurationIndexes = append(result.ConfigurationIndexes, position.Index)
-			}
 			if token := r.findToken(entry.Transaction); token != "" {
 				// The entry's strings alias the whole page.
 				outcome := convertResult(entry.Result)
 				outcome.Position, outcome.Holder = position.String(), strings.Clone(outcome.Holder)
 				result.Writes = append(result.Writes,
 					LedgerWrite{Token: strings.Clone(token), Origin: strings.Clone(entry.Origin), Outcome: outcome})
-				result.addGiver(position.String(), entry.Transaction.GetReceive().GetCompany())
 			}
 		}
 	}
 	return nil
-}
-
-func (l *Ledger) addGiver(position, giver string) {
-	if giver == "" {
-		return
-	}
-	if l.Givers == nil {
-		l.Givers = map[string]string{}
-	}
-	l.Givers[position] = strings.Clone(giver)
 }
 
 // findToken returns the token of a write of this recording, or "".
@@ -148,9 +134,6 @@ func (r *recorder) findToken(transaction *nerovav1.Transaction) string {
 	}
 	if _, arguments := transaction.GetCustody(); strings.HasPrefix(arguments.GetRemark(), r.sharedMarker) {
 		return arguments.Remark
-	}
-	if confirmation := transaction.GetConfirmCorrection(); strings.HasSuffix(confirmation.GetContainer(), r.runID) {
-		return r.formatConfirmationToken(confirmation.Reference)
 	}
 	return ""
 }

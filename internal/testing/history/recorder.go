@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -79,8 +78,6 @@ type recorder struct {
 	// customs can place holds. hasRuleVersion2 enables the operations and the encryption of that version.
 	customs         []string
 	hasRuleVersion2 bool
-	// hasRuleVersion3 enables trips.
-	hasRuleVersion3 bool
 	// openHolds has a key [2]string{issuer, container} for each hold. A release can name none only while there is one.
 	openHolds sync.Map
 	// permanentlyByzantine misbehave throughout, and end.DishonestCompanies at any time.
@@ -182,8 +179,7 @@ func (r *recorder) record(ctx context.Context, load *bench.Runner) error {
 	if err := r.writeLedgers(ctx, startPositions); err != nil {
 		return err
 	}
-	r.end.AccusedCompanies, err = r.listAccusedCompanies(ctx)
-	if err != nil {
+	if r.end.AccusedCompanies, err = r.listAccusedCompanies(ctx); err != nil {
 		return err
 	}
 	r.output.writeLine(line{End: &r.end})
@@ -202,7 +198,6 @@ func (r *recorder) writeHeader(ctx context.Context) error {
 	}
 	r.faultCount = config.FaultCount
 	r.hasRuleVersion2 = config.HasRuleVersion(consortium.RuleVersion2)
-	r.hasRuleVersion3 = config.HasRuleVersion(consortium.RuleVersion3)
 	for _, member := range config.Members {
 		if member.HasRole(consortium.RoleCustoms) {
 			r.customs = append(r.customs, member.Name)
@@ -254,11 +249,6 @@ func (r *recorder) runClients(ctx context.Context, load *bench.Runner) error {
 	if r.options.Rate > 0 {
 		running.Go(func() { r.end.Load, loadErr = load.Run(runCtx, r.options.Rate, 2*MaxDuration) })
 	}
-	if r.hasRuleVersion3 {
-		running.Go(func() {
-			r.newWorker(r.companies[0], math.MaxUint64).runUntil(workerCtx, runCtx.Done(), (*worker).stepTrip)
-		})
-	}
 	for companyIndex, company := range r.companies {
 		running.Go(func() { r.pollNodes(runCtx, r.nodeSets[company]) })
 		for index := range privateWorkerCount + sharedWorkerCount {
@@ -281,9 +271,7 @@ func (r *recorder) runClients(ctx context.Context, load *bench.Runner) error {
 
 // callNode calls node once, and returns operation with its times and its answer.
 func (r *recorder) callNode(ctx context.Context, node *endpoint, operation Operation) Operation {
-	operation.Company = node.company
-	operation.Node = node.name
-	operation.Start = time.Since(r.startTime)
+	operation.Company, operation.Node, operation.Start = node.company, node.name, time.Since(r.startTime)
 	node.call(ctx, &operation)
 	operation.End = time.Since(r.startTime)
 	return operation

@@ -36,8 +36,6 @@ type worker struct {
 	random  *rand.Rand
 	// versionByKey holds the versions that it has last seen.
 	versionByKey map[string]uint64
-	// retriesRefusals makes write repeat a request that every node has refused.
-	retriesRefusals bool
 }
 
 func (r *recorder) newWorker(company string, number uint64) *worker {
@@ -159,9 +157,6 @@ func (w *worker) readFromAllCompanies(ctx context.Context, position string) {
 // every attempt was refused, or if ctx ends.
 func (w *worker) write(ctx context.Context, write Operation) Operation {
 	write.RequestID, write.Token = client.NewRequestID(), w.formatToken(w.company, write.Kind.isSharedWrite())
-	if write.Kind == KindConfirmCorrection {
-		write.Token = w.formatConfirmationToken(write.Reference)
-	}
 	for mayBeWritten := false; ; {
 		nodes := []*endpoint{w.drawEndpoint()}
 		if w.random.Float64() < duplicateProbability {
@@ -182,7 +177,7 @@ func (w *worker) write(ctx context.Context, write Operation) Operation {
 				return answer
 			}
 		}
-		if (!mayBeWritten && !w.retriesRefusals) || !timing.Sleep(ctx, meanThinkTime) {
+		if !mayBeWritten || !timing.Sleep(ctx, meanThinkTime) {
 			return answers[0]
 		}
 	}
@@ -225,9 +220,6 @@ func (r *recorder) formatKey(company string, index int) string {
 }
 
 func (r *recorder) formatContainer(index int) string { return fmt.Sprintf("%dH%s", index, r.runID) }
-
-// formatConfirmationToken returns the token of the confirmation of the proposal at position, which has no remark.
-func (r *recorder) formatConfirmationToken(position string) string { return r.sharedMarker + position }
 
 func (r *recorder) formatToken(company string, isShared bool) string {
 	if isShared {

@@ -56,9 +56,8 @@ func (p *process) startAgent() {
 func (a *agentRunner) isRunning() bool { return a.agent == a }
 
 func (a *agentRunner) addInput(input func(now time.Duration)) {
-	a.inputs = append(a.inputs, input)
-	if len(a.inputs) == 1 {
-		a.scheduleWithJitter(a.runStep)
+	if a.inputs = append(a.inputs, input); len(a.inputs) == 1 {
+		a.scheduleSoon(a.runStep)
 	}
 }
 
@@ -85,7 +84,6 @@ func (a *agentRunner) runStep() {
 	w.checkSuspensions(a)
 	if output.Record != nil {
 		if w.shouldDeliverRecord == nil || w.shouldDeliverRecord(a.node, output.Record) {
-			w.rememberProposedRecord(a.company, output.Record)
 			a.intake.AddAgentRecord(output.Record, output.HasVote)
 		}
 	}
@@ -97,7 +95,7 @@ func (a *agentRunner) runStep() {
 		a.announceCertificate(output.CertifiedSize)
 	}
 	for _, read := range output.Reads {
-		a.scheduleWithJitter(func() {
+		a.scheduleSoon(func() {
 			// A failed read still has a result, which the core expects.
 			result, _ := agent.ServeRead(context.Background(), replica.SharedChain{Replica: a.replica}, read)
 			a.addInput(func(now time.Duration) { a.core.CompleteRead(now, result) })

@@ -18,7 +18,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/consensus/bft"
-	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -63,41 +62,23 @@ type companyHistory struct {
 	// executedSize is the largest shared size that a node has executed.
 	executedSize uint64
 	states       map[uint64]logState
-	// voterCounts holds the number of voters at the log indexes that were committed during a resize.
-	voterCounts map[uint64]int
-	private     chainHistory
+	private      chainHistory
 	// privateLogEntries holds the log entry that added each private entry.
 	privateLogEntries []companylog.Entry
 	// acceptedRecords concatenates the log entries with an accepted agent record.
 	acceptedRecords []byte
-	// proposedRecords holds the agents' records by nonce and sequence, if a log entry may have only a part of one.
-	proposedRecords map[[2]uint64][]byte
 	// digests maps each signed statement, without its digest, to that digest.
 	digests map[consortium.Statement]consortium.Hash
 }
 
 func newCompanyHistory() companyHistory {
-	return companyHistory{
-		states: map[uint64]logState{}, voterCounts: map[uint64]int{}, digests: map[consortium.Statement]consortium.Hash{},
-	}
+	return companyHistory{states: map[uint64]logState{}, digests: map[consortium.Statement]consortium.Hash{}}
 }
 
 func (h *companyHistory) getSharedSize() uint64 { return h.executedSize }
 
 func (p *process) getSizes() chainSizes {
 	return chainSizes{private: p.progress.PrivateSize, shared: p.progress.Applied.Size}
-}
-
-func (w *world) rememberProposedRecord(proposer *company, data []byte) {
-	if w.FragmentBytes == 0 {
-		return
-	}
-	record, err := agentlog.DecodeRecord(data)
-	w.requireSuccess(err, "decode an agent record")
-	if proposer.history.proposedRecords == nil {
-		proposer.history.proposedRecords = map[[2]uint64][]byte{}
-	}
-	proposer.history.proposedRecords[[2]uint64{record.Nonce, record.Sequence}] = data
 }
 
 // checkApply compares a replica with all that applied the same log index or slot.
@@ -107,27 +88,21 @@ func (w *world) checkApply(p *process, entry companylog.Entry, output replica.Ou
 	}
 	history := &p.company.history
 	_, isKnown := history.states[entry.Index]
-	if !isKnown && p.company.resize != nil {
-		history.voterCounts[entry.Index] = p.company.resize.getMinVoterCount(p.status)
-	}
 	for _, event := range output.Agent {
 		if applied, isRecord := event.(agentlog.RecordApplied); isRecord && applied.IsAccepted && !isKnown {
 			records, err := replica.ExtractRecords(entry.Data)
 			w.requireSuccess(err, "decode a log entry")
 			history.acceptedRecords = append(history.acceptedRecords, records...)
-			history.acceptedRecords = append(history.acceptedRecords,
-				history.proposedRecords[[2]uint64{applied.Nonce, applied.Sequence}]...)
 		}
 	}
 	var private []ledger.Entry
 	state := logState{sizes: p.getSizes(), digest: p.replica.GetStateDigest()}
-	p.useStorage("read the private root", func(opened *storage.Storage) error {
-		state.privateRoot = opened.Private.GetRoot() // It reads no block, which might await repair.
-		return nil
-	})
-	w.requireSuccess(p.replica.Query(context.Background(), func(query *replica.Query) (err error) {
-		private, err = query.ReadEntries(contract.Private, uint64(len(history.private.entries)), int(state.sizes.private))
-		return err
+	w.requireSuccess(p.replica.Query(context.Background(), func(query *replica.Query) error {
+		chain, size, chainErr := query.GetChain(contract.Private, state.sizes.private)
+		var rootErr, readErr error
+		state.privateRoot, rootErr = chain.GetRootAt(context.Background(), size)
+		private, readErr = query.ReadEntries(contract.Private, uint64(len(history.private.entries)), int(size))
+		return errors.Join(chainErr, rootErr, readErr)
 	}), "read the private chain of "+p.name)
 	if marked := p.progress.Applied; marked.Slot > 0 && marked != w.checkpoints[marked.Slot] {
 		w.fail("P4: %s marks %+v, expected %+v", p.name, marked, w.checkpoints[marked.Slot])
@@ -233,8 +208,9 @@ func (w *world) checkDurability(p *process, firstIndex uint64) {
 			diskCount++
 		}
 	}
-	if voterCount := p.company.getVoterCount(entry.Index); diskCount <= voterCount/2 {
-		w.fail("P1: %s acknowledges log index %d, which is on %d of %d disks", p.name, entry.Index, diskCount, voterCount)
+	if diskCount <= len(p.company.nodes)/2 {
+		w.fail("P1: %s acknowledges log index %d, which is on %d of %d disks", p.name, entry.Index, diskCount,
+			len(p.company.nodes))
 	}
 }
 

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/service"
-	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -133,9 +131,6 @@ func (n *node) submitRequest(submitted *request) {
 	p.schedule(meshLatency, func() {
 		// The client retries after a refusal.
 		_ = p.submitCall(submitted.Request, func(response service.Response, err error) {
-			if errors.Is(err, storage.ErrDamaged) && p.company.damage.isInjected {
-				return // The outcome is in a block that awaits repair.
-			}
 			p.world.requireSuccess(err, "P9: answer of "+p.name)
 			if !response.IsPending {
 				p.handleAcknowledgement(submitted, response)

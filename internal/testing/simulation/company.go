@@ -52,9 +52,6 @@ type company struct {
 	damagedNode          *node
 	diskReplacementCount int
 	history              companyHistory
-	damage               companyDamage
-	// resize is nil unless the company is shrinking or growing.
-	resize *resize
 }
 
 // node is one machine: what outlives a process.
@@ -76,8 +73,6 @@ type node struct {
 	diskDelay           time.Duration
 	// flushedIndex is the highest log index that a flush or a restore has made durable.
 	flushedIndex uint64
-	// discardedIndex is the flushedIndex of the last storage that the node has discarded.
-	discardedIndex uint64
 	// shownSizes holds the chain sizes that its clients could last see.
 	shownSizes chainSizes
 }
@@ -189,7 +184,6 @@ func (n *node) replaceDisk(disk *vfs.MemFS) {
 	n.killProcess()
 	n.world.logger.Info("fault: disk replaced", "node", n.name)
 	n.disk, n.company.damagedNode = disk, n
-	n.discardedIndex = 0
 	n.company.diskReplacementCount++
 }
 

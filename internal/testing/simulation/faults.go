@@ -17,10 +17,9 @@ import (
 // at a node or its company, and returns the function that ends it.
 var faultKinds = []func(*world, *node) (undo func()){
 	(*world).killNode, (*world).killNode, (*world).rebootNode, (*world).rebootCompany, (*world).pauseNode,
-	(*world).isolateNode, (*world).delayDisk, (*world).damageDisk, (*world).shiftClock, (*world).transferLeadership,
+	(*world).isolateNode, (*world).slowDisk, (*world).damageDisk, (*world).shiftClock, (*world).transferLeadership,
 	(*world).dropRecord, (*world).killAtMessage, (*world).killAtMessage, (*world).dropMessages, (*world).dropMessages,
 	(*world).partitionCompanies, (*world).muteCompany, (*world).degradeNetwork, (*world).damageFiles,
-	(*world).destroyStateFiles,
 }
 
 // injectFault starts a random fault, usually at a leader, and ends it later.
@@ -29,7 +28,7 @@ func (w *world) injectFault() {
 		return
 	}
 	target := drawItem(w, w.listNodes())
-	if leader := target.company.findLeader(); leader != nil && w.drawWithPercent(60) {
+	if leader := target.company.findLeader(); leader != nil && w.drawChance(60) {
 		target = leader
 	}
 	w.statistics.FaultCount++
@@ -79,7 +78,7 @@ func (w *world) isolateNode(target *node) func() {
 	return func() { target.isIsolated = false }
 }
 
-func (w *world) delayDisk(target *node) func() {
+func (w *world) slowDisk(target *node) func() {
 	target.diskDelay = drawItem(w, []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second})
 	w.logger.Info("fault: slow disk", "node", target.name, "delay", target.diskDelay)
 	return func() { target.diskDelay = 0 }
@@ -89,11 +88,11 @@ func (w *world) delayDisk(target *node) func() {
 // fault ends. A company tolerates one such node, if it has others.
 func (w *world) damageDisk(target *node) func() {
 	disk := target.copyDisk()
-	if w.drawWithPercent(50) {
+	if w.drawChance(50) {
 		disk = vfs.NewCrashableMem()
 	}
 	return func() {
-		if company := target.company; len(company.nodes) > 1 && company.resize == nil &&
+		if company := target.company; len(company.nodes) > 1 &&
 			(company.damagedNode == nil || company.damagedNode == target) {
 			target.replaceDisk(disk)
 			target.startProcess()
@@ -178,7 +177,7 @@ func (w *world) killAtMessage(*node) func() {
 				}
 			})
 		}
-		return from.process != victim || w.drawWithPercent(50)
+		return from.process != victim || w.drawChance(50)
 	})
 	return func() {}
 }
@@ -199,13 +198,12 @@ func (w *world) dropMessages(target *node) func() {
 func (w *world) partitionCompanies(target *node) func() {
 	otherPercent := drawItem(w, []int{0, 40})
 	for _, company := range w.companies {
-		company.side = 0
-		if company == target.company || w.drawWithPercent(otherPercent) {
+		if company.side = 0; company == target.company || w.drawChance(otherPercent) {
 			company.side = 1
 			w.logger.Info("fault: partition", "company", company.nodes[0].name)
 		}
 	}
-	if w.drawWithPercent(50) {
+	if w.drawChance(50) {
 		w.refreshConnections()
 	}
 	return w.healPartition
@@ -233,15 +231,9 @@ func (w *world) degradeNetwork(*node) func() {
 // healFaults ends every fault but the Byzantine ones, and starts all nodes.
 func (w *world) healFaults() {
 	w.logger.Info("healing")
-	w.isHealed = true
-	w.isDegraded = false
-	w.frameFilters = nil
-	w.shouldDeliverRecord = nil
+	w.isHealed, w.isDegraded, w.frameFilters, w.shouldDeliverRecord = true, false, nil, nil
 	for _, node := range w.listNodes() {
-		node.isIsolated = false
-		node.clockOffset = 0
-		node.diskDelay = 0
-		node.company.isMuted = false
+		node.isIsolated, node.clockOffset, node.diskDelay, node.company.isMuted = false, 0, 0, false
 	}
 	for _, node := range w.listNodes() {
 		node.startProcess()

@@ -32,7 +32,7 @@ func (w *world) planChanges(duration time.Duration) {
 	default:
 		return
 	}
-	if w.drawWithPercent(50) {
+	if w.drawChance(50) {
 		changes = append(changes, w.prepareRotation("second-key"))
 	}
 	w.schedule(w.drawDuration(0, duration), func() {

@@ -19,9 +19,8 @@ func TestSharedWriteTakesMinimumDelayCount(t *testing.T) {
 				w.linkLatency = oneWayDelay
 				if mode != "healthy" {
 					for _, byzantineCompany := range w.companies[:2] {
-						byzantineCompany.isFaulty = true
-						byzantineCompany.behavior.Modes = []string{mode}
-						byzantineCompany.behavior.Accomplices = []string{"company0", "company1"}
+						byzantineCompany.isFaulty, byzantineCompany.behavior.Modes, byzantineCompany.behavior.Accomplices = true,
+							[]string{mode}, []string{"company0", "company1"}
 					}
 				}
 				var latencies []time.Duration

@@ -34,11 +34,11 @@ func (w *world) transmit(receiver *process, latency time.Duration, deliver func(
 		receiver.schedule(latency, deliver)
 		return
 	}
-	if w.drawWithPercent(w.lossPercent) {
+	if w.drawChance(w.lossPercent) {
 		return
 	}
 	receiver.schedule(w.drawDuration(latency, 2*latency), deliver)
-	if w.drawWithPercent(5) {
+	if w.drawChance(5) {
 		receiver.schedule(w.drawDuration(latency, latency+time.Second), deliver)
 	}
 }

@@ -40,9 +40,9 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "acknowledgement before the sync", file: "internal/company/companylog/write.go", promise: "P1",
-		original: "func (s *syncScheduler) sendAfterSync(node string, m message) {",
-		replacement: "func (s *syncScheduler) sendAfterSync(node string, m message) { if node != s.options.NodeName { " +
-			"s.sendMessage(node, m) }",
+		original: "func (c *Core) sendAfterSync(node string, m message) {",
+		replacement: "func (c *Core) sendAfterSync(node string, m message) { if node != c.options.NodeName { " +
+			"c.sendMessage(node, m) }",
 	},
 	{
 		name: "acknowledgement before the certificate", file: "internal/agent/epoch.go", promise: "P2",
@@ -63,14 +63,6 @@ var plantedBugs = []plantedBug{
 	{
 		name: "no request deduplication", file: "internal/company/replica/request_ids.go", promise: "P9",
 		original: "t.find(request.Key); found {", replacement: "t.find(request.Key); found && false {",
-	},
-	{
-		name: "sole voter leads from an old disk", file: "internal/company/companylog/membership.go", promise: "P[1468]",
-		original: "}) && (!m.isSoleVoter() || m.options.IsSingleNodeConfig())", replacement: "})",
-	},
-	{
-		name: "rebuild omits the private state", file: "internal/company/replica/rebuild_contracts.go", promise: "P1?4",
-		original: "return r.private.ReplayTransaction(index, entry, data)", replacement: "return nil",
 	},
 	{
 		name: "shared read before its marker", file: "internal/company/replica/query_state.go", promise: "P6",

@@ -6,8 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/company/catchup"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/intake"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -33,7 +34,6 @@ type process struct {
 	status     companylog.Status
 	progress   replica.Progress
 	sharedLane sharedLane
-	repairer   *catchup.Repairer
 	// commitFlush is nil unless a flush has begun.
 	commitFlush func() error
 	tickTimer   timer
@@ -62,22 +62,30 @@ func (n *node) startProcess() {
 	if n.process != nil {
 		return
 	}
-	w, p := n.world, &process{node: n, repairer: catchup.NewRepairer()}
+	w, p := n.world, &process{node: n}
 	p.service = service.NewCore(n.name, w.getTime())
-	p.intake.RequestWindow, p.intake.FixedFragmentBytes = requestWindow, p.world.FragmentBytes
+	p.intake.RequestWindow = requestWindow
 	w.logger.Info("start", "node", n.name)
 	var err error
-	p.replica, err = replica.Open(p.getReplicaOptions())
-	if errors.Is(err, storage.ErrDamaged) && n.company.damage.isInjected {
-		n.discardStorage()
-		p.replica, err = replica.Open(p.getReplicaOptions())
-	}
+	p.replica, err = replica.Open(replica.Options{
+		Company: n.company.name, Genesis: w.genesis.Config, Secret: n.company.secret, Contracts: w.contracts,
+		IsAwaited: p.service.IsAwaited,
+		CheckEngine: func(config *consortium.Config) error {
+			return w.GlobalEngine.CheckBound(len(config.Members), config.FaultCount)
+		},
+		OpenStorage: func() (*storage.Storage, error) {
+			return storage.Open(n.disk, storageDirectory, storage.Options{
+				Secret: n.company.secret, BlockBytes: 4 << 10, SegmentBytes: 8 << 10,
+				State: state.Options{CacheBytes: 1 << 20, DisableBackgroundWork: true},
+			})
+		},
+	})
 	w.requireSuccess(err, "open the replica of "+n.name)
 	n.process = p
 	p.loadProgress()
 	p.log, err = companylog.OpenCore(companylog.Options{
 		FS: n.disk, Directory: logDirectory, NodeName: n.name, Engine: w.LocalEngine, StateMachine: p,
-		GetWallTime: n.getWallTime, IsSingleNodeConfig: n.company.isSingleNodeConfig,
+		GetWallTime: n.getWallTime, IsConfiguredAlone: func() bool { return len(n.company.nodes) == 1 },
 		SyncCounter: n.counter, Now: w.getTime, Random: w.forkRandom(),
 		Logger: w.logger.With("node", n.name), MaxRetainedBytes: 4 << 10,
 		WAL: wal.Options{SegmentBytes: 16 << 10, CacheBytes: 4 << 10, MaxFreeBytes: 32 << 10},
@@ -86,26 +94,6 @@ func (n *node) startProcess() {
 	p.schedule(0, func() {})
 	for _, peer := range n.company.nodes {
 		n.sendOnMesh(peer, nil, func(receiver *process) { receiver.log.NotifyConnected(n.name) })
-	}
-}
-
-func (p *process) getStorageOptions() storage.Options {
-	return storage.Options{
-		Secret: p.company.secret, BlockBytes: 512, SegmentBytes: 2 << 10,
-		State: state.Options{CacheBytes: 1 << 20, DisableBackgroundWork: true},
-	}
-}
-
-func (p *process) getReplicaOptions() replica.Options {
-	w, storageOptions := p.world, p.getStorageOptions()
-	storageOptions.OnSegmentDamage = p.repairer.ReportDamage
-	return replica.Options{
-		Company: p.company.name, Genesis: w.genesis.Config, Secret: p.company.secret, Contracts: w.contracts,
-		IsAwaited: p.service.IsAwaited,
-		CheckEngine: func(config *consortium.Config) error {
-			return w.GlobalEngine.CheckBound(len(config.Members), config.FaultCount)
-		},
-		OpenStorage: func() (*storage.Storage, error) { return storage.Open(p.disk, storageDirectory, storageOptions) },
 	}
 }
 
@@ -125,7 +113,7 @@ func (p *process) loadProgress() {
 	p.progress, err = p.replica.GetProgress()
 	p.world.requireSuccess(err, "read the progress of "+p.name)
 	p.service.HandleReload(new(p.progress))
-	p.flushedIndex = max(p.GetDurableIndex(), p.discardedIndex)
+	p.flushedIndex = p.GetDurableIndex()
 }
 
 // schedule runs an event of this process, unless the process has ended by then.
@@ -136,28 +124,17 @@ func (p *process) schedule(delay time.Duration, run func()) {
 		case p.isPaused:
 			p.deferred = append(p.deferred, run)
 		default:
-			p.runEvent(run)
+			run()
+			p.driveRequests()
+			p.driveLog()
 		}
 	})
 }
 
-func (p *process) runEvent(run func()) {
-	err := p.catchStateDamage(func() {
-		run()
-		p.driveRequests()
-		p.driveLog()
-	})
-	if err != nil && p.process == p {
-		p.killProcess()
-		p.discardStorage()
-		p.startProcess()
-	}
-}
-
-// scheduleWithJitter runs an event on another goroutine, which is rarely late.
-func (p *process) scheduleWithJitter(run func()) {
+// scheduleSoon runs an event on another goroutine, which is rarely late.
+func (p *process) scheduleSoon(run func()) {
 	limit := handoffDelay
-	if p.world.isDegraded && p.world.drawWithPercent(2) {
+	if p.world.isDegraded && p.world.drawChance(2) {
 		limit = 100 * time.Millisecond
 	}
 	p.schedule(p.world.drawDuration(handoffDelay/10, limit), run)
@@ -168,7 +145,7 @@ func (p *process) resume() {
 	deferred := p.deferred
 	p.isPaused, p.deferred = false, nil
 	for _, run := range deferred {
-		p.scheduleWithJitter(run)
+		p.scheduleSoon(run)
 	}
 }
 
@@ -203,11 +180,11 @@ func (p *process) driveLog() {
 	if write := p.log.TakeWrite(); write != nil {
 		p.schedule(p.diskDelay+w.drawDuration(100*time.Microsecond, 2*time.Millisecond), func() {
 			write.Execute()
-			p.scheduleWithJitter(func() { p.log.FinishWrite(write) })
+			p.scheduleSoon(func() { p.log.FinishWrite(write) })
 		})
 	}
 	if apply := p.log.TakeApply(); apply != nil {
-		p.scheduleWithJitter(func() {
+		p.scheduleSoon(func() {
 			apply.Execute(context.Background())
 			p.log.FinishApply(apply)
 		})
@@ -218,7 +195,7 @@ func (p *process) driveLog() {
 	p.status = p.log.GetStatus()
 	if p.status.Leader != previous.Leader || p.status.Term != previous.Term ||
 		p.status.IsReady != previous.IsReady || p.status.Role != previous.Role {
-		p.scheduleWithJitter(p.handleStatusChange)
+		p.scheduleSoon(p.handleStatusChange)
 	}
 	p.answerReads()
 	if p.isAvailable() {
@@ -247,7 +224,7 @@ func (p *process) Apply(entries []companylog.Entry) error {
 		p.world.checkApply(p, entry, output)
 		p.deliverOutput(output)
 	}
-	if p.commitFlush == nil && p.replica.CanFlush() && p.world.drawWithPercent(p.world.flushPercent) {
+	if p.commitFlush == nil && p.replica.CanFlush() && p.world.drawChance(p.world.flushPercent) {
 		p.commitFlush = p.replica.BeginFlush()
 		p.schedule(p.diskDelay+p.world.drawDuration(time.Millisecond, 20*time.Millisecond), p.finishFlush)
 	}
@@ -258,7 +235,7 @@ func (p *process) finishFlush() {
 	if commit := p.commitFlush; commit != nil {
 		p.commitFlush = nil
 		p.world.requireSuccess(commit(), "flush "+p.name)
-		p.flushedIndex = max(p.GetDurableIndex(), p.discardedIndex)
+		p.flushedIndex = p.GetDurableIndex()
 	}
 }
 
@@ -278,3 +255,38 @@ func (p *process) GetStateDigest() uint64 { return p.replica.GetStateDigest() }
 
 // GetDurableIndex implements companylog.StateMachine.
 func (p *process) GetDurableIndex() uint64 { return p.replica.GetDurableIndex() }
+
+// Restore implements companylog.StateMachine. It copies a peer's files at once.
+func (p *process) Restore(_ context.Context, minimumIndex uint64, sourceNodes []string) error {
+	for _, name := range sourceNodes {
+		source := p.company.findNode(name).process
+		if source == nil || source.isPaused || source.isIsolated || p.isIsolated || source.GetAppliedIndex() < minimumIndex {
+			continue
+		}
+		source.flushState()
+		p.finishSharedTask()
+		p.finishFlush()
+		p.world.requireSuccess(p.replica.Reload(func() error {
+			return copyStorage(source.copyDisk(), p.disk)
+		}), "restore "+p.name)
+		p.loadProgress()
+		p.world.statistics.RestoreCount++
+		return nil
+	}
+	return errors.New("no source has the state")
+}
+
+// copyStorage durably replaces the storage directory of target with that of source.
+func copyStorage(source, target vfs.FS) error {
+	if err := target.RemoveAll(storageDirectory); err != nil {
+		return err
+	}
+	if _, err := vfs.Clone(source, target, storageDirectory, storageDirectory, vfs.CloneSync); err != nil {
+		return err
+	}
+	root, err := target.OpenDir("/")
+	if err != nil {
+		return err
+	}
+	return errors.Join(root.Sync(), root.Close())
+}

@@ -25,7 +25,7 @@ const (
 type Statistics struct {
 	EventCount, RequestCount, SlotCount, TransferCount, EpochChangeCount int
 	FaultCount, AgentStartCount, RestoreCount, FetchCount, EvidenceCount int
-	ReportCount, RebuildCount, SegmentRepairCount, OldMembershipCount    int
+	ReportCount                                                          int
 	HighestView                                                          uint64
 }
 
@@ -43,7 +43,7 @@ type Result struct {
 // names the broken promise.
 func Run(options Options) (Result, error) { return runWithCapacity(options, capacity{}) }
 
-// RunSlow is Run with low-bandwidth links and slow processors, which stay so after the faults have healed.
+// RunSlow is Run with thin links and slow processors, which stay so after the faults have healed.
 func RunSlow(options Options) (Result, error) {
 	random := rand.New(rand.NewPCG(options.Seed, 2))
 	return runWithCapacity(options, capacity{
@@ -63,25 +63,19 @@ func runWithCapacity(options Options, limits capacity) (result Result, err error
 		duration := w.drawDuration(time.Second, 5*time.Second)
 		w.planChanges(duration)
 		w.planWorkload(duration)
-		if w.drawWithPercent(15) {
-			w.planResize(duration)
-		}
-		if w.drawWithPercent(3) {
+		if w.drawChance(3) {
 			w.planSustainedLoad(duration)
 		}
 		w.runFor(duration)
-		w.waitForResize()
 		healedAt := w.now
 		w.requireProgress()
 		recoveryTime := w.now - healedAt
-		w.requireRepairs()
-		if !w.hasFaultyCompany() && w.drawWithPercent(20) {
+		if !w.hasFaultyCompany() && w.drawChance(20) {
 			w.requireIdleness()
 		}
 		result = Result{Statistics: w.statistics, Trace: w.trace.Sum64(), RecoveryTime: recoveryTime}
-		result.EventCount = int(w.eventCount)
-		result.SlotCount = len(w.checkpoints)
-		result.TransferCount = w.custody.transferCount
+		result.EventCount, result.SlotCount, result.TransferCount = int(w.eventCount), len(w.checkpoints),
+			w.custody.transferCount
 		result.EpochChangeCount = len(w.configs) - 1
 	})
 	return result, err
@@ -120,7 +114,7 @@ func (w *world) chooseFaultyCompanies() {
 	}
 	for _, byzantineCompany := range byzantineCompanies {
 		byzantineCompany.isFaulty, byzantineCompany.behavior.Accomplices = true, names
-		if w.drawWithPercent(50) {
+		if w.drawChance(50) {
 			byzantineCompany.behavior.Victims = []string{drawItem(w, w.companies).name, drawItem(w, w.companies).name}
 		}
 		for range 1 + w.random.IntN(2) {
@@ -161,9 +155,9 @@ func (w *world) submitRandomRequest() {
 	company := drawItem(w, w.companies)
 	drawItem(w, company.nodes).startRead()
 	newTransaction := w.newPut
-	if w.drawWithPercent(60) {
+	if w.drawChance(60) {
 		newTransaction = func() ledger.Transaction { return w.newCustodyTransaction(w.drawCustodyOperation(company)) }
-	} else if w.drawWithPercent(40) {
+	} else if w.drawChance(40) {
 		newTransaction = func() ledger.Transaction {
 			index := w.random.IntN(containerCount)
 			return w.newConditionalPut(index, cmp.Or(w.custody.Containers[formatContainer(index)].Holder, company.name))
@@ -174,7 +168,7 @@ func (w *world) submitRandomRequest() {
 		transactions = append(transactions, newTransaction())
 	}
 	submitted := w.submitRequest(company, transactions...)
-	if w.drawWithPercent(20) {
+	if w.drawChance(20) {
 		w.schedule(w.drawDuration(0, time.Second), func() { drawItem(w, company.nodes).submitRequest(submitted) })
 	}
 }
@@ -183,17 +177,17 @@ func (w *world) submitRandomRequest() {
 func (w *world) drawCustodyOperation(sender *company) custody.Operation {
 	container, other := formatContainer(w.random.IntN(containerCount)), drawItem(w, w.companies).name
 	switch {
-	case w.custody.Containers[container].Holder == "" && w.drawWithPercent(60):
+	case w.custody.Containers[container].Holder == "" && w.drawChance(60):
 		return custody.Operation{Kind: custody.KindRegister, Container: container}
 	case w.custody.Containers[container].OfferedTo == sender.name:
 		return custody.Operation{Kind: custody.KindAccept, Container: container}
-	case w.drawWithPercent(10):
+	case w.drawChance(10):
 		return custody.Operation{Kind: custody.KindAccept, Container: container, Company: other}
-	case w.drawWithPercent(20):
+	case w.drawChance(20):
 		return custody.Operation{Kind: custody.KindRevoke, Company: other}
-	case w.drawWithPercent(10):
+	case w.drawChance(10):
 		return custody.Operation{Kind: custody.KindAgree, Company: other, ReceiverReports: true}
-	case w.drawWithPercent(20):
+	case w.drawChance(20):
 		return custody.Operation{Kind: custody.KindReceive, Container: container}
 	}
 	return custody.Operation{Kind: custody.KindHandoff, Container: container, Company: other}
@@ -221,8 +215,8 @@ func (w *world) requireProgress() {
 	for _, company := range honestCompanies {
 		appliedIndex := company.history.appliedIndex
 		for _, node := range company.nodes {
+			p := node.process
 			w.waitUntil(progressTimeout, node.name+" serves the whole ledger", func() bool {
-				p := node.process
 				return p.isAvailable() && p.status.Role != companylog.RoleLearner && len(p.reads) == 0 && node.hasSyncCounter() &&
 					p.progress.Executed.Slot >= p.progress.Applied.Slot &&
 					p.progress.AppliedIndex >= appliedIndex &&
@@ -240,8 +234,7 @@ func (w *world) requireIdleness() {
 		return [3]int{len(w.checkpoints), w.statistics.ReportCount, w.statistics.AgentStartCount}
 	}
 	expected := getActivity()
-	w.runFor(vouchDelay)
-	if getActivity() != expected {
+	if w.runFor(vouchDelay); getActivity() != expected {
 		w.fail("the idle consortium's slot, report and agent counts grow from %v to %v\n%s", expected, getActivity(),
 			w.describeNodes())
 	}

@@ -73,9 +73,6 @@ func (s *summary) addResult(seed uint64, result Result) {
 	s.RestoreCount += result.RestoreCount
 	s.FetchCount += result.FetchCount
 	s.EvidenceCount += result.EvidenceCount
-	s.RebuildCount += result.RebuildCount
-	s.SegmentRepairCount += result.SegmentRepairCount
-	s.OldMembershipCount += result.OldMembershipCount
 	s.ReportCount += result.ReportCount
 	s.HighestView = max(s.HighestView, result.HighestView)
 	if result.RecoveryTime > s.longestRecovery {
@@ -111,7 +108,7 @@ func runSeeds(t *testing.T, run func(Options) (Result, error)) {
 	t.Logf("%+v; longest recovery %s (seed %d)", total.Statistics, total.longestRecovery, total.slowestSeed)
 	if *seedCount >= 200 && !t.Failed() {
 		require.Positive(t, min(total.TransferCount, total.EpochChangeCount, total.RestoreCount, total.FetchCount,
-			total.EvidenceCount, total.RebuildCount, total.SegmentRepairCount, total.OldMembershipCount, int(total.HighestView)),
+			total.EvidenceCount, int(total.HighestView)),
 			"the seeds must reach every counted path")
 	}
 }

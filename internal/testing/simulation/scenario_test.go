@@ -63,13 +63,13 @@ func (c *company) findFollower() *node {
 }
 
 // Company 0 proposes, company 1 is the origin, and two companies are down.
-func TestLeaderCrashesAtEachStepWithHandoffsInFlight(t *testing.T) {
+func TestLeaderDiesAtEachStepWithHandoffsInFlight(t *testing.T) {
 	runWithEachCombination(t, func(t *testing.T, options Options) {
 		for victimIndex, role := range []string{"proposer", "origin", "voter"} {
 			t.Run(role, func(t *testing.T) {
 				t.Parallel()
 				step := 0
-				for runLeaderCrash(t, options, victimIndex, step/2, step%2 == 0) {
+				for runLeaderDeath(t, options, victimIndex, step/2, step%2 == 0) {
 					step++
 				}
 				require.GreaterOrEqual(t, step, 10)
@@ -78,9 +78,9 @@ func TestLeaderCrashesAtEachStepWithHandoffsInFlight(t *testing.T) {
 	})
 }
 
-// runLeaderCrash kills the victim's leader at its output number outputIndex, a
+// runLeaderDeath kills the victim's leader at its output number outputIndex, a
 // record or a frame, which is lost if isLost. It reports whether there was one.
-func runLeaderCrash(t *testing.T, options Options, victimIndex, outputIndex int, isLost bool) (isKilled bool) {
+func runLeaderDeath(t *testing.T, options Options, victimIndex, outputIndex int, isLost bool) (isKilled bool) {
 	const requestCount, handoffsPerRequest = 2, 400
 	runScenario(t, options, 9, victimIndex, func(w *world) {
 		origin, leader := w.companies[1], w.companies[victimIndex].findLeader()
@@ -98,8 +98,7 @@ func runLeaderCrash(t *testing.T, options Options, victimIndex, outputIndex int,
 		w.runFor(100 * time.Millisecond)
 
 		countOutput := func() {
-			outputIndex--
-			if outputIndex == -1 {
+			if outputIndex--; outputIndex == -1 {
 				isKilled = true
 				w.schedule(0, leader.killProcess)
 			}

@@ -34,7 +34,7 @@ func (p *process) driveSharedLane() {
 	}
 	p.sharedLane.task = task
 	limit := handoffDelay
-	if p.world.isDegraded && p.world.drawWithPercent(20) {
+	if p.world.isDegraded && p.world.drawChance(20) {
 		limit = slowTaskDuration
 	}
 	p.schedule(p.world.drawDuration(handoffDelay/10, limit), p.finishSharedTask)

@@ -75,8 +75,7 @@ func TestOperatorVouchesOnlyForABareMajorityWithoutSyncCounters(t *testing.T) {
 					}
 					w.commitRequest(company, w.newPut())
 					for _, node := range company.nodes {
-						node.killProcess()
-						if testCase.isPowerCut {
+						if node.killProcess(); testCase.isPowerCut {
 							node.cutPower()
 						}
 					}

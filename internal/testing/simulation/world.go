@@ -4,8 +4,7 @@
 // The company log with its engines, the agent with the global engines, the
 // request path, the replica with its contracts and storage, and the Byzantine
 // interceptor are the product's. This package replaces only what owns a goroutine
-// or a socket: the runners and the transports. A transfer of
-// files is the product's too, and takes no simulated time.
+// or a socket: the runners, the transports and the transfer of state files.
 //
 // A checker verifies the safety promises after every event. Progress is
 // required once the faults have ended.
@@ -38,9 +37,6 @@ var startTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // Options selects one simulation.
 type Options struct {
-	// FragmentBytes, unless 0, makes each longer agent record enter the company log in fragments of that size.
-	FragmentBytes int
-
 	Seed         uint64
 	LocalEngine  local.Factory
 	GlobalEngine global.Factory
@@ -142,7 +138,7 @@ func (w *world) requireSuccess(err error, action string) {
 	}
 }
 
-func (w *world) drawWithPercent(percent int) bool { return w.random.IntN(100) < percent }
+func (w *world) drawChance(percent int) bool { return w.random.IntN(100) < percent }
 
 func (w *world) drawDuration(low, high time.Duration) time.Duration {
 	return low + time.Duration(w.random.Int64N(int64(high-low)+1))

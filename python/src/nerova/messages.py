@@ -244,7 +244,6 @@ class Transaction:
     register: CustodyOperation | None = None
     # By the holder. Completes at once under the receiver's standing agreement, and is an offer otherwise.
     # Needs to; takes expected_version, deadline, offer_expiry and immediate.
-    # A handoff or a receive that is dated before a recorded transfer is a late transfer. It enters only the history.
     handoff: CustodyOperation | None = None
     # By the receiver of the open offer, or by the holder for the request of company, which it must name.
     # Takes expected_version and deadline.
@@ -301,10 +300,6 @@ class SubmitRequest:
     transactions: list[Transaction] = dataclasses.field(default_factory=list)
     # How long the node waits for the outcome before it answers PENDING. Default 10,000, at most 60,000.
     timeout_ms: int = 0
-    # The transactions are independent. If only some of them must wait for the archive, the node refuses the request
-    # at once with code 10 (aborted), and lists those in invalid_transactions. Send the two parts under new ids. Do
-    # not set this once an attempt may have been written.
-    may_split: bool | None = None
 
 
 # InvalidTransaction is a transaction that caused its request to be refused.
@@ -347,8 +342,8 @@ class Result:
     version: int = 0
     # After a committed custody operation, the company that holds the container.
     holder: str = ""
-    # What a committed shared operation did. A handoff gives "transferred" or "offered", and a late one
-    # "transferred_late" or "correction_proposed". A governance operation gives "enacted" if it started a new epoch.
+    # What a committed shared operation did. A handoff gives "transferred" or "offered", and a governance
+    # operation gives "enacted" if it started a new epoch.
     action: str = ""
     # The stable name of the rejection, such as "not_holder".
     code: str = ""
@@ -732,9 +727,6 @@ class Correction:
     counterparty: str = ""
     reverse: bool = False
     expiry: datetime | None = None
-    # Set if it proposes a late transfer, which happened before the one at handoff_position.
-    giver: str = ""
-    receiver: str = ""
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)

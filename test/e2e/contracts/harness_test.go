@@ -25,7 +25,7 @@ import (
 const releaseVariable = "NEROVA_TEST_RELEASE"
 
 const (
-	// In releaseFaulty, the payloads "hang" and "recurse" do so, and "misread" reports an intact row as corrupt.
+	// In releaseFaulty, the payloads "hang" and "recurse" do so.
 	releaseFaulty = "faulty"
 	releaseFirst  = "first"
 	// releaseUndeclared charges another amount, and declares no new version.
@@ -58,11 +58,11 @@ func (c chargeContract) SupportsVersion(version int) bool {
 	return version == 1 || version == 2 && c.release == releaseSecond
 }
 
-func overflowStack(depth int) int {
+func recurse(depth int) int {
 	if depth < 0 {
 		return 0
 	}
-	return overflowStack(depth+1) + 1
+	return recurse(depth+1) + 1
 }
 
 func (c chargeContract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
@@ -71,13 +71,11 @@ func (c chargeContract) Apply(ctx *contract.Context, payload []byte) contract.Ou
 	switch operation := string(payload); {
 	case operation == "divide":
 		total /= len(payload) - len("divide")
-	case operation == "misread" && c.release == releaseFaulty:
-		contract.FailOnCorruptState(strconv.ErrSyntax)
 	case operation == "hang" && c.release == releaseFaulty:
 		select {}
 	case operation == "recurse" && c.release == releaseFaulty:
 		debug.SetMaxStack(1 << 20)
-		total = overflowStack(0)
+		total = recurse(0)
 	case c.release == releaseUndeclared || ctx.Version == 2:
 		total += 200
 	default:

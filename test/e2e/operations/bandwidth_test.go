@@ -11,7 +11,7 @@ import (
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
-func TestHandoffsCommitAtLowBandwidthAndMetricsCountTheirBytes(t *testing.T) {
+func TestHandoffsCommitOnThinLinksAndMetricsCountTheirBytes(t *testing.T) {
 	t.Parallel()
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
 	company := testCluster.Companies[0]

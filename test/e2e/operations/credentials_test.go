@@ -16,7 +16,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/network/pki"
-	"github.com/nerova-freight/ledger/internal/platform/atomicfile"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -100,22 +100,6 @@ func TestCertificatesAndTokensChangeWithoutRestart(t *testing.T) {
 	require.Equal(t, pid, node.GetPID())
 }
 
-func TestCustodyCommandsNeedNoStatusOperation(t *testing.T) {
-	t.Parallel()
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1})
-	profileFile, yardFile := filepath.Join(t.TempDir(), "profile.toml"), filepath.Join(t.TempDir(), "yard.csv")
-	require.NoError(t, os.WriteFile(yardFile, []byte("container\nCSQU3054383\n"), 0o600))
-	clustertest.RunCommand(t, testCluster, "token", "issue", "yard", "--level", "write", "--operations",
-		"read_shared,register", "--output", profileFile, "--dir", testCluster.Companies[0].Files.Directory)
-	waitUntil(t, "the token works", func() bool {
-		_, err := testCluster.RunCommand(t.Context(), "container", "list", "--profile", profileFile)
-		return err == nil
-	})
-	clustertest.RunCommand(t, testCluster, "container", "register", "CSQU3054383", "--profile", profileFile)
-	clustertest.RunCommand(t, testCluster, "reconcile", yardFile, "--profile", profileFile)
-	clustertest.RunCommand(t, testCluster, "container", "offers", "--profile", profileFile)
-}
-
 func TestRevocationWithATypoTakesEffectAndIsReported(t *testing.T) {
 	t.Parallel()
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1})
@@ -130,7 +114,7 @@ func TestRevocationWithATypoTakesEffectAndIsReported(t *testing.T) {
 	require.NoError(t, err)
 	waitUntil(t, "the token works", func() bool { return request("/v1/status", revoked).StatusCode == http.StatusOK })
 
-	require.NoError(t, atomicfile.WriteBytes(tokensFile, append(original, "[[tokens]]\nname = 'gate'\n"...), 0o600))
+	require.NoError(t, configfile.Write(tokensFile, append(original, "[[tokens]]\nname = 'gate'\n"...), 0o600))
 	waitUntil(t, "the token is refused", func() bool {
 		return request("/v1/status", revoked).StatusCode == http.StatusServiceUnavailable
 	})
@@ -138,7 +122,7 @@ func TestRevocationWithATypoTakesEffectAndIsReported(t *testing.T) {
 	require.Contains(t, clustertest.RunCommand(t, testCluster, "status", "--profile", company.ProfileFile),
 		"invalid tokens file")
 
-	require.NoError(t, atomicfile.WriteBytes(tokensFile, original, 0o600))
+	require.NoError(t, configfile.Write(tokensFile, original, 0o600))
 	waitUntil(t, "the file is valid", func() bool {
 		return request("/v1/status", revoked).StatusCode == http.StatusUnauthorized
 	})
@@ -179,7 +163,7 @@ func TestEverythingRestartsAfterAnAuthorityExpires(t *testing.T) {
 	require.NoError(t, testCluster.Start(ctx, testCluster.ListNodes()...))
 	writer := startLoad(t, testCluster.Companies[1].ProfileFile, company.Name)
 
-	// Its own clients use standard TLS verification, and need the renewed CA certificate. No governance change is needed.
+	// Its own clients use stock TLS verification, and need the renewed CA certificate. No governance change is needed.
 	_, err = testCluster.RunCommand(ctx, "status", "--profile", company.ProfileFile)
 	require.ErrorContains(t, err, "expired")
 	require.Contains(t, clustertest.RunCommand(t, testCluster, "company", "renew", "--dir", company.Files.Directory),

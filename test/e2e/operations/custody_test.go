@@ -51,11 +51,6 @@ func TestCustodyContinuesThroughAnUpgradeAKeyRotationAndARestart(t *testing.T) {
 		port.Files.Directory)
 	enactChange(t, testCluster, companies[:3], "update-company", port.Files.GetPath(founding.MemberFileName))
 	commit(carrier, "container handoff CSQU3054383 --to port1 --seal S3")
-	lateHandoff := "container handoff CSQU3054383 --to carrier2 --event-time " + formatAge(96*time.Hour)
-	require.Contains(t, run(carrier, lateHandoff), "not_holder")
-	enactChange(t, testCluster, companies[:3], "upgrade-rules")
-	commit(carrier, lateHandoff)
-	require.Regexp(t, `holder\s+carrier2`, run(port, "container holder CSQU3054383 --at -72h"))
 	for range 2 {
 		require.Regexp(t, "(?s)corrected by .* seal S2.* seal S3", run(port, "container history CSQU3054383"))
 		require.NotRegexp(t, "seal S[23]", run(companies[1], "container history CSQU3054383"))
@@ -86,7 +81,7 @@ func TestCompanyThatMissedTheUpgradePublishesNoDetails(t *testing.T) {
 
 // upgradeRules makes the first three companies activate rule version 2.
 func upgradeRules(t *testing.T, testCluster *cluster.Cluster) {
-	arguments := []string{"upgrade-rules", "--rule-version=2"}
+	arguments := []string{"upgrade-rules"}
 	for _, company := range testCluster.Companies {
 		arguments = append(arguments, company.Files.GetPath(founding.MemberFileName))
 	}

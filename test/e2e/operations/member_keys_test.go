@@ -1,30 +1,26 @@
 package operations
 
 import (
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
-	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
-func TestKeyThatItsCompanyLacksIsNeverEnacted(t *testing.T) {
+func TestKeyThatItsCompanyLacksIsNeverEnactedSilently(t *testing.T) {
 	t.Parallel()
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
 	approvers, owner := testCluster.Companies[:3], testCluster.Companies[0]
-	nonMember, _ := consortiumtest.NewMember("stranger")
+	stranger, _ := consortiumtest.NewMember("stranger")
 	for kind, edit := range map[string]func(*consortium.Member){
-		"encryption": func(member *consortium.Member) { member.EncryptionKey = nonMember.EncryptionKey },
-		"recovery":   func(member *consortium.Member) { member.RecoveryKey = nonMember.RecoveryKey },
+		"encryption": func(member *consortium.Member) { member.EncryptionKey = stranger.EncryptionKey },
+		"recovery":   func(member *consortium.Member) { member.RecoveryKey = stranger.RecoveryKey },
 	} {
 		var result governanceOutput
 		for _, company := range approvers {
@@ -38,70 +34,13 @@ func TestKeyThatItsCompanyLacksIsNeverEnacted(t *testing.T) {
 		})
 		runAs(t, testCluster, owner, "governance", "withdraw", result.Approvals.ProposalID)
 
-		// With a new address, the change would not wait for its owner.
-		withAddress := writeEditedMember(t, owner, func(member *consortium.Member) {
-			edit(member)
-			member.Addresses = append(member.Addresses, "unused.invalid:1")
-		})
-		require.Contains(t, tryAs(t, testCluster, approvers[1], "governance", "update-company", withAddress), "has endorsed")
+		// With a new signing key, the others enact the change without its owner.
+		clustertest.RunCommand(t, testCluster, "company", "rotate-key", "--dir", owner.Files.Directory)
+		enactChange(t, testCluster, approvers, "update-company", writeEditedMember(t, owner, edit))
+		require.Regexp(t, `in epoch \d+, node .* `+kind+" key", tryAs(t, testCluster, owner, "status"))
+
+		clustertest.RunCommand(t, testCluster, "company", "rotate-key", "--kind", kind, "--dir", owner.Files.Directory)
+		enactChange(t, testCluster, approvers, "update-company", owner.Files.GetPath(founding.MemberFileName))
+		require.NotRegexp(t, `in epoch \d+, node`, tryAs(t, testCluster, owner, "status"))
 	}
-}
-
-func TestKeysOfAStoppedCompanyAreReplacedOnlyWithItsEndorsement(t *testing.T) {
-	t.Parallel()
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
-	approvers, owner := testCluster.Companies[:3], testCluster.Companies[3]
-	memberFile := owner.Files.GetPath(founding.MemberFileName)
-	rotateKeys := func() {
-		for _, kind := range []string{"signing", "encryption", "recovery"} {
-			clustertest.RunCommand(t, testCluster, "company", "rotate-key", "--kind", kind, "--dir", owner.Files.Directory)
-		}
-	}
-	require.NoError(t, testCluster.Kill(newTestContext(t), owner.Nodes...))
-	rotateKeys()
-	enactChange(t, testCluster, approvers, "update-company", memberFile)
-
-	// A directory without a current key could be anybody's, so its other keys wait for the company's statement.
-	require.NoError(t, os.RemoveAll(owner.Files.GetPath("recovery-keys")))
-	require.NoError(t, os.RemoveAll(owner.Files.GetPath("common", "signing-keys")))
-	rotateKeys()
-	require.Contains(t, tryAs(t, testCluster, approvers[0], "governance", "update-company", memberFile), "has endorsed")
-	enactChange(t, testCluster, approvers, "update-company", memberFile, "--credentials-only")
-	require.NoError(t, testCluster.StartAndWait(newTestContext(t), owner.Nodes...))
-	waitForPosition(t, owner, enactChange(t, testCluster, approvers, "update-company", memberFile))
-	runAs(t, testCluster, owner, "container", "register", generateContainerNumber("TSTU"))
-	require.NotRegexp(t, `in epoch \d+, node`, tryAs(t, testCluster, owner, "status"))
-}
-
-func TestRecoveryIsNotPreparedWithoutTheKeyOfItsEpoch(t *testing.T) {
-	t.Parallel()
-	o := &outage{clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}), t, t.TempDir()}
-	company, files := o.Companies[0], o.Companies[0].Files
-	keyFile, err := files.AddRecoveryKey()
-	require.NoError(t, err)
-	enactChange(t, o.Cluster, o.Companies, "update-company", files.GetPath(founding.MemberFileName))
-	o.runAs(company, "governance", "show", "--local", "--output", o.getPath("epoch1.json"))
-	prepare := []string{"recovery", "prepare", "--dir", files.Directory, "--epoch", "1"}
-
-	require.NoError(t, os.Rename(keyFile, o.getPath(filepath.Base(keyFile))))
-	o.requireOutput(company, "without the recovery key of epoch 1", prepare...)
-	require.NoError(t, os.Rename(o.getPath(filepath.Base(keyFile)), keyFile))
-	require.NoError(t, o.Kill(newTestContext(t), company.Nodes...))
-	o.requireOutput(company, "pass --configuration", prepare...)
-	require.NoDirExists(t, files.GetPath("retired-signing-keys"))
-	o.runAs(company, append(prepare, "--configuration", o.getPath("epoch1.json"))...)
-	require.DirExists(t, files.GetPath("retired-signing-keys"))
-}
-
-func TestEncodedProposalCannotOmitTheEndorsement(t *testing.T) {
-	t.Parallel()
-	company := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}).Companies[0]
-	nonMember, _ := consortiumtest.NewMember("stranger")
-	update := governance.Update{Name: company.Name, SigningKey: nonMember.SigningKey, RecoveryKey: nonMember.RecoveryKey}
-	payload, err := governance.Operation{
-		Kind: governance.KindPropose, Change: governance.Change{Update: []governance.Update{update}},
-	}.Encode()
-	require.NoError(t, err)
-	_, err = clustertest.NewClient(t, company).Submit(newTestContext(t), client.Call(governance.Name, payload, true))
-	require.ErrorContains(t, err, "has endorsed")
 }

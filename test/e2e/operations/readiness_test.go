@@ -19,9 +19,9 @@ import (
 
 // writeEditedMember returns the path of an edited copy of company's member file.
 func writeEditedMember(t *testing.T, company *cluster.Company, edit func(*consortium.Member)) string {
-	member, err := founding.ReadMemberFile(company.Files.GetPath(founding.MemberFileName))
+	member, err := founding.ReadMember(company.Files.GetPath(founding.MemberFileName))
 	require.NoError(t, err)
-	edit(&member.Member)
+	edit(&member)
 	data, err := json.Marshal(member)
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), founding.MemberFileName)
@@ -36,13 +36,13 @@ func TestChangeThatWouldEndTheQuorumWaitsAndCanBeCancelled(t *testing.T) {
 	live, port := testCluster.Companies[:3], testCluster.Companies[2]
 	require.NoError(t, testCluster.Kill(newTestContext(t), testCluster.Companies[3].Nodes...))
 	writer := startLoad(t, live[0].ProfileFile, "carrier2")
-	nonMember, _ := consortiumtest.NewMember("stranger")
+	stranger, _ := consortiumtest.NewMember("stranger")
 	updatePort := func(edit func(*consortium.Member)) []string {
 		return []string{"update-company", writeEditedMember(t, port, edit)}
 	}
 	wrongPort := []string{port.Files.Nodes[0].GetCompanyAddress()}
 
-	for _, misconfiguration := range []struct {
+	for _, mistake := range []struct {
 		arguments       []string
 		unready         *cluster.Company
 		expectedWarning string
@@ -51,19 +51,19 @@ func TestChangeThatWouldEndTheQuorumWaitsAndCanBeCancelled(t *testing.T) {
 		{[]string{"set-fault-count", "--fault-count", "0"}, live[0], "the new quorum is 4"},
 		{[]string{"set-contract", "berth", "1"}, live[0], "shared contract berth, which this executable lacks"},
 		{updatePort(func(m *consortium.Member) { m.Addresses = wrongPort }), live[0], "customs1, port1"},
-		{updatePort(func(m *consortium.Member) { m.SigningKey = nonMember.SigningKey }), port, "lacks the signing key"},
-		{updatePort(func(m *consortium.Member) { m.CACertificates = nonMember.CACertificates }), port,
+		{updatePort(func(m *consortium.Member) { m.SigningKey = stranger.SigningKey }), port, "lacks the signing key"},
+		{updatePort(func(m *consortium.Member) { m.CACertificates = stranger.CACertificates }), port,
 			"ca_certificates"},
 	} {
 		var result governanceOutput
 		for _, company := range live {
-			arguments := slices.Concat([]string{"governance"}, misconfiguration.arguments,
+			arguments := slices.Concat([]string{"governance"}, mistake.arguments,
 				[]string{"--profile", company.ProfileFile})
 			result = runJSON[governanceOutput](t, testCluster, append(arguments, "--wait", "0s")...)
 		}
 		require.Equal(t, "approved", result.Action)
-		waitUntil(t, "the status says: "+misconfiguration.expectedWarning, func() bool {
-			return strings.Contains(tryAs(t, testCluster, misconfiguration.unready, "status"), misconfiguration.expectedWarning)
+		waitUntil(t, "the status says: "+mistake.expectedWarning, func() bool {
+			return strings.Contains(tryAs(t, testCluster, mistake.unready, "status"), mistake.expectedWarning)
 		})
 		writer.waitForProgress()
 		require.Contains(t, runAs(t, testCluster, live[1], "governance", "show"), "Not ready yet")

@@ -56,18 +56,14 @@ func (o *outage) restoreBackup(company *cluster.Company) {
 	node := company.Nodes[0]
 	require.NoError(o.t, os.RemoveAll(node.DataDirectory))
 	o.runAs(company, "backup", "restore", "--config", node.ConfigFile, "--generation", "2", "--from",
-		o.getPath(company.Name), "--offline")
+		o.getPath(company.Name))
 }
 
 // prepareRecovery performs step 1 on stopped companies, and returns the arguments of step 2.
 func (o *outage) prepareRecovery(participants []*cluster.Company) []string {
-	return o.prepareRecoveryWithFlags(participants, "--epoch", "0")
-}
-
-func (o *outage) prepareRecoveryWithFlags(participants []*cluster.Company, flags ...string) []string {
 	arguments := []string{"recovery", "plan", "--output", o.getPath("plan.json")}
 	for _, company := range participants {
-		o.runAs(company, append([]string{"recovery", "prepare", "--dir", company.Files.Directory}, flags...)...)
+		o.runAs(company, "recovery", "prepare", "--epoch", "0", "--dir", company.Files.Directory)
 		arguments = append(arguments, company.Files.GetPath("recovery-request.json"))
 	}
 	return arguments
@@ -98,9 +94,7 @@ func (o *outage) signAndApplyPlan(planner *cluster.Company, participants []*clus
 func TestRecoveryAfterTwoRestoresKeepsEveryEntry(t *testing.T) {
 	o := startWithBackups(t, "pbft")
 	ctx, participants := newTestContext(t), o.Companies[:3]
-	restored := participants[0]
-	intact := participants[2]
-	absent := o.Companies[3]
+	restored, intact, absent := participants[0], participants[2], o.Companies[3]
 	container, position := o.registerContainer(restored)
 	waitForPosition(t, intact, position)
 	o.requireOutput(intact, "can still sign", "recovery", "plan", intact.Files.GetPath(founding.MemberFileName))
@@ -128,9 +122,7 @@ func TestRecoveryAfterTwoRestoresKeepsEveryEntry(t *testing.T) {
 
 func TestRecoveryNeverReusesALostPosition(t *testing.T) {
 	o := startWithBackups(t, "fastbft")
-	ctx := newTestContext(t)
-	participants := o.Companies[:3]
-	absent := o.Companies[3]
+	ctx, participants, absent := newTestContext(t), o.Companies[:3], o.Companies[3]
 	planner := participants[0]
 	lostContainer, lostPosition := o.registerContainer(absent)
 	o.runAs(absent, "receipt", "get", lostPosition, "--output", o.getPath("lost-receipt.json"))
@@ -169,17 +161,4 @@ func TestRecoveryNeverReusesALostPosition(t *testing.T) {
 	require.NoError(t, o.StartAndWait(ctx, absent.Nodes...))
 	enactChange(t, o.Cluster, participants, "update-company", absent.Files.GetPath(founding.MemberFileName))
 	startLoad(t, absent.ProfileFile, planner.Name).verify(o.ListNodes()...)
-}
-
-func TestRecoveryIsNotSignedWithAKeyThatARestoreHasRetired(t *testing.T) {
-	o := startWithBackups(t, "pbft")
-	participants, restored := o.Companies[:3], o.Companies[0]
-	require.NoError(t, o.Kill(newTestContext(t), o.ListNodes()...))
-	planArguments := o.prepareRecovery(participants)
-	require.NoError(t, os.RemoveAll(restored.Nodes[0].DataDirectory))
-	o.runAs(restored, "backup", "restore", "--config", restored.Nodes[0].ConfigFile, "--generation", "3", "--from",
-		o.getPath(restored.Name), "--offline")
-	require.NoError(t, o.StartAndWait(newTestContext(t), o.ListOtherNodes(o.Companies[3].Nodes)...))
-	o.runAs(participants[2], planArguments...)
-	o.requireOutput(restored, "cannot use the plan's signing key", o.listSignArguments(restored)...)
 }

@@ -7,11 +7,9 @@ import (
 )
 
 const (
-	// commitsPerWrite weighs the round trip to a majority. A private write waits for up to two commits, and a handoff
-	// for about five.
+	// commitsPerWrite weighs the round trip to a majority against that to the clients. A private write waits for
+	// up to two commits, and a handoff for about five.
 	commitsPerWrite = 2
-	// clientRoundTripWeight is measured: 10 ms to the clients add 20 ms to the private p99 (journal/leader-choice.md).
-	clientRoundTripWeight = 2
 	// unreachableRoundTrip stands for the round trip to a node that does not answer.
 	unreachableRoundTrip = time.Second
 	// idleTimerDelay is how late the timers of an idle process can run.
@@ -24,8 +22,8 @@ const (
 	minDelayGain = 20 * time.Millisecond
 	// toleratedDelayLoss is the part of a candidate's higher delay that is taken for noise.
 	toleratedDelayLoss = 5 * time.Millisecond
-	// preferenceMargin is the distance that an operator's preference outweighs.
-	preferenceMargin = 100 * time.Millisecond
+	// preferenceBonus is the distance that an operator's preference outweighs.
+	preferenceBonus = 100 * time.Millisecond
 )
 
 // Assessment estimates the latency that a node would add to a write as the leader.
@@ -35,7 +33,7 @@ type Assessment struct {
 	IsPreferred bool
 	// Distance is the part due to the round trips to a majority and to the clients.
 	Distance time.Duration
-	// LoadDelay is the part of a round trip that the node's own load can explain.
+	// LoadDelay is the part of a measurement that the node's own load can explain.
 	LoadDelay time.Duration
 	// The delays exclude the node's own load, which would move to its successor.
 	DiskDelay, NetworkDelay, ProcessorDelay time.Duration
@@ -62,26 +60,18 @@ func (m *Monitor) AssessNode(now time.Time, name string, voters []string) (Asses
 	}
 	slices.Sort(roundTrips)
 	assessment := report.assessDelays(name)
-	// A moderate load lengthens all of a node's round trips alike, so it explains at most the shortest.
-	loadDelay, shortest := report.getLoadDelay(), roundTrips[min(1, len(voters)-1)]
-	assessment.LoadDelay = min(loadDelay, shortest+max(0, loadDelay-minDelayGain))
 	if name != m.name {
 		assessment.ProcessorDelay = max(report.ProcessorDelay, report.LeaderProcessorDelay)
 	}
-	clientRoundTrip := time.Duration(weightedSum / max(totalRate, 1))
-	assessment.Distance = commitsPerWrite*roundTrips[len(voters)/2] + clientRoundTripWeight*clientRoundTrip
+	assessment.Distance = commitsPerWrite*roundTrips[len(voters)/2] + time.Duration(weightedSum/max(totalRate, 1))
 	return assessment, true
-}
-
-func (r *Report) getLoadDelay() time.Duration {
-	return wakeUpsPerSample * max(0, r.TimerDelay-idleTimerDelay)
 }
 
 // assessDelays returns an Assessment without Distance.
 func (r *Report) assessDelays(name string) Assessment {
-	loadDelay := r.getLoadDelay()
+	loadDelay := wakeUpsPerSample * max(0, r.TimerDelay-idleTimerDelay)
 	return Assessment{
-		Node: name, Defect: r.Defect, IsPreferred: r.IsPreferred,
+		Node: name, Defect: r.Defect, IsPreferred: r.IsPreferred, LoadDelay: loadDelay,
 		DiskDelay:      max(0, r.SyncDelay-loadDelay),
 		NetworkDelay:   commitsPerWrite * max(0, r.Jitter-loadDelay),
 		ProcessorDelay: r.ProcessorDelay,
@@ -102,7 +92,7 @@ func (a Assessment) getDelay() time.Duration { return a.DiskDelay + a.NetworkDel
 // getCost ranks the candidates that have the same defect.
 func (a Assessment) getCost() time.Duration {
 	if a.IsPreferred {
-		return a.Distance + a.getDelay() - preferenceMargin
+		return a.Distance + a.getDelay() - preferenceBonus
 	}
 	return a.Distance + a.getDelay()
 }
@@ -115,16 +105,16 @@ func computeGains(leader, candidate Assessment) (distanceGain, delayGain time.Du
 	switch {
 	// A preference must not attract leadership to a node that would pass it back for its delay.
 	case candidate.IsPreferred && !leader.IsPreferred && delayLoss < minDelayGain/2:
-		distanceGain += preferenceMargin
+		distanceGain += preferenceBonus
 	case leader.IsPreferred && !candidate.IsPreferred && distanceGain > 0:
-		distanceGain = max(0, distanceGain-preferenceMargin)
+		distanceGain = max(0, distanceGain-preferenceBonus)
 	}
 	delayGain = max(0, leader.getDelay()-2*candidate.getDelay()-minDelayGain) - max(0, delayLoss-toleratedDelayLoss)
 	return distanceGain, delayGain
 }
 
-// isBetterByMargin is the rule that moves leadership.
-func isBetterByMargin(candidate, leader Assessment) bool {
+// isClearlyBetter is the rule that moves leadership.
+func isClearlyBetter(candidate, leader Assessment) bool {
 	if candidate.Defect != leader.Defect {
 		return candidate.Defect < leader.Defect
 	}
@@ -132,8 +122,8 @@ func isBetterByMargin(candidate, leader Assessment) bool {
 	return distanceGain+delayGain > 0
 }
 
-// describeLeaderProblem completes a sentence whose subject is leader.
-func describeLeaderProblem(leader, candidate Assessment) string {
+// describeDisadvantage completes a sentence whose subject is leader.
+func describeDisadvantage(leader, candidate Assessment) string {
 	describe := func(cause string, own, other time.Duration) string {
 		return fmt.Sprintf("%s (%s, against %s on %s)",
 			cause, own.Round(time.Millisecond), other.Round(time.Millisecond), candidate.Node)

@@ -61,8 +61,6 @@ type Condition struct {
 	IsPreferred bool
 	// ProcessorDelay is the delay that other users of the node's processors cause. The node's own load is excluded.
 	ProcessorDelay time.Duration
-	// LossDelay is what the node's lost packets add to a round trip. It is reported as a part of Jitter.
-	LossDelay time.Duration
 	// WriteRate is the number of writes per second that the node takes from its own clients.
 	WriteRate uint64
 }
@@ -172,9 +170,6 @@ func (m *Monitor) RecordTimerDelay(delay time.Duration) {
 	m.timerDelay = timing.UpdateAverage(m.timerDelay, min(delay, maxTimerDelay), weight)
 }
 
-// GetTimerDelay returns how late the node's timers have recently run.
-func (m *Monitor) GetTimerDelay() time.Duration { return m.timerDelay }
-
 // BeginSync records the start of a sync.
 func (m *Monitor) BeginSync(now time.Time) { m.syncs.startTime = now }
 
@@ -207,7 +202,7 @@ func (m *Monitor) BuildReports(now, wallTime time.Time, defect Defect) []Address
 			}
 		}
 	}
-	m.own.Jitter = max(computeOwnJitter(jitters), m.condition.LossDelay+m.own.getLoadDelay())
+	m.own.Jitter = computeOwnJitter(jitters)
 	m.own.Defect = max(m.own.Defect, defect)
 	if 2*differentClockCount > len(jitters)+1 {
 		m.own.Defect = max(m.own.Defect, DefectWrongClock)

@@ -9,14 +9,12 @@ import (
 const (
 	// confirmationTime is how long a better node must exist before it gets the leadership.
 	confirmationTime = time.Second
-	// A gain below promptGain takes longer by the square of their ratio, up to maxSlowdown times. A transfer
-	// pauses a distant company's handoffs for a round trip, which a small or passing gain does not repay.
+	// A gain below promptGain takes longer in proportion, up to maxSlowdown times. A transfer pauses a distant
+	// company's handoffs for a second or more, which a small or passing gain does not repay.
 	promptGain  = 20 * time.Millisecond
 	maxSlowdown = 20
-	// maxDistanceSlowdown is lower, because a gain in distance lasts.
-	maxDistanceSlowdown = 10
 	// After n transfers that did not help, that time is multiplied by 4^n.
-	maxIneffectiveTransferCount = 3
+	maxFutileCount = 3
 	// settleTime is the time without a better node after which the last transfer counts as helpful.
 	settleTime = 2 * time.Second
 	// maxStep keeps a pause of the leader from counting as observed time.
@@ -38,16 +36,13 @@ type Decision struct {
 
 // Selector holds the hysteresis of one leadership term. The zero value is ready to use.
 type Selector struct {
-	// IneffectiveTransferCount is the number of consecutive automatic transfers, up to the one that began this term,
-	// that are not known to have helped.
-	IneffectiveTransferCount uint64
+	// FutileCount is the number of consecutive automatic transfers, up to the one that began this term, that are
+	// not known to have helped.
+	FutileCount uint64
 
 	lastTime time.Time
 	// worseTime grows while a better node exists and shrinks otherwise. bestTime is the time since one did.
 	worseTime, bestTime time.Duration
-	// isDistant reports that the last better node was better for its distance. Noise in the delays often hides such a
-	// gain, so worseTime then shrinks slowly.
-	isDistant bool
 }
 
 // SelectLeader is called at each report interval.
@@ -59,30 +54,21 @@ func (s *Selector) SelectLeader(now time.Time, leader Assessment, candidates []A
 	s.lastTime = now
 	best, isFound := findSuccessor(leader, candidates)
 	if !isFound {
-		s.bestTime += step
-		if s.isDistant && s.bestTime < settleTime {
-			step /= maxSlowdown
-		}
 		s.worseTime = max(0, s.worseTime-step)
+		s.bestTime += step
 		if s.bestTime >= settleTime && s.worseTime == 0 {
-			s.IneffectiveTransferCount = 0
+			s.FutileCount = 0
 		}
 		return Decision{}
 	}
 	if best.Defect == leader.Defect {
 		distanceGain, delayGain := computeGains(leader, best)
-		gain := min(distanceGain+delayGain, promptGain)
-		minStep := step / maxSlowdown
-		s.isDistant = distanceGain > 0
-		if s.isDistant {
-			minStep = step / maxDistanceSlowdown
-		}
-		step = max(step*gain/promptGain*gain/promptGain, minStep)
+		step = max(step*min(distanceGain+delayGain, promptGain)/promptGain, step/maxSlowdown)
 	}
 	s.worseTime += step
 	s.bestTime = 0
-	decision := Decision{Reason: describeLeaderProblem(leader, best)}
-	requiredTime := confirmationTime << (2 * min(s.IneffectiveTransferCount, maxIneffectiveTransferCount))
+	decision := Decision{Reason: describeDisadvantage(leader, best)}
+	requiredTime := confirmationTime << (2 * min(s.FutileCount, maxFutileCount))
 	if leader.Defect >= DefectOutdatedState {
 		requiredTime -= confirmationTime // The leader answers no client meanwhile.
 	}
@@ -100,12 +86,12 @@ func findSuccessor(leader Assessment, candidates []Assessment) (Assessment, bool
 	slices.SortStableFunc(nodes, CompareCandidates)
 	leader = nodes[slices.IndexFunc(nodes, func(node Assessment) bool { return node.Node == leader.Node })]
 	for _, node := range nodes {
-		isStableLeader := !slices.ContainsFunc(nodes, func(other Assessment) bool { return isBetterByMargin(other, node) })
-		if isStableLeader && isBetterByMargin(node, leader) {
+		wouldStay := !slices.ContainsFunc(nodes, func(other Assessment) bool { return isClearlyBetter(other, node) })
+		if wouldStay && isClearlyBetter(node, leader) {
 			return node, true
 		}
 	}
-	return nodes[0], isBetterByMargin(nodes[0], leader)
+	return nodes[0], isClearlyBetter(nodes[0], leader)
 }
 
 // raiseDelaysToMedian returns a copy of nodes in which none has less than their median delay. Among equally

@@ -51,34 +51,3 @@ func TestProcessorDelayOfAFormerLeaderIsReportedLongerEachTime(t *testing.T) {
 		require.Equal(t, expected, now.Sub(start))
 	}
 }
-
-// The leader c is 10 ms from the clients' region. Its timers run late, and the other nodes' delays fluctuate.
-func TestBusyLeaderReturnsToTheRegionOfTheClientsDespiteNoise(t *testing.T) {
-	voters := []string{"a", "b", "c", "d"}
-	buildReport := func(index int, processorDelay time.Duration) (report Report) {
-		report.TimerDelay, report.ProcessorDelay = 4*time.Millisecond, processorDelay
-		report.WriteRate = uint64(1 - index/2)
-		for other, name := range voters {
-			roundTrip := time.Duration(1+10*(index/2^other/2)) * time.Millisecond
-			report.RoundTrips = append(report.RoundTrips, RoundTrip{name, roundTrip})
-		}
-		return report
-	}
-	now := time.Now()
-	monitor := NewMonitor("c", now, 0)
-	monitor.SetNodes(voters)
-	monitor.own = buildReport(2, 0)
-	var selector Selector
-	var successor string
-	for step := 0; step < 250 && successor == ""; step++ {
-		now = now.Add(100 * time.Millisecond)
-		for _, p := range monitor.peers {
-			p.report = buildReport(int(p.name[0]-'a'), time.Duration(step%5/4)*15*time.Millisecond)
-			p.receiveTime, p.roundTrips = now, []time.Duration{time.Millisecond}
-		}
-		leader, _ := monitor.AssessNode(now, "c", voters)
-		candidate, _ := monitor.AssessNode(now, "a", voters)
-		successor = selector.SelectLeader(now, leader, []Assessment{candidate}).Successor
-	}
-	require.Equal(t, "a", successor)
-}

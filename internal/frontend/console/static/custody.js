@@ -65,9 +65,7 @@ export function createContainerRow(container) {
 
 /** @param {Correction} correction */
 export function createCorrectionRow(correction) {
-  const change = correction.reverse ? "reversal" : "change";
-  const subject = correction.giver ? `late transfer from ${correction.giver} to ${correction.receiver ?? ""}` : change;
   return createElement("li", "", createContainerLink(correction.container),
-    createElement("span", "muted", `${correction.proposer} proposes a ${subject}`),
+    createElement("span", "muted", `${correction.proposer} proposes a ${correction.reverse ? "reversal" : "change"}`),
     createElement("span", "badge warning", `Waiting for ${correction.counterparty}`));
 }

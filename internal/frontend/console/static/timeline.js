@@ -14,7 +14,7 @@ const ACTION_TITLES = {
   correction_proposed: "Proposed correction", corrected: "Correction", reversed: "Reversal",
   correction_declined: "Refusal", annulment_approved: "Approval of an annulment", annulled: "Annulment",
   received: "Handoff reported by the receiver", requested: "Receiver's report", retracted: "Retraction",
-  carried_over: "Carry-over to new rules", transferred_late: "Late transfer", received_late: "Late transfer",
+  carried_over: "Carry-over to new rules",
 };
 
 /** @type {Record<string, string>} */
@@ -31,9 +31,6 @@ export function getActionTitle(entry) {
   const action = entry.result?.action ?? "";
   if (action === "correction_proposed" && getOperation(entry).reverse) {
     return "Proposed reversal";
-  }
-  if (action === "correction_proposed" && entry.giver) {
-    return "Proposed late transfer";
   }
   return ACTION_TITLES[action] ?? formatIdentifier(action);
 }
@@ -86,14 +83,12 @@ export function createEventDetails(entry) {
 export function createTimelineItem(entry, isStatusExpected) {
   const status = entry.custody_status;
   const reference = findLink(entry, "reference");
-  const isLateTransfer = /late transfer$/i.test(getActionTitle(entry));
   const corrections = status?.corrected_by.filter((position) => position !== status.changed_by) ?? [];
   const item = createElement("li", status?.state && !STATE_CLASSES[status.state] ? "ineffective" : "",
     createElement("p", "title",
       createElement("strong", "", getActionTitle(entry)),
       entry.giver && ` ${entry.giver} → ${entry.receiver ?? ""}`,
-      ...reference ? [isLateTransfer ? " before " : " for ", createEntryLink(reference)] : [],
-      " ", createStateBadge(entry)),
+      ...reference ? [" for ", createEntryLink(reference)] : [], " ", createStateBadge(entry)),
     createEventDetails(entry),
     createElement("p", "muted source", createEntryLink(entry.position),
       ` · entered by ${entry.origin ?? ""}`, entry.time && ` · ${formatTime(entry.time)}`,

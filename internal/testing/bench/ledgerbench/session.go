@@ -77,8 +77,7 @@ func Open(ctx context.Context, options Options) (*Session, error) {
 		options.Log = io.Discard
 	}
 	s := &Session{options: options, profiles: profiles}
-	s.target, err = connect(ctx, profiles, options.ConnectionCount, options.Client)
-	if err != nil {
+	if s.target, err = connect(ctx, profiles, options.ConnectionCount, options.Client); err != nil {
 		return nil, err
 	}
 	s.target.newRequestID = options.Config.NewRequestID
@@ -129,8 +128,7 @@ func (s *Session) prepare(ctx context.Context) error {
 	s.modesByCompany = modesByCompany
 	config, byzantineCompanies := s.options.Config, slices.Sorted(maps.Keys(modesByCompany))
 	config.Companies, config.FaultyCompanies = s.target.names, slices.Concat(config.FaultyCompanies, byzantineCompanies)
-	s.runner, err = bench.NewRunner(config, s.target)
-	if err != nil {
+	if s.runner, err = bench.NewRunner(config, s.target); err != nil {
 		return err
 	}
 	s.runner.OwnsProcess, s.runner.ConnectionCount = s.options.OwnsProcess, s.options.ConnectionCount

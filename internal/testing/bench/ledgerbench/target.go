@@ -39,8 +39,9 @@ type target struct {
 	clients      [][]*client.Client
 	isUnbatched  bool
 	newRequestID func() string
-	generations  generationTable
-	eventTime    atomic.Pointer[formattedTime]
+	// privateChains holds each company's private position with any index.
+	privateChains []ledger.Position
+	eventTime     atomic.Pointer[formattedTime]
 }
 
 type formattedTime struct {
@@ -54,7 +55,7 @@ func connect(
 ) (*target, error) {
 	t := &target{
 		indexByName: map[string]int{}, clients: make([][]*client.Client, len(profiles)),
-		isUnbatched: connectionCount > 0,
+		isUnbatched: connectionCount > 0, privateChains: make([]ledger.Position, len(profiles)),
 	}
 	for company, profile := range profiles {
 		if _, isRepeated := t.indexByName[profile.Company]; isRepeated || profile.Company == "" {
@@ -77,8 +78,7 @@ func connect(
 			group.Go(func() error {
 				page, err := opened.ListEntries(ctx, &nerovav1.ListEntriesRequest{View: nerovav1.View_PRIVATE, PageSize: 1})
 				if err == nil && index == 0 {
-					position, _ := ledger.ParsePosition(page.NodePosition) // The node has formatted it.
-					t.generations.observePosition(ledger.Position{Company: position.Company, Generation: position.Generation})
+					t.privateChains[company], err = ledger.ParsePosition(page.NodePosition)
 				}
 				if err != nil {
 					return fmt.Errorf("connect to %s: %w", t.names[company], err)
@@ -118,7 +118,7 @@ func (t *target) Send(operation *bench.Operation) {
 				}, err))
 			})
 	default:
-		err = t.write(sender, operation, false)
+		err = t.write(sender, operation)
 	}
 	if err != nil {
 		operation.Finish(overrideWithError(bench.Result{}, err))
@@ -129,7 +129,7 @@ func (t *target) readContainer(sender *client.Client, read *bench.Operation) err
 	request := &nerovav1.GetContainerRequest{Container: read.Key}
 	// One client must reflect what it has observed by itself, which the model then checks.
 	if read.IsUnobserved || t.isUnbatched {
-		request.MinimumPosition = t.generations.getPosition("", read.MinimumIndex).String()
+		request.MinimumPosition = ledger.Position{Index: read.MinimumIndex}.String()
 	}
 	return sender.GetContainerAsync(request, func(container *nerovav1.Container, err error) {
 		read.Finish(overrideWithError(bench.Result{
@@ -138,7 +138,7 @@ func (t *target) readContainer(sender *client.Client, read *bench.Operation) err
 	})
 }
 
-func (t *target) write(sender *client.Client, write *bench.Operation, isRetry bool) error {
+func (t *target) write(sender *client.Client, write *bench.Operation) error {
 	var transaction *nerovav1.Transaction
 	if write.Kind == bench.KindPut && !write.IsConditional() {
 		transaction, _ = putTransactions.Get().(*nerovav1.Transaction)
@@ -150,7 +150,7 @@ func (t *target) write(sender *client.Client, write *bench.Operation, isRetry bo
 	requestID := write.ID
 	if requestID == "" && (!t.isUnbatched || write.Kind == bench.KindRegister) {
 		return sender.TryEnqueue(transaction, func(result client.Result, err error) {
-			t.finishWrite(sender, write, isRetry, result.Result, err)
+			write.Finish(overrideWithError(t.convertResult(result.Result), err))
 		})
 	}
 	if requestID == "" {
@@ -162,22 +162,8 @@ func (t *target) write(sender *client.Client, write *bench.Operation, isRetry bo
 			if err == nil {
 				result = response.Results[0]
 			}
-			t.finishWrite(sender, write, isRetry, result, err)
+			write.Finish(overrideWithError(t.convertResult(result), err))
 		})
-}
-
-// finishWrite sends a handoff again if the contract asks for that, as it does if the node had missed two transfers
-// within one second. The node of sender has them by then, so the model checks a second rejection. The latency covers
-// both attempts.
-func (t *target) finishWrite(
-	sender *client.Client, write *bench.Operation, isRetry bool, result *nerovav1.Result, err error,
-) {
-	if !isRetry && write.ID == "" && strings.HasSuffix(result.GetReason(), "send it again") {
-		if err = t.write(sender, write, true); err == nil {
-			return
-		}
-	}
-	write.Finish(overrideWithError(t.convertResult(result), err))
 }
 
 // buildTransaction converts any write but an unconditional put.
@@ -221,10 +207,6 @@ func (t *target) convertResult(result *nerovav1.Result) bench.Result {
 	// A malformed position gives index 0, which the model reports.
 	position := result.GetPosition()
 	index, _ := strconv.ParseUint(position[strings.LastIndexByte(position, ':')+1:], 10, 64)
-	if strings.Contains(position, ".") {
-		parsed, _ := ledger.ParsePosition(position)
-		t.generations.observePosition(parsed)
-	}
 	switch result.GetStatus() {
 	case nerovav1.Status_COMMITTED:
 		return bench.Result{
@@ -255,13 +237,12 @@ func (t *target) ScanChain(
 	ctx context.Context, company int, isShared bool, afterIndex, minimumIndex uint64,
 	visit func(*bench.Request, bench.Result),
 ) error {
-	owner, view := t.names[company], nerovav1.View_PRIVATE
+	after, view := t.privateChains[company], nerovav1.View_PRIVATE
 	if isShared {
-		owner, view = "", nerovav1.View_SHARED
+		after, view = ledger.Position{}, nerovav1.View_SHARED
 	}
-	// No generation starts with a transaction.
-	after, minimum := t.generations.getPosition(owner, afterIndex+1), t.generations.getPosition(owner, minimumIndex)
-	after.Index = afterIndex
+	minimum := after
+	after.Index, minimum.Index = afterIndex, minimumIndex
 	request := &nerovav1.ListEntriesRequest{
 		View: view, After: after.String(), MinimumPosition: minimum.String(), TransactionsOnly: true, PageSize: scanPageSize,
 	}

@@ -55,9 +55,7 @@ func (i *Interceptor) makeConflictingProposal(s *scope, original bft.Proposal) [
 		outline := wire.NewOutline(s.Keyring.Config, key.slot, block)
 		proposal := &bft.Proposal{View: original.View, Block: outline.Block}
 		proposal.Signature = s.Signer.Sign(proposal.GetStatement(key.epoch))
-		known = equivocation{
-			originalDigest: original.Block.Digest, proposal: proposal, outline: outline.Encode(s.Keyring.Config),
-		}
+		known = equivocation{originalDigest: original.Block.Digest, proposal: proposal, outline: outline.Encode()}
 		i.storeEquivocation(s, key, known)
 	}
 	return []wire.Message{

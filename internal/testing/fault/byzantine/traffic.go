@@ -21,8 +21,8 @@ const (
 	floodRenewalInterval = time.Second
 	// futureOffset is added to views and slots that must lie in the future.
 	futureOffset = 1 << 30
-	// lateResponseDelay is the delay of a late fetch response.
-	lateResponseDelay = 2 * time.Second
+	// trickleDelay is the delay of a late fetch response.
+	trickleDelay = 2 * time.Second
 )
 
 // history is a ring of old messages.
@@ -143,7 +143,7 @@ func (i *Interceptor) falsifyHistory(s *scope, to int, message wire.Message) []w
 	case 1:
 		response.Entries = response.Entries[:(last+1)/2]
 	default:
-		i.delayMessage(to, message, s.Now+lateResponseDelay)
+		i.delayMessage(to, message, s.Now+trickleDelay)
 		return nil
 	}
 	message.Body = response.Encode()

@@ -49,10 +49,6 @@ class Configuration:
         later_corrections = (item for item in self.time_corrections if size <= item.index or time == item.from_time)
         return min([time, *(correction.to_time for correction in later_corrections)])
 
-    def get_latest_time(self, index: int, time: datetime) -> datetime:
-        """Return the highest value that the shared time, which is now time, has had since the entry at index."""
-        return max([time, *(item.from_time for item in self.time_corrections if index <= item.index)])
-
     def format_position(self, index: int) -> str:
         generation = 1 + sum(index >= start for start in self.recovery_indexes)
         return f"shared:{index}" if generation == 1 else f"shared.{generation}:{index}"
@@ -79,7 +75,7 @@ def parse_configuration(name: str, document: bytes) -> Configuration:
         }
 
     try:
-        require_valid(fields["version"] in (1, 2, 3), f"{name} has a rule version other than 1, 2 and 3")
+        require_valid(fields["version"] in (1, 2), f"{name} has a rule version other than 1 and 2")
         return Configuration(
             rule_version=fields["version"],
             epoch=fields["epoch"],

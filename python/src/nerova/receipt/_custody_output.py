@@ -7,11 +7,9 @@ from nerova.receipt._binary import Reader, get_enum_name
 _ACTIONS = (
     "registered", "transferred", "offered", "accepted", "declined", "cancelled", "agreed", "revoked", "held",
     "released", "remarked", "moved", "correction_proposed", "corrected", "reversed", "correction_declined",
-    "annulment_approved", "annulled", "received", "requested", "retracted", "carried_over", "transferred_late",
-    "received_late",
+    "annulment_approved", "annulled", "received", "requested", "retracted", "carried_over",
 )  # fmt: skip
 _HOLDER_CHANGES = {"registered", "transferred", "accepted", "reversed", "annulled", "received"}
-_AMENDMENT_LINK_FLAG = 32
 _EXCESS_REMARK_FLAG = 128
 
 
@@ -21,8 +19,6 @@ class CustodyOutput:
 
     action: str
     is_excess_remark: bool
-    # The latest late transfer or confirmed correction since the previous holder change.
-    amendment_index: int
     # The container's version afterwards.
     version: int
     # The container's previous entry.
@@ -30,7 +26,7 @@ class CustodyOutput:
     # The container's holder afterwards.
     holder: str
     other_party: str = ""
-    # The entry that this one resolves or corrects. For a late transfer, the next holder change.
+    # The entry that this one resolves or corrects.
     reference_index: int = 0
     # The previous holder change. None unless this entry is a holder change.
     previous_holder_index: int | None = None
@@ -40,9 +36,8 @@ def decode_custody_output(data: bytes) -> CustodyOutput:
     reader = Reader(data)
     is_excess_remark, action = divmod(reader.read_byte(), _EXCESS_REMARK_FLAG)
     output = CustodyOutput(
-        action=get_enum_name("action", _ACTIONS, action % _AMENDMENT_LINK_FLAG),
+        action=get_enum_name("action", _ACTIONS, action),
         is_excess_remark=bool(is_excess_remark),
-        amendment_index=reader.read_uint() if action & _AMENDMENT_LINK_FLAG else 0,
         version=reader.read_uint(),
         previous_index=reader.read_uint(),
         holder=reader.read_string(),

@@ -1,7 +1,6 @@
 """The steps of a receipt's verification."""
 
 import dataclasses
-from collections.abc import Mapping
 from datetime import datetime
 
 from nerova.receipt._binary import require_valid
@@ -10,7 +9,6 @@ from nerova.receipt._disclosure import PrivateEntry, open_disclosure
 from nerova.receipt._entry import VerifiedEntry, decode_shared_entry
 from nerova.receipt._history import check_completeness, check_continuity
 from nerova.receipt._json import EpochEnd, ProvenEntry, Receipt, parse_receipt
-from nerova.receipt._projection import CustodyStatus, project_history
 
 
 @dataclasses.dataclass(kw_only=True)
@@ -30,23 +28,7 @@ class VerifiedReceipt:
     complete_until: datetime | None = None
     # Whether the container has remarks beyond their senders' allowances, which a history omits.
     has_excess_remarks: bool = False
-    # Each entry of the history as it stands after the later ones, by its index. Empty if is_holders_only.
-    statuses: Mapping[int, CustodyStatus] = dataclasses.field(default_factory=dict)
     private: PrivateEntry | None = None
-    # The times to which governance had set the shared time back by this epoch, in the order of enactment.
-    corrected_times: tuple[datetime, ...] = ()
-
-    def check_times(self, later: "VerifiedReceipt") -> None:
-        """Raise InvalidReceiptError if later, any newer receipt, shows that complete_until was a false time."""
-        require_valid(
-            later.consortium_id == self.consortium_id and later.epoch >= self.epoch,
-            "the later receipt is from another consortium or an earlier epoch",
-        )
-        for corrected_time in later.corrected_times[len(self.corrected_times) :]:
-            require_valid(
-                self.complete_until is None or self.complete_until <= corrected_time,
-                f"complete_until is {self.complete_until}, but the shared time was since set back to {corrected_time}",
-            )
 
 
 def verify_receipt(genesis: bytes, document: bytes) -> VerifiedReceipt:
@@ -68,21 +50,21 @@ def verify_receipt(genesis: bytes, document: bytes) -> VerifiedReceipt:
         consortium_id=consortium_id.hex(),
         epoch=configuration.epoch,
         signers=checkpoint.signers,
-        corrected_times=tuple(correction.to_time for correction in configuration.time_corrections),
         entries=tuple(map(verify_entry, receipt.entries)),
         container=receipt.container or receipt.holders_of,
         is_holders_only=bool(receipt.holders_of),
     )
     if verified.container:
-        end = check_continuity(
-            verified.entries, verified.container, configuration.rule_version, is_holders_only=verified.is_holders_only
+        check_continuity(verified.entries, verified.container, is_holders_only=verified.is_holders_only)
+    if receipt.state is not None:
+        commitment = verify_entry(receipt.state.commitment)
+        verified.complete_until, verified.has_excess_remarks = check_completeness(
+            receipt.state,
+            commitment,
+            configuration,
+            verified.entries[-1].index,
+            is_holders_only=verified.is_holders_only,
         )
-        if receipt.state is not None:
-            verified.complete_until, verified.has_excess_remarks = check_completeness(
-                receipt.state, verify_entry(receipt.state.commitment), configuration, end
-            )
-    if receipt.container:
-        verified.statuses = project_history(verified.entries, configuration, verified.complete_until)
     if receipt.private is not None:
         verified.private = open_disclosure(receipt.private, verified.entries[0])
     return verified
