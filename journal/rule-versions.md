@@ -41,3 +41,10 @@ Four companies of three nodes ran release 0.1.0 at 2,000 writes a second. Each w
 release in turn, and three then approved version 2. The load generator read back 95,468 entries with no violation, and
 the longest pause of handoffs was 1.7 s (one run, on a busy machine). The generator of 0.1.0 reports differences from the
 upgrade on, presumably because it looks for seals at a company that can no longer read them.
+
+## The draft of version 3
+
+Version 3 collects the fixes that change an outcome. A release that ships a draft can meet a later one that has frozen the same
+version with other outcomes. A node therefore neither declares itself ready for a draft nor starts one unless `NEROVA_DRAFT_RULES=1` is
+in its own environment. Without that, it stops as for an unknown version, and continues correctly once it is upgraded. A consortium on
+version 1 takes two upgrades, because only the change to version 2 can be expressed under version 1.

@@ -50,7 +50,7 @@ func (n *node) startNetwork() {
 
 // listConsortiumVersions returns what the other companies are told. It must name nothing private.
 func (n *node) listConsortiumVersions() identity.Versions {
-	return identity.Versions{"rules": {Min: consortium.RuleVersion1, Max: consortium.RuleVersion2}}
+	return identity.Versions{"rules": {Min: consortium.RuleVersion1, Max: consortium.LatestRuleVersion}}
 }
 
 // listCompanyVersions returns what the company's other nodes are told.

@@ -26,9 +26,9 @@ type Consortium struct {
 
 // New returns a consortium of the companies company0, company1 and so on, with
 // standing agreements between all of them. Equal arguments give equal results.
-// It runs consortium.LatestRuleVersion.
+// It runs consortium.DefaultRuleVersion.
 func New(globalEngine string, memberCount, faultCount int) *Consortium {
-	return NewWithVersion(consortium.LatestRuleVersion, globalEngine, memberCount, faultCount)
+	return NewWithVersion(consortium.DefaultRuleVersion, globalEngine, memberCount, faultCount)
 }
 
 // NewWithVersion is New for a consortium that runs ruleVersion.

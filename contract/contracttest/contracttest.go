@@ -39,7 +39,7 @@ type Ledger struct {
 
 // New returns an empty Ledger that runs contracts.
 func New(t testing.TB, contracts ...contract.Contract) *Ledger {
-	return NewWithVersion(t, consortium.LatestRuleVersion, contracts...)
+	return NewWithVersion(t, consortium.DefaultRuleVersion, contracts...)
 }
 
 // NewWithVersion is New for a Ledger that starts under ruleVersion.

@@ -51,7 +51,7 @@ func newGenesisCreateCommand(flags *globalFlags, extensions node.Extensions) *co
 			if !command.Flags().Changed("fault-count") {
 				terms.FaultCount = founding.GetMaxFaultCount(engine, len(memberFiles))
 			}
-			if err := checkDraftEnabled(terms.Version); err != nil {
+			if err := consortium.CheckDraftEnabled(terms.Version); err != nil {
 				return err
 			}
 			genesis, err := founding.AssembleGenesis(terms, engine, memberFiles)

@@ -221,12 +221,18 @@ func newCorrectTimeCommand(flags *globalFlags) *cobra.Command {
 func newUpgradeRulesCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {
 	var limits consortium.Limits
 	var contracts map[string]int
-	const summary = "Propose rule version 2, with the new keys in every company's member file"
-	command := flags.newProposeCommand("upgrade-rules MEMBER_FILE...", summary, 0,
+	const summary = "Propose the next rule version; from version 1, with the new keys in every company's member file"
+	command := flags.newProposeCommand("upgrade-rules [MEMBER_FILE...]", summary, 0,
 		func(ctx context.Context, request changeRequest) (governance.Change, error) {
+			hasVersion1Options := len(request.arguments) > 0 || limits != (consortium.Limits{}) ||
+				request.hasFlag("contracts")
+			if request.current.HasRuleVersion(consortium.RuleVersion2) && !hasVersion1Options {
+				return governance.Change{RuleVersion: getDefaultRuleVersion()}, nil
+			}
 			change := governance.Change{RuleVersion: consortium.RuleVersion2, Limits: &limits, Contracts: contracts}
-			if err := checkDraftEnabled(change.RuleVersion); err != nil {
-				return change, err
+			if len(request.arguments) == 0 {
+				return change, errors.New("an upgrade from rule version 1 needs every company's member file, " +
+					"and a later upgrade takes neither limits nor --contracts")
 			}
 			for _, path := range request.arguments {
 				update, err := readUpgradeKeys(path, request.current)
@@ -240,7 +246,7 @@ func newUpgradeRulesCommand(flags *globalFlags, extensions node.Extensions) *cob
 			change.FormerMembers = listFormerMembers(configs, request.current)
 			return change, err
 		})
-	command.Args = cobra.MinimumNArgs(1)
+	command.Args = cobra.ArbitraryArgs
 	addLimitFlags(command, &limits)
 	addContractsFlag(command, &contracts, extensions)
 	return command

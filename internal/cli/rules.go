@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -11,21 +10,9 @@ import (
 	"github.com/nerova-freight/ledger/node"
 )
 
-// draftVariable, set to 1, lets a consortium start an unfinished rule version. It is off because no other release
-// opens a draft's data. Set it only in a sandbox or a test (journal/rule-versions.md).
-const draftVariable = "NEROVA_DRAFT_RULES"
-
-func checkDraftEnabled(ruleVersion int) error {
-	if consortium.GetDraft(ruleVersion) != 0 && os.Getenv(draftVariable) != "1" {
-		return fmt.Errorf("rule version %d is a draft, whose data no later release opens; set %s=1 to use it",
-			ruleVersion, draftVariable)
-	}
-	return nil
-}
-
 func getDefaultRuleVersion() int {
-	if checkDraftEnabled(consortium.LatestRuleVersion) != nil {
-		return consortium.LatestRuleVersion - 1
+	if consortium.CheckDraftEnabled(consortium.LatestRuleVersion) != nil {
+		return consortium.DefaultRuleVersion
 	}
 	return consortium.LatestRuleVersion
 }

@@ -102,7 +102,7 @@ func TestGenesisIsCheckedByEachCompany(t *testing.T) {
 		companies = append(companies, createTestCompany(t, fmt.Sprint("carrier", index)))
 		memberFiles = append(memberFiles, companies[index].GetPath(MemberFileName))
 	}
-	terms := consortium.Config{Version: consortium.LatestRuleVersion, Name: "freight", FaultCount: 1}
+	terms := consortium.Config{Version: consortium.DefaultRuleVersion, Name: "freight", FaultCount: 1}
 	genesis, err := AssembleGenesis(terms, testEngine, memberFiles)
 	require.NoError(t, err)
 	id := genesis.ComputeID().String()

@@ -114,7 +114,7 @@ func (r *Readiness) declareReady(
 	if key == nil {
 		return fmt.Errorf("the leader lacks the signing key %.8x", []byte(next.GetMember(company).SigningKey))
 	}
-	if err := r.checkAbleToVote(ctx, next); err != nil {
+	if err := errors.Join(current.CheckUpgrade(next), r.checkAbleToVote(ctx, next)); err != nil {
 		return err
 	}
 	payload, err := proposal.SignReadiness(company, consortium.NewSigner(keyring.ID, key)).Encode()

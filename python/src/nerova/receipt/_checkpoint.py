@@ -15,6 +15,8 @@ from nerova.receipt._json import decode_base64, parse_object
 from nerova.receipt._merkle import Tree, compute_hash
 
 _STRING_OR_WHITE_SPACE = re.compile(rb'("(?:[^"\\]|\\.)*")|\s+')
+# Each rule version, with its draft number, which is 0 for a frozen version.
+_RULE_VERSIONS = ((1, 0), (2, 0), (3, 1))
 _CHECKPOINT_TEXT = re.compile(
     r"nerova/v1/(?P<id>[0-9a-f]{64})\n(?P<size>\d{1,20})\n(?P<root>[\w+/=]+)\n"
     r"epoch (?P<epoch>\d{1,20})\nslot \d{1,20}\n",
@@ -75,7 +77,10 @@ def parse_configuration(name: str, document: bytes) -> Configuration:
         }
 
     try:
-        require_valid(fields["version"] in (1, 2), f"{name} has a rule version other than 1 and 2")
+        require_valid(
+            (fields["version"], fields.get("draft", 0)) in _RULE_VERSIONS,
+            f"{name} has a rule version or a draft that this verifier does not know",
+        )
         return Configuration(
             rule_version=fields["version"],
             epoch=fields["epoch"],
