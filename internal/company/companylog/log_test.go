@@ -47,6 +47,9 @@ func (n *runningNode) Apply(entries []Entry) error {
 			n.records = append(n.records, string(entry.Data))
 		}
 	}
+	if len(n.records) == 0 {
+		return nil // The leader's own first entry can be applied after the role is reported.
+	}
 	return n.applyErr
 }
 
