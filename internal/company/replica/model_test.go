@@ -267,3 +267,48 @@ func runModel(t *testing.T, seed uint64) {
 		}))
 	}
 }
+
+// Each log entry has version conditions on more rows than a small cache holds, and is prepared before the previous one
+// is applied.
+func TestOutcomesDependOnNeitherCacheSizeNorFlushPoints(t *testing.T) {
+	const keyCount, entryCount = 3000, 12
+	random, leader := rand.New(rand.NewPCG(1, 0)), newHarness(t)
+	isPresent := map[string]bool{}
+	for entryIndex := range entryCount {
+		var transactions []ledger.Transaction
+		for _, number := range random.Perm(keyCount)[:[]int{keyCount, 20}[entryIndex%2]] {
+			key := fmt.Sprintf("key%040d", number)
+			operation := records.Operation{Writes: []records.Write{{Key: key, Delete: true}}}
+			if entryIndex%2 == 0 {
+				operation.Writes[0].Delete, operation.VersionConditions = false, []records.VersionCondition{{Key: key}}
+			}
+			transactions = append(transactions, leader.makeTransaction(records.Name, operation))
+		}
+		output := leader.apply(encodeRequest(contract.Private, fmt.Sprint("id", entryIndex), transactions...))
+		for offset, outcome := range output.Requests[0].Outcomes {
+			operation, err := records.DecodeOperation(transactions[offset].Payload)
+			require.NoError(t, err)
+			write := operation.Writes[0]
+			require.Equal(t, write.Delete || !isPresent[write.Key], outcome.IsCommitted())
+			isPresent[write.Key] = !write.Delete
+		}
+	}
+	for seed := range uint64(12) {
+		random, follower := rand.New(rand.NewPCG(seed, 1)), newHarness(t)
+		follower.cacheBytes = 16 << 10 << (seed % 6)
+		require.NoError(t, follower.crash())
+		next := follower.replica.PrepareEntry(leader.log[0])
+		for index := range leader.log {
+			prepared := next
+			if index+1 < len(leader.log) {
+				next = follower.replica.PrepareEntry(leader.log[index+1])
+			}
+			_, err := follower.replica.ApplyPrepared(uint64(index+1), prepared)
+			require.NoError(t, err)
+			if random.IntN(4) > 0 {
+				follower.flush()
+			}
+		}
+		require.Equal(t, leader.replica.GetStateDigest(), follower.replica.GetStateDigest(), "seed %d", seed)
+	}
+}

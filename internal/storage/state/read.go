@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -15,6 +16,8 @@ const (
 	// LoadRows uses a goroutine for each keysPerLoader keys, and at most maxLoaderCount.
 	keysPerLoader  = 4
 	maxLoaderCount = 16
+	// maxLoadedBytes limits the values of one LoadRows. Get reads the remaining rows one at a time.
+	maxLoadedBytes = 16 << 20
 )
 
 // Get returns the value of key. The value must not be modified and is valid until the next write.
@@ -83,8 +86,8 @@ type LoadedRows struct {
 	flushedSequence uint64
 }
 
-// LoadRows reads the stored rows of keys in parallel, for InstallRows. It retains the keys. After a
-// failed read it returns no rows, and leaves the error to a later Get.
+// LoadRows reads the stored rows of keys in parallel, for InstallRows, until their values reach
+// maxLoadedBytes. It retains the keys. After a failed read it returns no rows, and leaves the error to a later Get.
 func (s *Store) LoadRows(keys [][]byte) LoadedRows {
 	flushedSequence := s.cache.flushedSequence.Load()
 	version := s.tree.AcquireVersion()
@@ -95,20 +98,28 @@ func (s *Store) LoadRows(keys [][]byte) LoadedRows {
 			rows = append(rows, table.Row{Key: key})
 		}
 	}
-	if len(rows) == 0 || !readRows(version, rows) {
+	if len(rows) == 0 {
 		return LoadedRows{}
 	}
-	return LoadedRows{rows: rows, flushedSequence: flushedSequence}
+	slices.SortFunc(rows, func(left, right table.Row) int { return bytes.Compare(left.Key, right.Key) })
+	rows = slices.CompactFunc(rows, func(left, right table.Row) bool { return bytes.Equal(left.Key, right.Key) })
+	return LoadedRows{rows: readRows(version, rows), flushedSequence: flushedSequence}
 }
 
-// readRows replaces each of rows with the stored row of its key, and reports whether all reads succeeded.
-func readRows(version *lsm.Version, rows []table.Row) bool {
-	var startedCount atomic.Int64
+// readRows replaces each of the first rows with the stored row of its key, and returns those. It returns nil if a read
+// has failed.
+func readRows(version *lsm.Version, rows []table.Row) []table.Row {
+	var startedCount, byteCount atomic.Int64
 	var hasFailed atomic.Bool
 	readRemainingRows := func() {
-		for index := startedCount.Add(1) - 1; index < int64(len(rows)); index = startedCount.Add(1) - 1 {
+		for byteCount.Load() < maxLoadedBytes {
+			index := startedCount.Add(1) - 1
+			if index >= int64(len(rows)) {
+				return
+			}
 			stored, err := version.ReadRow(rows[index].Key)
 			rows[index] = stored
+			byteCount.Add(int64(len(stored.Value)))
 			if err != nil {
 				hasFailed.Store(true)
 			}
@@ -120,15 +131,18 @@ func readRows(version *lsm.Version, rows []table.Row) bool {
 	}
 	readRemainingRows()
 	loaders.Wait()
-	return !hasFailed.Load()
+	if hasFailed.Load() {
+		return nil
+	}
+	return rows[:min(len(rows), int(startedCount.Load()))]
 }
 
 // InstallRows caches the loaded rows whose keys have not been written since.
 func (s *Store) InstallRows(loaded LoadedRows) {
-	if s.cache.reclaimedSequence > loaded.flushedSequence {
-		return // A newer row may have been flushed and evicted.
-	}
 	for index := range loaded.rows {
+		if s.cache.reclaimedSequence > loaded.flushedSequence {
+			return // A newer row may have been flushed and evicted, also by an earlier fill of this loop.
+		}
 		s.cache.fill(&loaded.rows[index])
 	}
 }
