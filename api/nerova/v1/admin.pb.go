@@ -280,6 +280,51 @@ func (x *RecoveryLedger) GetDocument() []byte {
 	return nil
 }
 
+type AcceptRecoveryPlanRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The contents of the plan's file.
+	Plan          []byte `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptRecoveryPlanRequest) Reset() {
+	*x = AcceptRecoveryPlanRequest{}
+	mi := &file_nerova_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptRecoveryPlanRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptRecoveryPlanRequest) ProtoMessage() {}
+
+func (x *AcceptRecoveryPlanRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_nerova_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptRecoveryPlanRequest.ProtoReflect.Descriptor instead.
+func (*AcceptRecoveryPlanRequest) Descriptor() ([]byte, []int) {
+	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AcceptRecoveryPlanRequest) GetPlan() []byte {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
 type ApplyRecoveryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The contents of the plan's file.
@@ -292,7 +337,7 @@ type ApplyRecoveryRequest struct {
 
 func (x *ApplyRecoveryRequest) Reset() {
 	*x = ApplyRecoveryRequest{}
-	mi := &file_nerova_v1_admin_proto_msgTypes[6]
+	mi := &file_nerova_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +349,7 @@ func (x *ApplyRecoveryRequest) String() string {
 func (*ApplyRecoveryRequest) ProtoMessage() {}
 
 func (x *ApplyRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_admin_proto_msgTypes[6]
+	mi := &file_nerova_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +362,7 @@ func (x *ApplyRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ApplyRecoveryRequest) GetPlan() []byte {
@@ -342,7 +387,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_nerova_v1_admin_proto_msgTypes[7]
+	mi := &file_nerova_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +399,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nerova_v1_admin_proto_msgTypes[7]
+	mi := &file_nerova_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +412,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_nerova_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 var File_nerova_v1_admin_proto protoreflect.FileDescriptor
@@ -385,18 +430,21 @@ const file_nerova_v1_admin_proto_rawDesc = "" +
 	"\fVouchRequest\"\x1a\n" +
 	"\x18GetRecoveryLedgerRequest\",\n" +
 	"\x0eRecoveryLedger\x12\x1a\n" +
-	"\bdocument\x18\x01 \x01(\fR\bdocument\"L\n" +
+	"\bdocument\x18\x01 \x01(\fR\bdocument\"/\n" +
+	"\x19AcceptRecoveryPlanRequest\x12\x12\n" +
+	"\x04plan\x18\x01 \x01(\fR\x04plan\"L\n" +
 	"\x14ApplyRecoveryRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\"\x0f\n" +
-	"\rAdminResponse2\xc0\x03\n" +
+	"\rAdminResponse2\x96\x04\n" +
 	"\x05Admin\x12>\n" +
 	"\aAddNode\x12\x19.nerova.v1.AddNodeRequest\x1a\x18.nerova.v1.AdminResponse\x12D\n" +
 	"\n" +
 	"RemoveNode\x12\x1c.nerova.v1.RemoveNodeRequest\x1a\x18.nerova.v1.AdminResponse\x12T\n" +
 	"\x12TransferLeadership\x12$.nerova.v1.TransferLeadershipRequest\x1a\x18.nerova.v1.AdminResponse\x12:\n" +
 	"\x05Vouch\x12\x17.nerova.v1.VouchRequest\x1a\x18.nerova.v1.AdminResponse\x12S\n" +
-	"\x11GetRecoveryLedger\x12#.nerova.v1.GetRecoveryLedgerRequest\x1a\x19.nerova.v1.RecoveryLedger\x12J\n" +
+	"\x11GetRecoveryLedger\x12#.nerova.v1.GetRecoveryLedgerRequest\x1a\x19.nerova.v1.RecoveryLedger\x12T\n" +
+	"\x12AcceptRecoveryPlan\x12$.nerova.v1.AcceptRecoveryPlanRequest\x1a\x18.nerova.v1.AdminResponse\x12J\n" +
 	"\rApplyRecovery\x12\x1f.nerova.v1.ApplyRecoveryRequest\x1a\x18.nerova.v1.AdminResponseB9Z7github.com/nerova-freight/ledger/api/nerova/v1;nerovav1b\x06proto3"
 
 var (
@@ -411,7 +459,7 @@ func file_nerova_v1_admin_proto_rawDescGZIP() []byte {
 	return file_nerova_v1_admin_proto_rawDescData
 }
 
-var file_nerova_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_nerova_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_nerova_v1_admin_proto_goTypes = []any{
 	(*AddNodeRequest)(nil),            // 0: nerova.v1.AddNodeRequest
 	(*RemoveNodeRequest)(nil),         // 1: nerova.v1.RemoveNodeRequest
@@ -419,8 +467,9 @@ var file_nerova_v1_admin_proto_goTypes = []any{
 	(*VouchRequest)(nil),              // 3: nerova.v1.VouchRequest
 	(*GetRecoveryLedgerRequest)(nil),  // 4: nerova.v1.GetRecoveryLedgerRequest
 	(*RecoveryLedger)(nil),            // 5: nerova.v1.RecoveryLedger
-	(*ApplyRecoveryRequest)(nil),      // 6: nerova.v1.ApplyRecoveryRequest
-	(*AdminResponse)(nil),             // 7: nerova.v1.AdminResponse
+	(*AcceptRecoveryPlanRequest)(nil), // 6: nerova.v1.AcceptRecoveryPlanRequest
+	(*ApplyRecoveryRequest)(nil),      // 7: nerova.v1.ApplyRecoveryRequest
+	(*AdminResponse)(nil),             // 8: nerova.v1.AdminResponse
 }
 var file_nerova_v1_admin_proto_depIdxs = []int32{
 	0, // 0: nerova.v1.Admin.AddNode:input_type -> nerova.v1.AddNodeRequest
@@ -428,15 +477,17 @@ var file_nerova_v1_admin_proto_depIdxs = []int32{
 	2, // 2: nerova.v1.Admin.TransferLeadership:input_type -> nerova.v1.TransferLeadershipRequest
 	3, // 3: nerova.v1.Admin.Vouch:input_type -> nerova.v1.VouchRequest
 	4, // 4: nerova.v1.Admin.GetRecoveryLedger:input_type -> nerova.v1.GetRecoveryLedgerRequest
-	6, // 5: nerova.v1.Admin.ApplyRecovery:input_type -> nerova.v1.ApplyRecoveryRequest
-	7, // 6: nerova.v1.Admin.AddNode:output_type -> nerova.v1.AdminResponse
-	7, // 7: nerova.v1.Admin.RemoveNode:output_type -> nerova.v1.AdminResponse
-	7, // 8: nerova.v1.Admin.TransferLeadership:output_type -> nerova.v1.AdminResponse
-	7, // 9: nerova.v1.Admin.Vouch:output_type -> nerova.v1.AdminResponse
-	5, // 10: nerova.v1.Admin.GetRecoveryLedger:output_type -> nerova.v1.RecoveryLedger
-	7, // 11: nerova.v1.Admin.ApplyRecovery:output_type -> nerova.v1.AdminResponse
-	6, // [6:12] is the sub-list for method output_type
-	0, // [0:6] is the sub-list for method input_type
+	6, // 5: nerova.v1.Admin.AcceptRecoveryPlan:input_type -> nerova.v1.AcceptRecoveryPlanRequest
+	7, // 6: nerova.v1.Admin.ApplyRecovery:input_type -> nerova.v1.ApplyRecoveryRequest
+	8, // 7: nerova.v1.Admin.AddNode:output_type -> nerova.v1.AdminResponse
+	8, // 8: nerova.v1.Admin.RemoveNode:output_type -> nerova.v1.AdminResponse
+	8, // 9: nerova.v1.Admin.TransferLeadership:output_type -> nerova.v1.AdminResponse
+	8, // 10: nerova.v1.Admin.Vouch:output_type -> nerova.v1.AdminResponse
+	5, // 11: nerova.v1.Admin.GetRecoveryLedger:output_type -> nerova.v1.RecoveryLedger
+	8, // 12: nerova.v1.Admin.AcceptRecoveryPlan:output_type -> nerova.v1.AdminResponse
+	8, // 13: nerova.v1.Admin.ApplyRecovery:output_type -> nerova.v1.AdminResponse
+	7, // [7:14] is the sub-list for method output_type
+	0, // [0:7] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -453,7 +504,7 @@ func file_nerova_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nerova_v1_admin_proto_rawDesc), len(file_nerova_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

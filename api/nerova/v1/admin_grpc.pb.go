@@ -24,6 +24,7 @@ const (
 	Admin_TransferLeadership_FullMethodName = "/nerova.v1.Admin/TransferLeadership"
 	Admin_Vouch_FullMethodName              = "/nerova.v1.Admin/Vouch"
 	Admin_GetRecoveryLedger_FullMethodName  = "/nerova.v1.Admin/GetRecoveryLedger"
+	Admin_AcceptRecoveryPlan_FullMethodName = "/nerova.v1.Admin/AcceptRecoveryPlan"
 	Admin_ApplyRecovery_FullMethodName      = "/nerova.v1.Admin/ApplyRecovery"
 )
 
@@ -45,6 +46,9 @@ type AdminClient interface {
 	// GetRecoveryLedger describes the end of the shared chain for "nerova recovery". It fails while the called node
 	// can still sign in the current epoch.
 	GetRecoveryLedger(ctx context.Context, in *GetRecoveryLedgerRequest, opts ...grpc.CallOption) (*RecoveryLedger, error)
+	// AcceptRecoveryPlan returns once the company has committed to accepting no other end of its epoch than a recovery.
+	// "nerova recovery sign" calls it before it writes a signature. The leader serves it.
+	AcceptRecoveryPlan(ctx context.Context, in *AcceptRecoveryPlanRequest, opts ...grpc.CallOption) (*AdminResponse, error)
 	// ApplyRecovery returns once the company has started the epoch of an offline recovery. The leader serves it.
 	ApplyRecovery(ctx context.Context, in *ApplyRecoveryRequest, opts ...grpc.CallOption) (*AdminResponse, error)
 }
@@ -107,6 +111,16 @@ func (c *adminClient) GetRecoveryLedger(ctx context.Context, in *GetRecoveryLedg
 	return out, nil
 }
 
+func (c *adminClient) AcceptRecoveryPlan(ctx context.Context, in *AcceptRecoveryPlanRequest, opts ...grpc.CallOption) (*AdminResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AdminResponse)
+	err := c.cc.Invoke(ctx, Admin_AcceptRecoveryPlan_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ApplyRecovery(ctx context.Context, in *ApplyRecoveryRequest, opts ...grpc.CallOption) (*AdminResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AdminResponse)
@@ -135,6 +149,9 @@ type AdminServer interface {
 	// GetRecoveryLedger describes the end of the shared chain for "nerova recovery". It fails while the called node
 	// can still sign in the current epoch.
 	GetRecoveryLedger(context.Context, *GetRecoveryLedgerRequest) (*RecoveryLedger, error)
+	// AcceptRecoveryPlan returns once the company has committed to accepting no other end of its epoch than a recovery.
+	// "nerova recovery sign" calls it before it writes a signature. The leader serves it.
+	AcceptRecoveryPlan(context.Context, *AcceptRecoveryPlanRequest) (*AdminResponse, error)
 	// ApplyRecovery returns once the company has started the epoch of an offline recovery. The leader serves it.
 	ApplyRecovery(context.Context, *ApplyRecoveryRequest) (*AdminResponse, error)
 	mustEmbedUnimplementedAdminServer()
@@ -161,6 +178,9 @@ func (UnimplementedAdminServer) Vouch(context.Context, *VouchRequest) (*AdminRes
 }
 func (UnimplementedAdminServer) GetRecoveryLedger(context.Context, *GetRecoveryLedgerRequest) (*RecoveryLedger, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRecoveryLedger not implemented")
+}
+func (UnimplementedAdminServer) AcceptRecoveryPlan(context.Context, *AcceptRecoveryPlanRequest) (*AdminResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptRecoveryPlan not implemented")
 }
 func (UnimplementedAdminServer) ApplyRecovery(context.Context, *ApplyRecoveryRequest) (*AdminResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ApplyRecovery not implemented")
@@ -276,6 +296,24 @@ func _Admin_GetRecoveryLedger_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_AcceptRecoveryPlan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcceptRecoveryPlanRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).AcceptRecoveryPlan(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_AcceptRecoveryPlan_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).AcceptRecoveryPlan(ctx, req.(*AcceptRecoveryPlanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ApplyRecovery_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ApplyRecoveryRequest)
 	if err := dec(in); err != nil {
@@ -320,6 +358,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetRecoveryLedger",
 			Handler:    _Admin_GetRecoveryLedger_Handler,
+		},
+		{
+			MethodName: "AcceptRecoveryPlan",
+			Handler:    _Admin_AcceptRecoveryPlan_Handler,
 		},
 		{
 			MethodName: "ApplyRecovery",

@@ -90,9 +90,7 @@ func (c *call) decodeRequest(ctx context.Context, encoded mem.BufferSlice, reque
 		return convertDecodingError(frame.decode(encoded))
 	}
 	message := request.(proto.Message)
-	_, isSubmit := message.(*nerovav1.SubmitRequest)
-	_, isImport := message.(*nerovav1.ImportRequest)
-	if !isSubmit && !isImport && encoded.Len() > maxReadRequestBytes {
+	if !hasVariableSize(message) && encoded.Len() > maxReadRequestBytes {
 		return convertDecodingError(newFieldSizeError(encoded.Len()))
 	}
 	data := encoded.Materialize()
@@ -104,6 +102,16 @@ func (c *call) decodeRequest(ctx context.Context, encoded mem.BufferSlice, reque
 		return err
 	}
 	return convertDecodingError(message.(decodable).UnmarshalVTUnsafe(data))
+}
+
+// hasVariableSize reports whether request holds a list or a document, so that only MaxRequestBytes limits it.
+func hasVariableSize(request proto.Message) bool {
+	switch request.(type) {
+	case *nerovav1.SubmitRequest, *nerovav1.ImportRequest, *nerovav1.GetReceiptRequest,
+		*nerovav1.AcceptRecoveryPlanRequest, *nerovav1.ApplyRecoveryRequest:
+		return true
+	}
+	return false
 }
 
 // decodable is a message of the API. Its fields alias the decoded data.

@@ -6,9 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/receipt"
 )
 
 func TestMessageWithTooManyElementsIsNotDecoded(t *testing.T) {
@@ -32,6 +34,20 @@ func TestMessageWithTooManyElementsIsNotDecoded(t *testing.T) {
 	require.NoError(t, decodeTestRequest(t, encodeSubmitFrame(t, client.Update(update)), frame))
 	_, err := (&encodedTransactions{encoded: frame.calls[0].transactions}).getTransaction(0)
 	require.ErrorContains(t, err, "10001 list elements")
+}
+
+func TestOnlyRequestsWithAListOrADocumentMayExceedTheReadLimit(t *testing.T) {
+	decode := func(request proto.Message) error {
+		data, err := proto.Marshal(request)
+		require.NoError(t, err)
+		return decodeTestRequest(t, data, request.ProtoReflect().New().Interface())
+	}
+	plan := make([]byte, 1<<20)
+	positions := slices.Repeat([]string{"shared.2:1000000000000"}, receipt.MaxEntryCount)
+	require.NoError(t, decode(&nerovav1.ApplyRecoveryRequest{Plan: plan}))
+	require.NoError(t, decode(&nerovav1.AcceptRecoveryPlanRequest{Plan: plan}))
+	require.NoError(t, decode(&nerovav1.GetReceiptRequest{Disclose: positions}))
+	require.ErrorContains(t, decode(&nerovav1.GetRecordRequest{Key: string(plan)}), "limit 8192")
 }
 
 func decodeTestRequest(t *testing.T, data []byte, request any) error {

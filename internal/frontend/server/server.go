@@ -36,7 +36,7 @@ const (
 	// maxScanCount bounds the running reads that return pages or receipts.
 	maxScanCount  = 64
 	maxWatchCount = 1024
-	// maxReadRequestBytes is far above the size of any valid request but a submit.
+	// maxReadRequestBytes is far above the size of any valid request without a list or a document.
 	maxReadRequestBytes = 8 << 10
 	// maxHeaderBytes bounds what is read before authentication. The default of gRPC is 16 MiB.
 	maxHeaderBytes = 64 << 10
