@@ -44,6 +44,9 @@ func runOnEachEngine(t *testing.T, test func(t *testing.T, engine local.Factory)
 // It checks at every step that all nodes apply the same record at each index and
 // that no term has two leaders.
 type cluster struct {
+	// indexOffset is the log index before that of the first element of committed.
+	indexOffset uint64
+
 	t      *testing.T
 	engine local.Factory
 	now    time.Time
@@ -161,6 +164,7 @@ func (n *testNode) sendPackets() {
 func (n *testNode) Apply(entries []Entry) error {
 	c := n.cluster
 	for i, entry := range entries {
+		entry.Index -= c.indexOffset
 		if entry.Index != uint64(len(n.records))+1 {
 			c.t.Fatalf("node %s applies index %d after index %d", n.name, entry.Index, len(n.records))
 		}
@@ -179,9 +183,16 @@ func (n *testNode) Apply(entries []Entry) error {
 	return nil
 }
 
-func (n *testNode) GetAppliedIndex() uint64 { return uint64(len(n.records)) }
+func (n *testNode) GetAppliedIndex() uint64 { return n.cluster.getLastIndex(n.records) }
 func (n *testNode) GetStateDigest() uint64  { return 1 + n.GetAppliedIndex()<<8 + n.stateError }
-func (n *testNode) GetDurableIndex() uint64 { return uint64(len(n.disk.durableRecords)) }
+func (n *testNode) GetDurableIndex() uint64 { return n.cluster.getLastIndex(n.disk.durableRecords) }
+
+func (c *cluster) getLastIndex(records []string) uint64 {
+	if len(records) == 0 {
+		return 0
+	}
+	return c.indexOffset + uint64(len(records))
+}
 
 func (n *testNode) Restore(_ context.Context, minimumIndex uint64, sourceNodes []string) error {
 	for _, name := range sourceNodes {

@@ -3,6 +3,7 @@ package companylog
 import (
 	"fmt"
 
+	"github.com/nerova-freight/ledger/consensus/local"
 	"github.com/nerova-freight/ledger/internal/storage/wal"
 )
 
@@ -32,6 +33,19 @@ func (c *Core) getGeneration() uint64 {
 		return getIndexGeneration(c.applies.appliedIndex)
 	}
 	return 0
+}
+
+// hasQuorumWithBaseState reports whether a quorum has the state that precedes the log, as far as the leader knows. After
+// BootstrapAt only one founder has it, and no record could be applied if that founder lost its disk.
+func (c *Core) hasQuorumWithBaseState() bool {
+	minimumIndex := GetGenerationStart(1).Index
+	return c.commitIndex < minimumIndex || c.membership.HasQuorum(func(id local.ReplicaID) bool {
+		if id == c.saved.replicaID {
+			return c.applies.appliedIndex >= minimumIndex
+		}
+		follower := c.findPeerByID(id)
+		return follower != nil && follower.appliedIndex >= minimumIndex
+	})
 }
 
 // checkStateGeneration refuses a log that would replace the state of another generation.

@@ -2,6 +2,7 @@ package companylog
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -42,6 +43,36 @@ func TestRestoreOfOneNodeChangesNothingOnTheOthers(t *testing.T) {
 		require.Contains(t, restored.core.GetStatus().Reason, "holds generation 1")
 		c.commitRecords(1)
 		require.Equal(t, term, leader.core.saved.Term)
+	})
+}
+
+func TestNoRecordCommitsUntilAMajorityHasTheBaseState(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		for _, generation := range []uint64{1, 2} { // A snapshot join and a restore.
+			c, start := newCluster(t, engine, 3, 1), GetGenerationStart(generation)
+			c.indexOffset, c.committed = start.Index-1, []string{"base state"}
+			first, members := c.nodes[0], []Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}
+			for _, node := range c.nodes {
+				node.wipe()
+				require.NoError(t, BootstrapAt(node.disk.fs, logDirectory, node.name, members, start))
+				node.isRestoreStalled = true
+			}
+			first.disk.durableRecords = c.committed
+			for _, node := range c.nodes {
+				node.start()
+			}
+			c.runFor(10 * time.Second)
+			require.ErrorIs(t, first.core.Propose([]byte("record")), ErrNotLeader)
+			require.Contains(t, first.core.GetStatus().Reason, "waiting for a majority of the nodes to copy")
+
+			c.nodes[1].isRestoreStalled = false
+			c.commitRecords(1)
+			first.wipe()
+			first.start()
+			first.isRestoreStalled, c.nodes[2].isRestoreStalled = false, false
+			c.commitRecords(1)
+			c.waitUntilHealthy()
+		}
 	})
 }
 

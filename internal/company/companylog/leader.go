@@ -152,7 +152,7 @@ func (c *Core) advanceLeadership() {
 		return
 	}
 	c.advanceComparison()
-	if !l.isEstablished && c.hasCommittedInTerm() && c.isServing() {
+	if !l.isEstablished && c.hasCommittedInTerm() && c.isServing() && c.hasQuorumWithBaseState() {
 		l.isEstablished, l.isRoundNeeded = true, true
 		c.proposeSeed()
 	}

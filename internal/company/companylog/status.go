@@ -93,6 +93,8 @@ func (c *Core) getReason() string {
 		return "restoring the state from other nodes"
 	case c.applies.isLagging:
 		return "applying entries later than the other nodes; if this lasts, check its disk and CPU"
+	case c.leadership != nil && !c.leadership.isEstablished && !c.hasQuorumWithBaseState():
+		return "waiting for a majority of the nodes to copy the ledger, so that no write depends on one disk"
 	case c.getLeaderName() == "":
 		return "no leader; an election needs a majority of the nodes with verified disks, or a majority plus one"
 	case c.diskState == diskAdmitted || !c.isReady() || !c.isFullVoter(c.saved.replicaID):
