@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -14,10 +15,15 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/platform/strict"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/proof/recovery"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
 )
+
+const freezePollInterval = 20 * time.Millisecond
+
+var errNotLeading = errors.New("this node does not lead")
 
 func (a *adminAPI) GetRecoveryLedger(
 	ctx context.Context, _ *nerovav1.GetRecoveryLedgerRequest,
@@ -28,6 +34,18 @@ func (a *adminAPI) GetRecoveryLedger(
 	}
 	document, err := json.Marshal(own)
 	return &nerovav1.RecoveryLedger{Document: document}, err
+}
+
+func (a *adminAPI) AcceptRecoveryPlan(
+	ctx context.Context, request *nerovav1.AcceptRecoveryPlanRequest,
+) (*nerovav1.AdminResponse, error) {
+	var plan recovery.Plan
+	if err := strict.DecodeJSON(request.GetPlan(), &plan); err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "plan: %v", err)
+	}
+	return a.runChange(ctx, "accept recovery plan", a.node.config.Company, func(ctx context.Context) error {
+		return a.node.acceptRecoveryPlan(ctx, &plan)
+	})
 }
 
 func (a *adminAPI) ApplyRecovery(
@@ -68,7 +86,7 @@ func (n *node) describeStoppedLedger(ctx context.Context) (*recovery.Ledger, err
 	own := &recovery.Ledger{
 		Consortium: chain.Hash(progress.Keyring.ID), Company: progress.Company, Config: config,
 		Slot: applied.Slot, Size: applied.Size, Root: applied.Root,
-		Certificate: ledger.AppendCertificate(nil, progress.Certificate),
+		Certificate: ledger.AppendCertificate(nil, progress.Certificate), UsableKeys: n.listPublicSigningKeys(),
 	}
 	err := shared.Read(ctx, applied.Size-1, applied.Size, func(_ uint64, entry []byte) error {
 		isConfiguration := ledger.EntryKind(entry[0]) == ledger.KindConfiguration
@@ -85,13 +103,57 @@ func (n *node) hasSigningKey(key ed25519.PublicKey) bool {
 	return slices.ContainsFunc(n.listPublicSigningKeys(), func(own ed25519.PublicKey) bool { return own.Equal(key) })
 }
 
+// acceptRecoveryPlan freezes the epoch if plan keeps all entries of the company.
+func (n *node) acceptRecoveryPlan(ctx context.Context, plan *recovery.Plan) error {
+	if _, _, err := plan.BuildSlot(); err != nil {
+		return err
+	}
+	own, err := n.describeStoppedLedger(ctx)
+	if err != nil {
+		return err
+	}
+	epoch := own.Config.Epoch
+	if err := plan.CheckLedger(own); err != nil {
+		if own.Consortium == plan.Base.Consortium && plan.FollowsOrdinaryEnd(epoch) {
+			// The company must catch up, even if it has signed an earlier plan, which plan supersedes.
+			return errors.Join(err, n.setEpochFrozen(ctx, epoch, false))
+		}
+		return err
+	}
+	if err := n.setEpochFrozen(ctx, epoch, true); err != nil {
+		return err
+	}
+	// Entries may have arrived since the first check.
+	if own, err = n.describeStoppedLedger(ctx); err != nil {
+		return err
+	}
+	return plan.CheckLedger(own)
+}
+
+// setEpochFrozen returns once agent.Core.SetFrozen has taken effect, or epoch has ended.
+func (n *node) setEpochFrozen(ctx context.Context, epoch uint64, isFrozen bool) error {
+	for {
+		runner := n.agent.Load()
+		if runner == nil {
+			return errNotLeading
+		}
+		if current := runner.GetStatus(); current.IsReady && (current.Epoch != epoch || current.IsFrozen == isFrozen) {
+			return nil
+		}
+		runner.SetFrozen(epoch, isFrozen) // An agent that restarts drops the call.
+		if !timing.Sleep(ctx, freezePollInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
 func (n *node) applyRecovery(ctx context.Context, plan *recovery.Plan, certificate ledger.Certificate) error {
 	isApplied := func(progress *replica.Progress) bool {
 		return slices.ContainsFunc(progress.EpochCertificates, func(ended ledger.Certificate) bool {
 			return ended.Checkpoint == certificate.Checkpoint
 		})
 	}
-	checkpoint, next, err := plan.BuildSlot()
+	checkpoint, _, err := plan.BuildSlot()
 	if err != nil || isApplied(n.service.GetProgress()) {
 		return err
 	}
@@ -99,22 +161,18 @@ func (n *node) applyRecovery(ctx context.Context, plan *recovery.Plan, certifica
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(plan.CheckLedger(own), certificate.Verify(n.service.GetProgress().Keyring)); err != nil {
+	entry, err := plan.GetMissingEntry(own)
+	if err := errors.Join(err, certificate.Verify(n.service.GetProgress().Keyring)); err != nil {
 		return err
 	}
 	runner := n.agent.Load()
 	switch {
 	case certificate.Checkpoint != checkpoint:
 		return errors.New("the certificate is not that of the plan")
-	case own.Size < plan.Base.Size:
-		return fmt.Errorf("this company lacks entries that the plan keeps; apply it at %s", plan.Base.Company)
 	case runner == nil:
-		return errors.New("this node does not lead")
-	case next == nil:
-		runner.ApplyRecovery(certificate, nil)
-	default:
-		runner.ApplyRecovery(certificate, next.Encode())
+		return errNotLeading
 	}
+	runner.ApplyRecovery(certificate, entry)
 	_, err = n.service.WaitForProgress(ctx, isApplied)
 	return err
 }

@@ -87,7 +87,7 @@ type fetchProgress struct {
 
 // fetchMissingSlots advances the fetch. The engine votes on no slot up to windowSlot.
 func (f *chainFetcher) fetchMissingSlots(windowSlot uint64) error {
-	if f.target.Slot != 0 && !f.target.IsRecovery && f.certifier.hasRecovery() {
+	if f.target.Slot != 0 && !f.target.IsRecovery && f.certifier.isClosed() {
 		f.fetchProgress = fetchProgress{}
 	}
 	if err := f.rebuildBlocks(); err != nil {

@@ -42,6 +42,8 @@ type epoch struct {
 	heartbeatAt time.Duration
 	// suspicion is why the company suspects the proposer, or "".
 	suspicion string
+	// isFreezeCommitted is Status.IsFrozen.
+	isFreezeCommitted bool
 }
 
 func newEpoch(core *Core, snapshot agentlog.Snapshot) (*epoch, error) {
@@ -102,6 +104,8 @@ func (e *epoch) createParts(snapshot agentlog.Snapshot) {
 	e.certifier = &certifier{
 		shareTable: newShareTable(e.keyring, snapshot.Certificate), peers: e.group, signer: e.signer,
 	}
+	e.isFreezeCommitted = agentlog.IsFrozen(snapshot.Writes)
+	e.certifier.setFrozen(e.isFreezeCommitted)
 	e.fetcher = chainFetcher{clock: &e.clock, peers: e.group, weaver: e.weaver, certifier: e.certifier}
 }
 
@@ -143,6 +147,7 @@ func (e *epoch) step() {
 		e.engine.RecheckSlot(slot)
 	}
 	e.drainEngine()
+	e.advanceRecovery()
 	e.batches.signBatches()
 	e.reportFailure(e.fetcher.fetchMissingSlots(e.view.CertifiedSlot))
 	e.weaver.weaveDecisions(&e.log, e.view.CertifiedSlot)
@@ -187,7 +192,7 @@ func (e *epoch) drainEngine() bool {
 		e.evidence.reportEvidence(evidence)
 	}
 	for _, id := range output.Decisions {
-		if id.Slot > e.weaver.decidedSlot {
+		if id.Slot > e.weaver.decidedSlot && !e.certifier.isClosed() {
 			e.addDecision(id)
 		}
 	}
@@ -296,9 +301,11 @@ func (e *epoch) shouldHandle(sender *peer, message wire.Message) bool {
 	if interceptor != nil && !sender.isObserver && !interceptor.Admit(e.getEnvironment(), sender.index, message) {
 		return false
 	}
-	switch message.Kind {
-	case wire.KindHeartbeat, wire.KindEcho, wire.KindFetchRequest:
+	switch {
+	case isLinkMessage(message), message.Kind == wire.KindFetchRequest:
 		return true
+	case sender.report.isForked:
+		return false
 	default:
 		// The sender repeats a message of another epoch once a heartbeat shows the same epoch.
 		return message.Epoch == e.config.Epoch && !sender.isObserver
@@ -309,6 +316,8 @@ func (e *epoch) dispatch(sender *peer, message wire.Message) error {
 	switch message.Kind {
 	case wire.KindHeartbeat:
 		return e.receiveHeartbeat(sender, message)
+	case wire.KindRecoveries:
+		return e.receiveRecoveries(sender, message)
 	case wire.KindEcho:
 		sender.roundTrip.receiveEcho(e.now, message.Body)
 	case wire.KindBatch:
@@ -348,10 +357,13 @@ func (e *epoch) flushFrames() {
 		for _, recipient := range e.group.all {
 			messages := e.group.takeMessages(recipient, class)
 			outgoing := messages
+			if recipient.report.isForked {
+				outgoing = slices.DeleteFunc(messages, func(message wire.Message) bool { return !isLinkMessage(message) })
+			}
 			if interceptor := e.options.Interceptor; interceptor != nil && !recipient.isObserver &&
 				(class == link.Control || len(messages) > 0) {
 				var deadline time.Duration
-				outgoing, deadline = interceptor.Rewrite(e.getEnvironment(), recipient.index, messages)
+				outgoing, deadline = interceptor.Rewrite(e.getEnvironment(), recipient.index, outgoing)
 				e.scheduleStep(deadline)
 			}
 			e.output.Frames = appendFrames(e.output.Frames, recipient.name, class, outgoing)

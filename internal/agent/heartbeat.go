@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/network/link"
 )
@@ -34,6 +35,10 @@ type peerReport struct {
 	isKnown    bool
 	epoch      uint64
 	receivedAt time.Duration
+	// isForked reports that an offline recovery has abandoned entries of the peer, or of this company. In the second case
+	// missedRecovery is that recovery.
+	isForked       bool
+	missedRecovery consortium.Recovery
 }
 
 // resendState decides when a peer gets all unsettled messages again.
@@ -136,6 +141,7 @@ func (e *epoch) sendHeartbeat(recipient *peer) {
 	binary.LittleEndian.PutUint64(heartbeat.Nonce[:], e.random.Uint64())
 	recipient.roundTrip.addProbe(e.now, heartbeat.Nonce)
 	e.group.send(recipient, wire.KindHeartbeat, heartbeat.Encode())
+	e.sendRecoveries(recipient)
 }
 
 // detectStall requests a retransmission to a peer that lacks something and has not advanced for a while. It repairs

@@ -1,12 +1,40 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/consensus/global"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
+	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/ledger"
 )
+
+// SetFrozen sets whether the company refuses each further slot and certificate of epoch that no recovery certificate
+// covers. The signer of a plan needs that, because a company that took no part may hold certified entries which the
+// plan abandons. It does nothing in another epoch.
+func (c *Core) SetFrozen(epoch uint64, isFrozen bool) {
+	if e := c.epoch; e != nil && e.config.Epoch == epoch && e.certifier.isFrozen != isFrozen {
+		e.certifier.setFrozen(isFrozen)
+		e.log.store([]global.Write{agentlog.NewFreezeWrite(isFrozen)}, nil)
+	}
+}
+
+// SetFrozen passes its arguments to Core.SetFrozen.
+func (r *Runner) SetFrozen(epoch uint64, isFrozen bool) {
+	r.enqueueCall(func(time.Duration) { r.core.SetFrozen(epoch, isFrozen) })
+}
+
+func (e *epoch) advanceRecovery() {
+	w := e.weaver
+	if e.certifier.isClosed() {
+		clear(w.early) // They may be for slots that the recovery abandons.
+	}
+	if e.log.acceptedSequence >= e.log.engineSequence && (w.isEnding || w.applied.Slot == w.decidedSlot) {
+		e.isFreezeCommitted = e.certifier.isFrozen
+	}
+}
 
 // ApplyRecovery ends the epoch with the verified certificate of an offline recovery. config is the only entry of
 // the certified slot, or nil if the company has applied that slot. The other companies then fetch it as they do the
@@ -17,6 +45,8 @@ func (c *Core) ApplyRecovery(now time.Duration, certificate ledger.Certificate, 
 	if e == nil || e.config.Epoch != certificate.Epoch || config != nil && e.weaver.decidedSlot+1 != certificate.Slot {
 		return
 	}
+	c.SetFrozen(certificate.Epoch, true)
+	clear(e.weaver.early)
 	if config != nil {
 		block := &ledger.Block{RecoveryConfig: config}
 		weave := agentlog.Weave{Block: global.Block{Slot: certificate.Slot, Data: block.Encode()}}
@@ -30,7 +60,54 @@ func (r *Runner) ApplyRecovery(certificate ledger.Certificate, config []byte) {
 	r.enqueueCall(func(now time.Duration) { r.core.ApplyRecovery(now, certificate, config) })
 }
 
-// isAbandonedBy reports whether the company has decided a slot that the recovery with certificate has replaced.
-func (w *weaver) isAbandonedBy(certificate ledger.Certificate) bool {
-	return w.applied.Slot >= certificate.Slot && w.applied != certificate.Checkpoint
+// isLinkMessage reports whether message is exchanged even with a company on another branch of the shared chain.
+func isLinkMessage(message wire.Message) bool {
+	return message.Kind == wire.KindHeartbeat || message.Kind == wire.KindEcho || message.Kind == wire.KindRecoveries
+}
+
+// sendRecoveries lets recipient detect a fork: abandoned entries can start an epoch with the number of a recovered one.
+// A company that knows no recovery says so to a peer whose messages were invalid, as those of the other branch are.
+func (e *epoch) sendRecoveries(recipient *peer) {
+	if len(e.config.Recoveries) > 0 || recipient.violationCount > 0 {
+		e.group.send(recipient, wire.KindRecoveries, wire.EncodeRecoveries(e.config.Recoveries))
+	}
+}
+
+func (e *epoch) receiveRecoveries(sender *peer, message wire.Message) error {
+	recoveries, err := wire.DecodeRecoveries(message.Body)
+	if err != nil {
+		return err
+	}
+	_, hasSenderMissed := findMissedRecovery(e.config.Recoveries, recoveries, message.Epoch)
+	missed, hasMissed := findMissedRecovery(recoveries, e.config.Recoveries, e.config.Epoch)
+	sender.report.isForked, sender.report.missedRecovery = hasMissed || hasSenderMissed, missed
+	return nil
+}
+
+// findMissedRecovery returns the first of recoveries that a company in epoch should know, but that known lacks.
+func findMissedRecovery(recoveries, known []consortium.Recovery, epoch uint64) (consortium.Recovery, bool) {
+	for _, recovery := range recoveries {
+		if recovery.Epoch <= epoch && !slices.Contains(known, recovery) {
+			return recovery, true
+		}
+	}
+	return consortium.Recovery{}, false
+}
+
+// findAbandonedIndex returns the first of the company's entries that a recovery has replaced. It relies on the
+// recovery's certificate or, if those entries have ended the epoch, on the reports of f + 1 companies.
+func (e *epoch) findAbandonedIndex() (index uint64, found bool) {
+	highest, applied := e.certifier.getHighest(), e.weaver.applied
+	if e.certifier.hasRecovery() && applied.Slot >= highest.Slot && applied != highest.Checkpoint {
+		return highest.Size - 1, true
+	}
+	reportCounts := map[consortium.Recovery]int{}
+	for _, other := range e.group.others {
+		if missed := other.report.missedRecovery; missed.Epoch != 0 {
+			if reportCounts[missed]++; reportCounts[missed] > e.config.FaultCount {
+				return missed.Index, true
+			}
+		}
+	}
+	return 0, false
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -29,6 +30,31 @@ func TestRecoveryCertifiesTheLastSlotOfAnEpoch(t *testing.T) {
 		require.NoError(t, certificate.Verify(n.Keyring))
 		planner.core.ApplyRecovery(n.now, certificate, nil)
 		planner.submit(1)
+		n.requireSettled(10 * time.Second)
+		requireEpoch(n, 1)
+	})
+}
+
+func TestFrozenCompanyAcceptsNoCertifiedSlotEvenAfterARestart(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		frozen, other := n.companies[3], n.companies[1]
+		other.submit(1)
+		n.requireSettled(10 * time.Second)
+		expected := frozen.progress.Executed
+		frozen.callCore(func(core *agent.Core) { core.SetFrozen(0, true) })
+		require.True(t, n.runUntil(time.Second, func() bool { return frozen.core.GetStatus().IsFrozen }))
+		n.runLoad(time.Second, 50*time.Millisecond, 1)
+		require.Equal(t, expected, frozen.progress.Executed)
+
+		frozen.stopAgent()
+		frozen.startAgent()
+		submitReconfiguration(n, func(*consortium.Config) {})
+		n.runFor(5 * time.Second)
+		require.EqualValues(t, 1, other.core.GetStatus().Epoch)
+		require.Equal(t, expected, frozen.progress.Executed)
+		require.Contains(t, frozen.core.GetStatus().StallCause, "recovery apply")
+
+		frozen.callCore(func(core *agent.Core) { core.SetFrozen(0, false) })
 		n.requireSettled(10 * time.Second)
 		requireEpoch(n, 1)
 	})

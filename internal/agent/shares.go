@@ -36,6 +36,8 @@ type shareTable struct {
 	// verified and in slot order, whose slots are not woven yet.
 	committed ledger.Certificate
 	pending   []ledger.Certificate
+	// isFrozen refuses all signatures but those of a recovery. See Core.SetFrozen.
+	isFrozen bool
 }
 
 func newShareTable(keyring *consortium.Keyring, committed ledger.Certificate) shareTable {
@@ -58,6 +60,17 @@ func (t *shareTable) hasRecovery() bool {
 	return highest.IsRecovery && highest.Epoch == t.keyring.Config.Epoch
 }
 
+// isClosed reports whether the epoch can only end as an offline recovery prescribes.
+func (t *shareTable) isClosed() bool { return t.isFrozen || t.hasRecovery() }
+
+func (t *shareTable) setFrozen(isFrozen bool) {
+	t.isFrozen = isFrozen
+	if isFrozen && !t.hasRecovery() {
+		t.pending = nil
+		clear(t.tallies)
+	}
+}
+
 func (t *shareTable) addShare(member int, share wire.Share, isVerified bool) {
 	tally := t.tallies[share.Checkpoint]
 	position, found := slices.BinarySearchFunc(
@@ -65,7 +78,7 @@ func (t *shareTable) addShare(member int, share wire.Share, isVerified bool) {
 		member,
 		func(share receivedShare, member int) int { return cmp.Compare(share.MemberIndex, member) },
 	)
-	if found || share.Checkpoint.Slot <= t.committed.Slot || t.hasRecovery() {
+	if found || share.Checkpoint.Slot <= t.committed.Slot || t.isClosed() {
 		return
 	}
 	t.tallies[share.Checkpoint] = slices.Insert(
@@ -162,7 +175,7 @@ func (t *shareTable) addCertificate(certificate ledger.Certificate) {
 		// The slots that it replaces may have signatures, but no participant has their entries.
 		t.pending, t.own = []ledger.Certificate{certificate}, nil
 		clear(t.tallies)
-	case certificate.Slot > highest.Slot:
+	case certificate.Slot > highest.Slot && !t.isFrozen:
 		t.pending = append(t.pending[:min(len(t.pending), maxPendingCertificateCount-1)], certificate)
 		t.dropOwnShares(certificate.Slot)
 	}

@@ -11,7 +11,9 @@ type Status struct {
 	// IsReady is false, and only StallCause is set, until the barrier is applied.
 	IsReady bool
 	// IsVoting is false if the company is not a member or lacks the epoch's key.
-	IsVoting        bool
+	IsVoting bool
+	// IsFrozen is the argument of Core.SetFrozen, once that is committed and no decided slot waits to be applied.
+	IsFrozen        bool
 	Epoch           uint64
 	View            uint64
 	Proposer        string
@@ -61,7 +63,7 @@ func (c *Core) GetStatus() Status {
 	}
 	highest, applied := e.certifier.getHighest(), e.weaver.applied
 	status := Status{
-		IsReady: true, IsVoting: e.signer != nil, Epoch: e.config.Epoch,
+		IsReady: true, IsVoting: e.signer != nil, IsFrozen: e.isFreezeCommitted, Epoch: e.config.Epoch,
 		View: e.view.View, Proposer: e.config.Members[e.view.Proposer].Name,
 		IsViewActive: e.view.IsActive, ViewChangeCount: c.viewChangeCount, Timeout: e.monitor.getTimeout(),
 		AppliedSlot: applied.Slot, CertifiedSlot: highest.Slot,
@@ -116,10 +118,14 @@ func (e *epoch) describeStall(status *Status) string {
 		}
 	}
 	threshold := stallThreshold + e.group.latency.getDecisionTime()
+	abandonedIndex, isAbandoned := e.findAbandonedIndex()
 	switch {
-	case e.certifier.hasRecovery() && e.weaver.isAbandonedBy(e.certifier.getHighest()):
+	case isAbandoned:
 		return fmt.Sprintf("an offline recovery has abandoned this company's shared entries from index %d; "+
-			"restore the company from an earlier backup", e.certifier.getHighest().Size-1)
+			"restore the company from an earlier backup", abandonedIndex)
+	case e.certifier.isFrozen && !e.certifier.hasRecovery():
+		return fmt.Sprintf(`this company has signed a plan that ends epoch %d, and waits for "nerova recovery apply"`,
+			status.Epoch)
 	case e.group.self < 0 && e.config.GetAnyMember(e.options.Company) != nil:
 		return fmt.Sprintf("this company is a non-voting member in epoch %d", status.Epoch)
 	case e.group.self < 0:

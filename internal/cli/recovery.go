@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -8,11 +9,13 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
@@ -21,7 +24,10 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-const recoveryRequestFileName = "recovery-request.json"
+const (
+	recoveryRequestFileName = "recovery-request.json"
+	configFetchTimeout      = 5 * time.Second
+)
 
 const recoveryAssumptions = `The recovery assumes that:
   - the participants sign only one plan, and no copy of their old signing keys is used again;
@@ -53,7 +59,51 @@ func newRecoveryPrepareCommand(global *globalFlags) *cobra.Command {
 	return command
 }
 
+// findOwnMember returns the company in the configuration of epoch, which the genesis file or a running node supplies.
+// Without either it returns the company's member file.
+func findOwnMember(company *founding.Company, epoch uint64) (*consortium.Member, error) {
+	data, err := os.ReadFile(company.GetPath(founding.GenesisFileName))
+	if epoch > 0 {
+		data, err = fetchLocalConfig(company, epoch)
+	}
+	if err != nil {
+		member, err := founding.ReadMember(company.GetPath(founding.MemberFileName))
+		return &member, err
+	}
+	config, err := consortium.ParseConfig(data)
+	if err != nil {
+		return nil, err
+	}
+	return config.GetAnyMember(company.Name), nil
+}
+
+func fetchLocalConfig(company *founding.Company, epoch uint64) ([]byte, error) {
+	profile, err := client.LoadProfile(company.GetPath(founding.ProfileFileName))
+	if err != nil {
+		return nil, err
+	}
+	connection, err := client.New(profile, client.Options{RequestTimeout: configFetchTimeout})
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	message, err := connection.GetConfiguration(context.Background(), &nerovav1.GetConfigurationRequest{Epoch: &epoch})
+	return message.GetConfig(), err
+}
+
+// prepareRecovery changes nothing unless company holds its recovery key of epoch.
 func prepareRecovery(company *founding.Company, epoch uint64) error {
+	listed, err := findOwnMember(company, epoch)
+	if err != nil {
+		return err
+	}
+	if listed == nil || len(listed.RecoveryKey) == 0 {
+		return fmt.Errorf("epoch %d names no recovery key of %s", epoch, company.Name)
+	}
+	if _, err := company.LoadRecoveryKey(listed.RecoveryKey); err != nil {
+		return fmt.Errorf("%s cannot take part without the recovery key of epoch %d, so it keeps its signing keys: %w",
+			company.Name, epoch, err)
+	}
 	keys, err := company.LoadRecoveryKeys()
 	if err != nil {
 		return err
@@ -77,6 +127,7 @@ func newRecoveryPlanCommand(flags *globalFlags) *cobra.Command {
 			if err != nil {
 				return "", err
 			}
+			base.UsableKeys = nil
 			plan := recovery.Plan{Base: base}
 			for _, path := range requestFiles {
 				request, err := readJSONFile[recovery.Request](path)
@@ -156,6 +207,9 @@ func newRecoverySignCommand(global *globalFlags) *cobra.Command {
 				return "", err
 			}
 			if err := plan.CheckLedger(&own); err != nil {
+				if plan.FollowsOrdinaryEnd(own.Config.Epoch) {
+					err = cmp.Or(company.acceptPlan(ctx, &plan), err) // The leader refuses too, but resumes its catch-up.
+				}
 				return "", err
 			}
 			if err := plan.CheckMissingEntries(&own, witnesses); err != nil && !trustsAuthor {
@@ -163,6 +217,9 @@ func newRecoverySignCommand(global *globalFlags) *cobra.Command {
 			}
 			signature, err := signPlan(&plan, next, &own, flags.directory)
 			if err != nil {
+				return "", err
+			}
+			if err := company.acceptPlan(ctx, &plan); err != nil {
 				return "", err
 			}
 			message := fmt.Sprintf("%s\nIf you agree, send %s to that company.", describePlan(&plan, next), outputFile)
@@ -173,6 +230,16 @@ func newRecoverySignCommand(global *globalFlags) *cobra.Command {
 	command.Flags().BoolVar(&trustsAuthor, "trust-author", false,
 		"sign even if the author of the plan could have invented its last entries")
 	return command
+}
+
+// acceptPlan makes the company refuse the entries that plan abandons.
+func (s *companyStatus) acceptPlan(ctx context.Context, plan *recovery.Plan) error {
+	document, err := json.Marshal(plan)
+	if err != nil {
+		return err
+	}
+	request := &nerovav1.AcceptRecoveryPlanRequest{Plan: document}
+	return callAdmin(ctx, s.profile, s.best.node, nerovav1.AdminClient.AcceptRecoveryPlan, request)
 }
 
 func signPlan(
@@ -190,6 +257,10 @@ func signPlan(
 		return none, errors.New(
 			"the plan does not give this company the signing key, CAs and addresses of its member file",
 		)
+	}
+	if next != nil && !own.CanSignIn(next) {
+		return none, errors.New(`this company's leader cannot use the plan's signing key; mirror common/ to every ` +
+			`node, or repeat "nerova recovery prepare" and the plan if a restore has retired that key since`)
 	}
 	key, err := files.LoadRecoveryKey(own.Config.GetMember(own.Company).RecoveryKey)
 	if err != nil {

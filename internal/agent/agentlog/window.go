@@ -1,7 +1,9 @@
 package agentlog
 
 import (
+	"bytes"
 	"math"
+	"slices"
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consensus/global"
@@ -26,4 +28,23 @@ func ParseWindowWrite(write global.Write) (global.Certificate, bool) {
 	}
 	reader := codec.NewReader(write.Value)
 	return global.Certificate{Slot: reader.ReadUint(), Proof: reader.ReadRest()}, true
+}
+
+// freezeKey distinguishes the write that NewFreezeWrite returns from a window write.
+const freezeKey = 1
+
+// NewFreezeWrite returns the write that records whether the company accepts only an offline recovery as the end of its
+// epoch. It is a window write of slot 0, which moves no window, so an earlier release ignores it.
+func NewFreezeWrite(isFrozen bool) global.Write {
+	write := NewWindowWrite(global.Certificate{Proof: codec.AppendBool(nil, isFrozen)})
+	write.Key = freezeKey
+	return write
+}
+
+// IsFrozen reports whether writes, those of one epoch, include the result of NewFreezeWrite(true).
+func IsFrozen(writes []global.Write) bool {
+	frozen := NewFreezeWrite(true)
+	return slices.ContainsFunc(writes, func(write global.Write) bool {
+		return write.Slot == frozen.Slot && write.Key == frozen.Key && bytes.Equal(write.Value, frozen.Value)
+	})
 }

@@ -27,6 +27,7 @@ const (
 	FullFetchBytes = 2 << 20
 	// maxProofHashCount covers two compact ranges of a tree of 2^64 leaves.
 	maxProofHashCount = 192
+	maxRecoveryCount  = 1024
 )
 
 // Kind identifies the body of a message.
@@ -48,6 +49,7 @@ const (
 	KindOutline         Kind = 12 // Outline
 	KindOutlineRequest  Kind = 13 // EncodeBlockID
 	KindConfirmation    Kind = 14 // EncodeReferences, of batches that all members have acknowledged to the sender
+	KindRecoveries      Kind = 15 // EncodeRecoveries, of the sender's configuration; it follows a Heartbeat
 )
 
 // Message is one element of a frame.
@@ -144,6 +146,22 @@ func DecodeHeartbeat(body []byte) (Heartbeat, error) {
 	}
 	reader.ReadInto(heartbeat.Nonce[:])
 	return heartbeat, reader.Finish()
+}
+
+// EncodeRecoveries returns a list of each recovery's epoch, slot and index.
+func EncodeRecoveries(recoveries []consortium.Recovery) []byte {
+	return codec.AppendList(nil, recoveries, func(buffer []byte, recovery consortium.Recovery) []byte {
+		return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, recovery.Epoch), recovery.Slot), recovery.Index)
+	})
+}
+
+// DecodeRecoveries reads what EncodeRecoveries wrote.
+func DecodeRecoveries(body []byte) ([]consortium.Recovery, error) {
+	reader := codec.NewReader(body)
+	recoveries := codec.ReadList(reader, maxRecoveryCount, func(reader *codec.Reader) consortium.Recovery {
+		return consortium.Recovery{Epoch: reader.ReadUint(), Slot: reader.ReadUint(), Index: reader.ReadUint()}
+	})
+	return recoveries, reader.Finish()
 }
 
 // Share is the sender's signature of a checkpoint.

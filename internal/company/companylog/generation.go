@@ -35,8 +35,8 @@ func (c *Core) getGeneration() uint64 {
 	return 0
 }
 
-// hasQuorumWithBaseState reports whether a quorum has the state that precedes the log, as far as the leader knows. After
-// BootstrapAt only one founder has it, and no record could be applied if that founder lost its disk.
+// hasQuorumWithBaseState reports whether a quorum has the state that precedes the log, as far as the leader knows.
+// After BootstrapAt only one founder has it, and no record could be applied if that founder lost its disk.
 func (c *Core) hasQuorumWithBaseState() bool {
 	minimumIndex := GetGenerationStart(1).Index
 	return c.commitIndex < minimumIndex || c.membership.HasQuorum(func(id local.ReplicaID) bool {

@@ -34,6 +34,15 @@ type Ledger struct {
 	EndsEpoch bool `json:"ends_epoch,omitempty"`
 	// Certificate is the encoding of the node's highest certificate.
 	Certificate []byte `json:"certificate,omitempty"`
+	// UsableKeys are the public signing keys that the node holds and has not retired. A plan omits them.
+	UsableKeys []ed25519.PublicKey `json:"usable_keys,omitempty"`
+}
+
+// CanSignIn reports whether the node can use its company's signing key of config.
+func (l *Ledger) CanSignIn(config *consortium.Config) bool {
+	member := config.GetMember(l.Company)
+	return member != nil &&
+		slices.ContainsFunc(l.UsableKeys, func(key ed25519.PublicKey) bool { return key.Equal(member.SigningKey) })
 }
 
 func (l *Ledger) getCheckpoint() ledger.Checkpoint {
@@ -125,6 +134,29 @@ func (p *Plan) CheckLedger(own *Ledger) error {
 		return fmt.Errorf("the plan's shared chain differs from that of %s", own.Company)
 	}
 	return nil
+}
+
+// GetMissingEntry returns the encoded configuration that own must append to reach the plan's checkpoint. That is nil if
+// own has reached it, as after an interrupted "recovery apply".
+func (p *Plan) GetMissingEntry(own *Ledger) ([]byte, error) {
+	checkpoint, next, err := p.BuildSlot()
+	if err != nil || own.getCheckpoint() == checkpoint && own.EndsEpoch {
+		return nil, err
+	}
+	if err := p.CheckLedger(own); err != nil {
+		return nil, err
+	}
+	if own.Size < p.Base.Size {
+		return nil, fmt.Errorf("this company lacks entries that the plan keeps; apply it at %s", p.Base.Company)
+	}
+	return next.Encode(), nil
+}
+
+// FollowsOrdinaryEnd reports whether the plan is for an epoch after epoch, and no recovery has ended epoch with an
+// entry.
+func (p *Plan) FollowsOrdinaryEnd(epoch uint64) bool {
+	endsEpoch := func(recovery consortium.Recovery) bool { return recovery.Epoch == epoch+1 }
+	return p.Base.Config.Epoch > epoch && !slices.ContainsFunc(p.Base.Config.Recoveries, endsEpoch)
 }
 
 // CheckMissingEntries returns an error if the plan has entries that own lacks, and that its author may have invented.

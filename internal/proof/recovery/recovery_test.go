@@ -143,6 +143,33 @@ func TestEntriesThatTheSignerLacksNeedACertificateOrAnHonestWitness(t *testing.T
 	require.ErrorContains(t, plan.CheckMissingEntries(&own, nil), "neither a certificate")
 }
 
+func TestPlanAppliesToALedgerThatHasItsEntryAlready(t *testing.T) {
+	plan, _ := newPlan()
+	checkpoint, next, err := plan.BuildSlot()
+	require.NoError(t, err)
+	own := plan.Base
+	entry, err := plan.GetMissingEntry(&own)
+	require.NoError(t, err)
+	require.Equal(t, next.Encode(), entry)
+
+	own.Slot, own.Size, own.Root, own.EndsEpoch = checkpoint.Slot, checkpoint.Size, checkpoint.Root, true
+	entry, err = plan.GetMissingEntry(&own)
+	require.NoError(t, err)
+	require.Nil(t, entry)
+	own.Root[0]++
+	_, err = plan.GetMissingEntry(&own)
+	require.ErrorContains(t, err, "keeps only")
+}
+
+func TestOnlyAPlanAfterAnOrdinaryEndSupersedesASignedOne(t *testing.T) {
+	plan, _ := newPlan()
+	require.False(t, plan.FollowsOrdinaryEnd(0))
+	plan.Base.Config.Epoch = 1
+	require.True(t, plan.FollowsOrdinaryEnd(0))
+	plan.Base.Config.Recoveries = []consortium.Recovery{{Epoch: 1, Slot: 1, Index: 1}}
+	require.False(t, plan.FollowsOrdinaryEnd(0))
+}
+
 func FuzzPlan(f *testing.F) {
 	own, _ := newPlan()
 	seed, err := json.Marshal(own)

@@ -1,6 +1,8 @@
 package operations
 
 import (
+	"cmp"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/founding"
+	"github.com/nerova-freight/ledger/internal/proof/recovery"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -74,6 +77,41 @@ func (o *outage) listSignArguments(company *cluster.Company) []string {
 		"recovery", "sign", o.getPath("plan.json"), "--dir", company.Files.Directory,
 		"--output", o.getPath(company.Name + ".json"),
 	}
+}
+
+// planAndSign performs steps 2 and 3, and returns the arguments of step 4. It moves the author of the plan, which is
+// the participant with the longest shared chain, to the start of participants.
+func (o *outage) planAndSign(participants []*cluster.Company, planArguments []string) []string {
+	sizes := map[*cluster.Company]uint64{}
+	for _, company := range participants {
+		waitUntil(o.t, company.Name+" writes a plan", func() bool {
+			return strings.Contains(tryAs(o.t, o.Cluster, company, planArguments...), "The plan ends epoch")
+		})
+		document, err := os.ReadFile(o.getPath("plan.json"))
+		require.NoError(o.t, err)
+		var plan recovery.Plan
+		require.NoError(o.t, json.Unmarshal(document, &plan))
+		sizes[company] = plan.Base.Size
+	}
+	slices.SortStableFunc(participants, func(a, b *cluster.Company) int { return cmp.Compare(sizes[b], sizes[a]) })
+	o.runAs(participants[0], planArguments...)
+	arguments := []string{"recovery", "apply", o.getPath("plan.json")}
+	for _, company := range participants {
+		// A state commitment may have been in progress when the nodes stopped.
+		waitUntil(o.t, company.Name+" signs", func() bool {
+			signArguments := append(o.listSignArguments(company), "--trust-author")
+			return strings.Contains(tryAs(o.t, o.Cluster, company, signArguments...), "If you agree")
+		})
+		arguments = append(arguments, o.getPath(company.Name+".json"))
+	}
+	return arguments
+}
+
+func (o *outage) waitForStatusText(company *cluster.Company, expected string) {
+	o.t.Helper()
+	waitUntil(o.t, "the status of "+company.Name+" has "+expected, func() bool {
+		return strings.Contains(tryAs(o.t, o.Cluster, company, "status"), expected)
+	})
 }
 
 // signAndApplyPlan performs steps 3 and 4.
@@ -151,9 +189,7 @@ func TestRecoveryNeverReusesALostPosition(t *testing.T) {
 
 	// The absent company holds the lost entry, so it returns through a restore.
 	require.NoError(t, o.StartAndWait(ctx, absent.Nodes...))
-	waitUntil(t, "the status names the recovery", func() bool {
-		return strings.Contains(tryAs(t, o.Cluster, absent, "status"), "an offline recovery has abandoned")
-	})
+	o.waitForStatusText(absent, "an offline recovery has abandoned")
 	o.runAs(absent, "record", "put", "booking", "1")
 	require.NoError(t, o.Kill(ctx, absent.Nodes...))
 	o.restoreBackup(absent)
@@ -161,4 +197,73 @@ func TestRecoveryNeverReusesALostPosition(t *testing.T) {
 	require.NoError(t, o.StartAndWait(ctx, absent.Nodes...))
 	enactChange(t, o.Cluster, participants, "update-company", absent.Files.GetPath(founding.MemberFileName))
 	startLoad(t, absent.ProfileFile, planner.Name).verify(o.ListNodes()...)
+}
+
+func TestSignerOfAPlanRefusesAnAbandonedEpoch(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	ctx, participants, absent := newTestContext(t), slices.Clone(o.Companies[:3]), o.Companies[3]
+	enactChange(t, o.Cluster, participants, "set", absent.Name, "--quota", "5000")
+	o.registerContainer(absent)
+	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
+	for _, company := range participants {
+		o.restoreBackup(company)
+	}
+	planArguments := o.prepareRecovery(participants)
+	require.NoError(t, o.StartAndWait(ctx, o.ListOtherNodes(absent.Nodes)...))
+	applyArguments := o.planAndSign(participants, planArguments)
+	planner, lagging := participants[0], participants[2]
+	require.NoError(t, o.Kill(ctx, lagging.Nodes...))
+	o.runAs(planner, applyArguments...)
+
+	// After its restart, the lagging participant reaches only the company with the abandoned entries.
+	recovered := slices.Concat(planner.Nodes, participants[1].Nodes)
+	require.NoError(t, o.Partition(ctx, lagging.Nodes, recovered))
+	require.NoError(t, o.StartAndWait(ctx, lagging.Nodes[0], absent.Nodes[0]))
+	o.waitForStatusText(absent, "an offline recovery has abandoned")
+	o.waitForStatusText(lagging, "has signed a plan that ends epoch 0")
+
+	require.NoError(t, o.ClearFaults(ctx, o.ListNodes()...))
+	_, position := o.registerContainer(lagging)
+	require.True(t, strings.HasPrefix(position, "shared.2:"), position)
+}
+
+func TestSevenOfNineCompaniesRecover(t *testing.T) {
+	t.Parallel()
+	o := &outage{clustertest.Start(t, cluster.Spec{CompanyCount: 9, NodeCount: 1}), t, t.TempDir()}
+	ctx, participants := newTestContext(t), slices.Clone(o.Companies[:7])
+	container, position := o.registerContainer(o.Companies[0])
+	for _, company := range o.Companies {
+		waitForPosition(t, company, position)
+	}
+	require.NoError(t, o.Down(ctx))
+	planArguments := o.prepareRecovery(participants)
+	absentNodes := slices.Concat(o.Companies[7].Nodes, o.Companies[8].Nodes)
+	require.NoError(t, o.StartAndWait(ctx, o.ListOtherNodes(absentNodes)...))
+	applyArguments := o.planAndSign(participants, planArguments)
+	o.runAs(participants[0], applyArguments...)
+	require.NoError(t, o.StartAndWait(ctx, absentNodes...))
+	o.requireOutput(o.Companies[0], "COMMITTED  shared.2:", "container", "handoff", container, "--to",
+		o.Companies[1].Name, "--timeout", "1m")
+	o.registerContainer(o.Companies[8])
+}
+
+func TestRecoveryChecksEachKeyBeforeItDependsOnIt(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	participants, restored, absent := o.Companies[:3], o.Companies[0], o.Companies[3]
+	require.NoError(t, o.Kill(newTestContext(t), o.ListNodes()...))
+
+	// The company holds a recovery key, but not that of the epoch.
+	require.NoError(t, os.RemoveAll(absent.Files.GetPath("recovery-keys")))
+	_, err := absent.Files.AddRecoveryKey()
+	require.NoError(t, err)
+	o.requireOutput(absent, "so it keeps its signing keys", "recovery", "prepare", "--epoch", "0", "--dir",
+		absent.Files.Directory)
+
+	planArguments := o.prepareRecovery(participants)
+	require.NoError(t, os.RemoveAll(restored.Nodes[0].DataDirectory))
+	o.runAs(restored, "backup", "restore", "--config", restored.Nodes[0].ConfigFile, "--generation", "3", "--from",
+		o.getPath(restored.Name))
+	require.NoError(t, o.StartAndWait(newTestContext(t), o.ListOtherNodes(absent.Nodes)...))
+	o.runAs(restored, planArguments...)
+	o.requireOutput(restored, "cannot use the plan's signing key", o.listSignArguments(restored)...)
 }
