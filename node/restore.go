@@ -95,6 +95,7 @@ func (s *settings) startGeneration(
 		}
 	}
 	restored.RetireKeys(publicKeys)
+	err = restored.ActivateLatestRules()
 	// A skipped generation, which a lost restore may have used, gets only its opening entry.
 	for ; current < generation && err == nil; current++ {
 		err = restored.StartGeneration(companylog.GetGenerationStart(generation).Index)

@@ -32,6 +32,15 @@ type outboxBatch struct {
 	isAwaited bool
 	// senders is set only while the batch is forming.
 	senders []ledger.Sender
+	// contentDigest caches the result of getContentDigest. It is not stored.
+	contentDigest ledger.Hash
+}
+
+func (b *outboxBatch) getContentDigest() ledger.Hash {
+	if b.contentDigest == (ledger.Hash{}) {
+		b.contentDigest = sharedlane.ComputeContentDigest(&b.Batch)
+	}
+	return b.contentDigest
 }
 
 type queuedRequest struct {
@@ -76,16 +85,22 @@ func (r *Replica) finishFormingBatch() {
 // addToOutbox gives batch the next number and an anchor, and records the
 // anchor's opening in the private chain.
 func (r *Replica) addToOutbox(batch outboxBatch) {
-	r.outbox.lastNumber++
 	private, generation := r.writer.Chain, r.getGeneration()
-	batch.Origin, batch.Number = r.options.Company, r.outbox.lastNumber
+	batch.Origin, batch.Number = r.options.Company, r.outbox.lastNumber+1
 	salt := r.options.Secret.DeriveAnchorSalt(generation, batch.Number)
 	batch.Anchor = ledger.ComputeAnchor(salt, private.GetSize(), private.GetRoot())
 	r.mixHash(batch.Anchor)
 	r.appendPrivateEntry(&ledger.Entry{
 		Kind: ledger.KindAnchor, Generation: generation, BatchNumber: batch.Number, Senders: batch.senders,
 	})
-	batch.senders = nil
+	batch.senders, batch.contentDigest = nil, ledger.Hash{}
+	r.appendToOutbox(batch)
+}
+
+// appendToOutbox gives batch, which has its anchor, the next number.
+func (r *Replica) appendToOutbox(batch outboxBatch) {
+	r.outbox.lastNumber++
+	batch.Number = r.outbox.lastNumber
 	r.outbox.batches = append(r.outbox.batches, batch)
 	r.outbox.byteCount += len(batch.Body)
 	if batch.isAwaited {
@@ -94,19 +109,49 @@ func (r *Replica) addToOutbox(batch outboxBatch) {
 	r.emit(agentlog.BatchCreated{Batch: batch.Batch})
 }
 
-// settleOwnBatch removes the batch that has the number of executed, a batch of this company that the
-// shared chain has taken in slot, and records where the entries of its requests are.
+// takeExecutedBatch removes the batch that executed describes from the outbox, if it is there.
 //
-// The two differ if the company was restored from a backup, and gave the
-// number out before it learned that the lost generation had used it. The
-// displaced batch can never be applied under that number, so it takes a new one.
-func (r *Replica) settleOwnBatch(executed sharedlane.OwnBatch, slot uint64) {
-	batch, isQueued := r.outbox.takeBatch(executed.Number)
-	if !isQueued || sharedlane.ComputeContentDigest(&batch.Batch) != executed.ContentDigest {
-		r.recordUnknownBatch(executed.Number)
-		if isQueued {
-			r.addToOutbox(batch)
+// The batch with that number is another one if the company was restored from a backup, and gave the number out before
+// it learned that a lost generation had used it. The displaced batch can never be applied under that number, so it
+// takes a new one. It keeps its anchor, by which a later generation recognizes it under any number.
+func (r *Replica) takeExecutedBatch(executed *sharedlane.OwnBatch) (batch outboxBatch, isQueued bool) {
+	batch, isQueued = r.outbox.takeBatch(executed.Number)
+	if isQueued && batch.getContentDigest() == executed.ContentDigest {
+		return batch, true
+	}
+	r.recordUnknownBatch(executed.Number)
+	switch {
+	case !isQueued:
+	case r.rules.Version < ruleVersion3:
+		r.addToOutbox(batch)
+	case r.outbox.swapBatch(&batch, executed.ContentDigest):
+		return batch, true
+	default:
+		r.appendToOutbox(batch)
+	}
+	return outboxBatch{}, false
+}
+
+// swapBatch exchanges displaced with the batch that has contentDigest, and reports whether there is one. The agent need
+// not know: it has no usable key until the epoch after the lost generation's last batch, and then reads the outbox
+// again.
+func (o *outbox) swapBatch(displaced *outboxBatch, contentDigest ledger.Hash) bool {
+	for index := range o.batches {
+		if queued := &o.batches[index]; queued.getContentDigest() == contentDigest {
+			o.byteCount += len(displaced.Body) - len(queued.Body)
+			displaced.Number = queued.Number
+			*displaced, *queued = *queued, *displaced
+			return true
 		}
+	}
+	return false
+}
+
+// settleOwnBatch records where the entries of the requests in executed are, a batch of this company that the shared
+// chain has taken in slot.
+func (r *Replica) settleOwnBatch(executed sharedlane.OwnBatch, slot uint64) {
+	batch, isQueued := r.takeExecutedBatch(&executed)
+	if !isQueued {
 		return
 	}
 	var awaited []RequestEvent

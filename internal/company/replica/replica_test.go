@@ -3,6 +3,7 @@ package replica_test
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
@@ -56,6 +57,43 @@ func TestDisplacedBatchTakesANewNumber(t *testing.T) {
 	require.Equal(t, uint64(2), renumbered.Number)
 	require.Equal(t, own.Body, renumbered.Body)
 	require.True(t, h.weave(2, renumbered).Requests[0].Outcomes[0].IsCommitted())
+}
+
+func TestLaterGenerationRecognizesABatchThatALostOneHasRenumbered(t *testing.T) {
+	h := newHarness(t)
+	startGeneration := func() {
+		require.NoError(t, h.replica.ActivateLatestRules())
+		require.NoError(t, h.replica.StartGeneration(uint64(len(h.log))))
+		h.applyBarrier()
+	}
+	submit := func(id string) ledger.Batch {
+		return findEvent[agentlog.BatchCreated](t, h.apply(encodeRequest(contract.Shared, id, h.makeRegistration()))).Batch
+	}
+	h.applyBarrier()
+	startGeneration()
+	submit("in the backup")
+	h.flush()
+	backup := h.fs.CrashClone(vfs.CrashCloneCfg{})
+	lost := submit("after the backup")
+	displacing := makeBatch("company0", 1)
+	renumbered := findEvent[agentlog.BatchCreated](t, h.weave(1, displacing)).Batch
+
+	h.fs = backup
+	require.NoError(t, h.crash())
+	startGeneration()
+	// These have the same transactions as the others, and give the first batch another number than it had.
+	submit("new 1")
+	submit("new 2")
+	require.Empty(t, h.weave(1, displacing).Requests)
+	require.Empty(t, h.weave(2, lost).Requests)
+	settled := h.weave(3, renumbered).Requests
+	require.Len(t, settled, 1)
+	require.Equal(t, replica.NewRequestKey("in the backup"), settled[0].Key)
+	require.Equal(t, replica.PhaseApplied, settled[0].Phase)
+
+	outbox := h.applyBarrier().Outbox
+	require.Len(t, outbox, 2)
+	require.Len(t, h.weave(4, outbox...).Requests, 2)
 }
 
 func TestEpochEndsWithTheApprovingSlot(t *testing.T) {

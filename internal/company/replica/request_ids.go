@@ -32,6 +32,8 @@ type RequestState struct {
 	// they did not run.
 	LinkedCount      int
 	FirstLinkedIndex uint64
+	// IsVersion1 reports that it was read from a row of rule version 1. It is not stored.
+	IsVersion1 bool
 }
 
 // RequestEvent reports the state of a request id that Options.IsAwaited named.
@@ -69,8 +71,10 @@ type requestTable struct {
 	rows *state.Store
 	// usesBuckets is false under rule version 1.
 	usesBuckets bool
-	clock       expiryClock
-	version1    expiryQueue
+	// keepsSharedIDs is set from rule version 3 on.
+	keepsSharedIDs bool
+	clock          expiryClock
+	version1       expiryQueue
 	// stamp is that of the log entry that is being applied.
 	stamp    stampMilliseconds
 	key, row []byte
@@ -100,11 +104,21 @@ func (t *requestTable) startBuckets(queuedKeys []RequestKey) {
 func (t *requestTable) advanceTime(stamp stampMilliseconds) {
 	t.stamp = stamp
 	if t.hasVersion1Rows() {
-		t.version1.expireRequests(t.rows, stamp)
+		t.version1.expireRequests(t.rows, stamp, t.keepSharedID)
 	}
 	if t.usesBuckets {
 		t.clock.advance(stamp)
 		t.dropExpiredBuckets()
+	}
+}
+
+// keepSharedID copies the expiring row of rule version 1 under key to the current tables, if they would never forget
+// it.
+func (t *requestTable) keepSharedID(key RequestKey) {
+	if t.keepsSharedIDs && key.GetTime() == 0 {
+		if request, found := t.find(key); found && request.Scope == contract.Shared {
+			t.store(key, request)
+		}
 	}
 }
 
@@ -144,7 +158,9 @@ func findRequest(rows contract.Reader, key RequestKey, scratch []byte, hasVersio
 	}
 	if hasVersion1Rows {
 		if row, found := rows.Get([]byte(key)); found {
-			return readRequestState(codec.NewReader(row)), true
+			request := readRequestState(codec.NewReader(row))
+			request.IsVersion1 = true
+			return request, true
 		}
 	}
 	return RequestState{}, false

@@ -53,6 +53,20 @@ func TestRequestIDsExpireByElapsedTimeUnderRuleVersion1(t *testing.T) {
 		"after the clock jumped back")
 }
 
+func TestUndatedSharedIDOfRuleVersion1OutlastsItsWindow(t *testing.T) {
+	h := newHarness(t)
+	h.entryVersion = 1
+	h.applyBarrier()
+	shared := encodeRequest(contract.Shared, "gate-4711", h.makeRegistration())
+	first := h.weave(1, findEvent[agentlog.BatchCreated](t, h.apply(shared)).Batch).Requests[0]
+	h.entryVersion = 0
+	h.apply(replica.EncodeActivationRecord(replica.Rules{Version: replica.LatestRuleVersion}))
+	h.flush()
+	require.NoError(t, h.crash())
+	h.advanceTime(2 * requestWindow)
+	require.Equal(t, first.RequestState, h.apply(shared).Requests[0].RequestState)
+}
+
 func TestClockJumpForgetsNoRequest(t *testing.T) {
 	h := newHarness(t)
 	first := h.apply(h.makePut("a", "1")).Requests[0]

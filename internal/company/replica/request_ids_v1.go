@@ -6,6 +6,8 @@ import (
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
@@ -57,8 +59,8 @@ func (q *expiryQueue) closeBucket(rows contract.State) {
 }
 
 // expireRequests advances the age, and forgets a bounded number of ids whose
-// window has passed.
-func (q *expiryQueue) expireRequests(rows contract.State, stamp stampMilliseconds) {
+// window has passed. It first calls onExpiry with each.
+func (q *expiryQueue) expireRequests(rows contract.State, stamp stampMilliseconds, onExpiry func(RequestKey)) {
 	q.age += stamp.elapsed
 	if len(q.openKeys) > 0 && q.age-q.openAge >= expiryBucketMilliseconds {
 		q.closeBucket(rows)
@@ -78,6 +80,7 @@ func (q *expiryQueue) expireRequests(rows contract.State, stamp stampMillisecond
 		}
 		for _, key := range keys {
 			q.forgottenTime = max(q.forgottenTime, key.GetTime())
+			onExpiry(key)
 			rows.Delete([]byte(key))
 		}
 		rows.Delete(bucketKey)
@@ -98,4 +101,37 @@ func readExpiryQueue(reader *codec.Reader) expiryQueue {
 		age: reader.ReadInt(), openAge: reader.ReadInt(),
 		forgottenTime: reader.ReadInt(), sweepCredit: reader.ReadInt(),
 	}
+}
+
+// HasVersion1Digest reports whether release 0.1.0 gave digest to the private request in record. That release did not
+// store the encoding of a put's value.
+func HasVersion1Digest(record []byte, digest RequestDigest) bool {
+	if len(record) == 0 || IsSharedRecord(record) {
+		return false
+	}
+	reader := codec.NewReader(record[1:])
+	request := readRequest(reader, reader, contract.Private)
+	bodies, transactions := codec.NewReader(request.Body), make([]ledger.Transaction, request.Count)
+	for index := range transactions {
+		name, payload := ledger.ReadTransaction(bodies)
+		if string(name) == records.Name {
+			payload = removeValueEncodings(payload)
+		}
+		transactions[index] = ledger.Transaction{Contract: string(name), Payload: payload}
+	}
+	_, version1Digest := request.Encode(transactions)
+	return version1Digest == digest
+}
+
+// removeValueEncodings returns payload itself if it is no valid operation.
+func removeValueEncodings(payload []byte) []byte {
+	operation, decodeErr := records.DecodeOperation(payload)
+	for index := range operation.Writes {
+		operation.Writes[index].Encoding = records.EncodingAutomatic
+	}
+	encoded, err := operation.Encode()
+	if decodeErr != nil || err != nil {
+		return payload
+	}
+	return encoded
 }

@@ -17,8 +17,11 @@ const (
 	// ruleVersion2 has two lanes. Nodes that lack it cannot connect to those that have it, so the first log
 	// entry of format 2 activates it. An activation record activates each later version.
 	ruleVersion2 = 2
+	// ruleVersion3 lets a displaced batch keep its anchor, and keeps the undated shared request ids of version 1 for
+	// good.
+	ruleVersion3 = 3
 	// LatestRuleVersion is the newest version that this executable supports.
-	LatestRuleVersion = ruleVersion2
+	LatestRuleVersion = ruleVersion3
 )
 
 // Rules are the versions that all nodes of a company run. They are immutable.
@@ -74,6 +77,17 @@ func (r *Replica) applyActivationRecord(data []byte) error {
 	return r.passRulesToExecutor()
 }
 
+// ActivateLatestRules raises the rule version without a record. It is called before StartGeneration, because the new
+// generation can displace a batch before all nodes have connected. A ledger of rule version 1 is left to its log.
+func (r *Replica) ActivateLatestRules() error {
+	r.stateMutex.Lock()
+	defer r.stateMutex.Unlock()
+	if r.rules.Version >= ruleVersion2 {
+		r.rules, _ = r.rules.Raise(Rules{Version: LatestRuleVersion})
+	}
+	return r.passRulesToExecutor()
+}
+
 func (r *Replica) activateRuleVersion2() error {
 	r.rules = Rules{Version: ruleVersion2}
 	r.mixHash(r.writer.Chain.GetRoot())
@@ -90,5 +104,6 @@ func (r *Replica) passRulesToExecutor() error {
 	if r.rules.Version >= ruleVersion2 {
 		r.writer.Executor.SetPrivateVersions(r.rules.Contracts, 0)
 	}
+	r.requests.keepsSharedIDs = r.rules.Version >= ruleVersion3
 	return r.options.Contracts.CheckPrivateSupport(r.rules.Contracts)
 }

@@ -75,7 +75,7 @@ func (c *Core) handleEvent(now time.Time, call *Call, event replica.RequestEvent
 	switch {
 	case event.Phase == replica.PhaseExpired:
 		c.addAnswer(Answer{call: call, err: ErrRequestExpired})
-	case event.Digest != call.digest:
+	case event.Digest != call.digest && (!event.IsVersion1 || !replica.HasVersion1Digest(call.record, event.Digest)):
 		c.addAnswer(Answer{call: call, err: ErrRequestConflict})
 	case event.Phase != replica.PhaseApplied:
 	case event.Scope == contract.Private:

@@ -6,8 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/api/requestid"
+	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // advanceLeaderTime commits a private write for each hour, which is the request window.
@@ -47,4 +51,28 @@ func TestRepetitionIsCalledSafeOnlyIfTheIDCannotBeForgotten(t *testing.T) {
 	require.NotContains(t, err.Error(), "safe")
 	_, err = h.service.GetRequest(t.Context(), h.service.NewRequestID(), service.Consistency{})
 	require.ErrorContains(t, err, "is safe")
+}
+
+func TestRetryOfAnEncodedPutMatchesItsRequestOfRuleVersion1(t *testing.T) {
+	h := newHarness(t)
+	record, _ := replica.EncodeRequest(contract.Private, replica.NewRequestKey("version 1"), 0,
+		[]ledger.Transaction{h.makePut([]byte("123"))})
+	entry := replica.EncodeLogEntry(replica.Stamp{Time: time.Now(), RequestWindow: time.Hour}, [][]byte{record})
+	entry[0] = 1
+	h.index++
+	output, err := h.replica.Apply(h.index, entry)
+	require.NoError(t, err)
+	h.service.HandleApplied(output)
+	submit := func(id, value string, encoding records.Encoding) error {
+		write := records.Write{Key: "booking", Value: []byte(value), Encoding: encoding}
+		payload, err := records.Operation{Writes: []records.Write{write}}.Encode()
+		require.NoError(t, err)
+		answers := h.submit(id, ledger.Transaction{Contract: records.Name, Payload: payload}, time.Hour)
+		h.commit(h.takeSent()...)
+		return (<-answers).err
+	}
+	require.NoError(t, submit("version 1", "123", records.EncodingText))
+	require.ErrorIs(t, submit("version 1", "124", records.EncodingText), service.ErrRequestConflict)
+	require.NoError(t, submit("version 2", "123", records.EncodingAutomatic))
+	require.ErrorIs(t, submit("version 2", "123", records.EncodingText), service.ErrRequestConflict)
 }

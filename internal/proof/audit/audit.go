@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -93,6 +92,8 @@ type auditor struct {
 	lastBatchNumbers map[string]uint64
 	// openedAnchors holds the anchors of the company's batches still to come, by number.
 	openedAnchors map[uint64][]openedAnchor
+	// displacedAnchors holds the generation of each opened anchor whose number another batch has taken.
+	displacedAnchors map[ledger.Hash]uint64
 	// anchoredGeneration is the generation of the last anchor found in the shared
 	// chain. Once it is the current one, no lost generation's batch can follow.
 	anchoredGeneration uint64
@@ -118,6 +119,7 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 		Options:            options,
 		lastBatchNumbers:   map[string]uint64{},
 		openedAnchors:      map[uint64][]openedAnchor{},
+		displacedAnchors:   map[ledger.Hash]uint64{},
 		anchoredGeneration: 1,
 	}
 	if a.summary, err = decodeSummary(encoded); err != nil {
@@ -369,12 +371,14 @@ func (a *auditor) checkBatch(ctx context.Context, batch ledger.Batch) error {
 	if batch.Origin != a.summary.Company {
 		return nil
 	}
-	candidates := a.openedAnchors[batch.Number]
-	isMatch := func(opened openedAnchor) bool { return opened.anchor == batch.Anchor }
-	switch position := slices.IndexFunc(candidates, isMatch); {
-	case position >= 0:
+	for _, opened := range a.openedAnchors[batch.Number] {
+		a.displacedAnchors[opened.anchor] = opened.generation
+	}
+	switch generation, isOpened := a.displacedAnchors[batch.Anchor]; {
+	case isOpened:
 		a.report.AnchorCount++
-		a.anchoredGeneration = candidates[position].generation
+		a.anchoredGeneration = max(a.anchoredGeneration, generation)
+		delete(a.displacedAnchors, batch.Anchor)
 	case a.anchoredGeneration < a.report.Generation:
 		a.report.UnopenedAnchorCount++
 	default:
