@@ -6,7 +6,6 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
-	"github.com/nerova-freight/ledger/internal/storage"
 )
 
 func (s *settings) newSnapshotFiles() *attest.SnapshotFiles {
@@ -33,7 +32,7 @@ func (n *node) compareSharedState() error {
 			return nil
 		}
 		if divergence.IsNodeAlone {
-			return fmt.Errorf("%w: %w", storage.ErrDamaged, divergence)
+			return fmt.Errorf("%w: %w", errWrongState, divergence)
 		}
 		if err := n.stateMachine.pauseSharedLane(divergence); err != nil || !timing.Sleep(n.ctx, supervisionInterval) {
 			return err

@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
 
 // maxDivergedCount keeps a node that diverges again and again from filling its disk.
 const maxDivergedCount = 3
+
+// errWrongState is the storage.ErrDamaged of a state that differs from the certified one.
+var errWrongState = fmt.Errorf("%w", storage.ErrDamaged)
 
 func isDivergence(err error) bool {
 	return errors.Is(err, storage.ErrDiverged) ||
@@ -27,6 +31,12 @@ func (s *settings) moveLedgerAside(cause error) error {
 	directory := s.getStorageDirectory()
 	if !isDivergence(cause) {
 		s.logger.Error("the storage is damaged; rebuilding it from the log and the other nodes", "error", cause)
+		if errors.Is(cause, errWrongState) {
+			return storage.DiscardAsWrong(s.fs, directory)
+		}
+		if _, isReported := errors.AsType[contract.CorruptStateError](cause); isReported {
+			s.hasContractReportedDamage = true
+		}
 		return storage.Discard(s.fs, directory)
 	}
 	if paths, _ := storage.ListDiverged(s.fs, directory); len(paths) >= maxDivergedCount {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -107,13 +108,38 @@ func (n *node) newHistory() *join.History {
 		FS:             n.fs,
 		Directory:      filepath.Join(n.config.DataDirectory, "history"),
 		Logger:         n.logger,
-		Sources:        n.newJoinSources(n.link, getConfig),
+		Sources:        n.addOwnNodes(n.newJoinSources(n.link, getConfig)),
 		CheckDiskSpace: n.checkDiskSpace,
+		ListPeerCopies: func(ctx context.Context, number uint64) []chain.OpenCopyFunc {
+			return n.maintenance.client.ListHistoryCopies(ctx, n.listRepairSources(), number)
+		},
 	}
 	if shared := n.archives[storage.SharedChain]; shared != nil {
 		options.Archive = shared.NewSibling("history")
 	}
 	return join.NewHistory(options)
+}
+
+// ownNodePrefix starts the source name of one of the company's nodes. No company's name has a space.
+const ownNodePrefix = "node "
+
+// addOwnNodes returns companies followed by the company's other nodes.
+func (n *node) addOwnNodes(companies join.Sources) join.Sources {
+	return join.Sources{
+		ListCompanies: func() []string {
+			names := companies.ListCompanies()
+			for _, name := range n.listRepairSources() {
+				names = append(names, ownNodePrefix+name)
+			}
+			return names
+		},
+		DialCompany: func(ctx context.Context, source string) (net.Conn, error) {
+			if name, isNode := strings.CutPrefix(source, ownNodePrefix); isNode {
+				return n.mesh.DialStream(ctx, name, join.Service)
+			}
+			return companies.DialCompany(ctx, source)
+		},
+	}
 }
 
 func (n *node) serveJoiningCompanies(source *replica.Replica, files *attest.SnapshotFiles) {
@@ -123,6 +149,8 @@ func (n *node) serveJoiningCompanies(source *replica.Replica, files *attest.Snap
 	server := &join.Server{Replica: source, Files: files}
 	n.link.HandleStream(join.Service,
 		func(company string, stream net.Conn) { server.ServeStream(n.ctx, company, stream) })
+	n.mesh.HandleStream(join.Service,
+		func(name string, stream net.Conn) { server.ServeStream(n.ctx, ownNodePrefix+name, stream) })
 }
 
 // backfillHistory runs until the node stops. A node with an empty disk learns of the snapshot from its peers' state.

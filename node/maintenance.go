@@ -11,6 +11,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
 // maxRecentBytes is how much of each chain a node copies before it serves, if the archive has the rest.
@@ -38,6 +39,9 @@ func (n *node) openMaintenance() storage.Options {
 
 	n.stateMachine = newStateMachine(n)
 	server := catchup.NewServer(n.stateMachine, int64(n.config.Storage.TransferRate), n.logger)
+	server.GetHistoryCopy = func(number uint64, isDiscarded bool) chain.OpenCopyFunc {
+		return n.history.GetCopy(number, isDiscarded)
+	}
 	n.mesh.HandleStream(catchup.ServiceName, func(peer string, stream net.Conn) { server.Serve(n.ctx, peer, stream) })
 	n.maintenance.archiver = &archive.Archiver{
 		Archives: n.archives, LocalBytes: int64(n.config.Archive.GetLocalSize()),
@@ -63,7 +67,12 @@ func (n *node) startMaintenance() {
 	n.group.Go(n.bindStorage)
 	n.group.Go(n.indexRecordHistories)
 	n.group.Go(func() error {
-		catchup.RunScrubber(n.ctx, n.stateMachine, n.logger)
+		isServing := func() bool { return n.service.GetView().CheckAvailable() == nil }
+		catchup.RunScrubber(n.ctx, n.stateMachine, isServing, n.logger)
+		return nil
+	})
+	n.group.Go(func() error {
+		catchup.RunChainScrubber(n.ctx, n.history.GetChain, n.logger)
 		return nil
 	})
 	n.group.Go(n.monitorDisk)

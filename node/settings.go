@@ -31,6 +31,9 @@ type settings struct {
 	logger      *slog.Logger
 	// archives holds each chain's archive by storage.ChainID, or nils.
 	archives [len(storage.ChainIDs)]*archive.Archive
+	// hasContractReportedDamage keeps this process from taking back a discarded ledger, on which the same code would
+	// fail again. The next process, which may have corrected code, takes it back if no other node has a ledger.
+	hasContractReportedDamage bool
 }
 
 func loadSettings(configFile string, extensions Extensions) (*settings, error) {

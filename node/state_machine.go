@@ -124,7 +124,9 @@ func (m *stateMachine) GetDurableIndex() uint64 { return m.replica.GetDurableInd
 
 // Restore implements companylog.StateMachine.
 func (m *stateMachine) Restore(ctx context.Context, minimumIndex uint64, sourceNodes []string) error {
-	progress, err := m.maintenance.client.Fetch(ctx, catchup.Target{MinimumIndex: minimumIndex, Sources: sourceNodes})
+	progress, err := m.maintenance.client.Fetch(ctx, catchup.Target{
+		MinimumIndex: minimumIndex, Sources: sourceNodes, IgnoresDiscarded: m.hasContractReportedDamage,
+	})
 	if err != nil {
 		return err
 	}

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
-	"github.com/nerova-freight/ledger/internal/storage/lsm"
 )
 
 // Discard moves the closed, damaged storage in directory aside, so that the next Open starts empty. Copies and repairs
@@ -20,6 +20,23 @@ func Discard(fs vfs.FS, directory string) error {
 		return fmt.Errorf("discard the storage in %s: %w", directory, err)
 	}
 	return nil
+}
+
+// wrongMarkerName is an empty file in a storage that DiscardAsWrong has discarded.
+const wrongMarkerName = "wrong-state"
+
+// DiscardAsWrong is Discard for a storage whose state passes its checksums, but is known to be wrong. The node never
+// takes that state back.
+func DiscardAsWrong(fs vfs.FS, directory string) error {
+	if err := durable.WriteBytes(fs, fs.PathJoin(directory, currentName, wrongMarkerName), nil); err != nil {
+		return fmt.Errorf("discard the storage in %s: %w", directory, err)
+	}
+	return Discard(fs, directory)
+}
+
+func (l layout) isWrong(name string) bool {
+	exists, err := l.exists(l.fs.PathJoin(name, wrongMarkerName))
+	return exists || err != nil
 }
 
 func (l layout) discardCurrent() error {
@@ -83,15 +100,20 @@ func (s *Storage) ListDiscardedCopies(id ChainID, number uint64) []chain.OpenCop
 
 // RemoveDiscarded deletes each discarded storage whose private entries are all flushed in this one. The shared chain
 // is not compared, since other companies have it. A storage with other entries becomes a diverged ledger. One with
-// more entries stays.
-func (s *Storage) RemoveDiscarded(ctx context.Context) (err error) {
+// more entries stays. So does each segment until this storage or the archive has it intact.
+func (s *Storage) RemoveDiscarded(ctx context.Context) error {
+	return s.RemoveDiscardedPaced(ctx, io.Discard)
+}
+
+// RemoveDiscardedPaced is RemoveDiscarded. It writes the files that it checks to output, which can limit the rate.
+func (s *Storage) RemoveDiscardedPaced(ctx context.Context, output io.Writer) (err error) {
 	for _, name := range s.layout.listDiscardedNames() {
-		err = errors.Join(err, s.removeIfReplaced(ctx, name))
+		err = errors.Join(err, s.removeIfReplaced(ctx, name, output))
 	}
 	return errors.Join(err, s.layout.fs.RemoveAll(s.layout.getPath(removedName)))
 }
 
-func (s *Storage) removeIfReplaced(ctx context.Context, name string) error {
+func (s *Storage) removeIfReplaced(ctx context.Context, name string, output io.Writer) error {
 	manifest, err := NewManifest(s.tree.GetManifest())
 	if err != nil || manifest.CheckIsComplete() != nil {
 		return err
@@ -108,6 +130,14 @@ func (s *Storage) removeIfReplaced(ctx context.Context, name string) error {
 		_, err := s.layout.moveDiverged(name)
 		return err
 	}
+	// The state goes first, so that a segment that must stay does not keep a second copy of it.
+	err = s.layout.fs.RemoveAll(s.layout.getStatePath(name))
+	for _, id := range ChainIDs {
+		err = errors.Join(err, s.GetChain(id).RemoveRedundantSegments(ctx, s.layout.getChainPath(name, id), output))
+	}
+	if err != nil {
+		return fmt.Errorf("keep segments of %s: %w", name, err)
+	}
 	if err := s.layout.fs.RemoveAll(s.layout.getPath(removedName)); err != nil {
 		return err
 	}
@@ -120,14 +150,10 @@ func (s *Storage) readPrivateExtent(name string) (chain.Extent, error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return extent, err
 	}
-	stateManifest, err := lsm.ReadManifest(s.layout.fs, s.layout.getStatePath(name))
+	manifest, err := s.layout.readManifest(name)
 	if errors.Is(err, ErrDamaged) {
 		return extent, nil
 	}
-	if err != nil {
-		return extent, err
-	}
-	manifest, err := NewManifest(stateManifest)
 	if err != nil {
 		return extent, err
 	}

@@ -93,19 +93,20 @@ func (i *Incoming) ListRequiredSegments(id ChainID) []SegmentSize {
 }
 
 // ReuseSegment takes a sealed segment from the local disk if it is there, and reports whether it was. It checks the
-// checksums of a discarded storage's segment, and with mustCheck those of the current one's too.
+// checksums of a discarded storage's segment, and with mustCheck those of any other too.
 func (i *Incoming) ReuseSegment(ctx context.Context, id ChainID, segment chain.Segment, mustCheck bool) bool {
 	target := i.chains[id]
-	return target.HasSegment(ctx, segment) || slices.ContainsFunc(i.layout.listLocalNames(), func(name string) bool {
+	linkSegment := func(name string) bool {
 		return target.LinkSegment(ctx, segment, i.layout.getChainPath(name, id), mustCheck || name != currentName)
-	})
+	}
+	return target.HasSegment(ctx, segment, mustCheck) || slices.ContainsFunc(i.layout.listLocalNames(), linkSegment)
 }
 
 // WriteSegment verifies and stores a sealed or the active segment. It takes each block from the local disk, one of
 // otherCopies or the archive.
 func (i *Incoming) WriteSegment(ctx context.Context, id ChainID, number uint64,
 	otherCopies []chain.OpenCopyFunc) error {
-	copies := append(i.layout.listLocalCopies(i.layout.listLocalNames(), id, number), otherCopies...)
+	copies := append(i.layout.listLocalCopies(append(i.layout.listLocalNames(), incomingName), id, number), otherCopies...)
 	sealed := i.inventory.Segments[id]
 	if number == uint64(len(sealed)) {
 		return i.chains[id].WriteActiveSegment(copies)
@@ -118,10 +119,12 @@ func (i *Incoming) WriteSegment(ctx context.Context, id ChainID, number uint64,
 
 // ReuseStateFile takes a state file from the local disk if it is there and repairable, and reports whether it was.
 func (i *Incoming) ReuseStateFile(descriptor blob.Descriptor) bool {
-	fs, path := i.layout.fs, i.layout.getStateDirectory(incomingName).GetPath(descriptor)
-	if _, err := fs.Stat(path); err == nil {
+	directory := i.layout.getStateDirectory(incomingName)
+	fs, path := directory.FS, directory.GetPath(descriptor)
+	if directory.VerifyFile(descriptor) == nil || directory.Repair(descriptor) == nil {
 		return true
 	}
+	_ = fs.Remove(path) // It is absent, or damaged beyond repair.
 	localPath, isIntact := i.layout.findStateFile(descriptor)
 	if isIntact {
 		return fs.Link(localPath, path) == nil

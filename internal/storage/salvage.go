@@ -1,6 +1,9 @@
 package storage
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -13,42 +16,68 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
 )
 
-// FindSalvageableInventory returns the inventory of a discarded storage in directory that has a missing or damaged
-// state file and a manifest that isUsable accepts, or nil. A storage that was discarded with intact state files would
-// fail again in the same way.
-func FindSalvageableInventory(fs vfs.FS, directory string, isUsable func(*Manifest) bool) *Inventory {
+// FetchRecordFunc returns the catalog record of a segment from another node.
+type FetchRecordFunc func(id ChainID, number uint64) (chain.Segment, error)
+
+// ListDiscardedInventories returns the inventories of the discarded storages in directory whose manifest isUsable
+// accepts, the longest private chain first. Their other files may be damaged. It leaves out those of DiscardAsWrong.
+func ListDiscardedInventories(
+	ctx context.Context, fs vfs.FS, directory string, options Options, isUsable func(*Manifest) bool,
+	fetchRecord FetchRecordFunc,
+) (inventories []*Inventory, failures error) {
 	paths := layout{fs: fs, directory: directory}
-	for _, name := range slices.Backward(paths.listDiscardedNames()) {
-		isDamaged := func(file blob.Descriptor) bool { return paths.getStateDirectory(name).VerifyFile(file) != nil }
-		inventory, err := paths.readInventory(name)
-		if err == nil && isUsable(inventory.Manifest) &&
-			slices.ContainsFunc(inventory.Manifest.State.ListFiles(), isDamaged) {
-			return inventory
+	for _, name := range paths.listDiscardedNames() {
+		manifest, err := paths.readManifest(name)
+		if err != nil || manifest.CheckIsComplete() != nil || !isUsable(manifest) || paths.isWrong(name) {
+			continue
 		}
+		inventory := &Inventory{Manifest: manifest}
+		for _, id := range ChainIDs {
+			files := chain.Files{
+				FS: fs, Directory: paths.getChainPath(name, id), Archive: options.Archives[id],
+				FetchRecord: func(number uint64) (chain.Segment, error) { return fetchRecord(id, number) },
+			}
+			err = errors.Join(err, inventory.readSegments(ctx, id, files))
+		}
+		if err != nil {
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", name, err))
+			continue
+		}
+		inventories = append(inventories, inventory)
 	}
-	return nil
+	slices.SortStableFunc(inventories, func(a, b *Inventory) int {
+		return cmp.Compare(b.Manifest.Marks[PrivateChain].GetSize(), a.Manifest.Marks[PrivateChain].GetSize())
+	})
+	return inventories, failures
 }
 
-// readInventory returns the inventory of the closed storage in a subdirectory.
-func (l layout) readInventory(name string) (*Inventory, error) {
+// readManifest returns the manifest of the closed storage in a subdirectory.
+func (l layout) readManifest(name string) (*Manifest, error) {
 	stateManifest, err := lsm.ReadManifest(l.fs, l.getStatePath(name))
-	inventory := &Inventory{}
-	if err == nil {
-		inventory.Manifest, err = NewManifest(stateManifest)
+	if err != nil {
+		return nil, err
 	}
-	if err == nil {
-		err = inventory.Manifest.CheckIsComplete()
-	}
-	for _, id := range ChainIDs {
-		if err != nil {
-			break
+	return NewManifest(stateManifest)
+}
+
+func (i *Inventory) readSegments(ctx context.Context, id ChainID, files chain.Files) error {
+	sealedCount := i.Manifest.Marks[id].GetSealedCount()
+	i.Segments[id] = make([]SegmentSize, sealedCount)
+	return files.VisitSegments(ctx, sealedCount, func(segment chain.Segment, _ bool) error {
+		i.Segments[id][segment.Number] = SegmentSize{Segment: segment, Size: files.GetFileBytes(segment.Number)}
+		return nil
+	})
+}
+
+// FindDiscardedRecord returns the catalog record of a segment from any discarded storage.
+func (s *Storage) FindDiscardedRecord(id ChainID, number uint64) (segment chain.Segment, found bool) {
+	for _, name := range s.layout.listDiscardedNames() {
+		files := chain.Files{FS: s.layout.fs, Directory: s.layout.getChainPath(name, id)}
+		if segment, err := files.ReadRecord(number); err == nil {
+			return segment, true
 		}
-		err = chain.VisitCatalog(l.fs, l.getChainPath(name, id), inventory.Manifest.Marks[id],
-			func(segment chain.Segment, fileBytes int64) {
-				inventory.Segments[id] = append(inventory.Segments[id], SegmentSize{Segment: segment, Size: fileBytes})
-			})
 	}
-	return inventory, err
+	return segment, false
 }
 
 // ReadStateFile calls read with the best copy of a state file that this storage or a discarded one has. The copy may

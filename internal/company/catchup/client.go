@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -77,6 +76,8 @@ type Target struct {
 	// MustVerifyLocal checks the checksums of the current storage's segments before it reuses
 	// them, for a copy that no Repairer looks after.
 	MustVerifyLocal bool
+	// IgnoresDiscarded keeps Fetch from taking back a discarded storage when no source offers a snapshot.
+	IgnoresDiscarded bool
 	// CheckManifest, if set, can reject a snapshot before anything is written.
 	CheckManifest func(*storage.Manifest) error
 }
@@ -89,12 +90,10 @@ func (c *Client) Fetch(ctx context.Context, target Target) (Progress, error) {
 	defer cancel()
 	var progress Progress
 	snapshot, err := c.openSnapshot(ctx, target)
-	if err != nil {
-		snapshot = c.findDiscardedSnapshot(target)
-	}
-	if snapshot.inventory != nil {
-		job := &fetchJob{Client: c, target: target, snapshot: snapshot, offerErr: err}
-		progress, err = job.fetchFiles(ctx)
+	if err == nil {
+		progress, err = (&fetchJob{Client: c, target: target, snapshot: snapshot}).fetchFiles(ctx)
+	} else {
+		progress, err = c.fetchDiscarded(ctx, target, err)
 	}
 	c.updateStallTimeout(err)
 	c.fetchErr.Store(&err)
@@ -123,10 +122,8 @@ type listedSegment struct {
 // fetchJob is one call of Fetch.
 type fetchJob struct {
 	*Client
-	target   Target
-	snapshot offeredSnapshot
-	// offerErr says why no source has offered a snapshot, if snapshot is a discarded storage.
-	offerErr    error
+	target      Target
+	snapshot    offeredSnapshot
 	incoming    *storage.Incoming
 	counter     *progressCounter
 	segments    []listedSegment
@@ -145,7 +142,7 @@ func (j *fetchJob) fetchFiles(ctx context.Context) (_ Progress, err error) {
 	}
 	if err != nil {
 		j.demoteSource(source) // The next call starts from another node's snapshot.
-		err = errors.Join(j.offerErr, fmt.Errorf("snapshot of %s: %w", source, err))
+		err = fmt.Errorf("snapshot of %s: %w", source, err)
 	}
 	return j.counter.getProgress(), err
 }

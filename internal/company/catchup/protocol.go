@@ -43,6 +43,9 @@ const (
 	requestDiscardedSegment
 	requestCatalogRecord
 	requestKeepAlive
+	// These get a segment of the entries before the company's snapshot. Earlier releases refuse them as unknown.
+	requestHistorySegment
+	requestDiscardedHistorySegment
 )
 
 const (

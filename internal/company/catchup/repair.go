@@ -108,15 +108,10 @@ func (c *Client) repairSegment(ctx context.Context, opened *storage.Storage, id 
 		copies = append(copies, c.listRemoteCopies(ctx, sources, request{segment: id}, func(int) {})...)
 		return target.RepairSegment(ctx, id.number, copies...)
 	}
-	for _, source := range c.orderSources(sources) {
-		segment, sourceErr := c.fetchCatalogRecord(ctx, source, id)
-		if sourceErr == nil {
-			sourceErr = target.RepairCatalog(segment)
+	return target.RebuildCatalog(ctx, func(number uint64) (chain.Segment, error) {
+		if segment, found := opened.FindDiscardedRecord(id.chainID, number); found {
+			return segment, nil
 		}
-		if sourceErr == nil {
-			return nil
-		}
-		err = errors.Join(err, sourceErr)
-	}
-	return err
+		return c.fetchCatalogRecordFromAny(ctx, sources, segmentID{id.chainID, number})
+	})
 }

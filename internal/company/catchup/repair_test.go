@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/platform/durable"
@@ -172,7 +173,8 @@ func TestDiscardedStorageIsCompletedWithTheStateFilesOfAnother(t *testing.T) {
 			node.FlipBit("current/tables/" + files[1-index].GetName())
 			node.FlipBit(fmt.Sprintf("current/private/%010d.segment", index))
 		}
-		require.NoError(t, storage.Discard(node.FS, storagetest.Directory))
+		discard := map[bool]func(vfs.FS, string) error{false: storage.Discard, true: storage.DiscardAsWrong}
+		require.NoError(t, discard[name == "undamaged"](node.FS, storagetest.Directory))
 		node.Reopen()
 	}
 	fetchSnapshot := func(name string, minimumIndex uint64, sources ...string) error {
@@ -182,7 +184,7 @@ func TestDiscardedStorageIsCompletedWithTheStateFilesOfAnother(t *testing.T) {
 	}
 	require.ErrorContains(t, fetchSnapshot("first", writeCount, "down"), files[0].GetName())
 	require.Error(t, fetchSnapshot("first", writeCount+1, "second"), "the storage is older than the log")
-	require.Error(t, fetchSnapshot("undamaged", writeCount, "second"), "the storage was discarded for another reason")
+	require.Error(t, fetchSnapshot("undamaged", writeCount, "second"), "the state is known to be wrong")
 	require.NoError(t, fetchSnapshot("first", writeCount, "down", "second"))
 	installCopy(t, company["first"].Fixture)
 	company["first"].RequireWrites(writeCount)

@@ -7,20 +7,35 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/blob"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
 // discardedSource is the source of a snapshot that is a discarded storage of this node.
 const discardedSource = "this node's discarded ledger"
 
-// findDiscardedSnapshot is the fallback for a company in which every node has lost a state file. The result has no
-// stream, and has no inventory if no discarded storage satisfies target.
-func (c *Client) findDiscardedSnapshot(target Target) offeredSnapshot {
-	if target.MustBeCurrent || len(target.Sources) == 0 {
-		return offeredSnapshot{}
+// fetchDiscarded is the fallback of Fetch if no node offers a snapshot, which offerErr explains. It completes any
+// discarded storage of this node that satisfies target.
+func (c *Client) fetchDiscarded(ctx context.Context, target Target, offerErr error) (progress Progress, _ error) {
+	if target.MustBeCurrent || target.IgnoresDiscarded {
+		return progress, offerErr
 	}
 	isUsable := func(manifest *storage.Manifest) bool { return c.options.GetIndex(manifest) >= target.MinimumIndex }
-	inventory := storage.FindSalvageableInventory(c.options.FS, c.options.Directory, isUsable)
-	return offeredSnapshot{source: discardedSource, inventory: inventory}
+	fetchRecord := func(id storage.ChainID, number uint64) (chain.Segment, error) {
+		return c.fetchCatalogRecordFromAny(ctx, target.Sources, segmentID{id, number})
+	}
+	inventories, failures := storage.ListDiscardedInventories(
+		ctx, c.options.FS, c.options.Directory, c.options.Storage, isUsable, fetchRecord)
+	target.MustVerifyLocal = true // An earlier attempt may have linked a segment that is damaged now.
+	for _, inventory := range inventories {
+		job := &fetchJob{Client: c, target: target, snapshot: offeredSnapshot{source: discardedSource, inventory: inventory}}
+		var err error
+		if progress, err = job.fetchFiles(ctx); err == nil {
+			return progress, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return progress, errors.Join(offerErr, failures)
 }
 
 // salvageStateFile takes file from the local disk or any source.
@@ -29,6 +44,7 @@ func (j *fetchJob) salvageStateFile(ctx context.Context, file blob.Descriptor) (
 		j.counter.doneBytes.Add(file.GetFileBytes())
 		return nil
 	}
+	failures = damage.Errorf("this node has no intact copy")
 	for _, source := range j.orderSources(j.target.Sources) {
 		peer, err := j.dial(ctx, source)
 		if err == nil {

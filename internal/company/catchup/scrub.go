@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -22,18 +23,39 @@ const (
 	scrubBytesPerSecond = 64 << 20
 )
 
-// RunScrubber looks for damage in the storage of node until ctx ends, and removes the discarded storages that it has
-// replaced. The damage goes to storage.Options.OnSegmentDamage or Storage.Err.
-func RunScrubber(ctx context.Context, node Source, logger *slog.Logger) {
+// RunScrubber looks for damage in the storage of node until ctx ends. The damage goes to
+// storage.Options.OnSegmentDamage or Storage.Err. While isServing returns true, it also removes the discarded storages
+// that the node has replaced. Before that, one that is unreadable for a moment could pass for an empty one.
+func RunScrubber(ctx context.Context, node Source, isServing func() bool, logger *slog.Logger) {
+	runScrubRounds(ctx, logger, func(round uint64) error {
+		return node.UseStorage(ctx, func(ctx context.Context, opened *storage.Storage) (err error) {
+			if isServing() {
+				err = opened.RemoveDiscardedPaced(ctx, newPacedDiscarder(ctx))
+			}
+			err = errors.Join(err, scrubStorage(ctx, opened, round))
+			return cmp.Or(ctx.Err(), err)
+		})
+	})
+}
+
+// RunChainScrubber is RunScrubber for the chain that getChain returns, which may be nil.
+func RunChainScrubber(ctx context.Context, getChain func() *chain.Chain, logger *slog.Logger) {
+	runScrubRounds(ctx, logger, func(round uint64) error {
+		if target := getChain(); target != nil {
+			return scrubChain(ctx, target, round, newPacedDiscarder(ctx))
+		}
+		return nil
+	})
+}
+
+func runScrubRounds(ctx context.Context, logger *slog.Logger, scrub func(round uint64) error) {
 	// The first round and its time are random, so that frequent restarts do not keep the check on the same files, and
 	// nodes that started together do not read at once.
 	round := uint64(rand.Uint32())
 	for timing.Sleep(ctx, rand.N(scrubInterval)); ctx.Err() == nil; timing.Sleep(ctx, scrubInterval) {
 		round++
-		err := node.UseStorage(ctx, func(ctx context.Context, opened *storage.Storage) error {
-			return errors.Join(opened.RemoveDiscarded(ctx), scrubStorage(ctx, opened, round))
-		})
-		if err != nil && ctx.Err() == nil {
+		// The installation of a copy cancels a round.
+		if err := scrub(round); err != nil && !errors.Is(err, context.Canceled) && ctx.Err() == nil {
 			logger.Warn("the background check of the storage failed", "error", err)
 		}
 	}
@@ -41,7 +63,7 @@ func RunScrubber(ctx context.Context, node Source, logger *slog.Logger) {
 
 // scrubStorage checks one state file, and one segment of one of the chains.
 func scrubStorage(ctx context.Context, opened *storage.Storage, round uint64) error {
-	output := pacedDiscarder{ctx: ctx, limiter: newLimiter(scrubBytesPerSecond)}
+	output := newPacedDiscarder(ctx)
 	stateErr := opened.CheckStateFile(round, output)
 	return errors.Join(stateErr, scrubChain(ctx, opened.GetChain(storage.ChainIDs[round%2]), round/2, output))
 }
@@ -77,6 +99,10 @@ func scrubChain(ctx context.Context, target *chain.Chain, round uint64, output p
 type pacedDiscarder struct {
 	ctx     context.Context
 	limiter *rate.Limiter
+}
+
+func newPacedDiscarder(ctx context.Context) pacedDiscarder {
+	return pacedDiscarder{ctx: ctx, limiter: newLimiter(scrubBytesPerSecond)}
 }
 
 func (d pacedDiscarder) Write(data []byte) (int, error) {

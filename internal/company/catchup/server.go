@@ -31,6 +31,10 @@ type Source interface {
 
 // Server answers the requests of other nodes' Clients.
 type Server struct {
+	// GetHistoryCopy can be set before the first use. It returns the node's copy of a segment of the entries before
+	// the company's snapshot.
+	GetHistoryCopy func(number uint64, isDiscarded bool) chain.OpenCopyFunc
+
 	source  Source
 	limiter *rate.Limiter
 	logger  *slog.Logger
@@ -46,7 +50,7 @@ func NewServer(source Source, bytesPerSecond int64, logger *slog.Logger) *Server
 
 // Serve answers requests on connection until it fails or ctx ends, and closes it.
 func (s *Server) Serve(ctx context.Context, peer string, connection net.Conn) {
-	session := &session{source: s.source, stream: newStream(ctx, connection, s.limiter)}
+	session := &session{source: s.source, getHistoryCopy: s.GetHistoryCopy, stream: newStream(ctx, connection, s.limiter)}
 	defer session.stream.close()
 	select {
 	case s.slots <- struct{}{}:
@@ -69,6 +73,8 @@ type session struct {
 	stream   *stream
 	snapshot *storage.Snapshot
 	refusal  error
+
+	getHistoryCopy func(number uint64, isDiscarded bool) chain.OpenCopyFunc
 }
 
 func (s *session) serve(ctx context.Context) error {
@@ -116,6 +122,9 @@ func (s *session) answerRequest(ctx context.Context, received request) (err erro
 		return s.sendCatalogRecord(ctx, received.segment)
 	case received.kind == requestKeepAlive:
 		return s.sendAnswer(nil)
+	case (received.kind == requestHistorySegment || received.kind == requestDiscardedHistorySegment) &&
+		s.getHistoryCopy != nil:
+		return s.sendCopies(s.getHistoryCopy(received.segment.number, received.kind == requestDiscardedHistorySegment))
 	}
 	return s.sendError(fmt.Errorf("request of kind %d is unknown or out of sequence", received.kind))
 }
@@ -162,6 +171,11 @@ func (s *session) sendDiscardedSegment(ctx context.Context, id segmentID) error 
 	if err != nil {
 		return s.sendError(err)
 	}
+	return s.sendCopies(copies...)
+}
+
+// sendCopies sends the concatenation of the copies that exist.
+func (s *session) sendCopies(copies ...chain.OpenCopyFunc) error {
 	var files []io.Reader
 	for _, open := range copies {
 		if file, err := open(); err == nil {
@@ -178,7 +192,12 @@ func (s *session) sendDiscardedSegment(ctx context.Context, id segmentID) error 
 func (s *session) sendCatalogRecord(ctx context.Context, id segmentID) error {
 	var segment chain.Segment
 	err := s.source.UseStorage(ctx, func(_ context.Context, opened *storage.Storage) (err error) {
-		segment, err = opened.GetChain(id.chainID).GetSegment(id.number)
+		if segment, err = opened.GetChain(id.chainID).GetSegment(id.number); err == nil {
+			return nil
+		}
+		if discarded, found := opened.FindDiscardedRecord(id.chainID, id.number); found {
+			segment, err = discarded, nil
+		}
 		return err
 	})
 	if err != nil {

@@ -81,7 +81,7 @@ func (c *Client) orderSources(sources []string) []string {
 
 // rotateSources returns a copy of sources in which all but the last are rotated.
 func rotateSources(sources []string, steps int) []string {
-	last := len(sources) - 1
+	last := max(len(sources)-1, 0)
 	steps %= max(last, 1)
 	return slices.Concat(sources[steps:last], sources[:steps], sources[last:])
 }
@@ -177,21 +177,37 @@ func (s *stream) requestFile(sent request, onRead func(byteCount int)) (io.Reade
 func (c *Client) listRemoteCopies(
 	ctx context.Context, sources []string, sent request, onRead func(byteCount int),
 ) (copies []chain.OpenCopyFunc) {
-	for _, kind := range []requestKind{requestSegment, requestDiscardedSegment} {
-		for _, source := range c.orderSources(sources) {
-			copies = append(copies, func() (io.ReadCloser, error) {
-				peer, err := c.dial(ctx, source)
-				if err != nil {
-					return nil, c.recordFailure(source, err)
-				}
-				file, err := peer.requestFile(request{kind: kind, segment: sent.segment, minimumIndex: sent.minimumIndex}, onRead)
-				if err != nil {
-					peer.close()
-					return nil, c.recordFailure(source, err)
-				}
-				return &remoteCopy{client: c, source: source, stream: peer, file: file}, nil
-			})
-		}
+	for _, sent.kind = range []requestKind{requestSegment, requestDiscardedSegment} {
+		copies = append(copies, c.listRequestedCopies(ctx, sources, sent, onRead)...)
+	}
+	return copies
+}
+
+// ListHistoryCopies returns the copies that sources have of a segment of the entries before the company's snapshot.
+func (c *Client) ListHistoryCopies(ctx context.Context, sources []string, number uint64) (copies []chain.OpenCopyFunc) {
+	for _, kind := range []requestKind{requestHistorySegment, requestDiscardedHistorySegment} {
+		sent := request{kind: kind, segment: segmentID{storage.SharedChain, number}}
+		copies = append(copies, c.listRequestedCopies(ctx, sources, sent, func(int) {})...)
+	}
+	return copies
+}
+
+func (c *Client) listRequestedCopies(
+	ctx context.Context, sources []string, sent request, onRead func(byteCount int),
+) (copies []chain.OpenCopyFunc) {
+	for _, source := range c.orderSources(sources) {
+		copies = append(copies, func() (io.ReadCloser, error) {
+			peer, err := c.dial(ctx, source)
+			if err != nil {
+				return nil, c.recordFailure(source, err)
+			}
+			file, err := peer.requestFile(sent, onRead)
+			if err != nil {
+				peer.close()
+				return nil, c.recordFailure(source, err)
+			}
+			return &remoteCopy{client: c, source: source, stream: peer, file: file}, nil
+		})
 	}
 	return copies
 }
@@ -215,6 +231,18 @@ func (r *remoteCopy) Read(buffer []byte) (int, error) {
 func (r *remoteCopy) Close() error {
 	r.stream.close()
 	return nil
+}
+
+func (c *Client) fetchCatalogRecordFromAny(ctx context.Context, sources []string, id segmentID) (chain.Segment, error) {
+	failures := fmt.Errorf("none of the %d source nodes provided the record", len(sources))
+	for _, source := range c.orderSources(sources) {
+		segment, err := c.fetchCatalogRecord(ctx, source, id)
+		if err == nil {
+			return segment, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return chain.Segment{}, failures
 }
 
 func (c *Client) fetchCatalogRecord(ctx context.Context, source string, id segmentID) (chain.Segment, error) {

@@ -4,26 +4,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"math/bits"
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
 const (
-	markFileName = "mark"
 	// readSessionCount sessions serve reads, and backfillSessionCount others the backfill.
 	readSessionCount     = 4
 	backfillSessionCount = 8
@@ -34,6 +32,8 @@ const (
 	// backfillInterval separates two rounds of the backfill, which limits it to about 500,000 entries a second.
 	backfillInterval      = 250 * time.Millisecond
 	backfillRetryInterval = 5 * time.Second
+	// maintenanceInterval separates the attempts to archive repaired segments, and to remove a discarded chain.
+	maintenanceInterval = time.Minute
 )
 
 // HistoryOptions configure a History.
@@ -43,23 +43,26 @@ type HistoryOptions struct {
 	Sources   Sources
 	// Archive, unless nil, takes each sealed segment.
 	Archive *archive.Archive
+	// ListPeerCopies returns the copies of a segment that the company's other nodes have; see History.GetCopy.
+	ListPeerCopies func(ctx context.Context, number uint64) []chain.OpenCopyFunc
 	// CheckDiskSpace pauses the backfill while it returns an error.
 	CheckDiskSpace func() error
 	Logger         *slog.Logger
 }
 
 // History is the chain.Prefix of a node that started from a snapshot. It copies the earlier entries to a chain of its
-// own, and meanwhile reads them from the other companies. Its directory can be deleted while the node is stopped.
+// own, and meanwhile reads them from its sources. Its directory can be deleted while the node is stopped.
 type History struct {
 	options  HistoryOptions
 	local    atomic.Pointer[chain.Chain]
 	sessions chan *session
-	damage   chan error
+	// damaged holds the numbers of the segments that await repair.
+	damaged sync.Map
 }
 
 // NewHistory returns a History that has no local entries until Backfill runs.
 func NewHistory(options HistoryOptions) *History {
-	history := &History{options: options, sessions: make(chan *session, readSessionCount), damage: make(chan error, 1)}
+	history := &History{options: options, sessions: make(chan *session, readSessionCount)}
 	for range readSessionCount {
 		history.sessions <- &session{sources: options.Sources, sourceIndex: int(rand.Int32())}
 	}
@@ -88,13 +91,12 @@ func (h *History) FetchRange(ctx context.Context, index, size uint64, root chain
 	}
 }
 
-// Backfill copies the entries of the tree with the given size and root, and serves them until ctx ends. It starts
-// again if they are damaged.
+// Backfill copies the entries of the tree with the given size and root, and serves and repairs them until ctx ends.
 func (h *History) Backfill(ctx context.Context, size uint64, root chain.Hash) {
 	for {
 		err := h.fillAndServe(ctx, size, root)
-		if errors.Is(err, chain.ErrDamaged) {
-			err = errors.Join(err, h.options.FS.RemoveAll(h.options.Directory))
+		if errors.Is(err, errUnusableMark) {
+			err = errors.Join(err, h.discardChain())
 		}
 		if ctx.Err() != nil {
 			return
@@ -113,6 +115,11 @@ func (h *History) fillAndServe(ctx context.Context, size uint64, root chain.Hash
 	}
 	defer local.Close()
 	defer h.local.Store(nil)
+	var repairer sync.WaitGroup
+	defer repairer.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	repairer.Go(func() { h.runRepairs(ctx, local, size, root) })
 	sessions := make([]session, backfillSessionCount)
 	for index := range sessions {
 		sessions[index] = session{sources: h.options.Sources, sourceIndex: index}
@@ -127,55 +134,49 @@ func (h *History) fillAndServe(ctx context.Context, size uint64, root chain.Hash
 		if err != nil {
 			h.options.Logger.Debug("fetching the entries before the snapshot failed", "error", err)
 			delay = retryInterval
-		} else if err := h.appendRanges(ctx, local, ranges); err != nil {
+		} else if err := h.appendRanges(local, ranges); err != nil {
 			return err
+		} else if err := h.archiveSegments(ctx, local); err != nil {
+			h.options.Logger.Warn("archiving the entries before the snapshot failed", "error", err)
+			delay = backfillRetryInterval
 		}
 	}
 	if local.GetRoot() != root {
-		return fmt.Errorf("%w: the entries before the snapshot do not match its root", chain.ErrDamaged)
+		return fmt.Errorf("%w: the entries before the snapshot do not match its root", errUnusableMark)
 	}
 	h.local.Store(local)
-	h.options.Logger.Info("the node has all entries before its snapshot", "shared_size", size)
-	select {
-	case err := <-h.damage:
-		return err
-	case <-ctx.Done():
-		return nil
+	if err := h.flushChain(local); err != nil { // It replaces a damaged or missing copy of the mark.
+		h.options.Logger.Warn("storing the mark of the entries before the snapshot failed", "error", err)
 	}
-}
-
-func (h *History) getMarkPath() string {
-	return h.options.FS.PathJoin(h.options.Directory, markFileName)
+	h.options.Logger.Info("the node has all entries before its snapshot", "shared_size", size)
+	for ctx.Err() == nil {
+		if err := errors.Join(h.archiveSegments(ctx, local), h.removeDiscardedChain(ctx, local)); err != nil {
+			h.options.Logger.Debug("maintaining the entries before the snapshot failed", "error", err)
+		}
+		timing.Sleep(ctx, maintenanceInterval)
+	}
+	return nil
 }
 
 func (h *History) openChain() (*chain.Chain, error) {
-	options := chain.Options{Codec: chain.CodecS2, OnDamage: func(_ uint64, cause error) {
-		select {
-		case h.damage <- cause:
-		default:
-		}
-	}}
+	options := chain.Options{
+		Codec: chain.CodecS2, OnDamage: func(number uint64, cause error) { h.damaged.LoadOrStore(number, cause) },
+	}
 	if h.options.Archive != nil {
 		options.Archive = h.options.Archive
 	}
 	mark, err := h.readMark()
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
+	if errors.Is(err, os.ErrNotExist) {
+		err = h.discardChain() // chain.Open would delete any segments.
 	}
-	return chain.Open(h.options.FS, h.options.Directory, mark, options)
-}
-
-func (h *History) readMark() (*chain.Mark, error) {
-	file, err := h.options.FS.Open(h.getMarkPath())
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	data, err := io.ReadAll(file)
-	if err != nil {
-		return nil, err
+	opened, err := chain.Open(h.options.FS, h.options.Directory, mark, options)
+	if errors.Is(err, chain.ErrWrongSalt) {
+		err = fmt.Errorf("%w: %w", errUnusableMark, err)
 	}
-	return chain.DecodeMark(data)
+	return opened, err
 }
 
 // fetchRanges returns consecutive ranges from start on, up to maxRangeEntryCount entries from each session.
@@ -210,13 +211,13 @@ func (h *History) fetchRanges(
 }
 
 // appendRanges durably appends ranges as far as they are consecutive.
-func (h *History) appendRanges(ctx context.Context, local *chain.Chain, ranges []chain.Range) error {
+func (h *History) appendRanges(local *chain.Chain, ranges []chain.Range) error {
 	// The proof starts with the frontier of the entries before it, and so verifies the stored ones too.
 	first := ranges[0]
 	if _, err := chain.ResumeTree(
 		first.Start, local.GetRoot(), first.Proof[:bits.OnesCount64(first.Start)],
 	); err != nil {
-		return fmt.Errorf("%w: the stored entries belong to another chain", chain.ErrDamaged)
+		return fmt.Errorf("%w: the stored entries belong to another chain", errUnusableMark)
 	}
 	h.local.Store(local)
 	for _, fetched := range ranges {
@@ -227,14 +228,22 @@ func (h *History) appendRanges(ctx context.Context, local *chain.Chain, ranges [
 			local.Append(entry)
 		}
 	}
+	return h.flushChain(local)
+}
+
+func (h *History) flushChain(local *chain.Chain) error {
 	flush := local.BeginFlush()
 	if err := flush.Commit(); err != nil {
 		return err
 	}
-	if err := durable.WriteBytes(h.options.FS, h.getMarkPath(), flush.Mark.Encode()); err != nil {
+	if err := h.writeMark(flush.Mark); err != nil {
 		return err
 	}
 	flush.Confirm()
+	return nil
+}
+
+func (h *History) archiveSegments(ctx context.Context, local *chain.Chain) error {
 	if h.options.Archive == nil {
 		return nil
 	}

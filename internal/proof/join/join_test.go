@@ -51,6 +51,7 @@ func (f *fixture) certifySnapshot() {
 	position := sharedlane.Position{Config: f.Config, Checkpoint: f.getCheckpoint()}
 	f.snapshotSize = position.Checkpoint.Size
 	f.snapshot = codec.AppendBytes(nil, sharedlane.AppendPosition([]byte{1}, &position))
+	f.snapshot = codec.AppendBytes(f.snapshot, nil) // the end of the container table
 	digest := sha256.Sum256(f.snapshot)
 	claim := commitment.Claim{
 		Point: commitment.Point{Kind: commitment.KindSnapshot, Size: f.snapshotSize},

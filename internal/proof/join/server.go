@@ -62,7 +62,8 @@ func (s *Server) ServeStream(ctx context.Context, company string, stream net.Con
 }
 
 func (s *Server) buildResponse(ctx context.Context, company string, message []byte) []byte {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	// A request that this node passed on could come back to it, and wait for the budget that the first one holds.
+	ctx, cancel := context.WithTimeout(chain.WithoutRemotePrefix(ctx), requestTimeout)
 	defer cancel()
 	data, err := s.readRequested(ctx, company, message)
 	if err != nil {
@@ -85,7 +86,10 @@ func (s *Server) readRequested(ctx context.Context, company string, message []by
 	case asked.kind == requestManifest:
 		return s.buildManifest(ctx)
 	case asked.kind == requestChunk:
-		progress, _ := s.Replica.GetProgress()
+		progress, err := s.Replica.GetProgress()
+		if err != nil {
+			return nil, err
+		}
 		return s.Files.ReadChunk(asked.size, uint32(asked.start), progress.Keyring.Config.FindMember(company) < 0)
 	case asked.kind == requestRange && asked.end-asked.start <= maxRangeEntryCount:
 		proved, err := proveRange(ctx, s.getChain(), asked.start, asked.end, asked.size)

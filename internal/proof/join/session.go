@@ -20,7 +20,8 @@ const (
 	slowResponseTime = 3 * time.Second
 )
 
-// Sources are the other companies.
+// Sources are the other companies. The history can also come from the other nodes of this company, under names that no
+// company has.
 type Sources struct {
 	ListCompanies func() []string
 	// DialCompany opens a stream of Service to one of company's nodes.

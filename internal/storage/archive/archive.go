@@ -71,11 +71,9 @@ func (a *Archive) OpenSegment(ctx context.Context, segment chain.Segment) (chain
 	return opened, nil
 }
 
-// copySegment uploads a sealed segment of source, unless the archive is known to have it.
+// copySegment uploads a sealed segment of source, unless the archive has it. Cached edges are no proof of that, since
+// they may be those of another store.
 func (a *Archive) copySegment(ctx context.Context, source *chain.Chain, segment chain.Segment) error {
-	if a.Cache.hasEdges(a.getKey(segment)) {
-		return nil
-	}
 	if err := a.FindSegment(ctx, segment); !errors.Is(err, chain.ErrNotArchived) {
 		return err
 	}
@@ -86,7 +84,7 @@ func (a *Archive) copySegment(ctx context.Context, source *chain.Chain, segment 
 // has read the archive's copy back and verified it against the chain's root. It
 // first uploads the segment if the archive has no intact, readable copy.
 func (a *Archive) moveSegment(ctx context.Context, source *chain.Chain, segment chain.Segment) error {
-	err := a.verifyCopy(ctx, source, segment)
+	err := a.VerifyCopy(ctx, source, segment)
 	if errors.Is(err, chain.ErrDamaged) || errors.Is(err, errOfflineObject) {
 		err = a.uploadSegment(ctx, source, segment)
 	}
@@ -100,7 +98,8 @@ func (a *Archive) moveSegment(ctx context.Context, source *chain.Chain, segment 
 // damage.
 const maxVerificationCount = 4
 
-func (a *Archive) verifyCopy(ctx context.Context, source *chain.Chain, segment chain.Segment) error {
+// VerifyCopy implements chain.Archive.
+func (a *Archive) VerifyCopy(ctx context.Context, source *chain.Chain, segment chain.Segment) error {
 	for count := 1; ; count++ {
 		err := a.verifyCopyOnce(ctx, source, segment)
 		if !errors.Is(err, chain.ErrDamaged) || errors.Is(err, chain.ErrNotArchived) || count == maxVerificationCount {
@@ -138,5 +137,5 @@ func (a *Archive) uploadSegment(ctx context.Context, source *chain.Chain, segmen
 	if err := a.store.Put(ctx, key, contents, size); err != nil {
 		return err
 	}
-	return a.verifyCopy(ctx, source, segment)
+	return a.VerifyCopy(ctx, source, segment)
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
@@ -63,29 +61,4 @@ func searchCatalog(catalog io.ReaderAt, count, index uint64) (Segment, error) {
 		}
 	}
 	return Segment{}, fmt.Errorf("%w: catalog has no segment for index %d", ErrDamaged, index)
-}
-
-// VisitCatalog calls visit with each sealed segment of the closed chain in directory that ends at mark. fileBytes is
-// zero for a segment that is not there.
-func VisitCatalog(fs vfs.FS, directory string, mark *Mark, visit func(segment Segment, fileBytes int64)) error {
-	if mark.GetSealedCount() == 0 {
-		return nil
-	}
-	catalog, err := fs.Open(fs.PathJoin(directory, catalogFileName))
-	if err != nil {
-		return err
-	}
-	defer catalog.Close()
-	for number := range mark.GetSealedCount() {
-		segment, err := readCatalogRecord(catalog, number)
-		if err != nil {
-			return err
-		}
-		fileBytes := int64(0)
-		if info, err := fs.Stat(getSegmentPath(fs, directory, number)); err == nil {
-			fileBytes = info.Size()
-		}
-		visit(segment, fileBytes)
-	}
-	return nil
 }

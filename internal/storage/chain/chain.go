@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -59,6 +60,10 @@ type Archive interface {
 	OpenSegment(ctx context.Context, segment Segment) (SegmentFile, error)
 	// FindSegment returns nil if the segment is present, without reading it, or ErrNotArchived.
 	FindSegment(ctx context.Context, segment Segment) error
+	// OpenCopy is an OpenCopyFunc: it reads what is intact of a damaged segment too.
+	OpenCopy(ctx context.Context, segment Segment) (io.ReadCloser, error)
+	// VerifyCopy reads a segment of source from the store, with no cache, and verifies it against its root.
+	VerifyCopy(ctx context.Context, source *Chain, segment Segment) error
 }
 
 // Options configures a chain. The zero value is valid.

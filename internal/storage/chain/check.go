@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
+	"syscall"
 )
 
 // CheckedFile is the file of a sealed or the active segment. It stays valid after the chain is closed.
@@ -104,4 +106,60 @@ func (c *Chain) CheckSegmentExists(ctx context.Context, number uint64) error {
 		return c.reportDamage(number, err)
 	}
 	return nil
+}
+
+// CheckStoredSegment is CheckSegment before another copy of the segment is deleted. It trusts no cache of the archive.
+func (c *Chain) CheckStoredSegment(ctx context.Context, number uint64, output io.Writer) error {
+	_, err := c.fs.Stat(getSegmentPath(c.fs, c.directory, number))
+	if err == nil || c.options.Archive == nil || number >= c.GetDurableSegmentCount() {
+		return c.CheckSegment(ctx, number, output)
+	}
+	segment, err := c.GetSegment(number)
+	if err != nil {
+		return err
+	}
+	if err := c.options.Archive.VerifyCopy(ctx, c, segment); err != nil {
+		return c.reportDamage(number, err)
+	}
+	return nil
+}
+
+// RemoveRedundantSegments deletes each segment of the closed chain in directory that c has intact, or has not reached.
+// It reports the damage of the others to OnDamage. It writes the files that it checks to output.
+func (c *Chain) RemoveRedundantSegments(ctx context.Context, directory string, output io.Writer) (failures error) {
+	names, err := c.fs.List(directory)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		number, isSegment := parseSegmentName(name)
+		if !isSegment {
+			continue
+		}
+		path := c.fs.PathJoin(directory, name)
+		var err error
+		if !c.isLinkToSegment(path, number) {
+			err = c.CheckStoredSegment(ctx, number, output)
+		}
+		if err == nil || errors.Is(err, ErrOutOfRange) {
+			err = c.fs.Remove(path)
+		}
+		if failures = errors.Join(failures, err); err != nil && !errors.Is(err, ErrDamaged) {
+			break
+		}
+	}
+	return failures
+}
+
+func (c *Chain) isLinkToSegment(path string, number uint64) bool {
+	own, ownErr := c.fs.Stat(getSegmentPath(c.fs, c.directory, number))
+	other, otherErr := c.fs.Stat(path)
+	if ownErr != nil || otherErr != nil {
+		return false
+	}
+	// vfs wraps the results of os.Stat, so os.SameFile does not accept them.
+	ownStat, hasInode := own.Sys().(*syscall.Stat_t)
+	otherStat, _ := other.Sys().(*syscall.Stat_t)
+	return hasInode && ownStat.Dev == otherStat.Dev && ownStat.Ino == otherStat.Ino
 }

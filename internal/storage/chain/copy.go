@@ -54,9 +54,9 @@ func BeginCopy(fs vfs.FS, directory string, mark *Mark, segments []Segment, salt
 	return &Copy{fs: fs, directory: directory, mark: mark, segments: segments, salt: salt}, err
 }
 
-// HasSegment reports whether the copy holds the sealed segment already.
-func (c *Copy) HasSegment(ctx context.Context, segment Segment) bool {
-	return c.checkFile(ctx, c.directory, segment, false) == nil
+// HasSegment reports whether the copy holds the sealed segment already. mustCheck is that of LinkSegment.
+func (c *Copy) HasSegment(ctx context.Context, segment Segment, mustCheck bool) bool {
+	return c.checkFile(ctx, c.directory, segment, mustCheck) == nil
 }
 
 // LinkSegment hard-links a sealed segment from the chain in directory, and

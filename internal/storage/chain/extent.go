@@ -29,10 +29,7 @@ func ReadExtent(fs vfs.FS, directory string, salt SaltFunc) (extent Extent, err 
 
 func (e *Extent) replaySegment(open OpenCopyFunc, salt SaltFunc) error {
 	salvager := &blockSalvager{open: open, end: MaxSize}
-	if prefix := salvager.peekBytes(segmentPrefixBytes + 8); prefix != nil {
-		salvager.start = byteOrder.Uint64(prefix[segmentPrefixBytes:])
-	}
-	tree, isIntact := salvager.findHeader()
+	tree, isIntact := salvager.findOwnHeader()
 	hasher, decoded := &treeHasher{salt: salt}, new(block)
 	for isIntact {
 		isIntact = decoded.decode(salvager.findFrame(tree.size)) == nil && decoded.replay(&tree, hasher) == nil

@@ -80,6 +80,9 @@ func (c *Chain) recover(mark *Mark) (err error) {
 	c.tail, c.skipped = mark.tail.clone(), mark.skipped
 	c.flushedSize, c.durableSize = mark.tail.start, mark.GetSize()
 
+	if err := durable.CreateDirectory(c.fs, c.directory); err != nil { // It may have been lost with all its files.
+		return err
+	}
 	c.catalog, err = c.fs.OpenReadWrite(c.fs.PathJoin(c.directory, catalogFileName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return damage.ClassifyReadError(err)

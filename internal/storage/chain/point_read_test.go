@@ -44,6 +44,7 @@ const requestTime = 30 * time.Millisecond
 
 // slowArchive serves the segments of another file system, at requestTime for each read.
 type slowArchive struct {
+	Archive
 	fs        vfs.FS
 	readCount atomic.Int64
 }

@@ -9,6 +9,13 @@ import (
 // ErrPrefixUnavailable means that an entry precedes the chain's files, and its Prefix cannot supply it now.
 var ErrPrefixUnavailable = errors.New("the entry precedes this company's snapshot, and is not fetched yet")
 
+type localReadKey struct{}
+
+// WithoutRemotePrefix returns a context under which a read does not call Prefix.FetchRange.
+func WithoutRemotePrefix(ctx context.Context) context.Context {
+	return context.WithValue(ctx, localReadKey{}, true)
+}
+
 // Prefix supplies the entries that SkipTo has skipped.
 type Prefix interface {
 	// GetChain returns a chain with the first of those entries, or nil.
@@ -68,6 +75,9 @@ func (c *Chain) getSkippedBlock(ctx context.Context, index uint64) (*block, erro
 		if found, err := local.getBlock(ctx, index); err == nil {
 			return found, nil
 		}
+	}
+	if ctx.Value(localReadKey{}) != nil {
+		return nil, ErrPrefixUnavailable
 	}
 	fetched, err := c.options.Prefix.FetchRange(ctx, index, c.skipped.size, c.skipped.computeRoot())
 	if err != nil {

@@ -40,13 +40,7 @@ func (c *Chain) RepairSegment(ctx context.Context, number uint64, otherCopies ..
 
 // GetArchivedCopy returns the copy of a segment that archive has.
 func GetArchivedCopy(ctx context.Context, archive Archive, segment Segment) OpenCopyFunc {
-	return func() (io.ReadCloser, error) {
-		file, err := archive.OpenSegment(ctx, segment)
-		if err != nil {
-			return nil, err
-		}
-		return readCloser{NewSegmentReader(ctx, file), file}, nil
-	}
+	return func() (io.ReadCloser, error) { return archive.OpenCopy(ctx, segment) }
 }
 
 // planActiveRepair returns the builder of the blocks that are written so far, or nil if the segment is sealed.

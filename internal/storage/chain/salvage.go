@@ -77,6 +77,14 @@ func (s *blockSalvager) findHeader() (frontier, bool) {
 	return tree, err == nil
 }
 
+// findOwnHeader is findHeader for a copy whose start is not known. It sets start.
+func (s *blockSalvager) findOwnHeader() (frontier, bool) {
+	if prefix := s.peekBytes(segmentPrefixBytes + 8); prefix != nil {
+		s.start = byteOrder.Uint64(prefix[segmentPrefixBytes:])
+	}
+	return s.findHeader()
+}
+
 // findFrame returns the encoded block that starts at index, or nil. It is valid until the next call.
 func (s *blockSalvager) findFrame(index uint64) []byte {
 	for prefix := s.peekBytes(blockHeaderBytes); prefix != nil; prefix = s.peekBytes(blockHeaderBytes) {

@@ -1,16 +1,21 @@
 package damage
 
 import (
+	"cmp"
 	"errors"
 	"io"
 )
 
-// sectorBytes is the unit in which a disk becomes unreadable.
-const sectorBytes = 4 << 10
+// diskSectorBytes is the unit in which a disk becomes unreadable.
+const diskSectorBytes = 4 << 10
 
 // SalvagingReader reads what is left of a file. It returns zeros for unreadable sectors and beyond the end of the
 // file, so the caller must check what it reads.
-type SalvagingReader struct{ File io.ReaderAt }
+type SalvagingReader struct {
+	File io.ReaderAt
+	// SectorBytes is the unit in which File becomes unreadable. Zero selects that of a disk.
+	SectorBytes int64
+}
 
 // ReadAt implements io.ReaderAt. It fails only for an error that is no damage.
 func (r SalvagingReader) ReadAt(buffer []byte, offset int64) (int, error) {
@@ -25,6 +30,7 @@ func (r SalvagingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (r SalvagingReader) readSectors(buffer []byte, offset int64) error {
+	sectorBytes := cmp.Or(r.SectorBytes, diskSectorBytes)
 	for len(buffer) > 0 {
 		sector := buffer[:min(len(buffer), int(sectorBytes-offset%sectorBytes))]
 		clear(sector)

@@ -1,0 +1,124 @@
+package catchup
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/storagetest"
+)
+
+func (n *testNode) discardStorage(t *testing.T) {
+	require.NoError(t, n.Storage.Close())
+	require.NoError(t, storage.Discard(n.FS, storagetest.Directory))
+	n.Reopen()
+}
+
+func (c testCompany) restoreNode(t *testing.T, name string, writeCount int, sources ...string) {
+	t.Helper()
+	target := Target{MinimumIndex: uint64(writeCount), Sources: sources}
+	_, err := c.newClient(t, c[name].Fixture).Fetch(t.Context(), target)
+	require.NoError(t, err)
+	installCopy(t, c[name].Fixture)
+	c[name].RequireWrites(writeCount)
+}
+
+// repairAllDamage alternates between finding and repairing the damage of a node.
+func (c testCompany) repairAllDamage(t *testing.T, node *testNode) {
+	for round := range 2 * (node.Storage.Private.GetDurableSegmentCount() + 1) {
+		_ = scrubStorage(t.Context(), node.Storage, round)
+		c.repairNode(t, node)
+	}
+}
+
+func TestIntactDiscardedStorageIsTakenBack(t *testing.T) {
+	for _, sources := range [][]string{nil, {"down"}} {
+		company := newCompany(t, map[string]int{"alone": 500})
+		company["alone"].discardStorage(t)
+		company.restoreNode(t, "alone", 500, sources...)
+	}
+}
+
+func TestEachDiscardedStorageIsTried(t *testing.T) {
+	company := newCompany(t, map[string]int{"alone": 500})
+	node := company["alone"]
+	node.discardStorage(t)
+	node.WriteAndFlush(600)
+	require.NoError(t, node.FS.Remove(currentPath+"private/0000000007.segment"))
+	node.discardStorage(t)
+	company.restoreNode(t, "alone", 500)
+}
+
+func TestDiscardedStorageWithoutCatalogsIsTakenBack(t *testing.T) {
+	company := newCompany(t, map[string]int{"first": 500, "second": 500})
+	require.NoError(t, company["first"].FS.Remove(currentPath+"private/catalog"))
+	require.NoError(t, company["first"].FS.RemoveAll(currentPath+"shared"))
+	for _, node := range company {
+		node.discardStorage(t)
+	}
+	company.restoreNode(t, "first", 500, "second")
+}
+
+func TestCatalogIsRebuiltFromTheSegments(t *testing.T) {
+	company := newCompany(t, map[string]int{"alone": 500})
+	node := company["alone"]
+	node.FlipBit("current/private/catalog")
+	require.NoError(t, node.FS.Remove(currentPath+"shared/catalog"))
+	node.Reopen()
+	testCompany{}.repairAllDamage(t, node)
+	node.RequireWrites(500)
+}
+
+func TestMissingChainDirectoryIsRepairedFromADiscardedStorage(t *testing.T) {
+	for _, id := range storage.ChainIDs {
+		company := newCompany(t, map[string]int{"damaged": 500, "discarded": 500})
+		company["discarded"].discardStorage(t)
+		node := company["damaged"]
+		require.NoError(t, node.FS.RemoveAll(currentPath+id.String()))
+		node.Reopen()
+		company.repairAllDamage(t, node)
+		node.RequireWrites(500)
+	}
+}
+
+func TestDamagedFilesOfAnInterruptedCopyAreReplaced(t *testing.T) {
+	company := newCompany(t, map[string]int{"source": 500, "target": 0})
+	target := company["target"]
+	for attempt := range 2 {
+		_, err := company.newClient(t, target.Fixture).Fetch(t.Context(),
+			Target{Sources: []string{"source"}, MustVerifyLocal: true})
+		require.NoError(t, err)
+		if attempt == 0 {
+			target.FlipBit("incoming/private/0000000001.segment")
+			target.FlipBit("incoming/tables/*.blob")
+		}
+	}
+	installCopy(t, target.Fixture)
+	for _, file := range target.Storage.State.GetTree().GetManifest().ListFiles() {
+		expected, err := company["source"].FS.UnsafeGetFileDataBuffer(currentPath + "tables/" + file.GetName())
+		require.NoError(t, err)
+		actual, err := target.FS.UnsafeGetFileDataBuffer(currentPath + "tables/" + file.GetName())
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+	target.RequireWrites(500)
+}
+
+func TestDiscardedSegmentStaysUntilItsReplacementIsIntact(t *testing.T) {
+	for _, id := range storage.ChainIDs {
+		company := newCompany(t, map[string]int{"alone": 500})
+		node := company["alone"]
+		node.discardStorage(t)
+		node.WriteAndFlush(600)
+		node.FlipBit(fmt.Sprintf("current/%s/0000000001.segment", id))
+		require.ErrorIs(t, node.Storage.RemoveDiscarded(t.Context()), storage.ErrDamaged)
+		testCompany{}.repairNode(t, node)
+		require.NoError(t, node.Storage.RemoveDiscarded(t.Context()))
+		names, err := node.FS.List(storagetest.Directory)
+		require.NoError(t, err)
+		require.NotContains(t, names, "discarded-1")
+		node.RequireWrites(600)
+	}
+}
