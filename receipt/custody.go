@@ -127,6 +127,7 @@ func (v *Verified) ProjectHistory() *custody.Projection {
 	for index, entry := range v.Entries {
 		entries[index], _ = custody.DecodeHistoryEntry(entry.Index, &entry.Entry) // checkLinks has decoded it.
 		entry.AddDisclosedDetails(&entries[index])
+		entries[index].SetMembership(v.getConfig(entry.Index))
 	}
 	clock := custody.Clock{Config: v.Config, Time: entries[len(entries)-1].Time}
 	if v.Completeness != nil {

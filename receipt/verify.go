@@ -40,6 +40,24 @@ type Verified struct {
 	// Private is set for a disclosure. Its Origin is the company, which had
 	// committed to it by the Time of the slot header in Entries.
 	Private *Entry
+
+	endedEpochs []endedEpoch
+}
+
+// endedEpoch is an epoch before that of Verified.Checkpoint.
+type endedEpoch struct {
+	config    *consortium.Config
+	lastIndex uint64
+}
+
+// getConfig returns the configuration under which the shared entry at index ran.
+func (v *Verified) getConfig(index uint64) *consortium.Config {
+	for _, epoch := range v.endedEpochs {
+		if index <= epoch.lastIndex {
+			return epoch.config
+		}
+	}
+	return v.Config
 }
 
 // Entry is a decoded entry with its index in its chain.
@@ -71,6 +89,7 @@ func (r *Receipt) verify(config *consortium.Config) (*Verified, error) {
 	verified := &Verified{Consortium: config.ComputeID(), Container: r.Container, HoldersOf: r.HoldersOf}
 	var err error
 	for epoch, change := range r.Epochs {
+		verified.endedEpochs = append(verified.endedEpochs, endedEpoch{config, change.Entry.Index})
 		if config, err = change.verify(verified.Consortium, config); err != nil {
 			return nil, fmt.Errorf("end of epoch %d: %w", epoch, err)
 		}

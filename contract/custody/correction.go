@@ -226,9 +226,7 @@ func (e *execution) correctOwnEntry(corrected target) contract.Outcome {
 // amendCustody updates the row for a correction, with event, of the move at index.
 func (e *execution) amendCustody(index uint64, event publicEvent, isDeparture bool) contract.Outcome {
 	container := &e.container
-	// After a reversal, the holder's custody began at an earlier entry that the row does not name.
-	isReversed := container.TransferIndex == 0 && container.PreviousHolder != ""
-	if !e.isVersion2 || (index < container.HolderIndex && !isReversed) {
+	if !e.isVersion2 || (index < container.HolderIndex && !container.IsAfterReversal()) {
 		return contract.Outcome{}
 	}
 	if isDeparture {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -47,6 +48,13 @@ type HistoryEntry struct {
 	Output Output
 	// Access is AccessConfidential for encrypted details until someone tries to open them.
 	Access Access
+	// IsHolderRemoved marks an annulment that freed the container of a removed company; see SetMembership.
+	IsHolderRemoved bool
+}
+
+// SetMembership sets IsHolderRemoved from the configuration of the entry's epoch.
+func (h *HistoryEntry) SetMembership(config *consortium.Config) {
+	h.IsHolderRemoved = h.Output.Action == ActionAnnulled && config.FindMember(h.Output.Counterparty) < 0
 }
 
 // GetOtherParty returns the company that the sender dealt with, or "".
@@ -180,8 +188,10 @@ func ReadHistory(
 type HistoryReader struct {
 	ReadEntry contract.EntryFunc
 	// Open, unless nil, tries to decrypt an entry with AccessConfidential, and sets its Access.
-	Open  func(*HistoryEntry) error
-	Clock Clock
+	Open func(*HistoryEntry) error
+	// GetConfig, unless nil, returns the configuration under which the entry at index ran.
+	GetConfig func(index uint64) (*consortium.Config, error)
+	Clock     Clock
 }
 
 // GetEntry returns the entry at index of container number, decrypted if possible.
@@ -194,6 +204,13 @@ func (r *HistoryReader) GetEntry(number string, index uint64) (HistoryEntry, err
 }
 
 func (r *HistoryReader) openEntry(entry *HistoryEntry) error {
+	if entry.Output.Action == ActionAnnulled && r.GetConfig != nil {
+		config, err := r.GetConfig(entry.Index)
+		if err != nil {
+			return err
+		}
+		entry.SetMembership(config)
+	}
 	if r.Open == nil || entry.Access != AccessConfidential {
 		return nil
 	}
@@ -254,12 +271,12 @@ func (r *HistoryReader) project(
 // newTenureSearch returns an isOldest function that stops at a holder change which committed by unixMilli and was not
 // reversed, after passing skipCount of them. No older entry affects the custody from unixMilli on.
 func newTenureSearch(unixMilli int64, skipCount int) func(*HistoryEntry) bool {
-	var reversedIndex uint64
+	isReversed := map[uint64]bool{}
 	return func(entry *HistoryEntry) bool {
 		switch action := entry.Output.Action; {
 		case action == ActionReversed:
-			reversedIndex = entry.Output.Reference
-		case action.IsHolderChange() && entry.Index != reversedIndex && entry.Time <= unixMilli:
+			isReversed[entry.Output.Reference] = true
+		case action.IsHolderChange() && !isReversed[entry.Index] && entry.Time <= unixMilli:
 			skipCount--
 			return skipCount < 0
 		}
@@ -313,6 +330,33 @@ func (r *HistoryReader) GetOutsideParty(container *Container) (OutsideParty, err
 	}
 	entry, err := r.GetEntry(container.Number, container.movementIndex)
 	return entry.getOutsideParty(), err
+}
+
+// FindHolderChange returns the registration or transfer that began the custody in force just before the entry at
+// endIndex. It skips reversed transfers.
+func (r *HistoryReader) FindHolderChange(container *Container, endIndex uint64) (found HistoryEntry, err error) {
+	isReversed, readCount := map[uint64]bool{}, 0
+	err = HistoryHolderChanges.Walk(r.ReadEntry, container.Number, container.HolderIndex, func(entry HistoryEntry) bool {
+		switch readCount++; {
+		case entry.Index >= endIndex || isReversed[entry.Index]:
+		case entry.Output.Action == ActionReversed:
+			isReversed[entry.Output.Reference] = true
+		default:
+			found = entry
+		}
+		return found.Index == 0 && readCount < MaxScannedEntryCount
+	})
+	return found, err
+}
+
+// FindPreviousHolder returns Container.PreviousHolder as it would be without the reversed transfers.
+func (r *HistoryReader) FindPreviousHolder(container *Container) (string, error) {
+	if !container.IsAfterReversal() {
+		return container.PreviousHolder, nil
+	}
+	holderChange, err := r.FindHolderChange(container, math.MaxUint64)
+	giver, _ := holderChange.GetParties()
+	return giver, err
 }
 
 // FindEarliestTime returns the value for Operation.EarliestTime. isReversal asks for that of the previous holder.

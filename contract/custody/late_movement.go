@@ -11,6 +11,14 @@ import (
 // IsLateMovement reports whether the operation is a movement in a custody that the transfer at Reference has ended.
 func (o *Operation) IsLateMovement() bool { return o.Kind == KindMovement && o.Reference != 0 }
 
+// GetEndingTransferIndex returns the transfer that ended the custody of a late movement, or 0 for any other entry.
+func (h *HistoryEntry) GetEndingTransferIndex() uint64 {
+	if h.Operation.Kind != KindMovement {
+		return 0
+	}
+	return h.Operation.Reference
+}
+
 // recordLateMovement adds a movement to an earlier custody of the sender. The row's custody and version stay unchanged.
 func (e *execution) recordLateMovement() contract.Outcome {
 	index, event := e.operation.Reference, e.operation.getPublicEvent()
@@ -75,13 +83,12 @@ func (p *Projection) FindEndedCustody(company string, event *Event) EndedCustody
 	return EndedCustody{}
 }
 
-// isMove reports whether the record is or was a move with the type and the time of event.
+// isMove reports whether the record is a move with the type and the time of event, or was one until its retraction.
 func (r *Record) isMove(event *Event) bool {
 	isSame := func(other *Event) bool {
 		return other.Type == event.Type && other.Time.UnixMilli == event.Time.UnixMilli
 	}
-	action := r.Output.Action
-	return (action == ActionMoved || action.IsHolderChange() || (r.IsEffective && action != ActionRemarked)) &&
+	return (r.IsEffective || r.State == StateRetracted) && r.Output.Action != ActionRemarked &&
 		(isSame(&r.Event) || isSame(&r.Operation.Event))
 }
 

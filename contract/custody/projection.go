@@ -20,7 +20,10 @@ const (
 	StateConfirmed State = "confirmed"
 	StateCorrected State = "corrected"
 	StateRetracted State = "retracted"
-	StateReversed  State = "reversed"
+	// StateReversed marks a reversed transfer, and the movements of the custody that it began.
+	StateReversed State = "reversed"
+	// StateAnnulled marks a false registration, and the transfers and movements that followed it.
+	StateAnnulled State = "annulled"
 	// StateVoid marks a correction under rule version 1 whose two companies were not the parties of its target.
 	StateVoid State = "void"
 )
@@ -76,6 +79,10 @@ type Projection struct {
 	tenures []tenure
 	// unanswered holds the offers and requests since the last holder change. Some may have been answered since.
 	unanswered []*Record
+	// claimMoves holds the moves since the last annulment. Some may have been withdrawn.
+	claimMoves []*Record
+	// withdrawals holds the withdrawn records by their ChangedBy.
+	withdrawals map[uint64][]*Record
 }
 
 // Project interprets entries, which are a container's history in order. They may start later than its first entry if
@@ -140,7 +147,7 @@ func (p *Projection) apply(record *Record) {
 		p.startTenure(record)
 	case ActionAnnulled:
 		record.OutsideParty = OutsideParty{}
-		p.startTenure(record)
+		p.annulTenures(record)
 	case ActionOffered, ActionRequested:
 		p.addUnanswered(record)
 	case ActionAccepted:
@@ -246,13 +253,31 @@ func (p *Projection) applyCorrection(record, corrected *Record) {
 	if corrected.IsEffective {
 		corrected.setState(StateCorrected, record)
 	}
+	if index, found := p.findTenure(record.Output.Reference); found {
+		p.dateTenure(index)
+	}
+}
+
+// IsWithdrawn reports whether the record was retracted, reversed or annulled, which is final.
+func (r *Record) IsWithdrawn() bool {
+	return r.State == StateRetracted || r.State == StateReversed || r.State == StateAnnulled
 }
 
 // withdraw makes record count as not having happened.
 func (p *Projection) withdraw(record *Record, state State, cause *Record) {
+	if record.IsWithdrawn() {
+		return
+	}
 	if offer := p.findSeparateOffer(record); offer != nil {
 		p.withdraw(offer, state, cause)
 	}
 	record.IsEffective = false
 	record.setState(state, cause)
+	if p.withdrawals == nil {
+		p.withdrawals = map[uint64][]*Record{}
+	}
+	p.withdrawals[cause.Index] = append(p.withdrawals[cause.Index], record)
 }
+
+// ListWithdrawnRecords returns the records that the retraction, reversal or annulment at index has withdrawn.
+func (p *Projection) ListWithdrawnRecords(index uint64) []*Record { return p.withdrawals[index] }

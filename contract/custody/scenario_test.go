@@ -135,7 +135,8 @@ func newHandoff(receiver string, event Event) Operation {
 func newMovement(event Event) Operation { return Operation{Kind: KindMovement, Event: event} }
 
 func (s scenario) newHistoryReader() *HistoryReader {
-	return &HistoryReader{ReadEntry: s.GetEntryFunc(contract.Shared), Clock: s.getClock()}
+	getConfig := func(uint64) (*consortium.Config, error) { return s.Config, nil }
+	return &HistoryReader{ReadEntry: s.GetEntryFunc(contract.Shared), GetConfig: getConfig, Clock: s.getClock()}
 }
 
 func (s scenario) readProjection() *Projection {

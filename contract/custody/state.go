@@ -109,6 +109,12 @@ func (c *Container) GetGiver() string {
 	return c.PreviousHolder
 }
 
+// IsAfterReversal reports whether HolderIndex is a reversal under rule version 2 or later. The holder's custody then
+// began at an earlier entry that the row does not name.
+func (c *Container) IsAfterReversal() bool {
+	return c.TransferIndex == 0 && c.PreviousHolder != "" && c.Holder != ""
+}
+
 // Offer is a transfer that awaits its other party: a handoff that awaits Receiver, or a request of Receiver that
 // awaits the holder. The zero value means none.
 type Offer struct {

@@ -2,7 +2,6 @@ package custody
 
 import (
 	"cmp"
-	"math"
 	"slices"
 )
 
@@ -31,6 +30,8 @@ type tenure struct {
 	movements    []*Record
 	// start is the event time at which it began, in Unix milliseconds. It never decreases from one tenure to the next.
 	start int64
+	// isDated means that start is set. Until setTenureStarts, that is so if holderChange has an event time.
+	isDated bool
 }
 
 // GetEffectiveTime returns when the event counts as having happened, in Unix milliseconds.
@@ -49,14 +50,26 @@ func (r *Record) limitTime(claimedTime int64) int64 {
 func (p *Projection) startTenure(holderChange *Record) {
 	p.expireUnanswered(holderChange)
 	p.tenures = append(p.tenures, tenure{holderChange: holderChange})
+	p.claimMoves = append(p.claimMoves, holderChange)
+	p.dateTenure(len(p.tenures) - 1)
+}
+
+// findTenure returns the index of the tenure that began with the entry at holderIndex.
+func (p *Projection) findTenure(holderIndex uint64) (index int, found bool) {
+	compareIndex := func(next tenure, index uint64) int { return cmp.Compare(next.holderChange.Index, index) }
+	return slices.BinarySearchFunc(p.tenures, holderIndex, compareIndex)
 }
 
 func (p *Projection) addMovement(movement *Record) {
 	nextIndex, found := len(p.tenures), true
-	if movement.Operation.IsLateMovement() {
-		compareIndex := func(next tenure, index uint64) int { return cmp.Compare(next.holderChange.Index, index) }
-		nextIndex, found = slices.BinarySearchFunc(p.tenures, movement.Operation.Reference, compareIndex)
+	if transferIndex := movement.GetEndingTransferIndex(); transferIndex != 0 {
+		nextIndex, found = p.findTenure(transferIndex)
+		// The custody was withdrawn before the movement committed.
+		if transfer := p.getRecord(transferIndex); transfer.IsWithdrawn() {
+			p.withdraw(movement, transfer.State, movement)
+		}
 	}
+	p.claimMoves = append(p.claimMoves, movement)
 	if found && nextIndex > 0 {
 		current := &p.tenures[nextIndex-1]
 		current.movements = append(current.movements, movement)
@@ -72,63 +85,36 @@ func (p *Projection) reverseTenure(reversal *Record) {
 		return
 	}
 	p.expireUnanswered(reversal)
+	for _, movement := range p.tenures[lastIndex].movements {
+		p.withdraw(movement, StateReversed, reversal)
+	}
 	p.tenures = p.tenures[:lastIndex]
+	p.relaxTenures(lastIndex, -1)
 }
 
-// getClaimedTime returns the event time of a holder change, or 0.
-func (p *Projection) getClaimedTime(holderChange *Record) int64 {
-	if offer := p.findSeparateOffer(holderChange); offer != nil && holderChange.Event.Time.IsZero() {
-		return offer.Event.Time.UnixMilli
+// annulTenures starts a tenure without a holder. It replaces those of the annulled claim, unless the annulment only
+// frees the container of a removed company.
+func (p *Projection) annulTenures(annulment *Record) {
+	p.expireUnanswered(annulment)
+	annulled := tenure{holderChange: annulment, start: annulment.limitTime(0)}
+	if !annulment.IsHolderRemoved {
+		keptCount := len(p.tenures)
+		for keptCount > 0 && !p.tenures[keptCount-1].isAnnulment() {
+			keptCount--
+		}
+		if keptCount == 0 && len(p.tenures) > 0 {
+			p.setTenureStarts()
+			annulled.start = min(annulled.start, p.tenures[0].start)
+		}
+		p.tenures = p.tenures[:keptCount]
+		for _, move := range p.claimMoves {
+			p.withdraw(move, StateAnnulled, annulment)
+		}
 	}
-	return holderChange.Event.Time.UnixMilli
+	p.tenures, p.claimMoves = append(p.tenures, annulled), nil
 }
 
-// setTenureStarts dates the tenures, whose order is that of the chain whatever times were claimed.
-func (p *Projection) setTenureStarts() {
-	isDated := make([]bool, len(p.tenures))
-	// A correction cannot shift a transfer of other companies, so it stops at the next uncorrected time.
-	nextUncorrected := int64(math.MaxInt64)
-	for index := range slices.Backward(p.tenures) {
-		current := &p.tenures[index]
-		holderChange := current.holderChange
-		claimedTime := p.getClaimedTime(holderChange)
-		if claimedTime == 0 {
-			claimedTime = current.findFirstMovementTime()
-		}
-		isDated[index] = claimedTime != 0
-		current.start = holderChange.limitTime(claimedTime)
-		if len(holderChange.CorrectedBy) > 0 {
-			current.start = min(current.start, nextUncorrected)
-		} else if isDated[index] {
-			nextUncorrected = current.start
-		}
-	}
-	// Within the allowed clock skew, a transfer can claim a time before the previous one.
-	var previousStart int64
-	for index := range p.tenures {
-		if isDated[index] {
-			previousStart = max(previousStart, p.tenures[index].start)
-			p.tenures[index].start = previousStart
-		}
-	}
-	// An undated holder change happened by its commit time, and before the next one.
-	for index := len(p.tenures) - 2; index >= 0; index-- {
-		p.tenures[index].start = min(p.tenures[index].start, p.tenures[index+1].start)
-	}
-}
-
-// findFirstMovementTime returns the earliest event time of the tenure's movements, or 0. It ignores late movements,
-// with which a former holder could otherwise shift a transfer alone.
-func (t *tenure) findFirstMovementTime() (first int64) {
-	for _, movement := range t.movements {
-		eventTime := movement.Event.Time.UnixMilli
-		if movement.IsEffective && !movement.Operation.IsLateMovement() &&
-			eventTime != 0 && (first == 0 || eventTime < first) {
-			first = eventTime
-		}
-	}
-	return first
-}
+func (t *tenure) isAnnulment() bool { return t.holderChange.Output.Action == ActionAnnulled }
 
 // findLatestMove returns the latest move at unixMilli. As in the container table, movements are compared by the
 // second, and then by their order in the chain.
@@ -167,9 +153,26 @@ func (p *Projection) getEarliestTime(tenureCount int) (earliestTime int64) {
 			p.tenures[index-2].holderChange.Output.Holder == holderChange.Output.Holder
 		claimedTime := p.getClaimedTime(holderChange)
 		earliestTime = computeEarliestTime(claimedTime, holderChange.limitTime(claimedTime), previousTime, isReturn)
-		if claimedTime != 0 {
-			previousTime = holderChange.limitTime(claimedTime)
-		}
+		previousTime = cmp.Or(p.findLastMoveTime(&p.tenures[index]), previousTime)
 	}
 	return max(earliestTime, 0)
+}
+
+// findLastMoveTime returns the time of the tenure's last move whose time is known, or 0. It ignores late movements and
+// corrections to a later time, with which a former holder could otherwise block the moves of a later one.
+func (p *Projection) findLastMoveTime(current *tenure) (last int64) {
+	holderChange := current.holderChange
+	sentTime := holderChange.Operation.Event.Time.UnixMilli
+	if holderChange.Output.Action == ActionAccepted {
+		sentTime = cmp.Or(sentTime, p.getRecord(holderChange.Output.Reference).Operation.Event.Time.UnixMilli)
+	}
+	if sentTime != 0 {
+		last = holderChange.limitTime(min(sentTime, p.getClaimedTime(holderChange)))
+	}
+	for _, movement := range current.movements {
+		if movement.IsEffective && movement.GetEndingTransferIndex() == 0 {
+			last = max(last, min(movement.GetEffectiveTime(), movement.limitTime(movement.Operation.Event.Time.UnixMilli)))
+		}
+	}
+	return last
 }

@@ -354,8 +354,8 @@ func (x *CustodyOperation) GetVisibility() string {
 type CustodyStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An offer, a request, a hold or a proposed correction is "open", and then "accepted", "declined", "cancelled",
-	// "expired", "released" or "confirmed". A move or a remark is "" until it is "corrected", "retracted" or "reversed".
-	// A correction under rule version 1 between companies that were not the parties is "void".
+	// "expired", "released" or "confirmed". A move or a remark is "" until it is "corrected", "retracted", "reversed"
+	// or "annulled". A correction under rule version 1 between companies that were not the parties is "void".
 	State string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// The entry that set state.
 	ChangedBy string `protobuf:"bytes,2,opt,name=changed_by,json=changedBy,proto3" json:"changed_by,omitempty"`

@@ -4,8 +4,10 @@ package custodyquery
 import (
 	"bytes"
 	"context"
+	"sort"
 	"time"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -29,6 +31,11 @@ func NewSource(query *replica.Query, opener *groupkey.Opener) *Source {
 	source := &Source{Query: query, state: query.GetState(custody.Name)}
 	source.ReadEntry = query.GetEntryFunc(contract.Shared)
 	source.Clock = GetClock(&progress)
+	source.GetConfig = func(index uint64) (*consortium.Config, error) {
+		ended := query.GetProgress().EpochCertificates
+		epoch := sort.Search(len(ended), func(epoch int) bool { return index < ended[epoch].Size })
+		return query.GetEpochConfig(uint64(epoch))
+	}
 	source.Open = func(entry *custody.HistoryEntry) error {
 		_, err := opener.Open(source.ReadEntry, entry)
 		return err

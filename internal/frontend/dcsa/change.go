@@ -20,7 +20,8 @@ type change struct {
 // possible. It spares most of the other companies' entries a projection.
 func mayChangeEvents(entry *custody.HistoryEntry) bool {
 	switch entry.Output.Action {
-	case custody.ActionCorrected, custody.ActionRetracted, custody.ActionReversed, custody.ActionAccepted:
+	case custody.ActionCorrected, custody.ActionRetracted, custody.ActionReversed, custody.ActionAnnulled,
+		custody.ActionAccepted:
 		return true
 	case custody.ActionRegistered, custody.ActionTransferred, custody.ActionReceived, custody.ActionMoved,
 		custody.ActionRemarked:
@@ -31,11 +32,13 @@ func mayChangeEvents(entry *custody.HistoryEntry) bool {
 	}
 }
 
-// getSubjectIndex returns the index of the entry whose events entry reports, corrects or withdraws.
+// getSubjectIndex returns the index of the first entry whose events entry can report, correct or withdraw.
 func getSubjectIndex(entry *custody.HistoryEntry) uint64 {
 	switch entry.Output.Action {
 	case custody.ActionCorrected, custody.ActionRetracted, custody.ActionReversed:
 		return entry.Output.Reference
+	case custody.ActionAnnulled:
+		return 1
 	default:
 		return entry.Index
 	}
@@ -44,12 +47,21 @@ func getSubjectIndex(entry *custody.HistoryEntry) uint64 {
 // listChanges returns the changes that the entry at index makes. projection must be final from its subject on.
 func listChanges(projection *custody.Projection, index uint64) (changes []change) {
 	entry := projection.FindRecord(index)
-	action, subject := entry.Output.Action, projection.FindRecord(getSubjectIndex(&entry.HistoryEntry))
-	isWithdrawal := action == custody.ActionRetracted || action == custody.ActionReversed
-	for _, record := range listEventRecords(projection, subject) {
+	action := entry.Output.Action
+	isWithdrawal := action == custody.ActionRetracted || action == custody.ActionReversed ||
+		action == custody.ActionAnnulled
+	var records []*custody.Record
+	if isWithdrawal {
+		records = projection.ListWithdrawnRecords(index)
+	} else {
+		records = listEventRecords(projection, projection.FindRecord(getSubjectIndex(&entry.HistoryEntry)))
+	}
+	for _, record := range records {
 		versions := append([]uint64{record.Index}, record.CorrectedBy...)
 		next := change{record: record, versionIndex: record.Index}
 		switch position := slices.Index(versions, index); {
+		case record.Event.Type == "":
+			continue
 		case isWithdrawal:
 			next.replacedIndex = versions[len(versions)-1]
 		case action == custody.ActionCorrected && position > 0:
@@ -57,7 +69,7 @@ func listChanges(projection *custody.Projection, index uint64) (changes []change
 		case action == custody.ActionCorrected:
 			continue
 		}
-		if !record.IsEffective || next.versionIndex != versions[len(versions)-1] {
+		if !isEquipmentEvent(record) || next.versionIndex != versions[len(versions)-1] {
 			next.versionIndex = 0
 		}
 		changes = append(changes, next)
@@ -65,25 +77,23 @@ func listChanges(projection *custody.Projection, index uint64) (changes []change
 	return changes
 }
 
-// listEventRecords returns the records of the equipment events that subject reports, which may be nil. An offer's
-// event counts only from its acceptance on.
+// listEventRecords returns the records of the events that subject, which may be nil, reports. An offer's event counts
+// only from its acceptance on.
 func listEventRecords(projection *custody.Projection, subject *custody.Record) []*custody.Record {
 	if subject == nil {
 		return nil
 	}
-	records := []*custody.Record{subject}
 	if subject.Output.Action == custody.ActionAccepted {
-		offer := projection.FindRecord(subject.Output.Reference)
-		if offer.IsEffective || offer.State == custody.StateReversed {
-			records = []*custody.Record{offer, subject}
+		if offer := projection.FindRecord(subject.Output.Reference); offer.IsEffective || offer.IsWithdrawn() {
+			return []*custody.Record{offer, subject}
 		}
 	}
-	return slices.DeleteFunc(records, func(record *custody.Record) bool {
-		if record.Event.Type == "" {
-			return true
-		}
-		// Any member can remark, and an event does not show who sent it.
-		isOthersRemark := record.Output.Action == custody.ActionRemarked && record.Origin != record.Output.Holder
-		return isOthersRemark && record.Event.Type != "INSP"
-	})
+	return []*custody.Record{subject}
+}
+
+// isEquipmentEvent reports whether the record, as it stands now, belongs in the feed.
+func isEquipmentEvent(record *custody.Record) bool {
+	// Any member can remark, and an event does not show who sent it.
+	isOthersRemark := record.Output.Action == custody.ActionRemarked && record.Origin != record.Output.Holder
+	return record.IsEffective && (!isOthersRemark || record.Event.Type == "INSP")
 }

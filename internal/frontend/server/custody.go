@@ -50,10 +50,14 @@ func describeContainer(source *custodyquery.Source, container *custody.Container
 	if err != nil {
 		return nil, err
 	}
+	previousHolder, err := source.FindPreviousHolder(container)
+	if err != nil {
+		return nil, err
+	}
 	config := source.Clock.Config
 	described := &nerovav1.Container{
 		Container: container.Number, Holder: container.Holder, Version: container.Version,
-		Position: formatSharedPosition(config, container.LastIndex), PreviousHolder: container.PreviousHolder,
+		Position: formatSharedPosition(config, container.LastIndex), PreviousHolder: previousHolder,
 		AsMarked: container.AsMarked, OutsideParty: outsideParty.Name, WithOutsideParty: outsideParty.IsPresent,
 		DetailsAccess: nerovav1.DetailsAccess(outsideParty.Access),
 	}

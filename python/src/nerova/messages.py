@@ -575,8 +575,8 @@ class Senders:
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)
 class CustodyStatus:
     # An offer, a request, a hold or a proposed correction is "open", and then "accepted", "declined", "cancelled",
-    # "expired", "released" or "confirmed". A move or a remark is "" until it is "corrected", "retracted" or "reversed".
-    # A correction under rule version 1 between companies that were not the parties is "void".
+    # "expired", "released" or "confirmed". A move or a remark is "" until it is "corrected", "retracted", "reversed"
+    # or "annulled". A correction under rule version 1 between companies that were not the parties is "void".
     state: str = ""
     # The entry that set state.
     changed_by: str = ""

@@ -1,0 +1,93 @@
+package dcsa_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+const containerNumber = "CSQU3054383"
+
+func newPublicEvent(eventType, receiver string) *client.Custody {
+	return &client.Custody{
+		Container: containerNumber, To: receiver, EventType: eventType, EventTime: "2026-07-01T14:00Z", Load: "laden",
+		Visibility: "public",
+	}
+}
+
+func joinTypeCodes(events []event) string {
+	var codes []string
+	for _, listed := range events {
+		codes = append(codes, listed.EquipmentEventTypeCode)
+	}
+	return strings.Join(codes, " ")
+}
+
+func TestPollersDropEveryEventThatIsNoLongerTrue(t *testing.T) {
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	newClient := func(index int) *client.Client { return clustertest.NewClient(t, testCluster.Companies[index]) }
+	carrier, rival, port, customs := newClient(0), newClient(1), newClient(2), newClient(3)
+	node := testCluster.Companies[2].Nodes[0]
+	links := []string{"/v2/events?limit=1", "/v2/events?limit=1&equipmentReference=" + containerNumber}
+	pollers := []*poller{{node: node, link: links[0]}, {node: node, link: links[1]}}
+	// requireFeed reads the feed of port, once its node has the entry of result.
+	requireFeed := func(expected string, result *nerovav1.Result) {
+		t.Helper()
+		_, err := port.GetEntry(t.Context(),
+			&nerovav1.GetEntryRequest{Position: result.Position, MinimumPosition: result.Position})
+		require.NoError(t, err)
+		for index, link := range links {
+			require.Equal(t, expected, joinTypeCodes(pollers[index].pollEvents(t)), link)
+			require.Equal(t, expected, joinTypeCodes((&poller{node: node, link: link}).pollEvents(t)), link)
+		}
+	}
+	refer := func(result *nerovav1.Result) *client.Custody {
+		return &client.Custody{Container: containerNumber, Reference: result.Position}
+	}
+
+	clustertest.Commit(t, carrier, client.Register(newPublicEvent("STUF", "")),
+		client.Handoff(newPublicEvent("DISC", "port1")))
+	inspection := newPublicEvent("INSP", "")
+	inspection.Remark = "opened"
+	remark := clustertest.Commit(t, customs, client.Remark(inspection))
+	requireFeed("STUF DISC INSP", remark)
+	correction := refer(remark)
+	correction.EventType = "RSEA"
+	requireFeed("STUF DISC", clustertest.Commit(t, customs, client.Correct(correction)))
+
+	requireFeed("STUF DISC GTOT", clustertest.Commit(t, port, client.Movement(newPublicEvent("GTOT", ""))))
+	proposal := clustertest.Commit(t, port, client.Correct(&client.Custody{Container: containerNumber, Reverse: true}))
+	requireFeed("STUF", clustertest.Commit(t, carrier, client.ConfirmCorrection(refer(proposal))))
+
+	requireFeed("STUF LOAD", clustertest.Commit(t, carrier, client.Movement(newPublicEvent("LOAD", ""))))
+	annulment := client.Annul(&client.Custody{Container: containerNumber})
+	clustertest.Commit(t, rival, annulment)
+	clustertest.Commit(t, customs, annulment)
+	requireFeed("", clustertest.Commit(t, port, annulment))
+}
+
+func TestPollerFollowsChangesAcrossAVeryLongHistory(t *testing.T) {
+	company := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}).Companies[0]
+	sender := clustertest.NewClient(t, company)
+	corrected := clustertest.Commit(t, sender, client.Register(newPublicEvent("STRP", ""))).Position
+	retracted := clustertest.Commit(t, sender, client.Movement(newPublicEvent("GTOT", ""))).Position
+	movement := client.Movement(&client.Custody{Container: containerNumber})
+	for range custody.MaxScannedEntryCount / nerovav1.MaxTransactionCount {
+		clustertest.Commit(t, sender, slices.Repeat([]*nerovav1.Transaction{movement}, nerovav1.MaxTransactionCount)...)
+	}
+	follower := &poller{node: company.Nodes[0], link: "/v2/events?equipmentReference=" + containerNumber}
+	require.Equal(t, "STRP GTOT", joinTypeCodes(follower.pollEvents(t)))
+
+	clustertest.Commit(t, sender,
+		client.Correct(&client.Custody{Container: containerNumber, Reference: corrected, EventType: "STUF"}),
+		client.Retract(&client.Custody{Container: containerNumber, Reference: retracted}))
+	require.Equal(t, "STUF", joinTypeCodes(follower.pollEvents(t)))
+}
