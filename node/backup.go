@@ -126,7 +126,10 @@ func (s *settings) fetchBackup(ctx context.Context, directory string, previous B
 // prepareBackupDirectory returns the description of the backup in directory. It
 // starts one if directory is absent or empty.
 func (s *settings) prepareBackupDirectory(directory string) (Backup, error) {
-	if names, err := s.fs.List(directory); len(names) > 0 || (err != nil && !errors.Is(err, os.ErrNotExist)) {
+	names, err := s.fs.List(directory)
+	// An interrupted first run can leave this file alone.
+	names = slices.DeleteFunc(names, func(name string) bool { return name == backupFileName+durable.TemporarySuffix })
+	if len(names) > 0 || (err != nil && !errors.Is(err, os.ErrNotExist)) {
 		return s.readBackupFile(directory)
 	}
 	backup := Backup{Version: backupVersion, Consortium: s.genesis.ComputeID().String(), Company: s.config.Company}

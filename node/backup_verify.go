@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/proof/audit"
@@ -14,6 +17,8 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
 )
+
+const workDirectoryPrefix = "nerova-verify-"
 
 // VerifyOptions configure VerifyBackup.
 type VerifyOptions struct {
@@ -40,12 +45,11 @@ func VerifyBackup(ctx context.Context, options VerifyOptions) (backup Backup, er
 	if err != nil {
 		return backup, err
 	}
-	parent := cmp.Or(options.WorkDirectory, filepath.Join(options.Directory, ".."))
-	workDirectory, err := os.MkdirTemp(parent, "nerova-verify-")
+	workDirectory, lock, err := s.createWorkDirectory(cmp.Or(options.WorkDirectory, filepath.Join(options.Directory, "..")))
 	if err != nil {
 		return backup, err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(workDirectory)) }()
+	defer func() { err = errors.Join(err, os.RemoveAll(workDirectory), lock.Close()) }()
 	history := &backupHistory{}
 	restored, backup, err := s.openBackupCopy(ctx, options.Directory, filepath.Join(workDirectory, "ledger"), history)
 	if err != nil {
@@ -53,6 +57,9 @@ func VerifyBackup(ctx context.Context, options VerifyOptions) (backup Backup, er
 	}
 	if options.ShouldAudit {
 		err = history.connectSources(s, restored)
+	}
+	if options.ShouldAudit && err == nil {
+		err = restored.DrainSharedLane() // The audit waits for the woven blocks, which nothing else executes here.
 	}
 	if options.ShouldAudit && err == nil {
 		_, err = audit.Run(ctx, audit.Options{
@@ -64,6 +71,42 @@ func VerifyBackup(ctx context.Context, options VerifyOptions) (backup Backup, er
 		err = restored.UseStorage(func(opened *storage.Storage) error { return options.visitEntries(ctx, opened.Private) })
 	}
 	return backup, errors.Join(err, restored.Close())
+}
+
+// createWorkDirectory creates a directory in parent, and locks it. It first deletes those of killed processes, since
+// each holds an unencrypted ledger.
+func (s *settings) createWorkDirectory(parent string) (directory string, lock io.Closer, err error) {
+	names, _ := s.fs.List(parent) // MkdirTemp reports an unusable parent.
+	for _, name := range names {
+		if strings.HasPrefix(name, workDirectoryPrefix) {
+			s.removeUnusedWorkDirectory(filepath.Join(parent, name))
+		}
+	}
+	if directory, err = os.MkdirTemp(parent, workDirectoryPrefix); err != nil {
+		return "", nil, err
+	}
+	opened, err := os.Open(directory)
+	if err != nil {
+		return "", nil, errors.Join(err, os.Remove(directory))
+	}
+	_ = syscall.Flock(int(opened.Fd()), syscall.LOCK_EX) // Where that is not supported, no other process deletes it.
+	return directory, opened, nil
+}
+
+func (s *settings) removeUnusedWorkDirectory(directory string) {
+	opened, err := os.Open(directory)
+	if err != nil {
+		return
+	}
+	defer opened.Close()
+	// An empty directory may be about to be locked.
+	if names, _ := opened.Readdirnames(1); len(names) == 0 ||
+		syscall.Flock(int(opened.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
+		return
+	}
+	if err := os.RemoveAll(directory); err != nil {
+		s.logger.Warn("cannot delete the copy that an interrupted verification has left", "error", err)
+	}
 }
 
 func (o *VerifyOptions) visitEntries(ctx context.Context, source *chain.Chain) error {

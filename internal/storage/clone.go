@@ -64,7 +64,7 @@ func (s *Storage) verifyState(ctx context.Context) error {
 	return nil
 }
 
-// verifyChain verifies the local segments and the last archived one.
+// verifyChain verifies the whole catalog, the local segments and the last archived one.
 func verifyChain(ctx context.Context, source *chain.Chain) error {
 	sizes, err := source.ListLocalSegments()
 	if err != nil {
@@ -72,10 +72,13 @@ func verifyChain(ctx context.Context, source *chain.Chain) error {
 	}
 	end := source.GetDurableSegmentCount()
 	firstLocal := slices.Min(append(slices.Collect(maps.Keys(sizes)), end))
-	for number := max(firstLocal, 1) - 1; number < end; number++ {
+	for number := range end {
 		segment, err := source.GetSegment(number)
 		if err != nil {
 			return err
+		}
+		if number+1 < firstLocal {
+			continue
 		}
 		file, err := source.OpenSegment(ctx, segment)
 		if err != nil {

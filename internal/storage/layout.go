@@ -86,7 +86,10 @@ func (l layout) finishInstall() error {
 // that Incoming.Finish verified. The replaced storage is left to RemoveDiscarded.
 func Install(fs vfs.FS, directory string) error {
 	paths := layout{fs: fs, directory: directory}
-	err := durable.Rename(fs, paths.getPath(incomingName), paths.getPath(readyName))
+	err := paths.finishInstall() // No Open follows an interrupted Install in a backup directory.
+	if err == nil {
+		err = durable.Rename(fs, paths.getPath(incomingName), paths.getPath(readyName))
+	}
 	if err == nil {
 		err = paths.finishInstall()
 	}

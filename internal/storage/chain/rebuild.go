@@ -2,6 +2,7 @@ package chain
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -14,6 +15,10 @@ import (
 
 // errOtherEntries means that a copy has valid checksums, but not the expected entries.
 var errOtherEntries = damage.Errorf("the entries of the segment do not match the chain's root")
+
+// errMissingBlock means that no copy continues the blocks so far. Those may have come from a copy with other entries,
+// or with other block boundaries.
+var errMissingBlock = damage.Errorf("no copy of the segment has an intact block")
 
 // segmentBuilder writes a segment's file, taking each block from the first copy in which it is intact.
 type segmentBuilder struct {
@@ -54,7 +59,7 @@ func (b *segmentBuilder) commitFile(file *durable.PendingFile) error {
 	return durable.SyncDirectory(b.fs, b.fs.PathDir(b.path))
 }
 
-// buildFile returns the verified file. If a copy holds other entries, it tries again with the next copy first.
+// buildFile returns the verified file. If a copy may hold other entries, it tries again with the next copy first.
 func (b *segmentBuilder) buildFile(copies []OpenCopyFunc) (*durable.PendingFile, error) {
 	for first := 0; ; first++ {
 		file, err := durable.CreatePendingFile(b.fs, b.path+durable.TemporarySuffix)
@@ -66,7 +71,8 @@ func (b *segmentBuilder) buildFile(copies []OpenCopyFunc) (*durable.PendingFile,
 			return file, nil
 		}
 		err = errors.Join(err, file.Abort())
-		if !errors.Is(err, errOtherEntries) || first+1 >= len(copies) {
+		mayBeOtherCopy := errors.Is(err, errOtherEntries) || errors.Is(err, errMissingBlock) && len(b.boundaries) > 1
+		if !mayBeOtherCopy || first+1 >= len(copies) {
 			return nil, err
 		}
 	}
@@ -104,7 +110,7 @@ func (b *segmentBuilder) writeSegment(output io.Writer, salvagers []*blockSalvag
 			frame = salvagers[index].findFrame(next.index)
 		}
 		if frame == nil {
-			return damage.Errorf("no copy of the segment has an intact block at index %d", next.index)
+			return fmt.Errorf("%w at index %d", errMissingBlock, next.index)
 		}
 		if decoded.decode(frame) != nil || decoded.replay(&tree, hasher) != nil {
 			return errOtherEntries

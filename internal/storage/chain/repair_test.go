@@ -71,6 +71,21 @@ func TestRepairSkipsACopyWithOtherEntriesAndChangesNothingIfItFails(t *testing.T
 	require.Equal(t, intact, readFile(t, fs, path))
 }
 
+func TestRepairSkipsACopyWhoseBlocksNoOtherCopyContinues(t *testing.T) {
+	fs, otherFS := vfs.NewMem(), vfs.NewMem()
+	target, other := openChain(t, fs, nil, smallOptions), openChain(t, otherFS, nil, Options{BlockBytes: 1})
+	appendUntil(target, 200)
+	// The other chain ends within the first block of target.
+	other.Append([]byte("an entry of a lost generation"))
+	other.Append([]byte("another"))
+	flushChain(t, other)
+	path := getSegmentPath(fs, testDirectory, 0)
+	intact := readFile(t, fs, path)
+	require.NoError(t, fs.Remove(path))
+	require.NoError(t, target.RepairSegment(t.Context(), 0, GetLocalCopy(otherFS, testDirectory, 0), newCopy(intact)))
+	require.Equal(t, intact, readFile(t, fs, path))
+}
+
 func TestOnlyAnUnreadableSegmentIsDamage(t *testing.T) {
 	memory := vfs.NewMem()
 	target := openChain(t, memory, nil, Options{BlockBytes: 200})
