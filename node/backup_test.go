@@ -60,7 +60,8 @@ func TestAuditOfABackupExecutesItsWovenBlocks(t *testing.T) {
 	s := createTestSettings(t, "node1")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	_, err := VerifyBackup(ctx, VerifyOptions{ConfigFile: s.config.File, Directory: createTestBackup(t, s), ShouldAudit: true})
+	options := VerifyOptions{ConfigFile: s.config.File, Directory: createTestBackup(t, s), ShouldAudit: true}
+	_, err := VerifyBackup(ctx, options)
 	require.NoError(t, err)
 }
 

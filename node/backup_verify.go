@@ -45,7 +45,8 @@ func VerifyBackup(ctx context.Context, options VerifyOptions) (backup Backup, er
 	if err != nil {
 		return backup, err
 	}
-	workDirectory, lock, err := s.createWorkDirectory(cmp.Or(options.WorkDirectory, filepath.Join(options.Directory, "..")))
+	parent := cmp.Or(options.WorkDirectory, filepath.Join(options.Directory, ".."))
+	workDirectory, lock, err := s.createWorkDirectory(parent)
 	if err != nil {
 		return backup, err
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
@@ -74,7 +76,37 @@ func Bootstrap(ctx context.Context, options BootstrapOptions) error {
 	if err := s.checkPeersAreNew(ctx, options); err != nil {
 		return err
 	}
+	if err := s.checkReplayStart(); err != nil {
+		return err
+	}
 	return companylog.Bootstrap(s.fs, s.getLogDirectory(), s.config.Name, s.listFounders())
+}
+
+// checkReplayStart returns an error if the company could not follow the shared chain from the genesis, or could be
+// founded twice.
+func (s *settings) checkReplayStart() error {
+	contacts, err := s.readContacts()
+	if err != nil {
+		return err
+	}
+	isMember := func(founder consortium.Member) bool { return contacts.GetAnyMember(founder.Name) != nil }
+	if contacts != nil && !slices.ContainsFunc(s.genesis.Members, isMember) {
+		return fmt.Errorf("no founder is a member in epoch %d, so none would supply the first shared entries; "+
+			"bootstrap every node with --from-snapshot", contacts.Epoch)
+	}
+	return s.checkPeersAreAMajority(cmp.Or(contacts, s.genesis))
+}
+
+// checkPeersAreAMajority returns an error unless the peers are most of the nodes that config lists for the company. Two
+// groups of founders then have a node in common, which refuses one of them.
+func (s *settings) checkPeersAreAMajority(config *consortium.Config) error {
+	own, peerCount := config.GetAnyMember(s.config.Company), len(s.config.Peers)
+	if own != nil && 2*peerCount <= len(own.Addresses) {
+		return fmt.Errorf("peers in %s lists %d nodes, but %s has %d addresses in epoch %d; list all founding nodes, "+
+			"because the others could found a second ledger",
+			s.config.File, peerCount, own.Name, len(own.Addresses), config.Epoch)
+	}
+	return nil
 }
 
 func (s *settings) listFounders() []companylog.Member {

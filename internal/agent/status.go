@@ -128,6 +128,9 @@ func (e *epoch) describeStall(status *Status) string {
 			status.Epoch)
 	case e.group.self < 0 && e.config.GetAnyMember(e.options.Company) != nil:
 		return fmt.Sprintf("this company is a non-voting member in epoch %d", status.Epoch)
+	case e.group.self < 0 && len(unreachable) == len(status.Companies):
+		return fmt.Sprintf("this company is not a member in epoch %d, and reaches no member of that epoch; "+
+			"if they have all left, a new company must bootstrap with --from-snapshot", status.Epoch)
 	case e.group.self < 0:
 		return fmt.Sprintf("this company is not a member in epoch %d", status.Epoch)
 	case e.signer == nil:

@@ -207,15 +207,26 @@ func newCorrectTimeCommand(flags *globalFlags) *cobra.Command {
 				return governance.Change{},
 					fmt.Errorf("the shared time %s is not ahead of this clock", sharedTime.Format(time.RFC3339))
 			}
-			// Each company's clock reads differently, so an open correction is approved instead of competing with it.
-			for _, proposal := range request.message.GetProposals() {
-				change := parseChange(proposal)
-				if change.SharedTime <= now && change.SharedTime > now-(24*time.Hour).Milliseconds() {
-					return governance.Change{SharedTime: change.SharedTime}, nil
-				}
-			}
-			return governance.Change{SharedTime: now}, nil
+			return governance.Change{SharedTime: selectCorrectedTime(request, now)}, nil
 		})
+}
+
+// maxCorrectionAge is how far before the local clock a corrected time may be that no honest company has approved yet.
+const maxCorrectionAge = 10 * time.Minute
+
+// selectCorrectedTime returns the time of an open correction, since each company's clock reads differently, or else
+// now. One member alone could propose a time that is hours early, so an old correction needs more than f approvals.
+func selectCorrectedTime(request changeRequest, now int64) int64 {
+	for _, proposal := range request.message.GetProposals() {
+		maxAge := maxCorrectionAge
+		if len(proposal.GetApprovers()) > request.current.FaultCount {
+			maxAge = 24 * time.Hour
+		}
+		if proposed := parseChange(proposal).SharedTime; proposed <= now && proposed > now-maxAge.Milliseconds() {
+			return proposed
+		}
+	}
+	return now
 }
 
 func newUpgradeRulesCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {

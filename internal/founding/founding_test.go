@@ -165,3 +165,33 @@ func TestMemberFileMayHaveAByteOrderMarkButOnlyOneCompany(t *testing.T) {
 	_, err = ReadMember(path)
 	require.ErrorContains(t, err, "holds one company")
 }
+
+func TestInterruptedActivationBlocksRetirementAndCanBeRepeated(t *testing.T) {
+	company := createTestCompany(t, "carrier1")
+	require.NoError(t, company.PrepareAuthority())
+	require.NoError(t, os.Rename(company.GetPath(nextAuthorityFileName), company.GetPath(authorityFileName)))
+	require.ErrorContains(t, company.RetireAuthorities(), "is not of the current CA")
+
+	require.NoError(t, company.ActivateAuthority())
+	require.NoError(t, company.RetireAuthorities())
+	authority, err := company.loadAuthority()
+	require.NoError(t, err)
+	for _, node := range company.Nodes {
+		pair, err := pki.LoadKeyPair(company.GetPath(node.Name, certificateFileName))
+		require.NoError(t, err)
+		require.NoError(t, pair.Certificate.CheckSignatureFrom(authority.Certificate))
+	}
+}
+
+func TestAddedNodeGetsTheStorageAndArchiveSettings(t *testing.T) {
+	company := createTestCompany(t, "carrier1")
+	text, err := os.ReadFile(company.GetConfigFile("node1"))
+	require.NoError(t, err)
+	text = append(text, "[storage]\nsegment_size = '2MiB'\n[archive]\nurl = '/archive'\n"...)
+	require.NoError(t, os.WriteFile(company.GetConfigFile("node1"), text, 0o600))
+	require.NoError(t, company.AddNode(Node{"node3", "127.0.0.3", DefaultPort}))
+	added, err := config.Load(company.GetConfigFile("node3"))
+	require.NoError(t, err)
+	require.EqualValues(t, 2<<20, added.Storage.SegmentSize)
+	require.Equal(t, "/archive", added.Archive.URL)
+}

@@ -147,18 +147,43 @@ func (c *Company) PrepareAuthority() error {
 }
 
 // ActivateAuthority is step 2, once everyone trusts the prepared CA: it reissues the node certificates under it.
+// It also completes an interrupted call.
 func (c *Company) ActivateAuthority() error {
-	if err := os.Rename(c.GetPath(nextAuthorityFileName), c.GetPath(authorityFileName)); err != nil {
+	err := os.Rename(c.GetPath(nextAuthorityFileName), c.GetPath(authorityFileName))
+	if err != nil && (!errors.Is(err, fs.ErrNotExist) || c.checkNodeCertificates() == nil) {
 		return fmt.Errorf("no CA has been prepared: %w", err)
 	}
-	_, err := c.RenewCertificates(time.Now().Add(pki.DefaultValidity))
+	_, err = c.RenewCertificates(time.Now().Add(pki.DefaultValidity))
 	return err
+}
+
+// checkNodeCertificates returns an error unless the current CA has issued the certificate of each node in the company's
+// directory.
+func (c *Company) checkNodeCertificates() error {
+	authority, err := c.loadAuthority()
+	if err != nil {
+		return err
+	}
+	for _, node := range c.Nodes {
+		path := c.GetPath(node.Name, certificateFileName)
+		pair, err := pki.LoadKeyPair(path)
+		if err == nil {
+			err = pair.Certificate.CheckSignatureFrom(authority.Certificate)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf(`%s is not of the current CA; repeat "nerova company rotate-ca activate": %w`, path, err)
+		}
+	}
+	return nil
 }
 
 // RetireAuthorities is step 3, once every node has its new certificate: it stops trusting the earlier CAs.
 func (c *Company) RetireAuthorities() error {
 	if _, err := os.Stat(c.GetPath(nextAuthorityFileName)); err == nil {
 		return errors.New("the prepared CA has not been activated")
+	}
+	if err := c.checkNodeCertificates(); err != nil {
+		return err
 	}
 	authority, err := c.loadAuthority()
 	if err != nil {

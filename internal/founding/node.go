@@ -175,8 +175,29 @@ func (c *Company) buildNodeConfig(node Node) *config.Node {
 	return nodeConfig
 }
 
+// copyCommonSettings gives nodeConfig the settings that must be equal on all nodes, from the first other node whose
+// configuration is still in the company's directory.
+func (c *Company) copyCommonSettings(nodeConfig *config.Node) error {
+	for _, other := range c.Nodes {
+		path := c.GetConfigFile(other.Name)
+		if _, err := os.Stat(path); other.Name == nodeConfig.Name || errors.Is(err, os.ErrNotExist) {
+			continue
+		}
+		source := config.NewNode()
+		err := strict.DecodeTOMLFile(path, source)
+		nodeConfig.Storage, nodeConfig.Archive = source.Storage, source.Archive
+		nodeConfig.RequestIDWindow = source.RequestIDWindow
+		return err
+	}
+	return nil
+}
+
 func (c *Company) writeNode(authority *pki.KeyPair, node Node) error {
-	data, err := toml.Marshal(c.buildNodeConfig(node))
+	nodeConfig := c.buildNodeConfig(node)
+	if err := c.copyCommonSettings(nodeConfig); err != nil {
+		return err
+	}
+	data, err := toml.Marshal(nodeConfig)
 	if err != nil {
 		return err
 	}

@@ -50,4 +50,7 @@ func TestInstallCompletesAnInterruptedOneFirst(t *testing.T) {
 	require.NoError(t, storage.Install(fixture.FS, storagetest.Directory))
 	fixture.Reopen()
 	fixture.RequireWrites(2)
+	// Unlike a disk, MemFS lets a rename replace a directory.
+	_, err := fixture.FS.Stat(storagetest.Directory + "/discarded-2")
+	require.NoError(t, err)
 }

@@ -100,3 +100,11 @@ func TestLogOfAnotherIdentityIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, field)
 	}
 }
+
+func TestLogOfAnotherNodeIsRefused(t *testing.T) {
+	c := startCluster(t, engines[0], 3)
+	options := c.nodes[0].core.options
+	options.FS = c.nodes[1].copyDisk().fs
+	_, err := OpenCore(options)
+	require.ErrorContains(t, err, "the log belongs to node b, expected a")
+}

@@ -103,6 +103,10 @@ func (c *Core) bindLog() error {
 			return fmt.Errorf("the log belongs to another company or consortium: %w", err)
 		}
 	}
+	if owner := c.saved.configuration.findNode(c.saved.replicaID); owner != "" && owner != c.options.NodeName {
+		return fmt.Errorf("the log belongs to node %s, expected %s; use the data directory of %[2]s, or an empty one",
+			owner, c.options.NodeName)
+	}
 	c.saved.engineName, c.saved.identity = c.options.Engine.Name, c.options.Identity.WithGeneration(0)
 	return nil
 }

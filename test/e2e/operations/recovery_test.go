@@ -245,6 +245,9 @@ func TestSevenOfNineCompaniesRecover(t *testing.T) {
 	o.requireOutput(o.Companies[0], "COMMITTED  shared.2:", "container", "handoff", container, "--to",
 		o.Companies[1].Name, "--timeout", "1m")
 	o.registerContainer(o.Companies[8])
+	// The command fails unless it reads every write back.
+	clustertest.RunCommand(t, o.Cluster, "bench", "--dir", o.Directory, "--rate", "200", "--duration", "1s",
+		"--warmup", "0s", "--keys", "100", "--containers", "900", "--request-timeout", "1m")
 }
 
 func TestRecoveryChecksEachKeyBeforeItDependsOnIt(t *testing.T) {

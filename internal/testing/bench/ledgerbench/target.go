@@ -39,9 +39,8 @@ type target struct {
 	clients      [][]*client.Client
 	isUnbatched  bool
 	newRequestID func() string
-	// privateChains holds each company's private position with any index.
-	privateChains []ledger.Position
-	eventTime     atomic.Pointer[formattedTime]
+	generations  generationTable
+	eventTime    atomic.Pointer[formattedTime]
 }
 
 type formattedTime struct {
@@ -55,7 +54,7 @@ func connect(
 ) (*target, error) {
 	t := &target{
 		indexByName: map[string]int{}, clients: make([][]*client.Client, len(profiles)),
-		isUnbatched: connectionCount > 0, privateChains: make([]ledger.Position, len(profiles)),
+		isUnbatched: connectionCount > 0,
 	}
 	for company, profile := range profiles {
 		if _, isRepeated := t.indexByName[profile.Company]; isRepeated || profile.Company == "" {
@@ -78,7 +77,8 @@ func connect(
 			group.Go(func() error {
 				page, err := opened.ListEntries(ctx, &nerovav1.ListEntriesRequest{View: nerovav1.View_PRIVATE, PageSize: 1})
 				if err == nil && index == 0 {
-					t.privateChains[company], err = ledger.ParsePosition(page.NodePosition)
+					position, _ := ledger.ParsePosition(page.NodePosition) // The node has formatted it.
+					t.generations.observePosition(ledger.Position{Company: position.Company, Generation: position.Generation})
 				}
 				if err != nil {
 					return fmt.Errorf("connect to %s: %w", t.names[company], err)
@@ -129,7 +129,7 @@ func (t *target) readContainer(sender *client.Client, read *bench.Operation) err
 	request := &nerovav1.GetContainerRequest{Container: read.Key}
 	// One client must reflect what it has observed by itself, which the model then checks.
 	if read.IsUnobserved || t.isUnbatched {
-		request.MinimumPosition = ledger.Position{Index: read.MinimumIndex}.String()
+		request.MinimumPosition = t.generations.getPosition("", read.MinimumIndex).String()
 	}
 	return sender.GetContainerAsync(request, func(container *nerovav1.Container, err error) {
 		read.Finish(overrideWithError(bench.Result{
@@ -207,6 +207,10 @@ func (t *target) convertResult(result *nerovav1.Result) bench.Result {
 	// A malformed position gives index 0, which the model reports.
 	position := result.GetPosition()
 	index, _ := strconv.ParseUint(position[strings.LastIndexByte(position, ':')+1:], 10, 64)
+	if strings.Contains(position, ".") {
+		parsed, _ := ledger.ParsePosition(position)
+		t.generations.observePosition(parsed)
+	}
 	switch result.GetStatus() {
 	case nerovav1.Status_COMMITTED:
 		return bench.Result{
@@ -237,12 +241,13 @@ func (t *target) ScanChain(
 	ctx context.Context, company int, isShared bool, afterIndex, minimumIndex uint64,
 	visit func(*bench.Request, bench.Result),
 ) error {
-	after, view := t.privateChains[company], nerovav1.View_PRIVATE
+	owner, view := t.names[company], nerovav1.View_PRIVATE
 	if isShared {
-		after, view = ledger.Position{}, nerovav1.View_SHARED
+		owner, view = "", nerovav1.View_SHARED
 	}
-	minimum := after
-	after.Index, minimum.Index = afterIndex, minimumIndex
+	// No generation starts with a transaction.
+	after, minimum := t.generations.getPosition(owner, afterIndex+1), t.generations.getPosition(owner, minimumIndex)
+	after.Index = afterIndex
 	request := &nerovav1.ListEntriesRequest{
 		View: view, After: after.String(), MinimumPosition: minimum.String(), TransactionsOnly: true, PageSize: scanPageSize,
 	}

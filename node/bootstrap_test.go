@@ -1,0 +1,34 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+)
+
+func TestFoundersMustBeAMajorityOfTheNodesInTheGenesis(t *testing.T) {
+	s := createTestSettings(t, "node1", "node2", "node3", "node4")
+	text, err := os.ReadFile(s.config.File)
+	require.NoError(t, err)
+	bootstrap := func(peerCount int) error {
+		sections := strings.Split(string(text), "[[peers]]")[:1+peerCount]
+		require.NoError(t, os.WriteFile(s.config.File, []byte(strings.Join(sections, "[[peers]]")), 0o600))
+		return Bootstrap(t.Context(), BootstrapOptions{ConfigFile: s.config.File, AssumeNew: true})
+	}
+	require.ErrorContains(t, bootstrap(2), "lists 2 nodes, but carrier1 has 4 addresses")
+	require.NoError(t, bootstrap(3))
+}
+
+func TestReplayIsRefusedAfterAllFoundersHaveLeft(t *testing.T) {
+	s := createTestSettings(t, "node1")
+	contacts := consortiumtest.New("pbft", 4, 1).Config
+	contactsFile := filepath.Join(filepath.Dir(s.config.GenesisFile), contactsFileName)
+	require.NoError(t, os.WriteFile(contactsFile, contacts.Encode(), 0o600))
+	err := Bootstrap(t.Context(), BootstrapOptions{ConfigFile: s.config.File, AssumeNew: true})
+	require.ErrorContains(t, err, "--from-snapshot")
+}
