@@ -15,7 +15,7 @@ func (s *settings) loadArchives() (err error) {
 	if settings.URL == "" {
 		return nil
 	}
-	var store archive.Store = archive.DirectoryStore{FS: s.fs, Root: settings.URL}
+	store := archive.NewInterruptibleStore(archive.DirectoryStore{FS: s.fs, Root: settings.URL})
 	if bucket, prefix, isS3 := settings.GetBucket(); isS3 {
 		store, err = archive.NewS3Store(archive.S3Options{
 			Endpoint: settings.Endpoint, Region: settings.Region, Bucket: bucket, Prefix: prefix,

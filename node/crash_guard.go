@@ -12,6 +12,8 @@ import (
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/storage"
 )
 
 // crashFileName is in the data directory. It is empty, or holds a line with a contractRun followed by the
@@ -21,6 +23,9 @@ const crashFileName = "contract-crash.log"
 // maxInterruptedRunCount processes may end during one slot with no report, as they do when memory runs out.
 const maxInterruptedRunCount = 2
 
+// errSharedContractFailed makes Run start the node's parts again, with the shared lane paused before the failed slot.
+var errSharedContractFailed = errors.New("a shared contract has reported a corrupt row")
+
 // contractRun describes a slot in which a custom shared contract is running.
 type contractRun struct {
 	// Executable is the size and modification time of the program's file.
@@ -29,6 +34,8 @@ type contractRun struct {
 	Contract   string `json:"contract"`
 	// Attempt counts the processes that have started the slot.
 	Attempt int `json:"attempt"`
+	// Corruption is the execution.SharedContractError that has ended the run.
+	Corruption string `json:"corruption,omitempty"`
 }
 
 // crashGuard keeps a fatal error in a shared contract, such as a stack overflow, from ending the process
@@ -63,6 +70,9 @@ func openCrashGuard(directory string, contracts execution.Registry) (*crashGuard
 		guard.interrupted = run
 		guard.isFatal = len(report) > 0 || run.Attempt >= maxInterruptedRunCount
 	}
+	if run.Corruption != "" {
+		err = errors.Join(err, file.Truncate(0)) // The next process tries again.
+	}
 	return guard, errors.Join(err, debug.SetCrashOutput(file, debug.CrashOptions{}))
 }
 
@@ -88,6 +98,9 @@ func (g *crashGuard) beginSlot(slot uint64) error {
 	if slot != g.interrupted.Slot {
 		return nil
 	}
+	if g.interrupted.Corruption != "" {
+		return fmt.Errorf("%s; install a corrected executable to execute slot %d", g.interrupted.Corruption, slot)
+	}
 	if g.isFatal {
 		return fmt.Errorf("the contract %s ended the process in slot %d; install a corrected executable, "+
 			"or delete %s and restart to try again", g.interrupted.Contract, slot, crashFileName)
@@ -112,6 +125,32 @@ func (g *crashGuard) endSlot() {
 		g.current.Contract = ""
 		_ = g.file.Truncate(0)
 	}
+}
+
+// deferRepair returns errSharedContractFailed in place of an execution.SharedContractError, and else cause.
+func (g *crashGuard) deferRepair(cause error) error {
+	failure, found := errors.AsType[execution.SharedContractError](cause)
+	if g == nil || !found {
+		return cause
+	}
+	run := g.current
+	run.Corruption = failure.Error()
+	if err := errors.Join(g.file.Truncate(0), json.NewEncoder(g.file).Encode(run)); err != nil {
+		return fmt.Errorf("record that %s: %w", run.Corruption, err)
+	}
+	return errSharedContractFailed
+}
+
+// waitForDeferredRepair returns storage.ErrDamaged once another node of the company has executed the failed slot.
+func (m *stateMachine) waitForDeferredRepair() error {
+	guard := m.monitors[contract.Shared].guard
+	for guard != nil && guard.interrupted.Corruption != "" && timing.Sleep(m.ctx, supervisionInterval) {
+		if m.service.GetProgress().Applied.Slot >= guard.interrupted.Slot {
+			cause := contract.CorruptStateError{Cause: errors.New(guard.interrupted.Corruption)}
+			return fmt.Errorf("%w: %w", storage.ErrDamaged, cause)
+		}
+	}
+	return nil
 }
 
 func (g *crashGuard) close() error {

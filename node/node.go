@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/grpclog"
 
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
@@ -88,6 +89,9 @@ func Run(ctx context.Context, options Options) error {
 	}
 	for repairTime := (time.Time{}); ; repairTime = time.Now() {
 		err := (&node{settings: loaded, faults: faults}).run(ctx)
+		for errors.Is(err, errSharedContractFailed) {
+			err = (&node{settings: loaded, faults: faults}).run(ctx)
+		}
 		if !needsNewLedger(err) || time.Since(repairTime) < minimumRepairInterval {
 			return err
 		}
@@ -117,6 +121,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	n.group.Go(func() error { return n.log.Run(n.ctx) })
 	n.group.Go(n.stateMachine.runSharedLane)
 	n.group.Go(n.stateMachine.superviseReplica)
+	n.group.Go(n.stateMachine.waitForDeferredRepair)
 	n.startMaintenance()
 	n.startCommitter()
 	n.group.Go(n.backfillHistory)
@@ -135,7 +140,7 @@ func (n *node) run(ctx context.Context) (err error) {
 		if isDivergence(err) {
 			_ = n.stateMachine.flushAndWait() // It only lets the operator read the last entries.
 		}
-		return err
+		return n.stateMachine.monitors[contract.Shared].guard.deferRepair(err)
 	}
 	return n.stateMachine.flushAndWait()
 }

@@ -80,7 +80,8 @@ func (s *settings) getStorageOptions() storage.Options {
 		Secret: s.secret, Identity: identity.New(s.genesis.ComputeID(), s.config.Company, s.secret),
 		State: state.Options{
 			CacheBytes: int64(s.config.CacheSize), IndexBytes: int64(s.config.Storage.IndexMemory),
-			OnRepair: func(cause error) { s.logger.Warn("repaired a damaged state file from its parity", "damage", cause) },
+			ReserveBytes: int64(s.config.Storage.GetDiskReserve()),
+			OnRepair:     func(cause error) { s.logger.Warn("repaired a damaged state file from its parity", "damage", cause) },
 		},
 		SegmentBytes: int64(s.config.Storage.SegmentSize),
 	}

@@ -12,12 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/network/link"
 )
 
-const (
-	statusInterval = 50 * time.Millisecond
-	// maxQueuedReadCount is more than a Core has outstanding.
-	maxQueuedReadCount = maxReadsPerPeer * consortium.MaxMemberCount
-	readerCount        = 2
-)
+const statusInterval = 50 * time.Millisecond
 
 // RunnerOptions connects a Core to its node. The functions are called on the
 // goroutine of Run, and must not block.
@@ -188,10 +183,16 @@ func (r *Runner) takeInputs(spare []input, ready []*inbox) ([]input, []*inbox) {
 // the node cannot take part in the consortium. Run may be called once.
 func (r *Runner) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
-	reads := make(chan Read, maxQueuedReadCount)
+	// Each company has its own reader, so that a read that waits for the archive delays no other company.
+	queues := map[string]chan Read{}
 	var readers sync.WaitGroup
-	for range readerCount {
-		readers.Go(func() { r.serveReads(ctx, reads) })
+	enqueueRead := func(read Read) {
+		if queues[read.to] == nil {
+			reads := make(chan Read, maxReadsPerPeer)
+			queues[read.to] = reads
+			readers.Go(func() { r.serveReads(ctx, reads) })
+		}
+		queues[read.to] <- read
 	}
 	defer func() {
 		r.stop()
@@ -222,7 +223,7 @@ func (r *Runner) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.performOutput(output, reads)
+		r.performOutput(output, enqueueRead)
 		if now >= statusAt {
 			statusAt = now + statusInterval
 			r.publishStatus()
@@ -288,7 +289,7 @@ func (r *Runner) takeFrames(queue *inbox, frames [][]byte) (_ [][]byte, isEmpty 
 	return frames, queue.isEmpty()
 }
 
-func (r *Runner) performOutput(output Output, reads chan<- Read) {
+func (r *Runner) performOutput(output Output, enqueueRead func(Read)) {
 	if output.Record != nil {
 		r.options.Propose(output.Record, output.HasVote)
 	}
@@ -310,7 +311,7 @@ func (r *Runner) performOutput(output Output, reads chan<- Read) {
 		r.options.SubmitEvidence(evidence)
 	}
 	for _, read := range output.Reads {
-		reads <- read
+		enqueueRead(read)
 	}
 }
 

@@ -17,12 +17,20 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/network/link"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // startRunner runs the agent of company 0 on a log that accepts every record
 // and applies nothing. It returns the runner and a function that stops it.
 func startRunner(
 	t *testing.T, interceptor agent.Interceptor, send func(company string, class link.Class, frame []byte),
+) (*agent.Runner, func()) {
+	return startRunnerWithChain(t, interceptor, send, nil, 0)
+}
+
+func startRunnerWithChain(
+	t *testing.T, interceptor agent.Interceptor, send func(company string, class link.Class, frame []byte),
+	shared agent.Chain, sharedSize uint64,
 ) (*agent.Runner, func()) {
 	genesis := consortiumtest.New("pbft", 4, 1)
 	var runner *agent.Runner
@@ -32,6 +40,7 @@ func startRunner(
 			Engines: engines, Interceptor: interceptor,
 		},
 		Send:             send,
+		Chain:            shared,
 		SetBatchInterval: func(time.Duration) {},
 		SetMembers:       func([]consortium.Member) {},
 		Propose: func(data []byte, _ bool) {
@@ -40,7 +49,7 @@ func startRunner(
 					agentlog.BarrierApplied{
 						Nonce:    record.Nonce,
 						Barrier:  1,
-						Snapshot: agentlog.Snapshot{Config: genesis.Config},
+						Snapshot: agentlog.Snapshot{Config: genesis.Config, Applied: ledger.Checkpoint{Size: sharedSize}},
 					},
 				)
 			} else {
@@ -96,6 +105,31 @@ func TestRunnerBlocksOnlyTheSuspendedCompany(t *testing.T) {
 		require.Equal(t, time.Second, measureDelay("company1"))
 		stop()
 		require.Zero(t, measureDelay("company1"), "a stopped runner blocks nobody")
+	})
+}
+
+// hungChain counts its reads, none of which ends.
+type hungChain struct {
+	agent.Chain
+	readCount atomic.Int64
+}
+
+func (c *hungChain) Read(ctx context.Context, _, _ uint64, _ func(uint64, []byte) error) error {
+	c.readCount.Add(1)
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestHungReadDelaysNoOtherCompany(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := &hungChain{}
+		runner, _ := startRunnerWithChain(t, nil, func(string, link.Class, []byte) {}, shared, 1)
+		request := wire.Message{Kind: wire.KindFetchRequest, Body: wire.FetchRequest{End: 1, TreeSize: 1}.Encode()}
+		for _, company := range []string{"company1", "company2", "company3"} {
+			runner.HandleMessage(company, link.Control, wire.EncodeFrame([]wire.Message{request}))
+		}
+		synctest.Wait()
+		require.EqualValues(t, 3, shared.readCount.Load())
 	})
 }
 

@@ -53,7 +53,7 @@ func ListDiscardedInventories(
 
 // readManifest returns the manifest of the closed storage in a subdirectory.
 func (l layout) readManifest(name string) (*Manifest, error) {
-	stateManifest, err := lsm.ReadManifest(l.fs, l.getStatePath(name))
+	stateManifest, err := lsm.SalvageManifest(l.fs, l.getStatePath(name))
 	if err != nil {
 		return nil, err
 	}

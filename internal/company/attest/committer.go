@@ -2,6 +2,7 @@ package attest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -17,6 +18,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/storage/rowtable"
+	"github.com/nerova-freight/ledger/internal/storage/state"
 )
 
 const (
@@ -139,7 +141,7 @@ func (c *Committer) HashCaptures(ctx context.Context) {
 					previous = computed
 					if err == nil {
 						c.updateResults(kind, 0, capture.Point.Size, computed)
-					} else if ctx.Err() == nil {
+					} else if ctx.Err() == nil && !isCaptureClosed(err) {
 						c.logger.Warn("hashing the shared state failed", "size", capture.Point.Size, "error", err)
 					}
 				case <-ctx.Done():
@@ -166,11 +168,16 @@ func (c *Committer) computeResult(capture *sharedlane.Capture, previous *rowtabl
 	defer capture.Close()
 	claim, digests, err := HashSnapshot(capture)
 	if err == nil && len(capture.Position.Config.NonVotingMembers) > 0 {
-		if err := c.files.writeSnapshot(capture, digests); err != nil {
+		// A capture is closed when later ones replace it, as in a replay.
+		if err := c.files.writeSnapshot(capture, digests); err != nil && !isCaptureClosed(err) {
 			c.logger.Warn("this node cannot serve the snapshot for a joining company", "error", err)
 		}
 	}
 	return result{claim: claim}, err
+}
+
+func isCaptureClosed(err error) bool {
+	return errors.Is(err, state.ErrClosed) || errors.Is(err, rowtable.ErrClosed)
 }
 
 // claimStatus is what the chain holds about one of the node's claims.

@@ -41,6 +41,14 @@ func TestIntactDiscardedStorageIsTakenBack(t *testing.T) {
 	}
 }
 
+func TestStorageThatHasLostItsManifestIsTakenBack(t *testing.T) {
+	company := newCompany(t, map[string]int{"alone": 500})
+	require.NoError(t, company["alone"].FS.Remove(currentPath+"tables/manifest"))
+	company["alone"].Reopen()
+	company["alone"].RequireWrites(0)
+	company.restoreNode(t, "alone", 500)
+}
+
 func TestEachDiscardedStorageIsTried(t *testing.T) {
 	company := newCompany(t, map[string]int{"alone": 500})
 	node := company["alone"]

@@ -102,8 +102,12 @@ func (w *Writer) ExecuteTransactions(
 	return outcomes
 }
 
-// AppendEntry appends entry to the chain.
+// AppendEntry appends entry to the chain. After a failure it does nothing, because the entry may be false, and would
+// make the ledger look diverged.
 func (w *Writer) AppendEntry(entry *ledger.Entry) {
+	if w.State.Err() != nil || w.Executor.Err() != nil {
+		return
+	}
 	w.scratch = ledger.AppendEntry(w.scratch[:0], entry)
 	w.Chain.Append(w.scratch)
 	w.unflushedEntryCount++

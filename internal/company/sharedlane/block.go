@@ -1,6 +1,7 @@
 package sharedlane
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,6 +21,10 @@ func (l *Lane) ExecuteBlock(data []byte, lastAwaitedBatch uint64) (*Result, erro
 	l.writes.slot = checkpoint.Slot
 	result, err := l.executeContents(checkpoint.Slot, data, lastAwaitedBatch)
 	if err != nil {
+		return nil, fmt.Errorf("block of slot %d: %w", checkpoint.Slot, err)
+	}
+	// After a failed read, the results are false, and no claim may be made of them.
+	if err := cmp.Or(l.writer.State.Err(), l.writer.Err()); err != nil {
 		return nil, fmt.Errorf("block of slot %d: %w", checkpoint.Slot, err)
 	}
 	if result.NextConfig != nil {

@@ -17,6 +17,12 @@ type Observer interface {
 	HandlePanic(name string, value any)
 }
 
+// SharedContractError wraps the contract.CorruptStateError of a custom shared contract. A bug in that contract
+// causes it on every node of every company.
+type SharedContractError struct{ error }
+
+func (e SharedContractError) Unwrap() error { return e.error }
+
 // SetObserver sets the Observer of all later calls.
 func (e *Executor) SetObserver(observer Observer) { e.observer = observer }
 
@@ -40,7 +46,11 @@ func (e *Executor) invokeApply(called *binding, payload []byte) (outcome contrac
 
 func (e *Executor) convertPanic(name string, value any) contract.Outcome {
 	if corruption, isCorrupt := value.(contract.CorruptStateError); isCorrupt {
-		e.err = cmp.Or(e.err, fmt.Errorf("contract %s: %w", name, corruption))
+		err := fmt.Errorf("contract %s: %w", name, corruption)
+		if e.scope == contract.Shared && !IsBuiltIn(name) {
+			err = SharedContractError{err}
+		}
+		e.err = cmp.Or(e.err, err)
 	} else if e.observer != nil {
 		e.observer.HandlePanic(name, value)
 	}

@@ -10,7 +10,6 @@ import (
 	"net/url"
 	"path"
 	"strings"
-	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -19,12 +18,8 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
-const (
-	s3ReadTimeout = 30 * time.Second
-	s3PutTimeout  = 15 * time.Minute
-	// s3AttemptCount is low, so that a read fails quickly when the store is down.
-	s3AttemptCount = 3
-)
+// s3AttemptCount is low, so that a read fails quickly when the store is down.
+const s3AttemptCount = 3
 
 // S3Options locates a bucket of an S3-compatible service.
 type S3Options struct {
@@ -95,7 +90,7 @@ func (f credentialsFile) RetrieveWithCredContext(ctx *credentials.CredContext) (
 // replacing a copy that another node has verified. The library buffers the
 // object to compute it.
 func (s *S3Store) Put(ctx context.Context, key string, source io.Reader, size int64) error {
-	ctx, cancel := context.WithTimeout(ctx, s3PutTimeout)
+	ctx, cancel := context.WithTimeout(ctx, putTimeout)
 	defer cancel()
 	_, err := s.client.Client.PutObject(ctx, s.options.Bucket, path.Join(s.options.Prefix, key), source, size,
 		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, ContentType: "application/octet-stream"})
@@ -104,7 +99,7 @@ func (s *S3Store) Put(ctx context.Context, key string, source io.Reader, size in
 
 // GetSize implements Store.
 func (s *S3Store) GetSize(ctx context.Context, key string) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, s3ReadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	info, err := s.client.StatObject(ctx, s.options.Bucket, path.Join(s.options.Prefix, key), minio.StatObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
@@ -137,7 +132,7 @@ func (s *S3Store) wrapError(action, key string, err error) error {
 
 // ReadRange implements Store.
 func (s *S3Store) ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error {
-	ctx, cancel := context.WithTimeout(ctx, s3ReadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	return s.wrapError("read", key, s.requestRange(ctx, key, buffer, offset))
 }

@@ -1,16 +1,19 @@
 // Package blob stores immutable files that are named by their digest and can repair themselves.
 //
 // The state files of two nodes differ, so one node cannot supply another's damaged block. Each blob therefore
-// carries parity, which adds 0.9% and restores up to parityPageCount adjacent pages of each stripe:
+// carries parity, which adds 0.9% and restores the length of parityPageCount pages in a row in each stripe:
 //
 //	content, padded with zeros to whole pages
-//	for each stripe: the CRC-32C of each of its pages, then the parity pages. Parity page i is the XOR of
+//	for each stripe, its trailer: the CRC-32C of each of its pages, then the parity pages. Parity page i is the XOR of
 //	the stripe's pages i, i + parityPageCount, and so on.
+//
+// The first trailer adjoins the content, so it has the order of a trailerOrder.
 package blob
 
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/nerova-freight/ledger/codec"
@@ -27,6 +30,32 @@ const (
 	// maxContentBytes keeps the arithmetic on a decoded size in range.
 	maxContentBytes = 1 << 50
 )
+
+// trailerOrder is the layout of a file's first trailer. Only a repair reads it, and the digest shows which it is.
+type trailerOrder int
+
+const (
+	// orderChecksumsFirst is that of the other trailers, and of all in a file of an earlier release.
+	orderChecksumsFirst trailerOrder = iota + 1
+	// orderParityFirst has the checksums last. If there are parityPageCount parity pages, page N of the file is parity
+	// page N modulo parityPageCount. Damage across the end of the content then hits no parity that it needs.
+	orderParityFirst
+)
+
+// convertFirstTrailer returns the first trailer of a file of pageCount pages in orderParityFirst or, with isReverse,
+// in orderChecksumsFirst.
+func convertFirstTrailer(trailer []byte, pageCount int64, isReverse bool) []byte {
+	checksumsLength, shift := int(min(pageCount, stripePageCount))*checksumBytes, 0
+	if pageCount >= parityPageCount {
+		shift = int(pageCount%parityPageCount) * pageBytes
+	}
+	if isReverse {
+		end := len(trailer) - checksumsLength
+		return slices.Concat(trailer[end:], trailer[end-shift:end], trailer[:end-shift])
+	}
+	parity := trailer[checksumsLength:]
+	return slices.Concat(parity[shift:], parity[:shift], trailer[:checksumsLength])
+}
 
 // Descriptor identifies a blob.
 type Descriptor struct {

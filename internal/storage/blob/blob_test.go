@@ -62,6 +62,30 @@ func TestUnreadableAdjacentSectorsAreRepaired(t *testing.T) {
 	require.NoError(t, directory.VerifyFile(descriptor))
 }
 
+func TestConsecutiveDamageIsRepairedAtAnyOffset(t *testing.T) {
+	const damagedBytes, stepBytes = parityPageCount * pageBytes, 3*512 + 1
+	for _, pageCount := range []int{4, 5, 6, 7, 40, stripePageCount + 1} {
+		_, descriptor, file := createBlob(t, pageCount*pageBytes)
+		for offset := max(0, pageCount-10) * pageBytes; offset < len(file); offset += stepBytes {
+			damaged, target := bytes.Clone(file), Directory{FS: vfs.NewMem(), Path: "/"}
+			clear(damaged[offset:min(offset+damagedBytes, len(file))])
+			require.NoError(t, target.Receive(descriptor, bytes.NewReader(damaged)), "%d pages, offset %d", pageCount, offset)
+		}
+	}
+}
+
+func TestFileOfAnEarlierReleaseIsRepaired(t *testing.T) {
+	_, descriptor, content := createBlob(t, 21*pageBytes)
+	var file bytes.Buffer
+	encoder := newEncoder(&file)
+	_, err := encoder.Write(content[:descriptor.ContentBytes])
+	require.NoError(t, err)
+	descriptor, err = encoder.writeTrailer(descriptor.Number, orderChecksumsFirst)
+	require.NoError(t, err)
+	clear(file.Bytes()[pageBytes+512:][:parityPageCount*pageBytes])
+	require.NoError(t, Directory{FS: vfs.NewMem(), Path: "/"}.Receive(descriptor, &file))
+}
+
 func TestDamageBeyondTheParityChangesNothing(t *testing.T) {
 	directory, descriptor, file := createBlob(t, 10*pageBytes)
 	file[0] ^= 1

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -81,10 +80,17 @@ func (d Directory) restoreFrom(damagedPath string, descriptor Descriptor) error 
 	if err != nil {
 		return damage.ClassifyReadError(err)
 	}
-	err = durable.WriteFile(d.FS, d.GetPath(descriptor), func(output io.Writer) error {
+	if err = d.restoreWithOrder(file, descriptor, orderParityFirst); errors.Is(err, damage.ErrDamaged) {
+		err = d.restoreWithOrder(file, descriptor, orderChecksumsFirst)
+	}
+	return errors.Join(err, file.Close())
+}
+
+func (d Directory) restoreWithOrder(file io.ReaderAt, descriptor Descriptor, order trailerOrder) error {
+	return durable.WriteFile(d.FS, d.GetPath(descriptor), func(output io.Writer) error {
 		encoder := newEncoder(output)
 		for firstPage := int64(0); firstPage < descriptor.getPageCount(); firstPage += stripePageCount {
-			stripe, err := restoreStripe(file, descriptor, firstPage)
+			stripe, err := restoreStripe(file, descriptor, firstPage, order)
 			if err != nil {
 				return err
 			}
@@ -93,37 +99,56 @@ func (d Directory) restoreFrom(damagedPath string, descriptor Descriptor) error 
 				return err
 			}
 		}
-		restored, err := encoder.writeTrailer(descriptor.Number)
+		restored, err := encoder.writeTrailer(descriptor.Number, order)
 		if err == nil && restored != descriptor {
 			return damage.Errorf("%s has more damage than its parity can repair", descriptor.GetName())
 		}
 		return err
 	})
-	return errors.Join(err, file.Close())
 }
 
 // restoreStripe returns the stripe that starts at firstPage. Each page that fails its checksum is replaced by the
 // one that the parity gives, if that one passes.
-func restoreStripe(file io.ReaderAt, descriptor Descriptor, firstPage int64) ([]byte, error) {
+func restoreStripe(file io.ReaderAt, descriptor Descriptor, firstPage int64, order trailerOrder) ([]byte, error) {
 	pageCount := int(min(stripePageCount, descriptor.getPageCount()-firstPage))
 	pages, trailer := make([]byte, pageCount*pageBytes), make([]byte, getTrailerBytes(int64(pageCount)))
 	trailerOffset := descriptor.getPageCount()*pageBytes + getTrailerBytes(firstPage)
 	_, pagesErr := damage.SalvagingReader{File: file}.ReadAt(pages, firstPage*pageBytes)
 	_, trailerErr := damage.SalvagingReader{File: file}.ReadAt(trailer, trailerOffset)
-	for index := range pageCount {
-		checksum := binary.LittleEndian.Uint32(trailer[index*checksumBytes:])
-		if crc32.Checksum(getPage(pages, index), checksumTable) == checksum {
-			continue
-		}
-		restored := slices.Clone(getPage(trailer[pageCount*checksumBytes:], index%parityPageCount))
-		for other := index % parityPageCount; other < pageCount; other += parityPageCount {
-			if other != index {
-				subtle.XORBytes(restored, restored, getPage(pages, other))
+	if firstPage == 0 && order == orderParityFirst {
+		trailer = convertFirstTrailer(trailer, descriptor.getPageCount(), true)
+	}
+	getChecksum := func(index int) uint32 { return binary.LittleEndian.Uint32(trailer[index*checksumBytes:]) }
+	for parityIndex := range min(parityPageCount, pageCount) {
+		// syndrome becomes the XOR of the errors of the parity page and its pages.
+		syndrome := getPage(trailer[pageCount*checksumBytes:], parityIndex)
+		var damagedIndexes []int
+		for index := parityIndex; index < pageCount; index += parityPageCount {
+			subtle.XORBytes(syndrome, syndrome, getPage(pages, index))
+			if crc32.Checksum(getPage(pages, index), checksumTable) != getChecksum(index) {
+				damagedIndexes = append(damagedIndexes, index)
 			}
 		}
-		if crc32.Checksum(restored, checksumTable) == checksum {
-			copy(getPage(pages, index), restored)
+		// Two pages can be the ends of one range. More mean that the checksums are damaged, or that too much is.
+		for _, index := range damagedIndexes {
+			restorePage(getPage(pages, index), syndrome, getChecksum(index), len(damagedIndexes) <= 2)
 		}
 	}
 	return pages, errors.Join(pagesErr, trailerErr)
+}
+
+// restorePage moves the errors of page from syndrome into it, if page then has checksum. Damage that starts inside a
+// page can end inside the next page of the same parity, at an earlier offset. With maySplit, restorePage therefore also
+// tries each suffix of syndrome.
+func restorePage(page, syndrome []byte, checksum uint32, maySplit bool) {
+	restored := make([]byte, pageBytes)
+	subtle.XORBytes(restored, page, syndrome)
+	for start := 0; start < pageBytes && (start == 0 || maySplit); start++ {
+		if crc32.Checksum(restored, checksumTable) == checksum {
+			copy(page, restored)
+			clear(syndrome[start:])
+			return
+		}
+		restored[start] = page[start]
+	}
 }

@@ -73,13 +73,18 @@ func (e *encoder) endStripe() {
 }
 
 // writeTrailer ends the file, and returns its descriptor.
-func (e *encoder) writeTrailer(number uint64) (Descriptor, error) {
+func (e *encoder) writeTrailer(number uint64, order trailerOrder) (Descriptor, error) {
 	if len(e.page) > 0 {
 		if err := e.writePage(); err != nil {
 			return Descriptor{}, err
 		}
 	}
 	e.endStripe()
+	if order == orderParityFirst {
+		pageCount := Descriptor{ContentBytes: e.contentBytes}.getPageCount()
+		first := e.trailer[:getTrailerBytes(min(pageCount, stripePageCount))]
+		copy(first, convertFirstTrailer(first, pageCount, false))
+	}
 	_, err := e.output.Write(e.trailer)
 	return Descriptor{Number: number, ContentBytes: e.contentBytes, Digest: [sha256.Size]byte(e.hasher.Sum(nil))}, err
 }
@@ -103,7 +108,7 @@ func (d Directory) CreateBlob(number uint64) (*Writer, error) {
 
 // Finish syncs and names the blob. It is durable once the caller has synced the directory.
 func (w *Writer) Finish() (Descriptor, error) {
-	descriptor, err := w.writeTrailer(w.number)
+	descriptor, err := w.writeTrailer(w.number, orderParityFirst)
 	if err != nil {
 		return descriptor, errors.Join(err, w.Abort())
 	}

@@ -29,7 +29,9 @@ type maintainer struct {
 	mutex    sync.Mutex
 	jobEnded sync.Cond
 	jobCount int
-	isBusy   map[*run]bool
+	// reservedBytes is what the running jobs may write in all.
+	reservedBytes int64
+	isBusy        map[*run]bool
 	// rebuildToken is in isBusy during a filter rebuild.
 	rebuildToken run
 }
@@ -103,45 +105,60 @@ func (t *Tree) reserveJob() func() {
 		return nil
 	}
 	version := t.AcquireVersion()
-	inputs, runJob := t.planJobLocked(version.Manifest)
-	if runJob == nil {
+	planned := t.planJobLocked(version.Manifest)
+	if planned == nil {
 		version.Release()
 		return nil
 	}
 	maintainer.jobCount++
-	for _, input := range inputs {
+	maintainer.reservedBytes += planned.writtenBytes
+	for _, input := range planned.inputs {
 		maintainer.isBusy[input] = true
 	}
 	return func() {
-		t.recordBackgroundError("reorganize tables", runJob())
+		t.recordBackgroundError("reorganize tables", planned.run())
 		version.Release()
-		maintainer.endJob(inputs)
+		maintainer.endJob(planned)
 	}
 }
 
-// planJobLocked returns the next job, if any, with the runs that no other job may use meanwhile.
-func (t *Tree) planJobLocked(manifest *Manifest) (inputs []*run, runJob func() error) {
+// job is a merge or a filter rebuild.
+type job struct {
+	// inputs are the runs that no other job may use meanwhile.
+	inputs       []*run
+	writtenBytes int64
+	run          func() error
+}
+
+// planJobLocked returns the next job, or nil.
+func (t *Tree) planJobLocked(manifest *Manifest) *job {
 	isBusy, rebuildToken := t.maintainer.isBusy, &t.maintainer.rebuildToken
-	// Half of the free space stays for the log, the chains and other jobs.
-	roomBytes := int64(math.MaxInt64)
+	freeBytes := int64(math.MaxInt64)
 	if usage, err := t.files.FS.GetDiskUsage(t.files.Path); err == nil {
-		roomBytes = int64(usage.AvailBytes / 2)
+		freeBytes = int64(usage.AvailBytes) - t.maintainer.reservedBytes
 	}
-	if planned := planMerge(manifest, isBusy, t.options, roomBytes); planned != nil {
-		return planned.inputs, func() error { return t.runMerge(planned) }
+	// Half of the room stays for the log, the chains and other jobs. A purge frees space, so it may use the reserve.
+	roomBytes, purgeRoomBytes := (freeBytes-t.options.ReserveBytes)/2, max(freeBytes/2, 0)
+	if planned := planMerge(manifest, isBusy, t.options, roomBytes, purgeRoomBytes); planned != nil {
+		return &job{planned.inputs, planned.estimateWrittenBytes(), func() error { return t.runMerge(planned) }}
 	}
 	if planned := planFilterRebuild(manifest, isBusy, t.options, roomBytes); planned != nil && !isBusy[rebuildToken] {
-		return []*run{rebuildToken}, func() error { return t.runFilterRebuild(planned) }
+		rebuild := &job{inputs: []*run{rebuildToken}, run: func() error { return t.runFilterRebuild(planned) }}
+		if planned.added != nil {
+			rebuild.writtenBytes = planned.estimateWrittenBytes()
+		}
+		return rebuild
 	}
-	return nil, nil
+	return nil
 }
 
-func (m *maintainer) endJob(inputs []*run) {
+func (m *maintainer) endJob(ended *job) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, input := range inputs {
+	for _, input := range ended.inputs {
 		delete(m.isBusy, input)
 	}
+	m.reservedBytes -= ended.writtenBytes
 	m.jobCount--
 	m.jobEnded.Broadcast()
 	m.wake()

@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"math"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,8 +20,10 @@ import (
 )
 
 // The manifest file holds two equal copies, so that a damaged sector loses nothing. A copy is the length-prefixed
-// encoding, padded so that its XXH64 ends a page.
+// encoding, padded so that its XXH64 ends a page. The tables cannot be read without it, so a spare file has a third
+// copy. That file is written last, and may therefore be older or incomplete after a crash.
 const (
+	spareManifestFileName = "manifest-spare"
 	manifestFileName      = "manifest"
 	manifestPageBytes     = 4 << 10
 	manifestChecksumBytes = 8
@@ -169,12 +170,34 @@ func WriteManifest(fs vfs.FS, directory string, manifest *Manifest) error {
 	data := codec.AppendBytes(nil, manifest.Encode())
 	data = append(data, make([]byte, -(len(data)+manifestChecksumBytes)&(manifestPageBytes-1))...)
 	data = binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data))
-	return durable.WriteBytes(fs, fs.PathJoin(directory, manifestFileName), bytes.Repeat(data, 2))
+	if err := durable.WriteBytes(fs, fs.PathJoin(directory, manifestFileName), bytes.Repeat(data, 2)); err != nil {
+		return err
+	}
+	// The commit is durable, so a failure to write the spare file must not fail it.
+	if spare, err := fs.Create(fs.PathJoin(directory, spareManifestFileName), vfs.WriteCategoryUnspecified); err == nil {
+		_, _ = spare.Write(data)
+		_ = errors.Join(spare.Sync(), spare.Close())
+	}
+	return nil
 }
 
 // ReadManifest returns the manifest of the tree in directory, without opening the tree.
 func ReadManifest(fileSystem vfs.FS, directory string) (*Manifest, error) {
-	path := fileSystem.PathJoin(directory, manifestFileName)
+	return readManifestFile(fileSystem, fileSystem.PathJoin(directory, manifestFileName))
+}
+
+// SalvageManifest is ReadManifest, but falls back to the spare file, which may describe an earlier commit.
+func SalvageManifest(fileSystem vfs.FS, directory string) (*Manifest, error) {
+	manifest, err := ReadManifest(fileSystem, directory)
+	if errors.Is(err, damage.ErrDamaged) {
+		if spare, err := readManifestFile(fileSystem, fileSystem.PathJoin(directory, spareManifestFileName)); err == nil {
+			return spare, nil
+		}
+	}
+	return manifest, err
+}
+
+func readManifestFile(fileSystem vfs.FS, path string) (*Manifest, error) {
 	handle, err := fileSystem.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrNoManifest
@@ -191,10 +214,16 @@ func ReadManifest(fileSystem vfs.FS, directory string) (*Manifest, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
-	for stored := range slices.Chunk(data, max(len(data)/2, manifestPageBytes)) {
-		end := len(stored) - manifestChecksumBytes
-		if end > 0 && xxhash.Sum64(stored[:end]) == binary.LittleEndian.Uint64(stored[end:]) {
-			return DecodeManifest(codec.NewReader(stored).ReadBytes())
+	// The file's length does not locate the second copy, since it may have changed too.
+	for start := 0; start < len(data); start += manifestPageBytes {
+		stored := data[start:]
+		reader := codec.NewReader(stored)
+		encoded := reader.ReadBytes()
+		end := len(stored) - reader.Len()
+		end += -(end + manifestChecksumBytes) & (manifestPageBytes - 1)
+		if reader.Err() == nil && end+manifestChecksumBytes <= len(stored) &&
+			xxhash.Sum64(stored[:end]) == binary.LittleEndian.Uint64(stored[end:]) {
+			return DecodeManifest(encoded)
 		}
 	}
 	return nil, damage.Errorf("both copies in %s have a checksum mismatch", path)

@@ -17,6 +17,17 @@ type merge struct {
 	olderRuns []*run
 }
 
+// estimateWrittenBytes leaves out the tables whose rows have all expired, and those that a purge of one run keeps.
+func (m *merge) estimateWrittenBytes() (byteCount int64) {
+	for _, input := range listTables(m.inputs) {
+		isKept := len(m.inputs) == 1 && !m.expiry.coversBucket(input.purgeBucket)
+		if !isKept && !m.expiry.coversBucket(input.lastBucket) {
+			byteCount += input.file.GetFileBytes()
+		}
+	}
+	return byteCount
+}
+
 // runMerge requires that the version from which planned was made is retained.
 func (t *Tree) runMerge(planned *merge) error {
 	output := &runWriter{fileWriter: &fileWriter{tree: t}, isExpiring: planned.expiry != 0}

@@ -16,8 +16,8 @@ const (
 func getMinTierBytes(options Options) int64 { return options.TableBytes / 256 }
 
 // planMerge returns the next merge of runs that are not in isBusy, or nil if none is due. A merge needs room
-// for a second copy of its runs, and waits while they exceed roomBytes.
-func planMerge(manifest *Manifest, isBusy map[*run]bool, options Options, roomBytes int64) *merge {
+// for a second copy of its runs, and waits while they exceed roomBytes. The limit of a purge is purgeRoomBytes.
+func planMerge(manifest *Manifest, isBusy map[*run]bool, options Options, roomBytes, purgeRoomBytes int64) *merge {
 	for index, keyspace := range manifest.keyspaces {
 		maxBytes := manifest.GetKeyspaceBytes(byte(index))
 		if keyspace.expiry != 0 {
@@ -28,11 +28,13 @@ func planMerge(manifest *Manifest, isBusy map[*run]bool, options Options, roomBy
 			if end := slices.IndexFunc(idleRuns, func(listed *run) bool { return isBusy[listed] }); end >= 0 {
 				idleRuns = idleRuns[:end]
 			}
-			if count := keyspace.countMergedRuns(idleRuns, getMinTierBytes(options), min(maxBytes, roomBytes)); count > 0 {
-				return &merge{
-					keyspaceIndex: byte(index), expiry: keyspace.expiry, filter: keyspace.filter,
-					inputs: idleRuns[:count], olderRuns: keyspace.runs[start+count:],
-				}
+			count := keyspace.countMergedRuns(idleRuns, getMinTierBytes(options), min(maxBytes, roomBytes))
+			planned := &merge{
+				keyspaceIndex: byte(index), expiry: keyspace.expiry, filter: keyspace.filter,
+				inputs: idleRuns[:count], olderRuns: keyspace.runs[start+count:],
+			}
+			if count > 1 || count == 1 && planned.estimateWrittenBytes() <= purgeRoomBytes {
+				return planned
 			}
 		}
 	}

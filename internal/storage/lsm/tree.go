@@ -46,6 +46,8 @@ type Options struct {
 	// DisableBackgroundWork makes Commit do all merging, so that only calls change the file system. It is off
 	// because a large merge then delays a flush. Set it for a simulation or a crash test (journal/design-review.md).
 	DisableBackgroundWork bool
+	// ReserveBytes of the disk are not available to merges.
+	ReserveBytes int64
 	// OnRepair, if set, is called with the damage that a file's parity has repaired.
 	OnRepair func(cause error)
 }

@@ -155,7 +155,12 @@ func TestMissingFileIsDamage(t *testing.T) {
 	for _, name := range names {
 		image := memory.CrashClone(vfs.CrashCloneCfg{})
 		require.NoError(t, image.Remove(image.PathJoin(testDirectory, name)))
-		_, err := Open(image, testDirectory, Options{})
+		store, err := Open(image, testDirectory, Options{})
+		if name == "manifest-spare" { // Only a repair reads it.
+			require.NoError(t, err)
+			require.NoError(t, store.Close())
+			continue
+		}
 		require.ErrorIs(t, err, ErrDamaged, name)
 	}
 }

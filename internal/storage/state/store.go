@@ -48,6 +48,7 @@ type Options struct {
 	CacheBytes int64
 	// The other fields are those of lsm.Options.
 	IndexBytes, TableBytes int64
+	ReserveBytes           int64
 	DisableBackgroundWork  bool
 	OnRepair               func(cause error)
 }
@@ -92,7 +93,7 @@ func OpenLanes(fs vfs.FS, directory string, options Options, laneCount int) ([]*
 		return nil, fmt.Errorf("state option CacheBytes is negative: %d", options.CacheBytes)
 	}
 	tree, err := lsm.Open(fs, directory, lsm.Options{
-		IndexBytes: options.IndexBytes, TableBytes: options.TableBytes,
+		IndexBytes: options.IndexBytes, TableBytes: options.TableBytes, ReserveBytes: options.ReserveBytes,
 		DisableBackgroundWork: options.DisableBackgroundWork, OnRepair: options.OnRepair,
 	})
 	if err != nil {

@@ -25,7 +25,7 @@ import (
 const releaseVariable = "NEROVA_TEST_RELEASE"
 
 const (
-	// In releaseFaulty, the payloads "hang" and "recurse" do so.
+	// In releaseFaulty, the payloads "hang" and "recurse" do so, and "misread" reports an intact row as corrupt.
 	releaseFaulty = "faulty"
 	releaseFirst  = "first"
 	// releaseUndeclared charges another amount, and declares no new version.
@@ -71,6 +71,8 @@ func (c chargeContract) Apply(ctx *contract.Context, payload []byte) contract.Ou
 	switch operation := string(payload); {
 	case operation == "divide":
 		total /= len(payload) - len("divide")
+	case operation == "misread" && c.release == releaseFaulty:
+		contract.FailOnCorruptState(strconv.ErrSyntax)
 	case operation == "hang" && c.release == releaseFaulty:
 		select {}
 	case operation == "recurse" && c.release == releaseFaulty:

@@ -1,0 +1,83 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+)
+
+const (
+	readTimeout = 30 * time.Second
+	putTimeout  = 15 * time.Minute
+	// maxBlockedCallCount bounds the threads that a hung mount holds.
+	maxBlockedCallCount = 64
+)
+
+// interruptibleStore returns from a call when its context ends or times out, even if the store's call still blocks.
+type interruptibleStore struct {
+	store Store
+	slots chan struct{}
+}
+
+// NewInterruptibleStore wraps a store that ignores contexts, as a DirectoryStore does.
+func NewInterruptibleStore(store Store) Store {
+	return interruptibleStore{store: store, slots: make(chan struct{}, maxBlockedCallCount)}
+}
+
+// runCall returns the result of call, which may outlive it after an error.
+func (s interruptibleStore) runCall(ctx context.Context, timeout time.Duration, call func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	result := make(chan error, 1)
+	select {
+	case s.slots <- struct{}{}:
+		go func() {
+			defer func() { <-s.slots }()
+			result <- call()
+		}()
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("the archive directory has not answered: %w", ctx.Err())
+	}
+}
+
+// Put keeps source from the store's call, since the caller closes it after an error.
+func (s interruptibleStore) Put(ctx context.Context, key string, source io.Reader, size int64) error {
+	reader, writer := io.Pipe()
+	copied := make(chan struct{})
+	go func() {
+		defer close(copied)
+		_, err := io.Copy(writer, source)
+		writer.CloseWithError(err)
+	}()
+	err := s.runCall(ctx, putTimeout, func() error { return s.store.Put(ctx, key, reader, size) })
+	_ = reader.Close() // It ends the copy, and never fails.
+	<-copied
+	return err
+}
+
+func (s interruptibleStore) GetSize(ctx context.Context, key string) (int64, error) {
+	var size int64
+	err := s.runCall(ctx, readTimeout, func() (err error) {
+		size, err = s.store.GetSize(ctx, key)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	return size, nil
+}
+
+func (s interruptibleStore) ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error {
+	data := make([]byte, len(buffer))
+	err := s.runCall(ctx, readTimeout, func() error { return s.store.ReadRange(ctx, key, data, offset) })
+	if err == nil {
+		copy(buffer, data)
+	}
+	return err
+}

@@ -1,0 +1,36 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+)
+
+func TestInterruptibleStore(t *testing.T) { checkStore(t, NewInterruptibleStore(newDirectoryStore(t))) }
+
+func TestHungDirectoryIsAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
+			<-t.Context().Done()
+			return nil
+		}))
+		store := NewInterruptibleStore(DirectoryStore{FS: fs, Root: "archive"})
+		for range maxBlockedCallCount {
+			_, sizeErr := store.GetSize(t.Context(), "key")
+			for _, err := range []error{
+				sizeErr, store.ReadRange(t.Context(), "key", make([]byte, 1), 0),
+				store.Put(t.Context(), "key", bytes.NewReader([]byte{1}), 1),
+			} {
+				require.ErrorIs(t, err, context.DeadlineExceeded)
+				require.NotErrorIs(t, err, chain.ErrDamaged)
+			}
+		}
+	})
+}

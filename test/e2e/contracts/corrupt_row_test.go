@@ -1,0 +1,48 @@
+package contracts_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+)
+
+// trimLogs leaves the nodes with logs that do not reach back to the genesis.
+func (c *testCluster) trimLogs(nodes []*cluster.Node) {
+	require.NoError(c.t, c.RestartInTurn(c.ctx, nodes...))
+	time.Sleep(time.Second) // A node trims its log at most once in a heartbeat interval.
+	for _, target := range nodes {
+		c.requirePrivateWriteCommits(target)
+	}
+}
+
+func TestSharedContractThatMisreadsItsRowPausesOnlyTheSharedLane(t *testing.T) {
+	c := startCluster(t, releaseFaulty, 1, 3)
+	nodes := c.ListNodes()
+	c.trimLogs(nodes)
+	c.startCall(nodes[0], sharedContract, "misread")
+	for _, target := range nodes {
+		c.waitForStallReason(target, "contract "+sharedContract+": a state row is corrupt")
+	}
+	for _, target := range nodes {
+		c.requirePrivateWriteCommits(target)
+		require.NoDirExists(t, target.DataDirectory+"/ledger/discarded-1")
+	}
+	// Once its company has executed the slot, the last node takes the failure as its own, and repairs itself.
+	c.installRelease(releaseFirst, nodes[:2]...)
+	c.requireTotal(nodes[2], sharedContract, c.submit(nodes[0], makeCall(sharedContract, "")).Position, "1400")
+}
+
+func TestCorrectedPrivateContractContinuesWithTheDiscardedLedger(t *testing.T) {
+	c := startCluster(t, releaseFaulty, 1, 1)
+	nodes := c.ListNodes()
+	c.submit(nodes[0], makeCall(privateContract, ""))
+	c.trimLogs(nodes)
+	c.startCall(nodes[0], privateContract, "misread")
+	c.waitForLog(nodes[0], "restoring the state from other nodes")
+	c.installRelease(releaseFirst, nodes...)
+	c.requireTotal(nodes[0], privateContract, c.submit(nodes[0], makeCall(privateContract, "")).Position, "2100")
+	c.requireAuditPasses(nodes[0])
+}
