@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"io"
+
+	"github.com/nerova-freight/ledger/internal/api/apijson"
 )
 
 // maxIndentedDepth is the deepest nesting that is indented. Indentation grows with the square of the depth.
@@ -18,29 +20,10 @@ func writeJSON(output io.Writer, value any) error {
 		return err
 	}
 	document := &compact
-	if measureDepth(compact.Bytes()) <= maxIndentedDepth && json.Indent(&indented, compact.Bytes(), "", "  ") == nil {
+	if apijson.MeasureDepth(compact.Bytes()) <= maxIndentedDepth &&
+		json.Indent(&indented, compact.Bytes(), "", "  ") == nil {
 		document = &indented
 	}
 	_, err := document.WriteTo(output)
 	return err
-}
-
-// measureDepth returns the deepest nesting in a valid JSON document.
-func measureDepth(document []byte) (maxDepth int) {
-	depth, isInString := 0, false
-	for index := 0; index < len(document); index++ {
-		switch character := document[index]; {
-		case character == '\\':
-			index++
-		case character == '"':
-			isInString = !isInString
-		case isInString:
-		case character == '[' || character == '{':
-			depth++
-			maxDepth = max(maxDepth, depth)
-		case character == ']' || character == '}':
-			depth--
-		}
-	}
-	return maxDepth
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
 func makeBookedHandoff(container string, receiver *cluster.Company) []*nerovav1.Transaction {
@@ -43,8 +44,8 @@ func TestLinkedWriteTakesEffectExactlyIfItsHandoffCommits(t *testing.T) {
 	require.Equal(t, "no_agreement", rejected.Results[0].Code)
 	require.Equal(t, "transfer_rejected", rejected.Results[1].Code)
 	transactions := makeBookedHandoff(provedContainer, receiver)
-	_, err = sender.Submit(c.newContext(), transactions[0], client.PutIfVersion(provedContainer, nil, 0))
-	require.ErrorContains(t, err, "without expected_version")
+	_, err = sender.Submit(c.newContext(), transactions[0], client.Increment(&nerovav1.Increment{Key: "count", By: 1}))
+	require.ErrorContains(t, err, "followed only by put and delete")
 
 	absent := []*cluster.Node{refusing.Nodes[0], c.Companies[3].Nodes[0]}
 	require.NoError(t, c.Kill(c.newContext(), absent...))
@@ -106,4 +107,33 @@ func TestLinkedWritesSurviveTheLossOfTheirLeader(t *testing.T) {
 	}
 	c.startAndWaitUntilVoting(leader)
 	require.GreaterOrEqual(t, c.auditNode(leader).TransactionCount, uint64(2*containerCount))
+}
+
+func TestConditionalLinkedWriteKeepsALaterChange(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}, useDefaultConfig)
+	sender := c.clients[c.Companies[0]]
+	c.commit(sender, client.Register(&client.Custody{Container: provedContainer}))
+	transactions := []*nerovav1.Transaction{
+		client.Handoff(&client.Custody{Container: provedContainer, To: c.Companies[1].Name}),
+		client.PutIfVersion("changed", []byte("linked"), 0), client.PutIfVersion("unchanged", []byte("linked"), 0),
+	}
+	absent := []*cluster.Node{c.Companies[2].Nodes[0], c.Companies[3].Nodes[0]}
+	require.NoError(t, c.Kill(c.newContext(), absent...))
+	require.NoError(t, sender.SubmitAsync("linked", transactions, func(*nerovav1.SubmitResponse, error) {}))
+	require.Eventually(t, func() bool {
+		_, err := sender.GetRequest(c.newContext(), &nerovav1.GetRequestRequest{RequestId: "linked"})
+		return err == nil
+	}, clustertest.Timeout, 10*time.Millisecond)
+	c.commit(sender, client.Put("changed", []byte("written meanwhile")))
+	c.startAndWaitUntilVoting(absent...)
+
+	response, err := sender.SubmitWithID(c.newContext(), "linked", transactions...)
+	require.NoError(t, err)
+	require.Equal(t, "transferred", response.Results[0].Action)
+	require.Equal(t, "version_mismatch", response.Results[1].Code)
+	require.Equal(t, nerovav1.Status_COMMITTED, response.Results[2].Status)
+	record, err := sender.GetRecord(c.newContext(), &nerovav1.GetRecordRequest{Key: "changed"})
+	require.NoError(t, err)
+	require.Equal(t, "written meanwhile", string(record.Value))
 }

@@ -9,6 +9,7 @@ package nerovav1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -28,7 +29,7 @@ type SubmitRequest struct {
 	// If empty, the node makes an id, and a retry is not safe.
 	RequestId string `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// 1 to 10,000, all private or all shared. They run in order, each with its own result. One handoff or receive
-	// may also be followed by puts and deletes without conditions. It is then immediate, and they run exactly if it commits.
+	// may also be followed by puts and deletes. It is then immediate, and they run exactly if it commits.
 	Transactions []*Transaction `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// How long the node waits for the outcome before it answers PENDING. Default 10,000, at most 60,000.
 	TimeoutMs     uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
@@ -97,7 +98,11 @@ type SubmitResponse struct {
 	CommittedCount uint32    `protobuf:"varint,4,opt,name=committed_count,json=committedCount,proto3" json:"committed_count,omitempty"`
 	RejectedCount  uint32    `protobuf:"varint,5,opt,name=rejected_count,json=rejectedCount,proto3" json:"rejected_count,omitempty"`
 	// Why the request is pending.
-	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Only from GetRequest: these fields of the first transaction, if it is a custody operation. A sender that computed
+	// them from its clock needs them to repeat the request.
+	Deadline      *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	OfferExpiry   *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=offer_expiry,json=offerExpiry,proto3" json:"offer_expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +177,20 @@ func (x *SubmitResponse) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *SubmitResponse) GetDeadline() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
+func (x *SubmitResponse) GetOfferExpiry() *timestamppb.Timestamp {
+	if x != nil {
+		return x.OfferExpiry
+	}
+	return nil
 }
 
 type GetRequestRequest struct {
@@ -839,13 +858,13 @@ var File_nerova_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16nerova/v1/ledger.proto\x12\tnerova.v1\x1a\x17nerova/v1/custody.proto\x1a\x15nerova/v1/entry.proto\x1a\x1anerova/v1/governance.proto\x1a\x16nerova/v1/import.proto\x1a\x17nerova/v1/records.proto\x1a\x16nerova/v1/status.proto\x1a\x1bnerova/v1/transaction.proto\"\x89\x01\n" +
+	"\x16nerova/v1/ledger.proto\x12\tnerova.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17nerova/v1/custody.proto\x1a\x15nerova/v1/entry.proto\x1a\x1anerova/v1/governance.proto\x1a\x16nerova/v1/import.proto\x1a\x17nerova/v1/records.proto\x1a\x16nerova/v1/status.proto\x1a\x1bnerova/v1/transaction.proto\"\x89\x01\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12:\n" +
 	"\ftransactions\x18\x02 \x03(\v2\x16.nerova.v1.TransactionR\ftransactions\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xef\x01\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xe6\x02\n" +
 	"\x0eSubmitResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12)\n" +
@@ -853,7 +872,9 @@ const file_nerova_v1_ledger_proto_rawDesc = "" +
 	"\aresults\x18\x03 \x03(\v2\x11.nerova.v1.ResultR\aresults\x12'\n" +
 	"\x0fcommitted_count\x18\x04 \x01(\rR\x0ecommittedCount\x12%\n" +
 	"\x0erejected_count\x18\x05 \x01(\rR\rrejectedCount\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"\x81\x01\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\x126\n" +
+	"\bdeadline\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12=\n" +
+	"\foffer_expiry\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\vofferExpiry\"\x81\x01\n" +
 	"\x11GetRequestRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12)\n" +
@@ -954,105 +975,108 @@ var file_nerova_v1_ledger_proto_goTypes = []any{
 	(*Transaction)(nil),                // 11: nerova.v1.Transaction
 	(Status)(0),                        // 12: nerova.v1.Status
 	(*Result)(nil),                     // 13: nerova.v1.Result
-	(*GetRecordRequest)(nil),           // 14: nerova.v1.GetRecordRequest
-	(*GetContainerRequest)(nil),        // 15: nerova.v1.GetContainerRequest
-	(*Record)(nil),                     // 16: nerova.v1.Record
-	(*Container)(nil),                  // 17: nerova.v1.Container
-	(*ImportRequest)(nil),              // 18: nerova.v1.ImportRequest
-	(*ListRecordsRequest)(nil),         // 19: nerova.v1.ListRecordsRequest
-	(*ListRecordVersionsRequest)(nil),  // 20: nerova.v1.ListRecordVersionsRequest
-	(*ListRecordChangesRequest)(nil),   // 21: nerova.v1.ListRecordChangesRequest
-	(*GetHolderRequest)(nil),           // 22: nerova.v1.GetHolderRequest
-	(*GetHistoryRequest)(nil),          // 23: nerova.v1.GetHistoryRequest
-	(*ListContainersRequest)(nil),      // 24: nerova.v1.ListContainersRequest
-	(*ListCorrectionsRequest)(nil),     // 25: nerova.v1.ListCorrectionsRequest
-	(*ListAgreementsRequest)(nil),      // 26: nerova.v1.ListAgreementsRequest
-	(*GetConfigurationRequest)(nil),    // 27: nerova.v1.GetConfigurationRequest
-	(*ListEvidenceRequest)(nil),        // 28: nerova.v1.ListEvidenceRequest
-	(*GetEntryRequest)(nil),            // 29: nerova.v1.GetEntryRequest
-	(*ListEntriesRequest)(nil),         // 30: nerova.v1.ListEntriesRequest
-	(*WatchRequest)(nil),               // 31: nerova.v1.WatchRequest
-	(*GetReceiptRequest)(nil),          // 32: nerova.v1.GetReceiptRequest
-	(*GetStatusRequest)(nil),           // 33: nerova.v1.GetStatusRequest
-	(*ImportResponse)(nil),             // 34: nerova.v1.ImportResponse
-	(*ListRecordsResponse)(nil),        // 35: nerova.v1.ListRecordsResponse
-	(*ListRecordVersionsResponse)(nil), // 36: nerova.v1.ListRecordVersionsResponse
-	(*ListRecordChangesResponse)(nil),  // 37: nerova.v1.ListRecordChangesResponse
-	(*Holder)(nil),                     // 38: nerova.v1.Holder
-	(*GetHistoryResponse)(nil),         // 39: nerova.v1.GetHistoryResponse
-	(*ListContainersResponse)(nil),     // 40: nerova.v1.ListContainersResponse
-	(*ListCorrectionsResponse)(nil),    // 41: nerova.v1.ListCorrectionsResponse
-	(*ListAgreementsResponse)(nil),     // 42: nerova.v1.ListAgreementsResponse
-	(*Configuration)(nil),              // 43: nerova.v1.Configuration
-	(*ListEvidenceResponse)(nil),       // 44: nerova.v1.ListEvidenceResponse
-	(*Entry)(nil),                      // 45: nerova.v1.Entry
-	(*EntryPage)(nil),                  // 46: nerova.v1.EntryPage
-	(*Receipt)(nil),                    // 47: nerova.v1.Receipt
-	(*NodeStatus)(nil),                 // 48: nerova.v1.NodeStatus
+	(*timestamppb.Timestamp)(nil),      // 14: google.protobuf.Timestamp
+	(*GetRecordRequest)(nil),           // 15: nerova.v1.GetRecordRequest
+	(*GetContainerRequest)(nil),        // 16: nerova.v1.GetContainerRequest
+	(*Record)(nil),                     // 17: nerova.v1.Record
+	(*Container)(nil),                  // 18: nerova.v1.Container
+	(*ImportRequest)(nil),              // 19: nerova.v1.ImportRequest
+	(*ListRecordsRequest)(nil),         // 20: nerova.v1.ListRecordsRequest
+	(*ListRecordVersionsRequest)(nil),  // 21: nerova.v1.ListRecordVersionsRequest
+	(*ListRecordChangesRequest)(nil),   // 22: nerova.v1.ListRecordChangesRequest
+	(*GetHolderRequest)(nil),           // 23: nerova.v1.GetHolderRequest
+	(*GetHistoryRequest)(nil),          // 24: nerova.v1.GetHistoryRequest
+	(*ListContainersRequest)(nil),      // 25: nerova.v1.ListContainersRequest
+	(*ListCorrectionsRequest)(nil),     // 26: nerova.v1.ListCorrectionsRequest
+	(*ListAgreementsRequest)(nil),      // 27: nerova.v1.ListAgreementsRequest
+	(*GetConfigurationRequest)(nil),    // 28: nerova.v1.GetConfigurationRequest
+	(*ListEvidenceRequest)(nil),        // 29: nerova.v1.ListEvidenceRequest
+	(*GetEntryRequest)(nil),            // 30: nerova.v1.GetEntryRequest
+	(*ListEntriesRequest)(nil),         // 31: nerova.v1.ListEntriesRequest
+	(*WatchRequest)(nil),               // 32: nerova.v1.WatchRequest
+	(*GetReceiptRequest)(nil),          // 33: nerova.v1.GetReceiptRequest
+	(*GetStatusRequest)(nil),           // 34: nerova.v1.GetStatusRequest
+	(*ImportResponse)(nil),             // 35: nerova.v1.ImportResponse
+	(*ListRecordsResponse)(nil),        // 36: nerova.v1.ListRecordsResponse
+	(*ListRecordVersionsResponse)(nil), // 37: nerova.v1.ListRecordVersionsResponse
+	(*ListRecordChangesResponse)(nil),  // 38: nerova.v1.ListRecordChangesResponse
+	(*Holder)(nil),                     // 39: nerova.v1.Holder
+	(*GetHistoryResponse)(nil),         // 40: nerova.v1.GetHistoryResponse
+	(*ListContainersResponse)(nil),     // 41: nerova.v1.ListContainersResponse
+	(*ListCorrectionsResponse)(nil),    // 42: nerova.v1.ListCorrectionsResponse
+	(*ListAgreementsResponse)(nil),     // 43: nerova.v1.ListAgreementsResponse
+	(*Configuration)(nil),              // 44: nerova.v1.Configuration
+	(*ListEvidenceResponse)(nil),       // 45: nerova.v1.ListEvidenceResponse
+	(*Entry)(nil),                      // 46: nerova.v1.Entry
+	(*EntryPage)(nil),                  // 47: nerova.v1.EntryPage
+	(*Receipt)(nil),                    // 48: nerova.v1.Receipt
+	(*NodeStatus)(nil),                 // 49: nerova.v1.NodeStatus
 }
 var file_nerova_v1_ledger_proto_depIdxs = []int32{
 	11, // 0: nerova.v1.SubmitRequest.transactions:type_name -> nerova.v1.Transaction
 	12, // 1: nerova.v1.SubmitResponse.status:type_name -> nerova.v1.Status
 	13, // 2: nerova.v1.SubmitResponse.results:type_name -> nerova.v1.Result
-	6,  // 3: nerova.v1.MultiplexRequest.calls:type_name -> nerova.v1.Call
-	0,  // 4: nerova.v1.Call.submit:type_name -> nerova.v1.SubmitRequest
-	14, // 5: nerova.v1.Call.get_record:type_name -> nerova.v1.GetRecordRequest
-	15, // 6: nerova.v1.Call.get_container:type_name -> nerova.v1.GetContainerRequest
-	8,  // 7: nerova.v1.MultiplexResponse.replies:type_name -> nerova.v1.Reply
-	1,  // 8: nerova.v1.Reply.submit:type_name -> nerova.v1.SubmitResponse
-	16, // 9: nerova.v1.Reply.record:type_name -> nerova.v1.Record
-	17, // 10: nerova.v1.Reply.container:type_name -> nerova.v1.Container
-	9,  // 11: nerova.v1.Reply.error:type_name -> nerova.v1.Error
-	10, // 12: nerova.v1.Error.invalid_transactions:type_name -> nerova.v1.InvalidTransaction
-	0,  // 13: nerova.v1.Ledger.Submit:input_type -> nerova.v1.SubmitRequest
-	2,  // 14: nerova.v1.Ledger.GetRequest:input_type -> nerova.v1.GetRequestRequest
-	5,  // 15: nerova.v1.Ledger.Multiplex:input_type -> nerova.v1.MultiplexRequest
-	18, // 16: nerova.v1.Ledger.Import:input_type -> nerova.v1.ImportRequest
-	14, // 17: nerova.v1.Ledger.GetRecord:input_type -> nerova.v1.GetRecordRequest
-	19, // 18: nerova.v1.Ledger.ListRecords:input_type -> nerova.v1.ListRecordsRequest
-	20, // 19: nerova.v1.Ledger.ListRecordVersions:input_type -> nerova.v1.ListRecordVersionsRequest
-	21, // 20: nerova.v1.Ledger.ListRecordChanges:input_type -> nerova.v1.ListRecordChangesRequest
-	15, // 21: nerova.v1.Ledger.GetContainer:input_type -> nerova.v1.GetContainerRequest
-	22, // 22: nerova.v1.Ledger.GetHolder:input_type -> nerova.v1.GetHolderRequest
-	23, // 23: nerova.v1.Ledger.GetHistory:input_type -> nerova.v1.GetHistoryRequest
-	24, // 24: nerova.v1.Ledger.ListContainers:input_type -> nerova.v1.ListContainersRequest
-	25, // 25: nerova.v1.Ledger.ListCorrections:input_type -> nerova.v1.ListCorrectionsRequest
-	26, // 26: nerova.v1.Ledger.ListAgreements:input_type -> nerova.v1.ListAgreementsRequest
-	27, // 27: nerova.v1.Ledger.GetConfiguration:input_type -> nerova.v1.GetConfigurationRequest
-	28, // 28: nerova.v1.Ledger.ListEvidence:input_type -> nerova.v1.ListEvidenceRequest
-	3,  // 29: nerova.v1.Ledger.GetState:input_type -> nerova.v1.GetStateRequest
-	29, // 30: nerova.v1.Ledger.GetEntry:input_type -> nerova.v1.GetEntryRequest
-	30, // 31: nerova.v1.Ledger.ListEntries:input_type -> nerova.v1.ListEntriesRequest
-	31, // 32: nerova.v1.Ledger.Watch:input_type -> nerova.v1.WatchRequest
-	32, // 33: nerova.v1.Ledger.GetReceipt:input_type -> nerova.v1.GetReceiptRequest
-	33, // 34: nerova.v1.Ledger.GetStatus:input_type -> nerova.v1.GetStatusRequest
-	1,  // 35: nerova.v1.Ledger.Submit:output_type -> nerova.v1.SubmitResponse
-	1,  // 36: nerova.v1.Ledger.GetRequest:output_type -> nerova.v1.SubmitResponse
-	7,  // 37: nerova.v1.Ledger.Multiplex:output_type -> nerova.v1.MultiplexResponse
-	34, // 38: nerova.v1.Ledger.Import:output_type -> nerova.v1.ImportResponse
-	16, // 39: nerova.v1.Ledger.GetRecord:output_type -> nerova.v1.Record
-	35, // 40: nerova.v1.Ledger.ListRecords:output_type -> nerova.v1.ListRecordsResponse
-	36, // 41: nerova.v1.Ledger.ListRecordVersions:output_type -> nerova.v1.ListRecordVersionsResponse
-	37, // 42: nerova.v1.Ledger.ListRecordChanges:output_type -> nerova.v1.ListRecordChangesResponse
-	17, // 43: nerova.v1.Ledger.GetContainer:output_type -> nerova.v1.Container
-	38, // 44: nerova.v1.Ledger.GetHolder:output_type -> nerova.v1.Holder
-	39, // 45: nerova.v1.Ledger.GetHistory:output_type -> nerova.v1.GetHistoryResponse
-	40, // 46: nerova.v1.Ledger.ListContainers:output_type -> nerova.v1.ListContainersResponse
-	41, // 47: nerova.v1.Ledger.ListCorrections:output_type -> nerova.v1.ListCorrectionsResponse
-	42, // 48: nerova.v1.Ledger.ListAgreements:output_type -> nerova.v1.ListAgreementsResponse
-	43, // 49: nerova.v1.Ledger.GetConfiguration:output_type -> nerova.v1.Configuration
-	44, // 50: nerova.v1.Ledger.ListEvidence:output_type -> nerova.v1.ListEvidenceResponse
-	4,  // 51: nerova.v1.Ledger.GetState:output_type -> nerova.v1.StateRow
-	45, // 52: nerova.v1.Ledger.GetEntry:output_type -> nerova.v1.Entry
-	46, // 53: nerova.v1.Ledger.ListEntries:output_type -> nerova.v1.EntryPage
-	46, // 54: nerova.v1.Ledger.Watch:output_type -> nerova.v1.EntryPage
-	47, // 55: nerova.v1.Ledger.GetReceipt:output_type -> nerova.v1.Receipt
-	48, // 56: nerova.v1.Ledger.GetStatus:output_type -> nerova.v1.NodeStatus
-	35, // [35:57] is the sub-list for method output_type
-	13, // [13:35] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 3: nerova.v1.SubmitResponse.deadline:type_name -> google.protobuf.Timestamp
+	14, // 4: nerova.v1.SubmitResponse.offer_expiry:type_name -> google.protobuf.Timestamp
+	6,  // 5: nerova.v1.MultiplexRequest.calls:type_name -> nerova.v1.Call
+	0,  // 6: nerova.v1.Call.submit:type_name -> nerova.v1.SubmitRequest
+	15, // 7: nerova.v1.Call.get_record:type_name -> nerova.v1.GetRecordRequest
+	16, // 8: nerova.v1.Call.get_container:type_name -> nerova.v1.GetContainerRequest
+	8,  // 9: nerova.v1.MultiplexResponse.replies:type_name -> nerova.v1.Reply
+	1,  // 10: nerova.v1.Reply.submit:type_name -> nerova.v1.SubmitResponse
+	17, // 11: nerova.v1.Reply.record:type_name -> nerova.v1.Record
+	18, // 12: nerova.v1.Reply.container:type_name -> nerova.v1.Container
+	9,  // 13: nerova.v1.Reply.error:type_name -> nerova.v1.Error
+	10, // 14: nerova.v1.Error.invalid_transactions:type_name -> nerova.v1.InvalidTransaction
+	0,  // 15: nerova.v1.Ledger.Submit:input_type -> nerova.v1.SubmitRequest
+	2,  // 16: nerova.v1.Ledger.GetRequest:input_type -> nerova.v1.GetRequestRequest
+	5,  // 17: nerova.v1.Ledger.Multiplex:input_type -> nerova.v1.MultiplexRequest
+	19, // 18: nerova.v1.Ledger.Import:input_type -> nerova.v1.ImportRequest
+	15, // 19: nerova.v1.Ledger.GetRecord:input_type -> nerova.v1.GetRecordRequest
+	20, // 20: nerova.v1.Ledger.ListRecords:input_type -> nerova.v1.ListRecordsRequest
+	21, // 21: nerova.v1.Ledger.ListRecordVersions:input_type -> nerova.v1.ListRecordVersionsRequest
+	22, // 22: nerova.v1.Ledger.ListRecordChanges:input_type -> nerova.v1.ListRecordChangesRequest
+	16, // 23: nerova.v1.Ledger.GetContainer:input_type -> nerova.v1.GetContainerRequest
+	23, // 24: nerova.v1.Ledger.GetHolder:input_type -> nerova.v1.GetHolderRequest
+	24, // 25: nerova.v1.Ledger.GetHistory:input_type -> nerova.v1.GetHistoryRequest
+	25, // 26: nerova.v1.Ledger.ListContainers:input_type -> nerova.v1.ListContainersRequest
+	26, // 27: nerova.v1.Ledger.ListCorrections:input_type -> nerova.v1.ListCorrectionsRequest
+	27, // 28: nerova.v1.Ledger.ListAgreements:input_type -> nerova.v1.ListAgreementsRequest
+	28, // 29: nerova.v1.Ledger.GetConfiguration:input_type -> nerova.v1.GetConfigurationRequest
+	29, // 30: nerova.v1.Ledger.ListEvidence:input_type -> nerova.v1.ListEvidenceRequest
+	3,  // 31: nerova.v1.Ledger.GetState:input_type -> nerova.v1.GetStateRequest
+	30, // 32: nerova.v1.Ledger.GetEntry:input_type -> nerova.v1.GetEntryRequest
+	31, // 33: nerova.v1.Ledger.ListEntries:input_type -> nerova.v1.ListEntriesRequest
+	32, // 34: nerova.v1.Ledger.Watch:input_type -> nerova.v1.WatchRequest
+	33, // 35: nerova.v1.Ledger.GetReceipt:input_type -> nerova.v1.GetReceiptRequest
+	34, // 36: nerova.v1.Ledger.GetStatus:input_type -> nerova.v1.GetStatusRequest
+	1,  // 37: nerova.v1.Ledger.Submit:output_type -> nerova.v1.SubmitResponse
+	1,  // 38: nerova.v1.Ledger.GetRequest:output_type -> nerova.v1.SubmitResponse
+	7,  // 39: nerova.v1.Ledger.Multiplex:output_type -> nerova.v1.MultiplexResponse
+	35, // 40: nerova.v1.Ledger.Import:output_type -> nerova.v1.ImportResponse
+	17, // 41: nerova.v1.Ledger.GetRecord:output_type -> nerova.v1.Record
+	36, // 42: nerova.v1.Ledger.ListRecords:output_type -> nerova.v1.ListRecordsResponse
+	37, // 43: nerova.v1.Ledger.ListRecordVersions:output_type -> nerova.v1.ListRecordVersionsResponse
+	38, // 44: nerova.v1.Ledger.ListRecordChanges:output_type -> nerova.v1.ListRecordChangesResponse
+	18, // 45: nerova.v1.Ledger.GetContainer:output_type -> nerova.v1.Container
+	39, // 46: nerova.v1.Ledger.GetHolder:output_type -> nerova.v1.Holder
+	40, // 47: nerova.v1.Ledger.GetHistory:output_type -> nerova.v1.GetHistoryResponse
+	41, // 48: nerova.v1.Ledger.ListContainers:output_type -> nerova.v1.ListContainersResponse
+	42, // 49: nerova.v1.Ledger.ListCorrections:output_type -> nerova.v1.ListCorrectionsResponse
+	43, // 50: nerova.v1.Ledger.ListAgreements:output_type -> nerova.v1.ListAgreementsResponse
+	44, // 51: nerova.v1.Ledger.GetConfiguration:output_type -> nerova.v1.Configuration
+	45, // 52: nerova.v1.Ledger.ListEvidence:output_type -> nerova.v1.ListEvidenceResponse
+	4,  // 53: nerova.v1.Ledger.GetState:output_type -> nerova.v1.StateRow
+	46, // 54: nerova.v1.Ledger.GetEntry:output_type -> nerova.v1.Entry
+	47, // 55: nerova.v1.Ledger.ListEntries:output_type -> nerova.v1.EntryPage
+	47, // 56: nerova.v1.Ledger.Watch:output_type -> nerova.v1.EntryPage
+	48, // 57: nerova.v1.Ledger.GetReceipt:output_type -> nerova.v1.Receipt
+	49, // 58: nerova.v1.Ledger.GetStatus:output_type -> nerova.v1.NodeStatus
+	37, // [37:59] is the sub-list for method output_type
+	15, // [15:37] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_nerova_v1_ledger_proto_init() }

@@ -51,7 +51,7 @@ const (
 // usually the header "authorization: Bearer TOKEN".
 //
 // A read comes from the node's own prefix of the ledger, unless the request sets minimum_position or
-// linearizable. A response's nerova-position header is at or after the end of that prefix, and a request may
+// linearizable. A response's nerova-position header is the end of that prefix, also with NOT_FOUND, and a request may
 // send it back as the nerova-minimum-position header.
 type LedgerClient interface {
 	// Submit runs a request and returns its outcome, or PENDING. An error means that nothing was written.
@@ -348,7 +348,7 @@ func (c *ledgerClient) GetStatus(ctx context.Context, in *GetStatusRequest, opts
 // usually the header "authorization: Bearer TOKEN".
 //
 // A read comes from the node's own prefix of the ledger, unless the request sets minimum_position or
-// linearizable. A response's nerova-position header is at or after the end of that prefix, and a request may
+// linearizable. A response's nerova-position header is the end of that prefix, also with NOT_FOUND, and a request may
 // send it back as the nerova-minimum-position header.
 type LedgerServer interface {
 	// Submit runs a request and returns its outcome, or PENDING. An error means that nothing was written.

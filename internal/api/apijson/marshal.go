@@ -7,7 +7,7 @@
 //     they are zero, except in a custody operation, an error and a result's numbers;
 //   - a bytes field named value, config or change holds a document. If the document is valid JSON it appears
 //     as that JSON, byte for byte. Otherwise it is a string, and a sibling field such as
-//     value_encoding is "text" or "base64".
+//     value_encoding is "text" or "base64". JSON with over MaxDocumentDepth levels is text too.
 //
 // protojson cannot do the last: google.protobuf.Value rounds numbers to float64 and reorders keys.
 package apijson
@@ -29,6 +29,9 @@ import (
 const (
 	// EncodingSuffix turns a document field's name into the name of its encoding field.
 	EncodingSuffix = "_encoding"
+
+	// MaxDocumentDepth leaves room for the enclosing messages within the 10,000 levels that encoding/json reads.
+	MaxDocumentDepth = 9900
 
 	// storedEncodingField is the one encoding field that is also a field of its messages.
 	storedEncodingField = "value_encoding"
@@ -150,10 +153,39 @@ func detectEncoding(document []byte) string {
 	return encodingText
 }
 
+// IsNestedTooDeeply reports whether document is valid JSON with over MaxDocumentDepth levels.
+func IsNestedTooDeeply(document []byte) bool {
+	return len(document) > 2*MaxDocumentDepth && MeasureDepth(document) > MaxDocumentDepth &&
+		detectEncoding(document) == encodingJSON
+}
+
+// MeasureDepth returns the deepest nesting in a valid JSON document.
+func MeasureDepth(document []byte) (maxDepth int) {
+	depth, isInString := 0, false
+	for index := 0; index < len(document); index++ {
+		switch character := document[index]; {
+		case character == '\\':
+			index++
+		case character == '"':
+			isInString = !isInString
+		case isInString:
+		case character == '[' || character == '{':
+			depth++
+			maxDepth = max(maxDepth, depth)
+		case character == ']' || character == '}':
+			depth--
+		}
+	}
+	return maxDepth
+}
+
 func appendDocument(buffer []byte, name string, document []byte, storedEncoding string) []byte {
 	encoding := storedEncoding
 	if encoding == "" || !utf8.Valid(document) {
 		encoding = detectEncoding(document)
+	}
+	if encoding == encodingJSON && IsNestedTooDeeply(document) {
+		encoding = encodingText
 	}
 	switch encoding {
 	case encodingJSON:

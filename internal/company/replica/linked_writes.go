@@ -11,7 +11,7 @@ import (
 
 // linkedWrites are the private transactions that follow the one shared transaction of a request. They wait in
 // the outbox, and run in the log entry of its marker if it has committed. Nothing waits for them meanwhile,
-// so they must have no condition.
+// so a version condition is checked only then.
 type linkedWrites struct {
 	count      int
 	credential string

@@ -4,14 +4,22 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"sort"
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/state"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // ErrViewExpired is returned by a query of a View whose replica has been reloaded.
 var ErrViewExpired = errors.New("the view of the ledger has expired")
+
+// ErrNoViewPosition is returned if none of the captured states had a position in the company ledger.
+var ErrNoViewPosition = errors.New("the shared state changes too fast to be read at one position")
+
+// maxCaptureCount bounds the attempts of OpenView.
+const maxCaptureCount = 16
 
 var errScopeNotInView = errors.New("the view does not hold the state of that scope")
 
@@ -19,6 +27,10 @@ var errScopeNotInView = errors.New("the view does not hold the state of that sco
 type View struct {
 	storage   *storage.Storage
 	published *publication
+	// endIndex is the private index of GetPosition.
+	endIndex uint64
+	// markedSize is the size of the marked shared chain when the private state was captured.
+	markedSize uint64
 	// lanes holds the state of each scope, or nil.
 	lanes [contract.Shared + 1]*state.View
 }
@@ -26,11 +38,54 @@ type View struct {
 // OpenView returns a View of the private state and, with includesShared, of the shared state too. Only the
 // latter waits for the shared lane. The view outlives the query, whose progress then covers it.
 func (q *Query) OpenView(includesShared bool) (*View, error) {
-	view := q.captureView(includesShared)
-	if includesShared {
-		q.waitForMarker(view.published.Applied.Slot)
+	for range maxCaptureCount {
+		view := q.captureView(includesShared)
+		view.endIndex = view.published.PrivateSize - 1
+		if !includesShared || q.findViewEnd(view) || q.err != nil {
+			return q.returnView(view)
+		}
+		view.Close()
 	}
-	return q.returnView(view)
+	return nil, ErrNoViewPosition
+}
+
+// findViewEnd waits for the marker of the shared state in view, and advances endIndex to it. It returns false if
+// that marker covers later slots too, so that no private entry follows exactly this state.
+func (q *Query) findViewEnd(view *View) (isFound bool) {
+	sharedSize := view.published.Applied.Size
+	q.waitForMarker(view.published.Applied.Slot)
+	if q.err != nil || sharedSize == view.markedSize {
+		return q.err == nil
+	}
+	getSharedSize := func(offset int) uint64 {
+		entry, err := q.GetEntry(contract.Private, view.endIndex+uint64(offset))
+		q.err = cmp.Or(q.err, err)
+		return entry.SharedSize
+	}
+	count := int(q.getPublication().PrivateSize - view.endIndex)
+	offset := sort.Search(count, func(offset int) bool { return getSharedSize(offset) >= sharedSize })
+	isFound = offset < count && getSharedSize(offset) == sharedSize
+	view.endIndex += uint64(offset)
+	return isFound
+}
+
+// GetPosition returns the position in the company ledger at which a view from OpenView shows the state of its
+// scope, which is the shared one if it includes that.
+func (v *View) GetPosition() ledger.Position {
+	return v.published.GetPosition(contract.Private, v.endIndex)
+}
+
+// IncludesShared reports whether the view holds the shared state.
+func (v *View) IncludesShared() bool { return v.lanes[contract.Shared] != nil }
+
+// GetPinnedBytes returns the size of the unflushed rows that the view keeps in memory.
+func (v *View) GetPinnedBytes() (byteCount int) {
+	for _, lane := range v.lanes {
+		if lane != nil {
+			byteCount += lane.GetUnflushedBytes()
+		}
+	}
+	return byteCount
 }
 
 // OpenAuditView is OpenView for both scopes, but its last shared entries may have no marker yet.
@@ -47,6 +102,7 @@ func (q *Query) returnView(view *View) (*View, error) {
 func (q *Query) captureView(includesShared bool) *View {
 	view := &View{storage: q.replica.storage}
 	view.published = new(*q.addLaneToView(view, contract.Private))
+	view.markedSize = view.published.Applied.Size
 	if includesShared {
 		// The private state may refer to any marked entry, so the shared state must not be older.
 		q.hasWaited = false

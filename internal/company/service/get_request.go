@@ -15,6 +15,7 @@ import (
 // received, or ErrRequestNotFound. The leader may have acknowledged an applied
 // request whose certificate is not committed yet, so it waits for that
 // certificate, for at most CertificateTimeout and half of the time left in ctx.
+// A linearizable read then fails instead of reporting the request as pending.
 func (s *Service) GetRequest(ctx context.Context, id string, consistency Consistency) (Response, error) {
 	if err := validateRequestID(id); err != nil {
 		return Response{}, fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -36,6 +37,10 @@ func (s *Service) GetRequest(ctx context.Context, id string, consistency Consist
 		func(progress *replica.Progress) bool { return isFinal(state, s.GetCertifiedSize(progress)) },
 	)
 	response, _, err = s.readRequest(ctx, key, Consistency{})
+	if err == nil && response.IsPending && consistency.IsLinearizable {
+		return Response{}, fmt.Errorf("%w: the request has run, but this node has no certificate for it, so it "+
+			"cannot tell whether another node has acknowledged it", ErrUnavailable)
+	}
 	return response, err
 }
 

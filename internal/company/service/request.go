@@ -27,8 +27,8 @@ type Request struct {
 	Prepared []ledger.Transaction
 	// Credential names the sender in the company's ledger. It is empty for a request of the node itself.
 	Credential string
-	// HasLinkedWrites means that only the first transaction is shared. The others are private, cannot be rejected, and
-	// run exactly if it commits.
+	// HasLinkedWrites means that only the first transaction is shared. The others are private, and run exactly if it
+	// commits.
 	HasLinkedWrites bool
 	// IsAnchorOnly publishes an anchor in a batch; Transactions must be empty.
 	IsAnchorOnly bool

@@ -54,6 +54,7 @@ func newCompanyHarness(t *testing.T, company string) *harness {
 			NodeName:      "node1",
 			Contracts:     contracts,
 			RequestWindow: time.Hour,
+			ReadIndex:     func(context.Context) (uint64, error) { return 0, nil },
 			Send: func(_ string, record []byte) {
 				h.mutex.Lock()
 				defer h.mutex.Unlock()
@@ -163,6 +164,10 @@ func TestSharedRequestIsAnsweredOnlyAfterItsCertificate(t *testing.T) {
 		cancelRead()
 		require.NoError(t, err)
 		require.True(t, response.IsPending)
+		ctx, cancelRead = context.WithTimeout(t.Context(), 2*time.Second)
+		_, err = h.service.GetRequest(ctx, "a", service.Consistency{IsLinearizable: true})
+		cancelRead()
+		require.ErrorIs(t, err, service.ErrUnavailable, "another node may have acknowledged the request")
 
 		certificateRecord := agentlog.Record{
 			Barrier:      barrier,

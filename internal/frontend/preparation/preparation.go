@@ -80,7 +80,7 @@ func (p *Preparer) Submit(request service.Request, timeout time.Duration, done f
 			err = p.submitUnderVersion(hasVersion2, request, items, timeout-time.Since(now), done)
 		}
 		if err != nil {
-			done(service.Response{}, convertTimeout(err))
+			p.Service.AnswerRefused(request, convertTimeout(err), timeout-time.Since(now), done)
 		}
 	}()
 	return nil

@@ -46,6 +46,14 @@ func (a *ledgerAPI) GetHistory(
 			if index > startIndex {
 				return nil, status.Errorf(codes.Unavailable, "this node does not have shared:%d yet", index)
 			}
+			entry, err := query.GetEntry(contract.Shared, index)
+			if err != nil {
+				return nil, err
+			}
+			decoded, err := custody.DecodeHistoryEntry(index, &entry)
+			if err != nil || decoded.Operation.Container != container.Number {
+				return nil, errInvalidPageToken
+			}
 			startIndex = index
 		}
 		page, err := readHistoryPage(source, container.Number, startIndex, pageSize)

@@ -204,10 +204,10 @@ func (a *ledgerAPI) ListEntries(
 		return nil, err
 	}
 	if request.After == nerovav1.AfterNow {
-		return runScan(ctx, a, request, func(*replica.Query) (*nerovav1.EntryPage, error) {
-			cursor := a.resolveAfterNow(request.View, request.After)
-			nodePosition := formatEndPosition(a.service.GetProgress())
-			return &nerovav1.EntryPage{Cursor: cursor, AtEnd: true, NodePosition: nodePosition}, nil
+		return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.EntryPage, error) {
+			progress := query.GetProgress()
+			cursor := resolveAfterNow(&progress, request.View, request.After)
+			return &nerovav1.EntryPage{Cursor: cursor, AtEnd: true, NodePosition: formatEndPosition(&progress)}, nil
 		})
 	}
 	after, err := a.parseAfter(request.View, request.After)

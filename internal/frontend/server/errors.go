@@ -36,6 +36,7 @@ var errorCodes = []struct {
 	{state.ErrDamaged, codes.Unavailable},
 	{chain.ErrPrefixUnavailable, codes.Unavailable},
 	{replica.ErrNotIndexed, codes.Unavailable},
+	{replica.ErrNoViewPosition, codes.Unavailable},
 	{replica.ErrClosed, codes.Unavailable},
 	{replica.ErrNoEntry, codes.NotFound},
 	{context.DeadlineExceeded, codes.DeadlineExceeded},

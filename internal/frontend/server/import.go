@@ -9,10 +9,14 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -57,10 +61,16 @@ func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest)
 	if err != nil {
 		return nil, convertError(err)
 	}
-	response, err := importer.Run(ctx, &importNode{api: a, call: current, grant: grant}, a.options.Company, request)
-	// After UNAVAILABLE, a client repeats the request on another node.
-	if err := convertError(err); response == nil || status.Code(err) == codes.Unavailable {
-		return nil, err
+	node := &importNode{api: a, call: current, grant: grant}
+	response, err := importer.Run(ctx, node, a.options.Company, request)
+	// A client repeats the request on another node after UNAVAILABLE, but that error means that nothing was written.
+	isUnavailable := status.Code(convertError(err)) == codes.Unavailable
+	if response == nil || isUnavailable && !node.mayHaveWritten.Load() {
+		return nil, convertError(err)
+	}
+	if isUnavailable {
+		// This fails only outside a gRPC or REST call, where there is no header to set.
+		_ = grpc.SetHeader(ctx, metadata.Pairs(nerovav1.RetryHeader, "1"))
 	}
 	response.Layout = layout
 	current.isWritten = true
@@ -71,13 +81,17 @@ func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest)
 // addImportRoute serves Import over REST. The gateway would take the file only as JSON.
 func (s *Server) addImportRoute() {
 	handler := func(writer http.ResponseWriter, request *http.Request) {
-		response, err := s.importBody(request)
+		var stream runtime.ServerTransportStream
+		ctx := grpc.NewContextWithServerTransportStream(request.Context(), &stream)
+		response, err := s.importBody(request.WithContext(ctx))
 		if err != nil {
 			writeHTTPError(writer, request, err)
 			return
 		}
 		writer.Header().Set("Content-Type", jsonContentType)
-		writer.Header().Set(nerovav1.PositionHeader, formatEndPosition(s.api.service.GetProgress()))
+		for name, values := range stream.Header() {
+			writer.Header().Set(name, values[0])
+		}
 		_, _ = writer.Write(append(apijson.Marshal(response), '\n')) // A failed write means that the client is gone.
 	}
 	s.httpRoutes.Handle("POST /v1/import",
@@ -164,6 +178,8 @@ func readImportRows(ctx context.Context, request *nerovav1.ImportRequest) (*nero
 type importNode struct {
 	api   *ledgerAPI
 	grant *token.Grant
+	// mayHaveWritten is set once a request has been admitted.
+	mayHaveWritten atomic.Bool
 	// mutex guards the reservation of call.
 	mutex sync.Mutex
 	call  *call
@@ -204,6 +220,9 @@ func (n *importNode) submitOnce(
 	}
 	finished := <-done
 	defer finished.memory.release()
+	if finished.err == nil {
+		n.mayHaveWritten.Store(true)
+	}
 	return n.api.finishSubmission(finished, new(resultStorage))
 }
 

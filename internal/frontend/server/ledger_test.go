@@ -129,6 +129,25 @@ func TestLedgerService(t *testing.T) {
 		}
 	})
 
+	t.Run("a misspelled reader fails alone in an automatic batch", func(t *testing.T) {
+		const invalidIndex = 50
+		var futures []*client.Future
+		for index := range 100 {
+			arguments := &client.Custody{Container: clustertest.FormatContainerNumber(100 + index), Remark: "new"}
+			if index == invalidIndex {
+				arguments.Readers = []string{"custom1"}
+			}
+			futures = append(futures, carrier.Start(t.Context(), client.Register(arguments)))
+		}
+		for index, future := range futures {
+			if result, err := future.Wait(); index == invalidIndex {
+				require.ErrorContains(t, err, `"custom1" is not a member`)
+			} else {
+				require.Equal(t, nerovav1.Status_COMMITTED, result.GetStatus(), err)
+			}
+		}
+	})
+
 	t.Run("a stock gRPC client reads a malformed payload", func(t *testing.T) {
 		connection, err := client.Dial(company.Profile, company.Profile.Nodes[0])
 		require.NoError(t, err)

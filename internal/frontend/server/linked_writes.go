@@ -23,17 +23,14 @@ func getTransfer(transaction *nerovav1.Transaction) *nerovav1.CustodyOperation {
 }
 
 // admitLinkedTransaction takes the transaction at index of a request with linked writes. The transfer may not
-// become an offer and a write may not be rejected, so all of them take effect or none does.
+// become an offer, and only its own expected_version can reject a write.
 func admitLinkedTransaction(index int, transaction *nerovav1.Transaction) error {
-	put, deletion := transaction.GetPut(), transaction.GetDelete()
 	switch {
 	case index == 0:
 		getTransfer(transaction).Immediate = true
-	case put != nil && put.ExpectedVersion == nil:
-	case deletion != nil && deletion.ExpectedVersion == nil:
-	default:
+	case transaction.GetPut() == nil && transaction.GetDelete() == nil:
 		return errors.New("a request that mixes private and shared transactions must have one handoff or receive, " +
-			"followed only by put and delete without expected_version")
+			"followed only by put and delete")
 	}
 	return nil
 }

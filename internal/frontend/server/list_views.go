@@ -16,9 +16,12 @@ const (
 	viewIdleTimeout = 2 * time.Minute
 	maxViewCount    = 4096
 	// A view pins the files and unflushed rows of its time. Views are therefore grouped by the viewPeriod in which
-	// they were opened, and those of only maxViewPeriodCount periods are kept.
+	// they were opened. Those that are older than viewIdleTimeout are evicted once they span over maxViewPeriodCount
+	// periods and pin over maxPinnedBytes. Each period is charged viewOverheadBytes for its files.
 	viewPeriod         = 10 * time.Second
 	maxViewPeriodCount = 16
+	maxPinnedBytes     = 1 << 30
+	viewOverheadBytes  = 1 << 20
 	viewSweepInterval  = time.Second
 )
 
@@ -27,6 +30,7 @@ type listView struct {
 	*replica.View
 	id                string
 	openTime, useTime time.Time
+	pinnedBytes       int
 	// referenceCount counts the readers, and the listViews while it has the view.
 	referenceCount int
 	queue          *list.List
@@ -57,6 +61,7 @@ func (v *listViews) addView(now time.Time, opened *replica.View) (id string) {
 		v.removeLocked(queue.Front().Value.(*listView))
 	}
 	view := &listView{View: opened, id: rand.Text(), openTime: now, useTime: now, referenceCount: 1, queue: &v.spare}
+	view.pinnedBytes = opened.GetPinnedBytes() + viewOverheadBytes
 	view.element = v.spare.PushBack(view)
 	v.byID[view.id] = view
 	return view.id
@@ -101,21 +106,25 @@ func (v *listView) dropReference() {
 	}
 }
 
-// removeExpired closes the idle views, and those beyond maxViewPeriodCount in the order of eviction.
+// removeExpired closes the idle views, and the old ones beyond the limits in the order of eviction.
 func (v *listViews) removeExpired(now time.Time) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	var expired []*listView
-	isPeriodKept := map[time.Time]bool{}
+	isPeriodKept, pinnedBytes := map[time.Time]bool{}, 0
 	for _, queue := range []*list.List{&v.active, &v.spare} {
 		for element := queue.Back(); element != nil; element = element.Prev() {
 			view := element.Value.(*listView)
 			period := view.openTime.Truncate(viewPeriod)
-			if now.Sub(view.useTime) > viewIdleTimeout ||
-				!isPeriodKept[period] && len(isPeriodKept) == maxViewPeriodCount {
+			switch {
+			case now.Sub(view.useTime) > viewIdleTimeout:
 				expired = append(expired, view)
-			} else {
+			case now.Sub(view.openTime) <= viewIdleTimeout || isPeriodKept[period]:
+			case len(isPeriodKept) >= maxViewPeriodCount && pinnedBytes+view.pinnedBytes > maxPinnedBytes:
+				expired = append(expired, view)
+			default:
 				isPeriodKept[period] = true
+				pinnedBytes += view.pinnedBytes
 			}
 		}
 	}

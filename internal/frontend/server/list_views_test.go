@@ -25,3 +25,23 @@ func TestActiveListOutlastsAbandonedOnesUntilItIsIdle(t *testing.T) {
 	views.removeExpired(now.Add(viewIdleTimeout))
 	require.Empty(t, views.byID)
 }
+
+func TestSlowListsEvictOnlyOldListsThatPinTooMuch(t *testing.T) {
+	for pinnedBytes, expectedCount := range map[int]int{
+		viewOverheadBytes: 100, maxPinnedBytes / 4: maxViewPeriodCount + int(viewIdleTimeout/viewPeriod),
+	} {
+		var views listViews
+		now := time.Now()
+		for range 100 {
+			id := views.addView(now, &replica.View{})
+			views.byID[id].pinnedBytes = pinnedBytes
+			now = now.Add(viewPeriod)
+			views.removeExpired(now)
+			require.Contains(t, views.byID, id)
+			for slowID := range views.byID {
+				views.releaseView(now, views.acquireView(slowID), true)
+			}
+		}
+		require.Len(t, views.byID, expectedCount)
+	}
+}

@@ -14,8 +14,6 @@ import (
 	"google.golang.org/protobuf/types/known/anypb"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/internal/company/replica"
-	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
 )
 
@@ -41,7 +39,7 @@ func forwardPage[Response any](ctx context.Context, a *ledgerAPI, list *snapshot
 	if err == nil {
 		err = a.waitForConsistency(ctx, consistency)
 	}
-	setPositionHeader(ctx, a.service.GetProgress())
+	setPositionText(ctx, position)
 	return page, convertError(err)
 }
 
@@ -79,16 +77,13 @@ func (s *Server) ServePage(peer string, stream net.Conn) {
 	forwarded := &call{budget: s.budget}
 	forwarded.credential.peerGrant = &token.Grant{Name: peer, Level: token.LevelRead}
 	defer forwarded.releaseResponse()
-	page, err := s.api.readForwardedPage(context.WithValue(ctx, callKey{}, forwarded), request)
+	trailer := &nerovav1.MultiplexResponse{}
+	ctx = context.WithValue(context.WithValue(ctx, callKey{}, forwarded), deferredPositionKey{}, &trailer.Position)
+	page, err := s.api.readForwardedPage(ctx, request)
 	if err != nil {
 		page = describeError(err)
 	}
-	trailer := &nerovav1.MultiplexResponse{}
-	err = s.api.service.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
-		trailer.Position = formatEndPosition(new(query.GetProgress()))
-		return nil
-	})
-	if err == nil && writeAnyMessage(stream, page) == nil {
+	if writeAnyMessage(stream, page) == nil {
 		_ = writeAnyMessage(stream, trailer) // The peer reports a failure.
 	}
 }

@@ -6,11 +6,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 )
@@ -51,6 +53,21 @@ func formatPageToken(request pageRequest, cursor string) string {
 	if cursor == "" {
 		return ""
 	}
-	checksum := crc32.ChecksumIEEE([]byte(string(proto.MessageName(request)) + ":" + cursor))
+	checksum := crc32.ChecksumIEEE(append(encodeListSelection(request), cursor...))
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32([]byte(cursor), checksum))
+}
+
+// pagingFieldNames lists the fields that may differ between the requests of one list. A cursor replaces at.
+var pagingFieldNames = []protoreflect.Name{"page_size", "page_token", "minimum_position", "linearizable", "at"}
+
+// encodeListSelection returns the method of request and the fields that select its items, such as a prefix.
+func encodeListSelection(request pageRequest) []byte {
+	message := request.ProtoReflect()
+	encoded, fields := []byte(message.Descriptor().FullName()), message.Descriptor().Fields()
+	for index := range fields.Len() {
+		if field := fields.Get(index); message.Has(field) && !slices.Contains(pagingFieldNames, field.Name()) {
+			encoded = fmt.Appendf(encoded, " %s=%q", field.Name(), message.Get(field).String())
+		}
+	}
+	return append(encoded, ':')
 }

@@ -117,22 +117,26 @@ type deferredPositionKey struct{}
 // deferPositionHeader is for a call that runs several queries with the returned context. setHeader
 // sets the position of the last one.
 func deferPositionHeader(ctx context.Context) (queryContext context.Context, setHeader func()) {
-	var last *replica.Progress
+	var last string
 	return context.WithValue(ctx, deferredPositionKey{}, &last), func() {
-		if last != nil {
-			setPositionHeader(ctx, last)
+		if last != "" {
+			setPositionText(ctx, last)
 		}
 	}
 }
 
 // setPositionHeader tells the client of a unary call how much of the ledger it has seen.
 func setPositionHeader(ctx context.Context, progress *replica.Progress) {
-	if last, isDeferred := ctx.Value(deferredPositionKey{}).(**replica.Progress); isDeferred {
-		*last = progress
+	setPositionText(ctx, formatEndPosition(progress))
+}
+
+func setPositionText(ctx context.Context, position string) {
+	if last, isDeferred := ctx.Value(deferredPositionKey{}).(*string); isDeferred {
+		*last = position
 		return
 	}
 	// This fails only outside a gRPC or gateway call, where there is no header to set.
-	_ = grpc.SetHeader(ctx, metadata.MD{nerovav1.PositionHeader: {formatEndPosition(progress)}})
+	_ = grpc.SetHeader(ctx, metadata.MD{nerovav1.PositionHeader: {position}})
 }
 
 // runQuery serves a unary read under the request's consistency.
@@ -188,11 +192,9 @@ func runRead[Response any](
 		}
 		workers = a.scanWorkers
 	}
-	if list := findSnapshotList(request); list != nil {
-		if list.owner != "" && list.owner != a.options.NodeName {
-			return forwardPage[Response](ctx, a, list)
-		}
-		read = wrapWithView(a, list, read)
+	list := findSnapshotList(request)
+	if list != nil && list.owner != "" && list.owner != a.options.NodeName {
+		return forwardPage[Response](ctx, a, list)
 	}
 	release, err := workers.acquireSlot(ctx)
 	if err != nil {
@@ -203,12 +205,61 @@ func runRead[Response any](
 		if err := waitForSharedChain(query, request); err != nil {
 			return err
 		}
-		response, err = read(query)
-		progress := query.GetProgress()
-		setPositionHeader(ctx, &progress)
+		var position string
+		if list != nil {
+			response, position, err = readSnapshotPage(a, query, list, read)
+		} else {
+			response, position, err = readAtOnePosition(query, a.getStateScope(request), read)
+		}
+		if position != "" {
+			setPositionText(ctx, position)
+		}
 		return err
 	})
 	return response, convertError(err)
+}
+
+// getStateScope returns the scope of the changing state that request reads. It is 0 for a read of entries or
+// proofs, which has positions of its own.
+func (a *ledgerAPI) getStateScope(request readRequest) contract.Scope {
+	switch request := request.(type) {
+	case *nerovav1.GetRecordRequest, *nerovav1.ListRecordVersionsRequest:
+		return contract.Private
+	case *nerovav1.GetStateRequest:
+		return a.service.GetContracts()[request.Contract].Scope()
+	case *nerovav1.GetContainerRequest, *nerovav1.GetHolderRequest, *nerovav1.ListAgreementsRequest,
+		*nerovav1.ListEvidenceRequest:
+		return contract.Shared
+	case *nerovav1.GetHistoryRequest:
+		if request.Container != "" { // queryCustody has none.
+			return contract.Shared
+		}
+	}
+	return 0
+}
+
+// readAtOnePosition returns the result of read, and the position at which the state of scope gives that result. If
+// the state changes during read, it repeats read on a view. For scope 0, the position is only an upper bound.
+func readAtOnePosition[Response any](
+	query *replica.Query, scope contract.Scope, read func(*replica.Query) (Response, error),
+) (response Response, position string, err error) {
+	before := query.GetProgress()
+	response, err = read(query)
+	after := query.GetProgress()
+	isAnswer := err == nil || status.Code(err) == codes.NotFound
+	if scope == 0 || !isAnswer || before.GetSize(scope) == after.GetSize(scope) {
+		return response, formatEndPosition(&after), err
+	}
+	view, err := query.OpenView(scope == contract.Shared)
+	if err != nil {
+		return response, "", err
+	}
+	defer view.Close()
+	err = query.ReadView(view, func(viewQuery *replica.Query) (err error) {
+		response, err = read(viewQuery)
+		return err
+	})
+	return response, view.GetPosition().String(), err
 }
 
 // checkRead returns a gRPC status error unless the credential of the call may make request now.

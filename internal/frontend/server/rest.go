@@ -49,9 +49,14 @@ func (s *Server) addHTTPRoutes() error {
 		runtime.WithForwardResponseOption(setPendingStatusCode),
 		runtime.WithErrorHandler(
 			func(
-				_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler,
+				ctx context.Context, _ *runtime.ServeMux, _ runtime.Marshaler,
 				writer http.ResponseWriter, request *http.Request, err error,
 			) {
+				// NOT_FOUND can show a deletion, which the client's later reads must include.
+				returned, _ := runtime.ServerMetadataFromContext(ctx)
+				for _, position := range returned.HeaderMD[nerovav1.PositionHeader] {
+					writer.Header().Set(nerovav1.PositionHeader, position)
+				}
 				writeHTTPError(writer, request, err)
 			},
 		),
@@ -102,7 +107,7 @@ func (s *Server) addHTTPRoutes() error {
 
 func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
-	if strings.HasPrefix(request.URL.Path, "/v1/records/") || strings.HasPrefix(request.URL.Path, "/v1/requests/") {
+	if freeTextRoutePattern.MatchString(request.URL.Path) {
 		// http.ServeMux would redirect a key that contains "//" or "..".
 		s.gateway.ServeHTTP(writer, request)
 		return
@@ -116,6 +121,9 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	s.httpRoutes.ServeHTTP(writer, request)
 }
+
+// freeTextRoutePattern matches the routes whose path ends in a record key or a request id.
+var freeTextRoutePattern = regexp.MustCompile(`^/v1/(records|record-versions|requests)/`)
 
 var escapedSlashRemover = strings.NewReplacer("%2F", "", "%2f", "")
 

@@ -67,6 +67,10 @@ func TestREST(t *testing.T) {
 				require.NoError(t, json.Unmarshal([]byte(requireHTTP(t, node, 200, "/v1/records/"+path, "")), &record))
 				require.Equal(t, key, record.Value)
 				require.Contains(t, requireHTTP(t, node, 200, "/v1/requests/"+path, ""), "COMMITTED")
+				var history struct{ Versions []struct{ Value string } }
+				body := requireHTTP(t, node, 200, "/v1/record-versions/"+path, "")
+				require.NoError(t, json.Unmarshal([]byte(body), &history))
+				require.Equal(t, []struct{ Value string }{{key}}, history.Versions)
 			}
 		}
 		require.Contains(t, requireHTTP(t, node, 200, "/v1/records?prefix=booking/", ""), "NRV-1042")

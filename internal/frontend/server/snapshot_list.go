@@ -46,20 +46,20 @@ func findSnapshotList(request any) *snapshotList {
 	return list
 }
 
-// wrapWithView makes read use the view of list, and adds that view to the response's page token.
-func wrapWithView[Response any](
-	a *ledgerAPI, list *snapshotList, read func(*replica.Query) (Response, error),
-) func(*replica.Query) (Response, error) {
-	return func(query *replica.Query) (response Response, err error) {
-		err = a.readListPage(query, list, func(viewQuery *replica.Query) (pageResponse, error) {
-			response, err = read(viewQuery)
-			return any(response).(pageResponse), err
-		})
-		if errors.Is(err, replica.ErrViewExpired) {
-			err = errListExpired
-		}
-		return response, err
+// readSnapshotPage calls read on the view of list, and adds that view to the response's page token. It also returns
+// the view's position.
+func readSnapshotPage[Response any](
+	a *ledgerAPI, query *replica.Query, list *snapshotList, read func(*replica.Query) (Response, error),
+) (response Response, position string, err error) {
+	err = a.readListPage(query, list, func(view *replica.View, viewQuery *replica.Query) (pageResponse, error) {
+		position = view.GetPosition().String()
+		response, err = read(viewQuery)
+		return any(response).(pageResponse), err
+	})
+	if errors.Is(err, replica.ErrViewExpired) {
+		err = errListExpired
 	}
+	return response, position, err
 }
 
 type pageResponse interface {
@@ -68,12 +68,15 @@ type pageResponse interface {
 }
 
 func (a *ledgerAPI) readListPage(
-	query *replica.Query, list *snapshotList, read func(*replica.Query) (pageResponse, error),
+	query *replica.Query, list *snapshotList, read func(*replica.View, *replica.Query) (pageResponse, error),
 ) error {
 	var page pageResponse
 	readView := func(view *replica.View) (hasNextPage bool, err error) {
+		if view.IncludesShared() != list.isShared {
+			return false, errInvalidPageToken
+		}
 		err = query.ReadView(view, func(viewQuery *replica.Query) (err error) {
-			page, err = read(viewQuery)
+			page, err = read(view, viewQuery)
 			return err
 		})
 		return err == nil && page.GetNextPageToken() != "", err

@@ -16,7 +16,9 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/api/apijson"
 	"github.com/nerova-freight/ledger/internal/api/apiwire"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
@@ -114,19 +116,25 @@ func (a *ledgerAPI) startSubmission(
 	}
 	submitted := service.Request{ID: started.requestID, Credential: grant.Name, Transactions: transactions}
 	submitted.HasLinkedWrites = admitted.hasLinkedWrites
-	submitted.Prepared, err = a.attachBases(ctx, transactions)
-	if err != nil {
+	finish := func(response service.Response, err error) {
+		started.response, started.err = response, err
+		done(started)
+	}
+	if err = admitted.deferredRefusal; err == nil {
+		submitted.Prepared, err = a.attachBases(ctx, transactions)
+	}
+	if err == nil {
+		err = a.preparer.Submit(submitted, timeout, finish)
+	}
+	// A lookup of the id would add to an overload, after which the client repeats the request anyway.
+	if errors.Is(err, service.ErrOverloaded) {
 		started.memory.release()
 		return err
 	}
-	err = a.preparer.Submit(submitted, timeout, func(response service.Response, err error) {
-		started.response, started.err = response, err
-		done(started)
-	})
 	if err != nil {
-		started.memory.release()
+		a.service.AnswerRefused(submitted, err, timeout, finish)
 	}
-	return err
+	return nil
 }
 
 // admittedTransactions refuses each transaction that grant does not allow, or whose contract the node lacks.
@@ -138,6 +146,9 @@ type admittedTransactions struct {
 	progress        *replica.Progress
 	// refusalCode is set once a transaction was refused that another node or credential might admit.
 	refusalCode codes.Code
+	// deferredRefusal is the first failure of a check that an earlier attempt may have passed. It applies only to an
+	// unknown id, and has no invalid_transactions, from which clients conclude that no attempt was admitted.
+	deferredRefusal error
 }
 
 func (l *admittedTransactions) getTransaction(index int) (*nerovav1.Transaction, error) {
@@ -147,7 +158,12 @@ func (l *admittedTransactions) getTransaction(index int) (*nerovav1.Transaction,
 		return nil, fmt.Errorf("no contract is named %.40q", call.Contract)
 	}
 	if err == nil {
-		err = cmp.Or(authorizeWrite(l.grant, transaction), checkReference(l.progress, transaction))
+		err = authorizeWrite(l.grant, transaction)
+	}
+	if err == nil && l.deferredRefusal == nil {
+		if cause := cmp.Or(checkReference(l.progress, transaction), checkValueDepths(transaction)); cause != nil {
+			l.deferredRefusal = fmt.Errorf("%w: transactions[%d]: %w", service.ErrInvalid, index, cause)
+		}
 	}
 	if err == nil && l.hasLinkedWrites {
 		err = admitLinkedTransaction(index, transaction)
@@ -171,6 +187,19 @@ func checkReference(progress *replica.Progress, transaction *nerovav1.Transactio
 	position, _ := ledger.ParsePosition(arguments.GetReference()) // Encoding reports a malformed one.
 	_, err := progress.ResolvePosition(position)
 	return err
+}
+
+// checkValueDepths refuses a JSON value that could not be returned as JSON.
+func checkValueDepths(transaction *nerovav1.Transaction) error {
+	for _, puts := range [][]*nerovav1.Put{{transaction.GetPut()}, transaction.GetUpdate().GetPuts()} {
+		for _, put := range puts {
+			if put.GetValueEncoding() == "" && apijson.IsNestedTooDeeply(put.GetValue()) {
+				return fmt.Errorf("the value of %.80q is JSON with over %d levels of nesting", put.Key,
+					apijson.MaxDocumentDepth)
+			}
+		}
+	}
+	return nil
 }
 
 func getSubmitTimeout(ctx context.Context, request *nerovav1.SubmitRequest) (time.Duration, error) {
@@ -300,7 +329,10 @@ func (a *ledgerAPI) GetRequest(
 	if _, err := runQuery(ctx, a, request, func(*replica.Query) (bool, error) { return true, nil }); err != nil {
 		return nil, err
 	}
-	response, err := a.service.GetRequest(ctx, request.RequestId, service.Consistency{})
+	lookupContext, cancel := context.WithTimeout(ctx, consistencyTimeout+2*service.CertificateTimeout)
+	defer cancel()
+	consistency := service.Consistency{IsLinearizable: request.Linearizable}
+	response, err := a.service.GetRequest(lookupContext, request.RequestId, consistency)
 	if err != nil {
 		return nil, convertError(err)
 	}
@@ -322,9 +354,22 @@ func (a *ledgerAPI) GetRequest(
 				return nil, err
 			}
 			contractNames = append(contractNames, slices.Repeat([]string{records.Name}, response.LinkedCount)...)
-			return describeResponse(request.RequestId, response, contractNames, new(resultStorage)), nil
+			described := describeResponse(request.RequestId, response, contractNames, new(resultStorage))
+			if len(contractNames) > 0 && contractNames[0] == custody.Name {
+				err = addCustodyTimes(query, response.First.Index, described)
+			}
+			return described, err
 		},
 	)
+}
+
+// addCustodyTimes copies the deadline and the offer expiry of the custody operation at index to response.
+func addCustodyTimes(query *replica.Query, index uint64, response *nerovav1.SubmitResponse) error {
+	entry, err := query.GetEntry(contract.Shared, index)
+	if operation, decodeErr := custody.DecodeOperation(entry.Transaction.Payload); decodeErr == nil {
+		response.Deadline, response.OfferExpiry = newTimestamp(operation.Deadline), newTimestamp(operation.OfferExpiry)
+	}
+	return err
 }
 
 // readContractNames fails unless grant may see the outcomes of the count entries from first.

@@ -83,7 +83,7 @@ func (a *ledgerAPI) startWatch(ctx context.Context, request *nerovav1.WatchReque
 	if err != nil {
 		return viewCursor{}, err
 	}
-	after, err := a.parseAfter(request.View, a.resolveAfterNow(request.View, request.After))
+	after, err := a.parseAfter(request.View, resolveAfterNow(a.service.GetProgress(), request.View, request.After))
 	if err != nil {
 		return viewCursor{}, err
 	}
@@ -102,11 +102,10 @@ func (a *ledgerAPI) startWatch(ctx context.Context, request *nerovav1.WatchReque
 }
 
 // resolveAfterNow returns the last position of view if after is nerovav1.AfterNow, and after otherwise.
-func (a *ledgerAPI) resolveAfterNow(view nerovav1.View, after string) string {
+func resolveAfterNow(progress *replica.Progress, view nerovav1.View, after string) string {
 	if after != nerovav1.AfterNow {
 		return after
 	}
-	progress := a.service.GetProgress()
 	if view == nerovav1.View_SHARED {
 		return formatSharedPosition(progress.Keyring.Config, progress.Applied.Size-1)
 	}

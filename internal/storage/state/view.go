@@ -41,6 +41,14 @@ func (s *Store) captureView() *View {
 	return &View{tree: s.tree, unflushed: unflushed, version: s.tree.AcquireVersion(), expiries: s.copyExpiries()}
 }
 
+// GetUnflushedBytes returns the size of the rows that the view keeps in memory.
+func (v *View) GetUnflushedBytes() (byteCount int) {
+	for _, pinned := range v.unflushed.sealedChunks {
+		byteCount += len(pinned.data)
+	}
+	return byteCount
+}
+
 // retainVersion keeps the tables until the caller releases v.version.
 func (v *View) retainVersion() error {
 	if v.isClosed.Load() || v.tree.IsClosed() || !v.version.TryRetain() {

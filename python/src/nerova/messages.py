@@ -296,7 +296,7 @@ class SubmitRequest:
     # If empty, the node makes an id, and a retry is not safe.
     request_id: str = ""
     # 1 to 10,000, all private or all shared. They run in order, each with its own result. One handoff or receive
-    # may also be followed by puts and deletes without conditions. It is then immediate, and they run exactly if it commits.
+    # may also be followed by puts and deletes. It is then immediate, and they run exactly if it commits.
     transactions: list[Transaction] = dataclasses.field(default_factory=list)
     # How long the node waits for the outcome before it answers PENDING. Default 10,000, at most 60,000.
     timeout_ms: int = 0
@@ -373,6 +373,10 @@ class SubmitResponse:
     rejected_count: int = 0
     # Why the request is pending.
     reason: str = ""
+    # Only from GetRequest: these fields of the first transaction, if it is a custody operation. A sender that computed
+    # them from its clock needs them to repeat the request.
+    deadline: datetime | None = None
+    offer_expiry: datetime | None = None
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True, slots=True)

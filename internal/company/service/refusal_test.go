@@ -1,0 +1,38 @@
+package service_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+func TestRefusalAppliesOnlyToAnUnknownRequest(t *testing.T) {
+	h := newHarness(t)
+	answerRefused := func(id string, transaction ledger.Transaction, refusal error) answer {
+		answers := make(chan answer, 1)
+		h.service.AnswerRefused(service.Request{ID: id, Transactions: []ledger.Transaction{transaction}}, refusal,
+			time.Hour, func(response service.Response, err error) { answers <- answer{response, err} })
+		return <-answers
+	}
+	put := h.makePut([]byte("1"))
+	committed := h.submit("committed", put, time.Hour)
+	h.submit("queued", h.makeRegistration(), time.Hour)
+	h.commit(h.takeSent()...)
+	first := <-committed
+	for _, refusal := range []error{service.ErrInvalid, service.ErrUnavailable} {
+		repeated := answerRefused("committed", put, refusal)
+		require.NoError(t, repeated.err)
+		require.Equal(t, first.First, repeated.First)
+		require.ErrorIs(t, answerRefused("unknown", put, refusal).err, refusal)
+		require.ErrorIs(t, answerRefused("committed", h.makePut(nil), refusal).err, refusal)
+	}
+	require.True(t, answerRefused("queued", h.makeRegistration(), service.ErrInvalid).IsPending)
+	require.ErrorIs(t, answerRefused("queued", h.makeRegistration(), service.ErrUnavailable).err, service.ErrUnavailable)
+
+	h.service.Stop("it is stopping")
+	require.ErrorIs(t, answerRefused("committed", put, service.ErrInvalid).err, service.ErrUnavailable)
+}
