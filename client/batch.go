@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -185,7 +186,7 @@ func (c *Client) newBatchCall(sealed *batch) *call {
 }
 
 // failBatch reports err to the batch's callers. If the node refused the batch because of particular
-// transactions, only those fail, and the others are sent as a new request.
+// transactions, only those fail, and the others are sent as new requests.
 func (c *Client) failBatch(failed *batch, err error) {
 	if pending, isPending := errors.AsType[*PendingError](err); isPending {
 		for index, callback := range failed.callbacks {
@@ -200,29 +201,34 @@ func (c *Client) failBatch(failed *batch, err error) {
 			messages[int(invalid.Index)] = invalid.Message
 		}
 	}
-	remainder := &batch{lane: failed.lane, deadline: failed.deadline}
+	// The refusal of a check against the ledger's state names no transaction, so halving the batch must find it.
+	isHalved := isRefusal && refusal.Code == codes.InvalidArgument && len(messages) == 0
+	parts := [2]batch{{lane: failed.lane, deadline: failed.deadline}, {lane: failed.lane, deadline: failed.deadline}}
 	fields := failed.encoded
 	for index, callback := range failed.callbacks {
 		_, _, fieldBytes := protowire.ConsumeField(fields)
+		part := &parts[0]
+		if isHalved && index >= len(failed.callbacks)/2 {
+			part = &parts[1]
+		}
 		if message, isInvalid := messages[index]; isInvalid {
 			callback(Result{}, &StatusError{Code: refusal.Code, Message: message})
 		} else {
-			remainder.encoded, remainder.callbacks = append(
-				remainder.encoded,
-				fields[:fieldBytes]...), append(
-				remainder.callbacks,
-				callback,
-			)
+			part.encoded = append(part.encoded, fields[:fieldBytes]...)
+			part.callbacks = append(part.callbacks, callback)
 		}
 		fields = fields[fieldBytes:]
 	}
-	if length := len(remainder.callbacks); length > 0 && length < len(failed.callbacks) {
-		if err = c.resendBatch(remainder); err == nil {
-			return
+	for _, part := range parts {
+		partErr := err
+		if length := len(part.callbacks); length > 0 && length < len(failed.callbacks) {
+			if partErr = c.resendBatch(&part); partErr == nil {
+				continue
+			}
 		}
-	}
-	for _, callback := range remainder.callbacks {
-		callback(Result{}, err)
+		for _, callback := range part.callbacks {
+			callback(Result{}, partErr)
+		}
 	}
 }
 

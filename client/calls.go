@@ -28,6 +28,8 @@ const (
 	latencySmoothing = 8
 	minRetryBackoff  = 8 * time.Millisecond
 	maxRetryBackoff  = 500 * time.Millisecond
+	// maxUnsupportedRoundCount bounds the rounds over all nodes in search of one that has left an attempt unanswered.
+	maxUnsupportedRoundCount = 8
 )
 
 // laneKind separates the work that can stall independently.
@@ -70,7 +72,11 @@ type call struct {
 	isInFlight bool // Sent on the present connection and not answered yet.
 	// mayBeWritten is set once an attempt of a submit has ended without a refusal.
 	mayBeWritten bool
-	retryCount   int
+	// isAdmitted is set once a node has answered PENDING. unansweredNodes names those that have received an attempt,
+	// and have neither answered it nor refused a later one as UNIMPLEMENTED.
+	isAdmitted      bool
+	unansweredNodes []string
+	retryCount      int
 	// unsupportedCount counts the nodes that did not know one of the request's fields or contracts.
 	unsupportedCount int
 	lastError        error
@@ -237,6 +243,9 @@ func (c *Client) requeueCallsLocked() {
 	for _, unfinished := range c.calls {
 		if unfinished.isInFlight {
 			unfinished.isInFlight, unfinished.mayBeWritten = false, true
+			if node := c.connection.firstReply.Node; !slices.Contains(unfinished.unansweredNodes, node) {
+				unfinished.unansweredNodes = append(unfinished.unansweredNodes, node)
+			}
 			c.readyCalls = append(c.readyCalls, unfinished)
 			c.hasUnsent = true
 		}
@@ -349,9 +358,8 @@ func (c *Client) receiveFrame(
 
 func (c *Client) handleReplyLocked(answered *call, reply *nerovav1.Reply) (completed completion, isFinal bool) {
 	if response := reply.GetSubmit(); response != nil && response.Status == nerovav1.Status_PENDING {
-		answered.mayBeWritten, answered.lastError = true, errors.New(
-			cmp.Or(response.Reason, "the node has no outcome yet"),
-		)
+		answered.mayBeWritten, answered.isAdmitted = true, true
+		answered.lastError = errors.New(cmp.Or(response.Reason, "the node has no outcome yet"))
 		c.scheduleRetryLocked(answered)
 		return completion{}, false
 	}
@@ -368,18 +376,25 @@ func (c *Client) handleReplyLocked(answered *call, reply *nerovav1.Reply) (compl
 	}
 	if code == codes.Unimplemented {
 		answered.unsupportedCount++
+		// The node has refused its unanswered attempts for the same reason.
+		answered.unansweredNodes = slices.DeleteFunc(answered.unansweredNodes,
+			func(node string) bool { return node == c.connection.firstReply.Node })
 	}
 	if code == codes.ResourceExhausted {
 		c.throttleCallLocked(answered)
 		return completion{}, false
 	}
-	if isRetryable(code) || code == codes.Unimplemented && answered.unsupportedCount < len(c.profile.Nodes) {
+	hasNodeToAsk := answered.unsupportedCount < len(c.profile.Nodes) || len(answered.unansweredNodes) > 0 &&
+		answered.requestID != "" && answered.unsupportedCount < maxUnsupportedRoundCount*len(c.profile.Nodes)
+	if isRetryable(code) || code == codes.Unimplemented && hasNodeToAsk {
 		c.scheduleRetryLocked(answered)
 		return completion{}, false
 	}
-	if code == codes.AlreadyExists || code == codes.InvalidArgument && len(refusal.InvalidTransactions) > 0 {
-		// The id belongs to other contents, or the contents fail a check that every node makes without
-		// reading any state, so no earlier attempt was written either.
+	// invalid_transactions under INVALID_ARGUMENT come from checks that every node makes without reading any state.
+	isRefusedEverywhere := code == codes.InvalidArgument && len(refusal.InvalidTransactions) > 0 ||
+		code == codes.Unimplemented && len(answered.unansweredNodes) == 0
+	if code == codes.AlreadyExists || isRefusedEverywhere && !answered.isAdmitted {
+		// No earlier attempt was written either.
 		answered.mayBeWritten = false
 	}
 	return c.abandonCallLocked(answered, answered.lastError), true

@@ -18,9 +18,11 @@ package client
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -76,7 +78,8 @@ func (o Options) withDefaults() Options {
 type Client struct {
 	options Options
 	// initialProfile is the argument of New. failover.profile follows its file.
-	initialProfile Profile
+	initialProfile   Profile
+	credentialSource *configfile.Reloader[string]
 
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -105,21 +108,23 @@ func New(profile *Profile, options Options) (*Client, error) {
 	if err := profile.Validate(); err != nil {
 		return nil, err
 	}
-	if _, err := profile.LoadTLSConfig(); err != nil {
-		return nil, err
-	}
-	if _, err := profile.LoadToken(); err != nil {
-		return nil, err
-	}
 	initialProfile := *profile
+	credentialSource, err := configfile.NewReloader(
+		func() (*string, error) { return initialProfile.GetLatest().loadCredential() }, slog.Default())
+	if err != nil {
+		return nil, err
+	}
 	lifetime, cancel := context.WithCancel(context.Background())
 	return &Client{
-		options:        options.withDefaults(),
-		initialProfile: initialProfile,
-		lifetime:       lifetime,
-		cancel:         cancel,
-		calls:          make(map[uint64]*call),
-		failover:       failover{profile: &initialProfile, connectionChanged: make(chan struct{})},
+		options:          options.withDefaults(),
+		initialProfile:   initialProfile,
+		lifetime:         lifetime,
+		cancel:           cancel,
+		calls:            make(map[uint64]*call),
+		credentialSource: credentialSource,
+		failover: failover{
+			profile: &initialProfile, credential: *credentialSource.Get(), connectionChanged: make(chan struct{}),
+		},
 	}, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -16,6 +17,10 @@ import (
 // flowControlWindowBytes is static because gRPC's adaptive window sends a ping after most
 // messages, which doubles the system calls on a stream of small frames.
 const flowControlWindowBytes = 8 << 20
+
+// handshakeKeepalive detects a node that loses power while it starts. Its kernel has acknowledged the client's hello by
+// then, so no retransmission would show that the connection is gone.
+var handshakeKeepalive = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}
 
 // Dial returns an authenticated gRPC connection to one node, without retries or failover. It is for
 // calls that address a particular node, such as operator calls. The connection reads the CA file and
@@ -67,6 +72,11 @@ func (t transportCredentials) ClientHandshake(
 	tlsConfig, err := t.profile.LoadTLSConfig()
 	if err != nil {
 		return nil, nil, err
+	}
+	if tcp, isTCP := socket.(*net.TCPConn); isTCP {
+		// Without keepalives the handshake merely waits for its timeout, so their errors are ignored.
+		_ = tcp.SetKeepAliveConfig(handshakeKeepalive)
+		defer func() { _ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true}) }()
 	}
 	secured, info, err := credentials.NewTLS(tlsConfig).ClientHandshake(ctx, authority, socket)
 	t.handshakeError.Store(&err)

@@ -18,7 +18,7 @@ var (
 	ErrQueueFull = errors.New("client queue is full: the node is overloaded, or operations exceed MaxPendingBytes")
 	// ErrNotFound matches the error for a record, container, entry or request that does not exist.
 	ErrNotFound = errors.New("not found")
-	// ErrPending matches every *PendingError.
+	// ErrPending matches every *PendingError, and the error of an Import that may have written.
 	ErrPending = errors.New("request is pending")
 )
 

@@ -37,7 +37,8 @@ const (
 
 // failover is the part of a Client's state that selects the node. The Client's mutex guards it.
 type failover struct {
-	profile *Profile // The latest contents of the profile. Node indexes refer to it.
+	profile    *Profile // The latest contents of the profile. Node indexes refer to it.
+	credential string   // The latest result of its loadCredential.
 
 	connection        *connection   // Nil while disconnected.
 	connectionChanged chan struct{} // Closed and replaced with connection, and after a fatal error.
@@ -91,6 +92,10 @@ func (c *Client) ensureProgressLocked() {
 		} else {
 			c.monitorTimer.Reset(period)
 		}
+		// An idle Client has no monitor, so its profile can be old.
+		if time.Since(c.lastTickTime) >= configfile.ReloadInterval {
+			c.setProfileLocked(c.initialProfile.GetLatest(), *c.credentialSource.Get())
+		}
 	}
 	if c.connection == nil && c.search == nil {
 		c.startFailoverLocked()
@@ -130,13 +135,29 @@ func (c *Client) listNodeIndexes(firstIndex int) []int {
 	return indexes
 }
 
-// refreshProfile reconnects if the profile's file has changed. The calls in flight are sent again.
+// refreshProfile follows the profile's files as they were at most a second ago.
 func (c *Client) refreshProfile() {
-	latest := c.initialProfile.GetLatest()
+	latest, credential := c.initialProfile.GetLatest(), *c.credentialSource.Get()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !latest.Equal(c.profile) {
-		c.profile, c.hasConnected = latest, false
+	c.setProfileLocked(latest, credential)
+}
+
+// refreshRefusedCredential reads the profile's files at once if err refuses a credential, which may have been
+// replaced within the last second.
+func (c *Client) refreshRefusedCredential(err error) {
+	if status.Code(err) == codes.Unauthenticated {
+		c.initialProfile.Refresh()
+		c.credentialSource.Refresh()
+		c.refreshProfile()
+	}
+}
+
+// setProfileLocked reconnects if the profile or its credential has changed, since a stream keeps the credential with
+// which it started. The calls in flight are sent again.
+func (c *Client) setProfileLocked(latest *Profile, credential string) {
+	if !latest.Equal(c.profile) || credential != c.credential {
+		c.profile, c.credential, c.hasConnected = latest, credential, false
 		c.replaceConnectionLocked(nil)
 		c.ensureProgressLocked()
 	}
@@ -233,7 +254,7 @@ func (c *Client) startSearchLocked(started *search) {
 // runSearch dials the nodes in order. Each is dialed when its predecessor has failed or has
 // not responded for dialStagger.
 func (c *Client) runSearch(ctx context.Context, running *search, failedAddress string) {
-	// An idle Client has no monitor, so its profile can be old. A change cancels ctx.
+	// A change cancels ctx.
 	c.refreshProfile()
 	ranked, nearCount := running.rankNodes(ctx)
 	var nodeIndexes, failedIndexes []int
@@ -349,6 +370,7 @@ func (s *search) isFatalError(err error, hasConnected bool) bool {
 
 // handleConnectionError starts a failover if broken is still the present connection.
 func (c *Client) handleConnectionError(broken *connection, err error) {
+	c.refreshRefusedCredential(err)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.connection != broken {

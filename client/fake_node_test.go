@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
@@ -38,12 +40,17 @@ type fakeNode struct {
 	isSilent                   atomic.Bool
 	// report, if set, replaces the reply to a ping.
 	report atomic.Pointer[nerovav1.MultiplexResponse]
+	// revokedToken, if set, is refused by GetStatus.
+	revokedToken atomic.Pointer[string]
+	importErrors chan error
 }
 
 type receivedFrame struct {
 	*nerovav1.MultiplexRequest
 	node      *fakeNode
 	responses chan<- *nerovav1.MultiplexResponse
+	// token is that of the frame's stream.
+	token string
 }
 
 func (n *fakeNode) Multiplex(stream nerovav1.Ledger_MultiplexServer) error {
@@ -57,7 +64,7 @@ func (n *fakeNode) Multiplex(stream nerovav1.Ledger_MultiplexServer) error {
 				n.pingCount.Add(1)
 				responses <- cmp.Or(n.report.Load(), &nerovav1.MultiplexResponse{Node: n.name, Leader: n.leader})
 			} else {
-				n.frames <- &receivedFrame{request, n, responses}
+				n.frames <- &receivedFrame{request, n, responses, getToken(stream.Context())}
 			}
 		}
 	}()
@@ -73,8 +80,23 @@ func (n *fakeNode) Multiplex(stream nerovav1.Ledger_MultiplexServer) error {
 	}
 }
 
+func getToken(ctx context.Context) string {
+	return strings.TrimPrefix(strings.Join(metadata.ValueFromIncomingContext(ctx, "authorization"), ""), "Bearer ")
+}
+
+// Import returns the next of importErrors. For nil, it reports that the node became unavailable after it had written.
+func (n *fakeNode) Import(ctx context.Context, _ *nerovav1.ImportRequest) (*nerovav1.ImportResponse, error) {
+	if err := <-n.importErrors; err != nil {
+		return nil, err
+	}
+	return &nerovav1.ImportResponse{StopReason: "stopping"}, grpc.SetHeader(ctx, metadata.Pairs(nerovav1.RetryHeader, "1"))
+}
+
 // GetStatus returns the call's authorization header in the response's header.
 func (n *fakeNode) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (*nerovav1.NodeStatus, error) {
+	if revoked := n.revokedToken.Load(); revoked != nil && *revoked == getToken(ctx) {
+		return nil, status.Error(codes.Unauthenticated, "revoked")
+	}
 	return &nerovav1.NodeStatus{}, grpc.SetHeader(
 		ctx,
 		metadata.MD{"authorization": metadata.ValueFromIncomingContext(ctx, "authorization")},
@@ -109,6 +131,7 @@ func startFakeNodes(t *testing.T, leaders ...string) ([]*fakeNode, *client.Profi
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		node := &fakeNode{name: fmt.Sprint("node", index), leader: leader, frames: make(chan *receivedFrame, 100)}
+		node.importErrors = make(chan error, 100)
 		node.certificates = certificateSource.TLS.Certificates
 		node.startServer(t, listener)
 		nodes, profile.Nodes = append(

@@ -121,7 +121,10 @@ func (c *Client) considerMoveLocked(current *connection, frame *nerovav1.Multipl
 			return true
 		}
 		expected := &nerovav1.MultiplexResponse{Node: name, Leader: frame.Leader, SlowNodes: frame.SlowNodes}
-		return index == current.nodeIndex || frame.Leader != "" && c.assessNode(expected, false) >= condition
+		if index == current.nodeIndex {
+			return condition < conditionSlow || !c.mayBeLoadBalancer(current)
+		}
+		return frame.Leader != "" && c.assessNode(expected, false) >= condition
 	})
 	c.startSearchLocked(&search{
 		nodeIndexes:   candidates,
@@ -146,11 +149,22 @@ func (c *Client) leaveRefusingNodeLocked(refusing *connection, code codes.Code) 
 	}
 	c.refusalBackoff = min(max(2*c.refusalBackoff, minRefusalBackoff), maxRefusalBackoff)
 	c.nextRefusalSearch = time.Now().Add(addJitter(c.refusalBackoff))
+	candidates := c.listNodeIndexes(refusing.nodeIndex + 1)
+	if !c.mayBeLoadBalancer(refusing) {
+		candidates = candidates[:len(candidates)-1]
+	}
 	c.startSearchLocked(&search{
-		nodeIndexes: c.listNodeIndexes(refusing.nodeIndex)[1:], isOrdered: c.isProfileOrdered(),
-		isAcceptable: func(firstReply *nerovav1.MultiplexResponse) bool { return firstReply.Leader != "" },
+		nodeIndexes: candidates, isOrdered: c.isProfileOrdered(),
+		isAcceptable: func(firstReply *nerovav1.MultiplexResponse) bool {
+			return firstReply.Leader != "" && firstReply.Node != refusing.firstReply.Node
+		},
 	})
 	c.failedAddress = refusing.address
+}
+
+// mayBeLoadBalancer reports whether a new connection to the address of current may reach another node.
+func (c *Client) mayBeLoadBalancer(current *connection) bool {
+	return len(c.profile.Nodes) == 1 || c.profile.Nodes[current.nodeIndex].Name != current.firstReply.Node
 }
 
 // isProfileOrdered reports whether the Client tries nodes in the order of its profile.

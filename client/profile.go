@@ -86,6 +86,9 @@ func LoadProfile(path string) (*Profile, error) {
 				initial.Company,
 			)
 		}
+		if err == nil && !changed.Equal(initial) {
+			_, err = changed.loadCredential()
+		}
 		return changed, err
 	}, slog.Default())
 	if err != nil {
@@ -187,7 +190,24 @@ func (p *Profile) LoadToken() (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("token_file: %w", err)
 	}
-	return strings.TrimSpace(strings.TrimPrefix(string(data), "\uFEFF")), nil
+	token := strings.TrimSpace(strings.TrimPrefix(string(data), "\uFEFF"))
+	if token == "" && p.CertificateFile == "" {
+		return "", fmt.Errorf("token_file: %s is empty", p.TokenFile)
+	}
+	return token, nil
+}
+
+// loadCredential reads every file that the profile names. The result changes with the token or the certificate.
+func (p *Profile) loadCredential() (*string, error) {
+	config, err := p.LoadTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	credential, err := p.LoadToken()
+	for _, certificate := range config.Certificates {
+		credential += string(certificate.Certificate[0])
+	}
+	return &credential, err
 }
 
 // LoadTLSConfig returns the TLS configuration for connections to the profile's nodes.

@@ -219,6 +219,7 @@ func (c *Client) retryOnNodes(
 			return joinLastError(ctx.Err(), lastError)
 		}
 		failure := convertError(err)
+		c.refreshRefusedCredential(failure)
 		if failure.Code == codes.Unimplemented {
 			unsupportedCount++
 			if !c.leaveOutdatedNode(current, unsupportedCount) {

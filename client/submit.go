@@ -29,8 +29,8 @@ func (c *Client) Submit(ctx context.Context, transactions ...*nerovav1.Transacti
 // not mean that they committed: check the response's Status. If the outcome is unknown when ctx or
 // Options.RequestTimeout ends, the error is a *PendingError.
 //
-// One Handoff or Receive may also be followed by Put and Delete transactions without conditions. It then
-// transfers at once or is rejected, and they take effect exactly if it commits.
+// One Handoff or Receive may also be followed by Put and Delete transactions. It then transfers at once or is
+// rejected, and they run exactly if it commits. An expected version is checked then, and rejects only its own write.
 func (c *Client) SubmitWithID(
 	ctx context.Context,
 	requestID string,

@@ -1,0 +1,109 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+)
+
+// startBatch makes one batch of puts of keys. The client must have a long BatchInterval.
+func startBatch(t *testing.T, ledgerClient *client.Client, node *fakeNode, keys ...string) []*client.Future {
+	startPuts(t, ledgerClient, "first")
+	firstFrame := receive(t, node.frames)
+	futures := startPuts(t, ledgerClient, keys...)
+	firstFrame.commit("")
+	return futures
+}
+
+func TestBatchIsHalvedUntilATransactionThatARefusalDoesNotNameFailsAlone(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "node0")
+	keys := []string{"a", "b", "invalid", "d", "e"}
+	futures := startBatch(t, newClient(t, profile, client.Options{BatchInterval: time.Hour}), nodes[0], keys...)
+	isInvalid := func(transaction *nerovav1.Transaction) bool { return transaction.GetPut().Key == "invalid" }
+	for answeredCount := 0; answeredCount < len(keys); {
+		frame := receive(t, nodes[0].frames)
+		for ; len(frame.Calls) > 0; frame.Calls = frame.Calls[1:] {
+			transactions := frame.getSubmit().Transactions
+			isRefused := slices.ContainsFunc(transactions, isInvalid)
+			if isRefused {
+				frame.refuse(codes.InvalidArgument)
+			} else {
+				frame.commit("")
+			}
+			if !isRefused || len(transactions) == 1 {
+				answeredCount += len(transactions)
+			}
+		}
+	}
+	for index, key := range keys {
+		if key != "invalid" {
+			requireCommitted(t, futures[index], key)
+		}
+	}
+	_, err := futures[2].Wait()
+	require.Equal(t, codes.InvalidArgument, status.Code(err))
+}
+
+func TestBatchThatANodeHasAdmittedIsNeverSentUnderANewID(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "node0")
+	futures := startBatch(t, newClient(t, profile, client.Options{BatchInterval: time.Hour}), nodes[0], "a", "b")
+	receive(t, nodes[0].frames).reportPending()
+	receive(t, nodes[0].frames).refuse(codes.InvalidArgument, &nerovav1.InvalidTransaction{Index: 1})
+	for _, future := range futures {
+		receive(t, future.Done())
+		_, err := future.Wait()
+		require.ErrorIs(t, err, client.ErrPending)
+	}
+}
+
+func TestUnknownContractFailsAloneAfterAnUnansweredAttempt(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "other", "other")
+	ledgerClient := newClient(t, profile, client.Options{BatchInterval: time.Hour, DisableLeaderPreference: true})
+	futures := startBatch(t, ledgerClient, nodes[0], "unknown", "b")
+	unknown := &nerovav1.InvalidTransaction{Message: "no such contract"}
+	receive(t, nodes[0].frames).refuse(codes.Unimplemented, unknown)
+	// The client leaves node1 while the batch is in flight there.
+	unanswered := receive(t, nodes[1].frames)
+	unanswered.responses <- &nerovav1.MultiplexResponse{Node: "node1"}
+	for {
+		var frame *receivedFrame
+		select {
+		case frame = <-nodes[0].frames:
+		case frame = <-nodes[1].frames:
+		case <-time.After(time.Second):
+			unanswered.responses <- &nerovav1.MultiplexResponse{Node: "node1"}
+			continue
+		case <-futures[1].Done():
+			requireCommitted(t, futures[1], "b")
+			_, err := futures[0].Wait()
+			require.EqualError(t, err, unknown.Message)
+			return
+		}
+		if len(frame.getSubmit().Transactions) > 1 {
+			frame.refuse(codes.Unimplemented, unknown)
+		} else {
+			frame.commit("")
+		}
+	}
+}
+
+func TestImportIsPendingOnlyIfAnAttemptMayHaveWritten(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "node0")
+	ledgerClient, refusal := newClient(t, profile, client.Options{}), status.Error(codes.PermissionDenied, "refused")
+	nodes[0].importErrors <- refusal
+	_, err := ledgerClient.Import(t.Context(), &nerovav1.ImportRequest{})
+	require.EqualError(t, err, "refused")
+
+	nodes[0].importErrors <- nil
+	nodes[0].importErrors <- refusal
+	_, err = ledgerClient.Import(t.Context(), &nerovav1.ImportRequest{})
+	require.ErrorIs(t, err, client.ErrPending)
+	require.Empty(t, nodes[0].importErrors)
+}
