@@ -197,7 +197,7 @@ func (f *custodyFlags) parseTimes() (err error) {
 
 // restoreRelativeTimes replaces each time that was given as a duration with its value in the first
 // request under call.requestID. Otherwise a repeated command has other contents, and is refused. Those
-// values are in the request's entries, so it waits for the request's outcome.
+// values come with the request's outcome, so it waits for that.
 func (f *custodyFlags) restoreRelativeTimes(ctx context.Context, call *clientCall) error {
 	first, err := call.waitForOutcome(ctx)
 	if err != nil {
@@ -206,11 +206,15 @@ func (f *custodyFlags) restoreRelativeTimes(ctx context.Context, call *clientCal
 	if first.Status == nerovav1.Status_PENDING {
 		return call.printResponse(first, nil)
 	}
-	entry, err := call.GetEntry(ctx, &nerovav1.GetEntryRequest{Position: first.Results[0].Position})
-	if err != nil {
-		return err
+	arguments := &client.Custody{Deadline: first.Deadline, OfferExpiry: first.OfferExpiry}
+	if first.Deadline == nil && first.OfferExpiry == nil {
+		// A node of an earlier version shows them only in the entry.
+		entry, err := call.GetEntry(ctx, &nerovav1.GetEntryRequest{Position: first.Results[0].Position})
+		if err != nil && status.Code(err) != codes.PermissionDenied {
+			return err
+		}
+		_, arguments = entry.GetTransaction().GetCustody()
 	}
-	_, arguments := entry.Transaction.GetCustody()
 	if isDuration(f.deadline) {
 		f.arguments.Deadline = cmp.Or(arguments.GetDeadline(), f.arguments.Deadline)
 	}

@@ -167,8 +167,11 @@ func newAwaitingListCommand(
 	return paging.register(command)
 }
 
-// getCompany returns the name that the nodes have for their company.
+// getCompany returns the company's name. It prefers the profile's, because a token may lack read_status.
 func (c *clientCall) getCompany(ctx context.Context) (string, error) {
+	if company := c.GetCompany(); company != "" {
+		return company, nil
+	}
 	status, err := c.GetStatus(ctx)
 	return status.GetCompany(), err
 }

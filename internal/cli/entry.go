@@ -126,18 +126,26 @@ func newWatchCommand(flags *globalFlags) *cobra.Command {
 		Short: "Follow the ledger, one entry on each line; --after now skips the existing ones",
 		Args:  cobra.NoArgs,
 	}
-	setClientRun(flags, command, func(ctx context.Context, call *clientCall, _ []string) error {
+	newReadCommand(flags, command, func(ctx context.Context, call *clientCall, _ []string) error {
 		view, err := selection.getView()
 		if err != nil {
 			return err
 		}
-		// A watch retries for ever, which would hide a profile with wrong addresses.
-		if _, err := call.GetStatus(ctx); err != nil {
+		// This read also reports a profile with wrong addresses, for which a watch would retry for ever.
+		after, isAfterNow := selection.after, selection.after == nerovav1.AfterNow
+		end, err := call.ListEntries(ctx, &nerovav1.ListEntriesRequest{
+			View: view, After: nerovav1.AfterNow, MinimumPosition: call.minimumPosition,
+			Linearizable: isAfterNow && !call.isLocal,
+		})
+		if err != nil {
 			return err
+		}
+		if isAfterNow {
+			after = end.Cursor
 		}
 		var line bytes.Buffer
 		for entry, err := range call.Watch(ctx,
-			&nerovav1.WatchRequest{View: view, After: selection.after, TransactionsOnly: !selection.includeAll}) {
+			&nerovav1.WatchRequest{View: view, After: after, TransactionsOnly: !selection.includeAll}) {
 			if ctx.Err() != nil {
 				return nil // An interrupt is the normal end.
 			}

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/nerova-freight/ledger/client"
 )
@@ -55,5 +57,31 @@ func requireFlags(command *cobra.Command, names ...string) {
 		if err := command.MarkFlagRequired(name); err != nil {
 			panic(fmt.Sprintf("cli: command %q has no flag %q", command.Name(), name))
 		}
+	}
+}
+
+var (
+	integerTypePattern = regexp.MustCompile(`^u?int\d*$`)
+	leadingZeroPattern = regexp.MustCompile(`^([+-]?)(?:0_?)+(\d)`)
+)
+
+// decimalValue is an integer flag that ignores leading zeros, which pflag takes as the prefix of an octal number.
+type decimalValue struct{ pflag.Value }
+
+func (v decimalValue) Set(text string) error {
+	return v.Value.Set(leadingZeroPattern.ReplaceAllString(text, "$1$2"))
+}
+
+// makeIntegerFlagsDecimal turns each integer flag of command and its descendants into a decimalValue.
+func makeIntegerFlagsDecimal(command *cobra.Command) {
+	for _, set := range []*pflag.FlagSet{command.Flags(), command.PersistentFlags()} {
+		set.VisitAll(func(flag *pflag.Flag) {
+			if integerTypePattern.MatchString(flag.Value.Type()) {
+				flag.Value = decimalValue{flag.Value}
+			}
+		})
+	}
+	for _, subcommand := range command.Commands() {
+		makeIntegerFlagsDecimal(subcommand)
 	}
 }

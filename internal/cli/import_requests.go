@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -105,6 +106,7 @@ func importPart(
 	switch code := status.Code(err); {
 	case err == nil:
 		return response, nil
+	case errors.Is(err, client.ErrPending):
 	case request.DryRun || code == codes.InvalidArgument || code == codes.PermissionDenied ||
 		code == codes.Unauthenticated || code == codes.Unimplemented:
 		return failRows(request, importer.StatusFailed, err.Error()), err

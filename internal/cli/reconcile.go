@@ -56,7 +56,7 @@ type reconcileReport struct {
 
 // reconciler compares one yard list with the ledger.
 type reconciler struct {
-	*client.Client
+	*clientCall
 	holder string
 	// location and facility, unless empty, select one of the holder's yards.
 	location, facility string
@@ -81,7 +81,7 @@ Nothing is written. The exit code is 0 only if there is no difference.`,
 		if err != nil {
 			return err
 		}
-		r.Client = call.Client
+		r.clientCall = call
 		report, err := r.compareList(ctx, file.Rows)
 		if err != nil {
 			return err
@@ -148,11 +148,9 @@ func (r *reconciler) listHeldContainers(ctx context.Context) ([]*nerovav1.Contai
 	}
 	r.location, r.holder = location, strings.ToLower(r.holder)
 	if r.holder == "" {
-		status, err := r.GetStatus(ctx)
-		if err != nil {
+		if r.holder, err = r.getCompany(ctx); err != nil {
 			return nil, err
 		}
-		r.holder = status.Company
 	}
 	readPage := func(pageSize uint32, pageToken string) ([]*nerovav1.Container, string, error) {
 		page, err := r.ListContainers(ctx, &nerovav1.ListContainersRequest{

@@ -59,9 +59,16 @@ func newRecordWatchCommand(flags *globalFlags) *cobra.Command {
 			"With --json, each line is a page of changes. Its cursor, unless empty, is a valid --after.",
 		Args: cobra.MaximumNArgs(1),
 	}
-	setClientRun(flags, command, func(ctx context.Context, call *clientCall, arguments []string) error {
+	newReadCommand(flags, command, func(ctx context.Context, call *clientCall, arguments []string) error {
+		prefix := strings.Join(arguments, "")
+		// The client's later reads, on any node, show at least what this one does.
+		if _, err := call.ListRecords(ctx, &nerovav1.ListRecordsRequest{
+			Prefix: prefix, PageSize: 1, MinimumPosition: call.minimumPosition, Linearizable: after == "" && !call.isLocal,
+		}); err != nil {
+			return err
+		}
 		recordCount, hasCursor := 0, after != ""
-		for page, err := range call.WatchRecords(ctx, strings.Join(arguments, ""), after) {
+		for page, err := range call.WatchRecords(ctx, prefix, after) {
 			if err == nil && (len(page.Changes) > 0 || !hasCursor) {
 				err = printChanges(command.OutOrStdout(), page, flags.isJSON)
 			}

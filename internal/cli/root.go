@@ -63,6 +63,7 @@ func NewRootCommand(extensions node.Extensions) *cobra.Command {
 	root.AddCommand(newVersionCommand(flags))
 
 	addUsageToArgumentErrors(root)
+	makeIntegerFlagsDecimal(root)
 	return root
 }
 
