@@ -1,11 +1,13 @@
 """HTTP requests to a company's nodes, with retries, failover and monotonic reads."""
 
 import dataclasses
+import os
 import random
 import ssl
 import threading
 import time
 from collections.abc import Callable, Mapping
+from concurrent.futures import Future, wait
 from typing import TypeVar
 from urllib.parse import urlencode
 
@@ -16,7 +18,7 @@ from nerova._codec import decode_message, encode_value
 from nerova.document import parse_json
 from nerova.errors import NerovaError, NotFoundError, StatusCode, StatusError
 from nerova.messages import Error
-from nerova.profile import Profile
+from nerova.profile import Profile, ProfileSource
 
 Response = TypeVar("Response")
 
@@ -36,6 +38,7 @@ _MIN_ATTEMPT_SECONDS = 1.0
 _INITIAL_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 1.0
 _MAX_IDLE_CONNECTION_COUNT = 32
+_PROBE_INTERVAL_SECONDS = 0.5
 
 
 class UnknownOutcomeError(NerovaError):
@@ -46,6 +49,7 @@ class UnknownOutcomeError(NerovaError):
 class Attempt:
     node_url: str
     timeout_seconds: float
+    profile: Profile
 
 
 def format_target(path: str, parameters: Mapping[str, object]) -> str:
@@ -76,51 +80,99 @@ def _is_unsent(error: HTTPError) -> bool:
 
 
 class Transport:
-    """Stays with one node, chosen at random, until an attempt there fails. It is thread-safe."""
+    """Stays with one node, chosen at random, until an attempt there fails. It is thread-safe and fork-safe."""
 
-    def __init__(self, profile: Profile, timeout_seconds: float) -> None:
-        self._node_urls = random.sample(profile.node_urls, len(profile.node_urls))
-        self._headers = {"Authorization": f"Bearer {profile.token}"} if profile.token else {}
+    def __init__(self, source: ProfileSource, timeout_seconds: float) -> None:
+        self._source = source
         self._timeout_seconds = timeout_seconds
-        tls_context = profile.create_tls_context()
-        self._pools = {
-            url: urllib3.connection_from_url(
-                url, ssl_context=tls_context, retries=False, maxsize=_MAX_IDLE_CONNECTION_COUNT
-            )
-            for url in self._node_urls
-        }
+        self._node_urls = random.sample(source.profile.node_urls, len(source.profile.node_urls))
+        # A pool that is removed closes its connections once no request uses it.
+        self._pools: dict[str, urllib3.HTTPConnectionPool] = {}
         self._lock = threading.Lock()
+        self._process_id = os.getpid()
         self._is_closed = False
-        self.observed_position = ""
+        self._private_position = ""
+        # The last shared entry that a feed has returned, unless _private_position is known to cover it.
+        self._shared_position = ""
 
     def close(self) -> None:
-        self._is_closed = True
-        for pool in self._pools.values():
-            pool.close()
+        with self._get_lock():
+            self._is_closed = True
+            for pool in self._pools.values():
+                pool.close()
 
-    def leave_node(self, node_url: str) -> None:
-        """Make the next node current, unless another thread has left node_url already."""
-        with self._lock:
+    def _get_lock(self) -> threading.Lock:
+        """Return the lock. After a fork, first replace it and the connections, whose responses either process gets."""
+        if self._process_id != os.getpid():
+            self._lock = threading.Lock()
+            self._pools = {}
+            self._process_id = os.getpid()
+        return self._lock
+
+    def reload_profile(self, *, is_forced: bool = False) -> Profile:
+        """Return the latest valid profile, which later attempts use."""
+        with self._get_lock():
+            if self._source.reload_files(is_forced=is_forced):
+                node_urls = self._source.profile.node_urls
+                self._node_urls = random.sample(node_urls, len(node_urls))
+                self._pools = {}
+            return self._source.profile
+
+    def _get_pool(self, node_url: str) -> urllib3.HTTPConnectionPool:
+        with self._get_lock():
+            if self._is_closed:
+                raise StatusError(StatusCode.FAILED_PRECONDITION, "the client is closed")
+            if node_url not in self._pools:
+                self._pools[node_url] = urllib3.connection_from_url(
+                    node_url, ssl_context=self._source.tls_context, retries=False, maxsize=_MAX_IDLE_CONNECTION_COUNT
+                )
+            return self._pools[node_url]
+
+    def leave_node(self, node_url: str, *, keeps_connections: bool = False) -> None:
+        """Make the next node current, unless another thread has left node_url already.
+
+        If node_url is a load balancer, only a new connection reaches another node.
+        """
+        with self._get_lock():
             if self._node_urls[0] == node_url:
                 self._node_urls = [*self._node_urls[1:], node_url]
+            if not keeps_connections:
+                self._pools.pop(node_url, None)
+
+    def observe_position(self, position: str) -> None:
+        """Make later reads include the private or shared entry at position."""
+        with self._get_lock():
+            if position.partition(":")[0].partition(".")[0] == "shared":
+                self._shared_position = max(position, self._shared_position or position, key=_parse_position)
+            else:
+                self._private_position = max(position, self._private_position or position, key=_parse_position)
 
     def run_with_failover(
-        self, run_attempt: Callable[[Attempt], Response], attempt_seconds: float = _INITIAL_ATTEMPT_SECONDS
+        self,
+        run_attempt: Callable[[Attempt], Response],
+        attempt_seconds: float = _INITIAL_ATTEMPT_SECONDS,
+        *,
+        seeks_later_version: bool = True,
     ) -> Response:
         """Repeat run_attempt until it succeeds, fails permanently, or the timeout has passed.
 
         Once an attempt has had an unknown outcome, the call cannot end with StatusError, because a later refusal
-        says nothing about that attempt.
+        says nothing about that attempt. UNIMPLEMENTED is permanent after a round over all nodes, or at once if
+        seeks_later_version is false.
         """
         deadline = time.monotonic() + self._timeout_seconds
         backoff_seconds = _INITIAL_BACKOFF_SECONDS
         has_unknown_outcome = False
         failure: NerovaError = StatusError(StatusCode.DEADLINE_EXCEEDED, "timeout_seconds passed before any attempt")
+        unimplemented: StatusError | None = None
         attempt_count = 0
         while (remaining_seconds := deadline - time.monotonic()) > 0:
-            attempt = Attempt(self._node_urls[0], min(attempt_seconds, max(remaining_seconds, _MIN_ATTEMPT_SECONDS)))
+            timeout_seconds = min(attempt_seconds, max(remaining_seconds, _MIN_ATTEMPT_SECONDS))
+            profile = self.reload_profile()
+            attempt = Attempt(self._node_urls[0], timeout_seconds, profile)
             attempt_count += 1
             is_round_complete = attempt_count % len(self._node_urls) == 0
+            is_overloaded = False
             try:
                 return run_attempt(attempt)
             except UnknownOutcomeError as error:
@@ -128,9 +180,19 @@ class Transport:
                 has_unknown_outcome = True
             except StatusError as error:
                 failure = error
-                if not is_retryable(error) or (error.code == StatusCode.UNIMPLEMENTED and is_round_complete):
+                if error.code == StatusCode.UNAUTHENTICATED and self.reload_profile(is_forced=True) is not profile:
+                    continue
+                if not is_retryable(error):
                     break
-            self.leave_node(attempt.node_url)
+                is_overloaded = error.code == StatusCode.RESOURCE_EXHAUSTED
+                if error.code == StatusCode.UNIMPLEMENTED:
+                    unimplemented = error
+            if unimplemented and not seeks_later_version:
+                break
+            self.leave_node(attempt.node_url, keeps_connections=is_overloaded)
+            if unimplemented and is_round_complete:
+                failure = unimplemented
+                break
             elapsed_seconds = remaining_seconds - (deadline - time.monotonic())
             attempt_seconds = max(attempt_seconds, _ATTEMPT_GROWTH_FACTOR * elapsed_seconds)
             if is_round_complete:
@@ -158,13 +220,60 @@ class Transport:
 
         With stream_timeout_seconds, the caller reads the response body, and each read has that timeout.
         """
-        if self._is_closed:
-            raise StatusError(StatusCode.FAILED_PRECONDITION, "the client is closed")
-        headers = dict(self._headers)
-        if body is None and self.observed_position:
-            headers["nerova-minimum-position"] = self.observed_position
+        if body is not None:
+            return self._send_http(attempt, target, body)
+        self._resolve_shared_position(attempt)
+        return self._send_http(attempt, target, None, self._private_position, stream_timeout_seconds)
+
+    def _resolve_shared_position(self, attempt: Attempt) -> None:
+        """Observe a private position that covers the shared one, because a read's header has only one position."""
+        position = self._shared_position
+        if not position:
+            return
         try:
-            response = self._pools[attempt.node_url].urlopen(
+            self._send_http(attempt, format_target(f"entries/{position}", {}), None, position)
+        except StatusError as error:
+            # An offline recovery can remove the entry, and a new token can exclude all shared entries.
+            if error.code not in (StatusCode.INVALID_ARGUMENT, StatusCode.PERMISSION_DENIED):
+                raise
+        with self._get_lock():
+            if self._shared_position == position:
+                self._shared_position = ""
+
+    def send_long_request(self, attempt: Attempt, target: str, body: bytes) -> urllib3.BaseHTTPResponse:
+        """Send one POST that may take the whole attempt, but give up when the node stops answering health checks."""
+        future: Future[urllib3.BaseHTTPResponse] = Future()
+
+        def resolve_future() -> None:
+            try:
+                future.set_result(self.send_request(attempt, target, body))
+            except Exception as error:
+                future.set_exception(error)
+
+        threading.Thread(target=resolve_future, name="nerova-request", daemon=True).start()
+        probe = dataclasses.replace(attempt, timeout_seconds=min(attempt.timeout_seconds, _INITIAL_ATTEMPT_SECONDS))
+        while not wait([future], _PROBE_INTERVAL_SECONDS).done:
+            try:
+                self._send_http(probe, "/healthz")
+            except NerovaError as error:
+                has_no_answer = isinstance(error.__cause__, HTTPError)
+                if has_no_answer and not future.done():
+                    raise UnknownOutcomeError(str(error)) from error
+        return future.result()
+
+    def _send_http(
+        self,
+        attempt: Attempt,
+        target: str,
+        body: bytes | None = None,
+        minimum_position: str = "",
+        stream_timeout_seconds: float = 0,
+    ) -> urllib3.BaseHTTPResponse:
+        headers = {"Authorization": f"Bearer {attempt.profile.token}"} if attempt.profile.token else {}
+        if minimum_position:
+            headers["nerova-minimum-position"] = minimum_position
+        try:
+            response = self._get_pool(attempt.node_url).urlopen(
                 "GET" if body is None else "POST",
                 target,
                 body,
@@ -175,6 +284,9 @@ class Transport:
                 ),
                 preload_content=not stream_timeout_seconds,
             )
+            # An error has a position too: NOT_FOUND can show a deletion.
+            if position := response.headers.get("nerova-position"):
+                self.observe_position(position)
             if response.status >= 300:
                 raise _parse_error(attempt, response)
         except HTTPError as error:
@@ -182,9 +294,6 @@ class Transport:
             if _is_unsent(error):
                 raise StatusError(StatusCode.UNAVAILABLE, message) from error
             raise UnknownOutcomeError(message) from error
-        if position := response.headers.get("nerova-position"):
-            with self._lock:
-                self.observed_position = max(position, self.observed_position or position, key=_parse_position)
         return response
 
 

@@ -3,6 +3,7 @@
 import collections
 import copy
 import dataclasses
+import os
 import threading
 from concurrent.futures import Future
 from typing import Self
@@ -12,6 +13,7 @@ from nerova.client import Client
 from nerova.document import format_json
 from nerova.errors import StatusCode, StatusError
 from nerova.messages import CustodyOperation, GovernanceOperation, Result, Transaction
+from nerova.request_id import create_request_id
 
 _MAX_BATCH_LENGTH = 1000
 _MAX_BATCH_BYTES = 1 << 20
@@ -36,8 +38,10 @@ class Batcher:
     """
 
     def __init__(self, client: Client) -> None:
-        self._private_queue = _SubmitQueue(client)
-        self._shared_queue = _SubmitQueue(client)
+        self._client = client
+        self._is_closed = False
+        # The private and the shared queue by process id. A forked process has no thread for those that it inherits.
+        self._queues = {os.getpid(): (_SubmitQueue(client), _SubmitQueue(client))}
 
     def __enter__(self) -> Self:
         return self
@@ -49,14 +53,24 @@ class Batcher:
         """Queue a copy of transaction, blocking while its queue is full. The future raises as Client.submit does."""
         encoded = format_json(encode_value(transaction)).encode()
         queued = _QueuedTransaction(copy.deepcopy(transaction), len(encoded))
-        queue = self._shared_queue if _is_shared(transaction) else self._private_queue
+        private_queue, shared_queue = self._get_queues()
+        queue = shared_queue if _is_shared(transaction) else private_queue
         queue.append(queued)
         return queued.future
 
     def close(self) -> None:
         """Wait until every future is done. Transactions that are queued when the process exits are not sent."""
-        self._private_queue.close()
-        self._shared_queue.close()
+        self._is_closed = True
+        for queue in self._queues.get(os.getpid(), ()):
+            queue.close()
+
+    def _get_queues(self) -> tuple["_SubmitQueue", "_SubmitQueue"]:
+        if os.getpid() not in self._queues:
+            created = (_SubmitQueue(self._client), _SubmitQueue(self._client))
+            if self._queues.setdefault(os.getpid(), created) is not created or self._is_closed:
+                for queue in created:
+                    queue.close()
+        return self._queues[os.getpid()]
 
 
 def _is_shared(transaction: Transaction) -> bool:
@@ -115,7 +129,10 @@ class _SubmitQueue:
 
     def _submit_batch(self, batch: list[_QueuedTransaction]) -> None:
         try:
-            response = self._client.submit(*(queued.transaction for queued in batch))
+            # Only a single transaction seeks a node of a later version, since a silent one would leave it pending.
+            response = self._client._submit_request(
+                [queued.transaction for queued in batch], create_request_id(), seeks_later_version=len(batch) == 1
+            )
         except Exception as error:
             if len(batch) > 1 and isinstance(error, StatusError) and error.code in _TRANSACTION_ERROR_CODES:
                 # The request wrote nothing, so its halves can run under new ids until the cause fails alone.

@@ -14,7 +14,7 @@ from nerova._transport import Attempt, Transport, UnknownOutcomeError, format_ta
 from nerova.document import format_json, parse_json
 from nerova.errors import NerovaError, PendingError
 from nerova.feed import Feed
-from nerova.profile import Profile, load_profile
+from nerova.profile import Profile, ProfileSource
 from nerova.request_id import create_request_id
 
 View = Literal["ledger", "shared", "private"]
@@ -51,14 +51,21 @@ def _quote_segment(text: str) -> str:
     return quote(text, safe="")
 
 
+def _check_subject(field_name: str, actual: str, expected: str) -> None:
+    """Fail an attempt that received the response to another request."""
+    if actual != expected:
+        raise UnknownOutcomeError(f"the response has {field_name} {actual!r}, expected {expected!r}")
+
+
 class Client:
     """A thread-safe client. Each call retries on the company's other nodes for up to timeout_seconds."""
 
     def __init__(self, profile: Profile | str | os.PathLike[str], *, timeout_seconds: float = 30.0) -> None:
         if not 0 < timeout_seconds < math.inf:
             raise ValueError(f"timeout_seconds is {timeout_seconds}, expected a positive finite number")
-        self.profile = profile if isinstance(profile, Profile) else load_profile(profile)
-        self._transport = Transport(self.profile, timeout_seconds)
+        source = ProfileSource(profile)
+        self.profile = source.profile
+        self._transport = Transport(source, timeout_seconds)
 
     def __enter__(self) -> Self:
         return self
@@ -76,7 +83,11 @@ class Client:
         StatusError that this call wrote nothing. To survive a crash of the caller, store a request_id from
         create_request_id first.
         """
-        request_id = request_id or create_request_id()
+        return self._submit_request(transactions, request_id or create_request_id(), seeks_later_version=True)
+
+    def _submit_request(
+        self, transactions: Sequence[messages.Transaction], request_id: str, *, seeks_later_version: bool
+    ) -> messages.SubmitResponse:
         fields = encode_value(messages.SubmitRequest(request_id=request_id, transactions=list(transactions)))
 
         def run_attempt(attempt: Attempt) -> messages.SubmitResponse:
@@ -84,32 +95,38 @@ class Client:
             body = format_json({**fields, "timeout_ms": timeout_ms}).encode()
             data = self._transport.send_request(attempt, "/v1/submit", body).data
             response = decode_message(messages.SubmitResponse, parse_json(data))
+            _check_subject("request_id", response.request_id, request_id)
             if response.status == "PENDING":
                 raise UnknownOutcomeError(response.reason)
             return response
 
         try:
-            return self._transport.run_with_failover(run_attempt)
+            return self._transport.run_with_failover(run_attempt, seeks_later_version=seeks_later_version)
         except UnknownOutcomeError as error:
             raise PendingError(request_id, str(error), transactions) from error
 
     def import_file(self, request: messages.ImportRequest) -> messages.ImportResponse:
         """Import a CSV or EDIFACT file. After any failure, the same request can safely be sent again."""
         target = format_target("import", {**encode_value(request), "file": None})
+
+        def run_attempt(attempt: Attempt) -> messages.ImportResponse:
+            response = self._transport.send_long_request(attempt, target, request.file)
+            result = decode_message(messages.ImportResponse, parse_json(response.data))
+            if "retry-after" in response.headers:
+                raise UnknownOutcomeError(result.stop_reason)
+            return result
+
         try:
-            response = self._transport.run_with_failover(
-                lambda attempt: self._transport.send_request(attempt, target, request.file), attempt_seconds=math.inf
-            )
+            return self._transport.run_with_failover(run_attempt, attempt_seconds=math.inf)
         except UnknownOutcomeError as error:
             raise NerovaError(f"the import may be incomplete, so send it again: {error}") from error
-        return decode_message(messages.ImportResponse, parse_json(response.data))
 
     def get_request(self, request_id: str, **consistency: Unpack[Consistency]) -> messages.SubmitResponse:
         """Return the outcome of an earlier request. Neither PENDING nor NotFoundError is final."""
-        return self._read_message(messages.SubmitResponse, f"requests/{_quote_segment(request_id)}", **consistency)
+        return self._read_subject(messages.SubmitResponse, "requests", "request_id", request_id, consistency)
 
     def get_record(self, key: str, **consistency: Unpack[Consistency]) -> messages.Record:
-        return self._read_message(messages.Record, f"records/{_quote_segment(key)}", **consistency)
+        return self._read_subject(messages.Record, "records", "key", key, consistency)
 
     def list_records(self, prefix: str = "", **consistency: Unpack[Consistency]) -> Iterator[messages.Record]:
         for page in self.list_record_pages(prefix, **consistency):
@@ -233,6 +250,19 @@ class Client:
 
     def _read_message(self, message_type: type[Message], path: str, /, **parameters: object) -> Message:
         return decode_message(message_type, parse_json(self._read_body(path, **parameters)))
+
+    def _read_subject(
+        self, message_type: type[Message], collection: str, field_name: str, subject: str, consistency: Consistency
+    ) -> Message:
+        """Return the message of collection whose field_name is subject."""
+        target = format_target(f"{collection}/{_quote_segment(subject)}", consistency)
+
+        def run_attempt(attempt: Attempt) -> Message:
+            message = decode_message(message_type, parse_json(self._transport.send_request(attempt, target).data))
+            _check_subject(field_name, getattr(message, field_name), subject)
+            return message
+
+        return self._transport.read_with_failover(run_attempt)
 
     def _read_pages(self, page_type: type[Page], path: str, /, **parameters: object) -> Iterator[Page]:
         page_token = ""

@@ -1,5 +1,6 @@
 """The resumable feed of a view's entries."""
 
+import os
 import time
 from collections.abc import Generator, Iterator, Mapping
 from typing import Self
@@ -10,6 +11,7 @@ from urllib3.exceptions import HTTPError
 from nerova._codec import decode_message
 from nerova._transport import Attempt, Transport, create_status_error, format_target, is_retryable
 from nerova.document import parse_json
+from nerova.errors import StatusCode
 from nerova.messages import Entry, Error
 
 # A node sends a heartbeat every 15 s.
@@ -29,15 +31,21 @@ class Feed:
         self._transport = transport
         self._parameters = parameters
         self._entries = self._read_stream()
+        self._process_id = os.getpid()
         self._is_closed = False
 
     def __iter__(self) -> Self:
         return self
 
     def __next__(self) -> Entry:
+        if self._process_id != os.getpid():
+            # The stream belongs to the process that forked this one.
+            self._entries = self._read_stream()
+            self._process_id = os.getpid()
         while not self._is_closed:
             if entry := next(self._entries, None):
                 self.cursor = entry.position
+                self._transport.observe_position(entry.position)
                 return entry
             time.sleep(_RECONNECT_DELAY_SECONDS)
             self._entries = self._read_stream()
@@ -68,7 +76,8 @@ class Feed:
                     yield decode_message(Entry, fields)
                     continue
                 error = create_status_error(decode_message(Error, fields["error"]))
-                if not is_retryable(error):
+                # The next stream has the profile's present token.
+                if not is_retryable(error) and error.code != StatusCode.UNAUTHENTICATED:
                     raise error
         self._transport.leave_node(node_url)
 

@@ -1,8 +1,10 @@
 """Client profiles, in the format that the command line and the Go SDK read."""
 
 import dataclasses
+import logging
 import os
 import ssl
+import time
 import tomllib
 from collections.abc import Sequence
 from pathlib import Path
@@ -12,6 +14,7 @@ from nerova.errors import ProfileError
 
 _PROFILE_FIELDS = dict.fromkeys(["company", "ca_file", "token", "token_file", "certificate_file"], str)
 _NODE_FIELDS = dict.fromkeys(["name", "grpc_address", "http_url"], str)
+_RELOAD_INTERVAL_SECONDS = 1.0
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -47,6 +50,50 @@ class Profile:
             except OSError as error:
                 raise ProfileError(f"certificate_file {self.certificate_file}: {error}") from error
         return context
+
+
+class ProfileSource:
+    """A valid profile with its TLS context. One that was given as a path follows its files. It is not thread-safe."""
+
+    def __init__(self, source: Profile | str | os.PathLike[str]) -> None:
+        self._path = None if isinstance(source, Profile) else Path(source).absolute()
+        self.profile = source if isinstance(source, Profile) else load_profile(source)
+        self._tls_files = _read_tls_files(self.profile)
+        self.tls_context = self.profile.create_tls_context()
+        self._load_time = time.monotonic()
+        self._last_error = ""
+
+    def reload_files(self, *, is_forced: bool) -> bool:
+        """Read the files if is_forced or the last read is old, and report whether they have new valid contents."""
+        if self._path is None or (not is_forced and time.monotonic() - self._load_time < _RELOAD_INTERVAL_SECONDS):
+            return False
+        self._load_time = time.monotonic()
+        try:
+            profile = load_profile(self._path)
+            if profile.company != self.profile.company:
+                raise ProfileError(f"company is {profile.company!r}, expected it to stay {self.profile.company!r}")
+            tls_files = _read_tls_files(profile)
+            is_changed = (profile, tls_files) != (self.profile, self._tls_files)
+            if is_changed:
+                self.tls_context = profile.create_tls_context()
+                self.profile, self._tls_files = profile, tls_files
+        except ProfileError as error:
+            if str(error) != self._last_error:
+                logging.getLogger("nerova").error("reload failed; the previous profile stays in use: %s", error)
+            self._last_error = str(error)
+            return False
+        self._last_error = ""
+        return is_changed
+
+
+def _read_tls_files(profile: Profile) -> list[bytes]:
+    contents = []
+    for name, path in (("ca_file", profile.ca_file), ("certificate_file", profile.certificate_file)):
+        try:
+            contents.append(Path(path).read_bytes() if path else b"")
+        except OSError as error:
+            raise ProfileError(f"{name} {path}: {error}") from error
+    return contents
 
 
 def load_profile(path: str | os.PathLike[str]) -> Profile:
