@@ -36,7 +36,7 @@ are unchanged. A sandbox that 0.1.0 had imported into was upgraded, and the same
 
 The codes were checked against copies of the UN directory's lists for data elements 1001, 1225, 2379 and 8169, and against
 messages in public repositories. The text of ISO 9735 and the SMDG guides was not at hand. Senders also use 98 and 270, or
-119 and 122, for discharge and load. Several send `CNT+16:1` for any number of containers, so `CNT` is not checked; `UNT`
+119 and 122, for discharge and load. Several send `CNT+16:1` for any number of containers, so `CNT` may always be 1; `UNT`
 detects a lost segment anyway.
 
 A move is identified by container, type and time. The place is left out, since a container cannot be in two places in one

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ type containerImport struct {
 	attemptCount int
 	// version is the container's before step.
 	version uint64
+	// waitingPredecessor, unless nil, is a finished report whose transfer waits, and for which later reports wait too.
+	waitingPredecessor *row
 	// failure is the reason given to failRemainingRows.
 	failure string
 }
@@ -78,10 +81,16 @@ func (c *containerImport) planStatements(ledger reader) error {
 		if ledger.request.DryRun {
 			count = len(c.statements)
 		}
-		planners, err := ledger.newPlanners(c.statements[:count])
-		for _, next := range planners {
-			if err == nil {
+		dryRun, err := ledger.newDryRun(c.statements[:count])
+		for err == nil {
+			next := &planner{
+				reader: ledger, statement: c.statements[0], dryRun: dryRun, waitingPredecessor: c.waitingPredecessor,
+			}
+			if err = next.readRecords(); err == nil {
 				err = c.planStatement(next)
+			}
+			if !ledger.request.DryRun || len(c.statements) == 0 {
+				break
 			}
 		}
 		if err != nil {
@@ -91,36 +100,38 @@ func (c *containerImport) planStatements(ledger reader) error {
 	return nil
 }
 
-// newPlanners returns planners for statements of one container, which share one dry run.
-func (r reader) newPlanners(statements []*statement) (planners []*planner, err error) {
-	for _, stated := range statements {
-		next, err := r.newPlanner(stated)
-		if err != nil {
+// newDryRun returns a dry run with the history that statements, which have one container, need.
+func (r reader) newDryRun(statements []*statement) (*custody.DryRun, error) {
+	planners := make([]planner, len(statements))
+	for index, stated := range statements {
+		planners[index] = planner{reader: r, statement: stated}
+		if err := planners[index].readRecords(); err != nil {
 			return nil, err
 		}
-		planners = append(planners, next)
 	}
-	dryRun, err := r.source.NewDryRun(statements[0].container, func(entry *custody.HistoryEntry) bool {
-		return !slices.ContainsFunc(planners, func(next *planner) bool { return !next.isOldestNeeded(entry) })
+	return r.source.NewDryRun(statements[0].container, func(entry *custody.HistoryEntry) bool {
+		return !slices.ContainsFunc(planners, func(next planner) bool { return !next.isOldestNeeded(entry) })
 	})
-	for _, next := range planners {
-		next.dryRun = dryRun
-	}
-	return planners, err
 }
 
 func (c *containerImport) planStatement(p *planner) error {
 	c.version = p.dryRun.Container.Version
 	planned, err := p.planStep()
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	if planned.delaysLaterReports {
+		c.waitingPredecessor = cmp.Or(c.waitingPredecessor, p.row)
+	}
+	planned.misplacedRows = slices.DeleteFunc(planned.misplacedRows, c.hasStatement)
+	switch {
 	case p.request.DryRun && planned.isPreliminary:
 		return c.planStatement(p)
 	case p.request.DryRun:
 		if planned.result.Status == StatusCommitted {
 			planned.result.Status = StatusValid
 		}
+		c.addMisplacedRows(planned)
 		c.finishStatement(planned.result)
 		return nil
 	}
@@ -135,11 +146,30 @@ func (c *containerImport) planStatement(p *planner) error {
 		c.finishStatement(newResult(StatusInvalid, "", "the row's private records have %d bytes, limit %d",
 			byteCount, records.MaxValueBytes))
 	case byteCount > importfile.RowMemoryBytes/2:
-		return p.node.ReserveMemory(2 * byteCount)
+		return p.reservePlanMemory(2 * byteCount)
 	case planned.update == nil && planned.transaction == nil:
 		c.finishStatement(planned.result)
 	}
 	return nil
+}
+
+// hasStatement reports whether an unfinished statement concerns the move of source.
+func (c *containerImport) hasStatement(source *row) bool {
+	return slices.ContainsFunc(c.statements, func(next *statement) bool {
+		return next.key == source.key ||
+			(next.event.Type == source.event.Type && isSameReading(next.event.Time, source.event.Time))
+	})
+}
+
+// addMisplacedRows makes the rows that planned has put on the waiting list run in this import too.
+func (c *containerImport) addMisplacedRows(planned *step) {
+	for _, misplaced := range planned.misplacedRows {
+		c.rows = append(c.rows, misplaced)
+		c.statements = append(c.statements, &statement{row: misplaced, containerRows: c.rows})
+	}
+	if len(planned.misplacedRows) > 0 {
+		sortStatements(c.statements[1:])
+	}
 }
 
 // buildUpdate returns the private writes that store result for the present step, or nil if they would change nothing.
@@ -149,32 +179,54 @@ func (c *containerImport) buildUpdate(result *nerovav1.ImportResult) *nerovav1.U
 	addPut := func(key string, value []byte) {
 		update.Puts = append(update.Puts, &nerovav1.Put{Key: key, Value: value})
 	}
-	if record := c.buildRecord(header); record != nil {
+	record := c.buildRecord(header)
+	if !stated.hasAlias && stated.Fingerprint != "" && !c.step.keepsRecord && (record != nil || stated.record.exists()) {
+		addPut(aliasPrefix+stated.Fingerprint, []byte(stated.key))
+	}
+	if record != nil {
 		addPut(stated.key, encodeJSON(record))
-		update.Puts[0].ExpectedVersion = new(stated.record.version)
-		if stated.Fingerprint != "" && stated.record.version == 0 {
-			addPut(aliasPrefix+stated.Fingerprint, []byte(stated.key))
-		}
+		update.Puts[len(update.Puts)-1].ExpectedVersion = new(stated.record.version)
 		routeKey := stated.computeRouteKey()
 		if routeKey != "" && c.step.startsRoute && header.Status == StatusPending {
 			addPut(routeKey, []byte(stated.key))
 		}
 	}
 	// A waiting report leaves the list only when the ledger agrees with it, or with the report that replaces it.
-	for _, next := range append([]*row{stated.row}, stated.others...) {
+	for _, next := range stated.listRows() {
 		if next.waitingKey != "" && IsSuccess(result.Status) {
 			update.Deletes = append(update.Deletes, &nerovav1.Delete{Key: next.waitingKey})
 		}
 	}
-	if stated.Report != nil && stated.waitingKey == "" && result.Status == StatusWaiting {
-		addPut(stated.computeKey(WaitingPrefix, stated.Mode), encodeJSON(&waitingRecord{
-			recordHeader: header, Batch: stated.batch, Row: stated.ImportRow, Operations: stated.operations,
+	hasNewRow := slices.ContainsFunc(stated.listRows(), func(next *row) bool { return next.waitingKey == "" })
+	if stated.Report != nil && hasNewRow && result.Status == StatusWaiting {
+		addPut(cmp.Or(stated.waitingKey, stated.computeKey(WaitingPrefix, stated.Mode)),
+			encodeJSON(stated.newWaitingRecord(header)))
+	}
+	for _, misplaced := range c.step.misplacedRows {
+		waiting := newResult(StatusWaiting, codeMissingMove, "an earlier load or a reversal was reported after it")
+		addPut(misplaced.waitingKey, encodeJSON(&waitingRecord{
+			recordHeader: newRecordHeader(misplaced, waiting), Row: misplaced.ImportRow, Operations: misplaced.operations,
 		}))
 	}
 	if len(update.Puts)+len(update.Deletes) == 0 {
 		return nil
 	}
 	return update
+}
+
+// newWaitingRecord returns the record that keeps the statement's deciding report, with those that the ledger may lack.
+func (s *statement) newWaitingRecord(header recordHeader) *waitingRecord {
+	latest := s.allReports[len(s.allReports)-1]
+	reports := slices.DeleteFunc(slices.Clone(s.allReports), func(sent sentReport) bool {
+		return sent != latest && findReport(s.pendingReports, sent) < 0
+	})
+	source := &nerovav1.ImportRow{
+		Line: s.Line, Segment: s.Segment, Mode: s.Mode, PrivateCells: s.listCells(),
+		Report: latest.Report, Shared: latest.Shared,
+	}
+	return &waitingRecord{
+		recordHeader: header, Batch: s.batch, Row: source, Reports: listStoredReports(reports), Operations: s.operations,
+	}
 }
 
 // buildRecord returns the move's record after the present step, or nil if that stays as it is.
@@ -184,6 +236,7 @@ func (c *containerImport) buildRecord(header recordHeader) *moveRecord {
 	columns, hasNewCells := stored.mergeCells(stated.listCells())
 	isChanged := hasNewCells || header.Status != stored.Status || header.Status == StatusPending ||
 		c.step.position != stored.Position || !proto.Equal(stated.Report, stored.Report) ||
+		min(len(stated.allReports), maxStoredReportCount) != len(stored.listReports()) ||
 		(c.step.position == "" && c.version != stored.ContainerVersion)
 	if c.step.keepsRecord || !isChanged {
 		return nil
@@ -194,7 +247,7 @@ func (c *containerImport) buildRecord(header recordHeader) *moveRecord {
 	}
 	return &moveRecord{
 		recordHeader: header, Position: c.step.position, ContainerVersion: c.version,
-		Shared: shared, Columns: columns, Report: stated.Report,
+		Shared: shared, Columns: columns, Report: stated.Report, Reports: listStoredReports(stated.allReports),
 	}
 }
 
@@ -215,7 +268,7 @@ func (c *containerImport) finishStatement(result *nerovav1.ImportResult) {
 
 // repeatStatement plans the first statement anew in the next round, or finishes it with lastResult.
 func (c *containerImport) repeatStatement(lastResult *nerovav1.ImportResult) {
-	c.step, c.statements[0].record = nil, nil
+	c.step, c.statements[0].record, c.statements[0].routeRecord = nil, nil, nil
 	c.attemptCount++
 	if c.attemptCount == maxAttemptCount {
 		c.finishStatement(lastResult)

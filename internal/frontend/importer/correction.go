@@ -53,14 +53,34 @@ func listDifferences(stated, actual *custody.Event, isComplete bool) (fields []e
 	return fields
 }
 
+// listStatedDifferences returns the fields in which actual is not what the statement says. A time that has lost its
+// seconds says nothing about them.
+func (p *planner) listStatedDifferences(actual *custody.Event) []eventField {
+	return slices.DeleteFunc(listDifferences(&p.event, actual, true), func(field eventField) bool {
+		if field.name == "event_time" && p.Report == nil && isTruncation(p.event.Time.ToTime(), actual.Time.ToTime()) {
+			return true
+		}
+		return field.getText(&p.event) == "" && p.Report.GetFunction() != importfile.FunctionReplacement &&
+			!slices.Contains(p.Shared.ClearFields, string(field.name))
+	})
+}
+
 // planCorrection compares the statement with move, which has happened.
 func (p *planner) planCorrection(move *custody.Record) (*step, error) {
-	position := p.formatPosition(move.Index)
-	fields := listDifferences(&p.event, &move.Event, p.Report.GetFunction() == importfile.FunctionReplacement)
-	switch reversal := p.findObsoleteReversal(move); {
+	if p.Report != nil && p.isOwn(move) {
+		// A report that has run before must not undo a later correction of the move.
+		p.setFields(p.sumReports(p.pendingReports))
+	}
+	position, fields := p.formatPosition(move.Index), p.listStatedDifferences(&move.Event)
+	switch reversal, proposal := p.findObsoleteReversal(move), p.findContradictedProposal(move); {
 	case reversal != nil:
 		return p.withdrawProposal(reversal)
-	case fields == nil:
+	case proposal != nil && p.mayWithdrawProposal(move, proposal):
+		return p.withdrawProposal(proposal)
+	case proposal != nil:
+		return refuse(codeSuperseded, "the open correction %s replaces the row's value"+retryAdvice,
+			p.formatPosition(proposal.Index)), nil
+	case len(fields) == 0:
 		return p.planAgreedMove(move), nil
 	case p.Mode == importfile.ModeMovement && !p.isOwn(move) && p.dryRun.Container.Holder == p.company:
 		// The holder's own findings, such as damage at a discharge, need no other company's consent.
@@ -124,6 +144,45 @@ func (p *planner) findObsoleteReversal(move *custody.Record) *custody.Record {
 	return reversal
 }
 
+// listContradictedFields returns the fields to which correction gives another value than the statement does.
+func (p *planner) listContradictedFields(correction *custody.Record) []eventField {
+	operation := &correction.Operation
+	return slices.DeleteFunc(p.listStatedDifferences(&operation.Event), func(field eventField) bool {
+		return field.getText(&operation.Event) == "" &&
+			!slices.Contains(operation.ClearedFields.ListNames(), string(field.name))
+	})
+}
+
+// isCorrectionOf reports whether entry makes or proposes a correction of target, other than a reversal.
+func isCorrectionOf(entry, target *custody.Record) bool {
+	return entry.Operation.Kind == custody.KindCorrect && entry.Output.Reference == target.Index &&
+		!entry.Operation.Reverse
+}
+
+// findContradictedProposal returns an open correction of move by the company that the statement contradicts, or nil.
+func (p *planner) findContradictedProposal(move *custody.Record) *custody.Record {
+	target := p.findCorrectionTarget(move)
+	return p.findNewest(func(entry *custody.Record) bool {
+		return isCorrectionOf(entry, target) && entry.State == custody.StateOpen && entry.Origin == p.company &&
+			len(p.listContradictedFields(entry)) > 0
+	})
+}
+
+// mayWithdrawProposal reports whether the statement is newer than proposal. A CSV row is only if it has a value that
+// move never had, since it can otherwise be an old file.
+func (p *planner) mayWithdrawProposal(move, proposal *custody.Record) bool {
+	if p.request.RetryRejected || (p.Report != nil && p.isNewReport && p.record.Report != nil) {
+		return true
+	}
+	target := p.findCorrectionTarget(move)
+	return slices.ContainsFunc(p.listContradictedFields(proposal), func(field eventField) bool {
+		text := field.getText(&p.event)
+		return text != field.getText(&move.Event) && p.findNewest(func(entry *custody.Record) bool {
+			return (entry == move || isCorrectionOf(entry, target)) && text == field.getText(&entry.Operation.Event)
+		}) == nil
+	})
+}
+
 func (p *planner) withdrawProposal(proposal *custody.Record) (*step, error) {
 	arguments := &nerovav1.CustodyOperation{Container: p.container, Reference: p.formatPosition(proposal.Index)}
 	planned, err := p.predictStep(custody.KindDeclineCorrection, arguments)
@@ -169,21 +228,19 @@ func (p *planner) checkEarlierCorrections(move, target *custody.Record, fields [
 		}
 		return count
 	}
-	isCorrection := func(entry *custody.Record) bool {
-		return entry.Operation.Kind == custody.KindCorrect && entry.Output.Reference == target.Index &&
-			!entry.Operation.Reverse
-	}
 	if open := p.findNewest(func(entry *custody.Record) bool {
-		return isCorrection(entry) && entry.State == custody.StateOpen && countStatedValues(entry) == len(fields)
+		return isCorrectionOf(entry, target) && entry.State == custody.StateOpen &&
+			countStatedValues(entry) == len(fields)
 	}); open != nil {
 		return p.awaitProposal(move, open)
 	}
 	former := p.findNewest(func(entry *custody.Record) bool {
 		isOffer := target.Output.Action == custody.ActionAccepted && entry.Index == target.Output.Reference
 		isDecided := entry.State == "" || entry.State == custody.StateConfirmed || entry.State == custody.StateDeclined
-		return (entry == move || isOffer || (isCorrection(entry) && isDecided)) && countStatedValues(entry) > 0
+		return (entry == move || isOffer || (isCorrectionOf(entry, target) && isDecided)) &&
+			countStatedValues(entry) > 0
 	})
-	isNewAmendment := p.isAmendment() && p.Report.IssueTime > p.record.Report.GetIssueTime()
+	isNewAmendment := p.isAmendment() && p.isNewReport
 	switch differences := p.describeDifferences(move, fields); {
 	case former == nil || isNewAmendment || p.request.RetryRejected:
 		return nil
@@ -220,6 +277,9 @@ func (p *planner) findReversalProposal(move *custody.Record) *custody.Record {
 
 // planCancellation withdraws move, which may be nil.
 func (p *planner) planCancellation(move *custody.Record) (*step, error) {
+	if move != nil && !p.isParty(move) && p.mayBeOtherEvent(move) {
+		move = nil
+	}
 	if !isStanding(move) {
 		planned := &step{result: newResult(StatusSkipped, "", "the ledger does not have the cancelled move")}
 		if move != nil {

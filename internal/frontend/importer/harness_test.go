@@ -71,6 +71,11 @@ func (r *trip) waitForMembers(sender *client.Client) {
 	}
 }
 
+func waitForEntry(t *testing.T, reader *client.Client, position string) {
+	_, err := reader.GetEntry(t.Context(), &nerovav1.GetEntryRequest{Position: position, MinimumPosition: position})
+	require.NoError(t, err)
+}
+
 type transactionBuilder func(*client.Custody) *nerovav1.Transaction
 
 func (r *trip) commit(sender *client.Client, build transactionBuilder, fields *client.Custody) {

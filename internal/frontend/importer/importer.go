@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"google.golang.org/grpc/status"
 
@@ -49,6 +50,10 @@ type runner struct {
 
 	containers        []*containerImport
 	containerByNumber map[string]*containerImport
+
+	// planMutex guards the memory that the present round's steps take, and the most that any round has reserved.
+	planMutex                    sync.Mutex
+	planBytes, reservedPlanBytes int
 }
 
 // Run imports request.Rows, or the waiting reports, as company. An error stops the import. If rows had been started,

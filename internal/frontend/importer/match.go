@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -14,20 +15,22 @@ type planner struct {
 	reader
 	*statement
 	dryRun *custody.DryRun
-	// routeRecord is that of another move on the statement's route. It may not exist.
-	routeRecord *moveRecord
+	// waitingPredecessor, unless nil, is an earlier report of the container whose transfer waits.
+	waitingPredecessor *row
 }
 
-// newPlanner reads the records that concern stated. It leaves dryRun to the caller.
-func (r reader) newPlanner(stated *statement) (p *planner, err error) {
-	p = &planner{reader: r, statement: stated, routeRecord: &moveRecord{}}
-	if stated.record == nil {
-		stated.record, err = r.readMoveRecord(stated.key)
+// readRecords reads the records that concern the statement.
+func (p *planner) readRecords() (err error) {
+	if p.record == nil {
+		p.record, err = p.readMoveRecord(p.key)
 	}
-	if routeKey := stated.computeRouteKey(); routeKey != "" && err == nil {
-		p.routeRecord, err = r.readAliasedRecord(routeKey, stated.container)
+	if routeKey := p.computeRouteKey(); p.routeRecord == nil && err == nil {
+		p.routeRecord = &moveRecord{}
+		if routeKey != "" {
+			p.routeRecord, err = p.readAliasedRecord(routeKey, p.container)
+		}
 	}
-	return p, err
+	return err
 }
 
 // isOldestNeeded reports whether no entry before entry can be the statement's move. An entry with a corrected time is
@@ -41,7 +44,11 @@ func (p *planner) isOldestNeeded(entry *custody.HistoryEntry) bool {
 			return false
 		}
 	}
-	return !p.isDated() || entry.Time < p.event.Time.UnixMilli-custody.MaxClockSkew.Milliseconds()
+	maxShift := maxZoneShift
+	if p.Report == nil {
+		maxShift = maxEditedShift
+	}
+	return !p.isDated() || entry.Time < p.event.Time.UnixMilli-(maxShift+custody.MaxClockSkew).Milliseconds()
 }
 
 // hasCommittedEntry reports whether Position is known to have committed. Format 1 also has those of rejections.
@@ -113,8 +120,7 @@ func (p *planner) isSameMove(entry *custody.Record) bool {
 		return false
 	}
 	if p.isDated() {
-		statedTime := p.event.Time.UnixMilli
-		return entry.Event.Time.UnixMilli == statedTime || entry.Operation.Event.Time.UnixMilli == statedTime
+		return p.hasTime(entry, func(left, right custody.EventTime) bool { return left.UnixMilli == right.UnixMilli })
 	}
 	// Without a time, a row on an imported route concerns the container's last move.
 	present := p.getCustody()
@@ -124,6 +130,15 @@ func (p *planner) isSameMove(entry *custody.Record) bool {
 	return p.routeRecord.exists() && (entry == present.LatestMove || entry.State == custody.StateOpen) &&
 		entry.Origin == p.company && entry.Event.Location == p.event.Location &&
 		entry.Event.OutsideParty == p.event.OutsideParty
+}
+
+// hasTime reports whether entry has or had the time of one of the statement's rows.
+func (p *planner) hasTime(entry *custody.Record, isEqual func(left, right custody.EventTime) bool) bool {
+	isItsTime := func(source *row) bool {
+		return source.isDated() &&
+			(isEqual(source.event.Time, entry.Event.Time) || isEqual(source.event.Time, entry.Operation.Event.Time))
+	}
+	return isItsTime(p.row) || slices.ContainsFunc(p.others, isItsTime)
 }
 
 // followAcceptance returns the entry that carries the event of entry, which may be nil or an accepted offer.
@@ -145,25 +160,78 @@ func (p *planner) isOwn(move *custody.Record) bool {
 		move.GetOtherParty() == p.company)
 }
 
-// findMove returns the entry of the statement's move, or nil. It prefers one that stands to a withdrawn one.
-// isRecorded means that an earlier import of the statement names that entry.
+// isParty reports whether the company sent move, or gives or receives the container in it.
+func (p *planner) isParty(move *custody.Record) bool {
+	giver, receiver := move.GetParties()
+	return move.Origin == p.company || giver == p.company || receiver == p.company
+}
+
+// findMove returns the entry of the statement's move, or nil. It prefers one that stands to a withdrawn one, and the
+// company's own to another's. isRecorded means that an earlier import of the statement names that entry.
 func (p *planner) findMove() (move *custody.Record, isRecorded bool) {
 	recorded := p.followAcceptance(p.findRecordedEntry(p.record))
 	if isStanding(recorded) {
 		return recorded, true
 	}
-	for _, needsOwn := range []bool{true, false} {
-		move = p.findNewest(func(entry *custody.Record) bool {
-			return isStanding(entry) && p.isOwn(entry) == needsOwn && p.isSameMove(entry)
+	findStanding := func(isMatch ...func(*custody.Record) bool) *custody.Record {
+		return p.findNewest(func(entry *custody.Record) bool {
+			return isStanding(entry) &&
+				!slices.ContainsFunc(isMatch, func(isTrue func(*custody.Record) bool) bool { return !isTrue(entry) })
 		})
-		if move != nil {
-			return move, false
-		}
+	}
+	move = findStanding(p.isOwn, p.isSameMove)
+	// A cancellation concerns only the company's own entry, even if another company has reported the same move.
+	if move == nil && (!p.isCancellation() || recorded == nil) {
+		move = cmp.Or(findStanding(p.isParty, p.isSameMove), findStanding(p.isRereadMove), findStanding(p.isSameMove))
+	}
+	if move != nil {
+		return move, false
 	}
 	if p.record.exists() {
 		return recorded, recorded != nil
 	}
 	return p.followAcceptance(p.findNewest(func(entry *custody.Record) bool {
-		return entry.Origin == p.company && p.isSameMove(entry)
+		return entry.Origin == p.company && (p.isSameMove(entry) || p.isRereadMove(entry))
 	})), false
+}
+
+// mayBeOtherEvent reports whether move, which has the statement's type and time, need not be the event that the
+// statement reports. The company's own arrival must leave it with the container, and a date alone identifies nothing.
+func (p *planner) mayBeOtherEvent(move *custody.Record) bool {
+	giver, receiver := move.GetParties()
+	switch {
+	case p.Mode != importfile.ModeMovement || !p.isDated() || receiver == p.company:
+		return false
+	case giver == p.company:
+		return p.event.IsArrival() && !p.hasTimeOfDay()
+	case move.Origin == p.company:
+		return false
+	case !p.hasTimeOfDay():
+		return true
+	}
+	// A carrier can import the reports of the terminal to which it has delivered the container.
+	visit, _ := p.dryRun.Projection.FindCustody(move.GetEffectiveTime())
+	isCopy := move.Output.Action == custody.ActionMoved && visit.HolderChange != nil &&
+		visit.HolderChange.Event.IsArrival() && p.isParty(visit.HolderChange)
+	return p.event.IsArrival() && !isCopy
+}
+
+// planOtherEvent handles a statement for which mayBeOtherEvent is true of move.
+func (p *planner) planOtherEvent(move *custody.Record, isRecorded bool) (*step, error) {
+	isDistinct := !p.isParty(move) && (move.Output.Action == custody.ActionMoved || !p.hasTimeOfDay())
+	if p.request.RetryRejected || (isDistinct && !isRecorded) {
+		return p.planNewMove()
+	}
+	return refuse(codeAmbiguousRow, "%s has the row's event type and time, but is a move of %s; "+
+		"add --retry-rejected if the row is this company's own", p.formatPosition(move.Index), move.Output.Holder), nil
+}
+
+// isAnswerTo reports whether the statement's transfer accepts open, another company's offer or request.
+func (p *planner) isAnswerTo(open *custody.Record) bool {
+	giver, receiver := open.GetParties()
+	isLoad := p.Report != nil && p.event.Type == "LOAD"
+	if receiver == p.company {
+		return open.Origin != p.company && (p.event.IsArrival() || isLoad)
+	}
+	return open.Origin != p.company && giver == p.company && (p.Mode == importfile.ModeHandoff || isLoad)
 }

@@ -14,6 +14,8 @@ import (
 
 const batchAdvice = "if it is a new move, give it an event_time with a time of day, or import it with --batch NAME"
 
+const secondReportAdvice = "if it is another move, import its message alone with --batch NAME"
+
 // waitingCodes are the rejections of a report that a later entry can remove.
 var waitingCodes = []string{custody.CodeUnknownContainer, custody.CodeNotHolder, custody.CodeOfferOpen}
 
@@ -33,6 +35,11 @@ type step struct {
 	isPreliminary bool
 	// startsRoute means that no other move on the statement's route has committed.
 	startsRoute bool
+	// delaysLaterReports means that the statement is a transfer that waits. A departure whose arrival is missing delays
+	// nothing, because that arrival may never be reported.
+	delaysLaterReports bool
+	// misplacedRows are the waiting reports of the movements that transaction makes misplaced.
+	misplacedRows []*row
 }
 
 // refuse returns a step that rejects the statement and writes nothing.
@@ -46,6 +53,24 @@ func (p *planner) planStep() (*step, error) {
 		return refusal, nil
 	}
 	move, isRecorded := p.findMove()
+	if move != nil && !p.record.exists() && p.isDated() && p.isOwn(move) {
+		// The move's record has another key if the row's time or type is now read otherwise.
+		if record, err := p.readEntryRecord(move); err != nil {
+			return nil, err
+		} else if record.exists() {
+			p.key, p.record = record.key, record
+			return p.planStep()
+		}
+	}
+	if move == nil && p.Mode == importfile.ModeRegister {
+		if planned, err := p.planRegistration(); planned != nil || err != nil {
+			return planned, err
+		}
+	}
+	var misplacement *custody.Record
+	if move != nil && p.event.Time.UnixMilli >= move.Event.Time.UnixMilli-time.Minute.Milliseconds() {
+		misplacement = p.findMisplacement(move)
+	}
 	switch {
 	case p.isAmendment() && move == nil && !p.hasOriginal():
 		result := newResult(StatusWaiting, codeMissingMove, "the report that this %s concerns has not arrived",
@@ -54,21 +79,30 @@ func (p *planner) planStep() (*step, error) {
 	case p.isCancellation():
 		return p.planCancellation(move)
 	case move == nil:
-		return p.planNewMove()
+		return p.planUnmatchedRow()
+	case misplacement != nil:
+		return p.planMisplacedMove(move, misplacement)
 	case !isStanding(move) && p.hasOtherReceiver(move, p.Shared, p.Report):
 		p.completeChange(move)
 		return p.planNewMove()
 	case !isStanding(move) || p.findAnnulment(move) != nil:
 		return p.planWithdrawnMove(move)
+	case p.mayBeOtherEvent(move):
+		return p.planOtherEvent(move, isRecorded)
 	case p.hasUnknownNewOperator():
 		return &step{result: p.rejectUnknownOperator(), keepsRecord: true}, nil
 	case p.hasOtherReceiver(move, p.Shared, p.Report):
 		return p.planOtherReceiver(move, isRecorded)
 	case p.canFollow(move) && p.batch != "" && !isRecorded:
 		return p.planNewMove()
+	case p.canFollow(move) && p.Report != nil:
+		return refuse(codeAmbiguousRow, "the report equals the move %s, but the container has moved since; "+
+			secondReportAdvice, p.formatPosition(move.Index)), nil
 	case p.canFollow(move):
 		return refuse(codeAmbiguousRow, "the row equals the move %s, but the container has moved since; "+batchAdvice,
 			p.formatPosition(move.Index)), nil
+	case move.State == custody.StateOpen && p.isAnswerTo(move):
+		return p.planNewMove()
 	case move.State == custody.StateOpen:
 		position := p.formatPosition(move.Index)
 		return &step{result: describeCommit(move.Output.Action.String(), position), position: position}, nil
@@ -76,14 +110,17 @@ func (p *planner) planStep() (*step, error) {
 	return p.planCorrection(move)
 }
 
-// checkReport refuses an EDIFACT report that must not run.
+// checkReport refuses an EDIFACT report that must not run, and combines any other with the earlier ones.
 func (p *planner) checkReport() *step {
 	switch record := p.record; {
 	case p.Report == nil:
 	case !p.source.Clock.Config.HasRuleVersion(consortium.RuleVersion2):
 		return refuse(codeRuleVersion,
 			"EDIFACT needs rule version 2, which has receivers' reports and encrypts details")
-	case record.Report != nil && p.precedes(record.Report, &record.event) && !p.request.RetryRejected:
+	case record.Report != nil && p.mayBeOtherMove(record.Report) && !p.request.RetryRejected:
+		return refuse(codeAmbiguousRow, "no time of day tells the report from %s; "+secondReportAdvice,
+			formatSource(record.File, record.Line, record.Segment))
+	case !p.combineReports():
 		return refuse(codeSuperseded, "the %s in %s is later"+retryAdvice,
 			record.Report.Function, formatSource(record.File, record.Line, record.Segment))
 	}
@@ -126,7 +163,8 @@ func (p *planner) canRunNow() bool {
 // canFollow reports whether the statement can be a second move like move, such as the next voyage, as well as a copy.
 // Only a container's last row says where it is now.
 func (p *planner) canFollow(move *custody.Record) bool {
-	if p.Mode == importfile.ModeRegister || p.Report != nil || p.hasTimeOfDay() || !p.isLastInFile || !p.canRunNow() {
+	isRepeatedReport := p.Report != nil && (!p.isDateOnlyOriginal() || !p.isNewReport || p.followsCancellation())
+	if p.Mode == importfile.ModeRegister || isRepeatedReport || p.hasTimeOfDay() || !p.isLastInFile || !p.canRunNow() {
 		return false
 	}
 	latest := p.getCustody().LatestMove
@@ -153,10 +191,13 @@ func (p *planner) planNewMove() (*step, error) {
 			"the event time is before %s received the container in %s",
 			container.Holder, p.formatPosition(container.HolderIndex))}, nil
 	}
+	if planned := cmp.Or(p.checkOrder(), p.checkLaterArrival()); planned != nil {
+		return planned, nil
+	}
 	arguments := copyEventFields(p.Shared)
 	kind, obstacle := p.chooseOperation(arguments)
 	if obstacle != nil {
-		return &step{result: obstacle}, nil
+		return &step{result: obstacle, delaysLaterReports: obstacle.Status == StatusWaiting}, nil
 	}
 	if kind != custody.KindRegister && container.Version != 0 {
 		arguments.ExpectedVersion = new(container.Version)
@@ -169,6 +210,7 @@ func (p *planner) planNewMove() (*step, error) {
 	switch result := planned.result; {
 	case p.Report != nil && slices.Contains(waitingCodes, result.Code):
 		result.Status = StatusWaiting
+		planned.delaysLaterReports = p.event.IsArrival() || result.Code == custody.CodeOfferOpen
 	case p.Mode == importfile.ModeMovement && result.Code == custody.CodeUnknownContainer:
 		result.Reason += "; its owner registers it, as with --mode register"
 	}
@@ -210,10 +252,10 @@ func (p *planner) chooseOperation(arguments *nerovav1.CustodyOperation) (custody
 	case p.Mode == importfile.ModeHandoff:
 		arguments.To = p.Shared.To
 		return custody.KindHandoff, nil
-	case isReportOf("DISC") && !p.request.RetryRejected && p.isInTerminal():
+	case isReportOf("DISC") && !p.request.RetryRejected && p.findUnendedArrival() != nil:
 		return 0, newResult(StatusWaiting, codeMissingMove,
 			"the ledger has no departure since the arrival %s"+retryAdvice,
-			p.formatPosition(p.getCustody().LatestMove.Index))
+			p.formatPosition(p.findUnendedArrival().Index))
 	case isReportOf("LOAD") && isHolder && operator != p.company:
 		return p.chooseLoadOperation(arguments, operator)
 	case !isHolder && (p.event.IsArrival() || (isReportOf("LOAD") && operator == p.company)):
@@ -245,16 +287,6 @@ func (p *planner) chooseLoadOperation(
 	return custody.KindHandoff, nil
 }
 
-// isInTerminal reports whether a company that reports its own arrivals has the container, and has not reported that it
-// left. It cannot then be on a vessel.
-func (p *planner) isInTerminal() bool {
-	present := p.getCustody()
-	receipt := present.HolderChange
-	isRequested := receipt.Output.Action == custody.ActionAccepted && receipt.Origin != present.Holder
-	return (receipt.Operation.Kind == custody.KindReceive || isRequested) && receipt.Event.IsArrival() &&
-		present.LatestMove.Event.IsArrival() && !present.OutsideParty.IsPresent
-}
-
 // predictStep runs an operation on the dry run. One that the contract rejects is not submitted, so that a wrong file
 // does not put its mistakes on the shared chain.
 func (p *planner) predictStep(kind custody.Kind, arguments *nerovav1.CustodyOperation) (*step, error) {
@@ -277,5 +309,9 @@ func (p *planner) predictStep(kind custody.Kind, arguments *nerovav1.CustodyOper
 	if !outcome.IsCommitted() {
 		return &step{result: newResult(StatusRejected, outcome.Code, "%s", outcome.Reason)}, err
 	}
-	return &step{result: describeCommit(action.String(), ""), transaction: transaction}, err
+	planned := &step{result: describeCommit(action.String(), ""), transaction: transaction}
+	if err == nil {
+		planned.misplacedRows, err = p.listMisplacedRows()
+	}
+	return planned, err
 }

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -71,17 +72,21 @@ func (p *planner) planOtherReceiver(move *custody.Record, isRecorded bool) (*ste
 
 // completeChange copies the fields that a change omits from move, which was withdrawn.
 func (p *planner) completeChange(move *custody.Record) {
-	if p.Report.Function != importfile.FunctionChange {
-		return
+	if p.Report.Function == importfile.FunctionChange {
+		addMissingFields(p.Shared, &move.Event)
 	}
-	stated := p.Shared.ProtoReflect()
+}
+
+// addMissingFields copies the fields of event that arguments neither has nor clears.
+func addMissingFields(arguments *nerovav1.CustodyOperation, event *custody.Event) {
+	stated := arguments.ProtoReflect()
 	for _, field := range eventFields {
 		switch descriptor := stated.Descriptor().Fields().ByName(field.name); {
-		case stated.Has(descriptor):
+		case stated.Has(descriptor) || slices.Contains(arguments.ClearFields, string(field.name)):
 		case field.name == "seals":
-			p.Shared.Seals = move.Event.Seals
+			arguments.Seals = event.Seals
 		default:
-			stated.Set(descriptor, protoreflect.ValueOfString(field.getText(&move.Event)))
+			stated.Set(descriptor, protoreflect.ValueOfString(field.getText(event)))
 		}
 	}
 }

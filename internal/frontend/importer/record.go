@@ -73,6 +73,8 @@ type moveRecord struct {
 	Shared           *nerovav1.CustodyOperation `json:"shared"`
 	Columns          map[string]string          `json:"columns,omitempty"`
 	Report           *nerovav1.ImportReport     `json:"report,omitempty"`
+	// Reports has the move's reports if there are several, the latest last.
+	Reports []sentReport `json:"reports,omitempty"`
 
 	key     string
 	version uint64
@@ -83,7 +85,12 @@ func (m *moveRecord) exists() bool { return m.Status != "" }
 
 // mergeCells returns Columns with cells, and whether those add anything. A renamed column adds nothing.
 func (m *moveRecord) mergeCells(cells []*nerovav1.ImportCell) (merged map[string]string, isChanged bool) {
-	if slices.Equal(listSortedValues(cells), slices.Sorted(maps.Values(m.Columns))) {
+	isOverwritten := func(cell *nerovav1.ImportCell) bool {
+		stored, isStored := m.Columns[cell.GetName()]
+		return isStored && stored != cell.GetValue()
+	}
+	if slices.Equal(listSortedValues(cells), slices.Sorted(maps.Values(m.Columns))) &&
+		!slices.ContainsFunc(cells, isOverwritten) {
 		return m.Columns, false
 	}
 	merged = make(map[string]string, len(cells))
@@ -107,6 +114,8 @@ type waitingRecord struct {
 	recordHeader
 	Batch string              `json:"batch,omitempty"`
 	Row   *nerovav1.ImportRow `json:"row"`
+	// Reports has the reports of which Row is the sum, if there are several.
+	Reports []sentReport `json:"reports,omitempty"`
 	// Operations, unless empty, is the scope of the credential that wrote the record. It also limits the later import
 	// that runs the report.
 	Operations []string `json:"operations,omitempty"`
@@ -176,7 +185,8 @@ func (r reader) decodeMoveRecord(stored records.Record) (*moveRecord, error) {
 		return record, nil
 	}
 	err := json.Unmarshal(stored.Value, record)
-	if err != nil || record.Format < 1 || record.Format > recordFormat || record.Shared == nil {
+	if err != nil || record.Format < 1 || record.Format > recordFormat || record.Shared == nil ||
+		slices.ContainsFunc(record.Reports, isIncompleteReport) {
 		return nil, newRecordError(stored.Key)
 	}
 	operation, err := r.parseFields(record.Shared)
@@ -211,10 +221,14 @@ func (r reader) readWaitingRows(container string) (rows []*row, err error) {
 			return newRecordError(stored.Key)
 		}
 		resumed, err := r.newRow(record.Row, record.File, record.Batch)
-		if err != nil || resumed.Report == nil || resumed.container != container {
+		if err != nil || resumed.Report == nil || resumed.container != container ||
+			slices.ContainsFunc(record.Reports, isIncompleteReport) {
 			return newRecordError(stored.Key)
 		}
 		resumed.waitingKey, resumed.operations = stored.Key, record.Operations
+		if len(record.Reports) > 0 {
+			resumed.reports = record.Reports
+		}
 		rows = append(rows, resumed)
 		return r.node.ReserveMemory(importfile.RowMemoryBytes + len(stored.Value))
 	})

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
@@ -39,6 +41,7 @@ func (r *runner) runRounds(ctx context.Context, containers []*containerImport) e
 }
 
 func (r *runner) planSteps(ctx context.Context, containers []*containerImport) error {
+	r.planBytes = 0
 	queries, ctx := errgroup.WithContext(ctx)
 	queries.SetLimit(maxQueryCount)
 	for part := range slices.Chunk(containers, queryContainerCount) {
@@ -54,6 +57,21 @@ func (r *runner) planSteps(ctx context.Context, containers []*containerImport) e
 		})
 	}
 	return queries.Wait()
+}
+
+// reservePlanMemory reserves memory for a step. Each round reuses that of the rounds before.
+func (r *runner) reservePlanMemory(byteCount int) error {
+	r.planMutex.Lock()
+	defer r.planMutex.Unlock()
+	r.planBytes += byteCount
+	if r.planBytes <= r.reservedPlanBytes {
+		return nil
+	}
+	if err := r.node.ReserveMemory(r.planBytes - r.reservedPlanBytes); err != nil {
+		return err
+	}
+	r.reservedPlanBytes = r.planBytes
+	return nil
 }
 
 func getUpdate(planned *step) *nerovav1.Transaction {
@@ -72,9 +90,9 @@ func (r *runner) writeIntents(ctx context.Context, containers []*containerImport
 				newResult(StatusPending, "", "another import is running this row; import the file again afterwards"))
 		case container.step.transaction == nil:
 			container.finishStatement(container.step.result)
-		default:
-			record := container.statements[0].record
-			record.version, record.Status = result.Version, StatusPending
+		case !container.step.keepsRecord:
+			stated := container.statements[0]
+			stated.record.version, stated.record.Status, stated.hasAlias = result.Version, StatusPending, true
 		}
 	})
 	return err
@@ -98,6 +116,8 @@ func (r *runner) sendTransactions(
 			if planned.isNewMove {
 				planned.position = result.Position
 			}
+			container.addMisplacedRows(planned)
+			planned.misplacedRows = nil
 			planned.update = container.buildUpdate(planned.result)
 			committed = append(committed, container)
 		}
@@ -125,25 +145,30 @@ func (r *runner) submitSteps(
 	ctx context.Context, containers []*containerImport,
 	getTransaction func(*step) *nerovav1.Transaction, handleResult func(*containerImport, *nerovav1.Result),
 ) (pending []*containerImport, err error) {
-	for {
+	for maxCount := len(containers); ; {
 		var senders []*containerImport
 		var transactions []*nerovav1.Transaction
-		for byteCount := 0; len(containers) > 0 && byteCount < maxRequestBytes; containers = containers[1:] {
-			if containers[0].step == nil {
-				continue
+		remaining := containers
+		for byteCount := 0; len(remaining) > 0 && byteCount < maxRequestBytes && len(senders) < maxCount; {
+			if next := remaining[0]; next.step != nil && getTransaction(next.step) != nil {
+				senders, transactions = append(senders, next), append(transactions, getTransaction(next.step))
+				byteCount += transactions[len(transactions)-1].SizeVT()
 			}
-			if transaction := getTransaction(containers[0].step); transaction != nil {
-				senders, transactions = append(senders, containers[0]), append(transactions, transaction)
-				byteCount += transaction.SizeVT()
-			}
+			remaining = remaining[1:]
 		}
 		if len(transactions) == 0 {
 			return nil, nil
 		}
 		response, err := r.node.Submit(ctx, transactions)
+		// The node adds proofs and encrypted keys, whose size is not known here, and refuses a request that is too large.
+		if status.Code(err) == codes.InvalidArgument && len(transactions) > 1 {
+			maxCount = len(transactions) / 2
+			continue
+		}
 		if err != nil {
 			return nil, err
 		}
+		containers = remaining
 		if response.Status == nerovav1.Status_PENDING {
 			return senders, errors.New(response.Reason)
 		}

@@ -37,6 +37,12 @@ type row struct {
 	waitingKey string
 	// operations, unless empty, are those that the sender of the row may send.
 	operations []string
+	// reports are the row's EDIFACT report, after the earlier ones that wait with it.
+	reports []sentReport
+	// hasRecord means that an earlier import has recorded or found the row's move.
+	hasRecord bool
+	// hasAlias means that the record of the row's fingerprint exists.
+	hasAlias bool
 	// result is nil until the row is finished.
 	result *nerovav1.ImportResult
 }
@@ -57,6 +63,9 @@ func (r *runner) newRow(source *nerovav1.ImportRow, file, batch string) (*row, e
 	parsed := &row{ImportRow: source, file: file, batch: batch}
 	operation, err := r.parseFields(source.Shared)
 	parsed.container, parsed.event = operation.Container, operation.Event
+	if source.Report != nil {
+		parsed.reports = []sentReport{{source.Report, source.Shared}}
+	}
 	parsed.key = parsed.computeKey(KeyPrefix, source.Mode)
 	return parsed, err
 }
@@ -110,6 +119,9 @@ func (r *row) computeKey(prefix, mode string) string {
 		for _, seal := range r.event.Seals {
 			parts = append(parts, strings.TrimLeft(seal, "0"))
 		}
+		if r.Report != nil {
+			parts = append(parts, r.Report.Document, r.Report.PreviousDocument)
+		}
 	}
 	return prefix + r.container + "/" + importfile.ComputeDigest(parts...)
 }
@@ -129,8 +141,10 @@ func (r *row) computeRouteKey() string {
 func (r *row) isDated() bool { return !r.event.Time.IsZero() }
 
 // hasTimeOfDay reports whether the row's time names one move. A date alone is read as its midnight.
-func (r *row) hasTimeOfDay() bool {
-	return r.isDated() && r.event.Time.ToTime().Format(time.TimeOnly) != "00:00:00"
+func (r *row) hasTimeOfDay() bool { return hasTimeOfDay(r.event.Time) }
+
+func hasTimeOfDay(eventTime custody.EventTime) bool {
+	return !eventTime.IsZero() && eventTime.ToTime().Format(time.TimeOnly) != "00:00:00"
 }
 
 // getEndTime returns, for a row without a time of day, the end of the period in which its move lies.
@@ -151,14 +165,47 @@ func (r *row) isAmendment() bool {
 // precedes reports whether the report r was made before other, which has otherEvent and came in another file. Within
 // one minute the functions decide, except that an original with new values follows a cancellation.
 func (r *row) precedes(other *nerovav1.ImportReport, otherEvent *custody.Event) bool {
-	if own := r.Report.IssueTime; own != "" && other.IssueTime != "" && own != other.IssueTime {
-		return own < other.IssueTime
+	if order := compareIssueTimes(r.Report, other, &r.event); order != 0 {
+		return order < 0
 	}
 	hasNewValues := listDifferences(otherEvent, &r.event, false) != nil || hasOtherOperatorCode(r.Report, other)
 	if other.Function == importfile.FunctionCancellation && !r.isAmendment() && hasNewValues {
 		return false
 	}
-	return slices.Index(functions, r.Report.Function) < slices.Index(functions, other.Function)
+	return compareFunctions(r.Report, other) < 0
+}
+
+func compareFunctions(left, right *nerovav1.ImportReport) int {
+	return slices.Index(functions, left.Function) - slices.Index(functions, right.Function)
+}
+
+// parseIssueTime takes a time without an offset to have that of event, which may be nil.
+func parseIssueTime(report *nerovav1.ImportReport, event *custody.Event) importfile.IssueTime {
+	location := time.UTC
+	if event != nil {
+		location = event.Time.ToTime().Location()
+	}
+	return importfile.ParseIssueTime(report.GetIssueTime(), location)
+}
+
+// compareIssueTimes orders two reports about event, which may be nil. It returns 0 if their times cannot tell.
+func compareIssueTimes(left, right *nerovav1.ImportReport, event *custody.Event) int {
+	if left.GetIssueTime() == right.GetIssueTime() {
+		return 0
+	}
+	return parseIssueTime(left, event).Compare(parseIssueTime(right, event))
+}
+
+// mayBeOtherMove reports whether r, an original with only a date, can state another move than the report other, which
+// has the same date. Only their document numbers can tell the two apart.
+func (r *row) mayBeOtherMove(other *nerovav1.ImportReport) bool {
+	own := r.Report.GetDocument()
+	return r.isDateOnlyOriginal() && other.Function == importfile.FunctionOriginal &&
+		own != "" && other.Document != "" && own != other.Document
+}
+
+func (r *row) isDateOnlyOriginal() bool {
+	return r.Report != nil && !r.isAmendment() && !r.hasTimeOfDay()
 }
 
 // FormatLocation returns where in its file a row is, such as "line 7".

@@ -26,8 +26,17 @@ type statement struct {
 	others []*row
 	// record is the move's record if that has just been read, or nil.
 	record *moveRecord
+	// routeRecord, if that has just been read, is the record of another move on the statement's route. It may not exist.
+	routeRecord *moveRecord
 	// isLastInFile means that only waiting reports follow it for its container.
 	isLastInFile bool
+	// containerRows are all rows of its container.
+	containerRows []*row
+	// allReports are the reports of the rows and of the record, the latest last. pendingReports are those of them that
+	// the ledger may lack.
+	allReports, pendingReports []sentReport
+	// isNewReport means that no earlier import has run the deciding report.
+	isNewReport bool
 }
 
 // listStatements groups the rows of one container, and returns them in the order in which they must run.
@@ -38,13 +47,29 @@ func (r reader) listStatements(rows []*row) ([]*statement, error) {
 	}
 	var statements []*statement
 	for _, next := range rows {
+		if err := next.checkAmendmentScope(rows); err != nil {
+			next.result = newResult(StatusFailed, "", "%v", err)
+			continue
+		}
 		index := slices.IndexFunc(statements, func(earlier *statement) bool { return earlier.key == next.key })
 		if index < 0 {
-			statements = append(statements, &statement{row: next, record: foundRecords[next.key]})
+			statements = append(statements, &statement{row: next, record: foundRecords[next.key], containerRows: rows})
 		} else {
 			statements[index].addRow(next, index == len(statements)-1)
 		}
 	}
+	sortStatements(statements)
+	for _, next := range slices.Backward(statements) {
+		if next.waitingKey == "" {
+			next.isLastInFile = true
+			break
+		}
+	}
+	return statements, nil
+}
+
+// sortStatements orders statements by their event times, where the order of the file does not count.
+func sortStatements(statements []*statement) {
 	isInFileOrder := func(next *row) bool {
 		return next.Mode != importfile.ModeMovement || (!next.isDated() && next.Report == nil)
 	}
@@ -56,15 +81,27 @@ func (r reader) listStatements(rows []*row) ([]*statement, error) {
 		}
 	}
 	slices.SortStableFunc(statements[start:], func(left, right *statement) int {
-		return cmp.Compare(left.event.Time.UnixMilli, right.event.Time.UnixMilli)
-	})
-	for _, next := range slices.Backward(statements) {
-		if next.waitingKey == "" {
-			next.isLastInFile = true
-			break
+		order := cmp.Compare(left.event.Time.UnixMilli, right.event.Time.UnixMilli)
+		if order == 0 && left.Report != nil && right.Report != nil {
+			return compareIssueTimes(left.Report, right.Report, &left.event)
 		}
+		return order
+	})
+}
+
+// checkAmendmentScope returns an error if r amends one of rows that another credential sent, and its own may not amend.
+// Two such reports run as one, and so without the transaction for which the scope is otherwise checked.
+func (r *row) checkAmendmentScope(rows []*row) error {
+	kind := custody.KindCorrect
+	if r.isCancellation() && r.event.Type != "DISC" && r.event.Type != "LOAD" {
+		kind = custody.KindRetract
 	}
-	return statements, nil
+	err := r.checkScope(kind)
+	isOtherSender := func(other *row) bool { return other.key == r.key && !slices.Equal(other.operations, r.operations) }
+	if err == nil || !r.isAmendment() || !slices.ContainsFunc(rows, isOtherSender) {
+		return nil
+	}
+	return err
 }
 
 // addRow adds a later row of the file, or a waiting one. isAdjacent means that no other move lies between the two.
@@ -81,10 +118,15 @@ func (s *statement) addRow(next *row, isAdjacent bool) {
 		// A waiting report stays in its list until a later import compares it with this row's move.
 		next.result = newResult(StatusWaiting, codeMissingMove, "a CSV row of this import states the same move")
 		return
-	case next.waitingKey != "":
+	case !s.isAmendment() && (next.mayBeOtherMove(s.Report) ||
+		(next.isDateOnlyOriginal() && next.waitingKey == "" && !isAdjacent)):
+		next.result = newResult(StatusRejected, codeAmbiguousRow, "no time of day tells the report from %s; "+
+			secondReportAdvice, formatSource(s.file, s.Line, s.Segment))
+		return
+	case next.waitingKey != "" || (!next.isAmendment() && s.isAmendmentOf(next)):
 		isNewer = s.precedes(next.Report, &next.event)
 	default:
-		isNewer = next.Report.IssueTime >= s.Report.IssueTime
+		isNewer = compareIssueTimes(next.Report, s.Report, &next.event) >= 0
 	}
 	if isNewer {
 		s.row, next = next, s.row
@@ -92,17 +134,43 @@ func (s *statement) addRow(next *row, isAdjacent bool) {
 	s.others = append(s.others, next)
 }
 
+// isAmendmentOf reports whether the deciding row has overtaken original in their file.
+func (s *statement) isAmendmentOf(original *row) bool {
+	document := original.Report.Document
+	isReferenced := document != "" && (document == s.Report.Document || document == s.Report.PreviousDocument)
+	return s.isAmendment() && s.findOriginal() == nil && (isReferenced || !s.isCancellation())
+}
+
 func (s *statement) isRepeatedBy(next *row, isAdjacent bool) bool {
-	hasSameCells := slices.Equal(listSortedValues(s.PrivateCells), listSortedValues(next.PrivateCells))
+	hasSameCells := slices.EqualFunc(s.PrivateCells, next.PrivateCells, func(left, right *nerovav1.ImportCell) bool {
+		return proto.Equal(left, right)
+	})
 	return hasSameCells && listDifferences(&next.event, &s.event, false) == nil && (isAdjacent || s.hasTimeOfDay())
 }
 
-// listCells returns the private cells of the deciding row, after those of the original report that it amends.
-func (s *statement) listCells() []*nerovav1.ImportCell {
-	if original := s.findOriginal(); original != nil && s.isAmendment() {
-		return slices.Concat(original.PrivateCells, s.PrivateCells)
+// listRows returns the statement's rows, the deciding one last.
+func (s *statement) listRows() []*row { return append(slices.Clip(s.others), s.row) }
+
+// listCells returns the private cells of the deciding row, after those of the reports that it amends. A report that is
+// older than the record's replaces none of the record's cells.
+func (s *statement) listCells() (cells []*nerovav1.ImportCell) {
+	if !s.isAmendment() {
+		return s.PrivateCells
 	}
-	return s.PrivateCells
+	rows := s.listRows()
+	getReport := func(source *row) *nerovav1.ImportReport { return source.reports[len(source.reports)-1].Report }
+	slices.SortStableFunc(rows, func(left, right *row) int {
+		return compareIssueTimes(getReport(left), getReport(right), &s.event)
+	})
+	for _, next := range rows {
+		isOlder := compareIssueTimes(getReport(next), s.record.Report, &s.event) < 0
+		for _, cell := range next.PrivateCells {
+			if _, isStored := s.record.Columns[cell.GetName()]; !isStored || !isOlder {
+				cells = append(cells, cell)
+			}
+		}
+	}
+	return cells
 }
 
 // findOriginal returns the last of others that is no amendment, or nil.
@@ -142,7 +210,7 @@ func (r reader) resolveKeys(rows []*row) (map[string]*moveRecord, error) {
 		if err != nil {
 			return nil, err
 		}
-		next.key = record.key
+		next.key, next.hasRecord = record.key, record.hasCommittedEntry()
 		foundRecords[next.key] = record
 		if next.isAmendment() && !record.exists() {
 			unresolved = append(unresolved, next)
@@ -155,13 +223,26 @@ func (r reader) resolveKeys(rows []*row) (map[string]*moveRecord, error) {
 	}
 	err := r.visitRecords(KeyPrefix+rows[0].container+"/", func(stored records.Record) error {
 		record, err := r.decodeMoveRecord(stored)
-		if err == nil && record.Report != nil {
-			reported = append(reported, reportedMove{record.key, new(record.event), record.Report})
+		if err != nil {
+			return err
 		}
-		return err
+		for _, sent := range record.listReports() {
+			if operation, err := r.parseFields(sent.Shared); err == nil {
+				reported = append(reported, reportedMove{record.key, &operation.Event, sent.Report})
+			}
+		}
+		return nil
+	})
+	// An amendment can name the time or the document of an earlier one.
+	slices.SortStableFunc(unresolved, func(left, right *row) int {
+		return cmp.Or(compareIssueTimes(left.Report, right.Report, &left.event), compareFunctions(left.Report, right.Report))
 	})
 	for _, amendment := range unresolved {
-		if key := findAmendedKey(amendment, reported); key != "" {
+		var key string
+		for _, sent := range slices.Backward(amendment.reports) {
+			key = cmp.Or(key, findAmendedKey(reportedMove{event: &amendment.event, report: sent.Report}, reported))
+		}
+		if key != "" {
 			amendment.key = key
 			reported = append(reported, reportedMove{key, &amendment.event, amendment.Report})
 		}
@@ -172,12 +253,21 @@ func (r reader) resolveKeys(rows []*row) (map[string]*moveRecord, error) {
 // findMoveRecord returns the record of the row's move, under the row's own key if there is none.
 func (r reader) findMoveRecord(source *row) (*moveRecord, error) {
 	own, err := r.readMoveRecord(source.key)
-	if err != nil || own.exists() || source.Report != nil {
+	if err != nil || source.Report != nil {
 		return own, err
+	}
+	if source.Fingerprint != "" && own.exists() {
+		version, err := records.GetVersion(r.source.Query.GetState(records.Name), aliasPrefix+source.Fingerprint)
+		source.hasAlias = version != 0
+		return own, err
+	}
+	if own.exists() {
+		return own, nil
 	}
 	if source.Fingerprint != "" {
 		aliased, err := r.readAliasedRecord(aliasPrefix+source.Fingerprint, source.container)
 		if err != nil || aliased.exists() {
+			source.hasAlias = true
 			return aliased, err
 		}
 	}
@@ -203,27 +293,31 @@ type reportedMove struct {
 
 // findAmendedKey returns the key of the only move that amendment can concern, or "". Senders reuse their document
 // numbers, so an equal time comes first, and a number counts only near that time.
-func findAmendedKey(amendment *row, reported []reportedMove) string {
-	report, amendedTime := amendment.Report, amendment.event.Time.UnixMilli
-	getShift := func(move reportedMove) time.Duration {
-		return move.event.Time.ToTime().Sub(amendment.event.Time.ToTime()).Abs()
-	}
-	hasSameTime := func(move reportedMove) bool { return getShift(move) == 0 }
+func findAmendedKey(amendment reportedMove, reported []reportedMove) string {
+	report, amendedTime := amendment.report, amendment.event.Time.UnixMilli
+	isCancellation, isDated := report.Function == importfile.FunctionCancellation, !amendment.event.Time.IsZero()
+	hasSameTime := func(move reportedMove) bool { return isDated && move.event.Time.UnixMilli == amendedTime }
 	isReferenced := func(move reportedMove) bool {
 		document := report.PreviousDocument
-		if !amendment.isCancellation() || !amendment.isDated() {
+		if !isCancellation || !isDated {
 			document = cmp.Or(document, report.Document)
 		}
-		return document != "" && (document == move.report.Document || document == move.report.PreviousDocument) &&
-			(!amendment.isDated() || getShift(move) <= maxReferencedShift)
+		if document == "" || (document != move.report.Document && document != move.report.PreviousDocument) {
+			return false
+		}
+		if !isDated {
+			return isRecentReport(move, report, reported)
+		}
+		return getShift(move.event, amendment.event) <= maxReferencedShift
 	}
 	isAdjacent := func(move reportedMove) bool {
 		isBetween := func(other reportedMove) bool {
 			moveTime, otherTime := move.event.Time.UnixMilli, other.event.Time.UnixMilli
-			return min(moveTime, amendedTime) < otherTime && otherTime < max(moveTime, amendedTime)
+			return other.key != move.key && min(moveTime, amendedTime) < otherTime &&
+				otherTime < max(moveTime, amendedTime)
 		}
-		return !amendment.isCancellation() && report.PreviousDocument == "" &&
-			getShift(move) <= maxUnreferencedShift && !slices.ContainsFunc(reported, isBetween)
+		return !isCancellation && report.PreviousDocument == "" &&
+			getShift(move.event, amendment.event) <= maxUnreferencedShift && !slices.ContainsFunc(reported, isBetween)
 	}
 	for _, isCandidate := range []func(reportedMove) bool{hasSameTime, isReferenced, isAdjacent} {
 		var keys []string
@@ -237,4 +331,26 @@ func findAmendedKey(amendment *row, reported []reportedMove) string {
 		}
 	}
 	return ""
+}
+
+// isRecentReport reports whether cancellation, which has no move time, was issued soon enough after the report of move
+// to concern it. That is sooner if the container has moved since, because it may then have a second such move.
+func isRecentReport(move reportedMove, cancellation *nerovav1.ImportReport, reported []reportedMove) bool {
+	cancellationTime := parseIssueTime(cancellation, move.event).Time
+	reportTime := cmp.Or(parseIssueTime(move.report, move.event).Time, move.event.Time.ToTime())
+	isLater := func(other reportedMove) bool {
+		isCancelled := func(next reportedMove) bool {
+			return next.key == other.key && next.report.Function == importfile.FunctionCancellation
+		}
+		return other.key != move.key && other.event.Time.UnixMilli > move.event.Time.UnixMilli &&
+			!slices.ContainsFunc(reported, isCancelled)
+	}
+	maxShift := maxReferencedShift
+	if slices.ContainsFunc(reported, isLater) {
+		if cancellationTime.IsZero() {
+			return false
+		}
+		maxShift = maxUnreferencedShift
+	}
+	return cancellationTime.IsZero() || cancellationTime.Sub(reportTime).Abs() <= maxShift
 }

@@ -104,13 +104,16 @@ func (c *columns) applyDecisions(mappedHeaders map[string]string, privateHeaders
 		return fmt.Errorf("line %d: no column is named %.80q, which %s names; the columns are %.80q",
 			c.header.line, header, flag, c.header.cells[:min(len(c.header.cells), 100)])
 	}
-	var privateIndexes []int
+	headerNames, privateNames := map[string]bool{}, map[string]bool{}
+	for _, header := range c.header.cells {
+		headerNames[normalizeName(header)] = true
+	}
 	for _, header := range privateHeaders {
-		indexes := findColumns(c.header.cells, normalizeName(header))
-		if indexes == nil {
+		name := normalizeName(header)
+		if name == "" || !headerNames[name] {
 			return describeMissing(header, "--private-column")
 		}
-		privateIndexes = append(privateIndexes, indexes...)
+		privateNames[name] = true
 	}
 	for _, field := range allFields {
 		header, isMapped := mappedHeaders[field]
@@ -121,12 +124,12 @@ func (c *columns) applyDecisions(mappedHeaders map[string]string, privateHeaders
 		if err := c.assignColumn(field, indexes); err != nil {
 			return err
 		}
-		if c.hasField(field) && slices.Contains(privateIndexes, c.fieldIndexes[field]) {
+		if c.hasField(field) && privateNames[normalizeName(c.header.cells[c.fieldIndexes[field]])] {
 			return fmt.Errorf("--private-column names the column of the shared field %s", field)
 		}
 	}
-	for _, index := range privateIndexes {
-		c.isDecided[index] = true
+	for index, header := range c.header.cells {
+		c.isDecided[index] = c.isDecided[index] || privateNames[normalizeName(header)]
 	}
 	return nil
 }
@@ -233,8 +236,8 @@ func (c *columns) describeLayout(mode string) *nerovav1.ImportLayout {
 			layout.PrivateColumns = append(layout.PrivateColumns, name)
 		}
 	}
-	if c.totalLine != 0 {
-		layout.Notes = append(layout.Notes, fmt.Sprintf("Line %d is a total, and is left out.", c.totalLine))
+	for _, line := range c.footerLines {
+		layout.Notes = append(layout.Notes, fmt.Sprintf("Line %d is a total or a page number, and is left out.", line))
 	}
 	return layout
 }

@@ -205,9 +205,12 @@ func (p *csvParser) checkContainerAndReceiver(shared *nerovav1.CustodyOperation)
 		return nil
 	case !p.request.AsMarked:
 		return err
-	case !strings.ContainsAny(text, "0123456789"):
+	case !hasDigit(text):
 		return fmt.Errorf("container %.40q has no digit, and may be a label such as Total; "+
 			"register such a marking with \"nerova container register --as-marked\"", text)
+	case mayBeLabel(text):
+		return fmt.Errorf("container %.40q may be a label such as a total or a page number; remove the row, "+
+			"or write the marking as %s", text, shared.Container)
 	}
 	shared.AsMarked = true
 	return nil

@@ -51,6 +51,9 @@ const (
 	textCopyCount   = 4
 )
 
+// maxOptionBytes limits the options that are copied to each row.
+const maxOptionBytes = 256
+
 // File is a parsed file.
 type File struct {
 	Layout *nerovav1.ImportLayout
@@ -62,23 +65,54 @@ func Parse(request *nerovav1.ImportRequest) (*File, error) {
 	return ParseWithBudget(request, func(int) error { return nil })
 }
 
-// ParseWithBudget is Parse that first calls reserveMemory with an estimate of the import's memory.
+// ParseWithBudget is Parse that first calls reserveMemory with an estimate of the import's memory, and again with a
+// new total if the rows need more.
 func ParseWithBudget(request *nerovav1.ImportRequest, reserveMemory func(byteCount int) error) (*File, error) {
 	times, err := newTimeParser(request)
-	if err != nil {
+	if err := cmp.Or(checkOptionSizes(request), err); err != nil {
 		return nil, err
 	}
 	text, err := decodeText(request.File, request.Encoding)
-	if err == nil {
-		err = reserveMemory(estimateMemory(text))
-	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case edifact.HasServiceSegment(text):
-		return parseEDIFACT(string(text), request, times)
 	}
-	return parseCSV(text, request, times)
+	byteCount := estimateMemory(text)
+	if err := reserveMemory(byteCount); err != nil {
+		return nil, err
+	}
+	var file *File
+	if edifact.HasServiceSegment(text) {
+		file, err = parseEDIFACT(string(text), request, times)
+	} else {
+		file, err = parseCSV(text, request, times)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// The rows share the text of a header, but the record of each has its own copy.
+	recordBytes := 0
+	for _, row := range file.Rows {
+		recordBytes += 2 * row.SizeVT()
+	}
+	if recordBytes > byteCount {
+		err = reserveMemory(byteCount + recordBytes)
+	}
+	return file, err
+}
+
+func checkOptionSizes(request *nerovav1.ImportRequest) error {
+	if max(len(request.To), len(request.EventType)) > maxOptionBytes {
+		return fmt.Errorf("--to or --event-type has more than %d bytes", maxOptionBytes)
+	}
+	if max(len(request.Column), len(request.PrivateColumn), len(request.Party)) > maxColumnCount {
+		return fmt.Errorf("--column, --private-column or --party occurs more than %d times", maxColumnCount)
+	}
+	for _, mapping := range request.Party {
+		if len(mapping) > maxOptionBytes {
+			return fmt.Errorf("--party has %d bytes, limit %d", len(mapping), maxOptionBytes)
+		}
+	}
+	return nil
 }
 
 func newTimeParser(request *nerovav1.ImportRequest) (timetext.Parser, error) {

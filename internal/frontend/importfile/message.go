@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -13,9 +14,9 @@ import (
 
 var (
 	// documentEventTypes maps a message type and BGM's document name (data element 1001). Some senders use
-	// 98 and 270, or 119 and 122, instead of 44 and 46.
+	// 98 and 270 instead of 44 and 46. The SMDG profiles of directory D.00B use 109, 111, 119 and 122.
 	documentEventTypes = map[string]map[string]string{
-		"CODECO": {"34": "GTIN", "36": "GTOT"},
+		"CODECO": {"34": "GTIN", "36": "GTOT", "109": "GTIN", "111": "GTOT"},
 		"COARRI": {"44": "DISC", "46": "LOAD", "98": "DISC", "270": "LOAD", "119": "DISC", "122": "LOAD"},
 	}
 	// messageFunctions maps data element 1225. An addition (2), a duplicate (7), a final transmission (22) and a
@@ -98,7 +99,7 @@ func (p *messageParser) parseMessage(message edifact.Message) (rows []*nerovav1.
 	if message.Err != nil {
 		return nil, message.Err
 	}
-	if message.Interchange.GetValue(11, 0) == "1" && !p.request.DryRun {
+	if indicator := message.Interchange.GetValue(11, 0); indicator != "" && indicator != "0" && !p.request.DryRun {
 		return nil, message.Interchange.WrapError(errors.New("the test indicator is set, so only --dry-run reads it"))
 	}
 	groups := splitGroups(message.Segments)
@@ -123,7 +124,19 @@ func (p *messageParser) parseMessage(message edifact.Message) (rows []*nerovav1.
 		}
 		rows = append(rows, row)
 	}
-	return rows, nil
+	return rows, checkEquipmentCount(message.Segments, len(groups)-1, len(rows))
+}
+
+// checkEquipmentCount checks CNT+16, which counts all equipment or only the containers. Several senders write 1 for any
+// number.
+func checkEquipmentCount(segments group, equipmentCount, containerCount int) error {
+	segment := segments.findSegment("CNT", "16")
+	text := segment.GetValue(1, 1)
+	count, err := strconv.Atoi(text)
+	if text == "" || (err == nil && slices.Contains([]int{1, equipmentCount, containerCount}, count)) {
+		return nil
+	}
+	return segment.WrapError(fmt.Errorf("the equipment count is %.12q, expected %d", text, equipmentCount))
 }
 
 // splitGroups returns the segments before the first EQD, and then each EQD with the segments up to the next.
@@ -177,11 +190,11 @@ func parseHeader(message edifact.Message, segments group) (*messageHeader, error
 	return header, err
 }
 
-// getIssueTime returns the time of DTM+137 or else of UNB as CCYYMMDDHHMM, or "".
+// getIssueTime returns the time of DTM+137 or else of UNB as the value of ImportReport.IssueTime, or "".
 func getIssueTime(interchange edifact.Segment, header group) string {
 	const length = len("CCYYMMDDHHMM")
-	if text, err := readTime(header.findSegment("DTM", "137")); err == nil && len(text) >= length {
-		return text[:length]
+	if text, err := readTime(header.findSegment("DTM", "137")); err == nil && formatIssueTime(text) != "" {
+		return formatIssueTime(text)
 	}
 	text := interchange.GetValue(4, 0) + interchange.GetValue(4, 1)
 	switch len(text) {

@@ -66,19 +66,20 @@ func (g group) findSegment(tag string, qualifiers ...string) edifact.Segment {
 // groupValues holds what can stand both in a message's header and in an equipment group.
 type groupValues struct {
 	timeText string
-	// activityLocation is LOC+165, and port the port of discharge or of loading, which stands in for it.
-	activityLocation, port       edifact.Segment
-	vessel, voyage               string
-	operatorCode, carrierCode    string
-	inlandCarrier, inlandVehicle string
-	references                   []*nerovav1.ImportCell
+	// activityLocation is LOC+165 or LOC+175, and port the port of discharge or of loading, which stands in for it.
+	// oppositePort is the other of those two ports.
+	activityLocation, port, oppositePort moveLocation
+	vessel, voyage                       string
+	operatorCode, carrierCode            string
+	inlandCarrier, inlandVehicle         string
+	references                           []*nerovav1.ImportCell
 }
 
 func (g group) readValues(eventType string) (groupValues, error) {
 	mainCarriage, inland := g.findSegment("TDT", "20"), g.findSegment("TDT", "1", "30", "10")
 	roadCarrier := g.findSegment("NAD", "GA")
 	values := groupValues{
-		activityLocation: g.findSegment("LOC", "165"),
+		activityLocation: readLocation(g.findSegment("LOC", "165", "175")),
 		vessel:           mainCarriage.GetValue(8, 0), voyage: mainCarriage.GetValue(2, 0),
 		operatorCode: g.findSegment("NAD", "CF").GetValue(2, 0),
 		carrierCode:  cmp.Or(g.findSegment("NAD", "CA").GetValue(2, 0), mainCarriage.GetValue(5, 0)),
@@ -90,11 +91,12 @@ func (g group) readValues(eventType string) (groupValues, error) {
 		values.vessel = cmp.Or(mainCarriage.GetValue(8, 3), values.vessel)
 	}
 	timeSegment := g.findSegment("DTM", "203", "7")
+	loadingPort, dischargePort := readLocation(g.findSegment("LOC", "9")), readLocation(g.findSegment("LOC", "11"))
 	switch eventType {
 	case "DISC":
-		values.port = g.findSegment("LOC", "11")
+		values.port, values.oppositePort = dischargePort, loadingPort
 	case "LOAD":
-		values.port = g.findSegment("LOC", "9")
+		values.port, values.oppositePort = loadingPort, dischargePort
 	default:
 		timeSegment = g.findSegment("DTM", "7", "203")
 	}
@@ -104,8 +106,7 @@ func (g group) readValues(eventType string) (groupValues, error) {
 	return values, cmp.Or(timeErr, referenceErr)
 }
 
-// readTime returns the value of a DTM segment, or of the zero Segment, with a four-digit year. It drops the
-// abbreviation of a zone other than UTC, since several zones share one.
+// readTime returns the value of a DTM segment, or of the zero Segment, with a four-digit year.
 func readTime(segment edifact.Segment) (string, error) {
 	if segment.Number == 0 {
 		return "", nil
@@ -119,14 +120,12 @@ func readTime(segment edifact.Segment) (string, error) {
 	if segment.GetValue(2, 0) != "" {
 		return "", segment.WrapError(errors.New("it has a second data element; an offset's plus sign is written ?+"))
 	}
-	text := strings.TrimRightFunc(value, func(character rune) bool { return character >= 'A' })
-	if slices.Contains([]string{"Z", "UTC", "GMT"}, value[len(text):]) {
-		text += "Z"
-	}
+	text := value
 	if format == "201" {
 		text = "20" + text
 	}
-	_, err := timetext.Parser{}.Parse(text)
+	timeText, _ := cutZone(text)
+	_, err := timetext.Parser{}.Parse(timeText)
 	if !pattern.MatchString(value) || (err != nil && !errors.Is(err, timetext.ErrNoOffset)) {
 		return "", segment.WrapError(fmt.Errorf("%.40q is not a time of format %s", value, format))
 	}
@@ -166,11 +165,13 @@ func (g group) listSeals() (seals []string) {
 	return seals
 }
 
-// describeDamage returns a remark from the group's DAM and FTX+DAR segments, or "".
-func (g group) describeDamage() string {
+// describeDamage returns a remark from the group's DAM and FTX+DAR segments, or "". isStated means that they have a
+// finding, if only OK.
+func (g group) describeDamage() (remark string, isStated bool) {
 	var findings []string
 	addFinding := func(parts ...string) {
 		text := strings.Join(strings.Fields(strings.Join(parts, " ")), " ")
+		isStated = isStated || text != ""
 		if text != "" && !strings.EqualFold(text, "OK") {
 			findings = append(findings, text)
 		}
@@ -187,9 +188,9 @@ func (g group) describeDamage() string {
 		}
 	}
 	if findings == nil {
-		return ""
+		return "", isStated
 	}
-	return "Damage: " + strings.Join(findings, "; ")
+	return "Damage: " + strings.Join(findings, "; "), true
 }
 
 // parseMove converts an equipment group. An error refuses its whole message.
@@ -214,9 +215,14 @@ func (p *messageParser) parseMove(header *messageHeader, equipment group) (*nero
 	row.PrivateCells = slices.Concat(defaults.references, values.references)
 	shared := row.Shared
 	shared.EventType, shared.Load = header.eventType, load
-	shared.Seals, shared.Remark = equipment.listSeals(), equipment.describeDamage()
+	remark, isDamageStated := equipment.describeDamage()
+	shared.Seals, shared.Remark = equipment.listSeals(), remark
+	if isDamageStated && remark == "" && header.function == FunctionChange {
+		shared.ClearFields = []string{fieldRemark}
+	}
 	shared.Vessel, shared.Voyage = cmp.Or(defaults.vessel, values.vessel), cmp.Or(defaults.voyage, values.voyage)
-	setLocation(shared, cmp.Or(values.activityLocation, defaults.activityLocation, defaults.port, values.port))
+	location, locationErr := chooseLocation(defaults, &values)
+	shared.Location, shared.Facility = location.code, location.facility
 	switch member := p.members[strings.ToUpper(row.Report.OperatorCode)]; header.eventType {
 	case "GTOT":
 		shared.OutsideParty = cmp.Or(
@@ -227,23 +233,40 @@ func (p *messageParser) parseMove(header *messageHeader, equipment group) (*nero
 		shared.Company, shared.To = member, p.request.To
 	}
 	timeText := cmp.Or(values.timeText, defaults.timeText)
-	shared.EventTime, err = parseEventTime(p.times, timeText)
+	shared.EventTime, err = p.parseMoveTime(timeText)
 	if timeText == "" && header.function != FunctionCancellation {
 		err = errors.New("the move has no DTM+7 or DTM+203 with its time")
 	}
 	if _, numberErr := custody.ParseNumber(shared.Container); !p.request.AsMarked {
 		err = cmp.Or(numberErr, err)
 	}
-	setError(row, cmp.Or(normalizeContainer(shared), err))
+	setError(row, cmp.Or(normalizeContainer(shared), err, locationErr))
 	return row, nil
 }
 
-// setLocation reads a LOC segment. A code that is not a UN/LOCODE is taken as that of the facility.
-func setLocation(shared *nerovav1.CustodyOperation, segment edifact.Segment) {
+// moveLocation is a UN/LOCODE and a facility. Each may be empty.
+type moveLocation struct{ code, facility string }
+
+// readLocation reads a LOC segment. A code that is not a UN/LOCODE is taken as that of the facility.
+func readLocation(segment edifact.Segment) moveLocation {
 	code, relatedCode := segment.GetValue(2, 0), segment.GetValue(3, 0)
 	if location, err := custody.ParseLocation(code); err == nil {
-		shared.Location, shared.Facility = location, relatedCode
-	} else {
-		shared.Facility = cmp.Or(relatedCode, code)
+		return moveLocation{location, relatedCode}
+	}
+	return moveLocation{facility: cmp.Or(relatedCode, code)}
+}
+
+// chooseLocation returns where a move happened. A header can have the ports of the vessel's next or previous leg, and
+// an equipment group those of the container's whole journey.
+func chooseLocation(header, equipment *groupValues) (moveLocation, error) {
+	location := cmp.Or(equipment.activityLocation, header.activityLocation)
+	switch headerCode, ownCode := header.port.code, equipment.port.code; {
+	case location != moveLocation{} || headerCode == "" || ownCode == "" || headerCode == ownCode:
+		return cmp.Or(location, header.port, equipment.port), nil
+	case header.oppositePort.code == ownCode:
+		return equipment.port, nil
+	default:
+		return location, fmt.Errorf("the message names the port %s, and the container's own LOC names %s; "+
+			"add LOC+165 with the port of the move", headerCode, ownCode)
 	}
 }

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strings"
 	"unicode"
-
-	"github.com/nerova-freight/ledger/contract/custody"
 )
 
 const (
@@ -19,6 +17,8 @@ const (
 	maxHeaderSearchCount = 50
 	// maxRecordBytes bounds one record, and thereby what an unclosed quote costs to detect.
 	maxRecordBytes = 256 << 10
+	// maxColumnCount is that of a spreadsheet.
+	maxColumnCount = 16384
 )
 
 var (
@@ -34,6 +34,14 @@ type record struct {
 	err   error
 	// continuationLines holds the text after the first line, if a quoted cell has line breaks.
 	continuationLines []string
+}
+
+// getCell returns "" if the record has no cell at index.
+func (r record) getCell(index int) string {
+	if index >= len(r.cells) {
+		return ""
+	}
+	return r.cells[index]
 }
 
 // readRecords splits text into at most maxCount records that are not blank. After a syntax error it
@@ -123,8 +131,8 @@ type table struct {
 	containerIndex int
 	// hasSynonym reports that the container column was found by one of its synonyms.
 	hasSynonym bool
-	// totalLine is the line of a closing total row, which rows omits, or 0.
-	totalLine int
+	// footerLines are those of the closing total rows and page numbers, which rows omits.
+	footerLines []int
 }
 
 // findHeader returns the record and the delimiter with which a record has one of containerNames, and the most other
@@ -160,6 +168,9 @@ func readTable(text []byte, columnNames map[string]string) (*table, error) {
 		return nil, fmt.Errorf("no header has a column named %q, and the first line is %.200q; "+
 			"name the column with --column container=NAME", containerNames[0], firstLine)
 	}
+	if len(header.cells) > maxColumnCount {
+		return nil, fmt.Errorf("line %d has %d columns, limit %d", header.line, len(header.cells), maxColumnCount)
+	}
 	found := &table{header: header, rows: readRecords(text, delimiter, len(text))}
 	indexes := findColumns(header.cells, containerNames[0])
 	if indexes == nil {
@@ -167,20 +178,26 @@ func readTable(text []byte, columnNames map[string]string) (*table, error) {
 		found.hasSynonym = true
 	}
 	found.containerIndex = indexes[0]
-	err := cmp.Or(
-		checkSingleColumn(header, fieldContainer, indexes), checkSingleTable(header, found.rows, containerNames))
+	err := cmp.Or(checkSingleColumn(header, fieldContainer, indexes), found.checkSingleTable(containerNames))
 	if err != nil {
 		return nil, err
 	}
 	found.rows = slices.DeleteFunc(found.rows, func(row record) bool {
 		// A header can repeat, as in joined files and printed reports.
-		return row.line <= header.line || isSameHeader(row.cells, header.cells)
+		return (row.line < header.line && !found.isDataRow(row)) || isSameHeader(row.cells, header.cells)
 	})
-	if lastIndex := len(found.rows) - 1; lastIndex >= 0 && isTotalRow(found.rows[lastIndex], found.containerIndex) {
-		found.totalLine = found.rows[lastIndex].line
-		found.rows = found.rows[:lastIndex]
+	for _, row := range slices.Backward(found.rows) {
+		if len(found.footerLines) == maxHeaderSearchCount || !isFooterRow(row, found.containerIndex) {
+			break
+		}
+		found.footerLines = slices.Insert(found.footerLines, 0, row.line)
 	}
+	found.rows = found.rows[:len(found.rows)-len(found.footerLines)]
 	for index, row := range found.rows {
+		if row.line < header.line {
+			row.err = fmt.Errorf("the row is above the header in line %d; move the header above it, "+
+				"or remove the row if it is a title", header.line)
+		}
 		found.rows[index].err = cmp.Or(row.err, checkEnclosedRows(row, delimiter, len(header.cells), indexes[0]))
 	}
 	return found, nil
@@ -196,52 +213,13 @@ func checkSingleColumn(header record, field string, indexes []int) error {
 		header.line, indexes[0]+1, header.cells[indexes[0]], indexes[1]+1, header.cells[indexes[1]], field)
 }
 
-var (
-	totalLabelPattern = regexp.MustCompile(`(?i)^(grand )?(totals?|totaal|totale|sum|summe|gesamt|count)\b`)
-	quantityPattern   = regexp.MustCompile(`^[\d.,' ]*\d ?[\pL()]*$`)
-)
-
-// isTotalRow reports whether row has a label such as "Total", and otherwise only quantities.
-func isTotalRow(row record, containerIndex int) bool {
-	isData := func(cell string) bool {
-		return cell != "" && !totalLabelPattern.MatchString(cell) && !quantityPattern.MatchString(cell)
-	}
-	return slices.ContainsFunc(row.cells, totalLabelPattern.MatchString) && !slices.ContainsFunc(row.cells, isData) &&
-		!hasContainerNumber(row.cells, containerIndex) && row.continuationLines == nil
-}
-
+// isSameHeader ignores the empty cells that only one of the two has at its end.
 func isSameHeader(left, right []string) bool {
-	return slices.EqualFunc(left, right, func(left, right string) bool {
-		return left == right || normalizeName(left) == normalizeName(right)
-	})
-}
-
-// hasContainerNumber reports whether the cell at index is a valid container number.
-func hasContainerNumber(cells []string, index int) bool {
-	if index >= len(cells) {
-		return false
+	if len(left) > len(right) {
+		left, right = right, left
 	}
-	_, err := custody.ParseNumber(cells[index])
-	return err == nil
-}
-
-// checkSingleTable fails if records has another table with other columns than header. Above header, its
-// rows would be skipped as a title; below, its private cells could be read as shared fields.
-func checkSingleTable(header record, records []record, containerNames []string) error {
-	for index := 1; index < len(records); index++ {
-		candidate := records[index-1]
-		if candidate.line >= header.line && isSameHeader(candidate.cells, header.cells) {
-			continue
-		}
-		for _, columnIndex := range findColumns(candidate.cells, containerNames...) {
-			if hasContainerNumber(records[index].cells, columnIndex) {
-				return fmt.Errorf("lines %d and %d are headers of tables with different columns; "+
-					"put each table in its own file",
-					min(candidate.line, header.line), max(candidate.line, header.line))
-			}
-		}
-	}
-	return nil
+	isSameName := func(left, right string) bool { return left == right || normalizeName(left) == normalizeName(right) }
+	return len(left) > 0 && slices.EqualFunc(left, right[:len(left)], isSameName) && countValues(right[len(left):]) == 0
 }
 
 // checkEnclosedRows fails if a quoted cell of row contains a line that is a row itself. Two stray quotes,
@@ -249,7 +227,7 @@ func checkSingleTable(header record, records []record, containerNames []string) 
 func checkEnclosedRows(row record, delimiter rune, columnCount, containerIndex int) error {
 	for offset, line := range row.continuationLines {
 		cells := strings.Split(line, string(delimiter))
-		if len(cells) == columnCount && hasContainerNumber(cells, containerIndex) {
+		if len(cells) == columnCount && hasNumberShape(cells[containerIndex]) {
 			return fmt.Errorf(`a cell starts with " and ends on line %d, but line %d looks like another row, `+
 				`so none of these lines is imported; remove the quotes`,
 				row.line+len(row.continuationLines), row.line+1+offset)

@@ -20,7 +20,7 @@ var (
 	// encodingNames maps the syntax identifiers of data element 0001 that are not subsets of UTF-8.
 	encodingNames = map[string]string{
 		"UNOC": "iso-8859-1", "UNOD": "iso-8859-2", "UNOE": "iso-8859-5", "UNOF": "iso-8859-7", "UNOG": "iso-8859-3",
-		"UNOH": "iso-8859-4", "UNOI": "iso-8859-6", "UNOJ": "iso-8859-8", "UNOK": "iso-8859-9",
+		"UNOH": "iso-8859-4", "UNOI": "iso-8859-6", "UNOJ": "iso-8859-8", "UNOK": "iso-8859-9", "UNOL": "iso-8859-15",
 	}
 )
 
@@ -62,6 +62,10 @@ type assembler struct {
 	visit              func(Message)
 	message            Message
 	interchange, group envelope
+	// unenclosed holds the messages outside an interchange until it is known that no UNZ closes them.
+	unenclosed []Message
+	// headerErr is set from a damaged UNB to the next UNB or UNZ.
+	headerErr error
 }
 
 // ReadMessages calls visit for each message of text, which has "\n" line ends and any number of interchanges. Damage
@@ -79,6 +83,13 @@ func (a *assembler) addSegment(segment Segment) {
 	if syntaxErr != nil {
 		tag = ""
 	}
+	// UNB has the test indicator, so no message may pass without it, or under the previous one.
+	if offset := segment.findInterchangeHeader(); offset > 0 || (offset == 0 && syntaxErr != nil) {
+		a.abandonInterchange()
+		a.headerErr = segment.WrapError(errors.New("it contains a damaged UNB, or lacks its terminator before one"))
+		a.extendMessage(segment, cmp.Or(syntaxErr, a.headerErr))
+		return
+	}
 	switch tag {
 	case "UNB":
 		a.abandonInterchange()
@@ -92,6 +103,7 @@ func (a *assembler) addSegment(segment Segment) {
 		a.closeEnvelope(&a.group, segment)
 	case "UNZ":
 		a.abandonGroup()
+		a.releaseMessages(segment.WrapError(errors.New("the UNB before this message is missing")))
 		a.closeEnvelope(&a.interchange, segment)
 	case "UNH":
 		a.abandonMessage()
@@ -119,8 +131,26 @@ func (a *assembler) extendMessage(segment Segment, err error) {
 }
 
 func (a *assembler) finishMessage(err error) {
-	a.visit(Message{Interchange: a.interchange.header, Segments: a.message.Segments, Err: cmp.Or(a.message.Err, err)})
+	a.message.Interchange, a.message.Err = a.interchange.header, cmp.Or(a.message.Err, err, a.headerErr)
+	a.addMessage(a.message)
 	a.message = Message{}
+}
+
+func (a *assembler) addMessage(message Message) {
+	if a.interchange.isOpen() {
+		a.visit(message)
+	} else {
+		a.unenclosed = append(a.unenclosed, message)
+	}
+}
+
+// releaseMessages visits the messages outside an interchange, with err unless they have another.
+func (a *assembler) releaseMessages(err error) {
+	for _, message := range a.unenclosed {
+		message.Err = cmp.Or(message.Err, err)
+		a.visit(message)
+	}
+	a.unenclosed, a.headerErr = nil, nil
 }
 
 func (a *assembler) abandonMessage() {
@@ -136,6 +166,7 @@ func (a *assembler) abandonGroup() {
 
 func (a *assembler) abandonInterchange() {
 	a.abandonGroup()
+	a.releaseMessages(nil)
 	a.abandonEnvelope(&a.interchange, "UNZ")
 }
 

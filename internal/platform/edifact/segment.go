@@ -50,6 +50,11 @@ func (s Segment) GetValue(elementIndex, componentIndex int) string {
 	return strings.TrimSpace(unescaped.String())
 }
 
+// findInterchangeHeader returns the offset of the last start of a UNB in the segment, or -1.
+func (s Segment) findInterchangeHeader() int {
+	return strings.LastIndex(s.text, "UNB"+string(s.delimiters.element)+"UNO")
+}
+
 // WrapError returns cause with the segment's number and tag.
 func (s Segment) WrapError(cause error) error {
 	return fmt.Errorf("segment %d %.8q: %w", s.Number, s.GetTag(), cause)

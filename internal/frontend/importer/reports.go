@@ -1,0 +1,151 @@
+package importer
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+)
+
+// maxStoredReportCount limits the reports that a record keeps about its move.
+const maxStoredReportCount = 64
+
+// sentReport is one EDIFACT report about a move, as it was sent. A change has only some of the move's fields, so the
+// move is the sum of its reports, in whichever order they arrive.
+type sentReport struct {
+	Report *nerovav1.ImportReport     `json:"report"`
+	Shared *nerovav1.CustodyOperation `json:"shared"`
+}
+
+func isIncompleteReport(sent sentReport) bool { return sent.Report == nil || sent.Shared == nil }
+
+// isSameReport reports whether other is the same message, perhaps read with other options or by an earlier release.
+func (s sentReport) isSameReport(other sentReport) bool {
+	if s.Report.Function != other.Report.Function || s.Report.Document != other.Report.Document {
+		return false
+	}
+	removeOptions := func(shared *nerovav1.CustodyOperation) *nerovav1.CustodyOperation {
+		fields := copyEventFields(shared)
+		fields.EventTime = fields.EventTime[:min(len(fields.EventTime), len("2006-01-02T15:04:05"))]
+		fields.ClearFields = shared.ClearFields
+		return fields
+	}
+	return !hasOtherOperatorCode(s.Report, other.Report) && compareIssueTimes(s.Report, other.Report, nil) == 0 &&
+		proto.Equal(removeOptions(s.Shared), removeOptions(other.Shared))
+}
+
+// listReports returns the reports that earlier imports have read about the move, the latest last.
+func (m *moveRecord) listReports() []sentReport {
+	if len(m.Reports) == 0 && m.Report != nil {
+		return []sentReport{{m.Report, m.Shared}}
+	}
+	return m.Reports
+}
+
+// listStoredReports returns what a record keeps of reports. A single one is the record's own.
+func listStoredReports(reports []sentReport) []sentReport {
+	if len(reports) <= 1 {
+		return nil
+	}
+	return reports[max(0, len(reports)-maxStoredReportCount):]
+}
+
+func findReport(reports []sentReport, sent sentReport) int {
+	return slices.IndexFunc(reports, sent.isSameReport)
+}
+
+// combineReports sets the statement's reports to those of its rows and of its record, and its fields to their sum. It
+// returns false if the record has a later report, to which the statement adds nothing.
+func (p *planner) combineReports() bool {
+	stored := p.record.listReports()
+	p.allReports, p.pendingReports = slices.Clone(stored), nil
+	for _, next := range p.listRows() {
+		for _, sent := range next.reports {
+			index := findReport(p.allReports, sent)
+			if index < 0 || next.waitingKey != "" {
+				p.pendingReports = append(p.pendingReports, sent)
+			}
+			if index < 0 {
+				p.allReports = append(p.allReports, sent)
+			} else {
+				p.allReports[index] = sent
+			}
+		}
+	}
+	latest := p.reports[len(p.reports)-1]
+	p.setFields(latest.Report, latest.Shared)
+	storedIndex := findReport(stored, latest)
+	p.isNewReport = storedIndex < 0
+	isOutdated := p.record.Report != nil && storedIndex != len(stored)-1 && !p.request.RetryRejected &&
+		(p.precedes(p.record.Report, &p.record.event) || (storedIndex >= 0 && p.isAmendment()))
+	if isOutdated {
+		latest = stored[len(stored)-1]
+	}
+	p.allReports = slices.DeleteFunc(p.allReports, latest.isSameReport)
+	slices.SortStableFunc(p.allReports, func(left, right sentReport) int {
+		return cmp.Or(compareIssueTimes(left.Report, right.Report, &p.event), compareFunctions(left.Report, right.Report))
+	})
+	p.allReports = append(p.allReports, latest)
+	if isOutdated {
+		_, pendingFields := p.sumReports(p.pendingReports)
+		if _, latestFields := p.sumReports(nil); proto.Equal(pendingFields, latestFields) {
+			return false
+		}
+	}
+	p.setFields(p.sumReports(p.allReports))
+	return true
+}
+
+// sumReports returns the latest report. If that is a change, it adds each field that the change omits and that one of
+// included was the last to state.
+func (p *planner) sumReports(included []sentReport) (*nerovav1.ImportReport, *nerovav1.CustodyOperation) {
+	latest := p.allReports[len(p.allReports)-1]
+	report, sum := proto.CloneOf(latest.Report), proto.CloneOf(latest.Shared)
+	isStated := map[string]bool{}
+	for index, sent := range slices.Backward(p.allReports) {
+		function, source := sent.Report.Function, sent.Shared.ProtoReflect()
+		if index == len(p.allReports)-1 && function != importfile.FunctionChange {
+			break
+		}
+		if function == importfile.FunctionCancellation {
+			continue
+		}
+		isIncluded := index < len(p.allReports)-1 && findReport(included, sent) >= 0
+		for _, field := range eventFields {
+			name, descriptor := string(field.name), source.Descriptor().Fields().ByName(field.name)
+			isCleared := function == importfile.FunctionReplacement || slices.Contains(sent.Shared.ClearFields, name)
+			switch {
+			case isStated[name] || (!source.Has(descriptor) && !isCleared):
+				continue
+			case isIncluded && source.Has(descriptor):
+				sum.ProtoReflect().Set(descriptor, source.Get(descriptor))
+			case isIncluded:
+				sum.ClearFields = append(sum.ClearFields, name)
+			}
+			isStated[name] = true
+		}
+		if isIncluded && report.OperatorCode == "" {
+			report.OperatorCode, sum.Company = sent.Report.OperatorCode, sent.Shared.Company
+			sum.To = cmp.Or(sum.To, sent.Shared.To)
+		}
+		if function != importfile.FunctionChange {
+			break
+		}
+	}
+	return report, sum
+}
+
+// setFields replaces what the statement says.
+func (p *planner) setFields(report *nerovav1.ImportReport, shared *nerovav1.CustodyOperation) {
+	p.ImportRow = &nerovav1.ImportRow{
+		Line: p.Line, Segment: p.Segment, Mode: p.Mode, PrivateCells: p.PrivateCells, Fingerprint: p.Fingerprint,
+		Report: report, Shared: shared,
+	}
+	// Each field comes from a report that was valid, and predictStep checks their sum.
+	if operation, err := p.parseFields(shared); err == nil {
+		p.event = operation.Event
+	}
+}

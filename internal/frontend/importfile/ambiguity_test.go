@@ -1,0 +1,148 @@
+package importfile
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSecondTableIsFoundWhateverItsRows(t *testing.T) {
+	const firstTable = "container,event_type,seal\nNRVU0000002,GTIN,S1\n"
+	for _, secondTable := range []string{
+		"container,event_type,booking\nNRVU0000019,GTOT,B1\n",
+		"container,event_type,booking\nsee below\n",
+		"Container No,Move,Booking\n,GTOT,B1\n",
+		"Box,event_type,booking\n",
+		"\nKiste,Art,Buchung\n",
+	} {
+		_, err := tryParseText(firstTable+secondTable+"NRVU0000023,GTOT,B2\n", &options{})
+		require.ErrorContains(t, err, "headers of tables with different columns", secondTable)
+	}
+	_, err := tryParseText("container,event_type\nNRVU0000019,GTIN\nNRVU0000023,GTIN\n\n"+firstTable, &options{})
+	require.ErrorContains(t, err, "lines 1 and 5 are headers")
+	for _, badRow := range []string{"\nTBA,GTIN,", "unknown,Gate In,none", "NRVU0000019,GTIN,Container", "\nSubtotal,all"} {
+		require.Len(t, parseText(t, firstTable+badRow+"\nNRVU0000023,GTOT,S2\n", &options{}).Rows, 3, badRow)
+	}
+}
+
+func TestRowAboveTheHeaderIsInvalid(t *testing.T) {
+	for _, row := range []string{"NRVU0000002,GTOT", "NRVU0000003", "BOX17,GTOT", "GTOT;nrvu 000000-2"} {
+		file := parseText(t, "Gate report 2026,\n"+row+"\ncontainer,event_type\nNRVU0000018,GTOT\n", &options{})
+		require.Len(t, file.Rows, 2, row)
+		require.Contains(t, file.Rows[0].Error, "above the header in line 3")
+		require.Empty(t, file.Rows[1].Error)
+	}
+}
+
+func TestLabelsWithDigitsAreNotRegisteredAsMarked(t *testing.T) {
+	file := parseText(t, "container\nBOX 17\nSUBTOTAL 1\n2 units\nPrinted 2026-07-01\nBOX18\nTotal 2\nPage 1 of 1\n",
+		&options{AsMarked: true})
+	require.Len(t, file.Rows, 5)
+	for index, row := range file.Rows {
+		require.Equal(t, index%4 != 0, strings.Contains(row.Error, "may be a label"), row)
+	}
+	require.Len(t, file.Layout.Notes, 2)
+}
+
+func TestMessagesWithoutTheirInterchangeHeaderAreInvalid(t *testing.T) {
+	live := strings.TrimSpace(cleanInterchange)
+	test := strings.NewReplacer("+77'\nUNH", "+77++++++1'\nUNH",
+		"CSQU3054383", "NRVU0000018", "NRVU0000002", "NRVU0000018").Replace(cleanInterchange)
+	texts := []string{"x" + test, strings.Replace(test, "UNB", "UN8", 1), strings.Replace(test, "++1'", "++1", 1)}
+	for length := range len(live) {
+		texts = append(texts, live[:length]+"\n"+test)
+	}
+	for _, text := range texts {
+		for _, row := range parseText(t, live+text, &options{Timezone: "UTC"}).Rows {
+			require.True(t, row.Error != "" || row.Shared.Container != "NRVU0000018", text)
+		}
+	}
+}
+
+func TestZoneAbbreviationMustAgreeWithTheTimezone(t *testing.T) {
+	for _, test := range [][3]string{
+		{"JST", "Asia/Tokyo", "+09:00"}, {"JST", "+09:00", "+09:00"}, {"SGT", "Asia/Singapore", "+08:00"},
+		{"CEST", "Europe/Amsterdam", "+02:00"}, {"CET", "+01:00", "+01:00"}, {"LT", "Europe/Amsterdam", "+02:00"},
+		{"JST", "Europe/Amsterdam"}, {"JST", "+02:00"}, {"JST", "UTC"}, {"CET", "Europe/Amsterdam"},
+	} {
+		text := strings.Replace(cleanInterchange, "1405:203", "1405"+test[0]+":303", 1)
+		if row := parseText(t, text, &options{Timezone: test[1]}).Rows[0]; test[2] == "" {
+			require.Contains(t, row.Error, "has the zone "+test[0], test)
+		} else {
+			require.Equal(t, "2026-07-01T14:05:00"+test[2], row.Shared.EventTime, test)
+		}
+	}
+}
+
+func TestIssueTimesKeepTheirOffsetsAndSeconds(t *testing.T) {
+	parseTime := func(value string) IssueTime {
+		text := "UNH+1+CODECO'BGM+34'DTM+137:20261025" + value + "'EQD+CN+CSQU3054383'UNT+5+1'"
+		return ParseIssueTime(parseText(t, text, &options{}).Rows[0].Report.IssueTime, time.UTC)
+	}
+	for _, pair := range [][2]string{
+		{"0250?+02:303", "0210?+01:303"}, {"0250CEST:303", "0210CET:303"}, {"025010:204", "025020:204"},
+		{"0250?+0200:205", "0110UTC:303"},
+	} {
+		require.Equal(t, -1, parseTime(pair[0]).Compare(parseTime(pair[1])), pair)
+	}
+	require.Zero(t, parseTime("0250:203").Compare(parseTime("025030?+02:304")))
+}
+
+func TestPortsOfHeaderAndContainerMustAgree(t *testing.T) {
+	parseMove := func(headerSegment string) (location, cause string) {
+		text := "UNH+1+COARRI'BGM+44'LOC+11+DEHAM'" + headerSegment +
+			"'EQD+CN+CSQU3054383'DTM+7:202607011400:203'LOC+11+NLRTM'UNT+8+1'"
+		row := parseText(t, text, &options{Timezone: "UTC"}).Rows[0]
+		return row.Shared.Location, row.Error
+	}
+	for segment, expected := range map[string]string{"LOC+9+NLRTM": "NLRTM", "LOC+165+BEANR": "BEANR", "LOC+9+CNSHA": ""} {
+		location, cause := parseMove(segment)
+		require.Equal(t, expected, location)
+		require.Equal(t, expected == "", strings.Contains(cause, "add LOC+165"), cause)
+	}
+}
+
+func TestEquipmentCountIsChecked(t *testing.T) {
+	for count, isValid := range []bool{false, true, true, true, false} {
+		text := fmt.Sprintf("UNH+1+CODECO'BGM+34'DTM+7:202607011400:203'EQD+CN+CSQU3054383'EQD+CN+NRVU0000002'"+
+			"EQD+CH+CHASSIS9'CNT+16:%d'UNT+8+1'", count)
+		require.Equal(t, isValid, parseText(t, text, &options{Timezone: "UTC"}).Rows[0].Error == "", count)
+	}
+}
+
+func TestCodesOfDirectory00BGiveTheSameRows(t *testing.T) {
+	text := strings.NewReplacer("95B", "00B", "BGM+44", "BGM+119", "BGM+36", "BGM+111", "LOC+165", "LOC+175").
+		Replace(cleanInterchange)
+	require.Equal(t, formatRows(t, cleanInterchange), formatRows(t, text))
+	require.Contains(t, formatRows(t, strings.Replace(text, "BGM+111", "BGM+109", 1))[1], "GTIN")
+}
+
+func TestMemoryEstimateCoversWhatRowsRepeat(t *testing.T) {
+	const rowCount, headerBytes = 1000, 8000
+	value := strings.Repeat("9", headerBytes)
+	for _, text := range []string{
+		"container," + value + "\n" + strings.Repeat("CSQU3054383,1\n", rowCount),
+		fmt.Sprintf("UNH+1+CODECO'BGM+34'DTM+7:202607011400:203'RFF+BN:%s'%sUNT+%d+1'", value,
+			strings.Repeat("EQD+CN+CSQU3054383'", rowCount), rowCount+5),
+	} {
+		var reservedBytes int
+		_, err := ParseWithBudget(&options{File: []byte(text), Timezone: "UTC"}, func(byteCount int) error {
+			reservedBytes = byteCount
+			return nil
+		})
+		require.NoError(t, err)
+		require.Greater(t, reservedBytes, rowCount*headerBytes)
+	}
+	_, err := tryParseText(cleanFile, &options{To: value})
+	require.ErrorContains(t, err, "more than 256 bytes")
+}
+
+func TestRepeatedPrivateColumnOptionAllocatesLittle(t *testing.T) {
+	const columnCount = 300
+	text := "container" + strings.Repeat(",X", columnCount) + "\nCSQU3054383\n"
+	request := &options{PrivateColumn: strings.Fields(strings.Repeat("x ", columnCount))}
+	require.Less(t, testing.AllocsPerRun(1, func() { parseText(t, text, request) }), float64(columnCount*columnCount))
+}
