@@ -8,4 +8,4 @@ pool's limit succeeded with the whole pool.
 **Fix.** The estimate counts the parsed rows, so such a file is refused before any write. A reservation of an import fails at the
 pool's limit, and each round reuses that of the round before.
 
-**Test.** `TestMemoryEstimateCoversWhatRowsRepeat`.
+**Test.** `TestMemoryEstimateCoversWhatRowsRepeat` and `TestImportCannotReserveMoreThanItsPool`.

@@ -190,7 +190,8 @@ func (p *planner) checkLaterArrival() *step {
 	container := &p.dryRun.Container
 	arrival := p.findNewest(func(entry *custody.Record) bool {
 		return entry.Index > container.HolderIndex && entry.Output.Action == custody.ActionMoved && entry.IsEffective &&
-			entry.Origin == p.company && entry.Event.IsArrival() && isClearlyBefore(&custody.Record{Event: p.event}, &entry.Event)
+			entry.Origin == p.company && entry.Event.IsArrival() &&
+			isClearlyBefore(&custody.Record{Event: p.event}, &entry.Event)
 	})
 	if arrival == nil || container.Holder != p.company {
 		return nil

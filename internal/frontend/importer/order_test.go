@@ -62,7 +62,8 @@ func testMissingLoad(t *testing.T, m *members) {
 	startVisit := func(r *trip) {
 		r.commit(r.carrier, client.Handoff, &client.Custody{To: "port1", EventType: "GTIN", EventTime: "2026-07-01T08:00Z"})
 	}
-	for _, arrival := range []string{formatInterchange(3, "44+A1+9", "100800"), formatInterchange(3, "34+A1+9", "100800")} {
+	for _, beginning := range []string{"44+A1+9", "34+A1+9"} {
+		arrival := formatInterchange(3, beginning, "100800")
 		for _, order := range listPermutations([]string{load, arrival, departure}) {
 			m.runTrip(t, "the moves after a late load are in the next custody", func(r *trip) {
 				startVisit(r)

@@ -79,6 +79,8 @@ type moveRecord struct {
 	key     string
 	version uint64
 	event   custody.Event
+	// byteCount is the size of the stored value.
+	byteCount int
 }
 
 func (m *moveRecord) exists() bool { return m.Status != "" }
@@ -180,7 +182,7 @@ func (r reader) readMoveRecord(key string) (*moveRecord, error) {
 }
 
 func (r reader) decodeMoveRecord(stored records.Record) (*moveRecord, error) {
-	record := &moveRecord{key: stored.Key, version: stored.Version}
+	record := &moveRecord{key: stored.Key, version: stored.Version, byteCount: len(stored.Value)}
 	if stored.Version == 0 {
 		return record, nil
 	}

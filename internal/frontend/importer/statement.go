@@ -207,6 +207,10 @@ func (r reader) resolveKeys(rows []*row) (map[string]*moveRecord, error) {
 	var unresolved []*row
 	for _, next := range rows {
 		record, err := r.findMoveRecord(next)
+		// A small row can have a large record.
+		if err == nil && record.byteCount > importfile.RowMemoryBytes && foundRecords[record.key] == nil {
+			err = r.node.ReserveMemory(record.byteCount)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -23,7 +23,7 @@ func TestSecondTableIsFoundWhateverItsRows(t *testing.T) {
 	}
 	_, err := tryParseText("container,event_type\nNRVU0000019,GTIN\nNRVU0000023,GTIN\n\n"+firstTable, &options{})
 	require.ErrorContains(t, err, "lines 1 and 5 are headers")
-	for _, badRow := range []string{"\nTBA,GTIN,", "unknown,Gate In,none", "NRVU0000019,GTIN,Container", "\nSubtotal,all"} {
+	for _, badRow := range []string{"\nTBA,GTIN,", "unknown,Gate In,none", "NRVU0000019,GTIN,Container", "\nTotal,all"} {
 		require.Len(t, parseText(t, firstTable+badRow+"\nNRVU0000023,GTOT,S2\n", &options{}).Rows, 3, badRow)
 	}
 }

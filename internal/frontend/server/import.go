@@ -239,5 +239,11 @@ func (*importNode) EncodeOperation(kind custody.Kind, arguments *nerovav1.Custod
 func (n *importNode) ReserveMemory(byteCount int) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.call.response.resize(n.call.response.byteCount + byteCount)
+	reserved := n.call.response
+	// resize would grant any size above the limit.
+	if limitBytes := reserved.pool.limitBytes; reserved.byteCount+byteCount > limitBytes {
+		return status.Errorf(codes.InvalidArgument,
+			"the import's rows and their records need over %d MiB of memory; split the file", limitBytes>>20)
+	}
+	return reserved.resize(reserved.byteCount + byteCount)
 }
