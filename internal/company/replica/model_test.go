@@ -268,15 +268,16 @@ func runModel(t *testing.T, seed uint64) {
 	}
 }
 
-// Each log entry has version conditions on more rows than a small cache holds, and is prepared before the previous one
-// is applied.
+// Every other log entry has version conditions on more rows than a small cache holds. It is prepared before the
+// previous entry has deleted the last of those rows.
 func TestOutcomesDependOnNeitherCacheSizeNorFlushPoints(t *testing.T) {
 	const keyCount, entryCount = 3000, 12
 	random, leader := rand.New(rand.NewPCG(1, 0)), newHarness(t)
 	isPresent := map[string]bool{}
 	for entryIndex := range entryCount {
 		var transactions []ledger.Transaction
-		for _, number := range random.Perm(keyCount)[:[]int{keyCount, 20}[entryIndex%2]] {
+		firstNumber := []int{0, keyCount - 1 - random.IntN(5)}[entryIndex%2]
+		for number := firstNumber; number < keyCount; number++ {
 			key := fmt.Sprintf("key%040d", number)
 			operation := records.Operation{Writes: []records.Write{{Key: key, Delete: true}}}
 			if entryIndex%2 == 0 {
@@ -307,6 +308,10 @@ func TestOutcomesDependOnNeitherCacheSizeNorFlushPoints(t *testing.T) {
 			require.NoError(t, err)
 			if random.IntN(4) > 0 {
 				follower.flush()
+			}
+			if index%2 == 0 && random.IntN(2) == 0 {
+				follower.flush()
+				require.NoError(t, follower.crash()) // It empties the cache.
 			}
 		}
 		require.Equal(t, leader.replica.GetStateDigest(), follower.replica.GetStateDigest(), "seed %d", seed)
