@@ -85,7 +85,7 @@ func rewriteSchemas(node any) {
 		}
 	}
 	schema, _ := node.(object)
-	if schema["format"] == "uint64" {
+	if schema["format"] == "uint64" || schema["format"] == "int64" {
 		schema["type"], schema["format"] = "integer", "int64"
 	}
 	properties, _ := schema["properties"].(object)

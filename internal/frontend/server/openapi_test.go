@@ -18,7 +18,8 @@ func TestResponsesMatchTheOpenAPI3Description(t *testing.T) {
 	node, sender := company.Nodes[0], clustertest.NewClient(t, company)
 	clustertest.Commit(t, sender, client.Register(&client.Custody{Container: "CSQU3054383", Seals: []string{"0047"}}))
 	clustertest.Commit(t, sender,
-		client.Put("null", []byte("null")), client.Put("object", []byte(`{"a":1}`)), client.Put("binary", []byte{255}))
+		client.Put("null", []byte("null")), client.Put("object", []byte(`{"a":1}`)), client.Put("binary", []byte{255}),
+		newIncrement("counter"))
 
 	body := clustertest.RequestHTTP(t, node, "", "/openapi.json", "").Body
 	description, err := openapi3.NewLoader().LoadFromData([]byte(body))
