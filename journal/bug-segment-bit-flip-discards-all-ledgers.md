@@ -1,14 +1,16 @@
-# One flipped bit on each node made all nodes discard their ledgers
+# One flipped bit on each node made every node discard its ledger
 
-**Found by.** An independent model that tested the storage.
+**Found by** an independent model that tested the storage.
 
-**Symptom.** A large request of increments read a damaged block during apply on every node. All discarded their ledgers, and none
-served again.
+**How it showed.** Each of three nodes had one flipped bit, in different segments. After a request of 10,000 increments all three discarded their
+ledgers, and waited for each other for good.
 
-**Cause.** Apply treated a failed read of the chain as damage of the state. The discarded ledgers then stayed unused, because
-their state files were intact.
+**Cause.** Apply read the damaged block, and its error counted as damage of the whole ledger, although the segment could be repaired by itself. The
+discarded ledgers then stayed unused, because their state files were intact.
 
-**Fix.** This entry covers the repair: such a ledger is [taken back](bug-transient-read-error-stops-company.md), with each damaged
-block from the current or discarded ledger of any node.
+**Fix.** The same as for [the archive outage](bug-archive-outage-increment-stops-all-nodes.md). The failed read starts the segment's repair, and apply
+waits for it. When the node stops meanwhile, the error is the cancellation, which discards nothing. A ledger that was discarded in this way is
+[taken back](bug-transient-read-error-stops-company.md), with each damaged block from the current or discarded ledger of any node.
 
-**Test.** `TestIntactDiscardedStorageIsTakenBack`, `TestDiscardedStorageIsCompletedWithTheStateFilesOfAnother`.
+**Tests.** `node.TestFailedEntryReadIsRepeatedAndNeverCondemnsTheLedger`, `TestIntactDiscardedStorageIsTakenBack` and
+`TestDiscardedStorageIsCompletedWithTheStateFilesOfAnother`.

@@ -1,10 +1,20 @@
 package node
 
 import (
+	"context"
+	"time"
+
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/storage"
+)
+
+// Each attempt of retryEntryRead has entryReadTimeout, and the next follows after entryReadRetryInterval.
+const (
+	entryReadTimeout       = 30 * time.Second
+	entryReadRetryInterval = time.Second
 )
 
 func (s *settings) getReplicaOptions(directory string, storageOptions storage.Options) replica.Options {
@@ -39,10 +49,28 @@ func (n *node) openDrivenReplica(storageOptions storage.Options) (*replica.Repli
 	snapshotFiles := n.newSnapshotFiles()
 	n.committer = attest.NewCommitter(snapshotFiles, n.logger)
 	options.HandleCapture = n.committer.AddCapture
+	options.RetryEntryRead = n.retryEntryRead
 	options.PrivateObserver, options.SharedObserver = private, shared
 	opened, err := replica.Open(options)
 	n.serveJoiningCompanies(opened, snapshotFiles)
 	return opened, err
+}
+
+// retryEntryRead implements replica.Options.RetryEntryRead. A failed read starts the repair of its segment, or the
+// archive returns, so neither stops the node or condemns its ledger.
+func (n *node) retryEntryRead(read func(context.Context) error) error {
+	for {
+		ctx, cancel := context.WithTimeout(n.ctx, entryReadTimeout)
+		err := read(ctx)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		n.logger.Warn("an increment waits for an earlier entry that this node cannot read", "error", err)
+		if !timing.Sleep(n.ctx, entryReadRetryInterval) {
+			return n.ctx.Err()
+		}
+	}
 }
 
 func (m *stateMachine) closeCrashGuard() error { return m.monitors[contract.Shared].guard.close() }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
-	"github.com/nerova-freight/ledger/ledger"
 )
 
 // MaxIncrementedBytes limits the values that one transaction increments, because its entry repeats them.
@@ -35,8 +34,8 @@ type Increment struct {
 	By    int64
 	// Min and Max are inclusive bounds of the result.
 	Min, Max int64
-	// Base, unless its version is 0, is a copy of the record. It spares Apply the read of an old entry, which may be in
-	// the archive. See AttachBases.
+	// Base, unless its version is 0, is a copy of the record. It spares the request's increments of that record the read
+	// of an old entry, which may be in the archive. See AttachBases.
 	BaseVersion uint64
 	BaseValue   []byte
 }
@@ -69,12 +68,6 @@ func (c clause) decodeIncrement() (Increment, error) {
 		reader.Fail("field of an increment is not valid UTF-8")
 	}
 	return increment, reader.Finish()
-}
-
-// entryReader is the part of the executor's contract.Host that only this contract uses.
-type entryReader interface {
-	// ReadPrivateEntry does not return if the read fails.
-	ReadPrivateEntry(index uint64) ledger.Entry
 }
 
 // incrementer executes the increments of one transaction.
@@ -119,10 +112,7 @@ func (i *Increment) readValue(ctx *contract.Context) (value []byte, exists bool)
 		return i.BaseValue, true
 	}
 	host, _ := ctx.Host.(entryReader)
-	readEntry := func(index uint64) (ledger.Entry, error) { return host.ReadPrivateEntry(index), nil }
-	record, err := ReadRecord(readEntry, i.Key, version)
-	contract.FailOnCorruptState(err)
-	return record.Value, true
+	return readPutValue(host, i.Key, version), true
 }
 
 func (i *Increment) addTo(value []byte) (changed []byte, sum int64, outcome contract.Outcome) {
@@ -187,6 +177,18 @@ func ListNumbers(output []byte) (numbers []int64) {
 	return numbers
 }
 
+// AppendOutputWithoutValues appends all of output that GetWrittenVersion and ListNumbers need.
+func AppendOutputWithoutValues(buffer, output []byte) []byte {
+	if len(output) == 0 {
+		return buffer
+	}
+	buffer = append(buffer, output[:len(output)-newIncrementReader(output).Len()]...)
+	for _, number := range ListNumbers(output) {
+		buffer = codec.AppendBytes(codec.AppendInt(buffer, number), nil)
+	}
+	return buffer
+}
+
 // newIncrementReader returns a reader of the incrementer's part of output.
 func newIncrementReader(output []byte) *codec.Reader {
 	reader := codec.NewReader(output)
@@ -199,30 +201,4 @@ func HasIncrement(payload []byte) bool {
 	hasIncrement := false
 	walkLeadingClauses(payload, func(next clause) { hasIncrement = hasIncrement || next.kind == clauseIncrement })
 	return hasIncrement
-}
-
-// AttachBases returns payload with a base for each increment whose record was last written by a put.
-func AttachBases(payload []byte, state contract.Reader, readEntry contract.EntryFunc) ([]byte, error) {
-	operation, _ := DecodeOperation(payload) // Apply reports a malformed payload.
-	isChanged := false
-	for index := range operation.Increments {
-		increment := &operation.Increments[index]
-		version, value, err := readRow(state, []byte(increment.Key))
-		if err == nil && version != 0 && len(value) == 0 {
-			var record Record
-			record, err = ReadRecord(readEntry, increment.Key, version)
-			// A longer value is rejected in the same way.
-			increment.BaseValue = record.Value[:min(len(record.Value), MaxIncrementedBytes+1)]
-			increment.BaseVersion, isChanged = version, true
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	if isChanged {
-		if attached, err := operation.Encode(); err == nil { // It fails if the payload has no room.
-			return attached, nil
-		}
-	}
-	return payload, nil
 }

@@ -19,6 +19,9 @@ type contractVersion2 struct {
 	Contract
 	contract.Host
 	readCount int
+	// list and cache belong to the running request.
+	list  []byte
+	cache any
 }
 
 func (c *contractVersion2) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
@@ -31,6 +34,8 @@ func (c *contractVersion2) ReadPrivateEntry(index uint64) ledger.Entry {
 	c.readCount++
 	return c.Host.(entryReader).ReadPrivateEntry(index)
 }
+
+func (c *contractVersion2) GetRequest() ([]byte, *any) { return c.list, &c.cache }
 
 func newIncrement(key, field string, by int64) Increment {
 	return Increment{Key: key, Field: field, By: by, Min: 0, Max: math.MaxInt64}
@@ -64,10 +69,12 @@ func TestIncrementChangesOnlyItsInteger(t *testing.T) {
 			chain := contracttest.New(t, implementation)
 			execute(t, chain, "", Operation{Writes: []Write{newPut("a", test.value)}})
 			payload, err := Operation{Increments: []Increment{newIncrement("a", test.field, test.by)}}.Encode()
-			if hasBase {
-				payload, err = AttachBases(payload, chain.GetReader(Name), chain.GetEntryFunc(contract.Private))
-			}
 			require.NoError(t, err)
+			if hasBase {
+				attached, err := AttachBases([]ledger.Transaction{{Contract: Name, Payload: payload}}, newBaseSource(chain))
+				require.NoError(t, err)
+				payload = attached[0].Payload
+			}
 			_, outcome := chain.Execute("company0", Name, payload)
 			require.Equal(t, test.expectedCode, outcome.Code, test.value)
 			require.Equal(t, []string{"a=" + cmp.Or(test.expectedValue, test.value)}, listValues(t, chain, ""))

@@ -80,7 +80,7 @@ type pageReader struct {
 	readCount, groupEnd int
 	hasNextPage         bool
 
-	// entry is the one read last, at entryIndex. byteCount sums the payloads read.
+	// entry is the one read last, at entryIndex. byteCount sums the payloads and outputs read.
 	entry      ledger.Entry
 	entryIndex uint64
 	byteCount  int
@@ -141,7 +141,8 @@ func (r *pageReader) readCachedEntry(index uint64) (ledger.Entry, error) {
 		if err != nil {
 			return entry, err
 		}
-		r.entry, r.entryIndex, r.byteCount = entry, index, r.byteCount+len(entry.Transaction.Payload)
+		r.entry, r.entryIndex = entry, index
+		r.byteCount += len(entry.Transaction.Payload) + len(entry.Outcome.Output)
 	}
 	return r.entry, nil
 }

@@ -77,10 +77,10 @@ func (w *Writer) StartPrediction(list []byte) {
 // holds the fields that they have in common. The result is nil unless returnsOutcomes is set.
 func (w *Writer) ExecuteTransactions(
 	entry *ledger.Entry, body *codec.Reader, count int, returnsOutcomes bool,
-) (outcomes []ledger.Outcome) {
-	var outputs []byte
+) []ledger.Outcome {
+	var outcomes OutcomeList
 	if returnsOutcomes {
-		outcomes = make([]ledger.Outcome, 0, count)
+		outcomes.Outcomes = make([]ledger.Outcome, 0, count)
 	}
 	firstIndex := w.Chain.GetSize()
 	w.RejectedOffsets = w.RejectedOffsets[:0]
@@ -93,13 +93,10 @@ func (w *Writer) ExecuteTransactions(
 			w.RejectedOffsets = append(w.RejectedOffsets, offset)
 		}
 		if returnsOutcomes {
-			outcome, start := entry.Outcome, len(outputs)
-			outputs = append(outputs, outcome.Output...)
-			outcome.Output = outputs[start:len(outputs):len(outputs)]
-			outcomes = append(outcomes, outcome)
+			outcomes.Add(entry)
 		}
 	}
-	return outcomes
+	return outcomes.Outcomes
 }
 
 // AppendEntry appends entry to the chain. After a failure it does nothing, because the entry may be false, and would

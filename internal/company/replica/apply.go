@@ -217,7 +217,9 @@ func (r *Replica) executePrivateRequest(request *Request) {
 		FirstIndex: r.writer.Chain.GetSize(),
 	}}
 	isAwaited := r.options.IsAwaited(request.Key)
+	r.writer.Executor.StartRequest(request.Body)
 	event.Outcomes = r.writer.ExecuteTransactions(entry, codec.NewReader(request.Body), request.Count, isAwaited)
+	r.writer.Executor.StartRequest(nil)
 	r.storeRequest(event, isAwaited)
 }
 

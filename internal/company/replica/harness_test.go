@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"cmp"
+	"context"
 	"testing"
 	"time"
 
@@ -54,6 +55,8 @@ type harness struct {
 	epoch        uint64
 	barrier      uint64
 	sequence     uint64
+	// entryReadCount counts the earlier entries that Apply has read.
+	entryReadCount int
 }
 
 func newHarness(t *testing.T, customContracts ...contract.Contract) *harness {
@@ -88,6 +91,10 @@ func (h *harness) open() error {
 		Company: "company0", Genesis: h.consortium.Config, Secret: secret, Contracts: h.newRegistry(),
 		CheckEngine: func(*consortium.Config) error { return nil },
 		IsAwaited:   func(replica.RequestKey) bool { return true },
+		RetryEntryRead: func(read func(context.Context) error) error {
+			h.entryReadCount++
+			return read(h.Context())
+		},
 		OpenStorage: func() (*storage.Storage, error) {
 			stateOptions := state.Options{CacheBytes: h.cacheBytes, DisableBackgroundWork: true}
 			return storage.Open(h.fs, "ledger", storage.Options{Secret: secret, State: stateOptions})

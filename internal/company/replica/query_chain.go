@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
@@ -77,6 +78,21 @@ func (q *Query) GetEntry(scope contract.Scope, index uint64) (ledger.Entry, erro
 // GetEntryFunc returns GetEntry for the chain of scope.
 func (q *Query) GetEntryFunc(scope contract.Scope) contract.EntryFunc {
 	return func(index uint64) (ledger.Entry, error) { return q.GetEntry(scope, index) }
+}
+
+// ReadPrivateEntryWithin is GetEntry for the private chain, with a timeout of its own.
+func (q *Query) ReadPrivateEntryWithin(timeout time.Duration, index uint64) (ledger.Entry, error) {
+	outer := q.ctx
+	ctx, cancel := context.WithTimeout(outer, timeout)
+	defer cancel()
+	defer func() { q.ctx = outer }()
+	q.ctx = ctx
+	return q.GetEntry(contract.Private, index)
+}
+
+// IsPrivateEntryLocal reports whether the private entry at index can be read without the archive.
+func (q *Query) IsPrivateEntryLocal(index uint64) (bool, error) {
+	return q.replica.storage.Private.IsLocal(index)
 }
 
 // ReadEntries returns up to maxCount entries from index start. It returns

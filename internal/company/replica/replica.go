@@ -62,6 +62,9 @@ type Options struct {
 	HandleCapture func(*sharedlane.Capture)
 	// BeginSlot precedes the execution of each block. Its error pauses the shared lane. It may be nil.
 	BeginSlot func(slot uint64) error
+	// RetryEntryRead calls read, by which Apply reads an earlier private entry, until it succeeds. Its error fails the
+	// replica. Nil calls read once.
+	RetryEntryRead func(read func(context.Context) error) error
 }
 
 // Replica is one node's copy of its company's ledger. Its driver serializes the calls of all methods that
@@ -102,6 +105,9 @@ func Open(options Options) (*Replica, error) {
 	if options.BeginSlot == nil {
 		options.BeginSlot = func(uint64) error { return nil }
 	}
+	if options.RetryEntryRead == nil {
+		options.RetryEntryRead = func(read func(context.Context) error) error { return read(context.Background()) }
+	}
 	replica := &Replica{options: options, id: options.Genesis.ComputeID()}
 	if err := replica.load(); err != nil {
 		return nil, err
@@ -128,8 +134,12 @@ func (r *Replica) openLanes() error {
 	private := r.storage.GetLane(storage.PrivateChain)
 	executor := execution.NewExecutor(r.options.Contracts, private.State, r.options.CheckEngine)
 	executor.SetObserver(r.options.PrivateObserver)
-	executor.SetPrivateEntries(func(index uint64) ([]byte, error) {
-		return private.Chain.Get(context.Background(), index)
+	executor.SetPrivateEntries(func(index uint64) (data []byte, err error) {
+		err = r.options.RetryEntryRead(func(ctx context.Context) (err error) {
+			data, err = private.Chain.Get(ctx, index)
+			return err
+		})
+		return data, err
 	})
 	r.writer = lane.NewWriter(contract.Private, private, executor)
 	if len(private.GetMetadata()) == 0 {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/api/requestid"
+	"github.com/nerova-freight/ledger/internal/company/lane"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -81,21 +82,21 @@ func readResponse(query *replica.Query, state replica.RequestState) (Response, e
 }
 
 func readOutcomes(query *replica.Query, scope contract.Scope, firstIndex uint64, count int) ([]ledger.Outcome, error) {
-	var outcomes []ledger.Outcome
-	for len(outcomes) < count {
-		index := firstIndex + uint64(len(outcomes))
-		entries, err := query.ReadEntries(scope, index, count-len(outcomes))
+	var list lane.OutcomeList
+	for len(list.Outcomes) < count {
+		index := firstIndex + uint64(len(list.Outcomes))
+		entries, err := query.ReadEntries(scope, index, count-len(list.Outcomes))
 		if err != nil {
 			return nil, err
 		}
 		if len(entries) == 0 {
 			return nil, fmt.Errorf("%w: index %d", replica.ErrNoEntry, index)
 		}
-		for _, entry := range entries {
-			outcomes = append(outcomes, entry.Outcome)
+		for offset := range entries {
+			list.Add(&entries[offset])
 		}
 	}
-	return outcomes, nil
+	return list.Outcomes, nil
 }
 
 // describeUnknownID calls a repetition safe only if the id cannot have been forgotten.

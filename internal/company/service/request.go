@@ -25,6 +25,8 @@ type Request struct {
 	// Prepared, unless nil, is logged in place of Transactions, which still identify the request's contents. It has as
 	// many elements, and can differ between attempts, for example by its encryption.
 	Prepared []ledger.Transaction
+	// HasBases means that Prepared is a result of records.AttachBases.
+	HasBases bool
 	// Credential names the sender in the company's ledger. It is empty for a request of the node itself.
 	Credential string
 	// HasLinkedWrites means that only the first transaction is shared. The others are private, and run exactly if it
@@ -131,7 +133,8 @@ func validateRequest(contracts execution.Registry, request Request) (contract.Sc
 	if err := validateRequestID(request.ID); err != nil {
 		return 0, err
 	}
-	if request.Prepared != nil {
+	// The limits of a private request apply to what the client has sent.
+	if request.Prepared != nil && !request.HasBases {
 		request.Transactions = request.Prepared
 	}
 	if request.HasLinkedWrites {

@@ -51,6 +51,7 @@ type Executor struct {
 	observer         Observer
 	err              error
 	readPrivateEntry func(index uint64) ([]byte, error)
+	request          requestContext
 	// customContracts names the custom contracts that ran since TakeCustomContracts.
 	customContracts []string
 }

@@ -14,6 +14,18 @@ func (e *Executor) SetPrivateEntries(read func(index uint64) ([]byte, error)) {
 	e.readPrivateEntry = read
 }
 
+// StartRequest names the private request whose transactions run next, or none with nil. It keeps list.
+func (e *Executor) StartRequest(list []byte) { e.request = requestContext{list: list} }
+
+// requestContext is what the records contract shares between the transactions of one request.
+type requestContext struct {
+	list  []byte
+	cache any
+}
+
+// GetRequest returns the list of the last StartRequest, and a variable that the next one resets.
+func (h *host) GetRequest() (list []byte, cache *any) { return h.request.list, &h.request.cache }
+
 // ReadPrivateEntry returns an earlier entry to a private transaction. A failed read is a fault of this node alone, so
 // it sets Err and ends the transaction.
 func (h *host) ReadPrivateEntry(index uint64) (entry ledger.Entry) {

@@ -2,13 +2,13 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
-	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// baseReadTimeout bounds how long a slow archive delays the later requests of the same stream.
+	// baseReadTimeout bounds each read, so that a hung archive does not delay the later requests of the same stream.
 	baseReadTimeout = time.Second
-	// maxBaseBytes bounds what the bases add to one request. Without a base, each node reads the entry itself.
-	maxBaseBytes = 1 << 20
+	// baseCopyCount is how often a base is in memory at once: by itself, in its payload and in the request's record.
+	baseCopyCount = 3
 )
 
 func parseIncrement(increment *nerovav1.Increment) records.Increment {
@@ -50,27 +50,33 @@ func hasIncrement(transaction ledger.Transaction) bool {
 	return transaction.Contract == records.Name && records.HasIncrement(transaction.Payload)
 }
 
-// attachBases returns a service.Request.Prepared in which increments carry the values of earlier puts, so that apply
-// does not wait for the archive. It returns nil if transactions have no increment.
-func (a *ledgerAPI) attachBases(ctx context.Context, transactions []ledger.Transaction) ([]ledger.Transaction, error) {
-	if !slices.ContainsFunc(transactions, hasIncrement) {
-		return nil, nil
+// attachBases makes the increments of request carry the values of earlier puts, so that apply waits for neither the
+// archive nor a repair. It adds their size to memory.
+func (a *ledgerAPI) attachBases(
+	ctx context.Context, request *service.Request, timeout time.Duration, memory *reservation,
+) error {
+	if !slices.ContainsFunc(request.Transactions, hasIncrement) {
+		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, baseReadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, max(timeout, baseReadTimeout))
 	defer cancel()
-	prepared := slices.Clone(transactions)
+	requestBytes := memory.byteCount
 	err := a.service.Query(ctx, service.Consistency{}, func(query *replica.Query) (err error) {
-		state, readEntry := query.GetState(records.Name), query.GetEntryFunc(contract.Private)
-		for index, addedBytes := 0, 0; index < len(prepared) && addedBytes < maxBaseBytes && err == nil; index++ {
-			if original := transactions[index]; hasIncrement(original) {
-				prepared[index].Payload, err = records.AttachBases(original.Payload, state, readEntry)
-				addedBytes += len(prepared[index].Payload) - len(original.Payload)
-			}
-		}
+		request.HasBases = true
+		request.Prepared, err = records.AttachBases(request.Transactions, records.BaseSource{
+			State: query.GetState(records.Name), IsEntryLocal: query.IsPrivateEntryLocal,
+			ReadEntry: func(index uint64) (ledger.Entry, error) {
+				return query.ReadPrivateEntryWithin(baseReadTimeout, index)
+			},
+			ReserveBytes: func(byteCount int) error { return memory.resize(requestBytes + baseCopyCount*byteCount) },
+		})
 		return err
 	})
-	if err != nil {
-		return nil, fmt.Errorf("%w: it cannot read a record to increment: %s", service.ErrUnavailable, err.Error())
+	switch {
+	case err == nil || errors.Is(err, service.ErrOverloaded):
+		return err
+	case errors.Is(err, records.ErrIncrementsRefused):
+		return fmt.Errorf("%w: %w", service.ErrInvalid, err)
 	}
-	return prepared, nil
+	return fmt.Errorf("%w: it cannot read a record to increment: %s", service.ErrUnavailable, err.Error())
 }

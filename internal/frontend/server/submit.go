@@ -121,7 +121,7 @@ func (a *ledgerAPI) startSubmission(
 		done(started)
 	}
 	if err = admitted.deferredRefusal; err == nil {
-		submitted.Prepared, err = a.attachBases(ctx, transactions)
+		err = a.attachBases(ctx, &submitted, timeout, started.memory)
 	}
 	if err == nil {
 		err = a.preparer.Submit(submitted, timeout, finish)

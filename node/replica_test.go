@@ -1,0 +1,37 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/storage"
+)
+
+func TestFailedEntryReadIsRepeatedAndNeverCondemnsTheLedger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		n := &node{settings: &settings{logger: slog.New(slog.DiscardHandler)}, ctx: ctx}
+		attemptCount := 0
+		require.NoError(t, n.retryEntryRead(func(ctx context.Context) error {
+			switch attemptCount++; attemptCount {
+			case 1:
+				return storage.ErrDamaged
+			case 2:
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			return nil
+		}))
+		require.Equal(t, 3, attemptCount)
+
+		err := n.retryEntryRead(func(context.Context) error { return storage.ErrDamaged })
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.False(t, needsNewLedger(err))
+	})
+}
