@@ -25,8 +25,11 @@ const (
 	CodeUnknownContract = "unknown_contract"
 )
 
-// MaxKeyBytes limits the keys that a contract may write.
-const MaxKeyBytes = 2048
+// Limits of the rows that a contract may write. A transaction that exceeds one is rejected with CodeMalformed.
+const (
+	MaxKeyBytes   = 2048
+	MaxValueBytes = 64 << 20
+)
 
 // Contract executes transactions. Apply must depend only on its arguments: no
 // clock, randomness, I/O or map iteration order. A shared payload may come

@@ -74,10 +74,17 @@ func (c *Cost) addTransaction(controlCost int64, coster Coster, nameLength int, 
 	case controlCost > 0:
 		c.Control += controlCost + byteCount
 	case coster != nil:
-		c.Ordinary += int64(max(coster.GetCost(payload), DefaultCost)) + byteCount
+		c.Ordinary += int64(getFixedCost(coster, payload)) + byteCount
 	default:
 		c.Ordinary += DefaultCost + byteCount
 	}
+}
+
+// getFixedCost returns DefaultCost if coster panics, because payload may come from another company.
+func getFixedCost(coster Coster, payload []byte) (cost int) {
+	cost = DefaultCost
+	defer func() { _ = recover() }()
+	return max(coster.GetCost(payload), DefaultCost)
 }
 
 // IsControlContract reports whether the transactions of the contract called name count as Cost.Control.

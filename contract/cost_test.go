@@ -36,3 +36,8 @@ func TestCostIsTheFixedCostPlusTheBytes(t *testing.T) {
 	}
 	require.Zero(t, testing.AllocsPerRun(10, func() { model.ComputeCost(list) }))
 }
+
+func TestPanicOfACosterGivesTheDefaultCost(t *testing.T) {
+	cost := contract.NewCostModel(pricedContract{}).ComputeTransactionCost([]ledger.Transaction{{Contract: "priced"}})
+	require.Equal(t, contract.Cost{Ordinary: contract.DefaultCost + 6}, cost)
+}

@@ -134,6 +134,8 @@ func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, pay
 			MaxSharedReadBytes>>20)
 	} else if e.buffer.hasOversizedKey {
 		entry.Outcome = contract.Reject(contract.CodeMalformed, "a key exceeds %d bytes", contract.MaxKeyBytes)
+	} else if e.buffer.hasOversizedValue && entry.Outcome.IsCommitted() {
+		entry.Outcome = contract.Reject(contract.CodeMalformed, "a value exceeds %d bytes", contract.MaxValueBytes)
 	}
 	e.recordExecution(binding, entry)
 	if entry.Outcome.IsCommitted() {

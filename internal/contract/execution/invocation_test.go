@@ -10,6 +10,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -146,4 +147,18 @@ func TestWriteDigestDistinguishesWrites(t *testing.T) {
 		digests[executor.TakeDigest()] = true
 	}
 	require.Len(t, digests, len(writes))
+}
+
+func TestValueAboveTheLimitOfTheStoreIsARejection(t *testing.T) {
+	require.Equal(t, state.MaxValueBytes, contract.MaxValueBytes)
+	value, rows := make([]byte, contract.MaxValueBytes+1), rowMap{}
+	putValue := func(ctx *contract.Context) contract.Outcome {
+		ctx.State.Put([]byte("key"), value)
+		return contract.Outcome{}
+	}
+	executor := newFunctionExecutor(t, rows, functionContract{contract.Private, putValue})
+	require.Equal(t, contract.CodeMalformed, executePrivateFunction(executor).Code)
+	require.Zero(t, len(rows))
+	value = value[:1]
+	require.True(t, executePrivateFunction(executor).IsCommitted())
 }

@@ -19,22 +19,22 @@ type write struct {
 // writeBuffer is the contract.State of one transaction. It holds the writes
 // back until commit.
 type writeBuffer struct {
-	store           contract.State
-	prefix          []byte
-	key             []byte
-	data            []byte
-	writes          []write
-	indexByKey      map[string]int
-	indexedCount    int
-	hasOversizedKey bool
-	isReadingStore  bool
+	store                              contract.State
+	prefix                             []byte
+	key                                []byte
+	data                               []byte
+	writes                             []write
+	indexByKey                         map[string]int
+	indexedCount                       int
+	hasOversizedKey, hasOversizedValue bool
+	isReadingStore                     bool
 	// digest is the next result of Executor.TakeDigest.
 	digest uint64
 }
 
 func (b *writeBuffer) reset(prefix []byte) {
 	b.prefix, b.data, b.writes = prefix, b.data[:0], b.writes[:0]
-	b.indexByKey, b.indexedCount, b.hasOversizedKey = nil, 0, false
+	b.indexByKey, b.indexedCount, b.hasOversizedKey, b.hasOversizedValue = nil, 0, false, false
 }
 
 func (b *writeBuffer) getKey(index int) []byte {
@@ -83,6 +83,7 @@ func (b *writeBuffer) Delete(key []byte) { b.add(key, nil, true) }
 
 func (b *writeBuffer) add(key, value []byte, isDelete bool) {
 	b.hasOversizedKey = b.hasOversizedKey || len(key) > contract.MaxKeyBytes
+	b.hasOversizedValue = b.hasOversizedValue || len(value) > contract.MaxValueBytes
 	keyStart := len(b.data)
 	b.data = append(append(append(b.data, b.prefix...), key...), value...)
 	b.writes = append(b.writes, write{keyStart, len(b.data) - len(value), len(b.data), isDelete})
