@@ -20,8 +20,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/config/token"
 )
 
-// credential is what a client presented. A stream checks it again for each message, so that a
-// revocation ends the stream.
+// credential is what a client presented. A call checks it again for each message, and while it is idle.
 type credential struct {
 	tokens      *token.Store
 	bearerToken string
@@ -98,10 +97,13 @@ func (s *Server) authenticateCall(ctx context.Context, info *tap.Info) (context.
 	started.credential = s.newCredential(getMetadata(ctx, "authorization"), &state, socket)
 	serviceName, _, _ := strings.Cut(strings.TrimPrefix(info.FullMethodName, "/"), "/")
 	level := s.serviceLevels[serviceName]
-	err := cmp.Or(started.credential.checkLevel(level), s.checkCompany(getMetadata(ctx, nerovav1.CompanyHeader)))
-	if err == nil && level == token.LevelAdmin {
-		err = started.credential.checkOperation(level, token.Administer)
+	checkCredential := func() error {
+		if level == token.LevelAdmin {
+			return started.credential.checkOperation(level, token.Administer)
+		}
+		return started.credential.checkLevel(level)
 	}
+	err := cmp.Or(checkCredential(), s.checkCompany(getMetadata(ctx, nerovav1.CompanyHeader)))
 	if err == nil {
 		err = socket.beginCall()
 	}
@@ -109,11 +111,12 @@ func (s *Server) authenticateCall(ctx context.Context, info *tap.Info) (context.
 		return ctx, convertError(err)
 	}
 	started.streamID = socket.openStream()
+	ctx = started.endOnRevocation(context.WithValue(ctx, callKey{}, started), checkCredential)
 	context.AfterFunc(ctx, func() {
 		socket.addStreamBytes(started.streamID, 0, true)
 		socket.endCall()
 	})
-	return context.WithValue(ctx, callKey{}, started), nil
+	return ctx, nil
 }
 
 // checkCompany refuses a client that expects another company. An empty expectedCompany matches any.
@@ -159,6 +162,11 @@ func (s *Server) authenticateRequest(handler http.Handler) http.Handler {
 		defer started.releaseRequest()
 		defer started.releaseResponse()
 		writer.Header().Set("Cache-Control", "no-store")
-		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callKey{}, started)))
+		ctx, revoke := context.WithCancelCause(context.WithValue(request.Context(), callKey{}, started))
+		defer revoke(nil)
+		if request.Method == http.MethodGet { // A write must report its outcome.
+			monitorCredential(ctx, func() error { return presented.checkLevel(token.LevelRead) }, revoke)
+		}
+		handler.ServeHTTP(writer, request.WithContext(ctx))
 	})
 }

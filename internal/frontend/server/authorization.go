@@ -77,8 +77,9 @@ func getContractName(transaction *nerovav1.Transaction) string {
 // authorizeWrite returns an error that wraps token.ErrDenied unless grant may send transaction.
 func authorizeWrite(grant *token.Grant, transaction *nerovav1.Transaction) error {
 	contractName := getContractName(transaction)
-	// A governance approval is the company's vote on keys and members, not an application's write.
-	if contractName == governance.Name && grant.Level < token.LevelAdmin {
+	// A governance approval is the company's vote on keys and members, not an application's write. Evidence and state
+	// claims speak for the company too, and use the same quota.
+	if contract.IsControlContract(contractName) && grant.Level < token.LevelAdmin {
 		return grant.CheckLevel(token.LevelAdmin)
 	}
 	if !grant.IsScoped() {
@@ -109,11 +110,13 @@ func authorizeWrite(grant *token.Grant, transaction *nerovav1.Transaction) error
 	})
 }
 
-// authorizeRecordAccess checks a part of a transaction that writes a record, or has a condition on one.
+// authorizeRecordAccess checks a part of a transaction that writes a record, or is a condition.
 func authorizeRecordAccess(grant *token.Grant, part any) error {
 	switch part := part.(type) {
 	case *nerovav1.VersionCondition:
 		return grant.CheckKey(part.Key)
+	case *nerovav1.HolderCondition:
+		return grant.CheckOperation(token.ReadShared) // The outcome shows the holder.
 	case *nerovav1.Delete:
 		return cmp.Or(grant.CheckOperation(token.Delete), grant.CheckKey(part.Key))
 	case *nerovav1.Increment:

@@ -135,6 +135,10 @@ func TestScopedTokens(t *testing.T) {
 			"calling the contract": client.Call(records.Name, payload, false),
 			"operation revoke":     nerovav1.NewCustodyTransaction("revoke", &client.Custody{Company: "port1"}),
 			"needs admin":          client.Call("governance", nil, true),
+			"admin":                client.Call("evidence", nil, true),
+			"operation read_shared": client.Update(&nerovav1.Update{
+				Puts: puts, HolderConditions: []*nerovav1.HolderCondition{{Container: container, Holder: "port1"}},
+			}),
 		} {
 			// The client is not connected yet, so the transactions of one scope join one batch.
 			writer := clustertest.NewClient(t, &cluster.Company{Profile: gate})

@@ -1,6 +1,9 @@
 package server
 
-import "context"
+import (
+	"context"
+	"sync/atomic"
+)
 
 const (
 	// callOverheadBytes is charged for a unary call besides its messages.
@@ -18,6 +21,10 @@ const (
 // except that a stream's receiver owns decoding.
 type call struct {
 	credential credential
+	// authorized is set for gRPC. It ends with the call, or with the refusal of its credential as the cause.
+	authorized      context.Context
+	hasUnaryRequest atomic.Bool
+
 	budget     *memoryBudget
 	connection *connection
 	// streamID is set for gRPC, and bodyBytes, the charge to the receive budget, for HTTP.

@@ -33,12 +33,11 @@ func wrapMethod(handler grpc.MethodHandler) grpc.MethodHandler {
 		current := getCall(ctx)
 		defer current.releaseRequest()
 		defer current.releaseResponse()
-		response, err := handler(
-			server,
-			ctx,
-			func(request any) error { return receiveRequest(ctx, receive, request) },
-			nil,
-		)
+		receiveUnary := func(request any) error {
+			defer current.hasUnaryRequest.Store(true)
+			return receiveRequest(ctx, receive, request)
+		}
+		response, err := handler(server, ctx, receiveUnary, nil)
 		if err != nil {
 			return nil, err
 		}
@@ -54,8 +53,10 @@ func wrapMethod(handler grpc.MethodHandler) grpc.MethodHandler {
 	}
 }
 
-// decodingStream uses receiveRequest.
+// decodingStream uses receiveRequest, and ends with its credential.
 type decodingStream struct{ grpc.ServerStream }
+
+func (s decodingStream) Context() context.Context { return getCall(s.ServerStream.Context()).authorized }
 
 func (s decodingStream) RecvMsg(request any) error {
 	err := receiveRequest(s.Context(), s.ServerStream.RecvMsg, request)
