@@ -132,6 +132,8 @@ func (n *node) buildReport(logStatus companylog.Status) *nerovav1.NodeStatus {
 		}
 		if member.Role != "" {
 			memberStatus.Lag = getLag(logStatus.CommitIndex, member.AppliedIndex)
+		} else if logStatus.Leader == "" && member.Name != n.config.Name && !n.mesh.IsConnected(member.Name) {
+			memberStatus.Role = string(companylog.RoleDown)
 		}
 		report.Members = append(report.Members, memberStatus)
 	}

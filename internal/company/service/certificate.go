@@ -9,12 +9,15 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 )
 
+// ErrBatchNotCertified is the timeout of SendEmptyBatch.
+var ErrBatchNotCertified = fmt.Errorf("%w: the consortium did not certify an empty batch in time", ErrUnavailable)
+
 // SendEmptyBatch publishes an anchor in a batch with no transactions, and waits for it for at most CertificateTimeout.
 // Its slot gets a certificate, and can open a point of the state commitment.
 func (s *Service) SendEmptyBatch(ctx context.Context) error {
 	response, err := s.SubmitAndWait(ctx, Request{ID: uuid.NewString(), IsAnchorOnly: true}, CertificateTimeout)
 	if response.IsPending {
-		return fmt.Errorf("%w: the consortium did not certify an empty batch in time", ErrUnavailable)
+		return ErrBatchNotCertified
 	}
 	return err
 }

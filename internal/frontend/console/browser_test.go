@@ -168,6 +168,19 @@ func (b browser) waitForNoText(selector, text string) {
 	b.waitUntil(containsTextFunction, selector, text, false)
 }
 
+// markDocument marks the present document for waitForReload.
+func (b browser) markDocument() { b.evaluateText("window.isMarked = true") }
+
+// waitForReload waits until a new document has replaced the marked one. A script fails while that happens.
+func (b browser) waitForReload() {
+	b.t.Helper()
+	require.Eventually(b.t, func() bool {
+		const expression = `!window.isMarked && document.readyState === "complete"`
+		isReloaded, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool](expression))
+		return isReloaded
+	}, clustertest.Timeout/2, pollInterval)
+}
+
 // downloadFile activates the button at selector, and returns the contents of the file that it saves as fileName.
 func (b browser) downloadFile(selector, fileName string) []byte {
 	b.t.Helper()

@@ -10,6 +10,8 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/receipt"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -83,8 +85,52 @@ func TestScopedTokenShowsWhatItAllowsUntilItIsRevoked(t *testing.T) {
 	tab.waitForText("#dag .shared", "register")
 	tab.activateByKeyboard("#health-link")
 	tab.waitForText("#health-problem", "This token does not allow that")
+	tab.markDocument()
 
 	clustertest.RunCommand(t, members.cluster, "token", "revoke", "gate", "--dir", directory)
+	tab.waitForReload()
 	tab.waitForText("#sign-in", "Sign in")
 	tab.waitForNoText("#dashboard", "")
+}
+
+// issueToken returns a token that the first node of company accepts.
+func issueToken(t *testing.T, company *cluster.Company, grant token.Grant) string {
+	issued, err := token.Issue(company.Files.GetPath(founding.TokensFileName), grant)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		return clustertest.RequestHTTP(t, company.Nodes[0], issued, "/v1/status", "").StatusCode != 401
+	}, clustertest.Timeout, pollInterval)
+	return issued
+}
+
+func TestNothingOfARevokedTokenStaysOnThePage(t *testing.T) {
+	members := startConsortium(t)
+	company := members.cluster.Companies[0]
+	commitTransaction(t, members.carrier, client.Put("booking/secret", []byte("1")))
+	tab := openConsole(t, company.Nodes[0], "#/entries")
+	tab.pressKeys(issueToken(t, company, token.Grant{Name: "full", Level: token.LevelRead}) + kb.Enter)
+	tab.waitForText("#dag .private", "booking/secret")
+
+	tab.markDocument()
+	require.NoError(t, token.Revoke(company.Files.GetPath(founding.TokensFileName), "full"))
+	tab.waitForReload()
+	tab.waitForText("#problem", "The token was not accepted")
+	require.NotRegexp(t, "booking/secret|"+company.Nodes[0].Name, tab.evaluateText("document.body.textContent"))
+}
+
+func TestTokenOfSharedDataSeesItWithANoticeThatItMayBeOld(t *testing.T) {
+	members := startConsortium(t)
+	company := members.cluster.Companies[0]
+	commitCustody(t, members.carrier, client.Register, &client.Custody{})
+	commitCustody(t, members.customs, client.Hold, &client.Custody{})
+	tab := openConsole(t, company.Nodes[0], "")
+	scope := token.Scope{Operations: []string{token.ReadShared}}
+	tab.pressKeys(issueToken(t, company, token.Grant{Name: "shared", Level: token.LevelRead, Scope: scope}) + kb.Enter)
+
+	tab.waitForText("#stall", "cannot tell whether this node is up to date")
+	tab.waitForText("#own-holds", containerNumber)
+	tab.waitForText("#offers", "None.")
+	tab.waitForText("#requests", "None.")
+	tab.activateByKeyboard("#ledger-link")
+	tab.waitForText("#dag .shared", "hold")
 }

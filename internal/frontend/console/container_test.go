@@ -175,3 +175,24 @@ func TestReceiptsDiscloseDetailsOnlyOnRequest(t *testing.T) {
 	members.requireValidReceipt(t, document)
 	require.Contains(t, string(document), "details_key")
 }
+
+func TestRefusalOfACorrectionNamesTheProposal(t *testing.T) {
+	members := startConsortium(t)
+	commitCustody(t, members.carrier, client.Register, &client.Custody{})
+	commitCustody(t, members.carrier, client.Handoff, &client.Custody{To: "port1"})
+	proposal := commitCustody(t, members.carrier, client.Correct, &client.Custody{Seals: []string{"A1"}})
+	refusal := commitCustody(t, members.port, client.DeclineCorrection, &client.Custody{Reference: proposal})
+	tab := signIn(t, members.cluster.Companies[0], "#/containers/"+containerNumber)
+	tab.waitForText(selectItem(refusal), "Refusal for "+proposal)
+}
+
+func TestReceiptDuringAStallNamesTheCause(t *testing.T) {
+	members := startConsortium(t)
+	companies := members.cluster.Companies
+	position := commitTransaction(t, members.carrier, client.Put("booking/1", []byte("1")))
+	require.NoError(t, members.cluster.Kill(t.Context(), companies[2].Nodes[0], companies[3].Nodes[0]))
+	tab := signIn(t, companies[0], "#/entries/"+position)
+	tab.activateByKeyboard("#entry-download")
+	tab.waitForText("#entry-receipt .bad", "the receipt needs the signatures of the other companies")
+	tab.waitForNoText("#entry-receipt", "node is unavailable")
+}

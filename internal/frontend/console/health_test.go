@@ -53,6 +53,7 @@ func TestFailedCompaniesAndStalledWritesAreShown(t *testing.T) {
 	members.carrier.Start(t.Context(), client.Register(&client.Custody{Container: containerNumber}))
 	tab.waitForText("#companies li", "customs1● unreachable")
 	tab.waitForText("#stall", "shared writes are waiting.Private records, such as bookings, can still be written")
+	tab.waitForText("#stall", "The holders and holds shown here may be out of date")
 	commitTransaction(t, members.carrier, client.Put("booking/1", []byte("1")))
 
 	require.NoError(t, testCluster.Kill(t.Context(), companies[0].Nodes...))
@@ -66,6 +67,7 @@ func TestFailedNodesOfTheOwnCompanyAreShown(t *testing.T) {
 	t.Parallel()
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 3})
 	nodes := testCluster.Companies[0].Nodes
+	clustertest.TransferLeadership(t, testCluster, testCluster.Companies[0].ProfileFile, nodes[2].Name)
 	tab := signIn(t, testCluster.Companies[0], "")
 
 	require.NoError(t, testCluster.Kill(t.Context(), nodes[1]))
@@ -75,6 +77,8 @@ func TestFailedNodesOfTheOwnCompanyAreShown(t *testing.T) {
 
 	require.NoError(t, testCluster.Kill(t.Context(), nodes[2]))
 	tab.waitForText("#stall", "This node cannot commit writes at present.Reading still works")
+	tab.waitUntil(`(count) => document.querySelectorAll("#nodes .bad").length === count`, 2)
+	tab.waitForText("#health-link", "2 to check")
 	tab.submitSearch("shared:0")
 	tab.waitForText("#entry h2", "shared:0: configuration")
 }

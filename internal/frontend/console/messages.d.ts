@@ -21,6 +21,7 @@ interface Operation {
   hold_scope?: string;
   offer_expiry?: string;
   reverse?: boolean;
+  reference?: string;
   clear_fields?: string[];
 }
 
@@ -124,6 +125,8 @@ interface NodeStatus {
 interface ListPage {
   next_page_token?: string;
   has_excess_remarks?: boolean;
+  cursor?: string;
+  node_position?: string;
   entries?: Entry[];
   containers?: Container[];
   corrections?: Correction[];

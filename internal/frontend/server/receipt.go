@@ -59,7 +59,9 @@ func (a *ledgerAPI) getEntryReceipt(
 		return nil, status.Errorf(codes.PermissionDenied, "%v; sending one needs a credential of level write",
 			prover.ErrNoAnchor)
 	}
-	if err := a.service.SendEmptyBatch(ctx); err != nil {
+	if err := a.service.SendEmptyBatch(ctx); errors.Is(err, service.ErrBatchNotCertified) {
+		return nil, convertProverError(prover.ErrNoAnchor)
+	} else if err != nil {
 		return nil, convertError(err)
 	}
 	return a.readReceipt(ctx, request, prove)
@@ -98,7 +100,8 @@ func (a *ledgerAPI) readReceipt(
 func convertProverError(err error) error {
 	for _, temporary := range []error{prover.ErrNoAnchor, prover.ErrNotCertified, prover.ErrNoCommitment} {
 		if errors.Is(err, temporary) {
-			return fmt.Errorf("%w: %w", service.ErrUnavailable, err)
+			return status.Errorf(codes.Unavailable,
+				"%v; the receipt needs the signatures of the other companies, so repeat it once shared writes commit", err)
 		}
 	}
 	if errors.Is(err, prover.ErrTooLong) {

@@ -13,7 +13,7 @@ const FAILURE_SUMMARIES = {
   403: "This token does not allow that",
   404: "Nothing was found",
   429: "The node is busy",
-  503: "The node is not ready",
+  503: "The node cannot answer that at present",
   504: "The node does not have this part of the ledger yet",
 };
 

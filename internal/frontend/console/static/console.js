@@ -17,6 +17,9 @@ const PAGES = {
   health: { title: "Health", linkId: "health-link", openPage: openHealthPage },
 };
 
+// The stored reason for a sign-out, which is shown after the reload.
+const REFUSAL_KEY = "nerova-refusal";
+
 // Aborting a controller ends the requests, refresh loops and event listeners that were started with its signal.
 let sessionController = new AbortController();
 let pageController = new AbortController();
@@ -43,14 +46,13 @@ function openRoute() {
   }
 }
 
-/** @param {boolean} isSignedIn */
-function showSignedIn(isSignedIn) {
-  if (getElement("sign-in").hidden === isSignedIn) {
+function showDashboard() {
+  if (!getElement("dashboard").hidden) {
     return;
   }
-  getElement("sign-in").hidden = isSignedIn;
-  getElement("sign-out").hidden = !isSignedIn;
-  getElement("dashboard").hidden = !isSignedIn;
+  getElement("sign-in").hidden = true;
+  getElement("sign-out").hidden = false;
+  getElement("dashboard").hidden = false;
   openRoute();
 }
 
@@ -58,12 +60,17 @@ function showSignedIn(isSignedIn) {
 async function refreshSession(signal) {
   try {
     await refreshStatus(signal);
-    showSignedIn(true);
+    showDashboard();
   } catch (error) {
     if (hasStatusCode(error, 401)) {
       sessionController.abort();
       removeToken();
-      showSignedIn(false);
+      if (!getElement("dashboard").hidden) {
+        // Only a reload removes all that the token has shown, from the page and from the modules.
+        sessionStorage.setItem(REFUSAL_KEY, describeError(error));
+        location.reload();
+        throw error;
+      }
       showText(getElement("problem"), describeError(error));
       getElement("token").focus();
     }
@@ -99,6 +106,8 @@ getElement("search").addEventListener("submit", (event) => {
 });
 addEventListener("hashchange", openRoute);
 
+showText(getElement("problem"), sessionStorage.getItem(REFUSAL_KEY) ?? "");
+sessionStorage.removeItem(REFUSAL_KEY);
 if (hasToken()) {
   startSession();
 }

@@ -9,7 +9,7 @@ import { fetchLanes } from "./lanes.js";
 import { bindReceiptForm } from "./receipt.js";
 import { startRefreshLoop } from "./refresh.js";
 import { createEntryLink, getEntryPath } from "./routes.js";
-import { getStatus } from "./status.js";
+import { getLedgerEnd } from "./status.js";
 
 /** @import { Lanes } from "./lanes.js" */
 
@@ -62,7 +62,7 @@ function followLedger(pageSignal) {
   let shownPosition = "";
   const isPaused = () => shownPosition && (getInput("pause").checked || getElement("dag").matches(":focus-within"));
   startRefreshLoop(pageSignal, getElement("dag-problem"), async (signal) => {
-    const { position } = await getStatus(signal);
+    const { position } = await getLedgerEnd(signal);
     if (!position || position === shownPosition || isPaused()) {
       return;
     }

@@ -4,7 +4,7 @@ import { fetchList } from "./api.js";
 import { createContainerRow, createCorrectionRow } from "./custody.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { startRefreshLoop } from "./refresh.js";
-import { getStatus } from "./status.js";
+import { getLedgerEnd } from "./status.js";
 
 const INITIAL_ROW_COUNT = 10;
 const LIST_REFRESH_INTERVAL_MS = 5000;
@@ -46,7 +46,7 @@ function createListPanel(pageSignal, { id, title, path = "containers", companyPa
   const refreshNow = startRefreshLoop(pageSignal, problem, async (signal) => {
     const parameters = { ...filter };
     if (companyParameter) {
-      parameters[companyParameter] = (await getStatus(signal)).company;
+      parameters[companyParameter] = (await getLedgerEnd(signal)).company;
     }
     const { items, lastPage } = await fetchList(signal, path, parameters, rowCount, createRows);
     const emptyText = lastPage.next_page_token ? "The search is incomplete, and has found none yet." : "None.";

@@ -2,6 +2,7 @@
 
 import { RequestError, fetchJson, hasStatusCode } from "./api.js";
 import { createElement, getElement, showText, updateChildren } from "./dom.js";
+import { parsePosition } from "./entry.js";
 
 const MAX_SAMPLE_COUNT = 60;
 
@@ -21,6 +22,24 @@ async function fetchStatus(signal) {
  */
 export async function getStatus(signal) {
   return latestRequest ?? fetchStatus(signal);
+}
+
+/**
+ * Returns the company's name, and the end of the ledger that the token may read. The position is absent while the node
+ * does not serve.
+ * @param {AbortSignal} signal
+ * @returns {Promise<{company: string, position?: string}>}
+ */
+export async function getLedgerEnd(signal) {
+  try {
+    return await getStatus(signal);
+  } catch (error) {
+    if (!hasStatusCode(error, 403)) {
+      throw error;
+    }
+  }
+  const page = /** @type {ListPage} */ (await fetchJson(signal, "entries", { view: "shared", after: "now" }));
+  return { company: parsePosition(page.node_position ?? "").chain.replace(/\.\d+$/, ""), position: page.cursor };
 }
 
 export function getSamples() {
@@ -43,10 +62,14 @@ function describeStall(status) {
   if (status.leader && status.stall_reason?.startsWith("shared writes:")) {
     return [
       "Handoffs and other shared writes are waiting.",
-      "Private records, such as bookings, can still be written and read. Containers keep their last agreed state.",
+      "Private records, such as bookings, can still be written and read. The holders and holds shown here may be out "
+        + "of date, because the other companies may have moved on.",
     ];
   }
-  return ["This node cannot commit writes at present.", "Reading still works, but may miss the latest entries."];
+  return [
+    "This node cannot commit writes at present.",
+    "Reading still works, but the records, holders and holds shown here may be out of date.",
+  ];
 }
 
 /** @param {NodeStatus} status */
@@ -83,6 +106,11 @@ export async function refreshStatus(signal) {
     if (!hasStatusCode(error, 403)) {
       throw error;
     }
+    getElement("stall").hidden = false;
+    updateChildren(getElement("stall"), [
+      createElement("strong", "", "The console cannot tell whether this node is up to date."),
+      createElement("p", "", "The holders and holds shown here may be out of date. This token lacks read_status."),
+    ]);
   } finally {
     latestRequest = request;
   }

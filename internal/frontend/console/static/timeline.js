@@ -82,7 +82,9 @@ export function createEventDetails(entry) {
  */
 export function createTimelineItem(entry, isStatusExpected) {
   const status = entry.custody_status;
-  const reference = findLink(entry, "reference");
+  // The link of a refused correction leads to the entry that stays uncorrected.
+  const isRefusedCorrection = entry.result?.action === "correction_declined";
+  const reference = isRefusedCorrection ? getOperation(entry).reference : findLink(entry, "reference");
   const corrections = status?.corrected_by.filter((position) => position !== status.changed_by) ?? [];
   const item = createElement("li", status?.state && !STATE_CLASSES[status.state] ? "ineffective" : "",
     createElement("p", "title",
