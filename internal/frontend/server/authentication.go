@@ -25,8 +25,8 @@ type credential struct {
 	tokens      *token.Store
 	bearerToken string
 	certificate *x509.Certificate
-	// certificateErr is set if the company's CAs do not vouch for certificate.
-	certificateErr error
+	// verifyCertificate fails unless the company's CAs vouch for certificate.
+	verifyCertificate func() error
 	// peerGrant, if set, is that of another node of the company.
 	peerGrant *token.Grant
 }
@@ -37,10 +37,27 @@ func (s *Server) newCredential(authorization string, state *tls.ConnectionState,
 		presented.bearerToken = strings.TrimSpace(value)
 	}
 	if presented.bearerToken == "" && len(state.PeerCertificates) > 0 {
-		socket.verifyOnce.Do(func() { socket.certificateErr = s.options.TLSConfig.VerifyConnection(*state) })
-		presented.certificate, presented.certificateErr = state.PeerCertificates[0], socket.certificateErr
+		presented.certificate = state.PeerCertificates[0]
+		presented.verifyCertificate = func() error { return s.verifyCertificate(state, socket) }
 	}
 	return presented
+}
+
+// certificateCheck is the result of verifying a client certificate at a time.
+type certificateCheck struct {
+	time time.Time
+	err  error
+}
+
+// verifyCertificate repeats the verification of a connection's certificate after credentialCheckInterval, because its
+// CA can be retired while the connection is open.
+func (s *Server) verifyCertificate(state *tls.ConnectionState, socket *connection) error {
+	check := socket.certificateCheck.Load()
+	if check == nil || time.Since(check.time) >= credentialCheckInterval {
+		check = &certificateCheck{time.Now(), s.options.TLSConfig.VerifyConnection(*state)}
+		socket.certificateCheck.Store(check)
+	}
+	return check.err
 }
 
 func getCredential(ctx context.Context) *credential { return &getCall(ctx).credential }
@@ -56,12 +73,13 @@ func (c *credential) getGrant(level token.Level) (*token.Grant, error) {
 		grant, isKnown = c.tokens.CheckToken(c.bearerToken)
 	case c.certificate == nil:
 		return nil, status.Error(codes.Unauthenticated, `no credential: send the header "Authorization: Bearer TOKEN"`)
-	case time.Now().After(c.certificate.NotAfter): // certificateErr is from the connection's first call.
+	case time.Now().After(c.certificate.NotAfter):
 		return nil, status.Errorf(codes.Unauthenticated, "the client certificate expired at %s",
 			c.certificate.NotAfter.Format(time.RFC3339))
-	case c.certificateErr != nil:
-		return nil, status.Errorf(codes.Unauthenticated, "the client certificate is not valid: %v", c.certificateErr)
 	default:
+		if err := c.verifyCertificate(); err != nil {
+			return nil, status.Errorf(codes.Unauthenticated, "the client certificate is not valid: %v", err)
+		}
 		grant, isKnown = c.tokens.CheckCertificate(c.certificate)
 	}
 	if !isKnown && c.tokens.Err() != nil {

@@ -100,9 +100,8 @@ type connection struct {
 	table *connectionTable
 	// streams is used only by gRPC.
 	streams streamMeter
-	// certificateErr is the result of verifying the client certificate.
-	certificateErr error
-	verifyOnce     sync.Once
+	// certificateCheck is the latest verification of the client certificate.
+	certificateCheck atomic.Pointer[certificateCheck]
 
 	isClosed atomic.Bool
 	// The table's mutex guards these fields.

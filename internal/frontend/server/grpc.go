@@ -56,7 +56,9 @@ func wrapMethod(handler grpc.MethodHandler) grpc.MethodHandler {
 // decodingStream uses receiveRequest, and ends with its credential.
 type decodingStream struct{ grpc.ServerStream }
 
-func (s decodingStream) Context() context.Context { return getCall(s.ServerStream.Context()).authorized }
+func (s decodingStream) Context() context.Context {
+	return getCall(s.ServerStream.Context()).authorized
+}
 
 func (s decodingStream) RecvMsg(request any) error {
 	err := receiveRequest(s.Context(), s.ServerStream.RecvMsg, request)

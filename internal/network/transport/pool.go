@@ -171,6 +171,7 @@ func (p *pool) addConnection(c *connection) {
 	default:
 		previous.close(errReplaced)
 	}
+	go p.endpoint.watchExpiry(c.ctx, c, c.close)
 	go c.runWriter()
 	go p.serveConnection(target, c, runReader)
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/network/pki"
@@ -76,7 +77,9 @@ func (e *endpoint) serveStream(ctx context.Context, c *connection, maxCount int)
 	if count > maxCount {
 		return
 	}
-	go e.watchTrust(served.ctx, c, func(error) { served.cancel() })
+	disconnect := func(error) { served.cancel() }
+	go e.watchTrust(served.ctx, c, disconnect)
+	go e.watchExpiry(served.ctx, c, disconnect)
 	handler(e.getPeerName(c.peer), served)
 }
 
@@ -102,6 +105,16 @@ func (e *endpoint) watchTrust(ctx context.Context, c *connection, disconnect fun
 			return
 		}
 		checkedAnchors = anchors
+	}
+}
+
+// watchExpiry calls disconnect once the peer's certificate has expired, unless ctx ends first.
+func (e *endpoint) watchExpiry(ctx context.Context, c *connection, disconnect func(error)) {
+	for timing.Sleep(ctx, max(time.Until(c.certificate.NotAfter), configfile.ReloadInterval)) {
+		if _, err := e.verifyCertificate(c.certificate); err != nil {
+			disconnect(e.recordRefusal(c, err))
+			return
+		}
 	}
 }
 

@@ -1,0 +1,43 @@
+package transport
+
+import (
+	"io"
+	"log/slog"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/network/pki"
+	"github.com/nerova-freight/ledger/internal/network/pki/pkitest"
+)
+
+func TestConnectionsAndStreamsEndWhenTheirCertificateExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const validity = time.Minute
+		authority, path := pkitest.NewAuthority(t, "carrier1"), filepath.Join(t.TempDir(), "node.pem")
+		authority.WriteCertificate(t, "node2", path, time.Now().Add(validity))
+		credentials, err := pki.LoadCredentials(pki.Identity{Company: "carrier1", Node: "node2"}, path, authority.CAFile,
+			slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		onNetwork := useNetwork(newMemoryNetwork(0, memoryPath{}))
+		member := startMeshNode(t, authority, "node1", onNetwork)
+		expiring := startMeshNode(t, authority, "node2", onNetwork, func(options *Options) {
+			options.Credentials = credentials
+		})
+		expiring.mesh.SetPeers(map[string]string{"node1": member.address})
+		stream, err := expiring.mesh.DialStream(t.Context(), "node1", "echo")
+		require.NoError(t, err)
+		defer stream.Close()
+
+		time.Sleep(validity - 2*time.Second)
+		require.True(t, member.mesh.IsConnected("node2"))
+		time.Sleep(4 * time.Second)
+		require.False(t, member.mesh.IsConnected("node2"))
+		require.NoError(t, stream.SetReadDeadline(time.Now().Add(time.Second)))
+		_, err = stream.Read(make([]byte, 1))
+		require.ErrorIs(t, err, io.EOF)
+	})
+}
