@@ -66,7 +66,7 @@ func (a *ledgerAPI) watchEntries(
 	if a.lifetime.Err() != nil {
 		return errShuttingDown
 	}
-	return err
+	return cmp.Or(context.Cause(ctx), err) // The cause may be the refusal of the credential.
 }
 
 func (a *ledgerAPI) startWatch(ctx context.Context, request *nerovav1.WatchRequest) (viewCursor, error) {
