@@ -82,8 +82,11 @@ func (c *Cost) addTransaction(controlCost int64, coster Coster, nameLength int, 
 
 // getFixedCost returns DefaultCost if coster panics, because payload may come from another company.
 func getFixedCost(coster Coster, payload []byte) (cost int) {
-	cost = DefaultCost
-	defer func() { _ = recover() }()
+	defer func() {
+		if recover() != nil {
+			cost = DefaultCost
+		}
+	}()
 	return max(coster.GetCost(payload), DefaultCost)
 }
 
