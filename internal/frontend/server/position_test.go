@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -88,11 +89,16 @@ func TestPositionHeader(t *testing.T) {
 
 	t.Run("a history ends with the last entry up to its position", func(t *testing.T) {
 		arguments := &client.Custody{Container: clustertest.FormatContainerNumber(1)}
-		position := clustertest.Commit(t, writer, client.Register(arguments)).Position
+		clustertest.Commit(t, writer, client.Register(arguments))
+		// A long history takes several slots to read.
+		movements := slices.Repeat([]*nerovav1.Transaction{client.Movement(arguments)}, 2000)
+		position := clustertest.Commit(t, writer, movements...).Position
 		keepWriting(t, writer, client.Movement(arguments))
-		for range 50 {
+		for range 10 {
 			var header metadata.MD
-			request := &nerovav1.GetHistoryRequest{Container: arguments.Container, MinimumPosition: position}
+			request := &nerovav1.GetHistoryRequest{
+				Container: arguments.Container, MinimumPosition: position, PageSize: 2000,
+			}
 			history, err := stub.GetHistory(t.Context(), request, grpc.Header(&header))
 			require.NoError(t, err)
 			end := header[nerovav1.PositionHeader][0]
