@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -20,6 +19,7 @@ type connection struct {
 	nodeIndex  int
 	address    string
 	transport  *grpc.ClientConn
+	sockets    socketState
 	stream     nerovav1.Ledger_MultiplexClient
 	firstReply *nerovav1.MultiplexResponse // The node's reply to the first ping.
 	lifetime   context.Context
@@ -31,7 +31,9 @@ type connection struct {
 	lastSendTime    time.Time
 	commitLatency   time.Duration // Moving average over private requests.
 	hasNewCommit    bool          // A private request has been answered since lastSendTime.
-	silentTickCount int           // Monitor ticks since the last received frame.
+	silentTickCount int           // Monitor ticks since the last received frame, or minProgressBytes of any response.
+	countedBytes    int64         // The value of sockets.receivedBytes at that time.
+	lastFrameTime   time.Time
 	needsPing       bool
 	placement       placement
 }
@@ -40,17 +42,12 @@ type connection struct {
 // the handshake.
 func (c *Client) openConnection(ctx context.Context, profile *Profile, nodeIndex int) (*connection, error) {
 	node := profile.Nodes[nodeIndex]
-	var handshakeError atomic.Pointer[error]
-	transport, err := dialNode(profile, node, &handshakeError)
+	opened := &connection{nodeIndex: nodeIndex, address: node.GRPCAddress, wakeup: make(chan struct{}, 1)}
+	transport, err := dialNode(profile, node, &opened.sockets)
 	if err != nil {
 		return nil, fmt.Errorf("node %s: %w", node.GRPCAddress, err)
 	}
-	opened := &connection{
-		nodeIndex: nodeIndex,
-		address:   node.GRPCAddress,
-		transport: transport,
-		wakeup:    make(chan struct{}, 1),
-	}
+	opened.transport = transport
 	opened.lifetime, opened.cancel = context.WithCancel(c.lifetime)
 
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
@@ -69,7 +66,7 @@ func (c *Client) openConnection(ctx context.Context, profile *Profile, nodeIndex
 	if err != nil {
 		opened.close()
 		failure := connectError{StatusError: convertError(err)}
-		if cause := handshakeError.Load(); cause != nil {
+		if cause := opened.sockets.handshakeError.Load(); cause != nil {
 			failure.handshakeError = *cause
 		}
 		return nil, fmt.Errorf("node %s: %w", node.GRPCAddress, failure)

@@ -26,11 +26,29 @@ var handshakeKeepalive = net.KeepAliveConfig{Enable: true, Idle: time.Second, In
 // calls that address a particular node, such as operator calls. The connection reads the CA file and
 // the certificate file for each handshake, and the token file at most once a second.
 func Dial(profile *Profile, node Node) (*grpc.ClientConn, error) {
-	return dialNode(profile, node, new(atomic.Pointer[error]))
+	return dialNode(profile, node, new(socketState))
 }
 
-// dialNode stores the error of each TLS handshake in handshakeError, because gRPC reports it only as text.
-func dialNode(profile *Profile, node Node, handshakeError *atomic.Pointer[error]) (*grpc.ClientConn, error) {
+// socketState is what gRPC does not report about the sockets of a connection.
+type socketState struct {
+	// handshakeError is that of the last TLS handshake. gRPC has only its text.
+	handshakeError atomic.Pointer[error]
+	receivedBytes  atomic.Int64
+}
+
+// countingSocket adds the bytes that it reads to receivedBytes.
+type countingSocket struct {
+	net.Conn
+	receivedBytes *atomic.Int64
+}
+
+func (s countingSocket) Read(buffer []byte) (int, error) {
+	byteCount, err := s.Conn.Read(buffer)
+	s.receivedBytes.Add(int64(byteCount))
+	return byteCount, err
+}
+
+func dialNode(profile *Profile, node Node, sockets *socketState) (*grpc.ClientConn, error) {
 	tlsConfig, err := profile.LoadTLSConfig()
 	if err != nil {
 		return nil, err
@@ -44,7 +62,7 @@ func dialNode(profile *Profile, node Node, handshakeError *atomic.Pointer[error]
 		return nil, err
 	}
 	return grpc.NewClient("passthrough:///"+node.GRPCAddress,
-		grpc.WithTransportCredentials(transportCredentials{credentials.NewTLS(tlsConfig), profile, handshakeError}),
+		grpc.WithTransportCredentials(transportCredentials{credentials.NewTLS(tlsConfig), profile, sockets}),
 		grpc.WithPerRPCCredentials(callCredentials{token: token, company: profile.Company}),
 		grpc.WithReadBufferSize(0), // TLS buffers already.
 		grpc.WithStaticStreamWindowSize(flowControlWindowBytes),
@@ -60,8 +78,8 @@ func dialNode(profile *Profile, node Node, handshakeError *atomic.Pointer[error]
 // reconnects by itself and can outlast a CA.
 type transportCredentials struct {
 	credentials.TransportCredentials
-	profile        *Profile
-	handshakeError *atomic.Pointer[error]
+	profile *Profile
+	sockets *socketState
 }
 
 func (t transportCredentials) ClientHandshake(
@@ -78,13 +96,14 @@ func (t transportCredentials) ClientHandshake(
 		_ = tcp.SetKeepAliveConfig(handshakeKeepalive)
 		defer func() { _ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true}) }()
 	}
-	secured, info, err := credentials.NewTLS(tlsConfig).ClientHandshake(ctx, authority, socket)
-	t.handshakeError.Store(&err)
+	counted := countingSocket{socket, &t.sockets.receivedBytes}
+	secured, info, err := credentials.NewTLS(tlsConfig).ClientHandshake(ctx, authority, counted)
+	t.sockets.handshakeError.Store(&err)
 	return secured, info, err
 }
 
 func (t transportCredentials) Clone() credentials.TransportCredentials {
-	return transportCredentials{t.TransportCredentials.Clone(), t.profile, t.handshakeError}
+	return transportCredentials{t.TransportCredentials.Clone(), t.profile, t.sockets}
 }
 
 // callCredentials implements credentials.PerRPCCredentials. An empty token or company is not sent.

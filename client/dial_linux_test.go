@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -24,7 +23,7 @@ func TestHandshakeProbesASilentNodeEverySecond(t *testing.T) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	secure := transportCredentials{profile: &Profile{}, handshakeError: new(atomic.Pointer[error])}
+	secure := transportCredentials{profile: &Profile{}, sockets: new(socketState)}
 	go func() { _, _, _ = secure.ClientHandshake(ctx, "node", socket) }()
 	require.Eventually(t, func() bool {
 		var idleSeconds int

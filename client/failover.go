@@ -29,8 +29,11 @@ const (
 	// keeps a pause of the client process from being taken for a silent node.
 	ticksPerSilenceTimeout = 6
 	silentTicksBeforePing  = 2
+	pingInterval           = 250 * time.Millisecond
 	// maxSilenceDoublings bounds the growth of the silence timeout.
 	maxSilenceDoublings = 6
+	// minProgressBytes from a node end a silence. HTTP/2 control frames alone, which a hung node can send, are smaller.
+	minProgressBytes = 1 << 10
 	// yieldsPerTick is about the number of goroutines that a ping and its reply pass.
 	yieldsPerTick = 4
 )
@@ -54,7 +57,8 @@ type failover struct {
 	monitorTimer *time.Timer
 	isMonitoring bool
 	lastTickTime time.Time
-	// silenceDoublingCount counts the failovers from silent nodes since the last completed call.
+	// silenceDoublingCount counts the failovers from silent nodes since the last completed call or
+	// timely ping.
 	// Without it, a frame that takes longer than SilenceTimeout to upload would never arrive.
 	silenceDoublingCount int
 }
@@ -213,6 +217,10 @@ func (c *Client) runMonitorTick() {
 }
 
 func (c *Client) checkSilenceLocked(current *connection) {
+	// A large response delays the frames behind it on a slow link.
+	if current.sockets.receivedBytes.Load() >= current.countedBytes+minProgressBytes {
+		c.endSilenceLocked(current)
+	}
 	current.silentTickCount++
 	// Only a reply starts a planned move.
 	if current.silentTickCount == silentTicksBeforePing || current.placement.condition >= conditionSlow {
@@ -228,11 +236,29 @@ func (c *Client) checkSilenceLocked(current *connection) {
 
 // observeNodeLocked reacts to a frame from the present node.
 func (c *Client) observeNodeLocked(current *connection, frame *nerovav1.MultiplexResponse) {
-	current.silentTickCount = 0
+	// The timely reply to a ping shows that no slow upload is ahead of it.
+	if frame != current.firstReply && len(c.calls) == 0 && current.silentTickCount <= ticksPerSilenceTimeout {
+		c.silenceDoublingCount = 0
+	}
+	current.lastFrameTime = time.Now()
+	c.endSilenceLocked(current)
+	c.considerMoveLocked(current, frame)
+}
+
+func (c *Client) endSilenceLocked(current *connection) {
+	current.silentTickCount, current.countedBytes = 0, current.sockets.receivedBytes.Load()
 	if c.search != nil && c.search.isAcceptable == nil {
 		c.stopSearchLocked()
 	}
-	c.considerMoveLocked(current, frame)
+}
+
+// pingIfDueLocked asks the node for its condition if the last frame is old. Only frames report that, and the monitor
+// sends no ping during short unary calls or a busy watch.
+func (c *Client) pingIfDueLocked() {
+	if current := c.connection; current != nil && time.Since(current.lastFrameTime) > pingInterval {
+		current.needsPing = true
+		current.wakeSender()
+	}
 }
 
 func (c *Client) stopSearchLocked() {

@@ -92,6 +92,14 @@ func (n *fakeNode) Import(ctx context.Context, _ *nerovav1.ImportRequest) (*nero
 	return &nerovav1.ImportResponse{StopReason: "stopping"}, grpc.SetHeader(ctx, metadata.Pairs(nerovav1.RetryHeader, "1"))
 }
 
+// ListRecords returns a record with the node's name.
+func (n *fakeNode) ListRecords(
+	ctx context.Context, _ *nerovav1.ListRecordsRequest,
+) (*nerovav1.ListRecordsResponse, error) {
+	page := &nerovav1.ListRecordsResponse{Records: []*nerovav1.Record{{Key: n.name}}}
+	return page, grpc.SetHeader(ctx, metadata.Pairs(nerovav1.PositionHeader, "carrier1:1"))
+}
+
 // GetStatus returns the call's authorization header in the response's header.
 func (n *fakeNode) GetStatus(ctx context.Context, _ *nerovav1.GetStatusRequest) (*nerovav1.NodeStatus, error) {
 	if revoked := n.revokedToken.Load(); revoked != nil && *revoked == getToken(ctx) {

@@ -189,10 +189,12 @@ func invoke[Request, Response any](
 	return response, err
 }
 
+// observePosition takes the position of a unary response or of a watch's page.
 func (c *Client) observePosition(text string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.observePositionLocked(text)
+	c.pingIfDueLocked()
 }
 
 // retryOnNodes calls attempt on the present connection until it succeeds, fails with a gRPC error

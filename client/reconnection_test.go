@@ -98,3 +98,19 @@ func TestProfileWithAnUnusableFileIsNotAdopted(t *testing.T) {
 		require.True(t, profile.Equal(loaded.GetLatest()))
 	}
 }
+
+func TestClientThatOnlyListsLeavesALeaderlessNode(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "other", "other")
+	ledgerClient := newClient(t, profile, client.Options{DisableLeaderPreference: true})
+	getNodeName := func() string {
+		page, err := ledgerClient.ListRecords(t.Context(), &nerovav1.ListRecordsRequest{})
+		require.NoError(t, err)
+		return page.Records[0].Key
+	}
+	left := nodes[0]
+	if getNodeName() != left.name {
+		left = nodes[1]
+	}
+	left.report.Store(&nerovav1.MultiplexResponse{Node: left.name})
+	require.Eventually(t, func() bool { return getNodeName() != left.name }, testTimeout, 100*time.Millisecond)
+}
