@@ -26,12 +26,11 @@ State files differ between nodes, since each flushes at its own times.
 
 | Option | Result |
 |---|---|
-| Fetch the damaged key range from a peer | The peer is at another log index. Not built. |
+| Fetch the damaged key range from a peer | The peer is at another log index. |
 | Execute the chains again | It loses the request ids, and takes days after a year. |
 | **XOR parity in each file** | 0.9% more bytes. It restores 16 KiB in a row of each 2 MiB, on a company of one node too. |
 
-A receiver applies the same parity, so a damaged source is still usable. A file that is lost whole needs one node whose whole
-state can be repaired. If there is none, the company stops and deletes nothing.
+A receiver applies the same parity, so a damaged source is still usable. The first two options came back later, combined, as the last resort.
 
 ## When an old ledger is deleted
 
@@ -43,8 +42,8 @@ diverged node that was so far behind that it got a copy before any digest was co
 
 We assumed that parity and one intact node were enough for the state. Deleting one file on each node then halted a company,
 although one node still had the file that the others lacked. When no node offers a snapshot, a node now uses its own discarded
-manifest, and asks for each missing file by its digest. Rebuilding the state from the chains would cover more cases, but the
-chains hold neither request ids, queued transactions nor votes.
+manifest, and asks for each missing file by its digest. That was still not enough, because nodes under load never have the same files,
+so a node now also [rebuilds its state](bug-state-file-lost-on-every-node.md).
 
 ## Hung sources
 

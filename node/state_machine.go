@@ -126,6 +126,7 @@ func (m *stateMachine) GetDurableIndex() uint64 { return m.replica.GetDurableInd
 func (m *stateMachine) Restore(ctx context.Context, minimumIndex uint64, sourceNodes []string) error {
 	progress, err := m.maintenance.client.Fetch(ctx, catchup.Target{
 		MinimumIndex: minimumIndex, Sources: sourceNodes, IgnoresDiscarded: m.hasContractReportedDamage,
+		RebuildState: m.getReplicaOptions("", storage.Options{}).RebuildState, SharedPrefix: m.history,
 	})
 	if err != nil {
 		return err
@@ -201,8 +202,8 @@ func (m *stateMachine) CreateSnapshot(
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
-	// A ledger that differs from the other nodes' must not spread.
-	if err := m.log.ConfirmState(ctx, m.GetAppliedIndex()); err != nil {
+	// A ledger that differs from the other nodes' must not spread. A voter that has one reports it within the timeout.
+	if err := m.log.ConfirmState(ctx, m.GetAppliedIndex()); err != nil && !m.log.HasOnlyState() {
 		snapshot.Close()
 		return nil, fmt.Errorf("compare the ledger with the other nodes': %w", err)
 	}

@@ -36,16 +36,12 @@ func BeginIncoming(ctx context.Context, fs vfs.FS, directory string, inventory *
 	options Options) (*Incoming, error) {
 	incoming := &Incoming{layout: layout{fs: fs, directory: directory}, options: options, inventory: inventory}
 	for _, id := range ChainIDs {
-		segments := make([]chain.Segment, len(inventory.Segments[id]))
-		for number, listed := range inventory.Segments[id] {
-			segments[number] = listed.Segment
-		}
 		err := options.checkMark(id, inventory.Manifest.Marks[id])
 		if err != nil {
 			return nil, err
 		}
 		incoming.chains[id], err = chain.BeginCopy(fs, incoming.layout.getChainPath(incomingName, id),
-			inventory.Manifest.Marks[id], segments, options.GetSalt(id))
+			inventory.Manifest.Marks[id], inventory.listSegments(id), options.GetSalt(id))
 		incoming.firstLocal[id] = countSkippedSegments(ctx, options.Archives[id], inventory.Segments[id], options.RecentBytes)
 		if err != nil {
 			return nil, fmt.Errorf("%s chain: %w", id, err)
@@ -56,6 +52,14 @@ func BeginIncoming(ctx context.Context, fs vfs.FS, directory string, inventory *
 		return nil, err
 	}
 	return incoming, stateDirectory.RemoveUnlistedFiles(inventory.Manifest.State.ListFiles())
+}
+
+func (i *Inventory) listSegments(id ChainID) []chain.Segment {
+	segments := make([]chain.Segment, len(i.Segments[id]))
+	for number, listed := range i.Segments[id] {
+		segments[number] = listed.Segment
+	}
+	return segments
 }
 
 // archiveQueryTimeout keeps a slow archive from delaying a copy.
@@ -142,15 +146,19 @@ func (i *Incoming) WriteStateFile(descriptor blob.Descriptor, source io.Reader) 
 	return durable.SyncDirectory(directory.FS, directory.Path)
 }
 
-// Finish verifies that the copy is complete. After it succeeds, Install makes the copy current.
-func (i *Incoming) Finish(ctx context.Context) error {
+func (i *Incoming) finishChains(ctx context.Context) error {
 	for _, id := range ChainIDs {
 		if err := i.chains[id].Finish(ctx, i.firstLocal[id]); err != nil {
 			return fmt.Errorf("%s chain: %w", id, err)
 		}
 	}
 	// Release 0.1.0 may have begun the copy.
-	if err := i.layout.fs.RemoveAll(i.layout.getPebblePath(incomingName)); err != nil {
+	return i.layout.fs.RemoveAll(i.layout.getPebblePath(incomingName))
+}
+
+// Finish verifies that the copy is complete. After it succeeds, Install makes the copy current.
+func (i *Incoming) Finish(ctx context.Context) error {
+	if err := i.finishChains(ctx); err != nil {
 		return err
 	}
 	if err := lsm.WriteManifest(i.layout.fs, i.layout.getStatePath(incomingName), i.inventory.Manifest.State); err != nil {

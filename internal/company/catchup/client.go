@@ -80,6 +80,9 @@ type Target struct {
 	IgnoresDiscarded bool
 	// CheckManifest, if set, can reject a snapshot before anything is written.
 	CheckManifest func(*storage.Manifest) error
+	// RebuildState, if set, replaces the state files that no node has intact. It may read SharedPrefix.
+	RebuildState storage.RebuildFunc
+	SharedPrefix chain.Prefix
 }
 
 // Fetch copies and verifies a snapshot, for storage.Install to make current. It
@@ -122,8 +125,10 @@ type listedSegment struct {
 // fetchJob is one call of Fetch.
 type fetchJob struct {
 	*Client
-	target      Target
-	snapshot    offeredSnapshot
+	target   Target
+	snapshot offeredSnapshot
+	// lostFiles lists the state files of a discarded storage that no source has supplied.
+	lostFiles   []blob.Descriptor
 	incoming    *storage.Incoming
 	counter     *progressCounter
 	segments    []listedSegment
@@ -133,11 +138,15 @@ type fetchJob struct {
 func (j *fetchJob) fetchFiles(ctx context.Context) (_ Progress, err error) {
 	source, inventory := j.snapshot.source, j.snapshot.inventory
 	j.counter = newProgressCounter(source, inventory)
-	j.incoming, err = storage.BeginIncoming(ctx, j.options.FS, j.options.Directory, inventory, j.options.Storage)
+	options := j.options.Storage
+	options.SharedPrefix = j.target.SharedPrefix
+	j.incoming, err = storage.BeginIncoming(ctx, j.options.FS, j.options.Directory, inventory, options)
 	if err == nil {
 		err = j.runWorkers(ctx)
 	}
-	if err == nil {
+	if err == nil && len(j.lostFiles) > 0 {
+		err = j.rebuildState(ctx)
+	} else if err == nil {
 		err = j.incoming.Finish(ctx)
 	}
 	if err != nil {

@@ -28,6 +28,7 @@ const ServiceName = "catchup"
 //
 //	requestSnapshot       the inventory; the snapshot is pinned until the stream closes
 //	requestCatalogRecord  the segment
+//	requestSalvageSources the list of their names and inventories
 //
 // A file follows the answer as a sequence of messages, the last of which is empty.
 // requestStateFile refers to the stream's snapshot or, without one, to any file of the node.
@@ -43,9 +44,12 @@ const (
 	requestDiscardedSegment
 	requestCatalogRecord
 	requestKeepAlive
-	// These get a segment of the entries before the company's snapshot. Earlier releases refuse them as unknown.
+	// Earlier releases refuse the kinds from here on. These two get a segment of the entries before the snapshot.
 	requestHistorySegment
 	requestDiscardedHistorySegment
+	requestSalvageSources
+	// requestFragments gets a file of the fragments of a keyspace, each as its kind, key and value.
+	requestFragments
 )
 
 const (
@@ -63,7 +67,7 @@ const (
 	DefaultBytesPerSecond = 320 << 20
 )
 
-// request has the fields of every kind, all of which are encoded in order.
+// request has the fields of every kind, which are encoded in order.
 type request struct {
 	kind requestKind
 	// minimumIndex and mustBeCurrent are the arguments of Source.CreateSnapshot. In requestSegment,
@@ -72,12 +76,20 @@ type request struct {
 	mustBeCurrent bool
 	stateFile     blob.Descriptor
 	segment       segmentID
+	// Only requestFragments has these fields, which select a storage.SalvageSource and one of its keyspaces.
+	sourceName  string
+	flushDigest uint64
+	keyspace    byte
 }
 
 func (r *request) encode() []byte {
 	buffer := codec.AppendBool(codec.AppendUint([]byte{protocolVersion, byte(r.kind)}, r.minimumIndex), r.mustBeCurrent)
 	buffer = blob.AppendDescriptor(buffer, r.stateFile)
-	return codec.AppendUint(append(buffer, byte(r.segment.chainID)), r.segment.number)
+	buffer = codec.AppendUint(append(buffer, byte(r.segment.chainID)), r.segment.number)
+	if r.kind == requestFragments {
+		buffer = append(codec.AppendUint(codec.AppendString(buffer, r.sourceName), r.flushDigest), r.keyspace)
+	}
+	return buffer
 }
 
 func decodeRequest(data []byte) (request, error) {
@@ -90,6 +102,10 @@ func decodeRequest(data []byte) (request, error) {
 	decoded.segment = segmentID{storage.ChainID(reader.ReadUint8()), reader.ReadUint()}
 	if int(decoded.segment.chainID) >= len(storage.ChainIDs) {
 		reader.Fail("unknown chain %d", decoded.segment.chainID)
+	}
+	if decoded.kind == requestFragments {
+		decoded.sourceName, decoded.flushDigest = reader.ReadString(), reader.ReadUint()
+		decoded.keyspace = reader.ReadUint8()
 	}
 	return decoded, reader.Finish()
 }

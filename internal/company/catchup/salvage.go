@@ -38,7 +38,7 @@ func (c *Client) fetchDiscarded(ctx context.Context, target Target, offerErr err
 	return progress, errors.Join(offerErr, failures)
 }
 
-// salvageStateFile takes file from the local disk or any source.
+// salvageStateFile takes file from the local disk or any source, or leaves it to rebuildState.
 func (j *fetchJob) salvageStateFile(ctx context.Context, file blob.Descriptor) (failures error) {
 	if j.incoming.ReuseStateFile(file) {
 		j.counter.doneBytes.Add(file.GetFileBytes())
@@ -56,7 +56,11 @@ func (j *fetchJob) salvageStateFile(ctx context.Context, file blob.Descriptor) (
 		}
 		failures = errors.Join(failures, j.recordFailure(source, err))
 	}
-	return failures
+	if j.target.RebuildState == nil || ctx.Err() != nil {
+		return failures
+	}
+	j.lostFiles = append(j.lostFiles, file)
+	return nil
 }
 
 // sendUnpinnedStateFile answers a requestStateFile on a stream that has no snapshot.

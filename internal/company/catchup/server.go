@@ -120,6 +120,10 @@ func (s *session) answerRequest(ctx context.Context, received request) (err erro
 		return s.sendDiscardedSegment(ctx, received.segment)
 	case received.kind == requestCatalogRecord:
 		return s.sendCatalogRecord(ctx, received.segment)
+	case received.kind == requestSalvageSources:
+		return s.sendSalvageSources(ctx)
+	case received.kind == requestFragments:
+		return s.sendFragments(ctx, received)
 	case received.kind == requestKeepAlive:
 		return s.sendAnswer(nil)
 	case (received.kind == requestHistorySegment || received.kind == requestDiscardedHistorySegment) &&

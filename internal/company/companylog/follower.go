@@ -31,6 +31,8 @@ func (c *Core) handleHeartbeat(from string, m *heartbeat) {
 		c.election.recordUnheard(m.isUnheard)
 		c.compareAppliedIndex(m.appliedIndex)
 		c.fail(c.states.checkResult(m.lastComparison))
+		c.states.isUncontested = m.appliedIndex == 0 && m.lastComparison.verdict == verdictNone &&
+			c.applies.appliedIndex <= m.commit.index
 		c.sendMessage(from, c.buildHeartbeatReply(m))
 		c.states.requestedIndex = m.comparisonIndex
 		c.sendStateReport()

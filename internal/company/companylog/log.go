@@ -225,6 +225,13 @@ func (l *Log) ConfirmState(ctx context.Context, index uint64) error {
 	}
 }
 
+// HasOnlyState is Core.HasOnlyState.
+func (l *Log) HasOnlyState() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.core.HasOnlyState()
+}
+
 // AddNode adds a member, or updates its address, and returns once that is
 // committed. The node becomes a voter by itself after it has started with an
 // empty directory and caught up. Like the other changes, it works on any node.

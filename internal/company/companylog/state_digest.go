@@ -97,6 +97,8 @@ type stateHistory struct {
 	checkedIndex uint64
 	isDisputed   bool
 	isVouched    bool
+	// isUncontested reports that, by the last heartbeat, no voter has a state, and the company's log reaches this one.
+	isUncontested bool
 	// pendingResult and requestedIndex wait until their index is applied. Zero values mean none.
 	pendingResult  comparisonResult
 	requestedIndex uint64
@@ -187,6 +189,13 @@ func (c *Core) RequestComparison() {
 
 // GetConfirmedIndex returns the highest index at which this node's state has matched the other nodes'.
 func (c *Core) GetConfirmedIndex() uint64 { return c.states.confirmedIndex }
+
+// HasOnlyState reports whether this node has no vote, and the voters have lost their states. No comparison can then
+// confirm its state, which is the only one to copy.
+func (c *Core) HasOnlyState() bool {
+	return c.states.isUncontested && c.election.leader != "" && c.leadership == nil &&
+		(c.diskState == diskEmpty || !c.membership.IsVoter(c.saved.replicaID))
+}
 
 // advanceComparison runs at the end of each step of a leader.
 func (c *Core) advanceComparison() {

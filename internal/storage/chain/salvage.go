@@ -85,18 +85,24 @@ func (s *blockSalvager) findOwnHeader() (frontier, bool) {
 	return s.findHeader()
 }
 
-// findFrame returns the encoded block that starts at index, or nil. It is valid until the next call.
-func (s *blockSalvager) findFrame(index uint64) []byte {
+// peekFrame moves to the next intact block, and returns its encoding or nil. It is valid until the next call.
+func (s *blockSalvager) peekFrame() []byte {
 	for prefix := s.peekBytes(blockHeaderBytes); prefix != nil; prefix = s.peekBytes(blockHeaderBytes) {
-		var frame []byte
 		length, start := int(byteOrder.Uint32(prefix[4:])), byteOrder.Uint64(prefix[8:])
 		if s.start <= start && start < s.end && length <= maxFrameBytes {
-			frame = s.peekBytes(length)
+			if frame := s.peekBytes(length); frame != nil && s.isValidFrame(frame) {
+				return frame
+			}
 		}
-		if frame == nil || !s.isValidFrame(frame) {
-			s.offset++
-			continue
-		}
+		s.offset++
+	}
+	return nil
+}
+
+// findFrame returns the encoded block that starts at index, or nil. It is valid until the next call.
+func (s *blockSalvager) findFrame(index uint64) []byte {
+	for frame := s.peekFrame(); frame != nil; frame = s.peekFrame() {
+		length, start := len(frame), byteOrder.Uint64(frame[8:])
 		if start > index {
 			return nil
 		}

@@ -1,0 +1,203 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/nerova-freight/ledger/internal/agent"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/keyindex"
+	"github.com/nerova-freight/ledger/internal/storage/lsm"
+)
+
+// maxRebuildDirtyBytes bounds the uncommitted rows of each lane during a rebuild.
+const maxRebuildDirtyBytes = 128 << 20
+
+// ErrRowsLost is wrapped by the error of a rebuild that lacks rows which the chains do not determine.
+var ErrRowsLost = errors.New("no reachable node has an intact copy")
+
+// RebuildState is the storage.RebuildFunc of a node. The result is the state that was flushed, so the node can go on
+// with the company log. It fails with ErrRowsLost unless it can prove that.
+func (o Options) RebuildState(ctx context.Context, target *storage.Rebuild) error {
+	return (&rebuilder{Rebuild: target}).run(ctx, o)
+}
+
+// RebuildStateForRestore is RebuildState for a ledger that then starts a new generation. Like a backup, it may lack
+// request ids and retired keys.
+func (o Options) RebuildStateForRestore(ctx context.Context, target *storage.Rebuild) error {
+	return (&rebuilder{Rebuild: target, acceptsLoss: true}).run(ctx, o)
+}
+
+// rebuilder restores the lost keyspaces of one flush. It executes the chains again for the contracts' rows, and
+// takes the other rows from the intact blocks of all nodes' tables.
+type rebuilder struct {
+	*storage.Rebuild
+	acceptsLoss bool
+	// decoder is a replica that is not open.
+	decoder *Replica
+	flushed *storedMetadata
+	// sources are those with the same history, in the order of their log indexes.
+	sources []rowSource
+}
+
+type rowSource struct {
+	storage.SalvageSource
+	flushed *storedMetadata
+}
+
+// rebuildStep restores the lost ones among its keyspaces.
+type rebuildStep struct {
+	keyspaces []byte
+	run       func(context.Context) error
+	// isOptional reports that a new generation can start without these rows.
+	isOptional bool
+}
+
+func (b *rebuilder) run(ctx context.Context, options Options) (err error) {
+	b.decoder = &Replica{options: options, id: options.Genesis.ComputeID()}
+	b.flushed, err = b.decoder.decodeMetadata(b.GetLane(storage.PrivateChain).GetMetadata())
+	if err != nil {
+		return err
+	}
+	b.flushed.requests.attachStore(b.State)
+	b.selectSources(ctx)
+	if b.Lost.Attachments[storage.SharedChain] {
+		b.Lost.Keyspaces = append(b.Lost.Keyspaces, execution.SharedKeyPrefix) // They hold the container table.
+	}
+	// The steps that can lack rows precede the slow one. The history index is built again in the background.
+	steps := []rebuildStep{
+		{[]byte{tableRetiredKeys}, b.salvageRetiredKeys, true},
+		{[]byte{tableExpiry, tableNamedRequests, tableUUIDRequests}, b.salvageVersion1Requests, true},
+		{[]byte{tableDatedRequests, tableUndatedRequests}, b.salvageRequests, true},
+		{[]byte{tableSpooledBlocks}, b.salvageSpooledBlocks, false},
+		{append([]byte{execution.PrivateKeyPrefix}, sharedKeyspaces...), b.replayChains, false},
+		{[]byte{keyindex.Keyspace}, func(context.Context) error { return nil }, false},
+	}
+	for _, keyspace := range b.Lost.Keyspaces {
+		if !slices.ContainsFunc(steps, func(step rebuildStep) bool { return slices.Contains(step.keyspaces, keyspace) }) {
+			return fmt.Errorf("keyspace %q is unknown", keyspace)
+		}
+	}
+	for _, step := range steps {
+		if !slices.ContainsFunc(step.keyspaces, b.isLost) {
+			continue
+		}
+		if err := step.run(ctx); err != nil && (!b.acceptsLoss || !step.isOptional || !errors.Is(err, ErrRowsLost)) {
+			return err
+		}
+	}
+	return b.CommitRows(storage.PrivateChain)
+}
+
+func (b *rebuilder) isLost(keyspace byte) bool { return slices.Contains(b.Lost.Keyspaces, keyspace) }
+
+// selectSources leaves out a ledger of other generations, and one whose private chain is known to differ.
+func (b *rebuilder) selectSources(ctx context.Context) {
+	for _, source := range b.Sources {
+		flushed, err := b.decoder.decodeMetadata(source.Manifest.Metadata[storage.PrivateChain])
+		if err != nil || !slices.Equal(flushed.generationStarts, b.flushed.generationStarts) {
+			continue
+		}
+		mark := source.Manifest.Marks[storage.PrivateChain]
+		if root, err := b.Private.GetRootAt(ctx, mark.GetSize()); err != nil || root == mark.GetRoot() {
+			b.sources = append(b.sources, rowSource{source, flushed})
+		}
+	}
+	slices.SortStableFunc(b.sources, func(a, b rowSource) int {
+		return cmp.Compare(a.flushed.appliedIndex, b.flushed.appliedIndex)
+	})
+}
+
+func (b *rebuilder) commitIfDue(id storage.ChainID) error {
+	if b.GetLane(id).State.GetDirtyBytes() < maxRebuildDirtyBytes {
+		return nil
+	}
+	return b.CommitRows(id)
+}
+
+func (b *rebuilder) putRow(key, value []byte) error {
+	b.State.Put(key, value)
+	return b.commitIfDue(storage.PrivateChain)
+}
+
+// copyRows copies the rows of a lost keyspace that isSelected accepts from every source, as far as it is readable.
+func (b *rebuilder) copyRows(ctx context.Context, keyspace byte, isSelected func(key, value []byte) bool) error {
+	if !b.isLost(keyspace) {
+		return nil
+	}
+	for _, source := range b.sources {
+		// The caller checks that it has all rows.
+		_ = source.VisitKeyspace(ctx, keyspace, func(fragment lsm.Fragment) error {
+			if fragment.Kind != lsm.FragmentRow || !isSelected(fragment.Key, fragment.Value) {
+				return ctx.Err()
+			}
+			return b.putRow(fragment.Key, fragment.Value)
+		})
+	}
+	return cmp.Or(ctx.Err(), b.Err())
+}
+
+// copyNumberedRows copies the rows whose keys are keyspace and a big-endian number in [start, end).
+func (b *rebuilder) copyNumberedRows(ctx context.Context, keyspace byte, start, end uint64) error {
+	return b.copyRows(ctx, keyspace, func(key, _ []byte) bool {
+		number := binary.BigEndian.Uint64(key[1:])
+		return start <= number && number < end
+	})
+}
+
+func (b *rebuilder) salvageRetiredKeys(ctx context.Context) error {
+	missing := []rowGap{unboundedGap}
+	for _, source := range b.sources {
+		var collector gapCollector
+		err := source.VisitKeyspace(ctx, tableRetiredKeys, func(fragment lsm.Fragment) error {
+			if fragment.Kind == lsm.FragmentRow {
+				return b.putRow(fragment.Key, fragment.Value)
+			}
+			collector.addBoundary(fragment)
+			return nil
+		})
+		if err == nil {
+			missing = intersectGaps(missing, collector.gaps)
+		}
+	}
+	if len(missing) > 0 {
+		return fmt.Errorf("%w of the retired signing keys", ErrRowsLost)
+	}
+	return nil
+}
+
+// salvageSpooledBlocks takes each block from the spool or the shared chain of any source.
+func (b *rebuilder) salvageSpooledBlocks(ctx context.Context) (failures error) {
+	slot, end := b.flushed.blocks.spoolStart, b.flushed.blocks.spoolEnd
+	if err := b.copyNumberedRows(ctx, tableSpooledBlocks, slot, end); err != nil {
+		return err
+	}
+	hasAllBlocks := func() bool {
+		for ; slot < end; slot++ {
+			if _, found := b.State.Get(makeSpoolKey(slot)); !found {
+				return false
+			}
+		}
+		return true
+	}
+	putBlock := func(rebuiltSlot uint64, block []byte) error {
+		if rebuiltSlot >= end {
+			return nil
+		}
+		return b.putRow(makeSpoolKey(rebuiltSlot), block)
+	}
+	for _, source := range b.sources {
+		if source.Manifest.Marks[storage.SharedChain].GetSize() > b.Shared.GetSize() && !hasAllBlocks() {
+			failures = errors.Join(failures, b.ReadLaterSharedEntries(ctx, source.Inventory, agent.NewBlockVisitor(putBlock)))
+		}
+	}
+	if hasAllBlocks() {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("%w of the block of slot %d", ErrRowsLost, slot), failures)
+}

@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/company/lane"
+	"github.com/nerova-freight/ledger/internal/company/sharedlane"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/lsm"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+var sharedKeyspaces = []byte{execution.RateLimitKeyPrefix, execution.SharedKeyPrefix}
+
+// chainReplay executes the chains of a rebuild again, in the order of the company ledger.
+type chainReplay struct {
+	*rebuilder
+	shared *sharedlane.Replayer
+	// flushedSharedSize is the size of the shared chain in the flush.
+	flushedSharedSize uint64
+	private           *lane.Writer
+	// config, versions and generation are those of the next private transaction.
+	config     *consortium.Config
+	versions   map[string]int
+	generation uint64
+}
+
+// replayChains rebuilds the shared state even if only the private one is lost, because private transactions read it.
+func (b *rebuilder) replayChains(ctx context.Context) error {
+	options, target := &b.decoder.options, b.GetLane(storage.SharedChain)
+	position, err := b.decoder.decodeSharedPosition(target.GetMetadata())
+	if err != nil {
+		return err
+	}
+	sharedParts := lsm.Parts{Keyspaces: sharedKeyspaces}
+	sharedParts.Attachments[storage.SharedChain] = true
+	if err := b.ClearParts(sharedParts); err != nil {
+		return err
+	}
+	replay := &chainReplay{rebuilder: b, flushedSharedSize: b.Shared.GetSize(), versions: map[string]int{}}
+	replay.shared, err = sharedlane.NewReplayer(sharedlane.Options{
+		Company: options.Company, Genesis: options.Genesis, Contracts: options.Contracts, CheckEngine: options.CheckEngine,
+	}, target, position)
+	if err == nil && b.isLost(execution.PrivateKeyPrefix) {
+		err = replay.replayPrivateChain(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return replay.advanceSharedState(ctx, replay.flushedSharedSize)
+}
+
+// advanceSharedState executes the shared entries up to size, and commits the shared rows at flushedSharedSize. The
+// entries after that come from the spooled blocks, and stay uncommitted.
+func (r *chainReplay) advanceSharedState(ctx context.Context, size uint64) error {
+	if end := min(size, r.flushedSharedSize); r.shared.GetSize() < end {
+		err := r.shared.ReplayTo(ctx, end, func() error { return r.commitIfDue(storage.SharedChain) })
+		if err == nil && end == r.flushedSharedSize {
+			err = r.CommitRows(storage.SharedChain)
+		}
+		if err != nil {
+			return fmt.Errorf("shared chain: %w", err)
+		}
+	}
+	for r.Shared.GetSize() < size {
+		block, err := readSpooledBlock(r.State, r.shared.GetPosition().Checkpoint.Slot+1)
+		if err == nil {
+			_, err = r.shared.ExecuteBlock(block, 0)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *chainReplay) replayPrivateChain(ctx context.Context) error {
+	if err := r.CommitRows(storage.PrivateChain); err != nil { // readSpooledBlock reads only committed rows.
+		return err
+	}
+	options := &r.decoder.options
+	executor := execution.NewExecutor(options.Contracts, r.State, options.CheckEngine)
+	executor.SetPrivateEntries(func(index uint64) ([]byte, error) { return r.Private.Get(ctx, index) })
+	executor.SetSharedStore(r.shared)
+	r.private = lane.NewWriter(contract.Private, r.GetLane(storage.PrivateChain), executor)
+	return r.Private.Read(ctx, 0, r.Private.GetSize(), func(index uint64, data []byte) error {
+		if err := r.replayPrivateEntry(ctx, index, data); err != nil {
+			return err
+		}
+		return r.commitIfDue(storage.PrivateChain)
+	})
+}
+
+func (r *chainReplay) replayPrivateEntry(ctx context.Context, index uint64, data []byte) error {
+	entry, err := ledger.DecodeEntry(data)
+	switch {
+	case err != nil:
+		return err
+	case entry.Kind == ledger.KindOpening:
+		r.generation = entry.Generation
+	case entry.Kind == ledger.KindWeave:
+		return r.replayWeave(ctx, entry.SharedSize)
+	case entry.Kind == ledger.KindActivation:
+		r.versions[entry.Transaction.Contract] = entry.ContractVersion
+		r.private.Executor.SetPrivateVersions(r.versions, 1)
+		return r.decoder.options.Contracts.CheckPrivateSupport(r.versions)
+	case entry.Kind == ledger.KindPrivate && entry.Outcome.IsCommitted():
+		if entry.RuleVersion != 0 {
+			entry.Generation = r.generation // It is not stored in the entry.
+		}
+		return r.private.ReplayTransaction(index, entry, data)
+	}
+	return nil
+}
+
+func (r *chainReplay) replayWeave(ctx context.Context, sharedSize uint64) error {
+	if err := r.advanceSharedState(ctx, sharedSize); err != nil || r.config == r.shared.GetConfig() {
+		return err
+	}
+	r.config = r.shared.GetConfig()
+	keyring, err := consortium.NewKeyring(r.decoder.id, r.config)
+	if err == nil {
+		r.private.Executor.StartEpoch(keyring)
+	}
+	return err
+}

@@ -1,0 +1,94 @@
+package sharedlane
+
+import (
+	"context"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// Replayer rebuilds an empty shared state from the entries of its chain.
+type Replayer struct {
+	*Lane
+	// end is the position at the end of the chain.
+	end Position
+	// size counts the replayed entries, and slot is that of the last one.
+	size, slot uint64
+	isInSlot   bool
+}
+
+// NewReplayer returns a Replayer of target, whose chain ends at end. Once it has replayed the whole chain, its Lane
+// can execute further blocks.
+func NewReplayer(options Options, target *storage.Lane, end *Position) (*Replayer, error) {
+	start := end.Clone()
+	start.Config = options.Genesis
+	opened, err := Open(options, target, &start)
+	return &Replayer{Lane: opened, end: end.Clone(), size: 1}, err
+}
+
+// GetSize returns the number of entries that have been replayed.
+func (r *Replayer) GetSize() uint64 { return r.size }
+
+// GetConfig returns the configuration of the next slot.
+func (r *Replayer) GetConfig() *consortium.Config { return r.position.Config }
+
+// ReplayTo executes the entries up to size, which must be the end of a slot. It calls afterEntry after each.
+func (r *Replayer) ReplayTo(ctx context.Context, size uint64, afterEntry func() error) error {
+	if size <= r.size {
+		return nil
+	}
+	err := r.writer.Chain.Read(ctx, r.size, size, func(_ uint64, data []byte) error {
+		if err := r.replayEntry(data); err != nil {
+			return err
+		}
+		return afterEntry()
+	})
+	if err == nil {
+		err = r.endSlot()
+	}
+	if size == r.end.Checkpoint.Size {
+		r.position = r.end
+	}
+	return err
+}
+
+func (r *Replayer) replayEntry(data []byte) error {
+	entry, err := ledger.DecodeEntry(data)
+	if err != nil {
+		return err
+	}
+	index, executor := r.size, r.writer.Executor
+	endsEpoch := entry.Kind == ledger.KindConfiguration && executor.GetNextConfig() != nil
+	if entry.Kind != ledger.KindShared && !endsEpoch {
+		if err := r.endSlot(); err != nil {
+			return err
+		}
+		r.slot++
+	}
+	r.size++
+	switch {
+	case entry.Kind == ledger.KindShared:
+		return r.writer.ReplayTransaction(index, entry, data)
+	case endsEpoch:
+		return r.endSlot()
+	case entry.Kind == ledger.KindSlotHeader:
+		r.isInSlot = true
+		executor.BeginSlot(&entry)
+		return nil
+	}
+	next, err := ExecuteRecovery(executor, r.position.Config, entry.Config, r.slot, index)
+	if err != nil {
+		return err
+	}
+	return r.startEpoch(next)
+}
+
+func (r *Replayer) endSlot() error {
+	if !r.isInSlot {
+		return nil
+	}
+	r.isInSlot = false
+	r.position.Checkpoint.Size = r.size
+	return r.finishSlot(r.writer.Executor.GetNextConfig())
+}

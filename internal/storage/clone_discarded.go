@@ -1,0 +1,75 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nerova-freight/ledger/internal/storage/chain"
+)
+
+// IsDiscarded reports whether path has the layout of a discarded storage, as opposed to that of a backup.
+func IsDiscarded(fs vfs.FS, path string) bool {
+	_, err := fs.Stat(fs.PathJoin(path, PrivateChain.String()))
+	return err == nil
+}
+
+// CloneDiscarded is Clone for the discarded storage in source. It replaces lost state files through rebuild.
+func CloneDiscarded(
+	ctx context.Context, fs vfs.FS, source, directory string, options Options, rebuild RebuildFunc,
+) error {
+	const copyName = discardedName + "-1"
+	to := layout{fs: fs, directory: directory}
+	if err := to.prepare(options); err != nil {
+		return err
+	}
+	if _, err := vfs.Clone(fs, fs, source, to.getPath(copyName), vfs.CloneSync); err != nil {
+		return err
+	}
+	original, err := to.openSalvageSource(ctx, copyName, true)
+	if err != nil {
+		return err
+	}
+	incoming, err := BeginIncoming(ctx, fs, directory, original.Inventory, options)
+	if err == nil {
+		err = incoming.copyLocalSegments(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if lostFiles := slices.DeleteFunc(original.Manifest.State.ListFiles(), incoming.ReuseStateFile); len(lostFiles) > 0 {
+		err = incoming.FinishWithRebuild(ctx, lostFiles, []SalvageSource{original}, nil, rebuild)
+	} else {
+		err = incoming.Finish(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(Install(fs, directory), fs.RemoveAll(to.getPath(copyName)))
+}
+
+func (i *Incoming) copyLocalSegments(ctx context.Context) (err error) {
+	for _, id := range ChainIDs {
+		for _, segment := range i.ListRequiredSegments(id) {
+			if !i.ReuseSegment(ctx, id, segment.Segment, true) {
+				err = errors.Join(err, i.WriteSegment(ctx, id, segment.Number, nil))
+			}
+		}
+		err = errors.Join(err, i.WriteSegment(ctx, id, uint64(len(i.inventory.Segments[id])), nil))
+	}
+	return err
+}
+
+// SalvagePrivateEntries is chain.SalvageEntries for the discarded storage in path.
+func SalvagePrivateEntries(
+	ctx context.Context, fs vfs.FS, path string, start uint64, visit func(index uint64, entry []byte) error,
+) error {
+	paths := layout{fs: fs, directory: path}
+	var mark *chain.Mark
+	if manifest, err := paths.readManifest(""); err == nil {
+		mark = manifest.Marks[PrivateChain]
+	}
+	return chain.SalvageEntries(ctx, fs, paths.getChainPath("", PrivateChain), mark, start, visit)
+}

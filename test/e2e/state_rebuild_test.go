@@ -1,0 +1,78 @@
+package e2e_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+// trimLogsAndStop leaves the nodes of company with logs that do not reach back to the genesis.
+func (c *testCluster) trimLogsAndStop(company *cluster.Company) {
+	require.NoError(c.t, c.RestartInTurn(c.newContext(), company.Nodes...))
+	time.Sleep(time.Second) // A node trims its log at most once in a heartbeat interval.
+	for _, member := range slices.Concat(company.Nodes, company.Nodes) {
+		c.commit(c.connectToNode(member), client.Put("trimmed", nil))
+	}
+	require.NoError(c.t, c.Stop(c.newContext(), company.Nodes...))
+}
+
+func TestCompanyRebuildsTheStateThatEveryNodeHasLost(t *testing.T) {
+	t.Parallel()
+	const bookingCount = 3000
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}, useSmallSegments)
+	company := c.Companies[0]
+	c.commit(c.clients[company], client.Register(&client.Custody{Container: provedContainer}))
+	putOnce := func() string { return c.runAs(company, "record", "put", "once", "1", "--request-id", "once") }
+	expected := putOnce()
+	c.putBookings(company, 0, bookingCount)
+	c.trimLogsAndStop(company)
+	for index, keyspaces := range []string{"plshdn", "plshd", "plshn"} {
+		clustertest.RemoveStateFiles(t, company.Nodes[index], keyspaces)
+	}
+
+	c.startAndWaitUntilVoting(company.Nodes...)
+	for _, member := range company.Nodes {
+		c.requireBookings(c.connectToNode(member), bookingCount)
+		c.auditNode(member)
+	}
+	require.Equal(t, expected, putOnce())
+}
+
+func TestOnlyNodeWithoutItsManifestRepairsItself(t *testing.T) {
+	t.Parallel()
+	const bookingCount = 3000
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
+	company := c.Companies[0]
+	member := company.Nodes[0]
+	c.putBookings(company, 0, bookingCount)
+	c.trimLogsAndStop(company)
+	require.NoError(t, os.Remove(filepath.Join(member.DataDirectory, "ledger", "current", "tables", "manifest")))
+	c.startAndWaitUntilVoting(member)
+	c.requireBookings(c.connectToNode(member), bookingCount)
+	c.auditNode(member)
+}
+
+func TestOnlyIntactLedgerIsOnANodeWithoutALog(t *testing.T) {
+	t.Parallel()
+	const bookingCount = 3000
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}, useSmallSegments)
+	company := c.Companies[0]
+	c.putBookings(company, 0, bookingCount)
+	c.trimLogsAndStop(company)
+	require.NoError(t, os.RemoveAll(filepath.Join(company.Nodes[0].DataDirectory, "log")))
+	for _, member := range company.Nodes[1:] {
+		require.NoError(t, os.RemoveAll(filepath.Join(member.DataDirectory, "ledger")))
+	}
+	c.startAndWaitUntilVoting(company.Nodes...)
+	for _, member := range company.Nodes {
+		c.requireBookings(c.connectToNode(member), bookingCount)
+	}
+}
