@@ -36,7 +36,8 @@ func (n *node) startAgent(term uint64) {
 	}
 	runner := agent.NewRunner(agent.RunnerOptions{
 		Options: agent.Options{
-			ID: n.genesis.ComputeID(), Company: n.config.Company, GetKeys: n.loadSigningKeys,
+			ID: n.genesis.ComputeID(), Company: n.config.Company,
+			GetKeys: func() []ed25519.PrivateKey { return n.waitForSigningKeys(ctx) },
 			Engines: n.extensions.listGlobalEngines(),
 			Nonce:   binary.BigEndian.Uint64(nonce[:]), Interceptor: interceptor, Logger: n.logger,
 			MinCommitInterval: time.Duration(n.config.MinCommitInterval),
@@ -101,14 +102,4 @@ func (n *node) submitEvidence(ctx context.Context, proof consortium.Evidence) {
 		case <-time.After(evidenceRetryInterval):
 		}
 	}
-}
-
-// loadSigningKeys reads the keys again, so that a rotation needs no restart. An unreadable key must not stop the
-// node, which still commits private transactions without it.
-func (n *node) loadSigningKeys() []ed25519.PrivateKey {
-	keys, err := n.config.LoadSigningKeys()
-	if err != nil {
-		n.logger.Error("a signing key is unreadable", "error", err)
-	}
-	return n.removeRetiredKeys(keys)
 }

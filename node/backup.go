@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/catchup"
-	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
@@ -67,6 +66,9 @@ func CreateBackup(ctx context.Context, configFile string, extensions Extensions,
 	if err != nil {
 		return backup, err
 	}
+	if err := s.updateBackupRevocations(ctx, directory); err != nil {
+		return backup, err
+	}
 	if err := storage.Install(s.fs, directory); err != nil {
 		return backup, err
 	}
@@ -92,12 +94,10 @@ func CreateBackup(ctx context.Context, configFile string, extensions Extensions,
 }
 
 func (s *settings) fetchBackup(ctx context.Context, directory string, previous Backup) (catchup.Progress, error) {
-	credentials, err := s.config.LoadCredentials(s.logger)
+	mesh, err := s.newDialOnlyMesh()
 	if err != nil {
 		return catchup.Progress{}, err
 	}
-	mesh := transport.NewMesh(s.getTransportOptions(credentials))
-	mesh.SetPeers(s.config.GetPeerAddresses())
 	target := catchup.Target{MustBeCurrent: true, MustVerifyLocal: true,
 		CheckManifest: func(manifest *storage.Manifest) error {
 			if size := manifest.Marks[storage.PrivateChain].GetSize(); size < previous.PrivateSize {
@@ -121,6 +121,20 @@ func (s *settings) fetchBackup(ctx context.Context, directory string, previous B
 			return progress, err
 		}
 	}
+}
+
+// updateBackupRevocations adds the nodes' revocations to the backup in directory. A node of an earlier release has
+// none.
+func (s *settings) updateBackupRevocations(ctx context.Context, directory string) error {
+	answers, err := s.fetchPeerRevocations(ctx)
+	if err != nil {
+		return err
+	}
+	list, _ := readRevocations(directory) // The nodes' lists replace a damaged one.
+	for _, answer := range answers {
+		list = list.merge(answer.revocationList)
+	}
+	return s.writeRevocations(directory, list)
 }
 
 // prepareBackupDirectory returns the description of the backup in directory. It

@@ -130,6 +130,9 @@ func (s *settings) openBackupCopy(
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, listed, err
 	}
+	if _, err := readRevocations(source); err != nil {
+		return nil, listed, err
+	}
 	if err := storage.Clone(ctx, s.fs, source, directory, s.getStorageOptions()); err != nil {
 		return nil, listed, fmt.Errorf("copy the backup: %w", err)
 	}

@@ -66,12 +66,23 @@ func Bootstrap(ctx context.Context, options BootstrapOptions) error {
 	if err != nil {
 		return err
 	}
+	// Only a bootstrap from a snapshot marks generation 1.
+	interruptedGeneration, _ := readGenerationFile(s.getSetupMarkerFile())
+	isRepetition := options.FromSnapshot && interruptedGeneration == 1
+	if isRepetition {
+		_, err = s.discardInterruptedSetup()
+	} else {
+		err = s.checkSetupComplete()
+	}
+	if err != nil {
+		return err
+	}
 	// During the survey this node tells its peers that it is new.
 	if err := companylog.CheckNotBootstrapped(s.fs, s.getLogDirectory()); err != nil {
 		return err
 	}
 	if options.FromSnapshot {
-		return s.bootstrapFromSnapshot(ctx, options)
+		return s.bootstrapFromSnapshot(ctx, options, isRepetition)
 	}
 	if err := s.checkPeersAreNew(ctx, options); err != nil {
 		return err
@@ -89,8 +100,8 @@ func (s *settings) checkReplayStart() error {
 	if err != nil {
 		return err
 	}
-	isMember := func(founder consortium.Member) bool { return contacts.GetAnyMember(founder.Name) != nil }
-	if contacts != nil && !slices.ContainsFunc(s.genesis.Members, isMember) {
+	isStillMember := func(founder consortium.Member) bool { return contacts.GetAnyMember(founder.Name) != nil }
+	if contacts != nil && !slices.ContainsFunc(s.genesis.Members, isStillMember) {
 		return fmt.Errorf("no founder is a member in epoch %d, so none would supply the first shared entries; "+
 			"bootstrap every node with --from-snapshot", contacts.Epoch)
 	}

@@ -41,7 +41,8 @@ func (s *settings) newJoinSources(link *transport.Link, getConfig func() *consor
 	}
 }
 
-func (s *settings) bootstrapFromSnapshot(ctx context.Context, options BootstrapOptions) (err error) {
+// bootstrapFromSnapshot asks no peer if isRepetition, since all have confirmed the interrupted call and may run by now.
+func (s *settings) bootstrapFromSnapshot(ctx context.Context, options BootstrapOptions, isRepetition bool) (err error) {
 	workDirectory := filepath.Join(s.config.DataDirectory, "join"+durable.TemporarySuffix)
 	if err := errors.Join(s.fs.RemoveAll(workDirectory), durable.CreateDirectory(s.fs, workDirectory)); err != nil {
 		return err
@@ -54,16 +55,27 @@ func (s *settings) bootstrapFromSnapshot(ctx context.Context, options BootstrapO
 			return err
 		}
 	}
-	if err := s.checkPeersAreNew(ctx, options); err != nil {
-		return err
-	}
-	if isFirstNode {
-		if err := durable.Rename(s.fs, stagingDirectory, s.getStorageDirectory()); err != nil {
+	if !isRepetition {
+		if err := s.checkPeersAreNew(ctx, options); err != nil {
 			return err
 		}
 	}
-	start := companylog.GetGenerationStart(1)
-	return companylog.BootstrapAt(s.fs, s.getLogDirectory(), s.config.Name, s.listFounders(), start)
+	createLog := func() error {
+		start := companylog.GetGenerationStart(1)
+		return companylog.BootstrapAt(s.fs, s.getLogDirectory(), s.config.Name, s.listFounders(), start)
+	}
+	if !isFirstNode {
+		return createLog()
+	}
+	if _, err := s.fs.Stat(s.getStorageDirectory()); err == nil {
+		return fmt.Errorf("%s must not exist; move it aside, and repeat the command", s.getStorageDirectory())
+	}
+	return s.runSetup(1, func() error {
+		if err := durable.Rename(s.fs, stagingDirectory, s.getStorageDirectory()); err != nil {
+			return err
+		}
+		return createLog()
+	})
 }
 
 // createStorageFromSnapshot creates a storage in directory, and a temporary file beside that.
@@ -80,6 +92,9 @@ func (s *settings) createStorageFromSnapshot(ctx context.Context, directory stri
 	if config := snapshot.State.Position.Config; config.FindMember(s.config.Company) >= 0 {
 		return fmt.Errorf("%s votes in epoch %d, so it is not new; restore it from a backup", s.config.Company,
 			config.Epoch)
+	}
+	if err := s.checkPeersAreAMajority(snapshot.State.Position.Config); err != nil {
+		return err
 	}
 	created, err := replica.Open(s.getReplicaOptions(directory, s.getStorageOptions()))
 	if err != nil {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"crypto/ed25519"
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
@@ -40,12 +39,27 @@ func (n *node) openNetwork(credentials *pki.Credentials) {
 	linkOptions.ListSigningKeys = n.listPublicSigningKeys
 	linkOptions.CongestionControl = n.config.LinkCongestionControl
 	n.link = transport.NewLink(linkOptions)
+	n.loadRevocations()
+	n.serveGenerationClaims()
+}
+
+// newDialOnlyMesh returns a mesh to the configured peers, for a command that runs none.
+func (s *settings) newDialOnlyMesh() (*transport.Mesh, error) {
+	credentials, err := s.config.LoadCredentials(s.logger)
+	if err != nil {
+		return nil, err
+	}
+	mesh := transport.NewMesh(s.getTransportOptions(credentials))
+	mesh.SetPeers(s.config.GetPeerAddresses())
+	return mesh, nil
 }
 
 func (n *node) startNetwork() {
 	n.group.Go(func() error { return n.mesh.Run(n.ctx) })
 	n.group.Go(func() error { return n.link.Run(n.ctx) })
 	n.group.Go(n.followEpochs)
+	n.group.Go(n.maintainRevocations)
+	n.group.Go(n.repeatGenerationClaim)
 }
 
 // listConsortiumVersions returns what the other companies are told. It must name nothing private.
@@ -59,15 +73,6 @@ func (n *node) listCompanyVersions() identity.Versions {
 }
 
 func (n *node) getGeneration() uint64 { return n.log.Status().Generation }
-
-func (n *node) listPublicSigningKeys() []ed25519.PublicKey {
-	keys, _ := n.config.LoadSigningKeys() // The agent logs the error.
-	var publicKeys []ed25519.PublicKey
-	for _, key := range n.removeRetiredKeys(keys) {
-		publicKeys = append(publicKeys, getPublicKey(key))
-	}
-	return publicKeys
-}
 
 // followEpochs tells a follower's link the current members, which it probes and serves. On a leader, the agent does.
 func (n *node) followEpochs() error {

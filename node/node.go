@@ -67,6 +67,9 @@ type node struct {
 	history    *join.History
 	blockClock blockClock
 
+	// revocations is nil until openNetwork. Only maintainRevocations replaces it.
+	revocations atomic.Pointer[revocationList]
+
 	leadership leadership
 	// agent is nil unless this node leads.
 	agent atomic.Pointer[agent.Runner]
@@ -147,6 +150,9 @@ func (n *node) run(ctx context.Context) (err error) {
 
 // open creates the parts, and starts none.
 func (n *node) open() error {
+	if err := n.checkSetupComplete(); err != nil {
+		return err
+	}
 	if err := n.listen(); err != nil {
 		return err
 	}

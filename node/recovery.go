@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -67,6 +66,10 @@ func (n *node) describeStoppedLedger(ctx context.Context) (*recovery.Ledger, err
 	if err := n.service.WaitForReadIndex(ctx); err != nil {
 		return nil, err
 	}
+	usableKeys := listPublicKeys(n.waitForSigningKeys(ctx))
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	progress, runner := n.service.GetProgress(), n.agent.Load()
 	// The marker of a slot can wait for a certificate, which will not come.
 	config, applied := progress.Keyring.Config, progress.Executed
@@ -74,7 +77,7 @@ func (n *node) describeStoppedLedger(ctx context.Context) (*recovery.Ledger, err
 	switch {
 	case member == nil:
 		return nil, fmt.Errorf("%s is not a voting member in epoch %d", progress.Company, config.Epoch)
-	case runner != nil && runner.GetStatus().IsVoting || n.hasSigningKey(member.SigningKey):
+	case runner != nil && runner.GetStatus().IsVoting || containsKey(usableKeys, member.SigningKey):
 		return nil, fmt.Errorf(`it can still sign in epoch %d; run "nerova recovery prepare", mirror common/ `+
 			"to every node and restart them", config.Epoch)
 	case progress.SharedPause != nil:
@@ -86,7 +89,7 @@ func (n *node) describeStoppedLedger(ctx context.Context) (*recovery.Ledger, err
 	own := &recovery.Ledger{
 		Consortium: chain.Hash(progress.Keyring.ID), Company: progress.Company, Config: config,
 		Slot: applied.Slot, Size: applied.Size, Root: applied.Root,
-		Certificate: ledger.AppendCertificate(nil, progress.Certificate), UsableKeys: n.listPublicSigningKeys(),
+		Certificate: ledger.AppendCertificate(nil, progress.Certificate), UsableKeys: usableKeys,
 	}
 	err := shared.Read(ctx, applied.Size-1, applied.Size, func(_ uint64, entry []byte) error {
 		isConfiguration := ledger.EntryKind(entry[0]) == ledger.KindConfiguration
@@ -97,10 +100,6 @@ func (n *node) describeStoppedLedger(ctx context.Context) (*recovery.Ledger, err
 		own.Frontier, err = shared.ProveRange(ctx, applied.Size, applied.Size, applied.Size)
 	}
 	return own, err
-}
-
-func (n *node) hasSigningKey(key ed25519.PublicKey) bool {
-	return slices.ContainsFunc(n.listPublicSigningKeys(), func(own ed25519.PublicKey) bool { return own.Equal(key) })
 }
 
 // acceptRecoveryPlan freezes the epoch if plan keeps all entries of the company.

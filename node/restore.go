@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -20,12 +21,12 @@ import (
 // company has used. The peer whose name sorts first takes backupDirectory; the
 // others pass "" and copy its ledger when they start, so that no two nodes can
 // start from different backups. The storage directory of a stopped node can
-// stand in for a backup.
+// stand in for a backup. An interrupted call can be repeated.
 //
 // The company then signs nothing until governance has approved a signing key
 // that was generated after the restore.
 func RestoreBackup(ctx context.Context, configFile string, extensions Extensions, backupDirectory string,
-	generation uint64) error {
+	generation uint64) (err error) {
 	s, err := loadSettings(configFile, extensions)
 	if err != nil {
 		return err
@@ -38,84 +39,115 @@ func RestoreBackup(ctx context.Context, configFile string, extensions Extensions
 		return fmt.Errorf("node %s, and only that node, is restored from the backup directory; the others copy from it",
 			firstNode)
 	}
+	interruptedGeneration, err := s.discardInterruptedSetup()
+	if err != nil {
+		return err
+	}
 	for _, directory := range []string{s.getLogDirectory(), s.getStorageDirectory()} {
 		if _, err := s.fs.Stat(directory); !errors.Is(err, os.ErrNotExist) {
 			return errors.Join(fmt.Errorf("%s must not exist: a restore is only for a company that has lost every node",
 				directory), err)
 		}
 	}
-	if backupDirectory != "" {
-		records := s.listGenerationRecords(configFile, backupDirectory)
-		if err := checkGenerationRecords(records, generation); err != nil {
-			return err
-		}
-		if err := s.restoreStorage(ctx, backupDirectory, generation); err != nil {
-			return err
-		}
-		s.writeGenerationRecords(records, generation)
-	}
-	return companylog.BootstrapAt(s.fs, s.getLogDirectory(), s.config.Name, s.listFounders(),
-		companylog.GetGenerationStart(generation))
-}
-
-func (s *settings) restoreStorage(ctx context.Context, backupDirectory string, generation uint64) (err error) {
 	stagingDirectory := s.getStorageDirectory() + durable.TemporarySuffix
 	if err := s.fs.RemoveAll(stagingDirectory); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.fs.RemoveAll(stagingDirectory)) }()
-	restored, backup, err := s.openBackupCopy(ctx, backupDirectory, stagingDirectory, nil)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(s.startGeneration(ctx, restored, backup, generation), restored.Close()); err != nil {
-		return err
-	}
-	return durable.Rename(s.fs, stagingDirectory, s.getStorageDirectory())
-}
-
-func (s *settings) startGeneration(
-	ctx context.Context, restored *replica.Replica, backup Backup, generation uint64,
-) error {
-	current := backup.Generation
-	if generation <= current {
-		return fmt.Errorf("generation is %d, but the backup is of generation %d already", generation, current)
-	}
 	keys, err := s.config.LoadSigningKeys()
 	if err != nil {
 		return err
 	}
-	var publicKeys []ed25519.PublicKey
-	for _, key := range keys {
-		publicKeys = append(publicKeys, getPublicKey(key))
+	job := restoreJob{s, stagingDirectory, generation, listPublicKeys(keys)}
+	var records []string
+	if backupDirectory != "" {
+		records = s.listGenerationRecords(configFile, backupDirectory)
+		err = job.stageBackup(ctx, backupDirectory, records, interruptedGeneration)
+	} else {
+		err = job.stageRetiredKeys(ctx)
 	}
-	if generation == current+1 {
-		if err := checkSigningKeysKnown(ctx, restored, publicKeys); err != nil {
+	if err != nil {
+		return err
+	}
+	return s.runSetup(generation, func() error {
+		if err := durable.Rename(s.fs, stagingDirectory, s.getStorageDirectory()); err != nil {
+			return err
+		}
+		s.writeGenerationRecords(records, generation)
+		return companylog.BootstrapAt(s.fs, s.getLogDirectory(), s.config.Name, s.listFounders(),
+			companylog.GetGenerationStart(generation))
+	})
+}
+
+// restoreJob prepares one node's storage directory in stagingDirectory.
+type restoreJob struct {
+	*settings
+	stagingDirectory string
+	generation       uint64
+	// signingKeys are the node's. A lost generation may have used any of them.
+	signingKeys []ed25519.PublicKey
+}
+
+// stageRetiredKeys prepares a node that copies the ledger later. If the restored company runs already, the keys that it
+// uses are from after the restore, and are not retired.
+func (j *restoreJob) stageRetiredKeys(ctx context.Context) error {
+	answers, err := j.fetchPeerRevocations(ctx)
+	if err != nil {
+		return err
+	}
+	keys := j.signingKeys
+	for _, answer := range answers {
+		keys = slices.DeleteFunc(keys, func(key ed25519.PublicKey) bool {
+			return answer.Generation == j.generation && containsKey(answer.UsableKeys, key)
+		})
+	}
+	return j.writeRevocations(j.stagingDirectory, revocationList{RetiredKeys: keys})
+}
+
+func (j *restoreJob) stageBackup(
+	ctx context.Context, backupDirectory string, records []string, interruptedGeneration uint64,
+) error {
+	recordedGeneration, err := checkGenerationRecords(records, j.generation, interruptedGeneration)
+	if err != nil {
+		return err
+	}
+	restored, backup, err := j.openBackupCopy(ctx, backupDirectory, j.stagingDirectory, nil)
+	if err != nil {
+		return err
+	}
+	progress, err := restored.GetProgress()
+	if err == nil {
+		err = j.checkGenerationClaims(ctx, progress.Keyring.Config, j.generation, max(recordedGeneration, backup.Generation))
+	}
+	if err == nil {
+		err = j.startGeneration(ctx, restored, backup.Generation)
+	}
+	if err := errors.Join(err, restored.Close()); err != nil {
+		return err
+	}
+	list, err := readRevocations(backupDirectory)
+	if err != nil {
+		return err
+	}
+	list.Generation, list.RestoreTime = j.generation, time.Now().UTC()
+	return j.writeRevocations(j.stagingDirectory, list.merge(revocationList{RetiredKeys: j.signingKeys}))
+}
+
+// startGeneration moves restored, whose generation is current, to that of the job.
+func (j *restoreJob) startGeneration(ctx context.Context, restored *replica.Replica, current uint64) error {
+	if j.generation <= current {
+		return fmt.Errorf("generation is %d, but the backup is of generation %d already", j.generation, current)
+	}
+	if j.generation == current+1 {
+		if err := checkSigningKeysKnown(ctx, restored, j.signingKeys); err != nil {
 			return err
 		}
 	}
-	restored.RetireKeys(publicKeys)
-	err = restored.ActivateLatestRules()
+	restored.RetireKeys(j.signingKeys)
+	err := restored.ActivateLatestRules()
 	// A skipped generation, which a lost restore may have used, gets only its opening entry.
-	for ; current < generation && err == nil; current++ {
-		err = restored.StartGeneration(companylog.GetGenerationStart(generation).Index)
+	for ; current < j.generation && err == nil; current++ {
+		err = restored.StartGeneration(companylog.GetGenerationStart(j.generation).Index)
 	}
 	return err
-}
-
-func getPublicKey(key ed25519.PrivateKey) ed25519.PublicKey {
-	return ed25519.PublicKey(key[ed25519.SeedSize:])
-}
-
-// removeRetiredKeys returns the keys that no lost generation can have used, and
-// none if the state cannot be read.
-func (n *node) removeRetiredKeys(keys []ed25519.PrivateKey) []ed25519.PrivateKey {
-	err := n.replica.Query(context.WithoutCancel(n.ctx), func(query *replica.Query) error {
-		keys = slices.DeleteFunc(keys, func(key ed25519.PrivateKey) bool { return query.IsKeyRetired(getPublicKey(key)) })
-		return nil
-	})
-	if err != nil {
-		return nil
-	}
-	return keys
 }

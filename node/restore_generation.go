@@ -11,9 +11,13 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
 )
+
+// maxGenerationIncrease keeps a mistyped generation from using up all that later restores need.
+const maxGenerationIncrease = 1000
 
 // listGenerationRecords returns the files that hold the generation of the company's last restore. They are beside
 // configFile and backupDirectory, because each restore starts from an empty data directory.
@@ -22,25 +26,53 @@ func (s *settings) listGenerationRecords(configFile, backupDirectory string) []s
 	return []string{filepath.Join(filepath.Dir(configFile), name), filepath.Join(backupDirectory, "..", name)}
 }
 
-// checkGenerationRecords returns an error unless generation exceeds that of each existing record.
-func checkGenerationRecords(paths []string, generation uint64) error {
+// readGenerationFile returns 0 if the file at path is absent.
+func readGenerationFile(path string) (uint64, error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	generation, err := strconv.ParseUint(strings.TrimSpace(string(data)), 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%s does not hold the number of a generation", path)
+	}
+	return generation, nil
+}
+
+// checkGenerationRecords returns the highest generation in the records at paths, which generation must exceed. It
+// ignores a record of interruptedGeneration, in which no node has run.
+func checkGenerationRecords(paths []string, generation, interruptedGeneration uint64) (highest uint64, _ error) {
 	for _, path := range paths {
-		data, err := os.ReadFile(path)
-		if errors.Is(err, os.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		used, err := strconv.ParseUint(strings.TrimSpace(string(data)), 10, 64)
+		used, err := readGenerationFile(path)
 		if err != nil {
-			return fmt.Errorf("%s does not hold the number of a generation", path)
+			return 0, err
 		}
-		if generation <= used {
-			return fmt.Errorf("generation is %d, but %s records that the company has used generation %d; "+
+		if generation < used || generation == used && used != interruptedGeneration {
+			return 0, fmt.Errorf("generation is %d, but %s records that the company has used generation %d; "+
 				"choose a higher one on all nodes", generation, path, used)
 		}
+		highest = max(highest, used)
 	}
-	return nil
+	return highest, nil
+}
+
+// checkGenerationClaims returns an error if another member knows that generation has been used, or if generation is far
+// above both that and knownGeneration.
+func (s *settings) checkGenerationClaims(
+	ctx context.Context, config *consortium.Config, generation, knownGeneration uint64,
+) error {
+	claimed, err := s.fetchClaimedGeneration(ctx, config)
+	switch highest := max(claimed, knownGeneration); {
+	case generation <= claimed:
+		return fmt.Errorf("generation is %d, but another member records that the company has used generation %d; "+
+			"choose a higher one on all nodes", generation, claimed)
+	case generation > highest+maxGenerationIncrease:
+		return fmt.Errorf("generation is %d, expected at most %d, because the highest known one is %d",
+			generation, highest+maxGenerationIncrease, highest)
+	}
+	return err
 }
 
 // writeGenerationRecords only logs a failure, because a read-only directory must not prevent a restore.

@@ -1,16 +1,75 @@
 package node
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
+
+// restoreNoticeTimeout ends the search for the record of a restore, which an earlier release did not write.
+const restoreNoticeTimeout = time.Minute
+
+// loadRevocations must be called before the mesh runs. The company log and the other nodes replace an unreadable list.
+func (n *node) loadRevocations() {
+	stored, err := readRevocations(n.getStorageDirectory())
+	if err != nil {
+		n.logger.Error("the list of revocations is unreadable", "error", err)
+	}
+	n.revocations.Store(&stored)
+	n.mesh.HandleStream(revocationsService, n.serveRevocations)
+}
+
+// getRevocations returns the node's list with the removals in status.
+func (n *node) getRevocations(status companylog.Status) revocationList {
+	return n.revocations.Load().merge(revocationList{RemovalTimes: status.RemovalTimes})
+}
+
+// maintainRevocations stores the log's removals beside the ledger, from which a restore may start. In a restored
+// company it also merges the list of each other node once, since each has its own retired keys, and only the first had
+// the backup.
+func (n *node) maintainRevocations() error {
+	startTime := time.Now()
+	stored, isMerged := n.revocations.Load().encode(), map[string]bool{n.config.Name: true}
+	for interval := time.Duration(0); timing.Sleep(n.ctx, interval); interval = supervisionInterval {
+		status := n.log.Status()
+		list := n.getRevocations(status)
+		var names []string
+		for _, member := range status.Members {
+			if status.Generation > 1 && !isMerged[member.Name] {
+				names = append(names, member.Name)
+			}
+		}
+		for name, answer := range fetchRevocations(n.ctx, n.mesh, names) {
+			// The first node may be gone, so one that does not know of the restore yet is asked again.
+			list = list.merge(answer.revocationList)
+			isMerged[name] = list.Generation >= status.Generation || time.Since(startTime) > restoreNoticeTimeout
+		}
+		n.revocations.Store(&list)
+		// A failed write, as on a full disk, is repeated.
+		if encoded := list.encode(); !bytes.Equal(encoded, stored) &&
+			n.writeRevocations(n.getStorageDirectory(), list) == nil {
+			stored = encoded
+		}
+	}
+	return nil
+}
 
 // checkRevocation implements transport.Options.CheckRevocation.
 func (n *node) checkRevocation(name string, issueTime time.Time, isStream bool) error {
-	return checkRemoval(n.log.Status(), name, issueTime, isStream)
+	status := n.log.Status()
+	list := n.getRevocations(status)
+	status.RemovalTimes = list.RemovalTimes
+	if err := checkRemoval(status, name, issueTime, isStream); err != nil {
+		return err
+	}
+	if _, isPeer := n.config.GetPeerAddresses()[name]; isPeer {
+		return nil
+	}
+	return checkRestoreRemoval(status, list.RestoreTime, name, issueTime, isStream)
 }
 
 // checkRemoval refuses, for good, the certificates that a node had when it was removed. A later certificate may
@@ -26,9 +85,24 @@ func checkRemoval(status companylog.Status, name string, issueTime time.Time, is
 		return fmt.Errorf("node %s was removed at %s, which revoked its certificate; "+
 			"to add it again, first run nerova company renew", name, timeText)
 	}
-	isNamed := func(member companylog.MemberStatus) bool { return member.Name == name }
-	if isStream && !slices.ContainsFunc(status.Members, isNamed) {
+	if isStream && !isMember(status, name) {
 		return fmt.Errorf("node %s was removed at %s, and has not been added again", name, timeText)
 	}
 	return nil
+}
+
+// checkRestoreRemoval refuses a certificate from before a restore until its node is a member, because that node may
+// have been removed after the backup. If restoreTime is not known, it refuses the streams of every non-member.
+func checkRestoreRemoval(
+	status companylog.Status, restoreTime time.Time, name string, issueTime time.Time, isStream bool,
+) error {
+	isOlder := issueTime.Before(restoreTime.Truncate(time.Second)) || restoreTime.IsZero() && isStream
+	if status.Generation > 1 && isOlder && !isMember(status, name) {
+		return fmt.Errorf("node %s is no member since the company's restore; add it with nerova node add", name)
+	}
+	return nil
+}
+
+func isMember(status companylog.Status, name string) bool {
+	return slices.ContainsFunc(status.Members, func(member companylog.MemberStatus) bool { return member.Name == name })
 }

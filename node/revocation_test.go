@@ -22,3 +22,15 @@ func TestAddingANameAgainDoesNotRestoreItsOldCertificate(t *testing.T) {
 		require.ErrorContains(t, checkRemoval(status, "node3", oldTime, isStream), "revoked its certificate")
 	}
 }
+
+func TestRestoreRevokesTheOlderCertificatesOfNonMembers(t *testing.T) {
+	oldTime, restoreTime, newTime := time.Unix(100, 0), time.Unix(200, 0), time.Unix(300, 0)
+	members := []companylog.MemberStatus{{Member: companylog.Member{Name: "node1"}}}
+	status := companylog.Status{Generation: 2, Members: members}
+	for _, isStream := range []bool{false, true} {
+		require.NoError(t, checkRestoreRemoval(status, restoreTime, "node1", oldTime, isStream))
+		require.NoError(t, checkRestoreRemoval(status, restoreTime, "node4", newTime, isStream))
+		require.Error(t, checkRestoreRemoval(status, restoreTime, "node4", oldTime, isStream))
+		require.Equal(t, isStream, checkRestoreRemoval(status, time.Time{}, "node4", newTime, isStream) != nil)
+	}
+}

@@ -142,3 +142,22 @@ func TestCompanyJoinsAfterAllFoundersWereReplaced(t *testing.T) {
 	startLoad(t, added.ProfileFile, "").verify(slices.Concat(successor.Nodes, added.Nodes)...)
 	verifyReceipt(t, testCluster, added, "--container="+container)
 }
+
+func TestInterruptedSnapshotJoinCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 3})
+	added := admitCompany(t, testCluster, testCluster.Companies, "port1")
+	for _, node := range added.Nodes {
+		clustertest.RunCommand(t, testCluster, listBootstrapArguments(node)...)
+	}
+	// The first node was killed before it created its log, and the others have started since.
+	first := added.Nodes[0]
+	require.NoError(t, os.RemoveAll(filepath.Join(first.DataDirectory, "log")))
+	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(first.ConfigFile), "node.bootstrapped")))
+	require.NoError(t, os.WriteFile(filepath.Join(first.DataDirectory, "setup-in-progress"), []byte("1\n"), 0o600))
+	require.NoError(t, testCluster.Start(newTestContext(t), added.Nodes[1:]...))
+
+	clustertest.RunCommand(t, testCluster, listBootstrapArguments(first)...)
+	require.NoError(t, testCluster.StartAndWait(newTestContext(t), first))
+	waitUntilVoting(t, testCluster, added)
+}

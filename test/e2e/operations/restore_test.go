@@ -1,12 +1,16 @@
 package operations
 
 import (
+	"bytes"
+	"encoding/base64"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -30,6 +34,7 @@ func TestRestoreRefusesAUsedGeneration(t *testing.T) {
 		require.NoError(t, os.Remove(paths[0]))
 	}
 
+	requireRestore("10000", "expected at most 1001")
 	requireRestore("2", "ready to start")
 	requireRestore("2", "has used generation 2")
 	removeRecord(o.directory)
@@ -45,4 +50,118 @@ func TestRestoreRefusesAUsedGeneration(t *testing.T) {
 	requireRestore("4", "ready to start")
 	require.NoError(t, o.StartAndWait(newTestContext(t), node))
 	o.requireOutput(company, company.Name+".4:", "record", "put", "booking", "1")
+}
+
+// restoreWithoutRecords restores the only node of company after the loss of all records of earlier restores. It returns
+// the output of the command.
+func (o *outage) restoreWithoutRecords(company *cluster.Company, generation string) string {
+	node := company.Nodes[0]
+	require.NoError(o.t, o.Wipe(newTestContext(o.t), node))
+	for _, directory := range []string{o.directory, filepath.Dir(node.ConfigFile)} {
+		records, err := filepath.Glob(filepath.Join(directory, ".nerova-generation-*"))
+		require.NoError(o.t, err)
+		for _, record := range records {
+			require.NoError(o.t, os.Remove(record))
+		}
+	}
+	return tryAs(o.t, o.Cluster, company, "backup", "restore", "--config", node.ConfigFile, "--generation", generation,
+		"--from", o.getPath(company.Name))
+}
+
+func TestOtherCompaniesRefuseAGenerationWhoseRecordsAreLost(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	ctx, company, witness := newTestContext(t), o.Companies[0], o.Companies[1].Nodes[0]
+	node, claimFile := company.Nodes[0], filepath.Join(witness.DataDirectory, "member-generations", company.Name)
+	require.NoError(t, o.Kill(ctx, o.Companies[2].Nodes[0], o.Companies[3].Nodes[0]))
+	require.Contains(t, o.restoreWithoutRecords(company, "3"), "ready to start")
+	require.NoError(t, o.StartAndWait(ctx, node))
+	waitUntil(t, "the witness has the claim", func() bool {
+		_, err := os.Stat(claimFile)
+		return err == nil
+	})
+	require.Contains(t, o.restoreWithoutRecords(company, "2"), "has used generation 3")
+	require.Contains(t, o.restoreWithoutRecords(company, "3"), "has used generation 3")
+
+	// A restore needs no witness, but the node stops once it reaches one.
+	require.NoError(t, o.Kill(ctx, witness))
+	require.Contains(t, o.restoreWithoutRecords(company, "3"), "ready to start")
+	require.NoError(t, o.StartAndWait(ctx, witness))
+	require.NoError(t, o.Start(ctx, node))
+	waitForLogText(t, "an earlier restore has used generation 3", node)
+
+	// No witness can invent a generation.
+	require.NoError(t, os.WriteFile(claimFile, bytes.Repeat([]byte{1}, 48), 0o600))
+	require.Contains(t, o.restoreWithoutRecords(company, "4"), "ready to start")
+}
+
+func (o *outage) restoreNodes(nodes []*cluster.Node) {
+	require.NoError(o.t, o.Wipe(newTestContext(o.t), nodes...))
+	for index, node := range nodes {
+		arguments := []string{"backup", "restore", "--config", node.ConfigFile, "--generation", "3"}
+		if index == 0 {
+			arguments = append(arguments, "--from", o.getPath("backup"))
+		}
+		o.runAs(node.Company, arguments...)
+	}
+}
+
+func waitForRevocations(t *testing.T, expected string, nodes ...*cluster.Node) {
+	t.Helper()
+	for _, node := range nodes {
+		waitUntil(t, node.Name+" knows "+expected, func() bool {
+			list, _ := os.ReadFile(filepath.Join(node.DataDirectory, "ledger", "revocations.json"))
+			return bytes.Contains(list, []byte(expected))
+		})
+	}
+}
+
+func TestRemovedNodeStaysRevokedAfterARestore(t *testing.T) {
+	t.Parallel()
+	o := &outage{clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}), t, t.TempDir()}
+	ctx, company := newTestContext(t), o.Companies[0]
+	removed, remaining := company.Nodes[2], company.Nodes[:2]
+	startSecond := time.Now().Unix()
+	waitUntil(t, "the certificate is from an earlier second", func() bool { return time.Now().Unix() > startSecond })
+	o.runAs(company, "node", "remove", removed.Name)
+	require.NoError(t, o.Kill(ctx, removed))
+	waitForRevocations(t, removed.Name, remaining...)
+	o.runAs(company, "backup", "create", o.getPath("backup"), "--config", remaining[0].ConfigFile)
+
+	// The name is still among the peers, as it would be after its node had been added again with a new certificate.
+	o.restoreNodes(company.Nodes)
+	require.NoError(t, o.Start(ctx, remaining...))
+	waitForRevocations(t, removed.Name, remaining...)
+	o.requireOutput(company, "revoked its certificate", "backup", "create", o.getPath("copy"), "--config",
+		removed.ConfigFile)
+}
+
+func TestRestoreRetiresTheSigningKeysOfEveryNode(t *testing.T) {
+	t.Parallel()
+	o := &outage{clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}), t, t.TempDir()}
+	ctx, company := newTestContext(t), o.Companies[0]
+	o.runAs(company, "backup", "create", o.getPath("backup"), "--config", company.Nodes[0].ConfigFile)
+	require.NoError(t, o.Wipe(ctx, company.Nodes...))
+	addKey := func() string {
+		_, err := company.Files.AddSigningKey()
+		require.NoError(t, err)
+		member, err := founding.ReadMember(company.Files.GetPath(founding.MemberFileName))
+		require.NoError(t, err)
+		return base64.StdEncoding.EncodeToString(member.SigningKey)
+	}
+	o.restoreNodes(company.Nodes[:1])
+	keyOfSecondNode := addKey()
+	restoreEmptyNode := func(node *cluster.Node) {
+		o.runAs(company, "backup", "restore", "--config", node.ConfigFile, "--generation", "3")
+	}
+	restoreEmptyNode(company.Nodes[1])
+	require.NoError(t, o.Start(ctx, company.Nodes[:2]...))
+	waitForRevocations(t, keyOfSecondNode, company.Nodes[:2]...)
+
+	// A node that is restored late keeps the key that the running company has received since.
+	newKey := addKey()
+	restoreEmptyNode(company.Nodes[2])
+	list, err := os.ReadFile(filepath.Join(company.Nodes[2].DataDirectory, "ledger", "revocations.json"))
+	require.NoError(t, err)
+	require.Contains(t, string(list), keyOfSecondNode)
+	require.NotContains(t, string(list), newKey)
 }

@@ -1,0 +1,61 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"slices"
+
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+)
+
+func getPublicKey(key ed25519.PrivateKey) ed25519.PublicKey {
+	return ed25519.PublicKey(key[ed25519.SeedSize:])
+}
+
+func listPublicKeys(keys []ed25519.PrivateKey) (publicKeys []ed25519.PublicKey) {
+	for _, key := range keys {
+		publicKeys = append(publicKeys, getPublicKey(key))
+	}
+	return publicKeys
+}
+
+// removeRetiredKeys returns the keys that no lost generation can have used. It fails if the state cannot be read.
+func (n *node) removeRetiredKeys(keys []ed25519.PrivateKey) ([]ed25519.PrivateKey, error) {
+	err := n.replica.Query(context.WithoutCancel(n.ctx), func(query *replica.Query) error {
+		keys = slices.DeleteFunc(keys, func(key ed25519.PrivateKey) bool {
+			return query.IsKeyRetired(getPublicKey(key)) || containsKey(n.revocations.Load().RetiredKeys, getPublicKey(key))
+		})
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return keys, nil
+}
+
+// waitForSigningKeys returns the usable keys once the state can be read, or none once ctx has ended. It reads the files
+// again, so that a rotation needs no restart. An unreadable key must not stop the node, which still commits private
+// transactions without it.
+func (n *node) waitForSigningKeys(ctx context.Context) []ed25519.PrivateKey {
+	keys, err := n.config.LoadSigningKeys()
+	if err != nil {
+		n.logger.Error("a signing key is unreadable", "error", err)
+	}
+	for {
+		usable, err := n.removeRetiredKeys(slices.Clone(keys))
+		if err == nil || !timing.Sleep(ctx, supervisionInterval) {
+			return usable
+		}
+	}
+}
+
+// loadSigningKeys is waitForSigningKeys for a caller that may wait until the node stops.
+func (n *node) loadSigningKeys() []ed25519.PrivateKey { return n.waitForSigningKeys(n.ctx) }
+
+// listPublicSigningKeys returns the keys that are known to be usable now.
+func (n *node) listPublicSigningKeys() []ed25519.PublicKey {
+	keys, _ := n.config.LoadSigningKeys() // The agent logs the error.
+	keys, _ = n.removeRetiredKeys(keys)
+	return listPublicKeys(keys)
+}
