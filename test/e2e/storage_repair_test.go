@@ -109,6 +109,8 @@ func TestNodeIsReplacedAndBackedUpDuringAnArchiveOutage(t *testing.T) {
 	response := clustertest.RequestHTTP(t, replaced, company.Profile.Token, "/v1/submit",
 		`{"transactions": [{"increment": {"key": "voyage/042W", "field": "free_slots", "by": 5}}]}`)
 	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, response.Body)
+	response = clustertest.RequestHTTP(t, replaced, company.Profile.Token, "/v1/records/"+voyageKey, "")
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, response.Body)
 	c.putBookings(company, bookingCount+1, bookingCount+2)
 
 	require.NoError(t, os.Rename(archiveDirectory+".offline", archiveDirectory))

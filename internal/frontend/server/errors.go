@@ -35,6 +35,7 @@ var errorCodes = []struct {
 	{storage.ErrDamaged, codes.Unavailable},
 	{state.ErrDamaged, codes.Unavailable},
 	{chain.ErrPrefixUnavailable, codes.Unavailable},
+	{chain.ErrArchiveUnavailable, codes.Unavailable},
 	{replica.ErrNotIndexed, codes.Unavailable},
 	{replica.ErrNoViewPosition, codes.Unavailable},
 	{replica.ErrClosed, codes.Unavailable},

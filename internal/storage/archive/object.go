@@ -3,11 +3,13 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"filippo.io/age"
 
 	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
@@ -49,9 +51,10 @@ type object struct {
 func (o *object) fetchEdges(ctx context.Context) (err error) {
 	o.edges = objectEdges{}
 	o.edges.size, err = o.store.GetSize(ctx, o.wrapper.objectKey)
-	if err == nil {
-		o.edges.head, err = o.readEncrypted(ctx, 0, headBytes)
+	if err != nil {
+		return wrapStoreError(err)
 	}
+	o.edges.head, err = o.readEncrypted(ctx, 0, headBytes)
 	if err == nil {
 		o.edges.tail, err = o.readEncrypted(ctx, max(0, o.edges.size-initialTailBytes), initialTailBytes)
 	}
@@ -98,7 +101,15 @@ func (o *object) readEncrypted(ctx context.Context, offset, length int64) ([]byt
 		return data, nil
 	}
 	data := make([]byte, end-offset)
-	return data, o.store.ReadRange(ctx, o.wrapper.objectKey, data, offset)
+	return data, wrapStoreError(o.store.ReadRange(ctx, o.wrapper.objectKey, data, offset))
+}
+
+// wrapStoreError marks every failure of the store but damage as an outage.
+func wrapStoreError(err error) error {
+	if err == nil || errors.Is(err, damage.ErrDamaged) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", chain.ErrArchiveUnavailable, err)
 }
 
 func (o *object) GetSize() int64 { return o.size }

@@ -50,6 +50,8 @@ var (
 	ErrWrongSalt = errors.New("the chain was written under a different company secret")
 	// ErrNotArchived is returned by an Archive that does not hold a segment.
 	ErrNotArchived = damage.Errorf("segment is not in the archive")
+	// ErrArchiveUnavailable is wrapped by a read whose request to the archive has failed.
+	ErrArchiveUnavailable = errors.New("the archive cannot be read")
 	// ErrClosed is returned after Close.
 	ErrClosed = errors.New("chain is closed")
 )
