@@ -88,6 +88,24 @@ func TestReconcileListsEachDifferenceWithItsLastEntry(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
+func TestReconcileReportsDetailsThatItCannotRead(t *testing.T) {
+	companies := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}).Companies
+	port, rival := companyCLI{companies[2].ProfileFile}, companyCLI{companies[1].ProfileFile}
+	sealed, plain := clustertest.FormatContainerNumber(0), clustertest.FormatContainerNumber(1)
+	port.requireSuccess(t, "container register", sealed, plain)
+	port.requireSuccess(t, "container move --event-type GTIN", plain)
+	position := port.requireJSON(t, "container move --event-type GTIN --location DEHAM --seal 1", sealed).Position
+	rival.requireSuccess(t, "container show --minimum-position", position, sealed)
+	rival.requireSuccess(t, "reconcile --holder port1", writeInputFile(t, "container\n"+sealed+"\n"+plain))
+	for command, list := range map[string]string{
+		"reconcile --holder port1":                  "container,seal\n" + sealed + ",2\n" + plain + ",2",
+		"reconcile --holder port1 --location NLRTM": "container\n" + plain,
+	} {
+		require.Contains(t, rival.requireFailure(t, "differences: 1", command, writeInputFile(t, list)),
+			"unreadable_details")
+	}
+}
+
 // BenchmarkImportVesselCall times the whole command for a COARRI of 10,000 discharges, on 9 companies of 5 nodes.
 func BenchmarkImportVesselCall(b *testing.B) {
 	const moveCount = 10_000

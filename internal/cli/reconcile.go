@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -24,6 +25,9 @@ import (
 
 // maxReconcileReadCount is the number of containers in progress. A node serves 64 such reads at once.
 const maxReconcileReadCount = 24
+
+// historyPageSize is small, because the latest move is usually the last entry.
+const historyPageSize = 8
 
 // maxEventTime is after every entry, whatever this machine's clock says.
 var maxEventTime = timestamppb.New(time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC))
@@ -178,7 +182,18 @@ func (r *reconciler) compareContainer(
 	if err != nil {
 		return nil, err
 	}
-	switch code, reason := r.explainAbsence(present); {
+	code, reason := r.explainAbsence(present)
+	needsDetails := r.location+r.facility+row.GetShared().GetLoad() != "" || len(row.GetShared().GetSeals()) > 0
+	var isUnreadable bool
+	if code == "" && needsDetails {
+		if isUnreadable, err = r.hasUnreadableDetails(ctx, present); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case isUnreadable && (row != nil || r.location+r.facility != ""):
+		addDifference("unreadable_details",
+			"this company cannot read the location, the facility, the seals and the load of its latest move")
 	case row == nil && code == "":
 		addDifference("not_listed", "the ledger has it in the yard")
 	case row == nil:
@@ -202,6 +217,31 @@ func (r *reconciler) compareContainer(
 		differences[index].LastEntry = lastEntry
 	}
 	return differences, err
+}
+
+// hasUnreadableDetails reports whether the latest move has details that are encrypted for others. Only its entry in the
+// history tells that from a move without details.
+func (r *reconciler) hasUnreadableDetails(ctx context.Context, present *nerovav1.Holder) (bool, error) {
+	event := present.Event
+	if !proto.Equal(event, &nerovav1.CustodyOperation{EventType: event.GetEventType(), EventTime: event.GetEventTime()}) {
+		return false, nil
+	}
+	for request := (&nerovav1.GetHistoryRequest{Container: present.Container, PageSize: historyPageSize}); ; {
+		page, err := r.GetHistory(ctx, request)
+		if err != nil {
+			return false, err
+		}
+		for _, entry := range page.Entries {
+			status := entry.CustodyStatus
+			if status.GetEffective() && proto.Equal(status.Event, event) &&
+				entry.GetResult().GetAction() != custody.ActionRemarked.String() {
+				return !custody.Access(status.DetailsAccess).IsReadable(), nil
+			}
+		}
+		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+			return true, nil
+		}
+	}
 }
 
 // explainAbsence returns why the ledger does not have a container in the yard, or "" if it does.
