@@ -385,7 +385,7 @@ type ImportReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "original", "change", "replacement" or "cancellation".
 	Function string `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
-	// When the message was made, as CCYYMMDDHHMM on its sender's clock.
+	// When the message was made, as CCYYMMDDHHMM[SS][+HHMM] on its sender's clock.
 	IssueTime string `protobuf:"bytes,2,opt,name=issue_time,json=issueTime,proto3" json:"issue_time,omitempty"`
 	// The message's document number, and that of the earlier message to which it refers.
 	Document         string `protobuf:"bytes,3,opt,name=document,proto3" json:"document,omitempty"`

@@ -123,7 +123,7 @@ func (c *containerImport) planStatement(p *planner) error {
 	if planned.delaysLaterReports {
 		c.waitingPredecessor = cmp.Or(c.waitingPredecessor, p.row)
 	}
-	planned.misplacedRows = slices.DeleteFunc(planned.misplacedRows, c.hasStatement)
+	planned.misplacedRows = slices.DeleteFunc(planned.misplacedRows, c.hasCSVRow)
 	switch {
 	case p.request.DryRun && planned.isPreliminary:
 		return c.planStatement(p)
@@ -153,11 +153,11 @@ func (c *containerImport) planStatement(p *planner) error {
 	return nil
 }
 
-// hasStatement reports whether an unfinished statement concerns the move of source.
-func (c *containerImport) hasStatement(source *row) bool {
+// hasCSVRow reports whether an unfinished CSV row states the move of source, and so will record it again itself.
+func (c *containerImport) hasCSVRow(source *row) bool {
 	return slices.ContainsFunc(c.statements, func(next *statement) bool {
-		return next.key == source.key ||
-			(next.event.Type == source.event.Type && isSameReading(next.event.Time, source.event.Time))
+		return next.Report == nil && next.Mode == importfile.ModeMovement && next.event.Type == source.event.Type &&
+			isSameReading(next.event.Time, source.event.Time)
 	})
 }
 
@@ -165,7 +165,12 @@ func (c *containerImport) hasStatement(source *row) bool {
 func (c *containerImport) addMisplacedRows(planned *step) {
 	for _, misplaced := range planned.misplacedRows {
 		c.rows = append(c.rows, misplaced)
-		c.statements = append(c.statements, &statement{row: misplaced, containerRows: c.rows})
+		isItsStatement := func(next *statement) bool { return next.key == misplaced.key && next.Report != nil }
+		if index := slices.IndexFunc(c.statements[1:], isItsStatement); index >= 0 {
+			c.statements[1+index].addRow(misplaced, false)
+		} else {
+			c.statements = append(c.statements, &statement{row: misplaced, containerRows: c.rows})
+		}
 	}
 	if len(planned.misplacedRows) > 0 {
 		sortStatements(c.statements[1:])
@@ -180,7 +185,8 @@ func (c *containerImport) buildUpdate(result *nerovav1.ImportResult) *nerovav1.U
 		update.Puts = append(update.Puts, &nerovav1.Put{Key: key, Value: value})
 	}
 	record := c.buildRecord(header)
-	if !stated.hasAlias && stated.Fingerprint != "" && !c.step.keepsRecord && (record != nil || stated.record.exists()) {
+	needsAlias := !stated.hasAlias && stated.Fingerprint != "" && stated.Report == nil
+	if needsAlias && !c.step.keepsRecord && (record != nil || stated.record.exists()) {
 		addPut(aliasPrefix+stated.Fingerprint, []byte(stated.key))
 	}
 	if record != nil {

@@ -44,10 +44,12 @@ func (p *planner) isRereadMove(entry *custody.Record) bool {
 		p.hasTime(entry, isSameReading) && !p.isStatedByOtherRow(entry)
 }
 
-// isStatedByOtherRow reports whether a row about another move has the type and the time of entry.
+// isStatedByOtherRow reports whether a row about another move has the type and the time of entry. A CSV row and a
+// waiting report can give one move different times.
 func (p *planner) isStatedByOtherRow(entry *custody.Record) bool {
 	return slices.ContainsFunc(p.containerRows, func(other *row) bool {
-		return other.key != p.key && other.event.Type == entry.Event.Type && other.isDated() &&
+		return other.key != p.key && (other.Report == nil) == (p.Report == nil) &&
+			other.event.Type == entry.Event.Type && other.isDated() &&
 			(other.event.Time.UnixMilli == entry.Event.Time.UnixMilli || (!isSameReading(p.event.Time, entry.Event.Time) &&
 				isSameReading(other.event.Time, entry.Event.Time)))
 	})
@@ -130,7 +132,7 @@ func (p *planner) isUndatedCopy(move *custody.Record) (bool, error) {
 // isRetimedCopy reports whether the statement can be the row of move with another time. isNeighbour means that the
 // ledger has no move between the two times.
 func (p *planner) isRetimedCopy(move *custody.Record, isNeighbour bool) (bool, error) {
-	if !p.isDated() || p.batch != "" || move.Event.Type != p.event.Type || p.isStatedByOtherRow(move) {
+	if !p.isDated() || p.batch != "" || move.Event.Type != p.event.Type {
 		return false, nil
 	}
 	isBetween := func(other *row) bool {
@@ -139,7 +141,8 @@ func (p *planner) isRetimedCopy(move *custody.Record, isNeighbour bool) (bool, e
 			other.event.Time.UnixMilli < max(moveTime, statedTime)
 	}
 	// A new move between the two shows that the container has been there again.
-	if slices.ContainsFunc(p.containerRows, func(other *row) bool { return isBetween(other) && !other.hasRecord }) {
+	if slices.ContainsFunc(p.containerRows, func(other *row) bool { return isBetween(other) && !other.hasRecord }) ||
+		p.isStatedByOtherRow(move) {
 		return false, nil
 	}
 	isOnSameDate := func(date, other custody.EventTime) bool {

@@ -57,7 +57,7 @@ func listDifferences(stated, actual *custody.Event, isComplete bool) (fields []e
 // seconds says nothing about them.
 func (p *planner) listStatedDifferences(actual *custody.Event) []eventField {
 	return slices.DeleteFunc(listDifferences(&p.event, actual, true), func(field eventField) bool {
-		if field.name == "event_time" && p.Report == nil && isTruncation(p.event.Time.ToTime(), actual.Time.ToTime()) {
+		if field.name == "event_time" && isTruncation(p.event.Time.ToTime(), actual.Time.ToTime()) {
 			return true
 		}
 		return field.getText(&p.event) == "" && p.Report.GetFunction() != importfile.FunctionReplacement &&
@@ -67,6 +67,12 @@ func (p *planner) listStatedDifferences(actual *custody.Event) []eventField {
 
 // planCorrection compares the statement with move, which has happened.
 func (p *planner) planCorrection(move *custody.Record) (*step, error) {
+	if p.Fingerprint == entryFingerprint {
+		// The move has been recorded again, perhaps with newer values.
+		planned := p.planAgreedMove(move)
+		planned.keepsRecord = true
+		return planned, nil
+	}
 	if p.Report != nil && p.isOwn(move) {
 		// A report that has run before must not undo a later correction of the move.
 		p.setFields(p.sumReports(p.pendingReports))

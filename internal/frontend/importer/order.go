@@ -16,6 +16,9 @@ import (
 // that custody before the movement's time, or if a reversal removes that custody. The import then retracts it, and
 // records it again in its turn.
 
+// entryFingerprint marks a waiting report that repeats a misplaced entry, because no message was imported for that.
+const entryFingerprint = "entry"
+
 // awaitEntry returns a step that waits for the answer to open, the company's own offer, request or reversal.
 func (p *planner) awaitEntry(open *custody.Record) *step {
 	result := newResult(StatusWaiting, codeMissingMove, "the row follows %s, which has no answer yet",
@@ -75,8 +78,8 @@ func isClearlyBefore(transfer *custody.Record, event *custody.Event) bool {
 
 // findMisplacement returns the load or the reversal that makes move misplaced, or will once it is answered, or nil.
 func (p *planner) findMisplacement(move *custody.Record) *custody.Record {
-	if move.Output.Action != custody.ActionMoved || move.Origin != p.company || move.Operation.IsLateMovement() ||
-		!p.source.Clock.Config.HasRuleVersion(consortium.RuleVersion2) {
+	if move == nil || move.Output.Action != custody.ActionMoved || move.Origin != p.company ||
+		move.Operation.IsLateMovement() || !p.source.Clock.Config.HasRuleVersion(consortium.RuleVersion2) {
 		return nil
 	}
 	for index := range p.dryRun.Projection.Records {
@@ -102,6 +105,9 @@ func (p *planner) planMisplacedMove(move, cause *custody.Record) (*step, error) 
 	case cause.State == custody.StateOpen:
 		return p.awaitEntry(cause), nil
 	case !move.IsEffective:
+		if p.Report == nil {
+			addMissingFields(p.Shared, &move.Event) // An empty cell changes nothing.
+		}
 		return p.planNewMove()
 	case p.isDated() && p.event.Time.UnixMilli < p.dryRun.GetEarliestTime():
 		return refuse(custody.CodeStaleEvent, "after %s, the move %s is outside this company's custody, and a later "+
@@ -153,7 +159,7 @@ func (p *planner) listMisplacedRows() (rows []*row, err error) {
 // newMisplacedRow returns a waiting report of move, or nil. record is nil unless move was imported from a report.
 func (p *planner) newMisplacedRow(move *custody.Record, record *moveRecord) *row {
 	source := &nerovav1.ImportRow{
-		Line: p.Line, Segment: p.Segment, Mode: importfile.ModeMovement,
+		Line: p.Line, Segment: p.Segment, Mode: importfile.ModeMovement, Fingerprint: entryFingerprint,
 		Report: &nerovav1.ImportReport{Function: importfile.FunctionOriginal},
 		Shared: &nerovav1.CustodyOperation{
 			Container: p.container, EventTime: move.Event.Time.ToTime().Format(time.RFC3339Nano),
@@ -167,7 +173,7 @@ func (p *planner) newMisplacedRow(move *custody.Record, record *moveRecord) *row
 	if record != nil {
 		reports := record.listReports()
 		source.Report, source.Shared = reports[len(reports)-1].Report, reports[len(reports)-1].Shared
-		source.Line, source.Segment, file = record.Line, record.Segment, record.File
+		source.Line, source.Segment, source.Fingerprint, file = record.Line, record.Segment, "", record.File
 	}
 	misplaced, err := p.newRow(source, file, "")
 	if err != nil {

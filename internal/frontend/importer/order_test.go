@@ -91,6 +91,26 @@ func testMissingLoad(t *testing.T, m *members) {
 		r.requireCustodyAt(10, "port1/")
 		require.Equal(r.t, "dent", r.listEvents()[0].Remark)
 	})
+	for name, repeated := range map[string]string{
+		"an outdated report": formatInterchange(3, "34+A1+9", "100800", "SEL+1"),
+		"an earlier time":    formatInterchange(6, "34+A1+4", "100700"),
+	} {
+		m.runTrip(t, "a late load comes with "+name+" of the gate-in after it", func(r *trip) {
+			startVisit(r)
+			r.importAll(formatInterchange(3, "34+A1+9", "100800", "SEL+1"), formatInterchange(5, "34+A1+4", "100800", "SEL+2"))
+			r.importAll(load + repeated)
+			r.requireWaitingCount(0)
+			r.requireCustodyAt(10, "port1/")
+			require.Equal(r.t, []string{"2"}, r.listEvents()[0].Seals)
+		})
+	}
+	m.runTrip(t, "a misplaced CSV row keeps the seal of a later file", func(r *trip) {
+		startVisit(r)
+		r.importAll(formatMovements("GTOT,2026-07-11 08:00:30,1"), load)
+		r.importAll(formatMovements("GTIN,2026-07-10 08:00,", "GTOT,2026-07-11 08:00,2"))
+		r.requireWaitingCount(0)
+		require.Equal(r.t, []string{"2"}, r.listEvents()[0].Seals)
+	})
 	m.runTrip(t, "a gate-out outlives the reversal of its discharge", func(r *trip) {
 		r.importAll(discharge+departure, dischargeCancellation)
 		r.answerCorrection(r.carrier, client.ConfirmCorrection)

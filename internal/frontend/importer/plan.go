@@ -67,9 +67,9 @@ func (p *planner) planStep() (*step, error) {
 			return planned, err
 		}
 	}
-	var misplacement *custody.Record
-	if move != nil && p.event.Time.UnixMilli >= move.Event.Time.UnixMilli-time.Minute.Milliseconds() {
-		misplacement = p.findMisplacement(move)
+	misplacement := p.findMisplacement(move)
+	if misplacement != nil && misplacement.Event.Type == "LOAD" && !isClearlyBefore(misplacement, &p.event) {
+		misplacement = nil // The statement corrects the move's time to before the load.
 	}
 	switch {
 	case p.isAmendment() && move == nil && !p.hasOriginal():

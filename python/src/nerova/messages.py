@@ -81,7 +81,7 @@ class ImportCell:
 class ImportReport:
     # "original", "change", "replacement" or "cancellation".
     function: str = ""
-    # When the message was made, as CCYYMMDDHHMM on its sender's clock.
+    # When the message was made, as CCYYMMDDHHMM[SS][+HHMM] on its sender's clock.
     issue_time: str = ""
     # The message's document number, and that of the earlier message to which it refers.
     document: str = ""
