@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -194,4 +195,21 @@ func TestAddedNodeGetsTheStorageAndArchiveSettings(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 2<<20, added.Storage.SegmentSize)
 	require.Equal(t, "/archive", added.Archive.URL)
+}
+
+func TestRemovedNodeGetsANewCertificateAndCanBeAddedAgain(t *testing.T) {
+	company := createTestCompany(t, "carrier1")
+	removed := company.Nodes[1]
+	require.NoError(t, company.RemoveNode(removed.Name))
+	previous := company.findRemovedCertificate(removed.Name)
+	_, err := company.RenewCertificates(time.Now().Add(time.Hour))
+	require.NoError(t, err)
+	renewed := company.findRemovedCertificate(removed.Name)
+	require.NotEqual(t, previous.PublicKey, renewed.PublicKey)
+	require.NoError(t, renewed.VerifyHostname(removed.Host))
+
+	require.NoError(t, company.AddNode(removed))
+	require.Contains(t, company.Nodes, removed)
+	require.NoError(t, os.Mkdir(company.GetPath("notes"), 0o700))
+	require.ErrorContains(t, company.AddNode(Node{"notes", "127.0.0.3", DefaultPort}), "already exists")
 }

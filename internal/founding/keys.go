@@ -75,16 +75,59 @@ func (c *Company) writeNodeCertificate(authority *pki.KeyPair, node Node, expiry
 	if net.ParseIP(node.Host).IsLoopback() {
 		hosts = append(hosts, "localhost")
 	}
-	pair, err := pki.IssueNodeCertificate(authority, pki.Identity{Company: c.Name, Node: node.Name}, hosts, expiry)
+	return c.writeHostCertificate(authority, node.Name, hosts, expiry)
+}
+
+func (c *Company) writeHostCertificate(authority *pki.KeyPair, name string, hosts []string, expiry time.Time) error {
+	pair, err := pki.IssueNodeCertificate(authority, pki.Identity{Company: c.Name, Node: name}, hosts, expiry)
 	if err != nil {
 		return err
 	}
-	return writeKeyPair(c.GetPath(node.Name, certificateFileName), pair)
+	return writeKeyPair(c.GetPath(name, certificateFileName), pair)
 }
 
-// RenewCertificates gives each node a new key and a certificate that expires at expiry. If the CA's certificate would
-// expire first, it is extended under the same key, which needs no governance change.
+// findRemovedCertificate returns the certificate in the directory that RemoveNode has left of the named node, or nil.
+func (c *Company) findRemovedCertificate(name string) *x509.Certificate {
+	pair, err := pki.LoadKeyPair(c.GetPath(name, certificateFileName))
+	if _, findErr := c.FindNode(name); err != nil || findErr == nil {
+		return nil
+	}
+	if owner, _ := pki.GetIdentity(pair.Certificate); owner != (pki.Identity{Company: c.Name, Node: name}) {
+		return nil
+	}
+	return pair.Certificate
+}
+
+// renewRemovedCertificates lets the removed nodes whose directories remain be added again.
+func (c *Company) renewRemovedCertificates(expiry time.Time) error {
+	authority, err := c.loadAuthority()
+	if err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(c.Directory)
+	for _, entry := range entries {
+		if certificate := c.findRemovedCertificate(entry.Name()); certificate != nil {
+			hosts := certificate.DNSNames
+			for _, address := range certificate.IPAddresses {
+				hosts = append(hosts, address.String())
+			}
+			err = errors.Join(err, c.writeHostCertificate(authority, entry.Name(), hosts, expiry))
+		}
+	}
+	return err
+}
+
+// RenewCertificates is renewListedCertificates, also for the removed nodes.
 func (c *Company) RenewCertificates(expiry time.Time) (isAuthorityRenewed bool, err error) {
+	if isAuthorityRenewed, err = c.renewListedCertificates(expiry); err != nil {
+		return false, err
+	}
+	return isAuthorityRenewed, c.renewRemovedCertificates(expiry)
+}
+
+// renewListedCertificates gives each node a new key and a certificate that expires at expiry. If the CA's certificate
+// would expire first, it is extended under the same key, which needs no governance change.
+func (c *Company) renewListedCertificates(expiry time.Time) (isAuthorityRenewed bool, err error) {
 	authority, err := c.loadAuthority()
 	if err != nil {
 		return false, err
@@ -153,7 +196,7 @@ func (c *Company) ActivateAuthority() error {
 	if err != nil && (!errors.Is(err, fs.ErrNotExist) || c.checkNodeCertificates() == nil) {
 		return fmt.Errorf("no CA has been prepared: %w", err)
 	}
-	_, err = c.RenewCertificates(time.Now().Add(pki.DefaultValidity))
+	_, err = c.renewListedCertificates(time.Now().Add(pki.DefaultValidity))
 	return err
 }
 

@@ -208,14 +208,15 @@ func (c *Company) writeNode(authority *pki.KeyPair, node Node) error {
 }
 
 // AddNode generates the directory of a new node, and adds the node to the admin profile and the member file. It does
-// not change the membership of the running company.
+// not change the membership of the running company. It replaces the configuration and certificate of a removed node.
 func (c *Company) AddNode(node Node) error {
 	updated := *c
 	updated.Nodes = append(slices.Clone(c.Nodes), node)
 	if err := updated.validate(); err != nil {
 		return err
 	}
-	if _, err := os.Stat(c.GetPath(node.Name)); err == nil {
+	isRemoved := c.findRemovedCertificate(node.Name) != nil
+	if _, err := os.Stat(c.GetPath(node.Name)); err == nil && !isRemoved {
 		return fmt.Errorf("%s already exists; delete it or choose another node name", c.GetPath(node.Name))
 	}
 	authority, err := c.loadAuthority()
