@@ -13,5 +13,8 @@ and verified, bypassing the cached index. A hard link to the same file needs no 
 the old segment. Leftover files are checked before they are reused. We rejected linking the old segments into the new ledger,
 because that would not protect a backup. The cost is one read of each segment that the new ledger does not share with the old one.
 
+The migration from 0.1.0 likewise deleted tables that no manifest listed. It now reports damage, which keeps them
+(`TestPebbleTablesWithoutAManifestAreKept`).
+
 **Test.** `TestDiscardedSegmentStaysUntilItsObjectIsVerified`, `TestDiscardedSegmentStaysUntilItsReplacementIsIntact`,
 `TestDamagedFilesOfAnInterruptedCopyAreReplaced`.

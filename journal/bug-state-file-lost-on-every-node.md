@@ -17,5 +17,8 @@ rejected copying rows from a peer by key range, because a peer at a later index 
 two request kinds, which earlier nodes refuse. The rebuild starts at the genesis entry, and its time on a large ledger is not
 measured.
 
+**If the ids are lost everywhere,** `backup restore`, `verify` and `writes` accept a discarded ledger. That restore starts at the
+last flush, so it still loses the later writes of a node that had crashed.
+
 **Test.** `TestCompanyRebuildsTheStateThatEveryNodeHasLost`, `TestRebuildAfterRandomDamageIsExactOrRefused`,
 `TestStateIsRebuiltAfterAJoinFromASnapshot`, `TestStateIsRebuiltAfterARestoreAndAnOfflineRecovery`.

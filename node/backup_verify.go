@@ -13,6 +13,7 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/proof/audit"
+	"github.com/nerova-freight/ledger/internal/proof/join"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
@@ -25,14 +26,14 @@ type VerifyOptions struct {
 	// ConfigFile is that of any of the company's nodes. It supplies the genesis, the company secret and the archive.
 	ConfigFile string
 	Extensions Extensions
-	// Directory is a backup, or the ledger directory of a stopped node.
+	// Directory is a backup, the ledger directory of a stopped node, or a diverged or discarded ledger in that.
 	Directory string
 	// WorkDirectory holds a temporary copy of the backup. The default is the parent of Directory.
 	WorkDirectory string
 	// ShouldAudit also executes every entry again, the archived ones included, and compares the state.
 	ShouldAudit bool
 	// VisitEntry, unless nil, is called with each private entry from FirstIndex on. The entry is valid only during
-	// the call.
+	// the call. A discarded ledger is then only read: the error names the entries that are unreadable.
 	VisitEntry func(index uint64, entry *ledger.Entry) error
 	FirstIndex uint64
 }
@@ -44,6 +45,9 @@ func VerifyBackup(ctx context.Context, options VerifyOptions) (backup Backup, er
 	s, err := loadSettings(options.ConfigFile, options.Extensions)
 	if err != nil {
 		return backup, err
+	}
+	if options.VisitEntry != nil && storage.IsDiscarded(s.fs, options.Directory) {
+		return backup, storage.SalvagePrivateEntries(ctx, s.fs, options.Directory, options.FirstIndex, options.visitEncoded)
 	}
 	parent := cmp.Or(options.WorkDirectory, filepath.Join(options.Directory, ".."))
 	workDirectory, lock, err := s.createWorkDirectory(parent)
@@ -112,13 +116,15 @@ func (s *settings) removeUnusedWorkDirectory(directory string) {
 
 func (o *VerifyOptions) visitEntries(ctx context.Context, source *chain.Chain) error {
 	size := source.GetSize()
-	return source.Read(ctx, min(o.FirstIndex, size), size, func(index uint64, data []byte) error {
-		entry, err := ledger.DecodeEntry(data)
-		if err != nil {
-			return fmt.Errorf("private entry %d: %w", index, err)
-		}
-		return o.VisitEntry(index, &entry)
-	})
+	return source.Read(ctx, min(o.FirstIndex, size), size, o.visitEncoded)
+}
+
+func (o *VerifyOptions) visitEncoded(index uint64, data []byte) error {
+	entry, err := ledger.DecodeEntry(data)
+	if err != nil {
+		return fmt.Errorf("private entry %d: %w", index, err)
+	}
+	return o.VisitEntry(index, &entry)
 }
 
 // openBackupCopy copies the backup in source to directory, verifies the copy and opens it. sharedPrefix may be nil.
@@ -133,7 +139,7 @@ func (s *settings) openBackupCopy(
 	if _, err := readRevocations(source); err != nil {
 		return nil, listed, err
 	}
-	if err := storage.Clone(ctx, s.fs, source, directory, s.getStorageOptions()); err != nil {
+	if err := s.cloneLedger(ctx, source, directory); err != nil {
 		return nil, listed, fmt.Errorf("copy the backup: %w", err)
 	}
 	storageOptions := s.getStorageOptions()
@@ -145,6 +151,25 @@ func (s *settings) openBackupCopy(
 		return nil, backup, errors.Join(err, copied.Close())
 	}
 	return copied, backup, err
+}
+
+func (s *settings) cloneLedger(ctx context.Context, source, directory string) error {
+	options := s.getStorageOptions()
+	if !storage.IsDiscarded(s.fs, source) {
+		return storage.Clone(ctx, s.fs, source, directory, options)
+	}
+	// Only a company that started from a snapshot reads from these sources.
+	contacts, err := s.readContacts()
+	if err != nil {
+		return err
+	}
+	sources, err := s.newDialOnlySources(cmp.Or(contacts, s.genesis))
+	if err != nil {
+		return err
+	}
+	options.SharedPrefix = join.NewHistory(join.HistoryOptions{Sources: sources})
+	rebuild := s.getReplicaOptions(directory, options).RebuildStateForRestore
+	return storage.CloneDiscarded(ctx, s.fs, source, directory, options, rebuild)
 }
 
 // openBackup opens the ledger in directory, and returns backup with that ledger's owner and sizes.

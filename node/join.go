@@ -171,7 +171,11 @@ func (n *node) serveJoiningCompanies(source *replica.Replica, files *attest.Snap
 // backfillHistory runs until the node stops. A node with an empty disk learns of the snapshot from its peers' state.
 func (n *node) backfillHistory() error {
 	for timing.Sleep(n.ctx, epochCheckInterval) {
-		if size, root := getSkippedTree(n.replica); size > 0 {
+		size, root := getSkippedTree(n.replica)
+		if size == 0 { // A rebuild of the state needs the stored entries while the replica is still empty.
+			size, root = n.history.GetRequestedTree()
+		}
+		if size > 0 {
 			n.history.Backfill(n.ctx, size, root)
 		}
 	}

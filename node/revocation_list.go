@@ -15,8 +15,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
+	"github.com/nerova-freight/ledger/internal/storage"
 )
 
 const (
@@ -74,8 +77,11 @@ func containsKey(keys []ed25519.PublicKey, key ed25519.PublicKey) bool {
 	return slices.ContainsFunc(keys, func(listed ed25519.PublicKey) bool { return listed.Equal(key) })
 }
 
-// readRevocations returns an empty list if directory has none.
+// readRevocations returns an empty list if directory has none. That of a discarded ledger is beside it.
 func readRevocations(directory string) (list revocationList, err error) {
+	if storage.IsDiscarded(vfs.Default, directory) {
+		directory = filepath.Join(directory, "..")
+	}
 	path := filepath.Join(directory, revocationsFileName)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {

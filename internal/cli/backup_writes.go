@@ -28,7 +28,7 @@ func newBackupWritesCommand(extensions node.Extensions) *cobra.Command {
 	options := node.VerifyOptions{Extensions: extensions}
 	command := &cobra.Command{
 		Use:   "writes --config FILE DIRECTORY",
-		Short: "Print the committed private writes of a backup or a diverged ledger as JSON lines",
+		Short: "Print the committed private writes of a backup, or a diverged or discarded ledger, as JSON lines",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			output := bufio.NewWriter(command.OutOrStdout())

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,6 +23,9 @@ func CloneDiscarded(
 ) error {
 	const copyName = discardedName + "-1"
 	to := layout{fs: fs, directory: directory}
+	if (layout{fs: fs, directory: source}).isWrong("") {
+		return fmt.Errorf("the shared state in %s differs from the certified one; use another node's ledger", source)
+	}
 	if err := to.prepare(options); err != nil {
 		return err
 	}

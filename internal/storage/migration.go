@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/damage"
 	"github.com/nerova-freight/ledger/internal/storage/legacy"
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
 	"github.com/nerova-freight/ledger/internal/storage/table"
@@ -59,7 +61,7 @@ func convertPebbleState(paths layout, options Options) error {
 		return err
 	}
 	if len(names) > 0 && (err != nil || !guard.IsDir()) {
-		if err := copyPebbleRows(paths, options); err != nil {
+		if err := copyPebbleRows(paths, options, slices.ContainsFunc(names, isPebbleTable)); err != nil {
 			return err
 		}
 		if err := fs.RemoveAll(guardPath); err != nil {
@@ -73,13 +75,18 @@ func convertPebbleState(paths layout, options Options) error {
 	return errors.Join(err, durable.SyncDirectory(fs, directory), fs.RemoveAll(paths.getPath("snapshots")))
 }
 
-func copyPebbleRows(paths layout, options Options) (err error) {
+func isPebbleTable(name string) bool { return strings.HasSuffix(name, ".sst") }
+
+func copyPebbleRows(paths layout, options Options, hasTables bool) (err error) {
 	source, err := legacy.Open(paths.fs, paths.getPebblePath(currentName))
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, source.Close()) }()
 	metadata, err := source.ReadMetadata()
+	if err == nil && len(metadata) == 0 && hasTables {
+		return damage.Errorf("the state has tables, but its manifest lists no flush") // The tables must not be deleted.
+	}
 	if err != nil || len(metadata) == 0 {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 
@@ -109,6 +110,19 @@ func TestFlippedBitInAPebbleFileNeverMigratesOtherRows(t *testing.T) {
 		}
 	}
 	require.Greater(t, damagedCount, 100)
+}
+
+func TestPebbleTablesWithoutAManifestAreKept(t *testing.T) {
+	memory := loadReleasedStorage(t)
+	names, err := memory.List(pebbleDirectory)
+	require.NoError(t, err)
+	isMarker := func(name string) bool { return strings.HasPrefix(name, "marker.manifest") }
+	require.NoError(t, memory.Remove(pebbleDirectory+names[slices.IndexFunc(names, isMarker)]))
+	_, err = storage.Open(memory, storagetest.Directory, storagetest.GetOptions())
+	require.ErrorIs(t, err, storage.ErrDamaged)
+	keptNames, err := memory.List(pebbleDirectory)
+	require.NoError(t, err)
+	require.Subset(t, keptNames, slices.DeleteFunc(names, isMarker))
 }
 
 func TestNewerFormatIsRefusedAndIsNoDamage(t *testing.T) {

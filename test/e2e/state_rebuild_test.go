@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,6 +45,33 @@ func TestCompanyRebuildsTheStateThatEveryNodeHasLost(t *testing.T) {
 		c.auditNode(member)
 	}
 	require.Equal(t, expected, putOnce())
+}
+
+func TestOnlyNodeWithoutStateIsRestoredFromItsDiscardedLedger(t *testing.T) {
+	t.Parallel()
+	const bookingCount = 3000
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
+	company := c.Companies[0]
+	member := company.Nodes[0]
+	c.putBookings(company, 0, bookingCount)
+	c.trimLogsAndStop(company)
+	clustertest.RemoveStateFiles(t, member, "plshdn")
+	require.NoError(t, c.Start(c.newContext(), member))
+	require.Eventually(t, func() bool { return strings.Contains(member.ReadLogTail(), "copy of the request id") },
+		recoveryTimeout, 20*time.Millisecond)
+	require.NoError(t, c.Stop(c.newContext(), member))
+
+	discarded := filepath.Join(t.TempDir(), "discarded-1")
+	require.NoError(t, os.CopyFS(discarded, os.DirFS(filepath.Join(member.DataDirectory, "ledger", "discarded-1"))))
+	writes := clustertest.RunCommand(t, c.Cluster, "backup", "writes", "--config", member.ConfigFile, discarded)
+	require.Equal(t, bookingCount+2, strings.Count(writes, `"key":`))
+	clustertest.RunCommand(t, c.Cluster, "backup", "verify", "--audit", "--config", member.ConfigFile, discarded)
+	require.NoError(t, c.Wipe(c.newContext(), member))
+	clustertest.RunCommand(t, c.Cluster,
+		"backup", "restore", "--config", member.ConfigFile, "--generation", "2", "--from", discarded)
+	c.startAndWaitUntilVoting(member)
+	c.requireBookings(c.connect(company.Profile), bookingCount)
+	c.auditNode(member)
 }
 
 func TestOnlyNodeWithoutItsManifestRepairsItself(t *testing.T) {

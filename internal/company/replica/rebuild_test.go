@@ -47,6 +47,7 @@ func newDamagedCompany(t *testing.T, seed uint64, stepCount, version1StepCount i
 		harness: newHarness(t), random: rand.New(rand.NewPCG(seed, 1)),
 		operations: map[replica.RequestDigest][]records.Operation{}, expected: map[string][]byte{},
 	}}
+	c.stamp.Time = time.Unix(1_800_000_000, 0) // The expiry buckets depend on it.
 	if version1StepCount > 0 {
 		c.entryVersion = 1
 	}
@@ -347,7 +348,7 @@ func (c *damagedCompany) rebuildAfterRandomDamage(keyspaces string) map[int]erro
 			needlessRefusals[index] = err
 		}
 	}
-	c.Logf("rebuilt %d nodes", len(rebuilt))
+	c.Logf("rebuilt %d nodes, and %d refused needlessly", len(rebuilt), len(needlessRefusals))
 	for _, index := range rebuilt {
 		c.requireRebuiltState(index)
 	}

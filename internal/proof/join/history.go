@@ -19,6 +19,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/storage/archive"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 const (
@@ -56,6 +57,8 @@ type History struct {
 	options  HistoryOptions
 	local    atomic.Pointer[chain.Chain]
 	sessions chan *session
+	// requested is the tree of the last FetchRange.
+	requested atomic.Pointer[ledger.Checkpoint]
 	// damaged holds the numbers of the segments that await repair.
 	damaged sync.Map
 }
@@ -72,8 +75,17 @@ func NewHistory(options HistoryOptions) *History {
 // GetChain implements chain.Prefix.
 func (h *History) GetChain() *chain.Chain { return h.local.Load() }
 
+// GetRequestedTree returns the size and root of the last FetchRange. The size is 0 if there was none.
+func (h *History) GetRequestedTree() (size uint64, root chain.Hash) {
+	if requested := h.requested.Load(); requested != nil {
+		return requested.Size, requested.Root
+	}
+	return 0, root
+}
+
 // FetchRange implements chain.Prefix.
 func (h *History) FetchRange(ctx context.Context, index, size uint64, root chain.Hash) (chain.Range, error) {
+	h.requested.Store(&ledger.Checkpoint{Size: size, Root: root})
 	select {
 	case idle := <-h.sessions:
 		defer func() { h.sessions <- idle }()

@@ -1,6 +1,9 @@
 package operations
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -34,6 +37,50 @@ func TestStateIsRebuiltAfterAJoinFromASnapshot(t *testing.T) {
 	added := admitCompany(t, o.Cluster, o.Companies[:1], "port9")
 	joinFromSnapshot(t, o.Cluster, added)
 	o.requireStateIsRebuilt(added, container)
+}
+
+// startWithoutFounder returns a company that has joined from a snapshot, and whose founder is gone.
+func startWithoutFounder(t *testing.T, nodeCount int) (o *outage, joined *cluster.Company, container string) {
+	o = &outage{clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: nodeCount}), t, t.TempDir()}
+	founder := o.Companies[0]
+	container = registerFleet(t, founder, 3000)
+	joined = admitCompany(t, o.Cluster, o.Companies[:1], "port9")
+	joinFromSnapshot(t, o.Cluster, joined)
+	waitForHistory(t, joined)
+	o.runAs(founder, "governance", "remove-company", founder.Name)
+	o.runAs(joined, "governance", "remove-company", founder.Name, "--wait", "1m")
+	require.NoError(t, o.Kill(newTestContext(t), founder.Nodes...))
+	return o, joined, container
+}
+
+func TestStateIsRebuiltFromTheHistoryAfterTheFounderHasLeft(t *testing.T) {
+	t.Parallel()
+	o, joined, container := startWithoutFounder(t, 1)
+	o.requireStateIsRebuilt(joined, container)
+}
+
+func TestHistoryIsRepairedAndCopiedAfterTheFounderHasLeft(t *testing.T) {
+	t.Parallel()
+	o, joined, _ := startWithoutFounder(t, 3)
+	require.NoError(t, o.Stop(newTestContext(t), joined.Nodes...))
+	getSegmentPath := func(node *cluster.Node) string {
+		return filepath.Join(node.DataDirectory, "history", "0000000000.segment")
+	}
+	intact, err := os.ReadFile(getSegmentPath(joined.Nodes[0]))
+	require.NoError(t, err)
+	for index, offset := range []int{100, len(intact) - 1} {
+		damaged := bytes.Clone(intact)
+		damaged[offset] ^= 1
+		require.NoError(t, os.WriteFile(getSegmentPath(joined.Nodes[index]), damaged, 0o600))
+	}
+	require.NoError(t, os.RemoveAll(filepath.Dir(getSegmentPath(joined.Nodes[2]))))
+	require.NoError(t, o.StartAndWait(newTestContext(t), joined.Nodes...))
+	for _, node := range joined.Nodes {
+		require.Eventually(t, func() bool {
+			repaired, _ := os.ReadFile(getSegmentPath(node))
+			return bytes.Equal(intact, repaired)
+		}, clustertest.Timeout, 50*time.Millisecond, node.Name)
+	}
 }
 
 func TestStateIsRebuiltAfterARestoreAndAnOfflineRecovery(t *testing.T) {
