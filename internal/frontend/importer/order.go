@@ -23,7 +23,16 @@ const entryFingerprint = "entry"
 func (p *planner) awaitEntry(open *custody.Record) *step {
 	result := newResult(StatusWaiting, codeMissingMove, "the row follows %s, which has no answer yet",
 		p.formatPosition(open.Index))
-	return &step{result: result, keepsRecord: true}
+	return &step{result: result, keepsRecord: p.Report == nil}
+}
+
+// findTransferProposal returns the company's open reversal of the latest transfer or change of its time, or nil.
+func (p *planner) findTransferProposal() *custody.Record {
+	return p.findNewest(func(entry *custody.Record) bool {
+		return entry.Output.Action == custody.ActionCorrectionProposed && entry.State == custody.StateOpen &&
+			entry.Origin == p.company && entry.Output.Reference == p.dryRun.Container.TransferIndex &&
+			(entry.Operation.Reverse || !entry.Operation.Event.Time.IsZero())
+	})
 }
 
 // checkOrder returns a step if the statement's new move must wait for an earlier one that is not settled.
@@ -47,9 +56,7 @@ func (p *planner) checkOrder() *step {
 	if open == nil {
 		return nil
 	}
-	planned := p.awaitEntry(open)
-	planned.keepsRecord = p.Report == nil
-	return planned
+	return p.awaitEntry(open)
 }
 
 // isOpenReversal reports whether entry is the company's proposal to reverse the latest transfer.
@@ -103,7 +110,9 @@ func (p *planner) findMisplacement(move *custody.Record) *custody.Record {
 func (p *planner) planMisplacedMove(move, cause *custody.Record) (*step, error) {
 	switch {
 	case cause.State == custody.StateOpen:
-		return p.awaitEntry(cause), nil
+		planned := p.awaitEntry(cause)
+		planned.keepsRecord = true
+		return planned, nil
 	case !move.IsEffective:
 		if p.Report == nil {
 			addMissingFields(p.Shared, &move.Event) // An empty cell changes nothing.

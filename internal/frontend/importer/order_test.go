@@ -171,6 +171,13 @@ func testCombinedReports(t *testing.T, m *members) {
 }
 
 func testCancellationTargets(t *testing.T, m *members) {
+	m.runTrip(t, "a discharge that replaces a cancelled later one waits for its reversal", func(r *trip) {
+		r.requireImport(r.port, discharge, "COMMITTED")
+		r.requireImport(r.port, formatInterchange(9, "44+D3+9", "011200")+dischargeCancellation,
+			"WAITING missing_move, WAITING")
+		r.answerCorrection(r.carrier, client.ConfirmCorrection)
+		require.ElementsMatch(r.t, []string{"SKIPPED", "COMMITTED"}, importText(r.t, r.port, "", &options{Waiting: true}))
+	})
 	m.runTrip(t, "issue times count with their offsets", func(r *trip) {
 		addIssueTime := func(text, issueTime string) string {
 			return strings.NewReplacer("'EQD", "'DTM+137:20261025"+issueTime+":303'EQD", "CNT+16:1'", "").Replace(text)

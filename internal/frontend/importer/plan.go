@@ -187,6 +187,9 @@ func (p *planner) planNewMove() (*step, error) {
 	container := &p.dryRun.Container
 	earliestTime := p.dryRun.GetEarliestTime()
 	if p.Mode != importfile.ModeRegister && p.isDated() && p.event.Time.UnixMilli < earliestTime {
+		if proposal := p.findTransferProposal(); proposal != nil && p.Report != nil {
+			return p.awaitEntry(proposal), nil
+		}
 		return &step{result: newResult(StatusRejected, custody.CodeStaleEvent,
 			"the event time is before %s received the container in %s",
 			container.Holder, p.formatPosition(container.HolderIndex))}, nil

@@ -103,14 +103,14 @@ func (g tripGenerator) addMessages(generated *generatedTrip) {
 		}
 		issueDelay := time.Hour
 		addMessage := func(reported trueMove, function int, segments string) {
-			issueDelay += time.Hour
+			issueDelay += 2 * time.Hour
 			text := formatMessage(generated.number, reported, function, index, issueDelay, segments)
 			generated.reports = append(generated.reports, fileLine{text: text})
 		}
 		const wrongSeal, damage = "SEL+X1'", "FTX+DAR+++dent'"
 		seal, shifted := "SEL+"+move.seal+"'", *move
 		shifted.time = move.time.Add(-30 * time.Minute)
-		switch g.IntN(12) {
+		switch g.IntN(16) {
 		case 0:
 			addMessage(*move, 9, parties+wrongSeal+damage)
 			addMessage(*move, 4, seal)
@@ -139,6 +139,18 @@ func (g tripGenerator) addMessages(generated *generatedTrip) {
 			phantom := trueMove{eventType: "GTOT", time: move.time.Add(36 * time.Hour)}
 			addMessage(phantom, 9, "TDT+1++3++Nobody'")
 			addMessage(phantom, 1, "")
+		case 7: // The same move is reported for an hour later, cancelled, and reported again.
+			shifted.time = move.time.Add(time.Hour)
+			addMessage(shifted, 9, parties+wrongSeal)
+			addMessage(shifted, 1, "")
+			addMessage(*move, 9, parties+seal+damage)
+		case 8: // A load names the other carrier at first.
+			firstParties := parties
+			if move.eventType == "LOAD" {
+				firstParties = strings.NewReplacer("carrier1", "carrier2", "carrier2", "carrier1").Replace(parties)
+			}
+			addMessage(*move, 9, firstParties+seal+damage)
+			addMessage(*move, 4, parties)
 		default:
 			addMessage(*move, 9, parties+seal+damage)
 		}

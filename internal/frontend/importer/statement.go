@@ -68,7 +68,8 @@ func (r reader) listStatements(rows []*row) ([]*statement, error) {
 	return statements, nil
 }
 
-// sortStatements orders statements by their event times, where the order of the file does not count.
+// sortStatements orders statements by their event times, where the order of the file does not count. Cancellations
+// come first, the latest first, because a wrong move can stand in the way of an earlier one.
 func sortStatements(statements []*statement) {
 	isInFileOrder := func(next *row) bool {
 		return next.Mode != importfile.ModeMovement || (!next.isDated() && next.Report == nil)
@@ -82,6 +83,14 @@ func sortStatements(statements []*statement) {
 	}
 	slices.SortStableFunc(statements[start:], func(left, right *statement) int {
 		order := cmp.Compare(left.event.Time.UnixMilli, right.event.Time.UnixMilli)
+		switch {
+		case left.isCancellation() && right.isCancellation():
+			return -order
+		case left.isCancellation():
+			return -1
+		case right.isCancellation():
+			return 1
+		}
 		if order == 0 && left.Report != nil && right.Report != nil {
 			return compareIssueTimes(left.Report, right.Report, &left.event)
 		}
