@@ -365,6 +365,7 @@ func (c *Client) handleReplyLocked(answered *call, reply *nerovav1.Reply) (compl
 	}
 	refusal := reply.GetError()
 	if refusal == nil {
+		c.lanes[answered.lane].hasSucceeded = true
 		c.removeCallLocked(answered)
 		return completion{call: answered, reply: reply}, true
 	}

@@ -51,6 +51,7 @@ type failover struct {
 	hasConnected      bool          // A node has accepted the present profile.
 
 	search            *search // Nil unless a search is running.
+	importCount       int     // Running calls of Import, which a move would cancel.
 	refusalBackoff    time.Duration
 	nextRefusalSearch time.Time
 

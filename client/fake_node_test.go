@@ -43,6 +43,7 @@ type fakeNode struct {
 	// revokedToken, if set, is refused by GetStatus.
 	revokedToken atomic.Pointer[string]
 	importErrors chan error
+	importCount  atomic.Int32
 }
 
 type receivedFrame struct {
@@ -86,6 +87,7 @@ func getToken(ctx context.Context) string {
 
 // Import returns the next of importErrors. For nil, it reports that the node became unavailable after it had written.
 func (n *fakeNode) Import(ctx context.Context, _ *nerovav1.ImportRequest) (*nerovav1.ImportResponse, error) {
+	n.importCount.Add(1)
 	if err := <-n.importErrors; err != nil {
 		return nil, err
 	}

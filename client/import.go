@@ -19,6 +19,8 @@ func (c *Client) Import(ctx context.Context, request *nerovav1.ImportRequest) (*
 	if byteCount := request.SizeVT(); byteCount > nerovav1.MaxRequestBytes {
 		return nil, newInvalidArgument("request has %d bytes, limit %d", byteCount, nerovav1.MaxRequestBytes)
 	}
+	c.addImportCount(1)
+	defer c.addImportCount(-1)
 	mayBeWritten := false
 	runAttempt := func(
 		stub nerovav1.LedgerClient, ctx context.Context, request *nerovav1.ImportRequest, options ...grpc.CallOption,
@@ -36,6 +38,12 @@ func (c *Client) Import(ctx context.Context, request *nerovav1.ImportRequest) (*
 		err = fmt.Errorf("%w: the import may be incomplete, so send it again: %w", ErrPending, err)
 	}
 	return response, err
+}
+
+func (c *Client) addImportCount(delta int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.importCount += delta
 }
 
 // isNodeRefusal reports whether code comes from a node, and not from a failed connection.

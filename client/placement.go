@@ -108,7 +108,8 @@ func (c *Client) considerMoveLocked(current *connection, frame *nerovav1.Multipl
 	if condition != plan.condition {
 		plan.setCondition(condition, frame == current.firstReply)
 	}
-	if c.search != nil || !plan.isMoveDue() {
+	isPostponed := func() bool { return c.importCount > 0 && condition != conditionLeaderless }
+	if c.search != nil || !plan.isMoveDue() || isPostponed() {
 		return
 	}
 	plan.attemptCount++
@@ -131,7 +132,7 @@ func (c *Client) considerMoveLocked(current *connection, frame *nerovav1.Multipl
 		isOrdered:     c.isProfileOrdered(),
 		needsNearNode: condition <= conditionDistant,
 		isAcceptable: func(firstReply *nerovav1.MultiplexResponse) bool {
-			return c.assessNode(firstReply, false) < condition
+			return c.assessNode(firstReply, false) < condition && !isPostponed()
 		},
 	})
 }

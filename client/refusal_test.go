@@ -107,3 +107,27 @@ func TestImportIsPendingOnlyIfAnAttemptMayHaveWritten(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrPending)
 	require.Empty(t, nodes[0].importErrors)
 }
+
+func TestClientStaysOnASlowNodeDuringAnImport(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "other", "other")
+	nodes[1].frames = nodes[0].frames
+	ledgerClient := newClient(t, profile, client.Options{})
+	failures := make(chan error, 1)
+	go func() {
+		_, err := ledgerClient.Import(t.Context(), &nerovav1.ImportRequest{})
+		failures <- err
+	}()
+	require.Eventually(t, func() bool { return nodes[0].importCount.Load()+nodes[1].importCount.Load() > 0 },
+		testTimeout, time.Millisecond)
+	startPuts(t, ledgerClient, "a")
+	frame := receive(t, nodes[0].frames)
+	report := &nerovav1.MultiplexResponse{Node: frame.node.name, Leader: "other", SlowNodes: []string{frame.node.name}}
+	frame.node.report.Store(report)
+	// A move would be due within a second, and would send the put again.
+	require.Never(t, func() bool {
+		frame.responses <- report
+		return len(nodes[0].frames) > 0
+	}, 2*time.Second, 50*time.Millisecond)
+	frame.node.importErrors <- status.Error(codes.PermissionDenied, "refused")
+	require.EqualError(t, receive(t, failures), "refused")
+}

@@ -48,3 +48,12 @@ func TestTimelyPingRestoresTheSilenceTimeout(t *testing.T) {
 	connected.observeNodeLocked(current, reply)
 	require.Zero(t, connected.silenceDoublingCount)
 }
+
+func TestOverloadPauseFallsAfterASuccess(t *testing.T) {
+	connected, _ := newConnectedClient(t)
+	throttled := &connected.lanes[lanePrivate]
+	throttled.pause = maxOverloadPause
+	connected.handleReplyLocked(&call{lane: lanePrivate}, &nerovav1.Reply{})
+	connected.throttleCallLocked(&call{lane: lanePrivate})
+	require.Equal(t, maxOverloadPause/2, throttled.pause)
+}

@@ -144,6 +144,19 @@ def test_client_certificate_and_foreign_ca(consortium: Sandbox, carrier: Client)
         client.get_status()
 
 
+def test_profile_fields_of_the_go_sdk(consortium: Sandbox, monkeypatch: pytest.MonkeyPatch) -> None:
+    original = consortium.get_profile_file()
+    without_ca = re.sub(r"ca_file = .*", "token_file = 'unused'", original.read_text())
+    profile_file = original.with_name("changed.toml")
+    monkeypatch.setenv("SSL_CERT_FILE", str(original.parent / "common/ca.pem"))
+    profile_file.write_text(f"server_name = '127.0.0.1'\n{without_ca}")
+    with Client(profile_file) as client:
+        assert client.get_status().serving
+    profile_file.write_text(f"server_name = 'wrong.invalid'\n{without_ca}")
+    with Client(profile_file, timeout_seconds=2) as client, pytest.raises(StatusError, match=r"wrong\.invalid"):
+        client.get_status()
+
+
 def test_batcher_keeps_the_order_and_fails_an_invalid_transaction_alone(carrier: Client) -> None:
     keys = [f"booking/{index:04}" for index in range(2500)]
     keys[1200] = ""

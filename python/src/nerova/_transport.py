@@ -124,7 +124,11 @@ class Transport:
                 raise StatusError(StatusCode.FAILED_PRECONDITION, "the client is closed")
             if node_url not in self._pools:
                 self._pools[node_url] = urllib3.connection_from_url(
-                    node_url, ssl_context=self._source.tls_context, retries=False, maxsize=_MAX_IDLE_CONNECTION_COUNT
+                    node_url,
+                    ssl_context=self._source.tls_context,
+                    server_hostname=self._source.profile.server_name or None,
+                    retries=False,
+                    maxsize=_MAX_IDLE_CONNECTION_COUNT,
                 )
             return self._pools[node_url]
 

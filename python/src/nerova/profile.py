@@ -12,7 +12,7 @@ from typing import Any
 
 from nerova.errors import ProfileError
 
-_PROFILE_FIELDS = dict.fromkeys(["company", "ca_file", "token", "token_file", "certificate_file"], str)
+_PROFILE_FIELDS = dict.fromkeys(["company", "ca_file", "server_name", "token", "token_file", "certificate_file"], str)
 _NODE_FIELDS = dict.fromkeys(["name", "grpc_address", "http_url"], str)
 _RELOAD_INTERVAL_SECONDS = 1.0
 
@@ -22,7 +22,10 @@ class Profile:
     """A company's nodes, its CA and a credential."""
 
     node_urls: Sequence[str]
-    ca_file: Path
+    # Without it, the system's roots are trusted.
+    ca_file: Path | None = None
+    # The name to verify in the nodes' certificates, in place of the host of each URL.
+    server_name: str = ""
     company: str = ""
     token: str = dataclasses.field(default="", repr=False)
     # A client certificate with its key.
@@ -37,11 +40,14 @@ class Profile:
             raise ProfileError("token has a character that is not printable ASCII")
 
     def create_tls_context(self) -> ssl.SSLContext:
-        """Return a context that trusts only the company's CA."""
+        """Return a context that trusts only ca_file, if there is one."""
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         try:
-            context.load_verify_locations(self.ca_file)
+            if self.ca_file is None:
+                context.load_default_certs()
+            else:
+                context.load_verify_locations(self.ca_file)
         except OSError as error:
             raise ProfileError(f"ca_file {self.ca_file}: {error}") from error
         if self.certificate_file is not None:
@@ -105,14 +111,13 @@ def load_profile(path: str | os.PathLike[str]) -> Profile:
         nodes = table.get("nodes", [])
         for node in nodes:
             _check_fields(node, _NODE_FIELDS)
-        if not table.get("ca_file"):
-            raise ProfileError("ca_file is missing")
-        if table.get("token") and table.get("token_file"):
-            raise ProfileError("token and token_file are both set, expected one")
-        token = _read_text(directory / table["token_file"]) if table.get("token_file") else table.get("token", "")
+        token = table.get("token", "")
+        if not token and table.get("token_file"):
+            token = _read_text(directory / table["token_file"])
         return Profile(
             node_urls=[node["http_url"].rstrip("/") for node in nodes if node.get("http_url")],
-            ca_file=directory / table["ca_file"],
+            ca_file=directory / table["ca_file"] if table.get("ca_file") else None,
+            server_name=table.get("server_name", ""),
             company=table.get("company", ""),
             token=token.strip(),
             certificate_file=directory / table["certificate_file"] if table.get("certificate_file") else None,
