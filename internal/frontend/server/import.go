@@ -68,7 +68,8 @@ func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest)
 	if response == nil || isUnavailable && !node.mayHaveWritten.Load() {
 		return nil, convertError(err)
 	}
-	if isUnavailable {
+	// A node that stops answers its unfinished write as pending.
+	if isUnavailable || err != nil && a.service.CheckAvailable() != nil {
 		// This fails only outside a gRPC or REST call, where there is no header to set.
 		_ = grpc.SetHeader(ctx, metadata.Pairs(nerovav1.RetryHeader, "1"))
 	}
