@@ -80,3 +80,10 @@ func (e *execution) useProposalAllowance() contract.Outcome {
 func (e *execution) renewAllowance(company string) {
 	e.State.Delete(appendPairKey(e.scratch, allowancePrefix, company, e.container.Number))
 }
+
+// renewUsedAllowance is renewAllowance without a write for a company that has used none.
+func (e *execution) renewUsedAllowance(company string) {
+	if _, found := e.State.Get(appendPairKey(e.scratch, allowancePrefix, company, e.container.Number)); found {
+		e.renewAllowance(company)
+	}
+}

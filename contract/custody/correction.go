@@ -30,6 +30,17 @@ type Correction struct {
 	earliestTime int64
 }
 
+// IsSuperseded reports whether the correction is a reversal, and the container has changed its holder since.
+func (c *Correction) IsSuperseded(container *Container) bool {
+	return c.Reverse && container.HolderIndex > c.Index
+}
+
+// CanBeConfirmed reports whether the transfer that the correction concerns is still open to it.
+func (c *Correction) CanBeConfirmed(state contract.Reader, container *Container) bool {
+	_, isWithdrawn := state.Get(encodeIndexKey(withdrawnPrefix, c.HandoffIndex))
+	return !isWithdrawn && !c.IsSuperseded(container)
+}
+
 // target is the entry that a correction or a retraction concerns.
 type target struct {
 	index  uint64
@@ -76,6 +87,8 @@ func (e *execution) findTarget(index uint64) (target, contract.Outcome) {
 	case !container.NeedsProof(index):
 		found := target{index: index, action: ActionMoved, giver: container.Holder, receiver: container.Holder}
 		return found, contract.Outcome{}
+	case e.isVersion3 && e.operation.Reverse && len(e.operation.Proof) == 0:
+		return target{}, e.rejectSupersededReversal()
 	}
 	entry, outcome := e.readProvedEntry(index)
 	return newTarget(&entry), outcome
@@ -84,7 +97,7 @@ func (e *execution) findTarget(index uint64) (target, contract.Outcome) {
 // readProvedEntry returns the entry at index of the container's history, from Operation.Proof.
 func (e *execution) readProvedEntry(index uint64) (HistoryEntry, contract.Outcome) {
 	if host, isDryRun := e.Host.(dryRunHost); isDryRun {
-		return host.projection.getRecord(index).HistoryEntry, contract.Outcome{}
+		return host.readEntry(index), contract.Outcome{}
 	}
 	data := verifyProof(e.Host.GetKeyring(), e.operation.Proof, index)
 	if data == nil {
@@ -104,7 +117,7 @@ func (e *execution) readProvedEntry(index uint64) (HistoryEntry, contract.Outcom
 func newTarget(entry *HistoryEntry) target {
 	found := target{
 		index: entry.Index, action: entry.Output.Action, giver: entry.Origin, receiver: entry.Origin,
-		isDeparture: entry.Operation.getPublicEvent().isDeparture(), isLateMovement: entry.Operation.IsLateMovement(),
+		isDeparture: entry.Operation.getPublicEvent().isDeparture(), isLateMovement: entry.GetEndingTransferIndex() != 0,
 	}
 	if found.action.IsTransfer() {
 		found.giver, found.receiver = entry.GetParties()
@@ -151,7 +164,7 @@ func (e *execution) proposeCorrection(corrected target) contract.Outcome {
 	case corrected.action == ActionReversed:
 		return contract.Reject(CodeNotCorrectable, "%s is a reversal; send a new handoff",
 			e.getPosition(corrected.index))
-	case operation.Reverse && corrected.index != e.container.TransferIndex:
+	case operation.Reverse && !e.isReversible(corrected):
 		return e.rejectSupersededReversal()
 	}
 	if outcome := e.checkCounterparty(counterparty); !outcome.IsCommitted() {
@@ -168,8 +181,21 @@ func (e *execution) proposeCorrection(corrected target) contract.Outcome {
 	return e.commit(ActionCorrectionProposed)
 }
 
+// isReversible reports whether the transfer is the latest that stands. After a reversal the row does not name that
+// one, and the sender's node attaches a proof only of it. The two parties could move the container by a handoff anyway.
+func (e *execution) isReversible(transfer target) bool {
+	container := &e.container
+	return transfer.index == container.TransferIndex ||
+		(e.isVersion3 && container.IsAfterReversal() && transfer.receiver == container.Holder)
+}
+
 func (e *execution) rejectSupersededReversal() contract.Outcome {
 	container := &e.container
+	if e.isVersion3 && container.IsAfterReversal() {
+		return contract.Reject(CodeNotCorrectable,
+			"only the handoff that began the custody of %s can be reversed, by a proposal after the last reversal, %s",
+			container.Holder, e.getPosition(container.HolderIndex))
+	}
 	if e.isVersion2 && container.TransferIndex == 0 {
 		return contract.Reject(CodeNotCorrectable, "%s has no handoff to reverse", container.Number)
 	}
@@ -202,8 +228,10 @@ func (e *execution) correctOwnEntry(corrected target) contract.Outcome {
 	action := ActionCorrected
 	if isRetraction {
 		event, action = publicEvent{}, ActionRetracted
-		canRestoreDeparture = !corrected.isDeparture
+		canRestoreDeparture = !corrected.isDeparture || e.wasDepartureCorrected(corrected.index)
 		e.State.Put(encodeIndexKey(withdrawnPrefix, corrected.index), markerRow)
+	} else if isMovement {
+		e.markCorrectedDeparture(corrected.index)
 	}
 	moveIndex := corrected.index
 	if corrected.isLateMovement {
@@ -215,6 +243,9 @@ func (e *execution) correctOwnEntry(corrected target) contract.Outcome {
 		}
 	}
 	if corrected.action != ActionRemarked {
+		if !corrected.isLateMovement && (isRetraction || event.time != 0) {
+			e.forgetAmendedTimes(corrected.index, event)
+		}
 		isDeparture := event.isDeparture() || (isMovement && canRestoreDeparture && container.flags.has(flagWasOutside))
 		if outcome := e.amendCustody(moveIndex, event, isDeparture); !outcome.IsCommitted() {
 			return outcome
@@ -235,8 +266,11 @@ func (e *execution) amendCustody(index uint64, event publicEvent, isDeparture bo
 		}
 	}
 	container.flags |= flagAmended
-	if event.hasOutsideParty || event.isUnknown {
+	if e.mayLeaveOutside(event) {
 		container.flags |= flagWasOutside
+	}
+	if e.isVersion3 && e.mayConcernOffer(index, event) {
+		return contract.Outcome{}
 	}
 	if index == container.HolderIndex && event.time != 0 {
 		container.earliestSecond = convertToSecond(computeEarliestTime(event.time, e.Time, 0, false))
@@ -291,6 +325,9 @@ func (e *execution) confirmCorrection(correction *Correction) contract.Outcome {
 	if outcome := e.checkNotWithdrawn(index); !outcome.IsCommitted() {
 		return outcome
 	}
+	if event.time != 0 {
+		e.forgetAmendedTimes(index, event)
+	}
 	if outcome := e.amendCustody(index, event, event.isDeparture()); !outcome.IsCommitted() {
 		return outcome
 	}
@@ -302,11 +339,15 @@ func (e *execution) confirmCorrection(correction *Correction) contract.Outcome {
 
 func (e *execution) reverseTransfer(correction *Correction) contract.Outcome {
 	container := &e.container
+	giver := correction.Proposer
+	if giver == container.Holder {
+		giver = correction.Counterparty
+	}
 	switch {
-	case correction.HandoffIndex != container.TransferIndex:
+	case correction.IsSuperseded(container):
 		return e.rejectSupersededReversal()
-	case e.Config.FindMember(container.PreviousHolder) < 0:
-		return rejectNonMember(container.PreviousHolder)
+	case e.Config.FindMember(giver) < 0:
+		return rejectNonMember(giver)
 	}
 	// The container returns to an outside party that only the history shows.
 	event := publicEvent{isUnknown: true}
@@ -318,7 +359,7 @@ func (e *execution) reverseTransfer(correction *Correction) contract.Outcome {
 	if container.HasEarliestTime(e.getClock()) {
 		earliestSecond = min(earliestSecond, container.earliestSecond)
 	}
-	e.changeHolder(container.PreviousHolder, event)
+	e.changeHolder(giver, event)
 	if e.isVersion2 {
 		container.TransferIndex = 0
 		container.earliestSecond, container.latestSecond = earliestSecond, earliestSecond

@@ -6,7 +6,7 @@
 // holder also points at the previous such entry. Remarks beyond their sender's allowance form a separate list, so no
 // third party can lengthen the history at will. An offer expires by the shared chain's time, with no entry.
 //
-// One implementation runs both rule versions. Outcomes are hashed into the chain, so those of a released version,
+// One implementation runs all rule versions. Outcomes are hashed into the chain, so those of a released version,
 // with their reasons, never change.
 package custody
 
@@ -38,8 +38,8 @@ type execution struct {
 	output    Output
 	// ids are those of the container's holders, once it is in the table.
 	ids holderIDs
-	// isVersion2 selects the rules.
-	isVersion2 bool
+	// isVersion2 and isVersion3 report that the rules have at least that version.
+	isVersion2, isVersion3 bool
 	// isReceiverNameStored saves a handoff the lookup of storeMemberName.
 	isReceiverNameStored bool
 }
@@ -50,6 +50,7 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	e.Context = ctx
 	e.state, e.scratch = ctx.State, ctx.Scratch
 	e.isVersion2 = ctx.Config.HasRuleVersion(consortium.RuleVersion2)
+	e.isVersion3 = ctx.Config.HasRuleVersion(consortium.RuleVersion3)
 	if err := e.decodeOperation(payload); err != nil {
 		return contract.Reject(contract.CodeMalformed, "%v", err)
 	}
@@ -98,7 +99,7 @@ func (e *execution) loadContainer() {
 // checkConditions rejects the operation for what does not depend on its kind's rules.
 func (e *execution) checkConditions() contract.Outcome {
 	operation, container := &e.operation, &e.container
-	needsHolder := operation.Kind == KindHandoff || (operation.Kind == KindMovement && !operation.IsLateMovement()) ||
+	needsHolder := operation.Kind == KindHandoff || (operation.Kind == KindMovement && !e.isLateMovement()) ||
 		(operation.Kind == KindCancel && e.findRequest(e.Origin) < 0)
 	switch {
 	case operation.Kind == KindRegister || (operation.Kind == KindCarryOver && container.LastIndex != 0):
@@ -131,7 +132,7 @@ func (e *execution) dispatch() contract.Outcome {
 	case KindRelease:
 		return e.releaseHold()
 	case KindMovement:
-		if e.operation.IsLateMovement() {
+		if e.isLateMovement() {
 			return e.recordLateMovement()
 		}
 		return e.recordMovement()

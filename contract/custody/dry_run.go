@@ -67,7 +67,49 @@ func (d *DryRun) GetEarliestTime() int64 {
 
 // Apply runs payload, an operation on the container with its details in plain text, as a transaction of origin. A
 // correction needs no proof of an entry that is in the projection.
-func (d *DryRun) Apply(origin string, payload []byte) (action Action, outcome contract.Outcome, err error) {
+func (d *DryRun) Apply(origin string, payload []byte) (Action, contract.Outcome, error) {
+	readEntry := func(index uint64) HistoryEntry { return d.Projection.getRecord(index).HistoryEntry }
+	outcome, changes, err := d.state.runPayload(&contract.Context{
+		Origin: origin, Index: d.nextIndex, Time: d.clock.Time, Config: d.clock.Config,
+		Host: dryRunHost{readEntry: readEntry},
+	}, payload)
+	if err != nil || !outcome.IsCommitted() {
+		return 0, outcome, err
+	}
+	operation, operationErr := DecodeOperation(payload)
+	output, outputErr := DecodeOutput(outcome.Output)
+	maps.Copy(d.state.values, changes)
+	entry := HistoryEntry{Index: d.nextIndex, Origin: origin, Time: d.clock.Time, Operation: operation, Output: output}
+	d.Projection = d.Projection.addEntry(entry, d.clock)
+	d.nextIndex++
+	return output.Action, outcome, errors.Join(operationErr, outputErr, d.loadContainer(d.Container.Number))
+}
+
+// addEntry returns a new Projection of the entries of p and then entry.
+func (p *Projection) addEntry(entry HistoryEntry, clock Clock) *Projection {
+	entries := make([]HistoryEntry, 0, len(p.Records)+1)
+	for index := range p.Records {
+		entries = append(entries, p.Records[index].HistoryEntry)
+	}
+	return Project(append(entries, entry), clock)
+}
+
+// dryRunHost gives the contract the entries that it otherwise takes from a proof. Its Host is nil.
+type dryRunHost struct {
+	contract.Host
+	readEntry func(index uint64) HistoryEntry
+}
+
+// bufferedState keeps its reads and writes in values, where nil marks an absent key.
+type bufferedState struct {
+	base   contract.Reader
+	values map[string][]byte
+}
+
+// runPayload runs the contract in ctx, whose State it sets. It returns the new values, and does not keep them.
+func (s bufferedState) runPayload(
+	ctx *contract.Context, payload []byte,
+) (outcome contract.Outcome, values map[string][]byte, err error) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
@@ -77,41 +119,9 @@ func (d *DryRun) Apply(origin string, payload []byte) (action Action, outcome co
 			panic(cause)
 		}
 	}()
-	changes := bufferedState{d.state, map[string][]byte{}}
-	outcome = Contract{}.Apply(&contract.Context{
-		Origin: origin, Index: d.nextIndex, Time: d.clock.Time, Config: d.clock.Config, State: changes,
-		Host: dryRunHost{projection: d.Projection},
-	}, payload)
-	if !outcome.IsCommitted() {
-		return 0, outcome, nil
-	}
-	operation, operationErr := DecodeOperation(payload)
-	output, outputErr := DecodeOutput(outcome.Output)
-	maps.Copy(d.state.values, changes.values)
-	d.addEntry(HistoryEntry{Index: d.nextIndex, Origin: origin, Time: d.clock.Time, Operation: operation,
-		Output: output})
-	return output.Action, outcome, errors.Join(operationErr, outputErr, d.loadContainer(d.Container.Number))
-}
-
-func (d *DryRun) addEntry(entry HistoryEntry) {
-	entries := make([]HistoryEntry, 0, len(d.Projection.Records)+1)
-	for index := range d.Projection.Records {
-		entries = append(entries, d.Projection.Records[index].HistoryEntry)
-	}
-	d.Projection = Project(append(entries, entry), d.clock)
-	d.nextIndex++
-}
-
-// dryRunHost gives the contract the entries that it otherwise takes from a proof. Its Host is nil.
-type dryRunHost struct {
-	contract.Host
-	projection *Projection
-}
-
-// bufferedState keeps its reads and writes in values, where nil marks an absent key.
-type bufferedState struct {
-	base   contract.Reader
-	values map[string][]byte
+	changes := bufferedState{s, map[string][]byte{}}
+	ctx.State = changes
+	return Contract{}.Apply(ctx, payload), changes.values, nil
 }
 
 func (s bufferedState) Get(key []byte) ([]byte, bool) {

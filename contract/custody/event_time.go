@@ -60,6 +60,26 @@ func (e *execution) forgetFutureTimes() {
 	}
 }
 
+// forgetAmendedTimes drops, from rule version 3 on, the row's times that may derive from the move at index, which is
+// retracted or gets a new time by event. The sender's node then takes the bound from the history.
+func (e *execution) forgetAmendedTimes(index uint64, event publicEvent) {
+	if !e.isVersion3 {
+		return
+	}
+	container := &e.container
+	container.latestSecond = 0
+	container.flags |= flagAmended
+	if index < container.HolderIndex || e.mayConcernOffer(index, event) {
+		container.earliestSecond = 0
+	}
+}
+
+// mayConcernOffer reports whether a correction of the entry at index, with event, may be one of the separate event of
+// the latest transfer's offer or request.
+func (e *execution) mayConcernOffer(index uint64, event publicEvent) bool {
+	return index == e.container.TransferIndex && event.eventType != ""
+}
+
 // mayBeFalse reports whether second, which the entry at index left in a row, exceeds the present time or the time that
 // a later correction has set.
 func (c Clock) mayBeFalse(index uint64, second uint32) bool {
@@ -109,7 +129,7 @@ func (e *execution) recordMovement() contract.Outcome {
 		container.movementIndex, container.latestSecond = e.Index, second
 		container.flags.set(flagOutside, event.hasOutsideParty)
 	}
-	if event.hasOutsideParty {
+	if e.mayLeaveOutside(event) {
 		container.flags |= flagWasOutside
 	}
 	container.OutsideParty = e.operation.Event.OutsideParty

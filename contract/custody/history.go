@@ -318,14 +318,23 @@ func (r *HistoryReader) FindRecordedCustody(container *Container, unixMilli int6
 	return custody, found, nil
 }
 
-// GetOutsideParty returns the outside party that has the container now. It reads at most one entry, unless the
-// holder's custody has both an outside party and a correction.
+// GetOutsideParty returns the outside party that has the container now. It reads at most two entries, unless the
+// holder's custody has both an outside party and a correction, or began with an accepted request.
 func (r *HistoryReader) GetOutsideParty(container *Container) (OutsideParty, error) {
+	needsHistory, isOutside := container.flags.has(flagAmended|flagWasOutside), container.flags.has(flagOutside)
+	// The row takes an acceptance for the latest move, although the request's own event can be later.
+	if !needsHistory && container.TransferIndex != 0 && (isOutside || container.movementIndex < container.HolderIndex) {
+		transfer, err := readHistoryEntry(r.ReadEntry, container.Number, container.TransferIndex)
+		if err != nil {
+			return OutsideParty{}, err
+		}
+		needsHistory = transfer.Output.Action == ActionAccepted && transfer.Origin != container.Holder
+	}
 	switch {
-	case container.flags.has(flagAmended | flagWasOutside):
+	case needsHistory:
 		custody, _, err := r.FindCustody(container, math.MaxInt64)
 		return custody.OutsideParty, err
-	case !container.flags.has(flagOutside):
+	case !isOutside:
 		return OutsideParty{}, nil
 	}
 	entry, err := r.GetEntry(container.Number, container.movementIndex)

@@ -58,6 +58,26 @@ func (e *execution) checkHolds(isDeparture bool) contract.Outcome {
 	return contract.Outcome{}
 }
 
+// mayLeaveOutside reports whether a move with event sets flagWasOutside.
+func (e *execution) mayLeaveOutside(event publicEvent) bool {
+	return event.hasOutsideParty || event.isUnknown || (e.isVersion3 && event.isDeparture())
+}
+
+// markCorrectedDeparture records, from rule version 3 on, that the operation may turn the movement at index from a
+// departure into another event. Its proof shows only the event as it was sent.
+func (e *execution) markCorrectedDeparture(index uint64) {
+	eventType := e.operation.Event.Type
+	if e.isVersion3 &&
+		((eventType != "" && !isDepartureType(eventType)) || e.operation.ClearedFields&FieldOutsideParty != 0) {
+		e.State.Put(encodeIndexKey(correctedDeparturePrefix, index), markerRow)
+	}
+}
+
+func (e *execution) wasDepartureCorrected(index uint64) bool {
+	_, found := e.State.Get(encodeIndexKey(correctedDeparturePrefix, index))
+	return found
+}
+
 // getWidestHold returns the container's first hold, without decoding the others.
 func (e *execution) getWidestHold() Hold {
 	if len(e.container.Holds) > 0 {
@@ -90,8 +110,10 @@ func readHold(reader *codec.Reader) Hold {
 	return Hold{Index: reader.ReadUint(), Issuer: readText(reader), Scope: HoldScope(reader.ReadUint8())}
 }
 
-func (e *execution) isFromCustoms() bool {
-	member := e.Config.GetMember(e.Origin)
+func (e *execution) isFromCustoms() bool { return e.isCustoms(e.Origin) }
+
+func (e *execution) isCustoms(company string) bool {
+	member := e.Config.GetMember(company)
 	return member != nil && member.HasRole(consortium.RoleCustoms)
 }
 
@@ -127,8 +149,8 @@ func (e *execution) placeHold() contract.Outcome {
 	return e.commit(ActionHeld)
 }
 
-// releaseHold lets only the issuer lift a hold. Once the issuer has left the
-// consortium any customs company may, or the container could never move again.
+// releaseHold lets only the issuer lift a hold. Once the issuer has left the consortium, or from rule version 3 on
+// has lost the role, any customs company may. Otherwise the container could never move again.
 func (e *execution) releaseHold() contract.Outcome {
 	container, reference := &e.container, e.operation.Reference
 	contract.FailOnCorruptState(e.loadHolds())
@@ -148,7 +170,8 @@ func (e *execution) releaseHold() contract.Outcome {
 		return contract.Reject(CodeNoHold, "%s is not an open hold on %s", e.getPosition(reference), container.Number)
 	}
 	hold := container.Holds[index]
-	canInherit := reference != 0 && e.Config.FindMember(hold.Issuer) < 0 && e.isFromCustoms()
+	isOrphaned := e.Config.FindMember(hold.Issuer) < 0 || (e.isVersion3 && !e.isCustoms(hold.Issuer))
+	canInherit := reference != 0 && isOrphaned && e.isFromCustoms()
 	if hold.Issuer != e.Origin && !canInherit {
 		return contract.Reject(CodeNotAuthorized, "only %s can lift the hold %s on %s",
 			hold.Issuer, e.getPosition(hold.Index), container.Number)

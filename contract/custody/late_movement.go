@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -16,19 +17,41 @@ func (h *HistoryEntry) GetEndingTransferIndex() uint64 {
 	if h.Operation.Kind != KindMovement {
 		return 0
 	}
-	return h.Operation.Reference
+	return cmp.Or(h.Operation.Reference, h.Output.Reference)
+}
+
+// isLateMovement is Operation.IsLateMovement, and from rule version 3 on also accepts a movement from the giver of the
+// latest transfer that has an EarliestTime instead of a Reference. That transfer can be in the same request, and then
+// has neither an index nor a proof when the node prepares the movement.
+func (e *execution) isLateMovement() bool {
+	operation := &e.operation
+	return operation.IsLateMovement() || (e.isVersion3 && operation.Kind == KindMovement &&
+		operation.EarliestTime != 0 && e.Origin == e.container.GetGiver())
+}
+
+// findEndingTransfer returns the transfer that ended the custody of a late movement.
+func (e *execution) findEndingTransfer() (HistoryEntry, contract.Outcome) {
+	if index := e.operation.Reference; index != 0 {
+		transfer, outcome := e.readProvedEntry(index)
+		if outcome.IsCommitted() {
+			outcome = e.checkNotWithdrawn(index)
+		}
+		transfer.Index = index
+		return transfer, outcome
+	}
+	container := &e.container
+	e.output.Reference = container.TransferIndex
+	output := Output{Action: ActionTransferred, Holder: container.Holder}
+	return HistoryEntry{Index: container.TransferIndex, Origin: e.Origin, Time: e.Time, Output: output}, contract.Outcome{}
 }
 
 // recordLateMovement adds a movement to an earlier custody of the sender. The row's custody and version stay unchanged.
 func (e *execution) recordLateMovement() contract.Outcome {
-	index, event := e.operation.Reference, e.operation.getPublicEvent()
-	transfer, outcome := e.readProvedEntry(index)
-	if outcome.IsCommitted() {
-		outcome = e.checkNotWithdrawn(index)
-	}
+	transfer, outcome := e.findEndingTransfer()
 	if !outcome.IsCommitted() {
 		return outcome
 	}
+	index, event := transfer.Index, e.operation.getPublicEvent()
 	key := binary.BigEndian.AppendUint64(encodeIndexKey(lateMovementPrefix, index), uint64(event.time))
 	key = append(key, event.eventType...)
 	_, isRepeated := e.State.Get(key)
@@ -98,7 +121,7 @@ func (r *HistoryReader) FindEndedCustody(
 ) (EndedCustody, error) {
 	event, earliestTime := &operation.Event, operation.EarliestTime
 	if container.HasEarliestTime(r.Clock) {
-		earliestTime = convertToMilli(container.earliestSecond)
+		earliestTime = max(earliestTime, convertToMilli(container.earliestSecond))
 	}
 	if event.Time.IsZero() || (container.Holder == company && event.Time.UnixMilli >= earliestTime) {
 		return EndedCustody{}, nil

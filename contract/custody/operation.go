@@ -185,7 +185,8 @@ type Operation struct {
 	// Proof is what EncodeProof returns for the entry at Reference.
 	Proof []byte
 	// EarliestTime is the earliest event time of the holder's moves, in Unix milliseconds, where only the history
-	// shows it: after the proposed reversal, a transfer under rule version 1, or a correction of the shared time.
+	// shows it: after the proposed reversal, a transfer under rule version 1, a correction of the shared time, or
+	// where the row's bound is too early.
 	EarliestTime int64
 }
 

@@ -93,7 +93,8 @@ type Output struct {
 	// Counterparty is the other party, where the payload does not name it.
 	Counterparty string
 	// Reference is the entry that the operation resolved: the offer or request that was accepted, declined or
-	// cancelled, the released hold, or the corrected or retracted entry.
+	// cancelled, the released hold, or the corrected or retracted entry. For a late movement whose payload names no
+	// transfer, it is that transfer.
 	Reference uint64
 	// IsExcessRemark marks a remark beyond its sender's RemarkAllowance, which is not in the container's history.
 	IsExcessRemark bool

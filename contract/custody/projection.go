@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+
+	"github.com/nerova-freight/ledger/consortium"
 )
 
 // State is what later entries, or the passing of time, have made of an entry.
@@ -76,9 +78,13 @@ type Projection struct {
 	// Records has one element for each entry, oldest first.
 	Records []Record
 
+	config  *consortium.Config
 	tenures []tenure
 	// unanswered holds the offers and requests since the last holder change. Some may have been answered since.
 	unanswered []*Record
+	// reversalProposals holds those since the last holder change, and correctionProposals all others by their transfer.
+	reversalProposals   []*Record
+	correctionProposals map[uint64][]*Record
 	// claimMoves holds the moves since the last annulment. Some may have been withdrawn.
 	claimMoves []*Record
 	// withdrawals holds the withdrawn records by their ChangedBy.
@@ -88,7 +94,10 @@ type Projection struct {
 // Project interprets entries, which are a container's history in order. They may start later than its first entry if
 // they include each entry that they refer to.
 func Project(entries []HistoryEntry, clock Clock) *Projection {
-	p := &Projection{Records: make([]Record, len(entries))}
+	p := &Projection{
+		Records: make([]Record, len(entries)), config: clock.Config,
+		correctionProposals: map[uint64][]*Record{}, withdrawals: map[uint64][]*Record{},
+	}
 	for index := range slices.Backward(entries) {
 		record := &p.Records[index]
 		record.HistoryEntry, record.latestTime = entries[index], entries[index].Time
@@ -156,8 +165,10 @@ func (p *Projection) apply(record *Record) {
 		p.getRecord(reference).setState(StateDeclined, record)
 	case ActionCancelled:
 		p.getRecord(reference).setState(StateCancelled, record)
-	case ActionHeld, ActionCorrectionProposed:
+	case ActionHeld:
 		record.State = StateOpen
+	case ActionCorrectionProposed:
+		p.addProposal(record)
 	case ActionReleased:
 		p.getRecord(reference).setState(StateReleased, record)
 	case ActionRemarked:
@@ -178,6 +189,9 @@ func (p *Projection) apply(record *Record) {
 	case ActionReversed:
 		p.getRecord(record.Operation.Reference).setState(StateConfirmed, record)
 		p.withdraw(p.getRecord(reference), StateReversed, record)
+		for _, proposal := range p.correctionProposals[reference] {
+			p.expire(proposal, record)
+		}
 		p.reverseTenure(record)
 	default:
 	}
@@ -191,20 +205,37 @@ func (p *Projection) addUnanswered(record *Record) {
 		p.unanswered = append(p.unanswered, record)
 		return
 	}
-	if earlier := p.unanswered[index]; earlier.State == StateOpen {
-		earlier.setState(StateExpired, record)
-	}
+	p.expire(p.unanswered[index], record)
 	p.unanswered[index] = record
 }
 
-// expireUnanswered ends the offers and requests that were open at holderChange.
-func (p *Projection) expireUnanswered(holderChange *Record) {
-	for _, record := range p.unanswered {
-		if record.State == StateOpen {
-			record.setState(StateExpired, holderChange)
-		}
+// expire ends record if it is open. It names cause only if the record's time had not run out before.
+func (p *Projection) expire(record, cause *Record) {
+	switch {
+	case record.State != StateOpen:
+	case record.hasExpired(Clock{p.config, cause.Time}):
+		record.State = StateExpired
+	default:
+		record.setState(StateExpired, cause)
 	}
-	p.unanswered = nil
+}
+
+// expireUnanswered ends the offers, requests and proposed reversals that were open at holderChange.
+func (p *Projection) expireUnanswered(holderChange *Record) {
+	for _, record := range slices.Concat(p.unanswered, p.reversalProposals) {
+		p.expire(record, holderChange)
+	}
+	p.unanswered, p.reversalProposals = nil, nil
+}
+
+func (p *Projection) addProposal(proposal *Record) {
+	proposal.State = StateOpen
+	if proposal.Operation.Reverse {
+		p.reversalProposals = append(p.reversalProposals, proposal)
+	} else {
+		transferIndex := proposal.Output.Reference
+		p.correctionProposals[transferIndex] = append(p.correctionProposals[transferIndex], proposal)
+	}
 }
 
 func (p *Projection) applyAcceptance(acceptance, offer *Record) {
@@ -273,9 +304,6 @@ func (p *Projection) withdraw(record *Record, state State, cause *Record) {
 	}
 	record.IsEffective = false
 	record.setState(state, cause)
-	if p.withdrawals == nil {
-		p.withdrawals = map[uint64][]*Record{}
-	}
 	p.withdrawals[cause.Index] = append(p.withdrawals[cause.Index], record)
 }
 

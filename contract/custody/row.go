@@ -46,7 +46,8 @@ const (
 	flagHolds
 	// flagOutside means that the entry at movementIndex names an outside party.
 	flagOutside
-	// flagWasOutside means that some entry of the holder's custody may name an outside party.
+	// flagWasOutside means that some entry of the holder's custody may name an outside party or, from rule version 3
+	// on, may be any departure.
 	flagWasOutside
 	// flagAmended means that only the history shows which of them counts, for example after a correction.
 	flagAmended

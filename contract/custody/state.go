@@ -47,6 +47,10 @@ const (
 	memberPrefix = "m"
 	// counterPrefix + company: the number of rows that it registered. With no company, the number of all rows.
 	counterPrefix = "k"
+
+	// correctedDeparturePrefix + index: present, from rule version 3 on, if a correction may have made that movement no
+	// departure.
+	correctedDeparturePrefix = "u"
 )
 
 // Each value outside the container table starts with its format, which is the rule version that introduced it.

@@ -12,7 +12,7 @@ type Custody struct {
 	OutsideParty OutsideParty
 	// HolderChange is the registration, transfer or annulment with which that custody began.
 	HolderChange *Record
-	// LatestMove is the holder's latest movement by that time, or else HolderChange.
+	// LatestMove is the holder's latest movement by that time, or else HolderChange or the request that it accepted.
 	LatestMove *Record
 }
 
@@ -118,8 +118,17 @@ func (t *tenure) isAnnulment() bool { return t.holderChange.Output.Action == Act
 
 // findLatestMove returns the latest move at unixMilli. As in the container table, movements are compared by the
 // second, and then by their order in the chain.
-func (t *tenure) findLatestMove(unixMilli int64) *Record {
+func (p *Projection) findLatestMove(t *tenure, unixMilli int64) *Record {
 	latest, latestSecond := t.holderChange, uint32(0)
+	// The receiver's own event follows the giver's, in whichever order they were reported, unless their times differ.
+	if request := p.findSeparateOffer(latest); request != nil && request.Origin == latest.Output.Holder {
+		switch requestTime := request.GetEffectiveTime(); {
+		case request.Event.Time.IsZero() || latest.Event.Time.IsZero():
+			latest = request
+		case requestTime >= latest.GetEffectiveTime() && requestTime <= unixMilli:
+			latest, latestSecond = request, convertToSecond(requestTime)
+		}
+	}
 	for _, movement := range t.movements {
 		eventTime := movement.GetEffectiveTime()
 		if movement.IsEffective && eventTime <= unixMilli && convertToSecond(eventTime) >= latestSecond {
@@ -133,7 +142,7 @@ func (t *tenure) findLatestMove(unixMilli int64) *Record {
 func (p *Projection) FindCustody(unixMilli int64) (custody Custody, found bool) {
 	for _, current := range slices.Backward(p.tenures) {
 		if current.start <= unixMilli {
-			holderChange, move := current.holderChange, current.findLatestMove(unixMilli)
+			holderChange, move := current.holderChange, p.findLatestMove(&current, unixMilli)
 			return Custody{holderChange.Output.Holder, move.OutsideParty, holderChange, move}, true
 		}
 	}

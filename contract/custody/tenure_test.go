@@ -114,3 +114,42 @@ func TestAnnulmentOfARemovedCompanysContainerKeepsItsEarlierCustody(t *testing.T
 	s.requireHolders(map[int]string{15: port, 12: customs, 5: customs})
 	s.requireState(handoffIndex, "", 0)
 }
+
+func TestGiversLateGateOutDoesNotReplaceTheReceiversGateIn(t *testing.T) {
+	s := newScenario(t)
+	s.commit(insurer, Operation{Kind: KindReceive, Event: Event{Type: "GTIN", Time: s.newDatedEvent(2).Time}})
+	s.commit(carrier, newHandoff(insurer, Event{Type: "GTOT", Time: s.newDatedEvent(4).Time, OutsideParty: "Jansen"}))
+	require.Equal(t, insurer+"/Jansen", s.findCustody(3*day))
+	require.Equal(t, insurer+"/", s.findCustody(day))
+	require.Empty(t, s.getOutsideParty())
+	s.commit(insurer, newMovement(Event{Time: s.newDatedEvent(3).Time, OutsideParty: "Depot"}))
+	require.Empty(t, s.getOutsideParty())
+}
+
+func TestProposalsThatCannotBeConfirmedExpire(t *testing.T) {
+	s := newScenario(t)
+	s.commit(carrier, newHandoff(port, Event{}))
+	reversalIndex, _ := s.commit(port, Operation{Kind: KindCorrect, Reverse: true})
+	standingIndex, _ := s.commit(port, s.newCorrection(0, Event{Remark: "x"}))
+	transferIndex, _ := s.commit(port, newHandoff(customs, Event{}))
+	correctionIndex, _ := s.commit(port, s.newCorrection(0, Event{Remark: "y"}))
+	s.requireState(correctionIndex, StateExpired, s.reverseLatest(port, customs))
+	s.requireState(reversalIndex, StateExpired, transferIndex)
+	s.requireState(standingIndex, StateOpen, 0)
+
+	page, err := ListCorrections(s.GetScanFunc(Name), port, s.getClock(), "", 0)
+	require.NoError(t, err)
+	require.Len(t, page.Items, 3)
+	for _, correction := range page.Items {
+		require.Equal(t, correction.Index == standingIndex,
+			correction.CanBeConfirmed(s.GetReader(Name), new(s.getContainer())))
+	}
+}
+
+func TestOfferThatHadRunOutNamesNoLaterEntry(t *testing.T) {
+	s := newScenario(t)
+	firstIndex, _ := s.commit(carrier, newHandoff(insurer, Event{}))
+	s.Time += 2 * DefaultOfferLifetime.Milliseconds()
+	s.commit(carrier, newHandoff(insurer, Event{}))
+	s.requireState(firstIndex, StateExpired, 0)
+}

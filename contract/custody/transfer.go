@@ -17,11 +17,19 @@ func (o *Operation) getOfferExpiry(commitTime int64) int64 {
 	return cmp.Or(o.OfferExpiry, commitTime+DefaultOfferLifetime.Milliseconds())
 }
 
-// checkTransferable rejects unless the holder can give the container away now, in a move with event.
-func (e *execution) checkTransferable(event publicEvent) contract.Outcome {
+// checkNotOffered rejects while the container has an open offer.
+func (e *execution) checkNotOffered() contract.Outcome {
 	if offer := &e.container.Offer; offer.IsOpen(e.getClock()) {
 		return contract.Reject(CodeOfferOpen, "%s is on offer to %s until %s",
 			e.container.Number, offer.Receiver, formatTime(offer.Expiry))
+	}
+	return contract.Outcome{}
+}
+
+// checkTransferable rejects unless the holder can give the container away now, in a move with event.
+func (e *execution) checkTransferable(event publicEvent) contract.Outcome {
+	if outcome := e.checkNotOffered(); !outcome.IsCommitted() {
+		return outcome
 	}
 	if outcome := e.checkNotStale(event.time); !outcome.IsCommitted() {
 		return outcome
@@ -147,6 +155,9 @@ func (e *execution) answerRequest() contract.Outcome {
 	}
 	request := open[index]
 	if e.operation.Kind == KindAccept {
+		if outcome := e.checkNotOffered(); e.isVersion3 && !outcome.IsCommitted() {
+			return outcome
+		}
 		return e.accept(request)
 	}
 	e.storeRequests(slices.Delete(open, index, index+1))
@@ -186,6 +197,11 @@ func (e *execution) accept(offer Offer) contract.Outcome {
 	if !e.operation.HasOutsideParty() {
 		e.container.movementIndex = offer.Index
 	}
+	// Only the history shows which of two separate events is the later move.
+	if e.isVersion3 && areSeparateEvents(offer.event.eventType, event.eventType) && offer.event.isDeparture() &&
+		offer.Receiver != e.Origin {
+		e.container.flags |= flagAmended | flagWasOutside
+	}
 	return e.commit(ActionAccepted)
 }
 
@@ -198,6 +214,10 @@ func (e *execution) changeHolder(receiver string, event publicEvent) {
 		e.renewAllowance(receiver)
 	}
 	isReturn := receiver == container.PreviousHolder && container.Holder != ""
+	if e.isVersion3 {
+		isReturn = isReturn && !container.IsAfterReversal()
+		e.renewUsedAllowance(container.Holder)
+	}
 	if container.isInTable && !e.isReceiverNameStored {
 		e.storeMemberName(receiver)
 	}
@@ -208,7 +228,7 @@ func (e *execution) changeHolder(receiver string, event publicEvent) {
 		container.latestSecond = convertToSecond(getEffectiveTime(event.time, e.Time))
 	}
 	container.flags.set(flagOutside, event.hasOutsideParty)
-	container.flags.set(flagWasOutside, event.hasOutsideParty || event.isUnknown)
+	container.flags.set(flagWasOutside, e.mayLeaveOutside(event))
 	container.flags.set(flagAmended, event.isUnknown)
 	container.OutsideParty = e.operation.Event.OutsideParty
 	container.PreviousHolder = container.Holder

@@ -1,6 +1,7 @@
 package attest
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -17,11 +18,15 @@ import (
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/contract/groupkey"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 // probeTimeout bounds one round of probes, and one relay.
 const probeTimeout = 5 * time.Second
+
+// keyReplacementDelay outlasts every groupkey.KeyLease that began before the approval, with a margin for clock rates.
+const keyReplacementDelay = groupkey.KeyLease + groupkey.KeyLease/10
 
 // Readiness signs the company's readiness statements, and submits those of companies that cannot do so themselves.
 type Readiness struct {
@@ -57,6 +62,8 @@ func (r *Readiness) GetObstacle() string {
 // Run signs statements until ctx ends. The company's leader calls it.
 func (r *Readiness) Run(ctx context.Context) {
 	defer r.obstacle.Store(nil)
+	// approvalTimes holds when this leader first saw each replacement of an encryption key approved.
+	approvalTimes := map[governance.ProposalID]time.Time{}
 	for delay := pollInterval; timing.Sleep(ctx, delay); {
 		delay = pollInterval
 		keyring, proposals, err := r.listProposals(ctx)
@@ -68,6 +75,12 @@ func (r *Readiness) Run(ctx context.Context) {
 			proposal := &proposals[index]
 			if proposal.ApprovalIndex == 0 || slices.Contains(proposal.ReadyMembers, r.getCompany()) {
 				continue
+			}
+			if proposal.Change.ReplacesEncryptionKey(keyring.Config) {
+				approvalTimes[proposal.ID] = cmp.Or(approvalTimes[proposal.ID], time.Now())
+				if time.Since(approvalTimes[proposal.ID]) < keyReplacementDelay {
+					continue
+				}
 			}
 			if err := r.declareReady(ctx, keyring, proposal); err != nil {
 				obstacles = append(obstacles,

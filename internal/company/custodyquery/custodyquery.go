@@ -71,6 +71,9 @@ func (s *Source) NewDryRun(number string, isOldest func(*custody.HistoryEntry) b
 	return s.StartDryRun(s.state, number, s.Query.GetProgress().Applied.Size, isOldest)
 }
 
+// NewForecast returns the result of custody.HistoryReader.StartForecast, which is valid until the query ends.
+func (s *Source) NewForecast() *custody.Forecast { return s.StartForecast(s.state) }
+
 // StartReadAhead returns a custody.ReadAhead's ReadEntry for a container that query has read. The caller must call stop
 // before the query ends.
 func StartReadAhead(

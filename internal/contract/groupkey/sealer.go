@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
@@ -20,6 +21,10 @@ const (
 	// readers of new entries never need the archive.
 	renewalDistance = 1 << 18
 )
+
+// KeyLease is how long a node may encrypt for the keys that it has confirmed as current. A company waits longer than
+// that before it declares itself ready for a new encryption key, so no such lease outlasts the old key.
+const KeyLease = 2 * time.Second
 
 // Sealer encrypts the details that one node sends. Its keys are only in memory, and it replaces them in each epoch.
 // The zero value is ready, and it is safe for concurrent use.

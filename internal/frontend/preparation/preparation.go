@@ -23,8 +23,10 @@ const sealingBytes = 48
 
 // Preparer submits requests through one node. It is safe for concurrent use once its exported fields are set.
 type Preparer struct {
-	Service *service.Service
-	Opener  *groupkey.Opener
+	// Lifetime ends the preparation of the requests that still wait.
+	Lifetime context.Context
+	Service  *service.Service
+	Opener   *groupkey.Opener
 	// HasVersion1History means that the ledger began under rule version 1.
 	HasVersion1History bool
 
@@ -51,40 +53,35 @@ func (p *Preparer) Submit(request service.Request, timeout time.Duration, done f
 		return p.Service.Submit(request, timeout, done)
 	}
 	now, hasVersion2 := time.Now(), p.hasRuleVersion2()
-	needsConfirmation := !hasVersion2 && p.dependsOnRuleVersion(request.Transactions, items)
-	needsState := hasVersion2 &&
-		slices.ContainsFunc(items, func(next item) bool { return p.needsState(&next.operation, now) })
-	turn, err := p.deferred.enter(items, request.Transactions, needsState || needsConfirmation)
+	var required requirements
+	if hasVersion2 {
+		required = p.findRequirements(items, now)
+	} else if p.dependsOnRuleVersion(request.Transactions, items) {
+		required.needsRuleVersion = true
+	}
+	newBackgroundRequest := func() *backgroundRequest {
+		request.Transactions = cloneTransactions(request.Transactions)
+		return &backgroundRequest{
+			requirements: required, request: request, items: items, arrivalTime: now, timeout: timeout, done: done,
+		}
+	}
+	if first := p.deferred.findTurn(request.ID); first != nil {
+		go p.followFirstAttempt(newBackgroundRequest(), first)
+		return nil
+	}
+	turn, err := p.deferred.enter(&request, items, required != requirements{})
 	if err != nil {
 		return err
 	}
 	if turn == nil {
 		return p.submitUnderVersion(hasVersion2, request, items, timeout, done)
 	}
-	request.Transactions = cloneTransactions(request.Transactions)
-	go func() {
-		defer p.deferred.leave(turn)
-		deadline := now.Add(min(max(timeout, minReadTimeout), maxReadTimeout))
-		ctx, cancel := context.WithDeadline(context.Background(), deadline)
-		defer cancel()
-		var err error
-		if needsConfirmation {
-			err = p.confirmations.confirmEpoch(ctx, p.Service)
-			hasVersion2 = p.hasRuleVersion2()
-		}
-		turn.waitForPredecessors()
-		if err == nil && hasVersion2 {
-			err = p.readState(ctx, items, now)
-		}
-		if err == nil {
-			err = p.submitUnderVersion(hasVersion2, request, items, timeout-time.Since(now), done)
-		}
-		if err != nil {
-			p.Service.AnswerRefused(request, convertTimeout(err), timeout-time.Since(now), done)
-		}
-	}()
+	go p.runInBackground(newBackgroundRequest(), turn)
 	return nil
 }
+
+// IsPreparing reports whether the request with id waits on this node to be submitted.
+func (p *Preparer) IsPreparing(id string) bool { return p.deferred.findTurn(id) != nil }
 
 // listItems decodes the operations that need preparation. It leaves malformed payloads for the contract to reject.
 func listItems(transactions []ledger.Transaction) (items []item) {
@@ -131,21 +128,6 @@ func cloneTransactions(transactions []ledger.Transaction) []ledger.Transaction {
 	return cloned
 }
 
-func needsSealing(operation *custody.Operation) bool {
-	return operation.Event.HasDetails() && operation.Visibility != custody.VisibilityPublic
-}
-
-// listReaders appends the members that can read the details of next to readers.
-func listReaders(readers []string, progress *replica.Progress, next *item) []string {
-	operation, config := &next.operation, progress.Keyring.Config
-	readers = append(append(readers, progress.Company, operation.Company), next.readers...)
-	if operation.Visibility == custody.VisibilityInvolved {
-		readers = append(readers, custody.FindPrefixOwner(config, operation.Container))
-	}
-	readers = append(readers, operation.Readers...)
-	return slices.DeleteFunc(readers, func(name string) bool { return config.GetAnyMember(name) == nil })
-}
-
 func (p *Preparer) sealAndSubmit(
 	request service.Request, items []item, timeout time.Duration, done func(service.Response, error),
 ) error {
@@ -158,7 +140,7 @@ func (p *Preparer) sealAndSubmit(
 		next, start := &items[index], len(buffer)
 		var err error
 		if needsSealing(&next.operation) {
-			readers = listReaders(readers[:0], progress, next)
+			readers = listReaders(readers[:0], progress.Company, progress.Keyring.Config, next)
 			buffer, err = sealing.AppendSealed(buffer, next.offset, &next.operation, readers)
 		} else {
 			next.operation.Readers, next.operation.Visibility = nil, custody.VisibilityInvolved

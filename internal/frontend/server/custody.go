@@ -166,7 +166,15 @@ func (a *ledgerAPI) ListCorrections(
 		)
 		page, err := custody.ListCorrections(query.GetScan(custody.Name), company, clock, after, pageSize)
 		response := &nerovav1.ListCorrectionsResponse{NextPageToken: formatPageToken(request, page.Next)}
+		source := a.newCustodySource(query)
 		for _, correction := range page.Items {
+			container, _, err := source.GetContainer(correction.Container)
+			if err != nil {
+				return nil, err
+			}
+			if !correction.CanBeConfirmed(query.GetState(custody.Name), &container) {
+				continue
+			}
 			response.Corrections = append(response.Corrections, &nerovav1.Correction{
 				Position:  formatSharedPosition(clock.Config, correction.Index),
 				Container: correction.Container,

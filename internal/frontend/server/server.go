@@ -113,9 +113,10 @@ type ledgerAPI struct {
 	latencies                               [contract.Shared + 1]latencyRecorder
 }
 
-func newPreparer(options Options) *preparation.Preparer {
+func newPreparer(lifetime context.Context, options Options) *preparation.Preparer {
 	return &preparation.Preparer{
-		Service: options.Service, HasVersion1History: !options.Genesis.HasRuleVersion(consortium.RuleVersion2),
+		Lifetime: lifetime,
+		Service:  options.Service, HasVersion1History: !options.Genesis.HasRuleVersion(consortium.RuleVersion2),
 		Opener: &groupkey.Opener{
 			Consortium: options.Genesis.ComputeID(), Company: options.Company, LoadKeys: options.LoadEncryptionKeys,
 		},
@@ -137,7 +138,7 @@ func New(options Options) (*Server, error) {
 			options:    options,
 			service:    options.Service,
 			lifetime:   lifetime,
-			preparer:   newPreparer(options),
+			preparer:   newPreparer(lifetime, options),
 			frameGate:  newFrameGate(),
 			readSlots:  semaphore.NewWeighted(maxReadCount),
 			scanSlots:  semaphore.NewWeighted(maxScanCount),

@@ -332,7 +332,11 @@ func (a *ledgerAPI) GetRequest(
 	lookupContext, cancel := context.WithTimeout(ctx, consistencyTimeout+2*service.CertificateTimeout)
 	defer cancel()
 	consistency := service.Consistency{IsLinearizable: request.Linearizable}
+	isPreparing := a.preparer.IsPreparing(request.RequestId)
 	response, err := a.service.GetRequest(lookupContext, request.RequestId, consistency)
+	if isPreparing && errors.Is(err, service.ErrRequestNotFound) {
+		response, err = service.Response{IsPending: true}, nil
+	}
 	if err != nil {
 		return nil, convertError(err)
 	}

@@ -78,6 +78,8 @@ type recorder struct {
 	// customs can place holds. hasRuleVersion2 enables the operations and the encryption of that version.
 	customs         []string
 	hasRuleVersion2 bool
+	// members read every operation. The node then adds no condition to protect its details, which the model lacks.
+	members []string
 	// openHolds has a key [2]string{issuer, container} for each hold. A release can name none only while there is one.
 	openHolds sync.Map
 	// permanentlyByzantine misbehave throughout, and end.DishonestCompanies at any time.
@@ -199,6 +201,7 @@ func (r *recorder) writeHeader(ctx context.Context) error {
 	r.faultCount = config.FaultCount
 	r.hasRuleVersion2 = config.HasRuleVersion(consortium.RuleVersion2)
 	for _, member := range config.Members {
+		r.members = append(r.members, member.Name)
 		if member.HasRole(consortium.RoleCustoms) {
 			r.customs = append(r.customs, member.Name)
 		}

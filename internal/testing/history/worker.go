@@ -116,7 +116,7 @@ func (w *worker) stepShared(ctx context.Context) {
 		write.Kind, write.Receiver = KindAccept, ""
 	}
 	if w.hasRuleVersion2 {
-		write.EventType, write.readers = drawItem(w.random, []string{"", "DISC", "DISC", "LOAD"}), w.companies
+		write.EventType, write.readers = drawItem(w.random, []string{"", "DISC", "DISC", "LOAD"}), w.members
 	}
 	answer := w.write(ctx, write)
 	if (write.Kind == KindRelease && answer.Status == StatusOK) ||

@@ -1,0 +1,91 @@
+package custody
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// firstForecastIndex exceeds the index of every real entry, and fits a row of the container table.
+const firstForecastIndex = 1 << 46
+
+// IsForecastIndex reports whether index names an operation of a Forecast, which has no entry yet.
+func IsForecastIndex(index uint64) bool { return index >= firstForecastIndex }
+
+// Forecast runs the operations of one request in memory. Unlike a DryRun, it reads only the entries that they name.
+type Forecast struct {
+	// HistoryReader also reads the operations that Apply has committed.
+	HistoryReader
+	state   bufferedState
+	entries []ledger.Entry
+}
+
+// StartForecast returns a Forecast on state.
+func (r *HistoryReader) StartForecast(state contract.Reader) *Forecast {
+	f := &Forecast{HistoryReader: *r, state: bufferedState{state, map[string][]byte{}}}
+	f.ReadEntry = func(index uint64) (ledger.Entry, error) {
+		if IsForecastIndex(index) && index-firstForecastIndex < uint64(len(f.entries)) {
+			return f.entries[index-firstForecastIndex], nil
+		}
+		return r.ReadEntry(index)
+	}
+	return f
+}
+
+// GetContainer returns the container number after the operations so far.
+func (f *Forecast) GetContainer(number string) (Container, error) {
+	container, _, err := GetContainer(f.state, number)
+	if err != nil {
+		return container, fmt.Errorf("%w: %w", ErrInconsistentRead, err)
+	}
+	return container, nil
+}
+
+// Prediction is the result of one operation in a Forecast.
+type Prediction struct {
+	// Output is zero if the operation is rejected.
+	Output  Output
+	entry   ledger.Entry
+	changes map[string][]byte
+}
+
+// IsCommitted reports whether the operation commits.
+func (p *Prediction) IsCommitted() bool { return p.Output.Action != 0 }
+
+// Predict runs operation, whose details are in plain text, as the next transaction of origin. It changes nothing.
+func (f *Forecast) Predict(origin string, operation *Operation) (Prediction, error) {
+	payload, err := operation.Encode()
+	if err != nil {
+		return Prediction{}, err
+	}
+	var readErr error
+	readEntry := func(index uint64) (entry HistoryEntry) {
+		if len(operation.Proof) > 0 {
+			entry, readErr = readHistoryEntry(f.ReadEntry, operation.Container, index)
+		}
+		return entry
+	}
+	outcome, changes, err := f.state.runPayload(&contract.Context{
+		Origin: origin, Index: firstForecastIndex + uint64(len(f.entries)), Time: f.Clock.Time, Config: f.Clock.Config,
+		Host: dryRunHost{readEntry: readEntry},
+	}, payload)
+	if err := cmp.Or(readErr, err); err != nil || !outcome.IsCommitted() {
+		return Prediction{}, err
+	}
+	output, err := DecodeOutput(outcome.Output)
+	return Prediction{output, ledger.Entry{
+		Kind: ledger.KindShared, Origin: origin, Time: f.Clock.Time, Outcome: outcome,
+		Transaction: ledger.Transaction{Contract: Name, Payload: payload},
+	}, changes}, err
+}
+
+// Apply keeps the effects of the latest result of Predict.
+func (f *Forecast) Apply(prediction *Prediction) {
+	if prediction.IsCommitted() {
+		maps.Copy(f.state.values, prediction.changes)
+		f.entries = append(f.entries, prediction.entry)
+	}
+}

@@ -1,0 +1,85 @@
+package custody
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+)
+
+// The sender's node makes these checks, because they need entries that the contract cannot read.
+
+// MayAdmitStaleEvent reports whether the row's bound may be too early to judge a move at eventTime: after a reversal,
+// after an undated transfer, and for a move that is not later than the last one.
+func (c *Container) MayAdmitStaleEvent(eventTime int64) bool {
+	return c.IsAfterReversal() || c.earliestSecond > c.latestSecond || convertToSecond(eventTime) <= c.latestSecond
+}
+
+// FindStaleBound returns an Operation.EarliestTime that rejects the dated move operation of origin, if it happened
+// before the holder received the container or repeats a recorded transfer. Otherwise it returns 0.
+func (r *HistoryReader) FindStaleBound(container *Container, origin string, operation *Operation) (int64, error) {
+	eventTime := operation.Event.Time.UnixMilli
+	// A return is recognised by the two custodies before it.
+	coversReturn := newTenureSearch(math.MaxInt64, 2)
+	coversEvent := newTenureSearch(eventTime-MaxClockSkew.Milliseconds(), 0)
+	var hasReturn, hasEvent bool
+	projection, err := r.project(container.Number, container.LastIndex, math.MaxInt64, func(entry *HistoryEntry) bool {
+		hasReturn, hasEvent = coversReturn(entry) || hasReturn, coversEvent(entry) || hasEvent
+		return hasReturn && hasEvent
+	})
+	if err != nil {
+		return 0, err
+	}
+	if bound := convertToMilli(convertToSecond(projection.getEarliestTime(len(projection.tenures)))); eventTime < bound {
+		return bound, nil
+	}
+	giver, receiver := container.Holder, origin
+	if origin == giver {
+		receiver = operation.Company
+	}
+	// A sender that states the version knows of the earlier transfer.
+	if operation.Kind != KindMovement && operation.ExpectedVersion == 0 &&
+		projection.hasTransfer(giver, receiver, &operation.Event) {
+		return eventTime + 1, nil
+	}
+	return 0, nil
+}
+
+// hasTransfer reports whether a standing transfer from giver to receiver was reported at the time of event. Unless the
+// present custody began after that time, the report must also have had the type and the details of event.
+func (p *Projection) hasTransfer(giver, receiver string, event *Event) bool {
+	isSame := func(other *Event) bool {
+		isBeforeCustody := event.Time.UnixMilli < p.getClaimedTime(p.tenures[len(p.tenures)-1].holderChange)
+		return other.Time.UnixMilli == event.Time.UnixMilli && (isBeforeCustody ||
+			other.Type == event.Type && bytes.Equal(appendDetails(nil, other), appendDetails(nil, event)))
+	}
+	return slices.ContainsFunc(p.tenures, func(current tenure) bool {
+		transfer := current.holderChange
+		if from, to := transfer.GetParties(); from != giver || to != receiver {
+			return false
+		}
+		offer := p.getRecord(transfer.Output.Reference)
+		return isSame(&transfer.Event) || isSame(&transfer.Operation.Event) || isSame(&offer.Operation.Event)
+	})
+}
+
+// RestoresDeparture reports whether the holder's correction or retraction of its own movement would make another
+// departure the current move.
+func (r *HistoryReader) RestoresDeparture(container *Container, operation *Operation) (bool, error) {
+	before, err := r.project(container.Number, container.LastIndex, math.MaxInt64, newTenureSearch(math.MaxInt64, 0))
+	if err != nil || before.getRecord(operation.Reference).Output.Action != ActionMoved {
+		return false, err
+	}
+	edit := HistoryEntry{
+		Index: container.LastIndex + 1, Origin: container.Holder, Time: r.Clock.Time, Operation: *operation,
+		Output: Output{Action: ActionCorrected, Reference: operation.Reference},
+	}
+	if operation.Kind == KindRetract {
+		edit.Output.Action = ActionRetracted
+	}
+	previous, _ := before.FindCustody(math.MaxInt64)
+	next, _ := before.addEntry(edit, r.Clock).FindCustody(math.MaxInt64)
+	move := cmp.Or(next.LatestMove, &Record{})
+	return move.Index != cmp.Or(previous.LatestMove, move).Index &&
+		(move.OutsideParty.IsPresent || isDepartureType(move.Event.Type)), nil
+}

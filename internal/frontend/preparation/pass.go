@@ -1,0 +1,210 @@
+package preparation
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/proof/prover"
+)
+
+// pass completes the items of a request that arrived at now, in one query. Each sees the effects of the earlier ones.
+type pass struct {
+	*Preparer
+	query    *replica.Query
+	forecast *custody.Forecast
+	now      time.Time
+}
+
+func (p *pass) hasRuleVersion3() bool {
+	return p.forecast.Clock.Config.HasRuleVersion(consortium.RuleVersion3)
+}
+
+func (p *pass) completeItems(ctx context.Context, items []item) error {
+	// readEnds holds, for each container, the index after its last item that needs the state. Agreements have none.
+	readEnds := map[string]int{}
+	for index := range items {
+		operation := &items[index].operation
+		if dependsOnCustody(operation, p.forecast.Clock.Config) || mayBeStale(operation, p.now) {
+			readEnds[operation.Container], readEnds[""] = index+1, index+1
+		}
+	}
+	for index := range items {
+		next := &items[index]
+		if end := readEnds[next.operation.Container]; index < end {
+			if err := p.completeItem(ctx, next, index+1 < end); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// completeItem completes next. hasSuccessor means that a later item depends on its effects.
+func (p *pass) completeItem(ctx context.Context, next *item, hasSuccessor bool) (err error) {
+	operation, config := &next.operation, p.forecast.Clock.Config
+	var container custody.Container
+	if operation.Container != "" {
+		p.query.GroupReads(func() { container, err = p.forecast.GetContainer(operation.Container) })
+	}
+	if err == nil && container.Holder != "" {
+		err = p.readHistory(ctx, next, &container)
+	}
+	needsReaders := hasUnnamedReaders(operation, config) && !concernsEntry(operation)
+	if err != nil || (!hasSuccessor && !needsReaders) {
+		return err
+	}
+	// A later correction finds the readers of next in the forecast's entry.
+	predicted := *operation
+	prediction, err := p.forecast.Predict(p.Opener.Company, &predicted)
+	if err == nil && needsReaders {
+		err = p.chooseReaders(next, &container, &prediction)
+	}
+	if err == nil && hasSuccessor && prediction.IsCommitted() && needsSealing(operation) {
+		predicted.Readers = listReaders(nil, p.Opener.Company, config, next)
+		prediction, err = p.forecast.Predict(p.Opener.Company, &predicted)
+	}
+	p.forecast.Apply(&prediction)
+	return err
+}
+
+// ignoreLongHistory returns nil for custody.ErrHistoryTooLong, which must not stop a container from moving.
+func ignoreLongHistory(err error) error {
+	if errors.Is(err, custody.ErrHistoryTooLong) {
+		return nil
+	}
+	return err
+}
+
+// readHistory adds to next what only the container's entries show.
+func (p *pass) readHistory(ctx context.Context, next *item, container *custody.Container) error {
+	operation := &next.operation
+	p.blockAcceptanceDuringOffer(operation, container)
+	if err := ignoreLongHistory(p.setEarliestTime(operation, container)); err != nil {
+		return err
+	}
+	switch {
+	case operation.Kind == custody.KindMovement:
+		return p.prepareLateMovement(ctx, next, container)
+	case concernsEntry(operation) && !custody.IsForecastIndex(operation.Reference):
+		return p.prepareCorrection(ctx, next, container)
+	}
+	return nil
+}
+
+// blockAcceptanceDuringOffer sends the holder's acceptance of a request as the equivalent handoff while the container
+// is on offer. Rule version 2 rejects only that form.
+func (p *pass) blockAcceptanceDuringOffer(operation *custody.Operation, container *custody.Container) {
+	clock := p.forecast.Clock
+	isAnswered := func(request custody.Offer) bool {
+		return request.Receiver == operation.Company && request.IsOpen(clock)
+	}
+	if mayPassOpenOffer(operation, clock.Config) && container.Holder == p.Opener.Company &&
+		container.Offer.IsOpen(clock) && slices.ContainsFunc(container.Requests, isAnswered) {
+		operation.Kind, operation.IsImmediate = custody.KindHandoff, true
+		operation.ExpectedVersion = cmp.Or(operation.ExpectedVersion, container.Version)
+	}
+}
+
+// setEarliestTime sets the bound on the event time of operation where the container's row lacks it.
+func (p *pass) setEarliestTime(operation *custody.Operation, container *custody.Container) (err error) {
+	clock, eventTime := p.forecast.Clock, operation.Event.Time
+	// Rule version 3 drops the bound after a correction, which a container that has only been registered cannot need.
+	isDropped := p.hasRuleVersion3() && container.Version > 1
+	mayLackBound := isDropped || p.HasVersion1History || len(clock.Config.TimeCorrections) > 0
+	isMove := mayBeStale(operation, p.now) &&
+		(operation.Kind != custody.KindMovement || container.Holder == p.Opener.Company)
+	isNewTime := isDropped && operation.Kind == custody.KindCorrect && !eventTime.IsZero()
+	if operation.Reverse || ((isMove || isNewTime) && mayLackBound && !container.HasEarliestTime(clock)) {
+		operation.EarliestTime, err = p.forecast.FindEarliestTime(container, operation.Reverse)
+	}
+	if err == nil && isMove && container.MayAdmitStaleEvent(eventTime.UnixMilli) {
+		var bound int64
+		bound, err = p.forecast.FindStaleBound(container, p.Opener.Company, operation)
+		operation.EarliestTime = max(operation.EarliestTime, bound)
+	}
+	return err
+}
+
+// prepareLateMovement makes next a late movement if it is a new event in an ended custody of the company.
+func (p *pass) prepareLateMovement(ctx context.Context, next *item, container *custody.Container) error {
+	operation := &next.operation
+	ended, err := p.forecast.FindEndedCustody(container, p.Opener.Company, operation)
+	if ended.TransferIndex == 0 || cmp.Or(operation.Reference, ended.TransferIndex) != ended.TransferIndex {
+		return ignoreLongHistory(err)
+	}
+	switch {
+	case !custody.IsForecastIndex(ended.TransferIndex):
+		operation.Reference = ended.TransferIndex
+		operation.Proof, err = prover.ProveToContract(ctx, p.query, ended.TransferIndex)
+	case ended.TransferIndex == container.TransferIndex && p.hasRuleVersion3():
+		operation.EarliestTime = operation.Event.Time.UnixMilli
+	default:
+		return nil
+	}
+	// The readers are those of a timely report, which do not include the present holder.
+	if operation.Visibility == custody.VisibilityInvolved {
+		next.readers = []string{ended.Giver}
+	}
+	return err
+}
+
+// prepareCorrection adds the readers and the proof of the entry that next concerns.
+func (p *pass) prepareCorrection(ctx context.Context, next *item, container *custody.Container) error {
+	operation := &next.operation
+	index := cmp.Or(operation.Reference, container.TransferIndex)
+	if index == 0 || (operation.Reference == 0 && !needsSealing(operation)) {
+		return nil
+	}
+	stored, err := p.forecast.ReadEntry(index)
+	if errors.Is(err, replica.ErrNoEntry) {
+		return nil // The contract rejects the operation.
+	}
+	if err != nil {
+		return err
+	}
+	target, _ := custody.DecodeHistoryEntry(index, &stored)
+	isParty := target.Origin == p.Opener.Company || target.GetOtherParty() == p.Opener.Company
+	if isParty && target.Operation.Container == container.Number && needsSealing(operation) {
+		// The readers are those of this entry, so the correction must not apply to a later transfer.
+		if !custody.IsForecastIndex(index) {
+			operation.Reference = index
+		}
+		if err := p.chooseCorrectionReaders(next, container, &target); err != nil {
+			return err
+		}
+	}
+	if !isCorrection(operation) || !container.NeedsProof(index) || target.Index == 0 {
+		return nil
+	}
+	if operation.Proof, err = prover.ProveToContract(ctx, p.query, index); err != nil {
+		return err
+	}
+	isForbidden, err := p.isForbiddenCorrection(operation, container)
+	if isForbidden {
+		operation.Proof = nil // The contract then rejects it.
+	}
+	return ignoreLongHistory(err)
+}
+
+// isForbiddenCorrection reports whether operation breaks a rule that the contract cannot check: it reverses a transfer
+// that is not the latest one standing, or it makes an earlier departure the current move under a hold.
+func (p *pass) isForbiddenCorrection(operation *custody.Operation, container *custody.Container) (bool, error) {
+	if operation.Reverse && p.hasRuleVersion3() {
+		latest, err := p.forecast.FindHolderChange(container, container.HolderIndex+1)
+		return latest.Index != operation.Reference, err
+	}
+	if len(container.Holds) == 0 || container.Holder != p.Opener.Company {
+		return false, nil
+	}
+	prediction, err := p.forecast.Predict(p.Opener.Company, operation)
+	if err != nil || !prediction.IsCommitted() {
+		return false, err
+	}
+	return p.forecast.RestoresDeparture(container, operation)
+}

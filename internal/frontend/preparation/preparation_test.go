@@ -1,0 +1,280 @@
+package preparation_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+const (
+	carrier = "carrier1"
+	rival   = "carrier2"
+	port    = "port1"
+	customs = "customs1"
+)
+
+var (
+	companies = []string{carrier, rival, port, customs}
+	firstDay  = time.Date(2026, 7, 1, 0, 0, 0, 0, time.UTC)
+)
+
+// scenario sends the operations of one container. rival has no standing agreement with port.
+type scenario struct {
+	*cluster.Cluster
+	t           *testing.T
+	ruleVersion int
+	clients     map[string]*client.Client
+	number      string
+}
+
+// startConsortium returns a function that returns a scenario with the next container number.
+func startConsortium(t *testing.T, ruleVersion int) func(*testing.T) *scenario {
+	started := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: ruleVersion})
+	clients, serialNumber := map[string]*client.Client{}, 0
+	for _, company := range started.Companies {
+		clients[company.Name] = clustertest.NewClient(t, company)
+	}
+	clustertest.Commit(t, clients[rival], client.Revoke(&client.Custody{Company: port}))
+	clustertest.Commit(t, clients[carrier], client.Agree(&client.Custody{Company: port, ReceiverReports: true}))
+	return func(t *testing.T) *scenario {
+		serialNumber++
+		return &scenario{started, t, ruleVersion, clients, clustertest.FormatContainerNumber(serialNumber)}
+	}
+}
+
+// submit sends transactions as one request about the container, and returns once every company has them.
+func (s *scenario) submit(sender string, transactions ...*nerovav1.Transaction) []*nerovav1.Result {
+	s.t.Helper()
+	for _, transaction := range transactions {
+		_, arguments := transaction.GetCustody()
+		arguments.Container = s.number
+	}
+	response, err := s.clients[sender].Submit(s.t.Context(), transactions...)
+	require.NoError(s.t, err)
+	s.listReaders(response.Results[len(response.Results)-1])
+	return response.Results
+}
+
+// submitPipelined sends each transaction as a request of its own, without waiting for the one before.
+func (s *scenario) submitPipelined(sender string, transactions ...*nerovav1.Transaction) []*nerovav1.Result {
+	frame := &nerovav1.MultiplexRequest{}
+	for index, transaction := range transactions {
+		_, arguments := transaction.GetCustody()
+		arguments.Container = s.number
+		submit := &nerovav1.SubmitRequest{Transactions: []*nerovav1.Transaction{transaction}, TimeoutMs: 60_000}
+		frame.Calls = append(frame.Calls, &nerovav1.Call{Id: uint64(index), Request: &nerovav1.Call_Submit{Submit: submit}})
+	}
+	profile := s.Companies[slices.Index(companies, sender)].Profile
+	connection, err := client.Dial(profile, profile.Nodes[0])
+	require.NoError(s.t, err)
+	defer connection.Close()
+	stream, err := nerovav1.NewLedgerClient(connection).Multiplex(s.t.Context())
+	require.NoError(s.t, err)
+	require.NoError(s.t, stream.Send(frame))
+	results := make([]*nerovav1.Result, len(transactions))
+	for slices.Contains(results, nil) {
+		response, err := stream.Recv()
+		require.NoError(s.t, err)
+		for _, reply := range response.Replies {
+			require.Equal(s.t, nerovav1.Status_COMMITTED, reply.GetSubmit().GetStatus(), reply)
+			results[reply.Id] = reply.GetSubmit().Results[0]
+		}
+	}
+	return results
+}
+
+// commit returns the last result.
+func (s *scenario) commit(sender string, transactions ...*nerovav1.Transaction) *nerovav1.Result {
+	s.t.Helper()
+	results := s.submit(sender, transactions...)
+	for _, result := range results {
+		require.Empty(s.t, result.Code, result.Reason)
+	}
+	return results[len(results)-1]
+}
+
+func (s *scenario) reject(code, sender string, transaction *nerovav1.Transaction) *nerovav1.Result {
+	s.t.Helper()
+	result := s.submit(sender, transaction)[0]
+	require.Equal(s.t, code, result.Code, result.Reason)
+	return result
+}
+
+// listReaders returns the companies that can read the details of the entry of result.
+func (s *scenario) listReaders(result *nerovav1.Result) (readers []string) {
+	for _, company := range companies {
+		entry, err := s.clients[company].GetEntry(s.t.Context(),
+			&nerovav1.GetEntryRequest{Position: result.Position, MinimumPosition: result.Position})
+		require.NoError(s.t, err)
+		if custody.Access(entry.DetailsAccess).IsReadable() {
+			readers = append(readers, company)
+		}
+	}
+	return readers
+}
+
+func (s *scenario) requireReaders(result *nerovav1.Result, expected ...string) {
+	s.t.Helper()
+	require.ElementsMatch(s.t, expected, s.listReaders(result))
+}
+
+// startAtPort registers the container as carrier, which hands it to port on day 1.
+func (s *scenario) startAtPort() *nerovav1.Result {
+	return s.commit(carrier, client.Register(&client.Custody{}), newHandoff(port, 1))
+}
+
+func (s *scenario) reverse(proposer, confirmer, reference string) {
+	s.t.Helper()
+	proposal := s.commit(proposer, client.Correct(&client.Custody{Reverse: true, Reference: reference}))
+	s.commit(confirmer, client.ConfirmCorrection(&client.Custody{Reference: proposal.Position}))
+}
+
+// formatDay returns no time for day 0.
+func formatDay(day float64) string {
+	if day == 0 {
+		return ""
+	}
+	return firstDay.Add(time.Duration(day * float64(24*time.Hour))).Format(time.RFC3339)
+}
+
+func newHandoff(receiver string, day float64) *nerovav1.Transaction {
+	return client.Handoff(&client.Custody{To: receiver, EventTime: formatDay(day)})
+}
+
+func newMovement(eventType string, day float64) *nerovav1.Transaction {
+	return client.Movement(&client.Custody{EventType: eventType, EventTime: formatDay(day), Seals: []string{"S1"}})
+}
+
+func newSealCorrection(reference string) *nerovav1.Transaction {
+	return client.Correct(&client.Custody{Reference: reference, Seals: []string{"S2"}})
+}
+
+var preparationCases = map[string]func(s *scenario){
+	"rejected operations reach no stranger": func(s *scenario) {
+		handoff := s.commit(carrier, client.Register(&client.Custody{}), newHandoff(rival, 1))
+		s.requireReaders(s.reject(custody.CodeNotHolder, port, newMovement("GTOT", 2)), port)
+		s.requireReaders(s.reject(custody.CodeNotAuthorized, port, client.Hold(&client.Custody{Remark: "x"})), port)
+		s.requireReaders(s.reject(custody.CodeNoOffer, port, client.Accept(&client.Custody{Remark: "x"})), port)
+		s.requireReaders(s.reject(custody.CodeNotAuthorized, port, newSealCorrection(handoff.Position)), port)
+	},
+	"movement after an offer in one request": func(s *scenario) {
+		s.startAtPort()
+		s.requireReaders(s.commit(port, newHandoff(rival, 0), newMovement("GTOT", 2)), port, carrier)
+	},
+	"movement after a receive in one request": func(s *scenario) {
+		s.commit(carrier, client.Register(&client.Custody{}))
+		s.requireReaders(s.commit(port, client.Receive(&client.Custody{}), newMovement("GTOT", 0)), port, carrier)
+	},
+	"remark behind a request in flight": func(s *scenario) {
+		s.startAtPort()
+		results := s.submitPipelined(port, newHandoff(customs, 0), client.Remark(&client.Custody{Remark: "x"}))
+		s.requireReaders(results[1], port, customs)
+	},
+	"giver reads movements after a reversal": func(s *scenario) {
+		s.startAtPort()
+		plain := s.commit(port, client.Movement(&client.Custody{}))
+		s.commit(port, newHandoff(customs, 0))
+		s.reverse(port, customs, "")
+		s.requireReaders(s.commit(port, newMovement("GTOT", 0)), port, carrier)
+		s.requireReaders(s.commit(port, newSealCorrection(plain.Position)), port, carrier)
+	},
+	"correction of a public entry is public": func(s *scenario) {
+		handoff := s.startAtPort()
+		public := s.commit(port, client.Movement(&client.Custody{Location: "NLRTM", Visibility: "public"}))
+		s.requireReaders(s.commit(port, newSealCorrection(public.Position)), companies...)
+		s.requireReaders(s.commit(port, newSealCorrection(handoff.Position)), port, carrier)
+	},
+	"corrections follow a move in one request": func(s *scenario) {
+		s.startAtPort()
+		mistake := s.commit(port, newMovement("GTOT", 2))
+		s.commit(port, newMovement("GTOT", 3), client.Retract(&client.Custody{Reference: mistake.Position}))
+		s.commit(port, newHandoff(carrier, 4))
+		report := client.Receive(&client.Custody{Seals: []string{"S1"}, Readers: []string{customs}})
+		s.requireReaders(s.commit(port, report, newSealCorrection("")), port, carrier, customs)
+	},
+	"old report after a reversal and an undated return": func(s *scenario) {
+		s.startAtPort()
+		s.commit(port, newHandoff(customs, 6))
+		s.reverse(port, customs, "")
+		s.commit(port, newHandoff(carrier, 0))
+		s.reject(custody.CodeStaleEvent, carrier, newHandoff(port, 1))
+		s.reject(custody.CodeStaleEvent, carrier, newHandoff(customs, 3))
+	},
+	"repeated report after a round of three companies": func(s *scenario) {
+		const minute = 1.0 / 24 / 60
+		s.startAtPort()
+		s.commit(port, newHandoff(customs, 1+2*minute))
+		s.commit(customs, newHandoff(carrier, 1+4*minute))
+		s.reject(custody.CodeStaleEvent, carrier, newHandoff(port, 1))
+		s.reject(custody.CodeStaleEvent, port, client.Receive(&client.Custody{EventTime: formatDay(1)}))
+		s.commit(carrier, newHandoff(port, 1+3*minute))
+	},
+	"request is not accepted during an open offer": func(s *scenario) {
+		s.startAtPort()
+		s.commit(customs, client.Receive(&client.Custody{}))
+		s.commit(port, newHandoff(rival, 0))
+		s.reject(custody.CodeOfferOpen, port, client.Accept(&client.Custody{Company: customs}))
+		s.commit(rival, client.Accept(&client.Custody{}))
+	},
+	"no edit restores a departure under a hold": func(s *scenario) {
+		s.startAtPort()
+		gateOut := s.commit(port, newMovement("GTOT", 3))
+		gateIn := s.commit(port, newMovement("GTIN", 4))
+		s.commit(customs, client.Hold(&client.Custody{}))
+		code := map[int]string{2: custody.CodeNotCorrectable, 3: custody.CodeOnHold}[s.ruleVersion]
+		s.reject(code, port, client.Retract(&client.Custody{Reference: gateIn.Position}))
+		s.reject(code, port, client.Correct(&client.Custody{Reference: gateIn.Position, EventTime: formatDay(2)}))
+		s.commit(port, newSealCorrection(gateIn.Position), client.Retract(&client.Custody{Reference: gateOut.Position}))
+	},
+}
+
+var version3Cases = map[string]func(s *scenario){
+	"late movement follows its transfer in one request": func(s *scenario) {
+		s.startAtPort()
+		s.requireReaders(s.commit(port, newHandoff(customs, 5), newMovement("GTIN", 3)), port, carrier)
+		s.reject(custody.CodeNotHolder, port, newMovement("GTIN", 3))
+	},
+	"only the latest standing transfer is reversed": func(s *scenario) {
+		first := s.startAtPort()
+		s.commit(port, newHandoff(carrier, 2))
+		third := s.commit(carrier, newHandoff(port, 3))
+		s.commit(port, newHandoff(customs, 4))
+		s.reverse(port, customs, "")
+		s.reject(custody.CodeNotCorrectable, port, client.Correct(&client.Custody{Reverse: true, Reference: first.Position}))
+		s.reverse(port, carrier, third.Position)
+	},
+	"history bounds the moves after a retraction": func(s *scenario) {
+		s.startAtPort()
+		s.commit(port, newMovement("GTIN", 3))
+		mistake := s.commit(port, newMovement("GTOT", 9))
+		s.commit(port, client.Retract(&client.Custody{Reference: mistake.Position}), newHandoff(customs, 0))
+		s.reject(custody.CodeStaleEvent, customs, newMovement("INSP", 2))
+		s.commit(customs, newMovement("INSP", 5))
+	},
+}
+
+func TestOperationsArePreparedForTheStateInWhichTheyRun(t *testing.T) {
+	for _, ruleVersion := range []int{consortium.RuleVersion2, consortium.RuleVersion3} {
+		t.Run(fmt.Sprint("version", ruleVersion), func(t *testing.T) {
+			newScenario := startConsortium(t, ruleVersion)
+			for name, run := range preparationCases {
+				t.Run(name, func(t *testing.T) { run(newScenario(t)) })
+			}
+			for name, run := range version3Cases {
+				if ruleVersion == consortium.RuleVersion3 {
+					t.Run(name, func(t *testing.T) { run(newScenario(t)) })
+				}
+			}
+		})
+	}
+}

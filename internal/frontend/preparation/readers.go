@@ -1,0 +1,132 @@
+package preparation
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/custody"
+)
+
+func needsSealing(operation *custody.Operation) bool {
+	return operation.Event.HasDetails() && operation.Visibility != custody.VisibilityPublic
+}
+
+// concernsEntry reports whether the parties of operation are those of an earlier entry.
+func concernsEntry(operation *custody.Operation) bool {
+	return isCorrection(operation) || operation.Kind == custody.KindDeclineCorrection
+}
+
+// hasUnnamedReaders reports whether the container can add a reader to those that operation names.
+func hasUnnamedReaders(operation *custody.Operation, config *consortium.Config) bool {
+	isUnnamed := func(member consortium.Member) bool { return !slices.Contains(operation.Readers, member.Name) }
+	return operation.Company == "" && operation.Kind != custody.KindRegister && needsSealing(operation) &&
+		slices.ContainsFunc(config.Members, isUnnamed)
+}
+
+// namesUnknownCompany reports whether operation names a company that config lacks, and a later epoch may have.
+func namesUnknownCompany(operation *custody.Operation, config *consortium.Config) bool {
+	isUnknown := func(name string) bool { return name != "" && config.GetAnyMember(name) == nil }
+	return isUnknown(operation.Company) || slices.ContainsFunc(operation.Readers, isUnknown)
+}
+
+// listReaders appends the members that can read the details of next, which sender sends, to the empty list readers.
+func listReaders(readers []string, sender string, config *consortium.Config, next *item) []string {
+	operation := &next.operation
+	readers = append(append(readers, sender, operation.Company), next.readers...)
+	if operation.Visibility == custody.VisibilityInvolved {
+		readers = append(readers, custody.FindPrefixOwner(config, operation.Container))
+	}
+	readers = append(readers, operation.Readers...)
+	slices.Sort(readers)
+	return slices.DeleteFunc(slices.Compact(readers), func(name string) bool { return config.GetAnyMember(name) == nil })
+}
+
+// chooseReaders adds the other party of an operation that names none. The readers can decrypt a rejected entry too, so
+// a company is added only if the operation is going to concern it. container is the state before the operation.
+func (p *pass) chooseReaders(next *item, container *custody.Container, prediction *custody.Prediction) error {
+	operation := &next.operation
+	isHolder := container.Holder == p.Opener.Company
+	switch kind := operation.Kind; {
+	case operation.IsLateMovement():
+	case isHolder && (kind == custody.KindMovement || kind == custody.KindRemark):
+		if operation.Visibility == custody.VisibilityInvolved {
+			giver, err := p.forecast.FindPreviousHolder(container)
+			next.readers = []string{giver}
+			return err
+		}
+	case !prediction.IsCommitted():
+		// If another entry overtakes the operation, it must not commit without its other party as a reader.
+		if kind != custody.KindHold && kind != custody.KindRelease && kind != custody.KindRemark {
+			operation.ExpectedVersion = cmp.Or(operation.ExpectedVersion, container.Version)
+		}
+	case kind == custody.KindReceive:
+		// The report must not take the container from a later holder, which could not read it.
+		operation.Company = container.Holder
+	case kind != custody.KindMovement:
+		next.readers = []string{cmp.Or(prediction.Output.Counterparty, container.Holder)}
+	}
+	return nil
+}
+
+// chooseCorrectionReaders adds the parties of target, and by default also those who can read it.
+func (p *pass) chooseCorrectionReaders(next *item, container *custody.Container, target *custody.HistoryEntry) error {
+	operation := &next.operation
+	next.readers = []string{target.Origin, target.GetOtherParty()}
+	if target.Output.Action == custody.ActionRemarked {
+		next.readers = append(next.readers, target.Output.Holder)
+	}
+	if operation.Visibility != custody.VisibilityInvolved {
+		return nil
+	}
+	sources, err := p.listEventSources(operation, target)
+	if err != nil {
+		return err
+	}
+	hasPublicDetails, hasSealedDetails := false, false
+	for _, source := range sources {
+		next.readers = append(next.readers, source.Operation.Readers...)
+		// An operation of the same request is still in plain text.
+		isSealed := source.Operation.Envelope.IsPresent() ||
+			(custody.IsForecastIndex(source.Index) && needsSealing(&source.Operation))
+		hasSealedDetails = hasSealedDetails || isSealed
+		if !isSealed && source.Operation.Event.HasDetails() {
+			// Under rule version 1 the sender had no choice, so that entry does not publish later details.
+			config, err := p.forecast.GetConfig(source.Index)
+			if err != nil {
+				return err
+			}
+			hasPublicDetails = hasPublicDetails || config.HasRuleVersion(consortium.RuleVersion2)
+		}
+	}
+	switch {
+	case hasSealedDetails:
+	case hasPublicDetails && operation.Kind == custody.KindCorrect && !operation.Reverse:
+		operation.Visibility = custody.VisibilityPublic
+	case target.Output.Action == custody.ActionMoved:
+		// The movement has no readers of its own, so they are those that it would have had with details.
+		holderChange, err := p.forecast.FindHolderChange(container, cmp.Or(target.GetEndingTransferIndex(), target.Index))
+		giver, _ := holderChange.GetParties()
+		next.readers = append(next.readers, giver)
+		return err
+	}
+	return nil
+}
+
+// listEventSources returns, with their readers, the entries that form the event of target which operation concerns.
+func (p *pass) listEventSources(
+	operation *custody.Operation, target *custody.HistoryEntry,
+) ([]custody.HistoryEntry, error) {
+	opened, err := p.forecast.GetEntry(operation.Container, target.Index)
+	if err != nil || target.Output.Action != custody.ActionAccepted {
+		return []custody.HistoryEntry{opened}, err
+	}
+	offer, err := p.forecast.GetEntry(operation.Container, target.Output.Reference)
+	switch offerType, acceptedType := offer.Operation.Event.Type, opened.Operation.Event.Type; {
+	case offerType == "" || acceptedType == "" || offerType == acceptedType:
+		return []custody.HistoryEntry{opened, offer}, err
+	case offerType == operation.Event.Type:
+		return []custody.HistoryEntry{offer}, err
+	}
+	return []custody.HistoryEntry{opened}, err
+}

@@ -1,0 +1,15 @@
+# Valid operations were rejected behind a move in the same request
+
+**Found by** an independent model that tested the freight functions.
+
+**Symptom.** A retraction, a correction and a late movement were rejected if an earlier transaction of their request had moved the
+container.
+
+**Cause.** Each was prepared against the state before the request.
+
+**Fix.** Each is prepared against a forecast that includes the earlier ones. A late movement behind its own transfer cannot carry
+a proof of an entry that does not exist yet, so rule version 3 takes the latest transfer from the row. That case stays rejected
+under version 2.
+
+**Tests.** `TestOperationsArePreparedForTheStateInWhichTheyRun`, `TestFixesOfRuleVersion3`;
+`TestDefaultRuleVersionLacksTheFixesOfTheDraft` is expected to fail until version 3 is the default.

@@ -1,0 +1,20 @@
+# A replaced encryption key opened later entries
+
+**Found by** an independent model that tested the global layer.
+
+**Symptom.** A company was cut off while the receiver's key was replaced. Its next handoff committed in the new epoch, encrypted
+for the old key.
+
+**Cause.** The node encrypted with the configuration that it had last seen.
+
+**Fix.** The node encrypts only within 2 s of sending an empty batch that came back certified, and only if no key replacement was
+near approval then; otherwise it confirms after the request's arrival. Every company waits 2.2 s before it declares itself ready
+for a new encryption key, so no such lease reaches into the new epoch. This relies on the rates of monotonic clocks, and on f + 1
+companies that run this release.
+
+A confirmation for every request was rejected, because it doubles the latency of each handoff. An epoch in the payload was
+rejected, because a rejected entry keeps its ciphertext. Refusing requests during an outage would have stopped writes on links
+with rounds above the timeout, so they are answered as pending and wait in the node's memory. Unlike a queued batch, such a
+request does not survive a restart of that node. The first handoff after 2 s without one takes two rounds.
+
+**Tests.** `TestReplacedEncryptionKeyOpensNoLaterRequest`.

@@ -1,0 +1,13 @@
+# A report repeated after a round of three companies
+
+**Found by** an independent model that followed up known leads.
+
+**Symptom.** A container passed through three companies within 10 minutes, and the first report then moved it again.
+
+**Cause.** Only a return to the previous holder is checked without the clock tolerance.
+
+**Fix.** The sender's node looks for the same transfer in the history, and then attaches a bound that rejects the report. A strict
+bound for all transfers would reject true reports from slow clocks. Events of the last 3 s are not checked, which keeps a read out
+of the ordinary handoff; a round of three companies within that time can still be repeated.
+
+**Tests.** `TestOperationsArePreparedForTheStateInWhichTheyRun`.
