@@ -1,6 +1,7 @@
 package importer_test
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/internal/frontend/importer"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
@@ -141,6 +143,21 @@ func testCombinedReports(t *testing.T, m *members) {
 		r.importAll(discharge, original)
 		r.commit(r.port, client.Correct, &client.Custody{Reference: r.getContainer().Position, OutsideParty: "Smit"})
 		r.requireImport(r.port, original+changes[1], "SKIPPED, COMMITTED")
+		require.Equal(r.t, "Smit", r.listEvents()[0].OutsideParty)
+	})
+	m.runTrip(t, "an old original does not undo a change that an earlier release has not kept", func(r *trip) {
+		r.importAll(discharge, original, formatInterchange(3, "36+G1+4", "020800", "TDT+1++3++Smit"), changes[1])
+		page, err := r.port.ListRecords(r.t.Context(), &nerovav1.ListRecordsRequest{Prefix: importer.KeyPrefix + r.number})
+		require.NoError(r.t, err)
+		for _, stored := range page.Records {
+			var fields map[string]json.RawMessage
+			require.NoError(r.t, json.Unmarshal(stored.Value, &fields))
+			delete(fields, "reports")
+			value, err := json.Marshal(fields)
+			require.NoError(r.t, err)
+			clustertest.Commit(r.t, r.port, client.Put(stored.Key, value))
+		}
+		r.requireImport(r.port, original, "REJECTED superseded")
 		require.Equal(r.t, "Smit", r.listEvents()[0].OutsideParty)
 	})
 	m.runTrip(t, "a change back withdraws the open correction", func(r *trip) {

@@ -78,9 +78,14 @@ func (p *planner) combineReports() bool {
 	latest := p.reports[len(p.reports)-1]
 	p.setFields(latest.Report, latest.Shared)
 	storedIndex := findReport(stored, latest)
-	p.isNewReport = storedIndex < 0
 	isOutdated := p.record.Report != nil && storedIndex != len(stored)-1 && !p.request.RetryRejected &&
 		(p.precedes(p.record.Report, &p.record.event) || (storedIndex >= 0 && p.isAmendment()))
+	// Earlier releases kept only the latest report, so an unknown original may have run and been corrected since.
+	isOlderOriginal := func(sent sentReport) bool {
+		return sent.Report.Function == importfile.FunctionOriginal && findReport(stored, sent) < 0 &&
+			compareIssueTimes(sent.Report, p.record.Report, &p.event) < 0
+	}
+	p.isNewReport = storedIndex < 0 && !isOutdated && !slices.ContainsFunc(p.pendingReports, isOlderOriginal)
 	if isOutdated {
 		latest = stored[len(stored)-1]
 	}
