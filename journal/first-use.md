@@ -88,7 +88,7 @@ console from its source only. The guide worked as written. Each fix has a regres
 | Of two joined tables, the first vanished with exit code 0. With another column order, a private cell became a shared seal. | The widest header won, and what was above it counted as a title. | A second header with other columns refuses the file. |
 | The rows between two stray quotes, such as ditto marks, vanished. | That is valid CSV for one cell. | The row is invalid if a line inside it looks like a row. |
 | An invalid request ended as pending, seen once. In an automatic batch, the valid transactions would too. | A change of node, such as the SDK's move to the leader, resends the calls in flight, which then count as possibly written. | A refusal with `invalid_transactions` is final. Draining the old connection would not cover a failover. |
-| Another company's remark `a;=1+1` in a CSV export starts a formula for a reader that splits at semicolons. | Only the start of a cell was escaped. | Also after a semicolon, tab or line break. Not tried in a spreadsheet. |
+| Another company's remark `a;=1+1` in a CSV export starts a formula for a reader that splits at semicolons. | Only the start of a cell was escaped. | Also after a semicolon, tab or line break. Gnumeric 1.12, splitting at commas, evaluated none of seven such remarks. |
 | A truncated page token, or one of another list, skipped items. | Any bytes were a cursor. | A checksum. |
 | An unpaired surrogate in a key became U+FFFD. | `encoding/json` replaces it. | Refused. |
 | `import --as-marked` took a `Total` row for a container. | | A marking in a file needs a digit. |
