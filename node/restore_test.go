@@ -47,3 +47,15 @@ func TestUnreadableStateIsNotTakenForALackOfSigningKeys(t *testing.T) {
 		require.NoError(t, opened.Close())
 	})
 }
+
+func TestKeyThatAnotherNodeHasRetiredIsNotUsed(t *testing.T) {
+	s := createTestSettings(t, "node1")
+	opened, err := s.openReplicaIn(createTestBackup(t, s), s.getStorageOptions(), nil)
+	require.NoError(t, err)
+	defer opened.Close()
+	n := &node{settings: s, replica: opened, ctx: t.Context()}
+	n.revocations.Store(&revocationList{})
+	require.Len(t, n.loadSigningKeys(), 1)
+	n.revocations.Store(&revocationList{RetiredKeys: n.listPublicSigningKeys()})
+	require.Empty(t, n.loadSigningKeys())
+}
