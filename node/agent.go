@@ -51,6 +51,7 @@ func (n *node) startAgent(term uint64) {
 		SetMembers:       n.setLinkMembers,
 		SubmitEvidence:   func(proof consortium.Evidence) { go n.submitEvidence(ctx, proof) },
 		Chain:            replica.SharedChain{Replica: n.replica},
+		GetCheckedSlot:   n.rollbackSearch.getSlotReader(),
 	})
 	n.agent.Store(runner)
 	n.link.Activate(term, runner)

@@ -70,6 +70,8 @@ type node struct {
 	// revocations is nil until openNetwork. Only maintainRevocations replaces it.
 	revocations atomic.Pointer[revocationList]
 
+	rollbackSearch rollbackSearch
+
 	leadership leadership
 	// agent is nil unless this node leads.
 	agent atomic.Pointer[agent.Runner]
@@ -124,6 +126,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	n.group.Go(func() error { return n.log.Run(n.ctx) })
 	n.group.Go(n.stateMachine.runSharedLane)
 	n.group.Go(n.stateMachine.superviseReplica)
+	n.group.Go(n.stateMachine.monitorRollback)
 	n.group.Go(n.stateMachine.waitForDeferredRepair)
 	n.startMaintenance()
 	n.startCommitter()

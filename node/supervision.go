@@ -1,11 +1,7 @@
 package node
 
 import (
-	"crypto/ed25519"
-	"errors"
-	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
@@ -21,13 +17,6 @@ func (m *stateMachine) superviseReplica() error {
 	var quotaDebt storedQuotaDebt
 	for interval := time.Duration(0); timing.Sleep(m.ctx, interval); interval = supervisionInterval {
 		progress := m.service.GetProgress()
-		if len(progress.UnknownBatches) != len(previous.UnknownBatches) {
-			if err := m.checkRollback(progress); err != nil {
-				m.service.Stop("its company's disks were rolled back")
-				// The flush lets a restore start from this ledger, and a restart stop at once.
-				return errors.Join(err, m.flushUpTo(m.ctx, progress.AppliedIndex))
-			}
-		}
 		m.logChanges(previous, progress)
 		previous = progress
 		quotaDebt = m.storeQuotaDebt(quotaDebt)
@@ -56,24 +45,6 @@ func (m *stateMachine) superviseLanes() error {
 	}
 	if progress := m.service.GetProgress(); progress.Executed.Slot > progress.Applied.Slot {
 		return m.deliverLocked(m.replica.RepeatLostMarkers())
-	}
-	return nil
-}
-
-// checkRollback fails if the shared chain holds a batch that the company's log did not create, but that a key
-// has signed which this node would still use.
-func (n *node) checkRollback(progress *replica.Progress) error {
-	keys := n.loadSigningKeys()
-	for _, batch := range progress.UnknownBatches {
-		if slices.ContainsFunc(
-			keys,
-			func(key ed25519.PrivateKey) bool { return batch.SigningKey.Equal(key.Public()) },
-		) {
-			return fmt.Errorf("the shared chain holds batch %d of %s, which the company's log does not: the disks of "+
-				"all its nodes were rolled back, or another installation has its signing key; "+
-				"restore the company as generation %d from a backup, or from this node's %s (see docs/recovery.md)",
-				batch.Number, progress.Company, len(progress.GenerationStarts)+1, n.getStorageDirectory())
-		}
 	}
 	return nil
 }

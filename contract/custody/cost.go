@@ -1,7 +1,6 @@
 package custody
 
 import (
-	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
 )
 
@@ -15,9 +14,7 @@ const (
 
 // GetCost implements contract.Coster.
 func (Contract) GetCost(payload []byte) int {
-	reader := codec.NewReader(payload)
-	reader.ReadUint8()
-	kind, bits := Kind(reader.ReadUint8()), reader.ReadUint()
+	kind, bits := peekFields(payload)
 	switch {
 	case bits&hasProof != 0:
 		return proofCost

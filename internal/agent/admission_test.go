@@ -80,7 +80,7 @@ func TestVariantWithAQuorumAtSomeMembersIsOrdered(t *testing.T) {
 		accomplice.isFaulty = true
 		n.filter = func(_, to int, message wire.Message) bool { return to < 7 || message.Kind != wire.KindBatch }
 		rare, common := faulty.signBatch(1, 1, 50_000), faulty.signBatch(1, 1, 50_001)
-		reference := wire.NewBatchReference(faulty.index, &common, common.ComputeStatement().Digest)
+		reference := wire.NewBatchReference(n.Config, faulty.index, &common, common.ComputeStatement().Digest)
 		for recipient := range 2 {
 			faulty.injectMessage(recipient, wire.KindBatch, ledger.AppendBatch(nil, rare))
 		}
@@ -89,7 +89,7 @@ func TestVariantWithAQuorumAtSomeMembersIsOrdered(t *testing.T) {
 			accomplice.injectMessage(
 				recipient,
 				wire.KindAcknowledgement,
-				wire.EncodeReferences([]wire.BatchReference{reference}),
+				wire.EncodeReferences(n.Config, []wire.BatchReference{reference}),
 			)
 		}
 		n.runFor(2 * time.Second)

@@ -106,7 +106,7 @@ func (f *batchFetcher) requestBatches(isProposer bool) {
 	f.scheduleStep(f.scanAt)
 	for member, references := range requests {
 		for part := range slices.Chunk(references, ledger.MaxBlockBatchCount) {
-			f.peers.send(f.peers.members[member], wire.KindBatchRequest, wire.EncodeReferences(part))
+			f.peers.send(f.peers.members[member], wire.KindBatchRequest, wire.EncodeReferences(f.peers.config, part))
 		}
 	}
 }
@@ -124,21 +124,30 @@ func (f *batchFetcher) assignSource(batch *missingBatch, isProposer bool) bool {
 	}
 	reference, roundTrip := batch.reference, source.roundTrip.peak.value
 	// A link carries at least two byte quotas.
-	transferTime := getAccrualTime(int64(reference.BodyBytes), 2*getByteQuota(f.peers.config, reference.Origin))
+	byteQuota := getByteQuota(f.peers.config, reference.Origin)
+	transferTime := getAccrualTime(int64(reference.BodyBytes), 2*byteQuota)
 	startAt := batch.neededAt + roundTrip/2
 	if f.blocks.awaited[reference] == nil {
 		startAt = f.getPrefetchTime(batch, isProposer) + transferTime/2
+	}
+	congestionDelay := f.peers.getCongestionDelay()
+	origin := &f.pool.origins[reference.Origin]
+	if congestionDelay > 0 && origin.pushedNumber < reference.Number {
+		startAt = max(startAt, min(origin.pushedAt+congestionDelay, startAt+2*congestionDelay))
 	}
 	if f.now < startAt {
 		return false
 	}
 	batch.source = source
 	batch.asked.add(source.index)
-	// The first f sources may be faulty, which says nothing about the links.
-	batch.retryAt = f.now + transferTime + getFetchTimeout(
-		roundTrip,
-		max(0, batch.requestCount-f.peers.config.FaultCount),
-	)
+	// The first f sources may be faulty, which says nothing about the links. Together they get half a transfer time, so
+	// that an honest one after them delivers the batch by the time that its origin's byte quota has covered it.
+	faultCount := f.peers.config.FaultCount
+	if batch.requestCount < faultCount {
+		transferTime /= time.Duration(2 * faultCount)
+	}
+	timeout := getFetchTimeout(roundTrip, max(0, batch.requestCount-faultCount))
+	batch.retryAt = f.now + transferTime + congestionDelay + timeout
 	batch.requestCount++
 	return true
 }

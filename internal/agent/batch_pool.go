@@ -35,9 +35,11 @@ type batchContents struct {
 	ledger.Batch
 	signedDigest ledger.Hash
 	// encoded is the body of a wire.KindBatch message. Batch.Body aliases it.
-	encoded   []byte
-	cost      batchCost
-	arrivedAt time.Duration
+	encoded []byte
+	cost    batchCost
+	// hasDeadline reports that the outcome of a transaction depends on how old its block is when it is decided.
+	hasDeadline bool
+	arrivedAt   time.Duration
 	// sentTo holds the members that were sent the batch as the company's own, and relayedTo those that were sent it
 	// on request, each since their last retransmission.
 	sentTo, relayedTo memberSet
@@ -83,8 +85,10 @@ type originPool struct {
 	byteCount int
 	// The company holds or has applied each batch up to heldNumber. No entry is above highestNumber.
 	appliedNumber, heldNumber, highestNumber uint64
-	// deliveredAt is when heldNumber last grew.
-	deliveredAt time.Duration
+	// deliveredAt is when heldNumber last grew, and pushedAt when the origin itself last sent a new batch.
+	deliveredAt, pushedAt time.Duration
+	// pushedNumber is the number of that batch. The origin has sent or skipped all lower ones.
+	pushedNumber uint64
 }
 
 // batchPool holds the batches that wait to be applied, and which members have acknowledged them. The company

@@ -14,6 +14,9 @@ const (
 	// maxQueuedBytes limits the batches that wait in a link's queue. The rest wait here, where an acknowledgement
 	// or a decision can still supersede them.
 	maxQueuedBytes = 128 << 10
+	// A slow link queues what it delivers in maxQueueTime, but at least minQueuedBytes.
+	maxQueueTime   = 250 * time.Millisecond
+	minQueuedBytes = 2 << 10
 	// On an idle local link, batches share the frame of a vote, which saves a system call and a wakeup at each end.
 	// That needs less than maxInlineBytes unacknowledged, and round trips below these: without and with queues.
 	maxInlineBytes           = 32 << 10
@@ -36,15 +39,21 @@ type batchSender struct {
 	// sentNumbers and requests hold, by member index, the last own batch that was considered, and the requests.
 	sentNumbers []uint64
 	requests    [][]wire.BatchReference
-	// restartedAt holds, by member index, when its sent number was last reset.
-	restartedAt []time.Duration
+	// busyAt holds, by member index, when its link last held payload, or its sent number was last reset.
+	busyAt []time.Duration
+	// queuedAt holds, by member index, when a batch last waited while its link had a queue.
+	queuedAt []time.Duration
+	pacer    releasePacer
+	// freeBytes is reused by releaseBatches.
+	freeBytes []int
 }
 
 func newBatchSender(peers *peerGroup, blocks *blockStore) *batchSender {
 	return &batchSender{
 		clock: peers.clock, peers: peers, blocks: blocks,
 		sentNumbers: make([]uint64, len(peers.members)), requests: make([][]wire.BatchReference, len(peers.members)),
-		restartedAt: make([]time.Duration, len(peers.members)),
+		busyAt:   make([]time.Duration, len(peers.members)),
+		queuedAt: make([]time.Duration, len(peers.members)),
 	}
 }
 
@@ -59,9 +68,25 @@ func (s *batchSender) addOwnBatch(batch *pooledBatch) {
 
 func (s *batchSender) markApplied(number uint64) {
 	for len(s.own) > 0 && s.own[0].Number <= number {
+		s.queueUnsent(s.own[0])
 		s.ownBytes -= len(s.own[0].Body)
 		s.own[0] = nil
 		s.own = s.own[1:]
+	}
+}
+
+// queueUnsent treats an applied batch as requested by the members whose saturated links have not yet taken it.
+func (s *batchSender) queueUnsent(batch *pooledBatch) {
+	for _, member := range s.peers.others {
+		if s.sentNumbers[member.index] < batch.Number && s.lacksBandwidth(member) && !s.isFarBehind(member) {
+			s.addRequest(member, batch)
+		}
+	}
+}
+
+func (s *batchSender) addRequest(member *peer, batch *pooledBatch) {
+	if len(s.requests[member.index]) < maxRequestedBatchCount && needsBatch(member, batch) {
+		s.requests[member.index] = append(s.requests[member.index], batch.reference)
 	}
 }
 
@@ -70,33 +95,32 @@ func (s *batchSender) listOwnAfter(number uint64) []*pooledBatch {
 	return s.own[sort.Search(len(s.own), func(index int) bool { return s.own[index].Number > number }):]
 }
 
-// isBatchLost reports whether member lacks a batch that was sent before deadline and has left the link.
+// isBatchLost reports whether member lacks a batch that has left the link before deadline. It is called at each
+// heartbeat.
 func (s *batchSender) isBatchLost(member *peer, deadline time.Duration) bool {
+	if s.peers.getLinkStatus(member.name).Classes[link.Payload].GetUnacknowledgedBytes() > 0 {
+		s.busyAt[member.index] = s.now
+	}
 	lacking := s.listOwnAfter(member.report.HeldBatchNumber)
 	return len(lacking) > 0 && lacking[0].Number <= s.sentNumbers[member.index] &&
-		!lacking[0].holders.contains(
-			member.index,
-		) && max(lacking[0].arrivedAt, s.restartedAt[member.index]) < deadline &&
-		s.peers.getLinkStatus(member.name).Classes[link.Payload].GetUnacknowledgedBytes() == 0
+		!lacking[0].holders.contains(member.index) && max(lacking[0].arrivedAt, s.busyAt[member.index]) < deadline
 }
 
 // resendOwnBatches sends member again what it has not acknowledged.
 func (s *batchSender) resendOwnBatches(member int) {
-	s.sentNumbers[member], s.restartedAt[member] = 0, s.now
+	s.sentNumbers[member], s.busyAt[member] = 0, s.now
 	for _, batch := range s.own {
 		batch.sentTo.remove(member)
 	}
 }
 
 func (s *batchSender) receiveRequest(sender *peer, body []byte) error {
-	references, err := wire.DecodeReferences(body, len(s.peers.members))
+	references, err := wire.DecodeReferences(s.peers.config, body)
 	if err != nil {
 		return err
 	}
 	for _, reference := range references {
-		if len(s.requests[sender.index]) < maxRequestedBatchCount && needsBatch(sender, s.blocks.findBatch(reference)) {
-			s.requests[sender.index] = append(s.requests[sender.index], reference)
-		}
+		s.addRequest(sender, s.blocks.findBatch(reference))
 	}
 	return nil
 }
@@ -108,29 +132,120 @@ func needsBatch(recipient *peer, batch *pooledBatch) bool {
 
 // sendBatches fills each link. Own batches up to settledNumber are certified, so members fetch their entries instead.
 func (s *batchSender) sendBatches(settledNumber uint64) {
+	s.releaseBatches(settledNumber)
 	for _, recipient := range s.peers.others {
-		// The first heartbeat of a connection says which batches have arrived.
-		if report := &recipient.report; !report.isKnown || report.epoch != s.peers.config.Epoch ||
-			recipient.resend.hasLostBatches {
+		if !s.isReady(recipient) {
 			continue
 		}
-		unsent := s.listOwnAfter(max(s.sentNumbers[recipient.index], settledNumber))
+		unsent := s.listUnsent(recipient, settledNumber)
 		if len(unsent)+len(s.requests[recipient.index]) > 0 {
-			status := s.peers.getLinkStatus(recipient.name)
+			status := s.getQueueStatus(recipient)
 			s.sendOwnBatches(recipient, unsent, &status)
-			s.sendRequestedBatches(recipient, status.Classes[link.Bulk].QueuedBytes)
+			s.sendRequestedBatches(recipient, &status)
 		}
 	}
 }
 
+// isReady is false until the first heartbeat of a connection has said which batches have arrived.
+func (s *batchSender) isReady(recipient *peer) bool {
+	return recipient.report.isKnown && recipient.report.epoch == s.peers.config.Epoch &&
+		!recipient.resend.hasLostBatches
+}
+
+func (s *batchSender) lacksBandwidth(recipient *peer) bool {
+	return recipient.isLinkSaturated() || s.peers.areManyCongested()
+}
+
+// getQueueStatus returns the status of the link. While that lacks bandwidth, bytes in flight beyond what keeps it busy
+// count as queued: they wait in a socket or a router, where control messages pass them.
+func (s *batchSender) getQueueStatus(recipient *peer) link.Status {
+	status := s.peers.getLinkStatus(recipient.name)
+	if s.lacksBandwidth(recipient) {
+		pathBytes := getQueueLimit(&status) + int(status.DeliveryRate*(status.MinRoundTrip+maxQueueTime/2).Seconds())
+		for class := range status.Classes {
+			status.Classes[class].QueuedBytes += max(0, status.Classes[class].InFlightBytes-pathBytes)
+		}
+	}
+	return status
+}
+
+// isFarBehind reports whether recipient fetches entries instead of deciding slots.
+func (s *batchSender) isFarBehind(recipient *peer) bool {
+	return recipient.report.AppliedSlot+Window < s.blocks.settledSlot
+}
+
+// listUnsent returns the released batches that were not yet considered for recipient.
+func (s *batchSender) listUnsent(recipient *peer, settledNumber uint64) []*pooledBatch {
+	unsent := s.listOwnAfter(max(s.sentNumbers[recipient.index], settledNumber))
+	return unsent[:max(0, len(unsent)-len(s.listOwnAfter(s.pacer.releasedNumber)))]
+}
+
+// releaseBatches advances the pacer over the batches for which the links' queues have room.
+func (s *batchSender) releaseBatches(settledNumber uint64) {
+	waiting := s.listOwnAfter(s.pacer.releasedNumber)
+	if len(waiting) == 0 {
+		s.pacer.updateCredit(s.now, false, false)
+		return
+	}
+	s.freeBytes = s.freeBytes[:0]
+	busyCount, isMemberBehind := 0, false
+	for _, recipient := range s.peers.others {
+		if !s.isReady(recipient) {
+			continue
+		}
+		status := s.getQueueStatus(recipient)
+		queuedBytes := status.Classes[link.Payload].QueuedBytes
+		if s.lacksBandwidth(recipient) {
+			queuedBytes += status.Classes[link.Bulk].QueuedBytes
+		}
+		if queuedBytes > 0 {
+			busyCount++
+			s.queuedAt[recipient.index] = s.now
+		}
+		isMemberBehind = isMemberBehind || s.isFarBehind(recipient)
+		freeBytes := getQueueLimit(&status) - queuedBytes
+		if len(s.listUnsent(recipient, settledNumber)) > 0 {
+			freeBytes = 0
+		}
+		s.freeBytes = append(s.freeBytes, freeBytes)
+	}
+	faultCount := s.peers.config.FaultCount
+	s.pacer.updateCredit(s.now, busyCount > faultCount, isMemberBehind)
+	slices.Sort(s.freeBytes)
+	releasedBytes := 0
+	for _, batch := range waiting {
+		if fullCount, _ := slices.BinarySearch(s.freeBytes, releasedBytes+1); !s.pacer.canRelease(fullCount, faultCount) {
+			s.scheduleStep(s.now + pollInterval)
+			return
+		}
+		s.pacer.releasedNumber = batch.Number
+		releasedBytes += len(batch.encoded)
+	}
+}
+
+// isWaitingForLink reports whether the company's batches wait long, and the link to member has lately been busy.
+func (s *batchSender) isWaitingForLink(member *peer) bool {
+	waiting := s.listOwnAfter(s.sentNumbers[member.index])
+	return len(waiting) > 0 && s.now > waiting[0].arrivedAt+link.SaturationDelay &&
+		s.now < s.queuedAt[member.index]+link.SaturationDelay
+}
+
+func getQueueLimit(status *link.Status) int {
+	return int(min(max(status.DeliveryRate*maxQueueTime.Seconds(), minQueuedBytes), maxQueuedBytes))
+}
+
 func (s *batchSender) sendOwnBatches(recipient *peer, unsent []*pooledBatch, status *link.Status) {
 	queuedBytes, inlineBytes := status.Classes[link.Payload].QueuedBytes, s.getInlineCapacity(recipient, status)
+	// What the recipient has requested is older than these batches, and holds up its slots. One that is far behind will
+	// fetch these too, as entries.
+	isYielding := s.lacksBandwidth(recipient) &&
+		(status.Classes[link.Bulk].QueuedBytes > 0 || s.isFarBehind(recipient))
 	for _, batch := range unsent {
 		heldNumber := recipient.report.HeldBatchNumber
 		if batch.Number > heldNumber && batch.Number-heldNumber > poolBatchCount {
 			return // The recipient is too far behind to pool it.
 		}
-		if queuedBytes >= maxQueuedBytes {
+		if isYielding || queuedBytes >= getQueueLimit(status) {
 			s.scheduleStep(s.now + pollInterval)
 			return
 		}
@@ -157,14 +272,15 @@ func (s *batchSender) getInlineCapacity(recipient *peer, status *link.Status) in
 		status.Classes[link.Payload].GetUnacknowledgedBytes()
 }
 
-func (s *batchSender) sendRequestedBatches(recipient *peer, queuedBytes int) {
+func (s *batchSender) sendRequestedBatches(recipient *peer, status *link.Status) {
+	queuedBytes := status.Classes[link.Bulk].QueuedBytes
 	requests, servedCount := s.requests[recipient.index], 0
 	for ; servedCount < len(requests); servedCount++ {
 		batch := s.blocks.findBatch(requests[servedCount])
 		if !needsBatch(recipient, batch) {
 			continue
 		}
-		if queuedBytes >= maxQueuedBytes || !recipient.serving.takeBudget(s.now, 0) {
+		if queuedBytes >= getQueueLimit(status) || !recipient.serving.takeBudget(s.now, 0) {
 			s.scheduleStep(s.now + pollInterval)
 			break
 		}

@@ -1,12 +1,14 @@
 package agent
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
 	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -25,6 +27,8 @@ type batchExchange struct {
 	blocks  *blockStore
 	fetcher *batchFetcher
 	sender  *batchSender
+	// lostNumber, unless 0, is an unapplied batch that has the company's signature, but that its log did not create.
+	lostNumber uint64
 }
 
 // signBatches moves batches from the outbox to the pool while the send window has room.
@@ -51,7 +55,7 @@ func (x *batchExchange) holdBatch(
 	signedDigest ledger.Hash,
 	encoded []byte,
 ) *pooledBatch {
-	reference := wire.NewBatchReference(origin, &batch, signedDigest)
+	reference := wire.NewBatchReference(x.peers.config, origin, &batch, signedDigest)
 	if pooled := x.pool.findBatch(reference); pooled.isHeld() {
 		return pooled
 	}
@@ -61,7 +65,7 @@ func (x *batchExchange) holdBatch(
 	batch.Body = encoded[len(encoded)-len(batch.Body):]
 	held := x.pool.addBatch(reference, &batchContents{
 		Batch: batch, signedDigest: signedDigest, encoded: encoded, arrivedAt: x.peers.now,
-		cost: computeBatchCost(x.peers.config, x.costModel, origin, &batch),
+		cost: computeBatchCost(x.peers.config, x.costModel, origin, &batch), hasDeadline: custody.HasDeadline(batch.Body),
 	})
 	x.blocks.supplyBatch(held)
 	return held
@@ -82,7 +86,8 @@ func (x *batchExchange) restoreBlock(stored global.Block) error {
 	return nil
 }
 
-// receiveBatch verifies a batch only if it is needed, is the first of its number, or proves an equivocation.
+// receiveBatch verifies a batch only if it is needed, is the first of its number, or can prove an equivocation or a
+// rollback.
 func (x *batchExchange) receiveBatch(sender *peer, body []byte) error {
 	batch, err := wire.DecodeBatch(body)
 	if err != nil {
@@ -93,17 +98,21 @@ func (x *batchExchange) receiveBatch(sender *peer, body []byte) error {
 		return fmt.Errorf("batch has origin %.40q, which is not a member", batch.Origin)
 	}
 	statement := batch.ComputeStatement()
-	reference := wire.NewBatchReference(origin, &batch, statement.Digest)
+	reference := wire.NewBatchReference(x.peers.config, origin, &batch, statement.Digest)
 	first := x.pool.findFirstHeld(origin, batch.Number)
 	isEvidence := first != nil && first.signedDigest != statement.Digest &&
 		origin != x.peers.self && !x.evidence.submitted.contains(origin)
 	isFirst := first == nil && origin == sender.index && x.pool.isInWindow(origin, batch.Number) &&
 		x.pool.origins[origin].makeRoom(reference)
-	if !isFirst && !isEvidence && !x.fetcher.isNeeded(reference) {
+	isLost := origin == x.peers.self && x.lostNumber == 0 && x.isUnknown(&batch)
+	if !isFirst && !isEvidence && !isLost && !x.fetcher.isNeeded(reference) {
 		return nil
 	}
 	if !x.keyring.Verify(origin, statement, batch.Signature) {
 		return fmt.Errorf("batch %d of %s has an invalid signature", batch.Number, batch.Origin)
+	}
+	if isLost {
+		x.lostNumber = batch.Number
 	}
 	if isEvidence {
 		x.evidence.reportEvidence(consortium.Evidence{
@@ -113,6 +122,8 @@ func (x *batchExchange) receiveBatch(sender *peer, body []byte) error {
 	}
 	if origin == sender.index {
 		x.pool.addAcknowledgement(origin, reference)
+		pushed := &x.pool.origins[origin]
+		pushed.pushedAt, pushed.pushedNumber = x.peers.now, batch.Number
 	} else {
 		x.fetcher.failureCounts[sender.index] /= 2
 	}
@@ -120,8 +131,17 @@ func (x *batchExchange) receiveBatch(sender *peer, body []byte) error {
 	return nil
 }
 
+// isUnknown reports whether a batch in the company's name is neither applied nor one that its log has created.
+func (x *batchExchange) isUnknown(batch *ledger.Batch) bool {
+	isEqual := func(own ledger.Batch) bool {
+		return own.Number == batch.Number && own.Anchor == batch.Anchor && bytes.Equal(own.Body, batch.Body)
+	}
+	return batch.Number > x.pool.origins[x.peers.self].appliedNumber && !slices.ContainsFunc(x.outbox, isEqual) &&
+		!slices.ContainsFunc(x.sender.own, func(own *pooledBatch) bool { return isEqual(own.Batch) })
+}
+
 func (x *batchExchange) receiveAcknowledgements(sender *peer, body []byte) error {
-	references, err := wire.DecodeReferences(body, len(x.peers.members))
+	references, err := wire.DecodeReferences(x.peers.config, body)
 	if err != nil {
 		return err
 	}
@@ -137,7 +157,7 @@ func (x *batchExchange) receiveAcknowledgements(sender *peer, body []byte) error
 }
 
 func (x *batchExchange) receiveConfirmations(sender *peer, body []byte) error {
-	references, err := wire.DecodeReferences(body, len(x.peers.members))
+	references, err := wire.DecodeReferences(x.peers.config, body)
 	if err != nil {
 		return err
 	}
@@ -163,7 +183,7 @@ func (x *batchExchange) confirmBatches(references []wire.BatchReference, recipie
 		x.pool.findBatch(reference).confirmers.add(x.peers.self)
 	}
 	for part := range slices.Chunk(references, ledger.MaxBlockBatchCount) {
-		body := wire.EncodeReferences(part)
+		body := wire.EncodeReferences(x.peers.config, part)
 		for _, recipient := range recipients {
 			x.peers.send(recipient, wire.KindConfirmation, body)
 		}
@@ -181,15 +201,15 @@ func (x *batchExchange) markApplied(headers []ledger.BatchHeader) {
 }
 
 // transferBatches sends the acknowledgements, requests and batches that are due. The company's own batches up to
-// settledNumber are certified.
-func (x *batchExchange) transferBatches(isProposer bool, settledNumber uint64) {
+// settledNumber are certified, and nextSlot is the first slot whose block it has not accepted.
+func (x *batchExchange) transferBatches(isProposer bool, settledNumber, nextSlot uint64) {
 	for _, recipient := range x.peers.others {
 		x.peers.sendAcknowledgements(recipient, x.pool.unannounced)
 	}
 	x.pool.unannounced = x.pool.unannounced[:0]
 	x.confirmBatches(x.pool.unconfirmed, x.peers.others...)
 	x.pool.unconfirmed = x.pool.unconfirmed[:0]
-	x.blocks.requestOutlines()
+	x.blocks.requestOutlines(nextSlot)
 	x.fetcher.requestBatches(isProposer)
 	x.sender.sendBatches(settledNumber)
 }

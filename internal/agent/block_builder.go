@@ -142,6 +142,9 @@ func (b *blockBuilder) selectBatches(openWeightLimit int64) (batches []*pooledBa
 // A batch that all members hold needs no byte quota. The proposer's own count is not enough for that, since faulty
 // members may acknowledge to it alone. With n - f confirmations, n - 2f honest voters admit the batch, and their
 // votes overrule the others.
+//
+// A batch with a deadline is never early. A block keeps its time once it has votes, so one that is proposed during an
+// outage would commit after it with a time from before the deadline.
 func (b *blockBuilder) findReadyBatch(origin int, cursor *originCursor) (_ *pooledBatch, isEarly bool) {
 	entry := b.pool.findEntry(origin, cursor.number+1)
 	if entry == nil {
@@ -157,6 +160,7 @@ func (b *blockBuilder) findReadyBatch(origin int, cursor *originCursor) (_ *pool
 			return batch, false
 		}
 		if b.allowances[origin].hasRoom(b.now, batch) && !b.isQuorumOverdue(batch) &&
+			!batch.hasDeadline && !b.peers.isCongested() && !b.peers.areManyCongested() &&
 			b.pollDeadline(cursor.getBytesPaidTime(batch, heldByMost, b.now)-byteQuotaBurst) {
 			return batch, true
 		}

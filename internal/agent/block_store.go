@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/consensus/global"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -50,12 +51,12 @@ func newHeldBlock(now time.Duration, slot uint64, blockTime int64, batches []*po
 	return &heldBlock{Block: global.NewBlock(slot, block.Encode()), time: blockTime, batches: batches, requestedAt: now}
 }
 
-func (b *heldBlock) encodeOutline() []byte {
+func (b *heldBlock) encodeOutline(config *consortium.Config) []byte {
 	outline := wire.Outline{Block: b.GetID(), Time: b.time, Batches: make([]wire.BatchReference, len(b.batches))}
 	for index, batch := range b.batches {
 		outline.Batches[index] = batch.reference
 	}
-	return outline.Encode()
+	return outline.Encode(config)
 }
 
 // missingBlock is a block that the engine has requested.
@@ -181,7 +182,7 @@ func (s *blockStore) requestBlock(id global.BlockID, holder int) bool {
 }
 
 func (s *blockStore) receiveOutline(sender *peer, body []byte) error {
-	outline, err := wire.DecodeOutline(body, len(s.peers.members))
+	outline, err := wire.DecodeOutline(s.peers.config, body)
 	if err != nil || s.held[outline.Block] != nil || outline.Block.Slot <= s.settledSlot {
 		return err
 	}
@@ -306,9 +307,18 @@ func (s *blockStore) removePartial(partial *partialBlock) {
 }
 
 // requestOutlines asks for the outline of each overdue block: first its holder, and then every member.
-func (s *blockStore) requestOutlines() {
+// nextSlot is the first slot whose block the company has not accepted.
+func (s *blockStore) requestOutlines(nextSlot uint64) {
+	congestionDelay := s.peers.getCongestionDelay()
 	for _, block := range s.missing {
-		if !s.pollDeadline(block.retryAt) {
+		retryAt := block.retryAt
+		if len(block.partials) > 0 && congestionDelay > 0 && block.id.Slot != nextSlot {
+			continue // Its batches are late for a known reason.
+		}
+		if len(block.partials)+block.requestCount > 0 {
+			retryAt += congestionDelay
+		}
+		if !s.pollDeadline(retryAt) {
 			continue
 		}
 		for _, other := range s.peers.others {
@@ -326,7 +336,7 @@ func (s *blockStore) receiveOutlineRequest(sender *peer, body []byte) error {
 	id, err := wire.DecodeBlockID(body)
 	block := s.held[id]
 	if err == nil && block != nil && sender.serving.takeBudget(s.now, len(block.batches)) {
-		s.peers.send(sender, wire.KindOutline, block.encodeOutline())
+		s.peers.send(sender, wire.KindOutline, block.encodeOutline(s.peers.config))
 	}
 	return err
 }
@@ -354,13 +364,17 @@ func (s *blockStore) markSettled(slot uint64) {
 	}
 	s.settledSlot = slot
 	s.removeMissing(func(block *missingBlock) bool { return block.id.Slot <= slot })
+	retainedCount := uint64(retainedSlotCount)
+	if s.peers.areManyCongested() {
+		retainedCount = Window
+	}
 	for id, block := range s.held {
-		if id.Slot+retainedSlotCount > slot {
+		if id.Slot+retainedCount > slot {
 			continue
 		}
 		delete(s.held, id)
 		for _, batch := range block.batches {
-			if s.pinned[batch.reference].slot+retainedSlotCount <= slot {
+			if s.pinned[batch.reference].slot+retainedCount <= slot {
 				delete(s.pinned, batch.reference)
 			}
 		}

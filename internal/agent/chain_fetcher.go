@@ -18,8 +18,14 @@ const (
 	// fetchDelay lets a decision that is merely late arrive before it is fetched.
 	fetchDelay = 20 * time.Millisecond
 	// maxChunkCount limits the chunks that are requested or wait for an earlier one.
-	maxChunkCount      = 12
+	maxChunkCount      = 24
 	maxChunksPerSource = 2
+	// A chunk has the size that its source delivers in targetChunkTime beyond the round trip, so that all sources
+	// share the work, and slots are applied steadily on any link. It grows by at most maxChunkGrowth at a time.
+	minChunkEntryCount = 32
+	targetChunkTime    = time.Second
+	assumedEntryBytes  = 256
+	maxChunkGrowth     = 16
 	// maxFetchedCost stops the rebuilding of blocks while so much waits to be woven.
 	maxFetchedCost = maxWeavingLimit
 	// A chunk goes to other sources after baseFetchTimeout, a round trip and four
@@ -38,10 +44,39 @@ const (
 // sourceState rates a company as a source of entries.
 type sourceState struct {
 	// responseTime is that of its last valid response, or 0.
-	responseTime time.Duration
+	responseTime       time.Duration
+	responseEntryCount uint64
 	// failureCount counts its timeouts and refusals since then.
 	failureCount                     int
 	busyUntil, slowUntil, falseUntil time.Duration
+	// chunkEntryCount is 0 until its first valid response.
+	chunkEntryCount uint64
+}
+
+// getChunkEntryCount starts from deliveryRate, which the link reaches in the other direction.
+func (s *sourceState) getChunkEntryCount(deliveryRate float64) uint64 {
+	count := s.chunkEntryCount
+	if s.responseTime == 0 {
+		count = uint64(deliveryRate * targetChunkTime.Seconds() / assumedEntryBytes)
+	}
+	return min(max(count, minChunkEntryCount), wire.MaxFetchEntryCount)
+}
+
+// estimateResponseTime returns 0 until the first valid response. Entries differ in size, so it scales that response
+// only up to targetChunkTime.
+func (s *sourceState) estimateResponseTime(entryCount uint64) time.Duration {
+	scaled := s.responseTime * time.Duration(entryCount/max(1, s.responseEntryCount))
+	return max(s.responseTime, min(scaled, targetChunkTime))
+}
+
+// adjustChunkSize takes the entries of the response that took responseTime.
+func (s *sourceState) adjustChunkSize(entryCount int, roundTrip time.Duration) {
+	s.responseEntryCount = uint64(entryCount)
+	targetTime := targetChunkTime + roundTrip
+	count := uint64(time.Duration(entryCount) * targetTime / max(s.responseTime, targetTime/maxChunkGrowth))
+	if s.responseTime > targetTime || count > s.chunkEntryCount {
+		s.chunkEntryCount = count
+	}
 }
 
 // chunk is a range of entries to fetch.
@@ -51,6 +86,7 @@ type chunk struct {
 	source *peer
 	// requests holds every unanswered request; a late answer still counts.
 	requests     []chunkRequest
+	requestedAt  time.Duration
 	timeoutCount int
 	// entries is nil until a response has verified.
 	entries [][]byte
@@ -85,8 +121,9 @@ type fetchProgress struct {
 	rebuilder blockRebuilder
 }
 
-// fetchMissingSlots advances the fetch. The engine votes on no slot up to windowSlot.
-func (f *chainFetcher) fetchMissingSlots(windowSlot uint64) error {
+// fetchMissingSlots advances the fetch. The engine votes on no slot up to windowSlot. isNextBlockKnown
+// reports that the first undecided slot lacks only batches or votes, which are cheaper to await than its entries.
+func (f *chainFetcher) fetchMissingSlots(windowSlot uint64, isNextBlockKnown bool) error {
 	if f.target.Slot != 0 && !f.target.IsRecovery && f.certifier.isClosed() {
 		f.fetchProgress = fetchProgress{}
 	}
@@ -100,16 +137,16 @@ func (f *chainFetcher) fetchMissingSlots(windowSlot uint64) error {
 		}
 		f.fetchProgress = fetchProgress{nextIndex: resumeIndex}
 	}
-	if f.target.Slot == 0 && !f.selectTarget(windowSlot) {
+	if f.target.Slot == 0 && !f.selectTarget(windowSlot, isNextBlockKnown) {
 		return nil
 	}
-	for len(f.chunks) < maxChunkCount && f.nextIndex < f.target.Size {
-		end := min(f.nextIndex+wire.MaxFetchEntryCount, f.target.Size)
-		f.chunks, f.nextIndex = append(f.chunks, &chunk{start: f.nextIndex, end: end}), end
+	if f.nextIndex < f.target.Size {
+		f.chunks = append(f.chunks, &chunk{start: f.nextIndex, end: f.target.Size})
+		f.nextIndex = f.target.Size
 	}
-	for _, next := range f.chunks {
-		if next.entries == nil {
-			f.requestChunk(next)
+	for position := 0; position < min(len(f.chunks), maxChunkCount); position++ {
+		if f.chunks[position].entries == nil {
+			f.requestChunk(position)
 		}
 	}
 	return nil
@@ -117,7 +154,7 @@ func (f *chainFetcher) fetchMissingSlots(windowSlot uint64) error {
 
 // selectTarget starts a fetch if others have applied a slot that the engine has
 // not decided in time, and reports whether it did.
-func (f *chainFetcher) selectTarget(windowSlot uint64) bool {
+func (f *chainFetcher) selectTarget(windowSlot uint64, isNextBlockKnown bool) bool {
 	decidedSlot := f.weaver.decidedSlot
 	threshold := len(f.peers.members) - 2*f.peers.config.FaultCount
 	target := f.certifier.getHighest()
@@ -135,7 +172,14 @@ func (f *chainFetcher) selectTarget(windowSlot uint64) bool {
 	if f.gapSlot != decidedSlot+1 {
 		f.gapSlot, f.gapAt = decidedSlot+1, f.now
 	}
-	if windowSlot <= decidedSlot && !f.pollDeadline(f.gapAt+fetchDelay+f.peers.latency.getDecisionTime()/4) {
+	var delay time.Duration
+	if windowSlot <= decidedSlot {
+		delay = fetchDelay + f.peers.latency.getDecisionTime()/4
+	}
+	if isNextBlockKnown {
+		delay += f.peers.getCongestionDelay()
+	}
+	if !f.pollDeadline(f.gapAt + delay) {
 		return false
 	}
 	if signed, found := f.certifier.buildCertificate(
@@ -154,10 +198,10 @@ func (f *chainFetcher) selectTarget(windowSlot uint64) bool {
 }
 
 // requestChunk asks the best available source, unless one is still expected to answer.
-func (f *chainFetcher) requestChunk(next *chunk) {
+func (f *chainFetcher) requestChunk(position int) {
+	next := f.chunks[position]
 	if next.source != nil {
-		sentAt := next.requests[len(next.requests)-1].sentAt
-		if next.source.isConnected && !f.pollDeadline(sentAt+f.getFetchTimeout(next)) {
+		if next.source.isConnected && !f.pollDeadline(next.requestedAt+f.getFetchTimeout(next)) {
 			return
 		}
 		next.source.source.slowUntil = f.now + slowSourceDelay
@@ -169,6 +213,7 @@ func (f *chainFetcher) requestChunk(next *chunk) {
 	if next.source == nil {
 		return
 	}
+	f.splitChunk(position, next.source.source.getChunkEntryCount(f.peers.getLinkStatus(next.source.name).DeliveryRate))
 	if next.timeoutCount > 0 {
 		// Among f + 1 sources one is honest, so Byzantine companies cannot add a second timeout.
 		alternateSources := slices.DeleteFunc(
@@ -187,30 +232,51 @@ func (f *chainFetcher) requestChunk(next *chunk) {
 	f.scheduleStep(f.now + f.getFetchTimeout(next))
 }
 
+// splitChunk limits a chunk to entryCount entries, unless a late answer for all of it can still arrive.
+func (f *chainFetcher) splitChunk(position int, entryCount uint64) {
+	first := f.chunks[position]
+	if first.end-first.start <= entryCount || first.timeoutCount > 0 {
+		return
+	}
+	f.chunks = slices.Insert(f.chunks, position+1, &chunk{start: first.start + entryCount, end: first.end})
+	first.end = first.start + entryCount
+}
+
 func (f *chainFetcher) sendFetchRequest(next *chunk, source *peer) {
-	next.requests = slices.DeleteFunc(
-		next.requests,
-		func(request chunkRequest) bool { return request.source == source },
-	)
-	next.requests = append(next.requests, chunkRequest{source, f.now})
-	f.peers.send(
-		source,
-		wire.KindFetchRequest,
-		wire.FetchRequest{Start: next.start, End: next.end, TreeSize: f.target.Size}.Encode(),
-	)
+	request := chunkRequest{source: source, sentAt: f.now}
+	if earlier, isFound := next.takeRequest(source); isFound {
+		request = earlier // The answer can be to either.
+	}
+	next.requests, next.requestedAt = append(next.requests, request), f.now
+	message := wire.FetchRequest{Start: next.start, End: next.end, TreeSize: f.target.Size}
+	f.peers.send(source, wire.KindFetchRequest, message.Encode())
+}
+
+func (c *chunk) takeRequest(source *peer) (chunkRequest, bool) {
+	index := slices.IndexFunc(c.requests, func(request chunkRequest) bool { return request.source == source })
+	if index < 0 {
+		return chunkRequest{}, false
+	}
+	request := c.requests[index]
+	c.requests = slices.Delete(c.requests, index, index+1)
+	return request, true
 }
 
 func (f *chainFetcher) getFetchTimeout(requested *chunk) time.Duration {
 	var best time.Duration
 	for _, other := range f.peers.others {
-		if measured := other.source.responseTime; measured > 0 && (best == 0 || measured < best) {
-			best = measured
+		expected := other.source.estimateResponseTime(requested.end - requested.start)
+		if expected > 0 && (best == 0 || expected < best) {
+			best = expected
 		}
 	}
-	return (baseFetchTimeout + f.peers.latency.getDecisionTime()/2 + 4*best) << min(
-		max(0, requested.timeoutCount-1),
-		maxFetchTimeoutExponent,
-	)
+	if best == 0 {
+		byteCount := int64(requested.end-requested.start) * assumedEntryBytes
+		rate := max(int64(f.peers.getLinkStatus(requested.source.name).DeliveryRate), minLinkRate)
+		best = min(getAccrualTime(byteCount, rate), targetChunkTime) / 4
+	}
+	timeout := baseFetchTimeout + f.peers.latency.getDecisionTime()/2 + f.peers.getCongestionDelay() + 4*best
+	return timeout << min(max(0, requested.timeoutCount-1), maxFetchTimeoutExponent)
 }
 
 // listSources returns the connected companies that signed the target or claim to have it.
@@ -264,15 +330,10 @@ func (f *chainFetcher) receiveResponse(sender *peer, body []byte) error {
 		return nil
 	}
 	answered := f.chunks[position]
-	requestIndex := slices.IndexFunc(
-		answered.requests,
-		func(request chunkRequest) bool { return request.source == sender },
-	)
-	if requestIndex < 0 {
+	request, isRequested := answered.takeRequest(sender)
+	if !isRequested {
 		return nil
 	}
-	sentAt := answered.requests[requestIndex].sentAt
-	answered.requests = slices.Delete(answered.requests, requestIndex, requestIndex+1)
 	if answered.source == sender {
 		answered.source = nil
 	}
@@ -285,7 +346,8 @@ func (f *chainFetcher) receiveResponse(sender *peer, body []byte) error {
 		sender.source.falseUntil = f.now + falseSourceDelay
 		return err
 	}
-	sender.source.responseTime, sender.source.failureCount = max(1, f.now-sentAt), 0
+	sender.source.responseTime, sender.source.failureCount = max(1, f.now-request.sentAt), 0
+	sender.source.adjustChunkSize(len(response.Entries), f.peers.getLinkStatus(sender.name).MinRoundTrip)
 	if end := answered.start + uint64(len(response.Entries)); end < answered.end {
 		f.chunks = slices.Insert(f.chunks, position+1, &chunk{start: end, end: answered.end})
 	}

@@ -213,6 +213,9 @@ func (c *Core) startEpoch(snapshot agentlog.Snapshot) {
 	if err != nil {
 		c.reportFailure(fmt.Errorf("start epoch %d: %w", snapshot.Config.Epoch, err))
 	}
+	if err == nil && c.epoch != nil {
+		started.evidence.inheritProofs(c.epoch.evidence)
+	}
 	c.epoch = started
 	c.output.Config = snapshot.Config
 }

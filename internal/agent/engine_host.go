@@ -37,10 +37,12 @@ func (h *engineHost) RequestBlock(id global.BlockID, holder int) bool {
 	return h.blocks.requestBlock(id, holder)
 }
 
-// CompareTime does not count against a block the time that slow links and disks have added to its age.
+// CompareTime does not count against a block the time that slow links and disks have added to its age,
+// up to the time for which the company would wait for its batches.
 func (h *engineHost) CompareTime(id global.BlockID) global.Timeliness {
 	block, now := h.blocks.findBlock(id), h.getWallTime()
-	maxAge := ClockTolerance + h.monitor.getExcessDelay() + h.blocks.now - block.requestedAt
+	transferTime := min(h.blocks.now-block.requestedAt, transferTimeoutCount*h.monitor.getTimeout())
+	maxAge := ClockTolerance + h.monitor.getExcessDelay() + transferTime
 	switch {
 	case block.time < now.Add(-maxAge).UnixMilli():
 		return global.TooOld

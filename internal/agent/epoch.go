@@ -32,6 +32,7 @@ type epoch struct {
 	evidence  *evidenceTable
 	batches   *batchExchange
 	sequence  *blockSequence
+	debts     debtExchange
 	builder   blockBuilder
 	pacer     blockPacer
 	monitor   *proposerMonitor
@@ -88,6 +89,7 @@ func (e *epoch) createParts(snapshot agentlog.Snapshot) {
 		fetcher: newBatchFetcher(e.group, pool, blocks), sender: newBatchSender(e.group, blocks),
 	}
 	e.sequence = newBlockSequence(snapshot.Applied.Slot, pool)
+	e.debts = debtExchange{peers: e.group, sequence: e.sequence}
 	e.builder = blockBuilder{
 		clock: &e.clock, peers: e.group, pool: pool, sequence: e.sequence,
 		allowances: make([]originAllowance, memberCount),
@@ -149,7 +151,7 @@ func (e *epoch) step() {
 	e.drainEngine()
 	e.advanceRecovery()
 	e.batches.signBatches()
-	e.reportFailure(e.fetcher.fetchMissingSlots(e.view.CertifiedSlot))
+	e.reportFailure(e.fetcher.fetchMissingSlots(e.view.CertifiedSlot, e.isNextBlockKnown()))
 	e.weaver.weaveDecisions(&e.log, e.view.CertifiedSlot)
 	e.certifier.commitCertificate(&e.log, e.engine, e.weaver.wovenSlot)
 	e.output.CertifiedSize = e.certifier.takeCertifiedSize(e.weaver.isEnding)
@@ -167,7 +169,7 @@ func (e *epoch) step() {
 	if self := e.group.self; self >= 0 {
 		settledNumber = e.sequence.slots[0].cursors[self].number
 	}
-	e.batches.transferBatches(e.view.Proposer == e.group.self, settledNumber)
+	e.batches.transferBatches(e.view.Proposer == e.group.self, settledNumber, e.sequence.getLastSlot()+1)
 }
 
 // drainEngine performs the engine's effects. It reports whether the engine has
@@ -254,6 +256,13 @@ func (e *epoch) findNextAccepted() (block *heldBlock, isAccepted bool) {
 	return e.batches.blocks.findBlock(id), true
 }
 
+// isNextBlockKnown reports whether the first undecided slot lacks only votes, or batches that others hold.
+func (e *epoch) isNextBlockKnown() bool {
+	slot := e.weaver.decidedSlot + 1
+	return slot+Window > e.certifier.getHighest().Slot &&
+		(e.sequence.getLastSlot() >= slot || e.batches.blocks.isAwaitingAvailableBatches(slot))
+}
+
 // isLagging reports whether the company is too far behind to be the proposer.
 func (e *epoch) isLagging() bool {
 	return e.certifier.getHighest().Slot > e.weaver.decidedSlot+Window/2
@@ -326,6 +335,8 @@ func (e *epoch) dispatch(sender *peer, message wire.Message) error {
 		return e.batches.receiveAcknowledgements(sender, message.Body)
 	case wire.KindConfirmation:
 		return e.batches.receiveConfirmations(sender, message.Body)
+	case wire.KindQuotaDebts:
+		return e.debts.receiveDebts(sender, message.Body)
 	case wire.KindBatchRequest:
 		return e.batches.sender.receiveRequest(sender, message.Body)
 	case wire.KindOutline:

@@ -11,6 +11,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/consensus/bft"
+	"github.com/nerova-freight/ledger/internal/testing/fault"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -156,5 +157,24 @@ func TestNonVotingMemberFollowsAndThenVotes(t *testing.T) {
 		joiner.submit(1)
 		n.requireSettled(time.Second)
 		requireEpoch(n, 2)
+	})
+}
+
+func TestProvenEquivocatorIsSkippedInLaterEpochsUntilItsKeyChanges(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		n.setByzantine(fault.Byzantine{Modes: []string{"equivocate"}}, 0)
+		n.runLoad(time.Second, 100*time.Millisecond, 1, 2)
+		n.requireView(1)
+		member, key := consortiumtest.NewMember("rotated")
+		n.companies[0].behavior = fault.Byzantine{}
+		n.companies[0].keys = append(n.companies[0].keys, key)
+		submitReconfiguration(n, func(next *consortium.Config) { next.Limits.Quota++ })
+		n.runFor(100 * time.Millisecond)
+		requireEpoch(n, 1)
+		n.requireView(1)
+		submitReconfiguration(n, func(next *consortium.Config) { next.Members[0].SigningKey = member.SigningKey })
+		n.runFor(time.Second)
+		requireEpoch(n, 2)
+		n.requireView(0)
 	})
 }

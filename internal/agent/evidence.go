@@ -67,6 +67,15 @@ func (t *evidenceTable) relayEvidence(member int, evidence consortium.Evidence) 
 	}
 }
 
+// inheritProofs keeps the proofs of the previous epoch, except those against a key that is no longer a member's.
+func (t *evidenceTable) inheritProofs(previous *evidenceTable) {
+	for _, proof := range previous.proofs {
+		if proof != nil {
+			_ = t.receiveEvidence(proof)
+		}
+	}
+}
+
 func (t *evidenceTable) resendEvidence(recipient *peer) {
 	for _, proof := range t.proofs {
 		if proof != nil {

@@ -19,6 +19,11 @@ const (
 	// by reconnecting.
 	resendCost  = 250 * time.Millisecond
 	resendBurst = 7 * resendCost
+	// Retransmissions after a stall take at most one part in resendShareDivisor of what the link delivers, which counts
+	// as at least minLinkRate bytes a second. An acknowledgement takes about referenceBytes.
+	resendShareDivisor = 16
+	minLinkRate        = 5000
+	referenceBytes     = 24
 	// incarnationCost is what forgetting a peer's acknowledgements takes from its message budget.
 	incarnationCost = 20 * time.Millisecond
 
@@ -44,6 +49,8 @@ type peerReport struct {
 // resendState decides when a peer gets all unsettled messages again.
 type resendState struct {
 	isRequested bool
+	// hasSentDebts is reset with each connection and incarnation.
+	hasSentDebts bool
 	// incarnation is that of the peer's last heartbeat on any connection.
 	incarnation uint64
 	// hasLostBatches reports that batches which the link has delivered, or still holds, need not have arrived.
@@ -56,6 +63,8 @@ type resendState struct {
 	// stalledAt is when the peer last advanced, or lacked nothing.
 	stalledAt time.Duration
 	delay     time.Duration
+	// repeatAt is the earliest time at which a stall causes another retransmission.
+	repeatAt time.Duration
 }
 
 // requestResend has all unsettled messages and batches sent again.
@@ -68,7 +77,7 @@ func (e *epoch) receiveHeartbeat(sender *peer, message wire.Message) error {
 	}
 	report, resend := &sender.report, &sender.resend
 	if heartbeat.Incarnation != resend.incarnation {
-		resend.incarnation = heartbeat.Incarnation
+		resend.incarnation, resend.hasSentDebts = heartbeat.Incarnation, false
 		resend.requestResend()
 		sender.messageBudget.charge(e.now, incarnationCost)
 		if !sender.isObserver {
@@ -100,7 +109,7 @@ func (e *epoch) exchangeHeartbeats() {
 	for _, recipient := range e.group.all {
 		status := e.options.GetLinkStatus(recipient.name)
 		recipient.saturation <<= 1
-		if status.IsSaturated {
+		if status.IsSaturated || !recipient.isObserver && e.batches.sender.isWaitingForLink(recipient) {
 			recipient.saturation |= 1
 		}
 		// A later heartbeat supersedes one that would only wait in the queue.
@@ -161,7 +170,10 @@ func (e *epoch) detectStall(other *peer) {
 			!report.IsViewActive || report.CertifiedSlot < max(e.view.HighestSlot, e.weaver.applied.Slot))
 	if !isBehind && e.view.IsActive && !e.view.HasComplained && !e.builder.hasWaitingBatch() {
 		resend.stalledAt, resend.delay = e.now, 0
-	} else if delay := max(resend.delay, minResendDelay); deliveredUntil >= resend.stalledAt+delay {
+		return
+	}
+	delay := max(resend.delay, minResendDelay)
+	if deliveredUntil >= resend.stalledAt+delay && e.now >= resend.repeatAt {
 		resend.isRequested = true
 		resend.stalledAt, resend.delay = e.now, min(2*delay, maxResendDelay)
 	}
@@ -172,6 +184,10 @@ func (e *epoch) detectStall(other *peer) {
 func (e *epoch) resendUnsettled() {
 	for _, other := range e.group.all {
 		resend := &other.resend
+		if !resend.hasSentDebts {
+			resend.hasSentDebts = true
+			e.debts.sendDebts(other)
+		}
 		if !other.report.isKnown && len(other.roundTrip.unanswered) == 0 {
 			e.sendHeartbeat(other) // A connection starts with heartbeats, which say what is needed.
 		}
@@ -188,8 +204,18 @@ func (e *epoch) resendUnsettled() {
 			e.requestRead(other, Read{epoch: report.epoch})
 		case report.epoch == e.config.Epoch:
 			e.resendTo(other)
+			resend.repeatAt = e.now + min(resendShareDivisor*e.estimateControlTime(other), maxLatency)
 		}
 	}
+}
+
+// estimateControlTime returns how long the link needs for the control messages that wait for other.
+func (e *epoch) estimateControlTime(other *peer) time.Duration {
+	byteCount := referenceBytes * len(other.acknowledgements)
+	for _, message := range other.queues[link.Control] {
+		byteCount += len(message.Body)
+	}
+	return getAccrualTime(int64(byteCount), max(int64(e.options.GetLinkStatus(other.name).DeliveryRate), minLinkRate))
 }
 
 func (e *epoch) resendTo(other *peer) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/internal/network/link"
 )
 
 const (
@@ -60,6 +61,15 @@ type latencyEstimate struct{ roundTrip, commit time.Duration }
 
 // getDecisionTime returns the expected time from a batch's creation to its decision.
 func (l latencyEstimate) getDecisionTime() time.Duration { return 2*l.roundTrip + 4*l.commit }
+
+// getCongestionDelay returns how much longer a batch or a response may take because many links have queues. Requesting
+// it again sooner would only add to those.
+func (g *peerGroup) getCongestionDelay() time.Duration {
+	if !g.areManyCongested() {
+		return 0
+	}
+	return link.SaturationDelay + 2*g.latency.getDecisionTime()
+}
 
 func (g *peerGroup) estimateLatency(ownCommitLatency time.Duration) {
 	roundTrips, commits := []time.Duration{0}, []time.Duration{ownCommitLatency}

@@ -96,12 +96,12 @@ func TestFalseOutlineSuspendsItsSenderAndDelaysNobody(t *testing.T) {
 		proposer := n.companies[0]
 		proposer.isFaulty = true
 		n.filter = func(from, to int, message wire.Message) bool {
-			outline, _ := wire.DecodeOutline(message.Body, len(n.companies))
+			outline, _ := wire.DecodeOutline(n.Config, message.Body)
 			if from != 0 || to != 3 || message.Kind != wire.KindOutline || outline.Time == 0 {
 				return from != 0 || message.Kind != wire.KindShare
 			}
 			outline.Time = 0
-			proposer.injectMessage(to, wire.KindOutline, outline.Encode())
+			proposer.injectMessage(to, wire.KindOutline, outline.Encode(n.Config))
 			return false
 		}
 		n.companies[2].submit(1)

@@ -457,7 +457,7 @@ func (c *company) injectProposal(slot uint64, block ledger.Block) {
 		for _, batch := range block.Batches {
 			c.injectMessage(to, wire.KindBatch, ledger.AppendBatch(nil, batch))
 		}
-		c.injectMessage(to, wire.KindOutline, outline.Encode())
+		c.injectMessage(to, wire.KindOutline, outline.Encode(c.Config))
 		c.injectMessage(to, wire.KindEngine, proposal.Encode())
 	}
 }

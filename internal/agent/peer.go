@@ -22,6 +22,8 @@ const (
 	messageBurst = time.Second
 	// maxFrameBytes ends a frame; a single larger message has a frame of its own.
 	maxFrameBytes = 16 << 10
+	// maxDataFrameBytes replaces it for batches, none of which can be acknowledged before its whole frame has arrived.
+	maxDataFrameBytes = 2 << 10
 	// An acknowledgement waits to share a frame for an eighth of the round trip, within these bounds.
 	minAcknowledgementDelay = 10 * time.Millisecond
 	maxAcknowledgementDelay = 100 * time.Millisecond
@@ -58,8 +60,10 @@ type peer struct {
 
 func (p *peer) isMember() bool { return p.index >= 0 || p.isObserver }
 
-// isLinkSaturated reports whether the link's bandwidth was the limit at most of the recent heartbeats.
-func (p *peer) isLinkSaturated() bool { return bits.OnesCount8(p.saturation) > 4 }
+// isLinkSaturated reports whether the link's bandwidth was the limit at the last two or most recent heartbeats.
+func (p *peer) isLinkSaturated() bool {
+	return p.saturation&3 == 3 || bits.OnesCount8(p.saturation) > 4
+}
 
 func (p *peer) setConnected(now time.Duration, isConnected bool) {
 	p.isConnected, p.lastFrameAt = isConnected, now
@@ -67,6 +71,7 @@ func (p *peer) setConnected(now time.Duration, isConnected bool) {
 	p.acknowledgements, p.flushAt = nil, never
 	p.report, p.roundTrip = peerReport{}, roundTripMeter{}
 	p.serving.answered = nil
+	p.resend.hasSentDebts = false
 	p.resend.requestResend()
 }
 
@@ -124,6 +129,17 @@ func newPeerGroup(core *Core, config *consortium.Config) *peerGroup {
 	return g
 }
 
+// isQuorumConnected reports whether n - f members have sent a heartbeat on their current connections.
+func (g *peerGroup) isQuorumConnected() bool {
+	count := 1
+	for _, other := range g.others {
+		if other.report.isKnown {
+			count++
+		}
+	}
+	return count >= g.config.GetQuorum()
+}
+
 // isCongested reports whether every quorum includes a saturated link of this company.
 func (g *peerGroup) isCongested() bool {
 	count := 0
@@ -136,7 +152,20 @@ func (g *peerGroup) isCongested() bool {
 }
 
 // areManyCongested reports whether more than f companies are congested.
-func (g *peerGroup) areManyCongested() bool {
+func (g *peerGroup) areManyCongested() bool { return g.countCongested() > g.config.FaultCount }
+
+// hasControlBacklog reports whether every quorum includes a link whose queue is full of control messages.
+func (g *peerGroup) hasControlBacklog() bool {
+	count := 0
+	for _, other := range g.others {
+		if status := g.getLinkStatus(other.name); status.Classes[link.Control].QueuedBytes > getQueueLimit(&status)/2 {
+			count++
+		}
+	}
+	return count > g.config.FaultCount
+}
+
+func (g *peerGroup) countCongested() int {
 	count := 0
 	for _, other := range g.others {
 		if other.report.IsCongested {
@@ -146,7 +175,7 @@ func (g *peerGroup) areManyCongested() bool {
 	if g.isCongested() {
 		count++
 	}
-	return count > g.config.FaultCount
+	return count
 }
 
 func (g *peerGroup) newMessage(kind wire.Kind, body []byte) wire.Message {
@@ -195,7 +224,7 @@ func (g *peerGroup) takeMessages(recipient *peer, class link.Class) []wire.Messa
 			return nil
 		}
 		for references := range slices.Chunk(recipient.acknowledgements, ledger.MaxBlockBatchCount) {
-			g.send(recipient, wire.KindAcknowledgement, wire.EncodeReferences(references))
+			g.send(recipient, wire.KindAcknowledgement, wire.EncodeReferences(g.config, references))
 		}
 		recipient.acknowledgements, recipient.flushAt = recipient.acknowledgements[:0], never
 	}
@@ -216,9 +245,13 @@ func (g *peerGroup) suspend(offender *peer, cause error) {
 
 // appendFrames coalesces messages into as few frames as the limits allow.
 func appendFrames(frames []Frame, to string, class link.Class, messages []wire.Message) []Frame {
+	maxBytes := maxDataFrameBytes
+	if class == link.Control {
+		maxBytes = maxFrameBytes
+	}
 	for len(messages) > 0 {
 		count, size := 1, len(messages[0].Body)
-		for count < min(len(messages), wire.MaxFrameMessageCount) && size+len(messages[count].Body) <= maxFrameBytes {
+		for count < min(len(messages), wire.MaxFrameMessageCount) && size+len(messages[count].Body) <= maxBytes {
 			size += len(messages[count].Body)
 			count++
 		}

@@ -7,7 +7,8 @@ import (
 )
 
 // proposeBlock proposes the next batches of every origin, if it is this
-// company's turn and it knows the batch numbers of all earlier slots.
+// company's turn and it knows the batch numbers of all earlier slots. It waits for a quorum's
+// first heartbeats, which come with the quota debts, and proposes nothing that would wait for the end of an outage.
 func (e *epoch) proposeBlock() {
 	if e.view.Proposer != e.group.self {
 		return
@@ -15,8 +16,12 @@ func (e *epoch) proposeBlock() {
 	e.builder.releaseAllowances()
 	slot := e.view.HighestSlot + 1
 	if e.weaver.isEnding || e.sequence.getLastSlot()+1 != slot || !e.builder.hasWaitingBatch() ||
-		!e.engine.CanPropose() ||
+		!e.engine.CanPropose() || !e.monitor.isQuorumResponsive() ||
 		!e.pacer.pollInterval(e.log.averageLatency.value, e.group.latency.roundTrip, e.group.areManyCongested()) {
+		return
+	}
+	if e.group.hasControlBacklog() {
+		e.scheduleStep(e.now + pollInterval)
 		return
 	}
 	batches, openWeight := e.builder.selectBatches(e.pacer.openWeightLimit)
@@ -28,7 +33,7 @@ func (e *epoch) proposeBlock() {
 	if err := e.engine.Propose(block.Digest); err != nil {
 		e.options.Logger.Error("global engine refused a proposal", "error", err)
 	}
-	e.group.broadcastWithNextFrame(wire.KindOutline, block.encodeOutline())
+	e.group.broadcastWithNextFrame(wire.KindOutline, block.encodeOutline(e.config))
 	e.pacer.recordProposal(slot, openWeight)
 	e.scheduleStep(e.now + e.pacer.minInterval)
 }
@@ -53,8 +58,10 @@ func (e *epoch) checkProposer() {
 			e.sendHeartbeat(recipient)
 		}
 	}
-	if proposer := e.group.members[e.view.Proposer]; proposer != nil && e.monitor.isProposerLate() {
-		// Faulty members may have withheld the signatures that move its window.
+	if proposer := e.group.members[e.view.Proposer]; proposer != nil && e.monitor.isProposerLate() &&
+		(!e.group.areManyCongested() || e.pollDeadline(proposer.resend.stalledAt+e.monitor.getMedianLimit()/2)) {
+		// Faulty members may have withheld the signatures that move its window. On full links, a certificate for each
+		// slot would make it later still.
 		e.certifier.sendCertificate(proposer)
 	}
 	suspicionCount := e.monitor.countSuspectingPeers(e.view.ReplacementCount)

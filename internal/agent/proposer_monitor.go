@@ -18,6 +18,12 @@ const (
 	minMedianSampleCount = 3
 	// A slot whose batches lack a quorum of holders is timed only after transferTimeoutCount timeouts.
 	transferTimeoutCount = 7
+	// congestionFactor multiplies the limits while more than f companies are congested. Messages then wait for the
+	// proposer's links, which the round trips of a quorum do not show, and another proposer's are no better.
+	congestionFactor = 4
+	// A view change can fill links that are idle otherwise. After f + 1 views without a certificate, each view therefore
+	// doubles the timeout twice, up to maxStallDoublingCount times and until the next certificate.
+	maxStallDoublingCount = 4
 	// A block that is empty or has a batch that apply skips adds redundantBlockPenalty, and any other subtracts 1.
 	// A view change can leave a correct proposer with Window such blocks.
 	redundantBlockPenalty = 4
@@ -60,12 +66,17 @@ type proposerMonitor struct {
 	startedAt, activatedAt time.Duration
 	// blocked is true while no proposal can be expected, and idle while no decision can.
 	blocked, idle conditionTimer
+	// isolated is true while no quorum is connected. No proposer could succeed then, and the latency estimate
+	// covers only the nearest members.
+	isolated conditionTimer
 	// certified is true while every slot is certified. Its end time also moves with each certificate.
 	certified conditionTimer
 	origins   []originTimer
 	// slowUntil is when the last excessive median expires.
 	slowUntil         time.Duration
 	redundancyPenalty int
+	// uncertifiedViewCount is the number of views that have ended since the last certificate.
+	uncertifiedViewCount int
 	// longestWait is the longest running turnaround.
 	longestWait time.Duration
 }
@@ -80,12 +91,35 @@ func newProposerMonitor(peers *peerGroup, pool *batchPool, sequence *blockSequen
 }
 
 func (m *proposerMonitor) getTimeout() time.Duration {
-	return (baseTimeout + 6*m.peers.latency.roundTrip + 4*m.peers.latency.commit) << m.levels.level
+	return m.allowForCongestion(m.getSilenceTimeout())
+}
+
+// getSilenceTimeout returns how long the proposer may send nothing at all.
+func (m *proposerMonitor) getSilenceTimeout() time.Duration {
+	return m.getBaseTimeout() << m.getDoublingCount()
+}
+
+func (m *proposerMonitor) getBaseTimeout() time.Duration {
+	return baseTimeout + 6*m.peers.latency.roundTrip + 4*m.peers.latency.commit
+}
+
+func (m *proposerMonitor) getDoublingCount() int {
+	if excessCount := m.uncertifiedViewCount - m.peers.config.FaultCount; excessCount > 0 {
+		return m.levels.level + min(2*excessCount, maxStallDoublingCount)
+	}
+	return m.levels.level
+}
+
+func (m *proposerMonitor) allowForCongestion(limit time.Duration) time.Duration {
+	if m.peers.areManyCongested() {
+		return congestionFactor * limit
+	}
+	return limit
 }
 
 // getExcessDelay returns how long a proposal may be under way beyond the measured latencies.
 func (m *proposerMonitor) getExcessDelay() time.Duration {
-	return m.getTimeout() - m.getTimeout()>>m.levels.level
+	return m.getTimeout() - m.getBaseTimeout()
 }
 
 func (m *proposerMonitor) getMedianLimit() time.Duration {
@@ -97,6 +131,7 @@ func (m *proposerMonitor) observeStatus(previous, current global.Status) {
 	if current.ReplacementCount != previous.ReplacementCount {
 		m.levels.recordFailure(m.now, previous.Proposer)
 		m.slowUntil, m.redundancyPenalty = 0, 0
+		m.uncertifiedViewCount++
 		clear(m.origins)
 		m.startedAt = m.now
 	}
@@ -104,8 +139,8 @@ func (m *proposerMonitor) observeStatus(previous, current global.Status) {
 		m.activatedAt = m.now
 	}
 	if current.CertifiedSlot > previous.CertifiedSlot {
-		m.levels.recordCertificate(m.now, m.getTimeout())
-		m.certified.endedAt = m.now
+		m.certified.endedAt, m.uncertifiedViewCount = m.now, 0
+		m.levels.recordCertificate(m.now, m.getSilenceTimeout())
 	}
 	m.certified.update(m.now, current.HighestSlot <= current.CertifiedSlot)
 }
@@ -119,7 +154,7 @@ func (m *proposerMonitor) getTurnaround(origin int, dueAt time.Duration) time.Du
 
 // observeBatch takes the end of a turnaround.
 func (m *proposerMonitor) observeBatch(origin int, dueAt time.Duration) {
-	timer, limit := &m.origins[origin], m.getMedianLimit()
+	timer, limit := &m.origins[origin], m.allowForCongestion(m.getMedianLimit())
 	if timer.sampleCount == 0 {
 		timer.periodStartedAt = m.now
 	}
@@ -151,18 +186,21 @@ func (m *proposerMonitor) observeDecision(slot *sequencedSlot) {
 
 // findSuspicion returns why the proposer should be replaced, or "". It schedules a Step for the next timeout.
 func (m *proposerMonitor) findSuspicion(state orderingState) string {
-	m.blocked.update(m.now, state.isBehind || state.IsWindowFull)
-	m.idle.update(m.now, state.isBehind || state.HighestSlot <= state.decidedSlot)
+	m.isolated.update(m.now, !m.peers.isQuorumConnected())
+	isExcused := state.isBehind || m.isolated.isTrue
+	m.blocked.update(m.now, isExcused || state.IsWindowFull)
+	m.idle.update(m.now, isExcused || state.HighestSlot <= state.decidedSlot)
 	m.measureWaits()
 	timeout := m.getTimeout()
 	hasWork := m.longestWait > 0 || !m.idle.isTrue || !state.IsActive
 	switch {
 	case state.isProposerFaulty:
 		return "proven to equivocate"
+	case m.isolated.isTrue:
 	case hasWork && m.isDown(m.peers.members[state.Proposer]):
 		return "down"
 	case !state.IsActive:
-		if m.pollDeadline(m.startedAt + timeout) {
+		if m.pollDeadline(max(m.startedAt, m.isolated.endedAt) + timeout) {
 			return "view change timed out"
 		}
 	case m.pollDeadline(m.now + timeout - m.longestWait):
@@ -210,7 +248,7 @@ func (m *proposerMonitor) getSlotStartTime(slot uint64) time.Duration {
 			}
 		}
 	}
-	return min(heldAt, openedAt+transferTimeoutCount*m.getTimeout())
+	return min(heldAt, openedAt+transferTimeoutCount*m.getSilenceTimeout())
 }
 
 // isDown reports whether other, which is nil for the company itself, cannot propose.
@@ -219,11 +257,22 @@ func (m *proposerMonitor) isDown(other *peer) bool {
 	case other == nil:
 		return false
 	case !other.isConnected:
-		return m.pollDeadline(other.lastFrameAt + m.getTimeout())
+		return m.pollDeadline(max(other.lastFrameAt, m.isolated.endedAt) + m.getSilenceTimeout())
 	case other.report.isKnown && other.report.epoch == m.peers.config.Epoch && !other.report.IsAbleToPropose:
 		return true
 	}
-	return m.pollDeadline(other.lastFrameAt + heartbeatInterval + m.getTimeout())
+	return m.pollDeadline(other.lastFrameAt + heartbeatInterval + m.getSilenceTimeout())
+}
+
+// isQuorumResponsive reports whether n - f members are connected, and have sent a frame within the silence timeout.
+func (m *proposerMonitor) isQuorumResponsive() bool {
+	count, oldestFrameAt := 1, m.now-heartbeatInterval-m.getSilenceTimeout()
+	for _, other := range m.peers.others {
+		if other.report.isKnown && other.lastFrameAt >= oldestFrameAt {
+			count++
+		}
+	}
+	return count >= m.peers.config.GetQuorum()
 }
 
 // countSuspectingPeers returns the number of other members whose current heartbeats suspect the proposer.
@@ -233,7 +282,7 @@ func (m *proposerMonitor) countSuspectingPeers(replacementCount uint64) int {
 		report := &other.report
 		if report.SuspectsProposer && report.epoch == m.peers.config.Epoch &&
 			report.ReplacementCount == replacementCount &&
-			m.now < report.receivedAt+heartbeatInterval+2*m.getTimeout() {
+			m.now < report.receivedAt+heartbeatInterval+2*m.getSilenceTimeout() {
 			count++
 		}
 	}

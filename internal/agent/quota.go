@@ -22,6 +22,7 @@ const (
 	voterByteQuotaBurst = 2 * byteQuotaBurst
 	costQuotaBurst      = time.Second
 	voterCostQuotaBurst = 3 * costQuotaBurst
+	maxAccrualTime      = 365 * 24 * time.Hour
 
 	// batchHeaderBytes is at least the size of an encoded batch without its body.
 	batchHeaderBytes = 160
@@ -66,7 +67,6 @@ func getByteQuota(config *consortium.Config, origin int) int64 {
 }
 
 func getAccrualTime(amount, ratePerSecond int64) time.Duration {
-	const maxAccrualTime = 365 * 24 * time.Hour
 	return time.Duration(min(float64(amount)/float64(ratePerSecond)*float64(time.Second), float64(maxAccrualTime)))
 }
 

@@ -171,3 +171,27 @@ func TestGovernanceDoesNotWaitForTheDebtOfABulkLoad(t *testing.T) {
 		n.requireView(0)
 	})
 }
+
+func TestRestartedProposerLearnsTheDebtsThatHonestMembersReport(t *testing.T) {
+	configure := func(config *consortium.Config) { config.Limits.Quota = 100 }
+	runWithConfig(t, 4, configure, func(t *testing.T, n *network) {
+		origin := n.companies[2]
+		origin.submitPayloads(origin.makeHandoffs(5000)...)
+		n.requireSettled(time.Second)
+		origin.submit(1)
+		n.companies[0].startAgent()
+		n.runLoad(10*time.Second, time.Second, 1)
+		require.NotEmpty(t, origin.pending)
+		n.requireView(0)
+		n.requireSettled(2 * time.Minute)
+
+		n.companies[0].startAgent()
+		n.runFor(10 * time.Millisecond)
+		falseDebts := slices.Repeat([]wire.QuotaDebt{{Ordinary: time.Hour, Control: time.Hour}}, len(n.companies))
+		for range 2 {
+			n.companies[3].injectMessage(0, wire.KindQuotaDebts, wire.EncodeQuotaDebts(falseDebts))
+		}
+		n.companies[1].submit(1)
+		n.requireSettled(100 * time.Millisecond)
+	})
+}

@@ -32,6 +32,13 @@ func startRunnerWithChain(
 	t *testing.T, interceptor agent.Interceptor, send func(company string, class link.Class, frame []byte),
 	shared agent.Chain, sharedSize uint64,
 ) (*agent.Runner, func()) {
+	return startRunnerWithCheck(t, interceptor, send, shared, sharedSize, nil)
+}
+
+func startRunnerWithCheck(
+	t *testing.T, interceptor agent.Interceptor, send func(company string, class link.Class, frame []byte),
+	shared agent.Chain, sharedSize uint64, getCheckedSlot func() uint64,
+) (*agent.Runner, func()) {
 	genesis := consortiumtest.New("pbft", 4, 1)
 	var runner *agent.Runner
 	runner = agent.NewRunner(agent.RunnerOptions{
@@ -41,6 +48,7 @@ func startRunnerWithChain(
 		},
 		Send:             send,
 		Chain:            shared,
+		GetCheckedSlot:   getCheckedSlot,
 		SetBatchInterval: func(time.Duration) {},
 		SetMembers:       func([]consortium.Member) {},
 		Propose: func(data []byte, _ bool) {

@@ -30,6 +30,8 @@ type Status struct {
 	Timeout time.Duration
 	// StallCause is empty, or says why shared writes do not complete.
 	StallCause string
+	// LostBatchNumber, unless 0, is a batch that the company has signed and its log lacks. Only a Runner sets it.
+	LostBatchNumber uint64
 	// Companies holds all members, this company too, in configuration order.
 	Companies []CompanyStatus
 }

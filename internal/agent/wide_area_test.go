@@ -204,11 +204,16 @@ func TestSiteThatWasCutOffForAMinuteResumesWithTheBaseTimeout(t *testing.T) {
 func TestCatchUpOnThinLinksRepeatsNothingAndBlocksNoRetransmission(t *testing.T) {
 	runOnEngines(t, 4, func(t *testing.T, n *network) {
 		lagging := cutOffDuringLoad(n, 2)
+		missingCount := n.companies[0].progress.Executed.Size - lagging.progress.Executed.Size
 		n.visitLinks(func(l *testLink) { l.BytesPerSecond = 20_000 })
-		responseCounts, batchCount := map[int]int{}, 0
+		fetchedCount, batchCount := 0, 0
+		countsBySource := map[int]int{}
 		n.filter = func(from, to int, message wire.Message) bool {
-			if message.Kind == wire.KindFetchResponse && len(message.Body) > 100_000 {
-				responseCounts[from]++
+			if message.Kind == wire.KindFetchResponse {
+				response, err := wire.DecodeFetchResponse(message.Body)
+				require.NoError(t, err)
+				fetchedCount += len(response.Entries)
+				countsBySource[from] += len(response.Entries)
 			}
 			if message.Kind == wire.KindBatch && to == lagging.index {
 				batchCount++
@@ -224,7 +229,9 @@ func TestCatchUpOnThinLinksRepeatsNothingAndBlocksNoRetransmission(t *testing.T)
 		require.Zero(t, lagging.progress.Applied.Slot, "the entries are still on their way")
 		require.Equal(t, 2, batchCount)
 		n.requireSettled(15 * time.Second)
-		require.Equal(t, map[int]int{0: 1, 1: 1}, responseCounts)
+		require.Equal(t, int(missingCount), fetchedCount)
+		require.Len(t, countsBySource, 2)
+		require.InEpsilon(t, countsBySource[0], countsBySource[1], 0.05)
 	})
 }
 
@@ -239,5 +246,51 @@ func TestFetchRequestsCannotFillALink(t *testing.T) {
 		firstCount := served.countSentBytes(link.Bulk)
 		n.runFor(2 * time.Second)
 		require.InEpsilon(t, 1_000_000, served.countSentBytes(link.Bulk)-firstCount, 0.15, "half of 1 MB/s for 2 s")
+	})
+}
+
+// Two liars show a large batch to five honest members, serve nobody and do not vote, so the other two must fetch it.
+func TestLargeBatchIsFetchedPastLyingHoldersBeforeItIsOrdered(t *testing.T) {
+	runOnThreeContinents(t, 450_000, func(t *testing.T, n *network) {
+		n.companies[6].isFaulty, n.companies[7].isFaulty = true, true
+		n.filter = func(from, to int, message wire.Message) bool {
+			isHidden := message.Kind == wire.KindEngine || message.Kind == wire.KindBatch && (to == 5 || to == 8)
+			return !n.companies[from].isFaulty || !isHidden
+		}
+		n.companies[7].submitPayloads(n.companies[7].makeHandoffs(10_000)...)
+		n.runLoad(7*time.Second, 100*time.Millisecond, 1)
+		n.runFor(time.Second)
+		require.Greater(t, n.companies[8].progress.Executed.Size, uint64(10_000))
+		require.Less(t, n.takeMaxLatency(), 1100*time.Millisecond)
+		n.requireView(0)
+	})
+}
+
+func TestLeaderChangeBetweenContinentsDelaysHandoffsByAboutARoundTrip(t *testing.T) {
+	runOnThreeContinents(t, 1_000_000, func(t *testing.T, n *network) {
+		origins := []int{0, 2, 4, 5, 7, 8}
+		for _, changed := range []int{2, 4, 7, 0} {
+			n.offerHandoffs(time.Second, 100, origins...)
+			n.companies[changed].stopAgent()
+			n.offerHandoffs(20*time.Millisecond, 100, origins...)
+			n.companies[changed].startAgent()
+			n.offerHandoffs(time.Second, 100, origins...)
+			require.Less(t, n.takeMaxLatency(), 650*time.Millisecond, "company %d", changed)
+		}
+		n.requireView(0)
+	})
+}
+
+func TestOutageWithoutAQuorumDoesNotReplaceTheProposer(t *testing.T) {
+	runOnThreeContinents(t, 1_000_000, func(t *testing.T, n *network) {
+		n.offerHandoffs(time.Second, 100, 1, 4, 7)
+		for _, isCutOff := range []bool{true, false} {
+			for _, c := range n.companies[:3] {
+				c.setCutOff(isCutOff)
+			}
+			n.offerHandoffs(3*time.Second, 100, 1, 4, 7)
+		}
+		n.requireSettled(time.Second)
+		n.requireView(0)
 	})
 }

@@ -1,13 +1,16 @@
 package e2e_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -28,8 +31,7 @@ func TestCompanyWithRolledBackDisksStopsAndIsRestored(t *testing.T) {
 	for range 2 {
 		require.NoError(t, os.Truncate(target.LogFile, 0))
 		require.NoError(t, c.Start(c.newContext(), target))
-		require.Eventually(t, func() bool { return target.GetPID() == 0 }, recoveryTimeout, 20*time.Millisecond)
-		require.Contains(t, target.ReadLogTail(), "were rolled back")
+		c.requireStopAfterRollback(target)
 	}
 
 	survivor := filepath.Join(t.TempDir(), "survivor")
@@ -43,4 +45,38 @@ func TestCompanyWithRolledBackDisksStopsAndIsRestored(t *testing.T) {
 	c.approveNewKey()
 	require.EqualValues(t, 4, c.handOff(rolledBack, other).Version)
 	require.Positive(t, c.auditNode(target).UnopenedAnchorCount)
+}
+
+func (c *testCluster) requireStopAfterRollback(target *cluster.Node) {
+	require.Eventually(c.t, func() bool { return target.GetPID() == 0 }, recoveryTimeout, 20*time.Millisecond)
+	require.Contains(c.t, target.ReadLogTail(), "were rolled back")
+}
+
+// The three rolled-back companies are a quorum, and could decide the lost slots again among themselves.
+func TestRolledBackCompaniesSignNothingBeforeADistantOneHasAnswered(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}, useDefaultConfig)
+	intact := c.Companies[3]
+	rolledBack := c.ListOtherNodes(intact.Nodes)
+	register := func(container string) *nerovav1.Transaction {
+		return client.Register(&client.Custody{Container: container, AsMarked: true})
+	}
+	require.NoError(t, c.CopyDisk(rolledBack...))
+	for index, company := range c.Companies {
+		c.commit(c.clients[company], register(fmt.Sprint("LOST", index)))
+	}
+	require.NoError(t, c.CutPower(c.newContext(), rolledBack...))
+	require.NoError(t, c.RestoreDisk(c.newContext(), rolledBack...))
+	clustertest.RunCommand(t, c.Cluster,
+		"cluster", "fault", "delay", intact.Name, "--delay", "300ms", "--dir", c.Directory)
+	require.NoError(t, c.Start(c.newContext(), rolledBack...))
+	for index, target := range rolledBack {
+		require.NoError(t, c.connectToNode(target).SubmitAsync(client.NewRequestID(),
+			[]*nerovav1.Transaction{register(fmt.Sprint("FORK", index))}, func(response *nerovav1.SubmitResponse, _ error) {
+				assert.NotEqual(t, nerovav1.Status_COMMITTED, response.GetStatus())
+			}))
+	}
+	for _, target := range rolledBack {
+		c.requireStopAfterRollback(target)
+	}
 }

@@ -15,42 +15,57 @@ type BatchReference struct {
 	Origin    int
 	Number    uint64
 	BodyBytes int
-	// Digest starts the SHA-256 of the signed digest and the signature. The chain stores the signature, so a batch
-	// under two signatures is two batches. A collision could only delay a block, whose own digest covers its batches.
-	Digest [16]byte
+	// Digest holds the first getDigestBytes of the SHA-256 of the signed digest and the signature, and then zeros. The
+	// chain stores the signature, so a batch under two signatures is two batches.
+	Digest [24]byte
+}
+
+// getDigestBytes must put collisions out of reach: members that hold different batches under one reference cannot
+// rebuild each other's blocks. A collision costs its origin 2^96 signatures, and 2^64 before rule version 3.
+func getDigestBytes(config *consortium.Config) int {
+	if config.HasRuleVersion(consortium.RuleVersion3) {
+		return len(BatchReference{}.Digest)
+	}
+	return 16
 }
 
 // NewBatchReference returns the reference of batch, whose statement has signedDigest.
-func NewBatchReference(origin int, batch *ledger.Batch, signedDigest consortium.Hash) BatchReference {
+func NewBatchReference(
+	config *consortium.Config, origin int, batch *ledger.Batch, signedDigest consortium.Hash,
+) BatchReference {
 	digest := sha256.Sum256(append(append(make([]byte, 0, 96), signedDigest[:]...), batch.Signature[:]...))
-	return BatchReference{Origin: origin, Number: batch.Number, BodyBytes: len(batch.Body), Digest: [16]byte(digest[:])}
+	reference := BatchReference{Origin: origin, Number: batch.Number, BodyBytes: len(batch.Body)}
+	copy(reference.Digest[:], digest[:getDigestBytes(config)])
+	return reference
 }
 
 // EncodeReferences returns the list of at most ledger.MaxBlockBatchCount references, each with its fields in order.
-func EncodeReferences(references []BatchReference) []byte {
-	return codec.AppendList(make([]byte, 0, 2+24*len(references)), references, appendReference)
+func EncodeReferences(config *consortium.Config, references []BatchReference) []byte {
+	return appendReferences(make([]byte, 0, 2+32*len(references)), config, references)
 }
 
-func appendReference(buffer []byte, reference BatchReference) []byte {
-	buffer = codec.AppendUint(codec.AppendCount(buffer, reference.Origin), reference.Number)
-	return append(codec.AppendCount(buffer, reference.BodyBytes), reference.Digest[:]...)
+func appendReferences(buffer []byte, config *consortium.Config, references []BatchReference) []byte {
+	return codec.AppendList(buffer, references, func(buffer []byte, reference BatchReference) []byte {
+		buffer = codec.AppendUint(codec.AppendCount(buffer, reference.Origin), reference.Number)
+		return append(codec.AppendCount(buffer, reference.BodyBytes), reference.Digest[:getDigestBytes(config)]...)
+	})
 }
 
-// DecodeReferences reads what EncodeReferences wrote in a consortium of memberCount members.
-func DecodeReferences(body []byte, memberCount int) ([]BatchReference, error) {
+// DecodeReferences reads what EncodeReferences wrote.
+func DecodeReferences(config *consortium.Config, body []byte) ([]BatchReference, error) {
 	reader := codec.NewReader(body)
-	references := readReferences(reader, memberCount)
+	references := readReferences(reader, config)
 	return references, reader.Finish()
 }
 
-func readReferences(reader *codec.Reader, memberCount int) []BatchReference {
+func readReferences(reader *codec.Reader, config *consortium.Config) []BatchReference {
 	return codec.ReadList(reader, ledger.MaxBlockBatchCount, func(reader *codec.Reader) BatchReference {
 		reference := BatchReference{
-			Origin:    reader.ReadSize(memberCount - 1),
+			Origin:    reader.ReadSize(len(config.Members) - 1),
 			Number:    reader.ReadUint(),
 			BodyBytes: reader.ReadSize(ledger.MaxBatchBytes),
 		}
-		reader.ReadInto(reference.Digest[:])
+		reader.ReadInto(reference.Digest[:getDigestBytes(config)])
 		return reference
 	})
 }
@@ -67,21 +82,21 @@ type Outline struct {
 func NewOutline(config *consortium.Config, slot uint64, block ledger.Block) Outline {
 	outline := Outline{Block: global.NewBlock(slot, block.Encode()).GetID(), Time: block.Time}
 	for _, batch := range block.Batches {
-		reference := NewBatchReference(config.FindMember(batch.Origin), &batch, batch.ComputeStatement().Digest)
+		reference := NewBatchReference(config, config.FindMember(batch.Origin), &batch, batch.ComputeStatement().Digest)
 		outline.Batches = append(outline.Batches, reference)
 	}
 	return outline
 }
 
 // Encode returns the fields in order.
-func (o Outline) Encode() []byte {
-	return codec.AppendList(codec.AppendInt(EncodeBlockID(o.Block), o.Time), o.Batches, appendReference)
+func (o Outline) Encode(config *consortium.Config) []byte {
+	return appendReferences(codec.AppendInt(EncodeBlockID(o.Block), o.Time), config, o.Batches)
 }
 
-// DecodeOutline reads what Outline.Encode wrote in a consortium of memberCount members.
-func DecodeOutline(body []byte, memberCount int) (Outline, error) {
+// DecodeOutline reads what Outline.Encode wrote.
+func DecodeOutline(config *consortium.Config, body []byte) (Outline, error) {
 	reader := codec.NewReader(body)
-	outline := Outline{Block: readBlockID(reader), Time: reader.ReadInt(), Batches: readReferences(reader, memberCount)}
+	outline := Outline{Block: readBlockID(reader), Time: reader.ReadInt(), Batches: readReferences(reader, config)}
 	return outline, reader.Finish()
 }
 

@@ -50,6 +50,7 @@ const (
 	KindOutlineRequest  Kind = 13 // EncodeBlockID
 	KindConfirmation    Kind = 14 // EncodeReferences, of batches that all members have acknowledged to the sender
 	KindRecoveries      Kind = 15 // EncodeRecoveries, of the sender's configuration; it follows a Heartbeat
+	KindQuotaDebts      Kind = 16 // EncodeQuotaDebts, in the order of the members
 )
 
 // Message is one element of a frame.
@@ -162,6 +163,25 @@ func DecodeRecoveries(body []byte) ([]consortium.Recovery, error) {
 		return consortium.Recovery{Epoch: reader.ReadUint(), Slot: reader.ReadUint(), Index: reader.ReadUint()}
 	})
 	return recoveries, reader.Finish()
+}
+
+// QuotaDebt is the time until an origin's cost quotas have covered its ordered batches.
+type QuotaDebt struct{ Ordinary, Control time.Duration }
+
+// EncodeQuotaDebts returns the list of debts, each with its fields in nanoseconds.
+func EncodeQuotaDebts(debts []QuotaDebt) []byte {
+	return codec.AppendList(nil, debts, func(buffer []byte, debt QuotaDebt) []byte {
+		return codec.AppendInt(codec.AppendInt(buffer, int64(debt.Ordinary)), int64(debt.Control))
+	})
+}
+
+// DecodeQuotaDebts reads at most maxCount debts that EncodeQuotaDebts wrote.
+func DecodeQuotaDebts(body []byte, maxCount int) ([]QuotaDebt, error) {
+	reader := codec.NewReader(body)
+	debts := codec.ReadList(reader, maxCount, func(reader *codec.Reader) QuotaDebt {
+		return QuotaDebt{Ordinary: time.Duration(reader.ReadInt()), Control: time.Duration(reader.ReadInt())}
+	})
+	return debts, reader.Finish()
 }
 
 // Share is the sender's signature of a checkpoint.

@@ -1,15 +1,20 @@
 package wire_test
 
 import (
+	"crypto/sha256"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/nerova-freight/ledger/consensus/global"
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/ledger"
 )
+
+var config = consortiumtest.New("pbft", 4, 1).Config
 
 // fuzzRoundTrip checks that sample survives encoding, and that all bytes that
 // decode are the one encoding of their value.
@@ -44,16 +49,17 @@ func FuzzHeartbeat(f *testing.F) {
 func FuzzOutline(f *testing.F) {
 	sample := wire.Outline{
 		Block: global.BlockID{Slot: 1, Digest: ledger.Hash{2}}, Time: 3,
-		Batches: []wire.BatchReference{{Origin: 3, Number: 400, BodyBytes: 500, Digest: [16]byte{6}}},
+		Batches: []wire.BatchReference{{Origin: 3, Number: 400, BodyBytes: 500, Digest: [24]byte{6}}},
 	}
-	fuzzRoundTrip(f, sample, wire.Outline.Encode, func(body []byte) (wire.Outline, error) {
-		return wire.DecodeOutline(body, 4)
+	encode := func(outline wire.Outline) []byte { return outline.Encode(config) }
+	fuzzRoundTrip(f, sample, encode, func(body []byte) (wire.Outline, error) {
+		return wire.DecodeOutline(config, body)
 	})
 }
 
 func TestReferenceOutsideItsLimitsIsRefused(t *testing.T) {
 	for _, reference := range []wire.BatchReference{{Origin: 4}, {BodyBytes: ledger.MaxBatchBytes + 1}} {
-		_, err := wire.DecodeReferences(wire.EncodeReferences([]wire.BatchReference{reference}), 4)
+		_, err := wire.DecodeReferences(config, wire.EncodeReferences(config, []wire.BatchReference{reference}))
 		require.ErrorContains(t, err, "exceeds the limit")
 	}
 }
@@ -63,7 +69,23 @@ func TestReferenceCoversTheSignature(t *testing.T) {
 	second.Signature[0] = 1
 	digest := first.ComputeStatement().Digest
 	require.Equal(t, digest, second.ComputeStatement().Digest)
-	require.NotEqual(t, wire.NewBatchReference(0, &first, digest), wire.NewBatchReference(0, &second, digest))
+	require.NotEqual(t,
+		wire.NewBatchReference(config, 0, &first, digest), wire.NewBatchReference(config, 0, &second, digest))
+}
+
+func TestReferenceHasALongerDigestFromRuleVersion3(t *testing.T) {
+	var batch ledger.Batch
+	digest := sha256.Sum256(make([]byte, len(ledger.Hash{})+len(batch.Signature)))
+	for version, digestBytes := range map[int]int{consortium.RuleVersion2: 16, consortium.RuleVersion3: 24} {
+		versioned := *config
+		versioned.Version = version
+		references := []wire.BatchReference{wire.NewBatchReference(&versioned, 0, &batch, ledger.Hash{})}
+		encoded := wire.EncodeReferences(&versioned, references)
+		require.Equal(t, append([]byte{1, 0, 0, 0}, digest[:digestBytes]...), encoded)
+		decoded, err := wire.DecodeReferences(&versioned, encoded)
+		require.NoError(t, err)
+		require.Equal(t, references, decoded)
+	}
 }
 
 func FuzzShare(f *testing.F) {

@@ -124,6 +124,11 @@ func (s *Session) handleControlHeader(now time.Duration, received *packet) error
 		})
 	}
 	s.updateDeliveryRate(now)
+	var payloadDelay time.Duration
+	if payload := &s.senders[Payload]; len(payload.inFlight) > 0 && payload.getNetworkBytes() > 0 {
+		payloadDelay = now - payload.inFlight[0].sendTime - s.roundTrip.minimum
+	}
+	s.window.addPayloadDelay(now, payloadDelay, s.deliveryRate)
 	return nil
 }
 

@@ -20,6 +20,11 @@ const (
 	// maxDecreaseCount gradual decreases may fail to end an excess. The link is then unloaded to measure the base.
 	maxDecreaseCount = 2
 
+	// A router with a queue for each flow delays only payload. Payload that stays later than maxPayloadDelay for
+	// SaturationDelay therefore ends the copies too, and below lowBandwidthBytesPerSecond also those of control.
+	maxPayloadDelay            = 300 * time.Millisecond
+	lowBandwidthBytesPerSecond = 64 << 10
+
 	// lossyBytesPerSecond is the rate below which only heavy loss pushes the window.
 	lossyBytesPerSecond = 256 << 10
 )
@@ -44,6 +49,9 @@ type window struct {
 	// thinTime is when the link was last congested although it carried little payload.
 	thinTime time.Duration
 
+	// latePayloadStart is the first report of the current run of late payload, or never.
+	latePayloadStart time.Duration
+
 	unloadedStart    time.Duration
 	unloadedMinDelay time.Duration
 }
@@ -52,7 +60,7 @@ func newWindow() window {
 	return window{
 		limitBytes: initialWindowBytes, baseDelay: never, excessStart: never,
 		congestionTime: -congestionHoldTime, lossTime: -congestionHoldTime, thinTime: -congestionHoldTime,
-		unloadedMinDelay: never,
+		unloadedMinDelay: never, latePayloadStart: never,
 	}
 }
 
@@ -88,6 +96,21 @@ func (w *window) addSample(now time.Duration, sample windowSample) {
 			increase /= 4
 		}
 		w.limitBytes = min(w.limitBytes+increase, receiveBufferBytes)
+	}
+}
+
+// addPayloadDelay takes the time beyond a round trip for which the oldest payload has been in flight.
+func (w *window) addPayloadDelay(now, delay time.Duration, deliveryRate float64) {
+	if delay <= maxPayloadDelay {
+		w.latePayloadStart = never
+		return
+	}
+	w.latePayloadStart = min(w.latePayloadStart, now)
+	if now-w.latePayloadStart >= SaturationDelay {
+		w.congestionTime = now
+		if deliveryRate < lowBandwidthBytesPerSecond {
+			w.thinTime = now
+		}
 	}
 }
 

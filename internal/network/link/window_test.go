@@ -45,3 +45,15 @@ func TestWindowYieldsToLossThatItCausesButNotToRandomLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestPayloadThatStaysLateEndsCopiesWithoutAnyDelayOfControl(t *testing.T) {
+	s := NewSession(0, longRoundTrip, nil)
+	const rate = lowBandwidthBytesPerSecond / 2
+	s.window.addPayloadDelay(0, 2*maxPayloadDelay, rate)
+	s.window.addPayloadDelay(SaturationDelay/2, 0, rate)
+	s.window.addPayloadDelay(SaturationDelay, 2*maxPayloadDelay, rate)
+	require.True(t, s.hasBandwidthForCopies(SaturationDelay, Payload))
+	s.window.addPayloadDelay(2*SaturationDelay, 2*maxPayloadDelay, rate)
+	require.False(t, s.hasBandwidthForCopies(2*SaturationDelay, Payload))
+	require.False(t, s.hasBandwidthForCopies(2*SaturationDelay, Control))
+}

@@ -40,7 +40,7 @@ func TestOverloadedLinksCommitWhatTheyCarry(t *testing.T) {
 				entryCount := w.offerRegistrations(origin, windowDuration, 60)
 				sentBytes := model.GetStatus().Classes[link.Payload].SentBytes - firstBytes
 				capacityBytes := w.linkBytesPerSecond * int(windowDuration/time.Second)
-				require.True(t, model.GetStatus().IsSaturated)
+				require.True(t, origin.findLeader().process.agent.core.GetStatus().Companies[0].IsLinkSaturated)
 				require.LessOrEqual(t, int(sentBytes), capacityBytes)
 				require.Greater(t, entryCount*registrationBytes, capacityBytes*2/3)
 			}

@@ -2,12 +2,17 @@
 package linktest
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/network/link"
 )
 
-const packetBytes = 1400
+const (
+	packetBytes = 1400
+	// unlimitedBytesPerSecond is the delivery rate that a Model without a limit reports.
+	unlimitedBytesPerSecond = 1e9
+)
 
 // Model sends packets of the most urgent class at a fixed rate. Its fields may change between calls.
 type Model struct {
@@ -52,7 +57,7 @@ func (m *Model) GetStatus() link.Status {
 	roundTrip := 2 * m.GetDelay()
 	status := link.Status{
 		ConnectionCount: link.ClassCount, RoundTrip: roundTrip, MinRoundTrip: roundTrip,
-		DeliveryRate: float64(m.BytesPerSecond), Classes: m.classes,
+		DeliveryRate: float64(cmp.Or(m.BytesPerSecond, unlimitedBytesPerSecond)), Classes: m.classes,
 	}
 	for _, queue := range m.queues[:link.Bulk] {
 		if len(queue) > 0 && m.GetTime()-queue[0].queueTime > link.SaturationDelay {

@@ -72,10 +72,11 @@ func ListCostlyMessages(config *consortium.Config, sender int, getHeldNumber fun
 				wire.BatchReference{Origin: origin, Number: getHeldNumber(origin) + 1 + offset},
 			)
 		}
-		addMessage(wire.KindAcknowledgement, wire.EncodeReferences(references))
+		addMessage(wire.KindAcknowledgement, wire.EncodeReferences(config, references))
 	}
-	addMessage(wire.KindBatchRequest, wire.EncodeReferences(references))
-	addMessage(wire.KindOutline, wire.Outline{Block: global.BlockID{Slot: futureOffset}, Batches: references}.Encode())
+	addMessage(wire.KindBatchRequest, wire.EncodeReferences(config, references))
+	outline := wire.Outline{Block: global.BlockID{Slot: futureOffset}, Batches: references}
+	addMessage(wire.KindOutline, outline.Encode(config))
 
 	batch := ledger.Batch{
 		BatchHeader: ledger.BatchHeader{

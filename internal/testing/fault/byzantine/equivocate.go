@@ -55,7 +55,9 @@ func (i *Interceptor) makeConflictingProposal(s *scope, original bft.Proposal) [
 		outline := wire.NewOutline(s.Keyring.Config, key.slot, block)
 		proposal := &bft.Proposal{View: original.View, Block: outline.Block}
 		proposal.Signature = s.Signer.Sign(proposal.GetStatement(key.epoch))
-		known = equivocation{originalDigest: original.Block.Digest, proposal: proposal, outline: outline.Encode()}
+		known = equivocation{
+			originalDigest: original.Block.Digest, proposal: proposal, outline: outline.Encode(s.Keyring.Config),
+		}
 		i.storeEquivocation(s, key, known)
 	}
 	return []wire.Message{

@@ -1,0 +1,132 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
+	"github.com/nerova-freight/ledger/internal/agent/wire"
+)
+
+const (
+	// allMembersTimeout is how long a rollbackCheck that has heard a quorum waits for the other f members. They may be
+	// the only ones that were not rolled back.
+	allMembersTimeout     = 2 * time.Second
+	rollbackCheckInterval = 10 * time.Millisecond
+
+	lostBatchCause = "other companies hold a batch that this company's log lacks, so it signs nothing: " +
+		"the disks of all its nodes were rolled back, or another installation has its signing key"
+)
+
+// rollbackCheck decides when a company whose nodes have all restarted may send signatures again. If their disks were
+// rolled back, those could contradict signatures that it has forgotten. So it first catches up with the others' chains.
+type rollbackCheck struct {
+	getCheckedSlot func() uint64
+	// createdNumber is the last batch in the outbox of the first barrier. No later one has been sent.
+	createdNumber uint64
+	hasBarrier    bool
+	// claimedSlots holds the lowest certified slot that each member has reported, so that the target does not move.
+	claimedSlots map[string]uint64
+	// timeoutAt ends allMembersTimeout, and certifiedSlot is that of the highest certificate until then.
+	timeoutAt     time.Duration
+	certifiedSlot uint64
+	// hasLostBatch reports that more than f members hold an unapplied batch after createdNumber, or that
+	// lostNumber is set.
+	hasLostBatch bool
+	// lostNumber is batchExchange.lostNumber of any epoch.
+	lostNumber uint64
+	// requestAt is when the members that claim an unknown batch are next asked for it.
+	requestAt time.Duration
+}
+
+func newRollbackCheck(getCheckedSlot func() uint64) *rollbackCheck {
+	return &rollbackCheck{getCheckedSlot: getCheckedSlot, claimedSlots: map[string]uint64{}, timeoutAt: never}
+}
+
+func (c *rollbackCheck) observeBarrier(snapshot agentlog.Snapshot) {
+	if count := len(snapshot.Outbox); count > 0 && !c.hasBarrier {
+		c.createdNumber = snapshot.Outbox[count-1].Number
+	}
+	c.hasBarrier = true
+}
+
+// readReports returns, in ascending order, the claimed slots of the connected members.
+func (c *rollbackCheck) readReports(e *epoch) (slots []uint64) {
+	for _, other := range e.group.others {
+		report := &other.report
+		if !report.isKnown {
+			continue
+		}
+		if slot, found := c.claimedSlots[other.name]; !found || report.CertifiedSlot < slot {
+			c.claimedSlots[other.name] = report.CertifiedSlot
+		}
+		slots = append(slots, c.claimedSlots[other.name])
+	}
+	slices.Sort(slots)
+	return slots
+}
+
+// searchLostBatch reports whether a member claims to hold a batch that the company's log may lack, and asks it for
+// that batch. The member may be honest, and would take the company's batch of that number for an equivocation.
+func (c *rollbackCheck) searchLostBatch(now time.Duration, e *epoch) (hasClaim bool) {
+	if e.signer == nil {
+		c.hasLostBatch = c.lostNumber != 0
+		return false
+	}
+	appliedNumber, holderCount := e.batches.pool.origins[e.group.self].appliedNumber, 0
+	isRequestDue := now >= c.requestAt
+	for _, other := range e.group.others {
+		heldNumber := other.report.HeldBatchNumber
+		if heldNumber <= appliedNumber || other.report.epoch < e.config.Epoch {
+			continue
+		}
+		if heldNumber > c.createdNumber {
+			holderCount++
+		}
+		var claimed *pooledBatch
+		if entry := e.batches.pool.findEntry(e.group.self, heldNumber); entry != nil {
+			for _, variant := range entry.variants {
+				if variant.holders.contains(other.index) {
+					claimed = variant
+				}
+			}
+		}
+		hasClaim = hasClaim || !claimed.isHeld()
+		if claimed != nil && !claimed.isHeld() && isRequestDue {
+			e.group.send(other, wire.KindBatchRequest, wire.EncodeReferences(e.config, []wire.BatchReference{claimed.reference}))
+			c.requestAt = now + heartbeatInterval
+		}
+	}
+	c.lostNumber = max(c.lostNumber, e.batches.lostNumber)
+	c.hasLostBatch = holderCount > e.config.FaultCount || c.lostNumber != 0
+	return hasClaim
+}
+
+// isPassed reports whether the company may sign. f dishonest members can delay that by allMembersTimeout at most.
+func (c *rollbackCheck) isPassed(now time.Duration, e *epoch) bool {
+	slots, checkedSlot := c.readReports(e), c.getCheckedSlot()
+	hasClaim := c.searchLostBatch(now, e)
+	if len(slots) < e.config.GetQuorum()-1 || c.hasLostBatch {
+		return false
+	}
+	c.timeoutAt = min(c.timeoutAt, now+allMembersTimeout)
+	reachedCount, _ := slices.BinarySearch(slots, checkedSlot+1)
+	highestSlot := e.certifier.getHighest().Slot
+	if now < c.timeoutAt {
+		c.certifiedSlot = highestSlot
+		return reachedCount == len(e.group.others) && !hasClaim
+	}
+	// An offline recovery can lower the highest slot.
+	return len(slots)-reachedCount <= e.config.FaultCount && checkedSlot >= min(c.certifiedSlot, highestSlot)
+}
+
+// removeSignedMessages drops the messages that can hold a new signature of the company. A retransmission repeats them.
+func removeSignedMessages(frames []Frame) (kept []Frame) {
+	for _, frame := range frames {
+		messages, _ := wire.DecodeFrame(frame.Data) // The Core has encoded it.
+		kept = appendFrames(kept, frame.To, frame.Class, slices.DeleteFunc(messages, func(message wire.Message) bool {
+			return message.Kind == wire.KindBatch || message.Kind == wire.KindEngine || message.Kind == wire.KindShare
+		}))
+	}
+	return kept
+}

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+)
+
+const rollbackPollInterval = 50 * time.Millisecond
+
+// rollbackSearch is how far a node has searched the shared chain for a batch that its company has lost.
+type rollbackSearch struct {
+	// startTime is when the node started, in Unix milliseconds, or the shared time then if that was later.
+	startTime   int64
+	checkedSlot atomic.Uint64
+	// isComplete reports that checkedSlot was decided after startTime.
+	isComplete atomic.Bool
+}
+
+func (s *rollbackSearch) markChecked(progress *replica.Progress) {
+	s.checkedSlot.Store(progress.Applied.Slot)
+	if progress.SharedTime > s.startTime {
+		s.isComplete.Store(true)
+	}
+}
+
+// getSlotReader returns agent.RunnerOptions.GetCheckedSlot.
+func (s *rollbackSearch) getSlotReader() func() uint64 {
+	if s.isComplete.Load() {
+		return nil
+	}
+	return s.checkedSlot.Load
+}
+
+// monitorRollback stops the node once the other companies hold a batch that its company's log did not create.
+func (m *stateMachine) monitorRollback() error {
+	m.rollbackSearch.startTime = max(time.Now().UnixMilli(), m.service.GetProgress().SharedTime)
+	checkedCount := 0
+	for interval := time.Duration(0); timing.Sleep(m.ctx, interval); interval = rollbackPollInterval {
+		progress := m.service.GetProgress()
+		var err error
+		if len(progress.UnknownBatches) != checkedCount {
+			checkedCount, err = len(progress.UnknownBatches), m.checkRollback(progress)
+		}
+		if runner := m.agent.Load(); err == nil && runner != nil && runner.GetStatus().LostBatchNumber != 0 {
+			err = m.newRollbackError(progress, "another company", runner.GetStatus().LostBatchNumber)
+		}
+		if err != nil {
+			m.service.Stop("its company's disks were rolled back")
+			// The flush lets a restore start from this ledger, and a restart stop at once.
+			return errors.Join(err, m.flushUpTo(m.ctx, progress.AppliedIndex))
+		}
+		m.rollbackSearch.markChecked(progress)
+	}
+	return nil
+}
+
+// checkRollback fails if the shared chain holds a batch that the company's log did not create, but that a key
+// has signed which this node would still use.
+func (n *node) checkRollback(progress *replica.Progress) error {
+	keys := n.loadSigningKeys()
+	for _, batch := range progress.UnknownBatches {
+		if slices.ContainsFunc(keys, func(key ed25519.PrivateKey) bool { return batch.SigningKey.Equal(key.Public()) }) {
+			return n.newRollbackError(progress, "the shared chain", batch.Number)
+		}
+	}
+	return nil
+}
+
+func (n *node) newRollbackError(progress *replica.Progress, holder string, batchNumber uint64) error {
+	return fmt.Errorf("%s holds batch %d of %s, which the company's log does not: the disks of "+
+		"all its nodes were rolled back, or another installation has its signing key; "+
+		"restore the company as generation %d from a backup, or from this node's %s (see docs/recovery.md)",
+		holder, batchNumber, progress.Company, len(progress.GenerationStarts)+1, n.getStorageDirectory())
+}
