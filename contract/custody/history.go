@@ -15,7 +15,7 @@ import (
 // MaxScannedEntryCount limits the entries that one query of a HistoryReader reads.
 const MaxScannedEntryCount = 100_000
 
-// ErrHistoryTooLong means that a query needs more than MaxScannedEntryCount entries.
+// ErrHistoryTooLong means that a query needs more than MaxScannedEntryCount entries or MaxScannedBytes.
 var ErrHistoryTooLong = errors.New("the history is too long for this query")
 
 // Access says whether an entry's details could be read. A greater value is less access.
@@ -191,7 +191,9 @@ type HistoryReader struct {
 	Open func(*HistoryEntry) error
 	// GetConfig, unless nil, returns the configuration under which the entry at index ran.
 	GetConfig func(index uint64) (*consortium.Config, error)
-	Clock     Clock
+	// ReserveMemory, unless nil, is called as a long projection grows by byteCount. Its error ends the query.
+	ReserveMemory func(byteCount int) error
+	Clock         Clock
 }
 
 // GetEntry returns the entry at index of container number, decrypted if possible.
@@ -229,14 +231,17 @@ func (r *HistoryReader) project(
 	number string, lastIndex uint64, commitTime int64, isOldest func(*HistoryEntry) bool,
 ) (*Projection, error) {
 	var entries []HistoryEntry
-	readCount := 0
-	err := HistoryAll.Walk(r.ReadEntry, number, lastIndex, func(entry HistoryEntry) bool {
+	var meterErr error
+	readCount, meter := 0, projectionMeter{reader: r, number: number}
+	err := HistoryAll.Walk(meter.readEntry, number, lastIndex, func(entry HistoryEntry) bool {
 		readCount++
 		if len(entries) > 0 || r.Clock.Config.GetCorrectedTime(entry.Index, entry.Time) <= commitTime {
-			entries = append(entries, entry)
+			entries, meterErr = append(entries, entry), meter.keepLastEntry()
 		}
-		return readCount <= MaxScannedEntryCount && (len(entries) == 0 || !isOldest(&entries[len(entries)-1]))
+		return meterErr == nil && readCount <= MaxScannedEntryCount &&
+			(len(entries) == 0 || !isOldest(&entries[len(entries)-1]))
 	})
+	err = cmp.Or(err, meterErr)
 	if readCount > MaxScannedEntryCount {
 		err = fmt.Errorf("%w: it needs over %d entries of %s", ErrHistoryTooLong, MaxScannedEntryCount, number)
 	}
@@ -254,7 +259,10 @@ func (r *HistoryReader) project(
 				continue
 			}
 			isAdded[index] = true
-			stored, err := r.ReadEntry(index)
+			stored, err := meter.readEntry(index)
+			if err == nil {
+				err = meter.keepLastEntry()
+			}
 			if err != nil {
 				return nil, err
 			}

@@ -13,6 +13,8 @@ const (
 	slowReadTime = 2 * time.Millisecond
 	// readAheadCount is about the number of older entries that one slow read requests.
 	readAheadCount = 128
+	// maxReadAheadBytes of payloads end the reading ahead. They are dropped once the walk has left them.
+	maxReadAheadBytes = 2 << 20
 )
 
 // ReadAhead reads the history of one container. After a slow read it follows the skip links, and fetches the parts
@@ -25,6 +27,8 @@ type ReadAhead struct {
 	mutex    sync.Mutex
 	reads    map[uint64]*entryRead
 	isClosed bool
+	// byteCount is the size of the payloads that were read since reads was last cleared.
+	byteCount int
 }
 
 type entryRead struct {
@@ -43,6 +47,10 @@ func NewReadAhead(readEntry contract.EntryFunc, container *Container) *ReadAhead
 func (r *ReadAhead) ReadEntry(index uint64) (ledger.Entry, error) {
 	r.mutex.Lock()
 	read := r.reads[index]
+	if read == nil && r.byteCount >= maxReadAheadBytes {
+		clear(r.reads)
+		r.byteCount = 0
+	}
 	r.mutex.Unlock()
 	if read != nil {
 		<-read.done
@@ -63,7 +71,7 @@ func (r *ReadAhead) ReadEntry(index uint64) (ledger.Entry, error) {
 func (r *ReadAhead) startRead(index uint64, count int, readEntry contract.EntryFunc) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if index == 0 || count < 0 || r.isClosed || r.reads[index] != nil {
+	if index == 0 || count < 0 || r.isClosed || r.reads[index] != nil || r.byteCount >= maxReadAheadBytes {
 		return
 	}
 	read := &entryRead{done: make(chan struct{})}
@@ -71,6 +79,9 @@ func (r *ReadAhead) startRead(index uint64, count int, readEntry contract.EntryF
 	r.readers.Go(func() {
 		defer close(read.done)
 		read.entry, read.err = readEntry(index)
+		r.mutex.Lock()
+		r.byteCount += len(read.entry.Transaction.Payload)
+		r.mutex.Unlock()
 		decoded, err := DecodeHistoryEntry(index, &read.entry)
 		if err == nil && decoded.Operation.Container == r.container.Number {
 			r.startRead(decoded.Output.SkipIndex, count-SkipDistance, r.readEntry)

@@ -4,6 +4,7 @@ package custodyquery
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"sort"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -35,6 +37,13 @@ func NewSource(query *replica.Query, opener *groupkey.Opener) *Source {
 		ended := query.GetProgress().EpochCertificates
 		epoch := sort.Search(len(ended), func(epoch int) bool { return index < ended[epoch].Size })
 		return query.GetEpochConfig(uint64(epoch))
+	}
+	source.ReserveMemory = func(byteCount int) error {
+		if !query.TryReserveMemory(byteCount) {
+			return fmt.Errorf("%w: the limit of %d bytes for long histories is reached", service.ErrOverloaded,
+				replica.QueryMemoryBytes)
+		}
+		return nil
 	}
 	source.Open = func(entry *custody.HistoryEntry) error {
 		_, err := opener.Open(source.ReadEntry, entry)

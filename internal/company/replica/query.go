@@ -35,6 +35,8 @@ type Query struct {
 	lockedScope contract.Scope
 	// isGrouping is set during GroupReads.
 	isGrouping bool
+	// reservedBytes is the query's part of QueryMemoryBytes.
+	reservedBytes int64
 }
 
 // Query calls read, and returns the first error of its state reads, or else its own. read must not wait
@@ -44,6 +46,7 @@ func (r *Replica) Query(ctx context.Context, read func(*Query) error) error {
 }
 
 func (q *Query) run(read func(*Query) error) error {
+	defer q.releaseMemory()
 	err := read(q)
 	return cmp.Or(q.err, err)
 }

@@ -21,6 +21,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
@@ -95,6 +97,7 @@ type Replica struct {
 
 	published    atomic.Pointer[publication]
 	durableIndex atomic.Uint64
+	queryMemory  *semaphore.Weighted
 }
 
 // Open opens the storage, and starts both chains if it is empty.
@@ -109,6 +112,7 @@ func Open(options Options) (*Replica, error) {
 		options.RetryEntryRead = func(read func(context.Context) error) error { return read(context.Background()) }
 	}
 	replica := &Replica{options: options, id: options.Genesis.ComputeID()}
+	replica.queryMemory = semaphore.NewWeighted(QueryMemoryBytes)
 	if err := replica.load(); err != nil {
 		return nil, err
 	}

@@ -129,7 +129,10 @@ func (q *Query) ReadView(view *View, read func(*Query) error) error {
 		return ErrViewExpired
 	}
 	q.unlockLane()
-	return (&Query{replica: q.replica, ctx: q.ctx, view: view}).run(read)
+	// A read that is repeated on a view must not compete with its first attempt.
+	viewQuery := &Query{replica: q.replica, ctx: q.ctx, view: view, reservedBytes: q.reservedBytes}
+	q.reservedBytes = 0
+	return viewQuery.run(read)
 }
 
 // Close releases the view. No query may be reading it.

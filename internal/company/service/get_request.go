@@ -12,6 +12,9 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
+// outcomeReadBytes covers the entries of one Query.ReadEntries, and their decoded blocks.
+const outcomeReadBytes = 2 * replica.MaxReadBytes
+
 // GetRequest returns the state of a request that any node of the company
 // received, or ErrRequestNotFound. The leader may have acknowledged an applied
 // request whose certificate is not committed yet, so it waits for that
@@ -82,6 +85,11 @@ func readResponse(query *replica.Query, state replica.RequestState) (Response, e
 }
 
 func readOutcomes(query *replica.Query, scope contract.Scope, firstIndex uint64, count int) ([]ledger.Outcome, error) {
+	if count > 1 {
+		if err := query.WaitForMemory(outcomeReadBytes); err != nil {
+			return nil, err
+		}
+	}
 	var list lane.OutcomeList
 	for len(list.Outcomes) < count {
 		index := firstIndex + uint64(len(list.Outcomes))

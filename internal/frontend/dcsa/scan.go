@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	// maxScanTime ends a page of the whole chain, even an empty one.
-	maxScanTime    = time.Second
-	readEntryCount = 1000
+	// maxScanTime, or maxProjectedCount records in its projections, end a page of the whole chain, even an empty one.
+	maxScanTime       = time.Second
+	maxProjectedCount = 10_000
+	readEntryCount    = 1000
 )
 
 // scan fills one page from the shared chain.
@@ -26,7 +27,8 @@ type scan struct {
 	// sharedSize is the size of the chain at the start. Every later read of a container includes these entries.
 	sharedSize uint64
 	// projections holds the history of each container that the scan has needed.
-	projections map[string]history
+	projections    map[string]history
+	projectedCount int
 }
 
 // history is a projection whose records from firstIndex on are final. projection is nil if it would be too long.
@@ -38,7 +40,7 @@ type history struct {
 func (p *page) fill(ctx context.Context, source *custodyquery.Source) error {
 	progress := source.Query.GetProgress()
 	p.keyring = progress.Keyring
-	s := &scan{p, ctx, source, progress.Applied.Size, map[string]history{}}
+	s := &scan{p, ctx, source, progress.Applied.Size, map[string]history{}, 0}
 	if p.filter.matchesNothing {
 		return nil
 	}
@@ -131,7 +133,7 @@ func (s *scan) scanChain() error {
 		}
 		entries = entries[1:]
 		s.finishEntry(index)
-		s.hasMore = s.hasMore || time.Now().After(deadline)
+		s.hasMore = s.hasMore || time.Now().After(deadline) || s.projectedCount > maxProjectedCount
 	}
 	return nil
 }
@@ -160,7 +162,9 @@ func (s *scan) examineEntry(index uint64, stored *ledger.Entry) error {
 		if errors.Is(err, custody.ErrHistoryTooLong) {
 			known.projection, err = nil, nil
 		}
-		s.projections[number] = known
+		if s.projections[number] = known; known.projection != nil {
+			s.projectedCount += len(known.projection.Records)
+		}
 	}
 	if known.projection == nil && err == nil {
 		known.projection, err = s.readEarlierProjection(number, subjectIndex, index)

@@ -128,6 +128,9 @@ func (s *Server) authenticateCall(ctx context.Context, info *tap.Info) (context.
 	if err != nil {
 		return ctx, convertError(err)
 	}
+	if info.FullMethodName == nerovav1.Ledger_Submit_FullMethodName {
+		started.gate = s.unaryGate
+	}
 	started.streamID = socket.openStream()
 	ctx = started.endOnRevocation(context.WithValue(ctx, callKey{}, started), checkCredential)
 	context.AfterFunc(ctx, func() {
@@ -176,7 +179,10 @@ func (s *Server) authenticateRequest(handler http.Handler) http.Handler {
 			return
 		}
 		defer socket.endCall()
-		started := &call{credential: presented, budget: s.budget, connection: socket}
+		started := &call{credential: presented, budget: s.budget, connection: socket, isJSON: true}
+		if request.URL.Path == "/v1/submit" {
+			started.gate = s.unaryGate
+		}
 		defer started.releaseRequest()
 		defer started.releaseResponse()
 		writer.Header().Set("Cache-Control", "no-store")

@@ -3,6 +3,9 @@ package server
 import (
 	"context"
 	"sync/atomic"
+	"time"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 )
 
 const (
@@ -15,6 +18,8 @@ const (
 	decodedElementBytes = 340
 	// exemptDecodingBytes are not reserved, so that a small request never waits for a large one.
 	exemptDecodingBytes = 256 << 10
+	// A response of up to exemptJSONBytes is charged only once it is encoded.
+	exemptJSONBytes = 4 << 10
 )
 
 // call holds the resources of one authenticated gRPC stream or HTTP request. Its handler's goroutine owns it,
@@ -33,6 +38,10 @@ type call struct {
 	decoding  *reservation
 	// response is nil until the handler has reserved memory.
 	response *reservation
+	// gate is set for a unary write. heldGate is the one of which the call has a slot, and belongs to a stream's receiver.
+	gate, heldGate *frameGate
+	// isJSON reports that the response will be encoded as JSON.
+	isJSON bool
 	// isWritten reports that a request was admitted, so that the response must not be replaced with a refusal.
 	isWritten bool
 }
@@ -50,8 +59,35 @@ func (c *call) reserveDecoding(ctx context.Context, byteCount, elementCount int)
 	return err
 }
 
+// passGate waits until a unary write of byteCount bytes may be decoded. It holds a slot until releaseRequest.
+func (c *call) passGate(ctx context.Context, byteCount int) error {
+	if c.gate == nil || byteCount > maxGatedFrameBytes {
+		return nil
+	}
+	pause, refusal := c.acquireGateSlot(c.gate)
+	if refusal != nil {
+		c.releaseRequest()
+		delayRefusal(ctx, pause)
+	}
+	return refusal
+}
+
+func (c *call) acquireGateSlot(gate *frameGate) (pause time.Duration, refusal error) {
+	c.heldGate = gate
+	return gate.acquireSlot()
+}
+
+// releaseGateSlot does nothing unless the call has a slot.
+func (c *call) releaseGateSlot() {
+	if c.heldGate != nil {
+		c.heldGate.releaseSlot()
+		c.heldGate = nil
+	}
+}
+
 // releaseRequest reports that the handler no longer refers to the request.
 func (c *call) releaseRequest() {
+	c.releaseGateSlot()
 	c.decoding.release()
 	c.decoding = nil
 	if c.bodyBytes > 0 {
@@ -67,6 +103,39 @@ func (c *call) reserveResponse(ctx context.Context, pool *memoryPool, byteCount 
 	return err
 }
 
+// reserveJSON charges the JSON text of a large response before it is built, since escapes can make it six times as
+// large as the message.
+func (c *call) reserveJSON(response any) error {
+	message, isMessage := response.(interface {
+		SizeVT() int
+		MarshalVT() ([]byte, error)
+	})
+	_, isReceipt := response.(*nerovav1.Receipt) // It is JSON already.
+	if !c.isJSON || !isMessage || isReceipt || message.SizeVT() <= exemptJSONBytes {
+		return nil
+	}
+	encoded, err := message.MarshalVT()
+	if err != nil {
+		return err
+	}
+	textBytes := len(encoded)
+	for _, character := range encoded {
+		if character < ' ' || character == '<' || character == '>' || character == '&' {
+			textBytes += len(`\u0000`) - 1
+		}
+	}
+	reserved := c.getResponseMemory()
+	return reserved.resize(max(reserved.byteCount, 2*textBytes))
+}
+
+// getResponseMemory returns the reservation of the response, which is in the pool of point reads by default.
+func (c *call) getResponseMemory() *reservation {
+	if c.response == nil {
+		c.response = &reservation{pool: c.budget.points}
+	}
+	return c.response
+}
+
 func (c *call) releaseResponse() {
 	c.response.release()
 	c.response = nil
@@ -74,11 +143,8 @@ func (c *call) releaseResponse() {
 
 // beginResponse fits the reserved memory to a response that is about to be sent, and passes it to the caller.
 func (c *call) beginResponse(byteCount int) (*reservation, error) {
-	reserved := c.response
+	reserved := c.getResponseMemory()
 	c.response = nil
-	if reserved == nil {
-		reserved = &reservation{pool: c.budget.points}
-	}
 	if err := reserved.resize(
 		byteCount + callOverheadBytes,
 	); err != nil && !c.isWritten &&

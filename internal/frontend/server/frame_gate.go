@@ -1,12 +1,14 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 const (
@@ -24,8 +26,8 @@ const (
 
 var errProcessorsOverloaded = fmt.Errorf("%w: its processors are busy with small requests", service.ErrOverloaded)
 
-// frameGate lets half of the processors start the calls of small frames. The Go scheduler has no priorities, so
-// thousands of streams would otherwise keep the commits and the replies from running (journal/admission.md).
+// frameGate lets half of the processors start small frames and small unary writes. The Go scheduler has no priorities,
+// so thousands of clients would otherwise keep the commits and the replies from running (journal/admission.md).
 type frameGate struct {
 	slots     chan struct{}
 	startTime time.Time
@@ -62,3 +64,14 @@ func (g *frameGate) acquireSlot() (pause time.Duration, refusal error) {
 }
 
 func (g *frameGate) releaseSlot() { <-g.slots }
+
+// delayRefusal applies a pause to a unary call, within its deadline. Clients that retry at once would otherwise keep
+// the queue long, and all be refused.
+func delayRefusal(ctx context.Context, pause time.Duration) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		pause = min(pause, time.Until(deadline)/2-replyMargin)
+	}
+	if pause > 0 {
+		timing.Sleep(ctx, min(pause, pauseFactor*maxGateDelay))
+	}
+}

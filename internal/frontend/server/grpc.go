@@ -104,6 +104,9 @@ func (c *call) decodeRequest(ctx context.Context, encoded mem.BufferSlice, reque
 	if err := c.reserveDecoding(ctx, len(data), elementCount); err != nil {
 		return err
 	}
+	if err := c.passGate(ctx, len(data)); err != nil {
+		return err
+	}
 	return convertDecodingError(message.(decodable).UnmarshalVTUnsafe(data))
 }
 

@@ -44,7 +44,10 @@ func (c *call) readBody(request *http.Request) (*receivedBody, error) {
 		return nil, err
 	}
 	maxElementCount := min(bytes.Count(data, []byte{','}), nerovav1.MaxElementCount)
-	return &receivedBody{data}, c.reserveDecoding(request.Context(), len(data), maxElementCount)
+	if err := c.reserveDecoding(request.Context(), len(data), maxElementCount); err != nil {
+		return nil, err
+	}
+	return &receivedBody{data}, c.passGate(request.Context(), len(data))
 }
 
 type meteredBody struct {
@@ -93,8 +96,10 @@ type meteredWriter struct {
 }
 
 func (w *meteredWriter) Write(data []byte) (int, error) {
+	current := getCall(w.request.Context())
+	current.releaseGateSlot() // The client of a malformed request may never read the refusal.
 	// The handler still holds the message that data encodes.
-	reserved, err := getCall(w.request.Context()).beginResponse(2 * len(data))
+	reserved, err := current.beginResponse(2 * len(data))
 	if err != nil {
 		w.Header().Del("Content-Length")
 		writeHTTPError(w.ResponseWriter, w.request, err)

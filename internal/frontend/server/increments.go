@@ -58,6 +58,7 @@ func (a *ledgerAPI) attachBases(
 	if !slices.ContainsFunc(request.Transactions, hasIncrement) {
 		return nil
 	}
+	getCall(ctx).releaseGateSlot() // Other clients must not wait for the archive.
 	ctx, cancel := context.WithTimeout(ctx, max(timeout, baseReadTimeout))
 	defer cancel()
 	requestBytes := memory.byteCount

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
 const (
@@ -23,7 +24,8 @@ const (
 )
 
 // memoryBudget bounds the memory of all requests and responses. It has a part for each kind of work that can
-// stall alone, so that a stall refuses no other kind. The worst case is the sum of the limits.
+// stall alone, so that a stall refuses no other kind. The worst case is the sum of the limits and
+// replica.QueryMemoryBytes.
 type memoryBudget struct {
 	// received holds requests until they are decoded, and decoding holds them until they are admitted.
 	received *receiveBudget
@@ -42,9 +44,9 @@ func newMemoryBudget() *memoryBudget {
 			contract.Shared:  newMemoryPool("shared writes", 96<<20),
 		},
 		points:   newMemoryPool("point reads", 128<<20),
-		pages:    newMemoryPool("pages", 256<<20),
+		pages:    newMemoryPool("pages", 192<<20),
 		imports:  newMemoryPool("imports", 192<<20),
-		receipts: newMemoryPool("receipts", 320<<20),
+		receipts: newMemoryPool("receipts", 256<<20),
 	}
 }
 
@@ -132,6 +134,12 @@ func (r *reservation) resize(byteCount int) error {
 	}
 	r.byteCount += growth
 	return nil
+}
+
+// meterEntries returns a context under which a point read of a large entry first grows r, or is refused.
+func (r *reservation) meterEntries(ctx context.Context) context.Context {
+	const copyCount = 3 // the block, the entry and the response
+	return chain.WithMemoryMeter(ctx, func(byteCount int) error { return r.resize(max(r.byteCount, copyCount*byteCount)) })
 }
 
 // beginSending reports that the memory now waits for the client of recipient, whose end releases it.

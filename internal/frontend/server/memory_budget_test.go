@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/internal/company/service"
 )
 
 func waitForUnsentCount(t *testing.T, pool *memoryPool, expected int) {
@@ -22,6 +24,19 @@ func waitForUnsentCount(t *testing.T, pool *memoryPool, expected int) {
 		defer pool.mutex.Unlock()
 		return pool.unsent.Len() == expected
 	}, time.Minute, time.Millisecond)
+}
+
+func TestJSONTextIsChargedBeforeItIsBuilt(t *testing.T) {
+	budget := newMemoryBudget()
+	reserveRecord := func(character string) error {
+		record := &nerovav1.Record{Value: bytes.Repeat([]byte(character), 1<<20)}
+		return (&call{budget: budget, isJSON: true}).reserveJSON(record)
+	}
+	for range budget.points.limitBytes / (2 * 6 << 20) {
+		require.NoError(t, reserveRecord("<"))
+	}
+	require.ErrorIs(t, reserveRecord("<"), service.ErrOverloaded)
+	require.NoError(t, reserveRecord("a"))
 }
 
 func TestResponseHoldsMemoryUntilItIsSentOrAbandoned(t *testing.T) {

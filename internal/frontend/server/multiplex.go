@@ -122,9 +122,8 @@ func (m *multiplexer) handleFrame(frame *requestFrame) error {
 	var overload error
 	if len(*frame.buffer) <= maxGatedFrameBytes {
 		var pause time.Duration
-		pause, overload = m.api.frameGate.acquireSlot()
+		pause, overload = m.call.acquireGateSlot(m.api.frameGate)
 		m.pauseMilliseconds.Store(uint32(pause.Milliseconds()))
-		defer m.api.frameGate.releaseSlot()
 	}
 	var reads []*nerovav1.Call
 	var refusals []*nerovav1.Reply

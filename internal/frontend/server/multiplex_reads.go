@@ -1,6 +1,8 @@
 package server
 
 import (
+	"context"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -89,7 +91,9 @@ func (m *multiplexer) deferReads(calls []*nerovav1.Call, consistency service.Con
 // runReads answers calls from the node's own prefix. It waits for the client only between queries.
 func (m *multiplexer) runReads(calls []*nerovav1.Call) {
 	for len(calls) > 0 && m.waitForCapacity() == nil {
-		replies, progress, err := m.runReadGroup(calls[:min(len(calls), maxGroupedReadCount)])
+		memory := &reservation{pool: m.call.budget.points}
+		replies, progress, err := m.runReadGroup(memory.meterEntries(m.ctx), calls[:min(len(calls), maxGroupedReadCount)])
+		memory.release()
 		if err == nil {
 			err = m.queueReplies(replies, &progress)
 		}
@@ -103,11 +107,11 @@ func (m *multiplexer) runReads(calls []*nerovav1.Call) {
 
 // runReadGroup answers a non-empty prefix of calls, which are of one readGroup, in one query.
 func (m *multiplexer) runReadGroup(
-	calls []*nerovav1.Call,
+	ctx context.Context, calls []*nerovav1.Call,
 ) (replies []*nerovav1.Reply, progress replica.Progress, err error) {
 	isRecord := isRecordRead(calls[0])
 	if isRecord {
-		release, err := m.api.pointWorkers.acquireSlot(m.ctx)
+		release, err := m.api.pointWorkers.acquireSlot(ctx)
 		if err != nil {
 			return nil, progress, err
 		}
@@ -115,7 +119,7 @@ func (m *multiplexer) runReadGroup(
 		calls = calls[:min(len(calls), maxGroupedRecordCount)]
 	}
 	replies = make([]*nerovav1.Reply, 0, len(calls))
-	err = m.api.service.Query(m.ctx, service.Consistency{}, func(query *replica.Query) error {
+	err = m.api.service.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
 		answerCalls := func() {
 			for byteCount := 0; len(replies) < len(calls) && byteCount < targetReplyFrameBytes; {
 				reply := m.api.answerRead(query, calls[len(replies)])

@@ -191,6 +191,8 @@ func runRead[Response any](
 			return response, convertError(err)
 		}
 		workers = a.scanWorkers
+	} else {
+		ctx = getCall(ctx).getResponseMemory().meterEntries(ctx)
 	}
 	list := findSnapshotList(request)
 	if list != nil && list.owner != "" && list.owner != a.options.NodeName {
@@ -216,6 +218,9 @@ func runRead[Response any](
 		}
 		return err
 	})
+	if err == nil {
+		err = getCall(ctx).reserveJSON(response)
+	}
 	return response, convertError(err)
 }
 

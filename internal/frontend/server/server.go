@@ -93,7 +93,9 @@ type Server struct {
 	api           *ledgerAPI
 	budget        *memoryBudget
 	connections   *connectionTable
-	stop          context.CancelFunc
+	// unaryGate is apart from the gate of the streams, whose clients obey a pause and would otherwise lose their share.
+	unaryGate *frameGate
+	stop      context.CancelFunc
 }
 
 // ledgerAPI implements the Ledger service.
@@ -133,6 +135,7 @@ func New(options Options) (*Server, error) {
 		httpRoutes:    http.NewServeMux(),
 		budget:        budget,
 		connections:   newConnectionTable(getConnectionLimit(), budget.received),
+		unaryGate:     newFrameGate(),
 		stop:          stop,
 		api: &ledgerAPI{
 			options:    options,

@@ -207,6 +207,9 @@ func (w *watcher) readNextPage(ctx context.Context) (*encodedPage, error) {
 		page, err = encoded.next.readPage(query, w.api.newDescriber(query), w.request, watchPageSize, true)
 		return err
 	})
+	if err == nil {
+		err = getCall(ctx).reserveJSON(page)
+	}
 	if err != nil {
 		return nil, err
 	}

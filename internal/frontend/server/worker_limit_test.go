@@ -37,10 +37,10 @@ func TestPointReadsWaitForAWorkerSlot(t *testing.T) {
 	calls := []*nerovav1.Call{{Request: &nerovav1.Call_GetRecord{GetRecord: request}}}
 	requireCode := func(ctx context.Context, expected codes.Code) {
 		t.Helper()
-		ctx = context.WithValue(ctx, callKey{}, &call{credential: newTestCredential(t)})
+		ctx = context.WithValue(ctx, callKey{}, &call{credential: newTestCredential(t), budget: newMemoryBudget()})
 		_, err := api.GetRecord(ctx, request)
 		require.Equal(t, expected, status.Code(err))
-		_, _, err = (&multiplexer{api: api, ctx: ctx}).runReadGroup(calls)
+		_, _, err = (&multiplexer{api: api, ctx: ctx}).runReadGroup(ctx, calls)
 		require.Equal(t, expected, status.Code(convertError(err)))
 	}
 	release, err := api.pointWorkers.acquireSlot(t.Context())

@@ -39,6 +39,9 @@ func (c *Chain) Get(ctx context.Context, index uint64) ([]byte, error) {
 		return nil, err
 	}
 	if found != nil {
+		if err := meterAllocation(ctx, len(found.getEntry(index))); err != nil {
+			return nil, err
+		}
 		return slices.Clone(found.getEntry(index)), nil
 	}
 	reader, isPooled := c.pointReaders.Get().(*pointReader)
@@ -47,6 +50,9 @@ func (c *Chain) Get(ctx context.Context, index uint64) ([]byte, error) {
 	}
 	if !reader.decoded.contains(index) {
 		reader.frame, _, err = c.readFrames(ctx, reader.frame, index, index+1, 0)
+		if err == nil {
+			err = meterAllocation(ctx, getBodyBytes(reader.frame))
+		}
 		if err == nil {
 			err = reader.decoded.decodeAround(reader.frame, index)
 		}

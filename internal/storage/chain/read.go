@@ -126,6 +126,10 @@ func (c *Chain) readFrames(
 		if err != nil {
 			return nil, nil, err
 		}
+		if err := meterAllocation(ctx, view.getBlockBytes(index)); err != nil {
+			view.handle.release()
+			return nil, nil, err
+		}
 		frames, boundaries, err := view.readFrames(ctx, buffer, index, end, limitBytes)
 		view.handle.release()
 		if err == nil {

@@ -1,0 +1,35 @@
+package replica_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/company/replica"
+)
+
+func TestQueriesShareTheirMemoryAndReturnItAtTheirEnd(t *testing.T) {
+	h := newHarness(t)
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 2 {
+		require.NoError(t, h.replica.Query(t.Context(), func(first *replica.Query) error {
+			require.NoError(t, first.WaitForMemory(1<<20))
+			require.True(t, first.TryReserveMemory(2*replica.QueryMemoryBytes))
+			require.True(t, first.TryReserveMemory(1))
+			require.NoError(t, h.replica.Query(cancelled, func(second *replica.Query) error {
+				require.False(t, second.TryReserveMemory(1))
+				require.ErrorIs(t, second.WaitForMemory(1), context.Canceled)
+				return nil
+			}))
+			view, err := first.OpenView(false)
+			require.NoError(t, err)
+			defer view.Close()
+			return first.ReadView(view, func(repeated *replica.Query) error {
+				require.True(t, repeated.TryReserveMemory(replica.QueryMemoryBytes))
+				return nil
+			})
+		}))
+	}
+}

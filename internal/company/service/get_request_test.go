@@ -1,0 +1,37 @@
+package service_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+func TestOutcomesAreReadOnlyWithReservedMemory(t *testing.T) {
+	h := newHarness(t)
+	payload, err := records.Operation{Writes: []records.Write{{Key: "a"}}}.Encode()
+	require.NoError(t, err)
+	transactions := slices.Repeat([]ledger.Transaction{{Contract: records.Name, Payload: payload}}, 2)
+	record, _ := replica.EncodeRequest(contract.Private, replica.NewRequestKey("id"), 0, transactions)
+	h.commit(record)
+
+	require.NoError(t, h.replica.Query(t.Context(), func(query *replica.Query) error {
+		require.True(t, query.TryReserveMemory(replica.QueryMemoryBytes))
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		defer cancel()
+		_, err := h.service.GetRequest(ctx, "id", service.Consistency{})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		return nil
+	}))
+	response, err := h.service.GetRequest(t.Context(), "id", service.Consistency{})
+	require.NoError(t, err)
+	require.Len(t, response.Outcomes, 2)
+}
