@@ -72,14 +72,17 @@ func TestWriteFixture(t *testing.T) {
 	for _, localEngine := range []string{"raft", "paxos"} {
 		c := startTestCluster(t, newFixtureSpec(localEngine), useSmallSegments)
 		c.writeFixtureLedger()
-		file, err := os.OpenFile(filepath.Join(fixtureDirectory, *fixtureVersion+"-"+localEngine+".zip"),
-			os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-		require.NoError(t, err)
-		writer := zip.NewWriter(file)
-		require.NoError(t, writer.AddFS(os.DirFS(c.Directory)))
-		require.NoError(t, writer.Close())
-		require.NoError(t, file.Close())
+		c.saveFixture(filepath.Join(fixtureDirectory, *fixtureVersion+"-"+localEngine+".zip"))
 	}
+}
+
+func (c *testCluster) saveFixture(path string) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	require.NoError(c.t, err)
+	writer := zip.NewWriter(file)
+	require.NoError(c.t, writer.AddFS(os.DirFS(c.Directory)))
+	require.NoError(c.t, writer.Close())
+	require.NoError(c.t, file.Close())
 }
 
 // writeFixtureLedger writes, restarts the node so that it flushes, writes again and kills the node.
@@ -110,7 +113,7 @@ func (c *testCluster) writeFixtureLedger() {
 	responses.Tail = c.commitAndRecord(client.Put(tailKey, []byte(tailValue)))
 	c.putBookings(company, flushedBookingCount, bookingCount)
 	c.runAs(company, "receipt", "get", "--output", filepath.Join(c.Directory, historyReceiptName), "--container",
-		provedContainer)
+		provedContainer, "--disclose", "all")
 	c.runAs(company, "receipt", "get", "--output", filepath.Join(c.Directory, privateReceiptName), responses.Tail.Position)
 	require.NoError(c.t, c.Kill(c.newContext(), node))
 
@@ -131,7 +134,8 @@ func TestFixturesOfEveryVersionOpen(t *testing.T) {
 			requireFlushBetween(t, fixture.ListNodes()[0], responses)
 
 			fixture, _ = extractFixture(t, path)
-			c := startOnFixture(t, fixture)
+			c := createOnFixture(t, fixture)
+			c.startAndConnect()
 			c.requireFixtureContents(responses)
 			for name, expected := range map[string]string{
 				historyReceiptName: fixtureOutsideParty, privateReceiptName: "only in the log",
@@ -183,19 +187,25 @@ func requireFlushBetween(t *testing.T, node *cluster.Node, responses fixtureResp
 	require.Len(t, secondSegments, len(storage.ChainIDs), "each chain needs a sealed segment")
 }
 
-// startOnFixture runs a node on the fixture's data, genesis file, keys and tokens. It has new ports and TLS
+// createOnFixture prepares a node with the fixture's data, genesis file, keys and tokens. It has new ports and TLS
 // certificates, because the fixture's ports may be in use and its certificates expire.
-func startOnFixture(t *testing.T, fixture *cluster.Cluster) *testCluster {
+func createOnFixture(t *testing.T, fixture *cluster.Cluster) *testCluster {
 	c := &testCluster{Cluster: clustertest.New(t), t: t, clients: map[*cluster.Company]*client.Client{}}
 	require.NoError(t, c.Create(c.newContext(), fixture.Spec))
+	_, err := os.Stat(fixture.Companies[0].Files.GetPath("common", config.EncryptionKeyDirectoryName))
+	hasEncryptionKeys := err == nil // Release 0.1.0 has none.
 	listPaths := func(owner *cluster.Cluster) []string {
 		nodeConfig, err := config.Load(owner.ListNodes()[0].ConfigFile)
 		require.NoError(t, err)
 		keys := nodeConfig.Keys
-		return []string{
+		paths := []string{
 			owner.GetGenesisFile(), nodeConfig.GenesisFile, nodeConfig.DataDirectory, keys.SigningKeyDirectory,
 			keys.CompanySecretFile, keys.TokensFile,
 		}
+		if hasEncryptionKeys {
+			paths = append(paths, filepath.Join(filepath.Dir(keys.SigningKeyDirectory), config.EncryptionKeyDirectoryName))
+		}
+		return paths
 	}
 	sources := listPaths(fixture)
 	for index, target := range listPaths(c.Cluster) {
@@ -205,9 +215,12 @@ func startOnFixture(t *testing.T, fixture *cluster.Cluster) *testCluster {
 	company := c.Companies[0]
 	company.Profile.Token = fixture.Companies[0].Profile.Token
 	require.NoError(t, company.Profile.Save(company.ProfileFile))
-	require.NoError(t, c.Up(c.newContext()))
-	c.clients[company] = c.connect(company.Profile)
 	return c
+}
+
+func (c *testCluster) startAndConnect() {
+	require.NoError(c.t, c.Up(c.newContext()))
+	c.clients[c.Companies[0]] = c.connect(c.Companies[0].Profile)
 }
 
 func (c *testCluster) requireFixtureContents(responses fixtureResponses) {
