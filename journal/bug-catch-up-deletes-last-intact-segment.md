@@ -14,7 +14,7 @@ the old segment. Leftover files are checked before they are reused. We rejected 
 because that would not protect a backup. The cost is one read of each segment that the new ledger does not share with the old one.
 
 The migration from 0.1.0 likewise deleted tables that no manifest listed. It now reports damage, which keeps them
-(`TestPebbleTablesWithoutAManifestAreKept`).
+(`TestPebbleTablesThatNoManifestListsAreKept`).
 
 **Test.** `TestDiscardedSegmentStaysUntilItsObjectIsVerified`, `TestDiscardedSegmentStaysUntilItsReplacementIsIntact`,
 `TestDamagedFilesOfAnInterruptedCopyAreReplaced`.

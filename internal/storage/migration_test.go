@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"io/fs"
 	"path"
-	"slices"
 	"strings"
 	"testing"
 
@@ -112,17 +111,22 @@ func TestFlippedBitInAPebbleFileNeverMigratesOtherRows(t *testing.T) {
 	require.Greater(t, damagedCount, 100)
 }
 
-func TestPebbleTablesWithoutAManifestAreKept(t *testing.T) {
+func TestPebbleTablesThatNoManifestListsAreKept(t *testing.T) {
+	// The database uses its initial manifest, of which only the first record is left.
 	memory := loadReleasedStorage(t)
+	const markerPrefix, manifestName = pebbleDirectory + "marker.manifest.000002.", "MANIFEST-000001"
+	require.NoError(t, memory.Rename(markerPrefix+"MANIFEST-000012", markerPrefix+manifestName))
+	data, err := memory.UnsafeGetFileDataBuffer(pebbleDirectory + manifestName)
+	require.NoError(t, err)
+	firstRecord := data[:7+binary.LittleEndian.Uint16(data[4:])] // Its header has 7 bytes.
+	require.NoError(t, durable.WriteBytes(memory, pebbleDirectory+manifestName, firstRecord))
 	names, err := memory.List(pebbleDirectory)
 	require.NoError(t, err)
-	isMarker := func(name string) bool { return strings.HasPrefix(name, "marker.manifest") }
-	require.NoError(t, memory.Remove(pebbleDirectory+names[slices.IndexFunc(names, isMarker)]))
 	_, err = storage.Open(memory, storagetest.Directory, storagetest.GetOptions())
 	require.ErrorIs(t, err, storage.ErrDamaged)
 	keptNames, err := memory.List(pebbleDirectory)
 	require.NoError(t, err)
-	require.Subset(t, keptNames, slices.DeleteFunc(names, isMarker))
+	require.Subset(t, keptNames, names)
 }
 
 func TestNewerFormatIsRefusedAndIsNoDamage(t *testing.T) {

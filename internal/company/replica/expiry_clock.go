@@ -112,6 +112,17 @@ func (c *expiryClock) assignDatedBucket(idTime, window int64) uint64 {
 	return last.number
 }
 
+// getDatedEnd returns a bucket after that of every live dated id.
+func (c *expiryClock) getDatedEnd() (end uint64) {
+	if c.lastEarlyTime != 0 {
+		end = getBucket(c.lastEarlyTime) + 1
+	}
+	if count := len(c.datedBuckets); count > 0 {
+		end = max(end, c.datedBuckets[count-1].number+1)
+	}
+	return end
+}
+
 func (c *expiryClock) listFields() (times []*int64, buckets []*uint64) {
 	return []*int64{&c.age, &c.trustedTime, &c.firstEarlyTime, &c.lastEarlyTime, &c.forgottenTime},
 		[]*uint64{&c.firstUndatedBucket, &c.undatedEnd, &c.forgottenUndatedEnd, &c.firstDatedBucket}

@@ -14,10 +14,12 @@ import (
 )
 
 // The metadata's version also covers the layout of the log lane's rows. Version 2 appends fields to
-// version 1, and adds tables.
+// version 1, and adds tables. Version 3 appends the requestCounts. It is used from ruleVersion3 on, which shows that
+// every node can open a copy with it.
 const (
 	metadataVersion1 = 1
 	metadataVersion2 = 2
+	metadataVersion3 = 3
 )
 
 // First bytes of the log lane's store keys. Package execution owns 'p' there, and 'l' and 's' in the shared lane.
@@ -64,6 +66,8 @@ type storedMetadata struct {
 	metadata
 	// unmarked holds the slots after marked that the shared lane's flush covers.
 	unmarked []*sharedlane.Summary
+	// hasRequestCounts is false before metadataVersion3.
+	hasRequestCounts bool
 }
 
 func (r *Replica) encodeMetadata() []byte {
@@ -94,12 +98,17 @@ func (r *Replica) encodeMetadata() []byte {
 	buffer = codec.AppendList(buffer, r.unmarkedCertificates, ledger.AppendCertificate)
 	buffer = codec.AppendList(buffer, r.unknownBatches, appendUnknownBatch)
 	buffer = codec.AppendMap(buffer, r.outbox.linked, appendLinkedWrites)
-	return codec.AppendList(buffer, unmarked, sharedlane.AppendSummary)
+	buffer = codec.AppendList(buffer, unmarked, sharedlane.AppendSummary)
+	if r.rules.Version >= ruleVersion3 {
+		buffer[0] = metadataVersion3
+		buffer = appendRequestCounts(buffer, &r.requests.counts)
+	}
+	return buffer
 }
 
 func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 	reader, stored := codec.NewReader(data), &storedMetadata{}
-	version := min(max(data[0], metadataVersion1), metadataVersion2)
+	version := min(max(data[0], metadataVersion1), metadataVersion3)
 	reader.ReadVersion("replica metadata", version)
 	var id consortium.ID
 	reader.ReadInto(id[:])
@@ -110,6 +119,9 @@ func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 	config := stored.readVersion1Fields(reader)
 	if version >= metadataVersion2 {
 		stored.readVersion2Fields(reader)
+	}
+	if version >= metadataVersion3 {
+		stored.requests.counts, stored.hasRequestCounts = readRequestCounts(reader), true
 	}
 	err := reader.Finish()
 	if err != nil {

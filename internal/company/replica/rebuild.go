@@ -64,6 +64,7 @@ func (b *rebuilder) run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
+	b.flushed.startRequestCounts(b.Private.GetSize())
 	b.flushed.requests.attachStore(b.State)
 	b.selectSources(ctx)
 	if b.Lost.Attachments[storage.SharedChain] {

@@ -55,10 +55,14 @@ func (b *rebuilder) salvageRequests(ctx context.Context) error {
 				common = intersectGaps(common, gaps)
 			}
 		}
-		missing = append(missing, common...)
 		if err := errors.Join(b.CommitRows(storage.PrivateChain), b.MergeRuns(keyspace)); err != nil {
 			return err
 		}
+		gaps, err := b.excludeCountedRequests(keyspace, common)
+		if err != nil {
+			return err
+		}
+		missing = append(missing, gaps...)
 	}
 	b.storeQueuedRequests()
 	if err := cmp.Or(ctx.Err(), b.Err()); err != nil || len(missing) == 0 {

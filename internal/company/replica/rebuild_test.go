@@ -41,8 +41,14 @@ type damagedCompany struct {
 	flushedRows []map[string]string
 }
 
-// newDamagedCompany runs the first version1StepCount of stepCount steps under rule version 1.
+// newDamagedCompany runs the first version1StepCount of stepCount steps under rule version 1. No flush has counts of
+// request ids.
 func newDamagedCompany(t *testing.T, seed uint64, stepCount, version1StepCount int) *damagedCompany {
+	return newUpgradedCompany(t, seed, stepCount, version1StepCount, stepCount)
+}
+
+// newUpgradedCompany is newDamagedCompany, but restarts the nodes and activates the latest rules before upgradeStep.
+func newUpgradedCompany(t *testing.T, seed uint64, stepCount, version1StepCount, upgradeStep int) *damagedCompany {
 	c := &damagedCompany{nodes: []*harness{newHarness(t), newHarness(t), newHarness(t)}, model: &model{
 		harness: newHarness(t), random: rand.New(rand.NewPCG(seed, 1)),
 		operations: map[replica.RequestDigest][]records.Operation{}, expected: map[string][]byte{},
@@ -53,6 +59,13 @@ func newDamagedCompany(t *testing.T, seed uint64, stepCount, version1StepCount i
 	}
 	c.applyBarrier()
 	for step := range stepCount {
+		if step == upgradeStep {
+			for _, node := range c.nodes {
+				node.flush()
+				require.NoError(t, node.crash())
+			}
+			c.apply(replica.EncodeActivationRecord(replica.Rules{Version: replica.LatestRuleVersion}))
+		}
 		if step >= version1StepCount {
 			c.entryVersion = 0
 			c.runStep()
@@ -367,12 +380,24 @@ func runRebuildSeeds(t *testing.T, run func(t *testing.T, seed uint64)) {
 // Ids expire after about 50 steps.
 func TestRebuildAfterRandomDamageIsExactOrRefused(t *testing.T) {
 	runRebuildSeeds(t, func(t *testing.T, seed uint64) {
-		stepCount := []int{30, 90}[seed%2]
-		refusals := newDamagedCompany(t, seed, stepCount, 0).rebuildAfterRandomDamage("dn")
-		// Once ids have expired, an entry without an id may be a loss or not, and counts as one.
+		require.Empty(t, newUpgradedCompany(t, seed, []int{30, 90}[seed%2], 0, 0).rebuildAfterRandomDamage("dn"))
+	})
+}
+
+func TestRebuildWithUncountedIDsIsExactOrRefused(t *testing.T) {
+	runRebuildSeeds(t, func(t *testing.T, seed uint64) {
+		stepCount, countedStepCount := []int{30, 90}[seed%2], []int{0, 15}[seed/2%2]
+		refusals := newUpgradedCompany(t, seed, stepCount, 0, stepCount-countedStepCount).rebuildAfterRandomDamage("dn")
+		// Once ids have expired, an uncounted entry without an id may be a loss or not, and counts as one.
 		if stepCount == 30 {
 			require.Empty(t, refusals)
 		}
+	})
+}
+
+func TestRebuildOfDatedIDsIsExactOnceTheUncountedOnesHaveExpired(t *testing.T) {
+	runRebuildSeeds(t, func(t *testing.T, seed uint64) {
+		require.Empty(t, newUpgradedCompany(t, seed, 90, 0, 10).rebuildAfterRandomDamage("d"))
 	})
 }
 

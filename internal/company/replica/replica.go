@@ -153,6 +153,7 @@ func (r *Replica) openLanes() error {
 	if err != nil {
 		return err
 	}
+	stored.startRequestCounts(private.Chain.GetSize())
 	r.metadata = stored.metadata
 	r.requests.attachStore(private.State)
 	if err := r.openSharedLane(stored.unmarked); err != nil {

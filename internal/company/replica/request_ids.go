@@ -74,6 +74,7 @@ type requestTable struct {
 	// keepsSharedIDs is set from rule version 3 on.
 	keepsSharedIDs bool
 	clock          expiryClock
+	counts         requestCounts
 	version1       expiryQueue
 	// stamp is that of the log entry that is being applied.
 	stamp    stampMilliseconds
@@ -88,6 +89,8 @@ func (t *requestTable) attachStore(rows *state.Store) {
 func (t *requestTable) dropExpiredBuckets() {
 	t.rows.ExpireRows(tableDatedRequests, t.clock.firstDatedBucket)
 	t.rows.ExpireRows(tableUndatedRequests, t.clock.firstUndatedBucket)
+	t.counts.dated.dropBucketsBefore(t.clock.firstDatedBucket)
+	t.counts.undated.dropBucketsBefore(t.clock.firstUndatedBucket)
 }
 
 // startBuckets activates rule version 2. The requests in the outbox, queuedKeys, move to its tables.
@@ -207,8 +210,12 @@ func (t *requestTable) store(key RequestKey, request RequestState) {
 	case request.Phase == PhaseQueued:
 	case idTime != 0:
 		bucket = t.clock.assignDatedBucket(idTime, t.stamp.window)
+		t.counts.dated.addID(bucket, maxDatedCountBuckets)
 	case request.Scope == contract.Private:
 		bucket = t.clock.assignUndatedBucket()
+		t.counts.undated.addID(bucket, maxUndatedCountBuckets)
+	default:
+		t.counts.permanentCount++
 	}
 	t.key = appendRowKey(t.key[:0], key)
 	t.row = appendRequestState(codec.AppendUint(t.row[:0], bucket), request)
