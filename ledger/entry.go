@@ -15,7 +15,7 @@ const (
 	// KindConfiguration: Config. Entry 0 of the shared chain, and the last
 	// entry of a slot that ends an epoch.
 	KindConfiguration EntryKind = 1
-	// KindSlotHeader: Epoch, Slot, Time, Batches. The transactions of the
+	// KindSlotHeader: Epoch, Slot, Time, Batches, and ClockLag unless it is 0. The transactions of the
 	// batches follow it, in order.
 	KindSlotHeader EntryKind = 2
 	// KindShared: Origin, Time, Transaction, Outcome, and WriteDigest if it has one.
@@ -80,6 +80,9 @@ type Entry struct {
 	Epoch   uint64
 	Slot    uint64
 	Batches []BatchHeader
+	// ClockLag is by how many milliseconds the block's time was behind Time, from rule version 3 on. It equals Time
+	// for a gap block.
+	ClockLag int64
 
 	// SharedSize is the size of the shared chain at this private entry.
 	SharedSize  uint64
@@ -111,7 +114,11 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 		return append(buffer, entry.Config...)
 	case KindSlotHeader:
 		buffer = codec.AppendUint(codec.AppendUint(buffer, entry.Epoch), entry.Slot)
-		return codec.AppendList(codec.AppendInt(buffer, entry.Time), entry.Batches, appendBatchHeader)
+		buffer = codec.AppendList(codec.AppendInt(buffer, entry.Time), entry.Batches, appendBatchHeader)
+		if entry.ClockLag == 0 {
+			return buffer
+		}
+		return codec.AppendInt(buffer, entry.ClockLag)
 	case KindShared:
 		return append(appendExecution(codec.AppendString(buffer, entry.Origin), entry), entry.WriteDigest...)
 	case KindOpening:
@@ -169,6 +176,17 @@ func LocatePrivateTransaction(data []byte) (start, end int) {
 	return start, len(data) - reader.Len()
 }
 
+func readClockLag(reader *codec.Reader) int64 {
+	if reader.Len() == 0 {
+		return 0
+	}
+	lag := reader.ReadInt()
+	if lag <= 0 {
+		reader.Fail("entry has trailing bytes")
+	}
+	return lag
+}
+
 // DecodeEntry reads what AppendEntry wrote.
 func DecodeEntry(data []byte) (Entry, error) {
 	reader := codec.NewReader(data)
@@ -179,6 +197,7 @@ func DecodeEntry(data []byte) (Entry, error) {
 	case KindSlotHeader:
 		entry.Epoch, entry.Slot, entry.Time = reader.ReadUint(), reader.ReadUint(), reader.ReadInt()
 		entry.Batches = readListFromCopy(reader, MaxBlockBatchCount, readBatchHeader)
+		entry.ClockLag = readClockLag(reader)
 	case KindShared:
 		entry.Origin = reader.ReadString()
 		readExecution(reader, &entry)

@@ -10,6 +10,9 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
+// sharedRulesName names the rule versions of the consortium in a handshake.
+const sharedRulesName = "rules"
+
 // epochCheckInterval is how soon a follower's link follows a new configuration of the consortium.
 const epochCheckInterval = 250 * time.Millisecond
 
@@ -64,7 +67,7 @@ func (n *node) startNetwork() {
 
 // listConsortiumVersions returns what the other companies are told. It must name nothing private.
 func (n *node) listConsortiumVersions() identity.Versions {
-	return identity.Versions{"rules": {Min: consortium.RuleVersion1, Max: consortium.LatestRuleVersion}}
+	return identity.Versions{sharedRulesName: {Min: consortium.RuleVersion1, Max: consortium.LatestRuleVersion}}
 }
 
 // listCompanyVersions returns what the company's other nodes are told.

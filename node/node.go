@@ -94,7 +94,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	for repairTime := (time.Time{}); ; repairTime = time.Now() {
 		err := (&node{settings: loaded, faults: faults}).run(ctx)
-		for errors.Is(err, errSharedContractFailed) {
+		for errors.Is(err, errSharedContractFailed) || loaded.rulesGuard.recordFailure(err) {
 			err = (&node{settings: loaded, faults: faults}).run(ctx)
 		}
 		if !needsNewLedger(err) || time.Since(repairTime) < minimumRepairInterval {

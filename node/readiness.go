@@ -4,41 +4,70 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/company/attest"
+	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/network/identity"
 	"github.com/nerova-freight/ledger/internal/network/pki"
 	"github.com/nerova-freight/ledger/internal/network/transport"
 )
 
 const (
 	// readinessService is the link service that takes one readiness statement to submit. A probe sends nothing.
-	readinessService  = "readiness"
-	readinessTimeout  = 5 * time.Second
-	maxReadinessBytes = 256
+	readinessService = "readiness"
+	// readinessQueryService takes a proposal ID, and answers one byte if the node could vote after that change.
+	readinessQueryService = "readiness-query"
+	readinessTimeout      = 5 * time.Second
+	maxReadinessBytes     = 256
 )
 
 func (n *node) openReadiness(credentials *pki.Credentials) {
+	dialMember := func(ctx context.Context, member consortium.Member, service string) (net.Conn, error) {
+		dialer := transport.NewLink(n.getTransportOptions(credentials))
+		dialer.SetMembers([]consortium.Member{member})
+		return dialer.DialStream(ctx, member.Name, "", service)
+	}
 	n.readiness = &attest.Readiness{
 		Service: n.service, Contracts: n.extensions.ListContracts(), GetKeys: n.loadSigningKeys,
 		CheckCaughtUp: n.checkCaughtUp, Relay: n.relayReadiness, Logger: n.logger,
 		CheckOwnCertificate: func(own *consortium.Member) error {
 			return cmp.Or(checkCertificate(credentials, own), n.checkNewKeys(*own))
 		},
+		CheckRuleSupport: func(ruleVersion int) error {
+			return checkRuleSupport(n.log.Status().Members, n.mesh.GetPeerVersions, ruleVersion)
+		},
 		Probe: func(ctx context.Context, member consortium.Member) error {
-			dialer := transport.NewLink(n.getTransportOptions(credentials))
-			dialer.SetMembers([]consortium.Member{member})
-			stream, err := dialer.DialStream(ctx, member.Name, "", readinessService)
+			stream, err := dialMember(ctx, member, readinessService)
 			if err == nil {
 				_ = stream.Close() // The handshake is the answer.
 			}
 			return err
 		},
+		Query: func(ctx context.Context, member consortium.Member, id governance.ProposalID) error {
+			stream, err := dialMember(ctx, member, readinessQueryService)
+			if err != nil {
+				return err
+			}
+			defer stream.Close()
+			deadline, _ := ctx.Deadline()
+			err = stream.SetDeadline(deadline)
+			if err == nil {
+				_, err = stream.Write(id[:])
+			}
+			if err == nil {
+				_, err = io.ReadFull(stream, make([]byte, 1))
+			}
+			return err
+		},
 	}
+	n.link.HandleStream(readinessQueryService, n.serveReadinessQuery)
 	n.link.HandleStream(readinessService, n.serveReadiness)
 }
 
@@ -46,6 +75,19 @@ func checkCertificate(credentials *pki.Credentials, own *consortium.Member) erro
 	anchors, err := pki.ParseTrustAnchors([]byte(own.CACertificates))
 	if err != nil || anchors.VerifyCertificate(credentials.GetCertificate().Leaf) != nil {
 		return errors.New("the leader's certificate is not valid under the company's new ca_certificates")
+	}
+	return nil
+}
+
+// checkRuleSupport returns an error if a connected node of the company would stop at the start of ruleVersion.
+func checkRuleSupport(
+	members []companylog.MemberStatus, getVersions func(node string) identity.Versions, ruleVersion int,
+) error {
+	for _, member := range members {
+		if supported, isConnected := getVersions(member.Name)[sharedRulesName]; isConnected &&
+			!supported.Contains(uint64(ruleVersion)) {
+			return fmt.Errorf("node %s runs a release without rule version %d", member.Name, ruleVersion)
+		}
 	}
 	return nil
 }
@@ -78,5 +120,15 @@ func (n *node) serveReadiness(company string, stream net.Conn) {
 	if payload, _ := io.ReadAll(io.LimitReader(stream, maxReadinessBytes)); len(payload) > 0 {
 		err := n.readiness.SubmitRelayed(n.ctx, company, payload)
 		n.logger.Debug("relayed a readiness statement", "peer_company", company, "error", err)
+	}
+}
+
+func (n *node) serveReadinessQuery(_ string, stream net.Conn) {
+	var id governance.ProposalID
+	if stream.SetDeadline(time.Now().Add(readinessTimeout)) != nil {
+		return
+	}
+	if _, err := io.ReadFull(stream, id[:]); err == nil && n.readiness.CanVoteAfter(n.ctx, id) {
+		_, _ = stream.Write([]byte{1}) // The caller takes a failure for a no.
 	}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
@@ -45,7 +46,8 @@ func (n *node) openDrivenReplica(storageOptions storage.Options) (*replica.Repli
 	n.history = n.newHistory()
 	storageOptions.SharedPrefix = n.history
 	options := n.getReplicaOptions(n.getStorageDirectory(), storageOptions)
-	options.IsAwaited, options.BeginSlot = n.service.IsAwaited, guard.beginSlot
+	options.IsAwaited = n.service.IsAwaited
+	options.BeginSlot = func(slot uint64) error { return errors.Join(n.rulesGuard.beginSlot(slot), guard.beginSlot(slot)) }
 	snapshotFiles := n.newSnapshotFiles()
 	n.committer = attest.NewCommitter(snapshotFiles, n.logger)
 	options.HandleCapture = n.committer.AddCapture

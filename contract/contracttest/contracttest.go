@@ -25,6 +25,8 @@ type Ledger struct {
 	Config *consortium.Config
 	// Time is the commit time of the next transaction, in Unix milliseconds.
 	Time int64
+	// ClockLag is by how many milliseconds the proposer's clock is behind Time. It needs rule version 3.
+	ClockLag int64
 	// Points are those that the commitment contract opened at the end of the last slot.
 	Points []execution.Point
 
@@ -75,7 +77,7 @@ func (l *Ledger) Execute(origin, contractName string, payload []byte) (uint64, c
 		l.executor.SetSharedReads(l.executor.CollectSharedReads(list))
 	}
 	if !l.isSlotOpen {
-		l.executor.BeginSlot(&ledger.Entry{Time: l.Time})
+		l.executor.BeginSlot(&ledger.Entry{Time: l.Time, ClockLag: l.ClockLag})
 	}
 	l.executor.Execute(scope, index, []byte(contractName), payload, &entry)
 	l.chains[scope] = append(l.chains[scope], ledger.AppendEntry(nil, &entry))
@@ -97,7 +99,7 @@ func (l *Ledger) SetVersion(name string, version int) {
 // RunInOneSlot puts all transactions that run executes in one slot.
 func (l *Ledger) RunInOneSlot(run func()) {
 	l.isSlotOpen = true
-	l.executor.BeginSlot(&ledger.Entry{Time: l.Time})
+	l.executor.BeginSlot(&ledger.Entry{Time: l.Time, ClockLag: l.ClockLag})
 	run()
 	l.isSlotOpen = false
 	l.endSlot()

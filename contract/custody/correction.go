@@ -99,11 +99,9 @@ func (e *execution) readProvedEntry(index uint64) (HistoryEntry, contract.Outcom
 	if host, isDryRun := e.Host.(dryRunHost); isDryRun {
 		return host.readEntry(index), contract.Outcome{}
 	}
-	data := verifyProof(e.Host.GetKeyring(), e.operation.Proof, index)
-	if data == nil {
-		return HistoryEntry{}, contract.Reject(CodeNotCorrectable,
-			"the request has no proof of %s that is valid in epoch %d; if that entry exists, send a new request",
-			e.getPosition(index), e.Config.Epoch)
+	data, outcome := e.verifyProof(index)
+	if !outcome.IsCommitted() {
+		return HistoryEntry{}, outcome
 	}
 	entry, _ := ledger.DecodeEntry(data) // The next call refuses an incomplete entry.
 	proved, err := DecodeHistoryEntry(index, &entry)

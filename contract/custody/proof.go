@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -27,8 +28,30 @@ func EncodeProof(config *consortium.Config, certificate ledger.Certificate, entr
 	})
 }
 
-// verifyProof returns the encoded entry that proof shows at index, or nil if it is invalid in the epoch of keyring.
-func verifyProof(keyring *consortium.Keyring, proof []byte, index uint64) []byte {
+// certificateVerifier is implemented by the contract.Host of a node.
+type certificateVerifier interface {
+	VerifyCertificate(certificate ledger.Certificate) (isValid, isAdmitted bool)
+}
+
+// verifyProof returns the encoded entry that Operation.Proof shows at index, or a rejection.
+func (e *execution) verifyProof(index uint64) ([]byte, contract.Outcome) {
+	entry, certificate := verifyInclusion(e.operation.Proof, index)
+	if entry != nil && len(certificate.Shares) == e.Config.FaultCount+1 {
+		verifier, _ := e.Host.(certificateVerifier)
+		if isValid, isAdmitted := verifier.VerifyCertificate(certificate); isValid {
+			return entry, contract.Outcome{}
+		} else if !isAdmitted {
+			return nil, contract.Reject(contract.CodeRateLimited,
+				"the company exceeds the rate limit of proofs with different certificates; send a new request later")
+		}
+	}
+	return nil, contract.Reject(CodeNotCorrectable,
+		"the request has no proof of %s that is valid in epoch %d; if that entry exists, send a new request",
+		e.getPosition(index), e.Config.Epoch)
+}
+
+// verifyInclusion returns the encoded entry that proof shows at index, or nil, with the unverified certificate.
+func verifyInclusion(proof []byte, index uint64) ([]byte, ledger.Certificate) {
 	reader := codec.NewReader(proof)
 	certificate := ledger.ReadCertificate(reader)
 	entry := reader.ReadBytes()
@@ -38,12 +61,10 @@ func verifyProof(keyring *consortium.Keyring, proof []byte, index uint64) []byte
 	})
 	size := certificate.Size
 	if reader.Finish() != nil || certificate.IsRecovery || size > maxProvedSize || index >= size ||
-		len(certificate.Shares) != keyring.Config.FaultCount+1 ||
-		tlog.CheckRecord(hashes, int64(size), certificate.Root, int64(index), tlog.RecordHash(entry)) != nil ||
-		certificate.VerifyThreshold(keyring, len(certificate.Shares)) != nil {
-		return nil
+		tlog.CheckRecord(hashes, int64(size), certificate.Root, int64(index), tlog.RecordHash(entry)) != nil {
+		return nil, certificate
 	}
-	return entry
+	return entry, certificate
 }
 
 // NeedsProof reports whether a correction or a retraction of the entry at index needs Operation.Proof, because the

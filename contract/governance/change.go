@@ -55,6 +55,8 @@ type Update struct {
 	RecoveryKey       ed25519.PublicKey `json:"recovery_key,omitempty"`
 	ByteQuota         *int              `json:"byte_quota,omitempty"`
 	RegistrationLimit *int              `json:"registration_limit,omitempty"`
+	// KeyEndorsements are those of the member file. They serve Change.CheckEndorsements, and are not encoded.
+	KeyEndorsements [][]byte `json:"key_endorsements,omitempty"`
 }
 
 // hasVersion2Fields reports whether the change has a field that rule version 1 lacks.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 )
@@ -99,6 +100,9 @@ func enactProposal(ctx *contract.Context, proposal *Proposal) (isEnacted bool, e
 // RetireKeys records in the contract's state the keys that next replaces, so that no later change reinstates them.
 // It records nothing under rule version 1.
 func RetireKeys(state contract.State, current, next *consortium.Config) {
+	if current.HasRuleVersion(consortium.RuleVersion3) {
+		retireFormerKeys(state, current, next)
+	}
 	for _, member := range current.ListAllMembers() {
 		successor := next.GetAnyMember(member.Name)
 		if successor == nil || !current.HasRuleVersion(consortium.RuleVersion2) {
@@ -107,5 +111,33 @@ func RetireKeys(state contract.State, current, next *consortium.Config) {
 		for _, key := range listOtherKeys(&member, successor) {
 			state.Put(append([]byte{retiredKeyPrefix}, key...), []byte{baseFormat})
 		}
+	}
+}
+
+// retireFormerKeys remembers the keys of each company that next removes, and retires those that a company replaces
+// when it returns.
+func retireFormerKeys(state contract.State, current, next *consortium.Config) {
+	for _, member := range current.ListAllMembers() {
+		if next.GetAnyMember(member.Name) == nil {
+			row := codec.AppendList([]byte{baseFormat}, member.ListKeys(), codec.AppendBytes)
+			state.Put(append([]byte{formerKeysPrefix}, member.Name...), row)
+		}
+	}
+	for _, member := range next.ListAllMembers() {
+		rowKey := append([]byte{formerKeysPrefix}, member.Name...)
+		row, found := state.Get(rowKey)
+		if !found {
+			continue
+		}
+		reader := codec.NewReader(bytes.Clone(row))
+		readFormat(reader, "former keys row", baseFormat)
+		keys := codec.ReadList(reader, len(row), (*codec.Reader).ReadBytes)
+		contract.FailOnCorruptState(reader.Finish())
+		for _, key := range keys {
+			if !slices.ContainsFunc(member.ListKeys(), func(kept []byte) bool { return bytes.Equal(kept, key) }) {
+				state.Put(append([]byte{retiredKeyPrefix}, key...), []byte{baseFormat})
+			}
+		}
+		state.Delete(rowKey)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 )
 
@@ -17,7 +18,7 @@ import (
 const Name = "governance"
 
 // MaxProposalCount limits one company's open proposals. A proposal closes when
-// all its approvals are withdrawn.
+// all its approvals are withdrawn. From rule version 3 on, it passes to another approver when its proposer withdraws.
 const MaxProposalCount = 16
 
 // Rejection codes.
@@ -110,6 +111,9 @@ func recordOperation(ctx *contract.Context, proposal *Proposal, operation *Opera
 		return contract.Reject(CodeNotApproved, "%s has not approved the proposal %s", ctx.Origin, proposal.ID)
 	case operation.Kind == KindWithdraw:
 		proposal.Approvers = slices.Delete(proposal.Approvers, index, index+1)
+		if ctx.Origin == proposal.Proposer && ctx.Config.HasRuleVersion(consortium.RuleVersion3) {
+			proposal.replaceProposer(ctx.State)
+		}
 	case index >= 0:
 		return contract.Reject(CodeAlreadyApproved, "%s has approved the proposal %s already", ctx.Origin, proposal.ID)
 	default:

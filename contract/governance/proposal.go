@@ -18,6 +18,8 @@ const (
 	countPrefix = 'n'
 	// retiredKeyPrefix and a public key that governance has replaced: baseFormat.
 	retiredKeyPrefix = 'k'
+	// formerKeysPrefix and a removed company, from rule version 3 on: baseFormat and the list of its last public keys.
+	formerKeysPrefix = 'f'
 )
 
 // Proposal is a change with its approvals.
@@ -65,6 +67,21 @@ func addProposalCount(state contract.State, proposal *Proposal, delta int) int {
 	}
 	state.Put(key, []byte{baseFormat, byte(count)})
 	return count
+}
+
+// replaceProposer counts the proposal toward its first approver that is below MaxProposalCount. If there is none, it
+// drops the approvals, which closes the proposal.
+func (p *Proposal) replaceProposer(state contract.State) {
+	for _, approver := range p.Approvers {
+		successor := Proposal{Epoch: p.Epoch, Proposer: approver}
+		if addProposalCount(state, &successor, 0) < MaxProposalCount {
+			addProposalCount(state, p, -1)
+			p.Proposer = approver
+			addProposalCount(state, p, 1)
+			return
+		}
+	}
+	p.Approvers = nil
 }
 
 func (p *Proposal) getKey() []byte { return encodeKey(proposalPrefix, p.Epoch, p.ID[:]) }

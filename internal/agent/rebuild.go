@@ -30,7 +30,7 @@ func (r *blockRebuilder) addEntry(data []byte) (*ledger.Block, error) {
 	case entry.Kind == ledger.KindSlotHeader && r.block == nil:
 		*r = blockRebuilder{
 			slot:  entry.Slot,
-			block: &ledger.Block{Time: entry.Time, Batches: make([]ledger.Batch, len(entry.Batches))},
+			block: &ledger.Block{Time: entry.Time - entry.ClockLag, Batches: make([]ledger.Batch, len(entry.Batches))},
 		}
 		for index, header := range entry.Batches {
 			r.block.Batches[index].BatchHeader = header

@@ -21,7 +21,7 @@ import (
 func newAddCompanyCommand(flags *globalFlags) *cobra.Command {
 	var isSameCompany, isNonVoting bool
 	command := flags.newProposeCommand("add-company MEMBER_FILE", "Propose to add a company", 1,
-		func(_ context.Context, request changeRequest) (governance.Change, error) {
+		func(ctx context.Context, request changeRequest) (governance.Change, error) {
 			current := request.current
 			member, err := founding.ReadMember(request.arguments[0])
 			if err != nil {
@@ -34,6 +34,11 @@ func newAddCompanyCommand(flags *globalFlags) *cobra.Command {
 						"receive; pass --same-company if that company returns, or else choose another name",
 					member.Name,
 				)
+			}
+			if member.ID != 0 {
+				if err := request.checkKeyNotReplaced(ctx, member); err != nil {
+					return governance.Change{}, err
+				}
 			}
 			if isNonVoting {
 				return governance.Change{AddNonVoting: []consortium.Member{member}}, nil
@@ -63,30 +68,35 @@ func newRemoveCompanyCommand(flags *globalFlags) *cobra.Command {
 }
 
 func newUpdateCompanyCommand(flags *globalFlags) *cobra.Command {
-	return flags.newProposeCommand("update-company MEMBER_FILE", "Propose a company's new keys, CAs or addresses", 1,
+	var isCredentialsOnly bool
+	command := flags.newProposeCommand("update-company MEMBER_FILE", "Propose a company's new keys, CAs or addresses", 1,
 		func(ctx context.Context, request changeRequest) (governance.Change, error) {
-			member, err := founding.ReadMember(request.arguments[0])
+			member, err := founding.ReadMemberFile(request.arguments[0])
 			if err != nil {
 				return governance.Change{}, err
 			}
-			if !request.current.HasRuleVersion(consortium.RuleVersion2) {
-				member = member.ConvertToVersion1()
+			if isCredentialsOnly || !request.current.HasRuleVersion(consortium.RuleVersion2) {
+				member = founding.MemberFile{Member: member.ConvertToVersion1()}
 			}
 			change := governance.Change{Update: []governance.Update{newCredentialUpdate(member)}}
-			return change, request.checkKeyNotReplaced(ctx, member)
+			return change, request.checkKeyNotReplaced(ctx, member.Member)
 		})
+	command.Flags().BoolVar(&isCredentialsOnly, "credentials-only", false,
+		"take only the signing key, CAs and addresses, as the first step for a company that has lost all its keys")
+	return command
 }
 
 // newCredentialUpdate returns the update to the keys, CAs and addresses of a member file.
-func newCredentialUpdate(member consortium.Member) governance.Update {
+func newCredentialUpdate(member founding.MemberFile) governance.Update {
 	return governance.Update{
 		Name: member.Name, SigningKey: member.SigningKey, CACertificates: member.CACertificates,
 		Addresses: member.Addresses, EncryptionKey: member.EncryptionKey, RecoveryKey: member.RecoveryKey,
+		KeyEndorsements: member.KeyEndorsements,
 	}
 }
 
 // listVersion1Configs returns the configurations of the epochs under rule version 1, of which the contract
-// remembers neither replaced keys nor removed companies.
+// remembers no removed companies.
 func (r changeRequest) listVersion1Configs(ctx context.Context) ([]*consortium.Config, error) {
 	var configs []*consortium.Config
 	for epoch := range r.current.Epoch + 1 {
@@ -99,20 +109,31 @@ func (r changeRequest) listVersion1Configs(ctx context.Context) ([]*consortium.C
 	return configs, nil
 }
 
+// checkKeyNotReplaced refuses a key of member that the contract may not know to be replaced: it records none under rule
+// version 1, and none of a returning company under version 2.
 func (r changeRequest) checkKeyNotReplaced(ctx context.Context, member consortium.Member) error {
-	hasKey := func(config *consortium.Config) bool {
+	// keys loses those of the company's newest epoch, which it may keep.
+	keys, isNewest := member.ListKeys(), true
+	for epoch := r.current.Epoch + 1; epoch > 0 && len(keys) > 0; epoch-- {
+		config, err := r.call.fetchEpochConfig(ctx, epoch-1)
+		if err != nil {
+			return err
+		}
 		listed := config.GetAnyMember(member.Name)
-		return listed != nil && bytes.Equal(listed.SigningKey, member.SigningKey)
+		if listed == nil {
+			continue
+		}
+		isListed := func(key []byte) bool {
+			return slices.ContainsFunc(listed.ListKeys(), func(other []byte) bool { return bytes.Equal(key, other) })
+		}
+		if isNewest {
+			keys, isNewest = slices.DeleteFunc(keys, isListed), false
+		} else if index := slices.IndexFunc(keys, isListed); index >= 0 {
+			return fmt.Errorf("the key %.8x of %s was replaced in an earlier epoch; use its current member file",
+				keys[index], member.Name)
+		}
 	}
-	if hasKey(r.current) {
-		return nil
-	}
-	configs, err := r.listVersion1Configs(ctx)
-	if slices.ContainsFunc(configs, hasKey) {
-		return fmt.Errorf("the key %.8x of %s was replaced in an earlier epoch; use its current member file",
-			[]byte(member.SigningKey), member.Name)
-	}
-	return err
+	return nil
 }
 
 func newSetTermsCommand(flags *globalFlags) *cobra.Command {
@@ -265,7 +286,7 @@ func newUpgradeRulesCommand(flags *globalFlags, extensions node.Extensions) *cob
 
 // readUpgradeKeys returns the update that gives a member the keys of rule version 2 in its member file at path.
 func readUpgradeKeys(path string, current *consortium.Config) (governance.Update, error) {
-	member, err := founding.ReadMember(path)
+	member, err := founding.ReadMemberFile(path)
 	switch listed := current.GetMember(member.Name); {
 	case err != nil:
 		return governance.Update{}, err
@@ -278,6 +299,7 @@ func readUpgradeKeys(path string, current *consortium.Config) (governance.Update
 	return governance.Update{
 		Name: member.Name, SigningKey: member.SigningKey,
 		EncryptionKey: member.EncryptionKey, RecoveryKey: member.RecoveryKey,
+		KeyEndorsements: member.KeyEndorsements,
 	}, nil
 }
 

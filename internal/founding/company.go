@@ -193,7 +193,7 @@ func (c *Company) writeSettings() error {
 }
 
 func (c *Company) writeMember(member consortium.Member) error {
-	return writePublicJSON(c.GetPath(MemberFileName), member)
+	return writePublicJSON(c.GetPath(MemberFileName), MemberFile{member, c.endorseKeys(&member)})
 }
 
 // updateMember rewrites the member file.

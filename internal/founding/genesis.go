@@ -15,9 +15,22 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/strict"
 )
 
-// ReadMember reads and validates a member file, which is one element of the genesis file's members.
+// MemberFile is one element of the genesis file's members, with the endorsements of its keys.
+type MemberFile struct {
+	consortium.Member
+	// KeyEndorsements has a result of Member.EndorseKeys for each signing and recovery key that the company holds.
+	KeyEndorsements [][]byte `json:"key_endorsements,omitempty"`
+}
+
+// ReadMember is ReadMemberFile without the endorsements.
 func ReadMember(path string) (consortium.Member, error) {
-	var member consortium.Member
+	file, err := ReadMemberFile(path)
+	return file.Member, err
+}
+
+// ReadMemberFile reads and validates a member file.
+func ReadMemberFile(path string) (MemberFile, error) {
+	var member MemberFile
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return member, err

@@ -1,10 +1,12 @@
 package founding
 
 import (
+	"bytes"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
+	"slices"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/config"
@@ -73,7 +75,27 @@ func (c *Company) LoadRecoveryKeys() ([]ed25519.PrivateKey, error) {
 	return keys, err
 }
 
+// endorseKeys returns no endorsement unless the directory holds the member's encryption key, and the record of its
+// recovery key, which may itself be stored elsewhere. An unreadable key endorses nothing.
+func (c *Company) endorseKeys(member *consortium.Member) (endorsements [][]byte) {
+	files := config.Node{Keys: config.Keys{SigningKeyDirectory: c.GetPath(signingKeyDirectoryName)}}
+	encryptionKeys, _ := files.LoadEncryptionKeys()
+	isNamed := func(key *ecdh.PrivateKey) bool { return bytes.Equal(key.PublicKey().Bytes(), member.EncryptionKey) }
+	if !slices.ContainsFunc(encryptionKeys, isNamed) || len(member.RecoveryKey) == 0 ||
+		!files.HasRecoveryKeyRecord(member.RecoveryKey) {
+		return nil
+	}
+	for _, directory := range []string{signingKeyDirectoryName, recoveryKeyDirectoryName} {
+		keys, _ := config.ReadSigningKeys(c.GetPath(directory))
+		for _, key := range keys {
+			endorsements = append(endorsements, member.EndorseKeys(key))
+		}
+	}
+	return endorsements
+}
+
 // AddMissingKeys generates the keys of rule version 2 that the member file lacks, and returns the paths of their files.
+// It also renews the file's endorsements.
 func (c *Company) AddMissingKeys() ([]string, error) {
 	member, err := ReadMember(c.GetPath(MemberFileName))
 	if err != nil {
@@ -93,5 +115,5 @@ func (c *Company) AddMissingKeys() ([]string, error) {
 		}
 		paths = append(paths, path)
 	}
-	return paths, nil
+	return paths, c.updateMember(func(*consortium.Member) {})
 }

@@ -36,10 +36,14 @@ type Readiness struct {
 	GetKeys func() []ed25519.PrivateKey
 	// CheckCaughtUp returns an error while the company is too far behind the others to vote.
 	CheckCaughtUp func() error
+	// CheckRuleSupport returns an error if one of the company's other nodes lacks ruleVersion.
+	CheckRuleSupport func(ruleVersion int) error
 	// CheckOwnCertificate returns an error unless the node's certificate is valid under own.CACertificates.
 	CheckOwnCertificate func(own *consortium.Member) error
 	// Probe returns an error unless a node of member answers at its addresses, with a certificate of its CAs.
 	Probe func(ctx context.Context, member consortium.Member) error
+	// Query is Probe for a node whose CanVoteAfter must also be true.
+	Query func(ctx context.Context, member consortium.Member, id governance.ProposalID) error
 	// Relay passes payload to SubmitRelayed on a node of member.
 	Relay  func(ctx context.Context, member consortium.Member, payload []byte) error
 	Logger *slog.Logger
@@ -127,7 +131,7 @@ func (r *Readiness) declareReady(
 	if key == nil {
 		return fmt.Errorf("the leader lacks the signing key %.8x", []byte(next.GetMember(company).SigningKey))
 	}
-	if err := errors.Join(current.CheckUpgrade(next), r.checkAbleToVote(ctx, next)); err != nil {
+	if err := r.checkAbleToVote(ctx, proposal, current, next); err != nil {
 		return err
 	}
 	payload, err := proposal.SignReadiness(company, consortium.NewSigner(keyring.ID, key)).Encode()
@@ -159,37 +163,81 @@ func findSigningKey(keys []ed25519.PrivateKey, member *consortium.Member) ed2551
 	return nil
 }
 
-func (r *Readiness) checkAbleToVote(ctx context.Context, next *consortium.Config) error {
-	own := next.GetMember(r.getCompany())
-	if err := errors.Join(
-		contract.CheckSupport(next, r.Contracts), r.CheckCaughtUp(), r.CheckOwnCertificate(own),
-	); err != nil {
+// checkOwnSupport returns an error if the company's executables or files do not suffice for next.
+func (r *Readiness) checkOwnSupport(current, next *consortium.Config) error {
+	return errors.Join(current.CheckUpgrade(next), contract.CheckSupport(next, r.Contracts),
+		r.CheckRuleSupport(next.Version), r.CheckOwnCertificate(next.GetMember(r.getCompany())))
+}
+
+// CanVoteAfter reports whether this node has all that its company needs to vote once the proposal is enacted.
+func (r *Readiness) CanVoteAfter(ctx context.Context, id governance.ProposalID) bool {
+	keyring, proposals, err := r.listProposals(ctx)
+	index := slices.IndexFunc(proposals, func(proposal governance.Proposal) bool { return proposal.ID == id })
+	if err != nil || index < 0 {
+		return false
+	}
+	next, err := proposals[index].Change.BuildConfig(keyring.Config)
+	return err == nil && findSigningKey(r.GetKeys(), next.GetMember(r.getCompany())) != nil &&
+		r.checkOwnSupport(keyring.Config, next) == nil
+}
+
+func (r *Readiness) checkAbleToVote(
+	ctx context.Context, proposal *governance.Proposal, current, next *consortium.Config,
+) error {
+	if err := errors.Join(r.checkOwnSupport(current, next), r.CheckCaughtUp()); err != nil {
 		return err
 	}
+	others := slices.DeleteFunc(slices.Clone(next.Members),
+		func(member consortium.Member) bool { return member.Name == r.getCompany() })
+	if failed := probeMembers(ctx, others, next.GetQuorum()-1, r.Probe); failed != "" {
+		return fmt.Errorf("the new quorum is %d companies, but these do not answer at their new addresses: %s",
+			next.GetQuorum(), failed)
+	}
+	// A statement stays on the chain after its company has gone down. It may then complete a quorum only if enough
+	// other companies can take its part.
+	isReady := func(member consortium.Member) bool { return slices.Contains(proposal.ReadyMembers, member.Name) }
+	ready := slices.DeleteFunc(slices.Clone(others), func(member consortium.Member) bool { return !isReady(member) })
+	if probeMembers(ctx, ready, len(ready), r.Probe) == "" {
+		return nil
+	}
+	probeVoter := func(ctx context.Context, member consortium.Member) error {
+		if isReady(member) {
+			return r.Probe(ctx, member)
+		}
+		return r.Query(ctx, member, proposal.ID)
+	}
+	if failed := probeMembers(ctx, others, next.GetQuorum()-1, probeVoter); failed != "" {
+		return fmt.Errorf("the new quorum is %d companies, but these are down or could not vote: %s",
+			next.GetQuorum(), failed)
+	}
+	return nil
+}
+
+// probeMembers returns "" once probe has succeeded for requiredCount of members, and else the names of the others.
+func probeMembers(
+	ctx context.Context, members []consortium.Member, requiredCount int,
+	probe func(context.Context, consortium.Member) error,
+) string {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var probes sync.WaitGroup
 	var missingCount atomic.Int64
-	missingCount.Store(int64(next.GetQuorum() - 1))
-	unreachable := make([]string, len(next.Members))
-	for index, member := range next.Members {
-		if member.Name == own.Name {
-			continue
-		}
+	missingCount.Store(int64(requiredCount))
+	failed := make([]string, len(members))
+	for index, member := range members {
 		probes.Go(func() {
-			if err := r.Probe(ctx, member); err != nil {
-				unreachable[index] = member.Name
+			if err := probe(ctx, member); err != nil {
+				failed[index] = member.Name
 			} else if missingCount.Add(-1) == 0 {
 				cancel()
 			}
 		})
 	}
 	probes.Wait()
-	if missingCount.Load() > 0 {
-		return fmt.Errorf("the new quorum is %d companies, but these do not answer at their new addresses: %s",
-			next.GetQuorum(), strings.Join(strings.Fields(strings.Join(unreachable, " ")), ", "))
+	if missingCount.Load() <= 0 {
+		return ""
 	}
-	return nil
+	return strings.Join(strings.Fields(strings.Join(failed, " ")), ", ")
 }
 
 // SubmitRelayed submits the statement of company in payload, if it is valid and not on the chain yet.

@@ -61,6 +61,9 @@ func (l *Lane) executeContents(slot uint64, data []byte, lastAwaitedBatch uint64
 		Kind: ledger.KindSlotHeader, Epoch: l.position.Config.Epoch, Slot: slot, Time: result.Time,
 		Batches: result.Batches,
 	}
+	if l.position.Config.HasRuleVersion(consortium.RuleVersion3) {
+		header.ClockLag = result.Time - max(block.Time, 0)
+	}
 	l.writer.AppendEntry(header)
 	l.writer.Executor.BeginSlot(header)
 	for index := range batches {

@@ -44,6 +44,10 @@ type Executor struct {
 	scope         contract.Scope
 	pendingConfig *consortium.Config
 	slot          commitment.Slot
+	// slotCertificates holds the results of VerifyCertificate in this slot, by encoded certificate.
+	slotCertificates map[string]bool
+	// rateLimitOffset is the rate limit time minus the shared time.
+	rateLimitOffset int64
 	// unsupportedErr is set once a transaction starts rules that this release lacks. EndSlot returns it.
 	unsupportedErr   error
 	nextConfig       *consortium.Config
@@ -87,7 +91,7 @@ func NewExecutor(registry Registry, store contract.State, checkEngine func(*cons
 // StartEpoch sets the configuration of all later transactions. It must be
 // called before the first one.
 func (e *Executor) StartEpoch(keyring *consortium.Keyring) {
-	e.keyring, e.nextConfig = keyring, nil
+	e.keyring, e.nextConfig, e.slotCertificates = keyring, nil, nil
 	e.activateSharedVersions(keyring.Config)
 }
 
@@ -183,6 +187,9 @@ func (h *host) CheckConfig(next *consortium.Config) error {
 
 func (h *host) IsEpochEnding() bool { return h.scope == contract.Shared && h.nextConfig != nil }
 
+// UnsupportedRulesError is the result of EndSlot for a slot that starts rules which this process does not run.
+type UnsupportedRulesError struct{ error }
+
 func (h *host) Reconfigure(next *consortium.Config) error {
 	if h.scope != contract.Shared {
 		return errors.New("a private transaction cannot change the configuration")
@@ -191,8 +198,9 @@ func (h *host) Reconfigure(next *consortium.Config) error {
 		return errors.New("this slot has changed the configuration already")
 	}
 	if err := errors.Join(next.CheckRuleVersion(), h.keyring.Config.CheckUpgrade(next)); err != nil {
-		h.unsupportedErr = fmt.Errorf("governance has started epoch %d, which needs a later release: %w", next.Epoch,
-			err)
+		h.unsupportedErr = UnsupportedRulesError{
+			fmt.Errorf("governance has started epoch %d, which needs a later release: %w", next.Epoch, err),
+		}
 	}
 	if err := h.CheckConfig(next); err != nil {
 		return err

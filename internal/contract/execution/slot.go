@@ -23,6 +23,7 @@ type Point = commitment.Point
 // BeginSlot must precede the shared transactions of each slot. header is its KindSlotHeader entry.
 func (e *Executor) BeginSlot(header *ledger.Entry) {
 	e.slot = commitment.Slot{Time: header.Time, SteadyTime: header.Time}
+	e.slotCertificates, e.rateLimitOffset = nil, 0
 	if !e.keyring.Config.HasRuleVersion(consortium.RuleVersion2) {
 		return
 	}
@@ -35,6 +36,7 @@ func (e *Executor) BeginSlot(header *ledger.Entry) {
 		e.slot.SteadyTime = reader.ReadInt() + cmp.Or(elapsed, stalledSlotMilliseconds)
 	}
 	e.buffer.store.Put(steadyTimeKey, codec.AppendInt(codec.AppendInt(e.scratch, header.Time), e.slot.SteadyTime))
+	e.advanceRateLimitTime(header)
 }
 
 // EndSlot must follow the transactions of each slot, and precede StartEpoch. size is that of the shared chain with

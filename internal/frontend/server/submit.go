@@ -161,7 +161,8 @@ func (l *admittedTransactions) getTransaction(index int) (*nerovav1.Transaction,
 		err = authorizeWrite(l.grant, transaction)
 	}
 	if err == nil && l.deferredRefusal == nil {
-		if cause := cmp.Or(checkReference(l.progress, transaction), checkValueDepths(transaction)); cause != nil {
+		if cause := cmp.Or(checkReference(l.progress, transaction), checkValueDepths(transaction),
+			checkKeyEndorsements(l.progress, transaction)); cause != nil {
 			l.deferredRefusal = fmt.Errorf("%w: transactions[%d]: %w", service.ErrInvalid, index, cause)
 		}
 	}

@@ -288,6 +288,9 @@ func (a *auditor) checkSlot(ctx context.Context) error {
 			"it heads slot %d of epoch %d at time %d, expected slot %d of epoch %d at time %d or later", header.Slot,
 			header.Epoch, header.Time, a.slot+1, epoch, a.sharedTime)
 	}
+	if header.ClockLag != 0 && !a.keyring.Config.HasRuleVersion(consortium.RuleVersion3) {
+		return a.shared.fail("it has a clock lag, which needs rule version 3")
+	}
 	a.slot, a.sharedTime = header.Slot, header.Time
 	a.executor.BeginSlot(&header)
 	for _, batchHeader := range header.Batches {

@@ -1,19 +1,22 @@
 package operations
 
 import (
+	"os"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
-func TestKeyThatItsCompanyLacksIsNeverEnactedSilently(t *testing.T) {
+func TestKeyThatItsCompanyLacksIsNeverEnacted(t *testing.T) {
 	t.Parallel()
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
 	approvers, owner := testCluster.Companies[:3], testCluster.Companies[0]
@@ -34,13 +37,62 @@ func TestKeyThatItsCompanyLacksIsNeverEnactedSilently(t *testing.T) {
 		})
 		runAs(t, testCluster, owner, "governance", "withdraw", result.Approvals.ProposalID)
 
-		// With a new signing key, the others enact the change without its owner.
-		clustertest.RunCommand(t, testCluster, "company", "rotate-key", "--dir", owner.Files.Directory)
-		enactChange(t, testCluster, approvers, "update-company", writeEditedMember(t, owner, edit))
-		require.Regexp(t, `in epoch \d+, node .* `+kind+" key", tryAs(t, testCluster, owner, "status"))
-
-		clustertest.RunCommand(t, testCluster, "company", "rotate-key", "--kind", kind, "--dir", owner.Files.Directory)
-		enactChange(t, testCluster, approvers, "update-company", owner.Files.GetPath(founding.MemberFileName))
-		require.NotRegexp(t, `in epoch \d+, node`, tryAs(t, testCluster, owner, "status"))
+		// With a new address, the change would not wait for its owner.
+		withAddress := writeEditedMember(t, owner, func(member *consortium.Member) {
+			edit(member)
+			member.Addresses = append(member.Addresses, "unused.invalid:1")
+		})
+		require.Contains(t, tryAs(t, testCluster, approvers[1], "governance", "update-company", withAddress), "has endorsed")
 	}
+}
+
+func TestKeysOfAStoppedCompanyAreReplacedOnlyWithItsEndorsement(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	approvers, owner := testCluster.Companies[:3], testCluster.Companies[3]
+	memberFile := owner.Files.GetPath(founding.MemberFileName)
+	rotateKeys := func() {
+		for _, kind := range []string{"signing", "encryption", "recovery"} {
+			clustertest.RunCommand(t, testCluster, "company", "rotate-key", "--kind", kind, "--dir", owner.Files.Directory)
+		}
+	}
+	require.NoError(t, testCluster.Kill(newTestContext(t), owner.Nodes...))
+	rotateKeys()
+	enactChange(t, testCluster, approvers, "update-company", memberFile)
+
+	// A directory without a current key could be anybody's, so its other keys wait for the company's statement.
+	require.NoError(t, os.RemoveAll(owner.Files.GetPath("recovery-keys")))
+	require.NoError(t, os.RemoveAll(owner.Files.GetPath("common", "signing-keys")))
+	rotateKeys()
+	require.Contains(t, tryAs(t, testCluster, approvers[0], "governance", "update-company", memberFile), "has endorsed")
+	enactChange(t, testCluster, approvers, "update-company", memberFile, "--credentials-only")
+	require.NoError(t, testCluster.StartAndWait(newTestContext(t), owner.Nodes...))
+	waitForPosition(t, owner, enactChange(t, testCluster, approvers, "update-company", memberFile))
+	runAs(t, testCluster, owner, "container", "register", generateContainerNumber("TSTU"))
+	require.NotRegexp(t, `in epoch \d+, node`, tryAs(t, testCluster, owner, "status"))
+}
+
+func TestEncodedProposalCannotOmitTheEndorsement(t *testing.T) {
+	t.Parallel()
+	company := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}).Companies[0]
+	stranger, _ := consortiumtest.NewMember("stranger")
+	update := governance.Update{Name: company.Name, SigningKey: stranger.SigningKey, RecoveryKey: stranger.RecoveryKey}
+	payload, err := governance.Operation{
+		Kind: governance.KindPropose, Change: governance.Change{Update: []governance.Update{update}},
+	}.Encode()
+	require.NoError(t, err)
+	_, err = clustertest.NewClient(t, company).Submit(newTestContext(t), client.Call(governance.Name, payload, true))
+	require.ErrorContains(t, err, "has endorsed")
+}
+
+func TestCommandsRefuseAKeyThatAReturningCompanyReplaced(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	approvers, owner := testCluster.Companies[:3], testCluster.Companies[3]
+	oldFile := writeEditedMember(t, owner, func(*consortium.Member) {})
+	enactChange(t, testCluster, approvers, "remove-company", owner.Name, "--fault-count", "0")
+	clustertest.RunCommand(t, testCluster, "company", "rotate-key", "--kind", "encryption", "--dir", owner.Files.Directory)
+	enactChange(t, testCluster, approvers,
+		"add-company", owner.Files.GetPath(founding.MemberFileName), "--same-company", "--non-voting")
+	require.Contains(t, tryAs(t, testCluster, approvers[2], "governance", "update-company", oldFile), "was replaced")
 }

@@ -10,10 +10,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/contract/governance"
+	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
@@ -87,4 +92,75 @@ func TestOldMemberFileCannotReinstateAReplacedKey(t *testing.T) {
 		require.Contains(t, tryAs(t, testCluster, company, "governance", "update-company", oldFile), "was replaced")
 	}
 	startLoad(t, company.ProfileFile, "").verify(company.Nodes...)
+}
+
+func TestStatementOfACompanyThatIsDownEnactsNoChangeThatEndsTheQuorum(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	owner, steady, leaving := testCluster.Companies[0], testCluster.Companies[1], testCluster.Companies[2]
+	returning := testCluster.Companies[3]
+	require.NoError(t, testCluster.Kill(newTestContext(t), returning.Nodes...))
+	keyDirectory, hiddenDirectory := owner.Files.GetPath("common", "signing-keys"), filepath.Join(t.TempDir(), "copy")
+	require.NoError(t, os.CopyFS(filepath.Join(hiddenDirectory, "common"), os.DirFS(owner.Files.GetPath("common"))))
+	for _, name := range []string{"company.toml", founding.MemberFileName} {
+		require.NoError(t, os.Link(owner.Files.GetPath(name), filepath.Join(hiddenDirectory, name)))
+	}
+	clustertest.RunCommand(t, testCluster, "company", "rotate-key", "--dir", hiddenDirectory)
+	for _, company := range testCluster.Companies[:3] {
+		runAs(t, testCluster, company, "governance", "update-company",
+			filepath.Join(hiddenDirectory, founding.MemberFileName), "--wait", "0s")
+	}
+	waitUntil(t, "two companies are ready", func() bool {
+		return strings.Contains(runAs(t, testCluster, steady, "governance", "show"), "Not ready yet: carrier1, customs1")
+	})
+
+	require.NoError(t, testCluster.Kill(newTestContext(t), leaving.Nodes...))
+	require.NoError(t, testCluster.StartAndWait(newTestContext(t), returning.Nodes...))
+	waitUntil(t, "the returning company does not complete the quorum", func() bool {
+		return strings.Contains(tryAs(t, testCluster, returning, "status"), "down or could not vote: carrier1, port1")
+	})
+	runAs(t, testCluster, steady, "container", "register", generateContainerNumber("TSTU"))
+	require.Zero(t, getEpoch(t, testCluster, steady))
+
+	// With its new key, the owner takes the part of the company that is down.
+	keys, err := filepath.Glob(filepath.Join(hiddenDirectory, "common", "signing-keys", "*"))
+	require.NoError(t, err)
+	for _, key := range keys {
+		require.NoError(t, os.Rename(key, filepath.Join(keyDirectory, filepath.Base(key))))
+	}
+	waitUntil(t, "the change is enacted", func() bool { return getEpoch(t, testCluster, steady) == 1 })
+	runAs(t, testCluster, steady, "container", "register", generateContainerNumber("TSTU"))
+}
+
+func TestUnsupportedRuleVersionPausesOnlySharedWrites(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1})
+	company := testCluster.Companies[0]
+	sender := clustertest.NewClient(t, company)
+	change := governance.Change{RuleVersion: consortium.LatestRuleVersion + 1}
+	payload, err := governance.Operation{Kind: governance.KindPropose, Change: change}.Encode()
+	require.NoError(t, err)
+	response, err := sender.Submit(newTestContext(t), client.Call(governance.Name, payload, true))
+	require.NoError(t, err)
+
+	// A later release would sign this statement.
+	position, err := ledger.ParsePosition(response.Results[0].Position)
+	require.NoError(t, err)
+	proposal := governance.Proposal{ID: governance.ComputeProposalID(0, &change), ApprovalIndex: position.Index}
+	keys, err := config.ReadSigningKeys(company.Files.GetPath("common", "signing-keys"))
+	require.NoError(t, err)
+	genesisData, err := os.ReadFile(testCluster.GetGenesisFile())
+	require.NoError(t, err)
+	genesis, err := consortium.ParseConfig(genesisData)
+	require.NoError(t, err)
+	payload, err = proposal.SignReadiness(company.Name, consortium.NewSigner(genesis.ComputeID(), keys[0])).Encode()
+	require.NoError(t, err)
+	require.NoError(t, sender.SubmitAsync(client.NewRequestID(),
+		[]*nerovav1.Transaction{client.Call(governance.Name, payload, true)}, func(*nerovav1.SubmitResponse, error) {}))
+
+	waitUntil(t, "the shared lane is paused", func() bool {
+		return strings.Contains(tryAs(t, testCluster, company, "status"), "needs a later release")
+	})
+	_, err = sender.Submit(newTestContext(t), client.Put("booking", nil))
+	require.NoError(t, err)
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
@@ -84,6 +86,10 @@ func TestConsortiumOfFirstReleaseUpgradesUnderLoad(t *testing.T) {
 	for _, company := range testCluster.Companies {
 		clustertest.RunCommand(t, testCluster, "company", "add-keys", "--dir", company.Files.Directory)
 	}
+	stranger, _ := consortiumtest.NewMember("stranger")
+	wrongFile := writeEditedMember(t, late, func(member *consortium.Member) { member.RecoveryKey = stranger.RecoveryKey })
+	wrongUpgrade := append(append([]string{"governance"}, arguments[:len(members)]...), wrongFile)
+	require.Contains(t, tryAs(t, testCluster, holder, wrongUpgrade...), "has endorsed")
 	position := enactChange(t, testCluster, early, arguments...)
 	require.Contains(t, runAs(t, testCluster, holder, "governance", "show"), "Rule version 2")
 

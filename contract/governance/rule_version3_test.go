@@ -1,0 +1,72 @@
+package governance
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/contract/contracttest"
+	"github.com/nerova-freight/ledger/test/knownbug"
+)
+
+// requireFixInRuleVersion3 requires that getCodes returns expected under rule version 3, and not yet under version 2.
+func requireFixInRuleVersion3(t *testing.T, expected []string, getCodes func(chain *contracttest.Ledger) []string) {
+	require.Equal(t, expected, getCodes(contracttest.NewWithVersion(t, consortium.RuleVersion3, Contract{})))
+	codes := getCodes(contracttest.NewWithVersion(t, consortium.RuleVersion2, Contract{}))
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, codes) })
+}
+
+func getOutcomeCode(t *testing.T, chain *contracttest.Ledger, origin string, operation Operation) string {
+	payload, err := operation.Encode()
+	require.NoError(t, err)
+	_, outcome := chain.Execute(origin, Name, payload)
+	return outcome.Code
+}
+
+func TestKeyThatAReturningCompanyReplacedIsNeverReinstated(t *testing.T) {
+	requireFixInRuleVersion3(t, []string{CodeInvalidChange, CodeInvalidChange}, func(chain *contracttest.Ledger) []string {
+		former := chain.Config.Members[3]
+		approveChange(t, chain, Change{Remove: []string{former.Name}, FaultCount: new(0)})
+		require.True(t, declareReady(t, chain, "company0", "company1", "company2"))
+		rotated, _ := consortiumtest.NewMember("rotated")
+		returning := former
+		returning.SigningKey, returning.EncryptionKey = rotated.SigningKey, rotated.EncryptionKey
+		require.True(t, approveChange(t, chain, Change{AddNonVoting: []consortium.Member{returning}}).IsEnacted())
+		var codes []string
+		for _, update := range []Update{
+			{Name: former.Name, SigningKey: former.SigningKey}, {Name: former.Name, EncryptionKey: former.EncryptionKey},
+		} {
+			proposal := Operation{Kind: KindPropose, Epoch: 2, Change: Change{Update: []Update{update}}}
+			codes = append(codes, getOutcomeCode(t, chain, "company0", proposal))
+		}
+		return codes
+	})
+}
+
+func TestApproverCannotKeepAnotherCompanyAtItsProposalLimit(t *testing.T) {
+	requireFixInRuleVersion3(t, []string{"", CodeTooManyProposals, CodeUnknownProposal},
+		func(chain *contracttest.Ledger) []string {
+			var last Output
+			approveAndWithdraw := func() {
+				execute(t, chain, "company1", "", Operation{Kind: KindApprove, ID: last.ID})
+				execute(t, chain, "company0", "", Operation{Kind: KindWithdraw, ID: last.ID})
+				chain.Time += 1000
+			}
+			for quota := range MaxProposalCount {
+				last = execute(t, chain, "company0", "", newQuotaProposal(0, quota))
+				approveAndWithdraw()
+			}
+			code := getOutcomeCode(t, chain, "company0", newQuotaProposal(0, 100))
+			if code != "" {
+				return []string{code}
+			}
+			last = execute(t, chain, "company0", "", newQuotaProposal(0, 101))
+			approveAndWithdraw()
+			return []string{
+				code, getOutcomeCode(t, chain, "company1", newQuotaProposal(0, 102)),
+				getOutcomeCode(t, chain, "company2", Operation{Kind: KindApprove, ID: last.ID}),
+			}
+		})
+}
