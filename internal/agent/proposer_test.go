@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/consensus/bft"
@@ -173,14 +175,19 @@ func TestOriginCannotFrameProposer(t *testing.T) {
 }
 
 func TestOriginOverQuotaIsThrottledAlone(t *testing.T) {
-	configure := func(config *consortium.Config) {
-		config.SetRuleVersion(consortium.RuleVersion1)
-		config.Members[2].Quota = 100
-	}
-	runWithConfig(t, 4, configure, func(t *testing.T, n *network) {
+	configure := func(config *consortium.Config) { config.Members[2].Quota = 100 }
+	runWithEachRuleVersion(t, configure, func(t *testing.T, n *network) {
 		greedy := n.companies[2]
-		for range 100 {
-			greedy.submit(10)
+		for index := range 100 {
+			if !n.Config.HasRuleVersion(consortium.RuleVersion2) {
+				greedy.submit(10)
+				continue
+			}
+			payloads := make([][]byte, 10)
+			for offset := range payloads {
+				payloads[offset] = fmt.Appendf(nil, "%0*d", consortium.StandardCost-contract.DefaultCost, 10*index+offset)
+			}
+			greedy.submitPayloads(payloads...)
 		}
 		n.runLoad(3*time.Second, 100*time.Millisecond, 1)
 		n.companies[1].startAgent() // A new agent has no record of the quota used so far.

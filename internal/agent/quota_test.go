@@ -14,18 +14,31 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// runWithQuota runs test on each engine, with four companies that have quota under rule version 1.
+// runWithQuota runs test on each engine, with four companies that have quota under each released rule version.
 func runWithQuota(t *testing.T, quota int, test func(t *testing.T, n *network)) {
 	configure := func(config *consortium.Config) {
-		config.SetRuleVersion(consortium.RuleVersion1)
 		for index := range config.Members {
 			config.Members[index].Quota = quota
 		}
 	}
-	runWithConfig(t, 4, configure, func(t *testing.T, n *network) {
+	runWithEachRuleVersion(t, configure, func(t *testing.T, n *network) {
 		n.runFor(time.Second)
 		test(t, n)
 	})
+}
+
+// runWithEachRuleVersion is runWithConfig for four companies on one local network, under each released rule version.
+func runWithEachRuleVersion(t *testing.T, configure func(*consortium.Config), test func(*testing.T, *network)) {
+	t.Parallel()
+	for _, version := range []int{consortium.RuleVersion1, consortium.RuleVersion2} {
+		t.Run(fmt.Sprint("rule version ", version), func(t *testing.T) {
+			runWithConfig(t, 4, func(config *consortium.Config) {
+				setLocalLimits(config)
+				config.SetRuleVersion(version)
+				configure(config)
+			}, test)
+		})
+	}
 }
 
 // proposeOwnBatches makes company 0 propose, in view 0, a block of batchCount of
@@ -43,10 +56,14 @@ func TestLargePayloadsCountTowardTheQuota(t *testing.T) {
 	runWithQuota(t, 1000, func(t *testing.T, n *network) {
 		origin := n.companies[2]
 		for index := range 40 {
-			origin.submitPayloads(fmt.Appendf(nil, "%064000d", index)) // 500 transactions of quota
+			origin.submitPayloads(fmt.Appendf(nil, "%064000d", index))
 		}
 		n.runFor(3 * time.Second)
-		require.InDelta(t, 8, len(origin.latencies), 1, "3 s at the quota and 1 s of burst")
+		expectedCount := 8 // Each takes 500 transactions of quota.
+		if n.Config.HasRuleVersion(consortium.RuleVersion2) {
+			expectedCount = 16 // Each costs 250 standard ones.
+		}
+		require.InDelta(t, expectedCount, len(origin.latencies), 1, "3 s at the quota and 1 s of burst")
 		n.requireSettled(20 * time.Second)
 		n.requireView(0)
 	})

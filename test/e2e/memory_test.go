@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -25,6 +26,7 @@ import (
 func TestReadersWithinTheLimitsKeepANodeUnderItsMemory(t *testing.T) {
 	build, _ := debug.ReadBuildInfo()
 	if runtime.GOOS != "linux" || slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		require.NotEqual(t, "true", os.Getenv("CI"), "CI must run this test on Linux, without -race")
 		t.Skip("needs the resident memory from /proc, which the race detector multiplies")
 	}
 	company := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}).Companies[0]
@@ -52,7 +54,7 @@ func TestReadersWithinTheLimitsKeepANodeUnderItsMemory(t *testing.T) {
 	}
 
 	var readers errgroup.Group
-	for range 20 {
+	for range 30 {
 		reader := clustertest.NewClient(t, company)
 		readers.Go(func() error {
 			_, err := reader.GetReceipt(t.Context(), &nerovav1.GetReceiptRequest{Container: container})

@@ -191,6 +191,7 @@ func TestApplyErrorStopsTheLog(t *testing.T) {
 
 func TestFileSyncCounterExposesRestoredDirectory(t *testing.T) {
 	if _, err := os.Stat("/dev/shm"); err != nil {
+		require.NotEqual(t, "true", os.Getenv("CI"), "CI must provide /dev/shm")
 		t.Skip("this system has no /dev/shm")
 	}
 	node := startRunningNodes(t, engines[0], "a")["a"]

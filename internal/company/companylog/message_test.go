@@ -82,6 +82,8 @@ func FuzzDecodeBundle(f *testing.F) {
 			repeated, err := decodeBundle(sampleHeader, encodeBundle(sampleHeader, decoded))
 			require.NoError(t, err)
 			require.Equal(t, decoded, repeated)
+			withoutGeneration := bundleHeader{engineChecksum: sampleHeader.engineChecksum}
+			require.Contains(t, [][]byte{encodeBundle(sampleHeader, decoded), encodeBundle(withoutGeneration, decoded)}, data)
 		}
 	})
 }
@@ -90,7 +92,10 @@ func FuzzDecodeSavedState(f *testing.F) {
 	f.Add(encodeSavedState(&savedState{replicaID: 3, commit: samplePoint, configuration: sampleConfiguration}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := decodeSavedState(data); err == nil {
-			current := encodeSavedState(&decoded) // data may be of version 1
+			current := encodeSavedState(&decoded)
+			if data[0] == formatVersion { // data may be of version 1
+				require.Equal(t, data, current)
+			}
 			repeated, err := decodeSavedState(current)
 			require.NoError(t, err)
 			require.Equal(t, current, encodeSavedState(&repeated))

@@ -2,9 +2,12 @@ package dcsa_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/url"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/getkin/kin-openapi/openapi3"
@@ -219,10 +222,11 @@ func TestFeed(t *testing.T) {
 	})
 
 	t.Run("responses match the published schema", func(t *testing.T) {
-		data, err := os.ReadFile(schemaFile)
-		if err != nil {
+		if _, err := os.Stat(filepath.Dir(schemaFile)); errors.Is(err, fs.ErrNotExist) {
 			t.Skipf("the DCSA schema is not available: %v", err)
 		}
+		data, err := os.ReadFile(schemaFile)
+		require.NoError(t, err)
 		description, err := openapi3.NewLoader().LoadFromData(data)
 		require.NoError(t, err)
 		schemas := description.Components.Schemas

@@ -72,12 +72,19 @@ func TestNodeRestartsPausedAfterAFatalErrorOfASharedContract(t *testing.T) {
 func TestCompanyWithOtherSharedCodeWaitsAndCatchesUp(t *testing.T) {
 	t.Parallel()
 	for release, expected := range map[string]string{
+		releaseStock:       "shared contract " + sharedContract + ", which this executable lacks",
 		releasePrivateOnly: "shared contract " + sharedContract + ", which this executable lacks",
 		releaseUndeclared:  "contract " + sharedContract + " behaves differently",
 	} {
 		t.Run(release, func(t *testing.T) {
-			c := startCluster(t, releaseFirst, 4, 1)
+			c := createCluster(t, releaseFirst, 4, 1)
 			sender, late := c.ListNodes()[0], c.ListNodes()[2]
+			if release == releaseStock { // It could not start after its company has activated the private contract.
+				c.selectRelease(releaseStock)
+				require.NoError(t, c.Start(c.ctx, late))
+				c.selectRelease(releaseFirst)
+			}
+			require.NoError(t, c.Up(c.ctx))
 			c.installRelease(release, late)
 			position := c.submit(sender, makeCall(sharedContract, "")).Position
 			c.waitForStallReason(late, expected)

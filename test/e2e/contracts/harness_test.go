@@ -115,13 +115,18 @@ type testCluster struct {
 }
 
 func startCluster(t *testing.T, release string, companyCount, nodeCount int) *testCluster {
+	c := createCluster(t, release, companyCount, nodeCount)
+	require.NoError(t, c.Up(c.ctx))
+	return c
+}
+
+func createCluster(t *testing.T, release string, companyCount, nodeCount int) *testCluster {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Timeout)
 	t.Cleanup(cancel)
 	c := &testCluster{Cluster: clustertest.New(t), t: t, ctx: ctx}
 	c.selectRelease(release)
 	require.NoError(t, c.Create(ctx, cluster.Spec{CompanyCount: companyCount, NodeCount: nodeCount}))
-	require.NoError(t, c.Up(ctx))
 	return c
 }
 
