@@ -74,6 +74,7 @@ func (m *stateMachine) flushIfDueLocked(ownDemand float64) error {
 func (m *stateMachine) startFlushLocked() {
 	commit, done := m.replica.BeginFlush(), make(chan struct{})
 	m.flusher = flusher{done: done}
+	m.sharedLane.wake() // It may have waited for this flush.
 	m.group.Go(func() error {
 		defer close(done)
 		m.flusher.err = commit()

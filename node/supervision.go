@@ -40,6 +40,8 @@ func (n *node) logChanges(previous, progress *replica.Progress) {
 func (m *stateMachine) superviseLanes() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.replica.ExpireFlushBarrier()
+	m.sharedLane.wake()
 	if hang := m.monitors[contract.Shared].checkProgress(); hang != nil {
 		return m.deliverLocked(m.replica.ReportHang(hang))
 	}

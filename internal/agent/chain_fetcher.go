@@ -7,7 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consensus/global"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
@@ -90,6 +92,7 @@ type chunk struct {
 	timeoutCount int
 	// entries is nil until a response has verified.
 	entries [][]byte
+	proof   []chain.Hash
 }
 
 type chunkRequest struct {
@@ -351,7 +354,7 @@ func (f *chainFetcher) receiveResponse(sender *peer, body []byte) error {
 	if end := answered.start + uint64(len(response.Entries)); end < answered.end {
 		f.chunks = slices.Insert(f.chunks, position+1, &chunk{start: end, end: answered.end})
 	}
-	*answered = chunk{start: answered.start, entries: response.Entries}
+	*answered = chunk{start: answered.start, entries: response.Entries, proof: response.Proof}
 	return nil
 }
 
@@ -374,22 +377,37 @@ func checkResponse(response wire.FetchResponse, end uint64, target ledger.Checkp
 // rebuildBlocks passes the verified chunks to the weaver, in order.
 func (f *chainFetcher) rebuildBlocks() error {
 	for len(f.chunks) > 0 && f.chunks[0].entries != nil && f.weaver.queueCost < maxFetchedCost {
+		tree := chain.NewTreeBeforeRange(f.chunks[0].start, f.chunks[0].proof)
 		for offset, entry := range f.chunks[0].entries {
 			block, err := f.rebuilder.addEntry(entry)
 			if err != nil {
 				return fmt.Errorf("certified shared entry %d: %w", f.chunks[0].start+uint64(offset), err)
 			}
-			if block != nil && f.rebuilder.slot > f.weaver.decidedSlot {
-				// Apply reads the digest only to find a stored block.
-				f.weaver.addDecision(
-					decision{
-						Weave:   agentlog.Weave{Block: global.Block{Slot: f.rebuilder.slot, Data: block.Encode()}},
-						fetched: block,
-					},
-				)
+			if block == nil || f.rebuilder.slot <= f.weaver.decidedSlot {
+				continue
 			}
+			weave := agentlog.Weave{Block: global.Block{Slot: f.rebuilder.slot, Data: block.Encode()}}
+			// A company that catches up gets no certificate before its target.
+			if callsCustomContract(block) {
+				for _, missing := range f.chunks[0].entries[tree.GetSize()-f.chunks[0].start : offset+1] {
+					tree.Append(missing)
+				}
+				weave.SetCertifiedRoot(tree.GetRoot())
+			}
+			f.weaver.addDecision(decision{Weave: weave, fetched: block})
 		}
 		f.chunks = slices.Delete(f.chunks, 0, 1)
 	}
 	return nil
+}
+
+func callsCustomContract(block *ledger.Block) bool {
+	for index := range block.Batches {
+		for reader := codec.NewReader(block.Batches[index].Body); reader.Len() > 0; {
+			if name, _ := ledger.ReadTransaction(reader); !consortium.IsBuiltInContract(string(name)) {
+				return true
+			}
+		}
+	}
+	return false
 }

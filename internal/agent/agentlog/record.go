@@ -5,6 +5,7 @@
 package agentlog
 
 import (
+	"bytes"
 	"math"
 
 	"github.com/nerova-freight/ledger/codec"
@@ -41,6 +42,25 @@ type Weave struct {
 	// IsStored omits Data from the record: this record or an earlier one holds
 	// the same slot and digest in Blocks.
 	IsStored bool
+}
+
+// certifiedRootTag starts the Digest of a Weave that was rebuilt from certified entries. The rest is the start of the
+// shared chain's root after the slot's last transaction. Apply otherwise reads Digest only if IsStored is set.
+const certifiedRootTag = "fetched\x00"
+
+// SetCertifiedRoot lets the replica verify the slot of w without a certificate of that slot.
+func (w *Weave) SetCertifiedRoot(root ledger.Hash) {
+	copy(w.Digest[copy(w.Digest[:], certifiedRootTag):], root[:])
+}
+
+// HasCertifiedRoot reports whether SetCertifiedRoot was called.
+func (w *Weave) HasCertifiedRoot() bool {
+	return !w.IsStored && bytes.HasPrefix(w.Digest[:], []byte(certifiedRootTag))
+}
+
+// MatchesCertifiedRoot reports whether root was the argument of SetCertifiedRoot.
+func (w *Weave) MatchesCertifiedRoot(root ledger.Hash) bool {
+	return bytes.HasPrefix(root[:], w.Digest[len(certifiedRootTag):])
 }
 
 // Encode returns the version byte followed by the fields in order.

@@ -49,6 +49,7 @@ func (r *Replica) weaveSlots(weaves []agentlog.Weave) error {
 			return fmt.Errorf("weave of slot %d names block %x, which is not stored", weave.Slot, weave.Digest)
 		}
 		r.blocks.appendBlock(data, r.shared.retainsBlocks)
+		r.shared.verifier.addWeave(weave)
 		if r.rules.Version == ruleVersion1 {
 			if err := r.executeAndMarkSlot(); err != nil {
 				return err

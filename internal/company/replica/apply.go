@@ -178,7 +178,12 @@ func (r *Replica) applyPrivateRequest(next *record) {
 	request := &next.request
 	// Shared rows of another slot may have changed. The id stays unknown, so the node sends the request again.
 	isOutdated := next.kind == recordResolved && next.readSlot != r.marked.Checkpoint.Slot
-	if !r.admitRequest(request) || isOutdated {
+	isAdmitted := r.admitRequest(request)
+	if isAdmitted && next.readSlot == oversizedReadSlot && r.options.IsAwaited(request.Key) {
+		state := RequestState{Phase: PhaseOversized, Scope: request.Scope, Digest: request.Digest}
+		r.output.Requests = append(r.output.Requests, RequestEvent{Key: request.Key, RequestState: state})
+	}
+	if !isAdmitted || isOutdated {
 		// The transactions of a retry are in the chain already. Those of a refused request must stay out of its files.
 		known, _ := r.requests.find(request.Key)
 		isRetry := known.Phase == PhaseApplied && known.Scope == contract.Private && known.Digest == request.Digest

@@ -9,3 +9,6 @@ func (r *Replica) WaitUntilApplyWaits() {
 		runtime.Gosched()
 	}
 }
+
+// SetFlushDemand replaces the flush demand that an executed task reports.
+func (t *SharedTask) SetFlushDemand(demand float64) { t.flushDemand = demand }

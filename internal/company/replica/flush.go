@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
 
@@ -12,9 +13,23 @@ const (
 	flushMilliseconds = 60_000
 )
 
-// maxUncertifiedFlushDemand is the shared lane's demand up to which a flush omits it while a custom
-// contract's results have no certificate. A restart with corrected code then executes them again.
-const maxUncertifiedFlushDemand = 2
+// A flush omits the shared lane while a custom contract's results are not verified, so that a restart with corrected
+// code executes them again. Under a steady load that is always so. From maxUnverifiedFlushDemand on, the lane therefore
+// waits for a certificate and a flush. That certificate may need later slots, so after flushBarrierTickCount calls of
+// ExpireFlushBarrier the lane goes on for another flushBarrierStep.
+const (
+	maxUnverifiedFlushDemand = 2
+	flushBarrierTickCount    = 8
+	flushBarrierStep         = 0.25
+)
+
+// flushBarrier stops the shared lane at a slot that can be verified and flushed.
+type flushBarrier struct {
+	isActive  bool
+	tickCount int
+	// extendedDemand is the flush demand below which an expired barrier stays inactive.
+	extendedDemand float64
+}
 
 var errTaskOutstanding = errors.New("a flush must wait for the outstanding shared task")
 
@@ -38,7 +53,42 @@ func (r *Replica) GetFlushDemand() (logLane, sharedLane float64) {
 func (r *Replica) CanFlushSharedLane() bool {
 	s := &r.shared
 	isVerified := len(s.verifier.customContracts) == 0
-	return s.task == nil && (isVerified || !s.verifier.hasDiverged && s.flushDemand >= maxUncertifiedFlushDemand)
+	// The certificates of these slots are forgotten. Other nodes have verified them, and can supply a copy.
+	isUnverifiable := s.position.Checkpoint.Slot+agentlog.MaxUncertifiedCount < r.marked.Checkpoint.Slot &&
+		!s.verifier.hasDiverged && s.flushDemand >= maxUnverifiedFlushDemand
+	return s.task == nil && (isVerified || isUnverifiable)
+}
+
+// updateFlushBarrier follows each task.
+func (r *Replica) updateFlushBarrier() {
+	s := &r.shared
+	if s.flushDemand >= max(maxUnverifiedFlushDemand, s.flushBarrier.extendedDemand) && !r.CanFlushSharedLane() {
+		s.flushBarrier.isActive = true
+	}
+}
+
+// getExecutableSlot returns the last slot that the next task may execute.
+func (r *Replica) getExecutableSlot() uint64 {
+	s := &r.shared
+	switch executedSlot := s.position.Checkpoint.Slot; {
+	case !s.flushBarrier.isActive || r.rules.Version == ruleVersion1:
+		return r.getWovenSlot()
+	case len(s.verifier.customContracts) == 0:
+		return executedSlot
+	default:
+		return min(r.getWovenSlot(), s.verifier.findNextComparableSlot(executedSlot))
+	}
+}
+
+// ExpireFlushBarrier bounds the time for which the shared lane waits for a flush. The driver calls it at the interval
+// of RepeatLostMarkers, and then checks HasSharedWork.
+func (r *Replica) ExpireFlushBarrier() {
+	s := &r.shared
+	if s.flushBarrier.isActive {
+		if s.flushBarrier.tickCount++; s.flushBarrier.tickCount >= flushBarrierTickCount {
+			s.flushBarrier = flushBarrier{extendedDemand: s.flushDemand + flushBarrierStep}
+		}
+	}
 }
 
 // CanFlush reports whether BeginFlush can flush at least the log lane now.
@@ -59,7 +109,7 @@ func (r *Replica) BeginFlush() (commit func() error) {
 		s.lane.Lock()
 		flushes = append(flushes, s.lane.BeginFlush())
 		s.lane.Unlock()
-		s.flushedSlot, s.flushDemand = s.position.Checkpoint.Slot, 0
+		s.flushedSlot, s.flushDemand, s.flushBarrier = s.position.Checkpoint.Slot, 0, flushBarrier{}
 	}
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()

@@ -5,7 +5,6 @@ import (
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
-	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -13,9 +12,7 @@ import (
 // unmarkedSlot is a slot that the shared lane has executed, and whose marker is not applied yet.
 type unmarkedSlot struct {
 	*sharedlane.Summary
-	// needsCertificate reports that a custom contract ran. The private chain keeps a marker for good, so it
-	// is proposed only once a certificate shows that this node's code agrees with the consortium's.
-	needsCertificate bool
+	writtenKeyHashes []uint64
 	// followingRecords hold the shared rows at the end of this slot, so they follow its marker directly.
 	followingRecords [][]byte
 }
@@ -48,16 +45,17 @@ func (r *Replica) emitLaneRecords() {
 func (r *Replica) findMarkableSlot() *unmarkedSlot {
 	s := &r.shared
 	index := int(s.proposedSlot - r.marked.Checkpoint.Slot)
-	if index >= len(s.unmarked) || s.verifier.hasDiverged {
+	if index >= len(s.unmarked) || s.verifier.hasDiverged || !s.canMarkSlot(s.proposedSlot+1) {
 		return nil
 	}
-	// A company that is far behind gets no certificate until it has caught up.
-	isCatchingUp := len(s.unmarked)-index > agentlog.MaxUncertifiedCount
-	next := &s.unmarked[index]
-	if next.needsCertificate && next.Checkpoint.Slot > s.verifier.verifiedSlot && !isCatchingUp {
-		return nil
-	}
-	return next
+	return &s.unmarked[index]
+}
+
+// canMarkSlot reports whether the marker of an executed slot may be proposed. The private chain keeps a marker for
+// good, so it waits until this node's custom contracts are known to agree with the consortium's up to that slot.
+func (s *sharedState) canMarkSlot(slot uint64) bool {
+	return slot <= s.getVerifiedCheckpoint().Slot &&
+		min(slot, s.unverifiedFlushSlot) <= s.verifier.verifiedSlot
 }
 
 // RepeatLostMarkers returns the markers again that were proposed before its previous call and are still

@@ -25,6 +25,9 @@ type Progress struct {
 	SharedTime int64
 	// Executed is the last slot that this node's shared lane has executed. It can be before or after Applied.
 	Executed ledger.Checkpoint
+	// Verified is Executed, or the slot before the first one in which a custom contract ran and that no certified
+	// checkpoint has confirmed yet. Later entries may differ from the consortium's.
+	Verified ledger.Checkpoint
 	// WovenSlot is the last slot whose block is queued for the shared lane.
 	WovenSlot uint64
 	// SharedPause wraps ErrSharedLanePaused, and names the cause, while the shared lane is paused.

@@ -15,7 +15,7 @@ type publication struct {
 	executedTime        int64
 	hasVersion1Requests bool
 	// sharedLaneRun ends when the shared lane pauses or resumes, or the replica fails. sharedLaneChange also
-	// ends when another slot is executed or marked.
+	// ends when another slot is executed, verified or marked.
 	sharedLaneRun, sharedLaneChange signal
 }
 
@@ -45,7 +45,7 @@ func (r *Replica) publishProgress() Progress {
 		Progress: Progress{
 			Company: r.options.Company, AppliedIndex: r.appliedIndex, Keyring: r.keyring, Rules: r.rules,
 			PrivateSize: r.writer.Chain.GetSize(), GenerationStarts: r.generationStarts,
-			WovenSlot: r.getWovenSlot(), Executed: s.position.Checkpoint,
+			WovenSlot: r.getWovenSlot(), Executed: s.position.Checkpoint, Verified: s.getVerifiedCheckpoint(),
 			Applied: r.marked.Checkpoint, SharedTime: r.marked.Time, SharedPause: cmp.Or(s.pause, s.hang),
 			Certificate: r.certificate, EpochCertificates: r.epochCertificates,
 			OutboxBatchCount: len(r.outbox.batches), OutboxBytes: r.outbox.byteCount, UnknownBatches: r.unknownBatches,
@@ -79,7 +79,8 @@ func (r *Replica) publish(next *publication) {
 		next.sharedLaneRun = newSignal()
 		defer previous.sharedLaneRun.raise()
 	}
-	if isRunEnded || next.Executed != previous.Executed || next.Applied != previous.Applied {
+	if isRunEnded || next.Executed != previous.Executed || next.Applied != previous.Applied ||
+		next.Verified != previous.Verified {
 		next.sharedLaneChange = newSignal()
 		defer previous.sharedLaneChange.raise()
 	}

@@ -86,11 +86,13 @@ func (q *Query) WaitForWovenSlots() error {
 	return q.err
 }
 
-// waitForMarker waits until slot is marked, for at most markerTimeout.
+// waitForMarker waits until slot is marked and verified, for at most markerTimeout. The marker alone shows only that
+// the leader's code agrees with the consortium's.
 func (q *Query) waitForMarker(slot uint64) {
-	if q.getPublication().Applied.Slot < slot {
+	isReached := func(progress *Progress) bool { return min(progress.Applied.Slot, progress.Verified.Slot) >= slot }
+	if !isReached(&q.getPublication().Progress) {
 		q.unlockLane()
-		q.waitUntil(time.After(markerTimeout), func(progress *Progress) bool { return progress.Applied.Slot >= slot })
+		q.waitUntil(time.After(markerTimeout), isReached)
 	}
 }
 

@@ -32,7 +32,7 @@ type ChainReader interface {
 }
 
 // GetChain returns the chain of scope, and how many of its first size entries exist. It waits until the
-// shared lane has executed those. The chain is valid until the query ends.
+// shared lane has executed and verified those. The chain is valid until the query ends.
 func (q *Query) GetChain(scope contract.Scope, size uint64) (reader ChainReader, readableSize uint64, err error) {
 	q.unlockLane()
 	published := q.getPublication()
@@ -42,6 +42,10 @@ func (q *Query) GetChain(scope contract.Scope, size uint64) (reader ChainReader,
 	}
 	if readableSize > published.Executed.Size || errors.Is(published.SharedPause, ErrDiverged) {
 		q.waitForExecution()
+	}
+	isVerified := func(progress *Progress) bool { return progress.Verified.Size >= readableSize }
+	if q.view == nil && !isVerified(&q.getPublication().Progress) {
+		q.waitUntil(time.After(markerTimeout), isVerified)
 	}
 	return q.replica.storage.Shared, readableSize, q.err
 }

@@ -18,6 +18,9 @@ const (
 	PhaseApplied
 	// PhaseExpired means that it was not run: its UUIDv7 id is as old as a forgotten one.
 	PhaseExpired
+	// PhaseOversized is reported but never stored. One copy of a private request was not run, because its shared rows
+	// exceed execution.MaxCollectedBytes.
+	PhaseOversized
 )
 
 // RequestState is what the replica remembers of a request id.

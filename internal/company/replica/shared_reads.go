@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"sync"
 
 	"github.com/nerova-freight/ledger/codec"
@@ -12,6 +13,10 @@ import (
 // maxUnresolvedBytes bounds the requests that wait for the shared lane. One beyond it is dropped, and the
 // node that received it sends it again.
 const maxUnresolvedBytes = 32 << 20
+
+// oversizedReadSlot is the slot of a recordResolved whose rows exceed execution.MaxCollectedBytes. No marker has that
+// slot, so every release drops the request as outdated.
+const oversizedReadSlot = math.MaxUint64
 
 // MarkUnresolved changes the record of a private request into one that needs shared rows. The leader
 // passes it to AddUnresolvedRecords instead of proposing it.
@@ -64,29 +69,87 @@ func (q *unresolvedQueue) takeRecords(wovenSlot, executedSlot uint64) (taken [][
 	return taken
 }
 
-// appendResolvedRecords appends a recordResolved for each of the concatenated unresolved records. The lane is at
-// the end of slot.
-func appendResolvedRecords(resolved [][]byte, records []byte, lane *sharedlane.Lane, slot uint64) [][]byte {
+// resolvedRequest is a private request with the shared rows that it reads.
+type resolvedRequest struct {
+	// reads is nil if the rows exceed execution.MaxCollectedBytes.
+	reads execution.SharedReads
+	// fields is the part of its recordResolved after the slot.
+	fields []byte
+}
+
+// encodeRecord returns the recordResolved for the rows at the end of slot.
+func (r resolvedRequest) encodeRecord(slot uint64) []byte {
+	if r.reads == nil {
+		slot = oversizedReadSlot
+	}
+	return append(codec.AppendUint([]byte{recordResolved}, slot), r.fields...)
+}
+
+// appendResolvedRequests appends an element for each of the concatenated unresolved records.
+func appendResolvedRequests(resolved []resolvedRequest, records []byte, lane *sharedlane.Lane) []resolvedRequest {
 	for reader := codec.NewReader(records); reader.ReadUint8() == recordUnresolved; {
 		encoded := reader.GetUnread()
 		request := readRequest(reader, reader, contract.Private)
 		if reader.Err() == nil {
-			record := codec.AppendUint([]byte{recordResolved}, slot)
-			record = execution.AppendSharedReads(record, lane.CollectSharedReads(request.Body))
-			resolved = append(resolved, append(record, encoded[:len(encoded)-reader.Len()]...))
+			reads := lane.CollectSharedReads(request.Body)
+			fields := append(execution.AppendSharedReads(nil, reads), encoded[:len(encoded)-reader.Len()]...)
+			resolved = append(resolved, resolvedRequest{reads, fields})
 		}
 	}
 	return resolved
 }
 
-// acceptResolvedRecords makes records follow the marker of the last executed slot.
-func (r *Replica) acceptResolvedRecords(records [][]byte) {
-	switch s := &r.shared; {
-	case s.pause != nil:
-	case len(s.unmarked) > 0 && s.proposedSlot < s.position.Checkpoint.Slot:
-		last := &s.unmarked[len(s.unmarked)-1]
-		last.followingRecords = append(last.followingRecords, records...)
-	default:
-		r.output.LaneRecords = append(r.output.LaneRecords, records...)
+// acceptResolvedRequests makes each request follow the marker of the last executed slot. A marker that waits for a
+// certificate depends on other companies, so a request precedes it unless that slot or a later one wrote its rows.
+func (r *Replica) acceptResolvedRequests(requests []resolvedRequest) {
+	s := &r.shared
+	if s.pause != nil || len(requests) == 0 {
+		return
 	}
+	earliestSlot, writeSlots, waitingBytes := s.describeUnverifiedSlots()
+	for _, request := range requests {
+		slot := earliestSlot
+		for key := range request.reads {
+			if len(writeSlots) == 0 {
+				break
+			}
+			slot = max(slot, writeSlots[s.lane.HashKey([]byte(key))])
+		}
+		record := request.encodeRecord(slot)
+		if slot <= max(s.proposedSlot, r.marked.Checkpoint.Slot) {
+			r.output.LaneRecords = append(r.output.LaneRecords, record)
+			continue
+		}
+		if !s.canMarkSlot(slot) {
+			if waitingBytes >= maxUnresolvedBytes {
+				continue
+			}
+			waitingBytes += len(record)
+		}
+		preceding := &s.unmarked[slot-r.marked.Checkpoint.Slot-1]
+		preceding.followingRecords = append(preceding.followingRecords, record)
+	}
+}
+
+// describeUnverifiedSlots returns the earliest slot that a request may follow. It also returns, for the slots whose
+// markers wait for a certificate, the last one that wrote each key hash, and the size of their followingRecords.
+func (s *sharedState) describeUnverifiedSlots() (earliestSlot uint64, writeSlots map[uint64]uint64, waitingBytes int) {
+	earliestSlot, writeSlots = s.position.Checkpoint.Slot, map[uint64]uint64{}
+	var requiredSlot uint64
+	for _, unmarked := range s.unmarked {
+		slot := unmarked.Checkpoint.Slot
+		if s.canMarkSlot(slot) {
+			continue
+		}
+		earliestSlot = min(earliestSlot, slot-1)
+		// A private transaction also reads the configuration, and the writes of a flushed slot are not known.
+		if unmarked.NextConfig != nil || slot <= s.unverifiedFlushSlot {
+			requiredSlot = slot
+		}
+		for _, hash := range unmarked.writtenKeyHashes {
+			writeSlots[hash] = slot
+		}
+		waitingBytes += countBytes(unmarked.followingRecords)
+	}
+	return max(earliestSlot, requiredSlot), writeSlots, waitingBytes
 }

@@ -3,10 +3,12 @@ package replica
 import (
 	"fmt"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // sharedState is what the driver knows of this node's shared lane. It depends on timing, so nothing that
@@ -14,15 +16,18 @@ import (
 type sharedState struct {
 	lane *sharedlane.Lane
 	// task is the outstanding task, or nil. The other fields describe the lane before it.
-	task        *SharedTask
-	position    sharedlane.Position
-	flushDemand float64
-	flushedSlot uint64
+	task         *SharedTask
+	position     sharedlane.Position
+	flushDemand  float64
+	flushedSlot  uint64
+	flushBarrier flushBarrier
 	// retainsBlocks keeps executed blocks until the lane has flushed them, so that the log lane can flush
 	// alone. Only custom code can hang or diverge, so other nodes save that memory.
 	retainsBlocks bool
 	// unmarked holds the executed slots after the last marker.
 	unmarked []unmarkedSlot
+	// unverifiedFlushSlot is the last unmarked slot at Open, or 0. An earlier release may have flushed it unverified.
+	unverifiedFlushSlot uint64
 	// proposedSlot is the last slot whose marker was in an Output, and awaitedSlot its value at the last
 	// RepeatLostMarkers.
 	proposedSlot, awaitedSlot uint64
@@ -51,16 +56,25 @@ func (r *Replica) openSharedLane(unmarked []*sharedlane.Summary) error {
 		return err
 	}
 	r.shared = sharedState{
-		lane: opened, position: opened.GetPosition(), retainsBlocks: runsCustomCodeInSharedLane(r.options.Contracts),
+		lane: opened, position: opened.GetPosition(),
 		verifier: verifier{customContracts: map[string]uint64{}}, delayedEvents: map[uint64][]RequestEvent{},
 	}
 	s := &r.shared
+	// Under rule version 1, other companies may run a shared contract of which this node does not know.
+	s.retainsBlocks = runsCustomCodeInSharedLane(r.options.Contracts) ||
+		!s.position.Config.HasRuleVersion(consortium.RuleVersion2)
+	if s.retainsBlocks {
+		opened.EnableWrittenKeyHashes()
+	}
 	s.flushedSlot = s.position.Checkpoint.Slot
 	if position == nil {
 		return nil
 	}
 	for _, summary := range unmarked {
-		s.unmarked = append(s.unmarked, unmarkedSlot{Summary: summary, needsCertificate: s.retainsBlocks})
+		s.unmarked = append(s.unmarked, unmarkedSlot{Summary: summary})
+		if s.retainsBlocks {
+			s.unverifiedFlushSlot = summary.Checkpoint.Slot
+		}
 		s.verifier.executed = appendBounded(s.verifier.executed, summary.Checkpoint)
 	}
 	if len(unmarked) == 0 {
@@ -123,4 +137,12 @@ func (r *Replica) getAppliedPosition() *sharedlane.Position {
 		return &r.shared.position
 	}
 	return &r.marked
+}
+
+// getVerifiedCheckpoint returns the last executed slot whose entries do not depend on unverified custom code.
+func (s *sharedState) getVerifiedCheckpoint() ledger.Checkpoint {
+	if preceding := s.verifier.beforeCustomSlots; len(preceding) > 0 {
+		return preceding[0]
+	}
+	return s.position.Checkpoint
 }

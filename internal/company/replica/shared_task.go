@@ -30,7 +30,7 @@ type SharedTask struct {
 	// slot is the last executed slot.
 	slot        uint64
 	results     []*sharedlane.Result
-	resolved    [][]byte
+	resolved    []resolvedRequest
 	flushDemand float64
 	// pause stops the shared lane, and err the replica.
 	pause, err error
@@ -49,10 +49,7 @@ func (r *Replica) TakeSharedTask() *SharedTask {
 		return nil
 	}
 	task := r.takeBlockTask()
-	// Rows may be read only where a marker can be proposed at once, or the records would pile up.
-	if last := len(r.shared.unmarked) - 1; last < 0 || len(r.shared.unmarked[last].followingRecords) == 0 {
-		task.unresolved = r.unresolved.takeRecords(r.getWovenSlot(), task.slot+uint64(len(task.blocks)))
-	}
+	task.unresolved = r.unresolved.takeRecords(r.getWovenSlot(), task.slot+uint64(len(task.blocks)))
 	if len(task.blocks)+len(task.unresolved) == 0 {
 		r.shared.task = nil
 	}
@@ -63,7 +60,7 @@ func (r *Replica) TakeSharedTask() *SharedTask {
 func (r *Replica) HasSharedWork() bool {
 	s := &r.shared
 	return r.err == nil && r.rules.Version >= ruleVersion2 && s.task == nil && s.pause == nil &&
-		(s.position.Checkpoint.Slot < r.getWovenSlot() || !r.unresolved.isEmpty())
+		(s.position.Checkpoint.Slot < r.getExecutableSlot() || !r.unresolved.isEmpty())
 }
 
 func (r *Replica) takeBlockTask() *SharedTask {
@@ -72,7 +69,7 @@ func (r *Replica) takeBlockTask() *SharedTask {
 		lane: s.lane, beginSlot: r.options.BeginSlot, spool: r.writer.State,
 		lastAwaitedBatch: s.lastAwaitedBatch, slot: s.position.Checkpoint.Slot,
 	}
-	lastSlot := min(r.getWovenSlot(), s.task.slot+maxTaskBlockCount)
+	lastSlot := min(r.getExecutableSlot(), s.task.slot+maxTaskBlockCount)
 	for slot, byteCount := s.task.slot+1, 0; slot <= lastSlot && byteCount < maxTaskBytes; slot++ {
 		block := r.getTaskBlock(slot)
 		s.task.blocks = append(s.task.blocks, block)
@@ -100,7 +97,7 @@ func (t *SharedTask) Execute() {
 	}
 	if t.err == nil && t.pause == nil {
 		for _, records := range t.unresolved {
-			t.resolved = appendResolvedRecords(t.resolved, records, t.lane, t.slot)
+			t.resolved = appendResolvedRequests(t.resolved, records, t.lane)
 		}
 	}
 	t.flushDemand = t.lane.GetFlushDemand()
@@ -120,6 +117,7 @@ func (t *SharedTask) executeBlock(block taskBlock) (canContinue bool) {
 		t.err = err
 		return false
 	}
+	result.WrittenKeyHashes = t.lane.TakeWrittenKeyHashes()
 	t.results = append(t.results, result)
 	t.slot++
 	return result.NextConfig == nil
@@ -147,6 +145,7 @@ func (r *Replica) DrainSharedLane() error {
 		if _, err := r.FinishSharedTask(task); err != nil {
 			return err
 		}
+		r.shared.flushBarrier = flushBarrier{}
 	}
 	return r.shared.pause
 }
@@ -162,22 +161,24 @@ func (r *Replica) acceptTask(task *SharedTask) error {
 		r.blocks.releaseBlocks(s.position.Checkpoint.Slot)
 	}
 	r.pauseSharedLane(task.pause)
-	r.acceptResolvedRecords(task.resolved)
+	r.acceptResolvedRequests(task.resolved)
+	r.updateFlushBarrier()
 	return task.err
 }
 
 func (r *Replica) acceptResult(result *sharedlane.Result) {
 	s := &r.shared
+	previous := s.position.Checkpoint
 	s.position.Advance(&result.Summary)
 	if result.Checkpoint.Slot > r.marked.Checkpoint.Slot {
-		added := unmarkedSlot{Summary: &result.Summary, needsCertificate: len(result.CustomContracts) > 0}
+		added := unmarkedSlot{Summary: &result.Summary, writtenKeyHashes: result.WrittenKeyHashes}
 		s.unmarked = append(s.unmarked, added)
 	}
 	for _, batch := range result.OwnBatches {
 		r.reportRequests(s.delayedEvents[batch.Number], batch)
 		delete(s.delayedEvents, batch.Number)
 	}
-	r.pauseSharedLane(s.verifier.addExecuted(result.Checkpoint, result.CustomContracts))
+	r.pauseSharedLane(s.verifier.addExecuted(previous, result))
 	if s.pause == nil {
 		r.emit(agentlog.SlotApplied{
 			Checkpoint: result.Checkpoint, Batches: result.Batches, NextConfig: result.NextConfig,

@@ -2,13 +2,18 @@ package service
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/ledger"
 )
+
+var errSharedReadLimit = fmt.Errorf("%w: the request reads over %d MiB of shared rows; split its holder conditions "+
+	"or other shared reads over several requests", ErrInvalid, execution.MaxCollectedBytes>>20)
 
 // Answer is the result of a Call.
 type Answer struct {
@@ -66,6 +71,10 @@ func (c *Core) HandleApplied(now time.Time, progress *replica.Progress, events [
 }
 
 func (c *Core) handleEvent(now time.Time, call *Call, event replica.RequestEvent) {
+	if event.Phase == replica.PhaseOversized {
+		c.handleOversizedCopy(call, event)
+		return
+	}
 	c.dispatcher.finishCall(call)
 	call.event = event
 	if event.Phase == replica.PhaseApplied {
@@ -85,6 +94,17 @@ func (c *Core) handleEvent(now time.Time, call *Call, event replica.RequestEvent
 	}
 }
 
+// handleOversizedCopy refuses call once none of its copies can run, since another one reads another shared state.
+func (c *Core) handleOversizedCopy(call *Call, event replica.RequestEvent) {
+	if event.Digest != call.digest {
+		return
+	}
+	c.dispatcher.finishCall(call)
+	if call.copyCount--; call.copyCount <= 0 {
+		c.addAnswer(Answer{call: call, err: errSharedReadLimit})
+	}
+}
+
 // HandleCertified answers the shared requests below sharedSize, whose verified
 // certificate the leader's agent holds, without waiting for its commit.
 func (c *Core) HandleCertified(sharedSize uint64) {
@@ -96,7 +116,7 @@ func (c *Core) answerCertifiedCalls() {
 	if c.progress.SharedPause != nil {
 		return // This node's outcomes may differ from the certified ones.
 	}
-	certifiedSize := min(getCertifiedSize(c.progress, c.certifiedSize), c.progress.Executed.Size)
+	certifiedSize := min(getCertifiedSize(c.progress, c.certifiedSize), c.progress.Verified.Size)
 	for _, call := range c.uncertified {
 		if !call.isAnswered && isFinal(call.event.RequestState, certifiedSize) {
 			c.acknowledgeCall(call)

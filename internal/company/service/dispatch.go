@@ -106,6 +106,7 @@ func (c *Core) TakeDispatch(now time.Time) (dispatch Dispatch, isDue bool) {
 			c.dispatcher.inFlightCount++
 		}
 		call.isQueued, call.sendTime = false, now
+		call.copyCount++
 		if replica.IsUnresolvedRecord(call.record) {
 			dispatch.unresolved = append(dispatch.unresolved, call.record)
 		} else {

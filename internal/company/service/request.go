@@ -63,6 +63,8 @@ type Call struct {
 	// firstSendTime is that of the oldest copy, and sendTime that of the newest.
 	firstSendTime, sendTime time.Time
 	startTime, deadline     time.Time
+	// copyCount is the number of sent copies for which the log has not reported replica.PhaseOversized.
+	copyCount int
 	// remainingTime is the time from event to deadline.
 	remainingTime time.Duration
 	// event is the latest state that the log reported; its Phase is 0 before.

@@ -49,6 +49,8 @@ type Result struct {
 	Batches []ledger.BatchHeader
 	// CustomContracts names the custom contracts that ran.
 	CustomContracts []string
+	// WrittenKeyHashes is set by the caller of ExecuteBlock, from Lane.TakeWrittenKeyHashes.
+	WrittenKeyHashes []uint64
 }
 
 // AppendSummary appends the fields of summary in order.

@@ -16,23 +16,43 @@ type writeTracker struct {
 	// slot is the one that is executing, and openSlot the last one before the lane was opened.
 	slot, openSlot uint64
 	lastSlots      [trackedHashCount]uint64
+	// keyHashes is the next result of TakeWrittenKeyHashes.
+	keyHashes      []uint64
+	listsKeyHashes bool
 }
 
-func (t *writeTracker) findLastSlot(key []byte) *uint64 {
-	return &t.lastSlots[maphash.Bytes(t.seed, key)%trackedHashCount]
+func (t *writeTracker) recordWrite(key []byte) {
+	hash := maphash.Bytes(t.seed, key)
+	t.lastSlots[hash%trackedHashCount] = t.slot
+	if t.listsKeyHashes {
+		t.keyHashes = append(t.keyHashes, hash)
+	}
 }
 
 func (t *writeTracker) Put(key, value []byte) {
-	*t.findLastSlot(key) = t.slot
+	t.recordWrite(key)
 	t.State.Put(key, value)
 }
 
 func (t *writeTracker) Delete(key []byte) {
-	*t.findLastSlot(key) = t.slot
+	t.recordWrite(key)
 	t.State.Delete(key)
 }
 
 // GetLastWriteSlot returns a slot after which no transaction has written the row with a store key.
 func (l *Lane) GetLastWriteSlot(key []byte) uint64 {
-	return max(l.writes.openSlot, *l.writes.findLastSlot(key))
+	return max(l.writes.openSlot, l.writes.lastSlots[l.HashKey(key)%trackedHashCount])
+}
+
+// HashKey returns the hash of a store key. It is valid for this Lane only, and needs no lock.
+func (l *Lane) HashKey(key []byte) uint64 { return maphash.Bytes(l.writes.seed, key) }
+
+// EnableWrittenKeyHashes starts the list of TakeWrittenKeyHashes.
+func (l *Lane) EnableWrittenKeyHashes() { l.writes.listsKeyHashes = true }
+
+// TakeWrittenKeyHashes returns the result of HashKey for each write since its last call.
+func (l *Lane) TakeWrittenKeyHashes() []uint64 {
+	hashes := l.writes.keyHashes
+	l.writes.keyHashes = nil
+	return hashes
 }

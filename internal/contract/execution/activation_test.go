@@ -79,3 +79,29 @@ func TestSharedContractRunsOnlyIfTheConfigurationActivatesIt(t *testing.T) {
 	require.True(t, entry.Outcome.IsCommitted())
 	require.Len(t, entry.WriteDigest, ledger.WriteDigestBytes)
 }
+
+// A slot's marker and flush wait for a certificate only if TakeCustomContracts names a contract.
+func TestRejectionThatDependsOnTheBuildNamesTheContract(t *testing.T) {
+	for _, test := range []struct {
+		epoch                 uint64
+		name, code, recording string
+	}{
+		{0, "added", contract.CodeUnknownContract, "added"},
+		{1, "added", contract.CodeRateLimited, "added"},
+		{1, "other", contract.CodeUnknownContract, `"other"`},
+	} {
+		members := consortiumtest.NewWithVersion(consortium.RuleVersion1, "test", 4, 1)
+		members.Keyring.Config.Epoch = test.epoch
+		registry, err := execution.NewRegistry(addedContract{})
+		require.NoError(t, err)
+		executor := execution.NewExecutor(registry, rowMap{}, nil)
+		executor.StartEpoch(members.Keyring)
+		entry := ledger.Entry{Kind: ledger.KindShared, Origin: "company0"}
+		for index := range uint64(2) {
+			executor.TakeCustomContracts()
+			executor.Execute(contract.Shared, index, []byte(test.name), nil, &entry)
+		}
+		require.Equal(t, test.code, entry.Outcome.Code)
+		require.Equal(t, []string{test.recording}, executor.TakeCustomContracts())
+	}
+}

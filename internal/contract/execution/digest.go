@@ -2,6 +2,7 @@ package execution
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"math/bits"
 	"slices"
 
@@ -28,20 +29,33 @@ func (e *Executor) TakeDigest() uint64 {
 	return digest
 }
 
-// TakeCustomContracts returns the names of the custom contracts that ran since its last call.
+// TakeCustomContracts returns the names of the custom contracts that were called since its last call.
 func (e *Executor) TakeCustomContracts() []string {
 	names := e.customContracts
 	e.customContracts = nil
 	return names
 }
 
+// recordCustomContract adds name to the result of TakeCustomContracts if this node's build decides the outcome of its
+// transaction. That includes a rejection by a rate limit or an activation epoch. called may be nil.
+func (e *Executor) recordCustomContract(scope contract.Scope, called *binding, name []byte) {
+	switch {
+	case called == nil:
+		// Only under rule version 1 can the other companies run a contract that the configuration does not list.
+		// Any member chooses such names, so one of them is kept.
+		if scope == contract.Shared && len(e.customContracts) == 0 && !IsBuiltIn(string(name)) &&
+			!e.keyring.Config.HasRuleVersion(consortium.RuleVersion2) {
+			e.customContracts = append(e.customContracts, fmt.Sprintf("%+q", name))
+		}
+	case called.isCustom && called.version != 0 && !slices.Contains(e.customContracts, called.name):
+		e.customContracts = append(e.customContracts, called.name)
+	}
+}
+
 // recordExecution makes the effects of a transaction comparable between nodes. Those of a private one go
 // into the running digest. A certificate covers a shared one's entry, which therefore holds the digest
 // of its writes, unless the rule version defines them.
 func (e *Executor) recordExecution(called *binding, entry *ledger.Entry) {
-	if called.isCustom && !slices.Contains(e.customContracts, called.name) {
-		e.customContracts = append(e.customContracts, called.name)
-	}
 	switch outcome := &entry.Outcome; {
 	case called.scope == contract.Private:
 		e.buffer.mixEffects(outcome)

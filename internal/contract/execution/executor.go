@@ -14,6 +14,9 @@ import (
 
 const scratchBytes = 4096
 
+// maxEntryContentBytes leaves room for the other fields within the 64 MiB of a chain's entry.
+const maxEntryContentBytes = 64<<20 - 1024
+
 type binding struct {
 	name     string
 	contract contract.Contract
@@ -106,6 +109,7 @@ func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, pay
 	binding := e.findBinding(scope, contractName)
 	entry.WriteDigest = nil
 	e.slot.HasOtherTransactions = e.slot.HasOtherTransactions || string(contractName) != commitment.Name
+	e.recordCustomContract(scope, binding, contractName)
 	if binding == nil || binding.version == 0 || e.keyring.Config.Epoch < binding.activationEpoch {
 		entry.Transaction = ledger.Transaction{Contract: string(contractName), Payload: payload}
 		entry.Outcome = contract.Reject(contract.CodeUnknownContract, "this chain has no contract of that name")
@@ -140,6 +144,9 @@ func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, pay
 		entry.Outcome = contract.Reject(contract.CodeMalformed, "a key exceeds %d bytes", contract.MaxKeyBytes)
 	} else if e.buffer.hasOversizedValue && entry.Outcome.IsCommitted() {
 		entry.Outcome = contract.Reject(contract.CodeMalformed, "a value exceeds %d bytes", contract.MaxValueBytes)
+	} else if outcome := &entry.Outcome; len(payload)+len(outcome.Output)+len(outcome.Code)+len(outcome.Reason) >
+		maxEntryContentBytes {
+		entry.Outcome = contract.Reject(contract.CodeMalformed, "the payload and the outcome exceed an entry's 64 MiB")
 	}
 	e.recordExecution(binding, entry)
 	if entry.Outcome.IsCommitted() {

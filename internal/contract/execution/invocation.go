@@ -45,13 +45,16 @@ func (e *Executor) invokeApply(called *binding, payload []byte) (outcome contrac
 }
 
 func (e *Executor) convertPanic(name string, value any) contract.Outcome {
-	if corruption, isCorrupt := value.(contract.CorruptStateError); isCorrupt {
+	corruption, isCorrupt := value.(contract.CorruptStateError)
+	switch {
+	case e.shared.hasMissingRow: // An undeclared row looks absent, which is no corruption. Execute rejects the read.
+	case isCorrupt:
 		err := fmt.Errorf("contract %s: %w", name, corruption)
 		if e.scope == contract.Shared && !IsBuiltIn(name) {
 			err = SharedContractError{err}
 		}
 		e.err = cmp.Or(e.err, err)
-	} else if e.observer != nil {
+	case e.observer != nil:
 		e.observer.HandlePanic(name, value)
 	}
 	return contract.Outcome{

@@ -10,6 +10,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -161,4 +162,17 @@ func TestValueAboveTheLimitOfTheStoreIsARejection(t *testing.T) {
 	require.Zero(t, len(rows))
 	value = value[:1]
 	require.True(t, executePrivateFunction(executor).IsCommitted())
+}
+
+func TestOutputThatNoEntryCanHoldIsARejection(t *testing.T) {
+	rows := rowMap{}
+	executor := newFunctionExecutor(t, rows, functionContract{
+		contract.Private,
+		func(ctx *contract.Context) contract.Outcome {
+			ctx.State.Put([]byte("key"), nil)
+			return contract.Outcome{Output: make([]byte, chain.MaxEntryBytes)}
+		},
+	})
+	require.Equal(t, contract.CodeMalformed, executePrivateFunction(executor).Code)
+	require.Empty(t, rows)
 }

@@ -6,9 +6,15 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// MaxSharedReadBytes limits the keys and values of one request's SharedReads. A transaction that needs a
-// row beyond it is rejected with contract.CodeUndeclaredRead.
+// MaxCollectedBytes limits the encoding of one request's SharedReads, so that a message can hold its log entry.
+const MaxCollectedBytes = 32 << 20
+
+// MaxSharedReadBytes is the size at which earlier releases omitted further rows from SharedReads. Their logs must
+// replay, so the reason of contract.CodeUndeclaredRead still names it.
 const MaxSharedReadBytes = 16 << 20
+
+// rowHeaderBytes covers what AppendSharedReads adds to the key and the value of a small row.
+const rowHeaderBytes = 3
 
 // SharedReads holds the shared rows that private transactions may read, by store key. The value of an
 // absent row is nil.
@@ -67,16 +73,20 @@ func (e *Executor) SetSharedReads(reads SharedReads) { e.shared = sharedAccess{r
 // the company's rules.
 func (e *Executor) SetSharedStore(store contract.Reader) { e.shared = sharedAccess{store: store} }
 
-// CollectSharedReads returns the rows of the store that a list of private transactions declares.
+// CollectSharedReads returns the rows of the store that a list of private transactions declares, or nil if they
+// exceed MaxCollectedBytes.
 func (e *Executor) CollectSharedReads(list []byte) SharedReads {
 	previous, reads := e.shared, SharedReads{}
 	e.shared = sharedAccess{reads: reads, isRecording: true}
 	e.scope = contract.Private
-	for reader := codec.NewReader(list); reader.Len() > 0; {
+	for reader := codec.NewReader(list); reader.Len() > 0 && e.shared.recordedBytes <= MaxCollectedBytes; {
 		name, payload := ledger.ReadTransaction(reader)
 		if called := e.findBinding(contract.Private, name); called != nil && called.sharedReader != nil {
 			e.invokeHint(called, func() { called.sharedReader.ReadShared((*host)(e), payload) })
 		}
+	}
+	if e.shared.recordedBytes > MaxCollectedBytes {
+		reads = nil
 	}
 	e.shared = previous
 	return reads
@@ -101,8 +111,8 @@ func (s *sharedStore) Get(key []byte) ([]byte, bool) {
 		return nil, false
 	}
 	value, found := s.buffer.readStore(key)
-	access.recordedBytes += len(key) + len(value)
-	if access.recordedBytes <= MaxSharedReadBytes {
+	access.recordedBytes += len(key) + len(value) + rowHeaderBytes
+	if access.recordedBytes <= MaxCollectedBytes {
 		access.reads[string(key)] = nil
 		if found {
 			access.reads[string(key)] = append([]byte{}, value...)

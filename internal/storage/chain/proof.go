@@ -121,10 +121,7 @@ func VerifyRange(start uint64, entries [][]byte, proof []Hash, size uint64, root
 	if len(proof) != len(before)+len(after) {
 		return fmt.Errorf("%w: proof has %d hashes, expected %d", ErrInvalidProof, len(proof), len(before)+len(after))
 	}
-	var tree frontier
-	for position, node := range before {
-		tree.appendSubtree(node.level, proof[position])
-	}
+	tree := NewTreeBeforeRange(start, proof).frontier
 	var hasher treeHasher
 	leaves := hasher.hashLeaves(0, uint64(len(entries)), func(offset uint64) []byte { return entries[offset] })
 	tree.appendLeaves(leaves, &hasher, 0, nil)
@@ -135,4 +132,13 @@ func VerifyRange(start uint64, entries [][]byte, proof []Hash, size uint64, root
 		return ErrInvalidProof
 	}
 	return nil
+}
+
+// NewTreeBeforeRange returns the unsalted tree of the entries before start, from a proof that VerifyRange accepts.
+func NewTreeBeforeRange(start uint64, proof []Hash) *Tree {
+	tree := NewTree(nil)
+	for position, node := range splitRange(0, start) {
+		tree.frontier.appendSubtree(node.level, proof[position])
+	}
+	return tree
 }

@@ -1,0 +1,101 @@
+package replica_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/knownbug"
+)
+
+func (h *harness) resolveRequest(record []byte) replica.Output {
+	record = bytes.Clone(record)
+	replica.MarkUnresolved(record)
+	h.replica.AddUnresolvedRecords(record)
+	return h.apply()
+}
+
+func TestHolderConditionDoesNotWaitForTheCertificateOfUnrelatedWrites(t *testing.T) {
+	h := newTariffHarnesses(t, 2)[0]
+	h.weave(1, makeBatch("company1", 1, h.makeRegistration()))
+	operation := custody.Operation{Kind: custody.KindRegister, Container: "MSKU9070323"}
+	registration := h.makeTransaction(custody.Name, operation)
+	progress := h.weave(2, makeBatch("company1", 2, tariffCall, registration)).Progress
+	require.EqualValues(t, 1, progress.Applied.Slot)
+
+	dependent := encodeRequest(contract.Private, "dependent", h.makeTransaction(records.Name, records.Operation{
+		HolderConditions: []records.HolderCondition{{Container: "MSKU9070323", Holder: "company1"}},
+		Writes:           []records.Write{{Key: "booking"}},
+	}))
+	require.Empty(t, h.resolveRequest(dependent).Requests, "slot 2 has no position yet")
+	for index := range 2 {
+		events := h.resolveRequest(h.makeHolderPut(fmt.Sprint(index), "company1")).Requests
+		require.Len(t, events, 1)
+		require.True(t, events[0].Outcomes[0].IsCommitted())
+	}
+	events := h.certify(progress.Executed).Requests
+	require.Len(t, events, 1)
+	require.True(t, events[0].Outcomes[0].IsCommitted())
+}
+
+// blobContract stores a value of 1 MiB under the key in its payload.
+type blobContract struct{}
+
+func (blobContract) Name() string          { return "blob" }
+func (blobContract) Scope() contract.Scope { return contract.Shared }
+
+func (blobContract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
+	ctx.State.Put(payload, make([]byte, 1<<20))
+	return contract.Outcome{}
+}
+
+// blobReaderContract reads the row of blobContract that its payload names.
+type blobReaderContract struct{}
+
+func (blobReaderContract) Name() string          { return "reader" }
+func (blobReaderContract) Scope() contract.Scope { return contract.Private }
+
+func (blobReaderContract) ReadShared(host contract.Host, payload []byte) {
+	host.GetSharedState("blob").Get(payload)
+}
+
+func (c blobReaderContract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
+	c.ReadShared(ctx.Host, payload)
+	return contract.Outcome{}
+}
+
+func TestRequestWithTooManySharedRowsRunsNoTransaction(t *testing.T) {
+	h := newHarness(t, blobContract{}, blobReaderContract{})
+	h.applyBarrier()
+	h.apply(replica.EncodeActivationRecord(replica.Rules{Contracts: map[string]int{"reader": 1}}))
+	var writes, reads []ledger.Transaction
+	for key := range byte(32) {
+		writes = append(writes, ledger.Transaction{Contract: "blob", Payload: []byte{key}})
+		reads = append(reads, ledger.Transaction{Contract: "reader", Payload: []byte{key}})
+	}
+	size := h.certify(h.weave(1, makeBatch("company1", 1, writes...)).Progress.Executed).Progress.PrivateSize
+
+	output := h.resolveRequest(encodeRequest(contract.Private, "a", reads...))
+	require.Equal(t, replica.PhaseOversized, output.Requests[0].Phase)
+	require.Equal(t, size, output.Progress.PrivateSize)
+
+	outcomes := h.resolveRequest(encodeRequest(contract.Private, "a", reads[:31]...)).Requests[0].Outcomes
+	require.Len(t, outcomes, 31)
+	for _, outcome := range outcomes {
+		require.True(t, outcome.IsCommitted(), outcome.Reason)
+	}
+}
+
+func TestHolderConditionOnAnUncertifiedChangeCommitsDuringAnOutage(t *testing.T) {
+	h := newTariffHarnesses(t, 2)[0]
+	h.weave(1, makeBatch("company1", 1, tariffCall, h.makeRegistration()))
+	events := h.resolveRequest(h.makeHolderPut("a", "company1")).Requests
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Len(t, events, 1) })
+}
