@@ -97,4 +97,5 @@ func (n *node) handleStatusChange(status companylog.Status) {
 		}
 	}
 	n.service.HandleStatus(status)
+	n.proposeActivation(n.service.GetProgress().Rules) // A new company's first writes should have the latest rules.
 }

@@ -1,7 +1,6 @@
 package records
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -76,7 +75,8 @@ func findMissingValues(
 		for offset := range operation.Increments {
 			increment := &operation.Increments[offset]
 			if increment.BaseVersion != 0 {
-				increment.BaseVersion, increment.BaseValue, operations[index] = 0, nil, operation
+				increment.BaseVersion, increment.BaseValue, increment.BaseEncoding = 0, nil, EncodingAutomatic
+				operations[index] = operation
 			}
 			found, isKnown := missingByKey[increment.Key]
 			if !isKnown {
@@ -123,14 +123,15 @@ func fillBases(transactions []ledger.Transaction, missing []*missingValue, sourc
 		if err != nil {
 			return err
 		}
-		byteCount, added := len(value)+baseOverheadBytes, &addedBytes[next.transactionIndex]
+		byteCount, added := len(value.data)+baseOverheadBytes, &addedBytes[next.transactionIndex]
 		payloadBytes := len(transactions[next.transactionIndex].Payload) + *added
 		if totalBytes+byteCount <= MaxBaseBytes && payloadBytes+byteCount <= ledger.MaxPrivatePayloadBytes {
 			totalBytes, *added = totalBytes+byteCount, *added+byteCount
 			if err := source.ReserveBytes(totalBytes); err != nil {
 				return err
 			}
-			next.first.BaseVersion, next.first.BaseValue = next.version, bytes.Clone(value)
+			next.first.BaseVersion, next.first.BaseValue = next.version, value.data
+			next.first.BaseEncoding = value.encoding
 			continue
 		}
 		isLocal := applyReadBytes > 0 // An older entry has passed the check.

@@ -59,7 +59,7 @@ func (f *incrementFixture) attachBases(operations []Operation) ([]ledger.Transac
 func (f *incrementFixture) runRequest(operations []Operation) (outcomes []contract.Outcome, readCount int) {
 	transactions, err := f.attachBases(operations)
 	require.NoError(f, err)
-	*f.implementation = contractVersion2{}
+	*f.implementation = contractVersion2{version: f.implementation.version}
 	for _, transaction := range transactions {
 		f.implementation.list = ledger.AppendTransaction(f.implementation.list, transaction)
 	}
@@ -164,4 +164,27 @@ func TestPageOfIncrementedRecordsEndsAtItsSize(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, next)
 	require.LessOrEqual(t, len(page)*7000, 2*MaxPageBytes)
+}
+
+func TestIncrementKeepsTheEncodingFromVersion3On(t *testing.T) {
+	for version, expected := range map[int]Encoding{2: EncodingAutomatic, 3: EncodingBase64} {
+		for _, isPutInRequest := range []bool{false, true} {
+			f := newIncrementFixture(t)
+			f.implementation.version = version
+			increment := Operation{Increments: []Increment{newIncrement("a", "n", 1)}}
+			operations := []Operation{
+				{Writes: []Write{{Key: "a", Value: []byte(`{"n":1}`), Encoding: EncodingBase64}}}, increment, increment,
+			}
+			if !isPutInRequest {
+				f.runRequest(operations[:1])
+				operations = operations[1:]
+			}
+			_, readCount := f.runRequest(operations)
+			require.Equal(t, isPutInRequest, readCount > 0)
+			record, err := ReadRecord(f.source.ReadEntry, "a", 3)
+			require.NoError(t, err)
+			require.Equal(t, `{"n":3}`, string(record.Value))
+			require.Equal(t, expected, record.Encoding)
+		}
+	}
 }

@@ -24,7 +24,8 @@ func walkWrites(entry *ledger.Entry, visit func(clause)) error {
 				increments = newIncrementReader(entry.Outcome.Output)
 			}
 			increments.ReadInt()
-			next.value = increments.ReadBytes()
+			value := decodeIncremented(increments.ReadBytes())
+			next.value, next.encoding = value.data, value.encoding
 		}
 		if next.kind.getStage() != stageConditions {
 			visit(next)

@@ -25,7 +25,7 @@ const (
 )
 
 // Increment adds By to a decimal integer in the record Key, and keeps all other bytes of its value. It needs version 2
-// of the contract.
+// of the contract, and keeps the value's Encoding from version 3 on.
 type Increment struct {
 	Key string
 	// Field names a member of the JSON object that the value is. If it is empty, the value is the integer, and an absent
@@ -36,8 +36,37 @@ type Increment struct {
 	Min, Max int64
 	// Base, unless its version is 0, is a copy of the record. It spares the request's increments of that record the read
 	// of an old entry, which may be in the archive. See AttachBases.
-	BaseVersion uint64
-	BaseValue   []byte
+	BaseVersion  uint64
+	BaseValue    []byte
+	BaseEncoding Encoding
+}
+
+// baseEncodingShift puts BaseEncoding in the highest bits of the stored BaseVersion. To a release that knows no such
+// bits the base is merely outdated.
+const baseEncodingShift = 62
+
+// encodedValue is a record's value with its encoding.
+type encodedValue struct {
+	data     []byte
+	encoding Encoding
+}
+
+func (i *Increment) getBase() encodedValue { return encodedValue{i.BaseValue, i.BaseEncoding} }
+
+// An incremented value is JSON, so it cannot start with the byte of an Encoding. In a row and in an output, that byte
+// precedes a value whose encoding is not EncodingAutomatic.
+func encodeIncremented(value encodedValue) []byte {
+	if value.encoding == EncodingAutomatic {
+		return value.data
+	}
+	return append([]byte{byte(value.encoding)}, value.data...)
+}
+
+func decodeIncremented(stored []byte) encodedValue {
+	if len(stored) > 0 && Encoding(stored[0]) <= EncodingBase64 {
+		return encodedValue{stored[1:], Encoding(stored[0])}
+	}
+	return encodedValue{data: stored}
 }
 
 func appendIncrement(buffer []byte, increment *Increment) ([]byte, error) {
@@ -53,7 +82,8 @@ func appendIncrement(buffer []byte, increment *Increment) ([]byte, error) {
 	}
 	fields := codec.AppendInt(codec.AppendString(nil, increment.Field), increment.By)
 	fields = codec.AppendInt(codec.AppendInt(fields, increment.Min), increment.Max)
-	fields = codec.AppendBytes(codec.AppendUint(fields, increment.BaseVersion), increment.BaseValue)
+	fields = codec.AppendUint(fields, increment.BaseVersion|uint64(increment.BaseEncoding)<<baseEncodingShift)
+	fields = codec.AppendBytes(fields, increment.BaseValue)
 	return codec.AppendBytes(appendClause(buffer, clauseIncrement, increment.Key), fields), nil
 }
 
@@ -63,6 +93,9 @@ func (c clause) decodeIncrement() (Increment, error) {
 		Key: string(c.key), Field: string(reader.ReadLimitedBytes(MaxKeyBytes)),
 		By: reader.ReadInt(), Min: reader.ReadInt(), Max: reader.ReadInt(),
 		BaseVersion: reader.ReadUint(), BaseValue: reader.ReadBytes(),
+	}
+	if encoding := Encoding(increment.BaseVersion >> baseEncodingShift); encoding <= EncodingBase64 {
+		increment.BaseVersion, increment.BaseEncoding = increment.BaseVersion&(1<<baseEncodingShift-1), encoding
 	}
 	if !utf8.ValidString(increment.Field) {
 		reader.Fail("field of an increment is not valid UTF-8")
@@ -86,30 +119,34 @@ func (i *incrementer) applyClause(ctx *contract.Context, next clause, version ui
 	if !exists && increment.Field != "" {
 		return contract.Reject(CodeNoRecord, "record %+q does not exist", increment.Key)
 	}
-	i.valueBytes += len(value)
+	i.valueBytes += len(value.data)
 	if i.valueBytes > MaxIncrementedBytes {
 		return contract.Reject(CodeRecordTooLarge, "with record %+q, the incremented values exceed %d bytes",
 			increment.Key, MaxIncrementedBytes)
 	}
-	value, sum, outcome := increment.addTo(value)
+	if ctx.Version < 3 {
+		value.encoding = EncodingAutomatic
+	}
+	changed, sum, outcome := increment.addTo(value.data)
 	if outcome.IsCommitted() {
-		i.output = codec.AppendBytes(codec.AppendInt(i.output, sum), value)
-		ctx.State.Put(next.key, append(codec.AppendUint([]byte{rowVersionWithValue}, version), value...))
+		stored := encodeIncremented(encodedValue{changed, value.encoding})
+		i.output = codec.AppendBytes(codec.AppendInt(i.output, sum), stored)
+		ctx.State.Put(next.key, append(codec.AppendUint([]byte{rowVersionWithValue}, version), stored...))
 	}
 	return outcome
 }
 
 // readValue returns the record's value, or "0" if it does not exist.
-func (i *Increment) readValue(ctx *contract.Context) (value []byte, exists bool) {
-	version, value, err := readRow(ctx.State, []byte(i.Key))
+func (i *Increment) readValue(ctx *contract.Context) (value encodedValue, exists bool) {
+	version, stored, err := readRow(ctx.State, []byte(i.Key))
 	contract.FailOnCorruptState(err)
 	switch {
 	case version == 0:
-		return []byte("0"), false
-	case len(value) > 0:
-		return value, true
+		return encodedValue{data: []byte("0")}, false
+	case len(stored) > 0:
+		return decodeIncremented(stored), true
 	case version == i.BaseVersion:
-		return i.BaseValue, true
+		return i.getBase(), true
 	}
 	host, _ := ctx.Host.(entryReader)
 	return readPutValue(host, i.Key, version), true

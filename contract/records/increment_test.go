@@ -19,6 +19,8 @@ type contractVersion2 struct {
 	Contract
 	contract.Host
 	readCount int
+	// version, if higher, replaces version 2.
+	version int
 	// list and cache belong to the running request.
 	list  []byte
 	cache any
@@ -26,7 +28,7 @@ type contractVersion2 struct {
 
 func (c *contractVersion2) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	c.Host = ctx.Host
-	ctx.Version, ctx.Host = 2, c
+	ctx.Version, ctx.Host = max(2, c.version), c
 	return c.Contract.Apply(ctx, payload)
 }
 

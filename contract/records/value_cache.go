@@ -28,7 +28,7 @@ type entryReader interface {
 // entryValues holds the values that one entry wrote, as far as an increment needs them.
 type entryValues struct {
 	version uint64
-	values  map[string][]byte
+	values  map[string]encodedValue
 	// entryBytes is the size of the entry, and byteCount that of values.
 	entryBytes, byteCount int
 }
@@ -36,7 +36,7 @@ type entryValues struct {
 // indexEntryValues copies the values of the entry of version. An entry that cannot be decoded lacks some.
 func indexEntryValues(entry *ledger.Entry, version uint64) entryValues {
 	indexed := entryValues{
-		version: version, values: map[string][]byte{}, entryBytes: len(entry.Transaction.Payload) + len(entry.Outcome.Output),
+		version: version, values: map[string]encodedValue{}, entryBytes: len(entry.Transaction.Payload) + len(entry.Outcome.Output),
 	}
 	_ = walkWrites(entry, func(next clause) {
 		if next.kind == clauseDelete {
@@ -45,17 +45,17 @@ func indexEntryValues(entry *ledger.Entry, version uint64) entryValues {
 		}
 		// A longer value is rejected in the same way.
 		value := bytes.Clone(next.value[:min(len(next.value), MaxIncrementedBytes+1)])
-		indexed.values[string(next.key)] = value
+		indexed.values[string(next.key)] = encodedValue{value, next.encoding}
 		indexed.byteCount += len(next.key) + len(value) + cachedValueOverheadBytes
 	})
 	return indexed
 }
 
-func (e entryValues) getValue(key string) ([]byte, error) {
+func (e entryValues) getValue(key string) (encodedValue, error) {
 	value, found := e.values[key]
 	if !found {
 		// The key is private, and errors reach logs.
-		return nil, fmt.Errorf("private entry %d does not write the requested record", e.version%GenerationStride)
+		return value, fmt.Errorf("private entry %d does not write the requested record", e.version%GenerationStride)
 	}
 	return value, nil
 }
@@ -82,7 +82,7 @@ func newValueCache(list []byte) *valueCache {
 }
 
 // readPutValue returns the value that the put of version wrote under key.
-func readPutValue(host entryReader, key string, version uint64) []byte {
+func readPutValue(host entryReader, key string, version uint64) encodedValue {
 	list, variable := host.GetRequest()
 	cache, isCreated := (*variable).(*valueCache)
 	if !isCreated {
@@ -90,7 +90,7 @@ func readPutValue(host entryReader, key string, version uint64) []byte {
 		*variable = cache
 	}
 	if base := cache.bases[key]; base.BaseVersion == version {
-		return base.BaseValue
+		return base.getBase()
 	}
 	entry, isCached := cache.entries[version]
 	if !isCached {

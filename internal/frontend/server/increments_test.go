@@ -5,14 +5,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func newIncrement(key string) *nerovav1.Transaction {
@@ -42,8 +43,11 @@ func TestIncrementKeepsTheEncodingOfItsRecord(t *testing.T) {
 	sender := startOneNode(t)
 	put := client.Put("counter", []byte("123"))
 	put.GetPut().ValueEncoding = "text"
-	clustertest.Commit(t, sender, put, newIncrement("counter"))
-	record, err := sender.GetRecord(t.Context(), &nerovav1.GetRecordRequest{Key: "counter"})
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "text", record.ValueEncoding) })
+	require.EventuallyWithT(t, func(collect *assert.CollectT) { // The company activates its rules after its start.
+		clustertest.Commit(t, sender, put)
+		clustertest.Commit(t, sender, newIncrement("counter"), newIncrement("counter"))
+		record, err := sender.GetRecord(t.Context(), &nerovav1.GetRecordRequest{Key: "counter"})
+		require.NoError(collect, err)
+		require.Equal(collect, "125 text", string(record.Value)+" "+record.ValueEncoding)
+	}, clustertest.Timeout, 20*time.Millisecond)
 }
