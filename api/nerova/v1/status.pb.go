@@ -294,7 +294,7 @@ type MemberStatus struct {
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// False for a node that was added and has not caught up.
 	Voter bool `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
-	// As in NodeStatus, or "down". Empty if the leader cannot be reached.
+	// As in NodeStatus, or "down". Without a leader, it is empty for a node that is connected.
 	Role string `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`
 	// The number of committed company log entries that it has not applied.
 	Lag           uint64 `protobuf:"varint,5,opt,name=lag,proto3" json:"lag,omitempty"`

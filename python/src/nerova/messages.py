@@ -851,7 +851,7 @@ class MemberStatus:
     address: str = ""
     # False for a node that was added and has not caught up.
     voter: bool = False
-    # As in NodeStatus, or "down". Empty if the leader cannot be reached.
+    # As in NodeStatus, or "down". Without a leader, it is empty for a node that is connected.
     role: str = ""
     # The number of committed company log entries that it has not applied.
     lag: int = 0
