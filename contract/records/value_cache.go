@@ -36,7 +36,8 @@ type entryValues struct {
 // indexEntryValues copies the values of the entry of version. An entry that cannot be decoded lacks some.
 func indexEntryValues(entry *ledger.Entry, version uint64) entryValues {
 	indexed := entryValues{
-		version: version, values: map[string]encodedValue{}, entryBytes: len(entry.Transaction.Payload) + len(entry.Outcome.Output),
+		version: version, values: map[string]encodedValue{},
+		entryBytes: len(entry.Transaction.Payload) + len(entry.Outcome.Output),
 	}
 	_ = walkWrites(entry, func(next clause) {
 		if next.kind == clauseDelete {
