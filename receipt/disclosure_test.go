@@ -51,6 +51,7 @@ func TestDisclosureCannotImitateASharedEntry(t *testing.T) {
 	require.NoError(t, verifyDisclosureOf(t, newEntry(ledger.KindPrivate, "records")))
 	require.ErrorContains(t, verifyDisclosureOf(t, newEntry(ledger.KindShared, "records")),
 		"only the shared chain holds")
+	require.ErrorContains(t, verifyDisclosureOf(t, newEntry(ledger.KindAnchor, "")), "expected a transaction")
 	for _, contractName := range []string{"custody", "governance", "evidence"} {
 		require.ErrorContains(t, verifyDisclosureOf(t, newEntry(ledger.KindPrivate, contractName)),
 			"only the shared chain holds", contractName)

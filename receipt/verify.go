@@ -99,6 +99,9 @@ func (r *Receipt) verify(config *consortium.Config) (*Verified, error) {
 		return nil, err
 	}
 	verified.Config = config
+	if r.hasMisplacedKey() {
+		return nil, errors.New("details_key is set outside entries")
+	}
 	if len(r.Entries) == 0 || len(r.Entries) > MaxEntryCount {
 		return nil, fmt.Errorf("receipt has %d entries, expected 1 to %d", len(r.Entries), MaxEntryCount)
 	}
@@ -126,6 +129,13 @@ func (r *Receipt) verify(config *consortium.Config) (*Verified, error) {
 		return nil, err
 	}
 	return verified, nil
+}
+
+// hasMisplacedKey reports whether an entry that has no details to disclose carries a key.
+func (r *Receipt) hasMisplacedKey() bool {
+	return (r.State != nil && r.State.Commitment.DetailsKey != nil) ||
+		(r.Private != nil && r.Private.Entry.DetailsKey != nil) ||
+		slices.ContainsFunc(r.Epochs, func(change EpochChange) bool { return change.Entry.DetailsKey != nil })
 }
 
 // openCertificate checks that n - f members of config signed text, and nobody else. They used either their signing
@@ -225,6 +235,9 @@ func (d *Disclosure) verify(header *Entry) (*Entry, error) {
 	// A company writes its private chain alone, and could imitate a shared entry there.
 	if entry.Kind < ledger.KindOpening {
 		return nil, fmt.Errorf("private entry %d has kind %d, which only the shared chain holds", entry.Index, entry.Kind)
+	}
+	if entry.Kind != ledger.KindPrivate {
+		return nil, fmt.Errorf("private entry %d has kind %d, expected a transaction", entry.Index, entry.Kind)
 	}
 	if name := entry.Transaction.Contract; consortium.IsBuiltInContract(name) {
 		return nil, fmt.Errorf("private entry %d is a transaction of the contract %s, which only the shared chain holds",

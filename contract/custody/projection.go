@@ -112,7 +112,7 @@ func Project(entries []HistoryEntry, clock Clock) *Projection {
 		p.apply(&p.Records[index])
 	}
 	for index := range p.Records {
-		if record := &p.Records[index]; record.State == StateOpen && record.hasExpired(clock) {
+		if record := &p.Records[index]; record.IsOverdue(clock) {
 			record.State = StateExpired
 		}
 	}
@@ -136,6 +136,9 @@ func (p *Projection) getRecord(index uint64) *Record {
 	}
 	return &Record{}
 }
+
+// IsOverdue reports whether the record is open, and its time has run out by clock.
+func (r *Record) IsOverdue(clock Clock) bool { return r.State == StateOpen && r.hasExpired(clock) }
 
 func (r *Record) hasExpired(clock Clock) bool {
 	switch r.Output.Action {

@@ -54,18 +54,26 @@ func (s scenario) drawOperation(random *rand.Rand, records []Record) (string, Op
 
 // The row, and the projections of a part of the history, must give the answers of the projection of all of it.
 func TestShortcutsAgreeWithTheWholeProjection(t *testing.T) {
+	for _, ruleVersion := range []int{consortium.RuleVersion2, consortium.RuleVersion3} {
+		t.Run(fmt.Sprint("version", ruleVersion), func(t *testing.T) { checkShortcuts(t, ruleVersion) })
+	}
+}
+
+// checkShortcuts runs random sequences that start under rule version 1, and continue under ruleVersion.
+func checkShortcuts(t *testing.T, ruleVersion int) {
 	actionCounts := map[Action]int{}
 	for seed := range uint64(60) {
 		random, s := rand.New(rand.NewPCG(seed, 0)), newScenarioWithVersion(t, consortium.RuleVersion1)
 		whole, upgradeStep := s.readProjection(), random.IntN(40)
 		for step := range 80 {
 			if step == upgradeStep {
-				s.Config.Version = consortium.RuleVersion2
+				s.Config.Version = ruleVersion
 			}
 			s.Time += random.Int64N(time.Hour.Milliseconds())
 			_, outcome := s.execute(s.drawOperation(random, whole.Records))
 			require.NotEqual(t, contract.CodePanic, outcome.Code)
 			whole = s.readProjection()
+			s.requireEachMovementInACustody()
 			container, label := s.getContainer(), fmt.Sprintf("seed %d, step %d", seed, step)
 			current, _ := whole.FindCustody(math.MaxInt64)
 			require.Equal(t, container.Holder+"/"+s.getOutsideParty(), formatCustody(current, true), label)

@@ -49,20 +49,34 @@ func (s scenario) decodeStep(step []byte, indexes []uint64) Operation {
 	return operation
 }
 
+func (s scenario) requireEachMovementInACustody() {
+	projection := s.readProjection()
+	for index := range projection.Records {
+		if record := &projection.Records[index]; record.Output.Action == ActionMoved && record.IsEffective {
+			hasRecord := func(current tenure) bool { return slices.Contains(current.movements, record) }
+			require.True(s.t, slices.ContainsFunc(projection.tenures, hasRecord), record.Index)
+		}
+	}
+}
+
 // FuzzSequence checks that no sequence of operations, across an upgrade of the rules, leaves rows that stop the nodes
 // or that disagree with the history.
 func FuzzSequence(f *testing.F) {
 	for seed := range byte(20) {
 		steps := make([]byte, 200*stepBytes)
 		_, _ = rand.NewChaCha8([32]byte{seed}).Read(steps)
-		f.Add(steps, 5*seed)
+		f.Add(steps, 5*seed, false)
+		f.Add(steps, 2*seed, true)
 	}
-	f.Fuzz(func(t *testing.T, steps []byte, version1StepCount byte) {
+	f.Fuzz(func(t *testing.T, steps []byte, version1StepCount byte, hasVersion3 bool) {
 		s, indexes := newScenarioWithVersion(t, consortium.RuleVersion1), []uint64{1}
 		steps = steps[:min(len(steps)/stepBytes, math.MaxUint8)*stepBytes]
 		for stepIndex, step := range slices.Collect(slices.Chunk(steps, stepBytes)) {
 			if stepIndex == int(version1StepCount) {
 				s.Config.Version = consortium.RuleVersion2
+			}
+			if stepIndex == 2*int(version1StepCount)+1 && hasVersion3 {
+				s.Config.Version = consortium.RuleVersion3
 			}
 			s.Time += int64(step[1]/16) * time.Minute.Milliseconds()
 			if step[1] >= 250 {
@@ -81,6 +95,7 @@ func FuzzSequence(f *testing.F) {
 			projected, _ := s.readProjection().FindCustody(math.MaxInt64)
 			require.Equal(t, s.getContainer().Holder, projected.Holder)
 			require.Equal(t, projected.OutsideParty.Name, s.getOutsideParty())
+			s.requireEachMovementInACustody()
 		}
 	})
 }

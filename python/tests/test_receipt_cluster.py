@@ -2,15 +2,16 @@
 
 import dataclasses
 import json
+import subprocess
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
 import pytest
 from sandbox import Sandbox
 
-from nerova import Client, CustodyOperation, Delete, Increment, Put, Transaction, Update
+from nerova import Client, CustodyOperation, Delete, Increment, Put, StatusError, Transaction, Update
 from nerova.messages import HolderCondition, VersionCondition
-from nerova.receipt import Details, InvalidReceiptError, RecordClause, VerifiedEntry, verify_receipt
+from nerova.receipt import Details, InvalidReceiptError, RecordClause, VerifiedEntry, VerifiedReceipt, verify_receipt
 
 CONTAINER = "CSQU3054383"
 FUTURE_TIME = datetime.now(UTC).replace(microsecond=0) + timedelta(days=1)
@@ -42,6 +43,12 @@ STEPS: list[tuple[str, str, dict[str, Any], str]] = [
     *[("port1", "movement", {"outside_party": "Depot"}, "moved")] * 10,
     ("port1", "retract", {"reference": 1}, "retracted"),
     ("carrier2", "remark", {"remark": "dent"}, "remarked"),
+    ("port1", "correct", {"reverse": True}, "correction_proposed"),
+    ("port1", "handoff", {"to": "customs1"}, "transferred"),
+    ("customs1", "movement", {"event_type": "INSP"}, "moved"),
+    ("port1", "correct", {"seals": ["7"]}, "correction_proposed"),
+    ("port1", "correct", {"reverse": True}, "correction_proposed"),
+    ("customs1", "confirm_correction", {"reference": 1}, "reversed"),
     ("carrier1", "annul", {}, "annulment_approved"),
     ("carrier2", "annul", {}, "annulment_approved"),
     ("customs1", "annul", {}, "annulled"),
@@ -98,6 +105,28 @@ def check_against_api(verified: VerifiedEntry, client: Client) -> None:
     assert payload.details == (None if entry.details_access == "CONFIDENTIAL" else details)
 
 
+def check_statuses_against_api(history: VerifiedReceipt, client: Client) -> None:
+    entries = list(client.list_history(CONTAINER))
+    assert len(entries) == len(history.statuses)
+    for entry, status in zip(reversed(entries), history.statuses.values(), strict=True):
+        expected = entry.custody_status
+        assert expected
+        assert expected.event
+        assert (status.state, status.is_effective) == (expected.state, expected.effective), entry.position
+        assert (f"shared:{status.changed_by}" if status.changed_by else "") == expected.changed_by
+        assert [f"shared:{index}" for index in status.corrected_by] == list(expected.corrected_by)
+        assert status.event_type == expected.event.event_type
+        assert status.with_outside_party == expected.with_outside_party
+        assert (status.details is None) == (expected.details_access == "CONFIDENTIAL")
+        assert list((status.details or Details()).seals) == list(expected.event.seals)
+
+
+@pytest.fixture(params=["", "1"], ids=["default", "draft"])
+def rule_version(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("NEROVA_DRAFT_RULES", request.param)
+
+
+@pytest.mark.usefixtures("rule_version")
 def test_history_with_every_action(consortium: Sandbox, carrier: Client) -> None:
     positions = run_steps(consortium)
     genesis = consortium.read_genesis()
@@ -110,6 +139,7 @@ def test_history_with_every_action(consortium: Sandbox, carrier: Client) -> None
             assert not history.has_excess_remarks
             for entry in history.entries:
                 check_against_api(entry, client)
+            check_statuses_against_api(history, client)
 
     carrier.submit(*[Transaction(remark=CustodyOperation(container=CONTAINER, remark="noise"))] * 20)
     assert verify_receipt(genesis, carrier.get_receipt(container=CONTAINER)).has_excess_remarks
@@ -160,6 +190,28 @@ def test_rejected_and_private_entries(consortium: Sandbox, carrier: Client) -> N
         RecordClause("increment", "count", Increment(key="count", by=-2, max=5)),
         RecordClause("delete", "old", None),
     }
+
+
+def test_both_verifiers_refuse_additions_to_a_receipt(consortium: Sandbox, carrier: Client) -> None:
+    carrier.submit(Transaction(register=CustodyOperation(container=CONTAINER)))
+    receipt = json.loads(carrier.get_receipt(container=CONTAINER))
+    commitment = receipt["state"]["commitment"] | {"details_key": "A" * 43 + "="}
+    checkpoint = receipt["checkpoint"]
+    receipt_file = consortium.directory.with_name("receipt.json")
+    for addition in (
+        {"state": receipt["state"] | {"commitment": commitment}},
+        {"checkpoint": f"{checkpoint}— stranger {'A' * 91}=\n"},
+        {"checkpoint": checkpoint + checkpoint.splitlines(keepends=True)[-1]},
+    ):
+        receipt_file.write_text(json.dumps(receipt | addition))
+        with pytest.raises(InvalidReceiptError):
+            verify_receipt(consortium.read_genesis(), receipt_file.read_bytes())
+        with pytest.raises(subprocess.CalledProcessError):
+            consortium.run_command(
+                "receipt", "verify", "--genesis", consortium.directory / "genesis.json", receipt_file
+            )
+    with pytest.raises(StatusError, match="only a transaction"):
+        carrier.get_receipt(position="carrier1:0")
 
 
 def test_history_across_an_offline_recovery(consortium: Sandbox, carrier: Client) -> None:

@@ -31,8 +31,11 @@ const (
 // status errors.
 type QueryFunc func(ctx context.Context, minimumPosition string, read func(*custodyquery.Source) error) error
 
+// WaitFunc returns once the node has every entry with a commit time before unixMilli, or a gRPC status error.
+type WaitFunc func(ctx context.Context, unixMilli int64) error
+
 // NewHandler returns the handler of PathPrefix.
-func NewHandler(runQuery QueryFunc) http.Handler {
+func NewHandler(runQuery QueryFunc, waitForTime WaitFunc) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path != eventsPath || request.Method != http.MethodGet && request.Method != http.MethodHead {
 			WriteError(writer, request, status.Newf(codes.NotFound, "no route for %s %.200s; only GET %s is served",
@@ -47,6 +50,14 @@ func NewHandler(runQuery QueryFunc) http.Handler {
 		if err != nil {
 			WriteError(writer, request, status.New(codes.InvalidArgument, err.Error()))
 			return
+		}
+		// A poller's next period starts where this one ends, or now, so no event of this one may appear later.
+		if result.filter.earliest > 0 {
+			endTime := min(result.filter.latest, time.Now().UnixMilli()) + 1
+			if err := waitForTime(request.Context(), endTime); err != nil {
+				WriteError(writer, request, status.Convert(err))
+				return
+			}
 		}
 		result.cursor = result.filter.start
 		fill := func(source *custodyquery.Source) error { return result.fill(request.Context(), source) }

@@ -55,7 +55,8 @@ func (p *page) addChange(next change, commitTime int64) bool {
 	isMatch := next.versionIndex != 0 && next.record.EventAccess != custody.AccessConfidential &&
 		p.filter.matches(built)
 	isListed := isMatch && built.isConformant()
-	isRetracted := next.replacedIndex != 0 && next.record.Access.IsReadable()
+	// Another node of the company may have listed an event that this one cannot decrypt.
+	isRetracted := next.replacedIndex != 0 && next.record.Access != custody.AccessConfidential
 	if (isListed && len(p.events) == p.filter.limit) || (isRetracted && len(p.retractedIDs) == maxRetractedCount) {
 		return false
 	}

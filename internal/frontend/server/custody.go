@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -33,7 +34,7 @@ func findContainer(source *custodyquery.Source, text string) (custody.Container,
 }
 
 func (a *ledgerAPI) readContainer(query *replica.Query, text string) (*nerovav1.Container, error) {
-	source := a.newCustodySource(query)
+	source := a.newExpirySource(query)
 	container, err := findContainer(source, text)
 	if err != nil {
 		return nil, err
@@ -97,13 +98,26 @@ func describeContainer(source *custodyquery.Source, container *custody.Container
 func (a *ledgerAPI) GetContainer(
 	ctx context.Context, request *nerovav1.GetContainerRequest,
 ) (*nerovav1.Container, error) {
-	return runQuery(ctx, a, request, func(query *replica.Query) (*nerovav1.Container, error) {
-		return a.readContainer(query, request.Container)
+	return readWithFinalExpiry(ctx, a, hasOverdueOffer, func(ctx context.Context) (*nerovav1.Container, error) {
+		return runQuery(ctx, a, request, func(query *replica.Query) (*nerovav1.Container, error) {
+			return a.readContainer(query, request.Container)
+		})
 	})
 }
 
 // ListContainers implements nerovav1.LedgerServer.
 func (a *ledgerAPI) ListContainers(
+	ctx context.Context, request *nerovav1.ListContainersRequest,
+) (*nerovav1.ListContainersResponse, error) {
+	isOverdue := func(page *nerovav1.ListContainersResponse) bool {
+		return slices.ContainsFunc(page.Containers, hasOverdueOffer)
+	}
+	return readWithFinalExpiry(ctx, a, isOverdue, func(ctx context.Context) (*nerovav1.ListContainersResponse, error) {
+		return a.listContainers(ctx, request)
+	})
+}
+
+func (a *ledgerAPI) listContainers(
 	ctx context.Context, request *nerovav1.ListContainersRequest,
 ) (*nerovav1.ListContainersResponse, error) {
 	pageSize, after, err := parsePage(request)
@@ -118,7 +132,7 @@ func (a *ledgerAPI) ListContainers(
 		return nil, newInvalidArgument("offered_to", errors.New("cannot be combined with holder, requested or on_hold"))
 	}
 	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.ListContainersResponse, error) {
-		source := a.newCustodySource(query)
+		source := a.newExpirySource(query)
 		filter.Clock = source.Clock
 		page, err := custody.ListContainers(query.GetScan(custody.Name), source.GetContainer, filter, after, pageSize)
 		if err != nil {
@@ -152,21 +166,26 @@ func (a *ledgerAPI) ListContainers(
 func (a *ledgerAPI) ListCorrections(
 	ctx context.Context, request *nerovav1.ListCorrectionsRequest,
 ) (*nerovav1.ListCorrectionsResponse, error) {
+	isOverdue := func(page *nerovav1.ListCorrectionsResponse) bool {
+		return slices.ContainsFunc(page.Corrections, func(next *nerovav1.Correction) bool { return hasPassed(next.Expiry) })
+	}
+	return readWithFinalExpiry(ctx, a, isOverdue, func(ctx context.Context) (*nerovav1.ListCorrectionsResponse, error) {
+		return a.listCorrections(ctx, request)
+	})
+}
+
+func (a *ledgerAPI) listCorrections(
+	ctx context.Context, request *nerovav1.ListCorrectionsRequest,
+) (*nerovav1.ListCorrectionsResponse, error) {
 	pageSize, after, err := parsePage(request)
 	if err != nil {
 		return nil, err
 	}
 	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.ListCorrectionsResponse, error) {
-		progress := query.GetProgress()
-		company, clock := cmp.Or(
-			normalizeCompanyName(request.Company),
-			progress.Company,
-		), custodyquery.GetClock(
-			&progress,
-		)
+		source := a.newExpirySource(query)
+		company, clock := cmp.Or(normalizeCompanyName(request.Company), query.GetProgress().Company), source.Clock
 		page, err := custody.ListCorrections(query.GetScan(custody.Name), company, clock, after, pageSize)
 		response := &nerovav1.ListCorrectionsResponse{NextPageToken: formatPageToken(request, page.Next)}
-		source := a.newCustodySource(query)
 		for _, correction := range page.Items {
 			container, _, err := source.GetContainer(correction.Container)
 			if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strconv"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -22,12 +23,23 @@ import (
 func (a *ledgerAPI) GetHistory(
 	ctx context.Context, request *nerovav1.GetHistoryRequest,
 ) (*nerovav1.GetHistoryResponse, error) {
+	var hasOverdueEntry bool
+	isOverdue := func(*nerovav1.GetHistoryResponse) bool { return hasOverdueEntry }
+	return readWithFinalExpiry(ctx, a, isOverdue, func(ctx context.Context) (*nerovav1.GetHistoryResponse, error) {
+		return a.readHistory(ctx, request, &hasOverdueEntry)
+	})
+}
+
+// readHistory sets hasOverdueEntry to that of the page.
+func (a *ledgerAPI) readHistory(
+	ctx context.Context, request *nerovav1.GetHistoryRequest, hasOverdueEntry *bool,
+) (*nerovav1.GetHistoryResponse, error) {
 	pageSize, cursor, err := parsePage(request)
 	if err != nil {
 		return nil, err
 	}
 	return runScan(ctx, a, request, func(query *replica.Query) (*nerovav1.GetHistoryResponse, error) {
-		source := a.newCustodySource(query)
+		source := a.newExpirySource(query)
 		container, err := findContainer(source, request.Container)
 		if err != nil {
 			return nil, err
@@ -59,6 +71,7 @@ func (a *ledgerAPI) GetHistory(
 		page, err := readHistoryPage(source, container.Number, startIndex, pageSize)
 		if err == nil && !request.ExcessRemarks {
 			err = page.addStatus(source, &container)
+			*hasOverdueEntry = page.hasOverdueEntry
 		}
 		response := &nerovav1.GetHistoryResponse{
 			Entries: page.entries, HasExcessRemarks: container.ExcessRemarkIndex != 0,
@@ -75,6 +88,8 @@ type historyPage struct {
 	entries   []*nerovav1.Entry
 	indexes   []uint64
 	nextIndex uint64
+	// hasOverdueEntry reports an open entry whose expiry the node's clock has passed.
+	hasOverdueEntry bool
 }
 
 func readHistoryPage(
@@ -110,8 +125,11 @@ func (p *historyPage) addStatus(source *custodyquery.Source, container *custody.
 	if err != nil {
 		return err
 	}
+	nodeClock := custody.Clock{Config: source.Clock.Config, Time: time.Now().UnixMilli()}
 	for position, index := range p.indexes {
-		p.entries[position].CustodyStatus = describeCustodyStatus(source.Clock.Config, projection.FindRecord(index))
+		record := projection.FindRecord(index)
+		p.entries[position].CustodyStatus = describeCustodyStatus(source.Clock.Config, record)
+		p.hasOverdueEntry = p.hasOverdueEntry || (record != nil && record.IsOverdue(nodeClock))
 	}
 	return nil
 }

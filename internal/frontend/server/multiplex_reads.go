@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -91,9 +93,18 @@ func (m *multiplexer) deferReads(calls []*nerovav1.Call, consistency service.Con
 // runReads answers calls from the node's own prefix. It waits for the client only between queries.
 func (m *multiplexer) runReads(calls []*nerovav1.Call) {
 	for len(calls) > 0 && m.waitForCapacity() == nil {
-		memory := &reservation{pool: m.call.budget.points}
-		replies, progress, err := m.runReadGroup(memory.meterEntries(m.ctx), calls[:min(len(calls), maxGroupedReadCount)])
-		memory.release()
+		readNextGroup := func() ([]*nerovav1.Reply, replica.Progress, error) {
+			memory := &reservation{pool: m.call.budget.points}
+			defer memory.release()
+			return m.runReadGroup(memory.meterEntries(m.ctx), calls[:min(len(calls), maxGroupedReadCount)])
+		}
+		replies, progress, err := readNextGroup()
+		// See readWithFinalExpiry.
+		isOverdue := func(reply *nerovav1.Reply) bool { return hasOverdueOffer(reply.GetContainer()) }
+		if err == nil && slices.ContainsFunc(replies, isOverdue) &&
+			m.api.preparer.WaitForSharedTime(m.ctx, time.Now().UnixMilli()) == nil {
+			replies, progress, err = readNextGroup()
+		}
 		if err == nil {
 			err = m.queueReplies(replies, &progress)
 		}

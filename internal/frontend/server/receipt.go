@@ -48,6 +48,9 @@ func (a *ledgerAPI) getEntryReceipt(
 	lacksAnchor := false
 	prove := func(query *replica.Query) (*receipt.Receipt, error) {
 		built, err := prover.ProveEntry(ctx, query, getScope(position), position.Index)
+		if errors.Is(err, prover.ErrNoTransaction) {
+			return nil, newInvalidArgument("position", err)
+		}
 		lacksAnchor = errors.Is(err, prover.ErrNoAnchor)
 		return built, err
 	}

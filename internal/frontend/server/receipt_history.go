@@ -8,8 +8,11 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -25,6 +28,8 @@ const (
 	// A certified table that is older than maxCommitmentAge is used only if no newer one comes in refreshTimeout.
 	maxCommitmentAge = 2 * commitment.TableInterval
 	refreshTimeout   = 3 * time.Second
+	// maxSharedTimeLead is three times the clock difference that a voter accepts.
+	maxSharedTimeLead = 30 * time.Second
 	// commitmentPollInterval separates the attempts to build a receipt, and pointRequestInterval a node's requests for
 	// a new point.
 	commitmentPollInterval = 25 * time.Millisecond
@@ -74,6 +79,17 @@ func (a *ledgerAPI) getHistoryReceipt(
 	}
 }
 
+// checkSharedTimeLead refuses a receipt that would claim to be complete up to a time after now.
+func checkSharedTimeLead(progress *replica.Progress, now time.Time) error {
+	lead := time.UnixMilli(progress.GetPresentSharedTime()).Sub(now)
+	if lead > maxSharedTimeLead && progress.Keyring.Config.HasRuleVersion(consortium.RuleVersion2) {
+		return status.Errorf(codes.FailedPrecondition, "the shared time is %s ahead of this node's clock, so the "+
+			`receipt would claim completeness for the future; fix the clock, or run "nerova governance correct-time"`,
+			lead.Round(time.Second))
+	}
+	return nil
+}
+
 func (h *historyProver) prove(ctx context.Context, query *replica.Query) (*receipt.Receipt, error) {
 	container, err := findContainer(h.api.newCustodySource(query), h.container)
 	if err != nil {
@@ -86,6 +102,9 @@ func (h *historyProver) prove(ctx context.Context, query *replica.Query) (*recei
 	}
 	certified, err := commitment.GetCertified(query.GetState(commitment.Name), commitment.KindTable)
 	if err != nil {
+		return nil, err
+	}
+	if err := checkSharedTimeLead(new(query.GetProgress()), time.Now()); err != nil {
 		return nil, err
 	}
 	isOld := certified.Size > 0 && h.startTime.Sub(time.UnixMilli(certified.Time)) > maxCommitmentAge

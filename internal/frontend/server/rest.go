@@ -93,7 +93,7 @@ func (s *Server) addHTTPRoutes() error {
 	s.httpRoutes.Handle("GET /v1/watch", s.authenticateRequest(checkParameters(http.HandlerFunc(s.serveWatch))))
 	s.httpRoutes.Handle(
 		dcsa.PathPrefix,
-		s.authenticateRequest(limitMemory(checkParameters(dcsa.NewHandler(s.api.queryCustody)))),
+		s.authenticateRequest(limitMemory(checkParameters(dcsa.NewHandler(s.api.queryCustody, s.api.waitForSharedTime)))),
 	)
 	// The console's files hold no data; its requests carry the token that the user enters.
 	s.Handle("GET "+console.Path, 0, console.NewHandler())

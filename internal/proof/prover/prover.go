@@ -2,6 +2,7 @@
 package prover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,9 @@ var (
 	// ErrNoAnchor means that the company must send a batch before it can disclose
 	// the private entry.
 	ErrNoAnchor = errors.New("no anchor covers the private entry yet")
+
+	// ErrNoTransaction means that the private entry is not a transaction, and so has no receipt.
+	ErrNoTransaction = errors.New("only a transaction of the private chain has a receipt")
 
 	errStopScan = errors.New("stop the scan")
 )
@@ -125,6 +129,9 @@ func proveInclusion(
 // disclose proves a private entry against the first anchor after it, which
 // dates it best. If that is too far away, it uses a recent one.
 func (b *builder) disclose(ctx context.Context, index uint64) (*receipt.Receipt, error) {
+	if entry, err := b.query.GetEntry(contract.Private, index); err != nil || entry.Kind != ledger.KindPrivate {
+		return nil, cmp.Or(err, ErrNoTransaction)
+	}
 	size := b.progress.PrivateSize
 	nearEnd := min(size, index+1+maxAnchorScanCount)
 	for _, bounds := range [][2]uint64{{index + 1, nearEnd}, {max(nearEnd, size-min(size, maxAnchorScanCount)), size}} {

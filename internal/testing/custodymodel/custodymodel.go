@@ -1,6 +1,6 @@
 // Package custodymodel is the specification against which the history checker and the simulator check custody's
-// outcomes. It shares no code with the contract. It covers consent and holds, for operations without event times and
-// within an offer's lifetime.
+// outcomes. It shares no code with the contract. Model covers consent and holds under rule version 2, for operations
+// without event times and within an offer's lifetime. Timeline covers event times, edits, views and readers.
 package custodymodel
 
 import "slices"

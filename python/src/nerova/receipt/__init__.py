@@ -6,12 +6,14 @@ from nerova.receipt._custody_payload import CustodyPayload
 from nerova.receipt._details import Details
 from nerova.receipt._disclosure import PrivateEntry
 from nerova.receipt._entry import VerifiedEntry, VerifiedTransaction
+from nerova.receipt._projection import CustodyStatus
 from nerova.receipt._records_payload import RecordClause
 from nerova.receipt._verifier import VerifiedReceipt, verify_receipt
 
 __all__ = [
     "CustodyOutput",
     "CustodyPayload",
+    "CustodyStatus",
     "Details",
     "InvalidReceiptError",
     "PrivateEntry",

@@ -51,6 +51,10 @@ class Configuration:
         later_corrections = (item for item in self.time_corrections if size <= item.index or time == item.from_time)
         return min([time, *(correction.to_time for correction in later_corrections)])
 
+    def get_latest_time(self, index: int, time: datetime) -> datetime:
+        """Return the highest value that the shared time, which is now time, has had since the entry at index."""
+        return max([time, *(item.from_time for item in self.time_corrections if index <= item.index)])
+
     def format_position(self, index: int) -> str:
         generation = 1 + sum(index >= start for start in self.recovery_indexes)
         return f"shared:{index}" if generation == 1 else f"shared.{generation}:{index}"
@@ -117,6 +121,7 @@ def open_checkpoint(note: str, consortium_id: bytes, configuration: Configuratio
     signers = _list_signers(text[0].encode(), signatures, configuration.signing_keys)
     if len(signers) < configuration.quorum_size:
         signers = _list_signers(text[0].encode(), signatures, configuration.recovery_keys) or signers
+    require_valid(len(signers) == len(signatures), "a checkpoint has an unknown or repeated signature")
     require_valid(
         len(signers) >= configuration.quorum_size,
         f"the checkpoint of epoch {epoch} has {len(signers)} signers, expected {configuration.quorum_size}",
@@ -127,7 +132,7 @@ def open_checkpoint(note: str, consortium_id: bytes, configuration: Configuratio
 def _list_signers(
     text: bytes, signatures: list[tuple[str, bytes]], keys: Mapping[str, Ed25519PublicKey]
 ) -> tuple[str, ...]:
-    """Return the distinct owners of keys that signed text. A signed note ignores the signatures of unknown keys."""
+    """Return the distinct owners of keys that signed text."""
     signers = set()
     for name, signature in signatures:
         key = keys.get(name)

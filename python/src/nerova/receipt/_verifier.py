@@ -1,6 +1,7 @@
 """The steps of a receipt's verification."""
 
 import dataclasses
+from collections.abc import Mapping
 from datetime import datetime
 
 from nerova.receipt._binary import require_valid
@@ -9,6 +10,7 @@ from nerova.receipt._disclosure import PrivateEntry, open_disclosure
 from nerova.receipt._entry import VerifiedEntry, decode_shared_entry
 from nerova.receipt._history import check_completeness, check_continuity
 from nerova.receipt._json import EpochEnd, ProvenEntry, Receipt, parse_receipt
+from nerova.receipt._projection import CustodyStatus, project_history
 
 
 @dataclasses.dataclass(kw_only=True)
@@ -29,6 +31,8 @@ class VerifiedReceipt:
     # Whether the container has remarks beyond their senders' allowances, which a history omits.
     has_excess_remarks: bool = False
     private: PrivateEntry | None = None
+    # Each entry of the history as it stands after the later ones, by its index. Empty if is_holders_only.
+    statuses: Mapping[int, CustodyStatus] = dataclasses.field(default_factory=dict)
 
 
 def verify_receipt(genesis: bytes, document: bytes) -> VerifiedReceipt:
@@ -37,8 +41,10 @@ def verify_receipt(genesis: bytes, document: bytes) -> VerifiedReceipt:
     require_valid(configuration.epoch == 0, f"genesis is the configuration of epoch {configuration.epoch}, expected 0")
     consortium_id = compute_consortium_id(genesis)
     receipt = parse_receipt(document)
+    configurations = {0: configuration}
     for epoch_end in receipt.epochs:
         configuration = _verify_epoch_end(epoch_end, consortium_id, configuration)
+        configurations[epoch_end.entry.index + 1] = configuration
     _check_structure(receipt, configuration)
     checkpoint = open_checkpoint(receipt.checkpoint, consortium_id, configuration)
 
@@ -65,6 +71,8 @@ def verify_receipt(genesis: bytes, document: bytes) -> VerifiedReceipt:
             verified.entries[-1].index,
             is_holders_only=verified.is_holders_only,
         )
+    if receipt.container:
+        verified.statuses = project_history(verified.entries, configurations, verified.complete_until)
     if receipt.private is not None:
         verified.private = open_disclosure(receipt.private, verified.entries[0])
     return verified
