@@ -28,6 +28,7 @@ func (n *node) reportCondition() error {
 	var meter tuning.ContentionMeter
 	var submittedCount uint64
 	var writeRate float64
+	var unlisted unlistedLeaderDetector
 	for count := 0; timing.Sleep(n.ctx, conditionInterval); count++ {
 		if count%conditionsPerLoadSample == 0 {
 			condition.ProcessorDelay = time.Duration(meter.MeasureContention() * float64(delayPerContention))
@@ -38,6 +39,9 @@ func (n *node) reportCondition() error {
 			condition.WriteRate = uint64(writeRate)
 		}
 		condition.Defect = n.findDefect()
+		if n.checkUnlistedLeader(&unlisted) {
+			condition.Defect = max(condition.Defect, placement.DefectCutOff)
+		}
 		n.log.SetCondition(condition)
 	}
 	return nil

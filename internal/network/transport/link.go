@@ -40,6 +40,8 @@ type Link struct {
 	prober   *prober
 	pool     atomic.Pointer[pool] // nil while inactive
 	members  atomic.Pointer[map[string]linkMember]
+	// wasDialed is set by the first TLS handshake that arrives with a protocol of the link.
+	wasDialed atomic.Bool
 
 	mutex      sync.Mutex
 	addresses  map[string][]string
@@ -96,6 +98,9 @@ func (l *Link) checkCongestionControl() error {
 }
 
 func (l *Link) getAcceptor(ctx context.Context, protocol string) *acceptor {
+	if protocol == linkProtocol || protocol == linkStreamProtocol {
+		l.wasDialed.Store(true)
+	}
 	peers := l.pool.Load()
 	switch {
 	case len(*l.members.Load()) == 0: // No certificate can be verified yet.
@@ -244,3 +249,6 @@ func (l *Link) GetRefusal(company string) error { return l.endpoint.getRefusal(c
 // ListReachableCompanies returns, in order, the other companies of which some node has just answered this one.
 // It works on an inactive link too.
 func (l *Link) ListReachableCompanies() []string { return l.prober.listReachableCompanies() }
+
+// WasDialed reports whether any peer has tried to connect to this node, which shows that its address is published.
+func (l *Link) WasDialed() bool { return l.wasDialed.Load() }
