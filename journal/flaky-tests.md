@@ -41,7 +41,10 @@ The delays were inserted into a copy of the code at about 800 sites: before lock
 
 A wrong guess: the governance failure looked like the audit's defect, and we wrote a wait into `GetConfiguration`. Its test passed without it, because the last slot of an epoch is acknowledged only after its certificate is committed. We dropped it.
 
-## What remains
+## The last three
 
-- With repeated stalls above the election timeout of 700 ms, two tests can still fail, and each did once after the fixes, at 900 ms. In `TestGrowShrinkAndReplaceUnderLoad` the new leader lagged and handed over before the test read the status. In `TestNodeCommandsWaitForAnElection` the successor stalled and the old leader was elected again. The nodes acted as designed, and a retry would hide what those tests check.
-- `TestClientsFollowARotatedAuthorityAndTheReplacementOfEveryNode` once took 150 s instead of 3, and that run's output is lost. It did not recur: the slowest of the 628 runs took 36 s, at a load average above 200. The run preceded the change that rereads the profiles before a recording reads the ledgers. Without it, a read of the removed node waits 120 s, which would fit but is not confirmed.
+| Test | Cause | Fix |
+|---|---|---|
+| `TestNodeCommandsWaitForAnElection`, once at 900 ms | The successor stalled, and the old leader was elected again. From the code, it then refuses the transfer after 250 ms without a healthy follower. | [In the command](bug-transfer-refused-after-follower-stall.md). |
+| `TestGrowShrinkAndReplaceUnderLoad`, once at 900 ms | The test required a leader that had stalled to keep its role. | It repeats the transfer at most twice, and only if the node's log shows that it led and did not leave for a preference or a distance. `TestNamedLeaderStaysAlthoughAnotherNodeIsPreferred` checks on a simulated clock that it stays otherwise. |
+| `TestClientsFollowARotatedAuthorityAndTheReplacementOfEveryNode`, once 150 s instead of 3 | The recorder asked the removed node for its ledger, until its timeout of 120 s. With the rereading of the profile taken out, the second run failed after 125 s. | That rereading, which `TestEndpointsFollowAProfileThatWasJustChanged` pins. With it, 25 of 25 runs on a loaded machine took under 10 s. |

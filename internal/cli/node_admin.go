@@ -41,10 +41,16 @@ func callAdmin[Request any](ctx context.Context, profile *client.Profile, node c
 	if code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled {
 		return fmt.Errorf("%w: %w", errUnknownOutcome, err)
 	}
+	if code == codes.FailedPrecondition {
+		return refusalError{err}
+	}
 	return err
 }
 
 var errUnknownOutcome = errors.New(`the change may or may not have been made; "nerova status" shows which`)
+
+// refusalError means that the company's current state does not allow a change.
+type refusalError struct{ error }
 
 // changeMembership sends a change, which can be repeated safely, to one member after another until its outcome is
 // known. The node called removedName is last, because a removed node may never learn of the commit.
@@ -139,9 +145,9 @@ func (s *companyStatus) removeNode(ctx context.Context, name string) error {
 // waitForFollower returns the first status, starting with company, that reports a healthy follower, and that
 // follower's name. Just after an election, none is healthy yet.
 func (f *globalFlags) waitForFollower(
-	ctx context.Context, company *companyStatus,
+	ctx context.Context, company *companyStatus, deadline time.Time,
 ) (_ *companyStatus, name string, err error) {
-	for deadline := time.Now().Add(leaderTimeout); err == nil; company, err = f.waitForLeader(ctx) {
+	for ; err == nil; company, err = f.waitForLeader(ctx) {
 		members := company.best.status.GetMembers()
 		if index := slices.IndexFunc(members, func(member *nerovav1.MemberStatus) bool {
 			return member.GetRole() == "follower"
@@ -155,18 +161,33 @@ func (f *globalFlags) waitForFollower(
 	return nil, "", err
 }
 
+func (s *companyStatus) requestTransfer(ctx context.Context, name string) error {
+	return callAdmin(ctx, s.profile, s.best.node, nerovav1.AdminClient.TransferLeadership,
+		&nerovav1.TransferLeadershipRequest{Name: name})
+}
+
 // transferLeadership makes the named node the leader, or any other node if name is empty.
 func (f *globalFlags) transferLeadership(ctx context.Context, company *companyStatus, name string) (err error) {
-	if name == "" {
-		if company, name, err = f.waitForFollower(ctx, company); err != nil {
+	if name != "" {
+		return company.requestTransfer(ctx, name)
+	}
+	for deadline := time.Now().Add(leaderTimeout); ; {
+		if company, name, err = f.waitForFollower(ctx, company, deadline); err != nil {
 			return err
 		}
 		if company.best.status.GetLeader() == company.best.status.GetNode() {
 			name = "" // The leader chooses the follower with the longest log.
 		}
+		// The leader refuses if that follower has stalled since the status.
+		err = company.requestTransfer(ctx, name)
+		_, isRefused := errors.AsType[refusalError](err)
+		if !isRefused || time.Now().After(deadline) || !timing.Sleep(ctx, statusPollInterval) {
+			return err
+		}
+		if company, err = f.waitForLeader(ctx); err != nil {
+			return err
+		}
 	}
-	return callAdmin(ctx, company.profile, company.best.node, nerovav1.AdminClient.TransferLeadership,
-		&nerovav1.TransferLeadershipRequest{Name: name})
 }
 
 // waitUntilVoter returns the first status in which the named node votes and serves.

@@ -211,3 +211,15 @@ func TestTransferAcrossRegionsEndsAtTheSuccessor(t *testing.T) {
 		}
 	})
 }
+
+func TestNamedLeaderStaysAlthoughAnotherNodeIsPreferred(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 5)
+		preferred, named := c.findLeader(), c.listFollowers()[0]
+		preferred.core.SetCondition(placement.Condition{IsPreferred: true})
+		c.runUnderLoad(2 * time.Second)
+		require.NoError(t, c.applyChange(preferred, Change{ChangeTransferLeadership, Member{Name: named.name}}))
+		c.requireStableLeader()
+		require.Equal(t, named.name, c.findLeader().name)
+	})
+}

@@ -91,9 +91,7 @@ func TestGrowShrinkAndReplaceUnderLoad(t *testing.T) {
 		}
 		require.Len(t, listVoters(), 7)
 
-		clustertest.TransferLeadership(t, testCluster, profileFile, "carrier1-node1")
-		writer.waitForProgress()
-		require.Equal(t, "carrier1-node1", getStatus(t, testCluster, testCluster.Companies[0]).Leader)
+		transferLeadershipUnderLoad(t, testCluster, testCluster.Companies[0].Nodes[0], writer)
 		runNodeCommand("remove", "carrier1-node1") // the leader
 		runNodeCommand("remove", "carrier1-node2")
 		require.Len(t, listVoters(), 5)

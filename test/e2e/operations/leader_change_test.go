@@ -1,0 +1,116 @@
+package operations
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/config"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+// transferLeadershipUnderLoad returns once target leads after a round of writer. A leader that stalls must lose its
+// role, so the transfer is repeated if target's log shows that it has led, and has not passed the role on by choice.
+func transferLeadershipUnderLoad(t *testing.T, testCluster *cluster.Cluster, target *cluster.Node, writer *load) {
+	const maxAttemptCount, termEndMessage = 3, "no longer the leader"
+	for range maxAttemptCount {
+		earlierLog, err := os.ReadFile(target.LogFile)
+		require.NoError(t, err)
+		clustertest.TransferLeadership(t, testCluster, target.Company.ProfileFile, target.Name)
+		writer.waitForProgress()
+		if getStatus(t, testCluster, target.Company).Leader == target.Name {
+			return
+		}
+		var newLog string
+		waitUntil(t, "the node has led", func() bool {
+			data, _ := os.ReadFile(target.LogFile)
+			newLog = strings.TrimPrefix(string(data), string(earlierLog))
+			return strings.Contains(newLog, termEndMessage) || target.GetStatus(t.Context()).Role == cluster.RoleLeader
+		})
+		require.NotRegexp(t, "is not a preferred leader|has long round trips", newLog)
+	}
+	require.Failf(t, "the leadership does not stay", "%s lost it %d times", target.Name, maxAttemptCount)
+}
+
+func TestSharedWritesResumeWhenTheLeadersOfTwoCompaniesAreUnlisted(t *testing.T) {
+	t.Parallel()
+	testCluster, ctx := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 1}), newTestContext(t)
+	for _, company := range testCluster.Companies {
+		added, err := testCluster.CreateNode(company.Name)
+		require.NoError(t, err)
+		require.NoError(t, testCluster.Start(ctx, added))
+		settings, err := added.Company.Files.FindNode(added.Name)
+		require.NoError(t, err)
+		clustertest.RunCommand(t, testCluster, "node", "add", added.Name, settings.GetCompanyAddress(), "--wait",
+			"--profile", company.ProfileFile)
+		clustertest.TransferLeadership(t, testCluster, company.ProfileFile, added.Name)
+	}
+	for _, company := range testCluster.Companies {
+		clustertest.Commit(t, clustertest.NewClient(t, company),
+			client.Register(&client.Custody{Container: generateContainerNumber("TSTU")}))
+	}
+}
+
+// refusingLeader reports a healthy follower, and yet refuses the first transfers, as after that follower has stalled.
+type refusingLeader struct {
+	nerovav1.UnimplementedLedgerServer
+	nerovav1.UnimplementedAdminServer
+	name         string
+	requestCount atomic.Int64
+}
+
+const refusalCount = 2
+
+func (l *refusingLeader) GetStatus(context.Context, *nerovav1.GetStatusRequest) (*nerovav1.NodeStatus, error) {
+	return &nerovav1.NodeStatus{Node: l.name, Leader: l.name, Members: []*nerovav1.MemberStatus{
+		{Name: l.name, Role: "leader"}, {Name: "other", Role: "follower"},
+	}}, nil
+}
+
+func (l *refusingLeader) TransferLeadership(
+	context.Context, *nerovav1.TransferLeadershipRequest,
+) (*nerovav1.AdminResponse, error) {
+	if l.requestCount.Add(1) <= refusalCount {
+		return nil, status.Error(codes.FailedPrecondition, "cannot transfer leadership: no other voter is healthy")
+	}
+	return &nerovav1.AdminResponse{}, nil
+}
+
+func TestTransferLeadershipOutlastsAStallOfTheFollower(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.New(t)
+	require.NoError(t, testCluster.Create(newTestContext(t), cluster.Spec{CompanyCount: 1, NodeCount: 1}))
+	node := testCluster.ListNodes()[0]
+	nodeConfig, err := config.Load(node.ConfigFile)
+	require.NoError(t, err)
+	certificate, err := tls.LoadX509KeyPair(nodeConfig.Keys.CertificateFile, nodeConfig.Keys.CertificateFile)
+	require.NoError(t, err)
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server, leader := grpc.NewServer(grpc.Creds(credentials.NewServerTLSFromCert(&certificate))),
+		&refusingLeader{name: node.Name}
+	nerovav1.RegisterLedgerServer(server, leader)
+	nerovav1.RegisterAdminServer(server, leader)
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+
+	profile, profileFile := *node.Company.Profile, filepath.Join(t.TempDir(), "profile.toml")
+	profile.Nodes = []client.Node{{Name: node.Name, GRPCAddress: listener.Addr().String()}}
+	require.NoError(t, profile.Save(profileFile))
+	clustertest.RunCommand(t, testCluster, "node", "transfer-leadership", "--profile", profileFile)
+	require.EqualValues(t, refusalCount+1, leader.requestCount.Load())
+}
