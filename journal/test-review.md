@@ -53,3 +53,18 @@ The product passed every restored test unchanged.
 
 Two reproductions of faults of 0.1.0 seemed to fail still. One had an S3 mock that kept an object offline after a new upload, which
 S3 does not. The other injected a read error at an offset that the new tables do not read. Both pass once corrected.
+
+## A second review
+
+Another reader checked what the first had left, and the changes that followed it.
+
+| Test | Result |
+|---|---|
+| The older quota tests | Restored: all five run under rule versions 1 and 2. |
+| The company log's fuzz tests | Restored: the current format has one encoding. |
+| The memory test | Restored to 30 readers, under the lower limit of 1,536 MiB. It peaked at 936 MiB. |
+| `TestCompanyWithOtherSharedCodeWaitsAndCatchesUp` | Restored: one company runs the stock executable from its first start, so it never activates the private contract. |
+| `TestFreightTasks` | Sound. It skips only `commitment` entries, which nodes submit at any time, and still requires the next entry and the row count. |
+| `TestOnlyAQuorumSyncsEachEntry` | Sound. Its clock is simulated, its counts are exact, and it still requires every node to apply within 10 ms. |
+| The benchmark's read-back | Left. It compares every acknowledged write, and only its check of conditions forgets keys, to bound its memory. |
+| Skipped tests | With `CI=true`, a missing `chromium`, `weed` or `/dev/shm` fails, and so does a skipped memory test. `.ci/run` passes `-planted`. The DCSA schema is not part of the repository, and its test skips only if the whole directory of samples is absent. |

@@ -1,0 +1,96 @@
+package companylog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/test/knownbug"
+)
+
+// expectElectionWithoutRecord starts nodes, none of which has record any more, in a partition of their own. The known
+// bug is that they elect a leader. No node applies, because the cluster's own check would end the test.
+func (c *cluster) expectElectionWithoutRecord(record string, nodes ...*testNode) {
+	require.True(c.t, c.isCommitted(record))
+	c.partition(nodes...)
+	for _, node := range nodes {
+		if node.isApplyStalled = true; node.core == nil {
+			node.start()
+		}
+	}
+	var electedNames []string
+	for end := c.now.Add(10 * time.Second); c.now.Before(end) && electedNames == nil; c.runStep() {
+		for _, node := range nodes {
+			if node.core.leadership != nil && node.core.leadership.isEstablished {
+				electedNames = append(electedNames, node.name)
+			}
+		}
+	}
+	knownbug.ExpectFailure(c.t, func(t require.TestingT) {
+		require.Empty(t, electedNames, "a leader lacks the committed record")
+	})
+}
+
+// commitWithout commits a record that the nodes in excluded do not receive.
+func (c *cluster) commitWithout(excluded ...*testNode) (record string) {
+	c.partition(excluded...)
+	record = c.proposeRecord(c.findLeader())
+	c.runFor(30 * time.Millisecond)
+	return record
+}
+
+func TestTwoOldDisksCannotElect(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 5)
+		followers := c.listFollowers()
+		oldDisks := []diskImage{followers[0].copyDisk(), followers[1].copyDisk()}
+		record := c.commitWithout(followers[2:]...)
+		for index, oldDisk := range oldDisks {
+			followers[index].cutPower()
+			followers[index].disk = oldDisk
+		}
+		c.expectElectionWithoutRecord(record, followers...)
+	})
+}
+
+func TestDiskRestoredWithItsSyncCounterCannotElect(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		followers := c.listFollowers()
+		oldDisk, oldCounter := followers[0].copyDisk(), *followers[0].counter
+		record := c.commitWithout(followers[1])
+		followers[0].kill()
+		followers[0].disk, followers[0].counter = oldDisk, &oldCounter
+		c.expectElectionWithoutRecord(record, followers...)
+	})
+}
+
+func TestDamagedLastFrameAndAnOldDiskCannotElect(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 5)
+		followers := c.listFollowers()
+		oldDisk := followers[0].copyDisk()
+		record := c.commitWithout(followers[2:]...)
+		followers[0].cutPower()
+		followers[0].disk = oldDisk
+		followers[1].cutPower()
+		require.True(t, flipByte(t, followers[1].disk.fs, []byte(record), 0))
+		c.expectElectionWithoutRecord(record, followers...)
+	})
+}
+
+func TestRebootedBareMajorityElectsALeader(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 5)
+		for _, node := range c.nodes {
+			node.cutPower()
+		}
+		for _, node := range c.nodes[:3] {
+			node.start()
+		}
+		c.runFor(10 * time.Second)
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, c.findLeader()) })
+	})
+}

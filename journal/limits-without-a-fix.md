@@ -1,0 +1,64 @@
+# Limits without a fix
+
+An independent review argued that these limits cannot be fixed. A second reader checked each argument against the code, the brief and
+the manual. Unless a test is named, that check was by reading. A named test asserts the desired behaviour, and is expected to fail.
+
+## Open, and no fix exists
+
+**A rebooted bare majority waits** (`TestRebootedBareMajorityElectsALeader`). This breaks the brief's promise that a company with a
+majority keeps committing. Take five nodes, of which 1 and 2 are down. In one run, 3, 4 and 5 have merely rebooted. In another, 1, 2 and 3
+acknowledged a write, and 3 was then restored from an earlier copy. The three disks hold the same bytes in both runs, so any rule that commits
+in the first loses a write in the second. We chose to wait for a fourth node or an operator.
+
+**Two old disks can elect a leader that lacks a write** (`TestTwoOldDisksCannotElect`). By the same argument, tolerating k old disks
+after a reboot takes a majority plus k nodes. For two, that is all five, so one dead machine would stop the restart after every power
+loss, and a company of three could never restart. The limit would only move to three old disks.
+
+**A machine that is restored with its memory passes as current** (`TestDiskRestoredWithItsSyncCounterCannotElect`). It holds no trace of
+the restore, and its process need not even restart. Only a node that remembers its later acknowledgement can tell. To be safe without
+that node, every election would need a majority plus one, and a company of three would survive no failure.
+
+**With `fastbft` among four companies, a block from the future stalls the other three while one is down**
+(`TestThreeOfFourFastBFTMembersResumeAfterAClockIsCorrected`). One claim of such a block is either a lie or the only trace of a decision.
+Dropping it can fork the order, and accepting it lets one liar set the shared time. See [the engines](global-engines.md#what-went-wrong). `pbft` has no such wait.
+
+**A restore loses the private writes that followed the backup** (`TestRestoreKeepsTheRequestsThatFollowedTheBackup`). No other company
+may hold them, so no copy exists. The brief promises durability only while a majority survives.
+
+## Open, with a fix that was not made
+
+| Limit | The fix, and its cost |
+|---|---|
+| Damage to a node's last log frame, a reboot, and one other old disk can lose a write (`TestDamagedLastFrameAndAnOldDiskCannotElect`). | The review is right that such a frame equals a torn one. But a second sync of an end marker before each acknowledgement would tell them apart. That doubles the syncs on every commit's path. Counting each torn log as old would stop a loaded company after every power loss. |
+| After a restore, a shared request that was first sent after the backup runs again when it is retried (`TestRestoreKeepsTheRequestsThatFollowedTheBackup`). | Batches could carry a keyed hash of each request id, from which a restored company would rebuild its ids. That needs a new batch format and rule version. |
+| A custom contract of release 0.1.0 that is named `commitment` stops the upgraded node (`TestCustomContractNamedCommitmentSurvivesTheUpgrade`). | Rule version 2 has frozen that name. Execution, state keys and the audit would have to resolve names by scope and rule version. |
+| Two hostile companies raise the others' private p99 about fourfold at the onset. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. No test can assert it on a shared machine. |
+| Between continents, a move of the leadership pauses that company's handoffs for 1 to 3 s. | Followers could keep standby links, which is a new protocol. The leadership page understated this pause. Why leaders there waited for processors was not examined again. |
+
+## No promise is broken
+
+| Limit | Argument |
+|---|---|
+| `recovery sign --trust-author` accepts unchecked entries. | The command refuses without the flag, and a recovery is needed only after more than f companies have failed. Signers could execute the entries instead, which would be a feature. |
+| An offline recovery can lose an acknowledged shared entry. | Its n - f signers and the n - f participants share more than f companies. All of those must have lost their data or lie. An offline verifier cannot learn that a receipt's entry was lost. |
+| `node vouch` and `--assume-new` can lose writes. | Each states a fact that the node cannot know, and needs an explicit flag. The node could check only by asking the nodes whose absence made the flag necessary. |
+| Offers expire early if many clocks are ahead. | More than f clocks, counting liars, must be wrong, which no node can tell from the passing of time. Order and durability hold, and a committed outcome cannot change. |
+| A company that has lied counts toward f until the next epoch. | Its signatures stay valid in that epoch, so three companies that lie in turn can supply what three liars at once could. The brief bounds the companies that misbehave, without saying "at a time". |
+| A stolen node keeps the company's keys and secret. | The brief trusts a company's own nodes, and nothing takes back what a machine has read. The documented rotation ends its access to the other nodes and companies, also if 0.1.0 removed it and so did not revoke it. |
+| A custom contract that hangs or exits stops its lane. | Go cannot end a goroutine, and a timeout would give different outcomes on different nodes. Skipping the transaction would fork the ledger, so the node waits for corrected code. |
+| Rule version 1 keeps its faults, and the command line of 0.1.0 cannot read version 2. | Every company must compute the same outcomes, and a released program cannot change. The upgrade is the fix. |
+| A private request runs again after the window, unless its id is a UUIDv7. | An id without a date cannot be both forgotten and refused. Keeping all would add a row for each request for good. The manual promises the window, and both clients generate UUIDv7 ids. |
+| Two holders can lengthen a container's history beyond a receipt's limit. | Each such handoff is legal, and the receipt states what it omits. They can no longer block an annulment, because under rule version 2 its approvals do not depend on the holder. |
+| A dishonest sender can encrypt details that a party cannot open. | The contract has no key, and such a sender could as well omit the details. The reader is told `UNDECRYPTABLE`, and the DCSA feed counts the omission. The choice of readers on a lagging node is [fixed](bug-movement-details-reach-wrong-company.md). |
+| Other companies see timing and leadership terms; disks and backups are not encrypted. | The promise covers contents that reach another company. None of these holds contents or leaves the company with them. |
+| The archive can hold the only copy of a segment. | The operator chooses that by setting `local_size`, and nodes delete only what they have read back. During an outage, reads of those entries fail and give no wrong answer. |
+| A manifest of 0.1.0 that has lost its whole last record opens at the earlier flush. | Those bytes equal a crash before that record, in a format that is released. A running company repairs it. Only a restore from that one directory loses the difference, as from an older backup. |
+| Nodes whose ledgers differ without a majority stop answering. | With one ledger against one, either choice can overwrite the right one. Stopping keeps every answer right, and a third node or an operator ends it. |
+
+## Seen once, and neither explained nor reproduced
+
+No logs remain of these, and they were not run again, so they are neither fixed nor disproved.
+
+- A follower stopped serving for 4 s under overload, and a node once in ten minutes at 44,000 writes a second. A node that applies
+  500 ms later than another stops serving by design, which would fit both. One run at 300,000 writes a second ended in refusals.
+- Before 0.1.0, on separate machines: one generator gave no report, one run was far too slow for 35 s, and shared writes stalled for 16 to 18 s around a reboot.
