@@ -14,18 +14,50 @@ type blockClock struct {
 	mutex     sync.Mutex
 	startTime time.Time
 	filter    timing.StepFilter
+	ordering  orderingProgress
+}
+
+// orderingProgress counts the proposers that an agent has seen fail since the last applied slot.
+type orderingProgress struct {
+	runner                       *agent.Runner
+	appliedSlot, viewChangeCount uint64
+}
+
+// isStalled takes the status of runner. It reports that a quorum is reachable, and yet more proposers have failed in a
+// row than can be faulty, as they do if the companies refuse each other's block times.
+func (p *orderingProgress) isStalled(runner *agent.Runner, status agent.Status, faultCount int) bool {
+	if runner != p.runner || status.AppliedSlot != p.appliedSlot || status.MissingEntryCount > 0 ||
+		countUnreachableCompanies(status) > faultCount {
+		*p = orderingProgress{runner, status.AppliedSlot, status.ViewChangeCount}
+	}
+	return status.ViewChangeCount > p.viewChangeCount+uint64(faultCount)
+}
+
+func countUnreachableCompanies(status agent.Status) (count int) {
+	for _, company := range status.Companies {
+		if !company.IsReachable {
+			count++
+		}
+	}
+	return count
 }
 
 // readBlockClock returns the trusted time, and the step of the system clock that it leaves out.
 func (n *node) readBlockClock() (now time.Time, distrustedStep time.Duration) {
-	sharedTime, clock := time.UnixMilli(n.service.GetProgress().GetPresentSharedTime()), &n.blockClock
+	progress, clock := n.service.GetProgress(), &n.blockClock
+	agreedTime := time.UnixMilli(progress.GetPresentSharedTime())
 	clock.mutex.Lock()
 	defer clock.mutex.Unlock()
 	now = time.Now()
 	if clock.startTime.IsZero() {
 		clock.startTime = now
 	}
-	now = clock.filter.FilterTime(now.Sub(clock.startTime), now, sharedTime)
+	// The hidden step may be a correction, which the shared time cannot confirm while no block is accepted.
+	if runner := n.agent.Load(); runner != nil &&
+		clock.ordering.isStalled(runner, runner.GetStatus(), progress.Keyring.Config.FaultCount) {
+		agreedTime = now
+	}
+	now = clock.filter.FilterTime(now.Sub(clock.startTime), now, agreedTime)
 	return now, clock.filter.GetDistrustedStep()
 }
 
