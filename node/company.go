@@ -35,7 +35,7 @@ func (n *node) openCompanyLog() (err error) {
 		FS: n.fs, Directory: n.getLogDirectory(), NodeName: n.config.Name, Engine: n.localEngine,
 		Network: logNetwork{n.mesh}, StateMachine: n.stateMachine, OnStatusChange: n.handleStatusChange, Logger: n.logger,
 		Identity: identity.New(n.genesis.ComputeID(), n.config.Company, n.secret), IsConfiguredAlone: n.isConfiguredAlone,
-		OnAppend: n.stateMachine.prepareEntries,
+		OnAppend: n.stateMachine.prepareEntries, GetCertificateTime: n.mesh.GetCertificateTime,
 	})
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package companylog
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/nerova-freight/ledger/consensus/local"
 )
@@ -128,12 +129,24 @@ func (c *Core) startAddition(node Member) error {
 	return nil
 }
 
+// getRemovalTime returns the time before which a removed node's certificates are revoked. A company's certificates are
+// issued together, so it is after the issue of this node's own even if the wall clock is behind the issuer's.
+func (c *Core) getRemovalTime() time.Time {
+	now := c.options.GetWallTime()
+	if c.options.GetCertificateTime != nil {
+		if issueTime := c.options.GetCertificateTime(); now.Before(issueTime) {
+			return issueTime.Add(time.Second)
+		}
+	}
+	return now
+}
+
 func (c *Core) startRemoval(name string) error {
 	current := c.saved.configuration
 	index := current.findMember(name)
 	if current.members[index].voterID == 0 {
 		next := current.buildSuccessor()
-		next.removeMember(name, c.options.GetWallTime())
+		next.removeMember(name, c.getRemovalTime())
 		c.proposeConfiguration(next)
 		return nil
 	}

@@ -53,6 +53,16 @@ func TestGrowFromFiveToSevenAndBack(t *testing.T) {
 	})
 }
 
+func TestRemovalRevokesACertificateThatIsAheadOfTheLeadersClock(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		c.certificateTime = c.now.Add(time.Hour)
+		name := c.listFollowers()[0].name
+		require.NoError(t, c.applyChange(c.findLeader(), Change{ChangeRemoveNode, Member{Name: name}}))
+		require.Greater(t, c.findLeader().core.GetStatus().RemovalTimes[name], c.certificateTime)
+	})
+}
+
 func TestFollowerRemovesItself(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		c := startCluster(t, engine, 3)

@@ -44,6 +44,9 @@ func runOnEachEngine(t *testing.T, test func(t *testing.T, engine local.Factory)
 // It checks at every step that all nodes apply the same record at each index and
 // that no term has two leaders.
 type cluster struct {
+	// certificateTime is when the certificates of all nodes were issued.
+	certificateTime time.Time
+
 	// indexOffset is the log index before that of the first element of committed.
 	indexOffset uint64
 
@@ -212,19 +215,20 @@ func (n *testNode) start() {
 	c := n.cluster
 	n.records, n.write, n.isPaused = n.disk.durableRecords, nil, false
 	options := Options{
-		FS:                n.disk.fs,
-		Directory:         logDirectory,
-		NodeName:          n.name,
-		Engine:            c.engine,
-		StateMachine:      n,
-		SyncCounter:       n.counter,
-		Now:               func() time.Time { return c.now },
-		Random:            rand.New(rand.NewPCG(c.random.Uint64(), 2)),
-		Identity:          identity.Identity{Company: "carrier1"},
-		GetWallTime:       func() time.Time { return c.now.Add(n.clockOffset) },
-		IsConfiguredAlone: func() bool { return n.isConfiguredAlone },
-		MaxRetainedBytes:  c.maxRetainedBytes,
-		WAL:               wal.Options{SegmentBytes: 32 << 10, CacheBytes: 1 << 10, MaxFreeBytes: 64 << 10},
+		FS:                 n.disk.fs,
+		Directory:          logDirectory,
+		NodeName:           n.name,
+		Engine:             c.engine,
+		StateMachine:       n,
+		SyncCounter:        n.counter,
+		Now:                func() time.Time { return c.now },
+		Random:             rand.New(rand.NewPCG(c.random.Uint64(), 2)),
+		Identity:           identity.Identity{Company: "carrier1"},
+		GetWallTime:        func() time.Time { return c.now.Add(n.clockOffset) },
+		GetCertificateTime: func() time.Time { return c.certificateTime },
+		IsConfiguredAlone:  func() bool { return n.isConfiguredAlone },
+		MaxRetainedBytes:   c.maxRetainedBytes,
+		WAL:                wal.Options{SegmentBytes: 32 << 10, CacheBytes: 1 << 10, MaxFreeBytes: 64 << 10},
 	}
 	if n.wrapFS != nil {
 		options.FS = n.wrapFS(options.FS)

@@ -198,6 +198,8 @@ type Options struct {
 	Random *rand.Rand
 	// GetWallTime returns the clock that is compared with the other nodes'. It defaults to Now.
 	GetWallTime func() time.Time
+	// GetCertificateTime returns when this node's certificate was issued. It may be nil.
+	GetCertificateTime func() time.Time
 
 	// HeartbeatInterval defaults to 100 ms.
 	HeartbeatInterval time.Duration

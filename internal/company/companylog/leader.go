@@ -169,7 +169,7 @@ func (c *Core) advanceLeadership() {
 	case !c.membership.IsVoter(c.saved.replicaID), c.isSuccessorCaughtUp():
 		c.resignLeadership()
 	case c.membership.IsJoint() && c.canChangeConfiguration():
-		c.proposeConfiguration(c.saved.configuration.leaveJoint(c.options.GetWallTime()))
+		c.proposeConfiguration(c.saved.configuration.leaveJoint(c.getRemovalTime()))
 	case c.saved.configuration.conflictsWith(c.conflicting) && c.canChangeConfiguration():
 		// The other node adopts a higher version.
 		c.proposeConfiguration(c.saved.configuration.buildSuccessor())

@@ -185,3 +185,8 @@ func (m *Mesh) GetPeerVersions(node string) identity.Versions {
 
 // GetRefusal returns why a recent handshake with node was refused by either end, or nil.
 func (m *Mesh) GetRefusal(node string) error { return m.endpoint.getRefusal(node) }
+
+// GetCertificateTime returns when the certificate that this node presents was issued.
+func (m *Mesh) GetCertificateTime() time.Time {
+	return pki.GetIssueTime(m.endpoint.Credentials.GetCertificate().Leaf)
+}
