@@ -1,0 +1,12 @@
+# "Rejected with no competing write" (no bug of the ledger)
+
+**Found by** the load generator, in two aged runs of 603092d. Nobody had looked up the entries.
+
+**Check.** We repeated the run on 4 x 3 nodes, with 1 million containers, 5 million records, 200,000 request ids and an 8 MiB
+cache. The machine was busy, so the rate was 80,000 writes a second for 40 s. The generator also printed every rejected
+creation, which its model excuses if another write of that key has started.
+
+**Result.** It reported no violation, and read 4,297,447 entries back. Three creations were rejected. For each, the generator
+had started at least one update of the same key meanwhile, and `record history` showed the version that the rejection named
+as the record's first. The rejections were right: an update had overtaken the creation. The old runs' data is gone, so this
+shows the same symptom with a harmless cause, and not that those 13 had it.
