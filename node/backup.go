@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/internal/company/catchup"
+	"github.com/nerova-freight/ledger/internal/network/transport"
+	"github.com/nerova-freight/ledger/internal/platform/configfile"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
@@ -21,6 +24,8 @@ const (
 	backupVersion      = 1
 	backupFileName     = "backup.json"
 	backupLockFileName = "backup.lock"
+	// backupNodesFileName holds the addresses of the members, which node.toml may not list.
+	backupNodesFileName = "nodes.json"
 )
 
 // previousSourceTimeout is how long a backup waits for Backup.Source before it asks another node too.
@@ -66,9 +71,7 @@ func CreateBackup(ctx context.Context, configFile string, extensions Extensions,
 	if err != nil {
 		return backup, err
 	}
-	if err := s.updateBackupRevocations(ctx, directory); err != nil {
-		return backup, err
-	}
+	defer lockBackupContents(directory)()
 	if err := storage.Install(s.fs, directory); err != nil {
 		return backup, err
 	}
@@ -98,6 +101,10 @@ func (s *settings) fetchBackup(ctx context.Context, directory string, previous B
 	if err != nil {
 		return catchup.Progress{}, err
 	}
+	names, err := s.updateBackupNodes(ctx, mesh, directory)
+	if err != nil {
+		return catchup.Progress{}, err
+	}
 	target := catchup.Target{MustBeCurrent: true, MustVerifyLocal: true,
 		CheckManifest: func(manifest *storage.Manifest) error {
 			if size := manifest.Marks[storage.PrivateChain].GetSize(); size < previous.PrivateSize {
@@ -106,11 +113,11 @@ func (s *settings) fetchBackup(ctx context.Context, directory string, previous B
 			}
 			return nil
 		}}
-	for _, peer := range s.config.Peers {
-		if peer.Name == previous.Source {
-			target.Sources, target.HedgeDelay = slices.Insert(target.Sources, 0, peer.Name), previousSourceTimeout
+	for _, name := range names {
+		if name == previous.Source {
+			target.Sources, target.HedgeDelay = slices.Insert(target.Sources, 0, name), previousSourceTimeout
 		} else {
-			target.Sources = append(target.Sources, peer.Name)
+			target.Sources = append(target.Sources, name)
 		}
 	}
 	client := s.newCatchupClient(mesh, directory, s.getStorageOptions())
@@ -123,18 +130,42 @@ func (s *settings) fetchBackup(ctx context.Context, directory string, previous B
 	}
 }
 
-// updateBackupRevocations adds the nodes' revocations to the backup in directory. A node of an earlier release has
-// none.
-func (s *settings) updateBackupRevocations(ctx context.Context, directory string) error {
-	answers, err := s.fetchPeerRevocations(ctx)
-	if err != nil {
-		return err
+// updateBackupNodes asks the configured peers, and the members that the previous backup in directory found, for the
+// revocations and the current members. It stores both there, gives mesh the members, and returns all names. A node of
+// an earlier release does not answer.
+func (s *settings) updateBackupNodes(ctx context.Context, mesh *transport.Mesh, directory string) ([]string, error) {
+	nodesFile := filepath.Join(directory, backupNodesFileName)
+	addresses, members := map[string]string{}, map[string]string{}
+	if data, err := os.ReadFile(nodesFile); err == nil {
+		_ = json.Unmarshal(data, &addresses) // The configured peers remain.
 	}
+	maps.Copy(addresses, s.config.GetPeerAddresses())
+	mesh.SetPeers(addresses)
 	list, _ := readRevocations(directory) // The nodes' lists replace a damaged one.
-	for _, answer := range answers {
+	for _, answer := range fetchRevocations(ctx, mesh, slices.Collect(maps.Keys(addresses))) {
 		list = list.merge(answer.revocationList)
+		maps.Copy(members, answer.Members)
 	}
-	return s.writeRevocations(directory, list)
+	err := s.writeRevocations(directory, list)
+	if len(members) > 0 {
+		data, _ := json.Marshal(members) // Strings cannot fail.
+		err = errors.Join(err, durable.WriteBytes(s.fs, nodesFile, data))
+	}
+	// A configured address may be the one that is reachable from this machine.
+	maps.Copy(addresses, members)
+	maps.Copy(addresses, s.config.GetPeerAddresses())
+	mesh.SetPeers(addresses)
+	return slices.Sorted(maps.Keys(addresses)), err
+}
+
+// lockBackupContents keeps a reader of the backup in directory and a run that replaces it apart. It waits for the lock,
+// and does nothing where locks are not supported.
+func lockBackupContents(directory string) (unlock func()) {
+	unlock, err := configfile.LockDirectoryOf(filepath.Join(directory, backupFileName))
+	if err != nil {
+		return func() {}
+	}
+	return unlock
 }
 
 // prepareBackupDirectory returns the description of the backup in directory. It

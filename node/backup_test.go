@@ -1,9 +1,11 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -92,4 +94,24 @@ func TestTemporaryFileOfAFirstBackupIsNoForeignFile(t *testing.T) {
 		_, err := s.prepareBackupDirectory(directory)
 		require.Equal(t, isAccepted, err == nil, "%s: %v", name, err)
 	}
+}
+
+func TestVerificationWaitsWhileABackupIsReplaced(t *testing.T) {
+	s := createTestSettings(t, "node1")
+	directory := createTestBackup(t, s)
+	current, moved := filepath.Join(directory, "current"), filepath.Join(directory, "moved")
+	unlock := lockBackupContents(directory)
+	require.NoError(t, os.Rename(current, moved))
+	results := make(chan error, 1)
+	go func() {
+		_, err := VerifyBackup(t.Context(), VerifyOptions{ConfigFile: s.config.File, Directory: directory})
+		results <- err
+	}()
+	require.Eventually(t, func() bool {
+		stacks := make([]byte, 1<<20)
+		return len(results) > 0 || bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("LockDirectoryOf"))
+	}, time.Minute, time.Millisecond)
+	require.NoError(t, os.Rename(moved, current))
+	unlock()
+	require.NoError(t, <-results)
 }

@@ -131,6 +131,7 @@ func (o *VerifyOptions) visitEncoded(index uint64, data []byte) error {
 func (s *settings) openBackupCopy(
 	ctx context.Context, source, directory string, sharedPrefix chain.Prefix,
 ) (*replica.Replica, Backup, error) {
+	defer lockBackupContents(source)()
 	// A surviving node's storage directory has no description. Opening the replica checks its company.
 	listed, err := s.readBackupFile(source)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {

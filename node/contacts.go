@@ -7,12 +7,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 // contactsFileName is an optional file beside the genesis file, with the configuration of a later epoch.
 const contactsFileName = "contacts.json"
+
+const contactsCheckInterval = time.Second
 
 // setLinkMembers connects the link to members. A company that is many epochs behind may know only CAs and addresses
 // that are out of use, so the contacts file overrides them until the ledger reaches its epoch. The override decides
@@ -46,4 +50,28 @@ func (s *settings) readContacts() (*consortium.Config, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return contacts, nil
+}
+
+// selectContacts returns the contacts file's configuration if it is later than known, and else known.
+func (s *settings) selectContacts(known *consortium.Config) (*consortium.Config, error) {
+	contacts, err := s.readContacts()
+	if contacts != nil && contacts.Epoch > known.Epoch {
+		return contacts, nil
+	}
+	return known, err
+}
+
+// followContacts applies a new contacts file, which a company that reaches nobody gets without a new epoch or leader.
+func (n *node) followContacts() error {
+	var followedContacts, followedEpoch uint64
+	for timing.Sleep(n.ctx, contactsCheckInterval) {
+		config := n.service.GetProgress().Keyring.Config
+		contacts, _ := n.readContacts() // setLinkMembers logs the error at the start.
+		// A call that raced with a new epoch is repeated.
+		if contacts != nil && (contacts.Epoch != followedContacts || config.Epoch != followedEpoch) {
+			n.setLinkMembers(config.ListAllMembers())
+			followedContacts, followedEpoch = contacts.Epoch, config.Epoch
+		}
+	}
+	return nil
 }

@@ -153,12 +153,9 @@ func exchangeClaims(ctx context.Context, link *transport.Link, company, address 
 // fetchClaimedGeneration returns the highest generation that the reachable members of config, or of a later contacts
 // file, know the company to have used.
 func (s *settings) fetchClaimedGeneration(ctx context.Context, config *consortium.Config) (highest uint64, _ error) {
-	contacts, err := s.readContacts()
+	config, err := s.selectContacts(config)
 	if err != nil {
 		return 0, err
-	}
-	if contacts != nil && contacts.Epoch > config.Epoch {
-		config = contacts
 	}
 	credentials, err := s.config.LoadCredentials(s.logger)
 	if err != nil {

@@ -201,7 +201,11 @@ func (h *backupHistory) connectSources(s *settings, restored *replica.Replica) e
 	if size, _ := getSkippedTree(restored); size == 0 || err != nil {
 		return err
 	}
-	sources, err := s.newDialOnlySources(progress.Keyring.Config)
+	config, err := s.selectContacts(progress.Keyring.Config)
+	if err != nil {
+		return err
+	}
+	sources, err := s.newDialOnlySources(config)
 	h.History = join.NewHistory(join.HistoryOptions{Sources: sources})
 	return err
 }

@@ -47,6 +47,8 @@ type revocationAnswer struct {
 	revocationList
 	// UsableKeys are the signing keys that the node has and may use.
 	UsableKeys []ed25519.PublicKey `json:"usable_keys,omitempty"`
+	// Members holds the address of each node in the membership.
+	Members map[string]string `json:"members,omitempty"`
 }
 
 func (l revocationList) merge(other revocationList) revocationList {
@@ -103,7 +105,11 @@ func (s *settings) writeRevocations(directory string, list revocationList) error
 }
 
 func (n *node) serveRevocations(_ string, stream net.Conn) {
-	answer := revocationAnswer{n.getRevocations(n.log.Status()), n.listPublicSigningKeys()}
+	status := n.log.Status()
+	answer := revocationAnswer{n.getRevocations(status), n.listPublicSigningKeys(), map[string]string{}}
+	for _, member := range status.Members {
+		answer.Members[member.Name] = member.Address
+	}
 	_ = stream.SetDeadline(time.Now().Add(revocationsTimeout)) // The write reports a closed stream.
 	_ = json.NewEncoder(stream).Encode(answer)                 // The peer counts only the answers that arrive.
 }

@@ -185,10 +185,7 @@ func TestNewCompanyJoinsAfterEveryAuthorityChanged(t *testing.T) {
 	t.Parallel()
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1})
 	ctx, founder := newTestContext(t), testCluster.Companies[0]
-	for _, step := range []string{"prepare", "activate", "retire"} {
-		clustertest.RunCommand(t, testCluster, "company", "rotate-ca", step, "--dir", founder.Files.Directory)
-		waitForCertificates(t, founder)
-	}
+	rotateAuthority(t, testCluster, founder)
 	enactChange(t, testCluster, testCluster.Companies, "update-company", founder.Files.GetPath(founding.MemberFileName))
 
 	added, err := testCluster.CreateCompany(ctx, "port1")
