@@ -17,4 +17,7 @@ rejected, because a rejected entry keeps its ciphertext. Refusing requests durin
 with rounds above the timeout, so they are answered as pending and wait in the node's memory. Unlike a queued batch, such a
 request does not survive a restart of that node. The first handoff after 2 s without one takes two rounds.
 
+With 9 x 5 nodes on one 32-core machine at 44,000 writes a second, the handoffs' p99 was 63 to 174 ms before and 46 to 63 ms after
+(three runs of 15 s each), so the lease has no cost that we could measure.
+
 **Tests.** `TestReplacedEncryptionKeyOpensNoLaterRequest`.

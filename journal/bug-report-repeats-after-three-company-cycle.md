@@ -11,3 +11,4 @@ bound for all transfers would reject true reports from slow clocks. Events of th
 of the ordinary handoff; a round of three companies within that time can still be repeated.
 
 **Tests.** `TestOperationsArePreparedForTheStateInWhichTheyRun`.
+`TestLiveReportIsNotRepeatedAfterARoundOfThreeCompanies` is expected to fail.

@@ -14,6 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 const (
@@ -277,4 +278,28 @@ func TestOperationsArePreparedForTheStateInWhichTheyRun(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The node reads no history for an event of the last seconds, or of the next minutes.
+func TestLiveReportIsNotRepeatedAfterARoundOfThreeCompanies(t *testing.T) {
+	s := startConsortium(t, consortium.LatestRuleVersion)(t)
+	eventTime := time.Now().Add(custody.MaxClockSkew / 2).Format(time.RFC3339)
+	newReport := func(receiver string) *nerovav1.Transaction {
+		return client.Handoff(&client.Custody{To: receiver, EventTime: eventTime})
+	}
+	s.commit(carrier, client.Register(&client.Custody{}), newReport(port))
+	s.commit(port, newReport(customs))
+	s.commit(customs, newReport(carrier))
+	code := s.submit(carrier, newReport(port))[0].Code
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, custody.CodeStaleEvent, code) })
+}
+
+// Only the latest transfer can do without a proof, which no entry of the same request has yet.
+func TestLateMovementFollowsTwoTransfersInOneRequest(t *testing.T) {
+	s := startConsortium(t, consortium.LatestRuleVersion)(t)
+	s.startAtPort()
+	receive := client.Receive(&client.Custody{EventTime: formatDay(6)})
+	results := s.submit(port, newHandoff(carrier, 5), receive, newMovement("GTIN", 3))
+	require.Empty(t, results[0].Code+results[1].Code)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, results[2].Code) })
 }
