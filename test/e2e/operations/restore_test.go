@@ -85,8 +85,8 @@ func TestOtherCompaniesRefuseAGenerationWhoseRecordsAreLost(t *testing.T) {
 	// A restore needs no witness, but the node stops once it reaches one.
 	require.NoError(t, o.Kill(ctx, witness))
 	require.Contains(t, o.restoreWithoutRecords(company, "3"), "ready to start")
+	require.NoError(t, o.StartAndWait(ctx, node))
 	require.NoError(t, o.StartAndWait(ctx, witness))
-	require.NoError(t, o.Start(ctx, node))
 	waitForLogText(t, "an earlier restore has used generation 3", node)
 
 	// No witness can invent a generation.
