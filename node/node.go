@@ -211,11 +211,13 @@ func (s *settings) openListener(ctx context.Context, field, address string) (net
 func (n *node) openLedger() (err error) {
 	requestWindow := time.Duration(n.config.RequestIDWindow)
 	n.intake = intake.New(intake.Options{
+		GetExcessDebt: func() time.Duration { return n.service.GetExcessDebt() },
 		Propose:       func(entry []byte) error { return n.log.Propose(entry) },
 		RequestWindow: requestWindow, MinInterval: time.Duration(n.config.MinCommitInterval), Logger: n.logger,
 	})
 	n.service = service.New(service.Options{
-		NodeName: n.config.Name, Contracts: n.contracts, RequestWindow: requestWindow,
+		GetQuotaStatus: n.getQuotaStatus,
+		NodeName:       n.config.Name, Contracts: n.contracts, RequestWindow: requestWindow,
 		Send: n.sendRequests, CheckWritable: n.checkDiskSpace,
 		ReadIndex: func(ctx context.Context) (uint64, error) { return n.log.ReadIndex(ctx) },
 	})

@@ -58,6 +58,7 @@ func (m *stateMachine) Apply(entries []companylog.Entry) error {
 		err := m.deliverLocked(m.applyEntryLocked(entry, prepared))
 		entries[i].StateDigest = m.replica.GetStateDigest()
 		m.mutex.Unlock()
+		m.intake.FinishApply()
 		if err != nil {
 			return err
 		}
@@ -105,7 +106,7 @@ func (m *stateMachine) addRequests(message []byte) {
 		m.replica.AddUnresolvedRecords(message)
 		m.sharedLane.wake()
 	} else {
-		m.intake.AddRequest(message)
+		m.intake.AddRequest(m.passRetries(message))
 	}
 }
 

@@ -21,6 +21,9 @@ func (m *stateMachine) superviseReplica() error {
 		previous = progress
 		quotaDebt = m.storeQuotaDebt(quotaDebt)
 		m.proposeActivation(progress.Rules)
+		if progress.Rules.AllowsFragments() {
+			m.intake.AllowFragments()
+		}
 		if err := m.superviseLanes(); err != nil {
 			return err
 		}

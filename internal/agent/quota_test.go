@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // runWithQuota runs test on each engine, with four companies that have quota under each released rule version.
@@ -210,5 +211,22 @@ func TestRestartedProposerLearnsTheDebtsThatHonestMembersReport(t *testing.T) {
 		}
 		n.companies[1].submit(1)
 		n.requireSettled(100 * time.Millisecond)
+	})
+}
+
+func TestApprovalOvertakesABatchThatWaitsForTheByteQuota(t *testing.T) {
+	runWithConfig(t, 4, func(*consortium.Config) {}, func(t *testing.T, n *network) {
+		n.companies[3].stopAgent()
+		origin := n.companies[2]
+		for range 2 {
+			origin.submitPayloads(origin.makeHandoffs(10_000)...)
+		}
+		n.runFor(100 * time.Millisecond)
+		origin.contractName = "governance"
+		origin.submit(1)
+		n.requireSettled(time.Minute)
+		knownbug.ExpectFailure(t, func(t require.TestingT) {
+			require.Less(t, origin.latencies[len(origin.latencies)-1], 3*time.Second)
+		})
 	})
 }

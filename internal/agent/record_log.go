@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/consensus/global"
@@ -87,10 +88,11 @@ func (l *recordLog) store(writes []global.Write, blocks []global.Block) {
 }
 
 // storeWindow makes durable that the engine's window has moved to a slot that
-// is not woven yet.
+// is not woven yet. That prunes the blocks up to it, so those that still wait are dropped.
 func (l *recordLog) storeWindow(certificate global.Certificate) {
 	l.store([]global.Write{agentlog.NewWindowWrite(certificate)}, nil)
 	l.windowSlot = certificate.Slot
+	l.next.Blocks = slices.DeleteFunc(l.next.Blocks, func(block global.Block) bool { return block.Slot <= l.windowSlot })
 }
 
 // storeCertificate records the certificate of a woven slot. The engine's next

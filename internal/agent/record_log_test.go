@@ -27,3 +27,25 @@ func TestManyLargeBlocksAreSplitAheadOfTheirWrites(t *testing.T) {
 	}
 	require.False(t, log.hold(0, global.Message{}))
 }
+
+func TestCompanyThatIsBehindCommitsEachBlockOnce(t *testing.T) {
+	const blockCount = 8
+	var log recordLog
+	log.open(1)
+	slots := newWeaver(agentlog.Snapshot{})
+	for slot := uint64(1); slot <= blockCount; slot++ {
+		block := global.Block{Slot: slot, Data: make([]byte, MaxBlockBytes)}
+		log.store(nil, []global.Block{block})
+		slots.addDecision(decision{Weave: agentlog.Weave{Block: block, IsStored: true}, held: &heldBlock{}})
+		slots.weaveDecisions(&log, 0)
+	}
+	require.EqualValues(t, blockCount, slots.wovenSlot, "a window write would prune the blocks that are not woven")
+
+	log = recordLog{}
+	log.open(1)
+	log.store(nil, []global.Block{{Slot: 1}, {Slot: 2}})
+	log.storeWindow(global.Certificate{Slot: 1})
+	record, err := agentlog.DecodeRecord(log.takeRecord(0, 0))
+	require.NoError(t, err)
+	require.Len(t, record.Blocks, 1)
+}

@@ -28,6 +28,10 @@ type Status struct {
 	PendingBatchCount int
 	// Timeout is how long a batch may wait before the company suspects the proposer.
 	Timeout time.Duration
+	// QuotaDebt is the time until the company's cost quota has covered its ordered batches.
+	QuotaDebt time.Duration
+	// IsByteQuotaBinding reports that a quorum, but not every member, acknowledges the company's batches.
+	IsByteQuotaBinding bool
 	// StallCause is empty, or says why shared writes do not complete.
 	StallCause string
 	// LostBatchNumber, unless 0, is a batch that the company has signed and its log lacks. Only a Runner sets it.
@@ -76,7 +80,25 @@ func (c *Core) GetStatus() Status {
 		status.Companies = append(status.Companies, e.describeCompany(index))
 	}
 	status.StallCause = e.describeStall(&status)
+	if self := e.group.self; self >= 0 {
+		status.QuotaDebt = max(0, e.sequence.getCursors()[self].ordinaryAt-e.now)
+		status.IsByteQuotaBinding = e.isByteQuotaBinding(status.Companies)
+	}
 	return status
+}
+
+func (e *epoch) isByteQuotaBinding(companies []CompanyStatus) bool {
+	unreachableCount := 0
+	for _, company := range companies {
+		if !company.IsReachable {
+			unreachableCount++
+		}
+	}
+	if unreachableCount > 0 {
+		return unreachableCount <= e.config.FaultCount
+	}
+	own := e.batches.sender.own
+	return len(own) > 0 && !own[0].hasReached(heldByAll) && e.now-own[0].reachedAt[heldByQuorum] > stallThreshold
 }
 
 // stallThreshold is the delay, beyond the expected latency, from which the status names a cause.

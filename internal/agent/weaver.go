@@ -13,7 +13,10 @@ const (
 	// latency, within these bounds. The unit is one small transaction.
 	minWeavingLimit = 2 * targetBlockWeight
 	maxWeavingLimit = 2 * minWeavingLimit
-	latencyPerCost  = 3 * time.Microsecond
+	// storedWeavingLimit applies to a block that the company log holds already. If its weave waited until the engine's
+	// window has passed it, the log would carry it again, and a company that is briefly behind would stay behind.
+	storedWeavingLimit = 4 * maxWeavingLimit
+	latencyPerCost     = 3 * time.Microsecond
 	// slotCost and bytesPerCost convert slots and bytes to that unit.
 	slotCost     = 16
 	bytesPerCost = 256
@@ -116,6 +119,13 @@ func getWeavingLimit(log *recordLog) int {
 	return int(min(max(log.lastLatency/latencyPerCost, minWeavingLimit), maxWeavingLimit))
 }
 
+func (q *queuedWeave) getLimit(log *recordLog) int {
+	if q.IsStored && q.Slot > log.windowSlot {
+		return storedWeavingLimit
+	}
+	return getWeavingLimit(log)
+}
+
 // weaveDecisions adds the next decisions to the next record of log.
 func (w *weaver) weaveDecisions(log *recordLog, certifiedSlot uint64) {
 	if next, found := w.early[w.decidedSlot+1]; found {
@@ -125,7 +135,7 @@ func (w *weaver) weaveDecisions(log *recordLog, certifiedSlot uint64) {
 		return slot <= certifiedSlot && slot > w.applied.Slot+maxBufferedSlotCount
 	})
 	for len(w.queue) > 0 && !w.isEnding &&
-		(w.weavingCost == 0 || w.weavingCost+w.queue[0].cost <= getWeavingLimit(log)) {
+		(w.weavingCost == 0 || w.weavingCost+w.queue[0].cost <= w.queue[0].getLimit(log)) {
 		next := w.queue[0]
 		w.queue[0] = queuedWeave{}
 		w.queue, w.queueCost = w.queue[1:], w.queueCost-next.cost

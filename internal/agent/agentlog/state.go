@@ -92,6 +92,11 @@ func (s *State) EndEpoch() {
 
 // ListWrites returns the writes ordered by slot and key.
 func (s *State) ListWrites() []global.Write {
+	return slices.DeleteFunc(s.listAllWrites(),
+		func(write global.Write) bool { return write.Slot == partialRecordKey.slot })
+}
+
+func (s *State) listAllWrites() []global.Write {
 	return slices.SortedFunc(maps.Values(s.writes), func(a, b global.Write) int {
 		return cmp.Or(cmp.Compare(a.Slot, b.Slot), cmp.Compare(a.Key, b.Key))
 	})
@@ -109,7 +114,7 @@ func (s *State) ListBlocks() []global.Block {
 func AppendState(buffer []byte, state *State) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, state.barrier), state.sequence)
 	return codec.AppendList(
-		codec.AppendList(buffer, state.ListWrites(), appendWrite),
+		codec.AppendList(buffer, state.listAllWrites(), appendWrite),
 		state.ListBlocks(),
 		global.AppendBlock,
 	)

@@ -45,6 +45,18 @@ func (q *queue) add(record []byte) {
 	q.byteCount += replica.GetUncompressedBytes(record)
 }
 
+// addWithinLimit returns false if it drops records because of maxQueuedBytes.
+func (q *queue) addWithinLimit(records []byte) bool {
+	if len(records) == 0 {
+		return true
+	}
+	if q.byteCount > maxQueuedBytes {
+		return false
+	}
+	q.add(records)
+	return true
+}
+
 // take moves records from the front to taken, up to limitBytes but at least one.
 func (q *queue) take(taken [][]byte, limitBytes int) [][]byte {
 	count, byteCount := 0, 0
@@ -68,13 +80,19 @@ type Core struct {
 	RequestWindow time.Duration
 	// MinInterval raises the least interval between paced entries.
 	MinInterval time.Duration
+	// FixedFragmentBytes, unless 0, is the size of all fragments. It lets a simulation with small blocks have some.
+	FixedFragmentBytes int
 
-	isLeader               bool
-	agent, private, shared queue
+	isLeader bool
+	agent    agentQueue
+	// shared holds the ordinary shared requests, and control those that call only control contracts or are
+	// retries.
+	private, shared, control queue
+	gate                     debtGate
 	// lane holds the records that the replica has produced.
 	lane queue
-	// proposalTimes has an element for each entry in flight, oldest first.
-	proposalTimes []time.Time
+	// inFlight holds the entries that are proposed and not yet applied, oldest first.
+	inFlight []proposedEntry
 	// commitLatency is the moving average of the time from proposal to apply.
 	commitLatency time.Duration
 	// stampTime is the time up to which Stamp.Elapsed has been counted.
@@ -86,6 +104,15 @@ type Core struct {
 	// Shared requests join no entry for minBatchInterval after batchTime, when they last did.
 	minBatchInterval time.Duration
 	batchTime        time.Time
+	// privateTime is when private requests last joined an entry, or the start of the term.
+	privateTime time.Time
+}
+
+type proposedEntry struct {
+	time time.Time
+	// hasFragment and followsFragment report a fragment in this entry, and in flight before it.
+	hasFragment, followsFragment bool
+	hasOrdinaryBatch             bool
 }
 
 // Proposal is a log entry that is not encoded yet.
@@ -104,23 +131,26 @@ func (p Proposal) Encode(wallTime time.Time) []byte {
 // dropped: requests are sent again, and the next agent starts from a barrier.
 func (c *Core) SetLeader(now time.Time, isLeader bool) {
 	*c = Core{
-		RequestWindow: c.RequestWindow, MinInterval: c.MinInterval,
-		isLeader: isLeader, commitLatency: c.commitLatency, stampTime: now,
+		RequestWindow: c.RequestWindow, MinInterval: c.MinInterval, FixedFragmentBytes: c.FixedFragmentBytes,
+		isLeader: isLeader, commitLatency: c.commitLatency, stampTime: now, privateTime: now,
+		agent: agentQueue{
+			baseLatency: c.agent.baseLatency, mayFragment: c.agent.mayFragment, fixedLimit: c.FixedFragmentBytes,
+		},
 	}
 }
 
 // AddRequest queues concatenated records of one scope from replica.EncodeRequest, and keeps them. It
 // returns false if this node does not lead or the queue is full.
 func (c *Core) AddRequest(records []byte) bool {
-	target := &c.private
-	if replica.IsSharedRecord(records) {
-		target = &c.shared
-	}
-	if !c.isLeader || target.byteCount > maxQueuedBytes {
+	if !c.isLeader {
 		return false
 	}
-	target.add(records)
-	return true
+	if !replica.IsSharedRecord(records) {
+		return c.private.addWithinLimit(records)
+	}
+	control, ordinary := replica.SplitSharedRecords(records, (*replica.Request).IsControl)
+	isControlAdded := c.control.addWithinLimit(control)
+	return c.shared.addWithinLimit(ordinary) && isControlAdded
 }
 
 // AddAgentRecord queues an encoded agentlog.Record, which is not paced: other
@@ -129,10 +159,13 @@ func (c *Core) AddRequest(records []byte) bool {
 // reaches the proposer together with that vote.
 func (c *Core) AddAgentRecord(record []byte, hasVote bool) {
 	if c.isLeader {
-		c.agent.add(replica.AppendAgentRecord(nil, record))
+		c.agent.addRecord(record)
 		c.hasVote = c.hasVote || hasVote
 	}
 }
+
+// AllowFragments reports that every node can assemble the fragments of an agent record.
+func (c *Core) AllowFragments() { c.agent.mayFragment = true }
 
 // SetMinBatchInterval sets the least time between two entries with shared requests, for the current term.
 func (c *Core) SetMinBatchInterval(interval time.Duration) { c.minBatchInterval = interval }
@@ -144,7 +177,10 @@ func (c *Core) getBatchTime() time.Time {
 		dueTime = c.batchTime.Add(c.minBatchInterval)
 	}
 	if !c.hasVote && c.batchPacer.dueTime.After(dueTime) {
-		return c.batchPacer.dueTime
+		dueTime = c.batchPacer.dueTime
+	}
+	if len(c.control.records) == 0 && c.gate.heldUntil.After(dueTime) {
+		return c.gate.heldUntil
 	}
 	return dueTime
 }
@@ -160,31 +196,55 @@ func (c *Core) AddLaneRecords(records [][]byte) {
 
 // HandleApplied reports that an entry with records is about to be applied.
 func (c *Core) HandleApplied(now time.Time) {
-	if len(c.proposalTimes) > 0 {
-		c.commitLatency = updateAverage(c.commitLatency, now.Sub(c.proposalTimes[0]))
-		c.proposalTimes = slices.Delete(c.proposalTimes, 0, 1)
+	if len(c.inFlight) == 0 {
+		return
 	}
+	oldest := c.inFlight[0]
+	c.gate.isApplyingBatch = oldest.hasOrdinaryBatch
+	c.commitLatency = updateAverage(c.commitLatency, now.Sub(oldest.time))
+	if !oldest.hasFragment && !oldest.followsFragment {
+		c.agent.observeBaseLatency(now.Sub(oldest.time))
+	}
+	c.inFlight = slices.Delete(c.inFlight, 0, 1)
+}
+
+func (c *Core) isFragmentInFlight() bool {
+	return slices.ContainsFunc(c.inFlight, func(entry proposedEntry) bool { return entry.hasFragment })
+}
+
+func (c *Core) isAgentReady() bool {
+	return !c.agent.isEmpty() && (!c.agent.startsWithFragment() || !c.isFragmentInFlight())
 }
 
 // HandleRefusal reports that the company log refused the last proposal, whose records are lost.
-func (c *Core) HandleRefusal() { c.proposalTimes = c.proposalTimes[:max(0, len(c.proposalTimes)-1)] }
+func (c *Core) HandleRefusal() { c.inFlight = c.inFlight[:max(0, len(c.inFlight)-1)] }
 
 func (c *Core) getInFlightLimit() int {
-	if len(c.agent.records) > 0 && len(c.proposalTimes) > baseInFlightCount {
+	if c.isAgentReady() && len(c.inFlight) > baseInFlightCount {
 		return maxInFlightCount // A deep pipeline must not delay votes.
 	}
 	return min(baseInFlightCount+c.private.byteCount/pipelineStepBytes, maxInFlightCount)
 }
 
+// hasRequests reports whether a request is queued that waits for no entry in flight.
+func (c *Core) hasRequests() bool {
+	return len(c.lane.records)+len(c.private.records)+len(c.control.records) > 0 || c.isOrdinaryReady()
+}
+
+// isBlocked reports whether the queued records, of which there must be one, wait for an entry in flight.
+func (c *Core) isBlocked() bool {
+	return len(c.inFlight) >= c.getInFlightLimit() || !c.hasRequests() && !c.isAgentReady()
+}
+
 // GetDeadline returns when the next proposal is due, which may be in the past. hasDeadline is false while
-// no record is queued.
+// no record is queued, or only FinishApply is awaited.
 func (c *Core) GetDeadline() (deadline time.Time, hasDeadline bool) {
 	switch {
-	case len(c.agent.records)+len(c.lane.records)+len(c.private.records)+len(c.shared.records) == 0:
+	case !c.hasRequests() && c.agent.isEmpty() && (!c.HasOrdinaryRequests() || len(c.inFlight) == 0):
 		return time.Time{}, false
-	case len(c.proposalTimes) >= c.getInFlightLimit():
-		return c.proposalTimes[len(c.proposalTimes)-1].Add(lossTimeout), true
-	case len(c.agent.records) > 0:
+	case c.isBlocked():
+		return c.inFlight[len(c.inFlight)-1].time.Add(lossTimeout), true
+	case c.isAgentReady():
 		return c.stampTime, true
 	case len(c.lane.records)+len(c.private.records) > 0 || c.entryPacer.dueTime.After(c.getBatchTime()):
 		return c.entryPacer.dueTime, true
@@ -197,10 +257,9 @@ func (c *Core) TakeProposal(now time.Time) (proposal Proposal, isDue bool) {
 	if deadline, hasDeadline := c.GetDeadline(); !hasDeadline || deadline.After(now) {
 		return Proposal{}, false
 	}
-	if len(c.proposalTimes) >= c.getInFlightLimit() {
-		c.proposalTimes = nil
+	if c.isBlocked() {
+		c.inFlight = nil
 	}
-	c.proposalTimes = append(c.proposalTimes, now)
 	elapsed := now.Sub(c.stampTime).Truncate(time.Millisecond)
 	c.stampTime = c.stampTime.Add(elapsed)
 	return Proposal{replica.Stamp{Elapsed: elapsed, RequestWindow: c.RequestWindow}, c.takeRecords(now)}, true
@@ -208,17 +267,29 @@ func (c *Core) TakeProposal(now time.Time) (proposal Proposal, isDue bool) {
 
 func (c *Core) takeRecords(now time.Time) [][]byte {
 	interval := max(getEntryInterval(c.commitLatency), c.MinInterval)
-	records := c.agent.take(nil, maxClassBytes)
-	if len(records) > 0 {
+	if len(c.private.records) > 0 {
+		c.privateTime = now
+	}
+	c.agent.isPrivateIdle = now.Sub(c.privateTime) > privateIdleTime
+	entry := proposedEntry{time: now, followsFragment: c.isFragmentInFlight()}
+	var records [][]byte
+	if c.isAgentReady() {
+		entry.hasFragment = c.agent.startsWithFragment()
+		records = c.agent.takeRecords()
 		c.entryPacer.restartInterval(now, interval)
 	} else {
 		c.entryPacer.recordEvent(now, interval)
 	}
-	hasBatch := len(c.shared.records) > 0 && !c.getBatchTime().After(now)
+	hasBatch := (len(c.control.records) > 0 || c.isOrdinaryReady()) && !c.getBatchTime().After(now)
 	if hasBatch {
-		records = c.shared.take(records, maxClassBytes)
-		c.batchTime = now
+		// Control requests form a batch of their own, which has no ordinary cost to wait for.
+		source := &c.control
+		if entry.hasOrdinaryBatch = len(c.control.records) == 0; entry.hasOrdinaryBatch {
+			source = &c.shared
+		}
+		records, c.batchTime = source.take(records, maxClassBytes), now
 	}
+	c.inFlight = append(c.inFlight, entry)
 	if c.hasVote {
 		c.hasVote = false
 		c.batchPacer.restartInterval(now, entriesPerBatch*interval)

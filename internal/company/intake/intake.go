@@ -18,7 +18,9 @@ type Options struct {
 	RequestWindow time.Duration
 	// MinInterval raises the least interval between paced entries.
 	MinInterval time.Duration
-	Logger      *slog.Logger
+	// GetExcessDebt, unless nil, returns the argument of Core.SetExcessDebt. It must not call the Intake.
+	GetExcessDebt func() time.Duration
+	Logger        *slog.Logger
 }
 
 // Intake drives a Core, which documents the methods. It is safe for concurrent use.
@@ -57,12 +59,27 @@ func (i *Intake) AddRequest(records []byte) bool {
 	return isAdded
 }
 
+// AddRetries queues shared requests that the log holds already.
+func (i *Intake) AddRetries(records []byte) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.core.AddRetries(records)
+	i.scheduleEntries()
+}
+
 // AddAgentRecord queues an agent record.
 func (i *Intake) AddAgentRecord(record []byte, hasVote bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.core.AddAgentRecord(record, hasVote)
 	i.scheduleEntries()
+}
+
+// AllowFragments lets large agent records enter the log in fragments.
+func (i *Intake) AllowFragments() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.core.AllowFragments()
 }
 
 // SetMinBatchInterval sets the least time between two entries with shared requests.
@@ -86,6 +103,14 @@ func (i *Intake) HandleApplied() {
 	defer i.mutex.Unlock()
 	i.core.HandleApplied(time.Now())
 	i.armTimer() // The caller has the entry to apply.
+}
+
+// FinishApply reports that the entry of the last HandleApplied is applied.
+func (i *Intake) FinishApply() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.core.FinishApply()
+	i.armTimer()
 }
 
 func (i *Intake) handleDeadline() {
@@ -116,6 +141,9 @@ func (i *Intake) scheduleEntries() {
 func (i *Intake) proposeDueEntries() {
 	for !i.isProposing {
 		now := time.Now()
+		if i.options.GetExcessDebt != nil && i.core.HasOrdinaryRequests() {
+			i.core.SetExcessDebt(now, i.options.GetExcessDebt())
+		}
 		proposal, isDue := i.core.TakeProposal(now)
 		if !isDue {
 			i.armTimer()

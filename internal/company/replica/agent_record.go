@@ -11,8 +11,8 @@ import (
 
 // applyAgentRecord applies one record of an agent, if the fence admits it.
 func (r *Replica) applyAgentRecord(data []byte) error {
-	record, err := agentlog.DecodeRecord(data)
-	if err != nil {
+	record, err := r.agent.AssembleRecord(data)
+	if err != nil || record == nil {
 		return err
 	}
 	isAccepted := r.agent.Admit(r.appliedIndex, record)

@@ -124,6 +124,33 @@ func (s *Service) RestoreQuotaDebt(epoch uint64, debt time.Duration) {
 	s.quota.restoredEpoch, s.quota.restoredPaidTime = epoch, time.Now().Add(debt)
 }
 
+// getKnownDebt returns the debt that the log's batches do not show: that from before a restart, and on the leader that
+// of Options.GetQuotaStatus.
+func (s *Service) getKnownDebt(now time.Time, progress *replica.Progress) (debt time.Duration) {
+	config := progress.Keyring.Config
+	if s.quota.restoredEpoch == config.Epoch {
+		debt = s.quota.restoredPaidTime.Sub(now)
+	}
+	member := config.GetMember(progress.Company)
+	if s.options.GetQuotaStatus == nil || member == nil || !config.HasRuleVersion(consortium.RuleVersion2) {
+		return debt
+	}
+	orderedDebt, isByteQuotaBinding := s.options.GetQuotaStatus(config.Epoch)
+	if isByteQuotaBinding {
+		debt = max(debt, time.Duration(progress.OutboxBytes)*time.Second/time.Duration(config.GetByteQuota(member)))
+	}
+	return max(debt, orderedDebt)
+}
+
+// GetExcessDebt returns by how much the debt of the applied batches exceeds what an ordinary batch may wait for.
+func (s *Service) GetExcessDebt() time.Duration {
+	now := time.Now()
+	debt := max(s.getKnownDebt(now, s.GetProgress()), 0)
+	s.quota.mutex.Lock()
+	defer s.quota.mutex.Unlock()
+	return max(debt, s.quota.paidTime.Sub(now)) - maxQuotaDebt
+}
+
 // checkQuota refuses a shared request that would wait for more than maxQuotaDebt, unless it repeats a logged one.
 func (s *Service) checkQuota(call *Call, request *Request) error {
 	if call.scope != contract.Shared {
@@ -135,8 +162,8 @@ func (s *Service) checkQuota(call *Call, request *Request) error {
 		return nil
 	}
 	now, progress := time.Now(), s.GetProgress()
-	debt := s.quota.restoredPaidTime.Sub(now)
-	if debt <= maxQuotaDebt || s.quota.restoredEpoch != progress.Keyring.Config.Epoch {
+	debt := s.getKnownDebt(now, progress)
+	if debt <= maxQuotaDebt {
 		debt = s.quota.addDebt(now, getAccrualTime(progress, cost))
 	}
 	if debt <= maxQuotaDebt {

@@ -52,6 +52,8 @@ type Options struct {
 	// CheckWritable returns an error that wraps ErrOverloaded or ErrUnavailable
 	// while writes must be refused, as on a nearly full disk. It may be nil.
 	CheckWritable func() error
+	// GetQuotaStatus, unless nil, returns QuotaDebt and IsByteQuotaBinding of this node's agent if that is in epoch.
+	GetQuotaStatus func(epoch uint64) (debt time.Duration, isByteQuotaBinding bool)
 }
 
 // Service serves clients from one replica. It is safe for concurrent use.

@@ -84,6 +84,7 @@ func (a *agentRunner) runStep() {
 	w.checkSuspensions(a)
 	if output.Record != nil {
 		if w.shouldDeliverRecord == nil || w.shouldDeliverRecord(a.node, output.Record) {
+			w.rememberProposedRecord(a.company, output.Record)
 			a.intake.AddAgentRecord(output.Record, output.HasVote)
 		}
 	}

@@ -67,6 +67,8 @@ type companyHistory struct {
 	privateLogEntries []companylog.Entry
 	// acceptedRecords concatenates the log entries with an accepted agent record.
 	acceptedRecords []byte
+	// proposedRecords holds the agents' records by nonce and sequence, if a log entry may have only a part of one.
+	proposedRecords map[[2]uint64][]byte
 	// digests maps each signed statement, without its digest, to that digest.
 	digests map[consortium.Statement]consortium.Hash
 }
@@ -81,6 +83,18 @@ func (p *process) getSizes() chainSizes {
 	return chainSizes{private: p.progress.PrivateSize, shared: p.progress.Applied.Size}
 }
 
+func (w *world) rememberProposedRecord(proposer *company, data []byte) {
+	if w.FragmentBytes == 0 {
+		return
+	}
+	record, err := agentlog.DecodeRecord(data)
+	w.requireSuccess(err, "decode an agent record")
+	if proposer.history.proposedRecords == nil {
+		proposer.history.proposedRecords = map[[2]uint64][]byte{}
+	}
+	proposer.history.proposedRecords[[2]uint64{record.Nonce, record.Sequence}] = data
+}
+
 // checkApply compares a replica with all that applied the same log index or slot.
 func (w *world) checkApply(p *process, entry companylog.Entry, output replica.Output) {
 	if p.company.isFaulty {
@@ -93,6 +107,8 @@ func (w *world) checkApply(p *process, entry companylog.Entry, output replica.Ou
 			records, err := replica.ExtractRecords(entry.Data)
 			w.requireSuccess(err, "decode a log entry")
 			history.acceptedRecords = append(history.acceptedRecords, records...)
+			history.acceptedRecords = append(history.acceptedRecords,
+				history.proposedRecords[[2]uint64{applied.Nonce, applied.Sequence}]...)
 		}
 	}
 	var private []ledger.Entry

@@ -64,7 +64,7 @@ func (n *node) startProcess() {
 	}
 	w, p := n.world, &process{node: n}
 	p.service = service.NewCore(n.name, w.getTime())
-	p.intake.RequestWindow = requestWindow
+	p.intake.RequestWindow, p.intake.FixedFragmentBytes = requestWindow, p.world.FragmentBytes
 	w.logger.Info("start", "node", n.name)
 	var err error
 	p.replica, err = replica.Open(replica.Options{

@@ -40,6 +40,8 @@ type Options struct {
 	Seed         uint64
 	LocalEngine  local.Factory
 	GlobalEngine global.Factory
+	// FragmentBytes, unless 0, makes each longer agent record enter the company log in fragments of that size.
+	FragmentBytes int
 	// FiltersClockSteps gives each agent the timing.StepFilter that a node has. It is off so that every injected
 	// step acts like a restart with a wrong clock, which is the harder case (journal/shared-time.md).
 	FiltersClockSteps bool

@@ -1,6 +1,9 @@
 package operations
 
 import (
+	"encoding/base64"
+	"fmt"
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,4 +30,22 @@ func TestGovernanceDoesNotWaitForQuotaDebt(t *testing.T) {
 	runAs(t, testCluster, debtor, earlier...)
 	enactChange(t, testCluster, testCluster.Companies, "set", debtor.Name, "--quota", "1000")
 	runAs(t, testCluster, debtor, later...)
+}
+
+// The byte quota covers one request in 3 s.
+func TestGovernanceDoesNotWaitForTheByteQuota(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	live, stopped := testCluster.Companies[:3], testCluster.Companies[3]
+	sender := live[1]
+	waitForPosition(t, sender, enactChange(t, testCluster, live, "set", sender.Name, "--byte-quota", "10000"))
+	require.NoError(t, testCluster.Kill(newTestContext(t), stopped.Nodes...))
+	body := fmt.Sprintf(
+		`{"timeout_ms": 1, "transactions": [{"call": {"contract": "custody", "shared": true, "payload": %q}}]}`,
+		base64.StdEncoding.EncodeToString(make([]byte, 30_000)))
+	submitRequest := func() int {
+		return clustertest.RequestHTTP(t, sender.Nodes[0], sender.Profile.Token, "/v1/submit", body).StatusCode
+	}
+	waitUntil(t, "the sender refuses a request", func() bool { return submitRequest() == http.StatusTooManyRequests })
+	runAs(t, testCluster, sender, "governance", "remove-company", stopped.Name, "--fault-count", "0", "--timeout", "60s")
 }
