@@ -45,6 +45,7 @@ func (v *verifier) addExecuted(previous ledger.Checkpoint, result *sharedlane.Re
 	}
 	for ; len(v.fetched) > 0 && v.fetched[0].Slot <= checkpoint.Slot; v.fetched = v.fetched[1:] {
 		switch weave := v.fetched[0]; {
+		case len(v.customContracts) == 0: // A certificate tells whether other differences need a repair.
 		// The root does not cover the next configuration, but the last slot of an epoch always gets a certificate.
 		case weave.Slot < checkpoint.Slot || result.NextConfig != nil || v.hasDiverged:
 		case weave.MatchesCertifiedRoot(checkpoint.Root):
