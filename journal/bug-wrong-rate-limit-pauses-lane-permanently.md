@@ -12,4 +12,9 @@ contract under rule version 1, where no configuration lists it.
 
 **Cost.** A node that starts under rule version 1 keeps the blocks since its last flush in memory, as one with custom contracts does.
 
-**Test.** `execution.TestRejectionThatDependsOnTheBuildNamesTheContract`.
+**A related case.** Another `Interval` writes another rate limit row even if it admits the same calls. No entry showed that, so the
+row was flushed, and only a state commitment could find it. Under rule version 3 the entry's digest covers the limit. Version 2 is
+frozen, so there the row stays wrong until that sender calls the contract again after both intervals.
+
+**Tests.** In package `execution`: `TestRejectionThatDependsOnTheBuildNamesTheContract`, `TestEntryShowsAnotherRateLimitInterval`, and
+`TestEntryShowsAnotherRateLimitIntervalUnderRuleVersion2`, which is expected to fail.

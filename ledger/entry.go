@@ -64,6 +64,8 @@ type Entry struct {
 	Outcome     Outcome
 	// WriteDigest is set if a custom shared contract committed the transaction under rule version 2. It is a
 	// prefix of the SHA-256 of the writes in order: each key, whether the write is a deletion, and its value.
+	// Under rule version 3, each transaction that a custom contract's rate limit admits has instead a prefix of the
+	// SHA-256 of the interval in milliseconds, the burst count, and that digest if there is one.
 	WriteDigest     []byte
 	ContractVersion int
 	// RuleVersion is that of the company's own rules at a private transaction, or 0 for version 1.

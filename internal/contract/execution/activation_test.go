@@ -11,6 +11,7 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // addedContract is installed on a running consortium, and commits every transaction from epoch 1.
@@ -104,4 +105,47 @@ func TestRejectionThatDependsOnTheBuildNamesTheContract(t *testing.T) {
 		require.Equal(t, test.code, entry.Outcome.Code)
 		require.Equal(t, []string{test.recording}, executor.TakeCustomContracts())
 	}
+}
+
+// intervalContract is addedContract with another rate limit and outcome.
+type intervalContract struct {
+	addedContract
+	interval time.Duration
+	code     string
+}
+
+func (c intervalContract) GetRateLimit() contract.RateLimit {
+	return contract.RateLimit{Interval: c.interval, BurstCount: 1}
+}
+
+func (c intervalContract) Apply(*contract.Context, []byte) contract.Outcome {
+	return contract.Outcome{Code: c.code}
+}
+
+func executeWithInterval(t *testing.T, ruleVersion int, interval time.Duration, code string) ledger.Entry {
+	members := consortiumtest.NewWithVersion(ruleVersion, "test", 4, 1)
+	members.ActivateContract("added", 1)
+	members.Keyring.Config.Epoch = 1
+	registry, err := execution.NewRegistry(intervalContract{interval: interval, code: code})
+	require.NoError(t, err)
+	rows, entry := rowMap{}, ledger.Entry{Kind: ledger.KindShared, Origin: "company0"}
+	executor := execution.NewExecutor(registry, rows, nil)
+	executor.StartEpoch(members.Keyring)
+	executor.Execute(contract.Shared, 1, []byte("added"), nil, &entry)
+	require.Equal(t, code, entry.Outcome.Code)
+	require.Len(t, rows, 1)
+	return entry
+}
+
+func TestEntryShowsAnotherRateLimitInterval(t *testing.T) {
+	for _, code := range []string{"", "refused"} {
+		require.NotEqual(t, executeWithInterval(t, consortium.RuleVersion3, time.Second, code),
+			executeWithInterval(t, consortium.RuleVersion3, time.Minute, code))
+	}
+}
+
+func TestEntryShowsAnotherRateLimitIntervalUnderRuleVersion2(t *testing.T) {
+	expected := executeWithInterval(t, consortium.RuleVersion2, time.Second, "")
+	actual := executeWithInterval(t, consortium.RuleVersion2, time.Minute, "")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEqual(t, expected, actual) })
 }

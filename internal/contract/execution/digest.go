@@ -62,6 +62,13 @@ func (e *Executor) recordExecution(called *binding, entry *ledger.Entry) {
 	case called.isCustom && outcome.IsCommitted() && e.keyring.Config.HasRuleVersion(consortium.RuleVersion2):
 		entry.WriteDigest = e.buffer.computeWriteDigest()
 	}
+	// The limit determines a row of the shared state, which even a rejected transaction writes.
+	if limit := called.rateLimit; called.isCustom && limit.Interval > 0 &&
+		e.keyring.Config.HasRuleVersion(consortium.RuleVersion3) {
+		encoded := codec.AppendCount(codec.AppendInt(nil, limit.Interval.Milliseconds()), limit.BurstCount)
+		digest := sha256.Sum256(append(encoded, entry.WriteDigest...))
+		entry.WriteDigest = digest[:ledger.WriteDigestBytes]
+	}
 }
 
 func (b *writeBuffer) mixEffects(outcome *ledger.Outcome) {
