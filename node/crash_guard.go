@@ -23,8 +23,9 @@ const crashFileName = "contract-crash.log"
 // maxInterruptedRunCount processes may end during one slot with no report, as they do when memory runs out.
 const maxInterruptedRunCount = 2
 
-// errSharedContractFailed makes Run start the node's parts again, with the shared lane paused before the failed slot.
-var errSharedContractFailed = errors.New("a shared contract has reported a corrupt row")
+// errSharedContractFailed makes Run start the node's parts again. After deferRepair, the shared lane then pauses before
+// the failed slot.
+var errSharedContractFailed = errors.New("a shared contract has failed")
 
 // contractRun describes a slot in which a custom shared contract is running.
 type contractRun struct {

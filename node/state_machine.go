@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -158,7 +157,10 @@ func (m *stateMachine) installCopy() error {
 	defer m.mutex.Unlock()
 	defer m.resumeSharedLaneLocked()
 	if !m.suspendSharedLaneLocked() {
-		return errors.New("a shared contract has not returned, so the node must restart to replace its state")
+		if err := storage.InstallAtNextOpen(m.fs, m.getStorageDirectory()); err != nil {
+			return err
+		}
+		return fmt.Errorf("%w to return, so the node starts again to replace its state", errSharedContractFailed)
 	}
 	if err := m.waitForFlushLocked(); err != nil {
 		return err

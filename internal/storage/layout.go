@@ -88,7 +88,7 @@ func Install(fs vfs.FS, directory string) error {
 	paths := layout{fs: fs, directory: directory}
 	err := paths.finishInstall() // No Open follows an interrupted Install in a backup directory.
 	if err == nil {
-		err = durable.Rename(fs, paths.getPath(incomingName), paths.getPath(readyName))
+		err = InstallAtNextOpen(fs, directory)
 	}
 	if err == nil {
 		err = paths.finishInstall()
@@ -97,6 +97,12 @@ func Install(fs vfs.FS, directory string) error {
 		return fmt.Errorf("install the copied storage in %s: %w", directory, err)
 	}
 	return nil
+}
+
+// InstallAtNextOpen commits Install for a storage that is still open. The next Open completes it.
+func InstallAtNextOpen(fs vfs.FS, directory string) error {
+	paths := layout{fs: fs, directory: directory}
+	return durable.Rename(fs, paths.getPath(incomingName), paths.getPath(readyName))
 }
 
 // listNames returns the sorted names of the entries that start with prefix.
