@@ -89,3 +89,7 @@ const (
 	ActionApproved = "approved"
 	ActionEnacted  = "enacted"
 )
+
+// ActionOutputOmitted is the Result.Action of a committed call whose output does not fit in the response. The entry at
+// the result's position holds it.
+const ActionOutputOmitted = "output_omitted"

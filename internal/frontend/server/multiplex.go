@@ -154,7 +154,10 @@ func (m *multiplexer) startSubmit(call frameCall) error {
 	list := &encodedTransactions{encoded: call.transactions}
 	return m.api.startSubmission(m.ctx, call.GetSubmit(), list, func(finished *submission) {
 		m.queueReply(
-			queuedReply{callID: callID, submission: finished, byteCount: byteCount, memory: finished.memory},
+			queuedReply{
+				callID: callID, submission: finished, memory: finished.memory,
+				byteCount: byteCount + countOutcomeBytes(finished.response.Outcomes),
+			},
 			1,
 			nil,
 		)

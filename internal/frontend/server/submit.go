@@ -297,7 +297,28 @@ func describeResponse(
 	if described.Status = nerovav1.Status_COMMITTED; described.RejectedCount > 0 {
 		described.Status = nerovav1.Status_REJECTED
 	}
+	if countOutcomeBytes(response.Outcomes) > targetReplyFrameBytes {
+		omitExcessOutputs(described)
+	}
 	return described
+}
+
+func countOutcomeBytes(outcomes []ledger.Outcome) (byteCount int) {
+	for _, outcome := range outcomes {
+		byteCount += len(outcome.Output) + len(outcome.Reason)
+	}
+	return byteCount
+}
+
+// omitExcessOutputs removes outputs from the end of response until it fits in a message, after a frame's other replies.
+func omitExcessOutputs(response *nerovav1.SubmitResponse) {
+	excessBytes := response.SizeVT() + 2*targetReplyFrameBytes - nerovav1.MaxResponseBytes
+	for _, result := range slices.Backward(response.Results) {
+		if savedBytes := len(result.Output) - len(nerovav1.ActionOutputOmitted); excessBytes > 0 && savedBytes > 0 {
+			result.Output, result.Action = nil, nerovav1.ActionOutputOmitted
+			excessBytes -= savedBytes
+		}
+	}
 }
 
 // Submit implements nerovav1.LedgerServer.
