@@ -6,8 +6,7 @@ previous load, which then gave the container away for good.
 **Cause.** Only the terminal's own report counted as an arrival.
 
 **Fix.** Any arrival counts if the importing company holds the container, except the giver's own report of the same discharge. A
-gate-in cannot wait like that, so a late load now also retracts the movements after it, and runs them again from the waiting list.
-They are listed before the load is sent, so a crash loses none. Any other handoff before the holder's own arrival is rejected.
-Importing the file again repairs a ledger that has the fault.
+gate-in cannot wait like that, so a handoff that is dated before the holder's own arrival is rejected, and the message says what to
+retract. A ledger that has the fault rejects the arrival's row in the same way.
 
 **Test.** `TestReportsInAnyOrder` and `TestImportedTripsEqualTheTruth`.

@@ -5,8 +5,8 @@ so the container seemed to be in the yard.
 
 **Cause.** A waiting report did not delay the later ones.
 
-**Fix.** New moves wait behind a waiting arrival, and a movement that a late load or a reversal leaves outside its custody is
-recorded again. They do not wait behind a departure, because a terminal that starts to report has containers whose arrival it
+**Fix.** New moves wait behind a waiting arrival, and a load or a reversal that would leave a movement outside its custody is
+rejected. They do not wait behind a departure, because a terminal that starts to report has containers whose arrival it
 never sends.
 
 **Test.** `TestReportsInAnyOrder` and `TestImportedTripsEqualTheTruth`.

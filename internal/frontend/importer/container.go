@@ -123,15 +123,17 @@ func (c *containerImport) planStatement(p *planner) error {
 	if planned.delaysLaterReports {
 		c.waitingPredecessor = cmp.Or(c.waitingPredecessor, p.row)
 	}
-	planned.misplacedRows = slices.DeleteFunc(planned.misplacedRows, c.hasCSVRow)
 	switch {
 	case p.request.DryRun && planned.isPreliminary:
-		return c.planStatement(p)
+		if c.attemptCount++; c.attemptCount < maxAttemptCount {
+			return c.planStatement(p)
+		}
+		c.finishStatement(newResult(StatusFailed, "", "the row needs more than %d transactions", maxAttemptCount))
+		return nil
 	case p.request.DryRun:
 		if planned.result.Status == StatusCommitted {
 			planned.result.Status = StatusValid
 		}
-		c.addMisplacedRows(planned)
 		c.finishStatement(planned.result)
 		return nil
 	}
@@ -151,30 +153,6 @@ func (c *containerImport) planStatement(p *planner) error {
 		c.finishStatement(planned.result)
 	}
 	return nil
-}
-
-// hasCSVRow reports whether an unfinished CSV row states the move of source, and so will record it again itself.
-func (c *containerImport) hasCSVRow(source *row) bool {
-	return slices.ContainsFunc(c.statements, func(next *statement) bool {
-		return next.Report == nil && next.Mode == importfile.ModeMovement && next.event.Type == source.event.Type &&
-			isSameReading(next.event.Time, source.event.Time)
-	})
-}
-
-// addMisplacedRows makes the rows that planned has put on the waiting list run in this import too.
-func (c *containerImport) addMisplacedRows(planned *step) {
-	for _, misplaced := range planned.misplacedRows {
-		c.rows = append(c.rows, misplaced)
-		isItsStatement := func(next *statement) bool { return next.key == misplaced.key && next.Report != nil }
-		if index := slices.IndexFunc(c.statements[1:], isItsStatement); index >= 0 {
-			c.statements[1+index].addRow(misplaced, false)
-		} else {
-			c.statements = append(c.statements, &statement{row: misplaced, containerRows: c.rows})
-		}
-	}
-	if len(planned.misplacedRows) > 0 {
-		sortStatements(c.statements[1:])
-	}
 }
 
 // buildUpdate returns the private writes that store result for the present step, or nil if they would change nothing.
@@ -207,12 +185,6 @@ func (c *containerImport) buildUpdate(result *nerovav1.ImportResult) *nerovav1.U
 	if stated.Report != nil && hasNewRow && result.Status == StatusWaiting {
 		addPut(cmp.Or(stated.waitingKey, stated.computeKey(WaitingPrefix, stated.Mode)),
 			encodeJSON(stated.newWaitingRecord(header)))
-	}
-	for _, misplaced := range c.step.misplacedRows {
-		waiting := newResult(StatusWaiting, codeMissingMove, "an earlier load or a reversal was reported after it")
-		addPut(misplaced.waitingKey, encodeJSON(&waitingRecord{
-			recordHeader: newRecordHeader(misplaced, waiting), Row: misplaced.ImportRow, Operations: misplaced.operations,
-		}))
 	}
 	if len(update.Puts)+len(update.Deletes) == 0 {
 		return nil

@@ -44,6 +44,31 @@ func (p *planner) isRereadMove(entry *custody.Record) bool {
 		p.hasTime(entry, isSameReading) && !p.isStatedByOtherRow(entry)
 }
 
+// describeRereadDoubt returns why move, which may be nil, can be another move although isRereadMove is true, or "".
+func (p *planner) describeRereadDoubt(move *custody.Record, isRecorded bool) (string, error) {
+	if move == nil || isRecorded || p.isAmendment() || p.isSameMove(move) || !p.isRereadMove(move) {
+		return "", nil
+	}
+	if move.Event.Type != p.event.Type && !p.hasTimeOfDay() && p.Mode == importfile.ModeMovement {
+		record, err := p.readEntryRecord(move)
+		if record.File != p.file || record.Line != p.Line || len(listDifferences(&p.event, &move.Event, true)) > 1 {
+			return "they have only a date, and only one has an event_type", err
+		}
+	}
+	// The clock shows one hour twice when daylight saving time ends. Another --timezone shifts the file's other moves too.
+	moveTime, statedTime := move.Event.Time.UnixMilli, p.event.Time.UnixMilli
+	between := p.findNewest(func(entry *custody.Record) bool {
+		isItsRow := func(other *row) bool { return isSameReading(other.event.Time, entry.Event.Time) }
+		entryTime := entry.Event.Time.UnixMilli
+		return entry.IsEffective && p.isOwn(entry) && p.canBeMove(entry) && min(moveTime, statedTime) < entryTime &&
+			entryTime < max(moveTime, statedTime) && !slices.ContainsFunc(p.containerRows, isItsRow)
+	})
+	if between == nil || move.Event.Time.OffsetMinutes == p.event.Time.OffsetMinutes {
+		return "", nil
+	}
+	return "its UTC offset differs, and " + p.formatPosition(between.Index) + " lies between the two times", nil
+}
+
 // isStatedByOtherRow reports whether a row about another move has the type and the time of entry. A CSV row and a
 // waiting report can give one move different times.
 func (p *planner) isStatedByOtherRow(entry *custody.Record) bool {

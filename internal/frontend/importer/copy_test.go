@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/frontend/importer"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func formatMovements(rows ...string) string {
@@ -40,11 +41,29 @@ func testRereadRows(t *testing.T, m *members, corrected string) {
 		require.Len(r.t, r.listEvents(), 1)
 		require.Equal(r.t, "2026-07-01T08:15:37Z", r.listEvents()[0].EventTime)
 	})
-	m.runTrip(t, "the event type is mapped later", func(r *trip) {
-		const text = "container,event_time,Move\n#,2026-07-01 08:15,Gate Out\n"
+	for _, eventTime := range []string{"2026-07-01 08:15", "2026-07-01"} {
+		m.runTrip(t, "the event type is mapped later, at "+eventTime, func(r *trip) {
+			text := "container,event_time,Move\n#," + eventTime + ",Gate Out\n"
+			r.requireImport(r.carrier, text, "COMMITTED")
+			r.requireImportWith(r.carrier, text, &options{Column: []string{"event_type=Move"}}, corrected)
+			require.Len(r.t, r.listEvents(), 1)
+		})
+	}
+	m.runTrip(t, "a date does not make a row without an event type a copy", func(r *trip) {
+		const text, inspection = "container,event_time,Move\n#,2026-07-01,Gate Out\n", "INSP,2026-07-01,1"
 		r.requireImport(r.carrier, text, "COMMITTED")
-		r.requireImportWith(r.carrier, text, &options{Column: []string{"event_type=Move"}}, corrected)
-		require.Len(r.t, r.listEvents(), 1)
+		r.requireImport(r.carrier, formatMovements(inspection), "REJECTED ambiguous_row")
+		r.requireImportWith(r.carrier, formatMovements(inspection), &options{Batch: "new"}, "COMMITTED")
+		require.Len(r.t, r.listEvents(), 2)
+	})
+	m.runTrip(t, "a clock time occurs twice at the end of daylight saving time", func(r *trip) {
+		second := formatMovements("GTIN,2026-10-25T02:10+01:00,")
+		r.requireImport(r.carrier, formatMovements("GTIN,2026-10-25T02:10+02:00,", "GTOT,2026-10-25T02:40+02:00,"),
+			"COMMITTED, COMMITTED")
+		r.requireImport(r.carrier, second, "REJECTED ambiguous_row")
+		r.requireImportWith(r.carrier, second, &options{Batch: "new"}, "COMMITTED")
+		r.requireImport(r.carrier, second, "SKIPPED")
+		require.Len(r.t, r.listEvents(), 3)
 	})
 	m.runTrip(t, "an edited row gets another time zone", func(r *trip) {
 		r.requireImport(r.carrier, formatMovements("GTOT,2026-07-01 08:15,1"), "COMMITTED")
@@ -143,6 +162,39 @@ func TestAnotherCompanysMoveIsNotTheRows(t *testing.T) {
 			r.requireImport(r.port, text, "SKIPPED")
 		})
 	}
+}
+
+func TestCarriersCopyOfAGateInTakesNoCustody(t *testing.T) {
+	m := startMembers(t, 2)
+	clustertest.Commit(t, m.port, client.Agree(&client.Custody{Company: "carrier1", ReceiverReports: true}))
+	for _, test := range [][3]string{
+		{"DISC", "2026-07-02 08:00", "SKIPPED"}, {"DISC", "2026-07-02", "SKIPPED"},
+		{"", "2026-07-02 08:00", "REJECTED ambiguous_row"},
+	} {
+		m.runTrip(t, test[0]+" "+test[1], func(r *trip) {
+			r.commit(r.carrier, client.Handoff,
+				&client.Custody{To: "port1", EventType: test[0], EventTime: "2026-07-01T14:00Z"})
+			text := formatMovements("GTIN," + test[1] + ",")
+			r.requireImport(r.port, text, "COMMITTED")
+			r.requireImport(r.carrier, text, test[2])
+			require.Equal(r.t, "port1", r.getContainer().Holder)
+		})
+	}
+}
+
+// TestUnmarkedRowWithAnEditedTimeMovesNothingTwice has a row with no seal and no private cell, and so nothing that
+// tells it from the next voyage.
+func TestUnmarkedRowWithAnEditedTimeMovesNothingTwice(t *testing.T) {
+	startMembers(t, 2).runTrip(t, "after the container's return", func(r *trip) {
+		const text = "container,to,event_time\n#,port1,2026-07-02 08:00\n"
+		r.requireImport(r.carrier, text, "COMMITTED")
+		r.commit(r.port, client.Handoff, &client.Custody{To: "carrier1", EventTime: "2026-07-05T08:00Z"})
+		edited := strings.NewReplacer("#", r.number, "07-02", "07-06").Replace(text)
+		outcomes := importText(r.t, r.carrier, edited, &options{Timezone: "UTC"})
+		knownbug.ExpectFailure(r.t, func(t require.TestingT) {
+			require.Equal(t, []string{"REJECTED ambiguous_row"}, outcomes)
+		})
+	})
 }
 
 // TestCorrectionsWithProofsFitTheirRequests corrects so many older moves that their proofs exceed one shared request.

@@ -67,12 +67,6 @@ func (p *planner) listStatedDifferences(actual *custody.Event) []eventField {
 
 // planCorrection compares the statement with move, which has happened.
 func (p *planner) planCorrection(move *custody.Record) (*step, error) {
-	if p.Fingerprint == entryFingerprint {
-		// The move has been recorded again, perhaps with newer values.
-		planned := p.planAgreedMove(move)
-		planned.keepsRecord = true
-		return planned, nil
-	}
 	if p.Report != nil && p.isOwn(move) {
 		// A report that has run before must not undo a later correction of the move.
 		p.setFields(p.sumReports(p.pendingReports))
@@ -308,6 +302,9 @@ func (p *planner) planCancellation(move *custody.Record) (*step, error) {
 	case proposal != nil && proposal.State == custody.StateDeclined && !p.request.RetryRejected:
 		return refuse(string(proposal.State), "the reversal %s was declined"+retryAdvice,
 			p.formatPosition(proposal.Index)), nil
+	}
+	if refusal := p.checkReversedMovements(move); refusal != nil {
+		return refusal, nil
 	}
 	arguments.Reverse = true
 	return p.predictAmendment(move, custody.KindCorrect, arguments)

@@ -206,20 +206,47 @@ func (p *planner) mayBeOtherEvent(move *custody.Record) bool {
 		return p.event.IsArrival() && !p.hasTimeOfDay()
 	case move.Origin == p.company:
 		return false
-	case !p.hasTimeOfDay():
-		return true
+	case p.isReportCopy(move):
+		return false
 	}
-	// A carrier can import the reports of the terminal to which it has delivered the container.
-	visit, _ := p.dryRun.Projection.FindCustody(move.GetEffectiveTime())
-	isCopy := move.Output.Action == custody.ActionMoved && visit.HolderChange != nil &&
-		visit.HolderChange.Event.IsArrival() && p.isParty(visit.HolderChange)
-	return p.event.IsArrival() && !isCopy
+	return p.event.IsArrival() || !p.hasTimeOfDay()
+}
+
+// findDelivery returns the transfer with which the sender of move received the container, if the company gave it other
+// than by a load, or else nil.
+func (p *planner) findDelivery(move *custody.Record) *custody.Record {
+	transfer := p.findNewest(func(entry *custody.Record) bool {
+		return entry.Index < move.Index && entry.Output.Action.IsTransfer() && entry.Output.Holder == move.Origin &&
+			entry.Output.Action != custody.ActionReversed && !entry.IsWithdrawn()
+	})
+	if transfer == nil || !p.isParty(transfer) || transfer.Event.Type == "LOAD" {
+		return nil
+	}
+	return transfer
+}
+
+func (p *planner) isPrefixOwner() bool {
+	return custody.FindPrefixOwner(p.source.Clock.Config, p.container) == p.company
+}
+
+// isReportCopy reports whether the statement is a carrier's copy of move, a movement of the terminal to which it has
+// delivered the container.
+func (p *planner) isReportCopy(move *custody.Record) bool {
+	delivery := p.findDelivery(move)
+	if move.Output.Action != custody.ActionMoved || delivery == nil ||
+		(!delivery.Event.IsArrival() && !p.isPrefixOwner()) {
+		return false
+	}
+	return p.hasTimeOfDay() ||
+		(p.dryRun.Container.Holder != p.company && listDifferences(&p.event, &move.Event, false) == nil)
 }
 
 // planOtherEvent handles a statement for which mayBeOtherEvent is true of move.
 func (p *planner) planOtherEvent(move *custody.Record, isRecorded bool) (*step, error) {
 	isDistinct := !p.isParty(move) && (move.Output.Action == custody.ActionMoved || !p.hasTimeOfDay())
-	if p.request.RetryRejected || (isDistinct && !isRecorded) {
+	// A copy of the holder's report must not take the container from it.
+	mayBeCopy := p.dryRun.Container.Holder != p.company && (p.findDelivery(move) != nil || p.isPrefixOwner())
+	if p.request.RetryRejected || (isDistinct && !isRecorded && !mayBeCopy) {
 		return p.planNewMove()
 	}
 	return refuse(codeAmbiguousRow, "%s has the row's event type and time, but is a move of %s; "+

@@ -1,23 +1,19 @@
 package importer
 
 import (
-	"cmp"
-	"slices"
+	"strings"
 	"time"
 
-	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
-	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
-// A movement belongs to the custody in which it commits. It is misplaced if a load that is reported afterwards ends
-// that custody before the movement's time, or if a reversal removes that custody. The import then retracts it, and
-// records it again in its turn.
+// A movement belongs to the custody in which it commits. It is misplaced if a load that is recorded afterwards ends
+// that custody before the movement's time, and a reversal of that custody withdraws it. The import rejects a row with
+// either effect, because a new entry would have neither the corrections nor the readers of the movement.
 
-// entryFingerprint marks a waiting report that repeats a misplaced entry, because no message was imported for that.
-const entryFingerprint = "entry"
+const recordAgainAdvice = "import this row again, and then import the retracted moves with --retry-rejected"
 
 // awaitEntry returns a step that waits for the answer to open, the company's own offer, request or reversal.
 func (p *planner) awaitEntry(open *custody.Record) *step {
@@ -83,136 +79,77 @@ func isClearlyBefore(transfer *custody.Record, event *custody.Event) bool {
 			event.Time.UnixMilli
 }
 
-// findMisplacement returns the load or the reversal that makes move misplaced, or will once it is answered, or nil.
+// isOwnMovement reports whether entry is an effective movement of the company, and no late one.
+func (p *planner) isOwnMovement(entry *custody.Record) bool {
+	return entry.Output.Action == custody.ActionMoved && entry.IsEffective && entry.Origin == p.company &&
+		entry.GetEndingTransferIndex() == 0
+}
+
+// findMisplacement returns the load that makes move, which may be nil, misplaced at the statement's time, or nil.
 func (p *planner) findMisplacement(move *custody.Record) *custody.Record {
-	if move == nil || move.Output.Action != custody.ActionMoved || move.Origin != p.company ||
-		move.Operation.IsLateMovement() || !p.source.Clock.Config.HasRuleVersion(consortium.RuleVersion2) {
+	if move == nil || !p.isOwnMovement(move) || !p.source.Clock.Config.HasRuleVersion(consortium.RuleVersion2) {
 		return nil
 	}
 	for index := range p.dryRun.Projection.Records {
-		entry := &p.dryRun.Projection.Records[index]
-		isReversal := (entry.Output.Action == custody.ActionReversed && entry.Index > move.Index) ||
-			p.isOpenReversal(entry)
-		switch {
-		case isReversal && entry.Output.Reference < move.Index:
+		switch entry := &p.dryRun.Projection.Records[index]; {
+		case entry.Index < move.Index || !entry.IsEffective:
+		case p.isEarlierLoad(entry, &move.Event) && isClearlyBefore(entry, &move.Operation.Event) &&
+			isClearlyBefore(entry, &p.event):
 			return entry
-		case entry.Index < move.Index && entry.State != custody.StateOpen:
-		case p.isEarlierLoad(entry, &move.Event) && isClearlyBefore(entry, &move.Operation.Event):
-			return entry
-		case entry.IsEffective && entry.Output.Action.IsHolderChange():
+		case entry.Output.Action.IsHolderChange():
 			return nil
 		}
 	}
 	return nil
 }
 
-// planMisplacedMove withdraws move because of cause, or sends the statement again if that has been done.
-func (p *planner) planMisplacedMove(move, cause *custody.Record) (*step, error) {
-	switch {
-	case cause.State == custody.StateOpen:
-		planned := p.awaitEntry(cause)
-		planned.keepsRecord = true
-		return planned, nil
-	case !move.IsEffective:
-		if p.Report == nil {
-			addMissingFields(p.Shared, &move.Event) // An empty cell changes nothing.
+// formatMovements returns the positions of the company's movements after index for which isMatch is true, or "".
+func (p *planner) formatMovements(index uint64, isMatch func(*custody.Event) bool) string {
+	const maxPositionCount = 20
+	var positions []string
+	for recordIndex := range p.dryRun.Projection.Records {
+		entry := &p.dryRun.Projection.Records[recordIndex]
+		if entry.Index > index && p.isOwnMovement(entry) && isMatch(&entry.Event) && len(positions) < maxPositionCount {
+			positions = append(positions, p.formatPosition(entry.Index))
 		}
-		return p.planNewMove()
-	case p.isDated() && p.event.Time.UnixMilli < p.dryRun.GetEarliestTime():
-		return refuse(custody.CodeStaleEvent, "after %s, the move %s is outside this company's custody, and a later "+
-			"transfer has been recorded", p.formatPosition(cause.Index), p.formatPosition(move.Index)), nil
 	}
-	planned, err := p.predictAmendment(move, custody.KindRetract, p.newCorrection(move))
-	if err == nil {
-		planned.isPreliminary, planned.keepsRecord = planned.transaction != nil, true
-	}
-	return planned, err
+	return strings.Join(positions, ", ")
 }
 
-// listMisplacedRows returns a waiting report for each movement that the last predicted entry makes misplaced.
-func (p *planner) listMisplacedRows() (rows []*row, err error) {
-	entries := p.dryRun.Projection.Records
-	cause := &entries[len(entries)-1]
-	if !cause.Operation.Reverse && cause.Event.Type != "LOAD" {
-		return nil, nil
-	}
-	moves := map[string]*custody.Record{}
-	for index := range entries {
-		move := &entries[index]
-		if move.IsEffective && !move.Event.Time.IsZero() && p.findMisplacement(move) == cause {
-			moves[p.formatPosition(move.Index)] = move
-		}
-	}
-	if len(moves) == 0 {
-		return nil, nil
-	}
-	moveRecords := map[*custody.Record]*moveRecord{}
-	err = p.visitRecords(KeyPrefix+p.container+"/", func(stored records.Record) error {
-		record, err := p.decodeMoveRecord(stored)
-		if err == nil && record.Report != nil && moves[record.Position] != nil {
-			moveRecords[moves[record.Position]] = record
-		}
-		return err
-	})
-	for _, move := range moves {
-		if misplaced := p.newMisplacedRow(move, moveRecords[move]); misplaced != nil {
-			rows = append(rows, misplaced)
-		}
-	}
-	slices.SortFunc(rows, func(left, right *row) int {
-		return cmp.Compare(left.event.Time.UnixMilli, right.event.Time.UnixMilli)
-	})
-	return rows, cmp.Or(err, p.node.ReserveMemory(len(rows)*importfile.RowMemoryBytes))
-}
-
-// newMisplacedRow returns a waiting report of move, or nil. record is nil unless move was imported from a report.
-func (p *planner) newMisplacedRow(move *custody.Record, record *moveRecord) *row {
-	source := &nerovav1.ImportRow{
-		Line: p.Line, Segment: p.Segment, Mode: importfile.ModeMovement, Fingerprint: entryFingerprint,
-		Report: &nerovav1.ImportReport{Function: importfile.FunctionOriginal},
-		Shared: &nerovav1.CustodyOperation{
-			Container: p.container, EventTime: move.Event.Time.ToTime().Format(time.RFC3339Nano),
-		},
-	}
-	addMissingFields(source.Shared, &move.Event)
-	if move.Event.Type == "LOAD" {
-		source.Shared.Company = p.company
-	}
-	file := p.file
-	if record != nil {
-		reports := record.listReports()
-		source.Report, source.Shared = reports[len(reports)-1].Report, reports[len(reports)-1].Shared
-		source.Line, source.Segment, source.Fingerprint, file = record.Line, record.Segment, "", record.File
-	}
-	misplaced, err := p.newRow(source, file, "")
-	if err != nil {
-		return nil
-	}
-	misplaced.waitingKey, misplaced.operations = misplaced.computeKey(WaitingPrefix, source.Mode), p.operations
-	if record != nil {
-		misplaced.key = record.key
-	}
-	return misplaced
-}
-
-// checkLaterArrival refuses a handoff after which the company has reported an arrival, since the container would end
-// with the wrong holder. A load instead makes that arrival misplaced.
-func (p *planner) checkLaterArrival() *step {
-	if p.Mode != importfile.ModeHandoff || p.event.IsArrival() || p.request.RetryRejected ||
-		(p.event.Type == "LOAD" && p.source.Clock.Config.HasRuleVersion(consortium.RuleVersion2)) {
-		return nil
-	}
+// checkLaterMovements refuses a load before any of the company's movements, and any other handoff before an arrival,
+// since the container would end with the wrong holder.
+func (p *planner) checkLaterMovements() *step {
 	container := &p.dryRun.Container
-	arrival := p.findNewest(func(entry *custody.Record) bool {
-		return entry.Index > container.HolderIndex && entry.Output.Action == custody.ActionMoved && entry.IsEffective &&
-			entry.Origin == p.company && entry.Event.IsArrival() &&
-			isClearlyBefore(&custody.Record{Event: p.event}, &entry.Event)
-	})
-	if arrival == nil || container.Holder != p.company {
+	// Rule version 1 has no retraction.
+	isLoad := p.event.Type == "LOAD" && p.source.Clock.Config.HasRuleVersion(consortium.RuleVersion2)
+	if p.event.IsArrival() || container.Holder != p.company || (p.request.RetryRejected && !isLoad) {
 		return nil
 	}
-	return refuse(custody.CodeStaleEvent, "the handoff is dated before this company's own arrival %s; "+
-		"retract or correct that move"+retryAdvice, p.formatPosition(arrival.Index))
+	positions := p.formatMovements(container.HolderIndex, func(event *custody.Event) bool {
+		return (isLoad || event.IsArrival()) && isClearlyBefore(&custody.Record{Event: p.event}, event)
+	})
+	switch {
+	case positions == "":
+		return nil
+	case !isLoad:
+		return refuse(custody.CodeStaleEvent, "the handoff is dated before this company's own arrival %s; "+
+			"retract or correct that move"+retryAdvice, positions)
+	}
+	planned := refuse(custody.CodeStaleEvent, "the load is dated before this company's own moves %s; "+
+		"if the load is right, retract them, "+recordAgainAdvice, positions)
+	planned.keepsRecord = p.Report == nil // A cancellation of the report finds its record.
+	return planned
+}
+
+// checkReversedMovements refuses a reversal of transfer that would withdraw movements of the company.
+func (p *planner) checkReversedMovements(transfer *custody.Record) *step {
+	index := p.findCorrectionTarget(transfer).Index
+	positions := p.formatMovements(index, func(*custody.Event) bool { return true })
+	if positions == "" || index != p.dryRun.Container.HolderIndex || p.request.RetryRejected {
+		return nil
+	}
+	return refuse(custody.CodeNotCorrectable, "the reversal of %s would withdraw this company's later moves %s; "+
+		"cancel or retract them, "+recordAgainAdvice, p.formatPosition(index), positions)
 }
 
 // findUnendedArrival returns the arrival after which the ledger has no departure before the statement's discharge, or

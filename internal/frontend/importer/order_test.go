@@ -2,6 +2,8 @@ package importer_test
 
 import (
 	"encoding/json"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,12 +25,44 @@ func (r *trip) importAll(texts ...string) {
 }
 
 func TestReportsInAnyOrder(t *testing.T) {
-	m := startMembers(t, 2)
-	testUnansweredTransfers(t, m)
-	clustertest.Commit(t, m.carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
-	testMissingLoad(t, m)
-	testCombinedReports(t, m)
-	testCancellationTargets(t, m)
+	for ruleVersion := 2; ruleVersion <= 3; ruleVersion++ {
+		t.Run(fmt.Sprint("rule version ", ruleVersion), func(t *testing.T) {
+			m := startMembers(t, ruleVersion)
+			testUnansweredTransfers(t, m)
+			clustertest.Commit(t, m.carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
+			testMissingLoad(t, m)
+			testMovementsOutsideTheirCustody(t, m)
+			testCombinedReports(t, m)
+			testRecordsOfEarlierReleases(t, m)
+			testCancellationTargets(t, m)
+		})
+	}
+}
+
+// retractMovements retracts the container's effective movements.
+func (r *trip) retractMovements() {
+	page, err := r.port.GetHistory(r.t.Context(), &nerovav1.GetHistoryRequest{Container: r.number})
+	require.NoError(r.t, err)
+	for _, entry := range page.Entries {
+		if entry.CustodyStatus.Effective && entry.Transaction.GetMovement() != nil {
+			r.commit(r.port, client.Retract, &client.Custody{Reference: entry.Position})
+		}
+	}
+}
+
+// downgradeRecords leaves only the latest report in each of the container's records, and applies replacements to them.
+func (r *trip) downgradeRecords(replacements ...string) {
+	page, err := r.port.ListRecords(r.t.Context(), &nerovav1.ListRecordsRequest{Prefix: importer.KeyPrefix + r.number})
+	require.NoError(r.t, err)
+	for _, stored := range page.Records {
+		var fields map[string]json.RawMessage
+		require.NoError(r.t, json.Unmarshal(stored.Value, &fields))
+		delete(fields, "reports")
+		value, err := json.Marshal(fields)
+		require.NoError(r.t, err)
+		value = []byte(strings.NewReplacer(replacements...).Replace(string(value)))
+		clustertest.Commit(r.t, r.port, client.Put(stored.Key, value))
+	}
 }
 
 func testUnansweredTransfers(t *testing.T, m *members) {
@@ -70,6 +104,13 @@ func testMissingLoad(t *testing.T, m *members) {
 			m.runTrip(t, "the moves after a late load are in the next custody", func(r *trip) {
 				startVisit(r)
 				r.importAll(order...)
+				// Only a discharge waits for the load, and a gate-out for that discharge.
+				if first := slices.Index(order, load); first > 0 && (order[0] != arrival || beginning[0] == '3') {
+					r.requireCustodyAt(2, "port1/")
+					r.retractMovements()
+					importText(r.t, r.port, strings.ReplaceAll(load+arrival+departure, "#", r.number),
+						&options{Timezone: "UTC", RetryRejected: true})
+				}
 				r.requireWaitingCount(0)
 				for day, expected := range map[int]string{1: "port1/", 2: "carrier1/", 10: "port1/", 11: "port1/Janssen"} {
 					r.requireCustodyAt(day, expected)
@@ -85,40 +126,78 @@ func testMissingLoad(t *testing.T, m *members) {
 		r.requireImport(r.port, departure, "WAITING missing_move, WAITING missing_move")
 		r.requireImport(r.port, load, "COMMITTED, COMMITTED, COMMITTED")
 	})
-	m.runTrip(t, "a late load moves a gate-in of the API, and another late handoff is refused", func(r *trip) {
-		startVisit(r)
-		r.commit(r.port, client.Movement, &client.Custody{EventType: "GTIN", EventTime: "2026-07-10T08:00Z", Remark: "dent"})
+}
+
+func testMovementsOutsideTheirCustody(t *testing.T, m *members) {
+	load := formatInterchange(2, "46+L1+9", "020900", "NAD+CF+CARRIER1")
+	gateIn, departure := formatMovements("GTIN,2026-07-10 08:00,1"), formatInterchange(4, "36+G1+9", "110800")
+	m.runTrip(t, "a late load rewrites no restricted or corrected movement", func(r *trip) {
+		r.importAll(discharge, gateIn)
+		r.commit(r.port, client.Correct, &client.Custody{Reference: r.getContainer().Position, Seals: []string{"2"}})
+		r.commit(r.port, client.Movement,
+			&client.Custody{EventType: "GTOT", EventTime: "2026-07-11T08:00Z", Remark: "dent", Visibility: "parties"})
+		position := r.getContainer().Position
 		r.requireImport(r.port, "container,to,event_time\n#,carrier1,2026-07-02 09:00\n", "REJECTED stale_event")
-		r.requireImport(r.port, load, "COMMITTED, COMMITTED")
+		r.requireImport(r.port, load, "REJECTED stale_event")
+		r.requireImportWith(r.port, load, &options{RetryRejected: true}, "REJECTED stale_event")
+		r.requireImport(r.port, gateIn, "REJECTED superseded")
+		r.requireImport(r.port, formatInterchange(5, "46+L1+1", "020900"), "SKIPPED")
+		require.Equal(r.t, position, r.getContainer().Position)
+	})
+	m.runTrip(t, "a retracted row stays retracted after a late load", func(r *trip) {
+		r.importAll(discharge, gateIn)
+		r.retractMovements()
+		r.requireImport(r.port, load, "COMMITTED")
+		r.requireImport(r.port, gateIn, "REJECTED retracted")
+	})
+	m.runTrip(t, "a row is rejected while an earlier load of the API has ended its custody", func(r *trip) {
+		r.importAll(discharge, gateIn)
+		r.commit(r.port, client.Handoff, &client.Custody{To: "carrier1", EventType: "LOAD", EventTime: "2026-07-02T09:00Z"})
+		r.requireImport(r.port, gateIn, "REJECTED stale_event")
+		r.retractMovements()
+		r.requireImportWith(r.port, gateIn, &options{RetryRejected: true}, "COMMITTED")
 		r.requireCustodyAt(10, "port1/")
-		require.Equal(r.t, "dent", r.listEvents()[0].Remark)
 	})
-	for name, repeated := range map[string]string{
-		"an outdated report": formatInterchange(3, "34+A1+9", "100800", "SEL+1"),
-		"an earlier time":    formatInterchange(6, "34+A1+4", "100700"),
-	} {
-		m.runTrip(t, "a late load comes with "+name+" of the gate-in after it", func(r *trip) {
-			startVisit(r)
-			r.importAll(formatInterchange(3, "34+A1+9", "100800", "SEL+1"), formatInterchange(5, "34+A1+4", "100800", "SEL+2"))
-			r.importAll(load + repeated)
-			r.requireWaitingCount(0)
-			r.requireCustodyAt(10, "port1/")
-			require.Equal(r.t, []string{"2"}, r.listEvents()[0].Seals)
-		})
-	}
-	m.runTrip(t, "a misplaced CSV row keeps the seal of a later file", func(r *trip) {
-		startVisit(r)
-		r.importAll(formatMovements("GTOT,2026-07-11 08:00:30,1"), load)
-		r.importAll(formatMovements("GTIN,2026-07-10 08:00,", "GTOT,2026-07-11 08:00,2"))
-		r.requireWaitingCount(0)
-		require.Equal(r.t, []string{"2"}, r.listEvents()[0].Seals)
-	})
-	m.runTrip(t, "a gate-out outlives the reversal of its discharge", func(r *trip) {
-		r.importAll(discharge+departure, dischargeCancellation)
+	m.runTrip(t, "the cancellation of a discharge withdraws its gate-out only on request", func(r *trip) {
+		r.importAll(discharge + departure)
+		r.requireImport(r.port, dischargeCancellation, "REJECTED not_correctable")
+		r.requireImportWith(r.port, dischargeCancellation, &options{RetryRejected: true}, "WAITING")
 		r.answerCorrection(r.carrier, client.ConfirmCorrection)
 		r.importAll(formatInterchange(9, "44+D3+9", "050800"))
+		r.requireImport(r.port, departure, "REJECTED reversed")
+		r.requireImportWith(r.port, departure, &options{RetryRejected: true}, "COMMITTED")
 		r.requireWaitingCount(0)
-		r.requireCustodyAt(11, "port1/Janssen")
+		require.Len(r.t, r.listEvents(), 2)
+	})
+}
+
+func testRecordsOfEarlierReleases(t *testing.T, m *members) {
+	original := formatInterchange(2, "36+G1+9", "020800", "SEL+1")
+	change := formatInterchange(3, "36+G1+4", "020800", "SEL+2")
+	m.runTrip(t, "a change that now has more fields does not undo a correction", func(r *trip) {
+		r.importAll(discharge, original)
+		position := r.getContainer().Position
+		r.importAll(change)
+		r.downgradeRecords()
+		r.commit(r.port, client.Correct, &client.Custody{Reference: position, Seals: []string{"3"}})
+		for _, segment := range []string{"FTX+DAR+++OK", "LOC+175+NLRTM"} {
+			r.requireImport(r.port, formatInterchange(3, "36+G1+4", "020800", "SEL+2", segment), "REJECTED superseded")
+		}
+	})
+	m.runTrip(t, "an old change does not return with a new one", func(r *trip) {
+		r.importAll(discharge, original, change, formatInterchange(4, "36+G1+4", "020800", "SEL+3"),
+			formatInterchange(5, "36+G1+4", "020800", "LOC+165+NLRTM"))
+		r.downgradeRecords()
+		r.importAll(change + formatInterchange(6, "36+G1+4", "020800", "FTX+DAR+++dent"))
+		require.Equal(r.t, []string{"3"}, r.listEvents()[0].Seals)
+	})
+	m.runTrip(t, "a stored issue time lacks its offset", func(r *trip) {
+		addIssueTime := func(text, clock string) string {
+			return strings.NewReplacer("'EQD", "'DTM+137:20260801"+clock+"-08:303'EQD", "CNT+16:1'", "").Replace(text)
+		}
+		r.importAll(discharge, addIssueTime(gateOut, "1000"), addIssueTime(gateOutCancellation, "1100"))
+		r.downgradeRecords("-0800", "")
+		r.requireImport(r.port, addIssueTime(gateOut, "1000"), "REJECTED superseded")
 	})
 }
 
@@ -147,16 +226,7 @@ func testCombinedReports(t *testing.T, m *members) {
 	})
 	m.runTrip(t, "an old original does not undo a change that an earlier release has not kept", func(r *trip) {
 		r.importAll(discharge, original, formatInterchange(3, "36+G1+4", "020800", "TDT+1++3++Smit"), changes[1])
-		page, err := r.port.ListRecords(r.t.Context(), &nerovav1.ListRecordsRequest{Prefix: importer.KeyPrefix + r.number})
-		require.NoError(r.t, err)
-		for _, stored := range page.Records {
-			var fields map[string]json.RawMessage
-			require.NoError(r.t, json.Unmarshal(stored.Value, &fields))
-			delete(fields, "reports")
-			value, err := json.Marshal(fields)
-			require.NoError(r.t, err)
-			clustertest.Commit(r.t, r.port, client.Put(stored.Key, value))
-		}
+		r.downgradeRecords()
 		r.requireImport(r.port, original, "REJECTED superseded")
 		require.Equal(r.t, "Smit", r.listEvents()[0].OutsideParty)
 	})

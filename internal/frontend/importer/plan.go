@@ -38,8 +38,6 @@ type step struct {
 	// delaysLaterReports means that the statement is a transfer that waits. A departure whose arrival is missing delays
 	// nothing, because that arrival may never be reported.
 	delaysLaterReports bool
-	// misplacedRows are the waiting reports of the movements that transaction makes misplaced.
-	misplacedRows []*row
 }
 
 // refuse returns a step that rejects the statement and writes nothing.
@@ -53,6 +51,15 @@ func (p *planner) planStep() (*step, error) {
 		return refusal, nil
 	}
 	move, isRecorded := p.findMove()
+	switch doubt, err := p.describeRereadDoubt(move, isRecorded); {
+	case err != nil:
+		return nil, err
+	case doubt != "" && p.batch != "":
+		move = nil
+	case doubt != "" && !p.request.RetryRejected:
+		return refuse(codeAmbiguousRow, "the row may be the move %s, but %s; add --retry-rejected to correct that "+
+			"move, or --batch NAME to record a new one", p.formatPosition(move.Index), doubt), nil
+	}
 	if move != nil && !p.record.exists() && p.isDated() && p.isOwn(move) {
 		// The move's record has another key if the row's time or type is now read otherwise.
 		if record, err := p.readEntryRecord(move); err != nil {
@@ -68,9 +75,6 @@ func (p *planner) planStep() (*step, error) {
 		}
 	}
 	misplacement := p.findMisplacement(move)
-	if misplacement != nil && misplacement.Event.Type == "LOAD" && !isClearlyBefore(misplacement, &p.event) {
-		misplacement = nil // The statement corrects the move's time to before the load.
-	}
 	switch {
 	case p.isAmendment() && move == nil && !p.hasOriginal():
 		result := newResult(StatusWaiting, codeMissingMove, "the report that this %s concerns has not arrived",
@@ -81,7 +85,9 @@ func (p *planner) planStep() (*step, error) {
 	case move == nil:
 		return p.planUnmatchedRow()
 	case misplacement != nil:
-		return p.planMisplacedMove(move, misplacement)
+		return refuse(custody.CodeStaleEvent, "the move %s is in a custody that the earlier load %s has ended; "+
+			"retract it, and import the row again with --retry-rejected",
+			p.formatPosition(move.Index), p.formatPosition(misplacement.Index)), nil
 	case !isStanding(move) && p.hasOtherReceiver(move, p.Shared, p.Report):
 		p.completeChange(move)
 		return p.planNewMove()
@@ -194,13 +200,18 @@ func (p *planner) planNewMove() (*step, error) {
 			"the event time is before %s received the container in %s",
 			container.Holder, p.formatPosition(container.HolderIndex))}, nil
 	}
-	if planned := cmp.Or(p.checkOrder(), p.checkLaterArrival()); planned != nil {
+	if planned := p.checkOrder(); planned != nil {
 		return planned, nil
 	}
 	arguments := copyEventFields(p.Shared)
 	kind, obstacle := p.chooseOperation(arguments)
 	if obstacle != nil {
 		return &step{result: obstacle, delaysLaterReports: obstacle.Status == StatusWaiting}, nil
+	}
+	if kind == custody.KindHandoff {
+		if refusal := p.checkLaterMovements(); refusal != nil {
+			return refusal, nil
+		}
 	}
 	if kind != custody.KindRegister && container.Version != 0 {
 		arguments.ExpectedVersion = new(container.Version)
@@ -312,9 +323,5 @@ func (p *planner) predictStep(kind custody.Kind, arguments *nerovav1.CustodyOper
 	if !outcome.IsCommitted() {
 		return &step{result: newResult(StatusRejected, outcome.Code, "%s", outcome.Reason)}, err
 	}
-	planned := &step{result: describeCommit(action.String(), ""), transaction: transaction}
-	if err == nil {
-		planned.misplacedRows, err = p.listMisplacedRows()
-	}
-	return planned, err
+	return &step{result: describeCommit(action.String(), ""), transaction: transaction}, err
 }

@@ -37,6 +37,34 @@ func (s sentReport) isSameReport(other sentReport) bool {
 		proto.Equal(removeOptions(s.Shared), removeOptions(other.Shared))
 }
 
+// removeNewFields returns s without the fields that earlier releases read differently or not at all.
+func (s sentReport) removeNewFields() sentReport {
+	s.Shared = copyEventFields(s.Shared) // It omits ClearFields.
+	s.Shared.Location, s.Shared.Facility = "", ""
+	return s
+}
+
+// listRecordedReports returns the record's reports. An earlier release stored only one, and a row with the same message
+// replaces that, since it can have other fields now.
+func (p *planner) listRecordedReports() []sentReport {
+	stored := p.record.listReports()
+	var current []sentReport
+	for _, next := range p.listRows() {
+		current = append(current, next.reports...)
+	}
+	if len(stored) != 1 || findReport(current, stored[0]) >= 0 || stored[0].isOriginal() {
+		return stored
+	}
+	for _, sent := range current {
+		if sent.removeNewFields().isSameReport(stored[0].removeNewFields()) {
+			return []sentReport{sent}
+		}
+	}
+	return stored
+}
+
+func (s sentReport) isOriginal() bool { return s.Report.Function == importfile.FunctionOriginal }
+
 // listReports returns the reports that earlier imports have read about the move, the latest last.
 func (m *moveRecord) listReports() []sentReport {
 	if len(m.Reports) == 0 && m.Report != nil {
@@ -60,7 +88,7 @@ func findReport(reports []sentReport, sent sentReport) int {
 // combineReports sets the statement's reports to those of its rows and of its record, and its fields to their sum. It
 // returns false if the record has a later report, to which the statement adds nothing.
 func (p *planner) combineReports() bool {
-	stored := p.record.listReports()
+	stored := p.listRecordedReports()
 	p.allReports, p.pendingReports = slices.Clone(stored), nil
 	for _, next := range p.listRows() {
 		for _, sent := range next.reports {
@@ -80,12 +108,13 @@ func (p *planner) combineReports() bool {
 	storedIndex := findReport(stored, latest)
 	isOutdated := p.record.Report != nil && storedIndex != len(stored)-1 && !p.request.RetryRejected &&
 		(p.precedes(p.record.Report, &p.record.event) || (storedIndex >= 0 && p.isAmendment()))
-	// Earlier releases kept only the latest report, so an unknown original may have run and been corrected since.
-	isOlderOriginal := func(sent sentReport) bool {
-		return sent.Report.Function == importfile.FunctionOriginal && findReport(stored, sent) < 0 &&
+	// Earlier releases kept only the latest report, so an unknown older one may have run and been corrected since.
+	hasAllReports := slices.ContainsFunc(stored, sentReport.isOriginal)
+	mayHaveRun := func(sent sentReport) bool {
+		return (sent.isOriginal() || !hasAllReports) && findReport(stored, sent) < 0 &&
 			compareIssueTimes(sent.Report, p.record.Report, &p.event) < 0
 	}
-	p.isNewReport = storedIndex < 0 && !isOutdated && !slices.ContainsFunc(p.pendingReports, isOlderOriginal)
+	p.isNewReport = storedIndex < 0 && !isOutdated && !slices.ContainsFunc(p.pendingReports, mayHaveRun)
 	if isOutdated {
 		latest = stored[len(stored)-1]
 	}

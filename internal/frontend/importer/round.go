@@ -116,8 +116,6 @@ func (r *runner) sendTransactions(
 			if planned.isNewMove {
 				planned.position = result.Position
 			}
-			container.addMisplacedRows(planned)
-			planned.misplacedRows = nil
 			planned.update = container.buildUpdate(planned.result)
 			committed = append(committed, container)
 		}

@@ -17,6 +17,11 @@ func TestSecondTableIsFoundWhateverItsRows(t *testing.T) {
 		"Container No,Move,Booking\n,GTOT,B1\n",
 		"Box,event_type,booking\n",
 		"\nKiste,Art,Buchung\n",
+		"\nTanks\nTank,Art,Contract\n",
+		"Tanks\nTank,Art,Contract\n",
+		"\nTanks 2026\n\nTank,Art,Contract\nin euros\n",
+		"\nTank,Art,Total\n",
+		"\nTank,Art,Rate 2026\n",
 	} {
 		_, err := tryParseText(firstTable+secondTable+"NRVU0000023,GTOT,B2\n", &options{})
 		require.ErrorContains(t, err, "headers of tables with different columns", secondTable)
@@ -25,6 +30,25 @@ func TestSecondTableIsFoundWhateverItsRows(t *testing.T) {
 	require.ErrorContains(t, err, "lines 1 and 5 are headers")
 	for _, badRow := range []string{"\nTBA,GTIN,", "unknown,Gate In,none", "NRVU0000019,GTIN,Container", "\nTotal,all"} {
 		require.Len(t, parseText(t, firstTable+badRow+"\nNRVU0000023,GTOT,S2\n", &options{}).Rows, 3, badRow)
+	}
+}
+
+func TestPlaceholderRowFailsAlone(t *testing.T) {
+	for _, test := range [][2]string{
+		{"\n", "\nTBA,Smit"}, {"\n", "TBA,Terminal"}, {"\n", "\nfollows,Acme"}, {"\r\r\n", "follows,Smit"},
+	} {
+		lines := []string{"container,customer", "NRVU0000002,Acme", test[1], "NRVU0000018,Acme", ""}
+		rows := parseText(t, strings.Join(lines, test[0]), &options{}).Rows
+		require.Len(t, rows, 3, test)
+		require.NotEmpty(t, rows[1].Error, test)
+	}
+}
+
+func TestTitleWithADateIsNoRow(t *testing.T) {
+	for _, title := range []string{
+		"Yard 2026-07-01", "Week 2026-27", "Peru 2026-07-01", "From 01.07.2026,To 02.07.2026", "Vessel,ANNA,IMO 9321483",
+	} {
+		require.Len(t, parseText(t, title+"\ncontainer,booking\nNRVU0000018,B1\n", &options{}).Rows, 1, title)
 	}
 }
 
@@ -80,11 +104,12 @@ func TestZoneAbbreviationMustAgreeWithTheTimezone(t *testing.T) {
 func TestIssueTimesKeepTheirOffsetsAndSeconds(t *testing.T) {
 	parseTime := func(value string) IssueTime {
 		text := "UNH+1+CODECO'BGM+34'DTM+137:20261025" + value + "'EQD+CN+CSQU3054383'UNT+5+1'"
-		return ParseIssueTime(parseText(t, text, &options{}).Rows[0].Report.IssueTime, time.UTC)
+		report := parseText(t, text, &options{Timezone: "America/Chicago"}).Rows[0].Report
+		return ParseIssueTime(report.IssueTime, time.UTC)
 	}
 	for _, pair := range [][2]string{
 		{"0250?+02:303", "0210?+01:303"}, {"0250CEST:303", "0210CET:303"}, {"025010:204", "025020:204"},
-		{"0250?+0200:205", "0110UTC:303"},
+		{"0250?+0200:205", "0110UTC:303"}, {"0150CDT:303", "0110CST:303"}, {"0500:203", "0600?+08:303"},
 	} {
 		require.Equal(t, -1, parseTime(pair[0]).Compare(parseTime(pair[1])), pair)
 	}

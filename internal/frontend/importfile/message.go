@@ -103,7 +103,7 @@ func (p *messageParser) parseMessage(message edifact.Message) (rows []*nerovav1.
 		return nil, message.Interchange.WrapError(errors.New("the test indicator is set, so only --dry-run reads it"))
 	}
 	groups := splitGroups(message.Segments)
-	header, err := parseHeader(message, groups[0])
+	header, err := p.parseHeader(message, groups[0])
 	if err != nil {
 		return nil, err
 	}
@@ -159,13 +159,13 @@ type messageHeader struct {
 	defaults groupValues
 }
 
-func parseHeader(message edifact.Message, segments group) (*messageHeader, error) {
+func (p *messageParser) parseHeader(message edifact.Message, segments group) (*messageHeader, error) {
 	start, beginning := message.Segments[0], message.Segments[1]
 	messageType := start.GetValue(2, 0)
 	header := &messageHeader{
 		eventType: documentEventTypes[messageType][beginning.GetValue(1, 0)],
 		function:  messageFunctions[beginning.GetValue(3, 0)],
-		issueTime: getIssueTime(message.Interchange, segments),
+		issueTime: p.getIssueTime(message.Interchange, segments),
 		document:  beginning.GetValue(2, 0), previousDocument: segments.findSegment("RFF", "ACW").GetValue(1, 1),
 	}
 	switch {
@@ -191,10 +191,12 @@ func parseHeader(message edifact.Message, segments group) (*messageHeader, error
 }
 
 // getIssueTime returns the time of DTM+137 or else of UNB as the value of ImportReport.IssueTime, or "".
-func getIssueTime(interchange edifact.Segment, header group) string {
+func (p *messageParser) getIssueTime(interchange edifact.Segment, header group) string {
 	const length = len("CCYYMMDDHHMM")
-	if text, err := readTime(header.findSegment("DTM", "137")); err == nil && formatIssueTime(text) != "" {
-		return formatIssueTime(text)
+	if text, err := readTime(header.findSegment("DTM", "137")); err == nil {
+		if issueTime := formatIssueTime(text, p.times.Location); issueTime != "" {
+			return issueTime
+		}
 	}
 	text := interchange.GetValue(4, 0) + interchange.GetValue(4, 1)
 	switch len(text) {

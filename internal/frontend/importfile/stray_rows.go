@@ -2,6 +2,7 @@ package importfile
 
 import (
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -9,7 +10,11 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 )
 
-const digits = "0123456789"
+const (
+	digits = "0123456789"
+	// maxTitleRowCount limits the rows without a container that are searched on each side of a possible header.
+	maxTitleRowCount = 10
+)
 
 var (
 	totalLabelPattern = regexp.MustCompile(
@@ -20,6 +25,11 @@ var (
 	phrasePattern = regexp.MustCompile(`\p{Ll}{3}.*\s|\s.*\p{Ll}{3}`)
 	// numberShapePattern matches a normalised container number, also one with a typing error.
 	numberShapePattern = regexp.MustCompile(`^[A-Z]{3,5}\d{6,8}$`)
+	// spacedNumberPattern matches the start of a container number that has separators, and datePattern a date.
+	spacedNumberPattern = regexp.MustCompile(`^[A-Z]{3}[UJZ]\d`)
+	datePattern         = regexp.MustCompile(`\b20\d\d[-./]\d\d\b|\b\d\d[-./]\d\d[-./]20\d\d\b`)
+	// placeholderPattern matches a normalised cell that stands for a missing container number.
+	placeholderPattern = regexp.MustCompile(`^(tb[acdn]|n[an]|unknown|none|null|pending|missing|x+)$`)
 	// codePattern matches one word with both a letter and a digit.
 	codePattern = regexp.MustCompile(`^[\w-]*([A-Za-z]-?\d|\d-?[A-Za-z])[\w-]*$`)
 )
@@ -42,9 +52,18 @@ func mayBeLabel(marking string) bool {
 	return !hasNumberShape(marking) && (isFooterLabel(marking) || phrasePattern.MatchString(marking))
 }
 
+// hasNumberShape reports whether cell is a container number, perhaps with a typing error. A word before a date or
+// another number, as in a title, has the same shape once its separators are removed.
 func hasNumberShape(cell string) bool {
 	marking, err := custody.NormalizeMarking(cell)
-	return err == nil && numberShapePattern.MatchString(marking)
+	if err != nil || !numberShapePattern.MatchString(marking) {
+		return false
+	}
+	if strings.EqualFold(marking, strings.TrimSpace(cell)) {
+		return !strings.HasPrefix(marking, "IMO") || spacedNumberPattern.MatchString(marking)
+	}
+	_, err = custody.ParseNumber(cell)
+	return err == nil || (spacedNumberPattern.MatchString(marking) && !datePattern.MatchString(cell))
 }
 
 func hasDigit(cell string) bool { return strings.ContainsAny(cell, digits) }
@@ -86,6 +105,11 @@ func (t *table) checkSingleTable(containerNames []string) error {
 	}
 	delete(knownNames, "")
 	containerNames = slices.Concat(containerNames, []string{fieldContainer}, headerSynonyms[fieldContainer])
+	// With the line end CR CR LF, an empty line follows every row.
+	minGap := math.MaxInt
+	for index := 1; index < len(t.rows); index++ {
+		minGap = min(minGap, t.countEmptyLines(index))
+	}
 	for index := 0; index+1 < len(t.rows); index++ {
 		candidate, next := t.rows[index], t.rows[index+1]
 		if isSameHeader(candidate.cells, t.header.cells) || isSameHeader(next.cells, t.header.cells) {
@@ -97,9 +121,7 @@ func (t *table) checkSingleTable(containerNames []string) error {
 				return hasNumberShape(next.getCell(column))
 			})
 		} else {
-			previous := t.rows[index-1]
-			followsGap := candidate.line > previous.line+len(previous.continuationLines)+1
-			isHeader = t.isOtherHeader(candidate, followsGap && t.isDataRow(next), containerNames, knownNames)
+			isHeader = t.isOtherHeader(index, min(minGap, 1), containerNames, knownNames)
 		}
 		if isHeader {
 			return fmt.Errorf("lines %d and %d are headers of tables with different columns; "+
@@ -110,30 +132,74 @@ func (t *table) checkSingleTable(containerNames []string) error {
 	return nil
 }
 
-// isOtherHeader reports whether row, which is below the header, names columns. startsBlock means that it lies between
-// an empty line and a data row, which is not required, since that row can have a typing error.
-func (t *table) isOtherHeader(row record, startsBlock bool, containerNames []string, knownNames map[string]bool) bool {
+// countEmptyLines returns the number of empty lines before the row at index, which is not 0.
+func (t *table) countEmptyLines(index int) int {
+	previous := t.rows[index-1]
+	return t.rows[index].line - previous.line - len(previous.continuationLines) - 1
+}
+
+// findPreviousData returns the data row or header before index, and whether a title or more than minGap empty lines
+// separate the two.
+func (t *table) findPreviousData(index, minGap int) (previous record, isSeparated bool) {
+	for next := index; next > max(0, index-maxTitleRowCount); next-- {
+		previous, isSeparated = t.rows[next-1], isSeparated || t.countEmptyLines(next) > minGap
+		if previous.line == t.header.line || t.isDataRow(previous) {
+			return previous, isSeparated
+		}
+		isSeparated = isSeparated || countValues(previous.cells) == 1
+	}
+	return record{}, true
+}
+
+// precedesData reports whether a data row follows the row at index, before the header is repeated.
+func (t *table) precedesData(index int) bool {
+	for _, next := range t.rows[index+1 : min(len(t.rows), index+1+maxTitleRowCount)] {
+		if isSameHeader(next.cells, t.header.cells) {
+			break
+		}
+		if t.isDataRow(next) {
+			return true
+		}
+	}
+	return false
+}
+
+// isOtherHeader reports whether the row at index, which is below the header, names columns. It need not lie between an
+// empty line and a data row, since that row can have a typing error.
+func (t *table) isOtherHeader(index, minGap int, containerNames []string, knownNames map[string]bool) bool {
+	row := t.rows[index]
 	container := row.getCell(t.containerIndex)
-	if hasDigit(container) || slices.ContainsFunc(row.cells, hasNumberShape) {
+	switch name := normalizeName(container); {
+	case hasDigit(container) || slices.ContainsFunc(row.cells, hasNumberShape):
+		return false
+	case slices.Contains(containerNames, name):
+		return true
+	case countValues(row.cells) < 2 || placeholderPattern.MatchString(name) || isFooterLabel(container):
 		return false
 	}
-	isValue := func(cell string) bool {
-		name := normalizeName(cell)
-		return !knownNames[name] && (hasDigit(cell) || eventTypes[name] != "" || loadStatuses[name] != "")
-	}
-	isKnownName := func(cell string) bool {
-		name := normalizeName(cell)
-		return knownNames[name] && eventTypes[name] == ""
+	previous, isSeparated := t.findPreviousData(index, minGap)
+	startsBlock := isSeparated && t.precedesData(index)
+	var valueCount, quantityCount int
+	var hasKnownName bool
+	for column, cell := range row.cells {
+		switch name := normalizeName(cell); {
+		case knownNames[name]:
+			hasKnownName = hasKnownName || eventTypes[name] == ""
+		case quantityPattern.MatchString(cell):
+			quantityCount++
+			valueCount++
+		case hasDigit(cell) || eventTypes[name] != "" || loadStatuses[name] != "" ||
+			(cell != "" && cell == previous.getCell(column)):
+			valueCount++
+		}
 	}
 	switch {
-	case slices.Contains(containerNames, normalizeName(container)):
-		return true
-	case countValues(row.cells) < 2 || slices.ContainsFunc(row.cells, isFooterLabel):
+	case slices.ContainsFunc(row.cells, isFooterLabel) && (quantityCount > 0 || !startsBlock && !hasKnownName):
 		return false
 	case findColumns(row.cells, containerNames...) != nil:
-		return startsBlock || !slices.ContainsFunc(row.cells, isValue)
-	case slices.ContainsFunc(row.cells, isKnownName):
-		return startsBlock || (container != "" && !slices.ContainsFunc(row.cells, isValue))
+		return startsBlock || valueCount == 0
+	case hasKnownName:
+		return startsBlock || (container != "" && valueCount == 0)
 	}
-	return startsBlock && container != "" && !slices.ContainsFunc(row.cells, isValue)
+	return startsBlock && container != "" && 2*valueCount < countValues(row.cells)
 }

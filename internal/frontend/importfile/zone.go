@@ -3,6 +3,7 @@ package importfile
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -47,14 +48,35 @@ func (p *messageParser) parseMoveTime(text string) (string, error) {
 	return eventTime, err
 }
 
+// listZoneOffsets returns the offsets in hours that abbreviation can have. location, which may be nil, selects one if
+// it has that abbreviation or one of its offsets in year.
+func listZoneOffsets(abbreviation string, location *time.Location, year int) []float64 {
+	offsets := zoneOffsets[abbreviation]
+	if len(offsets) == 1 || abbreviation == "" || location == nil {
+		return offsets
+	}
+	var selected []float64
+	for _, month := range []time.Month{time.January, time.July} {
+		name, offsetSeconds := time.Date(year, month, 1, 0, 0, 0, 0, location).Zone()
+		if hours := float64(offsetSeconds) / 3600; name == abbreviation {
+			return []float64{hours}
+		} else if slices.Contains(offsets, hours) {
+			selected = append(selected, hours)
+		}
+	}
+	return slices.Compact(selected)
+}
+
 // formatIssueTime returns a result of readTime as the value of ImportReport.IssueTime, or "" if it is only a date.
-func formatIssueTime(text string) string {
+func formatIssueTime(text string, location *time.Location) string {
 	timeText, abbreviation := cutZone(text)
 	offset := strings.TrimLeft(timeText, digits)
 	clock := strings.TrimSuffix(timeText, offset)
-	switch offsets := zoneOffsets[abbreviation]; {
-	case len(clock) < len(issueTimeLayout):
+	if len(clock) < len(issueTimeLayout) {
 		return ""
+	}
+	year, _ := strconv.Atoi(clock[:len("CCYY")])
+	switch offsets := listZoneOffsets(abbreviation, location, year); {
 	case len(offsets) == 1:
 		offset = time.Time{}.In(time.FixedZone("", int(offsets[0]*3600))).Format("-0700")
 	case offset == "Z":
@@ -92,10 +114,14 @@ func ParseIssueTime(text string, location *time.Location) IssueTime {
 // Compare returns -1 if t is before other, 1 if it is after, and 0 if their precision cannot tell.
 func (t IssueTime) Compare(other IssueTime) int {
 	left, right := t.Time, other.Time
-	// Earlier releases stored the same message's time without its offset.
-	isSameClock := t.hasOffset != other.hasOffset && left.Format(issueTimeLayout) == right.Format(issueTimeLayout)
-	if left.IsZero() || right.IsZero() || isSameClock {
+	if left.IsZero() || right.IsZero() {
 		return 0
+	}
+	// Earlier releases stored a time without its offset, and a sender writes all its times in one zone.
+	if t.hasOffset != other.hasOffset {
+		_, leftOffset := left.Zone()
+		_, rightOffset := right.Zone()
+		left = left.Add(time.Duration(leftOffset-rightOffset) * time.Second)
 	}
 	if !t.hasSeconds || !other.hasSeconds {
 		left, right = left.Truncate(time.Minute), right.Truncate(time.Minute)
