@@ -42,7 +42,7 @@ func (n *node) startAgent(term uint64) {
 			Nonce:   binary.BigEndian.Uint64(nonce[:]), Interceptor: interceptor, Logger: n.logger,
 			MinCommitInterval: time.Duration(n.config.MinCommitInterval),
 			CostModel:         contract.NewCostModel(n.extensions.ListContracts()...), GetLinkStatus: n.link.GetStatus,
-			GetWallTime: n.getBlockTime,
+			GetWallTime: n.getBlockTime, FindLastCheckpoint: n.findLastCheckpoint,
 		},
 		Propose:          n.intake.AddAgentRecord,
 		HandleCertified:  n.announceCertificate,

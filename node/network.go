@@ -61,6 +61,7 @@ func (n *node) startNetwork() {
 	n.group.Go(func() error { return n.mesh.Run(n.ctx) })
 	n.group.Go(func() error { return n.link.Run(n.ctx) })
 	n.group.Go(n.followEpochs)
+	n.group.Go(n.followFormerMembers)
 	n.group.Go(n.followContacts)
 	n.group.Go(n.maintainRevocations)
 	n.group.Go(n.repeatGenerationClaim)

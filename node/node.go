@@ -26,6 +26,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/frontend/server"
 	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/proof/join"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // minimumRepairInterval stops a node whose disk keeps damaging its storage.
@@ -71,6 +72,8 @@ type node struct {
 	revocations atomic.Pointer[revocationList]
 
 	rollbackSearch rollbackSearch
+	// lastCheckpoints holds the end of each removed company's last epoch.
+	lastCheckpoints atomic.Pointer[map[string]ledger.Checkpoint]
 
 	leadership leadership
 	// agent is nil unless this node leads.

@@ -65,6 +65,8 @@ type Options struct {
 	CostModel contract.CostModel
 	// GetLinkStatus describes the link to a company. If it is nil, every link counts as idle.
 	GetLinkStatus func(company string) link.Status
+	// FindLastCheckpoint returns the end of a removed company's last epoch. If it is nil, no such company is served.
+	FindLastCheckpoint func(company string) (last ledger.Checkpoint, found bool)
 	// Nonce is random for each Core, and never leaves the company.
 	Nonce uint64
 	// GetWallTime returns the clock that dates and checks blocks. Timers never use it.
@@ -147,6 +149,9 @@ func NewCore(options Options) *Core {
 	}
 	if options.GetLinkStatus == nil {
 		options.GetLinkStatus = func(string) link.Status { return link.Status{} }
+	}
+	if options.FindLastCheckpoint == nil {
+		options.FindLastCheckpoint = func(string) (ledger.Checkpoint, bool) { return ledger.Checkpoint{}, false }
 	}
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], options.Nonce)
@@ -232,7 +237,10 @@ func (c *Core) SetConnected(now time.Duration, company string, isConnected bool)
 
 func (c *Core) getPeer(company string) *peer {
 	if c.peers[company] == nil {
-		c.peers[company] = &peer{name: company, index: -1, lastFrameAt: c.now, flushAt: never}
+		c.peers[company] = &peer{
+			name: company, index: -1, lastFrameAt: c.now, flushAt: never,
+			serving: servingState{bytesPerSecond: formerMemberBytesPerSecond},
+		}
 	}
 	return c.peers[company]
 }
@@ -241,12 +249,14 @@ func (c *Core) getPeer(company string) *peer {
 func (c *Core) Receive(now time.Duration, from string, frame []byte) {
 	c.now = now
 	sender := c.peers[from]
-	if c.epoch == nil || sender == nil || !sender.isMember() || now < sender.suspendedUntil {
+	if c.epoch == nil || sender == nil || now < sender.suspendedUntil {
 		return
 	}
 	messages, err := wire.DecodeFrame(frame)
-	if err == nil {
+	if err == nil && sender.isMember() {
 		err = c.epoch.receive(sender, messages, len(frame))
+	} else if err == nil {
+		err = c.serveFormerMember(sender, messages)
 	}
 	if err != nil {
 		c.epoch.group.suspend(sender, err)

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/internal/agent"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/consensus/bft"
 	"github.com/nerova-freight/ledger/internal/testing/fault"
@@ -177,4 +180,48 @@ func TestProvenEquivocatorIsSkippedInLaterEpochsUntilItsKeyChanges(t *testing.T)
 		requireEpoch(n, 2)
 		n.requireView(0)
 	})
+}
+
+func TestStatusNamesTheEpochsThatACompanyLacks(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		lagging := n.companies[3]
+		lagging.setCutOff(true)
+		for range 3 {
+			submitReconfiguration(n, func(next *consortium.Config) { next.Limits.Quota++ })
+			n.requireSettled(time.Second)
+		}
+		n.filter = func(_, _ int, message wire.Message) bool { return message.Kind != wire.KindCertificate }
+		lagging.setCutOff(false)
+		n.runFor(time.Second)
+		require.Equal(t, "this company is catching up from epoch 0 to epoch 3", lagging.core.GetStatus().StallCause)
+		n.filter = nil
+		n.requireSettled(10 * time.Second)
+	})
+}
+
+func TestRemovedCompanyIsServedNothingAfterItsLastEpoch(t *testing.T) {
+	last := ledger.Checkpoint{Epoch: 1, Slot: 5, Size: 10}
+	genesis := consortiumtest.New("pbft", 4, 1)
+	core := agent.NewCore(agent.Options{
+		ID: genesis.ID, Company: "company0", Engines: engines, GetKeys: func() []ed25519.PrivateKey { return nil },
+		FindLastCheckpoint: func(company string) (ledger.Checkpoint, bool) { return last, company == "removed" },
+	})
+	core.HandleEvent(0, agentlog.BarrierApplied{Barrier: 1, Snapshot: agentlog.Snapshot{Config: genesis.Config}})
+	countReads := func(sender string, message wire.Message) int {
+		core.SetConnected(0, sender, true)
+		core.Receive(0, sender, wire.EncodeFrame([]wire.Message{message}))
+		output, err := core.Step(0)
+		require.NoError(t, err)
+		return len(output.Reads)
+	}
+	makeFetch := func(size uint64) wire.Message {
+		return wire.Message{Kind: wire.KindFetchRequest, Body: wire.FetchRequest{End: size, TreeSize: size}.Encode()}
+	}
+	heartbeat := wire.Message{Kind: wire.KindHeartbeat, Epoch: last.Epoch, Body: wire.Heartbeat{}.Encode()}
+	require.Equal(t, 1, countReads("removed", makeFetch(last.Size)))
+	require.Equal(t, 1, countReads("removed", heartbeat))
+	require.Zero(t, countReads("removed", makeFetch(last.Size+1)))
+	require.Zero(t, countReads("unknown", makeFetch(1)))
+	heartbeat.Epoch++
+	require.Zero(t, countReads("removed", heartbeat))
 }

@@ -152,7 +152,10 @@ func (c *Core) CompleteRead(now time.Duration, read Read) {
 	if read.request == nil {
 		message.Kind, class = wire.KindCertificate, link.Control
 	}
-	if read.response != nil && requester.isMember() {
+	if read.response != nil {
 		requester.enqueue(class, message)
+	}
+	if !requester.isMember() {
+		c.flushFormerMember(requester)
 	}
 }

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -167,6 +168,8 @@ func (e *epoch) describeStall(status *Status) string {
 	case len(unableToVote) > e.config.FaultCount:
 		return fmt.Sprintf("%d companies cannot vote and %d are tolerated: %s",
 			len(unableToVote), e.config.FaultCount, strings.Join(unableToVote, ", "))
+	case e.findReportedEpoch() > status.Epoch+1:
+		return fmt.Sprintf("this company is catching up from epoch %d to epoch %d", status.Epoch, e.findReportedEpoch())
 	case e.isLagging():
 		return fmt.Sprintf("this company is catching up on %d shared entries", status.MissingEntryCount)
 	case !e.view.IsActive:
@@ -179,6 +182,16 @@ func (e *epoch) describeStall(status *Status) string {
 		return fmt.Sprintf("fewer than %d companies have signed slot %d", e.config.GetQuorum(), e.view.CertifiedSlot+1)
 	}
 	return e.describeOwnBacklog(threshold)
+}
+
+// findReportedEpoch returns the highest epoch that more than f other members claim to have reached, or 0.
+func (e *epoch) findReportedEpoch() uint64 {
+	epochs := make([]uint64, e.config.FaultCount+1)
+	for _, other := range e.group.others {
+		epochs = append(epochs, other.report.epoch)
+	}
+	slices.Sort(epochs)
+	return epochs[len(epochs)-1-e.config.FaultCount]
 }
 
 // describeOwnBacklog says why the company's next batch is not due, if it has waited for threshold or its quota.

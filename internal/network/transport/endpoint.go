@@ -69,6 +69,8 @@ type endpointRole struct {
 	protocol, legacyProtocol string
 	// getTrustAnchors returns nil for a company that is not accepted.
 	getTrustAnchors func(company string) *pki.TrustAnchors
+	// isFormerMember, unless nil, reports whether an accepted company may open no stream.
+	isFormerMember func(company string) bool
 	// getPeerName maps a node to the peer that it is or speaks for.
 	getPeerName func(pki.Identity) string
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -40,6 +41,8 @@ type Link struct {
 	prober   *prober
 	pool     atomic.Pointer[pool] // nil while inactive
 	members  atomic.Pointer[map[string]linkMember]
+	// formerAnchors holds the CAs of SetFormerMembers.
+	formerAnchors atomic.Pointer[map[string]*pki.TrustAnchors]
 	// wasDialed is set by the first TLS handshake that arrives with a protocol of the link.
 	wasDialed atomic.Bool
 
@@ -58,11 +61,15 @@ func NewLink(options Options) *Link {
 	options.Secret = nil
 	l := &Link{deactivate: func() {}}
 	l.members.Store(&map[string]linkMember{})
+	l.formerAnchors.Store(&map[string]*pki.TrustAnchors{})
 	own := identity.Identity{Consortium: options.Consortium, Company: options.Credentials.GetIdentity().Company}
 	l.endpoint = newEndpoint(options, own, endpointRole{
 		protocol: linkProtocol, legacyProtocol: legacyLinkProtocol,
-		getPeerName:     func(peer pki.Identity) string { return peer.Company },
-		getTrustAnchors: func(company string) *pki.TrustAnchors { return (*l.members.Load())[company].anchors },
+		getPeerName: func(peer pki.Identity) string { return peer.Company },
+		getTrustAnchors: func(company string) *pki.TrustAnchors {
+			return cmp.Or((*l.members.Load())[company].anchors, (*l.formerAnchors.Load())[company])
+		},
+		isFormerMember: func(company string) bool { return (*l.members.Load())[company].anchors == nil },
 	})
 	l.prober = &prober{link: l, stopFunctions: map[string]context.CancelFunc{}, answerTimes: map[string]time.Time{}}
 	l.HandleStream(probeService, serveProbe)
@@ -157,6 +164,17 @@ func (l *Link) SetMembers(members []consortium.Member) {
 		peers.setAddresses(addresses)
 		peers.closeUntrustedConnections()
 	}
+}
+
+// SetFormerMembers replaces the removed companies whose leaders may connect. They are not dialed, and get no stream.
+func (l *Link) SetFormerMembers(members []consortium.Member) {
+	anchors := map[string]*pki.TrustAnchors{}
+	for _, member := range members {
+		if parsed, err := pki.ParseTrustAnchors([]byte(member.CACertificates)); err == nil {
+			anchors[member.Name] = parsed
+		}
+	}
+	l.formerAnchors.Store(&anchors)
 }
 
 // Activate makes this node speak for its company in the given leadership term. It ends any previous activation.

@@ -134,3 +134,23 @@ func TestInactiveLinkKnowsWhichCompaniesItReaches(t *testing.T) {
 		requireReachable()
 	})
 }
+
+func TestFormerMemberGetsNoStream(t *testing.T) {
+	companies := newTestConsortium(t)
+	former, member := companies.startNode(carrierIndex, "node1"), companies.startNode(portIndex, "node1")
+	sendProbe := func() error {
+		stream, err := former.link.DialStream(t.Context(), "port1", "", probeService)
+		require.NoError(t, err)
+		defer stream.Close()
+		_, _ = stream.Write([]byte{0}) // The read shows a refusal.
+		_, err = stream.Read(make([]byte, 1))
+		return err
+	}
+	require.NoError(t, sendProbe())
+	member.link.SetMembers(companies.members[portIndex:])
+	member.link.SetFormerMembers(companies.members[:portIndex])
+	require.Error(t, sendProbe())
+	former.link.Activate(1, former)
+	member.link.Activate(1, member)
+	member.waitForConnection(t, "carrier1", true)
+}

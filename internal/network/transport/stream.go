@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -68,7 +69,7 @@ func (e *endpoint) serveStream(ctx context.Context, c *connection, maxCount int)
 	served := newStream(ctx, c)
 	defer served.Close()
 	handler := e.streamHandlers[c.peerHello.service]
-	if handler == nil {
+	if handler == nil || e.checkMembership(c) != nil {
 		return
 	}
 	key := streamKey{c.peer.Company, c.peerHello.service}
@@ -83,6 +84,13 @@ func (e *endpoint) serveStream(ctx context.Context, c *connection, maxCount int)
 	handler(e.getPeerName(c.peer), served)
 }
 
+func (e *endpoint) checkMembership(c *connection) error {
+	if e.isFormerMember != nil && e.isFormerMember(c.peer.Company) {
+		return fmt.Errorf("%s is no longer a member", c.peer.Company)
+	}
+	return nil
+}
+
 func (e *endpoint) addStreamCount(key streamKey, change int) int {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -95,7 +103,7 @@ func (e *endpoint) addStreamCount(key streamKey, change int) int {
 func (e *endpoint) watchTrust(ctx context.Context, c *connection, disconnect func(error)) {
 	var checkedAnchors *pki.TrustAnchors
 	for timing.Sleep(ctx, configfile.ReloadInterval) {
-		err := e.checkPeer(c)
+		err := cmp.Or(e.checkPeer(c), e.checkMembership(c))
 		anchors := e.getTrustAnchors(c.peer.Company)
 		if err == nil && (anchors == nil || checkedAnchors == nil || !anchors.IsEqual(checkedAnchors)) {
 			_, err = e.verifyCertificate(c.certificate)

@@ -261,3 +261,27 @@ func TestChangeTerms(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestCompanyThatWasDownAtItsRemovalLearnsTheOutcomeOfItsRequest(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	ctx, remaining, removed := newTestContext(t), testCluster.Companies[:3], testCluster.Companies[3]
+	runAs(t, testCluster, removed, "container", "register", generateContainerNumber("TSTU"))
+	container := generateContainerNumber("TSTU")
+	request := []string{"container", "register", container, "--request-id", "unanswered"}
+	require.NoError(t, testCluster.PartitionOneWay(ctx, testCluster.ListOtherNodes(removed.Nodes), removed.Nodes))
+	waitUntil(t, "the others have run the request", func() bool {
+		tryAs(t, testCluster, removed, append(request, "--timeout", "1s")...)
+		return strings.Contains(tryAs(t, testCluster, remaining[0], "container", "history", container), removed.Name)
+	})
+	require.NoError(t, testCluster.Stop(ctx, removed.Nodes...))
+	require.NoError(t, testCluster.ClearFaults(ctx, testCluster.ListNodes()...))
+	enactChange(t, testCluster, remaining, "remove-company", removed.Name, "--fault-count", "0")
+	enactChange(t, testCluster, remaining, "set", remaining[0].Name, "--quota", "100000")
+
+	require.NoError(t, testCluster.Start(ctx, removed.Nodes...))
+	waitUntil(t, "the company knows of its removal", func() bool {
+		return strings.Contains(tryAs(t, testCluster, removed, "status"), "not a member in epoch 1")
+	})
+	require.Contains(t, runAs(t, testCluster, removed, "request", "get", "unanswered"), "COMMITTED")
+}
