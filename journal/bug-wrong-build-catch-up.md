@@ -19,6 +19,7 @@ after 2 s, and the lane goes on for a quarter of a threshold.
 
 **Limit.** A single node that is over 4,096 slots behind its own company's markers no longer has their certificates, and
 still flushes at twice the threshold. If its build is wrong too, it needs a copy from the other nodes, whose ledgers are right.
+`replica.TestFollowerFarBehindTheMarkersFlushesNoUnverifiedResult` shows that, and is expected to fail.
 
 **Cost.** Fetched entries up to a custom call are hashed twice. A steady custom load pauses for one certificate after each 4
 million entries or 256 MiB.

@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // newTariffHarnesses returns a harness for each rate of a shared tariffContract. Their blocks are equal.
@@ -147,4 +148,21 @@ func TestFollowerShowsNoMarkedSlotThatItHasNotVerified(t *testing.T) {
 		require.Error(t, follower.replica.Query(ctx, read))
 		cancel()
 	}
+}
+
+func TestFollowerFarBehindTheMarkersFlushesNoUnverifiedResult(t *testing.T) {
+	harnesses := newTariffHarnesses(t, 2, 7)
+	leader, follower := harnesses[0], harnesses[1]
+	var weaves []agentlog.Weave
+	for slot := range uint64(2 * agentlog.MaxUncertifiedCount) {
+		weaves = append(weaves, leader.makeTariffWeave(slot+1))
+	}
+	leader.certify(leader.apply(leader.makeWeaveRecord(weaves...)).Progress.Executed)
+	for index, data := range leader.log {
+		_, err := follower.replica.Apply(uint64(index+1), data)
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, len(weaves), follower.executeTaskWithDemand(2).Applied.Slot)
+	canFlush := follower.replica.CanFlushSharedLane()
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, canFlush) })
 }
