@@ -43,24 +43,43 @@ func buildNextConfig(ctx *contract.Context, change *Change) (*consortium.Config,
 		return nil, err
 	}
 	for _, member := range next.ListAllMembers() {
-		for _, key := range listOtherKeys(&member, ctx.Config.GetAnyMember(member.Name)) {
+		for _, key := range listOtherKeys(ctx.Config, &member, ctx.Config.GetAnyMember(member.Name)) {
 			if _, isRetired := ctx.State.Get(append([]byte{retiredKeyPrefix}, key...)); isRetired {
-				return nil, fmt.Errorf(
-					"the key %.8x of %s was replaced in an earlier epoch; use its current member file", key,
-					member.Name,
-				)
+				return nil, NewReplacedKeyError(&member, key)
 			}
 		}
 	}
 	return next, nil
 }
 
-// listOtherKeys returns the public keys of member that other, which may be nil, does not have.
-func listOtherKeys(member, other *consortium.Member) [][]byte {
-	return slices.DeleteFunc(member.ListKeys(), func(key []byte) bool {
-		return other != nil &&
-			slices.ContainsFunc(other.ListKeys(), func(kept []byte) bool { return bytes.Equal(kept, key) })
-	})
+// NewReplacedKeyError refuses one of the member's public keys or authority digests.
+func NewReplacedKeyError(member *consortium.Member, key []byte) error {
+	subject := fmt.Sprintf("the key %.8x", key)
+	if !containsKey(member.ListKeys(), key) {
+		subject = "one of the ca_certificates"
+	}
+	return fmt.Errorf("%s of %s was replaced in an earlier epoch; use its current member file", subject, member.Name)
+}
+
+func containsKey(keys [][]byte, key []byte) bool {
+	return slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(other, key) })
+}
+
+// listRetirableKeys returns the public keys of member, and from rule version 3 on its authority digests too.
+func listRetirableKeys(current *consortium.Config, member *consortium.Member) [][]byte {
+	if current.HasRuleVersion(consortium.RuleVersion3) {
+		return append(member.ListKeys(), member.ListAuthorityDigests()...)
+	}
+	return member.ListKeys()
+}
+
+// listOtherKeys returns the retirable keys of member that other, which may be nil, does not have.
+func listOtherKeys(current *consortium.Config, member, other *consortium.Member) [][]byte {
+	var kept [][]byte
+	if other != nil {
+		kept = listRetirableKeys(current, other)
+	}
+	return slices.DeleteFunc(listRetirableKeys(current, member), func(key []byte) bool { return containsKey(kept, key) })
 }
 
 // splitAdmission divides a change that adds voting members into two epochs, from rule version 2 on. The admission
@@ -108,7 +127,7 @@ func RetireKeys(state contract.State, current, next *consortium.Config) {
 		if successor == nil || !current.HasRuleVersion(consortium.RuleVersion2) {
 			continue
 		}
-		for _, key := range listOtherKeys(&member, successor) {
+		for _, key := range listOtherKeys(current, &member, successor) {
 			state.Put(append([]byte{retiredKeyPrefix}, key...), []byte{baseFormat})
 		}
 	}
@@ -119,7 +138,7 @@ func RetireKeys(state contract.State, current, next *consortium.Config) {
 func retireFormerKeys(state contract.State, current, next *consortium.Config) {
 	for _, member := range current.ListAllMembers() {
 		if next.GetAnyMember(member.Name) == nil {
-			row := codec.AppendList([]byte{baseFormat}, member.ListKeys(), codec.AppendBytes)
+			row := codec.AppendList([]byte{baseFormat}, listRetirableKeys(current, &member), codec.AppendBytes)
 			state.Put(append([]byte{formerKeysPrefix}, member.Name...), row)
 		}
 	}
@@ -134,7 +153,7 @@ func retireFormerKeys(state contract.State, current, next *consortium.Config) {
 		keys := codec.ReadList(reader, len(row), (*codec.Reader).ReadBytes)
 		contract.FailOnCorruptState(reader.Finish())
 		for _, key := range keys {
-			if !slices.ContainsFunc(member.ListKeys(), func(kept []byte) bool { return bytes.Equal(kept, key) }) {
+			if !containsKey(listRetirableKeys(current, &member), key) {
 				state.Put(append([]byte{retiredKeyPrefix}, key...), []byte{baseFormat})
 			}
 		}

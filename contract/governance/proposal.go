@@ -16,9 +16,9 @@ const (
 	proposalPrefix = 'p'
 	// countPrefix, the epoch and a company: baseFormat and its number of open proposals.
 	countPrefix = 'n'
-	// retiredKeyPrefix and a public key that governance has replaced: baseFormat.
+	// retiredKeyPrefix and a result of listRetirableKeys that governance has replaced: baseFormat.
 	retiredKeyPrefix = 'k'
-	// formerKeysPrefix and a removed company, from rule version 3 on: baseFormat and the list of its last public keys.
+	// formerKeysPrefix and a removed company, from rule version 3 on: baseFormat and its last retirable keys, as a list.
 	formerKeysPrefix = 'f'
 )
 

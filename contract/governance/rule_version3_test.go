@@ -70,3 +70,21 @@ func TestApproverCannotKeepAnotherCompanyAtItsProposalLimit(t *testing.T) {
 			}
 		})
 }
+
+func TestReplacedAuthorityIsNeverReinstated(t *testing.T) {
+	requireFixInRuleVersion3(t, []string{CodeInvalidChange, CodeInvalidChange}, func(chain *contracttest.Ledger) []string {
+		former := chain.Config.Members[3]
+		rotated, _ := consortiumtest.NewMember("rotated")
+		both := former.CACertificates + rotated.CACertificates
+		for _, bundle := range []string{both, rotated.CACertificates} {
+			approveChange(t, chain, Change{Update: []Update{{Name: former.Name, CACertificates: bundle}}})
+			require.True(t, declareReady(t, chain, "company0", "company1", "company2"))
+		}
+		var codes []string
+		for _, bundle := range []string{former.CACertificates, both} {
+			change := Change{Update: []Update{{Name: former.Name, CACertificates: bundle}}}
+			codes = append(codes, getOutcomeCode(t, chain, "company0", Operation{Kind: KindPropose, Epoch: 2, Change: change}))
+		}
+		return codes
+	})
+}

@@ -109,11 +109,11 @@ func (r changeRequest) listVersion1Configs(ctx context.Context) ([]*consortium.C
 	return configs, nil
 }
 
-// checkKeyNotReplaced refuses a key of member that the contract may not know to be replaced: it records none under rule
-// version 1, and none of a returning company under version 2.
+// checkKeyNotReplaced refuses a key or CA of member that the contract may not know to be replaced: it records none
+// under rule version 1, and neither CAs nor the keys of a returning company under version 2.
 func (r changeRequest) checkKeyNotReplaced(ctx context.Context, member consortium.Member) error {
 	// keys loses those of the company's newest epoch, which it may keep.
-	keys, isNewest := member.ListKeys(), true
+	keys, isNewest := append(member.ListKeys(), member.ListAuthorityDigests()...), true
 	for epoch := r.current.Epoch + 1; epoch > 0 && len(keys) > 0; epoch-- {
 		config, err := r.call.fetchEpochConfig(ctx, epoch-1)
 		if err != nil {
@@ -123,14 +123,14 @@ func (r changeRequest) checkKeyNotReplaced(ctx context.Context, member consortiu
 		if listed == nil {
 			continue
 		}
+		listedKeys := append(listed.ListKeys(), listed.ListAuthorityDigests()...)
 		isListed := func(key []byte) bool {
-			return slices.ContainsFunc(listed.ListKeys(), func(other []byte) bool { return bytes.Equal(key, other) })
+			return slices.ContainsFunc(listedKeys, func(other []byte) bool { return bytes.Equal(key, other) })
 		}
 		if isNewest {
 			keys, isNewest = slices.DeleteFunc(keys, isListed), false
 		} else if index := slices.IndexFunc(keys, isListed); index >= 0 {
-			return fmt.Errorf("the key %.8x of %s was replaced in an earlier epoch; use its current member file",
-				keys[index], member.Name)
+			return governance.NewReplacedKeyError(&member, keys[index])
 		}
 	}
 	return nil

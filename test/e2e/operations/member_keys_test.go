@@ -96,3 +96,15 @@ func TestCommandsRefuseAKeyThatAReturningCompanyReplaced(t *testing.T) {
 		"add-company", owner.Files.GetPath(founding.MemberFileName), "--same-company", "--non-voting")
 	require.Contains(t, tryAs(t, testCluster, approvers[2], "governance", "update-company", oldFile), "was replaced")
 }
+
+func TestCommandsRefuseAReplacedAuthority(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	approvers, owner := testCluster.Companies[:3], testCluster.Companies[3]
+	oldFile := writeEditedMember(t, owner, func(*consortium.Member) {})
+	stranger, _ := consortiumtest.NewMember("stranger")
+	enactChange(t, testCluster, approvers, "update-company",
+		writeEditedMember(t, owner, func(member *consortium.Member) { member.CACertificates = stranger.CACertificates }))
+	require.Contains(t, tryAs(t, testCluster, approvers[2], "governance", "update-company", oldFile),
+		"ca_certificates of "+owner.Name+" was replaced")
+}
