@@ -1,6 +1,7 @@
 package records
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -130,7 +131,7 @@ func fillBases(transactions []ledger.Transaction, missing []*missingValue, sourc
 			if err := source.ReserveBytes(totalBytes); err != nil {
 				return err
 			}
-			next.first.BaseVersion, next.first.BaseValue = next.version, value.data
+			next.first.BaseVersion, next.first.BaseValue = next.version, bytes.Clone(value.data)
 			next.first.BaseEncoding = value.encoding
 			continue
 		}

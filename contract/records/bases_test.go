@@ -188,3 +188,25 @@ func TestIncrementKeepsTheEncodingFromVersion3On(t *testing.T) {
 		}
 	}
 }
+
+func TestCachedValuesTakeAtMostTwiceTheirEntry(t *testing.T) {
+	f := newIncrementFixture(t)
+	var operation Operation
+	for index := range MaxClauseCount - 2 {
+		operation.Writes = append(operation.Writes, newPut(string(rune('0'+index%70)), fmt.Sprint(index%9)))
+	}
+	operation.Writes = append(operation.Writes, newPut("0", "last"), Write{Key: "1", Delete: true})
+	version := execute(t, f.chain, "", operation)
+	entry, err := f.source.ReadEntry(version)
+	require.NoError(t, err)
+
+	indexed := indexEntryValues(&entry, version)
+	require.LessOrEqual(t, indexed.getByteCount(), 2*len(entry.Transaction.Payload))
+	value, err := indexed.getValue("0")
+	require.NoError(t, err)
+	require.Equal(t, "last", string(value.data))
+	for _, absentKey := range []string{"1", "absent"} {
+		_, err = indexed.getValue(absentKey)
+		require.Error(t, err)
+	}
+}

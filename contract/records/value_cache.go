@@ -2,7 +2,9 @@ package records
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
@@ -10,10 +12,10 @@ import (
 )
 
 const (
-	// maxValueCacheBytes covers all the puts of one request.
+	// maxValueCacheBytes covers all the puts of three of the largest requests.
 	maxValueCacheBytes = 96 << 20
-	// cachedValueOverheadBytes is charged for each value's element of a map.
-	cachedValueOverheadBytes = 64
+	// entryOverheadBytes is charged for each entry's element of a map.
+	entryOverheadBytes = 128
 )
 
 // entryReader is the part of the executor's contract.Host that only this contract uses.
@@ -25,40 +27,58 @@ type entryReader interface {
 	GetRequest() (list []byte, cache *any)
 }
 
-// entryValues holds the values that one entry wrote, as far as an increment needs them.
+// entryValues holds the values that one entry wrote, as far as an increment needs them. It takes at most twice the size
+// of the entry, however small its writes are.
 type entryValues struct {
-	version uint64
-	values  map[string]encodedValue
-	// entryBytes is the size of the entry, and byteCount that of values.
-	entryBytes, byteCount int
+	version    uint64
+	entryBytes int
+	// writes holds the key, the Encoding or deletedMark, and the value of each write.
+	writes []byte
+	// offsets locates the writes in key order, and the last write of a key first.
+	offsets []uint32
 }
+
+const deletedMark = 0xff
 
 // indexEntryValues copies the values of the entry of version. An entry that cannot be decoded lacks some.
 func indexEntryValues(entry *ledger.Entry, version uint64) entryValues {
-	indexed := entryValues{
-		version: version, values: map[string]encodedValue{},
-		entryBytes: len(entry.Transaction.Payload) + len(entry.Outcome.Output),
-	}
+	e := entryValues{version: version, entryBytes: len(entry.Transaction.Payload) + len(entry.Outcome.Output)}
 	_ = walkWrites(entry, func(next clause) {
+		mark := byte(next.encoding)
 		if next.kind == clauseDelete {
-			delete(indexed.values, string(next.key))
-			return
+			mark = deletedMark
 		}
+		e.offsets = append(e.offsets, uint32(len(e.writes)))
 		// A longer value is rejected in the same way.
-		value := bytes.Clone(next.value[:min(len(next.value), MaxIncrementedBytes+1)])
-		indexed.values[string(next.key)] = encodedValue{value, next.encoding}
-		indexed.byteCount += len(next.key) + len(value) + cachedValueOverheadBytes
+		value := next.value[:min(len(next.value), MaxIncrementedBytes+1)]
+		e.writes = codec.AppendBytes(append(codec.AppendBytes(e.writes, next.key), mark), value)
 	})
-	return indexed
+	slices.SortFunc(e.offsets, func(left, right uint32) int {
+		return cmp.Or(bytes.Compare(e.getKey(left), e.getKey(right)), cmp.Compare(right, left))
+	})
+	return e
 }
 
+func (e entryValues) getKey(offset uint32) []byte {
+	return codec.NewReader(e.writes[offset:]).ReadBytes()
+}
+
+func (e entryValues) getByteCount() int { return len(e.writes) + 4*len(e.offsets) + entryOverheadBytes }
+
+// getValue returns a value that aliases e.
 func (e entryValues) getValue(key string) (encodedValue, error) {
-	value, found := e.values[key]
-	if !found {
-		// The key is private, and errors reach logs.
-		return value, fmt.Errorf("private entry %d does not write the requested record", e.version%GenerationStride)
+	position, found := slices.BinarySearchFunc(e.offsets, []byte(key), func(offset uint32, key []byte) int {
+		return bytes.Compare(e.getKey(offset), key)
+	})
+	if found {
+		reader := codec.NewReader(e.writes[e.offsets[position]:])
+		reader.ReadBytes()
+		if mark := reader.ReadUint8(); mark != deletedMark {
+			return encodedValue{reader.ReadBytes(), Encoding(mark)}, nil
+		}
 	}
-	return value, nil
+	// The key is private, and errors reach logs.
+	return encodedValue{}, fmt.Errorf("private entry %d does not write the requested record", e.version%GenerationStride)
 }
 
 // valueCache spares the increments of one request the read of an entry, or a second read. It changes no outcome.
@@ -96,9 +116,9 @@ func readPutValue(host entryReader, key string, version uint64) encodedValue {
 	entry, isCached := cache.entries[version]
 	if !isCached {
 		entry = indexEntryValues(new(host.ReadPrivateEntry(version%GenerationStride)), version)
-		if cache.byteCount += entry.byteCount; cache.byteCount > maxValueCacheBytes {
+		if cache.byteCount += entry.getByteCount(); cache.byteCount > maxValueCacheBytes {
 			clear(cache.entries)
-			cache.byteCount = entry.byteCount
+			cache.byteCount = entry.getByteCount()
 		}
 		cache.entries[version] = entry
 	}
