@@ -42,6 +42,9 @@ type batch struct {
 	encoded   []byte
 	callbacks []Callback
 	deadline  time.Time
+	// isolationKey and newReaders are the results of getIsolationKeyLocked for its transactions.
+	isolationKey string
+	newReaders   []string
 }
 
 // Enqueue adds transaction to the next automatic batch. If it returns nil, callback is called exactly
@@ -103,13 +106,15 @@ func (c *Client) enqueue(
 		return err
 	}
 	queue := &c.lanes[kind]
-	if open := queue.openBatch; open != nil &&
-		(len(open.callbacks) == maxBatchLength || len(open.encoded)+fieldBytes > maxBatchBytes) {
+	isolationKey, newReaders := c.getIsolationKeyLocked(transaction)
+	if open := queue.openBatch; open != nil && (open.isolationKey != isolationKey ||
+		len(open.callbacks) == maxBatchLength || len(open.encoded)+fieldBytes > maxBatchBytes) {
 		c.sealBatchLocked(queue)
 	}
 	if queue.openBatch == nil {
 		queue.openBatch = queue.takeEmptyBatch()
 		queue.openBatch.lane, queue.openBatch.deadline = kind, time.Now().Add(c.options.RequestTimeout)
+		queue.openBatch.isolationKey, queue.openBatch.newReaders = isolationKey, newReaders
 	}
 	open := queue.openBatch
 	reservedLength := len(open.encoded) + fieldBytes
@@ -167,7 +172,7 @@ func (c *Client) sealBatchLocked(queue *lane) {
 func (c *Client) newBatchCall(sealed *batch) *call {
 	requestID := NewRequestID()
 	batchCall := newSubmitCall(requestID, sealed.lane, sealed.encoded, len(sealed.callbacks))
-	batchCall.deadline = sealed.deadline
+	batchCall.deadline, batchCall.batchLength = sealed.deadline, len(sealed.callbacks)
 	batchCall.complete = func(reply *nerovav1.Reply, err error) {
 		var response *nerovav1.SubmitResponse
 		if err == nil {
@@ -177,6 +182,7 @@ func (c *Client) newBatchCall(sealed *batch) *call {
 			c.failBatch(sealed, err)
 			return
 		}
+		c.acceptReaders(sealed.newReaders)
 		for index, callback := range sealed.callbacks {
 			callback(Result{Result: response.Results[index], RequestID: requestID, Index: index}, nil)
 		}
@@ -186,7 +192,8 @@ func (c *Client) newBatchCall(sealed *batch) *call {
 }
 
 // failBatch reports err to the batch's callers. If the node refused the batch because of particular
-// transactions, only those fail, and the others are sent as new requests.
+// transactions, only those fail, and the others are sent as new requests. Those that are only unavailable are retried
+// in a request of their own.
 func (c *Client) failBatch(failed *batch, err error) {
 	if pending, isPending := errors.AsType[*PendingError](err); isPending {
 		for index, callback := range failed.callbacks {
@@ -208,10 +215,12 @@ func (c *Client) failBatch(failed *batch, err error) {
 	for index, callback := range failed.callbacks {
 		_, _, fieldBytes := protowire.ConsumeField(fields)
 		part := &parts[0]
-		if isHalved && index >= len(failed.callbacks)/2 {
+		message, isInvalid := messages[index]
+		isRetried := isInvalid && refusal.Code == codes.Unavailable
+		if isRetried || isHalved && index >= len(failed.callbacks)/2 {
 			part = &parts[1]
 		}
-		if message, isInvalid := messages[index]; isInvalid {
+		if isInvalid && !isRetried {
 			callback(Result{}, &StatusError{Code: refusal.Code, Message: message})
 		} else {
 			part.encoded = append(part.encoded, fields[:fieldBytes]...)

@@ -64,6 +64,9 @@ type call struct {
 	lane         laneKind
 	chargedBytes int
 	deadline     time.Time
+	// batchLength is the number of transactions in an automatic batch, and 0 in any other call.
+	batchLength     int
+	hasLinkedWrites bool
 	// complete is called exactly once, without the mutex. Either reply or err is nil.
 	complete func(reply *nerovav1.Reply, err error)
 
@@ -387,12 +390,16 @@ func (c *Client) handleReplyLocked(answered *call, reply *nerovav1.Reply) (compl
 	}
 	hasNodeToAsk := answered.unsupportedCount < len(c.profile.Nodes) || len(answered.unansweredNodes) > 0 &&
 		answered.requestID != "" && answered.unsupportedCount < maxUnsupportedRoundCount*len(c.profile.Nodes)
-	if isRetryable(code) || code == codes.Unimplemented && hasNodeToAsk {
+	// failBatch separates the increments whose records are in an unreachable archive from the other transactions.
+	namedCount := len(refusal.InvalidTransactions)
+	isDivisible := namedCount > 0 && namedCount < answered.batchLength && !answered.mayBeWritten
+	if isRetryable(code) && !isDivisible || code == codes.Unimplemented && hasNodeToAsk {
 		c.scheduleRetryLocked(answered)
 		return completion{}, false
 	}
 	// invalid_transactions under INVALID_ARGUMENT come from checks that every node makes without reading any state.
-	isRefusedEverywhere := code == codes.InvalidArgument && len(refusal.InvalidTransactions) > 0 ||
+	// The exception is the expected version of a linked write, which only earlier versions refuse.
+	isRefusedEverywhere := code == codes.InvalidArgument && namedCount > 0 && !answered.hasLinkedWrites ||
 		code == codes.Unimplemented && len(answered.unansweredNodes) == 0
 	if code == codes.AlreadyExists || isRefusedEverywhere && !answered.isAdmitted {
 		// No earlier attempt was written either.

@@ -94,6 +94,8 @@ type Client struct {
 	lastCallID uint64
 	hasUnsent  bool // The sender has been told about readyCalls or an open batch.
 	unaryCount int  // Unary calls and watches in progress.
+	// acceptedReaders has the readers of the batches that have run.
+	acceptedReaders map[string]bool
 
 	// observedPosition is the end of the longest company ledger that any response has shown.
 	observedPosition     ledger.Position

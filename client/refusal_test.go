@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // startBatch makes one batch of puts of keys. The client must have a long BatchInterval.
@@ -94,6 +97,102 @@ func TestUnknownContractFailsAloneAfterAnUnansweredAttempt(t *testing.T) {
 	}
 }
 
+// loseAnswers makes the client repeat its calls on a new connection to node.
+func loseAnswers(t *testing.T, node *fakeNode, profile *client.Profile) {
+	node.server.Stop()
+	listener, err := net.Listen("tcp", profile.Nodes[0].GRPCAddress)
+	require.NoError(t, err)
+	node.startServer(t, listener)
+}
+
+func TestRefusalByAnEarlierVersionLeavesAnUnansweredLinkedWritePending(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "node0")
+	failures := make(chan error, 1)
+	transactions := []*nerovav1.Transaction{client.Handoff(&client.Custody{}), client.PutIfVersion("booking", nil, 0)}
+	require.NoError(t, newClient(t, profile, client.Options{}).SubmitAsync("linked", transactions,
+		func(_ *nerovav1.SubmitResponse, err error) { failures <- err }))
+	receive(t, nodes[0].frames)
+	loseAnswers(t, nodes[0], profile)
+	receive(t, nodes[0].frames).refuse(codes.InvalidArgument, &nerovav1.InvalidTransaction{Index: 1})
+	require.ErrorIs(t, receive(t, failures), client.ErrPending)
+}
+
+// listBatchLengths sends transactions together, commits them, and returns the length of each of their requests.
+func listBatchLengths(
+	t *testing.T, ledgerClient *client.Client, node *fakeNode, transactions ...*nerovav1.Transaction,
+) (lengths []int) {
+	startPuts(t, ledgerClient, "first")
+	firstFrame := receive(t, node.frames)
+	var last *client.Future
+	for _, transaction := range transactions {
+		last = ledgerClient.Start(t.Context(), transaction)
+	}
+	firstFrame.commit("")
+	for frame := receive(t, node.frames); len(frame.Calls) > 0; frame.Calls = frame.Calls[1:] {
+		lengths = append(lengths, len(frame.getSubmit().Transactions))
+		frame.commit("")
+	}
+	receive(t, last.Done())
+	return lengths
+}
+
+func TestUnverifiedReaderOrDeepValueSharesNoBatchWithOtherTransactions(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "node0")
+	ledgerClient := newClient(t, profile, client.Options{BatchInterval: time.Hour})
+	newRemark := func(readers ...string) *nerovav1.Transaction { return client.Remark(&client.Custody{Readers: readers}) }
+	plain, named, misspelled := newRemark(), newRemark("port1"), newRemark("port1", "custom1")
+	require.Equal(t, []int{2, 2, 1}, listBatchLengths(t, ledgerClient, nodes[0], plain, plain, named, named, plain))
+	require.Equal(t, []int{2, 1, 1}, listBatchLengths(t, ledgerClient, nodes[0], plain, named, misspelled, named))
+	put := client.Put("key", nil)
+	deepPut := client.Put("key", []byte(strings.Repeat("[", 9950)+strings.Repeat("]", 9950)))
+	require.Equal(t, []int{2, 1, 1}, listBatchLengths(t, ledgerClient, nodes[0], put, put, deepPut, put))
+}
+
+func TestRemovedReaderFailsAloneAfterAnUnansweredAttempt(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "node0")
+	ledgerClient := newClient(t, profile, client.Options{BatchInterval: time.Hour})
+	named := client.Remark(&client.Custody{Readers: []string{"port1"}})
+	listBatchLengths(t, ledgerClient, nodes[0], named)
+	startPuts(t, ledgerClient, "first")
+	firstFrame := receive(t, nodes[0].frames)
+	valid := ledgerClient.Start(t.Context(), client.Remark(&client.Custody{}))
+	ledgerClient.Start(t.Context(), named)
+	firstFrame.commit("")
+	receive(t, nodes[0].frames)
+	loseAnswers(t, nodes[0], profile)
+	for {
+		select {
+		case frame := <-nodes[0].frames:
+			for ; len(frame.Calls) > 0; frame.Calls = frame.Calls[1:] {
+				if transactions := frame.getSubmit().Transactions; transactions[len(transactions)-1].GetRemark().Readers == nil {
+					frame.commit("")
+				} else {
+					frame.refuse(codes.InvalidArgument)
+				}
+			}
+		case <-valid.Done():
+			_, err := valid.Wait()
+			knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+			return
+		}
+	}
+}
+
+func TestUnavailableTransactionIsRetriedApartFromItsBatch(t *testing.T) {
+	nodes, profile := startFakeNodes(t, "node0")
+	futures := startBatch(t, newClient(t, profile, client.Options{BatchInterval: time.Hour}), nodes[0], "archived", "b")
+	receive(t, nodes[0].frames).refuse(codes.Unavailable, &nerovav1.InvalidTransaction{Index: 0})
+	for committedCount := 0; committedCount < len(futures); {
+		for frame := receive(t, nodes[0].frames); len(frame.Calls) > 0; frame.Calls = frame.Calls[1:] {
+			require.Len(t, frame.getSubmit().Transactions, 1)
+			frame.commit("")
+			committedCount++
+		}
+	}
+	requireCommitted(t, futures[0], "archived")
+	requireCommitted(t, futures[1], "b")
+}
+
 func TestImportIsPendingOnlyIfAnAttemptMayHaveWritten(t *testing.T) {
 	nodes, profile := startFakeNodes(t, "node0")
 	ledgerClient, refusal := newClient(t, profile, client.Options{}), status.Error(codes.PermissionDenied, "refused")
@@ -101,7 +200,7 @@ func TestImportIsPendingOnlyIfAnAttemptMayHaveWritten(t *testing.T) {
 	_, err := ledgerClient.Import(t.Context(), &nerovav1.ImportRequest{})
 	require.EqualError(t, err, "refused")
 
-	nodes[0].importErrors <- nil
+	nodes[0].importErrors <- status.Error(codes.Unavailable, "stopping")
 	nodes[0].importErrors <- refusal
 	_, err = ledgerClient.Import(t.Context(), &nerovav1.ImportRequest{})
 	require.ErrorIs(t, err, client.ErrPending)

@@ -92,7 +92,9 @@ func newExplicitCall(requestID string, transactions []*nerovav1.Transaction) (*c
 	for _, transaction := range transactions {
 		encoded = appendTransaction(encoded, transaction, transaction.SizeVT())
 	}
-	return newSubmitCall(requestID, getLane(transactions[0]), encoded, len(transactions)), nil
+	submitCall := newSubmitCall(requestID, getLane(transactions[0]), encoded, len(transactions))
+	submitCall.hasLinkedWrites = submitCall.lane == laneShared && getLane(transactions[len(transactions)-1]) == lanePrivate
+	return submitCall, nil
 }
 
 // getFieldBytes returns the most that appendTransaction appends for a transaction of encodedBytes.

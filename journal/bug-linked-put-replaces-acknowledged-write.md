@@ -11,4 +11,8 @@ have a condition.
 and the result says so. Writes without a condition are unchanged, and so are the log and apply. Reserving the key was rejected: an
 outage of other companies would then block private writes to it.
 
-**Test:** `TestConditionalLinkedWriteKeepsALaterChange`.
+**Open:** The command line's `--put` is unconditional. Reading the version in the command was rejected: a write-only token cannot,
+and a repetition under the same request id would have other contents.
+
+**Test:** `TestConditionalLinkedWriteKeepsALaterChange`, with a put, a delete and a crash. `TestPutFlagOfAHandoffKeepsALaterChange`
+is expected to fail.

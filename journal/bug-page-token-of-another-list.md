@@ -7,7 +7,6 @@
 **Cause:** The checksum covered only the method and the cursor.
 
 **Fix:** It covers every field that selects items. A view of the wrong scope, or a history cursor at another container's entry, is
-`INVALID_ARGUMENT`. Nodes of the previous version and of this one refuse each other's tokens, so a list that spans an upgrade
-starts again.
+`INVALID_ARGUMENT`. The token stays [compatible](bug-page-token-fails-in-rolling-upgrade.md) with the previous version.
 
 **Test:** `TestPageTokenWorksOnlyForItsOwnList`.

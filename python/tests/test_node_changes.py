@@ -1,4 +1,5 @@
 import dataclasses
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -99,6 +100,18 @@ def test_import_leaves_a_paused_node(company: Sandbox) -> None:
     company.run_cluster_command("fault", "pause", "carrier1-node1")
     with open_ordered_client(company, 1, 2, 3) as client:
         assert client.import_file(ImportRequest(file=f"container\n{CONTAINER}\n".encode())).status == "COMMITTED"
+
+
+def test_abandoned_import_does_not_undo_a_later_one(company: Sandbox) -> None:
+    with open_ordered_client(company, 1, 2, 3) as client:
+        client.get_status()
+        company.run_cluster_command("fault", "pause", "carrier1-node1")
+        for booking in ("FIRST", "SECOND"):
+            request = ImportRequest(file=f"container,booking\n{CONTAINER},{booking}\n".encode())
+            assert client.import_file(request).status == "COMMITTED"
+        company.run_cluster_command("fault", "resume", "carrier1-node1")
+        wait_until(lambda: all(thread.name != "nerova-request" for thread in threading.enumerate()))
+        assert "SECOND" in str(next(client.list_records("import/", linearizable=True)).value)
 
 
 def test_interrupted_import_is_not_reported_as_a_refusal(company: Sandbox) -> None:

@@ -14,6 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func makeBookedHandoff(container string, receiver *cluster.Company) []*nerovav1.Transaction {
@@ -118,6 +119,12 @@ func TestConditionalLinkedWriteKeepsALaterChange(t *testing.T) {
 		client.Handoff(&client.Custody{Container: provedContainer, To: c.Companies[1].Name}),
 		client.PutIfVersion("changed", []byte("linked"), 0), client.PutIfVersion("unchanged", []byte("linked"), 0),
 	}
+	for _, key := range []string{"kept", "deleted"} {
+		version := c.commit(sender, client.Put(key, nil))[0].Version
+		deletion := client.Delete(key)
+		deletion.GetDelete().ExpectedVersion = &version
+		transactions = append(transactions, deletion)
+	}
 	absent := []*cluster.Node{c.Companies[2].Nodes[0], c.Companies[3].Nodes[0]}
 	require.NoError(t, c.Kill(c.newContext(), absent...))
 	require.NoError(t, sender.SubmitAsync("linked", transactions, func(*nerovav1.SubmitResponse, error) {}))
@@ -125,15 +132,49 @@ func TestConditionalLinkedWriteKeepsALaterChange(t *testing.T) {
 		_, err := sender.GetRequest(c.newContext(), &nerovav1.GetRequestRequest{RequestId: "linked"})
 		return err == nil
 	}, clustertest.Timeout, 10*time.Millisecond)
-	c.commit(sender, client.Put("changed", []byte("written meanwhile")))
-	c.startAndWaitUntilVoting(absent...)
+	c.commit(sender, client.Put("changed", []byte("written meanwhile")), client.Put("kept", nil))
+	require.NoError(t, c.Kill(c.newContext(), c.Companies[0].Nodes...))
+	c.startAndWaitUntilVoting(append(absent, c.Companies[0].Nodes...)...)
 
 	response, err := sender.SubmitWithID(c.newContext(), "linked", transactions...)
 	require.NoError(t, err)
 	require.Equal(t, "transferred", response.Results[0].Action)
 	require.Equal(t, "version_mismatch", response.Results[1].Code)
 	require.Equal(t, nerovav1.Status_COMMITTED, response.Results[2].Status)
+	require.Equal(t, "version_mismatch", response.Results[3].Code)
+	require.True(t, c.hasRecord(c.Companies[0], "kept"))
+	require.False(t, c.hasRecord(c.Companies[0], "deleted"))
 	record, err := sender.GetRecord(c.newContext(), &nerovav1.GetRecordRequest{Key: "changed"})
 	require.NoError(t, err)
 	require.Equal(t, "written meanwhile", string(record.Value))
+}
+
+func TestPutFlagOfAHandoffKeepsALaterChange(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 2, NodeCount: 1}, useDefaultConfig)
+	giver, receiver := c.Companies[0], c.Companies[1]
+	sender, ctx := c.clients[giver], c.newContext()
+	c.commit(sender, client.Register(&client.Custody{Container: provedContainer}))
+	require.NoError(t, c.Kill(ctx, receiver.Nodes...))
+	var command sync.WaitGroup
+	command.Go(func() {
+		// The outcome of the request is read below.
+		_, _ = c.RunCommand(ctx, "container", "handoff", provedContainer, "--to", receiver.Name,
+			"--put", "booking=linked", "--request-id", "linked", "--profile", giver.ProfileFile)
+	})
+	waitForRequest := func(isReached func(nerovav1.Status) bool) {
+		require.Eventually(t, func() bool {
+			response, err := sender.GetRequest(ctx, &nerovav1.GetRequestRequest{RequestId: "linked"})
+			return err == nil && isReached(response.Status)
+		}, clustertest.Timeout, 10*time.Millisecond)
+	}
+	waitForRequest(func(status nerovav1.Status) bool { return status == nerovav1.Status_PENDING })
+	c.commit(sender, client.Put("booking", []byte("written meanwhile")))
+	c.startAndWaitUntilVoting(receiver.Nodes...)
+	waitForRequest(func(status nerovav1.Status) bool { return status != nerovav1.Status_PENDING })
+	command.Wait()
+
+	record, err := sender.GetRecord(ctx, &nerovav1.GetRecordRequest{Key: "booking"})
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "written meanwhile", string(record.Value)) })
 }

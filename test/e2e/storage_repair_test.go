@@ -111,6 +111,10 @@ func TestNodeIsReplacedAndBackedUpDuringAnArchiveOutage(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, response.Body)
 	response = clustertest.RequestHTTP(t, replaced, company.Profile.Token, "/v1/records/"+voyageKey, "")
 	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, response.Body)
+	c.commit(c.connectToNode(replaced), client.Put("recent", []byte("1")))
+	response = clustertest.RequestHTTP(t, replaced, company.Profile.Token, "/v1/submit", `{"transactions": [
+		{"increment": {"key": "recent", "by": 1}}, {"increment": {"key": "voyage/042W", "field": "free_slots", "by": 5}}]}`)
+	require.Regexp(t, `"invalid_transactions":\s*\[\s*\{\s*"index":\s*1,[^{]*$`, response.Body)
 	c.putBookings(company, bookingCount+1, bookingCount+2)
 
 	require.NoError(t, os.Rename(archiveDirectory+".offline", archiveDirectory))

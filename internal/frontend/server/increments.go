@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -62,6 +64,7 @@ func (a *ledgerAPI) attachBases(
 	ctx, cancel := context.WithTimeout(ctx, max(timeout, baseReadTimeout))
 	defer cancel()
 	requestBytes := memory.byteCount
+	var archived invalidTransactionsError
 	err := a.service.Query(ctx, service.Consistency{}, func(query *replica.Query) (err error) {
 		request.HasBases = true
 		request.Prepared, err = records.AttachBases(request.Transactions, records.BaseSource{
@@ -71,6 +74,9 @@ func (a *ledgerAPI) attachBases(
 			},
 			ReserveBytes: func(byteCount int) error { return memory.resize(requestBytes + baseCopyCount*byteCount) },
 		})
+		if err != nil {
+			archived = listArchivedIncrements(query, request.Transactions)
+		}
 		return err
 	})
 	switch {
@@ -78,6 +84,30 @@ func (a *ledgerAPI) attachBases(
 		return err
 	case errors.Is(err, records.ErrIncrementsRefused):
 		return fmt.Errorf("%w: %w", service.ErrInvalid, err)
+	case len(archived) > 0:
+		for _, invalid := range archived {
+			invalid.Message = fmt.Sprintf("%v: it cannot read a record to increment: %.200s", service.ErrUnavailable, err)
+		}
+		return recodedError{archived, codes.Unavailable}
 	}
 	return fmt.Errorf("%w: it cannot read a record to increment: %s", service.ErrUnavailable, err.Error())
+}
+
+// listArchivedIncrements names the transactions that need a value from the archive, so that a client can send the rest
+// of an automatic batch without them. It reads no entry.
+func listArchivedIncrements(
+	query *replica.Query, transactions []ledger.Transaction,
+) (archived invalidTransactionsError) {
+	for index := range transactions {
+		// AttachBases asks for the oldest entry first, and stops at the error.
+		checkEntry := func(entryIndex uint64) (ledger.Entry, error) {
+			if isLocal, err := query.IsPrivateEntryLocal(entryIndex); err == nil && !isLocal {
+				archived = append(archived, &nerovav1.InvalidTransaction{Index: uint32(index)})
+			}
+			return ledger.Entry{}, context.Canceled
+		}
+		_, _ = records.AttachBases(transactions[index:index+1],
+			records.BaseSource{State: query.GetState(records.Name), ReadEntry: checkEntry})
+	}
+	return archived
 }

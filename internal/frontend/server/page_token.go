@@ -33,12 +33,17 @@ type pageRequest interface {
 
 // parsePage returns a request's page size and the cursor in its page token.
 func parsePage(request pageRequest) (pageSize int, cursor string, err error) {
-	// A token that does not decode fails the comparison.
 	pageToken := request.GetPageToken()
-	pageToken = pageToken[strings.LastIndex(pageToken, viewSeparator)+1:]
-	decoded, _ := base64.RawURLEncoding.DecodeString(pageToken)
+	cursorStart := strings.LastIndex(pageToken, viewSeparator) + 1
+	// A token that does not decode fails the comparison.
+	decoded, _ := base64.RawURLEncoding.DecodeString(pageToken[cursorStart:])
 	cursor = string(decoded[:max(len(decoded)-crc32.Size, 0)])
-	if formatPageToken(request, cursor) != pageToken || cursor == "" && request.GetPageToken() != "" {
+	expectedSuffix := formatPageToken(request, cursor)
+	// A node of an earlier version writes no checksum of the selection.
+	if !strings.Contains(pageToken, selectionSeparator) {
+		expectedSuffix = encodeCursor(request, cursor)
+	}
+	if pageToken != "" && (cursor == "" || !strings.HasSuffix(pageToken, expectedSuffix)) {
 		return 0, "", errInvalidPageToken
 	}
 	pageSize, err = parsePageSize(request.GetPageSize())
@@ -47,13 +52,22 @@ func parsePage(request pageRequest) (pageSize int, cursor string, err error) {
 
 var errInvalidPageToken = status.Error(codes.InvalidArgument, "page_token: not the next_page_token of an earlier page")
 
+// selectionSeparator precedes the checksum of a list's selection. No other part of a page token contains it.
+const selectionSeparator = "*"
+
 // formatPageToken returns the token that continues request at cursor, or "" for an empty cursor. Any bytes
-// are a valid cursor, so without the checksum a truncated token, or one of another list, would skip items.
+// are a valid cursor, so without the checksums a truncated token, or one of another list, would skip items. A node of
+// an earlier version ignores the checksum of the selection, or takes it as part of another node's view id.
 func formatPageToken(request pageRequest, cursor string) string {
 	if cursor == "" {
 		return ""
 	}
-	checksum := crc32.ChecksumIEEE(append(encodeListSelection(request), cursor...))
+	return fmt.Sprintf("%s%08x%s%s", selectionSeparator, crc32.ChecksumIEEE(encodeListSelection(request)), viewSeparator,
+		encodeCursor(request, cursor))
+}
+
+func encodeCursor(request pageRequest, cursor string) string {
+	checksum := crc32.ChecksumIEEE([]byte(string(proto.MessageName(request)) + ":" + cursor))
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32([]byte(cursor), checksum))
 }
 
@@ -69,5 +83,5 @@ func encodeListSelection(request pageRequest) []byte {
 			encoded = fmt.Appendf(encoded, " %s=%q", field.Name(), message.Get(field).String())
 		}
 	}
-	return append(encoded, ':')
+	return encoded
 }

@@ -14,7 +14,8 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 )
 
-// viewSeparator joins the three parts of the page token of a snapshotList: a node, a view id and a cursor's token.
+// viewSeparator joins the three parts of the page token of a snapshotList: a node, a view id with the checksum of the
+// list's selection, and a cursor.
 const viewSeparator = "~"
 
 var errListExpired = status.Errorf(codes.Aborted, "page_token: the position that the list shows has expired, as "+
@@ -41,7 +42,8 @@ func findSnapshotList(request any) *snapshotList {
 	}
 	list := &snapshotList{request: request.(pageRequest), isShared: isShared}
 	if parts := strings.Split(list.request.GetPageToken(), viewSeparator); len(parts) == 3 {
-		list.owner, list.viewID = parts[0], parts[1]
+		list.owner = parts[0]
+		list.viewID, _, _ = strings.Cut(parts[1], selectionSeparator)
 	}
 	return list
 }
@@ -106,7 +108,7 @@ func (a *ledgerAPI) readListPage(
 }
 
 func (a *ledgerAPI) addViewToToken(page pageResponse, viewID string) {
-	pageToken := strings.Join([]string{a.options.NodeName, viewID, page.GetNextPageToken()}, viewSeparator)
+	pageToken := a.options.NodeName + viewSeparator + viewID + page.GetNextPageToken()
 	message := page.ProtoReflect()
 	message.Set(message.Descriptor().Fields().ByName("next_page_token"), protoreflect.ValueOfString(pageToken))
 }

@@ -14,6 +14,7 @@ from urllib.parse import urlencode
 import urllib3
 from urllib3.exceptions import ConnectTimeoutError, HTTPError
 
+from nerova._abortable import AbortableRequest
 from nerova._codec import decode_message, encode_value
 from nerova.document import parse_json
 from nerova.errors import NerovaError, NotFoundError, StatusCode, StatusError
@@ -50,6 +51,8 @@ class Attempt:
     node_url: str
     timeout_seconds: float
     profile: Profile
+    # How long a request that may take all of timeout_seconds waits for a silent node.
+    silence_seconds: float
 
 
 def format_target(path: str, parameters: Mapping[str, object]) -> str:
@@ -65,6 +68,11 @@ def create_status_error(error: Error) -> StatusError:
 
 def is_retryable(error: StatusError) -> bool:
     return error.code in _RETRYABLE_CODES
+
+
+def is_connection_failure(error: NerovaError) -> bool:
+    """Report whether error stands for a missing answer, and not for the answer of a node or proxy."""
+    return isinstance(error.__cause__, HTTPError)
 
 
 def _parse_position(position: str) -> tuple[int, int]:
@@ -118,19 +126,21 @@ class Transport:
                 self._pools = {}
             return self._source.profile
 
-    def _get_pool(self, node_url: str) -> urllib3.HTTPConnectionPool:
+    def _get_pool(self, node_url: str, *, is_exclusive: bool = False) -> urllib3.HTTPConnectionPool:
+        """Return the shared pool of node_url, or with is_exclusive a new one that the caller must close."""
         with self._get_lock():
             if self._is_closed:
                 raise StatusError(StatusCode.FAILED_PRECONDITION, "the client is closed")
-            if node_url not in self._pools:
-                self._pools[node_url] = urllib3.connection_from_url(
+            pools = {} if is_exclusive else self._pools
+            if node_url not in pools:
+                pools[node_url] = urllib3.connection_from_url(
                     node_url,
                     ssl_context=self._source.tls_context,
                     server_hostname=self._source.profile.server_name or None,
                     retries=False,
                     maxsize=_MAX_IDLE_CONNECTION_COUNT,
                 )
-            return self._pools[node_url]
+            return pools[node_url]
 
     def leave_node(self, node_url: str, *, keeps_connections: bool = False) -> None:
         """Make the next node current, unless another thread has left node_url already.
@@ -166,6 +176,7 @@ class Transport:
         """
         deadline = time.monotonic() + self._timeout_seconds
         backoff_seconds = _INITIAL_BACKOFF_SECONDS
+        silence_seconds = _INITIAL_ATTEMPT_SECONDS
         has_unknown_outcome = False
         failure: NerovaError = StatusError(StatusCode.DEADLINE_EXCEEDED, "timeout_seconds passed before any attempt")
         unimplemented: StatusError | None = None
@@ -173,7 +184,7 @@ class Transport:
         while (remaining_seconds := deadline - time.monotonic()) > 0:
             timeout_seconds = min(attempt_seconds, max(remaining_seconds, _MIN_ATTEMPT_SECONDS))
             profile = self.reload_profile()
-            attempt = Attempt(self._node_urls[0], timeout_seconds, profile)
+            attempt = Attempt(self._node_urls[0], timeout_seconds, profile, min(silence_seconds, timeout_seconds))
             attempt_count += 1
             is_round_complete = attempt_count % len(self._node_urls) == 0
             is_overloaded = False
@@ -183,7 +194,10 @@ class Transport:
                 failure = error
                 has_unknown_outcome = True
             except StatusError as error:
-                failure = error
+                # A node that is down must not hide which transactions the other nodes refuse.
+                hides_transactions = isinstance(failure, StatusError) and failure.invalid_transactions
+                if not (hides_transactions and is_connection_failure(error)):
+                    failure = error
                 if error.code == StatusCode.UNAUTHENTICATED and self.reload_profile(is_forced=True) is not profile:
                     continue
                 if not is_retryable(error):
@@ -199,6 +213,8 @@ class Transport:
                 break
             elapsed_seconds = remaining_seconds - (deadline - time.monotonic())
             attempt_seconds = max(attempt_seconds, _ATTEMPT_GROWTH_FACTOR * elapsed_seconds)
+            if elapsed_seconds >= silence_seconds:
+                silence_seconds *= _ATTEMPT_GROWTH_FACTOR
             if is_round_complete:
                 time.sleep(random.uniform(backoff_seconds / 2, backoff_seconds))
                 backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
@@ -235,7 +251,8 @@ class Transport:
         if not position:
             return
         try:
-            self._send_http(attempt, format_target(f"entries/{position}", {}), None, position)
+            # This page is empty, so the node reads no entry, which could be in an unreachable archive.
+            self._send_http(attempt, format_target("entries", {"view": "shared", "after": "now"}), None, position)
         except StatusError as error:
             # An offline recovery can remove the entry, and a new token can exclude all shared entries.
             if error.code not in (StatusCode.INVALID_ARGUMENT, StatusCode.PERMISSION_DENIED):
@@ -245,25 +262,34 @@ class Transport:
                 self._shared_position = ""
 
     def send_long_request(self, attempt: Attempt, target: str, body: bytes) -> urllib3.BaseHTTPResponse:
-        """Send one POST that may take the whole attempt, but give up when the node stops answering health checks."""
+        """Send one POST that may take the whole attempt.
+
+        Abort it once the node neither answers a health check nor receives more of body for attempt.silence_seconds.
+        The request has no id, so the node could otherwise run it after a later attempt or call.
+        """
+        pool = self._get_pool(attempt.node_url, is_exclusive=True)
+        request = AbortableRequest(pool)
         future: Future[urllib3.BaseHTTPResponse] = Future()
 
         def resolve_future() -> None:
             try:
-                future.set_result(self.send_request(attempt, target, body))
+                future.set_result(self._send_http(attempt, target, body, pool=pool))
             except Exception as error:
                 future.set_exception(error)
 
-        threading.Thread(target=resolve_future, name="nerova-request", daemon=True).start()
-        probe = dataclasses.replace(attempt, timeout_seconds=min(attempt.timeout_seconds, _INITIAL_ATTEMPT_SECONDS))
-        while not wait([future], _PROBE_INTERVAL_SECONDS).done:
-            try:
-                self._send_http(probe, "/healthz")
-            except NerovaError as error:
-                has_no_answer = isinstance(error.__cause__, HTTPError)
-                if has_no_answer and not future.done():
-                    raise UnknownOutcomeError(str(error)) from error
-        return future.result()
+        probe = dataclasses.replace(attempt, timeout_seconds=attempt.silence_seconds)
+        try:
+            threading.Thread(target=resolve_future, name="nerova-request", daemon=True).start()
+            while not wait([future], _PROBE_INTERVAL_SECONDS).done:
+                probe_time = time.monotonic()
+                try:
+                    self._send_http(probe, "/healthz")
+                except NerovaError as error:
+                    if is_connection_failure(error) and request.last_send_time < probe_time and not future.done():
+                        raise UnknownOutcomeError(str(error)) from error
+            return future.result()
+        finally:
+            request.abort()
 
     def _send_http(
         self,
@@ -272,12 +298,13 @@ class Transport:
         body: bytes | None = None,
         minimum_position: str = "",
         stream_timeout_seconds: float = 0,
+        pool: urllib3.HTTPConnectionPool | None = None,
     ) -> urllib3.BaseHTTPResponse:
         headers = {"Authorization": f"Bearer {attempt.profile.token}"} if attempt.profile.token else {}
         if minimum_position:
             headers["nerova-minimum-position"] = minimum_position
         try:
-            response = self._get_pool(attempt.node_url).urlopen(
+            response = (pool or self._get_pool(attempt.node_url)).urlopen(
                 "GET" if body is None else "POST",
                 target,
                 body,

@@ -19,6 +19,8 @@ _MAX_BATCH_LENGTH = 1000
 _MAX_BATCH_BYTES = 1 << 20
 _MAX_QUEUE_LENGTH = 20_000
 _MAX_QUEUE_BYTES = 32 << 20
+# A node refuses a value with more levels of nesting.
+_MAX_VALUE_DEPTH = 9900
 # One transaction can cause these refusals of a whole request.
 _TRANSACTION_ERROR_CODES = {StatusCode.INVALID_ARGUMENT, StatusCode.PERMISSION_DENIED, StatusCode.UNIMPLEMENTED}
 
@@ -27,6 +29,8 @@ _TRANSACTION_ERROR_CODES = {StatusCode.INVALID_ARGUMENT, StatusCode.PERMISSION_D
 class _QueuedTransaction:
     transaction: Transaction
     byte_count: int
+    readers: frozenset[str]
+    may_be_too_deep: bool
     future: Future[Result] = dataclasses.field(default_factory=Future)
 
 
@@ -52,7 +56,10 @@ class Batcher:
     def enqueue(self, transaction: Transaction) -> Future[Result]:
         """Queue a copy of transaction, blocking while its queue is full. The future raises as Client.submit does."""
         encoded = format_json(encode_value(transaction)).encode()
-        queued = _QueuedTransaction(copy.deepcopy(transaction), len(encoded))
+        may_be_too_deep = encoded.count(b"[") + encoded.count(b"{") > _MAX_VALUE_DEPTH
+        queued = _QueuedTransaction(
+            copy.deepcopy(transaction), len(encoded), _get_readers(transaction), may_be_too_deep
+        )
         private_queue, shared_queue = self._get_queues()
         queue = shared_queue if _is_shared(transaction) else private_queue
         queue.append(queued)
@@ -76,8 +83,16 @@ class Batcher:
 def _is_shared(transaction: Transaction) -> bool:
     if transaction.call is not None:
         return transaction.call.shared
-    operations = (getattr(transaction, field.name) for field in dataclasses.fields(transaction))
-    return any(isinstance(operation, CustodyOperation | GovernanceOperation) for operation in operations)
+    return any(isinstance(field, CustodyOperation | GovernanceOperation) for field in _list_fields(transaction))
+
+
+def _list_fields(transaction: Transaction) -> list[object]:
+    return [getattr(transaction, field.name) for field in dataclasses.fields(transaction)]
+
+
+def _get_readers(transaction: Transaction) -> frozenset[str]:
+    operations = (field for field in _list_fields(transaction) if isinstance(field, CustodyOperation))
+    return frozenset(str(reader) for operation in operations for reader in operation.readers or ())
 
 
 class _SubmitQueue:
@@ -88,6 +103,8 @@ class _SubmitQueue:
         self._condition = threading.Condition()
         self._queue: collections.deque[_QueuedTransaction] = collections.deque()
         self._byte_count = 0
+        # The readers of the requests that have run.
+        self._accepted_readers: set[str] = set()
         self._is_closed = False
         self._thread = threading.Thread(target=self._submit_until_closed, name="nerova-batcher", daemon=True)
         self._thread.start()
@@ -116,11 +133,22 @@ class _SubmitQueue:
         with self._condition:
             self._condition.wait_for(lambda: self._queue or self._is_closed)
             while self._queue and len(batch) < _MAX_BATCH_LENGTH and byte_count < _MAX_BATCH_BYTES:
+                if batch and not self._can_share_batch(batch[0], self._queue[0]):
+                    break
                 batch.append(self._queue.popleft())
                 byte_count += batch[-1].byte_count
             self._byte_count -= byte_count
             self._condition.notify_all()
         return batch
+
+    def _can_share_batch(self, first: _QueuedTransaction, second: _QueuedTransaction) -> bool:
+        """Keep a transaction that may have an unknown reader or too deep a value apart from the others.
+
+        Its refusal does not prove that an unanswered attempt was refused too, so after a failover the batch could not
+        be divided.
+        """
+        has_same_new_readers = first.readers ^ second.readers <= self._accepted_readers
+        return has_same_new_readers and not first.may_be_too_deep and not second.may_be_too_deep
 
     def _submit_until_closed(self) -> None:
         while batch := self._take_batch():
@@ -129,9 +157,8 @@ class _SubmitQueue:
 
     def _submit_batch(self, batch: list[_QueuedTransaction]) -> None:
         try:
-            # Only a single transaction seeks a node of a later version, since a silent one would leave it pending.
             response = self._client._submit_request(
-                [queued.transaction for queued in batch], create_request_id(), seeks_later_version=len(batch) == 1
+                [queued.transaction for queued in batch], create_request_id(), is_batch=len(batch) > 1
             )
         except Exception as error:
             if len(batch) > 1 and isinstance(error, StatusError) and error.code in _TRANSACTION_ERROR_CODES:
@@ -139,8 +166,14 @@ class _SubmitQueue:
                 self._submit_batch(batch[: len(batch) // 2])
                 self._submit_batch(batch[len(batch) // 2 :])
                 return
-            for queued in batch:
-                queued.future.set_exception(error)
+            # UNAVAILABLE names the increments whose records are in an unreachable archive.
+            invalid_transactions = error.invalid_transactions if isinstance(error, StatusError) else ()
+            failed_indexes = {invalid.index for invalid in invalid_transactions} or set(range(len(batch)))
+            for index in failed_indexes:
+                batch[index].future.set_exception(error)
+            if remainder := [queued for index, queued in enumerate(batch) if index not in failed_indexes]:
+                self._submit_batch(remainder)
             return
+        self._accepted_readers.update(*(queued.readers for queued in batch))
         for queued, result in zip(batch, response.results, strict=True):
             queued.future.set_result(result)

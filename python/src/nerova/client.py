@@ -10,9 +10,9 @@ from urllib.parse import quote
 
 from nerova import messages
 from nerova._codec import Message, decode_message, encode_value
-from nerova._transport import Attempt, Transport, UnknownOutcomeError, format_target
+from nerova._transport import Attempt, Transport, UnknownOutcomeError, format_target, is_connection_failure
 from nerova.document import format_json, parse_json
-from nerova.errors import NerovaError, PendingError
+from nerova.errors import NerovaError, PendingError, StatusCode, StatusError
 from nerova.feed import Feed
 from nerova.profile import Profile, ProfileSource
 from nerova.request_id import create_request_id
@@ -57,6 +57,11 @@ def _check_subject(field_name: str, actual: str, expected: str) -> None:
         raise UnknownOutcomeError(f"the response has {field_name} {actual!r}, expected {expected!r}")
 
 
+def _is_refused_everywhere(error: StatusError) -> bool:
+    """Report whether error comes from a check that every node makes without reading any state."""
+    return error.code == StatusCode.INVALID_ARGUMENT and bool(error.invalid_transactions)
+
+
 class Client:
     """A thread-safe client. Each call retries on the company's other nodes for up to timeout_seconds."""
 
@@ -83,26 +88,34 @@ class Client:
         StatusError that this call wrote nothing. To survive a crash of the caller, store a request_id from
         create_request_id first.
         """
-        return self._submit_request(transactions, request_id or create_request_id(), seeks_later_version=True)
+        return self._submit_request(transactions, request_id or create_request_id(), is_batch=False)
 
     def _submit_request(
-        self, transactions: Sequence[messages.Transaction], request_id: str, *, seeks_later_version: bool
+        self, transactions: Sequence[messages.Transaction], request_id: str, *, is_batch: bool
     ) -> messages.SubmitResponse:
+        """Submit transactions. is_batch means that they have several callers and one scope, and can be divided."""
         fields = encode_value(messages.SubmitRequest(request_id=request_id, transactions=list(transactions)))
+        is_admitted = False
 
         def run_attempt(attempt: Attempt) -> messages.SubmitResponse:
+            nonlocal is_admitted
             timeout_ms = min(math.ceil(1000 * attempt.timeout_seconds * _NODE_WAIT_FRACTION), _MAX_NODE_WAIT_MS)
             body = format_json({**fields, "timeout_ms": timeout_ms}).encode()
             data = self._transport.send_request(attempt, "/v1/submit", body).data
             response = decode_message(messages.SubmitResponse, parse_json(data))
             _check_subject("request_id", response.request_id, request_id)
             if response.status == "PENDING":
+                is_admitted = True
                 raise UnknownOutcomeError(response.reason)
             return response
 
         try:
-            return self._transport.run_with_failover(run_attempt, seeks_later_version=seeks_later_version)
+            # A batch seeks no node of a later version, since a silent one would leave all of it pending.
+            return self._transport.run_with_failover(run_attempt, seeks_later_version=not is_batch)
         except UnknownOutcomeError as error:
+            refusal = error.__cause__
+            if is_batch and not is_admitted and isinstance(refusal, StatusError) and _is_refused_everywhere(refusal):
+                raise refusal from None
             raise PendingError(request_id, str(error), transactions) from error
 
     def import_file(self, request: messages.ImportRequest) -> messages.ImportResponse:
@@ -110,11 +123,14 @@ class Client:
         target = format_target("import", {**encode_value(request), "file": None})
 
         def run_attempt(attempt: Attempt) -> messages.ImportResponse:
-            response = self._transport.send_long_request(attempt, target, request.file)
-            result = decode_message(messages.ImportResponse, parse_json(response.data))
-            if "retry-after" in response.headers:
-                raise UnknownOutcomeError(result.stop_reason)
-            return result
+            try:
+                response = self._transport.send_long_request(attempt, target, request.file)
+            except StatusError as error:
+                # A node also answers so if it stops after some rows have committed.
+                if error.code == StatusCode.UNAVAILABLE and not is_connection_failure(error):
+                    raise UnknownOutcomeError(str(error)) from error
+                raise
+            return decode_message(messages.ImportResponse, parse_json(response.data))
 
         try:
             return self._transport.run_with_failover(run_attempt, attempt_seconds=math.inf)
