@@ -3,7 +3,6 @@ package e2e_test
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,14 +14,15 @@ import (
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
-// trimLogsAndStop leaves the nodes of company with logs that do not reach back to the genesis.
-func (c *testCluster) trimLogsAndStop(company *cluster.Company) {
-	require.NoError(c.t, c.RestartInTurn(c.newContext(), company.Nodes...))
-	time.Sleep(time.Second) // A node trims its log at most once in a heartbeat interval.
-	for _, member := range slices.Concat(company.Nodes, company.Nodes) {
+// trimLogsAndStop leaves the nodes of company with logs that do not reach back to the genesis. It returns
+// the number of its writes.
+func (c *testCluster) trimLogsAndStop(company *cluster.Company) (writeCount int) {
+	clustertest.TrimLogs(c.t, c.Cluster, company.Nodes, func(member *cluster.Node) {
 		c.commit(c.connectToNode(member), client.Put("trimmed", nil))
-	}
+		writeCount++
+	})
 	require.NoError(c.t, c.Stop(c.newContext(), company.Nodes...))
+	return writeCount
 }
 
 func TestCompanyRebuildsTheStateThatEveryNodeHasLost(t *testing.T) {
@@ -54,7 +54,7 @@ func TestOnlyNodeWithoutStateIsRestoredFromItsDiscardedLedger(t *testing.T) {
 	company := c.Companies[0]
 	member := company.Nodes[0]
 	c.putBookings(company, 0, bookingCount)
-	c.trimLogsAndStop(company)
+	writeCount := bookingCount + c.trimLogsAndStop(company)
 	clustertest.RemoveStateFiles(t, member, "plshdn")
 	require.NoError(t, c.Start(c.newContext(), member))
 	require.Eventually(t, func() bool { return strings.Contains(member.ReadLogTail(), "copy of the request id") },
@@ -64,7 +64,7 @@ func TestOnlyNodeWithoutStateIsRestoredFromItsDiscardedLedger(t *testing.T) {
 	discarded := filepath.Join(t.TempDir(), "discarded-1")
 	require.NoError(t, os.CopyFS(discarded, os.DirFS(filepath.Join(member.DataDirectory, "ledger", "discarded-1"))))
 	writes := clustertest.RunCommand(t, c.Cluster, "backup", "writes", "--config", member.ConfigFile, discarded)
-	require.Equal(t, bookingCount+2, strings.Count(writes, `"key":`))
+	require.Equal(t, writeCount, strings.Count(writes, `"key":`))
 	clustertest.RunCommand(t, c.Cluster, "backup", "verify", "--audit", "--config", member.ConfigFile, discarded)
 	require.NoError(t, c.Wipe(c.newContext(), member))
 	clustertest.RunCommand(t, c.Cluster,

@@ -2,20 +2,16 @@ package contracts_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
 // trimLogs leaves the nodes with logs that do not reach back to the genesis.
 func (c *testCluster) trimLogs(nodes []*cluster.Node) {
-	require.NoError(c.t, c.RestartInTurn(c.ctx, nodes...))
-	time.Sleep(time.Second) // A node trims its log at most once in a heartbeat interval.
-	for _, target := range nodes {
-		c.requirePrivateWriteCommits(target)
-	}
+	clustertest.TrimLogs(c.t, c.Cluster, nodes, c.requirePrivateWriteCommits)
 }
 
 func TestSharedContractThatMisreadsItsRowPausesOnlyTheSharedLane(t *testing.T) {

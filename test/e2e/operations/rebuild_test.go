@@ -13,17 +13,22 @@ import (
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
+// trimLogsAndStop leaves a company of one node with a log that does not reach back to the genesis.
+func (o *outage) trimLogsAndStop(company *cluster.Company) {
+	clustertest.TrimLogs(o.t, o.Cluster, company.Nodes, func(*cluster.Node) {
+		o.runAs(company, "record", "put", "trimmed", "1")
+	})
+	require.NoError(o.t, o.Stop(newTestContext(o.t), company.Nodes...))
+}
+
 // requireStateIsRebuilt deletes the contracts' rows of a company of one node, whose log does not reach back to them.
 func (o *outage) requireStateIsRebuilt(company *cluster.Company, container string) {
-	ctx, node := newTestContext(o.t), company.Nodes[0]
+	node := company.Nodes[0]
 	o.runAs(company, "record", "put", "booking", "confirmed")
-	require.NoError(o.t, o.RestartInTurn(ctx, node))
-	time.Sleep(time.Second) // A node trims its log at most once in a heartbeat interval.
-	o.runAs(company, "record", "put", "trimmed", "1")
-	require.NoError(o.t, o.Stop(ctx, node))
+	o.trimLogsAndStop(company)
 	clustertest.RemoveStateFiles(o.t, node, "pls")
 
-	require.NoError(o.t, o.StartAndWait(ctx, node))
+	require.NoError(o.t, o.StartAndWait(newTestContext(o.t), node))
 	o.requireOutput(company, "confirmed", "record", "get", "booking")
 	o.runAs(company, "container", "show", container)
 	o.registerContainer(company)
