@@ -11,5 +11,9 @@ did not bring it back.
 one, the node starts its parts again with the shared lane paused before the slot, so private writes go on. It repairs itself only
 once another node of its company has executed that slot.
 
-**Test.** `TestSharedContractThatMisreadsItsRowPausesOnlyTheSharedLane`,
+The report is deliberately not stored, because the next process may have corrected code. If it has the same code, it applies the
+same entry, and discards the ledger again before it serves.
+
+**Test.** `TestRestartWithTheSameContractDiscardsTheReportedStateAgain`,
+`TestSharedContractThatMisreadsItsRowPausesOnlyTheSharedLane`,
 `TestCorrectedPrivateContractContinuesWithTheDiscardedLedger`.

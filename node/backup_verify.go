@@ -168,9 +168,25 @@ func (s *settings) cloneLedger(ctx context.Context, source, directory string) er
 	if err != nil {
 		return err
 	}
-	options.SharedPrefix = join.NewHistory(join.HistoryOptions{Sources: sources})
-	rebuild := s.getReplicaOptions(directory, options).RebuildStateForRestore
-	return storage.CloneDiscarded(ctx, s.fs, source, directory, options, rebuild)
+	historyDirectory := filepath.Join(directory, historyDirectoryName)
+	history := join.NewHistory(join.HistoryOptions{
+		FS: s.fs, Directory: historyDirectory, Sources: sources, Archive: s.getHistoryArchive(),
+	})
+	options.SharedPrefix = history
+	rebuild := func(ctx context.Context, target *storage.Rebuild) error {
+		if size, root := target.Shared.GetSkipped(); size > 0 {
+			// source is ledger/discarded-N in a data directory.
+			stored := filepath.Join(source, "..", "..", historyDirectoryName)
+			if copied, err := history.OpenCopy(stored, size, root); err == nil {
+				defer copied.Close()
+			} else {
+				s.logger.Warn("the stored history is unusable; reading from other companies", "directory", stored, "error", err)
+			}
+		}
+		return s.getReplicaOptions(directory, options).RebuildStateForRestore(ctx, target)
+	}
+	err = storage.CloneDiscarded(ctx, s.fs, source, directory, options, rebuild)
+	return errors.Join(err, s.fs.RemoveAll(historyDirectory))
 }
 
 // openBackup opens the ledger in directory, and returns backup with that ledger's owner and sizes.

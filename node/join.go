@@ -22,6 +22,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/proof/join"
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/archive"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
@@ -116,12 +117,16 @@ func (s *settings) fetchSnapshot(ctx context.Context, file join.File) (*replica.
 	return downloader.FetchSnapshot(ctx, file)
 }
 
+// historyDirectoryName is a subdirectory of the data directory.
+const historyDirectoryName = "history"
+
 // newHistory returns the source of the shared entries before the snapshot that the company may have started from.
 func (n *node) newHistory() *join.History {
 	getConfig := func() *consortium.Config { return n.service.GetProgress().Keyring.Config }
 	options := join.HistoryOptions{
 		FS:             n.fs,
-		Directory:      filepath.Join(n.config.DataDirectory, "history"),
+		Directory:      filepath.Join(n.config.DataDirectory, historyDirectoryName),
+		Archive:        n.getHistoryArchive(),
 		Logger:         n.logger,
 		Sources:        n.addOwnNodes(n.newJoinSources(n.link, getConfig)),
 		CheckDiskSpace: n.checkDiskSpace,
@@ -129,10 +134,15 @@ func (n *node) newHistory() *join.History {
 			return n.maintenance.client.ListHistoryCopies(ctx, n.listRepairSources(), number)
 		},
 	}
-	if shared := n.archives[storage.SharedChain]; shared != nil {
-		options.Archive = shared.NewSibling("history")
-	}
 	return join.NewHistory(options)
+}
+
+// getHistoryArchive returns nil if the node has no archive.
+func (s *settings) getHistoryArchive() *archive.Archive {
+	if shared := s.archives[storage.SharedChain]; shared != nil {
+		return shared.NewSibling("history")
+	}
+	return nil
 }
 
 // ownNodePrefix starts the source name of one of the company's nodes. No company's name has a space.

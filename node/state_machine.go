@@ -127,6 +127,7 @@ func (m *stateMachine) Restore(ctx context.Context, minimumIndex uint64, sourceN
 	progress, err := m.maintenance.client.Fetch(ctx, catchup.Target{
 		MinimumIndex: minimumIndex, Sources: sourceNodes, IgnoresDiscarded: m.hasContractReportedDamage,
 		RebuildState: m.getReplicaOptions("", storage.Options{}).RebuildState, SharedPrefix: m.history,
+		AcceptsDamagedSegments: true,
 	})
 	if err != nil {
 		return err

@@ -71,6 +71,9 @@ func SalvagePrivateEntries(
 	ctx context.Context, fs vfs.FS, path string, start uint64, visit func(index uint64, entry []byte) error,
 ) error {
 	paths := layout{fs: fs, directory: path}
+	if paths.isEmpty("") {
+		return fmt.Errorf("%s holds no entries; use another discarded ledger", path)
+	}
 	var mark *chain.Mark
 	if manifest, err := paths.readManifest(""); err == nil {
 		mark = manifest.Marks[PrivateChain]

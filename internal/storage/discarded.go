@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
+	"github.com/nerova-freight/ledger/internal/storage/lsm"
 )
 
 // Discard moves the closed, damaged storage in directory aside, so that the next Open starts empty. Copies and repairs
@@ -138,10 +140,31 @@ func (s *Storage) removeIfReplaced(ctx context.Context, name string, output io.W
 	if err != nil {
 		return fmt.Errorf("keep segments of %s: %w", name, err)
 	}
-	if err := s.layout.fs.RemoveAll(s.layout.getPath(removedName)); err != nil {
+	return s.layout.removeStorage(name)
+}
+
+// removeStorage atomically moves the storage in a subdirectory to where RemoveDiscarded deletes it.
+func (l layout) removeStorage(name string) error {
+	if err := l.fs.RemoveAll(l.getPath(removedName)); err != nil {
 		return err
 	}
-	return durable.Rename(s.layout.fs, s.layout.getPath(name), s.layout.getPath(removedName))
+	return durable.Rename(l.fs, l.getPath(name), l.getPath(removedName))
+}
+
+// isEmpty reports whether the closed storage in a subdirectory has an intact manifest, and no entry in that or in
+// a segment.
+func (l layout) isEmpty(name string) bool {
+	stateManifest, err := lsm.ReadManifest(l.fs, l.getStatePath(name))
+	if err != nil || len(stateManifest.ListFiles()) > 0 {
+		return false
+	}
+	manifest, err := NewManifest(stateManifest)
+	hasEntries := func(id ChainID) bool {
+		mark, rejectEntry := manifest.Marks[id], func(uint64, []byte) error { return os.ErrExist }
+		return mark != nil && mark.GetSize() > 0 ||
+			chain.SalvageEntries(context.Background(), l.fs, l.getChainPath(name, id), nil, 0, rejectEntry) != nil
+	}
+	return err == nil && !slices.ContainsFunc(ChainIDs[:], hasEntries)
 }
 
 // readPrivateExtent returns the end of the private chain of the storage in a subdirectory.

@@ -106,6 +106,13 @@ func (i *Incoming) ReuseSegment(ctx context.Context, id ChainID, segment chain.S
 	return target.HasSegment(ctx, segment, mustCheck) || slices.ContainsFunc(i.layout.listLocalNames(), linkSegment)
 }
 
+// ReuseDamagedSegment is ReuseSegment for a file of which only the header and the index must be intact.
+func (i *Incoming) ReuseDamagedSegment(ctx context.Context, id ChainID, segment chain.Segment) bool {
+	return ctx.Err() == nil && slices.ContainsFunc(i.layout.listLocalNames(), func(name string) bool {
+		return i.chains[id].LinkSegment(ctx, segment, i.layout.getChainPath(name, id), false)
+	})
+}
+
 // WriteSegment verifies and stores a sealed or the active segment. It takes each block from the local disk, one of
 // otherCopies or the archive.
 func (i *Incoming) WriteSegment(ctx context.Context, id ChainID, number uint64,

@@ -76,6 +76,11 @@ func (l layout) finishInstall() error {
 	if isReady, err := l.exists(readyName); !isReady {
 		return err
 	}
+	if l.isEmpty(currentName) { // As a discarded storage, it could be mistaken for the newest ledger.
+		if err := l.removeStorage(currentName); err != nil {
+			return err
+		}
+	}
 	if err := l.discardCurrent(); err != nil {
 		return err
 	}

@@ -18,6 +18,8 @@ type SalvageSource struct {
 	*Inventory
 	// Name is that of its subdirectory.
 	Name string
+	// IsReusable reports a discarded storage whose state is not known to be wrong.
+	IsReusable bool
 	// VisitKeyspace is lsm.Manifest.SalvageKeyspace. An error can also mean that its node is unreachable.
 	VisitKeyspace func(ctx context.Context, keyspace byte, visit func(lsm.Fragment) error) error
 }
@@ -66,7 +68,8 @@ func (l layout) openSalvageSource(ctx context.Context, name string, mayRepair bo
 	visitKeyspace := func(_ context.Context, keyspace byte, visit func(lsm.Fragment) error) error {
 		return manifest.State.SalvageKeyspace(directory, keyspace, repairFile, visit)
 	}
-	return SalvageSource{Inventory: inventory, Name: name, VisitKeyspace: visitKeyspace}, nil
+	isReusable := name != currentName && !l.isWrong(name)
+	return SalvageSource{Inventory: inventory, Name: name, IsReusable: isReusable, VisitKeyspace: visitKeyspace}, nil
 }
 
 // Rebuild is a storage whose chains and metadata are intact, but whose state has lost some parts.

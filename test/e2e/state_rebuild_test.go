@@ -9,9 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // trimLogsAndStop leaves the nodes of company with logs that do not reach back to the genesis. It returns
@@ -72,6 +74,29 @@ func TestOnlyNodeWithoutStateIsRestoredFromItsDiscardedLedger(t *testing.T) {
 	c.startAndWaitUntilVoting(member)
 	c.requireBookings(c.connect(company.Profile), bookingCount)
 	c.auditNode(member)
+}
+
+func TestRestoreFromADiscardedLedgerKeepsTheWritesAfterItsLastFlush(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
+	company := c.Companies[0]
+	member := company.Nodes[0]
+	c.trimLogsAndStop(company)
+	// The earlier ledger beside the later log is what a crash before the next flush leaves.
+	oldDirectory := t.TempDir()
+	discarded := filepath.Join(oldDirectory, "ledger", "discarded-1")
+	require.NoError(t, os.CopyFS(discarded, os.DirFS(filepath.Join(member.DataDirectory, "ledger", "current"))))
+	c.startAndWaitUntilVoting(member)
+	c.runAs(company, "record", "put", "unflushed", "1")
+	require.NoError(t, c.Kill(c.newContext(), member))
+	require.NoError(t, os.CopyFS(filepath.Join(oldDirectory, "log"), os.DirFS(filepath.Join(member.DataDirectory, "log"))))
+	require.NoError(t, c.Wipe(c.newContext(), member))
+	clustertest.RunCommand(t, c.Cluster,
+		"backup", "restore", "--config", member.ConfigFile, "--generation", "2", "--from", discarded)
+	c.startAndWaitUntilVoting(member)
+	_, err := c.connect(company.Profile).GetRecord(c.newContext(),
+		&nerovav1.GetRecordRequest{Key: "unflushed", Linearizable: true})
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }
 
 func TestOnlyNodeWithoutItsManifestRepairsItself(t *testing.T) {

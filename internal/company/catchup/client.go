@@ -76,6 +76,9 @@ type Target struct {
 	// MustVerifyLocal checks the checksums of the current storage's segments before it reuses
 	// them, for a copy that no Repairer looks after.
 	MustVerifyLocal bool
+	// AcceptsDamagedSegments keeps the local file of a sealed segment with a block that no source supplies, for a
+	// Repairer to complete later.
+	AcceptsDamagedSegments bool
 	// IgnoresDiscarded keeps Fetch from taking back a discarded storage when no source offers a snapshot.
 	IgnoresDiscarded bool
 	// CheckManifest, if set, can reject a snapshot before anything is written.
@@ -186,7 +189,10 @@ func (j *fetchJob) fetchSealedSegments(ctx context.Context, sources []string) er
 		if j.incoming.ReuseSegment(ctx, segment.chainID, segment.Segment, j.target.MustVerifyLocal) {
 			j.counter.doneBytes.Add(segment.Size)
 		} else if err := j.fetchSegment(ctx, sources, segment); err != nil {
-			return err
+			if !j.target.AcceptsDamagedSegments || !j.incoming.ReuseDamagedSegment(ctx, segment.chainID, segment.Segment) {
+				return err
+			}
+			j.options.Logger.Error("keeping a damaged segment that could not be repaired yet", "error", err)
 		}
 	}
 	return ctx.Err()

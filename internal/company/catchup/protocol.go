@@ -28,7 +28,7 @@ const ServiceName = "catchup"
 //
 //	requestSnapshot       the inventory; the snapshot is pinned until the stream closes
 //	requestCatalogRecord  the segment
-//	requestSalvageSources the list of their names and inventories
+//	requestSalvageSources the list of their names, IsReusable flags and inventories
 //
 // A file follows the answer as a sequence of messages, the last of which is empty.
 // requestStateFile refers to the stream's snapshot or, without one, to any file of the node.

@@ -69,7 +69,7 @@ func (c *Client) fetchSalvageSources(ctx context.Context, node string) ([]storag
 		return nil, err
 	}
 	sources := codec.ReadList(response, math.MaxInt, func(reader *codec.Reader) storage.SalvageSource {
-		name := reader.ReadString()
+		name, isReusable := reader.ReadString(), reader.ReadBool()
 		inventory, err := readInventory(codec.NewReader(reader.ReadBytes()))
 		if err != nil {
 			reader.Fail("inventory of %s: %v", name, err)
@@ -81,7 +81,7 @@ func (c *Client) fetchSalvageSources(ctx context.Context, node string) ([]storag
 			}
 			return c.fetchFragments(ctx, node, sent, visit)
 		}
-		return storage.SalvageSource{Inventory: inventory, Name: name, VisitKeyspace: visitKeyspace}
+		return storage.SalvageSource{Inventory: inventory, Name: name, IsReusable: isReusable, VisitKeyspace: visitKeyspace}
 	})
 	if err := response.Finish(); err != nil {
 		return nil, err
@@ -154,7 +154,8 @@ func (s *session) sendSalvageSources(ctx context.Context) error {
 		return s.sendError(err)
 	}
 	return s.sendAnswer(codec.AppendList(nil, sources, func(buffer []byte, source storage.SalvageSource) []byte {
-		return codec.AppendBytes(codec.AppendString(buffer, source.Name), appendInventory(nil, source.Inventory))
+		buffer = codec.AppendBool(codec.AppendString(buffer, source.Name), source.IsReusable)
+		return codec.AppendBytes(buffer, appendInventory(nil, source.Inventory))
 	}))
 }
 

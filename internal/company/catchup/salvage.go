@@ -11,11 +11,14 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
-// discardedSource is the source of a snapshot that is a discarded storage of this node.
-const discardedSource = "this node's discarded ledger"
+// The sources of a snapshot that is a discarded storage.
+const (
+	discardedSource       = "this node's discarded ledger"
+	remoteDiscardedSource = "another node's discarded ledger"
+)
 
 // fetchDiscarded is the fallback of Fetch if no node offers a snapshot, which offerErr explains. It completes any
-// discarded storage of this node that satisfies target.
+// discarded storage of this node that satisfies target or, if it has none, one of another node.
 func (c *Client) fetchDiscarded(ctx context.Context, target Target, offerErr error) (progress Progress, _ error) {
 	if target.MustBeCurrent || target.IgnoresDiscarded {
 		return progress, offerErr
@@ -26,9 +29,13 @@ func (c *Client) fetchDiscarded(ctx context.Context, target Target, offerErr err
 	}
 	inventories, failures := storage.ListDiscardedInventories(
 		ctx, c.options.FS, c.options.Directory, c.options.Storage, isUsable, fetchRecord)
+	source := discardedSource
+	if len(inventories) == 0 && target.RebuildState != nil {
+		source, inventories = remoteDiscardedSource, c.fetchDiscardedInventories(ctx, target.Sources, isUsable)
+	}
 	target.MustVerifyLocal = true // An earlier attempt may have linked a segment that is damaged now.
 	for _, inventory := range inventories {
-		job := &fetchJob{Client: c, target: target, snapshot: offeredSnapshot{source: discardedSource, inventory: inventory}}
+		job := &fetchJob{Client: c, target: target, snapshot: offeredSnapshot{source: source, inventory: inventory}}
 		var err error
 		if progress, err = job.fetchFiles(ctx); err == nil {
 			return progress, nil
@@ -36,6 +43,22 @@ func (c *Client) fetchDiscarded(ctx context.Context, target Target, offerErr err
 		failures = errors.Join(failures, err)
 	}
 	return progress, errors.Join(offerErr, failures)
+}
+
+// fetchDiscardedInventories returns the inventories of the reusable storages on nodes whose manifest isUsable accepts.
+// A node without a log does not take its own back, and a leader without a state cannot give it a log.
+func (c *Client) fetchDiscardedInventories(
+	ctx context.Context, nodes []string, isUsable func(*storage.Manifest) bool,
+) (inventories []*storage.Inventory) {
+	for _, node := range nodes {
+		sources, _ := c.fetchSalvageSources(ctx, node) // The caller reports why node has offered no snapshot.
+		for _, source := range sources {
+			if source.IsReusable && isUsable(source.Manifest) {
+				inventories = append(inventories, source.Inventory)
+			}
+		}
+	}
+	return inventories
 }
 
 // salvageStateFile takes file from the local disk or any source, or leaves it to rebuildState.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/storagetest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func (n *testNode) discardStorage(t *testing.T) {
@@ -129,4 +130,50 @@ func TestDiscardedSegmentStaysUntilItsReplacementIsIntact(t *testing.T) {
 		require.NotContains(t, names, "discarded-1")
 		node.RequireWrites(600)
 	}
+}
+
+func TestDiscardedStorageIsNotTakenBackIfTheTargetIgnoresIt(t *testing.T) {
+	company := newCompany(t, map[string]int{"alone": 500})
+	company["alone"].discardStorage(t)
+	_, err := company.newClient(t, company["alone"].Fixture).Fetch(t.Context(),
+		Target{MinimumIndex: 500, IgnoresDiscarded: true})
+	require.Error(t, err)
+	company.restoreNode(t, "alone", 500)
+}
+
+func TestTakeBackLeavesNoEmptyDiscardedStorage(t *testing.T) {
+	company := newCompany(t, map[string]int{"alone": 500})
+	node := company["alone"]
+	node.discardStorage(t)
+	err := storage.SalvagePrivateEntries(t.Context(), node.FS, currentPath, 0, nil)
+	require.ErrorContains(t, err, "holds no entries")
+	company.restoreNode(t, "alone", 500)
+	names, err := node.FS.List(storagetest.Directory)
+	require.NoError(t, err)
+	require.Contains(t, names, "discarded-1")
+	require.NotContains(t, names, "discarded-2")
+}
+
+func TestDiscardedStorageWithAnUnrepairableBlockIsTakenBack(t *testing.T) {
+	company := newCompany(t, map[string]int{"damaged": 500, "down": 500})
+	node := company["damaged"]
+	node.FlipBit("current/private/0000000001.segment")
+	node.discardStorage(t)
+	client := company.newClient(t, node.Fixture)
+	_, err := client.Fetch(t.Context(), Target{MinimumIndex: 500})
+	require.Error(t, err)
+	_, err = client.Fetch(t.Context(), Target{MinimumIndex: 500, AcceptsDamagedSegments: true})
+	require.NoError(t, err)
+	installCopy(t, node.Fixture)
+	company.repairAllDamage(t, node)
+	node.RequireWrites(500)
+}
+
+func TestDiscardedStorageWithAnUnrepairableBlockCanBeRestored(t *testing.T) {
+	node := newCompany(t, map[string]int{"alone": 500})["alone"]
+	node.FlipBit("current/private/0000000001.segment")
+	node.discardStorage(t)
+	err := storage.CloneDiscarded(
+		t.Context(), node.FS, storagetest.Directory+"/discarded-1", "restored", storagetest.GetOptions(), nil)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/lsm"
-	"github.com/nerova-freight/ledger/internal/storage/state"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -76,9 +75,8 @@ func (b *rebuilder) copyRequests(ctx context.Context, source rowSource, keyspace
 	sizes, expiry := b.getFlushedSizes(), b.State.GetTree().GetManifest().GetExpiry(keyspace)
 	sourceExpiry := source.Manifest.State.GetExpiry(keyspace)
 	var collector gapCollector
-	forgotten, span := unboundedGap, expirySpan{ownExpiry: expiry, sourceExpiry: sourceExpiry}
+	forgotten := unboundedGap
 	err := source.VisitKeyspace(ctx, keyspace, func(fragment lsm.Fragment) error {
-		span.addFragment(fragment)
 		if fragment.Kind != lsm.FragmentRow {
 			collector.addBoundary(fragment)
 			return ctx.Err()
@@ -111,38 +109,11 @@ func (b *rebuilder) copyRequests(ctx context.Context, source rowSource, keyspace
 		// A UUIDv7 starts with 48 bits of time.
 		forgotten.lastKey = string(binary.BigEndian.AppendUint64([]byte{keyspace}, uint64(other.forgottenTime+1)<<16))
 	}
-	isInOrder := keyspace == tableUndatedRequests || own.lastEarlyTime == 0
-	if hasForgottenMore && (!span.isSpanned || !isInOrder) {
+	// A merge purges single tables, so no remaining row proves that source still has the ids that have expired there.
+	if hasForgottenMore {
 		gaps = append(gaps, forgotten)
 	}
 	return gaps, err
-}
-
-// expirySpan looks for a run with an id that has expired in the rebuilt flush, and one that has not even in its source.
-// If ids expire in the order of their outcomes, that source has purged no id that the flush has.
-type expirySpan struct {
-	ownExpiry, sourceExpiry lsm.Expiry
-	// hasExpired and hasLive describe the current run.
-	hasExpired, hasLive bool
-	isSpanned           bool
-}
-
-func (s *expirySpan) addFragment(fragment lsm.Fragment) {
-	if fragment.Kind == lsm.FragmentRunEnd {
-		s.isSpanned = s.isSpanned || s.hasExpired && s.hasLive
-		s.hasExpired, s.hasLive = false, false
-	}
-	if fragment.Kind == lsm.FragmentRow && hasBucketOfItsOutcome(fragment.Key, fragment.Value) {
-		s.hasExpired = s.hasExpired || s.ownExpiry.CoversValue(fragment.Value)
-		s.hasLive = s.hasLive || !s.sourceExpiry.CoversValue(fragment.Value)
-	}
-}
-
-// hasBucketOfItsOutcome is false for an id that does not expire, or whose own date may have selected its bucket.
-func hasBucketOfItsOutcome(key, value []byte) bool {
-	bucket := codec.NewReader(value).ReadUint()
-	return bucket < state.NeverExpires &&
-		(key[0] == tableUndatedRequests || bucket != getBucket(int64(binary.BigEndian.Uint64(key[1:])>>16)))
 }
 
 // indexSet is a sparse bitmap of chain indexes.

@@ -39,6 +39,8 @@ type damagedCompany struct {
 	nodes []*harness
 	// flushedRows holds each node's rows before the damage.
 	flushedRows []map[string]string
+	// editRebuild, unless nil, is called before each rebuild of fetchState.
+	editRebuild func(*storage.Rebuild)
 }
 
 // newDamagedCompany runs the first version1StepCount of stepCount steps under rule version 1. No flush has counts of
@@ -183,7 +185,12 @@ func (c *damagedCompany) fetchState(index int, sources ...string) error {
 			return clientSide, err
 		},
 	}).Fetch(c.Context(), catchup.Target{
-		MinimumIndex: 1, Sources: sources, RebuildState: c.getRebuildOptions().RebuildState,
+		MinimumIndex: 1, Sources: sources, RebuildState: func(ctx context.Context, target *storage.Rebuild) error {
+			if c.editRebuild != nil {
+				c.editRebuild(target)
+			}
+			return c.getRebuildOptions().RebuildState(ctx, target)
+		},
 	})
 	return err
 }
@@ -284,7 +291,7 @@ func TestIDsAreTakenFromANodeThatHasExpiredButNotPurgedThem(t *testing.T) {
 		isRebuilt := false
 		// A merge on the source may have purged the ids.
 		for seed := uint64(0); seed < 10 && !isRebuilt; seed++ {
-			c := newDamagedCompany(t, seed, 90, 0)
+			c := newUpgradedCompany(t, seed, 90, 0, 0)
 			c.nodes[0].removeStateFiles(c.nodes[0].listStateFiles(keyspace)...)
 			c.discardLedgers()
 			isRebuilt = c.fetchState(0, "2") == nil
@@ -294,6 +301,64 @@ func TestIDsAreTakenFromANodeThatHasExpiredButNotPurgedThem(t *testing.T) {
 		}
 		require.True(t, isRebuilt, keyspace)
 	}
+}
+
+// omitExpiredRow makes source lack one row that has expired there and is in flushedRows, as after a purge of its table.
+func omitExpiredRow(source *storage.SalvageSource, flushedRows map[string]string, hasOmitted *bool) {
+	visitKeyspace := source.VisitKeyspace
+	source.VisitKeyspace = func(ctx context.Context, keyspace byte, visit func(lsm.Fragment) error) error {
+		return visitKeyspace(ctx, keyspace, func(fragment lsm.Fragment) error {
+			if _, isFlushed := flushedRows[string(fragment.Key)]; *hasOmitted || !isFlushed ||
+				fragment.Kind != lsm.FragmentRow || !source.Manifest.State.GetExpiry(keyspace).CoversValue(fragment.Value) {
+				return visit(fragment)
+			}
+			*hasOmitted = true
+			return nil
+		})
+	}
+}
+
+func TestRebuildIsRefusedIfItsSourceHasPurgedPartOfARun(t *testing.T) {
+	for _, keyspace := range []string{"d", "n"} {
+		hasOmitted := false
+		for seed := uint64(0); seed < 4; seed++ {
+			c, isOmitted := newDamagedCompany(t, seed, 90, 0), false
+			c.nodes[0].removeStateFiles(c.nodes[0].listStateFiles(keyspace)...)
+			c.discardLedgers()
+			c.editRebuild = func(target *storage.Rebuild) {
+				for index := range target.Sources {
+					omitExpiredRow(&target.Sources[index], c.flushedRows[0], &isOmitted)
+				}
+			}
+			if err := c.fetchState(0, "2"); isOmitted {
+				require.ErrorIs(t, err, replica.ErrRowsLost)
+				hasOmitted = true
+			}
+		}
+		require.True(t, hasOmitted, keyspace)
+	}
+}
+
+func TestNodeWithoutALedgerRebuildsTheDiscardedOneOfAnother(t *testing.T) {
+	c := newDamagedCompany(t, 1, 10, 0)
+	c.nodes[2].removeStateFiles(c.nodes[2].listStateFiles("p")...)
+	require.NoError(t, c.nodes[0].fs.RemoveAll(tablesDirectory))
+	wrong := c.nodes[1]
+	for _, node := range c.nodes {
+		discard := storage.Discard
+		if node == wrong {
+			discard = storage.DiscardAsWrong
+		}
+		require.NoError(t, node.replica.Reload(func() error { return discard(node.fs, "ledger") }))
+	}
+	require.ErrorContains(t, c.fetchState(0, "1"), "the node has no state")
+	require.NoError(t, c.fetchState(0, "1", "2"))
+	node := c.nodes[0]
+	require.NoError(t, node.replica.Reload(func() error { return storage.Install(node.fs, "ledger") }))
+	require.Equal(t, c.flushedRows[2], node.readRows())
+	names, err := node.fs.List("ledger")
+	require.NoError(t, err)
+	require.NotContains(t, names, "discarded-2", "the empty ledger of the meantime is not kept")
 }
 
 func TestSpooledBlocksAreTakenFromAnotherNodesChain(t *testing.T) {

@@ -186,3 +186,28 @@ func (h *History) fetchSegmentCopy(
 	}
 	return chain.GetLocalCopy(memory, directory, 0), copied.BeginFlush().Commit()
 }
+
+// OpenCopy copies the history in source to the directory of h, and serves reads from that copy until the caller
+// closes it. The copy must hold the whole tree with the given size and root.
+func (h *History) OpenCopy(source string, size uint64, root chain.Hash) (io.Closer, error) {
+	fs := h.options.FS
+	if err := fs.RemoveAll(h.options.Directory); err != nil {
+		return nil, err
+	}
+	if _, err := vfs.Clone(fs, fs, source, h.options.Directory); err != nil {
+		return nil, err
+	}
+	if _, err := h.readMark(); err != nil {
+		return nil, err
+	}
+	local, err := h.openChain()
+	if err != nil {
+		return nil, err
+	}
+	if local.GetSize() != size || local.GetRoot() != root {
+		err = fmt.Errorf("its %d entries do not match the snapshot of %d entries", local.GetSize(), size)
+		return nil, errors.Join(err, local.Close())
+	}
+	h.local.Store(local)
+	return local, nil
+}

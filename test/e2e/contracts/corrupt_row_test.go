@@ -1,6 +1,8 @@
 package contracts_test
 
 import (
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,4 +43,26 @@ func TestCorrectedPrivateContractContinuesWithTheDiscardedLedger(t *testing.T) {
 	c.installRelease(releaseFirst, nodes...)
 	c.requireTotal(nodes[0], privateContract, c.submit(nodes[0], makeCall(privateContract, "")).Position, "2100")
 	c.requireAuditPasses(nodes[0])
+}
+
+func TestRestartWithTheSameContractDiscardsTheReportedStateAgain(t *testing.T) {
+	c := startCluster(t, releaseFaulty, 1, 1)
+	nodes := c.ListNodes()
+	c.trimLogs(nodes)
+	c.startCall(nodes[0], privateContract, "misread")
+	// Each process discards the ledger once, and then fails to restore it instead of taking it back.
+	waitForFailedRestore := func(discardCount int) {
+		var parts []string
+		require.Eventually(t, func() bool {
+			log, _ := os.ReadFile(nodes[0].LogFile)
+			parts = strings.Split(string(log), "the storage is damaged")
+			return len(parts) > discardCount && strings.Contains(parts[len(parts)-1], "state restore failed")
+		}, clustertest.Timeout, pollInterval)
+		require.Len(t, parts, discardCount+1)
+	}
+	waitForFailedRestore(1)
+	require.NoError(t, c.Stop(c.ctx, nodes...))
+	require.NoError(t, c.Start(c.ctx, nodes...))
+	waitForFailedRestore(2)
+	require.False(t, nodes[0].GetStatus(c.ctx).IsReady)
 }

@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
@@ -101,4 +103,22 @@ func TestStateIsRebuiltAfterARestoreAndAnOfflineRecovery(t *testing.T) {
 	o.signAndApplyPlan(restored, participants)
 	container, _ := o.registerContainer(restored)
 	o.requireStateIsRebuilt(restored, container)
+}
+
+func TestDiscardedLedgerIsRestoredWithTheHistoryAfterTheFounderHasLeft(t *testing.T) {
+	t.Parallel()
+	o, joined, container := startWithoutFounder(t, 1)
+	node := joined.Nodes[0]
+	o.trimLogsAndStop(joined)
+	clustertest.RemoveStateFiles(t, node, "pls")
+	oldDirectory := filepath.Join(t.TempDir(), "data")
+	require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(node.DataDirectory)))
+	require.NoError(t, storage.Discard(vfs.Default, filepath.Join(oldDirectory, "ledger")))
+	require.NoError(t, o.Wipe(newTestContext(t), node))
+	clustertest.RunCommand(t, o.Cluster, "backup", "restore", "--config", node.ConfigFile, "--generation", "2",
+		"--from", filepath.Join(oldDirectory, "ledger", "discarded-1"))
+	history := os.DirFS(filepath.Join(oldDirectory, "history"))
+	require.NoError(t, os.CopyFS(filepath.Join(node.DataDirectory, "history"), history))
+	require.NoError(t, o.StartAndWait(newTestContext(t), node))
+	o.runAs(joined, "container", "show", container)
 }
