@@ -6,6 +6,7 @@
 
 **Cause.** The outcomes were read from the chain between two limited queries, in chunks of 4 MiB, by every call at once. A repeated request took the same route.
 
-**Fix.** That read waits for 8 MiB of the memory that queries share. It waits, and is not refused, because an outcome must always be retrievable.
+**Fix.** That read waits for one of four slots. It waits, and is not refused, because an outcome must always be retrievable. At first it
+[shared the memory of long histories](bug-get-request-blocked-by-long-query.md).
 
-**Tests.** `service.TestOutcomesAreReadOnlyWithReservedMemory` and `replica.TestQueriesShareTheirMemoryAndReturnItAtTheirEnd`.
+**Test.** `service.TestOutcomesAreReadInSlotsOfTheirOwn`.

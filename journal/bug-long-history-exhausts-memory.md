@@ -10,11 +10,11 @@ entry too, and a page of the DCSA feed every projection.
 
 **Fix.** A projection of over 256 KiB reserves its memory as it grows, from 128 MiB that all queries share, and is refused if there is none. That happens where
 the projection is built, so it covers reads, the preparation of writes and imports. It ends at 64 MiB of payloads. The read-ahead keeps 2 MiB, and a DCSA page ends
-at 10,000 projected entries. The same 32 reads now take the node to 510 MiB.
+at 8 MiB of projections. The same 32 reads now take the node to 510 MiB.
 
 Waiting for the memory was rejected: projections that have grown halfway would wait for each other.
 
-**Cost.** The 128 MiB come from pages and receipts, so 48 pages are built at once instead of 64. One longest history runs at a time, and it can take about 70 MiB more
+**Cost.** The 128 MiB come from pages and receipts, so fewer pages are built at once. One longest history runs at a time, and it can take about 70 MiB more
 than it has reserved. While it runs, other reads of over about 150 entries get `RESOURCE_EXHAUSTED`.
 
 **Tests.** `custody.TestLongProjectionReservesItsMemoryAndStopsAtARefusal` and `TestProjectionOfLargeEntriesEndsAtItsByteLimit`.

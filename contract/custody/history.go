@@ -191,7 +191,7 @@ type HistoryReader struct {
 	Open func(*HistoryEntry) error
 	// GetConfig, unless nil, returns the configuration under which the entry at index ran.
 	GetConfig func(index uint64) (*consortium.Config, error)
-	// ReserveMemory, unless nil, is called as a long projection grows by byteCount. Its error ends the query.
+	// ReserveMemory, unless nil, is called with the size of a long projection as that grows. Its error ends the query.
 	ReserveMemory func(byteCount int) error
 	Clock         Clock
 }
@@ -273,7 +273,9 @@ func (r *HistoryReader) project(
 		}
 	}
 	slices.SortFunc(entries, func(a, b HistoryEntry) int { return cmp.Compare(a.Index, b.Index) })
-	return Project(entries, r.Clock), nil
+	projection := Project(entries, r.Clock)
+	projection.ByteCount = meter.byteCount
+	return projection, nil
 }
 
 // newTenureSearch returns an isOldest function that stops at a holder change which committed by unixMilli and was not

@@ -77,6 +77,8 @@ func (r *Record) overlay(source *HistoryEntry) {
 type Projection struct {
 	// Records has one element for each entry, oldest first.
 	Records []Record
+	// ByteCount estimates the memory of a projection that a HistoryReader has read.
+	ByteCount int
 
 	config  *consortium.Config
 	tenures []tenure

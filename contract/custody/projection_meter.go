@@ -21,7 +21,9 @@ type projectionMeter struct {
 	reader *HistoryReader
 	number string
 	// lastBytes is the size of the payload that readEntry returned last.
-	lastBytes, payloadBytes, unreservedBytes int
+	lastBytes, payloadBytes int
+	// byteCount is the size of the projection, and reservedBytes its size at the last reservation.
+	byteCount, reservedBytes int
 }
 
 func (m *projectionMeter) readEntry(index uint64) (ledger.Entry, error) {
@@ -35,11 +37,10 @@ func (m *projectionMeter) keepLastEntry() error {
 	if m.payloadBytes += m.lastBytes; m.payloadBytes > MaxScannedBytes {
 		return fmt.Errorf("%w: it needs over %d bytes of entries of %s", ErrHistoryTooLong, MaxScannedBytes, m.number)
 	}
-	m.unreservedBytes += projectedEntryBytes + m.lastBytes
-	if m.unreservedBytes < reservationBytes || m.reader.ReserveMemory == nil {
+	m.byteCount += projectedEntryBytes + m.lastBytes
+	if m.byteCount-m.reservedBytes < reservationBytes || m.reader.ReserveMemory == nil {
 		return nil
 	}
-	byteCount := m.unreservedBytes
-	m.unreservedBytes = 0
-	return m.reader.ReserveMemory(byteCount)
+	m.reservedBytes = m.byteCount
+	return m.reader.ReserveMemory(m.byteCount)
 }

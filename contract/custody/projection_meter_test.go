@@ -30,7 +30,7 @@ func newMovementHistory(t *testing.T, entryCount uint64, proofBytes int) (*Histo
 func TestLongProjectionReservesItsMemoryAndStopsAtARefusal(t *testing.T) {
 	reservedBytes, limitBytes, refusal := 0, math.MaxInt, errors.New("no memory")
 	reserve := func(byteCount int) error {
-		if reservedBytes += byteCount; reservedBytes > limitBytes {
+		if reservedBytes = byteCount; reservedBytes > limitBytes {
 			return refusal
 		}
 		return nil

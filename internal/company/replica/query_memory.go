@@ -1,31 +1,36 @@
 package replica
 
+import (
+	"time"
+
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+)
+
+const (
+	// OutcomeSlotCount bounds the reads of a request's entries. Each holds twice MaxReadBytes of entries and blocks.
+	OutcomeSlotCount = 4
+	// outcomeLease frees the slot of a read that probably waits for the archive.
+	outcomeLease = time.Second
+)
+
+// AcquireOutcomeSlot waits until the query may read the entries of a request. No other query can use those slots.
+func (q *Query) AcquireOutcomeSlot() (release func(), err error) {
+	q.unlockLane()
+	return timing.AcquireLease(q.ctx, q.replica.outcomeSlots, outcomeLease)
+}
+
 // QueryMemoryBytes limits what all queries reserve together, for work whose size the ledger decides.
 const QueryMemoryBytes = 128 << 20
 
-// TryReserveMemory adds byteCount to what the query holds until it ends, and reports whether there was room. A query
+// TryReserveMemory raises what the query holds until it ends to byteCount, and reports whether there was room. A query
 // that holds all of QueryMemoryBytes may go on.
 func (q *Query) TryReserveMemory(byteCount int) bool {
-	growth := min(int64(byteCount), QueryMemoryBytes-q.reservedBytes)
+	growth := max(0, min(int64(byteCount), QueryMemoryBytes)-q.reservedBytes)
 	if growth > 0 && !q.replica.queryMemory.TryAcquire(growth) {
 		return false
 	}
 	q.reservedBytes += growth
 	return true
-}
-
-// WaitForMemory raises what the query holds to byteCount, and waits for room until the query's context ends.
-func (q *Query) WaitForMemory(byteCount int) error {
-	growth := max(0, int64(byteCount)-q.reservedBytes)
-	if growth == 0 {
-		return nil
-	}
-	q.unlockLane()
-	err := q.replica.queryMemory.Acquire(q.ctx, growth)
-	if err == nil {
-		q.reservedBytes += growth
-	}
-	return err
 }
 
 func (q *Query) releaseMemory() {

@@ -1,7 +1,6 @@
 package replica_test
 
 import (
-	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,16 +10,19 @@ import (
 
 func TestQueriesShareTheirMemoryAndReturnItAtTheirEnd(t *testing.T) {
 	h := newHarness(t)
-	cancelled, cancel := context.WithCancel(t.Context())
-	cancel()
 	for range 2 {
 		require.NoError(t, h.replica.Query(t.Context(), func(first *replica.Query) error {
-			require.NoError(t, first.WaitForMemory(1<<20))
+			for range 1000 {
+				require.True(t, first.TryReserveMemory(1<<20))
+			}
+			require.NoError(t, h.replica.Query(t.Context(), func(second *replica.Query) error {
+				require.True(t, second.TryReserveMemory(replica.QueryMemoryBytes-1<<20))
+				return nil
+			}))
 			require.True(t, first.TryReserveMemory(2*replica.QueryMemoryBytes))
 			require.True(t, first.TryReserveMemory(1))
-			require.NoError(t, h.replica.Query(cancelled, func(second *replica.Query) error {
+			require.NoError(t, h.replica.Query(t.Context(), func(second *replica.Query) error {
 				require.False(t, second.TryReserveMemory(1))
-				require.ErrorIs(t, second.WaitForMemory(1), context.Canceled)
 				return nil
 			}))
 			view, err := first.OpenView(false)

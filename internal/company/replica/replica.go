@@ -98,6 +98,7 @@ type Replica struct {
 	published    atomic.Pointer[publication]
 	durableIndex atomic.Uint64
 	queryMemory  *semaphore.Weighted
+	outcomeSlots *semaphore.Weighted
 }
 
 // Open opens the storage, and starts both chains if it is empty.
@@ -113,6 +114,7 @@ func Open(options Options) (*Replica, error) {
 	}
 	replica := &Replica{options: options, id: options.Genesis.ComputeID()}
 	replica.queryMemory = semaphore.NewWeighted(QueryMemoryBytes)
+	replica.outcomeSlots = semaphore.NewWeighted(OutcomeSlotCount)
 	if err := replica.load(); err != nil {
 		return nil, err
 	}

@@ -12,9 +12,6 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// outcomeReadBytes covers the entries of one Query.ReadEntries, and their decoded blocks.
-const outcomeReadBytes = 2 * replica.MaxReadBytes
-
 // GetRequest returns the state of a request that any node of the company
 // received, or ErrRequestNotFound. The leader may have acknowledged an applied
 // request whose certificate is not committed yet, so it waits for that
@@ -76,6 +73,13 @@ func (s *Service) readRequest(
 
 // readResponse reads the outcomes of a final request from its chain.
 func readResponse(query *replica.Query, state replica.RequestState) (Response, error) {
+	if state.Count+state.LinkedCount > 1 {
+		release, err := query.AcquireOutcomeSlot()
+		if err != nil {
+			return Response{}, err
+		}
+		defer release()
+	}
 	outcomes, err := readOutcomes(query, state.Scope, state.FirstIndex, state.Count)
 	response := makeResponse(state, outcomes, new(query.GetProgress()))
 	if err == nil && state.LinkedCount > 0 {
@@ -85,11 +89,6 @@ func readResponse(query *replica.Query, state replica.RequestState) (Response, e
 }
 
 func readOutcomes(query *replica.Query, scope contract.Scope, firstIndex uint64, count int) ([]ledger.Outcome, error) {
-	if count > 1 {
-		if err := query.WaitForMemory(outcomeReadBytes); err != nil {
-			return nil, err
-		}
-	}
 	var list lane.OutcomeList
 	for len(list.Outcomes) < count {
 		index := firstIndex + uint64(len(list.Outcomes))

@@ -1,7 +1,6 @@
 package service_test
 
 import (
-	"context"
 	"slices"
 	"testing"
 	"time"
@@ -15,7 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-func TestOutcomesAreReadOnlyWithReservedMemory(t *testing.T) {
+func TestOutcomesAreReadInSlotsOfTheirOwn(t *testing.T) {
 	h := newHarness(t)
 	payload, err := records.Operation{Writes: []records.Write{{Key: "a"}}}.Encode()
 	require.NoError(t, err)
@@ -25,13 +24,17 @@ func TestOutcomesAreReadOnlyWithReservedMemory(t *testing.T) {
 
 	require.NoError(t, h.replica.Query(t.Context(), func(query *replica.Query) error {
 		require.True(t, query.TryReserveMemory(replica.QueryMemoryBytes))
-		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-		defer cancel()
-		_, err := h.service.GetRequest(ctx, "id", service.Consistency{})
-		require.ErrorIs(t, err, context.DeadlineExceeded)
-		return nil
+		response, err := h.service.GetRequest(t.Context(), "id", service.Consistency{})
+		require.NoError(t, err, "a long history must not delay an outcome")
+		require.Len(t, response.Outcomes, 2)
+
+		startTime := time.Now()
+		for range replica.OutcomeSlotCount {
+			_, err := query.AcquireOutcomeSlot()
+			require.NoError(t, err)
+		}
+		_, err = h.service.GetRequest(t.Context(), "id", service.Consistency{})
+		require.GreaterOrEqual(t, time.Since(startTime), time.Second, "the read must wait for the end of a lease")
+		return err
 	}))
-	response, err := h.service.GetRequest(t.Context(), "id", service.Consistency{})
-	require.NoError(t, err)
-	require.Len(t, response.Outcomes, 2)
 }

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// maxScanTime, or maxProjectedCount records in its projections, end a page of the whole chain, even an empty one.
+	// maxScanTime, or maxProjectedBytes in its projections, end a page of the whole chain, even an empty one.
 	maxScanTime       = time.Second
-	maxProjectedCount = 10_000
+	maxProjectedBytes = 8 << 20
 	readEntryCount    = 1000
 )
 
@@ -28,7 +28,7 @@ type scan struct {
 	sharedSize uint64
 	// projections holds the history of each container that the scan has needed.
 	projections    map[string]history
-	projectedCount int
+	projectedBytes int
 }
 
 // history is a projection whose records from firstIndex on are final. projection is nil if it would be too long.
@@ -133,7 +133,7 @@ func (s *scan) scanChain() error {
 		}
 		entries = entries[1:]
 		s.finishEntry(index)
-		s.hasMore = s.hasMore || time.Now().After(deadline) || s.projectedCount > maxProjectedCount
+		s.hasMore = s.hasMore || time.Now().After(deadline) || s.projectedBytes > maxProjectedBytes
 	}
 	return nil
 }
@@ -163,7 +163,7 @@ func (s *scan) examineEntry(index uint64, stored *ledger.Entry) error {
 			known.projection, err = nil, nil
 		}
 		if s.projections[number] = known; known.projection != nil {
-			s.projectedCount += len(known.projection.Records)
+			s.projectedBytes += known.projection.ByteCount
 		}
 	}
 	if known.projection == nil && err == nil {

@@ -189,7 +189,7 @@ func (s *Server) authenticateRequest(handler http.Handler) http.Handler {
 		ctx, revoke := context.WithCancelCause(context.WithValue(request.Context(), callKey{}, started))
 		defer revoke(nil)
 		if request.Method == http.MethodGet { // A write must report its outcome.
-			monitorCredential(ctx, func() error { return presented.checkLevel(token.LevelRead) }, revoke)
+			defer started.endResponseOnRevocation(ctx, revoke, writer)()
 		}
 		handler.ServeHTTP(writer, request.WithContext(ctx))
 	})

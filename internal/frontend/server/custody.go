@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -59,7 +60,8 @@ func describeContainer(source *custodyquery.Source, container *custody.Container
 	described := &nerovav1.Container{
 		Container: container.Number, Holder: container.Holder, Version: container.Version,
 		Position: formatSharedPosition(config, container.LastIndex), PreviousHolder: previousHolder,
-		AsMarked: container.AsMarked, OutsideParty: outsideParty.Name, WithOutsideParty: outsideParty.IsPresent,
+		AsMarked: container.AsMarked, WithOutsideParty: outsideParty.IsPresent,
+		OutsideParty:  strings.Clone(outsideParty.Name), // It would keep the whole payload of its entry.
 		DetailsAccess: nerovav1.DetailsAccess(outsideParty.Access),
 	}
 	if offer := container.Offer; offer.IsOpen(source.Clock) {
@@ -86,7 +88,7 @@ func describeContainer(source *custodyquery.Source, container *custody.Container
 				hold.Index,
 			),
 			Issuer:        hold.Issuer,
-			Reason:        entry.Operation.Event.Remark,
+			Reason:        strings.Clone(entry.Operation.Event.Remark),
 			Scope:         holdScopeNames[hold.Scope],
 			DetailsAccess: nerovav1.DetailsAccess(entry.Access),
 		})

@@ -103,7 +103,7 @@ func readHistoryPage(
 		}
 		described, err := describer.describeEntry(contract.Shared, index, &entry, false)
 		page.entries, page.indexes = append(page.entries, described), append(page.indexes, index)
-		byteCount += 2 * described.SizeVT() // Its status repeats the event.
+		byteCount += 2 * countRetainedBytes(described, &entry) // Its status repeats the event.
 		return entry, err
 	}
 	err = custody.HistoryAll.Walk(readEntry, number, startIndex, func(entry custody.HistoryEntry) bool {

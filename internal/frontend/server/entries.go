@@ -133,7 +133,7 @@ func (c *viewCursor) readPage(
 			if err != nil {
 				return nil, err
 			}
-			page.Entries, byteCount = append(page.Entries, described), byteCount+described.SizeVT()
+			page.Entries, byteCount = append(page.Entries, described), byteCount+countRetainedBytes(described, entry)
 		}
 		last = progress.GetPosition(reader.scope, reader.nextIndex)
 		reader.advance()
@@ -146,6 +146,11 @@ func (c *viewCursor) readPage(
 	progress = query.GetProgress()
 	page.Cursor, page.NodePosition = c.position, formatEndPosition(&progress)
 	return page, nil
+}
+
+// countRetainedBytes returns the memory that described keeps. Its fields can alias parts of entry that it omits.
+func countRetainedBytes(described *nerovav1.Entry, entry *ledger.Entry) int {
+	return max(described.SizeVT(), len(entry.Transaction.Payload)+len(entry.Outcome.Output))
 }
 
 // selectNext returns the view's next entry with its chain's reader. The entry is nil at the end.

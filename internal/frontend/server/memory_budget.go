@@ -24,8 +24,8 @@ const (
 )
 
 // memoryBudget bounds the memory of all requests and responses. It has a part for each kind of work that can
-// stall alone, so that a stall refuses no other kind. The worst case is the sum of the limits and
-// replica.QueryMemoryBytes.
+// stall alone, so that a stall refuses no other kind. The worst case is the sum of the limits,
+// replica.QueryMemoryBytes and the memory of replica.OutcomeSlotCount.
 type memoryBudget struct {
 	// received holds requests until they are decoded, and decoding holds them until they are admitted.
 	received *receiveBudget
@@ -44,7 +44,7 @@ func newMemoryBudget() *memoryBudget {
 			contract.Shared:  newMemoryPool("shared writes", 96<<20),
 		},
 		points:   newMemoryPool("point reads", 128<<20),
-		pages:    newMemoryPool("pages", 192<<20),
+		pages:    newMemoryPool("pages", 160<<20),
 		imports:  newMemoryPool("imports", 192<<20),
 		receipts: newMemoryPool("receipts", 256<<20),
 	}

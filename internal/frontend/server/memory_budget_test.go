@@ -26,6 +26,16 @@ func waitForUnsentCount(t *testing.T, pool *memoryPool, expected int) {
 	}, time.Minute, time.Millisecond)
 }
 
+func TestOrdinaryJSONPageNeedsNoMoreThanItHasWaitedFor(t *testing.T) {
+	current := &call{budget: newMemoryBudget(), isJSON: true}
+	require.NoError(t, current.reservePage(t.Context()))
+	_, err := current.budget.pages.tryReserve(current.budget.pages.limitBytes - current.response.byteCount)
+	require.NoError(t, err)
+	record := &nerovav1.Record{Key: "booking/1", Value: bytes.Repeat([]byte("a"), 200), Version: 1}
+	page := &nerovav1.ListRecordsResponse{Records: slices.Repeat([]*nerovav1.Record{record}, 10_000)}
+	require.NoError(t, current.reserveJSON(page))
+}
+
 func TestJSONTextIsChargedBeforeItIsBuilt(t *testing.T) {
 	budget := newMemoryBudget()
 	reserveRecord := func(character string) error {

@@ -26,6 +26,8 @@ const (
 	// pageWorkingBytes and receiptWorkingBytes are reserved before a page, or the receipt of a whole history, is built.
 	pageWorkingBytes    = 2 * maxPageBytes
 	receiptWorkingBytes = 2 * receipt.MaxBytes
+	// jsonPageWorkingBytes also covers the text of an ordinary page, which then need not ask for more.
+	jsonPageWorkingBytes = 3 * pageWorkingBytes
 )
 
 // readRequest is a request with the consistency fields that all reads share.
@@ -281,7 +283,15 @@ func reserveScan(ctx context.Context, request readRequest) error {
 	if request, isReceipt := request.(*nerovav1.GetReceiptRequest); isReceipt && request.Container != "" {
 		return current.reserveResponse(ctx, current.budget.receipts, receiptWorkingBytes)
 	}
-	return current.reserveResponse(ctx, current.budget.pages, pageWorkingBytes)
+	return current.reservePage(ctx)
+}
+
+// reservePage waits for the memory to build a page.
+func (c *call) reservePage(ctx context.Context) error {
+	if c.isJSON {
+		return c.reserveResponse(ctx, c.budget.pages, jsonPageWorkingBytes)
+	}
+	return c.reserveResponse(ctx, c.budget.pages, pageWorkingBytes)
 }
 
 // GetState implements nerovav1.LedgerServer.

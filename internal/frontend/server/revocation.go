@@ -2,7 +2,11 @@ package server
 
 import (
 	"context"
+	"net/http"
+	"sync"
 	"time"
+
+	"github.com/nerova-freight/ledger/internal/config/token"
 )
 
 // credentialCheckInterval is the time between the checks of an open call's credential.
@@ -36,4 +40,26 @@ func (c *call) endOnRevocation(ctx context.Context, check func() error) context.
 		revoke(refusal)
 	})
 	return ctx
+}
+
+// endResponseOnRevocation is endOnRevocation for an HTTP request with ctx. The first failed check calls revoke, and the
+// second fails a write that waits for the client. The caller must call stop before its handler returns.
+func (c *call) endResponseOnRevocation(
+	ctx context.Context, revoke context.CancelCauseFunc, writer http.ResponseWriter,
+) (stop func()) {
+	var mutex sync.Mutex // writer must not be used after stop.
+	running, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	monitorCredential(running, func() error { return c.credential.checkLevel(token.LevelRead) }, func(refusal error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if running.Err() == nil && ctx.Err() != nil {
+			_ = http.NewResponseController(writer).SetWriteDeadline(time.Now()) // It fails only on a closed connection.
+		}
+		revoke(refusal)
+	})
+	return func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		cancel()
+	}
 }

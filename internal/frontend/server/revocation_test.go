@@ -1,7 +1,9 @@
 package server_test
 
 import (
+	"bytes"
 	"context"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -55,4 +57,43 @@ func TestRevocationEndsIdleCalls(t *testing.T) {
 	_, err = watch.Recv()
 	require.Equal(t, codes.Unauthenticated, status.Code(err))
 	require.Equal(t, codes.Canceled, status.Code(unsentUnary.RecvMsg(&nerovav1.NodeStatus{})))
+}
+
+func TestRevocationEndsAnUnreadRESTWatch(t *testing.T) {
+	company := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}).Companies[0]
+	node, tokensFile := company.Nodes[0], company.Files.GetPath(founding.TokensFileName)
+	issued, err := token.Issue(tokensFile, token.Grant{Name: "gate", Level: token.LevelRead})
+	require.NoError(t, err)
+	// One line of the watch has 12 MB, more than the sockets hold.
+	value := bytes.Repeat([]byte{1}, 1_000_000)
+	puts := []*nerovav1.Put{
+		{Key: "a", Value: value, ValueEncoding: "text"}, {Key: "b", Value: value, ValueEncoding: "text"},
+	}
+	clustertest.Commit(t, clustertest.NewClient(t, company), client.Update(&nerovav1.Update{Puts: puts}))
+	require.Eventually(t, func() bool {
+		return clustertest.RequestHTTP(t, node, issued, "/v1/status", "").StatusCode == http.StatusOK
+	}, clustertest.Timeout, 20*time.Millisecond)
+
+	httpClient, err := company.NewHTTPClient()
+	require.NoError(t, err)
+	var socket *net.TCPConn
+	httpClient.Transport.(*http.Transport).DialContext = func(_ context.Context, _, address string) (net.Conn, error) {
+		dialed, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		socket = dialed.(*net.TCPConn)
+		return socket, socket.SetReadBuffer(64 << 10)
+	}
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.HTTPURL+"/v1/watch", nil)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+issued)
+	response, err := httpClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+
+	require.NoError(t, token.Revoke(tokensFile, "gate"))
+	// A write to a socket that the node has closed fails. The node's own write deadline is two minutes.
+	require.Eventually(t, func() bool {
+		_, err := socket.Write([]byte{0})
+		return err != nil
+	}, time.Minute, 100*time.Millisecond)
 }

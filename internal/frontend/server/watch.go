@@ -185,7 +185,7 @@ func (w *watcher) getNextPage(ctx context.Context) (*encodedPage, error) {
 		return nil, err
 	}
 	defer release()
-	if err := current.reserveResponse(ctx, current.budget.pages, pageWorkingBytes); err != nil {
+	if err := current.reservePage(ctx); err != nil {
 		return nil, err
 	}
 	if page := cache.findPage(key, w.startTime); page != nil {

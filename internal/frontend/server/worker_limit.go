@@ -3,10 +3,11 @@ package server
 import (
 	"context"
 	"runtime"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 // A read counts against a workerLimit for at most a lease. One that takes longer probably waits for the
@@ -30,13 +31,5 @@ func newWorkerLimit(lease time.Duration) workerLimit {
 
 // acquireSlot waits for a slot, which is held until release is called or the lease has passed.
 func (l workerLimit) acquireSlot(ctx context.Context) (release func(), err error) {
-	if err := l.slots.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	releaseSlot := sync.OnceFunc(func() { l.slots.Release(1) })
-	lease := time.AfterFunc(l.lease, releaseSlot)
-	return func() {
-		lease.Stop()
-		releaseSlot()
-	}, nil
+	return timing.AcquireLease(ctx, l.slots, l.lease)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/storage/rowtable"
+	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/receipt"
 )
 
@@ -94,19 +95,26 @@ func (b *builder) proveHistory(
 	tooLong := fmt.Errorf("%w: %s has over %d entries or %d MiB; get their receipts by position",
 		ErrTooLong, container.Number, receipt.MaxEntryCount, receipt.MaxBytes>>20)
 	var indexes []uint64
+	payloadBytes := 0 // A receipt has them in base64.
+	isTooLong := func() bool { return len(indexes) > receipt.MaxEntryCount || payloadBytes/3*4 > receipt.MaxBytes }
 	addEntry := func(entry custody.HistoryEntry) bool {
 		if entry.Index < b.progress.Certificate.Size {
 			indexes = append(indexes, entry.Index)
 		}
-		return len(indexes) <= receipt.MaxEntryCount
+		return !isTooLong()
 	}
 	readEntry, stop := custodyquery.StartReadAhead(ctx, b.query, container)
 	defer stop()
-	err := kind.Walk(readEntry, container.Number, kind.GetLastIndex(container), addEntry)
+	readAndCount := func(index uint64) (ledger.Entry, error) {
+		entry, err := readEntry(index)
+		payloadBytes += len(entry.Transaction.Payload)
+		return entry, err
+	}
+	err := kind.Walk(readAndCount, container.Number, kind.GetLastIndex(container), addEntry)
 	if err != nil {
 		return nil, err
 	}
-	if len(indexes) > receipt.MaxEntryCount {
+	if isTooLong() {
 		return nil, tooLong
 	}
 	slices.Reverse(indexes)
