@@ -19,17 +19,23 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
-func TestReadersWithinTheLimitsKeepANodeUnderItsMemory(t *testing.T) {
+// startMeasuredCompany starts a company of one node for requirePeakMemory.
+func startMeasuredCompany(t *testing.T) *cluster.Company {
 	build, _ := debug.ReadBuildInfo()
 	if runtime.GOOS != "linux" || slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		require.NotEqual(t, "true", os.Getenv("CI"), "CI must run this test on Linux, without -race")
 		t.Skip("needs the resident memory from /proc, which the race detector multiplies")
 	}
-	company := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}).Companies[0]
+	return clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}).Companies[0]
+}
+
+func TestReadersWithinTheLimitsKeepANodeUnderItsMemory(t *testing.T) {
+	company := startMeasuredCompany(t)
 	writer, container := clustertest.NewClient(t, company), clustertest.FormatContainerNumber(1)
 	clustertest.Commit(t, writer, client.Register(&client.Custody{Container: container}))
 	remark := client.Remark(&client.Custody{Container: container, Remark: strings.Repeat("x", 1000)})
@@ -63,10 +69,30 @@ func TestReadersWithinTheLimitsKeepANodeUnderItsMemory(t *testing.T) {
 	}
 	clustertest.Commit(t, writer, client.Put("key", nil))
 	require.NoError(t, readers.Wait())
+	requirePeakMemory(t, company, 1536)
+}
+
+func TestReceiptOfAnOversizedHistoryIsNeverBuilt(t *testing.T) {
+	company := startMeasuredCompany(t)
+	writer, container := clustertest.NewClient(t, company), clustertest.FormatContainerNumber(1)
+	clustertest.Commit(t, writer, client.Register(&client.Custody{Container: container}))
+	movement := custody.Operation{Kind: custody.KindMovement, Container: container, Proof: make([]byte, 64_000)}
+	payload, err := movement.Encode()
+	require.NoError(t, err)
+	for range 100 {
+		clustertest.Commit(t, writer, slices.Repeat([]*nerovav1.Transaction{client.Call(custody.Name, payload, true)}, 60)...)
+	}
+	document, err := writer.GetReceipt(t.Context(), &nerovav1.GetReceiptRequest{Container: container})
+	require.NoError(t, err)
+	require.Contains(t, string(document), "holders_of")
+	requirePeakMemory(t, company, 1536)
+}
+
+func requirePeakMemory(t *testing.T, company *cluster.Company, limitMiB uint64) {
 	process, err := procfs.NewProc(company.Nodes[0].GetPID())
 	require.NoError(t, err)
 	status, err := process.NewStatus()
 	require.NoError(t, err)
-	require.Less(t, status.VmHWM>>20, uint64(1536), "peak resident MiB")
+	require.Less(t, status.VmHWM>>20, limitMiB, "peak resident MiB")
 	t.Logf("peak resident memory: %d MiB", status.VmHWM>>20)
 }
