@@ -6,6 +6,7 @@
 
 **Cause:** Only the process that had created it deleted it.
 
-**Fix:** A run locks its directory, and first deletes those beside it that no process has locked.
+**Fix:** A run locks its directory, and first deletes those beside it that have its marker file and that no process
+has locked.
 
 **Test:** `TestVerificationDeletesTheCopyOfAKilledOneOnly`.

@@ -70,13 +70,13 @@ func TestAuditOfABackupExecutesItsWovenBlocks(t *testing.T) {
 func TestVerificationDeletesTheCopyOfAKilledOneOnly(t *testing.T) {
 	s := createTestSettings(t, "node1")
 	backupDirectory := createTestBackup(t, s)
-	running, runningLock, err := s.createWorkDirectory(filepath.Dir(backupDirectory))
+	running, runningLock, err := s.createWorkDirectory(filepath.Dir(backupDirectory), backupDirectory)
 	require.NoError(t, err)
 	defer runningLock.Close()
-	killed, killedLock, err := s.createWorkDirectory(filepath.Dir(backupDirectory))
+	killed, killedLock, err := s.createWorkDirectory(filepath.Dir(backupDirectory), backupDirectory)
 	require.NoError(t, err)
 	for _, directory := range []string{running, killed} {
-		require.NoError(t, os.Mkdir(filepath.Join(directory, "ledger"), 0o700))
+		require.NoError(t, os.Mkdir(filepath.Join(directory, workDataDirectoryName, "ledger"), 0o700))
 	}
 	require.NoError(t, killedLock.Close())
 
@@ -84,6 +84,39 @@ func TestVerificationDeletesTheCopyOfAKilledOneOnly(t *testing.T) {
 	require.NoError(t, err)
 	require.DirExists(t, running)
 	require.NoDirExists(t, killed)
+}
+
+func TestVerificationDeletesNoFileOfTheUser(t *testing.T) {
+	s := createTestSettings(t, "node1")
+	created := createTestBackup(t, s)
+	parent := filepath.Dir(created)
+	backupDirectory := filepath.Join(parent, workDirectoryPrefix+"weekly")
+	require.NoError(t, os.Rename(created, backupDirectory))
+	extended, extendedLock, err := s.createWorkDirectory(parent, backupDirectory)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(extended, "notes.txt"), nil, 0o600))
+	killed, killedLock, err := s.createWorkDirectory(parent, backupDirectory)
+	require.NoError(t, err)
+	renamed := filepath.Join(parent, workDirectoryPrefix+"kept")
+	require.NoError(t, os.Rename(killed, renamed))
+	require.NoError(t, extendedLock.Close())
+	require.NoError(t, killedLock.Close())
+
+	_, err = VerifyBackup(t.Context(), VerifyOptions{ConfigFile: s.config.File, Directory: backupDirectory})
+	require.NoError(t, err)
+	require.DirExists(t, backupDirectory)
+	require.FileExists(t, filepath.Join(extended, "notes.txt"))
+	require.DirExists(t, filepath.Join(renamed, workDataDirectoryName))
+
+	// The copy of a killed run can itself be verified.
+	killed, killedLock, err = s.createWorkDirectory(parent, backupDirectory)
+	require.NoError(t, err)
+	require.NoError(t, killedLock.Close())
+	source := filepath.Join(killed, workDataDirectoryName, "ledger")
+	require.NoError(t, os.Rename(backupDirectory, source))
+	_, err = VerifyBackup(t.Context(), VerifyOptions{ConfigFile: s.config.File, Directory: source, WorkDirectory: parent})
+	require.NoError(t, err)
+	require.DirExists(t, source)
 }
 
 func TestTemporaryFileOfAFirstBackupIsNoForeignFile(t *testing.T) {

@@ -5,11 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"strings"
-	"syscall"
 
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/proof/audit"
@@ -18,8 +15,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
 )
-
-const workDirectoryPrefix = "nerova-verify-"
 
 // VerifyOptions configure VerifyBackup.
 type VerifyOptions struct {
@@ -50,13 +45,14 @@ func VerifyBackup(ctx context.Context, options VerifyOptions) (backup Backup, er
 		return backup, storage.SalvagePrivateEntries(ctx, s.fs, options.Directory, options.FirstIndex, options.visitEncoded)
 	}
 	parent := cmp.Or(options.WorkDirectory, filepath.Join(options.Directory, ".."))
-	workDirectory, lock, err := s.createWorkDirectory(parent)
+	workDirectory, lock, err := s.createWorkDirectory(parent, options.Directory)
 	if err != nil {
 		return backup, err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(workDirectory), lock.Close()) }()
+	defer func() { err = errors.Join(err, removeWorkDirectory(workDirectory), lock.Close()) }()
 	history := &backupHistory{}
-	restored, backup, err := s.openBackupCopy(ctx, options.Directory, filepath.Join(workDirectory, "ledger"), history)
+	copyDirectory := filepath.Join(workDirectory, workDataDirectoryName, "ledger")
+	restored, backup, err := s.openBackupCopy(ctx, options.Directory, copyDirectory, history)
 	if err != nil {
 		return backup, err
 	}
@@ -69,49 +65,14 @@ func VerifyBackup(ctx context.Context, options VerifyOptions) (backup Backup, er
 	if options.ShouldAudit && err == nil {
 		_, err = audit.Run(ctx, audit.Options{
 			Source: audit.QueryFunc(restored.Query), Genesis: s.genesis, Contracts: s.contracts,
-			CheckEngine: s.extensions.CheckGlobalEngine, FS: s.fs, Directory: filepath.Join(workDirectory, "audit"),
+			CheckEngine: s.extensions.CheckGlobalEngine, FS: s.fs,
+			Directory: filepath.Join(workDirectory, workDataDirectoryName, "audit"),
 		})
 	}
 	if err == nil && options.VisitEntry != nil {
 		err = restored.UseStorage(func(opened *storage.Storage) error { return options.visitEntries(ctx, opened.Private) })
 	}
 	return backup, errors.Join(err, restored.Close())
-}
-
-// createWorkDirectory creates a directory in parent, and locks it. It first deletes those of killed processes, since
-// each holds an unencrypted ledger.
-func (s *settings) createWorkDirectory(parent string) (directory string, lock io.Closer, err error) {
-	names, _ := s.fs.List(parent) // MkdirTemp reports an unusable parent.
-	for _, name := range names {
-		if strings.HasPrefix(name, workDirectoryPrefix) {
-			s.removeUnusedWorkDirectory(filepath.Join(parent, name))
-		}
-	}
-	if directory, err = os.MkdirTemp(parent, workDirectoryPrefix); err != nil {
-		return "", nil, err
-	}
-	opened, err := os.Open(directory)
-	if err != nil {
-		return "", nil, errors.Join(err, os.Remove(directory))
-	}
-	_ = syscall.Flock(int(opened.Fd()), syscall.LOCK_EX) // Where that is not supported, no other process deletes it.
-	return directory, opened, nil
-}
-
-func (s *settings) removeUnusedWorkDirectory(directory string) {
-	opened, err := os.Open(directory)
-	if err != nil {
-		return
-	}
-	defer opened.Close()
-	// An empty directory may be about to be locked.
-	if names, _ := opened.Readdirnames(1); len(names) == 0 ||
-		syscall.Flock(int(opened.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
-		return
-	}
-	if err := os.RemoveAll(directory); err != nil {
-		s.logger.Warn("cannot delete the copy that an interrupted verification has left", "error", err)
-	}
 }
 
 func (o *VerifyOptions) visitEntries(ctx context.Context, source *chain.Chain) error {
