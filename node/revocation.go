@@ -93,11 +93,12 @@ func checkRemoval(status companylog.Status, name string, issueTime time.Time, is
 
 // checkRestoreRemoval refuses a certificate from before a restore until its node is a member, because that node may
 // have been removed after the backup. If restoreTime is not known, it refuses the streams of every non-member.
+// Unless a member that this node knows leads, its membership may be stale, so it refuses only streams.
 func checkRestoreRemoval(
 	status companylog.Status, restoreTime time.Time, name string, issueTime time.Time, isStream bool,
 ) error {
 	isOlder := issueTime.Before(restoreTime.Truncate(time.Second)) || restoreTime.IsZero() && isStream
-	if status.Generation > 1 && isOlder && !isMember(status, name) {
+	if status.Generation > 1 && isOlder && !isMember(status, name) && (isStream || isMember(status, status.Leader)) {
 		return fmt.Errorf("node %s is no member since the company's restore; add it with nerova node add", name)
 	}
 	return nil

@@ -108,3 +108,18 @@ func TestLogOfAnotherNodeIsRefused(t *testing.T) {
 	_, err := OpenCore(options)
 	require.ErrorContains(t, err, "the log belongs to node b, expected a")
 }
+
+func TestRestoredNodeSendsEntriesOnlyToMembers(t *testing.T) {
+	c := newCluster(t, engines[0], 3, 1)
+	node := c.nodes[0]
+	node.wipe()
+	members := []Member{{Name: "a"}, {Name: "b"}}
+	require.NoError(t, BootstrapAt(node.disk.fs, logDirectory, node.name, members, GetGenerationStart(2)))
+	node.start()
+	node.core.TakePackets()
+	request := encodeBundle(node.core.getBundleHeader(), []message{&entryRequest{index: GetGenerationStart(2).Index}})
+	node.core.Receive("c", request)
+	require.Empty(t, node.core.TakePackets())
+	node.core.Receive("b", request)
+	require.NotEmpty(t, node.core.TakePackets())
+}

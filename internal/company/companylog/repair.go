@@ -118,6 +118,8 @@ func (c *Core) requestDamagedEntry() {
 func (c *Core) handleEntryRequest(from string, request *entryRequest) {
 	switch index := request.index; {
 	case c.diskState == diskEmpty, index > c.commitIndex, c.repair.isDamaged(index):
+	case c.getGeneration() > 1 && c.saved.configuration.findMember(from) < 0:
+		// The restore may have lost the removal of that node.
 	case index < c.log.GetFirstIndex():
 		c.sendMessage(
 			from,
