@@ -12,7 +12,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -42,6 +41,23 @@ type generationClaim struct {
 	generation uint64
 	// restoreTime, in Unix nanoseconds, tells two restores of one generation apart. It is math.MaxUint64 if unknown.
 	restoreTime uint64
+}
+
+// findConflict returns the highest generation from that of c on that answers show an earlier restore to have used, or
+// 0. A witness keeps only the highest claim, which may have replaced one of c.generation. A later restore is no
+// conflict, because it is a copy that runs beside the company.
+func (c generationClaim) findConflict(answers []generationClaim) (generation uint64) {
+	if c.restoreTime == math.MaxUint64 {
+		return 0
+	}
+	for _, answer := range answers {
+		// A release that recorded no restore time has made the earlier restore.
+		isHigherWithoutTime := answer.generation > c.generation && answer.restoreTime == math.MaxUint64
+		if answer.generation >= c.generation && answer.restoreTime < c.restoreTime || isHigherWithoutTime {
+			generation = max(generation, answer.generation)
+		}
+	}
+	return generation
 }
 
 func (s *settings) encodeGenerationClaim(claim generationClaim) []byte {
@@ -176,7 +192,7 @@ func (n *node) serveGenerationClaims() {
 }
 
 // repeatGenerationClaim runs until the node stops. It fails if a witness that the restore could not reach shows that an
-// earlier restore has used the same generation.
+// earlier restore has used the same generation or a higher one.
 func (n *node) repeatGenerationClaim() error {
 	for interval := minClaimInterval; ; interval = min(2*interval, maxClaimInterval) {
 		progress, list := n.service.GetProgress(), n.revocations.Load()
@@ -184,16 +200,15 @@ func (n *node) repeatGenerationClaim() error {
 		if list.Generation == claim.generation {
 			claim.restoreTime = uint64(list.RestoreTime.UnixNano())
 		}
-		isConflict := func(answer generationClaim) bool {
-			return answer.generation == claim.generation && answer.restoreTime < claim.restoreTime &&
-				claim.restoreTime != math.MaxUint64
+		var usedGeneration uint64
+		if claim.generation > 1 {
+			usedGeneration = claim.findConflict(n.claimGeneration(n.ctx, n.link, progress.Keyring.Config, claim))
 		}
-		config := progress.Keyring.Config
-		if claim.generation > 1 && slices.ContainsFunc(n.claimGeneration(n.ctx, n.link, config, claim), isConflict) {
+		if usedGeneration != 0 {
 			n.service.Stop("its generation was used before")
 			err := fmt.Errorf("another company records that an earlier restore has used generation %d; restore the "+
 				"company with a higher generation, from a backup or from this node's %s",
-				claim.generation, n.getStorageDirectory())
+				usedGeneration, n.getStorageDirectory())
 			return errors.Join(err, n.stateMachine.flushUpTo(n.ctx, n.stateMachine.GetAppliedIndex()))
 		}
 		if !timing.Sleep(n.ctx, interval) {

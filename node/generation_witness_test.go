@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"math"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
@@ -21,4 +22,15 @@ func TestCompanyCausesOneWriteASecondOnAWitness(t *testing.T) {
 		}
 		require.Equal(t, 9*time.Second, time.Since(start))
 	})
+}
+
+func TestClaimConflictsWithEarlierRestoresOfItsGenerationOrAHigherOne(t *testing.T) {
+	claim := generationClaim{generation: 3, restoreTime: 200}
+	for answer, expected := range map[generationClaim]uint64{
+		{}: 0, {2, 100}: 0, {3, 100}: 3, {3, 200}: 0, {3, 300}: 0, {3, math.MaxUint64}: 0,
+		{4, 100}: 4, {4, 300}: 0, {4, math.MaxUint64}: 4,
+	} {
+		require.Equal(t, expected, claim.findConflict([]generationClaim{answer}), "answer %v", answer)
+		require.Zero(t, generationClaim{3, math.MaxUint64}.findConflict([]generationClaim{answer}))
+	}
 }

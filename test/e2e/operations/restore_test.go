@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestRestoreRefusesAUsedGeneration(t *testing.T) {
@@ -164,4 +165,36 @@ func TestRestoreRetiresTheSigningKeysOfEveryNode(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(list), keyOfSecondNode)
 	require.NotContains(t, string(list), newKey)
+}
+
+// restoreWhileWitnessesAreDown restores the first company as generation 3, and then as generation while all other
+// companies are down. It returns the company whose node has stored the first claim.
+func (o *outage) restoreWhileWitnessesAreDown(generation string) *cluster.Company {
+	ctx, company, witness := newTestContext(o.t), o.Companies[0], o.Companies[1]
+	require.Contains(o.t, o.restoreWithoutRecords(company, "3"), "ready to start")
+	require.NoError(o.t, o.StartAndWait(ctx, company.Nodes...))
+	waitUntil(o.t, "the witness has the claim", func() bool {
+		_, err := os.Stat(filepath.Join(witness.Nodes[0].DataDirectory, "member-generations", company.Name))
+		return err == nil
+	})
+	require.NoError(o.t, o.Kill(ctx, o.ListOtherNodes(company.Nodes)...))
+	require.Contains(o.t, o.restoreWithoutRecords(company, generation), "ready to start")
+	return witness
+}
+
+func TestNodeStopsIfAnEarlierRestoreUsedAHigherGeneration(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	ctx, node := newTestContext(t), o.Companies[0].Nodes[0]
+	require.NoError(t, o.StartAndWait(ctx, o.restoreWhileWitnessesAreDown("2").Nodes...))
+	require.NoError(t, o.Start(ctx, node))
+	waitForLogText(t, "an earlier restore has used generation 3", node)
+}
+
+func TestUsedGenerationTakesNoWriteWhileNoWitnessIsReachable(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	company := o.Companies[0]
+	o.restoreWhileWitnessesAreDown("3")
+	require.NoError(t, o.StartAndWait(newTestContext(t), company.Nodes...))
+	output := tryAs(t, o.Cluster, company, "record", "put", "booking", "1", "--timeout", "1m")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, output, company.Name+".3:") })
 }
