@@ -255,7 +255,7 @@ func (c *Core) Receive(now time.Duration, from string, frame []byte) {
 	messages, err := wire.DecodeFrame(frame)
 	if err == nil && sender.isMember() {
 		err = c.epoch.receive(sender, messages, len(frame))
-	} else if err == nil {
+	} else if err == nil && c.epoch.abandonedIndex == 0 {
 		err = c.serveFormerMember(sender, messages)
 	}
 	if err != nil {

@@ -45,6 +45,8 @@ type epoch struct {
 	suspicion string
 	// isFreezeCommitted is Status.IsFrozen.
 	isFreezeCommitted bool
+	// abandonedIndex, unless 0, is the first of the company's entries that an offline recovery has replaced.
+	abandonedIndex uint64
 }
 
 func newEpoch(core *Core, snapshot agentlog.Snapshot) (*epoch, error) {
@@ -108,6 +110,7 @@ func (e *epoch) createParts(snapshot agentlog.Snapshot) {
 	}
 	e.isFreezeCommitted = agentlog.IsFrozen(snapshot.Writes)
 	e.certifier.setFrozen(e.isFreezeCommitted)
+	e.abandonedIndex = agentlog.GetAbandonedIndex(snapshot.Writes)
 	e.fetcher = chainFetcher{clock: &e.clock, peers: e.group, weaver: e.weaver, certifier: e.certifier}
 }
 
@@ -311,7 +314,11 @@ func (e *epoch) shouldHandle(sender *peer, message wire.Message) bool {
 		return false
 	}
 	switch {
-	case isLinkMessage(message), message.Kind == wire.KindFetchRequest:
+	case isLinkMessage(message):
+		return true
+	case e.abandonedIndex != 0:
+		return false
+	case message.Kind == wire.KindFetchRequest:
 		return true
 	case sender.report.isForked:
 		return false
@@ -348,6 +355,7 @@ func (e *epoch) dispatch(sender *peer, message wire.Message) error {
 	case wire.KindShare:
 		return e.certifier.receiveShare(sender, message.Body)
 	case wire.KindCertificate:
+		e.recordOrdinaryEnd(sender, message.Body)
 		return e.certifier.receiveCertificate(message.Body)
 	case wire.KindEvidence:
 		return e.evidence.receiveEvidence(message.Body)
@@ -368,7 +376,7 @@ func (e *epoch) flushFrames() {
 		for _, recipient := range e.group.all {
 			messages := e.group.takeMessages(recipient, class)
 			outgoing := messages
-			if recipient.report.isForked {
+			if recipient.report.isForked || e.abandonedIndex != 0 {
 				outgoing = slices.DeleteFunc(messages, func(message wire.Message) bool { return !isLinkMessage(message) })
 			}
 			if interceptor := e.options.Interceptor; interceptor != nil && !recipient.isObserver &&

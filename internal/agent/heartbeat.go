@@ -44,6 +44,8 @@ type peerReport struct {
 	// missedRecovery is that recovery.
 	isForked       bool
 	missedRecovery consortium.Recovery
+	// ordinaryEpoch, unless 0, is an epoch that the peer has started without an offline recovery.
+	ordinaryEpoch uint64
 }
 
 // resendState decides when a peer gets all unsettled messages again.
@@ -91,7 +93,10 @@ func (e *epoch) receiveHeartbeat(sender *peer, message wire.Message) error {
 		resend.stalledAt, resend.delay = e.now, 0
 	}
 	heartbeat.CommitLatency = min(max(heartbeat.CommitLatency, 0), maxLatency)
-	*report = peerReport{Heartbeat: heartbeat, isKnown: true, epoch: message.Epoch, receivedAt: e.now}
+	*report = peerReport{
+		Heartbeat: heartbeat, isKnown: true, epoch: message.Epoch, receivedAt: e.now,
+		ordinaryEpoch: report.ordinaryEpoch,
+	}
 	e.group.send(sender, wire.KindEcho, heartbeat.Nonce[:])
 	return nil
 }

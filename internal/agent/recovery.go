@@ -13,9 +13,13 @@ import (
 
 // SetFrozen sets whether the company refuses each further slot and certificate of epoch that no recovery certificate
 // covers. The signer of a plan needs that, because a company that took no part may hold certified entries which the
-// plan abandons. It does nothing in another epoch.
+// plan abandons. It does nothing in another epoch. The freeze ends by itself once no plan can be applied.
 func (c *Core) SetFrozen(epoch uint64, isFrozen bool) {
-	if e := c.epoch; e != nil && e.config.Epoch == epoch && e.certifier.isFrozen != isFrozen {
+	e := c.epoch
+	if e == nil || e.config.Epoch != epoch || isFrozen && e.isRecoveryImpossible() {
+		return
+	}
+	if e.certifier.isFrozen != isFrozen {
 		e.certifier.setFrozen(isFrozen)
 		e.log.store([]global.Write{agentlog.NewFreezeWrite(isFrozen)}, nil)
 	}
@@ -28,12 +32,43 @@ func (r *Runner) SetFrozen(epoch uint64, isFrozen bool) {
 
 func (e *epoch) advanceRecovery() {
 	w := e.weaver
+	if e.certifier.isFrozen && e.isRecoveryImpossible() {
+		e.SetFrozen(e.config.Epoch, false)
+	}
+	if index, found := e.findAbandonedIndex(); found && e.abandonedIndex == 0 {
+		// The evidence ends with the connections, but the company must never pass those entries on.
+		e.abandonedIndex = index
+		e.log.store([]global.Write{agentlog.NewAbandonmentWrite(index)}, nil)
+	}
 	if e.certifier.isClosed() {
 		clear(w.early) // They may be for slots that the recovery abandons.
 	}
 	if e.log.acceptedSequence >= e.log.engineSequence && (w.isEnding || w.applied.Slot == w.decidedSlot) {
 		e.isFreezeCommitted = e.certifier.isFrozen
 	}
+}
+
+// recordOrdinaryEnd notes whether sender, if it is in a later epoch, has ended this one without an offline recovery.
+// It sends the last certificate of this epoch only after a heartbeat of its own.
+func (e *epoch) recordOrdinaryEnd(sender *peer, encodedCertificate []byte) {
+	if sender.report.epoch <= e.config.Epoch {
+		return
+	}
+	if certificate, err := ledger.DecodeCertificate(encodedCertificate); err == nil && !certificate.IsRecovery {
+		sender.report.ordinaryEpoch = certificate.Epoch + 1
+	}
+}
+
+// isRecoveryImpossible reports whether 2f + 1 connected members have ended the epoch without an offline recovery. The
+// n - f signers of a plan would include a correct one of them, but a correct signer is frozen.
+func (e *epoch) isRecoveryImpossible() bool {
+	memberCount := 0
+	for _, member := range e.group.members {
+		if member != nil && member.report.ordinaryEpoch == e.config.Epoch+1 {
+			memberCount++
+		}
+	}
+	return memberCount > 2*e.config.FaultCount && !e.certifier.hasRecovery()
 }
 
 // ApplyRecovery ends the epoch with the verified certificate of an offline recovery. config is the only entry of

@@ -46,6 +46,8 @@ func TestFrozenCompanyAcceptsNoCertifiedSlotEvenAfterARestart(t *testing.T) {
 		n.runLoad(time.Second, 50*time.Millisecond, 1)
 		require.Equal(t, expected, frozen.progress.Executed)
 
+		// The frozen company reaches 2f companies, which may be f faulty ones and f that have not signed.
+		n.filter = func(from, to int, _ wire.Message) bool { return from != 0 || to != frozen.index }
 		frozen.stopAgent()
 		frozen.startAgent()
 		submitReconfiguration(n, func(*consortium.Config) {})
@@ -57,5 +59,49 @@ func TestFrozenCompanyAcceptsNoCertifiedSlotEvenAfterARestart(t *testing.T) {
 		frozen.callCore(func(core *agent.Core) { core.SetFrozen(0, false) })
 		n.requireSettled(10 * time.Second)
 		requireEpoch(n, 1)
+	})
+}
+
+func TestFreezeEndsOnceTooManyCompaniesHaveEndedTheEpochWithoutARecovery(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		frozen := n.companies[3]
+		n.runFor(time.Second)
+		frozen.callCore(func(core *agent.Core) { core.SetFrozen(0, true) })
+		require.True(t, n.runUntil(time.Second, func() bool { return frozen.core.GetStatus().IsFrozen }))
+		submitReconfiguration(n, func(*consortium.Config) {})
+		n.requireSettled(10 * time.Second)
+		requireEpoch(n, 1)
+		frozen.submit(1)
+		n.requireSettled(10 * time.Second)
+	})
+}
+
+func TestCompanyNeverPassesOnEntriesThatItKnowsToBeAbandoned(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		holder, intact := n.companies[2], n.companies[3]
+		n.companies[1].submit(1)
+		n.requireSettled(10 * time.Second)
+		intact.setCutOff(true)
+		expected := intact.progress.Executed
+		submitReconfiguration(n, func(*consortium.Config) {})
+		n.requireSettled(10 * time.Second)
+		requireEpoch(n, 1)
+
+		recoveries := []consortium.Recovery{{Epoch: 1, Slot: expected.Slot + 1, Index: expected.Size}}
+		for _, participant := range n.companies[:2] {
+			participant.stopAgent()
+			holder.callCore(func(core *agent.Core) {
+				message := wire.Message{Kind: wire.KindRecoveries, Epoch: 1, Body: wire.EncodeRecoveries(recoveries)}
+				core.Receive(n.now, participant.name, wire.EncodeFrame([]wire.Message{message}))
+			})
+		}
+		n.runFor(time.Second)
+		require.Contains(t, holder.core.GetStatus().StallCause, "has abandoned")
+
+		holder.startAgent()
+		intact.setCutOff(false)
+		n.runFor(5 * time.Second)
+		require.Equal(t, expected, intact.progress.Executed)
+		require.Contains(t, holder.core.GetStatus().StallCause, "has abandoned")
 	})
 }

@@ -48,3 +48,24 @@ func IsFrozen(writes []global.Write) bool {
 		return write.Slot == frozen.Slot && write.Key == frozen.Key && bytes.Equal(write.Value, frozen.Value)
 	})
 }
+
+// abandonmentKey distinguishes the write that NewAbandonmentWrite returns from a window write.
+const abandonmentKey = 2
+
+// NewAbandonmentWrite returns the write that records that an offline recovery has replaced the company's shared entries
+// from index on. An earlier release ignores it, as it does that of NewFreezeWrite.
+func NewAbandonmentWrite(index uint64) global.Write {
+	write := NewWindowWrite(global.Certificate{Proof: codec.AppendUint(nil, index)})
+	write.Key = abandonmentKey
+	return write
+}
+
+// GetAbandonedIndex returns the index of the NewAbandonmentWrite in writes, those of one epoch, or 0.
+func GetAbandonedIndex(writes []global.Write) uint64 {
+	for _, write := range writes {
+		if window, isWindow := ParseWindowWrite(write); isWindow && write.Key == abandonmentKey {
+			return codec.NewReader(window.Proof).ReadUint()
+		}
+	}
+	return 0
+}

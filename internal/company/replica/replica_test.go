@@ -13,6 +13,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestFenceDropsRecordsOfAnOldBarrierOrAfterAGap(t *testing.T) {
@@ -94,6 +95,30 @@ func TestLaterGenerationRecognizesABatchThatALostOneHasRenumbered(t *testing.T) 
 	outbox := h.applyBarrier().Outbox
 	require.Len(t, outbox, 2)
 	require.Len(t, h.weave(4, outbox...).Requests, 2)
+}
+
+func TestRestoreRecognizesABatchThatRuleVersion2HasRenumbered(t *testing.T) {
+	h := newHarness(t)
+	h.applyBarrier()
+	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log))))
+	h.applyBarrier()
+	h.apply(encodeRequest(contract.Shared, "in the backup", h.makeRegistration()))
+	h.flush()
+	backup := h.fs.CrashClone(vfs.CrashCloneCfg{})
+	lost := findEvent[agentlog.BatchCreated](t, h.apply(encodeRequest(contract.Shared, "lost", h.makeRegistration())))
+	displacing := makeBatch("company0", 1)
+	renumbered := findEvent[agentlog.BatchCreated](t, h.weave(1, displacing)).Batch
+
+	h.fs = backup
+	require.NoError(t, h.crash())
+	require.NoError(t, h.replica.ActivateLatestRules())
+	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log))))
+	h.applyBarrier()
+	h.weave(1, displacing)
+	h.weave(2, lost.Batch)
+	h.weave(3, renumbered)
+	outbox := h.applyBarrier().Outbox
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, len(outbox), "batches that are sent again") })
 }
 
 func TestEpochEndsWithTheApprovingSlot(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/proof/recovery"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // outage is a cluster of four companies of one node, with a backup of each.
@@ -25,8 +27,11 @@ type outage struct {
 }
 
 func startWithBackups(t *testing.T, globalEngine string) *outage {
+	return startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, GlobalEngine: globalEngine})
+}
+
+func startSpecWithBackups(t *testing.T, spec cluster.Spec) *outage {
 	t.Parallel()
-	spec := cluster.Spec{CompanyCount: 4, NodeCount: 1, GlobalEngine: globalEngine}
 	o := &outage{clustertest.Start(t, spec), t, t.TempDir()}
 	_, position := o.registerContainer(o.Companies[0])
 	for _, company := range o.Companies {
@@ -269,4 +274,52 @@ func TestRecoveryChecksEachKeyBeforeItDependsOnIt(t *testing.T) {
 	require.NoError(t, o.StartAndWait(newTestContext(t), o.ListOtherNodes(absent.Nodes)...))
 	o.runAs(restored, planArguments...)
 	o.requireOutput(restored, "cannot use the plan's signing key", o.listSignArguments(restored)...)
+}
+
+// recoverFromBackups stops all nodes, and then restores and recovers the first participantCount companies.
+func (o *outage) recoverFromBackups(participantCount int) {
+	ctx, participants := newTestContext(o.t), slices.Clone(o.Companies[:participantCount])
+	require.NoError(o.t, o.Kill(ctx, o.ListNodes()...))
+	for _, company := range participants {
+		o.restoreBackup(company)
+	}
+	planArguments := o.prepareRecovery(participants)
+	require.NoError(o.t, o.StartAndWait(ctx, o.ListNodes()[:participantCount]...))
+	applyArguments := o.planAndSign(participants, planArguments)
+	o.runAs(participants[0], applyArguments...)
+	o.registerContainer(participants[0])
+}
+
+func TestCompaniesThatMissedARecoveryExchangeNoAbandonedEntries(t *testing.T) {
+	o := startSpecWithBackups(t, cluster.Spec{CompanyCount: 7, NodeCount: 1, GlobalEngine: "pbft"})
+	ctx, holder, intact := newTestContext(t), o.Companies[5], o.Companies[6]
+	require.NoError(t, o.Kill(ctx, intact.Nodes...))
+	enactChange(t, o.Cluster, o.Companies[:5], "set", holder.Name, "--quota", "5000")
+	lostContainer, _ := o.registerContainer(holder)
+	o.recoverFromBackups(5)
+
+	require.NoError(t, o.Kill(ctx, o.ListNodes()[:5]...))
+	require.NoError(t, o.StartAndWait(ctx, holder.Nodes[0], intact.Nodes[0]))
+	knownbug.ExpectFailure(t, func(recorder require.TestingT) {
+		for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
+			require.Contains(recorder, tryAs(t, o.Cluster, intact, "container", "show", lostContainer), "not registered")
+		}
+	})
+}
+
+func TestBackupWithAnAbandonedEntryRejoinsTheRecoveredChain(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	holder := o.Companies[3]
+	lostContainer, _ := o.registerContainer(holder)
+	o.runAs(holder, "backup", "create", o.getPath(holder.Name), "--config", holder.Nodes[0].ConfigFile)
+	o.recoverFromBackups(3)
+
+	o.restoreBackup(holder)
+	require.NoError(t, o.StartAndWait(newTestContext(t), holder.Nodes...))
+	waitUntil(t, "the company has learned of the recovery", func() bool {
+		return strings.Contains(tryAs(t, o.Cluster, holder, "status"), "an offline recovery has abandoned") ||
+			strings.Contains(tryAs(t, o.Cluster, holder, "container", "show", lostContainer), "not registered")
+	})
+	output := tryAs(t, o.Cluster, holder, "status")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, output, "has abandoned") })
 }
