@@ -17,8 +17,8 @@ const (
 	// ruleVersion2 has two lanes. Nodes that lack it cannot connect to those that have it, so the first log
 	// entry of format 2 activates it. An activation record activates each later version.
 	ruleVersion2 = 2
-	// ruleVersion3 lets a displaced batch keep its anchor, and keeps the undated shared request ids of version 1 for
-	// good.
+	// ruleVersion3 lets a displaced batch keep its anchor, keeps the undated shared request ids of version 1 for good,
+	// and lets an increment keep the encoding of its record.
 	ruleVersion3 = 3
 	// LatestRuleVersion is the newest version that this executable supports.
 	LatestRuleVersion = ruleVersion3

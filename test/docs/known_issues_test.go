@@ -1,0 +1,56 @@
+package docs_test
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"maps"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestKnownIssuesNameExactlyTheTestsThatAreExpectedToFail(t *testing.T) {
+	var expected []string
+	forEachFile(t, "_test.go", func(_ fs.FS, name, text string) {
+		if strings.Contains(text, `/test/knownbug"`+"\n") {
+			file, err := parser.ParseFile(token.NewFileSet(), name, text, parser.SkipObjectResolution)
+			require.NoError(t, err)
+			expected = append(expected, findTestsThatReach(file, "ExpectFailure")...)
+		}
+	})
+	page, err := os.ReadFile("../../README.md")
+	require.NoError(t, err)
+	_, section, _ := strings.Cut(string(page), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	names := regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(section, -1)
+	slices.Sort(names)
+	assert.ElementsMatch(t, expected, slices.Compact(names))
+}
+
+// findTestsThatReach returns the tests of file that use the function target, directly or through functions of file.
+func findTestsThatReach(file *ast.File, target string) []string {
+	reachesTarget := map[string]bool{target: true}
+	for previousCount := 0; previousCount < len(reachesTarget); {
+		previousCount = len(reachesTarget)
+		for _, declaration := range file.Decls {
+			function, isFunction := declaration.(*ast.FuncDecl)
+			if !isFunction {
+				continue
+			}
+			for node := range ast.Preorder(function.Body) {
+				if identifier, isIdentifier := node.(*ast.Ident); isIdentifier && reachesTarget[identifier.Name] {
+					reachesTarget[function.Name.Name] = true
+				}
+			}
+		}
+	}
+	maps.DeleteFunc(reachesTarget, func(name string, _ bool) bool { return !strings.HasPrefix(name, "Test") })
+	return slices.Collect(maps.Keys(reachesTarget))
+}
