@@ -45,3 +45,13 @@ func TestCatchUpWithoutCustomCallsVerifiesAnEarlierOne(t *testing.T) {
 		require.Zero(t, lagging.progress.Certificate.Slot)
 	})
 }
+
+func TestCompaniesCommitAndCatchUpOnLinksWithoutAMeasuredRate(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		n.visitLinks(func(l *testLink) { l.hasNoRate = true })
+		lagging := cutOffDuringLoad(n, 30)
+		lagging.setCutOff(false)
+		n.requireSettled(5 * time.Second)
+		require.Equal(t, n.companies[0].progress.Applied, lagging.progress.Applied)
+	})
+}

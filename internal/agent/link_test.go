@@ -13,6 +13,16 @@ type testLink struct {
 	from, to *company
 	// delay is added to the network's.
 	delay time.Duration
+	// hasNoRate makes it report a DeliveryRate of 0, as a real link does that is new or was idle.
+	hasNoRate bool
+}
+
+func (l *testLink) GetStatus() link.Status {
+	status := l.Model.GetStatus()
+	if l.hasNoRate {
+		status.DeliveryRate = 0
+	}
+	return status
 }
 
 func (c *company) getLink(to *company) *testLink {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -24,24 +25,40 @@ import (
 )
 
 // transferLeadershipUnderLoad returns once target leads after a round of writer. A leader that stalls must lose its
-// role, so the transfer is repeated if target's log shows that it has led, and has not passed the role on by choice.
+// role, so the transfer is repeated after a stall: target has passed the role on because of a delay that it measured,
+// or the attempt has lasted an election timeout.
 func transferLeadershipUnderLoad(t *testing.T, testCluster *cluster.Cluster, target *cluster.Node, writer *load) {
-	const maxAttemptCount, termEndMessage = 3, "no longer the leader"
-	for range maxAttemptCount {
-		earlierLog, err := os.ReadFile(target.LogFile)
+	const (
+		maxAttemptCount = 3
+		electionTimeout = 500 * time.Millisecond // The company log's default.
+		handoverMessage = "transferring leadership: this node "
+		delayPattern    = "^(waits for its processors|has a slow disk|has a lossy or congested network|has an outdated state)"
+	)
+	readLog := func() string {
+		data, err := os.ReadFile(target.LogFile)
 		require.NoError(t, err)
+		return string(data)
+	}
+	for range maxAttemptCount {
+		startTime := time.Now()
+		writer.waitForProgress() // No earlier stall of the leader lasts beyond it.
+		earlierLog := readLog()
 		clustertest.TransferLeadership(t, testCluster, target.Company.ProfileFile, target.Name)
+		require.Greater(t, strings.Count(readLog(), "elected leader"), strings.Count(earlierLog, "no longer the leader"),
+			"the command returned before %s led", target.Name)
 		writer.waitForProgress()
 		if getStatus(t, testCluster, target.Company).Leader == target.Name {
 			return
 		}
-		var newLog string
-		waitUntil(t, "the node has led", func() bool {
-			data, _ := os.ReadFile(target.LogFile)
-			newLog = strings.TrimPrefix(string(data), string(earlierLog))
-			return strings.Contains(newLog, termEndMessage) || target.GetStatus(t.Context()).Role == cluster.RoleLeader
-		})
-		require.NotRegexp(t, "is not a preferred leader|has long round trips", newLog)
+		newLog := strings.TrimPrefix(readLog(), earlierLog)
+		reasons := strings.Split(newLog, handoverMessage)[1:]
+		for _, reason := range reasons {
+			require.Regexp(t, delayPattern, reason)
+		}
+		if len(reasons) == 0 {
+			require.GreaterOrEqual(t, time.Since(startTime), electionTimeout,
+				"%s lost the role without a stall:\n%s", target.Name, newLog)
+		}
 	}
 	require.Failf(t, "the leadership does not stay", "%s lost it %d times", target.Name, maxAttemptCount)
 }

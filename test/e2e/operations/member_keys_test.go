@@ -11,6 +11,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract/governance"
+	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -37,12 +38,37 @@ func TestKeyThatItsCompanyLacksIsNeverEnacted(t *testing.T) {
 		})
 		runAs(t, testCluster, owner, "governance", "withdraw", result.Approvals.ProposalID)
 
-		// With a new address, the change would not wait for its owner.
-		withAddress := writeEditedMember(t, owner, func(member *consortium.Member) {
+		// With a new address or signing key, the change would not wait for its owner.
+		requireRefusal := func(memberFile string) {
+			_, err := testCluster.RunCommand(t.Context(), "governance", "update-company", memberFile,
+				"--profile", approvers[1].ProfileFile)
+			require.ErrorContains(t, err, "has endorsed")
+		}
+		requireRefusal(writeEditedMember(t, owner, func(member *consortium.Member) {
 			edit(member)
 			member.Addresses = append(member.Addresses, "unused.invalid:1")
-		})
-		require.Contains(t, tryAs(t, testCluster, approvers[1], "governance", "update-company", withAddress), "has endorsed")
+		}))
+		clustertest.RunCommand(t, testCluster, "company", "rotate-key", "--dir", owner.Files.Directory)
+		requireRefusal(writeEditedMember(t, owner, edit))
+		waitForPosition(t, owner,
+			enactChange(t, testCluster, approvers, "update-company", owner.Files.GetPath(founding.MemberFileName)))
+	}
+}
+
+func TestStatusNamesALostKeyUntilItIsReplaced(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	approvers, owner := testCluster.Companies[:3], testCluster.Companies[0]
+	for kind, directoryName := range map[string]string{
+		"encryption": config.EncryptionKeyDirectoryName, "recovery": config.RecoveryKeyRecordDirectoryName,
+	} {
+		require.NoError(t, os.RemoveAll(owner.Files.GetPath("common", directoryName)))
+		require.Regexp(t, `in epoch \d+, node .* `+kind+" key", tryAs(t, testCluster, owner, "status"))
+
+		clustertest.RunCommand(t, testCluster, "company", "rotate-key", "--kind", kind, "--dir", owner.Files.Directory)
+		waitForPosition(t, owner,
+			enactChange(t, testCluster, approvers, "update-company", owner.Files.GetPath(founding.MemberFileName)))
+		require.NotRegexp(t, `in epoch \d+, node`, tryAs(t, testCluster, owner, "status"))
 	}
 }
 
