@@ -9,7 +9,7 @@
 at those two limits, and marked or flushed results that nothing had confirmed.
 
 **Fix.** Both exceptions are gone. The fetched entries are proven against the target, so the agent computes the root after
-each fetched slot that calls a custom contract, and after every 256th for calls that preceded the fetch.
+each fetched slot that calls a custom contract, and after the first of each chunk for calls that preceded the fetch.
 It puts 24 bytes of it into the weave's digest field, which such a weave did
 not use. Every node thus verifies each such slot as it executes it, and no format changes.
 

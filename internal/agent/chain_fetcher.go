@@ -28,8 +28,6 @@ const (
 	targetChunkTime    = time.Second
 	assumedEntryBytes  = 256
 	maxChunkGrowth     = 16
-	// One fetched slot in certifiedRootInterval gets its root anyway, which verifies the custom calls before the fetch.
-	certifiedRootInterval = 256
 	// maxFetchedCost stops the rebuilding of blocks while so much waits to be woven.
 	maxFetchedCost = maxWeavingLimit
 	// A chunk goes to other sources after baseFetchTimeout, a round trip and four
@@ -389,8 +387,9 @@ func (f *chainFetcher) rebuildBlocks() error {
 				continue
 			}
 			weave := agentlog.Weave{Block: global.Block{Slot: f.rebuilder.slot, Data: block.Encode()}}
-			// A company that catches up gets no certificate before its target.
-			if weave.Slot%certifiedRootInterval == 0 || callsCustomContract(block) {
+			// A company that catches up gets no certificate before its target. The root of each chunk's first slot
+			// verifies the slots that a node executed before the fetch, or before its restart.
+			if isFirstSlot := tree.GetSize() == f.chunks[0].start; isFirstSlot || callsCustomContract(block) {
 				for _, missing := range f.chunks[0].entries[tree.GetSize()-f.chunks[0].start : offset+1] {
 					tree.Append(missing)
 				}

@@ -9,6 +9,9 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
+// markerTargetBytes is the size of its summaries at which a marker record ends. The company log limits a record.
+const markerTargetBytes = 64 << 10
+
 // unmarkedSlot is a slot that the shared lane has executed, and whose marker is not applied yet.
 type unmarkedSlot struct {
 	*sharedlane.Summary
@@ -20,19 +23,21 @@ type unmarkedSlot struct {
 // emitLaneRecords adds the markers that are due to the output, each with the records that follow it.
 func (r *Replica) emitLaneRecords() {
 	s := &r.shared
-	var summaries []*sharedlane.Summary
+	var summaries []byte
+	var summaryCount int
 	emitMarker := func() {
-		if len(summaries) > 0 {
-			encoded := codec.AppendList(nil, summaries, sharedlane.AppendSummary)
+		if summaryCount > 0 {
+			encoded := append(codec.AppendCount(nil, summaryCount), summaries...)
 			r.output.LaneRecords = append(r.output.LaneRecords, codec.AppendBytes([]byte{recordMarker}, encoded))
-			summaries = nil
+			summaries, summaryCount = summaries[:0], 0
 		}
 	}
 	s.proposedSlot = max(s.proposedSlot, r.marked.Checkpoint.Slot)
 	for next := r.findMarkableSlot(); next != nil; next = r.findMarkableSlot() {
 		s.proposedSlot++
-		summaries = append(summaries, next.Summary)
-		if len(next.followingRecords) > 0 {
+		summaries = sharedlane.AppendSummary(summaries, next.Summary)
+		summaryCount++
+		if len(next.followingRecords) > 0 || len(summaries) >= markerTargetBytes {
 			emitMarker()
 			r.output.LaneRecords = append(r.output.LaneRecords, next.followingRecords...)
 			next.followingRecords = nil

@@ -26,7 +26,8 @@ type sharedState struct {
 	retainsBlocks bool
 	// unmarked holds the executed slots after the last marker.
 	unmarked []unmarkedSlot
-	// unverifiedFlushSlot is the last unmarked slot at Open, or 0. An earlier release may have flushed it unverified.
+	// unverifiedFlushSlot is the last unmarked slot at Open if this node has custom code, which an earlier release
+	// may have flushed unverified. It is 0 otherwise.
 	unverifiedFlushSlot uint64
 	// proposedSlot is the last slot whose marker was in an Output, and awaitedSlot its value at the last
 	// RepeatLostMarkers.
@@ -60,9 +61,9 @@ func (r *Replica) openSharedLane(unmarked []*sharedlane.Summary) error {
 		verifier: verifier{customContracts: map[string]uint64{}}, delayedEvents: map[uint64][]RequestEvent{},
 	}
 	s := &r.shared
+	hasCustomCode := runsCustomCodeInSharedLane(r.options.Contracts)
 	// Under rule version 1, other companies may run a shared contract of which this node does not know.
-	s.retainsBlocks = runsCustomCodeInSharedLane(r.options.Contracts) ||
-		!s.position.Config.HasRuleVersion(consortium.RuleVersion2)
+	s.retainsBlocks = hasCustomCode || !s.position.Config.HasRuleVersion(consortium.RuleVersion2)
 	if s.retainsBlocks {
 		opened.EnableWrittenKeyHashes()
 	}
@@ -72,7 +73,7 @@ func (r *Replica) openSharedLane(unmarked []*sharedlane.Summary) error {
 	}
 	for _, summary := range unmarked {
 		s.unmarked = append(s.unmarked, unmarkedSlot{Summary: summary})
-		if s.retainsBlocks {
+		if hasCustomCode {
 			s.unverifiedFlushSlot = summary.Checkpoint.Slot
 		}
 		s.verifier.executed = appendBounded(s.verifier.executed, summary.Checkpoint)

@@ -45,12 +45,11 @@ func (v *verifier) addExecuted(previous ledger.Checkpoint, result *sharedlane.Re
 	}
 	for ; len(v.fetched) > 0 && v.fetched[0].Slot <= checkpoint.Slot; v.fetched = v.fetched[1:] {
 		switch weave := v.fetched[0]; {
-		case len(v.customContracts) == 0: // A certificate tells whether other differences need a repair.
 		// The root does not cover the next configuration, but the last slot of an epoch always gets a certificate.
 		case weave.Slot < checkpoint.Slot || result.NextConfig != nil || v.hasDiverged:
 		case weave.MatchesCertifiedRoot(checkpoint.Root):
 			v.confirmSlot(checkpoint.Slot)
-		default:
+		case len(v.customContracts) > 0: // A certificate tells whether other differences need a repair.
 			return v.recordDivergence(fmt.Errorf("%w: slot %d has root %x here, which is not that of its certified entries",
 				ErrDiverged, checkpoint.Slot, checkpoint.Root[:]))
 		}

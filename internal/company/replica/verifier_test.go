@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/global"
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -165,4 +168,49 @@ func TestFollowerFarBehindTheMarkersFlushesNoUnverifiedResult(t *testing.T) {
 	require.EqualValues(t, len(weaves), follower.executeTaskWithDemand(2).Applied.Slot)
 	canFlush := follower.replica.CanFlushSharedLane()
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, canFlush) })
+}
+
+// restartWithUnmarkedSlot restarts from a flush that holds slot 1 without its marker. That slot has no custom call.
+func (h *harness) restartWithUnmarkedSlot() {
+	_, err := h.tryApply(h.makeWeave(1))
+	require.NoError(h, err)
+	require.Zero(h, h.executeTaskWithDemand(0).Applied.Slot)
+	h.flush()
+	require.NoError(h, h.crash())
+}
+
+func TestRestartUnderRuleVersion1MarksWithoutACertificate(t *testing.T) {
+	h := newHarness(t)
+	h.consortium, h.fs = consortiumtest.NewWithVersion(consortium.RuleVersion1, "pbft", 4, 1), vfs.NewCrashableMem()
+	require.NoError(t, h.crash())
+	h.applyBarrier()
+	h.restartWithUnmarkedSlot()
+	require.EqualValues(t, 2, h.weave(2).Progress.Applied.Slot)
+}
+
+func TestFetchedSlotWithoutCustomCallsVerifiesTheFlushedSlots(t *testing.T) {
+	harnesses := newTariffHarnesses(t, 2, 2)
+	others, h := harnesses[0], harnesses[1]
+	others.weave(1)
+	h.restartWithUnmarkedSlot()
+	require.Zero(t, h.apply().Progress.Applied.Slot)
+
+	weave := agentlog.Weave{Block: global.NewBlock(2, ledger.Block{Time: h.stamp.Time.UnixMilli()}.Encode())}
+	weave.SetCertifiedRoot(others.apply(others.makeWeaveRecord(weave)).Progress.Executed.Root)
+	require.EqualValues(t, 2, h.apply(h.makeWeaveRecord(weave)).Progress.Applied.Slot)
+}
+
+func TestMarkersOfManySlotsAreSplitIntoRecords(t *testing.T) {
+	h := newTariffHarnesses(t, 2)[0]
+	var weaves []agentlog.Weave
+	for slot := range uint64(agentlog.MaxUncertifiedCount) {
+		weaves = append(weaves, h.makeTariffWeave(slot+1))
+	}
+	executed := h.apply(h.makeWeaveRecord(weaves...)).Progress.Executed
+	output, err := h.tryApply(h.makeNextRecord(agentlog.Record{Certificates: []ledger.Certificate{{Checkpoint: executed}}}))
+	require.NoError(t, err)
+	for _, record := range output.LaneRecords {
+		require.Less(t, len(record), 65<<10)
+	}
+	require.Equal(t, executed, h.apply(output.LaneRecords...).Progress.Applied)
 }
