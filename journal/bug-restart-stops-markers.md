@@ -10,8 +10,9 @@ this to every node under rule version 1. It also ignored the roots of fetched sl
 the start, so a catch-up could not verify those slots. The markers that had piled up then went into one record, which could
 exceed the company log's limit.
 
-**Fix.** Only a node with custom code doubts its flushed slots, as before. The first slot of each fetched chunk carries its
+**Fix.** Only a node with custom code doubts its flushed slots, as before, and now only up to the last one with a custom
+call. It reads their entries at its start to find that slot. The first slot of each fetched chunk carries its
 root, and a matching root always verifies. A marker record ends at 64 KiB. No format changes, and the cost is one root for each chunk.
 
 **Tests.** In package `replica`: `TestRestartUnderRuleVersion1MarksWithoutACertificate`,
-`TestFetchedSlotWithoutCustomCallsVerifiesTheFlushedSlots` and `TestMarkersOfManySlotsAreSplitIntoRecords`.
+`TestRestartWithCustomCodeMarksOtherSlotsWithoutACertificate`, `TestFetchedSlotWithoutCustomCallsVerifiesTheFlushedSlots` and `TestMarkersOfManySlotsAreSplitIntoRecords`.

@@ -16,6 +16,8 @@ const markerTargetBytes = 64 << 10
 type unmarkedSlot struct {
 	*sharedlane.Summary
 	writtenKeyHashes []uint64
+	// hasUnknownWrites reports that the slot was executed before Open.
+	hasUnknownWrites bool
 	// followingRecords hold the shared rows at the end of this slot, so they follow its marker directly.
 	followingRecords [][]byte
 }

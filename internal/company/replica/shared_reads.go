@@ -142,8 +142,8 @@ func (s *sharedState) describeUnverifiedSlots() (earliestSlot uint64, writeSlots
 			continue
 		}
 		earliestSlot = min(earliestSlot, slot-1)
-		// A private transaction also reads the configuration, and the writes of a flushed slot are not known.
-		if unmarked.NextConfig != nil || slot <= s.unverifiedFlushSlot {
+		// A private transaction also reads the configuration.
+		if unmarked.NextConfig != nil || unmarked.hasUnknownWrites {
 			requiredSlot = slot
 		}
 		for _, hash := range unmarked.writtenKeyHashes {

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"context"
 	"fmt"
+	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
@@ -10,6 +12,9 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/ledger"
 )
+
+// flushedEntryReadTimeout keeps Open from waiting for an archive that does not answer.
+const flushedEntryReadTimeout = 10 * time.Second
 
 // sharedState is what the driver knows of this node's shared lane. It depends on timing, so nothing that
 // the log lane writes to its chain or to a contract's state may depend on it.
@@ -26,8 +31,7 @@ type sharedState struct {
 	retainsBlocks bool
 	// unmarked holds the executed slots after the last marker.
 	unmarked []unmarkedSlot
-	// unverifiedFlushSlot is the last unmarked slot at Open if this node has custom code, which an earlier release
-	// may have flushed unverified. It is 0 otherwise.
+	// unverifiedFlushSlot is the result of findUnverifiedFlushSlot at Open on a node with custom code, and 0 otherwise.
 	unverifiedFlushSlot uint64
 	// proposedSlot is the last slot whose marker was in an Output, and awaitedSlot its value at the last
 	// RepeatLostMarkers.
@@ -72,20 +76,44 @@ func (r *Replica) openSharedLane(unmarked []*sharedlane.Summary) error {
 		return nil
 	}
 	for _, summary := range unmarked {
-		s.unmarked = append(s.unmarked, unmarkedSlot{Summary: summary})
-		if hasCustomCode {
-			s.unverifiedFlushSlot = summary.Checkpoint.Slot
-		}
+		s.unmarked = append(s.unmarked, unmarkedSlot{Summary: summary, hasUnknownWrites: true})
 		s.verifier.executed = appendBounded(s.verifier.executed, summary.Checkpoint)
 	}
 	if len(unmarked) == 0 {
 		s.verifier.executed = append(s.verifier.executed, position.Checkpoint)
+	} else if hasCustomCode {
+		s.unverifiedFlushSlot = r.findUnverifiedFlushSlot(unmarked)
 	}
 	r.pauseSharedLane(s.verifier.addCertified(r.certificate.Checkpoint))
 	for _, certificate := range r.unmarkedCertificates {
 		r.pauseSharedLane(s.verifier.addCertified(certificate.Checkpoint))
 	}
 	return nil
+}
+
+// findUnverifiedFlushSlot returns the last of the flushed slots in unmarked that may depend on custom code, or 0. An
+// earlier release may have flushed it unverified. That is the last one of all if the chain cannot show otherwise.
+func (r *Replica) findUnverifiedFlushSlot(unmarked []*sharedlane.Summary) (slot uint64) {
+	ctx, cancel := context.WithTimeout(context.Background(), flushedEntryReadTimeout)
+	defer cancel()
+	marked, last := r.marked.Checkpoint, unmarked[len(unmarked)-1].Checkpoint
+	if root, err := r.storage.Shared.GetRootAt(ctx, marked.Size); err != nil || root != marked.Root {
+		return last.Slot
+	}
+	err := r.storage.Shared.Read(ctx, marked.Size, last.Size, func(index uint64, data []byte) error {
+		for unmarked[0].Checkpoint.Size <= index {
+			unmarked = unmarked[1:]
+		}
+		entry, err := ledger.DecodeEntry(data)
+		if entry.Kind == ledger.KindShared && !execution.IsBuiltIn(entry.Transaction.Contract) {
+			slot = unmarked[0].Checkpoint.Slot
+		}
+		return err
+	})
+	if err != nil {
+		return last.Slot
+	}
+	return slot
 }
 
 func runsCustomCodeInSharedLane(contracts execution.Registry) bool {

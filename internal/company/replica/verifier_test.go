@@ -172,7 +172,7 @@ func TestFollowerFarBehindTheMarkersFlushesNoUnverifiedResult(t *testing.T) {
 
 // restartWithUnmarkedSlot restarts from a flush that holds slot 1 without its marker. That slot has no custom call.
 func (h *harness) restartWithUnmarkedSlot() {
-	_, err := h.tryApply(h.makeWeave(1))
+	_, err := h.tryApply(h.makeWeave(1, makeBatch("company1", 1, h.makeRegistration())))
 	require.NoError(h, err)
 	require.Zero(h, h.executeTaskWithDemand(0).Applied.Slot)
 	h.flush()
@@ -188,12 +188,26 @@ func TestRestartUnderRuleVersion1MarksWithoutACertificate(t *testing.T) {
 	require.EqualValues(t, 2, h.weave(2).Progress.Applied.Slot)
 }
 
+func TestRestartWithCustomCodeMarksOtherSlotsWithoutACertificate(t *testing.T) {
+	h := newTariffHarnesses(t, 2)[0]
+	h.restartWithUnmarkedSlot()
+	require.EqualValues(t, 2, h.weave(2).Progress.Applied.Slot)
+}
+
 func TestFetchedSlotWithoutCustomCallsVerifiesTheFlushedSlots(t *testing.T) {
 	harnesses := newTariffHarnesses(t, 2, 2)
 	others, h := harnesses[0], harnesses[1]
-	others.weave(1)
-	h.restartWithUnmarkedSlot()
-	require.Zero(t, h.apply().Progress.Applied.Slot)
+	// A fetched root lets the lane flush the custom call, and the restart forgets that root.
+	first := others.makeTariffWeave(1)
+	first.SetCertifiedRoot(others.apply(others.makeWeaveRecord(first)).Progress.Executed.Root)
+	_, err := h.tryApply(h.makeWeaveRecord(first))
+	require.NoError(t, err)
+	h.executeTaskWithDemand(0)
+	h.flush()
+	require.NoError(t, h.crash())
+	progress := h.apply().Progress
+	require.EqualValues(t, 1, progress.Executed.Slot)
+	require.Zero(t, progress.Applied.Slot)
 
 	weave := agentlog.Weave{Block: global.NewBlock(2, ledger.Block{Time: h.stamp.Time.UnixMilli()}.Encode())}
 	weave.SetCertifiedRoot(others.apply(others.makeWeaveRecord(weave)).Progress.Executed.Root)
@@ -207,7 +221,8 @@ func TestMarkersOfManySlotsAreSplitIntoRecords(t *testing.T) {
 		weaves = append(weaves, h.makeTariffWeave(slot+1))
 	}
 	executed := h.apply(h.makeWeaveRecord(weaves...)).Progress.Executed
-	output, err := h.tryApply(h.makeNextRecord(agentlog.Record{Certificates: []ledger.Certificate{{Checkpoint: executed}}}))
+	certificates := []ledger.Certificate{{Checkpoint: executed}}
+	output, err := h.tryApply(h.makeNextRecord(agentlog.Record{Certificates: certificates}))
 	require.NoError(t, err)
 	for _, record := range output.LaneRecords {
 		require.Less(t, len(record), 65<<10)
