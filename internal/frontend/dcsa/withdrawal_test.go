@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 const containerNumber = "CSQU3054383"
@@ -79,10 +80,7 @@ func TestPollerFollowsChangesAcrossAVeryLongHistory(t *testing.T) {
 	sender := clustertest.NewClient(t, company)
 	corrected := clustertest.Commit(t, sender, client.Register(newPublicEvent("STRP", ""))).Position
 	retracted := clustertest.Commit(t, sender, client.Movement(newPublicEvent("GTOT", ""))).Position
-	movement := client.Movement(&client.Custody{Container: containerNumber})
-	for range custody.MaxScannedEntryCount / nerovav1.MaxTransactionCount {
-		clustertest.Commit(t, sender, slices.Repeat([]*nerovav1.Transaction{movement}, nerovav1.MaxTransactionCount)...)
-	}
+	exceedScanLimit(t, sender)
 	follower := &poller{node: company.Nodes[0], link: "/v2/events?equipmentReference=" + containerNumber}
 	require.Equal(t, "STRP GTOT", joinTypeCodes(follower.pollEvents(t)))
 
@@ -90,4 +88,26 @@ func TestPollerFollowsChangesAcrossAVeryLongHistory(t *testing.T) {
 		client.Correct(&client.Custody{Container: containerNumber, Reference: corrected, EventType: "STUF"}),
 		client.Retract(&client.Custody{Container: containerNumber, Reference: retracted}))
 	require.Equal(t, "STUF", joinTypeCodes(follower.pollEvents(t)))
+}
+
+func TestPollerDropsTheEventsOfAnAnnulledVeryLongHistory(t *testing.T) {
+	company := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}).Companies[0]
+	sender := clustertest.NewClient(t, company)
+	clustertest.Commit(t, sender, client.Register(newPublicEvent("STRP", "")))
+	clustertest.Commit(t, sender, client.Movement(newPublicEvent("GTOT", "")))
+	exceedScanLimit(t, sender)
+	follower := &poller{node: company.Nodes[0], link: "/v2/events?equipmentReference=" + containerNumber}
+	require.Equal(t, "STRP GTOT", joinTypeCodes(follower.pollEvents(t)))
+
+	clustertest.Commit(t, sender, client.Annul(&client.Custody{Container: containerNumber}))
+	events := follower.pollEvents(t)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, joinTypeCodes(events)) })
+}
+
+// exceedScanLimit adds custody.MaxScannedEntryCount movements that are no DCSA events.
+func exceedScanLimit(t *testing.T, sender *client.Client) {
+	movement := client.Movement(&client.Custody{Container: containerNumber})
+	for range custody.MaxScannedEntryCount / nerovav1.MaxTransactionCount {
+		clustertest.Commit(t, sender, slices.Repeat([]*nerovav1.Transaction{movement}, nerovav1.MaxTransactionCount)...)
+	}
 }
