@@ -8,4 +8,6 @@ back.
 **Fix.** The prefix owner's handoff needs no type, and a date suffices if all fields agree. Any other match with the movement of
 a company that got the container from the importer, or with one of the importer's own container, is `ambiguous_row`.
 
+A [later fix](bug-carrier-copy-takes-custody-from-second-terminal.md) replaced these conditions.
+
 **Test.** `TestCarriersCopyOfAGateInTakesNoCustody`.

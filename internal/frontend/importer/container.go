@@ -181,8 +181,7 @@ func (c *containerImport) buildUpdate(result *nerovav1.ImportResult) *nerovav1.U
 			update.Deletes = append(update.Deletes, &nerovav1.Delete{Key: next.waitingKey})
 		}
 	}
-	hasNewRow := slices.ContainsFunc(stated.listRows(), func(next *row) bool { return next.waitingKey == "" })
-	if stated.Report != nil && hasNewRow && result.Status == StatusWaiting {
+	if stated.Report != nil && stated.hasRequestRow() && result.Status == StatusWaiting {
 		addPut(cmp.Or(stated.waitingKey, stated.computeKey(WaitingPrefix, stated.Mode)),
 			encodeJSON(stated.newWaitingRecord(header)))
 	}
@@ -226,6 +225,7 @@ func (c *containerImport) buildRecord(header recordHeader) *moveRecord {
 	return &moveRecord{
 		recordHeader: header, Position: c.step.position, ContainerVersion: c.version,
 		Shared: shared, Columns: columns, Report: stated.Report, Reports: listStoredReports(stated.allReports),
+		HasAllReports: stated.isAmendment() && (stored.Report == nil || stored.HasAllReports),
 	}
 }
 

@@ -28,11 +28,14 @@ func isTruncation(coarse, precise time.Time) bool {
 		coarse.Equal(precise)
 }
 
+func isSameTime(left, right time.Time) bool {
+	return isTruncation(left, right) || isTruncation(right, left)
+}
+
 // isSameReading reports whether two times differ only by another --timezone, or by what a spreadsheet cuts off.
 func isSameReading(left, right custody.EventTime) bool {
-	isSame := func(left, right time.Time) bool { return isTruncation(left, right) || isTruncation(right, left) }
 	return !left.IsZero() && !right.IsZero() &&
-		(isSame(left.ToTime(), right.ToTime()) || isSame(convertToClock(left), convertToClock(right)))
+		(isSameTime(left.ToTime(), right.ToTime()) || isSameTime(convertToClock(left), convertToClock(right)))
 }
 
 // isRereadMove reports whether the statement is the company's entry, read with other options or saved by a spreadsheet.
@@ -51,22 +54,38 @@ func (p *planner) describeRereadDoubt(move *custody.Record, isRecorded bool) (st
 	}
 	if move.Event.Type != p.event.Type && !p.hasTimeOfDay() && p.Mode == importfile.ModeMovement {
 		record, err := p.readEntryRecord(move)
-		if record.File != p.file || record.Line != p.Line || len(listDifferences(&p.event, &move.Event, true)) > 1 {
+		if !p.isRemappedRow(move, record) {
 			return "they have only a date, and only one has an event_type", err
 		}
 	}
 	// The clock shows one hour twice when daylight saving time ends. Another --timezone shifts the file's other moves too.
 	moveTime, statedTime := move.Event.Time.UnixMilli, p.event.Time.UnixMilli
 	between := p.findNewest(func(entry *custody.Record) bool {
-		isItsRow := func(other *row) bool { return isSameReading(other.event.Time, entry.Event.Time) }
+		isShiftedRow := func(other *row) bool {
+			offset := other.event.Time.OffsetMinutes
+			return isSameReading(other.event.Time, entry.Event.Time) &&
+				(offset != entry.Event.Time.OffsetMinutes || offset != entry.Operation.Event.Time.OffsetMinutes)
+		}
 		entryTime := entry.Event.Time.UnixMilli
 		return entry.IsEffective && p.isOwn(entry) && p.canBeMove(entry) && min(moveTime, statedTime) < entryTime &&
-			entryTime < max(moveTime, statedTime) && !slices.ContainsFunc(p.containerRows, isItsRow)
+			entryTime < max(moveTime, statedTime) && !slices.ContainsFunc(p.containerRows, isShiftedRow)
 	})
 	if between == nil || move.Event.Time.OffsetMinutes == p.event.Time.OffsetMinutes {
 		return "", nil
 	}
 	return "its UTC offset differs, and " + p.formatPosition(between.Index) + " lies between the two times", nil
+}
+
+// isRemappedRow reports whether the statement is the row of record, which sent move, with an event type and otherwise
+// only the values that it had then, shared or private.
+func (p *planner) isRemappedRow(move *custody.Record, record *moveRecord) bool {
+	_, hasNewCells := record.mergeCells(p.PrivateCells)
+	storedValues := slices.Collect(maps.Values(record.Columns))
+	isNewValue := func(field eventField) bool {
+		return field.name != "event_type" && !slices.Contains(storedValues, field.getText(&p.event))
+	}
+	return record.File == p.file && record.Line == p.Line && p.event.Type != "" && !hasNewCells &&
+		!slices.ContainsFunc(listDifferences(&p.event, &move.Event, true), isNewValue)
 }
 
 // isStatedByOtherRow reports whether a row about another move has the type and the time of entry. A CSV row and a
@@ -232,7 +251,7 @@ func (p *planner) planRegistration() (*step, error) {
 		return nil, err
 	}
 	if fields := p.listStatedDifferences(&move.Event); len(fields) > 0 && p.dryRun.Container.Version > 1 &&
-		!p.request.RetryRejected {
+		!p.isRetry() {
 		return refuse(codeAmbiguousRow, "the registration %s, and the container has moved since; "+
 			"add --retry-rejected to correct the registration", p.describeDifferences(move, fields)), nil
 	}

@@ -65,6 +65,29 @@ func testRereadRows(t *testing.T, m *members, corrected string) {
 		r.requireImport(r.carrier, second, "SKIPPED")
 		require.Len(r.t, r.listEvents(), 3)
 	})
+	m.runTrip(t, "the second file of a repeated hour has the move between", func(r *trip) {
+		r.requireImport(r.carrier, formatMovements("GTIN,2026-10-25T02:10+02:00,1"), "COMMITTED")
+		r.requireImport(r.carrier, formatMovements("GTOT,2026-10-25T02:40+02:00,", "GTIN,2026-10-25T02:10+01:00,2"),
+			"COMMITTED, REJECTED ambiguous_row")
+	})
+	for _, rows := range [][2]string{{"GTIN,T1", ",T2"}, {",T1", "GTIN,T2"}, {"GTIN,", ","}} {
+		m.runTrip(t, "another file has the same name and date: "+rows[1], func(r *trip) {
+			const text = "container,event_time,event_type,ticket\n#,2026-07-01,"
+			r.requireImport(r.carrier, text+rows[0], "COMMITTED")
+			r.requireImport(r.carrier, text+rows[1], "REJECTED ambiguous_row")
+		})
+	}
+	m.runTrip(t, "a file is imported again in its batch", func(r *trip) {
+		const text = "container,event_time,Move,Trucker\n#,2026-07-01,Gate Out,Janssen\n"
+		r.requireImportWith(r.carrier, text, &options{Batch: "week1"}, "COMMITTED")
+		r.requireImportWith(r.carrier, strings.Replace(text, "Janssen", "Smit", 1),
+			&options{Batch: "week1", Column: []string{"event_type=Move"}}, "REJECTED ambiguous_row")
+		if corrected == "COMMITTED" { // Rule version 1 has no outside party.
+			r.requireImportWith(r.carrier, text,
+				&options{Batch: "week1", Column: []string{"event_type=Move", "outside_party=Trucker"}}, corrected)
+		}
+		require.Len(r.t, r.listEvents(), 1)
+	})
 	m.runTrip(t, "an edited row gets another time zone", func(r *trip) {
 		r.requireImport(r.carrier, formatMovements("GTOT,2026-07-01 08:15,1"), "COMMITTED")
 		edited := formatMovements("GTOT,2026-07-01 08:15,2")
@@ -144,40 +167,106 @@ func TestAnotherCompanysMoveIsNotTheRows(t *testing.T) {
 		clustertest.Commit(t, carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
 	}
 	for _, test := range []struct {
-		build                   transactionBuilder
-		to, eventTime, expected string
+		build         transactionBuilder
+		to, eventTime string
 	}{
-		{client.Handoff, "carrier2", "2026-07-01T00:00Z", "COMMITTED"},
-		{client.Movement, "", "2026-07-01T14:00Z", "COMMITTED"},
-		{client.Handoff, "carrier2", "2026-07-01T14:00Z", "REJECTED ambiguous_row"},
+		{client.Handoff, "carrier2", "2026-07-01T00:00Z"},
+		{client.Movement, "", "2026-07-01T14:00Z"},
+		{client.Handoff, "carrier2", "2026-07-01T14:00Z"},
 	} {
 		m.runTrip(t, test.to+" "+test.eventTime, func(r *trip) {
 			r.commit(r.carrier, test.build, &client.Custody{To: test.to, EventType: "DISC", EventTime: test.eventTime})
 			text := formatMovements("DISC," + test.eventTime + ",")
-			r.requireImport(r.port, text, test.expected)
-			if test.expected != "COMMITTED" {
-				r.requireImportWith(r.port, text, &options{RetryRejected: true}, "COMMITTED")
-			}
+			r.requireImport(r.port, text, "REJECTED ambiguous_row")
+			r.requireImportWith(r.port, text, &options{RetryRejected: true}, "COMMITTED")
 			require.Equal(r.t, "port1", r.getContainer().Holder)
 			r.requireImport(r.port, text, "SKIPPED")
 		})
 	}
+	m.runTrip(t, "the operator has recorded the discharge as its movement", func(r *trip) {
+		r.commit(r.carrier, client.Movement, &client.Custody{EventType: "DISC", EventTime: "2026-07-01T14:00Z"})
+		r.requireImport(r.port, formatInterchange(1, "44", "011400", "NAD+CF+CARRIER1"), "COMMITTED")
+		require.Equal(r.t, "port1", r.getContainer().Holder)
+	})
 }
 
 func TestCarriersCopyOfAGateInTakesNoCustody(t *testing.T) {
 	m := startMembers(t, 2)
-	clustertest.Commit(t, m.port, client.Agree(&client.Custody{Company: "carrier1", ReceiverReports: true}))
+	for _, terminal := range []*client.Client{m.port, m.rival} {
+		clustertest.Commit(t, terminal, client.Agree(&client.Custody{Company: "carrier1", ReceiverReports: true}))
+	}
+	deliverContainer := func(r *trip, receiver, eventType string) {
+		r.commit(r.carrier, client.Handoff,
+			&client.Custody{To: receiver, EventType: eventType, EventTime: "2026-07-01T14:00Z"})
+	}
+	timedRow := formatMovements("GTIN,2026-07-02 08:00,")
+	report := formatInterchange(1, "34", "020800", "NAD+CF+CARRIER1")
+	dateOnlyReport := formatDateOnly(formatInterchange(1, "34", "02", "NAD+CF+CARRIER1"))
 	for _, test := range [][3]string{
-		{"DISC", "2026-07-02 08:00", "SKIPPED"}, {"DISC", "2026-07-02", "SKIPPED"},
-		{"", "2026-07-02 08:00", "REJECTED ambiguous_row"},
+		{"DISC", timedRow, "SKIPPED"}, {"DISC", formatMovements("GTIN,2026-07-02,"), "REJECTED ambiguous_row"},
+		{"", timedRow, "REJECTED ambiguous_row"}, {"LOAD", timedRow, "REJECTED ambiguous_row"},
+		{"LOAD", report, "SKIPPED"}, {"DISC", dateOnlyReport, "REJECTED ambiguous_row"},
 	} {
-		m.runTrip(t, test[0]+" "+test[1], func(r *trip) {
-			r.commit(r.carrier, client.Handoff,
-				&client.Custody{To: "port1", EventType: test[0], EventTime: "2026-07-01T14:00Z"})
-			text := formatMovements("GTIN," + test[1] + ",")
-			r.requireImport(r.port, text, "COMMITTED")
-			r.requireImport(r.carrier, text, test[2])
+		m.runTrip(t, "delivery by "+test[0], func(r *trip) {
+			deliverContainer(r, "port1", test[0])
+			r.requireImport(r.port, test[1], "COMMITTED")
+			r.requireImport(r.carrier, test[1], test[2])
 			require.Equal(r.t, "port1", r.getContainer().Holder)
+		})
+	}
+	// The carrier is then no reader of the gate-in's details.
+	for _, test := range [][2]string{{timedRow, "REJECTED ambiguous_row"}, {report, "REJECTED differs"}} {
+		m.runTrip(t, "delivery by another terminal", func(r *trip) {
+			deliverContainer(r, "carrier2", "DISC")
+			r.commit(r.rival, client.Handoff, &client.Custody{To: "port1", EventType: "DROP", EventTime: "2026-07-01T18:00Z"})
+			r.requireImport(r.port, test[0], "COMMITTED")
+			r.requireImport(r.carrier, test[0], test[1])
+			require.Equal(r.t, "port1", r.getContainer().Holder)
+		})
+	}
+	m.runTrip(t, "the copy has lost its seconds", func(r *trip) {
+		deliverContainer(r, "port1", "DISC")
+		r.requireImport(r.port, formatMovements("GTIN,2026-07-02 08:00:37,"), "COMMITTED")
+		r.requireImport(r.carrier, timedRow, "SKIPPED")
+	})
+	m.runTrip(t, "the gate-in is retracted", func(r *trip) {
+		deliverContainer(r, "port1", "DISC")
+		r.requireImport(r.port, report, "COMMITTED")
+		r.answerCorrection(r.port, client.Retract)
+		r.requireImport(r.carrier, report, "REJECTED retracted")
+		r.requireImport(r.carrier, timedRow, "REJECTED retracted")
+	})
+	m.runTrip(t, "a date does not tell a copy from the carrier's own gate-in, whoever holds the container", func(r *trip) {
+		deliverContainer(r, "port1", "DISC")
+		r.requireImport(r.port, dateOnlyReport, "COMMITTED")
+		r.requireImport(r.carrier, dateOnlyReport, "REJECTED ambiguous_row")
+		r.commit(r.port, client.Handoff, &client.Custody{To: "carrier1", EventTime: "2026-07-02T00:00Z"})
+		r.requireImport(r.carrier, dateOnlyReport, "REJECTED ambiguous_row")
+		r.requireImportWith(r.carrier, dateOnlyReport, &options{RetryRejected: true}, "COMMITTED")
+	})
+}
+
+// TestAmbiguousClockTimesAreNotGuessed has second files whose clock times do not identify their instants.
+func TestAmbiguousClockTimesAreNotGuessed(t *testing.T) {
+	m := startMembers(t, 2)
+	addIssueTime := func(text, issueTime string) string {
+		return strings.NewReplacer("'EQD", "'DTM+137:20260801"+issueTime+"'EQD", "CNT+16:1'", "").Replace(text)
+	}
+	for _, test := range []struct{ name, firstFile, secondFile, expected string }{
+		{
+			"a cancellation at 03:00 UTC without an offset follows an original at 10:00+08:00",
+			addIssueTime(gateOut, "1000?+08:303"), addIssueTime(gateOutCancellation, "0300:203"), "COMMITTED",
+		},
+		{
+			"two inspections have one clock time in the repeated hour", formatMovements("INSP,2026-10-25T02:10+02:00,1"),
+			formatMovements("INSP,2026-10-25T02:10+01:00,2"), "REJECTED ambiguous_row",
+		},
+	} {
+		m.runTrip(t, test.name, func(r *trip) {
+			r.requireImport(r.carrier, test.firstFile, "COMMITTED")
+			outcomes := importText(r.t, r.carrier, strings.ReplaceAll(test.secondFile, "#", r.number),
+				&options{Timezone: "UTC"})
+			knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Equal(t, []string{test.expected}, outcomes) })
 		})
 	}
 }

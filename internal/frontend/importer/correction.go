@@ -87,7 +87,7 @@ func (p *planner) planCorrection(move *custody.Record) (*step, error) {
 		return p.planNewMove()
 	case !move.EventAccess.IsReadable():
 		return refuse(codeDiffers, "this company cannot read the details of %s to compare them", position), nil
-	case hasLostZeros(p.event.Seals, move.Event.Seals) && p.Report == nil && !p.request.RetryRejected:
+	case hasLostZeros(p.event.Seals, move.Event.Seals) && p.Report == nil && !p.isRetry():
 		return refuse(codeDiffers, "%s, so a spreadsheet may have dropped leading zeros"+retryAdvice,
 			p.describeDifferences(move, fields)), nil
 	}
@@ -171,7 +171,7 @@ func (p *planner) findContradictedProposal(move *custody.Record) *custody.Record
 // mayWithdrawProposal reports whether the statement is newer than proposal. A CSV row is only if it has a value that
 // move never had, since it can otherwise be an old file.
 func (p *planner) mayWithdrawProposal(move, proposal *custody.Record) bool {
-	if p.request.RetryRejected || (p.Report != nil && p.isNewReport && p.record.Report != nil) {
+	if p.isRetry() || (p.Report != nil && p.isNewReport && p.record.Report != nil) {
 		return true
 	}
 	target := p.findCorrectionTarget(move)
@@ -242,7 +242,7 @@ func (p *planner) checkEarlierCorrections(move, target *custody.Record, fields [
 	})
 	isNewAmendment := p.isAmendment() && p.isNewReport
 	switch differences := p.describeDifferences(move, fields); {
-	case former == nil || isNewAmendment || p.request.RetryRejected:
+	case former == nil || isNewAmendment || p.isRetry():
 		return nil
 	case former.State == custody.StateDeclined:
 		return refuse(string(former.State), "%s, and the correction %s was declined"+retryAdvice,
@@ -299,7 +299,7 @@ func (p *planner) planCancellation(move *custody.Record) (*step, error) {
 		return p.predictAmendment(move, custody.KindRetract, arguments)
 	case proposal != nil && proposal.State == custody.StateOpen:
 		return p.awaitProposal(move, proposal), nil
-	case proposal != nil && proposal.State == custody.StateDeclined && !p.request.RetryRejected:
+	case proposal != nil && proposal.State == custody.StateDeclined && !p.isRetry():
 		return refuse(string(proposal.State), "the reversal %s was declined"+retryAdvice,
 			p.formatPosition(proposal.Index)), nil
 	}

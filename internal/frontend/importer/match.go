@@ -19,6 +19,16 @@ type planner struct {
 	waitingPredecessor *row
 }
 
+// isRetry reports whether RetryRejected applies to the statement. It does not to a waiting report that a file resumes.
+func (p *planner) isRetry() bool {
+	return p.request.RetryRejected && (p.request.Waiting || p.hasRequestRow())
+}
+
+// hasRequestRow reports whether one of the statement's rows is from the request, and not from the waiting list.
+func (s *statement) hasRequestRow() bool {
+	return slices.ContainsFunc(s.listRows(), func(next *row) bool { return next.waitingKey == "" })
+}
+
 // readRecords reads the records that concern the statement.
 func (p *planner) readRecords() (err error) {
 	if p.record == nil {
@@ -182,7 +192,8 @@ func (p *planner) findMove() (move *custody.Record, isRecorded bool) {
 	move = findStanding(p.isOwn, p.isSameMove)
 	// A cancellation concerns only the company's own entry, even if another company has reported the same move.
 	if move == nil && (!p.isCancellation() || recorded == nil) {
-		move = cmp.Or(findStanding(p.isParty, p.isSameMove), findStanding(p.isRereadMove), findStanding(p.isSameMove))
+		move = cmp.Or(findStanding(p.isParty, p.isSameMove), findStanding(p.isRereadMove), findStanding(p.isSameMove),
+			findStanding(p.isSameArrival))
 	}
 	if move != nil {
 		return move, false
@@ -191,8 +202,19 @@ func (p *planner) findMove() (move *custody.Record, isRecorded bool) {
 		return recorded, recorded != nil
 	}
 	return p.followAcceptance(p.findNewest(func(entry *custody.Record) bool {
-		return entry.Origin == p.company && (p.isSameMove(entry) || p.isRereadMove(entry))
+		if entry.Origin != p.company {
+			return entry.Output.Action == custody.ActionMoved && p.isSameArrival(entry) && p.mayBeCopy(entry)
+		}
+		return p.isSameMove(entry) || p.isRereadMove(entry)
 	})), false
+}
+
+// isSameArrival reports whether the statement would take the container from its holder, and entry has its type and its
+// time, perhaps with another precision.
+func (p *planner) isSameArrival(entry *custody.Record) bool {
+	return p.Mode == importfile.ModeMovement && p.event.IsArrival() && p.dryRun.Container.Holder != p.company &&
+		p.canBeMove(entry) && entry.Event.Type == p.event.Type && !p.isStatedByOtherRow(entry) &&
+		p.hasTime(entry, func(left, right custody.EventTime) bool { return isSameTime(left.ToTime(), right.ToTime()) })
 }
 
 // mayBeOtherEvent reports whether move, which has the statement's type and time, need not be the event that the
@@ -206,47 +228,38 @@ func (p *planner) mayBeOtherEvent(move *custody.Record) bool {
 		return p.event.IsArrival() && !p.hasTimeOfDay()
 	case move.Origin == p.company:
 		return false
-	case p.isReportCopy(move):
+	case p.hasTimeOfDay() && p.isCarrierOf(move):
 		return false
 	}
 	return p.event.IsArrival() || !p.hasTimeOfDay()
 }
 
-// findDelivery returns the transfer with which the sender of move received the container, if the company gave it other
-// than by a load, or else nil.
-func (p *planner) findDelivery(move *custody.Record) *custody.Record {
+// hasDelivered reports whether the sender of move received the container from the company, with an arrival.
+func (p *planner) hasDelivered(move *custody.Record) bool {
 	transfer := p.findNewest(func(entry *custody.Record) bool {
 		return entry.Index < move.Index && entry.Output.Action.IsTransfer() && entry.Output.Holder == move.Origin &&
 			entry.Output.Action != custody.ActionReversed && !entry.IsWithdrawn()
 	})
-	if transfer == nil || !p.isParty(transfer) || transfer.Event.Type == "LOAD" {
-		return nil
-	}
-	return transfer
+	return transfer != nil && p.isParty(transfer) && transfer.Event.IsArrival()
 }
 
-func (p *planner) isPrefixOwner() bool {
-	return custody.FindPrefixOwner(p.source.Clock.Config, p.container) == p.company
+// isCarrierOf reports whether the company is known to get copies of the terminal's report of move.
+func (p *planner) isCarrierOf(move *custody.Record) bool {
+	return p.findOperator(p.Shared, p.Report) == p.company ||
+		custody.FindPrefixOwner(p.source.Clock.Config, p.container) == p.company ||
+		(move.Output.Action == custody.ActionMoved && p.hasDelivered(move))
 }
 
-// isReportCopy reports whether the statement is a carrier's copy of move, a movement of the terminal to which it has
-// delivered the container.
-func (p *planner) isReportCopy(move *custody.Record) bool {
-	delivery := p.findDelivery(move)
-	if move.Output.Action != custody.ActionMoved || delivery == nil ||
-		(!delivery.Event.IsArrival() && !p.isPrefixOwner()) {
-		return false
-	}
-	return p.hasTimeOfDay() ||
-		(p.dryRun.Container.Holder != p.company && listDifferences(&p.event, &move.Event, false) == nil)
+// mayBeCopy reports whether the statement can be a copy of a terminal's report of move, and so must not take the
+// container from its holder. A move of the operator that the statement names is no such report.
+func (p *planner) mayBeCopy(move *custody.Record) bool {
+	return p.dryRun.Container.Holder != p.company && p.findOperator(p.Shared, p.Report) != move.Origin
 }
 
 // planOtherEvent handles a statement for which mayBeOtherEvent is true of move.
 func (p *planner) planOtherEvent(move *custody.Record, isRecorded bool) (*step, error) {
 	isDistinct := !p.isParty(move) && (move.Output.Action == custody.ActionMoved || !p.hasTimeOfDay())
-	// A copy of the holder's report must not take the container from it.
-	mayBeCopy := p.dryRun.Container.Holder != p.company && (p.findDelivery(move) != nil || p.isPrefixOwner())
-	if p.request.RetryRejected || (isDistinct && !isRecorded && !mayBeCopy) {
+	if p.isRetry() || (isDistinct && !isRecorded && !p.mayBeCopy(move) && !p.isCarrierOf(move)) {
 		return p.planNewMove()
 	}
 	return refuse(codeAmbiguousRow, "%s has the row's event type and time, but is a move of %s; "+

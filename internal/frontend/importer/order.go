@@ -33,10 +33,10 @@ func (p *planner) findTransferProposal() *custody.Record {
 
 // checkOrder returns a step if the statement's new move must wait for an earlier one that is not settled.
 func (p *planner) checkOrder() *step {
-	if p.Mode != importfile.ModeMovement || p.request.RetryRejected || !p.canRunNow() {
+	if p.Mode != importfile.ModeMovement || !p.canRunNow() {
 		return nil
 	}
-	if earlier := p.waitingPredecessor; earlier != nil && p.Report != nil {
+	if earlier := p.waitingPredecessor; earlier != nil && p.Report != nil && !p.isRetry() {
 		return &step{result: newResult(StatusWaiting, codeMissingMove, "the earlier report in %s is waiting"+retryAdvice,
 			formatSource(earlier.file, earlier.Line, earlier.Segment))}
 	}
@@ -71,8 +71,12 @@ func (p *planner) isEarlierLoad(entry *custody.Record, event *custody.Event) boo
 // dated before event.
 func isClearlyBefore(transfer *custody.Record, event *custody.Event) bool {
 	margin := 24 * time.Hour
-	if hasTimeOfDay(transfer.Event.Time) && (event.IsArrival() || event.IsDeparture()) {
+	switch {
+	case !event.IsArrival() && !event.IsDeparture():
+	case hasTimeOfDay(transfer.Event.Time):
 		margin = custody.MaxClockSkew
+	case !hasTimeOfDay(event.Time):
+		margin = 22 * time.Hour // Consecutive dates are 23 hours apart when daylight saving time begins.
 	}
 	return !transfer.Event.Time.IsZero() &&
 		max(transfer.Event.Time.UnixMilli, transfer.Operation.Event.Time.UnixMilli)+margin.Milliseconds() <
@@ -92,7 +96,7 @@ func (p *planner) findMisplacement(move *custody.Record) *custody.Record {
 	}
 	for index := range p.dryRun.Projection.Records {
 		switch entry := &p.dryRun.Projection.Records[index]; {
-		case entry.Index < move.Index || !entry.IsEffective:
+		case entry.Index < move.Index || !entry.IsEffective || entry.Output.Action == custody.ActionReversed:
 		case p.isEarlierLoad(entry, &move.Event) && isClearlyBefore(entry, &move.Operation.Event) &&
 			isClearlyBefore(entry, &p.event):
 			return entry
@@ -119,13 +123,12 @@ func (p *planner) formatMovements(index uint64, isMatch func(*custody.Event) boo
 // checkLaterMovements refuses a load before any of the company's movements, and any other handoff before an arrival,
 // since the container would end with the wrong holder.
 func (p *planner) checkLaterMovements() *step {
-	container := &p.dryRun.Container
 	// Rule version 1 has no retraction.
 	isLoad := p.event.Type == "LOAD" && p.source.Clock.Config.HasRuleVersion(consortium.RuleVersion2)
-	if p.event.IsArrival() || container.Holder != p.company || (p.request.RetryRejected && !isLoad) {
+	if p.event.IsArrival() || p.dryRun.Container.Holder != p.company || (p.isRetry() && !isLoad) {
 		return nil
 	}
-	positions := p.formatMovements(container.HolderIndex, func(event *custody.Event) bool {
+	positions := p.formatMovements(p.getCustody().HolderChange.Index, func(event *custody.Event) bool {
 		return (isLoad || event.IsArrival()) && isClearlyBefore(&custody.Record{Event: p.event}, event)
 	})
 	switch {
@@ -145,7 +148,7 @@ func (p *planner) checkLaterMovements() *step {
 func (p *planner) checkReversedMovements(transfer *custody.Record) *step {
 	index := p.findCorrectionTarget(transfer).Index
 	positions := p.formatMovements(index, func(*custody.Event) bool { return true })
-	if positions == "" || index != p.dryRun.Container.HolderIndex || p.request.RetryRejected {
+	if positions == "" || index != p.getCustody().HolderChange.Index || p.isRetry() {
 		return nil
 	}
 	return refuse(custody.CodeNotCorrectable, "the reversal of %s would withdraw this company's later moves %s; "+

@@ -3,7 +3,7 @@ package importer_test
 import (
 	"encoding/json"
 	"fmt"
-	"slices"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -29,9 +29,11 @@ func TestReportsInAnyOrder(t *testing.T) {
 		t.Run(fmt.Sprint("rule version ", ruleVersion), func(t *testing.T) {
 			m := startMembers(t, ruleVersion)
 			testUnansweredTransfers(t, m)
+			testRetriesWithoutAnAgreement(t, m)
 			clustertest.Commit(t, m.carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
 			testMissingLoad(t, m)
 			testMovementsOutsideTheirCustody(t, m)
+			testRestoredMovements(t, m)
 			testCombinedReports(t, m)
 			testRecordsOfEarlierReleases(t, m)
 			testCancellationTargets(t, m)
@@ -39,14 +41,33 @@ func TestReportsInAnyOrder(t *testing.T) {
 	}
 }
 
-// retractMovements retracts the container's effective movements.
-func (r *trip) retractMovements() {
-	page, err := r.port.GetHistory(r.t.Context(), &nerovav1.GetHistoryRequest{Container: r.number})
+// requireRejection imports text at the port, checks that its only row has code and a reason that matches pattern, and
+// returns the positions in the pattern's group.
+func (r *trip) requireRejection(text, code, pattern string) []string {
+	r.t.Helper()
+	response, err := r.port.Import(r.t.Context(),
+		&options{File: []byte(strings.ReplaceAll(text, "#", r.number)), Timezone: "UTC"})
 	require.NoError(r.t, err)
-	for _, entry := range page.Entries {
-		if entry.CustodyStatus.Effective && entry.Transaction.GetMovement() != nil {
-			r.commit(r.port, client.Retract, &client.Custody{Reference: entry.Position})
-		}
+	require.Len(r.t, response.Rows, 1)
+	result := response.Rows[0]
+	require.Equal(r.t, "REJECTED "+code, result.Status+" "+result.Code)
+	require.Regexp(r.t, pattern, result.Reason)
+	return strings.Split(regexp.MustCompile(pattern).FindStringSubmatch(result.Reason)[1], ", ")
+}
+
+// retractLaterMovements checks that load is rejected because of expectedCount movements, and retracts those.
+func (r *trip) retractLaterMovements(load string, expectedCount int) {
+	r.t.Helper()
+	positions := r.requireRejection(load, "stale_event", "^the load is dated before this company's own moves (.+); "+
+		"if the load is right, retract them, import this row again, and then import the retracted moves with "+
+		"--retry-rejected$")
+	require.Len(r.t, positions, expectedCount)
+	r.retractEntries(positions)
+}
+
+func (r *trip) retractEntries(positions []string) {
+	for _, position := range positions {
+		r.commit(r.port, client.Retract, &client.Custody{Reference: position})
 	}
 }
 
@@ -58,6 +79,7 @@ func (r *trip) downgradeRecords(replacements ...string) {
 		var fields map[string]json.RawMessage
 		require.NoError(r.t, json.Unmarshal(stored.Value, &fields))
 		delete(fields, "reports")
+		delete(fields, "has_all_reports")
 		value, err := json.Marshal(fields)
 		require.NoError(r.t, err)
 		value = []byte(strings.NewReplacer(replacements...).Replace(string(value)))
@@ -98,18 +120,37 @@ func testMissingLoad(t *testing.T, m *members) {
 	startVisit := func(r *trip) {
 		r.commit(r.carrier, client.Handoff, &client.Custody{To: "port1", EventType: "GTIN", EventTime: "2026-07-01T08:00Z"})
 	}
+	const committed, waiting = "COMMITTED", "WAITING missing_move"
+	// Only a discharge waits for the load, and a gate-out for that discharge. Each order has the outcomes of its
+	// imports, which end before a load that the movements before it make stale.
+	arrivalOutcomes := map[string]map[string][]string{
+		"44+A1+9": {
+			"LAD": {committed, committed, committed}, "LDA": {committed, "WAITING not_holder", "COMMITTED, COMMITTED"},
+			"ALD": {waiting, "COMMITTED, COMMITTED", committed},
+			"ADL": {waiting, waiting + ", " + waiting, "COMMITTED, COMMITTED, COMMITTED"},
+			"DAL": {committed, waiting}, "DLA": {committed},
+		},
+		"34+A1+9": {
+			"LAD": {committed, committed, committed}, "LDA": {committed, "WAITING not_holder", "COMMITTED, COMMITTED"},
+			"ALD": {committed}, "ADL": {committed, committed}, "DAL": {committed, committed}, "DLA": {committed},
+		},
+	}
 	for _, beginning := range []string{"44+A1+9", "34+A1+9"} {
 		arrival := formatInterchange(3, beginning, "100800")
-		for _, order := range listPermutations([]string{load, arrival, departure}) {
-			m.runTrip(t, "the moves after a late load are in the next custody", func(r *trip) {
+		files := map[string]string{"L": load, "A": arrival, "D": departure}
+		for _, order := range listPermutations([]string{"L", "A", "D"}) {
+			name := strings.Join(order, "")
+			m.runTrip(t, "the moves after a late load are in the next custody: "+beginning+" "+name, func(r *trip) {
 				startVisit(r)
-				r.importAll(order...)
-				// Only a discharge waits for the load, and a gate-out for that discharge.
-				if first := slices.Index(order, load); first > 0 && (order[0] != arrival || beginning[0] == '3') {
+				outcomes := arrivalOutcomes[beginning][name]
+				for index, expected := range outcomes {
+					r.requireImport(r.port, files[order[index]], expected)
+				}
+				if len(outcomes) < len(order) {
+					r.retractLaterMovements(load, strings.Count(strings.Join(outcomes, ""), committed))
 					r.requireCustodyAt(2, "port1/")
-					r.retractMovements()
-					importText(r.t, r.port, strings.ReplaceAll(load+arrival+departure, "#", r.number),
-						&options{Timezone: "UTC", RetryRejected: true})
+					expected := "COMMITTED, COMMITTED, COMMITTED"
+					r.requireImportWith(r.port, load+arrival+departure, &options{RetryRejected: true}, expected)
 				}
 				r.requireWaitingCount(0)
 				for day, expected := range map[int]string{1: "port1/", 2: "carrier1/", 10: "port1/", 11: "port1/Janssen"} {
@@ -130,14 +171,16 @@ func testMissingLoad(t *testing.T, m *members) {
 
 func testMovementsOutsideTheirCustody(t *testing.T, m *members) {
 	load := formatInterchange(2, "46+L1+9", "020900", "NAD+CF+CARRIER1")
-	gateIn, departure := formatMovements("GTIN,2026-07-10 08:00,1"), formatInterchange(4, "36+G1+9", "110800")
+	gateIn, departure := formatMovements("GTIN,2026-07-10 08:00,1"),
+		formatInterchange(4, "36+G1+9", "110800", "TDT+1++3++Janssen")
 	m.runTrip(t, "a late load rewrites no restricted or corrected movement", func(r *trip) {
 		r.importAll(discharge, gateIn)
 		r.commit(r.port, client.Correct, &client.Custody{Reference: r.getContainer().Position, Seals: []string{"2"}})
 		r.commit(r.port, client.Movement,
 			&client.Custody{EventType: "GTOT", EventTime: "2026-07-11T08:00Z", Remark: "dent", Visibility: "parties"})
 		position := r.getContainer().Position
-		r.requireImport(r.port, "container,to,event_time\n#,carrier1,2026-07-02 09:00\n", "REJECTED stale_event")
+		r.requireRejection("container,to,event_time\n#,carrier1,2026-07-02 09:00\n", "stale_event",
+			`^the handoff is dated before this company's own arrival (shared:\d+); retract or correct that move`)
 		r.requireImport(r.port, load, "REJECTED stale_event")
 		r.requireImportWith(r.port, load, &options{RetryRejected: true}, "REJECTED stale_event")
 		r.requireImport(r.port, gateIn, "REJECTED superseded")
@@ -146,21 +189,22 @@ func testMovementsOutsideTheirCustody(t *testing.T, m *members) {
 	})
 	m.runTrip(t, "a retracted row stays retracted after a late load", func(r *trip) {
 		r.importAll(discharge, gateIn)
-		r.retractMovements()
+		r.retractLaterMovements(load, 1)
 		r.requireImport(r.port, load, "COMMITTED")
 		r.requireImport(r.port, gateIn, "REJECTED retracted")
 	})
 	m.runTrip(t, "a row is rejected while an earlier load of the API has ended its custody", func(r *trip) {
 		r.importAll(discharge, gateIn)
 		r.commit(r.port, client.Handoff, &client.Custody{To: "carrier1", EventType: "LOAD", EventTime: "2026-07-02T09:00Z"})
-		r.requireImport(r.port, gateIn, "REJECTED stale_event")
-		r.retractMovements()
+		r.retractEntries(r.requireRejection(gateIn, "stale_event",
+			`^the move (shared:\d+) is in a custody that the earlier load shared:\d+ has ended; retract it`))
 		r.requireImportWith(r.port, gateIn, &options{RetryRejected: true}, "COMMITTED")
 		r.requireCustodyAt(10, "port1/")
 	})
 	m.runTrip(t, "the cancellation of a discharge withdraws its gate-out only on request", func(r *trip) {
 		r.importAll(discharge + departure)
-		r.requireImport(r.port, dischargeCancellation, "REJECTED not_correctable")
+		require.Equal(r.t, []string{r.getContainer().Position}, r.requireRejection(dischargeCancellation, "not_correctable",
+			`^the reversal of shared:\d+ would withdraw this company's later moves (.+); cancel or retract them`))
 		r.requireImportWith(r.port, dischargeCancellation, &options{RetryRejected: true}, "WAITING")
 		r.answerCorrection(r.carrier, client.ConfirmCorrection)
 		r.importAll(formatInterchange(9, "44+D3+9", "050800"))
@@ -168,6 +212,87 @@ func testMovementsOutsideTheirCustody(t *testing.T, m *members) {
 		r.requireImportWith(r.port, departure, &options{RetryRejected: true}, "COMMITTED")
 		r.requireWaitingCount(0)
 		require.Len(r.t, r.listEvents(), 2)
+		r.requireCustodyAt(11, "port1/Janssen")
+	})
+	m.runTrip(t, "the retry of a cancellation does not apply to a waiting discharge", func(r *trip) {
+		r.importAll(discharge+departure, dischargeCancellation)
+		r.requireImport(r.port, formatInterchange(9, "44+D3+9", "011500"), "WAITING missing_move")
+		r.requireImportWith(r.port, dischargeCancellation, &options{RetryRejected: true}, "WAITING, WAITING missing_move")
+		r.answerCorrection(r.carrier, client.ConfirmCorrection)
+		require.ElementsMatch(r.t, []string{"SKIPPED", "COMMITTED"}, importText(r.t, r.port, "", &options{Waiting: true}))
+		r.requireCustodyAt(2, "port1/")
+	})
+	m.runTrip(t, "the retry of a file does not apply to a discharge that waits for its load", func(r *trip) {
+		r.importAll(discharge, formatInterchange(9, "44+D3+9", "100800"))
+		r.requireImportWith(r.port, discharge, &options{RetryRejected: true}, "SKIPPED, WAITING missing_move")
+		r.requireImportWith(r.port, "", &options{Waiting: true, RetryRejected: true}, "COMMITTED")
+	})
+	m.runTrip(t, "a late load is rejected after the reversal of another load", func(r *trip) {
+		r.importAll(discharge, gateIn, formatInterchange(5, "46+L2+9", "120900", "NAD+CF+CARRIER1"),
+			formatInterchange(6, "46+L2+1", "120900"))
+		r.answerCorrection(r.carrier, client.ConfirmCorrection)
+		r.requireImportWith(r.port, "", &options{Waiting: true}, "SKIPPED")
+		r.retractLaterMovements(load, 1)
+	})
+	m.runTrip(t, "a late load is rejected before a gate-in of the next date", func(r *trip) {
+		r.importAll(discharge, formatDateOnly(formatInterchange(3, "34+A1+9", "03")))
+		r.retractLaterMovements(formatDateOnly(formatInterchange(2, "46+L1+9", "02", "NAD+CF+CARRIER1")), 1)
+	})
+}
+
+func formatDateOnly(interchange string) string {
+	return strings.Replace(interchange, ":203", ":102", 1)
+}
+
+func testRetriesWithoutAnAgreement(t *testing.T, m *members) {
+	m.runTrip(t, "a retried gate-in waits for the offer of the late load", func(r *trip) {
+		load, gateIn := formatInterchange(2, "46+L1+9", "020900", "NAD+CF+CARRIER1"), formatInterchange(3, "34", "100800")
+		revocation := clustertest.Commit(r.t, r.carrier, client.Revoke(&client.Custody{Company: "port1"}))
+		waitForEntry(r.t, r.port, revocation.Position)
+		defer clustertest.Commit(r.t, r.carrier, client.Agree(&client.Custody{Company: "port1"}))
+		r.commit(r.carrier, client.Handoff, &client.Custody{To: "port1", EventType: "GTIN", EventTime: "2026-07-01T08:00Z"})
+		r.requireImport(r.port, gateIn, "COMMITTED")
+		r.retractLaterMovements(load, 1)
+		r.requireImportWith(r.port, load+gateIn, &options{RetryRejected: true}, "WAITING, WAITING missing_move")
+		r.commit(r.carrier, client.Accept, &client.Custody{})
+		require.ElementsMatch(r.t, []string{"SKIPPED", "WAITING"}, importText(r.t, r.port, "", &options{Waiting: true}))
+		r.waitForMembers(r.port)
+		r.commit(r.carrier, client.Accept, &client.Custody{Company: "port1"})
+		r.requireImportWith(r.port, "", &options{Waiting: true}, "SKIPPED")
+		r.requireCustodyAt(2, "carrier1/")
+		r.requireCustodyAt(10, "port1/")
+	})
+}
+
+func testRestoredMovements(t *testing.T, m *members) {
+	load := formatInterchange(2, "46+L1+9", "020900", "NAD+CF+CARRIER1")
+	original := formatInterchange(3, "34+A1+9", "100800", "SEL+1")
+	for _, test := range [][3]string{
+		{"an outdated report", original, "2026-07-10T08:00:00Z"},
+		{"an earlier time", formatInterchange(6, "34+A1+4", "100700"), "2026-07-10T07:00:00Z"},
+	} {
+		m.runTrip(t, "a late load comes with "+test[0]+" of the gate-in after it", func(r *trip) {
+			r.importAll(discharge, original, formatInterchange(5, "34+A1+4", "100800", "SEL+2"))
+			r.retractLaterMovements(load, 1)
+			r.requireImportWith(r.port, load+test[1], &options{RetryRejected: true}, "COMMITTED, COMMITTED")
+			r.requireWaitingCount(0)
+			r.requireCustodyAt(2, "carrier1/")
+			r.requireCustodyAt(10, "port1/")
+			require.Equal(r.t, []string{"2"}, r.listEvents()[0].Seals)
+			require.Equal(r.t, test[2], r.listEvents()[0].EventTime)
+		})
+	}
+	m.runTrip(t, "a restored CSV row has the seal of a later file", func(r *trip) {
+		r.importAll(discharge, formatMovements("GTOT,2026-07-11 08:00:30,1"))
+		r.retractLaterMovements(load, 1)
+		r.requireImport(r.port, load, "COMMITTED")
+		later := formatMovements("GTIN,2026-07-10 08:00,", "GTOT,2026-07-11 08:00,2")
+		r.requireImport(r.port, later, "COMMITTED, REJECTED retracted")
+		r.requireImportWith(r.port, later, &options{RetryRejected: true}, "SKIPPED, COMMITTED")
+		r.requireWaitingCount(0)
+		r.requireCustodyAt(11, "port1/")
+		require.Len(r.t, r.listEvents(), 4)
+		require.Equal(r.t, []string{"2"}, r.listEvents()[0].Seals)
 	})
 }
 
@@ -190,6 +315,35 @@ func testRecordsOfEarlierReleases(t *testing.T, m *members) {
 		r.downgradeRecords()
 		r.importAll(change + formatInterchange(6, "36+G1+4", "020800", "FTX+DAR+++dent"))
 		require.Equal(r.t, []string{"3"}, r.listEvents()[0].Seals)
+	})
+	for name, files := range map[string][]string{
+		"a cancelled original": {
+			original, formatInterchange(3, "36+G1+1", "020800"), formatInterchange(4, "36+G1+9", "020800", "SEL+2"),
+			formatInterchange(5, "36+G1+4", "020800", "FTX+DAR+++dent"),
+		},
+		"an old replacement": {
+			original, formatInterchange(3, "36+G1+5", "020800", "SEL+3"),
+			formatInterchange(4, "36+G1+4", "020800", "FTX+DAR+++dent"), formatInterchange(5, "36+G1+4", "020800", "SEL+2"),
+		},
+	} {
+		m.runTrip(t, name+" overwrites no later value", func(r *trip) {
+			r.importAll(append([]string{discharge}, files...)...)
+			r.downgradeRecords()
+			for _, text := range files[:3] {
+				r.requireImport(r.port, text, "REJECTED superseded")
+			}
+			r.requireImport(r.port, files[0]+formatInterchange(6, "36+G1+4", "020800", "LOC+165+NLRTM"), "SKIPPED, COMMITTED")
+			r.requireImport(r.port, files[1], "REJECTED superseded")
+			event := r.listEvents()[0]
+			require.Equal(r.t, []string{"Damage: dent", "2"}, append([]string{event.Remark}, event.Seals...))
+		})
+	}
+	m.runTrip(t, "a new record without an original accepts an older change", func(r *trip) {
+		r.importAll(discharge)
+		r.commit(r.port, client.Movement, &client.Custody{EventType: "GTOT", EventTime: "2026-07-02T08:00Z"})
+		r.requireImport(r.port, formatInterchange(4, "36+G1+4", "020800", "FTX+DAR+++dent"), "COMMITTED")
+		r.requireImport(r.port, change, "COMMITTED")
+		require.Equal(r.t, []string{"2"}, r.listEvents()[0].Seals)
 	})
 	m.runTrip(t, "a stored issue time lacks its offset", func(r *trip) {
 		addIssueTime := func(text, clock string) string {
@@ -246,7 +400,7 @@ func testCombinedReports(t *testing.T, m *members) {
 	})
 	m.runTrip(t, "a date alone does not make two reports one", func(r *trip) {
 		formatMove := func(minute int, beginning string) string {
-			return strings.Replace(formatInterchange(minute, beginning, "05"), ":203", ":102", 1)
+			return formatDateOnly(formatInterchange(minute, beginning, "05"))
 		}
 		second := formatMove(3, "34+I2+9")
 		r.requireImport(r.port, formatMove(1, "34+I1+9")+formatMove(2, "36+G1+9")+second,

@@ -51,14 +51,18 @@ func (p *planner) planStep() (*step, error) {
 		return refusal, nil
 	}
 	move, isRecorded := p.findMove()
-	switch doubt, err := p.describeRereadDoubt(move, isRecorded); {
-	case err != nil:
+	if doubt, err := p.describeRereadDoubt(move, isRecorded); err != nil {
 		return nil, err
-	case doubt != "" && p.batch != "":
-		move = nil
-	case doubt != "" && !p.request.RetryRejected:
-		return refuse(codeAmbiguousRow, "the row may be the move %s, but %s; add --retry-rejected to correct that "+
-			"move, or --batch NAME to record a new one", p.formatPosition(move.Index), doubt), nil
+	} else if doubt != "" {
+		switch record, err := p.readEntryRecord(move); {
+		case err != nil:
+			return nil, err
+		case p.batch != "" && !record.exists():
+			move = nil
+		case !p.isRetry():
+			return refuse(codeAmbiguousRow, "the row may be the move %s, but %s; add --retry-rejected to correct that "+
+				"move, or --batch with a new name to record a new one", p.formatPosition(move.Index), doubt), nil
+		}
 	}
 	if move != nil && !p.record.exists() && p.isDated() && p.isOwn(move) {
 		// The move's record has another key if the row's time or type is now read otherwise.
@@ -123,7 +127,7 @@ func (p *planner) checkReport() *step {
 	case !p.source.Clock.Config.HasRuleVersion(consortium.RuleVersion2):
 		return refuse(codeRuleVersion,
 			"EDIFACT needs rule version 2, which has receivers' reports and encrypts details")
-	case record.Report != nil && p.mayBeOtherMove(record.Report) && !p.request.RetryRejected:
+	case record.Report != nil && p.mayBeOtherMove(record.Report) && !p.isRetry():
 		return refuse(codeAmbiguousRow, "no time of day tells the report from %s; "+secondReportAdvice,
 			formatSource(record.File, record.Line, record.Segment))
 	case !p.combineReports():
@@ -135,7 +139,7 @@ func (p *planner) checkReport() *step {
 
 // hasOriginal reports whether an amendment need not wait for the report that it amends.
 func (p *planner) hasOriginal() bool {
-	return p.record.exists() || p.findOriginal() != nil || p.request.RetryRejected
+	return p.record.exists() || p.findOriginal() != nil || p.isRetry()
 }
 
 // findAnnulment returns the annulment of the claim under which move happened, or nil.
@@ -151,7 +155,7 @@ func (p *planner) followsCancellation() bool {
 }
 
 func (p *planner) planWithdrawnMove(move *custody.Record) (*step, error) {
-	if p.request.RetryRejected || p.followsCancellation() || (p.Report != nil && move.State == custody.StateExpired) {
+	if p.isRetry() || p.followsCancellation() || (p.Report != nil && move.State == custody.StateExpired) {
 		return p.planNewMove()
 	}
 	state := string(move.State)
@@ -238,7 +242,7 @@ func (p *planner) checkRepetition(isRouteUsed bool) *step {
 	switch receipt := p.getCustody().HolderChange; {
 	// A container at version 1 has never moved.
 	case p.computeRouteKey() == "" || !p.canRunNow() || version <= 1:
-	case record.exists() && record.ContainerVersion != version && !p.request.RetryRejected:
+	case record.exists() && record.ContainerVersion != version && !p.isRetry():
 		return refuse(codeStaleRow,
 			"an earlier import did not commit this row (%s), and the container has changed since"+retryAdvice,
 			cmp.Or(record.Reason, "it was interrupted"))
@@ -266,14 +270,14 @@ func (p *planner) chooseOperation(arguments *nerovav1.CustodyOperation) (custody
 	case p.Mode == importfile.ModeHandoff:
 		arguments.To = p.Shared.To
 		return custody.KindHandoff, nil
-	case isReportOf("DISC") && !p.request.RetryRejected && p.findUnendedArrival() != nil:
+	case isReportOf("DISC") && !p.isRetry() && p.findUnendedArrival() != nil:
 		return 0, newResult(StatusWaiting, codeMissingMove,
 			"the ledger has no departure since the arrival %s"+retryAdvice,
 			p.formatPosition(p.findUnendedArrival().Index))
 	case isReportOf("LOAD") && isHolder && operator != p.company:
 		return p.chooseLoadOperation(arguments, operator)
 	case !isHolder && (p.event.IsArrival() || (isReportOf("LOAD") && operator == p.company)):
-		if isReportOf("DISC") && !p.request.RetryRejected {
+		if isReportOf("DISC") && !p.isRetry() {
 			arguments.Company = operator
 		}
 		return custody.KindReceive, nil

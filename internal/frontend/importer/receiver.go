@@ -59,7 +59,7 @@ func (p *planner) hasOtherReceiver(
 // planOtherReceiver withdraws move, because no correction can change its receiver. The statement then runs as a new
 // move.
 func (p *planner) planOtherReceiver(move *custody.Record, isRecorded bool) (*step, error) {
-	if !isRecorded && !p.request.RetryRejected {
+	if !isRecorded && !p.isRetry() {
 		return refuse(codeDiffers, "the load %s has another receiver"+retryAdvice, p.formatPosition(move.Index)), nil
 	}
 	needsConfirmation := move.State != custody.StateOpen && move.Output.Action != custody.ActionMoved

@@ -75,6 +75,8 @@ type moveRecord struct {
 	Report           *nerovav1.ImportReport     `json:"report,omitempty"`
 	// Reports has the move's reports if there are several, the latest last.
 	Reports []sentReport `json:"reports,omitempty"`
+	// HasAllReports means that no report about the move was discarded. Earlier releases kept only the latest.
+	HasAllReports bool `json:"has_all_reports,omitempty"`
 
 	key     string
 	version uint64

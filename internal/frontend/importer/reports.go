@@ -106,10 +106,10 @@ func (p *planner) combineReports() bool {
 	latest := p.reports[len(p.reports)-1]
 	p.setFields(latest.Report, latest.Shared)
 	storedIndex := findReport(stored, latest)
-	isOutdated := p.record.Report != nil && storedIndex != len(stored)-1 && !p.request.RetryRejected &&
+	isOutdated := p.record.Report != nil && storedIndex != len(stored)-1 && (!p.isRetry() || p.isRestoration()) &&
 		(p.precedes(p.record.Report, &p.record.event) || (storedIndex >= 0 && p.isAmendment()))
 	// Earlier releases kept only the latest report, so an unknown older one may have run and been corrected since.
-	hasAllReports := slices.ContainsFunc(stored, sentReport.isOriginal)
+	hasAllReports := p.record.HasAllReports || slices.ContainsFunc(stored, sentReport.isOriginal)
 	mayHaveRun := func(sent sentReport) bool {
 		return (sent.isOriginal() || !hasAllReports) && findReport(stored, sent) < 0 &&
 			compareIssueTimes(sent.Report, p.record.Report, &p.event) < 0
@@ -118,12 +118,18 @@ func (p *planner) combineReports() bool {
 	if isOutdated {
 		latest = stored[len(stored)-1]
 	}
+	if !hasAllReports && len(stored) > 0 && p.record.hasCommittedEntry() && !p.isRetry() {
+		// The reports between an older one and the stored ones are unknown, and may have replaced any of its values.
+		isSuperseded := func(sent sentReport) bool {
+			return findReport(stored, sent) < 0 && p.compareReports(sent, stored[0]) < 0 && !sent.isSameReport(latest)
+		}
+		p.allReports = slices.DeleteFunc(p.allReports, isSuperseded)
+		p.pendingReports = slices.DeleteFunc(p.pendingReports, isSuperseded)
+	}
 	p.allReports = slices.DeleteFunc(p.allReports, latest.isSameReport)
-	slices.SortStableFunc(p.allReports, func(left, right sentReport) int {
-		return cmp.Or(compareIssueTimes(left.Report, right.Report, &p.event), compareFunctions(left.Report, right.Report))
-	})
+	slices.SortStableFunc(p.allReports, p.compareReports)
 	p.allReports = append(p.allReports, latest)
-	if isOutdated {
+	if isOutdated && !p.isRetry() {
 		_, pendingFields := p.sumReports(p.pendingReports)
 		if _, latestFields := p.sumReports(nil); proto.Equal(pendingFields, latestFields) {
 			return false
@@ -131,6 +137,16 @@ func (p *planner) combineReports() bool {
 	}
 	p.setFields(p.sumReports(p.allReports))
 	return true
+}
+
+func (p *planner) compareReports(left, right sentReport) int {
+	return cmp.Or(compareIssueTimes(left.Report, right.Report, &p.event), compareFunctions(left.Report, right.Report))
+}
+
+// isRestoration reports whether the record's entry was withdrawn without a cancellation, so its reports are valid.
+func (p *planner) isRestoration() bool {
+	recorded := p.followAcceptance(p.findRecordedEntry(p.record))
+	return recorded != nil && !isStanding(recorded) && !p.followsCancellation()
 }
 
 // sumReports returns the latest report. If that is a change, it adds each field that the change omits and that one of

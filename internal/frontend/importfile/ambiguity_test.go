@@ -2,11 +2,15 @@ package importfile
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestSecondTableIsFoundWhateverItsRows(t *testing.T) {
@@ -22,6 +26,13 @@ func TestSecondTableIsFoundWhateverItsRows(t *testing.T) {
 		"\nTanks 2026\n\nTank,Art,Contract\nin euros\n",
 		"\nTank,Art,Total\n",
 		"\nTank,Art,Rate 2026\n",
+		"\nContainer 40ft,Move,Rate\n",
+		"\nCONTAINER (ISO 6346),KIND,RATE\n",
+		"\nTank20,Move,Rate\n",
+		"\n,Kind,Rate\n",
+		"Box,Kind,Rate\n",
+		"Rates,July\nBox,Kind,Rate\n",
+		"\nBox,Empty,Full\n",
 	} {
 		_, err := tryParseText(firstTable+secondTable+"NRVU0000023,GTOT,B2\n", &options{})
 		require.ErrorContains(t, err, "headers of tables with different columns", secondTable)
@@ -30,6 +41,32 @@ func TestSecondTableIsFoundWhateverItsRows(t *testing.T) {
 	require.ErrorContains(t, err, "lines 1 and 5 are headers")
 	for _, badRow := range []string{"\nTBA,GTIN,", "unknown,Gate In,none", "NRVU0000019,GTIN,Container", "\nTotal,all"} {
 		require.Len(t, parseText(t, firstTable+badRow+"\nNRVU0000023,GTOT,S2\n", &options{}).Rows, 3, badRow)
+	}
+}
+
+func TestLabelRowsAreNoSecondTable(t *testing.T) {
+	const header, pageTitle = "container,event_type,seal\n", "Terminal,Delta\nDate,2026-07-01\n"
+	for _, labels := range []string{
+		"\n" + pageTitle + header, "\nVessel,MSC ANNA\n", "\nCustomer,Acme,\n", "Terminal,Delta\nPrinted by,John\n",
+	} {
+		for _, rows := range []string{labels + "NRVU0000018,GTOT,S2\n", "NRVU0000018,GTOT,S2\n" + labels} {
+			file := parseText(t, pageTitle+header+"NRVU0000002,GTOT,S1\n"+rows, &options{})
+			isLabel := func(row *nerovav1.ImportRow) bool { return row.Error != "" || row.Shared.EventType != "GTOT" }
+			require.Len(t, slices.DeleteFunc(file.Rows, isLabel), 2, rows)
+		}
+	}
+}
+
+// TestUnmarkedHeaderIsDetected has headers that look like a row with a mistyped container, or like a title.
+func TestUnmarkedHeaderIsDetected(t *testing.T) {
+	for _, text := range []string{
+		"container,seal\nNRVU0000002,S1\nBox,Customer\nNRVU0000018,Acme\n",
+		"container,event_type,seal\nNRVU0000002,GTOT,S1\nBox,Kind,Rate 2026\nNRVU0000018,GTOT,900\n",
+	} {
+		_, err := tryParseText(text, &options{})
+		knownbug.ExpectFailure(t, func(t require.TestingT) {
+			require.ErrorContains(t, err, "headers of tables with different columns")
+		})
 	}
 }
 
@@ -47,6 +84,7 @@ func TestPlaceholderRowFailsAlone(t *testing.T) {
 func TestTitleWithADateIsNoRow(t *testing.T) {
 	for _, title := range []string{
 		"Yard 2026-07-01", "Week 2026-27", "Peru 2026-07-01", "From 01.07.2026,To 02.07.2026", "Vessel,ANNA,IMO 9321483",
+		"GATE-REPORT-W27,Delta", "Report,RPT20260701",
 	} {
 		require.Len(t, parseText(t, title+"\ncontainer,booking\nNRVU0000018,B1\n", &options{}).Rows, 1, title)
 	}

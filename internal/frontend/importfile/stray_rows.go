@@ -28,6 +28,12 @@ var (
 	// spacedNumberPattern matches the start of a container number that has separators, and datePattern a date.
 	spacedNumberPattern = regexp.MustCompile(`^[A-Z]{3}[UJZ]\d`)
 	datePattern         = regexp.MustCompile(`\b20\d\d[-./]\d\d\b|\b\d\d[-./]\d\d[-./]20\d\d\b`)
+	// datedCodePattern matches a normalised identifier that ends with a date, such as that of a report.
+	datedCodePattern = regexp.MustCompile(`^[A-Z]+20\d\d(0[1-9]|1[0-2])[0-3]\d$`)
+	// joinedWordsPattern matches two words that a hyphen or an underscore joins.
+	joinedWordsPattern = regexp.MustCompile(`\pL{3}[-_]\pL{3}`)
+	// wordPattern matches more letters than a container number has in a row, or lower-case ones.
+	wordPattern = regexp.MustCompile(`\pL{5}|\p{Ll}{3}`)
 	// placeholderPattern matches a normalised cell that stands for a missing container number.
 	placeholderPattern = regexp.MustCompile(`^(tb[acdn]|n[an]|unknown|none|null|pending|missing|x+)$`)
 	// codePattern matches one word with both a letter and a digit.
@@ -60,7 +66,8 @@ func hasNumberShape(cell string) bool {
 		return false
 	}
 	if strings.EqualFold(marking, strings.TrimSpace(cell)) {
-		return !strings.HasPrefix(marking, "IMO") || spacedNumberPattern.MatchString(marking)
+		return spacedNumberPattern.MatchString(marking) ||
+			(!strings.HasPrefix(marking, "IMO") && !datedCodePattern.MatchString(marking))
 	}
 	_, err = custody.ParseNumber(cell)
 	return err == nil || (spacedNumberPattern.MatchString(marking) && !datePattern.MatchString(cell))
@@ -87,8 +94,32 @@ func (t *table) isDataRow(row record) bool {
 			}
 		}
 	}
-	return codePattern.MatchString(row.getCell(t.containerIndex)) &&
-		countValues(row.cells) >= min(2, countValues(t.header.cells))
+	container, valueCount := row.getCell(t.containerIndex), countValues(row.cells)
+	isOtherValue := func(cell string) bool { return cell != container && classifyCell(cell) != cellText }
+	isTitle := valueCount > 1 && joinedWordsPattern.MatchString(container) && !slices.ContainsFunc(row.cells, isOtherValue)
+	return codePattern.MatchString(container) && valueCount >= min(2, countValues(t.header.cells)) && !isTitle
+}
+
+// cellKind is what a cell looks like. Most column names are cellText.
+type cellKind int
+
+const (
+	cellText cellKind = iota
+	cellWithDigit
+	cellEventType
+	cellLoadStatus
+)
+
+func classifyCell(cell string) cellKind {
+	switch name := normalizeName(cell); {
+	case hasDigit(cell):
+		return cellWithDigit
+	case eventTypes[name] != "":
+		return cellEventType
+	case loadStatuses[name] != "":
+		return cellLoadStatus
+	}
+	return cellText
 }
 
 // checkSingleTable fails if the records have another table with other columns than the header. Below the header, its
@@ -151,17 +182,58 @@ func (t *table) findPreviousData(index, minGap int) (previous record, isSeparate
 	return record{}, true
 }
 
-// precedesData reports whether a data row follows the row at index, before the header is repeated.
-func (t *table) precedesData(index int) bool {
+// findNextData returns the first data row after index, or an empty record if the header is repeated before it.
+func (t *table) findNextData(index int) record {
 	for _, next := range t.rows[index+1 : min(len(t.rows), index+1+maxTitleRowCount)] {
 		if isSameHeader(next.cells, t.header.cells) {
 			break
 		}
 		if t.isDataRow(next) {
-			return true
+			return next
 		}
 	}
-	return false
+	return record{}
+}
+
+// isLabelRow reports whether row is a label with its value, such as "Vessel,ANNA". Such a row does not fit next, the
+// following data row: it has fewer columns, or another field's name where next has its container.
+func (t *table) isLabelRow(row, next record, knownNames map[string]bool) bool {
+	isKnownName := func(column int) bool { return knownNames[normalizeName(row.getCell(column))] }
+	if isKnownName(t.containerIndex) && (next.cells == nil || hasNumberShape(next.getCell(t.containerIndex))) {
+		return true
+	}
+	return countValues(row.cells[2:]) == 0 && !isKnownName(1) &&
+		(next.cells == nil || countValues(next.cells[min(2, len(next.cells)):]) > 0)
+}
+
+// cellCounts describes the cells of a possible header.
+type cellCounts struct {
+	// valueCount counts the cells that look like values of their columns, and quantityCount the numbers among them.
+	valueCount, quantityCount int
+	hasKnownName              bool
+	// hasTextAboveValue means that a cell is plain text, and the next data row's cell is not.
+	hasTextAboveValue bool
+}
+
+// countCells compares row with the data rows around it.
+func (t *table) countCells(previous, row, next record, knownNames map[string]bool) (counts cellCounts) {
+	for column, cell := range row.cells {
+		name, kind, above := normalizeName(cell), classifyCell(cell), previous.getCell(column)
+		fitsColumn := kind == cellWithDigit || above == "" || previous.line == t.header.line || kind == classifyCell(above)
+		switch {
+		case knownNames[name]:
+			counts.hasKnownName = counts.hasKnownName || kind != cellEventType
+		case cell == "" || column == t.containerIndex:
+		case quantityPattern.MatchString(cell):
+			counts.quantityCount++
+			counts.valueCount++
+		case (kind != cellText && fitsColumn) || cell == above || placeholderPattern.MatchString(name):
+			counts.valueCount++
+		case kind == cellText && classifyCell(next.getCell(column)) != cellText:
+			counts.hasTextAboveValue = true
+		}
+	}
+	return counts
 }
 
 // isOtherHeader reports whether the row at index, which is below the header, names columns. It need not lie between an
@@ -170,7 +242,7 @@ func (t *table) isOtherHeader(index, minGap int, containerNames []string, knownN
 	row := t.rows[index]
 	container := row.getCell(t.containerIndex)
 	switch name := normalizeName(container); {
-	case hasDigit(container) || slices.ContainsFunc(row.cells, hasNumberShape):
+	case slices.ContainsFunc(row.cells, hasNumberShape):
 		return false
 	case slices.Contains(containerNames, name):
 		return true
@@ -178,28 +250,23 @@ func (t *table) isOtherHeader(index, minGap int, containerNames []string, knownN
 		return false
 	}
 	previous, isSeparated := t.findPreviousData(index, minGap)
-	startsBlock := isSeparated && t.precedesData(index)
-	var valueCount, quantityCount int
-	var hasKnownName bool
-	for column, cell := range row.cells {
-		switch name := normalizeName(cell); {
-		case knownNames[name]:
-			hasKnownName = hasKnownName || eventTypes[name] == ""
-		case quantityPattern.MatchString(cell):
-			quantityCount++
-			valueCount++
-		case hasDigit(cell) || eventTypes[name] != "" || loadStatuses[name] != "" ||
-			(cell != "" && cell == previous.getCell(column)):
-			valueCount++
-		}
-	}
+	next := t.findNextData(index)
+	counts := t.countCells(previous, row, next, knownNames)
+	startsBlock, hasOnlyNames := isSeparated && next.cells != nil, counts.valueCount == 0
 	switch {
-	case slices.ContainsFunc(row.cells, isFooterLabel) && (quantityCount > 0 || !startsBlock && !hasKnownName):
+	case slices.ContainsFunc(row.cells, isFooterLabel) &&
+		(counts.quantityCount > 0 || !startsBlock && !counts.hasKnownName):
 		return false
+	case hasDigit(container) && (t.isDataRow(row) || !wordPattern.MatchString(container)):
+		return startsBlock && hasOnlyNames && counts.hasKnownName && counts.hasTextAboveValue
 	case findColumns(row.cells, containerNames...) != nil:
-		return startsBlock || valueCount == 0
-	case hasKnownName:
-		return startsBlock || (container != "" && valueCount == 0)
+		return startsBlock || hasOnlyNames
+	case t.isLabelRow(row, next, knownNames):
+		return false
+	case container == "":
+		return startsBlock && (counts.hasKnownName || (hasOnlyNames && counts.hasTextAboveValue))
+	case counts.hasKnownName:
+		return startsBlock || hasOnlyNames
 	}
-	return startsBlock && container != "" && 2*valueCount < countValues(row.cells)
+	return (startsBlock && 2*counts.valueCount < countValues(row.cells)) || (hasOnlyNames && counts.hasTextAboveValue)
 }
