@@ -173,6 +173,7 @@ func (c *Client) newBatchCall(sealed *batch) *call {
 	requestID := NewRequestID()
 	batchCall := newSubmitCall(requestID, sealed.lane, sealed.encoded, len(sealed.callbacks))
 	batchCall.deadline, batchCall.batchLength = sealed.deadline, len(sealed.callbacks)
+	batchCall.isVersionDependent = sealed.isolationKey == proposalKey
 	batchCall.complete = func(reply *nerovav1.Reply, err error) {
 		var response *nerovav1.SubmitResponse
 		if err == nil {
@@ -210,7 +211,8 @@ func (c *Client) failBatch(failed *batch, err error) {
 	}
 	// The refusal of a check against the ledger's state names no transaction, so halving the batch must find it.
 	isHalved := isRefusal && refusal.Code == codes.InvalidArgument && len(messages) == 0
-	parts := [2]batch{{lane: failed.lane, deadline: failed.deadline}, {lane: failed.lane, deadline: failed.deadline}}
+	emptyPart := batch{lane: failed.lane, deadline: failed.deadline, isolationKey: failed.isolationKey}
+	parts := [2]batch{emptyPart, emptyPart}
 	fields := failed.encoded
 	for index, callback := range failed.callbacks {
 		_, _, fieldBytes := protowire.ConsumeField(fields)

@@ -65,8 +65,10 @@ type call struct {
 	chargedBytes int
 	deadline     time.Time
 	// batchLength is the number of transactions in an automatic batch, and 0 in any other call.
-	batchLength     int
-	hasLinkedWrites bool
+	batchLength int
+	// isVersionDependent is set for a submit that an earlier version may call invalid although a later one admits it:
+	// one with linked writes, or with a proposal, whose JSON gains fields.
+	isVersionDependent bool
 	// complete is called exactly once, without the mutex. Either reply or err is nil.
 	complete func(reply *nerovav1.Reply, err error)
 
@@ -398,8 +400,7 @@ func (c *Client) handleReplyLocked(answered *call, reply *nerovav1.Reply) (compl
 		return completion{}, false
 	}
 	// invalid_transactions under INVALID_ARGUMENT come from checks that every node makes without reading any state.
-	// The exception is the expected version of a linked write, which only earlier versions refuse.
-	isRefusedEverywhere := code == codes.InvalidArgument && namedCount > 0 && !answered.hasLinkedWrites ||
+	isRefusedEverywhere := code == codes.InvalidArgument && namedCount > 0 && !answered.isVersionDependent ||
 		code == codes.Unimplemented && len(answered.unansweredNodes) == 0
 	if code == codes.AlreadyExists || isRefusedEverywhere && !answered.isAdmitted {
 		// No earlier attempt was written either.

@@ -93,7 +93,8 @@ func newExplicitCall(requestID string, transactions []*nerovav1.Transaction) (*c
 		encoded = appendTransaction(encoded, transaction, transaction.SizeVT())
 	}
 	submitCall := newSubmitCall(requestID, getLane(transactions[0]), encoded, len(transactions))
-	submitCall.hasLinkedWrites = submitCall.lane == laneShared && getLane(transactions[len(transactions)-1]) == lanePrivate
+	hasLinkedWrites := submitCall.lane == laneShared && getLane(transactions[len(transactions)-1]) == lanePrivate
+	submitCall.isVersionDependent = hasLinkedWrites || slices.ContainsFunc(transactions, isProposal)
 	return submitCall, nil
 }
 
