@@ -85,10 +85,13 @@ func getToken(ctx context.Context) string {
 	return strings.TrimPrefix(strings.Join(metadata.ValueFromIncomingContext(ctx, "authorization"), ""), "Bearer ")
 }
 
-// Import returns the next of importErrors.
-func (n *fakeNode) Import(context.Context, *nerovav1.ImportRequest) (*nerovav1.ImportResponse, error) {
+// Import returns the next of importErrors. For nil, it reports that the node became unavailable after it had written.
+func (n *fakeNode) Import(ctx context.Context, _ *nerovav1.ImportRequest) (*nerovav1.ImportResponse, error) {
 	n.importCount.Add(1)
-	return nil, <-n.importErrors
+	if err := <-n.importErrors; err != nil {
+		return nil, err
+	}
+	return &nerovav1.ImportResponse{StopReason: "stopping"}, grpc.SetHeader(ctx, metadata.Pairs(nerovav1.RetryHeader, "1"))
 }
 
 // ListRecords returns a record with the node's name.

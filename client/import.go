@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -24,7 +25,11 @@ func (c *Client) Import(ctx context.Context, request *nerovav1.ImportRequest) (*
 	runAttempt := func(
 		stub nerovav1.LedgerClient, ctx context.Context, request *nerovav1.ImportRequest, options ...grpc.CallOption,
 	) (*nerovav1.ImportResponse, error) {
-		response, err := stub.Import(ctx, request, options...)
+		var header metadata.MD
+		response, err := stub.Import(ctx, request, append(options, grpc.Header(&header))...)
+		if err == nil && len(header[nerovav1.RetryHeader]) > 0 {
+			response, err = nil, status.Error(codes.Unavailable, response.StopReason)
+		}
 		mayBeWritten = mayBeWritten || !isNodeRefusal(status.Code(err))
 		return response, err
 	}

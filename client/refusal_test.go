@@ -220,10 +220,13 @@ func TestImportIsPendingOnlyIfAnAttemptMayHaveWritten(t *testing.T) {
 	_, err := ledgerClient.Import(t.Context(), &nerovav1.ImportRequest{})
 	require.EqualError(t, err, "refused")
 
-	nodes[0].importErrors <- status.Error(codes.Unavailable, "stopping")
-	nodes[0].importErrors <- refusal
-	_, err = ledgerClient.Import(t.Context(), &nerovav1.ImportRequest{})
-	require.ErrorIs(t, err, client.ErrPending)
+	// A node of an earlier version answers UNAVAILABLE also after it has written.
+	for _, interruption := range []error{nil, status.Error(codes.Unavailable, "stopping")} {
+		nodes[0].importErrors <- interruption
+		nodes[0].importErrors <- refusal
+		_, err = ledgerClient.Import(t.Context(), &nerovav1.ImportRequest{})
+		require.ErrorIs(t, err, client.ErrPending)
+	}
 	require.Empty(t, nodes[0].importErrors)
 }
 

@@ -6,8 +6,8 @@
 
 **Cause:** A node that became unavailable during an import discarded the partial result and answered 503.
 
-**Fix:** Both clients take a node's `UNAVAILABLE` as an unknown outcome of an import. They repeat it on another node, and report it as
-possibly incomplete if none finishes it. A first fix, which changed the node's answer,
-[broke earlier clients](bug-release-cli-import-fails-in-rolling-restart.md).
+**Fix:** If it may have written, it returns the partial result with the header `retry-after`. Both clients repeat the import on
+another node, and report it as possibly incomplete if none finishes it. They treat an earlier node's `UNAVAILABLE` alike. See
+[the cost for earlier clients](bug-release-cli-import-fails-in-rolling-restart.md).
 
 **Test:** `test_interrupted_import_is_not_reported_as_a_refusal`, `TestImportIsPendingOnlyIfAnAttemptMayHaveWritten`.

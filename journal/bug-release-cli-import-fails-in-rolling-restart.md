@@ -6,7 +6,5 @@
 
 **Cause:** The node answered an interrupted import with a partial result and a header that only new clients read.
 
-**Fix:** The node answers `UNAVAILABLE` again, now also if its last write was pending, and says that rows may have committed. The
-header is gone. Both clients take that answer to an import as an unknown outcome, which is also right for an earlier node.
-
-**Test:** `TestImportWhoseNodeStopsAfterAWriteIsUnavailable`, `test_import_that_a_node_answers_as_unavailable_may_be_incomplete`.
+**Decision:** This stays, as a breaking change. An earlier client continues only after `UNAVAILABLE`, and answering that again
+[broke a promise](bug-import-503-after-committed-rows.md). It shows the true partial result, and running it again completes the import.

@@ -61,6 +61,24 @@ def test_import_that_a_node_answers_as_unavailable_may_be_incomplete(tmp_path: P
         client.import_file(ImportRequest(file=b"container\n"))
 
 
+def test_import_continues_after_a_partial_result_with_retry_after(tmp_path: Path) -> None:
+    is_interrupted = threading.Event()
+
+    def handle_request(exchange: Exchange) -> None:
+        if exchange.path == "/healthz":
+            exchange.send_json(200, {})
+            return
+        exchange.read_body()
+        if is_interrupted.is_set():
+            exchange.send_json(200, {"status": "COMMITTED"})
+            return
+        is_interrupted.set()
+        exchange.wfile.write(b"HTTP/1.0 200 OK\r\nRetry-After: 1\r\nContent-Length: 2\r\n\r\n{}")
+
+    with open_fake_client(tmp_path, handle_request) as client:
+        assert client.import_file(ImportRequest(file=b"container\n")).status == "COMMITTED"
+
+
 def submit_batch(
     directory: Path,
     valid: Transaction,

@@ -38,6 +38,10 @@ const (
 	MinimumPositionHeader = "nerova-minimum-position"
 )
 
+// RetryHeader is the gRPC metadata key and HTTP header of an ImportResponse whose node became unavailable after it
+// had written. Another node can complete the import.
+const RetryHeader = "retry-after"
+
 // CompanyHeader is the gRPC metadata key with the company that the client expects. A node of another
 // company refuses the call. The suffix allows any bytes in the value.
 const CompanyHeader = "nerova-company-bin"

@@ -9,12 +9,14 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -59,15 +61,17 @@ func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest)
 	if err != nil {
 		return nil, convertError(err)
 	}
-	response, err := importer.Run(ctx, &importNode{api: a, call: current, grant: grant}, a.options.Company, request)
-	if response == nil {
+	node := &importNode{api: a, call: current, grant: grant}
+	response, err := importer.Run(ctx, node, a.options.Company, request)
+	// A client repeats the request on another node after UNAVAILABLE, but that error means that nothing was written.
+	isUnavailable := status.Code(convertError(err)) == codes.Unavailable
+	if response == nil || isUnavailable && !node.mayHaveWritten.Load() {
 		return nil, convertError(err)
 	}
-	// After UNAVAILABLE, a client repeats the request on another node. A node that stops answers its unfinished write as
-	// pending, which is not that code.
-	if status.Code(convertError(err)) == codes.Unavailable || err != nil && a.service.CheckAvailable() != nil {
-		return nil, status.Errorf(codes.Unavailable, "some rows may have committed, so send the import again: %s",
-			response.StopReason)
+	// A node that stops answers its unfinished write as pending.
+	if isUnavailable || err != nil && a.service.CheckAvailable() != nil {
+		// This fails only outside a gRPC or REST call, where there is no header to set.
+		_ = grpc.SetHeader(ctx, metadata.Pairs(nerovav1.RetryHeader, "1"))
 	}
 	response.Layout = layout
 	current.isWritten = true
@@ -175,6 +179,8 @@ func readImportRows(ctx context.Context, request *nerovav1.ImportRequest) (*nero
 type importNode struct {
 	api   *ledgerAPI
 	grant *token.Grant
+	// mayHaveWritten is set once a request has been admitted.
+	mayHaveWritten atomic.Bool
 	// mutex guards the reservation of call.
 	mutex sync.Mutex
 	call  *call
@@ -219,6 +225,9 @@ func (n *importNode) submitOnce(
 	}
 	finished := <-done
 	defer finished.memory.release()
+	if finished.err == nil {
+		n.mayHaveWritten.Store(true)
+	}
 	return n.api.finishSubmission(finished, new(resultStorage))
 }
 

@@ -126,11 +126,14 @@ class Client:
             try:
                 response = self._transport.send_long_request(attempt, target, request.file)
             except StatusError as error:
-                # A node also answers so if it stops after some rows have committed.
+                # A node of an earlier version also answers so if it stops after some rows have committed.
                 if error.code == StatusCode.UNAVAILABLE and not is_connection_failure(error):
                     raise UnknownOutcomeError(str(error)) from error
                 raise
-            return decode_message(messages.ImportResponse, parse_json(response.data))
+            result = decode_message(messages.ImportResponse, parse_json(response.data))
+            if "retry-after" in response.headers:
+                raise UnknownOutcomeError(result.stop_reason)
+            return result
 
         try:
             return self._transport.run_with_failover(run_attempt, attempt_seconds=math.inf)

@@ -65,8 +65,8 @@ func TestRequestThatWaitsForItsReadersRunsOnceAfterItsNodeWasKilled(t *testing.T
 	require.Equal(t, 1, strings.Count(history, `"action":"remarked"`), history)
 }
 
-// A client of an earlier version continues an import on another node only after UNAVAILABLE.
-func TestImportWhoseNodeStopsAfterAWriteIsUnavailable(t *testing.T) {
+// An error would mean that the attempt wrote nothing.
+func TestImportWhoseNodeStopsAfterAWriteReturnsItsPartialResult(t *testing.T) {
 	t.Parallel()
 	testCluster, ctx := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 1}), newTestContext(t)
 	sender := testCluster.Companies[0]
@@ -82,6 +82,7 @@ func TestImportWhoseNodeStopsAfterAWriteIsUnavailable(t *testing.T) {
 		assert.NoError(t, testCluster.Stop(ctx, sender.Nodes...))
 	})
 	response := clustertest.RequestHTTP(t, sender.Nodes[0], sender.Profile.Token, "/v1/import", "container\nCSQU3054383\n")
-	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, response.Body)
-	require.Contains(t, response.Body, "some rows may have committed")
+	require.Equal(t, http.StatusOK, response.StatusCode, response.Body)
+	require.Contains(t, response.Body, "stop_reason")
+	require.Equal(t, "1", response.Header.Get(nerovav1.RetryHeader))
 }
