@@ -46,7 +46,7 @@ func (c *containerImport) planNextStep(ledger reader) error {
 	err := c.planStatements(ledger)
 	_, isContainerError := errors.AsType[containerError](err)
 	switch {
-	case errors.Is(err, custody.ErrInconsistentRead):
+	case errors.Is(err, custody.ErrInconsistentRead) && c.isStarted:
 		c.repeatStatement(newResult(StatusFailed, "", "%v", err))
 	case isContainerError || errors.Is(err, custody.ErrHistoryTooLong):
 		c.failRemainingRows(err.Error())
@@ -65,7 +65,7 @@ func (c *containerImport) readStatements(ledger reader) (err error) {
 		}
 	}
 	c.statements, err = ledger.listStatements(c.rows)
-	c.isStarted = true
+	c.isStarted = err == nil
 	return err
 }
 
@@ -250,6 +250,23 @@ func (c *containerImport) repeatStatement(lastResult *nerovav1.ImportResult) {
 	c.attemptCount++
 	if c.attemptCount == maxAttemptCount {
 		c.finishStatement(lastResult)
+	}
+}
+
+// discardUnconfirmedResults removes the results of a failed query, since a read that fails looks like a missing row.
+func (c *containerImport) discardUnconfirmedResults() {
+	for _, next := range c.rows {
+		if !next.isResultConfirmed {
+			next.result = nil
+		}
+	}
+	c.isStarted = false
+}
+
+// confirmResults keeps the rows' present results, whether or not a later query fails.
+func (c *containerImport) confirmResults() {
+	for _, next := range c.rows {
+		next.isResultConfirmed = next.result != nil
 	}
 }
 

@@ -45,18 +45,29 @@ func (r *runner) planSteps(ctx context.Context, containers []*containerImport) e
 	queries, ctx := errgroup.WithContext(ctx)
 	queries.SetLimit(maxQueryCount)
 	for part := range slices.Chunk(containers, queryContainerCount) {
-		queries.Go(func() error {
-			return r.node.Query(ctx, func(source *custodyquery.Source) error {
-				for _, container := range part {
-					if err := container.planNextStep(reader{r, source}); err != nil {
-						return err
-					}
-				}
-				return nil
-			})
-		})
+		queries.Go(func() error { return r.planInOneQuery(ctx, part) })
 	}
 	return queries.Wait()
+}
+
+func (r *runner) planInOneQuery(ctx context.Context, containers []*containerImport) error {
+	for _, container := range containers {
+		container.confirmResults()
+	}
+	err := r.node.Query(ctx, func(source *custodyquery.Source) error {
+		for _, container := range containers {
+			if err := container.planNextStep(reader{r, source}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		for _, container := range containers {
+			container.discardUnconfirmedResults()
+		}
+	}
+	return err
 }
 
 // reservePlanMemory reserves memory for a step. Each round reuses that of the rounds before.

@@ -45,6 +45,8 @@ type row struct {
 	hasAlias bool
 	// result is nil until the row is finished.
 	result *nerovav1.ImportResult
+	// isResultConfirmed means that result is from before the present query.
+	isResultConfirmed bool
 }
 
 func (r *runner) newRow(source *nerovav1.ImportRow, file, batch string) (*row, error) {
