@@ -111,16 +111,18 @@ func (a *ledgerAPI) GetContainer(
 func (a *ledgerAPI) ListContainers(
 	ctx context.Context, request *nerovav1.ListContainersRequest,
 ) (*nerovav1.ListContainersResponse, error) {
+	var isRemainderOverdue bool
 	isOverdue := func(page *nerovav1.ListContainersResponse) bool {
-		return slices.ContainsFunc(page.Containers, hasOverdueOffer)
+		return isRemainderOverdue || slices.ContainsFunc(page.Containers, hasOverdueOffer)
 	}
 	return readWithFinalExpiry(ctx, a, isOverdue, func(ctx context.Context) (*nerovav1.ListContainersResponse, error) {
-		return a.listContainers(ctx, request)
+		return a.listContainers(ctx, request, &isRemainderOverdue)
 	})
 }
 
+// listContainers sets isRemainderOverdue to the result of mayHaveOverdueItem on the first of several pages.
 func (a *ledgerAPI) listContainers(
-	ctx context.Context, request *nerovav1.ListContainersRequest,
+	ctx context.Context, request *nerovav1.ListContainersRequest, isRemainderOverdue *bool,
 ) (*nerovav1.ListContainersResponse, error) {
 	pageSize, after, err := parsePage(request)
 	if err != nil {
@@ -160,7 +162,12 @@ func (a *ledgerAPI) listContainers(
 			byteCount += described.SizeVT()
 		}
 		response.NextPageToken = formatPageToken(request, page.Next)
-		return response, nil
+		if after == "" && page.Next != "" {
+			page, err = custody.ListContainers(
+				query.GetScan(custody.Name), source.GetContainer, filter, page.Next, lookaheadItemCount)
+			*isRemainderOverdue = mayHaveOverdueItem(page, source.Clock, isContainerOverdue)
+		}
+		return response, err
 	})
 }
 
@@ -168,16 +175,19 @@ func (a *ledgerAPI) listContainers(
 func (a *ledgerAPI) ListCorrections(
 	ctx context.Context, request *nerovav1.ListCorrectionsRequest,
 ) (*nerovav1.ListCorrectionsResponse, error) {
+	var isRemainderOverdue bool
 	isOverdue := func(page *nerovav1.ListCorrectionsResponse) bool {
-		return slices.ContainsFunc(page.Corrections, func(next *nerovav1.Correction) bool { return hasPassed(next.Expiry) })
+		return isRemainderOverdue ||
+			slices.ContainsFunc(page.Corrections, func(next *nerovav1.Correction) bool { return hasPassed(next.Expiry) })
 	}
 	return readWithFinalExpiry(ctx, a, isOverdue, func(ctx context.Context) (*nerovav1.ListCorrectionsResponse, error) {
-		return a.listCorrections(ctx, request)
+		return a.listCorrections(ctx, request, &isRemainderOverdue)
 	})
 }
 
+// listCorrections sets isRemainderOverdue as listContainers does.
 func (a *ledgerAPI) listCorrections(
-	ctx context.Context, request *nerovav1.ListCorrectionsRequest,
+	ctx context.Context, request *nerovav1.ListCorrectionsRequest, isRemainderOverdue *bool,
 ) (*nerovav1.ListCorrectionsResponse, error) {
 	pageSize, after, err := parsePage(request)
 	if err != nil {
@@ -208,6 +218,10 @@ func (a *ledgerAPI) listCorrections(
 				Reverse:      correction.Reverse,
 				Expiry:       newTimestamp(correction.Expiry),
 			})
+		}
+		if err == nil && after == "" && page.Next != "" {
+			page, err = custody.ListCorrections(query.GetScan(custody.Name), company, clock, page.Next, lookaheadItemCount)
+			*isRemainderOverdue = mayHaveOverdueItem(page, clock, isCorrectionOverdue)
 		}
 		return response, err
 	})
