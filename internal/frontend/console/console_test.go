@@ -118,6 +118,18 @@ func TestNothingOfARevokedTokenStaysOnThePage(t *testing.T) {
 	require.NotRegexp(t, "booking/secret|"+company.Nodes[0].Name, tab.evaluateText("document.body.textContent"))
 }
 
+func TestTokenOfSharedDataAndStatusSeesTheSharedChain(t *testing.T) {
+	members := startConsortium(t)
+	company := members.cluster.Companies[0]
+	commitCustody(t, members.carrier, client.Register, &client.Custody{})
+	tab := openConsole(t, company.Nodes[0], "#/entries")
+	scope := token.Scope{Operations: []string{token.ReadShared, token.ReadStatus}}
+	tab.pressKeys(issueToken(t, company, token.Grant{Name: "shared", Level: token.LevelRead, Scope: scope}) + kb.Enter)
+	tab.waitForText("#dag .shared", "register")
+	commitCustody(t, members.customs, client.Hold, &client.Custody{})
+	tab.waitForText("#dag .shared", "hold")
+}
+
 func TestTokenOfSharedDataSeesItWithANoticeThatItMayBeOld(t *testing.T) {
 	members := startConsortium(t)
 	company := members.cluster.Companies[0]

@@ -1,6 +1,6 @@
 // The ledger page: the DAG at the end of the ledger or at a selected entry.
 
-import { fetchText, parseJson } from "./api.js";
+import { fetchText, hasStatusCode, parseJson } from "./api.js";
 import { drawDag, handleArrowKey } from "./dag.js";
 import { createElement, getElement, getInput, showText, updateChildren } from "./dom.js";
 import { showEntry } from "./entry-panel.js";
@@ -9,7 +9,7 @@ import { fetchLanes } from "./lanes.js";
 import { bindReceiptForm } from "./receipt.js";
 import { startRefreshLoop } from "./refresh.js";
 import { createEntryLink, getEntryPath } from "./routes.js";
-import { getLedgerEnd } from "./status.js";
+import { getLedgerEnd, getSharedEnd } from "./status.js";
 
 /** @import { Lanes } from "./lanes.js" */
 
@@ -57,6 +57,23 @@ function scrollToTabStop() {
   viewport.scrollLeft += box ? (box.left + box.right - innerWidth) / 2 : 0;
 }
 
+/**
+ * Returns the lanes that end at position, or the latest shared lane if the token may not read the private chain.
+ * @param {AbortSignal} signal
+ * @param {string} position
+ */
+async function fetchLatestLanes(signal, position) {
+  try {
+    return await fetchLanes(signal, position, true);
+  } catch (error) {
+    const sharedPosition = hasStatusCode(error, 403) && (await getSharedEnd(signal)).position;
+    if (!sharedPosition) {
+      throw error;
+    }
+    return fetchLanes(signal, sharedPosition, true);
+  }
+}
+
 /** @param {AbortSignal} pageSignal */
 function followLedger(pageSignal) {
   let shownPosition = "";
@@ -66,7 +83,7 @@ function followLedger(pageSignal) {
     if (!position || position === shownPosition || isPaused()) {
       return;
     }
-    const lanes = await fetchLanes(signal, position, true);
+    const lanes = await fetchLatestLanes(signal, position);
     if (isPaused()) {
       return;
     }

@@ -25,8 +25,8 @@ export async function getStatus(signal) {
 }
 
 /**
- * Returns the company's name, and the end of the ledger that the token may read. The position is absent while the node
- * does not serve.
+ * Returns the company's name, and the end of its ledger, or of the shared chain if the token may not read the status.
+ * The position is absent while the node does not serve.
  * @param {AbortSignal} signal
  * @returns {Promise<{company: string, position?: string}>}
  */
@@ -38,6 +38,14 @@ export async function getLedgerEnd(signal) {
       throw error;
     }
   }
+  return getSharedEnd(signal);
+}
+
+/**
+ * Returns the company's name, and the end of the shared chain.
+ * @param {AbortSignal} signal
+ */
+export async function getSharedEnd(signal) {
   const page = /** @type {ListPage} */ (await fetchJson(signal, "entries", { view: "shared", after: "now" }));
   return { company: parsePosition(page.node_position ?? "").chain.replace(/\.\d+$/, ""), position: page.cursor };
 }
