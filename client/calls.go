@@ -66,6 +66,8 @@ type call struct {
 	deadline     time.Time
 	// batchLength is the number of transactions in an automatic batch, and 0 in any other call.
 	batchLength int
+	// hasIncrement is set for an automatic batch that may have an increment.
+	hasIncrement bool
 	// isVersionDependent is set for a submit that an earlier version may call invalid although a later one admits it:
 	// one with linked writes, or with a proposal, whose JSON gains fields.
 	isVersionDependent bool
@@ -348,7 +350,7 @@ func (c *Client) receiveFrame(
 		} else if code := codes.Code(reply.GetError().GetCode()); code == codes.Unimplemented {
 			isNodeOutdated = true
 		} else {
-			c.leaveRefusingNodeLocked(current, code)
+			c.leaveRefusingNodeLocked(current, code, len(reply.GetError().GetInvalidTransactions()) > 0)
 		}
 	}
 	if isNodeOutdated {

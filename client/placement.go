@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -138,8 +139,9 @@ func (c *Client) considerMoveLocked(current *connection, frame *nerovav1.Multipl
 }
 
 // leaveRefusingNodeLocked seeks another node after one has refused a call with code, as on a full disk or when it
-// is far behind. The attempts grow rarer, since all nodes may refuse.
-func (c *Client) leaveRefusingNodeLocked(refusing *connection, code codes.Code) {
+// is far behind. The attempts grow rarer, since all nodes may refuse. isArchiveRefusal means that the refusal named
+// increments of archived records.
+func (c *Client) leaveRefusingNodeLocked(refusing *connection, code codes.Code, isArchiveRefusal bool) {
 	idleTime := time.Since(c.nextRefusalSearch)
 	isNodeAtFault := code == codes.Unavailable || code == codes.DeadlineExceeded
 	if !isNodeAtFault || c.connection != refusing || c.search != nil || idleTime < 0 {
@@ -157,10 +159,24 @@ func (c *Client) leaveRefusingNodeLocked(refusing *connection, code codes.Code) 
 	c.startSearchLocked(&search{
 		nodeIndexes: candidates, isOrdered: c.isProfileOrdered(),
 		isAcceptable: func(firstReply *nerovav1.MultiplexResponse) bool {
-			return firstReply.Leader != "" && firstReply.Node != refusing.firstReply.Node
+			return firstReply.Leader != "" && firstReply.Node != refusing.firstReply.Node &&
+				(!isArchiveRefusal || !c.hasDivisibleBatchLocked())
 		},
 	})
 	c.failedAddress = refusing.address
+}
+
+// hasDivisibleBatchLocked reports whether the node may yet refuse only the increments of a batch in flight. A move
+// would leave that attempt unanswered, and the batch could then no longer be divided.
+func (c *Client) hasDivisibleBatchLocked() bool {
+	for _, sent := range c.calls {
+		refusal, isRefused := errors.AsType[*StatusError](sent.lastError)
+		isWhollyRefused := isRefused && len(refusal.InvalidTransactions) == sent.batchLength
+		if sent.isInFlight && sent.hasIncrement && sent.batchLength > 1 && !sent.mayBeWritten && !isWhollyRefused {
+			return true
+		}
+	}
+	return false
 }
 
 // mayBeLoadBalancer reports whether a new connection to the address of current may reach another node.

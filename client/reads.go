@@ -231,7 +231,7 @@ func (c *Client) retryOnNodes(
 			return failure
 		}
 		c.mutex.Lock()
-		c.leaveRefusingNodeLocked(current, failure.Code)
+		c.leaveRefusingNodeLocked(current, failure.Code, false)
 		c.mutex.Unlock()
 		if lastError = failure; hasProgress {
 			retryCount = 1
