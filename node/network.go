@@ -64,6 +64,7 @@ func (n *node) startNetwork() {
 	n.group.Go(n.followFormerMembers)
 	n.group.Go(n.followContacts)
 	n.group.Go(n.maintainRevocations)
+	n.group.Go(n.confirmKeys)
 	n.group.Go(n.repeatGenerationClaim)
 }
 

@@ -4,6 +4,7 @@ package node
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -70,6 +71,9 @@ type node struct {
 
 	// revocations is nil until openNetwork. Only maintainRevocations replaces it.
 	revocations atomic.Pointer[revocationList]
+	// unconfirmedKeys is the content of unconfirmedKeysFileName, or nil.
+	unconfirmedKeys atomic.Pointer[[]ed25519.PublicKey]
+	areKeysChecked  atomic.Bool
 
 	rollbackSearch rollbackSearch
 	// lastCheckpoints holds the end of each removed company's last epoch.
@@ -166,7 +170,8 @@ func (n *node) open() error {
 	if err != nil {
 		return err
 	}
-	if _, err := n.config.LoadSigningKeys(); err != nil {
+	signingKeys, err := n.config.LoadSigningKeys()
+	if err != nil {
 		return err
 	}
 	n.openNetwork(credentials)
@@ -177,6 +182,9 @@ func (n *node) open() error {
 	n.loadQuotaDebt()
 	n.openReadiness(credentials)
 	if err := n.openCompanyLog(); err != nil {
+		return err
+	}
+	if err := n.loadUnconfirmedKeys(signingKeys); err != nil {
 		return err
 	}
 	return n.openServer(credentials)

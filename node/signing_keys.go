@@ -24,7 +24,9 @@ func listPublicKeys(keys []ed25519.PrivateKey) (publicKeys []ed25519.PublicKey) 
 func (n *node) removeRetiredKeys(keys []ed25519.PrivateKey) ([]ed25519.PrivateKey, error) {
 	err := n.replica.Query(context.WithoutCancel(n.ctx), func(query *replica.Query) error {
 		keys = slices.DeleteFunc(keys, func(key ed25519.PrivateKey) bool {
-			return query.IsKeyRetired(getPublicKey(key)) || containsKey(n.revocations.Load().RetiredKeys, getPublicKey(key))
+			publicKey := getPublicKey(key)
+			return query.IsKeyRetired(publicKey) || containsKey(n.revocations.Load().RetiredKeys, publicKey) ||
+				n.isKeyUnconfirmed(publicKey)
 		})
 		return nil
 	})

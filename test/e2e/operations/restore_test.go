@@ -198,3 +198,44 @@ func TestUsedGenerationTakesNoWriteWhileNoWitnessIsReachable(t *testing.T) {
 	output := tryAs(t, o.Cluster, company, "record", "put", "booking", "1", "--timeout", "1m")
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, output, company.Name+".3:") })
 }
+
+func TestNodeAddedAfterARestoreSignsOnlyWithKeysOfOtherMembers(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	ctx, company := newTestContext(t), o.Companies[0]
+	memberFile, keyDirectory := company.Files.GetPath(founding.MemberFileName), company.Files.GetPath("common/signing-keys")
+	require.NoError(t, os.CopyFS(o.getPath("original-keys"), os.DirFS(keyDirectory)))
+	rotateKey := func() {
+		o.runAs(company, "company", "rotate-key", "--dir", company.Files.Directory)
+		enactChange(t, o.Cluster, o.Companies[1:], "update-company", memberFile)
+	}
+	addLeader := func(node *cluster.Node) {
+		require.NoError(t, o.Start(ctx, node))
+		settings, err := node.Company.Files.FindNode(node.Name)
+		require.NoError(t, err)
+		o.runAs(company, "node", "add", node.Name, settings.GetCompanyAddress(), "--wait")
+		clustertest.TransferLeadership(t, o.Cluster, company.ProfileFile, node.Name)
+	}
+	rotateKey()
+	require.NoError(t, o.Kill(ctx, company.Nodes...))
+	require.NoError(t, os.Rename(keyDirectory, o.getPath("surviving-keys")))
+	require.NoError(t, os.Rename(o.getPath("original-keys"), keyDirectory))
+	require.Contains(t, o.restoreWithoutRecords(company, "3"), "ready to start")
+	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
+	o.waitForStatusText(company, "signing key of epoch 1")
+
+	// Only this node has the key that the lost generation used.
+	added, err := o.CreateNode(company.Name)
+	require.NoError(t, err)
+	text, err := os.ReadFile(added.ConfigFile)
+	require.NoError(t, err)
+	text = bytes.Replace(text, []byte("../common/signing-keys"), []byte(o.getPath("surviving-keys")), 1)
+	require.NoError(t, os.WriteFile(added.ConfigFile, text, 0o600))
+	addLeader(added)
+	o.waitForStatusText(company, "signing key of epoch 1")
+
+	rotateKey()
+	added, err = o.CreateNode(company.Name)
+	require.NoError(t, err)
+	addLeader(added)
+	o.registerContainer(company)
+}
