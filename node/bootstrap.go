@@ -3,11 +3,14 @@ package node
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +18,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
@@ -108,14 +112,27 @@ func (s *settings) checkReplayStart() error {
 	return s.checkPeersAreAMajority(cmp.Or(contacts, s.genesis))
 }
 
-// checkPeersAreAMajority returns an error unless the peers are most of the nodes that config lists for the company. Two
-// groups of founders then have a node in common, which refuses one of them.
-func (s *settings) checkPeersAreAMajority(config *consortium.Config) error {
-	own, peerCount := config.GetAnyMember(s.config.Company), len(s.config.Peers)
-	if own != nil && 2*peerCount <= len(own.Addresses) {
-		return fmt.Errorf("peers in %s lists %d nodes, but %s has %d addresses in epoch %d; list all founding nodes, "+
+// checkPeersAreAMajority returns an error unless the peers are most of the nodes that known lists for the company, or
+// else of those with which it has joined. Two groups of founders then have a node in common, which refuses one of them.
+func (s *settings) checkPeersAreAMajority(known *consortium.Config) error {
+	var addresses []string
+	source := fmt.Sprintf("epoch %d", known.Epoch)
+	if own := known.GetAnyMember(s.config.Company); own != nil {
+		addresses = own.Addresses
+	} else {
+		source = filepath.Join(filepath.Dir(s.config.GenesisFile), config.InitialAddressesFileName)
+		data, err := os.ReadFile(source)
+		if err == nil {
+			err = json.Unmarshal(data, &addresses)
+		}
+		if err != nil && !errors.Is(err, os.ErrNotExist) { // An earlier release did not write the file.
+			return fmt.Errorf("read %s: %w", source, err)
+		}
+	}
+	if peerCount := len(s.config.Peers); 2*peerCount <= len(addresses) {
+		return fmt.Errorf("peers in %s lists %d nodes, but %s has %d addresses in %s; list all founding nodes, "+
 			"because the others could found a second ledger",
-			s.config.File, peerCount, own.Name, len(own.Addresses), config.Epoch)
+			s.config.File, peerCount, s.config.Company, len(addresses), source)
 	}
 	return nil
 }

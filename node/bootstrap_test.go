@@ -9,10 +9,27 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/internal/founding"
 )
 
 func TestFoundersMustBeAMajorityOfTheNodesInTheGenesis(t *testing.T) {
+	requireMajorityOfFourFounders(t, createTestSettings(t, "node1", "node2", "node3", "node4"))
+}
+
+func TestFoundersOfAJoiningCompanyMustBeAMajorityOfItsNodes(t *testing.T) {
 	s := createTestSettings(t, "node1", "node2", "node3", "node4")
+	company, err := founding.OpenCompany(filepath.Join(filepath.Dir(s.config.GenesisFile), ".."))
+	require.NoError(t, err)
+	genesis := s.genesis.Clone()
+	genesis.Members[0].Name = "port1"
+	require.NoError(t, os.Remove(s.config.GenesisFile))
+	isFounder, err := company.InstallGenesis(genesis, genesis.ComputeID().String())
+	require.NoError(t, err)
+	require.False(t, isFounder)
+	requireMajorityOfFourFounders(t, s)
+}
+
+func requireMajorityOfFourFounders(t *testing.T, s *settings) {
 	text, err := os.ReadFile(s.config.File)
 	require.NoError(t, err)
 	bootstrap := func(peerCount int) error {

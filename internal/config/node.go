@@ -18,6 +18,10 @@ import (
 // FormatVersion is the version of the node configuration format.
 const FormatVersion = 1
 
+// InitialAddressesFileName is the file beside the genesis file that holds, as a JSON list, the addresses with which the
+// company has joined.
+const InitialAddressesFileName = "initial-addresses.json"
+
 // maxCommitInterval limits Node.MinCommitInterval. A slower proposer would be replaced.
 const maxCommitInterval = 5 * time.Millisecond
 

@@ -114,6 +114,11 @@ func (c *Company) InstallGenesis(genesis *consortium.Config, expectedID string) 
 			return false, fmt.Errorf("the genesis entry of %s differs from %s in: %s", c.Name, c.GetPath(MemberFileName),
 				strings.Join(fields, ", "))
 		}
+	} else {
+		path := c.GetPath(commonDirectoryName + "/" + config.InitialAddressesFileName)
+		if err := writePublicJSON(path, own.Addresses); err != nil {
+			return false, err
+		}
 	}
 	return listed != nil, WriteGenesis(c.GetPath(GenesisFileName), genesis)
 }
