@@ -14,3 +14,4 @@ during an upgrade signs only once another member is upgraded. An old key that an
 still taken for a new one.
 
 **Test:** `TestNodeAddedAfterARestoreSignsOnlyWithKeysOfOtherMembers`.
+`TestKeyFromBeforeARestoreIsRefusedIfItIsCopiedBackLater` is expected to fail.

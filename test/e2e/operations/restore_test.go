@@ -202,7 +202,8 @@ func TestUsedGenerationTakesNoWriteWhileNoWitnessIsReachable(t *testing.T) {
 func TestNodeAddedAfterARestoreSignsOnlyWithKeysOfOtherMembers(t *testing.T) {
 	o := startWithBackups(t, "pbft")
 	ctx, company := newTestContext(t), o.Companies[0]
-	memberFile, keyDirectory := company.Files.GetPath(founding.MemberFileName), company.Files.GetPath("common/signing-keys")
+	memberFile := company.Files.GetPath(founding.MemberFileName)
+	keyDirectory := company.Files.GetPath("common/signing-keys")
 	require.NoError(t, os.CopyFS(o.getPath("original-keys"), os.DirFS(keyDirectory)))
 	rotateKey := func() {
 		o.runAs(company, "company", "rotate-key", "--dir", company.Files.Directory)
@@ -238,4 +239,23 @@ func TestNodeAddedAfterARestoreSignsOnlyWithKeysOfOtherMembers(t *testing.T) {
 	require.NoError(t, err)
 	addLeader(added)
 	o.registerContainer(company)
+}
+
+func TestKeyFromBeforeARestoreIsRefusedIfItIsCopiedBackLater(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	ctx, company := newTestContext(t), o.Companies[0]
+	keyDirectory := company.Files.GetPath("common/signing-keys")
+	require.NoError(t, os.CopyFS(o.getPath("original-keys"), os.DirFS(keyDirectory)))
+	require.NoError(t, o.Kill(ctx, company.Nodes...))
+	o.runAs(company, "company", "rotate-key", "--dir", company.Files.Directory)
+	enactChange(t, o.Cluster, o.Companies[1:], "update-company", company.Files.GetPath(founding.MemberFileName))
+	require.NoError(t, os.Rename(keyDirectory, o.getPath("surviving-keys")))
+	require.NoError(t, os.Rename(o.getPath("original-keys"), keyDirectory))
+	require.Contains(t, o.restoreWithoutRecords(company, "3"), "ready to start")
+
+	require.NoError(t, os.RemoveAll(keyDirectory))
+	require.NoError(t, os.Rename(o.getPath("surviving-keys"), keyDirectory))
+	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
+	output := tryAs(t, o.Cluster, company, "container", "register", generateContainerNumber("TSTU"), "--timeout", "1m")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, output, "COMMITTED") })
 }
