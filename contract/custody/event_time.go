@@ -113,6 +113,14 @@ func (c *Container) HasEarliestTime(clock Clock) bool {
 	return c.earliestSecond != 0 && !clock.mayBeFalse(c.LastIndex, c.earliestSecond)
 }
 
+// GetEarliestTime returns the state's bound on the event times of the holder's moves, or 0 unless HasEarliestTime.
+func (c *Container) GetEarliestTime(clock Clock) int64 {
+	if !c.HasEarliestTime(clock) {
+		return 0
+	}
+	return convertToMilli(c.earliestSecond)
+}
+
 // recordMovement makes a movement the current one, unless the holder has reported a later one.
 func (e *execution) recordMovement() contract.Outcome {
 	container, event := &e.container, e.operation.getPublicEvent()

@@ -21,12 +21,18 @@ type Forecast struct {
 	HistoryReader
 	state   bufferedState
 	entries []ledger.Entry
+	cache   historyCache
 }
 
 // StartForecast returns a Forecast on state.
 func (r *HistoryReader) StartForecast(state contract.Reader) *Forecast {
 	f := &Forecast{HistoryReader: *r, state: bufferedState{state, map[string][]byte{}}}
+	f.cache.earliestTimes = map[string]cachedEarliestTime{}
+	readCount := 0
 	f.ReadEntry = func(index uint64) (ledger.Entry, error) {
+		if readCount++; readCount > MaxForecastReadCount {
+			return ledger.Entry{}, fmt.Errorf("%w: the limit is %d reads", ErrForecastTooLong, MaxForecastReadCount)
+		}
 		if IsForecastIndex(index) && index-firstForecastIndex < uint64(len(f.entries)) {
 			return f.entries[index-firstForecastIndex], nil
 		}
@@ -46,10 +52,15 @@ func (f *Forecast) GetContainer(number string) (Container, error) {
 
 // Prediction is the result of one operation in a Forecast.
 type Prediction struct {
-	// Output is zero if the operation is rejected.
-	Output  Output
-	entry   ledger.Entry
-	changes map[string][]byte
+	// Output is zero if the operation is rejected, and Code is empty otherwise.
+	Output Output
+	Code   string
+
+	number string
+	// keepsTenures means that the operation is a remark, or a movement in the present custody.
+	keepsTenures bool
+	entry        ledger.Entry
+	changes      map[string][]byte
 }
 
 // IsCommitted reports whether the operation commits.
@@ -73,13 +84,17 @@ func (f *Forecast) Predict(origin string, operation *Operation) (Prediction, err
 		Host: dryRunHost{readEntry: readEntry},
 	}, payload)
 	if err := cmp.Or(readErr, err); err != nil || !outcome.IsCommitted() {
-		return Prediction{}, err
+		return Prediction{Code: outcome.Code}, err
 	}
 	output, err := DecodeOutput(outcome.Output)
-	return Prediction{output, ledger.Entry{
-		Kind: ledger.KindShared, Origin: origin, Time: f.Clock.Time, Outcome: outcome,
-		Transaction: ledger.Transaction{Contract: Name, Payload: payload},
-	}, changes}, err
+	isTimelyMovement := operation.Kind == KindMovement && operation.Reference == 0 && output.Reference == 0
+	return Prediction{
+		Output: output, number: operation.Container, keepsTenures: isTimelyMovement || operation.Kind == KindRemark,
+		changes: changes, entry: ledger.Entry{
+			Kind: ledger.KindShared, Origin: origin, Time: f.Clock.Time, Outcome: outcome,
+			Transaction: ledger.Transaction{Contract: Name, Payload: payload},
+		},
+	}, err
 }
 
 // Apply keeps the effects of the latest result of Predict.
@@ -87,5 +102,6 @@ func (f *Forecast) Apply(prediction *Prediction) {
 	if prediction.IsCommitted() {
 		maps.Copy(f.state.values, prediction.changes)
 		f.entries = append(f.entries, prediction.entry)
+		f.cache.invalidate(prediction)
 	}
 }

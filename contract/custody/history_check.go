@@ -17,29 +17,26 @@ func (c *Container) MayAdmitStaleEvent(eventTime int64) bool {
 
 // FindStaleBound returns an Operation.EarliestTime that rejects the dated move operation of origin, if it happened
 // before the holder received the container or repeats a recorded transfer. Otherwise it returns 0.
-func (r *HistoryReader) FindStaleBound(container *Container, origin string, operation *Operation) (int64, error) {
+func (f *Forecast) FindStaleBound(container *Container, origin string, operation *Operation) (int64, error) {
 	eventTime := operation.Event.Time.UnixMilli
+	earliestTime, err := f.FindEarliestTime(container, false)
+	if bound := convertToMilli(convertToSecond(earliestTime)); err != nil || eventTime < bound {
+		return bound, err
+	}
+	// A sender that states the version knows of the earlier transfer.
+	if operation.Kind == KindMovement || operation.ExpectedVersion != 0 {
+		return 0, nil
+	}
 	// A return is recognised by the two custodies before it.
-	coversReturn := newTenureSearch(math.MaxInt64, 2)
-	coversEvent := newTenureSearch(eventTime-MaxClockSkew.Milliseconds(), 0)
-	var hasReturn, hasEvent bool
-	projection, err := r.project(container.Number, container.LastIndex, math.MaxInt64, func(entry *HistoryEntry) bool {
-		hasReturn, hasEvent = coversReturn(entry) || hasReturn, coversEvent(entry) || hasEvent
-		return hasReturn && hasEvent
-	})
+	projection, err := f.projectTenures(container, 2, eventTime)
 	if err != nil {
 		return 0, err
-	}
-	if bound := convertToMilli(convertToSecond(projection.getEarliestTime(len(projection.tenures)))); eventTime < bound {
-		return bound, nil
 	}
 	giver, receiver := container.Holder, origin
 	if origin == giver {
 		receiver = operation.Company
 	}
-	// A sender that states the version knows of the earlier transfer.
-	if operation.Kind != KindMovement && operation.ExpectedVersion == 0 &&
-		projection.hasTransfer(giver, receiver, &operation.Event) {
+	if projection.hasTransfer(giver, receiver, &operation.Event) {
 		return eventTime + 1, nil
 	}
 	return 0, nil

@@ -3,8 +3,6 @@ package custody
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
-	"slices"
 
 	"github.com/nerova-freight/ledger/contract"
 )
@@ -21,12 +19,13 @@ func (h *HistoryEntry) GetEndingTransferIndex() uint64 {
 }
 
 // isLateMovement is Operation.IsLateMovement, and from rule version 3 on also accepts a movement from the giver of the
-// latest transfer that has an EarliestTime instead of a Reference. That transfer can be in the same request, and then
-// has neither an index nor a proof when the node prepares the movement.
+// latest transfer that has its event time as EarliestTime instead of a Reference. That transfer can be in the same
+// request, and then has neither an index nor a proof when the node prepares the movement.
 func (e *execution) isLateMovement() bool {
 	operation := &e.operation
 	return operation.IsLateMovement() || (e.isVersion3 && operation.Kind == KindMovement &&
-		operation.EarliestTime != 0 && e.Origin == e.container.GetGiver())
+		operation.EarliestTime != 0 && operation.EarliestTime == operation.Event.Time.UnixMilli &&
+		e.Origin == e.container.GetGiver())
 }
 
 // findEndingTransfer returns the transfer that ended the custody of a late movement.
@@ -89,8 +88,13 @@ type EndedCustody struct {
 // FindEndedCustody returns the ended custody of company in which event happened. It returns none if the history has a
 // move with the event's type and time.
 func (p *Projection) FindEndedCustody(company string, event *Event) EndedCustody {
-	if event.Time.IsZero() || slices.ContainsFunc(p.Records, func(record Record) bool { return record.isMove(event) }) {
-		return EndedCustody{IsRepeated: !event.Time.IsZero()}
+	if event.Time.IsZero() {
+		return EndedCustody{}
+	}
+	for index := range p.Records {
+		if p.Records[index].isMove(event) {
+			return EndedCustody{IsRepeated: true}
+		}
 	}
 	for index := 1; index < len(p.tenures); index++ {
 		holderChange, next := p.tenures[index-1].holderChange, &p.tenures[index]
@@ -116,18 +120,12 @@ func (r *Record) isMove(event *Event) bool {
 }
 
 // FindEndedCustody is Projection.FindEndedCustody, but returns none if event can belong to the present custody.
-func (r *HistoryReader) FindEndedCustody(
-	container *Container, company string, operation *Operation,
-) (EndedCustody, error) {
-	event, earliestTime := &operation.Event, operation.EarliestTime
-	if container.HasEarliestTime(r.Clock) {
-		earliestTime = max(earliestTime, convertToMilli(container.earliestSecond))
-	}
+func (f *Forecast) FindEndedCustody(container *Container, company string, operation *Operation) (EndedCustody, error) {
+	event, earliestTime := &operation.Event, max(operation.EarliestTime, container.GetEarliestTime(f.Clock))
 	if event.Time.IsZero() || (container.Holder == company && event.Time.UnixMilli >= earliestTime) {
 		return EndedCustody{}, nil
 	}
-	isOldest := newTenureSearch(event.Time.UnixMilli-MaxClockSkew.Milliseconds(), 0)
-	projection, err := r.project(container.Number, container.LastIndex, math.MaxInt64, isOldest)
+	projection, err := f.projectTenures(container, 0, event.Time.UnixMilli)
 	if err != nil {
 		return EndedCustody{}, err
 	}

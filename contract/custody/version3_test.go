@@ -22,6 +22,14 @@ var version3Fixes = map[string]func(s scenario) expectation{
 		index := s.holdAfterGateIn(Event{Type: "GTOT"}, "GTIN")
 		return expectation{CodeOnHold, carrier, s.newRetraction(index)}
 	},
+	"concurrent retractions restore a departure under a hold": func(s scenario) expectation {
+		first := s.holdAfterGateIn(Event{Type: "GTOT"}, "GTIN")
+		second, _ := s.commit(carrier, newMovement(Event{Type: "GTIN"}))
+		// Each node sees the other arrival standing, and attaches its proof. A retraction takes no condition.
+		firstRetraction, secondRetraction := s.newRetraction(first), s.newRetraction(second)
+		s.execute(carrier, firstRetraction)
+		return expectation{CodeOnHold, carrier, secondRetraction}
+	},
 	"new time restores a departure under a hold": func(s scenario) expectation {
 		index := s.holdAfterGateIn(Event{Type: "PICK"}, "GTIN")
 		return expectation{CodeOnHold, carrier, s.newCorrection(index, s.newDatedEvent(3))}

@@ -34,6 +34,8 @@ type Request struct {
 	HasLinkedWrites bool
 	// IsAnchorOnly publishes an anchor in a batch; Transactions must be empty.
 	IsAnchorOnly bool
+	// SurvivesRecovery keeps the request while the node recovers, unless it is logged. Others are answered as pending.
+	SurvivesRecovery bool
 }
 
 // Response is the state of a request.
@@ -60,6 +62,7 @@ type Call struct {
 	scope                     contract.Scope
 	record                    []byte
 	isUrgent, needsSharedRows bool
+	survivesRecovery          bool
 	// firstSendTime is that of the oldest copy, and sendTime that of the newest.
 	firstSendTime, sendTime time.Time
 	startTime, deadline     time.Time
@@ -83,6 +86,7 @@ func NewCall(contracts execution.Registry, progress *replica.Progress, request R
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	call := &Call{key: replica.NewRequestKey(request.ID), scope: scope, isUrgent: isUrgent(request.Transactions)}
+	call.survivesRecovery = request.SurvivesRecovery
 	header := replica.Request{
 		Scope: scope, Key: call.key, ExpiryBucket: progress.OpenExpiryBucket, Credential: request.Credential,
 	}

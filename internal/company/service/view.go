@@ -55,7 +55,8 @@ func (c *Core) HandleStatus(now time.Time, status companylog.Status) {
 	c.statusErr = nil
 	if !status.IsReady || status.Role == companylog.RoleRecovering {
 		c.statusErr = errRecovering
-		c.AbandonCalls()
+		c.abandonCalls(func(call *Call) bool { return !call.survivesRecovery || call.isLogged() })
+		c.resendCalls(func(*Call) bool { return false }) // This removes the answered calls from the queue.
 	}
 }
 

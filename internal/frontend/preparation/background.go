@@ -1,17 +1,26 @@
 package preparation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
+	"github.com/nerova-freight/ledger/internal/proof/prover"
 )
 
-// retryInterval separates the attempts to submit a request that has been answered as pending.
-const retryInterval = 500 * time.Millisecond
+const (
+	// retryInterval separates the attempts to submit a request that has been answered as pending.
+	retryInterval = 500 * time.Millisecond
+	// maxReadRetryDuration ends those attempts if the reads keep failing, because later requests wait behind them.
+	maxReadRetryDuration = 30 * time.Second
+	// minDeliveryTimeout is how long the service keeps sending a prepared request to the leader.
+	minDeliveryTimeout = time.Minute
+)
 
 var errNoOutcome = errors.New("the request has no outcome yet")
 
@@ -24,6 +33,8 @@ type backgroundRequest struct {
 	timeout     time.Duration
 	done        func(service.Response, error)
 	isAnswered  atomic.Bool
+	// firstReadFailureTime is zero until a read has failed for another cause than a missing certificate.
+	firstReadFailureTime time.Time
 }
 
 func (r *backgroundRequest) getRemainingTime() time.Duration {
@@ -31,6 +42,9 @@ func (r *backgroundRequest) getRemainingTime() time.Duration {
 }
 
 func (r *backgroundRequest) getReadTimeout() time.Duration {
+	if r.isAnswered.Load() {
+		return maxReadTimeout
+	}
 	return min(max(r.timeout, minReadTimeout), maxReadTimeout)
 }
 
@@ -48,8 +62,9 @@ func (p *Preparer) runInBackground(r *backgroundRequest, entered *turn) {
 	if !r.needsRuleVersion {
 		defer p.answerWhileWaiting(r).Stop()
 	}
+	isFinal := p.answerIfFinal(r)
 	changeTime := entered.waitForPredecessors()
-	for {
+	for !isFinal {
 		err := convertTimeout(p.prepareAndSubmit(r, changeTime))
 		if err == nil {
 			return
@@ -59,10 +74,32 @@ func (p *Preparer) runInBackground(r *backgroundRequest, entered *turn) {
 			return
 		}
 		isTransient := errors.Is(err, service.ErrUnavailable) || errors.Is(err, service.ErrOverloaded)
-		if !isTransient || !timing.Sleep(p.Lifetime, retryInterval) {
+		isExhausted := !r.firstReadFailureTime.IsZero() && time.Since(r.firstReadFailureTime) > maxReadRetryDuration
+		if !isTransient || isExhausted || !timing.Sleep(p.Lifetime, retryInterval) {
 			return
 		}
 	}
+}
+
+// answerIfFinal answers r with the outcome of an earlier attempt if there is one, and reports whether there is.
+func (p *Preparer) answerIfFinal(r *backgroundRequest) bool {
+	isKnown := false
+	// After a failure, the log still recognises the repetition.
+	_ = p.Service.Query(p.Lifetime, service.Consistency{}, func(query *replica.Query) error {
+		_, isKnown = query.FindRequest(replica.NewRequestKey(r.request.ID))
+		return nil
+	})
+	if !isKnown {
+		return false
+	}
+	isFinal := make(chan bool, 1)
+	p.Service.AnswerRefused(r.request, errNoOutcome, r.getRemainingTime(), func(response service.Response, err error) {
+		if err == nil {
+			r.answer(response, nil)
+		}
+		isFinal <- err == nil
+	})
+	return <-isFinal
 }
 
 // answerWhileWaiting returns a timer that answers r with the outcome of an earlier attempt, or else as pending.
@@ -88,7 +125,7 @@ func (p *Preparer) prepareAndSubmit(r *backgroundRequest, changeTime time.Time) 
 		}
 	}
 	if !p.hasRuleVersion2() {
-		return p.submitUnderVersion(false, r.request, r.items, r.getRemainingTime(), r.answer)
+		return p.submitPrepared(false, r, r.items)
 	}
 	since := r.arrivalTime
 	if r.needsPresentState && changeTime.After(since) {
@@ -102,10 +139,30 @@ func (p *Preparer) prepareAndSubmit(r *backgroundRequest, changeTime time.Time) 
 	ctx, cancel := context.WithTimeout(p.Lifetime, r.getReadTimeout())
 	defer cancel()
 	items, err := p.readState(ctx, r)
-	if err != nil {
-		return err
+	if err == nil {
+		return p.submitPrepared(true, r, items)
 	}
-	return p.submitUnderVersion(true, r.request, items, r.getRemainingTime(), r.answer)
+	if !errors.Is(err, prover.ErrNotCertified) {
+		r.firstReadFailureTime = cmp.Or(r.firstReadFailureTime, time.Now())
+	}
+	return err
+}
+
+// submitPrepared passes r to the service. That sends a request again only until its timeout, of which the wait may
+// have left nothing, so the client's timeout gets a timer of its own.
+func (p *Preparer) submitPrepared(hasVersion2 bool, r *backgroundRequest, items []item) error {
+	deliveryTimeout := max(r.getRemainingTime(), minDeliveryTimeout)
+	timer := time.AfterFunc(deliveryTimeout, func() { r.answer(service.Response{IsPending: true}, nil) })
+	request := r.request
+	request.SurvivesRecovery = true
+	err := p.submitUnderVersion(hasVersion2, request, items, deliveryTimeout, func(response service.Response, err error) {
+		timer.Stop()
+		r.answer(response, err)
+	})
+	if timer.Stop() && err == nil {
+		timer.Reset(r.getRemainingTime())
+	}
+	return err
 }
 
 // followFirstAttempt submits r, which repeats the request of first, once that has left. It takes no turn of its own, so

@@ -37,7 +37,7 @@ func (p *pass) completeItems(ctx context.Context, items []item) error {
 	for index := range items {
 		next := &items[index]
 		if end := readEnds[next.operation.Container]; index < end {
-			if err := p.completeItem(ctx, next, index+1 < end); err != nil {
+			if err := cmp.Or(p.completeItem(ctx, next, index+1 < end), ctx.Err()); err != nil {
 				return err
 			}
 		}

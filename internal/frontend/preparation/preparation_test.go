@@ -168,6 +168,25 @@ var preparationCases = map[string]func(s *scenario){
 		s.requireReaders(s.reject(custody.CodeNoOffer, port, client.Accept(&client.Custody{Remark: "x"})), port)
 		s.requireReaders(s.reject(custody.CodeNotAuthorized, port, newSealCorrection(handoff.Position)), port)
 	},
+	"holder reads a report whose rejection can end without a new version": func(s *scenario) {
+		newReport := func() *nerovav1.Transaction { return client.Receive(&client.Custody{Seals: []string{"S1"}}) }
+		s.commit(rival, client.Register(&client.Custody{}))
+		s.commit(customs, client.Hold(&client.Custody{}))
+		s.requireReaders(s.reject(custody.CodeOnHold, port, newReport()), port, rival)
+		s.commit(customs, client.Release(&client.Custody{}))
+		immediate := client.Receive(&client.Custody{Seals: []string{"S1"}, Immediate: true})
+		s.requireReaders(s.reject(custody.CodeNoAgreement, port, immediate), port, rival)
+		s.commit(port, newReport())
+		s.commit(rival, client.Accept(&client.Custody{Company: port}))
+		s.commit(port, newHandoff(rival, 0))
+		s.requireReaders(s.reject(custody.CodeOfferOpen, carrier, newReport()), carrier, port)
+	},
+	"report of an unknown container cannot commit after a registration": func(s *scenario) {
+		result := s.reject(custody.CodeUnknownContainer, port, client.Receive(&client.Custody{Seals: []string{"S1"}}))
+		entry, err := s.clients[port].GetEntry(s.t.Context(), &nerovav1.GetEntryRequest{Position: result.Position})
+		require.NoError(s.t, err)
+		require.Greater(s.t, entry.Transaction.GetReceive().GetExpectedVersion(), uint64(1_000_000))
+	},
 	"movement after an offer in one request": func(s *scenario) {
 		s.startAtPort()
 		s.requireReaders(s.commit(port, newHandoff(rival, 0), newMovement("GTOT", 2)), port, carrier)

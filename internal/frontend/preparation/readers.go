@@ -2,6 +2,7 @@ package preparation
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/nerova-freight/ledger/consortium"
@@ -30,6 +31,16 @@ func namesUnknownCompany(operation *custody.Operation, config *consortium.Config
 	return isUnknown(operation.Company) || slices.ContainsFunc(operation.Readers, isUnknown)
 }
 
+// addsPrefixOwner reports whether the owner of the container's prefix reads operation, which sender sends, for that
+// reason alone. Governance can end that ownership at once, so no lease covers it.
+func addsPrefixOwner(operation *custody.Operation, sender string, config *consortium.Config) bool {
+	if operation.Visibility != custody.VisibilityInvolved {
+		return false
+	}
+	owner := custody.FindPrefixOwner(config, operation.Container)
+	return owner != "" && owner != sender && owner != operation.Company && !slices.Contains(operation.Readers, owner)
+}
+
 // listReaders appends the members that can read the details of next, which sender sends, to the empty list readers.
 func listReaders(readers []string, sender string, config *consortium.Config, next *item) []string {
 	operation := &next.operation
@@ -42,10 +53,44 @@ func listReaders(readers []string, sender string, config *consortium.Config, nex
 	return slices.DeleteFunc(slices.Compact(readers), func(name string) bool { return config.GetAnyMember(name) == nil })
 }
 
+// transientCodes reject an operation that does concern the holder, for a cause that can end while the container keeps
+// its version. No condition can keep such an operation from committing.
+var transientCodes = []string{
+	custody.CodeOnHold, custody.CodeOfferOpen, custody.CodeNoAgreement, custody.CodeTooManyEntries,
+	custody.CodeTooManyHolds, custody.CodeAlreadyApproved,
+}
+
+// pinRejection adds the conditions under which operation, which container rejects with code, stays rejected if another
+// entry overtakes it. It must not commit, because its other party is no reader.
+func (p *pass) pinRejection(operation *custody.Operation, container *custody.Container, code string) {
+	kind := operation.Kind
+	if kind == custody.KindHold || kind == custody.KindRelease || kind == custody.KindRemark {
+		return // These take no condition.
+	}
+	operation.ExpectedVersion = cmp.Or(operation.ExpectedVersion, container.Version)
+	if container.Holder == "" {
+		// A new container has version 0, which would mean no condition.
+		operation.ExpectedVersion = math.MaxUint32
+	}
+	if code == custody.CodeStaleEvent && kind != custody.KindMovement {
+		operation.EarliestTime = max(operation.EarliestTime, container.GetEarliestTime(p.forecast.Clock))
+	}
+}
+
 // chooseReaders adds the other party of an operation that names none. The readers can decrypt a rejected entry too, so
 // a company is added only if the operation is going to concern it. container is the state before the operation.
 func (p *pass) chooseReaders(next *item, container *custody.Container, prediction *custody.Prediction) error {
 	operation := &next.operation
+	if prediction.Code == custody.CodeFutureEvent {
+		// The event time may be admissible by the commit.
+		undated := *operation
+		undated.Event.Time = custody.EventTime{}
+		later, err := p.forecast.Predict(p.Opener.Company, &undated)
+		if err != nil {
+			return err
+		}
+		prediction = &later
+	}
 	isHolder := container.Holder == p.Opener.Company
 	switch kind := operation.Kind; {
 	case operation.IsLateMovement():
@@ -55,11 +100,8 @@ func (p *pass) chooseReaders(next *item, container *custody.Container, predictio
 			next.readers = []string{giver}
 			return err
 		}
-	case !prediction.IsCommitted():
-		// If another entry overtakes the operation, it must not commit without its other party as a reader.
-		if kind != custody.KindHold && kind != custody.KindRelease && kind != custody.KindRemark {
-			operation.ExpectedVersion = cmp.Or(operation.ExpectedVersion, container.Version)
-		}
+	case !prediction.IsCommitted() && !slices.Contains(transientCodes, prediction.Code):
+		p.pinRejection(operation, container, prediction.Code)
 	case kind == custody.KindReceive:
 		// The report must not take the container from a later holder, which could not read it.
 		operation.Company = container.Holder

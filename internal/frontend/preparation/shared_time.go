@@ -5,17 +5,13 @@ import (
 	"time"
 )
 
-const (
-	// sharedTimeTimeout bounds WaitForSharedTime.
-	sharedTimeTimeout = 3 * time.Second
-	// maxTimeConfirmationCount ends WaitForSharedTime on a node whose clock is ahead of the consortium's.
-	maxTimeConfirmationCount = 2
-)
+// maxTimeConfirmationCount ends WaitForSharedTime on a node whose clock is ahead of the consortium's.
+const maxTimeConfirmationCount = 2
 
 // WaitForSharedTime returns once the node has every entry with a commit time before unixMilli, which has passed. A
-// company that does not vote cannot advance the shared time, and does not wait.
-func (p *Preparer) WaitForSharedTime(ctx context.Context, unixMilli int64) error {
-	ctx, cancel := context.WithDeadline(ctx, p.getWaitStart().Add(sharedTimeTimeout))
+// company that does not vote cannot advance the shared time, and does not wait. timeout counts from getWaitStart.
+func (p *Preparer) WaitForSharedTime(ctx context.Context, unixMilli int64, timeout time.Duration) error {
+	ctx, cancel := context.WithDeadline(ctx, p.getWaitStart().Add(timeout))
 	defer cancel()
 	for range maxTimeConfirmationCount {
 		progress := p.Service.GetProgress()

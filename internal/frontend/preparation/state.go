@@ -32,7 +32,6 @@ type requirements struct {
 	// needsPresentKeys and needsPresentState ask for a confirmation after the request's arrival. The latter also
 	// asks for the effects of the node's earlier requests.
 	needsPresentKeys, needsPresentState bool
-	needsRead                           bool
 }
 
 // findRequirements returns those of a request under rule version 2 or later, which arrived at now.
@@ -40,11 +39,12 @@ func (p *Preparer) findRequirements(items []item, now time.Time) (found requirem
 	config, hasDetails := p.Service.GetProgress().Keyring.Config, false
 	for index := range items {
 		operation := &items[index].operation
-		found.needsPresentState = found.needsPresentState || dependsOnCustody(operation, config)
-		found.needsRead = found.needsPresentState || found.needsRead || mayBeStale(operation, now)
+		found.needsPresentState = found.needsPresentState || dependsOnCustody(operation, config) ||
+			mayBeStale(operation, now)
 		if needsSealing(operation) {
 			hasDetails = true
-			found.needsPresentKeys = found.needsPresentKeys || namesUnknownCompany(operation, config)
+			found.needsPresentKeys = found.needsPresentKeys || namesUnknownCompany(operation, config) ||
+				addsPrefixOwner(operation, p.Opener.Company, config)
 		}
 	}
 	found.needsPresentKeys = found.needsPresentKeys || (hasDetails && !found.needsPresentState && !p.useLease(now))
@@ -96,7 +96,11 @@ func (p *Preparer) readState(ctx context.Context, r *backgroundRequest) ([]item,
 		})
 		switch {
 		case errors.Is(err, prover.ErrNotCertified):
-			err = p.waitForCertificate(ctx, requiredSize)
+			if err = p.waitForCertificate(ctx, requiredSize); err != nil {
+				err = fmt.Errorf("%w: %w", err, prover.ErrNotCertified)
+			}
+		case errors.Is(err, custody.ErrForecastTooLong):
+			err = fmt.Errorf("%w: %w; split the request", service.ErrInvalid, err)
 		case errors.Is(err, custody.ErrInconsistentRead):
 			err = ctx.Err()
 		default:

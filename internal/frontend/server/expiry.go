@@ -12,6 +12,13 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/replica"
 )
 
+const (
+	// expiryWaitTimeout is short, because a read has a true answer without the wait.
+	expiryWaitTimeout = 3 * time.Second
+	// feedWaitTimeout covers several rounds of consensus on slow links, because a feed query fails after it.
+	feedWaitTimeout = 20 * time.Second
+)
+
 // newExpirySource returns a Source in which only the shared time ends offers, requests and proposals. An expiry by the
 // node's clock is not final: an acceptance that an outage has delayed can still commit with an earlier time.
 func (a *ledgerAPI) newExpirySource(query *replica.Query) *custodyquery.Source {
@@ -29,10 +36,15 @@ func readWithFinalExpiry[Response any](
 	ctx, setHeader := deferPositionHeader(ctx)
 	defer setHeader()
 	response, err := read(ctx)
-	if err == nil && isOverdue(response) && a.preparer.WaitForSharedTime(ctx, time.Now().UnixMilli()) == nil {
+	if err == nil && isOverdue(response) && a.advanceSharedTime(ctx) {
 		return read(ctx)
 	}
 	return response, err
+}
+
+// advanceSharedTime reports whether the shared time has reached the present within expiryWaitTimeout.
+func (a *ledgerAPI) advanceSharedTime(ctx context.Context) bool {
+	return a.preparer.WaitForSharedTime(ctx, time.Now().UnixMilli(), expiryWaitTimeout) == nil
 }
 
 func hasPassed(expiry *timestamppb.Timestamp) bool {
@@ -49,5 +61,5 @@ func (a *ledgerAPI) waitForSharedTime(ctx context.Context, unixMilli int64) erro
 	if err := a.checkRead(ctx, &nerovav1.GetHistoryRequest{}); err != nil {
 		return err
 	}
-	return convertError(a.preparer.WaitForSharedTime(ctx, unixMilli))
+	return convertError(a.preparer.WaitForSharedTime(ctx, unixMilli, feedWaitTimeout))
 }

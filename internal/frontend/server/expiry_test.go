@@ -80,3 +80,13 @@ func TestFeedQueryByTimeSkipsNoEvent(t *testing.T) {
 	}, clustertest.Timeout, 10*time.Millisecond)
 	require.Contains(t, response.Body, "STUF")
 }
+
+func TestFeedQueryByTimeIsAnsweredOnSlowLinks(t *testing.T) {
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	port, nodes := testCluster.Companies[2], testCluster.ListNodes()
+	require.NoError(t, testCluster.SetDelay(t.Context(), nodes, nodes, 700*time.Millisecond))
+	link := "/v2/events?eventCreatedDateTime:gte=2026-07-01T00:00:00Z"
+	require.Eventually(t, func() bool {
+		return clustertest.RequestHTTP(t, port.Nodes[0], port.Profile.Token, link, "").StatusCode == http.StatusOK
+	}, clustertest.Timeout, time.Second)
+}

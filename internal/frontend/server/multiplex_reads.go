@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -101,8 +100,7 @@ func (m *multiplexer) runReads(calls []*nerovav1.Call) {
 		replies, progress, err := readNextGroup()
 		// See readWithFinalExpiry.
 		isOverdue := func(reply *nerovav1.Reply) bool { return hasOverdueOffer(reply.GetContainer()) }
-		if err == nil && slices.ContainsFunc(replies, isOverdue) &&
-			m.api.preparer.WaitForSharedTime(m.ctx, time.Now().UnixMilli()) == nil {
+		if err == nil && slices.ContainsFunc(replies, isOverdue) && m.api.advanceSharedTime(m.ctx) {
 			replies, progress, err = readNextGroup()
 		}
 		if err == nil {

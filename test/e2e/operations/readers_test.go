@@ -81,3 +81,19 @@ func TestCompanyAddedDuringTheSendersOutageReadsItsHandoff(t *testing.T) {
 	require.Contains(t,
 		runAs(t, testCluster, added, "container", "history", "CSQU3054383", "--minimum-position", position), "seal S1")
 }
+
+func TestFormerPrefixOwnerReadsNoLaterHandoff(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	approvers, owner, sender := testCluster.Companies[:3], testCluster.Companies[0], testCluster.Companies[3]
+	senderClient := clustertest.NewClient(t, sender)
+	clustertest.Commit(t, senderClient, client.Register(&client.Custody{Container: "CSQU3054383"}))
+	enactChange(t, testCluster, approvers, "set", owner.Name, "--prefixes", "CSQU")
+	// The remark starts a lease.
+	clustertest.Commit(t, senderClient, client.Remark(&client.Custody{Container: "CSQU3054383", Remark: "dent"}))
+	require.NoError(t, testCluster.Partition(newTestContext(t), sender.Nodes, testCluster.ListOtherNodes(sender.Nodes)))
+	enactChange(t, testCluster, approvers, "set", owner.Name, "--prefixes", "")
+	position := handOffAcrossOutage(t, testCluster, testCluster.Companies[2].Name)
+	require.NotContains(t,
+		runAs(t, testCluster, owner, "container", "history", "CSQU3054383", "--minimum-position", position), "seal S1")
+}
