@@ -27,8 +27,10 @@ type rollbackCheck struct {
 	hasBarrier    bool
 	// claimedSlots holds the lowest certified slot that each member has reported, so that the target does not move.
 	claimedSlots map[string]uint64
-	// timeoutAt ends allMembersTimeout, and certifiedSlot is that of the highest certificate until then.
+	// timeoutAt ends allMembersTimeout, and certifiedSlot is that of the highest certificate until then. The timeout
+	// restarts in each epoch, because the members send no certificate or batch of an epoch before the company is in it.
 	timeoutAt     time.Duration
+	timeoutEpoch  uint64
 	certifiedSlot uint64
 	// hasLostBatch reports that more than f members hold an unapplied batch after createdNumber, or that
 	// lostNumber is set.
@@ -102,8 +104,12 @@ func (c *rollbackCheck) searchLostBatch(now time.Duration, e *epoch) (hasClaim b
 	return hasClaim
 }
 
-// isPassed reports whether the company may sign. f dishonest members can delay that by allMembersTimeout at most.
+// isPassed reports whether the company may sign. f dishonest members can delay that by at most allMembersTimeout in
+// each epoch.
 func (c *rollbackCheck) isPassed(now time.Duration, e *epoch) bool {
+	if c.timeoutEpoch != e.config.Epoch {
+		c.timeoutEpoch, c.timeoutAt = e.config.Epoch, never
+	}
 	slots, checkedSlot := c.readReports(e), c.getCheckedSlot()
 	hasClaim := c.searchLostBatch(now, e)
 	if len(slots) < e.config.GetQuorum()-1 || c.hasLostBatch {
@@ -116,8 +122,13 @@ func (c *rollbackCheck) isPassed(now time.Duration, e *epoch) bool {
 		c.certifiedSlot = highestSlot
 		return reachedCount == len(e.group.others) && !hasClaim
 	}
-	// An offline recovery can lower the highest slot.
-	return len(slots)-reachedCount <= e.config.FaultCount && checkedSlot >= min(c.certifiedSlot, highestSlot)
+	appliedSlot := e.weaver.applied.Slot
+	if e.weaver.isEnding && highestSlot >= appliedSlot {
+		return false // The next epoch starts without a signature of the company.
+	}
+	// An offline recovery can lower the highest slot. checkedSlot can precede the event that reports the epoch's end.
+	return len(slots)-reachedCount <= e.config.FaultCount &&
+		min(checkedSlot, appliedSlot) >= min(c.certifiedSlot, highestSlot)
 }
 
 // removeSignedMessages drops the messages that can hold a new signature of the company. A retransmission repeats them.

@@ -110,3 +110,39 @@ func TestRestartedCompanyFindsItsLostBatchAtOneMember(t *testing.T) {
 		})
 	}
 }
+
+// The only intact company is ahead, and can prove the slots of an epoch only once the restarted company is in it.
+func TestRestartedCompanyWaitsForAllMembersAgainInTheNextEpoch(t *testing.T) {
+	for _, catchUpTime := range []time.Duration{time.Second, 3 * time.Second} {
+		t.Run(catchUpTime.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var hasSigned atomic.Bool
+				runner, _ := startRunnerWithCheck(t, nil, func(_ string, _ link.Class, frame []byte) {
+					messages, _ := wire.DecodeFrame(frame)
+					for _, message := range messages {
+						if message.Kind == wire.KindBatch || message.Kind == wire.KindEngine {
+							hasSigned.Store(true)
+						}
+					}
+				}, nil, 0, func() uint64 { return 0 })
+				next := *consortiumtest.New("pbft", 4, 1).Config
+				next.Epoch = 1
+				runner.HandleEvents(agentlog.SlotApplied{NextConfig: &next})
+				for index, certifiedSlot := range []uint64{0, 0, 9} {
+					sender := fmt.Sprint("company", index+1)
+					runner.HandleConnect(sender)
+					runner.HandleMessage(sender, link.Control, wire.EncodeFrame([]wire.Message{
+						{Kind: wire.KindHeartbeat, Epoch: 1, Body: wire.Heartbeat{CertifiedSlot: certifiedSlot}.Encode()},
+					}))
+				}
+				time.Sleep(catchUpTime)
+				runner.HandleEvents(agentlog.EpochStarted{Snapshot: agentlog.Snapshot{Config: &next}},
+					agentlog.BatchCreated{Batch: ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: "company0", Number: 1}}})
+				time.Sleep(1900 * time.Millisecond)
+				require.False(t, hasSigned.Load())
+				time.Sleep(200 * time.Millisecond)
+				require.True(t, hasSigned.Load())
+			})
+		})
+	}
+}
