@@ -127,10 +127,28 @@ func RetireKeys(state contract.State, current, next *consortium.Config) {
 		if successor == nil || !current.HasRuleVersion(consortium.RuleVersion2) {
 			continue
 		}
+		isReverted := current.HasRuleVersion(consortium.RuleVersion3) && recordAuthorityChange(state, &member, successor)
 		for _, key := range listOtherKeys(current, &member, successor) {
-			state.Put(append([]byte{retiredKeyPrefix}, key...), []byte{baseFormat})
+			if !isReverted || containsKey(member.ListKeys(), key) {
+				state.Put(append([]byte{retiredKeyPrefix}, key...), []byte{baseFormat})
+			}
 		}
 	}
+}
+
+// recordAuthorityChange reports whether successor reverts the last change of the member's CAs. That retires no CA:
+// the company's nodes may already use the one that a rotation has added.
+func recordAuthorityChange(state contract.State, member, successor *consortium.Member) (isReverted bool) {
+	before := append([]byte{baseFormat}, slices.Concat(member.ListAuthorityDigests()...)...)
+	after := append([]byte{baseFormat}, slices.Concat(successor.ListAuthorityDigests()...)...)
+	if bytes.Equal(before, after) {
+		return false
+	}
+	rowKey := append([]byte{previousAuthoritiesPrefix}, member.Name...)
+	previous, _ := state.Get(rowKey)
+	isReverted = bytes.Equal(previous, after)
+	state.Put(rowKey, before)
+	return isReverted
 }
 
 // retireFormerKeys remembers the keys of each company that next removes, and retires those that a company replaces

@@ -20,6 +20,9 @@ const (
 	retiredKeyPrefix = 'k'
 	// formerKeysPrefix and a removed company, from rule version 3 on: baseFormat and its last retirable keys, as a list.
 	formerKeysPrefix = 'f'
+	// previousAuthoritiesPrefix and a company, from rule version 3 on: baseFormat and the concatenated authority digests
+	// that it had before the last change of its CAs.
+	previousAuthoritiesPrefix = 'a'
 )
 
 // Proposal is a change with its approvals.

@@ -88,3 +88,17 @@ func TestReplacedAuthorityIsNeverReinstated(t *testing.T) {
 		return codes
 	})
 }
+
+func TestRevertedRotationRetiresNoAuthority(t *testing.T) {
+	chain := contracttest.NewWithVersion(t, consortium.RuleVersion3, Contract{})
+	former := chain.Config.Members[3]
+	rotated, _ := consortiumtest.NewMember("rotated")
+	both := rotated.CACertificates + former.CACertificates
+	for _, bundle := range []string{both, former.CACertificates, both, rotated.CACertificates} {
+		approveChange(t, chain, Change{Update: []Update{{Name: former.Name, CACertificates: bundle}}})
+		require.True(t, declareReady(t, chain, "company0", "company1", "company2"))
+	}
+	change := Change{Update: []Update{{Name: former.Name, CACertificates: both}}}
+	require.Equal(t, CodeInvalidChange,
+		getOutcomeCode(t, chain, "company0", Operation{Kind: KindPropose, Epoch: 4, Change: change}))
+}

@@ -110,10 +110,13 @@ func (r changeRequest) listVersion1Configs(ctx context.Context) ([]*consortium.C
 }
 
 // checkKeyNotReplaced refuses a key or CA of member that the contract may not know to be replaced: it records none
-// under rule version 1, and neither CAs nor the keys of a returning company under version 2.
+// under rule version 1, and neither CAs nor the keys of a returning company under version 2. A change that
+// reverts the preceding change of the company's CAs replaces none.
 func (r changeRequest) checkKeyNotReplaced(ctx context.Context, member consortium.Member) error {
 	// keys loses those of the company's newest epoch, which it may keep.
 	keys, isNewest := append(member.ListKeys(), member.ListAuthorityDigests()...), true
+	// authorityLists holds the company's authority digests after each change of them, newest first.
+	var authorityLists [][][]byte
 	for epoch := r.current.Epoch + 1; epoch > 0 && len(keys) > 0; epoch-- {
 		config, err := r.call.fetchEpochConfig(ctx, epoch-1)
 		if err != nil {
@@ -123,17 +126,34 @@ func (r changeRequest) checkKeyNotReplaced(ctx context.Context, member consortiu
 		if listed == nil {
 			continue
 		}
-		listedKeys := append(listed.ListKeys(), listed.ListAuthorityDigests()...)
-		isListed := func(key []byte) bool {
-			return slices.ContainsFunc(listedKeys, func(other []byte) bool { return bytes.Equal(key, other) })
+		digests := listed.ListAuthorityDigests()
+		if isNewest || !slices.EqualFunc(digests, authorityLists[len(authorityLists)-1], bytes.Equal) {
+			authorityLists = append(authorityLists, digests)
 		}
 		if isNewest {
-			keys, isNewest = slices.DeleteFunc(keys, isListed), false
-		} else if index := slices.IndexFunc(keys, isListed); index >= 0 {
+			keys, isNewest = slices.DeleteFunc(keys, newKeyMatcher(append(listed.ListKeys(), digests...))), false
+		} else if index := slices.IndexFunc(keys, newKeyMatcher(listed.ListKeys())); index >= 0 {
 			return governance.NewReplacedKeyError(&member, keys[index])
 		}
 	}
+	for index := 1; index < len(authorityLists); index++ {
+		successor := authorityLists[index-1]
+		if index+1 < len(authorityLists) && slices.EqualFunc(successor, authorityLists[index+1], bytes.Equal) {
+			continue
+		}
+		replaced := slices.DeleteFunc(slices.Clone(authorityLists[index]), newKeyMatcher(successor))
+		if keyIndex := slices.IndexFunc(keys, newKeyMatcher(replaced)); keyIndex >= 0 {
+			return governance.NewReplacedKeyError(&member, keys[keyIndex])
+		}
+	}
 	return nil
+}
+
+// newKeyMatcher returns a predicate that is true for the elements of keys.
+func newKeyMatcher(keys [][]byte) func(key []byte) bool {
+	return func(key []byte) bool {
+		return slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(key, other) })
+	}
 }
 
 func newSetTermsCommand(flags *globalFlags) *cobra.Command {

@@ -134,3 +134,19 @@ func TestCommandsRefuseAReplacedAuthority(t *testing.T) {
 	require.Contains(t, tryAs(t, testCluster, approvers[2], "governance", "update-company", oldFile),
 		"ca_certificates of "+owner.Name+" was replaced")
 }
+
+func TestAuthorityThatAnOldMemberFileDroppedIsAcceptedAgain(t *testing.T) {
+	t.Parallel()
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	approvers, owner := testCluster.Companies[:3], testCluster.Companies[3]
+	oldFile := writeEditedMember(t, owner, func(*consortium.Member) {})
+	clustertest.RunCommand(t, testCluster, "company", "rotate-ca", "prepare", "--dir", owner.Files.Directory)
+	currentFile := owner.Files.GetPath(founding.MemberFileName)
+	for _, memberFile := range []string{currentFile, oldFile, currentFile} {
+		position := enactChange(t, testCluster, approvers, "update-company", memberFile)
+		for _, approver := range approvers {
+			waitForPosition(t, approver, position)
+		}
+	}
+	require.EqualValues(t, 3, getEpoch(t, testCluster, approvers[2]))
+}
