@@ -249,6 +249,12 @@ func (c *Committer) removeUnusedSnapshots(progress *replica.Progress, certifiedS
 
 // SubmitClaims submits the node's claims until ctx ends. The company's leader calls it.
 func (c *Committer) SubmitClaims(ctx context.Context, target *service.Service) {
+	// A claim of the previous leader may still be queued, and the state would not show it.
+	for target.WaitForQueuedBatches(ctx) != nil {
+		if !timing.Sleep(ctx, pollInterval) {
+			return
+		}
+	}
 	// settled holds the last claim of each kind that needs no submission.
 	settled := map[commitment.Kind]commitment.Claim{}
 	for delay := pollInterval; timing.Sleep(ctx, delay); {

@@ -39,6 +39,8 @@ type Progress struct {
 	EpochCertificates []ledger.Certificate
 	OutboxBatchCount  int
 	OutboxBytes       int
+	// LastBatchNumber is the highest batch number that the company has used.
+	LastBatchNumber uint64
 	// OpenExpiryBucket is the lowest bucket in which the id of a request that
 	// takes effect from now on can be remembered.
 	OpenExpiryBucket uint64

@@ -254,6 +254,18 @@ func (s *Service) WaitForReadIndex(ctx context.Context) error {
 	return err
 }
 
+// WaitForQueuedBatches waits until the shared chain has taken every batch that the company committed before the call.
+func (s *Service) WaitForQueuedBatches(ctx context.Context) error {
+	if err := s.WaitForReadIndex(ctx); err != nil {
+		return err
+	}
+	lastNumber := s.GetProgress().LastBatchNumber
+	_, err := s.WaitForProgress(ctx, func(progress *replica.Progress) bool {
+		return progress.LastBatchNumber >= lastNumber+uint64(progress.OutboxBatchCount)
+	})
+	return err
+}
+
 // Consistency says how recent a read must be. The zero value reads the node's
 // own prefix.
 type Consistency struct {
