@@ -5,11 +5,12 @@
 **Symptom:** After restores as generations 2 and 3, a third restore as generation 2 reached no other company. Its node
 kept acknowledging used positions after it reached them.
 
-**Cause:** A witness keeps only the highest claim, and the node looked only for a claim of its own generation.
+**Cause:** A witness kept only the highest claim, and the node looked only for a claim of its own generation.
 
-**Fix:** The node also stops for a higher generation, unless that was restored later: a copy that is started beside the
-company must not stop it. The comparison relies on the clocks of the two restores, as it does for equal generations.
+**Fix:** A witness keeps one claim for each generation, up to 1,000, and answers with that of the claimed generation.
+A first fix stopped the node for any higher generation that was restored earlier. A second tester showed that a test
+copy, prepared before the company's own restore, then stopped the company for good.
 
-**Test:** `TestNodeStopsIfAnEarlierRestoreUsedAHigherGeneration`,
-`TestClaimConflictsWithEarlierRestoresOfItsGenerationOrAHigherOne`. Writes before the node reaches a witness remain
+**Test:** `TestNodeStopsIfItReusesAGenerationBelowTheHighestOne`,
+`TestClaimConflictsOnlyWithAnEarlierRestoreOfItsOwnGeneration`. Writes before the node reaches a witness remain
 open: `TestUsedGenerationTakesNoWriteWhileNoWitnessIsReachable` is expected to fail.

@@ -9,8 +9,9 @@ led, and signed without a new approval.
 
 **Fix:** A node that starts empty lists its keys in `unconfirmed-keys.json`. In a restored company it uses one only after
 another member has reported it usable. Retiring the others for the whole company was rejected, because a new key that
-reaches the added node first would be lost. Nodes of an earlier release confirm no key, so a node that is replaced
-during an upgrade signs only once another member is upgraded. An old key that an operator copies to a running node is
+reaches the added node first would be lost. A second tester found two stalls in the first version of this fix. So a
+leader now asks again at the start of each epoch, and a member of an earlier release, which cannot answer, confirms every
+key. An old key that an operator copies to a running node is
 still taken for a new one.
 
 **Test:** `TestNodeAddedAfterARestoreSignsOnlyWithKeysOfOtherMembers`.

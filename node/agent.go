@@ -37,10 +37,7 @@ func (n *node) startAgent(term uint64) {
 	runner := agent.NewRunner(agent.RunnerOptions{
 		Options: agent.Options{
 			ID: n.genesis.ComputeID(), Company: n.config.Company,
-			GetKeys: func() []ed25519.PrivateKey {
-				n.waitForKeyCheck(ctx)
-				return n.waitForSigningKeys(ctx)
-			},
+			GetKeys: func() []ed25519.PrivateKey { return n.waitForAgentKeys(ctx) },
 			Engines: n.extensions.listGlobalEngines(),
 			Nonce:   binary.BigEndian.Uint64(nonce[:]), Interceptor: interceptor, Logger: n.logger,
 			MinCommitInterval: time.Duration(n.config.MinCommitInterval),

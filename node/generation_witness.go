@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,8 +22,8 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
-// Every node stores the highest generation that each other company has claimed, so that a company which has lost all
-// its own files can ask for it. A stream carries one generationClaim, and then the witness's previous one.
+// Every node stores the generations that each other company has claimed, so that a company which has lost all
+// its own files can ask for them. A stream carries one generationClaim, and then the result of storeClaim.
 const (
 	generationService    = "generation"
 	generationClaimBytes = 16 + len(consortium.Hash{})
@@ -32,6 +33,8 @@ const (
 	maxClaimInterval = time.Minute
 	// minClaimWriteInterval limits the syncs that one company can cause on a witness.
 	minClaimWriteInterval = time.Second
+	// maxStoredClaimCount limits the claims of one company on a witness, which drops the lowest.
+	maxStoredClaimCount = 1000
 )
 
 // generationClaim says that a company has run in a generation. The zero value is a mere query. Its encoding is both
@@ -43,21 +46,9 @@ type generationClaim struct {
 	restoreTime uint64
 }
 
-// findConflict returns the highest generation from that of c on that answers show an earlier restore to have used, or
-// 0. A witness keeps only the highest claim, which may have replaced one of c.generation. A later restore is no
-// conflict, because it is a copy that runs beside the company.
-func (c generationClaim) findConflict(answers []generationClaim) (generation uint64) {
-	if c.restoreTime == math.MaxUint64 {
-		return 0
-	}
-	for _, answer := range answers {
-		// A release that recorded no restore time has made the earlier restore.
-		isHigherWithoutTime := answer.generation > c.generation && answer.restoreTime == math.MaxUint64
-		if answer.generation >= c.generation && answer.restoreTime < c.restoreTime || isHigherWithoutTime {
-			generation = max(generation, answer.generation)
-		}
-	}
-	return generation
+// conflictsWith reports whether answer shows that an earlier restore has used the generation of c.
+func (c generationClaim) conflictsWith(answer generationClaim) bool {
+	return answer.generation == c.generation && answer.restoreTime < c.restoreTime && c.restoreTime != math.MaxUint64
 }
 
 func (s *settings) encodeGenerationClaim(claim generationClaim) []byte {
@@ -82,7 +73,7 @@ type generationWitness struct {
 	claimFiles sync.Map
 }
 
-// claimFile holds the highest claim of one company.
+// claimFile holds one claim for each generation of one company, in ascending order.
 type claimFile struct {
 	path          string
 	mutex         sync.Mutex
@@ -101,27 +92,36 @@ func (w *generationWitness) serveStream(company string, stream net.Conn) {
 	}
 }
 
-// storeClaim keeps claim if it is higher than the previous one, which it returns.
+// storeClaim keeps claim unless its generation has one of an earlier restore. It returns the previous claim of that
+// generation, or else the highest one.
 func (f *claimFile) storeClaim(claim []byte) ([]byte, error) {
 	arrivalTime := time.Now()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	previous, err := os.ReadFile(f.path)
+	data, err := os.ReadFile(f.path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	if len(previous) != generationClaimBytes {
-		previous = make([]byte, generationClaimBytes)
+	claims := slices.Collect(slices.Chunk(data[:len(data)-len(data)%generationClaimBytes], generationClaimBytes))
+	index, found := slices.BinarySearchFunc(claims, claim, func(a, b []byte) int { return bytes.Compare(a[:8], b[:8]) })
+	previous := make([]byte, generationClaimBytes)
+	if found {
+		previous = claims[index]
+		claims = slices.Delete(claims, index, index+1)
+	} else if len(claims) > 0 {
+		previous = claims[len(claims)-1]
 	}
-	if binary.BigEndian.Uint64(claim) == 0 || bytes.Compare(claim, previous) <= 0 {
+	if binary.BigEndian.Uint64(claim) == 0 || found && bytes.Compare(claim, previous) <= 0 {
 		return previous, nil
 	}
+	claims = slices.Insert(claims, index, claim)
+	claims = claims[max(0, len(claims)-maxStoredClaimCount):]
 	if f.nextWriteTime.Sub(arrivalTime) > minClaimWriteInterval {
 		return nil, errors.New("the company has made another claim since this one arrived")
 	}
 	time.Sleep(time.Until(f.nextWriteTime))
 	f.nextWriteTime = time.Now().Add(minClaimWriteInterval)
-	return previous, configfile.Write(f.path, claim, 0o600)
+	return previous, configfile.Write(f.path, slices.Concat(claims...), 0o600)
 }
 
 // claimGeneration sends claim to all nodes of the other members of config, and returns the earlier claims of those that
@@ -192,7 +192,7 @@ func (n *node) serveGenerationClaims() {
 }
 
 // repeatGenerationClaim runs until the node stops. It fails if a witness that the restore could not reach shows that an
-// earlier restore has used the same generation or a higher one.
+// earlier restore has used the same generation.
 func (n *node) repeatGenerationClaim() error {
 	for interval := minClaimInterval; ; interval = min(2*interval, maxClaimInterval) {
 		progress, list := n.service.GetProgress(), n.revocations.Load()
@@ -200,15 +200,12 @@ func (n *node) repeatGenerationClaim() error {
 		if list.Generation == claim.generation {
 			claim.restoreTime = uint64(list.RestoreTime.UnixNano())
 		}
-		var usedGeneration uint64
-		if claim.generation > 1 {
-			usedGeneration = claim.findConflict(n.claimGeneration(n.ctx, n.link, progress.Keyring.Config, claim))
-		}
-		if usedGeneration != 0 {
+		config := progress.Keyring.Config
+		if claim.generation > 1 && slices.ContainsFunc(n.claimGeneration(n.ctx, n.link, config, claim), claim.conflictsWith) {
 			n.service.Stop("its generation was used before")
 			err := fmt.Errorf("another company records that an earlier restore has used generation %d; restore the "+
 				"company with a higher generation, from a backup or from this node's %s",
-				usedGeneration, n.getStorageDirectory())
+				claim.generation, n.getStorageDirectory())
 			return errors.Join(err, n.stateMachine.flushUpTo(n.ctx, n.stateMachine.GetAppliedIndex()))
 		}
 		if !timing.Sleep(n.ctx, interval) {

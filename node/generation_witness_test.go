@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"math"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
@@ -24,13 +23,21 @@ func TestCompanyCausesOneWriteASecondOnAWitness(t *testing.T) {
 	})
 }
 
-func TestClaimConflictsWithEarlierRestoresOfItsGenerationOrAHigherOne(t *testing.T) {
-	claim := generationClaim{generation: 3, restoreTime: 200}
-	for answer, expected := range map[generationClaim]uint64{
-		{}: 0, {2, 100}: 0, {3, 100}: 3, {3, 200}: 0, {3, 300}: 0, {3, math.MaxUint64}: 0,
-		{4, 100}: 4, {4, 300}: 0, {4, math.MaxUint64}: 4,
-	} {
-		require.Equal(t, expected, claim.findConflict([]generationClaim{answer}), "answer %v", answer)
-		require.Zero(t, generationClaim{3, math.MaxUint64}.findConflict([]generationClaim{answer}))
-	}
+func TestClaimConflictsOnlyWithAnEarlierRestoreOfItsOwnGeneration(t *testing.T) {
+	s, file := createTestSettings(t, "node1"), &claimFile{path: filepath.Join(t.TempDir(), "company")}
+	synctest.Test(t, func(t *testing.T) {
+		exchangeClaim := func(claim generationClaim) generationClaim {
+			answer, err := file.storeClaim(s.encodeGenerationClaim(claim))
+			require.NoError(t, err)
+			return s.decodeGenerationClaim(answer)
+		}
+		// Generation 100 is a copy that was restored before the company.
+		for _, claim := range []generationClaim{{100, 10}, {2, 20}, {3, 30}, {2, 20}} {
+			require.False(t, claim.conflictsWith(exchangeClaim(claim)), "claim %v", claim)
+		}
+		for _, claim := range []generationClaim{{2, 40}, {3, 40}, {2, 40}} {
+			require.True(t, claim.conflictsWith(exchangeClaim(claim)), "claim %v", claim)
+		}
+		require.Equal(t, generationClaim{100, 10}, exchangeClaim(generationClaim{}))
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -72,8 +73,8 @@ type node struct {
 	// revocations is nil until openNetwork. Only maintainRevocations replaces it.
 	revocations atomic.Pointer[revocationList]
 	// unconfirmedKeys is the content of unconfirmedKeysFileName, or nil.
-	unconfirmedKeys atomic.Pointer[[]ed25519.PublicKey]
-	areKeysChecked  atomic.Bool
+	unconfirmedKeys      atomic.Pointer[[]ed25519.PublicKey]
+	keyConfirmationMutex sync.Mutex
 
 	rollbackSearch rollbackSearch
 	// lastCheckpoints holds the end of each removed company's last epoch.

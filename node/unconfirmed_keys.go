@@ -20,7 +20,8 @@ import (
 const unconfirmedKeysFileName = "unconfirmed-keys.json"
 
 const (
-	keyCheckPollInterval = 20 * time.Millisecond
+	// keyConfirmationRuleVersion is the version of the company's rules that came with revocationsService.
+	keyConfirmationRuleVersion = 3
 	// maxKeyConfirmationInterval applies while a key that no other member may use remains listed.
 	maxKeyConfirmationInterval = time.Minute
 )
@@ -61,33 +62,13 @@ func (n *node) isKeyUnconfirmed(key ed25519.PublicKey) bool {
 	return keys != nil && containsKey(*keys, key) && n.getGeneration() != 1
 }
 
-// confirmKeys asks the other members until each unconfirmed key is usable at one of them.
+// confirmKeys repeats requestKeyConfirmation, so that the node keeps its keys if the other members leave.
 func (n *node) confirmKeys() error {
-	defer n.areKeysChecked.Store(true)
 	for interval := time.Duration(0); timing.Sleep(n.ctx, interval); {
-		keys, status := n.unconfirmedKeys.Load(), n.log.Status()
-		if keys == nil || len(*keys) == 0 || status.Generation == 1 {
+		hasKeys, isAnswered := n.requestKeyConfirmation(n.ctx)
+		if !hasKeys {
 			break
-		}
-		var names []string
-		for _, member := range status.Members {
-			if member.Name != n.config.Name {
-				names = append(names, member.Name)
-			}
-		}
-		remaining, answers := slices.Clone(*keys), fetchRevocations(n.ctx, n.mesh, names)
-		for _, answer := range answers {
-			remaining = slices.DeleteFunc(remaining, func(key ed25519.PublicKey) bool {
-				return containsKey(answer.UsableKeys, key)
-			})
-		}
-		if len(remaining) < len(*keys) {
-			_ = n.storeUnconfirmedKeys(remaining) // A failed write, as on a full disk, is repeated.
-		}
-		if len(answers) == len(names) && len(names) > 0 || status.Leader == n.config.Name {
-			n.areKeysChecked.Store(true)
-		}
-		if !n.areKeysChecked.Load() {
+		} else if !isAnswered {
 			interval = 0
 		}
 		interval = min(max(2*interval, supervisionInterval), maxKeyConfirmationInterval)
@@ -95,11 +76,44 @@ func (n *node) confirmKeys() error {
 	return nil
 }
 
-// waitForKeyCheck returns once confirmKeys has asked the members, because an agent selects its key only at its start.
-func (n *node) waitForKeyCheck(ctx context.Context) {
-	for n.getGeneration() > 1 && !n.areKeysChecked.Load() {
-		if !timing.Sleep(ctx, keyCheckPollInterval) {
-			return
+// requestKeyConfirmation confirms the keys that another member may use. hasKeys reports whether any was unconfirmed.
+func (n *node) requestKeyConfirmation(ctx context.Context) (hasKeys, isAnswered bool) {
+	keys, status := n.unconfirmedKeys.Load(), n.log.Status()
+	if keys == nil || len(*keys) == 0 || status.Generation == 1 {
+		return false, false
+	}
+	var names []string
+	var usableKeys []ed25519.PublicKey
+	for _, member := range status.Members {
+		rules, isConnected := n.mesh.GetPeerVersions(member.Name)[companyRulesName]
+		if isConnected && rules.Max < keyConfirmationRuleVersion {
+			usableKeys = append(usableKeys, *keys...) // That release cannot answer, and would use any key itself.
+		} else if member.Name != n.config.Name {
+			names = append(names, member.Name)
 		}
 	}
+	answers := fetchRevocations(ctx, n.mesh, names)
+	for _, answer := range answers {
+		usableKeys = append(usableKeys, answer.UsableKeys...)
+	}
+	n.keyConfirmationMutex.Lock()
+	defer n.keyConfirmationMutex.Unlock()
+	keys = n.unconfirmedKeys.Load()
+	isUsable := func(key ed25519.PublicKey) bool { return containsKey(usableKeys, key) }
+	if remaining := slices.DeleteFunc(slices.Clone(*keys), isUsable); len(remaining) < len(*keys) {
+		_ = n.storeUnconfirmedKeys(remaining) // A failed write, as on a full disk, is repeated.
+	}
+	return true, len(answers) > 0
+}
+
+// waitForAgentKeys is waitForSigningKeys for an agent, which selects its key only at the start of an epoch. It first
+// asks the members if that could make a key usable.
+func (n *node) waitForAgentKeys(ctx context.Context) []ed25519.PrivateKey {
+	keys, _ := n.config.LoadSigningKeys() // waitForSigningKeys logs the error.
+	if slices.ContainsFunc(listPublicKeys(keys), func(key ed25519.PublicKey) bool {
+		return n.isKeyUnconfirmed(key) && !containsKey(n.revocations.Load().RetiredKeys, key)
+	}) {
+		n.requestKeyConfirmation(ctx)
+	}
+	return n.waitForSigningKeys(ctx)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestRecoveryCertifiesTheLastSlotOfAnEpoch(t *testing.T) {
@@ -103,5 +104,22 @@ func TestCompanyNeverPassesOnEntriesThatItKnowsToBeAbandoned(t *testing.T) {
 		n.runFor(5 * time.Second)
 		require.Equal(t, expected, intact.progress.Executed)
 		require.Contains(t, holder.core.GetStatus().StallCause, "has abandoned")
+	})
+}
+
+func TestSignerOfACancelledPlanCatchesUpWhileOneCompanyIsDown(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		frozen := n.companies[3]
+		n.runFor(time.Second)
+		frozen.callCore(func(core *agent.Core) { core.SetFrozen(0, true) })
+		require.True(t, n.runUntil(time.Second, func() bool { return frozen.core.GetStatus().IsFrozen }))
+		frozen.setCutOff(true)
+		submitReconfiguration(n, func(*consortium.Config) {})
+		n.requireSettled(10 * time.Second)
+		requireEpoch(n, 1)
+		n.companies[0].stopAgent()
+		frozen.setCutOff(false)
+		n.runFor(10 * time.Second)
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.EqualValues(t, 1, frozen.core.GetStatus().Epoch) })
 	})
 }

@@ -130,6 +130,10 @@ func (s *Server) buildManifest(ctx context.Context) ([]byte, error) {
 	var progress replica.Progress
 	var certified commitment.Certified
 	err := s.Replica.Query(ctx, func(query *replica.Query) (err error) {
+		if query.HasAbandonedEntries() {
+			// The other requests are verified against a root that the requester has already.
+			return errors.New("the snapshot may be of abandoned entries")
+		}
 		progress = query.GetProgress()
 		certified, err = commitment.GetCertified(query.GetState(commitment.Name), commitment.KindSnapshot)
 		return err

@@ -3,11 +3,15 @@ package join
 import (
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
+	"github.com/nerova-freight/ledger/internal/company/attest"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
@@ -54,4 +58,21 @@ func TestReplicaThatIsBeingReloadedRefusesEachRequest(t *testing.T) {
 		response := server.buildResponse(t.Context(), "joining", request{kind, 1, 0, 1}.encode())
 		require.EqualValues(t, statusFailure, response[0])
 	}
+}
+
+func TestCompanyWithAbandonedEntriesOffersNoSnapshot(t *testing.T) {
+	files := &attest.SnapshotFiles{FS: vfs.NewMem(), Directory: "snapshots"}
+	server := &Server{Replica: newFixture(t, 0, 0).openReplica(nil), Files: files}
+	message := request{kind: requestManifest}.encode()
+	_, err := server.readRequested(t.Context(), "joining", message)
+	require.ErrorIs(t, err, errNoSnapshot)
+
+	record := agentlog.Record{Barrier: 1, Sequence: 1, Writes: []global.Write{agentlog.NewAbandonmentWrite(1)}}
+	stamp := replica.Stamp{Time: time.Now(), RequestWindow: time.Hour}
+	_, err = server.Replica.Apply(1, replica.EncodeLogEntry(stamp, [][]byte{
+		replica.AppendAgentRecord(nil, (&agentlog.Record{}).Encode()), replica.AppendAgentRecord(nil, record.Encode()),
+	}))
+	require.NoError(t, err)
+	_, err = server.readRequested(t.Context(), "joining", message)
+	require.ErrorContains(t, err, "abandoned entries")
 }

@@ -167,33 +167,36 @@ func TestRestoreRetiresTheSigningKeysOfEveryNode(t *testing.T) {
 	require.NotContains(t, string(list), newKey)
 }
 
-// restoreWhileWitnessesAreDown restores the first company as generation 3, and then as generation while all other
-// companies are down. It returns the company whose node has stored the first claim.
-func (o *outage) restoreWhileWitnessesAreDown(generation string) *cluster.Company {
+// restoreWhileWitnessesAreDown restores the first company as each of usedGenerations, and then as generation while all
+// other companies are down. It returns the company whose node has stored the claims.
+func (o *outage) restoreWhileWitnessesAreDown(generation string, usedGenerations ...string) *cluster.Company {
+	const claimBytes = 48
 	ctx, company, witness := newTestContext(o.t), o.Companies[0], o.Companies[1]
-	require.Contains(o.t, o.restoreWithoutRecords(company, "3"), "ready to start")
-	require.NoError(o.t, o.StartAndWait(ctx, company.Nodes...))
-	waitUntil(o.t, "the witness has the claim", func() bool {
-		_, err := os.Stat(filepath.Join(witness.Nodes[0].DataDirectory, "member-generations", company.Name))
-		return err == nil
-	})
+	for index, used := range usedGenerations {
+		require.Contains(o.t, o.restoreWithoutRecords(company, used), "ready to start")
+		require.NoError(o.t, o.StartAndWait(ctx, company.Nodes...))
+		waitUntil(o.t, "the witness has the claim", func() bool {
+			claims, _ := os.ReadFile(filepath.Join(witness.Nodes[0].DataDirectory, "member-generations", company.Name))
+			return len(claims) > index*claimBytes
+		})
+	}
 	require.NoError(o.t, o.Kill(ctx, o.ListOtherNodes(company.Nodes)...))
 	require.Contains(o.t, o.restoreWithoutRecords(company, generation), "ready to start")
 	return witness
 }
 
-func TestNodeStopsIfAnEarlierRestoreUsedAHigherGeneration(t *testing.T) {
+func TestNodeStopsIfItReusesAGenerationBelowTheHighestOne(t *testing.T) {
 	o := startWithBackups(t, "pbft")
 	ctx, node := newTestContext(t), o.Companies[0].Nodes[0]
-	require.NoError(t, o.StartAndWait(ctx, o.restoreWhileWitnessesAreDown("2").Nodes...))
+	require.NoError(t, o.StartAndWait(ctx, o.restoreWhileWitnessesAreDown("2", "2", "3").Nodes...))
 	require.NoError(t, o.Start(ctx, node))
-	waitForLogText(t, "an earlier restore has used generation 3", node)
+	waitForLogText(t, "an earlier restore has used generation 2", node)
 }
 
 func TestUsedGenerationTakesNoWriteWhileNoWitnessIsReachable(t *testing.T) {
 	o := startWithBackups(t, "pbft")
 	company := o.Companies[0]
-	o.restoreWhileWitnessesAreDown("3")
+	o.restoreWhileWitnessesAreDown("3", "3")
 	require.NoError(t, o.StartAndWait(newTestContext(t), company.Nodes...))
 	output := tryAs(t, o.Cluster, company, "record", "put", "booking", "1", "--timeout", "1m")
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, output, company.Name+".3:") })
@@ -208,6 +211,15 @@ func TestNodeAddedAfterARestoreSignsOnlyWithKeysOfOtherMembers(t *testing.T) {
 	rotateKey := func() {
 		o.runAs(company, "company", "rotate-key", "--dir", company.Files.Directory)
 		enactChange(t, o.Cluster, o.Companies[1:], "update-company", memberFile)
+	}
+	createNode := func(keyDirectoryName string) *cluster.Node {
+		added, err := o.CreateNode(company.Name)
+		require.NoError(t, err)
+		text, err := os.ReadFile(added.ConfigFile)
+		require.NoError(t, err)
+		text = bytes.Replace(text, []byte("../common/signing-keys"), []byte(o.getPath(keyDirectoryName)), 1)
+		require.NoError(t, os.WriteFile(added.ConfigFile, text, 0o600))
+		return added
 	}
 	addLeader := func(node *cluster.Node) {
 		require.NoError(t, o.Start(ctx, node))
@@ -225,19 +237,25 @@ func TestNodeAddedAfterARestoreSignsOnlyWithKeysOfOtherMembers(t *testing.T) {
 	o.waitForStatusText(company, "signing key of epoch 1")
 
 	// Only this node has the key that the lost generation used.
-	added, err := o.CreateNode(company.Name)
-	require.NoError(t, err)
-	text, err := os.ReadFile(added.ConfigFile)
-	require.NoError(t, err)
-	text = bytes.Replace(text, []byte("../common/signing-keys"), []byte(o.getPath("surviving-keys")), 1)
-	require.NoError(t, os.WriteFile(added.ConfigFile, text, 0o600))
-	addLeader(added)
+	addLeader(createNode("surviving-keys"))
 	o.waitForStatusText(company, "signing key of epoch 1")
 
 	rotateKey()
-	added, err = o.CreateNode(company.Name)
+	added, err := o.CreateNode(company.Name)
 	require.NoError(t, err)
 	addLeader(added)
+	o.registerContainer(company)
+
+	// A new key reaches the other members only after the node that has brought it leads.
+	require.NoError(t, os.CopyFS(o.getPath("previous-keys"), os.DirFS(keyDirectory)))
+	o.runAs(company, "company", "rotate-key", "--dir", company.Files.Directory)
+	require.NoError(t, os.Rename(keyDirectory, o.getPath("new-keys")))
+	require.NoError(t, os.Rename(o.getPath("previous-keys"), keyDirectory))
+	addLeader(createNode("new-keys"))
+	require.NoError(t, os.RemoveAll(keyDirectory))
+	require.NoError(t, os.CopyFS(keyDirectory, os.DirFS(o.getPath("new-keys"))))
+	enactChange(t, o.Cluster, o.Companies[1:], "update-company", memberFile)
+	waitUntil(t, "the company is in epoch 3", func() bool { return getStatus(t, o.Cluster, company).Epoch == 3 })
 	o.registerContainer(company)
 }
 
