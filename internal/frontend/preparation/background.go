@@ -31,10 +31,15 @@ type backgroundRequest struct {
 	items       []item
 	arrivalTime time.Time
 	timeout     time.Duration
-	done        func(service.Response, error)
-	isAnswered  atomic.Bool
+	*responder
 	// firstReadFailureTime is zero until a read has failed for another cause than a missing certificate.
 	firstReadFailureTime time.Time
+}
+
+// responder answers one client. What outlasts the request's turn refers only to it, and so keeps no payload.
+type responder struct {
+	done       func(service.Response, error)
+	isAnswered atomic.Bool
 }
 
 func (r *backgroundRequest) getRemainingTime() time.Duration {
@@ -49,9 +54,16 @@ func (r *backgroundRequest) getReadTimeout() time.Duration {
 }
 
 // answer passes the first answer to the client, and drops the later ones.
-func (r *backgroundRequest) answer(response service.Response, err error) {
+func (r *responder) answer(response service.Response, err error) {
 	if !r.isAnswered.Swap(true) {
 		r.done(response, err)
+	}
+}
+
+// answerAtTimeout answers r as pending at its timeout, unless ctx ends before.
+func (r *backgroundRequest) answerAtTimeout(ctx context.Context) {
+	if timing.Sleep(ctx, r.getRemainingTime()) {
+		r.answer(service.Response{IsPending: true}, nil)
 	}
 }
 
@@ -60,7 +72,7 @@ func (r *backgroundRequest) answer(response service.Response, err error) {
 func (p *Preparer) runInBackground(r *backgroundRequest, entered *turn) {
 	defer p.deferred.leave(entered)
 	if !r.needsRuleVersion {
-		defer p.answerWhileWaiting(r).Stop()
+		defer p.answerWhileWaiting(r)()
 	}
 	isFinal := p.answerIfFinal(r)
 	changeTime := entered.waitForPredecessors()
@@ -102,17 +114,22 @@ func (p *Preparer) answerIfFinal(r *backgroundRequest) bool {
 	return <-isFinal
 }
 
-// answerWhileWaiting returns a timer that answers r with the outcome of an earlier attempt, or else as pending.
-func (p *Preparer) answerWhileWaiting(r *backgroundRequest) *time.Timer {
-	return time.AfterFunc(minReadTimeout, func() {
+// answerWhileWaiting answers r with the outcome of an earlier attempt, or else as pending, until stop is called.
+func (p *Preparer) answerWhileWaiting(r *backgroundRequest) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	timer := time.AfterFunc(minReadTimeout, func() {
 		p.Service.AnswerRefused(r.request, errNoOutcome, 0, func(response service.Response, err error) {
 			if err == nil {
 				r.answer(response, nil)
-				return
+			} else {
+				r.answerAtTimeout(ctx)
 			}
-			time.AfterFunc(r.getRemainingTime(), func() { r.answer(service.Response{IsPending: true}, nil) })
 		})
 	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
 }
 
 // prepareAndSubmit submits r. changeTime is when the node submitted the last earlier request that r depends on.
@@ -151,13 +168,13 @@ func (p *Preparer) prepareAndSubmit(r *backgroundRequest, changeTime time.Time) 
 // submitPrepared passes r to the service. That sends a request again only until its timeout, of which the wait may
 // have left nothing, so the client's timeout gets a timer of its own.
 func (p *Preparer) submitPrepared(hasVersion2 bool, r *backgroundRequest, items []item) error {
-	deliveryTimeout := max(r.getRemainingTime(), minDeliveryTimeout)
-	timer := time.AfterFunc(deliveryTimeout, func() { r.answer(service.Response{IsPending: true}, nil) })
+	deliveryTimeout, answer := max(r.getRemainingTime(), minDeliveryTimeout), r.answer
+	timer := time.AfterFunc(deliveryTimeout, func() { answer(service.Response{IsPending: true}, nil) })
 	request := r.request
 	request.SurvivesRecovery = true
 	err := p.submitUnderVersion(hasVersion2, request, items, deliveryTimeout, func(response service.Response, err error) {
 		timer.Stop()
-		r.answer(response, err)
+		answer(response, err)
 	})
 	if timer.Stop() && err == nil {
 		timer.Reset(r.getRemainingTime())
@@ -170,7 +187,7 @@ func (p *Preparer) submitPrepared(hasVersion2 bool, r *backgroundRequest, items 
 func (p *Preparer) followFirstAttempt(r *backgroundRequest, first *turn) {
 	timer := time.NewTimer(max(r.timeout, minReadTimeout))
 	defer timer.Stop()
-	defer p.answerWhileWaiting(r).Stop()
+	defer p.answerWhileWaiting(r)()
 	select {
 	case <-timer.C:
 		r.answer(service.Response{IsPending: true}, nil)

@@ -105,3 +105,12 @@ func TestPendingRequestIsSentAgainAfterItsPreparation(t *testing.T) {
 	require.Eventually(t, func() bool { return strings.Contains(call("/v1/requests/register", "").Body, "COMMITTED") },
 		clustertest.Timeout, 10*time.Millisecond)
 }
+
+func TestPreparationEndsOnceTheProofsExceedTheRequestLimit(t *testing.T) {
+	s := startConsortium(t, consortium.DefaultRuleVersion)(t)
+	s.startAtPort()
+	remark := s.commit(port, client.Remark(&client.Custody{Remark: strings.Repeat("x", 1000)}))
+	retraction := client.Retract(&client.Custody{Container: s.number, Reference: remark.Position})
+	_, err := s.clients[port].Submit(t.Context(), slices.Repeat([]*nerovav1.Transaction{retraction}, 10_000)...)
+	require.ErrorContains(t, err, "the proofs of the request exceed")
+}

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/proof/prover"
 )
 
@@ -34,12 +36,17 @@ func (p *pass) completeItems(ctx context.Context, items []item) error {
 			readEnds[operation.Container], readEnds[""] = index+1, index+1
 		}
 	}
+	proofBytes := 0
 	for index := range items {
 		next := &items[index]
 		if end := readEnds[next.operation.Container]; index < end {
 			if err := cmp.Or(p.completeItem(ctx, next, index+1 < end), ctx.Err()); err != nil {
 				return err
 			}
+		}
+		if proofBytes += len(next.operation.Proof); proofBytes > service.MaxSharedRequestBytes {
+			return fmt.Errorf("%w: transaction %d: the proofs of the request exceed its limit of %d bytes; split it",
+				service.ErrInvalid, next.offset, service.MaxSharedRequestBytes)
 		}
 	}
 	return nil

@@ -62,7 +62,8 @@ func (p *Preparer) Submit(request service.Request, timeout time.Duration, done f
 	newBackgroundRequest := func() *backgroundRequest {
 		request.Transactions = cloneTransactions(request.Transactions)
 		return &backgroundRequest{
-			requirements: required, request: request, items: items, arrivalTime: now, timeout: timeout, done: done,
+			requirements: required, request: request, items: items, arrivalTime: now, timeout: timeout,
+			responder: &responder{done: done},
 		}
 	}
 	if first := p.deferred.findTurn(request.ID); first != nil {
