@@ -24,8 +24,12 @@ const (
 	readinessService = "readiness"
 	// readinessQueryService takes a proposal ID, and answers one byte if the node could vote after that change.
 	readinessQueryService = "readiness-query"
-	readinessTimeout      = 5 * time.Second
-	maxReadinessBytes     = 256
+	// readinessLeaderService answers one byte if the node reaches no leader with a majority in leaderProbeTimeout.
+	// Otherwise it closes the stream, as the releases without this service do.
+	readinessLeaderService = "readiness-leader"
+	leaderProbeTimeout     = 2 * time.Second
+	readinessTimeout       = 5 * time.Second
+	maxReadinessBytes      = 256
 )
 
 func (n *node) openReadiness(credentials *pki.Credentials) {
@@ -50,6 +54,18 @@ func (n *node) openReadiness(credentials *pki.Credentials) {
 			}
 			return err
 		},
+		ProbeLeader: func(ctx context.Context, member consortium.Member) error {
+			stream, err := dialMember(ctx, member, readinessLeaderService)
+			if err != nil {
+				return err
+			}
+			defer stream.Close()
+			defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
+			if _, err := io.ReadFull(stream, make([]byte, 1)); err == nil {
+				return fmt.Errorf("a node of %s has no leader", member.Name)
+			}
+			return ctx.Err()
+		},
 		Query: func(ctx context.Context, member consortium.Member, id governance.ProposalID) error {
 			stream, err := dialMember(ctx, member, readinessQueryService)
 			if err != nil {
@@ -69,6 +85,21 @@ func (n *node) openReadiness(credentials *pki.Credentials) {
 	}
 	n.link.HandleStream(readinessQueryService, n.serveReadinessQuery)
 	n.link.HandleStream(readinessService, n.serveReadiness)
+	n.link.HandleStream(readinessLeaderService, n.serveLeaderProbe)
+}
+
+// canReachLeader reports whether a majority of the company's nodes confirms a leader within leaderProbeTimeout.
+func (n *node) canReachLeader() bool {
+	ctx, cancel := context.WithTimeout(n.ctx, leaderProbeTimeout)
+	defer cancel()
+	_, err := n.log.ReadIndex(ctx)
+	return err == nil
+}
+
+func (n *node) serveLeaderProbe(_ string, stream net.Conn) {
+	if stream.SetDeadline(time.Now().Add(readinessTimeout)) == nil && !n.canReachLeader() {
+		_, _ = stream.Write([]byte{1}) // A failure means that the caller has gone.
+	}
 }
 
 func checkCertificate(credentials *pki.Credentials, own *consortium.Member) error {
@@ -128,7 +159,7 @@ func (n *node) serveReadinessQuery(_ string, stream net.Conn) {
 	if stream.SetDeadline(time.Now().Add(readinessTimeout)) != nil {
 		return
 	}
-	if _, err := io.ReadFull(stream, id[:]); err == nil && n.readiness.CanVoteAfter(n.ctx, id) {
+	if _, err := io.ReadFull(stream, id[:]); err == nil && n.readiness.CanVoteAfter(n.ctx, id) && n.canReachLeader() {
 		_, _ = stream.Write([]byte{1}) // The caller takes a failure for a no.
 	}
 }

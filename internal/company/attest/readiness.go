@@ -42,7 +42,9 @@ type Readiness struct {
 	CheckOwnCertificate func(own *consortium.Member) error
 	// Probe returns an error unless a node of member answers at its addresses, with a certificate of its CAs.
 	Probe func(ctx context.Context, member consortium.Member) error
-	// Query is Probe for a node whose CanVoteAfter must also be true.
+	// ProbeLeader is Probe for a node that must not report that it has no leader with a majority.
+	ProbeLeader func(ctx context.Context, member consortium.Member) error
+	// Query is ProbeLeader for a node whose CanVoteAfter must also be true.
 	Query func(ctx context.Context, member consortium.Member, id governance.ProposalID) error
 	// Relay passes payload to SubmitRelayed on a node of member.
 	Relay  func(ctx context.Context, member consortium.Member, payload []byte) error
@@ -197,12 +199,12 @@ func (r *Readiness) checkAbleToVote(
 	// other companies can take its part.
 	isReady := func(member consortium.Member) bool { return slices.Contains(proposal.ReadyMembers, member.Name) }
 	ready := slices.DeleteFunc(slices.Clone(others), func(member consortium.Member) bool { return !isReady(member) })
-	if probeMembers(ctx, ready, len(ready), r.Probe) == "" {
+	if probeMembers(ctx, ready, len(ready), r.ProbeLeader) == "" {
 		return nil
 	}
 	probeVoter := func(ctx context.Context, member consortium.Member) error {
 		if isReady(member) {
-			return r.Probe(ctx, member)
+			return r.ProbeLeader(ctx, member)
 		}
 		return r.Query(ctx, member, proposal.ID)
 	}

@@ -96,7 +96,17 @@ func TestOldMemberFileCannotReinstateAReplacedKey(t *testing.T) {
 
 func TestStatementOfACompanyThatIsDownEnactsNoChangeThatEndsTheQuorum(t *testing.T) {
 	t.Parallel()
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	requireStaleStatementEnactsNothing(t, 1)
+}
+
+func TestStatementOfACompanyWithoutAMajorityEnactsNoChangeThatEndsTheQuorum(t *testing.T) {
+	t.Parallel()
+	requireStaleStatementEnactsNothing(t, 3)
+}
+
+// requireStaleStatementEnactsNothing kills a majority of the nodeCount nodes of a company that is ready for a change.
+func requireStaleStatementEnactsNothing(t *testing.T, nodeCount int) {
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: nodeCount})
 	owner, steady, leaving := testCluster.Companies[0], testCluster.Companies[1], testCluster.Companies[2]
 	returning := testCluster.Companies[3]
 	require.NoError(t, testCluster.Kill(newTestContext(t), returning.Nodes...))
@@ -111,10 +121,10 @@ func TestStatementOfACompanyThatIsDownEnactsNoChangeThatEndsTheQuorum(t *testing
 			filepath.Join(hiddenDirectory, founding.MemberFileName), "--wait", "0s")
 	}
 	waitUntil(t, "two companies are ready", func() bool {
-		return strings.Contains(runAs(t, testCluster, steady, "governance", "show"), "Not ready yet: carrier1, customs1")
+		return strings.Contains(runAs(t, testCluster, steady, "governance", "show"), "Not ready yet: carrier1, customs1.")
 	})
 
-	require.NoError(t, testCluster.Kill(newTestContext(t), leaving.Nodes...))
+	require.NoError(t, testCluster.Kill(newTestContext(t), leaving.Nodes[:nodeCount/2+1]...))
 	require.NoError(t, testCluster.StartAndWait(newTestContext(t), returning.Nodes...))
 	waitUntil(t, "the returning company does not complete the quorum", func() bool {
 		return strings.Contains(tryAs(t, testCluster, returning, "status"), "down or could not vote: carrier1, port1")
