@@ -23,7 +23,7 @@ const (
 	// keyConfirmationRuleVersion is the version of the company's rules that came with revocationsService.
 	keyConfirmationRuleVersion = 3
 	// maxKeyConfirmationInterval applies while a key that no other member may use remains listed.
-	maxKeyConfirmationInterval = time.Minute
+	maxKeyConfirmationInterval = 5 * time.Second
 )
 
 func (s *settings) getUnconfirmedKeysFile() string {
@@ -65,7 +65,11 @@ func (n *node) isKeyUnconfirmed(key ed25519.PublicKey) bool {
 // confirmKeys repeats requestKeyConfirmation, so that the node keeps its keys if the other members leave.
 func (n *node) confirmKeys() error {
 	for interval := time.Duration(0); timing.Sleep(n.ctx, interval); {
+		previousKeys := n.unconfirmedKeys.Load()
 		hasKeys, isAnswered := n.requestKeyConfirmation(n.ctx)
+		if runner := n.agent.Load(); runner != nil && n.unconfirmedKeys.Load() != previousKeys {
+			runner.ReloadKeys()
+		}
 		if !hasKeys {
 			break
 		} else if !isAnswered {
