@@ -36,6 +36,7 @@ The delays were inserted into a copy of the code at about 800 sites: before lock
 | `TestMeshConvergesWhenBothEndsDial` | No end stalls for longer than a duplicate connection lingers, 200 ms. Only a faster round is now checked. | 300 ms |
 | `TestNearlyFullDiskRefusesWrites` | No attempt is in flight at the command's deadline. | 900 ms |
 | `TestStatusAndGetRequestAgreeWithTheAcknowledgement`, named transfers, audits of one node | The leader stays, and no node stops serving because it lags. | 900 ms |
+| Four tests of a node that refuses to run | `Start` sees the process before it exits. They use `StartAllowingExit`, and still require the cause in the log. | One poll, 20 ms |
 | `TestLimits` | A certificate arrives within 5 s. A first fix also assumed that each later call waits that long. | 900 ms |
 | `TestREST`, `TestNodeWithRoomRefusesWritesWhileAMajorityIsNearlyFull`, `TestS3Store`, `TestConsoleInABrowser` | A shared request is proposed before a later private one; a 503 has one cause; an ephemeral port stays free; a browser starts within 20 s. | Found by reading |
 

@@ -30,7 +30,7 @@ func TestCompanyWithRolledBackDisksStopsAndIsRestored(t *testing.T) {
 	require.NoError(t, c.RestoreDisk(c.newContext(), target))
 	for range 2 {
 		require.NoError(t, os.Truncate(target.LogFile, 0))
-		require.NoError(t, c.Start(c.newContext(), target))
+		require.NoError(t, c.StartAllowingExit(c.newContext(), target))
 		c.requireStopAfterRollback(target)
 	}
 
@@ -69,7 +69,7 @@ func TestRolledBackCompaniesSignNothingBeforeADistantOneHasAnswered(t *testing.T
 	require.NoError(t, c.RestoreDisk(c.newContext(), rolledBack...))
 	clustertest.RunCommand(t, c.Cluster,
 		"cluster", "fault", "delay", intact.Name, "--delay", "300ms", "--dir", c.Directory)
-	require.NoError(t, c.Start(c.newContext(), rolledBack...))
+	require.NoError(t, c.StartAllowingExit(c.newContext(), rolledBack...))
 	for index, target := range rolledBack {
 		require.NoError(t, c.connectToNode(target).SubmitAsync(client.NewRequestID(),
 			[]*nerovav1.Transaction{register(fmt.Sprint("FORK", index))}, func(response *nerovav1.SubmitResponse, _ error) {

@@ -120,6 +120,16 @@ func (c *Cluster) Start(ctx context.Context, nodes ...*Node) error {
 	})
 }
 
+// StartAllowingExit is Start for nodes that are expected to exit, which they may do before Start has seen them run.
+func (c *Cluster) StartAllowingExit(ctx context.Context, nodes ...*Node) error {
+	return runForEach(nodes, func(node *Node) error {
+		if err := c.Start(ctx, node); !errors.Is(err, errExited) {
+			return err
+		}
+		return nil
+	})
+}
+
 func (c *Cluster) startProcess(ctx context.Context, node *Node) error {
 	logFile, err := os.OpenFile(node.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
@@ -152,8 +162,10 @@ func (c *Cluster) startProcess(ctx context.Context, node *Node) error {
 	return ctx.Err()
 }
 
+var errExited = errors.New("exited")
+
 func newExitError(node *Node) error {
-	return fmt.Errorf("node %s exited; its log %s ends with:\n%s", node.Name, node.LogFile, node.ReadLogTail())
+	return fmt.Errorf("node %s %w; its log %s ends with:\n%s", node.Name, errExited, node.LogFile, node.ReadLogTail())
 }
 
 // Up starts or resumes every node that is down or paused, and waits until all serve.

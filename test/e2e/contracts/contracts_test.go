@@ -118,7 +118,7 @@ func TestPrivateContractVersionStartsOnceEveryNodeHasIt(t *testing.T) {
 
 	require.NoError(t, c.Stop(c.ctx, nodes[2]))
 	c.selectRelease(releaseFirst)
-	require.NoError(t, c.Start(c.ctx, nodes[2]))
+	require.NoError(t, c.StartAllowingExit(c.ctx, nodes[2]))
 	c.waitForExit(nodes[2], "version 2 of the private contract "+privateContract)
 }
 

@@ -189,7 +189,7 @@ func TestNodeStopsIfItReusesAGenerationBelowTheHighestOne(t *testing.T) {
 	o := startWithBackups(t, "pbft")
 	ctx, node := newTestContext(t), o.Companies[0].Nodes[0]
 	require.NoError(t, o.StartAndWait(ctx, o.restoreWhileWitnessesAreDown("2", "2", "3").Nodes...))
-	require.NoError(t, o.Start(ctx, node))
+	require.NoError(t, o.StartAllowingExit(ctx, node))
 	waitForLogText(t, "an earlier restore has used generation 2", node)
 }
 
