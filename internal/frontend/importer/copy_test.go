@@ -246,6 +246,67 @@ func TestCarriersCopyOfAGateInTakesNoCustody(t *testing.T) {
 	})
 }
 
+func TestWithdrawnAndForeignMovesLeaveTheCorrectHolder(t *testing.T) {
+	m := startMembers(t, 2)
+	for sender, companies := range map[*client.Client][]string{
+		m.carrier: {"port1"}, m.port: {"carrier1"}, m.rival: {"carrier1", "port1"},
+	} {
+		for _, company := range companies {
+			clustertest.Commit(t, sender, client.Agree(&client.Custody{Company: company, ReceiverReports: true}))
+		}
+	}
+	m.runTrip(t, "a retried cancellation restores no movement", func(r *trip) {
+		r.importAll(discharge, gateOut, gateOutCancellation, formatInterchange(9, "36+G1+9", "020800"))
+		r.answerCorrection(r.port, client.Retract)
+		r.requireImportWith(r.port, gateOutCancellation, &options{RetryRejected: true}, "SKIPPED")
+		require.Len(r.t, r.listEvents(), 1)
+	})
+	for _, test := range []struct {
+		documentName, holder string
+		otherParty           *client.Client
+	}{{"46", "port1", m.carrier}, {"34", "carrier2", m.rival}} {
+		m.runTrip(t, "a copy of the reversed transfer "+test.documentName, func(r *trip) {
+			r.commit(r.carrier, client.Handoff,
+				&client.Custody{To: test.holder, EventType: "DISC", EventTime: "2026-07-01T14:00Z"})
+			original := formatInterchange(1, test.documentName+"+T1+9", "020800", "NAD+CF+CARRIER1")
+			r.requireImport(r.port, original, "COMMITTED")
+			r.requireImport(r.port, formatInterchange(2, test.documentName+"+T1+1", "020800", "NAD+CF+CARRIER1"), "WAITING")
+			r.answerCorrection(test.otherParty, client.ConfirmCorrection)
+			r.requireImport(r.carrier, original, "REJECTED reversed")
+			require.Equal(r.t, test.holder, r.getContainer().Holder)
+		})
+	}
+	for _, test := range [][3]string{
+		{"DISC", formatMovements("DISC,2026-07-09 14:00,"), "REJECTED ambiguous_row"},
+		{"DISC", formatInterchange(2, "44+D9+9", "091400", "NAD+CF+CARRIER1"), "WAITING missing_move"},
+		{"GTIN", formatInterchange(2, "34+G9+9", "091400", "NAD+CF+CARRIER1"), "COMMITTED"},
+	} {
+		m.runTrip(t, "the carrier has recorded the terminal's arrival after its own: "+test[2], func(r *trip) {
+			r.requireImport(r.port, discharge, "COMMITTED")
+			r.requireImport(r.carrier, formatMovements("GTIN,2026-07-02 08:00,"), "COMMITTED")
+			r.commit(r.carrier, client.Movement, &client.Custody{EventType: test[0], EventTime: "2026-07-09T14:00Z"})
+			r.requireImport(r.port, test[1], test[2])
+			if test[2] != "COMMITTED" {
+				r.requireImportWith(r.port, test[1], &options{RetryRejected: true}, "COMMITTED")
+			}
+			require.Equal(r.t, "port1", r.getContainer().Holder)
+		})
+	}
+	m.runTrip(t, "a retried original overrides its cancellation", func(r *trip) {
+		r.importAll(discharge, gateOut, gateOutCancellation)
+		r.requireImportWith(r.port, gateOut, &options{RetryRejected: true}, "COMMITTED")
+		require.Len(r.t, r.listEvents(), 2)
+	})
+	m.runTrip(t, "a reversed load leaves the earlier movements protected", func(r *trip) {
+		r.importAll(discharge, gateOut, formatInterchange(3, "46+L1+9", "030900", "NAD+CF+CARRIER1"))
+		cancellation := formatInterchange(4, "46+L1+1", "030900", "NAD+CF+CARRIER1")
+		r.requireImport(r.port, cancellation, "WAITING")
+		r.answerCorrection(r.carrier, client.ConfirmCorrection)
+		r.requireImport(r.port, cancellation, "SKIPPED")
+		r.requireImport(r.port, dischargeCancellation, "REJECTED not_correctable")
+	})
+}
+
 // TestAmbiguousClockTimesAreNotGuessed has second files whose clock times do not identify their instants.
 func TestAmbiguousClockTimesAreNotGuessed(t *testing.T) {
 	m := startMembers(t, 2)

@@ -203,7 +203,8 @@ func (p *planner) findMove() (move *custody.Record, isRecorded bool) {
 	}
 	return p.followAcceptance(p.findNewest(func(entry *custody.Record) bool {
 		if entry.Origin != p.company {
-			return entry.Output.Action == custody.ActionMoved && p.isSameArrival(entry) && p.mayBeCopy(entry)
+			isSameMovement := entry.Output.Action == custody.ActionMoved && p.isSameArrival(entry)
+			return (isSameMovement || p.isSameReversedTransfer(entry)) && p.mayBeCopy(entry)
 		}
 		return p.isSameMove(entry) || p.isRereadMove(entry)
 	})), false
@@ -215,6 +216,13 @@ func (p *planner) isSameArrival(entry *custody.Record) bool {
 	return p.Mode == importfile.ModeMovement && p.event.IsArrival() && p.dryRun.Container.Holder != p.company &&
 		p.canBeMove(entry) && entry.Event.Type == p.event.Type && !p.isStatedByOtherRow(entry) &&
 		p.hasTime(entry, func(left, right custody.EventTime) bool { return isSameTime(left.ToTime(), right.ToTime()) })
+}
+
+// isSameReversedTransfer reports whether entry is a reversed transfer with the statement's type and time, and the
+// company is its carrier. Another company's row can be the move that replaces entry.
+func (p *planner) isSameReversedTransfer(entry *custody.Record) bool {
+	return entry.Output.Action.IsTransfer() && entry.State == custody.StateReversed && p.isCarrierOf(entry) &&
+		p.Mode == importfile.ModeMovement && p.isDated() && (p.isSameMove(entry) || p.isSameArrival(entry))
 }
 
 // mayBeOtherEvent reports whether move, which has the statement's type and time, need not be the event that the
@@ -235,19 +243,22 @@ func (p *planner) mayBeOtherEvent(move *custody.Record) bool {
 }
 
 // hasDelivered reports whether the sender of move received the container from the company, with an arrival.
+// A discharge after another kind of arrival follows a voyage, and so can be at any terminal.
 func (p *planner) hasDelivered(move *custody.Record) bool {
 	transfer := p.findNewest(func(entry *custody.Record) bool {
 		return entry.Index < move.Index && entry.Output.Action.IsTransfer() && entry.Output.Holder == move.Origin &&
 			entry.Output.Action != custody.ActionReversed && !entry.IsWithdrawn()
 	})
-	return transfer != nil && p.isParty(transfer) && transfer.Event.IsArrival()
+	return transfer != nil && p.isParty(transfer) && transfer.Event.IsArrival() &&
+		(move.Event.Type != "DISC" || transfer.Event.Type == "DISC")
 }
 
-// isCarrierOf reports whether the company is known to get copies of the terminal's report of move.
+// isCarrierOf reports whether the company is known to get copies of the terminal's report of move. A delivery
+// to the container's operator or prefix owner does not show that.
 func (p *planner) isCarrierOf(move *custody.Record) bool {
-	return p.findOperator(p.Shared, p.Report) == p.company ||
-		custody.FindPrefixOwner(p.source.Clock.Config, p.container) == p.company ||
-		(move.Output.Action == custody.ActionMoved && p.hasDelivered(move))
+	carriers := []string{p.findOperator(p.Shared, p.Report), custody.FindPrefixOwner(p.source.Clock.Config, p.container)}
+	return slices.Contains(carriers, p.company) ||
+		(move.Output.Action == custody.ActionMoved && !slices.Contains(carriers, move.Origin) && p.hasDelivered(move))
 }
 
 // mayBeCopy reports whether the statement can be a copy of a terminal's report of move, and so must not take the

@@ -144,9 +144,10 @@ func (p *planner) compareReports(left, right sentReport) int {
 }
 
 // isRestoration reports whether the record's entry was withdrawn without a cancellation, so its reports are valid.
+// A statement that is a cancellation restores nothing.
 func (p *planner) isRestoration() bool {
 	recorded := p.followAcceptance(p.findRecordedEntry(p.record))
-	return recorded != nil && !isStanding(recorded) && !p.followsCancellation()
+	return recorded != nil && !isStanding(recorded) && !p.followsCancellation() && !p.isCancellation()
 }
 
 // sumReports returns the latest report. If that is a change, it adds each field that the change omits and that one of

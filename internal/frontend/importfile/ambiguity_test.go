@@ -57,11 +57,38 @@ func TestLabelRowsAreNoSecondTable(t *testing.T) {
 	}
 }
 
+func TestTextRowFailsAlone(t *testing.T) {
+	for _, rows := range []string{
+		"---------,----\nNRVU0000002,17", "NRVU0000002,17\n#REF!,#N/A", "NRVU0000002,17\nVOID,VOID",
+		"NRVU0000002,S9\nillegible,broken",
+	} {
+		file := parseText(t, "container,seal\n"+rows+"\nNRVU0000018,S10\n", &options{})
+		require.Len(t, file.Rows, 3, rows)
+		require.Len(t, slices.DeleteFunc(file.Rows, func(row *nerovav1.ImportRow) bool { return row.Error != "" }), 2, rows)
+	}
+}
+
+func TestHeaderAboveAnotherFormatIsNoLabel(t *testing.T) {
+	for _, seal := range []string{"S1", "123456", ""} {
+		for _, table := range []string{"Box,Rate\nNRVU0000018,900,EUR\n", "Load,Rate\nNRVU0000018,900\n"} {
+			_, err := tryParseText("container,seal,booking\nNRVU0000002,"+seal+",B1\n\n"+table, &options{})
+			require.ErrorContains(t, err, "headers of tables with different columns", seal+table)
+		}
+	}
+}
+
+// TestTextRowBetweenNumbersFailsAlone has a row that looks like the header "Box,Rate" above a rate.
+func TestTextRowBetweenNumbersFailsAlone(t *testing.T) {
+	_, err := tryParseText("container,seal\nNRVU0000002,101\nillegible,broken\nNRVU0000018,102\n", &options{})
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}
+
 // TestUnmarkedHeaderIsDetected has headers that look like a row with a mistyped container, or like a title.
 func TestUnmarkedHeaderIsDetected(t *testing.T) {
 	for _, text := range []string{
 		"container,seal\nNRVU0000002,S1\nBox,Customer\nNRVU0000018,Acme\n",
 		"container,event_type,seal\nNRVU0000002,GTOT,S1\nBox,Kind,Rate 2026\nNRVU0000018,GTOT,900\n",
+		"container,seal\nNRVU0000002,101\n\nLoad,Rate\nNRVU0000018,900\n",
 	} {
 		_, err := tryParseText(text, &options{})
 		knownbug.ExpectFailure(t, func(t require.TestingT) {

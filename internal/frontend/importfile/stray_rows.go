@@ -38,6 +38,9 @@ var (
 	placeholderPattern = regexp.MustCompile(`^(tb[acdn]|n[an]|unknown|none|null|pending|missing|x+)$`)
 	// codePattern matches one word with both a letter and a digit.
 	codePattern = regexp.MustCompile(`^[\w-]*([A-Za-z]-?\d|\d-?[A-Za-z])[\w-]*$`)
+	// fillerPattern matches an empty cell, an underline or a spreadsheet's error value.
+	fillerPattern   = regexp.MustCompile(`^([-=_*.?]*|#[A-Z/0]+[!?]?)$`)
+	digitRunPattern = regexp.MustCompile(`\d+`)
 )
 
 // isFooterRow reports whether row has a label such as "Total" or a page number, and otherwise only quantities.
@@ -206,6 +209,39 @@ func (t *table) isLabelRow(row, next record, knownNames map[string]bool) bool {
 		(next.cells == nil || countValues(next.cells[min(2, len(next.cells)):]) > 0)
 }
 
+// hasSameFormat reports whether both cells are event types or load statuses, or differ only in their digits. Plain
+// numbers must also have one length.
+func hasSameFormat(left, right string) bool {
+	if kind := classifyCell(left); kind == cellEventType || kind == cellLoadStatus {
+		return kind == classifyCell(right)
+	}
+	return digitRunPattern.ReplaceAllString(left, "0") == digitRunPattern.ReplaceAllString(right, "0") &&
+		(len(left) == len(right) || !quantityPattern.MatchString(left))
+}
+
+// isSameTable reports whether the data rows previous and next have the same format in each column, and a code such as
+// S1 in one. Plain numbers do not suffice, since a rate can have the format of a seal.
+func (t *table) isSameTable(previous, next record) bool {
+	hasCode := false
+	for column := range max(len(previous.cells), len(next.cells)) {
+		if column == t.containerIndex {
+			continue
+		}
+		if !hasSameFormat(previous.getCell(column), next.getCell(column)) {
+			return false
+		}
+		hasCode = hasCode || codePattern.MatchString(next.getCell(column))
+	}
+	return hasCode
+}
+
+// isFillerRow reports whether each cell of row matches fillerPattern or repeats its container cell.
+func (t *table) isFillerRow(row record) bool {
+	return !slices.ContainsFunc(row.cells, func(cell string) bool {
+		return cell != row.getCell(t.containerIndex) && !fillerPattern.MatchString(cell)
+	})
+}
+
 // cellCounts describes the cells of a possible header.
 type cellCounts struct {
 	// valueCount counts the cells that look like values of their columns, and quantityCount the numbers among them.
@@ -213,6 +249,8 @@ type cellCounts struct {
 	hasKnownName              bool
 	// hasTextAboveValue means that a cell is plain text, and the next data row's cell is not.
 	hasTextAboveValue bool
+	// hasFormatChange means that such a value has a digit, and another format than in the previous data row.
+	hasFormatChange bool
 }
 
 // countCells compares row with the data rows around it.
@@ -231,6 +269,8 @@ func (t *table) countCells(previous, row, next record, knownNames map[string]boo
 			counts.valueCount++
 		case kind == cellText && classifyCell(next.getCell(column)) != cellText:
 			counts.hasTextAboveValue = true
+			counts.hasFormatChange = counts.hasFormatChange || (previous.line != t.header.line &&
+				hasDigit(next.getCell(column)) && !hasSameFormat(above, next.getCell(column)))
 		}
 	}
 	return counts
@@ -262,11 +302,12 @@ func (t *table) isOtherHeader(index, minGap int, containerNames []string, knownN
 	case findColumns(row.cells, containerNames...) != nil:
 		return startsBlock || hasOnlyNames
 	case t.isLabelRow(row, next, knownNames):
-		return false
+		return startsBlock && hasOnlyNames && counts.hasFormatChange
 	case container == "":
 		return startsBlock && (counts.hasKnownName || (hasOnlyNames && counts.hasTextAboveValue))
 	case counts.hasKnownName:
 		return startsBlock || hasOnlyNames
 	}
-	return (startsBlock && 2*counts.valueCount < countValues(row.cells)) || (hasOnlyNames && counts.hasTextAboveValue)
+	return (startsBlock && 2*counts.valueCount < countValues(row.cells)) ||
+		(hasOnlyNames && counts.hasTextAboveValue && !t.isFillerRow(row) && !t.isSameTable(previous, next))
 }
