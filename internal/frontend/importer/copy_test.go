@@ -303,7 +303,8 @@ func TestWithdrawnAndForeignMovesLeaveTheCorrectHolder(t *testing.T) {
 		r.requireImport(r.port, cancellation, "WAITING")
 		r.answerCorrection(r.carrier, client.ConfirmCorrection)
 		r.requireImport(r.port, cancellation, "SKIPPED")
-		r.requireImport(r.port, dischargeCancellation, "REJECTED not_correctable")
+		require.Len(r.t, r.requireRejection(dischargeCancellation, "not_correctable",
+			`^the reversal of shared:\d+ would withdraw this company's later moves (.+); cancel or retract them`), 1)
 	})
 }
 
