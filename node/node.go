@@ -12,6 +12,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +28,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/frontend/server"
 	"github.com/nerova-freight/ledger/internal/network/transport"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/internal/proof/join"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -210,13 +212,23 @@ func (n *node) listen() error {
 	return nil
 }
 
+// A killed process releases its process lock before the kernel has closed its sockets.
+const (
+	portReleaseTimeout  = 5 * time.Second
+	listenRetryInterval = 20 * time.Millisecond
+)
+
 // openListener listens on address, which is the value of field in the configuration's listen table.
 func (s *settings) openListener(ctx context.Context, field, address string) (net.Listener, error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("%s: listen.%s: %w", s.config.File, field, err)
+	for deadline := time.Now().Add(portReleaseTimeout); ; {
+		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+		if err == nil {
+			return listener, nil
+		}
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) || !timing.Sleep(ctx, listenRetryInterval) {
+			return nil, fmt.Errorf("%s: listen.%s: %w", s.config.File, field, err)
+		}
 	}
-	return listener, nil
 }
 
 // openLedger creates the replica and what feeds and serves it.
