@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestCompanyCausesOneWriteASecondOnAWitness(t *testing.T) {
@@ -39,5 +41,25 @@ func TestClaimConflictsOnlyWithAnEarlierRestoreOfItsOwnGeneration(t *testing.T) 
 			require.True(t, claim.conflictsWith(exchangeClaim(claim)), "claim %v", claim)
 		}
 		require.Equal(t, generationClaim{100, 10}, exchangeClaim(generationClaim{}))
+	})
+}
+
+// TestLaterClaimOfAnEarlierRestoreDoesNotStopTheCompany has a copy that was restored first, but starts second.
+func TestLaterClaimOfAnEarlierRestoreDoesNotStopTheCompany(t *testing.T) {
+	s, file := createTestSettings(t, "node1"), &claimFile{path: filepath.Join(t.TempDir(), "company")}
+	synctest.Test(t, func(t *testing.T) {
+		hasConflict := func(claim generationClaim) bool {
+			answer, err := file.storeClaim(s.encodeGenerationClaim(claim))
+			require.NoError(t, err)
+			return claim.conflictsWith(s.decodeGenerationClaim(answer))
+		}
+		companyClaim := generationClaim{generation: 2, restoreTime: 20}
+		require.False(t, hasConflict(companyClaim))
+		copyHasConflict := hasConflict(generationClaim{generation: 2, restoreTime: 10})
+		companyHasConflict := hasConflict(companyClaim)
+		knownbug.ExpectFailure(t, func(t require.TestingT) {
+			require.False(t, companyHasConflict, "the first claimant of generation 2 must keep running")
+			require.True(t, copyHasConflict, "the second claimant of generation 2 must stop")
+		})
 	})
 }
