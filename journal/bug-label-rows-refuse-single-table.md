@@ -9,3 +9,5 @@ second header, and titles with a code as rows.
 another value, and an identifier that ends with a date, are titles. A label below the header still fails as a row.
 
 **Test.** `TestLabelRowsAreNoSecondTable` and `TestTitleWithADateIsNoRow`.
+
+[One rule](bug-unmarked-header-shares-private-cells.md) has since replaced this fix.

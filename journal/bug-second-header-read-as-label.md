@@ -10,3 +10,5 @@ This also refuses a real label between two seals of different formats. A table w
 first table is still missed.
 
 **Test.** `TestHeaderAboveAnotherFormatIsNoLabel`; `TestUnmarkedHeaderIsDetected` for the open case.
+
+[One rule](bug-unmarked-header-shares-private-cells.md) has since replaced this fix.

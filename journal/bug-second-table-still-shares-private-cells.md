@@ -10,3 +10,5 @@ because such a row must fail alone. A header is still missed if nothing separate
 digit or only text below it.
 
 **Test.** `TestSecondTableIsFoundWhateverItsRows`; `TestUnmarkedHeaderIsDetected` for the open cases.
+
+[One rule](bug-unmarked-header-shares-private-cells.md) has since replaced this fix.

@@ -10,3 +10,5 @@ have the same formats and a code such as S1. Between other rows, such as those w
 still refuse the file: they look like `Box,Rate`, and a wrong guess would publish private cells.
 
 **Test.** `TestTextRowFailsAlone`; `TestTextRowBetweenNumbersFailsAlone` for the open case.
+
+[One rule](bug-unmarked-header-shares-private-cells.md) has since replaced this fix.

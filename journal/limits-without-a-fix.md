@@ -25,6 +25,12 @@ Dropping it can fork the order, and accepting it lets one liar set the shared ti
 **A restore loses the private writes that followed the backup** (`TestRestoreKeepsTheRequestsThatFollowedTheBackup`). No other company
 may hold them, so no copy exists. The brief promises durability only while a majority survives.
 
+**A CSV header and an unreadable row can be the same text** (`TestTextRowBetweenNumbersFailsAlone`, `TestHeaderWithoutANameIsDetected`).
+Under `container,seal`, the line `illegible,broken` above the seal 102 has the form of `Box,Rate` above the rate 102. A rule that imports the
+seal publishes the rate. Four sets of heuristics each failed one way or the other. We reject the rows below such words. We do not for `Box,2026`
+or for a column without a name, which have the forms of a row with an unreadable container and of the group line `Vessel,ANNA`. Otherwise nearly
+every bad row would stop the rest of its file.
+
 ## Open, with a fix that was not made
 
 | Limit | The fix, and its cost |

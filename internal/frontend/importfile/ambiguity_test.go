@@ -13,12 +13,27 @@ import (
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
+// requireLastRowRejected checks that text has a valid first row, and a last row that shares nothing.
+func requireLastRowRejected(t *testing.T, text string) {
+	t.Helper()
+	rows := parseText(t, text, &options{Timezone: "UTC"}).Rows
+	require.Empty(t, rows[0].Error, text)
+	require.Contains(t, rows[len(rows)-1].Error, "may be the header of another table", text)
+	require.Empty(t, rows[len(rows)-1].Shared.Seals, text)
+}
+
 func TestSecondTableIsFoundWhateverItsRows(t *testing.T) {
 	const firstTable = "container,event_type,seal\nNRVU0000002,GTIN,S1\n"
 	for _, secondTable := range []string{
 		"container,event_type,booking\nNRVU0000019,GTOT,B1\n",
 		"container,event_type,booking\nsee below\n",
 		"Container No,Move,Booking\n,GTOT,B1\n",
+		"Booking,Container\nB1,NRVU0000019\n",
+	} {
+		_, err := tryParseText(firstTable+secondTable+"NRVU0000023,GTOT,B2\n", &options{})
+		require.ErrorContains(t, err, "headers of tables with different columns", secondTable)
+	}
+	for _, secondTable := range []string{
 		"Box,event_type,booking\n",
 		"\nKiste,Art,Buchung\n",
 		"\nTanks\nTank,Art,Contract\n",
@@ -34,13 +49,14 @@ func TestSecondTableIsFoundWhateverItsRows(t *testing.T) {
 		"Rates,July\nBox,Kind,Rate\n",
 		"\nBox,Empty,Full\n",
 	} {
-		_, err := tryParseText(firstTable+secondTable+"NRVU0000023,GTOT,B2\n", &options{})
-		require.ErrorContains(t, err, "headers of tables with different columns", secondTable)
+		requireLastRowRejected(t, firstTable+secondTable+"NRVU0000023,GTOT,B2\n")
 	}
 	_, err := tryParseText("container,event_type\nNRVU0000019,GTIN\nNRVU0000023,GTIN\n\n"+firstTable, &options{})
 	require.ErrorContains(t, err, "lines 1 and 5 are headers")
 	for _, badRow := range []string{"\nTBA,GTIN,", "unknown,Gate In,none", "NRVU0000019,GTIN,Container", "\nTotal,all"} {
-		require.Len(t, parseText(t, firstTable+badRow+"\nNRVU0000023,GTOT,S2\n", &options{}).Rows, 3, badRow)
+		rows := parseText(t, firstTable+badRow+"\nNRVU0000023,GTOT,S2\n", &options{}).Rows
+		require.Len(t, rows, 3, badRow)
+		require.Empty(t, rows[2].Error, badRow)
 	}
 }
 
@@ -60,7 +76,8 @@ func TestLabelRowsAreNoSecondTable(t *testing.T) {
 func TestTextRowFailsAlone(t *testing.T) {
 	for _, rows := range []string{
 		"---------,----\nNRVU0000002,17", "NRVU0000002,17\n#REF!,#N/A", "NRVU0000002,17\nVOID,VOID",
-		"NRVU0000002,S9\nillegible,broken",
+		"NRVU0000002,S9\nillegible,AB77", "NRVU0000002,S9\n,123456", "NRVU0000002,none\nillegible,none",
+		"NRVU0000002,S9\nNRVU 00002,broken", "NRVU0000002,S9\nSubtotal,Acme", "NRVU0000002,S9\nReefers",
 	} {
 		file := parseText(t, "container,seal\n"+rows+"\nNRVU0000018,S10\n", &options{})
 		require.Len(t, file.Rows, 3, rows)
@@ -71,16 +88,54 @@ func TestTextRowFailsAlone(t *testing.T) {
 func TestHeaderAboveAnotherFormatIsNoLabel(t *testing.T) {
 	for _, seal := range []string{"S1", "123456", ""} {
 		for _, table := range []string{"Box,Rate\nNRVU0000018,900,EUR\n", "Load,Rate\nNRVU0000018,900\n"} {
-			_, err := tryParseText("container,seal,booking\nNRVU0000002,"+seal+",B1\n\n"+table, &options{})
-			require.ErrorContains(t, err, "headers of tables with different columns", seal+table)
+			requireLastRowRejected(t, "container,seal,booking\nNRVU0000002,"+seal+",B1\n\n"+table)
 		}
 	}
 }
 
 // TestTextRowBetweenNumbersFailsAlone has a row that looks like the header "Box,Rate" above a rate.
 func TestTextRowBetweenNumbersFailsAlone(t *testing.T) {
-	_, err := tryParseText("container,seal\nNRVU0000002,101\nillegible,broken\nNRVU0000018,102\n", &options{})
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	rows := parseText(t, "container,seal\nNRVU0000002,101\nillegible,broken\nNRVU0000018,102\n", &options{}).Rows
+	require.Empty(t, rows[0].Error)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, rows[2].Error) })
+}
+
+func TestRowWithoutAContainerFailsAloneIfItHasAMovesValue(t *testing.T) {
+	for _, test := range [][3]string{
+		{"to,seal", "port1,S1", "carrier2,broken"}, {"to,seal", "maersk,S1", "maersk,broken"},
+		{"event_type,seal", "GTOT,S1", "Gate In,broken"}, {"location,seal", "NLRTM,S1", "NLRTM,broken"},
+		{"location", "NLRTM", "DEHAM"}, {"event_time,seal", "2026-07-01 08:00,S1", "2 Jul 2026 09:00,broken"},
+		{"customer,seal", "Acme,S1", "Smit,S2"},
+	} {
+		for _, container := range []string{"", "illegible", "\nBAD"} {
+			text := fmt.Sprintf("container,%s\nNRVU0000002,%s\n%s,%s\nNRVU0000018,%[2]s\n",
+				test[0], test[1], container, test[2])
+			require.Empty(t, parseText(t, text, &options{Timezone: "UTC"}).Rows[2].Error, text)
+		}
+	}
+	const markings = "container,owner\nTank20,Acme\nBOX 17,Smit\nTank21,Ng\n"
+	for _, row := range parseText(t, markings, &options{AsMarked: true}).Rows {
+		require.Empty(t, row.Error)
+	}
+}
+
+func TestRepeatedHeaderEndsAPossibleTable(t *testing.T) {
+	const header = "container,seal\n"
+	rows := parseText(t, header+"Box,Rate\nNRVU0000002,900\nNRVU0000018,950\n"+header+"NRVU0000023,102\n", &options{}).Rows
+	require.Contains(t, rows[1].Error, "line 2 may be the header")
+	require.Contains(t, rows[2].Error, "line 2 may be the header")
+	require.Empty(t, rows[3].Error)
+}
+
+// TestHeaderWithoutANameIsDetected has headers that equal a row with the seal 2026, and a group line.
+func TestHeaderWithoutANameIsDetected(t *testing.T) {
+	for _, text := range []string{
+		"container,seal\nNRVU0000002,1017\nBox,2026\nNRVU0000018,9000\n",
+		"container,booking,seal\nNRVU0000002,B1,S1\nBox,Rate\nNRVU0000018,900,EUR\n",
+	} {
+		rows := parseText(t, text, &options{}).Rows
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, rows[2].Error) })
+	}
 }
 
 // TestUnmarkedHeaderIsDetected has headers that look like a row with a mistyped container, or like a title.
@@ -89,11 +144,17 @@ func TestUnmarkedHeaderIsDetected(t *testing.T) {
 		"container,seal\nNRVU0000002,S1\nBox,Customer\nNRVU0000018,Acme\n",
 		"container,event_type,seal\nNRVU0000002,GTOT,S1\nBox,Kind,Rate 2026\nNRVU0000018,GTOT,900\n",
 		"container,seal\nNRVU0000002,101\n\nLoad,Rate\nNRVU0000018,900\n",
+		"container,seal\nNRVU0000002,101\nBox,Rate\nNRVU0000018,102\n",
+		"container,seal\nNRVU0000002,S1\nBox,20ft\nNRVU0000018,900\n",
+		"container,seal\nNRVU0000002,S1\nBOX,RATE_2026\nNRVU0000018,900\n",
+		"container,seal\nNRVU0000002,S1\nBox,Rate2026\nNRVU0000018,900\n",
+		"container,seal\nNRVU0000002,S1\n箱号,运费\nNRVU0000018,900\n",
+		"container,location,seal\nNRVU0000002,NLRTM,S1\nBOX,PLACE,RATE\nNRVU0000018,NLRTM,900\n",
+		"container,event_time,note\nNRVU0000002,2026-07-01,\nBox,Due\nNRVU0000018,2026-07-09,late\n",
+		"container,event_type\nNRVU0000002,GTIN\nBox,Planned\nNRVU0000018,GTOT\n",
+		"container,customer\nNRVU0000002,Acme\nLeased,Rate\nNRVU0000018,900\n",
 	} {
-		_, err := tryParseText(text, &options{})
-		knownbug.ExpectFailure(t, func(t require.TestingT) {
-			require.ErrorContains(t, err, "headers of tables with different columns")
-		})
+		requireLastRowRejected(t, text)
 	}
 }
 

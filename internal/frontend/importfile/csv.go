@@ -135,6 +135,7 @@ func (p *csvParser) checkLoadColumn() error {
 
 func (p *csvParser) parseRows() *File {
 	p.privateNames = p.listPrivateNames()
+	p.rejectRowsBelowPossibleHeaders()
 	file := &File{Layout: p.describeLayout(p.mode), Rows: make([]*nerovav1.ImportRow, len(p.rows))}
 	for index, source := range p.rows {
 		file.Rows[index] = p.parseRow(source)

@@ -34,6 +34,8 @@ type record struct {
 	err   error
 	// continuationLines holds the text after the first line, if a quoted cell has line breaks.
 	continuationLines []string
+	// followsHeader means that the previous record is the table's header or a repetition of it.
+	followsHeader bool
 }
 
 // getCell returns "" if the record has no cell at index.
@@ -181,6 +183,9 @@ func readTable(text []byte, columnNames map[string]string) (*table, error) {
 	err := cmp.Or(checkSingleColumn(header, fieldContainer, indexes), found.checkSingleTable(containerNames))
 	if err != nil {
 		return nil, err
+	}
+	for index := 1; index < len(found.rows); index++ {
+		found.rows[index].followsHeader = isSameHeader(found.rows[index-1].cells, header.cells)
 	}
 	found.rows = slices.DeleteFunc(found.rows, func(row record) bool {
 		// A header can repeat, as in joined files and printed reports.
