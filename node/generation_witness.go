@@ -19,6 +19,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
+	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
@@ -31,24 +32,34 @@ const (
 	// A restored node repeats its claim at doubling intervals, for the witnesses that were down or have lost their disks.
 	minClaimInterval = 100 * time.Millisecond
 	maxClaimInterval = time.Minute
+	// minQueryTimeout is how long a witness that does not answer delays the first claim.
+	minQueryTimeout = time.Second
 	// minClaimWriteInterval limits the syncs that one company can cause on a witness.
 	minClaimWriteInterval = time.Second
 	// maxStoredClaimCount limits the claims of one company on a witness, which drops the lowest.
 	maxStoredClaimCount = 1000
+	unknownRestoreTime  = math.MaxUint64
+	// confirmedClaimFileName holds the node's own claim, once a witness has stored it.
+	confirmedClaimFileName = "generation-claim"
 )
 
-// generationClaim says that a company has run in a generation. The zero value is a mere query. Its encoding is both
-// fields, and a MAC under the company secret, which keeps a witness from inventing one. Of two encodings, the greater
-// has the higher generation, or else the earlier restore.
+// generationClaim says that a company has run in a generation. Its encoding is both fields, and a MAC under the company
+// secret, which keeps a witness from inventing one.
 type generationClaim struct {
 	generation uint64
-	// restoreTime, in Unix nanoseconds, tells two restores of one generation apart. It is math.MaxUint64 if unknown.
+	// restoreTime, in Unix nanoseconds, tells two restores of one generation apart. It is unknownRestoreTime if unknown.
 	restoreTime uint64
 }
 
-// conflictsWith reports whether answer shows that an earlier restore has used the generation of c.
-func (c generationClaim) conflictsWith(answer generationClaim) bool {
-	return answer.generation == c.generation && answer.restoreTime < c.restoreTime && c.restoreTime != math.MaxUint64
+// encodeGenerationQuery returns a claim without a time and a MAC, which a witness answers but does not store.
+func encodeGenerationQuery(generation uint64) []byte {
+	return append(binary.BigEndian.AppendUint64(nil, generation), make([]byte, generationClaimBytes-8)...)
+}
+
+// isRivalOf reports whether c is of a higher generation than own, or of another restore of the same one.
+func (c generationClaim) isRivalOf(own generationClaim) bool {
+	return c.generation > own.generation || c.generation == own.generation && c != own &&
+		c.restoreTime != unknownRestoreTime && own.restoreTime != unknownRestoreTime
 }
 
 func (s *settings) encodeGenerationClaim(claim generationClaim) []byte {
@@ -92,8 +103,8 @@ func (w *generationWitness) serveStream(company string, stream net.Conn) {
 	}
 }
 
-// storeClaim keeps claim unless its generation has one of an earlier restore. It returns the previous claim of that
-// generation, or else the highest one.
+// storeClaim keeps the first claim of each generation, unless that lacks a restore time. It returns the previous claim
+// of the generation, or else the highest one.
 func (f *claimFile) storeClaim(claim []byte) ([]byte, error) {
 	arrivalTime := time.Now()
 	f.mutex.Lock()
@@ -111,7 +122,9 @@ func (f *claimFile) storeClaim(claim []byte) ([]byte, error) {
 	} else if len(claims) > 0 {
 		previous = claims[len(claims)-1]
 	}
-	if binary.BigEndian.Uint64(claim) == 0 || found && bytes.Compare(claim, previous) <= 0 {
+	generation, hasRestoreTime := binary.BigEndian.Uint64(claim), binary.BigEndian.Uint64(previous[8:]) != 0
+	if generation == 0 || bytes.Equal(claim, encodeGenerationQuery(generation)) ||
+		found && (hasRestoreTime || bytes.Compare(claim, previous) <= 0) {
 		return previous, nil
 	}
 	claims = slices.Insert(claims, index, claim)
@@ -124,12 +137,12 @@ func (f *claimFile) storeClaim(claim []byte) ([]byte, error) {
 	return previous, configfile.Write(f.path, slices.Concat(claims...), 0o600)
 }
 
-// claimGeneration sends claim to all nodes of the other members of config, and returns the earlier claims of those that
-// have answered.
-func (s *settings) claimGeneration(
-	ctx context.Context, link *transport.Link, config *consortium.Config, claim generationClaim,
+// askWitnesses sends a claim or a query to all nodes of the other members of config, and returns the earlier claims of
+// those that have answered.
+func (s *settings) askWitnesses(
+	ctx context.Context, link *transport.Link, config *consortium.Config, message []byte, timeout time.Duration,
 ) (answers []generationClaim) {
-	ctx, cancel := context.WithTimeout(ctx, generationTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var calls sync.WaitGroup
 	var mutex sync.Mutex
@@ -139,7 +152,7 @@ func (s *settings) claimGeneration(
 		}
 		for _, address := range member.Addresses {
 			calls.Go(func() {
-				if answer, err := exchangeClaims(ctx, link, member.Name, address, s.encodeGenerationClaim(claim)); err == nil {
+				if answer, err := exchangeClaims(ctx, link, member.Name, address, message); err == nil {
 					mutex.Lock()
 					defer mutex.Unlock()
 					answers = append(answers, s.decodeGenerationClaim(answer))
@@ -179,7 +192,7 @@ func (s *settings) fetchClaimedGeneration(ctx context.Context, config *consortiu
 	}
 	link := transport.NewLink(s.getTransportOptions(credentials))
 	link.SetMembers(config.ListAllMembers())
-	for _, answer := range s.claimGeneration(ctx, link, config, generationClaim{}) {
+	for _, answer := range s.askWitnesses(ctx, link, config, encodeGenerationQuery(0), generationTimeout) {
 		highest = max(highest, answer.generation)
 	}
 	return highest, ctx.Err()
@@ -191,25 +204,75 @@ func (n *node) serveGenerationClaims() {
 	n.link.HandleStream(generationService, witness.serveStream)
 }
 
-// repeatGenerationClaim runs until the node stops. It fails if a witness that the restore could not reach shows that an
-// earlier restore has used the same generation.
+// generationClaimant decides whether a restore may use its generation.
+type generationClaimant struct {
+	// exchange sends a claim or a query to all witnesses, and returns the answers that arrive within timeout.
+	exchange func(message []byte, timeout time.Duration) []generationClaim
+	encode   func(generationClaim) []byte
+	// isConfirmed reports that a witness has stored the claim.
+	isConfirmed bool
+}
+
+// findRival returns a claim that forbids own, or else stores own on the witnesses. The restore that reaches a witness
+// first keeps its generation: the second only queries, so no witness ever holds its claim. If two have reached different
+// witnesses, the earlier restore keeps it.
+func (c *generationClaimant) findRival(own generationClaim, queryTimeout time.Duration) (generationClaim, bool) {
+	isRival := func(answer generationClaim) bool { return answer.isRivalOf(own) }
+	if !c.isConfirmed {
+		answers := c.exchange(encodeGenerationQuery(own.generation), queryTimeout)
+		c.isConfirmed = slices.Contains(answers, own)
+		if index := slices.IndexFunc(answers, isRival); !c.isConfirmed && index >= 0 {
+			return answers[index], true
+		} else if len(answers) == 0 {
+			return generationClaim{}, false
+		}
+	}
+	var rival generationClaim
+	for _, answer := range c.exchange(c.encode(own), generationTimeout) {
+		if answer.generation != own.generation || !isRival(answer) {
+			c.isConfirmed = true
+		} else if rival.generation == 0 || answer.restoreTime < rival.restoreTime {
+			rival = answer
+		}
+	}
+	return rival, rival.generation != 0 && (!c.isConfirmed || rival.restoreTime < own.restoreTime)
+}
+
+// repeatGenerationClaim runs until the node stops. It fails if a witness that the restore could not reach shows that
+// another restore has used the same generation, or a higher one.
 func (n *node) repeatGenerationClaim() error {
+	path := filepath.Join(n.config.DataDirectory, confirmedClaimFileName)
+	confirmedClaim, _ := os.ReadFile(path) // Without the file, the witnesses confirm the claim again.
 	for interval := minClaimInterval; ; interval = min(2*interval, maxClaimInterval) {
 		progress, list := n.service.GetProgress(), n.revocations.Load()
-		claim := generationClaim{uint64(len(progress.GenerationStarts)), math.MaxUint64}
+		claim := generationClaim{uint64(len(progress.GenerationStarts)), unknownRestoreTime}
 		if list.Generation == claim.generation {
 			claim.restoreTime = uint64(list.RestoreTime.UnixNano())
 		}
-		config := progress.Keyring.Config
-		if claim.generation > 1 && slices.ContainsFunc(n.claimGeneration(n.ctx, n.link, config, claim), claim.conflictsWith) {
-			n.service.Stop("its generation was used before")
-			err := fmt.Errorf("another company records that an earlier restore has used generation %d; restore the "+
-				"company with a higher generation, from a backup or from this node's %s",
-				claim.generation, n.getStorageDirectory())
-			return errors.Join(err, n.stateMachine.flushUpTo(n.ctx, n.stateMachine.GetAppliedIndex()))
+		encoded := n.encodeGenerationClaim(claim)
+		wasConfirmed := bytes.Equal(confirmedClaim, encoded)
+		claimant := generationClaimant{func(message []byte, timeout time.Duration) []generationClaim {
+			return n.askWitnesses(n.ctx, n.link, progress.Keyring.Config, message, timeout)
+		}, n.encodeGenerationClaim, wasConfirmed}
+		if claim.generation > 1 {
+			rival, found := claimant.findRival(claim, min(minQueryTimeout+interval, generationTimeout))
+			if found && claim.restoreTime != unknownRestoreTime {
+				return n.stopForUsedGeneration(rival.generation)
+			}
+		}
+		if claimant.isConfirmed && !wasConfirmed {
+			confirmedClaim = encoded
+			_ = durable.WriteBytes(n.fs, path, encoded) // See the read above.
 		}
 		if !timing.Sleep(n.ctx, interval) {
 			return nil
 		}
 	}
+}
+
+func (n *node) stopForUsedGeneration(generation uint64) error {
+	n.service.Stop("its generation was used before")
+	err := fmt.Errorf("another company records that an earlier restore has used generation %d; restore the "+
+		"company with a higher generation, from a backup or from this node's %s", generation, n.getStorageDirectory())
+	return errors.Join(err, n.stateMachine.flushUpTo(n.ctx, n.stateMachine.GetAppliedIndex()))
 }

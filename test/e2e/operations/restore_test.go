@@ -193,6 +193,14 @@ func TestNodeStopsIfItReusesAGenerationBelowTheHighestOne(t *testing.T) {
 	waitForLogText(t, "an earlier restore has used generation 2", node)
 }
 
+func TestNodeStopsIfItsGenerationIsUnusedButBelowTheHighestOne(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	ctx, node := newTestContext(t), o.Companies[0].Nodes[0]
+	require.NoError(t, o.StartAndWait(ctx, o.restoreWhileWitnessesAreDown("3", "5").Nodes...))
+	require.NoError(t, o.StartAllowingExit(ctx, node))
+	waitForLogText(t, "an earlier restore has used generation 5", node)
+}
+
 func TestUsedGenerationTakesNoWriteWhileNoWitnessIsReachable(t *testing.T) {
 	o := startWithBackups(t, "pbft")
 	company := o.Companies[0]
