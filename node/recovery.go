@@ -104,7 +104,8 @@ func (n *node) describeStoppedLedger(ctx context.Context) (*recovery.Ledger, err
 
 // acceptRecoveryPlan freezes the epoch if plan keeps all entries of the company.
 func (n *node) acceptRecoveryPlan(ctx context.Context, plan *recovery.Plan) error {
-	if _, _, err := plan.BuildSlot(); err != nil {
+	_, next, err := plan.BuildSlot()
+	if err != nil {
 		return err
 	}
 	own, err := n.describeStoppedLedger(ctx)
@@ -115,11 +116,23 @@ func (n *node) acceptRecoveryPlan(ctx context.Context, plan *recovery.Plan) erro
 	if err := plan.CheckLedger(own); err != nil {
 		if own.Consortium == plan.Base.Consortium && plan.FollowsOrdinaryEnd(epoch) {
 			// The company must catch up, even if it has signed an earlier plan, which plan supersedes.
-			return errors.Join(err, n.setEpochFrozen(ctx, epoch, false))
+			return errors.Join(err, n.setEpochFrozen(ctx, epoch, false, nil))
 		}
 		return err
 	}
-	if err := n.setEpochFrozen(ctx, epoch, true); err != nil {
+	var nonParticipants []string
+	if next != nil { // Any member can sign a plan that only certifies the last slot.
+		participants := recovery.ListParticipants(own.Config, next)
+		if !slices.Contains(participants, own.Company) {
+			return fmt.Errorf("the plan does not give %s a new signing key", own.Company)
+		}
+		for _, member := range own.Config.Members {
+			if !slices.Contains(participants, member.Name) {
+				nonParticipants = append(nonParticipants, member.Name)
+			}
+		}
+	}
+	if err := n.setEpochFrozen(ctx, epoch, true, nonParticipants); err != nil {
 		return err
 	}
 	// Entries may have arrived since the first check.
@@ -130,16 +143,18 @@ func (n *node) acceptRecoveryPlan(ctx context.Context, plan *recovery.Plan) erro
 }
 
 // setEpochFrozen returns once agent.Core.SetFrozen has taken effect, or epoch has ended.
-func (n *node) setEpochFrozen(ctx context.Context, epoch uint64, isFrozen bool) error {
+func (n *node) setEpochFrozen(ctx context.Context, epoch uint64, isFrozen bool, nonParticipants []string) error {
+	isParticipant := func(name string) bool { return !slices.Contains(nonParticipants, name) }
 	for {
 		runner := n.agent.Load()
 		if runner == nil {
 			return errNotLeading
 		}
-		if current := runner.GetStatus(); current.IsReady && (current.Epoch != epoch || current.IsFrozen == isFrozen) {
+		if current := runner.GetStatus(); current.IsReady && (current.Epoch != epoch ||
+			current.IsFrozen == isFrozen && !slices.ContainsFunc(current.NonParticipants, isParticipant)) {
 			return nil
 		}
-		runner.SetFrozen(epoch, isFrozen) // An agent that restarts drops the call.
+		runner.SetFrozen(epoch, isFrozen, nonParticipants...) // An agent that restarts drops the call.
 		if !timing.Sleep(ctx, freezePollInterval) {
 			return ctx.Err()
 		}

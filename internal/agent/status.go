@@ -14,7 +14,9 @@ type Status struct {
 	// IsVoting is false if the company is not a member or lacks the epoch's key.
 	IsVoting bool
 	// IsFrozen is the argument of Core.SetFrozen, once that is committed and no decided slot waits to be applied.
-	IsFrozen        bool
+	IsFrozen bool
+	// NonParticipants holds the members that the committed freeze assumes not to sign a plan.
+	NonParticipants []string
 	Epoch           uint64
 	View            uint64
 	Proposer        string
@@ -71,7 +73,7 @@ func (c *Core) GetStatus() Status {
 	highest, applied := e.certifier.getHighest(), e.weaver.applied
 	status := Status{
 		IsReady: true, IsVoting: e.signer != nil, IsFrozen: e.isFreezeCommitted, Epoch: e.config.Epoch,
-		View: e.view.View, Proposer: e.config.Members[e.view.Proposer].Name,
+		NonParticipants: e.committedNonParticipants, View: e.view.View, Proposer: e.config.Members[e.view.Proposer].Name,
 		IsViewActive: e.view.IsActive, ViewChangeCount: c.viewChangeCount, Timeout: e.monitor.getTimeout(),
 		AppliedSlot: applied.Slot, CertifiedSlot: highest.Slot,
 		MissingEntryCount: highest.Size - min(highest.Size, applied.Size),

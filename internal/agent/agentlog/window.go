@@ -49,6 +49,27 @@ func IsFrozen(writes []global.Write) bool {
 	})
 }
 
+// nonParticipantsKey distinguishes the write that NewNonParticipantsWrite returns from a window write.
+const nonParticipantsKey = 3
+
+// NewNonParticipantsWrite returns the write that records the members that no plan includes which the company has
+// signed in its epoch. An earlier release ignores it, as it does that of NewFreezeWrite.
+func NewNonParticipantsWrite(names []string) global.Write {
+	write := NewWindowWrite(global.Certificate{Proof: codec.AppendList(nil, names, codec.AppendString)})
+	write.Key = nonParticipantsKey
+	return write
+}
+
+// GetNonParticipants returns the names of the NewNonParticipantsWrite in writes, those of one epoch, or nil.
+func GetNonParticipants(writes []global.Write) []string {
+	for _, write := range writes {
+		if window, isWindow := ParseWindowWrite(write); isWindow && write.Key == nonParticipantsKey {
+			return codec.ReadList(codec.NewReader(window.Proof), math.MaxInt, (*codec.Reader).ReadString)
+		}
+	}
+	return nil
+}
+
 // abandonmentKey distinguishes the write that NewAbandonmentWrite returns from a window write.
 const abandonmentKey = 2
 
