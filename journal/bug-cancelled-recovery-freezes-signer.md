@@ -16,6 +16,4 @@ plan has been applied elsewhere. No message or format changes.
 **Test:** `TestFreezeEndsOnceTooManyCompaniesHaveEndedTheEpochWithoutARecovery`.
 `TestFrozenCompanyAcceptsNoCertifiedSlotEvenAfterARestart` required the bug, and now requires the freeze against 2f companies.
 
-**Still open:** Among four companies, 2f + 1 are all the others, so the signer stays frozen while one is down, and shared
-writes stop until that one returns. Storing the plan's participants with the freeze would allow a lower threshold.
-`TestSignerOfACancelledPlanCatchesUpWhileOneCompanyIsDown` is expected to fail.
+Among four companies, 2f + 1 are all the others, which [a later fix](bug-frozen-signer-needs-every-company.md) reduces.

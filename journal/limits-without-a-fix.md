@@ -31,6 +31,24 @@ seal publishes the rate. Four sets of heuristics each failed one way or the othe
 or for a column without a name, which have the forms of a row with an unreadable container and of the group line `Vessel,ANNA`. Otherwise nearly
 every bad row would stop the rest of its file.
 
+**The signer of a cancelled plan waits for the other participants** (`TestSignerOfACancelledPlanCatchesUpWhileAnotherParticipantIsDown`).
+Among four companies, S has signed a plan with the participants A and C. C is down, and A and B show S a certified ordinary end of the epoch.
+In one run the operators cancelled the plan. In another, C lost that end with its data, signed and applied the plan, and A signed too and
+lies. S receives the same bytes in both, and following A and B in the second forks the chain. That shared writes always resume conflicts
+here with one order despite f liars, and we keep the order. With nine companies and f = 2, any quorum ends the freeze.
+
+**A used generation takes writes while no witness is reachable** (`TestUsedGenerationTakesNoWriteWhileNoWitnessIsReachable`). The first
+restore as generation 3 and a second one, after the loss of all records, start from the same bytes and receive no message. The promise
+that private writes go on while the other companies are unreachable obliges the first to commit, so the second commits too. The promise that
+a used generation is refused conflicts with it. Waiting for one witness would not even suffice, because that one may have missed the first
+restore. A random generation would avoid the collision, but not falling record versions, and the operator's number is in released positions.
+
+**A rolled-back quorum reuses positions while the others are down** (`TestRolledBackQuorumReusesNoPositionWhileTheOtherCompanyIsDown`).
+In one run, three of four companies lose power just after a snapshot of their disks. In another they commit more, and are then reverted to
+that snapshot. The fourth is down in both, so disks and messages are equal. The promises that a company restarts unaided and that f companies
+may be down oblige the first run to commit, so the second does. The same holds for the private chain of one company. Unique positions
+would need a counter that no snapshot includes, or a wait for all n companies after each power loss.
+
 ## Open, with a fix that was not made
 
 | Limit | The fix, and its cost |
