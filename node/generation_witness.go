@@ -214,8 +214,8 @@ type generationClaimant struct {
 }
 
 // findRival returns a claim that forbids own, or else stores own on the witnesses. The restore that reaches a witness
-// first keeps its generation: the second only queries, so no witness ever holds its claim. If two have reached different
-// witnesses, the earlier restore keeps it.
+// first keeps its generation: the second only queries, so no witness ever holds its claim. If two have reached
+// different witnesses, the earlier restore keeps it.
 func (c *generationClaimant) findRival(own generationClaim, queryTimeout time.Duration) (generationClaim, bool) {
 	isRival := func(answer generationClaim) bool { return answer.isRivalOf(own) }
 	if !c.isConfirmed {

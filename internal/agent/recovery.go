@@ -76,7 +76,8 @@ func (e *epoch) recordOrdinaryEnd(sender *peer, encodedCertificate []byte) {
 func (e *epoch) isRecoveryImpossible(nonParticipants []string) bool {
 	memberCount := 0
 	for _, member := range e.group.members {
-		if member != nil && (member.report.ordinaryEpoch == e.config.Epoch+1 || slices.Contains(nonParticipants, member.name)) {
+		if member != nil &&
+			(member.report.ordinaryEpoch == e.config.Epoch+1 || slices.Contains(nonParticipants, member.name)) {
 			memberCount++
 		}
 	}
