@@ -10,52 +10,66 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
-func TestArchiveRefusalMovesTheClientOnlyWithoutADivisibleBatchInFlight(t *testing.T) {
+// moveWithBatchInFlight refuses an increment until the client uses another node. It returns the frame of an unanswered
+// batch of two puts on the first node, their futures, and the channel of both nodes' frames.
+func moveWithBatchInFlight(t *testing.T) (*receivedFrame, []*client.Future, chan *receivedFrame) {
+	t.Helper()
 	nodes, profile := startFakeNodes(t, "other", "other")
 	nodes[1].frames = nodes[0].frames
 	ledgerClient := newClient(t, profile, client.Options{DisableLeaderPreference: true})
-	increment := client.Increment(&nerovav1.Increment{Key: "old"})
-	// Two transactions share a batch unless the sender runs between them.
 	var batchFrame *receivedFrame
+	var futures []*client.Future
+	// Two transactions share a batch unless the sender runs between them.
 	for batchFrame == nil {
-		ledgerClient.Start(t.Context(), increment)
-		put := startPuts(t, ledgerClient, "b")[0]
-		for transactionCount := 0; transactionCount < 2; {
-			frame := receive(t, nodes[0].frames)
-			if len(frame.getSubmit().Transactions) == 2 {
-				batchFrame = frame
-				break
-			}
-			for ; len(frame.Calls) > 0; frame.Calls = frame.Calls[1:] {
-				frame.commit("")
-				transactionCount++
-			}
-		}
-		if batchFrame == nil {
-			requireCommitted(t, put, "b")
+		futures = startPuts(t, ledgerClient, "archived", "b")
+		if frame := receive(t, nodes[0].frames); len(frame.getSubmit().Transactions) == 2 {
+			batchFrame = frame
+		} else {
+			commitCalls(t, frame, nodes[0].frames, 2)
 		}
 	}
-	refusing, other := batchFrame.node, nodes[0]
-	if other == refusing {
-		other = nodes[1]
-	}
-
-	// A second connection to the other node shows that the first search has ended without a move.
-	ledgerClient.Start(t.Context(), increment)
-	initialCount, deadline := other.connectionCount.Load(), time.Now().Add(testTimeout)
+	ledgerClient.Start(t.Context(), client.Increment(&nerovav1.Increment{Key: "old"}))
 	frame := receive(t, nodes[0].frames)
-	for ; other.connectionCount.Load() < initialCount+2; frame = receive(t, nodes[0].frames) {
-		require.Equal(t, refusing.name, frame.node.name)
-		require.True(t, time.Now().Before(deadline))
+	for ; frame.node == batchFrame.node; frame = receive(t, nodes[0].frames) {
 		frame.refuse(codes.Unavailable, &nerovav1.InvalidTransaction{Index: 0})
 	}
-	batchFrame.commit("")
-	for ; frame.node == refusing; frame = receive(t, nodes[0].frames) {
-		frame.refuse(codes.Unavailable, &nerovav1.InvalidTransaction{Index: 0})
+	require.Len(t, frame.Calls, 1, "the batch was sent again")
+	require.NotNil(t, frame.getSubmit().Transactions[0].GetIncrement())
+	frame.commit("")
+	return batchFrame, futures, nodes[0].frames
+}
+
+// commitCalls commits callCount requests of one transaction each, from frame and those that follow it.
+func commitCalls(t *testing.T, frame *receivedFrame, frames chan *receivedFrame, callCount int) {
+	t.Helper()
+	for range callCount {
+		if len(frame.Calls) == 0 {
+			frame = receive(t, frames)
+		}
+		require.Len(t, frame.getSubmit().Transactions, 1)
+		frame.commit("")
+		frame.Calls = frame.Calls[1:]
 	}
+}
+
+func TestBatchInFlightIsDividedAfterAnArchiveRefusalHasMovedTheClient(t *testing.T) {
+	batchFrame, futures, frames := moveWithBatchInFlight(t)
+	batchFrame.refuse(codes.Unavailable, &nerovav1.InvalidTransaction{Index: 0})
+	commitCalls(t, receive(t, frames), frames, 2)
+	requireCommitted(t, futures[0], "archived")
+	requireCommitted(t, futures[1], "b")
+}
+
+func TestBatchIsSentAgainIfTheNodeThatTheClientLeftStaysSilent(t *testing.T) {
+	t.Parallel()
+	batchFrame, futures, frames := moveWithBatchInFlight(t)
+	frame := receive(t, frames)
+	require.NotEqual(t, batchFrame.node.name, frame.node.name)
+	require.Equal(t, batchFrame.getSubmit().RequestId, frame.getSubmit().RequestId)
+	frame.commit("")
+	requireCommitted(t, futures[1], "b")
 }
 
 // TestArchiveRefusalMovesTheClientUnderSteadyIncrements commits each batch of increments when the next one arrives, so
@@ -108,5 +122,5 @@ func TestArchiveRefusalMovesTheClientUnderSteadyIncrements(t *testing.T) {
 		answerCalls(frame)
 		frame = receiveNextFrame()
 	}
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, other.name, frame.node.name) })
+	require.Equal(t, other.name, frame.node.name)
 }

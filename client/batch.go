@@ -45,7 +45,6 @@ type batch struct {
 	// isolationKey and newReaders are the results of getIsolationKeyLocked for its transactions.
 	isolationKey string
 	newReaders   []string
-	hasIncrement bool
 }
 
 // Enqueue adds transaction to the next automatic batch. If it returns nil, callback is called exactly
@@ -116,12 +115,8 @@ func (c *Client) enqueue(
 		queue.openBatch = queue.takeEmptyBatch()
 		queue.openBatch.lane, queue.openBatch.deadline = kind, time.Now().Add(c.options.RequestTimeout)
 		queue.openBatch.isolationKey, queue.openBatch.newReaders = isolationKey, newReaders
-		queue.openBatch.hasIncrement = false
 	}
 	open := queue.openBatch
-	if transaction.GetIncrement() != nil || len(transaction.GetUpdate().GetIncrements()) > 0 {
-		open.hasIncrement = true
-	}
 	reservedLength := len(open.encoded) + fieldBytes
 	open.encoded, open.callbacks = appendTransaction(
 		open.encoded,
@@ -178,7 +173,7 @@ func (c *Client) newBatchCall(sealed *batch) *call {
 	requestID := NewRequestID()
 	batchCall := newSubmitCall(requestID, sealed.lane, sealed.encoded, len(sealed.callbacks))
 	batchCall.deadline, batchCall.batchLength = sealed.deadline, len(sealed.callbacks)
-	batchCall.isVersionDependent, batchCall.hasIncrement = sealed.isolationKey == proposalKey, sealed.hasIncrement
+	batchCall.isVersionDependent = sealed.isolationKey == proposalKey
 	batchCall.complete = func(reply *nerovav1.Reply, err error) {
 		var response *nerovav1.SubmitResponse
 		if err == nil {
@@ -216,9 +211,7 @@ func (c *Client) failBatch(failed *batch, err error) {
 	}
 	// The refusal of a check against the ledger's state names no transaction, so halving the batch must find it.
 	isHalved := isRefusal && refusal.Code == codes.InvalidArgument && len(messages) == 0
-	emptyPart := batch{
-		lane: failed.lane, deadline: failed.deadline, isolationKey: failed.isolationKey, hasIncrement: failed.hasIncrement,
-	}
+	emptyPart := batch{lane: failed.lane, deadline: failed.deadline, isolationKey: failed.isolationKey}
 	parts := [2]batch{emptyPart, emptyPart}
 	fields := failed.encoded
 	for index, callback := range failed.callbacks {

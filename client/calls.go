@@ -66,8 +66,6 @@ type call struct {
 	deadline     time.Time
 	// batchLength is the number of transactions in an automatic batch, and 0 in any other call.
 	batchLength int
-	// hasIncrement is set for an automatic batch that may have an increment.
-	hasIncrement bool
 	// isVersionDependent is set for a submit that an earlier version may call invalid although a later one admits it:
 	// one with linked writes, or with a proposal, whose JSON gains fields.
 	isVersionDependent bool
@@ -75,8 +73,9 @@ type call struct {
 	complete func(reply *nerovav1.Reply, err error)
 
 	// The Client's mutex guards the remaining fields.
-	sendTime   time.Time
-	isInFlight bool // Sent on the present connection and not answered yet.
+	sendTime time.Time
+	// connection is set while an attempt is in flight on it.
+	connection *connection
 	// mayBeWritten is set once an attempt of a submit has ended without a refusal.
 	mayBeWritten bool
 	// isAdmitted is set once a node has answered PENDING. unansweredNodes names those that have received an attempt,
@@ -219,13 +218,13 @@ func (l *lane) wakeCallers() {
 // abandonCallLocked removes a call that has no final reply, and returns its failure.
 func (c *Client) abandonCallLocked(abandoned *call, reason error) completion {
 	c.removeCallLocked(abandoned)
-	if abandoned.isInFlight {
-		c.connection.inFlightCount--
+	if abandoned.connection != nil {
+		abandoned.connection.inFlightCount--
 	}
 	if lastError := cmp.Or(c.connectError, abandoned.lastError); !errors.Is(reason, lastError) {
 		reason = joinLastError(reason, lastError)
 	}
-	if abandoned.requestID != "" && (abandoned.mayBeWritten || abandoned.isInFlight) {
+	if abandoned.requestID != "" && (abandoned.mayBeWritten || abandoned.connection != nil) {
 		reason = &PendingError{RequestID: abandoned.requestID, Cause: reason}
 	}
 	return completion{call: abandoned, err: reason}
@@ -245,12 +244,13 @@ func (c *Client) removeCallsLocked(getReason func(*call) error) []completion {
 	return failures
 }
 
-// requeueCallsLocked queues the calls that were in flight on a closed connection, oldest first.
-func (c *Client) requeueCallsLocked() {
+// closeConnectionLocked closes closed, and queues the calls that were in flight on it, oldest first.
+func (c *Client) closeConnectionLocked(closed *connection) {
+	closed.close()
 	for _, unfinished := range c.calls {
-		if unfinished.isInFlight {
-			unfinished.isInFlight, unfinished.mayBeWritten = false, true
-			if node := c.connection.firstReply.Node; !slices.Contains(unfinished.unansweredNodes, node) {
+		if unfinished.connection == closed {
+			unfinished.connection, unfinished.mayBeWritten = nil, true
+			if node := closed.firstReply.Node; !slices.Contains(unfinished.unansweredNodes, node) {
 				unfinished.unansweredNodes = append(unfinished.unansweredNodes, node)
 			}
 			c.readyCalls = append(c.readyCalls, unfinished)
@@ -301,7 +301,7 @@ func (c *Client) takeFrame(current *connection) (*requestFrame, time.Duration) {
 		}
 		takenCount++
 		if c.calls[ready.id] == ready {
-			ready.isInFlight, ready.sendTime = true, now
+			ready.connection, ready.sendTime = current, now
 			frame.byteCount += ready.getEncodedBytes()
 			frame.calls = append(frame.calls, ready)
 		}
@@ -324,19 +324,21 @@ func (c *Client) receiveFrame(
 ) []completion {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.connection != current {
+	if c.connection != current && c.drainingConnection != current {
 		return completions
 	}
 	c.observePositionLocked(frame.Position)
-	c.observeNodeLocked(current, frame)
-	c.pauseLocked(time.Duration(frame.PauseMs) * time.Millisecond)
+	if c.connection == current {
+		c.observeNodeLocked(current, frame)
+		c.pauseLocked(time.Duration(frame.PauseMs) * time.Millisecond)
+	}
 	isNodeOutdated := false
 	for _, reply := range frame.Replies {
 		answered := c.calls[reply.Id]
-		if answered == nil || !answered.isInFlight {
+		if answered == nil || answered.connection != current {
 			continue
 		}
-		answered.isInFlight = false
+		answered.connection = nil
 		current.inFlightCount--
 		c.silenceDoublingCount = 0
 		current.placement.transactionCount += max(1, len(reply.GetSubmit().GetResults()))
@@ -345,7 +347,7 @@ func (c *Client) receiveFrame(
 			sample := min(time.Since(answered.sendTime), framesPerCommit*maxIntervalFactor*c.options.BatchInterval)
 			current.commitLatency = timing.UpdateAverage(current.commitLatency, sample, latencySmoothing)
 		}
-		if completed, isFinal := c.handleReplyLocked(answered, reply); isFinal {
+		if completed, isFinal := c.handleReplyLocked(current, answered, reply); isFinal {
 			completions = append(completions, completed)
 		} else if code := codes.Code(reply.GetError().GetCode()); code == codes.Unimplemented {
 			isNodeOutdated = true
@@ -353,8 +355,11 @@ func (c *Client) receiveFrame(
 			c.leaveRefusingNodeLocked(current, code, len(reply.GetError().GetInvalidTransactions()) > 0)
 		}
 	}
-	if isNodeOutdated {
+	if isNodeOutdated && c.connection == current {
 		c.moveToNextNodeLocked()
+	}
+	if current.inFlightCount == 0 {
+		c.stopDrainingLocked(current)
 	}
 	if c.hasUnsent && (current.inFlightCount == 0 || current.hasNewCommit) {
 		current.wakeSender()
@@ -363,7 +368,9 @@ func (c *Client) receiveFrame(
 	return completions
 }
 
-func (c *Client) handleReplyLocked(answered *call, reply *nerovav1.Reply) (completed completion, isFinal bool) {
+func (c *Client) handleReplyLocked(
+	current *connection, answered *call, reply *nerovav1.Reply,
+) (completed completion, isFinal bool) {
 	if response := reply.GetSubmit(); response != nil && response.Status == nerovav1.Status_PENDING {
 		answered.mayBeWritten, answered.isAdmitted = true, true
 		answered.lastError = errors.New(cmp.Or(response.Reason, "the node has no outcome yet"))
@@ -386,7 +393,7 @@ func (c *Client) handleReplyLocked(answered *call, reply *nerovav1.Reply) (compl
 		answered.unsupportedCount++
 		// The node has refused its unanswered attempts for the same reason.
 		answered.unansweredNodes = slices.DeleteFunc(answered.unansweredNodes,
-			func(node string) bool { return node == c.connection.firstReply.Node })
+			func(node string) bool { return node == current.firstReply.Node })
 	}
 	if code == codes.ResourceExhausted {
 		c.throttleCallLocked(answered)

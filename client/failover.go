@@ -50,6 +50,9 @@ type failover struct {
 	failedAddress     string        // The node that was left last because it failed. A search dials it last.
 	hasConnected      bool          // A node has accepted the present profile.
 
+	// drainingConnection gets no new calls, and stays open for the replies to those in flight. It is usually nil.
+	drainingConnection *connection
+
 	search            *search // Nil unless a search is running.
 	importCount       int     // Running calls of Import, which a move would cancel.
 	refusalBackoff    time.Duration
@@ -75,6 +78,9 @@ type search struct {
 	// isAcceptable is set if the present connection works and the search only seeks a better one.
 	// Such a search dials each node once. Any other accepts any node and dials until cancelled.
 	isAcceptable func(firstReply *nerovav1.MultiplexResponse) bool
+	// shouldDrain keeps the present connection open after the move, until its calls are answered. Only one
+	// connection drains at a time.
+	shouldDrain  bool
 	cancel       context.CancelFunc
 	untriedCount int   // Nodes that have not failed yet.
 	fatalError   error // An error that retrying cannot fix, from any node.
@@ -336,7 +342,8 @@ func (c *Client) dialUntilAccepted(
 func (c *Client) offerConnection(running *search, candidate *connection, isDistant bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.search != running || running.isAcceptable != nil && !running.isAcceptable(candidate.firstReply) {
+	if c.search != running || running.shouldDrain && c.drainingConnection != nil ||
+		running.isAcceptable != nil && !running.isAcceptable(candidate.firstReply) {
 		candidate.close()
 		return false
 	}
@@ -345,6 +352,9 @@ func (c *Client) offerConnection(running *search, candidate *connection, isDista
 	}
 	candidate.placement.isDistant = isDistant
 	c.hasConnected = true
+	if running.shouldDrain {
+		c.startDrainingLocked()
+	}
 	c.replaceConnectionLocked(candidate)
 	c.observeNodeLocked(candidate, candidate.firstReply)
 	go c.runSender(candidate)
@@ -401,6 +411,7 @@ func (c *Client) handleConnectionError(broken *connection, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.connection != broken {
+		c.stopDrainingLocked(broken)
 		return
 	}
 	c.connectError, c.failedAddress = err, broken.address
@@ -413,8 +424,7 @@ func (c *Client) handleConnectionError(broken *connection, err error) {
 func (c *Client) replaceConnectionLocked(next *connection) {
 	c.stopSearchLocked()
 	if c.connection != nil {
-		c.connection.close()
-		c.requeueCallsLocked()
+		c.closeConnectionLocked(c.connection)
 	}
 	if c.connection = next; next != nil {
 		c.connectError = nil

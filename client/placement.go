@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -26,6 +25,8 @@ const (
 	leaderlessMoveDelay = 600 * time.Millisecond
 	minRefusalBackoff   = 50 * time.Millisecond
 	maxRefusalBackoff   = 5 * time.Second
+	// drainTimeout bounds the wait for the replies of a node that the Client has left.
+	drainTimeout = 5 * time.Second
 	// heavyTransactionCount answered transactions end the delay: few clients are so busy, and each loads its node.
 	heavyTransactionCount = 10_000
 )
@@ -132,6 +133,7 @@ func (c *Client) considerMoveLocked(current *connection, frame *nerovav1.Multipl
 		nodeIndexes:   candidates,
 		isOrdered:     c.isProfileOrdered(),
 		needsNearNode: condition <= conditionDistant,
+		shouldDrain:   condition <= conditionDistant,
 		isAcceptable: func(firstReply *nerovav1.MultiplexResponse) bool {
 			return c.assessNode(firstReply, false) < condition && !isPostponed()
 		},
@@ -157,26 +159,39 @@ func (c *Client) leaveRefusingNodeLocked(refusing *connection, code codes.Code, 
 		candidates = candidates[:len(candidates)-1]
 	}
 	c.startSearchLocked(&search{
-		nodeIndexes: candidates, isOrdered: c.isProfileOrdered(),
+		nodeIndexes: candidates, isOrdered: c.isProfileOrdered(), shouldDrain: isArchiveRefusal,
 		isAcceptable: func(firstReply *nerovav1.MultiplexResponse) bool {
-			return firstReply.Leader != "" && firstReply.Node != refusing.firstReply.Node &&
-				(!isArchiveRefusal || !c.hasDivisibleBatchLocked())
+			return firstReply.Leader != "" && firstReply.Node != refusing.firstReply.Node
 		},
 	})
 	c.failedAddress = refusing.address
 }
 
-// hasDivisibleBatchLocked reports whether the node may yet refuse only the increments of a batch in flight. A move
-// would leave that attempt unanswered, and the batch could then no longer be divided.
-func (c *Client) hasDivisibleBatchLocked() bool {
-	for _, sent := range c.calls {
-		refusal, isRefused := errors.AsType[*StatusError](sent.lastError)
-		isWhollyRefused := isRefused && len(refusal.InvalidTransactions) == sent.batchLength
-		if sent.isInFlight && sent.hasIncrement && sent.batchLength > 1 && !sent.mayBeWritten && !isWhollyRefused {
-			return true
-		}
+// startDrainingLocked detaches the present connection without closing it, if it has calls in flight. The node may yet
+// refuse only the increments of a batch, and a batch with an unanswered attempt could no longer be divided.
+func (c *Client) startDrainingLocked() {
+	draining := c.connection
+	if draining.inFlightCount == 0 {
+		return
 	}
-	return false
+	c.connection, c.drainingConnection = nil, draining
+	time.AfterFunc(drainTimeout, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.stopDrainingLocked(draining)
+	})
+}
+
+// stopDrainingLocked closes draining if it is the draining connection, and sends its unanswered calls again.
+func (c *Client) stopDrainingLocked(draining *connection) {
+	if c.drainingConnection != draining {
+		return
+	}
+	c.drainingConnection = nil
+	c.closeConnectionLocked(draining)
+	if c.connection != nil {
+		c.connection.wakeSender()
+	}
 }
 
 // mayBeLoadBalancer reports whether a new connection to the address of current may reach another node.

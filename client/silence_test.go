@@ -50,10 +50,10 @@ func TestTimelyPingRestoresTheSilenceTimeout(t *testing.T) {
 }
 
 func TestOverloadPauseFallsAfterASuccess(t *testing.T) {
-	connected, _ := newConnectedClient(t)
+	connected, current := newConnectedClient(t)
 	throttled := &connected.lanes[lanePrivate]
 	throttled.pause = maxOverloadPause
-	connected.handleReplyLocked(&call{lane: lanePrivate}, &nerovav1.Reply{})
+	connected.handleReplyLocked(current, &call{lane: lanePrivate}, &nerovav1.Reply{})
 	connected.throttleCallLocked(&call{lane: lanePrivate})
 	require.Equal(t, maxOverloadPause/2, throttled.pause)
 }
