@@ -11,8 +11,8 @@ have a condition.
 and the result says so. Writes without a condition are unchanged, and so are the log and apply. Reserving the key was rejected: an
 outage of other companies would then block private writes to it.
 
-**Open:** The command line's `--put` is unconditional. Reading the version in the command was rejected: a write-only token cannot,
-and a repetition under the same request id would have other contents.
+The command line states the condition with `--put-version`. Reading the version in the command was rejected: a write-only token
+cannot, and a repetition under the same request id would have other contents. A put without a condition still replaces what it finds,
+like any other put. It is acknowledged after the other write, so the order agrees with what both clients saw.
 
-**Test:** `TestConditionalLinkedWriteKeepsALaterChange`, with a put, a delete and a crash. `TestPutFlagOfAHandoffKeepsALaterChange`
-is expected to fail.
+**Tests:** `TestConditionalLinkedWriteKeepsALaterChange`, with a put, a delete and a crash, and `TestPutFlagOfAHandoffKeepsALaterChange`.

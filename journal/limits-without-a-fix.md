@@ -49,6 +49,15 @@ that snapshot. The fourth is down in both, so disks and messages are equal. The 
 may be down oblige the first run to commit, so the second does. The same holds for the private chain of one company. Unique positions
 would need a counter that no snapshot includes, or a wait for all n companies after each power loss.
 
+**A request can be answered `PENDING` and then be unknown.** A node that has forwarded a request cannot know whether the leader has
+logged it, so any other answer could be false. `PENDING` says only that the request may commit, and a repetition under its id is safe.
+
+**A batch ends as pending if its connection breaks and the next node refuses one of its transactions because of the state**
+(`TestRemovedReaderFailsAloneAfterAnUnansweredAttempt`). That answer is true, since the first attempt may still commit. Two designs were
+rejected. Batching only equal lists of readers would send one transaction per round trip from Python when the lists alternate. Sending
+a part of the batch under its old id would fence the first attempt, but the index in a later `PendingError` would then be ambiguous,
+so a caller could read another transaction's result.
+
 ## Open, with a fix that was not made
 
 | Limit | The fix, and its cost |

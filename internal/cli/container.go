@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -38,11 +40,11 @@ var custodyCommands = []struct {
 	{"register", "Claim containers for this company", client.Register, "as-marked" + moveFlagNames, ""},
 	{
 		"handoff", "Hand containers to a company, or offer them if it has no standing agreement",
-		client.Handoff, "expected-version deadline offer-expiry immediate put" + moveFlagNames, "to",
+		client.Handoff, "expected-version deadline offer-expiry immediate put put-version" + moveFlagNames, "to",
 	},
 	{
 		"receive", "Report that this company received containers; without a standing agreement the holder must accept",
-		client.Receive, "company expected-version deadline offer-expiry immediate put" + moveFlagNames, "",
+		client.Receive, "company expected-version deadline offer-expiry immediate put put-version" + moveFlagNames, "",
 	},
 	{
 		"accept", "Accept an offer to this company, or a request for a container that it holds",
@@ -105,7 +107,7 @@ func newContainerCommand(flags *globalFlags) *cobra.Command {
 // custodyFlags holds the flags of a custody operation.
 type custodyFlags struct {
 	arguments                        client.Custody
-	puts                             []string
+	puts, putVersions                []string
 	expectedVersion                  uint64
 	eventTime, deadline, offerExpiry string
 	newTransaction                   func(*client.Custody) *nerovav1.Transaction
@@ -138,6 +140,8 @@ func (f *custodyFlags) newFlagSet() *pflag.FlagSet {
 	set.BoolVar(&arguments.Immediate, "immediate", false, "reject unless custody moves at once")
 	set.StringArrayVar(&f.puts, "put", nil,
 		"write the private record `KEY=VALUE` exactly if custody moves; implies --immediate")
+	set.StringArrayVar(&f.putVersions, "put-version", nil,
+		"reject the --put of a record unless it has a version when custody moves, as `KEY=VERSION`; 0 means absent")
 	set.StringVar(&arguments.HoldScope, "scope", "", "what the hold blocks: departure (default) or all")
 	set.StringVar(&arguments.Reference, "reference", "", "`POSITION` of the entry that this one concerns")
 	set.BoolVar(&arguments.AsMarked, "as-marked", false, "accept a marking that is not a valid ISO 6346 or ILU number")
@@ -176,6 +180,17 @@ func (f *custodyFlags) submitTransactions(ctx context.Context, call *clientCall,
 			return errors.New("--put needs the form KEY=VALUE, and exactly one container")
 		}
 		transactions = append(transactions, client.Put(key, []byte(value)))
+	}
+	for _, condition := range f.putVersions {
+		key, text, _ := strings.Cut(condition, "=")
+		version, err := strconv.ParseUint(text, 10, 64)
+		index := slices.IndexFunc(transactions, func(transaction *nerovav1.Transaction) bool {
+			return transaction.GetPut() != nil && transaction.GetPut().Key == key
+		})
+		if err != nil || index < 0 {
+			return fmt.Errorf("--put-version %q needs the form KEY=VERSION, with the KEY of a --put", condition)
+		}
+		transactions[index].GetPut().ExpectedVersion = &version
 	}
 	return call.submit(ctx, transactions...)
 }

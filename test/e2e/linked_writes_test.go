@@ -14,7 +14,6 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func makeBookedHandoff(container string, receiver *cluster.Company) []*nerovav1.Transaction {
@@ -157,10 +156,11 @@ func TestPutFlagOfAHandoffKeepsALaterChange(t *testing.T) {
 	c.commit(sender, client.Register(&client.Custody{Container: provedContainer}))
 	require.NoError(t, c.Kill(ctx, receiver.Nodes...))
 	var command sync.WaitGroup
+	var commandError error
 	command.Go(func() {
-		// The outcome of the request is read below.
-		_, _ = c.RunCommand(ctx, "container", "handoff", provedContainer, "--to", receiver.Name,
-			"--put", "booking=linked", "--request-id", "linked", "--profile", giver.ProfileFile)
+		_, commandError = c.RunCommand(ctx, "container", "handoff", provedContainer, "--to", receiver.Name,
+			"--put", "booking=linked", "--put-version", "booking=0", "--put", "note=linked", "--put-version", "note=0",
+			"--request-id", "linked", "--profile", giver.ProfileFile)
 	})
 	waitForRequest := func(isReached func(nerovav1.Status) bool) {
 		require.Eventually(t, func() bool {
@@ -176,5 +176,7 @@ func TestPutFlagOfAHandoffKeepsALaterChange(t *testing.T) {
 
 	record, err := sender.GetRecord(ctx, &nerovav1.GetRecordRequest{Key: "booking"})
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "written meanwhile", string(record.Value)) })
+	require.Equal(t, "written meanwhile", string(record.Value))
+	require.True(t, c.hasRecord(giver, "note"))
+	require.ErrorContains(t, commandError, "1 of 3 transactions were rejected")
 }
