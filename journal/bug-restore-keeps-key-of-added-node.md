@@ -12,8 +12,6 @@ another member has reported it usable. Retiring the others for the whole company
 reaches the added node first would be lost. A second tester found two stalls in the first version of this fix. So a
 leader now asks again at the start of each epoch and every 5 s, its agent restarts for a key that is confirmed late, and
 a member of an earlier release, which cannot answer, confirms every
-key. An old key that an operator copies to a running node is
-still taken for a new one.
+key.
 
 **Test:** `TestNodeAddedAfterARestoreSignsOnlyWithKeysOfOtherMembers`, `TestAgentUsesAKeyThatBecomesUsableDuringAnEpoch`.
-`TestKeyFromBeforeARestoreIsRefusedIfItIsCopiedBackLater` is expected to fail.

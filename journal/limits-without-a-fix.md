@@ -43,6 +43,12 @@ that private writes go on while the other companies are unreachable obliges the 
 a used generation is refused conflicts with it. Waiting for one witness would not even suffice, because that one may have missed the first
 restore. A random generation would avoid the collision, but not falling record versions, and the operator's number is in released positions.
 
+**A restore that reaches no other company cannot retire a key that no node has**
+(`TestKeyFromBeforeAnIsolatedRestoreIsRefusedIfItIsCopiedBackLater`). In one run, the key is approved and used before the restore. In
+another, it is generated and approved between the restore and the first start. The node then has the same files and fetches the same entries,
+except for their times, and safety may not depend on clocks. Refusing the key breaks the promise that shared writes resume once it is approved.
+Requiring a reachable company would prevent the restores that precede an offline recovery.
+
 **A rolled-back quorum reuses positions while the others are down** (`TestRolledBackQuorumReusesNoPositionWhileTheOtherCompanyIsDown`).
 In one run, three of four companies lose power just after a snapshot of their disks. In another they commit more, and are then reverted to
 that snapshot. The fourth is down in both, so disks and messages are equal. The promises that a company restarts unaided and that f companies

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/hmac"
 	"encoding/binary"
 	"errors"
@@ -24,7 +25,8 @@ import (
 )
 
 // Every node stores the generations that each other company has claimed, so that a company which has lost all
-// its own files can ask for them. A stream carries one generationClaim, and then the result of storeClaim.
+// its own files can ask for them. A stream carries one generationClaim, and then the result of storeClaim,
+// followed by the caller's signing key in the witness's epoch. An earlier release sends and reads no key.
 const (
 	generationService    = "generation"
 	generationClaimBytes = 16 + len(consortium.Hash{})
@@ -80,6 +82,7 @@ func (s *settings) decodeGenerationClaim(data []byte) generationClaim {
 // generationWitness serves generationService.
 type generationWitness struct {
 	directory string
+	getConfig func() *consortium.Config
 	// claimFiles holds a *claimFile for each company that has called.
 	claimFiles sync.Map
 }
@@ -98,9 +101,14 @@ func (w *generationWitness) serveStream(company string, stream net.Conn) {
 		return
 	}
 	file, _ := w.claimFiles.LoadOrStore(company, &claimFile{path: filepath.Join(w.directory, company)})
-	if previous, err := file.(*claimFile).storeClaim(claim); err == nil {
-		_, _ = stream.Write(previous) // The sender counts only the answers that arrive.
+	answer, err := file.(*claimFile).storeClaim(claim)
+	if err != nil {
+		return
 	}
+	if member := w.getConfig().GetAnyMember(company); member != nil {
+		answer = slices.Concat(answer, member.SigningKey)
+	}
+	_, _ = stream.Write(answer) // The sender counts only the answers that arrive.
 }
 
 // storeClaim keeps the first claim of each generation, unless that lacks a restore time. It returns the previous claim
@@ -138,10 +146,10 @@ func (f *claimFile) storeClaim(claim []byte) ([]byte, error) {
 }
 
 // askWitnesses sends a claim or a query to all nodes of the other members of config, and returns the earlier claims of
-// those that have answered.
+// those that have answered, and the signing keys that they name for the company.
 func (s *settings) askWitnesses(
 	ctx context.Context, link *transport.Link, config *consortium.Config, message []byte, timeout time.Duration,
-) (answers []generationClaim) {
+) (answers []generationClaim, signingKeys []ed25519.PublicKey) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var calls sync.WaitGroup
@@ -155,13 +163,16 @@ func (s *settings) askWitnesses(
 				if answer, err := exchangeClaims(ctx, link, member.Name, address, message); err == nil {
 					mutex.Lock()
 					defer mutex.Unlock()
-					answers = append(answers, s.decodeGenerationClaim(answer))
+					answers = append(answers, s.decodeGenerationClaim(answer[:generationClaimBytes]))
+					if key := answer[generationClaimBytes:]; len(key) == ed25519.PublicKeySize {
+						signingKeys = append(signingKeys, key)
+					}
 				}
 			})
 		}
 	}
 	calls.Wait()
-	return answers
+	return answers, signingKeys
 }
 
 func exchangeClaims(ctx context.Context, link *transport.Link, company, address string, claim []byte) ([]byte, error) {
@@ -174,33 +185,43 @@ func exchangeClaims(ctx context.Context, link *transport.Link, company, address 
 	if _, err := stream.Write(claim); err != nil {
 		return nil, err
 	}
-	answer := make([]byte, generationClaimBytes)
-	_, err = io.ReadFull(stream, answer)
-	return answer, err
+	answer := make([]byte, generationClaimBytes+ed25519.PublicKeySize)
+	byteCount, err := io.ReadFull(stream, answer)
+	if byteCount < generationClaimBytes {
+		return nil, err
+	}
+	return answer[:byteCount], nil
 }
 
-// fetchClaimedGeneration returns the highest generation that the reachable members of config, or of a later contacts
-// file, know the company to have used.
-func (s *settings) fetchClaimedGeneration(ctx context.Context, config *consortium.Config) (highest uint64, _ error) {
+// fetchWitnessRecords returns the highest generation that the reachable members of config, or of a later contacts file,
+// know the company to have used, and its signing keys in their epochs. A dishonest member can name any key that exists,
+// but none that is generated after the restore.
+func (s *settings) fetchWitnessRecords(
+	ctx context.Context, config *consortium.Config,
+) (highest uint64, signingKeys []ed25519.PublicKey, _ error) {
 	config, err := s.selectContacts(config)
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	credentials, err := s.config.LoadCredentials(s.logger)
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	link := transport.NewLink(s.getTransportOptions(credentials))
 	link.SetMembers(config.ListAllMembers())
-	for _, answer := range s.askWitnesses(ctx, link, config, encodeGenerationQuery(0), generationTimeout) {
+	answers, signingKeys := s.askWitnesses(ctx, link, config, encodeGenerationQuery(0), generationTimeout)
+	for _, answer := range answers {
 		highest = max(highest, answer.generation)
 	}
-	return highest, ctx.Err()
+	return highest, signingKeys, ctx.Err()
 }
 
 // serveGenerationClaims must be called before the link runs.
 func (n *node) serveGenerationClaims() {
-	witness := &generationWitness{directory: filepath.Join(n.config.DataDirectory, "member-generations")}
+	witness := &generationWitness{
+		directory: filepath.Join(n.config.DataDirectory, "member-generations"),
+		getConfig: func() *consortium.Config { return n.service.GetProgress().Keyring.Config },
+	}
 	n.link.HandleStream(generationService, witness.serveStream)
 }
 
@@ -252,7 +273,8 @@ func (n *node) repeatGenerationClaim() error {
 		encoded := n.encodeGenerationClaim(claim)
 		wasConfirmed := bytes.Equal(confirmedClaim, encoded)
 		claimant := generationClaimant{func(message []byte, timeout time.Duration) []generationClaim {
-			return n.askWitnesses(n.ctx, n.link, progress.Keyring.Config, message, timeout)
+			answers, _ := n.askWitnesses(n.ctx, n.link, progress.Keyring.Config, message, timeout)
+			return answers
 		}, n.encodeGenerationClaim, wasConfirmed}
 		if claim.generation > 1 {
 			rival, found := claimant.findRival(claim, min(minQueryTimeout+interval, generationTimeout))

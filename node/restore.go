@@ -116,11 +116,16 @@ func (j *restoreJob) stageBackup(
 		return err
 	}
 	progress, err := restored.GetProgress()
+	var claimedGeneration uint64
+	var approvedKeys []ed25519.PublicKey
 	if err == nil {
-		err = j.checkGenerationClaims(ctx, progress.Keyring.Config, j.generation, max(recordedGeneration, backup.Generation))
+		claimedGeneration, approvedKeys, err = j.fetchWitnessRecords(ctx, progress.Keyring.Config)
 	}
 	if err == nil {
-		err = j.startGeneration(ctx, restored, backup.Generation)
+		err = checkGenerationClaims(j.generation, claimedGeneration, max(recordedGeneration, backup.Generation))
+	}
+	if err == nil {
+		err = j.startGeneration(ctx, restored, backup.Generation, approvedKeys)
 	}
 	if err := errors.Join(err, restored.Close()); err != nil {
 		return err
@@ -133,8 +138,10 @@ func (j *restoreJob) stageBackup(
 	return j.writeRevocations(j.stagingDirectory, list.merge(revocationList{RetiredKeys: j.signingKeys}))
 }
 
-// startGeneration moves restored, whose generation is current, to that of the job.
-func (j *restoreJob) startGeneration(ctx context.Context, restored *replica.Replica, current uint64) error {
+// startGeneration moves restored, whose generation is current, to that of the job. It retires approvedKeys too.
+func (j *restoreJob) startGeneration(
+	ctx context.Context, restored *replica.Replica, current uint64, approvedKeys []ed25519.PublicKey,
+) error {
 	if j.generation <= current {
 		return fmt.Errorf("generation is %d, but the backup is of generation %d already", j.generation, current)
 	}
@@ -143,7 +150,7 @@ func (j *restoreJob) startGeneration(ctx context.Context, restored *replica.Repl
 			return err
 		}
 	}
-	restored.RetireKeys(j.signingKeys)
+	restored.RetireKeys(slices.Concat(j.signingKeys, approvedKeys))
 	err := restored.ActivateLatestRules()
 	// A skipped generation, which a lost restore may have used, gets only its opening entry.
 	for ; current < j.generation && err == nil; current++ {

@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
 )
@@ -58,12 +57,9 @@ func checkGenerationRecords(paths []string, generation, interruptedGeneration ui
 	return highest, nil
 }
 
-// checkGenerationClaims returns an error if another member knows that generation has been used, or if generation is far
-// above both that and knownGeneration.
-func (s *settings) checkGenerationClaims(
-	ctx context.Context, config *consortium.Config, generation, knownGeneration uint64,
-) error {
-	claimed, err := s.fetchClaimedGeneration(ctx, config)
+// checkGenerationClaims returns an error unless generation is above claimed, the highest that another member knows, or
+// if it is far above both that and knownGeneration.
+func checkGenerationClaims(generation, claimed, knownGeneration uint64) error {
 	switch highest := max(claimed, knownGeneration); {
 	case generation <= claimed:
 		return fmt.Errorf("generation is %d, but another member records that the company has used generation %d; "+
@@ -72,7 +68,7 @@ func (s *settings) checkGenerationClaims(
 		return fmt.Errorf("generation is %d, expected at most %d, because the highest known one is %d",
 			generation, highest+maxGenerationIncrease, highest)
 	}
-	return err
+	return nil
 }
 
 // writeGenerationRecords only logs a failure, because a read-only directory must not prevent a restore.

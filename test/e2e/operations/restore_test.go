@@ -267,9 +267,10 @@ func TestNodeAddedAfterARestoreSignsOnlyWithKeysOfOtherMembers(t *testing.T) {
 	o.registerContainer(company)
 }
 
-func TestKeyFromBeforeARestoreIsRefusedIfItIsCopiedBackLater(t *testing.T) {
-	o := startWithBackups(t, "pbft")
-	ctx, company := newTestContext(t), o.Companies[0]
+// restoreWithoutApprovedKey lets governance approve a new signing key of the first company, and restores that company
+// without the key while absentNodes are down. It then copies the key back and starts all nodes.
+func (o *outage) restoreWithoutApprovedKey(absentNodes ...*cluster.Node) {
+	t, ctx, company := o.t, newTestContext(o.t), o.Companies[0]
 	keyDirectory := company.Files.GetPath("common/signing-keys")
 	require.NoError(t, os.CopyFS(o.getPath("original-keys"), os.DirFS(keyDirectory)))
 	require.NoError(t, o.Kill(ctx, company.Nodes...))
@@ -277,11 +278,29 @@ func TestKeyFromBeforeARestoreIsRefusedIfItIsCopiedBackLater(t *testing.T) {
 	enactChange(t, o.Cluster, o.Companies[1:], "update-company", company.Files.GetPath(founding.MemberFileName))
 	require.NoError(t, os.Rename(keyDirectory, o.getPath("surviving-keys")))
 	require.NoError(t, os.Rename(o.getPath("original-keys"), keyDirectory))
+	require.NoError(t, o.Kill(ctx, absentNodes...))
 	require.Contains(t, o.restoreWithoutRecords(company, "3"), "ready to start")
 
 	require.NoError(t, os.RemoveAll(keyDirectory))
 	require.NoError(t, os.Rename(o.getPath("surviving-keys"), keyDirectory))
-	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
+	require.NoError(t, o.StartAndWait(ctx, append(absentNodes, company.Nodes...)...))
+}
+
+func TestKeyFromBeforeARestoreIsRefusedIfItIsCopiedBackLater(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	company := o.Companies[0]
+	o.restoreWithoutApprovedKey()
+	o.waitForStatusText(company, "signing key of epoch 1")
+
+	o.runAs(company, "company", "rotate-key", "--dir", company.Files.Directory)
+	enactChange(t, o.Cluster, o.Companies[1:], "update-company", company.Files.GetPath(founding.MemberFileName))
+	o.registerContainer(company)
+}
+
+func TestKeyFromBeforeAnIsolatedRestoreIsRefusedIfItIsCopiedBackLater(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	company := o.Companies[0]
+	o.restoreWithoutApprovedKey(o.ListOtherNodes(company.Nodes)...)
 	output := tryAs(t, o.Cluster, company, "container", "register", generateContainerNumber("TSTU"), "--timeout", "1m")
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, output, "COMMITTED") })
 }
