@@ -107,12 +107,19 @@ func (s *settings) openBackupCopy(
 	storageOptions := s.getStorageOptions()
 	storageOptions.SharedPrefix = sharedPrefix
 	copied, backup, err := s.openBackup(directory, storageOptions, listed)
-	if err == nil && (backup.PrivateSize < listed.PrivateSize || backup.SharedSize < listed.SharedSize) {
+	if err != nil {
+		return nil, backup, err
+	}
+	if backup.PrivateSize < listed.PrivateSize || backup.SharedSize < listed.SharedSize {
 		err = fmt.Errorf("the backup is damaged: it has %d private and %d shared entries, but %s lists %d and %d",
 			backup.PrivateSize, backup.SharedSize, backupFileName, listed.PrivateSize, listed.SharedSize)
+	} else if listed.Version == 0 {
+		err = s.replaySourceLog(ctx, source, directory, copied)
+	}
+	if err != nil {
 		return nil, backup, errors.Join(err, copied.Close())
 	}
-	return copied, backup, err
+	return s.describeBackup(copied, backup)
 }
 
 func (s *settings) cloneLedger(ctx context.Context, source, directory string) error {
@@ -158,6 +165,11 @@ func (s *settings) openBackup(
 	if err != nil {
 		return nil, backup, err
 	}
+	return s.describeBackup(opened, backup)
+}
+
+// describeBackup returns opened, and backup with its owner and sizes. It closes opened if it fails.
+func (s *settings) describeBackup(opened *replica.Replica, backup Backup) (*replica.Replica, Backup, error) {
 	progress, err := opened.GetProgress()
 	if err != nil {
 		return nil, backup, errors.Join(err, opened.Close())

@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -13,7 +14,6 @@ import (
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // trimLogsAndStop leaves the nodes of company with logs that do not reach back to the genesis. It returns
@@ -96,7 +96,68 @@ func TestRestoreFromADiscardedLedgerKeepsTheWritesAfterItsLastFlush(t *testing.T
 	c.startAndWaitUntilVoting(member)
 	_, err := c.connect(company.Profile).GetRecord(c.newContext(),
 		&nerovav1.GetRecordRequest{Key: "unflushed", Linearizable: true})
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
+}
+
+// restoreFromNode restores all nodes of a company from a subdirectory of the data directory of survivor.
+func (c *testCluster) restoreFromNode(survivor *cluster.Node, subdirectory string) {
+	company, oldDirectory := survivor.Company, c.t.TempDir()
+	require.NoError(c.t, os.CopyFS(oldDirectory, os.DirFS(survivor.DataDirectory)))
+	require.NoError(c.t, c.Wipe(c.newContext(), company.Nodes...))
+	source := filepath.Join(oldDirectory, subdirectory)
+	clustertest.RunCommand(c.t, c.Cluster, "backup", "verify", "--audit", "--config", company.Nodes[0].ConfigFile, source)
+	for _, member := range company.Nodes {
+		clustertest.RunCommand(c.t, c.Cluster,
+			"backup", "restore", "--config", member.ConfigFile, "--generation", "2", "--from="+source)
+		source = ""
+	}
+	c.startAndWaitUntilVoting(company.Nodes...)
+}
+
+func TestRestoreAfterACrashAndTheLossOfAllStateFilesKeepsEveryWrite(t *testing.T) {
+	t.Parallel()
+	const bookingCount = 300
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}, useSmallSegments)
+	company := c.Companies[0]
+	c.trimLogsAndStop(company)
+	c.startAndWaitUntilVoting(company.Nodes...)
+	c.commit(c.connect(company.Profile), client.Register(&client.Custody{Container: provedContainer}))
+	c.putBookings(company, 0, bookingCount)
+	putOnce := func() string { return c.runAs(company, "record", "put", "once", "1", "--request-id", "once") }
+	expected := putOnce()
+	require.NoError(t, c.Kill(c.newContext(), company.Nodes...))
+	for _, member := range company.Nodes {
+		clustertest.RemoveStateFiles(t, member, "plshdn")
+	}
+	// Nodes without a state still elect a leader, which commits their last entries. No status shows when it has.
+	source := filepath.Join(company.Nodes[0].DataDirectory, "ledger", "discarded-1")
+	for isComplete := false; !isComplete; {
+		clustertest.RunUntilNextTerm(t, c.Cluster, company.Nodes)
+		verify := exec.CommandContext(c.newContext(), c.Executable,
+			"backup", "verify", "--config", company.Nodes[0].ConfigFile, source)
+		verify.Env = append(os.Environ(), c.Environment...)
+		output, err := verify.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		isComplete = !strings.Contains(string(output), "may lack the last writes")
+	}
+
+	c.restoreFromNode(company.Nodes[0], "ledger/discarded-1")
+	c.requireBookings(c.connect(company.Profile), bookingCount)
+	require.Equal(t, expected, putOnce())
+	c.runAs(company, "container", "show", provedContainer)
+}
+
+func TestRestoreFromTheLedgerOfAKilledNodeKeepsEveryWrite(t *testing.T) {
+	t.Parallel()
+	const bookingCount = 300
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
+	company := c.Companies[0]
+	c.trimLogsAndStop(company)
+	c.startAndWaitUntilVoting(company.Nodes...)
+	c.putBookings(company, 0, bookingCount)
+	require.NoError(t, c.Kill(c.newContext(), company.Nodes...))
+	c.restoreFromNode(company.Nodes[0], "ledger")
+	c.requireBookings(c.connect(company.Profile), bookingCount)
 }
 
 func TestOnlyNodeWithoutItsManifestRepairsItself(t *testing.T) {
