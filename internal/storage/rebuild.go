@@ -87,7 +87,9 @@ type Rebuild struct {
 
 // FetchSharedFunc calls visit for the entries from start on of the shared chain with the given size and root, which it
 // takes from other companies and verifies.
-type FetchSharedFunc func(ctx context.Context, start, size uint64, root chain.Hash, visit func(uint64, []byte) error) error
+type FetchSharedFunc func(
+	ctx context.Context, start, size uint64, root chain.Hash, visit func(uint64, []byte) error,
+) error
 
 // RebuildFunc writes and commits the lost rows as they were at the storage's last flush.
 type RebuildFunc func(context.Context, *Rebuild) error

@@ -179,14 +179,15 @@ func TestDiscardedStorageWithAnUnrepairableBlockCanBeRestored(t *testing.T) {
 	options.OnSegmentDamage = func(_ storage.ChainID, number uint64, _ error) {
 		damagedNumbers = append(damagedNumbers, number)
 	}
-	require.NoError(t, storage.CloneDiscarded(t.Context(), node.FS, "old/discarded-1", storagetest.Directory, options, nil))
+	err := storage.CloneDiscarded(t.Context(), node.FS, "old/discarded-1", storagetest.Directory, options, nil)
+	require.NoError(t, err)
 	require.Equal(t, []uint64{1}, damagedNumbers)
 	node.Reopen()
 
 	// The company's other nodes copy the restored ledger, and a later repair completes each copy.
 	client := company.newClient(t, company["empty"].Fixture)
 	target := Target{MinimumIndex: 500, Sources: []string{"restored"}}
-	_, err := client.Fetch(t.Context(), target)
+	_, err = client.Fetch(t.Context(), target)
 	require.Error(t, err)
 	target.AcceptsDamagedSegments = true
 	_, err = client.Fetch(t.Context(), target)

@@ -119,8 +119,8 @@ func (b *rebuilder) copyRequests(ctx context.Context, source rowSource, keyspace
 	return gaps, err
 }
 
-// expiresInOrder reports whether the expiry of row proves that no id of its keyspace with an earlier outcome is
-// among those that the flush has and a later one can forget. A dated id is out of order if its date selected its bucket.
+// expiresInOrder reports whether each expiring id of the keyspace that had its outcome before row expires no later. A
+// dated id is out of order if its date has selected its bucket.
 func (b *rebuilder) expiresInOrder(row lsm.Fragment, request RequestState) bool {
 	if request.Phase != PhaseApplied || request.Scope != contract.Private {
 		return false

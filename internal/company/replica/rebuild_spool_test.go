@@ -39,7 +39,9 @@ func (h *harness) restoreDiscarded(fetch storage.FetchSharedFunc) error {
 	if err != nil {
 		return err
 	}
-	return h.replica.Reload(func() error { return errors.Join(h.fs.RemoveAll("ledger"), h.fs.Rename("restored", "ledger")) })
+	return h.replica.Reload(func() error {
+		return errors.Join(h.fs.RemoveAll("ledger"), h.fs.Rename("restored", "ledger"))
+	})
 }
 
 func TestDiscardedLedgerWithoutItsSpooledBlocksCanBeRestored(t *testing.T) {

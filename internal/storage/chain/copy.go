@@ -107,7 +107,8 @@ func (c *Copy) WriteDamagedSegment(ctx context.Context, segment Segment, open Op
 		_, err := io.Copy(output, source)
 		return err
 	})
-	if err == nil && c.HasSegment(ctx, segment, false) && errors.Is(c.checkFile(ctx, c.directory, segment, true), ErrDamaged) {
+	if err == nil && c.HasSegment(ctx, segment, false) &&
+		errors.Is(c.checkFile(ctx, c.directory, segment, true), ErrDamaged) {
 		return true
 	}
 	_ = c.fs.Remove(path) // It may be absent.
