@@ -17,4 +17,4 @@ If the log holds the retry of a request whose id is lost, that retry runs again.
 the replayed entries then differ from the stored ones. Beyond the segments, [nothing can show it](limits-without-a-fix.md).
 
 **Tests:** `TestRestoreFromADiscardedLedgerKeepsTheWritesAfterItsLastFlush`, `TestRestoreAfterACrashAndTheLossOfAllStateFilesKeepsEveryWrite`,
-`TestRestoreFromTheLedgerOfAKilledNodeKeepsEveryWrite`, `TestReplayLeavesOutTheEntriesOfADeposedLeader`, `TestReplayEndsBeforeADamagedEntry`.
+`TestRestoreRefusesALogThatWouldRunARetryAgain`, `TestReplayLeavesOutTheEntriesOfADeposedLeader`, `TestReplayEndsBeforeADamagedEntry`.
