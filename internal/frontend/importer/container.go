@@ -15,11 +15,17 @@ import (
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
-// maxAttemptCount bounds the plans for one statement whose container or record others keep changing.
-const maxAttemptCount = 4
+// The limits on the plans for one statement whose container, or whose records, others keep changing.
+const (
+	maxAttemptCount  = 4
+	maxConflictCount = 16
+)
 
 // containerError fails the rows of one container, and lets the import go on.
 type containerError struct{ error }
+
+// errOutdatedPlan means that the container or the record of a statement has changed since it was read.
+var errOutdatedPlan = errors.New("the plan is outdated")
 
 // containerImport runs the statements of one container in order.
 type containerImport struct {
@@ -31,6 +37,10 @@ type containerImport struct {
 	statements   []*statement
 	step         *step
 	attemptCount int
+	// conflictCount counts the calls of handleConflict for the first statement.
+	conflictCount int
+	// rejectedRequestID is the last id of a rejected step. The company would repeat that rejection for good.
+	rejectedRequestID string
 	// version is the container's before step.
 	version uint64
 	// waitingPredecessor, unless nil, is a finished report whose transfer waits, and for which later reports wait too.
@@ -46,6 +56,8 @@ func (c *containerImport) planNextStep(ledger reader) error {
 	err := c.planStatements(ledger)
 	_, isContainerError := errors.AsType[containerError](err)
 	switch {
+	case errors.Is(err, errOutdatedPlan):
+		c.handleConflict()
 	case errors.Is(err, custody.ErrInconsistentRead) && c.isStarted:
 		c.repeatStatement(newResult(StatusFailed, "", "%v", err))
 	case isContainerError || errors.Is(err, custody.ErrHistoryTooLong):
@@ -64,7 +76,8 @@ func (c *containerImport) readStatements(ledger reader) (err error) {
 			return err
 		}
 	}
-	c.statements, err = ledger.listStatements(c.rows)
+	c.statements, err = ledger.listStatements(
+		slices.DeleteFunc(slices.Clone(c.rows), func(next *row) bool { return next.result != nil }))
 	c.isStarted = err == nil
 	return err
 }
@@ -116,7 +129,11 @@ func (r reader) newDryRun(statements []*statement) (*custody.DryRun, error) {
 
 func (c *containerImport) planStatement(p *planner) error {
 	c.version = p.dryRun.Container.Version
+	lastIndex := p.dryRun.Container.LastIndex
 	planned, err := p.planStep()
+	if err == nil && !p.request.DryRun && planned.transaction == nil && !IsSuccess(planned.result.Status) {
+		err = p.checkUnchanged(lastIndex)
+	}
 	if err != nil {
 		return err
 	}
@@ -138,6 +155,9 @@ func (c *containerImport) planStatement(p *planner) error {
 		return nil
 	}
 	c.step = planned
+	if planned.requestID == c.rejectedRequestID {
+		planned.requestID = ""
+	}
 	firstResult := planned.result
 	if planned.transaction != nil {
 		firstResult = &nerovav1.ImportResult{Status: StatusPending}
@@ -153,6 +173,17 @@ func (c *containerImport) planStatement(p *planner) error {
 		c.finishStatement(planned.result)
 	}
 	return nil
+}
+
+// checkUnchanged returns errOutdatedPlan if the record has changed, or the container has an entry after lastIndex. The
+// reads of a query are no snapshot, so a concurrent import can make a row seem to be ruled out.
+func (p *planner) checkUnchanged(lastIndex uint64) error {
+	container, _, containerErr := p.source.GetContainer(p.container)
+	version, err := records.GetVersion(p.source.Query.GetState(records.Name), p.record.key)
+	if err == nil && (containerErr != nil || container.LastIndex != lastIndex || version != p.record.version) {
+		return errOutdatedPlan
+	}
+	return err
 }
 
 // buildUpdate returns the private writes that store result for the present step, or nil if they would change nothing.
@@ -178,17 +209,29 @@ func (c *containerImport) buildUpdate(result *nerovav1.ImportResult) *nerovav1.U
 	// A waiting report leaves the list only when the ledger agrees with it, or with the report that replaces it.
 	for _, next := range stated.listRows() {
 		if next.waitingKey != "" && IsSuccess(result.Status) {
-			update.Deletes = append(update.Deletes, &nerovav1.Delete{Key: next.waitingKey})
+			update.Deletes = append(update.Deletes,
+				&nerovav1.Delete{Key: next.waitingKey, ExpectedVersion: new(next.waitingVersion)})
 		}
 	}
 	if stated.Report != nil && stated.hasRequestRow() && result.Status == StatusWaiting {
-		addPut(cmp.Or(stated.waitingKey, stated.computeKey(WaitingPrefix, stated.Mode)),
-			encodeJSON(stated.newWaitingRecord(header)))
+		key := cmp.Or(stated.waitingKey, stated.computeKey(WaitingPrefix, stated.Mode))
+		addPut(key, encodeJSON(stated.newWaitingRecord(header)))
+		update.Puts[len(update.Puts)-1].ExpectedVersion = new(c.getWaitingVersion(key))
 	}
 	if len(update.Puts)+len(update.Deletes) == 0 {
 		return nil
 	}
 	return update
+}
+
+// getWaitingVersion returns the version at which the waiting record under key was read, or 0 if it does not exist.
+func (c *containerImport) getWaitingVersion(key string) uint64 {
+	for _, next := range c.rows {
+		if next.waitingKey == key && !IsSuccess(next.result.GetStatus()) {
+			return next.waitingVersion
+		}
+	}
+	return 0
 }
 
 // newWaitingRecord returns the record that keeps the statement's deciding report, with those that the ledger may lack.
@@ -241,7 +284,7 @@ func (c *containerImport) finishStatement(result *nerovav1.ImportResult) {
 	c.statements[0].setResult(result)
 	c.statements[0] = nil
 	c.statements = c.statements[1:]
-	c.step, c.attemptCount = nil, 0
+	c.step, c.attemptCount, c.conflictCount = nil, 0, 0
 }
 
 // repeatStatement plans the first statement anew in the next round, or finishes it with lastResult.
@@ -250,6 +293,29 @@ func (c *containerImport) repeatStatement(lastResult *nerovav1.ImportResult) {
 	c.attemptCount++
 	if c.attemptCount == maxAttemptCount {
 		c.finishStatement(lastResult)
+	}
+}
+
+// handleConflict plans the unfinished rows anew in the next round, because another import has changed what the
+// first statement has read. That import may also have added, run or replaced waiting reports.
+func (c *containerImport) handleConflict() {
+	stated := c.statements[0]
+	c.step, stated.record, stated.routeRecord = nil, nil, nil
+	c.conflictCount++
+	switch {
+	case c.conflictCount == maxConflictCount:
+		c.finishStatement(
+			newResult(StatusPending, "", "another import is running this row; import the file again afterwards"))
+	case stated.Report != nil:
+		c.rows = slices.DeleteFunc(c.rows, func(next *row) bool {
+			return next.waitingKey != "" && !IsSuccess(next.result.GetStatus())
+		})
+		for _, next := range c.rows {
+			if next.result == nil {
+				next.resetFields()
+			}
+		}
+		c.statements, c.waitingPredecessor, c.isStarted, c.hasWaitingRows = nil, nil, false, true
 	}
 }
 

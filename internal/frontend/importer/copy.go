@@ -32,10 +32,14 @@ func isSameTime(left, right time.Time) bool {
 	return isTruncation(left, right) || isTruncation(right, left)
 }
 
+func isSameInstant(left, right custody.EventTime) bool {
+	return isSameTime(left.ToTime(), right.ToTime())
+}
+
 // isSameReading reports whether two times differ only by another --timezone, or by what a spreadsheet cuts off.
 func isSameReading(left, right custody.EventTime) bool {
 	return !left.IsZero() && !right.IsZero() &&
-		(isSameTime(left.ToTime(), right.ToTime()) || isSameTime(convertToClock(left), convertToClock(right)))
+		(isSameInstant(left, right) || isSameTime(convertToClock(left), convertToClock(right)))
 }
 
 // isRereadMove reports whether the statement is the company's entry, read with other options or saved by a spreadsheet.
@@ -58,22 +62,17 @@ func (p *planner) describeRereadDoubt(move *custody.Record, isRecorded bool) (st
 			return "they have only a date, and only one has an event_type", err
 		}
 	}
-	// The clock shows one hour twice when daylight saving time ends. Another --timezone shifts the file's other moves too.
-	moveTime, statedTime := move.Event.Time.UnixMilli, p.event.Time.UnixMilli
-	between := p.findNewest(func(entry *custody.Record) bool {
-		isShiftedRow := func(other *row) bool {
-			offset := other.event.Time.OffsetMinutes
-			return isSameReading(other.event.Time, entry.Event.Time) &&
-				(offset != entry.Event.Time.OffsetMinutes || offset != entry.Operation.Event.Time.OffsetMinutes)
-		}
-		entryTime := entry.Event.Time.UnixMilli
-		return entry.IsEffective && p.isOwn(entry) && p.canBeMove(entry) && min(moveTime, statedTime) < entryTime &&
-			entryTime < max(moveTime, statedTime) && !slices.ContainsFunc(p.containerRows, isShiftedRow)
-	})
-	if between == nil || move.Event.Time.OffsetMinutes == p.event.Time.OffsetMinutes {
+	if p.hasTime(move, isSameInstant) {
 		return "", nil
 	}
-	return "its UTC offset differs, and " + p.formatPosition(between.Index) + " lies between the two times", nil
+	// The clock shows one hour twice when daylight saving time ends, so only the same row or message is the same move
+	// under another --timezone. A CSV row is then recorded, through its fingerprint.
+	record, err := p.readEntryRecord(move)
+	isKnownReport := func(sent sentReport) bool { return findReport(record.listReports(), sent) >= 0 }
+	if err != nil || slices.ContainsFunc(p.reports, isKnownReport) {
+		return "", err
+	}
+	return "its UTC offset differs", nil
 }
 
 // isRemappedRow reports whether the statement is the row of record, which sent move, with an event type and otherwise

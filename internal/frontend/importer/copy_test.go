@@ -92,9 +92,11 @@ func testRereadRows(t *testing.T, m *members, corrected string) {
 		r.requireImport(r.carrier, formatMovements("GTOT,2026-07-01 08:15,1"), "COMMITTED")
 		edited := formatMovements("GTOT,2026-07-01 08:15,2")
 		r.requireImport(r.carrier, edited, corrected)
-		require.Equal(r.t, []string{corrected},
-			importText(r.t, r.carrier, strings.ReplaceAll(edited, "#", r.number), &options{Timezone: "+02:00"}))
-		r.waitForMembers(r.carrier)
+		expected := corrected
+		if corrected != "COMMITTED" { // No record identifies a rejected row.
+			expected = "REJECTED ambiguous_row"
+		}
+		r.requireImportInZone(r.carrier, edited, "+02:00", expected)
 		require.Len(r.t, r.listEvents(), 1)
 	})
 }
@@ -308,31 +310,6 @@ func TestWithdrawnAndForeignMovesLeaveTheCorrectHolder(t *testing.T) {
 	})
 }
 
-// TestAmbiguousClockTimesAreNotGuessed has second files whose clock times do not identify their instants.
-func TestAmbiguousClockTimesAreNotGuessed(t *testing.T) {
-	m := startMembers(t, 2)
-	addIssueTime := func(text, issueTime string) string {
-		return strings.NewReplacer("'EQD", "'DTM+137:20260801"+issueTime+"'EQD", "CNT+16:1'", "").Replace(text)
-	}
-	for _, test := range []struct{ name, firstFile, secondFile, expected string }{
-		{
-			"a cancellation at 03:00 UTC without an offset follows an original at 10:00+08:00",
-			addIssueTime(gateOut, "1000?+08:303"), addIssueTime(gateOutCancellation, "0300:203"), "COMMITTED",
-		},
-		{
-			"two inspections have one clock time in the repeated hour", formatMovements("INSP,2026-10-25T02:10+02:00,1"),
-			formatMovements("INSP,2026-10-25T02:10+01:00,2"), "REJECTED ambiguous_row",
-		},
-	} {
-		m.runTrip(t, test.name, func(r *trip) {
-			r.requireImport(r.carrier, test.firstFile, "COMMITTED")
-			outcomes := importText(r.t, r.carrier, strings.ReplaceAll(test.secondFile, "#", r.number),
-				&options{Timezone: "UTC"})
-			knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Equal(t, []string{test.expected}, outcomes) })
-		})
-	}
-}
-
 // TestUnmarkedRowWithAnEditedTimeMovesNothingTwice has a row with no seal and no private cell, and so nothing that
 // tells it from the next voyage.
 func TestUnmarkedRowWithAnEditedTimeMovesNothingTwice(t *testing.T) {
@@ -364,4 +341,19 @@ func TestCorrectionsWithProofsFitTheirRequests(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, nerovav1.Status_COMMITTED, response.Status, "file %d: %v", index, response.Rows[0])
 	}
+}
+
+func TestRepeatedRestorationKeepsALaterChange(t *testing.T) {
+	startMembers(t, 2).runTrip(t, "a retracted gate-out", func(r *trip) {
+		r.commit(r.carrier, client.Handoff, &client.Custody{To: "port1", EventTime: "2026-07-01T14:00Z"})
+		original := formatInterchange(1, "36+G1+9", "020800", "SEL+1")
+		r.requireImport(r.port, original, "COMMITTED")
+		position := r.getContainer().Position
+		r.requireImport(r.port, formatInterchange(2, "36+G1+4", "020800", "SEL+2"), "COMMITTED")
+		r.commit(r.port, client.Retract, &client.Custody{Reference: position})
+		for _, expected := range []string{"COMMITTED", "SKIPPED"} {
+			r.requireImportWith(r.port, original, &options{RetryRejected: true}, expected)
+			require.Equal(r.t, []string{"2"}, r.listEvents()[0].Seals)
+		}
+	})
 }

@@ -32,8 +32,8 @@ const (
 type Node interface {
 	// Query calls read with a prefix of the ledger that includes the results of all earlier calls of Submit.
 	Query(ctx context.Context, read func(*custodyquery.Source) error) error
-	// Submit returns an error only if nothing was written.
-	Submit(ctx context.Context, transactions []*nerovav1.Transaction) (*nerovav1.SubmitResponse, error)
+	// Submit returns an error only if nothing was written. An empty requestID stands for a new one.
+	Submit(ctx context.Context, requestID string, transactions []*nerovav1.Transaction) (*nerovav1.SubmitResponse, error)
 	AuthorizeWrite(transaction *nerovav1.Transaction) error
 	// GetAllowedOperations returns the operations of the credential's scope, or nothing if it has no such limit.
 	GetAllowedOperations() []string

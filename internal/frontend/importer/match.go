@@ -211,11 +211,11 @@ func (p *planner) findMove() (move *custody.Record, isRecorded bool) {
 }
 
 // isSameArrival reports whether the statement would take the container from its holder, and entry has its type and its
-// time, perhaps with another precision.
+// time, perhaps with another precision or --timezone.
 func (p *planner) isSameArrival(entry *custody.Record) bool {
 	return p.Mode == importfile.ModeMovement && p.event.IsArrival() && p.dryRun.Container.Holder != p.company &&
 		p.canBeMove(entry) && entry.Event.Type == p.event.Type && !p.isStatedByOtherRow(entry) &&
-		p.hasTime(entry, func(left, right custody.EventTime) bool { return isSameTime(left.ToTime(), right.ToTime()) })
+		p.hasTime(entry, isSameReading)
 }
 
 // isSameReversedTransfer reports whether entry is a reversed transfer with the statement's type and time, and the
@@ -236,7 +236,7 @@ func (p *planner) mayBeOtherEvent(move *custody.Record) bool {
 		return p.event.IsArrival() && !p.hasTimeOfDay()
 	case move.Origin == p.company:
 		return false
-	case p.hasTimeOfDay() && p.isCarrierOf(move):
+	case p.hasTimeOfDay() && p.isCarrierOf(move) && p.hasTime(move, isSameInstant):
 		return false
 	}
 	return p.event.IsArrival() || !p.hasTimeOfDay()

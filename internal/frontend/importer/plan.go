@@ -24,6 +24,8 @@ type step struct {
 	// result is a prediction if there is a transaction.
 	result      *nerovav1.ImportResult
 	transaction *nerovav1.Transaction
+	// requestID, unless empty, is the id under which transaction is a request of its own.
+	requestID string
 	// update, unless nil, is the next private write: one precedes transaction, and one follows it.
 	update *nerovav1.Update
 	// isNewMove means that the entry of transaction becomes the statement's move. position is that of any other.
@@ -130,6 +132,9 @@ func (p *planner) checkReport() *step {
 	case record.Report != nil && p.mayBeOtherMove(record.Report) && !p.isRetry():
 		return refuse(codeAmbiguousRow, "no time of day tells the report from %s; "+secondReportAdvice,
 			formatSource(record.File, record.Line, record.Segment))
+	case !p.isRetry() && p.hasUnorderedReports():
+		return refuse(codeAmbiguousRow, "only one of two reports about the move has an issue time with a UTC offset, "+
+			"so either can be the later; add --retry-rejected to run them in the order of their arrival")
 	case !p.combineReports():
 		return refuse(codeSuperseded, "the %s in %s is later"+retryAdvice,
 			record.Report.Function, formatSource(record.File, record.Line, record.Segment))
@@ -323,9 +328,14 @@ func (p *planner) predictStep(kind custody.Kind, arguments *nerovav1.CustodyOper
 	if err != nil {
 		return &step{result: newResult(StatusFailed, "", "%v", err), keepsRecord: true}, nil
 	}
+	// A correction cannot expect a version of its container, so concurrent attempts must send it under one id.
+	var requestID string
+	if kind == custody.KindCorrect {
+		requestID = CommonPrefix + "-" + importfile.ComputeDigest(p.formatPosition(p.dryRun.Container.LastIndex), payload)
+	}
 	action, outcome, err := p.dryRun.Apply(p.company, payload)
 	if !outcome.IsCommitted() {
 		return &step{result: newResult(StatusRejected, outcome.Code, "%s", outcome.Reason)}, err
 	}
-	return &step{result: describeCommit(action.String(), ""), transaction: transaction}, err
+	return &step{result: describeCommit(action.String(), ""), transaction: transaction, requestID: requestID}, err
 }

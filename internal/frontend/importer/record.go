@@ -229,7 +229,7 @@ func (r reader) readWaitingRows(container string) (rows []*row, err error) {
 			slices.ContainsFunc(record.Reports, isIncompleteReport) {
 			return newRecordError(stored.Key)
 		}
-		resumed.waitingKey, resumed.operations = stored.Key, record.Operations
+		resumed.waitingKey, resumed.waitingVersion, resumed.operations = stored.Key, stored.Version, record.Operations
 		if len(record.Reports) > 0 {
 			resumed.reports = record.Reports
 		}

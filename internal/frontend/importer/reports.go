@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
@@ -64,6 +65,10 @@ func (p *planner) listRecordedReports() []sentReport {
 }
 
 func (s sentReport) isOriginal() bool { return s.Report.Function == importfile.FunctionOriginal }
+
+func (s sentReport) isCancellation() bool {
+	return s.Report.Function == importfile.FunctionCancellation
+}
 
 // listReports returns the reports that earlier imports have read about the move, the latest last.
 func (m *moveRecord) listReports() []sentReport {
@@ -139,15 +144,43 @@ func (p *planner) combineReports() bool {
 	return true
 }
 
+// hasUnorderedReports reports whether neither the issue times nor the functions order a new report and another one.
+func (p *planner) hasUnorderedReports() bool {
+	known := slices.Clip(p.listRecordedReports())
+	for _, next := range p.listRows() {
+		for _, sent := range next.reports {
+			isUnordered := func(other sentReport) bool {
+				return sent.isOriginal() == other.isOriginal() && !other.isCancellation() &&
+					parseIssueTime(sent.Report, &p.event).HasAmbiguousOrder(parseIssueTime(other.Report, &p.event))
+			}
+			if sent.isCancellation() || findReport(known, sent) >= 0 {
+				continue
+			}
+			if slices.ContainsFunc(known, isUnordered) {
+				return true
+			}
+			known = append(known, sent)
+		}
+	}
+	return false
+}
+
 func (p *planner) compareReports(left, right sentReport) int {
 	return cmp.Or(compareIssueTimes(left.Report, right.Report, &p.event), compareFunctions(left.Report, right.Report))
 }
 
-// isRestoration reports whether the record's entry was withdrawn without a cancellation, so its reports are valid.
-// A statement that is a cancellation restores nothing.
+// isRestoration reports whether the record's entry was withdrawn without a cancellation, so its reports are valid, or
+// is the result of an earlier restoration. A statement that is a cancellation restores nothing.
 func (p *planner) isRestoration() bool {
 	recorded := p.followAcceptance(p.findRecordedEntry(p.record))
-	return recorded != nil && !isStanding(recorded) && !p.followsCancellation() && !p.isCancellation()
+	if recorded == nil || p.followsCancellation() || p.isCancellation() {
+		return false
+	}
+	isReplaced := func(entry *custody.Record) bool {
+		return entry.Index < recorded.Index && entry.IsWithdrawn() && p.isOwn(entry) && p.isSameMove(entry)
+	}
+	return !isStanding(recorded) ||
+		(!slices.ContainsFunc(p.record.listReports(), sentReport.isCancellation) && p.findNewest(isReplaced) != nil)
 }
 
 // sumReports returns the latest report. If that is a change, it adds each field that the change omits and that one of

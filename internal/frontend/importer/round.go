@@ -19,6 +19,8 @@ const (
 	queryContainerCount = 64
 	maxQueryCount       = 8
 	maxRequestBytes     = 2 << 20
+	// maxSingleRequestCount requests of one transaction each are in flight at once.
+	maxSingleRequestCount = 256
 )
 
 // runRounds finishes containers. Each round plans a step for each of them, and sends all steps together: first the
@@ -97,8 +99,7 @@ func (r *runner) writeIntents(ctx context.Context, containers []*containerImport
 	_, err := r.submitSteps(ctx, containers, getUpdate, func(container *containerImport, result *nerovav1.Result) {
 		switch {
 		case result.Status != nerovav1.Status_COMMITTED:
-			container.repeatStatement(
-				newResult(StatusPending, "", "another import is running this row; import the file again afterwards"))
+			container.handleConflict()
 		case container.step.transaction == nil:
 			container.finishStatement(container.step.result)
 		case !container.step.keepsRecord:
@@ -113,13 +114,19 @@ func (r *runner) writeIntents(ctx context.Context, containers []*containerImport
 func (r *runner) sendTransactions(
 	ctx context.Context, containers []*containerImport,
 ) (committed []*containerImport, err error) {
-	getTransaction := func(planned *step) *nerovav1.Transaction { return planned.transaction }
+	getTransaction := func(planned *step) *nerovav1.Transaction {
+		if planned.requestID != "" {
+			return nil
+		}
+		return planned.transaction
+	}
 	handleResult := func(container *containerImport, result *nerovav1.Result) {
 		planned := container.step
 		planned.result = describeCommit(result.Action, result.Position)
 		switch {
 		case result.Status != nerovav1.Status_COMMITTED:
 			// The container has changed since the prediction, perhaps through another import of the same row.
+			container.rejectedRequestID = cmp.Or(planned.requestID, container.rejectedRequestID)
 			container.repeatStatement(newResult(StatusRejected, result.Code, "%s", result.Reason))
 		case planned.isPreliminary:
 			container.repeatStatement(newResult(StatusFailed, "", "the container keeps changing"))
@@ -132,6 +139,9 @@ func (r *runner) sendTransactions(
 		}
 	}
 	pending, err := r.submitSteps(ctx, containers, getTransaction, handleResult)
+	if err == nil {
+		pending, err = r.submitSingleSteps(ctx, containers, handleResult)
+	}
 	for _, container := range pending {
 		container.finishStatement(newResult(StatusPending, "", "%v", err))
 	}
@@ -168,7 +178,7 @@ func (r *runner) submitSteps(
 		if len(transactions) == 0 {
 			return nil, nil
 		}
-		response, err := r.node.Submit(ctx, transactions)
+		response, err := r.node.Submit(ctx, "", transactions)
 		// The node adds proofs and encrypted keys, whose size is not known here, and refuses a request that is too large.
 		if status.Code(err) == codes.InvalidArgument && len(transactions) > 1 {
 			maxCount = len(transactions) / 2
@@ -185,4 +195,39 @@ func (r *runner) submitSteps(
 			handleResult(sender, response.Results[index])
 		}
 	}
+}
+
+// submitSingleSteps is submitSteps for the transactions that have their own request id.
+func (r *runner) submitSingleSteps(
+	ctx context.Context, containers []*containerImport, handleResult func(*containerImport, *nerovav1.Result),
+) (pending []*containerImport, err error) {
+	responses := make([]*nerovav1.SubmitResponse, len(containers))
+	// An error only stops further requests, since those in flight have results to record.
+	requests, sending := errgroup.WithContext(ctx)
+	requests.SetLimit(maxSingleRequestCount)
+	for index, container := range containers {
+		if planned := container.step; planned != nil && planned.requestID != "" {
+			requests.Go(func() (err error) {
+				if err := sending.Err(); err != nil {
+					return err
+				}
+				responses[index], err = r.node.Submit(ctx, planned.requestID, []*nerovav1.Transaction{planned.transaction})
+				if err == nil && responses[index].Status == nerovav1.Status_PENDING {
+					return errors.New(responses[index].Reason)
+				}
+				return err
+			})
+		}
+	}
+	err = requests.Wait()
+	for index, response := range responses {
+		switch {
+		case response == nil:
+		case response.Status == nerovav1.Status_PENDING:
+			pending = append(pending, containers[index])
+		default:
+			handleResult(containers[index], response.Results[0])
+		}
+	}
+	return pending, err
 }

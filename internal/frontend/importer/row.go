@@ -33,8 +33,12 @@ type row struct {
 	event                  custody.Event
 	// key is that of the record of the row's move.
 	key string
-	// waitingKey is set if the row was read from the waiting list.
-	waitingKey string
+	// source and sourceEvent are ImportRow and event before a plan has replaced them with a sum of reports.
+	source      *nerovav1.ImportRow
+	sourceEvent custody.Event
+	// waitingKey and waitingVersion are set if the row was read from the waiting list.
+	waitingKey     string
+	waitingVersion uint64
 	// operations, unless empty, are those that the sender of the row may send.
 	operations []string
 	// reports are the row's EDIFACT report, after the earlier ones that wait with it.
@@ -62,14 +66,20 @@ func (r *runner) newRow(source *nerovav1.ImportRow, file, batch string) (*row, e
 		return nil, fmt.Errorf("the row has over %d bytes, or its fingerprint over %d", maxRowBytes,
 			maxFingerprintBytes)
 	}
-	parsed := &row{ImportRow: source, file: file, batch: batch}
+	parsed := &row{source: source, file: file, batch: batch}
 	operation, err := r.parseFields(source.Shared)
-	parsed.container, parsed.event = operation.Container, operation.Event
+	parsed.container, parsed.sourceEvent = operation.Container, operation.Event
 	if source.Report != nil {
 		parsed.reports = []sentReport{{source.Report, source.Shared}}
 	}
-	parsed.key = parsed.computeKey(KeyPrefix, source.Mode)
+	parsed.resetFields()
 	return parsed, err
+}
+
+// resetFields gives the row the fields and the key that it has before any record is read.
+func (r *row) resetFields() {
+	r.ImportRow, r.event = r.source, r.sourceEvent
+	r.key = r.computeKey(KeyPrefix, r.Mode)
 }
 
 // parseFields normalises and validates the container and the event of shared.
@@ -195,7 +205,11 @@ func compareIssueTimes(left, right *nerovav1.ImportReport, event *custody.Event)
 	if left.GetIssueTime() == right.GetIssueTime() {
 		return 0
 	}
-	return parseIssueTime(left, event).Compare(parseIssueTime(right, event))
+	leftTime, rightTime := parseIssueTime(left, event), parseIssueTime(right, event)
+	if event != nil && leftTime.HasAmbiguousOrder(rightTime) {
+		return 0
+	}
+	return leftTime.Compare(rightTime)
 }
 
 // mayBeOtherMove reports whether r, an original with only a date, can state another move than the report other, which

@@ -113,15 +113,25 @@ func ParseIssueTime(text string, location *time.Location) IssueTime {
 
 // Compare returns -1 if t is before other, 1 if it is after, and 0 if their precision cannot tell.
 func (t IssueTime) Compare(other IssueTime) int {
+	// Earlier releases stored a time without its offset, and most senders write all their times in one zone.
+	if t.hasOffset != other.hasOffset && !t.Time.IsZero() {
+		_, leftOffset := t.Time.Zone()
+		_, rightOffset := other.Time.Zone()
+		t.Time = t.Time.Add(time.Duration(leftOffset-rightOffset) * time.Second)
+	}
+	return t.compareInstants(other)
+}
+
+// HasAmbiguousOrder reports whether only one of the times has an offset, and their order is the opposite if the other
+// is in the location that ParseIssueTime was given.
+func (t IssueTime) HasAmbiguousOrder(other IssueTime) bool {
+	return t.Compare(other)*t.compareInstants(other) < 0
+}
+
+func (t IssueTime) compareInstants(other IssueTime) int {
 	left, right := t.Time, other.Time
 	if left.IsZero() || right.IsZero() {
 		return 0
-	}
-	// Earlier releases stored a time without its offset, and a sender writes all its times in one zone.
-	if t.hasOffset != other.hasOffset {
-		_, leftOffset := left.Zone()
-		_, rightOffset := right.Zone()
-		left = left.Add(time.Duration(leftOffset-rightOffset) * time.Second)
 	}
 	if !t.hasSeconds || !other.hasSeconds {
 		left, right = left.Truncate(time.Minute), right.Truncate(time.Minute)

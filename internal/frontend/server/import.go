@@ -198,11 +198,11 @@ func (n *importNode) Query(ctx context.Context, read func(*custodyquery.Source) 
 }
 
 func (n *importNode) Submit(
-	ctx context.Context, transactions []*nerovav1.Transaction,
+	ctx context.Context, requestID string, transactions []*nerovav1.Transaction,
 ) (*nerovav1.SubmitResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, importSubmitTimeout)
 	defer cancel()
-	request := &nerovav1.SubmitRequest{TimeoutMs: uint32(importSubmitTimeout.Milliseconds())}
+	request := &nerovav1.SubmitRequest{RequestId: requestID, TimeoutMs: uint32(importSubmitTimeout.Milliseconds())}
 	for {
 		response, err := n.submitOnce(ctx, request, transactions)
 		if status.Code(err) != codes.ResourceExhausted || !timing.Sleep(ctx, importRetryInterval) {

@@ -12,6 +12,6 @@ import (
 func TestCancelledImportSubmitsNothing(t *testing.T) {
 	ctx, cancel := context.WithCancel(context.WithValue(t.Context(), callKey{}, &call{}))
 	cancel()
-	_, err := (&importNode{}).Submit(ctx, nil)
+	_, err := (&importNode{}).Submit(ctx, "", nil)
 	require.Equal(t, codes.Canceled, status.Code(err), err)
 }

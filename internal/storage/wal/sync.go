@@ -26,9 +26,9 @@ const (
 // writer is the state that only Sync uses.
 type writer struct {
 	logID uint64
-	// outputFile is the last segment.
-	outputFile
-	endMarker outputFile
+	// file is the last segment, open for writing, or nil.
+	file          vfs.File
+	isSynchronous bool
 	// hasOlderVersion starts a new segment, because a reader checks only the version of a first frame.
 	hasOlderVersion bool
 	// freeSegments are files that the last durable frame does not need.
@@ -92,16 +92,12 @@ func (l *Log) Sync() error {
 		err = l.removeExcessFreeSegment()
 	}
 	if err != nil {
-		return l.recordSyncFailure(err)
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.err = fmt.Errorf("sync write-ahead log %s: %w", l.directory, err)
+		return l.err
 	}
 	return nil
-}
-
-func (l *Log) recordSyncFailure(cause error) error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.err = fmt.Errorf("sync write-ahead log %s: %w", l.directory, cause)
-	return l.err
 }
 
 // planFrameLocked moves the pending changes into writer.frame and assigns their file offsets.
@@ -186,8 +182,13 @@ func (l *Log) writeFrame(plan writePlan) error {
 	}
 	buffer := writer.getBuffer(plan.byteCount)
 	writer.frame.encode(buffer)
-	if err := writer.writeDurably(buffer, plan.offset); err != nil {
+	if _, err := writer.file.WriteAt(buffer, plan.offset); err != nil {
 		return err
+	}
+	if !writer.isSynchronous {
+		if err := writer.file.SyncData(); err != nil {
+			return err
+		}
 	}
 	if plan.isNewFile {
 		return durable.SyncDirectory(l.fs, l.directory)
@@ -196,41 +197,23 @@ func (l *Log) writeFrame(plan writePlan) error {
 }
 
 func (l *Log) openForWriting(fileNumber uint64) error {
-	return l.writer.openFile(l.fs, l.getSegmentPath(fileNumber))
-}
-
-// outputFile is a file whose writes are durable when they return.
-type outputFile struct {
-	// file is nil unless it is open.
-	file          vfs.File
-	isSynchronous bool
-}
-
-func (f *outputFile) openFile(fileSystem vfs.FS, path string) error {
-	if err := f.closeFile(); err != nil {
+	if err := l.writer.closeFile(); err != nil {
 		return err
 	}
-	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	file, err := l.fs.OpenReadWrite(l.getSegmentPath(fileNumber), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	f.file, f.isSynchronous = file, enableSynchronousWrites(file)
+	l.writer.file, l.writer.isSynchronous = file, enableSynchronousWrites(file)
 	return nil
 }
 
-func (f *outputFile) writeDurably(buffer []byte, offset int64) error {
-	if _, err := f.file.WriteAt(buffer, offset); err != nil || f.isSynchronous {
-		return err
-	}
-	return f.file.SyncData()
-}
-
-func (f *outputFile) closeFile() error {
-	file := f.file
+func (w *writer) closeFile() error {
+	file := w.file
 	if file == nil {
 		return nil
 	}
-	f.file = nil
+	w.file = nil
 	return file.Close()
 }
 
