@@ -70,11 +70,27 @@ another. Without a seal or a numbered cell, the ledger and the file hold the sam
 from a recent one only in its time. That passed this test, and rejected the true next voyages in `TestRepeatedImportsMoveNothingTwice`.
 Every shuttle would need a new `--batch` for each file, which turns the check off again.
 
+**Request ids that every node has lost need a restore** (`TestCompanyRecoversAfterEveryNodeHasLostItsRequestIDs`). Take two runs in which
+one write had the id A or the id B. No chain holds an id, so after the loss the disks are equal. A later request A must return the first
+result in one run, and execute in the other. Refusing every request that might be a retry does not help: the log may hold A already, with an
+outcome that a client has seen, and an undated id of a shared request would be refused for good. A restore faces the same choice for a retry
+in the log, and runs it. More copies of the ids would only move the limit.
+
+**Without counts, a node cannot always use a later flush** (`TestUncountedIDsAreTakenFromANodeThatHasExpiredButNotPurgedThem`). We
+[extended the proof](bug-expired-ids-prevent-a-rebuild.md) to all rows that remain. In this test one entry lies after the last expired dated
+id, and no node has its row. It had either an undated id that has expired, or a dated one that this flush needs and the later nodes have
+purged. Both leave the same rows, and 0.2.0 stored no count. The node with the latest flush has no such doubt, and the others then copy its state.
+
+**A fresh id can be refused after clocks were ahead for long** (`TestFreshIDIsAcceptedAfterClocksWereAheadForManyWindows`). While all clocks
+are ahead, a node cannot tell that from the true time, so it must forget ids at the usual rate or grow without a bound. After the correction,
+a fresh id has the date of forgotten ones. It may be the retry of one, and the node has the same bytes in both cases, so it must refuse both
+or run a request twice. Keeping ids for longer only raises the 16 windows. Undated ids work meanwhile, and the refusals end when the clocks
+pass the last forgotten date.
+
 ## Open, with a fix that was not made
 
 | Limit | The fix, and its cost |
 |---|---|
-| Damage to a node's last log frame, a reboot, and one other old disk can lose a write (`TestDamagedLastFrameAndAnOldDiskCannotElect`). | The review is right that such a frame equals a torn one. But a second sync of an end marker before each acknowledgement would tell them apart. That doubles the syncs on every commit's path. Counting each torn log as old would stop a loaded company after every power loss. |
 | After a restore, a shared request that was first sent after the backup runs again when it is retried (`TestRestoreKeepsTheRequestsThatFollowedTheBackup`). | Batches could carry a keyed hash of each request id, from which a restored company would rebuild its ids. That needs a new batch format and rule version. |
 | A custom contract of release 0.1.0 that is named `commitment` stops the upgraded node (`TestCustomContractNamedCommitmentSurvivesTheUpgrade`). | Rule version 2 has frozen that name. Execution, state keys and the audit would have to resolve names by scope and rule version. |
 | Two hostile companies raise the others' private p99 about fourfold at the onset. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. No test can assert it on a shared machine. |

@@ -34,8 +34,8 @@ type VerifyOptions struct {
 }
 
 // VerifyBackup restores a backup in a temporary directory, as RestoreBackup would, and describes what it holds. It
-// neither listens nor connects to the company's nodes, so it is safe beside them. The audit of a company that started
-// from a snapshot reads the earlier shared entries, which no backup holds, from the other companies.
+// neither listens nor connects to the company's nodes, so it is safe beside them. It reads from the other companies
+// the shared entries that a discarded ledger has lost and, for an audit, those from before the company's snapshot.
 func VerifyBackup(ctx context.Context, options VerifyOptions) (backup Backup, err error) {
 	s, err := loadSettings(options.ConfigFile, options.Extensions)
 	if err != nil {
@@ -107,12 +107,22 @@ func (s *settings) openBackupCopy(
 	storageOptions := s.getStorageOptions()
 	storageOptions.SharedPrefix = sharedPrefix
 	copied, backup, err := s.openBackup(directory, storageOptions, listed)
-	if err == nil && (backup.PrivateSize < listed.PrivateSize || backup.SharedSize < listed.SharedSize) {
+	if err != nil {
+		return nil, backup, err
+	}
+	if backup.PrivateSize < listed.PrivateSize || backup.SharedSize < listed.SharedSize {
 		err = fmt.Errorf("the backup is damaged: it has %d private and %d shared entries, but %s lists %d and %d",
 			backup.PrivateSize, backup.SharedSize, backupFileName, listed.PrivateSize, listed.SharedSize)
+	} else if listed.Version == 0 {
+		err = s.replaySourceLog(ctx, source, directory, copied)
+	}
+	if err == nil && storage.IsDiscarded(s.fs, source) {
+		err = s.completeSpool(ctx, copied)
+	}
+	if err != nil {
 		return nil, backup, errors.Join(err, copied.Close())
 	}
-	return copied, backup, err
+	return s.describeBackup(copied, backup)
 }
 
 func (s *settings) cloneLedger(ctx context.Context, source, directory string) error {
@@ -120,12 +130,7 @@ func (s *settings) cloneLedger(ctx context.Context, source, directory string) er
 	if !storage.IsDiscarded(s.fs, source) {
 		return storage.Clone(ctx, s.fs, source, directory, options)
 	}
-	// Only a company that started from a snapshot reads from these sources.
-	contacts, err := s.readContacts()
-	if err != nil {
-		return err
-	}
-	sources, err := s.newDialOnlySources(cmp.Or(contacts, s.genesis))
+	sources, err := s.newContactSources()
 	if err != nil {
 		return err
 	}
@@ -134,6 +139,10 @@ func (s *settings) cloneLedger(ctx context.Context, source, directory string) er
 		FS: s.fs, Directory: historyDirectory, Sources: sources, Archive: s.getHistoryArchive(),
 	})
 	options.SharedPrefix = history
+	options.OnSegmentDamage = func(id storage.ChainID, number uint64, cause error) {
+		s.logger.Error("a segment has lost a block, whose entries stay unreadable; another node's ledger may have it",
+			"chain", id.String(), "segment", number, "error", cause)
+	}
 	rebuild := func(ctx context.Context, target *storage.Rebuild) error {
 		if size, root := target.Shared.GetSkipped(); size > 0 {
 			// source is ledger/discarded-N in a data directory.
@@ -144,10 +153,28 @@ func (s *settings) cloneLedger(ctx context.Context, source, directory string) er
 				s.logger.Warn("the stored history is unusable; reading from other companies", "directory", stored, "error", err)
 			}
 		}
+		target.FetchShared = sources.FetchEntries
 		return s.getReplicaOptions(directory, options).RebuildStateForRestore(ctx, target)
 	}
 	err = storage.CloneDiscarded(ctx, s.fs, source, directory, options, rebuild)
 	return errors.Join(err, s.fs.RemoveAll(historyDirectory))
+}
+
+func (s *settings) completeSpool(ctx context.Context, copied *replica.Replica) error {
+	sources, err := s.newContactSources()
+	if err != nil {
+		return err
+	}
+	return copied.CompleteSpool(ctx, sources.FetchEntries)
+}
+
+// newContactSources returns the companies that supply the shared entries which a discarded ledger lacks.
+func (s *settings) newContactSources() (join.Sources, error) {
+	contacts, err := s.readContacts()
+	if err != nil {
+		return join.Sources{}, err
+	}
+	return s.newDialOnlySources(cmp.Or(contacts, s.genesis))
 }
 
 // openBackup opens the ledger in directory, and returns backup with that ledger's owner and sizes.
@@ -158,6 +185,11 @@ func (s *settings) openBackup(
 	if err != nil {
 		return nil, backup, err
 	}
+	return s.describeBackup(opened, backup)
+}
+
+// describeBackup returns opened, and backup with its owner and sizes. It closes opened if it fails.
+func (s *settings) describeBackup(opened *replica.Replica, backup Backup) (*replica.Replica, Backup, error) {
 	progress, err := opened.GetProgress()
 	if err != nil {
 		return nil, backup, errors.Join(err, opened.Close())

@@ -17,7 +17,8 @@ func IsDiscarded(fs vfs.FS, path string) bool {
 	return err == nil
 }
 
-// CloneDiscarded is Clone for the discarded storage in source. It replaces lost state files through rebuild.
+// CloneDiscarded is Clone for the discarded storage in source. It replaces lost state files through rebuild. It keeps
+// a sealed segment that has lost a block, and reports it to options.OnSegmentDamage.
 func CloneDiscarded(
 	ctx context.Context, fs vfs.FS, source, directory string, options Options, rebuild RebuildFunc,
 ) error {
@@ -57,8 +58,14 @@ func CloneDiscarded(
 func (i *Incoming) copyLocalSegments(ctx context.Context) (err error) {
 	for _, id := range ChainIDs {
 		for _, segment := range i.ListRequiredSegments(id) {
-			if !i.ReuseSegment(ctx, id, segment.Segment, true) {
-				err = errors.Join(err, i.WriteSegment(ctx, id, segment.Number, nil))
+			if i.ReuseSegment(ctx, id, segment.Segment, true) {
+				continue
+			}
+			cause := i.WriteSegment(ctx, id, segment.Number, nil)
+			if !errors.Is(cause, ErrDamaged) || !i.ReuseDamagedSegment(ctx, id, segment.Segment, nil) {
+				err = errors.Join(err, cause)
+			} else if i.options.OnSegmentDamage != nil {
+				i.options.OnSegmentDamage(id, segment.Number, cause)
 			}
 		}
 		err = errors.Join(err, i.WriteSegment(ctx, id, uint64(len(i.inventory.Segments[id])), nil))

@@ -106,11 +106,17 @@ func (i *Incoming) ReuseSegment(ctx context.Context, id ChainID, segment chain.S
 	return target.HasSegment(ctx, segment, mustCheck) || slices.ContainsFunc(i.layout.listLocalNames(), linkSegment)
 }
 
-// ReuseDamagedSegment is ReuseSegment for a file of which only the header and the index must be intact.
-func (i *Incoming) ReuseDamagedSegment(ctx context.Context, id ChainID, segment chain.Segment) bool {
-	return ctx.Err() == nil && slices.ContainsFunc(i.layout.listLocalNames(), func(name string) bool {
+// ReuseDamagedSegment is ReuseSegment for a file of which only the header and the index must be intact. Without such
+// a local file, it takes one of otherCopies.
+func (i *Incoming) ReuseDamagedSegment(
+	ctx context.Context, id ChainID, segment chain.Segment, otherCopies []chain.OpenCopyFunc,
+) bool {
+	linkSegment := func(name string) bool {
 		return i.chains[id].LinkSegment(ctx, segment, i.layout.getChainPath(name, id), false)
-	})
+	}
+	writeSegment := func(open chain.OpenCopyFunc) bool { return i.chains[id].WriteDamagedSegment(ctx, segment, open) }
+	return ctx.Err() == nil &&
+		(slices.ContainsFunc(i.layout.listLocalNames(), linkSegment) || slices.ContainsFunc(otherCopies, writeSegment))
 }
 
 // WriteSegment verifies and stores a sealed or the active segment. It takes each block from the local disk, one of

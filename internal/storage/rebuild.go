@@ -81,7 +81,15 @@ type Rebuild struct {
 	Sources []SalvageSource
 	// ReadLaterSharedEntries calls visit for the entries of a source's shared chain that Storage.Shared lacks.
 	ReadLaterSharedEntries func(ctx context.Context, source *Inventory, visit func(uint64, []byte) error) error
+	// FetchShared is nil unless the rebuild is for a restore.
+	FetchShared FetchSharedFunc
 }
+
+// FetchSharedFunc calls visit for the entries from start on of the shared chain with the given size and root, which it
+// takes from other companies and verifies.
+type FetchSharedFunc func(
+	ctx context.Context, start, size uint64, root chain.Hash, visit func(uint64, []byte) error,
+) error
 
 // RebuildFunc writes and commits the lost rows as they were at the storage's last flush.
 type RebuildFunc func(context.Context, *Rebuild) error

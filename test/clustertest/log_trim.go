@@ -42,6 +42,27 @@ func TrimLogs(t testing.TB, testCluster *cluster.Cluster, nodes []*cluster.Node,
 	}
 }
 
+// RunUntilNextTerm starts the stopped nodes, and stops them once each has an entry of a new leader on its disk.
+func RunUntilNextTerm(t testing.TB, testCluster *cluster.Cluster, nodes []*cluster.Node) {
+	t.Helper()
+	var previousTerm uint64
+	for _, member := range nodes {
+		term, err := readLastTerm(member)
+		require.NoError(t, err)
+		previousTerm = max(previousTerm, term)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout*time.Duration(len(nodes)))
+	defer cancel()
+	require.NoError(t, testCluster.Start(ctx, nodes...))
+	for _, member := range nodes {
+		require.Eventually(t, func() bool {
+			term, err := readLastTerm(member)
+			return err == nil && term > previousTerm
+		}, Timeout, logPollInterval)
+	}
+	require.NoError(t, testCluster.Stop(ctx, nodes...))
+}
+
 // waitForLogRange polls the first and last index of the log of a running node until isDone accepts them.
 func waitForLogRange(t testing.TB, member *cluster.Node, isDone func(firstIndex, lastIndex uint64) bool) {
 	t.Helper()
@@ -55,15 +76,28 @@ func waitForLogRange(t testing.TB, member *cluster.Node, isDone func(firstIndex,
 	}
 }
 
-// readLogRange opens a copy of the log, which can be inconsistent if the node writes meanwhile.
-func readLogRange(member *cluster.Node) (firstIndex, lastIndex uint64, err error) {
+// openLogCopy opens a copy of the log in memory, which can be inconsistent if the node writes meanwhile.
+func openLogCopy(member *cluster.Node) (*wal.Log, error) {
 	memory := vfs.NewMem()
 	if _, err := vfs.Clone(vfs.Default, memory, filepath.Join(member.DataDirectory, "log", "current"), "log"); err != nil {
-		return 0, 0, err
+		return nil, err
 	}
-	log, err := wal.Open(memory, "log", wal.Options{})
+	return wal.Open(memory, "log", wal.Options{})
+}
+
+func readLogRange(member *cluster.Node) (firstIndex, lastIndex uint64, err error) {
+	log, err := openLogCopy(member)
 	if err != nil {
 		return 0, 0, err
 	}
 	return log.GetFirstIndex(), log.GetLastIndex(), log.Close()
+}
+
+func readLastTerm(member *cluster.Node) (uint64, error) {
+	log, err := openLogCopy(member)
+	if err != nil {
+		return 0, err
+	}
+	defer log.Close()
+	return log.GetTerm(log.GetLastIndex())
 }

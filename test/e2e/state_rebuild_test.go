@@ -2,18 +2,22 @@ package e2e_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/lsm"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // trimLogsAndStop leaves the nodes of company with logs that do not reach back to the genesis. It returns
@@ -76,27 +80,117 @@ func TestOnlyNodeWithoutStateIsRestoredFromItsDiscardedLedger(t *testing.T) {
 	c.auditNode(member)
 }
 
+// killBeforeNextFlush leaves the only node of a company killed, with the last call of write only in its log. A node
+// chooses the time of its first flush at random, so that can take several attempts.
+func (c *testCluster) killBeforeNextFlush(member *cluster.Node, write func()) {
+	readFlushedIndex := func() uint64 {
+		stored, err := lsm.ReadManifest(vfs.Default, filepath.Join(member.DataDirectory, "ledger", "current", "tables"))
+		require.NoError(c.t, err)
+		manifest, err := storage.NewManifest(stored)
+		require.NoError(c.t, err)
+		return replica.GetFlushedIndex(manifest)
+	}
+	for {
+		c.trimLogsAndStop(member.Company)
+		flushedIndex := readFlushedIndex()
+		c.startAndWaitUntilVoting(member)
+		write()
+		require.NoError(c.t, c.Kill(c.newContext(), member))
+		if readFlushedIndex() == flushedIndex {
+			return
+		}
+		c.startAndWaitUntilVoting(member)
+	}
+}
+
 func TestRestoreFromADiscardedLedgerKeepsTheWritesAfterItsLastFlush(t *testing.T) {
+	t.Parallel()
+	for _, subdirectory := range []string{"ledger/discarded-1", "ledger"} {
+		c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
+		company := c.Companies[0]
+		member := company.Nodes[0]
+		var key, expected string
+		put := func() string { return c.runAs(company, "record", "put", key, "1", "--request-id", key) }
+		c.killBeforeNextFlush(member, func() {
+			key += "unflushed"
+			expected = put()
+		})
+		if subdirectory != "ledger" {
+			require.NoError(t, storage.Discard(vfs.Default, filepath.Join(member.DataDirectory, "ledger")))
+		}
+		c.restoreFromNode(member, subdirectory)
+		_, err := c.connect(company.Profile).GetRecord(c.newContext(),
+			&nerovav1.GetRecordRequest{Key: key, Linearizable: true})
+		require.NoError(t, err)
+		require.Equal(t, expected, put())
+	}
+}
+
+// restoreFromNode restores all nodes of a company from a subdirectory of the data directory of survivor.
+func (c *testCluster) restoreFromNode(survivor *cluster.Node, subdirectory string) {
+	company, oldDirectory := survivor.Company, c.t.TempDir()
+	require.NoError(c.t, os.CopyFS(oldDirectory, os.DirFS(survivor.DataDirectory)))
+	require.NoError(c.t, c.Wipe(c.newContext(), company.Nodes...))
+	source := filepath.Join(oldDirectory, subdirectory)
+	clustertest.RunCommand(c.t, c.Cluster, "backup", "verify", "--audit", "--config", company.Nodes[0].ConfigFile, source)
+	for _, member := range company.Nodes {
+		clustertest.RunCommand(c.t, c.Cluster,
+			"backup", "restore", "--config", member.ConfigFile, "--generation", "2", "--from="+source)
+		source = ""
+	}
+	c.startAndWaitUntilVoting(company.Nodes...)
+}
+
+func TestRestoreAfterACrashAndTheLossOfAllStateFilesKeepsEveryWrite(t *testing.T) {
+	t.Parallel()
+	const bookingCount = 300
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}, useSmallSegments)
+	company := c.Companies[0]
+	c.trimLogsAndStop(company)
+	c.startAndWaitUntilVoting(company.Nodes...)
+	c.commit(c.connect(company.Profile), client.Register(&client.Custody{Container: provedContainer}))
+	c.putBookings(company, 0, bookingCount)
+	require.NoError(t, c.Kill(c.newContext(), company.Nodes...))
+	for _, member := range company.Nodes {
+		clustertest.RemoveStateFiles(t, member, "plshdn")
+	}
+	// Nodes without a state still elect a leader, which commits their last entries. No status shows when it has.
+	source := filepath.Join(company.Nodes[0].DataDirectory, "ledger", "discarded-1")
+	for isComplete := false; !isComplete; {
+		clustertest.RunUntilNextTerm(t, c.Cluster, company.Nodes)
+		verify := exec.CommandContext(c.newContext(), c.Executable,
+			"backup", "verify", "--config", company.Nodes[0].ConfigFile, source)
+		verify.Env = append(os.Environ(), c.Environment...)
+		output, err := verify.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		isComplete = !strings.Contains(string(output), "may lack the last writes")
+	}
+
+	c.restoreFromNode(company.Nodes[0], "ledger/discarded-1")
+	c.requireBookings(c.connect(company.Profile), bookingCount)
+	c.runAs(company, "container", "show", provedContainer)
+}
+
+func TestRestoreRefusesALogThatWouldRunARetryAgain(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
 	company := c.Companies[0]
 	member := company.Nodes[0]
-	c.trimLogsAndStop(company)
-	// The earlier ledger beside the later log is what a crash before the next flush leaves.
-	oldDirectory := t.TempDir()
-	discarded := filepath.Join(oldDirectory, "ledger", "discarded-1")
-	require.NoError(t, os.CopyFS(discarded, os.DirFS(filepath.Join(member.DataDirectory, "ledger", "current"))))
-	c.startAndWaitUntilVoting(member)
-	c.runAs(company, "record", "put", "unflushed", "1")
-	require.NoError(t, c.Kill(c.newContext(), member))
-	require.NoError(t, os.CopyFS(filepath.Join(oldDirectory, "log"), os.DirFS(filepath.Join(member.DataDirectory, "log"))))
-	require.NoError(t, c.Wipe(c.newContext(), member))
-	clustertest.RunCommand(t, c.Cluster,
-		"backup", "restore", "--config", member.ConfigFile, "--generation", "2", "--from", discarded)
-	c.startAndWaitUntilVoting(member)
-	_, err := c.connect(company.Profile).GetRecord(c.newContext(),
-		&nerovav1.GetRecordRequest{Key: "unflushed", Linearizable: true})
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	putOnce := func() { c.runAs(company, "record", "put", "once", "1", "--request-id", "once") }
+	putOnce()
+	c.killBeforeNextFlush(member, func() {
+		putOnce()
+		c.putBookings(company, 0, 3000) // They fill segments.
+	})
+	clustertest.RemoveStateFiles(t, member, "dn")
+	clustertest.RunUntilNextTerm(t, c.Cluster, company.Nodes)
+	arguments := []string{
+		"backup", "verify", "--config", member.ConfigFile, filepath.Join(member.DataDirectory, "ledger", "discarded-1"),
+	}
+	_, err := c.RunCommand(c.newContext(), arguments...)
+	require.ErrorContains(t, err, "differs from that in")
+	require.NoError(t, os.RemoveAll(filepath.Join(member.DataDirectory, "log")))
+	clustertest.RunCommand(t, c.Cluster, arguments...)
 }
 
 func TestOnlyNodeWithoutItsManifestRepairsItself(t *testing.T) {

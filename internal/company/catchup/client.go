@@ -189,13 +189,23 @@ func (j *fetchJob) fetchSealedSegments(ctx context.Context, sources []string) er
 		if j.incoming.ReuseSegment(ctx, segment.chainID, segment.Segment, j.target.MustVerifyLocal) {
 			j.counter.doneBytes.Add(segment.Size)
 		} else if err := j.fetchSegment(ctx, sources, segment); err != nil {
-			if !j.target.AcceptsDamagedSegments || !j.incoming.ReuseDamagedSegment(ctx, segment.chainID, segment.Segment) {
+			if !j.target.AcceptsDamagedSegments || !j.keepDamagedSegment(ctx, segment) {
 				return err
 			}
 			j.options.Logger.Error("keeping a damaged segment that could not be repaired yet", "error", err)
 		}
 	}
 	return ctx.Err()
+}
+
+// keepDamagedSegment takes a segment with a lost block from the local disk or from the snapshot's source.
+func (j *fetchJob) keepDamagedSegment(ctx context.Context, segment listedSegment) bool {
+	var copies []chain.OpenCopyFunc
+	if j.snapshot.stream != nil {
+		sent := request{kind: requestSegment, segment: segmentID{segment.chainID, segment.Number}, minimumIndex: segment.End}
+		copies = j.listRequestedCopies(ctx, []string{j.snapshot.source}, sent, func(int) {})
+	}
+	return j.incoming.ReuseDamagedSegment(ctx, segment.chainID, segment.Segment, copies)
 }
 
 func (j *fetchJob) fetchSegment(ctx context.Context, sources []string, segment listedSegment) error {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/storagetest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func (n *testNode) discardStorage(t *testing.T) {
@@ -170,10 +169,32 @@ func TestDiscardedStorageWithAnUnrepairableBlockIsTakenBack(t *testing.T) {
 }
 
 func TestDiscardedStorageWithAnUnrepairableBlockCanBeRestored(t *testing.T) {
-	node := newCompany(t, map[string]int{"alone": 500})["alone"]
+	company := newCompany(t, map[string]int{"restored": 500, "empty": 0, "late": 500})
+	node, options := company["restored"], storagetest.GetOptions()
 	node.FlipBit("current/private/0000000001.segment")
 	node.discardStorage(t)
-	err := storage.CloneDiscarded(
-		t.Context(), node.FS, storagetest.Directory+"/discarded-1", "restored", storagetest.GetOptions(), nil)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, node.Storage.Close())
+	require.NoError(t, node.FS.Rename(storagetest.Directory, "old"))
+	var damagedNumbers []uint64
+	options.OnSegmentDamage = func(_ storage.ChainID, number uint64, _ error) {
+		damagedNumbers = append(damagedNumbers, number)
+	}
+	err := storage.CloneDiscarded(t.Context(), node.FS, "old/discarded-1", storagetest.Directory, options, nil)
+	require.NoError(t, err)
+	require.Equal(t, []uint64{1}, damagedNumbers)
+	node.Reopen()
+
+	// The company's other nodes copy the restored ledger, and a later repair completes each copy.
+	client := company.newClient(t, company["empty"].Fixture)
+	target := Target{MinimumIndex: 500, Sources: []string{"restored"}}
+	_, err = client.Fetch(t.Context(), target)
+	require.Error(t, err)
+	target.AcceptsDamagedSegments = true
+	_, err = client.Fetch(t.Context(), target)
+	require.NoError(t, err)
+	installCopy(t, company["empty"].Fixture)
+	for _, name := range []string{"empty", "restored"} {
+		company.repairAllDamage(t, company[name])
+		company[name].RequireWrites(500)
+	}
 }

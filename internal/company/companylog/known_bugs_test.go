@@ -10,9 +10,9 @@ import (
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
-// expectElectionWithoutRecord starts nodes, none of which has record any more, in a partition of their own. The known
-// bug is that they elect a leader. No node applies, because the cluster's own check would end the test.
-func (c *cluster) expectElectionWithoutRecord(record string, nodes ...*testNode) {
+// runElectionWithoutRecord starts nodes, none of which has record any more, in a partition of their own, and returns
+// the leaders that they elect. No node applies, because the cluster's own check would end the test.
+func (c *cluster) runElectionWithoutRecord(record string, nodes ...*testNode) (electedNames []string) {
 	require.True(c.t, c.isCommitted(record))
 	c.partition(nodes...)
 	for _, node := range nodes {
@@ -20,7 +20,6 @@ func (c *cluster) expectElectionWithoutRecord(record string, nodes ...*testNode)
 			node.start()
 		}
 	}
-	var electedNames []string
 	for end := c.now.Add(10 * time.Second); c.now.Before(end) && electedNames == nil; c.runStep() {
 		for _, node := range nodes {
 			if node.core.leadership != nil && node.core.leadership.isEstablished {
@@ -28,6 +27,11 @@ func (c *cluster) expectElectionWithoutRecord(record string, nodes ...*testNode)
 			}
 		}
 	}
+	return electedNames
+}
+
+func (c *cluster) expectElectionWithoutRecord(record string, nodes ...*testNode) {
+	electedNames := c.runElectionWithoutRecord(record, nodes...)
 	knownbug.ExpectFailure(c.t, func(t require.TestingT) {
 		require.Empty(t, electedNames, "a leader lacks the committed record")
 	})
@@ -63,20 +67,6 @@ func TestDiskRestoredWithItsSyncCounterCannotElect(t *testing.T) {
 		record := c.commitWithout(followers[1])
 		followers[0].kill()
 		followers[0].disk, followers[0].counter = oldDisk, &oldCounter
-		c.expectElectionWithoutRecord(record, followers...)
-	})
-}
-
-func TestDamagedLastFrameAndAnOldDiskCannotElect(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startCluster(t, engine, 5)
-		followers := c.listFollowers()
-		oldDisk := followers[0].copyDisk()
-		record := c.commitWithout(followers[2:]...)
-		followers[0].cutPower()
-		followers[0].disk = oldDisk
-		followers[1].cutPower()
-		require.True(t, flipByte(t, followers[1].disk.fs, []byte(record), 0))
 		c.expectElectionWithoutRecord(record, followers...)
 	})
 }

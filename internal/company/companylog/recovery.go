@@ -123,7 +123,7 @@ func (c *Core) loadUncommittedConfigurations() {
 	}
 }
 
-// checkSyncCounter applies rule 1.
+// checkSyncCounter applies rule 1. It also retires a log that is behind its end marker, which outlasts a reboot.
 func (c *Core) checkSyncCounter(isVouched bool) {
 	historyID, syncCount := c.options.SyncCounter.Load()
 	switch {
@@ -131,6 +131,9 @@ func (c *Core) checkSyncCounter(isVouched bool) {
 	case isVouched:
 		c.diskState = diskVerified
 		c.beginHistory()
+	case c.log.GetSyncCount() < c.log.GetEndMarker():
+		c.fail(fmt.Errorf("%w: it has %d syncs, and its end marker has %d",
+			errStaleLog, c.log.GetSyncCount(), c.log.GetEndMarker()))
 	case historyID == 0 || c.saved.historyID == 0:
 		// A log fresh from Bootstrap is unrelated to a counter left at its path.
 		c.diskState = diskUnverified

@@ -312,8 +312,8 @@ func TestPowerLossWithTornTails(t *testing.T) {
 		}
 		c.runFor(20 * time.Millisecond) // includes the bundle interval
 		for i, node := range c.nodes {
-			// The sync reaches the disk only in part, and is never reported.
-			node.write.Execute()
+			// The frame reaches the disk only in part, so neither its end marker nor a reply follows.
+			require.NoError(t, node.write.log.Sync())
 			node.cutPower()
 			require.True(t, flipByte(t, node.disk.fs, make([]byte, 20<<10), 4096*i))
 			node.isDiskStalled = false

@@ -43,14 +43,19 @@ func (r *logRepair) removeThrough(index uint64) {
 	r.indexes = r.indexes[count:]
 }
 
-// recordGaps marks every entry that the gaps can have written: those that were not committed before them.
+// getGapRange returns the entries that gap can have written: those that were not committed before it.
+func getGapRange(log *wal.Log, gap wal.Gap) (start, end uint64) {
+	start = log.GetFirstIndex()
+	if earlier, err := decodeSavedState(gap.HardState); err == nil {
+		start = max(start, earlier.commit.index+1)
+	}
+	return start, min(gap.EndIndex, log.GetLastIndex()+1)
+}
+
+// recordGaps marks every entry that the gaps can have written.
 func (c *Core) recordGaps(gaps []wal.Gap) {
 	for _, gap := range gaps {
-		start := c.log.GetFirstIndex()
-		if earlier, err := decodeSavedState(gap.HardState); err == nil {
-			start = max(start, earlier.commit.index+1)
-		}
-		end := min(gap.EndIndex, c.log.GetLastIndex()+1)
+		start, end := getGapRange(c.log, gap)
 		if start < end && end > c.commitIndex+1 {
 			c.fail(fmt.Errorf("%w: entry %d is lost and not known to be committed", wal.ErrDamaged, end-1))
 			return

@@ -94,7 +94,7 @@ func TestDamagedEntryThatThePeersHaveTrimmedIsSkippedByARestore(t *testing.T) {
 
 func TestBitFlipInTheLastEntry(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		// Damage to the last frame looks like a torn write; only the sync counter shows it.
+		// Damage to the last frame is not repaired, so it costs the log.
 		for _, isSealed := range []bool{false, true} {
 			c := startCluster(t, engine, 3)
 			node := c.listFollowers()[0]

@@ -25,8 +25,8 @@ type syncScheduler struct {
 	// deferredDeadline, unless zero, is when the changes that no commit waits for are synced.
 	deferredDeadline time.Time
 	deferredBytes    int
-	// sealDeadline, unless zero, is when an idle log gets one more frame. Damage to the last frame cannot be told
-	// from a torn write, so that frame should hold nothing of value.
+	// sealDeadline, unless zero, is when an idle log gets one more frame. Damage to the last frame costs the
+	// whole log, whereas earlier frames are repaired, so that frame should hold nothing of value.
 	sealDeadline time.Time
 	held         []heldMessage
 	// running is the Write between TakeWrite and FinishWrite.
@@ -69,8 +69,12 @@ type Write struct {
 
 // Execute syncs the log. It can run concurrently with calls of the Core.
 func (w *Write) Execute() {
-	if w.hasChanges {
-		w.err = w.log.Sync()
+	if !w.hasChanges {
+		return
+	}
+	// A reply leaves only once the loss of its frame is detectable after a reboot. None depends on a seal.
+	if w.err = w.log.Sync(); w.err == nil && !w.isSeal {
+		w.err = w.log.SyncEndMarker()
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/keyindex"
@@ -170,35 +169,4 @@ func (b *rebuilder) salvageRetiredKeys(ctx context.Context) error {
 		return fmt.Errorf("%w of the retired signing keys", ErrRowsLost)
 	}
 	return nil
-}
-
-// salvageSpooledBlocks takes each block from the spool or the shared chain of any source.
-func (b *rebuilder) salvageSpooledBlocks(ctx context.Context) (failures error) {
-	slot, end := b.flushed.blocks.spoolStart, b.flushed.blocks.spoolEnd
-	if err := b.copyNumberedRows(ctx, tableSpooledBlocks, slot, end); err != nil {
-		return err
-	}
-	hasAllBlocks := func() bool {
-		for ; slot < end; slot++ {
-			if _, found := b.State.Get(makeSpoolKey(slot)); !found {
-				return false
-			}
-		}
-		return true
-	}
-	putBlock := func(rebuiltSlot uint64, block []byte) error {
-		if rebuiltSlot >= end {
-			return nil
-		}
-		return b.putRow(makeSpoolKey(rebuiltSlot), block)
-	}
-	for _, source := range b.sources {
-		if source.Manifest.Marks[storage.SharedChain].GetSize() > b.Shared.GetSize() && !hasAllBlocks() {
-			failures = errors.Join(failures, b.ReadLaterSharedEntries(ctx, source.Inventory, agent.NewBlockVisitor(putBlock)))
-		}
-	}
-	if hasAllBlocks() {
-		return nil
-	}
-	return errors.Join(fmt.Errorf("%w of the block of slot %d", ErrRowsLost, slot), failures)
 }

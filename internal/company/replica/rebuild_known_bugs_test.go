@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
@@ -30,22 +29,6 @@ func TestCompanyRecoversAfterEveryNodeHasLostBothManifests(t *testing.T) {
 		require.NoError(t, node.fs.Remove(tablesDirectory+"/manifest-spare"))
 	}
 	c.expectFailedFetch(t)
-}
-
-func TestDiscardedLedgerWithoutItsSpooledBlocksCanBeRestored(t *testing.T) {
-	c := newDamagedCompany(t, 1, 10, 0)
-	for range 5 {
-		c.checkOutput(c.apply(c.drawWeave()))
-		c.runStep()
-	}
-	node := c.nodes[0]
-	c.advanceFollower(node, 0)
-	node.flush()
-	node.removeStateFiles(node.listStateFiles("pw")...)
-	c.discardLedgers()
-	err := storage.CloneDiscarded(t.Context(), node.fs, "ledger/discarded-1", "restored", getStorageOptions(),
-		c.getRebuildOptions().RebuildStateForRestore)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }
 
 func TestUncountedIDsAreTakenFromANodeThatHasExpiredButNotPurgedThem(t *testing.T) {

@@ -91,6 +91,9 @@ func (b *rebuilder) copyRequests(ctx context.Context, source rowSource, keyspace
 			!sourceExpiry.CoversValue(fragment.Value) {
 			forgotten.end.private = min(forgotten.end.private, request.FirstIndex)
 		}
+		if expiry.CoversValue(fragment.Value) && b.expiresInOrder(fragment, request) {
+			forgotten.start.private = max(forgotten.start.private, request.FirstIndex+uint64(request.Count))
+		}
 		if !sizes.includesRequest(request) || expiry.CoversValue(fragment.Value) {
 			return nil
 		}
@@ -116,6 +119,16 @@ func (b *rebuilder) copyRequests(ctx context.Context, source rowSource, keyspace
 	return gaps, err
 }
 
+// expiresInOrder reports whether each expiring id of the keyspace that had its outcome before row expires no later. A
+// dated id is out of order if its date has selected its bucket.
+func (b *rebuilder) expiresInOrder(row lsm.Fragment, request RequestState) bool {
+	if request.Phase != PhaseApplied || request.Scope != contract.Private {
+		return false
+	}
+	return row.Key[0] == tableUndatedRequests || b.flushed.requests.clock.lastEarlyTime == 0 &&
+		codec.NewReader(row.Value).ReadUint() != getBucket(int64(binary.BigEndian.Uint64(row.Key[1:])>>16))
+}
+
 // indexSet is a sparse bitmap of chain indexes.
 type indexSet map[uint64]uint64
 
@@ -128,8 +141,11 @@ func (s indexSet) addRange(first uint64, count int, start, end uint64) {
 
 func (s indexSet) contains(index uint64) bool { return s[index/64]>>(index%64)&1 == 1 }
 
-// listRequestIndexes returns the indexes between start and end that belong to a stored request id.
-func (b *rebuilder) listRequestIndexes(start, end ledgerSizes) (private, shared indexSet, err error) {
+// listRequestIndexes returns the indexes between start and end that belong to a stored request id, or to one that has
+// expired in the flush and that a source has not purged.
+func (b *rebuilder) listRequestIndexes(
+	ctx context.Context, start, end ledgerSizes,
+) (private, shared indexSet, err error) {
 	private, shared = indexSet{}, indexSet{}
 	addRequest := func(key, value []byte) {
 		request := decodeRequestRow(key, value)
@@ -151,11 +167,23 @@ func (b *rebuilder) listRequestIndexes(start, end ledgerSizes) (private, shared 
 		}
 		err = cmp.Or(err, rows.Close())
 	}
-	return private, shared, err
+	for _, keyspace := range []byte{tableDatedRequests, tableUndatedRequests} {
+		expiry := b.State.GetTree().GetManifest().GetExpiry(keyspace)
+		for _, source := range b.sources {
+			// An unreadable source only accounts for fewer entries.
+			_ = source.VisitKeyspace(ctx, keyspace, func(fragment lsm.Fragment) error {
+				if fragment.Kind == lsm.FragmentRow && expiry.CoversValue(fragment.Value) {
+					addRequest(fragment.Key, fragment.Value)
+				}
+				return ctx.Err()
+			})
+		}
+	}
+	return private, shared, cmp.Or(err, ctx.Err())
 }
 
 // checkEntriesHaveRequests proves that gaps are empty: each of the company's transactions from their time belongs to
-// a stored request id.
+// a stored or an expired request id.
 func (b *rebuilder) checkEntriesHaveRequests(ctx context.Context, gaps []rowGap) error {
 	start, end := maxLedgerSizes, ledgerSizes{}
 	var periods [][2]ledgerSizes
@@ -165,7 +193,7 @@ func (b *rebuilder) checkEntriesHaveRequests(ctx context.Context, gaps []rowGap)
 			periods = append(periods, period)
 		}
 	}
-	private, shared, err := b.listRequestIndexes(start, end)
+	private, shared, err := b.listRequestIndexes(ctx, start, end)
 	for index := 0; index < len(periods) && err == nil; index++ {
 		err = b.checkPeriod(ctx, periods[index][0], periods[index][1], private, shared)
 	}

@@ -287,19 +287,22 @@ func TestOldIDsAreTakenFromEarlierFlushesWhileIDsExpire(t *testing.T) {
 }
 
 func TestIDsAreTakenFromANodeThatHasExpiredButNotPurgedThem(t *testing.T) {
-	for _, keyspace := range []string{"d", "n"} {
-		isRebuilt := false
-		// A merge on the source may have purged the ids.
-		for seed := uint64(0); seed < 10 && !isRebuilt; seed++ {
-			c := newUpgradedCompany(t, seed, 90, 0, 0)
-			c.nodes[0].removeStateFiles(c.nodes[0].listStateFiles(keyspace)...)
-			c.discardLedgers()
-			isRebuilt = c.fetchState(0, "2") == nil
-			if isRebuilt {
-				c.requireRebuiltState(0)
+	const stepCount = 90
+	for _, uncountedStepCount := range []int{0, stepCount} {
+		for _, keyspace := range []string{"d", "n"} {
+			isRebuilt := false
+			// A merge on the source may have purged the ids.
+			for seed := uint64(0); seed < 10 && !isRebuilt; seed++ {
+				c := newUpgradedCompany(t, seed, stepCount, 0, uncountedStepCount)
+				c.nodes[0].removeStateFiles(c.nodes[0].listStateFiles(keyspace)...)
+				c.discardLedgers()
+				isRebuilt = c.fetchState(0, "2") == nil
+				if isRebuilt {
+					c.requireRebuiltState(0)
+				}
 			}
+			require.True(t, isRebuilt, "keyspace %s, %d uncounted steps", keyspace, uncountedStepCount)
 		}
-		require.True(t, isRebuilt, keyspace)
 	}
 }
 

@@ -94,6 +94,27 @@ func (c *Copy) WriteSegment(segment Segment, copies []OpenCopyFunc) error {
 	return writeSealedSegment(c.fs, c.directory, segment, copies, c.salt)
 }
 
+// WriteDamagedSegment stores a copy of a sealed segment that WriteSegment could not complete, and reports whether it
+// has. The header and the index must be intact. A copy without any damage is refused, since WriteSegment can verify it.
+func (c *Copy) WriteDamagedSegment(ctx context.Context, segment Segment, open OpenCopyFunc) bool {
+	source, err := open()
+	if err != nil {
+		return false
+	}
+	defer source.Close()
+	path := getSegmentPath(c.fs, c.directory, segment.Number)
+	err = durable.WriteFile(c.fs, path, func(output io.Writer) error {
+		_, err := io.Copy(output, source)
+		return err
+	})
+	if err == nil && c.HasSegment(ctx, segment, false) &&
+		errors.Is(c.checkFile(ctx, c.directory, segment, true), ErrDamaged) {
+		return true
+	}
+	_ = c.fs.Remove(path) // It may be absent.
+	return false
+}
+
 // WriteActiveSegment verifies and stores the active segment up to the mark.
 func (c *Copy) WriteActiveSegment(copies []OpenCopyFunc) error {
 	builder := segmentBuilder{

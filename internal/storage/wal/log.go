@@ -4,7 +4,7 @@
 // once. Sync writes all changes since the previous Sync as one atomic frame: after a crash, Open
 // returns exactly the state at some call of Sync, no older than the last one that succeeded.
 //
-// All methods are safe for concurrent use, and only Sync and Close wait for a write in progress.
+// All methods are safe for concurrent use, and only the syncs and Close wait for a write in progress.
 // The log starts no goroutine and reads no clock. format.go describes the files.
 package wal
 
@@ -80,6 +80,8 @@ type Log struct {
 	directory     string
 	options       Options
 	directoryLock io.Closer
+	// endMarkerAtOpen is immutable after Open.
+	endMarkerAtOpen uint64
 
 	// syncMutex serializes Sync and Close, guards writer, and is acquired before mutex.
 	syncMutex sync.Mutex
@@ -302,7 +304,7 @@ func (l *Log) Close() error {
 	if wasClosed {
 		return nil
 	}
-	return errors.Join(l.writer.closeFile(), l.directoryLock.Close())
+	return errors.Join(l.writer.closeFile(), l.writer.endMarker.closeFile(), l.directoryLock.Close())
 }
 
 func checkDataSize(name string, data []byte) error {

@@ -24,7 +24,7 @@ const lockFileName = "LOCK"
 // error that wraps ErrDamaged, and the segment files are left unchanged.
 //
 // Damage to the very last frame, or loss of the whole last segment, looks like a write that never
-// completed. Callers detect it by comparing GetSyncCount with a value stored elsewhere.
+// completed. Callers detect it by comparing GetSyncCount with GetEndMarker.
 func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 	return new(recovery).openLog(fs, directory, options)
 }
@@ -95,6 +95,9 @@ func (r *recovery) recoverLog() error {
 		return err
 	}
 	r.firstPendingIndex = r.getLastIndexLocked() + 1
+	if err := r.readEndMarker(); err != nil {
+		return err
+	}
 	return r.prepareForWriting()
 }
 

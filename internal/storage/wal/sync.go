@@ -26,9 +26,9 @@ const (
 // writer is the state that only Sync uses.
 type writer struct {
 	logID uint64
-	// file is the last segment, open for writing, or nil.
-	file          vfs.File
-	isSynchronous bool
+	// outputFile is the last segment.
+	outputFile
+	endMarker outputFile
 	// hasOlderVersion starts a new segment, because a reader checks only the version of a first frame.
 	hasOlderVersion bool
 	// freeSegments are files that the last durable frame does not need.
@@ -92,12 +92,16 @@ func (l *Log) Sync() error {
 		err = l.removeExcessFreeSegment()
 	}
 	if err != nil {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.err = fmt.Errorf("sync write-ahead log %s: %w", l.directory, err)
-		return l.err
+		return l.recordSyncFailure(err)
 	}
 	return nil
+}
+
+func (l *Log) recordSyncFailure(cause error) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.err = fmt.Errorf("sync write-ahead log %s: %w", l.directory, cause)
+	return l.err
 }
 
 // planFrameLocked moves the pending changes into writer.frame and assigns their file offsets.
@@ -182,13 +186,8 @@ func (l *Log) writeFrame(plan writePlan) error {
 	}
 	buffer := writer.getBuffer(plan.byteCount)
 	writer.frame.encode(buffer)
-	if _, err := writer.file.WriteAt(buffer, plan.offset); err != nil {
+	if err := writer.writeDurably(buffer, plan.offset); err != nil {
 		return err
-	}
-	if !writer.isSynchronous {
-		if err := writer.file.SyncData(); err != nil {
-			return err
-		}
 	}
 	if plan.isNewFile {
 		return durable.SyncDirectory(l.fs, l.directory)
@@ -197,23 +196,41 @@ func (l *Log) writeFrame(plan writePlan) error {
 }
 
 func (l *Log) openForWriting(fileNumber uint64) error {
-	if err := l.writer.closeFile(); err != nil {
+	return l.writer.openFile(l.fs, l.getSegmentPath(fileNumber))
+}
+
+// outputFile is a file whose writes are durable when they return.
+type outputFile struct {
+	// file is nil unless it is open.
+	file          vfs.File
+	isSynchronous bool
+}
+
+func (f *outputFile) openFile(fileSystem vfs.FS, path string) error {
+	if err := f.closeFile(); err != nil {
 		return err
 	}
-	file, err := l.fs.OpenReadWrite(l.getSegmentPath(fileNumber), vfs.WriteCategoryUnspecified)
+	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	l.writer.file, l.writer.isSynchronous = file, enableSynchronousWrites(file)
+	f.file, f.isSynchronous = file, enableSynchronousWrites(file)
 	return nil
 }
 
-func (w *writer) closeFile() error {
-	file := w.file
+func (f *outputFile) writeDurably(buffer []byte, offset int64) error {
+	if _, err := f.file.WriteAt(buffer, offset); err != nil || f.isSynchronous {
+		return err
+	}
+	return f.file.SyncData()
+}
+
+func (f *outputFile) closeFile() error {
+	file := f.file
 	if file == nil {
 		return nil
 	}
-	w.file = nil
+	f.file = nil
 	return file.Close()
 }
 

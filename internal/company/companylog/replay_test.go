@@ -1,0 +1,63 @@
+package companylog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/internal/network/identity"
+)
+
+// replayLog returns the records after appliedIndex that a Replay of the stopped node's log applies.
+func (n *testNode) replayLog(appliedIndex uint64) (records []string, err error) {
+	replay := Replay{
+		FS: n.disk.fs, Directory: logDirectory, WorkDirectory: "replay", AppliedIndex: appliedIndex,
+		Identity: identity.Identity{Company: "carrier1"},
+		Apply: func(_ uint64, data []byte) error {
+			if data != nil {
+				records = append(records, string(data))
+			}
+			return nil
+		},
+	}
+	err = replay.Run()
+	return records, err
+}
+
+func TestReplayLeavesOutTheEntriesOfADeposedLeader(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		leader := c.findLeader()
+		appliedIndex := leader.core.commitIndex
+		expected := c.commitWithout(c.listFollowers()[0]) // The leader retains the entry for that node.
+		c.commitWithout(leader)
+		leader.kill()
+		records, err := leader.replayLog(appliedIndex)
+		require.ErrorIs(t, err, ErrIncompleteReplay)
+		require.Equal(t, []string{expected}, records)
+	})
+}
+
+func TestReplayEndsBeforeADamagedEntry(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		leader := c.findLeader()
+		appliedIndex := leader.core.commitIndex
+		c.listFollowers()[0].kill() // The leader retains the entries for it.
+		expected := c.commitSealedRecords(3)
+		c.runFor(time.Second)
+		leader.kill()
+		require.NoError(t, store{leader.disk.fs, logDirectory}.retireLog())
+		records, err := leader.replayLog(appliedIndex)
+		require.NoError(t, err)
+		require.Equal(t, expected, records)
+
+		require.NoError(t, store{leader.disk.fs, logDirectory}.renameLog(retiredDirectory, currentDirectory))
+		require.True(t, flipByte(t, leader.disk.fs, []byte(expected[1]), 0))
+		records, err = leader.replayLog(appliedIndex)
+		require.ErrorIs(t, err, ErrIncompleteReplay)
+		require.Equal(t, expected[:1], records)
+	})
+}

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/config"
+	"github.com/nerova-freight/ledger/internal/storage"
+)
+
+// findSourceLog returns the directory of the company log that continues the ledger in source. It need not exist.
+func (s *settings) findSourceLog(source string) (string, error) {
+	ledgerDirectory, err := filepath.Abs(source)
+	if storage.IsDiscarded(s.fs, source) {
+		ledgerDirectory = filepath.Dir(ledgerDirectory)
+	}
+	if filepath.Base(ledgerDirectory) == filepath.Base(s.getStorageDirectory()) {
+		return config.GetLogDirectory(filepath.Dir(ledgerDirectory)), err
+	}
+	return config.GetLogDirectory(source), err // A diverged ledger contains its log if that has diverged too.
+}
+
+// replaySourceLog applies the writes that followed the last flush of source to copied, which is its copy in directory.
+func (s *settings) replaySourceLog(ctx context.Context, source, directory string, copied *replica.Replica) error {
+	logDirectory, err := s.findSourceLog(source)
+	if err != nil {
+		return err
+	}
+	flushed, err := copied.GetProgress()
+	if err != nil {
+		return err
+	}
+	replay := companylog.Replay{
+		FS: s.fs, Directory: logDirectory, WorkDirectory: filepath.Join(directory, "log-copy"),
+		Identity: s.getStorageOptions().Identity, AppliedIndex: flushed.AppliedIndex,
+		Apply: func(index uint64, data []byte) error {
+			_, err := copied.Apply(index, data)
+			return cmp.Or(err, ctx.Err())
+		},
+	}
+	err = replay.Run()
+	if errors.Is(err, companylog.ErrIncompleteReplay) {
+		s.logger.Warn("the copy may lack the last writes; another node's ledger may have them",
+			"log_directory", logDirectory, "cause", err)
+		err = nil
+	}
+	if err == nil && replay.AppliedIndex > flushed.AppliedIndex && storage.IsDiscarded(s.fs, source) {
+		err = s.compareReplayedEntries(ctx, source, flushed.PrivateSize, copied)
+	}
+	if err != nil {
+		return fmt.Errorf("apply the log in %s, or move it away to use only the ledger's last flush: %w", logDirectory, err)
+	}
+	return nil
+}
+
+// compareReplayedEntries checks the private entries from start on against those that had reached a segment of the
+// discarded ledger in source. They differ if the log holds a retry of a request whose id is lost.
+func (s *settings) compareReplayedEntries(
+	ctx context.Context, source string, start uint64, copied *replica.Replica,
+) error {
+	return copied.UseStorage(func(opened *storage.Storage) (mismatch error) {
+		// An entry that is missing in source proves nothing.
+		_ = storage.SalvagePrivateEntries(ctx, s.fs, source, start, func(index uint64, expected []byte) error {
+			if index >= opened.Private.GetSize() {
+				return nil
+			}
+			actual, err := opened.Private.Get(ctx, index)
+			if mismatch = err; err == nil && !bytes.Equal(actual, expected) {
+				mismatch = fmt.Errorf("its private entry %d differs from that in %s", index, source)
+			}
+			return mismatch
+		})
+		return cmp.Or(mismatch, ctx.Err())
+	})
+}
