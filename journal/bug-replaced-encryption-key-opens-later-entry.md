@@ -14,8 +14,8 @@ companies that run this release.
 
 A confirmation for every request was rejected, because it doubles the latency of each handoff. An epoch in the payload was
 rejected, because a rejected entry keeps its ciphertext. Refusing requests during an outage would have stopped writes on links
-with rounds above the timeout, so they are answered as pending and wait in the node's memory. Unlike a queued batch, such a
-request does not survive a restart of that node. The first handoff after 2 s without one takes two rounds.
+with rounds above the timeout, so they are answered as pending and
+[wait in the company log](bug-pending-custody-request-is-dropped.md). The first handoff after 2 s without one takes two rounds.
 
 With 9 x 5 nodes on one 32-core machine at 44,000 writes a second, the handoffs' p99 was 63 to 174 ms before and 46 to 63 ms after
 (three runs of 15 s each), so the lease has no cost that we could measure.

@@ -141,6 +141,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	n.startMaintenance()
 	n.startCommitter()
 	n.group.Go(n.backfillHistory)
+	n.group.Go(n.server.RunReplication)
 	n.group.Go(func() error { return n.server.Serve(n.ctx, n.listeners.clientGRPC, n.listeners.clientHTTP) })
 	n.logger.Info("node started", "local_engine", n.localEngine.Name, "applied_index", n.replica.GetDurableIndex())
 

@@ -152,6 +152,10 @@ func (r *Replica) applyRecord(next *record) error {
 		return r.applyMarkerRecord(next.data)
 	case recordActivation:
 		return r.applyActivationRecord(next.data)
+	case recordDeferred:
+		return r.applyDeferredRecord(next.data)
+	case recordDiscard:
+		return r.applyDiscardRecord(next.data)
 	}
 	return nil
 }
@@ -159,7 +163,7 @@ func (r *Replica) applyRecord(next *record) error {
 // admitRequest reports whether request is to be executed: its id is neither
 // known nor expired. Otherwise it reports the id's state to a waiting client.
 func (r *Replica) admitRequest(request *Request) bool {
-	state, isAdmitted := r.requests.admit(request)
+	state, isAdmitted := r.admitID(request)
 	if state.Phase != 0 && r.options.IsAwaited(request.Key) {
 		r.output.Requests = append(r.output.Requests, RequestEvent{Key: request.Key, RequestState: state})
 	}

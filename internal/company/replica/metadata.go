@@ -15,11 +15,12 @@ import (
 
 // The metadata's version also covers the layout of the log lane's rows. Version 2 appends fields to
 // version 1, and adds tables. Version 3 appends the requestCounts. It is used from ruleVersion3 on, which shows that
-// every node can open a copy with it.
+// every node can open a copy with it. Version 4 likewise appends the deferredRequests from ruleVersion4 on.
 const (
 	metadataVersion1 = 1
 	metadataVersion2 = 2
 	metadataVersion3 = 3
+	metadataVersion4 = 4
 )
 
 // First bytes of the log lane's store keys. Package execution owns 'p' there, and 'l' and 's' in the shared lane.
@@ -44,6 +45,7 @@ type metadata struct {
 	generationStarts []uint64
 	requests         requestTable
 	outbox           outbox
+	deferred         deferredRequests
 	unknownBatches   []UnknownBatch
 	agent            *agentlog.State
 	// keyring is that of the agent's epoch.
@@ -103,12 +105,16 @@ func (r *Replica) encodeMetadata() []byte {
 		buffer[0] = metadataVersion3
 		buffer = appendRequestCounts(buffer, &r.requests.counts)
 	}
+	if r.rules.AllowsDeferral() {
+		buffer[0] = metadataVersion4
+		buffer = appendDeferredRequests(buffer, &r.deferred)
+	}
 	return buffer
 }
 
 func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 	reader, stored := codec.NewReader(data), &storedMetadata{}
-	version := min(max(data[0], metadataVersion1), metadataVersion3)
+	version := min(max(data[0], metadataVersion1), metadataVersion4)
 	reader.ReadVersion("replica metadata", version)
 	var id consortium.ID
 	reader.ReadInto(id[:])
@@ -122,6 +128,9 @@ func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 	}
 	if version >= metadataVersion3 {
 		stored.requests.counts, stored.hasRequestCounts = readRequestCounts(reader), true
+	}
+	if version >= metadataVersion4 {
+		stored.deferred = readDeferredRequests(reader)
 	}
 	err := reader.Finish()
 	if err != nil {

@@ -39,6 +39,8 @@ type Progress struct {
 	EpochCertificates []ledger.Certificate
 	OutboxBatchCount  int
 	OutboxBytes       int
+	// DeferralCount is the number of requests that the log has ever deferred.
+	DeferralCount uint64
 	// LastBatchNumber is the highest batch number that the company has used.
 	LastBatchNumber uint64
 	// OpenExpiryBucket is the lowest bucket in which the id of a request that

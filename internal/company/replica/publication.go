@@ -50,7 +50,7 @@ func (r *Replica) publishProgress() Progress {
 			Certificate: r.certificate, EpochCertificates: r.epochCertificates,
 			OutboxBatchCount: len(r.outbox.batches), OutboxBytes: r.outbox.byteCount, UnknownBatches: r.unknownBatches,
 			OpenExpiryBucket: r.requests.clock.getOpenUndatedBucket(), ForgottenIDTime: r.requests.getForgottenTime(),
-			LastBatchNumber: r.outbox.lastNumber,
+			LastBatchNumber: r.outbox.lastNumber, DeferralCount: r.deferred.lastNumber,
 		},
 		executedTime: s.position.Time, hasVersion1Requests: r.requests.hasVersion1Rows(),
 	}

@@ -21,6 +21,8 @@ import (
 //	recordActivation:            the length and the encoding of Rules
 //	recordUnresolved:            the fields of a recordPrivate; it goes to the leader, but never into the log
 //	recordLinked:                the fields of a recordShared, and linkedWrites
+//	recordDeferred:              the length and the encoding of the fields of a recordShared, and of HasLinkedWrites
+//	recordDiscard:               the length and the encoding of the key and the digest of a DeferredRequest
 //
 // The shared requests of one log entry form one batch, or several if they
 // exceed the batch limits. One with no transactions still causes a batch.
@@ -33,6 +35,8 @@ const (
 	recordActivation
 	recordUnresolved
 	recordLinked
+	recordDeferred
+	recordDiscard
 )
 
 // credentialFlag is added to the transaction count of a request that has a credential.
@@ -66,7 +70,7 @@ func readRecord(reader, privateBodies *codec.Reader) record {
 		parsed.request = readRequest(reader, reader, contract.Shared)
 	case recordLinked:
 		parsed.request, parsed.linked = readRequest(reader, reader, contract.Shared), readLinkedWrites(reader)
-	case recordAgent, recordMarker, recordActivation:
+	case recordAgent, recordMarker, recordActivation, recordDeferred, recordDiscard:
 		parsed.data = reader.ReadBytes()
 	default:
 		reader.Fail("record has unknown kind %d", parsed.kind)
@@ -90,6 +94,14 @@ func NewRequestKey(id string) RequestKey {
 		}
 	}
 	return RequestKey(append([]byte{tableNamedRequests}, id...))
+}
+
+// GetID returns an id whose key is k.
+func (k RequestKey) GetID() string {
+	if k[0] == tableUUIDRequests {
+		return uuid.UUID([]byte(k[1:])).String()
+	}
+	return string(k[1:])
 }
 
 // GetTime returns the Unix milliseconds in a UUIDv7 id, and 0 for other ids.

@@ -192,10 +192,12 @@ func (r *Replica) openGeneration() {
 
 // StartGeneration turns a replica that was opened on a backup into the start of
 // a new company log, at appliedIndex, and flushes it. Later private entries
-// belong to the next generation, and the agent's stored votes are dropped.
+// belong to the next generation, and the agent's stored votes are dropped. So are the
+// deferred requests, which the lost generation may have run in a form that this one cannot recognize.
 func (r *Replica) StartGeneration(appliedIndex uint64) error {
 	r.stateMutex.Lock()
 	r.appliedIndex, r.agent = appliedIndex, agentlog.NewState()
+	clear(r.deferred.byKey)
 	r.openGeneration()
 	r.publishProgress()
 	r.stateMutex.Unlock()

@@ -21,6 +21,8 @@ const (
 	// PhaseOversized is reported but never stored. One copy of a private request was not run, because its shared rows
 	// exceed execution.MaxCollectedBytes.
 	PhaseOversized
+	// PhaseDeferred is that of a DeferredRequest, which has no row.
+	PhaseDeferred
 )
 
 // RequestState is what the replica remembers of a request id.

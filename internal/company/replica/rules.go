@@ -20,8 +20,10 @@ const (
 	// ruleVersion3 lets a displaced batch keep its anchor, keeps the undated shared request ids of version 1 for good,
 	// and lets an increment keep the encoding of its record.
 	ruleVersion3 = 3
+	// ruleVersion4 adds deferred requests.
+	ruleVersion4 = 4
 	// LatestRuleVersion is the newest version that this executable supports.
-	LatestRuleVersion = ruleVersion3
+	LatestRuleVersion = ruleVersion4
 )
 
 // Rules are the versions that all nodes of a company run. They are immutable.

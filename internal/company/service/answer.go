@@ -75,6 +75,9 @@ func (c *Core) handleEvent(now time.Time, call *Call, event replica.RequestEvent
 		c.handleOversizedCopy(call, event)
 		return
 	}
+	if event.Phase == replica.PhaseDeferred && event.Digest == call.digest {
+		return // The log has refused another call with this id, and still awaits this one.
+	}
 	c.dispatcher.finishCall(call)
 	call.event = event
 	if event.Phase == replica.PhaseApplied {

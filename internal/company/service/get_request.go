@@ -54,7 +54,7 @@ func (s *Service) readRequest(
 	wasAwaited := s.IsAwaited(key)
 	err = s.Query(ctx, consistency, func(query *replica.Query) (err error) {
 		var found bool
-		state, found = query.FindRequest(key)
+		state, found = query.FindRequestOrDeferral(key)
 		switch progress, idTime := query.GetProgress(), key.GetTime(); {
 		case found && isFinal(state, s.GetCertifiedSize(&progress)):
 			response, err = readResponse(query, state)

@@ -19,8 +19,7 @@ const (
 // admitted in another state, so done gets that attempt's response if the id is known, and refusal otherwise.
 // AnswerRefused does not block, and keeps no payload.
 func (s *Service) AnswerRefused(request Request, refusal error, timeout time.Duration, done func(Response, error)) {
-	key := replica.NewRequestKey(request.ID)
-	_, digest := replica.Request{Key: key}.Encode(request.Transactions)
+	key, digest := replica.NewRequestKey(request.ID), request.ComputeDigest()
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), min(max(timeout, minLookupTimeout), maxLookupTimeout))
 		defer cancel()

@@ -22,7 +22,10 @@ const (
 	minDeliveryTimeout = time.Minute
 )
 
-var errNoOutcome = errors.New("the request has no outcome yet")
+var (
+	errNoOutcome   = errors.New("the request has no outcome yet")
+	errNotDeferred = errors.New("the adopted request is no longer deferred")
+)
 
 // backgroundRequest is a request that waits for earlier ones, for a confirmation or for a read.
 type backgroundRequest struct {
@@ -32,8 +35,13 @@ type backgroundRequest struct {
 	arrivalTime time.Time
 	timeout     time.Duration
 	*responder
+	deferral deferral
+	// isAdopted means that the request comes from the company log, and has no client on this node.
+	isAdopted bool
 	// firstReadFailureTime is zero until a read has failed for another cause than a missing certificate.
 	firstReadFailureTime time.Time
+	// hasReadFailed reports such a failure in the latest attempt.
+	hasReadFailed bool
 }
 
 // responder answers one client. What outlasts the request's turn refers only to it, and so keeps no payload.
@@ -67,42 +75,55 @@ func (r *backgroundRequest) answerAtTimeout(ctx context.Context) {
 	}
 }
 
-// runInBackground prepares and submits r. While the consortium cannot be reached, r is answered as pending and keeps
-// waiting, as it would in the outbox. It cannot go there yet, because its readers and their keys are not known.
-func (p *Preparer) runInBackground(r *backgroundRequest, entered *turn) {
+// runInBackground prepares and submits the request of entered. While the consortium cannot be reached, it is deferred
+// and answered as pending. It cannot enter the outbox yet, because its readers and their keys are not known.
+func (p *Preparer) runInBackground(entered *turn) {
+	r := entered.backgroundRequest
 	defer p.deferred.leave(entered)
-	if !r.needsRuleVersion {
-		defer p.answerWhileWaiting(r)()
+	isFinal := false
+	if !r.isAdopted {
+		if !r.needsRuleVersion {
+			defer p.answerWhileWaiting(r)()
+		}
+		isFinal = p.answerIfFinal(r)
 	}
-	isFinal := p.answerIfFinal(r)
 	changeTime := entered.waitForPredecessors()
 	for !isFinal {
 		err := convertTimeout(p.prepareAndSubmit(r, changeTime))
-		if err == nil {
-			return
-		}
-		if !r.isAnswered.Swap(true) {
-			p.Service.AnswerRefused(r.request, err, r.getRemainingTime(), r.done)
-			return
-		}
-		isTransient := errors.Is(err, service.ErrUnavailable) || errors.Is(err, service.ErrOverloaded)
-		isExhausted := !r.firstReadFailureTime.IsZero() && time.Since(r.firstReadFailureTime) > maxReadRetryDuration
-		if !isTransient || isExhausted || !timing.Sleep(p.Lifetime, retryInterval) {
-			return
-		}
+		isFinal = err == nil || errors.Is(err, errNotDeferred) || !p.handleFailure(r, err)
 	}
 }
 
-// answerIfFinal answers r with the outcome of an earlier attempt if there is one, and reports whether there is.
-func (p *Preparer) answerIfFinal(r *backgroundRequest) bool {
-	isKnown := false
-	// After a failure, the log still recognises the repetition.
-	_ = p.Service.Query(p.Lifetime, service.Consistency{}, func(query *replica.Query) error {
-		_, isKnown = query.FindRequest(replica.NewRequestKey(r.request.ID))
-		return nil
-	})
-	if !isKnown {
+// handleFailure ends r, whose submission has failed with err, or reports that it is time for another attempt.
+func (p *Preparer) handleFailure(r *backgroundRequest, err error) (isRetried bool) {
+	isInvalid := errors.Is(err, service.ErrInvalid)
+	// A refusal means that nothing was written, so a deferred request must leave the log first.
+	isRefusable := (isInvalid || !r.isAnswered.Load()) && r.deferral.closeUnlessSent()
+	if isRefusable || (isInvalid && p.discardRequest(r)) {
+		if !r.isAnswered.Swap(true) {
+			p.Service.AnswerRefused(r.request, err, r.getRemainingTime(), r.done)
+		}
 		return false
+	}
+	isExhausted := r.hasReadFailed && time.Since(r.firstReadFailureTime) > maxReadRetryDuration
+	if isExhausted && p.Service.IsLeader() {
+		p.discardRequest(r)
+	}
+	if isRetried = !isExhausted && timing.Sleep(p.Lifetime, retryInterval); !isRetried {
+		r.answer(service.Response{IsPending: true}, nil)
+	}
+	return isRetried
+}
+
+// answerIfFinal answers r with the outcome of an earlier attempt, or with a conflict, and reports whether it has.
+func (p *Preparer) answerIfFinal(r *backgroundRequest) bool {
+	state, _ := p.findState(r) // After a failure, the log still recognises the repetition.
+	if state.Phase == 0 {
+		return false
+	}
+	if state.Phase == replica.PhaseDeferred && state.Digest != r.request.ComputeDigest() {
+		r.answer(service.Response{}, service.ErrRequestConflict)
+		return true
 	}
 	isFinal := make(chan bool, 1)
 	p.Service.AnswerRefused(r.request, errNoOutcome, r.getRemainingTime(), func(response service.Response, err error) {
@@ -134,6 +155,12 @@ func (p *Preparer) answerWhileWaiting(r *backgroundRequest) (stop func()) {
 
 // prepareAndSubmit submits r. changeTime is when the node submitted the last earlier request that r depends on.
 func (p *Preparer) prepareAndSubmit(r *backgroundRequest, changeTime time.Time) error {
+	r.hasReadFailed = false
+	if r.isAdopted {
+		if err := p.waitForLeadership(r); err != nil {
+			return err
+		}
+	}
 	if r.needsRuleVersion {
 		ctx, cancel := context.WithDeadline(p.Lifetime, r.arrivalTime.Add(r.getReadTimeout()))
 		defer cancel()
@@ -160,7 +187,7 @@ func (p *Preparer) prepareAndSubmit(r *backgroundRequest, changeTime time.Time) 
 		return p.submitPrepared(true, r, items)
 	}
 	if !errors.Is(err, prover.ErrNotCertified) {
-		r.firstReadFailureTime = cmp.Or(r.firstReadFailureTime, time.Now())
+		r.firstReadFailureTime, r.hasReadFailed = cmp.Or(r.firstReadFailureTime, time.Now()), true
 	}
 	return err
 }
@@ -188,6 +215,9 @@ func (p *Preparer) followFirstAttempt(r *backgroundRequest, first *turn) {
 	timer := time.NewTimer(max(r.timeout, minReadTimeout))
 	defer timer.Stop()
 	defer p.answerWhileWaiting(r)()
+	if p.answerIfFinal(r) {
+		return
+	}
 	select {
 	case <-timer.C:
 		r.answer(service.Response{IsPending: true}, nil)

@@ -16,7 +16,6 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestManyUnorderedMovementsAndTheirRepetitionBlockNothing(t *testing.T) {
@@ -114,26 +113,4 @@ func TestPreparationEndsOnceTheProofsExceedTheRequestLimit(t *testing.T) {
 	retraction := client.Retract(&client.Custody{Container: s.number, Reference: remark.Position})
 	_, err := s.clients[port].Submit(t.Context(), slices.Repeat([]*nerovav1.Transaction{retraction}, 10_000)...)
 	require.ErrorContains(t, err, "the proofs of the request exceed")
-}
-
-func TestPendingHandoffWithAPastEventTimeIsReplicated(t *testing.T) {
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 3})
-	sender, other := testCluster.Companies[0], testCluster.Companies[1]
-	clustertest.Commit(t, clustertest.NewClient(t, sender),
-		client.Register(&client.Custody{Container: "CSQU3054383", EventTime: formatDay(1)}))
-	require.NoError(t, testCluster.Partition(t.Context(), sender.Nodes, other.Nodes))
-	body := fmt.Sprintf(`{"request_id": "handoff", "timeout_ms": 500, "transactions":
-		[{"handoff": {"container": "CSQU3054383", "to": %q, "event_time": %q}}]}`, other.Name, formatDay(2))
-	require.Eventually(t, func() bool {
-		response := clustertest.RequestHTTP(t, sender.Nodes[0], sender.Profile.Token, "/v1/submit", body)
-		return response.StatusCode == http.StatusAccepted
-	}, clustertest.Timeout, 10*time.Millisecond)
-
-	var statusCode int
-	require.Eventually(t, func() bool {
-		path := "/v1/requests/handoff?linearizable=true"
-		statusCode = clustertest.RequestHTTP(t, sender.Nodes[1], sender.Profile.Token, path, "").StatusCode
-		return statusCode < http.StatusInternalServerError
-	}, clustertest.Timeout, 10*time.Millisecond)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusAccepted, statusCode) })
 }

@@ -1,12 +1,15 @@
 package preparation
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -24,15 +27,17 @@ const (
 type deferredRequests struct {
 	mutex sync.Mutex
 	// lastTurns holds, for each container, the last deferred request that concerns it.
-	lastTurns map[string]*turn
-	turnsByID map[string]*turn
-	byteCount int
+	lastTurns  map[string]*turn
+	turnsByKey map[replica.RequestKey]*turn
+	byteCount  int
+	// enteredCount numbers the turns.
+	enteredCount uint64
 }
 
 // turn is the position of one request in deferredRequests.
 type turn struct {
-	requestID    string
-	items        []item
+	*backgroundRequest
+	number       uint64
 	byteCount    int
 	predecessors []*turn
 	// submitted is closed once the request is submitted or refused, which is at leaveTime.
@@ -53,39 +58,76 @@ func countPayloadBytes(transactions []ledger.Transaction) (byteCount int) {
 func (d *deferredRequests) findTurn(id string) *turn {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.turnsByID[id]
+	return d.turnsByKey[replica.NewRequestKey(id)]
 }
 
-// enter returns nil if the request can be submitted at once. Otherwise the caller must pass the turn to leave.
-func (d *deferredRequests) enter(request *service.Request, items []item, mustWait bool) (*turn, error) {
+// enter returns nil if items can be submitted at once. Otherwise the caller must pass the turn to leave.
+func (d *deferredRequests) enter(items []item, mustWait bool, newRequest func() *backgroundRequest) (*turn, error) {
+	d.mutex.Lock()
+	mustWait = mustWait || d.listPredecessors(items) != nil
+	d.mutex.Unlock()
+	if !mustWait {
+		return nil, nil
+	}
+	r := newRequest()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	var predecessors []*turn
+	if d.byteCount >= maxDeferredBytes {
+		return nil, fmt.Errorf("%w: %d bytes of custody operations already wait for the shared state",
+			service.ErrOverloaded, d.byteCount)
+	}
+	return d.addTurn(r), nil
+}
+
+// enterAdopted is enter for a request that another node has admitted. It counts toward this node's limit, which thus
+// also bounds the deferred requests of the company log.
+func (d *deferredRequests) enterAdopted(r *backgroundRequest) *turn {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.addTurn(r)
+}
+
+func (d *deferredRequests) listPredecessors(items []item) (predecessors []*turn) {
 	for index := range items {
 		if last := d.lastTurns[items[index].operation.Container]; last != nil {
 			predecessors = append(predecessors, last)
 		}
 	}
-	if !mustWait && predecessors == nil {
-		return nil, nil
-	}
-	if d.byteCount >= maxDeferredBytes {
-		return nil, fmt.Errorf("%w: %d bytes of custody operations already wait for the shared state",
-			service.ErrOverloaded, d.byteCount)
-	}
+	return predecessors
+}
+
+func (d *deferredRequests) addTurn(r *backgroundRequest) *turn {
+	d.enteredCount++
 	entered := &turn{
-		requestID: request.ID, items: items, predecessors: predecessors, submitted: make(chan struct{}),
-		byteCount: requestBytes + itemBytes*len(items) + 2*countPayloadBytes(request.Transactions),
+		backgroundRequest: r, number: d.enteredCount, predecessors: d.listPredecessors(r.items),
+		submitted: make(chan struct{}),
+		byteCount: requestBytes + itemBytes*len(r.items) + 2*countPayloadBytes(r.request.Transactions),
 	}
 	if d.lastTurns == nil {
-		d.lastTurns, d.turnsByID = map[string]*turn{}, map[string]*turn{}
+		d.lastTurns, d.turnsByKey = map[string]*turn{}, map[replica.RequestKey]*turn{}
 	}
-	d.turnsByID[request.ID] = entered
-	for index := range items {
-		d.lastTurns[items[index].operation.Container] = entered
+	d.turnsByKey[replica.NewRequestKey(r.request.ID)] = entered
+	for index := range r.items {
+		d.lastTurns[r.items[index].operation.Container] = entered
 	}
 	d.byteCount += entered.byteCount
-	return entered, nil
+	return entered
+}
+
+// listDueRequests returns, in their order, the node's own requests whose checkTime has come. So that the log keeps that
+// order, it includes the earlier ones that were never checked.
+func (d *deferredRequests) listDueRequests(now time.Time) (due []*backgroundRequest) {
+	d.mutex.Lock()
+	turns := slices.Collect(maps.Values(d.turnsByKey))
+	d.mutex.Unlock()
+	slices.SortFunc(turns, func(a, b *turn) int { return cmp.Compare(b.number, a.number) })
+	for _, next := range turns {
+		if !next.isAdopted && (!next.deferral.checkTime.After(now) || (len(due) > 0 && !next.deferral.isChecked)) {
+			due = append(due, next.backgroundRequest)
+		}
+	}
+	slices.Reverse(due)
+	return due
 }
 
 func (d *deferredRequests) leave(finished *turn) {
@@ -96,8 +138,8 @@ func (d *deferredRequests) leave(finished *turn) {
 			delete(d.lastTurns, number)
 		}
 	}
-	if d.turnsByID[finished.requestID] == finished {
-		delete(d.turnsByID, finished.requestID)
+	if key := replica.NewRequestKey(finished.request.ID); d.turnsByKey[key] == finished {
+		delete(d.turnsByKey, key)
 	}
 	d.byteCount -= finished.byteCount
 	if finished.leaveTime = time.Now(); !finished.hasOnlyReports() {

@@ -33,6 +33,7 @@ type Preparer struct {
 	sealer        groupkey.Sealer
 	deferred      deferredRequests
 	confirmations epochConfirmations
+	adoption      adoption
 }
 
 // item is one custody operation of a request.
@@ -61,23 +62,28 @@ func (p *Preparer) Submit(request service.Request, timeout time.Duration, done f
 	}
 	newBackgroundRequest := func() *backgroundRequest {
 		request.Transactions = cloneTransactions(request.Transactions)
-		return &backgroundRequest{
+		r := &backgroundRequest{
 			requirements: required, request: request, items: items, arrivalTime: now, timeout: timeout,
 			responder: &responder{done: done},
 		}
+		// A request that needsRuleVersion is refused instead of answered as pending.
+		r.deferral.isClosed = required.needsRuleVersion
+		r.deferral.checkTime = now.Add(min(r.getReadTimeout()/2, maxDeferralDelay))
+		return r
 	}
+	p.adoptNewRequests()
 	if first := p.deferred.findTurn(request.ID); first != nil {
 		go p.followFirstAttempt(newBackgroundRequest(), first)
 		return nil
 	}
-	turn, err := p.deferred.enter(&request, items, required != requirements{})
+	turn, err := p.deferred.enter(items, required != requirements{}, newBackgroundRequest)
 	if err != nil {
 		return err
 	}
 	if turn == nil {
 		return p.submitUnderVersion(hasVersion2, request, items, timeout, done)
 	}
-	go p.runInBackground(newBackgroundRequest(), turn)
+	go p.runInBackground(turn)
 	return nil
 }
 

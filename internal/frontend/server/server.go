@@ -177,6 +177,12 @@ func New(options Options) (*Server, error) {
 	return server, nil
 }
 
+// RunReplication runs preparation.Preparer.RunReplication until Serve ends.
+func (s *Server) RunReplication() error {
+	s.api.preparer.RunReplication()
+	return nil
+}
+
 // RegisterService adds a gRPC service whose methods all require level.
 func (s *Server) RegisterService(description *grpc.ServiceDesc, implementation any, level token.Level) {
 	s.serviceLevels[description.ServiceName] = level

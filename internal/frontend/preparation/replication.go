@@ -1,0 +1,173 @@
+package preparation
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/platform/timing"
+)
+
+// A request that waits for long enters the company log unprepared, as a replica.DeferredRequest, before it is answered
+// as pending. Every other node adopts it: that node reports it, and holds back later requests for its containers. The
+// node that received it and the leader both prepare it, and the log admits the first result.
+
+const (
+	// maxDeferralDelay is the longest wait of a request before it is deferred.
+	maxDeferralDelay = time.Second
+	// pollInterval separates the checks for due deferrals, and those of an adopted request's state.
+	pollInterval = 100 * time.Millisecond
+	// resendInterval separates the checks for a lost record, and for a deferred request that has no turn.
+	resendInterval = time.Second
+)
+
+// deferral says whether a backgroundRequest can be in the company log. If so, another node may submit it.
+type deferral struct {
+	mutex sync.Mutex
+	// isSent is set once a record has left the node or is in the log, and isClosed once none may leave.
+	isSent, isClosed bool
+	// checkTime is when the log is next checked for the request. Only RunReplication changes it and isChecked.
+	checkTime time.Time
+	isChecked bool
+}
+
+// closeUnlessSent prevents the deferral, and reports whether that was still possible.
+func (d *deferral) closeUnlessSent() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isClosed = d.isClosed || !d.isSent
+	return !d.isSent
+}
+
+// adoption is the progress of adoptRequests.
+type adoption struct {
+	mutex sync.Mutex
+	// lastNumber is the Progress.DeferralCount that the turns include.
+	lastNumber atomic.Uint64
+}
+
+// RunReplication defers the requests that wait, and adopts those in the company log, until Lifetime ends.
+func (p *Preparer) RunReplication() {
+	var scanTime time.Time
+	for timing.Sleep(p.Lifetime, pollInterval) {
+		if p.Service.CheckAvailable() != nil || !p.Service.GetProgress().Rules.AllowsDeferral() {
+			continue
+		}
+		now := time.Now()
+		for _, r := range p.deferred.listDueRequests(now) {
+			if !p.deferRequest(r, now) {
+				break // A later request must not overtake r.
+			}
+		}
+		// The submission of a request that has left its turn can be lost.
+		if now.Sub(scanTime) >= resendInterval {
+			scanTime = now
+			p.adoptRequests(0)
+		}
+	}
+}
+
+// findState returns the zero state if the id of r is unknown.
+func (p *Preparer) findState(r *backgroundRequest) (state replica.RequestState, err error) {
+	err = p.Service.Query(p.Lifetime, service.Consistency{}, func(query *replica.Query) error {
+		state, _ = query.FindRequestOrDeferral(replica.NewRequestKey(r.request.ID))
+		return nil
+	})
+	return state, err
+}
+
+// deferRequest sends r to the log unless that knows its id. It returns false after a transient failure.
+func (p *Preparer) deferRequest(r *backgroundRequest, now time.Time) bool {
+	state, err := p.findState(r)
+	d := &r.deferral
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if err == nil && state.Phase == 0 && !d.isClosed {
+		err = p.Service.DeferRequest(r.request)
+		d.isSent = d.isSent || err == nil
+	}
+	d.isSent = d.isSent || state.Phase == replica.PhaseDeferred
+	if err != nil && !errors.Is(err, service.ErrInvalid) {
+		return false
+	}
+	d.checkTime, d.isChecked = now.Add(resendInterval), true
+	return true
+}
+
+// discardRequest removes r from the deferred requests of the log, and reports whether the node has seen that.
+func (p *Preparer) discardRequest(r *backgroundRequest) bool {
+	r.deferral.mutex.Lock()
+	r.deferral.isClosed = true
+	r.deferral.mutex.Unlock()
+	for digest := r.request.ComputeDigest(); ; {
+		_ = p.Service.DiscardDeferredRequest(r.request) // The loop sends it again.
+		if !timing.Sleep(p.Lifetime, pollInterval) {
+			return false
+		}
+		if state, err := p.findState(r); err == nil && (state.Phase != replica.PhaseDeferred || state.Digest != digest) {
+			return true
+		}
+	}
+}
+
+// adoptNewRequests makes the turns include every deferred request that the node has applied.
+func (p *Preparer) adoptNewRequests() {
+	if lastNumber := p.adoption.lastNumber.Load(); p.Service.GetProgress().DeferralCount != lastNumber {
+		p.adoptRequests(lastNumber)
+	}
+}
+
+// adoptRequests gives a turn to each deferred request that has none, and a Number above afterNumber.
+func (p *Preparer) adoptRequests(afterNumber uint64) {
+	p.adoption.mutex.Lock()
+	defer p.adoption.mutex.Unlock()
+	var listed []*replica.DeferredRequest
+	lastNumber := p.Service.GetProgress().DeferralCount
+	if lastNumber == 0 || p.Service.Query(p.Lifetime, service.Consistency{}, func(query *replica.Query) error {
+		listed = query.ListDeferredRequests(afterNumber)
+		return nil
+	}) != nil {
+		return
+	}
+	for _, logged := range listed {
+		if id := logged.Key.GetID(); !p.IsPreparing(id) {
+			p.adoptRequest(service.Request{
+				ID: id, Credential: logged.Credential, Transactions: logged.ListTransactions(),
+				HasLinkedWrites: logged.HasLinkedWrites,
+			})
+		}
+	}
+	p.adoption.lastNumber.Store(lastNumber)
+}
+
+func (p *Preparer) adoptRequest(request service.Request) {
+	r := &backgroundRequest{
+		request: request, items: listItems(request.Transactions), arrivalTime: time.Now(), isAdopted: true,
+		responder: &responder{}, deferral: deferral{isSent: true, isClosed: true},
+	}
+	r.requirements = p.findRequirements(r.items, r.arrivalTime)
+	r.isAnswered.Store(true)
+	go p.runInBackground(p.deferred.enterAdopted(r))
+}
+
+// waitForLeadership returns nil once this node leads, or errNotDeferred once the adopted request r needs no
+// preparation. The confirmation saves the polling during an outage.
+func (p *Preparer) waitForLeadership(r *backgroundRequest) error {
+	if err := p.ConfirmState(p.Lifetime, r.arrivalTime); err != nil {
+		return err
+	}
+	for {
+		state, err := p.findState(r)
+		switch {
+		case err == nil && state.Phase != replica.PhaseDeferred:
+			return errNotDeferred
+		case err == nil && p.Service.IsLeader():
+			return nil
+		case !timing.Sleep(p.Lifetime, pollInterval):
+			return p.Lifetime.Err()
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package preparation_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+const outageContainer = "CSQU3054383"
+
+// outage is a consortium of two companies that cannot reach each other. sender holds outageContainer.
+type outage struct {
+	*cluster.Cluster
+	t             *testing.T
+	sender, other *cluster.Company
+}
+
+func startOutage(t *testing.T) *outage {
+	started := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 3})
+	o := &outage{started, t, started.Companies[0], started.Companies[1]}
+	clustertest.Commit(t, clustertest.NewClient(t, o.sender),
+		client.Register(&client.Custody{Container: outageContainer, EventTime: formatDay(1)}))
+	require.NoError(t, o.Stop(t.Context(), o.other.Nodes...))
+	return o
+}
+
+// waitForStatus repeats a call of node until it has expectedStatus, and its body contains expectedText.
+func (o *outage) waitForStatus(node *cluster.Node, path, body string, expectedStatus int, expectedText string) {
+	o.t.Helper()
+	require.Eventually(o.t, func() bool {
+		response := clustertest.RequestHTTP(o.t, node, o.sender.Profile.Token, path, body)
+		return response.StatusCode == expectedStatus && strings.Contains(response.Body, expectedText)
+	}, clustertest.Timeout, 10*time.Millisecond)
+}
+
+func (o *outage) waitOnAllNodes(id string, expectedStatus int, expectedText string) {
+	o.t.Helper()
+	for _, node := range o.sender.Nodes {
+		o.waitForStatus(node, "/v1/requests/"+id+"?linearizable=true", "", expectedStatus, expectedText)
+	}
+}
+
+func formatSubmission(id, transactions string) string {
+	return fmt.Sprintf(`{"request_id": %q, "timeout_ms": 500, "transactions": [%s]}`, id, transactions)
+}
+
+// submitPending returns once every node reports the request as pending.
+func (o *outage) submitPending(node *cluster.Node, id, transactions string) {
+	o.t.Helper()
+	o.waitForStatus(node, "/v1/submit", formatSubmission(id, transactions), http.StatusAccepted, "")
+	o.waitOnAllNodes(id, http.StatusAccepted, "")
+}
+
+func TestPendingHandoffWithAPastEventTimeIsReplicated(t *testing.T) {
+	o := startOutage(t)
+	handoff := fmt.Sprintf(`{"handoff": {"container": %q, "to": %q, "event_time": %q, "seals": ["S1"]}}`,
+		outageContainer, o.other.Name, formatDay(2))
+	o.submitPending(o.sender.Nodes[0], "handoff", handoff+`, {"put": {"key": "booking", "value": "shipped"}}`)
+	o.waitForStatus(o.sender.Nodes[1], "/v1/submit", formatSubmission("handoff", handoff), http.StatusConflict, "")
+
+	require.NoError(t, o.Kill(t.Context(), o.sender.Nodes...))
+	require.NoError(t, o.Up(t.Context()))
+	o.waitOnAllNodes("handoff", http.StatusOK, "COMMITTED")
+	o.waitForStatus(o.sender.Nodes[0], "/v1/records/booking", "", http.StatusOK, "shipped")
+	response, err := clustertest.NewClient(t, o.sender).GetRequest(t.Context(),
+		&nerovav1.GetRequestRequest{RequestId: "handoff"})
+	require.NoError(t, err)
+	position := response.Results[0].Position
+	entry, err := clustertest.NewClient(t, o.other).GetEntry(t.Context(),
+		&nerovav1.GetEntryRequest{Position: position, MinimumPosition: position})
+	require.NoError(t, err)
+	require.Equal(t, []string{"S1"}, entry.Transaction.GetHandoff().GetSeals())
+	require.EqualValues(t, custody.AccessDecrypted, entry.DetailsAccess)
+}
+
+func TestPendingRequestsKeepTheirOrderAcrossNodes(t *testing.T) {
+	o := startOutage(t)
+	o.submitPending(o.sender.Nodes[0], "movement",
+		fmt.Sprintf(`{"movement": {"container": %q, "seals": ["S1"]}}`, outageContainer))
+	o.submitPending(o.sender.Nodes[1], "handoff",
+		fmt.Sprintf(`{"handoff": {"container": %q, "to": %q, "expected_version": 2}}`, outageContainer, o.other.Name))
+	require.NoError(t, o.RestartInTurn(t.Context(), o.sender.Nodes[0]))
+	require.NoError(t, o.StartAndWait(t.Context(), o.other.Nodes...))
+	o.waitOnAllNodes("handoff", http.StatusOK, `"COMMITTED"`)
+}
+
+func TestInvalidPendingRequestBlocksNoLaterOne(t *testing.T) {
+	o := startOutage(t)
+	invalid := fmt.Sprintf(`{"remark": {"container": %q, "remark": "x", "readers": ["stranger"]}}`, outageContainer)
+	o.submitPending(o.sender.Nodes[0], "invalid", invalid)
+	o.submitPending(o.sender.Nodes[1], "valid", fmt.Sprintf(`{"remark": {"container": %q, "remark": "x"}}`, outageContainer))
+	require.NoError(t, o.StartAndWait(t.Context(), o.other.Nodes...))
+	o.waitOnAllNodes("valid", http.StatusOK, `"COMMITTED"`)
+	o.waitOnAllNodes("invalid", http.StatusNotFound, "")
+	o.waitForStatus(o.sender.Nodes[2], "/v1/submit", formatSubmission("invalid", invalid),
+		http.StatusBadRequest, "stranger")
+}
