@@ -1,12 +1,14 @@
-# A poller keeps the events of an annulled, very long history (open)
+# A poller kept the events of an annulled, very long history
 
 **Found by** a model that fixed the feed, from its code. A test on a running node confirmed it.
 
-**Symptom.** A container has over 100,000 entries and is then annulled. The feed does not retract its early events. By the code, the same holds
-for the moves of a reversed custody, and for a version that was corrected in between.
+**Symptom.** A container had over 100,000 entries and was then annulled. The feed did not retract its early events. The same held
+for the moves of a reversed custody, and for a version that was corrected in between. A page could also both list and retract a version.
 
-**Cause.** A projection holds at most `custody.MaxScannedEntryCount` entries, and the withdrawn events lie before them.
+**Cause.** A projection holds at most `custody.MaxScannedEntryCount` entries, and the withdrawn events lay before them.
 
-**What a fix needs.** The feed would have to walk the withdrawn entries in pieces, with a cursor inside one annulment. That has not been tried.
+**Fix.** For such a reversal or annulment, the feed walks the history backwards without keeping it, and retracts every version of each withdrawn
+move, with a cursor inside that entry. For a correction or a retraction, it projects only the entries that concern the event. A page drops a version that it
+retracts. Each such page reads over 100,000 entries, and can name ids that were never listed.
 
-**Test.** `dcsa.TestPollerDropsTheEventsOfAnAnnulledVeryLongHistory`, which is expected to fail.
+**Tests.** `TestPollerDropsTheEventsOfAnAnnulledVeryLongHistory`, `TestPollerDropsTheEventsOfAReversedVeryLongCustody`.

@@ -248,6 +248,33 @@ func (r *HistoryReader) project(
 	if err != nil || len(entries) == 0 {
 		return &Projection{}, err
 	}
+	return r.projectWithReferences(&meter, entries)
+}
+
+// ReadSubjectProjection returns a Projection in which the record of the entry at subjectIndex is as it stood at
+// lastIndex. It keeps only the entries that concern that one, so it reads any number of others.
+func (r *HistoryReader) ReadSubjectProjection(number string, lastIndex, subjectIndex uint64) (*Projection, error) {
+	var entries []HistoryEntry
+	var meterErr error
+	meter := projectionMeter{reader: r, number: number}
+	err := HistoryAll.Walk(meter.readEntry, number, lastIndex, func(entry HistoryEntry) bool {
+		if entry.Index == lastIndex || (entry.Output.Reference == subjectIndex && entry.Operation.Kind != KindMovement) {
+			entries, meterErr = append(entries, entry), meter.keepLastEntry()
+		}
+		if len(entries) > MaxScannedEntryCount {
+			meterErr = fmt.Errorf("%w: over %d entries concern shared:%d", ErrHistoryTooLong, MaxScannedEntryCount, subjectIndex)
+		}
+		return meterErr == nil && entry.Output.PreviousIndex > subjectIndex
+	})
+	if err = cmp.Or(err, meterErr); err != nil {
+		return nil, err
+	}
+	return r.projectWithReferences(&meter, entries)
+}
+
+// projectWithReferences projects entries, which are newest first, and the older entries that they depend on.
+func (r *HistoryReader) projectWithReferences(meter *projectionMeter, entries []HistoryEntry) (*Projection, error) {
+	number := meter.number
 	oldestIndex := entries[len(entries)-1].Index
 	isAdded := map[uint64]bool{}
 	for position := 0; position < len(entries); position++ {

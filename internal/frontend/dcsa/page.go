@@ -1,6 +1,7 @@
 package dcsa
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -49,6 +50,13 @@ func (p *page) addEntry(projection *custody.Projection, index uint64) {
 	}
 }
 
+// retractVersion retracts the version at index. In a very long history, this page itself can have listed it.
+func (p *page) retractVersion(index uint64) {
+	id := p.deriveEventID(index)
+	p.retractedIDs = append(p.retractedIDs, id)
+	p.events = slices.DeleteFunc(p.events, func(listed *event) bool { return listed.EventID == id })
+}
+
 // addChange reports false if the page is full.
 func (p *page) addChange(next change, commitTime int64) bool {
 	built := newEvent(p.keyring.ID.String(), next.record)
@@ -61,7 +69,7 @@ func (p *page) addChange(next change, commitTime int64) bool {
 		return false
 	}
 	if isRetracted {
-		p.retractedIDs = append(p.retractedIDs, p.deriveEventID(next.replacedIndex))
+		p.retractVersion(next.replacedIndex)
 	}
 	if isListed {
 		built.EventID = p.deriveEventID(next.versionIndex)

@@ -167,23 +167,16 @@ func (s *scan) examineEntry(index uint64, stored *ledger.Entry) error {
 		}
 	}
 	if known.projection == nil && err == nil {
-		known.projection, err = s.readEarlierProjection(number, subjectIndex, index)
+		// The history as it stood at index may be short enough.
+		known.projection, err = s.source.ReadProjection(&custody.Container{Number: number, LastIndex: index}, subjectIndex)
+		if errors.Is(err, custody.ErrHistoryTooLong) {
+			return s.addDistantChange(&entry)
+		}
 	}
 	if err == nil {
 		s.addEntry(known.projection, index)
 	}
 	return err
-}
-
-// readEarlierProjection returns the history from subjectIndex through index, as it stood at index. If that is too long
-// as well, it has only the entry at index and those that it names.
-func (s *scan) readEarlierProjection(number string, subjectIndex, index uint64) (*custody.Projection, error) {
-	earlierState := &custody.Container{Number: number, LastIndex: index}
-	projection, err := s.source.ReadProjection(earlierState, subjectIndex)
-	if errors.Is(err, custody.ErrHistoryTooLong) {
-		return s.source.ReadProjection(earlierState, index)
-	}
-	return projection, err
 }
 
 // findPeriodEnd returns the end of the run of entries from index on in which commit times never decrease. They do so

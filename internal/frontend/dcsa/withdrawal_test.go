@@ -12,7 +12,6 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 const containerNumber = "CSQU3054383"
@@ -100,8 +99,38 @@ func TestPollerDropsTheEventsOfAnAnnulledVeryLongHistory(t *testing.T) {
 	require.Equal(t, "STRP GTOT", joinTypeCodes(follower.pollEvents(t)))
 
 	clustertest.Commit(t, sender, client.Annul(&client.Custody{Container: containerNumber}))
-	events := follower.pollEvents(t)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, joinTypeCodes(events)) })
+	require.Empty(t, joinTypeCodes(follower.pollEvents(t)))
+}
+
+func TestPollerDropsTheEventsOfAReversedVeryLongCustody(t *testing.T) {
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 2, NodeCount: 1})
+	giver, holder := clustertest.NewClient(t, testCluster.Companies[0]), clustertest.NewClient(t, testCluster.Companies[1])
+	registration := clustertest.Commit(t, giver, client.Register(newPublicEvent("STUF", "")))
+	clustertest.Commit(t, giver, client.Handoff(newPublicEvent("DISC", testCluster.Companies[1].Name)))
+	correct := func(sender *client.Client, result *nerovav1.Result, eventType string) {
+		clustertest.Commit(t, sender,
+			client.Correct(&client.Custody{Container: containerNumber, Reference: result.Position, EventType: eventType}))
+	}
+	correct(giver, registration, "STRP")
+	retracted := clustertest.Commit(t, holder, client.Movement(newPublicEvent("GTOT", "")))
+	correct(holder, retracted, "PICK")
+	correct(holder, clustertest.Commit(t, holder, client.Movement(newPublicEvent("GTIN", ""))), "DROP")
+	// Their retraction takes two pages.
+	const inspectionCount = 120
+	inspection := client.Movement(newPublicEvent("INSP", ""))
+	clustertest.Commit(t, holder, slices.Repeat([]*nerovav1.Transaction{inspection}, inspectionCount)...)
+	exceedScanLimit(t, holder)
+	follower := &poller{node: testCluster.Companies[1].Nodes[0], link: "/v2/events?limit=1000"}
+	inspections := strings.Repeat(" INSP", inspectionCount)
+	require.Equal(t, "DISC STRP PICK DROP"+inspections, joinTypeCodes(follower.pollEvents(t)))
+
+	clustertest.Commit(t, holder,
+		client.Retract(&client.Custody{Container: containerNumber, Reference: retracted.Position}))
+	require.Equal(t, "DISC STRP DROP"+inspections, joinTypeCodes(follower.pollEvents(t)))
+	proposal := clustertest.Commit(t, giver, client.Correct(&client.Custody{Container: containerNumber, Reverse: true}))
+	clustertest.Commit(t, holder,
+		client.ConfirmCorrection(&client.Custody{Container: containerNumber, Reference: proposal.Position}))
+	require.Equal(t, "STRP", joinTypeCodes(follower.pollEvents(t)))
 }
 
 // exceedScanLimit adds custody.MaxScannedEntryCount movements that are no DCSA events.
