@@ -6,8 +6,8 @@
 
 **Cause:** Only an overdue item on the present page advanced the shared time, but later pages keep the time of the first.
 
-**Fix:** The first page also checks the next 1,000 items. A longer list advances the shared time if that is over 1 s old, which in an
-idle consortium costs one round of consensus. We rejected judging a later page by a later time, because its offer may have been
+**Fix:** The first page also checks the next 1,000 items. A longer list always advances the shared time, which
+costs one round of consensus; a tolerance of 1 s still showed the offers that had expired within it. We rejected judging a later page by a later time, because its offer may have been
 accepted since the first page.
 
-**Test:** `TestLaterPageOmitsAnOfferThatExpiredBeforeTheFirst`.
+**Test:** `TestLaterPageOmitsAnOfferThatExpiredBeforeTheFirst`, `TestListBeyondTheLookaheadNeedsThePresentSharedTime`.

@@ -11,3 +11,4 @@ showed that it lacked entries.
 the receipt is byte for byte one that is issued two days later, so neither the node nor a verifier can tell.
 
 **Tests.** `TestHistoryReceiptIsRefusedWhileTheSharedTimeIsAhead`.
+`TestHistoryReceiptIsRefusedWhileTheSharedTimeAndTheNodeClockAreAhead` is expected to fail.

@@ -2,17 +2,12 @@ package server
 
 import (
 	"slices"
-	"time"
 
 	"github.com/nerova-freight/ledger/contract/custody"
 )
 
-const (
-	// lookaheadItemCount is how many items after a list's first page are checked for an overdue one.
-	lookaheadItemCount = 1000
-	// maxListTimeLag is how far the shared time of a longer list may be behind the node's clock.
-	maxListTimeLag = time.Second
-)
+// lookaheadItemCount is how many items after a list's first page are checked for an overdue one.
+const lookaheadItemCount = 1000
 
 // mayHaveOverdueItem reports whether the later pages of a list, which start with lookahead, may have an item that is
 // open at clock although the node's clock has passed its expiry. They use the shared time of the first page, so that
@@ -20,7 +15,7 @@ const (
 func mayHaveOverdueItem[Item any](
 	lookahead custody.Page[Item], clock custody.Clock, isOverdue func(Item, custody.Clock) bool,
 ) bool {
-	return lookahead.Next != "" && time.Since(time.UnixMilli(clock.Time)) > maxListTimeLag ||
+	return lookahead.Next != "" ||
 		slices.ContainsFunc(lookahead.Items, func(item Item) bool { return isOverdue(item, clock) })
 }
 
