@@ -9,6 +9,6 @@ delay.
 
 **Fix.** An operation that a third company reads only as the prefix's owner always waits for a confirmation, which costs one
 round of consensus. Delaying the enactment would change an outcome of rule version 2. An owner whose prefix was reserved
-within the last 2 s can still be missing from the readers of a lagging node.
+within the last 2 s can still be missing from the readers of a lagging node, [until rule version 3](bug-details-miss-a-reader-in-a-race.md).
 
 **Tests.** `TestFormerPrefixOwnerReadsNoLaterHandoff`.

@@ -8,6 +8,6 @@ transfer overtook it.
 **Cause.** The node attaches an earliest time both to reject a stale movement and to mark a late one, and the contract took
 any such time for the mark.
 
-**Fix.** Only an earliest time that equals the event time marks a late movement.
+**Fix.** A field of its own, the distance to its transfer, marks a late movement.
 
 **Tests.** `TestOvertakenMovementWithABoundIsNoLateMovement`.

@@ -31,6 +31,7 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 		Logger:            n.logger,
 		GetCommittedTable: n.committer.GetTable,
 		Genesis:           n.genesis, LoadEncryptionKeys: n.loadEncryptionKeys,
+		NonceKey: n.secret.DeriveKey("details nonce v1"),
 	})
 	if err != nil {
 		return err

@@ -175,6 +175,7 @@ func (e *execution) proposeCorrection(corrected target) contract.Outcome {
 	}
 	correction.event.isUnknown = !e.isVersion2
 	e.storeCorrection(&correction)
+	e.queueForExpiry()
 	e.output.Counterparty = counterparty
 	return e.commit(ActionCorrectionProposed)
 }
@@ -281,13 +282,7 @@ func (e *execution) amendCustody(index uint64, event publicEvent, isDeparture bo
 
 func (e *execution) resolveCorrection() contract.Outcome {
 	container := &e.container
-	key := encodeIndexKey(correctionPrefix, e.operation.Reference)
-	var correction Correction
-	if value, found := e.State.Get(key); found {
-		var err error
-		correction, err = decodeCorrection(value)
-		contract.FailOnCorruptState(err)
-	}
+	correction := e.loadCorrection(e.operation.Reference)
 	if correction.Container != container.Number {
 		return contract.Reject(CodeNoCorrection, "%s is not an open correction of %s",
 			e.getPosition(e.operation.Reference), container.Number)

@@ -21,6 +21,16 @@ func (c *Correction) encodeListKeys() (keys [][]byte) {
 	return keys
 }
 
+// loadCorrection returns the proposal at index, or the zero value if it has no row.
+func (e *execution) loadCorrection(index uint64) (correction Correction) {
+	if value, found := e.State.Get(encodeIndexKey(correctionPrefix, index)); found {
+		var err error
+		correction, err = decodeCorrection(value)
+		contract.FailOnCorruptState(err)
+	}
+	return correction
+}
+
 func (e *execution) storeCorrection(correction *Correction) {
 	value := encodeCorrection(correction)
 	for _, key := range append(correction.encodeListKeys(), encodeIndexKey(correctionPrefix, correction.Index)) {

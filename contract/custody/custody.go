@@ -65,6 +65,9 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	if outcome := e.dispatch(); !outcome.IsCommitted() {
 		return outcome
 	}
+	if outcome := e.checkReaders(); !outcome.IsCommitted() {
+		return outcome
+	}
 	e.linkEntry(previousVersion)
 	if outcome := e.storeContainer(); !outcome.IsCommitted() {
 		return outcome
@@ -78,7 +81,7 @@ func (e *execution) decodeOperation(payload []byte) error {
 		return e.operation.decodeFormat1(payload, false)
 	}
 	numberBuffer := e.reserve(append(e.scratch, make([]byte, NumberLength)...))
-	return e.operation.decode(payload, numberBuffer[:0], false)
+	return e.operation.decode(payload, numberBuffer[:0], e.isVersion3)
 }
 
 func (e *execution) loadContainer() {
@@ -99,7 +102,7 @@ func (e *execution) loadContainer() {
 // checkConditions rejects the operation for what does not depend on its kind's rules.
 func (e *execution) checkConditions() contract.Outcome {
 	operation, container := &e.operation, &e.container
-	needsHolder := operation.Kind == KindHandoff || (operation.Kind == KindMovement && !e.isLateMovement()) ||
+	needsHolder := operation.Kind == KindHandoff || (operation.Kind == KindMovement && !operation.IsLateMovement()) ||
 		(operation.Kind == KindCancel && e.findRequest(e.Origin) < 0)
 	switch {
 	case operation.Kind == KindRegister || (operation.Kind == KindCarryOver && container.LastIndex != 0):
@@ -117,6 +120,21 @@ func (e *execution) checkConditions() contract.Outcome {
 	return e.checkNotFuture()
 }
 
+// checkReaders rejects an operation that would commit, if its sender's node chose the readers for another state.
+func (e *execution) checkReaders() contract.Outcome {
+	operation := &e.operation
+	if operation.IsRejectionExpected {
+		return contract.Reject(CodeReadersChanged,
+			"%s changed after the sender's node had chosen the readers; send a new request", operation.Container)
+	}
+	if operation.OmitsPrefixOwner && operation.HasThirdPartyOwner(e.Config, e.Origin) {
+		return contract.Reject(CodeReadersChanged,
+			"the prefix of %s was reserved after the sender's node had chosen the readers; send a new request",
+			operation.Container)
+	}
+	return contract.Outcome{}
+}
+
 func (e *execution) dispatch() contract.Outcome {
 	switch e.operation.Kind {
 	case KindRegister:
@@ -132,7 +150,7 @@ func (e *execution) dispatch() contract.Outcome {
 	case KindRelease:
 		return e.releaseHold()
 	case KindMovement:
-		if e.isLateMovement() {
+		if e.operation.IsLateMovement() {
 			return e.recordLateMovement()
 		}
 		return e.recordMovement()

@@ -20,26 +20,35 @@ type Forecast struct {
 	// HistoryReader also reads the operations that Apply has committed.
 	HistoryReader
 	state   bufferedState
-	entries []ledger.Entry
-	cache   historyCache
+	entries map[uint64]ledger.Entry
+	// nextIndex is the forecast index of the next operation.
+	nextIndex uint64
+	cache     historyCache
 }
 
 // StartForecast returns a Forecast on state.
 func (r *HistoryReader) StartForecast(state contract.Reader) *Forecast {
 	f := &Forecast{HistoryReader: *r, state: bufferedState{state, map[string][]byte{}}}
+	f.entries, f.nextIndex = map[uint64]ledger.Entry{}, firstForecastIndex
 	f.cache.earliestTimes = map[string]cachedEarliestTime{}
 	readCount := 0
 	f.ReadEntry = func(index uint64) (ledger.Entry, error) {
 		if readCount++; readCount > MaxForecastReadCount {
 			return ledger.Entry{}, fmt.Errorf("%w: the limit is %d reads", ErrForecastTooLong, MaxForecastReadCount)
 		}
-		if IsForecastIndex(index) && index-firstForecastIndex < uint64(len(f.entries)) {
-			return f.entries[index-firstForecastIndex], nil
+		if entry, found := f.entries[index]; found {
+			return entry, nil
 		}
 		return r.ReadEntry(index)
 	}
 	return f
 }
+
+// SkipTo makes the next operation the request's transaction at offset, which must not precede an applied one.
+func (f *Forecast) SkipTo(offset int) { f.nextIndex = firstForecastIndex + uint64(offset) }
+
+// GetDistance returns the number of transactions from the forecast's entry at index to the next operation.
+func (f *Forecast) GetDistance(index uint64) uint64 { return f.nextIndex - index }
 
 // GetContainer returns the container number after the operations so far.
 func (f *Forecast) GetContainer(number string) (Container, error) {
@@ -80,7 +89,7 @@ func (f *Forecast) Predict(origin string, operation *Operation) (Prediction, err
 		return entry
 	}
 	outcome, changes, err := f.state.runPayload(&contract.Context{
-		Origin: origin, Index: firstForecastIndex + uint64(len(f.entries)), Time: f.Clock.Time, Config: f.Clock.Config,
+		Origin: origin, Index: f.nextIndex, Time: f.Clock.Time, Config: f.Clock.Config,
 		Host: dryRunHost{readEntry: readEntry},
 	}, payload)
 	if err := cmp.Or(readErr, err); err != nil || !outcome.IsCommitted() {
@@ -101,7 +110,8 @@ func (f *Forecast) Predict(origin string, operation *Operation) (Prediction, err
 func (f *Forecast) Apply(prediction *Prediction) {
 	if prediction.IsCommitted() {
 		maps.Copy(f.state.values, prediction.changes)
-		f.entries = append(f.entries, prediction.entry)
+		f.entries[f.nextIndex] = prediction.entry
+		f.nextIndex++
 		f.cache.invalidate(prediction)
 	}
 }

@@ -3,12 +3,21 @@ package custody
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
-// IsLateMovement reports whether the operation is a movement in a custody that the transfer at Reference has ended.
-func (o *Operation) IsLateMovement() bool { return o.Kind == KindMovement && o.Reference != 0 }
+// maxReturnedCount limits the indexes in a row under returnedPrefix.
+const maxReturnedCount = 64
+
+// IsLateMovement reports whether the operation is a movement in a custody that the transfer at Reference, or at
+// TransferDistance, has ended.
+func (o *Operation) IsLateMovement() bool {
+	return o.Kind == KindMovement && (o.Reference != 0 || o.TransferDistance != 0)
+}
 
 // GetEndingTransferIndex returns the transfer that ended the custody of a late movement, or 0 for any other entry.
 func (h *HistoryEntry) GetEndingTransferIndex() uint64 {
@@ -18,30 +27,50 @@ func (h *HistoryEntry) GetEndingTransferIndex() uint64 {
 	return cmp.Or(h.Operation.Reference, h.Output.Reference)
 }
 
-// isLateMovement is Operation.IsLateMovement, and from rule version 3 on also accepts a movement from the giver of the
-// latest transfer that has its event time as EarliestTime instead of a Reference. That transfer can be in the same
-// request, and then has neither an index nor a proof when the node prepares the movement.
-func (e *execution) isLateMovement() bool {
-	operation := &e.operation
-	return operation.IsLateMovement() || (e.isVersion3 && operation.Kind == KindMovement &&
-		operation.EarliestTime != 0 && operation.EarliestTime == operation.Event.Time.UnixMilli &&
-		e.Origin == e.container.GetGiver())
+// listReturnedTransfers returns the sender's row under returnedPrefix.
+func (e *execution) listReturnedTransfers() []uint64 {
+	value, found := e.State.Get(appendPairKey(e.scratch, returnedPrefix, e.Origin, e.container.Number))
+	if !found {
+		return nil
+	}
+	reader := codec.NewReader(value)
+	reader.ReadVersion("returned transfers row", rowFormat2)
+	indexes := codec.ReadList(reader, maxReturnedCount, (*codec.Reader).ReadUint)
+	contract.FailOnCorruptState(reader.Finish())
+	return indexes
 }
 
-// findEndingTransfer returns the transfer that ended the custody of a late movement.
-func (e *execution) findEndingTransfer() (HistoryEntry, contract.Outcome) {
-	if index := e.operation.Reference; index != 0 {
-		transfer, outcome := e.readProvedEntry(index)
-		if outcome.IsCommitted() {
-			outcome = e.checkNotWithdrawn(index)
-		}
-		transfer.Index = index
-		return transfer, outcome
-	}
+// recordReturn keeps the latest transfer for an Operation.TransferDistance, if its giver takes the container back and
+// both can be in one request.
+func (e *execution) recordReturn(receiver string) {
 	container := &e.container
-	e.output.Reference = container.TransferIndex
-	output := Output{Action: ActionTransferred, Holder: container.Holder}
-	return HistoryEntry{Index: container.TransferIndex, Origin: e.Origin, Time: e.Time, Output: output}, contract.Outcome{}
+	if receiver == e.Origin && receiver == container.GetGiver() &&
+		e.Index-container.TransferIndex < ledger.MaxBatchTransactionCount {
+		indexes := append(e.listReturnedTransfers(), container.TransferIndex)
+		storeList(e, appendPairKey(e.scratch, returnedPrefix, e.Origin, container.Number),
+			indexes[max(0, len(indexes)-maxReturnedCount):], codec.AppendUint)
+	}
+}
+
+// findEndingTransfer returns the transfer that ended the custody of a late movement. It returns an entry without an
+// action if TransferDistance leads to no transfer from the sender.
+func (e *execution) findEndingTransfer() (transfer HistoryEntry, outcome contract.Outcome) {
+	index := e.operation.Reference
+	if index != 0 {
+		transfer, outcome = e.readProvedEntry(index)
+	} else {
+		index = e.Index - min(e.operation.TransferDistance, e.Index)
+		e.output.Reference = index
+		isLatest := index == e.container.TransferIndex && e.Origin == e.container.GetGiver()
+		if isLatest || slices.Contains(e.listReturnedTransfers(), index) {
+			transfer = HistoryEntry{Origin: e.Origin, Time: e.Time, Output: Output{Action: ActionTransferred}}
+		}
+	}
+	if outcome.IsCommitted() {
+		outcome = e.checkNotWithdrawn(index)
+	}
+	transfer.Index = index
+	return transfer, outcome
 }
 
 // recordLateMovement adds a movement to an earlier custody of the sender. The row's custody and version stay unchanged.

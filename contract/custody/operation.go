@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/ledger"
 )
 
 // maxCompanyBytes bounds a company name in a payload. Apply checks membership.
@@ -88,13 +89,19 @@ const (
 	hasEarliestTime
 	hasProof
 	hasAudience
+	// The remaining bits need rule version 3.
+	hasRejectionExpected
+	hasPrefixOwnerOmitted
+	hasTransferDistance
+
+	version3Bits = hasRejectionExpected | hasPrefixOwnerOmitted | hasTransferDistance
 )
 
 // fieldNames lists the fields in the order of their presence bits.
 var fieldNames = []string{
 	"container", "company", "expected version", "event", "deadline", "offer expiry", "reference", "as marked",
 	"reverse", "immediate", "hold scope", "receiver reports", "clear fields", "earliest time", "proof",
-	"readers or visibility",
+	"readers or visibility", "rejection expected", "prefix owner omitted", "transfer distance",
 }
 
 const (
@@ -182,12 +189,30 @@ type Operation struct {
 
 	// Envelope holds the encrypted details. Event then has only Type and Time.
 	Envelope Envelope
-	// Proof is what EncodeProof returns for the entry at Reference.
+	// Proof is what EncodeProof returns for the entry at Reference, or for an accepted Offer that NeedsProof.
 	Proof []byte
 	// EarliestTime is the earliest event time of the holder's moves, in Unix milliseconds, where only the history
 	// shows it: after the proposed reversal, a transfer under rule version 1, a correction of the shared time, or
 	// where the row's bound is too early.
 	EarliestTime int64
+	// Nonce, unless zero, is the nonce of AppendSealed. It must be a result of DeriveNonce.
+	Nonce Nonce
+
+	// The remaining fields need rule version 3.
+
+	// IsRejectionExpected means that the other party is no reader, because the node expects a rejection.
+	// OmitsPrefixOwner means that the node knew of no third party that owns the prefix. The contract rejects the
+	// operation if either assumption fails.
+	IsRejectionExpected, OmitsPrefixOwner bool
+	// TransferDistance replaces Reference in a late movement whose transfer is that many transactions earlier in the
+	// same request, and so has neither an index nor a proof yet.
+	TransferDistance uint64
+}
+
+// HasThirdPartyOwner reports whether the prefix of the container is reserved for neither sender nor Company.
+func (o *Operation) HasThirdPartyOwner(config *consortium.Config, sender string) bool {
+	owner := FindPrefixOwner(config, o.Container)
+	return owner != "" && owner != sender && owner != o.Company
 }
 
 // Encode normalises and validates the operation, and returns its payload.
@@ -200,7 +225,7 @@ func (o Operation) Append(buffer []byte) ([]byte, error) {
 		return nil, err
 	}
 	bits := o.getPresenceBits()
-	if err := o.validate(bits, payloadFormat2); err != nil {
+	if err := o.validate(bits, consortium.RuleVersion3); err != nil {
 		return nil, err
 	}
 	if o.needsFormat2(bits) {
@@ -218,12 +243,16 @@ func DecodeOperation(payload []byte) (Operation, error) {
 	return operation, nil
 }
 
-// decode fills the zero Operation o with strings that alias payload, or are appended to numberBuffer.
-func (o *Operation) decode(payload, numberBuffer []byte, keepSeals bool) error {
-	if NeedsRuleVersion2(payload) {
-		return o.decodeFormat2(payload, numberBuffer)
+// decode fills the zero Operation o with strings that alias payload, or are appended to numberBuffer. Unless
+// isVersion3, it refuses the fields of that rule version, and may drop the seals.
+func (o *Operation) decode(payload, numberBuffer []byte, isVersion3 bool) error {
+	switch {
+	case !NeedsRuleVersion2(payload):
+		return o.decodeFormat1(payload, isVersion3)
+	case isVersion3:
+		return o.decodeFormat2(payload, numberBuffer, consortium.RuleVersion3)
 	}
-	return o.decodeFormat1(payload, keepSeals)
+	return o.decodeFormat2(payload, numberBuffer, consortium.RuleVersion2)
 }
 
 // NeedsRuleVersion2 reports whether payload has the format that rule version 1 rejects as malformed.
@@ -241,14 +270,14 @@ func (o *Operation) HasOutsideParty() bool {
 }
 
 // finishDecoding checks the fields that reader gave against the presence bits.
-func (o *Operation) finishDecoding(reader *codec.Reader, bits uint64, format byte) error {
+func (o *Operation) finishDecoding(reader *codec.Reader, bits uint64, ruleVersion int) error {
 	if bits&^hasEvent != o.getPresenceBits()&^hasEvent {
 		reader.Fail("custody operation has presence bits %#x that do not match its fields", bits)
 	}
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	return o.validate(bits, format)
+	return o.validate(bits, ruleVersion)
 }
 
 func (o *Operation) normalize() (err error) {
@@ -277,23 +306,41 @@ func (o *Operation) getPresenceBits() uint64 {
 		selectBit(o.HoldScope != HoldDeparture, hasHoldScope) | selectBit(o.ReceiverReports, hasReceiverReports) |
 		selectBit(o.ClearedFields != 0, hasClearedFields) | selectBit(o.EarliestTime != 0, hasEarliestTime) |
 		selectBit(len(o.Proof) > 0, hasProof) |
-		selectBit(len(o.Readers) > 0 || o.Visibility != VisibilityInvolved, hasAudience)
+		selectBit(len(o.Readers) > 0 || o.Visibility != VisibilityInvolved, hasAudience) |
+		selectBit(o.IsRejectionExpected, hasRejectionExpected) | selectBit(o.OmitsPrefixOwner, hasPrefixOwnerOmitted) |
+		selectBit(o.TransferDistance != 0, hasTransferDistance)
 }
 
-// validate checks everything that does not depend on the state.
-func (o *Operation) validate(bits uint64, format byte) error {
-	if !o.Kind.isValid() || (format == payloadFormat1 && o.Kind > KindAnnul) {
-		return fmt.Errorf("custody operation has unknown kind %d", uint8(o.Kind))
-	}
-	spec := &kindSpecs[o.Kind]
+// getAllowedBits returns the fields that the kind takes under ruleVersion.
+func (k Kind) getAllowedBits(ruleVersion int) uint64 {
+	spec := &kindSpecs[k]
 	allowed := spec.required | spec.optional
-	if format == payloadFormat2 {
+	if ruleVersion >= consortium.RuleVersion2 {
 		allowed |= spec.added
 		if allowed&hasEvent != 0 {
 			allowed |= hasAudience
 		}
 	}
-	switch missing, unused := spec.required&^bits, bits&^allowed; {
+	if ruleVersion >= consortium.RuleVersion3 && allowed&hasEvent != 0 {
+		allowed |= hasRejectionExpected | hasPrefixOwnerOmitted
+		switch k {
+		case KindMovement:
+			allowed |= hasTransferDistance
+		case KindAccept, KindReceive:
+			allowed |= hasProof
+		default:
+		}
+	}
+	return allowed
+}
+
+// validate checks everything that does not depend on the state. Payload format 1 has the fields of ruleVersion 1.
+func (o *Operation) validate(bits uint64, ruleVersion int) error {
+	if !o.Kind.isValid() || (ruleVersion == consortium.RuleVersion1 && o.Kind > KindAnnul) {
+		return fmt.Errorf("custody operation has unknown kind %d", uint8(o.Kind))
+	}
+	spec := &kindSpecs[o.Kind]
+	switch missing, unused := spec.required&^bits, bits&^o.Kind.getAllowedBits(ruleVersion); {
 	case missing != 0:
 		return fmt.Errorf("%s requires the field %+q", spec.name, getFieldName(missing))
 	case unused != 0:
@@ -304,6 +351,8 @@ func (o *Operation) validate(bits uint64, format byte) error {
 		return errors.New("deadline or offer expiry is outside the years 1970 to 9999")
 	case o.Reference > math.MaxInt64:
 		return fmt.Errorf("reference %d is not an index of the shared chain", o.Reference)
+	case o.TransferDistance >= ledger.MaxBatchTransactionCount || (o.TransferDistance != 0 && o.Reference != 0):
+		return fmt.Errorf("transfer distance %d exceeds a request, or is set with a reference", o.TransferDistance)
 	case o.HoldScope > HoldAll || o.Visibility > VisibilityPublic:
 		return fmt.Errorf("hold scope %d or visibility %d is unknown", o.HoldScope, o.Visibility)
 	case len(o.Readers) > consortium.MaxMemberCount:

@@ -1,6 +1,9 @@
 package custody
 
-import "github.com/nerova-freight/ledger/codec"
+import (
+	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/consortium"
+)
 
 const payloadFormat1 = 1
 
@@ -59,7 +62,7 @@ func (o *Operation) decodeFormat1(payload []byte, keepSeals bool) error {
 		o.Reference = reader.ReadUint()
 	}
 	o.AsMarked, o.Reverse = bits&hasAsMarked != 0, bits&hasReverse != 0
-	return o.finishDecoding(reader, bits, payloadFormat1)
+	return o.finishDecoding(reader, bits, consortium.RuleVersion1)
 }
 
 // Presence bits of an encoded Event.

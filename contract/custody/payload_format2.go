@@ -109,15 +109,22 @@ func (o *Operation) appendArguments(buffer []byte, bits uint64) []byte {
 	if bits&hasAudience != 0 {
 		buffer = codec.AppendList(append(buffer, byte(o.Visibility)), o.Readers, codec.AppendString)
 	}
+	if bits&hasTransferDistance != 0 {
+		buffer = codec.AppendUint(buffer, o.TransferDistance)
+	}
 	return buffer
 }
 
-func (o *Operation) decodeFormat2(payload, numberBuffer []byte) error {
+func (o *Operation) decodeFormat2(payload, numberBuffer []byte, ruleVersion int) error {
 	reader := codec.NewReader(payload[1:])
 	o.Kind = Kind(reader.ReadUint8())
 	bits := reader.ReadUint()
 	eventBits := o.readLeadingFields(reader, bits)
-	o.readArguments(reader, bits, numberBuffer)
+	if ruleVersion < consortium.RuleVersion3 {
+		o.readArguments(reader, bits&^version3Bits, numberBuffer)
+	} else {
+		o.readArguments(reader, bits, numberBuffer)
+	}
 	if o.Envelope.IsPresent() {
 		o.Envelope.HasOutsideParty = eventBits&namesOutsideParty != 0
 		o.Envelope.publicPart = payload[:len(payload)-reader.Len()]
@@ -128,7 +135,7 @@ func (o *Operation) decodeFormat2(payload, numberBuffer []byte) error {
 	if eventBits != o.getEventBits() {
 		reader.Fail("custody operation has event bits %#x that do not match its fields", eventBits)
 	}
-	return o.finishDecoding(reader, bits, payloadFormat2)
+	return o.finishDecoding(reader, bits, ruleVersion)
 }
 
 // readLeadingFields reads the fields before the container.
@@ -187,6 +194,10 @@ func (o *Operation) readArguments(reader *codec.Reader, bits uint64, numberBuffe
 			o.Readers = append(o.Readers, readText(reader))
 		}
 	}
+	if bits&hasTransferDistance != 0 {
+		o.TransferDistance = reader.ReadUint()
+	}
+	o.IsRejectionExpected, o.OmitsPrefixOwner = bits&hasRejectionExpected != 0, bits&hasPrefixOwnerOmitted != 0
 	if bits&hasHoldScope != 0 {
 		o.HoldScope = HoldAll
 	}

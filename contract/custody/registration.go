@@ -184,6 +184,9 @@ func (e *execution) approveAnnulment() contract.Outcome {
 	}
 	e.State.Delete(key)
 	e.changeHolder("", publicEvent{})
+	if e.isVersion3 {
+		e.storeLiveReports(nil)
+	}
 	container.TransferIndex, container.OutsideParty = 0, ""
 	// The times of a false claim must not constrain the true one.
 	container.earliestSecond, container.latestSecond = 0, 0

@@ -28,6 +28,7 @@ const (
 	CodeNoAgreement       = "no_agreement"
 	CodeRegistrationLimit = "registration_limit"
 	CodeTooManyEntries    = "too_many_entries"
+	CodeReadersChanged    = "readers_changed"
 )
 
 // getPosition returns the position of the shared entry at index, for the reason of a rejection.

@@ -51,6 +51,14 @@ const (
 	// correctedDeparturePrefix + index: present, from rule version 3 on, if a correction may have made that movement no
 	// departure.
 	correctedDeparturePrefix = "u"
+	// liveReportsPrefix + number: the container's liveReports, from rule version 3 on.
+	liveReportsPrefix = "p"
+	// returnedPrefix + company + 0 + number: from rule version 3 on, the indexes of the company's last transfers of the
+	// container that it took back within one request's length.
+	returnedPrefix = "b"
+	// expiryQueuePrefix + a sequence number: from rule version 3 on, the index of a proposed correction. With no
+	// number, the first sequence number in use and the next one.
+	expiryQueuePrefix = "v"
 )
 
 // Each value outside the container table starts with its format, which is the rule version that introduced it.
@@ -133,6 +141,10 @@ type Offer struct {
 
 // IsOpen reports whether the offer exists and has not expired.
 func (o Offer) IsOpen(clock Clock) bool { return o.Index != 0 && !clock.hasPassed(o.Index, o.Expiry) }
+
+// NeedsProof reports whether the offer is of rule version 1, which did not store its event. From rule version 3 on, an
+// acceptance under a hold shows that event by an Operation.Proof of the offer.
+func (o Offer) NeedsProof() bool { return o.event.isUnknown }
 
 // Clock is a commit time, with the configuration that records the earlier corrections of the shared time.
 type Clock struct {

@@ -45,12 +45,18 @@ func (e *execution) handOff() contract.Outcome {
 	if outcome := e.checkTransferable(event); !outcome.IsCommitted() {
 		return outcome
 	}
-	if e.loadAgreement(receiver) {
+	isAgreed := e.loadAgreement(receiver)
+	if !isAgreed {
+		if index := e.findRequest(receiver); index >= 0 && e.container.Requests[index].IsOpen(e.getClock()) {
+			return e.accept(e.container.Requests[index])
+		}
+	}
+	if outcome := e.admitReport(receiver, isAgreed); !outcome.IsCommitted() {
+		return outcome
+	}
+	if isAgreed {
 		e.changeHolder(receiver, event)
 		return e.commit(ActionTransferred)
-	}
-	if index := e.findRequest(receiver); index >= 0 && e.container.Requests[index].IsOpen(e.getClock()) {
-		return e.accept(e.container.Requests[index])
 	}
 	offer, outcome := e.newOffer(receiver)
 	if !outcome.IsCommitted() {
@@ -80,7 +86,11 @@ func (e *execution) receive() contract.Outcome {
 		return outcome
 	}
 	e.output.Counterparty = container.Holder
-	if isAgreedAt(e.State, appendPairKey(e.scratch, reportAgreementPrefix, container.Holder, e.Origin)) {
+	isAgreed := isAgreedAt(e.State, appendPairKey(e.scratch, reportAgreementPrefix, container.Holder, e.Origin))
+	if outcome := e.admitReport(e.Origin, isAgreed); !outcome.IsCommitted() {
+		return outcome
+	}
+	if isAgreed {
 		e.changeHolder(e.Origin, event)
 		return e.commit(ActionReceived)
 	}
@@ -182,6 +192,12 @@ func (e *execution) commitRefusal(offer Offer) contract.Outcome {
 
 // accept completes an open offer or request, whose other party is the sender.
 func (e *execution) accept(offer Offer) contract.Outcome {
+	if e.isVersion3 && offer.NeedsProof() && e.container.flags.has(flagHolds) {
+		// Without a valid proof, the offer still counts as a departure.
+		if proved, _ := e.readProvedEntry(offer.Index); proved.Index == offer.Index {
+			offer.event = proved.Operation.getPublicEvent()
+		}
+	}
 	event := e.operation.getPublicEvent().completeWith(offer.event)
 	if offer.Receiver != e.Origin && e.Config.FindMember(offer.Receiver) < 0 {
 		return rejectNonMember(offer.Receiver)
@@ -190,6 +206,9 @@ func (e *execution) accept(offer Offer) contract.Outcome {
 		return outcome
 	}
 	if outcome := e.checkHolds(!event.isArrival() || offer.event.isDeparture()); !outcome.IsCommitted() {
+		return outcome
+	}
+	if outcome := e.admitAcceptance(offer); !outcome.IsCommitted() {
 		return outcome
 	}
 	e.referToOffer(offer)
@@ -217,6 +236,7 @@ func (e *execution) changeHolder(receiver string, event publicEvent) {
 	if e.isVersion3 {
 		isReturn = isReturn && !container.IsAfterReversal()
 		e.renewUsedAllowance(container.Holder)
+		e.recordReturn(receiver)
 	}
 	if container.isInTable && !e.isReceiverNameStored {
 		e.storeMemberName(receiver)

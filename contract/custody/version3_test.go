@@ -2,10 +2,12 @@ package custody
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
@@ -84,8 +86,36 @@ var version3Fixes = map[string]func(s scenario) expectation{
 	"late movement follows its transfer in one request": func(s scenario) expectation {
 		s.commit(carrier, newHandoff(port, s.newDatedEvent(2)))
 		late := newMovement(s.newDatedEvent(3))
-		late.EarliestTime = late.Event.Time.UnixMilli
+		late.TransferDistance = 1
 		return expectation{"", carrier, late}
+	},
+	"late movement follows two transfers in one request": func(s scenario) expectation {
+		s.commit(port, Operation{Kind: KindAgree, Company: carrier, ReceiverReports: true})
+		s.commit(carrier, newHandoff(port, s.newDatedEvent(2)))
+		s.commit(carrier, Operation{Kind: KindReceive, Event: s.newDatedEvent(1)})
+		late := newMovement(s.newDatedEvent(3))
+		late.TransferDistance = 2
+		return expectation{"", carrier, late}
+	},
+	"live report is repeated after a round of three companies": func(s scenario) expectation {
+		event := Event{Type: "DISC", Time: s.getTimeBefore(0)}
+		s.passRound(event)
+		return expectation{CodeStaleEvent, carrier, newHandoff(port, event)}
+	},
+	"registration makes a remark valid whose holder is no reader": func(scenario) expectation {
+		remark := Operation{Kind: KindRemark, Event: Event{Remark: "x"}, IsRejectionExpected: true}
+		return expectation{CodeReadersChanged, port, remark}
+	},
+	"prefix is reserved after the readers were chosen": func(s scenario) expectation {
+		s.Config.GetMember(insurer).Prefixes = []string{number[:4]}
+		return expectation{CodeReadersChanged, carrier, Operation{Kind: KindHandoff, Company: port, OmitsPrefixOwner: true}}
+	},
+	"expired proposal keeps its rows": func(s scenario) expectation {
+		s.commit(carrier, newHandoff(port, Event{}))
+		index, _ := s.commit(carrier, s.newCorrection(0, Event{Remark: "dent"}))
+		s.Time += CorrectionLifetime.Milliseconds() + 1
+		s.commit(port, s.newCorrection(0, Event{Remark: "scratch"}))
+		return expectation{CodeNoCorrection, port, Operation{Kind: KindDeclineCorrection, Reference: index}}
 	},
 	"hold outlives the customs role": func(s scenario) expectation {
 		index, _ := s.commit(customs, Operation{Kind: KindHold})
@@ -102,6 +132,13 @@ var version3Fixes = map[string]func(s scenario) expectation{
 		s.commit(customs, newHandoff(carrier, Event{}))
 		return expectation{"", port, s.newRetraction(index)}
 	},
+}
+
+// passRound hands the container from carrier through port and customs back to carrier, each time with event.
+func (s scenario) passRound(event Event) {
+	s.commit(carrier, newHandoff(port, event))
+	s.commit(port, newHandoff(customs, event))
+	s.commit(customs, newHandoff(carrier, event))
 }
 
 // holdAfterGateIn records departure and a later movement of eventType, whose index it returns, and places a hold.
@@ -172,12 +209,76 @@ func TestOutsidePartyOfARequestOutlastsAnEarlierMovement(t *testing.T) {
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "Jansen", actual) })
 }
 
-// Rule version 1 stored no event with an offer, so every later version must assume that it is a departure.
+// Rule version 1 stored no event with an offer, so only a proof shows that it is no departure.
 func TestDischargeOfferedUnderRuleVersion1IsAcceptedUnderAHold(t *testing.T) {
-	s := newScenarioWithVersion(t, consortium.RuleVersion1)
-	s.commit(carrier, newHandoff(insurer, Event{Type: "DISC"}))
-	s.Config.Version = consortium.LatestRuleVersion
-	s.commit(customs, Operation{Kind: KindHold})
-	_, outcome := s.execute(insurer, Operation{Kind: KindAccept, Event: Event{Type: "DISC"}})
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, outcome.Code) })
+	for offerType, expectedCode := range map[string]string{"DISC": "", "GTOT": CodeOnHold} {
+		s := newScenarioWithVersion(t, consortium.RuleVersion1)
+		index, _ := s.commit(carrier, newHandoff(insurer, Event{Type: offerType}))
+		s.Config.Version = consortium.RuleVersion3
+		holdIndex, _ := s.commit(customs, Operation{Kind: KindHold})
+		acceptance := Operation{Kind: KindAccept, Event: Event{Type: "DISC"}}
+		s.requireRejection(CodeOnHold, insurer, acceptance)
+		acceptance.Proof = s.proveEntry(holdIndex)
+		s.requireRejection(CodeOnHold, insurer, acceptance)
+		acceptance.Proof = s.proveEntry(index)
+		s.requireRejection(expectedCode, insurer, acceptance)
+	}
+}
+
+func TestOnlyTheRepetitionOfAStandingLiveReportIsRejected(t *testing.T) {
+	s := newScenarioWithVersion(t, consortium.RuleVersion3)
+	event := Event{Type: "DISC", Time: s.getTimeBefore(time.Minute), Seals: []string{"S1"}}
+	s.commit(carrier, newHandoff(port, event))
+	s.reverseLatest(carrier, port)
+	s.passRound(event)
+	s.requireRejection(CodeStaleEvent, port, Operation{Kind: KindReceive, Event: event})
+	s.passRound(Event{Type: "DISC", Time: event.Time, Seals: []string{"S2"}})
+	s.commit(carrier, Operation{Kind: KindHandoff, Company: port, Event: event, ExpectedVersion: s.getContainer().Version})
+
+	// A declined offer can be made again, and an accepted one cannot.
+	offer := newHandoff(insurer, event)
+	s.commit(port, offer)
+	s.commit(insurer, Operation{Kind: KindDecline})
+	s.commit(port, offer)
+	s.commit(insurer, Operation{Kind: KindAccept, Event: event})
+	s.commit(insurer, newHandoff(customs, event))
+	s.commit(customs, newHandoff(port, Event{Time: s.getTimeBefore(0)}))
+	s.requireRejection(CodeStaleEvent, port, offer)
+	s.requireRejection(CodeStaleEvent, port, newHandoff(insurer, Event{Time: event.Time}))
+}
+
+func TestTransferDistanceMustLeadToATransferFromTheSender(t *testing.T) {
+	s := newScenarioWithVersion(t, consortium.RuleVersion3)
+	s.commit(carrier, newHandoff(port, s.newDatedEvent(2)))
+	s.commit(port, newHandoff(customs, s.newDatedEvent(1)))
+	late := newMovement(s.newDatedEvent(3))
+	for _, distance := range []uint64{2, 2, 5000} {
+		late.TransferDistance = distance
+		s.requireRejection(CodeNotHolder, carrier, late)
+	}
+}
+
+func TestExpiryQueueKeepsOnlyOpenProposals(t *testing.T) {
+	s := newScenarioWithVersion(t, consortium.RuleVersion3)
+	s.commit(carrier, newHandoff(port, Event{}))
+	for range 20 {
+		s.commit(carrier, s.newCorrection(0, Event{Remark: "dent"}))
+		s.Time += CorrectionLifetime.Milliseconds()/2 + 1
+	}
+	for prefix, expectedCount := range map[string]int{correctionPrefix: 2, correctionListPrefix: 4, expiryQueuePrefix: 3} {
+		rowCount := 0
+		require.NoError(t, s.GetScanFunc(Name)([]byte(prefix), []byte{prefix[0] + 1}, func(_, _ []byte) bool {
+			rowCount++
+			return true
+		}))
+		require.Equal(t, expectedCount, rowCount, prefix)
+	}
+}
+
+func TestRuleVersion2RejectsTheFieldsOfVersion3AsUnknown(t *testing.T) {
+	s := newScenario(t)
+	late := Operation{Kind: KindMovement, TransferDistance: 1}
+	require.Contains(t, s.requireRejection(contract.CodeMalformed, carrier, late), "presence bits 0x40001 that do not match")
+	require.Contains(t, s.requireRejection(contract.CodeMalformed, port, Operation{Kind: KindAccept, Proof: []byte{1}}),
+		`accept does not take the field "proof"`)
 }

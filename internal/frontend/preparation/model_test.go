@@ -2,6 +2,7 @@ package preparation_test
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -22,9 +23,12 @@ import (
 )
 
 const (
-	modelSeedCount = 8
 	modelStepCount = 40
+	// firstReturningSeed and the later seeds also send requests in which port gives the container away and takes it back.
+	firstReturningSeed = 8
 )
+
+var modelSeedCount = flag.Uint64("model-seeds", 12, "the number of random custody sequences for each rule version")
 
 // feedEvent is the part of a DCSA event that the model specifies.
 type feedEvent struct{ EventID, EquipmentEventTypeCode, EventDateTime string }
@@ -46,6 +50,7 @@ type modelRun struct {
 	feeds     map[string]*feedCopy
 	// isAnnulled limits a run to one annulment, since each bars two companies from registering the container.
 	isAnnulled bool
+	hasReturns bool
 }
 
 func drawItem[Item any](random *rand.Rand, items ...Item) Item { return items[random.IntN(len(items))] }
@@ -94,11 +99,21 @@ func (r *modelRun) checkVerdict(verdict custodymodel.Verdict, result *nerovav1.R
 	return result.Code == ""
 }
 
+// returnToPort is the receiver, in sendMoves, of a transfer from carrier that port reports.
+const returnToPort = "return"
+
 // sendMoves sends one request with a move for each of receivers.
 func (r *modelRun) sendMoves(sender string, receivers ...string) {
 	moves, transactions := make([]*custodymodel.Move, len(receivers)), make([]*nerovav1.Transaction, len(receivers))
 	for index, receiver := range receivers {
-		moves[index], transactions[index] = r.drawMove(sender, receiver)
+		if receiver != returnToPort {
+			moves[index], transactions[index] = r.drawMove(sender, receiver)
+			continue
+		}
+		move, handoff := r.drawMove(carrier, port)
+		fields := handoff.GetHandoff()
+		fields.To, fields.Company = "", carrier
+		moves[index], transactions[index] = move, client.Receive(fields)
 	}
 	for index, result := range r.submit(sender, transactions...) {
 		move := moves[index]
@@ -166,6 +181,9 @@ func (r *modelRun) runStep() {
 	arrival, moves := r.timeline.GetLastArrival(), r.timeline.Moves
 	sender := drawItem(r.random, arrival.Receiver, arrival.Receiver, arrival.Sender, drawItem(r.random, companies...))
 	switch choice := r.random.IntN(20); {
+	case choice < 10 && r.hasReturns && arrival.Receiver == port:
+		receivers := []string{carrier, returnToPort, drawItem(r.random, "", carrier, customs), "", ""}
+		r.sendMoves(port, receivers[:3+r.random.IntN(3)]...)
 	case choice < 10:
 		receivers := make([]string, 1+r.random.IntN(3))
 		for index := range receivers {
@@ -271,12 +289,12 @@ func TestViewsAndReadersFollowTheModelOnRandomSequences(t *testing.T) {
 	for _, ruleVersion := range []int{consortium.RuleVersion2, consortium.RuleVersion3} {
 		t.Run(fmt.Sprint("version", ruleVersion), func(t *testing.T) {
 			newScenario := startConsortium(t, ruleVersion)
-			for seed := range uint64(modelSeedCount) {
+			for seed := range *modelSeedCount {
 				t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 					run := &modelRun{
 						scenario: newScenario(t), random: rand.New(rand.NewPCG(seed, uint64(ruleVersion))),
 						timeline:  custodymodel.Timeline{HasRuleVersion3: ruleVersion == consortium.RuleVersion3},
-						usedHours: map[int]bool{}, feeds: map[string]*feedCopy{},
+						usedHours: map[int]bool{}, feeds: map[string]*feedCopy{}, hasReturns: seed >= firstReturningSeed,
 					}
 					t.Parallel()
 					run.sendMoves(carrier, carrier)

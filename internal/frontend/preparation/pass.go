@@ -32,7 +32,8 @@ func (p *pass) completeItems(ctx context.Context, items []item) error {
 	readEnds := map[string]int{}
 	for index := range items {
 		operation := &items[index].operation
-		if dependsOnCustody(operation, p.forecast.Clock.Config) || mayBeStale(operation, p.now) {
+		if config := p.forecast.Clock.Config; dependsOnCustody(operation, config) || mayBeStale(operation, p.now) ||
+			p.mayAcceptVersion1Offer(operation, config) {
 			readEnds[operation.Container], readEnds[""] = index+1, index+1
 		}
 	}
@@ -55,6 +56,7 @@ func (p *pass) completeItems(ctx context.Context, items []item) error {
 // completeItem completes next. hasSuccessor means that a later item depends on its effects.
 func (p *pass) completeItem(ctx context.Context, next *item, hasSuccessor bool) (err error) {
 	operation, config := &next.operation, p.forecast.Clock.Config
+	p.forecast.SkipTo(next.offset)
 	var container custody.Container
 	if operation.Container != "" {
 		p.query.GroupReads(func() { container, err = p.forecast.GetContainer(operation.Container) })
@@ -100,6 +102,12 @@ func (p *pass) readHistory(ctx context.Context, next *item, container *custody.C
 		return p.prepareLateMovement(ctx, next, container)
 	case concernsEntry(operation) && !custody.IsForecastIndex(operation.Reference):
 		return p.prepareCorrection(ctx, next, container)
+	case p.mayAcceptVersion1Offer(operation, p.forecast.Clock.Config) && container.Offer.NeedsProof() &&
+		container.Offer.Receiver == p.Opener.Company && container.Offer.IsOpen(p.forecast.Clock):
+		// A hold can commit before the acceptance, so the proof does not depend on one.
+		var err error
+		operation.Proof, err = prover.ProveToContract(ctx, p.query, container.Offer.Index)
+		return err
 	}
 	return nil
 }
@@ -149,8 +157,8 @@ func (p *pass) prepareLateMovement(ctx context.Context, next *item, container *c
 	case !custody.IsForecastIndex(ended.TransferIndex):
 		operation.Reference = ended.TransferIndex
 		operation.Proof, err = prover.ProveToContract(ctx, p.query, ended.TransferIndex)
-	case ended.TransferIndex == container.TransferIndex && p.hasRuleVersion3():
-		operation.EarliestTime = operation.Event.Time.UnixMilli
+	case p.hasRuleVersion3():
+		operation.TransferDistance = p.forecast.GetDistance(ended.TransferIndex)
 	default:
 		return nil
 	}

@@ -29,6 +29,8 @@ type Preparer struct {
 	Opener   *groupkey.Opener
 	// HasVersion1History means that the ledger began under rule version 1.
 	HasVersion1History bool
+	// NonceKey is the argument of custody.Operation.DeriveNonce. It is secret, and equal on the company's nodes.
+	NonceKey ledger.Hash
 
 	sealer        groupkey.Sealer
 	deferred      deferredRequests
@@ -148,6 +150,7 @@ func (p *Preparer) sealAndSubmit(
 		var err error
 		if needsSealing(&next.operation) {
 			readers = listReaders(readers[:0], progress.Company, progress.Keyring.Config, next)
+			p.addContractChecks(&next.operation, progress.Keyring.Config, len(readers))
 			buffer, err = sealing.AppendSealed(buffer, next.offset, &next.operation, readers)
 		} else {
 			next.operation.Readers, next.operation.Visibility = nil, custody.VisibilityInvolved

@@ -1,6 +1,7 @@
 package preparation_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,8 +14,9 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/receipt"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 const (
@@ -183,9 +185,11 @@ var preparationCases = map[string]func(s *scenario){
 	},
 	"report of an unknown container cannot commit after a registration": func(s *scenario) {
 		result := s.reject(custody.CodeUnknownContainer, port, client.Receive(&client.Custody{Seals: []string{"S1"}}))
-		entry, err := s.clients[port].GetEntry(s.t.Context(), &nerovav1.GetEntryRequest{Position: result.Position})
-		require.NoError(s.t, err)
-		require.Greater(s.t, entry.Transaction.GetReceive().GetExpectedVersion(), uint64(1_000_000))
+		if operation := s.readOperation(result); s.ruleVersion == consortium.RuleVersion2 {
+			require.Greater(s.t, operation.ExpectedVersion, uint64(1_000_000))
+		} else {
+			require.True(s.t, operation.IsRejectionExpected)
+		}
 	},
 	"movement after an offer in one request": func(s *scenario) {
 		s.startAtPort()
@@ -259,6 +263,12 @@ var preparationCases = map[string]func(s *scenario){
 }
 
 var version3Cases = map[string]func(s *scenario){
+	"contract checks what the choice of readers assumed": func(s *scenario) {
+		hold := s.reject(custody.CodeUnknownContainer, customs, client.Hold(&client.Custody{Remark: "x"}))
+		require.True(s.t, s.readOperation(hold).IsRejectionExpected)
+		handoff := client.Handoff(&client.Custody{To: port, Seals: []string{"S1"}})
+		require.True(s.t, s.readOperation(s.commit(carrier, client.Register(&client.Custody{}), handoff)).OmitsPrefixOwner)
+	},
 	"late movement follows its transfer in one request": func(s *scenario) {
 		s.startAtPort()
 		s.requireReaders(s.commit(port, newHandoff(customs, 5), newMovement("GTIN", 3)), port, carrier)
@@ -301,24 +311,43 @@ func TestOperationsArePreparedForTheStateInWhichTheyRun(t *testing.T) {
 
 // The node reads no history for an event of the last seconds, or of the next minutes.
 func TestLiveReportIsNotRepeatedAfterARoundOfThreeCompanies(t *testing.T) {
-	s := startConsortium(t, consortium.LatestRuleVersion)(t)
+	newScenario := startConsortium(t, consortium.RuleVersion3)
 	eventTime := time.Now().Add(custody.MaxClockSkew / 2).Format(time.RFC3339)
-	newReport := func(receiver string) *nerovav1.Transaction {
-		return client.Handoff(&client.Custody{To: receiver, EventTime: eventTime})
+	newReport := func(receiver string, seals ...string) *nerovav1.Transaction {
+		return client.Handoff(&client.Custody{To: receiver, EventTime: eventTime, Seals: seals})
 	}
-	s.commit(carrier, client.Register(&client.Custody{}), newReport(port))
-	s.commit(port, newReport(customs))
-	s.commit(customs, newReport(carrier))
-	code := s.submit(carrier, newReport(port))[0].Code
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, custody.CodeStaleEvent, code) })
+	for _, seals := range [][]string{nil, {"S1"}} {
+		s := newScenario(t)
+		s.commit(carrier, client.Register(&client.Custody{}), newReport(port, seals...))
+		s.commit(port, newReport(customs, seals...))
+		s.commit(customs, newReport(carrier, seals...))
+		s.reject(custody.CodeStaleEvent, carrier, newReport(port, seals...))
+		s.commit(carrier, newReport(port, "S2"))
+	}
 }
 
-// Only the latest transfer can do without a proof, which no entry of the same request has yet.
 func TestLateMovementFollowsTwoTransfersInOneRequest(t *testing.T) {
-	s := startConsortium(t, consortium.LatestRuleVersion)(t)
+	s := startConsortium(t, consortium.RuleVersion3)(t)
 	s.startAtPort()
 	receive := client.Receive(&client.Custody{EventTime: formatDay(6)})
-	results := s.submit(port, newHandoff(carrier, 5), receive, newMovement("GTIN", 3))
-	require.Empty(t, results[0].Code+results[1].Code)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, results[2].Code) })
+	rejected := client.Cancel(&client.Custody{})
+	results := s.submit(port, newHandoff(carrier, 5), rejected, receive, newHandoff(customs, 8), newMovement("GTIN", 3),
+		newMovement("GTIN", 7))
+	for _, result := range results[4:] {
+		require.Empty(t, result.Code, result.Reason)
+		s.requireReaders(result, port, carrier)
+	}
+}
+
+// readOperation returns the operation of result as the shared chain has it.
+func (s *scenario) readOperation(result *nerovav1.Result) custody.Operation {
+	issued, err := s.clients[port].GetReceipt(s.t.Context(), &nerovav1.GetReceiptRequest{Position: result.Position})
+	require.NoError(s.t, err)
+	var document receipt.Receipt
+	require.NoError(s.t, json.Unmarshal(issued, &document))
+	entry, err := ledger.DecodeEntry(document.Entries[len(document.Entries)-1].Data)
+	require.NoError(s.t, err)
+	operation, err := custody.DecodeOperation(entry.Transaction.Payload)
+	require.NoError(s.t, err)
+	return operation
 }

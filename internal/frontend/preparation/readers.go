@@ -34,11 +34,23 @@ func namesUnknownCompany(operation *custody.Operation, config *consortium.Config
 // addsPrefixOwner reports whether the owner of the container's prefix reads operation, which sender sends, for that
 // reason alone. Governance can end that ownership at once, so no lease covers it.
 func addsPrefixOwner(operation *custody.Operation, sender string, config *consortium.Config) bool {
-	if operation.Visibility != custody.VisibilityInvolved {
-		return false
+	return operation.Visibility == custody.VisibilityInvolved && operation.HasThirdPartyOwner(config, sender) &&
+		!slices.Contains(operation.Readers, custody.FindPrefixOwner(config, operation.Container))
+}
+
+// addContractChecks lets the contract of rule version 3 check what no confirmation has shown about operation, which is
+// about to be encrypted for readerCount members.
+func (p *Preparer) addContractChecks(operation *custody.Operation, config *consortium.Config, readerCount int) {
+	if !config.HasRuleVersion(consortium.RuleVersion3) {
+		return
 	}
-	owner := custody.FindPrefixOwner(config, operation.Container)
-	return owner != "" && owner != sender && owner != operation.Company && !slices.Contains(operation.Readers, owner)
+	operation.OmitsPrefixOwner = operation.Visibility == custody.VisibilityInvolved && operation.Company != "" &&
+		readerCount < len(config.Members) && !operation.HasThirdPartyOwner(config, p.Opener.Company)
+	kind := operation.Kind
+	if (kind == custody.KindHandoff || kind == custody.KindReceive || kind == custody.KindAccept) &&
+		!operation.Event.Time.IsZero() {
+		operation.Nonce = operation.DeriveNonce(p.NonceKey[:])
+	}
 }
 
 // listReaders appends the members that can read the details of next, which sender sends, to the empty list readers.
@@ -63,6 +75,10 @@ var transientCodes = []string{
 // pinRejection adds the conditions under which operation, which container rejects with code, stays rejected if another
 // entry overtakes it. It must not commit, because its other party is no reader.
 func (p *pass) pinRejection(operation *custody.Operation, container *custody.Container, code string) {
+	if p.hasRuleVersion3() {
+		operation.IsRejectionExpected = true
+		return
+	}
 	kind := operation.Kind
 	if kind == custody.KindHold || kind == custody.KindRelease || kind == custody.KindRemark {
 		return // These take no condition.

@@ -21,7 +21,8 @@ const (
 	minReadTimeout = 500 * time.Millisecond
 	maxReadTimeout = 10 * time.Second
 	// liveEventAge is the age below which a transfer is taken to be reported as it happens. It needs no read, which
-	// keeps the ordinary handoff independent of the shared lane.
+	// keeps the ordinary handoff independent of the shared lane. From rule version 3 on, the contract recognizes the
+	// repetition of such a report.
 	liveEventAge = 3 * time.Second
 )
 
@@ -32,6 +33,8 @@ type requirements struct {
 	// needsPresentKeys and needsPresentState ask for a confirmation after the request's arrival. The latter also
 	// asks for the effects of the node's earlier requests.
 	needsPresentKeys, needsPresentState bool
+	// needsKnownState asks only for a read of the state that the node has.
+	needsKnownState bool
 }
 
 // findRequirements returns those of a request under rule version 2 or later, which arrived at now.
@@ -41,6 +44,7 @@ func (p *Preparer) findRequirements(items []item, now time.Time) (found requirem
 		operation := &items[index].operation
 		found.needsPresentState = found.needsPresentState || dependsOnCustody(operation, config) ||
 			mayBeStale(operation, now)
+		found.needsKnownState = found.needsKnownState || p.mayAcceptVersion1Offer(operation, config)
 		if needsSealing(operation) {
 			hasDetails = true
 			found.needsPresentKeys = found.needsPresentKeys || namesUnknownCompany(operation, config) ||
@@ -67,6 +71,12 @@ func dependsOnCustody(operation *custody.Operation, config *consortium.Config) b
 func mayPassOpenOffer(operation *custody.Operation, config *consortium.Config) bool {
 	return operation.Kind == custody.KindAccept && operation.Company != "" &&
 		!config.HasRuleVersion(consortium.RuleVersion3)
+}
+
+// mayAcceptVersion1Offer reports whether operation can need the proof of its offer; see custody.Offer.NeedsProof.
+func (p *Preparer) mayAcceptVersion1Offer(operation *custody.Operation, config *consortium.Config) bool {
+	return p.HasVersion1History && config.HasRuleVersion(consortium.RuleVersion3) &&
+		(operation.Kind == custody.KindAccept || operation.Kind == custody.KindReceive)
 }
 
 // mayBeStale reports whether operation, which arrived at now, is a move that only the history may show to be stale.

@@ -111,10 +111,8 @@ func (t *Timeline) JudgeMove(move *Move, unwritten []*Move) Verdict {
 		found := t.findCustody(move)
 		isValid = found != nil && (!t.IsOnHold || !move.isDeparture())
 		if index := slices.Index(t.custodies, found); found != nil && found != last {
-			// Only the request's last transfer needs no proof, and only from rule version 3 on.
-			ending := t.custodies[index+1].arrival
-			isCautious = isCautious ||
-				(slices.Contains(unwritten, ending) && (!t.HasRuleVersion3 || ending != last.arrival))
+			// A transfer of the same request has no proof yet, which only rule version 3 can do without.
+			isCautious = isCautious || (slices.Contains(unwritten, t.custodies[index+1].arrival) && !t.HasRuleVersion3)
 		}
 		if found != nil {
 			move.Readers = append(move.Readers, found.arrival.GetGiver())

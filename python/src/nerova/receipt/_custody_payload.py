@@ -122,7 +122,7 @@ def _skip_grant(reader: Reader, event_bits: int) -> bool:
 
 
 def _skip_node_fields(reader: Reader, bits: int) -> None:
-    """Skip the earliest event time, the proof of the referenced entry, and the visibility with the readers."""
+    """Skip the earliest event time, the proof of an entry, the visibility with the readers, and the transfer distance."""
     if has_bit(bits, 13):
         reader.read_time()
     if has_bit(bits, 14):
@@ -130,6 +130,8 @@ def _skip_node_fields(reader: Reader, bits: int) -> None:
     if has_bit(bits, 15):
         reader.read_byte()
         reader.read_list(Reader.read_string)
+    if has_bit(bits, 18):
+        reader.read_uint()
 
 
 def _read_times_and_reference(reader: Reader, bits: int, payload: CustodyPayload) -> None:
