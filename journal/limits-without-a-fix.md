@@ -22,6 +22,10 @@ that node, every election would need a majority plus one, and a company of three
 (`TestThreeOfFourFastBFTMembersResumeAfterAClockIsCorrected`). One claim of such a block is either a lie or the only trace of a decision.
 Dropping it can fork the order, and accepting it lets one liar set the shared time. See [the engines](global-engines.md#what-went-wrong). `pbft` has no such wait.
 
+**A history receipt claims a false time if the shared time and the issuing node's clock are both ahead**
+(`TestHistoryReceiptIsRefusedWhileTheSharedTimeAndTheNodeClockAreAhead`). The node's inputs and the receipt's bytes equal those of the later,
+true time, so neither the node nor a later verifier can tell.
+
 **A restore loses the private writes that followed the backup** (`TestRestoreKeepsTheRequestsThatFollowedTheBackup`). No other company
 may hold them, so no copy exists. The brief promises durability only while a majority survives.
 
