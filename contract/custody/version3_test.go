@@ -278,7 +278,7 @@ func TestExpiryQueueKeepsOnlyOpenProposals(t *testing.T) {
 func TestRuleVersion2RejectsTheFieldsOfVersion3AsUnknown(t *testing.T) {
 	s := newScenario(t)
 	late := Operation{Kind: KindMovement, TransferDistance: 1}
-	require.Contains(t, s.requireRejection(contract.CodeMalformed, carrier, late), "presence bits 0x40001 that do not match")
+	require.Contains(t, s.requireRejection(contract.CodeMalformed, carrier, late), "bits 0x40001 that do not match")
 	require.Contains(t, s.requireRejection(contract.CodeMalformed, port, Operation{Kind: KindAccept, Proof: []byte{1}}),
 		`accept does not take the field "proof"`)
 }
