@@ -28,11 +28,17 @@ const (
 	MaxBatchBytes        = 4 << 20
 	MaxBlockBatchCount   = 4096
 	MaxContractNameBytes = 32
+	// MaxRequestListBytes limits BatchHeader.RequestList. So does maxRequestBytes for each transaction of the batch,
+	// because only transactions count toward the cost quota.
+	MaxRequestListBytes = 256 << 10
+	maxRequestBytes     = 192
 )
 
 const (
 	batchVersion = 1
-	blockVersion = 1
+	// requestListBatchVersion starts a batch that has a RequestList.
+	requestListBatchVersion = 2
+	blockVersion            = 1
 	// recoveryBlockVersion starts a block that has only RecoveryConfig.
 	recoveryBlockVersion = 2
 )
@@ -63,6 +69,9 @@ type BatchHeader struct {
 	// Anchor commits to the origin's private chain.
 	Anchor           Hash
 	TransactionCount int
+	// RequestList is empty before rule version 3. It holds the ids of the batch's requests, as a result of
+	// Secret.EncryptRequestList, so that the origin recognizes them after a restore. No other company can read it.
+	RequestList string
 	// Signature is zero while the batch is in its origin's outbox.
 	Signature consortium.Signature
 }
@@ -75,10 +84,21 @@ type Batch struct {
 	Body []byte
 }
 
+// GetContentBytes returns the size of Body and RequestList.
+func (b *Batch) GetContentBytes() int { return len(b.Body) + len(b.RequestList) }
+
 func (h *BatchHeader) appendSignedFields(buffer []byte) []byte {
-	buffer = codec.AppendString(append(buffer, batchVersion), h.Origin)
+	var version byte = batchVersion
+	if h.RequestList != "" {
+		version = requestListBatchVersion
+	}
+	buffer = codec.AppendString(append(buffer, version), h.Origin)
 	buffer = append(codec.AppendUint(buffer, h.Number), h.Anchor[:]...)
-	return codec.AppendCount(buffer, h.TransactionCount)
+	buffer = codec.AppendCount(buffer, h.TransactionCount)
+	if h.RequestList == "" {
+		return buffer
+	}
+	return codec.AppendString(buffer, h.RequestList)
 }
 
 // ComputeStatement returns what the origin signs. Its digest covers the
@@ -86,10 +106,15 @@ func (h *BatchHeader) appendSignedFields(buffer []byte) []byte {
 func (b *Batch) ComputeStatement() consortium.Statement {
 	statement := consortium.Statement{Kind: consortium.KindBatch, Slot: b.Number}
 	hasher := sha256.New()
-	hasher.Write(b.appendSignedFields(make([]byte, 0, 96)))
+	hasher.Write(b.appendSignedFields(make([]byte, 0, 96+len(b.RequestList))))
 	hasher.Write(b.Body)
 	hasher.Sum(statement.Digest[:0])
 	return statement
+}
+
+// IsAllowedBy reports whether the rule version of config has the batch's format.
+func (h *BatchHeader) IsAllowedBy(config *consortium.Config) bool {
+	return h.RequestList == "" || config.HasRuleVersion(consortium.RuleVersion3)
 }
 
 // Verify reports whether the batch's origin is in keyring and signed it.
@@ -102,7 +127,11 @@ func appendBatchHeader(buffer []byte, header BatchHeader) []byte {
 }
 
 func readBatchHeader(reader *codec.Reader) BatchHeader {
-	reader.ReadVersion("batch", batchVersion)
+	var version byte = batchVersion
+	if bytes.HasPrefix(reader.GetUnread(), []byte{requestListBatchVersion}) {
+		version = requestListBatchVersion
+	}
+	reader.ReadVersion("batch", version)
 	header := BatchHeader{Origin: reader.ReadString(), Number: reader.ReadUint()}
 	reader.ReadInto(header.Anchor[:])
 	count := reader.ReadUint()
@@ -111,12 +140,18 @@ func readBatchHeader(reader *codec.Reader) BatchHeader {
 		return BatchHeader{}
 	}
 	header.TransactionCount = int(count)
+	if version == requestListBatchVersion {
+		limit := min(MaxRequestListBytes, maxRequestBytes*header.TransactionCount)
+		if header.RequestList = string(reader.ReadLimitedBytes(limit)); header.RequestList == "" {
+			reader.Fail("batch of version %d has an empty request list", version)
+		}
+	}
 	reader.ReadInto(header.Signature[:])
 	return header
 }
 
 // AppendBatch appends the version byte, origin, number, anchor, transaction
-// count, signature and body.
+// count, request list unless it is empty, signature and body.
 func AppendBatch(buffer []byte, batch Batch) []byte {
 	return codec.AppendBytes(appendBatchHeader(buffer, batch.BatchHeader), batch.Body)
 }
@@ -155,7 +190,7 @@ func (b Block) Encode() []byte {
 	}
 	size := 32
 	for index := range b.Batches {
-		size += 160 + len(b.Batches[index].Body)
+		size += 160 + b.Batches[index].GetContentBytes()
 	}
 	buffer := codec.AppendInt(append(make([]byte, 0, size), blockVersion), b.Time)
 	return codec.AppendList(buffer, b.Batches, AppendBatch)

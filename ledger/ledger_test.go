@@ -31,7 +31,32 @@ func makeCertificate(memberIndexes ...int) ledger.Certificate {
 }
 
 func TestNoByteOfASignedBatchCanChange(t *testing.T) {
-	data := ledger.Block{Batches: []ledger.Batch{makeBatch()}}.Encode()
+	batch := makeBatch()
+	requireEveryByteSigned(t, batch)
+	batch.RequestList = ledger.NewSecret([32]byte{1}).EncryptRequestList(ledger.Hash{}, []byte("id"))
+	batch.Signature = test.Signers[1].Sign(batch.ComputeStatement())
+	requireEveryByteSigned(t, batch)
+}
+
+func TestRequestListIsLimitedByTheTransactionCount(t *testing.T) {
+	batch := makeBatch()
+	batch.RequestList = string(make([]byte, 193))
+	_, err := ledger.DecodeBlock(ledger.Block{Batches: []ledger.Batch{batch}}.Encode())
+	require.Error(t, err)
+}
+
+func TestRequestListRevealsNoPlaintextWithoutTheSecret(t *testing.T) {
+	secret, digest := ledger.NewSecret([32]byte{1}), ledger.Hash{1}
+	list := secret.EncryptRequestList(digest, []byte("booking-1"))
+	require.Equal(t, []byte("booking-1\x00\x00\x00\x00\x00\x00\x00"), secret.DecryptRequestList(digest, list))
+	require.Nil(t, ledger.NewSecret([32]byte{2}).DecryptRequestList(digest, list))
+	require.Nil(t, secret.DecryptRequestList(ledger.Hash{2}, list))
+	// A common prefix must not show, even under the same digest.
+	require.NotEqual(t, list[16:24], secret.EncryptRequestList(digest, []byte("booking-2"))[16:24])
+}
+
+func requireEveryByteSigned(t *testing.T, batch ledger.Batch) {
+	data := ledger.Block{Batches: []ledger.Batch{batch}}.Encode()
 	block, err := ledger.DecodeBlock(data)
 	require.NoError(t, err)
 	require.True(t, block.Batches[0].Verify(test.Keyring))

@@ -19,18 +19,27 @@ const LeafSaltBytes = aes.BlockSize
 type Secret struct {
 	key        [32]byte
 	leafCipher cipher.Block
+	// requestListCipher and requestListMACKey encrypt and authenticate a BatchHeader.RequestList.
+	requestListCipher cipher.Block
+	requestListMACKey Hash
 }
 
 // NewSecret returns the Secret with the random bytes in key.
 func NewSecret(key [32]byte) *Secret {
 	secret := &Secret{key: key}
-	leafKey := secret.DeriveKey("leaf salt v1")
-	leafCipher, err := aes.NewCipher(leafKey[:])
+	secret.leafCipher = secret.deriveCipher("leaf salt v1")
+	secret.requestListCipher = secret.deriveCipher("request list cipher v1")
+	secret.requestListMACKey = secret.DeriveKey("request list mac v1")
+	return secret
+}
+
+func (s *Secret) deriveCipher(purpose string) cipher.Block {
+	key := s.DeriveKey(purpose)
+	derived, err := aes.NewCipher(key[:])
 	if err != nil {
 		panic(err) // 32 bytes is a valid AES key size.
 	}
-	secret.leafCipher = leafCipher
-	return secret
+	return derived
 }
 
 // DeriveKey returns an independent key for each purpose and list of numbers.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -42,6 +43,22 @@ func TestTwoVariantsOfALargeBatchDoNotHaltOrdering(t *testing.T) {
 		n.requireSettled(30 * time.Second)
 		n.requireView(0)
 	})
+}
+
+// Release 0.2.0 cannot decode a block with such a batch.
+func TestRequestListIsOrderedOnlyUnderRuleVersion3(t *testing.T) {
+	for ruleVersion, expectedSlot := range map[int]uint64{consortium.RuleVersion2: 0, consortium.RuleVersion3: 1} {
+		n := newNetwork(t, consortiumtest.NewWithVersion(ruleVersion, "pbft", 4, 1))
+		origin := n.companies[3]
+		origin.isFaulty = true
+		n.runFor(time.Second)
+		batch := origin.signBatch(1, 1, 0)
+		batch.RequestList = "opaque"
+		batch.Signature = origin.Signers[origin.index].Sign(batch.ComputeStatement())
+		origin.broadcastBatch(batch)
+		n.runFor(time.Second)
+		require.Equal(t, expectedSlot, n.companies[0].progress.Applied.Slot)
+	}
 }
 
 // Voters charge a batch that apply skips, and later proposers do not.

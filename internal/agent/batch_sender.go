@@ -63,13 +63,13 @@ func (s *batchSender) isWindowFull() bool {
 
 func (s *batchSender) addOwnBatch(batch *pooledBatch) {
 	s.own = append(s.own, batch)
-	s.ownBytes += len(batch.Body)
+	s.ownBytes += batch.GetContentBytes()
 }
 
 func (s *batchSender) markApplied(number uint64) {
 	for len(s.own) > 0 && s.own[0].Number <= number {
 		s.queueUnsent(s.own[0])
-		s.ownBytes -= len(s.own[0].Body)
+		s.ownBytes -= s.own[0].GetContentBytes()
 		s.own[0] = nil
 		s.own = s.own[1:]
 	}

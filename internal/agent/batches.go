@@ -60,7 +60,7 @@ func (x *batchExchange) holdBatch(
 		return pooled
 	}
 	if encoded == nil {
-		encoded = ledger.AppendBatch(make([]byte, 0, batchHeaderBytes+len(batch.Body)), batch)
+		encoded = ledger.AppendBatch(make([]byte, 0, batchHeaderBytes+batch.GetContentBytes()), batch)
 	}
 	batch.Body = encoded[len(encoded)-len(batch.Body):]
 	held := x.pool.addBatch(reference, &batchContents{
@@ -96,6 +96,9 @@ func (x *batchExchange) receiveBatch(sender *peer, body []byte) error {
 	origin := x.peers.config.FindMember(batch.Origin)
 	if origin < 0 {
 		return fmt.Errorf("batch has origin %.40q, which is not a member", batch.Origin)
+	}
+	if !batch.IsAllowedBy(x.peers.config) {
+		return fmt.Errorf("batch %d of %s has a request list, which needs rule version 3", batch.Number, batch.Origin)
 	}
 	statement := batch.ComputeStatement()
 	reference := wire.NewBatchReference(x.peers.config, origin, &batch, statement.Digest)

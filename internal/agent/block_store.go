@@ -30,7 +30,7 @@ const (
 
 // getBatchSize returns what a batch counts for in MaxBlockBytes, which is at least its size.
 func getBatchSize(batch *ledger.Batch) int {
-	return max(minBatchSize, batchHeaderBytes+len(batch.Body), minTransactionSize*batch.TransactionCount)
+	return max(minBatchSize, batchHeaderBytes+batch.GetContentBytes(), minTransactionSize*batch.TransactionCount)
 }
 
 // heldBlock is a valid block.

@@ -24,7 +24,7 @@ const (
 	voterCostQuotaBurst = 3 * costQuotaBurst
 	maxAccrualTime      = 365 * 24 * time.Hour
 
-	// batchHeaderBytes is at least the size of an encoded batch without its body.
+	// batchHeaderBytes is at least the size of an encoded batch without its body and request list.
 	batchHeaderBytes = 160
 	// minBatchQuotaTime covers the signature check that each batch costs every agent.
 	minBatchQuotaTime = 200 * time.Microsecond
@@ -42,7 +42,7 @@ type batchCost struct {
 
 func computeBatchCost(config *consortium.Config, model contract.CostModel, origin int, batch *ledger.Batch) batchCost {
 	member, cost := &config.Members[origin], model.ComputeCost(batch.Body)
-	byteCount := int64(batchHeaderBytes + len(batch.Body))
+	byteCount := int64(batchHeaderBytes + batch.GetContentBytes())
 	result := batchCost{weight: 1 + (cost.Ordinary+cost.Control)/consortium.StandardCost}
 	if config.HasRuleVersion(consortium.RuleVersion2) {
 		result.ordinaryTime = getAccrualTime(cost.Ordinary, config.GetCostQuota(member))

@@ -163,6 +163,7 @@ def test_long_history_proves_its_holder_changes(consortium: Sandbox, carrier: Cl
         verify_receipt(consortium.read_genesis(), json.dumps(truncated).encode())
 
 
+@pytest.mark.usefixtures("rule_version")
 def test_rejected_and_private_entries(consortium: Sandbox, carrier: Client) -> None:
     handoff = CustodyOperation(container=CONTAINER, to="port1", seals=["0047"])
     rejection = carrier.submit(Transaction(handoff=handoff)).results[0]

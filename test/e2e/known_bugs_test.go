@@ -1,7 +1,6 @@
 package e2e_test
 
 import (
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -9,36 +8,34 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/ledger"
-	"github.com/nerova-freight/ledger/test/clustertest"
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
-func TestRestoreKeepsTheRequestsThatFollowedTheBackup(t *testing.T) {
-	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}, useDefaultConfig)
-	company, node, backupDirectory := c.Companies[0], c.ListNodes()[0], filepath.Join(t.TempDir(), "backup")
-	c.commit(c.clients[company], client.Register(&client.Custody{Container: provedContainer}))
-	c.createBackup(company, backupDirectory)
-	c.commit(c.clients[company], client.Put("later", nil))
-	remark := client.Remark(&client.Custody{Container: provedContainer, Remark: "sent twice"})
-	first := c.commitAndRecord(remark)
+func TestRestoreKeepsThePrivateWritesThatFollowedTheBackup(t *testing.T) {
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useDefaultConfig)
+	company := c.Companies[0]
+	c.restoreAfterWrites(func() { c.commit(c.clients[company], client.Put("later", nil)) })
+	c.startAndConnect()
+	isKept := c.hasRecord(company, "later")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, isKept) })
+}
 
-	require.NoError(t, c.Wipe(c.newContext(), node))
-	clustertest.RunCommand(t, c.Cluster, "backup", "restore", "--config", node.ConfigFile, "--generation", "2", "--from",
-		backupDirectory)
-	c.startAndWaitUntilVoting(node)
+func TestRestoreRecognizesALostSharedRequestUnderRuleVersion2(t *testing.T) {
+	spec := cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion2}
+	c := startTestCluster(t, spec, useDefaultConfig)
+	company := c.Companies[0]
+	c.commit(c.clients[company], client.Register(&client.Custody{Container: provedContainer}))
+	remark := client.Remark(&client.Custody{Container: provedContainer, Remark: "sent twice"})
+	var first recordedResponse
+	c.restoreAfterWrites(func() { first = c.commitAndRecord(remark) })
+	c.startAndWaitUntilVoting(company.Nodes...)
 	c.approveNewKey()
-	sender := c.connect(company.Profile)
-	repeated, err := sender.SubmitWithID(c.newContext(), first.RequestID, remark)
+	repeated, err := c.connect(company.Profile).SubmitWithID(c.newContext(), first.RequestID, remark)
 	require.NoError(t, err)
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, first.Position, repeated.Results[0].Position) })
-
-	_, err = sender.GetRecord(c.newContext(), &nerovav1.GetRecordRequest{Key: "later", Linearizable: true})
-	if err != nil {
-		require.ErrorIs(t, err, client.ErrNotFound)
-	}
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }
 
 func TestRolledBackQuorumReusesNoPositionWhileTheOtherCompanyIsDown(t *testing.T) {

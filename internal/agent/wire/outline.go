@@ -12,8 +12,9 @@ import (
 // BatchReference names one signed batch.
 type BatchReference struct {
 	// Origin is a member index.
-	Origin    int
-	Number    uint64
+	Origin int
+	Number uint64
+	// BodyBytes includes the request list.
 	BodyBytes int
 	// Digest holds the first getDigestBytes of the SHA-256 of the signed digest and the signature, and then zeros. The
 	// chain stores the signature, so a batch under two signatures is two batches.
@@ -29,12 +30,19 @@ func getDigestBytes(config *consortium.Config) int {
 	return 16
 }
 
+func getMaxBodyBytes(config *consortium.Config) int {
+	if config.HasRuleVersion(consortium.RuleVersion3) {
+		return ledger.MaxBatchBytes + ledger.MaxRequestListBytes
+	}
+	return ledger.MaxBatchBytes
+}
+
 // NewBatchReference returns the reference of batch, whose statement has signedDigest.
 func NewBatchReference(
 	config *consortium.Config, origin int, batch *ledger.Batch, signedDigest consortium.Hash,
 ) BatchReference {
 	digest := sha256.Sum256(append(append(make([]byte, 0, 96), signedDigest[:]...), batch.Signature[:]...))
-	reference := BatchReference{Origin: origin, Number: batch.Number, BodyBytes: len(batch.Body)}
+	reference := BatchReference{Origin: origin, Number: batch.Number, BodyBytes: batch.GetContentBytes()}
 	copy(reference.Digest[:], digest[:getDigestBytes(config)])
 	return reference
 }
@@ -63,7 +71,7 @@ func readReferences(reader *codec.Reader, config *consortium.Config) []BatchRefe
 		reference := BatchReference{
 			Origin:    reader.ReadSize(len(config.Members) - 1),
 			Number:    reader.ReadUint(),
-			BodyBytes: reader.ReadSize(ledger.MaxBatchBytes),
+			BodyBytes: reader.ReadSize(getMaxBodyBytes(config)),
 		}
 		reader.ReadInto(reference.Digest[:getDigestBytes(config)])
 		return reference

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 
-	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/storage"
 )
 
@@ -51,12 +50,7 @@ func (r *Replica) GetFlushDemand() (logLane, sharedLane float64) {
 
 // CanFlushSharedLane reports whether BeginFlush would include the shared lane now.
 func (r *Replica) CanFlushSharedLane() bool {
-	s := &r.shared
-	isVerified := len(s.verifier.customContracts) == 0
-	// The certificates of these slots are forgotten. Other nodes have verified them, and can supply a copy.
-	isUnverifiable := s.position.Checkpoint.Slot+agentlog.MaxUncertifiedCount < r.marked.Checkpoint.Slot &&
-		!s.verifier.hasDiverged && s.flushDemand >= maxUnverifiedFlushDemand
-	return s.task == nil && (isVerified || isUnverifiable)
+	return r.shared.task == nil && len(r.shared.verifier.customContracts) == 0
 }
 
 // updateFlushBarrier follows each task.
@@ -75,6 +69,8 @@ func (r *Replica) getExecutableSlot() uint64 {
 		return r.getWovenSlot()
 	case len(s.verifier.customContracts) == 0:
 		return executedSlot
+	case r.needsWeaveEntry():
+		return executedSlot + 1 // A weave entry does not name its slot.
 	default:
 		return min(r.getWovenSlot(), s.verifier.findNextComparableSlot(executedSlot))
 	}

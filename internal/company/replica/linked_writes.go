@@ -61,13 +61,18 @@ func (o *outbox) addLinkedWrites(key RequestKey, writes linkedWrites) {
 	o.byteCount += len(writes.body)
 }
 
+func (o *outbox) takeLinkedWrites(key RequestKey) (writes linkedWrites, isLinked bool) {
+	writes, isLinked = o.linked[string(key)]
+	delete(o.linked, string(key))
+	o.byteCount -= len(writes.body)
+	return writes, isLinked
+}
+
 // deferLinkedRequest reports whether the request of event, which is in batch, has linked writes. If so,
 // finishLinkedRequests records its outcome.
 func (o *outbox) deferLinkedRequest(event RequestEvent, batch *sharedlane.OwnBatch) bool {
-	writes, isLinked := o.linked[string(event.Key)]
+	writes, isLinked := o.takeLinkedWrites(event.Key)
 	if isLinked {
-		delete(o.linked, string(event.Key))
-		o.byteCount -= len(writes.body)
 		_, isRejected := slices.BinarySearch(batch.RejectedOffsets, event.FirstIndex-batch.FirstIndex)
 		o.markedLinked = append(o.markedLinked, linkedRequest{event, writes, !isRejected})
 	}
@@ -90,4 +95,8 @@ func (r *Replica) finishLinkedRequests() {
 		r.storeRequest(event, r.options.IsAwaited(event.Key))
 	}
 	r.outbox.markedLinked = nil
+}
+
+func (o *outbox) isMarkedLinked(key RequestKey) bool {
+	return slices.ContainsFunc(o.markedLinked, func(request linkedRequest) bool { return request.event.Key == key })
 }

@@ -102,7 +102,10 @@ func (r *Replica) applyMarkerRecord(data []byte) error {
 func (r *Replica) markSlot(summary *sharedlane.Summary) error {
 	if s := &r.shared; len(s.unmarked) > 0 {
 		if own := s.unmarked[0].Summary; own.Checkpoint == summary.Checkpoint {
-			summary = own // It is equal, but has the outcomes.
+			// Only the logged request lists count, because own may have been cleared at another log index.
+			for index := range min(len(summary.OwnBatches), len(own.OwnBatches)) {
+				summary.OwnBatches[index].Outcomes = own.OwnBatches[index].Outcomes
+			}
 		}
 		s.unmarked[0] = unmarkedSlot{}
 		s.unmarked = s.unmarked[1:]

@@ -24,14 +24,15 @@ type outbox struct {
 	forming outboxBatch
 }
 
-// outboxBatch is a batch with the requests that it holds, in order. Their ids never leave the company.
+// outboxBatch is a batch with the requests that it holds, in order. Their ids leave the company only encrypted.
 type outboxBatch struct {
 	ledger.Batch
 	requests []queuedRequest
 	// isAwaited reports that a client of this node waits for one of requests. It is not stored.
 	isAwaited bool
-	// senders is set only while the batch is forming.
-	senders []ledger.Sender
+	// senders and listBytes, the size of requests in a request list, are set only while the batch is forming.
+	senders   []ledger.Sender
+	listBytes int
 	// contentDigest caches the result of getContentDigest. It is not stored.
 	contentDigest ledger.Hash
 }
@@ -52,10 +53,13 @@ type queuedRequest struct {
 // queueSharedRequest adds request to the batch that this log entry is forming.
 func (r *Replica) queueSharedRequest(request *Request) {
 	forming := &r.outbox.forming
+	listBytes := len(request.Key) + maxListedFieldBytes
 	if forming.TransactionCount+request.Count > ledger.MaxBatchTransactionCount ||
-		len(forming.Body)+len(request.Body) > ledger.MaxBatchBytes {
+		len(forming.Body)+len(request.Body) > ledger.MaxBatchBytes ||
+		r.usesRequestLists() && forming.listBytes+listBytes > ledger.MaxRequestListPlaintextBytes {
 		r.finishFormingBatch()
 	}
+	forming.listBytes += listBytes
 	isAwaited := r.options.IsAwaited(request.Key)
 	forming.Body = append(forming.Body, request.Body...)
 	forming.TransactionCount += request.Count
@@ -94,6 +98,9 @@ func (r *Replica) addToOutbox(batch outboxBatch) {
 		Kind: ledger.KindAnchor, Generation: generation, BatchNumber: batch.Number, Senders: batch.senders,
 	})
 	batch.senders, batch.contentDigest = nil, ledger.Hash{}
+	if r.usesRequestLists() {
+		r.setRequestList(&batch)
+	}
 	r.appendToOutbox(batch)
 }
 
@@ -151,23 +158,18 @@ func (o *outbox) swapBatch(displaced *outboxBatch, contentDigest ledger.Hash) bo
 // chain has taken in slot.
 func (r *Replica) settleOwnBatch(executed sharedlane.OwnBatch, slot uint64) {
 	batch, isQueued := r.takeExecutedBatch(&executed)
-	if !isQueued {
-		return
+	var events, awaited []RequestEvent
+	if isQueued {
+		events = locateRequests(batch.requests, executed.FirstIndex)
+	} else {
+		events = r.recoverRequests(&executed)
 	}
-	var awaited []RequestEvent
-	firstIndex := executed.FirstIndex
-	for _, request := range batch.requests {
-		state := RequestState{
-			Phase: PhaseApplied, Scope: contract.Shared, Digest: request.digest, Count: request.count,
-			FirstIndex: firstIndex,
-		}
-		firstIndex += uint64(request.count)
-		event := RequestEvent{Key: request.key, RequestState: state}
+	for _, event := range events {
 		if r.outbox.deferLinkedRequest(event, &executed) {
 			continue
 		}
-		r.requests.store(request.key, state)
-		if r.options.IsAwaited(request.key) {
+		r.requests.store(event.Key, event.RequestState)
+		if r.options.IsAwaited(event.Key) {
 			awaited = append(awaited, event)
 		}
 	}
@@ -178,11 +180,24 @@ func (r *Replica) settleOwnBatch(executed sharedlane.OwnBatch, slot uint64) {
 	}
 }
 
+// locateRequests returns the states of the requests of a batch whose entries start at firstIndex.
+func locateRequests(requests []queuedRequest, firstIndex uint64) []RequestEvent {
+	events := make([]RequestEvent, len(requests))
+	for index, request := range requests {
+		events[index] = RequestEvent{Key: request.key, RequestState: RequestState{
+			Phase: PhaseApplied, Scope: contract.Shared, Digest: request.digest, Count: request.count,
+			FirstIndex: firstIndex,
+		}}
+		firstIndex += uint64(request.count)
+	}
+	return events
+}
+
 // reportRequests adds the events of requests in batch to the output, with their outcomes if batch has them.
 func (r *Replica) reportRequests(events []RequestEvent, batch sharedlane.OwnBatch) {
 	for _, event := range events {
 		start := event.FirstIndex - batch.FirstIndex
-		if end := start + uint64(event.Count); start <= end && end <= uint64(len(batch.Outcomes)) {
+		if end := start + uint64(event.Count); start <= end && end <= uint64(len(batch.Outcomes)) && event.LinkedCount == 0 {
 			event.Outcomes = batch.Outcomes[start:end:end]
 		}
 		r.output.Requests = append(r.output.Requests, event)

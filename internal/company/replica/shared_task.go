@@ -26,6 +26,8 @@ type SharedTask struct {
 	blocks           []taskBlock
 	lastAwaitedBatch uint64
 	unresolved       [][]byte
+	// weaveSearch is nil unless the results are to be compared with a weave entry.
+	weaveSearch *weaveSearch
 
 	// slot is the last executed slot.
 	slot        uint64
@@ -69,6 +71,9 @@ func (r *Replica) takeBlockTask() *SharedTask {
 		lane: s.lane, beginSlot: r.options.BeginSlot, spool: r.writer.State,
 		lastAwaitedBatch: s.lastAwaitedBatch, slot: s.position.Checkpoint.Slot,
 	}
+	if r.needsWeaveEntry() {
+		s.task.weaveSearch = &weaveSearch{r.storage.Private, r.writer.Chain.GetSize(), s.verifier.nextWeave}
+	}
 	lastSlot := min(r.getExecutableSlot(), s.task.slot+maxTaskBlockCount)
 	for slot, byteCount := s.task.slot+1, 0; slot <= lastSlot && byteCount < maxTaskBytes; slot++ {
 		block := r.getTaskBlock(slot)
@@ -99,6 +104,9 @@ func (t *SharedTask) Execute() {
 		for _, records := range t.unresolved {
 			t.resolved = appendResolvedRequests(t.resolved, records, t.lane)
 		}
+	}
+	if t.weaveSearch != nil {
+		t.weaveSearch.advanceTo(t.lane.GetPosition().Checkpoint.Size)
 	}
 	t.flushDemand = t.lane.GetFlushDemand()
 }
@@ -157,6 +165,9 @@ func (r *Replica) acceptTask(task *SharedTask) error {
 	for _, result := range task.results {
 		r.acceptResult(result)
 	}
+	if task.weaveSearch != nil {
+		r.pauseSharedLane(s.verifier.compareWeave(s.position.Checkpoint, task.weaveSearch.found))
+	}
 	if !s.retainsBlocks {
 		r.blocks.releaseBlocks(s.position.Checkpoint.Slot)
 	}
@@ -171,6 +182,7 @@ func (r *Replica) acceptResult(result *sharedlane.Result) {
 	previous := s.position.Checkpoint
 	s.position.Advance(&result.Summary)
 	if result.Checkpoint.Slot > r.marked.Checkpoint.Slot {
+		r.outbox.clearKnownRequestLists(result.OwnBatches)
 		added := unmarkedSlot{Summary: &result.Summary, writtenKeyHashes: result.WrittenKeyHashes}
 		s.unmarked = append(s.unmarked, added)
 	}

@@ -16,6 +16,8 @@ type verifier struct {
 	executed, certified []ledger.Checkpoint
 	// fetched holds the weaves after the last executed slot that have a certified root, without their data.
 	fetched []agentlog.Weave
+	// nextWeave is the last result of a weaveSearch.
+	nextWeave wovenRoot
 	// verifiedSlot is the last slot whose two checkpoints were equal.
 	verifiedSlot uint64
 	// customContracts holds the last slot of each custom contract that ran after verifiedSlot.

@@ -15,7 +15,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // newTariffHarnesses returns a harness for each rate of a shared tariffContract. Their blocks are equal.
@@ -154,20 +153,34 @@ func TestFollowerShowsNoMarkedSlotThatItHasNotVerified(t *testing.T) {
 }
 
 func TestFollowerFarBehindTheMarkersFlushesNoUnverifiedResult(t *testing.T) {
-	harnesses := newTariffHarnesses(t, 2, 7)
-	leader, follower := harnesses[0], harnesses[1]
+	harnesses := newTariffHarnesses(t, 2, 2, 7)
+	leader, correct, wrong := harnesses[0], harnesses[1], harnesses[2]
 	var weaves []agentlog.Weave
 	for slot := range uint64(2 * agentlog.MaxUncertifiedCount) {
 		weaves = append(weaves, leader.makeTariffWeave(slot+1))
 	}
 	leader.certify(leader.apply(leader.makeWeaveRecord(weaves...)).Progress.Executed)
-	for index, data := range leader.log {
-		_, err := follower.replica.Apply(uint64(index+1), data)
-		require.NoError(t, err)
+	for _, follower := range []*harness{correct, wrong} {
+		for index, data := range leader.log {
+			_, err := follower.replica.Apply(uint64(index+1), data)
+			require.NoError(t, err)
+		}
+		follower.flush()
+		require.NoError(t, follower.crash())
+		for follower.replica.HasSharedWork() {
+			follower.executeTaskWithDemand(2)
+		}
+		require.Less(t, follower.getProgress().Executed.Slot, uint64(agentlog.MaxUncertifiedCount))
 	}
-	require.EqualValues(t, len(weaves), follower.executeTaskWithDemand(2).Applied.Slot)
-	canFlush := follower.replica.CanFlushSharedLane()
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, canFlush) })
+	require.True(t, correct.replica.CanFlushSharedLane())
+	require.False(t, wrong.replica.CanFlushSharedLane())
+	require.ErrorIs(t, wrong.getProgress().SharedPause, replica.ErrDiverged)
+
+	wrong.flush()
+	wrong.customContracts = leader.customContracts
+	require.NoError(t, wrong.crash())
+	require.NoError(t, wrong.replica.DrainSharedLane())
+	require.Equal(t, leader.getProgress().Executed, wrong.getProgress().Verified)
 }
 
 // restartWithUnmarkedSlot restarts from a flush that holds slot 1 without its marker. That slot has no custom call.

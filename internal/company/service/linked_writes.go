@@ -13,6 +13,10 @@ import (
 // CodeTransferRejected is the outcome of a linked write that did not run. It has no entry.
 const CodeTransferRejected = "transfer_rejected"
 
+// CodeLostInRestore is the outcome of a linked write whose transfer committed after the backup that the company has
+// restored. It has no entry.
+const CodeLostInRestore = "lost_in_restore"
+
 // validateLinkedRequest is validateRequest for a request with HasLinkedWrites.
 func validateLinkedRequest(contracts execution.Registry, request Request) (contract.Scope, error) {
 	parts := [][]ledger.Transaction{request.Transactions[:1], request.Transactions[1:]}
@@ -33,6 +37,12 @@ func addLinkedOutcomes(query *replica.Query, state replica.RequestState, respons
 	response.LinkedCount = state.LinkedCount
 	if state.FirstLinkedIndex == 0 {
 		skipped := ledger.Outcome{Code: CodeTransferRejected, Reason: "not written, because the transfer was rejected"}
+		if response.Outcomes[0].IsCommitted() {
+			skipped = ledger.Outcome{
+				Code:   CodeLostInRestore,
+				Reason: "the transfer committed, but a restore from a backup lost this write; send it again alone, under a new id",
+			}
+		}
 		response.Outcomes = append(response.Outcomes, slices.Repeat([]ledger.Outcome{skipped}, state.LinkedCount)...)
 		return nil
 	}

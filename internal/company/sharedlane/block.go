@@ -124,7 +124,7 @@ func (l *Lane) executeBatch(batch *ledger.Batch, result *Result, lastAwaitedBatc
 	if isOwn {
 		result.OwnBatches = append(result.OwnBatches, OwnBatch{
 			Number: batch.Number, ContentDigest: ComputeContentDigest(batch), FirstIndex: firstIndex,
-			RejectedOffsets: slices.Clone(l.writer.RejectedOffsets), Outcomes: outcomes,
+			RejectedOffsets: slices.Clone(l.writer.RejectedOffsets), RequestList: batch.RequestList, Outcomes: outcomes,
 		})
 	}
 }

@@ -8,6 +8,9 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
+// requestListFlag is added to the count of RejectedOffsets of an OwnBatch that has a RequestList.
+const requestListFlag = 2 * ledger.MaxBatchTransactionCount
+
 // Summary is all that the log lane needs to know about an executed slot. A marker record carries it.
 type Summary struct {
 	Checkpoint ledger.Checkpoint
@@ -29,6 +32,8 @@ type OwnBatch struct {
 	FirstIndex uint64
 	// RejectedOffsets lists its rejected transactions in ascending order.
 	RejectedOffsets []uint64
+	// RequestList is that of the batch. The log lane clears it if the outbox has the batch.
+	RequestList string
 	// Outcomes is nil unless ExecuteBlock was asked for it. It is not encoded.
 	Outcomes []ledger.Outcome
 }
@@ -57,10 +62,21 @@ type Result struct {
 func AppendSummary(buffer []byte, summary *Summary) []byte {
 	buffer = codec.AppendInt(ledger.AppendCheckpoint(buffer, summary.Checkpoint), summary.Time)
 	buffer = codec.AppendMap(AppendConfig(buffer, summary.NextConfig), summary.LastBatchNumbers, codec.AppendUint)
-	return codec.AppendList(buffer, summary.OwnBatches, func(buffer []byte, batch OwnBatch) []byte {
-		buffer = append(codec.AppendUint(buffer, batch.Number), batch.ContentDigest[:]...)
-		return codec.AppendList(codec.AppendUint(buffer, batch.FirstIndex), batch.RejectedOffsets, codec.AppendUint)
-	})
+	return codec.AppendList(buffer, summary.OwnBatches, appendOwnBatch)
+}
+
+func appendOwnBatch(buffer []byte, batch OwnBatch) []byte {
+	buffer = append(codec.AppendUint(buffer, batch.Number), batch.ContentDigest[:]...)
+	buffer = codec.AppendUint(buffer, batch.FirstIndex)
+	if batch.RequestList == "" {
+		buffer = codec.AppendCount(buffer, len(batch.RejectedOffsets))
+	} else {
+		buffer = codec.AppendString(codec.AppendCount(buffer, requestListFlag+len(batch.RejectedOffsets)), batch.RequestList)
+	}
+	for _, offset := range batch.RejectedOffsets {
+		buffer = codec.AppendUint(buffer, offset)
+	}
+	return buffer
 }
 
 // ReadSummary reads what AppendSummary wrote.
@@ -68,12 +84,20 @@ func ReadSummary(reader *codec.Reader) *Summary {
 	return &Summary{
 		Checkpoint: ledger.ReadCheckpoint(reader), Time: reader.ReadInt(), NextConfig: ReadConfig(reader),
 		LastBatchNumbers: codec.ReadMap(reader, (*codec.Reader).ReadUint),
-		OwnBatches: codec.ReadList(reader, ledger.MaxBlockBatchCount, func(reader *codec.Reader) OwnBatch {
-			batch := OwnBatch{Number: reader.ReadUint()}
-			reader.ReadInto(batch.ContentDigest[:])
-			batch.FirstIndex = reader.ReadUint()
-			batch.RejectedOffsets = codec.ReadList(reader, ledger.MaxBatchTransactionCount, (*codec.Reader).ReadUint)
-			return batch
-		}),
+		OwnBatches:       codec.ReadList(reader, ledger.MaxBlockBatchCount, readOwnBatch),
 	}
+}
+
+func readOwnBatch(reader *codec.Reader) OwnBatch {
+	batch := OwnBatch{Number: reader.ReadUint()}
+	reader.ReadInto(batch.ContentDigest[:])
+	batch.FirstIndex = reader.ReadUint()
+	rejectedCount := reader.ReadSize(requestListFlag + ledger.MaxBatchTransactionCount)
+	if rejectedCount >= requestListFlag {
+		rejectedCount, batch.RequestList = rejectedCount-requestListFlag, reader.ReadString()
+	}
+	for ; rejectedCount > 0 && reader.Err() == nil; rejectedCount-- {
+		batch.RejectedOffsets = append(batch.RejectedOffsets, reader.ReadUint())
+	}
+	return batch
 }

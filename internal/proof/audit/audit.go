@@ -356,6 +356,9 @@ func (a *auditor) checkBatch(ctx context.Context, batch ledger.Batch) error {
 		return a.shared.fail("slot %d takes batch %d of %q, expected batch %d", a.slot, batch.Number, batch.Origin,
 			a.lastBatchNumbers[batch.Origin])
 	}
+	if !batch.IsAllowedBy(a.keyring.Config) {
+		return a.shared.fail("batch %d of %q has a request list, which needs rule version 3", batch.Number, batch.Origin)
+	}
 	for range batch.TransactionCount {
 		if err := a.shared.readKind(ctx, ledger.KindShared); err != nil {
 			return err

@@ -112,7 +112,7 @@ func forgeBatch(s *scope, body []byte) []byte {
 		return body
 	}
 	batch.Anchor[0] ^= 1
-	batch.TransactionCount, batch.Body = 0, nil
+	batch.TransactionCount, batch.RequestList, batch.Body = 0, "", nil
 	batch.Signature = s.Signer.Sign(batch.ComputeStatement())
 	return ledger.AppendBatch(nil, batch)
 }

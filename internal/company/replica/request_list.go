@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/nerova-freight/ledger/codec"
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/company/sharedlane"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+// The plaintext of a batch's request list has, for each request with transactions, its queuedRequest and the count of
+// its linked writes. A key is never empty, so the padding ends the list.
+
+// maxListedFieldBytes bounds the size of a request in that plaintext, without its key.
+const maxListedFieldBytes = len(RequestDigest{}) + 6
+
+// usesRequestLists decides once for each batch, at its creation: a signature is valid in every epoch, so a batch that
+// gained its list later would be an equivocation.
+func (r *Replica) usesRequestLists() bool {
+	return r.rules.Version >= ruleVersion4 && r.keyring.Config.HasRuleVersion(consortium.RuleVersion3)
+}
+
+func (r *Replica) setRequestList(batch *outboxBatch) {
+	var plaintext []byte
+	for _, request := range batch.requests {
+		if request.count > 0 {
+			plaintext = appendQueuedRequest(plaintext, request)
+			plaintext = codec.AppendCount(plaintext, r.outbox.linked[string(request.key)].count)
+		}
+	}
+	batch.RequestList = ""
+	if len(plaintext) > 0 {
+		batch.RequestList = r.options.Secret.EncryptRequestList(batch.getContentDigest(), plaintext)
+	}
+}
+
+// clearKnownRequestLists keeps the request lists of the batches in the outbox out of their markers.
+func (o *outbox) clearKnownRequestLists(executed []sharedlane.OwnBatch) {
+	for index := range executed {
+		batch := &executed[index]
+		if batch.RequestList == "" || len(o.batches) == 0 {
+			continue
+		}
+		offset := batch.Number - o.batches[0].Number
+		if offset < uint64(len(o.batches)) && o.batches[offset].getContentDigest() == batch.ContentDigest {
+			batch.RequestList = ""
+		}
+	}
+}
+
+// recoverRequests returns the states of the requests in executed, a batch of a lost generation, and removes their
+// retries from the outbox. It omits an id that has had another outcome since the restore.
+func (r *Replica) recoverRequests(executed *sharedlane.OwnBatch) []RequestEvent {
+	var requests []queuedRequest
+	var linkedCounts []int
+	reader := codec.NewReader(r.options.Secret.DecryptRequestList(executed.ContentDigest, executed.RequestList))
+	for reader.Len() > 0 && reader.GetUnread()[0] != 0 && reader.Err() == nil {
+		requests = append(requests, readQueuedRequest(reader))
+		linkedCounts = append(linkedCounts, int(reader.ReadUint()))
+	}
+	var recovered []RequestEvent
+	isRetried := map[RequestKey]bool{}
+	for index, event := range locateRequests(requests, executed.FirstIndex) {
+		event.LinkedCount = linkedCounts[index]
+		if known, found := r.requests.find(event.Key); found {
+			if known.Phase != PhaseQueued || r.outbox.isMarkedLinked(event.Key) {
+				continue
+			}
+			isRetried[event.Key] = true
+			if known.Digest != event.Digest {
+				r.outbox.takeLinkedWrites(event.Key)
+			}
+		}
+		recovered = append(recovered, event)
+	}
+	if len(isRetried) > 0 {
+		r.finishFormingBatch()
+		for index := range r.outbox.batches {
+			r.removeRequests(&r.outbox.batches[index], isRetried)
+		}
+	}
+	return recovered
+}
+
+// removeRequests keeps the number and the anchor of batch. As for swapBatch, the agent has not signed it.
+func (r *Replica) removeRequests(batch *outboxBatch, isRemoved map[RequestKey]bool) {
+	if !slices.ContainsFunc(batch.requests, func(request queuedRequest) bool { return isRemoved[request.key] }) {
+		return
+	}
+	kept := outboxBatch{isAwaited: batch.isAwaited}
+	kept.Origin, kept.Number, kept.Anchor = batch.Origin, batch.Number, batch.Anchor
+	reader := codec.NewReader(batch.Body)
+	for _, request := range batch.requests {
+		unread := reader.GetUnread()
+		for range request.count {
+			ledger.ReadTransaction(reader)
+		}
+		if !isRemoved[request.key] {
+			kept.Body = append(kept.Body, unread[:len(unread)-reader.Len()]...)
+			kept.TransactionCount += request.count
+			kept.requests = append(kept.requests, request)
+		}
+	}
+	if batch.RequestList != "" {
+		r.setRequestList(&kept)
+	}
+	r.outbox.byteCount += len(kept.Body) - len(batch.Body)
+	*batch = kept
+}

@@ -1,0 +1,84 @@
+package e2e_test
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+// restoreAfterWrites takes a backup of the first company, calls write, and restores the backup on that company's only
+// node, which it leaves stopped.
+func (c *testCluster) restoreAfterWrites(write func()) {
+	company, backupDirectory := c.Companies[0], filepath.Join(c.t.TempDir(), "backup")
+	c.createBackup(company, backupDirectory)
+	write()
+	require.NoError(c.t, c.Wipe(c.newContext(), company.Nodes[0]))
+	clustertest.RunCommand(c.t, c.Cluster, "backup", "restore", "--config", company.Nodes[0].ConfigFile,
+		"--generation", "2", "--from", backupDirectory)
+}
+
+func TestRestoreRecognizesTheSharedRequestsThatFollowedTheBackup(t *testing.T) {
+	spec := cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion3}
+	t.Setenv(consortium.DraftVariable, "1")
+	c := startTestCluster(t, spec, useDefaultConfig)
+	company, otherNodes := c.Companies[0], c.ListNodes()[1:]
+	c.commit(c.clients[company], client.Register(&client.Custody{Container: provedContainer}))
+	remark := client.Remark(&client.Custody{Container: provedContainer, Remark: "sent twice", Visibility: "public"})
+	bookedHandoff := makeBookedHandoff(provedContainer, c.Companies[1])
+	var early, late recordedResponse
+	c.restoreAfterWrites(func() {
+		early, late = c.commitAndRecord(remark), c.commitAndRecord(remark)
+		response, err := c.clients[company].SubmitWithID(c.newContext(), "linked", bookedHandoff...)
+		require.NoError(t, err)
+		require.Equal(t, nerovav1.Status_COMMITTED, response.Status)
+	})
+
+	// The company cannot catch up, so this retry enters its outbox.
+	require.NoError(t, c.Kill(c.newContext(), otherNodes...))
+	c.startAndWaitUntilVoting(company.Nodes...)
+	sender, earlyResponses := c.connect(company.Profile), make(chan *nerovav1.SubmitResponse, 1)
+	go func() {
+		response, _ := sender.SubmitWithID(t.Context(), early.RequestID, remark)
+		earlyResponses <- response
+	}()
+	require.Eventually(t, func() bool {
+		page, _ := sender.ListEntries(c.newContext(), &nerovav1.ListEntriesRequest{View: nerovav1.View_PRIVATE})
+		return slices.ContainsFunc(page.GetEntries(), func(entry *nerovav1.Entry) bool {
+			return strings.HasPrefix(entry.Position, company.Name+".2:") &&
+				slices.ContainsFunc(entry.GetAnchorSenders().GetSenders(), func(run *nerovav1.Sender) bool {
+					return run.Credential != ""
+				})
+		})
+	}, recoveryTimeout, pollInterval)
+	c.startAndWaitUntilVoting(otherNodes...)
+	earlyResults := (<-earlyResponses).GetResults()
+	require.Len(t, earlyResults, 1)
+	require.Equal(t, early.Position, earlyResults[0].Position)
+	c.approveNewKey()
+
+	for _, first := range []recordedResponse{early, late} {
+		repeated, err := sender.SubmitWithID(c.newContext(), first.RequestID, remark)
+		require.NoError(t, err)
+		require.Equal(t, first.Position, repeated.Results[0].Position)
+	}
+	repeated, err := sender.SubmitWithID(c.newContext(), "linked", bookedHandoff...)
+	require.NoError(t, err)
+	require.Empty(t, repeated.Results[0].Code)
+	require.Equal(t, "lost_in_restore", repeated.Results[1].Code)
+
+	// This batch follows all that the outbox held.
+	c.commit(sender, client.Register(&client.Custody{Container: clustertest.FormatContainerNumber(1)}))
+	history, err := sender.GetHistory(c.newContext(), &nerovav1.GetHistoryRequest{Container: provedContainer})
+	require.NoError(t, err)
+	require.Len(t, history.Entries, 4, "the registration, two remarks and the handoff")
+	c.auditNode(company.Nodes[0])
+}
