@@ -17,9 +17,10 @@ Under a steady load of custom calls, the lane is always ahead of the certificate
 stops at the next slot that it can verify, and flushes there. That certificate may need later slots, so the wait expires
 after 2 s, and the lane goes on for a quarter of a threshold.
 
-**Limit.** A single node that is over 4,096 slots behind its own company's markers no longer has their certificates, and
-still flushes at twice the threshold. If its build is wrong too, it needs a copy from the other nodes, whose ledgers are right.
-`replica.TestFollowerFarBehindTheMarkersFlushesNoUnverifiedResult` shows that, and is expected to fail.
+A single node that is over 4,096 slots behind its own company's markers no longer has their certificates. At first it flushed
+unverified. It now finds the next weave entry by a binary search of its private chain, executes up to there, and compares the roots.
+Keeping more certificates was rejected, since a restart forgets them. `replica.TestFollowerFarBehindTheMarkersFlushesNoUnverifiedResult`
+shows this with a right and a wrong build.
 
 **Cost.** Fetched entries up to a custom call are hashed twice. A steady custom load pauses for one certificate after each 4
 million entries or 256 MiB.

@@ -26,8 +26,14 @@ Dropping it can fork the order, and accepting it lets one liar set the shared ti
 (`TestHistoryReceiptIsRefusedWhileTheSharedTimeAndTheNodeClockAreAhead`). The node's inputs and the receipt's bytes equal those of the later,
 true time, so neither the node nor a later verifier can tell.
 
-**A restore loses the private writes that followed the backup** (`TestRestoreKeepsTheRequestsThatFollowedTheBackup`). No other company
+**A restore loses the private writes that followed the backup** (`TestRestoreKeepsThePrivateWritesThatFollowedTheBackup`). No other company
 may hold them, so no copy exists. The brief promises durability only while a majority survives.
+
+**A batch that an earlier release renumbered runs again after a second restore** (`TestRestoreRecognizesABatchThatRuleVersion2HasRenumbered`).
+Take a backup with a pending batch. In one run, the lost generation gave it a new number and anchor, and it committed. In another, it never
+left the outbox, and a different request with equal transactions committed. The new anchor is a salted hash of private entries that are lost,
+so the backup and the shared chain cannot tell the runs apart. Dropping the batch loses a request in the second run, and reports another's
+results for it. Batches that this release renumbers are recognized.
 
 **A CSV header and an unreadable row can be the same text** (`TestTextRowBetweenNumbersFailsAlone`, `TestHeaderWithoutANameIsDetected`).
 Under `container,seal`, the line `illegible,broken` above the seal 102 has the form of `Box,Rate` above the rate 102. A rule that imports the
@@ -95,7 +101,6 @@ pass the last forgotten date.
 
 | Limit | The fix, and its cost |
 |---|---|
-| After a restore, a shared request that was first sent after the backup runs again when it is retried (`TestRestoreKeepsTheRequestsThatFollowedTheBackup`). | Batches could carry a keyed hash of each request id, from which a restored company would rebuild its ids. That needs a new batch format and rule version. |
 | A custom contract of release 0.1.0 that is named `commitment` stops the upgraded node (`TestCustomContractNamedCommitmentSurvivesTheUpgrade`). | Rule version 2 has frozen that name. Execution, state keys and the audit would have to resolve names by scope and rule version. |
 | Two hostile companies raise the others' private p99 about fourfold at the onset. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. No test can assert it on a shared machine. |
 | Between continents, a move of the leadership pauses that company's handoffs for 1 to 3 s. | Followers could keep standby links, which is a new protocol. The leadership page understated this pause. Why leaders there waited for processors was not examined again. |
