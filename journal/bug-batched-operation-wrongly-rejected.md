@@ -10,7 +10,7 @@ container.
 **Fix.** Each is prepared against a forecast that includes the earlier ones. A late movement behind its own transfer cannot carry
 a proof of an entry that does not exist yet, so under rule version 3 it gives the distance back to that transfer. The contract checks
 it against the row, or against the sender's last 64 transfers of the container that it took back at once, which costs one more row. That
-case stays rejected under version 2.
+case stays rejected under version 2, and its details then go to the giver of its own custody; the model test found that they went to the present one.
 
 **Tests.** `TestOperationsArePreparedForTheStateInWhichTheyRun`, `TestFixesOfRuleVersion3`, `TestLateMovementFollowsTwoTransfersInOneRequest`;
 `TestDefaultRuleVersionLacksTheFixesOfTheDraft` is expected to fail until version 3 is the default.

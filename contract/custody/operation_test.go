@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract"
 )
@@ -72,14 +73,21 @@ func TestEncodeNamesTheInvalidField(t *testing.T) {
 	}
 }
 
-var agreedRow = []byte{rowFormat2, agreementAgreed}
+var (
+	agreedRow      = []byte{rowFormat2, agreementAgreed}
+	liveReportsRow = appendLiveReport([]byte{rowFormat2, 1},
+		liveReport{giver: port, receiver: carrier, event: publicEvent{time: fullEvent.Time.UnixMilli}})
+)
 
-// fixedState holds a container row and an agreement, and never allocates.
+// fixedState holds a container row, an agreement and a live report, and never allocates.
 type fixedState struct{ row []byte }
 
 func (s *fixedState) Get(key []byte) ([]byte, bool) {
 	if key[0] == agreementPrefix[0] {
 		return agreedRow, true
+	}
+	if key[0] == liveReportsPrefix[0] {
+		return liveReportsRow, true
 	}
 	return s.row, true
 }
@@ -99,9 +107,12 @@ func newHandoffContext(t testing.TB) (*contract.Context, []byte) {
 
 func TestHandoffDoesNotAllocate(t *testing.T) {
 	ctx, payload := newHandoffContext(t)
-	var outcome contract.Outcome
-	require.Zero(t, testing.AllocsPerRun(100, func() { outcome = Contract{}.Apply(ctx, payload) }))
-	require.True(t, outcome.IsCommitted())
+	for _, ruleVersion := range []int{consortium.RuleVersion2, consortium.RuleVersion3} {
+		ctx.Config.Version = ruleVersion
+		var outcome contract.Outcome
+		require.Zero(t, testing.AllocsPerRun(100, func() { outcome = Contract{}.Apply(ctx, payload) }), ruleVersion)
+		require.True(t, outcome.IsCommitted())
+	}
 }
 
 func BenchmarkHandoff(b *testing.B) {

@@ -34,14 +34,20 @@ func (o *Operation) computeFingerprint() Nonce {
 	return Nonce(digest[:])
 }
 
-func (e *execution) loadLiveReports() []liveReport {
+// liveReportBuffer keeps the liveReports of a container, and one more, on the stack.
+type liveReportBuffer [maxLiveReportCount + 1]liveReport
+
+func (e *execution) loadLiveReports(buffer *liveReportBuffer) []liveReport {
 	value := e.copyValue(appendKey(e.scratch, liveReportsPrefix, e.container.Number))
 	if value == nil {
-		return nil
+		return buffer[:0]
 	}
 	reader := codec.NewReader(value)
 	reader.ReadVersion("live reports row", rowFormat2)
-	reports := codec.ReadList(reader, maxLiveReportCount, readLiveReport)
+	reports := buffer[:reader.ReadCount(maxLiveReportCount)]
+	for index := range reports {
+		reports[index] = readLiveReport(reader)
+	}
 	contract.FailOnCorruptState(reader.Finish())
 	return reports
 }
@@ -52,12 +58,13 @@ func (e *execution) storeLiveReports(reports []liveReport) {
 
 // loadReportsNear returns the liveReports that can have eventTime. It reads no row for a move that is well after the
 // previous one, as nearly every move is.
-func (e *execution) loadReportsNear(eventTime int64) []liveReport {
+func (e *execution) loadReportsNear(buffer *liveReportBuffer, eventTime int64) []liveReport {
 	minTime := getEffectiveTime(eventTime, e.Time) - liveReportSpan.Milliseconds()
 	if latest := convertToMilli(e.container.latestSecond); latest != 0 && latest < minTime {
-		return nil
+		return buffer[:0]
 	}
-	return slices.DeleteFunc(e.loadLiveReports(), func(report liveReport) bool { return report.event.time < minTime })
+	isOld := func(report liveReport) bool { return report.event.time < minTime }
+	return slices.DeleteFunc(e.loadLiveReports(buffer), isOld)
 }
 
 // admitReport rejects the operation, which reports a transfer to receiver, if it repeats a liveReport whose transfer
@@ -72,7 +79,7 @@ func (e *execution) admitReport(receiver string, isTransfer bool) contract.Outco
 		index: e.Index, giver: e.container.Holder, receiver: receiver, event: event,
 		fingerprint: e.operation.computeFingerprint(),
 	}
-	reports := e.loadReportsNear(event.time)
+	reports := e.loadReportsNear(new(liveReportBuffer), event.time)
 	isBeforeCustody := slices.ContainsFunc(reports, func(report liveReport) bool {
 		return report.transferIndex == e.container.HolderIndex && event.time < report.event.time
 	})
@@ -99,7 +106,7 @@ func (e *execution) admitReport(receiver string, isTransfer bool) contract.Outco
 // admitAcceptance is admitReport for the acceptance of offer, whose own report then stands too.
 func (e *execution) admitAcceptance(offer Offer) contract.Outcome {
 	if e.isVersion3 && offer.event.time != 0 {
-		reports := e.loadLiveReports()
+		reports := e.loadLiveReports(new(liveReportBuffer))
 		if index := slices.IndexFunc(reports, func(r liveReport) bool { return r.index == offer.Index }); index >= 0 {
 			reports[index].transferIndex = e.Index
 			e.storeLiveReports(reports)

@@ -145,6 +145,19 @@ def test_history_with_every_action(consortium: Sandbox, carrier: Client) -> None
     assert verify_receipt(genesis, carrier.get_receipt(container=CONTAINER)).has_excess_remarks
 
 
+@pytest.mark.usefixtures("rule_version")
+def test_late_movement_behind_its_transfer_in_one_request(consortium: Sandbox, carrier: Client) -> None:
+    handoff = CustodyOperation(container=CONTAINER, to="port1", event_time="2026-07-05T00:00:00+02:00", seals=["1"])
+    late = CustodyOperation(container=CONTAINER, event_time="2026-07-03T00:00:00+02:00", event_type="GTIN", seals=["2"])
+    registration = Transaction(register=CustodyOperation(container=CONTAINER))
+    result = carrier.submit(registration, Transaction(handoff=handoff), Transaction(movement=late)).results[2]
+    genesis = consortium.read_genesis()
+    document = carrier.get_receipt(position=result.position, disclose=[result.position])
+    check_against_api(verify_receipt(genesis, document).entries[0], carrier)
+    history = verify_receipt(genesis, carrier.get_receipt(container=CONTAINER, disclose=["all"]))
+    check_statuses_against_api(history, carrier)
+
+
 def test_long_history_proves_its_holder_changes(consortium: Sandbox, carrier: Client) -> None:
     markings = [f"BOX{index}" for index in range(200)]
     carrier.submit(*(Transaction(register=CustodyOperation(container=name, as_marked=True)) for name in markings))

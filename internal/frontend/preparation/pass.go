@@ -159,10 +159,11 @@ func (p *pass) prepareLateMovement(ctx context.Context, next *item, container *c
 		operation.Proof, err = prover.ProveToContract(ctx, p.query, ended.TransferIndex)
 	case p.hasRuleVersion3():
 		operation.TransferDistance = p.forecast.GetDistance(ended.TransferIndex)
-	default:
+	case container.Holder != p.Opener.Company:
 		return nil
 	}
-	// The readers are those of a timely report, which do not include the present holder.
+	// The readers are those of a timely report, which do not include the present holder, nor its giver. That also holds
+	// if rule version 2 is going to reject the holder's movement for lack of a proof.
 	if operation.Visibility == custody.VisibilityInvolved {
 		next.readers = []string{ended.Giver}
 	}

@@ -199,6 +199,11 @@ var preparationCases = map[string]func(s *scenario){
 		s.commit(carrier, client.Register(&client.Custody{}))
 		s.requireReaders(s.commit(port, client.Receive(&client.Custody{}), newMovement("GTOT", 0)), port, carrier)
 	},
+	"late movement behind a return in one request reaches only the giver of its custody": func(s *scenario) {
+		s.commit(customs, client.Register(&client.Custody{}), newHandoff(port, 1))
+		receive := client.Receive(&client.Custody{EventTime: formatDay(6)})
+		s.requireReaders(s.submit(port, newHandoff(carrier, 5), receive, newMovement("GTIN", 3))[2], port, customs)
+	},
 	"remark behind a request in flight": func(s *scenario) {
 		s.startAtPort()
 		results := s.submitPipelined(port, newHandoff(customs, 0), client.Remark(&client.Custody{Remark: "x"}))

@@ -111,7 +111,7 @@ func (p *pass) chooseReaders(next *item, container *custody.Container, predictio
 	switch kind := operation.Kind; {
 	case operation.IsLateMovement():
 	case isHolder && (kind == custody.KindMovement || kind == custody.KindRemark):
-		if operation.Visibility == custody.VisibilityInvolved {
+		if operation.Visibility == custody.VisibilityInvolved && next.readers == nil {
 			giver, err := p.forecast.FindPreviousHolder(container)
 			next.readers = []string{giver}
 			return err

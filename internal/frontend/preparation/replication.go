@@ -89,7 +89,7 @@ func (p *Preparer) deferRequest(r *backgroundRequest, now time.Time) bool {
 		err = p.Service.DeferRequest(r.request)
 		d.isSent = d.isSent || err == nil
 	}
-	d.isSent = d.isSent || state.Phase == replica.PhaseDeferred
+	d.isSent = d.isSent || (state.Phase == replica.PhaseDeferred && !d.isClosed)
 	if err != nil && !errors.Is(err, service.ErrInvalid) {
 		return false
 	}

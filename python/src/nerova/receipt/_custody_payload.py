@@ -122,7 +122,7 @@ def _skip_grant(reader: Reader, event_bits: int) -> bool:
 
 
 def _skip_node_fields(reader: Reader, bits: int) -> None:
-    """Skip the earliest event time, the proof of an entry, the visibility with the readers, and the transfer distance."""
+    """Skip the earliest event time, the proof, the visibility with the readers, and the transfer distance."""
     if has_bit(bits, 13):
         reader.read_time()
     if has_bit(bits, 14):
