@@ -49,6 +49,7 @@ func TestDisclosureCannotImitateASharedEntry(t *testing.T) {
 		return ledger.Entry{Kind: kind, Transaction: ledger.Transaction{Contract: contractName}}
 	}
 	require.NoError(t, verifyDisclosureOf(t, newEntry(ledger.KindPrivate, "records")))
+	require.NoError(t, verifyDisclosureOf(t, newEntry(ledger.KindPrivate, "commitment")))
 	require.ErrorContains(t, verifyDisclosureOf(t, newEntry(ledger.KindShared, "records")),
 		"only the shared chain holds")
 	require.ErrorContains(t, verifyDisclosureOf(t, newEntry(ledger.KindAnchor, "")), "expected a transaction")

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -239,7 +240,8 @@ func (d *Disclosure) verify(header *Entry) (*Entry, error) {
 	if entry.Kind != ledger.KindPrivate {
 		return nil, fmt.Errorf("private entry %d has kind %d, expected a transaction", entry.Index, entry.Kind)
 	}
-	if name := entry.Transaction.Contract; consortium.IsBuiltInContract(name) {
+	// A private contract of release 0.1.0 can be called commitment.
+	if name := entry.Transaction.Contract; consortium.IsBuiltInContract(name) && name != commitment.Name {
 		return nil, fmt.Errorf("private entry %d is a transaction of the contract %s, which only the shared chain holds",
 			entry.Index, name)
 	}

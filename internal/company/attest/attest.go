@@ -10,6 +10,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 	"github.com/nerova-freight/ledger/ledger"
@@ -32,6 +33,7 @@ func submitTransaction(ctx context.Context, target *service.Service, contractNam
 	}
 	request := service.Request{
 		ID: id.String(), Transactions: []ledger.Transaction{{Contract: contractName, Payload: payload}},
+		IsStateClaim: contractName == commitment.Name,
 	}
 	for {
 		response, err := target.SubmitAndWait(ctx, request, submitTimeout)

@@ -189,7 +189,7 @@ type claimStatus struct {
 func readClaimStatus(ctx context.Context, source *service.Service, claim commitment.Claim) (claimStatus, error) {
 	var status claimStatus
 	err := source.Query(ctx, service.Consistency{}, func(query *replica.Query) (err error) {
-		progress, state := query.GetProgress(), query.GetState(commitment.Name)
+		progress, state := query.GetProgress(), query.GetCommitmentState()
 		if status.certified, err = commitment.GetCertified(state, claim.Kind); err != nil {
 			return err
 		}

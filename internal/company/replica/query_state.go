@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/internal/storage/state"
 )
@@ -76,6 +77,11 @@ func (q *Query) GetState(name string) contract.Reader {
 		scope = implementation.Scope()
 	}
 	return contracts.NewReader(rowReader{q, scope}, name)
+}
+
+// GetCommitmentState returns the state of the built-in commitment contract, even if a private one has its name.
+func (q *Query) GetCommitmentState() contract.Reader {
+	return execution.Registry(nil).NewReader(rowReader{q, contract.Shared}, commitment.Name)
 }
 
 // GetScan returns the scanner of the state of the contract called name. Its

@@ -105,7 +105,7 @@ func (r *Replica) findUnverifiedFlushSlot(unmarked []*sharedlane.Summary) (slot 
 			unmarked = unmarked[1:]
 		}
 		entry, err := ledger.DecodeEntry(data)
-		if entry.Kind == ledger.KindShared && !execution.IsBuiltIn(entry.Transaction.Contract) {
+		if entry.Kind == ledger.KindShared && !r.options.Contracts.IsBuiltIn(entry.Transaction.Contract) {
 			slot = unmarked[0].Checkpoint.Slot
 		}
 		return err
@@ -119,7 +119,7 @@ func (r *Replica) findUnverifiedFlushSlot(unmarked []*sharedlane.Summary) (slot 
 func runsCustomCodeInSharedLane(contracts execution.Registry) bool {
 	for name, implementation := range contracts {
 		_, readsShared := implementation.(contract.SharedReader)
-		if !execution.IsBuiltIn(name) && (readsShared || implementation.Scope() == contract.Shared) {
+		if !contracts.IsBuiltIn(name) && (readsShared || implementation.Scope() == contract.Shared) {
 			return true
 		}
 	}

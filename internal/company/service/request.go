@@ -34,6 +34,8 @@ type Request struct {
 	HasLinkedWrites bool
 	// IsAnchorOnly publishes an anchor in a batch; Transactions must be empty.
 	IsAnchorOnly bool
+	// IsStateClaim means that the node itself calls the built-in commitment contract, whose name a custom one can have.
+	IsStateClaim bool
 	// SurvivesRecovery keeps the request while the node recovers, unless it is logged. Others are answered as pending.
 	SurvivesRecovery bool
 }
@@ -85,7 +87,8 @@ func NewCall(contracts execution.Registry, progress *replica.Progress, request R
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	call := &Call{key: replica.NewRequestKey(request.ID), scope: scope, isUrgent: isUrgent(request.Transactions)}
+	call := &Call{key: replica.NewRequestKey(request.ID), scope: scope}
+	call.isUrgent = scope == contract.Shared && isUrgent(request.Transactions)
 	call.survivesRecovery = request.SurvivesRecovery
 	header := replica.Request{
 		Scope: scope, Key: call.key, ExpiryBucket: progress.OpenExpiryBucket, Credential: request.Credential,
@@ -107,15 +110,15 @@ func NewCall(contracts execution.Registry, progress *replica.Progress, request R
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, progress.SharedPause)
 	}
 	if scope == contract.Private {
-		return call, checkActivation(progress, request.Transactions)
+		return call, checkActivation(contracts, progress, request.Transactions)
 	}
 	return call, nil
 }
 
 // checkActivation refuses a private transaction whose contract some node of the company may lack.
-func checkActivation(progress *replica.Progress, transactions []ledger.Transaction) error {
+func checkActivation(contracts execution.Registry, progress *replica.Progress, transactions []ledger.Transaction) error {
 	for _, transaction := range transactions {
-		if name := transaction.Contract; !execution.IsBuiltIn(name) && progress.Rules.Contracts[name] == 0 {
+		if name := transaction.Contract; !contracts.IsBuiltIn(name) && progress.Rules.Contracts[name] == 0 {
 			return fmt.Errorf(
 				"%w: the contract %s becomes active once every node of the company is connected and has it",
 				ErrUnavailable,
@@ -147,7 +150,7 @@ func validateRequest(contracts execution.Registry, request Request) (contract.Sc
 		return validateLinkedRequest(contracts, request)
 	}
 	count := len(request.Transactions)
-	if request.IsAnchorOnly && count == 0 {
+	if request.IsAnchorOnly && count == 0 || request.IsStateClaim {
 		return contract.Shared, nil
 	}
 	if count == 0 || count > MaxTransactionCount {

@@ -43,7 +43,7 @@ func (e *Executor) recordCustomContract(scope contract.Scope, called *binding, n
 	case called == nil:
 		// Only under rule version 1 can the other companies run a contract that the configuration does not list.
 		// Any member chooses such names, so one of them is kept.
-		if scope == contract.Shared && len(e.customContracts) == 0 && !IsBuiltIn(string(name)) &&
+		if scope == contract.Shared && len(e.customContracts) == 0 && !Registry(nil).IsBuiltIn(string(name)) &&
 			!e.keyring.Config.HasRuleVersion(consortium.RuleVersion2) {
 			e.customContracts = append(e.customContracts, fmt.Sprintf("%+q", name))
 		}

@@ -71,24 +71,32 @@ func NewExecutor(registry Registry, store contract.State, checkEngine func(*cons
 		buffer:      writeBuffer{store: store},
 		scratch:     make([]byte, 0, scratchBytes),
 	}
-	for name, implementation := range registry {
-		added := binding{
-			name: name, contract: implementation, scope: implementation.Scope(),
-			prefix: registry.GetKeyPrefix(name), reader: registry.NewReader((*sharedStore)(executor), name),
-			isCustom: !IsBuiltIn(name), version: 1,
-		}
-		added.declarer, _ = implementation.(contract.KeyDeclarer)
-		added.sharedReader, _ = implementation.(contract.SharedReader)
-		added.predictor, _ = implementation.(contract.KeyPredictor)
-		if limiter, isLimited := implementation.(contract.RateLimiter); isLimited && added.scope == contract.Shared {
-			added.rateLimit = limiter.GetRateLimit()
-		}
-		if activatable, hasEpoch := implementation.(contract.Activatable); hasEpoch {
-			added.activationEpoch = activatable.GetActivationEpoch()
-		}
-		executor.bindings = append(executor.bindings, added)
+	for name := range registry {
+		executor.addBinding(registry, name)
+	}
+	if !registry.IsBuiltIn(commitment.Name) {
+		executor.addBinding(Registry{commitment.Name: commitment.Contract{}}, commitment.Name)
 	}
 	return executor
+}
+
+func (e *Executor) addBinding(registry Registry, name string) {
+	implementation := registry[name]
+	added := binding{
+		name: name, contract: implementation, scope: implementation.Scope(),
+		prefix: registry.GetKeyPrefix(name), reader: registry.NewReader((*sharedStore)(e), name),
+		isCustom: !registry.IsBuiltIn(name), version: 1,
+	}
+	added.declarer, _ = implementation.(contract.KeyDeclarer)
+	added.sharedReader, _ = implementation.(contract.SharedReader)
+	added.predictor, _ = implementation.(contract.KeyPredictor)
+	if limiter, isLimited := implementation.(contract.RateLimiter); isLimited && added.scope == contract.Shared {
+		added.rateLimit = limiter.GetRateLimit()
+	}
+	if activatable, hasEpoch := implementation.(contract.Activatable); hasEpoch {
+		added.activationEpoch = activatable.GetActivationEpoch()
+	}
+	e.bindings = append(e.bindings, added)
 }
 
 // StartEpoch sets the configuration of all later transactions. It must be
@@ -157,13 +165,16 @@ func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, pay
 	}
 }
 
-func (e *Executor) findBinding(scope contract.Scope, name []byte) *binding {
+// findBinding prefers an active contract, since two shared ones can be called commitment.
+func (e *Executor) findBinding(scope contract.Scope, name []byte) (found *binding) {
 	for index := range e.bindings {
 		if binding := &e.bindings[index]; binding.scope == scope && binding.name == string(name) {
-			return binding
+			if found = binding; found.version != 0 {
+				break
+			}
 		}
 	}
-	return nil
+	return found
 }
 
 // host is the contract.Host view of an Executor.

@@ -35,7 +35,7 @@ func (e *Executor) invokeApply(called *binding, payload []byte) (outcome contrac
 		// A panic of the store is a fault of this node alone, so it must not become an outcome.
 		if !e.buffer.isReadingStore {
 			if value := recover(); value != nil {
-				outcome = e.convertPanic(called.name, value)
+				outcome = e.convertPanic(called, value)
 			}
 		}
 		e.leaveContract(called)
@@ -44,18 +44,18 @@ func (e *Executor) invokeApply(called *binding, payload []byte) (outcome contrac
 	return called.contract.Apply(&e.context, payload)
 }
 
-func (e *Executor) convertPanic(name string, value any) contract.Outcome {
+func (e *Executor) convertPanic(called *binding, value any) contract.Outcome {
 	corruption, isCorrupt := value.(contract.CorruptStateError)
 	switch {
 	case e.shared.hasMissingRow: // An undeclared row looks absent, which is no corruption. Execute rejects the read.
 	case isCorrupt:
-		err := fmt.Errorf("contract %s: %w", name, corruption)
-		if e.scope == contract.Shared && !IsBuiltIn(name) {
+		err := fmt.Errorf("contract %s: %w", called.name, corruption)
+		if e.scope == contract.Shared && called.isCustom {
 			err = SharedContractError{err}
 		}
 		e.err = cmp.Or(e.err, err)
 	case e.observer != nil:
-		e.observer.HandlePanic(name, value)
+		e.observer.HandlePanic(called.name, value)
 	}
 	return contract.Outcome{
 		Code:   contract.CodePanic,

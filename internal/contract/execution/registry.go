@@ -6,6 +6,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -20,12 +21,15 @@ var contractNamePattern = regexp.MustCompile(fmt.Sprintf(`^[a-z]{1,%d}$`, ledger
 // Registry holds the contracts of a node by name. It is immutable.
 type Registry map[string]contract.Contract
 
-// NewRegistry returns the Registry of contracts, whose names must be distinct.
+// NewRegistry returns the Registry of contracts, whose names must be distinct. As an exception, a custom contract
+// replaces the built-in commitment contract that precedes it, because release 0.1.0 did not reserve that name. An
+// Executor then runs both.
 func NewRegistry(contracts ...contract.Contract) (Registry, error) {
 	registry := Registry{}
 	for _, implementation := range contracts {
 		name := implementation.Name()
-		if !contractNamePattern.MatchString(name) || registry[name] != nil {
+		_, isReplaceable := registry[name].(commitment.Contract)
+		if !contractNamePattern.MatchString(name) || registry[name] != nil && !isReplaceable {
 			return nil, fmt.Errorf("contract name %q must be unique and match %s", name, contractNamePattern)
 		}
 		registry[name] = implementation
@@ -64,6 +68,10 @@ func (r *prefixReader) Get(key []byte) ([]byte, bool) {
 
 // IsBuiltIn reports whether the contract called name is part of every build. The rule versions
 // define its behavior, whereas the code of a custom contract can differ between nodes.
-func IsBuiltIn(name string) bool {
+func (r Registry) IsBuiltIn(name string) bool {
+	if name == commitment.Name {
+		_, isBuiltIn := r[name].(commitment.Contract)
+		return isBuiltIn || r[name] == nil
+	}
 	return name == "records" || consortium.IsBuiltInContract(name)
 }

@@ -43,9 +43,11 @@ func (e *Executor) activateSharedVersions(config *consortium.Config) {
 		changed := &e.bindings[index]
 		switch {
 		case changed.scope != contract.Shared:
+		case config.HasRuleVersion(consortium.RuleVersion2) && changed.isCustom:
+			changed.version = config.Contracts[changed.name] // It lists no name of a built-in contract.
 		case config.HasRuleVersion(consortium.RuleVersion2):
 			changed.version = config.GetContractVersion(changed.name)
-		case changed.name == commitment.Name:
+		case changed.name == commitment.Name && !changed.isCustom:
 			changed.version = 0
 		default:
 			changed.version = 1
@@ -56,7 +58,7 @@ func (e *Executor) activateSharedVersions(config *consortium.Config) {
 // ListCustomNames returns the names of the custom contracts of scope.
 func (r Registry) ListCustomNames(scope contract.Scope) (names []string) {
 	for name, implementation := range r {
-		if implementation.Scope() == scope && !IsBuiltIn(name) {
+		if implementation.Scope() == scope && !r.IsBuiltIn(name) {
 			names = append(names, name)
 		}
 	}

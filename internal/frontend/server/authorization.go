@@ -10,6 +10,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/contract/records"
@@ -79,7 +80,8 @@ func authorizeWrite(grant *token.Grant, transaction *nerovav1.Transaction) error
 	contractName := getContractName(transaction)
 	// A governance approval is the company's vote on keys and members, not an application's write. Evidence and state
 	// claims speak for the company too, and use the same quota.
-	if contract.IsControlContract(contractName) && grant.Level < token.LevelAdmin {
+	isCustomPrivate := contractName == commitment.Name && !transaction.IsShared()
+	if contract.IsControlContract(contractName) && !isCustomPrivate && grant.Level < token.LevelAdmin {
 		return grant.CheckLevel(token.LevelAdmin)
 	}
 	if !grant.IsScoped() {

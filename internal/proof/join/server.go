@@ -135,7 +135,7 @@ func (s *Server) buildManifest(ctx context.Context) ([]byte, error) {
 			return errors.New("the snapshot may be of abandoned entries")
 		}
 		progress = query.GetProgress()
-		certified, err = commitment.GetCertified(query.GetState(commitment.Name), commitment.KindSnapshot)
+		certified, err = commitment.GetCertified(query.GetCommitmentState(), commitment.KindSnapshot)
 		return err
 	})
 	if err != nil {

@@ -59,7 +59,7 @@ func ProveHistory(
 func (b *builder) proveRow(
 	ctx context.Context, getTable TableFunc, current *custody.Container, lastIndex uint64,
 ) (*custody.Container, *receipt.StateProof, error) {
-	certified, err := commitment.GetCertified(b.query.GetState(commitment.Name), commitment.KindTable)
+	certified, err := commitment.GetCertified(b.query.GetCommitmentState(), commitment.KindTable)
 	if err != nil {
 		return nil, nil, err
 	}

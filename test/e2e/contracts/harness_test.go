@@ -36,6 +36,9 @@ const (
 	releaseStock = "stock"
 	// releasePrivateOnly lacks the shared contract, and has the private one of releaseFirst.
 	releasePrivateOnly = "private-only"
+	// These have one contract, called commitment.
+	releasePrivateCommitment = "private-commitment"
+	releaseSharedCommitment  = "shared-commitment"
 )
 
 const (
@@ -100,6 +103,10 @@ func TestMain(m *testing.M) {
 		command.Main(node.Extensions{Contracts: []contract.Contract{
 			chargeContract{privateContract, contract.Private, releaseFirst},
 		}})
+	case releasePrivateCommitment:
+		command.Main(node.Extensions{Contracts: []contract.Contract{chargeContract{"commitment", contract.Private, release}}})
+	case releaseSharedCommitment:
+		command.Main(node.Extensions{Contracts: []contract.Contract{chargeContract{"commitment", contract.Shared, release}}})
 	default:
 		command.Main(node.Extensions{Contracts: []contract.Contract{
 			chargeContract{privateContract, contract.Private, release},
@@ -121,12 +128,16 @@ func startCluster(t *testing.T, release string, companyCount, nodeCount int) *te
 }
 
 func createCluster(t *testing.T, release string, companyCount, nodeCount int) *testCluster {
+	return createClusterWithSpec(t, release, cluster.Spec{CompanyCount: companyCount, NodeCount: nodeCount})
+}
+
+func createClusterWithSpec(t *testing.T, release string, spec cluster.Spec) *testCluster {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Timeout)
 	t.Cleanup(cancel)
 	c := &testCluster{Cluster: clustertest.New(t), t: t, ctx: ctx}
 	c.selectRelease(release)
-	require.NoError(t, c.Create(ctx, cluster.Spec{CompanyCount: companyCount, NodeCount: nodeCount}))
+	require.NoError(t, c.Create(ctx, spec))
 	return c
 }
 

@@ -11,7 +11,8 @@ from nerova.receipt._merkle import HASH_BYTES, Tree, compute_hash
 _PRIVATE_TRANSACTION_KIND = 5
 _LEAF_SALT_BYTES = 16
 _SIGNATURE_BYTES = 64
-_SHARED_CONTRACTS = {"custody", "governance", "evidence", "commitment"}
+# A private contract of release 0.1.0 can be called "commitment".
+_SHARED_CONTRACTS = {"custody", "governance", "evidence"}
 
 
 @dataclasses.dataclass(frozen=True)
