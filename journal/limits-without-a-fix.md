@@ -101,7 +101,6 @@ pass the last forgotten date.
 
 | Limit | The fix, and its cost |
 |---|---|
-| A custom contract of release 0.1.0 that is named `commitment` stops the upgraded node (`TestCustomContractNamedCommitmentSurvivesTheUpgrade`). | Rule version 2 has frozen that name. Execution, state keys and the audit would have to resolve names by scope and rule version. |
 | Two hostile companies raise the others' private p99 about fourfold at the onset. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. No test can assert it on a shared machine. |
 | Between continents, a move of the leadership pauses that company's handoffs for 1 to 3 s. | Followers could keep standby links, which is a new protocol. The leadership page understated this pause. Why leaders there waited for processors was not examined again. |
 
