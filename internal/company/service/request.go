@@ -116,7 +116,9 @@ func NewCall(contracts execution.Registry, progress *replica.Progress, request R
 }
 
 // checkActivation refuses a private transaction whose contract some node of the company may lack.
-func checkActivation(contracts execution.Registry, progress *replica.Progress, transactions []ledger.Transaction) error {
+func checkActivation(
+	contracts execution.Registry, progress *replica.Progress, transactions []ledger.Transaction,
+) error {
 	for _, transaction := range transactions {
 		if name := transaction.Contract; !contracts.IsBuiltIn(name) && progress.Rules.Contracts[name] == 0 {
 			return fmt.Errorf(
