@@ -1,14 +1,14 @@
-# Catch-up starts slowly over a long round trip (open)
+# Catch-up started slowly over a long round trip
 
-**Found by** an independent model that tested the last fixes.
+**Found by** an independent model that tested the last fixes. No release had it.
 
-**Symptom.** A company that has missed 5,000 entries, and has one source at a round trip of 800 ms, needs about 13 s for
-them. 0.2.0 needs 3.9 s. The catch-up always completes.
+**Symptom.** A company that had missed 5,000 entries, and had one source at a round trip of 800 ms, needed 13.6 s for them.
 
-**Cause.** Read from the code, and not confirmed by bisection: `sourceState.adjustChunkSize` starts from as few as 32
-entries, with two chunks for each source. On such a link it only doubles the size in each round trip.
+**Cause.** Chunks grew by only a quarter in each round trip. A trace showed why: the link's minimum round trip covers 16 samples, so
+it still held the value from before the delay, and the whole response time counted as transfer time. Our first guess, the formula of
+the growth, was only half of it: correcting that alone changed nothing.
 
-**What a fix needs.** Chunks must start larger or grow faster where latency dominates the response time, without overloading
-a link of low bandwidth.
+**Fix.** The size follows the response time beyond the link's recent round trip, or beyond the minimum while the link is saturated.
+The same case took 4.6 s in one run, and 0.2.0 takes 3.9 s.
 
-**Test.** None. The only symptom is a duration, which depends on the machine's load.
+**Test.** `TestChunkSizeFollowsTheTransferTimeBeyondTheRoundTrip`.

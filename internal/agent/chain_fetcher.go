@@ -12,6 +12,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
+	"github.com/nerova-freight/ledger/internal/network/link"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -72,11 +73,16 @@ func (s *sourceState) estimateResponseTime(entryCount uint64) time.Duration {
 }
 
 // adjustChunkSize takes the entries of the response that took responseTime.
-func (s *sourceState) adjustChunkSize(entryCount int, roundTrip time.Duration) {
+func (s *sourceState) adjustChunkSize(entryCount int, status link.Status) {
 	s.responseEntryCount = uint64(entryCount)
-	targetTime := targetChunkTime + roundTrip
-	count := uint64(time.Duration(entryCount) * targetTime / max(s.responseTime, targetTime/maxChunkGrowth))
-	if s.responseTime > targetTime || count > s.chunkEntryCount {
+	// MinRoundTrip follows a longer route only after many samples, but RoundTrip includes the queues of a saturated link.
+	roundTrip := status.RoundTrip
+	if status.IsSaturated {
+		roundTrip = status.MinRoundTrip
+	}
+	transferTime := max(s.responseTime-roundTrip, targetChunkTime/maxChunkGrowth)
+	count := uint64(time.Duration(entryCount) * targetChunkTime / transferTime)
+	if transferTime > targetChunkTime || count > s.chunkEntryCount {
 		s.chunkEntryCount = count
 	}
 }
@@ -350,7 +356,7 @@ func (f *chainFetcher) receiveResponse(sender *peer, body []byte) error {
 		return err
 	}
 	sender.source.responseTime, sender.source.failureCount = max(1, f.now-request.sentAt), 0
-	sender.source.adjustChunkSize(len(response.Entries), f.peers.getLinkStatus(sender.name).MinRoundTrip)
+	sender.source.adjustChunkSize(len(response.Entries), f.peers.getLinkStatus(sender.name))
 	if end := answered.start + uint64(len(response.Entries)); end < answered.end {
 		f.chunks = slices.Insert(f.chunks, position+1, &chunk{start: end, end: answered.end})
 	}
