@@ -24,13 +24,13 @@ type orderingProgress struct {
 }
 
 // isStalled takes the status of runner. It reports that a quorum is reachable, and yet more proposers have failed in a
-// row than can be faulty, as they do if the companies refuse each other's block times.
+// row than can be faulty, and that the agent has refused a block as ahead of its clock.
 func (p *orderingProgress) isStalled(runner *agent.Runner, status agent.Status, faultCount int) bool {
 	if runner != p.runner || status.AppliedSlot != p.appliedSlot || status.MissingEntryCount > 0 ||
 		countUnreachableCompanies(status) > faultCount {
 		*p = orderingProgress{runner, status.AppliedSlot, status.ViewChangeCount}
 	}
-	return status.ViewChangeCount > p.viewChangeCount+uint64(faultCount)
+	return status.HasRefusedFutureBlock && status.ViewChangeCount > p.viewChangeCount+uint64(faultCount)
 }
 
 func countUnreachableCompanies(status agent.Status) (count int) {

@@ -23,6 +23,8 @@ func TestOrderingIsStalledAfterMoreFailedProposersThanFaults(t *testing.T) {
 		for member := range 4 {
 			status.Companies = append(status.Companies, agent.CompanyStatus{IsReachable: member >= next.unreachableCount})
 		}
+		require.False(t, progress.isStalled(runner, status, 1), "status %d without a refused block", index)
+		status.HasRefusedFutureBlock = true
 		require.Equal(t, next.isStalled, progress.isStalled(runner, status, 1), "status %d", index)
 	}
 }

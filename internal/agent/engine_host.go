@@ -26,6 +26,8 @@ type engineHost struct {
 	monitor        *proposerMonitor
 	getWallTime    func() time.Time
 	verifiedProofs map[string]uint64
+	// futureBlockSlot is the highest slot of a block that was TooNew.
+	futureBlockSlot uint64
 	// recentRequests holds the blocks that the engine has requested since its last output.
 	recentRequests []global.BlockID
 }
@@ -47,6 +49,7 @@ func (h *engineHost) CompareTime(id global.BlockID) global.Timeliness {
 	case block.time < now.Add(-maxAge).UnixMilli():
 		return global.TooOld
 	case block.time > now.Add(ClockTolerance).UnixMilli():
+		h.futureBlockSlot = max(h.futureBlockSlot, id.Slot)
 		return global.TooNew
 	}
 	return global.Timely

@@ -23,6 +23,8 @@ type Status struct {
 	IsViewActive    bool
 	ViewChangeCount uint64
 	AppliedSlot     uint64
+	// HasRefusedFutureBlock reports that a block for a slot after AppliedSlot was too far ahead of the clock.
+	HasRefusedFutureBlock bool
 	// CertifiedSlot is that of the highest known certificate, applied or not.
 	CertifiedSlot uint64
 	// MissingEntryCount is the number of certified entries that are not applied.
@@ -76,8 +78,9 @@ func (c *Core) GetStatus() Status {
 		NonParticipants: e.committedNonParticipants, View: e.view.View, Proposer: e.config.Members[e.view.Proposer].Name,
 		IsViewActive: e.view.IsActive, ViewChangeCount: c.viewChangeCount, Timeout: e.monitor.getTimeout(),
 		AppliedSlot: applied.Slot, CertifiedSlot: highest.Slot,
-		MissingEntryCount: highest.Size - min(highest.Size, applied.Size),
-		PendingBatchCount: len(e.batches.outbox) + len(e.batches.sender.own),
+		HasRefusedFutureBlock: e.host.futureBlockSlot > applied.Slot,
+		MissingEntryCount:     highest.Size - min(highest.Size, applied.Size),
+		PendingBatchCount:     len(e.batches.outbox) + len(e.batches.sender.own),
 	}
 	for index := range e.config.Members {
 		status.Companies = append(status.Companies, e.describeCompany(index))
