@@ -45,6 +45,8 @@ type Backup struct {
 	DownloadedBytes int64 `json:"downloaded_bytes"`
 	// Source is the node whose state files the backup has. The next run asks it first, to reuse them.
 	Source string `json:"source,omitempty"`
+	// HasAbandonedEntries reports that the company knew that an offline recovery has abandoned some of its shared entries.
+	HasAbandonedEntries bool `json:"has_abandoned_entries,omitempty"`
 }
 
 // CreateBackup copies the company's ledger from its running nodes to directory,
@@ -67,7 +69,7 @@ func CreateBackup(ctx context.Context, configFile string, extensions Extensions,
 	defer func() { err = errors.Join(err, lock.Close()) }()
 
 	startTime := time.Now().UTC()
-	progress, err := s.fetchBackup(ctx, directory, backup)
+	progress, err := s.fetchBackup(ctx, directory, &backup)
 	if err != nil {
 		return backup, err
 	}
@@ -96,12 +98,12 @@ func CreateBackup(ctx context.Context, configFile string, extensions Extensions,
 	return backup, s.writeBackupFile(directory, backup)
 }
 
-func (s *settings) fetchBackup(ctx context.Context, directory string, previous Backup) (catchup.Progress, error) {
+func (s *settings) fetchBackup(ctx context.Context, directory string, previous *Backup) (catchup.Progress, error) {
 	mesh, err := s.newDialOnlyMesh()
 	if err != nil {
 		return catchup.Progress{}, err
 	}
-	names, err := s.updateBackupNodes(ctx, mesh, directory)
+	names, err := s.updateBackupNodes(ctx, mesh, directory, previous)
 	if err != nil {
 		return catchup.Progress{}, err
 	}
@@ -132,8 +134,11 @@ func (s *settings) fetchBackup(ctx context.Context, directory string, previous B
 
 // updateBackupNodes asks the configured peers, and the members that the previous backup in directory found, for the
 // revocations and the current members. It stores both there, gives mesh the members, and returns all names. A node of
-// an earlier release does not answer.
-func (s *settings) updateBackupNodes(ctx context.Context, mesh *transport.Mesh, directory string) ([]string, error) {
+// an earlier release does not answer. It sets backup.HasAbandonedEntries, or fails if the company needs the previous
+// backup to rejoin the shared chain.
+func (s *settings) updateBackupNodes(
+	ctx context.Context, mesh *transport.Mesh, directory string, backup *Backup,
+) ([]string, error) {
 	nodesFile := filepath.Join(directory, backupNodesFileName)
 	addresses, members := map[string]string{}, map[string]string{}
 	if data, err := os.ReadFile(nodesFile); err == nil {
@@ -142,10 +147,17 @@ func (s *settings) updateBackupNodes(ctx context.Context, mesh *transport.Mesh, 
 	maps.Copy(addresses, s.config.GetPeerAddresses())
 	mesh.SetPeers(addresses)
 	list, _ := readRevocations(directory) // The nodes' lists replace a damaged one.
+	hasAbandonedEntries := false
 	for _, answer := range fetchRevocations(ctx, mesh, slices.Collect(maps.Keys(addresses))) {
+		hasAbandonedEntries = hasAbandonedEntries || answer.HasAbandonedEntries
 		list = list.merge(answer.revocationList)
 		maps.Copy(members, answer.Members)
 	}
+	if hasAbandonedEntries && !backup.HasAbandonedEntries && !backup.Time.IsZero() {
+		return nil, fmt.Errorf("an offline recovery has abandoned shared entries of the company, which can rejoin only "+
+			"from a backup without them; keep the backup in %s, and use another directory", directory)
+	}
+	backup.HasAbandonedEntries = hasAbandonedEntries
 	err := s.writeRevocations(directory, list)
 	if len(members) > 0 {
 		data, _ := json.Marshal(members) // Strings cannot fail.

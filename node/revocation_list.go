@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/storage"
@@ -49,6 +50,8 @@ type revocationAnswer struct {
 	UsableKeys []ed25519.PublicKey `json:"usable_keys,omitempty"`
 	// Members holds the address of each node in the membership.
 	Members map[string]string `json:"members,omitempty"`
+	// HasAbandonedEntries is the result of replica.Query.HasAbandonedEntries.
+	HasAbandonedEntries bool `json:"has_abandoned_entries,omitempty"`
 }
 
 func (l revocationList) merge(other revocationList) revocationList {
@@ -106,7 +109,12 @@ func (s *settings) writeRevocations(directory string, list revocationList) error
 
 func (n *node) serveRevocations(_ string, stream net.Conn) {
 	status := n.log.Status()
-	answer := revocationAnswer{n.getRevocations(status), n.listPublicSigningKeys(), map[string]string{}}
+	answer := revocationAnswer{n.getRevocations(status), n.listPublicSigningKeys(), map[string]string{}, false}
+	// A node that cannot read its state serves no backup either.
+	_ = n.replica.Query(n.ctx, func(query *replica.Query) error {
+		answer.HasAbandonedEntries = query.HasAbandonedEntries()
+		return nil
+	})
 	for _, member := range status.Members {
 		answer.Members[member.Name] = member.Address
 	}

@@ -307,6 +307,45 @@ func TestCompaniesThatMissedARecoveryExchangeNoAbandonedEntries(t *testing.T) {
 	})
 }
 
+// TestCompanyCatchesUpAfterMostOfItsEpochHasLeft has a company that reaches fewer than 2f members of its own epoch.
+func TestCompanyCatchesUpAfterMostOfItsEpochHasLeft(t *testing.T) {
+	t.Parallel()
+	o := &outage{clustertest.Start(t, cluster.Spec{CompanyCount: 7, NodeCount: 1, GlobalEngine: "pbft"}), t, t.TempDir()}
+	ctx, lagging := newTestContext(t), o.Companies[6]
+	require.NoError(t, o.Kill(ctx, lagging.Nodes...))
+	for index := 5; index >= 3; index-- {
+		removed := o.Companies[index]
+		enactChange(t, o.Cluster, o.Companies[:min(index+1, 5)], "remove-company", removed.Name, "--fault-count", "1")
+		require.NoError(t, o.Kill(ctx, removed.Nodes...))
+	}
+	require.NoError(t, o.StartAndWait(ctx, lagging.Nodes...))
+	o.registerContainer(lagging)
+}
+
+func TestBackupOfAbandonedEntriesReplacesNoEarlierBackup(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	ctx, holder := newTestContext(t), o.Companies[3]
+	lostContainer, _ := o.registerContainer(holder)
+	o.recoverFromBackups(3)
+	require.NoError(t, o.StartAndWait(ctx, holder.Nodes...))
+	o.waitForStatusText(holder, "an offline recovery has abandoned")
+	o.runAs(holder, "record", "put", "booking", "1") // It commits after the record of the abandonment.
+
+	arguments := []string{"backup", "create", "--config", holder.Nodes[0].ConfigFile}
+	o.requireOutput(holder, "use another directory", append(arguments, o.getPath(holder.Name))...)
+	for range 2 {
+		o.runAs(holder, append(arguments, o.getPath("later-backup"))...)
+	}
+
+	require.NoError(t, o.Kill(ctx, holder.Nodes...))
+	o.restoreBackup(holder)
+	o.runAs(holder, "company", "rotate-key", "--dir", holder.Files.Directory)
+	require.NoError(t, o.StartAndWait(ctx, holder.Nodes...))
+	enactChange(t, o.Cluster, o.Companies[:3], "update-company", holder.Files.GetPath(founding.MemberFileName))
+	o.registerContainer(holder)
+	o.requireOutput(holder, "not registered", "container", "show", lostContainer)
+}
+
 func TestBackupWithAnAbandonedEntryRejoinsTheRecoveredChain(t *testing.T) {
 	o := startWithBackups(t, "pbft")
 	holder := o.Companies[3]
