@@ -14,4 +14,5 @@ leader now asks again at the start of each epoch and every 5 s, its agent restar
 a member of an earlier release, which cannot answer, confirms every
 key.
 
-**Test:** `TestNodeAddedAfterARestoreSignsOnlyWithKeysOfOtherMembers`, `TestAgentUsesAKeyThatBecomesUsableDuringAnEpoch`.
+**Test:** `TestNodeAddedAfterARestoreSignsOnlyWithKeysOfOtherMembers`, `TestAgentUsesAKeyThatBecomesUsableDuringAnEpoch`,
+`TestOnlyAMemberOfAnEarlierReleaseConfirmsKeysWithoutAnAnswer`.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/platform/durable"
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
@@ -66,7 +67,7 @@ func (n *node) isKeyUnconfirmed(key ed25519.PublicKey) bool {
 func (n *node) confirmKeys() error {
 	for interval := time.Duration(0); timing.Sleep(n.ctx, interval); {
 		previousKeys := n.unconfirmedKeys.Load()
-		hasKeys, isAnswered := n.requestKeyConfirmation(n.ctx)
+		hasKeys, isAnswered := n.requestKeyConfirmation(n.ctx, n.log.Status())
 		if runner := n.agent.Load(); runner != nil && n.unconfirmedKeys.Load() != previousKeys {
 			runner.ReloadKeys()
 		}
@@ -81,8 +82,8 @@ func (n *node) confirmKeys() error {
 }
 
 // requestKeyConfirmation confirms the keys that another member may use. hasKeys reports whether any was unconfirmed.
-func (n *node) requestKeyConfirmation(ctx context.Context) (hasKeys, isAnswered bool) {
-	keys, status := n.unconfirmedKeys.Load(), n.log.Status()
+func (n *node) requestKeyConfirmation(ctx context.Context, status companylog.Status) (hasKeys, isAnswered bool) {
+	keys := n.unconfirmedKeys.Load()
 	if keys == nil || len(*keys) == 0 || status.Generation == 1 {
 		return false, false
 	}
@@ -117,7 +118,7 @@ func (n *node) waitForAgentKeys(ctx context.Context) []ed25519.PrivateKey {
 	if slices.ContainsFunc(listPublicKeys(keys), func(key ed25519.PublicKey) bool {
 		return n.isKeyUnconfirmed(key) && !containsKey(n.revocations.Load().RetiredKeys, key)
 	}) {
-		n.requestKeyConfirmation(ctx)
+		n.requestKeyConfirmation(ctx, n.log.Status())
 	}
 	return n.waitForSigningKeys(ctx)
 }
