@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -12,7 +13,11 @@ import (
 	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
-const rollbackPollInterval = 50 * time.Millisecond
+const (
+	rollbackPollInterval = 50 * time.Millisecond
+	// leadershipCheckTimeout limits one attempt of getLostBatchNumber to reach a majority.
+	leadershipCheckTimeout = 5 * time.Second
+)
 
 // rollbackSearch is how far a node has searched the shared chain for a batch that its company has lost.
 type rollbackSearch struct {
@@ -48,8 +53,8 @@ func (m *stateMachine) monitorRollback() error {
 		if len(progress.UnknownBatches) != checkedCount {
 			checkedCount, err = len(progress.UnknownBatches), m.checkRollback(progress)
 		}
-		if runner := m.agent.Load(); err == nil && runner != nil && runner.GetStatus().LostBatchNumber != 0 {
-			err = m.newRollbackError(progress, "another company", runner.GetStatus().LostBatchNumber)
+		if number := m.getLostBatchNumber(); err == nil && number != 0 {
+			err = m.newRollbackError(progress, "another company", number)
 		}
 		if err != nil {
 			m.service.Stop("its company's disks were rolled back")
@@ -59,6 +64,26 @@ func (m *stateMachine) monitorRollback() error {
 		m.rollbackSearch.markChecked(progress)
 	}
 	return nil
+}
+
+// getLostBatchNumber returns agent.Status.LostBatchNumber if a majority confirms that the agent's term has not ended,
+// and else 0. The agent of a deposed leader takes its successor's batches for lost ones.
+func (n *node) getLostBatchNumber() uint64 {
+	term := n.service.GetView().Term // The agent is replaced before the view.
+	runner := n.agent.Load()
+	if runner == nil {
+		return 0
+	}
+	number := runner.GetStatus().LostBatchNumber
+	if number == 0 {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, leadershipCheckTimeout)
+	defer cancel()
+	if n.service.WaitForReadIndex(ctx) != nil || n.log.Status().Term != term {
+		return 0
+	}
+	return number
 }
 
 // checkRollback fails if the shared chain holds a batch that the company's log did not create, but that a key
