@@ -97,6 +97,19 @@ a fresh id has the date of forgotten ones. It may be the retry of one, and the n
 or run a request twice. Keeping ids for longer only raises the 16 windows. Undated ids work meanwhile, and the refusals end when the clocks
 pass the last forgotten date.
 
+**Companies that missed a recovery exchange its abandoned entries** (`TestCompaniesThatMissedARecoveryExchangeNoAbandonedEntries`).
+Those entries have valid certificates, so only a participant can tell. We built a rule that fetches nothing before 2f other members have
+been heard. It fixed this test, but a company that had been down while three of seven left then never caught up
+(`TestCompanyCatchesUpAfterMostOfItsEpochHasLeft`), so we undid it. A silent member may have left or may have recovered, and the abandoned
+entries can say that it has left. Catching up across epochs conflicts here with never showing an abandoned entry. No position is reused.
+
+**A backup with an abandoned entry cannot rejoin whole** (`TestBackupWithAnAbandonedEntryRejoinsTheRecoveredChain`). Its private chain has
+a marker with the abandoned root, and later private entries can depend on those entries through holder conditions and linked writes. Keeping
+that chain keeps the abandoned entries in the company ledger, and cutting it loses acknowledged writes. So the promise that a restore keeps
+earlier positions conflicts with one shared order, unless a ledger can hold both branches, which is a new format. We once built a restore that
+wrote only the current records into a new ledger. It rejoined, but lost all histories, positions, request ids and the state of custom
+contracts, and is not included. `backup create` now [keeps the earlier backup](bug-backup-of-abandoned-entries-replaces-usable-one.md).
+
 ## Open, with a fix that was not made
 
 | Limit | The fix, and its cost |
