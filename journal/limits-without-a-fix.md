@@ -86,6 +86,12 @@ result in one run, and execute in the other. Refusing every request that might b
 outcome that a client has seen, and an undated id of a shared request would be refused for good. A restore faces the same choice for a retry
 in the log, and runs it. More copies of the ids would only move the limit.
 
+**A company that has lost every manifest needs a backup** (`TestCompanyRecoversAfterEveryNodeHasLostAllThreeManifests`). We added a
+[third file in another directory](bug-lost-state-directory-prevents-a-restore.md), which moves this limit and cannot remove it. Only the
+manifest holds the agent's votes and the unordered batches from before the log's trim point. Two runs that differ in a vote leave the same
+chains, so a company that resumed could contradict itself. A restore drops the votes anyway, and could in principle derive the rest from the
+chains. That was not built; `backup writes` lists their entries.
+
 **Without counts, a node cannot always use a later flush** (`TestUncountedIDsAreTakenFromANodeThatHasExpiredButNotPurgedThem`). We
 [extended the proof](bug-expired-ids-prevent-a-rebuild.md) to all rows that remain. In this test one entry lies after the last expired dated
 id, and no node has its row. It had either an undated id that has expired, or a dated one that this flush needs and the later nodes have

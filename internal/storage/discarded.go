@@ -41,6 +41,13 @@ func (l layout) isWrong(name string) bool {
 	return exists || err != nil
 }
 
+// isReusable reports whether a node may take back the discarded storage in a subdirectory. One that has lost every
+// file of its state has no request id, and must not hide the storage of another node.
+func (l layout) isReusable(name string) bool {
+	names, _ := l.fs.List(l.getStatePath(name))
+	return len(names) > 0 && !l.isWrong(name)
+}
+
 func (l layout) discardCurrent() error {
 	if exists, err := l.exists(currentName); !exists {
 		return err
@@ -133,7 +140,8 @@ func (s *Storage) removeIfReplaced(ctx context.Context, name string, output io.W
 		return err
 	}
 	// The state goes first, so that a segment that must stay does not keep a second copy of it.
-	err = s.layout.fs.RemoveAll(s.layout.getStatePath(name))
+	err = errors.Join(
+		s.layout.fs.RemoveAll(s.layout.getManifestCopyPath(name)), s.layout.fs.RemoveAll(s.layout.getStatePath(name)))
 	for _, id := range ChainIDs {
 		err = errors.Join(err, s.GetChain(id).RemoveRedundantSegments(ctx, s.layout.getChainPath(name, id), output))
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
-// The entries of a storage directory. A storage consists of tables/, private/ and shared/.
+// The entries of a storage directory. A storage consists of tables/, private/, shared/ and manifest-copy.
 const (
 	// currentName is what Open opens.
 	currentName = "current"
@@ -40,6 +40,12 @@ type layout struct {
 func (l layout) getPath(name string) string { return l.fs.PathJoin(l.directory, name) }
 
 func (l layout) getStatePath(name string) string { return l.fs.PathJoin(l.directory, name, "tables") }
+
+// getManifestCopyPath returns a file that outlasts the loss of the state's directory. A restore needs no more than
+// that and the chains.
+func (l layout) getManifestCopyPath(name string) string {
+	return l.fs.PathJoin(l.directory, name, "manifest-copy")
+}
 
 func (l layout) getStateDirectory(name string) blob.Directory {
 	return blob.Directory{FS: l.fs, Path: l.getStatePath(name)}

@@ -18,7 +18,7 @@ type SalvageSource struct {
 	*Inventory
 	// Name is that of its subdirectory.
 	Name string
-	// IsReusable reports a discarded storage whose state is not known to be wrong.
+	// IsReusable reports a discarded storage whose state is neither known to be wrong nor lost whole.
 	IsReusable bool
 	// VisitKeyspace is lsm.Manifest.SalvageKeyspace. An error can also mean that its node is unreachable.
 	VisitKeyspace func(ctx context.Context, keyspace byte, visit func(lsm.Fragment) error) error
@@ -68,7 +68,7 @@ func (l layout) openSalvageSource(ctx context.Context, name string, mayRepair bo
 	visitKeyspace := func(_ context.Context, keyspace byte, visit func(lsm.Fragment) error) error {
 		return manifest.State.SalvageKeyspace(directory, keyspace, repairFile, visit)
 	}
-	isReusable := name != currentName && !l.isWrong(name)
+	isReusable := name != currentName && l.isReusable(name)
 	return SalvageSource{Inventory: inventory, Name: name, IsReusable: isReusable, VisitKeyspace: visitKeyspace}, nil
 }
 

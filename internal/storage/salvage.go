@@ -20,7 +20,7 @@ import (
 type FetchRecordFunc func(id ChainID, number uint64) (chain.Segment, error)
 
 // ListDiscardedInventories returns the inventories of the discarded storages in directory whose manifest isUsable
-// accepts, the longest private chain first. Their other files may be damaged. It leaves out those of DiscardAsWrong.
+// accepts, the longest private chain first. Their other files may be damaged. It lists only reusable ones.
 func ListDiscardedInventories(
 	ctx context.Context, fs vfs.FS, directory string, options Options, isUsable func(*Manifest) bool,
 	fetchRecord FetchRecordFunc,
@@ -28,7 +28,7 @@ func ListDiscardedInventories(
 	paths := layout{fs: fs, directory: directory}
 	for _, name := range paths.listDiscardedNames() {
 		manifest, err := paths.readManifest(name)
-		if err != nil || manifest.CheckIsComplete() != nil || !isUsable(manifest) || paths.isWrong(name) {
+		if err != nil || manifest.CheckIsComplete() != nil || !isUsable(manifest) || !paths.isReusable(name) {
 			continue
 		}
 		inventory := &Inventory{Manifest: manifest}
@@ -53,7 +53,7 @@ func ListDiscardedInventories(
 
 // readManifest returns the manifest of the closed storage in a subdirectory.
 func (l layout) readManifest(name string) (*Manifest, error) {
-	stateManifest, err := lsm.SalvageManifest(l.fs, l.getStatePath(name))
+	stateManifest, err := lsm.SalvageManifest(l.fs, l.getStatePath(name), l.getManifestCopyPath(name))
 	if err != nil {
 		return nil, err
 	}

@@ -152,7 +152,7 @@ func TestRestoreAfterACrashAndTheLossOfAllStateFilesKeepsEveryWrite(t *testing.T
 	c.putBookings(company, 0, bookingCount)
 	require.NoError(t, c.Kill(c.newContext(), company.Nodes...))
 	for _, member := range company.Nodes {
-		clustertest.RemoveStateFiles(t, member, "plshdn")
+		require.NoError(t, os.RemoveAll(filepath.Join(member.DataDirectory, "ledger", "current", "tables")))
 	}
 	// Nodes without a state still elect a leader, which commits their last entries. No status shows when it has.
 	source := filepath.Join(company.Nodes[0].DataDirectory, "ledger", "discarded-1")

@@ -22,11 +22,12 @@ func TestCompanyRecoversAfterEveryNodeHasLostItsRequestIDs(t *testing.T) {
 	c.expectFailedFetch(t)
 }
 
-func TestCompanyRecoversAfterEveryNodeHasLostBothManifests(t *testing.T) {
+func TestCompanyRecoversAfterEveryNodeHasLostAllThreeManifests(t *testing.T) {
 	c := newUpgradedCompany(t, 1, 10, 0, 0)
 	for _, node := range c.nodes {
 		require.NoError(t, node.fs.Remove(tablesDirectory+"/manifest"))
 		require.NoError(t, node.fs.Remove(tablesDirectory+"/manifest-spare"))
+		require.NoError(t, node.fs.Remove("ledger/current/manifest-copy"))
 	}
 	c.expectFailedFetch(t)
 }

@@ -249,6 +249,17 @@ func TestNodeWithoutItsManifestSuppliesRows(t *testing.T) {
 	c.requireRebuiltState(0)
 }
 
+func TestCompanyRecoversAfterEveryNodeHasLostBothManifests(t *testing.T) {
+	c := newUpgradedCompany(t, 1, 10, 0, 0)
+	for _, node := range c.nodes {
+		require.NoError(t, node.fs.Remove(tablesDirectory+"/manifest"))
+		require.NoError(t, node.fs.Remove(tablesDirectory+"/manifest-spare"))
+	}
+	c.discardLedgers()
+	require.NoError(t, c.fetchState(0, "1", "2"))
+	c.requireRebuiltState(0)
+}
+
 func TestRetiredKeysAreTakenFromAnotherNode(t *testing.T) {
 	c := newDamagedCompany(t, 1, 5, 0)
 	for index, node := range c.nodes {

@@ -167,18 +167,26 @@ func WriteManifest(fs vfs.FS, directory string, manifest *Manifest) error {
 	if err := durable.SyncDirectory(fs, directory); err != nil {
 		return err
 	}
-	data := codec.AppendBytes(nil, manifest.Encode())
-	data = append(data, make([]byte, -(len(data)+manifestChecksumBytes)&(manifestPageBytes-1))...)
-	data = binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data))
+	data := manifest.encodeCopy()
 	if err := durable.WriteBytes(fs, fs.PathJoin(directory, manifestFileName), bytes.Repeat(data, 2)); err != nil {
 		return err
 	}
-	// The commit is durable, so a failure to write the spare file must not fail it.
-	if spare, err := fs.Create(fs.PathJoin(directory, spareManifestFileName), vfs.WriteCategoryUnspecified); err == nil {
+	writeSpareFile(fs, fs.PathJoin(directory, spareManifestFileName), data)
+	return nil
+}
+
+func (m *Manifest) encodeCopy() []byte {
+	data := codec.AppendBytes(nil, m.Encode())
+	data = append(data, make([]byte, -(len(data)+manifestChecksumBytes)&(manifestPageBytes-1))...)
+	return binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data))
+}
+
+// writeSpareFile ignores errors, because the commit that data describes is durable already.
+func writeSpareFile(fs vfs.FS, path string, data []byte) {
+	if spare, err := fs.Create(path, vfs.WriteCategoryUnspecified); err == nil {
 		_, _ = spare.Write(data)
 		_ = errors.Join(spare.Sync(), spare.Close())
 	}
-	return nil
 }
 
 // ReadManifest returns the manifest of the tree in directory, without opening the tree.
@@ -186,11 +194,15 @@ func ReadManifest(fileSystem vfs.FS, directory string) (*Manifest, error) {
 	return readManifestFile(fileSystem, fileSystem.PathJoin(directory, manifestFileName))
 }
 
-// SalvageManifest is ReadManifest, but falls back to the spare file, which may describe an earlier commit.
-func SalvageManifest(fileSystem vfs.FS, directory string) (*Manifest, error) {
+// SalvageManifest is ReadManifest, but falls back to the spare file and then to copyPath, the tree's
+// Options.ManifestCopyPath. Those may describe an earlier commit.
+func SalvageManifest(fileSystem vfs.FS, directory, copyPath string) (*Manifest, error) {
 	manifest, err := ReadManifest(fileSystem, directory)
-	if errors.Is(err, damage.ErrDamaged) {
-		if spare, err := readManifestFile(fileSystem, fileSystem.PathJoin(directory, spareManifestFileName)); err == nil {
+	if !errors.Is(err, damage.ErrDamaged) {
+		return manifest, err
+	}
+	for _, path := range []string{fileSystem.PathJoin(directory, spareManifestFileName), copyPath} {
+		if spare, err := readManifestFile(fileSystem, path); err == nil {
 			return spare, nil
 		}
 	}

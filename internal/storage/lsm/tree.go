@@ -50,6 +50,8 @@ type Options struct {
 	ReserveBytes int64
 	// OnRepair, if set, is called with the damage that a file's parity has repaired.
 	OnRepair func(cause error)
+	// ManifestCopyPath, unless empty, is a file outside the tree's directory that gets a copy of each manifest.
+	ManifestCopyPath string
 }
 
 // Tree is an open tree. It is safe for concurrent use.
@@ -116,8 +118,15 @@ func (t *Tree) loadManifest() error {
 		file.set = t.files
 	}
 	t.nextFileNumber.Store(manifest.nextFileNumber)
+	t.writeManifestCopy(manifest)
 	t.current.Store(newVersion(manifest))
 	return nil
+}
+
+func (t *Tree) writeManifestCopy(manifest *Manifest) {
+	if path := t.options.ManifestCopyPath; path != "" {
+		writeSpareFile(t.files.FS, path, manifest.encodeCopy())
+	}
 }
 
 // AcquireVersion returns the committed contents. The caller releases them.
@@ -147,6 +156,7 @@ func (t *Tree) editManifest(edit func(*Manifest) error) error {
 	if err != nil {
 		return t.SetError(err)
 	}
+	t.writeManifestCopy(next)
 	t.current.Store(newVersion(next))
 	previous.Release()
 	return nil

@@ -51,6 +51,7 @@ type Options struct {
 	ReserveBytes           int64
 	DisableBackgroundWork  bool
 	OnRepair               func(cause error)
+	ManifestCopyPath       string
 }
 
 // Store is one lane of an open state store. The lanes share their files and their sticky error. All
@@ -95,6 +96,7 @@ func OpenLanes(fs vfs.FS, directory string, options Options, laneCount int) ([]*
 	tree, err := lsm.Open(fs, directory, lsm.Options{
 		IndexBytes: options.IndexBytes, TableBytes: options.TableBytes, ReserveBytes: options.ReserveBytes,
 		DisableBackgroundWork: options.DisableBackgroundWork, OnRepair: options.OnRepair,
+		ManifestCopyPath: options.ManifestCopyPath,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open state store %s: %w", directory, err)
