@@ -16,6 +16,7 @@ const markerTargetBytes = 64 << 10
 type unmarkedSlot struct {
 	*sharedlane.Summary
 	writtenKeyHashes []uint64
+	undoLog          sharedlane.UndoLog
 	// hasUnknownWrites reports that the slot was executed before Open.
 	hasUnknownWrites bool
 	// followingRecords hold the shared rows at the end of this slot, so they follow its marker directly.
@@ -69,6 +70,7 @@ func (s *sharedState) canMarkSlot(slot uint64) bool {
 // not applied. The driver calls it at an interval that exceeds the usual time of a commit.
 func (r *Replica) RepeatLostMarkers() (Output, error) {
 	return r.runStep(func() error {
+		r.countCertificateStall()
 		s := &r.shared
 		isLost := s.awaitedSlot > r.marked.Checkpoint.Slot
 		s.awaitedSlot = s.proposedSlot

@@ -85,13 +85,17 @@ func (r resolvedRequest) encodeRecord(slot uint64) []byte {
 	return append(codec.AppendUint([]byte{recordResolved}, slot), r.fields...)
 }
 
-// appendResolvedRequests appends an element for each of the concatenated unresolved records.
-func appendResolvedRequests(resolved []resolvedRequest, records []byte, lane *sharedlane.Lane) []resolvedRequest {
+// appendResolvedRequests appends an element for each of the concatenated unresolved records whose rows source knows.
+func appendResolvedRequests(
+	resolved []resolvedRequest, records []byte, source sharedlane.RevertedState,
+) []resolvedRequest {
 	for reader := codec.NewReader(records); reader.ReadUint8() == recordUnresolved; {
 		encoded := reader.GetUnread()
 		request := readRequest(reader, reader, contract.Private)
-		if reader.Err() == nil {
-			reads := lane.CollectSharedReads(request.Body)
+		if reader.Err() != nil {
+			break
+		}
+		if reads, isKnown := source.CollectSharedReads(request.Body); isKnown {
 			fields := append(execution.AppendSharedReads(nil, reads), encoded[:len(encoded)-reader.Len()]...)
 			resolved = append(resolved, resolvedRequest{reads, fields})
 		}
@@ -128,6 +132,15 @@ func (r *Replica) acceptResolvedRequests(requests []resolvedRequest) {
 		}
 		preceding := &s.unmarked[slot-r.marked.Checkpoint.Slot-1]
 		preceding.followingRecords = append(preceding.followingRecords, record)
+	}
+}
+
+// acceptRevertedRequests proposes requests that have the rows at the end of slot, which is marked.
+func (r *Replica) acceptRevertedRequests(requests []resolvedRequest, slot uint64) {
+	if r.shared.pause == nil {
+		for _, request := range requests {
+			r.output.LaneRecords = append(r.output.LaneRecords, request.encodeRecord(slot))
+		}
 	}
 }
 

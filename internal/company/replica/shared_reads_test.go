@@ -12,7 +12,6 @@ import (
 	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func (h *harness) resolveRequest(record []byte) replica.Output {
@@ -93,9 +92,57 @@ func TestRequestWithTooManySharedRowsRunsNoTransaction(t *testing.T) {
 	}
 }
 
+// stallCertificate calls RepeatLostMarkers as the driver does in over 2 s.
+func (h *harness) stallCertificate() {
+	for range 10 {
+		_, err := h.replica.RepeatLostMarkers()
+		require.NoError(h, err)
+	}
+}
+
 func TestHolderConditionOnAnUncertifiedChangeCommitsDuringAnOutage(t *testing.T) {
 	h := newTariffHarnesses(t, 2)[0]
-	h.weave(1, makeBatch("company1", 1, tariffCall, h.makeRegistration()))
-	events := h.resolveRequest(h.makeHolderPut("a", "company1")).Requests
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Len(t, events, 1) })
+	makeHandoff := func(receiver string) ledger.Transaction {
+		operation := custody.Operation{Kind: custody.KindHandoff, Container: "CSQU3054383", Company: receiver}
+		return h.makeTransaction(custody.Name, operation)
+	}
+	requireCommitted := func(expected bool, events []replica.RequestEvent) {
+		t.Helper()
+		require.Len(t, events, 1)
+		require.Equal(t, expected, events[0].Outcomes[0].IsCommitted())
+	}
+	h.weave(1, makeBatch("company1", 1, h.makeRegistration()))
+	h.weave(2, makeBatch("company1", 2, tariffCall, makeHandoff("company2")))
+	executed := h.weave(3, makeBatch("company2", 1, makeHandoff("company3"))).Progress.Executed
+	request := h.makeHolderPut("a", "company1")
+	require.Empty(t, h.resolveRequest(request).Requests, "the certificate is not overdue yet")
+
+	h.stallCertificate()
+	first := h.resolveRequest(request).Requests
+	requireCommitted(true, first)
+	firstState := first[0].RequestState
+	requireCommitted(false, h.resolveRequest(h.makeHolderPut("b", "company3")).Requests)
+
+	// The first copy of the request follows the markers, and does not run.
+	require.Equal(t, firstState, h.certify(executed).Requests[0].RequestState)
+	requireCommitted(true, h.resolveRequest(h.makeHolderPut("c", "company3")).Requests)
+
+	h.weave(4, makeBatch("company3", 1, tariffCall, makeHandoff("company1")))
+	require.Empty(t, h.resolveRequest(h.makeHolderPut("d", "company1")).Requests, "each stall has its own timeout")
+}
+
+func TestRequestOnEarlierRowsIsDroppedIfTheCertificateOvertakesIt(t *testing.T) {
+	h := newTariffHarnesses(t, 2)[0]
+	executed := h.weave(1, makeBatch("company1", 1, tariffCall, h.makeRegistration())).Progress.Executed
+	h.stallCertificate()
+	request := h.makeHolderPut("a", "company1")
+	replica.MarkUnresolved(request)
+	h.replica.AddUnresolvedRecords(request)
+	task := h.replica.TakeSharedTask()
+	task.Execute()
+	h.certify(executed)
+	output, err := h.replica.FinishSharedTask(task)
+	require.NoError(t, err)
+	require.Len(t, output.LaneRecords, 1)
+	require.Empty(t, h.apply(output.LaneRecords...).Requests)
 }

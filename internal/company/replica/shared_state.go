@@ -26,6 +26,7 @@ type sharedState struct {
 	flushDemand  float64
 	flushedSlot  uint64
 	flushBarrier flushBarrier
+	stall        certificateStall
 	// retainsBlocks keeps executed blocks until the lane has flushed them, so that the log lane can flush
 	// alone. Only custom code can hang or diverge, so other nodes save that memory.
 	retainsBlocks bool

@@ -26,6 +26,8 @@ type SharedTask struct {
 	blocks           []taskBlock
 	lastAwaitedBatch uint64
 	unresolved       [][]byte
+	// undoLogs, unless nil, are those of the last slots, which unresolved precede.
+	undoLogs []sharedlane.UndoLog
 	// weaveSearch is nil unless the results are to be compared with a weave entry.
 	weaveSearch *weaveSearch
 
@@ -52,6 +54,9 @@ func (r *Replica) TakeSharedTask() *SharedTask {
 	}
 	task := r.takeBlockTask()
 	task.unresolved = r.unresolved.takeRecords(r.getWovenSlot(), task.slot+uint64(len(task.blocks)))
+	if len(task.blocks) == 0 {
+		task.undoLogs = r.listStalledUndoLogs()
+	}
 	if len(task.blocks)+len(task.unresolved) == 0 {
 		r.shared.task = nil
 	}
@@ -101,8 +106,9 @@ func (t *SharedTask) Execute() {
 		}
 	}
 	if t.err == nil && t.pause == nil {
+		source := t.lane.RevertSlots(t.undoLogs)
 		for _, records := range t.unresolved {
-			t.resolved = appendResolvedRequests(t.resolved, records, t.lane)
+			t.resolved = appendResolvedRequests(t.resolved, records, source)
 		}
 	}
 	if t.weaveSearch != nil {
@@ -125,7 +131,7 @@ func (t *SharedTask) executeBlock(block taskBlock) (canContinue bool) {
 		t.err = err
 		return false
 	}
-	result.WrittenKeyHashes = t.lane.TakeWrittenKeyHashes()
+	result.WrittenKeyHashes, result.UndoLog = t.lane.TakeWrittenKeyHashes(), t.lane.TakeUndoLog()
 	t.results = append(t.results, result)
 	t.slot++
 	return result.NextConfig == nil
@@ -172,7 +178,11 @@ func (r *Replica) acceptTask(task *SharedTask) error {
 		r.blocks.releaseBlocks(s.position.Checkpoint.Slot)
 	}
 	r.pauseSharedLane(task.pause)
-	r.acceptResolvedRequests(task.resolved)
+	if task.undoLogs == nil {
+		r.acceptResolvedRequests(task.resolved)
+	} else {
+		r.acceptRevertedRequests(task.resolved, task.slot-uint64(len(task.undoLogs)))
+	}
 	r.updateFlushBarrier()
 	return task.err
 }
@@ -183,7 +193,7 @@ func (r *Replica) acceptResult(result *sharedlane.Result) {
 	s.position.Advance(&result.Summary)
 	if result.Checkpoint.Slot > r.marked.Checkpoint.Slot {
 		r.outbox.clearKnownRequestLists(result.OwnBatches)
-		added := unmarkedSlot{Summary: &result.Summary, writtenKeyHashes: result.WrittenKeyHashes}
+		added := unmarkedSlot{Summary: &result.Summary, writtenKeyHashes: result.WrittenKeyHashes, undoLog: result.UndoLog}
 		s.unmarked = append(s.unmarked, added)
 	}
 	for _, batch := range result.OwnBatches {

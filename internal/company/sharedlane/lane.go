@@ -55,7 +55,7 @@ func Open(options Options, target *storage.Lane, position *Position) (*Lane, err
 	if err := LoadContainerTable(target.State, options.Contracts); err != nil {
 		return nil, err
 	}
-	writes := &writeTracker{State: target.State, seed: maphash.MakeSeed()}
+	writes := &writeTracker{Store: target.State, seed: maphash.MakeSeed()}
 	executor := execution.NewExecutor(options.Contracts, writes, options.CheckEngine)
 	executor.SetObserver(options.Observer)
 	l := &Lane{

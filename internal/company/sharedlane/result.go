@@ -56,6 +56,8 @@ type Result struct {
 	CustomContracts []string
 	// WrittenKeyHashes is set by the caller of ExecuteBlock, from Lane.TakeWrittenKeyHashes.
 	WrittenKeyHashes []uint64
+	// UndoLog is likewise from Lane.TakeUndoLog.
+	UndoLog UndoLog
 }
 
 // AppendSummary appends the fields of summary in order.

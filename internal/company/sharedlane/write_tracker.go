@@ -3,7 +3,7 @@ package sharedlane
 import (
 	"hash/maphash"
 
-	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/internal/storage/state"
 )
 
 // trackedHashCount is far above the number of rows that the unmarked slots usually write.
@@ -11,7 +11,7 @@ const trackedHashCount = 1 << 15
 
 // writeTracker is a contract.State that remembers, for each hash of a key, the last slot that wrote it.
 type writeTracker struct {
-	contract.State
+	*state.Store
 	seed maphash.Seed
 	// slot is the one that is executing, and openSlot the last one before the lane was opened.
 	slot, openSlot uint64
@@ -19,6 +19,9 @@ type writeTracker struct {
 	// keyHashes is the next result of TakeWrittenKeyHashes.
 	keyHashes      []uint64
 	listsKeyHashes bool
+	undoLog        UndoLog
+	// reverted replaces rows during RevertedState.CollectSharedReads.
+	reverted map[string]previousRow
 }
 
 func (t *writeTracker) recordWrite(key []byte) {
@@ -26,17 +29,18 @@ func (t *writeTracker) recordWrite(key []byte) {
 	t.lastSlots[hash%trackedHashCount] = t.slot
 	if t.listsKeyHashes {
 		t.keyHashes = append(t.keyHashes, hash)
+		t.recordPreviousRow(key)
 	}
 }
 
 func (t *writeTracker) Put(key, value []byte) {
 	t.recordWrite(key)
-	t.State.Put(key, value)
+	t.Store.Put(key, value)
 }
 
 func (t *writeTracker) Delete(key []byte) {
 	t.recordWrite(key)
-	t.State.Delete(key)
+	t.Store.Delete(key)
 }
 
 // GetLastWriteSlot returns a slot after which no transaction has written the row with a store key.
@@ -47,7 +51,7 @@ func (l *Lane) GetLastWriteSlot(key []byte) uint64 {
 // HashKey returns the hash of a store key. It is valid for this Lane only, and needs no lock.
 func (l *Lane) HashKey(key []byte) uint64 { return maphash.Bytes(l.writes.seed, key) }
 
-// EnableWrittenKeyHashes starts the list of TakeWrittenKeyHashes.
+// EnableWrittenKeyHashes starts the lists of TakeWrittenKeyHashes and TakeUndoLog.
 func (l *Lane) EnableWrittenKeyHashes() { l.writes.listsKeyHashes = true }
 
 // TakeWrittenKeyHashes returns the result of HashKey for each write since its last call.
