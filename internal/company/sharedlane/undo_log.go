@@ -15,7 +15,7 @@ type previousRow struct {
 }
 
 func (t *writeTracker) recordPreviousRow(key []byte) {
-	value, exists, isKnown := t.Store.GetCached(key)
+	value, exists, isKnown := t.GetCached(key)
 	t.undoLog = codec.AppendBytes(codec.AppendBytes(t.undoLog, key), value)
 	t.undoLog = codec.AppendBool(codec.AppendBool(t.undoLog, exists), isKnown)
 }
