@@ -33,6 +33,9 @@ type memoryBudget struct {
 	// The other pools hold a call's memory until its response is sent.
 	writes                           [contract.Shared + 1]*memoryPool
 	points, pages, receipts, imports *memoryPool
+	// forwardedPages holds the pages that other nodes have asked for. Those nodes hold memory of their own pages
+	// meanwhile, so with one pool the nodes would wait for each other.
+	forwardedPages *memoryPool
 }
 
 func newMemoryBudget() *memoryBudget {
@@ -43,10 +46,11 @@ func newMemoryBudget() *memoryBudget {
 			contract.Private: newMemoryPool("private writes", 96<<20),
 			contract.Shared:  newMemoryPool("shared writes", 96<<20),
 		},
-		points:   newMemoryPool("point reads", 128<<20),
-		pages:    newMemoryPool("pages", 160<<20),
-		imports:  newMemoryPool("imports", 192<<20),
-		receipts: newMemoryPool("receipts", 256<<20),
+		points:         newMemoryPool("point reads", 128<<20),
+		pages:          newMemoryPool("pages", 136<<20),
+		forwardedPages: newMemoryPool("pages for other nodes", 24<<20),
+		imports:        newMemoryPool("imports", 192<<20),
+		receipts:       newMemoryPool("receipts", 256<<20),
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/company/service"
+	"github.com/nerova-freight/ledger/internal/config/token"
 )
 
 func waitForUnsentCount(t *testing.T, pool *memoryPool, expected int) {
@@ -34,6 +35,15 @@ func TestOrdinaryJSONPageNeedsNoMoreThanItHasWaitedFor(t *testing.T) {
 	record := &nerovav1.Record{Key: "booking/1", Value: bytes.Repeat([]byte("a"), 200), Version: 1}
 	page := &nerovav1.ListRecordsResponse{Records: slices.Repeat([]*nerovav1.Record{record}, 10_000)}
 	require.NoError(t, current.reserveJSON(page))
+}
+
+func TestPageForAnotherNodeDoesNotWaitForThePagesOfClients(t *testing.T) {
+	forwarded := &call{budget: newMemoryBudget()}
+	forwarded.credential.peerGrant = &token.Grant{Name: "node2", Level: token.LevelRead}
+	_, err := forwarded.budget.pages.tryReserve(forwarded.budget.pages.limitBytes)
+	require.NoError(t, err)
+	require.NoError(t, forwarded.reservePage(t.Context()))
+	require.Equal(t, pageWorkingBytes, forwarded.response.byteCount)
 }
 
 func TestJSONTextIsChargedBeforeItIsBuilt(t *testing.T) {

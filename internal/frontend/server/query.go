@@ -288,6 +288,9 @@ func reserveScan(ctx context.Context, request readRequest) error {
 
 // reservePage waits for the memory to build a page.
 func (c *call) reservePage(ctx context.Context) error {
+	if c.credential.peerGrant != nil {
+		return c.reserveResponse(ctx, c.budget.forwardedPages, pageWorkingBytes)
+	}
 	if c.isJSON {
 		return c.reserveResponse(ctx, c.budget.pages, jsonPageWorkingBytes)
 	}
