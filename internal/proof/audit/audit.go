@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/company/sharedlane"
@@ -134,11 +133,8 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	}
 	a.executor = execution.NewExecutor(options.Contracts, a.state, options.CheckEngine)
 	a.executor.SetPrivateEntries(func(index uint64) ([]byte, error) {
-		page, err := options.Source.ReadPage(ctx, storage.PrivateChain, index)
-		reader := codec.NewReader(page)
-		reader.ReadVersion("audit page", formatVersion)
-		data := reader.ReadBytes()
-		a.readErr = cmp.Or(a.readErr, err, reader.Err())
+		data, err := a.private.readEarlierEntry(ctx, index)
+		a.readErr = cmp.Or(a.readErr, err)
 		return data, a.readErr
 	})
 	a.private = newCursor(options.Source, storage.PrivateChain, a.summary.PrivateSize)

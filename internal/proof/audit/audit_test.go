@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract"
@@ -39,20 +40,25 @@ func (s *recordedSource) ReadPage(_ context.Context, id storage.ChainID, start u
 	return s.pages[id], nil
 }
 
-// recordLedgers returns one node's ledger before and after its first shared writes.
-func recordLedgers(t *testing.T) (privateOnly, complete *recordedSource) {
+// startNode returns a client and the audit source of a company with one node.
+func startNode(t *testing.T) (*client.Client, audit.Source) {
 	company := clustertest.Start(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}).Companies[0]
 	writer, err := client.New(company.Profile, client.Options{RequestTimeout: clustertest.Timeout})
 	require.NoError(t, err)
-	defer writer.Close()
+	t.Cleanup(func() { require.NoError(t, writer.Close()) })
 	httpClient, err := company.NewHTTPClient()
 	require.NoError(t, err)
 	live := &audit.HTTPSource{Client: httpClient, URL: company.Nodes[0].HTTPURL}
 	require.ErrorContains(t, live.CheckAvailable(t.Context()), http.StatusText(http.StatusUnauthorized))
 	live.Token, err = company.Profile.LoadToken()
 	require.NoError(t, err)
+	return writer, live
+}
 
-	_, err = writer.Submit(t.Context(), client.Put("booking", []byte("1")),
+// recordLedgers returns one node's ledger before and after its first shared writes.
+func recordLedgers(t *testing.T) (privateOnly, complete *recordedSource) {
+	writer, live := startNode(t)
+	_, err := writer.Submit(t.Context(), client.Put("booking", []byte("1")),
 		client.PutIfVersion("booking", []byte("2"), 999))
 	require.NoError(t, err)
 	privateOnly = recordSource(t, live)
@@ -99,6 +105,18 @@ func requireViolation(t *testing.T, options audit.Options, expected string) {
 	_, isViolation := errors.AsType[*audit.Violation](err)
 	require.True(t, isViolation, "error: %v", err)
 	require.ErrorContains(t, err, expected)
+}
+
+func TestIncrementOfARecentEntryFetchesNoFurtherPage(t *testing.T) {
+	writer, live := startNode(t)
+	response, err := writer.Submit(t.Context(), client.Put("counter", []byte("1")),
+		client.Increment(&nerovav1.Increment{Key: "counter", By: 1}))
+	require.NoError(t, err)
+	require.Equal(t, nerovav1.Status_COMMITTED, response.Status)
+	// A recordedSource has no page that starts at the put.
+	report, err := audit.Run(t.Context(), newOptions(t, recordSource(t, live), records.Contract{}, custody.Contract{}))
+	require.NoError(t, err)
+	require.EqualValues(t, 2, report.TransactionCount)
 }
 
 func TestAudit(t *testing.T) {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ type cursor struct {
 	size uint64
 	page *codec.Reader
 	tree *chain.Tree
+	// recent holds the entries that were read from the present page, and previous those of the page before it.
+	recent, previous [][]byte
 
 	// The fields below describe the last entry read.
 	index uint64
@@ -51,7 +54,7 @@ func (c *cursor) readEntry(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		c.page = codec.NewReader(page)
+		c.page, c.recent, c.previous = codec.NewReader(page), nil, c.recent
 		c.page.ReadVersion("audit page", formatVersion)
 	}
 	c.data, c.leaf = c.page.ReadBytes(), c.leaf[:0]
@@ -70,7 +73,24 @@ func (c *cursor) readEntry(ctx context.Context) error {
 	}
 	c.leaf = append(c.leaf, c.data...)
 	c.tree.Append(c.leaf)
+	c.recent = append(c.recent, c.data)
 	return nil
+}
+
+// readEarlierEntry returns an entry that the cursor has passed. It asks the source only for one before the last two
+// pages.
+func (c *cursor) readEarlierEntry(ctx context.Context, index uint64) ([]byte, error) {
+	start := c.tree.GetSize()
+	for _, entries := range [][][]byte{c.recent, c.previous} {
+		if start -= uint64(len(entries)); index >= start {
+			return entries[index-start], nil
+		}
+	}
+	page, err := c.source.ReadPage(ctx, c.id, index)
+	reader := codec.NewReader(page)
+	reader.ReadVersion("audit page", formatVersion)
+	data := reader.ReadBytes()
+	return data, cmp.Or(err, reader.Err())
 }
 
 // readKind reads an entry that must be of the given kind.
