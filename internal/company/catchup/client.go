@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -98,8 +99,13 @@ func (c *Client) Fetch(ctx context.Context, target Target) (Progress, error) {
 	snapshot, err := c.openSnapshot(ctx, target)
 	if err == nil {
 		progress, err = (&fetchJob{Client: c, target: target, snapshot: snapshot}).fetchFiles(ctx)
+		if errors.Is(err, storage.ErrDamaged) {
+			// The source may be the only node with a block of its newest entries, and never repair it before this
+			// node has applied them again.
+			progress, err = c.fetchDiscarded(ctx, target, snapshot.source, err)
+		}
 	} else {
-		progress, err = c.fetchDiscarded(ctx, target, err)
+		progress, err = c.fetchDiscarded(ctx, target, "", err)
 	}
 	c.updateStallTimeout(err)
 	c.fetchErr.Store(&err)
@@ -130,6 +136,8 @@ type fetchJob struct {
 	*Client
 	target   Target
 	snapshot offeredSnapshot
+	// damagedSource, unless empty, offers a snapshot that could not be completed.
+	damagedSource string
 	// lostFiles lists the state files of a discarded storage that no source has supplied.
 	lostFiles   []blob.Descriptor
 	incoming    *storage.Incoming

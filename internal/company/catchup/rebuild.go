@@ -35,9 +35,12 @@ func (j *fetchJob) rebuildState(ctx context.Context) error {
 	defer poller.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	polled := j.target
+	polled.Sources = slices.DeleteFunc(slices.Clone(polled.Sources),
+		func(node string) bool { return node == j.damagedSource })
 	poller.Go(func() {
 		for timing.Sleep(ctx, offerPollInterval) {
-			if _, err := j.openSnapshot(ctx, j.target); err == nil {
+			if _, err := j.openSnapshot(ctx, polled); err == nil {
 				cancel(errSnapshotOffered)
 			}
 		}

@@ -17,9 +17,12 @@ const (
 	remoteDiscardedSource = "another node's discarded ledger"
 )
 
-// fetchDiscarded is the fallback of Fetch if no node offers a snapshot, which offerErr explains. It completes any
-// discarded storage of this node that satisfies target or, if it has none, one of another node.
-func (c *Client) fetchDiscarded(ctx context.Context, target Target, offerErr error) (progress Progress, _ error) {
+// fetchDiscarded is the fallback of Fetch if no node offers a snapshot, or damagedSource an incomplete one, which
+// offerErr explains. It completes any discarded storage of this node that satisfies target or, if it has none, one of
+// another node.
+func (c *Client) fetchDiscarded(
+	ctx context.Context, target Target, damagedSource string, offerErr error,
+) (progress Progress, _ error) {
 	if target.MustBeCurrent || target.IgnoresDiscarded {
 		return progress, offerErr
 	}
@@ -35,7 +38,10 @@ func (c *Client) fetchDiscarded(ctx context.Context, target Target, offerErr err
 	}
 	target.MustVerifyLocal = true // An earlier attempt may have linked a segment that is damaged now.
 	for _, inventory := range inventories {
-		job := &fetchJob{Client: c, target: target, snapshot: offeredSnapshot{source: source, inventory: inventory}}
+		job := &fetchJob{
+			Client: c, target: target, snapshot: offeredSnapshot{source: source, inventory: inventory},
+			damagedSource: damagedSource,
+		}
 		var err error
 		if progress, err = job.fetchFiles(ctx); err == nil {
 			return progress, nil

@@ -49,6 +49,14 @@ func TestStorageThatHasLostItsManifestIsTakenBack(t *testing.T) {
 	company.restoreNode(t, "alone", 500)
 }
 
+func TestDiscardedStorageIsTakenBackIfTheOnlySnapshotLacksABlock(t *testing.T) {
+	company := newCompany(t, map[string]int{"behind": 100, "damaged": 500})
+	number := company["damaged"].Storage.Private.GetDurableSegmentCount() - 1
+	company["damaged"].FlipBit(fmt.Sprintf("current/private/%010d.segment", number))
+	company["behind"].discardStorage(t)
+	company.restoreNode(t, "behind", 100, "damaged")
+}
+
 func TestEachDiscardedStorageIsTried(t *testing.T) {
 	company := newCompany(t, map[string]int{"alone": 500})
 	node := company["alone"]

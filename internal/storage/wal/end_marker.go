@@ -53,21 +53,32 @@ func (l *Log) writeEndMarker(syncCount uint64) error {
 	return durable.SyncDirectory(l.fs, l.directory)
 }
 
-func (r *recovery) readEndMarker() error {
+// readEndMarker returns a zero header if the marker is missing or invalid.
+func (r *recovery) readEndMarker() (frameHeader, error) {
 	path := r.fs.PathJoin(r.directory, endMarkerFileName)
 	file, err := r.fs.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return frameHeader{}, nil
 	}
 	if err != nil {
-		return err
+		return frameHeader{}, err
 	}
 	data, err := io.ReadAll(io.NewSectionReader(damage.SalvagingReader{File: file}, 0, frameHeaderBytes))
 	if err := errors.Join(err, file.Close()); err != nil {
-		return fmt.Errorf("read %s: %w", path, err)
+		return frameHeader{}, fmt.Errorf("read %s: %w", path, err)
 	}
-	if header, isValid := decodeFrameHeader(data); isValid && header.logID == r.writer.logID {
-		r.endMarkerAtOpen = header.number
+	header, _ := decodeFrameHeader(data)
+	return header, nil
+}
+
+// checkEndIsReadable keeps unreadable frames from being dropped as a torn write, since the error may pass. Without a
+// readable marker the whole disk may have failed, which is no damage of this log.
+func (r *recovery) checkEndIsReadable(marker frameHeader) error {
+	switch {
+	case r.readErr == nil || marker.logID == r.writer.logID && marker.number != 0 && marker.number <= r.syncCount:
+		return nil
+	case marker.number == 0:
+		return r.readErr
 	}
-	return nil
+	return fmt.Errorf("%w: frame %d is unreadable: %w", ErrDamaged, marker.number, r.readErr)
 }

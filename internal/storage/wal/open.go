@@ -78,14 +78,20 @@ func (r *recovery) recoverLog() error {
 	}
 	r.syncCount = lastHeader.number
 	r.writer.hasOlderVersion = lastHeader.version < formatVersion
+	marker, err := r.readEndMarker()
+	if err != nil {
+		return err
+	}
+	var laterFrameErr error
 	for _, torn := range r.tornSegments {
 		data, err := r.readFileRange(torn.fileNumber, 0, torn.fileBytes)
 		if err != nil {
 			return err
 		}
-		if err := r.checkNoLaterFrame(torn, data); err != nil {
-			return err
-		}
+		laterFrameErr = cmp.Or(laterFrameErr, r.checkNoLaterFrame(torn, data))
+	}
+	if err := cmp.Or(r.checkEndIsReadable(marker), laterFrameErr); err != nil {
+		return err
 	}
 	if r.syncCount == 0 {
 		var logID [8]byte
@@ -95,9 +101,10 @@ func (r *recovery) recoverLog() error {
 		return err
 	}
 	r.firstPendingIndex = r.getLastIndexLocked() + 1
-	if err := r.readEndMarker(); err != nil {
-		return err
+	if marker.logID == r.writer.logID {
+		r.endMarkerAtOpen = marker.number
 	}
+	r.isRecovered = true
 	return r.prepareForWriting()
 }
 
@@ -123,6 +130,13 @@ func (r *recovery) listSegments() error {
 		}
 		header, isValid := decodeFrameHeader(data)
 		found := segment{fileNumber: fileNumber, start: header.number, fileBytes: info.Size()}
+		if !isValid && r.isSalvaging {
+			if header, isValid, err = r.findFirstValidFrame(found); err != nil {
+				return err
+			}
+			// At least one frame of the file is lost, so no other file starts with that number.
+			found.start = max(header.number, 1) - 1
+		}
 		switch {
 		case !isValid:
 			r.tornSegments = append(r.tornSegments, found)
@@ -202,7 +216,7 @@ func (r *recovery) checkNoLaterFrame(searched segment, data []byte) error {
 
 func (r *recovery) replaySegments(firstLiveNumber uint64) error {
 	firstLive, isFound := findSegment(r.candidates, firstLiveNumber)
-	if !isFound {
+	if !isFound && (!r.isSalvaging || firstLive == len(r.candidates)) {
 		return fmt.Errorf("%w: no segment starts with frame %d", ErrDamaged, firstLiveNumber)
 	}
 	r.writer.freeSegments = slices.Clone(r.candidates[:firstLive])

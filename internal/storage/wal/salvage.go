@@ -88,6 +88,22 @@ func (r *recovery) findNextFrame(data []byte, number uint64) (found frame, skipp
 	return frame{}, 0, false
 }
 
+// findFirstValidFrame searches a file whose first header is invalid. In a recycled file that frame can be stale, and
+// its number then shows that the file is free.
+func (r *recovery) findFirstValidFrame(searched segment) (first frameHeader, isFound bool, err error) {
+	data, err := r.readFileRange(searched.fileNumber, 0, searched.fileBytes)
+	for offset := blockBytes; offset < len(data); offset += blockBytes {
+		switch found, isValid := decodeFrame(data[offset:]); {
+		case !isValid:
+		case !isFound:
+			first, isFound = found.frameHeader, true
+		case found.logID != first.logID: // The data of an entry imitates a frame.
+			return frameHeader{}, false, nil
+		}
+	}
+	return first, isFound, err
+}
+
 // recordGap extends the log to endIndex with copies of placeholder, which locates no valid record.
 func (r *recovery) recordGap(endIndex uint64, placeholder location) {
 	r.gaps = append(r.gaps, Gap{r.hardState, endIndex})

@@ -1,10 +1,14 @@
 package wal
 
 import (
+	"errors"
 	"math"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -14,7 +18,7 @@ func TestSalvageSkipsAnyFrameButTheLast(t *testing.T) {
 		for frameIndex := range live.usedBytes / blockBytes {
 			number := live.start + uint64(frameIndex) // Frame n holds entry n.
 			for _, offset := range []int64{20, frameHeaderBytes + 12} {
-				if number == log.GetSyncCount() || frameIndex == 0 && offset < frameHeaderBytes {
+				if number == log.GetSyncCount() {
 					continue
 				}
 				image := memory.CrashClone(vfs.CrashCloneCfg{})
@@ -38,6 +42,69 @@ func TestSalvageSkipsAnyFrameButTheLast(t *testing.T) {
 			}
 		}
 	}
+}
+
+// requireRepairedLog salvages the log, replaces the entries of its gaps, and requires contents, also after a restart.
+func requireRepairedLog(t *testing.T, fs vfs.FS, contents logContents) {
+	salvaged, gaps, err := Salvage(fs, testDirectory, testOptions)
+	require.NoError(t, err)
+	require.NotEmpty(t, gaps)
+	for _, entry := range contents.entries {
+		if entry.Index < gaps[len(gaps)-1].EndIndex {
+			require.NoError(t, salvaged.ReplaceEntry(entry))
+		}
+	}
+	require.Equal(t, contents, readContents(t, salvaged))
+	require.NoError(t, errors.Join(salvaged.Sync(), salvaged.Close()))
+	salvaged, _, err = Salvage(fs, testDirectory, testOptions)
+	require.NoError(t, err)
+	require.Equal(t, contents, readContents(t, salvaged))
+	require.NoError(t, salvaged.Close())
+}
+
+func TestSalvageSkipsAnySegmentButTheLast(t *testing.T) {
+	memory, log, contents := createRecycledLog(t)
+	for _, live := range log.segments[:len(log.segments)-1] {
+		image := memory.CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(t, image.Remove(log.getSegmentPath(live.fileNumber)))
+		requireRepairedLog(t, image, contents)
+	}
+}
+
+// failReads makes each read of the files whose paths end in suffix return EIO.
+func failReads(fs vfs.FS, suffix string) vfs.FS {
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, suffix) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+}
+
+func TestUnreadableSegmentIsDamageAndIsNotDeleted(t *testing.T) {
+	memory, _, contents := createRecycledLog(t)
+	log := openLog(t, memory, testDirectory, testOptions)
+	require.NoError(t, errors.Join(log.SyncEndMarker(), log.Close()))
+	for index, live := range log.segments {
+		image := memory.CrashClone(vfs.CrashCloneCfg{})
+		failing := failReads(image, log.getSegmentPath(live.fileNumber))
+		_, err := Open(failing, testDirectory, testOptions)
+		require.ErrorIs(t, err, ErrDamaged)
+		if index < len(log.segments)-1 {
+			requireRepairedLog(t, failing, contents)
+			continue
+		}
+		_, _, err = Salvage(failing, testDirectory, testOptions)
+		require.ErrorIs(t, err, ErrDamaged)
+		require.Equal(t, contents, recoverContents(t, image), "after the error has passed")
+	}
+	free := log.getSegmentPath(log.writer.freeSegments[0].fileNumber)
+	require.Equal(t, contents, recoverContents(t, failReads(memory, free)))
+
+	_, err := Open(failReads(memory, ""), testDirectory, testOptions)
+	require.ErrorIs(t, err, syscall.EIO)
+	require.NotErrorIs(t, err, ErrDamaged)
+	require.Equal(t, contents, recoverContents(t, memory))
 }
 
 func TestLogOfVersionOneIsContinuedInANewSegment(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 	"unsafe"
+
+	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
 const segmentSuffix = ".wal"
@@ -44,7 +46,8 @@ func (l *Log) findFirstSegmentLocked(firstIndex uint64) int {
 }
 
 // readFileRange returns the bytes of a segment file from start, a multiple of blockBytes, to end.
-// The result is shorter if the file is.
+// The result is shorter if the file is. Unreadable sectors read as zeros during Open, and afterwards if
+// Open has met one. A new read error thus stops the node, and its restart tries once more.
 func (l *Log) readFileRange(fileNumber uint64, start, end int64) ([]byte, error) {
 	path := l.getSegmentPath(fileNumber)
 	file, err := l.fs.Open(path)
@@ -56,6 +59,12 @@ func (l *Log) readFileRange(fileNumber uint64, start, end int64) ([]byte, error)
 	byteCount, err := file.ReadAt(buffer, start)
 	if errors.Is(err, io.EOF) {
 		err = nil
+	}
+	if errors.Is(damage.ClassifyReadError(err), damage.ErrDamaged) && (!l.isRecovered || l.readErr != nil) {
+		if l.readErr == nil {
+			l.readErr = fmt.Errorf("read %s at offset %d: %w", path, start, err)
+		}
+		byteCount, err = damage.SalvagingReader{File: file}.ReadAt(buffer, start)
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, fmt.Errorf("read %s at offset %d: %w", path, start, err)
