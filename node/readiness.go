@@ -27,9 +27,11 @@ const (
 	// readinessLeaderService answers one byte if the node reaches no leader with a majority in leaderProbeTimeout.
 	// Otherwise it closes the stream, as the releases without this service do.
 	readinessLeaderService = "readiness-leader"
-	leaderProbeTimeout     = 2 * time.Second
-	readinessTimeout       = 5 * time.Second
-	maxReadinessBytes      = 256
+	// readinessObjectionService takes a proposal ID, and answers in the same way if the node could not vote after it.
+	readinessObjectionService = "readiness-objection"
+	leaderProbeTimeout        = 2 * time.Second
+	readinessTimeout          = 5 * time.Second
+	maxReadinessBytes         = 256
 )
 
 func (n *node) openReadiness(credentials *pki.Credentials) {
@@ -37,6 +39,19 @@ func (n *node) openReadiness(credentials *pki.Credentials) {
 		dialer := transport.NewLink(n.getTransportOptions(credentials))
 		dialer.SetMembers([]consortium.Member{member})
 		return dialer.DialStream(ctx, member.Name, "", service)
+	}
+	requestObjection := func(ctx context.Context, member consortium.Member, service string, request []byte) error {
+		stream, err := dialMember(ctx, member, service)
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
+		_, _ = stream.Write(request) // A release without the service has closed the stream.
+		if _, err := io.ReadFull(stream, make([]byte, 1)); err == nil {
+			return fmt.Errorf("a node of %s reports on service %q that it cannot vote", member.Name, service)
+		}
+		return ctx.Err()
 	}
 	n.readiness = &attest.Readiness{
 		Service: n.service, Contracts: n.extensions.ListContracts(), GetKeys: n.loadSigningKeys,
@@ -54,17 +69,11 @@ func (n *node) openReadiness(credentials *pki.Credentials) {
 			}
 			return err
 		},
-		ProbeLeader: func(ctx context.Context, member consortium.Member) error {
-			stream, err := dialMember(ctx, member, readinessLeaderService)
-			if err != nil {
+		ProbeReady: func(ctx context.Context, member consortium.Member, id governance.ProposalID) error {
+			if err := requestObjection(ctx, member, readinessLeaderService, nil); err != nil {
 				return err
 			}
-			defer stream.Close()
-			defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
-			if _, err := io.ReadFull(stream, make([]byte, 1)); err == nil {
-				return fmt.Errorf("a node of %s has no leader", member.Name)
-			}
-			return ctx.Err()
+			return requestObjection(ctx, member, readinessObjectionService, id[:])
 		},
 		Query: func(ctx context.Context, member consortium.Member, id governance.ProposalID) error {
 			stream, err := dialMember(ctx, member, readinessQueryService)
@@ -86,6 +95,7 @@ func (n *node) openReadiness(credentials *pki.Credentials) {
 	n.link.HandleStream(readinessQueryService, n.serveReadinessQuery)
 	n.link.HandleStream(readinessService, n.serveReadiness)
 	n.link.HandleStream(readinessLeaderService, n.serveLeaderProbe)
+	n.link.HandleStream(readinessObjectionService, n.serveReadinessObjection)
 }
 
 // canReachLeader reports whether a majority of the company's nodes confirms a leader within leaderProbeTimeout.
@@ -154,12 +164,21 @@ func (n *node) serveReadiness(company string, stream net.Conn) {
 	}
 }
 
-func (n *node) serveReadinessQuery(_ string, stream net.Conn) {
-	var id governance.ProposalID
-	if stream.SetDeadline(time.Now().Add(readinessTimeout)) != nil {
-		return
+func readProposalID(stream net.Conn) (id governance.ProposalID, err error) {
+	if err = stream.SetDeadline(time.Now().Add(readinessTimeout)); err == nil {
+		_, err = io.ReadFull(stream, id[:])
 	}
-	if _, err := io.ReadFull(stream, id[:]); err == nil && n.readiness.CanVoteAfter(n.ctx, id) && n.canReachLeader() {
+	return id, err
+}
+
+func (n *node) serveReadinessObjection(_ string, stream net.Conn) {
+	if id, err := readProposalID(stream); err == nil && !n.readiness.CanVoteAfter(n.ctx, id) {
+		_, _ = stream.Write([]byte{1}) // A failure means that the caller has gone.
+	}
+}
+
+func (n *node) serveReadinessQuery(_ string, stream net.Conn) {
+	if id, err := readProposalID(stream); err == nil && n.readiness.CanVoteAfter(n.ctx, id) && n.canReachLeader() {
 		_, _ = stream.Write([]byte{1}) // The caller takes a failure for a no.
 	}
 }

@@ -42,9 +42,9 @@ type Readiness struct {
 	CheckOwnCertificate func(own *consortium.Member) error
 	// Probe returns an error unless a node of member answers at its addresses, with a certificate of its CAs.
 	Probe func(ctx context.Context, member consortium.Member) error
-	// ProbeLeader is Probe for a node that must not report that it has no leader with a majority.
-	ProbeLeader func(ctx context.Context, member consortium.Member) error
-	// Query is ProbeLeader for a node whose CanVoteAfter must also be true.
+	// ProbeReady is Query, but also succeeds if the node's release cannot answer.
+	ProbeReady func(ctx context.Context, member consortium.Member, id governance.ProposalID) error
+	// Query is Probe for a node that must have a leader with a majority, and whose CanVoteAfter must be true.
 	Query func(ctx context.Context, member consortium.Member, id governance.ProposalID) error
 	// Relay passes payload to SubmitRelayed on a node of member.
 	Relay  func(ctx context.Context, member consortium.Member, payload []byte) error
@@ -195,18 +195,18 @@ func (r *Readiness) checkAbleToVote(
 		return fmt.Errorf("the new quorum is %d companies, but these do not answer at their new addresses: %s",
 			next.GetQuorum(), failed)
 	}
-	// A statement stays on the chain after its company has gone down. It may then complete a quorum only if enough
-	// other companies can take its part.
+	// A statement stays on the chain after its company has gone down or lost its key. It may then complete a quorum
+	// only if enough other companies can take its part.
 	isReady := func(member consortium.Member) bool { return slices.Contains(proposal.ReadyMembers, member.Name) }
 	ready := slices.DeleteFunc(slices.Clone(others), func(member consortium.Member) bool { return !isReady(member) })
-	if probeMembers(ctx, ready, len(ready), r.ProbeLeader) == "" {
-		return nil
-	}
 	probeVoter := func(ctx context.Context, member consortium.Member) error {
 		if isReady(member) {
-			return r.ProbeLeader(ctx, member)
+			return r.ProbeReady(ctx, member, proposal.ID)
 		}
 		return r.Query(ctx, member, proposal.ID)
+	}
+	if probeMembers(ctx, ready, len(ready), probeVoter) == "" {
+		return nil
 	}
 	if failed := probeMembers(ctx, others, next.GetQuorum()-1, probeVoter); failed != "" {
 		return fmt.Errorf("the new quorum is %d companies, but these are down or could not vote: %s",

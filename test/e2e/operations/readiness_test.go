@@ -96,16 +96,30 @@ func TestOldMemberFileCannotReinstateAReplacedKey(t *testing.T) {
 
 func TestStatementOfACompanyThatIsDownEnactsNoChangeThatEndsTheQuorum(t *testing.T) {
 	t.Parallel()
-	requireStaleStatementEnactsNothing(t, 1)
+	requireStaleStatementEnactsNothing(t, 1, killMajority)
 }
 
 func TestStatementOfACompanyWithoutAMajorityEnactsNoChangeThatEndsTheQuorum(t *testing.T) {
 	t.Parallel()
-	requireStaleStatementEnactsNothing(t, 3)
+	requireStaleStatementEnactsNothing(t, 3, killMajority)
 }
 
-// requireStaleStatementEnactsNothing kills a majority of the nodeCount nodes of a company that is ready for a change.
-func requireStaleStatementEnactsNothing(t *testing.T, nodeCount int) {
+func TestStatementOfARestoredCompanyEnactsNoChangeThatEndsTheQuorum(t *testing.T) {
+	t.Parallel()
+	requireStaleStatementEnactsNothing(t, 1, func(o *outage, company *cluster.Company) {
+		o.runAs(company, "backup", "create", o.getPath(company.Name), "--config", company.Nodes[0].ConfigFile)
+		killMajority(o, company)
+		o.restoreBackup(company)
+		require.NoError(t, o.StartAndWait(newTestContext(t), company.Nodes...))
+	})
+}
+
+func killMajority(o *outage, company *cluster.Company) {
+	require.NoError(o.t, o.Kill(newTestContext(o.t), company.Nodes[:len(company.Nodes)/2+1]...))
+}
+
+// requireStaleStatementEnactsNothing calls disableVotes for a company of nodeCount nodes that is ready for a change.
+func requireStaleStatementEnactsNothing(t *testing.T, nodeCount int, disableVotes func(*outage, *cluster.Company)) {
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: nodeCount})
 	owner, steady, leaving := testCluster.Companies[0], testCluster.Companies[1], testCluster.Companies[2]
 	returning := testCluster.Companies[3]
@@ -124,7 +138,7 @@ func requireStaleStatementEnactsNothing(t *testing.T, nodeCount int) {
 		return strings.Contains(runAs(t, testCluster, steady, "governance", "show"), "Not ready yet: carrier1, customs1.")
 	})
 
-	require.NoError(t, testCluster.Kill(newTestContext(t), leaving.Nodes[:nodeCount/2+1]...))
+	disableVotes(&outage{testCluster, t, t.TempDir()}, leaving)
 	require.NoError(t, testCluster.StartAndWait(newTestContext(t), returning.Nodes...))
 	waitUntil(t, "the returning company does not complete the quorum", func() bool {
 		return strings.Contains(tryAs(t, testCluster, returning, "status"), "down or could not vote: carrier1, port1")
