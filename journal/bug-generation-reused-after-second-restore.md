@@ -10,6 +10,6 @@
 MAC that keeps them from inventing one. `backup restore` refuses a generation that any of them knows. A node that learns
 of an earlier restore of its own generation stops. Requiring f + 1 answers was rejected, because a restore must work
 while the others are down, as before an offline recovery. Writes can therefore still reuse a position while no company
-that knows the generation is reachable. A generation more than 1,000 above the highest known one is refused as mistyped.
+that knows the generation is reachable. A [very high generation](bug-skipped-generations-make-versions-inexact.md) is refused.
 
 **Test:** `TestOtherCompaniesRefuseAGenerationWhoseRecordsAreLost`, `TestCompanyCausesOneWriteASecondOnAWitness`.

@@ -11,12 +11,17 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
 )
 
-// maxGenerationIncrease keeps a mistyped generation from using up all that later restores need.
-const maxGenerationIncrease = 1000
+const (
+	// maxExactGeneration is the last generation whose record versions are all exact in an IEEE 754 double.
+	maxExactGeneration = 1 << 53 / records.GenerationStride
+	// maxGenerationIncrease applies above maxExactGeneration. checkSigningKeysKnown can require a skip of one.
+	maxGenerationIncrease = 2
+)
 
 // listGenerationRecords returns the files that hold the generation of the company's last restore. They are beside
 // configFile and backupDirectory, because each restore starts from an empty data directory.
@@ -58,15 +63,16 @@ func checkGenerationRecords(paths []string, generation, interruptedGeneration ui
 }
 
 // checkGenerationClaims returns an error unless generation is above claimed, the highest that another member knows, or
-// if it is far above both that and knownGeneration.
+// if it exceeds maxExactGeneration without need. knownGeneration is the highest in the company's own files.
 func checkGenerationClaims(generation, claimed, knownGeneration uint64) error {
 	switch highest := max(claimed, knownGeneration); {
 	case generation <= claimed:
 		return fmt.Errorf("generation is %d, but another member records that the company has used generation %d; "+
 			"choose a higher one on all nodes", generation, claimed)
-	case generation > highest+maxGenerationIncrease:
-		return fmt.Errorf("generation is %d, expected at most %d, because the highest known one is %d",
-			generation, highest+maxGenerationIncrease, highest)
+	case generation > max(maxExactGeneration, highest+maxGenerationIncrease):
+		return fmt.Errorf("generation is %d, expected at most %d, because the highest known one is %d, and record "+
+			"versions after generation %d are not exact in a JSON number",
+			generation, max(maxExactGeneration, highest+maxGenerationIncrease), highest, maxExactGeneration)
 	}
 	return nil
 }

@@ -35,7 +35,8 @@ func TestRestoreRefusesAUsedGeneration(t *testing.T) {
 		require.NoError(t, os.Remove(paths[0]))
 	}
 
-	requireRestore("10000", "expected at most 1001")
+	requireRestore("10000", "expected at most 90")
+	requireRestore("91", "expected at most 90")
 	requireRestore("2", "ready to start")
 	requireRestore("2", "has used generation 2")
 	removeRecord(o.directory)
@@ -51,6 +52,12 @@ func TestRestoreRefusesAUsedGeneration(t *testing.T) {
 	requireRestore("4", "ready to start")
 	require.NoError(t, o.StartAndWait(newTestContext(t), node))
 	o.requireOutput(company, company.Name+".4:", "record", "put", "booking", "1")
+
+	// The limit never prevents the next restore.
+	require.NoError(t, o.Kill(newTestContext(t), node))
+	requireRestore("90", "ready to start")
+	requireRestore("93", "expected at most 92")
+	requireRestore("92", "ready to start")
 }
 
 // restoreWithoutRecords restores the only node of company after the loss of all records of earlier restores. It returns
