@@ -25,10 +25,11 @@ func hasUnnamedReaders(operation *custody.Operation, config *consortium.Config) 
 		slices.ContainsFunc(config.Members, isUnnamed)
 }
 
-// namesUnknownCompany reports whether operation names a company that config lacks, and a later epoch may have.
-func namesUnknownCompany(operation *custody.Operation, config *consortium.Config) bool {
-	isUnknown := func(name string) bool { return name != "" && config.GetAnyMember(name) == nil }
-	return isUnknown(operation.Company) || slices.ContainsFunc(operation.Readers, isUnknown)
+// namesNonVoter reports whether operation names a company that is no voting member of config. Governance can add such a
+// company or replace its key without readiness statements, so no lease covers it.
+func namesNonVoter(operation *custody.Operation, config *consortium.Config) bool {
+	isNonVoter := func(name string) bool { return name != "" && config.GetMember(name) == nil }
+	return isNonVoter(operation.Company) || slices.ContainsFunc(operation.Readers, isNonVoter)
 }
 
 // addsPrefixOwner reports whether the owner of the container's prefix reads operation, which sender sends, for that

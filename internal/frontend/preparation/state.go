@@ -47,7 +47,7 @@ func (p *Preparer) findRequirements(items []item, now time.Time) (found requirem
 		found.needsKnownState = found.needsKnownState || p.mayAcceptVersion1Offer(operation, config)
 		if needsSealing(operation) {
 			hasDetails = true
-			found.needsPresentKeys = found.needsPresentKeys || namesUnknownCompany(operation, config) ||
+			found.needsPresentKeys = found.needsPresentKeys || namesNonVoter(operation, config) ||
 				addsPrefixOwner(operation, p.Opener.Company, config)
 		}
 	}
