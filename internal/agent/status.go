@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/nerova-freight/ledger/consortium"
 )
 
 // Status describes the consortium as one agent sees it. It holds no private data.
@@ -157,7 +159,8 @@ func (e *epoch) describeStall(status *Status) string {
 			status.Epoch)
 	case e.group.self < 0 && e.config.GetAnyMember(e.options.Company) != nil:
 		return fmt.Sprintf("this company is a non-voting member in epoch %d", status.Epoch)
-	case e.group.self < 0 && len(unreachable) == len(status.Companies):
+	case e.group.self < 0 && len(unreachable) == len(status.Companies) && !slices.ContainsFunc(e.config.FormerMembers,
+		func(former consortium.FormerMember) bool { return former.Name == e.options.Company }):
 		return fmt.Sprintf("this company is not a member in epoch %d, and reaches no member of that epoch; "+
 			"if they have all left, a new company must bootstrap with --from-snapshot", status.Epoch)
 	case e.group.self < 0:

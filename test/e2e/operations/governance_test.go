@@ -118,6 +118,18 @@ func TestAddAndRemoveCompanyUnderLoad(t *testing.T) {
 	})
 }
 
+func TestStatusOfARemovedCompanyAdvisesNoSnapshot(t *testing.T) {
+	t.Parallel()
+	o := &outage{clustertest.Start(t, cluster.Spec{CompanyCount: 5, NodeCount: 1}), t, t.TempDir()}
+	ctx, removed := newTestContext(t), o.Companies[4]
+	enactChange(t, o.Cluster, o.Companies[:4], "remove-company", removed.Name)
+	o.waitForStatusText(removed, "is not a member in epoch 1")
+	require.NoError(t, o.Kill(ctx, o.ListNodes()...))
+	require.NoError(t, o.StartAndWait(ctx, removed.Nodes...))
+	o.waitForStatusText(removed, "is not a member in epoch 1")
+	require.NotContains(t, tryAs(t, o.Cluster, removed, "status"), "--from-snapshot")
+}
+
 func TestRemovedCompanyResumesWhenAddedAgain(t *testing.T) {
 	t.Parallel()
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 5, NodeCount: 1})
