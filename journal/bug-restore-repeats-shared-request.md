@@ -21,7 +21,7 @@ company's rules.
 
 **Cost:** The list is in the shared chain of every company for good, and does not compress. It takes 36 bytes for each request with a
 UUID, or 20 plus the length of another id, and 17 to 34 more for each batch. At 4,000 requests a second that is at least 4.5 TB a year. The
-SDK's automatic batches share one id among many transactions. Other companies see the list's length in steps of 16 bytes. An anchor
-entry's senders still count a retry that was removed from its batch. Batches from before rule version 3 have no list, so their ids stay lost.
+SDK's automatic batches share one id among many transactions. Other companies see the list's length in steps of 16 bytes.
+Batches from before rule version 3 have no list, so their ids stay lost.
 
 **Tests:** `TestRestoreRecognizesTheSharedRequestsThatFollowedTheBackup`, and `internal/company/replica/request_list_test.go`.

@@ -53,10 +53,7 @@ func TestRestoreRecognizesTheSharedRequestsThatFollowedTheBackup(t *testing.T) {
 	require.Eventually(t, func() bool {
 		page, _ := sender.ListEntries(c.newContext(), &nerovav1.ListEntriesRequest{View: nerovav1.View_PRIVATE})
 		return slices.ContainsFunc(page.GetEntries(), func(entry *nerovav1.Entry) bool {
-			return strings.HasPrefix(entry.Position, company.Name+".2:") &&
-				slices.ContainsFunc(entry.GetAnchorSenders().GetSenders(), func(run *nerovav1.Sender) bool {
-					return run.Credential != ""
-				})
+			return strings.HasPrefix(entry.Position, company.Name+".2:") && entry.Kind == nerovav1.EntryKind_ANCHOR
 		})
 	}, recoveryTimeout, pollInterval)
 	c.startAndWaitUntilVoting(otherNodes...)

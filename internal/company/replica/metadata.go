@@ -15,7 +15,8 @@ import (
 
 // The metadata's version also covers the layout of the log lane's rows. Version 2 appends fields to
 // version 1, and adds tables. Version 3 appends the requestCounts. It is used from ruleVersion3 on, which shows that
-// every node can open a copy with it. Version 4 likewise appends the deferredRequests from ruleVersion4 on.
+// every node can open a copy with it. Version 4 likewise appends the deferredRequests and the withheldSenders from
+// ruleVersion4 on.
 const (
 	metadataVersion1 = 1
 	metadataVersion2 = 2
@@ -46,6 +47,7 @@ type metadata struct {
 	requests         requestTable
 	outbox           outbox
 	deferred         deferredRequests
+	withheldSenders  withheldSenders
 	unknownBatches   []UnknownBatch
 	agent            *agentlog.State
 	// keyring is that of the agent's epoch.
@@ -108,6 +110,7 @@ func (r *Replica) encodeMetadata() []byte {
 	if r.rules.AllowsDeferral() {
 		buffer[0] = metadataVersion4
 		buffer = appendDeferredRequests(buffer, &r.deferred)
+		buffer = appendWithheldSenders(buffer, &r.withheldSenders)
 	}
 	return buffer
 }
@@ -131,6 +134,7 @@ func (r *Replica) decodeMetadata(data []byte) (*storedMetadata, error) {
 	}
 	if version >= metadataVersion4 {
 		stored.deferred = readDeferredRequests(reader)
+		stored.withheldSenders = readWithheldSenders(reader)
 	}
 	err := reader.Finish()
 	if err != nil {

@@ -65,18 +65,11 @@ func (r *Replica) queueSharedRequest(request *Request) {
 	forming.TransactionCount += request.Count
 	forming.requests = append(forming.requests, queuedRequest{request.Key, request.Digest, request.Count})
 	if r.rules.Version >= ruleVersion2 {
-		forming.addSender(request)
+		r.recordSender(request)
 	}
 	forming.isAwaited = forming.isAwaited || isAwaited
 	state := RequestState{Phase: PhaseQueued, Scope: contract.Shared, Digest: request.Digest, Count: request.Count}
 	r.storeRequest(RequestEvent{Key: request.Key, RequestState: state}, isAwaited)
-}
-
-func (b *outboxBatch) addSender(request *Request) {
-	if len(b.senders) == 0 || b.senders[len(b.senders)-1].Credential != request.Credential {
-		b.senders = append(b.senders, ledger.Sender{Credential: request.Credential})
-	}
-	b.senders[len(b.senders)-1].TransactionCount += request.Count
 }
 
 func (r *Replica) finishFormingBatch() {
@@ -160,6 +153,7 @@ func (r *Replica) settleOwnBatch(executed sharedlane.OwnBatch, slot uint64) {
 	batch, isQueued := r.takeExecutedBatch(&executed)
 	var events, awaited []RequestEvent
 	if isQueued {
+		r.releaseSenders(batch.requests, executed.Number)
 		events = locateRequests(batch.requests, executed.FirstIndex)
 	} else {
 		events = r.recoverRequests(&executed)

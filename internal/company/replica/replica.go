@@ -198,6 +198,7 @@ func (r *Replica) StartGeneration(appliedIndex uint64) error {
 	r.stateMutex.Lock()
 	r.appliedIndex, r.agent = appliedIndex, agentlog.NewState()
 	clear(r.deferred.byKey)
+	r.withheldSenders.isActive = r.rules.Version >= ruleVersion4
 	r.openGeneration()
 	r.publishProgress()
 	r.stateMutex.Unlock()

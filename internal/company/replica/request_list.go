@@ -68,6 +68,7 @@ func (r *Replica) recoverRequests(executed *sharedlane.OwnBatch) []RequestEvent 
 				continue
 			}
 			isRetried[event.Key] = true
+			delete(r.withheldSenders.byKey, string(event.Key))
 			if known.Digest != event.Digest {
 				r.outbox.takeLinkedWrites(event.Key)
 			}

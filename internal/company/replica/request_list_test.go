@@ -134,6 +134,33 @@ func TestQueuedRetryRunsTheLinkedWritesOfALostRequest(t *testing.T) {
 	require.Zero(t, events[0].FirstLinkedIndex)
 }
 
+func TestAnchorEntriesNameSendersOnlyUnderTheFinalBatchNumber(t *testing.T) {
+	h, restore := newRequestListHarness(t, consortium.RuleVersion3)
+	makeRequest := func(id, credential string) []byte {
+		header := replica.Request{Scope: contract.Shared, Key: replica.NewRequestKey(id), Credential: credential}
+		record, _ := header.Encode([]ledger.Transaction{h.makeRegistration()})
+		return record
+	}
+	lost := h.createBatch(makeRequest("lost", "dispatch"))
+	restore()
+	h.apply(makeRequest("lost", "dispatch"), makeRequest("new", "gate"))
+	h.weave(1, lost)
+	h.flush()
+	require.NoError(t, h.crash())
+	h.weave(2, h.applyBarrier().Outbox...)
+	h.apply(makeRequest("after the catch-up", "yard"))
+
+	sendersByNumber := map[uint64][]ledger.Sender{}
+	for _, entry := range h.readEntries(contract.Private) {
+		if len(entry.Senders) > 0 {
+			sendersByNumber[entry.BatchNumber] = append(sendersByNumber[entry.BatchNumber], entry.Senders...)
+		}
+	}
+	require.Equal(t, map[uint64][]ledger.Sender{
+		2: {{Credential: "gate", TransactionCount: 1}}, 3: {{Credential: "yard", TransactionCount: 1}},
+	}, sendersByNumber)
+}
+
 func TestRequestListOfOtherTransactionsIsIgnored(t *testing.T) {
 	h, restore := newRequestListHarness(t, consortium.RuleVersion3)
 	forged := makeBatch("company0", 1, h.makeRegistration())
