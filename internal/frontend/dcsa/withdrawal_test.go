@@ -115,11 +115,11 @@ func TestPollerDropsTheEventsOfAReversedVeryLongCustody(t *testing.T) {
 	retracted := clustertest.Commit(t, holder, client.Movement(newPublicEvent("GTOT", "")))
 	correct(holder, retracted, "PICK")
 	correct(holder, clustertest.Commit(t, holder, client.Movement(newPublicEvent("GTIN", ""))), "DROP")
+	exceedScanLimit(t, holder)
 	// Their retraction takes two pages.
 	const inspectionCount = 120
 	inspection := client.Movement(newPublicEvent("INSP", ""))
 	clustertest.Commit(t, holder, slices.Repeat([]*nerovav1.Transaction{inspection}, inspectionCount)...)
-	exceedScanLimit(t, holder)
 	follower := &poller{node: testCluster.Companies[1].Nodes[0], link: "/v2/events?limit=1000"}
 	inspections := strings.Repeat(" INSP", inspectionCount)
 	require.Equal(t, "DISC STRP PICK DROP"+inspections, joinTypeCodes(follower.pollEvents(t)))
