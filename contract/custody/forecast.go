@@ -82,9 +82,15 @@ func (f *Forecast) Predict(origin string, operation *Operation) (Prediction, err
 		return Prediction{}, err
 	}
 	var readErr error
-	readEntry := func(index uint64) (entry HistoryEntry) {
+	// The contract rejects the zero entry, as it does a proof of one that is not in the container's history.
+	readEntry := func(index uint64) HistoryEntry {
+		var stored ledger.Entry
 		if len(operation.Proof) > 0 {
-			entry, readErr = readHistoryEntry(f.ReadEntry, operation.Container, index)
+			stored, readErr = f.ReadEntry(index)
+		}
+		entry, err := DecodeHistoryEntry(index, &stored)
+		if err != nil || entry.Operation.Container != operation.Container || entry.Output.IsExcessRemark {
+			return HistoryEntry{}
 		}
 		return entry
 	}

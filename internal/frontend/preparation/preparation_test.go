@@ -204,6 +204,16 @@ var preparationCases = map[string]func(s *scenario){
 		receive := client.Receive(&client.Custody{EventTime: formatDay(6)})
 		s.requireReaders(s.submit(port, newHandoff(carrier, 5), receive, newMovement("GTIN", 3))[2], port, customs)
 	},
+	"edit of another container's entry is rejected alone": func(s *scenario) {
+		other := &client.Custody{Container: "OTHER" + s.number, AsMarked: true}
+		foreign := clustertest.Commit(s.t, s.clients[port], client.Register(other))
+		s.startAtPort()
+		s.commit(customs, client.Hold(&client.Custody{}))
+		results := s.submit(port, newSealCorrection(foreign.Position),
+			client.Retract(&client.Custody{Reference: foreign.Position}), newMovement("GTIN", 2))
+		require.Equal(s.t, []string{custody.CodeNotCorrectable, custody.CodeNotCorrectable, ""},
+			[]string{results[0].Code, results[1].Code, results[2].Code})
+	},
 	"remark behind a request in flight": func(s *scenario) {
 		s.startAtPort()
 		results := s.submitPipelined(port, newHandoff(customs, 0), client.Remark(&client.Custody{Remark: "x"}))
