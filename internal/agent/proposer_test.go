@@ -247,6 +247,19 @@ func TestProposerWithFutureClockIsReplaced(t *testing.T) {
 	})
 }
 
+func TestStatusReportsARefusedFutureBlockUntilItsSlotIsApplied(t *testing.T) {
+	runOnEngines(t, 4, func(t *testing.T, n *network) {
+		n.companies[0].clockOffset = time.Hour
+		voter := n.companies[2]
+		voter.submit(1)
+		require.False(t, voter.core.GetStatus().HasRefusedFutureBlock)
+		n.runFor(50 * time.Millisecond)
+		require.True(t, voter.core.GetStatus().HasRefusedFutureBlock)
+		n.requireSettled(3 * time.Second)
+		require.False(t, voter.core.GetStatus().HasRefusedFutureBlock)
+	})
+}
+
 // proposeEmptyBlocks makes company 0 keep the window of view 0 full of blocks
 // that have no batches, in place of its agent's proposals.
 func proposeEmptyBlocks(n *network, duration time.Duration) {
