@@ -35,8 +35,7 @@ type Query struct {
 	lockedScope contract.Scope
 	// isGrouping is set during GroupReads.
 	isGrouping bool
-	// reservedBytes is the query's part of QueryMemoryBytes.
-	reservedBytes int64
+	reserved   queryReservation
 }
 
 // Query calls read, and returns the first error of its state reads, or else its own. read must not wait

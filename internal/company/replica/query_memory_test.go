@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,4 +35,24 @@ func TestQueriesShareTheirMemoryAndReturnItAtTheirEnd(t *testing.T) {
 			})
 		}))
 	}
+}
+
+func TestOldestQueryGetsTheMemoryOfAYoungerOne(t *testing.T) {
+	h := newHarness(t)
+	hasReserved, youngerErr := make(chan bool), make(chan error, 1)
+	runYounger := func(younger *replica.Query) error {
+		hasReserved <- younger.TryReserveMemory(1)
+		// Only a waiting query can make a reservation of a few bytes fail.
+		for byteCount := 2; younger.TryReserveMemory(byteCount) && t.Context().Err() == nil; byteCount++ {
+			<-time.After(time.Millisecond)
+		}
+		return nil
+	}
+	require.NoError(t, h.replica.Query(t.Context(), func(oldest *replica.Query) error {
+		require.True(t, oldest.TryReserveMemory(1))
+		go func() { youngerErr <- h.replica.Query(t.Context(), runYounger) }()
+		require.True(t, <-hasReserved)
+		require.True(t, oldest.TryReserveMemory(replica.QueryMemoryBytes))
+		return <-youngerErr
+	}))
 }

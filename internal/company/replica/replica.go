@@ -97,7 +97,7 @@ type Replica struct {
 
 	published    atomic.Pointer[publication]
 	durableIndex atomic.Uint64
-	queryMemory  *semaphore.Weighted
+	queryMemory  queryMemory
 	outcomeSlots *semaphore.Weighted
 }
 
@@ -113,7 +113,7 @@ func Open(options Options) (*Replica, error) {
 		options.RetryEntryRead = func(read func(context.Context) error) error { return read(context.Background()) }
 	}
 	replica := &Replica{options: options, id: options.Genesis.ComputeID()}
-	replica.queryMemory = semaphore.NewWeighted(QueryMemoryBytes)
+	replica.queryMemory.free = semaphore.NewWeighted(QueryMemoryBytes)
 	replica.outcomeSlots = semaphore.NewWeighted(OutcomeSlotCount)
 	if err := replica.load(); err != nil {
 		return nil, err

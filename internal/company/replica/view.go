@@ -130,8 +130,8 @@ func (q *Query) ReadView(view *View, read func(*Query) error) error {
 	}
 	q.unlockLane()
 	// A read that is repeated on a view must not compete with its first attempt.
-	viewQuery := &Query{replica: q.replica, ctx: q.ctx, view: view, reservedBytes: q.reservedBytes}
-	q.reservedBytes = 0
+	viewQuery := &Query{replica: q.replica, ctx: q.ctx, view: view, reserved: q.reserved}
+	q.reserved = queryReservation{}
 	return viewQuery.run(read)
 }
 
