@@ -122,8 +122,9 @@ func (s *Server) authenticateCall(ctx context.Context, info *tap.Info) (context.
 		return started.credential.checkLevel(level)
 	}
 	err := cmp.Or(checkCredential(), s.checkCompany(getMetadata(ctx, nerovav1.CompanyHeader)))
+	var endCall func()
 	if err == nil {
-		err = socket.beginCall()
+		endCall, err = started.admitCall(countHeaderBytes(info.Header))
 	}
 	if err != nil {
 		return ctx, convertError(err)
@@ -135,7 +136,7 @@ func (s *Server) authenticateCall(ctx context.Context, info *tap.Info) (context.
 	ctx = started.endOnRevocation(context.WithValue(ctx, callKey{}, started), checkCredential)
 	context.AfterFunc(ctx, func() {
 		socket.addStreamBytes(started.streamID, 0, true)
-		socket.endCall()
+		endCall()
 	})
 	return ctx, nil
 }
@@ -156,17 +157,16 @@ func getMetadata(ctx context.Context, key string) string {
 	return ""
 }
 
-// authenticateRequest runs handler with a call in its context. A browser presents a client certificate by
-// itself, also for a form on another site, so a cross-origin write needs a token.
+// authenticateRequest runs handler if admitRequest has made the request a call. A browser presents a client certificate
+// by itself, also for a form on another site, so a cross-origin write needs a token.
 func (s *Server) authenticateRequest(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		socket := request.Context().Value(connectionKey{}).(*connection)
-		presented := s.newCredential(request.Header.Get("Authorization"), request.TLS, socket)
-		if err := presented.checkLevel(token.LevelRead); err != nil {
-			writeHTTPError(writer, request, err)
+		if refusal, isRefused := request.Context().Value(refusalKey{}).(error); isRefused {
+			writeHTTPError(writer, request, refusal)
 			return
 		}
-		if presented.bearerToken == "" && new(http.CrossOriginProtection).Check(request) != nil {
+		started := getCall(request.Context())
+		if started.credential.bearerToken == "" && new(http.CrossOriginProtection).Check(request) != nil {
 			writeHTTPError(
 				writer,
 				request,
@@ -174,19 +174,13 @@ func (s *Server) authenticateRequest(handler http.Handler) http.Handler {
 			)
 			return
 		}
-		if err := socket.beginCall(); err != nil {
-			writeHTTPError(writer, request, err)
-			return
-		}
-		defer socket.endCall()
-		started := &call{credential: presented, budget: s.budget, connection: socket, isJSON: true}
 		if request.URL.Path == "/v1/submit" {
 			started.gate = s.unaryGate
 		}
 		defer started.releaseRequest()
 		defer started.releaseResponse()
 		writer.Header().Set("Cache-Control", "no-store")
-		ctx, revoke := context.WithCancelCause(context.WithValue(request.Context(), callKey{}, started))
+		ctx, revoke := context.WithCancelCause(request.Context())
 		defer revoke(nil)
 		if request.Method == http.MethodGet { // A write must report its outcome.
 			defer started.endResponseOnRevocation(ctx, revoke, writer)()

@@ -105,7 +105,7 @@ func (c *call) reserveResponse(ctx context.Context, pool *memoryPool, byteCount 
 
 // reserveJSON charges the JSON text of a large response before it is built, since escapes can make it six times as
 // large as the message.
-func (c *call) reserveJSON(response any) error {
+func (c *call) reserveJSON(ctx context.Context, response any) error {
 	message, isMessage := response.(interface {
 		SizeVT() int
 		MarshalVT() ([]byte, error)
@@ -124,8 +124,22 @@ func (c *call) reserveJSON(response any) error {
 			textBytes += len(`\u0000`) - 1
 		}
 	}
+	return c.resizeResponse(ctx, max(c.getResponseMemory().byteCount, 2*textBytes))
+}
+
+// resizeResponse changes the reservation of the response. A page that its pool has no room for waits for the pool of
+// receipts, because pages that waited for more of their own pool would wait for each other.
+func (c *call) resizeResponse(ctx context.Context, byteCount int) error {
 	reserved := c.getResponseMemory()
-	return reserved.resize(max(reserved.byteCount, 2*textBytes))
+	if err := reserved.resize(byteCount); err == nil || reserved.pool != c.budget.pages {
+		return err
+	}
+	enlarged, err := c.budget.receipts.reserve(ctx, byteCount)
+	if err == nil {
+		reserved.release()
+		c.response = enlarged
+	}
+	return err
 }
 
 // getResponseMemory returns the reservation of the response, which is in the pool of point reads by default.
@@ -142,13 +156,11 @@ func (c *call) releaseResponse() {
 }
 
 // beginResponse fits the reserved memory to a response that is about to be sent, and passes it to the caller.
-func (c *call) beginResponse(byteCount int) (*reservation, error) {
-	reserved := c.getResponseMemory()
+func (c *call) beginResponse(ctx context.Context, byteCount int) (*reservation, error) {
+	err := c.resizeResponse(ctx, byteCount+callOverheadBytes)
+	reserved := c.response
 	c.response = nil
-	if err := reserved.resize(
-		byteCount + callOverheadBytes,
-	); err != nil && !c.isWritten &&
-		byteCount > smallResponseBytes {
+	if err != nil && !c.isWritten && byteCount > smallResponseBytes {
 		reserved.release()
 		return nil, err
 	}

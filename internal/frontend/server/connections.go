@@ -103,6 +103,9 @@ type connection struct {
 	// certificateCheck is the latest verification of the client certificate.
 	certificateCheck atomic.Pointer[certificateCheck]
 
+	// anonymousCount is the number of open HTTP requests that are not calls.
+	anonymousCount atomic.Int32
+
 	isClosed atomic.Bool
 	// The table's mutex guards these fields.
 	callCount   int

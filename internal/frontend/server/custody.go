@@ -15,6 +15,14 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
 	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/ledger"
+)
+
+const (
+	// maxPageHistoryBytes of entries that were read end a page of containers, since their holders, which may be other
+	// companies, decide the lengths of their histories. A read counts as its payload and entryReadOverheadBytes.
+	maxPageHistoryBytes    = custody.MaxScannedBytes
+	entryReadOverheadBytes = maxPageHistoryBytes / custody.MaxScannedEntryCount
 )
 
 func (a *ledgerAPI) newCustodySource(query *replica.Query) *custodyquery.Source {
@@ -148,9 +156,15 @@ func (a *ledgerAPI) listContainers(
 		if isListEmpty && company != "" && source.Clock.Config.FindMember(company) < 0 {
 			return nil, status.Errorf(codes.InvalidArgument, "%.40q is not a member of the consortium", company)
 		}
-		response, byteCount := &nerovav1.ListContainersResponse{}, 0
+		response, byteCount, historyBytes := &nerovav1.ListContainersResponse{}, 0, 0
+		readEntry := source.ReadEntry
+		source.ReadEntry = func(index uint64) (ledger.Entry, error) {
+			entry, err := readEntry(index)
+			historyBytes += entryReadOverheadBytes + len(entry.Transaction.Payload)
+			return entry, err
+		}
 		for index := range page.Items {
-			if byteCount >= maxPageBytes {
+			if byteCount >= maxPageBytes || historyBytes >= maxPageHistoryBytes {
 				page.Next = page.Items[index-1].Number
 				break
 			}

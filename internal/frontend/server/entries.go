@@ -16,8 +16,12 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// maxExaminedEntryCount ends a filtered page, even an empty one.
-const maxExaminedEntryCount = 2 * nerovav1.MaxPageSize
+const (
+	// maxExaminedEntryCount ends a filtered page, even an empty one.
+	maxExaminedEntryCount = 2 * nerovav1.MaxPageSize
+	// describedClauseBytes is the memory of one list element of an Update, whose encoding can have under 10 bytes.
+	describedClauseBytes = 128
+)
 
 // chainReader reads one chain forwards, in chunks.
 type chainReader struct {
@@ -150,7 +154,11 @@ func (c *viewCursor) readPage(
 
 // countRetainedBytes returns the memory that described keeps. Its fields can alias parts of entry that it omits.
 func countRetainedBytes(described *nerovav1.Entry, entry *ledger.Entry) int {
-	return max(described.SizeVT(), len(entry.Transaction.Payload)+len(entry.Outcome.Output))
+	update := described.GetTransaction().GetUpdate()
+	clauseCount := len(update.GetPuts()) + len(update.GetDeletes()) + len(update.GetIncrements()) +
+		len(update.GetVersionConditions()) + len(update.GetHolderConditions())
+	return max(described.SizeVT(), len(entry.Transaction.Payload)+len(entry.Outcome.Output)) +
+		clauseCount*describedClauseBytes
 }
 
 // selectNext returns the view's next entry with its chain's reader. The entry is nil at the end.

@@ -45,7 +45,7 @@ func wrapMethod(handler grpc.MethodHandler) grpc.MethodHandler {
 		if err != nil {
 			return nil, convertError(err)
 		}
-		reserved, err := current.beginResponse(encoded.Len())
+		reserved, err := current.beginResponse(ctx, encoded.Len())
 		if err != nil {
 			return nil, convertError(err)
 		}
@@ -90,7 +90,7 @@ func (c *call) decodeRequest(ctx context.Context, encoded mem.BufferSlice, reque
 		return err
 	}
 	if frame, isFrame := request.(*requestFrame); isFrame {
-		return convertDecodingError(frame.decode(encoded))
+		return frame.decode(encoded, func(count int) error { return c.reserveDecoding(ctx, encoded.Len(), count) })
 	}
 	message := request.(proto.Message)
 	if !hasVariableSize(message) && encoded.Len() > maxReadRequestBytes {

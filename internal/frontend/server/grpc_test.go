@@ -57,3 +57,11 @@ func decodeTestRequest(t *testing.T, data []byte, request any) error {
 		request,
 	)
 }
+
+func TestFrameIsChargedForItsTransactions(t *testing.T) {
+	data := encodeSubmitFrame(t, slices.Repeat([]*nerovav1.Transaction{{}}, nerovav1.MaxTransactionCount)...)
+	current := &call{budget: newMemoryBudget()}
+	require.NoError(t, current.decodeRequest(t.Context(), mem.BufferSlice{mem.SliceBuffer(data)}, &requestFrame{}))
+	require.NotNil(t, current.decoding)
+	require.Greater(t, current.decoding.byteCount, nerovav1.MaxTransactionCount*decodedElementBytes)
+}

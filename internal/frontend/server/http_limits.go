@@ -99,7 +99,7 @@ func (w *meteredWriter) Write(data []byte) (int, error) {
 	current := getCall(w.request.Context())
 	current.releaseGateSlot() // The client of a malformed request may never read the refusal.
 	// The handler still holds the message that data encodes.
-	reserved, err := current.beginResponse(2 * len(data))
+	reserved, err := current.beginResponse(w.request.Context(), 2*len(data))
 	if err != nil {
 		w.Header().Del("Content-Length")
 		writeHTTPError(w.ResponseWriter, w.request, err)

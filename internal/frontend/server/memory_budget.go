@@ -30,6 +30,8 @@ type memoryBudget struct {
 	// received holds requests until they are decoded, and decoding holds them until they are admitted.
 	received *receiveBudget
 	decoding *memoryPool
+	// headers holds the large headers of authenticated calls, and anonymous the other HTTP requests.
+	headers, anonymous *memoryPool
 	// The other pools hold a call's memory until its response is sent.
 	writes                           [contract.Shared + 1]*memoryPool
 	points, pages, receipts, imports *memoryPool
@@ -40,8 +42,10 @@ type memoryBudget struct {
 
 func newMemoryBudget() *memoryBudget {
 	return &memoryBudget{
-		received: newReceiveBudget(256 << 20),
-		decoding: newMemoryPool("requests being decoded", 128<<20),
+		received:  newReceiveBudget(232 << 20),
+		headers:   newMemoryPool("large headers", 16<<20),
+		anonymous: newMemoryPool("requests without a credential", 8<<20),
+		decoding:  newMemoryPool("requests being decoded", 128<<20),
 		writes: [...]*memoryPool{
 			contract.Private: newMemoryPool("private writes", 96<<20),
 			contract.Shared:  newMemoryPool("shared writes", 96<<20),

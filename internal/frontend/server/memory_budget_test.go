@@ -34,7 +34,7 @@ func TestOrdinaryJSONPageNeedsNoMoreThanItHasWaitedFor(t *testing.T) {
 	require.NoError(t, err)
 	record := &nerovav1.Record{Key: "booking/1", Value: bytes.Repeat([]byte("a"), 200), Version: 1}
 	page := &nerovav1.ListRecordsResponse{Records: slices.Repeat([]*nerovav1.Record{record}, 10_000)}
-	require.NoError(t, current.reserveJSON(page))
+	require.NoError(t, current.reserveJSON(t.Context(), page))
 }
 
 func TestPageForAnotherNodeDoesNotWaitForThePagesOfClients(t *testing.T) {
@@ -50,7 +50,7 @@ func TestJSONTextIsChargedBeforeItIsBuilt(t *testing.T) {
 	budget := newMemoryBudget()
 	reserveRecord := func(character string) error {
 		record := &nerovav1.Record{Value: bytes.Repeat([]byte(character), 1<<20)}
-		return (&call{budget: budget, isJSON: true}).reserveJSON(record)
+		return (&call{budget: budget, isJSON: true}).reserveJSON(t.Context(), record)
 	}
 	for range budget.points.limitBytes / (2 * 6 << 20) {
 		require.NoError(t, reserveRecord("<"))
@@ -136,4 +136,17 @@ func TestRequestWithoutCredentialOrBodyIsClosed(t *testing.T) {
 	response, err := io.ReadAll(socket)
 	require.NoError(t, err)
 	require.Contains(t, string(response), "401")
+}
+
+func TestPageWhoseTextOutgrowsAFullPoolIsNotRefused(t *testing.T) {
+	current := &call{budget: newMemoryBudget(), isJSON: true}
+	pages := current.budget.pages
+	require.NoError(t, current.reservePage(t.Context()))
+	_, err := pages.tryReserve(pages.limitBytes - jsonPageWorkingBytes)
+	require.NoError(t, err)
+	page := &nerovav1.ListRecordsResponse{Records: []*nerovav1.Record{{Value: make([]byte, maxPageBytes)}}}
+	require.NoError(t, current.reserveJSON(t.Context(), page))
+	require.Greater(t, current.response.byteCount, jsonPageWorkingBytes)
+	_, err = pages.tryReserve(jsonPageWorkingBytes)
+	require.NoError(t, err, "the page must have returned its first reservation")
 }

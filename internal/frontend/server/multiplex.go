@@ -136,8 +136,14 @@ func (m *multiplexer) handleFrame(frame *requestFrame) error {
 				reads = append(reads, call.Call)
 			}
 		}
-		if err != nil {
-			refusals = append(refusals, newErrorReply(call.Id, err))
+		if err == nil {
+			continue
+		}
+		// A refusal can be far larger than its call, and the frame's reservation covers only one such list.
+		if refusal := newErrorReply(call.Id, err); len(refusal.GetError().InvalidTransactions) > 0 {
+			m.queueRefusals(refusal)
+		} else {
+			refusals = append(refusals, refusal)
 		}
 	}
 	frame.releaseBuffer()

@@ -39,6 +39,9 @@ func forwardPage[Response any](ctx context.Context, a *ledgerAPI, list *snapshot
 	if err == nil {
 		err = a.waitForConsistency(ctx, consistency)
 	}
+	if err == nil {
+		err = getCall(ctx).reserveJSON(ctx, page)
+	}
 	setPositionText(ctx, position)
 	return page, convertError(err)
 }

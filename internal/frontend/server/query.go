@@ -221,7 +221,7 @@ func runRead[Response any](
 		return err
 	})
 	if err == nil {
-		err = getCall(ctx).reserveJSON(response)
+		err = getCall(ctx).reserveJSON(ctx, response)
 	}
 	return response, convertError(err)
 }

@@ -13,8 +13,12 @@ import (
 	"github.com/nerova-freight/ledger/internal/api/apiwire"
 )
 
-// maxTransactionElementCount is far above the list elements of any valid transaction.
-const maxTransactionElementCount = 10_000
+const (
+	// maxTransactionElementCount is far above the list elements of any valid transaction.
+	maxTransactionElementCount = 10_000
+	// encodedElementRatio elements of frameCall.transactions take the memory of one decoded list element.
+	encodedElementRatio = 8
+)
 
 var (
 	frameSchema       = apiwire.GetSchema(&nerovav1.MultiplexRequest{})
@@ -30,8 +34,7 @@ type requestFrame struct {
 	header nerovav1.MultiplexRequest
 	calls  []frameCall
 	// buffer holds the encoded frame until releaseBuffer. Only the calls' transactions alias it.
-	buffer       *[]byte
-	elementCount int
+	buffer *[]byte
 }
 
 // frameCall is a call, and its transactions if it is a submit.
@@ -42,15 +45,44 @@ type frameCall struct {
 	refusal error
 }
 
-func (f *requestFrame) decode(buffers mem.BufferSlice) error {
+// decode first calls reserveElements with the number of decoded list elements that the frame's memory equals.
+func (f *requestFrame) decode(buffers mem.BufferSlice, reserveElements func(elementCount int) error) error {
 	f.buffer = takeBuffer()
 	*f.buffer = slices.Grow(*f.buffer, buffers.Len())[:buffers.Len()]
 	buffers.CopyTo(*f.buffer)
+	elementCount, err := countFrameElements(*f.buffer)
+	if err != nil {
+		return convertDecodingError(err)
+	}
+	// One call at a time is converted or refused, while the transactions of the others stay encoded.
+	err = reserveElements(min(elementCount, nerovav1.MaxTransactionCount) + elementCount/encodedElementRatio)
+	if err != nil {
+		return err
+	}
 	var refusal error
-	err := splitFields(*f.buffer, apiwire.CallsField, f.decodeCall, func(field []byte) {
+	err = splitFields(*f.buffer, apiwire.CallsField, f.decodeCall, func(field []byte) {
 		refusal = cmp.Or(refusal, mergeField(&f.header, frameSchema, field))
 	})
-	return cmp.Or(err, refusal)
+	return convertDecodingError(cmp.Or(err, refusal))
+}
+
+// countFrameElements counts the calls and transactions of frame, and refuses more than MaxElementCount.
+func countFrameElements(frame []byte) (elementCount int, err error) {
+	skipField := func([]byte) {}
+	countTransaction := func([]byte) error {
+		if elementCount++; elementCount > nerovav1.MaxElementCount {
+			return fmt.Errorf("frame has at least %d list elements, limit %d", elementCount, nerovav1.MaxElementCount)
+		}
+		return nil
+	}
+	visitSubmit := func(submit []byte) error {
+		return splitFields(submit, apiwire.TransactionsField, countTransaction, skipField)
+	}
+	err = splitFields(frame, apiwire.CallsField, func(call []byte) error {
+		elementCount++
+		return splitFields(call, apiwire.SubmitField, visitSubmit, skipField)
+	}, skipField)
+	return elementCount, err
 }
 
 // releaseBuffer invalidates the calls' transactions.
@@ -61,7 +93,6 @@ func (f *requestFrame) decodeCall(encodedCall []byte) error {
 		return fmt.Errorf("frame has more than %d calls", nerovav1.MaxFrameCallCount)
 	}
 	f.calls = append(f.calls, frameCall{Call: &nerovav1.Call{}})
-	f.elementCount++
 	call := &f.calls[len(f.calls)-1]
 	return splitFields(encodedCall, apiwire.SubmitField, f.decodeSubmit, func(field []byte) {
 		call.refusal = cmp.Or(call.refusal, mergeField(call.Call, callSchema, field))
@@ -76,10 +107,6 @@ func (f *requestFrame) decodeSubmit(encodedSubmit []byte) error {
 	}
 	return splitFields(encodedSubmit, apiwire.TransactionsField, func(transaction []byte) error {
 		call.transactions = append(call.transactions, transaction)
-		f.elementCount++
-		if f.elementCount > nerovav1.MaxElementCount {
-			return fmt.Errorf("frame has at least %d list elements, limit %d", f.elementCount, nerovav1.MaxElementCount)
-		}
 		return nil
 	}, func(field []byte) {
 		call.refusal = cmp.Or(call.refusal, mergeField(call.GetSubmit(), submitSchema, field))

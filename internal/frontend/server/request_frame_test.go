@@ -29,7 +29,7 @@ func encodeSubmitFrame(t testing.TB, transactions ...*nerovav1.Transaction) []by
 // the equivalent message.
 func assembleRequest(data []byte) (*nerovav1.MultiplexRequest, error) {
 	frame := new(requestFrame)
-	if err := frame.decode(mem.BufferSlice{mem.SliceBuffer(data)}); err != nil {
+	if err := frame.decode(mem.BufferSlice{mem.SliceBuffer(data)}, func(int) error { return nil }); err != nil {
 		return nil, err
 	}
 	for _, call := range frame.calls {
@@ -103,7 +103,7 @@ func BenchmarkPutFrame(b *testing.B) {
 				frame := new(requestFrame)
 				var list transactionList
 				if isLazy {
-					require.NoError(b, frame.decode(buffers))
+					require.NoError(b, frame.decode(buffers, func(int) error { return nil }))
 					list = &encodedTransactions{encoded: frame.calls[0].transactions}
 				} else {
 					require.NoError(b, nerovav1.Codec{}.Unmarshal(buffers, &frame.header))

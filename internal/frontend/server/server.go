@@ -230,7 +230,7 @@ func (s *Server) newTLSConfig() *tls.Config {
 // Serve serves both listeners until ctx ends or one fails, then closes them and all connections.
 func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
 	httpServer := &http.Server{
-		Handler:        http.HandlerFunc(s.serveHTTP),
+		Handler:        s.admitRequest(http.HandlerFunc(s.serveHTTP)),
 		TLSConfig:      s.newTLSConfig(),
 		ConnContext:    addConnectionToContext,
 		ReadTimeout:    handshakeTimeout, // limitMemory extends it for an authenticated client.

@@ -124,7 +124,7 @@ func (w *watcher) sendNextPage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	memory, err := getCall(ctx).beginResponse(len(page.data))
+	memory, err := getCall(ctx).beginResponse(ctx, len(page.data))
 	if err != nil {
 		return err
 	}
@@ -208,7 +208,7 @@ func (w *watcher) readNextPage(ctx context.Context) (*encodedPage, error) {
 		return err
 	})
 	if err == nil {
-		err = getCall(ctx).reserveJSON(page)
+		err = getCall(ctx).reserveJSON(ctx, page)
 	}
 	if err != nil {
 		return nil, err

@@ -1,0 +1,103 @@
+package server
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/nerova-freight/ledger/internal/config/token"
+)
+
+const (
+	// exemptHeaderBytes of each call are not charged, so that large headers cannot keep ordinary calls out.
+	exemptHeaderBytes = 2 << 10
+	// headerFieldBytes is charged for a header field besides its name and value.
+	headerFieldBytes = 64
+	// anonymousRequestBytes is charged for a request that is not a call, besides its headers.
+	anonymousRequestBytes = 16 << 10
+)
+
+func countHeaderBytes(header map[string][]string) (byteCount int) {
+	for name, values := range header {
+		for _, value := range values {
+			byteCount += headerFieldBytes + len(name) + len(value)
+		}
+	}
+	return byteCount
+}
+
+// admitCall counts the call and charges its headers, which the transport keeps, until endCall. It does not wait.
+func (c *call) admitCall(headerBytes int) (endCall func(), err error) {
+	var headers *reservation
+	if headerBytes > exemptHeaderBytes {
+		if headers, err = c.budget.headers.tryReserve(headerBytes - exemptHeaderBytes); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.connection.beginCall(); err != nil {
+		headers.release()
+		return nil, err
+	}
+	return func() {
+		headers.release()
+		c.connection.endCall()
+	}, nil
+}
+
+// refusalKey holds the error for which an HTTP request is not a call.
+type refusalKey struct{}
+
+// admitRequest charges each HTTP request, whatever its route. The context of handler has the call or the refusal.
+func (s *Server) admitRequest(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		socket := request.Context().Value(connectionKey{}).(*connection)
+		started := &call{budget: s.budget, connection: socket, isJSON: true}
+		started.credential = s.newCredential(request.Header.Get("Authorization"), request.TLS, socket)
+		headerBytes := countHeaderBytes(request.Header) + len(request.Method) + len(request.Host) + len(request.RequestURI)
+		var endCall func()
+		refusal := started.credential.checkLevel(token.LevelRead)
+		if refusal == nil {
+			endCall, refusal = started.admitCall(headerBytes)
+		}
+		if refusal != nil {
+			request = request.WithContext(context.WithValue(request.Context(), refusalKey{}, refusal))
+			s.serveAnonymous(handler, writer, request, headerBytes)
+			return
+		}
+		defer endCall()
+		ctx, revoke := context.WithCancelCause(context.WithValue(request.Context(), callKey{}, started))
+		defer revoke(nil)
+		handler.ServeHTTP(writer, request.WithContext(ctx))
+		if request.ProtoMajor == 2 {
+			defer started.endResponseOnRevocation(ctx, revoke, writer)()
+			flushResponse(writer)
+		}
+	})
+}
+
+// serveAnonymous runs handler for a request that is not a call. One request of each connection is not charged, so that
+// no client can keep a health check out. If there is no memory for a further one, it resets the HTTP/2 stream, because
+// a refusal would wait for the client as well.
+func (s *Server) serveAnonymous(
+	handler http.Handler, writer http.ResponseWriter, request *http.Request, headerBytes int,
+) {
+	socket := request.Context().Value(connectionKey{}).(*connection)
+	defer socket.anonymousCount.Add(-1)
+	if socket.anonymousCount.Add(1) > 1 {
+		reserved, err := s.budget.anonymous.tryReserve(anonymousRequestBytes + headerBytes)
+		if err != nil {
+			panic(http.ErrAbortHandler)
+		}
+		defer reserved.release()
+		reserved.beginSending(socket)
+	}
+	handler.ServeHTTP(writer, request)
+	if request.ProtoMajor == 2 {
+		flushResponse(writer)
+	}
+}
+
+// flushResponse waits until the client has room for the buffered end of a response. net/http would otherwise wait
+// after the handler has returned, and keep the request without a charge.
+func flushResponse(writer http.ResponseWriter) {
+	_ = http.NewResponseController(writer).Flush() // A failure means that the client is gone.
+}
