@@ -124,11 +124,23 @@ func (m *stateMachine) GetDurableIndex() uint64 { return m.replica.GetDurableInd
 
 // Restore implements companylog.StateMachine.
 func (m *stateMachine) Restore(ctx context.Context, minimumIndex uint64, sourceNodes []string) error {
-	progress, err := m.maintenance.client.Fetch(ctx, catchup.Target{
+	// The applied entries may be the last copy of a block that the sources have lost. The flush has a timeout, because
+	// a hung shared contract can prevent it.
+	flushContext, cancel := context.WithTimeout(ctx, 2*sharedFlushTimeout)
+	defer cancel()
+	if m.flushUpTo(flushContext, m.GetAppliedIndex()) == nil && m.GetAppliedIndex() >= minimumIndex {
+		return nil
+	}
+	target := catchup.Target{
 		MinimumIndex: minimumIndex, Sources: sourceNodes, IgnoresDiscarded: m.hasContractReportedDamage,
 		RebuildState: m.getReplicaOptions("", storage.Options{}).RebuildState, SharedPrefix: m.history,
 		AcceptsDamagedSegments: true,
-	})
+	}
+	if !m.log.Status().IsRestoring {
+		// The log is under repair, and holds later private entries until the copy is installed.
+		target.IntactPrivateEnd = m.service.GetProgress().PrivateSize + 1
+	}
+	progress, err := m.maintenance.client.Fetch(ctx, target)
 	if err != nil {
 		return err
 	}

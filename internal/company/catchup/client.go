@@ -80,6 +80,8 @@ type Target struct {
 	// AcceptsDamagedSegments keeps the local file of a sealed segment with a block that no source supplies, for a
 	// Repairer to complete later.
 	AcceptsDamagedSegments bool
+	// IntactPrivateEnd, unless zero, exempts the private segments with at least that End from AcceptsDamagedSegments.
+	IntactPrivateEnd uint64
 	// IgnoresDiscarded keeps Fetch from taking back a discarded storage when no source offers a snapshot.
 	IgnoresDiscarded bool
 	// CheckManifest, if set, can reject a snapshot before anything is written.
@@ -208,6 +210,9 @@ func (j *fetchJob) fetchSealedSegments(ctx context.Context, sources []string) er
 
 // keepDamagedSegment takes a segment with a lost block from the local disk or from the snapshot's source.
 func (j *fetchJob) keepDamagedSegment(ctx context.Context, segment listedSegment) bool {
+	if end := j.target.IntactPrivateEnd; end != 0 && segment.chainID == storage.PrivateChain && segment.End >= end {
+		return false
+	}
 	var copies []chain.OpenCopyFunc
 	if j.snapshot.stream != nil {
 		sent := request{kind: requestSegment, segment: segmentID{segment.chainID, segment.Number}, minimumIndex: segment.End}

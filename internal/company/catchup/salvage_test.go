@@ -197,7 +197,10 @@ func TestDiscardedStorageWithAnUnrepairableBlockCanBeRestored(t *testing.T) {
 	target := Target{MinimumIndex: 500, Sources: []string{"restored"}}
 	_, err = client.Fetch(t.Context(), target)
 	require.Error(t, err)
-	target.AcceptsDamagedSegments = true
+	target.AcceptsDamagedSegments, target.IntactPrivateEnd = true, 1
+	_, err = client.Fetch(t.Context(), target)
+	require.ErrorContains(t, err, "segment 1 of the private chain")
+	target.IntactPrivateEnd = 0
 	_, err = client.Fetch(t.Context(), target)
 	require.NoError(t, err)
 	installCopy(t, company["empty"].Fixture)

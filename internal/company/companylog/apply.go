@@ -18,7 +18,7 @@ type Apply struct {
 	stateMachine StateMachine
 	log          *wal.Log
 	// The batch is a prefix of [start, end). A restore has end == 0, and start is
-	// the log's first index.
+	// the first index that the restored state may lack.
 	start, end  uint64
 	sourceNodes []string
 
@@ -88,8 +88,23 @@ func (c *Core) recordApply(apply *Apply) {
 
 // HasApply reports whether TakeApply would return an Apply.
 func (c *Core) HasApply() bool {
-	return c.applies.appliedIndex < c.commitIndex && !c.applies.isRunning && c.err == nil &&
-		!c.repair.isActive() && !c.now.Before(c.applies.restoreTime)
+	if c.applies.isRunning || c.err != nil {
+		return false
+	}
+	return c.hasApplicableEntries() ||
+		(c.isRestoring() || c.repair.trimReply != nil) && !c.now.Before(c.applies.restoreTime)
+}
+
+// getApplyEnd returns the first index that is uncommitted or damaged.
+func (c *Core) getApplyEnd() uint64 {
+	if c.repair.isActive() {
+		return c.repair.indexes[0]
+	}
+	return c.commitIndex + 1
+}
+
+func (c *Core) hasApplicableEntries() bool {
+	return c.applies.appliedIndex+1 < c.getApplyEnd() && !c.isRestoring()
 }
 
 // TakeApply returns the state machine's next call. It returns nil if there is
@@ -101,10 +116,13 @@ func (c *Core) TakeApply() *Apply {
 	}
 	c.applies.isRunning = true
 	apply := &Apply{
-		stateMachine: c.options.StateMachine, log: c.log, start: c.applies.appliedIndex + 1, end: c.commitIndex + 1,
+		stateMachine: c.options.StateMachine, log: c.log, start: c.applies.appliedIndex + 1, end: c.getApplyEnd(),
 	}
-	if c.isRestoring() {
+	if !c.hasApplicableEntries() {
 		apply.start, apply.end = c.log.GetFirstIndex(), 0
+		if !c.isRestoring() {
+			apply.start = max(c.repair.trimReply.point.index, c.applies.appliedIndex) + 1
+		}
 		apply.sourceNodes = c.listRestoreSources()
 		c.logger.Info("restoring the state from other nodes",
 			"applied_index", c.applies.appliedIndex, "minimum_index", apply.start-1)
@@ -158,6 +176,9 @@ func (c *Core) FinishApply(apply *Apply) {
 	default:
 		c.recordApply(apply)
 		c.trimLog()
+	}
+	if c.err == nil {
+		c.trimRestoredEntries()
 	}
 	c.finishStep()
 }

@@ -92,7 +92,8 @@ type StateMachine interface {
 	// trimmed no further.
 	GetDurableIndex() uint64
 	// Restore replaces the state with one at minimumIndex or above, copied from
-	// sourceNodes, which lists followers first. It is called again after an error.
+	// sourceNodes, which lists followers first. It is called again after an error. It should
+	// first make the applied entries durable, because the log may no longer hold them.
 	Restore(ctx context.Context, minimumIndex uint64, sourceNodes []string) error
 }
 

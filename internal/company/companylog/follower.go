@@ -98,6 +98,8 @@ func (c *Core) handleSnapshot(from string, m *snapshot) {
 	case m.trimPoint.index <= c.commitIndex || c.hasEntry(m.trimPoint.position):
 		c.followLeader(m.leaderID, m.term, m.trimPoint.index)
 		c.adoptConfiguration(m.configuration)
+	case c.hasApplicableEntries():
+		// The leader's state may need a repair from these entries, so they are applied first. It repeats the message.
 	default:
 		c.followLeader(m.leaderID, m.term, 0)
 		c.resetLog(m)
@@ -108,7 +110,8 @@ func (c *Core) handleSnapshot(from string, m *snapshot) {
 // handleVoterSnapshot lets a candidate skip the committed entries that a voter
 // has trimmed, and campaign again.
 func (c *Core) handleVoterSnapshot(m *snapshot) {
-	if c.election.campaign != nil && m.term == c.saved.Term && m.trimPoint.index > c.commitIndex {
+	if c.election.campaign != nil && m.term == c.saved.Term && m.trimPoint.index > c.commitIndex &&
+		!c.hasApplicableEntries() {
 		c.resetLog(m)
 		c.shortenElectionTimeout()
 	}

@@ -127,6 +127,7 @@ type placementReport struct{ placement.Report }
 type entryRequest struct{ index uint64 }
 
 // entryReply has the entry at point. Without one, point is the sender's trim point, which configuration covers.
+// With a zero point, it has entries that the sender does not know to be committed, and that 0.2.0 ignores.
 type entryReply struct {
 	point         logPoint
 	entries       []local.Entry

@@ -13,6 +13,9 @@ import (
 // A log that cannot read some committed entries keeps its replica id and its other entries, so damage on several
 // nodes costs no quorum. It trims the entries that its state has made durable, and copies the others from any node
 // that has them, even one that is repairing too. Until then it has no engine, and handles no other message.
+//
+// If another node has trimmed a damaged entry, this node copies the state while it goes on requesting the entry. It
+// trims only after the copy is durable, because its other entries may be the last ones that can repair that state.
 
 // logRepair lists the damaged entries of a log.
 type logRepair struct {
@@ -20,6 +23,10 @@ type logRepair struct {
 	indexes []uint64
 	// progressTime is when the first index was first requested.
 	progressTime time.Time
+	// trimReply, unless nil, has another node's trim point, which covers the first index.
+	trimReply *entryReply
+	// peerRepairDeadline is until when another node counts as waiting for a copy of this node's state.
+	peerRepairDeadline time.Time
 }
 
 func (r *logRepair) isActive() bool { return len(r.indexes) > 0 }
@@ -102,7 +109,7 @@ func (c *Core) beginRepair() {
 // continueRepair is called when no entry up to repairedIndex is damaged any more.
 func (c *Core) continueRepair(repairedIndex uint64) {
 	c.repair.removeThrough(repairedIndex)
-	c.repair.progressTime = c.now
+	c.repair.progressTime, c.repair.trimReply = c.now, nil
 	if c.repair.isActive() {
 		c.requestDamagedEntry()
 		return
@@ -122,14 +129,18 @@ func (c *Core) requestDamagedEntry() {
 
 func (c *Core) handleEntryRequest(from string, request *entryRequest) {
 	switch index := request.index; {
-	case c.diskState == diskEmpty, index > c.commitIndex, c.repair.isDamaged(index):
+	case c.diskState == diskEmpty, index > c.log.GetLastIndex(), c.repair.isDamaged(index):
 	case c.getGeneration() > 1 && c.saved.configuration.findMember(from) < 0:
 		// The restore may have lost the removal of that node.
 	case index < c.log.GetFirstIndex():
+		c.repair.peerRepairDeadline = c.now.Add(2 * c.options.ElectionTimeout)
 		c.sendMessage(
 			from,
 			&entryReply{point: c.getLogPoint(c.log.GetFirstIndex() - 1), configuration: c.saved.configuration},
 		)
+	case index > c.commitIndex:
+		entries, _ := engineHost{c}.ReadEntries(index, c.log.GetLastIndex()+1, maxInflightBytes) // an error sets c.err
+		c.sendMessage(from, &entryReply{entries: entries})
 	default:
 		entries, _ := engineHost{c}.ReadEntries(index, index+1, maxBatchBytes) // an error sets c.err
 		c.sendMessage(from, &entryReply{point: c.getLogPoint(index), entries: entries})
@@ -137,27 +148,73 @@ func (c *Core) handleEntryRequest(from string, request *entryRequest) {
 }
 
 func (c *Core) handleEntryReply(reply *entryReply) {
-	if !c.repair.isActive() || reply.point.index < c.repair.indexes[0] {
+	switch {
+	case !c.repair.isActive():
+	case len(reply.entries) > 0:
+		c.replaceDamagedEntries(reply)
+	case reply.point.index < c.repair.indexes[0]:
+	case c.now.Sub(c.repair.progressTime) < c.options.ElectionTimeout:
+		// Skipping to a trim point costs a copy of the state, and another node may have the entry.
+	case c.repair.trimReply == nil || reply.point.index < c.repair.trimReply.point.index:
+		c.repair.trimReply = reply
+		c.trimRestoredEntries()
+	}
+}
+
+// replaceDamagedEntries stores the entries of reply up to the first one whose digest proves that it is committed.
+func (c *Core) replaceDamagedEntries(reply *entryReply) {
+	if reply.entries[0].Index != c.repair.indexes[0] {
 		return
 	}
-	switch point := reply.point; {
-	case len(reply.entries) > 0:
-		entry := reply.entries[0]
-		if entry.Index != c.repair.indexes[0] ||
-			computeDigest(c.getLogPoint(entry.Index-1).digest, entry) != point.digest {
-			return
+	var verified []wal.Entry
+	digest := c.getLogPoint(c.repair.indexes[0] - 1).digest
+	for _, entry := range reply.entries {
+		digest = computeDigest(digest, entry)
+		verified = append(verified, convertToStoredEntry(entry, digest))
+		point := logPoint{position{entry.Term, entry.Index}, digest}
+		if point != reply.point && !c.hasCommittedDigest(point) {
+			continue
 		}
-		c.fail(c.log.ReplaceEntry(convertToStoredEntry(entry, point.digest)))
+		for _, replacement := range verified {
+			if c.repair.isDamaged(replacement.Index) {
+				c.fail(c.log.ReplaceEntry(replacement))
+			}
+		}
 		c.syncs.isNeeded = true
-	case c.now.Sub(c.repair.progressTime) < c.options.ElectionTimeout:
-		return // Skipping to a trim point costs a copy of the state, and another node may have the entry.
-	case point.index <= c.commitIndex || c.hasEntry(point.position):
-		c.fail(c.log.Trim(point.toSnapshot()))
-		c.skipToTrimPoint(reply.configuration)
-	default:
-		c.replaceLogPrefix(point)
-		c.skipToTrimPoint(reply.configuration)
+		c.continueRepair(entry.Index)
+		return
 	}
+}
+
+// hasCommittedDigest reports whether the committed log is known to have the digest of point at its index. The entry
+// there may be damaged.
+func (c *Core) hasCommittedDigest(point logPoint) bool {
+	switch {
+	case point.digest == 0 || point.index > c.commitIndex:
+		return false
+	case !c.repair.isDamaged(point.index):
+		return point.digest == c.getLogPoint(point.index).digest
+	case point.index == c.saved.commit.index:
+		return point.digest == c.saved.commit.digest
+	case point.index == c.commitIndex || c.repair.isDamaged(point.index+1):
+		return false
+	}
+	next, _ := engineHost{c}.ReadEntries(point.index+1, point.index+2, maxBatchBytes) // an error sets c.err
+	return len(next) > 0 && computeDigest(point.digest, next[0]) == c.getLogPoint(point.index+1).digest
+}
+
+// trimRestoredEntries skips to the trim point of repair.trimReply, once the durable state covers it.
+func (c *Core) trimRestoredEntries() {
+	reply := c.repair.trimReply
+	if reply == nil || c.applies.durableIndex < reply.point.index {
+		return
+	}
+	if point := reply.point; point.index <= c.commitIndex || c.hasEntry(point.position) {
+		c.fail(c.log.Trim(point.toSnapshot()))
+	} else {
+		c.replaceLogPrefix(point)
+	}
+	c.skipToTrimPoint(reply.configuration)
 	c.continueRepair(reply.point.index)
 }
 

@@ -133,3 +133,100 @@ func TestBitFlipFoundByTheLeader(t *testing.T) {
 func TestRepairedEntryOutlivesTheRecyclingOfItsSegment(t *testing.T) {
 	runRandomFaults(t, engines[1], growthAndDamageProfiles, 978)
 }
+
+// The only node that has flushed cannot supply its state, as if a segment were damaged.
+func TestRepairKeepsIntactEntriesUntilTheStateIsCopied(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		early, late := c.nodes[0], c.nodes[1]
+		early.isFlushDisabled, late.isFlushDisabled = true, true
+		records := c.commitSealedRecords(20)
+		for i, node := range []*testNode{early, late} {
+			node.kill()
+			node.isRestoreStalled = true
+			require.True(t, flipByte(t, node.disk.fs, []byte(records[2+4*i]), 0))
+		}
+		early.start()
+		c.runFor(3 * time.Second)
+		require.NotNil(t, early.core.repair.trimReply)
+		require.Contains(t, early.records, records[1], "the entries before the damaged one are not applied")
+		late.start()
+		c.commitRecords(1)
+		c.waitUntilHealthy()
+	})
+}
+
+func TestLaggingFollowerAppliesItsEntriesBeforeItResetsItsLog(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		node := c.listFollowers()[0]
+		node.isFlushDisabled = true
+		records := c.commitSealedRecords(3)
+		node.kill()
+		for _, other := range c.nodes {
+			if other != node {
+				other.core.options.MaxRetainedBytes = 1
+			}
+		}
+		c.commitSealedRecords(20)
+		node.isApplyStalled, node.isRestoreStalled = true, true
+		node.start()
+		c.runFor(time.Second)
+		node.isApplyStalled = false
+		c.waitUntil("the log is reset", node.core.isRestoring)
+		require.Contains(t, node.records, records[2])
+		node.isRestoreStalled = false
+		c.waitUntilHealthy()
+	})
+}
+
+func TestDamagedEntryIsTakenFromANodeThatMissedItsCommit(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		for _, laterCount := range []int{0, 3} {
+			c := startCluster(t, engine, 3)
+			c.disableSnapshots()
+			leader, followers := c.findLeader(), c.listFollowers()
+			lagging := followers[0]
+			leader.isFlushDisabled = true
+			c.commitSealedRecords(1)
+			record := c.proposeRecord(leader)
+			index := leader.core.log.GetLastIndex()
+			c.waitUntil("the follower has the entry", func() bool { return lagging.core.syncs.syncedIndex >= index })
+			lagging.kill()
+			c.runFor(300 * time.Millisecond)
+			c.commitSealedRecords(laterCount)
+			followers[1].kill()
+			leader.kill()
+			require.True(t, flipByte(t, leader.disk.fs, []byte(record), 0))
+			leader.start()
+			lagging.start()
+			require.Less(t, lagging.core.commitIndex, index)
+
+			other := local.Entry{Index: index, Term: leader.core.saved.Term, Kind: local.EntryRecord, Data: []byte("other")}
+			leader.core.handleEntryReply(&entryReply{entries: []local.Entry{other}})
+			require.True(t, leader.core.repair.isDamaged(index), "an entry that was never committed is accepted")
+			c.commitRecords(1)
+			c.waitUntilHealthy()
+		}
+	})
+}
+
+func TestStateIsOfferedWithoutALeaderOnlyToCompleteALogRepair(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		damaged, source := c.nodes[0], c.nodes[1]
+		damaged.isFlushDisabled, damaged.isRestoreStalled = true, true
+		records := c.commitSealedRecords(20)
+		damaged.kill()
+		c.nodes[2].kill()
+		c.runFor(3 * time.Second)
+		require.False(t, source.core.HasOnlyState())
+		require.True(t, flipByte(t, damaged.disk.fs, []byte(records[0]), 0))
+		damaged.start()
+		c.runFor(3 * time.Second)
+		require.True(t, source.core.HasOnlyState())
+		damaged.isRestoreStalled = false
+		c.commitRecords(1)
+		require.False(t, source.core.HasOnlyState())
+	})
+}
