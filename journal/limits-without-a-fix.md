@@ -84,7 +84,7 @@ Every shuttle would need a new `--batch` for each file, which turns the check of
 one write had the id A or the id B. No chain holds an id, so after the loss the disks are equal. A later request A must return the first
 result in one run, and execute in the other. Refusing every request that might be a retry does not help: the log may hold A already, with an
 outcome that a client has seen, and an undated id of a shared request would be refused for good. A restore faces the same choice for a retry
-in the log, and runs it. More copies of the ids would only move the limit.
+in the log. It [stops before one](bug-restore-runs-a-logged-retry-again.md), but cannot recognize other contents under a lost id. More copies of the ids would only move the limit.
 
 **A company that has lost every manifest needs a backup** (`TestCompanyRecoversAfterEveryNodeHasLostAllThreeManifests`). We added a
 [third file in another directory](bug-lost-state-directory-prevents-a-restore.md), which moves this limit and cannot remove it. Only the

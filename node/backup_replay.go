@@ -27,7 +27,10 @@ func (s *settings) findSourceLog(source string) (string, error) {
 }
 
 // replaySourceLog applies the writes that followed the last flush of source to copied, which is its copy in directory.
-func (s *settings) replaySourceLog(ctx context.Context, source, directory string, copied *replica.Replica) error {
+// With hasLostIDs, it stops before a request that may have run already.
+func (s *settings) replaySourceLog(
+	ctx context.Context, source, directory string, copied *replica.Replica, hasLostIDs bool,
+) error {
 	logDirectory, err := s.findSourceLog(source)
 	if err != nil {
 		return err
@@ -44,7 +47,12 @@ func (s *settings) replaySourceLog(ctx context.Context, source, directory string
 			return cmp.Or(err, ctx.Err())
 		},
 	}
-	err = replay.Run()
+	if hasLostIDs {
+		err = s.stopBeforeRetries(ctx, source, &replay, copied)
+	}
+	if err == nil {
+		err = replay.Run()
+	}
 	if errors.Is(err, companylog.ErrIncompleteReplay) {
 		s.logger.Warn("the copy may lack the last writes; another node's ledger may have them",
 			"log_directory", logDirectory, "cause", err)
@@ -57,6 +65,45 @@ func (s *settings) replaySourceLog(ctx context.Context, source, directory string
 		return fmt.Errorf("apply the log in %s, or move it away to use only the ledger's last flush: %w", logDirectory, err)
 	}
 	return nil
+}
+
+// stopBeforeRetries makes replay end at the first entry that may hold a retry of a lost id, unless the segments of
+// source cover its results, which compareReplayedEntries then checks.
+func (s *settings) stopBeforeRetries(
+	ctx context.Context, source string, replay *companylog.Replay, copied *replica.Replica,
+) error {
+	detector, scan := copied.NewRetryDetector(), *replay
+	scan.Apply = detector.AddEntry
+	if err := scan.Run(); err != nil && !errors.Is(err, companylog.ErrIncompleteReplay) {
+		return err
+	}
+	possibleRetries, err := detector.FindPossibleRetries(ctx)
+	if err != nil {
+		return err
+	}
+	flushed, err := copied.GetProgress()
+	comparableEnd := flushed.PrivateSize
+	// An entry that is missing in source ends the comparable range.
+	_ = storage.SalvagePrivateEntries(ctx, s.fs, source, comparableEnd, func(index uint64, _ []byte) error {
+		if index == comparableEnd {
+			comparableEnd++
+		}
+		return nil
+	})
+	applyEntry := replay.Apply
+	replay.Apply = func(index uint64, data []byte) error {
+		if entryCount, mayBeRetry := possibleRetries[index]; mayBeRetry {
+			progress, err := copied.GetProgress()
+			if err != nil {
+				return err
+			}
+			if progress.PrivateSize+entryCount > comparableEnd {
+				return fmt.Errorf("%w: entry %d may repeat a request whose id is lost", companylog.ErrIncompleteReplay, index)
+			}
+		}
+		return applyEntry(index, data)
+	}
+	return err
 }
 
 // compareReplayedEntries checks the private entries from start on against those that had reached a segment of the

@@ -101,7 +101,8 @@ func (s *settings) openBackupCopy(
 	if _, err := readRevocations(source); err != nil {
 		return nil, listed, err
 	}
-	if err := s.cloneLedger(ctx, source, directory); err != nil {
+	hasLostRows, err := s.cloneLedger(ctx, source, directory)
+	if err != nil {
 		return nil, listed, fmt.Errorf("copy the backup: %w", err)
 	}
 	storageOptions := s.getStorageOptions()
@@ -114,7 +115,7 @@ func (s *settings) openBackupCopy(
 		err = fmt.Errorf("the backup is damaged: it has %d private and %d shared entries, but %s lists %d and %d",
 			backup.PrivateSize, backup.SharedSize, backupFileName, listed.PrivateSize, listed.SharedSize)
 	} else if listed.Version == 0 {
-		err = s.replaySourceLog(ctx, source, directory, copied)
+		err = s.replaySourceLog(ctx, source, directory, copied, hasLostRows)
 	}
 	if err == nil && storage.IsDiscarded(s.fs, source) {
 		err = s.completeSpool(ctx, copied)
@@ -125,14 +126,15 @@ func (s *settings) openBackupCopy(
 	return s.describeBackup(copied, backup)
 }
 
-func (s *settings) cloneLedger(ctx context.Context, source, directory string) error {
+// cloneLedger reports whether the copy may lack request ids.
+func (s *settings) cloneLedger(ctx context.Context, source, directory string) (hasLostRows bool, _ error) {
 	options := s.getStorageOptions()
 	if !storage.IsDiscarded(s.fs, source) {
-		return storage.Clone(ctx, s.fs, source, directory, options)
+		return false, storage.Clone(ctx, s.fs, source, directory, options)
 	}
 	sources, err := s.newContactSources()
 	if err != nil {
-		return err
+		return false, err
 	}
 	historyDirectory := filepath.Join(directory, historyDirectoryName)
 	history := join.NewHistory(join.HistoryOptions{
@@ -154,10 +156,12 @@ func (s *settings) cloneLedger(ctx context.Context, source, directory string) er
 			}
 		}
 		target.FetchShared = sources.FetchEntries
-		return s.getReplicaOptions(directory, options).RebuildStateForRestore(ctx, target)
+		err := s.getReplicaOptions(directory, options).RebuildStateForRestore(ctx, target)
+		hasLostRows = target.HasLostRows
+		return err
 	}
 	err = storage.CloneDiscarded(ctx, s.fs, source, directory, options, rebuild)
-	return errors.Join(err, s.fs.RemoveAll(historyDirectory))
+	return hasLostRows, errors.Join(err, s.fs.RemoveAll(historyDirectory))
 }
 
 func (s *settings) completeSpool(ctx context.Context, copied *replica.Replica) error {

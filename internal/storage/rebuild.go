@@ -83,6 +83,8 @@ type Rebuild struct {
 	ReadLaterSharedEntries func(ctx context.Context, source *Inventory, visit func(uint64, []byte) error) error
 	// FetchShared is nil unless the rebuild is for a restore.
 	FetchShared FetchSharedFunc
+	// HasLostRows is set by a RebuildFunc that succeeds without some rows.
+	HasLostRows bool
 }
 
 // FetchSharedFunc calls visit for the entries from start on of the shared chain with the given size and root, which it

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
@@ -169,6 +170,37 @@ func TestRestoreAfterACrashAndTheLossOfAllStateFilesKeepsEveryWrite(t *testing.T
 	c.restoreFromNode(company.Nodes[0], "ledger/discarded-1")
 	c.requireBookings(c.connect(company.Profile), bookingCount)
 	c.runAs(company, "container", "show", provedContainer)
+}
+
+func TestRestoreStopsBeforeARetryThatNoSegmentShows(t *testing.T) {
+	t.Parallel()
+	for _, arguments := range [][]string{
+		{"record", "put", "once", "1", "--request-id", "once"},
+		{"container", "register", provedContainer, "--request-id", uuid.Must(uuid.NewV7()).String()},
+	} {
+		c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
+		company := c.Companies[0]
+		member := company.Nodes[0]
+		c.runAs(company, arguments...)
+		c.runAs(company, "record", "put", "repeated", "1")
+		var key string
+		c.killBeforeNextFlush(member, func() {
+			key += "new"
+			c.runAs(company, "record", "put", "repeated", "1") // Its id is dated after the lost ones.
+			c.runAs(company, "record", "put", key, "1", "--request-id", key)
+			c.runAs(company, arguments...)
+		})
+		clustertest.RemoveStateFiles(t, member, "dn")
+		clustertest.RunUntilNextTerm(t, c.Cluster, company.Nodes)
+		verify := exec.CommandContext(c.newContext(), c.Executable,
+			"backup", "verify", "--config", member.ConfigFile, filepath.Join(member.DataDirectory, "ledger", "discarded-1"))
+		verify.Env = append(os.Environ(), c.Environment...)
+		output, err := verify.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		require.Contains(t, string(output), "may repeat a request whose id is lost")
+		c.restoreFromNode(member, "ledger/discarded-1")
+		c.runAs(company, "record", "get", key)
+	}
 }
 
 func TestRestoreRefusesALogThatWouldRunARetryAgain(t *testing.T) {

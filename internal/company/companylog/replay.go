@@ -58,6 +58,8 @@ func (r *Replay) replayCopy(name string) error {
 	}
 	if log.GetHardState() != nil {
 		err = r.replayLog(log, gaps)
+	} else if log.GetEndMarker() > 0 {
+		err = fmt.Errorf("%w: only its end marker remains", ErrIncompleteReplay)
 	}
 	return errors.Join(err, log.Close())
 }
@@ -88,6 +90,10 @@ func (r *Replay) replayLog(log *wal.Log, gaps []wal.Gap) error {
 				return err
 			}
 		}
+	}
+	if log.GetSyncCount() < log.GetEndMarker() {
+		return fmt.Errorf("%w: it has %d syncs, and its end marker has %d",
+			ErrIncompleteReplay, log.GetSyncCount(), log.GetEndMarker())
 	}
 	if lastIndex := log.GetLastIndex(); lastIndex > r.AppliedIndex {
 		return fmt.Errorf("%w: entries %d to %d are not known to be committed",

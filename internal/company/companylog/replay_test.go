@@ -61,3 +61,16 @@ func TestReplayEndsBeforeADamagedEntry(t *testing.T) {
 		require.Equal(t, expected[:1], records)
 	})
 }
+
+func TestReplayReportsALogThatIsBehindItsEndMarker(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 1)
+		node := c.nodes[0]
+		appliedIndex := node.core.commitIndex
+		record := c.commitWithout()
+		node.cutPower()
+		require.True(t, flipByte(t, node.disk.fs, []byte(record), 0))
+		_, err := node.replayLog(appliedIndex)
+		require.ErrorIs(t, err, ErrIncompleteReplay)
+	})
+}

@@ -87,7 +87,9 @@ func (b *rebuilder) run(ctx context.Context, options Options) (err error) {
 		if !slices.ContainsFunc(step.keyspaces, b.isLost) {
 			continue
 		}
-		if err := step.run(ctx); err != nil && (!b.acceptsLoss || !step.isOptional || !errors.Is(err, ErrRowsLost)) {
+		if err := step.run(ctx); b.acceptsLoss && step.isOptional && errors.Is(err, ErrRowsLost) {
+			b.HasLostRows = true
+		} else if err != nil {
 			return err
 		}
 	}
