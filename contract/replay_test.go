@@ -49,7 +49,8 @@ func (m rowMap) getScanFunc(contractName string) contract.ScanFunc {
 	}
 }
 
-// replayer executes one sequence of shared, private and configuration entries with the built-in contracts.
+// replayer executes one sequence of shared, private and configuration entries with the built-in contracts and
+// storingContract.
 type replayer struct {
 	t            *testing.T
 	id           consortium.ID
@@ -63,7 +64,7 @@ type replayer struct {
 
 func newReplayer(t *testing.T, genesis *consortium.Config) *replayer {
 	registry, err := execution.NewRegistry(records.Contract{GetHolder: custody.GetHolder}, custody.Contract{},
-		governance.Contract{}, evidence.Contract{}, commitment.Contract{})
+		governance.Contract{}, evidence.Contract{}, commitment.Contract{}, storingContract{})
 	require.NoError(t, err)
 	rows := rowMap{}
 	r := &replayer{t: t, rows: rows, id: genesis.ComputeID(), custodyState: registry.NewReader(rows, custody.Name)}
@@ -89,9 +90,9 @@ func (r *replayer) endSlot() {
 	r.points = append(r.points, points...)
 }
 
-func (r *replayer) startSlot(sharedTime int64) {
+func (r *replayer) startSlot(sharedTime, clockLag int64) {
 	r.endSlot()
-	header := &ledger.Entry{Kind: ledger.KindSlotHeader, Time: sharedTime}
+	header := &ledger.Entry{Kind: ledger.KindSlotHeader, Time: sharedTime, ClockLag: clockLag}
 	r.executor.BeginSlot(header)
 	r.entries = append(r.entries, ledger.AppendEntry(nil, header))
 }
@@ -154,7 +155,7 @@ func TestOutcomesOfEveryVersionAreReproduced(t *testing.T) {
 				require.NotNil(t, r.executor.GetNextConfig(), "%s, entry %d", path, index)
 				r.startEpoch(r.executor.GetNextConfig())
 			case stored.Kind == ledger.KindSlotHeader:
-				r.startSlot(stored.Time)
+				r.startSlot(stored.Time, stored.ClockLag)
 			case stored.Kind == ledger.KindWeave:
 				r.appendStateDigest()
 			default:

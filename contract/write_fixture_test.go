@@ -92,7 +92,10 @@ func (g *generator) drawCustodyOperation(kind custody.Kind) custody.Operation {
 	case 11, 12, 13:
 		operation.ReceiverReports = true
 	}
-	if operation.IsLateMovement() && g.isVersion2() {
+	if g.isVersion3() && g.IntN(2) == 0 {
+		g.setVersion3Field(&operation, references)
+	}
+	if operation.Reference != 0 && operation.IsLateMovement() && g.isVersion2() {
 		operation.Reference = drawFrom(g, references...)
 		operation.Proof = g.proveEntry(operation.Reference)
 		operation.Event.Time.UnixMilli = 1_800_000_000_000
@@ -204,6 +207,15 @@ func (g *generator) executeRandomTransaction() string {
 	return fmt.Sprintf("committed %s %.1x", transaction.Contract, outcome.Output)
 }
 
+// startEnactedEpoch starts the next epoch, if a change has been enacted.
+func (g *generator) startEnactedEpoch() {
+	if next := g.executor.GetNextConfig(); next != nil {
+		g.startEpoch(next)
+		g.time = next.GetEpochStartTime(g.time)
+	}
+}
+
+// TestWriteFixture upgrades from rule version 1 to the highest one that is frozen or enabled.
 func TestWriteFixture(t *testing.T) {
 	if *fixtureVersion == "" {
 		t.Skip("pass -write-fixture VERSION")
@@ -217,7 +229,9 @@ func TestWriteFixture(t *testing.T) {
 		members.Signers[index] = consortium.NewSigner(g.id, key)
 	}
 	counts := map[string]int{}
-	for transactionIndex := range 24_000 {
+	offerIndex := g.createVersion1Offer()
+	canStartVersion3 := consortium.CheckDraftEnabled(consortium.RuleVersion3) == nil
+	for transactionIndex := range 30_000 {
 		counts[g.executeRandomTransaction()]++
 		if g.IntN(10) > 0 {
 			continue
@@ -225,14 +239,20 @@ func TestWriteFixture(t *testing.T) {
 		if transactionIndex >= 2000 && !g.isVersion2() {
 			g.upgradeRules()
 		}
-		if next := g.executor.GetNextConfig(); next != nil {
-			g.startEpoch(next)
-			g.time = next.GetEpochStartTime(g.time)
+		g.startEnactedEpoch()
+		if transactionIndex >= 6000 && !g.isVersion3() && canStartVersion3 {
+			g.enactChange(governance.Change{RuleVersion: consortium.RuleVersion3})
+			g.executeVersion3Cases(offerIndex)
 		}
 		if g.IntN(20) == 0 {
 			g.time += (16 * 24 * time.Hour).Milliseconds()
 		}
-		g.startSlot(g.time)
+		var clockLag int64
+		if g.isVersion3() {
+			g.time += drawFrom[int64](g, 0, 0, 0, 1, 2500)
+			clockLag = drawFrom[int64](g, 0, 0, 0, 0, 1, 15_000, 90_000)
+		}
+		g.startSlot(g.time, clockLag)
 	}
 	// Random proposals reach neither the limit of open ones nor the rate limit.
 	for quota := range 3 * governance.MaxProposalCount {
