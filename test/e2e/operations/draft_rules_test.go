@@ -16,7 +16,7 @@ import (
 
 func TestUpgradeFromRuleVersion2ToTheDraft(t *testing.T) {
 	t.Parallel()
-	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1})
+	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion2})
 	ctx, carrier, port := newTestContext(t), testCluster.Companies[0], testCluster.Companies[2]
 	fields := &client.Custody{Container: "CSQU3054383", Seals: []string{"S1"}}
 	clustertest.Commit(t, clustertest.NewClient(t, carrier), client.Register(fields))

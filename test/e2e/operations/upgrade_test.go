@@ -2,6 +2,7 @@ package operations
 
 import (
 	"archive/zip"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -10,8 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
+	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/config"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
@@ -25,6 +28,16 @@ import (
 //   - carrier1 has sent governance payloads of rule version 2, an upgrade among them, as raw calls;
 //   - carrier2's request "undecided" is in a slot that has two of three votes.
 const oldConsortiumFile = "testdata/consortium-0.1.0.zip"
+
+// extractArchive returns a temporary directory with the contents of the ZIP file at path.
+func extractArchive(t *testing.T, path string) string {
+	archive, err := zip.OpenReader(path)
+	require.NoError(t, err)
+	defer archive.Close()
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, archive))
+	return directory
+}
 
 // createFromOldConsortium returns a stopped cluster with the keys and data in fixtureDirectory. It has new ports and
 // node certificates, because the fixture's ports may be in use and its certificates expire.
@@ -61,14 +74,44 @@ func createFromOldConsortium(t *testing.T, fixtureDirectory string) *cluster.Clu
 	return created
 }
 
+// enactNewAddresses replaces the fixture's addresses of members, since a company's readiness probes those of the
+// configuration and not those of the contacts file. All but the last of members approve.
+func enactNewAddresses(t *testing.T, testCluster *cluster.Cluster, members []*cluster.Company) {
+	document, err := os.ReadFile(members[0].Files.GetPath("common", "contacts.json"))
+	require.NoError(t, err)
+	contacts, err := consortium.ParseConfig(document)
+	require.NoError(t, err)
+	proposal := governance.Operation{Kind: governance.KindPropose, Epoch: getEpoch(t, testCluster, members[0])}
+	for _, company := range members {
+		proposal.Change.Update = append(proposal.Change.Update,
+			governance.Update{Name: company.Name, Addresses: contacts.GetMember(company.Name).Addresses})
+	}
+	payload, err := proposal.Encode()
+	require.NoError(t, err)
+	approvers := members[:len(members)-1]
+	for _, company := range approvers {
+		clustertest.Commit(t, openClient(t, company.ProfileFile), client.Call(governance.Name, payload, true))
+	}
+	for _, company := range approvers {
+		waitUntil(t, company.Name+" has the new addresses",
+			func() bool { return getEpoch(t, testCluster, company) > proposal.Epoch })
+	}
+}
+
 func TestConsortiumOfFirstReleaseUpgradesUnderLoad(t *testing.T) {
 	t.Parallel()
-	archive, err := zip.OpenReader(oldConsortiumFile)
-	require.NoError(t, err)
-	defer archive.Close()
-	fixtureDirectory := t.TempDir()
-	require.NoError(t, os.CopyFS(fixtureDirectory, archive))
+	for _, ruleVersion := range []int{consortium.RuleVersion2, consortium.RuleVersion3} {
+		t.Run(fmt.Sprint("version", ruleVersion), func(t *testing.T) {
+			t.Parallel()
+			upgradeFirstReleaseUnderLoad(t, ruleVersion)
+		})
+	}
+}
+
+func upgradeFirstReleaseUnderLoad(t *testing.T, ruleVersion int) {
+	fixtureDirectory := extractArchive(t, oldConsortiumFile)
 	testCluster := createFromOldConsortium(t, fixtureDirectory)
+	clustertest.EnableDraft(testCluster)
 	ctx, members, removed := newTestContext(t), testCluster.Companies[:4], testCluster.Companies[4]
 	early, late, holder := members[:3], members[3], members[1]
 
@@ -92,6 +135,12 @@ func TestConsortiumOfFirstReleaseUpgradesUnderLoad(t *testing.T) {
 	require.Contains(t, tryAs(t, testCluster, holder, wrongUpgrade...), "has endorsed")
 	position := enactChange(t, testCluster, early, arguments...)
 	require.Contains(t, runAs(t, testCluster, holder, "governance", "show"), "Rule version 2")
+	if ruleVersion == consortium.RuleVersion3 {
+		enactNewAddresses(t, testCluster, members)
+		writer.waitForProgress()
+		position = enactChange(t, testCluster, early, "upgrade-rules")
+		require.Contains(t, runAs(t, testCluster, holder, "governance", "show"), "Rule version 3")
+	}
 
 	// The last company upgrades after the others, and every quorum then needs it.
 	require.NoError(t, testCluster.StartAndWait(ctx, late.Nodes...))
@@ -113,4 +162,48 @@ func TestConsortiumOfFirstReleaseUpgradesUnderLoad(t *testing.T) {
 	)
 	require.Contains(t, tryAs(t, testCluster, holder, "governance", "update-company", oldMemberFile), "was replaced")
 	require.Contains(t, tryAs(t, testCluster, holder, "governance", "add-company", removedMemberFile), "--same-company")
+}
+
+// version2ConsortiumFile is a sandbox of four companies that release 0.2.0 wrote, and that was then killed. In it,
+// carrier1 has handed CSQU3054383 to carrier2 at shared:4, and a further handoff to port1 was reversed.
+const version2ConsortiumFile = "testdata/consortium-0.2.0.zip"
+
+func TestConsortiumOfSecondReleaseUpgradesUnderLoad(t *testing.T) {
+	t.Parallel()
+	fixtureDirectory := extractArchive(t, version2ConsortiumFile)
+	testCluster := createFromOldConsortium(t, fixtureDirectory)
+	clustertest.EnableDraft(testCluster)
+	ctx, members := newTestContext(t), testCluster.Companies
+	early, late, giver, holder := members[:3], members[3], members[0], members[1]
+	require.NoError(t, testCluster.StartAndWait(ctx, early[0].Nodes[0], early[1].Nodes[0], early[2].Nodes[0]))
+	enactNewAddresses(t, testCluster, members)
+	giverLoad, holderLoad := startLoad(t, giver.ProfileFile, holder.Name), startLoad(t, holder.ProfileFile, giver.Name)
+	reversal := []string{"container", "correct", "CSQU3054383", "--reverse", "--reference", "shared:4"}
+	require.Contains(t, tryAs(t, testCluster, holder, reversal...), "not_correctable")
+
+	position := enactChange(t, testCluster, early, "upgrade-rules")
+	require.Contains(t, runAs(t, testCluster, holder, "governance", "show"), "Rule version 3")
+	giverLoad.waitForProgress()
+
+	// The last company crosses the upgrade after the others, and every quorum then needs it.
+	require.NoError(t, testCluster.StartAndWait(ctx, late.Nodes...))
+	require.NoError(t, testCluster.Kill(ctx, members[2].Nodes...))
+	giverLoad.verify(giver.Nodes[0], holder.Nodes[0], late.Nodes[0])
+	holderLoad.verify(giver.Nodes[0], holder.Nodes[0], late.Nodes[0])
+
+	proposal := clustertest.Commit(t, clustertest.NewClient(t, holder),
+		client.Correct(&client.Custody{Container: "CSQU3054383", Reverse: true, Reference: "shared:4"}))
+	runAs(t, testCluster, giver, "agreement", "list", "--minimum-position", proposal.Position)
+	require.Contains(t, runAs(t, testCluster, giver, "container", "confirm-correction", "CSQU3054383",
+		"--reference", proposal.Position), "holder "+giver.Name)
+
+	require.NoError(t, testCluster.CutPower(ctx, testCluster.ListNodes()...))
+	require.NoError(t, testCluster.Up(ctx))
+	require.Contains(t, runAs(t, testCluster, giver, "record", "get", "tail"), "only in the log")
+	require.Contains(t, runAs(t, testCluster, holder, "container", "history", "CSQU3054383"), "0047")
+	verifyReceipt(t, testCluster, late, position)
+	verifyReceipt(t, testCluster, giver, "--container=CSQU3054383")
+	genesisFile := testCluster.GetGenesisFile()
+	runAs(t, testCluster, late, "receipt", "verify", "--genesis", genesisFile, fixtureDirectory+"/history-receipt.json")
+	runAs(t, testCluster, members[2], "audit", "--genesis", genesisFile)
 }
