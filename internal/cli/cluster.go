@@ -78,6 +78,8 @@ func newClusterUpCommand(flags *clusterFlags) *cobra.Command {
 		},
 	}
 	registerSpecFlags(command.Flags(), &spec)
+	command.Flags().IntVar(&spec.RuleVersion, "rule-version", 0,
+		"version of the shared rules (0 means the default of \"genesis create\")")
 	command.Flags().DurationVar(&timeout, "timeout", 5*time.Minute, "how long to wait for the nodes")
 	return command
 }
@@ -96,6 +98,7 @@ func checkSpecFlags(command *cobra.Command, requested, existing cluster.Spec) er
 			strings.Join(existing.LocalEngines, ","),
 		},
 		{"global-engine", requested.GlobalEngine == existing.GlobalEngine, existing.GlobalEngine},
+		{"rule-version", requested.RuleVersion == existing.RuleVersion, existing.RuleVersion},
 		{"min-commit-interval", requested.MinCommitInterval == existing.MinCommitInterval, existing.MinCommitInterval},
 	} {
 		if command.Flags().Changed(flag.name) && !flag.isEqual {

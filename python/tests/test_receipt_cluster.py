@@ -121,12 +121,7 @@ def check_statuses_against_api(history: VerifiedReceipt, client: Client) -> None
         assert list((status.details or Details()).seals) == list(expected.event.seals)
 
 
-@pytest.fixture(params=["", "1"], ids=["default", "draft"])
-def rule_version(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setenv("NEROVA_DRAFT_RULES", request.param)
-
-
-@pytest.mark.usefixtures("rule_version")
+@pytest.mark.parametrize("rule_version", [2, 3])
 def test_history_with_every_action(consortium: Sandbox, carrier: Client) -> None:
     positions = run_steps(consortium)
     genesis = consortium.read_genesis()
@@ -145,7 +140,7 @@ def test_history_with_every_action(consortium: Sandbox, carrier: Client) -> None
     assert verify_receipt(genesis, carrier.get_receipt(container=CONTAINER)).has_excess_remarks
 
 
-@pytest.mark.usefixtures("rule_version")
+@pytest.mark.parametrize("rule_version", [2, 3])
 def test_late_movement_behind_its_transfer_in_one_request(consortium: Sandbox, carrier: Client) -> None:
     handoff = CustodyOperation(container=CONTAINER, to="port1", event_time="2026-07-05T00:00:00+02:00", seals=["1"])
     late = CustodyOperation(container=CONTAINER, event_time="2026-07-03T00:00:00+02:00", event_type="GTIN", seals=["2"])
@@ -158,6 +153,7 @@ def test_late_movement_behind_its_transfer_in_one_request(consortium: Sandbox, c
     check_statuses_against_api(history, carrier)
 
 
+@pytest.mark.parametrize("rule_version", [2, 3])
 def test_long_history_proves_its_holder_changes(consortium: Sandbox, carrier: Client) -> None:
     markings = [f"BOX{index}" for index in range(200)]
     carrier.submit(*(Transaction(register=CustodyOperation(container=name, as_marked=True)) for name in markings))
@@ -176,7 +172,7 @@ def test_long_history_proves_its_holder_changes(consortium: Sandbox, carrier: Cl
         verify_receipt(consortium.read_genesis(), json.dumps(truncated).encode())
 
 
-@pytest.mark.usefixtures("rule_version")
+@pytest.mark.parametrize("rule_version", [2, 3])
 def test_rejected_and_private_entries(consortium: Sandbox, carrier: Client) -> None:
     handoff = CustodyOperation(container=CONTAINER, to="port1", seals=["0047"])
     rejection = carrier.submit(Transaction(handoff=handoff)).results[0]
@@ -206,6 +202,7 @@ def test_rejected_and_private_entries(consortium: Sandbox, carrier: Client) -> N
     }
 
 
+@pytest.mark.parametrize("rule_version", [2, 3])
 def test_both_verifiers_refuse_additions_to_a_receipt(consortium: Sandbox, carrier: Client) -> None:
     carrier.submit(Transaction(register=CustodyOperation(container=CONTAINER)))
     receipt = json.loads(carrier.get_receipt(container=CONTAINER))
@@ -228,6 +225,7 @@ def test_both_verifiers_refuse_additions_to_a_receipt(consortium: Sandbox, carri
         carrier.get_receipt(position="carrier1:0")
 
 
+@pytest.mark.parametrize("rule_version", [2, 3])
 def test_history_across_an_offline_recovery(consortium: Sandbox, carrier: Client) -> None:
     consortium.run_cluster_command("fault", "stop", "customs1")
     registration = carrier.submit(Transaction(register=CustodyOperation(container=CONTAINER))).results[0]
