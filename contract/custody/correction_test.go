@@ -42,6 +42,7 @@ func TestProofMustBeIntactAndOfTheSameEntryContainerAndEpoch(t *testing.T) {
 		altered.Proof = bytes.Clone(correction.Proof)
 		altered.Proof[index] ^= 1
 		s.requireRejection(CodeNotCorrectable, carrier, altered)
+		s.Time += 2 // The interval of the rate limit of certificates.
 	}
 	s.requireAction(ActionCorrected, carrier, correction)
 	s.Config.Epoch++

@@ -88,7 +88,10 @@ func TestHoldOutlivesAnnulmentAndTheRoleOfItsIssuer(t *testing.T) {
 		}
 		s.commit(port, Operation{Kind: KindRegister})
 		s.requireRejection(CodeOnHold, port, Operation{Kind: KindHandoff, Company: carrier})
-		s.requireRejection(CodeNotAuthorized, insurer, Operation{Kind: KindRelease, Reference: holdIndex})
+		if !s.Config.HasRuleVersion(consortium.RuleVersion3) {
+			s.requireRejection(CodeNotAuthorized, insurer, Operation{Kind: KindRelease, Reference: holdIndex})
+		}
+		s.requireRejection(CodeNotAuthorized, carrier, Operation{Kind: KindRelease, Reference: holdIndex})
 		s.commit(customs, Operation{Kind: KindRelease})
 		s.requireHandoffAction(ActionTransferred, port, carrier)
 	})

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"fmt"
+	"log"
 	"slices"
 	"testing"
 	"time"
@@ -30,11 +31,23 @@ type scenario struct {
 	t *testing.T
 }
 
-func newScenario(t *testing.T) scenario { return newScenarioWithVersion(t, consortium.RuleVersion2) }
+// scenarioRuleVersion is the rule version of newScenario.
+var scenarioRuleVersion int
+
+// TestMain runs the package once for each rule version from 2 on, until one fails.
+func TestMain(m *testing.M) {
+	for version := consortium.RuleVersion2; version <= consortium.LatestRuleVersion; version++ {
+		if scenarioRuleVersion = version; m.Run() != 0 {
+			log.Fatalf("the tests fail with scenarioRuleVersion %d", version)
+		}
+	}
+}
+
+func newScenario(t *testing.T) scenario { return newScenarioWithVersion(t, scenarioRuleVersion) }
 
 // forEachRuleVersion runs test on a new scenario of each rule version.
 func forEachRuleVersion(t *testing.T, test func(*testing.T, scenario)) {
-	for version := consortium.RuleVersion1; version <= consortium.RuleVersion2; version++ {
+	for version := consortium.RuleVersion1; version <= consortium.LatestRuleVersion; version++ {
 		t.Run(fmt.Sprint("version", version), func(t *testing.T) { test(t, newScenarioWithVersion(t, version)) })
 	}
 }

@@ -163,7 +163,7 @@ func TestFixesOfRuleVersion3(t *testing.T) {
 func TestDefaultRuleVersionLacksTheFixesOfTheDraft(t *testing.T) {
 	for name, prepare := range version3Fixes {
 		t.Run(name, func(t *testing.T) {
-			s := newScenarioWithVersion(t, consortium.DefaultRuleVersion)
+			s := newScenarioWithVersion(t, consortium.RuleVersion2)
 			expected := prepare(s)
 			_, outcome := s.execute(expected.origin, expected.operation)
 			knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected.code, outcome.Code) })
@@ -205,7 +205,7 @@ func TestOutsidePartyOfARequestOutlastsAnEarlierMovement(t *testing.T) {
 		return s.getOutsideParty()
 	}
 	require.Equal(t, "Jansen", getOutsideParty(consortium.RuleVersion3))
-	actual := getOutsideParty(consortium.DefaultRuleVersion)
+	actual := getOutsideParty(consortium.RuleVersion2)
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "Jansen", actual) })
 }
 
@@ -276,7 +276,7 @@ func TestExpiryQueueKeepsOnlyOpenProposals(t *testing.T) {
 }
 
 func TestRuleVersion2RejectsTheFieldsOfVersion3AsUnknown(t *testing.T) {
-	s := newScenario(t)
+	s := newScenarioWithVersion(t, consortium.RuleVersion2)
 	late := Operation{Kind: KindMovement, TransferDistance: 1}
 	require.Contains(t, s.requireRejection(contract.CodeMalformed, carrier, late), "bits 0x40001 that do not match")
 	require.Contains(t, s.requireRejection(contract.CodeMalformed, port, Operation{Kind: KindAccept, Proof: []byte{1}}),

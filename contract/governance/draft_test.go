@@ -13,7 +13,7 @@ func TestDraftStopsANodeThatHasNotEnabledIt(t *testing.T) {
 	for _, value := range []string{"", "1"} {
 		t.Setenv(consortium.DraftVariable, value)
 		recorder := &fatalRecorder{TB: t}
-		chain := contracttest.New(recorder, Contract{})
+		chain := contracttest.NewWithVersion(recorder, consortium.RuleVersion2, Contract{})
 		require.True(t, approveChange(t, chain, Change{RuleVersion: consortium.RuleVersion3}).IsAwaitingReadiness)
 		declareReady(t, chain, "company0", "company1")
 		payload, err := signReadiness(t, chain, "company2", "company2").Encode()

@@ -177,7 +177,7 @@ func TestUpgradeIsAnOrdinaryProposalUntilItsLastApproval(t *testing.T) {
 	execute(t, chain, "company0", contract.CodeMalformed, Operation{Kind: KindReady})
 
 	require.True(t, approveChange(t, chain, newUpgrade(chain.Config)).IsEnacted())
-	expected := consortiumtest.New("test", 4, 1).Config
+	expected := consortiumtest.NewWithVersion(consortium.RuleVersion2, "test", 4, 1).Config
 	expected.Epoch, expected.FormerMembers = 1, []consortium.FormerMember{{ID: 5, Name: "removed"}}
 	require.Equal(t, expected, chain.Config)
 }
@@ -204,7 +204,7 @@ func TestEveryFieldOfAChangeSurvivesItsEncoding(t *testing.T) {
 }
 
 func TestRateLimitRefillsWhileTheSharedTimeStandsStill(t *testing.T) {
-	chain, invalid := contracttest.New(t, Contract{}), Operation{Kind: KindApprove}
+	chain, invalid := contracttest.NewWithVersion(t, consortium.RuleVersion2, Contract{}), Operation{Kind: KindApprove}
 	chain.RunInOneSlot(func() {
 		for range (Contract{}).GetRateLimit().BurstCount {
 			execute(t, chain, "company0", CodeUnknownProposal, invalid)

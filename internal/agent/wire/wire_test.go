@@ -58,9 +58,15 @@ func FuzzOutline(f *testing.F) {
 }
 
 func TestReferenceOutsideItsLimitsIsRefused(t *testing.T) {
-	for _, reference := range []wire.BatchReference{{Origin: 4}, {BodyBytes: ledger.MaxBatchBytes + 1}} {
-		_, err := wire.DecodeReferences(config, wire.EncodeReferences(config, []wire.BatchReference{reference}))
-		require.ErrorContains(t, err, "exceeds the limit")
+	for version, maxBodyBytes := range map[int]int{
+		consortium.RuleVersion2: ledger.MaxBatchBytes,
+		consortium.RuleVersion3: ledger.MaxBatchBytes + ledger.MaxRequestListBytes,
+	} {
+		versioned := consortiumtest.NewWithVersion(version, "pbft", 4, 1).Config
+		for _, reference := range []wire.BatchReference{{Origin: 4}, {BodyBytes: maxBodyBytes + 1}} {
+			_, err := wire.DecodeReferences(versioned, wire.EncodeReferences(versioned, []wire.BatchReference{reference}))
+			require.ErrorContains(t, err, "exceeds the limit")
+		}
 	}
 }
 

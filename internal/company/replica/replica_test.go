@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/global"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
@@ -61,7 +62,13 @@ func TestDisplacedBatchTakesANewNumber(t *testing.T) {
 }
 
 func TestLaterGenerationRecognizesABatchThatALostOneHasRenumbered(t *testing.T) {
-	h := newHarness(t)
+	checkRenumberedBatchIsRecognized(t, consortium.RuleVersion2, 0)
+	checkRenumberedBatchIsRecognized(t, consortium.RuleVersion3, 1)
+}
+
+// expectedRecoveredCount is the number of request ids that the company recovers from a batch after its backup.
+func checkRenumberedBatchIsRecognized(t *testing.T, ruleVersion, expectedRecoveredCount int) {
+	h := newHarnessWithVersion(t, ruleVersion)
 	startGeneration := func() {
 		require.NoError(t, h.replica.ActivateLatestRules())
 		require.NoError(t, h.replica.StartGeneration(uint64(len(h.log))))
@@ -86,7 +93,7 @@ func TestLaterGenerationRecognizesABatchThatALostOneHasRenumbered(t *testing.T) 
 	submit("new 1")
 	submit("new 2")
 	require.Empty(t, h.weave(1, displacing).Requests)
-	require.Empty(t, h.weave(2, lost).Requests)
+	require.Len(t, h.weave(2, lost).Requests, expectedRecoveredCount)
 	settled := h.weave(3, renumbered).Requests
 	require.Len(t, settled, 1)
 	require.Equal(t, replica.NewRequestKey("in the backup"), settled[0].Key)

@@ -18,11 +18,16 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 )
 
-// newRequestListHarness also returns a function that restores the harness to its present state, as a new generation.
-func newRequestListHarness(t *testing.T, ruleVersion int) (h *harness, restore func()) {
-	h = newHarness(t)
+func newHarnessWithVersion(t *testing.T, ruleVersion int) *harness {
+	h := newHarness(t)
 	h.consortium, h.fs = consortiumtest.NewWithVersion(ruleVersion, "pbft", 4, 1), vfs.NewCrashableMem()
 	require.NoError(t, h.crash())
+	return h
+}
+
+// newRequestListHarness also returns a function that restores the harness to its present state, as a new generation.
+func newRequestListHarness(t *testing.T, ruleVersion int) (h *harness, restore func()) {
+	h = newHarnessWithVersion(t, ruleVersion)
 	h.applyBarrier()
 	h.apply(replica.EncodeActivationRecord(replica.Rules{Version: replica.LatestRuleVersion}))
 	h.flush()

@@ -22,14 +22,14 @@ const (
 	storageDirectory = "/ledger"
 )
 
-// geneses caches consortiumtest.New by its arguments.
+// geneses caches consortiumtest.NewWithVersion by its arguments.
 var geneses sync.Map
 
-func getGenesis(engine string, memberCount, faultCount int) *consortiumtest.Consortium {
-	key := fmt.Sprint(engine, memberCount, faultCount)
+func getGenesis(ruleVersion int, engine string, memberCount, faultCount int) *consortiumtest.Consortium {
+	key := fmt.Sprint(ruleVersion, engine, memberCount, faultCount)
 	genesis, isCached := geneses.Load(key)
 	if !isCached {
-		genesis, _ = geneses.LoadOrStore(key, consortiumtest.New(engine, memberCount, faultCount))
+		genesis, _ = geneses.LoadOrStore(key, consortiumtest.NewWithVersion(ruleVersion, engine, memberCount, faultCount))
 	}
 	return genesis.(*consortiumtest.Consortium)
 }

@@ -21,6 +21,9 @@ func (w *world) planChanges(duration time.Duration) {
 		changes = append(changes, w.prepareRotation("first-key"))
 	case 1:
 		member, key := consortiumtest.NewMember("newcomer")
+		if w.RuleVersion == consortium.RuleVersion1 {
+			member = member.ConvertToVersion1()
+		}
 		w.addCompany(member.Name, key, 1)
 		changes = append(changes, governance.Change{Add: []consortium.Member{member}})
 	case 2, 3, 4:
@@ -68,8 +71,11 @@ func (w *world) submitChanges(epoch int, changes []governance.Change) {
 		for _, company := range w.companies {
 			w.submitRequest(company, approval)
 		}
-		// An added company votes from the second epoch after its approval.
-		epoch, changes = epoch+1+len(changes[0].Add), changes[1:]
+		// From rule version 2 on, an added company votes from the second epoch after its approval.
+		if w.RuleVersion > consortium.RuleVersion1 {
+			epoch += len(changes[0].Add)
+		}
+		epoch, changes = epoch+1, changes[1:]
 	}
 	w.schedule(20*time.Millisecond, func() { w.submitChanges(epoch, changes) })
 }

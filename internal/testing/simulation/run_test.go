@@ -18,15 +18,17 @@ import (
 	"github.com/nerova-freight/ledger/consensus/local"
 	"github.com/nerova-freight/ledger/consensus/local/paxos"
 	"github.com/nerova-freight/ledger/consensus/local/raft"
+	"github.com/nerova-freight/ledger/consortium"
 )
 
 // maxFailureCount ends a run of many seeds early.
 const maxFailureCount = 10
 
 var (
-	seedCount = flag.Uint64("seeds", 200, "number of seeds that TestSeeds runs")
-	firstSeed = flag.Uint64("first-seed", 1, "first seed that TestSeeds runs")
-	isLogged  = flag.Bool("log", false, "print the faults and the nodes' logs")
+	seedCount   = flag.Uint64("seeds", 200, "number of seeds that TestSeeds runs")
+	firstSeed   = flag.Uint64("first-seed", 1, "first seed that TestSeeds runs")
+	ruleVersion = flag.Int("rule-version", consortium.DefaultRuleVersion, "rule version of the genesis")
+	isLogged    = flag.Bool("log", false, "print the faults and the nodes' logs")
 )
 
 func TestMain(m *testing.M) {
@@ -39,6 +41,7 @@ func TestMain(m *testing.M) {
 func getOptions(t *testing.T, seed uint64) Options {
 	options := Options{
 		Seed:         seed,
+		RuleVersion:  *ruleVersion,
 		LocalEngine:  []local.Factory{raft.Factory, paxos.Factory}[seed%2],
 		GlobalEngine: []global.Factory{pbft.Factory, fastbft.Factory}[seed/2%2],
 	}
@@ -83,6 +86,20 @@ func (s *summary) addResult(seed uint64, result Result) {
 func TestSeeds(t *testing.T) { runSeeds(t, Run) }
 
 func TestSlowSeeds(t *testing.T) { runSeeds(t, RunSlow) }
+
+func TestOtherRuleVersions(t *testing.T) {
+	for version := consortium.RuleVersion1; version <= consortium.LatestRuleVersion; version++ {
+		if version == *ruleVersion {
+			continue
+		}
+		t.Run(fmt.Sprint("version", version), func(t *testing.T) {
+			runSeeds(t, func(options Options) (Result, error) {
+				options.RuleVersion = version
+				return Run(options)
+			})
+		})
+	}
+}
 
 func runSeeds(t *testing.T, run func(Options) (Result, error)) {
 	var startedCount, failureCount atomic.Uint64

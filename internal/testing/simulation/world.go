@@ -11,6 +11,7 @@
 package simulation
 
 import (
+	"cmp"
 	"container/heap"
 	"encoding/binary"
 	"fmt"
@@ -24,6 +25,7 @@ import (
 
 	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/evidence"
@@ -40,6 +42,8 @@ type Options struct {
 	Seed         uint64
 	LocalEngine  local.Factory
 	GlobalEngine global.Factory
+	// RuleVersion is that of the genesis. 0 means consortium.DefaultRuleVersion.
+	RuleVersion int
 	// FragmentBytes, unless 0, makes each longer agent record enter the company log in fragments of that size.
 	FragmentBytes int
 	// FiltersClockSteps gives each agent the timing.StepFilter that a node has. It is off so that every injected
@@ -82,10 +86,11 @@ type violation string
 // runWorld calls run on a world with one company for each of nodeCounts. It
 // returns a violation, or a panic of the product, as an error.
 func runWorld(options Options, faultCount int, nodeCounts []int, run func(*world)) (err error) {
+	options.RuleVersion = cmp.Or(options.RuleVersion, consortium.DefaultRuleVersion)
 	w := &world{
 		Options:      options,
 		random:       rand.New(rand.NewPCG(options.Seed, 1)),
-		genesis:      getGenesis(options.GlobalEngine.Name, len(nodeCounts), faultCount),
+		genesis:      getGenesis(options.RuleVersion, options.GlobalEngine.Name, len(nodeCounts), faultCount),
 		trace:        fnv.New64a(),
 		network:      network{linkLatency: time.Millisecond},
 		checker:      newChecker(),
