@@ -247,6 +247,11 @@ func (e *logEntry) decode(data []byte) (err error) {
 		}
 		e.frames = append(e.frames, chain.Source{Data: e.transactions[start:], Compressed: compressed})
 	}
+	// A frame would keep the array that transactions had at its time, and those add up to five times the last one.
+	for index, start := 0, 0; index < len(e.frames); index++ {
+		end := start + len(e.frames[index].Data)
+		e.frames[index].Data, start = e.transactions[start:end], end
+	}
 	length := reader.ReadSize(maxRecordsBytes)
 	if e.records = reader.ReadRest(); length > 0 {
 		if e.records, err = chain.CodecS2.AppendDecompressed(nil, e.records, length); err != nil {

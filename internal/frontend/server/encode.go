@@ -26,6 +26,7 @@ func encodeTransactions(
 ) ([]ledger.Transaction, []byte, error) {
 	encoded := make([]ledger.Transaction, transactions.getCount())
 	var invalid invalidTransactionsError
+	start := len(buffer)
 	for index := range encoded {
 		var contractName string
 		var extended []byte
@@ -44,6 +45,11 @@ func encodeTransactions(
 	}
 	if invalid != nil {
 		return nil, buffer, invalid
+	}
+	// A payload would keep the array that buffer had at its time, and those add up to five times the last one.
+	for index := range encoded {
+		end := start + len(encoded[index].Payload)
+		encoded[index].Payload, start = buffer[start:end], end
 	}
 	return encoded, buffer, nil
 }

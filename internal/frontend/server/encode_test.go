@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -149,4 +150,13 @@ func describeSharedTransaction(transaction ledger.Transaction) *nerovav1.Transac
 	entry := ledger.Entry{Kind: ledger.KindShared, Transaction: transaction, Outcome: ledger.Outcome{Code: "rejected"}}
 	progress := replica.Progress{Keyring: &consortium.Keyring{Config: &consortium.Config{}}}
 	return describeReceiptEntry(progress, contract.Shared, &receipt.Entry{Entry: entry}).Transaction
+}
+
+func TestPayloadsKeepNoOutgrownBuffer(t *testing.T) {
+	put := parseTransaction(t, canonicalTransactions[0])
+	encoded, buffer, err := encodeTransactions(nil, nil, slices.Repeat(decodedTransactions{put}, 100))
+	require.NoError(t, err)
+	for index, transaction := range encoded {
+		require.Same(t, &buffer[index*len(transaction.Payload)], &transaction.Payload[0])
+	}
 }
