@@ -16,6 +16,9 @@ const (
 	MaxTransactionCount    = ledger.MaxBatchTransactionCount
 	MaxPrivateRequestBytes = 16 << 20
 	MaxSharedRequestBytes  = ledger.MaxBatchBytes
+	// maxExpandedRequestBytes limits the payloads of a private request whose SentBytes are within its limit. With the
+	// bases of its increments, it still fits in a record of the company log.
+	maxExpandedRequestBytes = 48 << 20
 )
 
 // Request is a list of transactions, all private or all shared, under one id.
@@ -25,6 +28,9 @@ type Request struct {
 	// Prepared, unless nil, is logged in place of Transactions, which still identify the request's contents. It has as
 	// many elements, and can differ between attempts, for example by its encryption.
 	Prepared []ledger.Transaction
+	// SentBytes, unless 0, is the size of the transactions in the client's encoding. Their payloads can be larger, since
+	// they have the bounds of each increment, and repeat the key of a conditional write.
+	SentBytes int
 	// HasBases means that Prepared is a result of records.AttachBases.
 	HasBases bool
 	// Credential names the sender in the company's ledger. It is empty for a request of the node itself.
@@ -178,6 +184,9 @@ func validateRequest(contracts execution.Registry, request Request) (contract.Sc
 		}
 		const maxLengthBytes = 5
 		byteCount += len(transaction.Contract) + len(transaction.Payload) + maxLengthBytes
+	}
+	if scope == contract.Private && request.SentBytes > 0 && request.SentBytes <= requestLimit {
+		requestLimit = maxExpandedRequestBytes
 	}
 	if byteCount > requestLimit {
 		return 0, fmt.Errorf("request has %d bytes, limit %d", byteCount, requestLimit)

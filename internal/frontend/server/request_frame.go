@@ -150,6 +150,8 @@ func splitFields(
 // transactionList gives the transactions of a request.
 type transactionList interface {
 	getCount() int
+	// countEncodedBytes returns the Protobuf size of the transactions.
+	countEncodedBytes() int
 	// getTransaction returns a message that is valid until the next call.
 	getTransaction(index int) (*nerovav1.Transaction, error)
 }
@@ -158,6 +160,10 @@ type transactionList interface {
 type decodedTransactions []*nerovav1.Transaction
 
 func (l decodedTransactions) getCount() int { return len(l) }
+
+func (l decodedTransactions) countEncodedBytes() int {
+	return (&nerovav1.SubmitRequest{Transactions: l}).SizeVT()
+}
 
 func (l decodedTransactions) getTransaction(index int) (*nerovav1.Transaction, error) {
 	return l[index], nil
@@ -172,6 +178,13 @@ type encodedTransactions struct {
 }
 
 func (l *encodedTransactions) getCount() int { return len(l.encoded) }
+
+func (l *encodedTransactions) countEncodedBytes() (byteCount int) {
+	for _, transaction := range l.encoded {
+		byteCount += protowire.SizeTag(apiwire.TransactionsField) + protowire.SizeBytes(len(transaction))
+	}
+	return byteCount
+}
 
 func (l *encodedTransactions) getTransaction(index int) (*nerovav1.Transaction, error) {
 	if _, err := checkMessage(transactionSchema, l.encoded[index], maxTransactionElementCount); err != nil {

@@ -116,6 +116,9 @@ func (a *ledgerAPI) startSubmission(
 	}
 	submitted := service.Request{ID: started.requestID, Credential: grant.Name, Transactions: transactions}
 	submitted.HasLinkedWrites = admitted.hasLinkedWrites
+	if len(payloads) > service.MaxPrivateRequestBytes/2 { // A smaller request is within the limit by either measure.
+		submitted.SentBytes = list.countEncodedBytes()
+	}
 	finish := func(response service.Response, err error) {
 		started.response, started.err = response, err
 		done(started)
