@@ -120,6 +120,7 @@ contracts, and is not included. `backup create` now [keeps the earlier backup](b
 
 | Limit | The fix, and its cost |
 |---|---|
+| A shared request that fits in 4 MiB only before its encryption is refused (`TestSharedRequestIsMeasuredBeforeItsEncryption`). | A request is one batch, and every released agent refuses to decode a batch of over 4 MiB, so a larger one would stall its company. Two batches would lose the consecutive positions and the single outcome of a request. Only a larger batch, block and quota burst in a new protocol and rule version can fix it. That was not built. |
 | Two hostile companies raise the others' private p99 about fourfold at the onset. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. No test can assert it on a shared machine. |
 | Between continents, a move of the leadership pauses that company's handoffs for 1 to 3 s. | Followers could keep standby links, which is a new protocol. The leadership page understated this pause. Why leaders there waited for processors was not examined again. |
 
