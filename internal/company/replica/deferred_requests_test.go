@@ -9,6 +9,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func newDeferringHarness(t *testing.T) *harness {
@@ -63,4 +64,13 @@ func TestDeferredRequestEndsWithItsDiscardOrARestore(t *testing.T) {
 	require.Equal(t, listed[1:], h.listDeferredRequests())
 	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log))))
 	require.Empty(t, h.listDeferredRequests())
+}
+
+func TestRestoreKeepsADeferredRequest(t *testing.T) {
+	h := newDeferringHarness(t)
+	h.apply(encodeDeferred("in the backup", h.makeRegistration()))
+	require.Len(t, h.listDeferredRequests(), 1)
+	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log))))
+	listed := h.listDeferredRequests()
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Len(t, listed, 1) })
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 const outageContainer = "CSQU3054383"
@@ -104,4 +105,17 @@ func TestInvalidPendingRequestBlocksNoLaterOne(t *testing.T) {
 	o.waitOnAllNodes("invalid", http.StatusNotFound, "")
 	o.waitForStatus(o.sender.Nodes[2], "/v1/submit", formatSubmission("invalid", invalid),
 		http.StatusBadRequest, "stranger")
+}
+
+func TestInvalidPendingRequestReportsItsRefusal(t *testing.T) {
+	o := startOutage(t)
+	o.submitPending(o.sender.Nodes[0], "invalid",
+		fmt.Sprintf(`{"remark": {"container": %q, "remark": "x", "readers": ["stranger"]}}`, outageContainer))
+	require.NoError(t, o.StartAndWait(t.Context(), o.other.Nodes...))
+	var response clustertest.HTTPResponse
+	require.Eventually(t, func() bool {
+		response = clustertest.RequestHTTP(t, o.sender.Nodes[0], o.sender.Profile.Token, "/v1/requests/invalid", "")
+		return response.StatusCode != http.StatusAccepted && response.StatusCode < http.StatusInternalServerError
+	}, clustertest.Timeout, 10*time.Millisecond)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, response.Body, "stranger") })
 }
