@@ -86,6 +86,17 @@ result in one run, and execute in the other. Refusing every request that might b
 outcome that a client has seen, and an undated id of a shared request would be refused for good. A restore faces the same choice for a retry
 in the log. It [stops before one](bug-restore-runs-a-logged-retry-again.md), but cannot recognize other contents under a lost id. More copies of the ids would only move the limit.
 
+**A damaged log and a damaged ledger can need a third node** (`TestDamagedLogAndDamagedLedgerRepairEachOtherWithoutAThirdNode`). We made the
+node [keep its truncated blocks](bug-lost-blocks-stop-repairs-and-backups.md), which ends this case if the block had reached its file. Up to
+1 MiB of blocks waits in memory, and then exists only as log entries after the damaged one. To apply those, the node would need the state
+at that entry, but the other node has only a later state, and its chain holds no request ids. Neither node deletes anything while it waits.
+
+**A private block that no node has stops the archive and the history index** (`TestSegmentsAfterALostBlockAreArchived`,
+`TestIndexIsBuiltPastALostBlock`, `TestDiscardedStorageWithALostBlockInItsActivePrivateSegmentCanBeRestored`). We made backups and restores
+accept such a sealed segment. We examined the other three cases, and built no fix. A catch-up takes an archived segment as proof that all earlier
+ones are archived, so after a skip new nodes would drop the damaged segment's intact blocks. An index that skips the block would list versions
+with some missing, where it now fails. An active segment has no index of its blocks, so a copy of it cannot be verified past the loss.
+
 **A company that has lost every manifest needs a backup** (`TestCompanyRecoversAfterEveryNodeHasLostAllThreeManifests`). We added a
 [third file in another directory](bug-lost-state-directory-prevents-a-restore.md), which moves this limit and cannot remove it. Only the
 manifest holds the agent's votes and the unordered batches from before the log's trim point. Two runs that differ in a vote leave the same

@@ -47,6 +47,8 @@ type Backup struct {
 	Source string `json:"source,omitempty"`
 	// HasAbandonedEntries reports that the company knew that an offline recovery has abandoned some of its shared entries.
 	HasAbandonedEntries bool `json:"has_abandoned_entries,omitempty"`
+	// HasDamagedSegments reports a sealed segment with a block that no reachable node had intact.
+	HasDamagedSegments bool `json:"has_damaged_segments,omitempty"`
 }
 
 // CreateBackup copies the company's ledger from its running nodes to directory,
@@ -95,6 +97,7 @@ func CreateBackup(ctx context.Context, configFile string, extensions Extensions,
 	}
 	backup.Time = startTime
 	backup.DownloadedBytes, backup.Source = progress.DownloadedBytes, progress.Source
+	backup.HasDamagedSegments = progress.HasDamagedSegments
 	return backup, s.writeBackupFile(directory, backup)
 }
 
@@ -126,7 +129,10 @@ func (s *settings) fetchBackup(ctx context.Context, directory string, previous *
 	// Each attempt resumes, and takes its snapshot from the next node.
 	for attempt := 1; ; attempt++ {
 		progress, err := client.Fetch(ctx, target)
-		if err == nil || ctx.Err() != nil || attempt >= len(target.Sources) {
+		if attempt == len(target.Sources) && errors.Is(err, storage.ErrDamaged) {
+			// A lost block must not prevent every later backup. Each run tries to complete its segment.
+			target.AcceptsDamagedSegments = true
+		} else if err == nil || ctx.Err() != nil || attempt >= len(target.Sources) {
 			return progress, err
 		}
 	}

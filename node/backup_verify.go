@@ -101,7 +101,7 @@ func (s *settings) openBackupCopy(
 	if _, err := readRevocations(source); err != nil {
 		return nil, listed, err
 	}
-	hasLostRows, err := s.cloneLedger(ctx, source, directory)
+	hasLostRows, err := s.cloneLedger(ctx, source, directory, listed)
 	if err != nil {
 		return nil, listed, fmt.Errorf("copy the backup: %w", err)
 	}
@@ -127,8 +127,18 @@ func (s *settings) openBackupCopy(
 }
 
 // cloneLedger reports whether the copy may lack request ids.
-func (s *settings) cloneLedger(ctx context.Context, source, directory string) (hasLostRows bool, _ error) {
+func (s *settings) cloneLedger(
+	ctx context.Context, source, directory string, listed Backup,
+) (hasLostRows bool, _ error) {
 	options := s.getStorageOptions()
+	options.AcceptsDamagedSegments = listed.HasDamagedSegments
+	reportDamage := func(id storage.ChainID, number uint64, cause error) {
+		s.logger.Error("a segment has lost a block, whose entries stay unreadable; another node's ledger may have it",
+			"chain", id.String(), "segment", number, "error", cause)
+	}
+	if listed.HasDamagedSegments {
+		options.OnSegmentDamage = reportDamage
+	}
 	if !storage.IsDiscarded(s.fs, source) {
 		return false, storage.Clone(ctx, s.fs, source, directory, options)
 	}
@@ -140,11 +150,7 @@ func (s *settings) cloneLedger(ctx context.Context, source, directory string) (h
 	history := join.NewHistory(join.HistoryOptions{
 		FS: s.fs, Directory: historyDirectory, Sources: sources, Archive: s.getHistoryArchive(),
 	})
-	options.SharedPrefix = history
-	options.OnSegmentDamage = func(id storage.ChainID, number uint64, cause error) {
-		s.logger.Error("a segment has lost a block, whose entries stay unreadable; another node's ledger may have it",
-			"chain", id.String(), "segment", number, "error", cause)
-	}
+	options.SharedPrefix, options.FetchShared, options.OnSegmentDamage = history, sources.FetchEntries, reportDamage
 	rebuild := func(ctx context.Context, target *storage.Rebuild) error {
 		if size, root := target.Shared.GetSkipped(); size > 0 {
 			// source is ledger/discarded-N in a data directory.

@@ -48,8 +48,8 @@ func Clone(ctx context.Context, fs vfs.FS, source, directory string, options Opt
 	if err != nil {
 		return err
 	}
-	return errors.Join(opened.verifyState(ctx), verifyChain(ctx, opened.Private), verifyChain(ctx, opened.Shared),
-		opened.Close(), durable.SyncDirectory(fs, directory))
+	return errors.Join(opened.verifyState(ctx), verifyChain(ctx, opened, PrivateChain, options),
+		verifyChain(ctx, opened, SharedChain, options), opened.Close(), durable.SyncDirectory(fs, directory))
 }
 
 // verifyState checks the digest of every state file, and repairs those that parity can.
@@ -65,7 +65,8 @@ func (s *Storage) verifyState(ctx context.Context) error {
 }
 
 // verifyChain verifies the whole catalog, the local segments and the last archived one.
-func verifyChain(ctx context.Context, source *chain.Chain) error {
+func verifyChain(ctx context.Context, opened *Storage, id ChainID, options Options) error {
+	source := opened.GetChain(id)
 	sizes, err := source.ListLocalSegments()
 	if err != nil {
 		return err
@@ -84,7 +85,10 @@ func verifyChain(ctx context.Context, source *chain.Chain) error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(source.VerifySegment(chain.NewSegmentReader(ctx, file), segment), file.Close()); err != nil {
+		err = errors.Join(source.VerifySegment(chain.NewSegmentReader(ctx, file), segment), file.Close())
+		if options.AcceptsDamagedSegments && errors.Is(err, ErrDamaged) {
+			options.OnSegmentDamage(id, number, err)
+		} else if err != nil {
 			return fmt.Errorf("segment %d: %w", number, err)
 		}
 	}

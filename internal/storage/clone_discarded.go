@@ -11,6 +11,9 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 )
 
+// copyName is the subdirectory in which CloneDiscarded copies its source.
+const copyName = discardedName + "-1"
+
 // IsDiscarded reports whether path has the layout of a discarded storage, as opposed to that of a backup.
 func IsDiscarded(fs vfs.FS, path string) bool {
 	_, err := fs.Stat(fs.PathJoin(path, PrivateChain.String()))
@@ -22,7 +25,6 @@ func IsDiscarded(fs vfs.FS, path string) bool {
 func CloneDiscarded(
 	ctx context.Context, fs vfs.FS, source, directory string, options Options, rebuild RebuildFunc,
 ) error {
-	const copyName = discardedName + "-1"
 	to := layout{fs: fs, directory: directory}
 	if (layout{fs: fs, directory: source}).isWrong("") {
 		return fmt.Errorf("the shared state in %s differs from the certified one; use another node's ledger", source)
@@ -61,16 +63,26 @@ func (i *Incoming) copyLocalSegments(ctx context.Context) (err error) {
 			if i.ReuseSegment(ctx, id, segment.Segment, true) {
 				continue
 			}
-			cause := i.WriteSegment(ctx, id, segment.Number, nil)
+			cause := i.writeLocalSegment(ctx, id, segment.Number)
 			if !errors.Is(cause, ErrDamaged) || !i.ReuseDamagedSegment(ctx, id, segment.Segment, nil) {
 				err = errors.Join(err, cause)
 			} else if i.options.OnSegmentDamage != nil {
 				i.options.OnSegmentDamage(id, segment.Number, cause)
 			}
 		}
-		err = errors.Join(err, i.WriteSegment(ctx, id, uint64(len(i.inventory.Segments[id])), nil))
+		err = errors.Join(err, i.writeLocalSegment(ctx, id, uint64(len(i.inventory.Segments[id]))))
 	}
 	return err
+}
+
+// writeLocalSegment takes a shared segment that is damaged from Options.FetchShared.
+func (i *Incoming) writeLocalSegment(ctx context.Context, id ChainID, number uint64) error {
+	var copies []chain.OpenCopyFunc
+	if id == SharedChain && i.options.FetchShared != nil {
+		local := i.layout.listLocalCopies([]string{copyName}, id, number)[0]
+		copies = append(copies, i.chains[id].GetFetchedCopy(ctx, number, local, i.options.FetchShared))
+	}
+	return i.WriteSegment(ctx, id, number, copies)
 }
 
 // SalvagePrivateEntries is chain.SalvageEntries for the discarded storage in path.

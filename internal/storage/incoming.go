@@ -124,6 +124,7 @@ func (i *Incoming) ReuseDamagedSegment(
 func (i *Incoming) WriteSegment(ctx context.Context, id ChainID, number uint64,
 	otherCopies []chain.OpenCopyFunc) error {
 	copies := append(i.layout.listLocalCopies(append(i.layout.listLocalNames(), incomingName), id, number), otherCopies...)
+	copies = append(copies, chain.GetTruncatedCopy(i.layout.fs, i.layout.getChainPath(currentName, id)))
 	sealed := i.inventory.Segments[id]
 	if number == uint64(len(sealed)) {
 		return i.chains[id].WriteActiveSegment(copies)

@@ -67,6 +67,10 @@ type Options struct {
 	SharedPrefix chain.Prefix
 	// RecentBytes, unless zero, is how much of each chain a copy takes if the archive has the rest.
 	RecentBytes int64
+	// FetchShared, unless nil, supplies CloneDiscarded with the entries of a damaged segment of the shared chain.
+	FetchShared FetchSharedFunc
+	// AcceptsDamagedSegments makes Clone pass a sealed segment that has lost a block to OnSegmentDamage, and keep it.
+	AcceptsDamagedSegments bool
 	// OnSegmentDamage is called when a segment or its catalog record is found damaged. It must not block.
 	OnSegmentDamage func(id ChainID, number uint64, cause error)
 }
@@ -185,15 +189,16 @@ func (s *Storage) openChains(name string, options Options) error {
 	for id, target := range [chainCount]**chain.Chain{&s.Private, &s.Shared} {
 		id := ChainID(id)
 		*target, err = chain.Open(s.layout.fs, s.layout.getChainPath(name, id), manifest.Marks[id], chain.Options{
-			Salt:               options.GetSalt(id),
-			Codec:              options.getCodec(id),
-			Locate:             ledger.LocatePrivateTransaction,
-			WritesInBackground: !options.State.DisableBackgroundWork,
-			BlockBytes:         options.BlockBytes,
-			SegmentBytes:       options.SegmentBytes,
-			EntryCacheBytes:    options.getEntryCacheBytes(id),
-			Archive:            options.Archives[id],
-			Prefix:             options.SharedPrefix,
+			Salt:                 options.GetSalt(id),
+			Codec:                options.getCodec(id),
+			Locate:               ledger.LocatePrivateTransaction,
+			WritesInBackground:   !options.State.DisableBackgroundWork,
+			BlockBytes:           options.BlockBytes,
+			SegmentBytes:         options.SegmentBytes,
+			EntryCacheBytes:      options.getEntryCacheBytes(id),
+			Archive:              options.Archives[id],
+			Prefix:               options.SharedPrefix,
+			KeepsTruncatedBlocks: id == PrivateChain, // Other companies have the shared one.
 			OnDamage: func(number uint64, cause error) {
 				if options.OnSegmentDamage != nil {
 					options.OnSegmentDamage(id, number, cause)

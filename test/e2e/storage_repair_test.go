@@ -152,6 +152,21 @@ func TestBackupIsIncrementalAndIsVerifiedBesideTheRunningCompany(t *testing.T) {
 	}
 }
 
+func TestLostBlockPreventsNeitherABackupNorItsRestore(t *testing.T) {
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
+	company, directory := c.Companies[0], filepath.Join(t.TempDir(), "backup")
+	c.putBookings(company, 0, 10_000)
+	c.trimLogsAndStop(company)
+	path := listPrivateSegments(t, company.Nodes[0])[1]
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	data[len(data)/2] ^= 1
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	c.startAndWaitUntilVoting(company.Nodes...)
+	require.True(t, c.createBackup(company, directory).HasDamagedSegments)
+	clustertest.RunCommand(t, c.Cluster, "backup", "verify", "--config", company.Nodes[0].ConfigFile, directory)
+}
+
 // Two old disks and two lagging nodes elect a leader while the only node with the last writes is down.
 func TestDivergedLedgerIsKeptAndItsWritesCanBeRead(t *testing.T) {
 	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 5}, useDefaultConfig)

@@ -50,6 +50,8 @@ type Client struct {
 	limiter  *rate.Limiter
 	progress atomic.Pointer[progressCounter]
 	fetchErr atomic.Pointer[error]
+	// damagedSegments has the segmentID of each segment that a copy has failed to read, for the next rebuild.
+	damagedSegments sync.Map
 
 	mutex         sync.Mutex
 	stallTimeout  time.Duration
@@ -153,6 +155,12 @@ func (j *fetchJob) fetchFiles(ctx context.Context) (_ Progress, err error) {
 	j.counter = newProgressCounter(source, inventory)
 	options := j.options.Storage
 	options.SharedPrefix = j.target.SharedPrefix
+	options.OnSegmentDamage = func(id storage.ChainID, number uint64, cause error) {
+		j.damagedSegments.Store(segmentID{id, number}, cause)
+		if report := j.options.Storage.OnSegmentDamage; report != nil {
+			report(id, number, cause)
+		}
+	}
 	j.incoming, err = storage.BeginIncoming(ctx, j.options.FS, j.options.Directory, inventory, options)
 	if err == nil {
 		err = j.runWorkers(ctx)
@@ -202,6 +210,7 @@ func (j *fetchJob) fetchSealedSegments(ctx context.Context, sources []string) er
 			if !j.target.AcceptsDamagedSegments || !j.keepDamagedSegment(ctx, segment) {
 				return err
 			}
+			j.counter.hasDamagedSegments.Store(true)
 			j.options.Logger.Error("keeping a damaged segment that could not be repaired yet", "error", err)
 		}
 	}

@@ -18,12 +18,15 @@ type Progress struct {
 	Elapsed         time.Duration
 	// TimeLeft extrapolates the download rate so far. It is zero while unknown.
 	TimeLeft time.Duration
+	// HasDamagedSegments reports that Target.AcceptsDamagedSegments has taken effect.
+	HasDamagedSegments bool
 }
 
 type progressCounter struct {
 	source                                 string
 	startTime                              time.Time
 	doneBytes, totalBytes, downloadedBytes atomic.Int64
+	hasDamagedSegments                     atomic.Bool
 }
 
 // newProgressCounter counts the state files and the active segments as to do.
@@ -57,6 +60,7 @@ func (c *progressCounter) getProgress() Progress {
 	progress := Progress{
 		Source: c.source, Elapsed: time.Since(c.startTime),
 		TotalBytes: c.totalBytes.Load(), DownloadedBytes: c.downloadedBytes.Load(),
+		HasDamagedSegments: c.hasDamagedSegments.Load(),
 	}
 	progress.DoneBytes = min(c.doneBytes.Load(), progress.TotalBytes)
 	if progress.DownloadedBytes > 0 {

@@ -54,11 +54,21 @@ func (j *fetchJob) rebuildState(ctx context.Context) error {
 		listed, _ := j.fetchSalvageSources(ctx, node) // The rebuild fails if it needs them.
 		sources = append(sources, listed...)
 	}
-	err := j.incoming.FinishWithRebuild(ctx, j.lostFiles, sources, listCopies, j.target.RebuildState)
+	err := j.incoming.FinishWithRebuild(ctx, j.lostFiles, sources, listCopies, j.repairAndRebuild)
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+// repairAndRebuild first stores the segments that an earlier rebuild has failed to read, such as a damaged object of
+// the archive. No Repairer looks after the copy.
+func (j *fetchJob) repairAndRebuild(ctx context.Context, target *storage.Rebuild) error {
+	for key := range j.damagedSegments.Range {
+		id, _ := key.(segmentID)
+		_ = j.repairSegment(ctx, target.Storage, id, j.target.Sources) // The rebuild fails if it needs the segment.
+	}
+	return j.target.RebuildState(ctx, target)
 }
 
 func (c *Client) fetchSalvageSources(ctx context.Context, node string) ([]storage.SalvageSource, error) {

@@ -1,13 +1,18 @@
 package catchup
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/internal/storage"
+	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/storagetest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func (n *testNode) discardStorage(t *testing.T) {
@@ -208,4 +213,97 @@ func TestDiscardedStorageWithAnUnrepairableBlockCanBeRestored(t *testing.T) {
 		company.repairAllDamage(t, company[name])
 		company[name].RequireWrites(500)
 	}
+}
+
+func TestCopyUsesTheBlocksThatFollowedTheLastFlush(t *testing.T) {
+	company := newCompany(t, map[string]int{"source": 500})
+	node := &testNode{Fixture: storagetest.New(t, vfs.NewMem(), storagetest.GetOptions())}
+	company["crashed"] = node
+	node.Write(500)
+	node.Storage.Private.BeginFlush() // It writes the blocks, and is never committed.
+	node.Reopen()
+	node.WriteAndFlush(120)
+	node.Reopen()
+	company["source"].FlipBit("current/private/0000000004.segment")
+	company.restoreNode(t, "crashed", 500, "source")
+
+	node.Write(600)
+	node.Storage.Private.BeginFlush()
+	node.Reopen()
+	require.True(t, node.hasFile(currentPath+"private/truncated-blocks"))
+	node.WriteAndFlush(600)
+	require.False(t, node.hasFile(currentPath+"private/truncated-blocks"))
+}
+
+func (n *testNode) hasFile(path string) bool {
+	_, err := n.FS.Stat(path)
+	return err == nil
+}
+
+func TestRestoreFetchesLostBlocksOfTheSharedChain(t *testing.T) {
+	node, options := newCompany(t, map[string]int{"restored": 540})["restored"], storagetest.GetOptions()
+	node.FlipBit("current/shared/*.segment")
+	node.discardStorage(t)
+	require.NoError(t, node.Storage.Close())
+	require.NoError(t, node.FS.Rename(storagetest.Directory, "old"))
+	options.FetchShared = func(
+		_ context.Context, start, size uint64, _ chain.Hash, visit func(uint64, []byte) error,
+	) (err error) {
+		for index := start; index < size && err == nil; index++ {
+			err = visit(index, []byte(storagetest.MakeEntry(storage.SharedChain, int(index))))
+		}
+		return err
+	}
+	err := storage.CloneDiscarded(t.Context(), node.FS, "old/discarded-1", storagetest.Directory, options, nil)
+	require.NoError(t, err)
+	node.Reopen()
+	node.RequireWrites(540)
+}
+
+func TestDiscardedStorageWithALostBlockInItsActivePrivateSegmentCanBeRestored(t *testing.T) {
+	node := newCompany(t, map[string]int{"restored": 50})["restored"]
+	node.FlipBit("current/private/0000000000.segment")
+	node.discardStorage(t)
+	err := storage.CloneDiscarded(t.Context(), node.FS, "ledger/discarded-1", "restored", storagetest.GetOptions(), nil)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}
+
+// directoryArchive serves the segment files in the directory "archive/private" of fs.
+type directoryArchive struct {
+	chain.Archive
+	fs vfs.FS
+}
+
+func (a directoryArchive) FindSegment(context.Context, chain.Segment) error { return nil }
+
+func (a directoryArchive) OpenSegment(_ context.Context, segment chain.Segment) (chain.SegmentFile, error) {
+	return chain.OpenFile(a.fs, fmt.Sprintf("archive/private/%010d.segment", segment.Number))
+}
+
+func (a directoryArchive) OpenCopy(_ context.Context, segment chain.Segment) (io.ReadCloser, error) {
+	return chain.GetLocalCopy(a.fs, "archive/private", segment.Number)()
+}
+
+func TestRebuildReplacesADamagedArchiveObjectWithAnotherNodesSegment(t *testing.T) {
+	company := newCompany(t, map[string]int{"rebuilt": 500, "other": 500})
+	node := company["rebuilt"]
+	node.FlipBit("current/private/0000000000.segment")
+	require.NoError(t, node.FS.MkdirAll("archive/private", 0o700))
+	require.NoError(t, node.FS.Rename(currentPath+"private/0000000000.segment", "archive/private/0000000000.segment"))
+	node.Options.Archives[storage.PrivateChain] = directoryArchive{fs: node.FS}
+	for _, member := range company {
+		for _, file := range member.Storage.State.GetTree().GetManifest().ListFiles() {
+			require.NoError(t, member.FS.Remove(currentPath+"tables/"+file.GetName()))
+		}
+		member.discardStorage(t)
+	}
+	target := Target{MinimumIndex: 500, Sources: []string{"other"}}
+	target.RebuildState = func(ctx context.Context, rebuild *storage.Rebuild) error {
+		return rebuild.Private.Read(ctx, 0, 500, func(uint64, []byte) error { return nil })
+	}
+	client := company.newClient(t, node.Fixture)
+	_, err := client.Fetch(t.Context(), target)
+	require.ErrorIs(t, err, storage.ErrDamaged)
+	_, err = client.Fetch(t.Context(), target)
+	require.NoError(t, err)
 }

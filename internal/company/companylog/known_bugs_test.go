@@ -84,3 +84,17 @@ func TestRebootedBareMajorityElectsALeader(t *testing.T) {
 		knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, c.findLeader()) })
 	})
 }
+
+// The source's state lacks a block, which only the entries after the damaged one determine.
+func TestDamagedLogAndDamagedLedgerRepairEachOtherWithoutAThirdNode(t *testing.T) {
+	c := startCluster(t, engines[0], 3)
+	damaged := c.nodes[0]
+	damaged.isFlushDisabled, damaged.isRestoreStalled = true, true
+	records := c.commitSealedRecords(20)
+	damaged.kill()
+	c.nodes[2].kill()
+	require.True(t, flipByte(t, damaged.disk.fs, []byte(records[0]), 0))
+	damaged.start()
+	c.runFor(waitTimeout)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, damaged.records, records[19]) })
+}

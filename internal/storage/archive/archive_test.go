@@ -20,6 +20,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/chain"
 	"github.com/nerova-freight/ledger/internal/storage/storagetest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 const testLocalBytes = 12 << 10
@@ -248,6 +249,16 @@ func TestUnflushedOrDamagedSegmentsStayLocal(t *testing.T) {
 	fixture.FlipBit("current/shared/0000000000.segment")
 	require.ErrorIs(t, archiver.MoveSegments(t.Context()), chain.ErrDamaged)
 	require.Zero(t, store.putCount.Load())
+}
+
+func TestSegmentsAfterALostBlockAreArchived(t *testing.T) {
+	fixture, archiver := newNode(t, newDirectoryStore(t))
+	fixture.WriteAndFlush(900)
+	fixture.FlipBit("current/private/0000000000.segment")
+	_ = archiver.MoveSegments(t.Context()) // It may report the damaged segment.
+	sizes, err := fixture.Storage.Private.ListLocalSegments()
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, sizes, uint64(1)) })
 }
 
 func TestSegmentsAreNeverRemovedWithoutAnArchive(t *testing.T) {

@@ -70,6 +70,8 @@ type Archive interface {
 
 // Options configures a chain. The zero value is valid.
 type Options struct {
+	// KeepsTruncatedBlocks makes Open keep the blocks after its mark for GetTruncatedCopy.
+	KeepsTruncatedBlocks bool
 	// Salt salts the leaves. Nil leaves them unsalted.
 	Salt SaltFunc
 	// Codec compresses new blocks. The default is CodecZstd.
@@ -108,6 +110,9 @@ func checkSizes(blockBytes int, segmentBytes int64) error {
 // SetSources, SkipSourceBytes, BeginFlush and Close; all other methods are safe
 // for concurrent use.
 type Chain struct {
+	// truncatedEnd, unless zero, is the end of the blocks in truncatedFileName. Only Open and Flush.Confirm use it.
+	truncatedEnd uint64
+
 	fs        vfs.FS
 	directory string
 	options   Options

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -122,6 +123,46 @@ func (c *Copy) WriteActiveSegment(copies []OpenCopyFunc) error {
 		start: c.mark.activeStart, end: c.mark.tail.start, laterBlocks: []block{c.mark.tail}, root: c.mark.GetRoot(),
 	}
 	return builder.replaceFile(copies)
+}
+
+// FetchEntriesFunc calls visit for the entries from start on of the chain with the given size and root.
+type FetchEntriesFunc = func(ctx context.Context, start, size uint64, root Hash, visit func(uint64, []byte) error) error
+
+// GetFetchedCopy returns a copy of a sealed or the active segment that is encoded from the entries of fetch. It takes
+// the segment's header from headerCopy.
+func (c *Copy) GetFetchedCopy(
+	ctx context.Context, number uint64, headerCopy OpenCopyFunc, fetch FetchEntriesFunc,
+) OpenCopyFunc {
+	segment := Segment{Start: c.mark.activeStart, End: c.mark.GetSize(), Root: c.mark.GetRoot()}
+	blocksEnd := c.mark.tail.start
+	if number < c.mark.sealedCount {
+		segment, blocksEnd = c.segments[number], c.segments[number].End
+	}
+	return func() (io.ReadCloser, error) {
+		salvager := &blockSalvager{open: headerCopy, start: segment.Start}
+		tree, hasHeader := salvager.findHeader()
+		if err := salvager.close(); !hasHeader && segment.Start > 0 {
+			return nil, errors.Join(fmt.Errorf("%w: segment %d has no intact header", ErrDamaged, number), err)
+		} else if !hasHeader {
+			tree = frontier{}
+		}
+		var encoder blockEncoder
+		encoded, hasher, next := encodeSegmentHeader(&tree), &treeHasher{salt: c.salt}, block{start: segment.Start}
+		err := fetch(ctx, segment.Start, segment.End, segment.Root, func(index uint64, entry []byte) error {
+			next.data = append(next.data, entry...)
+			next.ends = append(next.ends, len(next.data))
+			if next.getWeight() >= c.mark.blockBytes || index+1 == blocksEnd {
+				leaves := hasher.hashLeaves(next.start, index+1, next.getEntry)
+				next.spanning = tree.appendLeaves(leaves, hasher, next.start, nil)
+				encoded, next = encoder.appendBlock(encoded, &next, storedSource{}, CodecZstd), block{start: index + 1}
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		return io.NopCloser(bytes.NewReader(encoded)), nil
+	}
 }
 
 // Finish checks that each segment from number firstLocal on is present and

@@ -59,6 +59,9 @@ func (c *Chain) create() (err error) {
 	if err := durable.CreateDirectory(c.fs, c.directory); err != nil {
 		return err
 	}
+	if c.options.KeepsTruncatedBlocks {
+		c.saveTruncatedBlocks(new(Mark), 0)
+	}
 	if err := c.removeSegmentsFrom(0); err != nil {
 		return err
 	}
@@ -117,6 +120,9 @@ func (c *Chain) recoverActiveSegment(mark *Mark) error {
 		if err := c.active.markRestDamaged(file, mark.tail.start); err != nil {
 			return errors.Join(err, file.Close())
 		}
+	}
+	if c.options.KeepsTruncatedBlocks {
+		c.saveTruncatedBlocks(mark, c.active.getLast().offset)
 	}
 	if file, err = c.truncateFile(file, path, c.active.getLast().offset); err != nil {
 		return err

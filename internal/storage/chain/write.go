@@ -137,8 +137,11 @@ func (f *Flush) Commit() error {
 // restart reopens the segments sealed before it, so they may be archived.
 func (f *Flush) Confirm() {
 	f.chain.mutex.Lock()
-	defer f.chain.mutex.Unlock()
 	f.chain.durableCount, f.chain.durableSize = f.Mark.sealedCount, f.Mark.GetSize()
+	f.chain.mutex.Unlock()
+	if end := f.chain.truncatedEnd; end != 0 && end <= f.Mark.GetSize() {
+		f.chain.removeTruncatedBlocks()
+	}
 }
 
 // useCatalog calls use unless the chain is closed.

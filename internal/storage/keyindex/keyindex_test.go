@@ -1,6 +1,7 @@
 package keyindex_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage"
 	"github.com/nerova-freight/ledger/internal/storage/storagetest"
 	"github.com/nerova-freight/ledger/ledger"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // After each crash the lost indexes get other entries, as after a restore from a backup.
@@ -60,4 +62,18 @@ func TestIndexMatchesTheChainAcrossCrashes(t *testing.T) {
 			require.InDelta(t, len(keys), fixture.Storage.RecordIndex.GetSize(), 2500, "the index is not built again")
 		}
 	}
+}
+
+func TestIndexIsBuiltPastALostBlock(t *testing.T) {
+	fixture := storagetest.New(t, vfs.NewMem(), storagetest.GetOptions())
+	private := fixture.Storage.GetLane(storage.PrivateChain)
+	for range 3000 {
+		private.Chain.Append(ledger.AppendEntry(nil, &ledger.Entry{Kind: ledger.KindPrivate}))
+	}
+	require.NoError(t, private.BeginFlush([]byte{1}).Commit())
+	fixture.FlipBit("current/private/0000000000.segment")
+	fixture.Reopen()
+	err := fixture.Storage.RecordIndex.ExtendTo(t.Context(), 3000)
+	require.True(t, err == nil || errors.Is(err, storage.ErrDamaged), err)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }

@@ -71,14 +71,17 @@ func (r *recovery) readEndMarker() (frameHeader, error) {
 	return header, nil
 }
 
-// checkEndIsReadable keeps unreadable frames from being dropped as a torn write, since the error may pass. Without a
-// readable marker the whole disk may have failed, which is no damage of this log.
+// checkEndIsReadable keeps unreadable frames from being dropped as a torn write, since the error may pass. If the
+// marker exists and is unreadable too, the whole disk may have failed, which is no damage of this log.
 func (r *recovery) checkEndIsReadable(marker frameHeader) error {
 	switch {
 	case r.readErr == nil || marker.logID == r.writer.logID && marker.number != 0 && marker.number <= r.syncCount:
 		return nil
 	case marker.number == 0:
-		return r.readErr
+		if _, err := r.fs.Stat(r.fs.PathJoin(r.directory, endMarkerFileName)); !errors.Is(err, fs.ErrNotExist) {
+			return r.readErr
+		}
+		return fmt.Errorf("%w: no end marker shows that the last frame is readable: %w", ErrDamaged, r.readErr)
 	}
 	return fmt.Errorf("%w: frame %d is unreadable: %w", ErrDamaged, marker.number, r.readErr)
 }

@@ -107,6 +107,13 @@ func TestUnreadableSegmentIsDamageAndIsNotDeleted(t *testing.T) {
 	require.Equal(t, contents, recoverContents(t, memory))
 }
 
+func TestUnreadableSegmentWithoutAnEndMarkerIsDamage(t *testing.T) {
+	memory, log, contents := createRecycledLog(t)
+	_, _, err := Salvage(failReads(memory, log.getSegmentPath(log.segments[0].fileNumber)), testDirectory, testOptions)
+	require.ErrorIs(t, err, ErrDamaged)
+	require.Equal(t, contents, recoverContents(t, memory), "after the error has passed")
+}
+
 func TestLogOfVersionOneIsContinuedInANewSegment(t *testing.T) {
 	memory := vfs.NewMem()
 	log := openLog(t, memory, testDirectory, testOptions)
