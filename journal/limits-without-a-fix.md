@@ -35,11 +35,16 @@ left the outbox, and a different request with equal transactions committed. The 
 so the backup and the shared chain cannot tell the runs apart. Dropping the batch loses a request in the second run, and reports another's
 results for it. Batches that this release renumbers are recognized.
 
-**A CSV header and an unreadable row can be the same text** (`TestTextRowBetweenNumbersFailsAlone`, `TestHeaderWithoutANameIsDetected`).
+**A CSV header and an unreadable row can be the same text** (`TestTextRowBetweenNumbersFailsAlone`, `TestHeaderThatReadsLikeAMoveIsDetected`).
 Under `container,seal`, the line `illegible,broken` above the seal 102 has the form of `Box,Rate` above the rate 102. A rule that imports the
-seal publishes the rate. Four sets of heuristics each failed one way or the other. We reject the rows below such words. We do not for `Box,2026`
-or for a column without a name, which have the forms of a row with an unreadable container and of the group line `Vessel,ANNA`. Otherwise nearly
-every bad row would stop the rest of its file.
+seal publishes the rate. Four sets of heuristics each failed one way or the other. We reject the rows below such words. We do not for `Leased,2026`
+or for a short header above the same kinds of values, which have the forms of a row with an unreadable container and of the group line
+`Vessel,ANNA`. Otherwise nearly every bad row would stop the rest of its file.
+
+**An early change can be that of another move** (`TestEarlyChangeLeavesAnotherMoveAlone`). The gate-out G1 is at 08:00, and the change G2 says
+15:00. One sender numbers every message anew, and has corrected the time. Another keeps a move's number, and the original of its second gate-out
+is delayed. The bytes are equal, and waiting would hold the first sender's changes for good. We apply the change, and reject the original that
+later shows the mistake.
 
 **The signer of a cancelled plan waits for the other participants** (`TestSignerOfACancelledPlanCatchesUpWhileAnotherParticipantIsDown`).
 Among four companies, S has signed a plan with the participants A and C. C is down, and A and B show S a certified ordinary end of the epoch.

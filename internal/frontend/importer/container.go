@@ -41,8 +41,8 @@ type containerImport struct {
 	conflictCount int
 	// rejectedRequestID is the last id of a rejected step. The company would repeat that rejection for good.
 	rejectedRequestID string
-	// version is the container's before step.
-	version uint64
+	// version and lastIndex are the container's before step.
+	version, lastIndex uint64
 	// waitingPredecessor, unless nil, is a finished report whose transfer waits, and for which later reports wait too.
 	waitingPredecessor *row
 	// failure is the reason given to failRemainingRows.
@@ -128,11 +128,10 @@ func (r reader) newDryRun(statements []*statement) (*custody.DryRun, error) {
 }
 
 func (c *containerImport) planStatement(p *planner) error {
-	c.version = p.dryRun.Container.Version
-	lastIndex := p.dryRun.Container.LastIndex
+	c.version, c.lastIndex = p.dryRun.Container.Version, p.dryRun.Container.LastIndex
 	planned, err := p.planStep()
 	if err == nil && !p.request.DryRun && planned.transaction == nil && !IsSuccess(planned.result.Status) {
-		err = p.checkUnchanged(lastIndex)
+		err = p.checkUnchanged(c.lastIndex)
 	}
 	if err != nil {
 		return err
@@ -265,11 +264,15 @@ func (c *containerImport) buildRecord(header recordHeader) *moveRecord {
 	if stated.isCancellation() && stored.exists() {
 		shared = stored.Shared // A cancellation may omit the values by which a repeated original is recognised.
 	}
-	return &moveRecord{
+	record := &moveRecord{
 		recordHeader: header, Position: c.step.position, ContainerVersion: c.version,
 		Shared: shared, Columns: columns, Report: stated.Report, Reports: listStoredReports(stated.allReports),
 		HasAllReports: stated.isAmendment() && (stored.Report == nil || stored.HasAllReports),
 	}
+	if header.Status == StatusPending && !c.step.isNewMove {
+		record.LastIndex, record.Operations = c.lastIndex, stated.operations
+	}
+	return record
 }
 
 func encodeJSON(record any) []byte {

@@ -17,11 +17,13 @@ type planner struct {
 	dryRun *custody.DryRun
 	// waitingPredecessor, unless nil, is an earlier report of the container whose transfer waits.
 	waitingPredecessor *row
+	// isResend means that the statement is that of a PENDING record, and so has passed its checks.
+	isResend bool
 }
 
 // isRetry reports whether RetryRejected applies to the statement. It does not to a waiting report that a file resumes.
 func (p *planner) isRetry() bool {
-	return p.request.RetryRejected && (p.request.Waiting || p.hasRequestRow())
+	return p.isResend || (p.request.RetryRejected && (p.request.Waiting || p.hasRequestRow()))
 }
 
 // hasRequestRow reports whether one of the statement's rows is from the request, and not from the waiting list.
@@ -104,8 +106,18 @@ func (p *planner) findRecordedEntry(record *moveRecord) *custody.Record {
 	return p.findNewest(func(entry *custody.Record) bool {
 		sent := &entry.Operation.Event
 		return record.exists() && entry.Output.Version == record.ContainerVersion+1 && entry.Origin == p.company &&
-			p.canBeMove(entry) && sent.Type == record.event.Type && sent.Time.UnixMilli == record.event.Time.UnixMilli
+			p.canBeMove(entry) && sent.Type == record.event.Type && p.hasRecordedTime(record, sent.Time)
 	})
+}
+
+// hasRecordedTime reports whether record or one of its reports has eventTime. A change can replace the record of an
+// original that is still in flight.
+func (p *planner) hasRecordedTime(record *moveRecord, eventTime custody.EventTime) bool {
+	return eventTime.UnixMilli == record.event.Time.UnixMilli ||
+		slices.ContainsFunc(record.Reports, func(sent sentReport) bool {
+			operation, err := p.parseFields(sent.Shared)
+			return err == nil && operation.Event.Time.UnixMilli == eventTime.UnixMilli
+		})
 }
 
 // canBeMove reports whether entry is of the kind, and between the parties, that the statement's mode calls for.

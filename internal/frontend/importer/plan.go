@@ -75,6 +75,9 @@ func (p *planner) planStep() (*step, error) {
 			return p.planStep()
 		}
 	}
+	if planned, err := p.planPendingStep(move); planned != nil || err != nil {
+		return planned, err
+	}
 	if move == nil && p.Mode == importfile.ModeRegister {
 		if planned, err := p.planRegistration(); planned != nil || err != nil {
 			return planned, err
@@ -132,12 +135,19 @@ func (p *planner) checkReport() *step {
 	case record.Report != nil && p.mayBeOtherMove(record.Report) && !p.isRetry():
 		return refuse(codeAmbiguousRow, "no time of day tells the report from %s; "+secondReportAdvice,
 			formatSource(record.File, record.Line, record.Segment))
+	case !p.isRetry() && p.isOriginalOfMisappliedChange():
+		return refuse(codeAmbiguousRow, "a change with the report's document number arrived first, and was applied to "+
+			"another move; restore that move with \"nerova container correct\", and import both messages with --batch NAME")
 	case !p.isRetry() && p.hasUnorderedReports():
 		return refuse(codeAmbiguousRow, "only one of two reports about the move has an issue time with a UTC offset, "+
 			"so either can be the later; add --retry-rejected to run them in the order of their arrival")
 	case !p.combineReports():
-		return refuse(codeSuperseded, "the %s in %s is later"+retryAdvice,
-			record.Report.Function, formatSource(record.File, record.Line, record.Segment))
+		later := formatSource(record.File, record.Line, record.Segment)
+		if !p.hasRequestRow() && record.Status == StatusCommitted {
+			// A concurrent import has run the later report without this one, which now leaves the waiting list.
+			return &step{result: newResult(StatusSkipped, "", "is replaced by %s", later), keepsRecord: true}
+		}
+		return refuse(codeSuperseded, "the %s in %s is later"+retryAdvice, record.Report.Function, later)
 	}
 	return nil
 }
@@ -328,10 +338,9 @@ func (p *planner) predictStep(kind custody.Kind, arguments *nerovav1.CustodyOper
 	if err != nil {
 		return &step{result: newResult(StatusFailed, "", "%v", err), keepsRecord: true}, nil
 	}
-	// A correction cannot expect a version of its container, so concurrent attempts must send it under one id.
 	var requestID string
 	if kind == custody.KindCorrect {
-		requestID = CommonPrefix + "-" + importfile.ComputeDigest(p.formatPosition(p.dryRun.Container.LastIndex), payload)
+		requestID = p.computeCorrectionID(arguments.Reference, payload)
 	}
 	action, outcome, err := p.dryRun.Apply(p.company, payload)
 	if !outcome.IsCommitted() {

@@ -65,7 +65,7 @@ func (p *planner) planOtherReceiver(move *custody.Record, isRecorded bool) (*ste
 	needsConfirmation := move.State != custody.StateOpen && move.Output.Action != custody.ActionMoved
 	planned, err := p.planCancellation(move)
 	if err == nil && planned.transaction != nil && !needsConfirmation {
-		planned.isPreliminary, planned.keepsRecord = true, true
+		planned.isPreliminary = true
 	}
 	return planned, err
 }

@@ -77,6 +77,10 @@ type moveRecord struct {
 	Reports []sentReport `json:"reports,omitempty"`
 	// HasAllReports means that no report about the move was discarded. Earlier releases kept only the latest.
 	HasAllReports bool `json:"has_all_reports,omitempty"`
+	// LastIndex is set while a correction or a withdrawal of the move is PENDING. It is that of the container's last
+	// entry before. Operations is then the scope of the sender, as in waitingRecord.
+	LastIndex  uint64   `json:"last_index,omitempty"`
+	Operations []string `json:"operations,omitempty"`
 
 	key     string
 	version uint64
@@ -128,17 +132,25 @@ type waitingRecord struct {
 // AuthorizeRecord returns an error that wraps token.ErrDenied if value, stored under key, would let a later import
 // run an operation that grant lacks.
 func AuthorizeRecord(grant *token.Grant, key string, value []byte) error {
-	if len(grant.Operations) == 0 || !strings.HasPrefix(key, WaitingPrefix) {
+	prefix := WaitingPrefix
+	if strings.HasPrefix(key, KeyPrefix) {
+		prefix = KeyPrefix
+	}
+	if len(grant.Operations) == 0 || !strings.HasPrefix(key, prefix) {
 		return nil
 	}
 	var record struct {
+		LastIndex  uint64   `json:"last_index"`
 		Operations []string `json:"operations"`
 	}
+	err := json.Unmarshal(value, &record)
+	if prefix == KeyPrefix && record.LastIndex == 0 {
+		return nil
+	}
 	isDenied := func(operation string) bool { return !grant.Allows(operation) }
-	if json.Unmarshal(value, &record) != nil || len(record.Operations) == 0 ||
-		slices.ContainsFunc(record.Operations, isDenied) {
+	if err != nil || len(record.Operations) == 0 || slices.ContainsFunc(record.Operations, isDenied) {
 		return fmt.Errorf("%w: the field operations of a record under %s must be within the scope of credential %q",
-			token.ErrDenied, WaitingPrefix, grant.Name)
+			token.ErrDenied, prefix, grant.Name)
 	}
 	return nil
 }

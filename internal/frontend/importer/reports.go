@@ -95,6 +95,10 @@ func findReport(reports []sentReport, sent sentReport) int {
 func (p *planner) combineReports() bool {
 	stored := p.listRecordedReports()
 	p.allReports, p.pendingReports = slices.Clone(stored), nil
+	if p.record.hasPendingMove() && len(stored) > 1 {
+		// The move that commits can be that of an earlier attempt, which lacks these amendments.
+		p.pendingReports = slices.DeleteFunc(slices.Clone(stored), sentReport.isOriginal)
+	}
 	for _, next := range p.listRows() {
 		for _, sent := range next.reports {
 			index := findReport(p.allReports, sent)
@@ -144,6 +148,22 @@ func (p *planner) combineReports() bool {
 	return true
 }
 
+// isOriginalOfMisappliedChange reports whether the statement is an original whose later change has shifted the record's
+// move, although that move's own original has another document number and another time.
+func (p *planner) isOriginalOfMisappliedChange() bool {
+	stored, own := p.record.listReports(), p.reports[len(p.reports)-1]
+	isOtherOriginal := func(sent sentReport) bool {
+		return sent.isOriginal() && sent.Report.Document != "" && sent.Report.Document != own.Report.Document &&
+			sent.Shared.EventTime != own.Shared.EventTime
+	}
+	isItsChange := func(sent sentReport) bool {
+		return !sent.isOriginal() && sent.Report.Document == own.Report.Document && sent.Report.PreviousDocument == "" &&
+			!sent.isCancellation() && p.compareReports(own, sent) < 0
+	}
+	return own.isOriginal() && own.Report.Document != "" && findReport(stored, own) < 0 &&
+		slices.ContainsFunc(stored, isOtherOriginal) && slices.ContainsFunc(stored, isItsChange)
+}
+
 // hasUnorderedReports reports whether neither the issue times nor the functions order a new report and another one.
 func (p *planner) hasUnorderedReports() bool {
 	known := slices.Clip(p.listRecordedReports())
@@ -170,7 +190,7 @@ func (p *planner) compareReports(left, right sentReport) int {
 }
 
 // isRestoration reports whether the record's entry was withdrawn without a cancellation, so its reports are valid, or
-// is the result of an earlier restoration. A statement that is a cancellation restores nothing.
+// the statement repeats the original that has restored it. A statement that is a cancellation restores nothing.
 func (p *planner) isRestoration() bool {
 	recorded := p.followAcceptance(p.findRecordedEntry(p.record))
 	if recorded == nil || p.followsCancellation() || p.isCancellation() {
@@ -179,8 +199,12 @@ func (p *planner) isRestoration() bool {
 	isReplaced := func(entry *custody.Record) bool {
 		return entry.Index < recorded.Index && entry.IsWithdrawn() && p.isOwn(entry) && p.isSameMove(entry)
 	}
-	return !isStanding(recorded) ||
-		(!slices.ContainsFunc(p.record.listReports(), sentReport.isCancellation) && p.findNewest(isReplaced) != nil)
+	if !isStanding(recorded) {
+		return true
+	}
+	return (!p.isAmendment() || p.findOriginal() != nil) && p.findNewest(isReplaced) != nil &&
+		!slices.ContainsFunc(p.record.listReports(), sentReport.isCancellation) &&
+		p.findLastCorrectionIndex(p.formatPosition(p.findCorrectionTarget(recorded).Index)) == 0
 }
 
 // sumReports returns the latest report. If that is a change, it adds each field that the change omits and that one of

@@ -134,8 +134,14 @@ func TestHeaderWithoutANameIsDetected(t *testing.T) {
 		"container,booking,seal\nNRVU0000002,B1,S1\nBox,Rate\nNRVU0000018,900,EUR\n",
 	} {
 		rows := parseText(t, text, &options{}).Rows
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, rows[2].Error) })
+		require.NotEmpty(t, rows[2].Error)
 	}
+}
+
+// TestHeaderThatReadsLikeAMoveIsDetected has a header that equals a row with an unreadable container and the seal 2026.
+func TestHeaderThatReadsLikeAMoveIsDetected(t *testing.T) {
+	rows := parseText(t, "container,seal\nNRVU0000002,1017\nLeased,2026\nNRVU0000018,9000\n", &options{}).Rows
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, rows[2].Error) })
 }
 
 // TestUnmarkedHeaderIsDetected has headers that look like a row with a mistyped container, or like a title.

@@ -17,10 +17,15 @@ var (
 	// placeholderPattern matches a normalised cell that stands for a missing value.
 	placeholderPattern = regexp.MustCompile(`^(tb[acdn]|n[an]|unknown|none|null|pending|missing|x+)$`)
 	// fillerPattern matches an empty cell, an underline or a spreadsheet's error value.
-	fillerPattern    = regexp.MustCompile(`^([-=_*.?]*|#[A-Z/0]+[!?]?)$`)
-	locodePattern    = regexp.MustCompile(`^[A-Z]{2}[A-Z2-9]{3}$`)
-	letterRunPattern = regexp.MustCompile(`\pL+`)
-	digitRunPattern  = regexp.MustCompile(`\d+`)
+	fillerPattern = regexp.MustCompile(`^([-=_*.?]*|#[A-Z/0]+[!?]?)$`)
+	locodePattern = regexp.MustCompile(`^[A-Z]{2}[A-Z2-9]{3}$`)
+	// containerWordPattern matches a normalised word for a container.
+	containerWordPattern = regexp.MustCompile(`^(container|cntr|cont|ctr|equipment|unit|box|tank)(no|nr|nbr|number|id)?$`)
+	// unitOrSerialPattern matches a unit in brackets, or a code with a serial number.
+	unitOrSerialPattern = regexp.MustCompile(`^[(\[].*[)\]]$|\d{5}`)
+	capitalizedPattern  = regexp.MustCompile(`^\p{Lu}\p{Ll}`)
+	letterRunPattern    = regexp.MustCompile(`\pL+`)
+	digitRunPattern     = regexp.MustCompile(`\d+`)
 )
 
 // checkSingleTable fails if a record other than the header and its repetitions names a container column.
@@ -32,7 +37,8 @@ func (t *table) checkSingleTable(containerNames []string) error {
 			continue
 		}
 		isContainerColumn := func(column int) bool {
-			return hasNumberShape(next.getCell(column)) || (column == t.containerIndex && candidate.line > t.header.line)
+			return hasNumberShape(next.getCell(column)) ||
+				(column == t.containerIndex && candidate.line > t.header.line && !isContainerCount(candidate))
 		}
 		if slices.ContainsFunc(findColumns(candidate.cells, containerNames...), isContainerColumn) &&
 			!slices.ContainsFunc(candidate.cells, hasNumberShape) {
@@ -44,7 +50,12 @@ func (t *table) checkSingleTable(containerNames []string) error {
 	return nil
 }
 
-// valueFormat is a column's index and a result of getFormat.
+// isContainerCount reports whether row has only a label and a quantity, such as the footer "Container,2".
+func isContainerCount(row record) bool {
+	return countValues(row.cells) == 2 && slices.ContainsFunc(row.cells, quantityPattern.MatchString)
+}
+
+// valueFormat is a column's index and a result of getFormat or getCharacterClass.
 type valueFormat struct {
 	column int
 	format string
@@ -59,41 +70,84 @@ func getFormat(cell string) string {
 	return digitRunPattern.ReplaceAllString(letterRunPattern.ReplaceAllString(cell, "A"), "0")
 }
 
+// getCharacterClass returns "text", "code" or "number".
+func getCharacterClass(cell string) string {
+	switch {
+	case !hasDigit(cell):
+		return "text"
+	case strings.ContainsFunc(cell, unicode.IsLetter):
+		return "code"
+	}
+	return "number"
+}
+
+// headerSearch compares the rows without a container with the others, from the last row to the first.
+type headerSearch struct {
+	*csvParser
+	// formats has the formats of the rows without a container, and is true for those that another row has too.
+	formats map[valueFormat]bool
+	// firstLines has the first line in which a row with a container has a character class in a column.
+	firstLines map[valueFormat]int
+	// classesBelow has the character classes of each column, from the present row down to the next header.
+	classesBelow map[int][]string
+}
+
 // rejectRowsBelowPossibleHeaders sets the error of each row that can belong to another table, whose private cells
-// would be read as shared fields. A row without a container is a possible header until the table's header is repeated.
+// would be read as shared fields. That table ends where the file's header is repeated.
 func (p *csvParser) rejectRowsBelowPossibleHeaders() {
-	isCandidate, formats := make([]bool, len(p.rows)), map[valueFormat]bool{}
+	search := headerSearch{p, map[valueFormat]bool{}, map[valueFormat]int{}, map[int][]string{}}
+	isCandidate := make([]bool, len(p.rows))
 	for index, row := range p.rows {
 		if isCandidate[index] = p.lacksContainer(row); isCandidate[index] {
 			for column, cell := range row.cells {
-				formats[valueFormat{column, getFormat(cell)}] = false
+				search.formats[valueFormat{column, getFormat(cell)}] = false
 			}
 		}
 	}
-	if len(formats) == 0 {
+	if len(search.formats) == 0 {
 		return
 	}
 	for index, row := range p.rows {
-		for column, cell := range row.cells {
-			key := valueFormat{column, getFormat(cell)}
-			if _, isNeeded := formats[key]; isNeeded && !isCandidate[index] {
-				formats[key] = true
-			}
+		if !isCandidate[index] {
+			search.addFormats(row)
 		}
 	}
-	// headerLines maps a column to the line of the latest possible header that names it.
-	headerLines := map[int]int{}
-	for index, row := range p.rows {
-		if row.followsHeader {
-			clear(headerLines)
-		}
-		if isCandidate[index] {
-			for _, column := range p.listNamedColumns(row, formats) {
-				headerLines[column] = row.line
+	var rowsBelow []*record
+	for index, row := range slices.Backward(p.rows) {
+		isHeader := isCandidate[index] && len(rowsBelow) > 0 && search.mayBeHeader(row, !isCandidate[index+1])
+		if isHeader {
+			err := fmt.Errorf("line %d may be the header of another table; if it is, "+
+				"put that table in its own file, and otherwise correct or remove line %[1]d", row.line)
+			for _, below := range rowsBelow {
+				below.err = cmp.Or(below.err, err)
 			}
-		} else if line := p.findHeaderLine(row, headerLines); line != 0 {
-			p.rows[index].err = cmp.Or(row.err, fmt.Errorf("line %d may be the header of another table; if it is, "+
-				"put that table in its own file, and otherwise correct or remove line %[1]d", line))
+		} else if !isCandidate[index] {
+			rowsBelow = append(rowsBelow, &p.rows[index])
+			search.addClassesBelow(row)
+		}
+		if isHeader || row.followsHeader {
+			rowsBelow, search.classesBelow = nil, map[int][]string{}
+		}
+	}
+}
+
+func (s *headerSearch) addFormats(row record) {
+	for column, cell := range row.cells {
+		if cell == "" {
+			continue
+		}
+		format, class := valueFormat{column, getFormat(cell)}, valueFormat{column, getCharacterClass(cell)}
+		if _, isNeeded := s.formats[format]; isNeeded {
+			s.formats[format] = true
+		}
+		s.firstLines[class] = cmp.Or(s.firstLines[class], row.line)
+	}
+}
+
+func (s *headerSearch) addClassesBelow(row record) {
+	for column, cell := range row.cells {
+		if class := getCharacterClass(cell); cell != "" && !slices.Contains(s.classesBelow[column], class) {
+			s.classesBelow[column] = append(s.classesBelow[column], class)
 		}
 	}
 }
@@ -107,56 +161,91 @@ func (p *csvParser) lacksContainer(row record) bool {
 		!isFooterLabel(container)
 }
 
-// listNamedColumns returns the columns in which row, which lacks a container, has a cell that can be a column's name.
-// formats is true for the values of the rows with a container. A row with a value that only a move has names nothing.
-func (p *csvParser) listNamedColumns(row record, formats map[valueFormat]bool) (named []int) {
-	isValue := func(column int) bool {
-		cell := row.getCell(column)
-		return cell != "" && formats[valueFormat{column, getFormat(cell)}]
+// mayBeHeader reports whether row, which lacks a container, can be the header of the rows below it.
+// precedesContainer means that the next row has a container.
+func (s *headerSearch) mayBeHeader(row record, precedesContainer bool) bool {
+	eventTime, _ := parseEventTime(s.times, s.getCell(row.cells, fieldEventTime))
+	if eventTime != "" || countValues(row.cells) < 2 {
+		return false
 	}
-	for _, field := range []string{fieldTo, fieldEventType, fieldEventTime, fieldLocation} {
-		if p.hasField(field) && isValue(p.fieldIndexes[field]) {
-			return nil
-		}
-	}
-	eventTime, _ := parseEventTime(p.times, p.getCell(row.cells, fieldEventTime))
-	if eventTime != "" || eventTypes[normalizeName(p.getCell(row.cells, fieldEventType))] != "" {
-		return nil
-	}
-	container := row.getCell(p.containerIndex)
+	container := row.getCell(s.containerIndex)
+	filledCount, nameCount := 0, 0
 	for column, cell := range row.cells {
-		isLocation := p.hasField(fieldLocation) && column == p.fieldIndexes[fieldLocation] && locodePattern.MatchString(cell)
-		if column != p.containerIndex && (cell == container || isLocation || isValue(column) ||
-			!strings.ContainsFunc(cell, unicode.IsLetter)) {
-			continue
-		}
-		if !fillerPattern.MatchString(cell) {
-			named = append(named, column)
-		}
-	}
-	if slices.Equal(named, []int{p.containerIndex}) {
-		return nil // It is a title.
-	}
-	return named
-}
-
-// findHeaderLine returns the line of a possible header that names a shared value of row, or all of its values, or else
-// 0. An event type shows its column's meaning under any name, such as that of the group line "Vessel,ANNA".
-func (p *csvParser) findHeaderLine(row record, headerLines map[int]int) int {
-	for _, field := range allFields {
-		if field != fieldContainer && field != fieldEventType && p.getCell(row.cells, field) != "" {
-			if line := headerLines[p.fieldIndexes[field]]; line != 0 {
-				return line
+		if column != s.containerIndex && cell != "" && s.classesBelow[column] != nil {
+			filledCount++
+			if s.isName(row, column) {
+				nameCount++
 			}
 		}
 	}
-	for column, cell := range row.cells {
-		if cell != "" && headerLines[column] == 0 {
-			return 0
-		}
+	// A header has a cell above each column that its rows use. A group line or a row of units has fewer.
+	isComplete := filledCount == len(s.classesBelow)-1
+	hasOnlyNames := isComplete && nameCount == filledCount && nameCount > 0
+	// An event type shows its column's meaning under any name, such as that of the group line "Vessel,ANNA".
+	hasSharedColumn := func(isMatch func(column int) bool) bool {
+		return slices.ContainsFunc(allFields, func(field string) bool {
+			return field != fieldContainer && field != fieldEventType && s.hasField(field) &&
+				s.classesBelow[s.fieldIndexes[field]] != nil && isMatch(s.fieldIndexes[field])
+		})
 	}
-	if countValues(row.cells) < 2 {
-		return 0
+	isName := func(column int) bool { return s.isName(row, column) }
+	hasNewClass := func(column int) bool { return s.hasNewClass(row, column) }
+	switch {
+	case containerWordPattern.MatchString(normalizeName(container)):
+		return (precedesContainer || !isContainerCount(row)) && (isComplete ||
+			hasSharedColumn(func(column int) bool { return row.getCell(column) != "" || hasNewClass(column) }))
+	case isFooterLabel(cmp.Or(row.cells...)) && (!isComplete || nameCount < 2):
+		return false
+	case fillerPattern.MatchString(container):
+		return hasOnlyNames && nameCount > 1
+	case isComplete && s.hasCapitalizedNames(row):
+		return true
+	case s.hasMoveValue(row):
+		return false
 	}
-	return headerLines[p.containerIndex]
+	return hasOnlyNames ||
+		hasSharedColumn(func(column int) bool { return isName(column) && (isComplete || hasNewClass(column)) })
+}
+
+// hasNewClass reports whether there are containers above row, and column has no character class both there and below.
+func (s *headerSearch) hasNewClass(row record, column int) bool {
+	isAbove := func(column int, classes []string) bool {
+		return slices.ContainsFunc(classes, func(class string) bool {
+			line := s.firstLines[valueFormat{column, class}]
+			return line != 0 && line < row.line
+		})
+	}
+	return isAbove(s.containerIndex, []string{"code"}) && !isAbove(column, s.classesBelow[column])
+}
+
+// hasCapitalizedNames reports whether row has capitalised words as its container and as the name of a shared column.
+func (s *headerSearch) hasCapitalizedNames(row record) bool {
+	return capitalizedPattern.MatchString(row.getCell(s.containerIndex)) &&
+		slices.ContainsFunc(allFields, func(field string) bool {
+			cell := s.getCell(row.cells, field)
+			return field != fieldContainer && capitalizedPattern.MatchString(cell) &&
+				!placeholderPattern.MatchString(normalizeName(cell)) && s.isName(row, s.fieldIndexes[field])
+		})
+}
+
+// hasMoveValue reports whether row has a receiver, an event type, a time or a location.
+func (s *headerSearch) hasMoveValue(row record) bool {
+	return slices.ContainsFunc([]string{fieldTo, fieldEventType, fieldEventTime, fieldLocation}, func(field string) bool {
+		return s.hasField(field) && s.isValue(row, s.fieldIndexes[field])
+	})
+}
+
+// isValue reports whether the cell of row in column is an event type in its column, or has a format of that column.
+func (s *headerSearch) isValue(row record, column int) bool {
+	cell := row.getCell(column)
+	return s.formats[valueFormat{column, getFormat(cell)}] ||
+		(s.hasField(fieldEventType) && column == s.fieldIndexes[fieldEventType] && eventTypes[normalizeName(cell)] != "")
+}
+
+// isName reports whether the cell of row in column can be a column's name, and is unlike the column's values.
+func (s *headerSearch) isName(row record, column int) bool {
+	cell := row.getCell(column)
+	isLocation := s.hasField(fieldLocation) && column == s.fieldIndexes[fieldLocation] && locodePattern.MatchString(cell)
+	return strings.ContainsFunc(cell, unicode.IsLetter) && cell != row.getCell(s.containerIndex) && !isLocation &&
+		!fillerPattern.MatchString(cell) && !unitOrSerialPattern.MatchString(cell) && !s.isValue(row, column)
 }
