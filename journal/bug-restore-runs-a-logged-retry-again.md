@@ -8,7 +8,7 @@ of the discarded ledger, but the last writes are in no segment.
 
 **Fix.** If the rebuild has lost ids, the restore first lists the logged requests that may be retries. A request is none if its id is
 known, if it is a UUIDv7 dated after every stored id, or if the chains lack one of its transactions. Custody operations are compared
-by kind and container, and increments by key, because a node prepares each attempt anew. The replay stops with a warning before the first
+by kind and container, and increments without their base values, because a node prepares each attempt anew. The replay stops with a warning before the first
 remaining request, unless the segments cover its results.
 
 We rejected skipping that request, since a new one with equal contents would shift the later versions too. We also rejected stopping at every
@@ -16,6 +16,7 @@ undated id, which would lose the last minute of all clients that use such ids.
 
 **Cost.** The chains are read once more. A new request with an undated id and repeated contents ends the replay too.
 
-The same tester found that the replay ignored the log's end marker, and so gave no warning if the newest file was lost. It now does.
+The same tester found that the replay ignored the log's end marker, and so gave no warning if the newest file was lost. It now does, and also warns
+if it finds no log, as for a ledger directory that was renamed.
 
 **Tests.** `TestRestoreStopsBeforeARetryThatNoSegmentShows`, `TestReplayReportsALogThatIsBehindItsEndMarker`.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/nerova-freight/ledger/internal/company/companylog"
@@ -34,6 +35,11 @@ func (s *settings) replaySourceLog(
 	logDirectory, err := s.findSourceLog(source)
 	if err != nil {
 		return err
+	}
+	if _, err := s.fs.Stat(logDirectory); errors.Is(err, os.ErrNotExist) {
+		s.logger.Warn("the copy may lack the last writes, because the ledger has no log beside it; "+
+			"pass the ledger's original path in its data directory", "log_directory", logDirectory)
+		return nil
 	}
 	flushed, err := copied.GetProgress()
 	if err != nil {

@@ -73,6 +73,7 @@ func TestOnlyNodeWithoutStateIsRestoredFromItsDiscardedLedger(t *testing.T) {
 	writes := clustertest.RunCommand(t, c.Cluster, "backup", "writes", "--config", member.ConfigFile, discarded)
 	require.Equal(t, writeCount, strings.Count(writes, `"key":`))
 	clustertest.RunCommand(t, c.Cluster, "backup", "verify", "--audit", "--config", member.ConfigFile, discarded)
+	require.Contains(t, c.verifyLedger(member, discarded), "has no log beside it")
 	require.NoError(t, c.Wipe(c.newContext(), member))
 	clustertest.RunCommand(t, c.Cluster,
 		"backup", "restore", "--config", member.ConfigFile, "--generation", "2", "--from", discarded)
@@ -81,7 +82,7 @@ func TestOnlyNodeWithoutStateIsRestoredFromItsDiscardedLedger(t *testing.T) {
 	c.auditNode(member)
 }
 
-// killBeforeNextFlush leaves the only node of a company killed, with the last call of write only in its log. A node
+// killBeforeNextFlush leaves a company killed, with the last call of write only in the log of member. A node
 // chooses the time of its first flush at random, so that can take several attempts.
 func (c *testCluster) killBeforeNextFlush(member *cluster.Node, write func()) {
 	readFlushedIndex := func() uint64 {
@@ -94,13 +95,13 @@ func (c *testCluster) killBeforeNextFlush(member *cluster.Node, write func()) {
 	for {
 		c.trimLogsAndStop(member.Company)
 		flushedIndex := readFlushedIndex()
-		c.startAndWaitUntilVoting(member)
+		c.startAndWaitUntilVoting(member.Company.Nodes...)
 		write()
-		require.NoError(c.t, c.Kill(c.newContext(), member))
+		require.NoError(c.t, c.Kill(c.newContext(), member.Company.Nodes...))
 		if readFlushedIndex() == flushedIndex {
 			return
 		}
-		c.startAndWaitUntilVoting(member)
+		c.startAndWaitUntilVoting(member.Company.Nodes...)
 	}
 }
 
@@ -142,16 +143,30 @@ func (c *testCluster) restoreFromNode(survivor *cluster.Node, subdirectory strin
 	c.startAndWaitUntilVoting(company.Nodes...)
 }
 
+// verifyLedger returns the output and the log of a successful "backup verify" of source.
+func (c *testCluster) verifyLedger(member *cluster.Node, source string) string {
+	verify := exec.CommandContext(c.newContext(), c.Executable, "backup", "verify", "--config", member.ConfigFile, source)
+	verify.Env = append(os.Environ(), c.Environment...)
+	output, err := verify.CombinedOutput()
+	require.NoError(c.t, err, "%s", output)
+	return string(output)
+}
+
 func TestRestoreAfterACrashAndTheLossOfAllStateFilesKeepsEveryWrite(t *testing.T) {
 	t.Parallel()
 	const bookingCount = 300
 	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}, useSmallSegments)
 	company := c.Companies[0]
-	c.trimLogsAndStop(company)
-	c.startAndWaitUntilVoting(company.Nodes...)
-	c.commit(c.connect(company.Profile), client.Register(&client.Custody{Container: provedContainer}))
-	c.putBookings(company, 0, bookingCount)
-	require.NoError(t, c.Kill(c.newContext(), company.Nodes...))
+	var key, expected string
+	put := func() string { return c.runAs(company, "record", "put", key, "1", "--request-id", key) }
+	c.killBeforeNextFlush(company.Nodes[0], func() {
+		if key == "" {
+			c.commit(c.connect(company.Profile), client.Register(&client.Custody{Container: provedContainer}))
+			c.putBookings(company, 0, bookingCount)
+		}
+		key += "unflushed"
+		expected = put()
+	})
 	for _, member := range company.Nodes {
 		require.NoError(t, os.RemoveAll(filepath.Join(member.DataDirectory, "ledger", "current", "tables")))
 	}
@@ -159,17 +174,13 @@ func TestRestoreAfterACrashAndTheLossOfAllStateFilesKeepsEveryWrite(t *testing.T
 	source := filepath.Join(company.Nodes[0].DataDirectory, "ledger", "discarded-1")
 	for isComplete := false; !isComplete; {
 		clustertest.RunUntilNextTerm(t, c.Cluster, company.Nodes)
-		verify := exec.CommandContext(c.newContext(), c.Executable,
-			"backup", "verify", "--config", company.Nodes[0].ConfigFile, source)
-		verify.Env = append(os.Environ(), c.Environment...)
-		output, err := verify.CombinedOutput()
-		require.NoError(t, err, "%s", output)
-		isComplete = !strings.Contains(string(output), "may lack the last writes")
+		isComplete = !strings.Contains(c.verifyLedger(company.Nodes[0], source), "may lack the last writes")
 	}
 
 	c.restoreFromNode(company.Nodes[0], "ledger/discarded-1")
 	c.requireBookings(c.connect(company.Profile), bookingCount)
 	c.runAs(company, "container", "show", provedContainer)
+	require.Equal(t, expected, put())
 }
 
 func TestRestoreStopsBeforeARetryThatNoSegmentShows(t *testing.T) {
@@ -192,12 +203,8 @@ func TestRestoreStopsBeforeARetryThatNoSegmentShows(t *testing.T) {
 		})
 		clustertest.RemoveStateFiles(t, member, "dn")
 		clustertest.RunUntilNextTerm(t, c.Cluster, company.Nodes)
-		verify := exec.CommandContext(c.newContext(), c.Executable,
-			"backup", "verify", "--config", member.ConfigFile, filepath.Join(member.DataDirectory, "ledger", "discarded-1"))
-		verify.Env = append(os.Environ(), c.Environment...)
-		output, err := verify.CombinedOutput()
-		require.NoError(t, err, "%s", output)
-		require.Contains(t, string(output), "may repeat a request whose id is lost")
+		output := c.verifyLedger(member, filepath.Join(member.DataDirectory, "ledger", "discarded-1"))
+		require.Contains(t, output, "may repeat a request whose id is lost")
 		c.restoreFromNode(member, "ledger/discarded-1")
 		c.runAs(company, "record", "get", key)
 	}

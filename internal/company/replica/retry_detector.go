@@ -97,8 +97,12 @@ func (d *RetryDetector) computeFingerprint(transaction ledger.Transaction) uint6
 			transaction.Payload = append([]byte{byte(operation.Kind)}, operation.Container...)
 		}
 	case transaction.Contract == records.Name && records.HasIncrement(payload):
-		if operation, err := records.DecodeOperation(payload); err == nil && len(operation.Increments) > 0 {
-			transaction.Payload = []byte(operation.Increments[0].Key)
+		if operation, err := records.DecodeOperation(payload); err == nil {
+			for index := range operation.Increments {
+				increment := &operation.Increments[index]
+				increment.BaseVersion, increment.BaseValue, increment.BaseEncoding = 0, nil, records.EncodingAutomatic
+			}
+			transaction.Payload, _ = operation.Encode() // After an error it matches more transactions.
 		}
 	}
 	return maphash.Bytes(d.seed, ledger.AppendTransaction(nil, transaction))
