@@ -10,10 +10,8 @@
 bound for all transfers would reject true reports from slow clocks. Events of the last 3 s are not checked, which keeps a read out
 of the ordinary handoff; under rule version 2, a round of three companies within that time can still be repeated.
 
-From rule version 3 on, the contract keeps up to 16 reports of each container that committed within 10 minutes of their event time, and
-rejects a repetition itself. It cannot read details, so the node derives their nonce from them instead of drawing it. Comparing only parties,
-time and type was rejected, because it refuses distinct handoffs of one second. This costs one written row for each such transfer, and one
-read if the container moved in the 20 minutes before.
+From rule version 3 on, the contract keeps the parties and the event times of each container's recent transfers, and rejects a repetition
+itself; see [the rule and its cost](bug-derived-nonce-leaks-details.md).
 
 **Tests.** `TestOperationsArePreparedForTheStateInWhichTheyRun`.
 `TestLiveReportIsNotRepeatedAfterARoundOfThreeCompanies`, `TestOnlyTheRepetitionOfAStandingLiveReportIsRejected`.

@@ -31,7 +31,6 @@ func (n *node) openServer(credentials *pki.Credentials) error {
 		Logger:            n.logger,
 		GetCommittedTable: n.committer.GetTable,
 		Genesis:           n.genesis, LoadEncryptionKeys: n.loadEncryptionKeys,
-		NonceKey: n.secret.DeriveKey("details nonce v1"),
 	})
 	if err != nil {
 		return err

@@ -48,16 +48,6 @@ type GroupKey [32]byte
 // EntryKey opens the details of one entry. It reveals nothing about the GroupKey from which it is derived.
 type EntryKey [32]byte
 
-// Nonce makes the EntryKey of one entry differ from those of the others.
-type Nonce [nonceBytes]byte
-
-// DeriveNonce returns a Nonce for a dated transfer, under a key that only the sender's nodes have. It repeats only if
-// the container, the event time and the details all do, which lets the contract recognize a repeated report.
-func (o *Operation) DeriveNonce(key []byte) Nonce {
-	message := codec.AppendInt(codec.AppendString(nil, o.Container), o.Event.Time.UnixMilli)
-	return Nonce(computeMAC(key, appendDetails(message, &o.Event)))
-}
-
 // KeyReference locates the grant that wraps a GroupKey for its readers. Exactly one field is set.
 type KeyReference struct {
 	// KeyIndex is the index of an earlier entry of the same sender that holds the grant. That entry may be rejected.
@@ -114,14 +104,13 @@ func (o Operation) AppendSealed(buffer []byte, sender Sender, key *GroupKey, ref
 	}
 	details := appendDetails(make([]byte, 0, 2*paddingBytes), &o.Event)
 	details = append(details, make([]byte, -len(details)&(paddingBytes-1))...)
-	return appendSealedDetails(buffer, key, o.Nonce, sender.encodeHeader(buffer[start:]), details), nil
+	return appendSealedDetails(buffer, key, sender.encodeHeader(buffer[start:]), details), nil
 }
 
-// appendSealedDetails appends nonce, or a random one if that is zero, the tag, and the padded details encrypted.
-func appendSealedDetails(buffer []byte, key *GroupKey, nonce Nonce, header, details []byte) []byte {
-	if nonce == (Nonce{}) {
-		rand.Read(nonce[:])
-	}
+// appendSealedDetails appends a random nonce, the tag, and the ciphertext of the padded details.
+func appendSealedDetails(buffer []byte, key *GroupKey, header, details []byte) []byte {
+	var nonce [nonceBytes]byte
+	rand.Read(nonce[:])
 	entryKey := EntryKey(computeMAC(key[:], nonce[:], header))
 	tag := entryKey.computeTag(header, details)
 	buffer = append(append(append(buffer, nonce[:]...), tag...), details...)

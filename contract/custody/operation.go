@@ -195,8 +195,6 @@ type Operation struct {
 	// shows it: after the proposed reversal, a transfer under rule version 1, a correction of the shared time, or
 	// where the row's bound is too early.
 	EarliestTime int64
-	// Nonce, unless zero, is the nonce of AppendSealed. It must be a result of DeriveNonce.
-	Nonce Nonce
 
 	// The remaining fields need rule version 3.
 

@@ -76,7 +76,7 @@ func TestEncodeNamesTheInvalidField(t *testing.T) {
 var (
 	agreedRow      = []byte{rowFormat2, agreementAgreed}
 	liveReportsRow = appendLiveReport([]byte{rowFormat2, 1},
-		liveReport{giver: port, receiver: carrier, event: publicEvent{time: fullEvent.Time.UnixMilli}})
+		liveReport{giver: port, receiver: carrier, eventTime: fullEvent.Time.UnixMilli})
 )
 
 // fixedState holds a container row, an agreement and a live report, and never allocates.

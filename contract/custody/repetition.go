@@ -1,7 +1,6 @@
 package custody
 
 import (
-	"crypto/sha256"
 	"slices"
 
 	"github.com/nerova-freight/ledger/codec"
@@ -11,27 +10,17 @@ import (
 const (
 	// maxLiveReportCount limits the liveReports of one container.
 	maxLiveReportCount = 16
-	// liveReportSpan is how far the event time of a report can lie before that of the next move, with both clocks wrong.
+	// liveReportSpan is the age at which the next liveReport deletes one, whose repetition checkNotStale then rejects.
 	liveReportSpan = 2 * MaxClockSkew
 )
 
-// liveReport is an entry that reported a transfer within MaxClockSkew of its event time. The sender's node does not
-// search the history for the repetition of such a report, so from rule version 3 on the contract remembers it.
+// liveReport is an event time that a party reported for a transfer which committed within MaxClockSkew of it. The
+// sender's node does not search the history for the repetition of such a report, so from rule version 3 on the contract
+// stores it. It has only public fields, so the outcome is the same for encrypted details and in a Forecast.
 type liveReport struct {
-	// index is the report's entry. transferIndex is the entry that moved custody, or 0 while the report is unanswered.
-	index, transferIndex uint64
-	giver, receiver      string
-	event                publicEvent
-	fingerprint          Nonce
-}
-
-// computeFingerprint returns a value that is equal for equal details of one sender's report; see DeriveNonce.
-func (o *Operation) computeFingerprint() Nonce {
-	if o.Envelope.IsPresent() {
-		return Nonce(o.Envelope.sealed)
-	}
-	digest := sha256.Sum256(appendDetails(nil, &o.Event))
-	return Nonce(digest[:])
+	transferIndex   uint64
+	giver, receiver string
+	eventTime       int64
 }
 
 // liveReportBuffer keeps the liveReports of a container, and one more, on the stack.
@@ -46,7 +35,7 @@ func (e *execution) loadLiveReports(buffer *liveReportBuffer) []liveReport {
 	reader.ReadVersion("live reports row", rowFormat2)
 	reports := buffer[:reader.ReadCount(maxLiveReportCount)]
 	for index := range reports {
-		reports[index] = readLiveReport(reader)
+		reports[index] = liveReport{reader.ReadUint(), readText(reader), readText(reader), reader.ReadInt()}
 	}
 	contract.FailOnCorruptState(reader.Finish())
 	return reports
@@ -56,81 +45,38 @@ func (e *execution) storeLiveReports(reports []liveReport) {
 	storeList(e, appendKey(e.scratch, liveReportsPrefix, e.container.Number), reports, appendLiveReport)
 }
 
-// loadReportsNear returns the liveReports that can have eventTime. It reads no row for a move that is well after the
-// previous one, as nearly every move is.
-func (e *execution) loadReportsNear(buffer *liveReportBuffer, eventTime int64) []liveReport {
-	minTime := getEffectiveTime(eventTime, e.Time) - liveReportSpan.Milliseconds()
-	if latest := convertToMilli(e.container.latestSecond); latest != 0 && latest < minTime {
-		return buffer[:0]
-	}
-	isOld := func(report liveReport) bool { return report.event.time < minTime }
-	return slices.DeleteFunc(e.loadLiveReports(buffer), isOld)
-}
-
-// admitReport rejects the operation, which reports a transfer to receiver, if it repeats a liveReport whose transfer
-// stands. Otherwise it adds the operation to those. isTransfer means that custody moves with this entry. The rule is
-// that of Projection.hasTransfer.
-func (e *execution) admitReport(receiver string, isTransfer bool) contract.Outcome {
-	event := e.operation.getPublicEvent()
-	if !e.isVersion3 || event.time == 0 {
+// checkNotRepeated rejects the operation, which reports a transfer to receiver, if a transfer that stands has a
+// liveReport with the same parties and event time. A sender that states the version knows of that transfer.
+func (e *execution) checkNotRepeated(receiver string) contract.Outcome {
+	eventTime := e.operation.getPublicEvent().time
+	if !e.isVersion3 || eventTime == 0 || e.operation.ExpectedVersion != 0 {
 		return contract.Outcome{}
 	}
-	added := liveReport{
-		index: e.Index, giver: e.container.Holder, receiver: receiver, event: event,
-		fingerprint: e.operation.computeFingerprint(),
-	}
-	reports := e.loadReportsNear(new(liveReportBuffer), event.time)
-	isBeforeCustody := slices.ContainsFunc(reports, func(report liveReport) bool {
-		return report.transferIndex == e.container.HolderIndex && event.time < report.event.time
-	})
-	for _, report := range reports {
-		isSame := report.giver == added.giver && report.receiver == receiver && report.event.time == event.time &&
-			(isBeforeCustody || (report.event.eventType == event.eventType && report.fingerprint == added.fingerprint))
-		// A sender that states the version knows of the earlier transfer.
-		if isSame && report.transferIndex != 0 && e.operation.ExpectedVersion == 0 &&
+	for _, report := range e.loadLiveReports(new(liveReportBuffer)) {
+		if report.giver == e.container.Holder && report.receiver == receiver && report.eventTime == eventTime &&
 			e.checkNotWithdrawn(report.transferIndex).IsCommitted() {
-			return contract.Reject(CodeStaleEvent, "%s has reported the transfer of %s to %s at %s already",
-				e.getPosition(report.index), e.container.Number, receiver, formatTime(event.time))
+			return contract.Reject(CodeStaleEvent,
+				"%s has recorded the transfer of %s to %s at %s already; a new transfer needs another event time or "+
+					"an expected version",
+				e.getPosition(report.transferIndex), e.container.Number, receiver, formatTime(eventTime))
 		}
-	}
-	if isTransfer {
-		added.transferIndex = e.Index
-	}
-	if event.time >= e.Time-MaxClockSkew.Milliseconds() {
-		reports = append(reports, added)
-		e.storeLiveReports(reports[max(0, len(reports)-maxLiveReportCount):])
 	}
 	return contract.Outcome{}
 }
 
-// admitAcceptance is admitReport for the acceptance of offer, whose own report then stands too.
-func (e *execution) admitAcceptance(offer Offer) contract.Outcome {
-	if e.isVersion3 && offer.event.time != 0 {
-		reports := e.loadLiveReports(new(liveReportBuffer))
-		if index := slices.IndexFunc(reports, func(r liveReport) bool { return r.index == offer.Index }); index >= 0 {
-			reports[index].transferIndex = e.Index
-			e.storeLiveReports(reports)
-		}
+// recordLiveReport stores eventTime, if it is recent, for this entry's transfer from the holder to receiver.
+func (e *execution) recordLiveReport(receiver string, eventTime int64) {
+	if !e.isVersion3 || eventTime == 0 || eventTime < e.Time-MaxClockSkew.Milliseconds() {
+		return
 	}
-	// The offer has passed the check for its time, possibly by an ExpectedVersion.
-	if offer.event.time == e.operation.getPublicEvent().time {
-		return contract.Outcome{}
-	}
-	return e.admitReport(offer.Receiver, true)
+	isOld := func(report liveReport) bool { return report.eventTime < e.Time-liveReportSpan.Milliseconds() }
+	reports := slices.DeleteFunc(e.loadLiveReports(new(liveReportBuffer)), isOld)
+	reports = append(reports, liveReport{e.Index, e.container.Holder, receiver, eventTime})
+	e.storeLiveReports(reports[max(0, len(reports)-maxLiveReportCount):])
 }
 
 // appendLiveReport appends the fields in order.
 func appendLiveReport(buffer []byte, report liveReport) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(buffer, report.index), report.transferIndex)
-	buffer = codec.AppendString(codec.AppendString(buffer, report.giver), report.receiver)
-	return append(appendPublicEvent(buffer, report.event), report.fingerprint[:]...)
-}
-
-func readLiveReport(reader *codec.Reader) liveReport {
-	report := liveReport{
-		index: reader.ReadUint(), transferIndex: reader.ReadUint(), giver: readText(reader), receiver: readText(reader),
-		event: readPublicEvent(reader),
-	}
-	reader.ReadInto(report.fingerprint[:])
-	return report
+	buffer = codec.AppendString(codec.AppendUint(buffer, report.transferIndex), report.giver)
+	return codec.AppendInt(codec.AppendString(buffer, report.receiver), report.eventTime)
 }

@@ -51,7 +51,7 @@ func (e *execution) handOff() contract.Outcome {
 			return e.accept(e.container.Requests[index])
 		}
 	}
-	if outcome := e.admitReport(receiver, isAgreed); !outcome.IsCommitted() {
+	if outcome := e.checkNotRepeated(receiver); !outcome.IsCommitted() {
 		return outcome
 	}
 	if isAgreed {
@@ -87,7 +87,7 @@ func (e *execution) receive() contract.Outcome {
 	}
 	e.output.Counterparty = container.Holder
 	isAgreed := isAgreedAt(e.State, appendPairKey(e.scratch, reportAgreementPrefix, container.Holder, e.Origin))
-	if outcome := e.admitReport(e.Origin, isAgreed); !outcome.IsCommitted() {
+	if outcome := e.checkNotRepeated(e.Origin); !outcome.IsCommitted() {
 		return outcome
 	}
 	if isAgreed {
@@ -208,8 +208,12 @@ func (e *execution) accept(offer Offer) contract.Outcome {
 	if outcome := e.checkHolds(!event.isArrival() || offer.event.isDeparture()); !outcome.IsCommitted() {
 		return outcome
 	}
-	if outcome := e.admitAcceptance(offer); !outcome.IsCommitted() {
-		return outcome
+	// The offer has passed the check for its own time, possibly by an ExpectedVersion.
+	if event.time != offer.event.time {
+		if outcome := e.checkNotRepeated(offer.Receiver); !outcome.IsCommitted() {
+			return outcome
+		}
+		e.recordLiveReport(offer.Receiver, offer.event.time)
 	}
 	e.referToOffer(offer)
 	e.changeHolder(offer.Receiver, event)
@@ -237,6 +241,7 @@ func (e *execution) changeHolder(receiver string, event publicEvent) {
 		isReturn = isReturn && !container.IsAfterReversal()
 		e.renewUsedAllowance(container.Holder)
 		e.recordReturn(receiver)
+		e.recordLiveReport(receiver, event.time)
 	}
 	if container.isInTable && !e.isReceiverNameStored {
 		e.storeMemberName(receiver)

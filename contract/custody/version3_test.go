@@ -232,7 +232,8 @@ func TestOnlyTheRepetitionOfAStandingLiveReportIsRejected(t *testing.T) {
 	s.reverseLatest(carrier, port)
 	s.passRound(event)
 	s.requireRejection(CodeStaleEvent, port, Operation{Kind: KindReceive, Event: event})
-	s.passRound(Event{Type: "DISC", Time: event.Time, Seals: []string{"S2"}})
+	s.requireRejection(CodeStaleEvent, carrier, newHandoff(port, Event{Time: event.Time, Seals: []string{"S2"}}))
+	s.passRound(Event{Type: "DISC", Time: s.getTimeBefore(time.Minute - time.Millisecond), Seals: event.Seals})
 	s.commit(carrier, Operation{Kind: KindHandoff, Company: port, Event: event, ExpectedVersion: s.getContainer().Version})
 
 	// A declined offer can be made again, and an accepted one cannot.
@@ -245,6 +246,26 @@ func TestOnlyTheRepetitionOfAStandingLiveReportIsRejected(t *testing.T) {
 	s.commit(customs, newHandoff(port, Event{Time: s.getTimeBefore(0)}))
 	s.requireRejection(CodeStaleEvent, port, offer)
 	s.requireRejection(CodeStaleEvent, port, newHandoff(insurer, Event{Time: event.Time}))
+}
+
+func TestBothReportsOfAnAcceptedTransferAreNotRepeated(t *testing.T) {
+	for _, answerAge := range []time.Duration{0, time.Second, time.Hour} {
+		s := newScenarioWithVersion(t, consortium.RuleVersion3)
+		s.commit(carrier, newMovement(s.newDatedEvent(1)))
+		offer := newHandoff(insurer, Event{Type: "GTOT", Time: s.getTimeBefore(0)})
+		answer := Operation{Kind: KindReceive, Event: Event{Type: "GTIN", Time: s.getTimeBefore(answerAge)}}
+		s.commit(port, Operation{Kind: KindReceive, Event: offer.Event})
+		s.commit(carrier, offer)
+		s.commit(insurer, answer)
+		s.commit(insurer, newHandoff(customs, Event{}))
+		s.commit(customs, newHandoff(carrier, Event{}))
+		s.requireRejection(CodeStaleEvent, carrier, offer)
+		if answerAge < MaxClockSkew {
+			s.requireRejection(CodeStaleEvent, insurer, answer)
+			s.commit(carrier, newHandoff(insurer, Event{}))
+			s.requireRejection(CodeStaleEvent, insurer, answer)
+		}
+	}
 }
 
 func TestTransferDistanceMustLeadToATransferFromTheSender(t *testing.T) {

@@ -29,8 +29,6 @@ type Preparer struct {
 	Opener   *groupkey.Opener
 	// HasVersion1History means that the ledger began under rule version 1.
 	HasVersion1History bool
-	// NonceKey is the argument of custody.Operation.DeriveNonce. It is secret, and equal on the company's nodes.
-	NonceKey ledger.Hash
 
 	sealer        groupkey.Sealer
 	deferred      deferredRequests

@@ -337,7 +337,13 @@ func TestLiveReportIsNotRepeatedAfterARoundOfThreeCompanies(t *testing.T) {
 		s.commit(port, newReport(customs, seals...))
 		s.commit(customs, newReport(carrier, seals...))
 		s.reject(custody.CodeStaleEvent, carrier, newReport(port, seals...))
-		s.commit(carrier, newReport(port, "S2"))
+		s.reject(custody.CodeStaleEvent, port, client.Receive(&client.Custody{EventTime: eventTime, Seals: seals}))
+
+		// The node expects the rejection, so the remark is for the giver of the present custody.
+		results := s.submit(carrier, newReport(port, seals...), client.Remark(&client.Custody{Remark: "dent"}))
+		require.Equal(t, []string{custody.CodeStaleEvent, ""}, []string{results[0].Code, results[1].Code})
+		s.requireReaders(results[1], carrier, customs)
+		s.commit(carrier, client.Handoff(&client.Custody{To: port, EventTime: time.Now().Format(time.RFC3339)}))
 	}
 }
 

@@ -47,11 +47,6 @@ func (p *Preparer) addContractChecks(operation *custody.Operation, config *conso
 	}
 	operation.OmitsPrefixOwner = operation.Visibility == custody.VisibilityInvolved && operation.Company != "" &&
 		readerCount < len(config.Members) && !operation.HasThirdPartyOwner(config, p.Opener.Company)
-	kind := operation.Kind
-	if (kind == custody.KindHandoff || kind == custody.KindReceive || kind == custody.KindAccept) &&
-		!operation.Event.Time.IsZero() {
-		operation.Nonce = operation.DeriveNonce(p.NonceKey[:])
-	}
 }
 
 // listReaders appends the members that can read the details of next, which sender sends, to the empty list readers.

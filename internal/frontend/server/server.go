@@ -26,7 +26,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/contract/groupkey"
 	"github.com/nerova-freight/ledger/internal/frontend/preparation"
 	"github.com/nerova-freight/ledger/internal/proof/prover"
-	"github.com/nerova-freight/ledger/ledger"
 )
 
 // Limits of a node's client listeners. Past a count, a call is refused with RESOURCE_EXHAUSTED.
@@ -64,9 +63,7 @@ type Options struct {
 	Genesis *consortium.Config
 	// LoadEncryptionKeys is groupkey.Opener.LoadKeys.
 	LoadEncryptionKeys func() []*ecdh.PrivateKey
-	// NonceKey is preparation.Preparer.NonceKey.
-	NonceKey          ledger.Hash
-	GetCommittedTable prover.TableFunc
+	GetCommittedTable  prover.TableFunc
 	// TLSConfig supplies the node's certificate, and VerifyConnection for client certificates.
 	TLSConfig *tls.Config
 	// GetLeader returns the name of the company's leader, or "". It is called for each response frame,
@@ -120,8 +117,8 @@ type ledgerAPI struct {
 
 func newPreparer(lifetime context.Context, options Options) *preparation.Preparer {
 	return &preparation.Preparer{
-		Lifetime: lifetime, NonceKey: options.NonceKey,
-		Service: options.Service, HasVersion1History: !options.Genesis.HasRuleVersion(consortium.RuleVersion2),
+		Lifetime: lifetime,
+		Service:  options.Service, HasVersion1History: !options.Genesis.HasRuleVersion(consortium.RuleVersion2),
 		Opener: &groupkey.Opener{
 			Consortium: options.Genesis.ComputeID(), Company: options.Company, LoadKeys: options.LoadEncryptionKeys,
 		},
