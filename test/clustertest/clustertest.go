@@ -7,6 +7,7 @@ package clustertest
 import (
 	"context"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -105,5 +106,12 @@ func TransferLeadership(t testing.TB, testCluster *cluster.Cluster, profileFile,
 			return
 		}
 		t.Log(err)
+	}
+}
+
+// RunFromRuleVersion2 runs test as a subtest for each rule version from 2 on.
+func RunFromRuleVersion2(t *testing.T, test func(t *testing.T, ruleVersion int)) {
+	for ruleVersion := consortium.RuleVersion2; ruleVersion <= consortium.LatestRuleVersion; ruleVersion++ {
+		t.Run("version"+strconv.Itoa(ruleVersion), func(t *testing.T) { test(t, ruleVersion) })
 	}
 }

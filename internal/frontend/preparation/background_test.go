@@ -12,14 +12,17 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
 func TestManyUnorderedMovementsAndTheirRepetitionBlockNothing(t *testing.T) {
-	s := startConsortium(t, consortium.DefaultRuleVersion)(t)
+	clustertest.RunFromRuleVersion2(t, testManyUnorderedMovementsAndTheirRepetitionBlockNothing)
+}
+
+func testManyUnorderedMovementsAndTheirRepetitionBlockNothing(t *testing.T, ruleVersion int) {
+	s := startConsortium(t, ruleVersion)(t)
 	s.startAtPort()
 	movements := make([]*nerovav1.Transaction, 10_000)
 	for index := range movements {
@@ -54,7 +57,11 @@ func (s *scenario) handOffAfterOutage(receiver string, day float64, changeState 
 }
 
 func TestLaggingNodeJudgesEventTimesByThePresentState(t *testing.T) {
-	newScenario := startConsortium(t, consortium.DefaultRuleVersion)
+	clustertest.RunFromRuleVersion2(t, testLaggingNodeJudgesEventTimesByThePresentState)
+}
+
+func testLaggingNodeJudgesEventTimesByThePresentState(t *testing.T, ruleVersion int) {
+	newScenario := startConsortium(t, ruleVersion)
 	t.Run("valid handoff after a reversal", func(t *testing.T) {
 		s := newScenario(t)
 		s.startAtPort()
@@ -107,7 +114,11 @@ func TestPendingRequestIsSentAgainAfterItsPreparation(t *testing.T) {
 }
 
 func TestPreparationEndsOnceTheProofsExceedTheRequestLimit(t *testing.T) {
-	s := startConsortium(t, consortium.DefaultRuleVersion)(t)
+	clustertest.RunFromRuleVersion2(t, testPreparationEndsOnceTheProofsExceedTheRequestLimit)
+}
+
+func testPreparationEndsOnceTheProofsExceedTheRequestLimit(t *testing.T, ruleVersion int) {
+	s := startConsortium(t, ruleVersion)(t)
 	s.startAtPort()
 	remark := s.commit(port, client.Remark(&client.Custody{Remark: strings.Repeat("x", 1000)}))
 	retraction := client.Retract(&client.Custody{Container: s.number, Reference: remark.Position})
