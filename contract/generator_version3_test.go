@@ -178,6 +178,11 @@ func (g *generator) executeTransferCases() {
 	firstIndex := handOff("", "company0", "company1", liveEvent)
 	secondIndex := handOff("", "company1", "company3", liveEvent)
 	handOff(custody.CodeStaleEvent, "company3", "company0", liveEvent)
+	execute(custody.CodeStaleEvent, "company0", custody.Operation{Kind: custody.KindReceive, Event: liveEvent})
+	g.requireCustodyCode("", "company0", custody.Operation{Kind: custody.KindRevoke, Company: "company3"})
+	execute("", "company3", custody.Operation{Kind: custody.KindHandoff, Company: "company0"})
+	execute(custody.CodeStaleEvent, "company0", custody.Operation{Kind: custody.KindAccept, Event: liveEvent})
+	execute("", "company3", custody.Operation{Kind: custody.KindCancel})
 	execute("", "company1", custody.Operation{
 		Kind: custody.KindMovement, TransferDistance: uint64(len(g.entries)) - secondIndex, Event: liveEvent,
 	})
