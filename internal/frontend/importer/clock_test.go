@@ -24,7 +24,11 @@ func (r *trip) requireImportInZone(sender *client.Client, text, timezone, expect
 
 // TestAmbiguousClockTimesAreNotGuessed has second files whose clock times do not identify their instants.
 func TestAmbiguousClockTimesAreNotGuessed(t *testing.T) {
-	m := startMembers(t, 2)
+	clustertest.RunFromRuleVersion2(t, testAmbiguousClockTimesAreNotGuessed)
+}
+
+func testAmbiguousClockTimesAreNotGuessed(t *testing.T, ruleVersion int) {
+	m := startMembers(t, ruleVersion)
 	m.runTrip(t, "a cancellation at 03:00 without an offset follows an original at 10:00+08:00", func(r *trip) {
 		r.requireImport(r.carrier, addIssueTime(gateOut, "1000?+08:303"), "COMMITTED")
 		r.requireImport(r.carrier, addIssueTime(gateOutCancellation, "0300:203"), "COMMITTED")
@@ -71,7 +75,11 @@ func TestAmbiguousClockTimesAreNotGuessed(t *testing.T) {
 }
 
 func TestCarriersCopyInAnotherTimezoneTakesNoCustody(t *testing.T) {
-	m := startMembers(t, 2)
+	clustertest.RunFromRuleVersion2(t, testCarriersCopyInAnotherTimezoneTakesNoCustody)
+}
+
+func testCarriersCopyInAnotherTimezoneTakesNoCustody(t *testing.T, ruleVersion int) {
+	m := startMembers(t, ruleVersion)
 	clustertest.Commit(t, m.port, client.Agree(&client.Custody{Company: "carrier1", ReceiverReports: true}))
 	for _, text := range []string{
 		formatMovements("GTIN,2026-07-02 08:00,"), formatInterchange(1, "34", "020800", "NAD+CF+CARRIER1"),

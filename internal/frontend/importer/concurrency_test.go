@@ -36,8 +36,12 @@ func importAndCheck(ctx context.Context, sender *client.Client, text, expectedSt
 // TestConcurrentAttemptsSendEachTransactionOnce imports each file three times at once, as a client does that is cut off
 // from a node and retries on another.
 func TestConcurrentAttemptsSendEachTransactionOnce(t *testing.T) {
+	clustertest.RunFromRuleVersion2(t, testConcurrentAttemptsSendEachTransactionOnce)
+}
+
+func testConcurrentAttemptsSendEachTransactionOnce(t *testing.T, ruleVersion int) {
 	const containerCount, attemptCount = 100, 3
-	m := startMembers(t, 2)
+	m := startMembers(t, ruleVersion)
 	senders := make([]*client.Client, attemptCount)
 	for index := range senders {
 		senders[index] = clustertest.NewClient(t, m.Companies[0])
@@ -77,8 +81,12 @@ func TestConcurrentAttemptsSendEachTransactionOnce(t *testing.T) {
 
 // TestConcurrentFilesKeepEachOthersWaitingChanges imports two changes at once, before their original.
 func TestConcurrentFilesKeepEachOthersWaitingChanges(t *testing.T) {
+	clustertest.RunFromRuleVersion2(t, testConcurrentFilesKeepEachOthersWaitingChanges)
+}
+
+func testConcurrentFilesKeepEachOthersWaitingChanges(t *testing.T, ruleVersion int) {
 	const containerCount = 100
-	m := startMembers(t, 2)
+	m := startMembers(t, ruleVersion)
 	requireOutcomes(t, m.carrier, string(formatTable("container", "", containerCount)),
 		slices.Repeat([]string{"COMMITTED"}, containerCount)...)
 	var attempts errgroup.Group

@@ -20,10 +20,10 @@ func formatMovements(rows ...string) string {
 }
 
 func TestCopyOfARowIsNoSecondMove(t *testing.T) {
-	for ruleVersion := 1; ruleVersion <= 2; ruleVersion++ {
+	for ruleVersion := 1; ruleVersion <= 3; ruleVersion++ {
 		t.Run(fmt.Sprint("rule version ", ruleVersion), func(t *testing.T) {
 			m := startMembers(t, ruleVersion)
-			corrected := map[int]string{1: "REJECTED not_correctable", 2: "COMMITTED"}[ruleVersion]
+			corrected := map[int]string{1: "REJECTED not_correctable", 2: "COMMITTED", 3: "COMMITTED"}[ruleVersion]
 			testRereadRows(t, m, corrected)
 			testEditedTimes(t, m)
 			testEditedCells(t, m, corrected)
@@ -164,7 +164,11 @@ func testEditedCells(t *testing.T, m *members, corrected string) {
 }
 
 func TestAnotherCompanysMoveIsNotTheRows(t *testing.T) {
-	m := startMembers(t, 2)
+	clustertest.RunFromRuleVersion2(t, testAnotherCompanysMoveIsNotTheRows)
+}
+
+func testAnotherCompanysMoveIsNotTheRows(t *testing.T, ruleVersion int) {
+	m := startMembers(t, ruleVersion)
 	for _, carrier := range []*client.Client{m.carrier, m.rival} {
 		clustertest.Commit(t, carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
 	}
@@ -193,7 +197,11 @@ func TestAnotherCompanysMoveIsNotTheRows(t *testing.T) {
 }
 
 func TestCarriersCopyOfAGateInTakesNoCustody(t *testing.T) {
-	m := startMembers(t, 2)
+	clustertest.RunFromRuleVersion2(t, testCarriersCopyOfAGateInTakesNoCustody)
+}
+
+func testCarriersCopyOfAGateInTakesNoCustody(t *testing.T, ruleVersion int) {
+	m := startMembers(t, ruleVersion)
 	for _, terminal := range []*client.Client{m.port, m.rival} {
 		clustertest.Commit(t, terminal, client.Agree(&client.Custody{Company: "carrier1", ReceiverReports: true}))
 	}
@@ -249,7 +257,11 @@ func TestCarriersCopyOfAGateInTakesNoCustody(t *testing.T) {
 }
 
 func TestWithdrawnAndForeignMovesLeaveTheCorrectHolder(t *testing.T) {
-	m := startMembers(t, 2)
+	clustertest.RunFromRuleVersion2(t, testWithdrawnAndForeignMovesLeaveTheCorrectHolder)
+}
+
+func testWithdrawnAndForeignMovesLeaveTheCorrectHolder(t *testing.T, ruleVersion int) {
+	m := startMembers(t, ruleVersion)
 	for sender, companies := range map[*client.Client][]string{
 		m.carrier: {"port1"}, m.port: {"carrier1"}, m.rival: {"carrier1", "port1"},
 	} {
@@ -313,7 +325,11 @@ func TestWithdrawnAndForeignMovesLeaveTheCorrectHolder(t *testing.T) {
 // TestUnmarkedRowWithAnEditedTimeMovesNothingTwice has a row with no seal and no private cell, and so nothing that
 // tells it from the next voyage.
 func TestUnmarkedRowWithAnEditedTimeMovesNothingTwice(t *testing.T) {
-	startMembers(t, 2).runTrip(t, "after the container's return", func(r *trip) {
+	clustertest.RunFromRuleVersion2(t, testUnmarkedRowWithAnEditedTimeMovesNothingTwice)
+}
+
+func testUnmarkedRowWithAnEditedTimeMovesNothingTwice(t *testing.T, ruleVersion int) {
+	startMembers(t, ruleVersion).runTrip(t, "after the container's return", func(r *trip) {
 		const text = "container,to,event_time\n#,port1,2026-07-02 08:00\n"
 		r.requireImport(r.carrier, text, "COMMITTED")
 		r.commit(r.port, client.Handoff, &client.Custody{To: "carrier1", EventTime: "2026-07-05T08:00Z"})
@@ -344,7 +360,11 @@ func TestCorrectionsWithProofsFitTheirRequests(t *testing.T) {
 }
 
 func TestRepeatedRestorationKeepsALaterChange(t *testing.T) {
-	startMembers(t, 2).runTrip(t, "a retracted gate-out", func(r *trip) {
+	clustertest.RunFromRuleVersion2(t, testRepeatedRestorationKeepsALaterChange)
+}
+
+func testRepeatedRestorationKeepsALaterChange(t *testing.T, ruleVersion int) {
+	startMembers(t, ruleVersion).runTrip(t, "a retracted gate-out", func(r *trip) {
 		r.commit(r.carrier, client.Handoff, &client.Custody{To: "port1", EventTime: "2026-07-01T14:00Z"})
 		original := formatInterchange(1, "36+G1+9", "020800", "SEL+1")
 		r.requireImport(r.port, original, "COMMITTED")

@@ -14,7 +14,7 @@ import (
 const datedHandoff = "container,to,event_type,event_time,seal\n#,port1,DISC,2026-07-01 14:00,007\n"
 
 func TestSuccessMeansThatTheLedgerAgrees(t *testing.T) {
-	for ruleVersion := 1; ruleVersion <= 2; ruleVersion++ {
+	for ruleVersion := 1; ruleVersion <= 3; ruleVersion++ {
 		t.Run(fmt.Sprint("rule version ", ruleVersion), func(t *testing.T) {
 			m := startMembers(t, ruleVersion)
 			testHandoffFiles(t, m)

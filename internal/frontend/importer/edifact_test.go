@@ -45,7 +45,11 @@ func listPermutations(texts []string) (permutations [][]string) {
 }
 
 func TestTerminalReports(t *testing.T) {
-	m := startMembers(t, 2)
+	clustertest.RunFromRuleVersion2(t, testTerminalReports)
+}
+
+func testTerminalReports(t *testing.T, ruleVersion int) {
+	m := startMembers(t, ruleVersion)
 	m.runTrip(t, "without an agreement a discharge is a request", func(r *trip) {
 		r.requireImport(r.port, gateOut+discharge, "WAITING not_holder, WAITING")
 		r.requireWaitingCount(2)

@@ -24,7 +24,11 @@ func (r *trip) requireCustodyAt(day int, expected string) {
 }
 
 func TestGateInThatArrivesAfterItsLoad(t *testing.T) {
-	m := startMembers(t, 2)
+	clustertest.RunFromRuleVersion2(t, testGateInThatArrivesAfterItsLoad)
+}
+
+func testGateInThatArrivesAfterItsLoad(t *testing.T, ruleVersion int) {
+	m := startMembers(t, ruleVersion)
 	clustertest.Commit(t, m.carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
 	importVisit := func(r *trip) {
 		load := formatInterchange(4, "46", "050900", "NAD+CF+CARRIER2")

@@ -47,7 +47,11 @@ func (r *trip) predictImport(text string, request *options) string {
 
 // TestRowFollowsAPendingStep plans each last file while an outage keeps the step of the file before it in flight.
 func TestRowFollowsAPendingStep(t *testing.T) {
-	m := startMembers(t, 2)
+	clustertest.RunFromRuleVersion2(t, testRowFollowsAPendingStep)
+}
+
+func testRowFollowsAPendingStep(t *testing.T, ruleVersion int) {
+	m := startMembers(t, ruleVersion)
 	clustertest.Commit(t, m.carrier, client.Agree(&client.Custody{Company: "port1", ReceiverReports: true}))
 	formatReport := func(issueMinute int, function, seal string) string {
 		return formatInterchange(issueMinute, "36+G1+"+function, "020800", "SEL+"+seal)
@@ -117,7 +121,11 @@ func TestPendingRecordStaysWithinItsScope(t *testing.T) {
 }
 
 func TestSupersededChangeOfARestoredMoveCanBeRetried(t *testing.T) {
-	startMembers(t, 2).runTrip(t, "a retracted gate-out", func(r *trip) {
+	clustertest.RunFromRuleVersion2(t, testSupersededChangeOfARestoredMoveCanBeRetried)
+}
+
+func testSupersededChangeOfARestoredMoveCanBeRetried(t *testing.T, ruleVersion int) {
+	startMembers(t, ruleVersion).runTrip(t, "a retracted gate-out", func(r *trip) {
 		r.commit(r.carrier, client.Handoff, &client.Custody{To: "port1", EventTime: "2026-07-01T14:00Z"})
 		original := formatInterchange(1, "36+G1+9", "020800", "SEL+1")
 		change := formatInterchange(2, "36+G1+4", "020800", "SEL+2")
@@ -136,7 +144,11 @@ func TestSupersededChangeOfARestoredMoveCanBeRetried(t *testing.T) {
 
 // TestSupersededReportLeavesTheWaitingList restores a waiting record, as if a concurrent import had written it late.
 func TestSupersededReportLeavesTheWaitingList(t *testing.T) {
-	startMembers(t, 2).runTrip(t, "a change", func(r *trip) {
+	clustertest.RunFromRuleVersion2(t, testSupersededReportLeavesTheWaitingList)
+}
+
+func testSupersededReportLeavesTheWaitingList(t *testing.T, ruleVersion int) {
+	startMembers(t, ruleVersion).runTrip(t, "a change", func(r *trip) {
 		r.commit(r.carrier, client.Handoff, &client.Custody{To: "port1", EventTime: "2026-07-01T14:00Z"})
 		r.requireImport(r.port, formatInterchange(3, "36+G1+4", "020800", "SEL+2"), "WAITING missing_move")
 		page, err := r.port.ListRecords(r.t.Context(), &nerovav1.ListRecordsRequest{Prefix: importer.WaitingPrefix})
@@ -151,7 +163,11 @@ func TestSupersededReportLeavesTheWaitingList(t *testing.T) {
 
 // TestEarlyChangeLeavesAnotherMoveAlone has the change of a second gate-out, which arrives before its original.
 func TestEarlyChangeLeavesAnotherMoveAlone(t *testing.T) {
-	startMembers(t, 2).runTrip(t, "two gate-outs on one day", func(r *trip) {
+	clustertest.RunFromRuleVersion2(t, testEarlyChangeLeavesAnotherMoveAlone)
+}
+
+func testEarlyChangeLeavesAnotherMoveAlone(t *testing.T, ruleVersion int) {
+	startMembers(t, ruleVersion).runTrip(t, "two gate-outs on one day", func(r *trip) {
 		r.commit(r.carrier, client.Handoff, &client.Custody{To: "port1", EventTime: "2026-07-01T14:00Z"})
 		r.importAll(gateOut, formatInterchange(4, "36+G2+4", "021500", "SEL+2"))
 		r.requireImport(r.port, formatInterchange(3, "36+G2+9", "021500"), "REJECTED ambiguous_row")

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
@@ -29,13 +28,17 @@ func (r *trip) reservePrefix(owner string) {
 }
 
 func TestPrefixOwnerIsTheCarrierThatGetsCopies(t *testing.T) {
+	clustertest.RunFromRuleVersion2(t, testPrefixOwnerIsTheCarrierThatGetsCopies)
+}
+
+func testPrefixOwnerIsTheCarrierThatGetsCopies(t *testing.T, ruleVersion int) {
 	const gateIn = "container,event_type,event_time\n#,GTIN,2026-07-02 08:15\n"
 	for name, expected := range map[string]struct{ owner, rivalOutcome, giverOutcome string }{
 		"no owner":            {"", "REJECTED ambiguous_row", "SKIPPED"},
 		"owner has the copy":  {"carrier2", "SKIPPED", "SKIPPED"},
 		"owner made the move": {"port1", "REJECTED ambiguous_row", "REJECTED ambiguous_row"},
 	} {
-		startMembers(t, consortium.DefaultRuleVersion).runTrip(t, name, func(r *trip) {
+		startMembers(t, ruleVersion).runTrip(t, name, func(r *trip) {
 			if expected.owner != "" {
 				r.reservePrefix(expected.owner)
 			}
