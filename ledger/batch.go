@@ -28,10 +28,11 @@ const (
 	MaxBatchBytes        = 4 << 20
 	MaxBlockBatchCount   = 4096
 	MaxContractNameBytes = 32
-	// MaxRequestListBytes limits BatchHeader.RequestList. So does maxRequestBytes for each transaction of the batch,
-	// because only transactions count toward the cost quota.
-	MaxRequestListBytes = 256 << 10
-	maxRequestBytes     = 192
+	// MaxRequestListBytes limits Batch.RequestList. So does maxRequestListPartBytes for each transaction of the batch.
+	MaxRequestListBytes     = 256 << 10
+	maxRequestListPartBytes = 192
+	// requestListBlockBytes divides the length of a request list and of each part.
+	requestListBlockBytes = 16
 )
 
 const (
@@ -60,7 +61,7 @@ func ReadTransaction(reader *codec.Reader) (contractName, payload []byte) {
 	return reader.ReadLimitedBytes(MaxContractNameBytes), reader.ReadBytes()
 }
 
-// BatchHeader is a batch without its transactions. A slot's header entry
+// BatchHeader is a batch without its transactions and its request list. A slot's header entry
 // keeps it, so that the origin's signature can be checked from the chain alone.
 type BatchHeader struct {
 	Origin string
@@ -69,9 +70,6 @@ type BatchHeader struct {
 	// Anchor commits to the origin's private chain.
 	Anchor           Hash
 	TransactionCount int
-	// RequestList is empty before rule version 3. It holds the ids of the batch's requests, as a result of
-	// Secret.EncryptRequestList, so that the origin recognizes them after a restore. No other company can read it.
-	RequestList string
 	// Signature is zero while the batch is in its origin's outbox.
 	Signature consortium.Signature
 }
@@ -80,6 +78,9 @@ type BatchHeader struct {
 // transactions only publishes its anchor.
 type Batch struct {
 	BatchHeader
+	// RequestList is empty before rule version 3. It holds the ids of the batch's requests, as a result of
+	// Secret.EncryptRequestList, so that the origin recognizes them after a restore. No other company can read it.
+	RequestList string
 	// Body is a transaction list.
 	Body []byte
 }
@@ -87,22 +88,28 @@ type Batch struct {
 // GetContentBytes returns the size of Body and RequestList.
 func (b *Batch) GetContentBytes() int { return len(b.Body) + len(b.RequestList) }
 
-func (h *BatchHeader) appendSignedFields(buffer []byte) []byte {
-	var version byte = batchVersion
-	if h.RequestList != "" {
-		version = requestListBatchVersion
-	}
+// CutRequestListPart splits the remaining request list of a batch into the next transaction's Entry.RequestListPart and
+// the rest. The slot header omits the lists, because each private receipt contains a whole slot header.
+func CutRequestListPart(list string) (part, rest string) {
+	partBytes := min(len(list), maxRequestListPartBytes)
+	return list[:partBytes], list[partBytes:]
+}
+
+func (h *BatchHeader) appendFields(buffer []byte, version byte) []byte {
 	buffer = codec.AppendString(append(buffer, version), h.Origin)
 	buffer = append(codec.AppendUint(buffer, h.Number), h.Anchor[:]...)
-	buffer = codec.AppendCount(buffer, h.TransactionCount)
-	if h.RequestList == "" {
-		return buffer
+	return codec.AppendCount(buffer, h.TransactionCount)
+}
+
+func (b *Batch) appendSignedFields(buffer []byte) []byte {
+	if b.RequestList == "" {
+		return b.appendFields(buffer, batchVersion)
 	}
-	return codec.AppendString(buffer, h.RequestList)
+	return codec.AppendString(b.appendFields(buffer, requestListBatchVersion), b.RequestList)
 }
 
 // ComputeStatement returns what the origin signs. Its digest covers the
-// encoded header up to the signature, then the body.
+// encoded batch up to the signature, then the body.
 func (b *Batch) ComputeStatement() consortium.Statement {
 	statement := consortium.Statement{Kind: consortium.KindBatch, Slot: b.Number}
 	hasher := sha256.New()
@@ -113,8 +120,8 @@ func (b *Batch) ComputeStatement() consortium.Statement {
 }
 
 // IsAllowedBy reports whether the rule version of config has the batch's format.
-func (h *BatchHeader) IsAllowedBy(config *consortium.Config) bool {
-	return h.RequestList == "" || config.HasRuleVersion(consortium.RuleVersion3)
+func (b *Batch) IsAllowedBy(config *consortium.Config) bool {
+	return b.RequestList == "" || config.HasRuleVersion(consortium.RuleVersion3)
 }
 
 // Verify reports whether the batch's origin is in keyring and signed it.
@@ -123,14 +130,16 @@ func (b *Batch) Verify(keyring *consortium.Keyring) bool {
 }
 
 func appendBatchHeader(buffer []byte, header BatchHeader) []byte {
-	return append(header.appendSignedFields(buffer), header.Signature[:]...)
+	return append(header.appendFields(buffer, batchVersion), header.Signature[:]...)
 }
 
 func readBatchHeader(reader *codec.Reader) BatchHeader {
-	var version byte = batchVersion
-	if bytes.HasPrefix(reader.GetUnread(), []byte{requestListBatchVersion}) {
-		version = requestListBatchVersion
-	}
+	header := readBatchFields(reader, batchVersion)
+	reader.ReadInto(header.Signature[:])
+	return header
+}
+
+func readBatchFields(reader *codec.Reader, version byte) BatchHeader {
 	reader.ReadVersion("batch", version)
 	header := BatchHeader{Origin: reader.ReadString(), Number: reader.ReadUint()}
 	reader.ReadInto(header.Anchor[:])
@@ -140,26 +149,34 @@ func readBatchHeader(reader *codec.Reader) BatchHeader {
 		return BatchHeader{}
 	}
 	header.TransactionCount = int(count)
-	if version == requestListBatchVersion {
-		limit := min(MaxRequestListBytes, maxRequestBytes*header.TransactionCount)
-		if header.RequestList = string(reader.ReadLimitedBytes(limit)); header.RequestList == "" {
-			reader.Fail("batch of version %d has an empty request list", version)
-		}
-	}
-	reader.ReadInto(header.Signature[:])
 	return header
+}
+
+// readRequestList reads a request list or a part of one.
+func readRequestList(reader *codec.Reader, maxBytes int) string {
+	list := reader.ReadLimitedBytes(maxBytes)
+	if len(list) == 0 || len(list)%requestListBlockBytes != 0 {
+		reader.Fail("request list has %d bytes, expected a positive multiple of %d", len(list), requestListBlockBytes)
+	}
+	return string(list)
 }
 
 // AppendBatch appends the version byte, origin, number, anchor, transaction
 // count, request list unless it is empty, signature and body.
 func AppendBatch(buffer []byte, batch Batch) []byte {
-	return codec.AppendBytes(appendBatchHeader(buffer, batch.BatchHeader), batch.Body)
+	return codec.AppendBytes(append(batch.appendSignedFields(buffer), batch.Signature[:]...), batch.Body)
 }
 
 // ReadBatch reads what AppendBatch wrote, and checks that the body holds
 // exactly TransactionCount transactions within the limits. It checks no signature.
-func ReadBatch(reader *codec.Reader) Batch {
-	batch := Batch{BatchHeader: readBatchHeader(reader)}
+func ReadBatch(reader *codec.Reader) (batch Batch) {
+	if bytes.HasPrefix(reader.GetUnread(), []byte{requestListBatchVersion}) {
+		batch.BatchHeader = readBatchFields(reader, requestListBatchVersion)
+		batch.RequestList = readRequestList(reader, min(MaxRequestListBytes, maxRequestListPartBytes*batch.TransactionCount))
+		reader.ReadInto(batch.Signature[:])
+	} else {
+		batch.BatchHeader = readBatchHeader(reader)
+	}
 	batch.Body = reader.ReadLimitedBytes(MaxBatchBytes)
 	body := codec.NewReader(batch.Body)
 	for index := 0; index < batch.TransactionCount && body.Err() == nil; index++ {

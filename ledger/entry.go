@@ -18,7 +18,8 @@ const (
 	// KindSlotHeader: Epoch, Slot, Time, Batches, and ClockLag unless it is 0. The transactions of the
 	// batches follow it, in order.
 	KindSlotHeader EntryKind = 2
-	// KindShared: Origin, Time, Transaction, Outcome, and WriteDigest if it has one.
+	// KindShared: Origin, Time, Transaction, Outcome, and WriteDigest if it has one. With a RequestListPart, it ends
+	// instead with WriteDigest and RequestListPart as byte strings, which together are longer than WriteDigestBytes.
 	KindShared EntryKind = 3
 	// KindOpening: Origin, Generation, SharedSize. Entry 0 of a private chain,
 	// and the first entry of each later generation.
@@ -66,7 +67,9 @@ type Entry struct {
 	// prefix of the SHA-256 of the writes in order: each key, whether the write is a deletion, and its value.
 	// Under rule version 3, each transaction that a custom contract's rate limit admits has instead a prefix of the
 	// SHA-256 of the interval in milliseconds, the burst count, and that digest if there is one.
-	WriteDigest     []byte
+	WriteDigest []byte
+	// RequestListPart is the result of CutRequestListPart for a shared transaction.
+	RequestListPart string
 	ContractVersion int
 	// RuleVersion is that of the company's own rules at a private transaction, or 0 for version 1.
 	RuleVersion int
@@ -122,7 +125,11 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 		}
 		return codec.AppendInt(buffer, entry.ClockLag)
 	case KindShared:
-		return append(appendExecution(codec.AppendString(buffer, entry.Origin), entry), entry.WriteDigest...)
+		buffer = appendExecution(codec.AppendString(buffer, entry.Origin), entry)
+		if entry.RequestListPart == "" {
+			return append(buffer, entry.WriteDigest...)
+		}
+		return codec.AppendString(codec.AppendBytes(buffer, entry.WriteDigest), entry.RequestListPart)
 	case KindOpening:
 		buffer = codec.AppendUint(codec.AppendString(buffer, entry.Origin), entry.Generation)
 		return codec.AppendUint(buffer, entry.SharedSize)
@@ -178,6 +185,21 @@ func LocatePrivateTransaction(data []byte) (start, end int) {
 	return start, len(data) - reader.Len()
 }
 
+// readSharedSuffix reads the fields of a KindShared that follow the outcome.
+func readSharedSuffix(reader *codec.Reader, entry *Entry) {
+	switch {
+	case reader.Len() == WriteDigestBytes:
+		entry.WriteDigest = reader.ReadRest()
+	case reader.Len() > WriteDigestBytes:
+		if digest := reader.ReadBytes(); len(digest) == WriteDigestBytes {
+			entry.WriteDigest = digest
+		} else if len(digest) > 0 {
+			reader.Fail("write digest has %d bytes, expected 0 or %d", len(digest), WriteDigestBytes)
+		}
+		entry.RequestListPart = readRequestList(reader, maxRequestListPartBytes)
+	}
+}
+
 func readClockLag(reader *codec.Reader) int64 {
 	if reader.Len() == 0 {
 		return 0
@@ -203,9 +225,7 @@ func DecodeEntry(data []byte) (Entry, error) {
 	case KindShared:
 		entry.Origin = reader.ReadString()
 		readExecution(reader, &entry)
-		if reader.Len() == WriteDigestBytes {
-			entry.WriteDigest = reader.ReadRest()
-		}
+		readSharedSuffix(reader, &entry)
 	case KindOpening:
 		entry.Origin, entry.Generation, entry.SharedSize = reader.ReadString(), reader.ReadUint(), reader.ReadUint()
 	case KindPrivate:

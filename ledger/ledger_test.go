@@ -40,7 +40,24 @@ func TestNoByteOfASignedBatchCanChange(t *testing.T) {
 
 func TestRequestListIsLimitedByTheTransactionCount(t *testing.T) {
 	batch := makeBatch()
-	batch.RequestList = string(make([]byte, 193))
+	batch.RequestList = string(make([]byte, 208))
+	_, err := ledger.DecodeBlock(ledger.Block{Batches: []ledger.Batch{batch}}.Encode())
+	require.Error(t, err)
+}
+
+func TestRequestListPartIsNotMistakenForAWriteDigest(t *testing.T) {
+	for _, digest := range [][]byte{nil, make([]byte, ledger.WriteDigestBytes)} {
+		for _, partBytes := range []int{0, 16, 192} {
+			entry := ledger.Entry{Kind: ledger.KindShared, WriteDigest: digest, RequestListPart: string(make([]byte, partBytes))}
+			decoded, err := ledger.DecodeEntry(ledger.AppendEntry(nil, &entry))
+			require.NoError(t, err)
+			require.Equal(t, entry.WriteDigest, decoded.WriteDigest)
+			require.Equal(t, entry.RequestListPart, decoded.RequestListPart)
+		}
+	}
+	// The entry of such a list would end with exactly WriteDigestBytes.
+	batch := makeBatch()
+	batch.RequestList = string(make([]byte, 14))
 	_, err := ledger.DecodeBlock(ledger.Block{Batches: []ledger.Batch{batch}}.Encode())
 	require.Error(t, err)
 }

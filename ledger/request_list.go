@@ -10,7 +10,7 @@ import (
 // MaxRequestListPlaintextBytes is the largest plaintext whose encryption fits in MaxRequestListBytes.
 const MaxRequestListPlaintextBytes = MaxRequestListBytes - aes.BlockSize
 
-// EncryptRequestList returns a BatchHeader.RequestList: an authentication tag, then the AES-CTR encryption of plaintext
+// EncryptRequestList returns a Batch.RequestList: an authentication tag, then the AES-CTR encryption of plaintext
 // with that tag as its IV. The plaintext is padded with zeros to a multiple of 16 bytes. contentDigest identifies the
 // batch's anchor and transactions.
 //

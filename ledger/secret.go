@@ -19,7 +19,7 @@ const LeafSaltBytes = aes.BlockSize
 type Secret struct {
 	key        [32]byte
 	leafCipher cipher.Block
-	// requestListCipher and requestListMACKey encrypt and authenticate a BatchHeader.RequestList.
+	// requestListCipher and requestListMACKey encrypt and authenticate a Batch.RequestList.
 	requestListCipher cipher.Block
 	requestListMACKey Hash
 }

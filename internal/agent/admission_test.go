@@ -53,7 +53,7 @@ func TestRequestListIsOrderedOnlyUnderRuleVersion3(t *testing.T) {
 		origin.isFaulty = true
 		n.runFor(time.Second)
 		batch := origin.signBatch(1, 1, 0)
-		batch.RequestList = "opaque"
+		batch.RequestList = string(make([]byte, 32))
 		batch.Signature = origin.Signers[origin.index].Sign(batch.ComputeStatement())
 		origin.broadcastBatch(batch)
 		n.runFor(time.Second)

@@ -17,6 +17,8 @@ type blockRebuilder struct {
 	// transactionCount how many it has already.
 	batchIndex       int
 	transactionCount int
+	// requestList holds the parts of that batch's request list so far.
+	requestList []byte
 }
 
 // addEntry takes the next entry. It returns a block if that entry completes slot.
@@ -45,7 +47,10 @@ func (r *blockRebuilder) addEntry(data []byte) (*ledger.Block, error) {
 			)
 		}
 		batch.Body = ledger.AppendTransaction(batch.Body, entry.Transaction)
-		r.transactionCount++
+		r.requestList = append(r.requestList, entry.RequestListPart...)
+		if r.transactionCount++; r.transactionCount == batch.TransactionCount {
+			batch.RequestList, r.requestList = string(r.requestList), r.requestList[:0]
+		}
 	default:
 		return nil, fmt.Errorf("unexpected entry of kind %d in or after slot %d", entry.Kind, r.slot)
 	}

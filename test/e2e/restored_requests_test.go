@@ -2,7 +2,8 @@ package e2e_test
 
 import (
 	"path/filepath"
-	"slices"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -32,7 +33,9 @@ func TestRestoreRecognizesTheSharedRequestsThatFollowedTheBackup(t *testing.T) {
 	c := startTestCluster(t, spec, useDefaultConfig)
 	company, otherNodes := c.Companies[0], c.ListNodes()[1:]
 	c.commit(c.clients[company], client.Register(&client.Custody{Container: provedContainer}))
-	remark := client.Remark(&client.Custody{Container: provedContainer, Remark: "sent twice", Visibility: "public"})
+	// The text is longer than all that a node submits by itself, so the size of the outbox shows the remark.
+	remarkText := strings.Repeat("sent twice", 50)
+	remark := client.Remark(&client.Custody{Container: provedContainer, Remark: remarkText, Visibility: "public"})
 	bookedHandoff := makeBookedHandoff(provedContainer, c.Companies[1])
 	var early, late recordedResponse
 	c.restoreAfterWrites(func() {
@@ -50,11 +53,10 @@ func TestRestoreRecognizesTheSharedRequestsThatFollowedTheBackup(t *testing.T) {
 		response, _ := sender.SubmitWithID(t.Context(), early.RequestID, remark)
 		earlyResponses <- response
 	}()
+	outboxPattern := regexp.MustCompile(`(?m)^nerova_outbox_bytes\S* (\d+)$`)
 	require.Eventually(t, func() bool {
-		page, _ := sender.ListEntries(c.newContext(), &nerovav1.ListEntriesRequest{View: nerovav1.View_PRIVATE})
-		return slices.ContainsFunc(page.GetEntries(), func(entry *nerovav1.Entry) bool {
-			return strings.HasPrefix(entry.Position, company.Name+".2:") && entry.Kind == nerovav1.EntryKind_ANCHOR
-		})
+		outboxBytes, _ := strconv.Atoi(string(outboxPattern.FindSubmatch(c.readMetrics(company.Nodes[0]))[1]))
+		return outboxBytes >= len(remarkText)
 	}, recoveryTimeout, pollInterval)
 	c.startAndWaitUntilVoting(otherNodes...)
 	earlyResults := (<-earlyResponses).GetResults()

@@ -75,6 +75,7 @@ func (w *Writer) StartPrediction(list []byte) {
 
 // ExecuteTransactions executes the next count transactions of body, and appends an entry for each. entry
 // holds the fields that they have in common. The result is nil unless returnsOutcomes is set.
+// entry.RequestListPart must hold the whole request list of a shared batch, which it distributes over the entries.
 func (w *Writer) ExecuteTransactions(
 	entry *ledger.Entry, body *codec.Reader, count int, returnsOutcomes bool,
 ) []ledger.Outcome {
@@ -84,7 +85,9 @@ func (w *Writer) ExecuteTransactions(
 	}
 	firstIndex := w.Chain.GetSize()
 	w.RejectedOffsets = w.RejectedOffsets[:0]
+	requestList := entry.RequestListPart
 	for offset := range uint64(count) {
+		entry.RequestListPart, requestList = ledger.CutRequestListPart(requestList)
 		w.State.Prefetch(w.keyCursor.PredictNextKey())
 		contractName, payload := ledger.ReadTransaction(body)
 		w.Executor.Execute(w.scope, firstIndex+offset, contractName, payload, entry)

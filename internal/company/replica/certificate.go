@@ -58,9 +58,11 @@ func (r *Replica) applyCertificate(certificate ledger.Certificate) error {
 	}
 	r.epochCertificates = append(r.epochCertificates, certificate)
 	r.agent.EndEpoch()
+	previous := r.keyring.Config
 	if err := r.startEpoch(); err != nil {
 		return err
 	}
+	r.addMissingRequestLists(previous)
 	r.emit(agentlog.EpochStarted{Snapshot: r.takeSnapshot()})
 	return nil
 }

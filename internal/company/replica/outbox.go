@@ -54,9 +54,11 @@ type queuedRequest struct {
 func (r *Replica) queueSharedRequest(request *Request) {
 	forming := &r.outbox.forming
 	listBytes := len(request.Key) + maxListedFieldBytes
+	// A marker later in this log entry can start the use of request lists.
+	mayGetList := r.rules.Version >= ruleVersion4 || r.usesRequestLists()
 	if forming.TransactionCount+request.Count > ledger.MaxBatchTransactionCount ||
 		len(forming.Body)+len(request.Body) > ledger.MaxBatchBytes ||
-		r.usesRequestLists() && forming.listBytes+listBytes > ledger.MaxRequestListPlaintextBytes {
+		mayGetList && forming.listBytes+listBytes > ledger.MaxRequestListPlaintextBytes {
 		r.finishFormingBatch()
 	}
 	forming.listBytes += listBytes

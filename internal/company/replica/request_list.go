@@ -15,12 +15,28 @@ import (
 // maxListedFieldBytes bounds the size of a request in that plaintext, without its key.
 const maxListedFieldBytes = len(RequestDigest{}) + 6
 
-// usesRequestLists decides once for each batch, at its creation: a signature is valid in every epoch, so a batch that
-// gained its list later would be an equivocation.
+// usesRequestLists decides for each batch at its creation: a signature is valid in every epoch of its key, so a batch
+// that gained its list later would be an equivocation. It needs no activation record, because a node without request
+// lists stops at the start of consortium.RuleVersion3.
 func (r *Replica) usesRequestLists() bool {
-	return r.rules.Version >= ruleVersion4 && r.keyring.Config.HasRuleVersion(consortium.RuleVersion3)
+	return r.keyring.Config.HasRuleVersion(consortium.RuleVersion3)
 }
 
+// addMissingRequestLists follows the start of an epoch. If the company's signing key differs from that in previous,
+// no batch of the outbox has a valid signature, so each may gain a list. A restored company always gets a new key.
+func (r *Replica) addMissingRequestLists(previous *consortium.Config) {
+	before, after := previous.GetMember(r.options.Company), r.keyring.Config.GetMember(r.options.Company)
+	if !r.usesRequestLists() || before == nil || after == nil || before.SigningKey.Equal(after.SigningKey) {
+		return
+	}
+	for index := range r.outbox.batches {
+		if batch := &r.outbox.batches[index]; batch.RequestList == "" {
+			r.setRequestList(batch)
+		}
+	}
+}
+
+// setRequestList gives batch no list if it exceeds the limit, as one that was formed before ruleVersion4 can.
 func (r *Replica) setRequestList(batch *outboxBatch) {
 	var plaintext []byte
 	for _, request := range batch.requests {
@@ -30,7 +46,7 @@ func (r *Replica) setRequestList(batch *outboxBatch) {
 		}
 	}
 	batch.RequestList = ""
-	if len(plaintext) > 0 {
+	if len(plaintext) > 0 && len(plaintext) <= ledger.MaxRequestListPlaintextBytes {
 		batch.RequestList = r.options.Secret.EncryptRequestList(batch.getContentDigest(), plaintext)
 	}
 }

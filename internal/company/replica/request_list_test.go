@@ -192,7 +192,7 @@ func TestLongestRequestIDsFitTheLimitsOfABatch(t *testing.T) {
 	require.Len(t, outbox, 5)
 	for _, batch := range outbox {
 		reader := codec.NewReader(ledger.AppendBatch(nil, batch))
-		require.Equal(t, batch.BatchHeader, ledger.ReadBatch(reader).BatchHeader)
+		require.Equal(t, batch.RequestList, ledger.ReadBatch(reader).RequestList)
 		require.NoError(t, reader.Finish())
 	}
 }

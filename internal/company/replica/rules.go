@@ -20,8 +20,7 @@ const (
 	// ruleVersion3 lets a displaced batch keep its anchor, keeps the undated shared request ids of version 1 for good,
 	// and lets an increment keep the encoding of its record.
 	ruleVersion3 = 3
-	// ruleVersion4 adds deferred requests and withheldSenders, and gives a batch a request list if its epoch has
-	// consortium.RuleVersion3.
+	// ruleVersion4 adds deferred requests and withheldSenders, and ends each batch at the limit of a request list.
 	ruleVersion4 = 4
 	// LatestRuleVersion is the newest version that this executable supports.
 	LatestRuleVersion = ruleVersion4

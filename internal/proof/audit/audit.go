@@ -352,18 +352,21 @@ func (a *auditor) checkBatch(ctx context.Context, batch ledger.Batch) error {
 		return a.shared.fail("slot %d takes batch %d of %q, expected batch %d", a.slot, batch.Number, batch.Origin,
 			a.lastBatchNumbers[batch.Origin])
 	}
-	if !batch.IsAllowedBy(a.keyring.Config) {
-		return a.shared.fail("batch %d of %q has a request list, which needs rule version 3", batch.Number, batch.Origin)
-	}
+	var requestList []byte
 	for range batch.TransactionCount {
 		if err := a.shared.readKind(ctx, ledger.KindShared); err != nil {
 			return err
 		}
 		batch.Body = ledger.AppendTransaction(batch.Body, a.shared.entry.Transaction)
 		expected := &ledger.Entry{Kind: ledger.KindShared, Origin: batch.Origin, Time: a.sharedTime}
+		expected.RequestListPart = a.shared.entry.RequestListPart
+		requestList = append(requestList, expected.RequestListPart...)
 		if err := a.checkTransaction(contract.Shared, a.shared, expected); err != nil {
 			return err
 		}
+	}
+	if batch.RequestList = string(requestList); !batch.IsAllowedBy(a.keyring.Config) {
+		return a.shared.fail("batch %d of %q has a request list, which needs rule version 3", batch.Number, batch.Origin)
 	}
 	if !batch.Verify(a.keyring) {
 		return a.shared.fail("batch %d of %q in slot %d does not match its signature", batch.Number, batch.Origin,

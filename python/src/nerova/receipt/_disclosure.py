@@ -60,11 +60,8 @@ def open_disclosure(disclosure: Disclosure, slot_header: VerifiedEntry) -> Priva
 
 def _read_batch_header(reader: Reader) -> tuple[str, int, bytes]:
     """Return the company, the batch number and the anchor."""
-    version = reader.read_byte()
-    require_valid(version in (1, 2), "a batch header's version is unknown to this verifier")
+    require_valid(reader.read_byte() == 1, "a batch header's version is unknown to this verifier")
     batch = (reader.read_string(), reader.read_uint(), reader.read_fixed(HASH_BYTES))
     reader.read_uint()  # The transaction count.
-    if version == 2:
-        reader.read_bytes()  # The encrypted request list.
     reader.read_fixed(_SIGNATURE_BYTES)
     return batch
