@@ -59,10 +59,11 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	contract.FailOnCorruptState(err)
 	key := encodeTallyKey(claim.Kind, claim.Size)
 	row, found := ctx.State.Get(key)
-	if !found {
+	votes, err := decodeVotes(row)
+	// A malformed row of a point that is not open is from a custom contract; see DeleteMalformedRows.
+	if !found || err != nil && !isPointOpen(ctx.State, claim.Point) {
 		return contract.Reject(CodeUnknownPoint, "no state commitment is open at size %d", claim.Size)
 	}
-	votes, err := decodeVotes(row)
 	contract.FailOnCorruptState(err)
 	own := vote{ctx.Config.GetMemberID(ctx.Origin), sha256.Sum256(payload)}
 	if hasVoted(votes, own.member) {

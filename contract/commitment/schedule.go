@@ -92,10 +92,9 @@ func EndSlot(state contract.State, slot Slot) ([]Point, error) {
 	tables, snapshots := series{steadyTime: slot.SteadyTime}, series{steadyTime: slot.SteadyTime}
 	row, found := state.Get([]byte{schedulePrefix})
 	if found {
-		reader := codec.NewReader(row)
-		tables, snapshots = readSeries(reader), readSeries(reader)
-		err := cmp.Or(reader.Finish(), tables.computeBackoff(state, KindTable),
-			snapshots.computeBackoff(state, KindSnapshot))
+		var err error
+		tables, snapshots, err = decodeSchedule(row)
+		err = cmp.Or(err, tables.computeBackoff(state, KindTable), snapshots.computeBackoff(state, KindSnapshot))
 		if err != nil {
 			return nil, contract.CorruptStateError{Cause: err}
 		}
@@ -113,6 +112,36 @@ func EndSlot(state contract.State, slot Slot) ([]Point, error) {
 		state.Put([]byte{schedulePrefix}, appendSeries(appendSeries(nil, tables), snapshots))
 	}
 	return points, nil
+}
+
+// DeleteMalformedRows deletes the rows that a custom contract with this Name has left under rule version 1, and that
+// would fail as corrupt state. The host calls it before the first slot of a later rule version.
+func DeleteMalformedRows(state contract.State) {
+	if row, found := state.Get([]byte{schedulePrefix}); found {
+		if _, _, err := decodeSchedule(row); err != nil {
+			state.Delete([]byte{schedulePrefix})
+		}
+	}
+	for _, kind := range []Kind{KindTable, KindSnapshot} {
+		if _, err := GetCertified(state, kind); err != nil {
+			state.Delete([]byte{certifiedPrefix, byte(kind)})
+		}
+	}
+}
+
+func isPointOpen(state contract.Reader, point Point) bool {
+	row, _ := state.Get([]byte{schedulePrefix})
+	tables, snapshots, _ := decodeSchedule(row) // EndSlot reports a corrupt schedule.
+	if point.Kind == KindSnapshot {
+		return slices.Contains(snapshots.sizes, point.Size)
+	}
+	return slices.Contains(tables.sizes, point.Size)
+}
+
+func decodeSchedule(row []byte) (tables, snapshots series, err error) {
+	reader := codec.NewReader(row)
+	tables, snapshots = readSeries(reader), readSeries(reader)
+	return tables, snapshots, reader.Finish()
 }
 
 func appendSeries(buffer []byte, encoded series) []byte {

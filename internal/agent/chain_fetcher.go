@@ -395,7 +395,8 @@ func (f *chainFetcher) rebuildBlocks() error {
 			weave := agentlog.Weave{Block: global.Block{Slot: f.rebuilder.slot, Data: block.Encode()}}
 			// A company that catches up gets no certificate before its target. The root of each chunk's first slot
 			// verifies the slots that a node executed before the fetch, or before its restart.
-			if isFirstSlot := tree.GetSize() == f.chunks[0].start; isFirstSlot || callsCustomContract(block) {
+			isFirstSlot := tree.GetSize() == f.chunks[0].start
+			if isFirstSlot || callsCustomContract(f.peers.config, block) {
 				for _, missing := range f.chunks[0].entries[tree.GetSize()-f.chunks[0].start : offset+1] {
 					tree.Append(missing)
 				}
@@ -408,10 +409,12 @@ func (f *chainFetcher) rebuildBlocks() error {
 	return nil
 }
 
-func callsCustomContract(block *ledger.Block) bool {
+func callsCustomContract(config *consortium.Config, block *ledger.Block) bool {
+	isCommitmentCustom := !config.HasRuleVersion(consortium.RuleVersion2)
 	for index := range block.Batches {
 		for reader := codec.NewReader(block.Batches[index].Body); reader.Len() > 0; {
-			if name, _ := ledger.ReadTransaction(reader); !consortium.IsBuiltInContract(string(name)) {
+			name, _ := ledger.ReadTransaction(reader)
+			if !consortium.IsBuiltInContract(string(name)) || isCommitmentCustom && string(name) == "commitment" {
 				return true
 			}
 		}

@@ -6,8 +6,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/network/link"
+	"github.com/nerova-freight/ledger/ledger"
 )
+
+func TestCommitmentIsACustomContractOnlyUnderRuleVersion1(t *testing.T) {
+	body := ledger.AppendTransaction(nil, ledger.Transaction{Contract: "commitment"})
+	block := &ledger.Block{Batches: []ledger.Batch{{Body: body}}}
+	require.True(t, callsCustomContract(&consortium.Config{Version: consortium.RuleVersion1}, block))
+	require.False(t, callsCustomContract(&consortium.Config{Version: consortium.RuleVersion2}, block))
+}
 
 func TestResponseOfOneLargeEntryDoesNotInflateTheFetchTimeout(t *testing.T) {
 	source := sourceState{responseTime: 400 * time.Millisecond, responseEntryCount: 1}

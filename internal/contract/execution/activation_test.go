@@ -9,6 +9,7 @@ import (
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/internal/contract/execution"
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/test/knownbug"
@@ -90,10 +91,11 @@ func TestRejectionThatDependsOnTheBuildNamesTheContract(t *testing.T) {
 		{0, "added", contract.CodeUnknownContract, "added"},
 		{1, "added", contract.CodeRateLimited, "added"},
 		{1, "other", contract.CodeUnknownContract, `"other"`},
+		{1, commitment.Name, contract.CodeUnknownContract, `"commitment"`},
 	} {
 		members := consortiumtest.NewWithVersion(consortium.RuleVersion1, "test", 4, 1)
 		members.Keyring.Config.Epoch = test.epoch
-		registry, err := execution.NewRegistry(addedContract{})
+		registry, err := execution.NewRegistry(addedContract{}, commitment.Contract{})
 		require.NoError(t, err)
 		executor := execution.NewExecutor(registry, rowMap{}, nil)
 		executor.StartEpoch(members.Keyring)
@@ -105,6 +107,29 @@ func TestRejectionThatDependsOnTheBuildNamesTheContract(t *testing.T) {
 		require.Equal(t, test.code, entry.Outcome.Code)
 		require.Equal(t, []string{test.recording}, executor.TakeCustomContracts())
 	}
+}
+
+// A custom contract called commitment can leave any row under rule version 1.
+func TestLeftoverRowsOfACustomCommitmentContractAreNotCorruptState(t *testing.T) {
+	registry, err := execution.NewRegistry(commitment.Contract{})
+	require.NoError(t, err)
+	rows := rowMap{}
+	for _, key := range []string{"s", "c\x01", "c\x02", "t\x01\x00\x00\x00\x00\x00\x00\x00\x07"} {
+		rows[string(registry.GetKeyPrefix(commitment.Name))+key] = []byte("leftover")
+	}
+	executor := execution.NewExecutor(registry, rows, nil)
+	executor.StartEpoch(consortiumtest.NewWithVersion(consortium.RuleVersion2, "test", 4, 1).Keyring)
+	executor.BeginSlot(&ledger.Entry{Batches: make([]ledger.BatchHeader, 1)})
+	for _, kind := range []commitment.Kind{commitment.KindTable, commitment.KindSnapshot} {
+		claim := commitment.Claim{Point: commitment.Point{Kind: kind, Size: 7}}
+		entry := ledger.Entry{Kind: ledger.KindShared, Origin: "company0"}
+		executor.Execute(contract.Shared, 8, []byte(commitment.Name), claim.Encode(), &entry)
+		require.Equal(t, commitment.CodeUnknownPoint, entry.Outcome.Code)
+	}
+	require.NoError(t, executor.Err())
+	points, err := executor.EndSlot(9)
+	require.NoError(t, err)
+	require.Len(t, points, 1)
 }
 
 // intervalContract is addedContract with another rate limit and outcome.

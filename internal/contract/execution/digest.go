@@ -11,6 +11,7 @@ import (
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/commitment"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -40,10 +41,11 @@ func (e *Executor) TakeCustomContracts() []string {
 // transaction. That includes a rejection by a rate limit or an activation epoch. called may be nil.
 func (e *Executor) recordCustomContract(scope contract.Scope, called *binding, name []byte) {
 	switch {
-	case called == nil:
+	case called == nil || !called.isCustom && called.version == 0:
 		// Only under rule version 1 can the other companies run a contract that the configuration does not list.
-		// Any member chooses such names, so one of them is kept.
-		if scope == contract.Shared && len(e.customContracts) == 0 && !Registry(nil).IsBuiltIn(string(name)) &&
+		// Any member chooses such names, so one of them is kept. That version does not reserve the name commitment.
+		if scope == contract.Shared && len(e.customContracts) == 0 &&
+			(string(name) == commitment.Name || !Registry(nil).IsBuiltIn(string(name))) &&
 			!e.keyring.Config.HasRuleVersion(consortium.RuleVersion2) {
 			e.customContracts = append(e.customContracts, fmt.Sprintf("%+q", name))
 		}

@@ -34,6 +34,8 @@ func (e *Executor) BeginSlot(header *ledger.Entry) {
 		reader := codec.NewReader(row)
 		elapsed := max(header.Time-reader.ReadInt(), 0)
 		e.slot.SteadyTime = reader.ReadInt() + cmp.Or(elapsed, stalledSlotMilliseconds)
+	} else {
+		e.UpdateSharedState(commitment.Name, commitment.DeleteMalformedRows)
 	}
 	e.buffer.store.Put(steadyTimeKey, codec.AppendInt(codec.AppendInt(e.scratch, header.Time), e.slot.SteadyTime))
 	e.advanceRateLimitTime(header)
