@@ -29,6 +29,9 @@ true time, so neither the node nor a later verifier can tell.
 **A restore loses the private writes that followed the backup** (`TestRestoreKeepsThePrivateWritesThatFollowedTheBackup`). No other company
 may hold them, so no copy exists. The brief promises durability only while a majority survives.
 
+**A batch from before the upgrade to rule version 3 has no request list** (`TestBatchThatIsPendingAtTheUpgradeHasARequestList`).
+See [why it cannot gain one](bug-batches-without-request-lists.md). A later batch could carry its ids; that was not built.
+
 **A batch that an earlier release renumbered runs again after a second restore** (`TestRestoreRecognizesABatchThatRuleVersion2HasRenumbered`).
 Take a backup with a pending batch. In one run, the lost generation gave it a new number and anchor, and it committed. In another, it never
 left the outbox, and a different request with equal transactions committed. The new anchor is a salted hash of private entries that are lost,
