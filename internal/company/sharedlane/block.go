@@ -116,7 +116,9 @@ func (l *Lane) selectBatches(offered []ledger.Batch, result *Result) []ledger.Ba
 }
 
 func (l *Lane) executeBatch(batch *ledger.Batch, result *Result, lastAwaitedBatch uint64) {
-	entry := &ledger.Entry{Kind: ledger.KindShared, Origin: batch.Origin, Time: result.Time, RequestListPart: batch.RequestList}
+	entry := &ledger.Entry{
+		Kind: ledger.KindShared, Origin: batch.Origin, Time: result.Time, RequestListPart: batch.RequestList,
+	}
 	isOwn, firstIndex := batch.Origin == l.options.Company, l.writer.Chain.GetSize()
 	l.writer.StartPrediction(batch.Body)
 	isAwaited := isOwn && batch.Number <= lastAwaitedBatch
