@@ -12,5 +12,5 @@ A first fix stopped the node for any higher generation that was restored earlier
 copy, prepared before the company's own restore, then stopped the company for good.
 
 **Test:** `TestNodeStopsIfItReusesAGenerationBelowTheHighestOne`,
-`TestRestoreStopsIfOneWitnessKnowsItsGenerationOrAHigherOne`. Writes before the node reaches a witness remain
+`TestOrderOfClaimsDecidesWhichRestoreStops`. Writes before the node reaches a witness remain
 open: `TestUsedGenerationTakesNoWriteWhileNoWitnessIsReachable` is expected to fail.

@@ -7,8 +7,8 @@ and the company signed with it without a new approval, although it had forgotten
 
 **Cause:** A restore retired only the keys in the backup and in the nodes' directories.
 
-**Fix:** A witness adds the company's signing key in its own epoch to each answer about generations, and `backup restore` retires all
+**Fix:** A witness names the company's signing keys [of all epochs](bug-intermediate-key-stops-restored-company.md), and `backup restore` retires all
 keys that it is told. A liar cannot name a key that is generated later. Comparing the time of the approval with that of the restore was
-rejected, because a wrong clock would then refuse every new key. Earlier executables neither send nor read the key.
+rejected, because a wrong clock would then refuse every new key. Earlier executables neither send nor read the keys.
 
 **Test:** `TestKeyFromBeforeARestoreIsRefusedIfItIsCopiedBackLater`. For a restore that reaches no witness, [no fix exists](limits-without-a-fix.md).

@@ -9,5 +9,6 @@ reached them, and gave records lower versions than clients had seen.
 
 **Fix:** The [order of arrival](bug-prepared-copy-stops-company.md) tells the two apart. A higher generation stops a node only if a
 witness knows it before any has stored the node's own claim. `backup restore` refuses the same case if it reaches that witness.
+[A later fix](bug-uninformed-witness-confirms-lower-generation.md) widened this.
 
-**Test:** `TestNodeStopsIfItsGenerationIsUnusedButBelowTheHighestOne`, `TestLaterClaimOfAHigherGenerationDoesNotStopTheCompany`.
+**Test:** `TestNodeStopsIfItsGenerationIsUnusedButBelowTheHighestOne`, `TestOrderOfClaimsDecidesWhichRestoreStops`.

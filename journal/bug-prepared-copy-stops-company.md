@@ -15,4 +15,4 @@ witness can stop it after a restart with the claim of a later copy. An unreachab
 
 The tester's script expects the copy to stop, but treats the copy's exit as a failed setup. It passes without that check.
 
-**Test:** `TestLaterClaimOfAnEarlierRestoreDoesNotStopTheCompany`, `TestOnlyTheLaterRestoreStopsIfTwoHaveReachedDifferentWitnesses`.
+**Test:** `TestOrderOfClaimsDecidesWhichRestoreStops`.

@@ -61,6 +61,11 @@ that private writes go on while the other companies are unreachable obliges the 
 a used generation is refused conflicts with it. Waiting for one witness would not even suffice, because that one may have missed the first
 restore. A random generation would avoid the collision, but not falling record versions, and the operator's number is in released positions.
 
+**An uninformed majority confirms a lower generation** (`TestLowerGenerationStopsAfterAnUninformedMajorityHasConfirmedIt`). Witnesses A and B
+hold generation 3, and C then shows generation 5 of an earlier restore. In one run, the company ran as 5 and only C saw it. In another, 5 is a
+prepared test copy that has just reached C. The node receives the same bytes. An earlier version stopped in both, which let a copy stop a live
+company. We keep the company running once a majority holds its claim.
+
 **A restore that reaches no other company cannot retire a key that no node has**
 (`TestKeyFromBeforeAnIsolatedRestoreIsRefusedIfItIsCopiedBackLater`). In one run, the key is approved and used before the restore. In
 another, it is generated and approved between the restore and the first start. The node then has the same files and fetches the same entries,

@@ -7,8 +7,8 @@ import (
 	"crypto/hmac"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
+	"maps"
 	"math"
 	"net"
 	"os"
@@ -18,31 +18,25 @@ import (
 	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/network/transport"
 	"github.com/nerova-freight/ledger/internal/platform/configfile"
-	"github.com/nerova-freight/ledger/internal/platform/durable"
-	"github.com/nerova-freight/ledger/internal/platform/timing"
 )
 
 // Every node stores the generations that each other company has claimed, so that a company which has lost all
-// its own files can ask for them. A stream carries one generationClaim, and then the result of storeClaim,
-// followed by the caller's signing key in the witness's epoch. An earlier release sends and reads no key.
+// its own files can ask for them. A stream carries one generationClaim, and then the result of storeClaim.
 const (
 	generationService    = "generation"
 	generationClaimBytes = 16 + len(consortium.Hash{})
 	generationTimeout    = 5 * time.Second
-	// A restored node repeats its claim at doubling intervals, for the witnesses that were down or have lost their disks.
-	minClaimInterval = 100 * time.Millisecond
-	maxClaimInterval = time.Minute
-	// minQueryTimeout is how long a witness that does not answer delays the first claim.
-	minQueryTimeout = time.Second
 	// minClaimWriteInterval limits the syncs that one company can cause on a witness.
 	minClaimWriteInterval = time.Second
 	// maxStoredClaimCount limits the claims of one company on a witness, which drops the lowest.
 	maxStoredClaimCount = 1000
 	unknownRestoreTime  = math.MaxUint64
-	// confirmedClaimFileName holds the node's own claim, once a witness has stored it.
-	confirmedClaimFileName = "generation-claim"
+	// signingKeysService answers with the caller's signing keys in all epochs, the newest first.
+	signingKeysService = "signing-keys"
+	maxSigningKeyCount = 256
 )
 
 // generationClaim says that a company has run in a generation. Its encoding is both fields, and a MAC under the company
@@ -56,12 +50,6 @@ type generationClaim struct {
 // encodeGenerationQuery returns a claim without a time and a MAC, which a witness answers but does not store.
 func encodeGenerationQuery(generation uint64) []byte {
 	return append(binary.BigEndian.AppendUint64(nil, generation), make([]byte, generationClaimBytes-8)...)
-}
-
-// isRivalOf reports whether c is of a higher generation than own, or of another restore of the same one.
-func (c generationClaim) isRivalOf(own generationClaim) bool {
-	return c.generation > own.generation || c.generation == own.generation && c != own &&
-		c.restoreTime != unknownRestoreTime && own.restoreTime != unknownRestoreTime
 }
 
 func (s *settings) encodeGenerationClaim(claim generationClaim) []byte {
@@ -82,7 +70,6 @@ func (s *settings) decodeGenerationClaim(data []byte) generationClaim {
 // generationWitness serves generationService.
 type generationWitness struct {
 	directory string
-	getConfig func() *consortium.Config
 	// claimFiles holds a *claimFile for each company that has called.
 	claimFiles sync.Map
 }
@@ -101,14 +88,9 @@ func (w *generationWitness) serveStream(company string, stream net.Conn) {
 		return
 	}
 	file, _ := w.claimFiles.LoadOrStore(company, &claimFile{path: filepath.Join(w.directory, company)})
-	answer, err := file.(*claimFile).storeClaim(claim)
-	if err != nil {
-		return
+	if answer, err := file.(*claimFile).storeClaim(claim); err == nil {
+		_, _ = stream.Write(answer) // The sender counts only the answers that arrive.
 	}
-	if member := w.getConfig().GetAnyMember(company); member != nil {
-		answer = slices.Concat(answer, member.SigningKey)
-	}
-	_, _ = stream.Write(answer) // The sender counts only the answers that arrive.
 }
 
 // storeClaim keeps the first claim of each generation, unless that lacks a restore time. It returns the previous claim
@@ -145,52 +127,61 @@ func (f *claimFile) storeClaim(claim []byte) ([]byte, error) {
 	return previous, configfile.Write(f.path, slices.Concat(claims...), 0o600)
 }
 
-// askWitnesses sends a claim or a query to all nodes of the other members of config, and returns the earlier claims of
-// those that have answered, and the signing keys that they name for the company.
-func (s *settings) askWitnesses(
-	ctx context.Context, link *transport.Link, config *consortium.Config, message []byte, timeout time.Duration,
-) (answers []generationClaim, signingKeys []ed25519.PublicKey) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	var mutex sync.Mutex
+// witnessAddress names one node of another company.
+type witnessAddress struct{ company, address string }
+
+func (s *settings) listWitnesses(config *consortium.Config) (witnesses []witnessAddress) {
 	for _, member := range config.ListAllMembers() {
-		if member.Name == s.config.Company {
-			continue
-		}
 		for _, address := range member.Addresses {
-			calls.Go(func() {
-				if answer, err := exchangeClaims(ctx, link, member.Name, address, message); err == nil {
-					mutex.Lock()
-					defer mutex.Unlock()
-					answers = append(answers, s.decodeGenerationClaim(answer[:generationClaimBytes]))
-					if key := answer[generationClaimBytes:]; len(key) == ed25519.PublicKeySize {
-						signingKeys = append(signingKeys, key)
-					}
-				}
-			})
+			if member.Name != s.config.Company {
+				witnesses = append(witnesses, witnessAddress{member.Name, address})
+			}
 		}
 	}
-	calls.Wait()
-	return answers, signingKeys
+	return witnesses
 }
 
-func exchangeClaims(ctx context.Context, link *transport.Link, company, address string, claim []byte) ([]byte, error) {
-	stream, err := link.DialStream(ctx, company, address, generationService)
-	if err != nil {
-		return nil, err
+// callWitnesses sends request to service on witnesses, and returns up to maxBytes that each sends before ctx ends.
+func callWitnesses(
+	ctx context.Context, link *transport.Link, witnesses []witnessAddress, service string, request []byte, maxBytes int,
+) map[witnessAddress][]byte {
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
+	answers := map[witnessAddress][]byte{}
+	for _, witness := range witnesses {
+		calls.Go(func() {
+			stream, err := link.DialStream(ctx, witness.company, witness.address, service)
+			if err != nil {
+				return
+			}
+			defer stream.Close()
+			defer context.AfterFunc(ctx, func() { _ = stream.SetDeadline(time.Now()) })()
+			if len(request) > 0 {
+				_, _ = stream.Write(request) // The read reports a closed stream.
+			}
+			answer, _ := io.ReadAll(io.LimitReader(stream, int64(maxBytes))) // The caller checks the length.
+			mutex.Lock()
+			defer mutex.Unlock()
+			answers[witness] = answer
+		})
 	}
-	defer stream.Close()
-	defer context.AfterFunc(ctx, func() { _ = stream.SetDeadline(time.Now()) })()
-	if _, err := stream.Write(claim); err != nil {
-		return nil, err
+	calls.Wait()
+	return answers
+}
+
+// askWitnesses sends a claim or a query to witnesses, and returns the answers that arrive within timeout.
+func (s *settings) askWitnesses(
+	ctx context.Context, link *transport.Link, witnesses []witnessAddress, message []byte, timeout time.Duration,
+) witnessAnswers {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	answers := witnessAnswers{}
+	for witness, data := range callWitnesses(ctx, link, witnesses, generationService, message, generationClaimBytes) {
+		if len(data) == generationClaimBytes {
+			answers[witness] = s.decodeGenerationClaim(data)
+		}
 	}
-	answer := make([]byte, generationClaimBytes+ed25519.PublicKeySize)
-	byteCount, err := io.ReadFull(stream, answer)
-	if byteCount < generationClaimBytes {
-		return nil, err
-	}
-	return answer[:byteCount], nil
+	return answers
 }
 
 // fetchWitnessRecords returns the highest generation that the reachable members of config, or of a later contacts file,
@@ -209,92 +200,42 @@ func (s *settings) fetchWitnessRecords(
 	}
 	link := transport.NewLink(s.getTransportOptions(credentials))
 	link.SetMembers(config.ListAllMembers())
-	answers, signingKeys := s.askWitnesses(ctx, link, config, encodeGenerationQuery(0), generationTimeout)
-	for _, answer := range answers {
-		highest = max(highest, answer.generation)
+	answers := s.askWitnesses(ctx, link, s.listWitnesses(config), encodeGenerationQuery(0), generationTimeout)
+	keysContext, cancel := context.WithTimeout(ctx, generationTimeout)
+	defer cancel()
+	for _, data := range callWitnesses(keysContext, link, slices.Collect(maps.Keys(answers)), signingKeysService, nil,
+		maxSigningKeyCount*ed25519.PublicKeySize) {
+		for key := range slices.Chunk(data[:len(data)-len(data)%ed25519.PublicKeySize], ed25519.PublicKeySize) {
+			signingKeys = append(signingKeys, key)
+		}
 	}
-	return highest, signingKeys, ctx.Err()
+	return answers.findHighestClaim().generation, signingKeys, ctx.Err()
 }
 
 // serveGenerationClaims must be called before the link runs.
 func (n *node) serveGenerationClaims() {
-	witness := &generationWitness{
-		directory: filepath.Join(n.config.DataDirectory, "member-generations"),
-		getConfig: func() *consortium.Config { return n.service.GetProgress().Keyring.Config },
-	}
+	witness := &generationWitness{directory: filepath.Join(n.config.DataDirectory, "member-generations")}
 	n.link.HandleStream(generationService, witness.serveStream)
+	n.link.HandleStream(signingKeysService, n.serveSigningKeys)
 }
 
-// generationClaimant decides whether a restore may use its generation.
-type generationClaimant struct {
-	// exchange sends a claim or a query to all witnesses, and returns the answers that arrive within timeout.
-	exchange func(message []byte, timeout time.Duration) []generationClaim
-	encode   func(generationClaim) []byte
-	// isConfirmed reports that a witness has stored the claim.
-	isConfirmed bool
-}
-
-// findRival returns a claim that forbids own, or else stores own on the witnesses. The restore that reaches a witness
-// first keeps its generation: the second only queries, so no witness ever holds its claim. If two have reached
-// different witnesses, the earlier restore keeps it.
-func (c *generationClaimant) findRival(own generationClaim, queryTimeout time.Duration) (generationClaim, bool) {
-	isRival := func(answer generationClaim) bool { return answer.isRivalOf(own) }
-	if !c.isConfirmed {
-		answers := c.exchange(encodeGenerationQuery(own.generation), queryTimeout)
-		c.isConfirmed = slices.Contains(answers, own)
-		if index := slices.IndexFunc(answers, isRival); !c.isConfirmed && index >= 0 {
-			return answers[index], true
-		} else if len(answers) == 0 {
-			return generationClaim{}, false
+// serveSigningKeys sends each key as soon as it is read, because an archived configuration may be unavailable.
+func (n *node) serveSigningKeys(company string, stream net.Conn) {
+	ctx, cancel := context.WithTimeout(n.ctx, generationTimeout)
+	defer cancel()
+	_ = stream.SetDeadline(time.Now().Add(generationTimeout)) // The write reports a closed stream.
+	var previousKey ed25519.PublicKey
+	for epoch := int64(n.service.GetProgress().Keyring.Config.Epoch); epoch >= 0 && ctx.Err() == nil; epoch-- {
+		var config *consortium.Config
+		if n.replica.Query(ctx, func(query *replica.Query) (err error) {
+			config, err = query.GetEpochConfig(uint64(epoch))
+			return err
+		}) != nil {
+			continue
+		}
+		if member := config.GetAnyMember(company); member != nil && !member.SigningKey.Equal(previousKey) {
+			previousKey = member.SigningKey
+			_, _ = stream.Write(previousKey) // The caller takes the keys that arrive.
 		}
 	}
-	var rival generationClaim
-	for _, answer := range c.exchange(c.encode(own), generationTimeout) {
-		if answer.generation != own.generation || !isRival(answer) {
-			c.isConfirmed = true
-		} else if rival.generation == 0 || answer.restoreTime < rival.restoreTime {
-			rival = answer
-		}
-	}
-	return rival, rival.generation != 0 && (!c.isConfirmed || rival.restoreTime < own.restoreTime)
-}
-
-// repeatGenerationClaim runs until the node stops. It fails if a witness that the restore could not reach shows that
-// another restore has used the same generation, or a higher one.
-func (n *node) repeatGenerationClaim() error {
-	path := filepath.Join(n.config.DataDirectory, confirmedClaimFileName)
-	confirmedClaim, _ := os.ReadFile(path) // Without the file, the witnesses confirm the claim again.
-	for interval := minClaimInterval; ; interval = min(2*interval, maxClaimInterval) {
-		progress, list := n.service.GetProgress(), n.revocations.Load()
-		claim := generationClaim{uint64(len(progress.GenerationStarts)), unknownRestoreTime}
-		if list.Generation == claim.generation {
-			claim.restoreTime = uint64(list.RestoreTime.UnixNano())
-		}
-		encoded := n.encodeGenerationClaim(claim)
-		wasConfirmed := bytes.Equal(confirmedClaim, encoded)
-		claimant := generationClaimant{func(message []byte, timeout time.Duration) []generationClaim {
-			answers, _ := n.askWitnesses(n.ctx, n.link, progress.Keyring.Config, message, timeout)
-			return answers
-		}, n.encodeGenerationClaim, wasConfirmed}
-		if claim.generation > 1 {
-			rival, found := claimant.findRival(claim, min(minQueryTimeout+interval, generationTimeout))
-			if found && claim.restoreTime != unknownRestoreTime {
-				return n.stopForUsedGeneration(rival.generation)
-			}
-		}
-		if claimant.isConfirmed && !wasConfirmed {
-			confirmedClaim = encoded
-			_ = durable.WriteBytes(n.fs, path, encoded) // See the read above.
-		}
-		if !timing.Sleep(n.ctx, interval) {
-			return nil
-		}
-	}
-}
-
-func (n *node) stopForUsedGeneration(generation uint64) error {
-	n.service.Stop("its generation was used before")
-	err := fmt.Errorf("another company records that an earlier restore has used generation %d; restore the "+
-		"company with a higher generation, from a backup or from this node's %s", generation, n.getStorageDirectory())
-	return errors.Join(err, n.stateMachine.flushUpTo(n.ctx, n.stateMachine.GetAppliedIndex()))
 }

@@ -29,9 +29,11 @@ const (
 	readinessLeaderService = "readiness-leader"
 	// readinessObjectionService takes a proposal ID, and answers in the same way if the node could not vote after it.
 	readinessObjectionService = "readiness-objection"
-	leaderProbeTimeout        = 2 * time.Second
-	readinessTimeout          = 5 * time.Second
-	maxReadinessBytes         = 256
+	// canVoteService takes a proposal ID on the mesh, and answers 1 if the node could vote after it, or else 0.
+	canVoteService     = "readiness-can-vote"
+	leaderProbeTimeout = 2 * time.Second
+	readinessTimeout   = 5 * time.Second
+	maxReadinessBytes  = 256
 )
 
 func (n *node) openReadiness(credentials *pki.Credentials) {
@@ -96,6 +98,7 @@ func (n *node) openReadiness(credentials *pki.Credentials) {
 	n.link.HandleStream(readinessService, n.serveReadiness)
 	n.link.HandleStream(readinessLeaderService, n.serveLeaderProbe)
 	n.link.HandleStream(readinessObjectionService, n.serveReadinessObjection)
+	n.mesh.HandleStream(canVoteService, n.serveCanVote)
 }
 
 // canReachLeader reports whether a majority of the company's nodes confirms a leader within leaderProbeTimeout.
@@ -171,14 +174,43 @@ func readProposalID(stream net.Conn) (id governance.ProposalID, err error) {
 	return id, err
 }
 
+// canLeaderVoteAfter asks the company's leader, because only its keys and executable take part in the votes. If the
+// leader does not answer, as one of an earlier release does not, the result is this node's own.
+func (n *node) canLeaderVoteAfter(id governance.ProposalID) bool {
+	if leader := n.log.Status().Leader; leader != "" && leader != n.config.Name {
+		ctx, cancel := context.WithTimeout(n.ctx, leaderProbeTimeout)
+		defer cancel()
+		if stream, err := n.mesh.DialStream(ctx, leader, canVoteService); err == nil {
+			defer stream.Close()
+			defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
+			_, _ = stream.Write(id[:]) // The read reports a closed stream.
+			answer := make([]byte, 1)
+			if _, err := io.ReadFull(stream, answer); err == nil {
+				return answer[0] == 1
+			}
+		}
+	}
+	return n.readiness.CanVoteAfter(n.ctx, id)
+}
+
+func (n *node) serveCanVote(_ string, stream net.Conn) {
+	if id, err := readProposalID(stream); err == nil {
+		answer := []byte{0}
+		if n.readiness.CanVoteAfter(n.ctx, id) {
+			answer[0] = 1
+		}
+		_, _ = stream.Write(answer) // A failure means that the caller has gone.
+	}
+}
+
 func (n *node) serveReadinessObjection(_ string, stream net.Conn) {
-	if id, err := readProposalID(stream); err == nil && !n.readiness.CanVoteAfter(n.ctx, id) {
+	if id, err := readProposalID(stream); err == nil && !n.canLeaderVoteAfter(id) {
 		_, _ = stream.Write([]byte{1}) // A failure means that the caller has gone.
 	}
 }
 
 func (n *node) serveReadinessQuery(_ string, stream net.Conn) {
-	if id, err := readProposalID(stream); err == nil && n.readiness.CanVoteAfter(n.ctx, id) && n.canReachLeader() {
+	if id, err := readProposalID(stream); err == nil && n.canLeaderVoteAfter(id) && n.canReachLeader() {
 		_, _ = stream.Write([]byte{1}) // The caller takes a failure for a no.
 	}
 }

@@ -134,7 +134,7 @@ func (j *restoreJob) stageBackup(
 	if err != nil {
 		return err
 	}
-	list.Generation, list.RestoreTime = j.generation, time.Now().UTC()
+	list.Generation, list.RestoreTime, list.ActiveKey = j.generation, time.Now().UTC(), nil
 	return j.writeRevocations(j.stagingDirectory, list.merge(revocationList{RetiredKeys: j.signingKeys}))
 }
 

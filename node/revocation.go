@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"time"
@@ -43,11 +44,17 @@ func (n *node) maintainRevocations() error {
 				names = append(names, member.Name)
 			}
 		}
+		list.ActiveKey = n.updateActiveKey(list.ActiveKey)
+		activeKeys := []ed25519.PublicKey{list.ActiveKey}
 		for name, answer := range fetchRevocations(n.ctx, n.mesh, names) {
+			activeKeys = append(activeKeys, answer.ActiveKey)
 			// The first node may be gone, so one that does not know of the restore yet is asked again.
 			list = list.merge(answer.revocationList)
 			isMerged[name] = list.Generation >= status.Generation || time.Since(startTime) > restoreNoticeTimeout
 		}
+		// A node that was restored late, and reached no peer, lists the key with which the company signs by now.
+		list.RetiredKeys = slices.DeleteFunc(list.RetiredKeys,
+			func(key ed25519.PublicKey) bool { return containsKey(activeKeys, key) })
 		n.revocations.Store(&list)
 		// A failed write, as on a full disk, is repeated.
 		if encoded := list.encode(); !bytes.Equal(encoded, stored) &&

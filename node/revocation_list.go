@@ -32,8 +32,8 @@ const (
 	maxRevocationAnswerBytes = 16 << 20
 )
 
-// revocationList is what must outlast the company log, which a restore replaces. It only grows, so copies can be merged
-// in any order. It is immutable.
+// revocationList is what must outlast the company log, which a restore replaces. Copies can be merged in any order.
+// It is immutable.
 type revocationList struct {
 	// RemovalTimes holds the last removal of each node name.
 	RemovalTimes map[string]time.Time `json:"removal_times,omitempty"`
@@ -42,6 +42,8 @@ type revocationList struct {
 	// RestoreTime is when the first node was restored as Generation. Both are zero if no restore is known.
 	Generation  uint64    `json:"generation,omitempty"`
 	RestoreTime time.Time `json:"restore_time,omitzero"`
+	// ActiveKey is the last signing key of an epoch that this node could use since the restore. It is not merged.
+	ActiveKey ed25519.PublicKey `json:"active_key,omitempty"`
 }
 
 type revocationAnswer struct {
@@ -55,7 +57,7 @@ type revocationAnswer struct {
 }
 
 func (l revocationList) merge(other revocationList) revocationList {
-	merged := revocationList{map[string]time.Time{}, slices.Clone(l.RetiredKeys), l.Generation, l.RestoreTime}
+	merged := revocationList{map[string]time.Time{}, slices.Clone(l.RetiredKeys), l.Generation, l.RestoreTime, l.ActiveKey}
 	maps.Copy(merged.RemovalTimes, l.RemovalTimes)
 	for name, removalTime := range other.RemovalTimes {
 		if removalTime.After(merged.RemovalTimes[name]) {

@@ -61,3 +61,15 @@ func (n *node) listPublicSigningKeys() []ed25519.PublicKey {
 	keys, _ = n.removeRetiredKeys(keys)
 	return listPublicKeys(keys)
 }
+
+// updateActiveKey returns the key of the current epoch if the node has a restored company's ledger and may use it.
+// Otherwise it returns previous.
+func (n *node) updateActiveKey(previous ed25519.PublicKey) ed25519.PublicKey {
+	progress := n.service.GetProgress()
+	member, generation := progress.Keyring.Config.GetMember(n.config.Company), uint64(len(progress.GenerationStarts))
+	if member == nil || generation <= 1 || generation != n.getGeneration() || member.SigningKey.Equal(previous) ||
+		!containsKey(n.listPublicSigningKeys(), member.SigningKey) {
+		return previous
+	}
+	return member.SigningKey
+}

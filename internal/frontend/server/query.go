@@ -64,10 +64,15 @@ func (a *ledgerAPI) parseConsistency(request readRequest, sessionPosition string
 // parsePosition reads a position that is, or can come to be, in this company's ledger.
 func (a *ledgerAPI) parsePosition(field, text string) (ledger.Position, error) {
 	position, err := ledger.ParsePosition(text)
-	if err == nil {
-		_, err = a.service.GetProgress().ResolvePosition(position)
-	}
 	if err != nil {
+		return position, newInvalidArgument(field, err)
+	}
+	// The ledger of a node that is recovering may lack the company's latest generation.
+	availabilityErr := a.service.CheckAvailable()
+	if _, err := a.service.GetProgress().ResolvePosition(position); err != nil {
+		if availabilityErr != nil {
+			return position, convertError(availabilityErr)
+		}
 		return position, newInvalidArgument(field, err)
 	}
 	return position, nil

@@ -114,6 +114,17 @@ func TestStatementOfARestoredCompanyEnactsNoChangeThatEndsTheQuorum(t *testing.T
 	})
 }
 
+func TestStatementOfACompanyWhoseLeaderLacksItsKeyEnactsNoChangeThatEndsTheQuorum(t *testing.T) {
+	t.Parallel()
+	requireStaleStatementEnactsNothing(t, 3, func(o *outage, company *cluster.Company) {
+		ctx, node := newTestContext(t), company.Nodes[0]
+		require.NoError(t, o.Kill(ctx, node))
+		o.setKeyDirectory(node, o.Companies[0].Files.GetPath("common", "signing-keys"))
+		require.NoError(t, o.StartAndWait(ctx, node))
+		clustertest.TransferLeadership(t, o.Cluster, company.ProfileFile, node.Name)
+	})
+}
+
 func killMajority(o *outage, company *cluster.Company) {
 	require.NoError(o.t, o.Kill(newTestContext(o.t), company.Nodes[:len(company.Nodes)/2+1]...))
 }

@@ -3,8 +3,12 @@ package operations
 import (
 	"bytes"
 	"encoding/base64"
+	"fmt"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -217,6 +221,13 @@ func TestUsedGenerationTakesNoWriteWhileNoWitnessIsReachable(t *testing.T) {
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, output, company.Name+".3:") })
 }
 
+func (o *outage) setKeyDirectory(node *cluster.Node, directory string) {
+	text, err := os.ReadFile(node.ConfigFile)
+	require.NoError(o.t, err)
+	text = bytes.Replace(text, []byte("../common/signing-keys"), []byte(directory), 1)
+	require.NoError(o.t, os.WriteFile(node.ConfigFile, text, 0o600))
+}
+
 func TestNodeAddedAfterARestoreSignsOnlyWithKeysOfOtherMembers(t *testing.T) {
 	o := startWithBackups(t, "pbft")
 	ctx, company := newTestContext(t), o.Companies[0]
@@ -230,10 +241,7 @@ func TestNodeAddedAfterARestoreSignsOnlyWithKeysOfOtherMembers(t *testing.T) {
 	createNode := func(keyDirectoryName string) *cluster.Node {
 		added, err := o.CreateNode(company.Name)
 		require.NoError(t, err)
-		text, err := os.ReadFile(added.ConfigFile)
-		require.NoError(t, err)
-		text = bytes.Replace(text, []byte("../common/signing-keys"), []byte(o.getPath(keyDirectoryName)), 1)
-		require.NoError(t, os.WriteFile(added.ConfigFile, text, 0o600))
+		o.setKeyDirectory(added, o.getPath(keyDirectoryName))
 		return added
 	}
 	addLeader := func(node *cluster.Node) {
@@ -274,15 +282,18 @@ func TestNodeAddedAfterARestoreSignsOnlyWithKeysOfOtherMembers(t *testing.T) {
 	o.registerContainer(company)
 }
 
-// restoreWithoutApprovedKey lets governance approve a new signing key of the first company, and restores that company
-// without the key while absentNodes are down. It then copies the key back and starts all nodes.
-func (o *outage) restoreWithoutApprovedKey(absentNodes ...*cluster.Node) {
+// restoreWithoutApprovedKey lets governance approve keyCount new signing keys of the first company, and restores that
+// company without them while absentNodes are down. It then copies the keys back and starts all nodes.
+func (o *outage) restoreWithoutApprovedKey(keyCount int, absentNodes ...*cluster.Node) {
 	t, ctx, company := o.t, newTestContext(o.t), o.Companies[0]
 	keyDirectory := company.Files.GetPath("common/signing-keys")
 	require.NoError(t, os.CopyFS(o.getPath("original-keys"), os.DirFS(keyDirectory)))
+	for range keyCount - 1 {
+		o.rotateSigningKey(company)
+		o.registerContainer(company)
+	}
 	require.NoError(t, o.Kill(ctx, company.Nodes...))
-	o.runAs(company, "company", "rotate-key", "--dir", company.Files.Directory)
-	enactChange(t, o.Cluster, o.Companies[1:], "update-company", company.Files.GetPath(founding.MemberFileName))
+	o.rotateSigningKey(company)
 	require.NoError(t, os.Rename(keyDirectory, o.getPath("surviving-keys")))
 	require.NoError(t, os.Rename(o.getPath("original-keys"), keyDirectory))
 	require.NoError(t, o.Kill(ctx, absentNodes...))
@@ -293,21 +304,84 @@ func (o *outage) restoreWithoutApprovedKey(absentNodes ...*cluster.Node) {
 	require.NoError(t, o.StartAndWait(ctx, append(absentNodes, company.Nodes...)...))
 }
 
-func TestKeyFromBeforeARestoreIsRefusedIfItIsCopiedBackLater(t *testing.T) {
-	o := startWithBackups(t, "pbft")
-	company := o.Companies[0]
-	o.restoreWithoutApprovedKey()
-	o.waitForStatusText(company, "signing key of epoch 1")
-
+// rotateSigningKey lets the companies after the first approve a new signing key of company.
+func (o *outage) rotateSigningKey(company *cluster.Company) {
 	o.runAs(company, "company", "rotate-key", "--dir", company.Files.Directory)
-	enactChange(t, o.Cluster, o.Companies[1:], "update-company", company.Files.GetPath(founding.MemberFileName))
-	o.registerContainer(company)
+	enactChange(o.t, o.Cluster, o.Companies[1:], "update-company", company.Files.GetPath(founding.MemberFileName))
+}
+
+func TestKeyFromBeforeARestoreIsRefusedIfItIsCopiedBackLater(t *testing.T) {
+	t.Parallel()
+	for _, keyCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(keyCount, " keys"), func(t *testing.T) {
+			o := startWithBackups(t, "pbft")
+			company := o.Companies[0]
+			o.restoreWithoutApprovedKey(keyCount)
+			o.waitForStatusText(company, fmt.Sprint("signing key of epoch ", keyCount))
+			output := tryAs(t, o.Cluster, company, "container", "register", generateContainerNumber("TSTU"), "--timeout", "1m")
+			require.NotContains(t, output, "COMMITTED")
+			require.Contains(t, output, "PENDING")
+
+			o.rotateSigningKey(company)
+			o.registerContainer(company)
+		})
+	}
 }
 
 func TestKeyFromBeforeAnIsolatedRestoreIsRefusedIfItIsCopiedBackLater(t *testing.T) {
 	o := startWithBackups(t, "pbft")
 	company := o.Companies[0]
-	o.restoreWithoutApprovedKey(o.ListOtherNodes(company.Nodes)...)
+	o.restoreWithoutApprovedKey(1, o.ListOtherNodes(company.Nodes)...)
 	output := tryAs(t, o.Cluster, company, "container", "register", generateContainerNumber("TSTU"), "--timeout", "1m")
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, output, "COMMITTED") })
+}
+
+func TestLateRestoreThatReachesNoPeerRetiresNoKeyInUse(t *testing.T) {
+	o := startSpecWithBackups(t, cluster.Spec{CompanyCount: 4, NodeCount: 3})
+	ctx, company := newTestContext(t), o.Companies[0]
+	runningNodes, lateNode := company.Nodes[:2], company.Nodes[2]
+	require.NoError(t, os.Rename(o.getPath(company.Name), o.getPath("backup")))
+	require.NoError(t, o.Wipe(ctx, lateNode))
+	o.restoreNodes(runningNodes)
+	require.NoError(t, o.Start(ctx, runningNodes...))
+	for _, node := range runningNodes {
+		waitUntil(t, "the operator has vouched for "+node.Name, func() bool {
+			_, err := o.RunCommand(ctx, "node", "vouch", node.Name, "--disk-is-current", "--profile", company.ProfileFile)
+			return err == nil
+		})
+	}
+	require.NoError(t, o.StartAndWait(ctx, runningNodes...))
+	o.rotateSigningKey(company)
+	o.registerContainer(company)
+	waitForRevocations(t, "active_key", runningNodes...)
+
+	require.NoError(t, o.Kill(ctx, runningNodes...))
+	o.runAs(company, "backup", "restore", "--config", lateNode.ConfigFile, "--generation", "3")
+	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
+	for _, node := range []*cluster.Node{lateNode, runningNodes[0], runningNodes[1]} {
+		clustertest.TransferLeadership(t, o.Cluster, company.ProfileFile, node.Name)
+		o.requireOutput(company, "COMMITTED", "container", "register", generateContainerNumber("TSTU"), "--timeout", "1m")
+	}
+}
+
+func TestNodeThatAwaitsTheRestoredLedgerCallsNoPositionInvalid(t *testing.T) {
+	o := startSpecWithBackups(t, cluster.Spec{CompanyCount: 1, NodeCount: 3})
+	ctx, company := newTestContext(t), o.Companies[0]
+	require.NoError(t, os.Rename(o.getPath(company.Name), o.getPath("backup")))
+	o.restoreNodes(company.Nodes)
+	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
+	arguments := []string{"record", "put", "booking", "1", "--profile", company.ProfileFile}
+	position := runJSON[governanceOutput](t, o.Cluster, arguments...).Position
+	require.Contains(t, position, company.Name+".3:")
+	require.NoError(t, o.Kill(ctx, company.Nodes...))
+	require.NoError(t, o.Wipe(ctx, company.Nodes[2]))
+	require.NoError(t, o.Start(ctx, company.Nodes[2]))
+	waitUntil(t, "the node accepts connections", func() bool {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(company.Nodes[2].HTTPURL, "https://"))
+		return err == nil && connection.Close() == nil
+	})
+	for _, path := range []string{"/v1/receipt?position=", "/v1/records/booking?minimum_position="} {
+		response := clustertest.RequestHTTP(t, company.Nodes[2], company.Profile.Token, path+position, "")
+		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, response.Body)
+	}
 }
