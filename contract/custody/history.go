@@ -252,13 +252,20 @@ func (r *HistoryReader) project(
 }
 
 // ReadSubjectProjection returns a Projection in which the record of the entry at subjectIndex is as it stood at
-// lastIndex. It keeps only the entries that concern that one, so it reads any number of others.
+// lastIndex. It keeps only the entries that concern that one or can withdraw it, so it reads any number of others.
 func (r *HistoryReader) ReadSubjectProjection(number string, lastIndex, subjectIndex uint64) (*Projection, error) {
 	var entries []HistoryEntry
 	var meterErr error
-	meter := projectionMeter{reader: r, number: number}
+	meter, isReversed := projectionMeter{reader: r, number: number}, map[uint64]bool{}
 	err := HistoryAll.Walk(meter.readEntry, number, lastIndex, func(entry HistoryEntry) bool {
-		if entry.Index == lastIndex || (entry.Output.Reference == subjectIndex && entry.Operation.Kind != KindMovement) {
+		action := entry.Output.Action
+		if action == ActionReversed {
+			isReversed[entry.Output.Reference] = true
+		}
+		// Project needs the transfer of each reversal to find the custody that it withdraws.
+		mayWithdraw := action == ActionReversed || action == ActionAnnulled || isReversed[entry.Index]
+		refersToSubject := entry.Output.Reference == subjectIndex && entry.Operation.Kind != KindMovement
+		if entry.Index == lastIndex || refersToSubject || mayWithdraw {
 			entries, meterErr = append(entries, entry), meter.keepLastEntry()
 		}
 		if len(entries) > MaxScannedEntryCount {

@@ -114,10 +114,11 @@ func TestPollerDropsTheEventsOfAReversedVeryLongCustody(t *testing.T) {
 	correct(giver, registration, "STRP")
 	retracted := clustertest.Commit(t, holder, client.Movement(newPublicEvent("GTOT", "")))
 	correct(holder, retracted, "PICK")
-	correct(holder, clustertest.Commit(t, holder, client.Movement(newPublicEvent("GTIN", ""))), "DROP")
+	reversed := clustertest.Commit(t, holder, client.Movement(newPublicEvent("GTIN", "")))
+	correct(holder, reversed, "DROP")
 	exceedScanLimit(t, holder)
-	// Their retraction takes two pages.
-	const inspectionCount = 120
+	// The retraction takes three pages, the last of which starts over 100,000 entries before the reversal.
+	const inspectionCount = 199
 	inspection := client.Movement(newPublicEvent("INSP", ""))
 	clustertest.Commit(t, holder, slices.Repeat([]*nerovav1.Transaction{inspection}, inspectionCount)...)
 	follower := &poller{node: testCluster.Companies[1].Nodes[0], link: "/v2/events?limit=1000"}
@@ -130,6 +131,8 @@ func TestPollerDropsTheEventsOfAReversedVeryLongCustody(t *testing.T) {
 	proposal := clustertest.Commit(t, giver, client.Correct(&client.Custody{Container: containerNumber, Reverse: true}))
 	clustertest.Commit(t, holder,
 		client.ConfirmCorrection(&client.Custody{Container: containerNumber, Reference: proposal.Position}))
+	require.Equal(t, "STRP", joinTypeCodes(follower.pollEvents(t)))
+	correct(holder, reversed, "GTIN")
 	require.Equal(t, "STRP", joinTypeCodes(follower.pollEvents(t)))
 }
 
