@@ -64,6 +64,9 @@ func (p *pass) completeItem(ctx context.Context, next *item, hasSuccessor bool) 
 	if err == nil && container.Holder != "" {
 		err = p.readHistory(ctx, next, &container)
 	}
+	if concernsEntry(operation) && needsSealing(operation) && dependsOnCustody(operation, config) && next.readers == nil {
+		p.pinCorrection(next)
+	}
 	needsReaders := hasUnnamedReaders(operation, config) && !concernsEntry(operation)
 	if err != nil || (!hasSuccessor && !needsReaders) {
 		return err
@@ -188,7 +191,10 @@ func (p *pass) prepareCorrection(ctx context.Context, next *item, container *cus
 	isParty := target.Origin == p.Opener.Company || target.GetOtherParty() == p.Opener.Company
 	if isParty && target.Operation.Container == container.Number && needsSealing(operation) {
 		// The readers are those of this entry, so the correction must not apply to a later transfer.
-		if !custody.IsForecastIndex(index) {
+		// One of the same request has no index yet, and can still be rejected.
+		if custody.IsForecastIndex(index) {
+			operation.Company = cmp.Or(operation.Company, target.GetOtherParty())
+		} else {
 			operation.Reference = index
 		}
 		if err := p.chooseCorrectionReaders(next, container, &target); err != nil {

@@ -191,6 +191,30 @@ var preparationCases = map[string]func(s *scenario){
 			require.True(s.t, operation.IsRejectionExpected)
 		}
 	},
+	"correction of no transfer of the sender cannot commit after one": func(s *scenario) {
+		requirePinned := func(code string) {
+			result := s.reject(code, customs, client.Correct(&client.Custody{Seals: []string{"S2"}}))
+			s.requireReaders(result, customs)
+			if operation := s.readOperation(result); s.ruleVersion == consortium.RuleVersion2 {
+				require.Equal(s.t, customs, operation.Company)
+			} else {
+				require.True(s.t, operation.IsRejectionExpected)
+			}
+		}
+		requirePinned(custody.CodeUnknownContainer)
+		s.commit(carrier, client.Register(&client.Custody{}))
+		requirePinned(custody.CodeNotCorrectable)
+		s.commit(carrier, newHandoff(port, 2))
+		requirePinned(custody.CodeNotAuthorized)
+		s.commit(port, newHandoff(customs, 3))
+		s.reject(custody.CodeNotAuthorized, customs, client.Correct(&client.Custody{Company: customs, Remark: "x"}))
+	},
+	"correction of a transfer in its request cannot concern another company": func(s *scenario) {
+		s.startAtPort()
+		result := s.commit(port, newHandoff(customs, 5), client.Correct(&client.Custody{Seals: []string{"S2"}}))
+		s.requireReaders(result, port, customs)
+		require.Equal(s.t, customs, s.readOperation(result).Company)
+	},
 	"movement after an offer in one request": func(s *scenario) {
 		s.startAtPort()
 		s.requireReaders(s.commit(port, newHandoff(rival, 0), newMovement("GTOT", 2)), port, carrier)
@@ -354,6 +378,7 @@ func TestLateMovementFollowsTwoTransfersInOneRequest(t *testing.T) {
 	rejected := client.Cancel(&client.Custody{})
 	results := s.submit(port, newHandoff(carrier, 5), rejected, receive, newHandoff(customs, 8), newMovement("GTIN", 3),
 		newMovement("GTIN", 7))
+	require.Empty(t, results[0].Code+results[2].Code+results[3].Code)
 	for _, result := range results[4:] {
 		require.Empty(t, result.Code, result.Reason)
 		s.requireReaders(result, port, carrier)

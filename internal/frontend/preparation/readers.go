@@ -89,6 +89,17 @@ func (p *pass) pinRejection(operation *custody.Operation, container *custody.Con
 	}
 }
 
+// pinCorrection is pinRejection for next, which concerns no entry of which the sender is a party.
+func (p *pass) pinCorrection(next *item) {
+	switch operation := &next.operation; {
+	case p.hasRuleVersion3():
+		operation.IsRejectionExpected = true
+	case operation.Reference == 0:
+		// A correction takes no version, but no transfer has the sender as its other party.
+		next.readers, operation.Company = []string{operation.Company}, p.Opener.Company
+	}
+}
+
 // chooseReaders adds the other party of an operation that names none. The readers can decrypt a rejected entry too, so
 // a company is added only if the operation is going to concern it. container is the state before the operation.
 func (p *pass) chooseReaders(next *item, container *custody.Container, prediction *custody.Prediction) error {
