@@ -21,4 +21,5 @@ would depend on which fields the derivation covers.
 `expected_version` even if their details differ. Each dated transfer reads one row, and writes it if the time is that recent.
 
 **Tests.** `TestLiveReportIsNotRepeatedAfterARoundOfThreeCompanies`, `TestBothReportsOfAnAcceptedTransferAreNotRepeated`,
-`TestOnlyTheRepetitionOfAStandingLiveReportIsRejected`.
+`TestOnlyTheRepetitionOfAStandingLiveReportIsRejected`. On seeded sequences, `TestLiveReportsAndForecastsFollowTheModelOnRandomSequences` checks
+outcomes and readers on real nodes, and `TestForecastEqualsTheOutcomeOfEncryptedOperations` compares the forecast with the contract.

@@ -1,6 +1,8 @@
 package custody
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -59,4 +61,63 @@ func TestOvertakenMovementWithABoundIsNoLateMovement(t *testing.T) {
 	stale.EarliestTime = s.newDatedEvent(5).Time.UnixMilli
 	s.commit(port, newHandoff(customs, s.newDatedEvent(2)))
 	s.requireRejection(CodeNotHolder, port, stale)
+}
+
+// drawLiveOperation returns a random operation with details, whose event time is absent or one of a few recent ones.
+func (s scenario) drawLiveOperation(random *rand.Rand) Operation {
+	kinds := []Kind{KindHandoff, KindHandoff, KindHandoff, KindReceive, KindAccept, KindDecline, KindMovement, KindRemark}
+	operation := Operation{Kind: kinds[random.IntN(len(kinds))], Container: number}
+	if operation.Kind == KindHandoff || (operation.Kind == KindAccept && random.IntN(2) == 0) {
+		operation.Company = s.Config.Members[random.IntN(len(s.Config.Members))].Name
+	}
+	operation.Event = Event{
+		Type: []string{"", "GTIN", "GTOT"}[random.IntN(3)], Remark: fmt.Sprint("remark", random.IntN(2)),
+		OutsideParty: []string{"", "", "Jansen"}[random.IntN(3)],
+	}
+	if random.IntN(4) > 0 {
+		operation.Event.Time = s.getTimeBefore(time.Duration(random.IntN(3)-1) * time.Minute)
+	}
+	return operation
+}
+
+// The forecast runs plain details at its own indexes, and the contract runs mostly encrypted ones.
+func TestForecastEqualsTheOutcomeOfEncryptedOperations(t *testing.T) {
+	actions, codes := map[Action]bool{}, map[string]bool{}
+	for seed := range uint64(20) {
+		s, random := newScenario(t), rand.New(rand.NewPCG(seed, 0))
+		for range 400 {
+			sender := s.getContainer().Holder
+			if random.IntN(2) == 0 {
+				sender = s.Config.Members[random.IntN(len(s.Config.Members))].Name
+			}
+			forecast := s.newHistoryReader().StartForecast(s.GetReader(Name))
+			operations := make([]Operation, 1+random.IntN(3))
+			predictions := make([]Prediction, len(operations))
+			for offset := range operations {
+				var err error
+				operations[offset] = s.drawLiveOperation(random)
+				forecast.SkipTo(offset)
+				predictions[offset], err = forecast.Predict(sender, &operations[offset])
+				require.NoError(t, err)
+				forecast.Apply(&predictions[offset])
+			}
+			for offset, prediction := range predictions {
+				payload, err := operations[offset].AppendSealed(nil, Sender{}, &GroupKey{}, KeyReference{KeyIndex: 1})
+				if random.IntN(3) == 0 {
+					payload, err = operations[offset].Encode()
+				}
+				require.NoError(t, err)
+				_, outcome := s.Execute(sender, Name, payload)
+				require.Equal(t, prediction.Code, outcome.Code, "seed %d: %s", seed, outcome.Reason)
+				output, _ := DecodeOutput(outcome.Output) // It is zero for a rejection.
+				describe := func(o Output) string { return fmt.Sprintln(o.Action, o.Holder, o.Counterparty, o.Version) }
+				require.Equal(t, describe(prediction.Output), describe(output), "seed %d", seed)
+				actions[output.Action], codes[outcome.Code] = true, true
+			}
+			if random.IntN(50) == 0 {
+				s.Time += random.Int64N(30) * time.Minute.Milliseconds()
+			}
+		}
+	}
+	require.True(t, actions[ActionTransferred] && actions[ActionAccepted] && codes[CodeStaleEvent])
 }

@@ -165,7 +165,11 @@ func TestDefaultRuleVersionLacksTheFixesOfTheDraft(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScenarioWithVersion(t, consortium.RuleVersion2)
 			expected := prepare(s)
-			_, outcome := s.execute(expected.origin, expected.operation)
+			// A node sets these fields only under rule version 3.
+			operation := expected.operation
+			operation.IsRejectionExpected, operation.OmitsPrefixOwner, operation.TransferDistance = false, false, 0
+			_, outcome := s.execute(expected.origin, operation)
+			require.NotEqual(t, contract.CodeMalformed, outcome.Code)
 			knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected.code, outcome.Code) })
 		})
 	}

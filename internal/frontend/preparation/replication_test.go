@@ -63,9 +63,22 @@ func (o *outage) submitPending(node *cluster.Node, id, transactions string) {
 }
 
 func TestPendingHandoffWithAPastEventTimeIsReplicated(t *testing.T) {
+	t.Run("without details", func(t *testing.T) {
+		require.EqualValues(t, custody.AccessPublic, replicatePendingHandoff(t, "").DetailsAccess)
+	})
+	t.Run("with details", func(t *testing.T) {
+		entry := replicatePendingHandoff(t, `, "seals": ["S1"]`)
+		require.Equal(t, []string{"S1"}, entry.Transaction.GetHandoff().GetSeals())
+		require.EqualValues(t, custody.AccessDecrypted, entry.DetailsAccess)
+	})
+}
+
+// replicatePendingHandoff returns the receiver's view of a handoff with the JSON fields details, which was pending
+// when all nodes of its sender were killed.
+func replicatePendingHandoff(t *testing.T, details string) *nerovav1.Entry {
 	o := startOutage(t)
-	handoff := fmt.Sprintf(`{"handoff": {"container": %q, "to": %q, "event_time": %q, "seals": ["S1"]}}`,
-		outageContainer, o.other.Name, formatDay(2))
+	handoff := fmt.Sprintf(`{"handoff": {"container": %q, "to": %q, "event_time": %q%s}}`,
+		outageContainer, o.other.Name, formatDay(2), details)
 	o.submitPending(o.sender.Nodes[0], "handoff", handoff+`, {"put": {"key": "booking", "value": "shipped"}}`)
 	o.waitForStatus(o.sender.Nodes[1], "/v1/submit", formatSubmission("handoff", handoff), http.StatusConflict, "")
 
@@ -80,8 +93,7 @@ func TestPendingHandoffWithAPastEventTimeIsReplicated(t *testing.T) {
 	entry, err := clustertest.NewClient(t, o.other).GetEntry(t.Context(),
 		&nerovav1.GetEntryRequest{Position: position, MinimumPosition: position})
 	require.NoError(t, err)
-	require.Equal(t, []string{"S1"}, entry.Transaction.GetHandoff().GetSeals())
-	require.EqualValues(t, custody.AccessDecrypted, entry.DetailsAccess)
+	return entry
 }
 
 func TestPendingRequestsKeepTheirOrderAcrossNodes(t *testing.T) {
