@@ -93,15 +93,16 @@ const (
 	hasRejectionExpected
 	hasPrefixOwnerOmitted
 	hasTransferDistance
+	hasAnswersOffer
 
-	version3Bits = hasRejectionExpected | hasPrefixOwnerOmitted | hasTransferDistance
+	version3Bits = hasRejectionExpected | hasPrefixOwnerOmitted | hasTransferDistance | hasAnswersOffer
 )
 
 // fieldNames lists the fields in the order of their presence bits.
 var fieldNames = []string{
 	"container", "company", "expected version", "event", "deadline", "offer expiry", "reference", "as marked",
 	"reverse", "immediate", "hold scope", "receiver reports", "clear fields", "earliest time", "proof",
-	"readers or visibility", "rejection expected", "prefix owner omitted", "transfer distance",
+	"readers or visibility", "rejection expected", "prefix owner omitted", "transfer distance", "answers offer",
 }
 
 const (
@@ -205,6 +206,9 @@ type Operation struct {
 	// TransferDistance replaces Reference in a late movement whose transfer is that many transactions earlier in the
 	// same request, and so has neither an index nor a proof yet.
 	TransferDistance uint64
+	// AnswersOffer means that the node has set Company to the holder whose offer the operation answers. It must then not
+	// answer a request of Company, even if the sender has become the holder.
+	AnswersOffer bool
 }
 
 // HasThirdPartyOwner reports whether the prefix of the container is reserved for neither sender nor Company.
@@ -306,7 +310,7 @@ func (o *Operation) getPresenceBits() uint64 {
 		selectBit(len(o.Proof) > 0, hasProof) |
 		selectBit(len(o.Readers) > 0 || o.Visibility != VisibilityInvolved, hasAudience) |
 		selectBit(o.IsRejectionExpected, hasRejectionExpected) | selectBit(o.OmitsPrefixOwner, hasPrefixOwnerOmitted) |
-		selectBit(o.TransferDistance != 0, hasTransferDistance)
+		selectBit(o.TransferDistance != 0, hasTransferDistance) | selectBit(o.AnswersOffer, hasAnswersOffer)
 }
 
 // getAllowedBits returns the fields that the kind takes under ruleVersion.
@@ -324,7 +328,11 @@ func (k Kind) getAllowedBits(ruleVersion int) uint64 {
 		switch k {
 		case KindMovement:
 			allowed |= hasTransferDistance
-		case KindAccept, KindReceive:
+		case KindAccept:
+			allowed |= hasProof | hasAnswersOffer
+		case KindDecline:
+			allowed |= hasAnswersOffer
+		case KindReceive:
 			allowed |= hasProof
 		default:
 		}

@@ -128,7 +128,7 @@ func (e *execution) answer() contract.Outcome {
 	container, offer := &e.container, e.container.Offer
 	isCancel := e.operation.Kind == KindCancel
 	switch giver := e.operation.Company; {
-	case container.flags.has(flagRequests) && (e.Origin == container.Holder) != isCancel:
+	case container.flags.has(flagRequests) && (e.Origin == container.Holder) != isCancel && !e.operation.AnswersOffer:
 		return e.answerRequest()
 	case offer.Index == 0:
 		return contract.Reject(CodeNoOffer, "%s is not on offer", container.Number)

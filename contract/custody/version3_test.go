@@ -110,6 +110,17 @@ var version3Fixes = map[string]func(s scenario) expectation{
 		s.Config.GetMember(insurer).Prefixes = []string{number[:4]}
 		return expectation{CodeReadersChanged, carrier, Operation{Kind: KindHandoff, Company: port, OmitsPrefixOwner: true}}
 	},
+	"answer is overtaken by another holder's offer": func(s scenario) expectation {
+		s.commit(carrier, newHandoff(insurer, Event{}))
+		acceptance := Operation{Kind: KindAccept}
+		if s.Config.HasRuleVersion(consortium.RuleVersion3) {
+			acceptance.Company, acceptance.AnswersOffer = carrier, true
+		}
+		s.commit(carrier, Operation{Kind: KindCancel})
+		s.commit(carrier, newHandoff(port, Event{}))
+		s.commit(port, newHandoff(insurer, Event{}))
+		return expectation{CodeNotHolder, insurer, acceptance}
+	},
 	"expired proposal keeps its rows": func(s scenario) expectation {
 		s.commit(carrier, newHandoff(port, Event{}))
 		index, _ := s.commit(carrier, s.newCorrection(0, Event{Remark: "dent"}))
@@ -269,6 +280,16 @@ func TestBothReportsOfAnAcceptedTransferAreNotRepeated(t *testing.T) {
 			s.commit(carrier, newHandoff(insurer, Event{}))
 			s.requireRejection(CodeStaleEvent, insurer, answer)
 		}
+	}
+}
+
+func TestAnswerToAnOfferAnswersNoRequest(t *testing.T) {
+	s := newScenarioWithVersion(t, consortium.RuleVersion3)
+	s.commit(carrier, newHandoff(insurer, Event{}))
+	s.commit(insurer, Operation{Kind: KindAccept, Company: carrier, AnswersOffer: true})
+	s.commit(carrier, Operation{Kind: KindReceive})
+	for _, kind := range []Kind{KindAccept, KindDecline} {
+		s.requireRejection(CodeNoOffer, insurer, Operation{Kind: kind, Company: carrier, AnswersOffer: true})
 	}
 }
 

@@ -302,6 +302,17 @@ var preparationCases = map[string]func(s *scenario){
 }
 
 var version3Cases = map[string]func(s *scenario){
+	"answer names the holder that can read it": func(s *scenario) {
+		s.startAtPort()
+		for _, newAnswer := range []func(*client.Custody) *nerovav1.Transaction{client.Decline, client.Accept} {
+			s.commit(port, client.Handoff(&client.Custody{To: rival}))
+			result := s.commit(rival, newAnswer(&client.Custody{Remark: "dent"}))
+			s.requireReaders(result, rival, port)
+			operation := s.readOperation(result)
+			require.Equal(s.t, port, operation.Company)
+			require.True(s.t, operation.AnswersOffer)
+		}
+	},
 	"contract checks what the choice of readers assumed": func(s *scenario) {
 		hold := s.reject(custody.CodeUnknownContainer, customs, client.Hold(&client.Custody{Remark: "x"}))
 		require.True(s.t, s.readOperation(hold).IsRejectionExpected)

@@ -128,6 +128,9 @@ func (p *pass) chooseReaders(next *item, container *custody.Container, predictio
 	case kind == custody.KindReceive:
 		// The report must not take the container from a later holder, which could not read it.
 		operation.Company = container.Holder
+	case (kind == custody.KindAccept || kind == custody.KindDecline) && p.hasRuleVersion3():
+		// The same holds for an answer. Without AnswersOffer, Company could select a later request instead.
+		operation.Company, operation.AnswersOffer = container.Holder, true
 	case kind != custody.KindMovement:
 		next.readers = []string{cmp.Or(prediction.Output.Counterparty, container.Holder)}
 	}
