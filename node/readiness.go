@@ -72,10 +72,9 @@ func (n *node) openReadiness(credentials *pki.Credentials) {
 			return err
 		},
 		ProbeReady: func(ctx context.Context, member consortium.Member, id governance.ProposalID) error {
-			if err := requestObjection(ctx, member, readinessLeaderService, nil); err != nil {
-				return err
-			}
-			return requestObjection(ctx, member, readinessObjectionService, id[:])
+			return collectObjections(id, func(service string, request []byte) error {
+				return requestObjection(ctx, member, service, request)
+			})
 		},
 		Query: func(ctx context.Context, member consortium.Member, id governance.ProposalID) error {
 			stream, err := dialMember(ctx, member, readinessQueryService)
@@ -99,6 +98,14 @@ func (n *node) openReadiness(credentials *pki.Credentials) {
 	n.link.HandleStream(readinessLeaderService, n.serveLeaderProbe)
 	n.link.HandleStream(readinessObjectionService, n.serveReadinessObjection)
 	n.mesh.HandleStream(canVoteService, n.serveCanVote)
+}
+
+// collectObjections calls both objection services concurrently, because they share the timeout of one probe.
+func collectObjections(id governance.ProposalID, requestObjection func(service string, request []byte) error) error {
+	leaderResult := make(chan error, 1)
+	go func() { leaderResult <- requestObjection(readinessLeaderService, nil) }()
+	err := requestObjection(readinessObjectionService, id[:])
+	return errors.Join(err, <-leaderResult)
 }
 
 // canReachLeader reports whether a majority of the company's nodes confirms a leader within leaderProbeTimeout.

@@ -1,13 +1,34 @@
 package node
 
 import (
+	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
 	"github.com/nerova-freight/ledger/internal/network/identity"
 )
+
+func TestObjectionsTakeTheTimeOfOneStream(t *testing.T) {
+	const streamTime = 3 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		for _, objectingService := range []string{"", readinessLeaderService, readinessObjectionService} {
+			startTime := time.Now()
+			err := collectObjections(governance.ProposalID{}, func(service string, _ []byte) error {
+				if time.Sleep(streamTime); service == objectingService {
+					return errors.New("objection")
+				}
+				return nil
+			})
+			require.Equal(t, objectingService != "", err != nil)
+			require.Equal(t, streamTime, time.Since(startTime))
+		}
+	})
+}
 
 func TestCompanyIsNotReadyForRulesThatAConnectedNodeLacks(t *testing.T) {
 	members := make([]companylog.MemberStatus, 2)
