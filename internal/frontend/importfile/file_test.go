@@ -1,6 +1,7 @@
 package importfile
 
 import (
+	"runtime"
 	"strings"
 	"testing"
 
@@ -190,4 +191,14 @@ func FuzzParse(f *testing.F) {
 			require.True(t, row.Shared.Container != "" || row.Error != "")
 		}
 	})
+}
+
+func TestLongHeaderCellIsNotReadAgainForEachRow(t *testing.T) {
+	const headerCellBytes, rowCount = 20_000, 1000
+	text := "Note" + strings.Repeat(" ", headerCellBytes) + "X,container\n" + strings.Repeat("a,CSQU3054383\n", rowCount)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	require.Len(t, parseText(t, text, &options{}).Rows, rowCount)
+	runtime.ReadMemStats(&after)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(headerCellBytes*rowCount))
 }

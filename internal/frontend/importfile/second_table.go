@@ -33,7 +33,7 @@ func (t *table) checkSingleTable(containerNames []string) error {
 	containerNames = slices.Concat(containerNames, []string{fieldContainer}, headerSynonyms[fieldContainer])
 	for index := 0; index+1 < len(t.rows); index++ {
 		candidate, next := t.rows[index], t.rows[index+1]
-		if isSameHeader(candidate.cells, t.header.cells) || isSameHeader(next.cells, t.header.cells) {
+		if t.isHeader(candidate.cells) || t.isHeader(next.cells) {
 			continue
 		}
 		isContainerColumn := func(column int) bool {

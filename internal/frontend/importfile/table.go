@@ -128,7 +128,9 @@ func normalizeName(name string) string {
 
 // table is the header of a CSV file and the records below it.
 type table struct {
-	header         record
+	header record
+	// headerNames holds the normalized cells of header.
+	headerNames    []string
 	rows           []record
 	containerIndex int
 	// hasSynonym reports that the container column was found by one of its synonyms.
@@ -174,6 +176,9 @@ func readTable(text []byte, columnNames map[string]string) (*table, error) {
 		return nil, fmt.Errorf("line %d has %d columns, limit %d", header.line, len(header.cells), maxColumnCount)
 	}
 	found := &table{header: header, rows: readRecords(text, delimiter, len(text))}
+	for _, cell := range header.cells {
+		found.headerNames = append(found.headerNames, normalizeName(cell))
+	}
 	indexes := findColumns(header.cells, containerNames[0])
 	if indexes == nil {
 		indexes = findColumns(header.cells, containerNames...)
@@ -185,11 +190,11 @@ func readTable(text []byte, columnNames map[string]string) (*table, error) {
 		return nil, err
 	}
 	for index := 1; index < len(found.rows); index++ {
-		found.rows[index].followsHeader = isSameHeader(found.rows[index-1].cells, header.cells)
+		found.rows[index].followsHeader = found.isHeader(found.rows[index-1].cells)
 	}
 	found.rows = slices.DeleteFunc(found.rows, func(row record) bool {
 		// A header can repeat, as in joined files and printed reports.
-		return (row.line < header.line && !found.isDataRow(row)) || isSameHeader(row.cells, header.cells)
+		return (row.line < header.line && !found.isDataRow(row)) || found.isHeader(row.cells)
 	})
 	for _, row := range slices.Backward(found.rows) {
 		if len(found.footerLines) == maxHeaderSearchCount || !isFooterRow(row, found.containerIndex) {
@@ -218,13 +223,12 @@ func checkSingleColumn(header record, field string, indexes []int) error {
 		header.line, indexes[0]+1, header.cells[indexes[0]], indexes[1]+1, header.cells[indexes[1]], field)
 }
 
-// isSameHeader ignores the empty cells that only one of the two has at its end.
-func isSameHeader(left, right []string) bool {
-	if len(left) > len(right) {
-		left, right = right, left
-	}
-	isSameName := func(left, right string) bool { return left == right || normalizeName(left) == normalizeName(right) }
-	return len(left) > 0 && slices.EqualFunc(left, right[:len(left)], isSameName) && countValues(right[len(left):]) == 0
+// isHeader reports whether cells repeat the header. It ignores the empty cells that only one of the two has at its end.
+func (t *table) isHeader(cells []string) bool {
+	count := min(len(cells), len(t.headerNames))
+	isSameName := func(cell, name string) bool { return normalizeName(cell) == name }
+	return count > 0 && slices.EqualFunc(cells[:count], t.headerNames[:count], isSameName) &&
+		countValues(cells[count:])+countValues(t.header.cells[count:]) == 0
 }
 
 // checkEnclosedRows fails if a quoted cell of row contains a line that is a row itself. Two stray quotes,
