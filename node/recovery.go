@@ -39,7 +39,7 @@ func (a *adminAPI) AcceptRecoveryPlan(
 	ctx context.Context, request *nerovav1.AcceptRecoveryPlanRequest,
 ) (*nerovav1.AdminResponse, error) {
 	var plan recovery.Plan
-	if err := strict.DecodeJSON(request.GetPlan(), &plan); err != nil {
+	if err := strict.DecodeRequestJSON(request.GetPlan(), &plan); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "plan: %v", err)
 	}
 	return a.runChange(ctx, "accept recovery plan", a.node.config.Company, func(ctx context.Context) error {
@@ -52,7 +52,7 @@ func (a *adminAPI) ApplyRecovery(
 ) (*nerovav1.AdminResponse, error) {
 	var plan recovery.Plan
 	certificate, err := ledger.DecodeCertificate(request.GetCertificate())
-	if err := errors.Join(err, strict.DecodeJSON(request.GetPlan(), &plan)); err != nil {
+	if err := errors.Join(err, strict.DecodeRequestJSON(request.GetPlan(), &plan)); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "plan or certificate: %v", err)
 	}
 	return a.runChange(ctx, "apply recovery", a.node.config.Company, func(ctx context.Context) error {

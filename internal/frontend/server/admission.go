@@ -10,6 +10,8 @@ import (
 const (
 	// exemptHeaderBytes of each call are not charged, so that large headers cannot keep ordinary calls out.
 	exemptHeaderBytes = 2 << 10
+	// exemptAnonymousHeaderBytes cover the headers of a browser.
+	exemptAnonymousHeaderBytes = 8 << 10
 	// headerFieldBytes is charged for a header field besides its name and value.
 	headerFieldBytes = 64
 	// anonymousRequestBytes is charged for a request that is not a call, besides its headers.
@@ -74,17 +76,20 @@ func (s *Server) admitRequest(handler http.Handler) http.Handler {
 	})
 }
 
-// serveAnonymous runs handler for a request that is not a call. One request of each connection is not charged, so that
-// no client can keep a health check out. If there is no memory for a further one, it resets the HTTP/2 stream, because
-// a refusal would wait for the client as well.
+// serveAnonymous runs handler for a request that is not a call. One request of each connection is not charged unless
+// its headers are large, so that no client can keep a health check out. If there is no memory for another, it resets
+// the stream or closes the connection, because a refusal would wait for the client as well.
 func (s *Server) serveAnonymous(
 	handler http.Handler, writer http.ResponseWriter, request *http.Request, headerBytes int,
 ) {
 	socket := request.Context().Value(connectionKey{}).(*connection)
 	defer socket.anonymousCount.Add(-1)
-	if socket.anonymousCount.Add(1) > 1 {
+	if socket.anonymousCount.Add(1) > 1 || headerBytes > exemptAnonymousHeaderBytes {
 		reserved, err := s.budget.anonymous.tryReserve(anonymousRequestBytes + headerBytes)
 		if err != nil {
+			if request.ProtoMajor == 1 {
+				_ = socket.Close() // net/http would keep the request until it has read the body.
+			}
 			panic(http.ErrAbortHandler)
 		}
 		defer reserved.release()

@@ -54,6 +54,25 @@ func TestLargeHeadersAreChargedUntilTheirCallEnds(t *testing.T) {
 	require.Eventually(t, func() bool { return getStatusCode() == http.StatusOK }, time.Minute, time.Millisecond)
 }
 
+func TestLargeHeadersWithoutACredentialAreCharged(t *testing.T) {
+	server := startTestServer(t, func(server *Server) {
+		_, err := server.budget.anonymous.tryReserve(server.budget.anonymous.limitBytes)
+		require.NoError(t, err)
+	})
+	sendRequest := func(fieldCount int) error {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+server.httpAddress+"/", nil)
+		require.NoError(t, err)
+		request.Header["A"] = make([]string, fieldCount)
+		response, err := (&http.Transport{TLSClientConfig: server.tlsConfig, DisableKeepAlives: true}).RoundTrip(request)
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	}
+	require.NoError(t, sendRequest(20))
+	require.Error(t, sendRequest(10_000))
+}
+
 func TestUnreadResponsesWithoutACredentialAreBounded(t *testing.T) {
 	for _, path := range []string{"/openapi.json", "/v1/status", "/unknown"} {
 		server := startTestServer(t, func(server *Server) {

@@ -160,7 +160,7 @@ func appendGovernance(buffer []byte, kind governance.Kind, arguments *nerovav1.G
 	operation := governance.Operation{Kind: kind, Epoch: arguments.Epoch}
 	var err error
 	if kind == governance.KindPropose {
-		if err = strict.DecodeJSON(arguments.Change, &operation.Change); err != nil {
+		if err = strict.DecodeRequestJSON(arguments.Change, &operation.Change); err != nil {
 			return nil, fmt.Errorf("change is not a valid JSON change: %w", err)
 		}
 		if err := checkAuthorities(&operation.Change); err != nil {

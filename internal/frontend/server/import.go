@@ -53,7 +53,6 @@ func (a *ledgerAPI) Import(ctx context.Context, request *nerovav1.ImportRequest)
 	if err != nil {
 		return nil, convertError(err)
 	}
-	current.releaseRequest()
 	consistency, err := a.parseConsistency(linearizableRead, getMetadata(ctx, nerovav1.MinimumPositionHeader))
 	if err == nil {
 		err = a.waitForConsistency(ctx, consistency)
@@ -149,13 +148,12 @@ func checkImportRequest(request *nerovav1.ImportRequest) error {
 func readImportRows(ctx context.Context, request *nerovav1.ImportRequest) (*nerovav1.ImportLayout, error) {
 	current := getCall(ctx)
 	reserveMemory := func(byteCount int) error {
-		pool := current.budget.imports
 		// The rest of the pool is for records and waiting reports, whose size is not known yet.
-		if limitBytes := pool.limitBytes * 3 / 4; byteCount > limitBytes {
+		if limitBytes := current.budget.imports.limitBytes * 3 / 4; byteCount > limitBytes {
 			return status.Errorf(codes.InvalidArgument, "the import needs about %d MiB of memory, limit %d; "+
 				"split the file, or use \"nerova import\", which does so", byteCount>>20, limitBytes>>20)
 		}
-		return convertError(current.reserveResponse(ctx, pool, byteCount))
+		return convertError(current.reserveImport(ctx, byteCount, request))
 	}
 	if request.Waiting || len(request.Rows) > 0 {
 		byteCount := 2 * request.SizeVT()
@@ -173,6 +171,31 @@ func readImportRows(ctx context.Context, request *nerovav1.ImportRequest) (*nero
 	}
 	request.File, request.Rows = nil, file.Rows
 	return file.Layout, nil
+}
+
+// reserveImport moves the charge for request to byteCount of the pool of imports. It holds no memory that a private
+// write needs while it waits.
+func (c *call) reserveImport(ctx context.Context, byteCount int, request *nerovav1.ImportRequest) (err error) {
+	c.releaseResponse()
+	c.response, err = c.budget.imports.tryReserve(byteCount)
+	if err == nil {
+		c.releaseRequest()
+		return nil
+	}
+	heldBytes := byteCount
+	if len(request.File) > 0 {
+		heldBytes = 2 * len(request.File) // the file and its decoded text
+	}
+	if heldBytes > c.budget.waitingImports.limitBytes {
+		return err
+	}
+	waiting, err := c.budget.waitingImports.tryReserve(heldBytes)
+	if err != nil {
+		return err
+	}
+	defer waiting.release()
+	c.releaseRequest()
+	return c.reserveResponse(ctx, c.budget.imports, byteCount)
 }
 
 // importNode implements importer.Node for one call.

@@ -22,7 +22,7 @@ func checkKeyEndorsements(progress *replica.Progress, transaction *nerovav1.Tran
 		return nil // A proposal of an earlier epoch is a retry, or is rejected.
 	}
 	var change governance.Change
-	if err := strict.DecodeJSON(proposal.Change, &change); err != nil {
+	if err := strict.DecodeRequestJSON(proposal.Change, &change); err != nil {
 		return err
 	}
 	return change.CheckEndorsements(progress.Keyring.Config)

@@ -38,11 +38,13 @@ type memoryBudget struct {
 	// forwardedPages holds the pages that other nodes have asked for. Those nodes hold memory of their own pages
 	// meanwhile, so with one pool the nodes would wait for each other.
 	forwardedPages *memoryPool
+	// waitingImports holds the requests that wait for imports, as they can throughout an outage of other companies.
+	waitingImports *memoryPool
 }
 
 func newMemoryBudget() *memoryBudget {
 	return &memoryBudget{
-		received:  newReceiveBudget(232 << 20),
+		received:  newReceiveBudget(208 << 20),
 		headers:   newMemoryPool("large headers", 16<<20),
 		anonymous: newMemoryPool("requests without a credential", 8<<20),
 		decoding:  newMemoryPool("requests being decoded", 128<<20),
@@ -54,6 +56,7 @@ func newMemoryBudget() *memoryBudget {
 		pages:          newMemoryPool("pages", 136<<20),
 		forwardedPages: newMemoryPool("pages for other nodes", 24<<20),
 		imports:        newMemoryPool("imports", 192<<20),
+		waitingImports: newMemoryPool("waiting imports", 24<<20),
 		receipts:       newMemoryPool("receipts", 256<<20),
 	}
 }

@@ -29,6 +29,18 @@ func DecodeJSON(data []byte, target any) error {
 	return err
 }
 
+// maxRequestObjectCount is far above the objects of a recovery plan for the largest consortium.
+const maxRequestObjectCount = 10_000
+
+// DecodeRequestJSON is DecodeJSON for a document in an API request. It limits the objects, because one of two bytes can
+// take hundreds once it is decoded.
+func DecodeRequestJSON(data []byte, target any) error {
+	if count := bytes.Count(data, []byte("{")); count > maxRequestObjectCount {
+		return fmt.Errorf("the document has %d opening braces, limit %d", count, maxRequestObjectCount)
+	}
+	return DecodeJSON(data, target)
+}
+
 // findLine returns the number of the line in which the first byteCount bytes of data end.
 func findLine(data []byte, byteCount int64) int {
 	return 1 + bytes.Count(data[:min(max(byteCount-1, 0), int64(len(data)))], []byte("\n"))

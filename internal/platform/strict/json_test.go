@@ -2,6 +2,7 @@ package strict
 
 import (
 	"encoding/json"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,4 +44,12 @@ func FuzzDecode(f *testing.F) {
 			require.Equal(t, lenient, strict)
 		}
 	})
+}
+
+func TestRequestDocumentHasALimitedObjectCount(t *testing.T) {
+	decode := func(childCount int) error {
+		return DecodeRequestJSON([]byte(`{"children":[{}`+strings.Repeat(",{}", childCount-1)+"]}"), &document{})
+	}
+	require.NoError(t, decode(maxRequestObjectCount-1))
+	require.ErrorContains(t, decode(maxRequestObjectCount), "10001 opening braces, limit 10000")
 }

@@ -1,0 +1,14 @@
+# Many small header fields exhausted a node
+
+**Found by** an independent model that tested the memory limits.
+
+**Symptom.** 3,200 connections without a credential, each with 10,000 empty header fields and a late body, took a node past 4 GiB.
+
+**Cause.** The first such request of a connection was not charged, and its header map takes over 1 MB.
+
+**Fix.** It is charged if its headers exceed 8 KiB. Without room, the node closes the socket. Aborting the handler alone did not help,
+because `net/http` then waits for the body.
+
+**Open.** By reading: `net/http` holds headers that never end for up to 10 s, before any handler could charge them.
+
+**Test.** `TestLargeHeadersWithoutACredentialAreCharged`.
