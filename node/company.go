@@ -51,6 +51,7 @@ func (n *node) openCompanyLog() (err error) {
 		n.service.HandleCertified(sharedSize)
 	})
 	n.mesh.Handle(channelDiskFull, n.disks.handleReport)
+	n.mesh.HandleProgress(n.log.NotifyPartialMessage)
 	n.mesh.HandleConnectionChange(func(peer string, isConnected bool) {
 		if !isConnected {
 			n.log.NotifyDisconnected(peer)

@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"crypto/rand"
 	"strings"
 	"testing"
 	"time"
@@ -51,6 +52,18 @@ func TestSaturatedLinksAreNamedAndStopNoOtherCompany(t *testing.T) {
 	}
 	require.NoError(t, c.SetBandwidth(c.newContext(), c.ListNodes(), c.ListNodes(), 0))
 	require.NoError(t, load.Wait())
+}
+
+// The request takes 2 s on each link, which is four election timeouts.
+func TestLargeRequestCommitsOnSlowLinksInsideACompany(t *testing.T) {
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}, useDefaultConfig)
+	sender := c.connectToNode(c.findRole(c.Companies[0], "follower"))
+	nodes := c.ListNodes()
+	require.NoError(t, c.SetBandwidth(c.newContext(), nodes[:1], nodes[1:], 500_000))
+	require.NoError(t, c.SetBandwidth(c.newContext(), nodes[1:2], nodes[2:], 500_000))
+	value := make([]byte, 1_000_000)
+	_, _ = rand.Read(value) // Compression must not shorten the transfer.
+	c.commit(sender, client.Put("key", value))
 }
 
 func TestSenderOfCostlyMessagesStopsNoWrite(t *testing.T) {

@@ -20,6 +20,8 @@ type electionState struct {
 	leader              string
 	isLeaderEstablished bool
 	lastContactTime     time.Time
+	// partialMessageDuration is how long the leader's only contact has been an incomplete message.
+	partialMessageDuration time.Duration
 	// timeout is the election timeout that the leader last announced, or zero.
 	timeout time.Duration
 	// unheardCount is the number of consecutive heartbeats whose sender had not heard this node.
@@ -108,7 +110,7 @@ func (c *Core) shortenElectionTimeout() {
 
 func (c *Core) recordLeaderContact(leader string) {
 	e := &c.election
-	e.leader, e.lastContactTime = leader, c.now
+	e.leader, e.lastContactTime, e.partialMessageDuration = leader, c.now, 0
 	e.challenge++
 	e.campaign, e.handover = nil, handover{}
 	e.hasYielded, e.hasWaitedAfterPause = false, false

@@ -20,6 +20,8 @@ type electionTimer struct {
 	deadline          time.Time
 	// preVoteCount and voteCount are the phases that this node has entered since it last heard a leader.
 	preVoteCount, voteCount int
+	// messageTimeoutCount is the number of leaders that this process gave up during an incomplete message.
+	messageTimeoutCount int
 }
 
 // resetBackoff restores the shortest timeouts.

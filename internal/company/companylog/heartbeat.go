@@ -97,7 +97,12 @@ func (c *Core) handleHeartbeatReply(from string, reply *heartbeatReply) {
 		return
 	}
 	follower := l.findPeer(from)
-	if follower == nil || reply.round == 0 || reply.round < follower.round {
+	if follower != nil && reply.round == 0 {
+		// The follower is receiving a slow message, so it is neither silent nor stalled. No round is confirmed.
+		follower.lastContactTime, follower.progressTime = c.now, c.now
+		return
+	}
+	if follower == nil || reply.round < follower.round {
 		return
 	}
 	if c.conflictsWithFollower(reply.commit) {

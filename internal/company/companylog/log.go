@@ -137,6 +137,13 @@ func (l *Log) NotifyDisconnected(node string) {
 	l.core.NotifyDisconnected(node)
 }
 
+// NotifyPartialMessage reports that more bytes of a message from node have arrived; see Core.NotifyPartialMessage.
+func (l *Log) NotifyPartialMessage(node string) {
+	l.mutex.Lock()
+	defer l.unlockAfterStep()
+	l.core.NotifyPartialMessage(node)
+}
+
 // NotifyClientActivity reports a request that node forwarded; see Core.NotifyClientActivity.
 func (l *Log) NotifyClientActivity(node string) {
 	l.mutex.Lock()

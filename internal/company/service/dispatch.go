@@ -18,6 +18,8 @@ const (
 	maxMessageBytes = 1 << 20
 	// A request that seems lost is sent again after resendInterval.
 	resendInterval = 2 * time.Second
+	// A record may spend one second in transit for each slowLinkBytesPerSecond, times the number of its copies.
+	slowLinkBytesPerSecond = 512 << 10
 )
 
 // Dispatch holds request records for the intake of Leader, which may be this node.
@@ -121,11 +123,15 @@ func (c *Core) TakeDispatch(now time.Time) (dispatch Dispatch, isDue bool) {
 // isLost reports whether call is due to be sent again. The leader proposes
 // each scope in order, so a request is only queued while earlier ones still
 // appear and no later one has. A second copy would lengthen that queue, until
-// an overloaded leader committed little but copies.
+// an overloaded leader committed little but copies. A large record may also still be in transit.
 func (c *Core) isLost(call *Call, now time.Time) bool {
 	scope := &c.scopes[call.scope]
-	return call.isInFlight && now.Sub(call.sendTime) >= resendInterval &&
-		(scope.lastLoggedSendTime.After(call.sendTime) || now.Sub(scope.lastLogTime) >= resendInterval)
+	if !call.isInFlight || now.Sub(call.sendTime) < resendInterval {
+		return false
+	}
+	timeout := resendInterval + time.Duration(len(call.record)/slowLinkBytesPerSecond*call.copyCount)*time.Second
+	return scope.lastLoggedSendTime.After(call.sendTime) ||
+		now.Sub(call.sendTime) >= timeout && now.Sub(scope.lastLogTime) >= timeout
 }
 
 func (c *Core) resendUnloggedCalls() { c.resendCalls(func(call *Call) bool { return call.isInFlight }) }

@@ -41,6 +41,23 @@ func TestOnlyALostRequestIsSentAgain(t *testing.T) {
 	})
 }
 
+func TestLargeRequestIsSentAgainOnlyAfterItsTransferTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t)
+		h.submit("large", h.makePut(make([]byte, 1_000_000)), time.Minute)
+		synctest.Wait()
+		require.Len(t, h.takeSent(), 1)
+		for _, timeout := range []time.Duration{3 * time.Second, 4 * time.Second} {
+			time.Sleep(timeout - time.Second/2) // on the test's fake clock
+			require.Empty(t, h.takeSent(), "timeout %s", timeout)
+			time.Sleep(time.Second/2 + 100*time.Millisecond)
+			require.Len(t, h.takeSent(), 1, "timeout %s", timeout)
+		}
+		h.service.AbandonRequests()
+		time.Sleep(time.Second)
+	})
+}
+
 func TestResentCopyDoesNotRunAfterItsIDIsForgotten(t *testing.T) {
 	h := newHarness(t)
 	h.elapsed = 2 * time.Hour // twice the window

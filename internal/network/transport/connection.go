@@ -251,9 +251,9 @@ func (c *connection) flush() error {
 	return c.socket.flush()
 }
 
-// runReader passes messages of up to maxBytes to handle until the connection closes.
-func (c *connection) runReader(maxBytes int, handle func(Channel, []byte)) {
-	reader := &frameReader{source: c.tls, maxBytes: maxBytes}
+// runReader passes messages of up to maxBytes to handle until the connection closes. handleProgress may be nil.
+func (c *connection) runReader(maxBytes int, handleProgress func(), handle func(Channel, []byte)) {
+	reader := &frameReader{source: c.tls, maxBytes: maxBytes, handleProgress: handleProgress}
 	controlLimit := rate.NewLimiter(maxControlFrameRate, maxControlFrameRate)
 	for c.ctx.Err() == nil {
 		channel, payload, err := reader.readFrame()

@@ -314,7 +314,7 @@ func (s *linkSession) pollConnectionLocked(now time.Duration, c *connection) int
 }
 
 func (s *linkSession) runReader(c *connection) {
-	c.runReader(link.MaxPacketBytes, func(channel Channel, packet []byte) {
+	c.runReader(link.MaxPacketBytes, nil, func(channel Channel, packet []byte) {
 		now := time.Now()
 		if delay := s.inboundLimit.ReserveN(now, len(packet)+inboundPacketCost).DelayFrom(now); delay > 0 {
 			timing.Sleep(c.ctx, delay)

@@ -21,10 +21,11 @@ import (
 //
 // Register handlers before Run. The other methods are safe for concurrent use at any time.
 type Mesh struct {
-	endpoint       *endpoint
-	pool           atomic.Pointer[pool] // nil until Run
-	handlers       [controlChannel]func(from string, message []byte)
-	changeHandlers []func(node string, isConnected bool)
+	endpoint        *endpoint
+	pool            atomic.Pointer[pool] // nil until Run
+	handlers        [controlChannel]func(from string, message []byte)
+	changeHandlers  []func(node string, isConnected bool)
+	progressHandler func(from string)
 
 	mutex sync.Mutex
 	// Both maps hold addresses by node name.
@@ -52,6 +53,10 @@ func NewMesh(options Options) *Mesh {
 func (m *Mesh) Handle(channel Channel, handler func(from string, message []byte)) {
 	m.handlers[channel] = handler
 }
+
+// HandleProgress registers a callback that runs on the sender's reader goroutine, up to 20 times a second, while the
+// bytes of one slow message arrive. That message delays the sender's later ones on all channels.
+func (m *Mesh) HandleProgress(handler func(from string)) { m.progressHandler = handler }
 
 // HandleConnectionChange adds a callback for connects and disconnects. A connect follows a connect when the
 // connection was replaced; messages may have been lost in between.
@@ -104,7 +109,12 @@ func (m *Mesh) Run(ctx context.Context) error {
 
 func (m *Mesh) runReader(c *connection) {
 	go m.endpoint.watchTrust(c.ctx, c, c.close)
-	c.runReader(MaxMessageBytes, func(channel Channel, message []byte) {
+	handleProgress := func() {
+		if m.progressHandler != nil && !c.getCondition().DropsReceive {
+			m.progressHandler(c.peer.Node)
+		}
+	}
+	c.runReader(MaxMessageBytes, handleProgress, func(channel Channel, message []byte) {
 		if handler := m.handlers[channel]; handler != nil {
 			handler(c.peer.Node, message)
 		}

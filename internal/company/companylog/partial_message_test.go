@@ -1,0 +1,145 @@
+package companylog
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consensus/local"
+)
+
+const largeRecordBytes = 1 << 20
+
+// slowLinks makes each link of a cluster a FIFO queue, and reports incomplete messages as the transport does.
+type slowLinks struct {
+	*cluster
+	// idleTimes has the arrival time of the last packet of each link, by the names of its two ends.
+	idleTimes map[string]time.Time
+}
+
+// limitBandwidth makes largeRecordBytes take transferTime on each link of senders. Small packets only queue.
+func (c *cluster) limitBandwidth(transferTime time.Duration, senders ...*testNode) slowLinks {
+	links := slowLinks{c, map[string]time.Time{}}
+	c.disableSnapshots()
+	c.getDelay = func(sent packet) time.Duration {
+		delay := max(0, links.idleTimes[sent.from+sent.to].Sub(c.now))
+		if slices.Contains(senders, c.getNode(sent.from)) {
+			delay += time.Duration(len(sent.data)/largeRecordBytes) * transferTime
+		}
+		links.idleTimes[sent.from+sent.to] = c.now.Add(delay)
+		return delay
+	}
+	return links
+}
+
+// runUntil reports progress on each busy link of a running node, every 50 ms, until isSatisfied holds.
+func (l slowLinks) runUntil(description string, isSatisfied func() bool) time.Duration {
+	l.t.Helper()
+	return l.waitUntil(description, func() bool {
+		for _, from := range l.nodes {
+			for _, to := range l.nodes {
+				if l.now.UnixMilli()%50 == 0 && from.isRunning() && to.isRunning() &&
+					l.idleTimes[from.name+to.name].After(l.now) {
+					to.core.NotifyPartialMessage(from.name)
+				}
+			}
+		}
+		return isSatisfied()
+	})
+}
+
+func (c *cluster) proposeLargeRecord(leader *testNode) string {
+	record := c.generateRecord() + strings.Repeat("x", largeRecordBytes)
+	require.NoError(c.t, leader.core.Propose([]byte(record)))
+	return record
+}
+
+func TestSlowEntryCausesNoElectionAndConfirmsNoRead(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		links := c.limitBandwidth(3*time.Second, c.nodes...)
+		for range 3 {
+			c.runFor(5 * time.Second) // The measured delays of the last entry can cause a leadership transfer.
+			leader := c.waitForLeader()
+			term := leader.core.saved.Term
+			record := c.proposeLargeRecord(leader)
+			c.runFor(20 * time.Millisecond)
+			sequence := leader.core.RequestReadIndex()
+			links.runUntil("the record commits", func() bool {
+				confirmedSequence, _ := leader.core.GetReadIndex()
+				require.True(t, c.isCommitted(record) || confirmedSequence < sequence)
+				return c.isCommitted(record)
+			})
+			require.Equal(t, term, c.waitForLeader().core.saved.Term)
+		}
+	})
+}
+
+func TestSlowForwardedRequestKeepsTheLeader(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		leader, followers := c.waitForLeader(), c.listFollowers()
+		links, endTime := c.limitBandwidth(0), c.now.Add(3*time.Second)
+		followers[1].kill()
+		links.idleTimes[followers[0].name+leader.name] = endTime
+		links.runUntil("the request has arrived", func() bool {
+			require.Equal(t, RoleLeader, leader.getRole())
+			require.Equal(t, RoleFollower, followers[0].getRole())
+			return c.now.After(endTime)
+		})
+	})
+}
+
+func TestFollowerThatIsNeededForAQuorumCatchesUpOnASlowLink(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		c.disableSnapshots()
+		leader, followers := c.waitForLeader(), c.listFollowers()
+		term := leader.core.saved.Term
+		followers[0].kill()
+		c.proposeLargeRecord(leader)
+		c.commitRecords(1)
+		followers[0].start()
+		links := c.limitBandwidth(3*time.Second, c.nodes...)
+		link := leader.name + followers[0].name
+		links.runUntil("the transfer starts", func() bool { return links.idleTimes[link].After(c.now) })
+		followers[1].kill()
+		record := c.proposeRecord(leader)
+		links.runUntil("the record commits", func() bool { return c.isCommitted(record) })
+		require.Equal(t, term, c.waitForLeader().core.saved.Term)
+	})
+}
+
+func TestLeaderIsReplacedDuringASlowEntry(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		for isPaused, timeout := range map[bool]time.Duration{true: time.Second, false: 6 * time.Second} {
+			c := startCluster(t, engine, 3)
+			leader, pauseTime := c.waitForLeader(), c.now.Add(200*time.Millisecond)
+			links := c.limitBandwidth(time.Hour, leader)
+			c.proposeLargeRecord(leader)
+			elapsed := links.runUntil("another node leads", func() bool {
+				leader.isPaused = isPaused && c.now.After(pauseTime)
+				return c.findLeader() != nil && c.findLeader() != leader
+			})
+			require.Less(t, elapsed, timeout)
+		}
+	})
+}
+
+func TestMessageTimeoutGrowsUntilAnEntryCommits(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		links := c.limitBandwidth(7*time.Second, c.nodes...)
+		var term uint64
+		links.runUntil("a large record commits", func() bool {
+			if leader := c.findLeader(); leader != nil && leader.core.saved.Term > term {
+				term = leader.core.saved.Term
+				c.proposeLargeRecord(leader)
+			}
+			return slices.ContainsFunc(c.committed, func(record string) bool { return len(record) > largeRecordBytes })
+		})
+	})
+}
