@@ -6,9 +6,9 @@
 
 **Cause.** The first such request of a connection was not charged, and its header map takes over 1 MB.
 
-**Fix.** It is charged if its headers exceed 8 KiB. Without room, the node closes the socket. Aborting the handler alone did not help,
-because `net/http` then waits for the body.
+**Fix.** It is charged if its headers exceed 8 KiB. That alone did not help, because `net/http` waits for the body after the
+handler has returned. A request with such headers and a body therefore also ends its connection.
 
 **Open.** By reading: `net/http` holds headers that never end for up to 10 s, before any handler could charge them.
 
-**Test.** `TestLargeHeadersWithoutACredentialAreCharged`.
+**Tests.** `TestLargeHeadersWithoutACredentialAreCharged` and `TestLargeHeadersAreNotKeptForAnUnreadBody`.

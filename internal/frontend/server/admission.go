@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/nerova-freight/ledger/internal/config/token"
 )
@@ -55,6 +56,11 @@ func (s *Server) admitRequest(handler http.Handler) http.Handler {
 		started := &call{budget: s.budget, connection: socket, isJSON: true}
 		started.credential = s.newCredential(request.Header.Get("Authorization"), request.TLS, socket)
 		headerBytes := countHeaderBytes(request.Header) + len(request.Method) + len(request.Host) + len(request.RequestURI)
+		if request.ProtoMajor == 1 && request.ContentLength != 0 && headerBytes > exemptAnonymousHeaderBytes {
+			// After the handler, net/http would keep the headers without a charge until the rest of the body arrives.
+			writer.Header().Set("Connection", "close")
+			defer func() { _ = http.NewResponseController(writer).SetReadDeadline(time.Now()) }()
+		}
 		var endCall func()
 		refusal := started.credential.checkLevel(token.LevelRead)
 		if refusal == nil {
@@ -87,9 +93,6 @@ func (s *Server) serveAnonymous(
 	if socket.anonymousCount.Add(1) > 1 || headerBytes > exemptAnonymousHeaderBytes {
 		reserved, err := s.budget.anonymous.tryReserve(anonymousRequestBytes + headerBytes)
 		if err != nil {
-			if request.ProtoMajor == 1 {
-				_ = socket.Close() // net/http would keep the request until it has read the body.
-			}
 			panic(http.ErrAbortHandler)
 		}
 		defer reserved.release()

@@ -73,6 +73,23 @@ func TestLargeHeadersWithoutACredentialAreCharged(t *testing.T) {
 	require.Error(t, sendRequest(10_000))
 }
 
+func TestLargeHeadersAreNotKeptForAnUnreadBody(t *testing.T) {
+	server := startTestServer(t, func(*Server) {})
+	config := server.tlsConfig.Clone()
+	config.NextProtos = nil
+	socket, err := (&tls.Dialer{Config: config}).DialContext(t.Context(), "tcp", server.httpAddress)
+	require.NoError(t, err)
+	defer socket.Close()
+	_, err = io.WriteString(socket,
+		"POST /v1/submit HTTP/1.1\r\nHost: node\r\nContent-Length: 1\r\n"+strings.Repeat("A:\r\n", 10_000)+"\r\n")
+	require.NoError(t, err)
+	// The node itself would end the wait for the body after handshakeTimeout.
+	require.NoError(t, socket.SetReadDeadline(time.Now().Add(handshakeTimeout*9/10)))
+	response, err := io.ReadAll(socket)
+	require.NoError(t, err)
+	require.Contains(t, string(response), "401 Unauthorized")
+}
+
 func TestUnreadResponsesWithoutACredentialAreBounded(t *testing.T) {
 	for _, path := range []string{"/openapi.json", "/v1/status", "/unknown"} {
 		server := startTestServer(t, func(server *Server) {
