@@ -17,8 +17,7 @@ change an outcome. It stores a time only when custody moves, taking that of an a
 before it writes. Adding the other party to the derived nonce was rejected: the two companies' reports would still differ, and confidentiality
 would depend on which fields the derivation covers.
 
-**Cost.** Two transfers between the same companies, in the same direction and with the same event time of the last 10 minutes, now need an
-`expected_version` even if their details differ. Each dated transfer reads one row, and writes it if the time is that recent.
+**Cost.** This rejected distinct transfers of one second, so [the rule was narrowed](bug-distinct-transfers-of-one-second-rejected.md).
 
 **Tests.** `TestLiveReportIsNotRepeatedAfterARoundOfThreeCompanies`, `TestBothReportsOfAnAcceptedTransferAreNotRepeated`,
 `TestOnlyTheRepetitionOfAStandingLiveReportIsRejected`. On seeded sequences, `TestLiveReportsAndForecastsFollowTheModelOnRandomSequences` checks

@@ -142,6 +142,11 @@ contracts, and is not included. `backup create` now [keeps the earlier backup](b
 
 ## Open, with a fix that was not made
 
+**A live report with a whole second and details can be repeated** (`TestLiveReportWithDetailsAndAWholeSecondIsNotRepeated`). The contract
+cannot tell it from another transfer of that second. Two attempts were undone: a nonce derived from the details
+[leaked them](bug-derived-nonce-leaks-details.md), and ignoring the details [rejected true transfers](bug-distinct-transfers-of-one-second-rejected.md).
+The sender's node could compare the details, but every dated handoff would then wait for a confirmed read of the shared state.
+
 | Limit | The fix, and its cost |
 |---|---|
 | A shared request that fits in 4 MiB only before its encryption is refused (`TestSharedRequestIsMeasuredBeforeItsEncryption`). | A request is one batch, and every released agent refuses to decode a batch of over 4 MiB, so a larger one would stall its company. Two batches would lose the consecutive positions and the single outcome of a request. Only a larger batch, block and quota burst in a new protocol and rule version can fix it. That was not built. |

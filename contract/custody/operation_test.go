@@ -96,6 +96,8 @@ func (s *fixedState) Delete([]byte)   {}
 
 func newHandoffContext(t testing.TB) (*contract.Context, []byte) {
 	operation := Operation{Kind: KindHandoff, Container: number, Company: port, ExpectedVersion: 1, Event: fullEvent}
+	// With milliseconds, rule version 3 stores a liveReport.
+	operation.Event.Time.UnixMilli--
 	payload, err := operation.AppendSealed(nil, Sender{}, &GroupKey{}, KeyReference{KeyIndex: 1})
 	require.NoError(t, err)
 	row := appendRow(nil, &Container{Version: 1, LastIndex: 1, HolderIndex: 1}, holderIDs{holder: 1})

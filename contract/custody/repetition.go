@@ -2,6 +2,7 @@ package custody
 
 import (
 	"slices"
+	"time"
 
 	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/contract"
@@ -21,6 +22,17 @@ type liveReport struct {
 	transferIndex   uint64
 	giver, receiver string
 	eventTime       int64
+	eventType       string
+}
+
+// hasMilliseconds reports whether eventTime identifies a transfer. Several true ones can share a whole second.
+func hasMilliseconds(eventTime int64) bool { return eventTime%time.Second.Milliseconds() != 0 }
+
+// hasComparableReport reports whether the public fields of o suffice to recognize its repetition. Plain details count
+// like encrypted ones, because a Forecast runs before the encryption.
+func (o *Operation) hasComparableReport() bool {
+	eventTime := o.getPublicEvent().time
+	return eventTime != 0 && (hasMilliseconds(eventTime) || !o.Envelope.IsPresent() && !o.Event.HasDetails())
 }
 
 // liveReportBuffer keeps the liveReports of a container, and one more, on the stack.
@@ -35,7 +47,7 @@ func (e *execution) loadLiveReports(buffer *liveReportBuffer) []liveReport {
 	reader.ReadVersion("live reports row", rowFormat2)
 	reports := buffer[:reader.ReadCount(maxLiveReportCount)]
 	for index := range reports {
-		reports[index] = liveReport{reader.ReadUint(), readText(reader), readText(reader), reader.ReadInt()}
+		reports[index] = liveReport{reader.ReadUint(), readText(reader), readText(reader), reader.ReadInt(), readText(reader)}
 	}
 	contract.FailOnCorruptState(reader.Finish())
 	return reports
@@ -46,37 +58,40 @@ func (e *execution) storeLiveReports(reports []liveReport) {
 }
 
 // checkNotRepeated rejects the operation, which reports a transfer to receiver, if a transfer that stands has a
-// liveReport with the same parties and event time. A sender that states the version knows of that transfer.
+// liveReport with the same parties and event time, and for a whole second the same type. A sender that states the
+// version knows of that transfer.
 func (e *execution) checkNotRepeated(receiver string) contract.Outcome {
-	eventTime := e.operation.getPublicEvent().time
-	if !e.isVersion3 || eventTime == 0 || e.operation.ExpectedVersion != 0 {
+	event := e.operation.getPublicEvent()
+	if !e.isVersion3 || !e.operation.hasComparableReport() || e.operation.ExpectedVersion != 0 {
 		return contract.Outcome{}
 	}
 	for _, report := range e.loadLiveReports(new(liveReportBuffer)) {
-		if report.giver == e.container.Holder && report.receiver == receiver && report.eventTime == eventTime &&
+		if report.giver == e.container.Holder && report.receiver == receiver && report.eventTime == event.time &&
+			(hasMilliseconds(event.time) || report.eventType == event.eventType) &&
 			e.checkNotWithdrawn(report.transferIndex).IsCommitted() {
 			return contract.Reject(CodeStaleEvent,
 				"%s has recorded the transfer of %s to %s at %s already; a new transfer needs another event time or "+
 					"an expected version",
-				e.getPosition(report.transferIndex), e.container.Number, receiver, formatTime(eventTime))
+				e.getPosition(report.transferIndex), e.container.Number, receiver, formatTime(event.time))
 		}
 	}
 	return contract.Outcome{}
 }
 
-// recordLiveReport stores eventTime, if it is recent, for this entry's transfer from the holder to receiver.
-func (e *execution) recordLiveReport(receiver string, eventTime int64) {
-	if !e.isVersion3 || eventTime == 0 || eventTime < e.Time-MaxClockSkew.Milliseconds() {
+// recordLiveReport stores event, if it is recent, for this entry's transfer from the holder to receiver.
+func (e *execution) recordLiveReport(receiver string, event publicEvent) {
+	if !e.isVersion3 || event.time < e.Time-MaxClockSkew.Milliseconds() {
 		return
 	}
 	isOld := func(report liveReport) bool { return report.eventTime < e.Time-liveReportSpan.Milliseconds() }
 	reports := slices.DeleteFunc(e.loadLiveReports(new(liveReportBuffer)), isOld)
-	reports = append(reports, liveReport{e.Index, e.container.Holder, receiver, eventTime})
+	reports = append(reports, liveReport{e.Index, e.container.Holder, receiver, event.time, event.eventType})
 	e.storeLiveReports(reports[max(0, len(reports)-maxLiveReportCount):])
 }
 
 // appendLiveReport appends the fields in order.
 func appendLiveReport(buffer []byte, report liveReport) []byte {
 	buffer = codec.AppendString(codec.AppendUint(buffer, report.transferIndex), report.giver)
-	return codec.AppendInt(codec.AppendString(buffer, report.receiver), report.eventTime)
+	buffer = codec.AppendInt(codec.AppendString(buffer, report.receiver), report.eventTime)
+	return codec.AppendString(buffer, report.eventType)
 }

@@ -213,7 +213,10 @@ func (e *execution) accept(offer Offer) contract.Outcome {
 		if outcome := e.checkNotRepeated(offer.Receiver); !outcome.IsCommitted() {
 			return outcome
 		}
-		e.recordLiveReport(offer.Receiver, offer.event.time)
+	}
+	// The row of an offer does not show whether it had details.
+	if hasMilliseconds(offer.event.time) && offer.event.time != e.operation.getPublicEvent().time {
+		e.recordLiveReport(offer.Receiver, offer.event)
 	}
 	e.referToOffer(offer)
 	e.changeHolder(offer.Receiver, event)
@@ -241,7 +244,9 @@ func (e *execution) changeHolder(receiver string, event publicEvent) {
 		isReturn = isReturn && !container.IsAfterReversal()
 		e.renewUsedAllowance(container.Holder)
 		e.recordReturn(receiver)
-		e.recordLiveReport(receiver, event.time)
+		if e.operation.hasComparableReport() {
+			e.recordLiveReport(receiver, e.operation.getPublicEvent())
+		}
 	}
 	if container.isInTable && !e.isReceiverNameStored {
 		e.storeMemberName(receiver)

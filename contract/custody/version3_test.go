@@ -242,13 +242,13 @@ func TestDischargeOfferedUnderRuleVersion1IsAcceptedUnderAHold(t *testing.T) {
 
 func TestOnlyTheRepetitionOfAStandingLiveReportIsRejected(t *testing.T) {
 	s := newScenarioWithVersion(t, consortium.RuleVersion3)
-	event := Event{Type: "DISC", Time: s.getTimeBefore(time.Minute), Seals: []string{"S1"}}
+	event := Event{Type: "DISC", Time: s.getLiveTime(500), Seals: []string{"S1"}}
 	s.commit(carrier, newHandoff(port, event))
 	s.reverseLatest(carrier, port)
 	s.passRound(event)
 	s.requireRejection(CodeStaleEvent, port, Operation{Kind: KindReceive, Event: event})
 	s.requireRejection(CodeStaleEvent, carrier, newHandoff(port, Event{Time: event.Time, Seals: []string{"S2"}}))
-	s.passRound(Event{Type: "DISC", Time: s.getTimeBefore(time.Minute - time.Millisecond), Seals: event.Seals})
+	s.passRound(Event{Type: "DISC", Time: s.getLiveTime(501), Seals: event.Seals})
 	s.commit(carrier, Operation{Kind: KindHandoff, Company: port, Event: event, ExpectedVersion: s.getContainer().Version})
 
 	// A declined offer can be made again, and an accepted one cannot.
@@ -263,12 +263,35 @@ func TestOnlyTheRepetitionOfAStandingLiveReportIsRejected(t *testing.T) {
 	s.requireRejection(CodeStaleEvent, port, newHandoff(insurer, Event{Time: event.Time}))
 }
 
+// getLiveTime returns the time that is offsetMillis after the whole second of one minute ago.
+func (s scenario) getLiveTime(offsetMillis int64) EventTime {
+	return EventTime{UnixMilli: convertToMilli(convertToSecond(s.getTimeBefore(time.Minute).UnixMilli)) + offsetMillis}
+}
+
+func TestDistinctTransfersOfOneSecondCommit(t *testing.T) {
+	s := newScenario(t)
+	eventTime := s.getLiveTime(0)
+	for _, event := range []Event{
+		{Type: "DISC", Seals: []string{"S1"}}, {Type: "DISC"}, {Type: "DISC", Seals: []string{"S2"}}, {Type: "GTIN"},
+	} {
+		event.Time = eventTime
+		s.passRound(event)
+	}
+	for _, seals := range [][]string{{"S1"}, {"S2"}, nil} {
+		s.commit(carrier, newHandoff(insurer, Event{Time: eventTime, Seals: seals}))
+		s.commit(insurer, Operation{Kind: KindAccept})
+		s.commit(insurer, newHandoff(customs, Event{}))
+		s.commit(customs, newHandoff(carrier, Event{}))
+	}
+}
+
 func TestBothReportsOfAnAcceptedTransferAreNotRepeated(t *testing.T) {
 	for _, answerAge := range []time.Duration{0, time.Second, time.Hour} {
 		s := newScenarioWithVersion(t, consortium.RuleVersion3)
 		s.commit(carrier, newMovement(s.newDatedEvent(1)))
-		offer := newHandoff(insurer, Event{Type: "GTOT", Time: s.getTimeBefore(0)})
-		answer := Operation{Kind: KindReceive, Event: Event{Type: "GTIN", Time: s.getTimeBefore(answerAge)}}
+		offer := newHandoff(insurer, Event{Type: "GTOT", Time: s.getLiveTime(500)})
+		answerTime := s.getLiveTime(500 - answerAge.Milliseconds())
+		answer := Operation{Kind: KindReceive, Event: Event{Type: "GTIN", Time: answerTime}}
 		s.commit(port, Operation{Kind: KindReceive, Event: offer.Event})
 		s.commit(carrier, offer)
 		s.commit(insurer, answer)

@@ -32,7 +32,7 @@ func (r *liveRun) drawReport(receiver string) (custodymodel.LiveReport, *client.
 		EventType: drawItem(r.random, "", "GTIN", "GTOT"), Seals: drawItem(r.random, nil, []string{"S1"}, []string{"S2"}),
 	}
 	if !report.Time.IsZero() {
-		fields.EventTime = report.Time.Format(time.RFC3339)
+		fields.EventTime = report.Time.Format(time.RFC3339Nano)
 	}
 	return report, fields
 }
@@ -97,7 +97,7 @@ func TestLiveReportsAndForecastsFollowTheModelOnRandomSequences(t *testing.T) {
 			}
 			t.Parallel()
 			// Six pairs of companies and two times give at most 12 reports.
-			eventTime := time.Now().Add(custody.MaxClockSkew - time.Minute).Truncate(time.Second)
+			eventTime := time.Now().Add(custody.MaxClockSkew - time.Minute).Truncate(time.Second).Add(time.Millisecond)
 			run.eventTimes = []time.Time{{}, eventTime, eventTime.Add(time.Second)}
 			run.commit(carrier, client.Register(&client.Custody{EventTime: formatDay(1)}))
 			for range modelStepCount {

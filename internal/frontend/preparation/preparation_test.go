@@ -17,6 +17,7 @@ import (
 	"github.com/nerova-freight/ledger/ledger"
 	"github.com/nerova-freight/ledger/receipt"
 	"github.com/nerova-freight/ledger/test/clustertest"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 const (
@@ -359,23 +360,55 @@ func TestOperationsArePreparedForTheStateInWhichTheyRun(t *testing.T) {
 	}
 }
 
-// The node reads no history for an event of the last seconds, or of the next minutes.
+// formatLiveTime returns a time that is offset after a whole second of the next minutes. The node reads no history for
+// such an event, as for one of the last seconds.
+func formatLiveTime(offset time.Duration) string {
+	return time.Now().Add(custody.MaxClockSkew / 2).Truncate(time.Second).Add(offset).Format(time.RFC3339Nano)
+}
+
+func newReport(receiver, eventTime string, seals ...string) *nerovav1.Transaction {
+	return client.Handoff(&client.Custody{To: receiver, EventTime: eventTime, Seals: seals})
+}
+
+// passRound hands the container from carrier to port, customs and carrier.
+func (s *scenario) passRound(eventTime string, seals ...string) {
+	s.commit(carrier, newReport(port, eventTime, seals...))
+	s.commit(port, newReport(customs, eventTime, seals...))
+	s.commit(customs, newReport(carrier, eventTime, seals...))
+}
+
+// The load of nerova bench and nerova demo has this form.
+func TestRoundsOfOneSecondWithOtherSealsCommit(t *testing.T) {
+	s, eventTime := startConsortium(t, consortium.RuleVersion3)(t), formatLiveTime(0)
+	s.commit(carrier, client.Register(&client.Custody{}))
+	s.passRound(eventTime, "S1")
+	s.passRound(eventTime)
+	s.passRound(eventTime, "S2")
+
+	// The node expects the handoff to commit, so the remark is for its receiver.
+	s.requireReaders(s.commit(carrier, newReport(port, eventTime, "S3"), client.Remark(&client.Custody{Remark: "dent"})),
+		carrier, port)
+}
+
+func TestLiveReportWithDetailsAndAWholeSecondIsNotRepeated(t *testing.T) {
+	s, eventTime := startConsortium(t, consortium.RuleVersion3)(t), formatLiveTime(0)
+	s.commit(carrier, client.Register(&client.Custody{}))
+	s.passRound(eventTime, "S1")
+	code := s.submit(carrier, newReport(port, eventTime, "S1"))[0].Code
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, custody.CodeStaleEvent, code) })
+}
+
 func TestLiveReportIsNotRepeatedAfterARoundOfThreeCompanies(t *testing.T) {
 	newScenario := startConsortium(t, consortium.RuleVersion3)
-	eventTime := time.Now().Add(custody.MaxClockSkew / 2).Format(time.RFC3339)
-	newReport := func(receiver string, seals ...string) *nerovav1.Transaction {
-		return client.Handoff(&client.Custody{To: receiver, EventTime: eventTime, Seals: seals})
-	}
-	for _, seals := range [][]string{nil, {"S1"}} {
-		s := newScenario(t)
-		s.commit(carrier, client.Register(&client.Custody{}), newReport(port, seals...))
-		s.commit(port, newReport(customs, seals...))
-		s.commit(customs, newReport(carrier, seals...))
-		s.reject(custody.CodeStaleEvent, carrier, newReport(port, seals...))
+	for offset, seals := range map[time.Duration][]string{0: nil, time.Millisecond: {"S1"}} {
+		s, eventTime := newScenario(t), formatLiveTime(offset)
+		s.commit(carrier, client.Register(&client.Custody{}))
+		s.passRound(eventTime, seals...)
+		s.reject(custody.CodeStaleEvent, carrier, newReport(port, eventTime, seals...))
 		s.reject(custody.CodeStaleEvent, port, client.Receive(&client.Custody{EventTime: eventTime, Seals: seals}))
 
 		// The node expects the rejection, so the remark is for the giver of the present custody.
-		results := s.submit(carrier, newReport(port, seals...), client.Remark(&client.Custody{Remark: "dent"}))
+		results := s.submit(carrier, newReport(port, eventTime, seals...), client.Remark(&client.Custody{Remark: "dent"}))
 		require.Equal(t, []string{custody.CodeStaleEvent, ""}, []string{results[0].Code, results[1].Code})
 		s.requireReaders(results[1], carrier, customs)
 		s.commit(carrier, client.Handoff(&client.Custody{To: port, EventTime: time.Now().Format(time.RFC3339)}))

@@ -22,7 +22,7 @@ const (
 	maxReadTimeout = 10 * time.Second
 	// liveEventAge is the age below which a transfer is taken to be reported as it happens. It needs no read, which
 	// keeps the ordinary handoff independent of the shared lane. From rule version 3 on, the contract recognizes the
-	// repetition of such a report.
+	// repetition of such a report if its public fields suffice.
 	liveEventAge = 3 * time.Second
 )
 

@@ -3,7 +3,7 @@ package custodymodel
 import "time"
 
 // LiveReport is a report of a transfer whose event time is within the clock tolerance of every commit time. Time is
-// zero if it is undated.
+// zero if it is undated, and otherwise has milliseconds.
 type LiveReport struct {
 	Giver, Receiver string
 	Time            time.Time
