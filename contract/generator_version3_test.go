@@ -124,6 +124,7 @@ func (g *generator) createVersion1Offer() uint64 {
 func (g *generator) executeVersion3Cases(offerIndex uint64) {
 	g.executeHoldCases(offerIndex)
 	g.executeTransferCases()
+	g.executeLiveReportCases()
 	g.executeRateLimitCases(offerIndex)
 	g.executeProposerWithdrawals()
 	g.executeKeyReinstatements()
@@ -161,6 +162,43 @@ func (g *generator) executeHoldCases(offerIndex uint64) {
 		Kind: custody.KindCorrect, Container: offeredContainer, Reference: departureIndex,
 		Proof: g.proveEntry(departureIndex), Event: movement.Event,
 	})
+}
+
+// executeLiveReportCases covers reports with details, and the corrections of a recent transfer.
+func (g *generator) executeLiveReportCases() {
+	execute := func(expectedCode, origin string, operation custody.Operation) uint64 {
+		operation.Container = "LIVE1"
+		return g.requireCustodyCode(expectedCode, origin, operation)
+	}
+	handOff := func(expectedCode, giver, receiver string, event custody.Event) uint64 {
+		g.requireCustodyCode("", receiver, custody.Operation{Kind: custody.KindAgree, Company: giver})
+		return execute(expectedCode, giver, custody.Operation{Kind: custody.KindHandoff, Company: receiver, Event: event})
+	}
+	passRound := func(event custody.Event) uint64 {
+		index := handOff("", "company0", "company1", event)
+		handOff("", "company1", "company3", event)
+		handOff("", "company3", "company0", event)
+		return index
+	}
+	execute("", "company0", custody.Operation{Kind: custody.KindRegister, AsMarked: true})
+	event := custody.Event{Time: custody.EventTime{UnixMilli: g.time - g.time%time.Second.Milliseconds()}}
+	passRound(event)
+	handOff(custody.CodeStaleEvent, "company0", "company1", event)
+	passRound(custody.Event{Type: "DISC", Time: event.Time})
+	event.Seals = []string{"S1"}
+	passRound(event)
+	event.Time.UnixMilli++
+	index := passRound(event)
+	handOff(custody.CodeStaleEvent, "company0", "company1", event)
+
+	correction := custody.Operation{Kind: custody.KindCorrect, Reference: index, Proof: g.proveEntry(index)}
+	correction.Event.Time.UnixMilli = event.Time.UnixMilli - 1
+	execute("", "company1",
+		custody.Operation{Kind: custody.KindConfirmCorrection, Reference: execute("", "company0", correction)})
+	handOff("", "company0", "company1", event)
+	correction = custody.Operation{Kind: custody.KindCorrect, TransferDistance: 1, Event: event}
+	execute("", "company0", correction)
+	execute(custody.CodeReadersChanged, "company0", correction)
 }
 
 // executeTransferCases starts with offeredContainer at company3.

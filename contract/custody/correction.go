@@ -54,6 +54,10 @@ type target struct {
 // correct executes KindCorrect and KindRetract.
 func (e *execution) correct() contract.Outcome {
 	operation, container := &e.operation, &e.container
+	if distance := operation.TransferDistance; distance != 0 && container.TransferIndex+distance != e.Index {
+		return contract.Reject(CodeReadersChanged,
+			"the transfer of %s in this request, whose readers the correction has, did not take place", container.Number)
+	}
 	corrected, outcome := e.findTarget(cmp.Or(operation.Reference, container.TransferIndex))
 	if outcome.IsCommitted() {
 		outcome = e.checkNotWithdrawn(corrected.index)
@@ -320,6 +324,7 @@ func (e *execution) confirmCorrection(correction *Correction) contract.Outcome {
 	}
 	if event.time != 0 {
 		e.forgetAmendedTimes(index, event)
+		e.deleteCorrectedReports(index, event.time)
 	}
 	if outcome := e.amendCustody(index, event, event.isDeparture()); !outcome.IsCommitted() {
 		return outcome

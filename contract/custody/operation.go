@@ -203,8 +203,8 @@ type Operation struct {
 	// OmitsPrefixOwner means that the node knew of no third party that owns the prefix. The contract rejects the
 	// operation if either assumption fails.
 	IsRejectionExpected, OmitsPrefixOwner bool
-	// TransferDistance replaces Reference in a late movement whose transfer is that many transactions earlier in the
-	// same request, and so has neither an index nor a proof yet.
+	// TransferDistance replaces Reference in a late movement or a correction whose transfer is that many transactions
+	// earlier in the same request, and so has neither an index nor a proof yet.
 	TransferDistance uint64
 	// AnswersOffer means that the node has set Company to the holder whose offer the operation answers. It must then not
 	// answer a request of Company, even if the sender has become the holder.
@@ -326,7 +326,7 @@ func (k Kind) getAllowedBits(ruleVersion int) uint64 {
 	if ruleVersion >= consortium.RuleVersion3 && allowed&hasEvent != 0 {
 		allowed |= hasRejectionExpected | hasPrefixOwnerOmitted
 		switch k {
-		case KindMovement:
+		case KindMovement, KindCorrect:
 			allowed |= hasTransferDistance
 		case KindAccept:
 			allowed |= hasProof | hasAnswersOffer

@@ -89,6 +89,19 @@ func (e *execution) recordLiveReport(receiver string, event publicEvent) {
 	e.storeLiveReports(reports[max(0, len(reports)-maxLiveReportCount):])
 }
 
+// deleteCorrectedReports deletes the liveReports of the transfer at index whose time a correction has replaced with
+// eventTime. Another transfer may have happened at such a time.
+func (e *execution) deleteCorrectedReports(index uint64, eventTime int64) {
+	if !e.isVersion3 {
+		return
+	}
+	reports := e.loadLiveReports(new(liveReportBuffer))
+	isCorrected := func(report liveReport) bool { return report.transferIndex == index && report.eventTime != eventTime }
+	if slices.ContainsFunc(reports, isCorrected) {
+		e.storeLiveReports(slices.DeleteFunc(reports, isCorrected))
+	}
+}
+
 // appendLiveReport appends the fields in order.
 func appendLiveReport(buffer []byte, report liveReport) []byte {
 	buffer = codec.AppendString(codec.AppendUint(buffer, report.transferIndex), report.giver)

@@ -121,6 +121,13 @@ var version3Fixes = map[string]func(s scenario) expectation{
 		s.commit(port, newHandoff(insurer, Event{}))
 		return expectation{CodeNotHolder, insurer, acceptance}
 	},
+	"hold overtakes a handoff and its correction": func(s scenario) expectation {
+		s.commit(carrier, newHandoff(port, Event{}))
+		s.commit(customs, Operation{Kind: KindHold})
+		s.requireRejection(CodeOnHold, port, newHandoff(carrier, Event{}))
+		correction := Operation{Kind: KindCorrect, Company: carrier, Event: Event{Remark: "dent"}, TransferDistance: 1}
+		return expectation{CodeReadersChanged, port, correction}
+	},
 	"expired proposal keeps its rows": func(s scenario) expectation {
 		s.commit(carrier, newHandoff(port, Event{}))
 		index, _ := s.commit(carrier, s.newCorrection(0, Event{Remark: "dent"}))
@@ -283,6 +290,19 @@ func TestDistinctTransfersOfOneSecondCommit(t *testing.T) {
 		s.commit(insurer, newHandoff(customs, Event{}))
 		s.commit(customs, newHandoff(carrier, Event{}))
 	}
+}
+
+func TestCorrectedTimeIsAvailableToAnotherTransfer(t *testing.T) {
+	s := newScenarioWithVersion(t, consortium.RuleVersion3)
+	event := Event{Time: s.getLiveTime(500)}
+	index, _ := s.commit(carrier, newHandoff(port, event))
+	s.commit(port, newHandoff(customs, event))
+	s.commit(customs, newHandoff(carrier, event))
+	s.agreeOn(carrier, port, s.newCorrection(index, Event{Time: event.Time, Remark: "dent"}))
+	s.requireRejection(CodeStaleEvent, carrier, newHandoff(port, event))
+	s.agreeOn(carrier, port, s.newCorrection(index, Event{Time: s.getTimeBefore(time.Hour)}))
+	s.commit(carrier, newHandoff(port, event))
+	s.requireRejection(CodeStaleEvent, port, newHandoff(customs, event))
 }
 
 func TestBothReportsOfAnAcceptedTransferAreNotRepeated(t *testing.T) {

@@ -192,10 +192,14 @@ func (p *pass) prepareCorrection(ctx context.Context, next *item, container *cus
 	if isParty && target.Operation.Container == container.Number && needsSealing(operation) {
 		// The readers are those of this entry, so the correction must not apply to a later transfer.
 		// One of the same request has no index yet, and can still be rejected.
-		if custody.IsForecastIndex(index) {
-			operation.Company = cmp.Or(operation.Company, target.GetOtherParty())
-		} else {
+		switch {
+		case !custody.IsForecastIndex(index):
 			operation.Reference = index
+		case p.hasRuleVersion3():
+			operation.TransferDistance = p.forecast.GetDistance(index)
+			fallthrough // A receive that names no company can take the container from another holder.
+		default:
+			operation.Company = cmp.Or(operation.Company, target.GetOtherParty())
 		}
 		if err := p.chooseCorrectionReaders(next, container, &target); err != nil {
 			return err

@@ -215,6 +215,9 @@ var preparationCases = map[string]func(s *scenario){
 		result := s.commit(port, newHandoff(customs, 5), client.Correct(&client.Custody{Seals: []string{"S2"}}))
 		s.requireReaders(result, port, customs)
 		require.Equal(s.t, customs, s.readOperation(result).Company)
+		if s.ruleVersion == consortium.RuleVersion3 {
+			require.Equal(s.t, uint64(1), s.readOperation(result).TransferDistance)
+		}
 	},
 	"movement after an offer in one request": func(s *scenario) {
 		s.startAtPort()
@@ -303,6 +306,15 @@ var preparationCases = map[string]func(s *scenario){
 }
 
 var version3Cases = map[string]func(s *scenario){
+	"corrections follow their transfer at any distance in one request": func(s *scenario) {
+		s.startAtPort()
+		correction := func() *nerovav1.Transaction { return client.Correct(&client.Custody{Remark: "dent"}) }
+		results := s.submit(port, newHandoff(carrier, 5), client.Cancel(&client.Custody{}), correction(), correction())
+		for _, result := range results[2:] {
+			require.Empty(s.t, result.Code, result.Reason)
+			s.requireReaders(result, port, carrier)
+		}
+	},
 	"answer names the holder that can read it": func(s *scenario) {
 		s.startAtPort()
 		for _, newAnswer := range []func(*client.Custody) *nerovav1.Transaction{client.Decline, client.Accept} {
