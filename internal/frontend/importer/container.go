@@ -214,13 +214,30 @@ func (c *containerImport) buildUpdate(result *nerovav1.ImportResult) *nerovav1.U
 	}
 	if stated.Report != nil && stated.hasRequestRow() && result.Status == StatusWaiting {
 		key := cmp.Or(stated.waitingKey, stated.computeKey(WaitingPrefix, stated.Mode))
-		addPut(key, encodeJSON(stated.newWaitingRecord(header)))
+		waiting := stated.newWaitingRecord(header)
+		if c.step.keepsRecord && stated.record.Status == StatusPending {
+			waiting.MoveKey = stated.key
+		}
+		addPut(key, encodeJSON(waiting))
 		update.Puts[len(update.Puts)-1].ExpectedVersion = new(c.getWaitingVersion(key))
 	}
 	if len(update.Puts)+len(update.Deletes) == 0 {
 		return nil
 	}
 	return update
+}
+
+// buildRollback returns the private write that restores the record as it was before the present step's first update.
+func (c *containerImport) buildRollback() *nerovav1.Update {
+	stated := c.statements[0]
+	previous := *stated.record
+	previous.Status = c.step.previousStatus
+	if !previous.exists() {
+		return &nerovav1.Update{Deletes: []*nerovav1.Delete{{Key: stated.key, ExpectedVersion: &previous.version}}}
+	}
+	return &nerovav1.Update{
+		Puts: []*nerovav1.Put{{Key: stated.key, Value: encodeJSON(&previous), ExpectedVersion: &previous.version}},
+	}
 }
 
 // getWaitingVersion returns the version at which the waiting record under key was read, or 0 if it does not exist.
@@ -270,7 +287,7 @@ func (c *containerImport) buildRecord(header recordHeader) *moveRecord {
 		HasAllReports: stated.isAmendment() && (stored.Report == nil || stored.HasAllReports),
 	}
 	if header.Status == StatusPending && !c.step.isNewMove {
-		record.LastIndex, record.Operations = c.lastIndex, stated.operations
+		record.LastIndex = c.lastIndex
 	}
 	return record
 }

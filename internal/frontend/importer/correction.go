@@ -91,15 +91,10 @@ func (p *planner) planCorrection(move *custody.Record) (*step, error) {
 		return refuse(codeDiffers, "%s, so a spreadsheet may have dropped leading zeros"+retryAdvice,
 			p.describeDifferences(move, fields)), nil
 	}
-	if planned := p.checkEarlierCorrections(move, p.findCorrectionTarget(move), fields); planned != nil {
+	target := p.findCorrectionTarget(move)
+	if planned := p.checkEarlierCorrections(move, target, fields); planned != nil {
 		return planned, nil
 	}
-	return p.predictCorrection(move, fields)
-}
-
-// predictCorrection returns the step that gives move the statement's values of fields.
-func (p *planner) predictCorrection(move *custody.Record, fields []eventField) (*step, error) {
-	target := p.findCorrectionTarget(move)
 	arguments := p.newCorrection(target)
 	stated, corrected := p.Shared.ProtoReflect(), arguments.ProtoReflect()
 	for _, field := range fields {

@@ -17,13 +17,11 @@ type planner struct {
 	dryRun *custody.DryRun
 	// waitingPredecessor, unless nil, is an earlier report of the container whose transfer waits.
 	waitingPredecessor *row
-	// isResend means that the statement is that of a PENDING record, and so has passed its checks.
-	isResend bool
 }
 
 // isRetry reports whether RetryRejected applies to the statement. It does not to a waiting report that a file resumes.
 func (p *planner) isRetry() bool {
-	return p.isResend || (p.request.RetryRejected && (p.request.Waiting || p.hasRequestRow()))
+	return p.request.RetryRejected && (p.request.Waiting || p.hasRequestRow())
 }
 
 // hasRequestRow reports whether one of the statement's rows is from the request, and not from the waiting list.

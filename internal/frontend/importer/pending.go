@@ -3,68 +3,126 @@ package importer
 import (
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
-	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
-// The transaction of a PENDING record can commit at any time, and so invalidate a plan that ignores it. A new move
-// expects its container's version, which any later move invalidates. A correction or a withdrawal does not, so a later
-// statement first sends it again. It commits at most once.
+// The transaction of a PENDING record can commit at any time, or may never have been sent. A new move expects its
+// container's version, so at most one of several attempts commits. A correction or a withdrawal does not, so other
+// statements about its move wait. An import sends only what its own rows state.
 
 // hasPendingMove reports whether the record's transaction is a new move, of which no entry is recorded yet.
 func (m *moveRecord) hasPendingMove() bool { return m.Status == StatusPending && m.Position == "" }
+
+// hasPendingAmendment reports whether the record's transaction corrects or withdraws move, and has not committed.
+func (p *planner) hasPendingAmendment(move *custody.Record) bool {
+	return p.record.LastIndex != 0 && isStanding(move) && p.record.Position == p.formatPosition(move.Index) &&
+		p.findLastCorrectionIndex(p.formatPosition(p.findCorrectionTarget(move).Index)) <= p.record.LastIndex
+}
 
 // planPendingStep returns the step that must precede the statement's because of the record's transaction, or nil.
 // move is the statement's, and may be nil.
 func (p *planner) planPendingStep(move *custody.Record) (*step, error) {
 	record := p.record
-	if !isStanding(move) {
-		if !p.isCancellation() || !record.hasPendingMove() || record.ContainerVersion != p.dryRun.Container.Version {
-			return nil, nil
-		}
-		result := newResult(StatusWaiting, codeMissingMove, "the cancelled move in %s is pending, and may still commit",
-			formatSource(record.File, record.Line, record.Segment))
-		return &step{result: result, keepsRecord: true}, nil
+	newWaitingStep := func(code, format string) *step {
+		source := formatSource(record.File, record.Line, record.Segment)
+		return &step{result: newResult(StatusWaiting, code, format, source), keepsRecord: true}
 	}
-	if record.LastIndex == 0 || record.Position != p.formatPosition(move.Index) || p.isRecordedStatement() ||
-		p.findLastCorrectionIndex(p.formatPosition(p.findCorrectionTarget(move).Index)) > record.LastIndex {
+	if !isStanding(move) && p.isCancellation() && record.hasPendingMove() &&
+		record.ContainerVersion == p.dryRun.Container.Version {
+		return newWaitingStep(codeMissingMove, "the cancelled move in %s is pending, and may still commit"), nil
+	}
+	if !p.hasPendingAmendment(move) || p.isRecordedStatement() {
 		return nil, nil
 	}
-	source := &row{
-		ImportRow: &nerovav1.ImportRow{Mode: p.Mode, Shared: record.Shared, Report: record.Report},
-		container: p.container, event: record.event, operations: record.Operations,
+	repeated := p.newRepeatedStatement()
+	switch {
+	case repeated == nil && p.isRetry():
+		return nil, nil
+	case repeated == nil:
+		return newWaitingStep("", "the move's amendment in %s is pending, and may still commit; "+
+			"import that file again first"+retryAdvice), nil
 	}
-	earlier := &planner{reader: p.reader, dryRun: p.dryRun, statement: &statement{row: source}, isResend: true}
-	planned, err := earlier.planAmendment(move)
-	if err != nil || planned == nil || (planned.transaction == nil && planned.result.Status != StatusFailed) {
+	planned, err := (&planner{reader: p.reader, dryRun: p.dryRun, statement: repeated}).planStep()
+	if err != nil || planned.transaction == nil {
 		return nil, err
 	}
-	planned.isPreliminary, planned.keepsRecord = planned.transaction != nil, true
+	planned.isPreliminary, planned.keepsRecord = true, true
 	return planned, nil
 }
 
-// isRecordedStatement reports whether the statement is the one that wrote its record.
+// newRepeatedStatement returns a statement with copies of the rows whose reports the record has. It returns nil unless
+// one of those rows has the record's latest report, or a report that the ledger lacks.
+func (p *planner) newRepeatedStatement() *statement {
+	stored := p.record.listReports()
+	rows := slices.DeleteFunc(p.listRows(), func(next *row) bool {
+		return next.Report == nil ||
+			slices.ContainsFunc(next.reports, func(sent sentReport) bool { return findReport(stored, sent) < 0 })
+	})
+	if len(rows) == 0 || !hasAnyReport(rows, append(p.listUnappliedReports(stored), stored[len(stored)-1])) {
+		return nil
+	}
+	getIndex := func(source *row) int { return findReport(stored, source.reports[len(source.reports)-1]) }
+	slices.SortStableFunc(rows, func(left, right *row) int { return getIndex(left) - getIndex(right) })
+	latest := *rows[len(rows)-1]
+	repeated := *p.statement
+	repeated.row, repeated.others = &latest, rows[:len(rows)-1]
+	return &repeated
+}
+
+func hasAnyReport(rows []*row, reports []sentReport) bool {
+	return slices.ContainsFunc(rows, func(next *row) bool {
+		return slices.ContainsFunc(next.reports, func(sent sentReport) bool { return findReport(reports, sent) >= 0 })
+	})
+}
+
+// listUnappliedReports returns those of stored, which are the record's reports, whose values the record's transaction
+// has and the ledger lacks.
+func (p *planner) listUnappliedReports(stored []sentReport) (unapplied []sentReport) {
+	var applied *custody.Event
+	switch entry := p.findRecordedEntry(p.record); {
+	case len(stored) == 0:
+		return nil
+	case p.record.hasPendingMove() && entry == nil:
+		return slices.DeleteFunc(slices.Clone(stored[1:]), sentReport.isOriginal)
+	case p.record.hasPendingMove():
+		// The entry can be that of an earlier attempt, which had fewer reports.
+		applied = &entry.Operation.Event
+	case p.record.Report.GetFunction() != importfile.FunctionCancellation &&
+		p.hasPendingAmendment(p.followAcceptance(entry)):
+		applied = &p.followAcceptance(entry).Event
+	default:
+		return nil
+	}
+	for _, field := range listDifferences(&p.record.event, applied, true) {
+		if !p.record.hasPendingMove() && !(sentReport{p.record.Report, p.record.Shared}).statesField(field) {
+			continue
+		}
+		for _, sent := range slices.Backward(stored) {
+			if sent.statesField(field) {
+				unapplied = append(unapplied, sent)
+				break
+			}
+		}
+	}
+	return unapplied
+}
+
+// statesField reports whether the report sets or clears field.
+func (s sentReport) statesField(field eventField) bool {
+	shared := s.Shared.ProtoReflect()
+	return !s.isCancellation() && (shared.Has(shared.Descriptor().Fields().ByName(field.name)) ||
+		s.Report.Function == importfile.FunctionReplacement || slices.Contains(s.Shared.ClearFields, string(field.name)))
+}
+
+// isRecordedStatement reports whether the statement adds nothing to its record.
 func (p *planner) isRecordedStatement() bool {
 	if p.Report == nil {
 		return p.record.Report == nil && listDifferences(&p.event, &p.record.event, true) == nil
 	}
-	return proto.Equal(p.Report, p.record.Report) && !slices.ContainsFunc(p.allReports, func(sent sentReport) bool {
+	return !slices.ContainsFunc(p.allReports, func(sent sentReport) bool {
 		return findReport(p.record.listReports(), sent) < 0
 	})
-}
-
-// planAmendment returns the step that withdraws or corrects move, or nil if move agrees with the statement.
-func (p *planner) planAmendment(move *custody.Record) (*step, error) {
-	if p.isCancellation() || p.hasOtherReceiver(move, p.Shared, p.Report) {
-		return p.planCancellation(move)
-	}
-	if fields := p.listStatedDifferences(&move.Event); len(fields) > 0 {
-		return p.predictCorrection(move, fields)
-	}
-	return nil, nil
 }
 
 // findLastCorrectionIndex returns the index of the company's last correction or reversal of reference, or 0.

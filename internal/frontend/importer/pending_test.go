@@ -11,7 +11,6 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
-	"github.com/nerova-freight/ledger/internal/config/token"
 	"github.com/nerova-freight/ledger/internal/frontend/importer"
 	"github.com/nerova-freight/ledger/test/clustertest"
 	"github.com/nerova-freight/ledger/test/knownbug"
@@ -69,9 +68,9 @@ func testRowFollowsAPendingStep(t *testing.T, ruleVersion int) {
 			"changes of the seal and the time", "", original,
 			formatReport(3, "4", "2") + formatInterchange(4, "36+G1+4", "020900"), true, "SKIPPED, VALID", "2",
 		},
-		{"a change back", original, formatReport(3, "4", "2"), formatReport(4, "4", "1"), false, "VALID", "1"},
-		{"an original after a cancellation", original, gateOutCancellation, formatReport(9, "9", "1"), false, "VALID", "1"},
-		{"an old CSV row", formatRow("1"), formatRow("2"), formatRow("1"), false, "REJECTED superseded", "2"},
+		{"a change back", original, formatReport(3, "4", "2"), formatReport(4, "4", "1"), true, "WAITING", "1"},
+		{"an original after a cancellation", original, gateOutCancellation, formatReport(9, "9", "1"), true, "WAITING", "1"},
+		{"an old CSV row", formatRow("1"), formatRow("2"), formatRow("1"), false, "WAITING", "2"},
 	} {
 		m.runTrip(t, test.name, func(r *trip) {
 			r.importAll(discharge)
@@ -105,18 +104,6 @@ func testRowFollowsAPendingStep(t *testing.T, ruleVersion int) {
 			}
 			require.Equal(r.t, test.expectedSeal, strings.Join(seals, ","))
 		})
-	}
-}
-
-func TestPendingRecordStaysWithinItsScope(t *testing.T) {
-	grant := &token.Grant{}
-	grant.Operations = []string{token.Put, "movement"}
-	for value, isAllowed := range map[string]bool{
-		`{"status":"COMMITTED"}`: true, `{"last_index":7,"operations":["movement"]}`: true,
-		`{"last_index":7}`: false, `{"last_index":7,"operations":["retract"]}`: false,
-	} {
-		err := importer.AuthorizeRecord(grant, importer.KeyPrefix+"CSQU3054383/1", []byte(value))
-		require.Equal(t, isAllowed, err == nil, value)
 	}
 }
 

@@ -33,6 +33,8 @@ type step struct {
 	position  string
 	// keepsRecord leaves the move's record as it is, because the statement may concern another move or be outdated.
 	keepsRecord bool
+	// previousStatus is that of the move's record before the first update.
+	previousStatus string
 	// isPreliminary means that the statement needs another step after transaction.
 	isPreliminary bool
 	// startsRoute means that no other move on the statement's route has committed.

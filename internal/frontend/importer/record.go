@@ -78,9 +78,8 @@ type moveRecord struct {
 	// HasAllReports means that no report about the move was discarded. Earlier releases kept only the latest.
 	HasAllReports bool `json:"has_all_reports,omitempty"`
 	// LastIndex is set while a correction or a withdrawal of the move is PENDING. It is that of the container's last
-	// entry before. Operations is then the scope of the sender, as in waitingRecord.
-	LastIndex  uint64   `json:"last_index,omitempty"`
-	Operations []string `json:"operations,omitempty"`
+	// entry before.
+	LastIndex uint64 `json:"last_index,omitempty"`
 
 	key     string
 	version uint64
@@ -127,30 +126,24 @@ type waitingRecord struct {
 	// Operations, unless empty, is the scope of the credential that wrote the record. It also limits the later import
 	// that runs the report.
 	Operations []string `json:"operations,omitempty"`
+	// MoveKey, unless empty, is the key of the PENDING record for which the report waits.
+	MoveKey string `json:"move_key,omitempty"`
 }
 
 // AuthorizeRecord returns an error that wraps token.ErrDenied if value, stored under key, would let a later import
 // run an operation that grant lacks.
 func AuthorizeRecord(grant *token.Grant, key string, value []byte) error {
-	prefix := WaitingPrefix
-	if strings.HasPrefix(key, KeyPrefix) {
-		prefix = KeyPrefix
-	}
-	if len(grant.Operations) == 0 || !strings.HasPrefix(key, prefix) {
+	if len(grant.Operations) == 0 || !strings.HasPrefix(key, WaitingPrefix) {
 		return nil
 	}
 	var record struct {
-		LastIndex  uint64   `json:"last_index"`
 		Operations []string `json:"operations"`
 	}
-	err := json.Unmarshal(value, &record)
-	if prefix == KeyPrefix && record.LastIndex == 0 {
-		return nil
-	}
 	isDenied := func(operation string) bool { return !grant.Allows(operation) }
-	if err != nil || len(record.Operations) == 0 || slices.ContainsFunc(record.Operations, isDenied) {
+	if json.Unmarshal(value, &record) != nil || len(record.Operations) == 0 ||
+		slices.ContainsFunc(record.Operations, isDenied) {
 		return fmt.Errorf("%w: the field operations of a record under %s must be within the scope of credential %q",
-			token.ErrDenied, prefix, grant.Name)
+			token.ErrDenied, WaitingPrefix, grant.Name)
 	}
 	return nil
 }
@@ -242,6 +235,9 @@ func (r reader) readWaitingRows(container string) (rows []*row, err error) {
 			return newRecordError(stored.Key)
 		}
 		resumed.waitingKey, resumed.waitingVersion, resumed.operations = stored.Key, stored.Version, record.Operations
+		if strings.HasPrefix(record.MoveKey, KeyPrefix+container+"/") {
+			resumed.key = record.MoveKey
+		}
 		if len(record.Reports) > 0 {
 			resumed.reports = record.Reports
 		}

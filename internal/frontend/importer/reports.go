@@ -94,10 +94,10 @@ func findReport(reports []sentReport, sent sentReport) int {
 // returns false if the record has a later report, to which the statement adds nothing.
 func (p *planner) combineReports() bool {
 	stored := p.listRecordedReports()
-	p.allReports, p.pendingReports = slices.Clone(stored), nil
-	if p.record.hasPendingMove() && len(stored) > 1 {
-		// The move that commits can be that of an earlier attempt, which lacks these amendments.
-		p.pendingReports = slices.DeleteFunc(slices.Clone(stored), sentReport.isOriginal)
+	p.allReports, p.pendingReports = slices.Clone(stored), p.listUnappliedReports(stored)
+	repeatsUnappliedReport := hasAnyReport(p.listRows(), p.pendingReports)
+	if !repeatsUnappliedReport && !p.record.hasPendingMove() {
+		p.pendingReports = nil
 	}
 	for _, next := range p.listRows() {
 		for _, sent := range next.reports {
@@ -123,7 +123,8 @@ func (p *planner) combineReports() bool {
 		return (sent.isOriginal() || !hasAllReports) && findReport(stored, sent) < 0 &&
 			compareIssueTimes(sent.Report, p.record.Report, &p.event) < 0
 	}
-	p.isNewReport = storedIndex < 0 && !isOutdated && !slices.ContainsFunc(p.pendingReports, mayHaveRun)
+	p.isNewReport = (storedIndex < 0 || (repeatsUnappliedReport && p.isAmendment())) && !isOutdated &&
+		!slices.ContainsFunc(p.pendingReports, mayHaveRun)
 	if isOutdated {
 		latest = stored[len(stored)-1]
 	}

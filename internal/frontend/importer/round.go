@@ -34,7 +34,9 @@ func (r *runner) runRounds(ctx context.Context, containers []*containerImport) e
 			return err
 		}
 		committed, err := r.sendTransactions(ctx, containers)
-		if err := cmp.Or(err, r.writeResults(ctx, committed)); err != nil {
+		if err := cmp.Or(err, r.writeResults(ctx, committed, err == nil)); err != nil {
+			// The rollback expects each record's version, so it is safe after the client has abandoned the request.
+			r.rollBackUnsentAmendments(context.WithoutCancel(ctx), containers)
 			return err
 		}
 		containers = slices.DeleteFunc(containers, (*containerImport).isFinished)
@@ -104,6 +106,7 @@ func (r *runner) writeIntents(ctx context.Context, containers []*containerImport
 			container.finishStatement(container.step.result)
 		case !container.step.keepsRecord:
 			stated := container.statements[0]
+			container.step.previousStatus = stated.record.Status
 			stated.record.version, stated.record.Status, stated.hasAlias = result.Version, StatusPending, true
 		}
 	})
@@ -149,13 +152,37 @@ func (r *runner) sendTransactions(
 }
 
 // writeResults finishes the steps of containers. A result stays valid if its record is not written, since the next
-// import finds it in the container's history.
-func (r *runner) writeResults(ctx context.Context, containers []*containerImport) error {
-	_, err := r.submitSteps(ctx, containers, getUpdate, func(*containerImport, *nerovav1.Result) {})
+// import finds it in the container's history. A waiting report must be listed, though, so after a conflict it is
+// planned again if hasNextRound is set.
+func (r *runner) writeResults(ctx context.Context, containers []*containerImport, hasNextRound bool) error {
+	var unlisted []*containerImport
+	_, err := r.submitSteps(ctx, containers, getUpdate, func(container *containerImport, result *nerovav1.Result) {
+		if result.Status != nerovav1.Status_COMMITTED && container.step.result.Status == StatusWaiting &&
+			container.statements[0].Report != nil {
+			unlisted = append(unlisted, container)
+		}
+	})
 	for _, container := range containers {
-		container.finishStatement(container.step.result)
+		if hasNextRound && err == nil && slices.Contains(unlisted, container) {
+			container.handleConflict()
+		} else {
+			container.finishStatement(container.step.result)
+		}
 	}
 	return err
+}
+
+// rollBackUnsentAmendments restores the records of the corrections and withdrawals that a stopped import has not sent,
+// so that no row waits for them. If that fails, they stay PENDING, as after a crash.
+func (r *runner) rollBackUnsentAmendments(ctx context.Context, containers []*containerImport) {
+	var unsent []*containerImport
+	for _, container := range containers {
+		if planned := container.step; planned != nil && !planned.isNewMove && !planned.keepsRecord {
+			planned.update = container.buildRollback()
+			unsent = append(unsent, container)
+		}
+	}
+	_, _ = r.submitSteps(ctx, unsent, getUpdate, func(*containerImport, *nerovav1.Result) {})
 }
 
 // submitSteps submits what getTransaction returns for the containers' steps, and passes each result to handleResult.

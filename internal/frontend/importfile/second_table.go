@@ -22,10 +22,11 @@ var (
 	// containerWordPattern matches a normalised word for a container.
 	containerWordPattern = regexp.MustCompile(`^(container|cntr|cont|ctr|equipment|unit|box|tank)(no|nr|nbr|number|id)?$`)
 	// unitOrSerialPattern matches a unit in brackets, or a code with a serial number.
-	unitOrSerialPattern = regexp.MustCompile(`^[(\[].*[)\]]$|\d{5}`)
-	capitalizedPattern  = regexp.MustCompile(`^\p{Lu}\p{Ll}`)
-	letterRunPattern    = regexp.MustCompile(`\pL+`)
-	digitRunPattern     = regexp.MustCompile(`\d+`)
+	unitOrSerialPattern  = regexp.MustCompile(`^[(\[].*[)\]]$|\d{5}`)
+	bracketedNamePattern = regexp.MustCompile(`^[(\[]\p{Lu}\p{Ll}{2}.*[)\]]$`)
+	capitalizedPattern   = regexp.MustCompile(`^\p{Lu}\p{Ll}`)
+	letterRunPattern     = regexp.MustCompile(`\pL+`)
+	digitRunPattern      = regexp.MustCompile(`\d+`)
 )
 
 // checkSingleTable fails if a record other than the header and its repetitions names a container column.
@@ -165,21 +166,27 @@ func (p *csvParser) lacksContainer(row record) bool {
 // precedesContainer means that the next row has a container.
 func (s *headerSearch) mayBeHeader(row record, precedesContainer bool) bool {
 	eventTime, _ := parseEventTime(s.times, s.getCell(row.cells, fieldEventTime))
-	if eventTime != "" || countValues(row.cells) < 2 {
+	if eventTime != "" {
 		return false
 	}
+	row = s.removeNameBrackets(row)
 	container := row.getCell(s.containerIndex)
-	filledCount, nameCount := 0, 0
-	for column, cell := range row.cells {
-		if column != s.containerIndex && cell != "" && s.classesBelow[column] != nil {
+	filledCount, nameCount, missingCount := 0, 0, 0
+	for column := range s.classesBelow {
+		switch {
+		case column == s.containerIndex:
+		case row.getCell(column) != "":
 			filledCount++
 			if s.isName(row, column) {
 				nameCount++
 			}
+		case column >= len(s.header.cells) || s.header.cells[column] != "":
+			missingCount++
 		}
 	}
-	// A header has a cell above each column that its rows use. A group line or a row of units has fewer.
-	isComplete := filledCount == len(s.classesBelow)-1
+	// A header has a cell above each column that its rows use and that the file's header names. A group line or a row
+	// of units has fewer.
+	isComplete := missingCount == 0
 	hasOnlyNames := isComplete && nameCount == filledCount && nameCount > 0
 	// An event type shows its column's meaning under any name, such as that of the group line "Vessel,ANNA".
 	hasSharedColumn := func(isMatch func(column int) bool) bool {
@@ -190,21 +197,56 @@ func (s *headerSearch) mayBeHeader(row record, precedesContainer bool) bool {
 	}
 	isName := func(column int) bool { return s.isName(row, column) }
 	hasNewClass := func(column int) bool { return s.hasNewClass(row, column) }
+	hasCapitalizedName := func(column int) bool { return s.isCapitalizedName(row, column) }
 	switch {
+	case countValues(row.cells) < 2:
+		return container == "" && hasOnlyNames && !isFooterLabel(cmp.Or(row.cells...)) &&
+			hasSharedColumn(hasCapitalizedName)
 	case containerWordPattern.MatchString(normalizeName(container)):
 		return (precedesContainer || !isContainerCount(row)) && (isComplete ||
 			hasSharedColumn(func(column int) bool { return row.getCell(column) != "" || hasNewClass(column) }))
-	case isFooterLabel(cmp.Or(row.cells...)) && (!isComplete || nameCount < 2):
+	case isPageHeading(row) || (isFooterLabel(cmp.Or(row.cells...)) && (!isComplete || nameCount < 2)):
 		return false
 	case fillerPattern.MatchString(container):
-		return hasOnlyNames && nameCount > 1
-	case isComplete && s.hasCapitalizedNames(row):
+		// Nothing names another kind of container, so only a shared cell is at risk.
+		return hasOnlyNames && nameCount > 1 && s.hasSharedValuesBelow()
+	case missingCount == 1 && nameCount > 1 && nameCount >= filledCount-1 && !s.hasMoveValue(row):
+		return true
+	case isComplete && (s.hasCapitalizedNames(row) || (s.hasSharedValuesBelow() && s.countNamesAboveDigits(row) > 1)):
 		return true
 	case s.hasMoveValue(row):
 		return false
 	}
 	return hasOnlyNames ||
 		hasSharedColumn(func(column int) bool { return isName(column) && (isComplete || hasNewClass(column)) })
+}
+
+// removeNameBrackets returns row without the brackets around its cells, if its container is a name such as "[Reefer]".
+// Brackets otherwise mark a unit.
+func (s *headerSearch) removeNameBrackets(row record) record {
+	if bracketedNamePattern.MatchString(row.getCell(s.containerIndex)) {
+		row.cells = slices.Clone(row.cells)
+		for column, cell := range row.cells {
+			row.cells[column] = strings.Trim(cell, "[]()")
+		}
+	}
+	return row
+}
+
+// isPageHeading reports whether row has a page number, or only pairs of a label and its value, such as "Vessel:,ANNA".
+func isPageHeading(row record) bool {
+	isPairs := true
+	for index, cell := range slices.DeleteFunc(slices.Clone(row.cells), func(cell string) bool { return cell == "" }) {
+		isPairs = isPairs && strings.HasSuffix(cell, ":") == (index%2 == 0)
+	}
+	return isPairs || slices.ContainsFunc(row.cells, pageLabelPattern.MatchString)
+}
+
+// hasSharedValuesBelow reports whether a row below has a shared cell other than its container.
+func (s *headerSearch) hasSharedValuesBelow() bool {
+	return slices.ContainsFunc(allFields, func(field string) bool {
+		return field != fieldContainer && s.hasField(field) && s.classesBelow[s.fieldIndexes[field]] != nil
+	})
 }
 
 // hasNewClass reports whether there are containers above row, and column has no character class both there and below.
@@ -222,10 +264,24 @@ func (s *headerSearch) hasNewClass(row record, column int) bool {
 func (s *headerSearch) hasCapitalizedNames(row record) bool {
 	return capitalizedPattern.MatchString(row.getCell(s.containerIndex)) &&
 		slices.ContainsFunc(allFields, func(field string) bool {
-			cell := s.getCell(row.cells, field)
-			return field != fieldContainer && capitalizedPattern.MatchString(cell) &&
-				!placeholderPattern.MatchString(normalizeName(cell)) && s.isName(row, s.fieldIndexes[field])
+			return field != fieldContainer && s.hasField(field) && s.isCapitalizedName(row, s.fieldIndexes[field])
 		})
+}
+
+// countNamesAboveDigits returns the number of capitalised names in row above columns whose values all have a digit.
+func (s *headerSearch) countNamesAboveDigits(row record) (nameCount int) {
+	for column, classes := range s.classesBelow {
+		if !slices.Contains(classes, "text") && s.isCapitalizedName(row, column) {
+			nameCount++
+		}
+	}
+	return nameCount
+}
+
+func (s *headerSearch) isCapitalizedName(row record, column int) bool {
+	cell := row.getCell(column)
+	return capitalizedPattern.MatchString(cell) && !placeholderPattern.MatchString(normalizeName(cell)) &&
+		s.isName(row, column)
 }
 
 // hasMoveValue reports whether row has a receiver, an event type, a time or a location.

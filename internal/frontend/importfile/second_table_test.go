@@ -82,6 +82,27 @@ func TestReportedLabelsAndHeaders(t *testing.T) {
 		{"container,seal,booking", "#,101,B1", "#,900", nil, []string{"Box,Rate", "Load,Rate"}},
 		{"container,booking,seal", "#,B1,S1", "#,900,EUR", nil, []string{"Box,Rate"}},
 		{"container,customer", "#,Acme", "#,Acme", []string{"TBA,Terminal", "follows,Acme"}, []string{"Leased,Rate"}},
+		{"container,seal", "#,SL1001", "#,EUR950", []string{"Vessel:,ANNA", ",Subtotal", ",Unknown"}, []string{",Rate"}},
+		{
+			"Container No,Move,Date,Seal No", "#,GTOT,2026-07-01,S1", "#,GTOT,2026-07-01,BK77",
+			[]string{"Vessel:,MSC ANNA,Voyage:,FE412A", "Delta Terminal,Gate report,Confidential,Page 1 of 2"},
+			[]string{"[Reefer],[Move],[Date],[Booking]", "Reefer:,Move:,Date:,Booking:", "Reefer No,Move,Date,"},
+		},
+		{
+			",Container No,Move,Date,Seal No", "0,#,GTOT,2026-07-01,S1", "0,#,GTOT,2026-07-01,BK77",
+			[]string{",Vessel,ANNA"}, []string{",Reefer No,Move,Date,Booking", ",REEFER,MOVE,DATE,BOOKING"},
+		},
+		{",container,seal", "0,#,S1", "0,#,BK77", nil, []string{",Reefer,Booking"}},
+		{
+			"Container No,Move,Seal No,Weight,", "#,GTOT,S1,2100,kg", "#,GTOT,CT950,2100,kg",
+			[]string{",,,kg,"}, []string{"Eqpt No,Move,Contract,Weight,"},
+		},
+		{"Container No,Tare,Max Gross,Length", "#,2200,30480,20", "#,2200,30480,20", []string{",kg,kg,ft"}, nil},
+		{"Container No,ISO,Tare,Max", "#,22G1,2200,30480", "#,22G1,2200,30480", []string{",Code,Weight,Gross"}, nil},
+		{
+			"Container No,Type,Tare", "#,22G1,2200", "#,22G1,2200",
+			[]string{",Subtotal,2200 kg", ",Textainer,Reefer", ",kg,kg"}, nil,
+		},
 	} {
 		for _, row := range slices.Concat(test.labels, test.headers) {
 			for _, separator := range []string{"\n", "\n\n"} {
@@ -107,7 +128,8 @@ type tableGenerator struct{ *rand.Rand }
 
 func (g tableGenerator) chooseText(texts ...string) string { return texts[g.IntN(len(texts))] }
 
-// generateColumns returns four or more columns in any order, and the index of the container's.
+// generateColumns returns four or more columns in any order, and the index of the container's. One may be unnamed, and
+// the Move column may be missing.
 func (g tableGenerator) generateColumns() (columns []generatedColumn, containerIndex int) {
 	columns = []generatedColumn{
 		{"Date", []string{"2026-07-01 08:00", "2026-07-02 09:30"}}, {"Locode", []string{"NLRTM", "DEHAM"}},
@@ -121,6 +143,15 @@ func (g tableGenerator) generateColumns() (columns []generatedColumn, containerI
 	seals := [][]string{{"S1", "AB77"}, {"101", "123456"}, {"ML-NL123456", "ML-NL654321"}}[g.IntN(3)]
 	columns = append(columns[:1+g.IntN(len(columns))], generatedColumn{"Container No", []string{firstNumber}},
 		generatedColumn{"Move", []string{"GTOT", "Gate In", "Discharge"}}, generatedColumn{"Seal No", seals})
+	if g.IntN(3) == 0 {
+		columns = slices.DeleteFunc(columns, func(column generatedColumn) bool {
+			return column.name == "Move" || column.name == "Date"
+		})
+		columns = append(columns, generatedColumn{"ISO", []string{"22G1", "45R1"}}, generatedColumn{"Tare", []string{"2200"}})
+	}
+	if g.IntN(3) == 0 {
+		columns = append(columns, generatedColumn{"", [][]string{{"0", "1"}, {"kg"}}[g.IntN(2)]})
+	}
 	shuffle()
 	return columns, slices.IndexFunc(columns, func(column generatedColumn) bool { return column.name == "Container No" })
 }
@@ -195,6 +226,10 @@ func TestGeneratedSecondTablesShareNothing(t *testing.T) {
 			second[index].name = g.chooseText("Rate", "Kind", "Due", "Contract", "Rate 2026", "Total", "Buchung", "Origin")
 		}
 		second[g.IntN(len(second))].name = g.chooseText("Discharge", "Load", "Q1", "20ft", "2026", "Rate")
+		isUnnamed := func(column generatedColumn) bool { return column.name == "" }
+		if unnamed := slices.IndexFunc(columns, isUnnamed); unnamed >= 0 {
+			second[unnamed].name = ""
+		}
 		second[containerIndex] = generatedColumn{
 			g.chooseText("Box", "UNIT", "equipment", "Leased", "Kiste", "Container 40ft"), []string{secondNumber},
 		}
