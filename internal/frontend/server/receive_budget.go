@@ -36,12 +36,15 @@ func newReceiveBudget(limitBytes int) *receiveBudget {
 	return &receiveBudget{limitBytes: limitBytes, chargedBytes: map[*connection]int{}}
 }
 
-// addBodyBytes charges or releases bytes of HTTP bodies, which may take half of the budget.
+// maxHTTPBodyBytes of the budget are open to HTTP bodies.
+const maxHTTPBodyBytes = 128 << 20
+
+// addBodyBytes charges or releases bytes of HTTP bodies.
 func (b *receiveBudget) addBodyBytes(byteCount int) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if byteCount > 0 && (b.bodyBytes+byteCount > b.limitBytes/2 || b.totalBytes+byteCount > b.limitBytes) {
-		return newOverloadError("bytes of request bodies", b.limitBytes/2)
+	if byteCount > 0 && (b.bodyBytes+byteCount > maxHTTPBodyBytes || b.totalBytes+byteCount > b.limitBytes) {
+		return newOverloadError("bytes of request bodies", maxHTTPBodyBytes)
 	}
 	b.bodyBytes += byteCount
 	b.totalBytes += byteCount
