@@ -10,5 +10,11 @@
 | A rebuild failed at each attempt on a damaged archive object that another node had intact. | Nothing repairs the ledger under construction. | The next attempt first repairs the segments that failed. | `TestRebuildReplacesADamagedArchiveObjectWithAnotherNodesSegment` |
 | A read error in a log without an end marker, as 0.2.0 leaves it, stopped the node at each start. | A missing marker counted as a failure of the whole disk. | The node retires that log, since nothing shows that its end is readable. | `TestUnreadableSegmentWithoutAnEndMarkerIsDamage` |
 
+An independent model that tested the storage found two faults in the first fix of the backup. One flag in `backup.json` made `verify` accept
+any later damage, and a repeated `create` kept its own file of the segment, however much more that had lost. `create` now compares the intact
+blocks of all copies, and records the digest of the file that has them all. We rejected a merge of several copies, since the root cannot
+verify a segment that lacks a block. So `create` still fails if no single copy has all remaining blocks, and each run reads the damaged segment
+from every node. The same test shows both faults.
+
 **Cost.** A start after a crash copies the unflushed private blocks once, without a sync. `backup.json` has a new optional field, and 0.2.0
 refuses such a backup as damaged. [Some cases remain](limits-without-a-fix.md).

@@ -47,8 +47,8 @@ type Backup struct {
 	Source string `json:"source,omitempty"`
 	// HasAbandonedEntries reports that the company knew that an offline recovery has abandoned some of its shared entries.
 	HasAbandonedEntries bool `json:"has_abandoned_entries,omitempty"`
-	// HasDamagedSegments reports a sealed segment with a block that no reachable node had intact.
-	HasDamagedSegments bool `json:"has_damaged_segments,omitempty"`
+	// DamagedSegmentDigests has the SHA-256 of each sealed segment's file with a block that no reachable node had intact.
+	DamagedSegmentDigests []string `json:"damaged_segment_digests,omitempty"`
 }
 
 // CreateBackup copies the company's ledger from its running nodes to directory,
@@ -97,7 +97,7 @@ func CreateBackup(ctx context.Context, configFile string, extensions Extensions,
 	}
 	backup.Time = startTime
 	backup.DownloadedBytes, backup.Source = progress.DownloadedBytes, progress.Source
-	backup.HasDamagedSegments = progress.HasDamagedSegments
+	backup.DamagedSegmentDigests = progress.DamagedSegmentDigests
 	return backup, s.writeBackupFile(directory, backup)
 }
 
@@ -110,7 +110,7 @@ func (s *settings) fetchBackup(ctx context.Context, directory string, previous *
 	if err != nil {
 		return catchup.Progress{}, err
 	}
-	target := catchup.Target{MustBeCurrent: true, MustVerifyLocal: true,
+	target := catchup.Target{MustBeCurrent: true, MustVerifyLocal: true, MustKeepAllIntactBlocks: true,
 		CheckManifest: func(manifest *storage.Manifest) error {
 			if size := manifest.Marks[storage.PrivateChain].GetSize(); size < previous.PrivateSize {
 				return fmt.Errorf("the company's private chain has %d entries, but the backup in %s has %d; use another directory",

@@ -131,12 +131,12 @@ func (s *settings) cloneLedger(
 	ctx context.Context, source, directory string, listed Backup,
 ) (hasLostRows bool, _ error) {
 	options := s.getStorageOptions()
-	options.AcceptsDamagedSegments = listed.HasDamagedSegments
+	options.DamagedSegmentDigests = listed.DamagedSegmentDigests
 	reportDamage := func(id storage.ChainID, number uint64, cause error) {
 		s.logger.Error("a segment has lost a block, whose entries stay unreadable; another node's ledger may have it",
 			"chain", id.String(), "segment", number, "error", cause)
 	}
-	if listed.HasDamagedSegments {
+	if len(listed.DamagedSegmentDigests) > 0 {
 		options.OnSegmentDamage = reportDamage
 	}
 	if !storage.IsDiscarded(s.fs, source) {

@@ -30,7 +30,11 @@ func newBackupCreateCommand(flags *globalFlags, extensions node.Extensions) *cob
 				return err
 			}
 			return flags.printResult(command, backup, func(output io.Writer) {
-				fmt.Fprintf(output, "%s holds every write that %s acknowledged before %s.\n", arguments[0], backup.Company,
+				contents := "every write"
+				if len(backup.DamagedSegmentDigests) > 0 {
+					contents = "only the still readable writes"
+				}
+				fmt.Fprintf(output, "%s holds %s that %s acknowledged before %s.\n", arguments[0], contents, backup.Company,
 					backup.Time.Format(time.RFC3339))
 				printBackupContents(output, backup)
 				fmt.Fprintf(output, "bytes transferred\t%d\n", backup.DownloadedBytes)
@@ -57,7 +61,11 @@ func newBackupVerifyCommand(flags *globalFlags, extensions node.Extensions) *cob
 				return err
 			}
 			return flags.printResult(command, backup, func(output io.Writer) {
-				fmt.Fprintf(output, "%s is intact, and %s can be restored from it.\n", arguments[0], backup.Company)
+				condition := "is intact"
+				if len(backup.DamagedSegmentDigests) > 0 {
+					condition = "lacks only the blocks that no reachable node had"
+				}
+				fmt.Fprintf(output, "%s %s, and %s can be restored from it.\n", arguments[0], condition, backup.Company)
 				printBackupContents(output, backup)
 			})
 		},
@@ -78,6 +86,9 @@ func addVerifyFlags(command *cobra.Command, options *node.VerifyOptions) {
 func printBackupContents(output io.Writer, backup node.Backup) {
 	fmt.Fprintf(output, "generation\t%d\nprivate entries\t%d\nshared entries\t%d\n",
 		backup.Generation, backup.PrivateSize, backup.SharedSize)
+	if count := len(backup.DamagedSegmentDigests); count > 0 {
+		fmt.Fprintf(output, "damaged segments\t%d\n", count)
+	}
 }
 
 func newBackupRestoreCommand(flags *globalFlags, extensions node.Extensions) *cobra.Command {

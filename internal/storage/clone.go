@@ -85,10 +85,15 @@ func verifyChain(ctx context.Context, opened *Storage, id ChainID, options Optio
 		if err != nil {
 			return err
 		}
-		err = errors.Join(source.VerifySegment(chain.NewSegmentReader(ctx, file), segment), file.Close())
-		if options.AcceptsDamagedSegments && errors.Is(err, ErrDamaged) {
-			options.OnSegmentDamage(id, number, err)
-		} else if err != nil {
+		err = source.VerifySegment(chain.NewSegmentReader(ctx, file), segment)
+		if errors.Is(err, ErrDamaged) && len(options.DamagedSegmentDigests) > 0 {
+			digest, readErr := chain.ComputeFileDigest(ctx, file)
+			if readErr == nil && slices.Contains(options.DamagedSegmentDigests, digest) {
+				options.OnSegmentDamage(id, number, err)
+				err = nil
+			}
+		}
+		if err = errors.Join(err, file.Close()); err != nil {
 			return fmt.Errorf("segment %d: %w", number, err)
 		}
 	}

@@ -119,6 +119,18 @@ func (i *Incoming) ReuseDamagedSegment(
 		(slices.ContainsFunc(i.layout.listLocalNames(), linkSegment) || slices.ContainsFunc(otherCopies, writeSegment))
 }
 
+// WriteLeastDamagedSegment stores the best of the local, remote and archived copies of a sealed segment that
+// WriteSegment could not complete, and returns the digest for Options.DamagedSegmentDigests.
+func (i *Incoming) WriteLeastDamagedSegment(
+	ctx context.Context, id ChainID, segment chain.Segment, remoteCopies []chain.OpenCopyFunc,
+) (string, error) {
+	localCopies := i.layout.listLocalCopies(i.layout.listLocalNames(), id, segment.Number)
+	if archive := i.options.Archives[id]; archive != nil {
+		remoteCopies = append(slices.Clip(remoteCopies), chain.GetArchivedCopy(ctx, archive, segment))
+	}
+	return i.chains[id].WriteLeastDamagedSegment(ctx, segment, localCopies, remoteCopies)
+}
+
 // WriteSegment verifies and stores a sealed or the active segment. It takes each block from the local disk, one of
 // otherCopies or the archive.
 func (i *Incoming) WriteSegment(ctx context.Context, id ChainID, number uint64,

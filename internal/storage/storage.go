@@ -69,8 +69,8 @@ type Options struct {
 	RecentBytes int64
 	// FetchShared, unless nil, supplies CloneDiscarded with the entries of a damaged segment of the shared chain.
 	FetchShared FetchSharedFunc
-	// AcceptsDamagedSegments makes Clone pass a sealed segment that has lost a block to OnSegmentDamage, and keep it.
-	AcceptsDamagedSegments bool
+	// DamagedSegmentDigests lists the damaged files of sealed segments that Clone passes to OnSegmentDamage, and keeps.
+	DamagedSegmentDigests []string
 	// OnSegmentDamage is called when a segment or its catalog record is found damaged. It must not block.
 	OnSegmentDamage func(id ChainID, number uint64, cause error)
 }

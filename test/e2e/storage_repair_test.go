@@ -163,8 +163,37 @@ func TestLostBlockPreventsNeitherABackupNorItsRestore(t *testing.T) {
 	data[len(data)/2] ^= 1
 	require.NoError(t, os.WriteFile(path, data, 0o600))
 	c.startAndWaitUntilVoting(company.Nodes...)
-	require.True(t, c.createBackup(company, directory).HasDamagedSegments)
-	clustertest.RunCommand(t, c.Cluster, "backup", "verify", "--config", company.Nodes[0].ConfigFile, directory)
+	require.Len(t, c.createBackup(company, directory).DamagedSegmentDigests, 1)
+	verifyArguments := []string{"backup", "verify", "--config", company.Nodes[0].ConfigFile, directory}
+	require.NotContains(t, clustertest.RunCommand(t, c.Cluster, verifyArguments...), "is intact")
+
+	// The backup loses a further block, first of an intact segment and then of the damaged one.
+	for _, nodePath := range listPrivateSegments(t, company.Nodes[0])[:2] {
+		backupPath := filepath.Join(directory, "current", "private", filepath.Base(nodePath))
+		expected, err := os.ReadFile(nodePath)
+		require.NoError(t, err)
+		damaged := slices.Clone(expected)
+		damaged[len(damaged)/8] ^= 1
+		require.NoError(t, os.WriteFile(backupPath, damaged, 0o600))
+		_, err = c.RunCommand(c.newContext(), verifyArguments...)
+		require.ErrorContains(t, err, "copy the backup")
+		c.createBackup(company, directory)
+		actual, err := os.ReadFile(backupPath)
+		require.NoError(t, err)
+		require.True(t, slices.Equal(expected, actual), "%s differs from the node's file", backupPath)
+		clustertest.RunCommand(t, c.Cluster, verifyArguments...)
+	}
+
+	require.NoError(t, c.Wipe(c.newContext(), company.Nodes[0]))
+	clustertest.RunCommand(t, c.Cluster, "backup", "restore", "--config", company.Nodes[0].ConfigFile,
+		"--generation", "2", "--from", directory)
+	c.startAndWaitUntilVoting(company.Nodes...)
+	c.clients[company] = c.connect(company.Profile)
+	c.requireBookings(c.clients[company], 100)
+	c.putBookings(company, 10_000, 10_100)
+	restored, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.True(t, slices.Equal(data, restored), "%s differs from the file before the restore", path)
 }
 
 // Two old disks and two lagging nodes elect a leader while the only node with the last writes is down.

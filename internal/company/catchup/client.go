@@ -82,6 +82,8 @@ type Target struct {
 	// AcceptsDamagedSegments keeps the local file of a sealed segment with a block that no source supplies, for a
 	// Repairer to complete later.
 	AcceptsDamagedSegments bool
+	// MustKeepAllIntactBlocks limits AcceptsDamagedSegments to a file with every block that any copy has intact.
+	MustKeepAllIntactBlocks bool
 	// IntactPrivateEnd, unless zero, exempts the private segments with at least that End from AcceptsDamagedSegments.
 	IntactPrivateEnd uint64
 	// IgnoresDiscarded keeps Fetch from taking back a discarded storage when no source offers a snapshot.
@@ -210,7 +212,6 @@ func (j *fetchJob) fetchSealedSegments(ctx context.Context, sources []string) er
 			if !j.target.AcceptsDamagedSegments || !j.keepDamagedSegment(ctx, segment) {
 				return err
 			}
-			j.counter.hasDamagedSegments.Store(true)
 			j.options.Logger.Error("keeping a damaged segment that could not be repaired yet", "error", err)
 		}
 	}
@@ -222,12 +223,29 @@ func (j *fetchJob) keepDamagedSegment(ctx context.Context, segment listedSegment
 	if end := j.target.IntactPrivateEnd; end != 0 && segment.chainID == storage.PrivateChain && segment.End >= end {
 		return false
 	}
+	if j.target.MustKeepAllIntactBlocks {
+		return j.keepLeastDamagedSegment(ctx, segment)
+	}
 	var copies []chain.OpenCopyFunc
 	if j.snapshot.stream != nil {
 		sent := request{kind: requestSegment, segment: segmentID{segment.chainID, segment.Number}, minimumIndex: segment.End}
 		copies = j.listRequestedCopies(ctx, []string{j.snapshot.source}, sent, func(int) {})
 	}
 	return j.incoming.ReuseDamagedSegment(ctx, segment.chainID, segment.Segment, copies)
+}
+
+// keepLeastDamagedSegment compares all copies, since no Repairer will fetch the blocks that a worse one lacks.
+func (j *fetchJob) keepLeastDamagedSegment(ctx context.Context, segment listedSegment) bool {
+	sent := request{segment: segmentID{segment.chainID, segment.Number}}
+	copies := j.listRemoteCopies(ctx, j.target.Sources, sent, func(int) {})
+	digest, err := j.incoming.WriteLeastDamagedSegment(ctx, segment.chainID, segment.Segment, copies)
+	if err != nil {
+		j.options.Logger.Error("cannot keep a damaged segment",
+			"chain", segment.chainID.String(), "segment", segment.Number, "error", err)
+		return false
+	}
+	j.counter.damagedDigests.Store(digest, true)
+	return true
 }
 
 func (j *fetchJob) fetchSegment(ctx context.Context, sources []string, segment listedSegment) error {

@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,15 +20,16 @@ type Progress struct {
 	Elapsed         time.Duration
 	// TimeLeft extrapolates the download rate so far. It is zero while unknown.
 	TimeLeft time.Duration
-	// HasDamagedSegments reports that Target.AcceptsDamagedSegments has taken effect.
-	HasDamagedSegments bool
+	// DamagedSegmentDigests identifies the damaged files that a copy with Target.MustKeepAllIntactBlocks has kept.
+	DamagedSegmentDigests []string
 }
 
 type progressCounter struct {
 	source                                 string
 	startTime                              time.Time
 	doneBytes, totalBytes, downloadedBytes atomic.Int64
-	hasDamagedSegments                     atomic.Bool
+	// damagedDigests has a key for each element of Progress.DamagedSegmentDigests.
+	damagedDigests sync.Map
 }
 
 // newProgressCounter counts the state files and the active segments as to do.
@@ -60,8 +63,12 @@ func (c *progressCounter) getProgress() Progress {
 	progress := Progress{
 		Source: c.source, Elapsed: time.Since(c.startTime),
 		TotalBytes: c.totalBytes.Load(), DownloadedBytes: c.downloadedBytes.Load(),
-		HasDamagedSegments: c.hasDamagedSegments.Load(),
 	}
+	for key := range c.damagedDigests.Range {
+		digest, _ := key.(string)
+		progress.DamagedSegmentDigests = append(progress.DamagedSegmentDigests, digest)
+	}
+	slices.Sort(progress.DamagedSegmentDigests)
 	progress.DoneBytes = min(c.doneBytes.Load(), progress.TotalBytes)
 	if progress.DownloadedBytes > 0 {
 		ratio := float64(progress.TotalBytes-progress.DoneBytes) / float64(progress.DownloadedBytes)
