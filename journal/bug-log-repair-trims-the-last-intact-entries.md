@@ -13,10 +13,9 @@ the damage. It accepts no copy that lacks a private block which its own log may 
 - A node withheld an entry whose commit it had missed, so two nodes of three could wait for each other. It now sends such entries, and
   the repairing node takes them if they match a digest in its own committed log. Release 0.2.0 ignores that reply.
 
-**Cost.** The node does not vote during the copy. If the quorum needs it, there is no leader to compare the ledgers, so the source
-hands out its ledger without a comparison after 10 s, and the company is down until the copy ends. A source of 0.2.0 waits for a leader instead.
-Under load the node can need a second,
+**Cost.** The node does not vote during the copy. If the quorum needs it, there is no leader to compare the ledgers, so the company
+[waits](bug-log-repair-spreads-a-diverged-ledger.md). Under load the node can need a second,
 incremental copy. We rejected an engine that runs over a log with damaged entries, since every use of the first index would have two meanings.
 
 **Tests.** `TestRepairKeepsIntactEntriesUntilTheStateIsCopied`, `TestLaggingFollowerAppliesItsEntriesBeforeItResetsItsLog`,
-`TestDamagedEntryIsTakenFromANodeThatMissedItsCommit`, `TestStateIsOfferedWithoutALeaderOnlyToCompleteALogRepair`.
+`TestDamagedEntryIsTakenFromANodeThatMissedItsCommit`.

@@ -142,6 +142,14 @@ contracts, and is not included. `backup create` now [keeps the earlier backup](b
 
 ## Open, with a fix that was not made
 
+**A log repair waits if the election needs its vote** (`TestLogRepairObtainsALedgerCopyIfTheElectionNeedsItsVote`). Trimming first
+[lost writes](bug-log-repair-trims-the-last-intact-entries.md), and a copy without a comparison
+[spread a wrong ledger](bug-log-repair-spreads-a-diverged-ledger.md). A fix needs engines that vote and append over a damaged log.
+
+**The copy of an unopposed ledger counts as a second vote** (`TestCopyOfAnUnopposedStateCannotOutvoteTheThirdNode`). Refusing that copy would
+leave a company of three with a single current ledger for as long as one node is down, whenever another has fallen far behind. A fix must
+store each copy's origin until an independent ledger has matched it, and report it in comparisons. Those format changes were not made.
+
 **A live report with a whole second and details can be repeated** (`TestLiveReportWithDetailsAndAWholeSecondIsNotRepeated`). The contract
 cannot tell it from another transfer of that second. Two attempts were undone: a nonce derived from the details
 [leaked them](bug-derived-nonce-leaks-details.md), and ignoring the details [rejected true transfers](bug-distinct-transfers-of-one-second-rejected.md).

@@ -25,8 +25,6 @@ type logRepair struct {
 	progressTime time.Time
 	// trimReply, unless nil, has another node's trim point, which covers the first index.
 	trimReply *entryReply
-	// peerRepairDeadline is until when another node counts as waiting for a copy of this node's state.
-	peerRepairDeadline time.Time
 }
 
 func (r *logRepair) isActive() bool { return len(r.indexes) > 0 }
@@ -133,7 +131,6 @@ func (c *Core) handleEntryRequest(from string, request *entryRequest) {
 	case c.getGeneration() > 1 && c.saved.configuration.findMember(from) < 0:
 		// The restore may have lost the removal of that node.
 	case index < c.log.GetFirstIndex():
-		c.repair.peerRepairDeadline = c.now.Add(2 * c.options.ElectionTimeout)
 		c.sendMessage(
 			from,
 			&entryReply{point: c.getLogPoint(c.log.GetFirstIndex() - 1), configuration: c.saved.configuration},

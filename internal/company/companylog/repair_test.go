@@ -211,22 +211,53 @@ func TestDamagedEntryIsTakenFromANodeThatMissedItsCommit(t *testing.T) {
 	})
 }
 
-func TestStateIsOfferedWithoutALeaderOnlyToCompleteALogRepair(t *testing.T) {
+// isStateOffered reports whether the node would serve a snapshot of its state.
+func (n *testNode) isStateOffered() bool {
+	return n.core != nil && (n.core.GetConfirmedIndex() >= n.GetAppliedIndex() || n.core.HasOnlyState())
+}
+
+// startLogRepairWithoutALeader restarts the first two nodes of three, and not the third. The first has a damaged
+// entry that the others have trimmed, and its restores are stalled. With isRebooted, all have lost their sync counters.
+func startLogRepairWithoutALeader(t *testing.T, engine local.Factory, isRebooted bool) *cluster {
+	c := startCluster(t, engine, 3)
+	damaged := c.nodes[0]
+	damaged.isFlushDisabled, damaged.isRestoreStalled = true, true
+	records := c.commitSealedRecords(20)
+	for _, node := range c.nodes {
+		if isRebooted {
+			node.cutPower()
+		} else {
+			node.kill()
+		}
+	}
+	require.True(t, flipByte(t, damaged.disk.fs, []byte(records[0]), 0))
+	damaged.start()
+	c.nodes[1].start()
+	c.runFor(3 * time.Second)
+	require.NotNil(t, damaged.core.repair.trimReply)
+	return c
+}
+
+// A copy of an uncompared state would be a second vote for that state in the next comparison.
+func TestStateIsOfferedForALogRepairOnlyAfterAComparison(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startCluster(t, engine, 3)
-		damaged, source := c.nodes[0], c.nodes[1]
-		damaged.isFlushDisabled, damaged.isRestoreStalled = true, true
-		records := c.commitSealedRecords(20)
-		damaged.kill()
-		c.nodes[2].kill()
-		c.runFor(3 * time.Second)
-		require.False(t, source.core.HasOnlyState())
-		require.True(t, flipByte(t, damaged.disk.fs, []byte(records[0]), 0))
-		damaged.start()
-		c.runFor(3 * time.Second)
-		require.True(t, source.core.HasOnlyState())
-		damaged.isRestoreStalled = false
-		c.commitRecords(1)
-		require.False(t, source.core.HasOnlyState())
+		for _, isRebooted := range []bool{false, true} {
+			c := startLogRepairWithoutALeader(t, engine, isRebooted)
+			damaged, source, third := c.nodes[0], c.nodes[1], c.nodes[2]
+			require.False(t, source.isStateOffered())
+			third.start()
+			if isRebooted {
+				c.runFor(3 * time.Second)
+				require.False(t, source.isStateOffered())
+				require.False(t, third.isStateOffered())
+				require.NoError(t, source.core.Vouch())
+				require.NoError(t, third.core.Vouch())
+			}
+			c.waitUntil("the source has passed a comparison", source.isStateOffered)
+			require.NotZero(t, source.core.GetConfirmedIndex())
+			damaged.isRestoreStalled = false
+			c.commitRecords(1)
+			c.waitUntilHealthy()
+		}
 	})
 }

@@ -190,13 +190,10 @@ func (c *Core) RequestComparison() {
 // GetConfirmedIndex returns the highest index at which this node's state has matched the other nodes'.
 func (c *Core) GetConfirmedIndex() uint64 { return c.states.confirmedIndex }
 
-// HasOnlyState reports whether no comparison can confirm this node's state before another node has copied it. Either
-// this node has no vote and the voters have lost their states, or there is no leader and a log repair needs the copy.
+// HasOnlyState reports whether this node has no vote, and the voters have lost their states. No comparison can then
+// confirm its state, which is the only one to copy.
 func (c *Core) HasOnlyState() bool {
-	if c.election.leader == "" && c.leadership == nil {
-		return c.options.Now().Before(c.repair.peerRepairDeadline) && !c.states.isDisputed
-	}
-	return c.states.isUncontested && c.leadership == nil &&
+	return c.states.isUncontested && c.election.leader != "" && c.leadership == nil &&
 		(c.diskState == diskEmpty || !c.membership.IsVoter(c.saved.replicaID))
 }
 
