@@ -8,7 +8,6 @@
 | One bit in the shared chain made `discarded-N` unusable. | The restore read only local copies. | It encodes the segment from the other companies' verified entries. | `TestRestoreFetchesLostBlocksOfTheSharedChain` |
 | After the loss of a block, every backup failed. | The backup accepted no damaged segment. | It does so after each node has failed to supply the block, and records that for the restore. | `TestLostBlockPreventsNeitherABackupNorItsRestore` |
 | A rebuild failed at each attempt on a damaged archive object that another node had intact. | Nothing repairs the ledger under construction. | The next attempt first repairs the segments that failed. | `TestRebuildReplacesADamagedArchiveObjectWithAnotherNodesSegment` |
-| A read error in a log without an end marker, as 0.2.0 leaves it, stopped the node at each start. | A missing marker counted as a failure of the whole disk. | The node retires that log, since nothing shows that its end is readable. | `TestUnreadableSegmentWithoutAnEndMarkerIsDamage` |
 
 An independent model that tested the storage found two faults in the first fix of the backup. One flag in `backup.json` made `verify` accept
 any later damage, and a repeated `create` kept its own file of the segment, however much more that had lost. `create` now compares the intact

@@ -142,6 +142,10 @@ contracts, and is not included. `backup create` now [keeps the earlier backup](b
 
 ## Open, with a fix that was not made
 
+**A permanently unreadable log file keeps its node down** (`TestPermanentlyUnreadableSegmentIsRepaired`). Treating the error as damage was
+undone, because it [lost writes or retired every log](bug-temporary-log-read-error-loses-writes.md) when the error was temporary. A safe
+repair must keep the file, and read it again, until other nodes have supplied all that it can hold. That was not built.
+
 **A log repair waits if the election needs its vote** (`TestLogRepairObtainsALedgerCopyIfTheElectionNeedsItsVote`). Trimming first
 [lost writes](bug-log-repair-trims-the-last-intact-entries.md), and a copy without a comparison
 [spread a wrong ledger](bug-log-repair-spreads-a-diverged-ledger.md). A fix needs engines that vote and append over a damaged log.

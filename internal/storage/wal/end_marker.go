@@ -7,7 +7,6 @@ import (
 	"io/fs"
 
 	"github.com/nerova-freight/ledger/internal/platform/durable"
-	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
 // The end marker is a file of one block: a frame without records, of which only version, logID and number are set. It
@@ -53,35 +52,21 @@ func (l *Log) writeEndMarker(syncCount uint64) error {
 	return durable.SyncDirectory(l.fs, l.directory)
 }
 
-// readEndMarker returns a zero header if the marker is missing or invalid.
-func (r *recovery) readEndMarker() (frameHeader, error) {
+func (r *recovery) readEndMarker() error {
 	path := r.fs.PathJoin(r.directory, endMarkerFileName)
 	file, err := r.fs.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return frameHeader{}, nil
+		return nil
 	}
 	if err != nil {
-		return frameHeader{}, err
+		return err
 	}
-	data, err := io.ReadAll(io.NewSectionReader(damage.SalvagingReader{File: file}, 0, frameHeaderBytes))
+	data, err := io.ReadAll(io.NewSectionReader(file, 0, frameHeaderBytes))
 	if err := errors.Join(err, file.Close()); err != nil {
-		return frameHeader{}, fmt.Errorf("read %s: %w", path, err)
+		return fmt.Errorf("read %s: %w", path, err)
 	}
-	header, _ := decodeFrameHeader(data)
-	return header, nil
-}
-
-// checkEndIsReadable keeps unreadable frames from being dropped as a torn write, since the error may pass. If the
-// marker exists and is unreadable too, the whole disk may have failed, which is no damage of this log.
-func (r *recovery) checkEndIsReadable(marker frameHeader) error {
-	switch {
-	case r.readErr == nil || marker.logID == r.writer.logID && marker.number != 0 && marker.number <= r.syncCount:
-		return nil
-	case marker.number == 0:
-		if _, err := r.fs.Stat(r.fs.PathJoin(r.directory, endMarkerFileName)); !errors.Is(err, fs.ErrNotExist) {
-			return r.readErr
-		}
-		return fmt.Errorf("%w: no end marker shows that the last frame is readable: %w", ErrDamaged, r.readErr)
+	if header, isValid := decodeFrameHeader(data); isValid && header.logID == r.writer.logID {
+		r.endMarkerAtOpen = header.number
 	}
-	return fmt.Errorf("%w: frame %d is unreadable: %w", ErrDamaged, marker.number, r.readErr)
+	return nil
 }

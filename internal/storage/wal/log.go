@@ -80,11 +80,8 @@ type Log struct {
 	directory     string
 	options       Options
 	directoryLock io.Closer
-	// The next three fields are immutable after Open.
+	// endMarkerAtOpen is immutable after Open.
 	endMarkerAtOpen uint64
-	isRecovered     bool
-	// readErr is the first error of an unreadable sector that Open has met.
-	readErr error
 
 	// syncMutex serializes Sync and Close, guards writer, and is acquired before mutex.
 	syncMutex sync.Mutex

@@ -78,20 +78,14 @@ func (r *recovery) recoverLog() error {
 	}
 	r.syncCount = lastHeader.number
 	r.writer.hasOlderVersion = lastHeader.version < formatVersion
-	marker, err := r.readEndMarker()
-	if err != nil {
-		return err
-	}
-	var laterFrameErr error
 	for _, torn := range r.tornSegments {
 		data, err := r.readFileRange(torn.fileNumber, 0, torn.fileBytes)
 		if err != nil {
 			return err
 		}
-		laterFrameErr = cmp.Or(laterFrameErr, r.checkNoLaterFrame(torn, data))
-	}
-	if err := cmp.Or(r.checkEndIsReadable(marker), laterFrameErr); err != nil {
-		return err
+		if err := r.checkNoLaterFrame(torn, data); err != nil {
+			return err
+		}
 	}
 	if r.syncCount == 0 {
 		var logID [8]byte
@@ -101,10 +95,9 @@ func (r *recovery) recoverLog() error {
 		return err
 	}
 	r.firstPendingIndex = r.getLastIndexLocked() + 1
-	if marker.logID == r.writer.logID {
-		r.endMarkerAtOpen = marker.number
+	if err := r.readEndMarker(); err != nil {
+		return err
 	}
-	r.isRecovered = true
 	return r.prepareForWriting()
 }
 
@@ -221,6 +214,7 @@ func (r *recovery) replaySegments(firstLiveNumber uint64) error {
 	}
 	r.writer.freeSegments = slices.Clone(r.candidates[:firstLive])
 	r.segments = r.candidates[firstLive:]
+	r.segments[0].missingFrameCount = r.segments[0].start - firstLiveNumber
 	nextNumber := firstLiveNumber
 	for i := range r.segments {
 		live, isLast := &r.segments[i], i == len(r.segments)-1

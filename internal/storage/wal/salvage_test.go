@@ -3,13 +3,14 @@ package wal
 import (
 	"errors"
 	"math"
-	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestSalvageSkipsAnyFrameButTheLast(t *testing.T) {
@@ -71,47 +72,78 @@ func TestSalvageSkipsAnySegmentButTheLast(t *testing.T) {
 	}
 }
 
-// failReads makes each read of the files whose paths end in suffix return EIO.
-func failReads(fs vfs.FS, suffix string) vfs.FS {
+func TestOldestSegmentIsReplayedOnceItsFirstFramesAreBack(t *testing.T) {
+	memory, log, contents := createRecycledLog(t)
+	path := log.getSegmentPath(log.segments[0].fileNumber)
+	for _, damageFile := range []func(fs vfs.FS){
+		func(fs vfs.FS) { require.NoError(t, fs.Remove(path)) },
+		func(fs vfs.FS) {
+			file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			_, err = file.WriteAt(make([]byte, 2*blockBytes), 0)
+			require.NoError(t, errors.Join(err, file.Close()))
+		},
+	} {
+		image := memory.CrashClone(vfs.CrashCloneCfg{})
+		damageFile(image)
+		for range 2 {
+			salvaged, _, err := Salvage(image, testDirectory, testOptions)
+			require.NoError(t, err)
+			require.NoError(t, salvaged.SetHardState(contents.hardState))
+			require.NoError(t, errors.Join(salvaged.Sync(), salvaged.Close()))
+		}
+		require.NoError(t, vfs.CopyAcrossFS(memory, path, image, path))
+		require.Equal(t, contents, recoverContents(t, image))
+	}
+}
+
+// failReads makes each read of the file at path return EIO if it starts below endOffset.
+func failReads(fs vfs.FS, path string, endOffset int64) vfs.FS {
 	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, suffix) {
+		if operation.Kind == errorfs.OpFileReadAt && operation.Path == path && operation.Offset < endOffset {
 			return syscall.EIO
 		}
 		return nil
 	}))
 }
 
-func TestUnreadableSegmentIsDamageAndIsNotDeleted(t *testing.T) {
+func TestTemporaryReadErrorLeavesTheLogUnchanged(t *testing.T) {
 	memory, _, contents := createRecycledLog(t)
+	unmarked := memory.CrashClone(vfs.CrashCloneCfg{})
+	checkReadError := func(image vfs.FS, path string) {
+		for _, endOffset := range []int64{blockBytes, math.MaxInt64} {
+			failing := failReads(image, path, endOffset)
+			_, openErr := Open(failing, testDirectory, testOptions)
+			require.Error(t, openErr, path)
+			_, _, salvageErr := Salvage(failing, testDirectory, testOptions)
+			for _, err := range []error{openErr, salvageErr} {
+				require.ErrorIs(t, err, syscall.EIO, path)
+				require.NotErrorIs(t, err, ErrDamaged, "the caller would retire the log")
+			}
+			require.Equal(t, contents, recoverContents(t, image), "after the error has passed")
+		}
+	}
 	log := openLog(t, memory, testDirectory, testOptions)
 	require.NoError(t, errors.Join(log.SyncEndMarker(), log.Close()))
-	for index, live := range log.segments {
-		image := memory.CrashClone(vfs.CrashCloneCfg{})
-		failing := failReads(image, log.getSegmentPath(live.fileNumber))
-		_, err := Open(failing, testDirectory, testOptions)
-		require.ErrorIs(t, err, ErrDamaged)
-		if index < len(log.segments)-1 {
-			requireRepairedLog(t, failing, contents)
-			continue
-		}
-		_, _, err = Salvage(failing, testDirectory, testOptions)
-		require.ErrorIs(t, err, ErrDamaged)
-		require.Equal(t, contents, recoverContents(t, image), "after the error has passed")
+	for _, live := range log.segments {
+		checkReadError(memory, log.getSegmentPath(live.fileNumber))
+		checkReadError(unmarked, log.getSegmentPath(live.fileNumber))
 	}
-	free := log.getSegmentPath(log.writer.freeSegments[0].fileNumber)
-	require.Equal(t, contents, recoverContents(t, failReads(memory, free)))
-
-	_, err := Open(failReads(memory, ""), testDirectory, testOptions)
-	require.ErrorIs(t, err, syscall.EIO)
-	require.NotErrorIs(t, err, ErrDamaged)
-	require.Equal(t, contents, recoverContents(t, memory))
+	checkReadError(memory, memory.PathJoin(testDirectory, endMarkerFileName))
 }
 
-func TestUnreadableSegmentWithoutAnEndMarkerIsDamage(t *testing.T) {
-	memory, log, contents := createRecycledLog(t)
-	_, _, err := Salvage(failReads(memory, log.getSegmentPath(log.segments[0].fileNumber)), testDirectory, testOptions)
-	require.ErrorIs(t, err, ErrDamaged)
-	require.Equal(t, contents, recoverContents(t, memory), "after the error has passed")
+func TestPermanentlyUnreadableSegmentIsRepaired(t *testing.T) {
+	memory, log, _ := createRecycledLog(t)
+	require.Greater(t, len(log.segments), 2)
+	failing := failReads(memory, log.getSegmentPath(log.segments[1].fileNumber), math.MaxInt64)
+	log = openLog(t, memory, testDirectory, testOptions)
+	require.NoError(t, errors.Join(log.SyncEndMarker(), log.Close()))
+	knownbug.ExpectFailure(t, func(t require.TestingT) {
+		salvaged, gaps, err := Salvage(failing, testDirectory, testOptions)
+		require.NoError(t, err)
+		require.NoError(t, salvaged.Close())
+		require.NotEmpty(t, gaps)
+	})
 }
 
 func TestLogOfVersionOneIsContinuedInANewSegment(t *testing.T) {

@@ -7,8 +7,6 @@ import (
 	"io"
 	"slices"
 	"unsafe"
-
-	"github.com/nerova-freight/ledger/internal/storage/damage"
 )
 
 const segmentSuffix = ".wal"
@@ -18,6 +16,9 @@ type segment struct {
 	fileNumber uint64
 	// start is the number of the first frame.
 	start uint64
+	// missingFrameCount is the number of live frames that precede start, if this is the oldest segment that Salvage
+	// found. They stay live with this segment, so that a later Open replays them if their file is back.
+	missingFrameCount uint64
 	// usedBytes is the offset after the last frame of a live segment.
 	usedBytes int64
 	// fileBytes is the size of the file. Writes below it allocate no disk blocks.
@@ -46,8 +47,8 @@ func (l *Log) findFirstSegmentLocked(firstIndex uint64) int {
 }
 
 // readFileRange returns the bytes of a segment file from start, a multiple of blockBytes, to end.
-// The result is shorter if the file is. Unreadable sectors read as zeros during Open, and afterwards if
-// Open has met one. A new read error thus stops the node, and its restart tries once more.
+// The result is shorter if the file is. A read error is never ErrDamaged: it may be temporary, and the
+// repair of damage permanently discards files.
 func (l *Log) readFileRange(fileNumber uint64, start, end int64) ([]byte, error) {
 	path := l.getSegmentPath(fileNumber)
 	file, err := l.fs.Open(path)
@@ -59,12 +60,6 @@ func (l *Log) readFileRange(fileNumber uint64, start, end int64) ([]byte, error)
 	byteCount, err := file.ReadAt(buffer, start)
 	if errors.Is(err, io.EOF) {
 		err = nil
-	}
-	if errors.Is(damage.ClassifyReadError(err), damage.ErrDamaged) && (!l.isRecovered || l.readErr != nil) {
-		if l.readErr == nil {
-			l.readErr = fmt.Errorf("read %s at offset %d: %w", path, start, err)
-		}
-		byteCount, err = damage.SalvagingReader{File: file}.ReadAt(buffer, start)
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, fmt.Errorf("read %s at offset %d: %w", path, start, err)

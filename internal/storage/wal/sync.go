@@ -116,7 +116,8 @@ func (l *Log) planFrameLocked() writePlan {
 		l.writer.hasOlderVersion = false
 	}
 	active := &l.segments[len(l.segments)-1]
-	frame.firstLiveNumber = l.segments[l.findFirstSegmentLocked(l.snapshot.Index+1)].start
+	firstLive := l.segments[l.findFirstSegmentLocked(l.snapshot.Index+1)]
+	frame.firstLiveNumber = firstLive.start - firstLive.missingFrameCount
 
 	offset := active.usedBytes + frameHeaderBytes
 	for _, record := range frame.records {
