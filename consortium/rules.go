@@ -23,7 +23,7 @@ const (
 	// LatestRuleVersion is the highest version that this release runs.
 	LatestRuleVersion = RuleVersion3
 	// CurrentDraft numbers the draft of LatestRuleVersion that this release runs. It is 0 once that version is frozen.
-	CurrentDraft = 1
+	CurrentDraft = 2
 )
 
 // DraftVariable is the environment variable that, set to 1, lets a process start an unfinished rule version. No other

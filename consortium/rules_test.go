@@ -39,6 +39,12 @@ func TestVersion2FieldsAreValidated(t *testing.T) {
 	}
 }
 
+// Draft 1 had other batch and entry formats.
+func TestFirstDraftOfRuleVersion3IsRefused(t *testing.T) {
+	config := consortium.Config{Version: consortium.RuleVersion3, Draft: 1}
+	require.ErrorContains(t, config.CheckRuleVersion(), "data of another draft")
+}
+
 func TestWhatExpiredBeforeATimeCorrectionStaysExpired(t *testing.T) {
 	config := consortium.Config{
 		Epoch: 1, TimeCorrections: []consortium.TimeCorrection{{Epoch: 1, Index: 50, From: 9000, To: 1000}},

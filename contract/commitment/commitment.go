@@ -2,6 +2,9 @@
 //
 // Every node hashes the state at the points that EndSlot schedules, outside the write path. Each company submits its
 // result as a Claim, and n - f equal claims certify it. See docs/proofs.md.
+//
+// A row that does not decode counts as absent, because a custom contract with this Name can have written any row under
+// rule version 1. Deleting such rows would change the shared state of the frozen rule version 2.
 package commitment
 
 import (
@@ -55,16 +58,12 @@ func (Contract) Apply(ctx *contract.Context, payload []byte) contract.Outcome {
 	if err != nil {
 		return contract.Reject(contract.CodeMalformed, "%v", err)
 	}
-	certified, err := GetCertified(ctx.State, claim.Kind)
-	contract.FailOnCorruptState(err)
+	certified := GetCertified(ctx.State, claim.Kind)
 	key := encodeTallyKey(claim.Kind, claim.Size)
-	row, found := ctx.State.Get(key)
-	votes, err := decodeVotes(row)
-	// A malformed row of a point that is not open is from a custom contract; see DeleteMalformedRows.
-	if !found || err != nil && !isPointOpen(ctx.State, claim.Point) {
+	votes, found := getVotes(ctx.State, key)
+	if !found {
 		return contract.Reject(CodeUnknownPoint, "no state commitment is open at size %d", claim.Size)
 	}
-	contract.FailOnCorruptState(err)
 	own := vote{ctx.Config.GetMemberID(ctx.Origin), sha256.Sum256(payload)}
 	if hasVoted(votes, own.member) {
 		return contract.Reject(CodeAlreadyClaimed, "%s has a claim for size %d already", ctx.Origin, claim.Size)
@@ -86,15 +85,18 @@ type Certified struct {
 }
 
 // GetCertified returns the last certified claim of kind.
-func GetCertified(state contract.Reader, kind Kind) (Certified, error) {
+func GetCertified(state contract.Reader, kind Kind) Certified {
 	row, found := state.Get([]byte{certifiedPrefix, byte(kind)})
 	if !found {
-		return Certified{}, nil
+		return Certified{}
 	}
 	reader := codec.NewReader(row)
 	index := reader.ReadUint()
 	claim, err := DecodeClaim(reader.ReadRest())
-	return Certified{claim, index}, err
+	if err != nil {
+		return Certified{}
+	}
+	return Certified{claim, index}
 }
 
 // Standing is the relation between a claim and the one that a member has submitted for the same point.
@@ -112,18 +114,16 @@ const (
 )
 
 // GetStanding compares claim with the claim of member.
-func GetStanding(state contract.Reader, claim Claim, member consortium.MemberID) (Standing, error) {
-	row, found := state.Get(encodeTallyKey(claim.Kind, claim.Size))
-	if !found {
-		return StandingClosed, nil
-	}
-	switch votes, err := decodeVotes(row); {
+func GetStanding(state contract.Reader, claim Claim, member consortium.MemberID) Standing {
+	switch votes, found := getVotes(state, encodeTallyKey(claim.Kind, claim.Size)); {
+	case !found:
+		return StandingClosed
 	case !hasVoted(votes, member):
-		return StandingMissing, err
+		return StandingMissing
 	case slices.Contains(votes, vote{member, sha256.Sum256(claim.Encode())}):
-		return StandingEqual, err
+		return StandingEqual
 	default:
-		return StandingDifferent, err
+		return StandingDifferent
 	}
 }
 
@@ -156,12 +156,13 @@ func encodeVotes(votes []vote) []byte {
 	})
 }
 
-func decodeVotes(row []byte) ([]vote, error) {
+func getVotes(state contract.Reader, key []byte) ([]vote, bool) {
+	row, found := state.Get(key)
 	reader := codec.NewReader(row)
 	votes := codec.ReadList(reader, len(row), func(reader *codec.Reader) vote {
 		decoded := vote{member: consortium.MemberID(reader.ReadUint())}
 		reader.ReadInto(decoded.claimHash[:])
 		return decoded
 	})
-	return votes, reader.Finish()
+	return votes, found && reader.Finish() == nil
 }

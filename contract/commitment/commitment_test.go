@@ -56,15 +56,12 @@ func TestOnlyAQuorumOfEqualClaimsCertifies(t *testing.T) {
 	require.True(t, submitClaim(t, chain, "company3", claim, ""))
 
 	state := chain.GetReader(commitment.Name)
-	certified, err := commitment.GetCertified(state, commitment.KindTable)
-	require.NoError(t, err)
+	certified := commitment.GetCertified(state, commitment.KindTable)
 	require.Equal(t, claim, certified.Claim)
 	for member, expected := range map[consortium.MemberID]commitment.Standing{
 		1: commitment.StandingDifferent, 2: commitment.StandingEqual, 5: commitment.StandingMissing,
 	} {
-		standing, err := commitment.GetStanding(state, claim, member)
-		require.NoError(t, err)
-		require.Equal(t, expected, standing)
+		require.Equal(t, expected, commitment.GetStanding(state, claim, member))
 	}
 }
 
@@ -123,8 +120,7 @@ func TestPointsWaitForClaimsThatAreSlowerThanTheSchedule(t *testing.T) {
 			}
 		}
 	}
-	certified, err := commitment.GetCertified(chain.GetReader(commitment.Name), commitment.KindTable)
-	require.NoError(t, err)
+	certified := commitment.GetCertified(chain.GetReader(commitment.Name), commitment.KindTable)
 	require.NotZero(t, certified.Size)
 }
 

@@ -1,7 +1,6 @@
 package commitment
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -50,14 +49,13 @@ type series struct {
 	backoffExponent int
 }
 
-func (s *series) computeBackoff(state contract.Reader, kind Kind) error {
+func (s *series) computeBackoff(state contract.Reader, kind Kind) {
 	if len(s.sizes) <= toleratedPointCount {
-		return nil
+		return
 	}
-	certified, err := GetCertified(state, kind)
+	certified := GetCertified(state, kind)
 	firstUncertified, _ := slices.BinarySearch(s.sizes, certified.Size+1)
 	s.backoffExponent = min(max(len(s.sizes)-firstUncertified-toleratedPointCount, 0), maxBackoffExponent)
-	return err
 }
 
 // hasElapsed reports whether interval, with the backoff, separates slot from the last point.
@@ -85,20 +83,16 @@ func (s *series) openPoint(state contract.State, kind Kind, slot *Slot) Point {
 
 // EndSlot opens and returns the points that are due at the end of slot. The host calls it with the contract's state
 // after every slot. A slot of claims alone opens none, so an idle chain stays idle.
-func EndSlot(state contract.State, slot Slot) ([]Point, error) {
+func EndSlot(state contract.State, slot Slot) []Point {
 	if !slot.HasEmptyBatch && !slot.HasOtherTransactions {
-		return nil, nil
+		return nil
 	}
-	tables, snapshots := series{steadyTime: slot.SteadyTime}, series{steadyTime: slot.SteadyTime}
-	row, found := state.Get([]byte{schedulePrefix})
-	if found {
-		var err error
-		tables, snapshots, err = decodeSchedule(row)
-		err = cmp.Or(err, tables.computeBackoff(state, KindTable), snapshots.computeBackoff(state, KindSnapshot))
-		if err != nil {
-			return nil, contract.CorruptStateError{Cause: err}
-		}
+	tables, snapshots, found := getSchedule(state)
+	if !found {
+		tables, snapshots = series{steadyTime: slot.SteadyTime}, series{steadyTime: slot.SteadyTime}
 	}
+	tables.computeBackoff(state, KindTable)
+	snapshots.computeBackoff(state, KindSnapshot)
 	var points []Point
 	isRequested := slot.HasEmptyBatch && (len(tables.sizes) == 0 || tables.hasElapsed(&slot, RequestInterval))
 	if isRequested || tables.hasElapsed(&slot, TableInterval) {
@@ -111,37 +105,14 @@ func EndSlot(state contract.State, slot Slot) ([]Point, error) {
 	if len(points) > 0 || !found {
 		state.Put([]byte{schedulePrefix}, appendSeries(appendSeries(nil, tables), snapshots))
 	}
-	return points, nil
+	return points
 }
 
-// DeleteMalformedRows deletes the rows that a custom contract with this Name has left under rule version 1, and that
-// would fail as corrupt state. The host calls it before the first slot of a later rule version.
-func DeleteMalformedRows(state contract.State) {
-	if row, found := state.Get([]byte{schedulePrefix}); found {
-		if _, _, err := decodeSchedule(row); err != nil {
-			state.Delete([]byte{schedulePrefix})
-		}
-	}
-	for _, kind := range []Kind{KindTable, KindSnapshot} {
-		if _, err := GetCertified(state, kind); err != nil {
-			state.Delete([]byte{certifiedPrefix, byte(kind)})
-		}
-	}
-}
-
-func isPointOpen(state contract.Reader, point Point) bool {
-	row, _ := state.Get([]byte{schedulePrefix})
-	tables, snapshots, _ := decodeSchedule(row) // EndSlot reports a corrupt schedule.
-	if point.Kind == KindSnapshot {
-		return slices.Contains(snapshots.sizes, point.Size)
-	}
-	return slices.Contains(tables.sizes, point.Size)
-}
-
-func decodeSchedule(row []byte) (tables, snapshots series, err error) {
+func getSchedule(state contract.Reader) (tables, snapshots series, found bool) {
+	row, found := state.Get([]byte{schedulePrefix})
 	reader := codec.NewReader(row)
 	tables, snapshots = readSeries(reader), readSeries(reader)
-	return tables, snapshots, reader.Finish()
+	return tables, snapshots, found && reader.Finish() == nil
 }
 
 func appendSeries(buffer []byte, encoded series) []byte {

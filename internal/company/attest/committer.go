@@ -188,14 +188,11 @@ type claimStatus struct {
 
 func readClaimStatus(ctx context.Context, source *service.Service, claim commitment.Claim) (claimStatus, error) {
 	var status claimStatus
-	err := source.Query(ctx, service.Consistency{}, func(query *replica.Query) (err error) {
+	err := source.Query(ctx, service.Consistency{}, func(query *replica.Query) error {
 		progress, state := query.GetProgress(), query.GetCommitmentState()
-		if status.certified, err = commitment.GetCertified(state, claim.Kind); err != nil {
-			return err
-		}
-		status.standing, err = commitment.GetStanding(state, claim,
-			progress.Keyring.Config.GetMemberID(progress.Company))
-		return err
+		status.certified = commitment.GetCertified(state, claim.Kind)
+		status.standing = commitment.GetStanding(state, claim, progress.Keyring.Config.GetMemberID(progress.Company))
+		return nil
 	})
 	return status, err
 }

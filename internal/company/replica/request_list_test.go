@@ -192,7 +192,10 @@ func TestLongestRequestIDsFitTheLimitsOfABatch(t *testing.T) {
 	require.Len(t, outbox, 5)
 	for _, batch := range outbox {
 		reader := codec.NewReader(ledger.AppendBatch(nil, batch))
-		require.Equal(t, batch.RequestList, ledger.ReadBatch(reader).RequestList)
+		decoded := ledger.ReadBatch(reader)
+		require.Equal(t, batch.BatchHeader, decoded.BatchHeader)
+		require.Equal(t, batch.RequestList, decoded.RequestList)
+		require.Equal(t, string(batch.Body), string(decoded.Body))
 		require.NoError(t, reader.Finish())
 	}
 }

@@ -34,8 +34,6 @@ func (e *Executor) BeginSlot(header *ledger.Entry) {
 		reader := codec.NewReader(row)
 		elapsed := max(header.Time-reader.ReadInt(), 0)
 		e.slot.SteadyTime = reader.ReadInt() + cmp.Or(elapsed, stalledSlotMilliseconds)
-	} else {
-		e.UpdateSharedState(commitment.Name, commitment.DeleteMalformedRows)
 	}
 	e.buffer.store.Put(steadyTimeKey, codec.AppendInt(codec.AppendInt(e.scratch, header.Time), e.slot.SteadyTime))
 	e.advanceRateLimitTime(header)
@@ -50,7 +48,7 @@ func (e *Executor) EndSlot(size uint64) (points []Point, err error) {
 	}
 	e.slot.Size, e.slot.EndsEpoch = size, e.nextConfig != nil
 	e.slot.HasNonVotingMembers = len(cmp.Or(e.nextConfig, e.keyring.Config).NonVotingMembers) > 0
-	e.UpdateSharedState(commitment.Name, func(state contract.State) { points, err = commitment.EndSlot(state, e.slot) })
+	e.UpdateSharedState(commitment.Name, func(state contract.State) { points = commitment.EndSlot(state, e.slot) })
 	e.slot = commitment.Slot{} // The slot of a recovery has no header, and opens no point.
-	return points, cmp.Or(e.unsupportedErr, err)
+	return points, e.unsupportedErr
 }

@@ -100,10 +100,7 @@ func (h *historyProver) prove(ctx context.Context, query *replica.Query) (*recei
 	if container.GetTableKey() == nil {
 		h.version1Number = container.Number
 	}
-	certified, err := commitment.GetCertified(query.GetCommitmentState(), commitment.KindTable)
-	if err != nil {
-		return nil, err
-	}
+	certified := commitment.GetCertified(query.GetCommitmentState(), commitment.KindTable)
 	if err := checkSharedTimeLead(new(query.GetProgress()), time.Now()); err != nil {
 		return nil, err
 	}

@@ -129,14 +129,14 @@ func proveRange(ctx context.Context, shared rangeSource, start, end, size uint64
 func (s *Server) buildManifest(ctx context.Context) ([]byte, error) {
 	var progress replica.Progress
 	var certified commitment.Certified
-	err := s.Replica.Query(ctx, func(query *replica.Query) (err error) {
+	err := s.Replica.Query(ctx, func(query *replica.Query) error {
 		if query.HasAbandonedEntries() {
 			// The other requests are verified against a root that the requester has already.
 			return errors.New("the snapshot may be of abandoned entries")
 		}
 		progress = query.GetProgress()
-		certified, err = commitment.GetCertified(query.GetCommitmentState(), commitment.KindSnapshot)
-		return err
+		certified = commitment.GetCertified(query.GetCommitmentState(), commitment.KindSnapshot)
+		return nil
 	})
 	if err != nil {
 		return nil, err

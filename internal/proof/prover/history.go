@@ -59,10 +59,7 @@ func ProveHistory(
 func (b *builder) proveRow(
 	ctx context.Context, getTable TableFunc, current *custody.Container, lastIndex uint64,
 ) (*custody.Container, *receipt.StateProof, error) {
-	certified, err := commitment.GetCertified(b.query.GetCommitmentState(), commitment.KindTable)
-	if err != nil {
-		return nil, nil, err
-	}
+	certified := commitment.GetCertified(b.query.GetCommitmentState(), commitment.KindTable)
 	snapshot, tree, isKept := getTable(certified.Size)
 	if !isKept || lastIndex >= certified.Size || current.GetTableKey() == nil {
 		return nil, nil, ErrNoCommitment
