@@ -6,6 +6,6 @@
 
 **Cause.** The plan is JSON inside one field, so the limit on list elements did not apply. A governance change has the same form.
 
-**Fix.** Such a document may have 10,000 objects.
+**Fix.** Such a document may have 50,000 values. The first fix counted only objects, and a second tester passed it with a list of numbers.
 
-**Test.** `TestRequestDocumentHasALimitedObjectCount`.
+**Test.** `TestRequestDocumentHasALimitedValueCount`.

@@ -29,14 +29,14 @@ func DecodeJSON(data []byte, target any) error {
 	return err
 }
 
-// maxRequestObjectCount is far above the objects of a recovery plan for the largest consortium.
-const maxRequestObjectCount = 10_000
+// maxRequestValueCount is far above the values of a recovery plan for the largest consortium.
+const maxRequestValueCount = 50_000
 
-// DecodeRequestJSON is DecodeJSON for a document in an API request. It limits the objects, because one of two bytes can
-// take hundreds once it is decoded.
+// DecodeRequestJSON is DecodeJSON for a document in an API request. It limits the values, because a list element of
+// two bytes can take hundreds once it is decoded.
 func DecodeRequestJSON(data []byte, target any) error {
-	if count := bytes.Count(data, []byte("{")); count > maxRequestObjectCount {
-		return fmt.Errorf("the document has %d opening braces, limit %d", count, maxRequestObjectCount)
+	if count := 1 + bytes.Count(data, []byte(",")); count > maxRequestValueCount {
+		return fmt.Errorf("the document has %d values, limit %d", count, maxRequestValueCount)
 	}
 	return DecodeJSON(data, target)
 }

@@ -46,10 +46,12 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
-func TestRequestDocumentHasALimitedObjectCount(t *testing.T) {
-	decode := func(childCount int) error {
-		return DecodeRequestJSON([]byte(`{"children":[{}`+strings.Repeat(",{}", childCount-1)+"]}"), &document{})
+func TestRequestDocumentHasALimitedValueCount(t *testing.T) {
+	decode := func(child string, childCount int) error {
+		return DecodeRequestJSON([]byte(`{"children":[{}`+strings.Repeat(","+child, childCount-1)+"]}"), &document{})
 	}
-	require.NoError(t, decode(maxRequestObjectCount-1))
-	require.ErrorContains(t, decode(maxRequestObjectCount), "10001 opening braces, limit 10000")
+	require.NoError(t, decode("{}", maxRequestValueCount))
+	for _, child := range []string{"{}", "null", "0"} {
+		require.ErrorContains(t, decode(child, maxRequestValueCount+1), "50001 values, limit 50000")
+	}
 }
