@@ -14,3 +14,6 @@ Fragments start with version 3 of the company's rules, once all its nodes run th
 commits, so handoffs wait longer. A company without private writes does not fragment.
 
 **Test:** `TestPrivateWriteWaitsForOneFragmentOfALargeBlock` and `TestSeedsWithFragmentedAgentRecords`.
+
+**Open:** The reproduction still fails in [about one run of three](cost-of-fixes.md), with a few refusals. The slowest private write then takes just over
+the 400 ms from which a node refuses more, and that rule cannot tell its own clients' load from other companies' blocks.

@@ -16,3 +16,22 @@ look for the cause. Each run read back about 1.9 million entries without a viola
 
 The standard mix does not show the extra round of consensus for corrections and dated movements, or the costs of restores and repairs.
 Each `bug-*.md` file states the cost of its own fix. The figures at 440,000 writes a second and on separate machines were not measured again.
+
+## After the second sync of the log
+
+The end marker of the log makes each commit wait for two syncs in a row. `docs/performance.md` has the last comparison, of `d94e511` with 0.2.0. Two
+earlier ones follow, each with three alternating runs. A pair is the p99 of private writes and of handoffs in the worst window, in ms. A star marks a
+run whose processors waited over 200 s in all for the host.
+
+| Commit and rate | The commit | 0.2.0 |
+|---|---|---|
+| `8fcadaa`, 44,000 | 16 / 75*, 16 / 67, 15 / 62 | 123 / 494*, 13 / 51, 12 / 43 |
+| `d94e511`, 44,000 | 25 / 126*, 114 / 500*, 16 / 64 | 19 / 55, 11 / 40, 11 / 42 |
+| `d94e511`, 440,000 | failed writes*, failed writes*, 279 / 1,204 | 729 / 1,090, 173 / 309, 212 / 369 |
+
+On a quiet host at 44,000 writes a second, the private p99 is about 3 ms higher and that of handoffs about 18 ms. The longest pause of handoffs is about
+145 ms instead of 85. The nodes take 13 cores instead of 15.6, probably because longer commits make larger batches. At 440,000 offered writes a second,
+`d94e511` committed 372,000 to 435,000, and 0.2.0 436,000 to 440,000. We did not measure the second sync apart from the other fixes.
+
+The reproduction of [large shared requests beside slow disks](bug-large-shared-requests-refuse-private-writes.md) failed in one of three runs of
+`d94e511`, with 2 of 5,088 private writes refused, and in all three runs of 0.2.0. That bug is therefore still open.
