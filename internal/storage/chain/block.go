@@ -172,6 +172,15 @@ func checkFrame(frame []byte) (blockHeader, error) {
 		byteOrder.Uint32(frame) != computeChecksum(frame[4:]) {
 		return blockHeader{}, fmt.Errorf("%w: block checksum mismatch", ErrDamaged)
 	}
+	header, isValid := decodeBlockHeader(frame)
+	if !isValid {
+		return blockHeader{}, fmt.Errorf("%w: block header exceeds the format's limits", ErrDamaged)
+	}
+	return header, nil
+}
+
+// decodeBlockHeader reads the first blockHeaderBytes of frame, and reports whether they are within the format's limits.
+func decodeBlockHeader(frame []byte) (blockHeader, bool) {
 	header := blockHeader{
 		start:      byteOrder.Uint64(frame[8:]),
 		entryCount: int(byteOrder.Uint32(frame[16:])),
@@ -180,12 +189,9 @@ func checkFrame(frame []byte) (blockHeader, error) {
 		hasSource:  frame[24]&sourceFlag != 0,
 		nodeCount:  int(frame[25]),
 	}
-	if header.start > MaxSize || header.bodyBytes > maxBodyBytes ||
-		header.entryCount > min(header.bodyBytes, maxBlockBytes) ||
-		blockHeaderBytes+header.nodeCount*hashBytes > len(frame) {
-		return blockHeader{}, fmt.Errorf("%w: block header exceeds the format's limits", ErrDamaged)
-	}
-	return header, nil
+	return header, header.start <= MaxSize && header.bodyBytes <= maxBodyBytes &&
+		header.entryCount <= min(header.bodyBytes, maxBlockBytes) &&
+		blockHeaderBytes+header.nodeCount*hashBytes <= int(byteOrder.Uint32(frame[4:]))
 }
 
 // decode replaces the contents of b with those of frame, reusing b's buffers.

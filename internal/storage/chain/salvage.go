@@ -39,8 +39,12 @@ func (f localFile) newSalvagingReader() io.Reader {
 type blockSalvager struct {
 	open       OpenCopyFunc
 	start, end uint64
+	// maxRejectedBytes, unless zero, ends the scan when rejectedBytes exceeds it.
+	maxRejectedBytes int
 
-	source io.ReadCloser
+	// rejectedBytes is the total length of the candidate frames whose checksum did not match.
+	rejectedBytes int
+	source        io.ReadCloser
 	// buffer holds the unconsumed bytes from offset on.
 	buffer []byte
 	offset int
@@ -88,15 +92,32 @@ func (s *blockSalvager) findOwnHeader() (frontier, bool) {
 // peekFrame moves to the next intact block, and returns its encoding or nil. It is valid until the next call.
 func (s *blockSalvager) peekFrame() []byte {
 	for prefix := s.peekBytes(blockHeaderBytes); prefix != nil; prefix = s.peekBytes(blockHeaderBytes) {
-		length, start := int(byteOrder.Uint32(prefix[4:])), byteOrder.Uint64(prefix[8:])
-		if s.start <= start && start < s.end && length <= maxFrameBytes {
-			if frame := s.peekBytes(length); frame != nil && s.isValidFrame(frame) {
-				return frame
-			}
+		if s.maxRejectedBytes > 0 && s.rejectedBytes > s.maxRejectedBytes {
+			return nil
 		}
-		s.offset++
+		header, frame := s.peekValidFrame(prefix)
+		if frame != nil && s.start <= header.start && header.start+uint64(header.entryCount) <= s.end {
+			return frame
+		}
+		s.offset += max(1, len(frame))
 	}
 	return nil
+}
+
+// peekValidFrame returns the intact block that begins with prefix at the current offset, or a nil frame. It checks the
+// header before the checksum, which can cover up to maxFrameBytes.
+func (s *blockSalvager) peekValidFrame(prefix []byte) (blockHeader, []byte) {
+	length := int(byteOrder.Uint32(prefix[4:]))
+	header, isValid := decodeBlockHeader(prefix)
+	if !isValid || header.entryCount == 0 || header.start >= s.end || length > maxFrameBytes {
+		return header, nil
+	}
+	frame := s.peekBytes(length)
+	if _, err := checkFrame(frame); err != nil {
+		s.rejectedBytes += len(frame)
+		return header, nil
+	}
+	return header, frame
 }
 
 // findFrame returns the encoded block that starts at index, or nil. It is valid until the next call.
@@ -112,11 +133,6 @@ func (s *blockSalvager) findFrame(index uint64) []byte {
 		}
 	}
 	return nil
-}
-
-func (s *blockSalvager) isValidFrame(frame []byte) bool {
-	header, err := checkFrame(frame)
-	return err == nil && header.entryCount > 0 && uint64(header.entryCount) <= s.end-header.start
 }
 
 // close returns why the copy could not be read to its end, if so.

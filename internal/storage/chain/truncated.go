@@ -32,6 +32,12 @@ func getFileCopy(fs vfs.FS, path string, offset int64) OpenCopyFunc {
 	}
 }
 
+// newTruncationSalvager scans a copy from index start. It limits the failed checksums, so that the work of Open is
+// linear in the size of the copy even if a damaged block contains many valid headers.
+func newTruncationSalvager(open OpenCopyFunc, start uint64) *blockSalvager {
+	return &blockSalvager{open: open, start: start, end: MaxSize, maxRejectedBytes: 4 * maxFrameBytes}
+}
+
 // saveTruncatedBlocks adds the blocks after mark, which start at offset of the active segment, to the saved ones. It
 // ignores errors, so that a full disk does not prevent the start.
 func (c *Chain) saveTruncatedBlocks(mark *Mark, offset int64) {
@@ -50,7 +56,7 @@ func (c *Chain) saveTruncatedBlocks(mark *Mark, offset int64) {
 	var err error
 	end := mark.tail.start
 	for _, open := range copies {
-		salvager := &blockSalvager{open: open, start: end, end: MaxSize}
+		salvager := newTruncationSalvager(open, end)
 		for frame := salvager.peekFrame(); frame != nil && err == nil; frame = salvager.peekFrame() {
 			end = byteOrder.Uint64(frame[8:]) + uint64(byteOrder.Uint32(frame[16:]))
 			salvager.offset += len(frame)
