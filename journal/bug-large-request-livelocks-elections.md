@@ -13,8 +13,12 @@ postpones its election, and sends a heartbeat reply for round 0, which postpones
 on answered rounds, not on time, and round 0 confirms none. No format changes: 0.2.0 ignores such a reply, so the fix
 needs the leader and a quorum to be upgraded.
 
-A leader whose own link is nearly dead must still be replaced, so a follower waits at most 5 s for one message. That timeout doubles each time it
-expires, and returns to 5 s when the process restarts.
+A leader whose own link is nearly dead must still be replaced, so either end waits at most 5 s for one message. That timeout doubles each time it
+expires. It returns to 5 s once no message has been slow for one timeout, or for up to four after a long transfer.
+
+An independent model that tested the core found two regressions in the first version. The leader's wait had no limit, so forwarded
+requests kept a leader with 100 kB/s links for 125 s without a commit. And the timeout never fell, so three separate episodes stopped writes
+for 5, 10 and 20 s.
 
 The request was also resent every 2 s, and each copy occupied the links again. That interval now grows by 1 s for each 512 KiB and
 copy, unless a later request has overtaken it.
@@ -25,6 +29,9 @@ heartbeats and appends.
 **Costs.**
 
 - A leader with a nearly dead link that is sending a large message is replaced after 5 s or more, instead of 0.5 s.
+- A slow leader whose messages each take under 5 s keeps its role for 10 to 22 s (0.2.0: about 1 s).
+- A preferred node with a slow link repeatedly takes the role back.
+- A follower that cannot keep up reports ready more often.
 - A transfer of over 5 s still causes elections until the timeout has grown: 12 MB at 1.5 MB/s took one, and about 30 s.
 - Progress shows once per TLS record of 16 KiB, so a link below about 40 kB/s does not benefit.
 - The delays measured during the transfer can cause an orderly leadership transfer afterwards.

@@ -20,8 +20,10 @@ type electionTimer struct {
 	deadline          time.Time
 	// preVoteCount and voteCount are the phases that this node has entered since it last heard a leader.
 	preVoteCount, voteCount int
-	// messageTimeoutCount is the number of leaders that this process gave up during an incomplete message.
+	// messageTimeoutCount is the number of times that the message timeout has doubled.
 	messageTimeoutCount int
+	// transferStartTime and transferEndTime delimit the last continuous period in which slow messages arrived.
+	transferStartTime, transferEndTime time.Time
 }
 
 // resetBackoff restores the shortest timeouts.

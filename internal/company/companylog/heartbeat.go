@@ -115,7 +115,7 @@ func (c *Core) handleHeartbeatReply(from string, reply *heartbeatReply) {
 		follower.stateReport = stateReport{}
 		l.isRoundNeeded = true
 	}
-	follower.heartbeatReply, follower.lastContactTime = *reply, c.now
+	follower.heartbeatReply, follower.lastContactTime, follower.partialMessageTimeout = *reply, c.now, 0
 	var highestAppliedIndex uint64
 	for _, other := range l.peers {
 		highestAppliedIndex = max(highestAppliedIndex, other.appliedIndex)

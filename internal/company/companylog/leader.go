@@ -62,6 +62,9 @@ type peer struct {
 	lastContactTime time.Time
 	queue           appendQueue
 	stateReport     stateReport
+	// partialMessageTimeout, unless zero, limits the incomplete message first reported at partialMessageStartTime.
+	partialMessageTimeout   time.Duration
+	partialMessageStartTime time.Time
 	// divergedIncarnation, unless zero, is a process of this node whose log conflicts with the leader's.
 	divergedIncarnation uint64
 	// rejoinRound is the first round sent after this incarnation was heard of,

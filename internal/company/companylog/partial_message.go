@@ -1,20 +1,23 @@
 package companylog
 
-// messageTimeoutFactor times Options.ElectionTimeout is the initial limit on the transfer of one message from a leader.
+import "time"
+
+// messageTimeoutFactor times Options.ElectionTimeout is the initial limit on the transfer of one message.
 const messageTimeoutFactor = 10
 
 // NotifyPartialMessage reports that more bytes of an incomplete message from node have arrived. The heartbeats or
 // their replies wait behind that message, so its bytes postpone the failure detection at both ends. They confirm
 // no heartbeat round, and therefore no read.
 //
-// A follower gives up a leader whose message exceeds a timeout, because another node may have faster links. That
-// timeout doubles each time, so a message of any size is eventually delivered if all links are slow.
+// Either end gives up the other if a message exceeds a timeout, because another leader may have faster links. That
+// timeout doubles each time, so that a large message is eventually delivered if all links are slow.
 func (c *Core) NotifyPartialMessage(node string) {
 	if !c.beginStep() {
 		return
 	}
+	c.recordSlowTransfer()
 	if follower := c.leadership.findPeer(node); follower != nil {
-		follower.lastContactTime = c.now
+		c.extendFollowerContact(follower)
 	}
 	e := &c.election
 	if node != e.leader {
@@ -22,7 +25,7 @@ func (c *Core) NotifyPartialMessage(node string) {
 	}
 	// The cap keeps a pause of this process from counting.
 	e.partialMessageDuration += min(c.now.Sub(e.lastContactTime), c.getLeaderTimeout())
-	timeout := messageTimeoutFactor * c.options.ElectionTimeout << c.timer.messageTimeoutCount
+	timeout := c.getMessageTimeout()
 	if e.partialMessageDuration > timeout {
 		c.logger.Warn("a message from the leader is arriving too slowly", "leader", node, "timeout", timeout)
 		c.timer.messageTimeoutCount++
@@ -33,4 +36,36 @@ func (c *Core) NotifyPartialMessage(node string) {
 		c.sendMessage(node, &heartbeatReply{term: c.saved.Term})
 	}
 	c.finishStep()
+}
+
+func (c *Core) getMessageTimeout() time.Duration {
+	return messageTimeoutFactor * c.options.ElectionTimeout << c.timer.messageTimeoutCount
+}
+
+// recordSlowTransfer restores the initial message timeout if no message has been slow for a while. That interval
+// exceeds the last transfer's duration, because a resent request first crosses a link that this node does not observe.
+func (c *Core) recordSlowTransfer() {
+	t, timeout := &c.timer, c.getMessageTimeout()
+	idleDuration, transferDuration := c.now.Sub(t.transferEndTime), t.transferEndTime.Sub(t.transferStartTime)
+	if idleDuration > min(max(timeout, transferDuration*3/2), 4*timeout) {
+		t.messageTimeoutCount = 0
+	}
+	if idleDuration > c.options.ElectionTimeout {
+		t.transferStartTime = c.now
+	}
+	t.transferEndTime = c.now
+}
+
+// extendFollowerContact counts an incomplete message as contact with follower, until the message timeout expires.
+func (c *Core) extendFollowerContact(follower *peer) {
+	if follower.partialMessageTimeout == 0 {
+		follower.partialMessageStartTime, follower.partialMessageTimeout = c.now, c.getMessageTimeout()
+	}
+	if c.now.Sub(follower.partialMessageStartTime) <= follower.partialMessageTimeout {
+		follower.lastContactTime = c.now
+	} else if follower.partialMessageTimeout == c.getMessageTimeout() {
+		c.logger.Warn("a message from a follower is arriving too slowly",
+			"follower", follower.name, "timeout", follower.partialMessageTimeout)
+		c.timer.messageTimeoutCount++
+	}
 }

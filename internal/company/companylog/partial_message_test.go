@@ -143,3 +143,35 @@ func TestMessageTimeoutGrowsUntilAnEntryCommits(t *testing.T) {
 		})
 	})
 }
+
+func TestLeaderIsReplacedDuringSlowForwardedRequests(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		leader, links := c.waitForLeader(), c.limitBandwidth(0)
+		for _, follower := range c.listFollowers() {
+			links.idleTimes[follower.name+leader.name] = c.now.Add(time.Minute)
+		}
+		elapsed := links.runUntil("another node leads", func() bool {
+			return c.findLeader() != nil && c.findLeader() != leader
+		})
+		require.Less(t, elapsed, 7*time.Second)
+	})
+}
+
+func TestMessageTimeoutIsRestoredAfterSlowTransfersEnd(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		for range 4 {
+			leader := c.waitForLeader()
+			links := c.limitBandwidth(0)
+			for _, follower := range c.listFollowers() {
+				links.idleTimes[leader.name+follower.name] = c.now.Add(7 * time.Second)
+			}
+			elapsed := links.runUntil("another node leads", func() bool {
+				return c.findLeader() != nil && c.findLeader() != leader
+			})
+			require.Less(t, elapsed, 7*time.Second)
+			c.runFor(time.Minute)
+		}
+	})
+}
