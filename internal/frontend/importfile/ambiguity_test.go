@@ -144,6 +144,21 @@ func TestHeaderThatReadsLikeAMoveIsDetected(t *testing.T) {
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, rows[2].Error) })
 }
 
+func TestHeaderWithAPageNumberIsDetected(t *testing.T) {
+	rows := parseText(t, "Container No,Move,Date,Seal No\nNRVU0000002,Gate Out,2026-07-01 08:00,SL1001\n\n"+
+		"Reefer No,Move,Date,Booking,Page 2 of 2\nNRVU0000018,Gate Out,2026-07-01 08:00,BK77001\n",
+		&options{Timezone: "UTC"}).Rows
+	require.Empty(t, rows[0].Error)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, rows[len(rows)-1].Error) })
+}
+
+func TestGroupLineWithOneEmptyCellFailsAlone(t *testing.T) {
+	rows := parseText(t, "Container No,Move,Date,Seal No,Weight\nNRVU0000002,Gate Out,2026-07-01 08:00,SL1001,2200\n"+
+		"Vessel,ANNA,Voyage,412,\nNRVU0000018,Gate Out,2026-07-01 09:00,SL1002,2300\n", &options{Timezone: "UTC"}).Rows
+	require.Empty(t, rows[0].Error)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, rows[len(rows)-1].Error) })
+}
+
 // TestUnmarkedHeaderIsDetected has headers that look like a row with a mistyped container, or like a title.
 func TestUnmarkedHeaderIsDetected(t *testing.T) {
 	for _, text := range []string{
