@@ -215,7 +215,7 @@ func (g *generator) startEnactedEpoch() {
 	}
 }
 
-// TestWriteFixture upgrades from rule version 1 to the highest one that is frozen or enabled.
+// TestWriteFixture upgrades from rule version 1 to version 3.
 func TestWriteFixture(t *testing.T) {
 	if *fixtureVersion == "" {
 		t.Skip("pass -write-fixture VERSION")
@@ -230,7 +230,6 @@ func TestWriteFixture(t *testing.T) {
 	}
 	counts := map[string]int{}
 	offerIndex := g.createVersion1Offer()
-	canStartVersion3 := consortium.CheckDraftEnabled(consortium.RuleVersion3) == nil
 	for transactionIndex := range 30_000 {
 		counts[g.executeRandomTransaction()]++
 		if g.IntN(10) > 0 {
@@ -240,7 +239,7 @@ func TestWriteFixture(t *testing.T) {
 			g.upgradeRules()
 		}
 		g.startEnactedEpoch()
-		if transactionIndex >= 6000 && !g.isVersion3() && canStartVersion3 {
+		if transactionIndex >= 6000 && !g.isVersion3() {
 			g.enactChange(governance.Change{RuleVersion: consortium.RuleVersion3})
 			g.executeVersion3Cases(offerIndex)
 		}

@@ -178,7 +178,7 @@ func TestFixesOfRuleVersion3(t *testing.T) {
 	}
 }
 
-func TestDefaultRuleVersionLacksTheFixesOfTheDraft(t *testing.T) {
+func TestRuleVersion2LacksTheFixesOfVersion3(t *testing.T) {
 	for name, prepare := range version3Fixes {
 		t.Run(name, func(t *testing.T) {
 			s := newScenarioWithVersion(t, consortium.RuleVersion2)

@@ -29,7 +29,6 @@ func (c *testCluster) restoreAfterWrites(write func()) {
 
 func TestRestoreRecognizesTheSharedRequestsThatFollowedTheBackup(t *testing.T) {
 	spec := cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion3}
-	t.Setenv(consortium.DraftVariable, "1")
 	c := startTestCluster(t, spec, useDefaultConfig)
 	company, otherNodes := c.Companies[0], c.ListNodes()[1:]
 	c.commit(c.clients[company], client.Register(&client.Custody{Container: provedContainer}))

@@ -21,7 +21,6 @@ import (
 // enactChange has the other companies enact change in the next two slots. It logs the certificate of the second slot,
 // and returns the unapplied marker that starts the next epoch.
 func (h *harness) enactChange(change governance.Change) (marker [][]byte) {
-	h.Setenv(consortium.DraftVariable, "1")
 	slot := h.getProgress().Applied.Slot
 	makeBatches := func(number uint64, makeOperation func(memberIndex int) governance.Operation) (batches []ledger.Batch) {
 		for index := 1; index < 4; index++ {

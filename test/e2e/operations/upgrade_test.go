@@ -111,7 +111,6 @@ func TestConsortiumOfFirstReleaseUpgradesUnderLoad(t *testing.T) {
 func upgradeFirstReleaseUnderLoad(t *testing.T, ruleVersion int) {
 	fixtureDirectory := extractArchive(t, oldConsortiumFile)
 	testCluster := createFromOldConsortium(t, fixtureDirectory)
-	clustertest.EnableDraft(testCluster)
 	ctx, members, removed := newTestContext(t), testCluster.Companies[:4], testCluster.Companies[4]
 	early, late, holder := members[:3], members[3], members[1]
 
@@ -172,7 +171,6 @@ func TestConsortiumOfSecondReleaseUpgradesUnderLoad(t *testing.T) {
 	t.Parallel()
 	fixtureDirectory := extractArchive(t, version2ConsortiumFile)
 	testCluster := createFromOldConsortium(t, fixtureDirectory)
-	clustertest.EnableDraft(testCluster)
 	ctx, members := newTestContext(t), testCluster.Companies
 	early, late, giver, holder := members[:3], members[3], members[0], members[1]
 	require.NoError(t, testCluster.StartAndWait(ctx, early[0].Nodes[0], early[1].Nodes[0], early[2].Nodes[0]))

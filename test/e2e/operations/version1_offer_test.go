@@ -14,7 +14,6 @@ import (
 func TestNodeProvesAnOfferOfRuleVersion1(t *testing.T) {
 	t.Parallel()
 	testCluster := clustertest.New(t)
-	clustertest.EnableDraft(testCluster)
 	ctx := newTestContext(t)
 	spec := cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion1}
 	require.NoError(t, testCluster.Create(ctx, spec))

@@ -14,18 +14,17 @@ import (
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
-func TestUpgradeFromRuleVersion2ToTheDraft(t *testing.T) {
+func TestUpgradeFromRuleVersion2ToVersion3(t *testing.T) {
 	t.Parallel()
 	testCluster := clustertest.Start(t, cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion2})
 	ctx, carrier, port := newTestContext(t), testCluster.Companies[0], testCluster.Companies[2]
 	fields := &client.Custody{Container: "CSQU3054383", Seals: []string{"S1"}}
 	clustertest.Commit(t, clustertest.NewClient(t, carrier), client.Register(fields))
-	require.Contains(t, tryAs(t, testCluster, carrier, "governance", "upgrade-rules"), "version 2 is active already")
 
-	clustertest.EnableDraft(testCluster)
 	require.NoError(t, testCluster.CutPower(ctx, testCluster.ListNodes()...))
 	require.NoError(t, testCluster.Up(ctx))
 	enactChange(t, testCluster, testCluster.Companies[:3], "upgrade-rules")
+	require.Contains(t, tryAs(t, testCluster, carrier, "governance", "upgrade-rules"), "version 3 is active already")
 	fields.To = port.Name
 	clustertest.Commit(t, clustertest.NewClient(t, carrier), client.Handoff(fields))
 
