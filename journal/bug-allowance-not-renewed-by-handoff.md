@@ -9,5 +9,4 @@
 **Fix.** Under rule version 3, each holder change deletes the giver's counters. That adds one lookup to a transfer, which we have
 not measured.
 
-**Tests.** `TestFixesOfRuleVersion3`; `TestDefaultRuleVersionLacksTheFixesOfTheDraft` is expected to fail until version 3 is the
-default.
+**Tests.** `TestFixesOfRuleVersion3`; `TestRuleVersion2LacksTheFixesOfVersion3` is expected to fail under version 2.

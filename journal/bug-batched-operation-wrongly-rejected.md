@@ -13,4 +13,4 @@ it against the row, or against the sender's last 64 transfers of the container t
 case stays rejected under version 2, and its details then go to the giver of its own custody; the model test found that they went to the present one.
 
 **Tests.** `TestOperationsArePreparedForTheStateInWhichTheyRun`, `TestFixesOfRuleVersion3`, `TestLateMovementFollowsTwoTransfersInOneRequest`;
-`TestDefaultRuleVersionLacksTheFixesOfTheDraft` is expected to fail until version 3 is the default.
+`TestRuleVersion2LacksTheFixesOfVersion3` is expected to fail under version 2.

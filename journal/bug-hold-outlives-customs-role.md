@@ -8,5 +8,4 @@
 
 **Fix.** Rule version 3 asks whether it has the role.
 
-**Tests.** `TestFixesOfRuleVersion3`; `TestDefaultRuleVersionLacksTheFixesOfTheDraft` is expected to fail until version 3 is the
-default.
+**Tests.** `TestFixesOfRuleVersion3`; `TestRuleVersion2LacksTheFixesOfVersion3` is expected to fail under version 2.

@@ -11,4 +11,4 @@ one standing; the contract needs only both parties' consent, with which they cou
 transfer was rejected: it leaves the next transfer with the wrong giver, and needs new outputs and receipts.
 
 **Tests.** `TestMissedTransferIsRecordedAfterSuccessiveReversals`, `TestFixesOfRuleVersion3`;
-`TestDefaultRuleVersionLacksTheFixesOfTheDraft` is expected to fail until version 3 is the default.
+`TestRuleVersion2LacksTheFixesOfVersion3` is expected to fail under version 2.

@@ -10,4 +10,4 @@
 which is rejected as `offer_open`. An acceptance with `company` takes one more round of consensus there.
 
 **Tests.** `TestOperationsArePreparedForTheStateInWhichTheyRun`, `TestFixesOfRuleVersion3`;
-`TestDefaultRuleVersionLacksTheFixesOfTheDraft` is expected to fail until version 3 is the default.
+`TestRuleVersion2LacksTheFixesOfVersion3` is expected to fail under version 2.

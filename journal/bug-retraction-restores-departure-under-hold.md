@@ -12,4 +12,4 @@ proof, so the edit is rejected, but as `not_correctable`. We found no operation 
 harmless if the hold is released meanwhile.
 
 **Tests.** `TestOperationsArePreparedForTheStateInWhichTheyRun`, `TestFixesOfRuleVersion3`;
-`TestDefaultRuleVersionLacksTheFixesOfTheDraft` is expected to fail until version 3 is the default.
+`TestRuleVersion2LacksTheFixesOfVersion3` is expected to fail under version 2.

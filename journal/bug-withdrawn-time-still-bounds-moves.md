@@ -11,4 +11,4 @@ time of a separate offer had the same effect.
 bound from the history. A node can only raise the bound, so version 2 keeps the bug.
 
 **Tests.** `TestOperationsArePreparedForTheStateInWhichTheyRun`, `TestFixesOfRuleVersion3`;
-`TestDefaultRuleVersionLacksTheFixesOfTheDraft` is expected to fail until version 3 is the default.
+`TestRuleVersion2LacksTheFixesOfVersion3` is expected to fail under version 2.

@@ -48,3 +48,6 @@ Version 3 collects the fixes that change an outcome. A release that ships a draf
 version with other outcomes. A node therefore neither declares itself ready for a draft nor starts one unless `NEROVA_DRAFT_RULES=1` is
 in its own environment. Without that, it stops as for an unknown version, and continues correctly once it is upgraded. A consortium on
 version 1 takes two upgrades, because only the change to version 2 can be expressed under version 1.
+
+Version 3 was frozen after the whole suite had passed with it as the default. The variable was removed with the draft, as after version 2, and
+the next draft needs it again. Data of the draft do not open.
