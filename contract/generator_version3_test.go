@@ -240,7 +240,9 @@ func (g *generator) executeTransferCases() {
 	execute("", "company0", custody.Operation{Kind: custody.KindHandoff, Company: "company2"})
 	acceptance := custody.Operation{Kind: custody.KindAccept, Company: "company1", Event: custody.Event{Type: "DISC"}}
 	execute(custody.CodeOfferOpen, "company0", acceptance)
-	execute("", "company0", custody.Operation{Kind: custody.KindCancel})
+	execute("", "company2", custody.Operation{Kind: custody.KindDecline, Company: "company0", AnswersOffer: true})
+	execute(custody.CodeNoOffer, "company0",
+		custody.Operation{Kind: custody.KindAccept, Company: "company1", AnswersOffer: true})
 	execute("", "company0", acceptance)
 }
 
