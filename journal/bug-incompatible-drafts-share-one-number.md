@@ -7,10 +7,11 @@ writes of the later two stayed `PENDING`.
 
 **Cause:** The batch and entry formats of the draft changed, and `CurrentDraft` stayed at 1.
 
-**Fix:** It is 2, in Go and in the Python verifier. The data and receipts of a sandbox that ran draft 1 are refused.
+**Fix:** The second draft got its own number, in Go and in the Python verifier. Version 3 is now frozen, and this release can start no draft.
+It refuses the data and receipts of a sandbox that ran one.
 
-**Still open:** A readiness statement names no draft. In the same mixed consortium, all companies declare themselves ready, the upgrade is
-never certified, and the shared writes of all four stay `PENDING`. Signing the draft number would change which statements rule version 2
-accepts. Comparing it in the readiness probe needs a change of the protocol, which was not built.
+**For the next draft:** A readiness statement names no draft. Companies that enabled different drafts all declared themselves ready, the upgrade
+was never certified, and the shared writes of all four stayed `PENDING`. Signing the draft number would change which statements a frozen rule
+version accepts, so the readiness probe must compare it. The expected failure that showed this was removed with the last draft.
 
-**Tests:** `TestFirstDraftOfRuleVersion3IsRefused`. `TestReadinessForAnotherDraftIsRefused` is expected to fail.
+**Test:** `TestFirstDraftOfRuleVersion3IsRefused`.

@@ -12,4 +12,4 @@ the fault, because both conditions that it has are worse. `company` alone would 
 meanwhile, which moves custody without consent. `expected_version` would reject an acceptance whenever the giver's gate-out overtakes it.
 
 **Tests.** `TestAnswerToAnOfferAnswersNoRequest`, and the cases that start with "answer" in `TestFixesOfRuleVersion3` and
-`TestOperationsArePreparedForTheStateInWhichTheyRun`. `TestDefaultRuleVersionLacksTheFixesOfTheDraft` shows the fault under version 2.
+`TestOperationsArePreparedForTheStateInWhichTheyRun`. `TestRuleVersion2LacksTheFixesOfVersion3` shows the fault under version 2.
