@@ -199,6 +199,20 @@ func (g *generator) executeLiveReportCases() {
 	correction = custody.Operation{Kind: custody.KindCorrect, TransferDistance: 1, Event: event}
 	execute("", "company0", correction)
 	execute(custody.CodeReadersChanged, "company0", correction)
+
+	// The correction of an acceptance leaves its offer, which has a whole second, to be compared.
+	offered := custody.Event{Type: "GTOT", Time: custody.EventTime{UnixMilli: event.Time.UnixMilli - 1}}
+	accepted := custody.Event{Type: "GTIN", Time: event.Time}
+	g.requireCustodyCode("", "company0", custody.Operation{Kind: custody.KindRevoke, Company: "company1"})
+	execute("", "company1", custody.Operation{Kind: custody.KindHandoff, Company: "company0", Event: offered})
+	execute("", "company0", custody.Operation{Kind: custody.KindAccept, Event: accepted})
+	accepted.Time.UnixMilli++
+	index = execute("", "company0", custody.Operation{Kind: custody.KindCorrect, Event: accepted})
+	execute("", "company1", custody.Operation{Kind: custody.KindConfirmCorrection, Reference: index})
+	handOff("", "company0", "company3", custody.Event{})
+	handOff("", "company3", "company1", custody.Event{})
+	handOff(custody.CodeStaleEvent, "company1", "company0", offered)
+	handOff(custody.CodeStaleEvent, "company1", "company0", accepted)
 }
 
 // executeTransferCases starts with offeredContainer at company3.

@@ -9,12 +9,11 @@ seconds, and a busy container passes between the same two companies more than on
 
 **Fix.** The contract stores and compares only reports that their public fields identify: those whose time has milliseconds, and those
 without details, whose types must then be equal too. Plain details count like encrypted ones, so the forecast equals the contract.
-The row of an offer does not show whether it had details, so an offer is stored only with milliseconds.
 
 Letting the node state which transfers it has compared was rejected. Every dated handoff would need a read, and a second round of consensus
 if the node lagged, and a pipelined load would be prepared again and again.
 
-**Cost.** A repeated live report with a whole second commits, as under rule version 2, if it has details or was an offer or a request
+**Cost.** A repeated live report with a whole second commits, as under rule version 2, if it has details
 (`TestLiveReportWithDetailsAndAWholeSecondIsNotRepeated`, expected to fail). Two transfers with the same parties and the same recent
 time with milliseconds need an `expected_version`. A handoff with a whole second and details no longer reads or writes a row for this rule.
 

@@ -324,7 +324,7 @@ func (e *execution) confirmCorrection(correction *Correction) contract.Outcome {
 	}
 	if event.time != 0 {
 		e.forgetAmendedTimes(index, event)
-		e.deleteCorrectedReports(index, event.time)
+		e.correctLiveReports(index, event)
 	}
 	if outcome := e.amendCustody(index, event, event.isDeparture()); !outcome.IsCommitted() {
 		return outcome

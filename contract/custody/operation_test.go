@@ -94,10 +94,10 @@ func (s *fixedState) Get(key []byte) ([]byte, bool) {
 func (s *fixedState) Put(_, _ []byte) {}
 func (s *fixedState) Delete([]byte)   {}
 
-func newHandoffContext(t testing.TB) (*contract.Context, []byte) {
+// newHandoffContext dates the handoff ageMillis before a whole second. Unless that is 0, rule version 3 stores it.
+func newHandoffContext(t testing.TB, ageMillis int64) (*contract.Context, []byte) {
 	operation := Operation{Kind: KindHandoff, Container: number, Company: port, ExpectedVersion: 1, Event: fullEvent}
-	// With milliseconds, rule version 3 stores a liveReport.
-	operation.Event.Time.UnixMilli--
+	operation.Event.Time.UnixMilli -= ageMillis
 	payload, err := operation.AppendSealed(nil, Sender{}, &GroupKey{}, KeyReference{KeyIndex: 1})
 	require.NoError(t, err)
 	row := appendRow(nil, &Container{Version: 1, LastIndex: 1, HolderIndex: 1}, holderIDs{holder: 1})
@@ -108,17 +108,20 @@ func newHandoffContext(t testing.TB) (*contract.Context, []byte) {
 }
 
 func TestHandoffDoesNotAllocate(t *testing.T) {
-	ctx, payload := newHandoffContext(t)
-	for _, ruleVersion := range []int{consortium.RuleVersion2, consortium.RuleVersion3} {
-		ctx.Config.Version = ruleVersion
-		var outcome contract.Outcome
-		require.Zero(t, testing.AllocsPerRun(100, func() { outcome = Contract{}.Apply(ctx, payload) }), ruleVersion)
-		require.True(t, outcome.IsCommitted())
+	for ageMillis := range int64(2) {
+		ctx, payload := newHandoffContext(t, ageMillis)
+		for _, ruleVersion := range []int{consortium.RuleVersion2, consortium.RuleVersion3} {
+			ctx.Config.Version = ruleVersion
+			var outcome contract.Outcome
+			require.Zero(t, testing.AllocsPerRun(100, func() { outcome = Contract{}.Apply(ctx, payload) }),
+				"rule version %d, age %d ms", ruleVersion, ageMillis)
+			require.True(t, outcome.IsCommitted())
+		}
 	}
 }
 
 func BenchmarkHandoff(b *testing.B) {
-	ctx, payload := newHandoffContext(b)
+	ctx, payload := newHandoffContext(b, 1)
 	for b.Loop() {
 		Contract{}.Apply(ctx, payload)
 	}

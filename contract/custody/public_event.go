@@ -15,7 +15,15 @@ type publicEvent struct {
 	hasOutsideParty bool
 	// isUnknown marks an event that was proposed under rule version 1, which did not store these fields.
 	isUnknown bool
+	// isComparable marks an offer or a request of rule version 3 for which hasComparableReport was true.
+	isComparable bool
 }
+
+// Values of the last byte of an encoded publicEvent, besides 0.
+const (
+	unknownEventTag = iota + 1
+	comparableEventTag
+)
 
 func (o *Operation) getPublicEvent() publicEvent {
 	event := publicEvent{eventType: o.Event.Type, hasOutsideParty: o.HasOutsideParty()}
@@ -44,12 +52,22 @@ func (e publicEvent) completeWith(proposed publicEvent) publicEvent {
 	return e
 }
 
-// appendPublicEvent appends the fields in order.
+// appendPublicEvent appends the fields in order. The last two exclude each other, and share a byte.
 func appendPublicEvent(buffer []byte, event publicEvent) []byte {
 	buffer = codec.AppendInt(codec.AppendString(buffer, event.eventType), event.time)
-	return codec.AppendBool(codec.AppendBool(buffer, event.hasOutsideParty), event.isUnknown)
+	buffer = codec.AppendBool(buffer, event.hasOutsideParty)
+	if event.isComparable {
+		return append(buffer, comparableEventTag)
+	}
+	return codec.AppendBool(buffer, event.isUnknown)
 }
 
 func readPublicEvent(reader *codec.Reader) publicEvent {
-	return publicEvent{readText(reader), reader.ReadInt(), reader.ReadBool(), reader.ReadBool()}
+	event := publicEvent{eventType: readText(reader), time: reader.ReadInt(), hasOutsideParty: reader.ReadBool()}
+	tag := reader.ReadUint8()
+	if tag > comparableEventTag {
+		reader.Fail("event has tag %d, expected at most %d", tag, comparableEventTag)
+	}
+	event.isUnknown, event.isComparable = tag == unknownEventTag, tag == comparableEventTag
+	return event
 }

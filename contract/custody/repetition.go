@@ -23,6 +23,10 @@ type liveReport struct {
 	giver, receiver string
 	eventTime       int64
 	eventType       string
+	// separateType is the type of the transfer's offer or request, if that is an event of its own.
+	separateType string
+	// isOfferOnly means that eventTime is that of the offer or request, and not that of the transfer's own event.
+	isOfferOnly bool
 }
 
 // hasMilliseconds reports whether eventTime identifies a transfer. Several true ones can share a whole second.
@@ -47,7 +51,10 @@ func (e *execution) loadLiveReports(buffer *liveReportBuffer) []liveReport {
 	reader.ReadVersion("live reports row", rowFormat2)
 	reports := buffer[:reader.ReadCount(maxLiveReportCount)]
 	for index := range reports {
-		reports[index] = liveReport{reader.ReadUint(), readText(reader), readText(reader), reader.ReadInt(), readText(reader)}
+		reports[index] = liveReport{
+			reader.ReadUint(), readText(reader), readText(reader), reader.ReadInt(), readText(reader), readText(reader),
+			reader.ReadBool(),
+		}
 	}
 	contract.FailOnCorruptState(reader.Finish())
 	return reports
@@ -78,33 +85,65 @@ func (e *execution) checkNotRepeated(receiver string) contract.Outcome {
 	return contract.Outcome{}
 }
 
-// recordLiveReport stores event, if it is recent, for this entry's transfer from the holder to receiver.
-func (e *execution) recordLiveReport(receiver string, event publicEvent) {
-	if !e.isVersion3 || event.time < e.Time-MaxClockSkew.Milliseconds() {
-		return
-	}
-	isOld := func(report liveReport) bool { return report.eventTime < e.Time-liveReportSpan.Milliseconds() }
-	reports := slices.DeleteFunc(e.loadLiveReports(new(liveReportBuffer)), isOld)
-	reports = append(reports, liveReport{e.Index, e.container.Holder, receiver, event.time, event.eventType})
-	e.storeLiveReports(reports[max(0, len(reports)-maxLiveReportCount):])
-}
-
-// deleteCorrectedReports deletes the liveReports of the transfer at index whose time a correction has replaced with
-// eventTime. Another transfer may have happened at such a time.
-func (e *execution) deleteCorrectedReports(index uint64, eventTime int64) {
+// recordLiveReports stores the reports of this entry's transfer from the holder to receiver: that of offer, which is
+// zero unless the operation accepts one, and the operation's own.
+func (e *execution) recordLiveReports(receiver string, offer publicEvent) {
 	if !e.isVersion3 {
 		return
 	}
-	reports := e.loadLiveReports(new(liveReportBuffer))
-	isCorrected := func(report liveReport) bool { return report.transferIndex == index && report.eventTime != eventTime }
-	if slices.ContainsFunc(reports, isCorrected) {
-		e.storeLiveReports(slices.DeleteFunc(reports, isCorrected))
+	event := e.operation.getPublicEvent()
+	report := liveReport{transferIndex: e.Index, giver: e.container.Holder, receiver: receiver}
+	if areSeparateEvents(offer.eventType, event.eventType) {
+		report.separateType = offer.eventType
 	}
+	if offer.isComparable || hasMilliseconds(offer.time) {
+		offered := report
+		offered.isOfferOnly = report.separateType != "" || event.completeWith(offer).time != offer.time
+		e.addLiveReport(offered, offer)
+	}
+	if e.operation.hasComparableReport() {
+		e.addLiveReport(report, event)
+	}
+}
+
+// addLiveReport stores report with the time and the type of event, if that is recent.
+func (e *execution) addLiveReport(report liveReport, event publicEvent) {
+	if event.time < e.Time-MaxClockSkew.Milliseconds() {
+		return
+	}
+	report.eventTime, report.eventType = event.time, event.eventType
+	isOld := func(stored liveReport) bool { return stored.eventTime < e.Time-liveReportSpan.Milliseconds() }
+	reports := append(slices.DeleteFunc(e.loadLiveReports(new(liveReportBuffer)), isOld), report)
+	e.storeLiveReports(reports[max(0, len(reports)-maxLiveReportCount):])
+}
+
+// correctLiveReports applies a correction with the dated event to the liveReports of the transfer at index. Another
+// transfer may have happened at a replaced time. A new time is compared only if it has milliseconds, because the
+// corrected event may have details.
+func (e *execution) correctLiveReports(index uint64, event publicEvent) {
+	if !e.isVersion3 {
+		return
+	}
+	isReplaced := func(report liveReport) bool {
+		concernsOffer := report.separateType != "" && report.separateType == event.eventType
+		return report.transferIndex == index && report.isOfferOnly == concernsOffer && report.eventTime != event.time
+	}
+	reports := e.loadLiveReports(new(liveReportBuffer))
+	if !slices.ContainsFunc(reports, isReplaced) {
+		return
+	}
+	for position := range reports {
+		if hasMilliseconds(event.time) && isReplaced(reports[position]) {
+			reports[position].eventTime = event.time
+		}
+	}
+	e.storeLiveReports(slices.DeleteFunc(reports, isReplaced))
 }
 
 // appendLiveReport appends the fields in order.
 func appendLiveReport(buffer []byte, report liveReport) []byte {
 	buffer = codec.AppendString(codec.AppendUint(buffer, report.transferIndex), report.giver)
 	buffer = codec.AppendInt(codec.AppendString(buffer, report.receiver), report.eventTime)
-	return codec.AppendString(buffer, report.eventType)
+	buffer = codec.AppendString(codec.AppendString(buffer, report.eventType), report.separateType)
+	return codec.AppendBool(buffer, report.isOfferOnly)
 }

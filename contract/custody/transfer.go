@@ -55,6 +55,7 @@ func (e *execution) handOff() contract.Outcome {
 		return outcome
 	}
 	if isAgreed {
+		e.recordLiveReports(receiver, publicEvent{})
 		e.changeHolder(receiver, event)
 		return e.commit(ActionTransferred)
 	}
@@ -91,6 +92,7 @@ func (e *execution) receive() contract.Outcome {
 		return outcome
 	}
 	if isAgreed {
+		e.recordLiveReports(e.Origin, publicEvent{})
 		e.changeHolder(e.Origin, event)
 		return e.commit(ActionReceived)
 	}
@@ -120,6 +122,7 @@ func (e *execution) newOffer(receiver string) (Offer, contract.Outcome) {
 			formatTime(expiry), formatTime(e.Time))
 	}
 	offer := Offer{Index: e.Index, Receiver: receiver, Expiry: expiry, event: e.operation.getPublicEvent()}
+	offer.event.isComparable = e.isVersion3 && e.operation.hasComparableReport()
 	return offer, contract.Outcome{}
 }
 
@@ -214,10 +217,7 @@ func (e *execution) accept(offer Offer) contract.Outcome {
 			return outcome
 		}
 	}
-	// The row of an offer does not show whether it had details.
-	if hasMilliseconds(offer.event.time) && offer.event.time != e.operation.getPublicEvent().time {
-		e.recordLiveReport(offer.Receiver, offer.event)
-	}
+	e.recordLiveReports(offer.Receiver, offer.event)
 	e.referToOffer(offer)
 	e.changeHolder(offer.Receiver, event)
 	if !e.operation.HasOutsideParty() {
@@ -244,9 +244,6 @@ func (e *execution) changeHolder(receiver string, event publicEvent) {
 		isReturn = isReturn && !container.IsAfterReversal()
 		e.renewUsedAllowance(container.Holder)
 		e.recordReturn(receiver)
-		if e.operation.hasComparableReport() {
-			e.recordLiveReport(receiver, e.operation.getPublicEvent())
-		}
 	}
 	if container.isInTable && !e.isReceiverNameStored {
 		e.storeMemberName(receiver)

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -247,27 +248,48 @@ func TestDischargeOfferedUnderRuleVersion1IsAcceptedUnderAHold(t *testing.T) {
 	}
 }
 
-func TestOnlyTheRepetitionOfAStandingLiveReportIsRejected(t *testing.T) {
-	s := newScenarioWithVersion(t, consortium.RuleVersion3)
-	event := Event{Type: "DISC", Time: s.getLiveTime(500), Seals: []string{"S1"}}
-	s.commit(carrier, newHandoff(port, event))
-	s.reverseLatest(carrier, port)
-	s.passRound(event)
-	s.requireRejection(CodeStaleEvent, port, Operation{Kind: KindReceive, Event: event})
-	s.requireRejection(CodeStaleEvent, carrier, newHandoff(port, Event{Time: event.Time, Seals: []string{"S2"}}))
-	s.passRound(Event{Type: "DISC", Time: s.getLiveTime(501), Seals: event.Seals})
-	s.commit(carrier, Operation{Kind: KindHandoff, Company: port, Event: event, ExpectedVersion: s.getContainer().Version})
+// liveReportForm is a kind of report that the contract compares.
+type liveReportForm struct {
+	offsetMillis int64
+	seals        []string
+	// variantCode is the result of a report with the same time, and with another type or other details.
+	variantCode string
+}
 
-	// A declined offer can be made again, and an accepted one cannot.
-	offer := newHandoff(insurer, event)
-	s.commit(port, offer)
-	s.commit(insurer, Operation{Kind: KindDecline})
-	s.commit(port, offer)
-	s.commit(insurer, Operation{Kind: KindAccept, Event: event})
-	s.commit(insurer, newHandoff(customs, event))
-	s.commit(customs, newHandoff(port, Event{Time: s.getTimeBefore(0)}))
-	s.requireRejection(CodeStaleEvent, port, offer)
-	s.requireRejection(CodeStaleEvent, port, newHandoff(insurer, Event{Time: event.Time}))
+var liveReportForms = map[string]liveReportForm{
+	"milliseconds": {500, []string{"S1"}, CodeStaleEvent},
+	"whole second": {},
+}
+
+func TestOnlyTheRepetitionOfAStandingLiveReportIsRejected(t *testing.T) {
+	for name, form := range liveReportForms {
+		t.Run(name, func(t *testing.T) {
+			s := newScenarioWithVersion(t, consortium.RuleVersion3)
+			event := Event{Type: "DISC", Time: s.getLiveTime(form.offsetMillis), Seals: form.seals}
+			s.commit(carrier, newHandoff(port, event))
+			s.reverseLatest(carrier, port)
+			s.passRound(event)
+			s.requireRejection(CodeStaleEvent, port, Operation{Kind: KindReceive, Event: event})
+			s.requireRejection(CodeStaleEvent, carrier, newHandoff(port, event))
+			for _, variant := range []Event{{Type: "DISC", Time: event.Time, Seals: []string{"S2"}}, {Time: event.Time}} {
+				s.requireRejection(form.variantCode, port, Operation{Kind: KindReceive, Event: variant})
+			}
+			s.passRound(Event{Type: "DISC", Time: EventTime{UnixMilli: event.Time.UnixMilli + 1}, Seals: event.Seals})
+			s.commit(carrier,
+				Operation{Kind: KindHandoff, Company: port, Event: event, ExpectedVersion: s.getContainer().Version})
+
+			// A declined offer can be made again, and an accepted one cannot.
+			offer := newHandoff(insurer, event)
+			s.commit(port, offer)
+			s.commit(insurer, Operation{Kind: KindDecline})
+			s.commit(port, offer)
+			s.commit(insurer, Operation{Kind: KindAccept, Event: event})
+			s.commit(insurer, newHandoff(customs, event))
+			s.commit(customs, newHandoff(port, Event{Time: s.getTimeBefore(0)}))
+			s.requireRejection(CodeStaleEvent, port, offer)
+			s.requireRejection(form.variantCode, port, newHandoff(insurer, Event{Time: event.Time}))
+		})
+	}
 }
 
 // getLiveTime returns the time that is offsetMillis after the whole second of one minute ago.
@@ -306,22 +328,75 @@ func TestCorrectedTimeIsAvailableToAnotherTransfer(t *testing.T) {
 }
 
 func TestBothReportsOfAnAcceptedTransferAreNotRepeated(t *testing.T) {
-	for _, answerAge := range []time.Duration{0, time.Second, time.Hour} {
-		s := newScenarioWithVersion(t, consortium.RuleVersion3)
-		s.commit(carrier, newMovement(s.newDatedEvent(1)))
-		offer := newHandoff(insurer, Event{Type: "GTOT", Time: s.getLiveTime(500)})
-		answerTime := s.getLiveTime(500 - answerAge.Milliseconds())
-		answer := Operation{Kind: KindReceive, Event: Event{Type: "GTIN", Time: answerTime}}
-		s.commit(port, Operation{Kind: KindReceive, Event: offer.Event})
-		s.commit(carrier, offer)
-		s.commit(insurer, answer)
-		s.commit(insurer, newHandoff(customs, Event{}))
-		s.commit(customs, newHandoff(carrier, Event{}))
-		s.requireRejection(CodeStaleEvent, carrier, offer)
-		if answerAge < MaxClockSkew {
-			s.requireRejection(CodeStaleEvent, insurer, answer)
-			s.commit(carrier, newHandoff(insurer, Event{}))
-			s.requireRejection(CodeStaleEvent, insurer, answer)
+	for name, form := range liveReportForms {
+		for _, answerAge := range []time.Duration{0, time.Second, time.Hour} {
+			t.Run(name+"/"+answerAge.String(), func(t *testing.T) {
+				s := newScenarioWithVersion(t, consortium.RuleVersion3)
+				s.commit(carrier, newMovement(s.newDatedEvent(1)))
+				offer := newHandoff(insurer, Event{Type: "GTOT", Time: s.getLiveTime(form.offsetMillis)})
+				answerTime := s.getLiveTime(form.offsetMillis - answerAge.Milliseconds())
+				answer := Operation{Kind: KindReceive, Event: Event{Type: "GTIN", Time: answerTime}}
+				s.commit(port, Operation{Kind: KindReceive, Event: offer.Event})
+				s.commit(carrier, offer)
+				s.commit(insurer, answer)
+				s.commit(insurer, newHandoff(customs, Event{}))
+				s.commit(customs, newHandoff(carrier, Event{}))
+				s.requireRejection(CodeStaleEvent, carrier, offer)
+				if answerAge < MaxClockSkew {
+					s.requireRejection(CodeStaleEvent, insurer, answer)
+					s.commit(carrier, newHandoff(insurer, Event{}))
+					s.requireRejection(CodeStaleEvent, insurer, answer)
+				}
+			})
+		}
+	}
+}
+
+func TestCorrectionOfAnAcceptedTransferReplacesOnlyTheTimeOfItsEvent(t *testing.T) {
+	// The numbers are offsets for getLiveTime, and 0 means no time. The correction sets 300.
+	for name, test := range map[string]struct {
+		offerType, answerType, correctionType string
+		offerOffset, answerOffset             int64
+		expectedStaleOffsets                  []int64
+	}{
+		"acceptance":              {"GTOT", "GTIN", "GTIN", 100, 200, []int64{100, 300}},
+		"acceptance without type": {"GTOT", "GTIN", "", 100, 200, []int64{100, 300}},
+		"offer":                   {"GTOT", "GTIN", "GTOT", 100, 200, []int64{200, 300}},
+		"equal times":             {"GTOT", "GTIN", "GTIN", 100, 100, []int64{100, 300}},
+		"undated offer":           {"GTOT", "GTIN", "GTOT", 0, 200, []int64{200}},
+		"undated acceptance":      {"GTOT", "GTIN", "GTIN", 100, 0, []int64{100}},
+		"one event":               {"DISC", "DISC", "DISC", 100, 100, []int64{300}},
+		"one event of two times":  {"DISC", "", "DISC", 100, 200, []int64{100, 300}},
+		"inherited time":          {"DISC", "", "", 100, 0, []int64{300}},
+	} {
+		for _, firstKind := range []Kind{KindHandoff, KindReceive} {
+			t.Run(name+"/"+firstKind.String(), func(t *testing.T) {
+				s := newScenarioWithVersion(t, consortium.RuleVersion3)
+				second := s.getLiveTime(0).UnixMilli
+				newEvent := func(eventType string, offset int64) Event {
+					if offset == 0 {
+						return Event{Type: eventType}
+					}
+					return Event{Type: eventType, Time: EventTime{UnixMilli: second + offset}}
+				}
+				sender, other := carrier, insurer
+				if firstKind == KindReceive {
+					sender, other = other, sender
+				}
+				s.commit(sender, Operation{Kind: firstKind, Company: other, Event: newEvent(test.offerType, test.offerOffset)})
+				s.commit(other, Operation{Kind: KindAccept, Company: sender, Event: newEvent(test.answerType, test.answerOffset)})
+				s.agreeOn(carrier, insurer, s.newCorrection(0, newEvent(test.correctionType, 300)))
+				s.commit(insurer, newHandoff(customs, Event{}))
+				s.commit(customs, newHandoff(carrier, Event{}))
+				for _, offset := range []int64{100, 200, 300} {
+					request := Operation{Kind: KindReceive, Event: newEvent("", offset)}
+					if slices.Contains(test.expectedStaleOffsets, offset) {
+						s.requireRejection(CodeStaleEvent, insurer, request)
+					} else {
+						s.commit(insurer, request)
+					}
+				}
+			})
 		}
 	}
 }
