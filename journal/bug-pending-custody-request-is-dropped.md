@@ -16,7 +16,7 @@ We rejected preparing it from the node's last view, because a rejected entry kee
 undo a wrong reader. We also rejected refusing it, which would stop writes on links whose round exceeds the timeout.
 
 It costs two new records and version 4 of the rules of apply and of the log lane's metadata. Until all nodes of a company run this release, the
-request still waits in memory. A restore drops the deferred requests of its backup, because the lost generation may have run them.
+request still waits in memory. A restore drops the deferred requests of its backup [only under rule version 2](bug-restore-drops-deferred-request.md).
 
 **Tests.** `TestPendingHandoffWithAPastEventTimeIsReplicated`, `TestPendingRequestsKeepTheirOrderAcrossNodes`,
 `TestInvalidPendingRequestBlocksNoLaterOne`, `TestDeferredRequestReservesItsIDUntilItIsPrepared`.

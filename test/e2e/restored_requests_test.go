@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"net/http"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -79,4 +80,44 @@ func TestRestoreRecognizesTheSharedRequestsThatFollowedTheBackup(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, history.Entries, 4, "the registration, two remarks and the handoff")
 	c.auditNode(company.Nodes[0])
+}
+
+func TestDeferredRequestOfABackupCommitsOnce(t *testing.T) {
+	for name, isCommittedBeforeLoss := range map[string]bool{"committed before the loss": true, "still deferred": false} {
+		t.Run(name, func(t *testing.T) {
+			spec := cluster.Spec{CompanyCount: 4, NodeCount: 1, RuleVersion: consortium.RuleVersion3}
+			c := startTestCluster(t, spec, useDefaultConfig)
+			company, otherNodes := c.Companies[0], c.ListNodes()[1:]
+			waitForStatus := func(path, body string, expectedStatus int) {
+				require.Eventually(t, func() bool {
+					return clustertest.RequestHTTP(t, company.Nodes[0], company.Profile.Token, path, body).StatusCode ==
+						expectedStatus
+				}, recoveryTimeout, pollInterval)
+			}
+			c.commit(c.clients[company], client.Register(&client.Custody{Container: provedContainer}))
+			require.NoError(t, c.Kill(c.newContext(), otherNodes...))
+			waitForStatus("/v1/submit", `{"request_id": "deferred", "timeout_ms": 500, "transactions": [`+
+				`{"remark": {"container": "`+provedContainer+`", "remark": "dent"}}]}`, http.StatusAccepted)
+			// Other contents conflict with the request once it is in the company log.
+			waitForStatus("/v1/submit", `{"request_id": "deferred", "timeout_ms": 500, "transactions": [`+
+				`{"remark": {"container": "`+provedContainer+`", "remark": "other"}}]}`, http.StatusConflict)
+			c.restoreAfterWrites(func() {
+				if isCommittedBeforeLoss {
+					c.startAndWaitUntilVoting(otherNodes...)
+					waitForStatus("/v1/requests/deferred", "", http.StatusOK)
+					require.NoError(t, c.Kill(c.newContext(), otherNodes...))
+				}
+			})
+			c.startAndWaitUntilVoting(c.ListNodes()...)
+			c.approveNewKey()
+			waitForStatus("/v1/requests/deferred", "", http.StatusOK)
+
+			sender := c.connect(company.Profile)
+			c.commit(sender, client.Remark(&client.Custody{Container: provedContainer, Remark: "later"}))
+			history, err := sender.GetHistory(c.newContext(), &nerovav1.GetHistoryRequest{Container: provedContainer})
+			require.NoError(t, err)
+			require.Len(t, history.Entries, 3, "the registration and two remarks")
+			c.auditNode(company.Nodes[0])
+		})
+	}
 }

@@ -3,8 +3,10 @@ package replica_test
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -12,8 +14,8 @@ import (
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
-func newDeferringHarness(t *testing.T) *harness {
-	h := newHarness(t)
+func newDeferringHarness(t *testing.T, ruleVersion int) *harness {
+	h := newHarnessWithVersion(t, ruleVersion)
 	h.applyBarrier()
 	h.apply(replica.EncodeActivationRecord(replica.Rules{Version: replica.LatestRuleVersion}))
 	return h
@@ -33,7 +35,7 @@ func (h *harness) listDeferredRequests() (requests []*replica.DeferredRequest) {
 }
 
 func TestDeferredRequestReservesItsIDUntilItIsPrepared(t *testing.T) {
-	h := newDeferringHarness(t)
+	h := newDeferringHarness(t, consortium.RuleVersion3)
 	id, registration := makeUUIDv7(h.stamp.Time), h.makeRegistration()
 	require.Empty(t, h.apply(encodeDeferred(id, registration), encodeDeferred(id)).Agent)
 	h.applyPut(makeUUIDv7(h.stamp.Time))
@@ -56,7 +58,7 @@ func TestDeferredRequestReservesItsIDUntilItIsPrepared(t *testing.T) {
 }
 
 func TestDeferredRequestEndsWithItsDiscardOrARestore(t *testing.T) {
-	h := newDeferringHarness(t)
+	h := newDeferringHarness(t, consortium.RuleVersion2)
 	h.apply(encodeDeferred("a", h.makeRegistration()), encodeDeferred("b", h.makeRegistration()))
 	listed := h.listDeferredRequests()
 	h.apply(replica.EncodeDiscardRecord(listed[0].Key, listed[0].Digest),
@@ -67,7 +69,30 @@ func TestDeferredRequestEndsWithItsDiscardOrARestore(t *testing.T) {
 }
 
 func TestRestoreKeepsADeferredRequest(t *testing.T) {
-	h := newDeferringHarness(t)
+	h := newDeferringHarness(t, consortium.RuleVersion3)
+	executedID, registration := makeUUIDv7(h.stamp.Time), h.makeRegistration()
+	h.apply(encodeDeferred(executedID, registration), encodeDeferred("waiting", h.makeRegistration()))
+	listed := h.listDeferredRequests()
+	h.flush()
+	backup, logLength := h.fs.CrashClone(vfs.CrashCloneCfg{}), len(h.log)
+	lost := h.createBatch(encodeRequest(contract.Shared, executedID, registration))
+
+	h.fs, h.log = backup, h.log[:logLength]
+	require.NoError(t, h.crash())
+	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log))))
+	h.applyBarrier()
+	require.Equal(t, listed, h.listDeferredRequests())
+	h.advanceTime(2 * requestWindow)
+	h.advanceTime(2 * requestWindow)
+	h.weave(1, lost)
+	require.Equal(t, listed[1:], h.listDeferredRequests(), "the lost generation has run the first")
+	h.advanceTime(2 * requestWindow)
+	h.advanceTime(2 * requestWindow)
+	require.Empty(t, h.apply(encodeRequest(contract.Shared, executedID, registration)).Agent)
+}
+
+func TestRestoreKeepsADeferredRequestUnderRuleVersion2(t *testing.T) {
+	h := newDeferringHarness(t, consortium.RuleVersion2)
 	h.apply(encodeDeferred("in the backup", h.makeRegistration()))
 	require.Len(t, h.listDeferredRequests(), 1)
 	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log))))

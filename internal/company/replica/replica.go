@@ -193,11 +193,13 @@ func (r *Replica) openGeneration() {
 // StartGeneration turns a replica that was opened on a backup into the start of
 // a new company log, at appliedIndex, and flushes it. Later private entries
 // belong to the next generation, and the agent's stored votes are dropped. So are the
-// deferred requests, which the lost generation may have run in a form that this one cannot recognize.
+// deferred requests, unless a request list shows this generation which of them the lost one has run.
 func (r *Replica) StartGeneration(appliedIndex uint64) error {
 	r.stateMutex.Lock()
 	r.appliedIndex, r.agent = appliedIndex, agentlog.NewState()
-	clear(r.deferred.byKey)
+	if !r.usesRequestLists() {
+		clear(r.deferred.byKey)
+	}
 	r.withheldSenders.isActive = r.rules.Version >= ruleVersion4
 	r.openGeneration()
 	r.publishProgress()

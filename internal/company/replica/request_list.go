@@ -66,7 +66,7 @@ func (o *outbox) clearKnownRequestLists(executed []sharedlane.OwnBatch) {
 }
 
 // recoverRequests returns the states of the requests in executed, a batch of a lost generation, and removes their
-// retries from the outbox. It omits an id that has had another outcome since the restore.
+// retries from the outbox and the deferred requests. It omits an id that has had another outcome since the restore.
 func (r *Replica) recoverRequests(executed *sharedlane.OwnBatch) []RequestEvent {
 	var requests []queuedRequest
 	var linkedCounts []int
@@ -79,6 +79,8 @@ func (r *Replica) recoverRequests(executed *sharedlane.OwnBatch) []RequestEvent 
 	isRetried := map[RequestKey]bool{}
 	for index, event := range locateRequests(requests, executed.FirstIndex) {
 		event.LinkedCount = linkedCounts[index]
+		// A deferred request would outlast the recovered id, and then run again.
+		delete(r.deferred.byKey, event.Key)
 		if known, found := r.requests.find(event.Key); found {
 			if known.Phase != PhaseQueued || r.outbox.isMarkedLinked(event.Key) {
 				continue

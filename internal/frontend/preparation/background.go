@@ -209,6 +209,20 @@ func (p *Preparer) submitPrepared(hasVersion2 bool, r *backgroundRequest, items 
 	return err
 }
 
+// submitIfReadersExist submits r, which names a reader that the node does not know, if a confirmation shows that
+// member. r takes no turn before, because a request that is probably invalid must not be answered as pending.
+func (p *Preparer) submitIfReadersExist(r *backgroundRequest) {
+	ctx, cancel := context.WithTimeout(p.Lifetime, r.getReadTimeout())
+	defer cancel()
+	err := cmp.Or(convertTimeout(p.ConfirmState(ctx, r.arrivalTime)), p.checkReaders(r.items))
+	if err == nil {
+		err = p.Submit(r.request, r.getRemainingTime(), r.answer)
+	}
+	if err != nil {
+		p.Service.AnswerRefused(r.request, err, r.getRemainingTime(), r.answer)
+	}
+}
+
 // followFirstAttempt submits r, which repeats the request of first, once that has left. It takes no turn of its own, so
 // a client's retries do not pile up during an outage.
 func (p *Preparer) followFirstAttempt(r *backgroundRequest, first *turn) {

@@ -76,6 +76,10 @@ func (p *Preparer) Submit(request service.Request, timeout time.Duration, done f
 		go p.followFirstAttempt(newBackgroundRequest(), first)
 		return nil
 	}
+	if (required.needsPresentKeys || required.needsPresentState) && p.checkReaders(items) != nil {
+		go p.submitIfReadersExist(newBackgroundRequest())
+		return nil
+	}
 	turn, err := p.deferred.enter(items, required != requirements{}, newBackgroundRequest)
 	if err != nil {
 		return err
@@ -104,22 +108,32 @@ func listItems(transactions []ledger.Transaction) (items []item) {
 	return items
 }
 
+// checkReaders refuses a reader that the node's configuration lacks.
+func (p *Preparer) checkReaders(items []item) error {
+	config := p.Service.GetProgress().Keyring.Config
+	for index := range items {
+		for _, reader := range items[index].operation.Readers {
+			if config.GetAnyMember(reader) == nil {
+				return fmt.Errorf("%w: transaction %d: reader %.40q is not a member of the consortium",
+					service.ErrInvalid, items[index].offset, reader)
+			}
+		}
+	}
+	return nil
+}
+
 func (p *Preparer) submitUnderVersion(
 	hasVersion2 bool, request service.Request, items []item, timeout time.Duration, done func(service.Response, error),
 ) error {
-	config := p.Service.GetProgress().Keyring.Config
 	for index := range items {
 		offset := items[index].offset
 		if !hasVersion2 && custody.NeedsRuleVersion2(request.Transactions[offset].Payload) {
 			return fmt.Errorf("%w: transaction %d has an operation or a field of rule version 2, but the consortium "+
 				"runs rule version 1", service.ErrInvalid, offset)
 		}
-		for _, reader := range items[index].operation.Readers {
-			if config.GetAnyMember(reader) == nil {
-				return fmt.Errorf("%w: transaction %d: reader %.40q is not a member of the consortium",
-					service.ErrInvalid, offset, reader)
-			}
-		}
+	}
+	if err := p.checkReaders(items); err != nil {
+		return err
 	}
 	if !hasVersion2 {
 		return p.Service.Submit(request, timeout, done)

@@ -3,6 +3,7 @@ package preparation_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,7 +18,11 @@ import (
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
-const outageContainer = "CSQU3054383"
+const (
+	outageContainer = "CSQU3054383"
+	// remarkFormat takes a container and the items of a JSON list of readers.
+	remarkFormat = `{"remark": {"container": %q, "remark": "x", "readers": [%s]}}`
+)
 
 // outage is a consortium of two companies that cannot reach each other. sender holds outageContainer.
 type outage struct {
@@ -107,27 +112,62 @@ func TestPendingRequestsKeepTheirOrderAcrossNodes(t *testing.T) {
 	o.waitOnAllNodes("handoff", http.StatusOK, `"COMMITTED"`)
 }
 
-func TestInvalidPendingRequestBlocksNoLaterOne(t *testing.T) {
+func TestRequestWithAnUnknownReaderIsNeverPending(t *testing.T) {
 	o := startOutage(t)
-	invalid := fmt.Sprintf(`{"remark": {"container": %q, "remark": "x", "readers": ["stranger"]}}`, outageContainer)
-	o.submitPending(o.sender.Nodes[0], "invalid", invalid)
-	o.submitPending(o.sender.Nodes[1], "valid", fmt.Sprintf(`{"remark": {"container": %q, "remark": "x"}}`, outageContainer))
+	o.submitPending(o.sender.Nodes[0], "valid", fmt.Sprintf(remarkFormat, outageContainer, ""))
+	invalid := formatSubmission("invalid", fmt.Sprintf(remarkFormat, outageContainer, `"stranger"`))
+	for _, node := range o.sender.Nodes {
+		response := clustertest.RequestHTTP(t, node, o.sender.Profile.Token, "/v1/submit", invalid)
+		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, response.Body)
+	}
+	o.waitOnAllNodes("invalid", http.StatusNotFound, "")
+	require.NoError(t, o.StartAndWait(t.Context(), o.other.Nodes...))
+	o.waitForStatus(o.sender.Nodes[0], "/v1/submit", invalid, http.StatusBadRequest, "stranger")
+}
+
+// listOversizedRemarks returns a request that exceeds the size limit only after its encryption.
+func listOversizedRemarks() []*nerovav1.Transaction {
+	remark := client.Remark(&client.Custody{Container: outageContainer, Remark: strings.Repeat("x", 380)})
+	return slices.Repeat([]*nerovav1.Transaction{remark}, nerovav1.MaxTransactionCount)
+}
+
+func (o *outage) submitOversized() (*nerovav1.SubmitResponse, error) {
+	connection, err := client.Dial(o.sender.Profile, o.sender.Profile.Nodes[0])
+	require.NoError(o.t, err)
+	defer connection.Close()
+	return nerovav1.NewLedgerClient(connection).Submit(o.t.Context(), &nerovav1.SubmitRequest{
+		RequestId: "invalid", TimeoutMs: 500, Transactions: listOversizedRemarks(),
+	})
+}
+
+// startOutageWithInvalidRequest returns once every node reports the request of submitOversized as pending.
+func startOutageWithInvalidRequest(t *testing.T) *outage {
+	o := startOutage(t)
+	require.Eventually(t, func() bool {
+		response, _ := o.submitOversized()
+		return response.GetStatus() == nerovav1.Status_PENDING
+	}, clustertest.Timeout, 10*time.Millisecond)
+	o.waitOnAllNodes("invalid", http.StatusAccepted, "")
+	return o
+}
+
+func TestInvalidPendingRequestBlocksNoLaterOne(t *testing.T) {
+	o := startOutageWithInvalidRequest(t)
+	o.submitPending(o.sender.Nodes[1], "valid", fmt.Sprintf(remarkFormat, outageContainer, ""))
 	require.NoError(t, o.StartAndWait(t.Context(), o.other.Nodes...))
 	o.waitOnAllNodes("valid", http.StatusOK, `"COMMITTED"`)
 	o.waitOnAllNodes("invalid", http.StatusNotFound, "")
-	o.waitForStatus(o.sender.Nodes[2], "/v1/submit", formatSubmission("invalid", invalid),
-		http.StatusBadRequest, "stranger")
+	_, err := clustertest.NewClient(t, o.sender).SubmitWithID(t.Context(), "invalid", listOversizedRemarks()...)
+	require.ErrorContains(t, err, "limit 4194304")
 }
 
 func TestInvalidPendingRequestReportsItsRefusal(t *testing.T) {
-	o := startOutage(t)
-	o.submitPending(o.sender.Nodes[0], "invalid",
-		fmt.Sprintf(`{"remark": {"container": %q, "remark": "x", "readers": ["stranger"]}}`, outageContainer))
+	o := startOutageWithInvalidRequest(t)
 	require.NoError(t, o.StartAndWait(t.Context(), o.other.Nodes...))
 	var response clustertest.HTTPResponse
 	require.Eventually(t, func() bool {
 		response = clustertest.RequestHTTP(t, o.sender.Nodes[0], o.sender.Profile.Token, "/v1/requests/invalid", "")
 		return response.StatusCode != http.StatusAccepted && response.StatusCode < http.StatusInternalServerError
 	}, clustertest.Timeout, 10*time.Millisecond)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, response.Body, "stranger") })
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, response.Body, "limit 4194304") })
 }
