@@ -49,5 +49,5 @@ version with other outcomes. A node therefore neither declares itself ready for 
 in its own environment. Without that, it stops as for an unknown version, and continues correctly once it is upgraded. A consortium on
 version 1 takes two upgrades, because only the change to version 2 can be expressed under version 1.
 
-Version 3 was frozen after the whole suite had passed with it as the default. The variable was removed with the draft, as after version 2, and
+Version 3 is frozen, and is the default. The variable was removed with the draft, as after version 2, and
 the next draft needs it again. Data of the draft do not open.

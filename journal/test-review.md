@@ -68,3 +68,11 @@ Another reader checked what the first had left, and the changes that followed it
 | `TestOnlyAQuorumSyncsEachEntry` | Sound. Its clock is simulated, its counts are exact, and it still requires every node to apply within 10 ms. |
 | The benchmark's read-back | Left. It compares every acknowledged write, and only its check of conditions forgets keys, to bound its memory. |
 | Skipped tests | With `CI=true`, a missing `chromium`, `weed` or `/dev/shm` fails, and so does a skipped memory test. `.ci/run` passes `-planted`. The DCSA schema is not part of the repository, and its test skips only if the whole directory of samples is absent. |
+
+## Changes at the freeze of rule version 3
+
+| Test | Result |
+|---|---|
+| `TestBatchCrossesEachLinkOnceBetweenContinents`, `TestEveryCompanyKeepsUpWhenUnequalLinksCarryHalfTheLoad` | Both count bytes, and failed under version 3, whose batches carry request lists: 49 bytes for a list of one request. They now run under version 2 with their old limits, and under version 3 with those limits plus the size of the lists. |
+| `StartAllowingExit` | Sound. Each caller still requires the exit's cause in the log. |
+| The history recorder's readers | Left. Every member reads each operation, so its histories contain no `readers_changed`. The seeded custody model covers that. |

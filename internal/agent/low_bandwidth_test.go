@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/internal/agent/wire"
 	"github.com/nerova-freight/ledger/internal/network/link"
 )
@@ -21,7 +20,7 @@ func (n *network) listExecutedSizes() (sizes []uint64) {
 }
 
 func TestEveryCompanyKeepsUpWhenUnequalLinksCarryHalfTheLoad(t *testing.T) {
-	runWithConfig(t, 9, func(*consortium.Config) {}, func(t *testing.T, n *network) {
+	runWithEachBatchFormat(t, func(t *testing.T, n *network) {
 		const originRate, minLinkRate, interval, intervalCount = 400, 18_000, 2 * time.Second, 8
 		origins, random := []int{0, 1, 2, 3, 4, 5, 6, 7, 8}, rand.New(rand.NewPCG(1, 2))
 		n.delay = 80 * time.Millisecond
@@ -33,7 +32,9 @@ func TestEveryCompanyKeepsUpWhenUnequalLinksCarryHalfTheLoad(t *testing.T) {
 			n.offerHandoffs(interval, originRate, origins...)
 			require.GreaterOrEqual(t, slices.Min(n.listExecutedSizes()), highestSize, "a company lags by %v", interval)
 		}
-		capacity := len(origins) * minLinkRate * intervalCount * int(interval/time.Second) / handoffBytes
+		const requestsPerBatch, handoffsPerBatch = 10, originRate / 10 // these links make the batch interval 100 ms
+		batchBytes := handoffsPerBatch*handoffBytes + n.countRequestListBytes(requestsPerBatch)
+		capacity := len(origins) * minLinkRate * intervalCount * int(interval/time.Second) * handoffsPerBatch / batchBytes
 		require.Greater(t, int(slices.Min(n.listExecutedSizes())-firstSize), capacity*3/5)
 		n.requireView(0)
 	})

@@ -31,7 +31,7 @@ func runWithQuota(t *testing.T, quota int, test func(t *testing.T, n *network)) 
 // runWithEachRuleVersion is runWithConfig for four companies on one local network, under each released rule version.
 func runWithEachRuleVersion(t *testing.T, configure func(*consortium.Config), test func(*testing.T, *network)) {
 	t.Parallel()
-	for _, version := range []int{consortium.RuleVersion1, consortium.RuleVersion2} {
+	for _, version := range []int{consortium.RuleVersion1, consortium.RuleVersion2, consortium.RuleVersion3} {
 		t.Run(fmt.Sprint("rule version ", version), func(t *testing.T) {
 			runWithConfig(t, 4, func(config *consortium.Config) {
 				setLocalLimits(config)
@@ -97,8 +97,9 @@ func TestProposerThatExceedsItsOwnQuotaIsReplaced(t *testing.T) {
 
 // No honest batch waits, so no view change limits what the proposer orders.
 func TestVotersLimitAProposerToItsOwnQuota(t *testing.T) {
-	// Under rule version 2, these small transactions cost less than a standard one.
-	for version, maxSize := range map[int]uint64{1: 5000, 2: 5000 * consortium.StandardCost / contract.DefaultCost} {
+	// From rule version 2 on, these small transactions cost less than a standard one.
+	const maxSizeByCost = 5000 * consortium.StandardCost / contract.DefaultCost
+	for version, maxSize := range map[int]uint64{1: 5000, 2: maxSizeByCost, 3: maxSizeByCost} {
 		configure := func(config *consortium.Config) {
 			setLocalLimits(config)
 			config.SetRuleVersion(version)

@@ -17,20 +17,43 @@ import (
 // handoffBytes is the size of a transaction of makeHandoffs in a batch.
 const handoffBytes = 80
 
+// countRequestListBytes bounds what requestCount requests of createRequest add to a batch besides their transactions.
+// Their list has a length, a tag, and 24 bytes for each request, which are padded to blocks of 16.
+func (n *network) countRequestListBytes(requestCount int) int {
+	if !n.Config.HasRuleVersion(consortium.RuleVersion3) {
+		return 0
+	}
+	return 1 + 16 + (24*requestCount+15)/16*16
+}
+
 // runOnThreeContinents runs test with the default quotas, on three sites of three companies with round trips of 80,
 // 160 and 180 ms. Each link between sites carries linkRate bytes a second.
 func runOnThreeContinents(t *testing.T, linkRate int, test func(*testing.T, *network)) {
-	roundTrips := [3][3]time.Duration{{0, 80, 160}, {80, 0, 180}, {160, 180, 0}}
 	runWithConfig(t, 9, func(*consortium.Config) {}, func(t *testing.T, n *network) {
-		n.delay = 100 * time.Microsecond
-		n.visitLinks(func(l *testLink) {
-			if roundTrip := roundTrips[l.from.index/3][l.to.index/3]; roundTrip > 0 {
-				l.delay, l.BytesPerSecond = roundTrip*time.Millisecond/2, linkRate
-			}
-		})
-		n.runFor(time.Second)
+		n.connectThreeContinents(linkRate)
 		test(t, n)
 	})
+}
+
+func (n *network) connectThreeContinents(linkRate int) {
+	roundTrips := [3][3]time.Duration{{0, 80, 160}, {80, 0, 180}, {160, 180, 0}}
+	n.delay = 100 * time.Microsecond
+	n.visitLinks(func(l *testLink) {
+		if roundTrip := roundTrips[l.from.index/3][l.to.index/3]; roundTrip > 0 {
+			l.delay, l.BytesPerSecond = roundTrip*time.Millisecond/2, linkRate
+		}
+	})
+	n.runFor(time.Second)
+}
+
+// runWithEachBatchFormat runs test on nine companies with the default quotas, without and with request lists.
+func runWithEachBatchFormat(t *testing.T, test func(*testing.T, *network)) {
+	t.Parallel()
+	for _, version := range []int{consortium.RuleVersion2, consortium.RuleVersion3} {
+		t.Run(fmt.Sprint("rule version ", version), func(t *testing.T) {
+			runWithConfig(t, 9, func(config *consortium.Config) { config.SetRuleVersion(version) }, test)
+		})
+	}
 }
 
 func (c *company) makeHandoffs(count int) [][]byte {
@@ -65,14 +88,16 @@ func (l *testLink) countSentBytes(classes ...link.Class) int {
 }
 
 func TestBatchCrossesEachLinkOnceBetweenContinents(t *testing.T) {
-	runOnThreeContinents(t, 200_000, func(t *testing.T, n *network) {
+	runWithEachBatchFormat(t, func(t *testing.T, n *network) {
+		n.connectThreeContinents(200_000)
 		n.offerHandoffs(3*time.Second, 1000, 1, 4, 7, 8)
 		n.requireSettled(time.Second)
 		n.requireView(0)
 		require.Less(t, n.takeMaxLatency(), 500*time.Millisecond)
 		n.visitLinks(func(l *testLink) {
 			if l.BytesPerSecond > 0 {
-				const batchCount, headerBytes = 300, 120
+				const batchCount = 300
+				headerBytes := 120 + n.countRequestListBytes(1)
 				require.Less(t, l.countSentBytes(link.Payload, link.Bulk), 3000*handoffBytes+batchCount*headerBytes)
 				require.Less(t, l.countSentBytes(link.Control), 3*40_000)
 			}
