@@ -26,6 +26,11 @@ Dropping it can fork the order, and accepting it lets one liar set the shared ti
 (`TestHistoryReceiptIsRefusedWhileTheSharedTimeAndTheNodeClockAreAhead`). The node's inputs and the receipt's bytes equal those of the later,
 true time, so neither the node nor a later verifier can tell.
 
+**The only current ledger answers even if it is wrong** (`TestOnlyCurrentLedgerAnswersNoClientIfItIsWrong`). One node of three is down, and one
+has lost its ledger. The third has replayed its log with the right build of a contract in one run, and with a wrong one in another. No running
+node holds a second result, and the promise that a majority keeps committing obliges the first run to answer. Its copy
+[no longer outvotes](bug-copied-ledger-outvotes-a-correct-one.md) the node that returns, unless that one is so far behind that it must copy too.
+
 **A restore loses the private writes that followed the backup** (`TestRestoreKeepsThePrivateWritesThatFollowedTheBackup`). No other company
 may hold them, so no copy exists. The brief promises durability only while a majority survives.
 
@@ -145,14 +150,6 @@ contracts, and is not included. `backup create` now [keeps the earlier backup](b
 **A permanently unreadable log file keeps its node down** (`TestPermanentlyUnreadableSegmentIsRepaired`). Treating the error as damage was
 undone, because it [lost writes or retired every log](bug-temporary-log-read-error-loses-writes.md) when the error was temporary. A safe
 repair must keep the file, and read it again, until other nodes have supplied all that it can hold. That was not built.
-
-**A log repair waits if the election needs its vote** (`TestLogRepairObtainsALedgerCopyIfTheElectionNeedsItsVote`). Trimming first
-[lost writes](bug-log-repair-trims-the-last-intact-entries.md), and a copy without a comparison
-[spread a wrong ledger](bug-log-repair-spreads-a-diverged-ledger.md). A fix needs engines that vote and append over a damaged log.
-
-**The copy of an unopposed ledger counts as a second vote** (`TestCopyOfAnUnopposedStateCannotOutvoteTheThirdNode`). Refusing that copy would
-leave a company of three with a single current ledger for as long as one node is down, whenever another has fallen far behind. A fix must
-store each copy's origin until an independent ledger has matched it, and report it in comparisons. Those format changes were not made.
 
 **A live report with a whole second and details can be repeated** (`TestLiveReportWithDetailsAndAWholeSecondIsNotRepeated`). The contract
 cannot tell it from another transfer of that second. Two attempts were undone: a nonce derived from the details

@@ -36,6 +36,7 @@ func (n *node) openCompanyLog() (err error) {
 		Network: logNetwork{n.mesh}, StateMachine: n.stateMachine, OnStatusChange: n.handleStatusChange, Logger: n.logger,
 		Identity: identity.New(n.genesis.ComputeID(), n.config.Company, n.secret), IsConfiguredAlone: n.isConfiguredAlone,
 		OnAppend: n.stateMachine.prepareEntries, GetCertificateTime: n.mesh.GetCertificateTime,
+		StateDirectory: n.getStorageDirectory(),
 	})
 	if err != nil {
 		return err

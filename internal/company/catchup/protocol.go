@@ -50,6 +50,8 @@ const (
 	requestSalvageSources
 	// requestFragments gets a file of the fragments of a keyspace, each as its kind, key and value.
 	requestFragments
+	// requestUncomparedSnapshot is requestSnapshot for Server.CreateUncomparedSnapshot.
+	requestUncomparedSnapshot
 )
 
 const (

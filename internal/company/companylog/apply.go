@@ -21,6 +21,7 @@ type Apply struct {
 	// the first index that the restored state may lack.
 	start, end  uint64
 	sourceNodes []string
+	copyMarker  copyMarker
 
 	entries                    []Entry
 	restoredDigest             uint64
@@ -31,7 +32,9 @@ type Apply struct {
 // Execute calls the state machine. It can run concurrently with calls of the Core.
 func (a *Apply) Execute(ctx context.Context) {
 	if a.end == 0 {
-		a.err = a.stateMachine.Restore(ctx, a.start-1, a.sourceNodes)
+		if a.err = a.copyMarker.createFile(); a.err == nil {
+			a.err = a.stateMachine.Restore(ctx, a.start-1, a.sourceNodes)
+		}
 		a.appliedIndex, a.durableIndex = a.stateMachine.GetAppliedIndex(), a.stateMachine.GetDurableIndex()
 		a.restoredDigest = a.stateMachine.GetStateDigest()
 		return
@@ -123,7 +126,8 @@ func (c *Core) TakeApply() *Apply {
 		if !c.isRestoring() {
 			apply.start = max(c.repair.trimReply.point.index, c.applies.appliedIndex) + 1
 		}
-		apply.sourceNodes = c.listRestoreSources()
+		c.copyMarker.isSet, c.copyMarker.isRestoreRunning = true, true
+		apply.sourceNodes, apply.copyMarker = c.listRestoreSources(), c.copyMarker
 		c.logger.Info("restoring the state from other nodes",
 			"applied_index", c.applies.appliedIndex, "minimum_index", apply.start-1)
 	}
@@ -151,6 +155,7 @@ func (c *Core) FinishApply(apply *Apply) {
 	}
 	switch {
 	case apply.end == 0:
+		c.copyMarker.isRestoreRunning, c.states.hasMatchedMajority = false, false
 		c.recordApply(apply)
 		if apply.err != nil || apply.appliedIndex < apply.start-1 {
 			c.logger.Warn(

@@ -174,6 +174,9 @@ type Options struct {
 	Engine       local.Factory
 	StateMachine StateMachine
 
+	// StateDirectory exists, and is lost only together with the state. The log keeps one file in it; see copyMarker.
+	// It defaults to Directory.
+	StateDirectory string
 	// Network is used by Log. A Core returns its messages from TakePackets.
 	Network Network
 	// Identity is stored in the log, which then refuses to open under another. Its generation is not used.
@@ -215,6 +218,9 @@ type Options struct {
 }
 
 func (o Options) applyDefaults() Options {
+	if o.StateDirectory == "" {
+		o.StateDirectory = o.Directory
+	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}

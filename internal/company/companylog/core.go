@@ -62,6 +62,7 @@ type Core struct {
 	syncs      syncScheduler
 	applies    applyTracker
 	states     stateHistory
+	copyMarker copyMarker
 	repair     logRepair
 	outbox     outbox
 	monitor    *placement.Monitor
@@ -105,6 +106,7 @@ func OpenCore(options Options) (*Core, error) {
 		lagTimeout: options.ElectionTimeout,
 	}
 	c.states = newStateHistory(statePoint{c.applies.appliedIndex, options.StateMachine.GetStateDigest()})
+	c.copyMarker = loadCopyMarker(options.FS, options.StateDirectory)
 	c.loadLog(false)
 	c.finishStep()
 	c.fail(c.checkStateGeneration())
@@ -274,6 +276,7 @@ func (c *Core) finishStep() {
 			break
 		}
 	}
+	c.clearCopyMarker()
 	if c.err != nil {
 		c.recoverFromFailure()
 	}

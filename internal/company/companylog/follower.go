@@ -53,7 +53,7 @@ func (c *Core) buildHeartbeatReply(m *heartbeat) *heartbeatReply {
 
 func (c *Core) sendStateReport() {
 	if report := c.states.takeRequestedReport(); report != nil && c.election.leader != "" {
-		c.sendMessage(c.election.leader, report)
+		c.sendMessage(c.election.leader, new(c.addCopyFlag(*report)))
 	}
 }
 

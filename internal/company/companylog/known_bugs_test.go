@@ -99,39 +99,8 @@ func TestDamagedLogAndDamagedLedgerRepairEachOtherWithoutAThirdNode(t *testing.T
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, damaged.records, records[19]) })
 }
 
-func TestLogRepairObtainsALedgerCopyIfTheElectionNeedsItsVote(t *testing.T) {
-	for _, isRebooted := range []bool{false, true} {
-		c := startLogRepairWithoutALeader(t, engines[0], isRebooted)
-		if isRebooted {
-			c.nodes[2].start()
-		}
-		c.runFor(waitTimeout)
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, c.nodes[1].isStateOffered()) })
-	}
-}
-
-// The follower is behind the trim point and has no state to compare, so the leader's state passes unopposed.
-func TestCopyOfAnUnopposedStateCannotOutvoteTheThirdNode(t *testing.T) {
-	c := startCluster(t, engines[0], 3)
-	wrong, followers := c.findLeader(), c.listFollowers()
-	lagging, correct := followers[0], followers[1]
-	lagging.kill()
-	wrong.core.options.MaxRetainedBytes, correct.core.options.MaxRetainedBytes = 1, 1
-	c.commitSealedRecords(20)
-	wrong.kill()
-	correct.kill()
-	wrong.stateError, lagging.isRestoreStalled = 1, true
-	wrong.start()
-	lagging.start()
-	c.runFor(5 * time.Second)
-	require.True(t, lagging.core.isRestoring())
-	if wrong.isStateOffered() {
-		lagging.stateError, lagging.isRestoreStalled = wrong.stateError, false
-	}
-	c.runFor(waitTimeout)
-	correct.start()
-	for end := c.now.Add(5 * time.Second); c.now.Before(end) && correct.core.Err() == nil; {
-		c.runStep()
-	}
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotErrorIs(t, correct.core.Err(), ErrStateDiverged) })
+// The other running node is behind the trim point, so nothing can be compared with the wrong state.
+func TestOnlyCurrentLedgerAnswersNoClientIfItIsWrong(t *testing.T) {
+	_, wrong, _, _ := startWithCopyOfUnopposedState(t, engines[0], 1)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, wrong.core.isReady()) })
 }

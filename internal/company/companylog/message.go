@@ -119,6 +119,8 @@ type stateReport struct {
 	statePoint
 	// isVouched reports that an operator has vouched for this state during a dispute.
 	isVouched bool
+	// isCopy reports a set copyMarker. It implies an index, and excludes isVouched.
+	isCopy bool
 }
 
 type placementReport struct{ placement.Report }
@@ -305,7 +307,27 @@ func (m *changeRefusal) visitFields(c *fieldCoder) {
 	c.visitStrings(&m.reason)
 }
 
+// visitFields encodes the report of a copy as two reports of 0.2.0: a vouched one with the digest at index 0, and one
+// with digest 0 at the index. A leader of that release keeps the second, which neither supports nor opposes a digest.
 func (m *stateReport) visitFields(c *fieldCoder) {
+	first, second := *m, stateReport{statePoint: statePoint{index: m.index}}
+	if m.isCopy {
+		first.index, first.isVouched = 0, true
+	}
+	first.visitBaseFields(c)
+	if first.index == 0 && first.isVouched {
+		secondType := uint8(typeStateReport)
+		c.visitEnum(&secondType, secondType)
+		second.visitBaseFields(c)
+		if messageType(secondType) != typeStateReport || second.digest != 0 || second.isVouched {
+			c.reader.Fail("the state report of a copy has an invalid second part")
+		}
+		first.index, first.isVouched, first.isCopy = second.index, false, true
+	}
+	*m = first
+}
+
+func (m *stateReport) visitBaseFields(c *fieldCoder) {
 	c.visitUints(&m.index, &m.digest)
 	c.visitBools(&m.isVouched)
 }

@@ -39,7 +39,7 @@ var sampleMessages = []message{
 	&readReply{readRequest{1, 2}, 3},
 	&changeRequest{Change{ChangeRemoveNode, Member{"a", "b"}}, 1},
 	&changeRefusal{Change{ChangeRemoveNode, Member{"a", "b"}}, "reason"},
-	&stateReport{statePoint{1, 2}, true},
+	&stateReport{statePoint{1, 2}, true, false},
 	&placementReport{
 		placement.Report{
 			Timestamp:            1,
@@ -74,6 +74,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 }
 
 func FuzzDecodeBundle(f *testing.F) {
+	f.Add(encodeBundle(sampleHeader, []message{&stateReport{statePoint{1, 2}, false, true}}))
 	for _, sample := range sampleMessages {
 		f.Add(encodeBundle(sampleHeader, []message{sample}))
 	}

@@ -28,7 +28,7 @@ const (
 	verdictNone stateVerdict = iota
 	// verdictDisputed has different digests, none of them with a majority.
 	verdictDisputed
-	// verdictUnopposed has one digest, but too few voters have a state to form a majority.
+	// verdictUnopposed has one digest, but too few voters have an independent state to form a majority.
 	verdictUnopposed
 	// verdictMajority has a digest that a majority reported, or that an operator vouched for.
 	verdictMajority
@@ -60,13 +60,8 @@ func countStateVotes(index uint64, membership local.Membership, votes []stateVot
 			isComplete = isComplete && !vote.isAwaited
 			continue
 		}
-		hasMajority := membership.HasQuorum(func(id local.ReplicaID) bool {
-			return slices.ContainsFunc(votes, func(other stateVote) bool {
-				return other.id == id && other.statePoint == vote.statePoint
-			})
-		})
 		switch {
-		case hasMajority:
+		case hasIndependentMajority(vote.statePoint, membership, votes):
 			return comparisonResult{vote.statePoint, verdictMajority}
 		case result.verdict == verdictDisputed || result.differsFrom(vote.statePoint):
 			result.verdict = verdictDisputed
@@ -97,6 +92,8 @@ type stateHistory struct {
 	checkedIndex uint64
 	isDisputed   bool
 	isVouched    bool
+	// hasMatchedMajority reports that the state has matched a result with verdictMajority since the last Restore.
+	hasMatchedMajority bool
 	// isUncontested reports that, by the last heartbeat, no voter has a state, and the company's log reaches this one.
 	isUncontested bool
 	// pendingResult and requestedIndex wait until their index is applied. Zero values mean none.
@@ -127,7 +124,7 @@ func (h *stateHistory) buildReport(index uint64) stateReport {
 	if index < h.firstIndex || index > h.getLastIndex() {
 		return stateReport{}
 	}
-	return stateReport{statePoint{index, h.digests[index-h.firstIndex]}, h.isVouched}
+	return stateReport{statePoint: statePoint{index, h.digests[index-h.firstIndex]}, isVouched: h.isVouched}
 }
 
 // takeRequestedReport returns the report at requestedIndex once, when that index has been applied.
@@ -157,6 +154,7 @@ func (h *stateHistory) checkResult(result comparisonResult) error {
 	h.isDisputed = result.verdict == verdictDisputed || own.differsFrom(result.statePoint)
 	if !h.isDisputed {
 		h.confirmedIndex, h.isVouched = result.index, false
+		h.hasMatchedMajority = h.hasMatchedMajority || result.verdict == verdictMajority
 	} else if result.verdict == verdictMajority {
 		return fmt.Errorf("%w: its digest at log index %d is %x, expected %x",
 			ErrStateDiverged, result.index, own.digest, result.digest)
@@ -197,6 +195,12 @@ func (c *Core) HasOnlyState() bool {
 		(c.diskState == diskEmpty || !c.membership.IsVoter(c.saved.replicaID))
 }
 
+// IsComparisonUnavailable reports that this node knows neither a leader, which a comparison needs, nor of a dispute.
+func (c *Core) IsComparisonUnavailable() bool {
+	return c.err == nil && c.diskState != diskEmpty && c.election.leader == "" && c.leadership == nil &&
+		!c.states.isDisputed
+}
+
 // advanceComparison runs at the end of each step of a leader.
 func (c *Core) advanceComparison() {
 	l := c.leadership
@@ -224,7 +228,7 @@ func (c *Core) listStateVotes(index uint64) []stateVote {
 		c.leadership.voteBuffer[:0],
 		stateVote{
 			c.saved.replicaID,
-			c.states.buildReport(index),
+			c.addCopyFlag(c.states.buildReport(index)),
 			c.applies.appliedIndex < index && !c.hasOutdatedState(),
 		},
 	)
