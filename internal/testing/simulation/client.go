@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"context"
 	"fmt"
 	"time"
 
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -120,6 +122,41 @@ func (w *world) retryRequest(retried *request) {
 		drawItem(w, retried.company.nodes).submitRequest(retried)
 		w.schedule(retryInterval, func() { w.retryRequest(retried) })
 	}
+}
+
+// submitDeferredRequest is submitRequest for a shared request that first waits in the company log. The deferral and
+// the discard of some requests race with the attempts, which stand for its prepared form.
+func (w *world) submitDeferredRequest(company *company, transactions ...ledger.Transaction) *request {
+	submitted := w.newRequest(company, transactions...)
+	header := replica.Request{Scope: contract.Shared, Key: replica.NewRequestKey(submitted.ID)}
+	records := [][]byte{header.EncodeDeferred(transactions, false)}
+	records = append(records, drawItem(w, [][]byte{
+		records[0], replica.EncodeDiscardRecord(header.Key, submitted.ComputeDigest()),
+	}))
+	for index, record := range records {
+		w.schedule(time.Duration(index)*w.drawDuration(0, 2*retryInterval), func() {
+			if p := drawItem(w, company.nodes).process; p != nil {
+				p.schedule(meshLatency, func() { p.sendDeferralRecord(record) })
+			}
+		})
+	}
+	w.schedule(w.drawDuration(0, retryInterval), func() { w.retryRequest(submitted) })
+	return submitted
+}
+
+func (p *process) sendDeferralRecord(record []byte) {
+	if p.status.Leader != "" && p.progress.Rules.AllowsDeferral() {
+		p.sendRequests(p.status.Leader, record)
+	}
+}
+
+// countDeferredRequests returns the number of requests that wait in the company log.
+func (p *process) countDeferredRequests() (requestCount int) {
+	p.world.requireSuccess(p.replica.Query(context.Background(), func(query *replica.Query) error {
+		requestCount = len(query.ListDeferredRequests(0))
+		return nil
+	}), "list the deferred requests of "+p.name)
+	return requestCount
 }
 
 // submitRequest passes a request to the node, which refuses it unless it is available.

@@ -1,6 +1,18 @@
 package simulation
 
-import "github.com/nerova-freight/ledger/internal/company/service"
+import (
+	"slices"
+	"time"
+
+	"github.com/nerova-freight/ledger/internal/company/replica"
+	"github.com/nerova-freight/ledger/internal/company/service"
+)
+
+const (
+	activationInterval = 100 * time.Millisecond
+	// lateActivationTime is when half of the seeds upgrade their rules of apply. The others start with the latest.
+	lateActivationTime = time.Second
+)
 
 // driveRequests performs the duties of the drivers of a service.Core and an intake.Core.
 func (p *process) driveRequests() {
@@ -23,6 +35,19 @@ func (p *process) driveRequests() {
 	if deadline, hasDeadline := p.intake.GetDeadline(); hasDeadline {
 		p.intakeTimer.arm(p, max(deadline.Sub(startTime), 0), func() {})
 	}
+}
+
+// proposeActivation makes the leader raise the rules of apply, once all nodes of its company are connected.
+func (p *process) proposeActivation() {
+	if p.status.Leader != p.name || p.progress.Rules.Version == replica.LatestRuleVersion {
+		return
+	}
+	isEarly := p.world.Seed/4%2 == 1 && p.world.now < lateActivationTime // Seed%4 selects the engines.
+	isDisconnected := func(peer *node) bool { return peer.process == nil || peer.isIsolated }
+	if !isEarly && !slices.ContainsFunc(p.company.nodes, isDisconnected) {
+		p.intake.AddLaneRecords([][]byte{replica.EncodeActivationRecord(replica.Rules{Version: replica.LatestRuleVersion})})
+	}
+	p.schedule(activationInterval, p.proposeActivation)
 }
 
 func (p *process) sendRequests(leader string, message []byte) {
@@ -58,6 +83,7 @@ func (p *process) handleStatusChange() {
 		p.intake.SetLeader(now, isLeader)
 		if isLeader {
 			p.startAgent()
+			p.proposeActivation()
 		}
 		p.world.refreshConnections()
 	}

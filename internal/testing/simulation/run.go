@@ -9,6 +9,7 @@ import (
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/company/companylog"
+	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
 )
 
@@ -25,7 +26,7 @@ const (
 type Statistics struct {
 	EventCount, RequestCount, SlotCount, TransferCount, EpochChangeCount int
 	FaultCount, AgentStartCount, RestoreCount, FetchCount, EvidenceCount int
-	ReportCount                                                          int
+	ReportCount, DeferralCount                                           int
 	HighestView                                                          uint64
 }
 
@@ -167,7 +168,11 @@ func (w *world) submitRandomRequest() {
 	for range 1 + w.random.IntN(3) {
 		transactions = append(transactions, newTransaction())
 	}
-	submitted := w.submitRequest(company, transactions...)
+	submit := w.submitRequest
+	if transactions[0].Contract == custody.Name && w.drawChance(25) {
+		submit = w.submitDeferredRequest
+	}
+	submitted := submit(company, transactions...)
 	if w.drawChance(20) {
 		w.schedule(w.drawDuration(0, time.Second), func() { drawItem(w, company.nodes).submitRequest(submitted) })
 	}
@@ -195,8 +200,8 @@ func (w *world) drawCustodyOperation(sender *company) custody.Operation {
 
 // requireProgress ends all faults but the Byzantine ones. Every honest company
 // must then get all results, also of new requests, and every honest node must
-// serve the whole ledger and store its sync counter. For a leaving company, that
-// covers private data only.
+// serve the whole ledger under the latest rules of apply, and store its sync counter. For a leaving
+// company, that covers private data only.
 func (w *world) requireProgress() {
 	w.healFaults()
 	honestCompanies := slices.DeleteFunc(slices.Clone(w.companies), func(company *company) bool {
@@ -219,9 +224,13 @@ func (w *world) requireProgress() {
 			w.waitUntil(progressTimeout, node.name+" serves the whole ledger", func() bool {
 				return p.isAvailable() && p.status.Role != companylog.RoleLearner && len(p.reads) == 0 && node.hasSyncCounter() &&
 					p.progress.Executed.Slot >= p.progress.Applied.Slot &&
-					p.progress.AppliedIndex >= appliedIndex &&
+					p.progress.AppliedIndex >= appliedIndex && p.progress.Rules.Version == replica.LatestRuleVersion &&
 					(p.progress.Certificate.Size >= sharedSize || company.name == w.leavingName)
 			})
+			if requestCount := p.countDeferredRequests(); requestCount > 0 && company.name != w.leavingName {
+				w.fail("P9: %s has %d deferred requests, although each request has a result", node.name, requestCount)
+			}
+			w.statistics.DeferralCount += int(p.progress.DeferralCount)
 		}
 	}
 }
