@@ -145,7 +145,11 @@ func recordAuthorityChange(state contract.State, member, successor *consortium.M
 		return false
 	}
 	rowKey := append([]byte{previousAuthoritiesPrefix}, member.Name...)
-	previous, _ := state.Get(rowKey)
+	previous, found := state.Get(rowKey)
+	if digests := member.ListAuthorityDigests(); !found && len(digests) > 1 {
+		// A rotation that started under rule version 2 has no row. It has put its CA first.
+		previous = append([]byte{baseFormat}, slices.Concat(digests[1:]...)...)
+	}
 	isReverted = bytes.Equal(previous, after)
 	state.Put(rowKey, before)
 	return isReverted

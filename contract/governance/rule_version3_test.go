@@ -102,3 +102,24 @@ func TestRevertedRotationRetiresNoAuthority(t *testing.T) {
 	require.Equal(t, CodeInvalidChange,
 		getOutcomeCode(t, chain, "company0", Operation{Kind: KindPropose, Epoch: 4, Change: change}))
 }
+
+func TestRotationThatSpansTheUpgradeRetiresOnlyItsFormerAuthority(t *testing.T) {
+	for _, isReverted := range []bool{true, false} {
+		chain := contracttest.NewWithVersion(t, consortium.RuleVersion2, Contract{})
+		former := chain.Config.Members[3]
+		rotated, _ := consortiumtest.NewMember("rotated")
+		setBundle := func(bundle string) Change {
+			return Change{Update: []Update{{Name: former.Name, CACertificates: bundle}}}
+		}
+		both, last, expectedCode := rotated.CACertificates+former.CACertificates, former.CACertificates, ""
+		if !isReverted {
+			last, expectedCode = rotated.CACertificates, CodeInvalidChange
+		}
+		for _, change := range []Change{setBundle(both), {RuleVersion: consortium.RuleVersion3}, setBundle(last)} {
+			approveChange(t, chain, change)
+			require.True(t, declareReady(t, chain, "company0", "company1", "company2"))
+		}
+		require.Equal(t, expectedCode,
+			getOutcomeCode(t, chain, "company0", Operation{Kind: KindPropose, Epoch: 3, Change: setBundle(both)}))
+	}
+}
