@@ -33,7 +33,25 @@ func (n *node) setLinkMembers(members []consortium.Member) {
 	} else if err != nil {
 		n.logger.Error("the contacts file is ignored", "error", err)
 	}
-	n.link.SetMembers(members)
+	n.link.SetMembers(n.addPlannedContacts(members))
+}
+
+// addPlannedContacts adds the CAs and addresses of a signed recovery plan to members until its epoch starts, because
+// the company that applies the plan may use them already. Each company's recovery key has signed them.
+func (n *node) addPlannedContacts(members []consortium.Member) []consortium.Member {
+	planned := n.plannedConfig.Load()
+	if planned == nil || planned.Epoch <= n.service.GetProgress().Keyring.Config.Epoch {
+		return members
+	}
+	members = slices.Clone(members)
+	for index := range members {
+		member := &members[index]
+		if contact := planned.GetMember(member.Name); contact != nil {
+			member.CACertificates += "\n" + contact.CACertificates
+			member.Addresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(member.Addresses, contact.Addresses))))
+		}
+	}
+	return members
 }
 
 // readContacts returns nil if there is no contacts file.

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/grpclog"
 
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/internal/agent"
 	"github.com/nerova-freight/ledger/internal/company/attest"
@@ -85,6 +86,8 @@ type node struct {
 	leadership leadership
 	// agent is nil unless this node leads.
 	agent atomic.Pointer[agent.Runner]
+	// plannedConfig is that of the last recovery plan which the company has signed at this node since its start.
+	plannedConfig atomic.Pointer[consortium.Config]
 }
 
 // Run runs a node until ctx ends, and then stops it gracefully. It returns an

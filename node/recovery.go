@@ -139,7 +139,12 @@ func (n *node) acceptRecoveryPlan(ctx context.Context, plan *recovery.Plan) erro
 	if own, err = n.describeStoppedLedger(ctx); err != nil {
 		return err
 	}
-	return plan.CheckLedger(own)
+	if err := plan.CheckLedger(own); err != nil {
+		return err
+	}
+	n.plannedConfig.Store(next)
+	n.setLinkMembers(own.Config.ListAllMembers())
+	return nil
 }
 
 // setEpochFrozen returns once agent.Core.SetFrozen has taken effect, or epoch has ended.

@@ -136,7 +136,7 @@ func newRecoveryPlanCommand(flags *globalFlags) *cobra.Command {
 				}
 				plan.Requests = append(plan.Requests, request)
 			}
-			_, next, err := plan.BuildSlot()
+			next, err := company.buildPlannedConfig(ctx, &plan)
 			if err != nil {
 				return "", err
 			}
@@ -147,6 +147,31 @@ func newRecoveryPlanCommand(flags *globalFlags) *cobra.Command {
 		})
 	command.Flags().StringVar(&outputFile, "output", "recovery-plan.json", "`FILE` to write")
 	return command
+}
+
+// buildPlannedConfig returns the configuration of Plan.BuildSlot, unless that reinstates a replaced CA. The company's
+// ledger must have reached the plan's epoch.
+func (s *companyStatus) buildPlannedConfig(ctx context.Context, plan *recovery.Plan) (*consortium.Config, error) {
+	_, next, err := plan.BuildSlot()
+	if err != nil || next == nil {
+		return nil, err
+	}
+	connection, err := client.New(s.profile, client.Options{RequestTimeout: adminCallTimeout})
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	request := changeRequest{call: &clientCall{Client: connection}, current: plan.Base.Config}
+	for _, member := range next.Members {
+		if member.CACertificates == request.current.GetMember(member.Name).CACertificates {
+			continue
+		}
+		if err := request.checkKeyNotReplaced(ctx, member); err != nil {
+			return nil, fmt.Errorf(`%w, or the three steps of "nerova company rotate-ca", and repeat "nerova recovery `+
+				`prepare" at %s`, err, member.Name)
+		}
+	}
+	return next, nil
 }
 
 func describePlan(plan *recovery.Plan, next *consortium.Config) string {
@@ -198,8 +223,7 @@ func newRecoverySignCommand(global *globalFlags) *cobra.Command {
 			if err != nil {
 				return "", err
 			}
-			_, next, err := plan.BuildSlot()
-			if err != nil {
+			if _, _, err := plan.BuildSlot(); err != nil {
 				return "", err
 			}
 			own, err := company.fetchStoppedLedger(ctx)
@@ -210,6 +234,10 @@ func newRecoverySignCommand(global *globalFlags) *cobra.Command {
 				if plan.FollowsOrdinaryEnd(own.Config.Epoch) {
 					err = cmp.Or(company.acceptPlan(ctx, &plan), err) // The leader refuses too, but resumes its catch-up.
 				}
+				return "", err
+			}
+			next, err := company.buildPlannedConfig(ctx, &plan)
+			if err != nil {
 				return "", err
 			}
 			if err := plan.CheckMissingEntries(&own, witnesses); err != nil && !trustsAuthor {

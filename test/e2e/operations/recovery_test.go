@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/internal/founding"
 	"github.com/nerova-freight/ledger/internal/proof/recovery"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
@@ -274,6 +276,52 @@ func TestRecoveryChecksEachKeyBeforeItDependsOnIt(t *testing.T) {
 	require.NoError(t, o.StartAndWait(newTestContext(t), o.ListOtherNodes(absent.Nodes)...))
 	o.runAs(restored, planArguments...)
 	o.requireOutput(restored, "cannot use the plan's signing key", o.listSignArguments(restored)...)
+}
+
+func (o *outage) replaceAuthority(company *cluster.Company) {
+	for _, step := range []string{"prepare", "activate", "retire"} {
+		o.runAs(company, "company", "rotate-ca", step, "--dir", company.Files.Directory)
+	}
+}
+
+func TestParticipantsFollowARecoveryThatReplacesEveryAuthority(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	require.NoError(t, o.Kill(newTestContext(t), o.ListNodes()...))
+	participants := slices.Clone(o.Companies[:3])
+	for _, company := range participants {
+		o.replaceAuthority(company)
+	}
+	planArguments := o.prepareRecovery(participants)
+	require.NoError(t, o.StartAndWait(newTestContext(t), o.ListNodes()[:3]...))
+	applyArguments := o.planAndSign(participants, planArguments)
+	o.runAs(participants[0], applyArguments...)
+	o.registerContainer(participants[1])
+}
+
+func TestRecoveryRefusesAReplacedAuthority(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	approvers, owner := o.Companies[:3], o.Companies[3]
+	stranger, _ := consortiumtest.NewMember("stranger")
+	position := enactChange(t, o.Cluster, approvers, "update-company",
+		writeEditedMember(t, owner, func(member *consortium.Member) { member.CACertificates = stranger.CACertificates }))
+	author := approvers[0]
+	waitForPosition(t, author, position)
+	require.EqualValues(t, 1, getEpoch(t, o.Cluster, author))
+	require.NoError(t, o.Kill(newTestContext(t), o.ListNodes()...))
+	arguments := []string{"recovery", "plan", "--output", o.getPath("plan.json")}
+	for _, company := range []*cluster.Company{author, approvers[1], owner} {
+		o.runAs(company, "recovery", "prepare", "--epoch", "1", "--dir", company.Files.Directory)
+		arguments = append(arguments, company.Files.GetPath("recovery-request.json"))
+	}
+	require.NoError(t, o.StartAndWait(newTestContext(t), author.Nodes...))
+	waitUntil(t, "the plan is refused", func() bool {
+		return strings.Contains(tryAs(t, o.Cluster, author, arguments...), "ca_certificates of "+owner.Name+" was replaced")
+	})
+	require.NoFileExists(t, o.getPath("plan.json"))
+
+	o.replaceAuthority(owner)
+	o.runAs(owner, "recovery", "prepare", "--epoch", "1", "--dir", owner.Files.Directory)
+	o.requireOutput(author, "The plan ends epoch 1", arguments...)
 }
 
 // recoverFromBackups stops all nodes, and then restores and recovers the first participantCount companies.
