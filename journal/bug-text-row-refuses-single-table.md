@@ -9,6 +9,6 @@ counted as a second header.
 have the same formats and a code such as S1. Between other rows, such as those with plain numbers, different words
 still refuse the file: they look like `Box,Rate`, and a wrong guess would publish private cells.
 
-**Test.** `TestTextRowFailsAlone`; `TestTextRowBetweenNumbersFailsAlone` for the open case.
+**Test.** `TestTextRowFailsAlone`, `TestTextRowBetweenNumbersFailsAlone`.
 
 [One rule](bug-unmarked-header-shares-private-cells.md) has since replaced this fix.

@@ -13,13 +13,18 @@ import (
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
-// requireLastRowRejected checks that text has a valid first row, and a last row that shares nothing.
+// requireLastRowRejected checks that text has a valid first row, and that its last row stores nothing, even if that
+// is repeated or followed by a row without other cells.
 func requireLastRowRejected(t *testing.T, text string) {
 	t.Helper()
-	rows := parseText(t, text, &options{Timezone: "UTC"}).Rows
+	lines := strings.Split(strings.TrimSpace(text), "\n")
+	rows := parseText(t, text+lines[len(lines)-1]+"\nNRVU0000039\n", &options{Timezone: "UTC"}).Rows
 	require.Empty(t, rows[0].Error, text)
-	require.Contains(t, rows[len(rows)-1].Error, "may be the header of another table", text)
-	require.Empty(t, rows[len(rows)-1].Shared.Seals, text)
+	for _, row := range rows[len(rows)-3:] {
+		require.Contains(t, row.Error, "may be the header of another table", text)
+		require.Equal(t, &nerovav1.CustodyOperation{Container: row.Shared.Container}, row.Shared, text)
+		require.Empty(t, row.PrivateCells, text)
+	}
 }
 
 func TestSecondTableIsFoundWhateverItsRows(t *testing.T) {
@@ -77,7 +82,8 @@ func TestTextRowFailsAlone(t *testing.T) {
 	for _, rows := range []string{
 		"---------,----\nNRVU0000002,17", "NRVU0000002,17\n#REF!,#N/A", "NRVU0000002,17\nVOID,VOID",
 		"NRVU0000002,S9\nillegible,AB77", "NRVU0000002,S9\n,123456", "NRVU0000002,none\nillegible,none",
-		"NRVU0000002,S9\nNRVU 00002,broken", "NRVU0000002,S9\nSubtotal,Acme", "NRVU0000002,S9\nReefers",
+		"NRVU0000002,S9\nNRVU 00002,broken", "NRVU0000002,S9\nSubtotal,12", "NRVU0000002,S9\nReefers",
+		"NRVU0000002,S9\nillegible,broken",
 	} {
 		file := parseText(t, "container,seal\n"+rows+"\nNRVU0000018,S10\n", &options{})
 		require.Len(t, file.Rows, 3, rows)
@@ -93,17 +99,31 @@ func TestHeaderAboveAnotherFormatIsNoLabel(t *testing.T) {
 	}
 }
 
-// TestTextRowBetweenNumbersFailsAlone has a row that looks like the header "Box,Rate" above a rate.
+// TestTextRowBetweenNumbersFailsAlone has a placeholder, which no header has as the name of its container column.
 func TestTextRowBetweenNumbersFailsAlone(t *testing.T) {
 	rows := parseText(t, "container,seal\nNRVU0000002,101\nillegible,broken\nNRVU0000018,102\n", &options{}).Rows
+	require.Empty(t, rows[0].Error)
+	require.Empty(t, rows[2].Error)
+}
+
+// TestGroupLineInTheSealColumnFailsAlone has a row that looks like the header ",Rate" above a rate.
+func TestGroupLineInTheSealColumnFailsAlone(t *testing.T) {
+	rows := parseText(t, "container,seal\nNRVU0000002,101\n,Export\nNRVU0000018,102\n", &options{}).Rows
 	require.Empty(t, rows[0].Error)
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, rows[2].Error) })
 }
 
+// TestHeaderWithoutANameAboveTheSealsIsDetected has a header that looks like the group line "Vessel,ANNA".
+func TestHeaderWithoutANameAboveTheSealsIsDetected(t *testing.T) {
+	rows := parseText(t, "container,booking,seal\nNRVU0000002,B1,S1\nLeased,Rate\nNRVU0000018,900,EUR\n", &options{}).Rows
+	require.Empty(t, rows[0].Error)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, rows[2].Error) })
+}
+
 func TestRowWithoutAContainerFailsAloneIfItHasAMovesValue(t *testing.T) {
 	for _, test := range [][3]string{
-		{"to,seal", "port1,S1", "carrier2,broken"}, {"to,seal", "maersk,S1", "maersk,broken"},
-		{"event_type,seal", "GTOT,S1", "Gate In,broken"}, {"location,seal", "NLRTM,S1", "NLRTM,broken"},
+		{"to,seal", "port1,S1", "carrier2,S2"}, {"to,seal", "maersk,S1", "maersk,S2"},
+		{"event_type,seal", "GTOT,S1", "Gate In,S2"}, {"location,seal", "NLRTM,S1", "NLRTM,none"},
 		{"location", "NLRTM", "DEHAM"}, {"event_time,seal", "2026-07-01 08:00,S1", "2 Jul 2026 09:00,broken"},
 		{"customer,seal", "Acme,S1", "Smit,S2"},
 	} {
@@ -140,23 +160,21 @@ func TestHeaderWithoutANameIsDetected(t *testing.T) {
 
 // TestHeaderThatReadsLikeAMoveIsDetected has a header that equals a row with an unreadable container and the seal 2026.
 func TestHeaderThatReadsLikeAMoveIsDetected(t *testing.T) {
-	rows := parseText(t, "container,seal\nNRVU0000002,1017\nLeased,2026\nNRVU0000018,9000\n", &options{}).Rows
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, rows[2].Error) })
+	requireLastRowRejected(t, "container,seal\nNRVU0000002,1017\nLeased,2026\nNRVU0000018,9000\n")
 }
 
 func TestHeaderWithAPageNumberIsDetected(t *testing.T) {
-	rows := parseText(t, "Container No,Move,Date,Seal No\nNRVU0000002,Gate Out,2026-07-01 08:00,SL1001\n\n"+
-		"Reefer No,Move,Date,Booking,Page 2 of 2\nNRVU0000018,Gate Out,2026-07-01 08:00,BK77001\n",
-		&options{Timezone: "UTC"}).Rows
-	require.Empty(t, rows[0].Error)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, rows[len(rows)-1].Error) })
+	for _, header := range []string{"Leased,Move,Date,Booking,Page 2 of 2", "Page 2 of 2,Move,Date,Booking"} {
+		requireLastRowRejected(t, "Container No,Move,Date,Seal No\nNRVU0000002,Gate Out,2026-07-01 08:00,SL1001\n\n"+
+			header+"\nNRVU0000018,Gate Out,2026-07-01 08:00,BK77001\n")
+	}
 }
 
 func TestGroupLineWithOneEmptyCellFailsAlone(t *testing.T) {
 	rows := parseText(t, "Container No,Move,Date,Seal No,Weight\nNRVU0000002,Gate Out,2026-07-01 08:00,SL1001,2200\n"+
 		"Vessel,ANNA,Voyage,412,\nNRVU0000018,Gate Out,2026-07-01 09:00,SL1002,2300\n", &options{Timezone: "UTC"}).Rows
 	require.Empty(t, rows[0].Error)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, rows[len(rows)-1].Error) })
+	require.Empty(t, rows[len(rows)-1].Error)
 }
 
 // TestUnmarkedHeaderIsDetected has headers that look like a row with a mistyped container, or like a title.

@@ -52,9 +52,12 @@ func TestReportedLabelsAndHeaders(t *testing.T) {
 			[]string{
 				"Vessel,MSC ANNA", "Customer,Acme,", "Terminal,Delta\nPrinted by,John", "Container,2\nTEU,4",
 				"Terminal,Delta\nDate,2026-07-01\ncontainer,event_type,seal", "TBA,GTIN,", "unknown,Gate In,none",
-				"Total,all", "illegible,Gate In,broken", "UNREADABLE,GTOT,NO SEAL", "Equipment,Reefers", "Unit,kg",
+				"Total,all", "illegible,Gate In,broken", "UNREADABLE,GTOT,NO SEAL", "garbage,GTOT,S3", ",GTOT,S3",
 			},
-			[]string{"Equipment,Discharge,Booking", "Leased,Discharge,Booking", "Unit,Kind,Q1", "Leased,Kind,Q1"},
+			[]string{
+				"Equipment,Discharge,Booking", "Leased,Discharge,Booking", "Unit,Kind,Q1", "Leased,Kind,Q1", "Unit,kg",
+				"Equipment,Reefers", "40FT,Move,Rate", "TEU20,MOVE,RATE",
+			},
 		},
 		{
 			"container,event_type,seal", "#,GTOT,S1", "#,GTOT,EUR900", nil,
@@ -72,21 +75,30 @@ func TestReportedLabelsAndHeaders(t *testing.T) {
 		{
 			"container,seal", "#,S1", "#,S2",
 			[]string{
-				"---------,----", "#REF!,#REF!", "VOID,VOID", "illegible,AB77", ",123456", ",broken", "NRVU 00002,broken",
-				"Subtotal,Acme", "Reefers", "Container,2\nTEU,4", "illegible,ML-NL123456",
+				"---------,----", "#REF!,#REF!", "VOID,VOID", "illegible,AB77", ",123456", "NRVU 00002,broken",
+				"Subtotal,12", "Reefers", "illegible,ML-NL123456", "see photo,ML-NL123456",
 			},
-			[]string{"Box,Customer", "箱号,运费", "Box,20ft", "BOX,RATE_2026", "Box,Rate2026", "Box,2026"},
+			[]string{
+				"Box,Customer", "箱号,运费", "Box,20ft", "BOX,RATE_2026", "Box,Rate2026", "Box,2026", ",broken",
+				"Subtotal,Acme", "TEU,4",
+			},
 		},
-		{"container,seal,booking", "#,S1,B1", "#,S2,B2", []string{"Vessel,ANNA", "illegible,S3,follows"}, nil},
+		{"container,seal,booking", "#,S1,B1", "#,S2,B2", []string{"illegible,S3,follows"}, []string{"Vessel,ANNA"}},
 		{"container,seal,booking", "#,S1,B1", "#,900,EUR", nil, []string{"Box,Rate", "Load,Rate"}},
 		{"container,seal,booking", "#,101,B1", "#,900", nil, []string{"Box,Rate", "Load,Rate"}},
 		{"container,booking,seal", "#,B1,S1", "#,900,EUR", nil, []string{"Box,Rate"}},
 		{"container,customer", "#,Acme", "#,Acme", []string{"TBA,Terminal", "follows,Acme"}, []string{"Leased,Rate"}},
-		{"container,seal", "#,SL1001", "#,EUR950", []string{"Vessel:,ANNA", ",Subtotal", ",Unknown"}, []string{",Rate"}},
+		{"container,seal", "#,SL1001", "#,EUR950", []string{",Subtotal", ",Unknown"}, []string{",Rate", "Reefers:,Rate"}},
 		{
 			"Container No,Move,Date,Seal No", "#,GTOT,2026-07-01,S1", "#,GTOT,2026-07-01,BK77",
-			[]string{"Vessel:,MSC ANNA,Voyage:,FE412A", "Delta Terminal,Gate report,Confidential,Page 1 of 2"},
-			[]string{"[Reefer],[Move],[Date],[Booking]", "Reefer:,Move:,Date:,Booking:", "Reefer No,Move,Date,"},
+			[]string{
+				"Vessel:,MSC ANNA,Voyage:,FE412A", "Delta Terminal,Gate report,Confidential,Page 1 of 2",
+				"Printed by,John Smith,Delta Terminal,",
+			},
+			[]string{
+				"[Reefer],[Move],[Date],[Booking]", "Reefer:,Move:,Date:,Booking:", "Reefer No,Move,Date,",
+				"Leased,Move,2026-07-01,Booking",
+			},
 		},
 		{
 			",Container No,Move,Date,Seal No", "0,#,GTOT,2026-07-01,S1", "0,#,GTOT,2026-07-01,BK77",
@@ -99,6 +111,10 @@ func TestReportedLabelsAndHeaders(t *testing.T) {
 		},
 		{"Container No,Tare,Max Gross,Length", "#,2200,30480,20", "#,2200,30480,20", []string{",kg,kg,ft"}, nil},
 		{"Container No,ISO,Tare,Max", "#,22G1,2200,30480", "#,22G1,2200,30480", []string{",Code,Weight,Gross"}, nil},
+		{
+			"Container No,Type,Tare,Max Gross", "#,22G1,2200,30480", "#,22G1,2200,30480",
+			[]string{"Units,,kg,kg", "Lessor:,Textainer,Long term,"}, nil,
+		},
 		{
 			"Container No,Type,Tare", "#,22G1,2200", "#,22G1,2200",
 			[]string{",Subtotal,2200 kg", ",Textainer,Reefer", ",kg,kg"}, nil,
@@ -198,7 +214,10 @@ func formatCSV(rows [][]string) (text string) {
 	return text
 }
 
+// TestGeneratedLabelsFailAlone also checks the exception, a label with a word in the column of the seals.
 func TestGeneratedLabelsFailAlone(t *testing.T) {
+	words := []string{"Maersk", "Remark: door dented", "Reefers", "Vessel", "MSC ANNA", "Printed by", "John", "Terminal",
+		"Delta", "TEU"}
 	for seed := range uint64(3000) {
 		g := tableGenerator{rand.New(rand.NewPCG(seed, 0))}
 		columns, containerIndex := g.generateColumns()
@@ -208,6 +227,13 @@ func TestGeneratedLabelsFailAlone(t *testing.T) {
 			rows = slices.Insert(rows, 1+g.IntN(len(rows)), g.generateLabel(columns, containerIndex))
 		}
 		text := formatCSV(rows)
+		sealIndex := slices.Index(rows[0], "Seal No")
+		for index, cells := range rows {
+			if sealIndex < len(cells) && slices.Contains(words, cells[sealIndex]) {
+				rowCount = strings.Count(formatCSV(rows[:index]), firstNumber)
+				break
+			}
+		}
 		require.Equal(t, rowCount, countValidRows(text, firstNumber), fmt.Sprint("seed ", seed, "\n", text))
 	}
 }
