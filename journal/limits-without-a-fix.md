@@ -43,16 +43,17 @@ left the outbox, and a different request with equal transactions committed. The 
 so the backup and the shared chain cannot tell the runs apart. Dropping the batch loses a request in the second run, and reports another's
 results for it. Batches that this release renumbers are recognized.
 
-**A CSV header and an unreadable row can be the same text** (`TestTextRowBetweenNumbersFailsAlone`, `TestHeaderThatReadsLikeAMoveIsDetected`).
-Under `container,seal`, the line `illegible,broken` above the seal 102 has the form of `Box,Rate` above the rate 102. A rule that imports the
-seal publishes the rate. Four sets of heuristics each failed one way or the other. We reject the rows below such words. We do not for `Leased,2026`
-or for a short header above the same kinds of values, which have the forms of a row with an unreadable container and of the group line
-`Vessel,ANNA`. Otherwise nearly every bad row would stop the rest of its file.
+**A CSV header and an unreadable row can be the same text** (`TestGroupLineInTheSealColumnFailsAlone`, `TestHeaderWithoutANameAboveTheSealsIsDetected`).
+Under `container,seal`, the group line `,Export` above the seal 102 has the form of the header `,Rate` above the rate 102. A rule that imports the
+seal publishes the rate, so we reject the rows below any word in that column. We do not for a header that leaves that column unnamed, which has
+the form of the group line `Vessel,ANNA`. Otherwise nearly every label would stop the rest of its file. Five sets of heuristics on the values' formats
+each failed one way or the other.
 
 **An early change can be that of another move** (`TestEarlyChangeLeavesAnotherMoveAlone`). The gate-out G1 is at 08:00, and the change G2 says
 15:00. One sender numbers every message anew, and has corrected the time. Another keeps a move's number, and the original of its second gate-out
 is delayed. The bytes are equal, and waiting would hold the first sender's changes for good. We apply the change, and reject the original that
-later shows the mistake.
+later shows the mistake. We built the wait for every change with another document number. It keeps the two gate-outs apart, but ends the documented
+shift of up to 24 hours, which the first sender needs.
 
 **The signer of a cancelled plan waits for the other participants** (`TestSignerOfACancelledPlanCatchesUpWhileAnotherParticipantIsDown`).
 Among four companies, S has signed a plan with the participants A and C. C is down, and A and B show S a certified ordinary end of the epoch.

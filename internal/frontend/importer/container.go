@@ -268,6 +268,9 @@ func (s *statement) newWaitingRecord(header recordHeader) *waitingRecord {
 // buildRecord returns the move's record after the present step, or nil if that stays as it is.
 func (c *containerImport) buildRecord(header recordHeader) *moveRecord {
 	stated := c.statements[0]
+	if c.step.updatedRecord != nil {
+		return c.step.updatedRecord
+	}
 	stored := stated.record
 	columns, hasNewCells := stored.mergeCells(stated.listCells())
 	isChanged := hasNewCells || header.Status != stored.Status || header.Status == StatusPending ||

@@ -13,8 +13,6 @@ import (
 const (
 	// maxEditedShift is how far before a CSV row's time the import looks for a move of which it is an edited copy.
 	maxEditedShift = 35 * 24 * time.Hour
-	// maxZoneShift is the largest difference between two UTC offsets.
-	maxZoneShift = 26 * time.Hour
 )
 
 // convertToClock returns what the sender's clock showed at eventTime.

@@ -69,7 +69,9 @@ func (p *planner) listStatedDifferences(actual *custody.Event) []eventField {
 func (p *planner) planCorrection(move *custody.Record) (*step, error) {
 	if p.Report != nil && p.isOwn(move) {
 		// A report that has run before must not undo a later correction of the move.
-		p.setFields(p.sumReports(p.pendingReports))
+		report, sum := p.sumReports(p.pendingReports)
+		sum.ClearFields = append(sum.ClearFields, p.listCancelledFields()...)
+		p.setFields(report, sum)
 	}
 	position, fields := p.formatPosition(move.Index), p.listStatedDifferences(&move.Event)
 	switch reversal, proposal := p.findObsoleteReversal(move), p.findContradictedProposal(move); {
@@ -171,7 +173,8 @@ func (p *planner) findContradictedProposal(move *custody.Record) *custody.Record
 // mayWithdrawProposal reports whether the statement is newer than proposal. A CSV row is only if it has a value that
 // move never had, since it can otherwise be an old file.
 func (p *planner) mayWithdrawProposal(move, proposal *custody.Record) bool {
-	if p.isRetry() || (p.Report != nil && p.isNewReport && p.record.Report != nil) {
+	if p.isRetry() || (p.Report != nil && p.record.Report != nil &&
+		(p.isNewReport || p.hasNewValues(p.listContradictedFields(proposal)))) {
 		return true
 	}
 	target := p.findCorrectionTarget(move)
@@ -240,9 +243,8 @@ func (p *planner) checkEarlierCorrections(move, target *custody.Record, fields [
 		return (entry == move || isOffer || (isCorrectionOf(entry, target) && isDecided)) &&
 			countStatedValues(entry) > 0
 	})
-	isNewAmendment := p.isAmendment() && p.isNewReport
 	switch differences := p.describeDifferences(move, fields); {
-	case former == nil || isNewAmendment || p.isRetry():
+	case former == nil || p.hasNewValues(fields) || p.isRetry():
 		return nil
 	case former.State == custody.StateDeclined:
 		return refuse(string(former.State), "%s, and the correction %s was declined"+retryAdvice,
@@ -262,10 +264,14 @@ func (p *planner) predictAmendment(
 	move *custody.Record, kind custody.Kind, arguments *nerovav1.CustodyOperation,
 ) (*step, error) {
 	planned, err := p.predictStep(kind, arguments)
-	if err == nil {
-		planned.position, planned.keepsRecord = p.formatPosition(move.Index), planned.transaction == nil
+	if err != nil {
+		return nil, err
 	}
-	return planned, err
+	planned.position, planned.keepsRecord = p.formatPosition(move.Index), planned.transaction == nil
+	if planned.rejectedStep != nil && p.hasPendingAmendment(move) {
+		return p.settlePendingAmendment(planned), nil
+	}
+	return planned, nil
 }
 
 func (p *planner) findReversalProposal(move *custody.Record) *custody.Record {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/records"
 	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -54,7 +55,7 @@ func (p *planner) isOldestNeeded(entry *custody.HistoryEntry) bool {
 			return false
 		}
 	}
-	maxShift := maxZoneShift
+	maxShift := maxReferencedShift
 	if p.Report == nil {
 		maxShift = maxEditedShift
 	}
@@ -218,6 +219,48 @@ func (p *planner) findMove() (move *custody.Record, isRecorded bool) {
 		}
 		return p.isSameMove(entry) || p.isRereadMove(entry)
 	})), false
+}
+
+// findRecordWithOtherKey returns the record of the statement's move, which may be nil, or one that does not exist. The
+// key has the time of the first row about the move. A later row can be read with other options, or have the time of an
+// EDIFACT change, even of one that is PENDING or has been changed again.
+func (p *planner) findRecordWithOtherKey(move *custody.Record) (found *moveRecord, err error) {
+	found = &moveRecord{}
+	if move != nil && p.isOwn(move) {
+		found, err = p.readEntryRecord(move)
+	}
+	isNear := func(entry *custody.Record) bool {
+		return p.isOwn(entry) && entry.Event.Type == p.event.Type && getShift(&entry.Event, &p.event) <= maxReferencedShift
+	}
+	if err != nil || found.exists() || p.Report == nil || p.findNewest(isNear) == nil {
+		return found, err
+	}
+	err = p.visitRecords(KeyPrefix+p.container+"/", func(stored records.Record) error {
+		record, err := p.decodeMoveRecord(stored)
+		if err != nil {
+			return err
+		}
+		// The keys include the event type and the batch.
+		keys := p.listReportKeys(record)
+		if slices.Contains(keys, record.key) && slices.Contains(keys, p.key) &&
+			(!isStanding(move) || p.followAcceptance(p.findRecordedEntry(record)) == move) {
+			found = record
+		}
+		return nil
+	})
+	return found, err
+}
+
+// listReportKeys returns the key that each report of record would have as a row of the statement's batch.
+func (p *planner) listReportKeys(record *moveRecord) (keys []string) {
+	source := *p.row
+	for _, sent := range record.listReports() {
+		if operation, err := p.parseFields(sent.Shared); err == nil {
+			source.event = operation.Event
+			keys = append(keys, source.computeKey(KeyPrefix, p.Mode))
+		}
+	}
+	return keys
 }
 
 // isSameArrival reports whether the statement would take the container from its holder, and entry has its type and its

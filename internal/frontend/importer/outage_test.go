@@ -165,11 +165,8 @@ func testReportsAfterAPendingStep(t *testing.T, ruleVersion int) {
 		r.requireGateOut("3", "DENT")
 	})
 	m.runTripAtPort(t, "a waiting cancellation keeps its move", func(r *trip) {
-		formatShifted := func(issueMinute int, function string, segments ...string) string {
-			return formatInterchange(issueMinute, "36+G1+"+function, "020900", segments...)
-		}
-		reissued := formatShifted(5, "9", "SEL+3")
-		r.importDuringOutage(original, formatShifted(3, "4"), formatShifted(4, "1"), reissued)
+		reissued := formatLaterGateOut(5, "9", "SEL+3")
+		r.importDuringOutage(original, formatLaterGateOut(3, "4"), formatLaterGateOut(4, "1"), reissued)
 		importText(r.t, r.port, "", &options{Waiting: true})
 		r.importAll(reissued)
 		r.requireGateOut("3", "")

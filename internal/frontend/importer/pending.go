@@ -51,6 +51,42 @@ func (p *planner) planPendingStep(move *custody.Record) (*step, error) {
 	return planned, nil
 }
 
+// settlePendingAmendment returns the step for an amendment whose rejection planned predicts, while the record's is
+// PENDING. The history has no rejections, and the cause may end before a delayed transaction runs. The statement of the
+// record therefore sends it again, and restores the record once the ledger has rejected it.
+func (p *planner) settlePendingAmendment(planned *step) *step {
+	switch {
+	case p.hasRejectedAmendment:
+		planned.updatedRecord = p.buildRecordWithoutAmendment()
+	case p.isRecordedStatement() && !p.request.DryRun:
+		planned = planned.rejectedStep
+		planned.isPreliminary, planned.keepsRecord = true, true
+	}
+	return planned
+}
+
+// buildRecordWithoutAmendment returns the record without the reports of its PENDING transaction, which can then run
+// again like those of any rejected row.
+func (p *planner) buildRecordWithoutAmendment() *moveRecord {
+	restored, stored := *p.record, p.record.listReports()
+	restored.Status, restored.LastIndex = StatusCommitted, 0
+	if len(stored) == 0 {
+		return &restored
+	}
+	unapplied := p.listUnappliedReports(stored)
+	if last := stored[len(stored)-1]; last.isCancellation() {
+		unapplied = append(unapplied, last)
+	}
+	applied := slices.DeleteFunc(slices.Clone(stored), func(sent sentReport) bool {
+		return findReport(unapplied, sent) >= 0
+	})
+	restored.Report, restored.Reports = nil, listStoredReports(applied)
+	if len(applied) > 0 {
+		restored.Report, restored.Shared = applied[len(applied)-1].Report, applied[len(applied)-1].Shared
+	}
+	return &restored
+}
+
 // newRepeatedStatement returns a statement with copies of the rows whose reports the record has. It returns nil unless
 // one of those rows has the record's latest report, or a report that the ledger lacks.
 func (p *planner) newRepeatedStatement() *statement {
@@ -99,7 +135,9 @@ func (p *planner) listUnappliedReports(stored []sentReport) (unapplied []sentRep
 			continue
 		}
 		for _, sent := range slices.Backward(stored) {
-			if sent.statesField(field) {
+			// An original clears a field only as a reissue, which the record's ClearFields show.
+			isCleared := sent.isOriginal() && slices.Contains(p.record.Shared.ClearFields, string(field.name))
+			if sent.statesField(field) || isCleared {
 				unapplied = append(unapplied, sent)
 				break
 			}

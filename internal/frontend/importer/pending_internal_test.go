@@ -1,10 +1,13 @@
 package importer
 
 import (
+	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/company/custodyquery"
@@ -28,4 +31,42 @@ func TestCorrectionIDIgnoresOtherCompaniesEntries(t *testing.T) {
 	require.Equal(t, firstID, addEntry("customs1", custody.KindHold))
 	require.Equal(t, firstID, addEntry("carrier1", custody.KindCorrect))
 	require.NotEqual(t, firstID, addEntry("port1", custody.KindCorrect))
+}
+
+// interruptedNode plans nothing, refuses its second request, and commits the others.
+type interruptedNode struct {
+	Node
+	requests [][]*nerovav1.Transaction
+}
+
+func (*interruptedNode) Query(context.Context, func(*custodyquery.Source) error) error { return nil }
+
+func (n *interruptedNode) Submit(
+	_ context.Context, _ string, transactions []*nerovav1.Transaction,
+) (*nerovav1.SubmitResponse, error) {
+	if n.requests = append(n.requests, transactions); len(n.requests) == 2 {
+		return nil, errors.New("overloaded")
+	}
+	result := &nerovav1.Result{Status: nerovav1.Status_COMMITTED, Version: 8}
+	return &nerovav1.SubmitResponse{Status: result.Status, Results: []*nerovav1.Result{result}}, nil
+}
+
+func TestInterruptedIntentsAreRolledBack(t *testing.T) {
+	var containers []*containerImport
+	for _, key := range []string{"written", "refused"} {
+		record := &moveRecord{recordHeader: recordHeader{Status: StatusCommitted}, version: 7}
+		intent := &nerovav1.Update{Puts: []*nerovav1.Put{{Key: key, Value: make([]byte, maxRequestBytes)}}}
+		containers = append(containers, &containerImport{
+			statements: []*statement{{row: &row{key: key}, record: record}},
+			step:       &step{transaction: &nerovav1.Transaction{}, update: intent},
+		})
+	}
+	node := &interruptedNode{}
+	require.ErrorContains(t, (&runner{node: node}).runRounds(t.Context(), containers), "overloaded")
+	require.Len(t, node.requests, 3)
+	require.Len(t, node.requests[2], 1)
+	rollback := node.requests[2][0].GetUpdate().Puts[0]
+	require.Equal(t, "written", rollback.Key)
+	require.EqualValues(t, 8, rollback.GetExpectedVersion())
+	require.Contains(t, string(rollback.Value), `"status":"COMMITTED"`)
 }

@@ -3,6 +3,7 @@ package importer_test
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,7 +17,8 @@ import (
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
-// startImport imports text at the port in the background, and returns once it has written a record of the container.
+// startImport imports text at the port in the background, and returns once it has written a record of the container
+// or has ended.
 func (r *trip) startImport(attempts *errgroup.Group, text string, request *options) {
 	r.t.Helper()
 	getVersions := func() (sum uint64) {
@@ -31,11 +33,14 @@ func (r *trip) startImport(attempts *errgroup.Group, text string, request *optio
 	}
 	before, sender := getVersions(), clustertest.NewClient(r.t, r.Companies[2])
 	request.File, request.Timezone = []byte(strings.ReplaceAll(text, "#", r.number)), "UTC"
+	var hasEnded atomic.Bool
 	attempts.Go(func() error {
+		defer hasEnded.Store(true)
 		_, err := sender.Import(r.t.Context(), request)
 		return err
 	})
-	require.Eventually(r.t, func() bool { return getVersions() != before }, clustertest.Timeout, 10*time.Millisecond)
+	require.Eventually(r.t, func() bool { return hasEnded.Load() || getVersions() != before },
+		clustertest.Timeout, 10*time.Millisecond)
 }
 
 // predictImport returns the outcome of a dry run of text at the port.
@@ -96,6 +101,9 @@ func testRowFollowsAPendingStep(t *testing.T, ruleVersion int) {
 			require.Equal(r.t, test.expectedPlan, plan)
 			importText(r.t, r.port, "", &options{Waiting: true})
 			r.requireWaitingCount(0)
+			if !test.isRecorded {
+				r.requireImport(r.port, test.last, "REJECTED superseded")
+			}
 			var seals []string
 			for _, event := range r.listEvents() {
 				if event.EventType == "GTOT" {

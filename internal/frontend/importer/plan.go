@@ -33,7 +33,12 @@ type step struct {
 	position  string
 	// keepsRecord leaves the move's record as it is, because the statement may concern another move or be outdated.
 	keepsRecord bool
-	// previousStatus is that of the move's record before the first update.
+	// updatedRecord, unless nil, replaces the move's record although keepsRecord is set. It has other reports.
+	updatedRecord *moveRecord
+	// rejectedStep, unless nil, would send the transaction whose rejection result predicts.
+	rejectedStep *step
+	// hasIntent means that the first update has made the move's record PENDING. previousStatus is its status before.
+	hasIntent      bool
 	previousStatus string
 	// isPreliminary means that the statement needs another step after transaction.
 	isPreliminary bool
@@ -68,9 +73,8 @@ func (p *planner) planStep() (*step, error) {
 				"move, or --batch with a new name to record a new one", p.formatPosition(move.Index), doubt), nil
 		}
 	}
-	if move != nil && !p.record.exists() && p.isDated() && p.isOwn(move) {
-		// The move's record has another key if the row's time or type is now read otherwise.
-		if record, err := p.readEntryRecord(move); err != nil {
+	if !p.record.exists() && p.isDated() {
+		if record, err := p.findRecordWithOtherKey(move); err != nil {
 			return nil, err
 		} else if record.exists() {
 			p.key, p.record = record.key, record
@@ -149,7 +153,13 @@ func (p *planner) checkReport() *step {
 			// A concurrent import has run the later report without this one, which now leaves the waiting list.
 			return &step{result: newResult(StatusSkipped, "", "is replaced by %s", later), keepsRecord: true}
 		}
-		return refuse(codeSuperseded, "the %s in %s is later"+retryAdvice, record.Report.Function, later)
+		refusal := refuse(codeSuperseded, "the %s in %s is later"+retryAdvice, record.Report.Function, later)
+		// A late cancellation and a late original can each add nothing, but together they are a reissue.
+		if record.Status != StatusPending && len(p.newReports) > 0 {
+			refusal.updatedRecord = new(*record)
+			refusal.updatedRecord.Reports = listStoredReports(p.allReports)
+		}
+		return refusal
 	}
 	return nil
 }
@@ -346,7 +356,8 @@ func (p *planner) predictStep(kind custody.Kind, arguments *nerovav1.CustodyOper
 	}
 	action, outcome, err := p.dryRun.Apply(p.company, payload)
 	if !outcome.IsCommitted() {
-		return &step{result: newResult(StatusRejected, outcome.Code, "%s", outcome.Reason)}, err
+		result := newResult(StatusRejected, outcome.Code, "%s", outcome.Reason)
+		return &step{result: result, rejectedStep: &step{result: result, transaction: transaction, requestID: requestID}}, err
 	}
 	return &step{result: describeCommit(action.String(), ""), transaction: transaction, requestID: requestID}, err
 }

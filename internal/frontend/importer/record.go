@@ -236,7 +236,7 @@ func (r reader) readWaitingRows(container string) (rows []*row, err error) {
 		}
 		resumed.waitingKey, resumed.waitingVersion, resumed.operations = stored.Key, stored.Version, record.Operations
 		if strings.HasPrefix(record.MoveKey, KeyPrefix+container+"/") {
-			resumed.key = record.MoveKey
+			resumed.key, resumed.moveKey = record.MoveKey, record.MoveKey
 		}
 		if len(record.Reports) > 0 {
 			resumed.reports = record.Reports

@@ -139,7 +139,14 @@ func (p *planner) combineReports() bool {
 	p.allReports = slices.DeleteFunc(p.allReports, latest.isSameReport)
 	slices.SortStableFunc(p.allReports, p.compareReports)
 	p.allReports = append(p.allReports, latest)
-	if isOutdated && !p.isRetry() {
+	p.newReports = nil
+	// A full record may have discarded a report that has run.
+	if hasAllReports && len(stored) < maxStoredReportCount {
+		p.newReports = slices.DeleteFunc(slices.Clone(p.pendingReports), func(sent sentReport) bool {
+			return findReport(stored, sent) >= 0
+		})
+	}
+	if isOutdated && !p.isRetry() && p.listCancelledFields() == nil {
 		_, pendingFields := p.sumReports(p.pendingReports)
 		if _, latestFields := p.sumReports(nil); proto.Equal(pendingFields, latestFields) {
 			return false
@@ -147,6 +154,65 @@ func (p *planner) combineReports() bool {
 	}
 	p.setFields(p.sumReports(p.allReports))
 	return true
+}
+
+// isReissue reports whether sent, one of allReports, is an original that follows a cancellation.
+func (p *planner) isReissue(sent sentReport) bool {
+	return sent.isOriginal() &&
+		slices.ContainsFunc(p.allReports[:max(0, findReport(p.allReports, sent))], sentReport.isCancellation)
+}
+
+// listCancelledFields returns the fields that a move must lose if the ledger may lack its cancellation and its reissue,
+// which run as one correction. If the reissue has run, they are only those of the cancelled reports.
+func (p *planner) listCancelledFields() (names []string) {
+	reissueIndex := len(p.allReports) - 1
+	for reissueIndex > 0 && !p.allReports[reissueIndex].isOriginal() {
+		reissueIndex--
+	}
+	if !p.isReissue(p.allReports[reissueIndex]) {
+		return nil
+	}
+	isPending := func(sent sentReport) bool { return findReport(p.pendingReports, sent) >= 0 }
+	hasPendingCancellation := slices.ContainsFunc(p.allReports[:reissueIndex], func(sent sentReport) bool {
+		return sent.isCancellation() && isPending(sent)
+	})
+	for _, field := range eventFields {
+		switch index := p.findLastStatement(field); {
+		case index >= reissueIndex:
+		case isPending(p.allReports[reissueIndex]) || (hasPendingCancellation && index >= 0):
+			names = append(names, string(field.name))
+		}
+	}
+	return names
+}
+
+// findLastStatement returns the index of the last of allReports that sets or clears field, or -1.
+func (p *planner) findLastStatement(field eventField) int {
+	for index, sent := range slices.Backward(p.allReports) {
+		if sent.statesField(field) {
+			return index
+		}
+	}
+	return -1
+}
+
+// hasNewValues reports whether an amendment or a reissue that no earlier import has run decides each of fields. Such a
+// report may restore a former value, even if a later report about other fields has arrived before it.
+func (p *planner) hasNewValues(fields []eventField) bool {
+	if p.Report == nil {
+		return false
+	}
+	// Any other original can be an old one that was transmitted again.
+	mayRestoreValue := func(sent sentReport) bool { return !sent.isOriginal() || p.isReissue(sent) }
+	if p.isNewReport && mayRestoreValue(p.allReports[len(p.allReports)-1]) {
+		return true
+	}
+	cancelledNames := p.listCancelledFields()
+	return len(p.newReports) > 0 && !slices.ContainsFunc(fields, func(field eventField) bool {
+		index := p.findLastStatement(field)
+		isNew := index >= 0 && findReport(p.newReports, p.allReports[index]) >= 0 && mayRestoreValue(p.allReports[index])
+		return !isNew && !slices.Contains(cancelledNames, string(field.name))
+	})
 }
 
 // isOriginalOfMisappliedChange reports whether the statement is an original whose later change has shifted the record's

@@ -30,11 +30,7 @@ func (r *runner) runRounds(ctx context.Context, containers []*containerImport) e
 		if err := r.planSteps(ctx, containers); err != nil {
 			return err
 		}
-		if err := r.writeIntents(ctx, containers); err != nil {
-			return err
-		}
-		committed, err := r.sendTransactions(ctx, containers)
-		if err := cmp.Or(err, r.writeResults(ctx, committed, err == nil)); err != nil {
+		if err := r.runSteps(ctx, containers); err != nil {
 			// The rollback expects each record's version, so it is safe after the client has abandoned the request.
 			r.rollBackUnsentAmendments(context.WithoutCancel(ctx), containers)
 			return err
@@ -42,6 +38,14 @@ func (r *runner) runRounds(ctx context.Context, containers []*containerImport) e
 		containers = slices.DeleteFunc(containers, (*containerImport).isFinished)
 	}
 	return nil
+}
+
+func (r *runner) runSteps(ctx context.Context, containers []*containerImport) error {
+	if err := r.writeIntents(ctx, containers); err != nil {
+		return err
+	}
+	committed, err := r.sendTransactions(ctx, containers)
+	return cmp.Or(err, r.writeResults(ctx, committed, err == nil))
 }
 
 func (r *runner) planSteps(ctx context.Context, containers []*containerImport) error {
@@ -106,7 +110,7 @@ func (r *runner) writeIntents(ctx context.Context, containers []*containerImport
 			container.finishStatement(container.step.result)
 		case !container.step.keepsRecord:
 			stated := container.statements[0]
-			container.step.previousStatus = stated.record.Status
+			container.step.hasIntent, container.step.previousStatus = true, stated.record.Status
 			stated.record.version, stated.record.Status, stated.hasAlias = result.Version, StatusPending, true
 		}
 	})
@@ -130,6 +134,7 @@ func (r *runner) sendTransactions(
 		case result.Status != nerovav1.Status_COMMITTED:
 			// The container has changed since the prediction, perhaps through another import of the same row.
 			container.rejectedRequestID = cmp.Or(planned.requestID, container.rejectedRequestID)
+			container.statements[0].hasRejectedAmendment = !planned.isNewMove
 			container.repeatStatement(newResult(StatusRejected, result.Code, "%s", result.Reason))
 		case planned.isPreliminary:
 			container.repeatStatement(newResult(StatusFailed, "", "the container keeps changing"))
@@ -177,7 +182,7 @@ func (r *runner) writeResults(ctx context.Context, containers []*containerImport
 func (r *runner) rollBackUnsentAmendments(ctx context.Context, containers []*containerImport) {
 	var unsent []*containerImport
 	for _, container := range containers {
-		if planned := container.step; planned != nil && !planned.isNewMove && !planned.keepsRecord {
+		if planned := container.step; planned != nil && !planned.isNewMove && planned.hasIntent {
 			planned.update = container.buildRollback()
 			unsent = append(unsent, container)
 		}

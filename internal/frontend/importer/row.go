@@ -39,6 +39,8 @@ type row struct {
 	// waitingKey and waitingVersion are set if the row was read from the waiting list.
 	waitingKey     string
 	waitingVersion uint64
+	// moveKey is the MoveKey of the row's waiting record.
+	moveKey string
 	// operations, unless empty, are those that the sender of the row may send.
 	operations []string
 	// reports are the row's EDIFACT report, after the earlier ones that wait with it.

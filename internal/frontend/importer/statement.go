@@ -35,8 +35,12 @@ type statement struct {
 	// allReports are the reports of the rows and of the record, the latest last. pendingReports are those of them that
 	// the ledger may lack.
 	allReports, pendingReports []sentReport
+	// newReports are those of pendingReports that no earlier import can have run.
+	newReports []sentReport
 	// isNewReport means that no earlier import has run the deciding report.
 	isNewReport bool
+	// hasRejectedAmendment means that the ledger has rejected a correction or a withdrawal of this statement.
+	hasRejectedAmendment bool
 }
 
 // listStatements groups the rows of one container, and returns them in the order in which they must run.
@@ -216,6 +220,11 @@ func (r reader) resolveKeys(rows []*row) (map[string]*moveRecord, error) {
 	var unresolved []*row
 	for _, next := range rows {
 		record, err := r.findMoveRecord(next)
+		if err == nil && !record.exists() && next.Report != nil {
+			if key := findWaitingMoveKey(next, rows); key != "" {
+				record, err = r.readMoveRecord(key)
+			}
+		}
 		// A small row can have a large record.
 		if err == nil && record.byteCount > importfile.RowMemoryBytes && foundRecords[record.key] == nil {
 			err = r.node.ReserveMemory(record.byteCount)
@@ -251,16 +260,51 @@ func (r reader) resolveKeys(rows []*row) (map[string]*moveRecord, error) {
 		return cmp.Or(compareIssueTimes(left.Report, right.Report, &left.event), compareFunctions(left.Report, right.Report))
 	})
 	for _, amendment := range unresolved {
+		// A reissue is not the report that the amendments before it concern, but states the same move as they do.
+		reissues := listLaterReissues(amendment, rows)
+		candidates := slices.DeleteFunc(slices.Clone(reported), func(move reportedMove) bool {
+			return slices.ContainsFunc(reissues, func(reissue *row) bool { return reissue.Report == move.report })
+		})
 		var key string
 		for _, sent := range slices.Backward(amendment.reports) {
-			key = cmp.Or(key, findAmendedKey(reportedMove{event: &amendment.event, report: sent.Report}, reported))
+			key = cmp.Or(key, findAmendedKey(reportedMove{event: &amendment.event, report: sent.Report}, candidates))
 		}
-		if key != "" {
-			amendment.key = key
-			reported = append(reported, reportedMove{key, &amendment.event, amendment.Report})
+		if key == "" {
+			continue
+		}
+		reported = candidates
+		for _, resolved := range append(reissues, amendment) {
+			resolved.key = key
+			reported = append(reported, reportedMove{key, &resolved.event, resolved.Report})
 		}
 	}
 	return foundRecords, err
+}
+
+// findWaitingMoveKey returns the key of the record for which one of rows waits that has the time of source, or "".
+func findWaitingMoveKey(source *row, rows []*row) string {
+	for _, next := range rows {
+		if next.moveKey != "" && next.computeKey(KeyPrefix, next.Mode) == source.key {
+			return next.moveKey
+		}
+	}
+	return ""
+}
+
+// listLaterReissues returns the originals among rows that have the key of amendment, if all follow both amendment and
+// a cancellation with that key. The originals of a batch are new moves.
+func listLaterReissues(amendment *row, rows []*row) []*row {
+	sameMove := slices.DeleteFunc(slices.Clone(rows), func(next *row) bool {
+		return next.Report == nil || next.key != amendment.key || next.batch != ""
+	})
+	slices.SortStableFunc(sameMove, func(left, right *row) int {
+		return compareIssueTimes(left.Report, right.Report, &amendment.event)
+	})
+	earlier := sameMove[:max(0, slices.IndexFunc(sameMove, func(next *row) bool { return !next.isAmendment() }))]
+	if !slices.Contains(earlier, amendment) || !slices.ContainsFunc(earlier, (*row).isCancellation) {
+		return nil
+	}
+	return slices.DeleteFunc(sameMove, (*row).isAmendment)
 }
 
 // findMoveRecord returns the record of the row's move, under the row's own key if there is none.
