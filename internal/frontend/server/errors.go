@@ -18,7 +18,10 @@ import (
 	"github.com/nerova-freight/ledger/internal/storage/state"
 )
 
-var errShuttingDown = status.Error(codes.Unavailable, "node is unavailable: it is shutting down")
+var (
+	errShuttingDown = status.Error(codes.Unavailable, "node is unavailable: it is shutting down")
+	errStreamEnding = status.Error(codes.Unavailable, "node is unavailable: it is ending the stream")
+)
 
 var errorCodes = []struct {
 	target error

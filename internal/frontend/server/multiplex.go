@@ -170,7 +170,12 @@ func (m *multiplexer) startSubmit(call frameCall) error {
 	})
 }
 
+// newErrorReply never answers CANCELLED, which clients do not retry. A client that can still receive the reply has not
+// cancelled its stream, so the node is ending it.
 func newErrorReply(callID uint64, err error) *nerovav1.Reply {
+	if errors.Is(err, context.Canceled) {
+		err = errStreamEnding
+	}
 	return &nerovav1.Reply{Id: callID, Response: &nerovav1.Reply_Error{Error: describeError(err)}}
 }
 
