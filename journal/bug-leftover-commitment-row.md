@@ -15,8 +15,10 @@ The cost is that real damage to these rows is left to the storage's checksums an
 A first fix deleted malformed rows in the first slot of version 2. It missed a consortium that 0.2.0 had upgraded, and it deleted rows that
 0.2.0 keeps, which changed the snapshots of a frozen version. A check before the upgrade would miss a row of the last slot.
 
-**Still open:** A leftover row that has exactly the built-in format is read as the built-in contract's own, as in 0.2.0. Ignoring it
-would change outcomes of version 2. Version 3 could discard these rows when it starts; that was not built.
+**Under version 2:** A leftover row that has exactly the built-in format is read as the built-in contract's own, as in 0.2.0. Ignoring it
+would change outcomes of version 2. Version 3 discards a schedule or a certified claim that is later than the current slot, which the built-in
+contract never writes. The next certification replaces any other leftover claim.
 
 **Tests:** `TestLeftoverRowsOfACustomCommitmentContractAreNotCorruptState`, `TestMalformedCertifiedRowsAreKeptAndIgnored`,
-`TestMalformedTallyOfAScheduledPointIsClosed`. `TestWellFormedLeftoverClaimDoesNotPreventCertification` is expected to fail.
+`TestMalformedTallyOfAScheduledPointIsClosed`. `TestWellFormedLeftoverClaimDoesNotPreventCertification` runs version 3, and
+`TestWellFormedLeftoverClaimIsIgnoredUnderRuleVersion2` is expected to fail.

@@ -37,6 +37,9 @@ type Slot struct {
 	HasEmptyBatch, HasOtherTransactions bool
 	// EndsEpoch is set for the last slot of an epoch. HasNonVotingMembers describes the next slot's configuration.
 	EndsEpoch, HasNonVotingMembers bool
+	// DiscardsFutureRows is set from rule version 3 on. It discards a schedule or a certified claim that is later than
+	// the slot. Only a custom contract with this Name can have left one, and it would prevent every certification.
+	DiscardsFutureRows bool
 }
 
 // series is the schedule's state for one Kind.
@@ -61,6 +64,19 @@ func (s *series) computeBackoff(state contract.Reader, kind Kind) {
 // hasElapsed reports whether interval, with the backoff, separates slot from the last point.
 func (s *series) hasElapsed(slot *Slot, interval time.Duration) bool {
 	return slot.SteadyTime-s.steadyTime >= interval.Milliseconds()<<s.backoffExponent
+}
+
+func (s *series) isLaterThan(slot *Slot) bool {
+	return s.steadyTime > slot.SteadyTime || s.getLastSize() > slot.Size
+}
+
+// deleteFutureClaims deletes each certified claim that a chain of size entries cannot have certified.
+func deleteFutureClaims(state contract.State, size uint64) {
+	for _, kind := range []Kind{KindTable, KindSnapshot} {
+		if GetCertified(state, kind).Size > size {
+			state.Delete([]byte{certifiedPrefix, byte(kind)})
+		}
+	}
 }
 
 func (s *series) getLastSize() uint64 {
@@ -88,6 +104,10 @@ func EndSlot(state contract.State, slot Slot) []Point {
 		return nil
 	}
 	tables, snapshots, found := getSchedule(state)
+	if slot.DiscardsFutureRows {
+		found = found && !tables.isLaterThan(&slot) && !snapshots.isLaterThan(&slot)
+		deleteFutureClaims(state, slot.Size)
+	}
 	if !found {
 		tables, snapshots = series{steadyTime: slot.SteadyTime}, series{steadyTime: slot.SteadyTime}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract"
@@ -85,8 +86,26 @@ func TestMalformedTallyOfAScheduledPointIsClosed(t *testing.T) {
 }
 
 func TestWellFormedLeftoverClaimDoesNotPreventCertification(t *testing.T) {
+	futureSeries := string(codec.AppendInt(nil, 1<<60)) + "\x00"
+	for _, leftovers := range []map[string]string{makeFutureClaimRows(), {"s": futureSeries + "\x00\x00"}} {
+		chain := newLeftoverChain(t, leftovers)
+		chain.executor.StartEpoch(consortiumtest.NewWithVersion(consortium.RuleVersion3, "test", 4, 1).Keyring)
+		for range 2 {
+			claim := chain.openPoint()
+			chain.submitQuorum(claim)
+			chain.openPoint()
+			require.Equal(t, claim, commitment.GetCertified(chain.state, commitment.KindTable).Claim)
+		}
+	}
+}
+
+func makeFutureClaimRows() map[string]string {
 	leftover := commitment.Claim{Point: commitment.Point{Kind: commitment.KindTable, Size: 1 << 60}}
-	chain := newLeftoverChain(t, map[string]string{"c\x01": "\x00" + string(leftover.Encode())})
+	return map[string]string{"c\x01": "\x00" + string(leftover.Encode())}
+}
+
+func TestWellFormedLeftoverClaimIsIgnoredUnderRuleVersion2(t *testing.T) {
+	chain := newLeftoverChain(t, makeFutureClaimRows())
 	claim := chain.openPoint()
 	chain.submitQuorum(claim)
 	knownbug.ExpectFailure(t, func(t require.TestingT) {
