@@ -95,6 +95,12 @@ func CutRequestListPart(list string) (part, rest string) {
 	return list[:partBytes], list[partBytes:]
 }
 
+// IsRequestListPartAt reports whether CutRequestListPart can give part to the transaction at offset in its batch, if
+// the earlier transactions hold precedingBytes of the list.
+func IsRequestListPartAt(part string, offset, precedingBytes int) bool {
+	return part == "" || precedingBytes == offset*maxRequestListPartBytes
+}
+
 func (h *BatchHeader) appendFields(buffer []byte, version byte) []byte {
 	buffer = codec.AppendString(append(buffer, version), h.Origin)
 	buffer = append(codec.AppendUint(buffer, h.Number), h.Anchor[:]...)

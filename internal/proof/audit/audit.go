@@ -353,13 +353,17 @@ func (a *auditor) checkBatch(ctx context.Context, batch ledger.Batch) error {
 			a.lastBatchNumbers[batch.Origin])
 	}
 	var requestList []byte
-	for range batch.TransactionCount {
+	for offset := range batch.TransactionCount {
 		if err := a.shared.readKind(ctx, ledger.KindShared); err != nil {
 			return err
 		}
 		batch.Body = ledger.AppendTransaction(batch.Body, a.shared.entry.Transaction)
 		expected := &ledger.Entry{Kind: ledger.KindShared, Origin: batch.Origin, Time: a.sharedTime}
 		expected.RequestListPart = a.shared.entry.RequestListPart
+		// The batch's signature covers only the concatenation of the parts.
+		if !ledger.IsRequestListPartAt(expected.RequestListPart, offset, len(requestList)) {
+			return a.shared.fail("batch %d of %q has a part of its request list in the wrong entry", batch.Number, batch.Origin)
+		}
 		requestList = append(requestList, expected.RequestListPart...)
 		if err := a.checkTransaction(contract.Shared, a.shared, expected); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,6 +13,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/codec"
 	"github.com/nerova-freight/ledger/consortium/consortiumtest"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/custody"
@@ -146,6 +148,23 @@ func TestAudit(t *testing.T) {
 				}
 			}
 		}
+	})
+	t.Run("a request list in the wrong entry fails", func(t *testing.T) {
+		var entries []ledger.Entry
+		for reader := codec.NewReader(source.pages[storage.SharedChain][1:]); reader.Len() > 0; {
+			entry, err := ledger.DecodeEntry(reader.ReadBytes())
+			require.NoError(t, err)
+			entries = append(entries, entry)
+		}
+		index := slices.IndexFunc(entries, func(entry ledger.Entry) bool { return entry.RequestListPart != "" })
+		entries[index].RequestListPart, entries[index+1].RequestListPart = "", entries[index].RequestListPart
+		rewritten := *source
+		rewritten.pages[storage.SharedChain] = slices.Clone(source.pages[storage.SharedChain][:1])
+		for _, entry := range entries {
+			rewritten.pages[storage.SharedChain] = codec.AppendBytes(rewritten.pages[storage.SharedChain],
+				ledger.AppendEntry(nil, &entry))
+		}
+		requireViolation(t, getOptions(&rewritten), "request list in the wrong entry")
 	})
 	t.Run("each check names its cause", func(t *testing.T) {
 		options := getOptions(source)
