@@ -11,4 +11,4 @@ started, the company's shared writes stayed pending.
 it since the restore. A new key that is not approved yet is still retired, and the operator rotates again. It cannot be told from an old key that
 was copied from the late node, and whose epoch the company has not reached in its catch-up.
 
-**Test:** `TestLateRestoreThatReachesNoPeerRetiresNoKeyInUse`.
+**Test:** `TestLateRestoreThatReachesNoPeerRetiresNoKeyInUse`. `TestLateRestoreThatReachesNoPeerRetiresNoUnapprovedKey` is expected to fail.

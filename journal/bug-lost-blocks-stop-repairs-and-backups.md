@@ -11,8 +11,8 @@
 
 An independent model that tested the storage found two faults in the first fix of the backup. One flag in `backup.json` made `verify` accept
 any later damage, and a repeated `create` kept its own file of the segment, however much more that had lost. `create` now compares the intact
-blocks of all copies, and records the digest of the file that has them all. We rejected a merge of several copies, since the root cannot
-verify a segment that lacks a block. So `create` still fails if no single copy has all remaining blocks, and each run reads the damaged segment
+blocks of all copies, and records the digest of the file that has them all. A [later fix](bug-backup-with-lost-block-unusable-after-kill.md)
+merges the copies if no single one has them all. Each run reads the damaged segment
 from every node. The same test shows both faults.
 
 **Cost.** A start after a crash copies the unflushed private blocks once, without a sync. `backup.json` has a new optional field, and 0.2.0

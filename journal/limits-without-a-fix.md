@@ -60,6 +60,13 @@ Among four companies, S has signed a plan with the participants A and C. C is do
 In one run the operators cancelled the plan. In another, C lost that end with its data, signed and applied the plan, and A signed too and
 lies. S receives the same bytes in both, and following A and B in the second forks the chain. That shared writes always resume conflicts
 here with one order despite f liars, and we keep the order. With nine companies and f = 2, any quorum ends the freeze.
+We ran a threshold of 2f instead of 2f + 1. It passed this test, and a signer then accepted certified entries after its signature on the word of
+one participant (`TestFrozenCompanyAcceptsNoCertifiedSlotEvenAfterARestart`). Release 0.2.0 catches up only because it accepts them from anyone.
+A statement of C that others relay would not help, since C made the same one in the second run before it lost its data.
+
+**A late restore that reaches no other node retires an unapproved key** (`TestLateRestoreThatReachesNoPeerRetiresNoUnapprovedKey`). In one run,
+the key is generated after the first node's restore. In another, the lost generation signed with it, only the late node had it, and an operator
+then copied it to the others. All nodes have the same files, and a company that is catching up cannot know that no later epoch names the key.
 
 **A used generation takes writes while no witness is reachable** (`TestUsedGenerationTakesNoWriteWhileNoWitnessIsReachable`). The first
 restore as generation 3 and a second one, after the loss of all records, start from the same bytes and receive no message. The promise

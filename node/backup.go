@@ -76,6 +76,12 @@ func CreateBackup(ctx context.Context, configFile string, extensions Extensions,
 		return backup, err
 	}
 	defer lockBackupContents(directory)()
+	// An interrupted run leaves either ledger, so the description must list the damaged segments of both.
+	backup.DamagedSegmentDigests = slices.Compact(slices.Sorted(slices.Values(
+		slices.Concat(backup.DamagedSegmentDigests, progress.DamagedSegmentDigests))))
+	if err := s.writeBackupFile(directory, backup); err != nil {
+		return backup, err
+	}
 	if err := storage.Install(s.fs, directory); err != nil {
 		return backup, err
 	}

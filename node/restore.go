@@ -122,7 +122,7 @@ func (j *restoreJob) stageBackup(
 		claimedGeneration, approvedKeys, err = j.fetchWitnessRecords(ctx, progress.Keyring.Config)
 	}
 	if err == nil {
-		err = checkGenerationClaims(j.generation, claimedGeneration, max(recordedGeneration, backup.Generation))
+		err = checkGenerationClaims(j.generation, claimedGeneration, max(recordedGeneration, backup.Generation), records[0])
 	}
 	if err == nil {
 		err = j.startGeneration(ctx, restored, backup.Generation, approvedKeys)

@@ -64,15 +64,17 @@ func checkGenerationRecords(paths []string, generation, interruptedGeneration ui
 
 // checkGenerationClaims returns an error unless generation is above claimed, the highest that another member knows, or
 // if it exceeds maxExactGeneration without need. knownGeneration is the highest in the company's own files.
-func checkGenerationClaims(generation, claimed, knownGeneration uint64) error {
+// Release 0.2.0 recorded no generation, so the error names recordPath, where the operator can.
+func checkGenerationClaims(generation, claimed, knownGeneration uint64, recordPath string) error {
 	switch highest := max(claimed, knownGeneration); {
 	case generation <= claimed:
 		return fmt.Errorf("generation is %d, but another member records that the company has used generation %d; "+
 			"choose a higher one on all nodes", generation, claimed)
 	case generation > max(maxExactGeneration, highest+maxGenerationIncrease):
 		return fmt.Errorf("generation is %d, expected at most %d, because the highest known one is %d, and record "+
-			"versions after generation %d are not exact in a JSON number",
-			generation, max(maxExactGeneration, highest+maxGenerationIncrease), highest, maxExactGeneration)
+			"versions after generation %d are not exact in a JSON number; if the company has used a higher generation, "+
+			"write its number to %s",
+			generation, max(maxExactGeneration, highest+maxGenerationIncrease), highest, maxExactGeneration, recordPath)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"net/http"
@@ -194,6 +195,66 @@ func TestLostBlockPreventsNeitherABackupNorItsRestore(t *testing.T) {
 	restored, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.True(t, slices.Equal(data, restored), "%s differs from the file before the restore", path)
+}
+
+// flipSegmentBits damages the file at path at each of the given percentages of its size.
+func flipSegmentBits(t *testing.T, path string, percentages ...int) {
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for _, percentage := range percentages {
+		data[len(data)*percentage/100] ^= 1
+	}
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+}
+
+func TestBackupStaysUsableIfCreateCannotRecordALostBlock(t *testing.T) {
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSmallSegments)
+	company, directory := c.Companies[0], filepath.Join(t.TempDir(), "backup")
+	c.createBackup(company, directory)
+	c.putBookings(company, 0, 10_000)
+	c.trimLogsAndStop(company)
+	flipSegmentBits(t, listPrivateSegments(t, company.Nodes[0])[1], 50)
+	c.startAndWaitUntilVoting(company.Nodes...)
+
+	require.NoError(t, os.MkdirAll(filepath.Join(directory, "backup.json.tmp", "child"), 0o700))
+	_, err := c.RunCommand(c.newContext(), "backup", "create", "--config", company.Nodes[0].ConfigFile, directory)
+	require.ErrorContains(t, err, "backup.json")
+	clustertest.RunCommand(t, c.Cluster, "backup", "verify", "--config", company.Nodes[0].ConfigFile, directory)
+}
+
+func TestBackupMergesTheIntactBlocksOfDamagedCopies(t *testing.T) {
+	useSegmentsOfManyBlocks := func(_ *cluster.Node, text string) string {
+		return text + "\n[storage]\nsegment_size = '512KiB'\n"
+	}
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 1}, useSegmentsOfManyBlocks)
+	company, directory := c.Companies[0], filepath.Join(t.TempDir(), "backup")
+	c.putBookings(company, 0, 10_000)
+	c.trimLogsAndStop(company)
+	path := listPrivateSegments(t, company.Nodes[0])[1]
+	backupPath := filepath.Join(directory, "current", "private", filepath.Base(path))
+	intact, err := os.ReadFile(path)
+	require.NoError(t, err)
+	flipSegmentBits(t, path, 50)
+	c.startAndWaitUntilVoting(company.Nodes...)
+	c.createBackup(company, directory)
+	c.trimLogsAndStop(company)
+
+	flipSegmentBits(t, backupPath, 10)
+	flipSegmentBits(t, path, 90)
+	c.startAndWaitUntilVoting(company.Nodes...)
+	require.Len(t, c.createBackup(company, directory).DamagedSegmentDigests, 1)
+	merged, err := os.ReadFile(backupPath)
+	require.NoError(t, err)
+	for _, percentage := range []int{10, 90} {
+		require.True(t, bytes.Contains(merged, intact[len(intact)*percentage/100:][:64]), "offset %d%%", percentage)
+	}
+
+	require.NoError(t, c.Wipe(c.newContext(), company.Nodes[0]))
+	clustertest.RunCommand(t, c.Cluster, "backup", "restore", "--config", company.Nodes[0].ConfigFile,
+		"--generation", "2", "--from", directory)
+	c.startAndWaitUntilVoting(company.Nodes...)
+	c.clients[company] = c.connect(company.Profile)
+	c.requireBookings(c.clients[company], 100)
 }
 
 // Two old disks and two lagging nodes elect a leader while the only node with the last writes is down.

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -12,8 +13,8 @@ import (
 )
 
 // WriteLeastDamagedSegment is WriteDamagedSegment for a copy that has every block which any of the copies has intact.
-// It returns the ComputeFileDigest of the stored file. It fails if there is no such copy, or if none of remoteCopies
-// is readable to its end. It merges no copies, since the root cannot verify a segment that lacks a block.
+// It returns the ComputeFileDigest of the stored file. If no single copy has all those blocks, it merges the copies.
+// It fails if none of remoteCopies is readable to its end.
 func (c *Copy) WriteLeastDamagedSegment(
 	ctx context.Context, segment Segment, localCopies, remoteCopies []OpenCopyFunc,
 ) (digest string, err error) {
@@ -28,7 +29,9 @@ func (c *Copy) WriteLeastDamagedSegment(
 	if !hasRemoteCopy {
 		return "", errors.New("no other node supplies a copy of the damaged segment")
 	}
-	for index, open := range copies {
+	openMerged := func() (io.ReadCloser, error) { return c.mergeDamagedCopies(ctx, segment, copies) }
+	blockCounts = append(blockCounts, len(intactStarts))
+	for index, open := range slices.Concat(copies, []OpenCopyFunc{openMerged}) {
 		if blockCounts[index] < len(intactStarts) || !c.WriteDamagedSegment(ctx, segment, open) {
 			continue
 		}
@@ -44,8 +47,48 @@ func (c *Copy) WriteLeastDamagedSegment(
 		digest, err = ComputeFileDigest(ctx, file)
 		return digest, errors.Join(err, file.Close())
 	}
-	return "", fmt.Errorf("%w: no single copy has its header, its index and all %d blocks that the copies have intact",
+	return "", fmt.Errorf("%w: the copies with an intact header and index lack some of the %d blocks that are intact",
 		ErrDamaged, len(intactStarts))
+}
+
+// mergeDamagedCopies returns a segment with the intact blocks of copies, and zeros for each lost block. The root cannot
+// verify the result, so it uses only the copies whose index names segment.Root. It overwrites the segment's file.
+func (c *Copy) mergeDamagedCopies(ctx context.Context, segment Segment, copies []OpenCopyFunc) (io.ReadCloser, error) {
+	var salvagers []*blockSalvager
+	var boundaries []boundary
+	merged := make([]byte, getSegmentHeaderBytes(segment.Start))
+	for _, open := range copies {
+		if !c.WriteDamagedSegment(ctx, segment, open) {
+			continue
+		}
+		file, err := OpenFile(c.fs, getSegmentPath(c.fs, c.directory, segment.Number))
+		if err != nil {
+			return nil, err
+		}
+		boundaries, err = readFooter(ctx, file, segment)
+		if err := errors.Join(err, file.ReadAt(ctx, merged, 0), file.Close()); err != nil {
+			return nil, err
+		}
+		salvagers = append(salvagers, &blockSalvager{open: open, start: segment.Start, end: segment.End})
+	}
+	if len(salvagers) == 0 {
+		return nil, fmt.Errorf("%w: no copy of segment %d has an intact header and index", ErrDamaged, segment.Number)
+	}
+	for number, current := range boundaries[:len(boundaries)-1] {
+		frame := make([]byte, blockHeaderBytes)
+		for _, salvager := range salvagers {
+			if intact := salvager.findFrame(current.index); intact != nil {
+				frame = intact
+				break
+			}
+		}
+		merged = append(merged, frame...)
+		boundaries[number+1].offset = int64(len(merged))
+	}
+	for _, salvager := range salvagers {
+		_ = salvager.close() // The caller detects a block that a read error has omitted.
+	}
+	return io.NopCloser(bytes.NewReader(append(merged, encodeFooter(boundaries, segment.Root)...))), nil
 }
 
 // findIntactBlocks returns the set of the start indexes of a copy's intact blocks, even with an error.

@@ -3,6 +3,7 @@ package operations
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
@@ -62,6 +63,14 @@ func TestRestoreRefusesAUsedGeneration(t *testing.T) {
 	requireRestore("90", "ready to start")
 	requireRestore("93", "expected at most 92")
 	requireRestore("92", "ready to start")
+
+	// Release 0.2.0 accepted any generation, and recorded none.
+	require.NoError(t, os.RemoveAll(node.DataDirectory))
+	_, recordPath, found := strings.Cut(tryAs(t, o.Cluster, company, "backup", "restore", "--config", node.ConfigFile,
+		"--generation", "501", "--from", o.getPath(company.Name)), "write its number to ")
+	require.True(t, found)
+	require.NoError(t, os.WriteFile(strings.TrimSpace(recordPath), []byte("500\n"), 0o600))
+	requireRestore("501", "ready to start")
 }
 
 // restoreWithoutRecords restores the only node of company after the loss of all records of earlier restores. It returns
@@ -362,6 +371,28 @@ func TestLateRestoreThatReachesNoPeerRetiresNoKeyInUse(t *testing.T) {
 		clustertest.TransferLeadership(t, o.Cluster, company.ProfileFile, node.Name)
 		o.requireOutput(company, "COMMITTED", "container", "register", generateContainerNumber("TSTU"), "--timeout", "1m")
 	}
+}
+
+func TestLateRestoreThatReachesNoPeerRetiresNoUnapprovedKey(t *testing.T) {
+	o := startSpecWithBackups(t, cluster.Spec{CompanyCount: 1, NodeCount: 3})
+	ctx, company := newTestContext(t), o.Companies[0]
+	lateNode := company.Nodes[2]
+	require.NoError(t, os.Rename(o.getPath(company.Name), o.getPath("backup")))
+	require.NoError(t, o.Wipe(ctx, lateNode))
+	o.restoreNodes(company.Nodes[:2])
+	o.runAs(company, "company", "rotate-key", "--dir", company.Files.Directory)
+	o.runAs(company, "backup", "restore", "--config", lateNode.ConfigFile, "--generation", "3")
+	require.NoError(t, o.StartAndWait(ctx, company.Nodes...))
+	waitForRevocations(t, "restore_time", lateNode)
+
+	data, err := os.ReadFile(filepath.Join(lateNode.DataDirectory, "ledger", "revocations.json"))
+	require.NoError(t, err)
+	var list struct {
+		RetiredKeys [][]byte `json:"retired_keys"`
+	}
+	require.NoError(t, json.Unmarshal(data, &list))
+	require.NotEmpty(t, list.RetiredKeys)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Len(t, list.RetiredKeys, 1) })
 }
 
 func TestNodeThatAwaitsTheRestoredLedgerCallsNoPositionInvalid(t *testing.T) {
