@@ -11,6 +11,6 @@ the oldest frame that was *found* as the first live one, so each later start too
 **Fix:** A read error of a segment or of the end marker stops the node before it changes anything. The first live frame no longer advances
 past missing frames until their entries are trimmed, so a file that was absent for one start is replayed when it is back.
 
-**Cost:** [A permanent read error](bug-unreadable-log-file-is-never-repaired.md) needs an operator again. No format changes.
+**Cost:** A permanent read error needed an operator again, until the log learned to [skip older files](bug-unreadable-log-file-is-never-repaired.md). No format changes.
 
 **Tests:** `TestTemporaryReadErrorLeavesTheLogUnchanged` and `TestOldestSegmentIsReplayedOnceItsFirstFramesAreBack`.

@@ -155,9 +155,10 @@ contracts, and is not included. `backup create` now [keeps the earlier backup](b
 
 ## Open, with a fix that was not made
 
-**A permanently unreadable log file keeps its node down** (`TestPermanentlyUnreadableSegmentIsRepaired`). Treating the error as damage was
-undone, because it [lost writes or retired every log](bug-temporary-log-read-error-loses-writes.md) when the error was temporary. A safe
-repair must keep the file, and read it again, until other nodes have supplied all that it can hold. That was not built.
+**An unreadable newest log file keeps its node down** (`TestUnreadableNewestSegmentIsRepaired`). Older and free files are
+[skipped](bug-unreadable-log-file-is-never-repaired.md). The newest holds the node's vote and last acknowledgements, so without it the log must
+be replaced. That was built and undone, because a temporary error [retired every log](bug-temporary-log-read-error-loses-writes.md). A safe
+fix must first hear from a leader that has a majority without this node. That was not built.
 
 **A live report with a whole second and details can be repeated** (`TestLiveReportWithDetailsAndAWholeSecondIsNotRepeated`). The contract
 cannot tell it from another transfer of that second. Two attempts were undone: a nonce derived from the details

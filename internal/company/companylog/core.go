@@ -248,7 +248,7 @@ func (c *Core) finishInterval() {
 	c.sendReports()
 	c.slowNodes = c.monitor.UpdateSlowNodes(c.now)
 	if c.repair.isActive() {
-		c.requestDamagedEntry()
+		c.retryRepair()
 	}
 	if c.leadership != nil {
 		c.finishLeaderInterval()

@@ -81,7 +81,13 @@ func (c *Core) loadLog(isVouched bool) {
 	c.loadUncommittedConfigurations()
 	c.checkSyncCounter(isVouched)
 	if c.err != nil {
+		if readErr := log.GetReadError(); readErr != nil { // The log is not retired, since the error may be temporary.
+			c.err = fmt.Errorf("%w; without that file: %s", readErr, c.err.Error())
+		}
 		return
+	}
+	if readErr := log.GetReadError(); readErr != nil {
+		c.logger.Error("skipping an unreadable file of the company log; check the disk", "error", readErr)
 	}
 	c.saveState()
 	if c.repair.isActive() {

@@ -17,6 +17,9 @@ import (
 // If another node has trimmed a damaged entry, this node copies the state while it goes on requesting the entry. It
 // trims only after the copy is durable, because its other entries may be the last ones that can repair that state.
 
+// rereadInterval separates the attempts of a repair to read the files that the log has skipped.
+const rereadInterval = 2 * time.Second
+
 // logRepair lists the damaged entries of a log.
 type logRepair struct {
 	// indexes is sorted.
@@ -24,7 +27,8 @@ type logRepair struct {
 	// progressTime is when the first index was first requested.
 	progressTime time.Time
 	// trimReply, unless nil, has another node's trim point, which covers the first index.
-	trimReply *entryReply
+	trimReply  *entryReply
+	rereadTime time.Time
 }
 
 func (r *logRepair) isActive() bool { return len(r.indexes) > 0 }
@@ -115,6 +119,21 @@ func (c *Core) continueRepair(repairedIndex uint64) {
 	c.logger.Info("repaired the company log")
 	c.restartEngine()
 	c.shortenElectionTimeout()
+}
+
+// retryRepair opens the log again if a read error has ended, since no other node may have those entries.
+func (c *Core) retryRepair() {
+	c.requestDamagedEntry()
+	if c.now.Before(c.repair.rereadTime) {
+		return
+	}
+	if c.log.IsSkippedFileReadable() {
+		c.logger.Info("a skipped file of the company log is readable again")
+		if c.fail(c.closeLog()); c.err == nil {
+			c.loadLog(false)
+		}
+	}
+	c.repair.rereadTime = c.options.Now().Add(rereadInterval)
 }
 
 func (c *Core) requestDamagedEntry() {

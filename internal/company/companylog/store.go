@@ -131,7 +131,7 @@ func (s store) openLog(options wal.Options) (*wal.Log, error) {
 // salvageLog is openLog for a log that may lack some frames.
 func (s store) salvageLog(options wal.Options) (*wal.Log, []wal.Gap, error) {
 	log, err := s.openLog(options)
-	if errors.Is(err, wal.ErrDamaged) {
+	if errors.Is(err, wal.ErrDamaged) || errors.Is(err, wal.ErrUnreadable) {
 		return wal.Salvage(s.fs, s.getPath(currentDirectory), options)
 	}
 	return log, nil, err

@@ -80,8 +80,9 @@ type Log struct {
 	directory     string
 	options       Options
 	directoryLock io.Closer
-	// endMarkerAtOpen is immutable after Open.
+	// endMarkerAtOpen and skippedFiles are immutable after Open.
 	endMarkerAtOpen uint64
+	skippedFiles    []unreadableFile
 
 	// syncMutex serializes Sync and Close, guards writer, and is acquired before mutex.
 	syncMutex sync.Mutex

@@ -26,10 +26,10 @@ const lockFileName = "LOCK"
 // Damage to the very last frame, or loss of the whole last segment, looks like a write that never
 // completed. Callers detect it by comparing GetSyncCount with GetEndMarker.
 func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
-	return new(recovery).openLog(fs, directory, options)
+	return new(recovery).openLog(fs, directory, options, nil)
 }
 
-func (r *recovery) openLog(fs vfs.FS, directory string, options Options) (*Log, error) {
+func (r *recovery) openLog(fs vfs.FS, directory string, options Options, skipped []unreadableFile) (*Log, error) {
 	if options.SegmentBytes < 0 || options.MaxFreeBytes < 0 || options.CacheBytes < 0 {
 		return nil, fmt.Errorf("write-ahead log options %+v contain a negative size", options)
 	}
@@ -44,6 +44,7 @@ func (r *recovery) openLog(fs vfs.FS, directory string, options Options) (*Log, 
 	}
 	r.Log = &Log{
 		fs: fs, directory: directory, options: options, directoryLock: directoryLock, replacements: map[uint64]Entry{},
+		skippedFiles: skipped,
 	}
 	if err := r.recoverLog(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open write-ahead log %s: %w", directory, err), r.Close())
@@ -58,6 +59,8 @@ type recovery struct {
 	candidates []segment
 	// tornSegments are the files whose first frame is invalid.
 	tornSegments []segment
+	// supersededSegments hold only frames that an earlier Salvage has dropped.
+	supersededSegments []segment
 	// firstIndex is the index of locations[0] during replay.
 	firstIndex uint64
 
@@ -98,6 +101,9 @@ func (r *recovery) recoverLog() error {
 	if err := r.readEndMarker(); err != nil {
 		return err
 	}
+	if err := r.checkSkippedFiles(); err != nil {
+		return err
+	}
 	return r.prepareForWriting()
 }
 
@@ -113,6 +119,9 @@ func (r *recovery) listSegments() error {
 			continue
 		}
 		r.writer.lastFileNumber = max(r.writer.lastFileNumber, fileNumber)
+		if r.isSkipped(fileNumber) {
+			continue
+		}
 		info, err := r.fs.Stat(r.getSegmentPath(fileNumber))
 		if err != nil {
 			return err
@@ -143,6 +152,7 @@ func (r *recovery) listSegments() error {
 		}
 	}
 	slices.SortStableFunc(r.candidates, func(a, b segment) int { return cmp.Compare(a.start, b.start) })
+	r.removeSupersededCandidates()
 	return nil
 }
 
@@ -214,10 +224,10 @@ func (r *recovery) replaySegments(firstLiveNumber uint64) error {
 	}
 	r.writer.freeSegments = slices.Clone(r.candidates[:firstLive])
 	r.segments = r.candidates[firstLive:]
-	r.segments[0].missingFrameCount = r.segments[0].start - firstLiveNumber
 	nextNumber := firstLiveNumber
 	for i := range r.segments {
 		live, isLast := &r.segments[i], i == len(r.segments)-1
+		live.missingFrameCount = live.start - nextNumber
 		endNumber := r.syncCount + 1
 		if !isLast {
 			endNumber = r.segments[i+1].start
@@ -300,7 +310,7 @@ func (r *recovery) replayFrame(frame frame, segmentStart uint64, offset int64) e
 // prepareForWriting removes the torn files, whose frame number will be used again, and syncs the
 // last segment: a killed process may have written a complete frame that is not yet durable.
 func (r *recovery) prepareForWriting() error {
-	for _, torn := range r.tornSegments {
+	for _, torn := range slices.Concat(r.supersededSegments, r.tornSegments) {
 		if r.isSalvaging && torn.start == 0 {
 			continue // It may be a live segment whose first header is damaged.
 		}

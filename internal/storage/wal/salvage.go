@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -32,9 +33,19 @@ type Gap struct {
 // Salvage is Open for a log whose hard state and trim point are intact, but which lacks earlier frames.
 // The caller must replace or trim every entry that the gaps can have written, unless IsReplaced reports it.
 func Salvage(fs vfs.FS, directory string, options Options) (*Log, []Gap, error) {
-	salvage := recovery{isSalvaging: true}
-	log, err := salvage.openLog(fs, directory, options)
-	return log, salvage.gaps, err
+	var skipped []unreadableFile
+	for {
+		salvage := recovery{isSalvaging: true}
+		log, err := salvage.openLog(fs, directory, options, skipped)
+		if file, isUnreadable := errors.AsType[unreadableFile](err); isUnreadable && !salvage.isSkipped(file.fileNumber) {
+			skipped = append(skipped, file)
+			continue
+		}
+		if len(skipped) > 0 && errors.Is(err, ErrDamaged) {
+			err = fmt.Errorf("%w; without that file: %s", skipped[0], err.Error())
+		}
+		return log, salvage.gaps, err
+	}
 }
 
 // ReplaceEntry substitutes entry for the stored one at its index. The next Sync makes that durable.

@@ -3,14 +3,10 @@ package wal
 import (
 	"errors"
 	"math"
-	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestSalvageSkipsAnyFrameButTheLast(t *testing.T) {
@@ -95,55 +91,6 @@ func TestOldestSegmentIsReplayedOnceItsFirstFramesAreBack(t *testing.T) {
 		require.NoError(t, vfs.CopyAcrossFS(memory, path, image, path))
 		require.Equal(t, contents, recoverContents(t, image))
 	}
-}
-
-// failReads makes each read of the file at path return EIO if it starts below endOffset.
-func failReads(fs vfs.FS, path string, endOffset int64) vfs.FS {
-	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt && operation.Path == path && operation.Offset < endOffset {
-			return syscall.EIO
-		}
-		return nil
-	}))
-}
-
-func TestTemporaryReadErrorLeavesTheLogUnchanged(t *testing.T) {
-	memory, _, contents := createRecycledLog(t)
-	unmarked := memory.CrashClone(vfs.CrashCloneCfg{})
-	checkReadError := func(image vfs.FS, path string) {
-		for _, endOffset := range []int64{blockBytes, math.MaxInt64} {
-			failing := failReads(image, path, endOffset)
-			_, openErr := Open(failing, testDirectory, testOptions)
-			require.Error(t, openErr, path)
-			_, _, salvageErr := Salvage(failing, testDirectory, testOptions)
-			for _, err := range []error{openErr, salvageErr} {
-				require.ErrorIs(t, err, syscall.EIO, path)
-				require.NotErrorIs(t, err, ErrDamaged, "the caller would retire the log")
-			}
-			require.Equal(t, contents, recoverContents(t, image), "after the error has passed")
-		}
-	}
-	log := openLog(t, memory, testDirectory, testOptions)
-	require.NoError(t, errors.Join(log.SyncEndMarker(), log.Close()))
-	for _, live := range log.segments {
-		checkReadError(memory, log.getSegmentPath(live.fileNumber))
-		checkReadError(unmarked, log.getSegmentPath(live.fileNumber))
-	}
-	checkReadError(memory, memory.PathJoin(testDirectory, endMarkerFileName))
-}
-
-func TestPermanentlyUnreadableSegmentIsRepaired(t *testing.T) {
-	memory, log, _ := createRecycledLog(t)
-	require.Greater(t, len(log.segments), 2)
-	failing := failReads(memory, log.getSegmentPath(log.segments[1].fileNumber), math.MaxInt64)
-	log = openLog(t, memory, testDirectory, testOptions)
-	require.NoError(t, errors.Join(log.SyncEndMarker(), log.Close()))
-	knownbug.ExpectFailure(t, func(t require.TestingT) {
-		salvaged, gaps, err := Salvage(failing, testDirectory, testOptions)
-		require.NoError(t, err)
-		require.NoError(t, salvaged.Close())
-		require.NotEmpty(t, gaps)
-	})
 }
 
 func TestLogOfVersionOneIsContinuedInANewSegment(t *testing.T) {

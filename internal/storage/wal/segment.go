@@ -16,8 +16,8 @@ type segment struct {
 	fileNumber uint64
 	// start is the number of the first frame.
 	start uint64
-	// missingFrameCount is the number of live frames that precede start, if this is the oldest segment that Salvage
-	// found. They stay live with this segment, so that a later Open replays them if their file is back.
+	// missingFrameCount is the number of frames before start that Salvage did not find. They stay live with this
+	// segment, so that a later Open replays them if their file is back.
 	missingFrameCount uint64
 	// usedBytes is the offset after the last frame of a live segment.
 	usedBytes int64
@@ -62,7 +62,7 @@ func (l *Log) readFileRange(fileNumber uint64, start, end int64) ([]byte, error)
 		err = nil
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
-		return nil, fmt.Errorf("read %s at offset %d: %w", path, start, err)
+		return nil, classifyReadError(fileNumber, fmt.Errorf("read %s at offset %d: %w", path, start, err))
 	}
 	return buffer[:min(int64(byteCount), end-start)], nil
 }

@@ -31,6 +31,8 @@ type writer struct {
 	endMarker outputFile
 	// hasOlderVersion starts a new segment, because a reader checks only the version of a first frame.
 	hasOlderVersion bool
+	// needsNewFile starts a segment in a file with a new, highest number.
+	needsNewFile bool
 	// freeSegments are files that the last durable frame does not need.
 	freeSegments   []segment
 	lastFileNumber uint64
@@ -109,11 +111,11 @@ func (l *Log) planFrameLocked() writePlan {
 	var plan writePlan
 	frame := &l.writer.frame
 	l.buildFrameLocked()
-	if len(l.segments) == 0 || l.writer.hasOlderVersion ||
+	if len(l.segments) == 0 || l.writer.hasOlderVersion || l.writer.needsNewFile ||
 		l.segments[len(l.segments)-1].usedBytes+frame.getFrameBytes() > l.options.SegmentBytes {
-		plan.isNewFile = len(l.writer.freeSegments) == 0
-		l.segments = append(l.segments, l.writer.allocateSegment(frame.number))
-		l.writer.hasOlderVersion = false
+		plan.isNewFile = len(l.writer.freeSegments) == 0 || l.writer.needsNewFile
+		l.segments = append(l.segments, l.writer.allocateSegment(frame.number, plan.isNewFile))
+		l.writer.hasOlderVersion, l.writer.needsNewFile = false, false
 	}
 	active := &l.segments[len(l.segments)-1]
 	firstLive := l.segments[l.findFirstSegmentLocked(l.snapshot.Index+1)]
@@ -168,8 +170,8 @@ func (w *writer) getZeroFillBytes() int64 {
 }
 
 // allocateSegment returns a recycled or new segment whose first frame has the number start.
-func (w *writer) allocateSegment(start uint64) segment {
-	if len(w.freeSegments) == 0 {
+func (w *writer) allocateSegment(start uint64, isNewFile bool) segment {
+	if isNewFile {
 		w.lastFileNumber++
 		return segment{fileNumber: w.lastFileNumber, start: start}
 	}
