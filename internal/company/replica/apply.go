@@ -19,6 +19,8 @@ type Output struct {
 	LaneRecords [][]byte
 	// RanCustomContract reports that a custom private contract ran, whose code may differ between nodes.
 	RanCustomContract bool
+	// AgentBytes is the size of the entry's agent records, which hold the consortium's blocks.
+	AgentBytes int
 	// Progress is the replica's progress after the call.
 	Progress Progress
 }
@@ -147,6 +149,7 @@ func (r *Replica) applyRecord(next *record) error {
 			r.outbox.addLinkedWrites(next.request.Key, next.linked)
 		}
 	case recordAgent:
+		r.output.AgentBytes += len(next.data)
 		return r.applyAgentRecord(next.data)
 	case recordMarker:
 		return r.applyMarkerRecord(next.data)

@@ -2,6 +2,7 @@ package service
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -33,6 +34,34 @@ var stallTimeouts = [...]time.Duration{contract.Private: 300 * time.Millisecond,
 // minBacklogBytes of each scope are admitted at any delay, so that long round trips alone refuse nothing.
 var minBacklogBytes = [...]int{contract.Private: 1 << 20, contract.Shared: 2 << 20}
 
+const (
+	// maxAllowanceBytes is twice the private bytes that a leader can have in flight.
+	maxAllowanceBytes = 8 << 20
+	// allowancePerAgentByte exceeds 1 because a block is also received, executed and written to the shared chain.
+	allowancePerAgentByte = 4
+	// allowanceHalfLife covers that work, which continues between the block's log entries.
+	allowanceHalfLife = 2 * time.Second
+)
+
+// blockAllowance is the private backlog that the consortium's recent blocks can explain. They use the same log, disk
+// and processors as private writes, so the delay that they cause is no overload by the company's own clients.
+type blockAllowance struct {
+	byteCount  int
+	updateTime time.Time
+}
+
+func (a blockAllowance) getBytes(now time.Time) int {
+	return int(float64(a.byteCount) * math.Exp2(-float64(now.Sub(a.updateTime))/float64(allowanceHalfLife)))
+}
+
+// RecordAgentBytes takes the replica.Output.AgentBytes of each log entry.
+func (c *Core) RecordAgentBytes(now time.Time, byteCount int) {
+	if byteCount > 0 {
+		allowedBytes := c.allowance.getBytes(now) + allowancePerAgentByte*byteCount
+		c.allowance = blockAllowance{min(allowedBytes, maxAllowanceBytes), now}
+	}
+}
+
 func (c *Core) measureBacklogs(now time.Time) {
 	for _, scope := range []contract.Scope{contract.Private, contract.Shared} {
 		state := &c.scopes[scope]
@@ -48,7 +77,7 @@ func (c *Core) measureBacklogs(now time.Time) {
 	}
 }
 
-func (c *Core) checkCapacity(call *Call) error {
+func (c *Core) checkCapacity(now time.Time, call *Call) error {
 	state, progress := &c.scopes[call.scope], c.progress
 	backlogBytes, limitFactor := state.pendingBytes, 1
 	if call.isUrgent {
@@ -71,8 +100,14 @@ func (c *Core) checkCapacity(call *Call) error {
 		return fmt.Errorf("%w: %d bytes of requests are in flight, limit %d",
 			ErrOverloaded, state.pendingBytes, maxPendingBytes)
 	}
-	isBehind := state.backlogDelay > maxBacklogDelays[call.scope] && state.pendingBytes > state.recentBytes
-	if isBehind && backlogBytes > minBacklogBytes[call.scope] && !call.isUrgent {
+	if state.backlogDelay <= maxBacklogDelays[call.scope] || call.isUrgent {
+		return nil
+	}
+	allowedBytes := 0
+	if call.scope == contract.Private {
+		allowedBytes = c.allowance.getBytes(now)
+	}
+	if state.pendingBytes-allowedBytes > state.recentBytes && backlogBytes-allowedBytes > minBacklogBytes[call.scope] {
 		return fmt.Errorf("%w: %d bytes of requests have waited up to %s",
 			ErrOverloaded, backlogBytes, state.backlogDelay.Round(time.Millisecond))
 	}

@@ -2,14 +2,17 @@ package service_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/contract/governance"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/ledger"
 )
@@ -36,6 +39,49 @@ func TestTwiceTheCapacityKeepsTheLeaderBusyAndTheBacklogShort(t *testing.T) {
 		}
 		h.service.AbandonRequests()
 		time.Sleep(time.Second)
+	})
+}
+
+// commitAgentBytes commits an agent record of over byteCount bytes that has no other effect.
+func (h *harness) commitAgentBytes(byteCount int) {
+	weaves := []agentlog.Weave{{Block: global.NewBlock(1, make([]byte, byteCount))}}
+	h.commitAgentRecord(agentlog.Record{Barrier: math.MaxUint32, Sequence: 1, Weaves: weaves})
+}
+
+// measureAdmittedBacklog commits one private write per 100 ms, each after agentBytes of blocks, and offers two. It
+// returns the bytes that are unanswered at the first refusal.
+func (h *harness) measureAdmittedBacklog(agentBytes int) int {
+	const valueBytes = 200_000
+	defer time.Sleep(time.Second)
+	defer h.service.AbandonRequests()
+	transactions := []ledger.Transaction{h.makePut(make([]byte, valueBytes))}
+	var backlog [][]byte
+	for {
+		for copyIndex := range 2 {
+			request := service.Request{ID: fmt.Sprint(time.Now(), copyIndex), Transactions: transactions}
+			if err := h.service.Submit(request, time.Hour, func(service.Response, error) {}); err != nil {
+				require.ErrorIs(h, err, service.ErrOverloaded)
+				return len(backlog) * valueBytes
+			}
+			time.Sleep(time.Millisecond)
+			synctest.Wait()
+			backlog = append(backlog, h.takeSent()...)
+		}
+		h.commitAgentBytes(agentBytes)
+		h.commit(backlog[0])
+		backlog = backlog[1:]
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func TestDelayFromOtherCompaniesBlocksIsNoOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t)
+		backlogBytes := h.measureAdmittedBacklog(500_000)
+		require.Greater(t, backlogBytes, 8<<20)
+		require.Less(t, backlogBytes, 10<<20, "an overload is still refused")
+		time.Sleep(15 * time.Second)
+		require.Less(t, h.measureAdmittedBacklog(1000), 2<<20, "small blocks and past ones explain no backlog")
 	})
 }
 

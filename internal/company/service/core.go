@@ -28,6 +28,7 @@ type Core struct {
 	// uncertified holds the applied shared calls that await a certificate.
 	uncertified []*Call
 	scopes      [contract.Shared + 1]scopeState
+	allowance   blockAllowance
 	dispatcher  dispatcher
 	checkTime   time.Time
 	answers     []Answer
@@ -55,7 +56,7 @@ func NewCore(nodeName string, now time.Time) *Core {
 
 // Submit returns a refusal, or takes call and answers it exactly once, after timeout at the latest.
 func (c *Core) Submit(now time.Time, call *Call, timeout time.Duration) error {
-	err := cmp.Or(c.CheckAvailable(), c.CheckLeader(now, leaderlessTimeout), c.checkCapacity(call))
+	err := cmp.Or(c.CheckAvailable(), c.CheckLeader(now, leaderlessTimeout), c.checkCapacity(now, call))
 	if err != nil {
 		return err
 	}

@@ -139,6 +139,7 @@ func (s *Service) HandleApplied(output replica.Output) {
 	s.notifyChange()
 	s.mutex.Lock()
 	defer s.unlockAndAnswer()
+	s.core.RecordAgentBytes(time.Now(), output.AgentBytes)
 	s.core.HandleApplied(time.Now(), &progress, output.Requests)
 }
 

@@ -62,6 +62,7 @@ func (p *process) deliverOutput(output replica.Output) {
 		p.agent.handleEvents(output.Agent)
 	}
 	p.intake.AddLaneRecords(output.LaneRecords)
+	p.service.RecordAgentBytes(p.world.getTime(), output.AgentBytes)
 	p.service.HandleApplied(p.world.getTime(), &output.Progress, output.Requests)
 }
 
