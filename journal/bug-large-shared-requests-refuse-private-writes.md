@@ -15,5 +15,10 @@ commits, so handoffs wait longer. A company without private writes does not frag
 
 **Test:** `TestPrivateWriteWaitsForOneFragmentOfALargeBlock` and `TestSeedsWithFragmentedAgentRecords`.
 
-**Open:** The reproduction still fails in [about one run of three](cost-of-fixes.md), with a few refusals. The slowest private write then takes just over
-the 400 ms from which a node refuses more, and that rule cannot tell its own clients' load from other companies' blocks.
+**Second cause:** The reproduction still failed in about one run of three. The slowest private write took just over the 400 ms from which a
+node refuses more, and that rule took the delay from other companies' blocks for its own clients' overload.
+
+**Second fix:** Each byte of blocks in the log allows four more bytes of private backlog, up to 8 MiB, and that allowance halves every 2 s.
+Four runs of four then passed on a loaded machine, one with a write of 1.08 s. We first scaled the delay by the company's share of the log's
+bytes. That left 367 of 400 ms, because a block costs more than its bytes in the log. Under a real overload in a busy consortium, each node's
+backlog is up to 8 MiB longer. `TestDelayFromOtherCompaniesBlocksIsNoOverload` shows both.

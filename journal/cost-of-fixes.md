@@ -34,4 +34,4 @@ On a quiet host at 44,000 writes a second, the private p99 is about 3 ms higher 
 `d94e511` committed 372,000 to 435,000, and 0.2.0 436,000 to 440,000. We did not measure the second sync apart from the other fixes.
 
 The reproduction of [large shared requests beside slow disks](bug-large-shared-requests-refuse-private-writes.md) failed in one of three runs of
-`d94e511`, with 2 of 5,088 private writes refused, and in all three runs of 0.2.0. That bug is therefore still open.
+`d94e511`, with 2 of 5,088 private writes refused, and in all three runs of 0.2.0. A later fix ended those refusals.

@@ -22,8 +22,12 @@ type electionTimer struct {
 	preVoteCount, voteCount int
 	// messageTimeoutCount is the number of times that the message timeout has doubled.
 	messageTimeoutCount int
+	// onlySlowNode is the sender that caused all those doublings, or empty if several did.
+	onlySlowNode string
 	// transferStartTime and transferEndTime delimit the last continuous period in which slow messages arrived.
 	transferStartTime, transferEndTime time.Time
+	// transferTerm is the term at transferStartTime.
+	transferTerm uint64
 }
 
 // resetBackoff restores the shortest timeouts.

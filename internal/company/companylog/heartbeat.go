@@ -115,7 +115,8 @@ func (c *Core) handleHeartbeatReply(from string, reply *heartbeatReply) {
 		follower.stateReport = stateReport{}
 		l.isRoundNeeded = true
 	}
-	follower.heartbeatReply, follower.lastContactTime, follower.partialMessageTimeout = *reply, c.now, 0
+	follower.heartbeatReply = *reply
+	follower.recordReply(c.now)
 	var highestAppliedIndex uint64
 	for _, other := range l.peers {
 		highestAppliedIndex = max(highestAppliedIndex, other.appliedIndex)

@@ -1,9 +1,16 @@
 package companylog
 
-import "time"
+import (
+	"time"
+
+	"github.com/nerova-freight/ledger/consensus/local"
+)
 
 // messageTimeoutFactor times Options.ElectionTimeout is the initial limit on the transfer of one message.
 const messageTimeoutFactor = 10
+
+// retentionFactor times the message timeout is how long that timeout is kept for the slow messages of another node.
+const retentionFactor = 5
 
 // NotifyPartialMessage reports that more bytes of an incomplete message from node have arrived. The heartbeats or
 // their replies wait behind that message, so its bytes postpone the failure detection at both ends. They confirm
@@ -15,7 +22,7 @@ func (c *Core) NotifyPartialMessage(node string) {
 	if !c.beginStep() {
 		return
 	}
-	c.recordSlowTransfer()
+	c.recordSlowTransfer(node)
 	if follower := c.leadership.findPeer(node); follower != nil {
 		c.extendFollowerContact(follower)
 	}
@@ -28,9 +35,9 @@ func (c *Core) NotifyPartialMessage(node string) {
 	timeout := c.getMessageTimeout()
 	if e.partialMessageDuration > timeout {
 		c.logger.Warn("a message from the leader is arriving too slowly", "leader", node, "timeout", timeout)
-		c.timer.messageTimeoutCount++
+		c.doubleMessageTimeout(node)
 		c.handleLeaderLoss(handover{})
-	} else {
+	} else if !c.hasSlowSequenceTimedOut() {
 		e.lastContactTime = c.now
 		c.scheduleElection(c.getLeaderTimeout() + c.getStaggerDelay(node))
 		c.sendMessage(node, &heartbeatReply{term: c.saved.Term})
@@ -42,16 +49,41 @@ func (c *Core) getMessageTimeout() time.Duration {
 	return messageTimeoutFactor * c.options.ElectionTimeout << c.timer.messageTimeoutCount
 }
 
+func (c *Core) doubleMessageTimeout(sender string) {
+	t := &c.timer
+	if t.messageTimeoutCount == 0 {
+		t.onlySlowNode = sender
+	} else if sender != t.onlySlowNode {
+		t.onlySlowNode = ""
+	}
+	t.messageTimeoutCount++
+}
+
+// hasSlowSequenceTimedOut reports whether consecutive slow messages of one leader have together exceeded the initial
+// message timeout. For another such timeout, only complete messages then postpone the election. Later terms are
+// exempt, so a continuous load causes one election if all links are slow.
+func (c *Core) hasSlowSequenceTimedOut() bool {
+	t, timeout := &c.timer, c.getMessageTimeout()
+	duration := c.now.Sub(t.transferStartTime)
+	return t.messageTimeoutCount == 0 && t.transferTerm == c.saved.Term && duration > timeout && duration < 2*timeout
+}
+
 // recordSlowTransfer restores the initial message timeout if no message has been slow for a while. That interval
 // exceeds the last transfer's duration, because a resent request first crosses a link that this node does not observe.
-func (c *Core) recordSlowTransfer() {
+// It is longer if sender is not the only node that has timed out: replacing a leader has then not helped, and the
+// message may be a client's retry.
+func (c *Core) recordSlowTransfer(sender string) {
 	t, timeout := &c.timer, c.getMessageTimeout()
 	idleDuration, transferDuration := c.now.Sub(t.transferEndTime), t.transferEndTime.Sub(t.transferStartTime)
-	if idleDuration > min(max(timeout, transferDuration*3/2), 4*timeout) {
+	retention := retentionFactor * timeout
+	if sender == t.onlySlowNode {
+		retention = min(max(timeout, transferDuration*3/2), 4*timeout)
+	}
+	if idleDuration > retention {
 		t.messageTimeoutCount = 0
 	}
 	if idleDuration > c.options.ElectionTimeout {
-		t.transferStartTime = c.now
+		t.transferStartTime, t.transferTerm = c.now, c.saved.Term
 	}
 	t.transferEndTime = c.now
 }
@@ -66,6 +98,22 @@ func (c *Core) extendFollowerContact(follower *peer) {
 	} else if follower.partialMessageTimeout == c.getMessageTimeout() {
 		c.logger.Warn("a message from a follower is arriving too slowly",
 			"follower", follower.name, "timeout", follower.partialMessageTimeout)
-		c.timer.messageTimeoutCount++
+		c.doubleMessageTimeout(follower.name)
+	}
+}
+
+// isQuorumDelayedByTransfers reports whether no quorum has sent a complete reply within the election timeout.
+func (c *Core) isQuorumDelayedByTransfers() bool {
+	return !c.hasRecoveryQuorum(func(id local.ReplicaID) (bool, bool) {
+		follower := c.findPeerByID(id)
+		return follower == nil || c.now.Sub(follower.lastReplyTime) < c.leadership.electionTimeout, true
+	})
+}
+
+// penalizeSlowLinks runs when a leadership ends. A slow link shows only under a leader's load, so without a penalty
+// a preferred node would take the role back.
+func (c *Core) penalizeSlowLinks() {
+	if c.now.Sub(c.leadership.slowQuorumTime) < c.getMessageTimeout() {
+		c.monitor.StartPenalty(c.now, c.options.ElectionTimeout)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consensus/local"
+	"github.com/nerova-freight/ledger/internal/company/companylog/placement"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 const largeRecordBytes = 1 << 20
@@ -174,4 +176,64 @@ func TestMessageTimeoutIsRestoredAfterSlowTransfersEnd(t *testing.T) {
 			c.runFor(time.Minute)
 		}
 	})
+}
+
+// sendSlowMessages keeps the links from leader busy with messages of 2 s each, until another node leads.
+func (c *cluster) sendSlowMessages(leader *testNode) time.Duration {
+	links := c.limitBandwidth(2*time.Second, leader)
+	for range 10 {
+		c.proposeLargeRecord(leader)
+		c.runFor(20 * time.Millisecond)
+	}
+	return links.runUntil("another node leads", func() bool {
+		return c.findLeader() != nil && c.findLeader() != leader
+	})
+}
+
+func TestLeaderIsReplacedDuringConsecutiveSlowEntries(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		require.Less(t, c.sendSlowMessages(c.waitForLeader()), 7*time.Second)
+	})
+}
+
+func TestPreferredNodeWithSlowLinksLeadsAgainOnlyAfterAPenalty(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		c := startCluster(t, engine, 3)
+		preferred := c.waitForLeader()
+		preferred.core.SetCondition(placement.Condition{IsPreferred: true})
+		c.sendSlowMessages(preferred)
+		for range 5 {
+			c.requireStableLeader()
+			require.NotSame(t, preferred, c.findLeader())
+		}
+		c.waitForOtherLeader(c.findLeader())
+		require.Same(t, preferred, c.findLeader())
+	})
+}
+
+// retryLargeRecord proposes a record that takes 7 s on every link up to three times, with retryDelay after each
+// attempt of 10 s. It reports whether one has committed.
+func (c *cluster) retryLargeRecord(retryDelay time.Duration) bool {
+	links := c.limitBandwidth(7*time.Second, c.nodes...)
+	for range 3 {
+		record, endTime := c.proposeLargeRecord(c.waitForLeader()), c.now.Add(10*time.Second)
+		links.runUntil("the attempt ends", func() bool { return c.now.After(endTime) })
+		if c.isCommitted(record) {
+			return true
+		}
+		c.runFor(retryDelay)
+	}
+	return false
+}
+
+func TestDelayedRetryCommitsOnSlowLinks(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		require.True(t, startCluster(t, engine, 3).retryLargeRecord(30*time.Second))
+	})
+}
+
+func TestRetryAfterAMinuteCommitsOnSlowLinks(t *testing.T) {
+	isCommitted := startCluster(t, engines[0], 3).retryLargeRecord(time.Minute)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, isCommitted) })
 }

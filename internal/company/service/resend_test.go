@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/internal/company/service"
 )
 
 func TestOnlyALostRequestIsSentAgain(t *testing.T) {
@@ -111,6 +113,25 @@ func TestBusyFollowerSendsOneMessageForEachInterval(t *testing.T) {
 		for _, received := range answers {
 			require.Len(t, (<-received).Outcomes, 1)
 		}
+		time.Sleep(time.Second)
+	})
+}
+
+func TestLargeRetryOfAnAppliedRequestDoesNotWaitForTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t)
+		put := h.makePut(make([]byte, 1_000_000))
+		first := h.submit("a", put, time.Minute)
+		time.Sleep(time.Second)
+		h.commit(h.takeSent()...)
+		expected := <-first
+		require.False(t, expected.IsPending)
+		require.Equal(t, expected, <-h.submit("a", put, time.Minute))
+
+		conflicting := h.submit("a", h.makePut(make([]byte, 999_999)), time.Minute)
+		time.Sleep(time.Second)
+		h.commit(h.takeSent()...)
+		require.ErrorIs(t, (<-conflicting).err, service.ErrRequestConflict)
 		time.Sleep(time.Second)
 	})
 }

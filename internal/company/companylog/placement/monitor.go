@@ -83,7 +83,7 @@ type Report struct {
 	Condition
 	// SyncDelay is the duration of a sync. Jitter is what the sender's network adds to the lowest round trip.
 	SyncDelay, Jitter time.Duration
-	// LeaderProcessorDelay is the ProcessorDelay for which the sender recently gave up leadership, or zero.
+	// LeaderProcessorDelay is the delay of the processors or links for which the sender recently lost leadership, or zero.
 	LeaderProcessorDelay time.Duration
 	// TimerDelay is how late the sender's timers run, whatever the cause.
 	TimerDelay time.Duration

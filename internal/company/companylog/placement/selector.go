@@ -114,7 +114,7 @@ func CompareCandidates(a, b Assessment) int {
 	return cmp.Or(cmp.Compare(a.Defect, b.Defect), cmp.Compare(a.getCost(), b.getCost()))
 }
 
-// penalty is the processor delay that a node had when it last gave up leadership for being slow.
+// penalty is the delay that a node had when it last gave up leadership for being slow.
 type penalty struct {
 	delay, duration time.Duration
 	endTime         time.Time
@@ -122,12 +122,16 @@ type penalty struct {
 
 // RecordResignation tells the Monitor that its node follows a Decision.
 func (m *Monitor) RecordResignation(now time.Time) {
-	if m.own.ProcessorDelay < minDelayGain {
-		return
+	if m.own.ProcessorDelay >= minDelayGain {
+		m.StartPenalty(now, m.own.ProcessorDelay)
 	}
+}
+
+// StartPenalty makes the node report delay, which it had as the leader, for at least minPenaltyTime.
+func (m *Monitor) StartPenalty(now time.Time, delay time.Duration) {
 	duration := minPenaltyTime
 	if now.Sub(m.penalty.endTime) < maxPenaltyTime {
 		duration = min(2*m.penalty.duration, maxPenaltyTime)
 	}
-	m.penalty = penalty{m.own.ProcessorDelay, duration, now.Add(duration)}
+	m.penalty = penalty{delay, duration, now.Add(duration)}
 }
