@@ -14,7 +14,12 @@ const (
 	// maxConnectionCount applies to both listeners together.
 	maxConnectionCount = 16_384
 	// maxCallCount bounds the open gRPC streams and HTTP requests of authenticated clients.
-	maxCallCount = 65_536
+	maxCallCount = 16_384
+	// Beyond that limit, a call is admitted only on a connection without another. Some of those slots are for
+	// administrators alone.
+	firstCallSlotCount, adminCallSlotCount = 1024, 256
+	// openCallBytes is charged for the goroutines, contexts and ordinary headers of a call.
+	openCallBytes = 20 << 10
 	// minIdleDuration without a call lets a connection be closed for a new one. It covers a handshake.
 	minIdleDuration = time.Second
 )
@@ -31,8 +36,8 @@ func getConnectionLimit() int {
 // connectionTable bounds the clients' connections and calls. At its limit, a new connection replaces the one
 // that has been idle longest, or waits.
 type connectionTable struct {
-	slots    chan struct{}
-	received *receiveBudget
+	slots  chan struct{}
+	budget *memoryBudget
 
 	mutex     sync.Mutex
 	callCount int
@@ -40,8 +45,8 @@ type connectionTable struct {
 	idle list.List
 }
 
-func newConnectionTable(limit int, received *receiveBudget) *connectionTable {
-	return &connectionTable{slots: make(chan struct{}, limit), received: received}
+func newConnectionTable(limit int, budget *memoryBudget) *connectionTable {
+	return &connectionTable{slots: make(chan struct{}, limit), budget: budget}
 }
 
 // admit returns nil if stopped is closed before there is room for socket.
@@ -106,6 +111,9 @@ type connection struct {
 	// anonymousCount is the number of open HTTP requests that are not calls.
 	anonymousCount atomic.Int32
 
+	// arrivingHeaderBytes is the last charge to the budget's arrivingHeaders. It belongs to the reader.
+	arrivingHeaderBytes int
+
 	isClosed atomic.Bool
 	// The table's mutex guards these fields.
 	callCount   int
@@ -131,6 +139,7 @@ func (c *connection) Close() error {
 	}
 	err := c.Conn.Close()
 	<-c.table.slots
+	c.table.budget.arrivingHeaders.setCharge(c, 0)
 	c.table.mutex.Lock()
 	c.table.idle.Remove(c.idleElement)
 	c.table.mutex.Unlock()
@@ -151,12 +160,21 @@ func (c *connection) markIdleLocked() {
 }
 
 // beginCall counts an authenticated call until endCall, or refuses it.
-func (c *connection) beginCall() error {
+func (c *connection) beginCall(isAdmin bool) error {
 	table := c.table
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if table.callCount == maxCallCount {
+	closedSlotCount := 0
+	if c.callCount > 0 {
+		closedSlotCount = firstCallSlotCount + adminCallSlotCount
+	} else if !isAdmin {
+		closedSlotCount = adminCallSlotCount
+	}
+	if table.callCount+closedSlotCount >= maxCallCount+firstCallSlotCount+adminCallSlotCount {
 		return newOverloadError("concurrent calls", maxCallCount)
+	}
+	if !table.budget.shared.tryAcquire(openCallBytes, closedSlotCount*openCallBytes) {
+		return newOverloadError("bytes for open calls, pages, receipts and imports", sharedMemoryBytes)
 	}
 	table.callCount++
 	c.callCount++
@@ -167,6 +185,7 @@ func (c *connection) beginCall() error {
 func (c *connection) endCall() {
 	c.table.mutex.Lock()
 	defer c.table.mutex.Unlock()
+	c.table.budget.shared.release(openCallBytes)
 	c.table.callCount--
 	c.callCount--
 	if c.callCount == 0 && !c.isClosed.Load() {

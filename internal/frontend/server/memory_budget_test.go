@@ -96,7 +96,7 @@ func TestResponseHoldsMemoryUntilItIsSentOrAbandoned(t *testing.T) {
 func TestIdleConnectionsGiveWayToNewOnes(t *testing.T) {
 	const limit = 4
 	server := startTestServer(t, func(server *Server) {
-		server.connections = newConnectionTable(limit, server.budget.received)
+		server.connections = newConnectionTable(limit, server.budget)
 	})
 	watch, err := nerovav1.NewLedgerClient(server.openConnection(t)).Watch(server.ctx, &nerovav1.WatchRequest{})
 	require.NoError(t, err)
