@@ -1,0 +1,53 @@
+package intake
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/test/knownbug"
+)
+
+// measurePrivateLatency returns the highest latency of spaced private writes, in simulated time, while the agent
+// proposes blockBytes every 4 ms. Every commit takes 10 ms, so processors and disks add nothing.
+func measurePrivateLatency(t *testing.T, blockBytes int) (maxLatency time.Duration) {
+	type commit struct {
+		time       time.Time
+		hasPrivate bool
+	}
+	now, core := time.Unix(1_800_000_000, 0), &Core{RequestWindow: time.Hour}
+	core.SetLeader(now, true)
+	core.AllowFragments()
+	var commits []commit
+	var submitTime time.Time
+	for step := range 2000 {
+		now = now.Add(time.Millisecond)
+		for ; len(commits) > 0 && !commits[0].time.After(now); commits = commits[1:] {
+			core.HandleApplied(now)
+			if commits[0].hasPrivate {
+				maxLatency = max(maxLatency, now.Sub(submitTime))
+			}
+		}
+		if blockBytes > 0 && step%4 == 0 {
+			core.AddAgentRecord(make([]byte, blockBytes), true)
+		}
+		if step%101 == 0 {
+			submitTime = now
+			require.True(t, core.AddRequest(makeRequest(contract.Private, "booking", 0)))
+		}
+		if proposal, isDue := core.TakeProposal(now); isDue {
+			hasPrivate := bytes.Contains(proposal.Encode(now), []byte("booking"))
+			commits = append(commits, commit{now.Add(10 * time.Millisecond), hasPrivate})
+		}
+	}
+	require.Positive(t, maxLatency)
+	return maxLatency
+}
+
+func TestOtherCompaniesBlocksRaiseThePrivateLatencyByAtMostAFifth(t *testing.T) {
+	idleLatency, loadedLatency := measurePrivateLatency(t, 0), measurePrivateLatency(t, 30_000)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, loadedLatency, idleLatency*6/5) })
+}
