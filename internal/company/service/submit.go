@@ -12,8 +12,8 @@ import (
 // one, so that the caller can decode the next meanwhile.
 const maxInlineBytes = 16 << 10
 
-// minLookupBytes is the size from which a request is first looked up in this node's state. A retry is otherwise answered
-// only once its copy has passed through the log, which on slow links can exceed the client's timeout at every attempt.
+// minLookupBytes is the size from which a request is also looked up in this node's state. A retry otherwise waits for
+// its copy to pass through the log, which on slow links can exceed the client's timeout at every attempt.
 const minLookupBytes = 128 << 10
 
 // Submit starts a request. It returns a refusal, or calls done exactly once: with
