@@ -50,6 +50,8 @@ type runner struct {
 
 	containers        []*containerImport
 	containerByNumber map[string]*containerImport
+	// backupSize, unless nil, is the size of the shared chain in the earliest backup that the company has restored.
+	backupSize *uint64
 
 	// planMutex guards the memory that the present round's steps take, and the most that any round has reserved.
 	planMutex                    sync.Mutex
@@ -69,7 +71,7 @@ func Run(
 	response := &nerovav1.ImportResponse{}
 	err := node.Query(ctx, func(source *custodyquery.Source) (err error) {
 		response.NextContainer, err = r.findWaitingContainers(source)
-		return err
+		return cmp.Or(err, r.readBackupSize(source, rows))
 	})
 	if err != nil {
 		return nil, err

@@ -50,6 +50,9 @@ func (p *planner) isOldestNeeded(entry *custody.HistoryEntry) bool {
 	if position, err := ledger.ParsePosition(p.record.Position); err == nil && entry.Index > position.Index {
 		return false
 	}
+	if p.mayNeedLostRecord(entry.Index) {
+		return false
+	}
 	for _, record := range []*moveRecord{p.record, p.routeRecord} {
 		if record.exists() && !record.hasCommittedEntry() && entry.Output.Version > record.ContainerVersion {
 			return false

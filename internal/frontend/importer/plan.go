@@ -60,6 +60,17 @@ func (p *planner) planStep() (*step, error) {
 		return refusal, nil
 	}
 	move, isRecorded := p.findMove()
+	if move == nil {
+		switch lost, err := p.findEntryWithLostRecord(); {
+		case err != nil:
+			return nil, err
+		case p.batch == "":
+			move = lost
+		case lost != nil && !p.isRetry():
+			return refuse(codeAmbiguousRow, "the row equals the move %s, whose record a restore may have lost"+retryAdvice,
+				p.formatPosition(lost.Index)), nil
+		}
+	}
 	if doubt, err := p.describeRereadDoubt(move, isRecorded); err != nil {
 		return nil, err
 	} else if doubt != "" {

@@ -1,0 +1,71 @@
+package importer
+
+import (
+	"slices"
+
+	"github.com/nerova-freight/ledger/contract"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/company/custodyquery"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
+)
+
+// Only its private record identifies a CSV row without a time. A restore loses the records that followed its backup,
+// but not their shared entries, so an equal entry of that period stands in for the record.
+
+// readBackupSize sets backupSize, if the company has been restored and the request has a row without a time.
+func (r *runner) readBackupSize(source *custodyquery.Source, rows []*row) error {
+	starts := source.Query.GetProgress().GenerationStarts
+	if len(starts) < 2 || !slices.ContainsFunc(rows, (*row).isIdentifiedOnlyByRecord) {
+		return nil
+	}
+	opening, err := source.Query.GetEntry(contract.Private, starts[1])
+	r.backupSize = &opening.SharedSize
+	return err
+}
+
+func (r *row) isIdentifiedOnlyByRecord() bool {
+	return r.result == nil && !r.isDated() && r.Report == nil && r.Mode != importfile.ModeRegister
+}
+
+// mayNeedLostRecord reports whether the shared entry at index can be the statement's move, although no record says so.
+func (p *planner) mayNeedLostRecord(index uint64) bool {
+	return p.backupSize != nil && index >= *p.backupSize && p.isIdentifiedOnlyByRecord() && !p.record.hasCommittedEntry()
+}
+
+// findEntryWithLostRecord returns the newest entry that equals the statement and whose record a restore may have
+// lost, or nil. No entry shows its batch, so a row of a batch is compared only with the newest equal one.
+func (p *planner) findEntryWithLostRecord() (*custody.Record, error) {
+	source := *p.row
+	for index := range slices.Backward(p.dryRun.Projection.Records) {
+		entry := &p.dryRun.Projection.Records[index]
+		if !p.mayNeedLostRecord(entry.Index) {
+			break
+		}
+		source.event = entry.Operation.Event
+		if entry.Origin != p.company || entry.Output.Action == custody.ActionRegistered || !p.canBeMove(entry) ||
+			source.computeKey(KeyPrefix, p.Mode) != p.computeKey(KeyPrefix, p.Mode) {
+			continue
+		}
+		switch isLost, err := p.hasFormerSigningKey(entry); {
+		case err != nil:
+			return nil, err
+		case isLost:
+			return p.followAcceptance(entry), nil
+		case p.batch != "":
+			return nil, nil
+		}
+	}
+	return nil, nil
+}
+
+// hasFormerSigningKey reports whether the company sent entry with a key that it no longer uses. Each restore retires
+// the key, so no other entry precedes a restore.
+func (p *planner) hasFormerSigningKey(entry *custody.Record) (bool, error) {
+	config, err := p.source.GetConfig(entry.Index)
+	if err != nil {
+		return false, err
+	}
+	sender, present := config.GetMember(p.company), p.source.Clock.Config.GetMember(p.company)
+	return sender == nil || present == nil || !sender.SigningKey.Equal(present.SigningKey) ||
+		p.source.Query.IsKeyRetired(present.SigningKey), nil
+}

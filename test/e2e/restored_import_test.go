@@ -1,0 +1,66 @@
+package e2e_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/internal/testing/cluster"
+	"github.com/nerova-freight/ledger/test/clustertest"
+)
+
+func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
+	c := startTestCluster(t, cluster.Spec{CompanyCount: 4, NodeCount: 1}, useDefaultConfig)
+	company, receiver := c.Companies[0], c.Companies[1]
+	sender := c.clients[company]
+	returned, departed, earlier := clustertest.FormatContainerNumber(1), clustertest.FormatContainerNumber(2),
+		clustertest.FormatContainerNumber(3)
+	requireImport := func(request *nerovav1.ImportRequest, text, expected string) *nerovav1.ImportResult {
+		t.Helper()
+		request.File = []byte(text)
+		response, err := sender.Import(c.newContext(), request)
+		require.NoError(t, err)
+		require.Equal(t, expected, response.Rows[0].Status+" "+response.Rows[0].Code, response.Rows[0].Reason)
+		return response.Rows[0]
+	}
+	waitForEntry := func(reader *client.Client, position string) {
+		_, err := reader.GetEntry(c.newContext(), &nerovav1.GetEntryRequest{Position: position, MinimumPosition: position})
+		require.NoError(t, err)
+	}
+	formatHandoff := func(number string) string { return "container,to\n" + number + "," + receiver.Name + "\n" }
+	returnContainer := func(number, position string) string {
+		waitForEntry(c.clients[receiver], position)
+		return c.commit(c.clients[receiver], client.Handoff(&client.Custody{Container: number, To: company.Name}))[0].Position
+	}
+	for _, number := range []string{returned, departed, earlier} {
+		c.commit(sender, client.Register(&client.Custody{Container: number}))
+	}
+	position := c.commit(sender, client.Handoff(&client.Custody{Container: earlier, To: receiver.Name}))[0].Position
+	waitForEntry(sender, returnContainer(earlier, position))
+	// A private write shows how much of the shared chain the backup has.
+	c.commit(sender, client.Put("backup", nil))
+	gateOut := "container,event_type,booking\n" + departed + ",GTOT,B1\n"
+	c.restoreAfterWrites(func() {
+		requireImport(&nerovav1.ImportRequest{}, gateOut, "COMMITTED ")
+		handoff := requireImport(&nerovav1.ImportRequest{}, formatHandoff(returned), "COMMITTED ")
+		position = returnContainer(returned, handoff.Position)
+	})
+	c.startAndWaitUntilVoting(company.Nodes...)
+	sender = c.connect(company.Profile)
+	waitForEntry(sender, position)
+	requireImport(&nerovav1.ImportRequest{}, formatHandoff(returned), "REJECTED ambiguous_row")
+	c.approveNewKey()
+
+	requireImport(&nerovav1.ImportRequest{}, gateOut, "SKIPPED ")
+	requireImport(&nerovav1.ImportRequest{}, formatHandoff(earlier), "COMMITTED ")
+	requireImport(&nerovav1.ImportRequest{}, formatHandoff(returned), "REJECTED ambiguous_row")
+	requireImport(&nerovav1.ImportRequest{Batch: "second"}, formatHandoff(returned), "REJECTED ambiguous_row")
+	handoff := requireImport(&nerovav1.ImportRequest{Batch: "second", RetryRejected: true}, formatHandoff(returned),
+		"COMMITTED ")
+	waitForEntry(sender, returnContainer(returned, handoff.Position))
+	handoff = requireImport(&nerovav1.ImportRequest{Batch: "third"}, formatHandoff(returned), "COMMITTED ")
+	waitForEntry(sender, returnContainer(returned, handoff.Position))
+	requireImport(&nerovav1.ImportRequest{}, formatHandoff(returned), "REJECTED ambiguous_row")
+}
