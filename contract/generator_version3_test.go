@@ -162,6 +162,30 @@ func (g *generator) executeHoldCases(offerIndex uint64) {
 		Kind: custody.KindCorrect, Container: offeredContainer, Reference: departureIndex,
 		Proof: g.proveEntry(departureIndex), Event: movement.Event,
 	})
+	g.executeRestorableDepartureCases()
+}
+
+// executeRestorableDepartureCases covers the edits for which only the sender's node knows of a departure.
+func (g *generator) executeRestorableDepartureCases() {
+	execute := func(expectedCode, origin string, operation custody.Operation) uint64 {
+		operation.Container = "HELD1"
+		return g.requireCustodyCode(expectedCode, origin, operation)
+	}
+	event := custody.Event{Type: "GTIN", Time: custody.EventTime{UnixMilli: g.time}}
+	execute("", "company0", custody.Operation{Kind: custody.KindRegister, AsMarked: true})
+	g.requireCustodyCode("", "company1", custody.Operation{Kind: custody.KindAgree, Company: "company0"})
+	execute("", "company0", custody.Operation{Kind: custody.KindHandoff, Company: "company1"})
+	index := execute("", "company1", custody.Operation{Kind: custody.KindMovement, Event: event})
+	execute("", "company3", custody.Operation{Kind: custody.KindHold})
+	for _, expectedCode := range []string{custody.CodeOnHold, ""} {
+		mayRestore := expectedCode != ""
+		proposalIndex := execute("", "company1",
+			custody.Operation{Kind: custody.KindCorrect, Event: event, MayRestoreDeparture: mayRestore})
+		execute(expectedCode, "company0", custody.Operation{Kind: custody.KindConfirmCorrection, Reference: proposalIndex})
+		execute(expectedCode, "company1", custody.Operation{
+			Kind: custody.KindRetract, Reference: index, Proof: g.proveEntry(index), MayRestoreDeparture: mayRestore,
+		})
+	}
 }
 
 // executeLiveReportCases covers reports with details, and the corrections of a recent transfer.

@@ -21,6 +21,13 @@ that node, every election would need a majority plus one, and a company of three
 **With `fastbft` among four companies, a block from the future stalls the other three while one is down**
 (`TestThreeOfFourFastBFTMembersResumeAfterAClockIsCorrected`). One claim of such a block is either a lie or the only trace of a decision.
 Dropping it can fork the order, and accepting it lets one liar set the shared time. See [the engines](global-engines.md#what-went-wrong). `pbft` has no such wait.
+Even the proposer cannot withdraw its own vote: the silent company and one liar may have completed the quorum. No rule of execution helps, because
+the engines must agree on the block first. Only another protocol avoids the case, in which a block needs the signed times of f + 1 companies. That was not built.
+
+**A handoff commits after its deadline if an outage interrupts the votes** (`TestHandoffWithADeadlineIsDatedAfterAnOutageThatInterruptsItsVotes`).
+A quorum has executed the block in time and signed its outcomes, and those signatures are then lost. In another run one company receives them,
+acknowledges the handoff, and falls silent. The others see the same in both runs, so they cannot reject it in the first. A confirmation in a second block
+would have the same problem. The entry's time, which is what the deadline limits, precedes the deadline in both.
 
 **A history receipt claims a false time if the shared time and the issuing node's clock are both ahead**
 (`TestHistoryReceiptIsRefusedWhileTheSharedTimeAndTheNodeClockAreAhead`). The node's inputs and the receipt's bytes equal those of the later,
@@ -163,7 +170,12 @@ fix must first hear from a leader that has a majority without this node. That wa
 **A live report with a whole second and details can be repeated** (`TestLiveReportWithDetailsAndAWholeSecondIsNotRepeated`). The contract
 cannot tell it from another transfer of that second. Two attempts were undone: a nonce derived from the details
 [leaked them](bug-derived-nonce-leaks-details.md), and ignoring the details [rejected true transfers](bug-distinct-transfers-of-one-second-rejected.md).
-The sender's node could compare the details, but every dated handoff would then wait for a confirmed read of the shared state.
+A digest under the company's secret leaks too, as does anything that lets the contract compare. The contract is a function of public bytes, so any
+member can run it on a state in which a declined, rejected or reversed report stands. It then learns whether the next report has the same details,
+and a disclosure of one entry opens the other. Such a digest would also miss the other party's report of the transfer.
+That leaves the sender's node. We built a third attempt, in which each such handoff waits for a confirmed read of the history. The benchmark's handoffs
+have this form, and their p99 tripled (4 companies, 5,500 writes a second, a busy machine). The test still failed, because a node's bound ends at the
+commit time and so rejects no report from a clock that is ahead. A new field could lift that limit, but not the second round of consensus. We undid it.
 
 | Limit | The fix, and its cost |
 |---|---|

@@ -28,6 +28,8 @@ type Correction struct {
 	event publicEvent
 	// earliestTime is Operation.EarliestTime of a reversal.
 	earliestTime int64
+	// mayRestoreDeparture is Operation.MayRestoreDeparture of the proposal.
+	mayRestoreDeparture bool
 }
 
 // IsSuperseded reports whether the correction is a reversal, and the container has changed its holder since.
@@ -176,6 +178,7 @@ func (e *execution) proposeCorrection(corrected target) contract.Outcome {
 		Index: e.Index, HandoffIndex: corrected.index, Container: e.container.Number, Proposer: e.Origin,
 		Counterparty: counterparty, Reverse: operation.Reverse, Expiry: e.Time + CorrectionLifetime.Milliseconds(),
 		event: operation.getPublicEvent(), earliestTime: operation.EarliestTime,
+		mayRestoreDeparture: operation.MayRestoreDeparture,
 	}
 	correction.event.isUnknown = !e.isVersion2
 	e.storeCorrection(&correction)
@@ -249,7 +252,8 @@ func (e *execution) correctOwnEntry(corrected target) contract.Outcome {
 		if !corrected.isLateMovement && (isRetraction || event.time != 0) {
 			e.forgetAmendedTimes(corrected.index, event)
 		}
-		isDeparture := event.isDeparture() || (isMovement && canRestoreDeparture && container.flags.has(flagWasOutside))
+		isDeparture := event.isDeparture() || operation.MayRestoreDeparture ||
+			(isMovement && canRestoreDeparture && container.flags.has(flagWasOutside))
 		if outcome := e.amendCustody(moveIndex, event, isDeparture); !outcome.IsCommitted() {
 			return outcome
 		}
@@ -326,7 +330,8 @@ func (e *execution) confirmCorrection(correction *Correction) contract.Outcome {
 		e.forgetAmendedTimes(index, event)
 		e.correctLiveReports(index, event)
 	}
-	if outcome := e.amendCustody(index, event, event.isDeparture()); !outcome.IsCommitted() {
+	isDeparture := event.isDeparture() || correction.mayRestoreDeparture
+	if outcome := e.amendCustody(index, event, isDeparture); !outcome.IsCommitted() {
 		return outcome
 	}
 	if e.isVersion2 && (e.Origin == e.container.Holder || correction.Proposer == e.container.Holder) {
@@ -366,7 +371,8 @@ func (e *execution) reverseTransfer(correction *Correction) contract.Outcome {
 	return e.commit(ActionReversed)
 }
 
-// encodeCorrection returns rowFormat1 and the fields in order. The last two are left out if the event is unknown.
+// encodeCorrection returns rowFormat1 and the fields in order. The last three are left out if the event is unknown,
+// and the last one if it is false.
 func encodeCorrection(correction *Correction) []byte {
 	buffer := codec.AppendUint(codec.AppendUint([]byte{rowFormat1}, correction.Index), correction.HandoffIndex)
 	buffer = codec.AppendString(codec.AppendString(buffer, correction.Container), correction.Proposer)
@@ -375,7 +381,11 @@ func encodeCorrection(correction *Correction) []byte {
 	if correction.event.isUnknown {
 		return buffer
 	}
-	return codec.AppendInt(appendPublicEvent(buffer, correction.event), correction.earliestTime)
+	buffer = codec.AppendInt(appendPublicEvent(buffer, correction.event), correction.earliestTime)
+	if correction.mayRestoreDeparture {
+		return codec.AppendBool(buffer, true)
+	}
+	return buffer
 }
 
 func decodeCorrection(value []byte) (Correction, error) {
@@ -389,6 +399,7 @@ func decodeCorrection(value []byte) (Correction, error) {
 	if reader.Len() > 0 {
 		correction.event = readPublicEvent(reader)
 		correction.earliestTime = reader.ReadInt()
+		correction.mayRestoreDeparture = reader.Len() > 0 && reader.ReadBool()
 	}
 	return correction, reader.Finish()
 }

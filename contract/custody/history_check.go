@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"github.com/nerova-freight/ledger/consortium"
 )
 
 // The sender's node makes these checks, because they need entries that the contract cannot read.
@@ -13,6 +15,13 @@ import (
 // after an undated transfer, and for a move that is not later than the last one.
 func (c *Container) MayAdmitStaleEvent(eventTime int64) bool {
 	return c.IsAfterReversal() || c.earliestSecond > c.latestSecond || convertToSecond(eventTime) <= c.latestSecond
+}
+
+// MayHaveTransferAt reports whether a recorded transfer can have eventTime although the row's latest move is earlier.
+// The clocks of a round can lag behind that transfer's, and an edit or a claimed future time lowers the row's time.
+func (c *Container) MayHaveTransferAt(eventTime int64) bool {
+	return c.Version > 1 && (c.flags.has(flagAmended) || c.latestSecond == 0 ||
+		eventTime <= convertToMilli(c.latestSecond+1)+liveReportSpan.Milliseconds())
 }
 
 // FindStaleBound returns an Operation.EarliestTime that rejects the dated move operation of origin, if it happened
@@ -60,6 +69,42 @@ func (p *Projection) hasTransfer(giver, receiver string, event *Event) bool {
 	})
 }
 
+// AcceptsSeparateRequest reports whether transfer, of the container number, accepts a request that is an event of its
+// own. Their times decide which of the two, or which movement, is the current move.
+func (r *HistoryReader) AcceptsSeparateRequest(number string, transfer *HistoryEntry) (bool, error) {
+	if transfer.Output.Action != ActionAccepted || transfer.Origin == transfer.Output.Holder {
+		return false, nil
+	}
+	request, err := readHistoryEntry(r.ReadEntry, number, transfer.Output.Reference)
+	return areSeparateEvents(request.Operation.Event.Type, transfer.Operation.Event.Type), err
+}
+
+// ListUnflaggedDepartures returns the indexes of the departures in the holder's custody, if its row shows none because
+// rule version 2 recorded them.
+func (r *HistoryReader) ListUnflaggedDepartures(container *Container) (indexes []uint64, err error) {
+	if container.flags.has(flagWasOutside) || IsForecastIndex(container.HolderIndex) {
+		return nil, nil
+	}
+	config, err := r.GetConfig(container.HolderIndex)
+	if err != nil || config.HasRuleVersion(consortium.RuleVersion3) {
+		return nil, err
+	}
+	projection, err := r.project(container.Number, container.LastIndex, math.MaxInt64, newTenureSearch(math.MaxInt64, 0))
+	if err != nil || len(projection.tenures) == 0 {
+		return nil, err
+	}
+	present := &projection.tenures[len(projection.tenures)-1]
+	arrival := []*Record{present.holderChange, projection.findSeparateRequest(present.holderChange)}
+	for _, move := range slices.Concat(arrival, present.movements) {
+		if move != nil && move.IsEffective && move.isDeparture() {
+			indexes = append(indexes, move.Index)
+		}
+	}
+	return indexes, nil
+}
+
+func (r *Record) isDeparture() bool { return r.OutsideParty.IsPresent || isDepartureType(r.Event.Type) }
+
 // RestoresDeparture reports whether the holder's correction or retraction of its own movement would make another
 // departure the current move.
 func (r *HistoryReader) RestoresDeparture(container *Container, operation *Operation) (bool, error) {
@@ -77,6 +122,5 @@ func (r *HistoryReader) RestoresDeparture(container *Container, operation *Opera
 	previous, _ := before.FindCustody(math.MaxInt64)
 	next, _ := before.addEntry(edit, r.Clock).FindCustody(math.MaxInt64)
 	move := cmp.Or(next.LatestMove, &Record{})
-	return move.Index != cmp.Or(previous.LatestMove, move).Index &&
-		(move.OutsideParty.IsPresent || isDepartureType(move.Event.Type)), nil
+	return move.Index != cmp.Or(previous.LatestMove, move).Index && move.isDeparture(), nil
 }

@@ -94,8 +94,10 @@ const (
 	hasPrefixOwnerOmitted
 	hasTransferDistance
 	hasAnswersOffer
+	hasRestorableDeparture
 
-	version3Bits = hasRejectionExpected | hasPrefixOwnerOmitted | hasTransferDistance | hasAnswersOffer
+	version3Bits = hasRejectionExpected | hasPrefixOwnerOmitted | hasTransferDistance | hasAnswersOffer |
+		hasRestorableDeparture
 )
 
 // fieldNames lists the fields in the order of their presence bits.
@@ -103,6 +105,7 @@ var fieldNames = []string{
 	"container", "company", "expected version", "event", "deadline", "offer expiry", "reference", "as marked",
 	"reverse", "immediate", "hold scope", "receiver reports", "clear fields", "earliest time", "proof",
 	"readers or visibility", "rejection expected", "prefix owner omitted", "transfer distance", "answers offer",
+	"may restore departure",
 }
 
 const (
@@ -209,6 +212,9 @@ type Operation struct {
 	// AnswersOffer means that the node has set Company to the holder whose offer the operation answers. It must then not
 	// answer a request of Company, even if the sender has become the holder.
 	AnswersOffer bool
+	// MayRestoreDeparture means that a new time or a retraction could make a departure the current move, although the
+	// container's row does not show that. A hold then blocks it.
+	MayRestoreDeparture bool
 }
 
 // HasThirdPartyOwner reports whether the prefix of the container is reserved for neither sender nor Company.
@@ -310,7 +316,8 @@ func (o *Operation) getPresenceBits() uint64 {
 		selectBit(len(o.Proof) > 0, hasProof) |
 		selectBit(len(o.Readers) > 0 || o.Visibility != VisibilityInvolved, hasAudience) |
 		selectBit(o.IsRejectionExpected, hasRejectionExpected) | selectBit(o.OmitsPrefixOwner, hasPrefixOwnerOmitted) |
-		selectBit(o.TransferDistance != 0, hasTransferDistance) | selectBit(o.AnswersOffer, hasAnswersOffer)
+		selectBit(o.TransferDistance != 0, hasTransferDistance) | selectBit(o.AnswersOffer, hasAnswersOffer) |
+		selectBit(o.MayRestoreDeparture, hasRestorableDeparture)
 }
 
 // getAllowedBits returns the fields that the kind takes under ruleVersion.
@@ -326,8 +333,12 @@ func (k Kind) getAllowedBits(ruleVersion int) uint64 {
 	if ruleVersion >= consortium.RuleVersion3 && allowed&hasEvent != 0 {
 		allowed |= hasRejectionExpected | hasPrefixOwnerOmitted
 		switch k {
-		case KindMovement, KindCorrect:
+		case KindMovement:
 			allowed |= hasTransferDistance
+		case KindCorrect:
+			allowed |= hasTransferDistance | hasRestorableDeparture
+		case KindRetract:
+			allowed |= hasRestorableDeparture
 		case KindAccept:
 			allowed |= hasProof | hasAnswersOffer
 		case KindDecline:

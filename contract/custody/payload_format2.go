@@ -198,7 +198,7 @@ func (o *Operation) readArguments(reader *codec.Reader, bits uint64, numberBuffe
 		o.TransferDistance = reader.ReadUint()
 	}
 	o.IsRejectionExpected, o.OmitsPrefixOwner = bits&hasRejectionExpected != 0, bits&hasPrefixOwnerOmitted != 0
-	o.AnswersOffer = bits&hasAnswersOffer != 0
+	o.AnswersOffer, o.MayRestoreDeparture = bits&hasAnswersOffer != 0, bits&hasRestorableDeparture != 0
 	if bits&hasHoldScope != 0 {
 		o.HoldScope = HoldAll
 	}

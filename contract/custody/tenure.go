@@ -116,12 +116,20 @@ func (p *Projection) annulTenures(annulment *Record) {
 
 func (t *tenure) isAnnulment() bool { return t.holderChange.Output.Action == ActionAnnulled }
 
+// findSeparateRequest is findSeparateOffer for a request only.
+func (p *Projection) findSeparateRequest(transfer *Record) *Record {
+	if request := p.findSeparateOffer(transfer); request != nil && request.Origin == transfer.Output.Holder {
+		return request
+	}
+	return nil
+}
+
 // findLatestMove returns the latest move at unixMilli. As in the container table, movements are compared by the
 // second, and then by their order in the chain.
 func (p *Projection) findLatestMove(t *tenure, unixMilli int64) *Record {
 	latest, latestSecond := t.holderChange, uint32(0)
 	// The receiver's own event follows the giver's, in whichever order they were reported, unless their times differ.
-	if request := p.findSeparateOffer(latest); request != nil && request.Origin == latest.Output.Holder {
+	if request := p.findSeparateRequest(latest); request != nil {
 		switch requestTime := request.GetEffectiveTime(); {
 		case request.Event.Time.IsZero() || latest.Event.Time.IsZero():
 			latest = request

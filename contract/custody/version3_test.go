@@ -42,6 +42,17 @@ var version3Fixes = map[string]func(s scenario) expectation{
 		s.commit(carrier, s.newCorrection(index, Event{Type: "GTIN"}))
 		return expectation{CodeOnHold, carrier, s.newRetraction(index)}
 	},
+	"new time of an accepted request restores a departure under a hold": func(s scenario) expectation {
+		s.commit(insurer, Operation{Kind: KindReceive, Event: Event{Type: "GTIN", Time: s.newDatedEvent(2).Time}})
+		s.commit(carrier, Operation{
+			Kind: KindAccept, Company: insurer, Event: Event{Type: "GTOT", Time: s.newDatedEvent(3).Time},
+		})
+		s.commit(customs, Operation{Kind: KindHold})
+		correction := s.newCorrection(0, s.newDatedEvent(1))
+		correction.MayRestoreDeparture = s.Config.HasRuleVersion(consortium.RuleVersion3)
+		index, _ := s.commit(insurer, correction)
+		return expectation{CodeOnHold, carrier, Operation{Kind: KindConfirmCorrection, Reference: index}}
+	},
 	"request is accepted during an open offer": func(s scenario) expectation {
 		s.commit(port, Operation{Kind: KindReceive})
 		s.commit(carrier, newHandoff(insurer, Event{}))

@@ -21,6 +21,8 @@ type pass struct {
 	query    *replica.Query
 	forecast *custody.Forecast
 	now      time.Time
+	// unflaggedDepartures caches ListUnflaggedDepartures by the container's HolderIndex.
+	unflaggedDepartures map[uint64][]uint64
 }
 
 func (p *pass) hasRuleVersion3() bool {
@@ -141,7 +143,8 @@ func (p *pass) setEarliestTime(operation *custody.Operation, container *custody.
 	if operation.Reverse || ((isMove || isNewTime) && mayLackBound && !container.HasEarliestTime(clock)) {
 		operation.EarliestTime, err = p.forecast.FindEarliestTime(container, operation.Reverse)
 	}
-	if err == nil && isMove && container.MayAdmitStaleEvent(eventTime.UnixMilli) {
+	mayRepeat := operation.Kind != custody.KindMovement && container.MayHaveTransferAt(eventTime.UnixMilli)
+	if err == nil && isMove && (mayRepeat || container.MayAdmitStaleEvent(eventTime.UnixMilli)) {
 		var bound int64
 		bound, err = p.forecast.FindStaleBound(container, p.Opener.Company, operation)
 		operation.EarliestTime = max(operation.EarliestTime, bound)
@@ -177,7 +180,7 @@ func (p *pass) prepareLateMovement(ctx context.Context, next *item, container *c
 func (p *pass) prepareCorrection(ctx context.Context, next *item, container *custody.Container) error {
 	operation := &next.operation
 	index := cmp.Or(operation.Reference, container.TransferIndex)
-	if index == 0 || (operation.Reference == 0 && !needsSealing(operation)) {
+	if index == 0 || (operation.Reference == 0 && !needsSealing(operation) && operation.Event.Time.IsZero()) {
 		return nil
 	}
 	stored, err := p.forecast.ReadEntry(index)
@@ -188,8 +191,15 @@ func (p *pass) prepareCorrection(ctx context.Context, next *item, container *cus
 		return err
 	}
 	target, _ := custody.DecodeHistoryEntry(index, &stored)
-	isParty := target.Origin == p.Opener.Company || target.GetOtherParty() == p.Opener.Company
-	if isParty && target.Operation.Container == container.Number && needsSealing(operation) {
+	isParty := (target.Origin == p.Opener.Company || target.GetOtherParty() == p.Opener.Company) &&
+		target.Operation.Container == container.Number
+	if isParty && p.hasRuleVersion3() {
+		operation.MayRestoreDeparture, err = p.mayRestoreDeparture(operation, container, &target)
+		if err = ignoreLongHistory(err); err != nil {
+			return err
+		}
+	}
+	if isParty && needsSealing(operation) {
 		// The readers are those of this entry, so the correction must not apply to a later transfer.
 		// One of the same request has no index yet, and can still be rejected.
 		switch {
@@ -212,10 +222,36 @@ func (p *pass) prepareCorrection(ctx context.Context, next *item, container *cus
 		return err
 	}
 	isForbidden, err := p.isForbiddenCorrection(operation, container)
-	if isForbidden {
+	if isForbidden && !operation.Reverse && p.hasRuleVersion3() {
+		operation.MayRestoreDeparture = true
+	} else if isForbidden {
 		operation.Proof = nil // The contract then rejects it.
 	}
 	return ignoreLongHistory(err)
+}
+
+// mayRestoreDeparture returns custody.Operation.MayRestoreDeparture for operation, which concerns target. It is
+// independent of the open holds and of the current move, because a hold or another edit can overtake operation.
+func (p *pass) mayRestoreDeparture(
+	operation *custody.Operation, container *custody.Container, target *custody.HistoryEntry,
+) (bool, error) {
+	isNewTime := operation.Kind == custody.KindCorrect && !operation.Event.Time.IsZero()
+	if target.Output.Action != custody.ActionMoved {
+		if !isNewTime {
+			return false, nil
+		}
+		return p.forecast.AcceptsSeparateRequest(container.Number, target)
+	}
+	if target.Index < container.HolderIndex || (!isNewTime && operation.Kind != custody.KindRetract) {
+		return false, nil
+	}
+	departures, isCached := p.unflaggedDepartures[container.HolderIndex]
+	var err error
+	if !isCached {
+		departures, err = p.forecast.ListUnflaggedDepartures(container)
+		p.unflaggedDepartures[container.HolderIndex] = departures
+	}
+	return len(departures) > 0 && (isNewTime || !slices.Contains(departures, target.Index)), err
 }
 
 // isForbiddenCorrection reports whether operation breaks a rule that the contract cannot check: it reverses a transfer

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -286,6 +287,33 @@ var preparationCases = map[string]func(s *scenario){
 		s.reject(custody.CodeStaleEvent, port, client.Receive(&client.Custody{EventTime: formatDay(1)}))
 		s.commit(carrier, newHandoff(port, 1+3*minute))
 	},
+	"repeated report after a round with slower clocks": func(s *scenario) {
+		const minute = 1.0 / 24 / 60
+		s.startAtPort()
+		s.commit(port, newHandoff(customs, 1-8*minute))
+		s.commit(customs, newHandoff(carrier, 1-16*minute))
+		s.reject(custody.CodeStaleEvent, carrier, newHandoff(port, 1))
+		s.commit(carrier, newMovement("INSP", 1-17*minute))
+		s.reject(custody.CodeStaleEvent, carrier, newHandoff(port, 1))
+		s.commit(carrier, newHandoff(port, 1+minute))
+	},
+	"repeated report after a round and an edit": func(s *scenario) {
+		const minute = 1.0 / 24 / 60
+		s.startAtPort()
+		movement := s.commit(port, newMovement("INSP", 1+minute))
+		s.commit(port, newHandoff(customs, 1+3*minute))
+		s.commit(customs, newHandoff(carrier, 1+6*minute))
+		for _, edit := range []*nerovav1.Transaction{
+			client.Correct(&client.Custody{Reference: movement.Position, EventTime: formatDay(1 + 2*minute)}),
+			client.Retract(&client.Custody{Reference: movement.Position}),
+		} {
+			s.commit(port, edit)
+			s.reject(custody.CodeStaleEvent, carrier, newHandoff(port, 1))
+			s.commit(carrier, newMovement("INSP", 1-minute))
+			s.reject(custody.CodeStaleEvent, carrier, newHandoff(port, 1))
+		}
+		s.commit(carrier, newHandoff(port, 1+7*minute))
+	},
 	"request is not accepted during an open offer": func(s *scenario) {
 		s.startAtPort()
 		s.commit(customs, client.Receive(&client.Custody{}))
@@ -302,6 +330,13 @@ var preparationCases = map[string]func(s *scenario){
 		s.reject(code, port, client.Retract(&client.Custody{Reference: gateIn.Position}))
 		s.reject(code, port, client.Correct(&client.Custody{Reference: gateIn.Position, EventTime: formatDay(2)}))
 		s.commit(port, newSealCorrection(gateIn.Position), client.Retract(&client.Custody{Reference: gateOut.Position}))
+	},
+	"retraction of a departure restores no other under a hold": func(s *scenario) {
+		s.startAtPort()
+		gateOut := s.commit(port, newMovement("LOAD", 2), newMovement("GTOT", 3))
+		s.commit(customs, client.Hold(&client.Custody{}))
+		code := map[int]string{2: custody.CodeNotCorrectable, 3: custody.CodeOnHold}[s.ruleVersion]
+		s.reject(code, port, client.Retract(&client.Custody{Reference: gateOut.Position}))
 	},
 }
 
@@ -346,6 +381,32 @@ var version3Cases = map[string]func(s *scenario){
 		s.reject(custody.CodeNotCorrectable, port, client.Correct(&client.Custody{Reverse: true, Reference: first.Position}))
 		s.reverse(port, carrier, third.Position)
 	},
+	"new time of an accepted request restores no departure under a hold": func(s *scenario) {
+		s.acceptRequestAfterItsGateOut()
+		var proposals []string
+		for _, fields := range []*client.Custody{
+			{EventTime: formatDay(4)}, {EventType: "GTIN", EventTime: formatDay(1.5)}, {Remark: "dent"},
+		} {
+			proposals = append(proposals, s.commit(port, client.Correct(fields)).Position)
+		}
+		confirm := func(index int) *nerovav1.Transaction {
+			return client.ConfirmCorrection(&client.Custody{Reference: proposals[index]})
+		}
+		s.commit(customs, client.Hold(&client.Custody{}))
+		s.reject(custody.CodeOnHold, rival, confirm(0))
+		s.reject(custody.CodeOnHold, rival, confirm(1))
+		s.commit(rival, confirm(2))
+		s.commit(customs, client.Release(&client.Custody{}))
+		s.commit(rival, confirm(0))
+	},
+	"new time of an accepted offer commits under a hold": func(s *scenario) {
+		s.commit(port, client.Register(&client.Custody{}),
+			client.Handoff(&client.Custody{To: rival, EventType: "GTOT", EventTime: formatDay(2)}))
+		s.commit(rival, client.Accept(&client.Custody{EventType: "GTIN", EventTime: formatDay(3)}))
+		s.commit(customs, client.Hold(&client.Custody{}))
+		proposal := s.commit(port, client.Correct(&client.Custody{EventTime: formatDay(4)}))
+		s.commit(rival, client.ConfirmCorrection(&client.Custody{Reference: proposal.Position}))
+	},
 	"history bounds the moves after a retraction": func(s *scenario) {
 		s.startAtPort()
 		s.commit(port, newMovement("GTIN", 3))
@@ -370,6 +431,38 @@ func TestOperationsArePreparedForTheStateInWhichTheyRun(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestHoldCoversADepartureOfRuleVersion2AfterTheUpgrade(t *testing.T) {
+	newScenario := startConsortium(t, consortium.RuleVersion2)
+	departed, arrived := newScenario(t), newScenario(t)
+	departed.startAtPort()
+	arrived.startAtPort()
+	gateOut := departed.commit(port, newMovement("GTOT", 2))
+	for _, company := range departed.Companies[:3] {
+		clustertest.RunCommand(t, departed.Cluster, "governance", "upgrade-rules", "--profile", company.ProfileFile)
+	}
+	require.Eventually(t, func() bool {
+		shown := clustertest.RunCommand(t, departed.Cluster, "governance", "show",
+			"--profile", departed.Companies[slices.Index(companies, port)].ProfileFile)
+		return strings.Contains(shown, "Rule version 3")
+	}, clustertest.Timeout, 100*time.Millisecond)
+
+	// This retraction alone restores nothing, but it could commit together with that of the later arrival.
+	for s, expectedCode := range map[*scenario]string{departed: custody.CodeOnHold, arrived: ""} {
+		gateIn := s.commit(port, newMovement("GTIN", 3))
+		s.commit(port, newMovement("DROP", 4))
+		s.commit(customs, client.Hold(&client.Custody{}))
+		s.reject(expectedCode, port, client.Retract(&client.Custody{Reference: gateIn.Position}))
+	}
+	departed.commit(port, client.Retract(&client.Custody{Reference: gateOut.Position}))
+}
+
+// acceptRequestAfterItsGateOut moves the container from rival to port, whose gate-in is the current move.
+func (s *scenario) acceptRequestAfterItsGateOut() {
+	s.commit(rival, client.Register(&client.Custody{EventTime: formatDay(1)}))
+	s.commit(port, client.Receive(&client.Custody{EventType: "GTIN", EventTime: formatDay(3)}))
+	s.commit(rival, client.Accept(&client.Custody{Company: port, EventType: "GTOT", EventTime: formatDay(2)}))
 }
 
 // formatLiveTime returns a time that is offset after a whole second of the next minutes. The node reads no history for

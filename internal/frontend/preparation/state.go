@@ -100,7 +100,7 @@ func (p *Preparer) readState(ctx context.Context, r *backgroundRequest) ([]item,
 				// The confirmation has just shown the shared time, which the node's own clock may miss.
 				forecast.Clock.Time = new(query.GetProgress()).GetPresentSharedTime()
 			}
-			err := (&pass{p, query, forecast, r.arrivalTime}).completeItems(ctx, items)
+			err := (&pass{p, query, forecast, r.arrivalTime, map[uint64][]uint64{}}).completeItems(ctx, items)
 			requiredSize = query.GetProgress().Applied.Size
 			return err
 		})
