@@ -56,6 +56,11 @@ seal publishes the rate, so we reject the rows below any word in that column. We
 the form of the group line `Vessel,ANNA`. Otherwise nearly every label would stop the rest of its file. Five sets of heuristics on the values' formats
 each failed one way or the other.
 
+**A change to a cancelled time restores the cancelled move** (`TestChangeOfAReissueToTheCancelledTimeMovesNothingTwice`). A reissue for another time
+has its own record, and the change has the key of the cancelled one. We built a rule that gives such a change to the later original with the same document
+number, and ran generated messages against it. Two records then had one time, and importing the cancellation again retracted the only move, in 4 of 14 seeds.
+A fix can exist: the cancelled move and its reissue need one record, whatever their times.
+
 **An early change can be that of another move** (`TestEarlyChangeLeavesAnotherMoveAlone`). The gate-out G1 is at 08:00, and the change G2 says
 15:00. One sender numbers every message anew, and has corrected the time. Another keeps a move's number, and the original of its second gate-out
 is delayed. The bytes are equal, and waiting would hold the first sender's changes for good. We apply the change, and reject the original that
