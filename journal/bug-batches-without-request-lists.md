@@ -6,13 +6,15 @@
 
 **Cause:** Lists also needed version 4 of the rules of apply, which a company does not activate while one of its nodes is down.
 Separately, a company that restored a backup of rule version 2 created batches without lists until it had caught up.
+A batch that was pending at the upgrade had none either, since a second variant under one key was evidence against the company.
 
-**Fix:** Lists depend on the consortium's rule version alone, since a node of an earlier release stops where version 3 starts. When an
-epoch replaces a company's signing key, as it does after every restore, the batches in its outbox gain their lists.
+**Fix:** Lists depend on the consortium's rule version alone, since a node of an earlier release stops where version 3 starts. Under that version,
+the statement of every batch has the view 1 instead of 0. An earlier signature is then neither valid nor evidence, so all batches of the outbox
+gain their lists at the upgrade. A separate statement only for batches with lists was rejected, because a faulty company could then sign two
+valid variants of each batch without evidence. The cost is a signed format that depends on the rule version.
 
-**Still open:** A batch that is pending at the upgrade, or that a lagging company creates before it reaches the upgrade, has no list. The company
-may have signed it, and a second variant under the same key is evidence against it. A separate kind of statement for batches with lists was
-rejected, because a faulty company could then sign two variants of each batch without evidence.
+**Still open:** Rules of apply before version 4 can form a batch whose list would exceed 256 KiB, which takes about 7,000 requests with UUIDs in
+one log entry. If it is pending at the upgrade, it gains no list. Dividing it would renumber the later batches, whose anchors are in the private chain.
 
-**Tests:** `TestRequestListNeedsNoActivationRecord`, `TestBatchGainsItsRequestListOnlyWithANewSigningKey`, and
-`TestBatchThatIsPendingAtTheUpgradeHasARequestList`, which is expected to fail.
+**Tests:** `TestRequestListNeedsNoActivationRecord`, `TestBatchThatIsPendingAtTheUpgradeHasARequestList`,
+`TestRestoredCompanyGivesItsBatchesRequestListsAtTheUpgrade`. `TestPendingBatchOfEarlierRulesOfApplyHasARequestListWhateverItsSize` is expected to fail.

@@ -16,11 +16,11 @@ The linked private writes of such a request run if its retry, or the backup, had
 private write, and a retry reports `lost_in_restore` for them.
 
 Keyed hashes were rejected. They are no smaller, a hashed UUIDv7 has no date by which to expire, and every lookup would need a second key.
-The list is fixed when the batch is created, since a signature holds in every epoch of its key.
+The list is fixed when the batch is created, or [at the upgrade](bug-batches-without-request-lists.md), since a signature holds in every epoch of its key.
 
 **Cost:** The list is in the shared chain of every company for good, and does not compress. It takes 36 bytes for each request with a
 UUID, or 20 plus the length of another id, 17 to 34 more for each batch, and 3 for each part of 192 bytes. At 4,000 requests a second that is at least 4.5 TB a year. The
 SDK's automatic batches share one id among many transactions. Other companies see the list's length in steps of 16 bytes.
-Batches from before rule version 3 have no list, so their ids stay lost.
+Batches that commit before rule version 3 have no list, so their ids stay lost.
 
 **Tests:** `TestRestoreRecognizesTheSharedRequestsThatFollowedTheBackup`, and `internal/company/replica/request_list_test.go`.

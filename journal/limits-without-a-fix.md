@@ -41,9 +41,6 @@ node holds a second result, and the promise that a majority keeps committing obl
 **A restore loses the private writes that followed the backup** (`TestRestoreKeepsThePrivateWritesThatFollowedTheBackup`). No other company
 may hold them, so no copy exists. The brief promises durability only while a majority survives.
 
-**A batch from before the upgrade to rule version 3 has no request list** (`TestBatchThatIsPendingAtTheUpgradeHasARequestList`).
-See [why it cannot gain one](bug-batches-without-request-lists.md). A later batch could carry its ids; that was not built.
-
 **A batch that an earlier release renumbered runs again after a second restore** (`TestRestoreRecognizesABatchThatRuleVersion2HasRenumbered`).
 Take a backup with a pending batch. In one run, the lost generation gave it a new number and anchor, and it committed. In another, it never
 left the outbox, and a different request with equal transactions committed. The new anchor is a salted hash of private entries that are lost,
@@ -166,6 +163,9 @@ wrote only the current records into a new ledger. It rejoined, but lost all hist
 contracts, and is not included. `backup create` now [keeps the earlier backup](bug-backup-of-abandoned-entries-replaces-usable-one.md).
 
 ## Open, with a fix that was not made
+
+**An oversized batch that is pending at the upgrade has no request list** (`TestPendingBatchOfEarlierRulesOfApplyHasARequestListWhateverItsSize`).
+[Every other one gains its list](bug-batches-without-request-lists.md). This one would need a list above the limit of every batch, which was not built.
 
 **An unreadable newest log file keeps its node down** (`TestUnreadableNewestSegmentIsRepaired`). Older and free files are
 [skipped](bug-unreadable-log-file-is-never-repaired.md). The newest holds the node's vote and last acknowledgements, so without it the log must

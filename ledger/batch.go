@@ -114,15 +114,23 @@ func (b *Batch) appendSignedFields(buffer []byte) []byte {
 	return codec.AppendString(b.appendFields(buffer, requestListBatchVersion), b.RequestList)
 }
 
-// ComputeStatement returns what the origin signs. Its digest covers the
-// encoded batch up to the signature, then the body.
-func (b *Batch) ComputeStatement() consortium.Statement {
-	statement := consortium.Statement{Kind: consortium.KindBatch, Slot: b.Number}
+// ComputeStatement returns what the origin signs in an epoch with config. Its View changes at rule version 3, so that
+// a pending batch can gain its RequestList: the earlier signature is then neither valid nor evidence.
+func (b *Batch) ComputeStatement(config *consortium.Config) consortium.Statement {
+	statement := consortium.Statement{Kind: consortium.KindBatch, Slot: b.Number, Digest: b.ComputeDigest()}
+	if config.HasRuleVersion(consortium.RuleVersion3) {
+		statement.View = 1
+	}
+	return statement
+}
+
+// ComputeDigest hashes the encoded batch up to the signature, then the body.
+func (b *Batch) ComputeDigest() (digest Hash) {
 	hasher := sha256.New()
 	hasher.Write(b.appendSignedFields(make([]byte, 0, 96+len(b.RequestList))))
 	hasher.Write(b.Body)
-	hasher.Sum(statement.Digest[:0])
-	return statement
+	hasher.Sum(digest[:0])
+	return digest
 }
 
 // IsAllowedBy reports whether the rule version of config has the batch's format.
@@ -132,7 +140,7 @@ func (b *Batch) IsAllowedBy(config *consortium.Config) bool {
 
 // Verify reports whether the batch's origin is in keyring and signed it.
 func (b *Batch) Verify(keyring *consortium.Keyring) bool {
-	return keyring.Verify(keyring.Config.FindMember(b.Origin), b.ComputeStatement(), b.Signature)
+	return keyring.Verify(keyring.Config.FindMember(b.Origin), b.ComputeStatement(keyring.Config), b.Signature)
 }
 
 func appendBatchHeader(buffer []byte, header BatchHeader) []byte {

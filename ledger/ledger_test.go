@@ -17,7 +17,7 @@ func makeBatch() ledger.Batch {
 		BatchHeader: ledger.BatchHeader{Origin: "company1", Number: 7, Anchor: ledger.Hash{1}, TransactionCount: 1},
 		Body:        ledger.AppendTransaction(nil, ledger.Transaction{Contract: "custody", Payload: []byte("payload")}),
 	}
-	batch.Signature = test.Signers[1].Sign(batch.ComputeStatement())
+	batch.Signature = test.Signers[1].Sign(batch.ComputeStatement(test.Config))
 	return batch
 }
 
@@ -34,7 +34,7 @@ func TestNoByteOfASignedBatchCanChange(t *testing.T) {
 	batch := makeBatch()
 	requireEveryByteSigned(t, batch)
 	batch.RequestList = ledger.NewSecret([32]byte{1}).EncryptRequestList(ledger.Hash{}, []byte("id"))
-	batch.Signature = test.Signers[1].Sign(batch.ComputeStatement())
+	batch.Signature = test.Signers[1].Sign(batch.ComputeStatement(test.Config))
 	requireEveryByteSigned(t, batch)
 }
 

@@ -54,7 +54,7 @@ func TestRequestListIsOrderedOnlyUnderRuleVersion3(t *testing.T) {
 		n.runFor(time.Second)
 		batch := origin.signBatch(1, 1, 0)
 		batch.RequestList = string(make([]byte, 32))
-		batch.Signature = origin.Signers[origin.index].Sign(batch.ComputeStatement())
+		batch.Signature = origin.Signers[origin.index].Sign(batch.ComputeStatement(origin.Config))
 		origin.broadcastBatch(batch)
 		n.runFor(time.Second)
 		require.Equal(t, expectedSlot, n.companies[0].progress.Applied.Slot)
@@ -97,7 +97,7 @@ func TestVariantWithAQuorumAtSomeMembersIsOrdered(t *testing.T) {
 		accomplice.isFaulty = true
 		n.filter = func(_, to int, message wire.Message) bool { return to < 7 || message.Kind != wire.KindBatch }
 		rare, common := faulty.signBatch(1, 1, 50_000), faulty.signBatch(1, 1, 50_001)
-		reference := wire.NewBatchReference(n.Config, faulty.index, &common, common.ComputeStatement().Digest)
+		reference := wire.NewBatchReference(n.Config, faulty.index, &common, common.ComputeDigest())
 		for recipient := range 2 {
 			faulty.injectMessage(recipient, wire.KindBatch, ledger.AppendBatch(nil, rare))
 		}

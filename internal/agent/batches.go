@@ -39,7 +39,7 @@ func (x *batchExchange) signBatches() {
 			if x.signer == nil || x.sender.isWindowFull() {
 				return
 			}
-			statement := batch.ComputeStatement()
+			statement := batch.ComputeStatement(x.peers.config)
 			batch.Signature = x.signer.Sign(statement)
 			x.sender.addOwnBatch(x.holdBatch(self, batch, statement.Digest, nil))
 		}
@@ -80,7 +80,7 @@ func (x *batchExchange) restoreBlock(stored global.Block) error {
 	block := &heldBlock{Block: stored, time: decoded.Time, requestedAt: x.peers.now, isStored: true}
 	for _, batch := range decoded.Batches {
 		origin := x.peers.config.FindMember(batch.Origin)
-		block.batches = append(block.batches, x.holdBatch(origin, batch, batch.ComputeStatement().Digest, nil))
+		block.batches = append(block.batches, x.holdBatch(origin, batch, batch.ComputeDigest(), nil))
 	}
 	x.blocks.addBlock(block)
 	return nil
@@ -100,7 +100,7 @@ func (x *batchExchange) receiveBatch(sender *peer, body []byte) error {
 	if !batch.IsAllowedBy(x.peers.config) {
 		return fmt.Errorf("batch %d of %s has a request list, which needs rule version 3", batch.Number, batch.Origin)
 	}
-	statement := batch.ComputeStatement()
+	statement := batch.ComputeStatement(x.peers.config)
 	reference := wire.NewBatchReference(x.peers.config, origin, &batch, statement.Digest)
 	first := x.pool.findFirstHeld(origin, batch.Number)
 	isEvidence := first != nil && first.signedDigest != statement.Digest &&

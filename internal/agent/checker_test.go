@@ -22,7 +22,7 @@ type checker struct{ digests map[signedKey]consortium.Hash }
 // kindShare is the statement kind under which the checker files a checkpoint.
 const kindShare = 0
 
-func getSignedStatement(signer string, message wire.Message) (statement consortium.Statement, isSigned bool) {
+func getSignedStatement(signer *company, message wire.Message) (statement consortium.Statement, isSigned bool) {
 	switch decoded := decodeEngineMessage(message).(type) {
 	case bft.Proposal:
 		return decoded.GetStatement(message.Epoch), true
@@ -37,8 +37,8 @@ func getSignedStatement(signer string, message wire.Message) (statement consorti
 	if batch, err := wire.DecodeBatch(
 		message.Body,
 	); message.Kind == wire.KindBatch && err == nil &&
-		batch.Origin == signer {
-		return batch.ComputeStatement(), true
+		batch.Origin == signer.name {
+		return batch.ComputeStatement(signer.Config), true
 	}
 	return consortium.Statement{}, false
 }
@@ -57,7 +57,7 @@ func (k *checker) recordSigned(signer *company, messages []wire.Message) {
 		k.digests = map[signedKey]consortium.Hash{}
 	}
 	for _, message := range messages {
-		statement, isSigned := getSignedStatement(signer.name, message)
+		statement, isSigned := getSignedStatement(signer, message)
 		if !isSigned {
 			continue
 		}

@@ -471,7 +471,7 @@ func (c *company) signBatch(number uint64, transactionCount, payloadBytes int) l
 		payload := fmt.Appendf(nil, "%d/%0*d", number, payloadBytes, index)
 		batch.Body = ledger.AppendTransaction(batch.Body, ledger.Transaction{Payload: payload})
 	}
-	batch.Signature = c.Signers[c.index].Sign(batch.ComputeStatement())
+	batch.Signature = c.Signers[c.index].Sign(batch.ComputeStatement(c.Config))
 	return batch
 }
 

@@ -81,9 +81,9 @@ func TestRestartedCompanyFindsItsLostBatchAtOneMember(t *testing.T) {
 				batch := ledger.Batch{BatchHeader: ledger.BatchHeader{Origin: "company0", Number: 1}}
 				created := batch
 				batch.Anchor, created.Anchor = ledger.Hash{1}, test.created
-				batch.Signature = genesis.Signers[test.signerIndex].Sign(batch.ComputeStatement())
+				batch.Signature = genesis.Signers[test.signerIndex].Sign(batch.ComputeStatement(genesis.Config))
 				references := wire.EncodeReferences(genesis.Config,
-					[]wire.BatchReference{wire.NewBatchReference(genesis.Config, 0, &batch, batch.ComputeStatement().Digest)})
+					[]wire.BatchReference{wire.NewBatchReference(genesis.Config, 0, &batch, batch.ComputeDigest())})
 				var isRequested atomic.Bool
 				runner, _ := startRunnerWithCheck(t, nil, func(company string, _ link.Class, frame []byte) {
 					messages, _ := wire.DecodeFrame(frame)

@@ -121,7 +121,7 @@ func TestCensorThatKeepsVotersFetchingIsReplaced(t *testing.T) {
 		for slot := uint64(1); len(victim.pending) > 0; slot++ {
 			require.Less(t, slot, uint64(200))
 			batch := proposer.signBatch(slot, 1, 0)
-			reference := wire.NewBatchReference(n.Config, 0, &batch, batch.ComputeStatement().Digest)
+			reference := wire.NewBatchReference(n.Config, 0, &batch, batch.ComputeDigest())
 			for to := 2; to < len(n.companies); to++ {
 				proposer.injectMessage(
 					to,

@@ -90,7 +90,7 @@ type Outline struct {
 func NewOutline(config *consortium.Config, slot uint64, block ledger.Block) Outline {
 	outline := Outline{Block: global.NewBlock(slot, block.Encode()).GetID(), Time: block.Time}
 	for _, batch := range block.Batches {
-		reference := NewBatchReference(config, config.FindMember(batch.Origin), &batch, batch.ComputeStatement().Digest)
+		reference := NewBatchReference(config, config.FindMember(batch.Origin), &batch, batch.ComputeDigest())
 		outline.Batches = append(outline.Batches, reference)
 	}
 	return outline

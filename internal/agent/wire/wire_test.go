@@ -73,8 +73,8 @@ func TestReferenceOutsideItsLimitsIsRefused(t *testing.T) {
 func TestReferenceCoversTheSignature(t *testing.T) {
 	var first, second ledger.Batch
 	second.Signature[0] = 1
-	digest := first.ComputeStatement().Digest
-	require.Equal(t, digest, second.ComputeStatement().Digest)
+	digest := first.ComputeDigest()
+	require.Equal(t, digest, second.ComputeDigest())
 	require.NotEqual(t,
 		wire.NewBatchReference(config, 0, &first, digest), wire.NewBatchReference(config, 0, &second, digest))
 }

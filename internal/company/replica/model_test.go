@@ -103,7 +103,7 @@ func (m *model) drawWeave() []byte {
 	}
 	for index, batch := range batches {
 		signer := m.consortium.Signers[m.consortium.Config.FindMember(batch.Origin)]
-		batches[index].Signature = signer.Sign(batch.ComputeStatement())
+		batches[index].Signature = signer.Sign(batch.ComputeStatement(m.consortium.Config))
 	}
 	return m.makeWeave(m.batchNumbers[1], batches...)
 }

@@ -15,24 +15,20 @@ import (
 // maxListedFieldBytes bounds the size of a request in that plaintext, without its key.
 const maxListedFieldBytes = len(RequestDigest{}) + 6
 
-// usesRequestLists decides for each batch at its creation: a signature is valid in every epoch of its key, so a batch
-// that gained its list later would be an equivocation. It needs no activation record, because a node without request
-// lists stops at the start of consortium.RuleVersion3.
+// usesRequestLists needs no activation record, because a node without request lists stops at the start of
+// consortium.RuleVersion3.
 func (r *Replica) usesRequestLists() bool {
 	return r.keyring.Config.HasRuleVersion(consortium.RuleVersion3)
 }
 
-// addMissingRequestLists follows the start of an epoch. If the company's signing key differs from that in previous,
-// no batch of the outbox has a valid signature, so each may gain a list. A restored company always gets a new key.
+// addMissingRequestLists follows the start of an epoch. Only the first epoch of consortium.RuleVersion3 voids the
+// signatures of the outbox. In any other, a batch that gained its list would be an equivocation.
 func (r *Replica) addMissingRequestLists(previous *consortium.Config) {
-	before, after := previous.GetMember(r.options.Company), r.keyring.Config.GetMember(r.options.Company)
-	if !r.usesRequestLists() || before == nil || after == nil || before.SigningKey.Equal(after.SigningKey) {
+	if !r.usesRequestLists() || previous.HasRuleVersion(consortium.RuleVersion3) {
 		return
 	}
 	for index := range r.outbox.batches {
-		if batch := &r.outbox.batches[index]; batch.RequestList == "" {
-			r.setRequestList(batch)
-		}
+		r.setRequestList(&r.outbox.batches[index])
 	}
 }
 
@@ -121,7 +117,7 @@ func (r *Replica) removeRequests(batch *outboxBatch, isRemoved map[RequestKey]bo
 			kept.requests = append(kept.requests, request)
 		}
 	}
-	if batch.RequestList != "" {
+	if r.usesRequestLists() {
 		r.setRequestList(&kept)
 	}
 	r.outbox.byteCount += len(kept.Body) - len(batch.Body)

@@ -96,24 +96,56 @@ func TestRequestListNeedsNoActivationRecord(t *testing.T) {
 	require.NotEmpty(t, outbox[1].RequestList)
 }
 
-func TestBatchGainsItsRequestListOnlyWithANewSigningKey(t *testing.T) {
+func TestRestoredCompanyGivesItsBatchesRequestListsAtTheUpgrade(t *testing.T) {
 	h, restore := newRequestListHarness(t, consortium.RuleVersion2)
 	restore()
 	h.apply(h.makeSharedRequest("before the catch-up"))
-	started := findEvent[agentlog.EpochStarted](t, h.apply(h.enactChange(makeUpgradeChange())...))
-	require.Empty(t, started.Outbox[0].RequestList, "a second variant under one key is an equivocation")
+	upgraded := findEvent[agentlog.EpochStarted](t, h.apply(h.enactChange(makeUpgradeChange())...))
+	require.NotEmpty(t, upgraded.Outbox[0].RequestList)
 
 	newKey := consortiumtest.NewRecoveryKey("rotated").Public().(ed25519.PublicKey)
 	rotation := governance.Change{Update: []governance.Update{{Name: "company0", SigningKey: newKey}}}
-	started = findEvent[agentlog.EpochStarted](t, h.apply(h.enactChange(rotation)...))
-	require.NotEmpty(t, started.Outbox[0].RequestList)
+	rotated := findEvent[agentlog.EpochStarted](t, h.apply(h.enactChange(rotation)...))
+	require.Equal(t, upgraded.Outbox[0], rotated.Outbox[0])
 }
 
 func TestBatchThatIsPendingAtTheUpgradeHasARequestList(t *testing.T) {
-	h, _ := newRequestListHarness(t, consortium.RuleVersion2)
-	h.apply(h.makeSharedRequest("pending"))
+	h, restore := newRequestListHarness(t, consortium.RuleVersion2)
+	request, signer := h.makeSharedRequest("pending"), h.consortium.Signers[0]
+	before := h.createBatch(request)
+	started := findEvent[agentlog.EpochStarted](t, h.apply(h.enactChange(makeUpgradeChange())...))
+	require.Len(t, started.Outbox, 1)
+	after := started.Outbox[0]
+	require.NotEmpty(t, after.RequestList)
+
+	keyring, err := consortium.NewKeyring(h.consortium.ID, started.Config)
+	require.NoError(t, err)
+	statement := after.ComputeStatement(started.Config)
+	before.Signature, after.Signature = signer.Sign(before.ComputeStatement(h.consortium.Config)), signer.Sign(statement)
+	require.True(t, after.Verify(keyring))
+	require.False(t, before.Verify(keyring))
+	evidence := consortium.Evidence{
+		Company: after.Origin, Statement: statement, Signature: after.Signature,
+		OtherDigest: before.ComputeDigest(), OtherSignature: before.Signature,
+	}
+	require.Error(t, evidence.Verify(keyring))
+	expected := h.weave(3, after).Requests
+
+	restore()
+	h.epoch = 0
+	h.apply(h.enactChange(makeUpgradeChange())...)
+	h.weave(3, after)
+	retried := h.apply(request)
+	require.Empty(t, retried.Agent)
+	require.Equal(t, expected[0].RequestState, retried.Requests[0].RequestState)
+}
+
+func TestPendingBatchOfEarlierRulesOfApplyHasARequestListWhateverItsSize(t *testing.T) {
+	h := newHarnessWithVersion(t, consortium.RuleVersion2)
+	h.applyBarrier()
+	h.apply(h.makeRequestsWithLongIDs(2000)...)
 	outbox := findEvent[agentlog.EpochStarted](t, h.apply(h.enactChange(makeUpgradeChange())...)).Outbox
-	require.Len(t, outbox, 1)
+	require.NotEmpty(t, outbox)
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, outbox[0].RequestList) })
 }
 
@@ -121,7 +153,7 @@ func TestBatchThatIsPendingAtTheUpgradeHasARequestList(t *testing.T) {
 func TestRequestListKeepsEachEntrySmall(t *testing.T) {
 	h, _ := newRequestListHarness(t, consortium.RuleVersion3)
 	batch := h.createBatch(h.makeRequestsWithLongIDs(900)...)
-	batch.Signature = h.consortium.Signers[0].Sign(batch.ComputeStatement())
+	batch.Signature = h.consortium.Signers[0].Sign(batch.ComputeStatement(h.consortium.Config))
 	h.weave(1, batch)
 	var requestList []byte
 	for _, entry := range h.readEntries(contract.Shared)[1:] {

@@ -261,7 +261,7 @@ func (w *world) checkFrame(sender *company, frame []byte, messages []wire.Messag
 			batch, err := wire.DecodeBatch(message.Body)
 			w.requireSuccess(err, "decode a batch")
 			if batch.Origin == sender.name {
-				w.checkStatement(sender, batch.ComputeStatement(), nil)
+				w.checkStatement(sender, batch.ComputeStatement(w.genesis.Config), nil)
 			}
 		case wire.KindShare:
 			share, err := wire.DecodeShare(message.Body)

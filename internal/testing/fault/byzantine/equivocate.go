@@ -113,6 +113,6 @@ func forgeBatch(s *scope, body []byte) []byte {
 	}
 	batch.Anchor[0] ^= 1
 	batch.TransactionCount, batch.RequestList, batch.Body = 0, "", nil
-	batch.Signature = s.Signer.Sign(batch.ComputeStatement())
+	batch.Signature = s.Signer.Sign(batch.ComputeStatement(s.Keyring.Config))
 	return ledger.AppendBatch(nil, batch)
 }

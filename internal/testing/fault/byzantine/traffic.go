@@ -111,7 +111,7 @@ func forgeFutureMessages(s *scope, serial uint64) []wire.Message {
 	batch := ledger.Batch{
 		BatchHeader: ledger.BatchHeader{Origin: s.Keyring.Config.Members[s.Self].Name, Number: future},
 	}
-	batch.Signature = s.Signer.Sign(batch.ComputeStatement())
+	batch.Signature = s.Signer.Sign(batch.ComputeStatement(s.Keyring.Config))
 	return append(messages, s.newMessage(wire.KindBatch, ledger.AppendBatch(nil, batch)), forgeFutureShare(s, future))
 }
 
