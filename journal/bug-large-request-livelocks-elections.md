@@ -29,7 +29,7 @@ heartbeats and appends.
 **Costs.**
 
 - A leader with a nearly dead link that is sending a large message is replaced after 5 s or more, instead of 0.5 s.
-- So is a slow leader whose messages [each take under 5 s](bug-slow-leader-keeps-its-role.md) (0.2.0: about 1 s).
+- A slow leader whose messages each take under 5 s [keeps its role](bug-slow-leader-keeps-its-role.md) (0.2.0: about 1 s).
 - A follower that cannot keep up reports ready more often.
 - A transfer of over 5 s still causes elections until the timeout has grown: 12 MB at 1.5 MB/s took one, and about 30 s.
 - Progress shows once per TLS record of 16 KiB, so a link below about 40 kB/s does not benefit.

@@ -19,6 +19,7 @@ commits, so handoffs wait longer. A company without private writes does not frag
 node refuses more, and that rule took the delay from other companies' blocks for its own clients' overload.
 
 **Second fix:** Each byte of blocks in the log allows four more bytes of private backlog, up to 8 MiB, and that allowance halves every 2 s.
-Four runs of four then passed on a loaded machine, one with a write of 1.08 s. We first scaled the delay by the company's share of the log's
+No write was then refused as overloaded in ten runs on a loaded machine, with writes of up to 1.08 s. In one more run, 88 writes failed, the first
+as `PENDING` within 1.05 s. That fits a follower that stops serving because it applies 500 ms late, but its log was not kept. We first scaled the delay by the company's share of the log's
 bytes. That left 367 of 400 ms, because a block costs more than its bytes in the log. Under a real overload in a busy consortium, each node's
 backlog is up to 8 MiB longer. `TestDelayFromOtherCompaniesBlocksIsNoOverload` shows both.

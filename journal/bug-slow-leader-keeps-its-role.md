@@ -8,13 +8,13 @@ A preferred node with such links took the role back after each replacement.
 **Cause.** The limit of 5 s applied to each message, and an orderly transfer timed out behind the queued entries. A slow link shows only
 under a leader's load, so the node looked healthy as a follower.
 
-**Fix.** Once a leader's slow messages have followed each other for 5 s, only complete messages postpone the election, for another 5 s.
-That leader was then replaced after 6 s, and 130 requests committed in 35 s instead of 8. A leader that ends while only incomplete
-messages kept its quorum reports a delay for a minute, doubled at each recurrence. It uses the report's field for a processor's delay, so
-no format changes.
+**Fix, for the preferred node.** A leader that ends while only incomplete messages kept its quorum reports a delay for a minute, doubled at
+each recurrence. It uses the report's field for a processor's delay, so no format changes. A preferred node therefore returns later.
 
-**Rejected.** Replacing it after 1 s, as 0.2.0 did. The followers receive the same bytes if all links are slow, where that was the livelock.
+**Open: the replacement.** We built a rule that ended the followers' wait after 5 s of consecutive slow messages. It replaced that leader
+after 6 s, and 130 requests committed in 35 s instead of 8. But the followers receive the same bytes if all links are slow, and the needless
+election then cost more than the bug. At 6 MB/s, 7 requests of 12 MB committed instead of 14 with `raft`, and 5 instead of 13 with `paxos`.
+In simulated time, `paxos` had no leader for a minute, probably because its votes carry the uncommitted entries. We undid the rule. An orderly transfer
+that waits for the queued entries would lose none; it was not built.
 
-**Cost.** If all links are slow, each continuous period of large requests causes an election. A preferred node returns later.
-
-**Tests.** `TestLeaderIsReplacedDuringConsecutiveSlowEntries`, `TestPreferredNodeWithSlowLinksLeadsAgainOnlyAfterAPenalty`.
+**Tests.** `TestPreferredNodeWithSlowLinksLeadsAgainOnlyAfterAPenalty`. `TestLeaderIsReplacedDuringConsecutiveSlowEntries` is expected to fail.

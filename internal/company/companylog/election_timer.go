@@ -26,8 +26,6 @@ type electionTimer struct {
 	onlySlowNode string
 	// transferStartTime and transferEndTime delimit the last continuous period in which slow messages arrived.
 	transferStartTime, transferEndTime time.Time
-	// transferTerm is the term at transferStartTime.
-	transferTerm uint64
 }
 
 // resetBackoff restores the shortest timeouts.

@@ -37,7 +37,7 @@ func (c *Core) NotifyPartialMessage(node string) {
 		c.logger.Warn("a message from the leader is arriving too slowly", "leader", node, "timeout", timeout)
 		c.doubleMessageTimeout(node)
 		c.handleLeaderLoss(handover{})
-	} else if !c.hasSlowSequenceTimedOut() {
+	} else {
 		e.lastContactTime = c.now
 		c.scheduleElection(c.getLeaderTimeout() + c.getStaggerDelay(node))
 		c.sendMessage(node, &heartbeatReply{term: c.saved.Term})
@@ -59,15 +59,6 @@ func (c *Core) doubleMessageTimeout(sender string) {
 	t.messageTimeoutCount++
 }
 
-// hasSlowSequenceTimedOut reports whether consecutive slow messages of one leader have together exceeded the initial
-// message timeout. For another such timeout, only complete messages then postpone the election. Later terms are
-// exempt, so a continuous load causes one election if all links are slow.
-func (c *Core) hasSlowSequenceTimedOut() bool {
-	t, timeout := &c.timer, c.getMessageTimeout()
-	duration := c.now.Sub(t.transferStartTime)
-	return t.messageTimeoutCount == 0 && t.transferTerm == c.saved.Term && duration > timeout && duration < 2*timeout
-}
-
 // recordSlowTransfer restores the initial message timeout if no message has been slow for a while. That interval
 // exceeds the last transfer's duration, because a resent request first crosses a link that this node does not observe.
 // It is longer if sender is not the only node that has timed out: replacing a leader has then not helped, and the
@@ -83,7 +74,7 @@ func (c *Core) recordSlowTransfer(sender string) {
 		t.messageTimeoutCount = 0
 	}
 	if idleDuration > c.options.ElectionTimeout {
-		t.transferStartTime, t.transferTerm = c.now, c.saved.Term
+		t.transferStartTime = c.now
 	}
 	t.transferEndTime = c.now
 }

@@ -178,23 +178,35 @@ func TestMessageTimeoutIsRestoredAfterSlowTransfersEnd(t *testing.T) {
 	})
 }
 
-// sendSlowMessages keeps the links from leader busy with messages of 2 s each, until another node leads.
-func (c *cluster) sendSlowMessages(leader *testNode) time.Duration {
-	links := c.limitBandwidth(2*time.Second, leader)
-	for range 10 {
+// proposeLargeRecords proposes count large records, each as one message.
+func (c *cluster) proposeLargeRecords(leader *testNode, count int) {
+	for range count {
 		c.proposeLargeRecord(leader)
 		c.runFor(20 * time.Millisecond)
 	}
-	return links.runUntil("another node leads", func() bool {
-		return c.findLeader() != nil && c.findLeader() != leader
-	})
 }
 
 func TestLeaderIsReplacedDuringConsecutiveSlowEntries(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startCluster(t, engine, 3)
-		require.Less(t, c.sendSlowMessages(c.waitForLeader()), 7*time.Second)
+	c := startCluster(t, engines[0], 3)
+	leader, endTime := c.waitForLeader(), c.now.Add(7*time.Second)
+	links := c.limitBandwidth(2*time.Second, leader)
+	c.proposeLargeRecords(leader, 10)
+	links.runUntil("7 s have passed", func() bool { return c.now.After(endTime) })
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotSame(t, leader, c.findLeader()) })
+}
+
+func TestPaxosElectsALeaderWhileLargeEntriesAreUncommittedOnSlowLinks(t *testing.T) {
+	c := startCluster(t, engines[1], 3)
+	leader, endTime := c.waitForLeader(), c.now.Add(5*time.Second)
+	links := c.limitBandwidth(2*time.Second, c.nodes...)
+	c.proposeLargeRecords(leader, 4)
+	links.runUntil("two entries have arrived", func() bool { return c.now.After(endTime) })
+	leader.kill()
+	endTime = c.now.Add(30 * time.Second)
+	links.runUntil("a node leads, or 30 s have passed", func() bool {
+		return c.findLeader() != nil || c.now.After(endTime)
 	})
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, c.findLeader()) })
 }
 
 func TestPreferredNodeWithSlowLinksLeadsAgainOnlyAfterAPenalty(t *testing.T) {
@@ -202,7 +214,11 @@ func TestPreferredNodeWithSlowLinksLeadsAgainOnlyAfterAPenalty(t *testing.T) {
 		c := startCluster(t, engine, 3)
 		preferred := c.waitForLeader()
 		preferred.core.SetCondition(placement.Condition{IsPreferred: true})
-		c.sendSlowMessages(preferred)
+		links := c.limitBandwidth(7*time.Second, preferred)
+		c.proposeLargeRecord(preferred)
+		links.runUntil("another node leads", func() bool {
+			return c.findLeader() != nil && c.findLeader() != preferred
+		})
 		for range 5 {
 			c.requireStableLeader()
 			require.NotSame(t, preferred, c.findLeader())
