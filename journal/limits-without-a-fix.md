@@ -186,6 +186,8 @@ commit time and so rejects no report from a clock that is ahead. A new field cou
 |---|---|
 | A shared request that fits in 4 MiB only before its encryption is refused (`TestSharedRequestIsMeasuredBeforeItsEncryption`). | A request is one batch, and every released agent refuses to decode a batch of over 4 MiB, so a larger one would stall its company. Two batches would lose the consecutive positions and the single outcome of a request. Only a larger batch, block and quota burst in a new protocol and rule version can fix it. That was not built. |
 | On slow links, a large request that is retried after a minute meets the first message timeout again (`TestRetryAfterAMinuteCommitsOnSlowLinks`). | A follower sees only a slow message, as in a new fault of its leader's link. We kept the doubled timeout for [longer](bug-delayed-retry-stays-pending-on-slow-links.md). Keeping it for good would double the outage at each such fault. A fix must measure the other nodes' links, which is a new protocol. |
+| A leader keeps its role under slow messages of under 5 s each (`TestLeaderIsReplacedDuringConsecutiveSlowEntries`). | We built a limit on consecutive slow messages, and [undid it](bug-slow-leader-keeps-its-role.md), because it was worse if all links are slow. |
+| `paxos` elects slowly over large uncommitted entries on slow links (`TestPaxosElectsALeaderWhileLargeEntriesAreUncommittedOnSlowLinks`). | That attempt revealed it. The votes probably outlast their timeout, and delay the next ones. No fix was built. |
 | Two hostile companies raise the others' private p99 about fourfold at the onset. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. `TestOtherCompaniesBlocksRaiseThePrivateLatencyByAtMostAFifth` shows the log's part in simulated time: blocks fill the entries in flight. |
 | Between continents, a move of the leadership pauses that company's handoffs for 1 to 3 s. | Followers could keep standby links, which is a new protocol (`TestSuccessorHasLinksBeforeTheLeadershipMoves`). The leadership page understated this pause. Why leaders there waited for processors was not examined again. |
 
