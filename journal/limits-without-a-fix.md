@@ -161,6 +161,8 @@ that chain keeps the abandoned entries in the company ledger, and cutting it los
 earlier positions conflicts with one shared order, unless a ledger can hold both branches, which is a new format. We once built a restore that
 wrote only the current records into a new ledger. It rejoined, but lost all histories, positions, request ids and the state of custom
 contracts, and is not included. `backup create` now [keeps the earlier backup](bug-backup-of-abandoned-entries-replaces-usable-one.md).
+The argument does not cover a backup with no private write after the first abandoned marker, as in this test. A restore could cut both
+chains there and rebuild the state, but it would have to know the recovery's index from the other companies. That was not built.
 
 ## Open, with a fix that was not made
 
