@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nerova-freight/ledger/consensus/global"
 	"github.com/nerova-freight/ledger/contract"
 	"github.com/nerova-freight/ledger/contract/records"
+	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/api/requestid"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/internal/company/service"
@@ -51,6 +53,21 @@ func TestRepetitionIsCalledSafeOnlyIfTheIDCannotBeForgotten(t *testing.T) {
 	require.NotContains(t, err.Error(), "safe")
 	_, err = h.service.GetRequest(t.Context(), h.service.NewRequestID(), service.Consistency{})
 	require.ErrorContains(t, err, "is safe")
+}
+
+func TestIDOfAnEmptyBatchIsForgotten(t *testing.T) {
+	h := newHarness(t)
+	barrier := h.commitAgentRecord(agentlog.Record{}).Agent[0].(agentlog.BarrierApplied).Barrier
+	request := h.service.NewEmptyRequest()
+	require.NoError(t, h.service.Submit(request, time.Hour, func(service.Response, error) {}))
+	batch := h.commit(h.takeSent()...).Agent[0].(agentlog.BatchCreated).Batch
+	block := global.NewBlock(1, ledger.Block{Batches: []ledger.Batch{batch}}.Encode())
+	h.commitAgentRecord(agentlog.Record{Barrier: barrier, Sequence: 1, Weaves: []agentlog.Weave{{Block: block}}})
+	certificate := ledger.Certificate{Checkpoint: h.executeAndMark().Progress.Applied}
+	h.commitAgentRecord(agentlog.Record{Barrier: barrier, Sequence: 2, Certificates: []ledger.Certificate{certificate}})
+	h.advanceLeaderTime(4)
+	_, err := h.service.GetRequest(t.Context(), request.ID, service.Consistency{})
+	require.ErrorIs(t, err, service.ErrRequestExpired)
 }
 
 func TestRetryOfAnEncodedPutMatchesItsRequestOfRuleVersion1(t *testing.T) {

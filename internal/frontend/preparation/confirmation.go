@@ -2,12 +2,11 @@ package preparation
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/google/uuid"
 
 	"github.com/nerova-freight/ledger/contract/governance"
 	"github.com/nerova-freight/ledger/internal/company/replica"
@@ -72,10 +71,13 @@ func (p *Preparer) sendConfirmation(sent *confirmation) {
 	c.next, c.last, sent.sendTime = nil, sent, time.Now()
 	c.mutex.Unlock()
 	// One id serves all attempts, so an outage queues one batch.
-	request := service.Request{ID: uuid.NewString(), IsAnchorOnly: true}
+	request := p.Service.NewEmptyRequest()
 	for response := (service.Response{IsPending: true}); response.IsPending && sent.err == nil; {
 		if sent.err = p.Lifetime.Err(); sent.err == nil {
 			response, sent.err = p.Service.SubmitAndWait(p.Lifetime, request, service.CertificateTimeout)
+		}
+		if errors.Is(sent.err, service.ErrRequestExpired) { // A client would take that error for its own id's.
+			request, response.IsPending, sent.err = p.Service.NewEmptyRequest(), true, nil
 		}
 	}
 	if sent.err != nil {
