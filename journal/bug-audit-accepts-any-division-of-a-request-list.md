@@ -1,6 +1,6 @@
 # The audit accepted any division of a request list
 
-**Found by:** a developer, by reading.
+**Found by:** a model that was fixing bugs, by reading.
 
 **Symptom:** The audit did not notice that a part of a batch's request list was in another of its entries, unless a certificate differed.
 

@@ -1,6 +1,6 @@
 # A scheduled backup replaced the only one from which a company could rejoin
 
-**Found by:** a developer, while examining the return of a company after an offline recovery.
+**Found by:** a model, while examining the return of a company after an offline recovery.
 
 **Symptom:** A company that holds abandoned entries needs a backup from before them. It keeps running, so the next `backup create`
 into the usual directory replaced that backup with one that holds the entries.

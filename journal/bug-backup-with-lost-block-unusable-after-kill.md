@@ -1,6 +1,6 @@
 # A lost block made an interrupted backup unusable, or prevented every backup
 
-**Found by:** an independent model that tested the last fixes, and a developer, by reading.
+**Found by:** an independent model that tested the last fixes, and a model that was fixing bugs, by reading.
 
 **Symptom:** A segment had lost a block on every node, and `backup create` was killed near its end. `verify` and `restore` then refused the
 directory. Separately, `create` always failed if the copies of such a segment had also lost different further blocks.

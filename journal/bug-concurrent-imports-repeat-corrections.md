@@ -1,6 +1,6 @@
 # Concurrent imports repeated corrections and lost waiting reports
 
-Found by a reviewer who read how a client retries an import, and confirmed with three attempts at once. A correction was recorded or
+Found by a model that read how a client retries an import, and confirmed with three attempts at once. A correction was recorded or
 proposed up to three times, and a cancellation was `not_correctable` although it had run. Of two concurrent changes that waited for their original, one was lost.
 
 **Cause.** A move expects its container's version, but a correction cannot. Waiting records were written without an expected version. The

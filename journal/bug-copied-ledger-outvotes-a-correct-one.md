@@ -1,6 +1,6 @@
 # A copied ledger outvoted a correct one
 
-**Found by** a developer who followed up an independent model's test of the storage.
+**Found by** a model that followed up an independent model's test of the storage.
 
 **Symptom.** One node of three replayed its log with a wrong build of a contract, while the second lagged and the third was down. The
 second copied the wrong ledger. When the third returned, the two outvoted it, and it replaced the only correct ledger.

@@ -1,6 +1,6 @@
 # Expired request ids prevented a rebuild from a later flush
 
-**Found by:** a reader of the change that removed an unsound proof from the rebuild.
+**Found by:** a model that read the change that removed an unsound proof from the rebuild.
 
 **Symptom:** A node whose flush had no counts of request ids refused every source on which more ids had expired, although that source
 still held them all.

@@ -1,6 +1,6 @@
 # A restored company signed with an old key that was copied back
 
-**Found by:** a developer, while fixing [the key of an added node](bug-restore-keeps-key-of-added-node.md).
+**Found by:** a model, while fixing [the key of an added node](bug-restore-keeps-key-of-added-node.md).
 
 **Symptom:** Governance approved a key after the backup, and no node had it during the restore. An operator then copied it to the nodes,
 and the company signed with it without a new approval, although it had forgotten that key's votes.

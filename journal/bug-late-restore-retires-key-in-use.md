@@ -1,6 +1,6 @@
 # The late restore of one node retired the company's new key
 
-**Found by:** a developer, by reading.
+**Found by:** a model that was fixing bugs, by reading.
 
 **Symptom:** A restored company had resumed with a new key. Its last node was then restored while it reached no peer. Once that node
 started, the company's shared writes stayed pending.

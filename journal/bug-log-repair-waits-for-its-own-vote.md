@@ -1,6 +1,6 @@
 # A log repair waited for an election that needed its vote
 
-**Found by** the developer of [an earlier fix](bug-log-repair-spreads-a-diverged-ledger.md), as its cost. Release 0.2.0 does not have this bug.
+**Found by** the model that wrote [an earlier fix](bug-log-repair-spreads-a-diverged-ledger.md), as its cost. Release 0.2.0 does not have this bug.
 
 **Symptom.** One node of three had a damaged log entry that the others had trimmed. If another node was down, or all had rebooted, the company
 committed nothing until that node returned or an operator vouched for two.

@@ -1,6 +1,6 @@
 # A lost block stopped repairs, restores and backups although they could go on
 
-**Found by** two independent models, which tested the core and the restore, and by the developer who read the code for similar faults.
+**Found by** two independent models, which tested the core and the restore, and by the model that read the code for similar faults.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # The loss of the state's directory made intact chains unusable
 
-**Found by:** a reader of the change that added a spare manifest.
+**Found by:** a model that read the change that added a spare manifest.
 
 **Symptom:** If every node had lost `tables/`, or both manifest files in it, the company could neither rebuild nor be restored from its disks.
 

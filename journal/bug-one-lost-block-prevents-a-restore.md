@@ -1,6 +1,6 @@
 # One lost block prevented a restore from a discarded ledger
 
-**Found by:** a reader of the change that lets a restore use `discarded-N`.
+**Found by:** a model that read the change that lets a restore use `discarded-N`.
 
 **Symptom:** The restore failed if a sealed segment had a block without an intact copy, or if the state had lost the shared blocks that were
 ordered but not executed. All other entries were then out of reach too.

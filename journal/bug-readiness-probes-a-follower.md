@@ -1,6 +1,6 @@
 # A follower answered for a leader that could not vote
 
-**Found by:** a developer, by reading.
+**Found by:** a model that was fixing bugs, by reading.
 
 **Symptom:** A company was ready for a change, and then a node without its signing key became its leader. The last signer counted the company,
 and enacted a change that left no quorum.

@@ -1,6 +1,6 @@
 # A restore from a node's ledger lost the writes after its last flush
 
-**Found by:** a reader of the change that lets a restore use `discarded-N`.
+**Found by:** a model that read the change that lets a restore use `discarded-N`.
 
 **Symptom:** After a crash, up to a minute of acknowledged writes was missing from the restored company, although the node's log held them.
 The same happened with the `ledger` directory of a killed node.

@@ -1,6 +1,6 @@
 # A restore ran a logged retry again if its id was lost
 
-**Found by** the developer who made the restore apply the log. An independent model that tested restores then showed the consequences:
+**Found by** the model that made the restore apply the log. An independent model that tested restores then showed the consequences:
 later versions shifted, so acknowledged conditional puts became rejections, and a later handoff was sent a second time.
 
 **Cause.** Retries are in the log, and only the stored id keeps them from running. The restore compared its results with the segments

@@ -13,12 +13,9 @@ longer has `invalid_transactions`, because an earlier attempt can still be on it
 `PENDING` answer. The cost: if such a transaction is in a batch whose connection broke, the whole batch ends as pending. Resending
 the rest under the same id was rejected, because `PendingError.Index` would be ambiguous.
 
-**The reproduction's setup no longer holds.** It sends a confidential remark during an outage, restarts the only node, and requires
-that the remark commits while the client is suspended. Since the node [confirms the readers' keys](bug-replaced-encryption-key-opens-later-entry.md)
-first, such a request waits in memory, and the restart drops it. `PENDING` never promised more: the request may commit, and its
-repetition runs it once. Logging it earlier would need a new log record with the plain text, which earlier nodes cannot apply. With a
-public remark, which enters the log at once, the unchanged assertions pass. With the confidential one and without that requirement,
-the remark is recorded once and only the mistyped release fails.
+The reproduction also restarts the only node while a confidential remark is `PENDING`. For a time that dropped the remark, which waited in memory
+for a [confirmation of its readers' keys](bug-replaced-encryption-key-opens-later-entry.md). Such a request now
+[enters the company log](bug-pending-custody-request-is-dropped.md).
 
 **Test:** `TestBatchThatANodeHasAdmittedIsNeverSentUnderANewID`, `TestRefusalAppliesOnlyToAnUnknownRequest`,
 `TestRequestThatWaitsForItsReadersRunsOnceAfterItsNodeWasKilled`.

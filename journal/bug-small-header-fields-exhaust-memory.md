@@ -9,6 +9,6 @@
 **Fix.** It is charged if its headers exceed 8 KiB. That alone did not help, because `net/http` waits for the body after the
 handler has returned. A request with such headers and a body therefore also ends its connection.
 
-**Open.** By reading: `net/http` holds headers that never end for up to 10 s, before any handler could charge them.
+Headers that never end reach no handler, and were [charged later](bug-idle-streams-exhaust-memory.md).
 
 **Tests.** `TestLargeHeadersWithoutACredentialAreCharged` and `TestLargeHeadersAreNotKeptForAnUnreadBody`.

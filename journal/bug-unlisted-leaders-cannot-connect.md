@@ -1,6 +1,6 @@
 # Two companies with unlisted leaders never connected
 
-**Found by** the developers, who had documented it as a limit.
+**Found by** the models that had documented it as a limit.
 
 **Symptom.** Two companies each added a node, and both new nodes became leaders before governance had published their addresses. The two
 companies had no link until an operator moved a leader. Where the quorum needed both, shared writes stopped, and so did the approval of the addresses.

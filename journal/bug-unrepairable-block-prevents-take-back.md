@@ -7,8 +7,7 @@
 **Cause.** A copy required every block of every segment.
 
 **Fix.** If no source completes a sealed segment, a node's catch-up keeps the local file, provided that its header and index are
-intact. Reads of the block fail until a repair finds it, as before. A backup still requires every block, and so does a restore
-from a discarded ledger, since the company's other nodes could not copy the result.
+intact. Reads of the block fail until a repair finds it, as before. Backups and restores
+[accept such a segment too](bug-lost-blocks-stop-repairs-and-backups.md).
 
-**Test.** `TestDiscardedStorageWithAnUnrepairableBlockIsTakenBack`. `TestDiscardedStorageWithAnUnrepairableBlockCanBeRestored` is
-expected to fail.
+**Test.** `TestDiscardedStorageWithAnUnrepairableBlockIsTakenBack` and `TestDiscardedStorageWithAnUnrepairableBlockCanBeRestored`.

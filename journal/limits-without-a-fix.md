@@ -1,6 +1,6 @@
 # Limits without a fix
 
-An independent review argued that these limits cannot be fixed. A second reader checked each argument against the code, the brief and
+An independent model argued that these limits cannot be fixed. A second model checked each argument against the code, the brief and
 the manual. Unless a test is named, that check was by reading. A named test asserts the desired behaviour, and is expected to fail.
 
 ## Open, and no fix exists
@@ -52,11 +52,6 @@ Under `container,seal`, the group line `,Export` above the seal 102 has the form
 seal publishes the rate, so we reject the rows below any word in that column. We do not for a header that leaves that column unnamed, which has
 the form of the group line `Vessel,ANNA`. Otherwise nearly every label would stop the rest of its file. Five sets of heuristics on the values' formats
 each failed one way or the other.
-
-**A change to a cancelled time restores the cancelled move** (`TestChangeOfAReissueToTheCancelledTimeMovesNothingTwice`). A reissue for another time
-has its own record, and the change has the key of the cancelled one. We built a rule that gives such a change to the later original with the same document
-number, and ran generated messages against it. Two records then had one time, and importing the cancellation again retracted the only move, in 4 of 14 seeds.
-A fix can exist: the cancelled move and its reissue need one record, whatever their times.
 
 **An early change can be that of another move** (`TestEarlyChangeLeavesAnotherMoveAlone`). The gate-out G1 is at 08:00, and the change G2 says
 15:00. One sender numbers every message anew, and has corrected the time. Another keeps a move's number, and the original of its second gate-out
@@ -169,6 +164,11 @@ chains there and rebuild the state, but it would have to know the recovery's ind
 **An oversized batch that is pending at the upgrade has no request list** (`TestPendingBatchOfEarlierRulesOfApplyHasARequestListWhateverItsSize`).
 [Every other one gains its list](bug-batches-without-request-lists.md). This one would need a list above the limit of every batch, which was not built.
 
+**A change to a cancelled time restores the cancelled move** (`TestChangeOfAReissueToTheCancelledTimeMovesNothingTwice`). A reissue for another time
+has its own record, and the change has the key of the cancelled one. We built a rule that gives such a change to the later original with the same document
+number, and ran generated messages against it. Two records then had one time, and importing the cancellation again retracted the only move, in 4 of 14 seeds.
+A fix can exist: the cancelled move and its reissue need one record, whatever their times.
+
 **An unreadable newest log file keeps its node down** (`TestUnreadableNewestSegmentIsRepaired`). Older and free files are
 [skipped](bug-unreadable-log-file-is-never-repaired.md). The newest holds the node's vote and last acknowledgements, so without it the log must
 be replaced. That was built and undone, because a temporary error [retired every log](bug-temporary-log-read-error-loses-writes.md). A safe
@@ -190,6 +190,8 @@ commit time and so rejects no report from a clock that is ahead. A new field cou
 | On slow links, a large request that is retried after a minute meets the first message timeout again (`TestRetryAfterAMinuteCommitsOnSlowLinks`). | A follower sees only a slow message, as in a new fault of its leader's link. We kept the doubled timeout for [longer](bug-delayed-retry-stays-pending-on-slow-links.md). Keeping it for good would double the outage at each such fault. A fix must measure the other nodes' links, which is a new protocol. |
 | A leader keeps its role under slow messages of under 5 s each (`TestLeaderIsReplacedDuringConsecutiveSlowEntries`). | We built a limit on consecutive slow messages, and [undid it](bug-slow-leader-keeps-its-role.md), because it was worse if all links are slow. |
 | `paxos` elects slowly over large uncommitted entries on slow links (`TestPaxosElectsALeaderWhileLargeEntriesAreUncommittedOnSlowLinks`). | That attempt revealed it. The votes probably outlast their timeout, and delay the next ones. No fix was built. |
+| An approval waits for logged batches that exceed the byte quota (`TestApprovalOvertakesABatchThatWaitsForTheByteQuota`). | Governance needs [its own sequence of batches](bug-governance-waits-for-quota.md), which changes the rules and every reader of batch numbers. That was not built. |
+| A deferred request that proves invalid becomes unknown (`TestInvalidPendingRequestReportsItsRefusal`). | Reporting the refusal on every node needs [a new record in the company log](bug-restore-drops-deferred-request.md). That was not built. |
 | Two hostile companies raise the others' private p99 about fourfold at the onset. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. `TestOtherCompaniesBlocksRaiseThePrivateLatencyByAtMostAFifth` shows the log's part in simulated time: blocks fill the entries in flight. |
 | Between continents, a move of the leadership pauses that company's handoffs for 1 to 3 s. | Followers could keep standby links, which is a new protocol (`TestSuccessorHasLinksBeforeTheLeadershipMoves`). The leadership page understated this pause. Why leaders there waited for processors was not examined again. |
 
@@ -204,9 +206,9 @@ commit time and so rejects no report from a clock that is ahead. A new field cou
 | A company that has lied counts toward f until the next epoch. | Its signatures stay valid in that epoch, so three companies that lie in turn can supply what three liars at once could. The brief bounds the companies that misbehave, without saying "at a time". |
 | A stolen node keeps the company's keys and secret. | The brief trusts a company's own nodes, and nothing takes back what a machine has read. The documented rotation ends its access to the other nodes and companies, also if 0.1.0 removed it and so did not revoke it. |
 | A custom contract that hangs or exits stops its lane. | Go cannot end a goroutine, and a timeout would give different outcomes on different nodes. Skipping the transaction would fork the ledger, so the node waits for corrected code. |
-| Rule version 1 keeps its faults, and the command line of 0.1.0 cannot read version 2. | Every company must compute the same outcomes, and a released program cannot change. The upgrade is the fix. |
+| Rule versions 1 and 2 keep their faults, and the command line of an earlier release cannot read a later version. | Every company must compute the same outcomes, and a released program cannot change. The upgrade is the fix. |
 | A private request runs again after the window, unless its id is a UUIDv7. | An id without a date cannot be both forgotten and refused. Keeping all would add a row for each request for good. The manual promises the window, and both clients generate UUIDv7 ids. |
-| Two holders can lengthen a container's history beyond a receipt's limit. | Each such handoff is legal, and the receipt states what it omits. They can no longer block an annulment, because under rule version 2 its approvals do not depend on the holder. |
+| Two holders can lengthen a container's history beyond a receipt's limit. | Each such handoff is legal, and the receipt states what it omits. They can no longer block an annulment, because from rule version 2 on its approvals do not depend on the holder. |
 | A dishonest sender can encrypt details that a party cannot open. | The contract has no key, and such a sender could as well omit the details. The reader is told `UNDECRYPTABLE`, and the DCSA feed counts the omission. The choice of readers on a lagging node is [fixed](bug-movement-details-reach-wrong-company.md). |
 | Other companies see timing and leadership terms; disks and backups are not encrypted. | The promise covers contents that reach another company. None of these holds contents or leaves the company with them. |
 | The archive can hold the only copy of a segment. | The operator chooses that by setting `local_size`, and nodes delete only what they have read back. During an outage, reads of those entries fail and give no wrong answer. |

@@ -10,7 +10,7 @@ shared rule would therefore make a new node disagree with the certificates of re
 The configuration's `version` field is the rule version, so it changes only at an epoch and contracts already see it.
 All new fields are omitted when empty, which keeps version 1's JSON, and so every consortium ID, unchanged. An
 unfinished version carries a `draft` number that `ParseConfig` compares with the executable's, and a consortium starts
-it only when `NEROVA_DRAFT_RULES=1` is set.
+it only when `NEROVA_DRAFT_RULES=1` is set. That variable exists only while there is a draft.
 
 ## How version 1 can approve version 2
 
