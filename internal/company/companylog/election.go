@@ -37,6 +37,9 @@ type electionState struct {
 	// postponed holds the last pre-vote request of each candidate that arrived
 	// while the leader looked alive. A failure reaches each node at its own time.
 	postponed []postponedPreVote
+	// heldAppends are those that the engine sends in the call that makes it the leader, from the first with data on.
+	// They follow the first heartbeat, because a follower reports a slow message only to a leader that it knows.
+	heldAppends []local.Message
 }
 
 type postponedPreVote struct {

@@ -269,6 +269,8 @@ func (h engineHost) Send(sent local.Message) {
 	case local.MessageAppend:
 		if follower := c.leadership.findPeer(node); follower != nil {
 			follower.queue.enqueue(wrapped, c.commitIndex)
+		} else if e := &c.election; c.leadership == nil && (len(e.heldAppends) > 0 || wrapped.countEntryBytes() > 0) {
+			e.heldAppends = append(e.heldAppends, sent)
 		} else {
 			c.sendMessage(node, wrapped)
 		}

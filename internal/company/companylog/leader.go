@@ -105,9 +105,13 @@ func (c *Core) beginLeadership() {
 		scheduler:  appendScheduler{heartbeatInterval: c.options.HeartbeatInterval},
 		comparison: stateComparison{isRequested: true},
 	}
+	heldAppends := c.election.heldAppends
 	c.election = electionState{challenge: c.election.challenge + 1}
 	c.logger.Info("elected leader", "term", c.saved.Term)
 	c.updatePeers()
+	for _, held := range heldAppends {
+		engineHost{c}.Send(held)
+	}
 }
 
 // endLeadership tells the members to elect another leader at once.

@@ -47,13 +47,17 @@ func (o *outbox) takePackets(header bundleHeader) []Packet {
 	return o.packets
 }
 
-// countFittingMessages returns the length of the longest prefix within maxBatchBytes, and at least 1.
+// countFittingMessages returns the length of the longest prefix within maxBatchBytes, and at least 1. The first
+// heartbeat of a term ends the prefix, so that it arrives before the entries that the leader has recovered.
 func countFittingMessages(messages []message) int {
 	byteCount := 0
 	for i, m := range messages {
 		byteCount += estimateMessageBytes(m)
 		if byteCount > maxBatchBytes && i > 0 {
 			return i
+		}
+		if sent, isHeartbeat := m.(*heartbeat); isHeartbeat && sent.round == 1 {
+			return i + 1
 		}
 	}
 	return len(messages)

@@ -195,6 +195,24 @@ func TestLeaderIsReplacedDuringConsecutiveSlowEntries(t *testing.T) {
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotSame(t, leader, c.findLeader()) })
 }
 
+// replaceLeaderOverLargeEntries kills the leader while all nodes hold two large, uncommitted entries, which then take
+// transferTime on every link. It reports whether both commit within a minute.
+func (c *cluster) replaceLeaderOverLargeEntries(transferTime time.Duration) bool {
+	leader, endTime := c.waitForLeader(), c.now.Add(time.Minute)
+	c.isBlocked = func(sent packet) bool { return sent.to == leader.name }
+	c.proposeLargeRecords(leader, 1)
+	record := c.proposeLargeRecord(leader)
+	c.runFor(50 * time.Millisecond)
+	require.False(c.t, c.isCommitted(record))
+	links := c.limitBandwidth(transferTime, c.nodes...)
+	leader.kill()
+	for !c.isCommitted(record) && c.now.Before(endTime) {
+		stepEndTime := c.now.Add(time.Second)
+		links.runUntil("1 s has passed", func() bool { return c.now.After(stepEndTime) })
+	}
+	return c.isCommitted(record)
+}
+
 func TestPaxosElectsALeaderWhileLargeEntriesAreUncommittedOnSlowLinks(t *testing.T) {
 	c := startCluster(t, engines[1], 3)
 	leader, endTime := c.waitForLeader(), c.now.Add(5*time.Second)
@@ -202,11 +220,21 @@ func TestPaxosElectsALeaderWhileLargeEntriesAreUncommittedOnSlowLinks(t *testing
 	c.proposeLargeRecords(leader, 4)
 	links.runUntil("two entries have arrived", func() bool { return c.now.After(endTime) })
 	leader.kill()
-	endTime = c.now.Add(30 * time.Second)
-	links.runUntil("a node leads, or 30 s have passed", func() bool {
-		return c.findLeader() != nil || c.now.After(endTime)
+	committedCount := len(c.committed)
+	links.runUntil("a new leader commits", func() bool { return c.findLeader() != nil && len(c.committed) > committedCount })
+}
+
+func TestNewLeaderCommitsLargeRecoveredEntriesOnSlowLinks(t *testing.T) {
+	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
+		for _, nodeCount := range []int{3, 5} {
+			require.True(t, startCluster(t, engine, nodeCount).replaceLeaderOverLargeEntries(time.Second))
+		}
 	})
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, c.findLeader()) })
+}
+
+func TestPaxosCommitsRecoveredEntriesThatExceedTheMessageTimeout(t *testing.T) {
+	isCommitted := startCluster(t, engines[1], 3).replaceLeaderOverLargeEntries(7 * time.Second)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, isCommitted) })
 }
 
 func TestPreferredNodeWithSlowLinksLeadsAgainOnlyAfterAPenalty(t *testing.T) {
