@@ -28,8 +28,11 @@ const (
 	MaxBatchBytes        = 4 << 20
 	MaxBlockBatchCount   = 4096
 	MaxContractNameBytes = 32
-	// MaxRequestListBytes limits Batch.RequestList. So does maxRequestListPartBytes for each transaction of the batch.
-	MaxRequestListBytes     = 256 << 10
+	// MaxRequestListBytes is the room for Batch.RequestList beside the largest Body.
+	MaxRequestListBytes = 256 << 10
+	// MaxBatchContentBytes limits Batch.GetContentBytes.
+	MaxBatchContentBytes = MaxBatchBytes + MaxRequestListBytes
+	// maxRequestListPartBytes limits Batch.RequestList for each transaction of the batch.
 	maxRequestListPartBytes = 192
 	// requestListBlockBytes divides the length of a request list and of each part.
 	requestListBlockBytes = 16
@@ -186,12 +189,12 @@ func AppendBatch(buffer []byte, batch Batch) []byte {
 func ReadBatch(reader *codec.Reader) (batch Batch) {
 	if bytes.HasPrefix(reader.GetUnread(), []byte{requestListBatchVersion}) {
 		batch.BatchHeader = readBatchFields(reader, requestListBatchVersion)
-		batch.RequestList = readRequestList(reader, min(MaxRequestListBytes, maxRequestListPartBytes*batch.TransactionCount))
+		batch.RequestList = readRequestList(reader, maxRequestListPartBytes*batch.TransactionCount)
 		reader.ReadInto(batch.Signature[:])
 	} else {
 		batch.BatchHeader = readBatchHeader(reader)
 	}
-	batch.Body = reader.ReadLimitedBytes(MaxBatchBytes)
+	batch.Body = reader.ReadLimitedBytes(min(MaxBatchBytes, MaxBatchContentBytes-len(batch.RequestList)))
 	body := codec.NewReader(batch.Body)
 	for index := 0; index < batch.TransactionCount && body.Err() == nil; index++ {
 		if _, payload := ReadTransaction(body); len(payload) > MaxSharedPayloadBytes {

@@ -45,6 +45,21 @@ func TestRequestListIsLimitedByTheTransactionCount(t *testing.T) {
 	require.Error(t, err)
 }
 
+func TestRequestListAndBodyShareOneLimit(t *testing.T) {
+	batch := makeBatch()
+	batch.Body, batch.TransactionCount = nil, 4096
+	for range batch.TransactionCount {
+		batch.Body = ledger.AppendTransaction(batch.Body, ledger.Transaction{Payload: make([]byte, 1000)})
+	}
+	maxListBytes := (ledger.MaxBatchContentBytes - len(batch.Body)) &^ 15
+	require.Greater(t, maxListBytes, ledger.MaxRequestListBytes)
+	for listBytes, isValid := range map[int]bool{maxListBytes: true, maxListBytes + 16: false} {
+		batch.RequestList = string(make([]byte, listBytes))
+		_, err := ledger.DecodeBlock(ledger.Block{Batches: []ledger.Batch{batch}}.Encode())
+		require.Equal(t, isValid, err == nil, "list of %d bytes: %v", listBytes, err)
+	}
+}
+
 func TestRequestListPartIsNotMistakenForAWriteDigest(t *testing.T) {
 	for _, digest := range [][]byte{nil, make([]byte, ledger.WriteDigestBytes)} {
 		for _, partBytes := range []int{0, 16, 192} {

@@ -32,7 +32,8 @@ func (r *Replica) addMissingRequestLists(previous *consortium.Config) {
 	}
 }
 
-// setRequestList gives batch no list if it exceeds the limit, as one that was formed before ruleVersion4 can.
+// setRequestList gives batch no list if it would exceed ledger.MaxBatchContentBytes. No leader causes that: a batch
+// from before ruleVersion4 can have a list above ledger.MaxRequestListBytes, but then holds at most 2 MiB of records.
 func (r *Replica) setRequestList(batch *outboxBatch) {
 	var plaintext []byte
 	for _, request := range batch.requests {
@@ -42,8 +43,12 @@ func (r *Replica) setRequestList(batch *outboxBatch) {
 		}
 	}
 	batch.RequestList = ""
-	if len(plaintext) > 0 && len(plaintext) <= ledger.MaxRequestListPlaintextBytes {
-		batch.RequestList = r.options.Secret.EncryptRequestList(batch.getContentDigest(), plaintext)
+	if len(plaintext) == 0 {
+		return
+	}
+	list := r.options.Secret.EncryptRequestList(batch.getContentDigest(), plaintext)
+	if len(batch.Body)+len(list) <= ledger.MaxBatchContentBytes {
+		batch.RequestList = list
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 	"github.com/nerova-freight/ledger/internal/agent/agentlog"
 	"github.com/nerova-freight/ledger/internal/company/replica"
 	"github.com/nerova-freight/ledger/ledger"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 // enactChange has the other companies enact change in the next two slots. It logs the certificate of the second slot,
@@ -78,7 +77,10 @@ func TestLogEntryThatStartsRuleVersion3CreatesDecodableBatches(t *testing.T) {
 		outbox := h.applyBarrier().Outbox
 		_, err := ledger.DecodeBlock(ledger.Block{Batches: outbox}.Encode())
 		require.NoError(t, err)
-		require.Equal(t, activatesInSameEntry, outbox[len(outbox)-1].RequestList == "")
+		require.Equal(t, activatesInSameEntry, len(outbox) == 1)
+		for _, batch := range outbox {
+			require.NotEmpty(t, batch.RequestList)
+		}
 	}
 }
 
@@ -143,10 +145,20 @@ func TestBatchThatIsPendingAtTheUpgradeHasARequestList(t *testing.T) {
 func TestPendingBatchOfEarlierRulesOfApplyHasARequestListWhateverItsSize(t *testing.T) {
 	h := newHarnessWithVersion(t, consortium.RuleVersion2)
 	h.applyBarrier()
-	h.apply(h.makeRequestsWithLongIDs(2000)...)
+	requests := h.makeRequestsWithLongIDs(ledger.MaxBatchTransactionCount)
+	h.apply(requests...)
 	outbox := findEvent[agentlog.EpochStarted](t, h.apply(h.enactChange(makeUpgradeChange())...)).Outbox
-	require.NotEmpty(t, outbox)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, outbox[0].RequestList) })
+	require.Len(t, outbox, 1)
+	require.Greater(t, len(outbox[0].RequestList), ledger.MaxRequestListBytes)
+
+	// A second replica stands for a backup from before the requests.
+	restored, restore := newRequestListHarness(t, consortium.RuleVersion2)
+	restore()
+	restored.apply(restored.enactChange(makeUpgradeChange())...)
+	restored.weave(3, outbox[0])
+	retried := restored.apply(requests...)
+	require.Empty(t, retried.Agent)
+	require.Len(t, retried.Requests, len(requests))
 }
 
 // Each private receipt contains a slot header, and each shared receipt a transaction.
