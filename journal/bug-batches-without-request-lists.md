@@ -13,8 +13,10 @@ the statement of every batch has the view 1 instead of 0. An earlier signature i
 gain their lists at the upgrade. A separate statement only for batches with lists was rejected, because a faulty company could then sign two
 valid variants of each batch without evidence. The cost is a signed format that depends on the rule version.
 
-**Still open:** Rules of apply before version 4 can form a batch whose list would exceed 256 KiB, which takes about 7,000 requests with UUIDs in
-one log entry. If it is pending at the upgrade, it gains no list. Dividing it would renumber the later batches, whose anchors are in the private chain.
+Rules of apply before version 4 can form a batch whose list exceeds 256 KiB, from about 7,000 requests with UUIDs in one log entry. At first it
+gained no list. The list and the body now share one limit, the sum of their earlier ones, so no block or message grows. Every release puts at most 2 MiB
+of records into such a batch, which therefore fits. Dividing it would renumber the later batches, whose anchors are in the private chain. Withholding
+the company's readiness would not help, because the other companies form a quorum without it.
 
 **Tests:** `TestRequestListNeedsNoActivationRecord`, `TestBatchThatIsPendingAtTheUpgradeHasARequestList`,
-`TestRestoredCompanyGivesItsBatchesRequestListsAtTheUpgrade`. `TestPendingBatchOfEarlierRulesOfApplyHasARequestListWhateverItsSize` is expected to fail.
+`TestRestoredCompanyGivesItsBatchesRequestListsAtTheUpgrade`, `TestPendingBatchOfEarlierRulesOfApplyHasARequestListWhateverItsSize`.

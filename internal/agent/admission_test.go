@@ -61,6 +61,19 @@ func TestRequestListIsOrderedOnlyUnderRuleVersion3(t *testing.T) {
 	}
 }
 
+func TestBatchWithTheLargestRequestListIsOrdered(t *testing.T) {
+	n := newNetwork(t, consortiumtest.NewWithVersion(consortium.RuleVersion3, "pbft", 4, 1))
+	origin := n.companies[3]
+	origin.isFaulty = true
+	n.runFor(time.Second)
+	batch := origin.signBatch(1, ledger.MaxBatchTransactionCount, 200)
+	batch.RequestList = string(make([]byte, 192*batch.TransactionCount))
+	batch.Signature = origin.Signers[origin.index].Sign(batch.ComputeStatement(origin.Config))
+	origin.broadcastBatch(batch)
+	n.runFor(30 * time.Second)
+	require.Greater(t, n.companies[0].progress.Applied.Size, uint64(batch.TransactionCount))
+}
+
 // Voters charge a batch that apply skips, and later proposers do not.
 func TestSkippedBatchLeavesNoDebtThatOnlyVotersKnow(t *testing.T) {
 	runWithFaultyOrigin(t, 0, func(n *network, faulty *company) {
