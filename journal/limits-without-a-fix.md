@@ -123,9 +123,12 @@ at that entry, but the other node has only a later state, and its chain holds no
 
 **A private block that no node has stops the archive and the history index** (`TestSegmentsAfterALostBlockAreArchived`,
 `TestIndexIsBuiltPastALostBlock`, `TestDiscardedStorageWithALostBlockInItsActivePrivateSegmentCanBeRestored`). We made backups and restores
-accept such a sealed segment. We examined the other three cases, and built no fix. A catch-up takes an archived segment as proof that all earlier
-ones are archived, so after a skip new nodes would drop the damaged segment's intact blocks. An index that skips the block would list versions
-with some missing, where it now fails. An active segment has no index of its blocks, so a copy of it cannot be verified past the loss.
+accept such a sealed segment. We then built an archiver and an index that skip the damage. Each passed its test, and we undid both.
+A catch-up takes an archived segment as proof that all earlier ones are archived. After the skip, a new node's copy left out the damaged segment,
+which the archive lacked too, so replacing the nodes would delete its intact blocks. Nodes of 0.2.0 copy in the same way.
+The index listed 2,948 of a record's 3,000 versions without an error, and still did after the block was repaired. It would need to store its gaps, which is a
+new format, and the oldest page of every record's history would still fail.
+An active segment has no index of its blocks, so a copy of it cannot be verified past the loss.
 
 **A company that has lost every manifest needs a backup** (`TestCompanyRecoversAfterEveryNodeHasLostAllThreeManifests`). We added a
 [third file in another directory](bug-lost-state-directory-prevents-a-restore.md), which moves this limit and cannot remove it. Only the
@@ -156,13 +159,13 @@ that chain keeps the abandoned entries in the company ledger, and cutting it los
 earlier positions conflicts with one shared order, unless a ledger can hold both branches, which is a new format. We once built a restore that
 wrote only the current records into a new ledger. It rejoined, but lost all histories, positions, request ids and the state of custom
 contracts, and is not included. `backup create` now [keeps the earlier backup](bug-backup-of-abandoned-entries-replaces-usable-one.md).
-The argument does not cover a backup with no private write after the first abandoned marker, as in this test. A restore could cut both
-chains there and rebuild the state, but it would have to know the recovery's index from the other companies. That was not built.
+The argument does not cover a backup with no private write after the first abandoned marker, as in this test. For that case we built a
+prototype that copies both chains up to a given index, and executes them again. In a test of one replica it accepted another block for the abandoned slot, and
+recognized earlier request ids. It is not included, because it is no complete restore. The backup has no certificate for the slot at the cut, so the
+prototype stored one without signatures. It also dropped pending batches and handled no change of epoch. A restore would have to fetch the recovery's
+index and certificate from the other companies and verify them, since a wrong index would delete valid entries. That was not built.
 
 ## Open, with a fix that was not made
-
-**An oversized batch that is pending at the upgrade has no request list** (`TestPendingBatchOfEarlierRulesOfApplyHasARequestListWhateverItsSize`).
-[Every other one gains its list](bug-batches-without-request-lists.md). This one would need a list above the limit of every batch, which was not built.
 
 **A change to a cancelled time restores the cancelled move** (`TestChangeOfAReissueToTheCancelledTimeMovesNothingTwice`). A reissue for another time
 has its own record, and the change has the key of the cancelled one. We built a rule that gives such a change to the later original with the same document
@@ -189,7 +192,7 @@ commit time and so rejects no report from a clock that is ahead. A new field cou
 | A shared request that fits in 4 MiB only before its encryption is refused (`TestSharedRequestIsMeasuredBeforeItsEncryption`). | A request is one batch, and every released agent refuses to decode a batch of over 4 MiB, so a larger one would stall its company. Two batches would lose the consecutive positions and the single outcome of a request. Only a larger batch, block and quota burst in a new protocol and rule version can fix it. That was not built. |
 | On slow links, a large request that is retried after a minute meets the first message timeout again (`TestRetryAfterAMinuteCommitsOnSlowLinks`). | A follower sees only a slow message, as in a new fault of its leader's link. We kept the doubled timeout for [longer](bug-delayed-retry-stays-pending-on-slow-links.md). Keeping it for good would double the outage at each such fault. A fix must measure the other nodes' links, which is a new protocol. |
 | A leader keeps its role under slow messages of under 5 s each (`TestLeaderIsReplacedDuringConsecutiveSlowEntries`). | We built a limit on consecutive slow messages, and [undid it](bug-slow-leader-keeps-its-role.md), because it was worse if all links are slow. |
-| `paxos` elects slowly over large uncommitted entries on slow links (`TestPaxosElectsALeaderWhileLargeEntriesAreUncommittedOnSlowLinks`). | That attempt revealed it. The votes probably outlast their timeout, and delay the next ones. No fix was built. |
+| `paxos` can stop if a new leader recovers an entry that takes over 5 s on every link (`TestPaxosCommitsRecoveredEntriesThatExceedTheMessageTimeout`). | We [fixed faster links](bug-paxos-leader-steps-down-on-slow-links.md). At 7 s, each election takes a minute, by when the doubled message timeout has expired. Three simulated nodes committed nothing in 15 minutes, and five needed 2 to 4. Votes would have to omit the entries that the candidate has, which is a new protocol. |
 | An approval waits for logged batches that exceed the byte quota (`TestApprovalOvertakesABatchThatWaitsForTheByteQuota`). | Governance needs [its own sequence of batches](bug-governance-waits-for-quota.md), which changes the rules and every reader of batch numbers. That was not built. |
 | A deferred request that proves invalid becomes unknown (`TestInvalidPendingRequestReportsItsRefusal`). | Reporting the refusal on every node needs [a new record in the company log](bug-restore-drops-deferred-request.md). That was not built. |
 | Two hostile companies raise the others' private p99 about fourfold at the onset. | Private writes go on, but the lanes share processors and a disk, and the target of 20% is missed. It takes speed work. `TestOtherCompaniesBlocksRaiseThePrivateLatencyByAtMostAFifth` shows the log's part in simulated time: blocks fill the entries in flight. |
