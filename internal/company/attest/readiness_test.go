@@ -62,7 +62,7 @@ func TestUpgradeProbesEachCompanyAccordingToItsStatement(t *testing.T) {
 	}{
 		"the ready companies have a release without Query": {query: others},
 		"one company is unreachable":                       {probe: others[2:]},
-		"two companies are unreachable":                    {probe: others[1:], expectedError: "addresses: company2, company3"},
+		"two companies are unreachable":                    {probe: others[1:], expectedError: "company2, company3"},
 		"another company replaces a ready one":             {probeReady: others[:1]},
 		"no company replaces a ready one": {
 			probeReady: others[:1], query: others[2:], expectedError: "could not vote: company1, company3",

@@ -221,7 +221,9 @@ func TestPaxosElectsALeaderWhileLargeEntriesAreUncommittedOnSlowLinks(t *testing
 	links.runUntil("two entries have arrived", func() bool { return c.now.After(endTime) })
 	leader.kill()
 	committedCount := len(c.committed)
-	links.runUntil("a new leader commits", func() bool { return c.findLeader() != nil && len(c.committed) > committedCount })
+	links.runUntil("a new leader commits", func() bool {
+		return c.findLeader() != nil && len(c.committed) > committedCount
+	})
 }
 
 func TestNewLeaderCommitsLargeRecoveredEntriesOnSlowLinks(t *testing.T) {
