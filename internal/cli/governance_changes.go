@@ -113,14 +113,26 @@ func (r changeRequest) listVersion1Configs(ctx context.Context) ([]*consortium.C
 // under rule version 1, and neither CAs nor the keys of a returning company under version 2. A change that
 // reverts the preceding change of the company's CAs replaces none.
 func (r changeRequest) checkKeyNotReplaced(ctx context.Context, member consortium.Member) error {
+	return checkKeyHistory(member, r.current.Epoch,
+		func(epoch uint64) (*consortium.Config, error) { return r.call.fetchEpochConfig(ctx, epoch) })
+}
+
+// checkKeyHistory is checkKeyNotReplaced for the epochs from lastEpoch down to the first for which fetchConfig
+// returns nil.
+func checkKeyHistory(
+	member consortium.Member, lastEpoch uint64, fetchConfig func(epoch uint64) (*consortium.Config, error),
+) error {
 	// keys loses those of the company's newest epoch, which it may keep.
 	keys, isNewest := append(member.ListKeys(), member.ListAuthorityDigests()...), true
 	// authorityLists holds the company's authority digests after each change of them, newest first.
 	var authorityLists [][][]byte
-	for epoch := r.current.Epoch + 1; epoch > 0 && len(keys) > 0; epoch-- {
-		config, err := r.call.fetchEpochConfig(ctx, epoch-1)
+	for epoch := lastEpoch + 1; epoch > 0 && len(keys) > 0; epoch-- {
+		config, err := fetchConfig(epoch - 1)
 		if err != nil {
 			return err
+		}
+		if config == nil {
+			break
 		}
 		listed := config.GetAnyMember(member.Name)
 		if listed == nil {

@@ -149,24 +149,32 @@ func newRecoveryPlanCommand(flags *globalFlags) *cobra.Command {
 	return command
 }
 
-// buildPlannedConfig returns the configuration of Plan.BuildSlot, unless that reinstates a replaced CA. The company's
-// ledger must have reached the plan's epoch.
+// buildPlannedConfig returns the configuration of Plan.BuildSlot, unless that reinstates a replaced CA. It omits the
+// epochs that the company cannot read, such as those before its snapshot: no other company may be able to supply them
+// until the recovery, and every signer repeats the check.
 func (s *companyStatus) buildPlannedConfig(ctx context.Context, plan *recovery.Plan) (*consortium.Config, error) {
 	_, next, err := plan.BuildSlot()
 	if err != nil || next == nil {
 		return nil, err
 	}
-	connection, err := client.New(s.profile, client.Options{RequestTimeout: adminCallTimeout})
+	connection, err := client.New(s.profile, client.Options{RequestTimeout: configFetchTimeout})
 	if err != nil {
 		return nil, err
 	}
 	defer connection.Close()
-	request := changeRequest{call: &clientCall{Client: connection}, current: plan.Base.Config}
+	current := plan.Base.Config
+	configs := map[uint64]*consortium.Config{current.Epoch: current}
+	fetchConfig := func(epoch uint64) (*consortium.Config, error) {
+		if _, isFetched := configs[epoch]; !isFetched {
+			configs[epoch], _ = (&clientCall{Client: connection}).fetchEpochConfig(ctx, epoch)
+		}
+		return configs[epoch], nil
+	}
 	for _, member := range next.Members {
-		if member.CACertificates == request.current.GetMember(member.Name).CACertificates {
+		if member.CACertificates == current.GetMember(member.Name).CACertificates {
 			continue
 		}
-		if err := request.checkKeyNotReplaced(ctx, member); err != nil {
+		if err := checkKeyHistory(member, current.Epoch, fetchConfig); err != nil {
 			return nil, fmt.Errorf(`%w, or the three steps of "nerova company rotate-ca", and repeat "nerova recovery `+
 				`prepare" at %s`, err, member.Name)
 		}

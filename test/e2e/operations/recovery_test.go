@@ -3,6 +3,7 @@ package operations
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -322,6 +323,27 @@ func TestRecoveryRefusesAReplacedAuthority(t *testing.T) {
 	o.replaceAuthority(owner)
 	o.runAs(owner, "recovery", "prepare", "--epoch", "1", "--dir", owner.Files.Directory)
 	o.requireOutput(author, "The plan ends epoch 1", arguments...)
+}
+
+func TestCompanyWithoutTheEarlierEpochsPlansARecoveryWithANewAuthority(t *testing.T) {
+	o := startWithBackups(t, "pbft")
+	founders := slices.Clone(o.Companies[:3])
+	added := admitCompany(t, o.Cluster, founders, "port2")
+	joinFromSnapshot(t, o.Cluster, added)
+	o.runAs(added, "backup", "create", o.getPath(added.Name), "--config", added.Nodes[0].ConfigFile)
+	epoch := fmt.Sprint(getEpoch(t, o.Cluster, added))
+	require.NoError(t, o.Kill(newTestContext(t), o.ListNodes()...))
+	o.replaceAuthority(added)
+	o.restoreBackup(added) // The backup lacks the entries before the snapshot.
+	arguments := []string{"recovery", "plan", "--output", o.getPath("plan.json")}
+	for _, company := range append(founders, added) {
+		o.runAs(company, "recovery", "prepare", "--epoch", epoch, "--dir", company.Files.Directory)
+		arguments = append(arguments, company.Files.GetPath("recovery-request.json"))
+	}
+	require.NoError(t, o.StartAndWait(newTestContext(t), added.Nodes...))
+	waitUntil(t, "the plan is written", func() bool {
+		return strings.Contains(tryAs(t, o.Cluster, added, arguments...), "The plan ends epoch "+epoch)
+	})
 }
 
 // recoverFromBackups stops all nodes, and then restores and recovers the first participantCount companies.
