@@ -115,7 +115,7 @@ func newBackupRestoreCommand(flags *globalFlags, extensions node.Extensions) *co
 	}
 	command.Flags().StringVar(&configFile, "config", "", "the node's configuration `FILE`")
 	command.Flags().StringVar(&backupDirectory, "from", "",
-		"the backup `DIRECTORY`, or the ledger directory of a stopped node that survived")
+		"the backup `DIRECTORY`, or the ledger or discarded-N directory of a stopped node that survived")
 	command.Flags().Uint64Var(&generation, "generation", 0,
 		"a number above every generation that the company has used; 2 for its first restore")
 	requireFlags(command, "config", "generation")

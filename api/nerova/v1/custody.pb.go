@@ -459,7 +459,7 @@ type Container struct {
 	Container string                 `protobuf:"bytes,1,opt,name=container,proto3" json:"container,omitempty"`
 	// Empty if the claim was annulled.
 	Holder string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
-	// 1 after registration, and 1 more for each change of the holder, the offer or the outside party.
+	// 1 after registration, and 1 more for each movement and each change of the holder or the offer.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// The container's latest entry.
 	Position       string `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`

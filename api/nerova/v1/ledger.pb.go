@@ -29,7 +29,8 @@ type SubmitRequest struct {
 	// If empty, the node makes an id, and a retry is not safe.
 	RequestId string `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// 1 to 10,000, all private or all shared. They run in order, each with its own result. One handoff or receive
-	// may also be followed by puts and deletes. It is then immediate, and they run exactly if it commits.
+	// may also be followed by puts and deletes. It is then immediate, and they run only if it commits. Their own
+	// expected_version can still reject them, and a restore can lose them.
 	Transactions []*Transaction `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// How long the node waits for the outcome before it answers PENDING. Default 10,000, at most 60,000.
 	TimeoutMs     uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`

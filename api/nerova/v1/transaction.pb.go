@@ -437,7 +437,8 @@ type Transaction_Hold struct {
 }
 
 type Transaction_Release struct {
-	// By the issuer of the hold at reference, which is optional if it has only one on the container.
+	// By the issuer of the hold at reference, which is optional if it has only one on the container. From rule
+	// version 3 on, by any customs company once the issuer has lost that role.
 	Release *CustodyOperation `protobuf:"bytes,12,opt,name=release,proto3,oneof"`
 }
 

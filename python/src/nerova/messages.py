@@ -258,7 +258,8 @@ class Transaction:
     revoke: CustodyOperation | None = None
     # By a customs company. Stops the container from leaving; remark is the reason. Takes hold_scope.
     hold: CustodyOperation | None = None
-    # By the issuer of the hold at reference, which is optional if it has only one on the container.
+    # By the issuer of the hold at reference, which is optional if it has only one on the container. From rule
+    # version 3 on, by any customs company once the issuer has lost that role.
     release: CustodyOperation | None = None
     # By any member. Needs remark, and blocks nothing.
     remark: CustodyOperation | None = None
@@ -296,7 +297,8 @@ class SubmitRequest:
     # If empty, the node makes an id, and a retry is not safe.
     request_id: str = ""
     # 1 to 10,000, all private or all shared. They run in order, each with its own result. One handoff or receive
-    # may also be followed by puts and deletes. It is then immediate, and they run exactly if it commits.
+    # may also be followed by puts and deletes. It is then immediate, and they run only if it commits. Their own
+    # expected_version can still reject them, and a restore can lose them.
     transactions: list[Transaction] = dataclasses.field(default_factory=list)
     # How long the node waits for the outcome before it answers PENDING. Default 10,000, at most 60,000.
     timeout_ms: int = 0
@@ -512,7 +514,7 @@ class Container:
     container: str = ""
     # Empty if the claim was annulled.
     holder: str = ""
-    # 1 after registration, and 1 more for each change of the holder, the offer or the outside party.
+    # 1 after registration, and 1 more for each movement and each change of the holder or the offer.
     version: int = 0
     # The container's latest entry.
     position: str = ""
