@@ -2,6 +2,7 @@ package service_test
 
 import (
 	"context"
+	"runtime"
 	"strconv"
 	"sync"
 	"testing"
@@ -47,6 +48,9 @@ func newHarness(t *testing.T) *harness { return newCompanyHarness(t, "company0")
 
 func newCompanyHarness(t *testing.T, company string) *harness {
 	h := &harness{T: t}
+	// A pooled Zstandard encoder can have a channel of this test's bubble. Two collections empty every sync.Pool.
+	t.Cleanup(runtime.GC)
+	t.Cleanup(runtime.GC)
 	contracts, err := execution.NewRegistry(records.Contract{}, custody.Contract{}, governance.Contract{})
 	require.NoError(t, err)
 	h.service = service.New(
