@@ -7,11 +7,13 @@
 **Causes.** A retry was answered only when its copy had reached the leader and come back in the log, which took 14 s, even if the first attempt
 had committed. And the doubled message timeout returned to 5 s between the attempts, so each could depose the leader again.
 
-**Fix.** A node looks up the id of a request of 128 KiB or more in its own state, beside sending it, and answers an applied one at once.
-The doubled timeout is kept for five times its length, unless the next slow message is from the only node that has timed out.
-Six runs of six then committed after 47 s.
+**Fix.** The doubled timeout is kept for five times its length, unless the next slow message is from the only node that has timed out.
 
-**Cost.** One point read for each large request. If two different leaders have nearly dead links within 50 s, the second is replaced after 10 s.
+**Undone.** A node also looked up the id of a large request beside sending it, and answered an applied one at once. An independent model that tested
+this found that the copies were still replicated, but no longer counted toward the limit of unanswered writes. One client's retries then made half of
+another's small writes fail. That was worse, so a retry still waits for its copy.
+
+**Cost.** If two different leaders have nearly dead links within 50 s, the second is replaced after 10 s.
 A retry that comes later [still meets the first timeout](limits-without-a-fix.md).
 
-**Tests.** `TestLargeRetryOfAnAppliedRequestDoesNotWaitForTheLog`, `TestDelayedRetryCommitsOnSlowLinks`.
+**Tests.** `TestDelayedRetryCommitsOnSlowLinks`. `TestLargeRetryOfAnAppliedRequestDoesNotWaitForTheLog` is expected to fail.

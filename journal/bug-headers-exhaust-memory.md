@@ -11,6 +11,6 @@ is charged to a part of 8 MiB, except for one on each connection, so health chec
 Both parts come out of that for arriving requests. We rejected charging that part itself, because idle streams would then get uploads disconnected.
 A small HTTP/2 response now takes one more frame, and has no `Content-Length`.
 
-Open calls and incomplete headers were [charged later](bug-idle-streams-exhaust-memory.md).
+**Not covered.** The fixed cost of a connection or an open call, such as its goroutines, is bounded by their counts and not by the budget.
 
 **Tests.** `TestLargeHeadersAreChargedUntilTheirCallEnds`, `TestUnreadResponsesWithoutACredentialAreBounded`.

@@ -9,6 +9,6 @@
 **Fix.** It is charged if its headers exceed 8 KiB. That alone did not help, because `net/http` waits for the body after the
 handler has returned. A request with such headers and a body therefore also ends its connection.
 
-Headers that never end reach no handler, and were [charged later](bug-idle-streams-exhaust-memory.md).
+Headers that never end reach no handler, and are [in no budget](bug-idle-streams-exhaust-memory.md).
 
 **Tests.** `TestLargeHeadersWithoutACredentialAreCharged` and `TestLargeHeadersAreNotKeptForAnUnreadBody`.

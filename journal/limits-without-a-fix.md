@@ -190,6 +190,8 @@ commit time and so rejects no report from a clock that is ahead. A new field cou
 | Limit | The fix, and its cost |
 |---|---|
 | A shared request that fits in 4 MiB only before its encryption is refused (`TestSharedRequestIsMeasuredBeforeItsEncryption`). | A request is one batch, and every released agent refuses to decode a batch of over 4 MiB, so a larger one would stall its company. Two batches would lose the consecutive positions and the single outcome of a request. Only a larger batch, block and quota burst in a new protocol and rule version can fix it. That was not built. |
+| Idle streams and incomplete headers are in no budget (`TestIdleCallsAreChargedToTheMemoryBudget`). | We charged them, and [undid it](bug-idle-streams-exhaust-memory.md): the promised 65,536 calls do not fit in the promised memory. |
+| A retry waits for its own copy in the log (`TestLargeRetryOfAnAppliedRequestDoesNotWaitForTheLog`). | We answered it from the node's state, and [undid that](bug-delayed-retry-stays-pending-on-slow-links.md). The lookup must precede the admission, which may not block. |
 | On slow links, a large request that is retried after a minute meets the first message timeout again (`TestRetryAfterAMinuteCommitsOnSlowLinks`). | A follower sees only a slow message, as in a new fault of its leader's link. We kept the doubled timeout for [longer](bug-delayed-retry-stays-pending-on-slow-links.md). Keeping it for good would double the outage at each such fault. A fix must measure the other nodes' links, which is a new protocol. |
 | A leader keeps its role under slow messages of under 5 s each (`TestLeaderIsReplacedDuringConsecutiveSlowEntries`). | We built a limit on consecutive slow messages, and [undid it](bug-slow-leader-keeps-its-role.md), because it was worse if all links are slow. |
 | `paxos` can stop if a new leader recovers an entry that takes over 5 s on every link (`TestPaxosCommitsRecoveredEntriesThatExceedTheMessageTimeout`). | We [fixed faster links](bug-paxos-leader-steps-down-on-slow-links.md). At 7 s, each election takes a minute, by when the doubled message timeout has expired. Three simulated nodes committed nothing in 15 minutes, and five needed 2 to 4. Votes would have to omit the entries that the candidate has, which is a new protocol. |

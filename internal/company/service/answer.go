@@ -97,17 +97,6 @@ func (c *Core) handleEvent(now time.Time, call *Call, event replica.RequestEvent
 	}
 }
 
-// handleAppliedRetry takes the applied state of call's id. Other contents, and a state that is ahead of c.progress, are
-// left to the log.
-func (c *Core) handleAppliedRetry(now time.Time, call *Call, state replica.RequestState) {
-	if call.isAnswered || call.isLogged() || state.Digest != call.digest || c.CheckAvailable() != nil ||
-		state.FirstIndex+uint64(state.Count) > c.progress.GetSize(state.Scope) {
-		return
-	}
-	c.handleEvent(now, call, replica.RequestEvent{Key: call.key, RequestState: state})
-	c.answerCertifiedCalls()
-}
-
 // handleOversizedCopy refuses call once none of its copies can run, since another one reads another shared state.
 func (c *Core) handleOversizedCopy(call *Call, event replica.RequestEvent) {
 	if event.Digest != call.digest {

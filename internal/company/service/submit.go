@@ -12,10 +12,6 @@ import (
 // one, so that the caller can decode the next meanwhile.
 const maxInlineBytes = 16 << 10
 
-// minLookupBytes is the size from which a request is also looked up in this node's state. A retry otherwise waits for
-// its copy to pass through the log, which on slow links can exceed the client's timeout at every attempt.
-const minLookupBytes = 128 << 10
-
 // Submit starts a request. It returns a refusal, or calls done exactly once: with
 // the final response, with a pending one after timeout, or with
 // ErrRequestConflict or ErrRequestExpired. done may run on the apply goroutine,
@@ -41,27 +37,10 @@ func (s *Service) Submit(request Request, timeout time.Duration, done func(Respo
 		return err
 	}
 	s.submittedCount.Add(uint64(len(request.Transactions)))
-	if len(call.record) >= minLookupBytes {
-		go s.answerAppliedRetry(call)
-	}
 	if len(call.record) <= maxInlineBytes {
 		s.sendDispatch(now)
 	}
 	return nil
-}
-
-// answerAppliedRetry answers call if an earlier attempt is applied. After a failed read, the log still answers it.
-func (s *Service) answerAppliedRetry(call *Call) {
-	var state replica.RequestState
-	err := s.replica.Query(context.Background(), func(query *replica.Query) error {
-		state, _ = query.FindRequest(call.key)
-		return nil
-	})
-	if err == nil && state.Phase == replica.PhaseApplied {
-		s.mutex.Lock()
-		defer s.unlockAndAnswer()
-		s.core.handleAppliedRetry(time.Now(), call, state)
-	}
 }
 
 // GetSubmittedCount returns how many transactions this node has taken from its own clients.

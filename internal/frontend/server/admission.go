@@ -36,11 +36,7 @@ func (c *call) admitCall(headerBytes int) (endCall func(), err error) {
 			return nil, err
 		}
 	}
-	err = c.connection.beginCall(false)
-	if err != nil && c.credential.checkOperation(token.LevelAdmin, token.Administer) == nil {
-		err = c.connection.beginCall(true)
-	}
-	if err != nil {
+	if err := c.connection.beginCall(); err != nil {
 		headers.release()
 		return nil, err
 	}
@@ -56,10 +52,9 @@ type refusalKey struct{}
 // admitRequest charges each HTTP request, whatever its route. The context of handler has the call or the refusal.
 func (s *Server) admitRequest(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		secured := request.Context().Value(connectionKey{}).(*httpConnection)
-		socket := secured.connection
+		socket := request.Context().Value(connectionKey{}).(*connection)
 		started := &call{budget: s.budget, connection: socket, isJSON: true}
-		started.credential = s.newCredential(request.Header.Get("Authorization"), secured.tlsState, socket)
+		started.credential = s.newCredential(request.Header.Get("Authorization"), request.TLS, socket)
 		headerBytes := countHeaderBytes(request.Header) + len(request.Method) + len(request.Host) + len(request.RequestURI)
 		if request.ProtoMajor == 1 && request.ContentLength != 0 && headerBytes > exemptAnonymousHeaderBytes {
 			// After the handler, net/http would keep the headers without a charge until the rest of the body arrives.
@@ -93,7 +88,7 @@ func (s *Server) admitRequest(handler http.Handler) http.Handler {
 func (s *Server) serveAnonymous(
 	handler http.Handler, writer http.ResponseWriter, request *http.Request, headerBytes int,
 ) {
-	socket := request.Context().Value(connectionKey{}).(*httpConnection).connection
+	socket := request.Context().Value(connectionKey{}).(*connection)
 	defer socket.anonymousCount.Add(-1)
 	if socket.anonymousCount.Add(1) > 1 || headerBytes > exemptAnonymousHeaderBytes {
 		reserved, err := s.budget.anonymous.tryReserve(anonymousRequestBytes + headerBytes)

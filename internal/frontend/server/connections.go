@@ -14,12 +14,7 @@ const (
 	// maxConnectionCount applies to both listeners together.
 	maxConnectionCount = 16_384
 	// maxCallCount bounds the open gRPC streams and HTTP requests of authenticated clients.
-	maxCallCount = 16_384
-	// Beyond that limit, a call is admitted only on a connection without another. Some of those slots are for
-	// administrators alone.
-	firstCallSlotCount, adminCallSlotCount = 1024, 256
-	// openCallBytes is charged for the goroutines, contexts and ordinary headers of a call.
-	openCallBytes = 20 << 10
+	maxCallCount = 65_536
 	// minIdleDuration without a call lets a connection be closed for a new one. It covers a handshake.
 	minIdleDuration = time.Second
 )
@@ -36,8 +31,8 @@ func getConnectionLimit() int {
 // connectionTable bounds the clients' connections and calls. At its limit, a new connection replaces the one
 // that has been idle longest, or waits.
 type connectionTable struct {
-	slots  chan struct{}
-	budget *memoryBudget
+	slots    chan struct{}
+	received *receiveBudget
 
 	mutex     sync.Mutex
 	callCount int
@@ -45,8 +40,8 @@ type connectionTable struct {
 	idle list.List
 }
 
-func newConnectionTable(limit int, budget *memoryBudget) *connectionTable {
-	return &connectionTable{slots: make(chan struct{}, limit), budget: budget}
+func newConnectionTable(limit int, received *receiveBudget) *connectionTable {
+	return &connectionTable{slots: make(chan struct{}, limit), received: received}
 }
 
 // admit returns nil if stopped is closed before there is room for socket.
@@ -111,9 +106,6 @@ type connection struct {
 	// anonymousCount is the number of open HTTP requests that are not calls.
 	anonymousCount atomic.Int32
 
-	// arrivingHeaderBytes is the last charge to the budget's arrivingHeaders. It belongs to the reader.
-	arrivingHeaderBytes int
-
 	isClosed atomic.Bool
 	// The table's mutex guards these fields.
 	callCount   int
@@ -139,7 +131,6 @@ func (c *connection) Close() error {
 	}
 	err := c.Conn.Close()
 	<-c.table.slots
-	c.table.budget.arrivingHeaders.setCharge(c, 0)
 	c.table.mutex.Lock()
 	c.table.idle.Remove(c.idleElement)
 	c.table.mutex.Unlock()
@@ -160,21 +151,12 @@ func (c *connection) markIdleLocked() {
 }
 
 // beginCall counts an authenticated call until endCall, or refuses it.
-func (c *connection) beginCall(isAdmin bool) error {
+func (c *connection) beginCall() error {
 	table := c.table
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	closedSlotCount := 0
-	if c.callCount > 0 {
-		closedSlotCount = firstCallSlotCount + adminCallSlotCount
-	} else if !isAdmin {
-		closedSlotCount = adminCallSlotCount
-	}
-	if table.callCount+closedSlotCount >= maxCallCount+firstCallSlotCount+adminCallSlotCount {
+	if table.callCount == maxCallCount {
 		return newOverloadError("concurrent calls", maxCallCount)
-	}
-	if !table.budget.shared.tryAcquire(openCallBytes, closedSlotCount*openCallBytes) {
-		return newOverloadError("bytes for open calls, pages, receipts and imports", sharedMemoryBytes)
 	}
 	table.callCount++
 	c.callCount++
@@ -185,7 +167,6 @@ func (c *connection) beginCall(isAdmin bool) error {
 func (c *connection) endCall() {
 	c.table.mutex.Lock()
 	defer c.table.mutex.Unlock()
-	c.table.budget.shared.release(openCallBytes)
 	c.table.callCount--
 	c.callCount--
 	if c.callCount == 0 && !c.isClosed.Load() {

@@ -112,5 +112,5 @@ func (w *meteredWriter) Write(data []byte) (int, error) {
 type connectionKey struct{}
 
 func addConnectionToContext(ctx context.Context, socket net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, socket)
+	return context.WithValue(ctx, connectionKey{}, socket.RemoteAddr().(connectionAddress).connection)
 }

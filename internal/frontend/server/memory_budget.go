@@ -24,15 +24,12 @@ const (
 )
 
 // memoryBudget bounds the memory of all requests and responses. It has a part for each kind of work that can
-// stall alone, so that a stall refuses no other kind. The worst case is the sum of the limits, with
-// sharedMemoryBytes for those that it covers, replica.QueryMemoryBytes and the memory of replica.OutcomeSlotCount.
+// stall alone, so that a stall refuses no other kind. The worst case is the sum of the limits,
+// replica.QueryMemoryBytes and the memory of replica.OutcomeSlotCount.
 type memoryBudget struct {
 	// received holds requests until they are decoded, and decoding holds them until they are admitted.
 	received *receiveBudget
 	decoding *memoryPool
-	// arrivingHeaders holds the large headers that are incomplete.
-	arrivingHeaders *receiveBudget
-	shared          *sharedMemory
 	// headers holds the large headers of authenticated calls, and anonymous the other HTTP requests.
 	headers, anonymous *memoryPool
 	// The other pools hold a call's memory until its response is sent.
@@ -46,13 +43,11 @@ type memoryBudget struct {
 }
 
 func newMemoryBudget() *memoryBudget {
-	budget := &memoryBudget{
-		arrivingHeaders: newReceiveBudget(16 << 20),
-		shared:          new(sharedMemory),
-		received:        newReceiveBudget(208 << 20),
-		headers:         newMemoryPool("large headers", 16<<20),
-		anonymous:       newMemoryPool("requests without a credential", 8<<20),
-		decoding:        newMemoryPool("requests being decoded", 128<<20),
+	return &memoryBudget{
+		received:  newReceiveBudget(208 << 20),
+		headers:   newMemoryPool("large headers", 16<<20),
+		anonymous: newMemoryPool("requests without a credential", 8<<20),
+		decoding:  newMemoryPool("requests being decoded", 128<<20),
 		writes: [...]*memoryPool{
 			contract.Private: newMemoryPool("private writes", 96<<20),
 			contract.Shared:  newMemoryPool("shared writes", 96<<20),
@@ -64,8 +59,6 @@ func newMemoryBudget() *memoryBudget {
 		waitingImports: newMemoryPool("waiting imports", 24<<20),
 		receipts:       newMemoryPool("receipts", 256<<20),
 	}
-	budget.pages.shared, budget.imports.shared, budget.receipts.shared = budget.shared, budget.shared, budget.shared
-	return budget
 }
 
 // memoryPool is one part of a memoryBudget.
@@ -73,8 +66,6 @@ type memoryPool struct {
 	name       string
 	limitBytes int
 	free       *semaphore.Weighted
-	// shared, unless nil, is a second limit.
-	shared *sharedMemory
 
 	mutex sync.Mutex
 	// unsent holds each *reservation that waits for its client, oldest first.
@@ -118,28 +109,8 @@ func (p *memoryPool) reserve(ctx context.Context, byteCount int) (*reservation, 
 	if p.free.Acquire(ctx, int64(byteCount)) != nil {
 		return reserved, refusal
 	}
-	if !p.shared.acquire(ctx, byteCount) {
-		p.free.Release(int64(byteCount))
-		return reserved, refusal
-	}
 	reserved.byteCount = byteCount
 	return reserved, nil
-}
-
-func (p *memoryPool) tryAcquire(byteCount int) bool {
-	if !p.free.TryAcquire(int64(byteCount)) {
-		return false
-	}
-	if !p.shared.tryAcquire(byteCount, minCallMemoryBytes) {
-		p.free.Release(int64(byteCount))
-		return false
-	}
-	return true
-}
-
-func (p *memoryPool) release(byteCount int) {
-	p.shared.release(byteCount)
-	p.free.Release(int64(byteCount))
 }
 
 // evictUnread closes connections whose responses have been unread for unreadTimeout, until it has freed byteCount.
@@ -165,10 +136,10 @@ func (r *reservation) resize(byteCount int) error {
 	pool := r.pool
 	growth := min(byteCount, pool.limitBytes) - r.byteCount
 	if growth < 0 {
-		pool.release(-growth)
-	} else if growth > 0 && !pool.tryAcquire(growth) {
+		pool.free.Release(int64(-growth))
+	} else if growth > 0 && !pool.free.TryAcquire(int64(growth)) {
 		pool.evictUnread(growth)
-		if !pool.tryAcquire(growth) {
+		if !pool.free.TryAcquire(int64(growth)) {
 			return newOverloadError("bytes for "+pool.name, pool.limitBytes)
 		}
 	}
@@ -205,7 +176,7 @@ func (r *reservation) release() {
 		r.pool.unsent.Remove(r.element)
 	}
 	r.pool.mutex.Unlock()
-	r.pool.release(byteCount)
+	r.pool.free.Release(int64(byteCount))
 	if r.connection != nil {
 		r.connection.removeUnsent(r)
 	}

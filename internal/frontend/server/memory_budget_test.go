@@ -16,6 +16,7 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/internal/company/service"
 	"github.com/nerova-freight/ledger/internal/config/token"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func waitForUnsentCount(t *testing.T, pool *memoryPool, expected int) {
@@ -93,10 +94,26 @@ func TestResponseHoldsMemoryUntilItIsSentOrAbandoned(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestIdleCallsAreChargedToTheMemoryBudget(t *testing.T) {
+	const idleCallBytes, budgetBytes = 16 << 10, 1472 << 20 // An idle stream was measured at that size.
+	budget := newMemoryBudget()
+	socket := newConnectionTable(1, budget.received).admit(nil, nil)
+	usedBytes := 0
+	for socket.beginCall() == nil {
+		usedBytes += idleCallBytes
+	}
+	for _, pool := range []*memoryPool{budget.pages, budget.receipts, budget.imports} {
+		if _, err := pool.tryReserve(pool.limitBytes); err == nil {
+			usedBytes += pool.limitBytes
+		}
+	}
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, usedBytes, budgetBytes) })
+}
+
 func TestIdleConnectionsGiveWayToNewOnes(t *testing.T) {
 	const limit = 4
 	server := startTestServer(t, func(server *Server) {
-		server.connections = newConnectionTable(limit, server.budget)
+		server.connections = newConnectionTable(limit, server.budget.received)
 	})
 	watch, err := nerovav1.NewLedgerClient(server.openConnection(t)).Watch(server.ctx, &nerovav1.WatchRequest{})
 	require.NoError(t, err)

@@ -16,10 +16,6 @@ const (
 	// frameHeaderBytes precede an HTTP/2 frame, and messageHeaderBytes a gRPC message.
 	frameHeaderBytes   = 9
 	messageHeaderBytes = 5
-	// maxFrameBytes is gRPC's limit on an HTTP/2 frame. That of net/http, 1 MiB, would be buffered for each connection.
-	maxFrameBytes = 16 << 10
-	// headerBlockBytes is charged for HTTP/2 headers that span frames. A few compressed bytes can yield maxHeaderBytes.
-	headerBlockBytes = 3 * maxHeaderBytes
 )
 
 // receiveBudget bounds the bytes of the requests that are incomplete or wait to be decoded.
@@ -55,7 +51,7 @@ func (b *receiveBudget) addBodyBytes(byteCount int) error {
 	return nil
 }
 
-// setCharge replaces a connection's charge, and returns the connection to close, if any.
+// setCharge replaces a gRPC connection's charge, and returns the connection to close, if any.
 func (b *receiveBudget) setCharge(charged *connection, byteCount int) (evicted *connection) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -75,22 +71,6 @@ func (b *receiveBudget) setCharge(charged *connection, byteCount int) (evicted *
 	b.totalBytes -= b.chargedBytes[evicted]
 	delete(b.chargedBytes, evicted)
 	return evicted
-}
-
-// chargeArrivingHeaders replaces the charge for incomplete headers. A byteCount below 1 releases it.
-func (c *connection) chargeArrivingHeaders(byteCount int) {
-	byteCount = max(0, byteCount)
-	if byteCount == c.arrivingHeaderBytes || c.isClosed.Load() {
-		return
-	}
-	c.arrivingHeaderBytes = byteCount
-	budget := c.table.budget.arrivingHeaders
-	if evicted := budget.setCharge(c, byteCount); evicted != nil {
-		_ = evicted.Close() // Its reader reports the end.
-	}
-	if c.isClosed.Load() {
-		budget.setCharge(c, 0)
-	}
 }
 
 // streamMeter counts the message bytes that gRPC holds for the calls of one connection.
@@ -130,7 +110,7 @@ func (c *connection) addStreamBytes(streamID uint32, byteCount int, isClosing bo
 	}
 	var evicted *connection
 	if max(previousBytes, meter.totalBytes) > exemptReceiveBytes {
-		evicted = c.table.budget.received.setCharge(c, max(0, meter.totalBytes-exemptReceiveBytes))
+		evicted = c.table.received.setCharge(c, max(0, meter.totalBytes-exemptReceiveBytes))
 	}
 	meter.mutex.Unlock()
 	if evicted != nil {
@@ -155,24 +135,16 @@ func (m meteredCredentials) ServerHandshake(socket net.Conn) (net.Conn, credenti
 	}, info, nil
 }
 
-// frameReader follows the HTTP/2 frames that are read from it, and charges those with data to their gRPC streams.
-// It also charges incomplete headers.
+// frameReader follows the HTTP/2 frames that are read from it, and charges those with data to their streams.
 type frameReader struct {
 	net.Conn
 	connection *connection
 	// payloadBytes of the present frame are unread. After them, header collects the next frame's.
 	payloadBytes int
 	header       bytes.Buffer
-	// isHeaderBlockOpen reports that the present frame has headers that a later frame continues.
-	isHeaderBlockOpen bool
 }
 
 func (r *frameReader) Read(buffer []byte) (int, error) {
-	if r.isHeaderBlockOpen {
-		r.connection.chargeArrivingHeaders(headerBlockBytes)
-	} else if r.payloadBytes == 0 {
-		r.connection.chargeArrivingHeaders(0)
-	}
 	byteCount, err := r.Conn.Read(buffer)
 	for data := buffer[:byteCount]; len(data) > 0; {
 		skippedBytes := min(r.payloadBytes, len(data))
@@ -190,8 +162,6 @@ func (r *frameReader) Read(buffer []byte) (int, error) {
 func (r *frameReader) handleHeader() {
 	header, _ := http2.ReadFrameHeader(&r.header) // The header is complete.
 	r.payloadBytes = int(header.Length)
-	r.isHeaderBlockOpen = (header.Type == http2.FrameHeaders || header.Type == http2.FrameContinuation) &&
-		!header.Flags.Has(http2.FlagHeadersEndHeaders)
 	switch meter := &r.connection.streams; header.Type {
 	case http2.FrameData:
 		r.connection.addStreamBytes(header.StreamID, r.payloadBytes, false)

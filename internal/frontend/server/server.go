@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/http2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
@@ -135,7 +134,7 @@ func New(options Options) (*Server, error) {
 		serviceLevels: map[string]token.Level{},
 		httpRoutes:    http.NewServeMux(),
 		budget:        budget,
-		connections:   newConnectionTable(getConnectionLimit(), budget),
+		connections:   newConnectionTable(getConnectionLimit(), budget.received),
 		unaryGate:     newFrameGate(),
 		stop:          stop,
 		api: &ledgerAPI{
@@ -227,15 +226,9 @@ func (s *Server) newTLSConfig() *tls.Config {
 
 // Serve serves both listeners until ctx ends or one fails, then closes them and all connections.
 func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
-	tlsConfig, protocols := s.newTLSConfig(), new(http.Protocols)
-	tlsConfig.NextProtos = []string{http2.NextProtoTLS, "http/1.1"}
-	protocols.SetHTTP1(true)
-	protocols.SetUnencryptedHTTP2(true) // httpConnection encrypts it.
 	httpServer := &http.Server{
 		Handler:        s.admitRequest(http.HandlerFunc(s.serveHTTP)),
-		Protocols:      protocols,
-		HTTP2:          &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes},
-		ConnState:      handleConnectionState,
+		TLSConfig:      s.newTLSConfig(),
 		ConnContext:    addConnectionToContext,
 		ReadTimeout:    handshakeTimeout, // limitMemory extends it for an authenticated client.
 		WriteTimeout:   2 * httpTransferTimeout,
@@ -253,7 +246,7 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 	})
 	group.Go(func() error {
 		listener := limitedListener{httpListener, s.connections, ctx.Done()}
-		if err := httpServer.Serve(meteredListener{listener, tlsConfig}); !errors.Is(err, http.ErrServerClosed) {
+		if err := httpServer.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil
