@@ -16,6 +16,9 @@ const (
 	maxPendingBytes = 32 << 20
 	// pendingOverheadBytes is charged for each request's bookkeeping.
 	pendingOverheadBytes = 512
+	// maxPendingSharedCount leaves 4,096 of the server's 65,536 call slots to private writes and reads. Urgent
+	// requests have twice maxPendingBytes, which alone would admit more calls than there are slots.
+	maxPendingSharedCount = 61_440
 	// maxOutboxBytes and maxOutboxBatchCount bound the shared writes that wait
 	// for the other companies.
 	maxOutboxBytes      = 32 << 20
@@ -93,6 +96,10 @@ func (c *Core) checkCapacity(now time.Time, call *Call) error {
 			progress.OutboxBatchCount >= limitFactor*maxOutboxBatchCount {
 			return fmt.Errorf("%w: %d batches of %d bytes already wait for the other companies",
 				ErrOverloaded, progress.OutboxBatchCount, progress.OutboxBytes)
+		}
+		if state.pendingCount >= maxPendingSharedCount {
+			return fmt.Errorf("%w: %d shared requests are in flight, limit %d",
+				ErrOverloaded, state.pendingCount, maxPendingSharedCount)
 		}
 		backlogBytes = max(backlogBytes, progress.OutboxBytes)
 	}

@@ -115,3 +115,28 @@ func TestBacklogOfALeaderChangeIsNoOverload(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+func TestPendingSharedRequestsLeaveCallSlots(t *testing.T) {
+	const serverCallSlotCount = 65_536
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t)
+		callCount := 0
+		for _, name := range []string{custody.Name, governance.Name} {
+			previousCount := callCount
+			for ; ; callCount++ {
+				request := service.Request{ID: fmt.Sprint(callCount), Transactions: []ledger.Transaction{{Contract: name}}}
+				if err := h.service.Submit(request, time.Hour, func(service.Response, error) {}); err != nil {
+					require.ErrorIs(t, err, service.ErrOverloaded)
+					break
+				}
+			}
+			require.Greater(t, callCount, previousCount, "no request of %s is admitted", name)
+		}
+		require.LessOrEqual(t, callCount, serverCallSlotCount-4096)
+		h.submit("private", h.makePut(nil), time.Hour)
+		h.service.AbandonRequests()
+		h.submit("approval", ledger.Transaction{Contract: governance.Name}, time.Hour)
+		h.service.AbandonRequests()
+		time.Sleep(time.Second)
+	})
+}

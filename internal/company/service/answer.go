@@ -139,6 +139,7 @@ func (c *Core) addAnswer(answer Answer) {
 	c.answers = append(c.answers, answer)
 	c.dispatcher.finishCall(call)
 	c.scopes[call.scope].pendingBytes -= len(call.record) + pendingOverheadBytes
+	c.scopes[call.scope].pendingCount--
 	c.scopes[call.scope].recentBytes += len(call.record) + pendingOverheadBytes
 	call.isAnswered, call.record = true, nil
 	if siblings := c.callsByKey[call.key]; len(siblings) == 1 {

@@ -35,7 +35,7 @@ type Core struct {
 }
 
 type scopeState struct {
-	pendingBytes int
+	pendingBytes, pendingCount int
 	// backlogDelay is how long the oldest call had waited for this leader at the last Tick, or 0 in a stall.
 	backlogDelay  time.Duration
 	lastApplyTime time.Time
@@ -67,6 +67,7 @@ func (c *Core) Submit(now time.Time, call *Call, timeout time.Duration) error {
 	c.calls = append(c.calls, call)
 	c.callsByKey[call.key] = append(c.callsByKey[call.key], call)
 	c.scopes[call.scope].pendingBytes += len(call.record) + pendingOverheadBytes
+	c.scopes[call.scope].pendingCount++
 	c.dispatcher.queueCall(call)
 	return nil
 }
