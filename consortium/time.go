@@ -6,7 +6,8 @@ import "fmt"
 type TimeCorrection struct {
 	// Epoch is the first epoch with the corrected time.
 	Epoch uint64 `json:"epoch"`
-	// Index is the shared entry that enacted the correction.
+	// Index is the last shared transaction of the previous epoch. If that epoch ran rule version 2, Index is the entry
+	// that enacted the correction, and the later entries of its slot have the time From too.
 	Index uint64 `json:"index"`
 	// From is the shared time at the end of the previous epoch, and To the earlier time at which Epoch starts.
 	From int64 `json:"from"`

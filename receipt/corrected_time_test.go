@@ -30,3 +30,19 @@ func TestCompletenessEndsAtALaterTimeCorrection(t *testing.T) {
 		require.Equal(t, expected, verified.Completeness.Time)
 	}
 }
+
+func TestHistoryIsCorrectedUpToTheEndOfTheEpochOfATimeCorrection(t *testing.T) {
+	genesis, err := os.ReadFile("testdata/version2/genesis.json")
+	require.NoError(t, err)
+	document, err := os.ReadFile("testdata/version2/history.json")
+	require.NoError(t, err)
+	verified, err := Verify(genesis, document)
+	require.NoError(t, err)
+	last := verified.Entries[len(verified.Entries)-1]
+	verified.endedEpochs = []endedEpoch{{verified.Config, last.Index + 1}}
+	verified.Config.TimeCorrections = []consortium.TimeCorrection{
+		{Epoch: 1, Index: last.Index - 1, From: last.Time, To: 1000},
+	}
+	verified.Completeness.Time = 1000
+	require.EqualValues(t, 1000, verified.ProjectHistory().FindRecord(last.Index).GetEffectiveTime())
+}

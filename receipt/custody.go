@@ -133,6 +133,9 @@ func (v *Verified) ProjectHistory() *custody.Projection {
 	if v.Completeness != nil {
 		clock.Time = v.Completeness.Time
 	}
+	for _, epoch := range v.endedEpochs {
+		clock.EpochSizes = append(clock.EpochSizes, epoch.lastIndex+1)
+	}
 	return custody.Project(entries, clock)
 }
 

@@ -235,7 +235,7 @@ func (r *HistoryReader) project(
 	readCount, meter := 0, projectionMeter{reader: r, number: number}
 	err := HistoryAll.Walk(meter.readEntry, number, lastIndex, func(entry HistoryEntry) bool {
 		readCount++
-		if len(entries) > 0 || r.Clock.Config.GetCorrectedTime(entry.Index, entry.Time) <= commitTime {
+		if len(entries) > 0 || r.Clock.getCorrectedTime(entry.Index, entry.Time) <= commitTime {
 			entries, meterErr = append(entries, entry), meter.keepLastEntry()
 		}
 		return meterErr == nil && readCount <= MaxScannedEntryCount &&
@@ -366,6 +366,10 @@ func (r *HistoryReader) FindRecordedCustody(container *Container, unixMilli int6
 // holder's custody has both an outside party and a correction, or began with an accepted request.
 func (r *HistoryReader) GetOutsideParty(container *Container) (OutsideParty, error) {
 	needsHistory, isOutside := container.flags.has(flagAmended|flagWasOutside), container.flags.has(flagOutside)
+	// The row keeps the false time of a movement that a time correction omits, and can ignore a later movement for it.
+	if _, isOmitted := r.Clock.findOmittingCorrection(container.movementIndex); isOmitted {
+		needsHistory = true
+	}
 	// The row takes an acceptance for the latest move, although the request's own event can be later.
 	if !needsHistory && container.TransferIndex != 0 && (isOutside || container.movementIndex < container.HolderIndex) {
 		transfer, err := readHistoryEntry(r.ReadEntry, container.Number, container.TransferIndex)

@@ -107,7 +107,7 @@ func Project(entries []HistoryEntry, clock Clock) *Projection {
 		if index+1 < len(entries) {
 			record.latestTime = min(record.latestTime, p.Records[index+1].latestTime)
 		}
-		record.correctedTime = clock.Config.GetCorrectedTime(record.Index, record.latestTime)
+		record.correctedTime = clock.getCorrectedTime(record.Index, record.latestTime)
 		record.latestTime = min(record.latestTime, max(record.correctedTime, clock.Time))
 	}
 	for index := range p.Records {
@@ -218,7 +218,7 @@ func (p *Projection) addUnanswered(record *Record) {
 func (p *Projection) expire(record, cause *Record) {
 	switch {
 	case record.State != StateOpen:
-	case record.hasExpired(Clock{p.config, cause.Time}):
+	case record.hasExpired(Clock{Config: p.config, Time: cause.Time}):
 		record.State = StateExpired
 	default:
 		record.setState(StateExpired, cause)

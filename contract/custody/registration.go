@@ -50,7 +50,7 @@ func (e *execution) register() contract.Outcome {
 // all containers.
 type registration struct {
 	tableKey uint64
-	// registrant is empty if the container was registered under rule version 1.
+	// registrant is empty if the container was registered under rule version 1, or freed from a removed holder.
 	registrant string
 }
 
@@ -183,6 +183,10 @@ func (e *execution) approveAnnulment() contract.Outcome {
 		return e.commit(ActionAnnulmentApproved)
 	}
 	e.State.Delete(key)
+	if e.isVersion3 && container.isInTable && e.Config.FindMember(container.Holder) < 0 {
+		// The annulment only frees the container, so its registrant may register it again.
+		e.storeRegistration("")
+	}
 	e.changeHolder("", publicEvent{})
 	if e.isVersion3 {
 		e.storeLiveReports(nil)

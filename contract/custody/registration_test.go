@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 func TestRegistrationsAreLimitedForEachCompany(t *testing.T) {
@@ -31,6 +32,34 @@ func TestHandoffsDoNotProtectAFalseRegistrationFromAnnulment(t *testing.T) {
 	s.commit(customs, Operation{Kind: KindRegister})
 	s.commit(customs, newMovement(Event{Time: s.getTimeBefore(day)}))
 	require.Len(t, s.readProjection().Records, 7)
+}
+
+func TestRegistrantRegistersAContainerThatWasFreedFromARemovedHolder(t *testing.T) {
+	s := newScenario(t)
+	s.commit(carrier, newHandoff(port, Event{}))
+	s.removeMember(port)
+	for _, company := range []string{carrier, customs, insurer} {
+		s.commit(company, Operation{Kind: KindAnnul})
+	}
+	s.addMember(port)
+	s.requireRejection(CodeNotAuthorized, port, Operation{Kind: KindRegister})
+	_, outcome := s.execute(carrier, Operation{Kind: KindRegister})
+	requireCommit := func(t require.TestingT) { require.Empty(t, outcome.Code, outcome.Reason) }
+	if s.Config.HasRuleVersion(consortium.RuleVersion3) {
+		requireCommit(t)
+	} else {
+		knownbug.ExpectFailure(t, requireCommit)
+	}
+}
+
+func TestRemovalAfterAnAnnulmentKeepsTheRegistrantBanned(t *testing.T) {
+	s := newScenario(t)
+	s.commit(carrier, newHandoff(port, Event{}))
+	for _, company := range []string{port, customs, insurer} {
+		s.commit(company, Operation{Kind: KindAnnul})
+	}
+	s.removeMember(port)
+	s.requireRejection(CodeNotAuthorized, carrier, Operation{Kind: KindRegister})
 }
 
 func TestContainerOfRuleVersion1CarriesOver(t *testing.T) {

@@ -105,7 +105,7 @@ func (s scenario) countOffers(receiver string) int {
 	return len(s.listContainers(Filter{OfferedTo: receiver}, "", 0).Items)
 }
 
-func (s scenario) getClock() Clock { return Clock{s.Config, s.Time} }
+func (s scenario) getClock() Clock { return Clock{Config: s.Config, Time: s.Time} }
 
 func (s scenario) listContainers(filter Filter, after string, limit int) Page[Container] {
 	filter.Clock = s.getClock()

@@ -151,6 +151,36 @@ type Clock struct {
 	Config *consortium.Config
 	// Time is in Unix milliseconds.
 	Time int64
+	// EpochSizes holds the size of the shared chain at the end of each ended epoch. Only views have it. It may be nil
+	// unless Config has time corrections.
+	EpochSizes []uint64
+}
+
+// GetLastCorrectedIndex returns the last entry before correction took effect. Under rule version 2, correction.Index
+// can precede other entries of its slot.
+func (c Clock) GetLastCorrectedIndex(correction consortium.TimeCorrection) uint64 {
+	if endedEpoch := correction.Epoch - 1; endedEpoch < uint64(len(c.EpochSizes)) {
+		return c.EpochSizes[endedEpoch] - 1
+	}
+	return correction.Index
+}
+
+// findOmittingCorrection returns the time correction whose slot has the entry at index after the correction's Index.
+func (c Clock) findOmittingCorrection(index uint64) (correction consortium.TimeCorrection, found bool) {
+	for _, correction := range c.Config.TimeCorrections {
+		if correction.Index < index && index <= c.GetLastCorrectedIndex(correction) {
+			return correction, true
+		}
+	}
+	return correction, false
+}
+
+// getCorrectedTime is Config.GetCorrectedTime for views, which correct the whole slot under every rule version.
+func (c Clock) getCorrectedTime(index uint64, unixMilli int64) int64 {
+	if correction, found := c.findOmittingCorrection(index); found {
+		index = correction.Index
+	}
+	return c.Config.GetCorrectedTime(index, unixMilli)
 }
 
 // hasPassed reports whether the shared time has exceeded expiry since the entry at createdIndex.

@@ -54,9 +54,15 @@ func NewSource(query *replica.Query, opener *groupkey.Opener) *Source {
 
 // GetClock returns the earliest commit time of a transaction that is sent now.
 func GetClock(progress *replica.Progress) custody.Clock {
-	return custody.Clock{
+	clock := custody.Clock{
 		Config: progress.Keyring.Config, Time: max(time.Now().UnixMilli(), progress.GetPresentSharedTime()),
 	}
+	if len(clock.Config.TimeCorrections) > 0 {
+		for _, certificate := range progress.EpochCertificates {
+			clock.EpochSizes = append(clock.EpochSizes, certificate.Size)
+		}
+	}
+	return clock
 }
 
 // GetContainer implements custody.ContainerFunc. A container consists of several rows, and the shared lane can run

@@ -107,13 +107,16 @@ func (e *Executor) StartEpoch(keyring *consortium.Keyring) {
 }
 
 // GetNextConfig returns the configuration that a transaction of this epoch has
-// committed, or nil.
+// committed, or nil. It is final after the slot's last transaction.
 func (e *Executor) GetNextConfig() *consortium.Config { return e.nextConfig }
 
 // Execute runs one transaction as the entry at index of the chain of scope.
 // It reads Origin, Time, RuleVersion and Generation from entry, and sets its Transaction and Outcome,
 // which are valid until the next call.
 func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, payload []byte, entry *ledger.Entry) {
+	if scope == contract.Shared && e.nextConfig != nil {
+		e.extendTimeCorrection(index)
+	}
 	binding := e.findBinding(scope, contractName)
 	entry.WriteDigest = nil
 	e.slot.HasOtherTransactions = e.slot.HasOtherTransactions || string(contractName) != commitment.Name
@@ -162,6 +165,16 @@ func (e *Executor) Execute(scope contract.Scope, index uint64, contractName, pay
 		if e.pendingConfig != nil {
 			e.nextConfig = e.pendingConfig
 		}
+	}
+}
+
+// extendTimeCorrection makes a time correction that this slot has enacted include the entry at index, from rule
+// version 3 on.
+func (e *Executor) extendTimeCorrection(index uint64) {
+	corrections := e.nextConfig.TimeCorrections
+	if count := len(corrections); count > 0 && corrections[count-1].Epoch == e.nextConfig.Epoch &&
+		e.keyring.Config.HasRuleVersion(consortium.RuleVersion3) {
+		corrections[count-1].Index = index
 	}
 }
 

@@ -26,6 +26,8 @@ type scan struct {
 	source *custodyquery.Source
 	// sharedSize is the size of the chain at the start. Every later read of a container includes these entries.
 	sharedSize uint64
+	// clock has the time corrections of those entries.
+	clock custody.Clock
 	// projections holds the history of each container that the scan has needed.
 	projections    map[string]history
 	projectedBytes int
@@ -40,7 +42,7 @@ type history struct {
 func (p *page) fill(ctx context.Context, source *custodyquery.Source) error {
 	progress := source.Query.GetProgress()
 	p.keyring = progress.Keyring
-	s := &scan{p, ctx, source, progress.Applied.Size, map[string]history{}, 0}
+	s := &scan{p, ctx, source, progress.Applied.Size, custodyquery.GetClock(&progress), map[string]history{}, 0}
 	if p.filter.matchesNothing {
 		return nil
 	}
@@ -182,9 +184,9 @@ func (s *scan) examineEntry(index uint64, stored *ledger.Entry) error {
 // findPeriodEnd returns the end of the run of entries from index on in which commit times never decrease. They do so
 // only where governance has corrected the shared time.
 func (s *scan) findPeriodEnd(index uint64) uint64 {
-	for _, correction := range s.keyring.Config.TimeCorrections {
-		if correction.Index >= index {
-			return min(correction.Index+1, s.sharedSize)
+	for _, correction := range s.clock.Config.TimeCorrections {
+		if lastIndex := s.clock.GetLastCorrectedIndex(correction); lastIndex >= index {
+			return min(lastIndex+1, s.sharedSize)
 		}
 	}
 	return s.sharedSize

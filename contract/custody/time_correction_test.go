@@ -1,0 +1,98 @@
+package custody
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nerova-freight/ledger/consortium"
+	"github.com/nerova-freight/ledger/contract/contracttest"
+	"github.com/nerova-freight/ledger/contract/governance"
+	"github.com/nerova-freight/ledger/test/knownbug"
+)
+
+// newGovernedScenario is newScenario with the governance contract, and with standing agreements for insurer.
+func newGovernedScenario(t *testing.T) scenario {
+	s := scenario{contracttest.NewWithVersion(t, scenarioRuleVersion, Contract{}, governance.Contract{}), t}
+	s.commit(carrier, Operation{Kind: KindRegister})
+	return s
+}
+
+// correctTime sets the shared time back to trueTime, and calls finishSlot after the last approval, in its slot.
+func (s scenario) correctTime(trueTime int64, finishSlot func()) {
+	operation := governance.Operation{
+		Kind: governance.KindPropose, Epoch: s.Config.Epoch, Change: governance.Change{SharedTime: trueTime},
+	}
+	payload, err := operation.Encode()
+	require.NoError(s.t, err)
+	s.RunInOneSlot(func() {
+		for _, company := range []string{carrier, port, customs} {
+			_, outcome := s.Execute(company, governance.Name, payload)
+			require.Empty(s.t, outcome.Code, outcome.Reason)
+		}
+		finishSlot()
+	})
+	require.Equal(s.t, trueTime, s.Time)
+}
+
+func TestViewsCorrectTheWholeSlotOfATimeCorrection(t *testing.T) {
+	s := newGovernedScenario(t)
+	trueTime := s.Time + time.Hour.Milliseconds()
+	s.Time += 2 * day.Milliseconds()
+	falseTime := s.Time
+	var lastIndex uint64
+	s.correctTime(trueTime, func() {
+		s.commit(carrier, newHandoff(port, Event{}))
+		lastIndex, _ = s.commit(port, newMovement(Event{OutsideParty: "Trucker"}))
+	})
+	s.Time = falseTime
+	container, reader := s.getContainer(), s.newHistoryReader()
+	reader.Clock.EpochSizes = []uint64{lastIndex + 1}
+	for _, find := range []func(*Container, int64) (Custody, bool, error){reader.FindCustody, reader.FindRecordedCustody} {
+		custody, found, err := find(&container, trueTime+1)
+		require.NoError(t, err)
+		require.Equal(t, port+"/Trucker", formatCustody(custody, found))
+	}
+
+	s.commit(port, newMovement(Event{Time: s.getTimeBefore(day), OutsideParty: "Depot"}))
+	container = s.getContainer()
+	outsideParty, err := reader.GetOutsideParty(&container)
+	require.NoError(t, err)
+	require.Equal(t, "Depot", outsideParty.Name)
+
+	// An entry of the next epoch is not corrected, although its commit time equals the false one.
+	index, _ := s.commit(port, newMovement(Event{}))
+	container = s.getContainer()
+	projection, err := reader.ReadProjection(&container, index)
+	require.NoError(t, err)
+	require.Equal(t, falseTime, projection.FindRecord(index).GetEffectiveTime())
+}
+
+func TestReturnInTheSlotOfATimeCorrectionBlocksNoTrueMove(t *testing.T) {
+	s := newGovernedScenario(t)
+	s.commit(carrier, newHandoff(port, Event{}))
+	trueTime := s.Time + time.Hour.Milliseconds()
+	s.Time += 2 * day.Milliseconds()
+	s.correctTime(trueTime, func() { s.commit(port, newHandoff(carrier, Event{})) })
+	s.Time += 3 * day.Milliseconds()
+	_, outcome := s.execute(carrier, newMovement(Event{Time: s.getTimeBefore(2 * day)}))
+	requireCommit := func(t require.TestingT) { require.Empty(t, outcome.Code, outcome.Reason) }
+	if s.Config.HasRuleVersion(consortium.RuleVersion3) {
+		requireCommit(t)
+	} else {
+		knownbug.ExpectFailure(t, requireCommit)
+	}
+}
+
+func TestProposalFromAFalseSharedTimeKeepsItsLifetime(t *testing.T) {
+	s := newGovernedScenario(t)
+	s.commit(carrier, newHandoff(port, Event{}))
+	trueTime := s.Time
+	s.Time += 60 * day.Milliseconds()
+	proposalIndex, _ := s.commit(carrier, Operation{Kind: KindCorrect, Reverse: true})
+	s.correctTime(trueTime, func() {})
+	s.Time += (CorrectionLifetime + day).Milliseconds()
+	_, outcome := s.execute(port, Operation{Kind: KindConfirmCorrection, Reference: proposalIndex})
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, CodeExpired, outcome.Code) })
+}
