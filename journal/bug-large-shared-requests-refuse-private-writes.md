@@ -21,5 +21,8 @@ node refuses more, and that rule took the delay from other companies' blocks for
 **Second fix:** Each byte of blocks in the log allows four more bytes of private backlog, up to 8 MiB, and that allowance halves every 2 s.
 No write was then refused as overloaded in ten runs on a loaded machine, with writes of up to 1.08 s. In one more run, 88 writes failed, the first
 as `PENDING` within 1.05 s. That fits a follower that stops serving because it applies 500 ms late, but its log was not kept. We first scaled the delay by the company's share of the log's
-bytes. That left 367 of 400 ms, because a block costs more than its bytes in the log. Under a real overload in a busy consortium, each node's
-backlog is up to 8 MiB longer. `TestDelayFromOtherCompaniesBlocksIsNoOverload` shows both.
+bytes. That left 367 of 400 ms, because a block costs more than its bytes in the log. `TestDelayFromOtherCompaniesBlocksIsNoOverload` shows the fix.
+
+An independent model that tested this fix found that a real overload on links of 4 MB/s then committed none of 4,000 writes in time, instead of half.
+The allowance now ends once a write has waited for 1.5 s, and 1,783 committed. `TestOverloadOfASlowLogIsRefusedBesideOtherCompaniesBlocks` shows that.
+The first test's log now commits every 50 ms instead of 100, because its backlog of 8 MiB would otherwise be that overload.

@@ -44,6 +44,9 @@ const (
 	allowancePerAgentByte = 4
 	// allowanceHalfLife covers that work, which continues between the block's log entries.
 	allowanceHalfLife = 2 * time.Second
+	// maxAllowanceDelay is the longest delay that blocks can explain. On slow links, the allowance alone would queue
+	// every write of a real overload until its timeout.
+	maxAllowanceDelay = 1500 * time.Millisecond
 )
 
 // blockAllowance is the private backlog that the consortium's recent blocks can explain. They use the same log, disk
@@ -111,7 +114,7 @@ func (c *Core) checkCapacity(now time.Time, call *Call) error {
 		return nil
 	}
 	allowedBytes := 0
-	if call.scope == contract.Private {
+	if call.scope == contract.Private && state.backlogDelay <= maxAllowanceDelay {
 		allowedBytes = c.allowance.getBytes(now)
 	}
 	if state.pendingBytes-allowedBytes > state.recentBytes && backlogBytes-allowedBytes > minBacklogBytes[call.scope] {

@@ -48,9 +48,9 @@ func (h *harness) commitAgentBytes(byteCount int) {
 	h.commitAgentRecord(agentlog.Record{Barrier: math.MaxUint32, Sequence: 1, Weaves: weaves})
 }
 
-// measureAdmittedBacklog commits one private write per 100 ms, each after agentBytes of blocks, and offers two. It
-// returns the bytes that are unanswered at the first refusal.
-func (h *harness) measureAdmittedBacklog(agentBytes int) int {
+// measureAdmittedBacklog commits one private write per commitInterval, each after agentBytes of blocks, and offers two.
+// It returns the bytes that are unanswered at the first refusal.
+func (h *harness) measureAdmittedBacklog(agentBytes int, commitInterval time.Duration) int {
 	const valueBytes = 200_000
 	defer time.Sleep(time.Second)
 	defer h.service.AbandonRequests()
@@ -70,18 +70,25 @@ func (h *harness) measureAdmittedBacklog(agentBytes int) int {
 		h.commitAgentBytes(agentBytes)
 		h.commit(backlog[0])
 		backlog = backlog[1:]
-		time.Sleep(100 * time.Millisecond)
+		time.Sleep(commitInterval)
 	}
 }
 
 func TestDelayFromOtherCompaniesBlocksIsNoOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t)
-		backlogBytes := h.measureAdmittedBacklog(500_000)
+		backlogBytes := h.measureAdmittedBacklog(500_000, 50*time.Millisecond)
 		require.Greater(t, backlogBytes, 8<<20)
 		require.Less(t, backlogBytes, 10<<20, "an overload is still refused")
 		time.Sleep(15 * time.Second)
-		require.Less(t, h.measureAdmittedBacklog(1000), 2<<20, "small blocks and past ones explain no backlog")
+		require.Less(t, h.measureAdmittedBacklog(1000, 100*time.Millisecond), 2<<20,
+			"small blocks and past ones explain no backlog")
+	})
+}
+
+func TestOverloadOfASlowLogIsRefusedBesideOtherCompaniesBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.Less(t, newHarness(t).measureAdmittedBacklog(500_000, 200*time.Millisecond), 4<<20)
 	})
 }
 
