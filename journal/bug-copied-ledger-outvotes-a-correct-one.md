@@ -15,8 +15,9 @@ We rejected storing the source's name, since copies of copies need no special ca
 leaves a company with one current ledger.
 
 **Cost.** A difference that used to be repaired can now need an operator, if some nodes have been down ever since the copy. Examples are one
-of three, two of five, or one of five after a restore. A leader of 0.2.0 reads a marked report as an unknown digest, so it does not count it
-either. A node of 0.2.0 does not mark its copies. The wrong ledger [still answers](limits-without-a-fix.md) until another current one runs.
+of three, two of five, or one of five after a restore (`TestCopiesOutvoteANodeThatDivergesAfterTheCopy` is expected to fail). A node of 0.2.0
+does not mark its copies, and a leader of 0.2.0 [ignores the mark](bug-old-leader-ignores-a-copied-ledger.md). The wrong ledger
+[still answers](limits-without-a-fix.md) until another current one runs.
 
 **Tests.** `TestCopyOfAnUnopposedStateCannotOutvoteTheThirdNode`, `TestCopyCountsAsAVoteOnceAMajorityHasMatchedIt`,
-`TestCopiesDoNotCompleteAMajority`, `TestSecondReleaseReadsTheReportOfACopyAsAnUnknownDigest`.
+`TestCopiesDoNotCompleteAMajority`, `TestSecondReleaseReadsTheDigestOfACopy`.

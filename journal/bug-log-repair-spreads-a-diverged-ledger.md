@@ -8,9 +8,11 @@ its log. To avoid a deadlock, a source without a leader served its ledger withou
 copy outvoted the correct node.
 
 **Fix.** That exception is removed. We rejected a comparison between the sources without a leader, which needs new messages, and a mark on
-unverified copies, which needs a new stored format.
+unverified copies, which needs a new stored format. A later attempt with that mark
+[let a wrong ledger answer](bug-log-repair-lets-a-wrong-ledger-answer.md).
 
-**Cost.** If the others could not elect a leader without the repairing node, the company waited. We
-[added the mark later](bug-log-repair-waits-for-its-own-vote.md), which ended that wait.
+**Cost.** If the others cannot elect a leader without the repairing node, the company waits, and deletes nothing. For three nodes, that
+lasts until the third starts, or, after a reboot, until an operator vouches for the two intact ones. Release 0.2.0 did not wait there,
+because it trimmed the damaged log at once. `TestLogRepairObtainsALedgerCopyIfTheElectionNeedsItsVote` is expected to fail.
 
 **Test.** `TestStateIsOfferedForALogRepairOnlyAfterAComparison` replaces a test that required the exception.

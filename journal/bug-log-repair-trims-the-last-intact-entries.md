@@ -14,7 +14,7 @@ the damage. It accepts no copy that lacks a private block which its own log may 
   the repairing node takes them if they match a digest in its own committed log. Release 0.2.0 ignores that reply.
 
 **Cost.** The node does not vote during the copy. If the quorum needs it, there is no leader to compare the ledgers, so the company
-[waits 10 s](bug-log-repair-waits-for-its-own-vote.md). Under load the node can need a second,
+[waits](bug-log-repair-spreads-a-diverged-ledger.md). Under load the node can need a second,
 incremental copy. We rejected an engine that runs over a log with damaged entries, since every use of the first index would have two meanings.
 
 **Tests.** `TestRepairKeepsIntactEntriesUntilTheStateIsCopied`, `TestLaggingFollowerAppliesItsEntriesBeforeItResetsItsLog`,

@@ -172,6 +172,15 @@ has its own record, and the change has the key of the cancelled one. We built a 
 number, and ran generated messages against it. Two records then had one time, and importing the cancellation again retracted the only move, in 4 of 14 seeds.
 A fix can exist: the cancelled move and its reissue need one record, whatever their times.
 
+**A log repair waits if the election needs its vote** (`TestLogRepairObtainsALedgerCopyIfTheElectionNeedsItsVote`). Trimming first
+[lost writes](bug-log-repair-trims-the-last-intact-entries.md). A copy without a comparison was built twice: it
+[spread a wrong ledger](bug-log-repair-spreads-a-diverged-ledger.md), and with a mark it [let one answer](bug-log-repair-lets-a-wrong-ledger-answer.md).
+A fix needs engines that vote and append over a damaged log.
+
+**Marked copies do not outvote a node that diverges later** (`TestCopiesOutvoteANodeThatDivergesAfterTheCopy`). They have executed the later
+entries independently, but a digest does not show where a difference began. A majority verdict would also clear their marks, and then rebuild an
+independent node that returns. A fix needs a record of which nodes have matched, and a verdict that binds only those. That was not built.
+
 **An unreadable newest log file keeps its node down** (`TestUnreadableNewestSegmentIsRepaired`). Older and free files are
 [skipped](bug-unreadable-log-file-is-never-repaired.md). The newest holds the node's vote and last acknowledgements, so without it the log must
 be replaced. That was built and undone, because a temporary error [retired every log](bug-temporary-log-read-error-loses-writes.md). A safe

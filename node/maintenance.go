@@ -39,7 +39,6 @@ func (n *node) openMaintenance() storage.Options {
 
 	n.stateMachine = newStateMachine(n)
 	server := catchup.NewServer(n.stateMachine, int64(n.config.Storage.TransferRate), n.logger)
-	server.CreateUncomparedSnapshot = n.stateMachine.createUncomparedSnapshot
 	server.GetHistoryCopy = func(number uint64, isDiscarded bool) chain.OpenCopyFunc {
 		return n.history.GetCopy(number, isDiscarded)
 	}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -140,8 +139,6 @@ func (m *stateMachine) Restore(ctx context.Context, minimumIndex uint64, sourceN
 	if !m.log.Status().IsRestoring {
 		// The log is under repair, and holds later private entries until the copy is installed.
 		target.IntactPrivateEnd = m.service.GetProgress().PrivateSize + 1
-		// It does not vote until then, so the others may be unable to elect the leader that a comparison needs.
-		target.AcceptsUncompared = true
 	}
 	progress, err := m.maintenance.client.Fetch(ctx, target)
 	if err != nil {
@@ -195,38 +192,12 @@ func (m *stateMachine) CreateSnapshot(
 	ctx context.Context,
 	minimumIndex uint64,
 	mustBeCurrent bool,
-) (*storage.Snapshot, error) {
+) (snapshot *storage.Snapshot, err error) {
 	if mustBeCurrent {
 		if _, err := m.log.ReadIndex(ctx); err != nil {
 			return nil, err
 		}
 	}
-	snapshot, err := m.createFlushedSnapshot(ctx, minimumIndex)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
-	defer cancel()
-	// A ledger that differs from the other nodes' must not spread. A voter that has one reports it within the timeout.
-	if err := m.log.ConfirmState(ctx, m.GetAppliedIndex()); err != nil && !m.log.HasOnlyState() {
-		snapshot.Close()
-		return nil, fmt.Errorf("compare the ledger with the other nodes': %w", err)
-	}
-	return snapshot, nil
-}
-
-// createUncomparedSnapshot serves a node whose copy does not count as an independent ledger in later comparisons.
-func (m *stateMachine) createUncomparedSnapshot(ctx context.Context, minimumIndex uint64) (*storage.Snapshot, error) {
-	if !m.log.IsComparisonUnavailable() {
-		return nil, errors.New("this node offers its ledger only after a comparison with the other nodes'")
-	}
-	return m.createFlushedSnapshot(ctx, minimumIndex)
-}
-
-func (m *stateMachine) createFlushedSnapshot(
-	ctx context.Context,
-	minimumIndex uint64,
-) (snapshot *storage.Snapshot, err error) {
 	appliedIndex := m.GetAppliedIndex()
 	if appliedIndex < minimumIndex {
 		return nil, fmt.Errorf(
@@ -242,7 +213,17 @@ func (m *stateMachine) createFlushedSnapshot(
 		snapshot, err = opened.CreateSnapshot()
 		return err
 	})
-	return snapshot, err
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	// A ledger that differs from the other nodes' must not spread. A voter that has one reports it within the timeout.
+	if err := m.log.ConfirmState(ctx, m.GetAppliedIndex()); err != nil && !m.log.HasOnlyState() {
+		snapshot.Close()
+		return nil, fmt.Errorf("compare the ledger with the other nodes': %w", err)
+	}
+	return snapshot, nil
 }
 
 // UseStorage implements catchup.Source.

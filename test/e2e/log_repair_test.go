@@ -13,7 +13,8 @@ import (
 	"github.com/nerova-freight/ledger/test/clustertest"
 )
 
-func TestLogIsRepairedFromALedgerWhileTheThirdNodeIsDown(t *testing.T) {
+// The source's ledger may be wrong, and would answer unopposed once its copy had replaced the other running ledger.
+func TestLogRepairCopiesNoLedgerBeforeAComparison(t *testing.T) {
 	const bookingCount, damagedKey = 100, "key-of-the-damaged-entry"
 	c := startTestCluster(t, cluster.Spec{CompanyCount: 1, NodeCount: 3}, useDefaultConfig)
 	company := c.Companies[0]
@@ -34,10 +35,11 @@ func TestLogIsRepairedFromALedgerWhileTheThirdNodeIsDown(t *testing.T) {
 	data[offset] ^= 1
 	require.NoError(t, os.WriteFile(path, data, 0o600))
 
-	c.startAndWaitUntilVoting(source, damaged)
+	require.NoError(t, c.Start(c.newContext(), source, damaged))
+	c.waitForLogMessage(damaged, "compare the ledger with the other nodes")
+	c.startAndWaitUntilVoting(absent, source, damaged)
 	c.requireBookings(c.connectToNode(damaged), bookingCount)
 	c.commit(c.connectToNode(damaged), client.Put("repaired", []byte("1")))
-	c.startAndWaitUntilVoting(absent)
 	require.Eventually(t, func() bool {
 		_, err := os.Stat(filepath.Join(damaged.DataDirectory, "ledger", "unconfirmed-copy"))
 		return os.IsNotExist(err)

@@ -74,8 +74,6 @@ type Target struct {
 	// Sources lists the nodes to copy from. The last one, normally the leader,
 	// is used only when the others fail.
 	Sources []string
-	// AcceptsUncompared asks the sources again if none offers a snapshot; see Server.CreateUncomparedSnapshot.
-	AcceptsUncompared bool
 	// HedgeDelay is how long a source has for its flush before the next one is asked too. Zero selects the default.
 	HedgeDelay time.Duration
 	// MustVerifyLocal checks the checksums of the current storage's segments before it reuses
@@ -104,12 +102,7 @@ func (c *Client) Fetch(ctx context.Context, target Target) (Progress, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var progress Progress
-	snapshot, err := c.openSnapshot(ctx, requestSnapshot, target)
-	if err != nil && target.AcceptsUncompared {
-		if uncompared, secondErr := c.openSnapshot(ctx, requestUncomparedSnapshot, target); secondErr == nil {
-			snapshot, err = uncompared, nil
-		}
-	}
+	snapshot, err := c.openSnapshot(ctx, target)
 	if err == nil {
 		progress, err = (&fetchJob{Client: c, target: target, snapshot: snapshot}).fetchFiles(ctx)
 		if errors.Is(err, storage.ErrDamaged) {

@@ -50,8 +50,6 @@ const (
 	requestSalvageSources
 	// requestFragments gets a file of the fragments of a keyspace, each as its kind, key and value.
 	requestFragments
-	// requestUncomparedSnapshot is requestSnapshot for Server.CreateUncomparedSnapshot.
-	requestUncomparedSnapshot
 )
 
 const (

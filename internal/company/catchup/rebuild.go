@@ -40,7 +40,7 @@ func (j *fetchJob) rebuildState(ctx context.Context) error {
 		func(node string) bool { return node == j.damagedSource })
 	poller.Go(func() {
 		for timing.Sleep(ctx, offerPollInterval) {
-			if _, err := j.openSnapshot(ctx, requestSnapshot, polled); err == nil {
+			if _, err := j.openSnapshot(ctx, polled); err == nil {
 				cancel(errSnapshotOffered)
 			}
 		}

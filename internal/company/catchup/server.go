@@ -34,9 +34,6 @@ type Server struct {
 	// GetHistoryCopy can be set before the first use. It returns the node's copy of a segment of the entries before
 	// the company's snapshot.
 	GetHistoryCopy func(number uint64, isDiscarded bool) chain.OpenCopyFunc
-	// CreateUncomparedSnapshot can be set before the first use. It answers a Target with AcceptsUncompared, after
-	// Source.CreateSnapshot has failed.
-	CreateUncomparedSnapshot func(ctx context.Context, minimumIndex uint64) (*storage.Snapshot, error)
 
 	source  Source
 	limiter *rate.Limiter
@@ -53,10 +50,7 @@ func NewServer(source Source, bytesPerSecond int64, logger *slog.Logger) *Server
 
 // Serve answers requests on connection until it fails or ctx ends, and closes it.
 func (s *Server) Serve(ctx context.Context, peer string, connection net.Conn) {
-	session := &session{
-		source: s.source, getHistoryCopy: s.GetHistoryCopy, createUncomparedSnapshot: s.CreateUncomparedSnapshot,
-		stream: newStream(ctx, connection, s.limiter),
-	}
+	session := &session{source: s.source, getHistoryCopy: s.GetHistoryCopy, stream: newStream(ctx, connection, s.limiter)}
 	defer session.stream.close()
 	select {
 	case s.slots <- struct{}{}:
@@ -80,8 +74,7 @@ type session struct {
 	snapshot *storage.Snapshot
 	refusal  error
 
-	getHistoryCopy           func(number uint64, isDiscarded bool) chain.OpenCopyFunc
-	createUncomparedSnapshot func(ctx context.Context, minimumIndex uint64) (*storage.Snapshot, error)
+	getHistoryCopy func(number uint64, isDiscarded bool) chain.OpenCopyFunc
 }
 
 func (s *session) serve(ctx context.Context) error {
@@ -109,12 +102,14 @@ func (s *session) sendAnswer(body []byte) error {
 	return s.stream.writeMessage(append(codec.AppendString(nil, ""), body...))
 }
 
-func (s *session) answerRequest(ctx context.Context, received request) error {
+func (s *session) answerRequest(ctx context.Context, received request) (err error) {
 	switch {
 	case received.kind == requestSnapshot && s.snapshot == nil:
-		return s.offerSnapshot(s.source.CreateSnapshot(ctx, received.minimumIndex, received.mustBeCurrent))
-	case received.kind == requestUncomparedSnapshot && s.snapshot == nil && s.createUncomparedSnapshot != nil:
-		return s.offerSnapshot(s.createUncomparedSnapshot(ctx, received.minimumIndex))
+		s.snapshot, err = s.source.CreateSnapshot(ctx, received.minimumIndex, received.mustBeCurrent)
+		if err != nil {
+			return s.sendError(err)
+		}
+		return s.sendAnswer(appendInventory(nil, &s.snapshot.Inventory))
 	case received.kind == requestStateFile && s.snapshot != nil:
 		return s.sendFile(func(output io.Writer) error { return s.snapshot.CopyStateFile(received.stateFile, output) })
 	case received.kind == requestStateFile:
@@ -136,15 +131,6 @@ func (s *session) answerRequest(ctx context.Context, received request) error {
 		return s.sendCopies(s.getHistoryCopy(received.segment.number, received.kind == requestDiscardedHistorySegment))
 	}
 	return s.sendError(fmt.Errorf("request of kind %d is unknown or out of sequence", received.kind))
-}
-
-// offerSnapshot pins snapshot and sends its inventory, or sends err.
-func (s *session) offerSnapshot(snapshot *storage.Snapshot, err error) error {
-	if err != nil {
-		return s.sendError(err)
-	}
-	s.snapshot = snapshot
-	return s.sendAnswer(appendInventory(nil, &snapshot.Inventory))
 }
 
 func (s *session) sendFile(write func(output io.Writer) error) error {

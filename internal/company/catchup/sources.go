@@ -117,7 +117,7 @@ type offeredSnapshot struct {
 
 // openSnapshot returns the first snapshot that a source offers. It asks the next source when one fails or is slow.
 // The stream closes when ctx ends.
-func (c *Client) openSnapshot(ctx context.Context, kind requestKind, target Target) (offeredSnapshot, error) {
+func (c *Client) openSnapshot(ctx context.Context, target Target) (offeredSnapshot, error) {
 	failures := []error{fmt.Errorf("none of the %d source nodes provided a snapshot", len(target.Sources))}
 	unasked, offers := c.orderSources(target.Sources), make(chan offeredSnapshot, len(target.Sources))
 	pending := map[string]context.CancelFunc{}
@@ -126,7 +126,7 @@ func (c *Client) openSnapshot(ctx context.Context, kind requestKind, target Targ
 			source := unasked[0]
 			requestContext, cancel := context.WithCancel(ctx)
 			unasked, pending[source] = unasked[1:], cancel
-			go func() { offers <- c.requestSnapshot(requestContext, kind, source, target) }()
+			go func() { offers <- c.requestSnapshot(requestContext, source, target) }()
 		}
 		select {
 		case <-time.After(cmp.Or(target.HedgeDelay, defaultHedgeDelay)):
@@ -148,12 +148,12 @@ func (c *Client) openSnapshot(ctx context.Context, kind requestKind, target Targ
 	return offeredSnapshot{}, errors.Join(failures...)
 }
 
-func (c *Client) requestSnapshot(ctx context.Context, kind requestKind, source string, target Target) offeredSnapshot {
+func (c *Client) requestSnapshot(ctx context.Context, source string, target Target) offeredSnapshot {
 	peer, err := c.dial(ctx, source)
 	if err != nil {
 		return offeredSnapshot{source: source, err: err}
 	}
-	sent := request{kind: kind, minimumIndex: target.MinimumIndex, mustBeCurrent: target.MustBeCurrent}
+	sent := request{kind: requestSnapshot, minimumIndex: target.MinimumIndex, mustBeCurrent: target.MustBeCurrent}
 	response, err := peer.sendRequest(sent, responseTimeout)
 	if err != nil {
 		return offeredSnapshot{source: source, err: err}

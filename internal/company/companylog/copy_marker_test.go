@@ -123,7 +123,7 @@ func TestCopiesDoNotCompleteAMajority(t *testing.T) {
 	}
 }
 
-func TestSecondReleaseReadsTheReportOfACopyAsAnUnknownDigest(t *testing.T) {
+func TestSecondReleaseReadsTheDigestOfACopy(t *testing.T) {
 	bundle := []message{&stateReport{statePoint{5, 6}, false, true}}
 	data := encodeBundle(sampleHeader, bundle)
 	decoded, err := decodeBundle(sampleHeader, data)
@@ -138,5 +138,5 @@ func TestSecondReleaseReadsTheReportOfACopyAsAnUnknownDigest(t *testing.T) {
 		last.index, last.digest, last.isVouched = reader.ReadUint(), reader.ReadUint(), reader.ReadBool()
 	}
 	require.NoError(t, reader.Finish())
-	require.Equal(t, stateReport{statePoint: statePoint{5, 0}}, last)
+	require.Equal(t, stateReport{statePoint: statePoint{5, 6}}, last)
 }

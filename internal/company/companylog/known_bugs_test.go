@@ -99,6 +99,48 @@ func TestDamagedLogAndDamagedLedgerRepairEachOtherWithoutAThirdNode(t *testing.T
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, damaged.records, records[19]) })
 }
 
+func TestLogRepairObtainsALedgerCopyIfTheElectionNeedsItsVote(t *testing.T) {
+	for _, isRebooted := range []bool{false, true} {
+		c := startLogRepairWithoutALeader(t, engines[0], isRebooted)
+		if isRebooted {
+			c.nodes[2].start()
+		}
+		c.runFor(waitTimeout)
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, c.nodes[1].isStateOffered()) })
+	}
+}
+
+// Three voters of five have copied the leader's state, and keep their markers because the fifth is down.
+func TestCopiesOutvoteANodeThatDivergesAfterTheCopy(t *testing.T) {
+	c := startCluster(t, engines[0], 5)
+	source, followers := c.findLeader(), c.listFollowers()
+	for _, node := range c.nodes {
+		node.core.options.MaxRetainedBytes = 1
+	}
+	c.commitSealedRecords(20)
+	followers[3].kill()
+	source.kill()
+	source.start()
+	copies := followers[:3]
+	for _, node := range copies {
+		node.kill()
+		node.disk.durableRecords = nil
+		node.start()
+	}
+	c.commitRecords(1)
+	c.waitUntilHealthy()
+	for _, node := range copies {
+		require.True(t, node.core.copyMarker.isSet, node.name)
+	}
+	copies[0].stateError = 1
+	c.proposeRecord(c.findLeader())
+	c.runFor(5 * time.Second)
+	knownbug.ExpectFailure(t, func(t require.TestingT) {
+		require.ErrorIs(t, copies[0].core.Err(), ErrStateDiverged)
+		require.True(t, source.core.isReady())
+	})
+}
+
 // The other running node is behind the trim point, so nothing can be compared with the wrong state.
 func TestOnlyCurrentLedgerAnswersNoClientIfItIsWrong(t *testing.T) {
 	_, wrong, _, _ := startWithCopyOfUnopposedState(t, engines[0], 1)

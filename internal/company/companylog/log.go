@@ -239,13 +239,6 @@ func (l *Log) HasOnlyState() bool {
 	return l.core.HasOnlyState()
 }
 
-// IsComparisonUnavailable is Core.IsComparisonUnavailable.
-func (l *Log) IsComparisonUnavailable() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.core.IsComparisonUnavailable()
-}
-
 // AddNode adds a member, or updates its address, and returns once that is
 // committed. The node becomes a voter by itself after it has started with an
 // empty directory and caught up. Like the other changes, it works on any node.

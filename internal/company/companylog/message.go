@@ -307,24 +307,24 @@ func (m *changeRefusal) visitFields(c *fieldCoder) {
 	c.visitStrings(&m.reason)
 }
 
-// visitFields encodes the report of a copy as two reports of 0.2.0: a vouched one with the digest at index 0, and one
-// with digest 0 at the index. A leader of that release keeps the second, which neither supports nor opposes a digest.
+// visitFields prefixes the report of a copy with a vouched report at index 0, which no node sends otherwise.
+// A leader of 0.2.0 keeps only the last report, so it counts the copy's digest like any other.
 func (m *stateReport) visitFields(c *fieldCoder) {
-	first, second := *m, stateReport{statePoint: statePoint{index: m.index}}
+	prefix, first := stateReport{isVouched: true}, *m
 	if m.isCopy {
-		first.index, first.isVouched = 0, true
+		first = prefix
 	}
-	first.visitBaseFields(c)
-	if first.index == 0 && first.isVouched {
-		secondType := uint8(typeStateReport)
-		c.visitEnum(&secondType, secondType)
-		second.visitBaseFields(c)
-		if messageType(secondType) != typeStateReport || second.digest != 0 || second.isVouched {
-			c.reader.Fail("the state report of a copy has an invalid second part")
-		}
-		first.index, first.isVouched, first.isCopy = second.index, false, true
+	if first.visitBaseFields(c); first != prefix {
+		*m = first
+		return
 	}
-	*m = first
+	secondType := uint8(typeStateReport)
+	c.visitEnum(&secondType, secondType)
+	m.visitBaseFields(c)
+	if messageType(secondType) != typeStateReport {
+		c.reader.Fail("the prefix of a copy's state report is not followed by a state report")
+	}
+	m.isCopy = true
 }
 
 func (m *stateReport) visitBaseFields(c *fieldCoder) {

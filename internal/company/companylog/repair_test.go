@@ -238,38 +238,7 @@ func startLogRepairWithoutALeader(t *testing.T, engine local.Factory, isRebooted
 	return c
 }
 
-func TestLogRepairObtainsALedgerCopyIfTheElectionNeedsItsVote(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		for _, isRebooted := range []bool{false, true} {
-			c := startLogRepairWithoutALeader(t, engine, isRebooted)
-			if isRebooted {
-				c.nodes[2].start()
-			}
-			c.runFor(waitTimeout)
-			require.True(t, c.nodes[1].core.IsComparisonUnavailable())
-			c.nodes[0].isRestoreStalled = false
-			c.commitRecords(1)
-			c.waitUntilHealthy()
-			require.False(t, c.nodes[1].core.IsComparisonUnavailable())
-		}
-	})
-}
-
-func TestUncomparedCopyOfALogRepairCannotOutvoteTheThirdNode(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
-		c := startLogRepairWithoutALeader(t, engine, true)
-		damaged, wrong, correct := c.nodes[0], c.nodes[1], c.nodes[2]
-		wrong.kill()
-		wrong.stateError = 1
-		wrong.start()
-		damaged.stateError, damaged.isRestoreStalled = 1, false
-		c.waitUntil("the log is repaired", func() bool { return !damaged.core.repair.isActive() })
-		correct.start()
-		c.requireDisputeUntilVouch(correct)
-	})
-}
-
-// The ordinary request for a snapshot also comes from backups and from 0.2.0, which do not mark their copies.
+// A copy of an uncompared state would be a second vote for that state in the next comparison.
 func TestStateIsOfferedForALogRepairOnlyAfterAComparison(t *testing.T) {
 	runOnEachEngine(t, func(t *testing.T, engine local.Factory) {
 		for _, isRebooted := range []bool{false, true} {

@@ -195,12 +195,6 @@ func (c *Core) HasOnlyState() bool {
 		(c.diskState == diskEmpty || !c.membership.IsVoter(c.saved.replicaID))
 }
 
-// IsComparisonUnavailable reports that this node knows neither a leader, which a comparison needs, nor of a dispute.
-func (c *Core) IsComparisonUnavailable() bool {
-	return c.err == nil && c.diskState != diskEmpty && c.election.leader == "" && c.leadership == nil &&
-		!c.states.isDisputed
-}
-
 // advanceComparison runs at the end of each step of a leader.
 func (c *Core) advanceComparison() {
 	l := c.leadership
