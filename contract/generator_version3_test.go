@@ -177,15 +177,25 @@ func (g *generator) executeRestorableDepartureCases() {
 	execute("", "company0", custody.Operation{Kind: custody.KindHandoff, Company: "company1"})
 	index := execute("", "company1", custody.Operation{Kind: custody.KindMovement, Event: event})
 	execute("", "company3", custody.Operation{Kind: custody.KindHold})
+	correctTransfer := func(expectedCode string, isProposalMarked, isConfirmationMarked bool) {
+		proposalIndex := execute("", "company1",
+			custody.Operation{Kind: custody.KindCorrect, Event: event, MayRestoreDeparture: isProposalMarked})
+		execute(expectedCode, "company0", custody.Operation{
+			Kind: custody.KindConfirmCorrection, Reference: proposalIndex, MayRestoreDeparture: isConfirmationMarked,
+		})
+	}
 	for _, expectedCode := range []string{custody.CodeOnHold, ""} {
 		mayRestore := expectedCode != ""
-		proposalIndex := execute("", "company1",
-			custody.Operation{Kind: custody.KindCorrect, Event: event, MayRestoreDeparture: mayRestore})
-		execute(expectedCode, "company0", custody.Operation{Kind: custody.KindConfirmCorrection, Reference: proposalIndex})
+		correctTransfer(expectedCode, true, mayRestore)
 		execute(expectedCode, "company1", custody.Operation{
 			Kind: custody.KindRetract, Reference: index, Proof: g.proveEntry(index), MayRestoreDeparture: mayRestore,
 		})
 	}
+	execute("", "company3", custody.Operation{Kind: custody.KindRelease})
+	execute("", "company1", custody.Operation{Kind: custody.KindMovement, Event: custody.Event{Type: "GTOT"}})
+	execute("", "company3", custody.Operation{Kind: custody.KindHold})
+	correctTransfer(custody.CodeOnHold, true, false)
+	correctTransfer("", false, false)
 }
 
 // executeLiveReportCases covers reports with details, and the corrections of a recent transfer.

@@ -14,7 +14,7 @@
 until its confirmation. In the first two cases the mark depends on neither the holds nor the current move, so no race evades it.
 Applying the flag to every transfer, or to every custody from before the upgrade, was rejected: a hold would then block ordinary corrections.
 
-**Cost.** Under a hold, an accepted request that is an event of its own gets no new time, even a harmless one. The node reads one or two entries for the new
+**Cost.** Under a hold on a custody with a departure, an accepted request that is an event of its own gets no new time, even a harmless one. The node reads one or two entries for the new
 time of a transfer, and a custody from before the upgrade once for each request that edits it. Rule version 2 keeps the first fault.
 
 **Tests.** `TestHoldCoversADepartureOfRuleVersion2AfterTheUpgrade`, and the cases "under a hold" of `TestOperationsArePreparedForTheStateInWhichTheyRun`.

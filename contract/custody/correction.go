@@ -330,7 +330,8 @@ func (e *execution) confirmCorrection(correction *Correction) contract.Outcome {
 		e.forgetAmendedTimes(index, event)
 		e.correctLiveReports(index, event)
 	}
-	isDeparture := event.isDeparture() || correction.mayRestoreDeparture
+	isDeparture := event.isDeparture() || e.operation.MayRestoreDeparture ||
+		(correction.mayRestoreDeparture && e.container.flags.has(flagWasOutside))
 	if outcome := e.amendCustody(index, event, isDeparture); !outcome.IsCommitted() {
 		return outcome
 	}

@@ -44,6 +44,35 @@ func TestForecastReadsTheHistoryOnceForAllMovements(t *testing.T) {
 	require.Less(t, readCount, 3*movementCount)
 }
 
+func TestForecastReadsABoundedHistoryForEachOrderedTransfer(t *testing.T) {
+	const transferCount = 200
+	for interval, maxReadCount := range map[time.Duration]int{15 * time.Minute: 3, time.Second: maxLiveReportCount + 2} {
+		s := newScenario(t)
+		s.commit(carrier, newHandoff(port, s.newDatedEvent(100)))
+		forecast, readCount := s.newHistoryReader().StartForecast(s.GetReader(Name)), 0
+		readEntry := forecast.ReadEntry
+		forecast.ReadEntry = func(index uint64) (ledger.Entry, error) {
+			readCount++
+			return readEntry(index)
+		}
+		for index := range transferCount {
+			container, err := forecast.GetContainer(number)
+			require.NoError(t, err)
+			eventTime := s.getTimeBefore(time.Duration(transferCount-index) * interval)
+			handoff := newHandoff(container.PreviousHolder, Event{Time: eventTime})
+			handoff.Container = number
+			bound, err := forecast.FindStaleBound(&container, container.Holder, &handoff)
+			require.NoError(t, err)
+			require.Zero(t, bound)
+			prediction, err := forecast.Predict(container.Holder, &handoff)
+			require.NoError(t, err)
+			require.Equal(t, ActionTransferred, prediction.Output.Action, prediction.Code)
+			forecast.Apply(&prediction)
+		}
+		require.LessOrEqual(t, readCount, maxReadCount*transferCount, "interval %s", interval)
+	}
+}
+
 func TestForecastEndsAtItsReadLimit(t *testing.T) {
 	reader := HistoryReader{ReadEntry: func(uint64) (ledger.Entry, error) { return ledger.Entry{}, nil }}
 	forecast := reader.StartForecast(nil)

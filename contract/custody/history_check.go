@@ -11,15 +11,15 @@ import (
 
 // The sender's node makes these checks, because they need entries that the contract cannot read.
 
-// MayAdmitStaleEvent reports whether the row's bound may be too early to judge a move at eventTime: after a reversal,
+// mayAdmitStaleEvent reports whether the row's bound may be too early to judge a move at eventTime: after a reversal,
 // after an undated transfer, and for a move that is not later than the last one.
-func (c *Container) MayAdmitStaleEvent(eventTime int64) bool {
+func (c *Container) mayAdmitStaleEvent(eventTime int64) bool {
 	return c.IsAfterReversal() || c.earliestSecond > c.latestSecond || convertToSecond(eventTime) <= c.latestSecond
 }
 
-// MayHaveTransferAt reports whether a recorded transfer can have eventTime although the row's latest move is earlier.
+// mayHaveTransferAt reports whether a recorded transfer can have eventTime although the row's latest move is earlier.
 // The clocks of a round can lag behind that transfer's, and an edit or a claimed future time lowers the row's time.
-func (c *Container) MayHaveTransferAt(eventTime int64) bool {
+func (c *Container) mayHaveTransferAt(eventTime int64) bool {
 	return c.Version > 1 && (c.flags.has(flagAmended) || c.latestSecond == 0 ||
 		eventTime <= convertToMilli(c.latestSecond+1)+liveReportSpan.Milliseconds())
 }
@@ -28,36 +28,76 @@ func (c *Container) MayHaveTransferAt(eventTime int64) bool {
 // before the holder received the container or repeats a recorded transfer. Otherwise it returns 0.
 func (f *Forecast) FindStaleBound(container *Container, origin string, operation *Operation) (int64, error) {
 	eventTime := operation.Event.Time.UnixMilli
-	earliestTime, err := f.FindEarliestTime(container, false)
-	if bound := convertToMilli(convertToSecond(earliestTime)); err != nil || eventTime < bound {
-		return bound, err
+	mayBeOutOfOrder := container.mayAdmitStaleEvent(eventTime)
+	if mayBeOutOfOrder {
+		earliestTime, err := f.FindEarliestTime(container, false)
+		if bound := convertToMilli(convertToSecond(earliestTime)); err != nil || eventTime < bound {
+			return bound, err
+		}
 	}
-	// A sender that states the version knows of the earlier transfer.
-	if operation.Kind == KindMovement || operation.ExpectedVersion != 0 {
+	var projection *Projection
+	var err error
+	switch {
+	case operation.Kind == KindMovement || operation.ExpectedVersion != 0:
+		return 0, nil // A sender that states the version knows of the earlier transfer.
+	case mayBeOutOfOrder:
+		// A return is recognised by the two custodies before it.
+		projection, err = f.projectTenures(container, 2, eventTime)
+	case container.mayHaveTransferAt(eventTime):
+		projection, err = f.project(container.Number, container.LastIndex, math.MaxInt64, newRoundSearch(eventTime))
+	default:
 		return 0, nil
 	}
-	// A return is recognised by the two custodies before it.
-	projection, err := f.projectTenures(container, 2, eventTime)
-	if err != nil {
+	if err != nil || len(projection.tenures) == 0 {
 		return 0, err
 	}
 	giver, receiver := container.Holder, origin
 	if origin == giver {
 		receiver = operation.Company
 	}
-	if projection.hasTransfer(giver, receiver, &operation.Event) {
+	present := &projection.tenures[len(projection.tenures)-1]
+	latestSecond := max(container.latestSecond, convertToSecond(present.findLastTime()))
+	comparesReplacedTimes := container.IsAfterReversal() || convertToSecond(eventTime) <= latestSecond
+	if projection.hasTransfer(giver, receiver, &operation.Event, comparesReplacedTimes) {
 		return eventTime + 1, nil
 	}
 	return 0, nil
 }
 
+// newRoundSearch returns the isOldest function that ends the search for a transfer at an eventTime after the row's
+// latest move. It covers at most maxLiveReportCount transfers and liveReportSpan, whatever the length of the history.
+func newRoundSearch(eventTime int64) func(*HistoryEntry) bool {
+	coversCount := newTenureSearch(math.MaxInt64, maxLiveReportCount)
+	return func(entry *HistoryEntry) bool {
+		reportedTime := entry.Operation.Event.Time
+		return coversCount(entry) || (entry.Output.Action.IsHolderChange() && !reportedTime.IsZero() &&
+			reportedTime.UnixMilli < eventTime-liveReportSpan.Milliseconds())
+	}
+}
+
+// findLastTime returns the effective time of the tenure's last standing move.
+func (t *tenure) findLastTime() int64 {
+	lastTime := t.start
+	for _, movement := range t.movements {
+		if movement.IsEffective {
+			lastTime = max(lastTime, movement.GetEffectiveTime())
+		}
+	}
+	return lastTime
+}
+
 // hasTransfer reports whether a standing transfer from giver to receiver was reported at the time of event. Unless the
-// present custody began after that time, the report must also have had the type and the details of event.
-func (p *Projection) hasTransfer(giver, receiver string, event *Event) bool {
+// present custody began after that time, the report must also have had the type and the details of event. A report
+// whose time a correction has replaced counts only with comparesReplacedTimes.
+func (p *Projection) hasTransfer(giver, receiver string, event *Event, comparesReplacedTimes bool) bool {
 	isSame := func(other *Event) bool {
 		isBeforeCustody := event.Time.UnixMilli < p.getClaimedTime(p.tenures[len(p.tenures)-1].holderChange)
 		return other.Time.UnixMilli == event.Time.UnixMilli && (isBeforeCustody ||
 			other.Type == event.Type && bytes.Equal(appendDetails(nil, other), appendDetails(nil, event)))
+	}
+	// isSameReport compares report, whose time is that of corrected.
+	isSameReport := func(report *Event, corrected *Record) bool {
+		return isSame(report) && (comparesReplacedTimes || corrected.Event.Time.UnixMilli == report.Time.UnixMilli)
 	}
 	return slices.ContainsFunc(p.tenures, func(current tenure) bool {
 		transfer := current.holderChange
@@ -65,7 +105,13 @@ func (p *Projection) hasTransfer(giver, receiver string, event *Event) bool {
 			return false
 		}
 		offer := p.getRecord(transfer.Output.Reference)
-		return isSame(&transfer.Event) || isSame(&transfer.Operation.Event) || isSame(&offer.Operation.Event)
+		// A correction of the transfer replaces the offer's time only if that was the transfer's.
+		correctedOffer, acceptanceTime := offer, transfer.Operation.Event.Time
+		if !offer.IsEffective && (acceptanceTime.IsZero() || acceptanceTime.UnixMilli == event.Time.UnixMilli) {
+			correctedOffer = transfer
+		}
+		return isSame(&transfer.Event) || isSameReport(&transfer.Operation.Event, transfer) ||
+			isSameReport(&offer.Operation.Event, correctedOffer)
 	})
 }
 
@@ -77,6 +123,25 @@ func (r *HistoryReader) AcceptsSeparateRequest(number string, transfer *HistoryE
 	}
 	request, err := readHistoryEntry(r.ReadEntry, number, transfer.Output.Reference)
 	return areSeparateEvents(request.Operation.Event.Type, transfer.Operation.Event.Type), err
+}
+
+// MayConfirmDeparture returns Operation.MayRestoreDeparture for the confirmation of proposal. It covers what rule
+// version 2 did not record: the proposal's own MayRestoreDeparture, and the row's flag for a departure.
+func (r *HistoryReader) MayConfirmDeparture(container *Container, proposal *HistoryEntry) (bool, error) {
+	if proposal.Output.Action != ActionCorrectionProposed || proposal.Operation.Container != container.Number ||
+		proposal.Operation.Event.Time.IsZero() ||
+		(proposal.Output.Reference < container.HolderIndex && !container.IsAfterReversal()) {
+		return false, nil
+	}
+	transfer, err := readHistoryEntry(r.ReadEntry, container.Number, proposal.Output.Reference)
+	if err != nil {
+		return false, err
+	}
+	if isSeparate, err := r.AcceptsSeparateRequest(container.Number, &transfer); err != nil || !isSeparate {
+		return false, err
+	}
+	departures, err := r.ListUnflaggedDepartures(container)
+	return container.flags.has(flagWasOutside) || len(departures) > 0, err
 }
 
 // ListUnflaggedDepartures returns the indexes of the departures in the holder's custody, if its row shows none because

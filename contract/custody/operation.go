@@ -213,7 +213,8 @@ type Operation struct {
 	// answer a request of Company, even if the sender has become the holder.
 	AnswersOffer bool
 	// MayRestoreDeparture means that a new time or a retraction could make a departure the current move, although the
-	// container's row does not show that. A hold then blocks it.
+	// container's row does not show that. A hold then blocks it. On a proposed correction it counts only if the row shows
+	// a departure at the confirmation.
 	MayRestoreDeparture bool
 }
 
@@ -329,6 +330,9 @@ func (k Kind) getAllowedBits(ruleVersion int) uint64 {
 		if allowed&hasEvent != 0 {
 			allowed |= hasAudience
 		}
+	}
+	if ruleVersion >= consortium.RuleVersion3 && k == KindConfirmCorrection {
+		allowed |= hasRestorableDeparture
 	}
 	if ruleVersion >= consortium.RuleVersion3 && allowed&hasEvent != 0 {
 		allowed |= hasRejectionExpected | hasPrefixOwnerOmitted

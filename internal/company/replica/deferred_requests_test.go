@@ -58,14 +58,18 @@ func TestDeferredRequestReservesItsIDUntilItIsPrepared(t *testing.T) {
 }
 
 func TestDeferredRequestEndsWithItsDiscardOrARestore(t *testing.T) {
-	h := newDeferringHarness(t, consortium.RuleVersion2)
-	h.apply(encodeDeferred("a", h.makeRegistration()), encodeDeferred("b", h.makeRegistration()))
-	listed := h.listDeferredRequests()
-	h.apply(replica.EncodeDiscardRecord(listed[0].Key, listed[0].Digest),
-		replica.EncodeDiscardRecord(listed[1].Key, replica.RequestDigest{}))
-	require.Equal(t, listed[1:], h.listDeferredRequests())
-	require.NoError(t, h.replica.StartGeneration(uint64(len(h.log))))
-	require.Empty(t, h.listDeferredRequests())
+	for _, ruleVersion := range []int{consortium.RuleVersion2, consortium.RuleVersion3} {
+		h := newDeferringHarness(t, ruleVersion)
+		h.apply(encodeDeferred("a", h.makeRegistration()), encodeDeferred("b", h.makeRegistration()))
+		listed := h.listDeferredRequests()
+		h.apply(replica.EncodeDiscardRecord(listed[0].Key, listed[0].Digest),
+			replica.EncodeDiscardRecord(listed[1].Key, replica.RequestDigest{}))
+		require.Equal(t, listed[1:], h.listDeferredRequests(), "rule version %d", ruleVersion)
+		if ruleVersion == consortium.RuleVersion2 {
+			require.NoError(t, h.replica.StartGeneration(uint64(len(h.log))))
+			require.Empty(t, h.listDeferredRequests())
+		}
+	}
 }
 
 func TestRestoreKeepsADeferredRequest(t *testing.T) {

@@ -35,7 +35,7 @@ func (p *pass) completeItems(ctx context.Context, items []item) error {
 	for index := range items {
 		operation := &items[index].operation
 		if config := p.forecast.Clock.Config; dependsOnCustody(operation, config) || mayBeStale(operation, p.now) ||
-			p.mayAcceptVersion1Offer(operation, config) {
+			p.mayAcceptVersion1Offer(operation, config) || p.mayConfirmOlderState(operation, config) {
 			readEnds[operation.Container], readEnds[""] = index+1, index+1
 		}
 	}
@@ -107,6 +107,8 @@ func (p *pass) readHistory(ctx context.Context, next *item, container *custody.C
 		return p.prepareLateMovement(ctx, next, container)
 	case concernsEntry(operation) && !custody.IsForecastIndex(operation.Reference):
 		return p.prepareCorrection(ctx, next, container)
+	case p.mayConfirmOlderState(operation, p.forecast.Clock.Config):
+		return ignoreLongHistory(p.prepareConfirmation(operation, container))
 	case p.mayAcceptVersion1Offer(operation, p.forecast.Clock.Config) && container.Offer.NeedsProof() &&
 		container.Offer.Receiver == p.Opener.Company && container.Offer.IsOpen(p.forecast.Clock):
 		// A hold can commit before the acceptance, so the proof does not depend on one.
@@ -143,8 +145,7 @@ func (p *pass) setEarliestTime(operation *custody.Operation, container *custody.
 	if operation.Reverse || ((isMove || isNewTime) && mayLackBound && !container.HasEarliestTime(clock)) {
 		operation.EarliestTime, err = p.forecast.FindEarliestTime(container, operation.Reverse)
 	}
-	mayRepeat := operation.Kind != custody.KindMovement && container.MayHaveTransferAt(eventTime.UnixMilli)
-	if err == nil && isMove && (mayRepeat || container.MayAdmitStaleEvent(eventTime.UnixMilli)) {
+	if err == nil && isMove {
 		var bound int64
 		bound, err = p.forecast.FindStaleBound(container, p.Opener.Company, operation)
 		operation.EarliestTime = max(operation.EarliestTime, bound)
@@ -228,6 +229,20 @@ func (p *pass) prepareCorrection(ctx context.Context, next *item, container *cus
 		operation.Proof = nil // The contract then rejects it.
 	}
 	return ignoreLongHistory(err)
+}
+
+// prepareConfirmation sets MayRestoreDeparture of operation, which confirms a correction.
+func (p *pass) prepareConfirmation(operation *custody.Operation, container *custody.Container) error {
+	stored, err := p.forecast.ReadEntry(operation.Reference)
+	if errors.Is(err, replica.ErrNoEntry) {
+		return nil // The contract rejects the operation.
+	}
+	if err != nil {
+		return err
+	}
+	proposal, _ := custody.DecodeHistoryEntry(operation.Reference, &stored)
+	operation.MayRestoreDeparture, err = p.forecast.MayConfirmDeparture(container, &proposal)
+	return err
 }
 
 // mayRestoreDeparture returns custody.Operation.MayRestoreDeparture for operation, which concerns target. It is

@@ -29,6 +29,8 @@ type Preparer struct {
 	Opener   *groupkey.Opener
 	// HasVersion1History means that the ledger began under rule version 1.
 	HasVersion1History bool
+	// HasHistoryBeforeVersion3 means that the ledger began under rule version 1 or 2.
+	HasHistoryBeforeVersion3 bool
 
 	sealer        groupkey.Sealer
 	deferred      deferredRequests

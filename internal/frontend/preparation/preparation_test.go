@@ -314,6 +314,33 @@ var preparationCases = map[string]func(s *scenario){
 		}
 		s.commit(carrier, newHandoff(port, 1+7*minute))
 	},
+	"true transfer at a replaced time": func(s *scenario) {
+		const minute = 1.0 / 24 / 60
+		s.commit(carrier, client.Register(&client.Custody{EventTime: formatDay(1)}))
+		for index, newEdit := range []func(position string) *nerovav1.Transaction{
+			newSealCorrection,
+			func(position string) *nerovav1.Transaction {
+				return client.Retract(&client.Custody{Reference: position})
+			},
+			func(string) *nerovav1.Transaction { return client.Remark(&client.Custody{Remark: "dent"}) },
+		} {
+			day := float64(5 * (index + 1))
+			s.commit(carrier, newHandoff(port, day))
+			proposal := s.commit(carrier, client.Correct(&client.Custody{EventTime: formatDay(day - 3)}))
+			s.commit(port, client.ConfirmCorrection(&client.Custody{Reference: proposal.Position}), newHandoff(carrier, day-2))
+			s.commit(carrier, newEdit(s.commit(carrier, newMovement("INSP", day-15*minute)).Position))
+			s.commit(carrier, newHandoff(port, day))
+			s.commit(port, newHandoff(carrier, day+1))
+		}
+	},
+	"repeated report of a replaced time before the latest move": func(s *scenario) {
+		s.commit(carrier, client.Register(&client.Custody{EventTime: formatDay(1)}), newHandoff(port, 5))
+		proposal := s.commit(carrier, client.Correct(&client.Custody{EventTime: formatDay(2)}))
+		s.commit(port, client.ConfirmCorrection(&client.Custody{Reference: proposal.Position}), newHandoff(carrier, 3))
+		retracted := s.commit(carrier, newMovement("INSP", 6), newMovement("INSP", 7))
+		s.commit(carrier, client.Retract(&client.Custody{Reference: retracted.Position}))
+		s.reject(custody.CodeStaleEvent, carrier, newHandoff(port, 5))
+	},
 	"request is not accepted during an open offer": func(s *scenario) {
 		s.startAtPort()
 		s.commit(customs, client.Receive(&client.Custody{}))
@@ -382,7 +409,7 @@ var version3Cases = map[string]func(s *scenario){
 		s.reverse(port, carrier, third.Position)
 	},
 	"new time of an accepted request restores no departure under a hold": func(s *scenario) {
-		s.acceptRequestAfterItsGateOut()
+		s.acceptRequest("GTOT")
 		var proposals []string
 		for _, fields := range []*client.Custody{
 			{EventTime: formatDay(4)}, {EventType: "GTIN", EventTime: formatDay(1.5)}, {Remark: "dent"},
@@ -398,6 +425,19 @@ var version3Cases = map[string]func(s *scenario){
 		s.commit(rival, confirm(2))
 		s.commit(customs, client.Release(&client.Custody{}))
 		s.commit(rival, confirm(0))
+	},
+	"new time of an accepted request commits under a hold without a departure": func(s *scenario) {
+		s.acceptRequest("DISC")
+		s.commit(customs, client.Hold(&client.Custody{}))
+		proposal := s.commit(port, client.Correct(&client.Custody{EventTime: formatDay(4)}))
+		s.commit(rival, client.ConfirmCorrection(&client.Custody{Reference: proposal.Position}))
+	},
+	"departure between a proposal and its confirmation is not restored under a hold": func(s *scenario) {
+		s.acceptRequest("DISC")
+		proposal := s.commit(port, client.Correct(&client.Custody{EventTime: formatDay(4)}))
+		s.commit(port, newMovement("GTOT", 2.5))
+		s.commit(customs, client.Hold(&client.Custody{}))
+		s.reject(custody.CodeOnHold, rival, client.ConfirmCorrection(&client.Custody{Reference: proposal.Position}))
 	},
 	"new time of an accepted offer commits under a hold": func(s *scenario) {
 		s.commit(port, client.Register(&client.Custody{}),
@@ -439,14 +479,7 @@ func TestHoldCoversADepartureOfRuleVersion2AfterTheUpgrade(t *testing.T) {
 	departed.startAtPort()
 	arrived.startAtPort()
 	gateOut := departed.commit(port, newMovement("GTOT", 2))
-	for _, company := range departed.Companies[:3] {
-		clustertest.RunCommand(t, departed.Cluster, "governance", "upgrade-rules", "--profile", company.ProfileFile)
-	}
-	require.Eventually(t, func() bool {
-		shown := clustertest.RunCommand(t, departed.Cluster, "governance", "show",
-			"--profile", departed.Companies[slices.Index(companies, port)].ProfileFile)
-		return strings.Contains(shown, "Rule version 3")
-	}, clustertest.Timeout, 100*time.Millisecond)
+	departed.upgradeRules()
 
 	// This retraction alone restores nothing, but it could commit together with that of the later arrival.
 	for s, expectedCode := range map[*scenario]string{departed: custody.CodeOnHold, arrived: ""} {
@@ -458,11 +491,56 @@ func TestHoldCoversADepartureOfRuleVersion2AfterTheUpgrade(t *testing.T) {
 	departed.commit(port, client.Retract(&client.Custody{Reference: gateOut.Position}))
 }
 
-// acceptRequestAfterItsGateOut moves the container from rival to port, whose gate-in is the current move.
-func (s *scenario) acceptRequestAfterItsGateOut() {
+func TestHoldCoversANewTimeOfARequestOfRuleVersion2AfterTheUpgrade(t *testing.T) {
+	newScenario := startConsortium(t, consortium.RuleVersion2)
+	proposeTime := func(s *scenario) string {
+		return s.commit(port, client.Correct(&client.Custody{EventTime: formatDay(4)})).Position
+	}
+	cases := []struct {
+		*scenario
+		eventType, outsideParty, expectedCode, proposal string
+	}{
+		{eventType: "DISC"},
+		{eventType: "GTOT", expectedCode: custody.CodeOnHold},
+		{eventType: "DISC", outsideParty: "Jansen", expectedCode: custody.CodeOnHold},
+	}
+	for index := range cases {
+		next := &cases[index]
+		next.scenario = newScenario(t)
+		next.acceptRequest(next.eventType)
+		next.commit(port, client.Movement(&client.Custody{
+			EventType: "INSP", EventTime: formatDay(2.5), OutsideParty: next.outsideParty,
+		}))
+		next.proposal = proposeTime(next.scenario)
+	}
+	cases[0].upgradeRules()
+	for _, next := range cases {
+		next.commit(customs, client.Hold(&client.Custody{}))
+		for _, proposal := range []string{next.proposal, proposeTime(next.scenario)} {
+			next.reject(next.expectedCode, rival, client.ConfirmCorrection(&client.Custody{Reference: proposal}))
+		}
+		next.reject(custody.CodeNoCorrection, rival, client.ConfirmCorrection(&client.Custody{Reference: "shared:999999"}))
+	}
+}
+
+// upgradeRules returns once every company runs rule version 3.
+func (s *scenario) upgradeRules() {
+	for _, company := range s.Companies[:3] {
+		clustertest.RunCommand(s.t, s.Cluster, "governance", "upgrade-rules", "--profile", company.ProfileFile)
+	}
+	for _, company := range s.Companies {
+		require.Eventually(s.t, func() bool {
+			shown := clustertest.RunCommand(s.t, s.Cluster, "governance", "show", "--profile", company.ProfileFile)
+			return strings.Contains(shown, "Rule version 3")
+		}, clustertest.Timeout, 100*time.Millisecond)
+	}
+}
+
+// acceptRequest moves the container from rival, which reports eventType, to port, whose gate-in is the current move.
+func (s *scenario) acceptRequest(eventType string) {
 	s.commit(rival, client.Register(&client.Custody{EventTime: formatDay(1)}))
 	s.commit(port, client.Receive(&client.Custody{EventType: "GTIN", EventTime: formatDay(3)}))
-	s.commit(rival, client.Accept(&client.Custody{Company: port, EventType: "GTOT", EventTime: formatDay(2)}))
+	s.commit(rival, client.Accept(&client.Custody{Company: port, EventType: eventType, EventTime: formatDay(2)}))
 }
 
 // formatLiveTime returns a time that is offset after a whole second of the next minutes. The node reads no history for

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
@@ -157,8 +158,9 @@ func TestInvalidPendingRequestBlocksNoLaterOne(t *testing.T) {
 	require.NoError(t, o.StartAndWait(t.Context(), o.other.Nodes...))
 	o.waitOnAllNodes("valid", http.StatusOK, `"COMMITTED"`)
 	o.waitOnAllNodes("invalid", http.StatusNotFound, "")
-	_, err := clustertest.NewClient(t, o.sender).SubmitWithID(t.Context(), "invalid", listOversizedRemarks()...)
-	require.ErrorContains(t, err, "limit 4194304")
+	body, err := protojson.Marshal(&nerovav1.SubmitRequest{RequestId: "invalid", Transactions: listOversizedRemarks()})
+	require.NoError(t, err)
+	o.waitForStatus(o.sender.Nodes[2], "/v1/submit", string(body), http.StatusBadRequest, "limit 4194304")
 }
 
 func TestInvalidPendingRequestReportsItsRefusal(t *testing.T) {

@@ -119,6 +119,7 @@ func newPreparer(lifetime context.Context, options Options) *preparation.Prepare
 	return &preparation.Preparer{
 		Lifetime: lifetime,
 		Service:  options.Service, HasVersion1History: !options.Genesis.HasRuleVersion(consortium.RuleVersion2),
+		HasHistoryBeforeVersion3: !options.Genesis.HasRuleVersion(consortium.RuleVersion3),
 		Opener: &groupkey.Opener{
 			Consortium: options.Genesis.ComputeID(), Company: options.Company, LoadKeys: options.LoadEncryptionKeys,
 		},
