@@ -64,7 +64,8 @@ if the ledger now says what the file says.`,
 	set.StringVar(&request.Batch, "batch", "",
 		"treat rows without a time of day as new moves, even if they equal rows imported under another `NAME`")
 	set.BoolVar(&request.RetryRejected, "retry-rejected", false,
-		"also run rows that were declined, superseded, or rejected before their containers changed")
+		"override the checks that reject a row as ambiguous, superseded, stale, declined or withdrawn, or keep it "+
+			"waiting; this can undo a later correction or repeat a move")
 	return command
 }
 

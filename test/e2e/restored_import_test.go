@@ -34,7 +34,9 @@ func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
 		waitForEntry(c.clients[receiver], position)
 		return c.commit(c.clients[receiver], client.Handoff(&client.Custody{Container: number, To: company.Name}))[0].Position
 	}
-	for _, number := range []string{returned, departed, earlier} {
+	corrected := clustertest.FormatContainerNumber(4)
+	formatSealedGateOut := func(seal string) string { return "container,event_type,seal\n" + corrected + ",GTOT," + seal }
+	for _, number := range []string{returned, departed, earlier, corrected} {
 		c.commit(sender, client.Register(&client.Custody{Container: number}))
 	}
 	position := c.commit(sender, client.Handoff(&client.Custody{Container: earlier, To: receiver.Name}))[0].Position
@@ -44,6 +46,9 @@ func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
 	gateOut := "container,event_type,booking\n" + departed + ",GTOT,B1\n"
 	c.restoreAfterWrites(func() {
 		requireImport(&nerovav1.ImportRequest{}, gateOut, "COMMITTED ")
+		for _, seal := range []string{"S1", "S2", "S3"} {
+			requireImport(&nerovav1.ImportRequest{}, formatSealedGateOut(seal), "COMMITTED ")
+		}
 		handoff := requireImport(&nerovav1.ImportRequest{}, formatHandoff(returned), "COMMITTED ")
 		position = returnContainer(returned, handoff.Position)
 	})
@@ -54,6 +59,8 @@ func TestImportAfterARestoreRepeatsNoUndatedMove(t *testing.T) {
 	c.approveNewKey()
 
 	requireImport(&nerovav1.ImportRequest{}, gateOut, "SKIPPED ")
+	requireImport(&nerovav1.ImportRequest{}, formatSealedGateOut("S2"), "REJECTED superseded")
+	requireImport(&nerovav1.ImportRequest{}, formatSealedGateOut("S3"), "SKIPPED ")
 	requireImport(&nerovav1.ImportRequest{}, formatHandoff(earlier), "COMMITTED ")
 	requireImport(&nerovav1.ImportRequest{}, formatHandoff(returned), "REJECTED ambiguous_row")
 	requireImport(&nerovav1.ImportRequest{Batch: "second"}, formatHandoff(returned), "REJECTED ambiguous_row")

@@ -102,12 +102,13 @@ func testRejectedCorrectionBlocksNoChange(t *testing.T, ruleVersion int) {
 	})
 }
 
-// TestChangeOfAReissueToTheCancelledTimeMovesNothingTwice has a change with the key of the cancelled report.
+// TestChangeOfAReissueToTheCancelledTimeMovesNothingTwice has a change with the key of the cancelled report, in one
+// file with the reissue.
 func TestChangeOfAReissueToTheCancelledTimeMovesNothingTwice(t *testing.T) {
 	startMembers(t, 2).runTripAtPort(t, "a gate-out", func(r *trip) {
-		r.importAll(formatGateOut(1, "9"), formatGateOut(2, "1"), formatInterchange(3, "36+G1+9", "020900"))
-		eventCount := len(r.listEvents())
-		r.importAll(formatGateOut(4, "4"))
+		r.importAll(formatGateOut(1, "9"), formatGateOut(2, "1"))
+		eventCount := len(r.listEvents()) + 1
+		r.importAll(formatLaterGateOut(3, "9") + formatGateOut(4, "4"))
 		events := r.listEvents()
 		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Len(t, events, eventCount) })
 	})
@@ -222,7 +223,7 @@ func testAmendedMoves(t *testing.T, m *members, random *rand.Rand) {
 	gateOuts[0].runDuringOutage(func() {
 		for index := 1; index < len(gateOuts); index += 2 {
 			for _, text := range gateOuts[index].files[1:] {
-				gateOuts[index].startImport(&attempts, text, &options{})
+				gateOuts[index].tryStartImport(&attempts, text, &options{})
 			}
 		}
 	})

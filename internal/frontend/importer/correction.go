@@ -70,7 +70,7 @@ func (p *planner) planCorrection(move *custody.Record) (*step, error) {
 	if p.Report != nil && p.isOwn(move) {
 		// A report that has run before must not undo a later correction of the move.
 		report, sum := p.sumReports(p.pendingReports)
-		sum.ClearFields = append(sum.ClearFields, p.listCancelledFields()...)
+		sum.ClearFields = append(sum.ClearFields, p.listFieldsToClear(&move.Event)...)
 		p.setFields(report, sum)
 	}
 	position, fields := p.formatPosition(move.Index), p.listStatedDifferences(&move.Event)
@@ -225,7 +225,9 @@ func (p *planner) checkEarlierCorrections(move, target *custody.Record, fields [
 		for _, field := range fields {
 			text := field.getText(&p.event)
 			isCleared := slices.Contains(operation.ClearedFields.ListNames(), string(field.name))
-			if text == field.getText(&operation.Event) && (text != "" || isCleared) {
+			// A report that has run before writes no entry for a field that was empty from the start.
+			isInitialValue := operation.Kind != custody.KindCorrect && p.hasStatementRun(field)
+			if text == field.getText(&operation.Event) && (text != "" || isCleared || isInitialValue) {
 				count++
 			}
 		}

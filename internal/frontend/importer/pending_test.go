@@ -17,9 +17,14 @@ import (
 	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
-// startImport imports text at the port in the background, and returns once it has written a record of the container
-// or has ended.
+// startImport imports text at the port in the background, and returns once it has written a record of the container.
 func (r *trip) startImport(attempts *errgroup.Group, text string, request *options) {
+	r.t.Helper()
+	require.True(r.t, r.tryStartImport(attempts, text, request), "the import has ended without writing a record")
+}
+
+// tryStartImport is startImport for a file that may write nothing. It reports whether a record was written.
+func (r *trip) tryStartImport(attempts *errgroup.Group, text string, request *options) bool {
 	r.t.Helper()
 	getVersions := func() (sum uint64) {
 		for _, prefix := range []string{importer.KeyPrefix, importer.WaitingPrefix} {
@@ -41,6 +46,7 @@ func (r *trip) startImport(attempts *errgroup.Group, text string, request *optio
 	})
 	require.Eventually(r.t, func() bool { return hasEnded.Load() || getVersions() != before },
 		clustertest.Timeout, 10*time.Millisecond)
+	return getVersions() != before
 }
 
 // predictImport returns the outcome of a dry run of text at the port.

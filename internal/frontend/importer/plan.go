@@ -87,6 +87,8 @@ func (p *planner) planStep() (*step, error) {
 	if !p.record.exists() && p.isDated() {
 		if record, err := p.findRecordWithOtherKey(move); err != nil {
 			return nil, err
+		} else if !isStanding(move) && p.isNewMoveAtFormerTime(record) {
+			move = nil
 		} else if record.exists() {
 			p.key, p.record = record.key, record
 			return p.planStep()
@@ -193,6 +195,9 @@ func (p *planner) followsCancellation() bool {
 }
 
 func (p *planner) planWithdrawnMove(move *custody.Record) (*step, error) {
+	if refusal, err := p.checkChangeOfReissue(move); refusal != nil || err != nil {
+		return refusal, err
+	}
 	if p.isRetry() || p.followsCancellation() || (p.Report != nil && move.State == custody.StateExpired) {
 		return p.planNewMove()
 	}

@@ -156,34 +156,74 @@ func (p *planner) combineReports() bool {
 	return true
 }
 
-// isReissue reports whether sent, one of allReports, is an original that follows a cancellation.
-func (p *planner) isReissue(sent sentReport) bool {
-	return sent.isOriginal() &&
-		slices.ContainsFunc(p.allReports[:max(0, findReport(p.allReports, sent))], sentReport.isCancellation)
+// findReissueIndex returns the index of the last original in reports that is the first after a cancellation, or -1.
+func findReissueIndex(reports []sentReport) int {
+	reissueIndex := -1
+	for index, sent := range slices.Backward(reports) {
+		if sent.isOriginal() {
+			reissueIndex = index
+		} else if sent.isCancellation() && reissueIndex >= 0 {
+			return reissueIndex
+		}
+	}
+	return -1
 }
+
+// isReissue reports whether sent, one of allReports, is the first original after a cancellation, or arrives with that.
+// A later one can be the reissue that was transmitted again.
+func (p *planner) isReissue(sent sentReport) bool {
+	index := findReport(p.allReports, sent)
+	reissueIndex := findReissueIndex(p.allReports[:index+1])
+	return sent.isOriginal() && reissueIndex >= 0 &&
+		(reissueIndex == index || p.isPending(p.allReports[reissueIndex]))
+}
+
+func (p *planner) isPending(sent sentReport) bool { return findReport(p.pendingReports, sent) >= 0 }
 
 // listCancelledFields returns the fields that a move must lose if the ledger may lack its cancellation and its reissue,
 // which run as one correction. If the reissue has run, they are only those of the cancelled reports.
 func (p *planner) listCancelledFields() (names []string) {
-	reissueIndex := len(p.allReports) - 1
-	for reissueIndex > 0 && !p.allReports[reissueIndex].isOriginal() {
-		reissueIndex--
-	}
-	if !p.isReissue(p.allReports[reissueIndex]) {
+	reissueIndex := findReissueIndex(p.allReports)
+	if reissueIndex < 0 {
 		return nil
 	}
-	isPending := func(sent sentReport) bool { return findReport(p.pendingReports, sent) >= 0 }
 	hasPendingCancellation := slices.ContainsFunc(p.allReports[:reissueIndex], func(sent sentReport) bool {
-		return sent.isCancellation() && isPending(sent)
+		return sent.isCancellation() && p.isPending(sent)
 	})
 	for _, field := range eventFields {
 		switch index := p.findLastStatement(field); {
 		case index >= reissueIndex:
-		case isPending(p.allReports[reissueIndex]) || (hasPendingCancellation && index >= 0):
+		case p.isPending(p.allReports[reissueIndex]) || (hasPendingCancellation && index >= 0):
 			names = append(names, string(field.name))
 		}
 	}
 	return names
+}
+
+// listFieldsToClear returns those of listCancelledFields that actual must lose. If the reissue has run, a value that no
+// cancelled report has is a later correction, and stays.
+func (p *planner) listFieldsToClear(actual *custody.Event) []string {
+	names, reissueIndex := p.listCancelledFields(), findReissueIndex(p.allReports)
+	if names == nil || p.isPending(p.allReports[reissueIndex]) {
+		return names
+	}
+	var cancelledNames []string
+	for _, field := range eventFields {
+		hasActualValue := func(sent sentReport) bool {
+			operation, err := p.parseFields(sent.Shared)
+			return err == nil && field.getText(&operation.Event) == field.getText(actual)
+		}
+		if slices.Contains(names, string(field.name)) && slices.ContainsFunc(p.allReports[:reissueIndex], hasActualValue) {
+			cancelledNames = append(cancelledNames, string(field.name))
+		}
+	}
+	return cancelledNames
+}
+
+// hasStatementRun reports whether an earlier import has run the report that decides field.
+func (p *planner) hasStatementRun(field eventField) bool {
+	index := p.findLastStatement(field)
+	return index >= 0 && !p.isPending(p.allReports[index]) && !slices.Contains(p.listCancelledFields(), string(field.name))
 }
 
 // findLastStatement returns the index of the last of allReports that sets or clears field, or -1.

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/nerova-freight/ledger/contract"
@@ -35,15 +36,13 @@ func (p *planner) mayNeedLostRecord(index uint64) bool {
 // findEntryWithLostRecord returns the newest entry that equals the statement and whose record a restore may have
 // lost, or nil. No entry shows its batch, so a row of a batch is compared only with the newest equal one.
 func (p *planner) findEntryWithLostRecord() (*custody.Record, error) {
-	source := *p.row
 	for index := range slices.Backward(p.dryRun.Projection.Records) {
 		entry := &p.dryRun.Projection.Records[index]
 		if !p.mayNeedLostRecord(entry.Index) {
 			break
 		}
-		source.event = entry.Operation.Event
 		if entry.Origin != p.company || entry.Output.Action == custody.ActionRegistered || !p.canBeMove(entry) ||
-			source.computeKey(KeyPrefix, p.Mode) != p.computeKey(KeyPrefix, p.Mode) {
+			!p.hasHadRowKey(entry) {
 			continue
 		}
 		switch isLost, err := p.hasFormerSigningKey(entry); {
@@ -56,6 +55,36 @@ func (p *planner) findEntryWithLostRecord() (*custody.Record, error) {
 		}
 	}
 	return nil, nil
+}
+
+// hasHadRowKey reports whether entry has the statement's key as it was sent, as it is now, or with a correction that
+// was made or proposed.
+func (p *planner) hasHadRowKey(entry *custody.Record) bool {
+	source, key := *p.row, p.computeKey(KeyPrefix, p.Mode)
+	hasRowKey := func(event custody.Event) bool {
+		source.event = event
+		return source.computeKey(KeyPrefix, p.Mode) == key
+	}
+	event, target := entry.Operation.Event, p.findCorrectionTarget(entry)
+	if hasRowKey(entry.Event) || hasRowKey(event) {
+		return true
+	}
+	for index := range p.dryRun.Projection.Records {
+		correction := &p.dryRun.Projection.Records[index]
+		if !isCorrectionOf(correction, target) {
+			continue
+		}
+		corrected := &correction.Operation.Event
+		event.Location = cmp.Or(corrected.Location, event.Location)
+		event.OutsideParty = cmp.Or(corrected.OutsideParty, event.OutsideParty)
+		if len(corrected.Seals) > 0 {
+			event.Seals = corrected.Seals
+		}
+		if hasRowKey(event) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasFormerSigningKey reports whether the company sent entry with a key that it no longer uses. Each restore retires

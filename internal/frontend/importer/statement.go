@@ -51,6 +51,9 @@ func (r reader) listStatements(rows []*row) ([]*statement, error) {
 	}
 	var statements []*statement
 	for _, next := range rows {
+		if next.result != nil {
+			continue
+		}
 		if err := next.checkAmendmentScope(rows); err != nil {
 			next.result = newResult(StatusFailed, "", "%v", err)
 			continue
@@ -136,6 +139,12 @@ func (s *statement) addRow(next *row, isAdjacent bool) {
 		next.result = newResult(StatusRejected, codeAmbiguousRow, "no time of day tells the report from %s; "+
 			secondReportAdvice, formatSource(s.file, s.Line, s.Segment))
 		return
+	case s.mayBeReissuedBy(next):
+		isNewer = s.orderReissue(next)
+		if s.result != nil {
+			s.row = next
+			return
+		}
 	case next.waitingKey != "" || (!next.isAmendment() && s.isAmendmentOf(next)):
 		isNewer = s.precedes(next.Report, &next.event)
 	default:
@@ -270,7 +279,13 @@ func (r reader) resolveKeys(rows []*row) (map[string]*moveRecord, error) {
 			key = cmp.Or(key, findAmendedKey(reportedMove{event: &amendment.event, report: sent.Report}, candidates))
 		}
 		if key == "" {
+			if !r.request.RetryRejected {
+				rejectUnmatchedReissues(amendment, reissues, candidates)
+			}
 			continue
+		}
+		if foundRecords[key] == nil && len(reissues) > 0 && err == nil {
+			foundRecords[key], err = r.readMoveRecord(key)
 		}
 		reported = candidates
 		for _, resolved := range append(reissues, amendment) {

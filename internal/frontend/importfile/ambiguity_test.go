@@ -336,3 +336,60 @@ func TestRepeatedPrivateColumnOptionAllocatesLittle(t *testing.T) {
 	request := &options{PrivateColumn: strings.Fields(strings.Repeat("x ", columnCount))}
 	require.Less(t, testing.AllocsPerRun(1, func() { parseText(t, text, request) }), float64(columnCount*columnCount))
 }
+
+func TestHeaderWithCodedNamesIsDetected(t *testing.T) {
+	for _, names := range []string{"Move,Date,REF1,REF2", "Move,Date,2026,2027", "Kind,Due,Q1,Q2"} {
+		requireLastRowRejected(t, "Container No,Move,Date,Seal No,Weight\nNRVU0000002,GTOT,2026-07-01 08:00,SL1001,2200\n"+
+			"Leased,"+names+"\nNRVU0000018,GTOT,2026-07-01 08:00,BK77001,900\n")
+	}
+}
+
+// getErrorBelowRow puts row between two valid rows that have cells, and returns the error of the second.
+func getErrorBelowRow(t *testing.T, header, cells, row string) string {
+	text := header + "\nNRVU0000002," + cells + "\n" + row + "\nNRVU0000018," + cells + "\n"
+	rows := parseText(t, text, &options{Timezone: "UTC"}).Rows
+	require.Empty(t, rows[0].Error, text)
+	return rows[len(rows)-1].Error
+}
+
+func TestBadMoveWithAWordInASharedColumnFailsAlone(t *testing.T) {
+	for _, test := range [][3]string{
+		{"container,event_type,event_time,seal", "GTOT,2026-07-01 08:00,S1", ",Bobtail,2026-07-01 09:00,broken"},
+		{"container,event_type,event_time,seal", "GTOT,2026-07-01 08:00,S1", "Chassis,Bobtail,2026-07-01 09:00,broken"},
+		{"container,to,seal", "port1,ML NL123455", "MSCU1234,port1,ML NL123456"},
+		{"container,seal", "S1", "MSCU 12,broken"},
+	} {
+		require.Empty(t, getErrorBelowRow(t, test[0], test[1], test[2]), test)
+	}
+}
+
+func TestPlaceholderWithAWordInTheSealColumnFailsAlone(t *testing.T) {
+	for _, test := range [][3]string{
+		{"to", "port1", "carrier2"}, {"to", "maersk", "maersk"}, {"event_type", "GTOT", "Gate In"},
+		{"location", "NLRTM", "NLRTM"},
+	} {
+		for _, container := range []string{"illegible", "\nBAD"} {
+			require.Empty(t, getErrorBelowRow(t, "container,"+test[0]+",seal", test[1]+",S1", container+","+test[2]+",broken"))
+		}
+	}
+}
+
+// TestLabelWithAWordInTheSealColumnFailsAlone has rows that are no headers, but read like one.
+func TestLabelWithAWordInTheSealColumnFailsAlone(t *testing.T) {
+	for _, test := range [][3]string{
+		{"container,seal", "S1", ",broken"}, {"container,seal", "S1", "Subtotal,Acme"},
+		{"container,seal", "S1", "Container,2\nTEU,4"}, {"container,seal", "SL1001", "Vessel:,ANNA"},
+		{"container,seal,booking", "S1,B1", "Vessel,ANNA"},
+		{"container,event_type,seal", "GTOT,S1", "Equipment,Reefers"}, {"container,event_type,seal", "GTOT,S1", "Unit,kg"},
+		{"container,to,seal", "port1,S1", ",carrier2,broken"},
+		{"container,to,seal", "maersk,S1", ",maersk,broken"},
+		{"container,event_type,seal", "GTOT,S1", ",Gate In,broken"},
+		{"container,location,seal", "NLRTM,S1", ",NLRTM,broken"},
+	} {
+		t.Run(test[2], func(t *testing.T) {
+			nextError := getErrorBelowRow(t, test[0], test[1], test[2])
+			require.Contains(t, nextError, "may be the header of another table")
+			knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, nextError) })
+		})
+	}
+}

@@ -17,6 +17,9 @@ var (
 	// serialPattern matches more digits than a year or a size has.
 	serialPattern     = regexp.MustCompile(`(\d\D*){5}`)
 	sealNumberPattern = regexp.MustCompile(`\d{5}`)
+	// truncatedNumberPattern matches the start of a container number.
+	truncatedNumberPattern = regexp.MustCompile(`^(?i:[A-Z]{3}[UJZ][ -]?\d)|^[A-Z]{3,4}[ -]?\d{3}`)
+	letterPattern          = regexp.MustCompile(`\pL`)
 	// wordPattern matches a capitalised word, or text without a digit between spaces or underscores.
 	wordPattern = regexp.MustCompile(`\p{Lu}\p{Ll}{2}|(^|[\s_])[^\s\d]*\pL[^\s\d]*($|[\s_])`)
 	// placeholderPattern matches a normalised cell that stands for a missing value.
@@ -130,19 +133,33 @@ func (s *headerSearch) markMoveValues(row record) {
 	}
 }
 
-// isMove reports whether row has a container, if only a mistyped one or a placeholder, or else a valid event time and
-// no invalid event type.
+// isMove reports whether row has a container, if only a mistyped one or a placeholder, or else a valid event time.
+// A date can be a column's name, so a row with an invalid event type needs a time of day or an empty container cell.
 func (p *csvParser) isMove(row record) bool {
 	container := row.getCell(p.containerIndex)
 	isCode := !markingWordPattern.MatchString(container) ||
 		(codePattern.MatchString(container) && (p.request.AsMarked || container == strings.ToUpper(container)))
 	if hasNumberShape(container) || placeholderPattern.MatchString(normalizeName(container)) ||
+		truncatedNumberPattern.MatchString(container) ||
 		(isCode && (serialPattern.MatchString(container) || (p.request.AsMarked && hasDigit(container)))) {
 		return true
 	}
 	eventTime, _ := parseEventTime(p.times, p.getCell(row.cells, fieldEventTime))
 	eventType := normalizeName(p.getCell(row.cells, fieldEventType))
-	return eventTime != "" && (eventType == "" || eventTypes[eventType] != "")
+	if eventTime == "" || eventType == "" || eventTypes[eventType] != "" {
+		return eventTime != ""
+	}
+	return !p.repeatsSharedName(row) && (isBlank(container) || !strings.Contains(eventTime, "T00:00:00"))
+}
+
+// repeatsSharedName reports whether row has the header's name in a shared column.
+func (p *csvParser) repeatsSharedName(row record) bool {
+	for _, column := range p.fieldIndexes {
+		if name := normalizeName(row.getCell(column)); name != "" && name == normalizeName(p.header.getCell(column)) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayBeHeader reports whether row, which is no move, can be the header of the rows below it.
@@ -163,7 +180,7 @@ func (s *headerSearch) mayBeHeader(row record) bool {
 			// Among other names, a code such as 2026 or Q1 is a name too, but a serial number is not.
 			namesEveryColumn = namesEveryColumn && !isBlank(cell) && !sealNumberPattern.MatchString(cell)
 		case column != s.containerIndex && column < len(s.header.cells) && s.header.cells[column] != "":
-			namesEveryColumn = namesEveryColumn && isName
+			namesEveryColumn = namesEveryColumn && (isName || (field == "" && s.isCodedName(row, column)))
 		}
 		hasSharedName = hasSharedName || (field != "" && isName)
 		hasSharedColumn = hasSharedColumn || (field != "" && field != fieldContainer)
@@ -189,6 +206,14 @@ func (s *headerSearch) isName(row record, column int) bool {
 		return !locodePattern.MatchString(cell)
 	}
 	return !s.isMoveValue[columnValue{column, cell}]
+}
+
+// isCodedName reports whether the cell of row in a private column can be a name such as Q1. One without a letter, or
+// one that a move has too, counts only if row repeats a name of the header.
+func (s *headerSearch) isCodedName(row record, column int) bool {
+	cell := row.getCell(column)
+	return !isBlank(cell) && !sealNumberPattern.MatchString(cell) &&
+		(s.repeatsSharedName(row) || (letterPattern.MatchString(cell) && !s.isMoveValue[columnValue{column, cell}]))
 }
 
 // isBlank reports whether cell is empty, or has only a filler, a placeholder or a page number.
