@@ -19,7 +19,7 @@ Each `bug-*.md` file states the cost of its own fix. The figures at 440,000 writ
 
 ## After the second sync of the log
 
-The end marker of the log makes each commit wait for two syncs in a row. `docs/performance.md` has the last comparison, of `d94e511` with 0.2.0. Two
+The end marker of the log makes each commit wait for two syncs in a row. `docs/performance.md` has the last comparison with 0.2.0. The
 earlier ones follow, each with three alternating runs. A pair is the p99 of private writes and of handoffs in the worst window, in ms. A star marks a
 run whose processors waited over 200 s in all for the host.
 
@@ -27,6 +27,9 @@ run whose processors waited over 200 s in all for the host.
 |---|---|---|
 | `8fcadaa`, 44,000 | 16 / 75*, 16 / 67, 15 / 62 | 123 / 494*, 13 / 51, 12 / 43 |
 | `d94e511`, 44,000 | 25 / 126*, 114 / 500*, 16 / 64 | 19 / 55, 11 / 40, 11 / 42 |
+| `d94e511`, 44,000, again | 20 / 109, 15 / 59, 15 / 62 | 17 / 61, 11 / 44, 13 / 49 |
+| `8dc305e` (rule version 3), 44,000 | 15 / 66, 14 / 60, 13 / 53 | 22 / 58, 11 / 43, 10 / 39 |
+| `1faeeb2` (rule version 3), 44,000 | 43 / 220*, 30 / 153, 26 / 141 | 39 / 160*, 24 / 107*, 11 / 41 |
 | `d94e511`, 440,000 | failed writes*, failed writes*, 279 / 1,204 | 729 / 1,090, 173 / 309, 212 / 369 |
 
 On a quiet host at 44,000 writes a second, the private p99 is about 3 ms higher and that of handoffs about 18 ms. The longest pause of handoffs is about
