@@ -22,7 +22,7 @@ type Correction struct {
 	Proposer     string
 	Counterparty string
 	Reverse      bool
-	// Expiry is the last commit time that can confirm it, in Unix milliseconds.
+	// Expiry is the last commit time that can confirm it, in Unix milliseconds; see GetExpiry.
 	Expiry int64
 
 	event publicEvent
@@ -30,6 +30,12 @@ type Correction struct {
 	earliestTime int64
 	// mayRestoreDeparture is Operation.MayRestoreDeparture of the proposal.
 	mayRestoreDeparture bool
+}
+
+// GetExpiry returns Expiry, or the earlier expiry that a correction of the shared time has set.
+func (c *Correction) GetExpiry(clock Clock) int64 {
+	expiry, _ := clock.correctExpiry(c.Index, c.Expiry, CorrectionLifetime)
+	return expiry
 }
 
 // IsSuperseded reports whether the correction is a reversal, and the container has changed its holder since.
@@ -307,9 +313,9 @@ func (e *execution) resolveCorrection() contract.Outcome {
 	switch {
 	case isDecline:
 		return e.commit(ActionCorrectionDeclined)
-	case e.getClock().hasPassed(correction.Index, correction.Expiry):
+	case e.getClock().hasPassed(correction.Index, correction.Expiry, CorrectionLifetime):
 		return contract.Reject(CodeExpired, "the correction %s expired at %s",
-			e.getPosition(correction.Index), formatTime(correction.Expiry))
+			e.getPosition(correction.Index), formatTime(correction.GetExpiry(e.getClock())))
 	case correction.Reverse:
 		return e.reverseTransfer(&correction)
 	}

@@ -35,7 +35,7 @@ func (e *execution) deleteIfEnded(sequenceNumber uint64) (isDeleted bool) {
 	index := reader.ReadUint()
 	contract.FailOnCorruptState(reader.Finish())
 	if correction := e.loadCorrection(index); correction.Index != 0 {
-		if !e.getClock().hasPassed(correction.Index, correction.Expiry) {
+		if !e.getClock().hasPassed(correction.Index, correction.Expiry, CorrectionLifetime) {
 			return false
 		}
 		e.deleteCorrection(&correction)

@@ -52,7 +52,7 @@ func ListCorrections(
 	return listPage(scanRows, limit, func(_, value []byte) (Correction, bool, error) {
 		correction, err := decodeCorrection(value)
 		isParty := correction.Proposer == company || correction.Counterparty == company
-		return correction, isParty && !clock.hasPassed(correction.Index, correction.Expiry), err
+		return correction, isParty && !clock.hasPassed(correction.Index, correction.Expiry, CorrectionLifetime), err
 	})
 }
 

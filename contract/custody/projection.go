@@ -145,9 +145,9 @@ func (r *Record) IsOverdue(clock Clock) bool { return r.State == StateOpen && r.
 func (r *Record) hasExpired(clock Clock) bool {
 	switch r.Output.Action {
 	case ActionOffered, ActionRequested:
-		return clock.hasPassed(r.Index, r.Operation.getOfferExpiry(r.Time))
+		return clock.hasPassed(r.Index, r.Operation.getOfferExpiry(r.Time), DefaultOfferLifetime)
 	case ActionCorrectionProposed:
-		return clock.hasPassed(r.Index, r.Time+CorrectionLifetime.Milliseconds())
+		return clock.hasPassed(r.Index, r.Time+CorrectionLifetime.Milliseconds(), CorrectionLifetime)
 	default:
 		return false
 	}
@@ -218,7 +218,7 @@ func (p *Projection) addUnanswered(record *Record) {
 func (p *Projection) expire(record, cause *Record) {
 	switch {
 	case record.State != StateOpen:
-	case record.hasExpired(Clock{Config: p.config, Time: cause.Time}):
+	case record.hasExpired(Clock{Config: p.config, Time: p.config.GetCorrectedTime(cause.Index, cause.Time)}):
 		record.State = StateExpired
 	default:
 		record.setState(StateExpired, cause)

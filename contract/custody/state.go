@@ -2,6 +2,7 @@ package custody
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/nerova-freight/ledger/consortium"
 )
@@ -133,14 +134,22 @@ type Offer struct {
 	// Index is the offer's entry on the shared chain.
 	Index    uint64
 	Receiver string
-	// Expiry is the last commit time that can accept it, in Unix milliseconds.
+	// Expiry is the last commit time that can accept it, in Unix milliseconds; see GetExpiry.
 	Expiry int64
 
 	event publicEvent
 }
 
 // IsOpen reports whether the offer exists and has not expired.
-func (o Offer) IsOpen(clock Clock) bool { return o.Index != 0 && !clock.hasPassed(o.Index, o.Expiry) }
+func (o Offer) IsOpen(clock Clock) bool {
+	return o.Index != 0 && !clock.hasPassed(o.Index, o.Expiry, DefaultOfferLifetime)
+}
+
+// GetExpiry returns Expiry, or the earlier expiry that a correction of the shared time has set.
+func (o Offer) GetExpiry(clock Clock) int64 {
+	expiry, _ := clock.correctExpiry(o.Index, o.Expiry, DefaultOfferLifetime)
+	return expiry
+}
 
 // NeedsProof reports whether the offer is of rule version 1, which did not store its event. From rule version 3 on, an
 // acceptance under a hold shows that event by an Operation.Proof of the offer.
@@ -183,9 +192,28 @@ func (c Clock) getCorrectedTime(index uint64, unixMilli int64) int64 {
 	return c.Config.GetCorrectedTime(index, unixMilli)
 }
 
-// hasPassed reports whether the shared time has exceeded expiry since the entry at createdIndex.
-func (c Clock) hasPassed(createdIndex uint64, expiry int64) bool {
-	return c.Config.HasExpired(createdIndex, expiry+1, c.Time)
+// hasPassed reports whether the shared time has exceeded the corrected expiry since the entry at createdIndex.
+func (c Clock) hasPassed(createdIndex uint64, expiry int64, lifetime time.Duration) bool {
+	_, isExpired := c.correctExpiry(createdIndex, expiry, lifetime)
+	return isExpired
+}
+
+// correctExpiry applies the later time corrections to the expiry of the entry at createdIndex. From rule version 3 on,
+// an expiry that can be a false commit time plus lifetime becomes the corrected time plus lifetime.
+func (c Clock) correctExpiry(createdIndex uint64, expiry int64, lifetime time.Duration) (_ int64, isExpired bool) {
+	if !c.Config.HasRuleVersion(consortium.RuleVersion3) {
+		return expiry, c.Config.HasExpired(createdIndex, expiry+1, c.Time)
+	}
+	for _, correction := range c.Config.TimeCorrections {
+		switch {
+		case createdIndex > correction.Index:
+		case expiry < correction.From:
+			return expiry, true
+		case expiry <= correction.From+lifetime.Milliseconds():
+			expiry = min(expiry, correction.To+lifetime.Milliseconds())
+		}
+	}
+	return expiry, expiry < c.Time
 }
 
 func appendKey(buffer []byte, prefix, suffix string) []byte {

@@ -94,5 +94,67 @@ func TestProposalFromAFalseSharedTimeKeepsItsLifetime(t *testing.T) {
 	s.correctTime(trueTime, func() {})
 	s.Time += (CorrectionLifetime + day).Milliseconds()
 	_, outcome := s.execute(port, Operation{Kind: KindConfirmCorrection, Reference: proposalIndex})
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, CodeExpired, outcome.Code) })
+	requireExpiry := func(t require.TestingT) { require.Equal(t, CodeExpired, outcome.Code) }
+	if s.Config.HasRuleVersion(consortium.RuleVersion3) {
+		requireExpiry(t)
+	} else {
+		knownbug.ExpectFailure(t, requireExpiry)
+	}
+}
+
+func TestLifetimesStartNoLaterThanTheCorrectedTime(t *testing.T) {
+	for _, lead := range []time.Duration{time.Hour, 60 * day} {
+		s := scenario{contracttest.NewWithVersion(t, consortium.RuleVersion3, Contract{}, governance.Contract{}), t}
+		s.commit(carrier, Operation{Kind: KindRegister})
+		s.commit(carrier, newHandoff(port, Event{}))
+		s.commit(insurer, Operation{Kind: KindRevoke, Company: port})
+		trueTime := s.Time
+		s.Time += lead.Milliseconds()
+		replacedIndex := s.requireAction(ActionRequested, customs, Operation{Kind: KindReceive})
+		requestIndex := s.requireAction(ActionRequested, customs, Operation{Kind: KindReceive})
+		longRequest := Operation{Kind: KindReceive, OfferExpiry: trueTime + 90*day.Milliseconds()}
+		longIndex := s.requireAction(ActionRequested, carrier, longRequest)
+		offerIndex := s.requireAction(ActionOffered, port, newHandoff(insurer, Event{}))
+		proposalIndex, _ := s.commit(carrier, Operation{Kind: KindCorrect, Reverse: true})
+		s.correctTime(trueTime, func() {})
+
+		// requireOpen compares the indexes that the state and the history show as open at trueTime + age.
+		requireOpen := func(age time.Duration, expected ...uint64) *Projection {
+			s.Time = trueTime + age.Milliseconds()
+			container := s.getContainer()
+			var stateIndexes, historyIndexes []uint64
+			for _, offer := range append(container.Requests, container.Offer) {
+				if offer.IsOpen(s.getClock()) {
+					stateIndexes = append(stateIndexes, offer.Index)
+				}
+			}
+			page, err := ListCorrections(s.GetScanFunc(Name), port, s.getClock(), "", 0)
+			require.NoError(t, err)
+			for _, correction := range page.Items {
+				stateIndexes = append(stateIndexes, correction.Index)
+			}
+			projection, err := s.newHistoryReader().ReadProjection(&container, 1)
+			require.NoError(t, err)
+			for _, record := range projection.Records {
+				if record.State == StateOpen {
+					historyIndexes = append(historyIndexes, record.Index)
+				}
+			}
+			require.Equal(t, expected, stateIndexes)
+			require.Equal(t, expected, historyIndexes)
+			return projection
+		}
+		projection := requireOpen(DefaultOfferLifetime, requestIndex, longIndex, offerIndex, proposalIndex)
+		require.Equal(t, requestIndex, projection.FindRecord(replacedIndex).ChangedBy)
+		requireOpen(DefaultOfferLifetime+time.Millisecond, longIndex, proposalIndex)
+		require.Contains(t, s.requireRejection(CodeExpired, insurer, Operation{Kind: KindAccept}),
+			formatTime(trueTime+DefaultOfferLifetime.Milliseconds()))
+		requireOpen(CorrectionLifetime, longIndex, proposalIndex)
+		requireOpen(CorrectionLifetime+time.Millisecond, longIndex)
+		// A second correction reopens nothing, and the next proposal deletes the expired one.
+		s.correctTime(trueTime, func() {})
+		requireOpen(0, longIndex)
+		s.commit(carrier, Operation{Kind: KindCorrect, Reverse: true})
+		s.requireRejection(CodeNoCorrection, port, Operation{Kind: KindConfirmCorrection, Reference: proposalIndex})
+	}
 }

@@ -21,7 +21,7 @@ func (o *Operation) getOfferExpiry(commitTime int64) int64 {
 func (e *execution) checkNotOffered() contract.Outcome {
 	if offer := &e.container.Offer; offer.IsOpen(e.getClock()) {
 		return contract.Reject(CodeOfferOpen, "%s is on offer to %s until %s",
-			e.container.Number, offer.Receiver, formatTime(offer.Expiry))
+			e.container.Number, offer.Receiver, formatTime(offer.GetExpiry(e.getClock())))
 	}
 	return contract.Outcome{}
 }
@@ -140,7 +140,8 @@ func (e *execution) answer() contract.Outcome {
 	case giver != "" && giver != container.Holder:
 		return e.rejectNonHolder(giver)
 	case !offer.IsOpen(e.getClock()):
-		return contract.Reject(CodeExpired, "the offer of %s expired at %s", container.Number, formatTime(offer.Expiry))
+		return contract.Reject(CodeExpired, "the offer of %s expired at %s",
+			container.Number, formatTime(offer.GetExpiry(e.getClock())))
 	case e.operation.Kind == KindAccept:
 		return e.accept(offer)
 	}

@@ -74,14 +74,15 @@ func describeContainer(source *custodyquery.Source, container *custody.Container
 	}
 	if offer := container.Offer; offer.IsOpen(source.Clock) {
 		described.Offer = &nerovav1.Offer{
-			Position: formatSharedPosition(config, offer.Index), To: offer.Receiver, Expiry: newTimestamp(offer.Expiry),
+			Position: formatSharedPosition(config, offer.Index), To: offer.Receiver,
+			Expiry: newTimestamp(offer.GetExpiry(source.Clock)),
 		}
 	}
 	for _, request := range container.Requests {
 		if request.IsOpen(source.Clock) {
 			described.Requests = append(described.Requests, &nerovav1.TransferRequest{
 				Position: formatSharedPosition(config, request.Index), Receiver: request.Receiver,
-				Expiry: newTimestamp(request.Expiry),
+				Expiry: newTimestamp(request.GetExpiry(source.Clock)),
 			})
 		}
 	}
@@ -230,7 +231,7 @@ func (a *ledgerAPI) listCorrections(
 				Proposer:     correction.Proposer,
 				Counterparty: correction.Counterparty,
 				Reverse:      correction.Reverse,
-				Expiry:       newTimestamp(correction.Expiry),
+				Expiry:       newTimestamp(correction.GetExpiry(clock)),
 			})
 		}
 		if err == nil && after == "" && page.Next != "" {

@@ -20,10 +20,12 @@ func mayHaveOverdueItem[Item any](
 }
 
 func isContainerOverdue(container custody.Container, clock custody.Clock) bool {
-	isOverdue := func(offer custody.Offer) bool { return offer.IsOpen(clock) && hasPassed(newTimestamp(offer.Expiry)) }
+	isOverdue := func(offer custody.Offer) bool {
+		return offer.IsOpen(clock) && hasPassed(newTimestamp(offer.GetExpiry(clock)))
+	}
 	return isOverdue(container.Offer) || slices.ContainsFunc(container.Requests, isOverdue)
 }
 
-func isCorrectionOverdue(correction custody.Correction, _ custody.Clock) bool {
-	return hasPassed(newTimestamp(correction.Expiry))
+func isCorrectionOverdue(correction custody.Correction, clock custody.Clock) bool {
+	return hasPassed(newTimestamp(correction.GetExpiry(clock)))
 }

@@ -24,6 +24,7 @@ _CHECKPOINT_TEXT = re.compile(
 )
 _SIGNATURE_LINES = re.compile(r"\n(— [!-~]+ [\w+/=]+\n){1,100}", re.ASCII)
 _KEY_ID_BYTES = 4
+_CORRECTED_EXPIRY_RULE_VERSION = 3
 
 
 @dataclasses.dataclass(frozen=True)
@@ -51,9 +52,23 @@ class Configuration:
         later_corrections = (item for item in self.time_corrections if size <= item.index or time == item.from_time)
         return min([time, *(correction.to_time for correction in later_corrections)])
 
-    def get_latest_time(self, index: int, time: datetime) -> datetime:
-        """Return the highest value that the shared time, which is now time, has had since the entry at index."""
-        return max([time, *(item.from_time for item in self.time_corrections if index <= item.index)])
+    def correct_commit_time(self, index: int, time: datetime) -> datetime:
+        """Return time, the commit time of the entry at index, or the earlier time that a later correction has set."""
+        return min([time, *(item.to_time for item in self.time_corrections if index <= item.index)])
+
+    def has_expired(self, index: int, expiry: datetime, lifetime: timedelta, time: datetime) -> bool:
+        """Return whether the shared time, which is now time, has exceeded the expiry of the entry at index.
+
+        From rule version 3 on, an expiry that can be a false time plus lifetime is the corrected time plus lifetime.
+        """
+        for correction in self.time_corrections:
+            if index > correction.index:
+                continue
+            if expiry < correction.from_time:
+                return True
+            if self.rule_version >= _CORRECTED_EXPIRY_RULE_VERSION and expiry - correction.from_time <= lifetime:
+                expiry = min(expiry, correction.to_time + lifetime)
+        return expiry < time
 
     def format_position(self, index: int) -> str:
         generation = 1 + sum(index >= start for start in self.recovery_indexes)

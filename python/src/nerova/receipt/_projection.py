@@ -77,6 +77,7 @@ class _Projection:
     def __init__(self, configurations: Mapping[int, Configuration]) -> None:
         self.records: dict[int, _Record] = {}
         self._configurations = configurations
+        self._last_configuration = configurations[max(configurations)]
         # Each company's last offer or request, and the proposed reversals, since the last holder change.
         self._unanswered: dict[str, _Record] = {}
         self._reversal_proposals: list[_Record] = []
@@ -108,8 +109,10 @@ class _Projection:
     def has_expired(self, record: _Record, time: datetime) -> bool:
         """Return whether record has a lifetime that has run out once the shared time is time."""
         lifetime = _LIFETIMES.get(record.output.action)
-        latest_time = self._configurations[max(self._configurations)].get_latest_time(record.index, time)
-        return lifetime is not None and latest_time > (record.payload.offer_expiry or record.commit_time + lifetime)
+        if lifetime is None:
+            return False
+        expiry = record.payload.offer_expiry or record.commit_time + lifetime
+        return self._last_configuration.has_expired(record.index, expiry, lifetime, time)
 
     def _resolve_target(self, target: _Record, cause: _Record) -> None:
         match action := cause.output.action:
@@ -184,7 +187,7 @@ class _Projection:
         """End record if it is open. It names cause only if its time had not run out before."""
         if record.status.state != "open":
             return
-        if self.has_expired(record, cause.commit_time):
+        if self.has_expired(record, self._last_configuration.correct_commit_time(cause.index, cause.commit_time)):
             record.status.state = "expired"
         else:
             record.set_state("expired", cause)
