@@ -164,7 +164,9 @@ func TestHeaderThatReadsLikeAMoveIsDetected(t *testing.T) {
 }
 
 func TestHeaderWithAPageNumberIsDetected(t *testing.T) {
-	for _, header := range []string{"Leased,Move,Date,Booking,Page 2 of 2", "Page 2 of 2,Move,Date,Booking"} {
+	for _, header := range []string{
+		"Reefer No,Move,Date,Booking,Page 2 of 2", "Leased,Move,Date,Booking,Page 2 of 2", "Page 2 of 2,Move,Date,Booking",
+	} {
 		requireLastRowRejected(t, "Container No,Move,Date,Seal No\nNRVU0000002,Gate Out,2026-07-01 08:00,SL1001\n\n"+
 			header+"\nNRVU0000018,Gate Out,2026-07-01 08:00,BK77001\n")
 	}
@@ -344,6 +346,17 @@ func TestHeaderWithCodedNamesIsDetected(t *testing.T) {
 	}
 }
 
+func TestHeaderWithACodeOrATimeIsDetected(t *testing.T) {
+	for _, label := range []string{"ISO 6346", "JAN 2027", "VOY 412W", "Menu 2"} {
+		requireLastRowRejected(t, "container,to,seal\nNRVU0000002,port1,SL1001\n\n"+label+
+			",Receiver,Booking\nNRVU0000018,port1,BK77001\n")
+	}
+	for _, names := range []string{",Type,2026-12-11", ",Type,2026-12-11 08:00", "Box,Type,2026-12-11 08:00"} {
+		requireLastRowRejected(t, "Container No,Move,Date,Seal No\nNRVU0000002,GTOT,2026-07-01 08:00,SL1001\n"+
+			names+",Booking\nNRVU0000018,GTOT,2026-07-01 08:00,BK77001\n")
+	}
+}
+
 // getErrorBelowRow puts row between two valid rows that have cells, and returns the error of the second.
 func getErrorBelowRow(t *testing.T, header, cells, row string) string {
 	text := header + "\nNRVU0000002," + cells + "\n" + row + "\nNRVU0000018," + cells + "\n"
@@ -354,8 +367,6 @@ func getErrorBelowRow(t *testing.T, header, cells, row string) string {
 
 func TestBadMoveWithAWordInASharedColumnFailsAlone(t *testing.T) {
 	for _, test := range [][3]string{
-		{"container,event_type,event_time,seal", "GTOT,2026-07-01 08:00,S1", ",Bobtail,2026-07-01 09:00,broken"},
-		{"container,event_type,event_time,seal", "GTOT,2026-07-01 08:00,S1", "Chassis,Bobtail,2026-07-01 09:00,broken"},
 		{"container,to,seal", "port1,ML NL123455", "MSCU1234,port1,ML NL123456"},
 		{"container,seal", "S1", "MSCU 12,broken"},
 	} {
@@ -385,6 +396,8 @@ func TestLabelWithAWordInTheSealColumnFailsAlone(t *testing.T) {
 		{"container,to,seal", "maersk,S1", ",maersk,broken"},
 		{"container,event_type,seal", "GTOT,S1", ",Gate In,broken"},
 		{"container,location,seal", "NLRTM,S1", ",NLRTM,broken"},
+		{"container,event_type,event_time,seal", "GTOT,2026-07-01 08:00,S1", ",Bobtail,2026-07-01 09:00,broken"},
+		{"container,event_type,event_time,seal", "GTOT,2026-07-01 08:00,S1", "Chassis,Bobtail,2026-07-01 09:00,broken"},
 	} {
 		t.Run(test[2], func(t *testing.T) {
 			nextError := getErrorBelowRow(t, test[0], test[1], test[2])

@@ -18,7 +18,7 @@ var (
 	serialPattern     = regexp.MustCompile(`(\d\D*){5}`)
 	sealNumberPattern = regexp.MustCompile(`\d{5}`)
 	// truncatedNumberPattern matches the start of a container number.
-	truncatedNumberPattern = regexp.MustCompile(`^(?i:[A-Z]{3}[UJZ][ -]?\d)|^[A-Z]{3,4}[ -]?\d{3}`)
+	truncatedNumberPattern = regexp.MustCompile(`^[A-Z]{3}U[ -]?\d+$`)
 	letterPattern          = regexp.MustCompile(`\pL`)
 	// wordPattern matches a capitalised word, or text without a digit between spaces or underscores.
 	wordPattern = regexp.MustCompile(`\p{Lu}\p{Ll}{2}|(^|[\s_])[^\s\d]*\pL[^\s\d]*($|[\s_])`)
@@ -134,22 +134,19 @@ func (s *headerSearch) markMoveValues(row record) {
 }
 
 // isMove reports whether row has a container, if only a mistyped one or a placeholder, or else a valid event time.
-// A date can be a column's name, so a row with an invalid event type needs a time of day or an empty container cell.
+// A time can be a column's name, so it does not count beside an invalid event type.
 func (p *csvParser) isMove(row record) bool {
 	container := row.getCell(p.containerIndex)
 	isCode := !markingWordPattern.MatchString(container) ||
 		(codePattern.MatchString(container) && (p.request.AsMarked || container == strings.ToUpper(container)))
 	if hasNumberShape(container) || placeholderPattern.MatchString(normalizeName(container)) ||
-		truncatedNumberPattern.MatchString(container) ||
+		(truncatedNumberPattern.MatchString(container) && !p.repeatsSharedName(row)) ||
 		(isCode && (serialPattern.MatchString(container) || (p.request.AsMarked && hasDigit(container)))) {
 		return true
 	}
 	eventTime, _ := parseEventTime(p.times, p.getCell(row.cells, fieldEventTime))
 	eventType := normalizeName(p.getCell(row.cells, fieldEventType))
-	if eventTime == "" || eventType == "" || eventTypes[eventType] != "" {
-		return eventTime != ""
-	}
-	return !p.repeatsSharedName(row) && (isBlank(container) || !strings.Contains(eventTime, "T00:00:00"))
+	return eventTime != "" && (eventType == "" || eventTypes[eventType] != "")
 }
 
 // repeatsSharedName reports whether row has the header's name in a shared column.

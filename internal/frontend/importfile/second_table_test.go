@@ -228,11 +228,11 @@ func TestGeneratedLabelsFailAlone(t *testing.T) {
 		}
 		text := formatCSV(rows)
 		sealIndex := slices.Index(rows[0], "Seal No")
-		for index, cells := range rows {
-			if sealIndex < len(cells) && slices.Contains(words, cells[sealIndex]) {
-				rowCount = strings.Count(formatCSV(rows[:index]), firstNumber)
-				break
-			}
+		hasSealWord := func(cells []string) bool { return sealIndex < len(cells) && slices.Contains(words, cells[sealIndex]) }
+		if index := slices.IndexFunc(rows, hasSealWord); index >= 0 {
+			corrected := formatCSV(slices.DeleteFunc(slices.Clone(rows), hasSealWord))
+			require.Equal(t, rowCount, countValidRows(corrected, firstNumber), fmt.Sprint("seed ", seed, "\n", corrected))
+			rowCount = strings.Count(formatCSV(rows[:index]), firstNumber)
 		}
 		require.Equal(t, rowCount, countValidRows(text, firstNumber), fmt.Sprint("seed ", seed, "\n", text))
 	}
