@@ -7,6 +7,6 @@
 **Cause.** Moves are found by their times, and senders reuse document numbers, so a number alone cannot join the two.
 
 **Fix.** Such rows are `ambiguous_row`, with advice. We rejected joining them by number, which can overwrite a true move.
-A change in one file with its reissue is still a known issue.
+A change in one file with its reissue needed [another fix](bug-import-change-of-a-reissue.md).
 
 **Test.** `TestOriginalsAfterAmendments`.

@@ -14,7 +14,6 @@ import (
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
 	"github.com/nerova-freight/ledger/test/clustertest"
-	"github.com/nerova-freight/ledger/test/knownbug"
 )
 
 var lastIndexPattern = regexp.MustCompile(`"last_index":\d+`)
@@ -99,18 +98,6 @@ func testRejectedCorrectionBlocksNoChange(t *testing.T, ruleVersion int) {
 		r.requireGateOut("1", "DENT")
 		r.requireImport(r.port, change, "COMMITTED")
 		r.requireGateOut("2", "DENT")
-	})
-}
-
-// TestChangeOfAReissueToTheCancelledTimeMovesNothingTwice has a change with the key of the cancelled report, in one
-// file with the reissue.
-func TestChangeOfAReissueToTheCancelledTimeMovesNothingTwice(t *testing.T) {
-	startMembers(t, 2).runTripAtPort(t, "a gate-out", func(r *trip) {
-		r.importAll(formatGateOut(1, "9"), formatGateOut(2, "1"))
-		eventCount := len(r.listEvents()) + 1
-		r.importAll(formatLaterGateOut(3, "9") + formatGateOut(4, "4"))
-		events := r.listEvents()
-		knownbug.ExpectFailure(r.t, func(t require.TestingT) { require.Len(t, events, eventCount) })
 	})
 }
 

@@ -232,10 +232,7 @@ func (p *planner) findRecordWithOtherKey(move *custody.Record) (found *moveRecor
 	if move != nil && p.isOwn(move) {
 		found, err = p.readEntryRecord(move)
 	}
-	isNear := func(entry *custody.Record) bool {
-		return p.isOwn(entry) && entry.Event.Type == p.event.Type && getShift(&entry.Event, &p.event) <= maxReferencedShift
-	}
-	if err != nil || found.exists() || p.Report == nil || p.findNewest(isNear) == nil {
+	if err != nil || found.exists() || p.Report == nil || p.findNewest(p.isNearOwnMove) == nil {
 		return found, err
 	}
 	err = p.visitRecords(KeyPrefix+p.container+"/", func(stored records.Record) error {
@@ -252,6 +249,11 @@ func (p *planner) findRecordWithOtherKey(move *custody.Record) (found *moveRecor
 		return nil
 	})
 	return found, err
+}
+
+// isNearOwnMove reports whether an amendment can shift entry to the statement's time.
+func (p *planner) isNearOwnMove(entry *custody.Record) bool {
+	return p.isOwn(entry) && entry.Event.Type == p.event.Type && getShift(&entry.Event, &p.event) <= maxReferencedShift
 }
 
 // listReportKeys returns the key that each report of record would have as a row of the statement's batch.

@@ -111,6 +111,9 @@ func (p *planner) planStep() (*step, error) {
 	case p.isCancellation():
 		return p.planCancellation(move)
 	case move == nil:
+		if refusal, err := p.checkLateReissue(); refusal != nil || err != nil {
+			return refusal, err
+		}
 		return p.planUnmatchedRow()
 	case misplacement != nil:
 		return refuse(custody.CodeStaleEvent, "the move %s is in a custody that the earlier load %s has ended; "+

@@ -6,6 +6,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/internal/frontend/importfile"
 )
 
 // An original can state a new move, reissue a cancelled one, or repeat an earlier message.
@@ -89,6 +90,63 @@ func rejectUnmatchedReissues(cancellation *row, reissues []*row, reported []repo
 			next.result = newAmbiguousReissueResult(reported[index].report)
 		}
 	}
+}
+
+// rejectChangeBeforeOriginal rejects change and the other rows with key, if the originals with that key are new and
+// were issued after change, which can also concern an earlier one of reported. It reports whether it has done so.
+func rejectChangeBeforeOriginal(change *row, key string, rows []*row, reported []reportedMove) bool {
+	isNewOriginal := func(next *row) bool { return next.key == key && !next.isAmendment() && !next.hasRecord }
+	if change.isCancellation() || change.waitingKey != "" || change.batch != "" ||
+		!slices.ContainsFunc(rows, isNewOriginal) {
+		return false
+	}
+	earlier := slices.DeleteFunc(slices.Clone(reported), func(move reportedMove) bool {
+		return move.key == key && compareIssueTimes(move.report, change.Report, move.event) > 0
+	})
+	if slices.ContainsFunc(earlier, func(move reportedMove) bool { return move.key == key }) {
+		return false
+	}
+	earlierKey := findAmendedKey(reportedMove{event: &change.event, report: change.Report}, earlier)
+	document := cmp.Or(change.Report.PreviousDocument, change.Report.Document)
+	isReferenced := func(move reportedMove) bool { return move.key == earlierKey && move.report.Document == document }
+	// A cancellation ends the earlier move, whichever move change concerns.
+	endsEarlierMove := func(next *row) bool {
+		return next.key == earlierKey && next.isCancellation() &&
+			compareIssueTimes(next.Report, change.Report, &change.event) > 0
+	}
+	if document == "" || !slices.ContainsFunc(earlier, isReferenced) || slices.ContainsFunc(rows, endsEarlierMove) {
+		return false
+	}
+	for _, next := range rows {
+		if (next.key == key || next.key == change.key) && next.waitingKey == "" {
+			next.result = newResult(StatusRejected, codeAmbiguousRow, "the %s in %s is nearest to an original that was "+
+				"issued after it, but has the document number %.80q of a move with another time; import the file without that "+
+				"original first, or add --retry-rejected if the original is another move",
+				change.Report.Function, formatSource(change.file, change.Line, change.Segment), document)
+		}
+	}
+	return true
+}
+
+// removeReissuedMoves returns reported without each cancelled move that an original with another key has reissued for
+// the cancelled time before change. The two are one move, whose time an earlier change has shifted.
+func removeReissuedMoves(reported []reportedMove, change *row) []reportedMove {
+	cancelled, isReissued := map[int64]reportedMove{}, map[string]bool{}
+	for _, move := range reported {
+		if move.event.Type == change.event.Type && move.report.Function == importfile.FunctionCancellation {
+			cancelled[move.event.Time.UnixMilli] = move
+		}
+	}
+	for _, move := range reported {
+		former, isCancelled := cancelled[move.event.Time.UnixMilli]
+		if isCancelled && move.key != former.key && move.event.Type == change.event.Type &&
+			move.report.Function == importfile.FunctionOriginal &&
+			compareIssueTimes(former.report, move.report, move.event) < 0 &&
+			compareIssueTimes(move.report, change.Report, move.event) <= 0 {
+			isReissued[former.key] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(reported), func(move reportedMove) bool { return isReissued[move.key] })
 }
 
 func newAmbiguousReissueResult(earlier *nerovav1.ImportReport) *nerovav1.ImportResult {

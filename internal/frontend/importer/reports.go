@@ -119,6 +119,16 @@ func (p *planner) combineReports() bool {
 		(p.precedes(p.record.Report, &p.record.event) || (storedIndex >= 0 && p.isAmendment()))
 	// Earlier releases kept only the latest report, so an unknown older one may have run and been corrected since.
 	hasAllReports := p.record.HasAllReports || slices.ContainsFunc(stored, sentReport.isOriginal)
+	// A cancellation follows the changes with its issue time, and so does the reissue that arrives with it.
+	isConcurrent := func(sent sentReport) bool {
+		return findReport(stored, sent) < 0 && compareIssueTimes(sent.Report, p.record.Report, &p.event) == 0
+	}
+	mayBeLatest := isOutdated && latest.isOriginal() && isConcurrent(latest)
+	isConcurrentCancellation := func(sent sentReport) bool { return sent.isCancellation() && isConcurrent(sent) }
+	if mayBeLatest && hasAllReports && !p.followsCancellation() &&
+		slices.ContainsFunc(p.pendingReports, isConcurrentCancellation) {
+		isOutdated = false
+	}
 	mayHaveRun := func(sent sentReport) bool {
 		return (sent.isOriginal() || !hasAllReports) && findReport(stored, sent) < 0 &&
 			compareIssueTimes(sent.Report, p.record.Report, &p.event) < 0
@@ -137,7 +147,7 @@ func (p *planner) combineReports() bool {
 		p.pendingReports = slices.DeleteFunc(p.pendingReports, isSuperseded)
 	}
 	p.allReports = slices.DeleteFunc(p.allReports, latest.isSameReport)
-	slices.SortStableFunc(p.allReports, p.compareReports)
+	p.sortReports(stored)
 	p.allReports = append(p.allReports, latest)
 	p.newReports = nil
 	// A full record may have discarded a report that has run.
@@ -145,6 +155,9 @@ func (p *planner) combineReports() bool {
 		p.newReports = slices.DeleteFunc(slices.Clone(p.pendingReports), func(sent sentReport) bool {
 			return findReport(stored, sent) >= 0
 		})
+	}
+	if isOutdated && !p.isRetry() && mayBeLatest && p.listCancelledFields() != nil {
+		return false
 	}
 	if isOutdated && !p.isRetry() && p.listCancelledFields() == nil {
 		_, pendingFields := p.sumReports(p.pendingReports)
@@ -290,6 +303,29 @@ func (p *planner) hasUnorderedReports() bool {
 		}
 	}
 	return false
+}
+
+// sortReports orders allReports by compareReports. Within one issue time, a reissue stays after its cancellation and a
+// change after its replacement, if both are new or both are among stored.
+func (p *planner) sortReports(stored []sentReport) {
+	keepsOrder := func(first, second sentReport) bool {
+		isSuccessor := (first.isCancellation() && second.isOriginal()) ||
+			(first.Report.Function == importfile.FunctionReplacement && second.Report.Function == importfile.FunctionChange)
+		return isSuccessor && (findReport(stored, first) < 0) == (findReport(stored, second) < 0)
+	}
+	reports := p.allReports
+	slices.SortStableFunc(reports, func(left, right sentReport) int {
+		return compareIssueTimes(left.Report, right.Report, &p.event)
+	})
+	for end := range reports {
+		for index := end; index > 0; index-- {
+			first, second := reports[index-1], reports[index]
+			if p.compareReports(first, second) <= 0 || keepsOrder(first, second) {
+				break
+			}
+			reports[index-1], reports[index] = second, first
+		}
+	}
 }
 
 func (p *planner) compareReports(left, right sentReport) int {

@@ -46,6 +46,9 @@ type statement struct {
 // listStatements groups the rows of one container, and returns them in the order in which they must run.
 func (r reader) listStatements(rows []*row) ([]*statement, error) {
 	foundRecords, err := r.resolveKeys(rows)
+	if err == nil {
+		err = r.rejectChangedReissues(rows)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -278,10 +281,17 @@ func (r reader) resolveKeys(rows []*row) (map[string]*moveRecord, error) {
 		for _, sent := range slices.Backward(amendment.reports) {
 			key = cmp.Or(key, findAmendedKey(reportedMove{event: &amendment.event, report: sent.Report}, candidates))
 		}
+		if key == "" && !amendment.isCancellation() {
+			key = findAmendedKey(reportedMove{event: &amendment.event, report: amendment.Report},
+				removeReissuedMoves(candidates, amendment))
+		}
 		if key == "" {
 			if !r.request.RetryRejected {
 				rejectUnmatchedReissues(amendment, reissues, candidates)
 			}
+			continue
+		}
+		if !r.request.RetryRejected && rejectChangeBeforeOriginal(amendment, key, rows, candidates) {
 			continue
 		}
 		if foundRecords[key] == nil && len(reissues) > 0 && err == nil {

@@ -1,0 +1,224 @@
+package importer
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
+	"github.com/nerova-freight/ledger/contract/custody"
+	"github.com/nerova-freight/ledger/contract/records"
+)
+
+// A reissue for another time has another key than the move that was cancelled. A later change with the cancelled key
+// can restore that move or correct the reissue, so the import rejects it, or the reissue if the change has run.
+
+// knownReport is a report of a record, of a row, or of both.
+type knownReport struct {
+	sentReport
+	event *custody.Event
+	// source is nil if no row has the report.
+	source   *row
+	isStored bool
+}
+
+// knownMove is a record, which may not exist, and the result of listKnownReports for it.
+type knownMove struct {
+	record  *moveRecord
+	reports []knownReport
+}
+
+func compareKnownReports(left, right knownReport) int {
+	return compareIssueTimes(left.Report, right.Report, left.event)
+}
+
+// listKnownReports returns the reports of record and of the rows with its key, in the order of their issue.
+func (r reader) listKnownReports(record *moveRecord, rows []*row) (reports []knownReport) {
+	stored := record.listReports()
+	for _, sent := range stored {
+		operation, _ := r.parseFields(sent.Shared) // An empty event matches no other.
+		reports = append(reports, knownReport{sentReport: sent, event: &operation.Event, isStored: true})
+	}
+	for _, next := range rows {
+		if next.key != record.key || next.result != nil {
+			continue
+		}
+		for _, sent := range next.reports {
+			// Earlier releases kept only the latest report, so only the file has the order within its minute.
+			isStored := findReport(stored, sent) >= 0
+			if !isStored || len(stored) == 1 {
+				reports = append(reports, knownReport{sent, &next.event, next, isStored})
+			}
+		}
+	}
+	slices.SortStableFunc(reports, compareKnownReports)
+	return reports
+}
+
+// listRestoringIndexes returns the indexes of the changes and replacements that directly follow a cancellation.
+func listRestoringIndexes(reports []knownReport) (indexes []int) {
+	for index, next := range reports {
+		if index > 0 && reports[index-1].isCancellation() && !next.isCancellation() && !next.isOriginal() {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// rejectChangedReissues sets the result of the rows that could leave a cancelled move standing beside its reissue.
+func (r reader) rejectChangedReissues(rows []*row) error {
+	var moves map[string]knownMove
+	isChecked := map[string]bool{}
+	for _, next := range rows {
+		if !next.isAmendment() || next.isCancellation() || isChecked[next.key] {
+			continue
+		}
+		isChecked[next.key] = true
+		record, err := r.readMoveRecord(next.key)
+		if err != nil {
+			return err
+		}
+		reports := r.listKnownReports(record, rows)
+		for _, index := range listRestoringIndexes(reports) {
+			if reports[index].isStored || reports[index].source.result != nil {
+				continue
+			}
+			if moves == nil {
+				if moves, err = r.readKnownMoves(rows); err != nil {
+					return err
+				}
+			}
+			for _, key := range slices.Sorted(maps.Keys(moves)) {
+				if key != next.key && mayBeChangedReissue(moves[key].reports, reports[:index+1]) {
+					err = r.rejectChangeOrReissue(reports[index-1:], moves[key])
+					break
+				}
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readKnownMoves returns by key the moves of rows, which have one container, and the recorded moves near their times.
+func (r reader) readKnownMoves(rows []*row) (map[string]knownMove, error) {
+	moves := map[string]knownMove{}
+	addMove := func(record *moveRecord) { moves[record.key] = knownMove{record, r.listKnownReports(record, rows)} }
+	err := r.visitRecords(KeyPrefix+rows[0].container+"/", func(stored records.Record) error {
+		record, err := r.decodeMoveRecord(stored)
+		isNear := func(next *row) bool {
+			return next.key == record.key ||
+				(next.event.Type == record.event.Type && getShift(&next.event, &record.event) <= maxReferencedShift)
+		}
+		if err != nil || record.Report == nil || !slices.ContainsFunc(rows, isNear) {
+			return err
+		}
+		record.Columns = nil
+		addMove(record)
+		return nil
+	})
+	for _, next := range rows {
+		if moves[next.key].record == nil {
+			addMove(&moveRecord{key: next.key})
+		}
+	}
+	return moves, err
+}
+
+// checkLateReissue refuses a new original if a change that has restored a cancelled move can concern it instead.
+func (p *planner) checkLateReissue() (*step, error) {
+	if p.Report == nil || p.record.exists() || p.isRetry() || p.findNewest(p.isNearOwnMove) == nil {
+		return nil, nil
+	}
+	moves, err := p.readKnownMoves(p.listRows())
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range slices.Sorted(maps.Keys(moves)) {
+		reports := moves[key].reports
+		for _, index := range listRestoringIndexes(reports) {
+			if key != p.key && mayBeChangedReissue(moves[p.key].reports, reports[:index+1]) {
+				return &step{result: newLateReissueResult(reports[index]), keepsRecord: true}, nil
+			}
+		}
+	}
+	return nil, nil
+}
+
+func newLateReissueResult(change knownReport) *nerovav1.ImportResult {
+	return newResult(StatusRejected, codeAmbiguousRow, "the report may be the reissue of the cancelled move at %s, which "+
+		"a later %s restores; if it is, give that move any missing values with \"nerova container correct\", and if it "+
+		"is another move, add --retry-rejected", change.Shared.EventTime, change.Report.Function)
+}
+
+// mayBeChangedReissue reports whether the last of cancelled, a change that follows a cancellation, can concern the
+// move with the reports reissued instead.
+func mayBeChangedReissue(reissued, cancelled []knownReport) bool {
+	change, earlier := cancelled[len(cancelled)-1], cancelled[:len(cancelled)-1]
+	document := cmp.Or(change.Report.PreviousDocument, change.Report.Document)
+	mayBeChanged := func(other knownReport) bool {
+		if other.event.Type != change.event.Type || compareKnownReports(other, earlier[0]) < 0 {
+			return false
+		}
+		if document != "" && document == other.Report.Document {
+			return getShift(other.event, change.event) <= maxReferencedShift
+		}
+		return change.Report.PreviousDocument == "" && getShift(other.event, change.event) <= maxUnreferencedShift
+	}
+	for len(reissued) > 0 && compareKnownReports(reissued[len(reissued)-1], change) > 0 {
+		reissued = reissued[:len(reissued)-1]
+	}
+	if len(reissued) == 0 || reissued[len(reissued)-1].isCancellation() {
+		return false
+	}
+	// findRecordWithOtherKey gives a new original at a former time of the cancelled move the record of that move.
+	sharesRecord := func(former knownReport) bool {
+		return !reissued[0].isStored && former.event.Time == reissued[0].event.Time &&
+			former.Report.Document == reissued[0].Report.Document
+	}
+	return !slices.ContainsFunc(earlier, sharesRecord) && slices.ContainsFunc(reissued, mayBeChanged)
+}
+
+// rejectChangeOrReissue rejects the rows that follow the cancellation reports[0], unless reissued has the time of the
+// change reports[1] by now. If that change waits in one row with the cancellation, it rejects a new reissue instead.
+func (r reader) rejectChangeOrReissue(reports []knownReport, reissued knownMove) error {
+	change := reports[1]
+	if change.source == reports[0].source && !reissued.record.exists() {
+		r.rejectReports(reissued.reports, newLateReissueResult(change))
+		return nil
+	}
+	stated := &statement{row: change.source, record: reissued.record}
+	dryRun, err := r.newDryRun([]*statement{stated})
+	if err != nil {
+		return err
+	}
+	p := &planner{reader: r, statement: stated, dryRun: dryRun}
+	move := p.followAcceptance(p.findRecordedEntry(reissued.record))
+	if !isStanding(move) || move.Event.Time.UnixMilli != change.event.Time.UnixMilli {
+		r.rejectReports(reports[1:], newResult(StatusRejected, codeAmbiguousRow, "the %s to %s can concern "+
+			"a cancelled move or its reissue at %s; give the reissue that time with \"nerova container correct\" and "+
+			"import the row again, or add --retry-rejected to restore the cancelled move",
+			change.Report.Function, change.Shared.EventTime, reissued.reports[len(reissued.reports)-1].Shared.EventTime))
+	}
+	return nil
+}
+
+// rejectReports gives rejection to the rows of reports that are new, and to which RetryRejected does not apply.
+func (r reader) rejectReports(reports []knownReport, rejection *nerovav1.ImportResult) {
+	for _, next := range reports {
+		if !next.isStored && (!r.request.RetryRejected || (!r.request.Waiting && next.source.waitingKey != "")) {
+			next.source.result = newResult(rejection.Status, rejection.Code, "%s", rejection.Reason)
+		}
+	}
+}
+
+// isCorrectedToCancelledTime reports whether the statement repeats a cancellation that has run, and move, which stands,
+// was sent with another time.
+func (p *planner) isCorrectedToCancelledTime(move *custody.Record) bool {
+	return p.followsCancellation() && p.record.Status == StatusCommitted && len(p.newReports) == 0 &&
+		compareIssueTimes(p.Report, p.record.Report, &p.event) == 0 &&
+		move != p.followAcceptance(p.findRecordedEntry(p.record)) &&
+		move.Event.Time.UnixMilli != move.Operation.Event.Time.UnixMilli
+}
