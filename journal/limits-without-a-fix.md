@@ -47,7 +47,8 @@ left the outbox, and a different request with equal transactions committed. The 
 so the backup and the shared chain cannot tell the runs apart. Dropping the batch loses a request in the second run, and reports another's
 results for it. Batches that this release renumbers are recognized.
 
-**A CSV header and an unreadable row can be the same text** (`TestGroupLineInTheSealColumnFailsAlone`, `TestHeaderWithoutANameAboveTheSealsIsDetected`).
+**A CSV header and an unreadable row can be the same text** (`TestGroupLineInTheSealColumnFailsAlone`,
+`TestLabelWithAWordInTheSealColumnFailsAlone`, `TestHeaderWithoutANameAboveTheSealsIsDetected`).
 Under `container,seal`, the group line `,Export` above the seal 102 has the form of the header `,Rate` above the rate 102. A rule that imports the
 seal publishes the rate, so we reject the rows below any word in that column. We do not for a header that leaves that column unnamed, which has
 the form of the group line `Vessel,ANNA`. Otherwise nearly every label would stop the rest of its file. Five sets of heuristics on the values' formats
@@ -167,10 +168,10 @@ index and certificate from the other companies and verify them, since a wrong in
 
 ## Open, with a fix that was not made
 
-**A change to a cancelled time restores the cancelled move** (`TestChangeOfAReissueToTheCancelledTimeMovesNothingTwice`). A reissue for another time
-has its own record, and the change has the key of the cancelled one. We built a rule that gives such a change to the later original with the same document
-number, and ran generated messages against it. Two records then had one time, and importing the cancellation again retracted the only move, in 4 of 14 seeds.
-A fix can exist: the cancelled move and its reissue need one record, whatever their times.
+**A reissue that overtakes a change of its time is a second move** (`TestReissueBeforeAChangeOfTheTimeMovesNothingTwice`). When it arrives, it has the
+bytes of a second gate-out from a sender that reuses document numbers, and gets its own record. We built a rule that joins such moves by their number.
+Two records then had one time, and a repeated cancellation retracted the only move, in 4 of 14 seeds. [Rejections](bug-import-change-of-a-reissue.md)
+cover messages in the order of their issue. A fix can exist: a cancelled move and its reissue need one record, whatever their times.
 
 **A log repair waits if the election needs its vote** (`TestLogRepairObtainsALedgerCopyIfTheElectionNeedsItsVote`). Trimming first
 [lost writes](bug-log-repair-trims-the-last-intact-entries.md). A copy without a comparison was built twice: it
