@@ -44,3 +44,22 @@ func TestHistoryOfVersion2CannotBeCutOrChanged(t *testing.T) {
 	_, err = receipt.Verify(genesis, cut.Encode())
 	require.ErrorContains(t, err, "history is incomplete")
 }
+
+// testdata/version3 has the same three moves under rule version 3, then three requests and a proposed reversal. The
+// second request replaces the first, and the third has an expiry in 90 days. A later correction sets the shared time
+// back by 10 days, which ends the second request. Every later version must verify it.
+func TestHistoryOfVersion3AppliesATimeCorrectionToExpiries(t *testing.T) {
+	verified, err := receipt.Verify(readTestFile(t, "version3/genesis"), readTestFile(t, "version3/history"))
+	require.NoError(t, err)
+	require.Equal(t, 3, verified.Config.Version)
+	records := verified.ProjectHistory().Records
+	var states []custody.State
+	for _, record := range records {
+		states = append(states, record.State)
+	}
+	require.Equal(t, []custody.State{"", "", "", "expired", "expired", "open", "open"}, states)
+	require.Equal(t, records[4].Index, records[3].ChangedBy)
+	require.GreaterOrEqual(t, verified.Completeness.Time, records[6].Time)
+	require.Equal(t, []string{"0047"}, records[1].Event.Seals)
+	require.Equal(t, custody.OutsideParty{IsPresent: true, Access: custody.AccessConfidential}, records[2].OutsideParty)
+}

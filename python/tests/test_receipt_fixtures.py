@@ -1,4 +1,4 @@
-"""Verification of the stored receipts of both rule versions."""
+"""Verification of the stored receipts of every rule version."""
 
 import base64
 import json
@@ -15,7 +15,14 @@ from nerova.receipt import Details, InvalidReceiptError, RecordClause, VerifiedR
 from nerova.receipt._checkpoint import Configuration, parse_configuration
 
 FIXTURE_DIRECTORY = REPOSITORY / "receipt/testdata"
-FIXTURE_NAMES = ["old.json", "entry.json", "history.json", "private.json", "version2/history.json"]
+FIXTURE_NAMES = [
+    "old.json",
+    "entry.json",
+    "history.json",
+    "private.json",
+    "version2/history.json",
+    "version3/history.json",
+]
 
 
 def get_genesis_file(name: str) -> Path:
@@ -64,6 +71,14 @@ def test_rule_version_2_is_complete_and_discloses_one_entry() -> None:
         ("handoff", Details(location="NLRTM", seals=("0047",)), False),
         ("movement", None, True),
     ]
+
+
+def test_rule_version_3_applies_a_time_correction_to_expiries() -> None:
+    history = verify_fixture("version3/history.json")
+    statuses = list(history.statuses.values())
+    assert [status.state for status in statuses] == ["", "", "", "expired", "expired", "open", "open"]
+    assert statuses[3].changed_by == history.entries[4].index
+    assert [status.details for status in statuses[1:3]] == [Details(location="NLRTM", seals=("0047",)), None]
 
 
 def test_receipts_of_earlier_releases() -> None:
