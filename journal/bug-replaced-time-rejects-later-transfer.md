@@ -7,7 +7,7 @@ after any edit in the present custody, or within 20 minutes of the latest move.
 
 **Cause.** [The wider search for a repetition](bug-row-time-skips-repetition-check.md) compared each report as it was sent, also if a correction had replaced its time.
 
-**Fix.** A replaced time counts only for a transfer that is not later than the custody's latest move, or after a reversal. Release 0.2.0 rejects those too.
+**Fix.** A replaced time counts only for a transfer that is not later than the custody's latest move. Release 0.2.0 rejects those too.
 Ignoring it altogether was rejected, because an old report would then move the container again. No outcome of the contract changes.
 
 **Cost.** A repetition of the wrong report after the latest move commits, as in release 0.2.0. No field distinguishes it from the true report.

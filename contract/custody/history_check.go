@@ -57,7 +57,7 @@ func (f *Forecast) FindStaleBound(container *Container, origin string, operation
 	}
 	present := &projection.tenures[len(projection.tenures)-1]
 	latestSecond := max(container.latestSecond, convertToSecond(present.findLastTime()))
-	comparesReplacedTimes := container.IsAfterReversal() || convertToSecond(eventTime) <= latestSecond
+	comparesReplacedTimes := convertToSecond(eventTime) <= latestSecond
 	if projection.hasTransfer(giver, receiver, &operation.Event, comparesReplacedTimes) {
 		return eventTime + 1, nil
 	}
@@ -65,12 +65,23 @@ func (f *Forecast) FindStaleBound(container *Container, origin string, operation
 }
 
 // newRoundSearch returns the isOldest function that ends the search for a transfer at an eventTime after the row's
-// latest move. It covers at most maxLiveReportCount transfers and liveReportSpan, whatever the length of the history.
+// latest move. It covers at most liveReportSpan and maxLiveReportCount dated transfers. An undated transfer sets no
+// bound on eventTime, so it counts only if it committed before any transfer at eventTime can have.
 func newRoundSearch(eventTime int64) func(*HistoryEntry) bool {
-	coversCount := newTenureSearch(math.MaxInt64, maxLiveReportCount)
+	isStandingChange := newTenureSearch(math.MaxInt64, 0)
+	// offerIndex is the offer or the request whose time an undated acceptance inherits.
+	var offerIndex uint64
+	transferCount := 0
 	return func(entry *HistoryEntry) bool {
 		reportedTime := entry.Operation.Event.Time
-		return coversCount(entry) || (entry.Output.Action.IsHolderChange() && !reportedTime.IsZero() &&
+		switch {
+		case !isStandingChange(entry) && entry.Index != offerIndex:
+		case !reportedTime.IsZero() || entry.Time < eventTime-MaxClockSkew.Milliseconds():
+			transferCount++
+		case entry.Output.Action == ActionAccepted:
+			offerIndex = entry.Output.Reference
+		}
+		return transferCount > maxLiveReportCount || (entry.Output.Action.IsHolderChange() && !reportedTime.IsZero() &&
 			reportedTime.UnixMilli < eventTime-liveReportSpan.Milliseconds())
 	}
 }

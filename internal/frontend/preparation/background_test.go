@@ -12,6 +12,7 @@ import (
 
 	nerovav1 "github.com/nerova-freight/ledger/api/nerova/v1"
 	"github.com/nerova-freight/ledger/client"
+	"github.com/nerova-freight/ledger/consortium"
 	"github.com/nerova-freight/ledger/contract/custody"
 	"github.com/nerova-freight/ledger/internal/testing/cluster"
 	"github.com/nerova-freight/ledger/test/clustertest"
@@ -124,4 +125,34 @@ func testPreparationEndsOnceTheProofsExceedTheRequestLimit(t *testing.T, ruleVer
 	retraction := client.Retract(&client.Custody{Container: s.number, Reference: remark.Position})
 	_, err := s.clients[port].Submit(t.Context(), slices.Repeat([]*nerovav1.Transaction{retraction}, 10_000)...)
 	require.ErrorContains(t, err, "the proofs of the request exceed")
+}
+
+func TestHoldCoversAConfirmationOfANodeThatMissedTheUpgrade(t *testing.T) {
+	s := startConsortium(t, consortium.RuleVersion2)(t)
+	s.acceptRequest("GTOT")
+	proposal := s.commit(port, client.Correct(&client.Custody{EventTime: formatDay(4)}))
+	sender := s.Companies[slices.Index(companies, rival)]
+	require.NoError(t, s.Partition(t.Context(), sender.Nodes, s.ListOtherNodes(sender.Nodes)))
+	for _, company := range s.Companies {
+		if company.Name != rival {
+			clustertest.RunCommand(t, s.Cluster, "governance", "upgrade-rules", "--profile", company.ProfileFile)
+		}
+	}
+	profileFile := s.Companies[slices.Index(companies, customs)].ProfileFile
+	require.Eventually(t, func() bool {
+		shown := clustertest.RunCommand(t, s.Cluster, "governance", "show", "--profile", profileFile)
+		return strings.Contains(shown, "Rule version 3")
+	}, clustertest.Timeout, 100*time.Millisecond)
+	clustertest.Commit(t, s.clients[customs], client.Hold(&client.Custody{Container: s.number}))
+
+	id := client.NewRequestID()
+	body := fmt.Sprintf(`{"request_id": %q, "timeout_ms": 100, "transactions":
+		[{"confirm_correction": {"container": %q, "reference": %q}}]}`, id, s.number, proposal.Position)
+	pending := clustertest.RequestHTTP(t, sender.Nodes[0], sender.Profile.Token, "/v1/submit", body)
+	require.Equal(t, http.StatusAccepted, pending.StatusCode, pending.Body)
+	require.NoError(t, s.ClearFaults(t.Context(), s.ListNodes()...))
+	response, err := s.clients[rival].SubmitWithID(t.Context(), id,
+		client.ConfirmCorrection(&client.Custody{Container: s.number, Reference: proposal.Position}))
+	require.NoError(t, err)
+	require.Equal(t, custody.CodeOnHold, response.Results[0].Code)
 }

@@ -341,6 +341,27 @@ var preparationCases = map[string]func(s *scenario){
 		s.commit(carrier, client.Retract(&client.Custody{Reference: retracted.Position}))
 		s.reject(custody.CodeStaleEvent, carrier, newHandoff(port, 5))
 	},
+	"replaced time after a reversal": func(s *scenario) {
+		s.commit(carrier, client.Register(&client.Custody{EventTime: formatDay(1)}), newHandoff(port, 5))
+		proposal := s.commit(carrier, client.Correct(&client.Custody{EventTime: formatDay(2)}))
+		s.commit(port, client.ConfirmCorrection(&client.Custody{Reference: proposal.Position}), newHandoff(carrier, 3))
+		s.commit(carrier, newHandoff(customs, 4))
+		s.reverse(carrier, customs, "")
+		s.commit(carrier, newHandoff(port, 5))
+		s.reverse(carrier, port, "")
+		s.commit(carrier, newMovement("INSP", 6), newHandoff(customs, 7))
+		s.reverse(carrier, customs, "")
+		s.reject(custody.CodeStaleEvent, carrier, newHandoff(port, 5))
+	},
+	"repeated report after a retraction and many undated transfers": func(s *scenario) {
+		s.startAtPort()
+		s.commit(port, client.Retract(&client.Custody{Reference: s.commit(port, newMovement("INSP", 2)).Position}))
+		holders := []string{port, customs, carrier}
+		for index := range 20 {
+			s.commit(holders[index%3], newHandoff(holders[(index+1)%3], 0))
+		}
+		s.reject(custody.CodeStaleEvent, carrier, newHandoff(port, 1))
+	},
 	"request is not accepted during an open offer": func(s *scenario) {
 		s.startAtPort()
 		s.commit(customs, client.Receive(&client.Custody{}))

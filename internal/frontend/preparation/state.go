@@ -43,7 +43,7 @@ func (p *Preparer) findRequirements(items []item, now time.Time) (found requirem
 	for index := range items {
 		operation := &items[index].operation
 		found.needsPresentState = found.needsPresentState || dependsOnCustody(operation, config) ||
-			mayBeStale(operation, now) || p.mayConfirmOlderState(operation, config)
+			mayBeStale(operation, now) || p.mayConfirmAcrossUpgrade(operation)
 		found.needsKnownState = found.needsKnownState || p.mayAcceptVersion1Offer(operation, config)
 		if needsSealing(operation) {
 			hasDetails = true
@@ -82,8 +82,12 @@ func (p *Preparer) mayAcceptVersion1Offer(operation *custody.Operation, config *
 // mayConfirmOlderState reports whether operation can confirm a correction whose proposal or custody precedes rule
 // version 3; see custody.HistoryReader.MayConfirmDeparture.
 func (p *Preparer) mayConfirmOlderState(operation *custody.Operation, config *consortium.Config) bool {
-	return p.HasHistoryBeforeVersion3 && config.HasRuleVersion(consortium.RuleVersion3) &&
-		operation.Kind == custody.KindConfirmCorrection
+	return p.mayConfirmAcrossUpgrade(operation) && config.HasRuleVersion(consortium.RuleVersion3)
+}
+
+// mayConfirmAcrossUpgrade is mayConfirmOlderState for a node that may have missed the upgrade to rule version 3.
+func (p *Preparer) mayConfirmAcrossUpgrade(operation *custody.Operation) bool {
+	return p.HasHistoryBeforeVersion3 && operation.Kind == custody.KindConfirmCorrection
 }
 
 // mayBeStale reports whether operation, which arrived at now, is a move that only the history may show to be stale.
